@@ -1,0 +1,84 @@
+// Package event defines what a process tells the monitor, and the compact
+// binary frames in which those facts travel and are stored.
+//
+// It depends on nothing outside the standard library, because the SDK imports it.
+package event
+
+// Limits on what one event or frame may hold. Input past them is refused.
+const (
+	MaxNameBytes   = 256
+	MaxStateBytes  = 16 << 10
+	MaxStamps      = 4096
+	MaxFrameEvents = 1024
+	MaxFrameBytes  = 4 << 20
+	// MaxTime bounds readings and offsets (the year 2116), so that the
+	// difference of two of them never overflows.
+	MaxTime = 1<<62 - 1
+)
+
+// HLC is a hybrid logical clock stamp. The zero value means "not given".
+type HLC struct {
+	L int64
+	C uint64
+}
+
+// Less reports whether h orders strictly before o.
+func (h HLC) Less(o HLC) bool { return h.L < o.L || h.L == o.L && h.C < o.C }
+
+// IsZero reports whether no stamp was given.
+func (h HLC) IsZero() bool { return h == HLC{} }
+
+// HLCGrain is the step, in nanoseconds, to which the SDK rounds L up.
+// A frame stores such an L in one byte. Any other L is legal and costs more.
+const HLCGrain = 1 << 14
+
+// Stream names one incarnation of one process.
+type Stream struct {
+	Process     string
+	Incarnation uint64
+}
+
+// Stamp names the sender's event at or after which a message left.
+type Stamp struct {
+	Stream
+	Seq uint64
+	// Full says that Time and HLC are given. The SDK leaves them out while the
+	// sender's events are being saved promptly, since the named event has both.
+	Full bool
+	Time int64
+	HLC  HLC
+}
+
+// Range is a closed range of nanoseconds.
+type Range struct{ Lo, Hi int64 }
+
+// Width is the length of the range.
+func (r Range) Width() int64 { return r.Hi - r.Lo }
+
+// Mid is the middle of the range.
+func (r Range) Mid() int64 { return r.Lo + (r.Hi-r.Lo)/2 }
+
+// Event is one entry of a process's stream.
+type Event struct {
+	Stream
+	Seq  uint64
+	Time int64
+	HLC  HLC
+	// HasState says that State closes the open interval and opens the next.
+	HasState bool
+	State    State
+	Received []Stamp
+	// HasOffset says that Offset bounds the process's clock minus true time,
+	// from this event until the next one that gives an offset.
+	HasOffset bool
+	Offset    Range
+	// Gap says that the state is unknown since the previous event.
+	Gap bool
+	// Last seals the incarnation.
+	Last bool
+	// Step is how far the wall clock moved against the monotonic clock since
+	// the previous event, or 0 if it did not.
+	Step int64
+	// Measured holds the bounds that the cluster measured for this event.
+	Measured Measurement
+}

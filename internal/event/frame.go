@@ -1,0 +1,58 @@
+package event
+
+// Frame holds consecutive events of one stream. Its body is written once, by
+// an Encoder, and reaches the disk unchanged; the wire and log formats, which
+// carry the version, each write the other fields in their own way.
+type Frame struct {
+	Stream
+	// Seq is the first event's number, and Count the number of events.
+	Seq   uint64
+	Count int
+	// Key says that the body decodes on its own. Any other frame continues the
+	// stream's previous frame. A stream starts with a key frame.
+	Key      bool
+	Body     []byte
+	Measured Measurement
+}
+
+// An encoder starts a key frame once this many events or frames have followed
+// the last one. Reading an old event costs decoding from its key frame.
+const (
+	KeyEvents = 512
+	KeyFrames = 32
+)
+
+// An event in a body is a head byte, an optional byte of rare flags, the time,
+// the HLC, the optional parts in the order of their flags, and the stamps.
+const (
+	headState = 1 << 0
+	headRare  = 1 << 1
+	// Bits 2 to 4 hold the stamp count, and bits 5 to 7 the HLC counter.
+	// The value headSpill in either says that a varint follows.
+	headStampShift   = 2
+	headCounterShift = 5
+	headSpill        = 7
+)
+
+const (
+	rareShape = 1 << iota
+	rareGap
+	rareLast
+	rareOffset
+	rareStep
+	rareNoHLC
+	rareFineHLC
+)
+
+// A stamp is one byte: the sender's slot in the top five bits, and how far its
+// seq rose in the low three. Slot stampSpill says that both follow as varints,
+// and the low bits are then flags.
+const (
+	stampSpill   = 31
+	stampMaxRise = 7
+	stampNewPeer = 1 << 0
+	stampFull    = 1 << 1
+)
+
+// maxPeers bounds the senders named between two key frames.
+const maxPeers = 1 << 20

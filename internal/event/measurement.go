@@ -1,0 +1,29 @@
+package event
+
+// MaxBounds is the most references that one measurement names: three reference
+// nodes, and the node that received the frame.
+const MaxBounds = 4
+
+// Bound limits a process's clock minus a reference clock.
+type Bound struct {
+	// Ref names one node's monotonic clock in one boot. It is never 0.
+	Ref uint64
+	Range
+}
+
+// Measurement is what the traffic showed about a process's clock. It holds for
+// every event of one frame: an event read at t happened while the reference
+// read between t-Hi and t-Lo. Only bounds with equal Ref may be compared.
+type Measurement struct {
+	// N is the number of Bounds in use; 0 means that nothing was measured.
+	// Unused Bounds are zero, so that measurements compare with ==.
+	N      int
+	Bounds [MaxBounds]Bound
+	// Wall is the cluster's wall time (the median of the reference nodes)
+	// minus the reference of Bounds[0]. It only labels verdicts.
+	Wall int64
+	// Acked is the highest seq whose acknowledgement the process had received
+	// before the frame's first event. The bounds are then independent evidence
+	// about the clock after that event.
+	Acked uint64
+}
