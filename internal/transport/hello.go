@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+)
+
+const (
+	// peerMark starts a peer's connection. A line of JSON follows each way.
+	peerMark = 0xF5
+	// version numbers everything that peers say to each other.
+	version = 1
+	// maxLine bounds a hello or a welcome.
+	maxLine = 1024
+	// dialTimeout bounds connecting and greeting together.
+	dialTimeout = 2 * time.Second
+)
+
+// ErrRefused marks a peer that answered and declined.
+var ErrRefused = errors.New("refused")
+
+type hello struct {
+	Version int    `json:"version"`
+	Cluster uint64 `json:"cluster"`
+	From    string `json:"from"`
+	To      string `json:"to"`
+	Service string `json:"service"`
+}
+
+type welcome struct {
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Dial opens a connection of its own to a service of the peer at addr.
+func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(p.cfg.Via[addr], addr))
+	if err != nil {
+		return nil, err
+	}
+	conn := raw
+	if p.cfg.PeerTLS != nil {
+		config := p.cfg.PeerTLS.Clone()
+		host, _, _ := net.SplitHostPort(addr)
+		config.ServerName = cmp.Or(config.ServerName, host)
+		conn = tls.Client(raw, config)
+	}
+	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	err = greet(conn, hello{version, p.cfg.Cluster(), p.cfg.Self, addr, service})
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = raw.Close()
+		return nil, fmt.Errorf("peer %s: %w", addr, err)
+	}
+	return conn, nil
+}
+
+func greet(conn net.Conn, h hello) error {
+	if err := writeLine(conn, h, peerMark); err != nil {
+		return err
+	}
+	var w welcome
+	if err := readLine(conn, &w); err != nil {
+		return err
+	}
+	if w.Refusal != "" {
+		return fmt.Errorf("%w: %s", ErrRefused, w.Refusal)
+	}
+	return nil
+}
+
+// answerHello reads a peer's hello, answers it, and returns the service.
+func (p *Port) answerHello(conn net.Conn) (*inbox, error) {
+	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+		return nil, err
+	}
+	var h hello
+	if err := readLine(conn, &h); err != nil {
+		return nil, err
+	}
+	refusal := p.judge(conn, h)
+	if err := writeLine(conn, welcome{refusal}); err != nil {
+		return nil, err
+	}
+	if refusal != "" {
+		return nil, errors.New(refusal)
+	}
+	return p.offered(h.Service), nil
+}
+
+// judge says why a hello is refused, or nothing.
+func (p *Port) judge(conn net.Conn, h hello) string {
+	secure, isTLS := conn.(*rewoundTLS)
+	switch cluster := p.cfg.Cluster(); {
+	case isTLS && !p.cfg.IsPeer(secure.ConnectionState()):
+		return "the caller has no certificate of this cluster's nodes"
+	case h.Version != version:
+		return fmt.Sprintf("this node speaks peer protocol %d, not %d", version, h.Version)
+	case cluster != 0 && h.Cluster != 0 && cluster != h.Cluster:
+		return fmt.Sprintf("this node belongs to cluster %016x, and the caller's data to cluster %016x", cluster, h.Cluster)
+	case h.To != p.cfg.Self:
+		return fmt.Sprintf("this node advertises %s; list it under that address", p.cfg.Self)
+	case p.offered(h.Service) == nil:
+		return "this node does not offer that service"
+	}
+	return ""
+}
+
+func writeLine(w io.Writer, v any, prefix ...byte) error {
+	line, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	_, err = w.Write(append(append(prefix, line...), '\n'))
+	return err
+}
+
+// readLine reads byte by byte, since what follows belongs to the service.
+func readLine(r io.Reader, v any) error {
+	line := make([]byte, maxLine)
+	for n := range line {
+		if _, err := io.ReadFull(r, line[n:n+1]); err != nil {
+			return err
+		}
+		if line[n] == '\n' {
+			return json.Unmarshal(line[:n], v)
+		}
+	}
+	return errors.New("the greeting is too long")
+}

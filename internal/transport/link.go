@@ -1,0 +1,185 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// MaxQueued bounds the bytes that wait on one link, and so one message.
+	MaxQueued = 64 << 20
+	// keptBuffer is the most that an idle buffer holds on to after a burst.
+	keptBuffer = 2 << 20
+	// The receiver writes a byte every pulse. A link that hears none for
+	// pulseTimeout dials again, since TCP alone may take minutes to notice.
+	pulse        = 250 * time.Millisecond
+	pulseTimeout = 2 * time.Second
+	// The pause between dials doubles from the first value to the second.
+	firstRedial = 10 * time.Millisecond
+	lastRedial  = 160 * time.Millisecond
+)
+
+// Link sends messages to one peer, in order, and reconnects by itself. It drops
+// messages while the peer is unreachable or too far behind.
+type Link struct {
+	port          *Port
+	addr, service string
+	wake          chan struct{}
+
+	mu      sync.Mutex
+	queue   []byte
+	up      bool
+	dropped uint64
+}
+
+// NewLink prepares a link to a service of the peer at addr.
+func (p *Port) NewLink(addr, service string) *Link {
+	return &Link{port: p, addr: addr, service: service, wake: make(chan struct{}, 1)}
+}
+
+// Send copies the message and reports whether it was queued. It never blocks.
+func (l *Link) Send(message []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.up || len(l.queue)+len(message) > MaxQueued {
+		l.dropped++
+		return false
+	}
+	l.queue = append(binary.BigEndian.AppendUint32(l.queue, uint32(len(message))), message...)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// LinkState is a link's health at one moment.
+type LinkState struct {
+	Up bool
+	// Queued counts bytes, and Dropped messages.
+	Queued  int
+	Dropped uint64
+}
+
+// State returns the link's health.
+func (l *Link) State() LinkState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return LinkState{l.up, len(l.queue), l.dropped}
+}
+
+// Run keeps the link connected until ctx ends. It calls broken each time an
+// established connection is lost, which a killed peer causes at once.
+func (l *Link) Run(ctx context.Context, broken func()) {
+	log := l.port.cfg.Log.With("peer", l.addr)
+	pause, refusal := firstRedial, ""
+	for ctx.Err() == nil {
+		conn, err := l.port.Dial(ctx, l.addr, l.service)
+		if err == nil {
+			pause, refusal = firstRedial, ""
+			if err = l.carry(ctx, conn); ctx.Err() == nil {
+				broken()
+				log.Warn("lost the link to a peer", "error", err)
+			}
+		} else if errors.Is(err, ErrRefused) && err.Error() != refusal {
+			refusal = err.Error()
+			log.Error("a peer turns this node away", "error", err)
+		}
+		select {
+		case <-time.After(pause):
+			pause = min(2*pause, lastRedial)
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *Link) setUp(up bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.up, l.queue = up, nil
+}
+
+// carry writes the queue to conn until either fails.
+func (l *Link) carry(ctx context.Context, conn net.Conn) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	go func() { fail(awaitSilence(conn)) }()
+	l.setUp(true)
+	defer l.setUp(false)
+	var batch []byte
+	for {
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		l.mu.Lock()
+		batch, l.queue = l.queue, emptied(batch)
+		l.mu.Unlock()
+		if _, err := conn.Write(batch); err != nil {
+			fail(err)
+		}
+	}
+}
+
+func emptied(b []byte) []byte {
+	if cap(b) > keptBuffer {
+		return nil
+	}
+	return b[:0]
+}
+
+// awaitSilence returns when the receiver's pulses stop.
+func awaitSilence(conn net.Conn) error {
+	for b := make([]byte, 64); ; {
+		if err := conn.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
+			return err
+		}
+		if _, err := conn.Read(b); err != nil {
+			return err
+		}
+	}
+}
+
+// Receive reads the far end of a Link until it fails. A message is valid only
+// during the call to deliver. The caller closes conn.
+func Receive(conn net.Conn, deliver func(message []byte)) error {
+	go func() {
+		for range time.Tick(pulse) {
+			if _, err := conn.Write([]byte{0}); err != nil {
+				return
+			}
+		}
+	}()
+	return readMessages(bufio.NewReaderSize(conn, 256<<10), deliver)
+}
+
+func readMessages(r io.Reader, deliver func(message []byte)) error {
+	var (
+		head    [4]byte
+		message []byte
+	)
+	for {
+		if _, err := io.ReadFull(r, head[:]); err != nil {
+			return err
+		}
+		size := int(binary.BigEndian.Uint32(head[:]))
+		if size < 0 || size > MaxQueued {
+			return fmt.Errorf("a message has %d bytes; the limit is %d", size, MaxQueued)
+		}
+		message = slices.Grow(emptied(message), size)[:size]
+		if _, err := io.ReadFull(r, message); err != nil {
+			return err
+		}
+		deliver(message)
+	}
+}
