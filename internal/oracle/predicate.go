@@ -1,0 +1,77 @@
+package oracle
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// predicate is a rule applied to processes, with the condition written in Go.
+type predicate struct {
+	rule      string
+	processes []string
+	// allows filters single states, and holds judges one state of each process.
+	allows func(channel int) bool
+	holds  func(channels []int) bool
+}
+
+func (p predicate) wide() bool { return p.rule == "busy" }
+
+func (p predicate) key() string { return predicateKey(p.rule, p.processes) }
+
+// predicateKey ignores the order of processes, and the relay in a rule's name.
+func predicateKey(rule string, processes []string) string {
+	rule, _, _ = strings.Cut(rule, "/via/")
+	return rule + " " + strings.Join(slices.Sorted(slices.Values(processes)), ",")
+}
+
+// group lists the processes of the `pairs` and `all` rules.
+func (x *Execution) group() []string {
+	var names []string
+	for p := range min(max(x.Processes-1, 2), 4) {
+		names = append(names, name(p))
+	}
+	return names
+}
+
+// Rules returns the execution's rules file.
+func (x *Execution) Rules() []byte {
+	var edges []string
+	for _, e := range x.edges {
+		edges = append(edges, fmt.Sprintf("[%s, %s]", name(e[0]), name(e[1])))
+	}
+	text := fmt.Appendf(nil, `epsilon: 5ms
+fold: false
+refute: %t
+topology: [%s]
+rules:
+  - {name: same, over: neighbours, when: a.channel == b.channel}
+`, !x.NoRefute, strings.Join(edges, ", "))
+	if x.Wide {
+		text = fmt.Appendf(text, `  - {name: next, over: pairs, processes: [%[1]s], when: a.channel == 2 * b.channel}
+  - {name: busy, over: all, processes: [%[1]s], when: p.channel %% 2 == 1}
+`, strings.Join(x.group(), ", "))
+	}
+	return text
+}
+
+func (x *Execution) listPredicates() []predicate {
+	var list []predicate
+	present := func(c int) bool { return c != noChannel }
+	for _, e := range x.edges {
+		list = append(list, predicate{"same", []string{name(e[0]), name(e[1])}, present,
+			func(c []int) bool { return c[0] == c[1] }})
+	}
+	if !x.Wide {
+		return list
+	}
+	group := x.group()
+	for i, a := range group {
+		for _, b := range group[:i] {
+			list = append(list, predicate{"next", []string{b, a}, present,
+				func(c []int) bool { return c[0] == 2*c[1] || c[1] == 2*c[0] }})
+		}
+	}
+	return append(list, predicate{"busy", group,
+		func(c int) bool { return c%2 == 1 }, func([]int) bool { return true }})
+}
