@@ -1,0 +1,100 @@
+package entry
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/pack"
+)
+
+// searchTemplates is how many of the newest templates a frame may rest on.
+const searchTemplates = 8
+
+// Builder writes entries. Call Start, add any items, and take Bytes. It copies
+// what it is given. The zero value is ready.
+type Builder struct {
+	b         []byte
+	templates []template
+	residue   residue
+}
+
+// Start begins a new entry in new memory, since the log keeps the last one.
+func (b *Builder) Start(id ID) {
+	buf := make([]byte, 0, min(len(b.b)+len(b.b)/4, 1<<20)+64)
+	*b = Builder{b: pack.AppendUints(append(buf, Version), id.Origin, id.Number), templates: b.templates[:0]}
+}
+
+// Bytes returns the entry so far.
+func (b *Builder) Bytes() []byte { return b.b }
+
+// Len is the size of the entry so far.
+func (b *Builder) Len() int { return len(b.b) }
+
+// Frame adds a frame. The handle is the stream's, or 0 to spell the stream out.
+// A memo that is not nil marks the start of a chunk copied from another shard.
+func (b *Builder) Frame(f *event.Frame, handle Handle, memo []byte) {
+	var t *template
+	if f.Measured != (event.Measurement{}) {
+		t = b.template(&f.Measured)
+	}
+	start := len(b.b)
+	flags := pack.Bit(f.Key, flagKey) | pack.Bit(handle == 0, flagNamed) | pack.Bit(memo != nil, flagMemo)
+	out := append(b.b, 0)
+	if handle == 0 {
+		out = pack.AppendUints(pack.AppendBytes(out, f.Process), f.Incarnation)
+	} else {
+		out = pack.AppendUints(out, uint64(handle))
+	}
+	out = pack.AppendUints(out, f.Seq, uint64(f.Count))
+	if t != nil {
+		var more byte
+		out, more = t.appendMeasurement(out, f)
+		flags |= more
+	}
+	if memo != nil {
+		out = pack.AppendBytes(out, memo)
+	}
+	out[start] = flags
+	b.b = pack.AppendBytes(out, f.Body)
+}
+
+// template returns one that suits m, writing it if need be. A residue seen twice
+// running is taken to be the new normal, and gets a template of its own.
+func (b *Builder) template(m *event.Measurement) *template {
+	recent := b.templates[max(0, len(b.templates)-searchTemplates):]
+	for i := range slices.Backward(recent) {
+		if t := &recent[i]; t.sameRefs(m) {
+			_, rest := t.diff(m)
+			settled := rest != residue{} && rest == b.residue
+			if b.residue = rest; settled {
+				break
+			}
+			return t
+		}
+	}
+	b.templates = append(b.templates, template{len(b.b), *m})
+	t := &b.templates[len(b.templates)-1]
+	t.N = min(max(t.N, 0), event.MaxBounds)
+	b.b = t.append(b.b)
+	return t
+}
+
+// Tick adds a tick.
+func (b *Builder) Tick(t Tick) {
+	b.b = pack.AppendUints(append(b.b, tagTick), uint64(t.Elapsed), uint64(t.Retain), t.Disk)
+}
+
+// Rules adds a version of the rules.
+func (b *Builder) Rules(r Rules) { b.b = r.Append(append(b.b, tagRules)) }
+
+// Append appends the form that ReadRules reads.
+func (r *Rules) Append(b []byte) []byte {
+	b = pack.AppendInts(pack.AppendUints(b, r.Version), r.From)
+	return pack.AppendBytes(pack.AppendBytes(b, r.Source), r.Placement)
+}
+
+// Put adds a write to the replicated store.
+func (b *Builder) Put(p Put) {
+	b.b = pack.AppendBytes(append(b.b, tagPut), p.Key)
+	b.b = pack.AppendUints(pack.AppendBytes(b.b, p.Value), p.IfVersion)
+}

@@ -1,0 +1,122 @@
+package entry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/pack"
+)
+
+// Decoder reads an entry's items. The zero value is ready for Open.
+type Decoder struct {
+	ID ID
+
+	size      int
+	r         pack.Reader
+	templates []template
+	frame     Frame
+	tick      Tick
+}
+
+// Open starts on an entry. The items share its memory.
+func (d *Decoder) Open(data []byte) error {
+	d.size, d.r, d.templates = len(data), pack.NewReader(data), d.templates[:0]
+	if version := d.r.Byte(); version != Version {
+		return fmt.Errorf("the entry has format %d, and this program reads format %d", version, Version)
+	}
+	d.ID = ID{d.r.Uint(), d.r.Uint()}
+	return d.r.Err()
+}
+
+// Err says whether Next stopped at a malformed item.
+func (d *Decoder) Err() error { return d.r.Err() }
+
+// Next returns a *Frame, *Tick, *Rules or *Put that is valid until the next
+// call, or nil at the end.
+func (d *Decoder) Next() (item any) {
+	for r := &d.r; item == nil && r.Len() > 0; {
+		offset := d.size - r.Len()
+		switch lead := r.Byte(); lead {
+		case tagTemplate:
+			d.templates = append(d.templates, template{offset: offset})
+			d.templates[len(d.templates)-1].read(r)
+		case tagTick:
+			d.tick = Tick{time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint()}
+			item = &d.tick
+		case tagRules:
+			item = new(ReadRules(r))
+		case tagPut:
+			item = &Put{r.Text(), r.Bytes(), r.Uint()}
+		default:
+			d.frame.read(r, lead, d.findTemplate)
+			d.frame.Offset, d.frame.Size = offset, d.size-r.Len()-offset
+			item = &d.frame
+		}
+	}
+	if d.Err() != nil {
+		return nil
+	}
+	return item
+}
+
+func (d *Decoder) findTemplate(offset int) *template {
+	if last := len(d.templates) - 1; last >= 0 && d.templates[last].offset == offset {
+		return &d.templates[last]
+	}
+	i, ok := slices.BinarySearchFunc(d.templates, offset, func(t template, offset int) int { return cmp.Compare(t.offset, offset) })
+	if !ok {
+		return nil
+	}
+	return &d.templates[i]
+}
+
+// ReadRules reads what Rules.Append wrote.
+func ReadRules(r *pack.Reader) Rules {
+	return Rules{Version: r.Uint(), From: r.Int(), Source: r.Bytes(), Placement: r.Bytes()}
+}
+
+// ReadFrame decodes one frame item without the rest of its entry. If the frame
+// has a template, from must return the entry's bytes from that offset: at least
+// MaxTemplateBytes of them, or all that there are.
+func ReadFrame(item []byte, from func(offset int) []byte) (Frame, error) {
+	var f Frame
+	var t template
+	r := pack.NewReader(item)
+	f.read(&r, r.Byte(), func(offset int) *template {
+		tr := pack.NewReader(from(offset))
+		tag := tr.Byte()
+		if t.read(&tr); tag != tagTemplate || tr.Err() != nil {
+			return nil
+		}
+		return &t
+	})
+	return f, r.Err()
+}
+
+func (f *Frame) read(r *pack.Reader, flags byte, find func(offset int) *template) {
+	*f = Frame{}
+	if flags >= tagTemplate {
+		r.Fail()
+	}
+	if flags&flagNamed != 0 {
+		f.Stream = event.Stream{Process: r.Text(), Incarnation: r.Uint()}
+	} else if f.Handle = Handle(r.Uint()); f.Handle == 0 {
+		r.Fail()
+	}
+	f.Key, f.Seq, f.Count = flags&flagKey != 0, r.Uint(), int(r.Uint())
+	if flags&flagMeasured != 0 {
+		f.Template = int(r.Uint())
+		if t := find(f.Template); t != nil {
+			t.readMeasurement(r, flags, &f.Frame)
+		} else {
+			r.Fail()
+		}
+	}
+	if flags&flagMemo != 0 {
+		f.Memo = r.Bytes()
+	}
+	f.Body = r.Bytes()
+}
