@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/rules"
@@ -48,6 +49,9 @@ type Backend interface {
 	// later than everything published.
 	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64) (RulesVersion, error)
 }
+
+// QuorumTimeout is how long a request waits for the cluster before it is answered 503.
+const QuorumTimeout = 5 * time.Second
 
 // Now is the cursor that skips all verdicts decided so far.
 const Now = "now"

@@ -40,6 +40,8 @@ const (
 	keyFile         = "key.pem"
 	hashesFile      = "tokens.json"
 	tokenFile       = "token"
+	// HeaderFile holds the token as an HTTP header, for `curl -H @FILE`.
+	HeaderFile = "header"
 )
 
 // peerName is in every node's certificate. Nodes and the project's clients
@@ -179,12 +181,16 @@ func LoadClient(dir string) (Client, error) {
 // IsLoopback reports whether HOST or HOST:PORT can only mean this machine.
 // It looks up no name, because whoever owns a name can point it anywhere.
 func IsLoopback(address string) bool {
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
-		host = strings.Trim(address, "[]")
-	}
+	host := hostOf(address)
 	ip, err := netip.ParseAddr(host)
 	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
+}
+
+func hostOf(address string) string {
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		return host
+	}
+	return strings.Trim(address, "[]")
 }
 
 // ErrExposed is the refusal to listen on a network without credentials.
