@@ -72,6 +72,11 @@ func URL(address string, credentials secure.Client) string {
 	return scheme + "://" + rest
 }
 
+// SetDialer replaces the way connections are opened. Call it before any request.
+func (c *Client) SetDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	c.http.Transport.(*http.Transport).DialContext = dial
+}
+
 // Close drops idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

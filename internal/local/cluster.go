@@ -29,6 +29,8 @@ const (
 type Config struct {
 	// Binary is the skewmon program. It defaults to the running one.
 	Binary string
+	// Command is the command that runs a node. It defaults to "node".
+	Command string
 	// Dir holds a folder and a log for each node. A Dir that was used before
 	// brings back the same nodes on the same addresses.
 	Dir string
@@ -99,12 +101,26 @@ func (c *Cluster) prepare() (err error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		if err = c.choosePorts(); err == nil {
-			err = os.WriteFile(path, []byte(addressesHeader+strings.Join(c.Addresses(), "\n")+"\n"), 0o600)
+			err = c.saveAddresses()
 		}
 	case err == nil:
 		err = c.reclaimPorts(path, string(saved))
 	}
 	return err
+}
+
+func (c *Cluster) saveAddresses() error {
+	text := addressesHeader + strings.Join(c.Addresses(), "\n") + "\n"
+	return os.WriteFile(filepath.Join(c.config.Dir, addressesFile), []byte(text), 0o600)
+}
+
+// Add appends a node that is not started, and is not yet a member of the running
+// cluster. It must not be called concurrently with other methods.
+func (c *Cluster) Add() (*Node, error) {
+	if err := c.addNode(""); err != nil {
+		return nil, err
+	}
+	return c.Nodes[len(c.Nodes)-1], c.saveAddresses()
 }
 
 func (c *Cluster) choosePorts() error {

@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	config := &n.cluster.config
-	args := []string{"node", "--listen", n.Address, "--peers", strings.Join(n.cluster.Addresses(), ","), "--data", n.Dir}
+	args := []string{cmp.Or(config.Command, "node"), "--listen", n.Address, "--peers", strings.Join(n.cluster.Addresses(), ","), "--data", n.Dir}
 	if config.Rules != "" {
 		args = append(args, "--rules", config.Rules)
 	}
