@@ -1,0 +1,37 @@
+// Package ingest is a node's side of SDK connections. It reads frames, measures
+// their clocks, hands them to a Sink, and acknowledges them in bulk.
+package ingest
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+// Sink saves frames. Its methods are called from many goroutines.
+type Sink interface {
+	// Submit takes a frame without blocking, and keeps the frames of one stream
+	// in order. The frame and its body are valid only during the call. The sink
+	// calls r.Done exactly once for it, which may be before Submit returns.
+	Submit(f *event.Frame, r Receipt)
+	// Status is polled about a hundred times a second.
+	Status() Status
+}
+
+// Receipt takes the outcomes of one stream's frames.
+type Receipt interface {
+	// Done reports on the frame whose last event is lastSeq. It never blocks,
+	// and never calls the sink.
+	Done(lastSeq uint64, o wire.Outcome)
+}
+
+// Status is what clients are told about the node.
+type Status struct {
+	// Ready says that the node has caught up and hears from a leader. Clients
+	// leave a node that is not ready as soon as they find one that is.
+	Ready bool
+	// Epsilon and MaxDrift come from the rules. They are 0 until those are known.
+	Epsilon  time.Duration
+	MaxDrift float64
+}

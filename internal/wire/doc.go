@@ -1,0 +1,13 @@
+// Package wire is the protocol between the SDK and a node.
+//
+// A connection starts with Magic from the client. Then each side sends
+// messages: a four-byte little-endian length, a kind byte and a body. The client
+// sends one Hello and then batches of frames; the node sends replies.
+package wire
+
+// Magic opens a connection. Its first byte starts neither HTTP nor TLS, so one
+// port can serve all three.
+const Magic = "\xf5SDK"
+
+// Version numbers the protocol. A node refuses a Hello with any other.
+const Version = 1

@@ -1,0 +1,47 @@
+package wire
+
+import "fmt"
+
+// Code says what became of a frame.
+type Code uint8
+
+// The fates of a frame. The numbers are part of the protocol.
+const (
+	// Saved means that the frame, or an identical earlier copy, is on a quorum of disks.
+	Saved Code = iota
+	// Overloaded means that the frame was refused for lack of room.
+	Overloaded
+	// Unavailable means that there is no quorum. The frame may yet be saved.
+	Unavailable
+	// Skipped means that an earlier event of the stream is not saved.
+	Skipped
+	// Sealed means that the incarnation has ended, or a higher one has begun.
+	Sealed
+	// Conflict means that other content is saved under the frame's seq.
+	Conflict
+	// Malformed means that the frame does not decode.
+	Malformed
+	// Moved means that other nodes serve the process.
+	Moved
+)
+
+var codeNames = [...]string{"saved", "overloaded", "unavailable", "skipped", "sealed", "conflict", "malformed", "moved"}
+
+func (c Code) String() string {
+	if int(c) < len(codeNames) {
+		return codeNames[c]
+	}
+	return fmt.Sprintf("code %d", uint8(c))
+}
+
+// Outcome is a node's answer to one frame.
+type Outcome struct {
+	Code Code
+	// Incarnation is the process's newest, and NextSeq the event that it expects
+	// next. Skipped, Sealed and Conflict give them.
+	Incarnation, NextSeq uint64
+	// Nodes lists the addresses to use after Moved.
+	Nodes []string
+	// Message explains a refusal to people. It may be empty.
+	Message string
+}
