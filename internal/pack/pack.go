@@ -5,16 +5,10 @@ package pack
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 )
 
 // ErrMalformed is what Reader.Err returns after a bad read.
 var ErrMalformed = errors.New("malformed data")
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Sum extends a CRC-32C, which starts at 0, over b.
-func Sum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
 
 // AppendUints appends each number as a varint.
 func AppendUints(b []byte, xs ...uint64) []byte {
@@ -108,13 +102,19 @@ func (r *Reader) Count() int {
 	return int(n)
 }
 
-// Bytes reads what AppendBytes wrote. The result shares the reader's memory.
-func (r *Reader) Bytes() []byte {
-	n := r.Count()
+// Take reads n bytes. The result shares the reader's memory.
+func (r *Reader) Take(n uint64) []byte {
+	if n > uint64(len(r.b)) {
+		r.Fail()
+		return nil
+	}
 	s := r.b[:n:n]
 	r.b = r.b[n:]
 	return s
 }
+
+// Bytes reads what AppendBytes wrote. The result shares the reader's memory.
+func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
 
 // Text reads what AppendBytes wrote, as a string.
 func (r *Reader) Text() string { return string(r.Bytes()) }
