@@ -2,6 +2,9 @@
 package rules
 
 import (
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -16,6 +19,11 @@ const (
 	Pairs
 	All
 )
+
+var scopeNames = []string{"neighbours", "pairs", "all"}
+
+// String returns the scope as a rules file spells it.
+func (s Scope) String() string { return scopeNames[s] }
 
 // Set is one checked version of the rules. It never changes.
 type Set struct {
@@ -38,6 +46,26 @@ type Rule struct {
 	// Processes are the group's literal names, and Patterns its globs.
 	Processes []string
 	Patterns  []string
+
+	// members indexes Processes, in a rule that was parsed.
+	members map[string]bool
+}
+
+// Includes reports whether the rule's group names the process or has a pattern
+// that matches it. A neighbours rule has no group, and leaves it to the topology.
+func (r *Rule) Includes(process string) bool {
+	if r.Over == Neighbours || r.members[process] || r.members == nil && slices.Contains(r.Processes, process) {
+		return true
+	}
+	return slices.ContainsFunc(r.Patterns, func(pattern string) bool {
+		matched, _ := matchGlob(pattern, process)
+		return matched
+	})
+}
+
+// matchGlob is path.Match, except that a slash is an ordinary character.
+func matchGlob(pattern, name string) (bool, error) {
+	return path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(name, "/", "\x00"))
 }
 
 // Class is what a state says about a rule on its own.

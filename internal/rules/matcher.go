@@ -1,0 +1,169 @@
+package rules
+
+import (
+	"errors"
+	"strings"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// firstHash is the lowest class that is neither Never nor Wild.
+const firstHash = 2
+
+func hashClass(h uint64) Class { return firstHash + Class(h%(1<<16-firstHash)) }
+
+// matcher answers from the lowered condition where that is sure, and asks CEL
+// for the rest, so every error message is CEL's own.
+type matcher struct {
+	layouts
+	*condition
+	over Scope
+	when term
+	a, b operand
+	// unknown stands for the state that Class does not have.
+	unknown []value
+	// keys are the two sides of each equality that a match needs.
+	keys [][2]term
+	// guarded says that one state alone may make the condition false.
+	guarded bool
+	// plain says that the condition is a.field == b.field and no more.
+	plain bool
+}
+
+// NewMatcher returns an evaluator of the rule, which must be a valid one, as
+// those from Parse are.
+func (r *Rule) NewMatcher() Matcher {
+	c, problems := compile(r.When, r.Over)
+	if c == nil {
+		panic(errors.New("rules: invalid rule " + r.Name + ": " + strings.Join(problems, "; ")))
+	}
+	var l lowering
+	m := &matcher{condition: c, over: r.Over, when: l.lower(c.tree)}
+	parts := conjuncts(c.tree)
+	for _, part := range parts {
+		if x, y := equality(part); x != nil {
+			m.keys = append(m.keys, [2]term{l.lower(x), l.lower(y)})
+			m.plain = len(parts) == 1 && len(l.fields) == 1 && isField(x) && isField(y)
+		} else if !isComparison(part) || reads(part) != sideA|sideB {
+			m.guarded = true
+		}
+	}
+	m.layouts = layouts{fields: l.fields, cache: map[string][]column{}}
+	m.a, m.b, m.unknown = m.newOperand(absent), m.newOperand(absent), m.newOperand(unsure).slots
+	return m
+}
+
+// equality returns the sides of an == between something of a and something of b.
+func equality(e ast.Expr) (ofA, ofB ast.Expr) {
+	switch args := arguments(e, operators.Equals); {
+	case args != nil && reads(args[0]) == sideA && reads(args[1]) == sideB:
+		return args[0], args[1]
+	case args != nil && reads(args[0]) == sideB && reads(args[1]) == sideA:
+		return args[1], args[0]
+	default:
+		return nil, nil
+	}
+}
+
+func isField(e ast.Expr) bool {
+	return e.Kind() == ast.SelectKind && !e.AsSelect().IsTestOnly() && e.AsSelect().Operand().Kind() == ast.IdentKind
+}
+
+func isComparison(e ast.Expr) bool {
+	_, ordering := orderings[e.AsCall().FunctionName()]
+	return ordering
+}
+
+// smallInt reads the one field of a plain condition without the general
+// machinery, if it is the state's first field and an int of one or two bytes.
+func (m *matcher) smallInt(s event.State) (n int64, ok bool) {
+	if !m.plain || s.Shape != m.a.shape || len(m.a.columns) != 1 || m.a.columns[0].kind != event.Int {
+		return 0, false
+	}
+	x := uint64(s.Values[0])
+	if x >= 0x80 {
+		x = x&0x7f | uint64(s.Values[1])<<7
+	}
+	return unzigzag(x), x < 1<<14
+}
+
+func (m *matcher) Class(s event.State) Class {
+	if n, ok := m.smallInt(s); ok {
+		return hashClass(uint64(n))
+	}
+	if m.over == All {
+		return m.classOfOne(s)
+	}
+	if !m.guarded && len(m.keys) == 0 {
+		return firstHash
+	}
+	fields := m.load(&m.a, s)
+	asA, asB := m.classAs(0, fields, m.unknown), m.classAs(1, m.unknown, fields)
+	switch {
+	case asA == asB || asB == Never:
+		return asA
+	case asA == Never:
+		return asB
+	default:
+		return Wild
+	}
+}
+
+// classAs is the class of a state that plays one side, with the other unknown.
+func (m *matcher) classAs(side int, a, b []value) Class {
+	if m.guarded && is(m.when(a, b), false) {
+		return Never
+	}
+	var h uint64
+	for _, key := range m.keys {
+		v := key[side](a, b)
+		if v.Kind >= unsure {
+			return Wild
+		}
+		h = h*0x9e3779b97f4a7c15 + hash(v)
+	}
+	return hashClass(h)
+}
+
+func (m *matcher) classOfOne(s event.State) Class {
+	switch holds, err := m.One(s); {
+	case err != nil:
+		return Wild
+	case holds:
+		return firstHash
+	default:
+		return Never
+	}
+}
+
+func (m *matcher) Pair(a, b event.State) (bool, error) {
+	if x, ok := m.smallInt(a); ok {
+		if y, ok := m.smallInt(b); ok {
+			return x == y, nil
+		}
+	}
+	x, y := m.load(&m.a, a), m.load(&m.b, b)
+	holds, err := m.decide(m.when(x, y), a, b)
+	if holds {
+		return true, nil
+	}
+	holds, reverseErr := m.decide(m.when(y, x), b, a)
+	if holds || err == nil {
+		return holds, reverseErr
+	}
+	return false, err
+}
+
+func (m *matcher) One(p event.State) (bool, error) {
+	return m.decide(m.when(m.load(&m.a, p), m.unknown), p, event.State{})
+}
+
+func (m *matcher) decide(lowered value, a, b event.State) (bool, error) {
+	if lowered.Kind == event.Bool {
+		return lowered.Bits != 0, nil
+	}
+	return m.eval(a, b)
+}

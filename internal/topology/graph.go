@@ -1,0 +1,82 @@
+// Package topology reads and generates the graphs that say which processes are
+// neighbours.
+package topology
+
+import "slices"
+
+// Graph is an undirected graph with no self-loops and no repeated edges.
+type Graph struct {
+	// Names holds each node's process name.
+	Names []string
+	// Neighbours lists, in rising order, the nodes next to each node.
+	Neighbours [][]int
+}
+
+// FromEdges numbers the nodes in order of first appearance. It drops self-loops
+// and repeats.
+func FromEdges(edges [][2]string) Graph {
+	var g Graph
+	index := map[string]int{}
+	node := func(name string) int {
+		i, ok := index[name]
+		if !ok {
+			i = len(g.Names)
+			index[name] = i
+			g.Names, g.Neighbours = append(g.Names, name), append(g.Neighbours, nil)
+		}
+		return i
+	}
+	for _, e := range edges {
+		if e[0] != e[1] {
+			g.link(node(e[0]), node(e[1]))
+		}
+	}
+	return g.tidy()
+}
+
+// Edges lists each edge once, by name, with the lower-numbered node first.
+func (g Graph) Edges() [][2]string {
+	var edges [][2]string
+	for i, neighbours := range g.Neighbours {
+		for _, j := range neighbours {
+			if i < j {
+				edges = append(edges, [2]string{g.Names[i], g.Names[j]})
+			}
+		}
+	}
+	return edges
+}
+
+// MaxDegree is the most neighbours that any node has.
+func (g Graph) MaxDegree() (degree int) {
+	for _, neighbours := range g.Neighbours {
+		degree = max(degree, len(neighbours))
+	}
+	return degree
+}
+
+func (g *Graph) link(i, j int) {
+	if i != j {
+		g.Neighbours[i], g.Neighbours[j] = append(g.Neighbours[i], j), append(g.Neighbours[j], i)
+	}
+}
+
+func (g Graph) tidy() Graph {
+	for i, neighbours := range g.Neighbours {
+		slices.Sort(neighbours)
+		g.Neighbours[i] = slices.Compact(neighbours)
+	}
+	return g
+}
+
+// Distinct removes self-loops and repeats, either way round, in place. Each
+// edge keeps the position and direction of its first mention.
+func Distinct(edges [][2]string) [][2]string {
+	seen := make(map[[2]string]struct{}, len(edges))
+	return slices.DeleteFunc(edges, func(e [2]string) bool {
+		key := [2]string{min(e[0], e[1]), max(e[0], e[1])}
+		_, repeated := seen[key]
+		seen[key] = struct{}{}
+		return repeated || e[0] == e[1]
+	})
+}

@@ -1,0 +1,157 @@
+package topology
+
+import (
+	"encoding/csv"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// row is a line of an edge list or a CSV file, split into cells.
+type row struct {
+	line
+	cells []string
+}
+
+// headRows is how far down a header may stand, under a spreadsheet's titles.
+const headRows = 6
+
+var (
+	// heading matches the usual names of the two columns of an edge.
+	heading = regexp.MustCompile(`(?i)^(?:(?:source|src|from|target|dst|dest|destination|to|left|right|first|second|` +
+		`node|vertex|tower|cell|site|host|process|neighbou?r|peer|endpoint|name)(?:[ _.-]?(?:[ab12]|id|name))?[ _.-]?){1,2}$`)
+	trailingComment = regexp.MustCompile(`\s#(\s.*)?$`)
+	weight          = regexp.MustCompile(`^([-+]?[0-9][0-9.,]*([eE][-+]?[0-9]+)?|\{\})$`)
+)
+
+func readTable(lines []line) ([][2]string, error) {
+	rows, err := split(lines)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	body, columns, width := dropHeader(rows)
+	if width == 0 {
+		if err := checkHeadless(rows); err != nil {
+			return nil, err
+		}
+	}
+	edges := make([][2]string, len(body))
+	for i, r := range body {
+		switch {
+		case len(r.cells) <= columns[1]:
+			return nil, r.errorf("expected two process names, but found %q", r.text)
+		case width > 0 && len(r.cells) > width:
+			return nil, r.errorf("there are %d values under %d headings: quote a name that holds the separator", len(r.cells), width)
+		}
+		if edges[i], err = r.edge(r.cells[columns[0]], r.cells[columns[1]]); err != nil {
+			return nil, err
+		}
+	}
+	return edges, nil
+}
+
+// separator picks the character that most lines hold, or else a space.
+func separator(lines []line) rune {
+	for _, c := range "\t;,|" {
+		count := 0
+		for _, l := range lines {
+			if strings.ContainsRune(strings.TrimSpace(l.text), c) {
+				count++
+			}
+		}
+		if 2*count > len(lines) {
+			return c
+		}
+	}
+	return ' '
+}
+
+func split(lines []line) ([]row, error) {
+	for i, l := range lines {
+		if strings.Contains(l.text, "#") && !strings.Contains(l.text, `"`) {
+			lines[i].text = trailingComment.ReplaceAllString(l.text, "")
+		}
+	}
+	sep := separator(lines)
+	rows := make([]row, 0, len(lines))
+	for _, l := range lines {
+		cells, err := splitCells(l.text, sep)
+		if err != nil {
+			return nil, l.errorf("the quotes in %q do not match", l.text)
+		}
+		for i := range cells {
+			cells[i] = strings.TrimSpace(cells[i])
+		}
+		for len(cells) > 0 && cells[len(cells)-1] == "" {
+			cells = cells[:len(cells)-1]
+		}
+		if len(cells) > 0 && !strings.HasPrefix(l.text, "sep=") {
+			rows = append(rows, row{l, cells})
+		}
+	}
+	return rows, nil
+}
+
+func splitCells(text string, sep rune) ([]string, error) {
+	switch {
+	case strings.Contains(text, `"`):
+		r := csv.NewReader(strings.NewReader(text))
+		r.Comma, r.TrimLeadingSpace = sep, sep != '\t'
+		return r.Read()
+	case sep == ' ' || sep == '\t' && !strings.Contains(text, "\t"):
+		return strings.Fields(text), nil
+	default:
+		return strings.Split(text, string(sep)), nil
+	}
+}
+
+// dropHeader finds a header, and the two columns that it names. The width is 0
+// if there is none.
+func dropHeader(rows []row) (body []row, columns [2]int, width int) {
+	for i, r := range rows[:min(len(rows), headRows)] {
+		var named []int
+		for c, cell := range r.cells {
+			if heading.MatchString(cell) {
+				named = append(named, c)
+			}
+		}
+		if len(named) >= 2 && !namesProcesses(r.cells[named[0]], r.cells[named[1]], rows[i+1:]) {
+			return rows[i+1:], [2]int(named), len(r.cells)
+		}
+		if len(r.cells) == 2 && !strings.Contains(r.cells[0]+r.cells[1], " ") && r.cells[0] != "" && !strings.HasSuffix(r.cells[0], ":") {
+			break // an edge, not a title
+		}
+	}
+	return rows, [2]int{0, 1}, 0
+}
+
+// namesProcesses tells "node1 node2" the edge from "node1 node2" the header: an
+// edge is followed by nothing, or by names like its own.
+func namesProcesses(a, b string, rest []row) bool {
+	stem := func(s string) string { return strings.TrimRight(s, "0123456789") }
+	return len(rest) == 0 || slices.ContainsFunc(rest, func(r row) bool {
+		return slices.ContainsFunc(r.cells, func(cell string) bool {
+			return cell == a || cell == b || stem(a) != a && stem(cell) == stem(a) ||
+				len(cell) == len(a) && stem(a) == a && cell[:len(a)-1] == a[:len(a)-1] && a[:len(a)-1] == b[:len(b)-1]
+		})
+	})
+}
+
+// checkHeadless refuses the tables whose meaning would be a guess.
+func checkHeadless(rows []row) error {
+	weighted := !slices.ContainsFunc(rows, func(r row) bool { return len(r.cells) != 3 || !weight.MatchString(r.cells[2]) })
+	numbered := func(r row) bool { return strings.ContainsAny(strings.Join(r.cells, ""), "0123456789") }
+	if first, rest := rows[0], rows[1:]; len(first.cells) >= 2 && len(rest) >= 2 && !numbered(first) &&
+		!slices.ContainsFunc(rest, func(r row) bool {
+			return !numbered(r) || slices.Contains(r.cells, first.cells[0]) || slices.Contains(r.cells, first.cells[1])
+		}) {
+		return first.errorf("%q may be a header or an edge: put # before a header, or move an edge further down", first.text)
+	}
+	for _, r := range rows {
+		if len(r.cells) > 2 && !weighted {
+			return r.errorf(`expected two process names, but found %d values in %q: write one edge on each line, quote names that hold spaces, `+
+				`and head other columns with a row such as "source,target,note"`, len(r.cells), r.text)
+		}
+	}
+	return nil
+}

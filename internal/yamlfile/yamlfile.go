@@ -1,0 +1,220 @@
+// Package yamlfile reads the YAML files that people write. It goes on after a
+// mistake, so that one run lists them all, each with its line.
+package yamlfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// Node is one value of the file.
+type Node = yaml.Node
+
+// Mistake is one thing wrong with a file.
+type Mistake struct {
+	Line    int    `json:"line"`
+	Message string `json:"message"`
+}
+
+// Mistakes lists what is wrong with a file, by line.
+type Mistakes []Mistake
+
+// maxShown keeps the message for a thoroughly wrong file readable.
+const maxShown = 100
+
+func (m Mistakes) Error() string {
+	var lines []string
+	for _, mistake := range m[:min(len(m), maxShown)] {
+		lines = append(lines, fmt.Sprintf("line %d: %s", mistake.Line, mistake.Message))
+	}
+	if len(m) == 1 {
+		return lines[0]
+	}
+	if len(m) > maxShown {
+		lines = append(lines, fmt.Sprintf("and %d more", len(m)-maxShown))
+	}
+	return fmt.Sprintf("%d mistakes\n  %s", len(m), strings.Join(lines, "\n  "))
+}
+
+// Reader collects the mistakes of one file. The zero value is ready.
+type Reader struct{ mistakes Mistakes }
+
+// Root parses src and returns its one document.
+func Root(src []byte) (*Node, error) {
+	var documents []Node
+	if err := yaml.Load(src, &documents, yaml.WithAllDocuments(), yaml.WithUniqueKeys(false)); err != nil {
+		return nil, syntaxMistake(err)
+	}
+	documents = slices.DeleteFunc(documents, func(d Node) bool { return len(d.Content) == 0 || d.Content[0].ShortTag() == "!!null" })
+	switch len(documents) {
+	case 0:
+		return nil, Mistakes{{1, "the file is empty"}}
+	case 1:
+		return documents[0].Content[0], nil
+	default:
+		return nil, Mistakes{{documents[1].Line, "a second YAML document starts here; the file must hold one"}}
+	}
+}
+
+func syntaxMistake(err error) error {
+	if load, ok := errors.AsType[*yaml.LoadError](err); ok {
+		return Mistakes{{max(load.Mark.Line, 1), "this is not valid YAML: " + load.Message}}
+	}
+	return fmt.Errorf("this is not valid YAML: %w", err)
+}
+
+// Fail records a mistake at n.
+func (r *Reader) Fail(n *Node, format string, args ...any) {
+	r.mistakes = append(r.mistakes, Mistake{n.Line, fmt.Sprintf(format, args...)})
+}
+
+// Err returns the Mistakes so far, or nil.
+func (r *Reader) Err() error {
+	if len(r.mistakes) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(r.mistakes, func(a, b Mistake) int { return cmp.Compare(a.Line, b.Line) })
+	return r.mistakes
+}
+
+func resolve(n *Node) *Node {
+	if n.Kind == yaml.AliasNode {
+		return n.Alias
+	}
+	return n
+}
+
+// IsList reports whether n is a list.
+func IsList(n *Node) bool { return resolve(n).Kind == yaml.SequenceNode }
+
+// Keys says how to read each key of a mapping.
+type Keys map[string]func(*Node)
+
+// Mapping reads n, which messages call what, in the file's order. It refuses
+// unknown, repeated and missing keys, and returns the values that it found.
+func (r *Reader) Mapping(n *Node, what string, keys Keys, required ...string) map[string]*Node {
+	found := map[string]*Node{}
+	ok := r.Entries(n, what, func(key, value *Node) {
+		if read := keys[key.Value]; read != nil {
+			found[key.Value] = value
+			read(value)
+			return
+		}
+		r.Fail(key, "%s has no key %q; its keys are %s", what, key.Value, strings.Join(slices.Sorted(maps.Keys(keys)), ", "))
+	})
+	for _, key := range required {
+		if ok && found[key] == nil {
+			r.Fail(n, "%s needs %q", what, key)
+		}
+	}
+	return found
+}
+
+// Entries visits a mapping with any keys, and reports whether n is a mapping.
+func (r *Reader) Entries(n *Node, what string, visit func(key, value *Node)) bool {
+	if n = resolve(n); n.Kind != yaml.MappingNode {
+		r.Fail(n, "%s must be a mapping, written as key: value", what)
+		return false
+	}
+	seen := map[string]int{}
+	for pair := range slices.Chunk(n.Content, 2) {
+		key := pair[0]
+		if line, repeated := seen[key.Value]; repeated {
+			r.Fail(key, "%q was already given on line %d", key.Value, line)
+			continue
+		}
+		seen[key.Value] = key.Line
+		visit(key, resolve(pair[1]))
+	}
+	return true
+}
+
+// List returns the items of n.
+func (r *Reader) List(n *Node, what string) []*Node {
+	if !IsList(n) {
+		r.Fail(n, "%s must be a list", what)
+		return nil
+	}
+	return resolve(n).Content
+}
+
+// Text returns a single value as it is written, so that 007 stays 007.
+func (r *Reader) Text(n *Node, what string) (text string, ok bool) {
+	switch v := resolve(n); {
+	case v.Kind == yaml.ScalarNode && strings.HasPrefix(v.Tag, "!") && !strings.HasPrefix(v.Tag, "!!"):
+		r.Fail(n, "%s starts with !, which YAML takes for a tag: put the value in quotes", what)
+	case v.Kind != yaml.ScalarNode:
+		r.Fail(n, "%s must be a single value", what)
+	case v.Value == "":
+		r.Fail(n, "%s is empty", what)
+	default:
+		return v.Value, true
+	}
+	return "", false
+}
+
+// String reads a single value into to.
+func (r *Reader) String(what string, to *string) func(*Node) {
+	return func(n *Node) { *to, _ = r.Text(n, what) }
+}
+
+// Choice reads one of the options into to.
+func (r *Reader) Choice(what string, to *string, options ...string) func(*Node) {
+	return func(n *Node) {
+		if text, ok := r.Text(n, what); slices.Contains(options, text) {
+			*to = text
+		} else if ok {
+			r.Fail(n, "%s is %q, but must be one of %s", what, text, strings.Join(options, ", "))
+		}
+	}
+}
+
+// Bool reads true or false into to.
+func (r *Reader) Bool(what string, to *bool) func(*Node) {
+	return func(n *Node) {
+		if text, ok := r.Text(n, what); ok && n.Load(to) != nil {
+			r.Fail(n, "%s is %q, but must be true or false", what, text)
+		}
+	}
+}
+
+// Duration reads a time with its unit, from least to most, into to.
+func (r *Reader) Duration(what string, to *time.Duration, least, most time.Duration) func(*Node) {
+	parse := func(text string) (time.Duration, error) { return time.ParseDuration(strings.ReplaceAll(text, " ", "")) }
+	return Bounded(r, what, "a time with its unit, such as 5ms", to, least, most, parse)
+}
+
+// Int reads a whole number, from least to most, into to.
+func (r *Reader) Int(what string, to *int, least, most int) func(*Node) {
+	return Bounded(r, what, "a whole number", to, least, most, strconv.Atoi)
+}
+
+// Float reads a number, from least to most, into to.
+func (r *Reader) Float(what string, to *float64, least, most float64) func(*Node) {
+	parse := func(text string) (float64, error) { return strconv.ParseFloat(text, 64) }
+	return Bounded(r, what, "a number", to, least, most, parse)
+}
+
+// Bounded reads a value of the form that parse accepts into to.
+func Bounded[T cmp.Ordered](r *Reader, what, form string, to *T, least, most T, parse func(string) (T, error)) func(*Node) {
+	return func(n *Node) {
+		text, ok := r.Text(n, what)
+		switch value, err := parse(text); {
+		case !ok:
+		case err != nil:
+			r.Fail(n, "%s is %q, but must be %s", what, text, form)
+		case value >= least && value <= most:
+			*to = value
+		default:
+			r.Fail(n, "%s is %s, but must be from %v to %v", what, text, least, most)
+		}
+	}
+}
