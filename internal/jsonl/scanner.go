@@ -1,0 +1,238 @@
+package jsonl
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"unicode/utf8"
+)
+
+// scanner reads the JSON of one line. It exists because encoding/json is
+// several times slower, and accepts repeated keys and keys in any case. After
+// the first error it stands at the end, and every read yields a zero.
+type scanner struct {
+	b   []byte
+	at  int
+	err error
+}
+
+func (s *scanner) fail(format string, args ...any) {
+	if s.err == nil {
+		s.err = fmt.Errorf(format, args...)
+	}
+	s.at = len(s.b)
+}
+
+// unexpected reports what stands where want should.
+func (s *scanner) unexpected(want string) {
+	if s.at >= len(s.b) {
+		s.fail("the line ends where %s should follow; each JSON object must be whole, on one line", want)
+		return
+	}
+	s.fail("expected %s at column %d, but found %s", want, s.at+1, excerpt(s.b[s.at:]))
+}
+
+// excerpt quotes the start of some input for a message.
+func excerpt(b []byte) string {
+	const most = 40
+	if len(b) > most {
+		return strconv.Quote(string(b[:most])) + "..."
+	}
+	return strconv.Quote(string(b))
+}
+
+// peek skips white space and returns the next byte, or 0 at the end.
+func (s *scanner) peek() byte {
+	for ; s.at < len(s.b); s.at++ {
+		if c := s.b[s.at]; c > ' ' || c != ' ' && c != '\t' && c != '\r' && c != '\n' {
+			return c
+		}
+	}
+	return 0
+}
+
+func (s *scanner) take(c byte) bool {
+	if s.peek() != c {
+		return false
+	}
+	s.at++
+	return true
+}
+
+func (s *scanner) expect(c byte, want string) {
+	if !s.take(c) {
+		s.unexpected(want)
+	}
+}
+
+func (s *scanner) word(w string) bool {
+	if s.peek() != w[0] || !bytes.HasPrefix(s.b[s.at:], []byte(w)) {
+		return false
+	}
+	s.at += len(w)
+	return true
+}
+
+func (s *scanner) end() {
+	if s.peek(); s.at < len(s.b) {
+		s.unexpected("the end of the line")
+	}
+}
+
+// members yields each key of an object. The caller reads the value.
+func (s *scanner) members(want string) func(func([]byte) bool) {
+	return func(yield func([]byte) bool) {
+		if s.expect('{', want); s.take('}') {
+			return
+		}
+		for more := true; more; more = s.take(',') {
+			key := s.text("a key in double quotes")
+			if s.expect(':', "a colon"); s.err != nil || !yield(key) {
+				return
+			}
+		}
+		s.expect('}', "a comma or }")
+	}
+}
+
+// items yields once for each item of an array. The caller reads the item.
+func (s *scanner) items(want string) func(func() bool) {
+	return func(yield func() bool) {
+		if s.expect('[', want); s.take(']') {
+			return
+		}
+		for more := true; more; more = s.take(',') {
+			if s.err != nil || !yield() {
+				return
+			}
+		}
+		s.expect(']', "a comma or ]")
+	}
+}
+
+// text reads a string. The result may point into the line.
+func (s *scanner) text(want string) []byte {
+	s.expect('"', want)
+	for i, c := range s.b[s.at:] {
+		if c == '"' {
+			s.at += i + 1
+			return s.b[s.at-i-1 : s.at-1]
+		}
+		if c == '\\' || c < ' ' || c >= utf8.RuneSelf {
+			return s.unusualText()
+		}
+	}
+	s.at = len(s.b)
+	s.unexpected("a closing quote")
+	return nil
+}
+
+func (s *scanner) unusualText() []byte {
+	start, end := s.at-1, s.at
+	for ; end < len(s.b) && s.b[end] != '"'; end++ {
+		if s.b[end] == '\\' {
+			end++
+		}
+	}
+	s.at = min(end+1, len(s.b))
+	var text string
+	if quoted := s.b[start:s.at]; !utf8.Valid(quoted) {
+		s.fail("the string at column %d is not UTF-8", start+1)
+	} else if err := json.Unmarshal(quoted, &text); err != nil {
+		s.fail("the string at column %d is malformed: %v", start+1, err)
+	}
+	return []byte(text)
+}
+
+// number reads a JSON number, and says whether it is written as an integer.
+func (s *scanner) number(want string) (token []byte, whole bool) {
+	s.peek()
+	rest, n := s.b[s.at:], 0
+	for whole = true; n < len(rest); n++ {
+		if c := rest[n]; c == '.' || c == 'e' || c == 'E' || c == '+' || c == '-' && n > 0 {
+			whole = false
+		} else if c-'0' > 9 && c != '-' {
+			break
+		}
+	}
+	token = rest[:n]
+	if simple := whole && n > 0 && token[0] > '0'; !simple && !json.Valid(token) {
+		s.unexpected(want)
+		return nil, false
+	}
+	s.at += n
+	return token, whole
+}
+
+// digits reads a number that may be in quotes.
+func (s *scanner) digits() []byte {
+	if s.peek() == '"' {
+		return s.text("")
+	}
+	token, _ := s.number("a whole number")
+	return token
+}
+
+// parseUint is strconv.ParseUint with a short cut for what cannot overflow.
+func parseUint(b []byte) (n uint64, ok bool) {
+	if len(b) == 0 || len(b) > 19 {
+		n, err := strconv.ParseUint(string(b), 10, 64)
+		return n, err == nil
+	}
+	for _, c := range b {
+		if c -= '0'; c > 9 {
+			return 0, false
+		}
+		n = n*10 + uint64(c)
+	}
+	return n, true
+}
+
+func parseInt(b []byte) (int64, bool) {
+	if len(b) > 0 && b[0] == '-' {
+		n, ok := parseUint(b[1:])
+		return -int64(n), ok && n <= 1<<63
+	}
+	n, ok := parseUint(b)
+	return int64(n), ok && n < 1<<63
+}
+
+func (s *scanner) uint(what string, least, most uint64) uint64 {
+	token := s.digits()
+	n, ok := parseUint(token)
+	if !ok || n < least || n > most {
+		s.fail("%s is %s, but must be a whole number from %d to %d", what, excerpt(token), least, most)
+	}
+	return n
+}
+
+func (s *scanner) int(what string, least, most int64) int64 {
+	token := s.digits()
+	n, ok := parseInt(token)
+	if !ok || n < least || n > most {
+		s.fail("%s is %s, but must be a whole number from %d to %d", what, excerpt(token), least, most)
+	}
+	return n
+}
+
+func (s *scanner) bool() bool {
+	if s.word("true") {
+		return true
+	}
+	if !s.word("false") {
+		s.unexpected("true or false")
+	}
+	return false
+}
+
+// skip passes over any value.
+func (s *scanner) skip() {
+	var raw json.RawMessage
+	d := json.NewDecoder(bytes.NewReader(s.b[s.at:]))
+	if d.Decode(&raw) != nil {
+		s.unexpected("a value")
+		return
+	}
+	s.at += int(d.InputOffset())
+}
