@@ -14,7 +14,7 @@ import (
 
 const (
 	// peerMark starts a peer's connection. A line of JSON follows each way.
-	peerMark = 0xF5
+	peerMark = 0xF6
 	// version numbers everything that peers say to each other.
 	version = 1
 	// maxLine bounds a hello or a welcome.
@@ -46,12 +46,12 @@ func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	conn := raw
+	conn := p.cfg.Wrap(raw)
 	if p.cfg.PeerTLS != nil {
 		config := p.cfg.PeerTLS.Clone()
 		host, _, _ := net.SplitHostPort(addr)
 		config.ServerName = cmp.Or(config.ServerName, host)
-		conn = tls.Client(raw, config)
+		conn = tls.Client(conn, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	err = greet(conn, hello{version, p.cfg.Cluster(), p.cfg.Self, addr, service})

@@ -8,14 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 )
 
 const (
 	// MaxQueued bounds the bytes that wait on one link, and so one message.
-	MaxQueued = 64 << 20
+	MaxQueued = 32 << 20
 	// keptBuffer is the most that an idle buffer holds on to after a burst.
 	keptBuffer = 2 << 20
 	// The receiver writes a byte every pulse. A link that hears none for
@@ -45,15 +44,23 @@ func (p *Port) NewLink(addr, service string) *Link {
 	return &Link{port: p, addr: addr, service: service, wake: make(chan struct{}, 1)}
 }
 
-// Send copies the message and reports whether it was queued. It never blocks.
-func (l *Link) Send(message []byte) bool {
+// Send copies one message, given in parts, and reports whether it was queued.
+// It never blocks.
+func (l *Link) Send(head []byte, parts ...[]byte) bool {
+	size := len(head)
+	for _, part := range parts {
+		size += len(part)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.up || len(l.queue)+len(message) > MaxQueued {
+	if !l.up || len(l.queue)+size > MaxQueued {
 		l.dropped++
 		return false
 	}
-	l.queue = append(binary.BigEndian.AppendUint32(l.queue, uint32(len(message))), message...)
+	l.queue = append(binary.BigEndian.AppendUint32(l.queue, uint32(size)), head...)
+	for _, part := range parts {
+		l.queue = append(l.queue, part...)
+	}
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -150,8 +157,8 @@ func awaitSilence(conn net.Conn) error {
 	}
 }
 
-// Receive reads the far end of a Link until it fails. A message is valid only
-// during the call to deliver. The caller closes conn.
+// Receive reads the far end of a Link until it fails. Each message is in new
+// memory, which deliver may keep. The caller closes conn.
 func Receive(conn net.Conn, deliver func(message []byte)) error {
 	go func() {
 		for range time.Tick(pulse) {
@@ -164,10 +171,7 @@ func Receive(conn net.Conn, deliver func(message []byte)) error {
 }
 
 func readMessages(r io.Reader, deliver func(message []byte)) error {
-	var (
-		head    [4]byte
-		message []byte
-	)
+	var head [4]byte
 	for {
 		if _, err := io.ReadFull(r, head[:]); err != nil {
 			return err
@@ -176,7 +180,7 @@ func readMessages(r io.Reader, deliver func(message []byte)) error {
 		if size < 0 || size > MaxQueued {
 			return fmt.Errorf("a message has %d bytes; the limit is %d", size, MaxQueued)
 		}
-		message = slices.Grow(emptied(message), size)[:size]
+		message := make([]byte, size)
 		if _, err := io.ReadFull(r, message); err != nil {
 			return err
 		}

@@ -9,9 +9,6 @@ import (
 // peek returns the connection's first byte, and a connection from which that
 // byte can still be read.
 func peek(conn net.Conn) (net.Conn, byte, error) {
-	if first, ok, err := peekSocket(conn); ok {
-		return conn, first, err
-	}
 	first := make([]byte, 1)
 	if _, err := io.ReadFull(conn, first); err != nil {
 		return nil, 0, err
@@ -37,6 +34,9 @@ func (c *rewound) Read(b []byte) (int, error) {
 	c.unread = c.unread[n:]
 	return n, nil
 }
+
+// NetConn returns the connection beneath.
+func (c *rewound) NetConn() net.Conn { return c.Conn }
 
 // rewoundTLS also shows its TLS state, which net/http looks for.
 type rewoundTLS struct {

@@ -40,7 +40,9 @@ type Config struct {
 	IsPeer             func(tls.ConnectionState) bool
 	// Via maps a peer's address to another to dial in its place.
 	Via map[string]string
-	Log *slog.Logger
+	// Wrap, if set, adapts each TCP connection before anything is read from it.
+	Wrap func(net.Conn) net.Conn
+	Log  *slog.Logger
 }
 
 // Port accepts and dials a node's connections.
@@ -55,6 +57,9 @@ type Port struct {
 
 // NewPort takes over the listener. Nothing is accepted until Run.
 func NewPort(listener net.Listener, cfg Config) *Port {
+	if cfg.Wrap == nil {
+		cfg.Wrap = func(conn net.Conn) net.Conn { return conn }
+	}
 	addr := listener.Addr()
 	return &Port{cfg: cfg, listener: listener, http: newInbox(addr), sdk: newInbox(addr), services: map[string]*inbox{}}
 }
@@ -62,7 +67,7 @@ func NewPort(listener net.Listener, cfg Config) *Port {
 // HTTP yields the connections that speak HTTP.
 func (p *Port) HTTP() net.Listener { return p.http }
 
-// SDK yields the SDK's connections. Without TLS they are bare *net.TCPConn.
+// SDK yields the SDK's connections. Without TLS they are as Wrap returned them.
 func (p *Port) SDK() net.Listener { return p.sdk }
 
 // Service yields the connections on which peers asked for the named service.
@@ -136,7 +141,11 @@ func (p *Port) sort(raw net.Conn) error {
 	if err := raw.SetDeadline(time.Now().Add(greetTimeout)); err != nil {
 		return err
 	}
-	conn, first, err := peek(raw)
+	conn := p.cfg.Wrap(raw)
+	first, peeked, err := peekSocket(raw)
+	if !peeked {
+		conn, first, err = peek(conn)
+	}
 	if err != nil {
 		return err
 	}
