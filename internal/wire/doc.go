@@ -5,9 +5,9 @@
 // sends one Hello and then batches of frames; the node sends replies.
 package wire
 
-// Magic opens a connection. Its first byte starts neither HTTP nor TLS, so one
-// port can serve all three.
-const Magic = "\xf5SDK"
+// Magic opens a connection. Its first byte starts no other protocol of a node,
+// so one port can serve them all.
+const Magic = "\xf6SDK"
 
 // Version numbers the protocol. A node refuses a Hello with any other.
 const Version = 1

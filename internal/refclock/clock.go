@@ -1,0 +1,184 @@
+package refclock
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// MaxReferences is how many nodes serve as references.
+const MaxReferences = event.MaxBounds - 1
+
+// benchFor is how long a peer goes unused after its clock and ours disagreed.
+const benchFor = int64(500 * time.Millisecond)
+
+// Config describes a node's Clock.
+type Config struct {
+	// Self is the node's address, as SetReferences would name it.
+	Self string
+	// Source injects faults into the node's clocks. It may be nil.
+	Source *Source
+	// Dial opens a connection that the node at addr hands to its ServeProbes.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// Clock is a node's own reference clock, and its bounds on the others.
+// It is safe for concurrent use.
+type Clock struct {
+	cfg    Config
+	source Source
+	view   atomic.Pointer[View]
+
+	mu    sync.Mutex
+	ref   uint64
+	drift Drift
+	// epoch is the node's wall clock minus its reference clock.
+	epoch int64
+	// peers are the reference nodes, this one too if it is among them.
+	peers []*peer
+}
+
+// peer is what is known of one reference node. Its ref is 0 until it answers.
+type peer struct {
+	addr string
+	reference
+	epoch        int64
+	benchedUntil int64
+}
+
+// New returns a clock that knows no reference but itself.
+func New(cfg Config) *Clock {
+	c := &Clock{cfg: cfg, ref: newRef(), drift: NewDrift(0)}
+	if cfg.Source != nil {
+		c.source = *cfg.Source
+	}
+	c.source.base = c.source.epoch()
+	c.update(func() { c.epoch = c.source.epoch() })
+	return c
+}
+
+// newRef names a clock. Names stay exact as JSON numbers.
+func newRef() uint64 { return rand.Uint64N(1<<48) + 1 }
+
+// SetReferences names the reference nodes; only the first MaxReferences count.
+// Every node should list them in the same order, so that all put the same bound first.
+func (c *Clock) SetReferences(addrs []string) {
+	c.update(func() {
+		old := c.peers
+		c.peers = nil
+		for _, addr := range addrs[:min(len(addrs), MaxReferences)] {
+			p := &peer{addr: addr, reference: reference{own: addr == c.cfg.Self}}
+			if i := slices.IndexFunc(old, func(p *peer) bool { return p.addr == addr }); i >= 0 {
+				p = old[i]
+			}
+			c.peers = append(c.peers, p)
+		}
+	})
+}
+
+// SetMaxDrift passes on the rules' max_drift.
+func (c *Clock) SetMaxDrift(maxDrift float64) { c.update(func() { c.drift = NewDrift(maxDrift) }) }
+
+// View returns what the node knows now.
+func (c *Clock) View() *View { return c.view.Load() }
+
+// Now returns the cluster's wall time: the median of the reference nodes' wall clocks.
+func (c *Clock) Now() int64 { return c.source.monotonic(arrival.Now()) + c.View().wall }
+
+// update applies a change and publishes the view that results.
+func (c *Clock) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	v := &View{source: &c.source, drift: c.drift, wall: c.medianWall()}
+	self := reference{ref: c.ref, own: true}
+	for _, p := range c.peers {
+		if p.own {
+			v.refs = append(v.refs, self)
+		} else if p.ref != 0 && p.heardAt >= p.benchedUntil {
+			v.refs = append(v.refs, p.reference)
+		}
+	}
+	if !slices.Contains(v.refs, self) {
+		v.refs = append(v.refs, self)
+	}
+	c.view.Store(v)
+}
+
+// medianWall counts a dead reference at its last known offset, so that it still
+// outvotes a wrong clock. Until all three have been heard, the first one decides.
+func (c *Clock) medianWall() int64 {
+	walls := make([]int64, 0, MaxReferences)
+	for _, p := range c.peers {
+		if p.own {
+			walls = append(walls, c.epoch)
+		} else if p.ref != 0 {
+			walls = append(walls, p.epoch+p.estimate)
+		}
+	}
+	switch len(walls) {
+	case 0:
+		return c.epoch
+	case MaxReferences:
+		slices.Sort(walls)
+		return walls[1]
+	default:
+		return walls[0]
+	}
+}
+
+// heard takes in a probe of p, which names its clock ref.
+func (c *Clock) heard(p *peer, ref uint64, epoch int64, x exchange) {
+	c.update(func() {
+		p.epoch = epoch
+		if p.ref != ref {
+			p.ref, p.offset = ref, newOffset(x)
+			return
+		}
+		who := p.add(x, c.drift)
+		// Other nodes took this clock to be running while it stood still. Under a
+		// new name, its readings are never compared with their guesses.
+		if who == selfLags && x.left >= p.benchedUntil {
+			c.ref = newRef()
+		}
+		if who != neitherLags {
+			p.benchedUntil = x.returned + benchFor
+		}
+	})
+}
+
+// PeerStatus describes one reference node as this node sees it.
+type PeerStatus struct {
+	Address string
+	// Usable says that it answers, and that its clock keeps pace with this node's.
+	Usable bool
+	// Width is the width of the bounds on its clock.
+	Width time.Duration
+	// WallOffset is its wall clock minus the cluster's wall time.
+	WallOffset time.Duration
+}
+
+// Peers describes the reference nodes.
+func (c *Clock) Peers() []PeerStatus {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, wall := c.source.monotonic(arrival.Now()), c.medianWall()
+	list := make([]PeerStatus, len(c.peers))
+	for i, p := range c.peers {
+		list[i].Address = p.addr
+		if p.own {
+			list[i].Usable, list[i].WallOffset = true, time.Duration(c.epoch-wall)
+		} else if p.ref != 0 {
+			floor, ceiling, ok := p.at(now, c.drift)
+			list[i] = PeerStatus{p.addr, ok && p.heardAt >= p.benchedUntil, time.Duration(ceiling - floor), time.Duration(p.epoch + p.estimate - wall)}
+		}
+	}
+	return list
+}

@@ -1,0 +1,91 @@
+package refclock
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// floorLife is how long an old reading may outrank newer ones. A clock that ran
+// too fast makes old readings look better than they are, and they must age out.
+const floorLife = int64(250 * time.Millisecond)
+
+// Reading says that a reference clock has reached At.
+type Reading struct {
+	Ref uint64
+	At  int64
+}
+
+// Floors is what a client knows the reference clocks to have reached.
+// The zero value knows nothing.
+type Floors struct {
+	n     int
+	refs  [event.MaxBounds]heard
+	drift Drift
+}
+
+type heard struct {
+	ref uint64
+	// best is the reading that came with the least delay, at the instant bestAt.
+	best, bestAt int64
+	newest       int64
+}
+
+// Heard returns the floors after a reply that arrived no later than at.
+func (f *Floors) Heard(readings []Reading, at int64, drift Drift) Floors {
+	next := Floors{n: min(len(readings), event.MaxBounds), drift: drift}
+	for i, r := range readings[:next.n] {
+		h := heard{ref: r.Ref, best: r.At, bestAt: at, newest: r.At}
+		for _, old := range f.refs[:f.n] {
+			if age := at - old.bestAt; old.ref == r.Ref && age < floorLife && old.best+drift.atLeast(age) > r.At {
+				h.best, h.bestAt = old.best, old.bestAt
+			}
+		}
+		next.refs[i] = h
+	}
+	return next
+}
+
+// Floor is the least that a reference read at a frame's first event.
+type Floor struct {
+	Ref uint64
+	// Tight rests on the drift limit, and Loose does not.
+	Tight, Loose int64
+}
+
+// Evidence is a process's half of one frame's clock bounds.
+type Evidence struct {
+	N      int
+	Floors [event.MaxBounds]Floor
+	// Mono is the process's monotonic clock at the first event, and Span how far
+	// it had advanced at the last.
+	Mono, Span int64
+	// Epoch covers wall minus monotonic time at every event.
+	Epoch event.Range
+	// Acked becomes event.Measurement.Acked.
+	Acked   uint64
+	started bool
+}
+
+// Begin starts the evidence for a frame. The instant now must be read before
+// the process's clock is read for the first event.
+func (f *Floors) Begin(now int64, acked uint64) Evidence {
+	e := Evidence{N: f.n, Acked: acked}
+	for i, h := range f.refs[:f.n] {
+		e.Floors[i] = Floor{h.ref, max(h.best+f.drift.atLeast(now-h.bestAt), h.newest) - tick, h.newest - tick}
+	}
+	return e
+}
+
+// Add covers one more event. Monotonic readings must not decrease.
+func (e *Evidence) Add(wall, mono int64) {
+	epoch := wall - mono
+	if !e.started {
+		e.Mono, e.Epoch, e.started = mono, event.Range{Lo: epoch, Hi: epoch}, true
+	}
+	e.Span = mono - e.Mono
+	e.Epoch = event.Range{Lo: min(e.Epoch.Lo, epoch), Hi: max(e.Epoch.Hi, epoch)}
+}
+
+// Age is how long before the monotonic reading mono the first event happened.
+func (e *Evidence) Age(mono int64) int64 { return mono - e.Mono - tick }

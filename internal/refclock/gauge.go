@@ -1,0 +1,103 @@
+package refclock
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+const (
+	// distrustFor is how long after a process's clock last ran too fast its
+	// bounds do without the drift limit.
+	distrustFor = int64(2 * time.Second)
+	// lateBy is the extra delay from which a frame's range is re-centred.
+	lateBy = int64(100 * time.Microsecond)
+	// grain is the step to which bounds are rounded outward, so that they store compactly.
+	grain = 1024
+)
+
+// Gauge measures one stream's frames. The zero value is ready.
+//
+// It tracks the process's monotonic clock minus one reference. That offset
+// cannot rise faster than the drift limit, but may fall at any rate.
+type Gauge struct {
+	ref uint64
+	// ceiling bounded the offset when the process's monotonic clock read ceilingAt.
+	ceiling, ceilingAt int64
+	// usual is the best recent lower bound, at the node's time usualAt. It is
+	// only an estimate: it may widen a range, and never narrows one.
+	usual, usualAt int64
+	distrustUntil  int64
+}
+
+// bracket holds a frame between a floor and a ceiling of one reference.
+type bracket struct {
+	Floor
+	ceiling int64
+	wall    int64
+}
+
+// Measure bounds the clock of a frame that arrived no later than the instant
+// arrived. By the process's clock, its first event was at least age old when it left.
+func (g *Gauge) Measure(v *View, e *Evidence, age, arrived int64) event.Measurement {
+	now := v.source.monotonic(arrived)
+	var store [event.MaxBounds]bracket
+	brackets := v.brackets(store[:0], e, now)
+	if len(brackets) == 0 {
+		return event.Measurement{Acked: e.Acked}
+	}
+	age, span := v.drift.atLeast(age), v.drift.atLeast(e.Span)
+	tight := func(b bracket) event.Range {
+		return event.Range{Lo: e.Mono + age - b.ceiling, Hi: e.Mono + e.Span - span - b.Tight}
+	}
+	// excess is the time that the process counted and no reference can have.
+	var excess int64
+	for _, b := range brackets {
+		excess = max(excess, b.Tight+age-b.ceiling)
+	}
+	late, tooFast := g.track(brackets[0].Ref, tight(brackets[0]), e, now, v.drift)
+	if tooFast || excess > 0 {
+		g.distrustUntil = now + distrustFor
+	}
+	m := event.Measurement{N: len(brackets), Wall: brackets[0].wall, Acked: e.Acked}
+	for i, b := range brackets {
+		r := tight(b)
+		// A frame that was held up has a low Lo, which would drag the middle of
+		// its range down and look like skew. Raising Hi as much restores the middle.
+		r.Hi += late
+		if now < g.distrustUntil {
+			// The excess may also be time for which this node's clock stood still,
+			// while other nodes took it to be running. The range covers both.
+			r = event.Range{Lo: e.Mono - b.ceiling - 2*excess, Hi: e.Mono + e.Span - b.Loose}
+		}
+		r = event.Range{Lo: (r.Lo + e.Epoch.Lo) &^ (grain - 1), Hi: (r.Hi + e.Epoch.Hi + grain - 1) &^ (grain - 1)}
+		if !r.Valid() {
+			return event.Measurement{Acked: e.Acked}
+		}
+		m.Bounds[i] = event.Bound{Ref: b.Ref, Range: r}
+	}
+	return m
+}
+
+// track compares a frame's range with earlier ones. It returns how much later
+// than usual the frame came, and whether the offset rose faster than it may.
+func (g *Gauge) track(ref uint64, r event.Range, e *Evidence, now int64, drift Drift) (late int64, tooFast bool) {
+	if ref != g.ref {
+		*g = Gauge{ref: ref, ceiling: r.Hi, ceilingAt: e.Mono + e.Span, usual: r.Lo, usualAt: now, distrustUntil: g.distrustUntil}
+		return 0, false
+	}
+	if e.Mono < g.ceilingAt {
+		return 0, false
+	}
+	tooFast = r.Lo > g.ceiling+drift.gain(e.Mono-g.ceilingAt)
+	if last := e.Mono + e.Span; tooFast || r.Hi <= g.ceiling+drift.gain(last-g.ceilingAt) {
+		g.ceiling, g.ceilingAt = r.Hi, last
+	}
+	usual := g.usual - drift.gain(now-g.usualAt)
+	if r.Lo >= usual || r.Hi < usual {
+		g.usual, g.usualAt = r.Lo, now
+	} else if usual-r.Lo > lateBy {
+		late = usual - r.Lo
+	}
+	return late, tooFast
+}

@@ -1,0 +1,63 @@
+package refclock
+
+import "time"
+
+// peerLife is how long a reference is used after its last answer.
+const peerLife = int64(250 * time.Millisecond)
+
+// View is a node's knowledge of the reference clocks at one moment. It never changes.
+type View struct {
+	source *Source
+	drift  Drift
+	// refs are the usable references in their configured order. The node's own
+	// clock is always among them.
+	refs []reference
+	// wall is the cluster's wall time minus the node's own reference clock.
+	wall int64
+}
+
+// reference relates one reference clock to the node's own.
+type reference struct {
+	ref uint64
+	own bool
+	offset
+}
+
+// at returns the least and most that the reference can read when the node's
+// clock reads now, and false if it has been silent for too long to say.
+func (r *reference) at(now int64, drift Drift) (floor, ceiling int64, ok bool) {
+	if r.own {
+		return now, now, true
+	}
+	bounds := r.bounds(now, drift)
+	return now + bounds.Lo, now + bounds.Hi, now-r.heardAt < peerLife
+}
+
+// Drift returns the limit that the view's bounds rest on.
+func (v *View) Drift() Drift { return v.drift }
+
+// AppendReadings appends what the reference clocks have reached at the instant now.
+func (v *View) AppendReadings(readings []Reading, now int64) []Reading {
+	now = v.source.monotonic(now)
+	for i := range v.refs {
+		if floor, _, ok := v.refs[i].at(now, v.drift); ok {
+			readings = append(readings, Reading{v.refs[i].ref, floor})
+		}
+	}
+	return readings
+}
+
+// brackets appends the references that both the node and the evidence know.
+func (v *View) brackets(brackets []bracket, e *Evidence, now int64) []bracket {
+	for i := range v.refs {
+		r := &v.refs[i]
+		_, ceiling, ok := r.at(now, v.drift)
+		for _, floor := range e.Floors[:e.N] {
+			if ok && floor.Ref == r.ref {
+				brackets = append(brackets, bracket{floor, ceiling + tick, v.wall - r.estimate})
+				break
+			}
+		}
+	}
+	return brackets
+}
