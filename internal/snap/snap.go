@@ -1,0 +1,149 @@
+// Package snap saves and restores plain values with one description of them:
+// a function visits each field, and the Codec either writes or reads it.
+package snap
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// Codec writes or reads a sequence of values. After bad input it reads zeros,
+// and Close reports the error.
+type Codec struct {
+	b       []byte
+	reading bool
+	err     error
+}
+
+// Writer starts a sequence in the given format version.
+func Writer(version byte, size int) *Codec { return &Codec{b: append(make([]byte, 0, size), version)} }
+
+// Reader reads what a Writer of the same version wrote.
+func Reader(version byte, b []byte) *Codec {
+	c := &Codec{reading: true}
+	if len(b) == 0 || b[0] != version {
+		c.err = fmt.Errorf("not in format version %d", version)
+	} else {
+		c.b = b[1:]
+	}
+	return c
+}
+
+// Reading reports whether values are being read.
+func (c *Codec) Reading() bool { return c.reading }
+
+// Bytes returns what was written.
+func (c *Codec) Bytes() []byte { return c.b }
+
+// Fail stops reading.
+func (c *Codec) Fail(err error) {
+	if c.b = nil; c.err == nil {
+		c.err = err
+	}
+}
+
+// Close reports whether the input was read whole.
+func (c *Codec) Close() error {
+	if c.err == nil && len(c.b) > 0 {
+		return errMalformed
+	}
+	return c.err
+}
+
+var errMalformed = errors.New("malformed")
+
+type integer interface {
+	~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+// Ints visits integers.
+func Ints[T integer](c *Codec, values ...*T) {
+	for _, v := range values {
+		if !c.reading {
+			c.b = binary.AppendVarint(c.b, int64(*v))
+			continue
+		}
+		x, n := binary.Varint(c.b)
+		if *v = T(x); n <= 0 {
+			c.Fail(errMalformed)
+		} else {
+			c.b = c.b[n:]
+		}
+	}
+}
+
+// Near visits an integer that is usually close to base.
+func Near(c *Codec, v *int64, base int64) {
+	d := *v - base
+	Ints(c, &d)
+	*v = base + d
+}
+
+// Bools visits up to 64 flags.
+func (c *Codec) Bools(values ...*bool) {
+	var bits uint64
+	for i, v := range values {
+		if *v {
+			bits |= 1 << i
+		}
+	}
+	Ints(c, &bits)
+	for i, v := range values {
+		*v = bits>>i&1 != 0
+	}
+}
+
+// Len visits the length of something whose items take a byte or more each.
+func (c *Codec) Len(n int) int {
+	if Ints(c, &n); c.reading && (n < 0 || n > len(c.b)) {
+		c.Fail(errMalformed)
+		return 0
+	}
+	return n
+}
+
+// String visits a string.
+func (c *Codec) String(s *string) {
+	if n := c.Len(len(*s)); c.reading {
+		*s, c.b = string(c.b[:n]), c.b[n:]
+	} else {
+		c.b = append(c.b, *s...)
+	}
+}
+
+// Slice visits each item of a slice.
+func Slice[T any](c *Codec, s *[]T, visit func(*T)) {
+	if n := c.Len(len(*s)); c.reading {
+		*s = make([]T, n)
+	}
+	for i := range *s {
+		visit(&(*s)[i])
+	}
+}
+
+// Optional visits what p points to, if anything.
+func Optional[T any](c *Codec, p **T, visit func(*T)) {
+	present := *p != nil
+	if c.Bools(&present); !present {
+		return
+	}
+	if c.reading {
+		*p = new(T)
+	}
+	visit(*p)
+}
+
+// Ref visits a pointer, which may be nil, as its index in table.
+func Ref[T any](c *Codec, p **T, table []*T, index func(*T) int) {
+	i := -1
+	if !c.reading && *p != nil {
+		i = index(*p)
+	}
+	switch Ints(c, &i); {
+	case i >= len(table):
+		c.Fail(errMalformed)
+	case c.reading && i >= 0:
+		*p = table[i]
+	}
+}

@@ -1,0 +1,143 @@
+package track
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// cachedChunks is how many chunks a process keeps besides its newest.
+	cachedChunks = 3
+	// cacheTime is how long such a chunk stays unused before it is dropped.
+	cacheTime   = 100 * time.Millisecond
+	spareChunks = 512
+)
+
+// historyError carries a failed read out of the code that merely follows
+// events, up to Guard.
+type historyError struct{ error }
+
+// Guard runs work, which may read events, and returns the error if History
+// fails. The store is unusable from then on.
+func (s *Store) Guard(work func()) (err error) {
+	if s.err != nil {
+		return s.err
+	}
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case historyError:
+			s.err, err = r.error, r.error
+		default:
+			panic(r)
+		}
+	}()
+	work()
+	return nil
+}
+
+func (t *Track) chunk(pos uint64) *Chunk {
+	for _, c := range t.cache {
+		if c.holds(pos) {
+			c.used = t.store.now
+			return c
+		}
+	}
+	c, w, err := t.load(pos)
+	if err != nil {
+		panic(historyError{fmt.Errorf("reading the history of %q at position %d: %w", t.Name, pos, err)})
+	}
+	if c.holds(t.count - 1) {
+		t.tail, t.writer = c, w
+	} else {
+		t.keep(c)
+	}
+	return c
+}
+
+// load decodes a chunk again from History.
+func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
+	memo, frames, err := t.store.history.Chunk(t.id, pos)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, w := t.store.newChunk(t), &writer{}
+	if err := w.readMemo(c, memo); err != nil {
+		return nil, nil, err
+	}
+	for i := range frames {
+		if c.base+uint64(len(c.Points)) >= t.count {
+			break
+		}
+		from := len(c.Points)
+		if err := w.decode(c, &frames[i]); err != nil {
+			return nil, nil, err
+		}
+		w.label(c, from, &frames[i], false)
+	}
+	if !c.holds(pos) {
+		return nil, nil, errors.New("its chunk is incomplete")
+	}
+	for i := range t.marks {
+		t.marks[i].apply(c)
+	}
+	return c, w, nil
+}
+
+// keep caches a chunk in place of the one that has been unused the longest.
+func (t *Track) keep(c *Chunk) {
+	s := t.store
+	c.used = s.now
+	if len(t.cache) == 0 {
+		s.caching = append(s.caching, t)
+	}
+	if len(t.cache) == cachedChunks {
+		oldest := 0
+		for i, old := range t.cache {
+			if old.used < t.cache[oldest].used {
+				oldest = i
+			}
+		}
+		s.retired = append(s.retired, t.cache[oldest])
+		t.cache = slices.Delete(t.cache, oldest, oldest+1)
+	}
+	t.cache = append(t.cache, c)
+}
+
+func (s *Store) evict() {
+	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {
+		t.cache = slices.DeleteFunc(t.cache, func(c *Chunk) bool {
+			if s.now-c.used <= cacheTime {
+				return false
+			}
+			s.retired = append(s.retired, c)
+			return true
+		})
+		return len(t.cache) == 0
+	})
+	s.Release()
+}
+
+// Release declares that no At is held, so that dropped chunks can be reused.
+func (s *Store) Release() {
+	if len(s.retired) > 0 {
+		s.spare = append(s.spare, s.retired[:min(len(s.retired), spareChunks-len(s.spare))]...)
+		clear(s.retired)
+		s.retired = s.retired[:0]
+	}
+}
+
+func (s *Store) newChunk(t *Track) *Chunk {
+	var c *Chunk
+	if n := len(s.spare); n > 0 {
+		c, s.spare[n-1], s.spare = s.spare[n-1], nil, s.spare[:n-1]
+		c.reset()
+		c.carry.reset()
+	} else {
+		c = &Chunk{carry: &Chunk{}}
+	}
+	c.track, c.carry.track = t, t
+	return c
+}

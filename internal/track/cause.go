@@ -1,0 +1,164 @@
+package track
+
+import "github.com/skewmon/skewmon/internal/event"
+
+// Answer says whether one event happened before another.
+type Answer uint8
+
+const (
+	// No says that no chain of messages leads from the one to the other.
+	No Answer = iota
+	// Lost says that it hinges on an event that will never be known.
+	Lost
+	// Pending says that it hinges on an event that is not yet saved.
+	Pending
+	// Yes says that such a chain exists.
+	Yes
+)
+
+// Cause is the result of HappenedBefore.
+type Cause struct {
+	Answer Answer
+	// Via names the event that a Lost or Pending answer hinges on.
+	Via event.Stamp
+}
+
+// maxWalk bounds one walk. Only unbounded clocks whose HLCs were dragged far
+// ahead come near it, and the answer is then Lost.
+const maxWalk = 200_000
+
+// walk follows received stamps backwards from one event in search of another.
+type walk struct {
+	serial uint64
+	target At
+	hlc    event.HLC
+	stack  []stretch
+	found  Cause
+	steps  int
+}
+
+// stretch is a range of positions in one run that the walk has yet to scan.
+type stretch struct {
+	track    *Track
+	from, to uint64
+	// open says that events before from are missing.
+	open bool
+}
+
+// HappenedBefore reports whether a chain of messages leads from e to f, which
+// belong to different processes. It also returns how many events it visited.
+func (s *Store) HappenedBefore(e, f At) (Cause, int) {
+	hlc, later := e.Point().HLC, f.Point().HLC
+	// A process that gives no HLC exchanges no stamps.
+	if hlc.IsZero() || !later.IsZero() && !hlc.Less(later) || Compare(f, e) == Before {
+		return Cause{}, 0
+	}
+	w := &s.walk
+	*w = walk{serial: w.serial + 1, target: e, hlc: hlc, stack: w.stack[:0]}
+	t := f.Track()
+	if r, _ := t.locate(f.Chunk.incarnation, f.seq()); r != nil {
+		w.push(t, r, f.Pos())
+	} else {
+		w.lose(f.Track())
+	}
+	for len(w.stack) > 0 && w.found.Answer != Yes {
+		next := w.stack[len(w.stack)-1]
+		w.stack = w.stack[:len(w.stack)-1]
+		w.scan(next)
+	}
+	return w.found, w.steps
+}
+
+// push schedules the events of a run up to pos, less those already scheduled.
+func (w *walk) push(t *Track, r *run, pos uint64) {
+	next := stretch{t, r.pos, pos, r.seq > 1}
+	if r.walk == w.serial {
+		if pos <= r.walked {
+			return
+		}
+		next.from, next.open = r.walked+1, false
+	}
+	r.walk, r.walked = w.serial, pos
+	w.stack = append(w.stack, next)
+}
+
+func (w *walk) scan(s stretch) {
+	for e := s.track.At(s.to); w.found.Answer != Yes; e = e.Prev() {
+		if w.steps++; !e.OK() || w.steps > maxWalk {
+			w.lose(s.track)
+			return
+		}
+		if hlc := e.Point().HLC; !hlc.IsZero() && !w.hlc.Less(hlc) || Compare(e, w.target) == Before {
+			return
+		}
+		for _, l := range e.Chunk.linksOf(e.Index) {
+			w.follow(e.Chunk, l)
+		}
+		if e.Pos() == s.from {
+			if s.open {
+				w.lose(s.track)
+			}
+			return
+		}
+	}
+}
+
+func (w *walk) follow(c *Chunk, l event.Link) {
+	t, incarnation := c.sender(l), c.peers[l.Peer].Incarnation
+	home := t == w.target.Track() && incarnation == w.target.Chunk.incarnation
+	if home && l.Seq < w.target.seq() {
+		return
+	}
+	var r *run
+	var end uint64
+	if t != nil {
+		r, end = t.locate(incarnation, l.Seq)
+	}
+	if r == nil || l.Seq-r.seq >= end-r.pos {
+		w.followUnsaved(t, c.stamp(l), home)
+		if r != nil && !home {
+			w.push(t, r, end-1)
+		}
+		return
+	}
+	pos := r.pos + l.Seq - r.seq
+	switch {
+	case l.Full > 0 && contradicts(c.fulls[l.Full-1], t.At(pos)):
+		w.note(Cause{Lost, c.stamp(l)})
+	case home:
+		w.found = Cause{Answer: Yes}
+	default:
+		w.push(t, r, pos)
+	}
+}
+
+func contradicts(stamp event.Reading, e At) bool {
+	if !e.OK() {
+		return false
+	}
+	p := e.Point()
+	return stamp.Time != p.Time || !p.HLC.IsZero() && stamp.HLC != p.HLC
+}
+
+func (w *walk) followUnsaved(t *Track, s event.Stamp, home bool) {
+	awaited := t == nil && !w.target.Track().store.finished || t != nil && t.Awaits(s)
+	switch {
+	case home && awaited:
+		w.found = Cause{Answer: Yes}
+	case !home && s.Full && !w.hlc.Less(s.HLC):
+	case awaited:
+		w.note(Cause{Pending, s})
+	default:
+		w.note(Cause{Lost, s})
+	}
+}
+
+func (w *walk) lose(t *Track) {
+	w.note(Cause{Lost, event.Stamp{Stream: event.Stream{Process: t.Name}}})
+}
+
+func (w *walk) note(c Cause) {
+	if c.Answer > w.found.Answer {
+		w.found = c
+	}
+}

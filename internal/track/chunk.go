@@ -1,0 +1,160 @@
+package track
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// Flags describe an event.
+type Flags uint16
+
+const (
+	// Opens says that the event gives a state.
+	Opens Flags = 1 << iota
+	// Break says that the state was unknown since the previous event.
+	Break
+	// Unknown says that the state is unknown after this event.
+	Unknown
+	// Bad says that the clock was wrong at this event.
+	Bad
+	// Stepped says that the clock jumped since the previous event.
+	Stepped
+	// Torn says that the clock jumped since the open interval began.
+	Torn
+	// Dips says that an earlier event since the last jump has a greater reading.
+	Dips
+	// Early says that a message arrived more than epsilon before it was sent.
+	Early
+
+	// odd events need a closer look than their time and state.
+	odd = Break | Unknown | Bad | Stepped | Dips | Early
+)
+
+// Point is one event.
+type Point struct {
+	// Time is the process's own reading.
+	Time int64
+	// Label is the reading corrected by the clock bounds. It never decreases
+	// along a process, and is the time in which verdicts are given.
+	Label int64
+	HLC   event.HLC
+	// links and values are where the event's share of the chunk's slices ends.
+	links, values uint32
+	// open is the index of the event that opened the interval, or carried.
+	open         uint16
+	clock, shape uint16
+	Flags        Flags
+}
+
+const carried = 1<<16 - 1
+
+// Chunk is a decoded run of one incarnation's events, from a key frame on.
+type Chunk struct {
+	Points []Point
+
+	track *Track
+	// base and seq are the position and number of Points[0].
+	base, seq   uint64
+	incarnation uint64
+	// inherited is the seq that opened the state which Points[0] restates, when
+	// the stream was joined in the middle of an interval.
+	inherited uint64
+	clocks    []Clock
+	links     []event.Link
+	fulls     []event.Reading
+	peers     []peer
+	values    []byte
+	shapes    []string
+	// carry holds the opening event of an interval from an earlier chunk.
+	carry   *Chunk
+	classes []classes
+	// plain is the index from which no event is odd.
+	plain  int
+	frames int
+	used   time.Duration
+}
+
+type peer struct {
+	event.Stream
+	track *Track
+}
+
+func (c *Chunk) reset() {
+	for i := range c.classes {
+		c.classes[i] = classes{of: c.classes[i].of[:0]}
+	}
+	*c = Chunk{
+		Points: c.Points[:0], clocks: c.clocks[:0], links: c.links[:0], fulls: c.fulls[:0], peers: c.peers[:0],
+		values: c.values[:0], shapes: c.shapes[:0], carry: c.carry, classes: c.classes,
+	}
+}
+
+func (c *Chunk) holds(pos uint64) bool { return pos-c.base < uint64(len(c.Points)) }
+
+// Clocks returns the clocks of the events from index i to j, both included.
+func (c *Chunk) Clocks(i, j int) []Clock { return c.clocks[c.Points[i].clock : c.Points[j].clock+1] }
+
+// Ready is the number of the chunk's events that may be judged.
+func (c *Chunk) Ready() int { return int(min(uint64(len(c.Points)), max(c.track.ready, c.base)-c.base)) }
+
+// Classifier sorts states into classes. Class 0 is also that of an unknown
+// state, and class 1 needs a closer look, as odd events do.
+type Classifier struct {
+	Class func(event.State) uint16
+}
+
+type classes struct {
+	by    *Classifier
+	of    []uint16
+	plain int
+}
+
+// Classes returns the class of the state in force after each event, and the
+// index from which no event is odd or of class 1.
+func (c *Chunk) Classes(by *Classifier) (of []uint16, plain int) {
+	set := c.classSet(by)
+	for i := len(set.of); i < len(c.Points); i++ {
+		var class uint16
+		switch flags := c.Points[i].Flags; {
+		case flags&Opens != 0:
+			class = by.Class(c.state(i))
+		case flags&Unknown != 0:
+		case i == 0:
+			class = by.Class(c.carry.state(0))
+		default:
+			class = set.of[i-1]
+		}
+		if set.of = append(set.of, class); class == 1 {
+			set.plain = i + 1
+		}
+	}
+	return set.of, max(set.plain, c.plain)
+}
+
+func (c *Chunk) classSet(by *Classifier) *classes {
+	for i := range c.classes {
+		if set := &c.classes[i]; set.by == by || set.by == nil {
+			set.by = by
+			return set
+		}
+	}
+	c.classes = append(c.classes, classes{by: by})
+	return &c.classes[len(c.classes)-1]
+}
+
+func (c *Chunk) state(i int) event.State {
+	var from uint32
+	if i > 0 {
+		from = c.Points[i-1].values
+	}
+	p := &c.Points[i]
+	return event.State{Shape: c.shapes[p.shape], Values: c.values[from:p.values]}
+}
+
+func (c *Chunk) linksOf(i int) []event.Link {
+	if i == 0 {
+		return c.links[:c.Points[0].links]
+	}
+	return c.links[c.Points[i-1].links:c.Points[i].links]
+}

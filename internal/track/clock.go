@@ -1,0 +1,207 @@
+package track
+
+import (
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// Clock is what is known about a process's clock over a run of its events.
+type Clock struct {
+	// bounds[:measured] came from the traffic. If the process reported an
+	// offset, it follows them, with reference trueTime.
+	bounds   [event.MaxBounds + 1]event.Bound
+	measured uint8
+	n        uint8
+	// Shift is the reading minus the label.
+	Shift int64
+	// Spread bounds the reading minus the time in which labels are given.
+	Spread event.Range
+	// earlier is the latest that any event before this run can have happened,
+	// on the reference of bounds[0].
+	earlier int64
+	// then is the measurement that ended a stretch of coarse ones, if the clock
+	// had moved meanwhile. Skew in it counts for the whole stretch.
+	then *Clock
+}
+
+// trueTime is the reference of a reported offset.
+const trueTime = 0
+
+// Bounded reports whether the clock has bounds of any kind.
+func (c *Clock) Bounded() bool { return c.n > 0 }
+
+// Reported reports whether the process gave its own offset, and returns it.
+func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Range, c.n > c.measured }
+
+// coarse reports whether the measurement is too wide to confirm epsilon.
+func (c *Clock) coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
+
+// Extent returns the highest and lowest that the clock counts as being ahead of
+// label time. A group of clocks is skewed when one's high exceeds another's low
+// by more than epsilon.
+func (c *Clock) Extent(epsilon int64) (high, low int64) {
+	high, low = c.Shift, c.Shift
+	if c.coarse(epsilon) {
+		high, low = c.Spread.Lo, c.Spread.Hi
+	}
+	if r, ok := c.Reported(); ok {
+		high, low = max(high, r.Hi), min(low, r.Lo)
+	}
+	if c.then != nil {
+		thenHigh, thenLow := c.then.Extent(epsilon)
+		high, low = max(high, thenHigh), min(low, thenLow)
+	}
+	return high, low
+}
+
+func difference(a, b event.Range) event.Range { return event.Range{Lo: a.Lo - b.Hi, Hi: a.Hi - b.Lo} }
+
+// between returns the narrowest range for clock a minus clock b that one
+// reference gives. Without a shared reference it goes through label time.
+func between(a, b *Clock) (r event.Range, shared bool) {
+	for i := range a.bounds[:a.n] {
+		for j := range b.bounds[:b.n] {
+			if a.bounds[i].Ref != b.bounds[j].Ref {
+				continue
+			}
+			if d := difference(a.bounds[i].Range, b.bounds[j].Range); !shared || uint64(d.Width()) < uint64(r.Width()) {
+				r, shared = d, true
+			}
+		}
+	}
+	if !shared {
+		r = difference(a.Spread, b.Spread)
+	}
+	return r, shared
+}
+
+func narrow(r event.Range, epsilon int64) bool { return uint64(r.Width()) <= uint64(epsilon) }
+
+// Agreement says how two clocks stand against epsilon.
+type Agreement uint8
+
+const (
+	// Confirmed says that bounds show them to be within epsilon.
+	Confirmed Agreement = iota
+	// Declared says that nothing shows otherwise.
+	Declared
+	// Skewed says that they must be taken to differ by more.
+	Skewed
+)
+
+// Agree judges two clocks against epsilon.
+func Agree(a, b *Clock, epsilon int64) Agreement {
+	if a.measured > 0 && b.measured > 0 && a.n == a.measured && b.n == b.measured &&
+		a.bounds[0].Ref == b.bounds[0].Ref && a.then == nil && b.then == nil {
+		// The usual case: no reference can show skew if this one rules it out.
+		if r := difference(a.bounds[0].Range, b.bounds[0].Range); -epsilon <= r.Lo && r.Hi <= epsilon && narrow(r, epsilon) {
+			return Confirmed
+		}
+	}
+	if a.then != nil && Agree(a.then, b, epsilon) == Skewed || b.then != nil && Agree(a, b.then, epsilon) == Skewed {
+		return Skewed
+	}
+	ra, aReports := a.Reported()
+	rb, bReports := b.Reported()
+	if aReports && (bReports || b.n == 0) || bReports && a.n == 0 {
+		if d := difference(ra, rb); d.Hi > epsilon || d.Lo < -epsilon {
+			return Skewed
+		} else if aReports && bReports && (a.measured == 0 || b.measured == 0) {
+			return Confirmed
+		}
+	}
+	r, shared := between(a, b)
+	if narrow(r, epsilon) {
+		r.Lo, r.Hi = r.Mid(), r.Mid()
+	} else {
+		shared = aReports && bReports
+	}
+	switch {
+	case r.Lo > epsilon || r.Hi < -epsilon:
+		return Skewed
+	case shared:
+		return Confirmed
+	}
+	return Declared
+}
+
+// Order is what clock bounds show about two events.
+type Order uint8
+
+const (
+	// Incomparable says that the clocks share no reference.
+	Incomparable Order = iota
+	// Unsure says that the bounds allow either order.
+	Unsure
+	// Before says that the first event certainly came first.
+	Before
+	// After says that it certainly came second.
+	After
+)
+
+// Compare orders two events by the worst case of their clock bounds.
+func Compare(x, y At) Order {
+	a, b, gap := x.Clock(), y.Clock(), x.Point().Time-y.Point().Time
+	order := Incomparable
+	for i := range a.bounds[:a.n] {
+		j := b.find(a.bounds[i].Ref, i)
+		if j < 0 {
+			continue
+		}
+		switch d := difference(a.bounds[i].Range, b.bounds[j].Range); {
+		case gap < d.Lo:
+			return Before
+		case gap > d.Hi:
+			return After
+		}
+		order = Unsure
+	}
+	return order
+}
+
+func (c *Clock) find(ref uint64, likely int) int {
+	if likely < int(c.n) && c.bounds[likely].Ref == ref {
+		return likely
+	}
+	for j := range c.bounds[:c.n] {
+		if c.bounds[j].Ref == ref {
+			return j
+		}
+	}
+	return -1
+}
+
+// Horizon stands for a set of events of one process, by the earliest that any
+// of them can have begun.
+type Horizon struct {
+	time, earliest int64
+	ref            uint64
+	bounded        bool
+}
+
+// HorizonOf returns the horizon of one event. Its bounds count only if refute.
+func HorizonOf(x At, refute bool) Horizon {
+	c, t := x.Clock(), x.Point().Time
+	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.n > 0}
+}
+
+// Include widens h to the later events that were read on clock c.
+func (h *Horizon) Include(c *Clock) {
+	h.bounded = h.bounded && c.n > 0 && c.bounds[0].Ref == h.ref
+	h.earliest = min(h.earliest, h.time-c.bounds[0].Hi)
+}
+
+// Past reports whether e and every earlier event of its process are too early
+// to overlap, or seem to overlap, anything that begins at the horizon.
+func (h *Horizon) Past(e At, epsilon int64) bool {
+	p := e.Point()
+	if p.Flags&Dips != 0 {
+		return false
+	}
+	// A range no wider than epsilon, whose middle is within epsilon, reaches
+	// half an epsilon further.
+	if h.time-p.Time > epsilon+epsilon/2 {
+		return true
+	}
+	c := e.Clock()
+	return h.bounded && c.n > 0 && c.bounds[0].Ref == h.ref && max(p.Time-c.bounds[0].Lo, c.earlier) < h.earliest
+}

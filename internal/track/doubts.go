@@ -1,0 +1,123 @@
+package track
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// doubts holds what later events have shown, or may yet show, about earlier ones.
+type doubts struct {
+	// held lists the coarsely measured frames that wait for a fresh measurement.
+	// A machine that woke with stale clocks looks just like a slow network until
+	// then.
+	held  []heldFrame
+	marks []mark
+	// leaps are the long forward jumps between events, each shorter than the
+	// one before.
+	leaps []leap
+}
+
+type heldFrame struct {
+	from, lastSeq uint64
+	shift         int64
+}
+
+// mark amends the events from one position up to another.
+type mark struct {
+	from, to uint64
+	bad      bool
+	// flat says that their labels were in the future, and are all now label.
+	flat  bool
+	label int64
+	then  *Clock
+}
+
+type leap struct {
+	pos      uint64
+	from, to int64
+}
+
+// rewindStep is the least step back that is taken to undo an earlier leap.
+// After a shorter one it costs little to wait until the clock has caught up.
+const rewindStep = int64(time.Second)
+
+// confirm releases the held frames that f's clock bears on, and holds f itself
+// if that clock is coarse.
+func (t *Track) confirm(clock *Clock, jumped bool, f *event.Frame, epsilon int64) {
+	coarse := clock.coarse(epsilon)
+	if len(t.held) > 0 {
+		switch oldest := t.held[0]; {
+		case jumped:
+			t.amend(mark{from: oldest.from, to: t.count, bad: true})
+		case !coarse && max(clock.Shift-oldest.shift, oldest.shift-clock.Shift) > epsilon/10:
+			then := *clock
+			t.amend(mark{from: oldest.from, to: t.count, then: &then})
+		}
+		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool {
+			return jumped || !coarse || h.lastSeq <= f.Measured.Acked
+		})
+	}
+	if !coarse {
+		return
+	}
+	// A backlog acknowledged all at once needs only one entry.
+	lastSeq := f.Seq + uint64(f.Count) - 1
+	if n := len(t.held); n >= maxHeld {
+		t.held[n-1].lastSeq = lastSeq
+	} else {
+		t.held = append(t.held, heldFrame{t.count, lastSeq, clock.Shift})
+	}
+}
+
+const maxHeld = 64
+
+func (t *Track) noteLeap(l leap) {
+	t.leaps = slices.DeleteFunc(t.leaps, func(old leap) bool { return old.to-old.from <= l.to-l.from })
+	t.leaps = append(t.leaps, l)
+}
+
+// rewinds reports whether the step back at pos, to label raw, undoes an earlier
+// leap. The events between the two were then read on a fast clock, and must not
+// hold the process's labels in the future.
+func (t *Track) rewinds(pos uint64, back, raw int64, live bool) bool {
+	if !live {
+		return slices.ContainsFunc(t.marks, func(m mark) bool { return m.flat && m.to == pos })
+	}
+	for i, l := range slices.Backward(t.leaps) {
+		if size := l.to - l.from; back > rewindStep && l.from <= raw && raw < l.to && back >= size/2 {
+			t.amend(mark{from: l.pos, to: pos, bad: true, flat: true, label: l.from})
+			t.leaps = t.leaps[:i]
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Track) amend(m mark) {
+	t.marks = append(t.marks, m)
+	m.apply(t.tail)
+	for _, c := range t.cache {
+		m.apply(c)
+	}
+}
+
+func (m *mark) apply(c *Chunk) {
+	if c.carry != nil {
+		m.apply(c.carry)
+	}
+	for pos := max(m.from, c.base); pos < m.to && c.holds(pos); pos++ {
+		e := At{c, int(pos - c.base)}
+		if m.bad {
+			e.Point().Flags |= Bad
+			c.plain = max(c.plain, e.Index+1)
+		}
+		if m.flat {
+			e.Point().Label = m.label
+		}
+		if m.then != nil {
+			e.Clock().then = m.then
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package track
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// Track is one process's events, across its incarnations.
+type Track struct {
+	Name string
+	// Index is the track's place in Store.Tracks.
+	Index int
+
+	store *Store
+	// Events from floor to count are saved, and those below ready may be judged.
+	floor, ready, count uint64
+	// tail holds the newest events, and writer continues it. Both are nil until
+	// they are needed.
+	tail   *Chunk
+	cache  []*Chunk
+	writer *writer
+
+	id   uint32
+	runs []run
+	// sealed says that the newest incarnation has ended, and silenced that
+	// nobody waits for another.
+	sealed, silenced bool
+	heard    time.Duration
+	arrivals []arrival
+	epsilons []epsilonFrom
+	doubts
+}
+
+// run is a stretch of consecutive seqs of one incarnation.
+type run struct {
+	incarnation, seq, pos uint64
+	// walk and walked say how far a causal walk has already covered the run.
+	walk, walked uint64
+}
+
+// arrival says when the events from a position on were saved.
+type arrival struct {
+	pos uint64
+	at  time.Duration
+}
+
+const (
+	// ArrivalMemory is how long SavedAt remembers.
+	ArrivalMemory = 6 * time.Second
+	arrivalGrain  = 100 * time.Millisecond
+)
+
+// epsilonFrom is the epsilon under which events from a position on were read.
+type epsilonFrom struct {
+	pos     uint64
+	epsilon int64
+}
+
+// Info describes a process that has saved events.
+type Info struct {
+	ID                   uint32
+	Incarnation, NextSeq uint64
+	Sealed               bool
+	// Events is the number saved, which is also the next position.
+	Events uint64
+}
+
+// Info describes the process, if it has saved anything.
+func (t *Track) Info() (Info, bool) {
+	if t.count == 0 {
+		return Info{NextSeq: 1}, false
+	}
+	r := &t.runs[len(t.runs)-1]
+	return Info{t.id, r.incarnation, r.seq + t.count - r.pos, t.sealed, t.count}, true
+}
+
+// Closed reports whether the newest incarnation has ended.
+func (t *Track) Closed() bool { return t.sealed }
+
+// Silenced reports whether the process was given up on.
+func (t *Track) Silenced() bool { return t.silenced }
+
+// Silence is how long ago the process last saved an event, or was first named.
+func (t *Track) Silence() time.Duration { return t.store.now - t.heard }
+
+// GiveUp seals the newest incarnation, and stops waiting for another.
+func (t *Track) GiveUp() {
+	t.Close()
+	t.silenced = true
+}
+
+// Close seals the newest incarnation at its last saved event.
+func (t *Track) Close() {
+	t.sealed, t.held, t.ready = true, nil, t.count
+}
+
+// SavedAt returns a time no earlier than when the event at pos was saved, or 0
+// if that is more than ArrivalMemory ago.
+func (t *Track) SavedAt(pos uint64) time.Duration {
+	for _, a := range slices.Backward(t.arrivals) {
+		if a.pos <= pos {
+			return a.at + arrivalGrain
+		}
+	}
+	return 0
+}
+
+func (t *Track) noteArrival() {
+	now := t.store.now
+	t.heard = now
+	if n := len(t.arrivals); n > 0 && now-t.arrivals[n-1].at < arrivalGrain {
+		return
+	}
+	t.arrivals = slices.DeleteFunc(t.arrivals, func(a arrival) bool { return now-a.at > ArrivalMemory })
+	t.arrivals = append(t.arrivals, arrival{t.count, now})
+}
+
+func (t *Track) epsilonAt(pos uint64) int64 {
+	i := len(t.epsilons) - 1
+	for i > 0 && t.epsilons[i].pos > pos {
+		i--
+	}
+	return t.epsilons[i].epsilon
+}
+
+// locate returns the last run of an incarnation that starts at or before seq,
+// and the position at which that run ends.
+func (t *Track) locate(incarnation, seq uint64) (r *run, end uint64) {
+	end = t.count
+	for i := len(t.runs) - 1; i >= 0 && t.runs[i].incarnation >= incarnation; i-- {
+		if r = &t.runs[i]; r.incarnation == incarnation && r.seq <= seq {
+			return r, end
+		}
+		end = r.pos
+	}
+	return nil, 0
+}
+
+// Position returns where an event is, if it was saved. It may have expired.
+func (t *Track) Position(incarnation, seq uint64) (uint64, bool) {
+	if r, end := t.locate(incarnation, seq); r != nil && seq-r.seq < end-r.pos {
+		return r.pos + seq - r.seq, true
+	}
+	return 0, false
+}
+
+// Awaits reports whether the stamp names an event that can still be saved.
+func (t *Track) Awaits(s event.Stamp) bool {
+	info, _ := t.Info()
+	if t.store.finished || t.silenced {
+		return false
+	}
+	return t.count == 0 || s.Incarnation > info.Incarnation ||
+		s.Incarnation == info.Incarnation && !t.sealed && s.Seq >= info.NextSeq
+}
+
+// At returns the saved event at pos, unless it has expired.
+func (t *Track) At(pos uint64) At {
+	if pos < t.floor || pos >= t.count {
+		return At{}
+	}
+	c := t.tail
+	if c == nil || pos < c.base {
+		c = t.chunk(pos)
+	}
+	return At{c, int(pos - c.base)}
+}
+
+// Ready returns the event at pos if it may be judged.
+func (t *Track) Ready(pos uint64) At {
+	if pos >= t.ready {
+		return At{}
+	}
+	return t.At(pos)
+}
+
+// Newest returns the last event that may be judged, if any.
+func (t *Track) Newest() At { return t.At(t.ready - 1) }
+
+// Oldest returns the position of the first event that has not expired.
+func (t *Track) Oldest() uint64 { return t.floor }
+
+// Seek returns the position of the first ready event from pos on whose label
+// exceeds label, or the number of ready events if there is none.
+func (t *Track) Seek(pos uint64, label int64) uint64 {
+	lo, hi := max(pos, t.floor), t.ready
+	for probes := 0; lo < hi; probes++ {
+		// The answer is usually near one of the ends.
+		probe := lo + (hi-lo)/2
+		switch probes {
+		case 0, 2:
+			probe = lo
+		case 1:
+			probe = hi - 1
+		}
+		c := t.At(probe).Chunk
+		from, to := max(lo, c.base), min(hi, c.base+uint64(len(c.Points)))
+		points := c.Points[from-c.base : to-c.base]
+		switch i := sort.Search(len(points), func(i int) bool { return points[i].Label > label }); i {
+		case 0:
+			hi = from
+		case len(points):
+			lo = to
+		default:
+			return from + uint64(i)
+		}
+	}
+	return lo
+}
+
+// Expire forgets the events before pos, which must not include the newest.
+func (t *Track) Expire(pos uint64) {
+	t.floor = max(t.floor, pos)
+	t.marks = slices.DeleteFunc(t.marks, func(m mark) bool { return m.to+2*maxChunkEvents < t.floor })
+	for len(t.runs) > 1 && t.runs[1].pos <= t.floor {
+		t.runs = t.runs[1:]
+	}
+}
