@@ -5,10 +5,16 @@ package pack
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 )
 
 // ErrMalformed is what Reader.Err returns after a bad read.
 var ErrMalformed = errors.New("malformed data")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Sum extends a CRC-32C, which starts at 0, over b.
+func Sum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
 
 // AppendUints appends each number as a varint.
 func AppendUints(b []byte, xs ...uint64) []byte {

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/pack"
 	"github.com/skewmon/skewmon/internal/replica"
 	"github.com/skewmon/skewmon/internal/vfs"
 )
@@ -87,7 +88,7 @@ func (s *Spool) End() uint64 { return s.written + uint64(len(s.pending)) }
 // the wrong place is caught too.
 func (s *Spool) Append(record []byte) Ref {
 	ref := Ref{s.End(), uint64(len(record))}
-	sum := vfs.Checksum(uint32(ref.Address), record)
+	sum := pack.Sum(uint32(ref.Address), record)
 	s.mu.Lock()
 	s.pending = binary.LittleEndian.AppendUint32(append(s.pending, record...), sum)
 	s.mu.Unlock()
@@ -159,7 +160,7 @@ func (s *Spool) Read(ref Ref) ([]byte, error) {
 		err = vfs.ReadFull(seg.file, b, int64(ref.Address-seg.start))
 	}
 	record, sum := b[:ref.Size], binary.LittleEndian.Uint32(b[ref.Size:])
-	if err == nil && sum != vfs.Checksum(uint32(ref.Address), record) {
+	if err == nil && sum != pack.Sum(uint32(ref.Address), record) {
 		err = vfs.ErrDamaged
 	}
 	if err == nil {

@@ -16,7 +16,6 @@ import (
 	"github.com/skewmon/skewmon/internal/pack"
 	"github.com/skewmon/skewmon/internal/shard/spool"
 	"github.com/skewmon/skewmon/internal/verdict"
-	"github.com/skewmon/skewmon/internal/vfs"
 )
 
 const (
@@ -135,7 +134,7 @@ func (l *Log) Publish() {
 	defer l.mu.Unlock()
 	before := l.head
 	l.head = position{before.ordinal + uint64(len(l.fresh)), l.open.first, len(l.open.data)}
-	l.sum = vfs.Checksum(l.sum, l.open.data[before.offset:])
+	l.sum = pack.Sum(l.sum, l.open.data[before.offset:])
 	l.tail[len(l.tail)-1], l.slots = l.open, l.table.slots
 	l.sleepers = slices.DeleteFunc(l.sleepers, func(r *Reader) bool { return r.offer(before.ordinal, l.fresh) })
 	l.fresh = l.fresh[:0]
