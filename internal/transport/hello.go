@@ -14,7 +14,7 @@ import (
 
 const (
 	// peerMark starts a peer's connection. A line of JSON follows each way.
-	peerMark = 0xF6
+	peerMark = 0xE1
 	// version numbers everything that peers say to each other.
 	version = 1
 	// maxLine bounds a hello or a welcome.

@@ -1,0 +1,127 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/rules"
+)
+
+// Layout is a plan applied to one version of the rules. A predicate's owner
+// depends only on the plan, so no rule change moves it.
+type Layout struct {
+	*Plan
+	set *rules.Set
+	// wide holds the owner of each `all` rule.
+	wide map[string]int
+	// acrossEdges lists the shards that own an edge of a process from elsewhere.
+	acrossEdges map[string][]int
+	// groupHomes lists, for each rule with a group, the shards that may hold members.
+	groupHomes map[string][]int
+}
+
+// NewLayout works out who owns what under the rules.
+func NewLayout(plan *Plan, set *rules.Set) *Layout {
+	l := &Layout{plan, set, map[string]int{}, map[string][]int{}, map[string][]int{}}
+	if plan.Shards == 1 {
+		return l
+	}
+	for _, rule := range set.Rules {
+		if rule.Over == rules.All {
+			l.wide[rule.Name] = plan.find(plan.Wide, rule.Name)
+		}
+		if rule.Over != rules.Neighbours {
+			l.groupHomes[rule.Name] = plan.homesOf(&rule)
+		}
+	}
+	if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
+		for _, edge := range set.Edges {
+			owner := pairOwner(plan.Home(edge[0]), plan.Home(edge[1]))
+			for _, process := range edge {
+				if plan.Home(process) != owner {
+					l.acrossEdges[process] = with(l.acrossEdges[process], owner)
+				}
+			}
+		}
+	}
+	return l
+}
+
+func (p *Plan) homesOf(rule *rules.Rule) (homes []int) {
+	for _, process := range rule.Processes {
+		homes = with(homes, p.Home(process))
+	}
+	if len(rule.Patterns) > 0 {
+		for shard := range p.Shards {
+			homes = with(homes, shard)
+		}
+	}
+	return homes
+}
+
+func with(shards []int, shard int) []int {
+	if slices.Contains(shards, shard) {
+		return shards
+	}
+	return append(shards, shard)
+}
+
+// pairOwner gives all the pairs between two shards to one of them, so that
+// events cross each border one way. The parity shares the borders out evenly.
+func pairOwner(a, b int) int {
+	if (a+b)%2 == 0 {
+		return min(a, b)
+	}
+	return max(a, b)
+}
+
+// Owner returns the shard that decides a predicate.
+func (l *Layout) Owner(rule string, processes []string) int {
+	if shard, ok := l.wide[rule]; ok || len(processes) != 2 {
+		return shard
+	}
+	return pairOwner(l.Home(processes[0]), l.Home(processes[1]))
+}
+
+// Sources lists the other shards from which a shard may need copies.
+func (l *Layout) Sources(shard int) (sources []int) {
+	for process, owners := range l.acrossEdges {
+		if slices.Contains(owners, shard) {
+			sources = with(sources, l.Home(process))
+		}
+	}
+	for rule, homes := range l.groupHomes {
+		for _, home := range homes {
+			if home != shard && l.gathers(rule, shard, home) {
+				sources = with(sources, home)
+			}
+		}
+	}
+	return sources
+}
+
+// gathers reports whether a shard decides some of a group rule's predicates
+// over members that live in home.
+func (l *Layout) gathers(rule string, shard, home int) bool {
+	if owner, wide := l.wide[rule]; wide {
+		return owner == shard
+	}
+	return pairOwner(home, shard) == shard && slices.Contains(l.groupHomes[rule], shard)
+}
+
+// Copies reports whether a shard's predicates need a copy of the events of a
+// process whose home is elsewhere.
+func (l *Layout) Copies(shard int, process string) bool {
+	home := l.Home(process)
+	if home == shard {
+		return false
+	}
+	if slices.Contains(l.acrossEdges[process], shard) {
+		return true
+	}
+	for i := range l.set.Rules {
+		if rule := &l.set.Rules[i]; l.gathers(rule.Name, shard, home) && rule.Includes(process) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Replicas is the number of replicas of a shard, given that many nodes.
+const Replicas = 3
+
+const (
+	// coresPerShard is how many of a node's cores justify one more replica.
+	coresPerShard = 1.25
+	// processesPerShard is the fewest processes worth a shard of their own.
+	processesPerShard = 100
+)
+
+// DefaultShards picks the shard count of a new cluster. Every node gets a
+// replica. A replica detects on one core, so larger nodes get several, if there
+// are enough processes to keep them busy.
+func DefaultShards(nodes, cores, processes int) int {
+	trios := (nodes + Replicas - 1) / Replicas
+	byCores := trios * int(float64(min(cores, 8))/coresPerShard)
+	return min(max(trios, min(byCores, processes/processesPerShard)), MaxShards)
+}
+
+// Spread returns the nodes of each shard, with its preferred leader first. It
+// starts from the current sets, which may be nil, drops the nodes that are not
+// listed, and moves as few replicas as evens out the rest. Shard 0 of a new
+// cluster gets the first nodes.
+func Spread[Node comparable](current [][]Node, nodes []Node) [][]Node {
+	sets, held := make([][]Node, len(current)), map[Node]int{}
+	for shard, set := range current {
+		for _, node := range set {
+			if slices.Contains(nodes, node) {
+				sets[shard] = append(sets[shard], node)
+				held[node]++
+			}
+		}
+	}
+	for shard := range sets {
+		for len(sets[shard]) < min(Replicas, len(nodes)) {
+			node := least(outside(nodes, sets[shard]), held)
+			sets[shard] = append(sets[shard], node)
+			held[node]++
+		}
+	}
+	for moveOne(sets, nodes, held) {
+	}
+	leads := map[Node]int{}
+	for _, set := range sets {
+		i := slices.Index(set, least(set, leads))
+		set[0], set[i] = set[i], set[0]
+		leads[set[0]]++
+	}
+	return sets
+}
+
+// moveOne moves a replica from the fullest node to the emptiest, if that helps.
+func moveOne[Node comparable](sets [][]Node, nodes []Node, held map[Node]int) bool {
+	from := slices.MaxFunc(nodes, func(a, b Node) int { return cmp.Compare(held[a], held[b]) })
+	to := least(nodes, held)
+	if held[from]-held[to] < 2 {
+		return false
+	}
+	for _, set := range slices.Backward(sets) {
+		if i := slices.Index(set, from); i >= 0 && !slices.Contains(set, to) {
+			set[i] = to
+			held[from]--
+			held[to]++
+			return true
+		}
+	}
+	return false
+}
+
+func least[Node comparable](nodes []Node, count map[Node]int) Node {
+	return slices.MinFunc(nodes, func(a, b Node) int { return cmp.Compare(count[a], count[b]) })
+}
+
+func outside[Node comparable](nodes, set []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return slices.Contains(set, node) })
+}

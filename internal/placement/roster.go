@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+const rosterFormat = 1
+
+// Roster says which nodes make up a cluster, and which hold each shard. It is
+// never changed in place: each change returns the next version.
+type Roster struct {
+	Format int `json:"format"`
+	// Cluster is the cluster's identity, drawn at random when it is founded.
+	Cluster uint64   `json:"cluster"`
+	Version uint64   `json:"version"`
+	Members []Member `json:"members"`
+	Shards  []Seats  `json:"shards"`
+	// LastID is the highest ID ever given, so that none is given twice.
+	LastID uint64 `json:"last_id"`
+}
+
+// Member is one node.
+type Member struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	// Draining members leave the roster once they hold nothing.
+	Draining bool `json:"draining,omitempty"`
+}
+
+// Seats are the nodes that hold one shard.
+type Seats struct {
+	// Holders should be the voters. The first should lead.
+	Holders []uint64 `json:"holders"`
+	// Leaving nodes keep their replica until all the holders vote.
+	Leaving []uint64 `json:"leaving,omitempty"`
+	// Moved says that the holders are no longer the shard's founders.
+	Moved bool `json:"moved,omitempty"`
+}
+
+// All lists the nodes that run a replica, holders first.
+func (s Seats) All() []uint64 { return slices.Concat(s.Holders, s.Leaving) }
+
+// Found returns the first roster of a cluster.
+func Found(cluster uint64, addresses []string, shards int) *Roster {
+	r := &Roster{Format: rosterFormat, Cluster: cluster, Version: 1, Shards: make([]Seats, shards)}
+	for _, address := range addresses {
+		r.admit(address)
+	}
+	for shard, holders := range r.spread() {
+		r.Shards[shard].Holders = holders
+	}
+	return r
+}
+
+func (r *Roster) admit(address string) {
+	r.LastID++
+	r.Members = append(r.Members, Member{ID: r.LastID, Address: address})
+}
+
+// ID returns the number of the member at an address, or 0.
+func (r *Roster) ID(address string) uint64 {
+	if i := r.index(address); i >= 0 {
+		return r.Members[i].ID
+	}
+	return 0
+}
+
+func (r *Roster) index(address string) int {
+	return slices.IndexFunc(r.Members, func(m Member) bool { return m.Address == address })
+}
+
+// Addresses returns the addresses of the given members, in that order.
+func (r *Roster) Addresses(ids []uint64) (addresses []string) {
+	for _, id := range ids {
+		if i := slices.IndexFunc(r.Members, func(m Member) bool { return m.ID == id }); i >= 0 {
+			addresses = append(addresses, r.Members[i].Address)
+		}
+	}
+	return addresses
+}
+
+// Held counts the replicas that a member runs.
+func (r *Roster) Held(id uint64) (count int) {
+	for _, seats := range r.Shards {
+		if slices.Contains(seats.All(), id) {
+			count++
+		}
+	}
+	return count
+}
+
+// Moving counts the shards that are on their way to other nodes.
+func (r *Roster) Moving() (count int) {
+	for _, seats := range r.Shards {
+		count += min(len(seats.Leaving), 1)
+	}
+	return count
+}
+
+func (r *Roster) staying() (ids []uint64) {
+	for _, m := range r.Members {
+		if !m.Draining {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+func (r *Roster) spread() [][]uint64 {
+	current := make([][]uint64, len(r.Shards))
+	for shard, seats := range r.Shards {
+		current[shard] = seats.Holders
+	}
+	return Spread(current, r.staying())
+}
+
+func (r *Roster) next() *Roster {
+	next := *r
+	next.Version++
+	next.Members, next.Shards = slices.Clone(r.Members), slices.Clone(r.Shards)
+	return &next
+}
+
+// Change adds one address and drains another, either of which may be empty, and
+// evens out the shards. Asking for what is already under way changes nothing.
+func (r *Roster) Change(add, drain string) (*Roster, error) {
+	next := r.next()
+	if i := next.index(add); i >= 0 {
+		next.Members[i].Draining = false
+	} else if add != "" {
+		next.admit(add)
+	}
+	if i := next.index(drain); i >= 0 {
+		next.Members[i].Draining = true
+	} else if drain != "" {
+		return nil, fmt.Errorf("%s is not a member", drain)
+	}
+	if slices.Equal(next.Members, r.Members) {
+		return r, nil
+	}
+	if left := len(next.staying()); left < min(Replicas, len(r.staying())) {
+		return nil, fmt.Errorf("that would leave %d nodes, and a shard needs %d; add or replace a node instead", left, Replicas)
+	}
+	for shard, holders := range next.spread() {
+		was := r.Shards[shard]
+		next.Shards[shard] = Seats{holders, outside(was.All(), holders), was.Moved || len(outside(holders, was.Holders)) > 0}
+	}
+	next.dismiss()
+	return next, nil
+}
+
+// Settle records that the given shards' voters are now exactly their holders.
+func (r *Roster) Settle(shards []int) *Roster {
+	next := r.next()
+	for _, shard := range shards {
+		next.Shards[shard].Leaving = nil
+	}
+	next.dismiss()
+	return next
+}
+
+func (r *Roster) dismiss() {
+	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool { return m.Draining && r.Held(m.ID) == 0 })
+}
+
+// Marshal returns the roster's stored form.
+func (r *Roster) Marshal() []byte {
+	b, _ := json.Marshal(r) // Numbers and strings always encode.
+	return b
+}
+
+// ParseRoster reads what Marshal wrote.
+func ParseRoster(b []byte) (*Roster, error) {
+	r := new(Roster)
+	if err := json.Unmarshal(b, r); err != nil {
+		return nil, fmt.Errorf("roster: %w", err)
+	}
+	if r.Format != rosterFormat || len(r.Shards) == 0 {
+		return nil, fmt.Errorf("the roster has format %d and %d shards, which this build cannot use", r.Format, len(r.Shards))
+	}
+	return r, nil
+}

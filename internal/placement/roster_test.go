@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func TestReplacedMemberKeepsItsReplicasUntilTheyHaveMoved(t *testing.T) {
+	first := Found(7, []string{"a", "b", "c"}, 2)
+	moving, err := first.Change("d", "b")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if moving.Moving() != 2 || moving.Held(moving.ID("b")) != 2 || moving.Held(moving.ID("d")) != 2 || first.ID("d") != 0 {
+		t.Fatalf("got %+v from %+v", moving, first)
+	}
+	if again, err := moving.Change("d", "b"); again != moving || err != nil {
+		t.Errorf("asking twice gave %+v, %v", again, err)
+	}
+	half := moving.Settle([]int{1})
+	done := half.Settle([]int{0})
+	if half.ID("b") == 0 || done.ID("b") != 0 || done.Version != 4 {
+		t.Fatalf("got %+v, then %+v", half, done)
+	}
+	holders := done.Addresses(done.Shards[0].All())
+	if slices.Sort(holders); !slices.Equal(holders, []string{"a", "c", "d"}) || !done.Shards[0].Moved {
+		t.Errorf("shard 0 is on %v", holders)
+	}
+	if back, _ := done.Change("b", ""); back.ID("b") != 5 {
+		t.Errorf("a member that came back has ID %d", back.ID("b"))
+	}
+	if stored, err := ParseRoster(done.Marshal()); err != nil || !reflect.DeepEqual(stored, done) {
+		t.Errorf("read back %+v, %v", stored, err)
+	}
+}
+
+func TestUnsafeChangesAreRefused(t *testing.T) {
+	roster := Found(7, []string{"a", "b", "c"}, 1)
+	for _, change := range [][2]string{{"", "a"}, {"", "z"}, {"a", "a"}} {
+		if next, err := roster.Change(change[0], change[1]); err == nil {
+			t.Errorf("%q gave %+v", change, next)
+		}
+	}
+}
