@@ -67,3 +67,18 @@ func (t *Streams) Load(r *pack.Reader) {
 		t.Add(event.Stream{Process: list.Text(), Incarnation: list.Uint()})
 	}
 }
+
+// Processes lists the streams' processes, each once, oldest first.
+func (t *Streams) Processes() []string {
+	t.mu.RLock()
+	list := t.list
+	t.mu.RUnlock()
+	var names []string
+	seen := map[string]bool{}
+	for _, s := range list {
+		if !seen[s.Process] {
+			seen[s.Process], names = true, append(names, s.Process)
+		}
+	}
+	return names
+}

@@ -103,7 +103,7 @@ func (x *Index) move(id uint32, pos uint64) error {
 		}
 		x.startChunk(&moved, c.Pos, c.Memo)
 		ref := x.source.Spool.Append(b.Bytes())
-		moved.open, moved.end, pos = pack.AppendUints(moved.open, 0, ref.Address, ref.Size), c.End, c.Next
+		moved.open, moved.end, pos = pack.AppendUints(moved.open, 0, ref.Address, ref.Size), c.End, c.End
 	}
 	x.processes[id] = moved
 	return nil

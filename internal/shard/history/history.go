@@ -34,8 +34,7 @@ type Index struct {
 	source    Source
 	processes []process
 	// epoch counts the calls to Mark.
-	epoch  uint64
-	record []byte
+	epoch uint64
 }
 
 type process struct {
@@ -100,14 +99,12 @@ func (x *Index) Record(id uint32, pos uint64, memo []byte, index uint64, f *entr
 	p.lastEntry, p.end = index, pos+uint64(f.Count)
 }
 
-// startChunk closes the open chunk. Its record says where the next one starts,
-// since a stream copied from another shard may have holes.
+// startChunk moves the open chunk to the spool, and opens the next.
 func (x *Index) startChunk(p *process, pos uint64, memo []byte) {
 	if len(p.open) == 0 {
 		p.first = pos
 	} else {
-		x.record = append(pack.AppendUints(x.record[:0], pos-p.start), p.open...)
-		p.closed.Add(x.source.Spool, p.start, x.source.Spool.Append(x.record))
+		p.closed.Add(x.source.Spool, p.start, x.source.Spool.Append(p.open))
 	}
 	p.start, p.lastEntry, p.open = pos, 0, pack.AppendBytes(p.open[:0], memo)
 	if n := len(p.births); n == 0 || p.births[n-1].epoch != x.epoch {

@@ -16,10 +16,8 @@ import (
 type Chunk struct {
 	// Pos is the position of its first event, and End follows its last so far.
 	Pos, End uint64
-	// Next is where to look for what follows: End, unless there is a hole.
-	Next   uint64
-	Memo   []byte
-	Frames []event.Frame
+	Memo     []byte
+	Frames   []event.Frame
 }
 
 // Lookup is a read that has yet to be done. It shares nothing with the index, so
@@ -33,7 +31,7 @@ type Lookup struct {
 	path  spool.Path
 }
 
-// Locate prepares to read the last chunk that starts at or before a position.
+// Locate prepares to read the chunk that holds a position.
 func (x *Index) Locate(id uint32, pos uint64) Lookup {
 	first, end := x.Extent(id)
 	switch {
@@ -51,16 +49,14 @@ func (x *Index) Locate(id uint32, pos uint64) Lookup {
 // Read returns the chunk in new memory, or io.EOF if the position is not saved.
 func (l Lookup) Read() (c Chunk, err error) {
 	c.Pos, err = l.start, l.err
-	r := pack.NewReader(l.open)
-	if err == nil && l.open == nil {
-		var record []byte
+	record := l.open
+	if err == nil && record == nil {
 		c.Pos, record, err = l.path.Read()
-		r = pack.NewReader(record)
-		c.Next = c.Pos + r.Uint()
 	}
 	if err != nil {
 		return Chunk{}, err
 	}
+	r := pack.NewReader(record)
 	c.Memo, c.Frames = r.Bytes(), make([]event.Frame, 0, r.Len()/4)
 	for index := uint64(0); r.Len() > 0 && err == nil; {
 		if step, at, size := r.Uint(), r.Uint(), r.Uint(); step == 0 {
@@ -74,7 +70,6 @@ func (l Lookup) Read() (c Chunk, err error) {
 	for i := range c.Frames {
 		c.End += uint64(c.Frames[i].Count)
 	}
-	c.Next = max(c.Next, c.End)
 	return c, err
 }
 
@@ -115,4 +110,27 @@ func (s Source) readMoved(c *Chunk, ref spool.Ref) error {
 		}
 		c.Frames = append(c.Frames, f.Frame)
 	}
+}
+
+// Events passes to yield the chunk's events at positions from pos up to end.
+// Each is valid during the call.
+func (c *Chunk) Events(pos, end uint64, yield func(*event.Event) error) error {
+	var d event.Decoder
+	var ev event.Event
+	at := c.Pos
+	for i := range c.Frames {
+		for d.Open(&c.Frames[i]); at < end && d.Next(); at++ {
+			if at < pos {
+				continue
+			}
+			ev = d.Event()
+			if err := yield(&ev); err != nil {
+				return err
+			}
+		}
+		if at >= end || d.Err() != nil {
+			break
+		}
+	}
+	return d.Err()
 }
