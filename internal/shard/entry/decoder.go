@@ -108,8 +108,7 @@ func (f *Frame) read(r *pack.Reader, flags byte, find func(offset int) *template
 	}
 	f.Key, f.Seq, f.Count = flags&flagKey != 0, r.Uint(), int(r.Uint())
 	if flags&flagMeasured != 0 {
-		f.Template = int(r.Uint())
-		if t := find(f.Template); t != nil {
+		if t := find(int(r.Uint())); t != nil {
 			t.readMeasurement(r, flags, &f.Frame)
 		} else {
 			r.Fail()

@@ -59,8 +59,6 @@ type Frame struct {
 	Memo []byte
 	// Offset and Size locate the item in its entry.
 	Offset, Size int
-	// Template is the offset of the template that the frame rests on, or 0.
-	Template int
 }
 
 // Tick advances log time. It carries the leader's limits, so that every replica
