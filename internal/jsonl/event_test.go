@@ -153,7 +153,7 @@ func TestFramerCutsWhereItMust(t *testing.T) {
 	for _, frame := range f.Flush() {
 		got = append(got, fmt.Sprint(frame.Process, frame.Lines, frame.Key, frame.Measured.Acked))
 	}
-	if want := "a[1 3] true 0|a[4] false 2|a[5] true 0|a[6] true 0|a[7] true 0|b[2] true 0"; strings.Join(got, "|") != want {
+	if want := "a[1 3] true 0|a[4] true 2|a[5] true 0|a[6] true 0|a[7] true 0|b[2] true 0"; strings.Join(got, "|") != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -12,10 +12,10 @@ type Frame struct {
 	Lines []int
 }
 
-// Framer groups events into frames, keeping each process's order. A process's
-// first frame is a key frame, and so is any that does not continue the previous
-// one: a resend, a skipped seq or another incarnation, which are left for the
-// monitor to judge. The zero value is ready.
+// Framer groups events into frames, keeping each process's order. A resend, a
+// skipped seq or another incarnation starts a new frame, and is left for the
+// monitor to judge. Every frame is a key frame, because the one before it may
+// turn out to be saved already in another encoding. The zero value is ready.
 type Framer struct {
 	streams map[string]*framing
 	// open lists the streams that got an event since the last Flush.
@@ -47,7 +47,6 @@ func (f *Framer) Add(ev *event.Event, line int) error {
 	switch {
 	case ev.Incarnation != s.stream.Incarnation || ev.Seq != s.next:
 		f.cut(s)
-		s.encoder.Rekey()
 		s.stream, s.hlc = ev.Stream, event.HLC{}
 	case !ev.HLC.IsZero() && !s.hlc.Less(ev.HLC):
 		return &LineError{line, fmt.Errorf("hlc [%d,%d] must exceed [%d,%d], the previous one of %q", ev.HLC.L, ev.HLC.C, s.hlc.L, s.hlc.C, ev.Process)}
@@ -71,13 +70,14 @@ func (f *Framer) Add(ev *event.Event, line int) error {
 func (f *Framer) cut(s *framing) {
 	if s.encoder.Len() > 0 {
 		frame := Frame{s.encoder.Cut(nil), s.lines}
+		s.encoder.Rekey()
 		frame.Measured, s.lines = s.measured, nil
 		f.done = append(f.done, frame)
 	}
 }
 
 // Flush returns the frames of all events added since the last call, and gives
-// up their memory. Later frames may continue these.
+// up their memory.
 func (f *Framer) Flush() []Frame {
 	for _, s := range f.open {
 		f.cut(s)

@@ -2,6 +2,7 @@ package jsonl
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -157,7 +158,8 @@ func (s *scanner) number(want string) (token []byte, whole bool) {
 		}
 	}
 	token = rest[:n]
-	if simple := whole && n > 0 && token[0] > '0'; !simple && !json.Valid(token) {
+	size := bytes.TrimPrefix(token, []byte("-"))
+	if simple := whole && len(size) > 0 && size[0] > '0'; !simple && !json.Valid(token) {
 		s.unexpected(want)
 		return nil, false
 	}
@@ -174,34 +176,42 @@ func (s *scanner) digits() []byte {
 	return token
 }
 
-// parseUint is strconv.ParseUint with a short cut for what cannot overflow.
-func parseUint(b []byte) (n uint64, ok bool) {
-	if len(b) == 0 || len(b) > 19 {
-		n, err := strconv.ParseUint(string(b), 10, 64)
-		return n, err == nil
-	}
-	for _, c := range b {
-		if c -= '0'; c > 9 {
-			return 0, false
+func parseInt(b []byte) (int64, bool) {
+	n, err := strconv.ParseInt(string(b), 10, 64)
+	return n, err == nil
+}
+
+// plain reads the usual number, a bare one of up to 19 digits, in one pass and
+// eight digits at a time. It reads nothing unless that is from least to most.
+func (s *scanner) plain(least, most uint64) (n uint64, ok bool) {
+	s.peek()
+	b, i := s.b[s.at:], 0
+	for ; i < 16 && i+8 <= len(b); i += 8 {
+		x := binary.LittleEndian.Uint64(b[i:]) ^ 0x3030303030303030
+		if (x|(x+0x0606060606060606))&0xf0f0f0f0f0f0f0f0 != 0 {
+			break
 		}
-		n = n*10 + uint64(c)
+		x = (x*10 + x>>8) & 0x00ff00ff00ff00ff
+		x = (x*100 + x>>16) & 0x0000ffff0000ffff
+		n = n*1e8 + (x*10000+x>>32)&0xffffffff
 	}
+	for ; i < len(b) && b[i]-'0' <= 9; i++ {
+		n = n*10 + uint64(b[i]-'0')
+	}
+	if i == 0 || i > 19 || i > 1 && b[0] == '0' || i == len(b) || b[i] == '.' || b[i]|' ' == 'e' || n < least || n > most {
+		return 0, false
+	}
+	s.at += i
 	return n, true
 }
 
-func parseInt(b []byte) (int64, bool) {
-	if len(b) > 0 && b[0] == '-' {
-		n, ok := parseUint(b[1:])
-		return -int64(n), ok && n <= 1<<63
-	}
-	n, ok := parseUint(b)
-	return int64(n), ok && n < 1<<63
-}
-
 func (s *scanner) uint(what string, least, most uint64) uint64 {
+	if n, ok := s.plain(least, most); ok {
+		return n
+	}
 	token := s.digits()
-	n, ok := parseUint(token)
-	if !ok || n < least || n > most {
+	n, err := strconv.ParseUint(string(token), 10, 64)
+	if err != nil || n < least || n > most {
 		s.fail("%s is %s, but must be a whole number from %d to %d", what, excerpt(token), least, most)
 	}
 	return n

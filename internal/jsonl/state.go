@@ -56,6 +56,9 @@ func (p *parser) value(name []byte) event.Value {
 }
 
 func (p *parser) numberValue(name []byte) event.Value {
+	if n, ok := p.plain(0, math.MaxInt64); ok {
+		return event.Value{Kind: event.Int, Bits: n}
+	}
 	token, whole := p.number("a number, a string, true, false or null")
 	if whole {
 		n, ok := parseInt(token)

@@ -26,12 +26,16 @@ func FormatTime(ns int64) string { return string(AppendTime(nil, ns)) }
 
 // time reads Unix nanoseconds or RFC 3339.
 func (s *scanner) time(what string) int64 {
-	token := s.digits()
-	if ns, ok := parseInt(token); ok {
-		return ns
+	if ns, ok := s.plain(0, math.MaxInt64); ok {
+		return int64(ns)
 	}
+	token := s.digits()
 	var t time.Time
-	if t.UnmarshalText(token) == nil || t.UnmarshalText(bytes.ToUpper(bytes.Replace(token, []byte(" "), []byte("T"), 1))) == nil {
+	if !bytes.Contains(token, []byte(":")) {
+		if ns, ok := parseInt(token); ok {
+			return ns
+		}
+	} else if t.UnmarshalText(token) == nil || t.UnmarshalText(bytes.ToUpper(bytes.Replace(token, []byte(" "), []byte("T"), 1))) == nil {
 		if ns := t.UnixNano(); time.Unix(0, ns).Equal(t) {
 			return ns
 		}

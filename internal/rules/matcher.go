@@ -13,7 +13,7 @@ import (
 // firstHash is the lowest class that is neither Never nor Wild.
 const firstHash = 2
 
-func hashClass(h uint64) Class { return firstHash + Class(h%(1<<16-firstHash)) }
+func hashClass(h uint64) Class { return firstHash + Class(h%(1<<15)) }
 
 // matcher answers from the lowered condition where that is sure, and asks CEL
 // for the rest, so every error message is CEL's own.
@@ -29,8 +29,6 @@ type matcher struct {
 	keys [][2]term
 	// guarded says that one state alone may make the condition false.
 	guarded bool
-	// plain says that the condition is a.field == b.field and no more.
-	plain bool
 }
 
 // NewMatcher returns an evaluator of the rule, which must be a valid one, as
@@ -42,17 +40,18 @@ func (r *Rule) NewMatcher() Matcher {
 	}
 	var l lowering
 	m := &matcher{condition: c, over: r.Over, when: l.lower(c.tree)}
-	parts := conjuncts(c.tree)
-	for _, part := range parts {
+	for _, part := range conjuncts(c.tree) {
 		if x, y := equality(part); x != nil {
 			m.keys = append(m.keys, [2]term{l.lower(x), l.lower(y)})
-			m.plain = len(parts) == 1 && len(l.fields) == 1 && isField(x) && isField(y)
 		} else if !isComparison(part) || reads(part) != sideA|sideB {
 			m.guarded = true
 		}
 	}
 	m.layouts = layouts{fields: l.fields, cache: map[string][]column{}}
 	m.a, m.b, m.unknown = m.newOperand(absent), m.newOperand(absent), m.newOperand(unsure).slots
+	if x, y := equality(c.tree); x != nil && isField(x) && isField(y) && len(l.fields) == 1 {
+		return &sameField{general: m}
+	}
 	return m
 }
 
@@ -77,23 +76,7 @@ func isComparison(e ast.Expr) bool {
 	return ordering
 }
 
-// smallInt reads the one field of a plain condition without the general
-// machinery, if it is the state's first field and an int of one or two bytes.
-func (m *matcher) smallInt(s event.State) (n int64, ok bool) {
-	if !m.plain || s.Shape != m.a.shape || len(m.a.columns) != 1 || m.a.columns[0].kind != event.Int {
-		return 0, false
-	}
-	x := uint64(s.Values[0])
-	if x >= 0x80 {
-		x = x&0x7f | uint64(s.Values[1])<<7
-	}
-	return unzigzag(x), x < 1<<14
-}
-
 func (m *matcher) Class(s event.State) Class {
-	if n, ok := m.smallInt(s); ok {
-		return hashClass(uint64(n))
-	}
 	if m.over == All {
 		return m.classOfOne(s)
 	}
@@ -123,7 +106,7 @@ func (m *matcher) classAs(side int, a, b []value) Class {
 		if v.Kind >= unsure {
 			return Wild
 		}
-		h = h*0x9e3779b97f4a7c15 + hash(v)
+		h = h*mixer + hash(v)
 	}
 	return hashClass(h)
 }
@@ -140,11 +123,6 @@ func (m *matcher) classOfOne(s event.State) Class {
 }
 
 func (m *matcher) Pair(a, b event.State) (bool, error) {
-	if x, ok := m.smallInt(a); ok {
-		if y, ok := m.smallInt(b); ok {
-			return x == y, nil
-		}
-	}
 	x, y := m.load(&m.a, a), m.load(&m.b, b)
 	holds, err := m.decide(m.when(x, y), a, b)
 	if holds {

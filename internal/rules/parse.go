@@ -108,7 +108,7 @@ func (p *parser) edgeList(n *yamlfile.Node) {
 		ends := p.List(item, "an edge")
 		edges = append(edges, [2]string{p.process(ends[0]), p.process(ends[1])})
 	}
-	p.set.Edges = topology.Distinct(edges)
+	p.set.Edges = append(p.set.Edges, topology.Distinct(edges)...)
 }
 
 func (p *parser) process(n *yamlfile.Node) string {

@@ -157,6 +157,9 @@ func onText(test func(s, part string) bool) func(x, y value) value {
 	}
 }
 
+// mixer is an odd number with no pattern in its bits.
+const mixer = 0x9e3779b97f4a7c15
+
 // hash is equal for values that CEL holds equal. A small whole number is its
 // own hash, so that a few thousand channels never collide.
 func hash(v value) uint64 {
@@ -166,7 +169,7 @@ func hash(v value) uint64 {
 		if math.Abs(f) < 1<<53 && f == math.Trunc(f) {
 			return uint64(int64(f))
 		}
-		return math.Float64bits(f)
+		return math.Float64bits(f) * mixer >> 32
 	case event.String:
 		return xxhash.Sum64String(v.Text)
 	default:

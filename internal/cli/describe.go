@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/jsonl"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// namesShown keeps a wide rule's verdict on one line.
+const namesShown = 4
+
+// printable returns a user's text as it is, or quoted if it holds anything that
+// a terminal would act on.
+func printable(s string) string {
+	if strings.ContainsFunc(s, func(c rune) bool { return !strconv.IsPrint(c) }) {
+		return strconv.Quote(s)
+	}
+	return s
+}
+
+// counted writes a number with its noun.
+func counted[N ~int | ~int64 | ~uint64](n N, noun string) string {
+	switch {
+	case n == 1:
+	case strings.HasSuffix(noun, "s"):
+		noun += "es"
+	default:
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}
+
+// describeVerdict writes a verdict as one line for people.
+func describeVerdict(v *verdict.Verdict) string {
+	status, detail := v.Status.String(), " for "+time.Duration(v.To-v.From).String()
+	switch {
+	case v.Status == verdict.Uncertain:
+		status += " (" + v.Reason.String() + ")"
+	case v.Status == verdict.Violated && v.Proven:
+		status += " (proven, " + jsonl.Basis(v.Measured) + ")"
+	case v.Status == verdict.Violated:
+		status += " (possible)"
+	}
+	if v.Folded {
+		detail = " and others" + detail
+	} else if v.Status == verdict.Violated {
+		detail = ""
+	}
+	if v.Message != "" {
+		detail += ": " + printable(v.Message)
+	}
+	return fmt.Sprintf("%s  %-27s  %s  %s%s", jsonl.FormatTime(v.From), status, printable(v.Rule), describeSubjects(v), detail)
+}
+
+// describeSubjects lists the cited intervals, or else the processes.
+func describeSubjects(v *verdict.Verdict) string {
+	var names []string
+	for i, name := range v.Processes[:min(len(v.Processes), namesShown)] {
+		if i < len(v.Intervals) {
+			name = fmt.Sprintf("%s #%d %s", name, v.Intervals[i].Seq, jsonl.AppendState(nil, v.Intervals[i].State))
+		}
+		names = append(names, printable(name))
+	}
+	if more := len(v.Processes) - namesShown; more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
+}

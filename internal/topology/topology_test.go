@@ -1,0 +1,97 @@
+package topology
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("From\tTo\r\n1\t2\r\n2\t3\r\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, text := range map[string]string{
+		"plain":                "1 2\n2 3",
+		"Windows":              "\ufeff1 2\r\n\r\n2   3 \r\n",
+		"Excel's Unicode":      utf16,
+		"comments":             "# towers, by id\n1 2 # north, mostly\n// next\n% more\n2\t3\n",
+		"repeats and loops":    "1 2\n2 1\n3 3\n2 3\n1 2\n",
+		"weights":              "1 2 0.5\n2 3 7\n",
+		"CSV":                  "source,target\n1,2\n\"2\", 3\n,\n",
+		"semicolons":           "sep=;\nTower A;Tower B;Signal\n1;2;0,5\n2;3;\n",
+		"titles":               "Neighbour list,\nExported 2026-01-05,\n,\ncell,neighbor\n1,2\n2,3\n",
+		"an index column":      ",node1,node2\n0,1,2\n1,2,3\n",
+		"DIMACS":               "c a graph\nc\np edge 3 4 9\ne 1 2\ne 2 1\ne 2 2\nn 1 5\ne 2 3\n",
+		"a header with blanks": "from to\n1 2\n2 3\n",
+	} {
+		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[1 2] [2 3]]" {
+			t.Errorf("%s: got %q, %v", name, edges, err)
+		}
+	}
+}
+
+func TestEdgesAreNotTakenForHeaders(t *testing.T) {
+	for _, text := range []string{"a b\nc d", "c d\ne f", "node1 node2\nnode3 node4", "tower-a tower-b\ntower-c tower-d", "left right\nright up", "\"a b\" c\nd e"} {
+		if edges, err := Read(strings.NewReader(text)); err != nil || len(edges) != 2 {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+}
+
+func TestDoubtfulFilesAreRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                          "no edges",
+		"a b\nc\n":                  "line 2: expected two",
+		"1 2 3\n2 3\n":              "line 1: expected two",
+		"a,b\n,c\n":                 "line 2: the process name is empty",
+		"von,nach\nt1,t2\nt2,t3\n":  "line 1: \"von,nach\" may be a header",
+		"from,to\na,b\nc,d,e\n":     "line 3: there are 3 values",
+		"a b\ncaf\xe9 b\n":          "line 2: this is not UTF-8",
+		"a,b\n\"c,d\n":              "line 2: the quotes",
+		"p edge 2 1\ne 1 3\n":       "line 2: \"3\" is not one of the 2 nodes",
+		"p edge 2 1\ne 1 2\nwhat\n": "line 3: expected a DIMACS edge",
+	} {
+		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestGenerators(t *testing.T) {
+	for n := 9; n <= 700; n++ {
+		if g := Hexagonal(n); g.MaxDegree() != 6 || len(g.Edges()) != 3*n {
+			t.Fatalf("a hexagonal grid of %d has %d edges", n, len(g.Edges()))
+		}
+	}
+	if got := fmt.Sprint(Ring(4).Neighbours); got != "[[1 3] [0 2] [1 3] [0 2]]" {
+		t.Errorf("the ring is %s", got)
+	}
+	g := Geometric(2000, 8, 1)
+	if mean := 2 * float64(len(g.Edges())) / 2000; mean < 7 || mean > 8.5 || !reflect.DeepEqual(g, Geometric(2000, 8, 1)) {
+		t.Errorf("the geometric graph has mean degree %v, or differs for one seed", mean)
+	}
+	hubs := g.WithHubs(2, 300, 1)
+	if len(hubs.Neighbours[0]) < 300 || len(hubs.Neighbours[1000]) < 300 || g.MaxDegree() > 30 {
+		t.Errorf("the hubs have %d and %d neighbours", len(hubs.Neighbours[0]), len(hubs.Neighbours[1000]))
+	}
+	if again := FromEdges(hubs.Edges()); len(again.Edges()) != len(hubs.Edges()) {
+		t.Error("FromEdges changed the graph")
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add("source,target\n\"a\",b\n")
+	f.Add("c x\np edge 2 1\ne 1 2\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		edges, _ := Read(strings.NewReader(text))
+		for _, e := range edges {
+			if e[0] == "" || e[1] == "" || e[0] == e[1] {
+				t.Fatalf("got the edge %q", e)
+			}
+		}
+	})
+}
