@@ -73,6 +73,9 @@ type Subscription interface {
 	// says that others are decided already. emit does not block, and its verdict
 	// is valid only during the call.
 	Read(emit func(*verdict.Verdict)) (more bool, err error)
+	// Bound makes Read stop at the end of what is decided now, so that a reader
+	// slower than the detector comes to an end.
+	Bound()
 	// Cursor resumes after the verdict being emitted, or, outside emit, after
 	// all that Read has moved over.
 	Cursor() string

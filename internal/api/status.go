@@ -2,6 +2,8 @@ package api
 
 import (
 	"time"
+
+	"github.com/skewmon/skewmon/internal/jsonl"
 )
 
 // Status is the answer to GET /v1/status. Counts are whole; lists are cut to
@@ -26,6 +28,20 @@ type Status struct {
 	Waiting []Wait `json:"waiting"`
 	// Skew lists measured clocks, furthest from the reference first.
 	Skew []Skew `json:"skew"`
+}
+
+// WithEmptyLists returns the status with no nil list, so that JSON has [] for null.
+func (s Status) WithEmptyLists() Status {
+	s.Nodes, s.Waiting, s.Skew = notNil(s.Nodes), notNil(s.Waiting), notNil(s.Skew)
+	s.Violated, s.Uncertain = notNil(s.Violated), notNil(s.Uncertain)
+	return s
+}
+
+func notNil[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
 }
 
 // NodeStatus is one member, as the answering node sees it.
@@ -121,9 +137,7 @@ func (d *Duration) UnmarshalText(text []byte) error {
 // Time is Unix nanoseconds, written in JSON as RFC 3339 with nine digits.
 type Time int64
 
-func (t Time) String() string {
-	return time.Unix(0, int64(t)).UTC().Format("2006-01-02T15:04:05.000000000Z")
-}
+func (t Time) String() string { return jsonl.FormatTime(int64(t)) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (t Time) MarshalText() ([]byte, error) { return []byte(t.String()), nil }

@@ -1,6 +1,13 @@
 package cli
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+
+	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/client"
 	"github.com/skewmon/skewmon/internal/secure"
 )
@@ -21,3 +28,17 @@ func (f *clusterFlags) connect() (*client.Client, error) {
 	}
 	return client.New(f.Cluster, credentials), nil
 }
+
+// advise adds the likely remedy to a failure to reach the cluster.
+func (f *clusterFlags) advise(err error) error {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return fmt.Errorf("%w\nStart a cluster with 'skewmon up', or name one with --cluster", err)
+	}
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeUnauthorized {
+		return fmt.Errorf("%w\nCheck that --credentials names this cluster's folder", err)
+	}
+	return err
+}
+
+// printJSON writes v to standard output as one line.
+func printJSON(v any) error { return json.NewEncoder(os.Stdout).Encode(v) }

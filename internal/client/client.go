@@ -25,6 +25,7 @@ const (
 	dialTimeout = 2 * time.Second
 	// answerTimeout exceeds the time that a node waits for a quorum.
 	answerTimeout = api.QuorumTimeout + 3*time.Second
+	statusTimeout = 3 * time.Second
 	firstPause    = 10 * time.Millisecond
 	longestPause  = time.Second
 	maxErrorBytes = 16 << 20
@@ -122,6 +123,7 @@ func (c *Client) Open(ctx context.Context, method, path string, body []byte) (io
 			c.current.Store(int64(index))
 			return answer, err
 		}
+		c.current.Store(int64((index + 1) % len(c.nodes)))
 		// A node's reason says more than another's silence.
 		if _, isRefusal := errors.AsType[*api.Error](err); isRefusal || !refused {
 			failure, refused = err, isRefusal
@@ -189,9 +191,16 @@ func (c *Client) Ready(ctx context.Context) error {
 
 // Status returns the cluster's status, with lists of at most limit entries.
 func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
-	var status api.Status
-	err := c.Call(ctx, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status)
-	return status, err
+	// Status is wanted most when a node is frozen, so it waits less for each.
+	for tries := 1; ; tries++ {
+		var status api.Status
+		short, cancel := context.WithTimeout(ctx, statusTimeout)
+		err := c.Call(short, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || tries >= len(c.nodes) {
+			return status, err
+		}
+	}
 }
 
 // Rules returns the rules in force.

@@ -192,6 +192,9 @@ func (c *Cluster) Addresses() []string {
 	return addresses
 }
 
+// URL is the first node's base URL.
+func (c *Cluster) URL() string { return client.URL(c.Nodes[0].Address, c.credentials) }
+
 // Client returns a client of all the nodes, with the admin token if there is one.
 func (c *Cluster) Client() *client.Client { return client.New(c.Addresses(), c.credentials) }
 

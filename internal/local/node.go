@@ -51,21 +51,27 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	config := &n.cluster.config
-	args := []string{cmp.Or(config.Command, "node"), "--listen", n.Address, "--peers", strings.Join(n.cluster.Addresses(), ","), "--data", n.Dir}
-	if config.Rules != "" {
-		args = append(args, "--rules", config.Rules)
-	}
-	credentials := ""
-	if config.Credentials != "" {
-		credentials = filepath.Join(config.Credentials, secure.NodeFolder)
-	}
-	cmd := exec.Command(config.Binary, append(args, n.Args...)...)
-	// Setting the variable even when empty hides a client's value in the parent's shell.
-	cmd.Env = append(append(os.Environ(), secure.Variable+"="+credentials), n.Env...)
+	words := n.CommandLine()
+	cmd := exec.Command(words[0], words[1:]...)
+	// The parent's shell may name a client's credentials, which are not the node's.
+	cmd.Env = append(append(os.Environ(), secure.Variable+"="), n.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	n.process, err = Spawn(cmd, n.Cores)
 	return err
+}
+
+// CommandLine is the command that runs the node.
+func (n *Node) CommandLine() []string {
+	config := &n.cluster.config
+	words := []string{config.Binary, cmp.Or(config.Command, "node"),
+		"--listen", n.Address, "--peers", strings.Join(n.cluster.Addresses(), ","), "--data", n.Dir}
+	if config.Rules != "" {
+		words = append(words, "--rules", config.Rules)
+	}
+	if config.Credentials != "" {
+		words = append(words, "--credentials", filepath.Join(config.Credentials, secure.NodeFolder))
+	}
+	return append(words, n.Args...)
 }
 
 // Process returns the node's newest process, or nil if it never started.

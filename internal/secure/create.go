@@ -44,7 +44,7 @@ func Create(dir string, hosts []string) error {
 		return err
 	}
 	files := map[string][]byte{
-		filepath.Join(NodeFolder, authorityFile):   authority,
+		filepath.Join(NodeFolder, AuthorityFile):   authority,
 		filepath.Join(NodeFolder, certificateFile): certificate,
 		filepath.Join(NodeFolder, keyFile):         key,
 	}
@@ -52,7 +52,7 @@ func Create(dir string, hosts []string) error {
 	for _, role := range []Role{Send, Read, Admin} {
 		token := "skewmon-" + string(role) + "-" + rand.Text()
 		hashes.SHA256[role] = []string{hashToken(token)}
-		files[filepath.Join(string(role), authorityFile)] = authority
+		files[filepath.Join(string(role), AuthorityFile)] = authority
 		files[filepath.Join(string(role), tokenFile)] = []byte(token + "\n")
 		files[filepath.Join(string(role), HeaderFile)] = []byte("Authorization: Bearer " + token + "\n")
 	}

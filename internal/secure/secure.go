@@ -35,7 +35,8 @@ const (
 
 // The files in a folder of credentials.
 const (
-	authorityFile   = "ca.pem"
+	// AuthorityFile is the certificate that signed the nodes' own.
+	AuthorityFile   = "ca.pem"
 	certificateFile = "cert.pem"
 	keyFile         = "key.pem"
 	hashesFile      = "tokens.json"
@@ -94,7 +95,7 @@ func LoadNode(dir string) (*Node, error) {
 }
 
 func loadAuthority(dir string) (*x509.CertPool, error) {
-	path := filepath.Join(dir, authorityFile)
+	path := filepath.Join(dir, AuthorityFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w; name one of the folders inside the one that `skewmon secure` wrote", err)

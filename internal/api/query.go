@@ -1,0 +1,57 @@
+package api
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// query reads a request's parameters, and keeps the first mistake in them.
+type query struct {
+	url.Values
+	err error
+}
+
+// parseQuery refuses unknown parameters: a misspelt filter or cursor would
+// otherwise give a wrong answer that looks right.
+func parseQuery(r *http.Request, known ...string) *query {
+	q := new(query)
+	var err error
+	if q.Values, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		q.fail("the query is malformed: %v", err)
+	}
+	for name := range q.Values {
+		if !slices.Contains(known, name) {
+			q.fail("there is no parameter %q; use %s", name, strings.Join(known, ", "))
+		}
+	}
+	return q
+}
+
+func (q *query) fail(format string, args ...any) {
+	if q.err == nil {
+		q.err = Errorf(CodeBadInput, format, args...)
+	}
+}
+
+// parameter parses the named parameter, or returns otherwise if it is absent.
+func parameter[T any](q *query, name, want string, otherwise T, parse func(string) (T, error)) T {
+	if q.Get(name) == "" {
+		return otherwise
+	}
+	value, err := parse(q.Get(name))
+	if err != nil {
+		q.fail("%s is %q; it must be %s", name, q.Get(name), want)
+	}
+	return value
+}
+
+func (q *query) number(name string, otherwise uint64) uint64 {
+	return parameter(q, name, "a whole number", otherwise, func(s string) (uint64, error) { return strconv.ParseUint(s, 10, 64) })
+}
+
+func (q *query) flag(name string) bool {
+	return parameter(q, name, "true or false", false, strconv.ParseBool)
+}

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"time"
+)
+
+const (
+	// maxStreams bounds the answers of events or verdicts in progress.
+	maxStreams = 2048
+	// writeSize is how much of an answer is gathered before it is written.
+	writeSize = 64 << 10
+	// stallTimeout is how long a reader may accept nothing before it is dropped.
+	stallTimeout = 5 * time.Minute
+)
+
+// lineStream writes an answer in JSON Lines. A reader that stops holds one
+// buffer and one goroutine.
+type lineStream struct {
+	w       http.ResponseWriter
+	control *http.ResponseController
+	// pending holds whole lines that are not written yet.
+	pending []byte
+	started bool
+}
+
+// stream answers with the lines that produce writes. An error after the first
+// write becomes a last line, and the connection is then broken off, so that no
+// reader takes a part of the answer for the whole.
+func (s *server) stream(w http.ResponseWriter, produce func(*lineStream) error) error {
+	defer s.streams.Add(-1)
+	if s.streams.Add(1) > maxStreams {
+		return Errorf(CodeOverloaded, "this node is serving %d readers, which is its limit", maxStreams)
+	}
+	out := &lineStream{w: w, control: http.NewResponseController(w)}
+	err := produce(out)
+	if err == nil {
+		_ = out.flush() // It fails only if the reader has gone.
+		_ = out.control.SetWriteDeadline(time.Time{})
+		return nil
+	}
+	if !out.started {
+		return err
+	}
+	line, _ := json.Marshal(classify(err))
+	out.pending = append(append(out.pending, line...), '\n')
+	_ = out.flush()
+	panic(http.ErrAbortHandler)
+}
+
+// full reports whether enough is pending to be worth a write.
+func (out *lineStream) full() bool { return len(out.pending) >= writeSize }
+
+func (out *lineStream) flush() error {
+	if !out.started {
+		out.started = true
+		out.w.Header().Set("Content-Type", "application/x-ndjson")
+	}
+	_ = out.control.SetWriteDeadline(time.Now().Add(stallTimeout)) // Not every writer has deadlines.
+	_, err := out.w.Write(out.pending)
+	if out.pending = out.pending[:0]; err != nil {
+		return err
+	}
+	return out.control.Flush()
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/client"
+)
+
+func init() { register("send", "Send a file of events to a cluster.", &sendCommand{}) }
+
+type sendCommand struct {
+	clusterFlags
+	Seal    bool          `help:"Mark each process's final event as its last, so that everything is decided as 'check' would."`
+	Timeout time.Duration `default:"15s" help:"How long to keep resending while the cluster is overloaded or out of reach."`
+	JSON    bool          `help:"Print the result, or the cluster's refusal, as JSON."`
+	File    string        `arg:"" help:"Events in JSON Lines, or - for standard input."`
+}
+
+func (c *sendCommand) Run(ctx context.Context) error {
+	var saved int
+	var err error
+	done := make(chan struct{})
+	// A read of standard input cannot be interrupted, so Ctrl-C abandons it.
+	go func() {
+		saved, err = c.send(ctx)
+		close(done)
+	}()
+	select {
+	case <-ctx.Done():
+		return errors.New("interrupted; sending the same events again is safe")
+	case <-done:
+	}
+	refusal, refused := errors.AsType[*api.Error](err)
+	switch {
+	case c.JSON && refused:
+		return errors.Join(printJSON(refusal), exitStatus(exitError))
+	case err != nil && saved > 0:
+		return fmt.Errorf("%s: %w\nThe first %s are saved. Sending the whole file again is safe", c.File, err, counted(saved, "event"))
+	case err != nil:
+		return fmt.Errorf("%s: %w", c.File, c.advise(err))
+	case c.JSON:
+		return printJSON(api.Saved{Events: saved})
+	}
+	fmt.Printf("Saved %s.\n", counted(saved, "event"))
+	return nil
+}
+
+func (c *sendCommand) send(ctx context.Context) (int, error) {
+	cluster, err := c.connect()
+	if err != nil {
+		return 0, err
+	}
+	file := os.Stdin
+	if c.File != "-" {
+		if file, err = os.Open(c.File); err != nil {
+			return 0, errors.Unwrap(err)
+		}
+		defer file.Close()
+	}
+	_, unseekable := file.Seek(0, io.SeekCurrent)
+	upload := client.Upload{Live: unseekable != nil, Timeout: c.Timeout}
+	if c.Seal {
+		if upload.Live {
+			return 0, errors.New("--seal reads the events twice, so it needs a file")
+		}
+		if upload.Seal, err = client.FinalLines(file); err != nil {
+			return 0, err
+		}
+		if _, err := file.Seek(0, io.SeekStart); err != nil {
+			return 0, err
+		}
+	}
+	// A cluster that is not there at all is reported at once, not after the timeout.
+	if err := cluster.Ready(ctx); errors.Is(err, syscall.ECONNREFUSED) {
+		return 0, err
+	}
+	return cluster.Upload(ctx, file, upload)
+}

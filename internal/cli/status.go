@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+func init() { register("status", "Show a cluster's health, and what holds now.", &statusCommand{}) }
+
+type statusCommand struct {
+	clusterFlags
+	Limit int  `default:"10" help:"The most entries to show in each list."`
+	JSON  bool `help:"Print JSON."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	cluster, err := c.connect()
+	if err != nil {
+		return err
+	}
+	status, err := cluster.Status(ctx, c.Limit)
+	if err != nil {
+		return c.advise(err)
+	}
+	if c.JSON {
+		err = printJSON(status)
+	} else {
+		out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		describeCluster(out, &status)
+		describeFindings(out, &status)
+		err = out.Flush()
+	}
+	if err == nil && !status.Ready {
+		return exitStatus(1)
+	}
+	return err
+}
+
+func describeCluster(out io.Writer, s *api.Status) {
+	if s.Ready {
+		fmt.Fprintf(out, "Ready, says %s.\n", printable(s.Node))
+	} else {
+		fmt.Fprintf(out, "NOT READY, says %s: %s\n", printable(s.Node), printable(s.Reason))
+	}
+	fmt.Fprintf(out, "%s, %s, %s saved. Rules version %d, epsilon %v.\n\nNodes:\n",
+		counted(s.Counts.Processes, "process"), counted(s.Counts.Predicates, "predicate"), counted(s.Counts.Events, "event"), s.Rules.Version, s.Epsilon)
+	for _, n := range s.Nodes {
+		notes := []string{"up"}
+		if !n.Up {
+			notes[0] = "DOWN"
+		}
+		if n.Leads > 0 {
+			notes = append(notes, fmt.Sprintf("leads %d of %s", n.Leads, counted(s.Shards, "shard")))
+		}
+		if n.Detail != "" {
+			notes = append(notes, printable(n.Detail))
+		}
+		fmt.Fprintf(out, "  %s\t%s\n", printable(n.Address), strings.Join(notes, ", "))
+	}
+}
+
+func describeFindings(out io.Writer, s *api.Status) {
+	n := s.Counts
+	fmt.Fprintf(out, "\nViolated now: %d (%d proven, %d possible)\n", n.Violated, n.Proven, n.Violated-n.Proven)
+	describePredicates(out, s.Violated, n.Violated)
+	fmt.Fprintf(out, "Uncertain now: %d\n", n.Uncertain)
+	describePredicates(out, s.Uncertain, n.Uncertain)
+	fmt.Fprintf(out, "Waiting: %s\n", counted(n.Waiting, "predicate"))
+	for _, wait := range s.Waiting {
+		fmt.Fprintf(out, "  %s\t%s\n", printable(wait.Process), describeWait(wait))
+	}
+	if len(s.Skew) == 0 {
+		fmt.Fprintln(out, "\nNo clock is measured, so verdicts rest on the declared epsilon.")
+		return
+	}
+	fmt.Fprintln(out, "\nClock offsets, furthest first:")
+	for _, skew := range s.Skew {
+		fault := ""
+		if skew.Exceeded {
+			fault = "  OUT OF BOUNDS"
+		}
+		fmt.Fprintf(out, "  %s\t%v to %v%s\n", printable(skew.Process),
+			time.Duration(skew.Lo).Round(time.Microsecond), time.Duration(skew.Hi).Round(time.Microsecond), fault)
+	}
+}
+
+func describePredicates(out io.Writer, listed []api.PredicateStatus, total int) {
+	for _, p := range listed {
+		subjects := describeSubjects(&verdict.Verdict{Predicate: &verdict.Predicate{Processes: p.Processes}})
+		since := ""
+		if p.Since != 0 {
+			since = "\tsince " + p.Since.String()
+		}
+		fmt.Fprintf(out, "  %s\t%s\t%s%s\n", cmp.Or(p.Certainty, p.Reason), printable(p.Rule), subjects, since)
+	}
+	if more := total - len(listed); more > 0 {
+		fmt.Fprintf(out, "  and %d more; see --limit\n", more)
+	}
+}

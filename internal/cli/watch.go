@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/jsonl"
+)
+
+func init() { register("watch", "Follow a cluster's verdicts.", &watchCommand{}) }
+
+const (
+	// longWait is the wait for a process that earns a warning.
+	longWait     = 5 * time.Second
+	waitsWatched = 10
+)
+
+type watchCommand struct {
+	clusterFlags
+	After     string   `placeholder:"CURSOR" help:"Start after this cursor, or 'now' for new verdicts only. The default is the oldest verdict kept."`
+	Follow    bool     `default:"true" negatable:"" help:"Wait for new verdicts."`
+	Rule      []string `sep:"none" placeholder:"NAME" help:"Only this rule's verdicts. May be repeated."`
+	Process   []string `sep:"none" placeholder:"NAME" help:"Only verdicts about this process. May be repeated."`
+	Status    string   `placeholder:"LIST" help:"Any of violated, uncertain and clear, or all. The default is violated,uncertain."`
+	Certainty string   `placeholder:"WORD" help:"Only violations that are proven, or only those that are possible."`
+	JSON      bool     `help:"Print JSON Lines."`
+}
+
+func (c *watchCommand) Run(ctx context.Context) error {
+	cluster, err := c.connect()
+	if err != nil {
+		return err
+	}
+	if c.Follow {
+		// Following retries for ever, which would hide a wrong address.
+		if _, err := cluster.Status(ctx, 0); err != nil {
+			return c.advise(err)
+		}
+	}
+	return c.advise(printVerdicts(ctx, cluster, c.JSON, client.Query{
+		After: c.After, Follow: c.Follow, Rules: c.Rule, Processes: c.Process, Status: c.Status, Certainty: c.Certainty,
+	}))
+}
+
+// printVerdicts prints verdicts until ctx ends, with warnings on standard error.
+func printVerdicts(ctx context.Context, cluster *client.Client, asJSON bool, query client.Query) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if query.Follow {
+		go warnOfTrouble(ctx, cluster)
+	}
+	out := bufio.NewWriterSize(os.Stdout, 64<<10)
+	query.Idle = func() { _ = out.Flush() } // The next write reports a failure.
+	err := cluster.Verdicts(ctx, query, func(line []byte) error {
+		if asJSON {
+			_, _ = out.Write(line)
+			return out.WriteByte('\n')
+		}
+		v, cursor, err := jsonl.ParseVerdict(line)
+		if err == nil {
+			_, err = fmt.Fprintf(out, "%s  [%s]\n", describeVerdict(v), printable(cursor))
+		}
+		return err
+	})
+	if query.Follow && ctx.Err() != nil {
+		err = nil
+	}
+	return errors.Join(err, out.Flush())
+}
+
+// warnOfTrouble says why verdicts may be missing, once for each episode: the
+// cluster is out of reach, or has waited long for a process.
+func warnOfTrouble(ctx context.Context, cluster *client.Client) {
+	var warned map[string]bool
+	down := false
+	for tick := time.Tick(time.Second); ; {
+		status, err := cluster.Status(ctx, waitsWatched)
+		if err == nil && !status.Ready {
+			err = errors.New(status.Reason)
+		}
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil && !down:
+			fmt.Fprintf(os.Stderr, "warning: verdicts may be delayed: %s\n", printable(err.Error()))
+		case err == nil && down:
+			fmt.Fprintln(os.Stderr, "The cluster answers again.")
+		case err == nil:
+			warned = warnOfWaits(status.Waiting, warned)
+		}
+		down = err != nil
+		<-tick
+	}
+}
+
+// warnOfWaits warns of long waits that are new, and returns all the long ones.
+func warnOfWaits(waits []api.Wait, warned map[string]bool) map[string]bool {
+	long := map[string]bool{}
+	for _, wait := range waits {
+		if time.Duration(wait.For) <= longWait {
+			continue
+		}
+		if long[wait.Process] = true; !warned[wait.Process] {
+			fmt.Fprintf(os.Stderr, "warning: waiting for %s: %s\n", printable(wait.Process), describeWait(wait))
+		}
+	}
+	return long
+}
+
+func describeWait(wait api.Wait) string {
+	since := "silent for " + time.Duration(wait.For).Round(100*time.Millisecond).String()
+	if wait.NeverSeen {
+		since = "never seen"
+	}
+	return since + ", holding back " + counted(wait.Predicates, "predicate")
+}

@@ -1,0 +1,68 @@
+// Small helpers for building the page. Text only ever enters it as text nodes.
+
+/**
+ * Returns the element with this id, checked against its class.
+ * @template {Element} T
+ * @param {string} id
+ * @param {new () => T} type
+ * @returns {T}
+ */
+export function byId(id, type) {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) throw new Error(`the page has no ${type.name} #${id}`);
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {...(Node | string)} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function html(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {...(Node | string)} children
+ */
+export function svg(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...children);
+  return element;
+}
+
+/** @param {number} n */
+export const count = (n) => Math.round(n).toLocaleString("en");
+
+/**
+ * @param {number} n
+ * @param {string} one
+ * @param {string} [many]
+ */
+export const plural = (n, one, many = one + "s") => `${count(n)} ${n === 1 ? one : many}`;
+
+/** @type {[number, string][]} */
+const units = [[3600e9, "h"], [60e9, "min"], [1e9, "s"], [1e6, "ms"], [1e3, "µs"]];
+
+/** @param {number} nanoseconds */
+export function duration(nanoseconds) {
+  const [size, unit] = units.find(([size]) => Math.abs(nanoseconds) >= size) ?? [1, "ns"];
+  return nanoseconds === 0 ? "0" : `${Number((nanoseconds / size).toPrecision(3))} ${unit}`;
+}
+
+/**
+ * Returns the smallest of 1, 2, 5, 10, 20… that is at least n.
+ * @param {number} n
+ */
+export function roundUp(n) {
+  const power = 10 ** Math.floor(Math.log10(Math.max(n, 1)));
+  return power * ([1, 2, 5].find((step) => step * power >= n) ?? 10);
+}

@@ -1,0 +1,247 @@
+// Draws the network on a canvas, and lets the user pan, zoom and pick an edge.
+
+import { extent, layOut } from "./layout.js";
+
+/** @typedef {{version: string, names: string[], ends: number[], truncated: boolean}} Network */
+
+/** An edge's byte holds its index in kinds, and above that its strength. */
+const kinds = ["clear", "waiting", "uncertain", "possible", "proven"];
+const kindMask = 7;
+const heatShift = 3;
+const maxHeat = 31;
+/** Names are drawn once an edge is this many pixels long. */
+const labelScale = 64;
+const pickPixels = 8;
+/** Short paths are much cheaper to stroke than one long one. */
+const pathEdges = 256;
+
+export class NetworkMap {
+  /** @type {Network} */
+  network = { version: "", names: [], ends: [], truncated: false };
+  places = layOut(0, []);
+  colours = new Uint8Array();
+  /** The view: a place p is drawn at p * scale + shift. */
+  view = { scale: 1, x: 0, y: 0, moved: false };
+  found = -1;
+  frame = 0;
+
+  /**
+   * @param {HTMLCanvasElement} canvas
+   * @param {HTMLElement} tip Says what is under the pointer.
+   * @param {(a: string, b: string) => void} onPick Called with a clicked edge's ends.
+   */
+  constructor(canvas, tip, onPick) {
+    this.canvas = canvas;
+    this.tip = tip;
+    this.onPick = onPick;
+    new ResizeObserver(() => (this.view.moved ? this.redraw() : this.fit())).observe(canvas);
+    this.listen();
+  }
+
+  /** @param {Network} network */
+  setNetwork(network) {
+    this.network = network;
+    this.places = layOut(network.names.length, network.ends);
+    this.found = -1;
+    this.fit();
+  }
+
+  /** @param {string} base64 A byte for each edge. */
+  setColours(base64) {
+    this.colours = Uint8Array.from(atob(base64), (c) => c.charCodeAt(0));
+    this.redraw();
+  }
+
+  /**
+   * Centres the view on the process with this name, or else one that includes it.
+   * @param {string} text
+   */
+  find(text) {
+    const { names } = this.network;
+    this.found = names.indexOf(text);
+    if (this.found < 0 && text !== "") this.found = names.findIndex((name) => name.includes(text));
+    if (this.found < 0) this.fit();
+    else this.centre(this.places.x[this.found], this.places.y[this.found], Math.max(this.view.scale, labelScale), true);
+  }
+
+  fit() {
+    const [[left, right], [top, bottom]] = [extent(this.places.x), extent(this.places.y)];
+    const { clientWidth, clientHeight } = this.canvas;
+    const scale = Math.min((clientWidth - 16) / (right - left + 1), (clientHeight - 16) / (bottom - top + 1));
+    this.centre((left + right) / 2, (top + bottom) / 2, Math.min(Math.abs(scale), 220), false);
+  }
+
+  /**
+   * @param {number} x
+   * @param {number} y
+   * @param {number} scale
+   * @param {boolean} moved Whether the user chose this view.
+   */
+  centre(x, y, scale, moved) {
+    this.view = { scale, moved, x: this.canvas.clientWidth / 2 - x * scale, y: this.canvas.clientHeight / 2 - y * scale };
+    this.redraw();
+  }
+
+  listen() {
+    const { canvas } = this;
+    let dragged = 0;
+    canvas.onpointerdown = (event) => {
+      dragged = 0;
+      canvas.setPointerCapture(event.pointerId);
+    };
+    canvas.onpointermove = (event) => {
+      if (event.buttons === 0) return this.describe(this.edgeAt(event.offsetX, event.offsetY));
+      dragged += Math.hypot(event.movementX, event.movementY);
+      this.view = { ...this.view, moved: true, x: this.view.x + event.movementX, y: this.view.y + event.movementY };
+      this.redraw();
+    };
+    canvas.onpointerleave = () => this.describe(-1);
+    canvas.onclick = (event) => {
+      const edge = dragged < 4 ? this.edgeAt(event.offsetX, event.offsetY) : -1;
+      if (edge >= 0) this.onPick(...this.endNames(edge));
+    };
+    canvas.ondblclick = () => this.fit();
+    canvas.addEventListener("wheel", (event) => {
+      event.preventDefault();
+      const { scale, x, y } = this.view;
+      const factor = Math.min(Math.max(Math.exp(-event.deltaY / 400), 0.05 / scale), 400 / scale);
+      this.view = { moved: true, scale: scale * factor, x: event.offsetX - (event.offsetX - x) * factor, y: event.offsetY - (event.offsetY - y) * factor };
+      this.redraw();
+    }, { passive: false });
+  }
+
+  /**
+   * @param {number} edge
+   * @returns {[string, string]}
+   */
+  endNames(edge) {
+    const { names, ends } = this.network;
+    return [names[ends[2 * edge]], names[ends[2 * edge + 1]]];
+  }
+
+  /** @param {number} edge */
+  describe(edge) {
+    this.tip.hidden = edge < 0;
+    this.canvas.style.cursor = edge < 0 ? "" : "pointer";
+    if (edge < 0) return;
+    const colour = this.colours[edge] ?? 0;
+    const when = colour >> heatShift === maxHeat ? "now" : "lately";
+    this.tip.textContent = `${this.endNames(edge).join(" – ")}: ${colour ? `${kinds[colour & kindMask]} ${when}` : "nothing lately"}`;
+  }
+
+  /**
+   * Returns the edge nearest a pixel, or -1 if none is near.
+   * @param {number} pixelX
+   * @param {number} pixelY
+   */
+  edgeAt(pixelX, pixelY) {
+    const { places: { x, y }, network: { ends }, view } = this;
+    const [px, py] = [(pixelX - view.x) / view.scale, (pixelY - view.y) / view.scale];
+    let [best, nearest] = [-1, (pickPixels / view.scale) ** 2];
+    for (let i = 0; i < ends.length; i += 2) {
+      const a = ends[i], b = ends[i + 1];
+      const dx = x[b] - x[a], dy = y[b] - y[a];
+      const along = Math.min(Math.max(((px - x[a]) * dx + (py - y[a]) * dy) / (dx * dx + dy * dy || 1), 0), 1);
+      const distance = (x[a] + along * dx - px) ** 2 + (y[a] + along * dy - py) ** 2;
+      if (distance < nearest) [best, nearest] = [i / 2, distance];
+    }
+    return best;
+  }
+
+  redraw() {
+    this.frame ||= requestAnimationFrame(() => {
+      this.frame = 0;
+      this.draw();
+    });
+  }
+
+  draw() {
+    const { canvas, view } = this;
+    const pen = canvas.getContext("2d");
+    if (!pen) return;
+    canvas.width = canvas.clientWidth * devicePixelRatio;
+    canvas.height = canvas.clientHeight * devicePixelRatio;
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    const x = this.places.x.map((value) => value * view.scale + view.x);
+    const y = this.places.y.map((value) => value * view.scale + view.y);
+    const style = getComputedStyle(canvas);
+    this.drawEdges(pen, x, y, style);
+    this.drawNodes(pen, x, y, style);
+  }
+
+  /**
+   * Groups the edges in view by their byte, weakest first.
+   * @param {Float64Array} x
+   * @param {Float64Array} y
+   */
+  visibleEdges(x, y) {
+    const { ends } = this.network;
+    const { clientWidth, clientHeight } = this.canvas;
+    const groups = Array.from({ length: 256 }, () => /** @type {number[]} */ ([]));
+    for (let i = 0; i < ends.length; i += 2) {
+      const a = ends[i], b = ends[i + 1];
+      const outside = Math.max(x[a], x[b]) < 0 || Math.min(x[a], x[b]) > clientWidth || Math.max(y[a], y[b]) < 0 || Math.min(y[a], y[b]) > clientHeight;
+      if (!outside) groups[this.colours[i / 2] ?? 0].push(i);
+    }
+    return groups;
+  }
+
+  /**
+   * @param {CanvasRenderingContext2D} pen
+   * @param {Float64Array} x
+   * @param {Float64Array} y
+   * @param {CSSStyleDeclaration} style
+   */
+  drawEdges(pen, x, y, style) {
+    const { ends } = this.network;
+    const thin = Math.min(Math.max(this.view.scale / 30, 0.6), 2);
+    this.visibleEdges(x, y).forEach((group, colour) => {
+      if (group.length === 0) return;
+      const kind = kinds[colour & kindMask];
+      const strength = (colour >> heatShift) / maxHeat;
+      pen.strokeStyle = style.getPropertyValue(`--${kind}`);
+      pen.globalAlpha = colour === 0 || strength === 1 ? 1 : 0.22 + 0.6 * strength ** 2;
+      pen.lineWidth = thin * (strength === 1 ? 3 : 1 + strength / 2);
+      pen.setLineDash(kind === "waiting" ? [2 * thin, 2 * thin] : []);
+      for (let start = 0; start < group.length; start += pathEdges) {
+        pen.beginPath();
+        for (const i of group.slice(start, start + pathEdges)) {
+          pen.moveTo(x[ends[i]], y[ends[i]]);
+          pen.lineTo(x[ends[i + 1]], y[ends[i + 1]]);
+        }
+        pen.stroke();
+      }
+    });
+    pen.globalAlpha = 1;
+  }
+
+  /**
+   * @param {CanvasRenderingContext2D} pen
+   * @param {Float64Array} x
+   * @param {Float64Array} y
+   * @param {CSSStyleDeclaration} style
+   */
+  drawNodes(pen, x, y, style) {
+    const { clientWidth, clientHeight } = this.canvas;
+    const radius = Math.min(this.view.scale / 11, 6);
+    pen.font = `11px ${style.fontFamily}`;
+    pen.textAlign = "center";
+    pen.strokeStyle = style.getPropertyValue("--panel");
+    pen.lineWidth = 4;
+    pen.lineJoin = "round";
+    pen.setLineDash([]);
+    const [plain, bright] = [style.getPropertyValue("--quiet"), style.getPropertyValue("--text")];
+    this.network.names.forEach((name, i) => {
+      const found = i === this.found;
+      if ((radius < 1 && !found) || x[i] < 0 || y[i] < 0 || x[i] > clientWidth || y[i] > clientHeight) return;
+      pen.fillStyle = found ? bright : plain;
+      pen.beginPath();
+      pen.arc(x[i], y[i], found ? 8 : radius, 0, 2 * Math.PI);
+      pen.fill();
+      if (this.view.scale < labelScale && !found) return;
+      const label = name.length > 20 ? name.slice(0, 19) + "…" : name;
+      pen.strokeText(label, x[i], y[i] + 20);
+      pen.fillText(label, x[i], y[i] + 20);
+    });
+  }
+}

@@ -1,0 +1,62 @@
+// Requests to the node that served the page.
+
+import { byId } from "./dom.js";
+
+const timeout = 10_000;
+
+/**
+ * Parses JSON, keeping as text the integers that a number would round.
+ * @param {string} text
+ * @returns {unknown}
+ */
+function parseExactly(text) {
+  const tokens = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]{15,}/g;
+  return JSON.parse(text.replace(tokens, (token) => (/^-?\d+$/.test(token) ? `"${token}"` : token)));
+}
+
+/** @type {Promise<void> | undefined} */
+let asking;
+
+function askForToken() {
+  const dialog = byId("login", HTMLDialogElement);
+  const input = byId("token", HTMLInputElement);
+  asking ??= new Promise((resolve) => {
+    dialog.onclose = () => {
+      sessionStorage.setItem("token", input.value.replace(/[^\x21-\x7e]/g, ""));
+      input.value = "";
+      asking = undefined;
+      resolve();
+    };
+    dialog.showModal();
+  });
+  return asking;
+}
+
+/**
+ * Returns an answer's text, or throws the node's reason.
+ * @param {string} path
+ * @param {Record<string, string>} [query]
+ * @returns {Promise<string>}
+ */
+export async function getText(path, query = {}) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(timeout),
+  });
+  if (response.status === 401 || (response.status === 403 && token)) {
+    await askForToken();
+    return getText(path, query);
+  }
+  if (!response.ok) throw new Error((await response.json()).message);
+  return response.text();
+}
+
+/**
+ * @param {string} path
+ * @param {Record<string, string>} [query]
+ */
+export const get = async (path, query) => parseExactly(await getText(path, query));
+
+/** @param {unknown} error */
+export const reason = (error) => (error instanceof Error ? error.message : String(error));
