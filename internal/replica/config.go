@@ -76,20 +76,3 @@ func (c Config) withDefaults() Config {
 	}
 	return c
 }
-
-// Status is a member's view of itself and its group.
-type Status struct {
-	ID, Leader, Term uint64 // Leader is 0 if none is known
-	Voters, Learners []uint64
-	// Ready says that the member has caught up since it started, is in touch
-	// with a leader that holds a quorum, and can write.
-	Ready bool
-	// Waiting says in plain words why it is not ready.
-	Waiting string
-	// First and Last bound the log on disk.
-	First, Last, Commit, Applied uint64
-	// LogBytes is the log's size on disk, and BacklogBytes its unapplied part.
-	LogBytes, BacklogBytes int64
-	// Counts since the start: leaders seen, refusals, and repairs of damage.
-	Elections, Refused, Repairs uint64
-}

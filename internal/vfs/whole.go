@@ -8,20 +8,17 @@ import (
 	"io"
 	"io/fs"
 	"path"
+
+	"github.com/skewmon/skewmon/internal/pack"
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Checksum is the CRC-32C of b, continued from seed.
-func Checksum(seed uint32, b []byte) uint32 { return crc32.Update(seed, castagnoli, b) }
-
 // Seal appends b's checksum to b.
-func Seal(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, Checksum(0, b)) }
+func Seal(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, pack.Sum(0, b)) }
 
 // Unseal checks and strips what Seal added.
 func Unseal(b []byte) (data []byte, ok bool) {
 	n := len(b) - crc32.Size
-	if n < 0 || Checksum(0, b[:n]) != binary.LittleEndian.Uint32(b[n:]) {
+	if n < 0 || pack.Sum(0, b[:n]) != binary.LittleEndian.Uint32(b[n:]) {
 		return nil, false
 	}
 	return b[:n], true

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// election times campaigns. The library's own timer is never run: it draws from
+// an unseeded source, and waits out a lease even when the leader is known dead.
+// Campaigns start with a pre-vote, which disturbs nobody, so they can be eager.
+type election struct {
+	role raft.StateType
+	// leaderAt is when a leader last spoke.
+	leaderAt   ticks
+	campaignAt ticks
+	// ballotUntil is how long a real election is left to finish. It doubles
+	// with each of the fruitless ballots, to outlast a slow network or disk.
+	ballotUntil ticks
+	ballots     int
+	// acked is the last entry acknowledged to this term's leader since boot.
+	acked   uint64
+	ackedAt ticks
+}
+
+func (c *Core) timeout() ticks { return toTicks(c.cfg.ElectionTimeout) }
+
+func (c *Core) tickElection() {
+	e := &c.election
+	switch {
+	case c.leads():
+		e.leaderAt = c.now
+		c.raft.Tick()
+	case c.leader != 0:
+		if c.now-e.leaderAt >= c.timeout() {
+			c.suspectLeader()
+		}
+	case c.writer.savingState():
+		e.ballotUntil++
+	case c.now >= e.campaignAt:
+		c.campaign()
+	}
+}
+
+// PeerDown is Replica.PeerDown.
+func (c *Core) PeerDown(id uint64) {
+	c.step(func() {
+		switch {
+		case c.raft == nil:
+		case c.leads():
+			c.raft.ReportUnreachable(id)
+		case c.leader == id:
+			c.suspectLeader()
+		}
+	})
+}
+
+func (c *Core) suspectLeader() {
+	_ = c.raft.ForgetLeader() // cannot fail
+	c.campaign()
+}
+
+func (c *Core) mayCampaign() bool {
+	return c.state.members.votes(c.cfg.ID) && !c.end.before(c.recovery.floor) && c.writer.err == nil
+}
+
+// campaign asks for pre-votes, unless it is better to wait.
+func (c *Core) campaign() {
+	e := &c.election
+	givesWay := !c.fitToLead() && c.now-e.leaderAt < 2*c.timeout()
+	if c.now >= e.ballotUntil && c.mayCampaign() && !givesWay && !c.writerIsFull() {
+		e.campaignAt = c.now + 2 + ticks(c.rand.IntN(4))
+		_ = c.raft.Campaign() // cannot fail
+	}
+}
+
+// considerCandidate reports whether Raft may see a request for a vote.
+func (c *Core) considerCandidate(m *pb.Message) bool {
+	theirs := position{m.GetLogTerm(), m.GetIndex()}
+	if theirs.before(c.recovery.floor) {
+		return false
+	}
+	// Two followers notice a dead leader at the same moment. So that they do
+	// not split the vote, the better one asks again rather than answer.
+	better := theirs.before(c.end) || theirs == c.end && c.cfg.ID < m.GetFrom()
+	e := &c.election
+	if better && e.role == raft.StatePreCandidate && m.GetType() == pb.MsgPreVote &&
+		m.GetTerm() == c.state.term+1 && c.now-e.leaderAt < 2*c.timeout() {
+		c.campaign()
+		return false
+	}
+	return true
+}
+
+func (c *Core) noteLeaderSpoke(m *pb.Message) {
+	if m.GetTerm() >= c.state.term {
+		c.election.leaderAt, c.election.ballotUntil = c.now, 0
+	}
+}
+
+// noteBallot gives the election that changed the term or the vote time to finish.
+func (c *Core) noteBallot(newTerm bool) {
+	e := &c.election
+	if newTerm {
+		e.acked = 0
+		e.ballots++
+	}
+	wait := c.timeout() / 2 << min(max(e.ballots-1, 0), 4)
+	e.ballotUntil = c.now + wait + ticks(c.rand.Int64N(int64(wait)+1))
+}
+
+func (c *Core) noteRole(s *raft.SoftState) {
+	c.election.role = s.RaftState
+	if s.Lead == c.leader {
+		return
+	}
+	c.leader = s.Lead
+	if c.leader == 0 {
+		return
+	}
+	c.election.ballots, c.election.ballotUntil = 0, 0
+	c.admission = admission{movedAt: c.now}
+	c.barriers.askAt, c.recovery.askAt = 0, 0
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// deliver lets a peer's Raft message in, unless it would be unsafe or pile up.
+func (r raftMessage) deliver(c *Core, from uint64) {
+	if c.raft == nil {
+		return
+	}
+	m := r.Message
+	m.From, m.To = &from, &c.cfg.ID
+	if c.admit(m) {
+		_ = c.raft.Step(m) // a stranger's response is the only failure, and means nothing
+	}
+}
+
+func (c *Core) admit(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgProp:
+		c.proposeFor(m.GetFrom(), m.GetEntries())
+		return false
+	case pb.MsgHeartbeat:
+		c.noteLeaderSpoke(m)
+		// The leader may remember acknowledgements that this disk has lost.
+		if m.GetTerm() != c.state.term {
+			m.Commit = nil
+		}
+		m.Commit = new(min(m.GetCommit(), c.election.acked))
+	case pb.MsgApp, pb.MsgSnap:
+		c.noteLeaderSpoke(m)
+		if m.GetType() == pb.MsgApp && c.contradictsCommitted(m) {
+			c.abandonHistory()
+			return false
+		}
+	case pb.MsgPreVote, pb.MsgVote:
+		return !c.writerIsFull() && c.considerCandidate(m)
+	case pb.MsgTimeoutNow:
+		return c.mayCampaign()
+	case pb.MsgReadIndex:
+		return c.leads() && len(m.GetEntries()) == 1
+	default:
+		return true
+	}
+	// Every answer but a heartbeat's waits in the writer's queue.
+	return !c.writerIsFull() || m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= c.state.term
+}
+
+// repeatsAck notes an outgoing acknowledgement, and reports whether it was just
+// sent. Each notice of a commit would otherwise cost a packet back.
+func (c *Core) repeatsAck(m *pb.Message) bool {
+	e := &c.election
+	if m.GetType() != pb.MsgAppResp || m.GetReject() || m.GetTerm() != c.state.term || m.GetIndex() == 0 {
+		return false
+	}
+	if m.GetIndex() == e.acked && e.ackedAt == c.now {
+		return true
+	}
+	e.acked, e.ackedAt = max(e.acked, m.GetIndex()), c.now
+	return false
+}
+
+// contradictsCommitted reports whether a current leader's log differs from what
+// is committed here. Raft assumes that it cannot, but TrustDisk can cause it.
+func (c *Core) contradictsCommitted(m *pb.Message) bool {
+	differs := func(index, term uint64) bool {
+		if index > c.state.commit {
+			return false
+		}
+		mine, ok := c.log.Term(index)
+		return ok && mine != term
+	}
+	if m.GetTerm() < c.state.term {
+		return false
+	}
+	for _, e := range m.GetEntries() {
+		if differs(e.GetIndex(), e.GetTerm()) {
+			return true
+		}
+	}
+	return differs(m.GetIndex(), m.GetLogTerm())
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// With entries waiting and no commit for this long, a quorum cannot write.
+	stallAfter = 2 * second
+	// A follower repeats the leader's refusal for this long.
+	refusalLasts = 3
+)
+
+type admission struct {
+	// movedAt is when the commit index last rose or had nothing to rise to.
+	movedAt ticks
+	// refusal is what the leader last answered to a forwarded proposal.
+	refusal      error
+	refusalUntil ticks
+}
+
+// Propose is Replica.Propose.
+func (c *Core) Propose(data []byte) (err error) {
+	err = ErrNoLeader // in case the step is cut short
+	c.step(func() { err = c.propose(data) })
+	return err
+}
+
+func (c *Core) propose(data []byte) error {
+	err := c.checkRoom(data)
+	if err == nil && c.raft.Propose(data) != nil {
+		err = ErrNoLeader // it is handing over
+	}
+	if err != nil {
+		c.counts.Refused++
+	}
+	return err
+}
+
+func (c *Core) checkRoom(data []byte) error {
+	switch {
+	case len(data) == 0 || len(data) > MaxEntryBytes:
+		return ErrTooLarge
+	case c.writer.err != nil:
+		return ErrDisk
+	case c.leader == 0 || c.stalled():
+		return ErrNoLeader
+	case c.backlog() > c.cfg.MaxBacklogBytes:
+		return ErrOverloaded
+	case c.now < c.admission.refusalUntil:
+		return c.admission.refusal
+	}
+	return nil
+}
+
+func (c *Core) stalled() bool {
+	return c.commit < c.end.index && c.now-c.admission.movedAt > stallAfter
+}
+
+// backlog is the size of the entries that the Machine has yet to apply.
+func (c *Core) backlog() int64 {
+	return c.writer.unsavedBytes() + c.log.BytesFrom(c.applier.applied+1)
+}
+
+// proposeFor takes a follower's proposals, and tells it if they are refused.
+func (c *Core) proposeFor(follower uint64, entries []*pb.Entry) {
+	for _, e := range entries {
+		if !c.leads() {
+			return // the follower is about to hear of a new term
+		}
+		if err := c.propose(e.GetData()); err != nil {
+			c.send(follower, refusal{err})
+		}
+	}
+}
+
+func (r refusal) deliver(c *Core, from uint64) {
+	if from == c.leader {
+		c.admission.refusal, c.admission.refusalUntil = r.reason, c.now+refusalLasts
+	}
+}

@@ -1,0 +1,271 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// recovery decides when a member that has just started may take part.
+//
+// Its disk may be an old copy, so it may have forgotten votes and acknowledged
+// entries. Each of those is also known to another voter: the candidate, or the
+// leader. So once every other voter has answered a query made since the start,
+// the member knows a term above which it never voted, and a floor that covers
+// all it acknowledged. It takes that term, counts itself as having voted in it,
+// and backs no log that ends before the floor, its own included.
+type recovery struct {
+	floor position
+	// whole says that the log on disk has reached the floor.
+	whole bool
+	// trust is TrustDisk, until it has been used.
+	trust   bool
+	since   ticks
+	askAt   ticks
+	waiting string
+}
+
+const (
+	// Even a trusted disk waits this long, to use whatever answers come.
+	trustAfter = second
+	// Members are asked for reports this often while it matters, and otherwise.
+	askOften  = second / 20
+	askSeldom = second / 2
+)
+
+// query asks a member for a report.
+type query struct{ boot uint64 }
+
+// report is a member's account of itself.
+type report struct {
+	boot      uint64 // the asker's
+	term      uint64
+	end, lost position
+	members   membership
+	// fit says that it is ready, and keeping up.
+	fit bool
+}
+
+func (r *report) empty() bool { return r.term == 0 && r.end.index == 0 }
+
+func (c *Core) report(boot uint64) *report {
+	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead()}
+}
+
+func (q query) deliver(c *Core, from uint64) {
+	c.send(from, c.report(q.boot))
+	if c.raft == nil && c.peers[from].report == nil {
+		c.recovery.askAt = 0
+	}
+}
+
+func (r *report) deliver(c *Core, from uint64) {
+	if r.boot != c.boot {
+		return
+	}
+	c.peers[from].report, c.peers[from].reportedAt = r, c.now
+	if c.raft != nil {
+		// A peer's unsaved entries may have gone in a crash, never to be matched.
+		if floor, why := c.safeFloor(); why == "" && floor.before(c.recovery.floor) {
+			c.recovery.floor = floor
+		}
+		return
+	}
+	if r.members.index > c.state.members.index || len(c.state.members.voters) == 0 && !r.empty() {
+		c.state.members = r.members
+	}
+	c.tryToJoin()
+}
+
+// leave stops taking part, and starts over as after a restart.
+func (c *Core) leave() {
+	c.raft, c.leader, c.boot = nil, 0, c.rand.Uint64()|1
+	c.peers = map[uint64]*peer{}
+	c.recovery = recovery{trust: c.recovery.trust, since: c.now, waiting: "starting"}
+	c.election = election{}
+	c.barriers.forget()
+	c.fetch = fetch{attempts: c.fetch.attempts}
+	c.writer.next = batch{}
+	c.writer.mustReread = true
+	if c.log.Damage() != nil {
+		c.beginRepair()
+	} else if !c.busy[LogLane] {
+		c.readLogEnd()
+	}
+}
+
+func (c *Core) beginRepair() {
+	c.cfg.Logger.Warn("the log will be refilled from a peer", "error", c.log.Damage())
+	c.counts.Repairs++
+	c.state.lost = later(c.state.lost, c.end)
+	c.writer.mustRepair, c.applier.mustClose = true, true
+}
+
+// abandonHistory discards everything, because the group has gone on without
+// entries that were committed here.
+func (c *Core) abandonHistory() {
+	c.cfg.Logger.Error("the group was forced to go on without entries that this member saved; discarding its copy")
+	c.leave()
+	c.counts.Repairs++
+	c.state.lost, c.state.members.index = unknownEnd, 0
+	c.writer.mustWipe = true
+	c.discardMachine()
+}
+
+func (c *Core) tickRecovery() {
+	if c.log.Damage() != nil && !c.writer.mustRepair {
+		c.leave()
+	}
+	behind := !c.recovery.whole
+	if c.now >= c.recovery.askAt && (behind || c.leads()) {
+		c.recovery.askAt = c.now + askSeldom
+		if behind || c.changingMembers() {
+			c.recovery.askAt = c.now + askOften
+		}
+		for _, id := range c.acquaintances() {
+			c.send(id, query{c.boot})
+		}
+	}
+	if c.raft == nil {
+		c.tryToJoin()
+	} else {
+		c.checkWhole()
+	}
+}
+
+func (c *Core) checkWhole() {
+	if c.recovery.whole || c.savedEnd().before(c.recovery.floor) {
+		return
+	}
+	c.recovery.whole = true
+	if c.state.lost != (position{}) {
+		c.state.lost, c.writer.next.saveState = position{}, true
+	}
+}
+
+// acquaintances lists the other members and, until it joins, anyone who has
+// been in touch, since the members on disk may be out of date.
+func (c *Core) acquaintances() []uint64 {
+	ids := c.state.members.all()
+	if c.raft == nil {
+		ids = slices.AppendSeq(append(ids, c.target...), maps.Keys(c.peers))
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == c.cfg.ID })
+}
+
+// testimony returns the voters' reports, this member's among them, and who has not given one.
+func (c *Core) testimony() (reports []*report, silent []uint64) {
+	for _, id := range c.state.members.voters {
+		if id == c.cfg.ID {
+			reports = append(reports, c.report(c.boot))
+		} else if p := c.peers[id]; p != nil && p.report != nil {
+			reports = append(reports, p.report)
+		} else {
+			silent = append(silent, id)
+		}
+	}
+	return reports, silent
+}
+
+// mayBeSilent is how many voters this member can do without hearing.
+func (c *Core) mayBeSilent() int {
+	m := c.state.members
+	switch {
+	case !m.votes(c.cfg.ID):
+		return len(m.voters) - m.quorum()
+	case len(m.voters)%2 == 0:
+		// Quorums of an even group overlap in two, so one may have forgotten.
+		return len(m.voters)/2 - 1
+	}
+	return 0
+}
+
+// safeFloor returns the oldest log that is sure to hold every committed entry,
+// by the reports so far. If they are not enough, it also says why.
+func (c *Core) safeFloor() (floor position, why string) {
+	reports, silent := c.testimony()
+	var lost, blank int
+	var lostEnd position
+	for _, r := range reports {
+		floor = later(floor, r.end)
+		if r.lost == unknownEnd {
+			blank++
+		} else if r.lost != (position{}) {
+			lost, lostEnd = lost+1, later(lostEnd, r.lost)
+		}
+	}
+	switch quorum := c.state.members.quorum(); {
+	case len(c.state.members.voters) == 0:
+		return floor, "waiting to be added to the group"
+	case len(silent) > c.mayBeSilent():
+		return floor, fmt.Sprintf("waiting to hear from members %v, because this disk may be an old copy; --trust-disk goes on without them", silent)
+	case c.isNewGroup(reports):
+		return floor, ""
+	case blank+len(silent) >= quorum:
+		return floor, "most members have lost their data, so saved events may be missing from the rest; restore a disk, or accept that with --trust-disk"
+	case blank+len(silent)+lost >= quorum:
+		return later(floor, lostEnd), ""
+	}
+	return floor, ""
+}
+
+// isNewGroup reports whether every first member is empty, and names the same first members.
+func (c *Core) isNewGroup(reports []*report) bool {
+	voters := c.state.members.voters
+	return len(reports) == len(voters) &&
+		!slices.ContainsFunc(reports, func(r *report) bool { return !r.empty() || !slices.Equal(r.members.voters, voters) })
+}
+
+func (c *Core) tryToJoin() {
+	if c.busy[LogLane] || c.writer.mustRepair || c.writer.mustWipe {
+		c.recovery.waiting = "repairing the log"
+		return
+	}
+	if c.writer.mustReread {
+		c.readLogEnd()
+		c.writer.mustReread = false
+	}
+	floor, why := c.safeFloor()
+	trusted := c.recovery.trust && c.now-c.recovery.since >= trustAfter && len(c.state.members.voters) > 0
+	if why != "" && !trusted {
+		if why != c.recovery.waiting && c.now-c.recovery.since > second || c.now-c.recovery.since == second {
+			c.cfg.Logger.Warn(why)
+		}
+		c.recovery.waiting = why
+		return
+	}
+	reports, _ := c.testimony()
+	if c.recovery.trust {
+		floor = position{}
+		for _, r := range reports {
+			floor = later(floor, r.end)
+		}
+	}
+	if why != "" {
+		c.cfg.Logger.Warn("trusting this disk, as asked; saved events are lost if it is out of date")
+	}
+	if why != "" || c.isNewGroup(reports) {
+		c.state.lost = position{}
+	}
+	c.join(floor, reports)
+}
+
+func (c *Core) join(floor position, reports []*report) {
+	for _, r := range reports {
+		if r.term > c.state.term {
+			c.state.term, c.state.vote = r.term, 0
+		}
+	}
+	if c.state.term > 0 && c.state.vote == 0 {
+		c.state.vote = c.cfg.ID // which rules out any other vote in this term
+	}
+	node, err := c.newRaft()
+	if err != nil {
+		c.recovery.waiting = err.Error()
+		return
+	}
+	c.raft, c.writer.next.saveState = node, true
+	c.recovery.floor, c.recovery.trust = floor, false
+	c.election.leaderAt = c.now
+}

@@ -1,0 +1,99 @@
+package replica
+
+import "fmt"
+
+// Status is a member's view of itself and its group.
+type Status struct {
+	ID, Leader, Term uint64 // Leader is 0 if none is known
+	Voters, Learners []uint64
+	// Vote is whom it backs in this term. Its own ID also stands for abstaining.
+	Vote uint64
+	// Ready says that the member has caught up since it started, is in touch
+	// with a leader that holds a quorum, and can write.
+	Ready bool
+	// Waiting says in plain words why it is not ready.
+	Waiting string
+	// First and Last bound the log on disk.
+	First, Last, Commit, Applied uint64
+	// LogBytes is the log's size on disk, and BacklogBytes its unapplied part.
+	LogBytes, BacklogBytes int64
+	Counts
+}
+
+// Counts are totals since the start.
+type Counts struct {
+	// Elections counts the terms in which a leader was seen.
+	Elections uint64
+	// Refused counts proposals turned away, and Repairs damage found.
+	Refused, Repairs uint64
+}
+
+// Status is Replica.Status.
+func (c *Core) Status() Status {
+	first, last := c.log.Bounds()
+	s := Status{
+		ID: c.cfg.ID, Leader: c.leader, Term: c.state.term, Vote: c.state.vote,
+		Voters: c.state.members.voters, Learners: c.state.members.learners,
+		First: first, Last: last, Commit: c.commit, Applied: c.applier.applied,
+		LogBytes: c.log.BytesFrom(0), BacklogBytes: c.backlog(),
+		Ready: c.ready(), Counts: c.counts,
+	}
+	if !s.Ready {
+		s.Waiting = c.whyNotReady()
+	}
+	return s
+}
+
+// Leader is Replica.Leader.
+func (c *Core) Leader() (id, term uint64) { return c.leader, c.state.term }
+
+func (c *Core) ready() bool {
+	a := &c.applier
+	return c.leader != 0 && c.recovery.whole && c.writer.err == nil && !c.stalled() &&
+		a.open && !a.mustClose && c.now-c.barriers.passed.askedAt < barrierFreshFor
+}
+
+func (c *Core) whyNotReady() string {
+	switch a := &c.applier; {
+	case c.writer.err != nil:
+		return fmt.Sprintf("cannot write the log: %v", c.writer.err)
+	case c.raft == nil:
+		return c.recovery.waiting
+	case c.leader == 0 && c.end.before(c.recovery.floor):
+		return fmt.Sprintf("waiting for a leader that holds entry %d of term %d, which may have been acknowledged; --trust-disk goes on without it",
+			c.recovery.floor.index, c.recovery.floor.term)
+	case c.leader == 0:
+		return "no leader: waiting for most members to be reachable"
+	case c.stalled():
+		return "nothing is being committed: most members cannot write"
+	case a.err != nil:
+		return fmt.Sprintf("cannot apply the log: %v", a.err)
+	case c.fetch.offer != nil:
+		return fmt.Sprintf("copying a checkpoint from member %d", c.fetch.lender)
+	case c.now-c.barriers.answered.askedAt >= barrierFreshFor:
+		return "the leader is not answering"
+	}
+	return fmt.Sprintf("catching up: saved to entry %d and applied to %d, of %d", c.state.commit, c.applier.applied, c.barriers.answered.index)
+}
+
+// announcement is what Config.Notify reports changes of.
+type announcement struct {
+	leader, term, members uint64
+	ready                 bool
+	// ledTerm is the last term in which a leader was seen.
+	ledTerm uint64
+}
+
+func (c *Core) announce() {
+	now := announcement{c.leader, c.state.term, c.state.members.index, c.ready(), c.announced.ledTerm}
+	if now == c.announced {
+		return
+	}
+	if now.leader != 0 && now.ledTerm != now.term {
+		now.ledTerm = now.term
+		c.counts.Elections++
+		c.cfg.Logger.Info("a leader was elected", "leader", now.leader, "term", now.term)
+	}
+	c.announced = now
+	c.cfg.Notify()
+}

@@ -1,0 +1,233 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/vfs"
+)
+
+const (
+	// A segment is preallocated this much at a time, so that a sync seldom has
+	// to record a new size and an idle log stays small.
+	allocateBytes = 8 << 20
+	// A large batch is written in pieces of about this size.
+	bufferBytes = 1 << 20
+)
+
+// Append durably adds consecutive entries with one sync, replacing any from
+// the first one's index on. It keeps their data, which must not change.
+func (l *Log) Append(entries []Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	from := entries[0].Index
+	if from < l.segments[0].first || from > l.tail().next() {
+		return fmt.Errorf("entry %d does not join the log [%d, %d)", from, l.segments[0].first, l.tail().next())
+	}
+	if err := l.truncate(from); err != nil {
+		return err
+	}
+	l.untidy = true
+	if s := l.tail(); int64(s.end()) >= l.opts.SegmentBytes && s.next() > s.first {
+		if err := l.roll(); err != nil {
+			return err
+		}
+	}
+	if err := l.write(entries); err != nil {
+		return err
+	}
+	l.untidy = false
+	l.publish(entries)
+	return nil
+}
+
+func (l *Log) write(entries []Entry) error {
+	s := l.tail()
+	off := s.end()
+	for len(entries) > 0 {
+		b := l.buffer[:0]
+		for ; len(entries) > 0 && len(b) < bufferBytes; entries = entries[1:] {
+			b = appendRecord(b, entries[0], s.first, off+uint32(len(b)), s.end())
+		}
+		if cap(b) <= 2*bufferBytes {
+			l.buffer = b
+		}
+		if err := l.reserve(int64(off) + int64(len(b))); err != nil {
+			return err
+		}
+		if _, err := s.file.WriteAt(b, int64(off)); err != nil {
+			return err
+		}
+		off += uint32(len(b))
+	}
+	return s.file.Sync()
+}
+
+// reserve preallocates beyond size. On a nearly full disk the write may fit without.
+func (l *Log) reserve(size int64) error {
+	s := l.tail()
+	if size <= s.allocated {
+		return nil
+	}
+	s.allocated = max(size, min(size+allocateBytes, l.opts.SegmentBytes))
+	if err := s.file.Allocate(s.allocated); !vfs.IsFull(err) {
+		return err
+	}
+	return nil
+}
+
+func (l *Log) publish(entries []Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range entries {
+		l.tail().add(e)
+		l.cacheBytes += cachedBytes(e)
+	}
+	l.cache = append(l.cache, entries...)
+	for l.cacheBytes > l.opts.CacheBytes {
+		l.cacheBytes -= cachedBytes(l.cache[0])
+		l.cache[0] = Entry{}
+		l.cache = l.cache[1:]
+	}
+}
+
+func cachedBytes(e Entry) int { return len(e.Data) + 256 }
+
+func (l *Log) roll() error {
+	full := l.tail()
+	if err := l.writeIndex(full); err != nil {
+		return err
+	}
+	s, err := l.create(full.next(), full.term(full.next()-1))
+	if err == nil {
+		l.push(s)
+	}
+	return err
+}
+
+// truncate durably removes the entries from index on, and whatever a failed or
+// torn write has left.
+func (l *Log) truncate(index uint64) error {
+	if index < l.tail().next() {
+		l.mu.Lock()
+		n := l.find(index) + 1
+		gone := slices.Clone(l.segments[n:])
+		l.segments = l.segments[:n]
+		l.tail().cut(index)
+		l.cache, l.cacheBytes, l.untidy = nil, 0, true
+		l.mu.Unlock()
+		if err := closeSegments(gone); err != nil {
+			return err
+		}
+	}
+	if !l.untidy {
+		return nil
+	}
+	err := l.tidy()
+	l.untidy = err != nil
+	return err
+}
+
+func (l *Log) tidy() error {
+	s := l.tail()
+	if err := l.removeOutside(l.segments[0].first, s.first); err != nil {
+		return err
+	}
+	if err := l.removeIndex(s.first); err != nil {
+		return err
+	}
+	s.allocated = 0
+	if err := s.file.Truncate(int64(s.end())); err != nil {
+		return err
+	}
+	return s.file.Sync()
+}
+
+// removeOutside deletes the segments that start before lo or after hi, newest
+// first, so that a crash leaves no hole in those that count.
+func (l *Log) removeOutside(lo, hi uint64) error {
+	firsts, err := l.list()
+	for _, first := range slices.Backward(firsts) {
+		if err == nil && (first < lo || first > hi) {
+			err = l.remove(first)
+		}
+	}
+	return err
+}
+
+// CanDrop reports whether Drop(index) would free anything.
+func (l *Log) CanDrop(index uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.find(index) > 0
+}
+
+// Drop forgets the segments that hold only entries before index. Their space
+// is freed by the function it returns, which is slow but may run alongside
+// other changes.
+func (l *Log) Drop(index uint64) (free func() error, err error) {
+	n := max(l.find(index), 0)
+	if err := l.meta.save(l.segments[n].first, l.meta.state); err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	gone := l.segments[:n]
+	l.segments = slices.Clone(l.segments[n:])
+	l.mu.Unlock()
+	// Unlinking an open file is quick. The work is done when it is closed.
+	for _, s := range gone {
+		err = errors.Join(err, vfs.RemoveIfExists(l.fs, l.path(indexName, s.first)), vfs.RemoveIfExists(l.fs, l.path(segmentName, s.first)))
+	}
+	if err != nil {
+		l.untidy = true
+		return nil, errors.Join(err, closeSegments(gone))
+	}
+	return func() error { return closeSegments(gone) }, nil
+}
+
+// Reset empties the log, so that it continues after the given entry.
+func (l *Log) Reset(index, term uint64) error {
+	l.untidy = true
+	// If the log moves forward, the old segments count until the new one exists.
+	if len(l.segments) > 0 {
+		if err := errors.Join(l.removeOutside(l.segments[0].first, index), l.fs.SyncDir(l.dir)); err != nil {
+			return err
+		}
+		if err := l.meta.save(index+1, l.meta.state); err != nil {
+			return err
+		}
+	}
+	s, err := l.create(index+1, term)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	gone := l.segments
+	l.segments, l.cache, l.cacheBytes, l.damage = []*segment{s}, nil, 0, nil
+	l.mu.Unlock()
+	return errors.Join(closeSegments(gone), l.truncate(index+1))
+}
+
+// Repair cuts off the damaged entry and all after it, for a peer to refill.
+func (l *Log) Repair() error {
+	damage := l.Damage()
+	if damage == nil {
+		return nil
+	}
+	if damage.Index == 0 {
+		return l.Reset(0, 0)
+	}
+	if damage.Index >= l.segments[0].first {
+		if err := l.truncate(damage.Index); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.damage.Index >= damage.Index {
+		l.damage = nil
+	}
+	return nil
+}
