@@ -22,6 +22,9 @@ type Encoder struct {
 // Len is the number of events in the open frame.
 func (e *Encoder) Len() int { return e.frame.Count }
 
+// Size is the length of the open frame's body.
+func (e *Encoder) Size() int { return len(e.frame.Body) }
+
 // Full reports whether the open frame must be cut before the next Add.
 func (e *Encoder) Full() bool {
 	return e.frame.Count >= MaxFrameEvents || len(e.frame.Body) >= MaxFrameBytes/16

@@ -7,7 +7,7 @@ package wire
 
 // Magic opens a connection. Its first byte starts no other protocol of a node,
 // so one port can serve them all.
-const Magic = "\xf6SDK"
+const Magic = "\xf7SDK"
 
 // Version numbers the protocol. A node refuses a Hello with any other.
 const Version = 1

@@ -1,0 +1,159 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/refclock"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+const (
+	helloTimeout = 10 * time.Second
+	pollEvery    = 10 * time.Millisecond
+	// maxConnections bounds the clients of one node. More processes than that share connections.
+	maxConnections = 30_000
+)
+
+// Config describes a Server.
+type Config struct {
+	Sink  Sink
+	Clock *refclock.Clock
+	// Authorize checks a client's token. Its error is shown to the client.
+	// Nil admits everyone.
+	Authorize func(token string) error
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+// Stats are a server's counters since it started, and two gauges.
+type Stats struct {
+	Connections int64
+	// FlushEvery is the interval that clients are asked to keep.
+	FlushEvery time.Duration
+
+	Batches, Frames, Events, Replies uint64
+	// Refusals counts frames that the sink refused, and Rejections whole connections.
+	Refusals, Rejections uint64
+	// Unmeasured counts frames without clock bounds, and Coarse those whose
+	// bounds are wider than half of epsilon.
+	Unmeasured, Coarse uint64
+}
+
+// Server serves SDK connections.
+type Server struct {
+	cfg      Config
+	settings atomic.Pointer[settings]
+	// life ends when Run returns.
+	life context.Context
+	stop context.CancelFunc
+
+	connections                      atomic.Int64
+	batches, frames, events, replies atomic.Uint64
+	refusals, rejections             atomic.Uint64
+	unmeasured, coarse               atomic.Uint64
+}
+
+// settings is what holds for all connections until changed is closed.
+type settings struct {
+	wire.Settings
+	// eager says that there is time to acknowledge every batch on its own.
+	eager   bool
+	changed chan struct{}
+}
+
+// New returns a server, which tells clients that it is not ready until Run is called.
+func New(cfg Config) *Server {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{cfg: cfg}
+	s.life, s.stop = context.WithCancel(context.Background())
+	s.settings.Store(&settings{Settings: wire.Settings{Drift: refclock.NewDrift(0), FlushEvery: flushSteps[0]}, changed: make(chan struct{})})
+	return s
+}
+
+// Run follows the sink's status and the load until ctx ends, and then closes all connections.
+func (s *Server) Run(ctx context.Context) {
+	defer s.stop()
+	pace := newPacer(runtime.GOMAXPROCS(0), arrival.Now())
+	ticker := time.NewTicker(pollEvery)
+	defer ticker.Stop()
+	for {
+		pace.observe(s.batches.Load()+s.frames.Load(), arrival.Now())
+		s.publish(s.cfg.Sink.Status(), pace)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (s *Server) publish(status Status, pace *pacer) {
+	old := s.settings.Load()
+	next := wire.Settings{Ready: status.Ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
+	if next == old.Settings && pace.eager == old.eager {
+		return
+	}
+	s.cfg.Clock.SetMaxDrift(status.MaxDrift)
+	s.settings.Store(&settings{next, pace.eager, make(chan struct{})})
+	close(old.changed)
+}
+
+// Stats returns the counters.
+func (s *Server) Stats() Stats {
+	return Stats{
+		Connections: s.connections.Load(), FlushEvery: s.settings.Load().FlushEvery,
+		Batches: s.batches.Load(), Frames: s.frames.Load(), Events: s.events.Load(), Replies: s.replies.Load(),
+		Refusals: s.refusals.Load(), Rejections: s.rejections.Load(),
+		Unmeasured: s.unmeasured.Load(), Coarse: s.coarse.Load(),
+	}
+}
+
+// ServeConn serves a connection from its first byte until it ends, and closes it.
+func (s *Server) ServeConn(nc net.Conn) {
+	defer nc.Close()
+	s.connections.Add(1)
+	defer s.connections.Add(-1)
+	c := newConn(s, nc)
+	defer context.AfterFunc(s.life, func() { c.net.Close() })()
+
+	err := s.admit(c)
+	if err == nil {
+		err = c.serve()
+	}
+	if errors.Is(err, pack.ErrMalformed) || errors.Is(err, wire.ErrForeign) {
+		err = &wire.Rejection{Reason: err.Error()}
+	}
+	if rejection, ok := errors.AsType[*wire.Rejection](err); ok {
+		s.rejections.Add(1)
+		s.cfg.Log.Debug("refused an SDK connection", "client", nc.RemoteAddr(), "reason", rejection.Reason)
+		_ = nc.SetWriteDeadline(time.Now().Add(time.Second))
+		_, _ = c.net.Write(rejection.Append(nil))
+	}
+}
+
+func (s *Server) admit(c *conn) error {
+	_ = c.net.SetDeadline(time.Now().Add(helloTimeout))
+	token, err := c.in.Hello()
+	if err != nil {
+		return err
+	}
+	if s.cfg.Authorize != nil {
+		if err := s.cfg.Authorize(token); err != nil {
+			return &wire.Rejection{Reason: err.Error()}
+		}
+	}
+	if s.connections.Load() > maxConnections {
+		return &wire.Rejection{Reason: "the node has too many connections; let processes share them"}
+	}
+	return c.net.SetDeadline(time.Time{})
+}

@@ -1,0 +1,137 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/refclock"
+)
+
+// A batch is a prompt byte, an eight-byte lag and items. Both have fixed places,
+// so that they can be filled in at the last moment.
+const (
+	promptAt       = lengthBytes + 1
+	lagAt          = promptAt + 1
+	batchHeadBytes = lagAt + 8
+)
+
+const (
+	itemKey = 1 << iota
+	itemOpens
+	itemCloses
+)
+
+// Item is a frame, or the end of a lane.
+//
+// A lane is one attempt to send one stream, named by a number that the client
+// never reuses on the connection. A refusal ends the lane, so frames already
+// under way are dropped rather than refused one by one, and the client starts a
+// new lane from its first unsaved frame.
+type Item struct {
+	Lane uint64
+	// Opens marks a lane's first frame, the only one that names the Stream.
+	Opens bool
+	// Closes says that the lane is no longer needed. There is no frame.
+	Closes bool
+	// Frame has no measurement yet.
+	Frame    event.Frame
+	Evidence refclock.Evidence
+	// Age plus the batch's lag is the least time from the frame's first event to
+	// the batch's departure.
+	Age int64
+}
+
+// BatchWriter builds one batch at a time.
+type BatchWriter struct{ b []byte }
+
+// Reset starts an empty batch. Sent as it is, that asks for a reply at once.
+func (w *BatchWriter) Reset() { w.b = append(begin(w.b[:0], kindBatch), make([]byte, 1+8)...) }
+
+// Empty reports whether the batch has no items.
+func (w *BatchWriter) Empty() bool { return len(w.b) == batchHeadBytes }
+
+// Full reports whether the batch must be sent before the next Add.
+func (w *BatchWriter) Full() bool { return len(w.b) >= FullMessageBytes }
+
+// Add appends an item.
+func (w *BatchWriter) Add(it *Item) {
+	f, e := &it.Frame, &it.Evidence
+	b := append(pack.AppendUints(w.b, it.Lane), pack.Bit(f.Key, itemKey)|pack.Bit(it.Opens, itemOpens)|pack.Bit(it.Closes, itemCloses))
+	if it.Closes {
+		w.b = b
+		return
+	}
+	if it.Opens {
+		b = pack.AppendUints(pack.AppendBytes(b, f.Process), f.Incarnation)
+	}
+	b = pack.AppendBytes(pack.AppendUints(b, f.Seq, uint64(f.Count), f.Seq-e.Acked), f.Body)
+	b = append(pack.AppendInts(b, it.Age, e.Mono, e.Span, e.Epoch.Lo, e.Epoch.Width()), byte(e.N))
+	for _, floor := range e.Floors[:e.N] {
+		b = pack.AppendInts(binary.LittleEndian.AppendUint64(b, floor.Ref), floor.Tight-e.Mono-e.Epoch.Lo, floor.Tight-floor.Loose)
+	}
+	w.b = b
+}
+
+// Finish returns the message. prompt asks for a reply as soon as its frames are settled.
+func (w *BatchWriter) Finish(prompt bool, lag int64) []byte {
+	w.b[promptAt] = pack.Bit(prompt, 1)
+	binary.LittleEndian.PutUint64(w.b[lagAt:], uint64(lag))
+	return finish(w.b, 0)
+}
+
+// Batch is a batch being read.
+type Batch struct {
+	Prompt bool
+	Lag    int64
+	r      pack.Reader
+}
+
+// Batch reads the head of the next batch.
+func (r *Reader) Batch() (Batch, error) {
+	kind, body, err := r.next(MaxMessageBytes)
+	if err != nil {
+		return Batch{}, err
+	}
+	if kind != kindBatch {
+		return Batch{}, ErrForeign
+	}
+	prompt, lag := body.Byte() != 0, int64(fixed(&body))
+	return Batch{prompt, lag, body}, body.Err()
+}
+
+// More reports whether an item is left.
+func (b *Batch) More() bool { return b.r.Len() > 0 }
+
+// Next reads an item. It does not look inside the frame's body.
+func (b *Batch) Next(it *Item) error {
+	r, f, e := &b.r, &it.Frame, &it.Evidence
+	*it = Item{Lane: r.Uint()}
+	flags := r.Byte()
+	if it.Closes = flags&itemCloses != 0; it.Closes {
+		return r.Err()
+	}
+	if it.Opens = flags&itemOpens != 0; it.Opens {
+		f.Stream = event.Stream{Process: r.Text(), Incarnation: r.Uint()}
+	}
+	seq, count, unacked := r.Uint(), r.Uint(), r.Uint()
+	f.Seq, f.Count, f.Key, f.Body, e.Acked = seq, int(count), flags&itemKey != 0, r.Bytes(), seq-unacked
+	it.Age, e.Mono, e.Span, e.Epoch.Lo = r.Int(), r.Int(), r.Int(), r.Int()
+	e.Epoch.Hi, e.N = e.Epoch.Lo+r.Int(), int(r.Byte())
+	if seq > event.MaxTime || unacked-1 >= seq || count-1 >= event.MaxFrameEvents || len(f.Body) > event.MaxFrameBytes || e.N > event.MaxBounds {
+		return pack.ErrMalformed
+	}
+	for i := range e.N {
+		floor := &e.Floors[i]
+		floor.Ref, floor.Tight = fixed(r), r.Int()+e.Mono+e.Epoch.Lo
+		floor.Loose = floor.Tight - r.Int()
+	}
+	return r.Err()
+}
+
+func fixed(r *pack.Reader) uint64 {
+	if b := r.Take(8); len(b) == 8 {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}

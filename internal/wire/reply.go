@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/refclock"
+)
+
+// ReplyEvery is how often a node replies to a client that keeps sending. Each
+// reply acknowledges all that was saved since the last.
+const ReplyEvery = 15 * time.Millisecond
+
+// Ack reports on a lane.
+type Ack struct {
+	Lane uint64
+	// Saved is the highest seq known to be saved, or 0.
+	Saved uint64
+	// Outcome, unless its code is Saved, ends the lane.
+	Outcome
+}
+
+// Settings are what a node tells every client.
+type Settings struct {
+	// Ready says that the node can save frames.
+	Ready bool
+	// Epsilon is 0 while it is unknown.
+	Epsilon time.Duration
+	Drift   refclock.Drift
+	// FlushEvery is how often the client should send.
+	FlushEvery time.Duration
+}
+
+// Reply is the one message of a node that accepts a connection.
+type Reply struct {
+	Settings
+	// Waiting says that some frames are not yet settled.
+	Waiting  bool
+	Acks     []Ack
+	Readings []refclock.Reading
+}
+
+const (
+	replyReady = 1 << iota
+	replyWaiting
+)
+
+// Append appends the message.
+func (m *Reply) Append(b []byte) []byte {
+	start := len(b)
+	b = append(begin(b, kindReply), pack.Bit(m.Ready, replyReady)|pack.Bit(m.Waiting, replyWaiting))
+	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
+	b = pack.AppendUints(pack.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery)), uint64(len(m.Acks)))
+	for i := range m.Acks {
+		b = m.Acks[i].append(b)
+	}
+	for _, r := range m.Readings {
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, r.Ref), uint64(r.At))
+	}
+	return finish(b, start)
+}
+
+func (a *Ack) append(b []byte) []byte {
+	if b = append(pack.AppendUints(b, a.Lane, a.Saved), byte(a.Code)); a.Code == Saved {
+		return b
+	}
+	b = pack.AppendUints(pack.AppendBytes(b, a.Message), a.Incarnation, a.NextSeq, uint64(len(a.Nodes)))
+	for _, node := range a.Nodes {
+		b = pack.AppendBytes(b, node)
+	}
+	return b
+}
+
+func (a *Ack) read(r *pack.Reader) {
+	if a.Lane, a.Saved, a.Code = r.Uint(), r.Uint(), Code(r.Byte()); a.Code == Saved {
+		return
+	}
+	a.Message, a.Incarnation, a.NextSeq = r.Text(), r.Uint(), r.Uint()
+	for range r.Count() {
+		a.Nodes = append(a.Nodes, r.Text())
+	}
+}
+
+// Reply reads a reply into m, reusing its slices. A node's refusal is a *Rejection.
+func (r *Reader) Reply(m *Reply) error {
+	kind, body, err := r.next(MaxMessageBytes)
+	switch {
+	case err != nil:
+		return err
+	case kind == kindRejection:
+		return &Rejection{body.Text()}
+	case kind != kindReply:
+		return ErrForeign
+	}
+	flags := body.Byte()
+	*m = Reply{Waiting: flags&replyWaiting != 0, Acks: m.Acks[:0], Readings: m.Readings[:0]}
+	m.Settings = Settings{
+		Ready: flags&replyReady != 0, Drift: refclock.Drift(math.Float64frombits(fixed(&body))),
+		Epsilon: time.Duration(body.Int()), FlushEvery: time.Duration(body.Int()),
+	}
+	if m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
+		body.Fail()
+	}
+	for n := body.Count(); n > 0 && body.Err() == nil; n-- {
+		m.Acks = append(m.Acks, Ack{})
+		m.Acks[len(m.Acks)-1].read(&body)
+	}
+	for body.Len() > 0 {
+		m.Readings = append(m.Readings, refclock.Reading{Ref: fixed(&body), At: int64(fixed(&body))})
+	}
+	return body.Err()
+}

@@ -1,0 +1,173 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// firstContactWait is how long Dial waits for a node. Events made before any
+// node has answered get no clock bounds.
+const firstContactWait = 2 * time.Second
+
+// Client carries any number of processes over one connection, or over one for
+// each shard of a large cluster. It is safe for concurrent use.
+//
+// Locks are taken in the order Process.mu, Client.mu, then link.mu or session.mu.
+type Client struct {
+	cfg   config
+	seeds []string
+	// private says that the client exists for one process, and ends with it.
+	private bool
+
+	mu sync.Mutex
+	// links are keyed by their sorted addresses.
+	links     map[string]*link
+	processes map[string]*Process
+	closed    bool
+}
+
+// Connect starts a process with a connection of its own. addrs are the HOST:PORT
+// of some or all nodes. It waits for them as Dial does.
+func Connect(addrs []string, process string, options ...Option) (*Process, error) {
+	c, err := Dial(addrs, options...)
+	if err != nil {
+		return nil, err
+	}
+	c.private = true
+	p, err := c.Process(process)
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return p, nil
+}
+
+// Dial returns a client for processes to share. It waits up to two seconds for a
+// node, and fails if one refuses the client. Nodes that cannot be reached are no
+// error: it keeps trying them, and Flush and Status say why it has to.
+func Dial(addrs []string, options ...Option) (*Client, error) {
+	c := &Client{cfg: defaults().with(options), seeds: slices.Clone(addrs), links: map[string]*link{}, processes: map[string]*Process{}}
+	if err := errors.Join(c.cfg.err, checkAddresses(addrs)); err != nil {
+		return nil, fmt.Errorf("skewmon: %w", err)
+	}
+	l := c.linkTo(c.seeds, noContact)
+	select {
+	case <-l.tried.Done():
+	case <-time.After(firstContactWait):
+	}
+	if _, err := l.status(); isRefusal(err) {
+		return nil, errors.Join(fmt.Errorf("skewmon: %w", err), c.Close())
+	}
+	return c, nil
+}
+
+func checkAddresses(addrs []string) error {
+	if len(addrs) == 0 {
+		return errors.New("no node address was given")
+	}
+	for _, addr := range addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil || strings.Contains(addr, "://") {
+			return fmt.Errorf("node address %q is not HOST:PORT", addr)
+		}
+	}
+	return nil
+}
+
+// Process starts a process on the client's connection.
+func (c *Client) Process(name string, options ...Option) (*Process, error) {
+	if err := event.CheckName(name); err != nil {
+		return nil, fmt.Errorf("skewmon: %w", err)
+	}
+	p := newProcess(c, name, c.cfg.with(options))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return nil, ErrClosed
+	}
+	if c.processes[name] != nil {
+		return nil, fmt.Errorf("skewmon: process %q is already open", name)
+	}
+	c.processes[name] = p
+	c.linkTo(c.seeds, noContact).join(p)
+	return p, nil
+}
+
+// Close closes all the client's processes, and then its connections.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.closed = true
+	processes := slices.Collect(maps.Values(c.processes))
+	c.mu.Unlock()
+
+	for _, p := range processes {
+		p.seal()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	var first error
+	for _, p := range processes {
+		if err := p.finish(ctx); first == nil {
+			first = err
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		l.stop()
+	}
+	return first
+}
+
+func linkKey(addrs []string) string { return strings.Join(slices.Sorted(slices.Values(addrs)), " ") }
+
+// linkTo finds or starts the link to a set of nodes. The caller holds c.mu.
+func (c *Client) linkTo(addrs []string, known *contact) *link {
+	key := linkKey(addrs)
+	if c.links[key] == nil {
+		c.links[key] = startLink(&c.cfg, addrs, c.seeds, known)
+	}
+	return c.links[key]
+}
+
+// move puts p on the link to other nodes, and reports whether that changed anything.
+func (c *Client) move(p *Process, addrs []string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := p.link
+	if checkAddresses(addrs) != nil || linkKey(addrs) == linkKey(old.addrs) {
+		return false
+	}
+	c.part(p)
+	c.linkTo(addrs, old.contact.Load()).join(p)
+	return true
+}
+
+func (c *Client) leave(p *Process) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.processes, p.ev.Process)
+	c.part(p)
+}
+
+// part takes p off its link, and stops the link unless more processes may come.
+func (c *Client) part(p *Process) {
+	l := p.link
+	if l.part(p) > 0 {
+		return
+	}
+	if key := linkKey(l.addrs); c.private || key != linkKey(c.seeds) {
+		l.stop()
+		delete(c.links, key)
+	}
+}

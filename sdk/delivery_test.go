@@ -1,0 +1,268 @@
+package sdk_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+func TestCloseSavesEverythingAndSeals(t *testing.T) {
+	c := newCluster(t, 1)
+	p := c.connect("a")
+	for _, n := range upTo(100_000) {
+		must(t, p.Set(sdk.Int("n", n)))
+	}
+	must(t, p.Close())
+	c.wantStates("a", upTo(100_000)...)
+	if events := c.events("a"); !events[len(events)-1].Last {
+		t.Error("the stream is not sealed")
+	}
+	if err := p.Set(); !errors.Is(err, sdk.ErrClosed) {
+		t.Errorf("Set after Close returned %v", err)
+	}
+}
+
+// The stalled node saves frames and loses their acknowledgements (field report 12).
+func TestFailoverSavesEachStateOnce(t *testing.T) {
+	for name, fault := range map[string]func(*testing.T, *node){
+		"killed":  func(_ *testing.T, n *node) { n.kill() },
+		"frozen":  func(t *testing.T, n *node) { t.Helper(); n.gate.Lock(); t.Cleanup(n.gate.Unlock) },
+		"cut off": func(_ *testing.T, n *node) { n.unready.Store(true); n.stalled.Store(true) },
+		"stalled": func(_ *testing.T, n *node) { n.stalled.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			p := c.connect("a")
+			save(t, p, 1)
+			failed, began := c.nodeOf(p), time.Now()
+			fault(t, failed)
+			save(t, p, 2, 3)
+			t.Log("saved again after", time.Since(began))
+			c.wantStates("a", 1, 2, 3)
+			if c.nodeOf(p) == failed {
+				t.Error("the process is still on the failed node")
+			}
+		})
+	}
+}
+
+func TestStaysWhileNoNodeIsReady(t *testing.T) {
+	c := newCluster(t, 3)
+	p := c.connect("a")
+	save(t, p, 1)
+	first := c.nodeOf(p)
+	for _, n := range c.nodes {
+		if n != first {
+			n.unready.Store(true)
+		}
+	}
+	eventually(t, "the other nodes to poll their sinks", func() bool {
+		other, err := sdk.Connect([]string{c.addrs[0], c.addrs[1], c.addrs[2]}, "probe")
+		must(t, err)
+		defer other.Abandon()
+		return other.Status().Node == first.addr
+	})
+	first.unready.Store(true)
+	eventually(t, "the other nodes to be tried", func() bool {
+		return first.server.Stats().Connections == 2
+	})
+	if status := p.Status(); status.Node != first.addr || status.Err == nil {
+		t.Errorf("status is %+v, want an error and node %s", status, first.addr)
+	}
+}
+
+func TestReturnsToItsHomeNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	p := c.connect("a")
+	save(t, p, 1)
+	home := c.nodeOf(p)
+	home.kill()
+	save(t, p, 2)
+	home.down.Store(false)
+	eventually(t, "the return", func() bool { return c.nodeOf(p) == home })
+	save(t, p, 3)
+	c.wantStates("a", 1, 2, 3)
+}
+
+func TestFlushSaysWhyNothingIsSaved(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].kill()
+	p := c.connect("a")
+	must(t, p.Set(sdk.Int("n", 1)))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := p.Flush(ctx); !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), c.addrs[0]) {
+		t.Errorf("Flush returned %v", err)
+	}
+	c.nodes[0].down.Store(false)
+	save(t, p, 2)
+	c.wantStates("a", 1, 2)
+}
+
+func TestFullBufferLeavesAGap(t *testing.T) {
+	c := newCluster(t, 1)
+	p := c.connect("a", sdk.WithBuffer(64<<10))
+	c.nodes[0].refuseWith(func(*event.Frame) wire.Outcome { return wire.Outcome{Code: wire.Overloaded} })
+	accepted := 0
+	for p.Set(sdk.Int("n", int64(accepted))) == nil {
+		accepted++
+	}
+	if err := p.Set(sdk.Int("n", 777_777)); !errors.Is(err, sdk.ErrOverloaded) {
+		t.Fatalf("Set returned %v", err)
+	}
+	eventually(t, "a refusal", func() bool { return p.Status().Refusals > 0 })
+	c.nodes[0].refuse.Store(nil)
+	must(t, flush(p))
+	c.wantStates("a", append(upTo(accepted), -1, 777_777)...)
+}
+
+func TestSharedConnectionUnderRandomFaults(t *testing.T) {
+	const processes, states = 40, 300
+	c := newCluster(t, 3)
+	var mu sync.Mutex
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, n := range c.nodes {
+		n.refuseWith(func(*event.Frame) wire.Outcome {
+			mu.Lock()
+			defer mu.Unlock()
+			switch roll := random.IntN(400); {
+			case roll < 20:
+				return wire.Outcome{Code: wire.Overloaded + wire.Code(roll%2)}
+			case roll < 30:
+				return wire.Outcome{Code: wire.Moved, Nodes: c.addrs[roll%3:]}
+			case roll == 30:
+				n.kill()
+				n.down.Store(false)
+			}
+			return wire.Outcome{}
+		})
+	}
+	client, err := sdk.Dial(c.addrs, sdk.WithHeartbeat(50*time.Millisecond))
+	must(t, err)
+	var wg sync.WaitGroup
+	for i := range processes {
+		p, err := client.Process(fmt.Sprint(i))
+		must(t, err)
+		wg.Go(func() {
+			for _, n := range upTo(states) {
+				err := p.Set(sdk.Int("n", n))
+				if time.Sleep(time.Millisecond); err == nil && n%100 == 99 {
+					err = flush(p)
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	must(t, client.Close())
+	for i := range processes {
+		c.wantStates(fmt.Sprint(i), upTo(states)...)
+	}
+}
+
+func TestFollowsARedirect(t *testing.T) {
+	c := newCluster(t, 1)
+	p, home := c.connect("a"), c.add()
+	c.nodes[0].refuseWith(func(*event.Frame) wire.Outcome { return wire.Outcome{Code: wire.Moved, Nodes: []string{home.addr}} })
+	save(t, p, 1, 2)
+	c.wantStates("a", 1, 2)
+	eventually(t, "the first connection to close", func() bool { return c.nodes[0].server.Stats().Connections == 0 })
+}
+
+func TestCarriesOnInANewIncarnation(t *testing.T) {
+	for name, fault := range map[string]func(map[string]*history){
+		"sealed":    func(all map[string]*history) { all["a"].sealed = true },
+		"forgotten": func(all map[string]*history) { clear(all) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			p := c.connect("a", sdk.WithIncarnation(5), sdk.WithHeartbeat(time.Hour))
+			save(t, p, 1)
+			c.change(fault)
+			must(t, p.Set(sdk.Int("n", 2)))
+			if err := flush(p); !errors.Is(err, sdk.ErrSealed) {
+				t.Fatalf("Flush returned %v", err)
+			}
+			must(t, flush(p))
+			events, states := c.events("a"), c.states("a")
+			if last := events[len(events)-1]; last.Incarnation != 6 || states[len(states)-1] != 2 {
+				t.Errorf("saved %v, the last in incarnation %d", states, last.Incarnation)
+			}
+		})
+	}
+}
+
+// Field report 5: a restart with the clock set back.
+func TestRestartWithAnEarlierClock(t *testing.T) {
+	c := newCluster(t, 1)
+	ahead := c.connect("a", sdk.WithClock(func() (int64, int64) {
+		wall, mono := sdk.SystemClock()
+		return wall + int64(8*time.Hour), mono
+	}))
+	save(t, ahead, 1)
+	next := c.connect("a")
+	save(t, next, 2, 3)
+	c.wantStates("a", 1, 2, 3)
+	eventually(t, "the first run to give up the name", func() bool { return errors.Is(ahead.Status().Err, sdk.ErrSuperseded) })
+}
+
+func TestReusedIncarnationIsAnError(t *testing.T) {
+	c := newCluster(t, 1)
+	first := c.connect("a", sdk.WithIncarnation(1))
+	save(t, first, 1)
+	first.Abandon()
+	second := c.connect("a", sdk.WithIncarnation(1))
+	must(t, second.Set(sdk.Int("n", 2)))
+	if err := flush(second); !errors.Is(err, sdk.ErrSuperseded) {
+		t.Errorf("Flush returned %v", err)
+	}
+	c.wantStates("a", 1)
+}
+
+func TestCredentials(t *testing.T) {
+	dir := t.TempDir()
+	must(t, secure.Create(dir, nil))
+	server, err := secure.LoadNode(filepath.Join(dir, "node"))
+	must(t, err)
+	client, err := secure.LoadClient(filepath.Join(dir, "send"))
+	must(t, err)
+	c := newCluster(t, 0)
+	c.tls, c.token = server.ServerTLS(), client.Token
+	c.add()
+	save(t, c.connect("a", sdk.WithCredentials(filepath.Join(dir, "send"))), 1)
+	c.wantStates("a", 1)
+	if _, err := sdk.Connect(c.addrs, "b", sdk.WithTLS(client.TLS), sdk.WithToken("other")); err == nil || !strings.Contains(err.Error(), "wrong token") {
+		t.Errorf("Connect with a wrong token returned %v", err)
+	}
+}
+
+func TestConnectRefusesBadArguments(t *testing.T) {
+	c := newCluster(t, 1)
+	for _, bad := range []struct {
+		addrs      []string
+		name, want string
+	}{
+		{nil, "a", "no node address"},
+		{[]string{"http://" + c.addrs[0]}, "a", "HOST:PORT"},
+		{c.addrs, "", "name is empty"},
+	} {
+		if _, err := sdk.Connect(bad.addrs, bad.name); err == nil || !strings.Contains(err.Error(), bad.want) {
+			t.Errorf("Connect(%q, %q) returned %v", bad.addrs, bad.name, err)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package sdk
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+// dialTimeout bounds one attempt to reach a node and find it ready.
+const dialTimeout = 5 * time.Second
+
+// dialSession connects to a node and waits until it is ready. It calls notReady
+// if the node says that it is not yet.
+func dialSession(ctx context.Context, l *link, addr string, notReady func()) (*session, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := l.cfg.dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	s := newSession(l, addr, conn)
+	keep := context.AfterFunc(ctx, s.stop)
+	err = s.greet(notReady)
+	if !keep() {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		s.stop()
+		return nil, err
+	}
+	return s, nil
+}
+
+// secure returns the connection to speak on: conn itself, or TLS over it.
+func (c *config) secure(conn net.Conn, addr string) net.Conn {
+	if c.tls == nil {
+		return conn
+	}
+	settings := c.tls
+	if settings.ServerName == "" {
+		settings = settings.Clone()
+		settings.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return tls.Client(arrival.Wrap(conn), settings)
+}
+
+func (s *session) greet(notReady func()) error {
+	began := arrival.Now()
+	if _, err := s.conn.Write(wire.AppendHello(nil, s.link.cfg.token)); err != nil {
+		return err
+	}
+	for {
+		if err := s.in.Reply(&s.reply); err != nil {
+			return err
+		}
+		if s.roundTrip == 0 {
+			s.roundTrip = time.Duration(arrival.Now() - began)
+		}
+		if s.reply.Ready {
+			return nil
+		}
+		notReady()
+	}
+}

@@ -1,0 +1,183 @@
+package sdk
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+const (
+	// Each node gets this long to answer before the next is dialled as well.
+	firstStagger  = 250 * time.Millisecond
+	rescueStagger = 30 * time.Millisecond
+	// fallbackAfter is how long a shard's own nodes are tried alone.
+	fallbackAfter = 2 * time.Second
+	firstRedial   = 20 * time.Millisecond
+	maxRedial     = time.Second
+	// electionGrace lets a node that answers hear of a new leader a little later than the others.
+	electionGrace = 40 * time.Millisecond
+	recheckEvery  = 20 * time.Millisecond
+	// A link goes back to its home node after about this long, so that load
+	// evens out after a restart. It waits longer if the node keeps failing.
+	firstHoming = 2 * time.Second
+	maxHoming   = time.Minute
+)
+
+var errNotReady = errors.New("the node is not ready: it has no quorum, or is catching up")
+
+// isRefusal reports whether trying again cannot help without a change of settings.
+func isRefusal(err error) bool {
+	_, rejected := errors.AsType[*wire.Rejection](err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return rejected || untrusted
+}
+
+func unreachable(failures map[string]error) error {
+	errs := []error{errors.New("not connected")}
+	for _, addr := range slices.Sorted(maps.Keys(failures)) {
+		errs = append(errs, fmt.Errorf("%s: %w", addr, failures[addr]))
+	}
+	return errors.Join(errs...)
+}
+
+// run keeps the link on a working node until ctx ends.
+//
+// A doubtful node is left only once another has answered that it is ready, and
+// only if the doubt remains by then. So doubt is cheap and can be raised early:
+// an election, a slow network or a pause of this program moves nothing.
+func (l *link) run(ctx context.Context) {
+	all := append([]string{l.home}, l.others...)
+	homing := firstHoming
+	for s := l.find(ctx, all, firstStagger, nil); s != nil; {
+		began := time.Now()
+		s.start()
+		next := l.watch(ctx, s, homing)
+		s.stop()
+		l.use("")
+		if s.addr == l.home {
+			if homing = min(2*homing, maxHoming); time.Since(began) > 5*firstHoming {
+				homing = firstHoming
+			}
+		}
+		if next == nil {
+			l.failed(s.addr, s.cause())
+			// A node that accepts connections and drops them must not be hammered.
+			sleep(ctx, firstRedial-time.Since(began))
+			next = l.find(ctx, append(l.without(s.addr), s.addr), rescueStagger, nil)
+		}
+		s = next
+	}
+}
+
+func (l *link) without(addr string) []string {
+	return slices.DeleteFunc(append([]string{l.home}, l.others...), func(a string) bool { return a == addr })
+}
+
+// watch returns a better session than s, or nil once s or ctx has ended.
+func (l *link) watch(ctx context.Context, s *session, homing time.Duration) *session {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+	ailing := func() bool { return s.untilAiling() <= 0 }
+	for homeAt := time.Now().Add(homing + rand.N(homing)); sleep(ctx, max(s.untilAiling(), time.Millisecond)); {
+		switch {
+		case ailing():
+			// The same node is tried too, in case only this connection is broken.
+			next := l.find(ctx, append(l.without(s.addr), s.addr), rescueStagger, ailing)
+			if next == nil {
+				continue
+			}
+			if !s.silent() {
+				sleep(ctx, electionGrace)
+			}
+			if ailing() || s.life.Err() != nil {
+				return next
+			}
+			next.stop()
+		case s.addr != l.home && time.Now().After(homeAt):
+			giveUp := time.Now().Add(time.Second)
+			if next := l.find(ctx, []string{l.home}, 0, func() bool { return !ailing() && time.Now().Before(giveUp) }); next != nil {
+				return next
+			}
+			homeAt = time.Now().Add(homing + rand.N(homing))
+		}
+	}
+	return nil
+}
+
+// find returns a session with the first of the nodes to say that it is ready.
+// It gives up when ctx ends, or when wanted, which may be nil, returns false.
+func (l *link) find(ctx context.Context, addrs []string, stagger time.Duration, wanted func() bool) *session {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found := make(chan *session)
+	go func() {
+		for _, addr := range addrs {
+			turn, pass := context.WithCancel(ctx)
+			go l.court(ctx, addr, found, pass)
+			sleep(turn, stagger)
+			pass()
+		}
+		if len(l.fallback) > 0 && sleep(ctx, fallbackAfter) {
+			for _, addr := range l.fallback {
+				go l.court(ctx, addr, found, func() {})
+			}
+		}
+	}()
+	for wanted == nil || wanted() {
+		var recheck <-chan time.Time
+		if wanted != nil {
+			recheck = time.After(recheckEvery)
+		}
+		select {
+		case s := <-found:
+			return s
+		case <-ctx.Done():
+			return nil
+		case <-recheck:
+		}
+	}
+	return nil
+}
+
+// court dials one node until it is ready or ctx ends. It calls pass at each setback.
+func (l *link) court(ctx context.Context, addr string, found chan<- *session, pass func()) {
+	for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, maxRedial) {
+		s, err := dialSession(ctx, l, addr, func() {
+			l.failed(addr, errNotReady)
+			pass()
+		})
+		if err == nil {
+			select {
+			case found <- s:
+			case <-ctx.Done():
+				s.stop()
+			}
+			return
+		}
+		if ctx.Err() == nil {
+			l.failed(addr, err)
+		}
+		pass()
+		sleep(ctx, pause/2+rand.N(pause))
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

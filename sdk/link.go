@@ -1,0 +1,176 @@
+package sdk
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/refclock"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+// contact is what the newest reply said. It never changes.
+type contact struct {
+	wire.Settings
+	floors refclock.Floors
+	// lagAfter is the age from which an unsaved event counts as held up.
+	lagAfter int64
+}
+
+var noContact = &contact{}
+
+// after returns the contact after a reply that arrived no later than the instant at.
+func (c *contact) after(m *wire.Reply, at int64) *contact {
+	return &contact{m.Settings, c.floors.Heard(m.Readings, at, m.Drift), int64(40*time.Millisecond + wire.ReplyEvery + 2*m.FlushEvery)}
+}
+
+// fullAfter is the time past which a stamp received at now shows skew, and must be recorded whole.
+func (c *contact) fullAfter(now int64) int64 {
+	if c.Epsilon == 0 {
+		return -1
+	}
+	return now + int64(c.Epsilon)
+}
+
+// link keeps some processes connected to one of a set of nodes.
+type link struct {
+	cfg   *config
+	addrs []string
+	// home is the node that the link prefers, and others are the rest of addrs.
+	// fallback are the client's first addresses, in case all of those are gone.
+	home             string
+	others, fallback []string
+
+	contact atomic.Pointer[contact]
+	woken   chan struct{}
+	stop    context.CancelFunc
+	// tried ends once a node has been chosen, or all have failed.
+	tried     context.Context
+	markTried context.CancelFunc
+
+	mu      sync.Mutex
+	members []*Process
+	// due lists the members with something to send.
+	due []*Process
+	// beatCursor is the next member to send a heartbeat, and beatsOwed a share of one.
+	beatCursor int
+	beatsOwed  float64
+	node       string
+	failures   map[string]error
+}
+
+// turn deals out home nodes, so that one program's connections spread evenly.
+var turn atomic.Uint32
+
+var firstTurn = rand.Uint32N(1 << 16)
+
+func startLink(cfg *config, addrs, seeds []string, known *contact) *link {
+	l := &link{cfg: cfg, addrs: addrs, woken: make(chan struct{}, 1), failures: map[string]error{}}
+	l.others = slices.Compact(slices.Sorted(slices.Values(addrs)))
+	i := int((firstTurn + turn.Add(1)) % uint32(len(l.others)))
+	l.home = l.others[i]
+	l.others = slices.Delete(l.others, i, i+1)
+	rand.Shuffle(len(l.others), func(a, b int) { l.others[a], l.others[b] = l.others[b], l.others[a] })
+	l.fallback = slices.DeleteFunc(slices.Clone(seeds), func(addr string) bool { return slices.Contains(addrs, addr) })
+	l.contact.Store(known)
+	l.tried, l.markTried = context.WithCancel(context.Background())
+	ctx, stop := context.WithCancel(context.Background())
+	l.stop = stop
+	go l.run(ctx)
+	return l
+}
+
+// join adds p, which the caller has locked.
+func (l *link) join(p *Process) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p.link, p.slot, p.scheduled = l, len(l.members), true
+	l.members, l.due = append(l.members, p), append(l.due, p)
+}
+
+// part removes p, and returns how many members are left.
+func (l *link) part(p *Process) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	last := len(l.members) - 1
+	l.members[p.slot], l.members[last].slot = l.members[last], p.slot
+	l.members = slices.Delete(l.members, last, last+1)
+	return last
+}
+
+func (l *link) schedule(p *Process) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.due = append(l.due, p)
+}
+
+// wake asks for a flush ahead of time.
+func (l *link) wake() {
+	select {
+	case l.woken <- struct{}{}:
+	default:
+	}
+}
+
+// errand is one process for a flush to look at.
+type errand struct {
+	process *Process
+	visit
+}
+
+// takeErrands appends the work of a flush. share is the part of all members
+// whose heartbeat has come due; they take turns, to spread the load.
+func (l *link) takeErrands(errands []errand, share float64) []errand {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := float64(len(l.members))
+	l.beatsOwed = min(l.beatsOwed+share*n, n)
+	everyone := l.beatsOwed == n
+	for ; l.beatsOwed >= 1; l.beatsOwed-- {
+		l.beatCursor = (l.beatCursor + 1) % len(l.members)
+		errands = append(errands, errand{l.members[l.beatCursor], visit{beat: true, delisted: everyone}})
+	}
+	if !everyone {
+		for _, p := range l.due {
+			errands = append(errands, errand{p, visit{delisted: true}})
+		}
+	}
+	l.due = l.due[:0]
+	return errands
+}
+
+// use notes which node the link is on, or none, and has everything resent to it.
+func (l *link) use(node string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.node = node; node != "" {
+		l.due = append(l.due[:0], l.members...)
+		clear(l.failures)
+		l.markTried()
+	}
+}
+
+func (l *link) failed(addr string, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failures[addr] = err; len(l.failures) > len(l.others) || isRefusal(err) {
+		l.markTried()
+	}
+}
+
+// status returns the node in use, and what is wrong with the connection.
+func (l *link) status() (node string, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.node == "":
+		return "", unreachable(l.failures)
+	case !l.contact.Load().Ready:
+		return l.node, errNotReady
+	default:
+		return l.node, nil
+	}
+}

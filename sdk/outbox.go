@@ -1,0 +1,257 @@
+package sdk
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/refclock"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+const (
+	// frameOverhead is about what a queued frame takes besides its body.
+	frameOverhead = 256
+	// The window bounds what one process has under way. Behind a full window the
+	// open frame grows, so a slow cluster gets fewer and larger frames.
+	windowFrames = 64
+	windowBytes  = 1 << 20
+	// maxSpare is how many bodies of saved frames are kept for reuse.
+	maxSpare = 8
+
+	firstBackoff = 10 * time.Millisecond
+	maxBackoff   = 500 * time.Millisecond
+)
+
+// frame is a cut frame that waits to be saved. It never changes, so a resend is identical.
+type frame struct {
+	seq      uint64
+	count    int
+	key      bool
+	body     []byte
+	evidence refclock.Evidence
+}
+
+func (f *frame) lastSeq() uint64 { return f.seq + uint64(f.count) - 1 }
+
+// outbox is the part of a Process that gets frames saved.
+type outbox struct {
+	// buffered is the size of the queue and the open frame.
+	buffered int
+	saved    uint64
+	// oldest is the monotonic time of the oldest unsaved event.
+	oldest int64
+	// scheduled says that the process is on its link's list for the next flush.
+	scheduled bool
+
+	queue []frame
+	spare [][]byte
+	// The first sent frames of the queue went out on lane of session.
+	session         *session
+	lane            uint64
+	sent, sentBytes int
+	// urgent is the highest seq that a Flush waits for.
+	urgent uint64
+
+	refusal  error
+	refusals uint64
+	backoff  time.Duration
+	retryAt  int64
+}
+
+func (p *Process) hasRoom() bool { return p.buffered < p.cfg.buffer }
+
+func (o *outbox) push(f event.Frame, e *refclock.Evidence) {
+	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e})
+	o.buffered += frameOverhead
+}
+
+func (o *outbox) takeSpare() (body []byte) {
+	if n := len(o.spare) - 1; n >= 0 {
+		body, o.spare = o.spare[n], o.spare[:n]
+	}
+	return body
+}
+
+func (o *outbox) windowOpen() bool { return o.sent < windowFrames && o.sentBytes < windowBytes }
+
+func (p *Process) schedule() {
+	if !p.scheduled {
+		p.scheduled = true
+		p.link.schedule(p)
+	}
+}
+
+// rewind ends the lane, so that all unsaved frames are sent again.
+func (o *outbox) rewind() {
+	if o.session != nil {
+		o.session.closeLane(o.lane)
+	}
+	o.session, o.sent, o.sentBytes = nil, 0, 0
+}
+
+// visit is why a flush looks at a process.
+type visit struct {
+	// beat asks for a heartbeat, and delisted says that the process was taken off its link's list.
+	beat, delisted bool
+}
+
+// collect adds the process's frames to the session's batch. It reports whether
+// the batch filled up first.
+func (p *Process) collect(s *session, v visit) (again bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link != s.link || p.stopped {
+		return false
+	}
+	if p.session != s {
+		p.rewind()
+	}
+	if p.retryAt <= s.batchAt {
+		p.endFrame(v.beat)
+		if p.send(s) {
+			return true
+		}
+	}
+	if p.scheduled = p.scheduled && !v.delisted; p.sent < len(p.queue) || p.encoder.Len() > 0 {
+		p.schedule()
+	}
+	return false
+}
+
+// endFrame cuts the open frame if it can go out now. It ends with a heartbeat,
+// which tells how long the last state is known to have lasted.
+func (p *Process) endFrame(beat bool) {
+	if p.sent < len(p.queue) || !p.windowOpen() {
+		return
+	}
+	beat = beat && (p.ev.Seq > 0 || p.owesEvent())
+	if (beat || p.gap || p.encoder.Len() > 0 || p.urgent > p.ev.Seq) && p.closed == nil && p.hasRoom() {
+		// A frame that begins here needs no place on the list.
+		scheduled := p.scheduled
+		p.scheduled = true
+		p.record(false)
+		p.scheduled = scheduled
+	}
+	p.cutFrame()
+}
+
+func (p *Process) send(s *session) (again bool) {
+	if p.sent == len(p.queue) {
+		return false
+	}
+	// This reading must not hide a step from the next event, so it bypasses the watch.
+	_, mono := p.cfg.clock()
+	sinceBatch := arrival.Now() - s.batchAt
+	for ; p.sent < len(p.queue) && p.windowOpen(); p.sent++ {
+		if s.batch.Full() {
+			return true
+		}
+		f := &p.queue[p.sent]
+		item := wire.Item{
+			Opens: p.session == nil, Evidence: f.evidence, Age: f.evidence.Age(mono) - sinceBatch,
+			Frame: event.Frame{Stream: p.ev.Stream, Seq: f.seq, Count: f.count, Key: f.key, Body: f.body},
+		}
+		if item.Opens {
+			p.session, p.lane = s, s.openLane(p)
+		}
+		item.Lane = p.lane
+		s.batch.Add(&item)
+		p.sentBytes += len(f.body)
+		s.prompt = s.prompt || p.urgent > p.saved
+	}
+	return false
+}
+
+// acknowledge takes a node's report on the process's lane.
+func (p *Process) acknowledge(s *session, ack *wire.Ack) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.session != s || p.lane != ack.Lane {
+		return
+	}
+	p.release(ack.Saved)
+	if ack.Code != wire.Saved {
+		p.rewind()
+		p.refused(&ack.Outcome)
+	}
+	p.notify()
+}
+
+// release drops the frames up to saved.
+func (p *Process) release(saved uint64) {
+	n := 0
+	for ; n < p.sent && p.queue[n].lastSeq() <= saved; n++ {
+		body := p.queue[n].body
+		p.buffered -= len(body) + frameOverhead
+		p.sentBytes -= len(body)
+		if len(p.spare) < maxSpare {
+			p.spare = append(p.spare, body)
+		}
+	}
+	if n == 0 {
+		return
+	}
+	p.saved, p.sent, p.refusal, p.backoff = p.queue[n-1].lastSeq(), p.sent-n, nil, 0
+	if len(p.queue) <= 2*windowFrames {
+		p.queue = slices.Delete(p.queue, 0, n)
+	} else {
+		// Moving a long backlog at every acknowledgement would take quadratic time.
+		clear(p.queue[:n])
+		p.queue = p.queue[n:]
+	}
+	if p.oldest = p.evidence.Mono; len(p.queue) > 0 {
+		p.oldest = p.queue[0].evidence.Mono
+	}
+	if p.gap || p.urgent > p.ev.Seq {
+		p.schedule()
+	}
+	if p.cfg.onSaved != nil {
+		p.cfg.onSaved(p.ev.Incarnation, p.saved)
+	}
+}
+
+func (p *Process) refused(o *wire.Outcome) {
+	if o.Code == wire.Moved && p.client.move(p, o.Nodes) {
+		return
+	}
+	err := fmt.Errorf("a node refused events as %v: %q", o.Code, o.Message)
+	forgotten := o.Code == wire.Skipped && o.NextSeq != 0 && o.NextSeq <= p.saved
+	switch {
+	case o.Code == wire.Sealed || o.Code == wire.Conflict || forgotten:
+		p.replace(o, err)
+	case o.Code == wire.Malformed:
+		p.stop(fmt.Errorf("skewmon: %w", err))
+	default:
+		p.refusals++
+		p.backoff = min(max(2*p.backoff, firstBackoff), maxBackoff)
+		p.refusal, p.retryAt = err, arrival.Now()+int64(p.backoff/2+rand.N(p.backoff))
+		p.schedule()
+	}
+}
+
+// replace deals with an incarnation that can be saved no further.
+func (p *Process) replace(o *wire.Outcome, cause error) {
+	next := max(o.Incarnation, p.ev.Incarnation) + 1
+	switch {
+	case p.saved == 0 && p.cfg.incarnation == 0:
+		// An earlier run had a clock that was ahead of this one's. Frames do not
+		// name their stream, so nothing need be lost.
+		p.cutFrame()
+		p.rename(event.Stream{Process: p.ev.Process, Incarnation: next})
+		p.schedule()
+	case o.Incarnation > p.ev.Incarnation || o.Code == wire.Conflict:
+		// Taking the name back would make two live processes seal each other for ever.
+		p.stop(fmt.Errorf("%w: %w", ErrSuperseded, cause))
+	case p.closed != nil:
+		p.stop(ErrSealed)
+	default:
+		if p.stateSeq > p.saved {
+			p.lost = ErrSealed
+		}
+		p.restart(next)
+	}
+}

@@ -1,0 +1,231 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// closeTimeout is how long Close waits for the last events to be saved.
+const closeTimeout = 5 * time.Second
+
+// Process is one monitored process. It is safe for concurrent use: its events
+// are ordered as the calls took its lock, and its clock is read under that lock.
+type Process struct {
+	mu sync.Mutex
+	// closed is why the process takes no more events.
+	closed error
+	recorder
+	outbox
+
+	cfg    config
+	client *Client
+	link   *link
+	// slot is the process's place in link.members, and is guarded by link.mu.
+	slot int
+	// stopped says that the process has left its link for good.
+	stopped bool
+	// lost is the ErrSealed that the next Flush returns.
+	lost error
+	// changed, if not nil, is closed when a Flush should look again.
+	changed chan struct{}
+}
+
+// Set reports the process's whole state, which ends the previous one.
+//
+// If it returns an error, the previous state has ended all the same: the monitor
+// is told that the state is unknown, so that it does not judge a stale one.
+func (p *Process) Set(fields ...Field) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed != nil {
+		return p.closed
+	}
+	if err := p.layouts.encode(&p.ev.State, fields); err != nil {
+		p.known, p.gap = false, true
+		return fmt.Errorf("skewmon: %w", err)
+	}
+	if p.known = true; !p.hasRoom() {
+		p.gap = true
+		return ErrOverloaded
+	}
+	p.record(true)
+	return nil
+}
+
+// Stamp returns the stamp for a message that is about to be sent. If stamps were
+// received since the last event, it makes an event, so that the relay is recorded.
+func (p *Process) Stamp() Stamp {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// A relay may use a reserve beyond the buffer. Past that, the stamp names an
+	// earlier event, which is true but tells the monitor less.
+	if (len(p.inbox.stamps) > 0 || p.ev.Seq == 0) && p.closed == nil && p.buffered/2 < p.cfg.buffer {
+		p.record(false)
+	}
+	lagging := p.saved == 0 || p.ev.Seq > p.saved && p.watch.mono-p.oldest > p.contact.lagAfter
+	return Stamp{p.self, p.ev.Seq, p.ev.Time, p.ev.HLC, lagging}
+}
+
+// Receive reports that a message with this stamp has arrived.
+func (p *Process) Receive(s Stamp) {
+	p.mu.Lock()
+	if s.seq != 0 && s.sender != p.self && p.closed == nil {
+		p.hlc.Observe(s.hlc)
+		if p.inbox.add(&s); p.inbox.full() && p.hasRoom() {
+			p.record(false)
+		}
+	}
+	p.mu.Unlock()
+}
+
+// Flush waits until everything reported so far is saved, or ctx ends.
+func (p *Process) Flush(ctx context.Context) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	incarnation, target := p.ev.Incarnation, p.ev.Seq
+	if p.owesEvent() {
+		target++
+	}
+	for {
+		if lost := p.lost; lost != nil {
+			p.lost = nil
+			return lost
+		}
+		if p.ev.Incarnation != incarnation {
+			incarnation, target = p.ev.Incarnation, p.ev.Seq
+		}
+		switch {
+		case p.saved >= target:
+			return nil
+		case p.stopped:
+			return p.closed
+		case ctx.Err() != nil:
+			return fmt.Errorf("skewmon: %d events are not saved: %w", target-p.saved, errors.Join(ctx.Err(), p.trouble()))
+		}
+		p.await(ctx, target)
+	}
+}
+
+// await hurries the events up to target, and unlocks p until something changes.
+func (p *Process) await(ctx context.Context, target uint64) {
+	if p.urgent < target {
+		p.urgent = target
+		p.schedule()
+		p.link.wake()
+	}
+	if p.changed == nil {
+		p.changed = make(chan struct{})
+	}
+	changed := p.changed
+	p.mu.Unlock()
+	defer p.mu.Lock()
+	select {
+	case <-changed:
+	case <-ctx.Done():
+	}
+}
+
+func (p *Process) notify() {
+	if p.changed != nil {
+		close(p.changed)
+		p.changed = nil
+	}
+}
+
+// Close ends the process's last state and seals its stream, so that no predicate
+// waits for it. It returns an error if that is not saved within five seconds.
+func (p *Process) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	p.seal()
+	return p.finish(ctx)
+}
+
+func (p *Process) seal() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed == nil {
+		p.closed, p.ev.Last = ErrClosed, true
+		p.record(false)
+	}
+}
+
+func (p *Process) finish(ctx context.Context) error {
+	defer p.Abandon()
+	return p.Flush(ctx)
+}
+
+// Abandon stops the process as a crash would: it sends nothing more.
+func (p *Process) Abandon() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stop(ErrClosed)
+}
+
+func (p *Process) stop(why error) {
+	if p.stopped {
+		return
+	}
+	p.stopped, p.closed = true, why
+	p.rewind()
+	p.queue, p.spare = nil, nil
+	p.client.leave(p)
+	p.notify()
+}
+
+// Status describes a process.
+type Status struct {
+	Incarnation uint64
+	// Seq and Time are those of the newest event, which may be a heartbeat.
+	Seq  uint64
+	Time int64
+	// StateSeq and StateTime are those of the newest event that has a state.
+	StateSeq  uint64
+	StateTime int64
+	// Saved is the highest seq known to be saved.
+	Saved uint64
+	// Buffered is the memory that unsaved events take, in bytes.
+	Buffered int
+	// Refusals counts the times that a node refused events, which were then resent.
+	Refusals uint64
+	// Node is the address in use, or empty.
+	Node string
+	// Err is why events are not being saved, or nil.
+	Err error
+}
+
+// Status returns the process's progress.
+func (p *Process) Status() Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	node, _ := p.link.status()
+	return Status{
+		Incarnation: p.ev.Incarnation, Seq: p.ev.Seq, Time: p.ev.Time, StateSeq: p.stateSeq, StateTime: p.stateTime,
+		Saved: p.saved, Buffered: p.buffered, Refusals: p.refusals, Node: node, Err: p.trouble(),
+	}
+}
+
+func (p *Process) trouble() error {
+	if p.stopped {
+		return p.closed
+	}
+	_, err := p.link.status()
+	return errors.Join(err, p.refusal)
+}
+
+func newProcess(c *Client, name string, cfg config) *Process {
+	p := &Process{cfg: cfg, client: c}
+	p.watch, p.contact = newWatch(cfg.clock), noContact
+	incarnation := cfg.incarnation
+	if incarnation == 0 {
+		// Microseconds stay exact in languages whose numbers are floats.
+		incarnation = uint64(p.watch.wall/1000) + 1
+	}
+	p.rename(event.Stream{Process: name, Incarnation: incarnation})
+	return p
+}

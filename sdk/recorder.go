@@ -1,0 +1,97 @@
+package sdk
+
+import (
+	"unique"
+
+	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/hlc"
+	"github.com/skewmon/skewmon/internal/refclock"
+)
+
+// recorder is the part of a Process that turns calls into events.
+type recorder struct {
+	self  sender
+	hlc   hlc.Clock
+	inbox inbox
+	watch watch
+	// known says that ev.State is the program's state, and gap that it changed
+	// without an event. The next event then says so.
+	known, gap bool
+	// ev is the newest event, and is rewritten to make the next.
+	ev        event.Event
+	stateSeq  uint64
+	stateTime int64
+	layouts   layouts
+
+	// The open frame, and what was known of the cluster when it began.
+	encoder  event.Encoder
+	evidence refclock.Evidence
+	contact  *contact
+}
+
+func (r *recorder) rename(stream event.Stream) {
+	r.ev.Stream, r.self = stream, unique.Make(stream)
+}
+
+// owesEvent reports whether something was reported that no event holds yet.
+func (r *recorder) owesEvent() bool { return r.gap || len(r.inbox.stamps) > 0 }
+
+// record appends an event to the open frame.
+func (p *Process) record(withState bool) {
+	ev := &p.ev
+	if p.encoder.Len() == 0 {
+		p.beginFrame()
+	}
+	if ev.Step = p.watch.read(); ev.Step != 0 && p.encoder.Len() > 0 {
+		// One frame has one measurement, which cannot fit both sides of a step.
+		p.cutFrame()
+		p.beginFrame()
+		ev.Step += p.watch.read()
+	}
+	ev.Seq++
+	ev.Time = p.watch.wall
+	ev.HLC = p.hlc.Tick(ev.Time)
+	ev.Gap, ev.HasState = p.gap, withState || p.gap && p.known && !ev.Last
+	if p.gap = false; ev.HasState {
+		p.stateSeq, p.stateTime = ev.Seq, ev.Time
+	}
+	ev.Received = p.inbox.drain(ev.Received[:0], p.contact.fullAfter(ev.Time))
+	if ev.Seq == p.saved+1 {
+		p.oldest = p.watch.mono
+	}
+	p.evidence.Add(ev.Time, p.watch.mono)
+	before := p.encoder.Size()
+	p.encoder.Add(ev)
+	p.buffered += p.encoder.Size() - before
+	if p.cfg.observe != nil {
+		p.cfg.observe(ev)
+	}
+	if p.encoder.Full() {
+		p.cutFrame()
+	}
+}
+
+// beginFrame must come before the clock is read for the frame's first event.
+func (p *Process) beginFrame() {
+	p.contact = p.link.contact.Load()
+	if p.evidence = p.contact.floors.Begin(arrival.Now(), p.saved); p.cfg.unmeasured {
+		p.evidence.N = 0
+	}
+	p.schedule()
+}
+
+// cutFrame queues the open frame, if there is one.
+func (p *Process) cutFrame() {
+	if p.encoder.Len() > 0 {
+		p.push(p.encoder.Cut(p.takeSpare()), &p.evidence)
+	}
+}
+
+// restart abandons the unsaved events, and begins an incarnation with the current state.
+func (p *Process) restart(incarnation uint64) {
+	p.encoder, p.outbox = event.Encoder{}, outbox{refusals: p.refusals, scheduled: p.scheduled}
+	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})
+	p.ev.Seq, p.stateSeq, p.gap = 0, 0, false
+	p.record(p.known)
+}

@@ -1,0 +1,216 @@
+package sdk
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+const (
+	// A session that has nothing to send asks for a reply this often while it waits
+	// for one, and otherwise now and then, to keep its clock bounds fresh.
+	pingWaiting = 25 * time.Millisecond
+	pingIdle    = 250 * time.Millisecond
+	// doubtAfter is how long past the usual a node may be silent, or not ready,
+	// before others are tried.
+	doubtAfter = 50 * time.Millisecond
+	// stalledAfter is the same for a node that answers and settles nothing.
+	stalledAfter = time.Second
+)
+
+// session is one connection to one node.
+type session struct {
+	link *link
+	addr string
+	// raw is the connection beneath TLS. Closing it never blocks.
+	raw, conn net.Conn
+	roundTrip time.Duration
+	life      context.Context
+	end       context.CancelCauseFunc
+	running   sync.WaitGroup
+
+	// These belong to the reading goroutine.
+	in      *wire.Reader
+	arrived arrival.Timer
+	reply   wire.Reply
+
+	// These belong to the writing goroutine. The batch was begun at the instant batchAt.
+	batch            wire.BatchWriter
+	batchAt, wroteAt int64
+	prompt           bool
+
+	// These are the instants since which the node has not answered, has not been
+	// ready, and has settled nothing of what it holds. 0 means that all is well.
+	silentSince, unreadySince, stalledSince atomic.Int64
+
+	mu       sync.Mutex
+	lanes    map[uint64]*Process
+	lastLane uint64
+	// closed lists the lanes whose end the node has yet to hear of.
+	closed []uint64
+}
+
+func newSession(l *link, addr string, raw net.Conn) *session {
+	s := &session{link: l, addr: addr, raw: raw, lanes: map[uint64]*Process{}}
+	s.conn, s.arrived = arrival.Watch(l.cfg.secure(raw, addr))
+	s.in = wire.NewReader(s.conn)
+	s.life, s.end = context.WithCancelCause(context.Background())
+	return s
+}
+
+// start makes s its link's session. The previous one must have stopped.
+func (s *session) start() {
+	s.hear()
+	s.link.use(s.addr)
+	s.running.Go(func() { s.end(s.read()) })
+	s.running.Go(func() { s.end(s.write()) })
+}
+
+func (s *session) stop() {
+	s.end(nil)
+	s.raw.Close()
+	s.running.Wait()
+}
+
+func (s *session) cause() error { return context.Cause(s.life) }
+
+func (s *session) openLane(p *Process) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastLane++
+	s.lanes[s.lastLane] = p
+	return s.lastLane
+}
+
+func (s *session) closeLane(lane uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.lanes, lane)
+	s.closed = append(s.closed, lane)
+}
+
+func (s *session) read() error {
+	for m := &s.reply; ; {
+		for i := range m.Acks {
+			s.mu.Lock()
+			p := s.lanes[m.Acks[i].Lane]
+			s.mu.Unlock()
+			if p != nil {
+				p.acknowledge(s, &m.Acks[i])
+			}
+		}
+		if err := s.in.Reply(m); err != nil {
+			return err
+		}
+		s.hear()
+	}
+}
+
+// hear takes in all of s.reply but its acknowledgements.
+func (s *session) hear() {
+	m, at := &s.reply, s.arrived()
+	s.link.contact.Store(s.link.contact.Load().after(m, at))
+	s.silentSince.Store(0)
+	since(&s.unreadySince, !m.Ready, at)
+	since(&s.stalledSince, m.Waiting && len(m.Acks) == 0, at)
+}
+
+// since keeps the instant from which a condition has held, or 0.
+func since(from *atomic.Int64, holds bool, now int64) {
+	if holds {
+		from.CompareAndSwap(0, now)
+	} else {
+		from.Store(0)
+	}
+}
+
+func (s *session) patience() time.Duration {
+	return doubtAfter + wire.ReplyEvery + s.link.contact.Load().FlushEvery + 2*s.roundTrip
+}
+
+func remaining(from *atomic.Int64, limit time.Duration) time.Duration {
+	if at := from.Load(); at != 0 {
+		return limit - time.Duration(arrival.Now()-at)
+	}
+	return limit
+}
+
+func (s *session) silent() bool { return remaining(&s.silentSince, s.patience()) <= 0 }
+
+// untilAiling returns the least time before the node comes into doubt.
+func (s *session) untilAiling() time.Duration {
+	patience := s.patience()
+	return min(remaining(&s.silentSince, patience), remaining(&s.unreadySince, patience), remaining(&s.stalledSince, patience+stalledAfter))
+}
+
+// write flushes at the node's interval. Flushes fall on its multiples in wall
+// time, so that neighbours' frames reach the detector together.
+func (s *session) write() error {
+	var errands []errand
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for tickAt := arrival.Now(); ; {
+		every, share := s.link.contact.Load().FlushEvery, 0.0
+		select {
+		case <-s.life.Done():
+			return nil
+		case <-s.link.woken:
+		case <-timer.C:
+			wall, now := arrival.Read()
+			timer.Reset(every - time.Duration(wall)%every)
+			if share = 1; s.link.cfg.heartbeat > every {
+				share = float64(now-tickAt) / float64(s.link.cfg.heartbeat)
+			}
+			tickAt = now
+		}
+		errands = s.link.takeErrands(errands[:0], share)
+		if err := s.flush(errands, s.link.cfg.heartbeat > every); err != nil {
+			return err
+		}
+	}
+}
+
+// flush sends what the processes have. sparse says that the next flush may send
+// nothing, so the node should not keep its acknowledgements for that.
+func (s *session) flush(errands []errand, sparse bool) error {
+	s.beginBatch()
+	for _, e := range errands {
+		for e.process.collect(s, e.visit) {
+			if err := s.sendBatch(sparse); err != nil {
+				return err
+			}
+			s.beginBatch()
+		}
+	}
+	ping := pingIdle
+	if s.silentSince.Load()|s.unreadySince.Load()|s.stalledSince.Load() != 0 {
+		ping = pingWaiting
+	}
+	if s.batch.Empty() && s.batchAt-s.wroteAt < int64(ping) {
+		return nil
+	}
+	return s.sendBatch(sparse)
+}
+
+func (s *session) beginBatch() {
+	s.batch.Reset()
+	s.mu.Lock()
+	for len(s.closed) > 0 && !s.batch.Full() {
+		s.batch.Add(&wire.Item{Lane: s.closed[0], Closes: true})
+		s.closed = s.closed[1:]
+	}
+	s.mu.Unlock()
+	s.batchAt, s.prompt = arrival.Now(), false
+}
+
+func (s *session) sendBatch(prompt bool) error {
+	s.wroteAt = arrival.Now()
+	since(&s.silentSince, true, s.wroteAt)
+	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt-s.batchAt))
+	return err
+}

@@ -1,0 +1,143 @@
+package sdk
+
+import (
+	"errors"
+	"unique"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/pack"
+)
+
+const stampVersion = 1
+
+// Stamp travels with a message, and names the sender's event at or after which
+// it left. It is a plain value: pass it in memory, or as MarshalBinary's bytes.
+// The zero Stamp names nothing, and Receive ignores it.
+type Stamp struct {
+	sender sender
+	seq    uint64
+	time   int64
+	hlc    event.HLC
+	// lagging says that the named event may not be saved soon, so the receiver
+	// should record all that the stamp knows of it.
+	lagging bool
+}
+
+// sender is a stream that compares as one pointer.
+type sender = unique.Handle[event.Stream]
+
+func (s Stamp) stream() event.Stream {
+	if s.seq == 0 {
+		return event.Stream{}
+	}
+	return s.sender.Value()
+}
+
+// Process returns the sender's name.
+func (s Stamp) Process() string { return s.stream().Process }
+
+// Incarnation returns the sender's incarnation.
+func (s Stamp) Incarnation() uint64 { return s.stream().Incarnation }
+
+// Seq returns the number of the named event.
+func (s Stamp) Seq() uint64 { return s.seq }
+
+// Time returns the sender's clock at the named event, in Unix nanoseconds.
+func (s Stamp) Time() int64 { return s.time }
+
+// HLC returns the named event's hybrid logical clock.
+func (s Stamp) HLC() (l int64, c uint64) { return s.hlc.L, s.hlc.C }
+
+// AppendBinary implements encoding.BinaryAppender. It never fails.
+func (s Stamp) AppendBinary(b []byte) ([]byte, error) {
+	b = pack.AppendBytes(append(b, stampVersion, pack.Bit(s.lagging, 1)), s.Process())
+	return pack.AppendInts(pack.AppendUints(b, s.Incarnation(), s.seq, s.hlc.C), s.time, s.hlc.L-s.time), nil
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler. It never fails.
+func (s Stamp) MarshalBinary() ([]byte, error) { return s.AppendBinary(make([]byte, 0, 48)) }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. It refuses any stamp
+// that would make the receiver's own events unacceptable.
+func (s *Stamp) UnmarshalBinary(b []byte) error {
+	r := pack.NewReader(b)
+	if r.Byte() != stampVersion {
+		return errors.New("skewmon: not a stamp, or one of an unknown version")
+	}
+	next := Stamp{lagging: r.Byte() != 0}
+	stream := event.Stream{Process: r.Text(), Incarnation: r.Uint()}
+	next.seq, next.hlc.C, next.time = r.Uint(), r.Uint(), r.Int()
+	next.hlc.L = next.time + r.Int()
+	inRange := max(next.seq, next.hlc.C, uint64(next.time), uint64(next.hlc.L)) <= event.MaxTime
+	if r.Err() != nil || r.Len() > 0 || !inRange || next.seq > 0 && event.CheckName(stream.Process) != nil {
+		return errors.New("skewmon: malformed stamp")
+	}
+	if *s = (Stamp{}); next.seq > 0 {
+		next.sender = unique.Make(stream)
+		*s = next
+	}
+	return nil
+}
+
+const (
+	// scanSenders is the number of senders up to which a scan beats a map.
+	scanSenders = 24
+	// maxSenders is how many senders' stamps wait for one event.
+	maxSenders = 1024
+)
+
+// inbox holds the newest stamp from each sender since the last event.
+type inbox struct {
+	stamps []Stamp
+	// index finds the stamps past the first scanSenders.
+	index map[sender]int
+}
+
+// add keeps s, unless the inbox is full.
+func (in *inbox) add(s *Stamp) {
+	if i := in.find(s.sender); i >= 0 {
+		if in.stamps[i].seq < s.seq {
+			in.stamps[i] = *s
+		}
+		return
+	}
+	if in.full() {
+		return
+	}
+	if len(in.stamps) >= scanSenders {
+		if in.index == nil {
+			in.index = map[sender]int{}
+		}
+		in.index[s.sender] = len(in.stamps)
+	}
+	in.stamps = append(in.stamps, *s)
+}
+
+func (in *inbox) full() bool { return len(in.stamps) >= maxSenders }
+
+func (in *inbox) find(from sender) int {
+	for i := range min(len(in.stamps), scanSenders) {
+		if in.stamps[i].sender == from {
+			return i
+		}
+	}
+	if len(in.stamps) > scanSenders {
+		if i, ok := in.index[from]; ok {
+			return i
+		}
+	}
+	return -1
+}
+
+// drain appends the stamps to received. Those read after fullAfter keep their time and HLC.
+func (in *inbox) drain(received []event.Stamp, fullAfter int64) []event.Stamp {
+	for i := range in.stamps {
+		s := &in.stamps[i]
+		received = append(received, event.Stamp{Stream: s.sender.Value(), Seq: s.seq, Full: s.lagging || s.time > fullAfter, Time: s.time, HLC: s.hlc})
+	}
+	if len(in.stamps) > scanSenders {
+		clear(in.index)
+	}
+	in.stamps = in.stamps[:0]
+	return received
+}
