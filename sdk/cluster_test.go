@@ -92,12 +92,14 @@ type node struct {
 	gate             sync.RWMutex
 	unready, stalled atomic.Bool
 	down             atomic.Bool
+	polls            atomic.Int64
 	// refuse, if set, may answer a frame in the store's place.
 	refuse atomic.Pointer[func(*event.Frame) wire.Outcome]
 	conns  sync.Map
 }
 
 func (n *node) Status() ingest.Status {
+	n.polls.Add(1)
 	return ingest.Status{Ready: !n.unready.Load(), Epsilon: 5 * time.Millisecond}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -58,28 +59,25 @@ func TestFailoverSavesEachStateOnce(t *testing.T) {
 	}
 }
 
-func TestStaysWhileNoNodeIsReady(t *testing.T) {
+func TestStaysThroughAnElection(t *testing.T) {
 	c := newCluster(t, 3)
 	p := c.connect("a")
 	save(t, p, 1)
 	first := c.nodeOf(p)
-	for _, n := range c.nodes {
-		if n != first {
-			n.unready.Store(true)
-		}
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == first })
+	for _, n := range append(others, first) {
+		n.unready.Store(true)
+		polls := n.polls.Load()
+		eventually(t, "the node to poll its sink", func() bool { return n.polls.Load() > polls+1 })
 	}
-	eventually(t, "the other nodes to poll their sinks", func() bool {
-		other, err := sdk.Connect([]string{c.addrs[0], c.addrs[1], c.addrs[2]}, "probe")
-		must(t, err)
-		defer other.Abandon()
-		return other.Status().Node == first.addr
-	})
-	first.unready.Store(true)
 	eventually(t, "the other nodes to be tried", func() bool {
-		return first.server.Stats().Connections == 2
+		return p.Status().Err != nil && others[0].server.Stats().Connections > 0 && others[1].server.Stats().Connections > 0
 	})
-	if status := p.Status(); status.Node != first.addr || status.Err == nil {
-		t.Errorf("status is %+v, want an error and node %s", status, first.addr)
+	first.unready.Store(false)
+	save(t, p, 2)
+	eventually(t, "the search to end", func() bool { return others[0].server.Stats().Connections == 0 })
+	if c.nodeOf(p) != first {
+		t.Error("the process moved to a node that was never ready")
 	}
 }
 
