@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -94,7 +95,7 @@ func (c *upCommand) announce(cluster *local.Cluster) error {
 		fmt.Printf("  %s  pid %d  log %s\n", n.Address, n.PID, n.Log)
 	}
 	fmt.Printf("\nThe live page is at %s/\n\n", url)
-	announceAddresses(cluster)
+	announceAddresses(os.Stdout, cluster)
 	if c.Credentials != "" {
 		read, _ := filepath.Abs(filepath.Join(c.Credentials, string(secure.Read)))
 		curl += " --cacert " + shellWord(filepath.Join(read, secure.AuthorityFile)) + " -H @" + shellWord(filepath.Join(read, secure.HeaderFile))
@@ -105,10 +106,10 @@ func (c *upCommand) announce(cluster *local.Cluster) error {
 }
 
 // announceAddresses tells how to point commands at a cluster that is not where they look.
-func announceAddresses(cluster *local.Cluster) {
+func announceAddresses(out io.Writer, cluster *local.Cluster) {
 	usual := []string{local.Loopback(defaultPort), local.Loopback(defaultPort + 1), local.Loopback(defaultPort + 2)}
 	if addresses := cluster.Addresses(); !slices.Equal(addresses[:min(len(addresses), len(usual))], usual) {
-		fmt.Printf("  export SKEWMON_CLUSTER=%s\n", strings.Join(addresses, ","))
+		fmt.Fprintf(out, "  export SKEWMON_CLUSTER=%s\n", strings.Join(addresses, ","))
 	}
 }
 

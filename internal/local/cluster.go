@@ -192,6 +192,9 @@ func (c *Cluster) Addresses() []string {
 	return addresses
 }
 
+// Binary is the program that the nodes run.
+func (c *Cluster) Binary() string { return c.config.Binary }
+
 // URL is the first node's base URL.
 func (c *Cluster) URL() string { return client.URL(c.Nodes[0].Address, c.credentials) }
 

@@ -36,6 +36,20 @@ func Reserve(address string) (*Reservation, error) {
 	return nil, errors.New("found no free port on 127.0.0.1")
 }
 
+// FreeAddresses returns n loopback addresses that are free now, for TCP and UDP.
+func FreeAddresses(n int) ([]string, error) {
+	var addresses []string
+	for range n {
+		r, err := Reserve("")
+		if err != nil {
+			return nil, err
+		}
+		defer r.Release()
+		addresses = append(addresses, r.Address)
+	}
+	return addresses, nil
+}
+
 func reserve(address string) (*Reservation, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
