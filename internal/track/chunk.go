@@ -96,7 +96,9 @@ func (c *Chunk) holds(pos uint64) bool { return pos-c.base < uint64(len(c.Points
 func (c *Chunk) Clocks(i, j int) []Clock { return c.clocks[c.Points[i].clock : c.Points[j].clock+1] }
 
 // Ready is the number of the chunk's events that may be judged.
-func (c *Chunk) Ready() int { return int(min(uint64(len(c.Points)), max(c.track.ready, c.base)-c.base)) }
+func (c *Chunk) Ready() int {
+	return int(min(uint64(len(c.Points)), max(c.track.ready, c.base)-c.base))
+}
 
 // Classifier sorts states into classes. Class 0 is also that of an unknown
 // state, and class 1 needs a closer look, as odd events do.

@@ -29,6 +29,9 @@ const trueTime = 0
 // Bounded reports whether the clock has bounds of any kind.
 func (c *Clock) Bounded() bool { return c.n > 0 }
 
+// Measured reports whether the clock has bounds from the traffic.
+func (c *Clock) Measured() bool { return c.measured > 0 }
+
 // Reported reports whether the process gave its own offset, and returns it.
 func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Range, c.n > c.measured }
 
@@ -204,4 +207,11 @@ func (h *Horizon) Past(e At, epsilon int64) bool {
 	}
 	c := e.Clock()
 	return h.bounded && c.n > 0 && c.bounds[0].Ref == h.ref && max(p.Time-c.bounds[0].Lo, c.earlier) < h.earliest
+}
+
+// Overhang is how much later than e, at its latest, an earlier event of its
+// process may have happened, because that one had looser bounds.
+func (e At) Overhang() int64 {
+	c := e.Clock()
+	return max(c.earlier-(e.Point().Time-c.bounds[0].Lo), 0)
 }

@@ -1,6 +1,7 @@
 package track
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -28,9 +29,9 @@ type Track struct {
 	// sealed says that the newest incarnation has ended, and silenced that
 	// nobody waits for another.
 	sealed, silenced bool
-	heard    time.Duration
-	arrivals []arrival
-	epsilons []epsilonFrom
+	heard            time.Duration
+	arrivals         []arrival
+	epsilons         []epsilonFrom
 	doubts
 }
 
@@ -177,8 +178,15 @@ func (t *Track) Ready(pos uint64) At {
 	return t.At(pos)
 }
 
-// Newest returns the last event that may be judged, if any.
-func (t *Track) Newest() At { return t.At(t.ready - 1) }
+// LatestBounds returns how far the process's clock was from label time at its
+// newest event, if that is in memory and has bounds.
+func (t *Track) LatestBounds() (event.Range, bool) {
+	if t.tail == nil {
+		return event.Range{}, false
+	}
+	clock := &t.tail.clocks[len(t.tail.clocks)-1]
+	return clock.Spread, clock.Bounded()
+}
 
 // Oldest returns the position of the first event that has not expired.
 func (t *Track) Oldest() uint64 { return t.floor }
@@ -187,14 +195,17 @@ func (t *Track) Oldest() uint64 { return t.floor }
 // exceeds label, or the number of ready events if there is none.
 func (t *Track) Seek(pos uint64, label int64) uint64 {
 	lo, hi := max(pos, t.floor), t.ready
+	if label == math.MinInt64 {
+		return lo
+	}
 	for probes := 0; lo < hi; probes++ {
 		// The answer is usually near one of the ends.
 		probe := lo + (hi-lo)/2
 		switch probes {
-		case 0, 2:
-			probe = lo
-		case 1:
+		case 0, 3:
 			probe = hi - 1
+		case 1, 2:
+			probe = lo
 		}
 		c := t.At(probe).Chunk
 		from, to := max(lo, c.base), min(hi, c.base+uint64(len(c.Points)))

@@ -1,0 +1,244 @@
+package detect
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/snap"
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+const checkpointVersion = 1
+
+// The kinds of slot in a checkpoint.
+const (
+	kindRetired uint8 = iota
+	kindPair
+	kindWide
+	kindVia
+)
+
+// Checkpoint returns the detector's state, which holds cursors and no events.
+func (d *Detector) Checkpoint() []byte {
+	c := snap.Writer(checkpointVersion, 96*(len(d.predicates)+len(d.store.Tracks)))
+	d.visit(c)
+	return c.Bytes()
+}
+
+// Restore returns the detector that wrote the checkpoint. History must hold what
+// it held then, and config.Rules must be the newest rules at that time.
+func Restore(config Config, checkpoint []byte) (*Detector, error) {
+	d, c := newDetector(config), snap.Reader(checkpointVersion, checkpoint)
+	d.visit(c)
+	err := c.Close()
+	if err == nil && len(d.rules) != len(config.Rules.Rules) {
+		err = errors.New("it was made under other rules")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("detector checkpoint: %w", err)
+	}
+	for i, r := range d.rules {
+		r.group = config.Rules.Rules[i]
+	}
+	for p := range d.live {
+		if d.connect(p); p.relay != nil {
+			d.listRelayWait(p)
+		}
+	}
+	return d, nil
+}
+
+func (d *Detector) visit(c *snap.Codec) {
+	d.store.Visit(c)
+	snap.Ints(c, &d.nextID)
+	snap.Ints(c, &d.patrolled)
+	snap.Slice(c, &d.runnable, func(word *uint64) { snap.Ints(c, word) })
+
+	// Older versions of a rule live on in the predicates that are finishing.
+	all, index := slices.Clone(d.rules), map[*rule]int{}
+	for i, r := range all {
+		index[r] = i
+	}
+	for p := range d.live {
+		if _, ok := index[p.rule]; !ok {
+			index[p.rule], all = len(all), append(all, p.rule)
+		}
+	}
+	snap.Slice(c, &all, func(r **rule) { snap.Optional(c, r, func(r *rule) { r.visit(d, c) }) })
+	visitRule := func(r **rule) { snap.Ref(c, r, all, func(r *rule) int { return index[r] }) }
+	snap.Slice(c, &d.rules, visitRule)
+
+	// Predicates refer to each other, so all exist before any is filled in.
+	snap.Slice(c, &d.predicates, func(p **predicate) { visitKind(c, p) })
+	for slot, p := range d.predicates {
+		if p != nil {
+			p.slot = slot
+			visitRule(&p.rule)
+			p.visit(d, c)
+		}
+	}
+	for _, r := range d.rules {
+		d.visitPredicate(c, &r.whole)
+	}
+}
+
+func (d *Detector) visitPredicate(c *snap.Codec, p **predicate) {
+	snap.Ref(c, p, d.predicates, func(p *predicate) int { return p.slot })
+}
+
+func visitKind(c *snap.Codec, p **predicate) {
+	kind := kindRetired
+	if *p != nil {
+		switch (*p).body.(type) {
+		case *pair:
+			kind = kindPair
+		case *wide:
+			kind = kindWide
+		case *via:
+			kind = kindVia
+		}
+	}
+	if snap.Ints(c, &kind); !c.Reading() {
+		return
+	}
+	switch kind {
+	case kindPair:
+		b := &pair{}
+		*p, b.body = &b.predicate, b
+	case kindWide:
+		b := &wide{}
+		*p, b.body = &b.predicate, b
+	case kindVia:
+		b := &via{}
+		*p, b.body = &b.predicate, b
+	}
+}
+
+func (r *rule) visit(d *Detector, c *snap.Codec) {
+	c.String(&r.name)
+	c.String(&r.when)
+	snap.Ints(c, &r.over)
+	snap.Ints(c, &r.epsilon, &r.from)
+	c.Bools(&r.refute, &r.fold)
+	snap.Slice(c, &r.members, func(t **track.Track) { d.store.VisitTrack(c, t) })
+	for i := range r.seconds {
+		snap.Ints(c, &r.seconds[i].second, &r.seconds[i].count)
+	}
+	if c.Reading() && r.when != "" {
+		r.compile()
+	}
+}
+
+func (p *predicate) visit(d *Detector, c *snap.Codec) {
+	c.Bools(&p.parked, &p.begun, &p.measured, &p.stalled)
+	snap.Ints(c, &p.at, &p.tally.second, &p.tally.count)
+	snap.Near(c, &p.from, p.at)
+	snap.Near(c, &p.lastFrom, p.at)
+	snap.Near(c, &p.mute, -1<<63)
+	snap.Near(c, &p.until, 1<<63-1)
+	p.span.visit(c)
+	p.current.visit(c)
+	d.store.VisitTrack(c, &p.waits[0])
+	d.store.VisitTrack(c, &p.waits[1])
+	d.visitPredicate(c, &p.successor)
+	snap.Optional(c, &p.relay, func(w *relayWait) {
+		d.store.VisitTrack(c, &w.track)
+		c.String(&w.stamp.Process)
+		snap.Ints(c, &w.stamp.Incarnation, &w.stamp.Seq)
+		snap.Ints(c, &w.deadline)
+	})
+	p.body.visit(d, c)
+	if c.Reading() {
+		if p.rule == nil || slices.Contains(p.body.tracks(), nil) {
+			c.Fail(errors.New("a predicate is incomplete"))
+			return
+		}
+		p.name = &verdict.Predicate{Rule: p.rule.name, Processes: names(p.body.tracks()), Epsilon: time.Duration(p.rule.epsilon)}
+		if v, late := p.body.(*via); late {
+			p.name.Rule += "/via/" + v.through
+		}
+	}
+	// Readers of published verdicts share the name, so it is not written to.
+	id := p.name.ID
+	if snap.Ints(c, &id); c.Reading() {
+		p.name.ID = id
+	}
+	snap.Optional(c, &p.fold, func(v *verdict.Verdict) {
+		v.Predicate, v.Status, v.Folded = p.name, verdict.Violated, true
+		snap.Ints(c, &v.From, &v.To)
+		c.Bools(&v.Proven, &v.Measured)
+		snap.Slice(c, &v.Intervals, func(i *verdict.Interval) { visitInterval(c, i) })
+	})
+}
+
+func visitInterval(c *snap.Codec, i *verdict.Interval) {
+	values := string(i.State.Values)
+	c.String(&i.Process)
+	c.String(&i.State.Shape)
+	c.String(&values)
+	c.Bools(&i.Open)
+	snap.Ints(c, &i.Incarnation, &i.Seq)
+	snap.Ints(c, &i.Start, &i.End)
+	i.State.Values = []byte(values)
+}
+
+func (k *condition) visit(c *snap.Codec) {
+	snap.Ints(c, &k.status)
+	if k.status != verdict.Clear {
+		snap.Ints(c, &k.reason)
+		c.Bools(&k.proven)
+		c.String(&k.message)
+	}
+}
+
+func (p *pair) visit(d *Detector, c *snap.Codec) {
+	for s := range p.track {
+		d.store.VisitTrack(c, &p.track[s])
+		snap.Ints(c, &p.next[s], &p.floor[s])
+	}
+	c.Bools(&p.window)
+	snap.Ints(c, &p.last)
+	snap.Ints(c, &p.task, &p.redo)
+	snap.Ints(c, &p.partner)
+	snap.Near(c, &p.hold, -1<<63)
+}
+
+func (w *wide) visit(d *Detector, c *snap.Codec) {
+	snap.Slice(c, &w.members, func(m *member) {
+		m.wide = w
+		d.store.VisitTrack(c, &m.track)
+		c.Bools(&m.begun)
+		snap.Ints(c, &m.absorbed, &m.hint, &m.floor)
+		snap.Ints(c, &m.label, &m.first)
+	})
+	c.Bools(&w.window, &w.afresh, &w.reported, &w.measuring)
+	snap.Ints(c, &w.moment)
+	snap.Ints(c, &w.blocker)
+	snap.Slice(c, &w.messages, c.String)
+	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {
+		var last int64
+		snap.Slice(c, (*[]ledge)(s), func(l *ledge) {
+			snap.Near(c, &l.from, last)
+			snap.Ints(c, &l.height)
+			last = l.from
+		})
+	}
+}
+
+func (v *via) visit(d *Detector, c *snap.Codec) {
+	snap.Ints(c, &v.parent)
+	c.String(&v.through)
+	snap.Ints(c, &v.proofDeadline)
+	snap.Slice(c, &v.of, func(t **track.Track) { d.store.VisitTrack(c, t) })
+	snap.Slice(c, &v.queue, func(item *postponed) {
+		for _, positions := range []*[]uint64{&item.from, &item.start} {
+			snap.Slice(c, positions, func(pos *uint64) { snap.Ints(c, pos) })
+		}
+		c.Bools(&item.measured)
+		snap.Ints(c, &item.label)
+		snap.Ints(c, &item.deadline)
+	})
+}

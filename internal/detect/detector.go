@@ -1,0 +1,241 @@
+// Package detect turns saved events into verdicts.
+//
+// A Detector is a pure step function: it has no goroutines, reads no clock, and
+// does no I/O beyond asking a History for old frames. The same calls in the same
+// order give the same verdicts in the same order, on any machine and across
+// Checkpoint and Restore. That is what lets every replica run its own.
+//
+// Each predicate sweeps its processes' events in label order, and is only a
+// cursor into their tracks. It stops where it needs an event that is not saved
+// yet, and is woken when that event arrives.
+package detect
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// Config is what a Detector needs from its caller.
+type Config struct {
+	Rules   *rules.Set
+	History track.History
+	// Emit receives each verdict, which is valid only during the call.
+	Emit func(*verdict.Verdict)
+	// Owns, if set, selects the predicates that this detector judges.
+	Owns func(rule string, processes []string) bool
+}
+
+// quantum bounds one predicate's work in one Step, so that a predicate which is
+// catching up does not delay the others. A unit is about one event judged.
+const quantum = 1024
+
+// Detector judges the predicates of one set of rules. It is not safe for
+// concurrent use.
+type Detector struct {
+	config     Config
+	store      *track.Store
+	maxSilence time.Duration
+	rules      []*rule
+	// predicates is indexed by slot. A retired predicate leaves a nil.
+	predicates []*predicate
+	nextID     uint32
+	// runnable has a bit for each slot.
+	runnable []uint64
+	// patrolled is the slot that the next Tick looks at first.
+	patrolled int
+
+	// These follow from the above, and are rebuilt by Restore.
+	watchers   []watchers
+	relayWaits []*predicate
+	vias       map[viaKey]*via
+
+	work    int
+	verdict verdict.Verdict
+	cites   []cite
+	index   classIndex
+}
+
+// watchers lists what depends on one process.
+type watchers struct {
+	predicates []*predicate
+	members    []*member
+}
+
+// New returns a detector that has seen no events.
+func New(config Config) *Detector {
+	d := newDetector(config)
+	d.install(config.Rules, math.MinInt64)
+	return d
+}
+
+func newDetector(config Config) *Detector {
+	return &Detector{
+		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{},
+		store: track.NewStore(config.History, config.Rules.Epsilon),
+	}
+}
+
+// Add saves all of a frame's events or none, and copies what it keeps. A saved
+// frame must be in History before the next call. Verdicts follow in Step.
+func (d *Detector) Add(f *event.Frame) track.Result { return d.Join(f, nil) }
+
+// Join is Add for a stream that is copied from another detector. With the memo
+// that the other gave for this frame, the copy may start in mid-stream.
+func (d *Detector) Join(f *event.Frame, memo []byte) track.Result {
+	t, result := d.store.Add(f, memo)
+	if t != nil {
+		// A failure of History is kept, and Step reports it.
+		_ = d.store.Guard(func() {
+			if result.Pos == 0 {
+				d.admit(t)
+			}
+			d.wake(t)
+		})
+	}
+	return result
+}
+
+func (d *Detector) watchersOf(t *track.Track) *watchers {
+	for t.Index >= len(d.watchers) {
+		d.watchers = append(d.watchers, watchers{})
+	}
+	return &d.watchers[t.Index]
+}
+
+// wake tells what depends on t that it has changed.
+func (d *Detector) wake(t *track.Track) {
+	w := d.watchersOf(t)
+	for _, m := range w.members {
+		m.absorb()
+	}
+	for _, p := range w.predicates {
+		if p.waitsFor(t) {
+			d.schedule(p)
+		}
+	}
+}
+
+func (d *Detector) schedule(p *predicate) { d.runnable[p.slot/64] |= 1 << (p.slot % 64) }
+
+// Step does a bounded amount of work for each predicate that can advance, and
+// reports whether any has more to do. After an error from History the detector
+// is unusable.
+func (d *Detector) Step() (more bool, err error) {
+	err = d.store.Guard(func() {
+		d.relayWaits = slices.DeleteFunc(d.relayWaits, func(p *predicate) bool {
+			over := p.relay == nil || p.relay.over(d.store.Now())
+			if over && p.relay != nil {
+				d.schedule(p)
+			}
+			p.listed = !over
+			return over
+		})
+		for i := 0; i < len(d.runnable); i++ {
+			word := d.runnable[i]
+			for d.runnable[i] = 0; word != 0; word &= word - 1 {
+				d.run(d.predicates[i*64+bits.TrailingZeros64(word)])
+			}
+		}
+		d.store.Release()
+		more = slices.ContainsFunc(d.runnable, func(word uint64) bool { return word != 0 })
+	})
+	return more, err
+}
+
+func (d *Detector) run(p *predicate) {
+	if p == nil || p.parked {
+		return
+	}
+	d.work, p.waits, p.relay = 0, [2]*track.Track{}, nil
+	if p.body.run(d) {
+		d.schedule(p)
+	}
+	d.store.Release()
+}
+
+// Tick advances the time by which waits are measured.
+func (d *Detector) Tick(elapsed time.Duration) {
+	d.store.Tick(elapsed)
+	_ = d.store.Guard(func() {
+		// Each predicate gets a look about once a second.
+		n := len(d.predicates)
+		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
+			d.patrolled = (d.patrolled + 1) % n
+			if p := d.predicates[d.patrolled]; p != nil {
+				p.publishIfStalled(d)
+				d.giveUp(p, d.maxSilence)
+			}
+		}
+	})
+}
+
+// SealSilent gives up on the processes that predicates wait for, and that have
+// saved nothing for at least the given time.
+func (d *Detector) SealSilent(atLeast time.Duration) {
+	_ = d.store.Guard(func() {
+		for p := range d.live {
+			d.giveUp(p, atLeast)
+		}
+	})
+}
+
+func (d *Detector) giveUp(p *predicate, silence time.Duration) {
+	for t := range p.awaited {
+		if !t.Silenced() && t.Silence() >= silence {
+			t.GiveUp()
+			d.wake(t)
+		}
+	}
+}
+
+// Finish ends a trace: it seals every stream, and decides all that is left.
+func (d *Detector) Finish() error {
+	d.store.Finish()
+	err := d.store.Guard(func() {
+		for _, t := range d.store.Tracks {
+			d.wake(t)
+		}
+	})
+	for more := true; more && err == nil; {
+		more, err = d.Step()
+	}
+	if err != nil {
+		return err
+	}
+	for p := range d.live {
+		p.publish(d)
+	}
+	return nil
+}
+
+// live yields the predicates that have not retired.
+func (d *Detector) live(yield func(*predicate) bool) {
+	for _, p := range d.predicates {
+		if p != nil && !yield(p) {
+			return
+		}
+	}
+}
+
+// Process describes a process, if it has saved any event.
+func (d *Detector) Process(name string) (track.Info, bool) {
+	if t := d.store.Lookup(name); t != nil {
+		return t.Info()
+	}
+	return track.Info{NextSeq: 1}, false
+}
+
+// Position returns where in its process's history an event is, if it was saved.
+func (d *Detector) Position(stream event.Stream, seq uint64) (uint64, bool) {
+	if t := d.store.Lookup(stream.Process); t != nil {
+		return t.Position(stream.Incarnation, seq)
+	}
+	return 0, false
+}

@@ -1,0 +1,202 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// SetRules replaces the rules from the given time on, or from just after all
+// that is decided if that is later, and returns the time that it used.
+// Predicates that the change does not touch carry on undisturbed.
+func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
+	for p := range d.live {
+		if p.begun {
+			from = max(from, p.at+1)
+		}
+	}
+	// A failure of History is kept, and Step reports it.
+	_ = d.store.Guard(func() { d.install(set, from) })
+	return from
+}
+
+// identity is what makes two predicates versions of the same one.
+type identity struct{ rule, first, rest string }
+
+func identify(rule string, processes []string) identity {
+	if len(processes) == 2 {
+		return identity{rule, min(processes[0], processes[1]), max(processes[0], processes[1])}
+	}
+	return identity{rule: rule, rest: strings.Join(slices.Sorted(slices.Values(processes)), "\x00")}
+}
+
+// installation is one change of the rules under way.
+type installation struct {
+	*Detector
+	from int64
+	// old holds the newest version of each predicate that is not yet claimed.
+	old map[identity]*predicate
+}
+
+func (d *Detector) install(set *rules.Set, from int64) {
+	d.store.Epsilon, d.maxSilence = int64(set.Epsilon), set.MaxSilence
+	in := installation{d, from, map[identity]*predicate{}}
+	for p := range d.live {
+		if _, late := p.body.(*via); !late {
+			in.old[identify(p.name.Rule, p.name.Processes)] = p
+		}
+	}
+	before, previous := slices.Clone(d.predicates), d.rules
+	d.rules = nil
+	for _, spec := range set.Rules {
+		r := &rule{terms: terms{spec.Name, spec.When, spec.Over, int64(set.Epsilon), set.Refute, set.Fold}}
+		if i := slices.IndexFunc(previous, func(old *rule) bool { return old.terms == r.terms }); i >= 0 {
+			r = previous[i]
+		} else {
+			r.compile()
+		}
+		r.group, r.from, r.members, r.whole = spec, from, nil, nil
+		d.rules = append(d.rules, r)
+		in.apply(r, set.Edges)
+	}
+	for _, p := range before {
+		if p != nil && in.old[identify(p.name.Rule, p.name.Processes)] == p {
+			d.end(p, from)
+		}
+	}
+}
+
+// apply creates or keeps each of a rule's predicates.
+func (in *installation) apply(r *rule, edges [][2]string) {
+	if r.over == rules.Neighbours {
+		for _, edge := range edges {
+			in.claim(r, edge[:])
+		}
+		return
+	}
+	for _, name := range r.group.Processes {
+		r.members = append(r.members, in.store.Track(name))
+	}
+	if len(r.group.Patterns) > 0 {
+		for _, t := range in.store.Saving() {
+			if r.group.Includes(t.Name) && !slices.Contains(r.group.Processes, t.Name) {
+				r.members = append(r.members, t)
+			}
+		}
+	}
+	if r.over == rules.All {
+		r.whole = in.claim(r, names(r.members))
+		return
+	}
+	for i, a := range r.members {
+		for _, b := range r.members[i+1:] {
+			in.claim(r, []string{a.Name, b.Name})
+		}
+	}
+}
+
+func names(tracks []*track.Track) []string {
+	names := make([]string, len(tracks))
+	for i, t := range tracks {
+		names[i] = t.Name
+	}
+	return names
+}
+
+// claim returns the rule's predicate over the processes, which is nil if it
+// belongs to another detector.
+func (in *installation) claim(r *rule, processes []string) *predicate {
+	if len(processes) == 0 || in.config.Owns != nil && !in.config.Owns(r.name, processes) {
+		return nil
+	}
+	id := identify(r.name, processes)
+	old := in.old[id]
+	delete(in.old, id)
+	if old != nil && old.rule == r && old.until == math.MaxInt64 {
+		return old
+	}
+	p := in.create(r, slices.Clone(processes), in.from)
+	if old != nil {
+		old.successor, p.parked = p, true
+		in.end(old, in.from)
+	}
+	return p
+}
+
+// end makes a predicate stop at the given time.
+func (d *Detector) end(p *predicate, until int64) {
+	p.until = min(p.until, until)
+	absent := slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool {
+		_, begun := t.Info()
+		return !begun
+	})
+	if !p.parked && (absent || p.until <= p.mute) {
+		d.retire(p)
+	} else {
+		d.schedule(p)
+	}
+}
+
+func (d *Detector) name(p *predicate, b body, r *rule, name string, processes []string) {
+	p.body, p.rule, p.mute, p.until = b, r, math.MinInt64, math.MaxInt64
+	p.name = &verdict.Predicate{ID: d.nextID, Rule: name, Processes: processes, Epsilon: time.Duration(r.epsilon)}
+	d.nextID++
+}
+
+// create starts a predicate that judges the time from the given label on.
+func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
+	if r.over == rules.All {
+		w := &wide{members: make([]member, len(processes))}
+		d.name(&w.predicate, w, r, r.name, processes)
+		for i, name := range processes {
+			t := d.store.Track(name)
+			w.members[i] = member{wide: w, track: t, absorbed: t.Seek(0, from)}
+			w.members[i].absorb()
+		}
+		w.mute = from
+		d.enlist(&w.predicate)
+		return &w.predicate
+	}
+	p := &pair{hold: math.MinInt64}
+	d.name(&p.predicate, p, r, r.name, processes)
+	for s, name := range processes {
+		p.track[s] = d.store.Track(name)
+		p.next[s] = p.track[s].Seek(0, from)
+	}
+	if p.mute = from; from != math.MinInt64 {
+		p.redo = afresh
+	}
+	d.enlist(&p.predicate)
+	return &p.predicate
+}
+
+// admit adds a process that has just saved its first events to the groups whose
+// patterns match it.
+func (d *Detector) admit(t *track.Track) {
+	for _, r := range d.rules {
+		if len(r.group.Patterns) == 0 || !r.group.Includes(t.Name) || slices.Contains(r.members, t) {
+			continue
+		}
+		r.members = append(r.members, t)
+		in := installation{Detector: d, from: r.from}
+		if r.over == rules.Pairs {
+			for _, other := range r.members[:len(r.members)-1] {
+				in.claim(r, []string{other.Name, t.Name})
+			}
+			continue
+		}
+		// The wider predicate takes over where the new process begins.
+		if old := r.whole; old != nil {
+			if in.from = max(old.mute, t.At(0).Label()); old.begun {
+				in.from = max(in.from, old.at)
+			}
+			d.end(old, in.from)
+		}
+		r.whole = in.claim(r, names(r.members))
+	}
+}

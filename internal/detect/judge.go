@@ -1,0 +1,207 @@
+package detect
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// outcome is what the evidence says about intervals whose states match. Where
+// pairs of them disagree, the later outcome in this list stands.
+type outcome uint8
+
+const (
+	proven outcome = iota
+	// proofPending is possible, unless an unsaved relay proves it.
+	proofPending
+	possible
+	// relayLost and relayPending say that a relay may have ordered them.
+	relayLost
+	relayPending
+	// nearMiss says that they fail the epsilon test, yet bounds allow an overlap.
+	nearMiss
+	// open says that an interval must grow or close before anything can be said.
+	open
+	// apart says that they are no violation.
+	apart
+)
+
+// finding is an outcome, and the two intervals that it turns on: the end of one
+// against the start of another.
+type finding struct {
+	outcome
+	end, start int
+	via        event.Stamp
+	// declared says that the proof rests on epsilon.
+	declared bool
+}
+
+func (f *finding) raise(o outcome, end, start int, via *event.Stamp) {
+	if o > f.outcome {
+		f.outcome, f.end, f.start = o, end, start
+		if via != nil {
+			f.via = *via
+		}
+	}
+}
+
+// judge applies the tests for a violation to extended intervals, the cheap ones
+// first, and then looks for a proof.
+func (d *Detector) judge(r *rule, cites []cite) finding {
+	var f finding
+	d.work += len(cites) * len(cites) / 4
+	settled := true
+	for h := range cites {
+		for g := range cites {
+			if h == g {
+				continue
+			}
+			o, how := r.byClocks(&cites[h], cites[g].start)
+			if f.raise(o, h, g, nil); o == apart {
+				return f
+			}
+			settled = settled && how == byBounds
+		}
+	}
+	if !settled && f.outcome == proven {
+		d.testCausality(r, cites, &f)
+	}
+	if !settled && f.outcome == proven {
+		d.seekProof(r, cites, &f)
+	}
+	return f
+}
+
+// byClocks tests one interval's end against another's start, by epsilon and by
+// clock bounds. The outcome is proven if nothing is wrong.
+func (r *rule) byClocks(c *cite, start track.At) (outcome, proof) {
+	order := track.Compare(c.end, start)
+	how := followsByClocks(order, c.peak, start, r.epsilon)
+	if start == c.target {
+		how = max(how, c.follows)
+	}
+	within := start.Point().Time-c.peak <= r.epsilon
+	switch {
+	case within && (order != track.Before || !r.refute || how == byBounds):
+		return proven, how
+	case !c.closed:
+		return open, how
+	case order != track.Before && track.Agree(c.end.Clock(), start.Clock(), r.epsilon) == track.Confirmed:
+		return nearMiss, how
+	}
+	return apart, how
+}
+
+func (d *Detector) happenedBefore(e, f track.At) track.Cause {
+	cause, steps := d.store.HappenedBefore(e, f)
+	d.work += steps / 2
+	return cause
+}
+
+// testCausality looks for an interval that closed before another opened.
+func (d *Detector) testCausality(r *rule, cites []cite, f *finding) {
+	for h := range cites {
+		c := &cites[h]
+		for g := range cites {
+			if _, how := r.byClocks(c, cites[g].start); h == g || how == byBounds {
+				continue
+			}
+			switch cause := d.happenedBefore(c.end, cites[g].start); {
+			case cause.Answer == track.No:
+			case !c.closed:
+				f.raise(open, h, g, nil)
+			case cause.Answer == track.Yes:
+				f.raise(apart, h, g, nil)
+				return
+			case cause.Answer == track.Pending:
+				f.raise(relayPending, h, g, &cause.Via)
+			default:
+				f.raise(relayLost, h, g, &cause.Via)
+			}
+		}
+	}
+}
+
+// seekProof looks for messages where clocks do not show that an interval's end
+// follows another's start.
+func (d *Detector) seekProof(r *rule, cites []cite, f *finding) {
+	for h := range cites {
+		c := &cites[h]
+		for g := range cites {
+			_, how := r.byClocks(c, cites[g].start)
+			if h == g || how != unproven {
+				f.declared = f.declared || h != g && how == byDeclaration
+				continue
+			}
+			switch cause := d.happenedBefore(cites[g].start, c.end); {
+			case cause.Answer == track.Yes:
+			case !c.closed:
+				f.raise(open, h, g, nil)
+			case cause.Answer == track.Pending:
+				f.raise(proofPending, h, g, &cause.Via)
+			default:
+				// Nothing that arrives later can prove it.
+				*f = finding{outcome: possible}
+				return
+			}
+		}
+	}
+}
+
+// savedAt returns when the last of the intervals was saved.
+func savedAt(cites []cite) (at time.Duration) {
+	for i := range cites {
+		c := &cites[i]
+		at = max(at, c.from.Track().SavedAt(min(c.from.Pos()+1, c.end.Pos())))
+	}
+	return at
+}
+
+// awaits makes p wait for what the finding lacks, and reports whether it must.
+func (d *Detector) awaits(p *predicate, f *finding, cites []cite) bool {
+	switch f.outcome {
+	case open:
+		// The close of either interval can settle it.
+		p.waits = [2]*track.Track{cites[f.end].from.Track(), nil}
+		if other := &cites[f.start]; !other.closed {
+			p.waits[1] = other.from.Track()
+		}
+		return true
+	case relayPending, proofPending:
+		return d.awaitRelay(p, f.via, savedAt(cites)+relayPatience)
+	default:
+		return false
+	}
+}
+
+// condition is what a finding that is no longer waited on amounts to.
+func (f *finding) condition() condition {
+	switch f.outcome {
+	case proven, proofPending, possible:
+		return condition{status: verdict.Violated, proven: f.outcome == proven}
+	case relayLost, relayPending:
+		return condition{status: verdict.Uncertain, reason: verdict.Relay, message: f.via.Process}
+	case nearMiss:
+		return uncertain(verdict.Skew)
+	default:
+		return condition{}
+	}
+}
+
+// conclude publishes a finding about the moment from, and returns its condition.
+func (d *Detector) conclude(p *predicate, f *finding, cites []cite, measured bool, from int64) condition {
+	c := f.condition()
+	switch f.outcome {
+	case apart:
+	case nearMiss:
+		p.cover(d, &c, false, from+1)
+	default:
+		p.cite(d, &c, measured && !f.declared, from, cites)
+		if f.outcome == relayPending {
+			d.postpone(p, f.via.Process, cites, measured)
+		}
+	}
+	return c
+}

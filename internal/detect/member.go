@@ -1,0 +1,188 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// member is one process of a wide predicate.
+type member struct {
+	wide  *wide
+	track *track.Track
+	// absorbed is the position up to which events are summed up in the skylines,
+	// and label that of the last of them. first is the label where it began.
+	absorbed     uint64
+	label, first int64
+	begun        bool
+	// hint is at or before the first event after the predicate's moment. Events
+	// before floor are on the far side of a skew window.
+	hint, floor uint64
+}
+
+// Doubts are heights in a skyline, so that the gravest one shows. An error's
+// height also gives the index of its message.
+const (
+	maxMessages = 64
+	doubtError  = 0
+	doubtGap    = maxMessages
+	doubtSkew   = maxMessages + 1
+)
+
+// absorb sums up the member's new events as soon as they are saved. The search
+// for witnesses can then pass over most events without reading them again.
+func (m *member) absorb() {
+	w := m.wide
+	prev, e := m.track.At(m.absorbed-1), m.track.Ready(m.absorbed)
+	if !m.begun {
+		if !prev.OK() {
+			prev = e
+		}
+		if !prev.OK() {
+			return
+		}
+		m.begun, m.first = true, prev.Label()
+	}
+	for ; e.OK(); e = prev.Next() {
+		// Take the run of events that share a clock.
+		from, clock := prev.Label(), e.Clock()
+		w.noteClock(prev, from, e.Label())
+		classes, plain := e.Chunk.Classes(&w.rule.classifier)
+		lag, ready := int64(0), e.Chunk.Ready()
+		for ; e.Index < ready && e.Clock() == clock; e.Index++ {
+			if e.Index <= plain {
+				w.noteDoubts(prev, e)
+			}
+			if p := e.Point(); classes[e.Index] == holds {
+				lag = max(lag, p.Label-p.Time+clock.Shift)
+			}
+			prev = e
+		}
+		w.noteClock(prev, from, prev.Label())
+		w.slack.raise(from, prev.Label()+1, w.slackOf(clock)+min(lag, w.rule.reach()))
+	}
+	m.absorbed, m.label = prev.Pos()+1, prev.Label()
+}
+
+// noteClock records that e's clock counts from one label up to another.
+func (w *wide) noteClock(e track.At, from, to int64) {
+	clock := e.Clock()
+	high, low := clock.Extent(w.rule.epsilon)
+	w.ahead.raise(from, to, high)
+	w.behind.raise(from, to, -low)
+	if _, reported := clock.Reported(); clock.Bounded() {
+		w.reported, w.measuring = w.reported || reported && !clock.Measured(), w.measuring || !reported
+	}
+}
+
+// slackOf is how far from its label an event on that clock may have happened.
+func (w *wide) slackOf(c *track.Clock) int64 {
+	if !c.Bounded() || w.reported && w.measuring {
+		return w.rule.reach()
+	}
+	return min(max(c.Shift-c.Spread.Lo, c.Spread.Hi-c.Shift), w.rule.reach())
+}
+
+// noteDoubts records what is wrong with the time between two events.
+func (w *wide) noteDoubts(prev, e track.At) {
+	from, to := prev.Label(), e.Label()
+	if e.Has(track.Early) {
+		e.EarlyStamps(w.rule.epsilon, func(sender *track.Track, s event.Stamp) {
+			if slices.ContainsFunc(w.members, func(m member) bool { return m.track == sender }) {
+				w.doubts.raise(from, to+min(s.Time-e.Point().Time, int64(time.Second)), doubtSkew)
+			}
+		})
+	}
+	switch {
+	case prev.Has(track.Bad) || e.Has(track.Bad|track.Stepped):
+		w.doubts.raise(from, max(to, from+1), doubtSkew)
+	case prev.Has(track.Unknown) || e.Has(track.Break):
+		w.doubts.raise(from, to, doubtGap)
+	case prev.Class(&w.rule.classifier) == wild:
+		w.doubts.raise(from, to, doubtError+w.messageIndex(prev))
+	}
+}
+
+func (w *wide) messageIndex(e track.At) int64 {
+	_, err := w.rule.matcher.One(e.State())
+	i := slices.Index(w.messages, err.Error())
+	if i < 0 {
+		if i = len(w.messages); i == maxMessages {
+			return maxMessages - 1
+		}
+		w.messages = append(w.messages, err.Error())
+	}
+	return int64(i)
+}
+
+// doubtAt returns the condition that the skylines give the moment t, and until
+// when it lasts, which is at most limit.
+func (w *wide) doubtAt(t, limit int64) (condition, int64) {
+	doubt, until := w.doubts.at(t)
+	limit = min(limit, until)
+	skewed, until := w.skewedAt(t)
+	for until < limit {
+		still, next := w.skewedAt(until)
+		if still != skewed {
+			limit = until
+		}
+		until = next
+	}
+	switch {
+	case skewed || doubt == doubtSkew:
+		return uncertain(verdict.Skew), limit
+	case doubt == doubtGap:
+		return uncertain(verdict.Gap), limit
+	case doubt >= doubtError:
+		return condition{status: verdict.Uncertain, reason: verdict.Error, message: w.messages[doubt-doubtError]}, limit
+	}
+	return condition{}, limit
+}
+
+func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
+	high, highUntil := w.ahead.at(t)
+	low, lowUntil := w.behind.at(t)
+	return len(w.members) > 1 && high+low > w.rule.epsilon, min(highUntil, lowUntil)
+}
+
+// seek returns the member's last event at or before label t.
+func (m *member) seek(d *Detector, t int64) track.At {
+	next := m.track.Seek(m.hint, t)
+	// A long jump is likely to have read a chunk from History.
+	if d.work++; next-m.hint > event.KeyEvents/2 {
+		d.work += quantum / 16
+	}
+	m.hint = next
+	return m.track.At(next - 1)
+}
+
+// nextOpening returns the label of the member's first event from label t on that
+// opens an interval, and if satisfying one that satisfies the rule. It returns
+// limit, or some earlier label, if there is none before that.
+func (m *member) nextOpening(d *Detector, t, limit int64, satisfying bool) int64 {
+	m.seek(d, t-1)
+	e := m.track.Ready(m.hint)
+	if !e.OK() {
+		return limit
+	}
+	classes, _ := e.Chunk.Classes(&m.wide.rule.classifier)
+	points := e.Chunk.Points[:e.Chunk.Ready()]
+	for i := e.Index; i < len(points); i++ {
+		if p := &points[i]; p.Label >= limit || p.Flags&track.Opens != 0 && (!satisfying || classes[i] == holds) {
+			return min(p.Label, limit)
+		}
+	}
+	// Go on from the next chunk, in another call.
+	d.work += quantum / 16
+	if e = (track.At{Chunk: e.Chunk, Index: len(points) - 1}).Next(); !e.OK() {
+		return limit
+	}
+	if e.Label() > t {
+		return min(e.Label(), limit)
+	}
+	m.hint = e.Pos()
+	return m.nextOpening(d, t, limit, satisfying)
+}

@@ -1,0 +1,82 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// task is a reason to match the interval of the side that was swept last.
+type task uint8
+
+const (
+	none task = iota
+	// opening matches a new interval against all that it may overlap.
+	opening
+	// afterWindow does the same for one that was clipped to a window's end.
+	afterWindow
+	// afresh matches just the two open intervals, where judging starts or resumes.
+	afresh
+	// quietly works out their condition after a fold that covered their start.
+	quietly
+)
+
+// match carries out p.task. It reports false if the pair must wait.
+func (p *pair) match(d *Detector, c *cursor) bool {
+	s, r := int(p.last), p.rule
+	other, x := 1-s, c.prev[s]
+	class := x.Class(&r.classifier)
+	y := p.track[other].At(p.partner)
+	if class == never && x.Has(track.Unknown) {
+		y = track.At{}
+	}
+	horizon := track.HorizonOf(x, r.refute)
+	for y.OK() {
+		if theirs := y.Class(&r.classifier); !y.Has(track.Unknown) && (class == wild || theirs == wild || class == theirs && class != never) {
+			if p.partner = y.Pos(); !p.consider(d, c, y) {
+				return false
+			}
+		}
+		if p.task >= afresh {
+			break
+		}
+		y = earlier(y, p.floor[other], &horizon, r.epsilon)
+	}
+	p.task = none
+	return true
+}
+
+// consider judges the last side's interval with the other's that is in force
+// after y. It reports false if the pair must wait.
+func (p *pair) consider(d *Detector, c *cursor, y track.At) bool {
+	s, r := int(p.last), p.rule
+	other, x := 1-s, c.prev[s]
+	from := p.at
+	if p.task == opening {
+		from = x.Label()
+	}
+	var found condition
+	switch ok, err := r.matcher.Pair(x.State(), y.State()); {
+	case err != nil:
+		found = condition{status: verdict.Uncertain, reason: verdict.Error, message: err.Error()}
+		p.cover(d, &found, false, from+1)
+	case ok:
+		var cites [2]cite
+		mine, theirs := &cites[s], &cites[other]
+		mine.from, mine.start = x, startOf(x, p.floor[s])
+		theirs.from, theirs.start = y, startOf(y, p.floor[other])
+		theirs.extend(d, r.epsilon, mine.start, x)
+		mine.extend(d, r.epsilon, theirs.start, c.prev[other])
+		f := d.judge(r, cites[:])
+		if d.awaits(&p.predicate, &f, cites[:]) {
+			return false
+		}
+		if found = f.condition(); f.outcome != apart && (p.task != quietly || found.status != verdict.Violated) {
+			measured := track.Agree(x.Clock(), c.prev[other].Clock(), r.epsilon) == track.Confirmed
+			d.conclude(&p.predicate, &f, cites[:], measured, from)
+		}
+	}
+	if y.Pos() == p.next[other]-1 {
+		p.current = found
+	}
+	return true
+}

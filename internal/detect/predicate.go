@@ -1,0 +1,129 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/snap"
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+// relayPatience is how long after a pair was saved its verdict waits for a relay.
+const relayPatience = 5 * time.Second
+
+// predicate is what pairs, wide rules and late violations have in common.
+type predicate struct {
+	// waits and relay say what must arrive before the predicate can advance.
+	waits [2]*track.Track
+	slot  int
+	body  body
+	relay *relayWait
+	// listed says that the predicate is in Detector.relayWaits.
+	listed bool
+	// parked says that an earlier version is still running. That one's successor
+	// is this, which keeps the verdicts of the two in order.
+	parked    bool
+	successor *predicate
+	// The predicate judges the time from mute to until.
+	mute, until int64
+	timeline
+}
+
+// body is the part of a predicate that depends on its kind.
+type body interface {
+	// run advances until it must wait, or has used its quantum. It reports
+	// whether the latter.
+	run(d *Detector) (more bool)
+	// tracks returns the predicate's processes.
+	tracks() []*track.Track
+	// needs tells, for each process, from where its events are still needed.
+	needs(n *needs)
+	visit(d *Detector, c *snap.Codec)
+}
+
+type relayWait struct {
+	track    *track.Track
+	stamp    event.Stamp
+	deadline time.Duration
+}
+
+func (w *relayWait) over(now time.Duration) bool {
+	return now >= w.deadline || !w.track.Awaits(w.stamp)
+}
+
+func (p *predicate) waitsFor(t *track.Track) bool { return p.waits[0] == t || p.waits[1] == t }
+
+// awaited yields the processes that the predicate waits for.
+func (p *predicate) awaited(yield func(*track.Track) bool) {
+	for _, t := range p.waits {
+		if t != nil && !yield(t) {
+			return
+		}
+	}
+	if p.relay != nil {
+		yield(p.relay.track)
+	}
+}
+
+// awaitRelay makes p wait for the named event. It reports false if the deadline
+// has passed.
+func (d *Detector) awaitRelay(p *predicate, stamp event.Stamp, deadline time.Duration) bool {
+	if d.store.Now() >= deadline {
+		return false
+	}
+	p.relay = &relayWait{d.store.Track(stamp.Process), stamp, deadline}
+	d.listRelayWait(p)
+	return true
+}
+
+func (d *Detector) listRelayWait(p *predicate) {
+	if !p.listed {
+		p.listed, d.relayWaits = true, append(d.relayWaits, p)
+	}
+}
+
+// enlist gives a new predicate the next slot.
+func (d *Detector) enlist(p *predicate) {
+	p.slot = len(d.predicates)
+	if d.predicates = append(d.predicates, p); p.slot/64 >= len(d.runnable) {
+		d.runnable = append(d.runnable, 0)
+	}
+	d.connect(p)
+	d.schedule(p)
+}
+
+// connect links a predicate to what wakes it.
+func (d *Detector) connect(p *predicate) {
+	for _, t := range p.body.tracks() {
+		w := d.watchersOf(t)
+		w.predicates = append(w.predicates, p)
+	}
+	switch body := p.body.(type) {
+	case *via:
+		d.vias[body.viaKey] = body
+		return
+	case *wide:
+		for i := range body.members {
+			w := d.watchersOf(body.members[i].track)
+			w.members = append(w.members, &body.members[i])
+		}
+	}
+	p.rule.predicates++
+}
+
+// retire removes a predicate that has nothing more to judge.
+func (d *Detector) retire(p *predicate) {
+	p.publish(d)
+	d.predicates[p.slot], p.relay = nil, nil
+	p.rule.predicates--
+	for _, t := range p.body.tracks() {
+		w := d.watchersOf(t)
+		w.predicates = slices.DeleteFunc(w.predicates, func(other *predicate) bool { return other == p })
+		w.members = slices.DeleteFunc(w.members, func(m *member) bool { return &m.wide.predicate == p })
+	}
+	if next := p.successor; next != nil {
+		next.parked = false
+		d.schedule(next)
+	}
+}

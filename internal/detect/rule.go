@@ -1,0 +1,94 @@
+package detect
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+const (
+	never = uint16(rules.Never)
+	wild  = uint16(rules.Wild)
+	// holds is the class of a state that satisfies an `all` rule.
+	holds = wild + 1
+)
+
+// terms are the settings that decide a rule's verdicts.
+type terms struct {
+	name, when   string
+	over         rules.Scope
+	epsilon      int64
+	refute, fold bool
+}
+
+// rule is one version of a rule, shared by its predicates.
+type rule struct {
+	terms
+	// group says which processes belong, and members lists those known so far.
+	group   rules.Rule
+	members []*track.Track
+	// from is when the group took effect.
+	from int64
+	// whole is the current predicate of an `all` rule.
+	whole *predicate
+	// seconds counts the violations in the latest seconds of label time.
+	seconds [4]tally
+
+	matcher    rules.Matcher
+	classifier track.Classifier
+	predicates int
+}
+
+type tally struct{ second, count int64 }
+
+// add counts one more in the given second. An earlier second is not counted.
+func (t *tally) add(second int64) int64 {
+	if second > t.second || t.count == 0 {
+		*t = tally{second: second}
+	}
+	if second < t.second {
+		return 0
+	}
+	t.count++
+	return t.count
+}
+
+func (r *rule) compile() {
+	m := (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewMatcher()
+	r.matcher = m
+	r.classifier.Class = func(s event.State) uint16 { return uint16(m.Class(s)) }
+	if r.over != rules.All {
+		return
+	}
+	// For a single state the class can be exact, leaving wild for errors.
+	r.classifier.Class = func(s event.State) uint16 {
+		if class := m.Class(s); class != rules.Wild {
+			return min(uint16(class), holds)
+		}
+		switch ok, err := m.One(s); {
+		case err != nil:
+			return wild
+		case ok:
+			return holds
+		}
+		return never
+	}
+}
+
+// reach is how far apart in label time two intervals can be and still concern
+// each other: one and a half epsilon on their own clocks, which differ by up to
+// another, and may each have dipped by one.
+func (r *rule) reach() int64 { return 4 * r.epsilon }
+
+// stormRate is the number of violations in one second above which a rule folds.
+const stormRate = 100_000
+
+// storms counts a violation at label from, for the rule and for one of its
+// predicates, and reports whether that predicate should fold it.
+func (r *rule) storms(from int64, own *tally) bool {
+	second := from / int64(time.Second)
+	total, mine := r.seconds[second&3].add(second), own.add(second)
+	return r.fold && total > stormRate && mine*2*int64(r.predicates) >= stormRate && mine > 8
+}

@@ -1,0 +1,159 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+const (
+	// longestSpan is the most progress that a span hides before it is published.
+	longestSpan = int64(time.Second)
+	longestFold = int64(100 * time.Millisecond)
+)
+
+// condition is what holds for a predicate over some time.
+type condition struct {
+	status verdict.Status
+	reason verdict.Reason
+	// proven belongs to violations, and message to errors and relays.
+	proven  bool
+	message string
+}
+
+func uncertain(reason verdict.Reason) condition {
+	return condition{status: verdict.Uncertain, reason: reason}
+}
+
+// timeline publishes one predicate's verdicts, in order and with no holes.
+type timeline struct {
+	rule *rule
+	name *verdict.Predicate
+	// begun says that all the processes have. The time up to at is decided. The
+	// part of it that starts at from is in condition span, and is unpublished.
+	begun    bool
+	from, at int64
+	span     condition
+	measured bool
+	// stalled says that there was no progress since the last patrol.
+	stalled bool
+	// lastFrom is the from of the newest verdict.
+	lastFrom int64
+	// current is the condition of the intervals that are open at time at.
+	current condition
+	fold    *verdict.Verdict
+	tally   tally
+}
+
+func (t *timeline) begin(at int64) { t.begun, t.from, t.at, t.lastFrom = true, at, at, at }
+
+// cover decides the time up to label to.
+func (t *timeline) cover(d *Detector, c *condition, measured bool, to int64) {
+	if to <= t.at {
+		return
+	}
+	t.stalled = false
+	if t.fold != nil {
+		if c.status != verdict.Uncertain {
+			t.at = min(to, t.fold.To)
+			if t.from = t.at; to < t.fold.To {
+				return
+			}
+		}
+		t.publish(d)
+	}
+	if c.status != t.span.status || to-t.from > longestSpan || c.status != verdict.Clear && *c != t.span {
+		t.publish(d)
+		t.span = *c
+	}
+	t.measured = measured && (t.measured || t.from == t.at)
+	if t.at = to; t.at-t.from >= longestSpan {
+		t.publish(d)
+	}
+}
+
+// publish emits the fold or span that has been growing.
+func (t *timeline) publish(d *Detector) {
+	if fold := t.fold; fold != nil {
+		fold.To, t.fold = t.at, nil
+		d.config.Emit(fold)
+	}
+	if t.from < t.at && t.span.status != verdict.Violated {
+		v := t.draft(d, &t.span, t.from)
+		v.To, v.Measured = t.at, t.measured && t.span.status == verdict.Clear
+		d.config.Emit(v)
+	}
+	t.from = t.at
+}
+
+// publishIfStalled lets readers see what is decided while a predicate waits.
+func (t *timeline) publishIfStalled(d *Detector) {
+	if t.stalled {
+		t.publish(d)
+	}
+	t.stalled = true
+}
+
+func (t *timeline) draft(d *Detector, c *condition, from int64) *verdict.Verdict {
+	t.lastFrom = max(t.lastFrom, from)
+	d.verdict = verdict.Verdict{
+		Predicate: t.name, Status: c.status, Reason: c.reason, Proven: c.proven, Message: c.message,
+		From: t.lastFrom, Intervals: d.verdict.Intervals[:0],
+	}
+	return &d.verdict
+}
+
+// cite publishes a violation, or a pair that a relay leaves in doubt, at label
+// from. The moment itself is then never part of a clear span.
+func (t *timeline) cite(d *Detector, c *condition, measured bool, from int64, cites []cite) {
+	violated := c.status == verdict.Violated
+	if t.fold != nil && violated && from < t.fold.To {
+		if c.proven && !t.fold.Proven {
+			t.fold.Proven, t.fold.Measured = true, measured
+			t.fold.Intervals = detach(appendIntervals(t.fold.Intervals[:0], cites))
+		}
+		t.at = max(t.at, from+1)
+		t.from = t.at
+		return
+	}
+	t.publish(d)
+	v := t.draft(d, c, from)
+	v.Measured, v.Intervals = measured && violated, appendIntervals(v.Intervals, cites)
+	t.at = max(t.at, v.From+1)
+	t.from, t.stalled = t.at, false
+	switch {
+	case !violated:
+		v.To = v.From + 1
+	case t.rule.storms(v.From, &t.tally):
+		fold := *v
+		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(slices.Clone(v.Intervals))
+		t.fold = &fold
+		return
+	}
+	d.config.Emit(v)
+}
+
+// saturated reports whether more violations could add nothing to the open fold.
+func (t *timeline) saturated() bool { return t.fold != nil && t.fold.Proven }
+
+func appendIntervals(intervals []verdict.Interval, cites []cite) []verdict.Interval {
+	for i := range cites {
+		c := &cites[i]
+		interval := verdict.Interval{Start: c.start.Point().Time, Open: !c.closed || c.cut, State: c.from.State()}
+		interval.Stream, interval.Seq = c.from.Opening().Name()
+		if !interval.Open {
+			interval.End = c.peak
+		}
+		intervals = append(intervals, interval)
+	}
+	return intervals
+}
+
+// detach makes intervals outlive the chunks that they were read from.
+func detach(intervals []verdict.Interval) []verdict.Interval {
+	for i := range intervals {
+		intervals[i].State = intervals[i].State.Clone()
+	}
+	return intervals
+}

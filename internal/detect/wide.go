@@ -1,0 +1,215 @@
+package detect
+
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// wide is the predicate of an `all` rule. One process that does not satisfy the
+// rule clears the time until it next does, so the search leaps from process to
+// process, and reads few of the events.
+type wide struct {
+	predicate
+	members []member
+	// moment is the earliest label not yet searched for a witness.
+	moment int64
+	// blocker is the member that last ruled a moment out.
+	blocker int
+	// window says that the time before moment was skewed, and afresh that a
+	// witness at moment need not begin there.
+	window, afresh bool
+
+	// These skylines sum up the members' events from moment on: what is in
+	// doubt, how far clocks are ahead and behind, and how far from its label an
+	// opening may have happened.
+	doubts, ahead, behind, slack skyline
+	messages                     []string
+	// reported and measuring say that some member has only that kind of bounds.
+	reported, measuring bool
+}
+
+func (w *wide) tracks() []*track.Track {
+	tracks := make([]*track.Track, len(w.members))
+	for i := range w.members {
+		tracks[i] = w.members[i].track
+	}
+	return tracks
+}
+
+func (w *wide) needs(n *needs) {
+	for i := range w.members {
+		m := &w.members[i]
+		if n.position(m.track, max(m.absorbed, 1)-1, 0); w.begun {
+			n.label(m.track, w.moment-w.rule.reach())
+		} else if m.begun {
+			n.label(m.track, m.first)
+		}
+	}
+}
+
+// horizons returns the label up to which every member's events are known, and
+// the label up to which time is to be covered, which is less after a clean end.
+// It also makes the predicate wait for the member that sets the first.
+func (w *wide) horizons() (known, covered int64) {
+	known, covered = w.until, w.until
+	first, furthest := w.mute, int64(math.MinInt64)
+	for i := range w.members {
+		m := &w.members[i]
+		label := m.label
+		first, furthest = max(first, m.first), max(furthest, label)
+		switch {
+		case !m.begun && m.track.Silenced():
+			// It cannot begin in the time that has been let go.
+			w.waits[1] = m.track
+			continue
+		case !m.begun:
+			w.waits[0] = m.track
+			return math.MinInt64, math.MinInt64
+		case m.track.Silenced():
+			continue
+		case m.track.Closed():
+			covered, label = min(covered, label), label+w.rule.reach()
+		}
+		if label < known {
+			known, w.waits[0] = label, m.track
+		}
+	}
+	known = min(known, furthest+1)
+	if w.waits[1] != nil {
+		w.mute = max(w.mute, known)
+		w.forget(known)
+		return math.MinInt64, math.MinInt64
+	}
+	if !w.begun {
+		w.begin(first)
+		w.moment, w.afresh = first, true
+	}
+	for i := range w.members {
+		if m := &w.members[i]; m.track.Silenced() {
+			w.doubts.raise(m.label, known, doubtGap)
+			w.waits[1] = m.track
+		}
+	}
+	return known, min(covered, known, furthest)
+}
+
+func (w *wide) forget(t int64) {
+	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {
+		s.forget(t)
+	}
+}
+
+func (w *wide) run(d *Detector) bool {
+	known, covered := w.horizons()
+	if !w.begun {
+		return false
+	}
+	waits := w.waits
+	for w.moment < known {
+		if d.work++; d.work >= 4*quantum {
+			return true
+		}
+		// Looking far ahead for a change of doubt would be wasted on one quantum.
+		doubt, end := w.doubtAt(w.moment, min(known, w.moment+longestFold))
+		if w.ahead.find(w.moment) == w.ahead.find(known) && w.behind.find(w.moment) == w.behind.find(known) {
+			doubt, end = w.doubtAt(w.moment, known)
+		}
+		if !w.search(d, &doubt, end, covered) {
+			return false
+		}
+		w.forget(w.moment)
+	}
+	if w.waits = waits; w.moment >= w.until {
+		d.retire(&w.predicate)
+	} else if covered < known-1 {
+		w.publish(d)
+	}
+	return false
+}
+
+// search judges the time from the moment up to end, over which doubt does not
+// change, or as much of it as the quantum allows. It reports false if the
+// predicate must wait.
+func (w *wide) search(d *Detector, doubt *condition, end, covered int64) bool {
+	background := &w.current
+	if doubt.status == verdict.Uncertain {
+		background, w.current = doubt, condition{}
+	}
+	slack := w.slack.highest(w.moment, end)
+	measured := slack <= w.rule.epsilon/2
+	if doubt.reason == verdict.Skew {
+		w.window, w.moment = true, end
+		w.cover(d, background, false, min(end, covered))
+		return true
+	}
+	if w.window {
+		w.window, w.afresh = false, true
+		w.clip(d)
+	}
+	for w.moment < end && d.work < 4*quantum {
+		if w.current.status != verdict.Clear {
+			w.outlast(d, end, covered, measured)
+			continue
+		}
+		next, ok := w.examine(d, end, measured)
+		if !ok {
+			return false
+		}
+		if doubt.status == verdict.Uncertain {
+			w.current = condition{}
+		}
+		w.moment, w.afresh = next, false
+		w.cover(d, background, measured, min(next, covered))
+	}
+	return true
+}
+
+// outlast covers the time for which the last witness's intervals all stay open.
+func (w *wide) outlast(d *Detector, end, covered int64, measured bool) {
+	next := end
+	for i := range w.members {
+		next = w.members[i].nextOpening(d, w.moment, next, false)
+	}
+	w.cover(d, &w.current, measured, min(next, covered))
+	if w.moment = next; next == end {
+		return
+	}
+	for i := range w.members {
+		if m := &w.members[i]; m.seek(d, next-1).OK() && m.opensAt(next) {
+			w.current = condition{}
+			return
+		}
+	}
+	// A chunk ended there, and no interval did.
+	w.moment++
+}
+
+// opensAt reports whether the member, sought to just before label t, opens an
+// interval at t.
+func (m *member) opensAt(t int64) bool {
+	for e := m.track.Ready(m.hint); e.OK() && e.Label() == t; e = e.Next() {
+		if e.Has(track.Opens) {
+			return true
+		}
+	}
+	return false
+}
+
+// clip moves the floors of the members whose clocks were bad in the window that
+// ends at the moment.
+func (w *wide) clip(d *Detector) {
+	var recovered track.At
+	for i := range w.members {
+		e := w.members[i].seek(d, w.moment)
+		if e.OK() && (!recovered.OK() || e.Label() > recovered.Label() || e.Label() == recovered.Label() && e.Has(track.Stepped)) {
+			recovered = e
+		}
+	}
+	for i := range w.members {
+		if m := &w.members[i]; m.seek(d, w.moment).OK() {
+			m.floor = clip(m.seek(d, w.moment), recovered, m.floor, w.rule.epsilon)
+		}
+	}
+}

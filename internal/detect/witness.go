@@ -1,0 +1,133 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+// examine looks for a witness whose latest start is the moment, and returns the
+// next moment worth a look, at most end. It reports false if it must wait.
+func (w *wide) examine(d *Detector, end int64, measured bool) (next int64, ok bool) {
+	t, n := w.moment, len(w.members)
+	slack := w.rule.reach()
+	if w.rule.refute {
+		// Labels from different nodes disagree a little, hence the margin.
+		slack = min(slack, w.slack.highest(t, t+slack)+w.rule.epsilon/8)
+	}
+	if cap(d.cites) < n {
+		d.cites = make([]cite, n)
+	}
+	cites := d.cites[:n]
+	// Always asking the same few members first keeps their chunks in memory.
+	for k := -1; k < n; k++ {
+		i := k
+		if k < 0 {
+			i = w.blocker
+		}
+		m := &w.members[i]
+		e := m.lastSatisfying(d, t, slack)
+		if !e.OK() {
+			w.blocker = i
+			return m.nextOpening(d, t+1, end, true), true
+		}
+		cites[i] = cite{from: e, start: startOf(e, m.floor)}
+	}
+	if !w.settle(d, cites, measured) {
+		return 0, false
+	}
+	if next = end; w.current != (condition{}) {
+		return t + 1, true
+	}
+	for i := range w.members {
+		next = w.members[i].nextOpening(d, t+1, next, true)
+	}
+	return next, true
+}
+
+// lastSatisfying returns the last event, up to label t, after which the member
+// satisfied the rule, unless that was too long ago to overlap an opening that is
+// within slack of t.
+func (m *member) lastSatisfying(d *Detector, t, slack int64) track.At {
+	r := m.wide.rule
+	for e := m.seek(d, t); e.OK(); e = e.Prev() {
+		if e.Class(&r.classifier) == holds {
+			return e
+		}
+		if e.Pos() <= m.floor || e.Has(track.Bad|track.Stepped) || t-e.Label() > min(r.reach(), slack+m.wide.slackOf(e.Clock())+m.overhang(e)) {
+			break
+		}
+	}
+	return track.At{}
+}
+
+// overhang allows for earlier events having had looser bounds than e.
+func (m *member) overhang(e track.At) int64 { return min(e.Overhang(), m.wide.rule.reach()) }
+
+// settle turns the members' latest satisfying intervals into a witness, if there
+// is one, and publishes it. Where one interval ended before another began, the
+// first has no later one to offer, so the second must give way to an earlier.
+func (w *wide) settle(d *Detector, cites []cite, measured bool) bool {
+	for {
+		x := w.latest(cites)
+		if !w.afresh && cites[x].start.Label() != w.moment {
+			return true
+		}
+		f := w.judgeAround(d, cites, x)
+		if f.outcome != apart {
+			w.waits = [2]*track.Track{}
+			if d.awaits(&w.predicate, &f, cites) {
+				return false
+			}
+			w.current = d.conclude(&w.predicate, &f, cites, measured, w.moment)
+			for i := range cites {
+				if cites[i].from.Pos() != w.members[i].hint-1 {
+					w.current = condition{}
+				}
+			}
+			return true
+		}
+		if !w.giveWay(&cites[f.start], &w.members[f.start], cites[x].start) {
+			return true
+		}
+	}
+}
+
+func (w *wide) latest(cites []cite) int {
+	x := 0
+	for i := range cites {
+		if cites[i].start.Label() > cites[x].start.Label() {
+			x = i
+		}
+	}
+	return x
+}
+
+// judgeAround judges intervals of which number x starts last. Most are ruled out
+// by an end that comes before that start, so it tries those first.
+func (w *wide) judgeAround(d *Detector, cites []cite, x int) finding {
+	latest := cites[x].start
+	for i := range cites {
+		target := latest
+		if i == x {
+			target = cites[(x+1)%len(cites)].start
+		}
+		c := &cites[i]
+		c.extend(d, w.rule.epsilon, target, w.members[(i+1)%len(cites)].seek(d, w.moment))
+		if o, _ := w.rule.byClocks(c, latest); i != x && o == apart {
+			return finding{outcome: apart, end: i, start: x}
+		}
+	}
+	return d.judge(w.rule, cites)
+}
+
+// giveWay moves c to the member's previous satisfying interval, and reports
+// whether there is one that may overlap the latest start.
+func (w *wide) giveWay(c *cite, m *member, latest track.At) bool {
+	horizon := track.HorizonOf(latest, w.rule.refute)
+	for e := earlier(c.from, m.floor, &horizon, w.rule.epsilon); e.OK(); e = earlier(e, m.floor, &horizon, w.rule.epsilon) {
+		if e.Class(&w.rule.classifier) == holds {
+			*c = cite{from: e, start: startOf(e, m.floor)}
+			return true
+		}
+	}
+	return false
+}
