@@ -1,0 +1,108 @@
+package towers
+
+import (
+	"math"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/sdk"
+)
+
+// A message's delay is exponential, and one in slowEvery takes slowExtra more.
+const (
+	meanDelay = 200 * time.Microsecond
+	slowExtra = 5 * time.Millisecond
+	slowEvery = 100
+	delayBits = 12
+	lost      = -1
+)
+
+// delays holds equally likely delays in nanoseconds, or lost. A hash of a
+// message and its receiver picks one, so nothing is stored for either.
+type delays [1 << delayBits]int32
+
+func newDelays(talk float64) *delays {
+	var d delays
+	sent := talk * float64(len(d))
+	for i := range d {
+		quantile := (float64(i) + 0.5) / sent
+		if quantile >= 1 {
+			d[i] = lost
+			continue
+		}
+		d[i] = int32(-math.Log(1-quantile) * float64(meanDelay))
+		if i%slowEvery == slowEvery/2 {
+			d[i] += int32(slowExtra)
+		}
+	}
+	return &d
+}
+
+func (d *delays) of(salt, message uint64) int64 {
+	hi, lo := bits.Mul64(salt+message*0x9e3779b97f4a7c15, (salt^message)*0xbf58476d1ce4e5b9|1)
+	return int64(d[(hi^lo)>>(64-delayBits)])
+}
+
+// message tells the neighbours which channel a tower took.
+type message struct {
+	// left is when it was sent, on the true clock.
+	left             int64
+	incarnation, seq uint64
+	channel          int32
+	stamp            sdk.Stamp
+}
+
+// outbox holds a tower's newest messages. A message is written once, and each
+// neighbour fetches it when it next acts, which costs far less than a queue
+// for each receiver and cannot grow while a receiver is paused.
+type outbox struct {
+	count atomic.Uint64
+	mu    sync.Mutex
+	ring  []message
+}
+
+// size makes room for the messages of ten mean delays.
+func (o *outbox) size(rate float64) {
+	if o.ring == nil {
+		o.ring = make([]message, 1<<bits.Len(uint(rate*10*meanDelay.Seconds())|3))
+	}
+}
+
+func (o *outbox) post(m *message) {
+	o.mu.Lock()
+	o.ring[(o.count.Add(1)-1)&uint64(len(o.ring)-1)] = *m
+	o.mu.Unlock()
+}
+
+// link is a tower's view of one neighbour's outbox.
+type link struct {
+	from *outbox
+	// settled counts the messages that were delivered, overtaken or lost.
+	settled uint64
+	salt    uint64
+}
+
+// fetch copies the newest message that has arrived by now and is news, if there
+// is one. Those that it overtook would add nothing: it supersedes both their
+// channel and their stamp.
+func (l *link) fetch(d *delays, now int64, m *message) (found bool) {
+	o := l.from
+	o.mu.Lock()
+	count, size := o.count.Load(), uint64(len(o.ring))
+	oldest, settled := max(l.settled, count-min(count, size)), count
+	for i := count; i > oldest && !found; i-- {
+		delay, slot := d.of(l.salt, i), &o.ring[(i-1)&(size-1)]
+		switch {
+		case delay == lost:
+		case slot.left+delay > now:
+			settled = i - 1
+		default:
+			*m, found = *slot, true
+		}
+	}
+	o.mu.Unlock()
+	l.settled = settled
+	return found
+}

@@ -1,0 +1,165 @@
+package towers
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/sdk"
+)
+
+const (
+	steerEvery = int64(100 * time.Millisecond)
+	// longestNap bounds how late a worker sees a Resume or Close.
+	longestNap = int64(5 * time.Millisecond)
+	// pickTries bounds the search for a free channel, as there may be none.
+	pickTries = 8
+	noChannel = -1
+)
+
+type tower struct {
+	index    int32
+	conn     *sdk.Client
+	process  *sdk.Process
+	worker   *worker
+	clock    clock
+	schedule schedule
+	// random picks channels. The schedule has its own source, so that what
+	// the tower hears cannot move its moments.
+	random *rand.Rand
+	// slot is the tower's place in its worker's tables.
+	slot int
+	// neighbours, links and believed run in step.
+	neighbours []int
+	links      []link
+	// believed holds the channel last heard of from each neighbour.
+	believed []int32
+	outbox   *outbox
+	// hosts are the other machines that run a neighbour.
+	hosts []int
+}
+
+// worker runs one group of towers on one goroutine.
+type worker struct {
+	fleet *Fleet
+	// waiting counts the callers of do, to whom the worker gives way.
+	waiting atomic.Int32
+
+	mu     sync.Mutex
+	towers []*tower
+	// due is scanned whole on every pass, which for some hundreds of towers
+	// costs less than a heap.
+	due             []int64
+	pace            float64
+	steered         int64
+	stopped         bool
+	stats           Stats
+	record, drained Record
+	message         message
+	post            postbag
+}
+
+// do runs f between two of the worker's passes.
+func (w *worker) do(f func()) {
+	w.waiting.Add(1)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting.Add(-1)
+	f()
+}
+
+func (w *worker) run() {
+	for !w.fleet.closed.Load() {
+		for w.waiting.Load() > 0 {
+			runtime.Gosched()
+		}
+		w.mu.Lock()
+		next := w.pass()
+		w.mu.Unlock()
+		if wait := next - Now(); wait > 0 && (!w.fleet.config.Spin || wait > longestNap/10) {
+			nap(time.Duration(wait))
+		}
+	}
+}
+
+// pass makes one change for each tower that is due, and returns when to come back.
+func (w *worker) pass() (next int64) {
+	now := Now()
+	next = now + longestNap
+	if now-w.steered > steerEvery {
+		w.steered = now
+		for _, t := range w.towers {
+			t.clock.steer(now, w.fleet.centre.Load(), w.fleet.config.Spread)
+		}
+	}
+	if len(w.record.Changes) >= maxUndrained {
+		return next
+	}
+	for i, due := range w.due {
+		if due <= now {
+			w.change(w.towers[i], due, now)
+			due = w.towers[i].schedule.after(due, w.pace)
+			w.due[i] = due
+		}
+		next = min(next, due)
+	}
+	w.post.send()
+	return next
+}
+
+// change reads the tower's mail, takes a channel and tells the neighbours.
+func (w *worker) change(t *tower, due, now int64) {
+	config, m, heard := &w.fleet.config, &w.message, int32(0)
+	for i := range t.links {
+		l := &t.links[i]
+		if l.from.count.Load() == l.settled || !l.fetch(w.fleet.delays, now, m) {
+			continue
+		}
+		t.process.Receive(m.stamp)
+		t.believed[i] = m.channel
+		if heard++; config.Record {
+			w.record.Heard = append(w.record.Heard, Heard{Incarnation: m.incarnation, Seq: m.seq, From: int32(t.neighbours[i])})
+		}
+	}
+	c := w.take(t, Pick(t.random, config.Channels, t.believed), due, heard)
+	if config.Talk > 0 && !c.Refused {
+		*m = message{left: c.At, incarnation: c.Incarnation, seq: c.Seq, channel: c.Channel, stamp: t.process.Stamp()}
+		t.outbox.post(m)
+		w.post.add(t, m)
+	}
+}
+
+// Pick draws a channel that is not believed to be taken, if it soon finds one.
+func Pick(random *rand.Rand, channels int, believed []int32) (channel int32) {
+	for range min(pickTries, channels) {
+		if channel = int32(random.IntN(channels)); !slices.Contains(believed, channel) {
+			break
+		}
+	}
+	return channel
+}
+
+func (w *worker) take(t *tower, channel int32, due int64, heard int32) Change {
+	err := t.process.Set(w.fleet.states[channel]...)
+	status := t.process.Status()
+	c := Change{
+		Tower: t.index, Channel: channel, Due: due, Heard: heard, Refused: err != nil,
+		Incarnation: status.Incarnation, Seq: status.StateSeq, Reading: status.StateTime,
+	}
+	if c.Refused {
+		c.At = Now()
+		w.stats.Refused++
+	} else {
+		c.At = t.clock.trueTime(c.Reading)
+	}
+	w.stats.Changes++
+	w.stats.Received += int64(heard)
+	w.stats.MaxLag = max(w.stats.MaxLag, time.Duration(c.At-due))
+	if w.fleet.config.Record {
+		w.record.Changes = append(w.record.Changes, c)
+	}
+	return c
+}
