@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -81,7 +82,7 @@ func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 
 func (c *Config) receivers() ([]receiver, error) {
 	var list []receiver
-	for i, raw := range append(c.Alertmanagers[:len(c.Alertmanagers):len(c.Alertmanagers)], c.Webhooks...) {
+	for i, raw := range slices.Concat(c.Alertmanagers, c.Webhooks) {
 		r := receiver{"webhook", raw, webhookBody}
 		if i < len(c.Alertmanagers) {
 			r = receiver{"alertmanager", strings.TrimSuffix(raw, "/") + "/api/v2/alerts", c.alertmanagerBody}

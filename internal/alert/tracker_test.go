@@ -29,7 +29,10 @@ type scene struct {
 	now time.Time
 }
 
-func newScene(t *testing.T) *scene { return &scene{t, newTracker(&testConfig), time.Unix(1e9, 0)} }
+func newScene(t *testing.T) *scene {
+	t.Helper()
+	return &scene{t, newTracker(&testConfig), time.Unix(1e9, 0)}
+}
 
 func (s *scene) see(verdicts ...verdict.Verdict) {
 	for i := range verdicts {

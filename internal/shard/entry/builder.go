@@ -39,7 +39,8 @@ func (b *Builder) Frame(f *event.Frame, handle Handle, memo []byte) {
 	}
 	start := len(b.b)
 	flags := pack.Bit(f.Key, flagKey) | pack.Bit(handle == 0, flagNamed) | pack.Bit(memo != nil, flagMemo)
-	out := append(b.b, 0)
+	b.b = append(b.b, 0)
+	out := b.b
 	if handle == 0 {
 		out = pack.AppendUints(pack.AppendBytes(out, f.Process), f.Incarnation)
 	} else {

@@ -136,7 +136,11 @@ func (l *Log) Publish() {
 	l.head = position{before.ordinal + uint64(len(l.fresh)), l.open.first, len(l.open.data)}
 	l.sum = pack.Sum(l.sum, l.open.data[before.offset:])
 	l.tail[len(l.tail)-1], l.slots = l.open, l.table.slots
-	l.sleepers = slices.DeleteFunc(l.sleepers, func(r *Reader) bool { return r.offer(before.ordinal, l.fresh) })
+	var kinds byte
+	for _, v := range l.fresh {
+		kinds |= 1 << v.kind
+	}
+	l.sleepers = slices.DeleteFunc(l.sleepers, func(r *Reader) bool { return r.offer(before.ordinal, l.fresh, kinds) })
 	l.fresh = l.fresh[:0]
 }
 

@@ -62,11 +62,11 @@ func same(a, b verdict.Verdict) bool {
 	return reflect.DeepEqual(a, b)
 }
 
-func open(t testing.TB, l *Log, disk vfs.FS, files []replica.File, state []byte) *spool.Spool {
-	t.Helper()
+func open(tb testing.TB, l *Log, disk vfs.FS, files []replica.File, state []byte) *spool.Spool {
+	tb.Helper()
 	s, err := spool.Open(replica.Store{FS: disk, Dir: "d"}, "v", files)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	l.Open(s, new(pack.NewReader(state)))
 	return s
@@ -89,6 +89,7 @@ func (o only) Predicate(p *verdict.Predicate) bool     { return p.ID == uint32(o
 
 // drain reads to the end, checks each verdict, and returns their ordinals.
 func drain(t *testing.T, r *Reader, want []verdict.Verdict) (ordinals []uint64) {
+	t.Helper()
 	for more := true; more; {
 		var err error
 		more, err = r.Read(func(v *verdict.Verdict) {

@@ -24,10 +24,11 @@ const (
 
 // Reader is a position in the log. It is not safe for concurrent use.
 type Reader struct {
-	log     *Log
-	wake    chan<- struct{}
-	filter  Filter
-	kinds   [len(kinds)]bool
+	log    *Log
+	wake   chan<- struct{}
+	filter Filter
+	// kinds has a bit for each kind that the filter accepts.
+	kinds   byte
 	at      position
 	verdict verdict.Verdict
 
@@ -45,7 +46,7 @@ type Reader struct {
 func (l *Log) NewReader(after uint64, filter Filter, wake chan<- struct{}) *Reader {
 	r := &Reader{log: l, wake: wake, filter: filter, at: position{ordinal: after}}
 	for i, k := range kinds {
-		r.kinds[i] = filter == nil || filter.Kind(k.status, k.proven)
+		r.kinds |= pack.Bit(filter == nil || filter.Kind(k.status, k.proven), 1<<i)
 	}
 	return r
 }
@@ -141,8 +142,8 @@ func (r *Reader) scan(b block, slots []*slot, emit func(*verdict.Verdict)) error
 }
 
 func (r *Reader) wants(v label, slots []*slot) bool {
-	if !r.kinds[v.kind] || r.filter == nil {
-		return r.kinds[v.kind]
+	if wanted := r.kinds&(1<<v.kind) != 0; !wanted || r.filter == nil {
+		return wanted
 	}
 	if int(v.slot) >= len(r.answers) {
 		r.answers = append(r.answers, make([]uint8, len(slots)-len(r.answers))...)
@@ -157,17 +158,20 @@ func (r *Reader) wants(v label, slots []*slot) bool {
 }
 
 // offer shows a sleeping reader the verdicts just published after an ordinal,
-// and reports whether it woke. Most followers want few verdicts, and testing
-// their filters here costs far less than waking them would.
-func (r *Reader) offer(after uint64, fresh []label) bool {
+// which are of those kinds, and reports whether it woke. Most followers want few
+// verdicts, and testing their filters here costs far less than waking them would.
+func (r *Reader) offer(after uint64, fresh []label, kinds byte) bool {
 	l := r.log
 	if r.skipped.ordinal >= l.head.ordinal {
 		return false
 	}
-	for _, v := range fresh[r.skipped.ordinal-after:] {
-		if r.wants(v, l.slots) {
-			r.wakeUp()
-			return true
+	if r.kinds&kinds != 0 {
+		for _, v := range fresh[r.skipped.ordinal-after:] {
+			known := int(v.slot) < len(r.answers) && r.answers[v.slot] == rejected
+			if !known && r.wants(v, l.slots) {
+				r.wakeUp()
+				return true
+			}
 		}
 	}
 	r.skipped = l.head
