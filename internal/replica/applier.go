@@ -132,6 +132,7 @@ func (c *Core) lacksCheckpoint() bool {
 // application is one run of entries through the Machine.
 type application struct {
 	applied, commit uint64
+	mayCheckpoint   bool
 	wantCheckpoint  bool
 	bytes           int64
 	captured        *manifest
@@ -139,7 +140,7 @@ type application struct {
 
 func (c *Core) applyJob() *Job {
 	a := &c.applier
-	run := &application{applied: a.applied, commit: c.state.commit, wantCheckpoint: c.checkpointDue()}
+	run := &application{applied: a.applied, commit: c.state.commit, mayCheckpoint: a.unsaved == nil, wantCheckpoint: c.checkpointDue()}
 	return &Job{
 		run: func() error {
 			if err := run.apply(c.cfg.Machine, c.log, c.batchBytes()/2); err != nil {
@@ -183,7 +184,7 @@ func (r *application) apply(machine Machine, log *wal.Log, limit int) error {
 }
 
 func (r *application) capture(machine Machine, log *wal.Log) error {
-	if !r.wantCheckpoint {
+	if urger, ok := machine.(Urger); !r.wantCheckpoint && (!r.mayCheckpoint || !ok || !urger.CheckpointDue()) {
 		return nil
 	}
 	cp, err := machine.Checkpoint()

@@ -24,6 +24,12 @@ type Machine interface {
 	Close()
 }
 
+// Urger is a Machine that can ask for an early checkpoint, as when one would free space.
+type Urger interface {
+	// CheckpointDue is called after Flush.
+	CheckpointDue() bool
+}
+
 // Store is where a Machine keeps its files and finds old entries.
 type Store struct {
 	FS  vfs.FS

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 )
 
 // OS is the operating system's filesystem.
@@ -66,14 +67,18 @@ func (OS) SyncDir(dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	// dirty counts the bytes written since write-back last began.
+	dirty *atomic.Int64
+}
 
 func openOS(name string, flag int) (File, error) {
 	f, err := os.OpenFile(name, os.O_RDWR|flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return osFile{f, new(atomic.Int64)}, nil
 }
 
 func (f osFile) Size() (int64, error) {

@@ -4,9 +4,28 @@ import (
 	"errors"
 	"io/fs"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
-func (f osFile) Sync() error { return f.control("fdatasync", syscall.Fdatasync) }
+// writeBehindBytes is how much a file may gather before its write-back starts.
+// One large sync would hold up the log's small ones.
+const writeBehindBytes = 512 << 10
+
+func (f osFile) WriteAt(p []byte, off int64) (int, error) {
+	n, err := f.File.WriteAt(p, off)
+	if err == nil && f.dirty.Add(int64(n)) >= writeBehindBytes {
+		f.dirty.Store(0)
+		// It is only a hint: Sync reports any failure to write.
+		_ = f.control("sync_file_range", func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
+	}
+	return n, err
+}
+
+func (f osFile) Sync() error {
+	f.dirty.Store(0)
+	return f.control("fdatasync", syscall.Fdatasync)
+}
 
 func (f osFile) Allocate(size int64) error {
 	err := f.control("fallocate", func(fd int) error { return syscall.Fallocate(fd, 0, 0, size) })
