@@ -1,0 +1,223 @@
+// Package shard is the state machine that a shard's replicas run. It feeds the
+// committed frames to the detector, indexes them, and stores the verdicts.
+//
+// Its state is a pure function of the log: time, limits and rules all arrive as
+// entries. So every replica gives each verdict the same ordinal, and can publish
+// it as soon as it is found.
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/detect"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/shard/entry"
+	"github.com/skewmon/skewmon/internal/shard/history"
+	"github.com/skewmon/skewmon/internal/shard/spool"
+	"github.com/skewmon/skewmon/internal/shard/verdictlog"
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// Config connects a machine to its node. Either field may be nil.
+type Config struct {
+	// Owns says which predicates belong to the shard under one version of the
+	// rules. It must be deterministic. By default all do.
+	Owns func(set *rules.Set, placement []byte) func(rule string, processes []string) bool
+	// Applied is called after every entry, on the applying goroutine. It may use
+	// the machine's readers. The outcome is valid only during the call.
+	Applied func(*Outcome)
+}
+
+// Outcome is what became of an entry.
+type Outcome struct {
+	Index uint64
+	ID    entry.ID
+	// Frames have their streams filled in. Results has one for each.
+	Frames  []entry.Frame
+	Results []track.Result
+	// Early says that frames were ignored, and are not in Frames, because the
+	// shard had no rules yet.
+	Early bool
+	// Stale says that a Rules or Put item lost to an earlier one.
+	Stale bool
+	// Err says that some of the entry made no sense, and that every replica
+	// passed over it.
+	Err error
+	// Backlog says that the detector has work left, and does some at each entry.
+	Backlog bool
+}
+
+// Machine implements replica.Machine. Its other methods are readers, which any
+// goroutine may call at any time, also while the replica repairs itself.
+type Machine struct {
+	config   Config
+	streams  entry.Streams
+	verdicts verdictlog.Log
+	control  control
+	gauges   gauges
+
+	// mu is held for each entry. Readers take it only to look things up.
+	mu sync.Mutex
+	state
+}
+
+// state is what Open replaces.
+type state struct {
+	// detector is nil while the machine is closed or has no rules.
+	detector *detect.Detector
+	owns     func(rule string, processes []string) bool
+	history  *history.Index
+	// The history index and the verdict log each have a spool.
+	historySpool, verdictSpool *spool.Spool
+	retention                  retention
+	events                     uint64
+	// unread is the first failure to read history for the detector.
+	unread error
+
+	decoder entry.Decoder
+	outcome Outcome
+	saved   savedState
+}
+
+// New returns a closed machine.
+func New(config Config) *Machine { return &Machine{config: config} }
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(index uint64, data []byte) error {
+	if err := m.apply(index, data); err != nil {
+		return fmt.Errorf("applying entry %d: %w", index, err)
+	}
+	m.verdicts.Publish()
+	if m.config.Applied != nil {
+		m.config.Applied(&m.outcome)
+	}
+	return nil
+}
+
+// Flush implements replica.Machine. It reports what has failed in the spools,
+// for the writer or for any reader.
+func (m *Machine) Flush() error { return cmp.Or(m.historySpool.Err(), m.verdictSpool.Err()) }
+
+func (m *Machine) apply(index uint64, data []byte) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.decoder.Open(data); err != nil && !errors.Is(err, pack.ErrMalformed) {
+		return err // A newer program wrote it, and to pass over it would be to diverge.
+	}
+	out := &m.outcome
+	*out = Outcome{Index: index, ID: m.decoder.ID, Frames: out.Frames[:0], Results: out.Results[:0]}
+	m.retention.logged += uint64(len(data)) + entryOverhead
+	for item := m.decoder.Next(); item != nil && err == nil; item = m.decoder.Next() {
+		switch item := item.(type) {
+		case *entry.Frame:
+			err = m.addFrame(item)
+		case *entry.Tick:
+			err = m.tick(item)
+		case *entry.Rules:
+			out.Err = cmp.Or(out.Err, m.setRules(item))
+		case *entry.Put:
+			out.Stale = !m.control.put(item) || out.Stale
+		}
+	}
+	if out.Err = cmp.Or(out.Err, m.decoder.Err()); err == nil && m.detector != nil {
+		out.Backlog, err = m.detector.Step()
+	}
+	m.showGauges()
+	return cmp.Or(err, m.unread)
+}
+
+func (m *Machine) addFrame(f *entry.Frame) error {
+	out := &m.outcome
+	if m.detector == nil {
+		out.Early = true
+		return nil
+	}
+	var r track.Result
+	switch {
+	case !m.streams.Resolve(f):
+		r = track.Result{Status: track.Malformed, Err: errors.New("the frame's handle names no stream")}
+	case f.Memo != nil:
+		r = m.detector.Join(&f.Frame, f.Memo)
+	default:
+		r = m.detector.Add(&f.Frame)
+	}
+	switch r.Status {
+	case track.Failed:
+		return r.Err
+	case track.Saved:
+		if f.Handle == 0 {
+			m.streams.Add(f.Stream)
+		}
+		m.history.Record(r.Process, r.Pos, r.Memo, out.Index, f)
+		m.events += uint64(f.Count)
+	}
+	out.Frames, out.Results = append(out.Frames, *f), append(out.Results, r)
+	return nil
+}
+
+func (m *Machine) tick(t *entry.Tick) error {
+	if m.detector == nil {
+		return nil
+	}
+	m.detector.Tick(t.Elapsed)
+	return m.retain(t)
+}
+
+func (m *Machine) setRules(item *entry.Rules) error {
+	if item.Version <= m.Rules().Version {
+		m.outcome.Stale = true
+		return nil
+	}
+	next, err := m.compile(*item)
+	if err != nil {
+		return err
+	}
+	if m.detector == nil {
+		m.detector = detect.New(m.detectorConfig(next.Set))
+	} else {
+		next.From = m.detector.SetRules(next.Set, next.From)
+	}
+	m.control.setRules(next)
+	return nil
+}
+
+// compile parses the rules, and makes their placement the one in force.
+func (m *Machine) compile(source entry.Rules) (Rules, error) {
+	set, err := rules.Parse(source.Source, "")
+	if err != nil {
+		return Rules{}, fmt.Errorf("this program cannot read version %d of the rules: %w", source.Version, err)
+	}
+	if m.config.Owns != nil {
+		m.owns = m.config.Owns(set, source.Placement)
+	}
+	return Rules{source, set}, nil
+}
+
+func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
+	return detect.Config{
+		Rules:   set,
+		History: detectorHistory{m},
+		Owns:    func(rule string, processes []string) bool { return m.owns == nil || m.owns(rule, processes) },
+		Emit: func(v *verdict.Verdict) {
+			// Other replicas would not agree with what follows a failed read.
+			if m.unread == nil {
+				m.verdicts.Append(v)
+			}
+		},
+	}
+}
+
+// detectorHistory serves the detector, whose caller holds the lock.
+type detectorHistory struct{ m *Machine }
+
+func (h detectorHistory) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, error) {
+	c, err := h.m.history.Locate(process, pos).Read()
+	h.m.unread = cmp.Or(h.m.unread, err)
+	return c.Memo, c.Frames, err
+}

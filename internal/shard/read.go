@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"errors"
+	"io"
+
+	"github.com/skewmon/skewmon/internal/detect"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/shard/entry"
+	"github.com/skewmon/skewmon/internal/shard/history"
+	"github.com/skewmon/skewmon/internal/shard/verdictlog"
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+// Verdicts returns the shard's verdict log, for reading.
+func (m *Machine) Verdicts() *verdictlog.Log { return &m.verdicts }
+
+// Handle returns the short name by which an entry may refer to a stream, or 0.
+func (m *Machine) Handle(s event.Stream) entry.Handle { return m.streams.Handle(s) }
+
+// inspect calls look between two entries, if there is a detector.
+func (m *Machine) inspect(look func(*detect.Detector)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.detector != nil {
+		look(m.detector)
+	}
+}
+
+// Process describes a process, if it has saved anything here.
+func (m *Machine) Process(name string) (info track.Info, ok bool) {
+	m.inspect(func(d *detect.Detector) { info, ok = d.Process(name) })
+	return info, ok
+}
+
+// Processes lists those that have saved anything here, oldest first.
+func (m *Machine) Processes() []string { return m.streams.Processes() }
+
+// Position returns where an event is among its process's, if it was saved.
+func (m *Machine) Position(s event.Stream, seq uint64) (pos uint64, ok bool) {
+	m.inspect(func(d *detect.Detector) { pos, ok = d.Position(s, seq) })
+	return pos, ok
+}
+
+// Wanted lists the unsaved relay events that predicates wait for.
+func (m *Machine) Wanted() (stamps []event.Stamp) {
+	m.inspect(func(d *detect.Detector) { stamps = d.Wanted() })
+	return stamps
+}
+
+// Report describes the predicates and clocks, in lists no longer than limit.
+func (m *Machine) Report(limit int) (report detect.Report) {
+	m.inspect(func(d *detect.Detector) { report = d.Report(limit) })
+	return report
+}
+
+// Extent returns the positions of a process's oldest kept event, and of the
+// event that it will save next.
+func (m *Machine) Extent(process string) (first, end uint64) {
+	m.inspect(func(d *detect.Detector) {
+		if info, ok := d.Process(process); ok {
+			first, end = m.history.Extent(info.ID)
+		}
+	})
+	return first, end
+}
+
+// Chunk reads the chunk that holds a position. It fails with io.EOF if that is
+// not saved yet, and otherwise perhaps with history.ErrExpired or ErrClosed.
+func (m *Machine) Chunk(process string, pos uint64) (history.Chunk, error) {
+	lookup, err := m.locate(process, pos)
+	if err != nil {
+		return history.Chunk{}, err
+	}
+	c, err := lookup.Read()
+	if err == nil || errors.Is(err, io.EOF) {
+		return c, err
+	}
+	// The chunk may have expired, or been moved, during the read.
+	if lookup, err = m.locate(process, pos); err != nil {
+		return history.Chunk{}, err
+	}
+	return lookup.Read()
+}
+
+func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.history == nil {
+		return history.Lookup{}, history.ErrClosed
+	}
+	if m.detector != nil {
+		if info, ok := m.detector.Process(process); ok {
+			return m.history.Locate(info.ID, pos), nil
+		}
+	}
+	return history.Lookup{}, io.EOF
+}
+
+// Events passes a process's events to yield, from a position up to the last one
+// saved before the call. An event is valid during the call, which may block.
+func (m *Machine) Events(process string, pos uint64, yield func(*event.Event) error) error {
+	if _, err := m.locate(process, pos); errors.Is(err, history.ErrClosed) {
+		return err
+	}
+	for _, end := m.Extent(process); pos < end; {
+		c, err := m.Chunk(process, pos)
+		if err == nil {
+			err = c.Events(pos, end, yield)
+		}
+		if err != nil {
+			return err
+		}
+		pos = c.End
+	}
+	return nil
+}
