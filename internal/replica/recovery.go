@@ -253,9 +253,7 @@ func (c *Core) tryToJoin() {
 
 func (c *Core) join(floor position, reports []*report) {
 	for _, r := range reports {
-		if r.term > c.state.term {
-			c.state.term, c.state.vote = r.term, 0
-		}
+		c.state.raiseTerm(r.term)
 	}
 	if c.state.term > 0 && c.state.vote == 0 {
 		c.state.vote = c.cfg.ID // which rules out any other vote in this term

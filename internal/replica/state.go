@@ -76,7 +76,13 @@ type durableState struct {
 	lost position
 }
 
-func (s durableState) encode() []byte {
+func (s *durableState) raiseTerm(term uint64) {
+	if term > s.term {
+		s.term, s.vote = term, 0
+	}
+}
+
+func (s *durableState) encode() []byte {
 	return s.members.append(s.lost.append(pack.AppendUints(nil, stateVersion, s.term, s.vote, s.commit)))
 }
 
@@ -111,7 +117,7 @@ func (c *Core) savedEnd() position {
 func (c *Core) readLogEnd() {
 	first, _ := c.log.Bounds()
 	c.end = c.savedEnd()
-	c.state.term = max(c.state.term, c.end.term)
+	c.state.raiseTerm(c.end.term)
 	c.state.commit = min(max(c.state.commit, first-1), c.end.index)
 	c.commit = c.state.commit
 }
