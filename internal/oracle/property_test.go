@@ -1,0 +1,197 @@
+package oracle_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/oracle"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 60, "executions to try for each property and world")
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+)
+
+// world is a family of executions.
+type world struct {
+	name string
+	oracle.Features
+}
+
+var goodWorlds = []world{
+	{"declared", oracle.Features{}},
+	{"silent", oracle.Features{Silent: true, Bounds: oracle.Offsets}},
+	{"offsets", oracle.Features{Bounds: oracle.Offsets}},
+	{"measured", oracle.Features{Bounds: oracle.Measured}},
+	{"mixed", oracle.Features{Bounds: oracle.Mixed}},
+	{"textbook", oracle.Features{Bounds: oracle.Offsets, NoRefute: true}},
+	{"hub", oracle.Features{Hub: true, Processes: 14, Actions: 300, Bounds: oracle.Measured}},
+	{"unsteady", oracle.Features{Unsteady: true}},
+	{"unsteady-offsets", oracle.Features{Unsteady: true, Bounds: oracle.Offsets}},
+	{"unsteady-measured", oracle.Features{Unsteady: true, Bounds: oracle.Measured}},
+	{"restarts", oracle.Features{Restarts: true}},
+	{"errors", oracle.Features{Errors: true, Wide: true}},
+	{"lost-relay", oracle.Features{Lost: true}},
+	{"lost-tails", oracle.Features{Lost: true, Restarts: true, Bounds: oracle.Offsets}},
+	{"wide", oracle.Features{Wide: true}},
+	{"wide-measured", oracle.Features{Wide: true, Bounds: oracle.Measured}},
+	{"everything", oracle.Features{Wide: true, Bounds: oracle.Mixed, Unsteady: true, Restarts: true, Errors: true, Lost: true}},
+	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets, Restarts: false}},
+	{"long-wide", oracle.Features{Actions: 2500, Processes: 4, Wide: true}},
+}
+
+var badWorlds = []world{
+	{"bad-offsets", oracle.Features{BadClock: true, Bounds: oracle.Offsets, Wide: true}},
+	{"bad-measured", oracle.Features{BadClock: true, Bounds: oracle.Measured, Wide: true}},
+	{"bad-declared", oracle.Features{BadClock: true}},
+	{"bad-restarts", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Lost: true}},
+	{"coarse-offsets", oracle.Features{Coarse: true, Bounds: oracle.Offsets, Wide: true}},
+	{"coarse-measured", oracle.Features{Coarse: true, Bounds: oracle.Measured, Wide: true}},
+}
+
+// property returns what is wrong, and the verdicts that show it.
+type property func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict)
+
+// forAll tries the property on many seeds, and shrinks the first that fails.
+func forAll(t *testing.T, worlds []world, holds property) {
+	t.Helper()
+	for _, w := range worlds {
+		t.Run(w.name, func(t *testing.T) {
+			t.Parallel()
+			count := *seeds
+			if w.Actions > 1000 {
+				count = count/30 + 1
+			}
+			for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+				script, d := draw(seed, w.Features)
+				if findings, _ := holds(script.Run(), d); len(findings) > 0 {
+					t.Fatalf("replay with: go test ./internal/oracle -run '%s$' -seed %d -seeds 1\n%s",
+						t.Name(), seed, explain(script, d, holds, findings[0].Kind))
+				}
+			}
+		})
+	}
+}
+
+func draw(seed uint64, f oracle.Features) (oracle.Script, delivery) {
+	rng := rand.New(rand.NewPCG(seed, 4))
+	if f.Processes == 0 {
+		f.Processes, f.Actions = 2+rng.IntN(5), 30+rng.IntN(120)
+	}
+	return oracle.Generate(seed, f), delivery{
+		seed:  seed,
+		batch: []int{1, 3, 40}[rng.IntN(3)],
+		burst: []int{0, 1, 10, 1000}[rng.IntN(4)],
+		tick:  []time.Duration{0, 100 * time.Microsecond}[rng.IntN(2)],
+	}
+}
+
+func explain(script oracle.Script, d delivery, holds property, kind string) string {
+	sameKind := func(f oracle.Finding) bool { return f.Kind == kind }
+	deadline := time.Now().Add(20 * time.Second)
+	x := script.Shrink(func(s oracle.Script) bool {
+		if time.Now().After(deadline) {
+			return false
+		}
+		findings, _ := holds(s.Run(), d)
+		return slices.ContainsFunc(findings, sameKind)
+	}).Run()
+	findings, verdicts := holds(x, d)
+	finding := findings[slices.IndexFunc(findings, sameKind)]
+	var b strings.Builder
+	fmt.Fprintf(&b, "%v\ndelivery %+v\n%s", finding, d, x)
+	rule, processes, _ := strings.Cut(finding.Predicate, " ")
+	for _, v := range verdicts {
+		if strings.HasPrefix(v.Rule, rule) && strings.Contains(strings.Join(v.Processes, ","), processes) {
+			fmt.Fprintln(&b, "=>", oracle.Describe(v))
+		}
+	}
+	return b.String()
+}
+
+func failed(err error) []oracle.Finding {
+	return []oracle.Finding{{Kind: "detector failed", Detail: err.Error()}}
+}
+
+func agrees(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	verdicts, err := d.detect(x)
+	if err != nil {
+		return failed(err), verdicts
+	}
+	return x.Audit(verdicts, d.late()), verdicts
+}
+
+func TestDetectorAgreesWithOracle(t *testing.T) { forAll(t, goodWorlds, agrees) }
+
+func TestBadClocksAreSafeAndUncertain(t *testing.T) { forAll(t, badWorlds, agrees) }
+
+// When the wait for a relay runs out, the violation must still come, under RULE/via/C.
+func TestLateRelaysLoseNothing(t *testing.T) {
+	worlds := []world{{"declared", oracle.Features{}}, {"offsets", oracle.Features{Bounds: oracle.Offsets}}, {"wide", oracle.Features{Wide: true}}}
+	forAll(t, worlds, func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		d.tick, d.burst = time.Second, 20
+		return agrees(x, d)
+	})
+}
+
+// pairViolations lists the violations of pair rules with their certainty.
+// A wider rule may choose its witnesses.
+func pairViolations(verdicts []verdict.Verdict) []string {
+	var list []string
+	for _, v := range verdicts {
+		if v.Status == verdict.Violated && v.Rule != "busy" {
+			list = append(list, fmt.Sprintf("%s [%s] proven=%t", v.Rule, oracle.Cited(v), v.Proven))
+		}
+	}
+	slices.Sort(list)
+	return list
+}
+
+func TestBatchingAndArrivalOrderChangeNoViolation(t *testing.T) {
+	forAll(t, slices.Concat(goodWorlds, badWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		plain, err := delivery{batch: 1}.detect(x)
+		if err != nil {
+			return failed(err), nil
+		}
+		verdicts, err := d.detect(x)
+		if err != nil {
+			return failed(err), nil
+		}
+		if want, got := pairViolations(plain), pairViolations(verdicts); !slices.Equal(want, got) {
+			return []oracle.Finding{{Kind: "delivery matters", Detail: fmt.Sprintf("one by one in true order %q, otherwise %q", want, got)}}, verdicts
+		}
+		return nil, nil
+	})
+}
+
+func TestRestoreChangesNoVerdict(t *testing.T) {
+	forAll(t, slices.Concat(goodWorlds, badWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		d.tick = []time.Duration{0, 50 * time.Millisecond, time.Second}[d.seed%3]
+		want, err := d.detect(x)
+		if err != nil {
+			return failed(err), nil
+		}
+		d.restore = min(0.2, 30/float64(len(x.Events)))
+		got, err := d.detect(x)
+		if err != nil {
+			return failed(err), nil
+		}
+		for i := range max(len(want), len(got)) {
+			if i >= min(len(want), len(got)) || !reflect.DeepEqual(want[i], got[i]) {
+				detail := fmt.Sprintf("verdict %d differs; without restores there are %d", i, len(want))
+				if i < len(want) {
+					detail += ", and it is " + oracle.Describe(want[i])
+				}
+				return []oracle.Finding{{Kind: "restore matters", Detail: detail}}, got
+			}
+		}
+		return nil, nil
+	})
+}
