@@ -1,0 +1,113 @@
+package detect_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+const everyone = "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: [a, b], when: p.ch == 7}\n"
+
+// forBoth runs a scenario, in which the two clash on channel 7 only, under a pair
+// rule and under a wide one.
+func forBoth(t *testing.T, scenario func(*rig)) {
+	for name, source := range map[string]string{"pair": clash, "wide": everyone} {
+		t.Run(name, func(t *testing.T) { scenario(newRig(t, source)) })
+	}
+}
+
+func TestFrozenClocksAreCaughtBeforeAnyVerdictOnThatTime(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		good := measured(-50, 50)
+		r.send("a", 0, ch(1), good)
+		r.send("b", 0, ch(7), good)
+		r.send("a", 100, good)
+		r.send("b", 150, ch(2), good)
+		r.send("b", 2500, good)
+		// a wakes two seconds later, and reads as if no time had passed.
+		r.send("a", 110, ch(7), measured(-2_000_000, 50))
+		r.send("a", 140, ch(1), measured(-2_000_050, -1_999_950))
+		r.send("a", 2300, measured(-50, 50), func(ev *event.Event) { ev.Step = 2000 * ms })
+		r.send("a", 2500, good)
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-2300", "clash clear 2300-2500")
+	})
+}
+
+func TestSlowNetworkIsNotSkew(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		slow, good := measured(-50_000, 50), measured(-50, 50)
+		r.send("a", 0, ch(1), slow)
+		r.send("b", 0, ch(7), good)
+		r.send("a", 100, ch(7), slow)
+		r.send("a", 400, ch(1), slow)
+		r.send("a", 500, slow)
+		r.send("b", 500, good)
+		r.finish()
+		r.expect("clash clear 0-100", "clash proven 100 a/2 b/1", "clash clear 400-500")
+		if r.verdicts[1].Measured {
+			r.Fatal("such coarse bounds cannot confirm epsilon")
+		}
+	})
+}
+
+func TestUnboundedClockThatLeapsAndReturnsDoesNotDragTime(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(2))
+		r.send("a", 100)
+		r.send("a", 8*3_600_000, ch(3))
+		r.send("a", 200)
+		r.send("a", 300, ch(7))
+		r.send("b", 310, ch(7))
+		r.beat(400, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-200", "clash clear 200-310", "clash proven 310 a/5 b/2")
+	})
+}
+
+func TestViolationThatOutlastsASkewWindowIsReportedAtItsEnd(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		good := measured(-50, 50)
+		r.send("a", 0, ch(1), good)
+		r.send("b", 0, ch(7), good)
+		r.send("a", 100, good)
+		r.send("a", 170, ch(7), measured(19_950, 20_050))
+		r.send("a", 200, good)
+		r.send("a", 300, good)
+		r.send("b", 300, good)
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-200", "clash proven 200 a/3 b/1")
+		if start := r.verdicts[len(r.verdicts)-1].Intervals[0].Start; start != t0+200*ms {
+			r.Fatalf("the interval is cited from %d, not from its first good reading", start)
+		}
+	})
+}
+
+func TestMessageThatArrivesBeforeItWasSent(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(2))
+		r.send("b", 90)
+		r.send("b", 100, heard(r.send("a", 165)))
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-90", "clash uncertain skew 90-165", "clash clear 165-300")
+	})
+}
+
+func TestMissingFieldIsUncertainWithTheMessage(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(2))
+		r.send("a", 100, func(ev *event.Event) { ev.HasState = true })
+		r.send("a", 200, ch(1))
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain error 100-200", "clash clear 200-300")
+		if message := r.verdicts[1].Message; !strings.Contains(message, "ch") {
+			r.Fatalf("the message %q does not name the field", message)
+		}
+	})
+}

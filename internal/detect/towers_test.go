@@ -1,0 +1,229 @@
+package detect_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/topology"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// field is a made-up network of towers, whose frames are computed in advance.
+type field struct {
+	graph    topology.Graph
+	channels int
+	// talk is the share of changes that a neighbour hears of.
+	talk      float64
+	unbounded bool
+	// rate gives a tower's changes a second; the default is 2,000.
+	rate func(tower int) float64
+	// wide adds an `all` rule with this condition.
+	wide string
+}
+
+const flushEvery = 8 * ms
+
+func (f field) rules() string {
+	var edges []string
+	for _, e := range f.graph.Edges() {
+		edges = append(edges, "["+e[0]+", "+e[1]+"]")
+	}
+	source := strings.Replace(clash, "[a, b]", strings.Join(edges, ", "), 1)
+	if f.wide != "" {
+		source += fmt.Sprintf("  - {name: every, over: all, processes: [%s], when: %s}\n", strings.Join(f.graph.Names, ", "), f.wide)
+	}
+	return source
+}
+
+type tower struct {
+	event.Event
+	encoder event.Encoder
+	offset  int64
+	inbox   []letter
+	knows   map[int]int
+}
+
+type letter struct {
+	due           int64
+	from, channel int
+	stamp         event.Stamp
+}
+
+type moment struct {
+	at    int64
+	tower int
+	flush bool
+}
+
+func (f field) moments(random *rand.Rand, length int64) (moments []moment) {
+	for i := range f.graph.Names {
+		rate := 2000.0
+		if f.rate != nil {
+			rate = f.rate(i)
+		}
+		for at := int64(0); at < length; at += 1 + int64(random.ExpFloat64()*1e9/rate) {
+			moments = append(moments, moment{at, i, false})
+		}
+		for at := 1 + random.Int64N(flushEvery); at < length+flushEvery; at += flushEvery {
+			moments = append(moments, moment{at, i, true})
+		}
+	}
+	slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(a.at, b.at) })
+	return moments
+}
+
+// frames returns the frames of each millisecond, and the number of intervals.
+func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	towers, states := make([]tower, len(f.graph.Names)), make([]func(*event.Event), f.channels)
+	for i := range towers {
+		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: uint64(i + 1)}
+		towers[i].offset, towers[i].knows = random.Int64N(4*ms)-2*ms, map[int]int{}
+	}
+	for i := range states {
+		states[i] = ch(int64(i))
+	}
+	batches = make([][]event.Frame, (length+flushEvery)/ms+1)
+	for _, m := range f.moments(random, length) {
+		t := &towers[m.tower]
+		t.advance(m.at)
+		if t.HasState = !m.flush; m.flush {
+			t.encoder.Add(&t.Event)
+			frame := t.encoder.Cut(nil)
+			for i := 0; i < 3 && !f.unbounded; i++ {
+				bounds := event.Range{Lo: t.offset - 20_000 - random.Int64N(40_000), Hi: t.offset + 20_000 + random.Int64N(40_000)}
+				frame.Measured.N, frame.Measured.Bounds[i] = i+1, event.Bound{Ref: uint64(i + 1), Range: bounds}
+			}
+			batches[m.at/ms] = append(batches[m.at/ms], frame)
+			continue
+		}
+		channel := t.choose(random, f.channels)
+		states[channel](&t.Event)
+		t.encoder.Add(&t.Event)
+		intervals++
+		for _, n := range f.graph.Neighbours[m.tower] {
+			if random.Float64() < f.talk {
+				due := m.at + int64(random.ExpFloat64()*200_000)
+				towers[n].inbox = append(towers[n].inbox, letter{due, m.tower, channel, event.Stamp{Stream: t.Stream, Seq: t.Seq, HLC: t.HLC}})
+			}
+		}
+	}
+	return batches, intervals
+}
+
+// advance starts the tower's next event, with the stamps that are due by then.
+func (t *tower) advance(at int64) {
+	t.Seq, t.Time, t.Received = t.Seq+1, t0+at+t.offset, t.Received[:0]
+	newest := t.HLC
+	t.inbox = slices.DeleteFunc(t.inbox, func(l letter) bool {
+		if l.due >= at {
+			return false
+		}
+		if newest.Less(l.stamp.HLC) {
+			newest = l.stamp.HLC
+		}
+		t.knows[l.from] = l.channel
+		t.Received = slices.DeleteFunc(t.Received, func(s event.Stamp) bool { return s.Stream == l.stamp.Stream })
+		t.Received = append(t.Received, l.stamp)
+		return true
+	})
+	if t.HLC = (event.HLC{L: (t.Time/event.HLCGrain + 1) * event.HLCGrain}); !newest.Less(t.HLC) {
+		t.HLC = event.HLC{L: newest.L, C: newest.C + 1}
+	}
+}
+
+func (t *tower) choose(random *rand.Rand, channels int) int {
+	channel := random.IntN(channels)
+	for _, taken := range t.knows {
+		if taken == channel {
+			return random.IntN(channels)
+		}
+	}
+	return channel
+}
+
+func (r *rig) play(batches [][]event.Frame) {
+	for i, batch := range batches {
+		for _, f := range batch {
+			r.offer(f)
+		}
+		if r.settle(); i%50 == 49 {
+			r.Tick(50 * time.Millisecond)
+		}
+	}
+	r.finish()
+}
+
+func TestStormFoldsOnlyAboveItsRateAndHidesNothing(t *testing.T) {
+	f := field{graph: topology.Hexagonal(49), channels: 1}
+	batches, _ := f.frames(600 * ms)
+	folding, plain := newRig(t, f.rules()), newRig(t, f.rules()+"fold: false\n")
+	folding.play(batches)
+	plain.play(batches)
+	single, folds := 0, map[uint32][]*verdict.Verdict{}
+	for _, v := range folding.verdicts {
+		switch {
+		case v.Folded && (v.To-v.From > 100*ms || single < 100_000):
+			t.Fatalf("after %d violations, a fold of %d ns", single, v.To-v.From)
+		case v.Folded:
+			folds[v.ID] = append(folds[v.ID], v)
+		case v.Status == verdict.Violated:
+			single++
+		}
+	}
+	unfolded := 0
+	for _, v := range plain.verdicts {
+		i := slices.IndexFunc(folds[v.ID], func(fold *verdict.Verdict) bool { return fold.From <= v.From && v.From < fold.To })
+		switch {
+		case v.Folded:
+			t.Fatal("folded under fold: false")
+		case v.Status != verdict.Violated:
+		case i < 0:
+			unfolded++
+		case v.Proven && !folds[v.ID][i].Proven:
+			t.Fatalf("a fold hides the proven violation %+v", v)
+		}
+	}
+	if len(folds) == 0 || unfolded > single || unfolded < single-len(folds) {
+		t.Fatalf("%d violations lie outside the folds of %d predicates, and %d were published", unfolded, len(folds), single)
+	}
+}
+
+func BenchmarkTowers(b *testing.B) {
+	grid, hubs := topology.Hexagonal(600), topology.Hexagonal(600).WithHubs(4, 300, 1)
+	zipf := func(tower int) float64 {
+		return min(50_000, 60_000*float64(len(hubs.Neighbours[tower]))/300/float64(1+tower%3))
+	}
+	for _, c := range []struct {
+		name string
+		field
+	}{
+		{"tidewell", field{graph: grid, channels: 64, talk: 1}},
+		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1}},
+		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, rate: zipf}},
+		{"unbounded", field{graph: grid, channels: 64, talk: 1, unbounded: true}},
+		{"wide", field{graph: grid, channels: 64, talk: 1, wide: "p.ch < 32"}},
+		{"storm", field{graph: grid, channels: 1, talk: 1}},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			batches, intervals := c.frames(1500 * ms)
+			source, violations := c.rules(), 0
+			for b.Loop() {
+				b.StopTimer()
+				r := newRig(b, source)
+				r.config.Emit = func(v *verdict.Verdict) { violations += int(v.Status & verdict.Violated) }
+				r.restore()
+				b.StartTimer()
+				r.play(batches)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*intervals), "ns/interval")
+			b.ReportMetric(float64(violations)/float64(b.N)/1.5, "violations/s")
+		})
+	}
+}

@@ -1,0 +1,148 @@
+package detect_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+// handover has a let go of channel 7 and b take it, after hearing from c. It
+// returns c's events, which are not saved.
+func handover(r *rig, at int64, ordered bool) (unsaved []*event.Event) {
+	r.send("a", at+10, ch(7))
+	release := r.send("a", at+20, ch(1))
+	if ordered {
+		unsaved = append(unsaved, r.draft("c", at+21, heard(release)))
+	} else {
+		unsaved = append(unsaved, r.draft("c", at+21))
+	}
+	r.send("b", at+22, ch(7), heard(unsaved[0]))
+	r.send("b", at+40, ch(2))
+	r.beat(at+100, "a", "b")
+	return unsaved
+}
+
+func started(t *testing.T, source string) *rig {
+	r := newRig(t, source)
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(2))
+	return r
+}
+
+func TestRelayWaitsDoNotAddUpAndLateViolationsGoVia(t *testing.T) {
+	r := started(t, clash)
+	unsaved := append(handover(r, 0, false), handover(r, 100, true)...)
+	r.pass(4900 * time.Millisecond)
+	r.expect("clash clear 0-22")
+	if wanted := r.Wanted(); len(wanted) != 1 || wanted[0].Process != "c" || !r.Awaited("c") {
+		t.Fatalf("wanted %v", wanted)
+	}
+	r.pass(500 * time.Millisecond)
+	doubted := []string{
+		"clash clear 0-22", "clash uncertain relay 22-22 a/2 b/2",
+		"clash clear 22-122", "clash uncertain relay 122-122 a/5 b/5", "clash clear 122-200",
+	}
+	r.expect(doubted...)
+	for _, ev := range unsaved {
+		r.save(ev)
+	}
+	r.expect(append(doubted, "clash/via/c possible 22 a/2 b/2")...)
+}
+
+func TestRelaySavedInTimeIsNeverUncertain(t *testing.T) {
+	r := started(t, clash)
+	unsaved := handover(r, 0, false)
+	r.pass(4 * time.Second)
+	r.save(unsaved[0])
+	r.finish()
+	r.expect("clash clear 0-22", "clash possible 22 a/2 b/2", "clash clear 22-100")
+}
+
+func TestSilenceIsNeverClearAndEndsInAGap(t *testing.T) {
+	r := started(t, clash+"max_silence: 10s\n")
+	r.beat(100, "a", "b")
+	r.pass(8 * time.Second)
+	r.beat(8000, "b")
+	r.expect("clash clear 0-100")
+	if waits := r.Report(10).Waits; len(waits) == 0 || waits[0].Process != "a" {
+		t.Fatalf("waits: %+v", waits)
+	}
+	r.pass(4 * time.Second)
+	r.expect("clash clear 0-100", "clash uncertain gap 100-8000")
+	if result := r.offer(frameOf(r.draft("a", 200))); result.Status != track.Sealed {
+		t.Fatalf("a late event was %v", result.Status)
+	}
+	// The new incarnation begins inside time that is already published.
+	r.send("a", 7000, restarted, ch(2))
+	r.beat(9000, "a", "b")
+	r.finish()
+	r.expect("clash clear 0-100", "clash uncertain gap 100-8000", "clash proven 8000 a/1 b/1")
+}
+
+func TestOpenViolationIsReportedOnceAsSoonAsItIsProven(t *testing.T) {
+	r := started(t, clash)
+	r.send("b", 10, ch(1))
+	r.beat(14, "a", "b")
+	if len(r.verdicts) > 0 {
+		t.Fatalf("too early:\n%s", r.transcript())
+	}
+	r.beat(16, "a", "b")
+	r.expect("clash clear 0-10", "clash proven 10 a/1 b/2")
+	if v := r.verdicts[1]; !v.Intervals[0].Open || v.Measured {
+		t.Fatalf("want an open interval and a declared basis: %+v", v)
+	}
+	r.beat(3000, "a", "b")
+	r.send("a", 3100, ch(5))
+	r.beat(3200, "a", "b")
+	r.finish()
+	r.expect("clash clear 0-10", "clash proven 10 a/1 b/2", "clash clear 3100-3200")
+}
+
+func TestRefusedFramesChangeNothing(t *testing.T) {
+	r := started(t, clash)
+	good := frameOf(r.draft("a", 10, ch(2)))
+	torn, skipped, repeated := good, good, good
+	torn.Count, skipped.Seq, repeated.Seq = 2, 3, 1
+	for want, f := range map[track.Status]event.Frame{track.Malformed: torn, track.Skipped: skipped, track.Duplicate: repeated} {
+		if result := r.offer(f); result.Status != want || result.NextSeq != 2 {
+			t.Fatalf("want %v with next seq 2, got %+v", want, result)
+		}
+	}
+	r.offer(good)
+	r.beat(50, "a", "b")
+	r.expect("clash clear 0-10", "clash proven 10 a/2 b/1")
+}
+
+func TestExpiryKeepsWhatPredicatesNeed(t *testing.T) {
+	r := started(t, clash)
+	for at := int64(10); at <= 2000; at += 10 {
+		r.beat(at, "a", "b")
+	}
+	for process, pos := range r.Needs() {
+		if pos < 190 {
+			t.Fatalf("process %d still needs position %d", process, pos)
+		}
+		r.Expire(process, pos)
+	}
+	r.send("b", 2010, ch(1))
+	r.beat(2100, "a", "b")
+	r.expect("clash clear 0-2010", "clash proven 2010 a/1 b/202")
+}
+
+func TestJoinedStreamInheritsItsOpenInterval(t *testing.T) {
+	home, copied := newRig(t, clash), newRig(t, clash)
+	home.send("a", 0, ch(4))
+	copied.send("b", 0, ch(4))
+	joined := false
+	for at := int64(10); at <= 400; at += 10 {
+		f := frameOf(home.draft("a", at))
+		memo := home.offer(f).Memo
+		if joined = joined || memo != nil; joined {
+			copied.history.Record(f, copied.Join(&f, memo))
+		}
+		copied.beat(at, "b")
+	}
+	copied.expect("clash proven 320 a/1 b/1")
+}
