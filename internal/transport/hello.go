@@ -102,7 +102,7 @@ func (p *Port) answerHello(conn net.Conn) (*inbox, error) {
 func (p *Port) judge(conn net.Conn, h hello) string {
 	secure, isTLS := conn.(*rewoundTLS)
 	switch cluster := p.cfg.Cluster(); {
-	case isTLS && !p.cfg.IsPeer(secure.ConnectionState()):
+	case isTLS && !p.cfg.IsPeer(new(secure.ConnectionState())):
 		return "the caller has no certificate of this cluster's nodes"
 	case h.Version != version:
 		return fmt.Sprintf("this node speaks peer protocol %d, not %d", version, h.Version)

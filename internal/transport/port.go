@@ -35,9 +35,9 @@ type Config struct {
 	Self string
 	// Cluster returns the cluster's identity, or 0 while it is unknown.
 	Cluster func() uint64
-	// ServerTLS, PeerTLS and IsPeer are all set, or all nil for plain TCP.
+	// ServerTLS and PeerTLS are both nil for plain TCP, which has no use for IsPeer.
 	ServerTLS, PeerTLS *tls.Config
-	IsPeer             func(tls.ConnectionState) bool
+	IsPeer             func(*tls.ConnectionState) bool
 	// Via maps a peer's address to another to dial in its place.
 	Via map[string]string
 	// Wrap, if set, adapts each TCP connection before anything is read from it.

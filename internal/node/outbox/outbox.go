@@ -141,8 +141,8 @@ func (o *Outbox) advance(now time.Duration) { o.progress, o.retry = now, firstRe
 
 // Step closes the open batch and proposes whatever is due. Call it soon after a
 // batch opens, the leader changes or Applied asks, and every few tens of
-// milliseconds besides.
-func (o *Outbox) Step(log Log, now time.Duration) {
+// milliseconds besides. It reports whether it proposed anything.
+func (o *Outbox) Step(log Log, now time.Duration) (proposed bool) {
 	o.close()
 	leader, term := log.Leader()
 	if leader != 0 {
@@ -166,10 +166,11 @@ func (o *Outbox) Step(log Log, now time.Duration) {
 			if errors.Is(err, replica.ErrDisk) {
 				o.refuseUnproposed(DiskFull)
 			}
-			return
+			break
 		}
-		b.proposed = true
+		b.proposed, proposed = true, true
 	}
+	return proposed
 }
 
 func (o *Outbox) rewind() {

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/node"
+	"github.com/skewmon/skewmon/internal/placement"
+)
+
+func init() { register("cluster", "List, add, drain or replace a cluster's nodes.", &clusterCommand{}) }
+
+// movePoll is how often a change is asked whether it has finished.
+const movePoll = 200 * time.Millisecond
+
+type clusterCommand struct {
+	List    clusterList    `cmd:"" help:"Show the nodes and the shards that each holds."`
+	Add     clusterAdd     `cmd:"" help:"Add a running node, and move a share of the replicas to it."`
+	Drain   clusterDrain   `cmd:"" help:"Move every replica off a node, and remove it."`
+	Replace clusterReplace `cmd:"" help:"Move a node's replicas to a new node, and remove the old one, which may be dead."`
+}
+
+type rosterFlags struct {
+	clusterFlags
+	JSON bool `help:"Print JSON."`
+}
+
+type clusterList struct{ rosterFlags }
+
+func (c *clusterList) Run(ctx context.Context) error { return c.change(ctx, node.Change{}) }
+
+type clusterAdd struct {
+	rosterFlags
+	Node string `arg:"" help:"The new node's address."`
+}
+
+func (c *clusterAdd) Run(ctx context.Context) error { return c.change(ctx, node.Change{Add: c.Node}) }
+
+type clusterDrain struct {
+	rosterFlags
+	Node string `arg:"" help:"The address of the node to remove."`
+}
+
+func (c *clusterDrain) Run(ctx context.Context) error {
+	return c.change(ctx, node.Change{Drain: c.Node})
+}
+
+type clusterReplace struct {
+	rosterFlags
+	Old string `arg:"" help:"The address of the node to remove."`
+	New string `arg:"" help:"The new node's address."`
+}
+
+func (c *clusterReplace) Run(ctx context.Context) error {
+	return c.change(ctx, node.Change{Add: c.New, Drain: c.Old})
+}
+
+// change asks for a change, if any, waits until its shards have moved, and prints
+// the roster. The cluster goes on with a change if the command is interrupted.
+func (f *rosterFlags) change(ctx context.Context, change node.Change) error {
+	cluster, err := f.connect()
+	if err != nil {
+		return err
+	}
+	var (
+		roster   placement.Roster
+		changing = change != node.Change{}
+	)
+	if body, _ := json.Marshal(change); changing {
+		err = cluster.Call(ctx, http.MethodPost, node.ClusterPath, body, &roster)
+	} else {
+		err = cluster.Call(ctx, http.MethodGet, node.ClusterPath, nil, &roster)
+	}
+	for told := 0; err == nil && changing && roster.Moving() > 0; {
+		if moving := roster.Moving(); moving != told {
+			told = moving
+			fmt.Fprintf(os.Stderr, "Moving %s...\n", counted(moving, "shard"))
+		}
+		time.Sleep(movePoll)
+		var next placement.Roster
+		err = cluster.Call(ctx, http.MethodGet, node.ClusterPath, nil, &next)
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code.Temporary() {
+			next, err = roster, nil
+		}
+		roster = next
+	}
+	if err != nil {
+		return f.advise(err)
+	}
+	if f.JSON {
+		return printJSON(roster)
+	}
+	return printRoster(&roster)
+}
+
+func printRoster(roster *placement.Roster) error {
+	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(out, "NODE\tSHARDS\t")
+	for _, member := range roster.Members {
+		var held, leaving []int
+		for shard, seats := range roster.Shards {
+			if slices.Contains(seats.Holders, member.ID) {
+				held = append(held, shard)
+			} else if slices.Contains(seats.Leaving, member.ID) {
+				leaving = append(leaving, shard)
+			}
+		}
+		note := ""
+		if len(leaving) > 0 {
+			note = fmt.Sprint("handing over ", leaving)
+		}
+		fmt.Fprintf(out, "%s\t%v\t%s\n", printable(member.Address), held, note)
+	}
+	return out.Flush()
+}

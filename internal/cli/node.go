@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // Served only on --pprof's address.
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/skewmon/skewmon/internal/alert"
+	"github.com/skewmon/skewmon/internal/node"
+	"github.com/skewmon/skewmon/internal/refclock"
+	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/secure"
+)
+
+func init() { register("node", "Run one node of a cluster.", &nodeCommand{}) }
+
+// gcPercent trades some memory for fewer collections, unless GOGC is set.
+const gcPercent = 200
+
+type nodeCommand struct {
+	Listen      string        `default:"127.0.0.1:7411" placeholder:"HOST:PORT" help:"Where to serve peers, the SDK and HTTP."`
+	Advertise   string        `placeholder:"HOST:PORT" help:"The address at which others reach this node, if that is not --listen."`
+	Peers       []string      `placeholder:"HOST:PORT" help:"The cluster's nodes, this one included. Without it the node runs alone, with one copy of the data."`
+	Data        string        `required:"" placeholder:"DIR" help:"This node's folder."`
+	Rules       string        `placeholder:"FILE" help:"The rules that seed a new cluster."`
+	Shards      int           `placeholder:"N" help:"How many shards a new cluster has. By default this follows from the nodes, their cores and the rules."`
+	Retain      time.Duration `default:"24h" help:"How long history is kept; 0 for no limit."`
+	Disk        string        `default:"10GiB" help:"How much disk this node's history may take; 0 for no limit."`
+	TrustDisk   bool          `help:"Take part without hearing from the other replicas. Saved events are lost if this disk is old."`
+	Credentials string        `env:"SKEWMON_CREDENTIALS" placeholder:"DIR" help:"The node folder from 'skewmon secure'."`
+	Insecure    bool          `help:"Listen beyond loopback without credentials."`
+	Verbose     bool          `help:"Log details."`
+	Alerts      alert.Config  `embed:"" group:"Alerts"`
+
+	DialVia map[string]string `hidden:"" help:"PEER=PROXY: dial the proxy in place of the peer."`
+	Clock   string            `hidden:"" help:"Faults of the node's clock, such as offset=8h."`
+	Pprof   string            `hidden:"" help:"A loopback address for Go's profiler."`
+}
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	config, err := c.config()
+	if err != nil {
+		return err
+	}
+	return c.serve(ctx, config)
+}
+
+func (c *nodeCommand) config() (config node.Config, err error) {
+	level := slog.LevelInfo
+	if c.Verbose {
+		level = slog.LevelDebug
+	}
+	config = node.Config{
+		Address: cmp.Or(c.Advertise, c.Listen), Peers: c.Peers, Dir: c.Data, Shards: c.Shards, Retain: c.Retain, TrustDisk: c.TrustDisk,
+		AnyHost: !secure.IsLoopback(c.Listen), Alerts: c.Alerts, DialVia: c.DialVia,
+		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
+	}
+	if len(c.Peers) == 0 {
+		config.Peers = []string{config.Address}
+	}
+	if config.Disk, err = humanize.ParseBytes(c.Disk); err != nil {
+		return config, fmt.Errorf("--disk is %q; give a size such as 500MB or 20GiB", c.Disk)
+	}
+	if config.Clock, err = refclock.ParseSource(c.Clock); err != nil {
+		return config, fmt.Errorf("--clock: %w", err)
+	}
+	if config.Credentials, err = secure.LoadNode(c.Credentials); err != nil {
+		return config, err
+	}
+	if c.Rules != "" {
+		if config.Rules, err = rules.Load(c.Rules); err != nil {
+			return config, err
+		}
+	}
+	return config, cmp.Or(secure.CheckListen(c.Listen, config.Credentials, c.Insecure), config.Check())
+}
+
+func (c *nodeCommand) serve(ctx context.Context, config node.Config) error {
+	unlock, err := node.LockFolder(c.Data)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if err := c.serveProfiler(); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	config.Log.Info("listening", "address", listener.Addr(), "data", c.Data)
+	return node.Run(ctx, listener, config)
+}
+
+func (c *nodeCommand) serveProfiler() error {
+	if c.Pprof == "" {
+		return nil
+	}
+	if !secure.IsLoopback(c.Pprof) {
+		return fmt.Errorf("--pprof must be a loopback address, not %s", c.Pprof)
+	}
+	listener, err := net.Listen("tcp", c.Pprof)
+	if err == nil {
+		go func() { _ = http.Serve(listener, nil) }() // It ends with the program.
+	}
+	return err
+}

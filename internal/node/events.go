@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/shard/history"
+)
+
+// maxSenders bounds the senders whose readings one export keeps at hand.
+const maxSenders = 512
+
+var chunkCall = shardCall[chunkQuery, chunkReply]{"chunk", suspectFor}
+
+// chunkQuery asks for the chunk that holds an event: the one with Seq, if that is
+// set, and otherwise the one at Pos.
+type chunkQuery struct {
+	api.EventQuery
+	Pos uint64
+}
+
+// chunkReply has the event's position, and the end of the process's history.
+// Its chunk is empty if the event is not saved.
+type chunkReply struct {
+	Chunk    history.Chunk
+	Pos, End uint64
+}
+
+func (h *held) chunk(_ context.Context, q chunkQuery) (reply chunkReply, err error) {
+	oldest, end := h.Machine.Extent(q.Process)
+	reply.Pos, reply.End = q.Pos, end
+	if q.Seq != 0 || q.Incarnation != 0 {
+		var saved bool
+		if reply.Pos, saved = h.Machine.Position(event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)); !saved {
+			return chunkReply{}, nil
+		}
+	}
+	if q.Retained {
+		reply.Pos = max(reply.Pos, oldest)
+	}
+	switch reply.Chunk, err = h.Machine.Chunk(q.Process, reply.Pos); {
+	case errors.Is(err, history.ErrExpired):
+		err = api.Errorf(api.CodeExpired, "the first %d events of process %q have expired", oldest, q.Process)
+	case errors.Is(err, io.EOF) && q.Pos == 0:
+		err = nil
+	}
+	return reply, err
+}
+
+// Events implements api.Backend.
+func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*event.Event) error) error {
+	v, err := n.routable(ctx)
+	if err != nil {
+		return err
+	}
+	stamps := stampFiller{n: n, view: v, senders: map[event.Stream]*readings{}}
+	for q, end := (chunkQuery{EventQuery: query}), uint64(math.MaxUint64); q.Pos < end; {
+		reply, err := chunkCall.insist(ctx, n, v.layout.Home(q.Process), q)
+		if err != nil || len(reply.Chunk.Frames) == 0 {
+			return err
+		}
+		end = min(end, reply.End)
+		err = reply.Chunk.Events(reply.Pos, end, func(ev *event.Event) error {
+			if err := stamps.fill(ctx, ev.Received); err != nil {
+				return err
+			}
+			return yield(ev)
+		})
+		if err != nil {
+			return err
+		}
+		q = chunkQuery{api.EventQuery{Process: q.Process}, reply.Chunk.End}
+	}
+	return nil
+}
+
+// stampFiller gives compact stamps the readings of the events that they name.
+type stampFiller struct {
+	n       *Node
+	view    *view
+	senders map[event.Stream]*readings
+}
+
+// readings are those of consecutive events of one sender.
+type readings struct {
+	seq  uint64
+	list []event.Reading
+	// unsaved is the lowest seq that was found not to be saved, or 0.
+	unsaved uint64
+}
+
+func (f *stampFiller) fill(ctx context.Context, stamps []event.Stamp) error {
+	for i := range stamps {
+		s := &stamps[i]
+		if s.Full {
+			continue
+		}
+		r := f.senders[s.Stream]
+		if r == nil || s.Seq-r.seq >= uint64(len(r.list)) && (r.unsaved == 0 || s.Seq < r.unsaved) {
+			var err error
+			if r, err = f.read(ctx, s); err != nil {
+				return err
+			}
+		}
+		if at := s.Seq - r.seq; at < uint64(len(r.list)) {
+			s.Full, s.Time, s.HLC = true, r.list[at].Time, r.list[at].HLC
+		}
+	}
+	return nil
+}
+
+// read fetches the readings around the event that a stamp names.
+func (f *stampFiller) read(ctx context.Context, s *event.Stamp) (*readings, error) {
+	q := chunkQuery{EventQuery: api.EventQuery{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq}}
+	reply, err := chunkCall.insist(ctx, f.n, f.view.layout.Home(s.Process), q)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
+		return &readings{}, nil
+	}
+	r := &readings{unsaved: s.Seq}
+	if chunk := reply.Chunk; len(chunk.Frames) > 0 {
+		r = &readings{seq: chunk.Frames[0].Seq}
+		err = chunk.Events(chunk.Pos, chunk.End, func(ev *event.Event) error {
+			r.list = append(r.list, event.Reading{Time: ev.Time, HLC: ev.HLC})
+			return nil
+		})
+	}
+	if len(f.senders) >= maxSenders {
+		clear(f.senders)
+	}
+	f.senders[s.Stream] = r
+	return r, err
+}

@@ -1,0 +1,300 @@
+// Package ferry copies saved frames from a process's home shard into the logs of
+// other shards that need them: for predicates that span shards, and for relays.
+// Each shard thus stays a pure function of its own log.
+//
+// The importing leader pulls. It says how far it has each process, reads the rest
+// from the home shard's history, and is then sent frames as they are applied
+// there. All of that lives in memory: after any failure a new session starts
+// from what the importer's log holds. A process that has once been copied to a
+// shard goes on being copied, so that its history there has no holes.
+package ferry
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/placement"
+	"github.com/skewmon/skewmon/internal/shard"
+	"github.com/skewmon/skewmon/internal/shard/entry"
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+const (
+	// PollWait is the longest that a request waits for a frame.
+	PollWait = 100 * time.Millisecond
+	// historyBytes bounds what one reply reads from history.
+	historyBytes = 512 << 10
+	// tapBytes bounds the frames that wait for a request. Beyond it the session ends.
+	tapBytes = 4 << 20
+	// tapIdle ends a session whose importer has gone.
+	tapIdle = 5 * time.Second
+	// relayLookback is how many events before the wanted one a relay is first
+	// copied from, since walks go backwards.
+	relayLookback = 1 << 15
+)
+
+// ErrNoSession asks the importer to start again.
+var ErrNoSession = errors.New("the copying session has ended")
+
+// Request asks a home shard for frames.
+type Request struct {
+	// For is the importing shard. Session is drawn at random, and Round counts
+	// its requests from 0.
+	For            int
+	Session, Round uint64
+	// Once asks only for history, with no session to follow.
+	Once bool
+	// Behind lists the processes to read from history. The first round adds
+	// those that the importer's predicates need and that it has never seen.
+	Behind map[string]Place
+}
+
+// Place is an event of the process: the last that the importer has, or, if
+// Wanted, one that it wants as a relay. The zero Place is before all events.
+type Place struct {
+	Incarnation, Seq uint64
+	Wanted           bool
+}
+
+// Reply holds entries to commit in order, before the next request.
+type Reply struct {
+	Entries [][]byte
+	// Behind lists the processes that have more history.
+	Behind []string
+}
+
+// Exporter is the home shard's side. It is safe for concurrent use.
+type Exporter struct {
+	shard int
+
+	mu   sync.Mutex
+	taps map[uint64]*tap
+}
+
+// tap gathers one session's frames as they are applied.
+type tap struct {
+	importer int
+	layout   *placement.Layout
+	// live says whether each process's new frames are gathered.
+	live    map[string]bool
+	next    entry.ID
+	builder entry.Builder
+	frames  int
+	asked   time.Time
+	wake    chan struct{}
+}
+
+// NewExporter returns the exporter of one replica of a shard.
+func NewExporter(shard int) *Exporter { return &Exporter{shard: shard, taps: map[uint64]*tap{}} }
+
+// Applied must see every entry of the shard.
+func (e *Exporter) Applied(o *shard.Outcome) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for session, t := range e.taps {
+		for i := range o.Results {
+			if f := &o.Frames[i].Frame; o.Results[i].Status == track.Saved && e.gathers(t, f.Process, o.Results[i].Pos) {
+				t.builder.Frame(f, 0, nil)
+				t.frames++
+			}
+		}
+		if t.builder.Len() > tapBytes || time.Since(t.asked) > tapIdle {
+			delete(e.taps, session)
+		}
+		if t.frames > 0 {
+			select {
+			case t.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// Reset ends every session, for when the replica may have skipped entries.
+func (e *Exporter) Reset() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	clear(e.taps)
+}
+
+// Queued is the bytes that wait for importers.
+func (e *Exporter) Queued() (bytes int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, t := range e.taps {
+		bytes += t.builder.Len()
+	}
+	return bytes
+}
+
+func (e *Exporter) gathers(t *tap, process string, pos uint64) bool {
+	live, known := t.live[process]
+	if !known {
+		live = pos == 0 && e.owes(t.layout, t.importer, process)
+		t.live[process] = live
+	}
+	return live
+}
+
+func (e *Exporter) owes(layout *placement.Layout, importer int, process string) bool {
+	return layout.Home(process) == e.shard && layout.Copies(importer, process)
+}
+
+// Serve answers a request from the machine's history and the frames it applies.
+func (e *Exporter) Serve(ctx context.Context, m *shard.Machine, layout *placement.Layout, q Request) (Reply, error) {
+	t, err := e.find(layout, q)
+	if err != nil {
+		return Reply{}, err
+	}
+	behind := map[string]Place{}
+	if q.Round == 0 {
+		for _, process := range m.Processes() {
+			if e.owes(layout, q.For, process) {
+				behind[process] = Place{}
+			}
+		}
+	}
+	for process, place := range q.Behind {
+		if !place.Wanted || !layout.Copies(q.For, process) {
+			behind[process] = place
+		} else {
+			behind[process] = Place{}
+		}
+	}
+	if len(behind) == 0 && q.Round > 0 && !q.Once {
+		select {
+		case <-t.wake:
+		case <-time.After(PollWait):
+		case <-ctx.Done():
+		}
+	}
+	return e.reply(m, t, q, behind)
+}
+
+// find returns the session's tap. One made for other rules is no longer good.
+func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	t := e.taps[q.Session]
+	if q.Round == 0 || q.Once {
+		t = &tap{importer: q.For, layout: layout, live: map[string]bool{}, wake: make(chan struct{}, 1)}
+		t.next = entry.ID{Origin: q.Session, Number: 2 * q.Round}
+		t.builder.Start(t.next)
+		if !q.Once {
+			e.taps[q.Session] = t
+		}
+	}
+	if t == nil || t.layout != layout || t.next.Number != 2*q.Round {
+		return nil, ErrNoSession
+	}
+	t.asked = time.Now()
+	return t, nil
+}
+
+// reply takes the tap's frames, and follows them with history. Each round has two
+// entry numbers, one for each.
+func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]Place) (reply Reply, err error) {
+	e.mu.Lock()
+	if t.frames > 0 {
+		reply.Entries = append(reply.Entries, t.builder.Bytes())
+	}
+	for process := range behind {
+		t.live[process] = false
+	}
+	t.next.Number += 2
+	t.builder.Start(t.next)
+	t.frames = 0
+	select {
+	case <-t.wake:
+	default:
+	}
+	e.mu.Unlock()
+
+	past := backlog{machine: m}
+	past.Start(entry.ID{Origin: q.Session, Number: 2*q.Round + 1})
+	for _, process := range slices.Sorted(maps.Keys(behind)) {
+		past.seek(process, behind[process])
+		if err = past.read(historyBytes); err == nil && past.Len() < historyBytes {
+			// Frames applied between the first read and going live would be missed.
+			e.mu.Lock()
+			t.live[process] = true
+			e.mu.Unlock()
+			err = past.read(tapBytes)
+		}
+		if err != nil {
+			return Reply{}, err
+		}
+		if past.Len() >= historyBytes {
+			reply.Behind = append(reply.Behind, process)
+		}
+	}
+	if past.frames > 0 {
+		reply.Entries = append(reply.Entries, past.Bytes())
+	}
+	return reply, nil
+}
+
+// backlog builds an entry out of history, one process after another.
+type backlog struct {
+	entry.Builder
+	machine *shard.Machine
+	frames  int
+	process string
+	pos     uint64
+	// jump says that the importer lacks the event before pos, so that it must
+	// join at the start of a chunk.
+	jump bool
+}
+
+func (b *backlog) seek(process string, from Place) {
+	oldest, end := b.machine.Extent(process)
+	pos, saved := b.machine.Position(event.Stream{Process: process, Incarnation: from.Incarnation}, from.Seq)
+	switch {
+	case from == Place{}:
+		pos = 0
+	case from.Wanted && saved:
+		pos -= min(pos, relayLookback)
+	case from.Wanted:
+		pos = end - min(end, relayLookback)
+	case saved:
+		pos++
+	default:
+		// The importer has more than this replica has applied so far.
+		pos = end
+	}
+	b.process, b.pos, b.jump = process, max(pos, oldest), from.Wanted || pos < oldest
+}
+
+// read adds frames until history ends or the entry has the given size.
+func (b *backlog) read(limit int) error {
+	for b.Len() < limit {
+		chunk, err := b.machine.Chunk(b.process, b.pos)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		var memo []byte
+		if b.jump || chunk.Pos > b.pos {
+			if b.pos, b.jump = chunk.Pos, false; chunk.Pos > 0 {
+				memo = chunk.Memo
+			}
+		}
+		for i, pos := 0, chunk.Pos; i < len(chunk.Frames); i++ {
+			if pos >= b.pos {
+				b.Frame(&chunk.Frames[i], 0, memo)
+				b.frames, memo = b.frames+1, nil
+			}
+			pos += uint64(chunk.Frames[i].Count)
+		}
+		b.pos = chunk.End
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/node/ferry"
+	"github.com/skewmon/skewmon/internal/node/host"
+	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/placement"
+	"github.com/skewmon/skewmon/internal/replica"
+	"github.com/skewmon/skewmon/internal/shard"
+	"github.com/skewmon/skewmon/internal/shard/entry"
+)
+
+const (
+	// tendEvery is how often a replica sees to its duties.
+	tendEvery = 20 * time.Millisecond
+	// handOverEvery is how often a leader offers the lead to the preferred node.
+	handOverEvery = 2 * time.Second
+	// dutyWait bounds one attempt at a duty.
+	dutyWait = 5 * time.Second
+)
+
+// held is a replica that runs on this node, with its duties to the cluster.
+type held struct {
+	*host.Group
+	n        *Node
+	shard    int
+	id       uint64
+	dir      string
+	log      *slog.Logger
+	exporter *ferry.Exporter
+	importer *ferry.Importer
+	// joining says that the replica began after its shard moved.
+	joining bool
+	stop    context.CancelFunc
+}
+
+// hold starts the node's replica of a shard.
+func (n *Node) hold(v *view, shard int) (h *held, err error) {
+	seats := v.roster.Shards[shard]
+	h = &held{
+		n: n, shard: shard, id: v.id, dir: path.Join(n.cfg.Dir, fmt.Sprintf("shard-%d", shard)),
+		log: n.cfg.Log.With("shard", shard), exporter: ferry.NewExporter(shard), joining: len(seats.Leaving) > 0,
+	}
+	var founders []uint64
+	if !seats.Moved {
+		founders = slices.Sorted(slices.Values(seats.Holders))
+	}
+	h.Group, err = host.Start(host.Config{
+		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied,
+		Replica: replica.Config{
+			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk, Logger: h.log,
+			Transport: raftSender{n, pack.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk),
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.importer = &ferry.Importer{
+		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies,
+		Layout: func() *placement.Layout { return n.view.Load().layout },
+	}
+	ctx, stop := context.WithCancel(n.life)
+	h.stop = stop
+	n.tasks.Go(func() { h.tend(ctx) })
+	if len(v.roster.Shards) > 1 {
+		n.tasks.Go(func() { h.whileLeading(ctx, h.importer.Run) })
+		n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
+	}
+	if shard == controlShard {
+		n.tasks.Go(func() { h.whileLeading(ctx, n.finishMoves) })
+	}
+	return h, nil
+}
+
+func (h *held) close() error {
+	h.stop()
+	return h.Close()
+}
+
+// limits shares the node's disk budget among its replicas. A tenth is left for
+// checkpoints, and because the log frees only whole segments.
+func (n *Node) limits() entry.Tick {
+	v := n.view.Load()
+	return entry.Tick{Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, v.roster.Held(v.id)))}
+}
+
+// segmentBytes keeps the log's segments small beside a replica's budget.
+func segmentBytes(budget uint64) int64 {
+	if budget == 0 {
+		return 0
+	}
+	return int64(min(max(budget/32, 64<<10), 64<<20))
+}
+
+// whileLeading runs a task for each spell in which the replica leads.
+func (h *held) whileLeading(ctx context.Context, task func(context.Context)) {
+	for pause(ctx, tendEvery) {
+		if !h.Leads() || !h.Serving() || h.n.view.Load().layout == nil {
+			continue
+		}
+		spell, end := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() { task(spell) })
+		for h.Leads() && pause(ctx, tendEvery) {
+		}
+		end()
+		running.Wait()
+	}
+}
+
+// offerLead keeps leaders spread over the nodes.
+func (h *held) offerLead(ctx context.Context) {
+	for pause(ctx, handOverEvery) {
+		v := h.n.view.Load()
+		preferred := v.roster.Shards[h.shard].Holders[0]
+		if p := v.peers[preferred]; p != nil && p.link.State().Up {
+			h.Replica.TransferLeader(preferred)
+		}
+	}
+}
+
+// tend passes the rules and the roster between the shard's log and the node.
+func (h *held) tend(ctx context.Context) {
+	for rosterSeen := uint64(0); pause(ctx, tendEvery); {
+		if !h.Replica.Status().Ready {
+			h.exporter.Reset()
+			continue
+		}
+		if _, version := h.Machine.Get(rosterKey); version != rosterSeen || h.Machine.Rules().Version > h.n.view.Load().rules.Version {
+			rosterSeen = version
+			h.report()
+		}
+		if next := h.nextRules(); next.Version > h.Machine.Rules().Version {
+			if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil && ctx.Err() == nil {
+				h.log.Warn("the rules are not yet saved", "version", next.Version, "error", err)
+			}
+		}
+	}
+}
+
+// report tells the node the rules and the roster that the shard holds.
+func (h *held) report() {
+	inForce := h.Machine.Rules()
+	fresh := news{Rules: inForce.Rules, parsed: inForce.Set}
+	if stored, version := h.Machine.Get(rosterKey); version > 0 {
+		var err error
+		if fresh.Roster, err = placement.ParseRoster(stored); err != nil {
+			h.log.Error("cannot read the roster", "error", err)
+		}
+	}
+	h.n.learn(fresh)
+}
+
+// nextRules returns the rules that this replica should see into its shard's log:
+// the cluster's if it leads, or the node's file if it founded the cluster.
+func (h *held) nextRules() entry.Rules {
+	v, cfg := h.n.view.Load(), &h.n.cfg
+	switch {
+	case v.layout != nil && h.Leads():
+		return v.rules.Rules
+	case v.layout == nil && h.shard == controlShard && cfg.Rules != nil && v.id == v.roster.Members[0].ID:
+		return entry.Rules{Version: 1, Source: cfg.Rules.Marshal(), Placement: placement.NewPlan(cfg.Rules, len(v.roster.Shards)).Marshal()}
+	default:
+		return entry.Rules{}
+	}
+}
+
+// commitControl commits rules or a roster, and reports whether they took effect
+// or lost to another change.
+func (h *held) commitControl(ctx context.Context, add func(*entry.Builder)) (won bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, dutyWait)
+	defer cancel()
+	if err = h.Commit(ctx, h.Build(add), func(o *shard.Outcome) { won = !o.Stale }); err == nil {
+		h.report()
+	}
+	return won, err
+}

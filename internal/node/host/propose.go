@@ -1,0 +1,183 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/node/outbox"
+	"github.com/skewmon/skewmon/internal/replica"
+	"github.com/skewmon/skewmon/internal/shard"
+	"github.com/skewmon/skewmon/internal/shard/entry"
+)
+
+const (
+	// BatchEvery is the least time between a node's entries of frames. An entry
+	// costs every replica a write and some messages, whatever its size.
+	BatchEvery = 2 * time.Millisecond
+	// stepEvery is the longest that the outbox goes without a step.
+	stepEvery = 25 * time.Millisecond
+	// tickEvery is how often the leader advances log time.
+	tickEvery = 50 * time.Millisecond
+	// longestTick stops a leader that was frozen from ending waits at a stroke.
+	longestTick = 4 * tickEvery
+	// commitCheck is how often Commit looks for a new leader, and commitRetry
+	// how long it first waits for an entry that may be lost.
+	commitCheck = 5 * time.Millisecond
+	commitRetry = 200 * time.Millisecond
+	// pressureEvery is how often the processes to admit first are chosen, and
+	// maxAwaited how many they may be.
+	pressureEvery = 100 * time.Millisecond
+	maxAwaited    = 64
+)
+
+// propose keeps the log supplied with frames and ticks.
+func (g *Group) propose(ctx context.Context) {
+	steps := time.NewTicker(stepEvery)
+	defer steps.Stop()
+	for {
+		select {
+		case <-g.wake:
+		case <-steps.C:
+		case <-ctx.Done():
+			return
+		}
+		now := g.now()
+		g.mu.Lock()
+		batched := g.outbox.Step(g.Replica, now)
+		g.mu.Unlock()
+		g.tick(now)
+		g.noteReadiness()
+		if batched {
+			time.Sleep(now + BatchEvery - g.now())
+		}
+	}
+}
+
+func (g *Group) noteReadiness() {
+	ready := g.Replica.Status().Ready && (g.Serving() || g.Machine.Rules().Set != nil)
+	if ready {
+		g.serving.Store(true)
+	}
+	g.ready.Store(ready)
+}
+
+// ticker is the state of a leader's ticks. Ticks are never proposed again, so
+// log time may fall behind real time, but cannot run ahead of it.
+type ticker struct {
+	origin  uint64
+	builder entry.Builder
+	last    time.Duration
+	// backlog says that the detector has work left, which only entries drive.
+	// The next tick then follows as soon as the last is no longer pending.
+	backlog, pending atomic.Bool
+}
+
+// applied reports whether a tick is due.
+func (t *ticker) applied(o *shard.Outcome) bool {
+	if o.ID.Origin == t.origin {
+		t.pending.Store(false)
+	}
+	t.backlog.Store(o.Backlog)
+	return o.Backlog && !t.pending.Load()
+}
+
+func (g *Group) tick(now time.Duration) {
+	t := &g.ticker
+	if !g.Leads() {
+		t.last = now
+		t.pending.Store(true)
+		return
+	}
+	// Half a step of slack keeps ticks from slipping to the step after.
+	if now-t.last < tickEvery-stepEvery/2 && (!t.backlog.Load() || t.pending.Load()) {
+		return
+	}
+	tick := g.cfg.Limits()
+	tick.Elapsed = min(now-t.last, longestTick)
+	t.builder.Start(entry.ID{Origin: t.origin})
+	t.builder.Tick(tick)
+	t.pending.Store(true)
+	if g.Replica.Propose(t.builder.Bytes()) == nil {
+		t.last = now
+	}
+}
+
+// Build returns an entry for Commit, with the items that add gives it.
+func (g *Group) Build(add func(*entry.Builder)) []byte {
+	var b entry.Builder
+	b.Start(entry.ID{Origin: g.commitOrigin, Number: g.commitCount.Add(1)})
+	add(&b)
+	return b.Bytes()
+}
+
+// Commit proposes an entry until this replica applies it, and shows applied the
+// first outcome. The entry must have an ID of its own, and be safe to repeat.
+// applied must be quick, and must not call the Group.
+func (g *Group) Commit(ctx context.Context, data []byte, applied func(*shard.Outcome)) error {
+	var d entry.Decoder
+	if err := d.Open(data); err != nil {
+		return err
+	}
+	done := make(chan struct{})
+	g.mu.Lock()
+	g.commits[d.ID] = func(o *shard.Outcome) { applied(o); close(done) }
+	g.mu.Unlock()
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.commits, d.ID)
+	}()
+	checks := time.NewTicker(commitCheck)
+	defer checks.Stop()
+	for retry, retryAt, sentIn := commitRetry, time.Duration(0), uint64(0); ; {
+		if _, term := g.Replica.Leader(); term != sentIn || g.now() > retryAt {
+			switch err := g.Replica.Propose(data); {
+			case err == nil:
+				retry, retryAt, sentIn = 2*retry, g.now()+retry, term
+			case !errors.Is(err, replica.ErrNoLeader) && !errors.Is(err, replica.ErrOverloaded):
+				return err
+			}
+		}
+		select {
+		case <-done:
+			return nil
+		case <-checks.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// watchPressure picks, while the outbox is filling, the processes that have been
+// waited for longest. Refusing those would hold back everything else.
+func (g *Group) watchPressure(ctx context.Context) {
+	for checks := time.Tick(pressureEvery); ; {
+		select {
+		case <-checks:
+		case <-ctx.Done():
+			return
+		}
+		var awaited map[string]bool
+		if queued, _ := g.Queue(); queued > outbox.Limit/2 {
+			awaited = map[string]bool{}
+			for _, wait := range g.Machine.Report(maxAwaited).Waits {
+				awaited[wait.Process] = true
+			}
+		}
+		g.awaited.Store(&awaited)
+	}
+}
+
+// Drain returns once the detector has no work left.
+func (g *Group) Drain(ctx context.Context) error {
+	for g.Machine.Backlog() {
+		select {
+		case <-time.After(time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

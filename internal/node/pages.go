@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/shard/verdictlog"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+const (
+	// pageBytes is the size at which a page is full.
+	pageBytes = 128 << 10
+	// pageWait is the longest that a request waits for, or looks for, a verdict.
+	pageWait = 200 * time.Millisecond
+	// pageEvery is the least time between the pages of a reader that keeps up.
+	pageEvery = 4 * time.Millisecond
+)
+
+var pageCall = shardCall[pageQuery, page]{"page", pageWait + quickWait}
+
+// pageQuery asks for a shard's verdicts on behalf of a node that does not hold it.
+type pageQuery struct {
+	After  int64
+	Filter portableFilter
+	// First asks for an answer at once, from a replica that is up to date.
+	First bool
+}
+
+// page holds the accepted verdicts up to After. Last is the newest decided.
+type page struct {
+	Batch       []byte
+	After, Last int64
+	err         error
+}
+
+// portableFilter is an api.Filter that survives encoding.
+type portableFilter struct {
+	api.Filter
+	// Kinds has an answer for each status, possible and then proven.
+	Kinds [verdict.Uncertain + 1][2]bool
+}
+
+func portable(filter api.Filter) portableFilter {
+	p := portableFilter{Filter: filter}
+	for status := range p.Kinds {
+		p.Kinds[status] = [2]bool{filter.Kind(verdict.Status(status), false), filter.Kind(verdict.Status(status), true)}
+	}
+	return p
+}
+
+func (p portableFilter) Kind(status verdict.Status, proven bool) bool {
+	if proven {
+		return p.Kinds[status][1]
+	}
+	return p.Kinds[status][0]
+}
+
+func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
+	if !h.Ready() {
+		return page{}, errNotServing
+	}
+	ctx, cancel := context.WithTimeout(ctx, pageWait)
+	defer cancel()
+	if q.First {
+		if err := h.Replica.Barrier(ctx); err != nil {
+			return page{}, err
+		}
+	}
+	var batch verdictlog.Batch
+	log, wake, found := h.Machine.Verdicts(), make(chan struct{}, 1), q.First
+	reader := log.NewReader(uint64(resolve(log, q.After)), q.Filter, wake)
+	defer reader.Close()
+	for len(batch.Bytes()) < pageBytes {
+		more, err := reader.Read(func(v *verdict.Verdict) {
+			batch.Add(reader.After(), v)
+			found = true
+		})
+		if errors.Is(err, verdictlog.ErrExpired) {
+			err = errVerdictsExpired
+		}
+		if err != nil {
+			return page{}, err
+		}
+		if !more && found {
+			return page{Batch: batch.Bytes(), After: int64(reader.After()), Last: int64(reader.After())}, nil
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if !more {
+			select {
+			case <-wake:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return page{Batch: batch.Bytes(), After: int64(reader.After()), Last: resolve(log, atNewest)}, nil
+}
+
+// puller fetches one shard's pages, at most two ahead of its reader.
+type puller struct {
+	pages chan page
+	stop  context.CancelFunc
+	// behind is the reader's: it says that decided verdicts are still to come.
+	behind bool
+}
+
+func (n *Node) pull(shard int, after int64, filter api.Filter, wake chan<- struct{}) *puller {
+	ctx, stop := context.WithCancel(n.life)
+	p := &puller{pages: make(chan page, 1), stop: stop, behind: true}
+	go func() {
+		for q := (pageQuery{after, portable(filter), true}); ; {
+			began := time.Now()
+			next, err := pageCall.insist(ctx, n, shard, q)
+			if next.err = err; err == nil {
+				q.After, q.First = next.After, false
+			}
+			select {
+			case p.pages <- next:
+			case <-ctx.Done():
+				return
+			}
+			select {
+			case wake <- struct{}{}:
+			default:
+			}
+			if next.After >= next.Last {
+				time.Sleep(pageEvery - time.Since(began))
+			}
+		}
+	}()
+	return p
+}
