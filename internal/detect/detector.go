@@ -56,10 +56,11 @@ type Detector struct {
 	relayWaits []*predicate
 	vias       map[viaKey]*via
 
-	work    int
-	verdict verdict.Verdict
-	cites   []cite
-	index   classIndex
+	work      int
+	verdict   verdict.Verdict
+	cites     []cite
+	intervals []verdict.Interval
+	index     classIndex
 }
 
 // watchers lists what depends on one process.
@@ -170,28 +171,36 @@ func (d *Detector) Tick(elapsed time.Duration) {
 			d.patrolled = (d.patrolled + 1) % n
 			if p := d.predicates[d.patrolled]; p != nil {
 				p.publishIfStalled(d)
-				d.giveUp(p, d.maxSilence)
+				for t := range p.awaited {
+					d.giveUp(t, d.maxSilence)
+				}
 			}
 		}
 	})
 }
 
+// GiveUp seals a process and stops waiting for it, if it has saved nothing for
+// at least the given time.
+func (d *Detector) GiveUp(process string, silence time.Duration) {
+	if t := d.store.Lookup(process); t != nil {
+		_ = d.store.Guard(func() { d.giveUp(t, silence) })
+	}
+}
+
 // SealSilent gives up on the processes that predicates wait for, and that have
 // saved nothing for at least the given time.
 func (d *Detector) SealSilent(atLeast time.Duration) {
-	_ = d.store.Guard(func() {
-		for p := range d.live {
-			d.giveUp(p, atLeast)
+	for p := range d.live {
+		for t := range p.awaited {
+			d.GiveUp(t.Name, atLeast)
 		}
-	})
+	}
 }
 
-func (d *Detector) giveUp(p *predicate, silence time.Duration) {
-	for t := range p.awaited {
-		if !t.Silenced() && t.Silence() >= silence {
-			t.GiveUp()
-			d.wake(t)
-		}
+func (d *Detector) giveUp(t *track.Track, silence time.Duration) {
+	if !t.Silenced() && t.Silence() >= silence {
+		t.GiveUp()
+		d.wake(t)
 	}
 }
 
@@ -238,4 +247,36 @@ func (d *Detector) Position(stream event.Stream, seq uint64) (uint64, bool) {
 		return t.Position(stream.Incarnation, seq)
 	}
 	return 0, false
+}
+
+// Place describes one saved event.
+type Place struct {
+	event.Stream
+	// Opening is the seq that opened the interval in force after event Seq, or 0
+	// if the state is unknown.
+	Seq, Opening uint64
+	// Offset is the reported offset in force, if HasOffset.
+	Offset    event.Range
+	HasOffset bool
+}
+
+// Place finds a process's last event at or before a time, as verdicts give it, or
+// else its oldest. It changes no later verdict.
+func (d *Detector) Place(process string, time int64) (place Place, ok bool, err error) {
+	t := d.store.Lookup(process)
+	if t == nil {
+		return place, false, nil
+	}
+	err = d.store.Guard(func() {
+		e := t.At(max(t.Seek(0, time), t.Oldest()+1) - 1)
+		if ok = e.OK(); !ok {
+			return
+		}
+		place.Stream, _ = e.Name()
+		if place.Seq = e.Seq(); !e.Has(track.Unknown) {
+			_, place.Opening = e.Opening().Name()
+		}
+		place.Offset, place.HasOffset = e.Clock().Reported()
+	})
+	return place, ok, err
 }

@@ -127,26 +127,37 @@ func (d *Detector) testCausality(r *rule, cites []cite, f *finding) {
 // seekProof looks for messages where clocks do not show that an interval's end
 // follows another's start.
 func (d *Detector) seekProof(r *rule, cites []cite, f *finding) {
+	hopeless := false
 	for h := range cites {
 		c := &cites[h]
 		for g := range cites {
-			_, how := r.byClocks(c, cites[g].start)
+			start := cites[g].start
+			_, how := r.byClocks(c, start)
 			if h == g || how != unproven {
 				f.declared = f.declared || h != g && how == byDeclaration
 				continue
 			}
-			switch cause := d.happenedBefore(cites[g].start, c.end); {
+			// The closing event may yet bring tighter bounds that refute it.
+			refutable := !c.closed && r.refute && track.Compare(c.end, start) == track.Unsure
+			if hopeless && !refutable {
+				continue
+			}
+			switch cause := d.happenedBefore(start, c.end); {
 			case cause.Answer == track.Yes:
+			case refutable:
+				*f = finding{outcome: open, end: h, start: g}
+				return
 			case !c.closed:
 				f.raise(open, h, g, nil)
 			case cause.Answer == track.Pending:
 				f.raise(proofPending, h, g, &cause.Via)
 			default:
-				// Nothing that arrives later can prove it.
-				*f = finding{outcome: possible}
-				return
+				hopeless = true
 			}
 		}
+	}
+	if hopeless {
+		*f = finding{outcome: possible}
 	}
 }
 

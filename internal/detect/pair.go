@@ -44,6 +44,8 @@ func (p *pair) needs(n *needs) {
 	}
 }
 
+func (p *pair) backlog() uint64 { return max(p.track[0].After(p.next[0]), p.track[1].After(p.next[1])) }
+
 func (p *pair) moveTo(c *cursor, s int, next uint64) {
 	p.next[s] = next
 	c.prev[s], c.next[s] = p.track[s].At(next-1), p.track[s].Ready(next)
@@ -213,6 +215,11 @@ func (p *pair) sweep(c *cursor, s int) {
 	p.last = uint8(s)
 	if e.Has(track.Stepped) {
 		p.hold = math.MinInt64
+	}
+	if e.Has(track.Stepped) && p.begun && e.Label() < p.at-1 {
+		// The clock had leapt ahead, which looked like idleness. What was published
+		// meanwhile stands.
+		p.mute, p.redo = max(p.mute, p.at), afresh
 	}
 	if sent, early := earlyFrom(e, p.track[other], p.rule.epsilon); early {
 		if c.prev[other].OK() {

@@ -39,6 +39,8 @@ type body interface {
 	tracks() []*track.Track
 	// needs tells, for each process, from where its events are still needed.
 	needs(n *needs)
+	// backlog is about the most events of one process that it holds back.
+	backlog() uint64
 	visit(d *Detector, c *snap.Codec)
 }
 

@@ -67,3 +67,21 @@ func (n need) oldest(t *track.Track) uint64 {
 func (d *Detector) Expire(process uint32, before uint64) {
 	d.store.Saving()[process].Expire(before)
 }
+
+// Laggards lists the processes that are waited for by a predicate which holds
+// back more than backlog events of one of its processes.
+func (d *Detector) Laggards(backlog uint64) []string {
+	var laggards []string
+	listed := map[*track.Track]bool{}
+	for p := range d.live {
+		if p.body.backlog() <= backlog {
+			continue
+		}
+		for t := range p.awaited {
+			if !listed[t] && !t.Silenced() {
+				listed[t], laggards = true, append(laggards, t.Name)
+			}
+		}
+	}
+	return laggards
+}

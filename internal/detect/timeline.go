@@ -99,7 +99,7 @@ func (t *timeline) draft(d *Detector, c *condition, from int64) *verdict.Verdict
 	t.lastFrom = max(t.lastFrom, from)
 	d.verdict = verdict.Verdict{
 		Predicate: t.name, Status: c.status, Reason: c.reason, Proven: c.proven, Message: c.message,
-		From: t.lastFrom, Intervals: d.verdict.Intervals[:0],
+		From: t.lastFrom,
 	}
 	return &d.verdict
 }
@@ -111,7 +111,7 @@ func (t *timeline) cite(d *Detector, c *condition, measured bool, from int64, ci
 	if t.fold != nil && violated && from < t.fold.To {
 		if c.proven && !t.fold.Proven {
 			t.fold.Proven, t.fold.Measured = true, measured
-			t.fold.Intervals = detach(appendIntervals(t.fold.Intervals[:0], cites))
+			t.fold.Intervals = detach(d.intervalsOf(cites))
 		}
 		t.at = max(t.at, from+1)
 		t.from = t.at
@@ -119,7 +119,7 @@ func (t *timeline) cite(d *Detector, c *condition, measured bool, from int64, ci
 	}
 	t.publish(d)
 	v := t.draft(d, c, from)
-	v.Measured, v.Intervals = measured && violated, appendIntervals(v.Intervals, cites)
+	v.Measured, v.Intervals = measured && violated, d.intervalsOf(cites)
 	t.at = max(t.at, v.From+1)
 	t.from, t.stalled = t.at, false
 	switch {
@@ -127,7 +127,7 @@ func (t *timeline) cite(d *Detector, c *condition, measured bool, from int64, ci
 		v.To = v.From + 1
 	case t.rule.storms(v.From, &t.tally):
 		fold := *v
-		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(slices.Clone(v.Intervals))
+		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)
 		t.fold = &fold
 		return
 	}
@@ -137,7 +137,9 @@ func (t *timeline) cite(d *Detector, c *condition, measured bool, from int64, ci
 // saturated reports whether more violations could add nothing to the open fold.
 func (t *timeline) saturated() bool { return t.fold != nil && t.fold.Proven }
 
-func appendIntervals(intervals []verdict.Interval, cites []cite) []verdict.Interval {
+// intervalsOf describes cites in a buffer that the next call reuses.
+func (d *Detector) intervalsOf(cites []cite) []verdict.Interval {
+	d.intervals = d.intervals[:0]
 	for i := range cites {
 		c := &cites[i]
 		interval := verdict.Interval{Start: c.start.Point().Time, Open: !c.closed || c.cut, State: c.from.State()}
@@ -145,13 +147,14 @@ func appendIntervals(intervals []verdict.Interval, cites []cite) []verdict.Inter
 		if !interval.Open {
 			interval.End = c.peak
 		}
-		intervals = append(intervals, interval)
+		d.intervals = append(d.intervals, interval)
 	}
-	return intervals
+	return d.intervals
 }
 
-// detach makes intervals outlive the chunks that they were read from.
+// detach copies intervals, to outlive the chunks that they were read from.
 func detach(intervals []verdict.Interval) []verdict.Interval {
+	intervals = slices.Clone(intervals)
 	for i := range intervals {
 		intervals[i].State = intervals[i].State.Clone()
 	}

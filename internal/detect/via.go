@@ -61,6 +61,13 @@ func (v *via) needs(n *needs) {
 	}
 }
 
+func (v *via) backlog() (events uint64) {
+	for i := 0; len(v.queue) > 0 && i < len(v.of); i++ {
+		events = max(events, v.of[i].After(v.queue[0].from[i]))
+	}
+	return events
+}
+
 func (v *via) run(d *Detector) bool {
 	for ; len(v.queue) > 0; v.queue, v.proofDeadline = v.queue[1:], 0 {
 		if d.work >= quantum {
@@ -77,7 +84,7 @@ func (v *via) run(d *Detector) bool {
 		}
 		if c := f.condition(); c.status == verdict.Violated {
 			found := v.draft(d, &c, item.label)
-			found.Measured, found.Intervals = item.measured && !f.declared, appendIntervals(found.Intervals, cites)
+			found.Measured, found.Intervals = item.measured && !f.declared, d.intervalsOf(cites)
 			d.config.Emit(found)
 		}
 	}

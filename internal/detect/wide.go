@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
@@ -47,6 +48,17 @@ func (w *wide) needs(n *needs) {
 			n.label(m.track, m.first)
 		}
 	}
+}
+
+func (w *wide) backlog() (events uint64) {
+	for i := range w.members {
+		events = max(events, w.members[i].track.After(w.members[i].hint))
+	}
+	// A hint may be stale, so also require that someone is well ahead.
+	if w.begun && !slices.ContainsFunc(w.members, func(m member) bool { return m.label > w.moment+longestSpan }) {
+		return 0
+	}
+	return events
 }
 
 // horizons returns the label up to which every member's events are known, and

@@ -30,7 +30,8 @@ func (e At) Track() *Track { return e.Chunk.track }
 // Pos is the event's position in its process.
 func (e At) Pos() uint64 { return e.Chunk.base + uint64(e.Index) }
 
-func (e At) seq() uint64 { return e.Chunk.seq + uint64(e.Index) }
+// Seq is the event's number in its incarnation.
+func (e At) Seq() uint64 { return e.Chunk.seq + uint64(e.Index) }
 
 // Name returns the stream and seq that name the interval which e opens.
 func (e At) Name() (event.Stream, uint64) {
@@ -38,7 +39,7 @@ func (e At) Name() (event.Stream, uint64) {
 	if e.Index == 0 && e.Chunk.inherited != 0 {
 		return stream, e.Chunk.inherited
 	}
-	return stream, e.seq()
+	return stream, e.Seq()
 }
 
 // Opening returns the event that opened the interval in force after e, whose

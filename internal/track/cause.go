@@ -56,7 +56,7 @@ func (s *Store) HappenedBefore(e, f At) (Cause, int) {
 	w := &s.walk
 	*w = walk{serial: w.serial + 1, target: e, hlc: hlc, stack: w.stack[:0]}
 	t := f.Track()
-	if r, _ := t.locate(f.Chunk.incarnation, f.seq()); r != nil {
+	if r, _ := t.locate(f.Chunk.incarnation, f.Seq()); r != nil {
 		w.push(t, r, f.Pos())
 	} else {
 		w.lose(f.Track())
@@ -106,7 +106,7 @@ func (w *walk) scan(s stretch) {
 func (w *walk) follow(c *Chunk, l event.Link) {
 	t, incarnation := c.sender(l), c.peers[l.Peer].Incarnation
 	home := t == w.target.Track() && incarnation == w.target.Chunk.incarnation
-	if home && l.Seq < w.target.seq() {
+	if home && l.Seq < w.target.Seq() {
 		return
 	}
 	var r *run

@@ -188,6 +188,9 @@ func (t *Track) LatestBounds() (event.Range, bool) {
 	return clock.Spread, clock.Bounded()
 }
 
+// After is the number of saved events from a position on.
+func (t *Track) After(pos uint64) uint64 { return t.count - pos }
+
 // Oldest returns the position of the first event that has not expired.
 func (t *Track) Oldest() uint64 { return t.floor }
 
