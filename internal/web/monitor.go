@@ -17,7 +17,7 @@ const (
 	// readEvery paces the reading of verdicts, and readFor bounds one turn of it.
 	// What does not fit is skipped: the page must never slow a node down.
 	readEvery = 100 * time.Millisecond
-	readFor   = 50 * time.Millisecond
+	readFor   = 30 * time.Millisecond
 	// idleAfter is how long verdicts are followed after the last request.
 	idleAfter = 30 * time.Second
 	// viewLife is how long one view serves every open page.

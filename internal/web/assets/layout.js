@@ -2,6 +2,8 @@
 // hops. It uses pivot MDS (Brandes and Pich, 2006), whose cost is linear in the
 // size of the graph and whose result is the same on every load.
 
+import { unfold } from "./grid.js";
+
 const pivotCount = 40;
 const powerSteps = 60;
 /** Components up to this size are drawn as a circle. */
@@ -10,7 +12,8 @@ const circleSize = 8;
 /** @typedef {{members: number[], x: Float64Array, y: Float64Array}} Part */
 
 /**
- * Returns x and y for each node, in units of about one edge.
+ * Returns x and y for each node, in units of about one edge, and the two points
+ * of each edge's line, as four numbers.
  * @param {number} size The number of nodes.
  * @param {number[]} ends Two nodes for each edge.
  */
@@ -20,6 +23,26 @@ export function layOut(size, ends) {
     neighbours[ends[i]].push(ends[i + 1]);
     neighbours[ends[i + 1]].push(ends[i]);
   }
+  const grid = unfold(neighbours);
+  const { x, y } = grid ?? spread(neighbours);
+  const lines = new Float64Array(2 * ends.length);
+  for (let i = 0; i < ends.length; i += 2) {
+    const [a, b] = grid?.beyond.has(ends[i] * size + ends[i + 1]) ? [ends[i], ends[i + 1]] : [ends[i + 1], ends[i]];
+    const cut = grid !== undefined && Math.hypot(x[a] - x[b], y[a] - y[b]) > 1.5;
+    const away = Math.atan2(y[a] - y[b], x[a] - x[b]);
+    const [endX, endY] = cut ? (grid.beyond.get(a * size + b) ?? [x[a] + Math.cos(away), y[a] + Math.sin(away)]) : [x[b], y[b]];
+    const share = cut ? 0.5 : 1;
+    lines.set([x[a], y[a], x[a] + share * (endX - x[a]), y[a] + share * (endY - y[a])], 2 * i);
+  }
+  return { x, y, lines, wraps: grid !== undefined && grid.beyond.size > 0 };
+}
+
+/**
+ * Lays out each connected part by itself.
+ * @param {number[][]} neighbours
+ */
+function spread(neighbours) {
+  const size = neighbours.length;
   const seen = new Int32Array(size).fill(-1);
   const hops = new Int32Array(size);
   /** @type {Part[]} */

@@ -90,7 +90,7 @@ function show(view) {
   element("waiting").replaceChildren(...(status.waiting.length > 0 ? status.waiting.map(waitItem) : [html("li", "quiet", "Nobody. Every predicate is advancing.")]));
   showTiles(status.counts);
   if (view.network === map.network.version) map.setColours(view.edges);
-  const since = view.counted_since && view.counted_since > view.chart.start ? ` since ${view.counted_since.slice(11, 19)}` : "";
+  const since = view.counted_since && view.counted_since > view.chart.start ? ` · partial before ${view.counted_since.slice(11, 19)}` : "";
   element("chart-note").textContent = drawVerdicts(byId("chart", SVGSVGElement), view.chart) + since;
   element("skew-note").textContent = drawClocks(byId("skew", SVGSVGElement), view.clocks, view.epsilon_ns);
   rows = view.recent;
@@ -101,6 +101,7 @@ async function loadNetwork() {
   const network = /** @type {import("./network.js").Network} */ (await get("page/network"));
   map.setNetwork(network);
   element("network-note").textContent = (network.truncated ? `Only the first ${count(network.ends.length / 2)} edges are drawn. ` : "") +
+    (map.places.wraps ? "Lines at the rim wrap round. " : "") +
     "Thick lines hold now, and thin ones happened lately. Click one for its newest verdict; drag and scroll to move.";
 }
 

@@ -135,15 +135,15 @@ export class NetworkMap {
    * @param {number} pixelY
    */
   edgeAt(pixelX, pixelY) {
-    const { places: { x, y }, network: { ends }, view } = this;
+    const { places: { lines }, view } = this;
     const [px, py] = [(pixelX - view.x) / view.scale, (pixelY - view.y) / view.scale];
     let [best, nearest] = [-1, (pickPixels / view.scale) ** 2];
-    for (let i = 0; i < ends.length; i += 2) {
-      const a = ends[i], b = ends[i + 1];
-      const dx = x[b] - x[a], dy = y[b] - y[a];
-      const along = Math.min(Math.max(((px - x[a]) * dx + (py - y[a]) * dy) / (dx * dx + dy * dy || 1), 0), 1);
-      const distance = (x[a] + along * dx - px) ** 2 + (y[a] + along * dy - py) ** 2;
-      if (distance < nearest) [best, nearest] = [i / 2, distance];
+    for (let i = 0; i < lines.length; i += 4) {
+      const x = px - lines[i], y = py - lines[i + 1];
+      const dx = lines[i + 2] - lines[i], dy = lines[i + 3] - lines[i + 1];
+      const along = Math.min(Math.max((x * dx + y * dy) / (dx * dx + dy * dy || 1), 0), 1);
+      const distance = (along * dx - x) ** 2 + (along * dy - y) ** 2;
+      if (distance < nearest) [best, nearest] = [i / 4, distance];
     }
     return best;
   }
@@ -162,52 +162,45 @@ export class NetworkMap {
     canvas.width = canvas.clientWidth * devicePixelRatio;
     canvas.height = canvas.clientHeight * devicePixelRatio;
     pen.scale(devicePixelRatio, devicePixelRatio);
-    const x = this.places.x.map((value) => value * view.scale + view.x);
-    const y = this.places.y.map((value) => value * view.scale + view.y);
     const style = getComputedStyle(canvas);
-    this.drawEdges(pen, x, y, style);
-    this.drawNodes(pen, x, y, style);
+    this.drawEdges(pen, this.places.lines.map((value, i) => value * view.scale + (i % 2 === 0 ? view.x : view.y)), style);
+    this.drawNodes(pen, style);
   }
 
   /**
-   * Groups the edges in view by their byte, weakest first.
-   * @param {Float64Array} x
-   * @param {Float64Array} y
+   * Groups the lines in view by their edge's byte, weakest first.
+   * @param {Float64Array} lines In pixels.
    */
-  visibleEdges(x, y) {
-    const { ends } = this.network;
+  visibleLines(lines) {
     const { clientWidth, clientHeight } = this.canvas;
+    const within = (/** @type {number} */ i, /** @type {number} */ size) => Math.max(lines[i], lines[i + 2]) >= 0 && Math.min(lines[i], lines[i + 2]) <= size;
     const groups = Array.from({ length: 256 }, () => /** @type {number[]} */ ([]));
-    for (let i = 0; i < ends.length; i += 2) {
-      const a = ends[i], b = ends[i + 1];
-      const outside = Math.max(x[a], x[b]) < 0 || Math.min(x[a], x[b]) > clientWidth || Math.max(y[a], y[b]) < 0 || Math.min(y[a], y[b]) > clientHeight;
-      if (!outside) groups[this.colours[i / 2] ?? 0].push(i);
+    for (let i = 0; i < lines.length; i += 4) {
+      if (within(i, clientWidth) && within(i + 1, clientHeight)) groups[this.colours[i / 4] ?? 0].push(i);
     }
     return groups;
   }
 
   /**
    * @param {CanvasRenderingContext2D} pen
-   * @param {Float64Array} x
-   * @param {Float64Array} y
+   * @param {Float64Array} lines In pixels.
    * @param {CSSStyleDeclaration} style
    */
-  drawEdges(pen, x, y, style) {
-    const { ends } = this.network;
+  drawEdges(pen, lines, style) {
     const thin = Math.min(Math.max(this.view.scale / 30, 0.6), 2);
-    this.visibleEdges(x, y).forEach((group, colour) => {
+    this.visibleLines(lines).forEach((group, colour) => {
       if (group.length === 0) return;
       const kind = kinds[colour & kindMask];
       const strength = (colour >> heatShift) / maxHeat;
       pen.strokeStyle = style.getPropertyValue(`--${kind}`);
       pen.globalAlpha = colour === 0 || strength === 1 ? 1 : 0.22 + 0.6 * strength ** 2;
-      pen.lineWidth = thin * (strength === 1 ? 3 : 1 + strength / 2);
+      pen.lineWidth = strength === 1 ? Math.max(3 * thin, 3) : thin * (1 + strength / 2);
       pen.setLineDash(kind === "waiting" ? [2 * thin, 2 * thin] : []);
       for (let start = 0; start < group.length; start += pathEdges) {
         pen.beginPath();
         for (const i of group.slice(start, start + pathEdges)) {
-          pen.moveTo(x[ends[i]], y[ends[i]]);
-          pen.lineTo(x[ends[i + 1]], y[ends[i + 1]]);
+          pen.moveTo(lines[i], lines[i + 1]);
+          pen.lineTo(lines[i + 2], lines[i + 3]);
         }
         pen.stroke();
       }
@@ -217,11 +210,11 @@ export class NetworkMap {
 
   /**
    * @param {CanvasRenderingContext2D} pen
-   * @param {Float64Array} x
-   * @param {Float64Array} y
    * @param {CSSStyleDeclaration} style
    */
-  drawNodes(pen, x, y, style) {
+  drawNodes(pen, style) {
+    const x = this.places.x.map((value) => value * this.view.scale + this.view.x);
+    const y = this.places.y.map((value) => value * this.view.scale + this.view.y);
     const { clientWidth, clientHeight } = this.canvas;
     const radius = Math.min(this.view.scale / 11, 6);
     pen.font = `11px ${style.fontFamily}`;
