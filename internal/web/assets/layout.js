@@ -34,7 +34,10 @@ export function layOut(size, ends) {
     const share = cut ? 0.5 : 1;
     lines.set([x[a], y[a], x[a] + share * (endX - x[a]), y[a] + share * (endY - y[a])], 2 * i);
   }
-  return { x, y, lines, wraps: grid !== undefined && grid.beyond.size > 0 };
+  // Panels are wide, so a large drawing is stretched sideways to use the room.
+  const [[left, right], [top, bottom]] = [extent(x), extent(y)];
+  const stretch = size > 2 * circleSize ? Math.min(Math.max((1.9 * (bottom - top)) / (right - left), 1), 2) : 1;
+  return { x: x.map((value) => value * stretch), y, lines: lines.map((value, i) => (i % 2 === 0 ? value * stretch : value)), wraps: grid !== undefined && grid.beyond.size > 0 };
 }
 
 /**

@@ -193,7 +193,7 @@ export class NetworkMap {
       const kind = kinds[colour & kindMask];
       const strength = (colour >> heatShift) / maxHeat;
       pen.strokeStyle = style.getPropertyValue(`--${kind}`);
-      pen.globalAlpha = colour === 0 || strength === 1 ? 1 : 0.22 + 0.6 * strength ** 2;
+      pen.globalAlpha = colour === 0 || strength === 1 ? 1 : 0.3 + 0.55 * strength ** 2;
       pen.lineWidth = strength === 1 ? Math.max(3 * thin, 3) : thin * (1 + strength / 2);
       pen.setLineDash(kind === "waiting" ? [2 * thin, 2 * thin] : []);
       for (let start = 0; start < group.length; start += pathEdges) {
