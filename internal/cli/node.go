@@ -93,7 +93,7 @@ func (c *nodeCommand) serve(ctx context.Context, config node.Config) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	if err := c.serveProfiler(); err != nil {
+	if err := c.serveProfiler(config.Log); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", c.Listen)
@@ -104,7 +104,7 @@ func (c *nodeCommand) serve(ctx context.Context, config node.Config) error {
 	return node.Run(ctx, listener, config)
 }
 
-func (c *nodeCommand) serveProfiler() error {
+func (c *nodeCommand) serveProfiler(log *slog.Logger) error {
 	if c.Pprof == "" {
 		return nil
 	}
@@ -113,6 +113,7 @@ func (c *nodeCommand) serveProfiler() error {
 	}
 	listener, err := net.Listen("tcp", c.Pprof)
 	if err == nil {
+		log.Info("profiling", "address", listener.Addr())
 		go func() { _ = http.Serve(listener, nil) }() // It ends with the program.
 	}
 	return err
