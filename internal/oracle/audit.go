@@ -113,15 +113,20 @@ func (a *audit) checkReports(candidates []*candidate) map[string]bool {
 	for _, c := range candidates {
 		byKey[c.key()] = c
 	}
+	// A violation that outlasts a skew window is reported anew at the window's end.
+	sinceSkew := map[string]bool{}
 	for _, v := range a.verdicts {
+		if v.Reason == verdict.Skew {
+			clear(sinceSkew)
+		}
 		if v.Status != verdict.Violated {
 			continue
 		}
 		key := Cited(v)
-		if reported[key] {
+		if sinceSkew[key] {
 			a.failf("repeated", "%s", Describe(v))
 		}
-		reported[key] = true
+		reported[key], sinceSkew[key] = true, true
 		switch c := byKey[key]; {
 		case a.skewed:
 			a.checkSafe(v)

@@ -43,18 +43,21 @@ var goodWorlds = []world{
 	{"wide", oracle.Features{Wide: true}},
 	{"wide-measured", oracle.Features{Wide: true, Bounds: oracle.Measured}},
 	{"everything", oracle.Features{Wide: true, Bounds: oracle.Mixed, Unsteady: true, Restarts: true, Errors: true, Lost: true}},
-	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets, Restarts: false}},
+	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets}},
 	{"long-wide", oracle.Features{Actions: 2500, Processes: 4, Wide: true}},
 }
 
 var badWorlds = []world{
 	{"bad-offsets", oracle.Features{BadClock: true, Bounds: oracle.Offsets, Wide: true}},
 	{"bad-measured", oracle.Features{BadClock: true, Bounds: oracle.Measured, Wide: true}},
-	{"bad-declared", oracle.Features{BadClock: true}},
 	{"bad-restarts", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Lost: true}},
 	{"coarse-offsets", oracle.Features{Coarse: true, Bounds: oracle.Offsets, Wide: true}},
 	{"coarse-measured", oracle.Features{Coarse: true, Bounds: oracle.Measured, Wide: true}},
 }
+
+// Without bounds, a forward step looks like idleness until the clock comes back,
+// so what is published by then depends on the order of arrival.
+var unboundedBadWorlds = []world{{"bad-declared", oracle.Features{BadClock: true}}}
 
 // property returns what is wrong, and the verdicts that show it.
 type property func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict)
@@ -130,7 +133,9 @@ func agrees(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdic
 
 func TestDetectorAgreesWithOracle(t *testing.T) { forAll(t, goodWorlds, agrees) }
 
-func TestBadClocksAreSafeAndUncertain(t *testing.T) { forAll(t, badWorlds, agrees) }
+func TestBadClocksAreSafeAndUncertain(t *testing.T) {
+	forAll(t, slices.Concat(badWorlds, unboundedBadWorlds), agrees)
+}
 
 // When the wait for a relay runs out, the violation must still come, under RULE/via/C.
 func TestLateRelaysLoseNothing(t *testing.T) {
@@ -154,6 +159,10 @@ func pairViolations(verdicts []verdict.Verdict) []string {
 	return list
 }
 
+func without(list, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(list), func(s string) bool { return slices.Contains(others, s) })
+}
+
 func TestBatchingAndArrivalOrderChangeNoViolation(t *testing.T) {
 	forAll(t, slices.Concat(goodWorlds, badWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 		plain, err := delivery{batch: 1}.detect(x)
@@ -165,14 +174,15 @@ func TestBatchingAndArrivalOrderChangeNoViolation(t *testing.T) {
 			return failed(err), nil
 		}
 		if want, got := pairViolations(plain), pairViolations(verdicts); !slices.Equal(want, got) {
-			return []oracle.Finding{{Kind: "delivery matters", Detail: fmt.Sprintf("one by one in true order %q, otherwise %q", want, got)}}, verdicts
+			detail := fmt.Sprintf("only one by one in true order: %q; only otherwise: %q", without(want, got), without(got, want))
+			return []oracle.Finding{{Kind: "delivery matters", Detail: detail}}, verdicts
 		}
 		return nil, nil
 	})
 }
 
 func TestRestoreChangesNoVerdict(t *testing.T) {
-	forAll(t, slices.Concat(goodWorlds, badWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forAll(t, slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d.tick = []time.Duration{0, 50 * time.Millisecond, time.Second}[d.seed%3]
 		want, err := d.detect(x)
 		if err != nil {
