@@ -217,14 +217,11 @@ func (g *generator) exchange(a *action) {
 
 // Shrink returns a script with as few actions and messages as still fail.
 func (s Script) Shrink(fails func(Script) bool) Script {
-	try := func(actions []action) bool {
+	try := func(actions []action) {
 		smaller := s
-		smaller.actions = actions
-		if !fails(smaller) {
-			return false
+		if smaller.actions = actions; fails(smaller) {
+			s = smaller
 		}
-		s = smaller
-		return true
 	}
 	for size := len(s.actions) / 2; size > 0; size = size * 2 / 3 {
 		for end := len(s.actions); end-size >= s.Processes; end -= size {
@@ -232,7 +229,7 @@ func (s Script) Shrink(fails func(Script) bool) Script {
 		}
 	}
 	for i := range s.actions {
-		for j := len(s.actions[i].heard) - 1; j >= 0; j-- {
+		for j := range slices.Backward(s.actions[i].heard) {
 			actions := slices.Clone(s.actions)
 			actions[i].heard = slices.Delete(slices.Clone(actions[i].heard), j, j+1)
 			try(actions)
