@@ -27,6 +27,8 @@ type Client struct {
 	seeds []string
 	// private says that the client exists for one process, and ends with it.
 	private bool
+	// offsets is nil without WithOffsets.
+	offsets *offsetReader
 
 	mu sync.Mutex
 	// links are keyed by their sorted addresses.
@@ -57,6 +59,12 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 	c := &Client{cfg: defaults().with(options), seeds: slices.Clone(addrs), links: map[string]*link{}, processes: map[string]*Process{}}
 	if err := errors.Join(c.cfg.err, checkAddresses(addrs)); err != nil {
 		return nil, fmt.Errorf("skewmon: %w", err)
+	}
+	if c.cfg.offsets != nil {
+		var err error
+		if c.offsets, err = readOffsets(c.cfg.offsets); err != nil {
+			return nil, fmt.Errorf("skewmon: reading the clock's offset: %w", err)
+		}
 	}
 	l := c.linkTo(c.seeds, noContact)
 	select {
@@ -123,10 +131,17 @@ func (c *Client) Close() error {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.shutDown()
+	return first
+}
+
+func (c *Client) shutDown() {
 	for _, l := range c.links {
 		l.stop()
 	}
-	return first
+	if c.offsets != nil {
+		c.offsets.stop()
+	}
 }
 
 func linkKey(addrs []string) string { return strings.Join(slices.Sorted(slices.Values(addrs)), " ") }
@@ -157,7 +172,9 @@ func (c *Client) leave(p *Process) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.processes, p.ev.Process)
-	c.part(p)
+	if c.part(p); c.private {
+		c.shutDown()
+	}
 }
 
 // part takes p off its link, and stops the link unless more processes may come.

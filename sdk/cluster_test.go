@@ -110,7 +110,7 @@ func (n *node) Submit(f *event.Frame, r ingest.Receipt) {
 	if refuse := n.refuse.Load(); refuse != nil {
 		o = (*refuse)(f)
 	}
-	if o.Code == wire.Saved {
+	if o.Code == wire.Saved && n.store != nil {
 		o = n.store.save(f)
 	}
 	if !n.stalled.Load() {
@@ -137,8 +137,9 @@ type cluster struct {
 	token string
 }
 
-func newCluster(t testing.TB, size int) *cluster {
-	c := &cluster{t: t, store: &store{processes: map[string]*history{}}}
+func newCluster(tb testing.TB, size int) *cluster {
+	tb.Helper()
+	c := &cluster{t: tb, store: &store{processes: map[string]*history{}}}
 	for range size {
 		c.add()
 	}
@@ -211,18 +212,18 @@ func (c *cluster) wantStates(process string, want ...int64) {
 	}
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
+func must(tb testing.TB, err error) {
+	tb.Helper()
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 }
 
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
+func eventually(tb testing.TB, what string, done func() bool) {
+	tb.Helper()
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
+			tb.Fatal("gave up waiting for", what)
 		}
 	}
 }
@@ -234,12 +235,12 @@ func flush(p *sdk.Process) error {
 }
 
 // save sets each value in turn and flushes.
-func save(t testing.TB, p *sdk.Process, values ...int64) {
-	t.Helper()
+func save(tb testing.TB, p *sdk.Process, values ...int64) {
+	tb.Helper()
 	for _, n := range values {
-		must(t, p.Set(sdk.Int("n", n)))
+		must(tb, p.Set(sdk.Int("n", n)))
 	}
-	must(t, flush(p))
+	must(tb, flush(p))
 }
 
 func upTo(n int) []int64 {

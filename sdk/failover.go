@@ -34,7 +34,7 @@ var errNotReady = errors.New("the node is not ready: it has no quorum, or is cat
 
 // isRefusal reports whether trying again cannot help without a change of settings.
 func isRefusal(err error) bool {
-	_, rejected := errors.AsType[*wire.Rejection](err)
+	_, rejected := errors.AsType[*wire.RejectionError](err)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return rejected || untrusted
 }

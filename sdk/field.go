@@ -6,32 +6,58 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/pack"
 )
 
 // Field is one named value of a state.
-type Field struct{ f event.Field }
+type Field struct {
+	name string
+	// A text is the bits bytes at data. For any other value, data points into kinds.
+	// Four words travel in registers, and a fifth would slow Set by a tenth.
+	data *byte
+	bits uint64
+}
+
+var kinds = [...]byte{event.Bool: byte(event.Bool), event.Int: byte(event.Int), event.Float: byte(event.Float)}
 
 // Int returns an integer field.
-func Int(name string, v int64) Field {
-	return Field{event.Field{Name: name, Value: event.Value{Kind: event.Int, Bits: uint64(v)}}}
-}
+func Int(name string, v int64) Field { return Field{name, &kinds[event.Int], uint64(v)} }
 
 // Float returns a floating-point field. The value must be finite.
 func Float(name string, v float64) Field {
-	return Field{event.Field{Name: name, Value: event.Value{Kind: event.Float, Bits: math.Float64bits(v)}}}
+	return Field{name, &kinds[event.Float], math.Float64bits(v)}
 }
 
 // Bool returns a boolean field.
-func Bool(name string, v bool) Field {
-	return Field{event.Field{Name: name, Value: event.Value{Kind: event.Bool, Bits: uint64(pack.Bit(v, 1))}}}
-}
+func Bool(name string, v bool) Field { return Field{name, &kinds[event.Bool], uint64(pack.Bit(v, 1))} }
 
 // String returns a text field. The value must be UTF-8.
-func String(name, v string) Field {
-	return Field{event.Field{Name: name, Value: event.Value{Kind: event.String, Text: v}}}
+func String(name, v string) Field { return Field{name, unsafe.StringData(v), uint64(len(v))} }
+
+func (f *Field) kind() event.Kind {
+	if f.data == &kinds[event.Int] || f.data == &kinds[event.Bool] || f.data == &kinds[event.Float] {
+		return event.Kind(*f.data)
+	}
+	return event.String
+}
+
+func (f *Field) appendValue(b []byte) ([]byte, error) {
+	v := event.Value{Kind: f.kind(), Bits: f.bits}
+	switch {
+	case v.Kind == event.Float && !(math.Abs(math.Float64frombits(f.bits)) <= math.MaxFloat64):
+		return b, fmt.Errorf("field %q is not a finite number", f.name)
+	case v.Kind != event.String:
+	case f.bits > event.MaxStateBytes:
+		return b, tooLarge(int(f.bits))
+	default:
+		if v.Text = unsafe.String(f.data, f.bits); !utf8.ValidString(v.Text) {
+			return b, fmt.Errorf("field %q is not UTF-8", f.name)
+		}
+	}
+	return event.AppendValue(b, v), nil
 }
 
 // maxLayouts is how many lists of fields a process can alternate between without allocating.
@@ -49,11 +75,11 @@ func newLayout(fields []Field) (layout, error) {
 	var l layout
 	sorted := make([]event.Field, len(fields))
 	for i, f := range fields {
-		if !utf8.ValidString(f.f.Name) {
+		if !utf8.ValidString(f.name) {
 			return l, fmt.Errorf("the name of field %d is not UTF-8", i+1)
 		}
-		sorted[i] = event.Field{Name: strings.Clone(f.f.Name), Value: event.Value{Kind: f.f.Kind}}
-		l.columns, l.order = append(l.columns, event.Column{Name: sorted[i].Name, Kind: f.f.Kind}), append(l.order, i)
+		sorted[i] = event.Field{Name: f.name, Value: event.Value{Kind: f.kind()}}
+		l.columns, l.order = append(l.columns, event.Column{Name: f.name, Kind: f.kind()}), append(l.order, i)
 	}
 	slices.SortFunc(l.order, func(a, b int) int { return strings.Compare(l.columns[a].Name, l.columns[b].Name) })
 	state, err := event.NewState(sorted...)
@@ -66,7 +92,7 @@ func (l *layout) fits(fields []Field) bool {
 		return false
 	}
 	for i := range fields {
-		if f := &fields[i].f; f.Kind != l.columns[i].Kind || f.Name != l.columns[i].Name {
+		if f := &fields[i]; f.kind() != l.columns[i].Kind || f.name != l.columns[i].Name {
 			return false
 		}
 	}
@@ -98,15 +124,8 @@ func (ls *layouts) encode(state *event.State, fields []Field) error {
 	}
 	state.Shape, state.Values = l.shape, state.Values[:0]
 	for _, i := range l.order {
-		switch f := &fields[i].f; {
-		case len(f.Text) > event.MaxStateBytes:
-			return tooLarge(len(f.Text))
-		case f.Kind == event.String && !utf8.ValidString(f.Text):
-			return fmt.Errorf("field %q is not UTF-8", l.columns[i].Name)
-		case f.Kind == event.Float && !(math.Abs(math.Float64frombits(f.Bits)) <= math.MaxFloat64):
-			return fmt.Errorf("field %q is not a finite number", l.columns[i].Name)
-		default:
-			state.Values = event.AppendValue(state.Values, f.Value)
+		if state.Values, err = fields[i].appendValue(state.Values); err != nil {
+			return err
 		}
 	}
 	if size := len(state.Shape) + len(state.Values); size > event.MaxStateBytes {

@@ -22,6 +22,7 @@ type config struct {
 	tls       *tls.Config
 	token     string
 	heartbeat time.Duration
+	offsets   OffsetSource
 
 	clock       Clock
 	unmeasured  bool
@@ -78,6 +79,11 @@ func WithHeartbeat(every time.Duration) Option { return func(c *config) { c.hear
 // is called with the process locked, also from the SDK's own goroutines. An
 // event happens at the last reading taken for it.
 func WithClock(clock Clock) Option { return func(c *config) { c.clock = clock } }
+
+// WithOffsets sends the machine's own bounds on its clock with the events, in
+// addition to those that the cluster measures. chrony.Offset is such a source.
+// It is read once a second, and Dial fails if the first reading does.
+func WithOffsets(source OffsetSource) Option { return func(c *config) { c.offsets = source } }
 
 // WithoutMeasurement turns off the measuring of the process's clock, so that
 // verdicts rest on the declared epsilon.

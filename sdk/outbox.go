@@ -19,8 +19,8 @@ const (
 	// open frame grows, so a slow cluster gets fewer and larger frames.
 	windowFrames = 64
 	windowBytes  = 1 << 20
-	// maxSpare is how many bodies of saved frames are kept for reuse.
-	maxSpare = 8
+	// Bodies of saved frames are kept for reuse, unless they are larger than this.
+	maxSpareBytes = 32 << 10
 
 	firstBackoff = 10 * time.Millisecond
 	maxBackoff   = 500 * time.Millisecond
@@ -188,7 +188,7 @@ func (p *Process) release(saved uint64) {
 		body := p.queue[n].body
 		p.buffered -= len(body) + frameOverhead
 		p.sentBytes -= len(body)
-		if len(p.spare) < maxSpare {
+		if len(p.spare) < windowFrames && cap(body) <= maxSpareBytes {
 			p.spare = append(p.spare, body)
 		}
 	}

@@ -23,6 +23,7 @@ type recorder struct {
 	stateSeq  uint64
 	stateTime int64
 	layouts   layouts
+	voucher   voucher
 
 	// The open frame, and what was known of the cluster when it began.
 	encoder  event.Encoder
@@ -52,11 +53,16 @@ func (p *Process) record(withState bool) {
 	ev.Seq++
 	ev.Time = p.watch.wall
 	ev.HLC = p.hlc.Tick(ev.Time)
+	if p.client.offsets != nil {
+		p.voucher.vouch(ev, p.watch.mono, p.client.offsets)
+	}
 	ev.Gap, ev.HasState = p.gap, withState || p.gap && p.known && !ev.Last
 	if p.gap = false; ev.HasState {
 		p.stateSeq, p.stateTime = ev.Seq, ev.Time
 	}
-	ev.Received = p.inbox.drain(ev.Received[:0], p.contact.fullAfter(ev.Time))
+	if ev.Received = ev.Received[:0]; len(p.inbox.stamps) > 0 {
+		ev.Received = p.inbox.drain(ev.Received, p.contact.fullAfter(ev.Time))
+	}
 	if ev.Seq == p.saved+1 {
 		p.oldest = p.watch.mono
 	}

@@ -142,10 +142,10 @@ func (c *conn) laneOf(it *wire.Item) (*lane, error) {
 		delete(c.lanes, it.Lane)
 	case it.Opens:
 		if err := event.CheckName(it.Frame.Process); err != nil {
-			return nil, &wire.Rejection{Reason: err.Error()}
+			return nil, &wire.RejectionError{Reason: err.Error()}
 		}
 		if len(c.lanes) >= maxLanes {
-			return nil, &wire.Rejection{Reason: "too many processes share this connection"}
+			return nil, &wire.RejectionError{Reason: "too many processes share this connection"}
 		}
 		c.lanes[it.Lane] = &lane{conn: c, id: it.Lane, stream: it.Frame.Stream}
 	}

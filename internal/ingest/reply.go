@@ -5,7 +5,7 @@ import (
 	"github.com/skewmon/skewmon/internal/wire"
 )
 
-// maxAcks keeps a reply within wire.MaxMessageBytes, even if all are refusals.
+// maxAcks keeps a reply within the limit on messages, even if all are refusals.
 const maxAcks = 4096
 
 // Done implements Receipt.

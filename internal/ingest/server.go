@@ -131,9 +131,9 @@ func (s *Server) ServeConn(nc net.Conn) {
 		err = c.serve()
 	}
 	if errors.Is(err, pack.ErrMalformed) || errors.Is(err, wire.ErrForeign) {
-		err = &wire.Rejection{Reason: err.Error()}
+		err = &wire.RejectionError{Reason: err.Error()}
 	}
-	if rejection, ok := errors.AsType[*wire.Rejection](err); ok {
+	if rejection, ok := errors.AsType[*wire.RejectionError](err); ok {
 		s.rejections.Add(1)
 		s.cfg.Log.Debug("refused an SDK connection", "client", nc.RemoteAddr(), "reason", rejection.Reason)
 		_ = nc.SetWriteDeadline(time.Now().Add(time.Second))
@@ -149,11 +149,11 @@ func (s *Server) admit(c *conn) error {
 	}
 	if s.cfg.Authorize != nil {
 		if err := s.cfg.Authorize(token); err != nil {
-			return &wire.Rejection{Reason: err.Error()}
+			return &wire.RejectionError{Reason: err.Error()}
 		}
 	}
 	if s.connections.Load() > maxConnections {
-		return &wire.Rejection{Reason: "the node has too many connections; let processes share them"}
+		return &wire.RejectionError{Reason: "the node has too many connections; let processes share them"}
 	}
 	return c.net.SetDeadline(time.Time{})
 }

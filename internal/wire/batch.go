@@ -52,7 +52,7 @@ func (w *BatchWriter) Reset() { w.b = append(begin(w.b[:0], kindBatch), make([]b
 func (w *BatchWriter) Empty() bool { return len(w.b) == batchHeadBytes }
 
 // Full reports whether the batch must be sent before the next Add.
-func (w *BatchWriter) Full() bool { return len(w.b) >= FullMessageBytes }
+func (w *BatchWriter) Full() bool { return len(w.b) >= fullBatchBytes }
 
 // Add appends an item.
 func (w *BatchWriter) Add(it *Item) {
@@ -89,7 +89,7 @@ type Batch struct {
 
 // Batch reads the head of the next batch.
 func (r *Reader) Batch() (Batch, error) {
-	kind, body, err := r.next(MaxMessageBytes)
+	kind, body, err := r.next(maxMessageBytes)
 	if err != nil {
 		return Batch{}, err
 	}

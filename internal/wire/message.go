@@ -23,24 +23,24 @@ const (
 	lengthBytes = 4
 	// maxHelloBytes bounds what a client may send before it is authorized.
 	maxHelloBytes = 4 << 10
-	// MaxMessageBytes bounds any other message. A sender that ends a message once
-	// it passes FullMessageBytes stays within it.
-	MaxMessageBytes  = event.MaxFrameBytes + 2*FullMessageBytes
-	FullMessageBytes = 256 << 10
+	// maxMessageBytes bounds any other message. A batch that is sent once it
+	// passes fullBatchBytes stays within it.
+	maxMessageBytes = event.MaxFrameBytes + 2*fullBatchBytes
+	fullBatchBytes  = 256 << 10
 )
 
 // ErrForeign means that the other end speaks some other protocol.
 var ErrForeign = errors.New("the other end does not speak the skewmon SDK protocol")
 
-// Rejection is a node's refusal of a whole connection.
-type Rejection struct{ Reason string }
+// RejectionError is a node's refusal of a whole connection.
+type RejectionError struct{ Reason string }
 
-func (r *Rejection) Error() string {
+func (r *RejectionError) Error() string {
 	return fmt.Sprintf("the node refused the connection: %q", r.Reason)
 }
 
 // Append appends the message.
-func (r *Rejection) Append(b []byte) []byte {
+func (r *RejectionError) Append(b []byte) []byte {
 	return finish(pack.AppendBytes(begin(b, kindRejection), r.Reason), len(b))
 }
 
@@ -84,7 +84,7 @@ func (r *Reader) next(limit uint32) (kind byte, body pack.Reader, err error) {
 }
 
 // Hello reads what AppendHello wrote, and returns the token. A client of another
-// version gives a *Rejection to send back.
+// version gives a *RejectionError to send back.
 func (r *Reader) Hello() (token string, err error) {
 	var magic [len(Magic)]byte
 	if _, err := io.ReadFull(r.in, magic[:]); err != nil {
@@ -101,7 +101,7 @@ func (r *Reader) Hello() (token string, err error) {
 		return "", ErrForeign
 	}
 	if version := body.Uint(); version != Version {
-		return "", &Rejection{fmt.Sprintf("the SDK speaks protocol version %d and this node speaks %d", version, Version)}
+		return "", &RejectionError{fmt.Sprintf("the SDK speaks protocol version %d and this node speaks %d", version, Version)}
 	}
 	return body.Text(), body.Err()
 }

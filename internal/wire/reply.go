@@ -83,14 +83,14 @@ func (a *Ack) read(r *pack.Reader) {
 	}
 }
 
-// Reply reads a reply into m, reusing its slices. A node's refusal is a *Rejection.
+// Reply reads a reply into m, reusing its slices. A node's refusal is a *RejectionError.
 func (r *Reader) Reply(m *Reply) error {
-	kind, body, err := r.next(MaxMessageBytes)
+	kind, body, err := r.next(maxMessageBytes)
 	switch {
 	case err != nil:
 		return err
 	case kind == kindRejection:
-		return &Rejection{body.Text()}
+		return &RejectionError{body.Text()}
 	case kind != kindReply:
 		return ErrForeign
 	}

@@ -1,0 +1,125 @@
+package ingest
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/refclock"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+// heldSink leaves every frame for the test to settle.
+type heldSink chan Receipt
+
+func (s heldSink) Submit(_ *event.Frame, r Receipt) { s <- r }
+func (heldSink) Status() Status                     { return Status{Ready: true} }
+
+// client speaks the protocol by hand.
+type client struct {
+	t    *testing.T
+	conn net.Conn
+	in   *wire.Reader
+	sink heldSink
+}
+
+func newClient(t *testing.T) *client {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	c := &client{t: t, sink: make(heldSink, 16)}
+	c.conn, err = net.Dial("tcp", listener.Addr().String())
+	accepted, acceptErr := listener.Accept()
+	if err := errors.Join(err, acceptErr); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.conn.Close() })
+	server := New(Config{Sink: c.sink, Clock: refclock.New(refclock.Config{})})
+	go server.Run(t.Context())
+	go server.ServeConn(accepted)
+	_ = c.conn.SetDeadline(time.Now().Add(20 * time.Second))
+	_, _ = c.conn.Write(wire.AppendHello(nil, ""))
+	c.in = wire.NewReader(c.conn)
+	return c
+}
+
+// send sends one-event frames on a lane, which the frame with seq 1 opens.
+func (c *client) send(lane uint64, process string, seqs ...uint64) {
+	var w wire.BatchWriter
+	w.Reset()
+	for _, seq := range seqs {
+		w.Add(&wire.Item{Lane: lane, Opens: seq == 1, Frame: event.Frame{Stream: event.Stream{Process: process}, Seq: seq, Count: 1}})
+	}
+	_, _ = c.conn.Write(w.Finish(true, 0))
+}
+
+func (c *client) until(done func(*wire.Reply) bool) wire.Reply {
+	for {
+		var m wire.Reply
+		if err := c.in.Reply(&m); err != nil {
+			c.t.Fatal(err)
+		}
+		if done(&m) {
+			return m
+		}
+	}
+}
+
+func TestRefusalWaitsForEarlierFramesAndEndsTheLane(t *testing.T) {
+	c := newClient(t)
+	c.send(1, "a", 1, 2, 3)
+	first, second, third := <-c.sink, <-c.sink, <-c.sink
+	third.Done(3, wire.Outcome{Code: wire.Skipped})
+	second.Done(2, wire.Outcome{Code: wire.Overloaded})
+	c.send(1, "a", 4)
+	c.send(2, "b", 1)
+	if next := <-c.sink; next == first {
+		t.Fatal("a frame that followed a refusal reached the sink")
+	}
+	first.Done(1, wire.Outcome{})
+	m := c.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 && m.Acks[0].Code != wire.Saved })
+	if ack := m.Acks[0]; ack.Saved != 1 || ack.Code != wire.Overloaded {
+		t.Errorf("the lane ended with %+v", ack)
+	}
+}
+
+func TestBadInputIsRejectedWithItsCause(t *testing.T) {
+	for cause, send := range map[string]func(*client){
+		"the process name is empty": func(c *client) { c.send(1, "", 1) },
+		"malformed data":            func(c *client) { c.send(1, "a", 0) },
+		wire.ErrForeign.Error():     func(c *client) { _, _ = c.conn.Write([]byte{255, 255, 255, 255}) },
+	} {
+		c := newClient(t)
+		send(c)
+		var err error
+		for err == nil {
+			err = c.in.Reply(&wire.Reply{})
+		}
+		if r, ok := errors.AsType[*wire.RejectionError](err); !ok || r.Reason != cause || len(c.sink) > 0 {
+			t.Errorf("got %v, want a rejection for %q", err, cause)
+		}
+	}
+}
+
+func TestPacerSettlesOnTheShortestAffordableInterval(t *testing.T) {
+	p := newPacer(2, 0)
+	var work, now float64
+	for _, connections := range []float64{3, 200, 300, 830, 17_000, 200, 3} {
+		var intervals []time.Duration
+		for range 2000 {
+			work, now = work+2*connections*0.01/p.interval().Seconds(), now+1e7
+			p.observe(uint64(work), int64(now))
+			intervals = append(intervals, p.interval())
+		}
+		load := func(step int) float64 { return 2 * connections / flushSteps[step].Seconds() / p.budget }
+		if load(p.step) > 1 || p.step > 0 && load(p.step-1) < 0.9 || len(slices.Compact(intervals[1500:])) > 1 || p.eager != (connections == 3) {
+			t.Errorf("%v connections ended at %v, eager %v", connections, p.interval(), p.eager)
+		}
+	}
+}

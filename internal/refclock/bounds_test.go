@@ -1,0 +1,162 @@
+package refclock
+
+import (
+	"flag"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+var seeds = flag.Uint64("seeds", 6, "simulated runs of each fault")
+
+// checkOrder fails if the bounds of two events put them in the wrong order.
+// Every proof and every refutation rests on that never happening.
+func checkOrder(t *testing.T, seed uint64, seen []sighting) {
+	t.Helper()
+	passed := map[uint64]int64{}
+	for _, s := range seen {
+		for _, b := range s.Bounds[:s.N] {
+			if latest := s.wall - b.Lo; latest < passed[b.Ref] {
+				t.Fatalf("seed %d: the event at %v is put %v before an earlier one", seed, time.Duration(s.at), time.Duration(passed[b.Ref]-latest))
+			}
+			passed[b.Ref] = max(passed[b.Ref], s.wall-b.Hi)
+		}
+	}
+}
+
+// checkOffsets fails if a bound excludes the true offset, or an event has none.
+func checkOffsets(t *testing.T, seed uint64, w *world, seen []sighting) {
+	t.Helper()
+	if len(seen) == 0 {
+		t.Fatalf("seed %d: no event was measured", seed)
+	}
+	for _, s := range seen {
+		if s.N == 0 {
+			t.Fatalf("seed %d: the event at %v has no bounds", seed, time.Duration(s.at))
+		}
+		for _, b := range s.Bounds[:s.N] {
+			n := w.nodes[slices.IndexFunc(w.nodes, func(n *simNode) bool { return n.ref == b.Ref })]
+			if offset := s.wall - n.source.monotonic(n.read(s.at)); offset < b.Lo || offset > b.Hi {
+				t.Fatalf("seed %d: at %v the offset is %d, outside %+v", seed, time.Duration(s.at), offset, b)
+			}
+		}
+	}
+}
+
+func after(seen []sighting, at int64) []sighting {
+	return seen[slices.IndexFunc(seen, func(s sighting) bool { return s.at >= at }):]
+}
+
+func medianWidth(seen []sighting) int64 {
+	var widths []int64
+	for _, s := range seen {
+		widths = append(widths, s.Bounds[0].Width())
+	}
+	slices.Sort(widths)
+	return widths[len(widths)/2]
+}
+
+func TestBoundsHoldTheTrueOffset(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"no fault":       func(*world) {},
+		"slow process":   func(w *world) { w.processes[0].rate = w.Float64() },
+		"frozen process": func(w *world) { w.processes[0].stopAt, w.processes[0].stopOf = 100*ms, w.Int64N(500*ms) },
+		"slow way up":    func(w *world) { w.up = func() int64 { return 50*ms + w.loopback() } },
+		"slow way down":  func(w *world) { w.down = func() int64 { return 5*ms + w.loopback() } },
+		"dead node": func(w *world) {
+			w.at(200*ms, func() { w.nodes[0].dead = true })
+			w.at(220*ms+w.Int64N(400*ms), func() { w.failOver(w.processes[0], w.nodes[1]) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds {
+				w := newWorld(seed)
+				fault(w)
+				w.run(1000 * ms)
+				checkOffsets(t, seed, w, w.seen)
+			}
+		})
+	}
+}
+
+func TestBoundsAreTightAndCentred(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(seed)
+		w.run(1000 * ms)
+		seen, first := after(w.seen, 100*ms), w.nodes[0]
+		if width := medianWidth(seen); width > 90*us {
+			t.Errorf("seed %d: the median width is %v", seed, time.Duration(width))
+		}
+		for _, s := range seen {
+			miss := s.Bounds[0].Mid() - (s.wall - first.source.monotonic(first.read(s.at)))
+			if s.N != 3 || s.Bounds[0].Ref != first.ref || max(miss, -miss) > 150*us {
+				t.Fatalf("seed %d: the middle of %+v is off by %v", seed, s.Measurement, time.Duration(miss))
+			}
+		}
+	}
+}
+
+func TestDeadReferenceIsDropped(t *testing.T) {
+	w := newWorld(1)
+	w.at(200*ms, func() { w.nodes[0].dead = true })
+	w.run(1000 * ms)
+	if last := w.seen[len(w.seen)-1]; last.N != 2 || last.Bounds[0].Ref != w.nodes[1].ref {
+		t.Errorf("the last measurement is %+v", last.Measurement)
+	}
+}
+
+// A clock that breaks max_drift is caught once it has gained the width of its
+// bounds. From then on they must hold without the limit.
+func TestTooFastProcess(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(seed)
+		w.processes[0].rate = 1.002 + 0.02*w.Float64()
+		w.run(3000 * ms)
+		checkOffsets(t, seed, w, after(w.seen, 200*ms))
+	}
+}
+
+func TestNodeFrozenWithItsClocks(t *testing.T) {
+	for seed := range 2 * *seeds {
+		w := newWorld(seed)
+		frozen := w.nodes[seed%3]
+		frozen.stopAt, frozen.stopOf = 200*ms, 10*ms+w.Int64N(400*ms)
+		before := frozen.ref
+		w.run(3500 * ms)
+		checkOrder(t, seed, w.seen)
+		recovered := after(w.seen, 3200*ms)
+		if checkOffsets(t, seed, w, recovered); frozen.ref == before || recovered[0].N != 3 || medianWidth(recovered) > 90*us {
+			t.Fatalf("seed %d: after the freeze, a measurement is %+v", seed, recovered[0].Measurement)
+		}
+	}
+}
+
+func TestOneWrongWallClockDoesNotMatter(t *testing.T) {
+	for wrong := range 3 {
+		w := newWorld(1)
+		w.nodes[wrong].epoch += int64(8 * time.Hour)
+		w.at(500*ms, func() { w.nodes[(wrong+1)%3].dead = true })
+		w.run(1000 * ms)
+		seen := after(w.seen, 100*ms)
+		origin := func(s sighting) int64 { return s.wall - s.Bounds[0].Mid() + s.Wall - s.at }
+		for _, s := range seen {
+			// The simulated nodes take their wall clocks from the real one, a moment apart.
+			if miss := origin(s) - origin(seen[0]); max(miss, -miss) > 300*us || origin(s)-w.nodes[0].source.base > int64(time.Hour) {
+				t.Fatalf("with node %d wrong, the label at %v is off by %v", wrong, time.Duration(s.at), time.Duration(miss))
+			}
+		}
+	}
+}
+
+func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
+	c := New(Config{})
+	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1), 1, c.View().Drift())
+	e := floors.Begin(2, 0)
+	e.Add(math.MaxInt64, 5)
+	if m := new(Gauge).Measure(c.View(), &e, 0, 1000); m != (event.Measurement{}) {
+		t.Errorf("measured %+v", m)
+	}
+}

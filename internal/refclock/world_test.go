@@ -1,0 +1,194 @@
+package refclock
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+const (
+	us = int64(time.Microsecond)
+	ms = int64(time.Millisecond)
+)
+
+// machine is a monotonic clock that runs at a rate of true time, and may stop once.
+type machine struct {
+	rate           float64
+	stopAt, stopOf int64
+}
+
+func (m *machine) read(now int64) int64 {
+	running := now - max(min(now-m.stopAt, m.stopOf), 0)
+	return 1 + int64(float64(running)*m.rate)
+}
+
+// awake returns when the machine next runs.
+func (m *machine) awake(now int64) int64 {
+	if m.stopAt <= now && now < m.stopAt+m.stopOf {
+		return m.stopAt + m.stopOf
+	}
+	return now
+}
+
+type simNode struct {
+	machine
+	*Clock
+	dead bool
+}
+
+type simProcess struct {
+	machine
+	// epoch is wall minus monotonic time.
+	epoch    int64
+	node     *simNode
+	floors   Floors
+	gauge    *Gauge
+	unsaved  []*simFrame
+	lastSent int64
+}
+
+type simFrame struct {
+	evidence Evidence
+	events   []sighting
+	saved    bool
+}
+
+// sighting is one event: when it truly happened, and what was said of it.
+type sighting struct {
+	process  *simProcess
+	at, wall int64
+	event.Measurement
+}
+
+// world runs nodes and processes against a true clock, with the real Clock, Floors and Gauge.
+type world struct {
+	*rand.Rand
+	now       int64
+	tasks     []task
+	nodes     []*simNode
+	processes []*simProcess
+	// up and down give the delays to and from a node.
+	up, down func() int64
+	seen     []sighting
+}
+
+type task struct {
+	at int64
+	do func()
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 7))}
+	w.up = w.loopback
+	w.down = w.loopback
+	names := []string{"a", "b", "c"}
+	for _, name := range names {
+		n := &simNode{machine: machine{rate: 1 + (w.Float64()-0.5)*referenceDrift}, Clock: New(Config{Self: name})}
+		n.SetReferences(names)
+		w.nodes = append(w.nodes, n)
+	}
+	for i, n := range w.nodes {
+		for j, other := range w.nodes {
+			if i != j {
+				w.at(w.Int64N(ms), func() { w.probe(n, other, n.peers[j]) })
+			}
+		}
+		p := &simProcess{machine: machine{rate: 1 + (w.Float64()*2-1)*defaultDrift}, epoch: n.source.base + w.Int64N(4*ms), node: n, gauge: &Gauge{}}
+		w.processes = append(w.processes, p)
+		w.at(10*ms, func() { w.reply(p, n) })
+		w.at(20*ms+w.Int64N(ms), func() { w.record(p, nil) })
+	}
+	return w
+}
+
+// loopback is mostly a few microseconds, and now and then a preemption.
+func (w *world) loopback() int64 {
+	if w.IntN(50) == 0 {
+		return w.Int64N(4 * ms)
+	}
+	return 1*us + w.Int64N(10*us)
+}
+
+func (w *world) at(when int64, do func()) {
+	i, _ := slices.BinarySearchFunc(w.tasks, when+1, func(t task, when int64) int { return cmp.Compare(t.at, when) })
+	w.tasks = slices.Insert(w.tasks, i, task{when, do})
+}
+
+// on runs do on a machine after a delay, or when the machine has woken.
+func (w *world) on(m *machine, delay int64, do func()) { w.at(m.awake(w.now+delay), do) }
+
+func (w *world) run(until int64) {
+	for w.tasks[0].at < until {
+		t := w.tasks[0]
+		w.now, w.tasks = t.at, w.tasks[1:]
+		t.do()
+	}
+	slices.SortFunc(w.seen, func(a, b sighting) int { return cmp.Compare(a.at, b.at) })
+}
+
+func (w *world) reads(n *simNode) int64 { return n.source.monotonic(n.read(w.now)) }
+
+func (w *world) probe(n, other *simNode, p *peer) {
+	x := exchange{left: w.reads(n)}
+	w.on(&other.machine, w.loopback(), func() {
+		if n.dead || other.dead {
+			return
+		}
+		ref := other.ref
+		x.arrived, x.answered = w.reads(other), w.reads(other)
+		w.on(&n.machine, w.loopback(), func() {
+			x.returned = w.reads(n)
+			n.heard(p, ref, other.epoch, x)
+			w.on(&n.machine, int64(probeEvery), func() { w.probe(n, other, p) })
+		})
+	})
+}
+
+func (w *world) reply(p *simProcess, n *simNode) {
+	readings := n.View().AppendReadings(nil, n.read(w.now))
+	w.on(&p.machine, w.down(), func() { p.floors = p.floors.Heard(readings, p.read(w.now), n.View().Drift()) })
+}
+
+// record makes an event, and sends the frame after every twenty.
+func (w *world) record(p *simProcess, f *simFrame) {
+	mono := p.read(w.now)
+	if f == nil {
+		f = &simFrame{evidence: p.floors.Begin(mono, 0)}
+	}
+	f.evidence.Add(p.epoch+mono, mono)
+	if f.events = append(f.events, sighting{process: p, at: w.now, wall: p.epoch + mono}); len(f.events) == 20 {
+		p.unsaved = append(slices.DeleteFunc(p.unsaved, func(f *simFrame) bool { return f.saved }), f)
+		w.send(p, f)
+		f = nil
+	}
+	w.on(&p.machine, 1+w.Int64N(ms), func() { w.record(p, f) })
+}
+
+func (w *world) send(p *simProcess, f *simFrame) {
+	n, gauge, age := p.node, p.gauge, f.evidence.Age(p.read(w.now))
+	p.lastSent = max(p.lastSent, w.now+w.up())
+	w.on(&n.machine, p.lastSent-w.now, func() {
+		if n.dead {
+			return
+		}
+		m := gauge.Measure(n.View(), &f.evidence, age, n.read(w.now))
+		for _, s := range f.events {
+			s.Measurement = m
+			w.seen = append(w.seen, s)
+		}
+		f.saved = true
+		w.reply(p, n)
+	})
+}
+
+// failOver moves p to another node, and resends what is unsaved.
+func (w *world) failOver(p *simProcess, n *simNode) {
+	p.node, p.gauge = n, &Gauge{}
+	w.reply(p, n)
+	for _, f := range p.unsaved {
+		w.send(p, f)
+	}
+}

@@ -1,0 +1,111 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/refclock"
+)
+
+var sampleItems = []Item{
+	{
+		Lane: 1, Opens: true, Age: 9,
+		Frame: event.Frame{Stream: event.Stream{Process: "p", Incarnation: 2}, Seq: 3, Count: 4, Key: true, Body: []byte("body")},
+		Evidence: refclock.Evidence{
+			N: 1, Floors: [event.MaxBounds]refclock.Floor{{Ref: 7, Tight: 110, Loose: 100}},
+			Mono: 20, Span: 5, Epoch: event.Range{Lo: 80, Hi: 81}, Acked: 2,
+		},
+	},
+	{Lane: 1, Closes: true},
+}
+
+var sampleReply = Reply{
+	Settings: Settings{Ready: true, Epsilon: 5, Drift: 0.5, FlushEvery: time.Nanosecond}, Waiting: true,
+	Acks:     []Ack{{Lane: 1, Saved: 6}, {Lane: 2, Outcome: Outcome{Code: Moved, Incarnation: 3, NextSeq: 4, Nodes: []string{"n:1"}, Message: "m"}}},
+	Readings: []refclock.Reading{{Ref: 7, At: 8}},
+}
+
+func writeBatch(items []Item) []byte {
+	var w BatchWriter
+	w.Reset()
+	for i := range items {
+		w.Add(&items[i])
+	}
+	return w.Finish(true, 11)
+}
+
+func readBatch(b []byte) (items []Item, err error) {
+	batch, err := NewReader(bytes.NewReader(b)).Batch()
+	for err == nil && batch.More() {
+		items = append(items, Item{})
+		err = batch.Next(&items[len(items)-1])
+	}
+	return items, err
+}
+
+func readReply(b []byte) (m Reply, err error) {
+	err = NewReader(bytes.NewReader(b)).Reply(&m)
+	return m, err
+}
+
+// A change to these bytes needs a new Version.
+func TestFormat(t *testing.T) {
+	for want, b := range map[string][]byte{
+		"f753444b0400000001010174": AppendHello(nil, "t"),
+		"2a00000002010b00000000000000010301700203040104626f647912280aa0010201070000000000000014140104":     writeBatch(sampleItems),
+		"2c0000000303000000000000e03f0a0202010600020007016d030401036e3a3107000000000000000800000000000000": sampleReply.Append(nil),
+	} {
+		if got := hex.EncodeToString(b); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	if got, err := readBatch(writeBatch(sampleItems)); err != nil || !reflect.DeepEqual(got, sampleItems) {
+		t.Errorf("the batch came back as %+v, %v", got, err)
+	}
+	if got, err := readReply(sampleReply.Append(nil)); err != nil || !reflect.DeepEqual(got, sampleReply) {
+		t.Errorf("the reply came back as %+v, %v", got, err)
+	}
+}
+
+func TestHello(t *testing.T) {
+	hello := func(b []byte) (string, error) { return NewReader(bytes.NewReader(b)).Hello() }
+	b := AppendHello(nil, "secret")
+	if token, err := hello(b); token != "secret" || err != nil {
+		t.Errorf("got %q, %v", token, err)
+	}
+	b[len(Magic)+lengthBytes+1]++
+	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 2") {
+		t.Errorf("another version gave %v", err)
+	}
+	for _, b := range [][]byte{[]byte("GET / HTTP/1.1"), AppendHello(nil, strings.Repeat("x", maxHelloBytes))} {
+		if _, err := hello(b); !errors.Is(err, ErrForeign) {
+			t.Errorf("%.14q gave %v", b, err)
+		}
+	}
+}
+
+// Whatever decodes must encode to something that decodes the same.
+func FuzzMessages(f *testing.F) {
+	f.Add(writeBatch(sampleItems))
+	f.Add(sampleReply.Append(nil))
+	f.Add(AppendHello(nil, "t"))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		_, _ = NewReader(bytes.NewReader(b)).Hello()
+		if items, err := readBatch(b); err == nil {
+			if again, err := readBatch(writeBatch(items)); err != nil || !reflect.DeepEqual(again, items) {
+				t.Fatalf("%+v came back as %+v, %v", items, again, err)
+			}
+		}
+		if m, err := readReply(b); err == nil {
+			if again, err := readReply(m.Append(nil)); err != nil || !reflect.DeepEqual(again, m) {
+				t.Fatalf("%+v came back as %+v, %v", m, again, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,66 @@
+// Package chrony reads the error bounds of the system clock from chrony:
+//
+//	sdk.Connect(addrs, name, sdk.WithOffsets(chrony.Offset))
+package chrony
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// localReference is the ID that chrony shows while it serves its own free-running clock.
+const localReference = "7F7F0101"
+
+// Offset runs `chronyc tracking` and returns what Parse makes of it.
+func Offset(ctx context.Context) (lo, hi time.Duration, err error) {
+	out, err := exec.CommandContext(ctx, "chronyc", "-n", "tracking").CombinedOutput()
+	if err != nil {
+		return 0, 0, fmt.Errorf("chronyc tracking: %w: %q", err, strings.TrimSpace(string(out)))
+	}
+	return Parse(string(out))
+}
+
+// Parse turns the output of `chronyc tracking` into bounds on the system clock
+// minus true time: the offset that chrony is still correcting, plus the root
+// dispersion, plus half the root delay, either way.
+//
+// An unsynchronised chrony reports an offset of zero, which says nothing. The
+// bounds are then the widest there are.
+func Parse(tracking string) (lo, hi time.Duration, err error) {
+	values := map[string]string{}
+	for line := range strings.Lines(tracking) {
+		name, value, _ := strings.Cut(line, ":")
+		values[strings.TrimSpace(name)] = strings.TrimSpace(value)
+	}
+	var seconds float64
+	for _, part := range []struct {
+		name  string
+		share float64
+	}{{"System time", 1}, {"Root dispersion", 1}, {"Root delay", 0.5}} {
+		number, unit, _ := strings.Cut(values[part.name], " ")
+		x, err := strconv.ParseFloat(number, 64)
+		if err != nil || !strings.HasPrefix(unit, "seconds") {
+			return 0, 0, fmt.Errorf("chronyc tracking gave %q as its %s, not a number of seconds", values[part.name], part.name)
+		}
+		seconds += math.Abs(x) * part.share
+	}
+	if !synchronised(values) || !(seconds < math.MaxInt32) {
+		return math.MinInt64, math.MaxInt64, nil
+	}
+	bound := time.Duration(math.Ceil(seconds * float64(time.Second)))
+	return -bound, bound, nil
+}
+
+func synchronised(values map[string]string) bool {
+	switch values["Leap status"] {
+	case "Normal", "Insert second", "Delete second":
+		return values["Stratum"] != "0" && !strings.HasPrefix(values["Reference ID"], localReference)
+	default:
+		return false
+	}
+}
