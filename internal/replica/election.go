@@ -35,7 +35,8 @@ func (c *Core) tickElection() {
 			c.suspectLeader()
 		}
 	case c.writer.savingState():
-		e.ballotUntil++
+		// The ballot has not begun, and the voters' disks may be as slow as this one.
+		e.ballotUntil += 3
 	case c.now >= e.campaignAt:
 		c.campaign()
 	}

@@ -197,7 +197,7 @@ func (c *Core) safeFloor() (floor position, why string) {
 	}
 	switch quorum := c.state.members.quorum(); {
 	case len(c.state.members.voters) == 0:
-		return floor, "waiting to be added to the group"
+		return floor, notAMember
 	case len(silent) > c.mayBeSilent():
 		return floor, fmt.Sprintf("waiting to hear from members %v, because this disk may be an old copy; --trust-disk goes on without them", silent)
 	case c.isNewGroup(reports):

@@ -1,6 +1,11 @@
 package replica
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
+
+const notAMember = "waiting to be added to the group"
 
 // Status is a member's view of itself and its group.
 type Status struct {
@@ -59,6 +64,8 @@ func (c *Core) whyNotReady() string {
 		return fmt.Sprintf("cannot write the log: %v", c.writer.err)
 	case c.raft == nil:
 		return c.recovery.waiting
+	case c.leader == 0 && !slices.Contains(c.state.members.all(), c.cfg.ID):
+		return notAMember
 	case c.leader == 0 && c.end.before(c.recovery.floor):
 		return fmt.Sprintf("waiting for a leader that holds entry %d of term %d, which may have been acknowledged; --trust-disk goes on without it",
 			c.recovery.floor.index, c.recovery.floor.term)

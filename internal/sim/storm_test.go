@@ -19,7 +19,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed to simulate")
 	seedCount = flag.Uint64("seeds", 0, "how many seeds to simulate, in place of each test's own number")
-	traced    = flag.Bool("trace", false, "print all that happens")
+	traced    = flag.Bool("narrate", false, "print all that happens")
 )
 
 const stormLasts = 6 * time.Second
@@ -48,7 +48,7 @@ func storms(t *testing.T, seeds uint64, workload func(*World) Workload) map[stri
 		runs.Go(func() error {
 			w := NewWorld(seed, workload, tracer())
 			if err := w.Storm(stormLasts); err != nil {
-				t.Errorf("%v\nreplay: go test ./internal/sim -run '^%s$' -seed %d -seeds 1 -trace", err, t.Name(), seed)
+				t.Errorf("%v\nreplay: go test ./internal/sim -run '^%s$' -seed %d -seeds 1 -narrate", err, t.Name(), seed)
 			}
 			mu.Lock()
 			defer mu.Unlock()
