@@ -42,6 +42,12 @@ type condition struct {
 	program cel.Program
 }
 
+// Problems lists what is wrong with the rule's condition, if anything.
+func (r *Rule) Problems() []string {
+	_, problems := compile(r.When, r.Over)
+	return problems
+}
+
 // compile checks when, and returns either its condition or what is wrong.
 func compile(when string, over Scope) (*condition, []string) {
 	newEnv, hint := pairEnv, "a.FIELD and b.FIELD"

@@ -88,10 +88,8 @@ func (p *parser) topology(n *yamlfile.Node) {
 		p.set.Edges, err = topology.Read(strings.NewReader(text))
 	case p.dir == "":
 		p.Fail(n, "topology names the file %q, which cannot be read here: list the edges inline, or use skewmon rules apply", text)
-	case filepath.IsAbs(text):
-		p.set.Edges, err = topology.Load(text)
 	default:
-		p.set.Edges, err = topology.Load(filepath.Join(p.dir, text))
+		p.set.Edges, err = topology.Load(yamlfile.Beside(p.dir, text))
 	}
 	if err != nil {
 		p.Fail(n, "topology: %v", err)
@@ -144,8 +142,7 @@ func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 	r.Over = Scope(slices.Index(scopeNames, over))
 	p.checkGroup(&r, found["over"], found["processes"])
 	if r.When != "" {
-		_, problems := compile(r.When, r.Over)
-		for _, problem := range problems {
+		for _, problem := range r.Problems() {
 			p.Fail(found["when"], "when: %s", problem)
 		}
 	}

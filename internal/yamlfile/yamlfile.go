@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,6 +70,14 @@ func syntaxMistake(err error) error {
 		return Mistakes{{max(load.Mark.Line, 1), "this is not valid YAML: " + load.Message}}
 	}
 	return fmt.Errorf("this is not valid YAML: %w", err)
+}
+
+// Beside resolves a path that a file in dir names.
+func Beside(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
 }
 
 // Fail records a mistake at n.

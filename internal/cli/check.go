@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/url"
+	"os"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/check"
+	"github.com/skewmon/skewmon/internal/jsonl"
+	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+func init() {
+	register("check", "Find the violations in a trace file, with no server. Exits 0 if clear, 1 if violated, 3 if only uncertain.", &checkCommand{})
+}
+
+// The statuses of a check that ran to its end, besides 0.
+const (
+	exitViolated  exitStatus = 1
+	exitUncertain exitStatus = 3
+)
+
+type checkCommand struct {
+	Trace     *os.File `arg:"" help:"Events in JSON Lines, or - for standard input."`
+	Rules     string   `required:"" placeholder:"FILE" help:"The rules file."`
+	JSON      bool     `help:"Print verdicts as JSON Lines, and no summary."`
+	Status    []string `placeholder:"STATUS" help:"Show these: violated, uncertain, clear or all. The default is violated,uncertain."`
+	Certainty []string `placeholder:"WORD" help:"Show only proven, or only possible, violations."`
+	Rule      []string `sep:"none" placeholder:"NAME" help:"Show only this rule's verdicts. May be repeated."`
+	Process   []string `sep:"none" placeholder:"NAME" help:"Show only verdicts that involve this process. May be repeated."`
+}
+
+func (c *checkCommand) Run(ctx context.Context) error {
+	defer c.Trace.Close()
+	filter, err := api.ParseFilter(url.Values{"status": c.Status, "certainty": c.Certainty, "rule": c.Rule, "process": c.Process})
+	if err != nil {
+		return err
+	}
+	set, err := rules.Load(c.Rules)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriterSize(os.Stdout, 1<<16)
+	defer out.Flush()
+	found, err := check.Run(ctx, set, c.Trace, func(v *verdict.Verdict) {
+		switch {
+		case !filter.Accepts(v):
+		case c.JSON:
+			_, _ = out.Write(jsonl.AppendVerdict(out.AvailableBuffer(), v, "")) // Flush returns any error
+		default:
+			fmt.Fprintln(out, describeVerdict(v))
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Trace.Name(), err)
+	}
+	if !c.JSON {
+		fmt.Fprintf(out, "%s of %s: %s (%d proven, %d possible), %s.\n", counted(found.Events, "event"), counted(found.Processes, "process"),
+			counted(found.Proven+found.Possible, "violation"), found.Proven, found.Possible, counted(found.Uncertain, "uncertain span"))
+	}
+	switch err := out.Flush(); {
+	case err != nil:
+		return err
+	case found.Proven+found.Possible > 0:
+		return exitViolated
+	case found.Uncertain > 0:
+		return exitUncertain
+	default:
+		return nil
+	}
+}
