@@ -10,6 +10,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/topology"
 	"github.com/skewmon/skewmon/internal/towers"
+	"github.com/skewmon/skewmon/sdk"
 )
 
 // Hosts is the number of operating-system processes that share the towers.
@@ -17,9 +18,13 @@ const Hosts = 4
 
 // These give a few collisions a second: enough to see, and few enough to read.
 const (
-	changesPerSecond = 12
-	channels         = 12
+	changesPerSecond = 8
+	channels         = 16
 )
+
+// heartbeat is slower than the SDK's default, since a person is watching and the
+// machine may be small.
+const heartbeat = 50 * time.Millisecond
 
 // WriteRules writes the rules for that many towers into dir, and returns their path.
 func WriteRules(dir string, count int) (string, error) {
@@ -32,13 +37,18 @@ func RunHost(ctx context.Context, nodes []string, count int, split towers.Split,
 	config := towers.Tidewell(topology.Hexagonal(count))
 	config.Addrs, config.Split, config.Rate, config.Channels = nodes, split, changesPerSecond, channels
 	config.Seed, config.Spread = 1, 2*time.Millisecond
+	config.Options = func(int) []sdk.Option { return []sdk.Option{sdk.WithHeartbeat(heartbeat)} }
+	if split.Index > 0 {
+		// Only the first host pauses a tower, which holds up its whole connection.
+		config.PerConnection = count
+	}
 	fleet, err := towers.Start(ctx, config)
 	if err != nil {
 		return err
 	}
 	if split.Index == 0 {
 		_, end := split.Range(count)
-		stage(ctx, mishaps(fleet, config.Graph, end-1), narration)
+		stage(ctx, mishaps(fleet, config.Graph, end-1), narration, "http://"+nodes[0]+"/")
 	}
 	<-ctx.Done()
 	return fleet.Close()
@@ -77,7 +87,7 @@ func mishaps(fleet *towers.Fleet, graph topology.Graph, tower int) []mishap {
 }
 
 // stage plays the mishaps round and round, with calm between them.
-func stage(ctx context.Context, script []mishap, narration io.Writer) {
+func stage(ctx context.Context, script []mishap, narration io.Writer, page string) {
 	pause := func(d time.Duration) bool {
 		select {
 		case <-ctx.Done():
@@ -88,7 +98,7 @@ func stage(ctx context.Context, script []mishap, narration io.Writer) {
 	}
 	for i, calm := 0, time.Second; pause(calm); i, calm = i+1, 6*time.Second {
 		m := script[i%len(script)]
-		fmt.Fprintf(narration, "\n>> %s\n\n", m.story)
+		fmt.Fprintf(narration, "\n>> %s\n>> Watch it at %s\n\n", m.story, page)
 		m.begin()
 		pause(m.lasts)
 		m.amend()

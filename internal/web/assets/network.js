@@ -10,7 +10,7 @@ const kindMask = 7;
 const heatShift = 3;
 const maxHeat = 31;
 /** Names are drawn once an edge is this many pixels long. */
-const labelScale = 64;
+const labelScale = 44;
 const pickPixels = 8;
 /** Short paths are much cheaper to stroke than one long one. */
 const pathEdges = 256;
