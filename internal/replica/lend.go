@@ -9,6 +9,8 @@ import (
 // A loan ends when its borrower has been silent this long.
 const loanLasts = 5 * second
 
+var errStaleRequest = errors.New("the request is for another copy")
+
 // loan lets a peer copy a checkpoint. The files are held open, so that the copy
 // outlives any newer checkpoint that deletes them.
 type loan struct {
@@ -63,7 +65,7 @@ func (c *Core) lendJob(borrower uint64) *Job {
 		done: func(err error) {
 			if errors.Is(err, vfs.ErrDamaged) && c.applier.open && !c.applier.mustClose {
 				c.noteMachineFailed(err)
-			} else if err == nil && answer != nil {
+			} else if err == nil {
 				c.send(borrower, answer)
 			}
 		},
@@ -81,7 +83,7 @@ func (l *loan) answer(s shelf, r *copyRequest, chunkBytes int) (message, error) 
 		}
 		return l.offer, nil
 	case !current || r.at.file >= uint64(len(l.files)):
-		return nil, nil
+		return nil, errStaleRequest
 	}
 	left := l.offer.size(r.at.file) - min(r.at.offset, l.offer.size(r.at.file))
 	chunk := &copyChunk{r.id, r.at, make([]byte, min(left, uint64(chunkBytes)))}

@@ -126,7 +126,8 @@ func readRaftMessage(r *pack.Reader, whole []byte) raftMessage {
 	var sizes []int
 	for i := range r.Count() {
 		e := &pb.Entry{Index: new(m.GetIndex() + 1 + uint64(i)), Term: new(r.Uint()), Type: pb.EntryType(r.Byte()).Enum()}
-		if sizes = append(sizes, r.Count()); r.Err() != nil {
+		if sizes = append(sizes, r.Count()); r.Err() != nil || e.GetType() > pb.EntryConfChange {
+			r.Fail()
 			break
 		}
 		m.Entries = append(m.Entries, e)

@@ -67,6 +67,7 @@ func (o outbox) Send(to uint64, parts [][]byte) bool {
 }
 
 func newGroup(t *testing.T) *group {
+	t.Helper()
 	g := &group{t: t, dir: t.TempDir()}
 	var carriers sync.WaitGroup
 	for id := uint64(1); id <= 3; id++ {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"syscall"
@@ -205,10 +206,7 @@ func (h logHandler) WithAttrs([]slog.Attr) slog.Handler     { return h }
 func (h logHandler) WithGroup(string) slog.Handler          { return h }
 
 func (h logHandler) Handle(_ context.Context, r slog.Record) error {
-	line := r.Message
-	for a := range r.Attrs {
-		line += " " + a.String()
-	}
+	line := r.Message + " " + fmt.Sprint(slices.Collect(r.Attrs))
 	h.world.logf("node %d: %s", h.ID, line)
 	h.world.Stats[r.Message]++
 	if r.Level >= slog.LevelError && !h.world.history.forced {

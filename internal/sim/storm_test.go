@@ -33,6 +33,7 @@ func tracer() io.Writer {
 
 // storms runs a storm for each seed, and returns their summed statistics.
 func storms(t *testing.T, seeds uint64, workload func(*World) Workload) map[string]int {
+	t.Helper()
 	if *seedCount > 0 {
 		seeds = *seedCount
 	} else if testing.Short() || raceEnabled {

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/pack"
 )
@@ -86,5 +87,5 @@ func parseRecord(b []byte, first, index uint64, off uint32) (e Entry, ok bool) {
 		return e, false
 	}
 	data, ok := unblock(b[headerBytes:recordBytes(int(h.size))], index, 0)
-	return Entry{Index: index, Term: h.term, Kind: h.kind, Data: data[:len(data):len(data)]}, ok
+	return Entry{Index: index, Term: h.term, Kind: h.kind, Data: slices.Clip(data)}, ok
 }

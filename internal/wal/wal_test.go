@@ -113,24 +113,30 @@ func failAfter(disk *vfs.Mem, n int, with error) {
 	})
 }
 
+// runSteps returns the terms of the entries that must survive, and the step that failed or -1.
+func runSteps(l *Log) (map[uint64]uint64, int) {
+	durable := map[uint64]uint64{}
+	failed := slices.IndexFunc(steps, func(s step) bool {
+		err := s.do(l)
+		for index := range durable {
+			if index < s.first || index >= s.rewrites {
+				delete(durable, index)
+			}
+		}
+		for index := s.rewrites; err == nil && s.term > 0 && index <= s.last; index++ {
+			durable[index] = s.term
+		}
+		return err != nil
+	})
+	return durable, failed
+}
+
 func TestPowerLossAtEveryOperation(t *testing.T) {
 	for budget, finished := 0, false; !finished; budget++ {
 		disk := vfs.NewMem(uint64(budget))
 		l := open(t, disk)
 		failAfter(disk, budget, syscall.EIO)
-		durable := map[uint64]uint64{}
-		failed := slices.IndexFunc(steps, func(s step) bool {
-			err := s.do(l)
-			for index := range durable {
-				if index < s.first || index >= s.rewrites {
-					delete(durable, index)
-				}
-			}
-			for index := s.rewrites; err == nil && s.term > 0 && index <= s.last; index++ {
-				durable[index] = s.term
-			}
-			return err != nil
-		})
+		durable, failed := runSteps(l)
 		finished = failed < 0
 		for range 6 {
 			after := open(t, disk.Crash())
