@@ -187,16 +187,6 @@ func (d *Detector) GiveUp(process string, silence time.Duration) {
 	}
 }
 
-// SealSilent gives up on the processes that predicates wait for, and that have
-// saved nothing for at least the given time.
-func (d *Detector) SealSilent(atLeast time.Duration) {
-	for p := range d.live {
-		for t := range p.awaited {
-			d.GiveUp(t.Name, atLeast)
-		}
-	}
-}
-
 func (d *Detector) giveUp(t *track.Track, silence time.Duration) {
 	if !t.Silenced() && t.Silence() >= silence {
 		t.GiveUp()

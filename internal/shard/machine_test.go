@@ -177,6 +177,28 @@ func TestASilentProcessIsSealedBeforeAnyoneIsRefused(t *testing.T) {
 	}
 }
 
+func TestAFullShardAdmitsOnlyTheProcessThatItWaitsFor(t *testing.T) {
+	m := newMember(t)
+	n := newNetwork(topology.Ring(40), 16, m)
+	n.limits.Disk = 1 << 20
+	n.run(round, m)
+	n.towers[1].paused = true
+	for range 400 {
+		if n.run(round, m); m.Usage().Full {
+			break
+		}
+	}
+	for _, name := range n.graph.Names {
+		if m.Admits(name) != (name == "tower-1") {
+			t.Errorf("%s is admitted: %t, at %+v", name, m.Admits(name), m.Usage())
+		}
+	}
+	n.towers[1].paused = false
+	if n.run(500*time.Millisecond, m); m.Usage().Full {
+		t.Errorf("still full: %+v", m.Usage())
+	}
+}
+
 func TestCommandsThatLoseOrMakeNoSenseChangeNothing(t *testing.T) {
 	m := newMember(t)
 	if o := m.propose(func(b *entry.Builder) { b.Frame(visitor("v"), 0, nil) }); !o.Early || len(o.Results) > 0 {

@@ -54,6 +54,13 @@ func (m *Machine) Report(limit int) (report detect.Report) {
 	return report
 }
 
+// Place finds a process's last event at or before a time, as verdicts give it, or
+// else its oldest. It is the zero Place if the process has no events.
+func (m *Machine) Place(process string, label int64) (place detect.Place, err error) {
+	m.inspect(func(d *detect.Detector) { place, _, err = d.Place(process, label) })
+	return place, err
+}
+
 // Extent returns the positions of a process's oldest kept event, and of the
 // event that it will save next.
 func (m *Machine) Extent(process string) (first, end uint64) {

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/detect"
 	"github.com/skewmon/skewmon/internal/pack"
 	"github.com/skewmon/skewmon/internal/shard/entry"
 	"github.com/skewmon/skewmon/internal/shard/history"
@@ -107,10 +106,22 @@ func (m *Machine) expire(k mark) (done bool, err error) {
 		r.expired, r.marks = k, r.marks[1:]
 	case history.Blocked:
 		if r.retryAt = r.now + retryEvery; m.filled(sealAt) {
-			m.detector.SealSilent(max((r.now-k.at)/2, minSilence))
+			m.relieve(max((r.now-k.at)/2, minSilence))
 		}
 	}
 	return progress == history.Done, err
+}
+
+// relieve finds the processes that hold back expiry. It seals those that have
+// been silent that long, and favours the rest. Being waited for is not enough:
+// at any moment half of all processes are, and more so once they are refused.
+func (m *Machine) relieve(silence time.Duration) {
+	laggards := map[string]bool{}
+	for _, name := range m.detector.Laggards(history.TailEvents / 2) {
+		m.detector.GiveUp(name, silence)
+		laggards[name] = true
+	}
+	m.gauges.laggards.Store(&laggards)
 }
 
 func (r *retention) append(b []byte) []byte {
@@ -147,6 +158,8 @@ type Usage struct {
 type gauges struct {
 	bytes, budget, events, age atomic.Uint64
 	full, backlog              atomic.Bool
+	// laggards is kept up to date only while the budget is nearly used up.
+	laggards atomic.Pointer[map[string]bool]
 }
 
 func (m *Machine) showGauges() {
@@ -175,7 +188,6 @@ func (m *Machine) Admits(process string) bool {
 	if !m.gauges.full.Load() {
 		return true
 	}
-	awaited, u := false, m.Usage()
-	m.inspect(func(d *detect.Detector) { awaited = d.Awaited(process) })
-	return awaited && u.Bytes-u.Budget < u.Budget/steps
+	laggards, u := m.gauges.laggards.Load(), m.Usage()
+	return laggards != nil && (*laggards)[process] && u.Bytes-u.Budget < u.Budget/steps
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// tailEvents is the most events of one process that expiry moves out of its way.
-	tailEvents = 2048
+	// TailEvents is the most events of one process that expiry moves out of its way.
+	TailEvents = 2048
 	// movesPerCall bounds the time that one call to Expire spends reading.
 	movesPerCall = 64
 )
@@ -52,7 +52,7 @@ func (x *Index) Expire(epoch uint64, needs iter.Seq2[uint32, uint64], expired fu
 			if need >= x.processes[id].cut(epoch) {
 				continue
 			}
-			if end-need > tailEvents {
+			if end-need > TailEvents {
 				return Blocked, nil
 			}
 			tails = append(tails, tail{id, need})
