@@ -25,6 +25,7 @@ import (
 	"github.com/skewmon/skewmon/internal/alert"
 	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/explain"
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/node/host"
 	"github.com/skewmon/skewmon/internal/placement"
@@ -204,7 +205,7 @@ func (n *Node) accept(listener net.Listener, handle func(net.Conn)) {
 func (n *Node) handler(registry *prometheus.Registry) http.Handler {
 	return api.New(n, api.Options{
 		Credentials: n.cfg.Credentials, AnyHost: n.cfg.AnyHost, Registry: registry,
-		Routes: slices.Concat(web.Routes(n), n.clusterRoutes()),
+		Routes: slices.Concat(web.Routes(n), n.clusterRoutes(), []api.Route{explain.Route(n)}),
 	})
 }
 

@@ -148,6 +148,7 @@ func (n *Node) handleCalls() {
 	syncCall.handle(n, (*held).sync)
 	positionCall.handle(n, (*held).position)
 	chunkCall.handle(n, (*held).chunk)
+	placeCall.handle(n, (*held).place)
 	pageCall.handle(n, (*held).page)
 	summaryCall.handle(n, (*held).summary)
 	rulesCall.handle(n, (*held).changeRules)
