@@ -130,6 +130,7 @@ func (t *trace) judge(verdicts io.Reader, result *Result) error {
 	}
 	t.truth.Through = t.now + int64(2*referee.Deadline)
 	j.Advance([]*towers.Record{&t.truth})
+	j.Conclude()
 	result.takeScore(j.Score(), nil)
 	return lines.Err()
 }

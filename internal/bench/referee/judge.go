@@ -24,6 +24,8 @@ type interval struct {
 	index int
 	// ended is the true end, or forever.
 	ended int64
+	// clipped says that a cited endpoint lies inside the true interval.
+	clipped bool
 }
 
 func (r *Referee) judge(s *Subscriber, l *line) {
@@ -117,18 +119,27 @@ func (in *interval) lookUp(h *history) error {
 		return fmt.Errorf("%s really held channel %d", in.Process, in.truth.channel)
 	case h.faulty:
 		return nil
-	case int64(in.Start) != in.truth.reading:
-		return fmt.Errorf("the interval of %s really started at reading %d", in.Process, in.truth.reading)
-	case in.ended == forever && in.End != 0:
-		return fmt.Errorf("the interval of %s has not ended", in.Process)
-	case in.ended == forever || h.changes.at(in.index+1).channel == unsaved:
-		return nil
+	default:
+		return in.checkReadings(h)
 	}
-	end := instant(h.changes.at(in.index + 1).reading)
-	if in.End != 0 && in.End != end {
-		return fmt.Errorf("the interval of %s really ended at reading %d", in.Process, end)
+}
+
+// checkReadings allows an endpoint to be clipped inwards, as it is at the edge
+// of a skew window. Slow probes can make one even among healthy clocks.
+func (in *interval) checkReadings(h *history) error {
+	start, end := instant(in.truth.reading), instant(forever)
+	// After a refused change, the interval ends at an event that is not on record.
+	known := in.ended != forever && h.changes.at(in.index+1).channel != unsaved
+	if known {
+		end = instant(h.changes.at(in.index + 1).reading)
 	}
-	in.End = end // The epsilon test is then made on an end that was cited as open, too.
+	if in.Start < start || in.Start > end || in.End > end || in.End != 0 && in.End < start {
+		return fmt.Errorf("the interval of %s really ran from reading %d to %d", in.Process, start, end)
+	}
+	if in.End == 0 && known {
+		in.End = end // The epsilon test is then made on an end that was cited as open, too.
+	}
+	in.clipped = in.Start != start || in.End != 0 && in.End != end && (known || in.ended == forever)
 	return nil
 }
 
@@ -183,6 +194,9 @@ func (r *Referee) checkPair(p *predicate, l *line) error {
 	}
 	if pair[0].tower != p.towers[0] {
 		pair[0], pair[1] = pair[1], pair[0]
+	}
+	if p.clipped == nil && (pair[0].clipped || pair[1].clipped) {
+		p.clipped = l.text
 	}
 	seqs := [2]uint64{uint64(pair[0].Seq), uint64(pair[1].Seq)}
 	last, first, err := r.overlap(l, pair)
@@ -274,6 +288,7 @@ func (r *Referee) cover(p *predicate, from, to int64, settled func(*violation)) 
 }
 
 func (r *Referee) noteUncertain(p *predicate, l *line) {
+	p.skewed = p.skewed || l.Reason == "skew"
 	r.cover(p, int64(l.From), int64(l.To), func(*violation) { r.score.Uncertain++ })
 	if len(r.score.Phases) > 0 && len(l.Processes) == 2 {
 		if span := min(int64(l.To), r.finish) - max(int64(l.From), r.score.Phases[0].from); span > 0 {

@@ -29,6 +29,10 @@ type predicate struct {
 	from   int64
 	cited  [][2]uint64
 	alarms int64
+	// clipped is the first verdict that cited less than a whole interval, which
+	// only a predicate that was skewed at some time may do.
+	clipped []byte
+	skewed  bool
 	// pause is set if one of its towers is ever paused.
 	pause *pause
 	// caughtUp says that a verdict has come on a time after that pause.

@@ -77,7 +77,7 @@ func New(config Config) *Referee {
 	r := &Referee{
 		config: config, index: map[string]int32{}, histories: make([]history, len(config.Names)),
 		byTowers: map[[2]int32]*predicate{}, pauses: map[int]*pause{}, finish: forever,
-		score: Score{Narrow: NewDelays(), UncertainTime: map[string]time.Duration{}},
+		score: Score{Narrow: NewDelays(), UncertainTime: map[string]time.Duration{}, described: map[string]int{}},
 	}
 	for i, name := range config.Names {
 		r.index[name] = int32(i)
@@ -270,8 +270,13 @@ func (r *Referee) Conclude() {
 		}
 	}
 	for i := range r.pairs {
-		if p := &r.pairs[i]; p.pause != nil && !p.caughtUp {
+		p := &r.pairs[i]
+		if p.pause != nil && !p.caughtUp {
 			r.score.PairsCaughtUp = 0
+		}
+		if p.clipped != nil && !p.skewed {
+			r.score.Wrong++
+			r.score.fault("wrong: an interval is clipped, but the pair was never uncertain for skew: %s", p.clipped)
 		}
 	}
 }

@@ -116,8 +116,10 @@ func TestEachKindOfBadAnswerIsCaught(t *testing.T) {
 		"repeated":        {[]string{right, right}, "reported before"},
 		"out of order":    {[]string{near, right}, "earlier than"},
 		"other state":     {alter(`"channel":2`, `"channel":7`), "really held channel 2"},
-		"other start":     {alter(stamp(micros(200)), stamp(micros(201))), "really started"},
-		"other end":       {alter("null", `"`+stamp(micros(299))+`"`), "really ended"},
+		"other start":     {alter(stamp(micros(200)), stamp(micros(199))), "really ran"},
+		"clipped":         {alter("null", `"`+stamp(micros(299))+`"`), "never uncertain for skew"},
+		"clipped by skew": {append(alter("null", `"`+stamp(micros(299))+`"`), uncertain(311, 400)), ""},
+		"other end":       {alter("null", `"`+stamp(micros(301))+`"`), "really ran"},
 		"no such event":   {alter(`"seq":2`, `"seq":9`), "opened no interval"},
 		"not neighbours":  {alter(`"b"`, `"c"`), "no such predicate"},
 		"not JSON":        {[]string{right, "{"}, "wrong"},
@@ -129,6 +131,7 @@ func TestEachKindOfBadAnswerIsCaught(t *testing.T) {
 				s.all.Take([]byte(line), micros(8000))
 			}
 			score := s.advance(11_000_000)
+			s.Conclude()
 			want := min(1, len(test.fault))
 			if score.Wrong+score.Missed != int64(want) || !strings.Contains(strings.Join(score.Faults, "\n"), test.fault) {
 				t.Errorf("faults are %q; want %d with %q", score.Faults, want, test.fault)

@@ -7,8 +7,8 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
-// maxFaults is how many faults are described. The rest are only counted.
-const maxFaults = 20
+// maxFaults is how many faults of one kind are described. The rest are only counted.
+const maxFaults = 5
 
 // Counts cover the whole run, its warm-up included. Those of separate machines add up.
 type Counts struct {
@@ -64,6 +64,8 @@ type Score struct {
 	// PairsCaughtUp and WideCaughtUp are how long after a pause ended its last
 	// predicate gave a verdict on a later time. They are 0 if one never did.
 	PairsCaughtUp, WideCaughtUp time.Duration
+
+	described map[string]int
 }
 
 // Delays sums the phases.
@@ -76,7 +78,7 @@ func (s *Score) Delays() Delays {
 }
 
 func (s *Score) fault(format string, args ...any) {
-	if len(s.Faults) < maxFaults {
+	if s.described[format]++; s.described[format] <= maxFaults {
 		s.Faults = append(s.Faults, fmt.Sprintf(format, args...))
 	}
 }
