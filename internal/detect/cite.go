@@ -83,7 +83,7 @@ func continues(e, next, beside track.At, epsilon int64) bool {
 	if _, early := earlyFrom(next, beside.Track(), epsilon); early {
 		return false
 	}
-	return next.Clock() == e.Clock() || track.Agree(next.Clock(), beside.Clock(), epsilon) != track.Skewed
+	return next.Clock().Equal(e.Clock()) || track.Agree(next.Clock(), beside.Clock(), epsilon) != track.Skewed
 }
 
 // earlyFrom reports whether e received a message from sender more than epsilon

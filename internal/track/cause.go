@@ -143,8 +143,6 @@ func contradicts(stamp event.Reading, e At) bool {
 func (w *walk) followUnsaved(t *Track, s event.Stamp, home bool) {
 	awaited := t == nil && !w.target.Track().store.finished || t != nil && t.Awaits(s)
 	switch {
-	case home && awaited:
-		w.found = Cause{Answer: Yes}
 	case !home && s.Full && !w.hlc.Less(s.HLC):
 	case awaited:
 		w.note(Cause{Pending, s})

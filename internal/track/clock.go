@@ -26,6 +26,9 @@ type Clock struct {
 // trueTime is the reference of a reported offset.
 const trueTime = 0
 
+// Equal reports whether two clocks have the same bounds.
+func (c *Clock) Equal(o *Clock) bool { return c == o || c.bounds == o.bounds && c.Spread == o.Spread }
+
 // Bounded reports whether the clock has bounds of any kind.
 func (c *Clock) Bounded() bool { return c.n > 0 }
 
