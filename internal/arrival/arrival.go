@@ -29,6 +29,9 @@ type Timer func() int64
 // Watch starts timing c, and returns the connection to use in its place. It
 // looks for a connection from Wrap beneath any wrappers that have a NetConn
 // method, as tls.Conn has. Without one, the timer gives the time of its call.
+//
+// Reads should offer more room than the bytes need: the kernel's stamps are
+// trusted only since a read that came up short, and so emptied the socket.
 func Watch(c net.Conn) (net.Conn, Timer) {
 	c = Wrap(c)
 	for inner := c; ; {

@@ -1,9 +1,9 @@
 package refclock
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -18,6 +18,8 @@ const (
 	redialAfter  = 100 * time.Millisecond
 	// probeVersion is the one byte of a probe, and so the version of its answer.
 	probeVersion = 1
+	// readAhead exceeds any message, as arrival.Watch needs.
+	readAhead = 64
 )
 
 // answer is the reply to a probe, written little-endian.
@@ -79,11 +81,12 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 	defer func() { _ = conn.Close() }()
 	conn, arrived := arrival.Watch(conn)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	in := bufio.NewReaderSize(conn, readAhead)
 	for request := []byte{probeVersion}; ; time.Sleep(probeEvery) {
 		_ = conn.SetDeadline(time.Now().Add(probeTimeout))
 		left := arrival.Now()
 		var a answer
-		if _, err := conn.Write(request); err != nil || binary.Read(conn, binary.LittleEndian, &a) != nil || a.Ref == 0 {
+		if _, err := conn.Write(request); err != nil || binary.Read(in, binary.LittleEndian, &a) != nil || a.Ref == 0 {
 			return
 		}
 		c.heard(p, a.Ref, a.Epoch, exchange{c.source.monotonic(left), a.Arrived, a.Answered, c.source.monotonic(arrived())})
@@ -94,9 +97,9 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 func (c *Clock) ServeProbes(conn net.Conn) {
 	defer func() { _ = conn.Close() }()
 	conn, arrived := arrival.Watch(conn)
-	request, b := make([]byte, 1), make([]byte, 0, binary.Size(answer{}))
+	in, b := bufio.NewReaderSize(conn, readAhead), make([]byte, 0, binary.Size(answer{}))
 	for {
-		if _, err := io.ReadFull(conn, request); err != nil || request[0] != probeVersion {
+		if version, err := in.ReadByte(); err != nil || version != probeVersion {
 			return
 		}
 		c.mu.Lock()
