@@ -77,9 +77,9 @@ func describeStep(s sighting) string {
 	step := cmp.Or(s.Step, min(s.Time-s.previous.Time, 0), s.at.Clock().Shift-s.at.Prev().Clock().Shift)
 	switch {
 	case step > 0:
-		return fmt.Sprintf("%s's clock stepped forward by %v before seq %d", s.Process, time.Duration(step), s.Seq)
+		return fmt.Sprintf("%s's clock stepped forward by %v before seq %d", s.Process, rounded(step), s.Seq)
 	case step < 0:
-		return fmt.Sprintf("%s's clock stepped back by %v before seq %d", s.Process, time.Duration(-step), s.Seq)
+		return fmt.Sprintf("%s's clock stepped back by %v before seq %d", s.Process, rounded(-step), s.Seq)
 	}
 	return ""
 }
@@ -113,7 +113,7 @@ func (t *trace) describeSpread() string {
 			if a, b := extents[ahead], extents[behind]; ahead != behind && a.high-b.low > widest {
 				widest = a.high - b.low
 				clause = fmt.Sprintf("by their bounds %s's clock may be %v ahead of %s's (%s is off by %s, and %s by %s)",
-					ahead, time.Duration(widest), behind, ahead, describeOffset(a.high, a.bounded), behind, describeOffset(b.low, b.bounded))
+					ahead, rounded(widest), behind, ahead, describeOffset(a.high, a.bounded), behind, describeOffset(b.low, b.bounded))
 			}
 		}
 	}

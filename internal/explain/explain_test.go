@@ -177,13 +177,13 @@ func script(lines ...string) (trace []byte) {
 func TestTheSentenceNamesTheCause(t *testing.T) {
 	const one, two, three, tight = `"state":{"x":1}`, `"state":{"x":2}`, `"state":{"x":3}`, `,"offset":[-50000,50000]`
 	for want, lines := range map[string][]string{
-		"a still held its state 1ms after b's began, which is more than the clock bounds": {"a 0 " + one + tight, "b 1 " + one + tight, "a 2 " + two, "b 3 " + three},
-		"a still held its state 9ms after b's began, which is more than the declared":     {"a 0 " + one, "b 1 " + one, "a 10 " + two, "b 30 " + three},
-		"it ended 2ms before, and with no clock bounds":                                   {"a 0 " + one, "b 0 " + three, "a 1 " + two, "b 3 " + one, "a 20", "b 20"},
-		"a reported a gap at seq 3":                                                       {"a 0 " + one, "b 0 " + two, "a 10", `a 50 "gap":true,` + one, "a 60", "b 60"},
-		"a's clock stepped forward by 20ms before seq 3":                                  {"a 0 " + one, "b 0 " + two, "a 10", `a 40 "step":20000000`, "a 60", "b 60"},
-		"b's clock may be 8.05ms ahead of a's":                                            {"a 0 " + one + tight, "b 8 " + two + `,"offset":[7000000,8000000]`, "a 60", "b 68"},
-		"no such key":                                                                     {"a 0 " + one, `b 0 "state":{"y":1}`, "a 60", "b 60"},
+		"a still held its state 1ms after b's began and b still held its state 3ms after a's": {"a 0 " + one + tight, "b 1 " + one + tight, "a 2 " + two, "b 3 " + three},
+		"30ms after a's began, each of which is more than the declared epsilon":               {"a 0 " + one, "b 1 " + one, "a 10 " + two, "b 30 " + three},
+		"it ended 2ms before, and with no bounds":                                             {"a 0 " + one, "b 0 " + three, "a 1 " + two, "b 3 " + one, "a 20", "b 20"},
+		"a reported a gap at seq 3":                                                           {"a 0 " + one, "b 0 " + two, "a 10", `a 50 "gap":true,` + one, "a 60", "b 60"},
+		"a's clock stepped forward by 20ms before seq 3":                                      {"a 0 " + one, "b 0 " + two, "a 10", `a 40 "step":20000000`, "a 60", "b 60"},
+		"b's clock may be 8.05ms ahead of a's":                                                {"a 0 " + one + tight, "b 8 " + two + `,"offset":[7000000,8000000]`, "a 60", "b 68"},
+		"no such key":                                                                         {"a 0 " + one, `b 0 "state":{"y":1}`, "a 60", "b 60"},
 	} {
 		m := newMonitor(t, []byte(sameState), script(lines...))
 		if e := m.explain(t, max(m.first(verdict.Violated), m.first(verdict.Uncertain))); !strings.Contains(e.Why, want) || !e.Reproduced {

@@ -41,9 +41,17 @@ type Offset int64
 
 func (o Offset) String() string {
 	if o > 0 {
-		return "+" + time.Duration(o).String()
+		return "+" + rounded(int64(o)).String()
 	}
-	return time.Duration(o).String()
+	return rounded(int64(o)).String()
+}
+
+// rounded drops the digits that would only distract a reader.
+func rounded(ns int64) time.Duration {
+	if d := time.Duration(ns); d.Abs() < 10*time.Microsecond {
+		return d
+	}
+	return time.Duration(ns).Round(time.Microsecond)
 }
 
 // Lane is one process's part of the timeline.

@@ -79,7 +79,7 @@ func (t *trace) weakestLinks() (links []link) {
 }
 
 func (t *trace) link(end, start track.At) link {
-	l, order := link{end: end, start: start, lead: time.Duration(end.Label() - start.Label())}, track.Compare(end, start)
+	l, order := link{end: end, start: start, lead: rounded(end.Label() - start.Label())}, track.Compare(end, start)
 	if order == track.After {
 		l.proof = byBounds
 	} else if cause, _ := t.store.HappenedBefore(start, end); cause.Answer == track.Yes {
@@ -90,25 +90,34 @@ func (t *trace) link(end, start track.At) link {
 	return l
 }
 
-func (l link) String() string {
+// margins says what a lead exceeds, for the proofs that rest on clocks.
+var margins = map[proof]string{byBounds: "more than the clock bounds can be off", byDeclaration: "more than the declared epsilon"}
+
+func (l link) fact() string {
 	holder, other := l.end.Track().Name, l.start.Track().Name
-	switch l.proof {
-	case byBounds:
-		return fmt.Sprintf("%s still held its state %v after %s's began, which is more than the clock bounds can be off", holder, l.lead, other)
-	case byMessages:
-		return fmt.Sprintf("%s still held its state when it got a message that %s sent after its own began", holder, other)
-	case byDeclaration:
-		return fmt.Sprintf("%s still held its state %v after %s's began, which is more than the declared epsilon", holder, l.lead, other)
+	if l.proof == byMessages {
+		return fmt.Sprintf("%s still held its state when a message reached it that %s sent after its own began", holder, other)
 	}
-	gap := fmt.Sprintf("only %v after", l.lead)
+	return fmt.Sprintf("%s still held its state %v after %s's began", holder, l.lead, other)
+}
+
+func (l link) String() string {
+	if l.proof == byMessages {
+		return l.fact()
+	}
+	return l.fact() + ", which is " + margins[l.proof]
+}
+
+func (l link) doubt() string {
+	gap, doubt := fmt.Sprintf("only %v after", l.lead), "with no bounds to compare they may be epsilon apart"
 	if l.lead < 0 {
 		gap = fmt.Sprintf("%v before", -l.lead)
 	}
-	doubt := "with no clock bounds to compare, they may be epsilon apart"
 	if track.Compare(l.end, l.start) != track.Incomparable {
-		doubt = "their bounds leave that in doubt"
+		doubt = "their bounds leave the order in doubt"
 	}
-	return fmt.Sprintf("no message shows that %s still held its state when %s's began: by the clocks it ended %s, and %s", holder, other, gap, doubt)
+	return fmt.Sprintf("no message shows that %s still held its state when %s's began: by the clocks it ended %s, and %s",
+		l.end.Track().Name, l.start.Track().Name, gap, doubt)
 }
 
 func (t *trace) whyProven() string {
@@ -117,16 +126,18 @@ func (t *trace) whyProven() string {
 		return "the rule has only one process"
 	case len(links) == 0 || links[0].proof == unproven:
 		return "each was shown to end after every other began"
-	case len(t.verdict.Intervals) == 2:
-		return fmt.Sprintf("%v, and %v", links[0], links[1])
-	default:
+	case len(t.verdict.Intervals) > 2:
 		return fmt.Sprint("each ended after every other began; in the closest case, ", links[0])
+	case links[0].proof == links[1].proof && links[0].proof != byMessages:
+		return fmt.Sprintf("%s and %s, each of which is %s", links[0].fact(), links[1].fact(), margins[links[0].proof])
+	default:
+		return fmt.Sprintf("%v, and %v", links[0], links[1])
 	}
 }
 
 func (t *trace) whyUnproven() string {
 	if links := t.weakestLinks(); len(links) > 0 && links[0].proof == unproven {
-		return links[0].String()
+		return links[0].doubt()
 	}
 	return "neither messages nor clocks showed that each ended after every other began"
 }
