@@ -24,7 +24,7 @@ var noContact = &contact{}
 
 // after returns the contact after a reply that arrived no later than the instant at.
 func (c *contact) after(m *wire.Reply, at int64) *contact {
-	return &contact{m.Settings, c.floors.Heard(m.Readings, at, m.Drift), int64(40*time.Millisecond + wire.ReplyEvery + 2*m.FlushEvery)}
+	return &contact{m.Settings, c.floors.Heard(m.Readings, at, m.Drift), int64(35*time.Millisecond + 4*m.FlushEvery)}
 }
 
 // fullAfter is the time past which a stamp received at now shows skew, and must be recorded whole.

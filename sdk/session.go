@@ -18,7 +18,7 @@ const (
 	pingIdle    = 250 * time.Millisecond
 	// doubtAfter is how long past the usual a node may be silent, or not ready,
 	// before others are tried.
-	doubtAfter = 50 * time.Millisecond
+	doubtAfter = 55 * time.Millisecond
 	// stalledAfter is the same for a node that answers and settles nothing.
 	stalledAfter = time.Second
 )
@@ -57,7 +57,7 @@ type session struct {
 
 func newSession(l *link, addr string, raw net.Conn) *session {
 	s := &session{link: l, addr: addr, raw: raw, lanes: map[uint64]*Process{}}
-	s.conn, s.arrived = arrival.Watch(l.cfg.secure(raw, addr))
+	s.conn, s.arrived = arrival.Watch(l.cfg.secure(raw, addr), nil)
 	s.in = wire.NewReader(s.conn)
 	s.life, s.end = context.WithCancelCause(context.Background())
 	return s
@@ -130,7 +130,7 @@ func since(from *atomic.Int64, holds bool, now int64) {
 }
 
 func (s *session) patience() time.Duration {
-	return doubtAfter + wire.ReplyEvery + s.link.contact.Load().FlushEvery + 2*s.roundTrip
+	return doubtAfter + 2*s.link.contact.Load().FlushEvery + 2*s.roundTrip
 }
 
 func remaining(from *atomic.Int64, limit time.Duration) time.Duration {

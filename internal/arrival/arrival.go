@@ -32,12 +32,14 @@ type Timer func() int64
 //
 // Reads should offer more room than the bytes need: the kernel's stamps are
 // trusted only since a read that came up short, and so emptied the socket.
-func Watch(c net.Conn) (net.Conn, Timer) {
+//
+// woken, if not nil, may be called when a read that had to wait is about to take its bytes.
+func Watch(c net.Conn, woken func()) (net.Conn, Timer) {
 	c = Wrap(c)
 	for inner := c; ; {
 		switch v := inner.(type) {
-		case interface{ watch() Timer }:
-			return c, v.watch()
+		case interface{ watch(woken func()) Timer }:
+			return c, v.watch(woken)
 		case interface{ NetConn() net.Conn }:
 			inner = v.NetConn()
 		default:

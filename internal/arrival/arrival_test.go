@@ -27,7 +27,7 @@ func TestArrivalLiesBetweenWriteAndRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn, arrived := Watch(wrapper{Wrap(accepted)})
+	conn, arrived := Watch(wrapper{Wrap(accepted)}, nil)
 	defer conn.Close()
 
 	// The kernel starts stamping a moment after it is asked to.

@@ -29,7 +29,8 @@ type conn struct {
 	net.Conn
 	tcp *net.TCPConn
 	// raw is nil until the connection is watched.
-	raw syscall.RawConn
+	raw   syscall.RawConn
+	woken func()
 
 	// latest is the answer of the timer.
 	latest int64
@@ -49,7 +50,7 @@ type conn struct {
 	errno syscall.Errno
 }
 
-func (c *conn) watch() Timer {
+func (c *conn) watch(woken func()) Timer {
 	raw, err := c.tcp.SyscallConn()
 	if err != nil {
 		return Now
@@ -58,7 +59,7 @@ func (c *conn) watch() Timer {
 	_ = raw.Control(func(fd uintptr) {
 		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
 	})
-	c.raw, c.receiveFunc, c.latest = raw, c.receive, Now()
+	c.raw, c.woken, c.receiveFunc, c.latest = raw, woken, c.receive, Now()
 	return func() int64 { return c.latest }
 }
 
@@ -80,6 +81,9 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) receive(fd uintptr) (done bool) {
+	if c.errno == syscall.EAGAIN && c.woken != nil {
+		c.woken()
+	}
 	for {
 		c.control.Cmsghdr = syscall.Cmsghdr{}
 		c.header = syscall.Msghdr{

@@ -14,8 +14,7 @@ import (
 const maxLanes = 200_000
 
 // conn is one client. A single goroutine reads it, and under load writes the
-// replies too: a reply that follows a read needs no wake-up, and carries TCP's
-// own acknowledgement.
+// replies too: they then need no wake-up, and carry TCP's own acknowledgement.
 type conn struct {
 	server  *Server
 	net     net.Conn
@@ -25,6 +24,8 @@ type conn struct {
 	in    *wire.Reader
 	lanes map[uint64]*lane
 	item  wire.Item
+	// paced says that the client is flushing steadily, and asks for no prompt replies.
+	paced bool
 
 	// These belong to whoever set writing.
 	reply wire.Reply
@@ -60,7 +61,7 @@ type lane struct {
 
 func newConn(s *Server, nc net.Conn) *conn {
 	c := &conn{server: s, lanes: map[uint64]*lane{}}
-	c.net, c.arrived = arrival.Watch(nc)
+	c.net, c.arrived = arrival.Watch(nc, c.beforeRead)
 	c.in = wire.NewReader(c.net)
 	return c
 }
@@ -99,6 +100,7 @@ func (c *conn) take(batch *wire.Batch) error {
 	s, it := c.server, &c.item
 	set, view, arrived := s.settings.Load(), s.cfg.Clock.View(), c.arrived()
 	ping, prompt := !batch.More(), batch.Prompt || set.eager
+	c.paced = !prompt
 	s.batches.Add(1)
 	for batch.More() {
 		if err := batch.Next(it); err != nil {

@@ -52,7 +52,21 @@ func (c *conn) schedule(prompt bool, now int64) bool {
 			return false
 		}
 	}
-	return prompt && c.settled == c.submitted || now-c.repliedAt >= int64(wire.ReplyEvery)
+	return prompt && c.settled == c.submitted || c.overdue(now)
+}
+
+// overdue reports whether a second flush has come due since the last reply.
+func (c *conn) overdue(now int64) bool {
+	return now-c.repliedAt >= int64(c.server.settings.Load().FlushEvery*3/2)
+}
+
+// beforeRead sends a due reply ahead of reading the batch that woke the reader.
+// Linux answers the read of every second small segment with a bare ACK, unless
+// something has been sent since, and that packet costs almost as much as a reply.
+func (c *conn) beforeRead() {
+	if c.paced && c.schedule(false, arrival.Now()) {
+		c.replyNow()
+	}
 }
 
 // claim asks for a reply, and reports whether the caller must call write.

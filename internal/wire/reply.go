@@ -9,10 +9,6 @@ import (
 	"github.com/skewmon/skewmon/internal/refclock"
 )
 
-// ReplyEvery is how often a node replies to a client that keeps sending. Each
-// reply acknowledges all that was saved since the last.
-const ReplyEvery = 15 * time.Millisecond
-
 // Ack reports on a lane.
 type Ack struct {
 	Lane uint64
@@ -29,7 +25,8 @@ type Settings struct {
 	// Epsilon is 0 while it is unknown.
 	Epsilon time.Duration
 	Drift   refclock.Drift
-	// FlushEvery is how often the client should send.
+	// FlushEvery is how often the client should send. One that does so gets a
+	// reply to every second batch, which acknowledges all that was saved meanwhile.
 	FlushEvery time.Duration
 }
 
