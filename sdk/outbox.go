@@ -145,14 +145,14 @@ func (p *Process) send(s *session) (again bool) {
 	}
 	// This reading must not hide a step from the next event, so it bypasses the watch.
 	_, mono := p.cfg.clock()
-	sinceBatch := arrival.Now() - s.batchAt
+	now := arrival.Now()
 	for ; p.sent < len(p.queue) && p.windowOpen(); p.sent++ {
 		if s.batch.Full() {
 			return true
 		}
 		f := &p.queue[p.sent]
 		item := wire.Item{
-			Opens: p.session == nil, Evidence: f.evidence, Age: f.evidence.Age(mono) - sinceBatch,
+			Opens: p.session == nil, Evidence: f.evidence, Origin: now - f.evidence.Age(mono),
 			Frame: event.Frame{Stream: p.ev.Stream, Seq: f.seq, Count: f.count, Key: f.key, Body: f.body},
 		}
 		if item.Opens {

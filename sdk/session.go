@@ -211,6 +211,6 @@ func (s *session) beginBatch() {
 func (s *session) sendBatch(prompt bool) error {
 	s.wroteAt = arrival.Now()
 	since(&s.silentSince, true, s.wroteAt)
-	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt-s.batchAt))
+	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt))
 	return err
 }

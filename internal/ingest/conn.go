@@ -114,7 +114,7 @@ func (c *conn) take(batch *wire.Batch) error {
 			continue
 		}
 		f := &it.Frame
-		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, it.Age+batch.Lag, arrived)
+		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, batch.Sent-it.Origin, arrived)
 		// The detector holds a coarse frame until the process has seen it acknowledged.
 		prompt = s.count(f, set) || prompt
 		s.cfg.Sink.Submit(f, l)

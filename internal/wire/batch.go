@@ -8,12 +8,12 @@ import (
 	"github.com/skewmon/skewmon/internal/refclock"
 )
 
-// A batch is a prompt byte, an eight-byte lag and items. Both have fixed places,
+// A batch is a prompt byte, its eight-byte time of departure and items. Both have fixed places,
 // so that they can be filled in at the last moment.
 const (
 	promptAt       = lengthBytes + 1
-	lagAt          = promptAt + 1
-	batchHeadBytes = lagAt + 8
+	sentAt         = promptAt + 1
+	batchHeadBytes = sentAt + 8
 )
 
 const (
@@ -37,9 +37,9 @@ type Item struct {
 	// Frame has no measurement yet.
 	Frame    event.Frame
 	Evidence refclock.Evidence
-	// Age plus the batch's lag is the least time from the frame's first event to
-	// the batch's departure.
-	Age int64
+	// Origin is an instant, on the clock that times the client's batches, by
+	// which the frame's first event had happened.
+	Origin int64
 }
 
 // BatchWriter builds one batch at a time.
@@ -66,7 +66,7 @@ func (w *BatchWriter) Add(it *Item) {
 		b = pack.AppendUints(pack.AppendBytes(b, f.Process), f.Incarnation)
 	}
 	b = pack.AppendBytes(pack.AppendUints(b, f.Seq, uint64(f.Count), f.Seq-e.Acked), f.Body)
-	b = append(pack.AppendInts(b, it.Age, e.Mono, e.Span, e.Epoch.Lo, e.Epoch.Width()), byte(e.N))
+	b = append(pack.AppendInts(b, it.Origin, e.Mono, e.Span, e.Epoch.Lo, e.Epoch.Width()), byte(e.N))
 	for _, floor := range e.Floors[:e.N] {
 		b = pack.AppendInts(binary.LittleEndian.AppendUint64(b, floor.Ref), floor.Tight-e.Mono-e.Epoch.Lo, floor.Tight-floor.Loose)
 	}
@@ -74,17 +74,20 @@ func (w *BatchWriter) Add(it *Item) {
 }
 
 // Finish returns the message. prompt asks for a reply as soon as its frames are settled.
-func (w *BatchWriter) Finish(prompt bool, lag int64) []byte {
+func (w *BatchWriter) Finish(prompt bool, now int64) []byte {
 	w.b[promptAt] = pack.Bit(prompt, 1)
-	binary.LittleEndian.PutUint64(w.b[lagAt:], uint64(lag))
+	binary.LittleEndian.PutUint64(w.b[sentAt:], uint64(now))
 	return finish(w.b, 0)
 }
 
 // Batch is a batch being read.
 type Batch struct {
 	Prompt bool
-	Lag    int64
-	r      pack.Reader
+	// Sent is when the newest batch read so far left the client, which may be a
+	// later one. A busy node reads several at once, and learns only when the last
+	// arrived; this gives the others bounds as tight as the last one's.
+	Sent int64
+	r    pack.Reader
 }
 
 // Batch reads the head of the next batch.
@@ -96,8 +99,12 @@ func (r *Reader) Batch() (Batch, error) {
 	if kind != kindBatch {
 		return Batch{}, ErrForeign
 	}
-	prompt, lag := body.Byte() != 0, int64(fixed(&body))
-	return Batch{prompt, lag, body}, body.Err()
+	prompt, sent := body.Byte() != 0, int64(fixed(&body))
+	for ahead, _ := r.in.Peek(r.in.Buffered()); len(ahead) >= batchHeadBytes; {
+		sent = int64(binary.LittleEndian.Uint64(ahead[sentAt:]))
+		ahead = ahead[min(lengthBytes+uint64(binary.LittleEndian.Uint32(ahead)), uint64(len(ahead))):]
+	}
+	return Batch{prompt, sent, body}, body.Err()
 }
 
 // More reports whether an item is left.
@@ -116,7 +123,7 @@ func (b *Batch) Next(it *Item) error {
 	}
 	seq, count, unacked := r.Uint(), r.Uint(), r.Uint()
 	f.Seq, f.Count, f.Key, f.Body, e.Acked = seq, int(count), flags&itemKey != 0, r.Bytes(), seq-unacked
-	it.Age, e.Mono, e.Span, e.Epoch.Lo = r.Int(), r.Int(), r.Int(), r.Int()
+	it.Origin, e.Mono, e.Span, e.Epoch.Lo = r.Int(), r.Int(), r.Int(), r.Int()
 	e.Epoch.Hi, e.N = e.Epoch.Lo+r.Int(), int(r.Byte())
 	if seq > event.MaxTime || unacked-1 >= seq || count-1 >= event.MaxFrameEvents || len(f.Body) > event.MaxFrameBytes || e.N > event.MaxBounds {
 		return pack.ErrMalformed

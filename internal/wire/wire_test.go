@@ -15,7 +15,7 @@ import (
 
 var sampleItems = []Item{
 	{
-		Lane: 1, Opens: true, Age: 9,
+		Lane: 1, Opens: true, Origin: 9,
 		Frame: event.Frame{Stream: event.Stream{Process: "p", Incarnation: 2}, Seq: 3, Count: 4, Key: true, Body: []byte("body")},
 		Evidence: refclock.Evidence{
 			N: 1, Floors: [event.MaxBounds]refclock.Floor{{Ref: 7, Tight: 110, Loose: 100}},
@@ -70,6 +70,19 @@ func TestFormat(t *testing.T) {
 	}
 	if got, err := readReply(sampleReply.Append(nil)); err != nil || !reflect.DeepEqual(got, sampleReply) {
 		t.Errorf("the reply came back as %+v, %v", got, err)
+	}
+}
+
+func TestBatchesReadTogetherShareTheLastDeparture(t *testing.T) {
+	var w BatchWriter
+	var b []byte
+	for sent := range int64(3) {
+		w.Reset()
+		w.Add(&sampleItems[0])
+		b = append(b, w.Finish(false, sent)...)
+	}
+	if batch, err := NewReader(bytes.NewReader(b[:len(b)-1])).Batch(); err != nil || batch.Sent != 2 {
+		t.Errorf("got %+v, %v", batch, err)
 	}
 }
 
