@@ -1,11 +1,129 @@
-// Shows why a verdict holds.
+// The dialog that shows why a verdict holds.
 
-import { byId, html } from "./dom.js";
-import { getText, reason } from "./request.js";
+import { byId, count, html } from "./dom.js";
+import { get, reason } from "./request.js";
+import { describeState, drawTimeline } from "./timeline.js";
+
+/** @typedef {{process: string, incarnation: number | string, seq: number | string, start: string, end: string | null, state: Record<string, unknown>}} Interval */
+/** @typedef {{rule: string, processes: string[], status: string, certainty?: string, from: string, to?: string, cursor?: string, intervals?: Interval[]}} Verdict */
+/**
+ * @typedef {object} Prose
+ * @property {Verdict} verdict
+ * @property {string} why
+ * @property {string} [when]
+ * @property {string} epsilon
+ * @property {string[] | null} notes
+ * @property {number} [covered]
+ * @property {Verdict[]} [covers]
+ * @property {string} [rules]
+ * @property {string} [trace]
+ */
+/** @typedef {Prose & import("./timeline.js").Evidence} Explanation */
+
+const shownNames = 4;
+const shownRows = 20;
+const dialog = byId("explanation", HTMLDialogElement);
+
+/** Counts requests, so that a slow answer never replaces a later one. */
+let asked = 0;
 
 /** @param {Promise<string>} cursor */
 export async function explain(cursor) {
-  byId("explanation", HTMLDialogElement).showModal();
-  const text = await cursor.then((c) => getText("v1/explain", { cursor: c })).catch(reason);
-  byId("evidence", HTMLElement).replaceChildren(html("p", "", text));
+  const evidence = byId("evidence", HTMLElement);
+  const turn = ++asked;
+  evidence.replaceChildren(html("p", "quiet", "Reading the evidence…"));
+  dialog.showModal();
+  const parts = await cursor.then((c) => get("v1/explain", { cursor: c })).then(
+    (answer) => render(/** @type {Explanation} */ (answer)),
+    (error) => [html("p", "", reason(error))]);
+  if (turn === asked) evidence.replaceChildren(...parts);
 }
+
+/** @param {Explanation} e */
+function render(e) {
+  const { verdict } = e;
+  const kind = verdict.certainty ?? verdict.status;
+  const more = verdict.processes.length - shownNames;
+  const parts = [
+    html("h2", kind, html("span", "badge", kind), `${verdict.rule}: ${verdict.processes.slice(0, shownNames).join(" – ")}${more > 0 ? ` and ${count(more)} more` : ""}`),
+    html("p", "quiet", html("code", "", e.when ?? ""), ` · from ${verdict.from}${verdict.to ? ` to ${verdict.to}` : ""}`),
+    html("p", "", e.why),
+    ...(e.lanes?.length ? timeline(e, kind) : []),
+    ...(e.notes ?? []).map((note) => html("p", "quiet", note)),
+  ];
+  if (verdict.intervals) {
+    parts.push(table(["Process", "Incarnation / seq", "Start, by its own clock", "End", "State"],
+      verdict.intervals.map((i) => [i.process, `${i.incarnation} / ${i.seq}`, i.start, i.end ?? "still open", describeState(i.state)])));
+  }
+  if (e.covers) {
+    parts.push(html("p", "", `This verdict is folded, and stands for ${count(e.covered ?? 0)} violations. The first are:`),
+      table(["From", "Certainty", "Intervals"], e.covers.map((v) => [v.from, v.certainty ?? "", (v.intervals ?? []).map((i) => `${i.process} #${i.seq}`).join(", ")])));
+  }
+  const files = e.trace && e.rules ? [download("trace.jsonl", e.trace), download("rules.yaml", e.rules)] : [];
+  return [...parts, html("p", "actions", ...files, html("code", "quiet", `skewmon explain ${verdict.cursor}`))];
+}
+
+/**
+ * Reads a duration as Go writes it, in nanoseconds.
+ * @param {string} text
+ */
+function nanoseconds(text) {
+  const units = new Map([["ns", 1], ["µs", 1e3], ["ms", 1e6], ["s", 1e9], ["m", 60e9], ["h", 3600e9]]);
+  return [...text.matchAll(/([\d.]+)([^\d.]+)/g)].reduce((sum, [, amount, unit]) => sum + Number(amount) * (units.get(unit) ?? 0), 0);
+}
+
+/**
+ * @param {Explanation} e
+ * @param {string} kind
+ */
+function timeline(e, kind) {
+  const figure = html("div", "");
+  let zoom = 1;
+  const zoomBy = (/** @type {number} */ factor) => {
+    zoom = Math.min(Math.max(zoom * factor, 1e-4), 1e7);
+    figure.replaceChildren(drawTimeline(e, kind, nanoseconds(e.epsilon), zoom));
+  };
+  zoomBy(1);
+  return [figure, html("p", "actions", button("Zoom in", () => zoomBy(2.5)), button("Zoom out", () => zoomBy(0.4)),
+    html("span", "quiet", "Coloured bars are the cited intervals. Dots are events, brackets their clock bounds, and arrows messages."))];
+}
+
+/**
+ * @param {string} label
+ * @param {() => void} action
+ */
+function button(label, action) {
+  const element = html("button", "", label);
+  element.onclick = action;
+  return element;
+}
+
+/**
+ * @param {string[]} heads
+ * @param {string[][]} rows
+ */
+function table(heads, rows) {
+  const cut = rows.length > shownRows ? [[`and ${count(rows.length - shownRows)} more`]] : [];
+  return html("table", "", html("tr", "", ...heads.map((head) => html("th", "", head))),
+    ...[...rows.slice(0, shownRows), ...cut].map((row) => html("tr", "", ...row.map((cell) => html("td", "", cell)))));
+}
+
+/**
+ * @param {string} name
+ * @param {string} text
+ */
+function download(name, text) {
+  return button(`Save ${name}`, () => {
+    const link = html("a", "");
+    link.download = name;
+    link.href = URL.createObjectURL(new Blob([text]));
+    link.click();
+    URL.revokeObjectURL(link.href);
+  });
+}
+
+dialog.addEventListener("click", (event) => {
+  const { left, right, top, bottom } = dialog.getBoundingClientRect();
+  const outside = event.clientX < left || event.clientX > right || event.clientY < top || event.clientY > bottom;
+  if (event.target === dialog && outside) dialog.close();
+});

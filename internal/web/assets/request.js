@@ -38,7 +38,7 @@ function askForToken() {
  * @param {Record<string, string>} [query]
  * @returns {Promise<string>}
  */
-export async function getText(path, query = {}) {
+async function getText(path, query = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},

@@ -1,0 +1,145 @@
+// Draws a verdict's evidence: a lane of intervals for each process, the clock
+// bounds of their ends, epsilon, and the messages between them.
+
+import { duration, roundUp, svg } from "./dom.js";
+
+/** @typedef {number | string} Offset Nanoseconds after the verdict's `from`; text if very large. */
+/** @typedef {{seq: number | string, time: string, at: Offset, bounds?: [Offset, Offset], note?: string}} Point */
+/** @typedef {{start: number, end: number, open?: boolean, cited?: boolean, state: Record<string, unknown>}} Bar */
+/** @typedef {{process: string, relay?: boolean, events: Point[], intervals: Bar[]}} Lane */
+/** @typedef {{lane: number, event: number}} End */
+/** @typedef {{lanes: Lane[], messages: {from: End, to: End}[] | null, until: Offset}} Evidence */
+/** @typedef {(offset: Offset) => number} Scale */
+
+const width = 980;
+const left = 130;
+const right = width - 24;
+const top = 36;
+const laneHeight = 78;
+const barHeight = 24;
+const letterWidth = 6.6;
+
+/**
+ * @param {string} text
+ * @param {number} room In pixels.
+ */
+function fit(text, room) {
+  const letters = Math.floor(room / letterWidth);
+  return text.length <= letters ? text : letters > 5 ? text.slice(0, letters - 1) + "…" : "";
+}
+
+/** @param {Record<string, unknown>} state */
+export const describeState = (state) => Object.entries(state).map(([name, value]) => `${name}=${value}`).join(" ");
+
+/** @param {number} lane */
+const laneY = (lane) => top + (lane + 0.5) * laneHeight;
+
+/**
+ * The time that the verdict is about: its span, or from the latest start to the
+ * earliest end of the intervals that it cites.
+ * @param {Evidence} evidence
+ */
+function focus({ lanes, until }) {
+  const cited = lanes.flatMap((lane) => lane.intervals.filter((bar) => bar.cited).map((bar) => [lane.events[bar.start].at, lane.events[bar.end].at].map(Number)));
+  if (cited.length === 0) return [0, Number(until)];
+  return [Math.max(...cited.map(([start]) => start)), Math.min(...cited.map(([, end]) => end))];
+}
+
+/**
+ * @param {Evidence} evidence
+ * @param {string} kind The verdict's class.
+ * @param {number} epsilon
+ * @param {number} zoom At 1, epsilon and the verdict's whole time are in view.
+ */
+export function drawTimeline(evidence, kind, epsilon, zoom) {
+  const [begin, end] = focus(evidence);
+  const span = Math.max(1.6 * Math.abs(end - begin), 1.4 * epsilon, 1000) / zoom;
+  // Zooming in stays on the start, where a long overlap has its detail.
+  const first = begin + Math.max(Math.min((end - begin) / 2, 0.32 * span), -0.32 * span) - span / 2;
+  const exact = (/** @type {Offset} */ offset) => left + ((Number(offset) - first) / span) * (right - left);
+  const x = (/** @type {Offset} */ offset) => Math.min(Math.max(exact(offset), left), right);
+  const bottom = top + evidence.lanes.length * laneHeight;
+  const messages = (evidence.messages ?? []).flatMap(({ from, to }) => {
+    const [x1, x2] = [from, to].map(({ lane, event }) => exact(evidence.lanes[lane].events[event].at));
+    if (Math.max(x1, x2) > right || x2 < left || from.lane === to.lane) return [];
+    const edge = (Math.sign(to.lane - from.lane) * barHeight) / 2;
+    const [y1, y2] = [laneY(from.lane) + edge, laneY(to.lane) - edge];
+    const hidden = x1 < left ? (left - x1) / (x2 - x1) : 0;
+    return svg("line", { class: "message", x1: Math.max(x1, left), y1: y1 + hidden * (y2 - y1), x2, y2 });
+  });
+  return svg("svg", { class: kind, viewBox: `0 0 ${width} ${bottom + 22}`, role: "img", "aria-label": "Timeline of the evidence" },
+    svg("marker", { id: "arrow", viewBox: "0 0 8 8", refX: 8, refY: 4, markerWidth: 8, markerHeight: 8, orient: "auto" }, svg("path", { class: "arrow", d: "M0 0L8 4L0 8z" })),
+    ...axis(first, span, x, bottom),
+    svg("rect", { class: "band", x: x(Math.min(begin, end)), width: Math.max(Math.abs(x(end) - x(begin)), 1), y: top, height: bottom - top }),
+    ...ruler(epsilon, span),
+    ...evidence.lanes.flatMap((lane, i) => drawLane(lane, laneY(i), x)),
+    ...messages);
+}
+
+/**
+ * @param {number} first
+ * @param {number} span
+ * @param {Scale} x
+ * @param {number} bottom
+ */
+function axis(first, span, x, bottom) {
+  const step = roundUp(span / 9);
+  return Array.from({ length: 10 }, (_, i) => (Math.ceil(first / step) + i) * step).filter((at) => at <= first + span).flatMap((at) => [
+    svg("line", { class: "grid", x1: x(at), x2: x(at), y1: top, y2: bottom }),
+    svg("text", { x: x(at), y: bottom + 16, "text-anchor": "middle" }, at === 0 ? "from" : (at > 0 ? "+" : "") + duration(at)),
+  ]);
+}
+
+/**
+ * Shows how long epsilon is at this scale.
+ * @param {number} epsilon
+ * @param {number} span
+ */
+function ruler(epsilon, span) {
+  const whole = epsilon <= span;
+  const end = left + Math.min(epsilon / span, 1) * (right - left);
+  return [
+    svg("path", { class: "whisker", d: `M${left},16v10v-5H${end}${whole ? "v-5v10" : ""}` }),
+    svg("text", { class: "lane", x: left + 8, y: 14 }, `ε = ${duration(epsilon)}${whole ? "" : ", wider than this view"}`),
+  ];
+}
+
+/**
+ * @param {Lane} lane
+ * @param {number} y
+ * @param {Scale} x
+ */
+function drawLane(lane, y, x) {
+  const bars = lane.intervals.flatMap((bar) => {
+    const [start, end] = [x(lane.events[bar.start].at), x(lane.events[bar.end].at)];
+    if (end <= left || start >= right) return [];
+    const state = describeState(bar.state);
+    const shape = `M${start},${y - barHeight / 2}H${Math.max(end - 1, start + 1)}${bar.open ? `l8,${barHeight / 2}l-8,${barHeight / 2}` : `v${barHeight}`}H${start}z`;
+    return [
+      svg("path", { class: bar.cited ? "mark" : "other", d: shape }, svg("title", {}, state)),
+      svg("text", { class: bar.cited ? "on-mark" : "", x: start + 6, y: y + 4 }, fit(state, end - start - 8)),
+    ];
+  });
+  const ends = new Set(lane.intervals.filter((bar) => bar.cited).flatMap((bar) => [bar.start, bar.end]));
+  return [
+    svg("text", { class: "lane", x: 0, y: y + 4 }, fit(lane.process + (lane.relay ? " (relay)" : ""), left - 14), svg("title", {}, lane.process)),
+    svg("line", { class: "grid", x1: left, x2: right, y1: y, y2: y }),
+    ...bars,
+    ...lane.events.flatMap((point, i) => drawPoint(point, y + barHeight / 2, x, ends.size === 0 || ends.has(i))),
+  ];
+}
+
+/**
+ * @param {Point} point
+ * @param {number} y
+ * @param {Scale} x
+ * @param {boolean} withBounds
+ */
+function drawPoint(point, y, x, withBounds) {
+  const at = x(point.at);
+  if (at <= left || at >= right) return [];
+  const marks = [svg("circle", { class: "event", cx: at, cy: y, r: 2.5 }, svg("title", {}, `#${point.seq}, read as ${point.time}`))];
+  if (point.bounds && withBounds) marks.push(svg("path", { class: "whisker", d: `M${x(point.bounds[0])},${y + 6}v8v-4H${x(point.bounds[1])}v-4v8` }));
+  if (point.note) marks.push(svg("text", { class: "lane", x: at, y: y - barHeight - 5, "text-anchor": "middle" }, point.note));
+  return marks;
+}

@@ -1,0 +1,149 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/skewmon/skewmon/internal/await"
+	"github.com/skewmon/skewmon/internal/local"
+	"github.com/skewmon/skewmon/internal/local/localtest"
+	"github.com/skewmon/skewmon/internal/secure"
+)
+
+// tab is a tab of a real Chromium.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// newTab fails the test on an uncaught exception, or on anything that the page's
+// content policy blocks, such as a request to another host.
+func newTab(t *testing.T, more ...chromedp.ExecAllocatorOption) tab {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not installed")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1440, 900))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox)
+	}
+	ctx, endBrowser := chromedp.NewExecAllocator(patiently(t), append(options, more...)...)
+	ctx, endTab := chromedp.NewContext(ctx)
+	console, read := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(read)
+		for message, err := range console {
+			if err == nil && (message.IsException() || strings.Contains(message.Text, "Content Security Policy")) {
+				t.Errorf("the console says: %s", message)
+			}
+		}
+	}()
+	t.Cleanup(func() { endTab(); endBrowser(); <-read })
+	return tab{t, ctx}
+}
+
+func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	must(b.t, chromedp.Do(b.ctx, steps...))
+}
+
+// eval returns an expression's value as text, once it has one.
+func (b tab) eval(expression string) string {
+	b.t.Helper()
+	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("Promise.resolve("+expression+").then(String)", chromedp.EvalAwaitPromise))
+	must(b.t, err)
+	return text
+}
+
+// shows waits until the element's text includes every part.
+func (b tab) shows(selector string, parts ...string) {
+	b.t.Helper()
+	for _, part := range parts {
+		await.Until(b.t, selector+" shows "+part, func() bool {
+			return strings.Contains(b.eval(fmt.Sprintf("document.querySelector(%q)?.textContent", selector)), part)
+		})
+	}
+}
+
+func TestPage(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	cluster := start(t, strings.TrimSuffix(exactEdges, "]")+", [c, d], [d, absent]]")
+	c, d := &tower{name: "c"}, &tower{name: "d"}
+	send(t, cluster.Client(), exactEvents)
+	page.do(chromedp.Navigate(cluster.URL()))
+	page.shows("#verdicts", "proven", "<img src=x>", "15:25:39.545250561")
+	page.shows("#waiting", "absent", "never seen")
+	page.shows("#chart-note", "1 proven")
+
+	page.eval(`document.querySelector("#verdicts button").click()`)
+	page.shows("#evidence table", exactText, exactTime, "<img src=x>")
+	page.shows("#evidence svg", "ε")
+	if images := page.eval("document.images.length"); images != "1" {
+		t.Errorf("a name became markup: the page has %s images", images)
+	}
+
+	page.do(chromedp.Click(chromedp.CSS("#explanation .close")))
+	send(t, cluster.Client(), c.takes(0, 7), d.takes(0, 7), c.beats(50), d.beats(50))
+	page.shows("#now-proven", "1")
+	cluster.Nodes[2].Kill()
+	page.shows("#nodes", cluster.Nodes[2].Address+" · down")
+	cluster.Nodes[0].Kill()
+	page.shows("#trouble", "does not answer")
+}
+
+func TestLayoutGivesEveryProcessItsOwnPlace(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	page.do(chromedp.Navigate(start(t, "[[a, b]]").URL()))
+	// Each graph lists the neighbours of node i among 600.
+	for name, neighbours := range map[string]string{
+		"wrapped grid": "[1, 24, 25].map((step) => (i + step) % 600)", "line": "i > 0 ? [i - 1] : []",
+		"star": "i > 0 ? [0] : []", "pairs": "i % 2 ? [i - 1] : []", "tree": "i > 0 ? [(i - 1) >> 1] : []",
+	} {
+		places := page.eval(`import("./assets/layout.js").then(({layOut}) => {
+			const {x, y, lines} = layOut(600, Array.from({length: 600}, (_, i) => (` + neighbours + `).flatMap((j) => [i, j])).flat());
+			return lines.every(Number.isFinite) && new Set(Array.from(x, (_, i) => x[i].toFixed(2) + " " + y[i].toFixed(2))).size;
+		})`)
+		if places != "600" {
+			t.Errorf("%s: %s places", name, places)
+		}
+	}
+}
+
+func TestPageAsksForAToken(t *testing.T) {
+	t.Parallel()
+	page, keys := newTab(t, chromedp.IgnoreCertErrors), t.TempDir()
+	must(t, secure.Create(keys, nil))
+	read, err := secure.LoadClient(filepath.Join(keys, "read"))
+	must(t, err)
+	cluster := localtest.Start(t, local.Config{Rules: writeFile(t, "rules.yaml", clashRules("[[a, b]]")), Credentials: keys})
+	field := chromedp.CSS("#login[open] #token")
+	page.do(chromedp.Navigate(cluster.URL()), chromedp.WaitVisible(field), chromedp.SendKeys(field, read.Token+"\r"))
+	page.shows("#summary", "1 predicate")
+}
+
+func TestAnotherSitesPageCannotSendEvents(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	node := start(t, "[[a, b]]").Nodes[0]
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "another site") }))
+	defer other.Close()
+	page.do(chromedp.Navigate(other.URL))
+	page.eval(fmt.Sprintf(`fetch("http://%s/v1/events", {method: "POST", mode: "no-cors", body: %q})`, node.Address, (&tower{name: "a"}).takes(0, 1)))
+	if got := call(t, node, "GET /v1/events?process=a", ""); got.body != "" {
+		t.Errorf("the page saved %s", got.body)
+	}
+	expectText(t, call(t, node, "GET /metrics", "").body, `skewmon_http_errors_total{code="forbidden"} 1`)
+}
