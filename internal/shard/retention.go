@@ -9,12 +9,6 @@ import (
 	"github.com/skewmon/skewmon/internal/shard/history"
 )
 
-// The limits on a node's history, unless it is given others.
-const (
-	DefaultRetain = 24 * time.Hour
-	DefaultDisk   = 10 << 30
-)
-
 const (
 	// entryOverhead is what the write-ahead log adds to each entry.
 	entryOverhead = 32

@@ -1,0 +1,182 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/alert"
+	"github.com/skewmon/skewmon/internal/await"
+	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/local"
+	"github.com/skewmon/skewmon/internal/local/localtest"
+	"github.com/skewmon/skewmon/internal/secure"
+)
+
+// notice is an alert as Alertmanager passes it on.
+type notice struct {
+	Status              string
+	Labels, Annotations map[string]string
+}
+
+// inbox is a webhook, for both Alertmanager's messages and skewmon's own.
+type inbox struct {
+	url      string
+	mu       sync.Mutex
+	notices  []notice
+	episodes []alert.Episode
+}
+
+func newInbox(t *testing.T) *inbox {
+	t.Helper()
+	in := &inbox{}
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var message struct {
+			Alerts   []notice
+			Episodes []alert.Episode
+		}
+		if json.NewDecoder(r.Body).Decode(&message) == nil {
+			in.mu.Lock()
+			defer in.mu.Unlock()
+			in.notices, in.episodes = append(in.notices, message.Alerts...), append(in.episodes, message.Episodes...)
+		}
+	}))
+	t.Cleanup(server.Close)
+	in.url = server.URL
+	return in
+}
+
+// receives returns the first item of one of the inbox's lists that is wanted.
+func receives[T any](t *testing.T, in *inbox, list *[]T, what string, wanted func(T) bool) (found T) {
+	t.Helper()
+	await.Until(t, what, func() bool {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		i := slices.IndexFunc(*list, wanted)
+		if i >= 0 {
+			found = (*list)[i]
+		}
+		return i >= 0
+	})
+	return found
+}
+
+func (in *inbox) notified(t *testing.T, name, status string) notice {
+	t.Helper()
+	return receives(t, in, &in.notices, name+" is "+status, func(n notice) bool { return n.Labels["alertname"] == name && n.Status == status })
+}
+
+// serve starts the first of the programs that is installed, and returns its address.
+func serve(t *testing.T, programs []string, config string, args ...string) string {
+	t.Helper()
+	i := slices.IndexFunc(programs, func(name string) bool {
+		_, err := exec.LookPath(name)
+		return err == nil
+	})
+	if i < 0 {
+		t.Skipf("%s is not installed", programs[0])
+	}
+	addresses, err := local.FreeAddresses(1)
+	must(t, err)
+	args = append(args, "--config.file="+writeFile(t, "config.yml", config), "--web.listen-address="+addresses[0])
+	launch(t, exec.CommandContext(t.Context(), programs[i], args...))
+	return addresses[0]
+}
+
+func alertmanager(t *testing.T, in *inbox) string {
+	t.Helper()
+	config := fmt.Sprintf(`
+route: {receiver: inbox, group_by: [alertname], group_wait: 0s, group_interval: 1s}
+receivers: [{name: inbox, webhook_configs: [{url: %q}]}]`, in.url)
+	return serve(t, []string{"prometheus-alertmanager", "alertmanager"}, config, "--cluster.listen-address=", "--storage.path="+t.TempDir())
+}
+
+func alerting(t *testing.T, edges string, args ...string) *local.Cluster {
+	t.Helper()
+	return localtest.Start(t, local.Config{Rules: writeFile(t, "rules.yaml", clashRules(edges)), Args: append(args, "--alert-repeat=1s")})
+}
+
+func TestAlertmanagerHearsOfAnEpisodeThroughFailovers(t *testing.T) {
+	in, a, b := newInbox(t), &tower{name: "a"}, &tower{name: "b"}
+	cluster := alerting(t, "[[a, b]]", "--alertmanager=http://"+alertmanager(t, in), "--webhook="+in.url, "--alert-hold=2s", "--alert-wait=1h")
+	send(t, cluster.Client(), clashes(a, b, 0, 3), a.takes(300, 7), b.takes(300, 7), a.beats(400), b.beats(400))
+	firing := in.notified(t, "SkewmonViolated", "firing")
+	expectText(t, run(t, command(t, cluster, "explain", firing.Annotations["cursor"]), 0), "Proven")
+
+	for _, node := range cluster.Nodes {
+		must(t, node.Restart())
+		must(t, cluster.WaitReady(patiently(t)))
+	}
+	send(t, cluster.Client(), a.takes(420, 1), b.takes(420, 2), clashes(a, b, 5, 6), a.beats(3000), b.beats(3000))
+	resolved := in.notified(t, "SkewmonViolated", "resolved")
+	if resolved.Labels["rule"] != "clash" || resolved.Labels["processes"] != "a,b" || resolved.Annotations["proven"] != "5" {
+		t.Errorf("Alertmanager resolved %+v", resolved)
+	}
+	first := receives(t, in, &in.episodes, "an episode", func(alert.Episode) bool { return true })
+	last := receives(t, in, &in.episodes, "its end", func(e alert.Episode) bool { return e.Status == "resolved" })
+	if first.ID != last.ID || last.Proven != 5 || last.Possible != 0 {
+		t.Errorf("the webhook's episode went from %+v to %+v", first, last)
+	}
+}
+
+func TestAStormGivesFewAlertsWithEveryViolationCounted(t *testing.T) {
+	const towers = 600
+	var edges, events []string
+	for i := range towers {
+		w := &tower{name: fmt.Sprint("t", i)}
+		edges, events = append(edges, fmt.Sprintf("[t%d, t%d]", i, (i+1)%towers)), append(events, w.takes(0, 7), w.beats(50))
+	}
+	in := newInbox(t)
+	cluster := alerting(t, "["+strings.Join(edges, ", ")+"]", "--webhook="+in.url, "--alert-wait=2s")
+	send(t, cluster.Client(), events...)
+	receives(t, in, &in.episodes, "a storm of violations", func(e alert.Episode) bool { return e.Storm && e.Proven == towers-10 && e.Subjects == towers-10 })
+	receives(t, in, &in.episodes, "a storm of waits", func(e alert.Episode) bool { return e.Storm && e.Kind == alert.Waiting })
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	ids := map[string]bool{}
+	for _, e := range in.episodes {
+		ids[e.ID] = true
+	}
+	if len(ids) > 22 {
+		t.Errorf("%d episodes", len(ids))
+	}
+}
+
+func TestPrometheusReportsAClusterThatCannotReportItself(t *testing.T) {
+	in := newInbox(t)
+	manager, cluster := alertmanager(t, in), start(t, "[[a, b]]")
+	rules, err := os.ReadFile("../../examples/prometheus/alerts.yml")
+	must(t, err)
+	address := serve(t, []string{"prometheus"}, fmt.Sprintf(`
+global: {scrape_interval: 1s, evaluation_interval: 1s}
+rule_files: [%q]
+alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
+scrape_configs: [{job_name: skewmon, static_configs: [{targets: ["%s"]}]}]`,
+		writeFile(t, "alerts.yml", regexp.MustCompile(`for: \w+`).ReplaceAllString(string(rules), "for: 0s")),
+		manager, strings.Join(cluster.Addresses(), `", "`)), "--storage.tsdb.path="+t.TempDir(), "--rules.alert.resend-delay=1s")
+
+	send(t, cluster.Client(), clashes(&tower{name: "a"}, &tower{name: "b"}, 0, 3))
+	prometheus := client.New([]string{address}, secure.Client{})
+	yields := func(query string) {
+		await.Until(t, "Prometheus answers "+query, func() bool {
+			var answer struct{ Data struct{ Result []any } }
+			err := prometheus.Call(t.Context(), http.MethodGet, "/api/v1/query?query="+url.QueryEscape(query), nil, &answer)
+			return err == nil && len(answer.Data.Result) > 0
+		})
+	}
+	yields(`count(skewmon_verdicts_total{certainty="proven"} == 3) == 3 and absent(ALERTS)`)
+	cluster.Nodes[0].Kill()
+	cluster.Nodes[1].Kill()
+	yields(`ALERTS{alertname="SkewmonNotReady"}`)
+	in.notified(t, "SkewmonNodeDown", "firing")
+	in.notified(t, "SkewmonNotReady", "firing")
+}
