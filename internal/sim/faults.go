@@ -31,6 +31,7 @@ var faults = []fault{
 	{"failing disk", func(w *World, n *Node) func() { return setFor(&n.flaky, w.Rand.Float64()/3, 0) }},
 	{"full disk", (*World).fillDisk},
 	{"empty disk", (*World).wipe},
+	{"power loss everywhere, and an empty disk", func(w *World, n *Node) func() { w.wipe(n); return w.blackout(n) }},
 	{"old disk", (*World).rollBack},
 	{"damaged disk", (*World).corrupt},
 	{"leader transfer", (*World).transfer},

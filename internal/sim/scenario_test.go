@@ -130,6 +130,66 @@ func TestAMemberThatHasHeardBacksNoOlderLog(t *testing.T) {
 	})
 }
 
+func TestNothingIsAcknowledgedBeforeASlowSyncEnds(t *testing.T) {
+	script(t, func(p play) {
+		p.b.pace[replica.LogLane] = 100 * ms
+		p.saveWithout(p.c)
+		p.b.CutPower()
+		p.a.Wipe()
+		p.b.pace = healthyPace
+		p.Isolate(p.c.ID, false)
+		p.startAll()
+	})
+}
+
+// forgetAndHear wipes n, and lets it hear the witness, who is then cut off, before it hears a.
+func (p play) forgetAndHear(n, witness *Node) {
+	n.Wipe()
+	n.Start()
+	p.Run(30 * ms)
+	p.Isolate(n.ID, false)
+	p.Isolate(witness.ID, true)
+	p.a.Freeze(false)
+	p.Run(time.Second)
+	p.Isolate(witness.ID, false)
+}
+
+func TestAForgetfulMemberDoesNotReviveADeposedLeader(t *testing.T) {
+	script(t, func(p play) {
+		p.Isolate(p.a.ID, true)
+		p.a.Freeze(true)
+		p.Run(500 * ms)
+		leader := p.Leader()
+		p.commits(leader, time.Second)
+		p.forgetAndHear(p.Node(p.b.ID+p.c.ID-leader.ID), leader)
+	})
+}
+
+func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
+	script(t, func(p play) {
+		// With equal logs and no leader, any of the three could win the next term.
+		p.workload.(*Ledger).rate = 0
+		p.Run(100 * ms)
+		term := p.a.Status().Term
+		p.Isolate(p.a.ID, true)
+		p.Isolate(p.b.ID, true)
+		p.Run(time.Second)
+		p.Cut(p.b.ID, p.c.ID, false)
+		p.Cut(p.c.ID, p.b.ID, false)
+		var voter, candidate *Node
+		p.Await("a vote", time.Second, func() bool {
+			for _, pair := range [][2]*Node{{p.b, p.c}, {p.c, p.b}} {
+				if s := pair[0].Status(); s.Term > term && s.Vote == pair[1].ID {
+					voter, candidate = pair[0], pair[1]
+				}
+			}
+			return voter != nil
+		})
+		p.forgetAndHear(voter, candidate)
+		p.workload.(*Ledger).rate = 0.2
+	})
+}
+
 func TestTrustDiskGoesOnAndTheAbsenteeFallsInLine(t *testing.T) {
 	script(t, func(p play) {
 		p.saveWithout(p.c)
