@@ -42,6 +42,7 @@ type Options struct {
 	Data     string   `group:"Nodes" placeholder:"DIR" help:"Where to make the run's folder. It should be on a real disk. The default is the temporary folder."`
 	KeepData bool     `group:"Nodes" help:"Keep that folder, with the nodes' data and logs."`
 	Binary   string   `group:"Nodes" type:"existingfile" placeholder:"FILE" help:"Run the nodes from another skewmon program, to compare versions."`
+	Pprof    string   `group:"Nodes" placeholder:"DIR" help:"Write CPU profiles of the nodes and the load into this folder."`
 	NodeArg  []string `group:"Nodes" sep:"none" placeholder:"ARG" help:"An argument to add to every node's. Repeat it for more."`
 
 	Cluster []string  `group:"Separate machines" placeholder:"HOST:PORT" help:"Load these nodes and start none. They need the rules from --write-rules."`

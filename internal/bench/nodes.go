@@ -25,32 +25,47 @@ type nodes struct {
 	plan      *plan
 	addresses []string
 	// own is nil unless the benchmark started them.
-	own *local.Cluster
+	own       *local.Cluster
+	profiling []*local.Reservation
 }
 
 func (p *plan) startNodes(ctx context.Context, dir string, cores *Cores, result *Result) (*nodes, error) {
 	ctx, cancel := context.WithTimeout(ctx, readyWithin)
 	defer cancel()
 	n := &nodes{plan: p, addresses: p.Cluster}
+	var err error
 	if len(p.Cluster) == 0 {
-		rules, err := p.writeRules(dir)
-		if err != nil {
-			return nil, err
-		}
-		config := local.Config{Binary: p.Binary, Dir: dir, Rules: rules, Nodes: p.Nodes, Cores: cores.Nodes, Args: p.NodeArg}
-		if p.Shards > 0 {
-			config.Args = append(config.Args, "--shards", strconv.Itoa(p.Shards))
-		}
-		if n.own, err = local.Start(ctx, config); err != nil {
-			return nil, err
-		}
-		n.addresses = n.own.Addresses()
+		err = n.start(ctx, dir, cores)
 	}
-	if err := n.describe(ctx, result); err != nil {
+	if err == nil {
+		err = n.describe(ctx, result)
+	}
+	if err != nil {
 		n.close()
 		return nil, err
 	}
 	return n, nil
+}
+
+func (n *nodes) start(ctx context.Context, dir string, cores *Cores) error {
+	p := n.plan
+	rules, err := p.writeRules(dir)
+	if err != nil {
+		return err
+	}
+	config := local.Config{Binary: p.Binary, Dir: dir, Rules: rules, Nodes: p.Nodes, Cores: cores.Nodes, Args: p.NodeArg}
+	if p.Shards > 0 {
+		config.Args = append(config.Args, "--shards", strconv.Itoa(p.Shards))
+	}
+	if n.own, err = local.New(config); err != nil {
+		return err
+	}
+	if n.addresses = n.own.Addresses(); p.Pprof != "" {
+		if err := n.openProfiling(); err != nil {
+			return err
+		}
+	}
+	return n.own.Start(ctx)
 }
 
 // describe notes the cluster's size, and fails if it lacks the profile's rule.
@@ -111,5 +126,8 @@ func (n *nodes) diskBytes() (total int64) {
 func (n *nodes) close() {
 	if n.own != nil {
 		n.own.Close()
+	}
+	for _, port := range n.profiling {
+		port.Release()
 	}
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -194,6 +195,7 @@ func (r *run) measure(ctx context.Context, result *Result) error {
 	own := startMeter(ctx, time.Hour, []probe{processProbe(os.Getpid)})
 	r.meter = startMeter(ctx, sampleEvery, r.nodes.probes())
 	r.judged(func(*referee.Referee) { r.measuring = true })
+	profiled := r.nodes.profileCPU(ctx)
 	before, began := r.fleet.Stats(), time.Now()
 	err := r.profile.script(ctx, r)
 	after, elapsed := r.fleet.Stats(), time.Since(began).Seconds()
@@ -211,7 +213,7 @@ func (r *run) measure(ctx context.Context, result *Result) error {
 	result.StampsPerSecond = round(float64(after.Received-before.Received)/elapsed, 0)
 	result.DiskBytes = round(share(float64(r.nodes.diskBytes()-disk), intervals), 1)
 	result.Stages = r.nodes.stages(ctx).since(stages)
-	return err
+	return cmp.Or(err, profiled())
 }
 
 // begin starts a phase.
