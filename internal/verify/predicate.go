@@ -6,9 +6,13 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-// needlessSkew is the longest that healthy clocks may be called skewed. A short
-// span is allowed, because a coarse bound can leave a near miss in doubt.
-const needlessSkew = int64(100 * time.Millisecond)
+const (
+	// needlessSkew is the longest that healthy clocks may be called skewed. A short
+	// span is allowed, because a coarse bound can leave a near miss in doubt.
+	needlessSkew = int64(100 * time.Millisecond)
+	// coarsest is how far coarse clock bounds may move a label.
+	coarsest = int64(250 * time.Millisecond)
+)
 
 // predicate checks the verdicts about one rule and one set of processes.
 type predicate struct {
@@ -79,7 +83,7 @@ func (p *predicate) take(a *arrival) {
 		return
 	}
 	p.checkOrder(a)
-	if a.From > a.at+p.slack || a.To > a.at+p.slack {
+	if max(a.From, a.To) > a.at+p.slackOf(a) {
 		p.findings.broken(P5, "a verdict that arrived at %s is labelled in the future: %s", clock(a.at), a.line)
 	}
 	p.checkSkew(a)
@@ -121,7 +125,7 @@ func (p *predicate) checkSkew(a *arrival) {
 	}
 	for _, m := range p.members {
 		if sender := p.processes[m]; p.reachesInto(sender.skewed, a) {
-			p.findings.broken(P5, "decided while the clock of %s was out by over twice epsilon: %s", sender.name, a.line)
+			p.findings.broken(P5, "decided while the clock of %s was out by over twice epsilon (%v): %s", sender.name, sender.skewed, a.line)
 		}
 	}
 }
@@ -132,10 +136,20 @@ func (p *predicate) unmeasuredDrift(at int64, measured bool) bool {
 	return !measured && p.periods.near(drifting, at, p.members...)
 }
 
+// slackOf is how far a verdict's label may lie from true time. Labels come from
+// the middle of clock bounds, which are coarse unless they confirm epsilon.
+func (p *predicate) slackOf(a *arrival) int64 {
+	if a.Measured {
+		return p.slack
+	}
+	return p.slack + coarsest
+}
+
 // reachesInto reports whether a verdict lies in a window by more than its label can be out.
 func (p *predicate) reachesInto(windows []window, a *arrival) bool {
+	slack := p.slackOf(a)
 	for _, w := range windows {
-		if inner := (window{w.from + p.slack, w.to - p.slack}); inner.from < inner.to && inner.overlaps(a.From, max(a.From, a.To)) {
+		if inner := (window{w.from + slack, w.to - slack}); inner.from < inner.to && inner.overlaps(a.From, max(a.From, a.To)) {
 			return true
 		}
 	}
@@ -148,7 +162,7 @@ func (p *predicate) takeClear(a *arrival) {
 	}
 	for _, m := range p.members {
 		if sender := p.processes[m]; !p.wide && p.reachesInto(sender.unknown, a) {
-			p.findings.broken(P6, "clear while the state of %s was unknown: %s", sender.name, a.line)
+			p.findings.broken(P6, "clear while the state of %s was unknown (%v): %s", sender.name, sender.unknown, a.line)
 		}
 	}
 }

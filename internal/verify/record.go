@@ -23,6 +23,15 @@ type fact struct {
 	state, gap, last, exact bool
 }
 
+// earliest guards against an event having been noticed late: the reading of a
+// healthy clock then says more about the true time.
+func (f *fact) earliest() int64 {
+	if f.exact || f.reading < f.at-coarsest {
+		return f.at
+	}
+	return min(f.at, f.reading+int64(spread))
+}
+
 // eventID names an event. stream counts the process's incarnations from 0.
 type eventID struct {
 	process, stream uint16
@@ -67,6 +76,8 @@ type stream struct {
 
 // window is a stretch of true time.
 type window struct{ from, to int64 }
+
+func (w window) String() string { return clock(w.from) + " to " + clock(w.to) }
 
 func (w window) overlaps(from, to int64) bool { return w.from <= to && from <= w.to }
 
@@ -176,11 +187,11 @@ func (r *record) add(p *process, f *fact, heard []towers.Heard) {
 
 func (r *record) openInterval(p *process, f *fact, heard []towers.Heard) {
 	if n := len(p.unknown); n > 0 && p.unknown[n-1].to == forever {
-		p.unknown[n-1].to = f.at
+		p.unknown[n-1].to = f.earliest()
 	}
 	v := interval{
 		eventID: eventID{p.id, uint16(len(p.streams) - 1), uint32(f.seq)}, closeSeq: uint32(f.seq), channel: f.channel,
-		start: f.reading, end: f.reading, from: f.at, to: f.at, fromExact: f.exact, toExact: f.exact,
+		start: f.reading, end: f.reading, from: f.earliest(), to: f.at, fromExact: f.exact, toExact: f.exact,
 		heard: p.heardForgotten + uint32(len(p.heard)),
 	}
 	for _, h := range heard {

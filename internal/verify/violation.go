@@ -16,9 +16,9 @@ type citation [groupSize]eventID
 type judgement struct {
 	// flaw says why they are no violation, if they are not.
 	flaw string
-	// happened says that their states may really have coexisted, from began on.
-	happened bool
-	began    int64
+	// happened says that their states may really have coexisted, from began to ended.
+	happened     bool
+	began, ended int64
 	// evidence describes them, unless nothing can be wrong with them.
 	evidence string
 }
@@ -72,16 +72,17 @@ func (p *predicate) judge(a *arrival, c citation) judgement {
 		return judgement{flaw: "it cites an interval that was not sent, or was decided long ago", began: a.From}
 	}
 	var j judgement
-	surelyFrom, until := int64(0), int64(forever)
+	surelyFrom := int64(0)
+	j.ended = forever
 	for _, v := range intervals {
-		j.began, until = max(j.began, v.from), min(until, p.trueEnd(v))
+		j.began, j.ended = max(j.began, v.from), min(j.ended, p.trueEnd(v))
 		if v.fromExact {
 			surelyFrom = max(surelyFrom, v.from)
 		}
 	}
 	// Inverting a clock to find the true time is exact to a few nanoseconds.
 	const rounding = 10
-	j.happened = surelyFrom <= until+rounding
+	j.happened = surelyFrom <= j.ended+rounding
 	if j.flaw = p.flaw(a, intervals); j.flaw != "" || !j.happened && (a.Proven || a.Status != verdict.Violated) {
 		j.evidence = p.describeAll(intervals)
 	}
@@ -139,8 +140,8 @@ func (p *predicate) misquote(a *arrival, intervals []*interval) string {
 	for _, cited := range a.Intervals {
 		sender := p.byName[cited.Process]
 		v := intervals[slices.Index(p.members, int(sender.id))]
-		// A crash may have lost the events that gave the interval its true end.
-		endKnown := !cited.Open && !sender.ended(v.eventID)
+		// A stream that was sealed early lacks the events that gave the interval its end.
+		endKnown := !cited.Open && v.closeSeq <= sender.streams[v.stream].acked
 		if cited.Start != v.start || endKnown && cited.End != v.end || channelOf(cited.State) != v.channel {
 			return "it misquotes the interval of " + sender.name
 		}
@@ -160,14 +161,9 @@ func (p *predicate) takeViolation(a *arrival) {
 	}
 	j := p.judge(a, c)
 	p.accept(a, c, j, p.members...)
-	if d := a.From - j.began; max(d, -d) > p.slack && !a.Folded && j.flaw == "" && p.steady(j.began) {
-		p.findings.broken(P5, "labelled %v from when it truly began: %s", time.Duration(d), a.line)
+	if slack := p.slackOf(a); j.flaw == "" && !a.Folded && !(window{j.began - slack, max(j.began, j.ended) + slack}).overlaps(a.From, a.From) {
+		p.findings.broken(P5, "labelled %v from when it truly began: %s", time.Duration(a.From-j.began), a.line)
 	}
-}
-
-// steady reports whether nothing around a true time excuses a coarse label.
-func (p *predicate) steady(at int64) bool {
-	return !p.periods.near(badClock, at, p.members...) && !p.periods.near(unreachable, at, p.members...)
 }
 
 // accept checks a reported violation against its judgement.
