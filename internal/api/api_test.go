@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -220,4 +221,22 @@ func FuzzRequest(f *testing.F) {
 			t.Errorf("got %d %s", w.Code, w.Body)
 		}
 	})
+}
+
+func TestClientThatSendsAllBeforeReadingGetsTheReason(t *testing.T) {
+	server := httptest.NewServer(api.New(new(apitest.Backend), api.Options{}))
+	defer server.Close()
+	for size, want := range map[int]int{api.MaxBodyBytes: 400, 2 * api.MaxBodyBytes: 413} {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if _, err := fmt.Fprintf(conn, "POST /v1/events HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", size, strings.Repeat("bad\n", size/4)); err != nil {
+			t.Fatal(err)
+		}
+		if answer, _ := io.ReadAll(conn); !strings.HasPrefix(string(answer), fmt.Sprint("HTTP/1.1 ", want)) {
+			t.Errorf("%d bytes got %s", size, answer)
+		}
+	}
 }

@@ -52,6 +52,7 @@ func (q *query) number(name string, otherwise uint64) uint64 {
 	return parameter(q, name, "a whole number", otherwise, func(s string) (uint64, error) { return strconv.ParseUint(s, 10, 64) })
 }
 
+// flag takes a name with no value for true.
 func (q *query) flag(name string) bool {
-	return parameter(q, name, "true or false", false, strconv.ParseBool)
+	return parameter(q, name, "true or false", q.Has(name), strconv.ParseBool)
 }

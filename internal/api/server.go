@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -22,6 +23,8 @@ const (
 	readyPoll          = 5 * time.Millisecond
 	// electionWait is how long a request waits for the node to become ready.
 	electionWait = 2 * time.Second
+	// discardWait is how long the body of a refused request is read.
+	discardWait = 5 * time.Second
 	// statusWait is how long a status waits for recent writes to be applied.
 	statusWait = 250 * time.Millisecond
 )
@@ -107,7 +110,23 @@ func (s *server) serve(route Route, w http.ResponseWriter, r *http.Request) {
 	}
 	if err != nil {
 		s.refusals.WithLabelValues(string(classify(err).Code)).Inc()
+		refuse(w, r, err)
+	}
+}
+
+// refuse answers at once, and then discards the rest of the body for a while.
+// Many clients read nothing until they have sent everything, and would otherwise
+// see a broken connection in place of the reason.
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	control := http.NewResponseController(w)
+	if r.ContentLength == 0 || control.EnableFullDuplex() != nil {
 		WriteError(w, err)
+		return
+	}
+	w.Header().Set("Connection", "close")
+	WriteError(w, err)
+	if errors.Join(control.Flush(), control.SetReadDeadline(time.Now().Add(discardWait))) == nil {
+		_, _ = io.Copy(io.Discard, r.Body)
 	}
 }
 

@@ -44,7 +44,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := local.Config{Dir: c.Data, Rules: c.Rules, Nodes: c.Nodes, Port: c.Port, Credentials: c.Credentials, Args: c.NodeFlags}
+	config := local.Config{Dir: c.Data, Rules: c.Rules, Nodes: c.Nodes, Port: c.Port, Credentials: c.Credentials, Args: c.NodeFlags, Env: local.Settings()}
 	for flag, value := range map[string]string{"--retain=": c.Retain, "--disk=": c.Disk} {
 		if value != "" {
 			config.Args = append(config.Args, flag+value)

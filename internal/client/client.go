@@ -25,10 +25,18 @@ const (
 	dialTimeout = 2 * time.Second
 	// answerTimeout exceeds the time that a node waits for a quorum.
 	answerTimeout = api.QuorumTimeout + 3*time.Second
-	statusTimeout = 3 * time.Second
+	// healthTimeout is shorter, because health is wanted most when a node is frozen.
+	healthTimeout = 3 * time.Second
+	// slowestByte allows for a link of about 1 MB/s.
+	slowestByte   = time.Microsecond
 	firstPause    = 10 * time.Millisecond
 	longestPause  = time.Second
 	maxErrorBytes = 16 << 20
+)
+
+var (
+	errNoNodes = errors.New("no node address was given")
+	errSilent  = errors.New("the node went silent")
 )
 
 // Client is safe for concurrent use. A node's refusal is an *api.Error.
@@ -44,14 +52,13 @@ type Client struct {
 // which it prefers in that order.
 func New(addresses []string, credentials secure.Client) *Client {
 	c := &Client{token: credentials.Token, http: &http.Client{Transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:       credentials.TLS,
-		TLSHandshakeTimeout:   dialTimeout,
-		ResponseHeaderTimeout: answerTimeout,
-		IdleConnTimeout:       time.Minute,
-		MaxIdleConnsPerHost:   16,
-		DisableCompression:    true,
-		ReadBufferSize:        64 << 10,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     credentials.TLS,
+		TLSHandshakeTimeout: dialTimeout,
+		IdleConnTimeout:     time.Minute,
+		MaxIdleConnsPerHost: 16,
+		DisableCompression:  true,
+		ReadBufferSize:      64 << 10,
 	}}}
 	for _, address := range addresses {
 		c.nodes = append(c.nodes, URL(address, credentials))
@@ -81,8 +88,33 @@ func (c *Client) SetDialer(dial func(ctx context.Context, network, address strin
 // Close drops idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// ask makes one request of one node. It returns the body of a 200 answer.
-func (c *Client) ask(ctx context.Context, node, method, path string, body []byte) (io.ReadCloser, error) {
+// ask makes one request of one node. It returns the body of a 200 answer, which
+// must begin within the timeout.
+func (c *Client) ask(ctx context.Context, node, method, path string, body []byte, timeout time.Duration) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	// This also covers sending the body, which a frozen node never finishes taking.
+	alarm := time.AfterFunc(timeout+time.Duration(len(body))*slowestByte, func() { cancel(errSilent) })
+	defer alarm.Stop()
+	answer, err := c.exchange(ctx, node, method, path, body)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	return answerBody{answer, cancel}, nil
+}
+
+// answerBody ends its request's context when it is closed.
+type answerBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b answerBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
+
+func (c *Client) exchange(ctx context.Context, node, method, path string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, node+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, api.Errorf(api.CodeBadInput, "%q is not a node's address; write HOST:PORT", node)
@@ -114,11 +146,15 @@ func Final(err error) bool {
 // Open asks each node in turn until one answers 200 or refuses for good, and
 // returns the body of that answer. The path may carry a query.
 func (c *Client) Open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
-	failure := errors.New("no node address was given")
+	return c.open(ctx, method, path, body, answerTimeout)
+}
+
+func (c *Client) open(ctx context.Context, method, path string, body []byte, timeout time.Duration) (io.ReadCloser, error) {
+	failure := errNoNodes
 	first, refused := int(c.current.Load()), false
 	for i := range c.nodes {
 		index := (first + i) % len(c.nodes)
-		answer, err := c.ask(ctx, c.nodes[index], method, path, body)
+		answer, err := c.ask(ctx, c.nodes[index], method, path, body, timeout)
 		if err == nil || Final(err) {
 			c.current.Store(int64(index))
 			return answer, err
@@ -137,7 +173,11 @@ func (c *Client) Open(ctx context.Context, method, path string, body []byte) (io
 
 // Call is Open for an answer in JSON, which it decodes into result unless that is nil.
 func (c *Client) Call(ctx context.Context, method, path string, body []byte, result any) error {
-	answer, err := c.Open(ctx, method, path, body)
+	return c.call(ctx, method, path, body, result, answerTimeout)
+}
+
+func (c *Client) call(ctx context.Context, method, path string, body []byte, result any, timeout time.Duration) error {
+	answer, err := c.open(ctx, method, path, body, timeout)
 	if err != nil {
 		return err
 	}
@@ -186,21 +226,14 @@ func (c *Client) Events(ctx context.Context, process string) (io.ReadCloser, err
 
 // Ready returns nil if some node is ready.
 func (c *Client) Ready(ctx context.Context) error {
-	return c.Call(ctx, http.MethodGet, "/readyz", nil, nil)
+	return c.call(ctx, http.MethodGet, "/readyz", nil, nil, healthTimeout)
 }
 
 // Status returns the cluster's status, with lists of at most limit entries.
 func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
-	// Status is wanted most when a node is frozen, so it waits less for each.
-	for tries := 1; ; tries++ {
-		var status api.Status
-		short, cancel := context.WithTimeout(ctx, statusTimeout)
-		err := c.Call(short, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || tries >= len(c.nodes) {
-			return status, err
-		}
-	}
+	var status api.Status
+	err := c.call(ctx, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status, healthTimeout)
+	return status, err
 }
 
 // Rules returns the rules in force.

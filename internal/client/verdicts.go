@@ -30,8 +30,6 @@ var (
 	// cursorKey first occurs at the top level: in a text its quotes would be
 	// escaped, and cited states come after it.
 	cursorKey = []byte(`"cursor":"`)
-
-	errSilent = errors.New("the node went silent")
 )
 
 // Query selects verdicts. The zero value is all violated and uncertain ones
@@ -59,7 +57,7 @@ type Query struct {
 // the context's, handle's, or a final refusal such as an expired cursor.
 func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte) error) error {
 	if len(c.nodes) == 0 {
-		return errors.New("no node address was given")
+		return errNoNodes
 	}
 	s := subscriber{client: c, query: q, cursor: []byte(q.After), handle: handle}
 	patience := cmp.Or(q.Patience, defaultPatience)
@@ -124,7 +122,7 @@ func (s *subscriber) read(ctx context.Context, node string, patience time.Durati
 	defer cancel(nil)
 	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer alarm.Stop()
-	body, err := s.client.ask(ctx, node, http.MethodGet, s.path(patience), nil)
+	body, err := s.client.ask(ctx, node, http.MethodGet, s.path(patience), nil, patience)
 	if err != nil {
 		return err
 	}

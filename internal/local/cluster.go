@@ -43,7 +43,7 @@ type Config struct {
 	Port int
 	// Credentials is a folder that secure.Create wrote, or empty for none.
 	Credentials string
-	// Args and Env are added to every node's.
+	// Args and Env are added to every node's. Nodes inherit no SKEWMON_ variable.
 	Args, Env []string
 	// Cores, if not nil, lists the cores to which each node is pinned.
 	Cores [][]int

@@ -66,12 +66,13 @@ func TestFolderKeepsItsAddressesAndHasOneUser(t *testing.T) {
 }
 
 func TestNodeThatCannotStartIsReportedWithItsLog(t *testing.T) {
+	t.Setenv("SKEWMON_WEBHOOK", ", and the shell's settings leaked")
 	script := t.TempDir() + "/broken"
-	if err := os.WriteFile(script, []byte("echo no room on the disk; exit 2\n"), 0o600); err != nil {
+	if err := os.WriteFile(script, []byte("echo no room on the disk$SKEWMON_WEBHOOK.; exit 2\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	_, err := local.Start(t.Context(), local.Config{Binary: "sh", Command: script, Dir: t.TempDir(), Nodes: 1})
-	if err == nil || !strings.Contains(err.Error(), "no room on the disk") {
+	if err == nil || !strings.Contains(err.Error(), "no room on the disk.") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -53,11 +54,22 @@ func (n *Node) Start() error {
 	defer log.Close()
 	words := n.CommandLine()
 	cmd := exec.Command(words[0], words[1:]...)
-	// The parent's shell may name a client's credentials, which are not the node's.
-	cmd.Env = append(append(os.Environ(), secure.Variable+"="), n.Env...)
+	// The shell's settings are meant for another cluster: a demo or a benchmark
+	// must not alert the user's real webhook.
+	cmd.Env = append(slices.DeleteFunc(os.Environ(), isSetting), n.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	n.process, err = Spawn(cmd, n.Cores)
 	return err
+}
+
+func isSetting(variable string) bool { return strings.HasPrefix(variable, "SKEWMON_") }
+
+// Settings returns the node settings in this process's environment, for a
+// Config.Env that should pass them on. Credentials there are a client's.
+func Settings() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return !isSetting(variable) || strings.HasPrefix(variable, secure.Variable+"=")
+	})
 }
 
 // CommandLine is the command that runs the node.

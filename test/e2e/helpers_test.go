@@ -39,25 +39,25 @@ func clashRules(edges string) string {
 	return "epsilon: 5ms\ntopology: " + edges + "\nrules:\n  - {name: clash, over: neighbours, when: a.channel == b.channel}\n"
 }
 
-func writeFile(t *testing.T, name, content string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), name)
-	must(t, os.WriteFile(path, []byte(content), 0o600))
+func writeFile(tb testing.TB, name, content string) string {
+	tb.Helper()
+	path := filepath.Join(tb.TempDir(), name)
+	must(tb, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
+func must(tb testing.TB, err error) {
+	tb.Helper()
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 }
 
 // patiently gives a context that only a real failure outlasts.
-func patiently(t *testing.T) context.Context {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	t.Cleanup(cancel)
+func patiently(tb testing.TB) context.Context {
+	tb.Helper()
+	ctx, cancel := context.WithTimeout(tb.Context(), 2*time.Minute)
+	tb.Cleanup(cancel)
 	return ctx
 }
 
@@ -101,19 +101,19 @@ func send(t *testing.T, c *client.Client, events ...string) {
 }
 
 // lines returns the verdicts decided so far, as the node wrote them.
-func lines(t *testing.T, c *client.Client, q client.Query) (all []string) {
-	t.Helper()
-	must(t, c.Verdicts(patiently(t), q, func(line []byte) error {
+func lines(tb testing.TB, c *client.Client, q client.Query) (all []string) {
+	tb.Helper()
+	must(tb, c.Verdicts(patiently(tb), q, func(line []byte) error {
 		all = append(all, string(line))
 		return nil
 	}))
 	return all
 }
 
-func parse(t *testing.T, line string) (*verdict.Verdict, string) {
-	t.Helper()
+func parse(tb testing.TB, line string) (*verdict.Verdict, string) {
+	tb.Helper()
 	v, cursor, err := jsonl.ParseVerdict([]byte(line))
-	must(t, err)
+	must(tb, err)
 	return v, cursor
 }
 
@@ -182,10 +182,10 @@ func call(t *testing.T, node *local.Node, request, body string) answer {
 }
 
 // command prepares a run of skewmon, aimed at the cluster unless that is nil.
-func command(t *testing.T, cluster *local.Cluster, args ...string) *exec.Cmd {
-	t.Helper()
-	cmd := exec.CommandContext(patiently(t), localtest.Binary(t), args...)
-	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "SKEWMON_CREDENTIALS=")
+func command(tb testing.TB, cluster *local.Cluster, args ...string) *exec.Cmd {
+	tb.Helper()
+	cmd := exec.CommandContext(patiently(tb), localtest.Binary(tb), args...)
+	cmd.Dir, cmd.Env = tb.TempDir(), append(os.Environ(), "SKEWMON_CREDENTIALS=")
 	if cluster != nil {
 		cmd.Env = append(cmd.Env, "SKEWMON_CLUSTER="+strings.Join(cluster.Addresses(), ","))
 	}
@@ -193,11 +193,11 @@ func command(t *testing.T, cluster *local.Cluster, args ...string) *exec.Cmd {
 }
 
 // run returns a command's output, standard error included, and checks its exit status.
-func run(t *testing.T, cmd *exec.Cmd, status int) string {
-	t.Helper()
+func run(tb testing.TB, cmd *exec.Cmd, status int) string {
+	tb.Helper()
 	out, err := cmd.CombinedOutput()
 	if cmd.ProcessState == nil || cmd.ProcessState.ExitCode() != status {
-		t.Fatalf("%v ended with %v, want status %d:\n%s", cmd.Args[1:], err, status, out)
+		tb.Fatalf("%v ended with %v, want status %d:\n%s", cmd.Args[1:], err, status, out)
 	}
 	return string(out)
 }

@@ -21,36 +21,36 @@ import (
 
 // tab is a tab of a real Chromium.
 type tab struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 
 // newTab fails the test on an uncaught exception, or on anything that the page's
 // content policy blocks, such as a request to another host.
-func newTab(t *testing.T, more ...chromedp.ExecAllocatorOption) tab {
-	t.Helper()
+func newTab(tb testing.TB, more ...chromedp.ExecAllocatorOption) tab {
+	tb.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not installed")
+		tb.Skip("chromium is not installed")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1440, 900))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
-	ctx, endBrowser := chromedp.NewExecAllocator(patiently(t), append(options, more...)...)
+	ctx, endBrowser := chromedp.NewExecAllocator(patiently(tb), append(options, more...)...)
 	ctx, endTab := chromedp.NewContext(ctx)
 	console, read := chromedp.Console(ctx), make(chan struct{})
 	go func() {
 		defer close(read)
 		for message, err := range console {
 			if err == nil && (message.IsException() || strings.Contains(message.Text, "Content Security Policy")) {
-				t.Errorf("the console says: %s", message)
+				tb.Errorf("the console says: %s", message)
 			}
 		}
 	}()
-	t.Cleanup(func() { endTab(); endBrowser(); <-read })
-	return tab{t, ctx}
+	tb.Cleanup(func() { endTab(); endBrowser(); <-read })
+	return tab{tb, ctx}
 }
 
 func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
