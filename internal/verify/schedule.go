@@ -52,6 +52,8 @@ type kind struct {
 	sizes []time.Duration
 	// threeNodes says that it assumes that every node holds every shard.
 	threeNodes bool
+	// spareNode says that it needs a node that the cluster can do without.
+	spareNode bool
 }
 
 func signed(sizes ...time.Duration) []time.Duration {
@@ -64,39 +66,41 @@ func signed(sizes ...time.Duration) []time.Duration {
 const ms = time.Millisecond
 
 var kinds = map[string]kind{
-	"kill":             {inject: (*injection).kill},
-	"restart":          {inject: (*injection).restart},
-	"freeze":           {inject: (*injection).freeze},
-	"isolate":          {inject: (*injection).isolate},
-	"deafen":           {inject: (*injection).deafen},
-	"mute":             {inject: (*injection).mute},
-	"cut-link":         {inject: (*injection).cutLink},
-	"split-all":        {inject: (*injection).splitAll},
-	"delay":            {inject: (*injection).delay, sizes: []time.Duration{5 * ms, 20 * ms, 80 * ms}},
-	"slow-disk":        {inject: (*injection).slowDisk, sizes: []time.Duration{20 * ms, 200 * ms, time.Second}},
-	"full-disk":        {inject: (*injection).fullDisk},
-	"two-full-disks":   {inject: (*injection).twoFullDisks, threeNodes: true},
-	"power-loss":       {inject: (*injection).powerLoss},
-	"blackout":         {inject: (*injection).blackout},
-	"wipe":             {inject: (*injection).wipe},
-	"old-disk":         {inject: (*injection).oldDisk},
-	"corrupt-disk":     {inject: (*injection).corruptDisk},
-	"wipe-while-lag":   {inject: (*injection).wipeWhileLagging, threeNodes: true},
-	"old-while-lag":    {inject: (*injection).oldWhileLagging, threeNodes: true},
-	"power-while-lag":  {inject: (*injection).powerLossWhileLagging, threeNodes: true},
-	"monitor-clock":    {inject: (*injection).monitorClock, sizes: signed(time.Second, 8*time.Hour)},
-	"overload":         {inject: (*injection).overload},
-	"pause":            {target: onTower, inject: (*injection).pause},
-	"cut-off":          {target: onTower, inject: (*injection).cutOff},
-	"sender-crash":     {target: onTower, inject: (*injection).senderCrash},
-	"clock-step":       {target: onTower, inject: (*injection).clockStep, sizes: signed(6*ms, 12*ms, 65*ms, time.Second, 8*time.Hour)},
-	"clock-drift":      {target: onTower, inject: (*injection).clockDrift, sizes: signed(900*time.Microsecond, 5*ms, 10*ms)},
-	"clock-freeze":     {target: onTower, inject: (*injection).clockFreeze},
-	"stale-wake":       {target: onTower, inject: (*injection).staleWake},
-	"lose-acks":        {target: onSenders, inject: (*injection).loseAcks},
-	"slow-senders":     {target: onSenders, inject: (*injection).slowSenders, sizes: []time.Duration{3 * ms, 50 * ms}},
-	"stall-subscriber": {target: onSubscriber, inject: (*injection).stallSubscriber},
-	"move-subscriber":  {target: onSubscriber, inject: (*injection).moveSubscriber},
+	"kill":              {inject: (*injection).kill},
+	"restart":           {inject: (*injection).restart},
+	"freeze":            {inject: (*injection).freeze},
+	"isolate":           {inject: (*injection).isolate},
+	"deafen":            {inject: (*injection).deafen},
+	"mute":              {inject: (*injection).mute},
+	"cut-link":          {inject: (*injection).cutLink},
+	"split-all":         {inject: (*injection).splitAll},
+	"delay":             {inject: (*injection).delay, sizes: []time.Duration{5 * ms, 20 * ms, 80 * ms}},
+	"slow-disk":         {inject: (*injection).slowDisk, sizes: []time.Duration{20 * ms, 200 * ms, time.Second}},
+	"full-disk":         {inject: (*injection).fullDisk},
+	"two-full-disks":    {inject: (*injection).twoFullDisks, threeNodes: true},
+	"power-loss":        {inject: (*injection).powerLoss},
+	"blackout":          {inject: (*injection).blackout},
+	"wipe":              {inject: (*injection).wipe},
+	"old-disk":          {inject: (*injection).oldDisk},
+	"corrupt-disk":      {inject: (*injection).corruptDisk},
+	"wipe-while-lag":    {inject: (*injection).wipeWhileLagging, threeNodes: true},
+	"old-while-lag":     {inject: (*injection).oldWhileLagging, threeNodes: true},
+	"power-while-lag":   {inject: (*injection).powerLossWhileLagging, threeNodes: true},
+	"monitor-clock":     {inject: (*injection).monitorClock, sizes: signed(time.Second, 8*time.Hour)},
+	"overload":          {inject: (*injection).overload},
+	"move-shards":       {inject: (*injection).moveShards, spareNode: true},
+	"kill-while-moving": {inject: (*injection).killWhileMoving, spareNode: true},
+	"pause":             {target: onTower, inject: (*injection).pause},
+	"cut-off":           {target: onTower, inject: (*injection).cutOff},
+	"sender-crash":      {target: onTower, inject: (*injection).senderCrash},
+	"clock-step":        {target: onTower, inject: (*injection).clockStep, sizes: signed(6*ms, 12*ms, 65*ms, time.Second, 8*time.Hour)},
+	"clock-drift":       {target: onTower, inject: (*injection).clockDrift, sizes: signed(900*time.Microsecond, 5*ms, 10*ms)},
+	"clock-freeze":      {target: onTower, inject: (*injection).clockFreeze},
+	"stale-wake":        {target: onTower, inject: (*injection).staleWake},
+	"lose-acks":         {target: onSenders, inject: (*injection).loseAcks},
+	"slow-senders":      {target: onSenders, inject: (*injection).slowSenders, sizes: []time.Duration{3 * ms, 50 * ms}},
+	"stall-subscriber":  {target: onSubscriber, inject: (*injection).stallSubscriber},
+	"move-subscriber":   {target: onSubscriber, inject: (*injection).moveSubscriber},
 }
 
 // Kinds lists the names of the faults.
@@ -111,6 +115,8 @@ func (c *Config) usable(name string) error {
 		return fmt.Errorf("the fault %q needs nodes that this command started", name)
 	case k.threeNodes && c.Nodes != 3:
 		return fmt.Errorf("the fault %q needs a cluster of three nodes", name)
+	case k.spareNode && c.Nodes == 3:
+		return fmt.Errorf("the fault %q needs more than three nodes", name)
 	}
 	return nil
 }
