@@ -50,7 +50,7 @@ func (m *member) absorb() {
 		// Take the run of events that share a clock.
 		from, clock := prev.Label(), e.Clock()
 		w.noteClock(prev, from, e.Label())
-		classes, plain := e.Chunk.Classes(&w.rule.classifier)
+		classes, plain := e.Chunk.Classes(&w.rule.matcher)
 		lag, ready := int64(0), e.Chunk.Ready()
 		for ; e.Index < ready && e.Clock() == clock; e.Index++ {
 			if e.Index <= plain {
@@ -101,7 +101,7 @@ func (w *wide) noteDoubts(prev, e track.At) {
 		w.doubts.raise(from, max(to, from+1), doubtSkew)
 	case prev.Has(track.Unknown) || e.Has(track.Break):
 		w.doubts.raise(from, to, doubtGap)
-	case prev.Class(&w.rule.classifier) == wild:
+	case prev.Class(&w.rule.matcher) == wild:
 		w.doubts.raise(from, to, doubtError+w.messageIndex(prev))
 	}
 }
@@ -168,7 +168,7 @@ func (m *member) nextOpening(d *Detector, t, limit int64, satisfying bool) int64
 	if !e.OK() {
 		return limit
 	}
-	classes, _ := e.Chunk.Classes(&m.wide.rule.classifier)
+	classes, _ := e.Chunk.Classes(&m.wide.rule.matcher)
 	points := e.Chunk.Points[:e.Chunk.Ready()]
 	for i := e.Index; i < len(points); i++ {
 		if p := &points[i]; p.Label >= limit || p.Flags&track.Opens != 0 && (!satisfying || classes[i] == holds) {

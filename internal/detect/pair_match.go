@@ -24,14 +24,14 @@ const (
 func (p *pair) match(d *Detector, c *cursor) bool {
 	s, r := int(p.last), p.rule
 	other, x := 1-s, c.prev[s]
-	class := x.Class(&r.classifier)
+	class := x.Class(&r.matcher)
 	y := p.track[other].At(p.partner)
 	if class == never && x.Has(track.Unknown) {
 		y = track.At{}
 	}
 	horizon := track.HorizonOf(x, r.refute)
 	for y.OK() {
-		if theirs := y.Class(&r.classifier); !y.Has(track.Unknown) && (class == wild || theirs == wild || class == theirs && class != never) {
+		if theirs := y.Class(&r.matcher); !y.Has(track.Unknown) && (class == wild || theirs == wild || class == theirs && class != never) {
 			if p.partner = y.Pos(); !p.consider(d, c, y) {
 				return false
 			}
@@ -39,10 +39,25 @@ func (p *pair) match(d *Detector, c *cursor) bool {
 		if p.task >= afresh {
 			break
 		}
-		y = earlier(y, p.floor[other], &horizon, r.epsilon)
+		y = earlier(passOver(y, class, &r.matcher), p.floor[other], &horizon, r.epsilon)
 	}
 	p.task = none
 	return true
+}
+
+// passOver moves back from y's interval over plain ones of other classes than the
+// given one, and returns an event of the last that it passed.
+func passOver(y track.At, class uint16, by *track.Classifier) track.At {
+	const most = 32
+	classes, plain := y.Chunk.Classes(by)
+	if class == wild || y.Index < plain || y.Opening().Chunk != y.Chunk {
+		return y
+	}
+	y = y.Opening()
+	for limit := max(plain, y.Index-most); y.Index > limit && classes[y.Index-1] != class; {
+		y.Index--
+	}
+	return y
 }
 
 // consider judges the last side's interval with the other's that is in force

@@ -15,7 +15,7 @@ const (
 // classIndex finds the events of one side by class.
 type classIndex struct {
 	// first and next hold one more than an event's offset in its stretch, or 0.
-	first [1024]uint8
+	first [4096]uint8
 	next  [256]uint8
 }
 
@@ -133,7 +133,7 @@ func (p *pair) lookBack(sides *[2]stretch) bool {
 			horizon.Include(&clocks[i])
 		}
 		var plain int
-		side.classes, plain = side.chunk.Classes(&p.rule.classifier)
+		side.classes, plain = side.chunk.Classes(&p.rule.matcher)
 		for side.start = side.next - 1; side.start >= plain && !horizon.Past(side.at(side.start), p.rule.epsilon); {
 			side.start--
 		}

@@ -36,8 +36,7 @@ type rule struct {
 	// seconds counts the violations in the latest seconds of label time.
 	seconds [4]tally
 
-	matcher    rules.Matcher
-	classifier track.Classifier
+	matcher    track.Classifier
 	predicates int
 }
 
@@ -56,25 +55,26 @@ func (t *tally) add(second int64) int64 {
 }
 
 func (r *rule) compile() {
-	m := (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewMatcher()
-	r.matcher = m
-	r.classifier.Class = func(s event.State) uint16 { return uint16(m.Class(s)) }
-	if r.over != rules.All {
-		return
+	r.matcher.Matcher = (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewMatcher()
+	if r.over == rules.All {
+		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}
-	// For a single state the class can be exact, leaving wild for errors.
-	r.classifier.Class = func(s event.State) uint16 {
-		if class := m.Class(s); class != rules.Wild {
-			return min(uint16(class), holds)
-		}
-		switch ok, err := m.One(s); {
-		case err != nil:
-			return wild
-		case ok:
-			return holds
-		}
-		return never
+}
+
+// exact gives the states of an `all` rule three classes: false, error and true.
+type exact struct{ rules.Matcher }
+
+func (m exact) Class(s event.State) rules.Class {
+	if class := m.Matcher.Class(s); class != rules.Wild {
+		return min(class, rules.Class(holds))
 	}
+	switch ok, err := m.One(s); {
+	case err != nil:
+		return rules.Wild
+	case ok:
+		return rules.Class(holds)
+	}
+	return rules.Never
 }
 
 // reach is how far apart in label time two intervals can be and still concern

@@ -25,9 +25,9 @@ type field struct {
 	rate func(tower int) float64
 	// wide adds an `all` rule with this condition.
 	wide string
+	// flush is the time between a tower's frames.
+	flush int64
 }
-
-const flushEvery = 8 * ms
 
 func (f field) rules() string {
 	var edges []string
@@ -70,7 +70,8 @@ func (f field) moments(random *rand.Rand, length int64) (moments []moment) {
 		for at := int64(0); at < length; at += 1 + int64(random.ExpFloat64()*1e9/rate) {
 			moments = append(moments, moment{at, i, false})
 		}
-		for at := 1 + random.Int64N(flushEvery); at < length+flushEvery; at += flushEvery {
+		// Clients flush together, and each of three nodes proposes its share.
+		for at := int64(i%3)*ms + 1 + random.Int64N(ms); at < length+f.flush; at += f.flush {
 			moments = append(moments, moment{at, i, true})
 		}
 	}
@@ -89,7 +90,7 @@ func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 	for i := range states {
 		states[i] = ch(int64(i))
 	}
-	batches = make([][]event.Frame, (length+flushEvery)/ms+1)
+	batches = make([][]event.Frame, (length+f.flush)/ms+1)
 	for _, m := range f.moments(random, length) {
 		t := &towers[m.tower]
 		t.advance(m.at)
@@ -150,22 +151,23 @@ func (t *tower) choose(random *rand.Rand, channels int) int {
 
 func (r *rig) play(batches [][]event.Frame) {
 	for i, batch := range batches {
-		for _, f := range batch {
-			r.offer(f)
+		for j := range batch {
+			r.history.Record(batch[j], r.Add(&batch[j]))
 		}
 		if r.settle(); i%50 == 49 {
 			r.Tick(50 * time.Millisecond)
 		}
 	}
-	r.finish()
 }
 
 func TestStormFoldsOnlyAboveItsRateAndHidesNothing(t *testing.T) {
-	f := field{graph: topology.Hexagonal(49), channels: 1}
+	f := field{graph: topology.Hexagonal(49), channels: 1, flush: 10 * ms}
 	batches, _ := f.frames(600 * ms)
 	folding, plain := newRig(t, f.rules()), newRig(t, f.rules()+"fold: false\n")
 	folding.play(batches)
 	plain.play(batches)
+	folding.finish()
+	plain.finish()
 	single, folds := 0, map[uint32][]*verdict.Verdict{}
 	for _, v := range folding.verdicts {
 		switch {
@@ -204,26 +206,28 @@ func BenchmarkTowers(b *testing.B) {
 		name string
 		field
 	}{
-		{"tidewell", field{graph: grid, channels: 64, talk: 1}},
-		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1}},
-		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, rate: zipf}},
-		{"unbounded", field{graph: grid, channels: 64, talk: 1, unbounded: true}},
-		{"wide", field{graph: grid, channels: 64, talk: 1, wide: "p.ch < 32"}},
-		{"storm", field{graph: grid, channels: 1, talk: 1}},
+		{"tidewell", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms}},
+		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1, flush: 40 * ms}},
+		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, flush: 10 * ms, rate: zipf}},
+		{"unbounded", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, unbounded: true}},
+		{"wide", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch < 32"}},
+		{"storm", field{graph: grid, channels: 1, talk: 1, flush: 10 * ms}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			batches, intervals := c.frames(1500 * ms)
+			batches, intervals := c.frames(2000 * ms)
 			source, violations := c.rules(), 0
 			for b.Loop() {
 				b.StopTimer()
 				r := newRig(b, source)
 				r.config.Emit = func(v *verdict.Verdict) { violations += int(v.Status & verdict.Violated) }
 				r.restore()
+				// The first second fills the pools, and is not timed.
+				r.play(batches[:1000])
 				b.StartTimer()
-				r.play(batches)
+				r.play(batches[1000:])
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*intervals), "ns/interval")
-			b.ReportMetric(float64(violations)/float64(b.N)/1.5, "violations/s")
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*intervals/2), "ns/interval")
+			b.ReportMetric(float64(violations)/float64(b.N)/2, "violations/s")
 		})
 	}
 }

@@ -49,7 +49,7 @@ func (w *wide) examine(d *Detector, end int64, measured bool) (next int64, ok bo
 func (m *member) lastSatisfying(d *Detector, t, slack int64) track.At {
 	r := m.wide.rule
 	for e := m.seek(d, t); e.OK(); e = e.Prev() {
-		if e.Class(&r.classifier) == holds {
+		if e.Class(&r.matcher) == holds {
 			return e
 		}
 		if e.Pos() <= m.floor || e.Has(track.Bad|track.Stepped) || t-e.Label() > min(r.reach(), slack+m.wide.slackOf(e.Clock())+m.overhang(e)) {
@@ -124,7 +124,7 @@ func (w *wide) judgeAround(d *Detector, cites []cite, x int) finding {
 func (w *wide) giveWay(c *cite, m *member, latest track.At) bool {
 	horizon := track.HorizonOf(latest, w.rule.refute)
 	for e := earlier(c.from, m.floor, &horizon, w.rule.epsilon); e.OK(); e = earlier(e, m.floor, &horizon, w.rule.epsilon) {
-		if e.Class(&w.rule.classifier) == holds {
+		if e.Class(&w.rule.matcher) == holds {
 			*c = cite{from: e, start: startOf(e, m.floor)}
 			return true
 		}

@@ -1,6 +1,9 @@
 package event
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 func appendText(b []byte, s string) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
@@ -9,30 +12,40 @@ func appendText(b []byte, s string) []byte {
 // reader consumes bytes. After a malformed read it yields zeros and bad is set.
 type reader struct {
 	b   []byte
+	at  int
 	bad bool
 }
 
-func (r *reader) fail() {
-	r.b, r.bad = nil, true
-}
+func (r *reader) rest() []byte { return r.b[r.at:] }
+
+func (r *reader) fail() { r.at, r.bad = len(r.b), true }
 
 func (r *reader) byte() byte {
-	if len(r.b) == 0 {
-		r.bad = true
-		return 0
+	if at := r.at; at < len(r.b) {
+		r.at++
+		return r.b[at]
 	}
-	c := r.b[0]
-	r.b = r.b[1:]
-	return c
+	r.bad = true
+	return 0
 }
 
 func (r *reader) uvarint() uint64 {
-	x, n := binary.Uvarint(r.b)
+	// The lengths of these numbers are random, so a loop over their bytes would
+	// mispredict a branch for most of them.
+	if rest := r.rest(); len(rest) >= 4 {
+		word := binary.LittleEndian.Uint32(rest)
+		if ends := ^word & 0x80808080; ends != 0 {
+			r.at += bits.TrailingZeros32(ends)/8 + 1
+			word &= ends ^ (ends - 1)
+			return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21))
+		}
+	}
+	x, n := binary.Uvarint(r.rest())
 	if n <= 0 {
 		r.fail()
 		return 0
 	}
-	r.b = r.b[n:]
+	r.at += n
 	return x
 }
 
@@ -41,13 +54,34 @@ func (r *reader) varint() int64 {
 	return int64(x>>1) ^ -int64(x&1)
 }
 
-func (r *reader) text(limit uint64) []byte {
-	n := r.uvarint()
-	if n > limit || n > uint64(len(r.b)) {
+func (r *reader) take(n uint64) []byte {
+	if n > uint64(len(r.rest())) {
 		r.fail()
 		return nil
 	}
-	s := r.b[:n]
-	r.b = r.b[n:]
-	return s
+	r.at += int(n)
+	return r.b[r.at-int(n) : r.at]
+}
+
+func (r *reader) text(limit uint64) []byte {
+	n := r.uvarint()
+	if n > limit {
+		r.fail()
+		return nil
+	}
+	return r.take(n)
+}
+
+// skipValue moves past a state's value.
+func (r *reader) skipValue(k Kind) {
+	switch k {
+	case Int:
+		r.uvarint()
+	case String:
+		r.text(MaxStateBytes)
+	case Bool:
+		r.take(1)
+	case Float:
+		r.take(8)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"unicode/utf8"
+	"unique"
 )
 
 // Link is a received stamp in compact form.
@@ -42,6 +43,7 @@ type Decoder struct {
 	err      error
 	measured *Measurement
 	hlc      HLC
+	shape    unique.Handle[string]
 	columns  []Column
 	peerSeq  []uint64
 	stamps   []Stamp
@@ -74,7 +76,7 @@ func (d *Decoder) Next() bool {
 		return false
 	}
 	if d.left == 0 {
-		if len(d.r.b) > 0 {
+		if len(d.r.rest()) > 0 {
 			d.err = errors.New("frame has bytes after its last event")
 		}
 		return false
@@ -100,7 +102,10 @@ func (d *Decoder) Next() bool {
 	if ev.HasState = head&headState != 0; ev.HasState {
 		d.readValues()
 	}
-	d.readStamps(uint64(head >> headStampShift & headSpill))
+	d.Links, d.Fulls = d.Links[:0], d.Fulls[:0]
+	if count := head >> headStampShift & headSpill; count > 0 {
+		d.readStamps(uint64(count))
+	}
 	switch {
 	case r.bad:
 		return d.refuse("is malformed")
@@ -132,7 +137,7 @@ func (d *Decoder) readHLC(counter, rare byte) bool {
 		h.C = d.hlc.C + uint64(d.r.varint())
 	}
 	rises := d.hlc.Less(h)
-	d.hlc, d.Head.HLC = h, h
+	d.hlc.L, d.hlc.C, d.Head.HLC.L, d.Head.HLC.C = h.L, h.C, h.L, h.C
 	return rises || d.r.bad
 }
 
@@ -140,7 +145,9 @@ func (d *Decoder) readRare(rare byte) {
 	ev, r := &d.Head, &d.r
 	if rare&rareShape != 0 {
 		var err error
-		ev.State.Shape = string(r.text(MaxStateBytes))
+		// Equal shapes then share their bytes, and compare at once.
+		d.shape = unique.Make(string(r.text(MaxStateBytes)))
+		ev.State.Shape = d.shape.Value()
 		if d.columns, err = Columns(ev.State.Shape); err != nil {
 			r.fail()
 		}
@@ -157,26 +164,28 @@ func (d *Decoder) readRare(rare byte) {
 }
 
 func (d *Decoder) readValues() {
-	size := 0
+	r := &d.r
+	from := r.at
 	for i := range d.columns {
-		n := ValueSize(d.columns[i].Kind, d.r.b[size:])
-		if size += n; n < 0 || size > MaxStateBytes {
-			d.r.fail()
-			return
-		}
+		r.skipValue(d.columns[i].Kind)
 	}
-	d.Head.State.Values, d.r.b = d.r.b[:size:size], d.r.b[size:]
+	if d.Head.State.Values = r.b[from:r.at:r.at]; r.at-from > MaxStateBytes {
+		r.fail()
+	}
 }
 
 func (d *Decoder) readStamps(count uint64) {
 	r := &d.r
-	d.Links, d.Fulls = d.Links[:0], d.Fulls[:0]
 	if count == headSpill {
 		if count = r.uvarint(); count > MaxStamps {
 			r.fail()
 		}
 	}
-	for ; count > 0 && !r.bad; count-- {
+	if r.bad {
+		return
+	}
+	d.Links = slices.Grow(d.Links, int(count))[:count]
+	for i := range d.Links {
 		lead := r.byte()
 		slot, rise, full := uint64(lead>>3), uint64(lead&stampMaxRise), uint32(0)
 		if slot == stampSpill {
@@ -190,7 +199,8 @@ func (d *Decoder) readStamps(count uint64) {
 		if d.peerSeq[slot] = seq; seq-1 >= MaxTime {
 			r.fail()
 		}
-		d.Links = append(d.Links, Link{seq, uint32(slot), full})
+		l := &d.Links[i]
+		l.Seq, l.Peer, l.Full = seq, uint32(slot), full
 	}
 }
 

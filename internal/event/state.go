@@ -98,25 +98,11 @@ func AppendValue(b []byte, v Value) []byte {
 // ValueSize returns the length of the value of kind k at the start of b, or -1
 // if b does not hold one.
 func ValueSize(k Kind, b []byte) int {
-	size := 0
-	switch k {
-	case Bool:
-		size = 1
-	case Float:
-		size = 8
-	case Int, String:
-		x, n := binary.Uvarint(b)
-		if n <= 0 || k == String && x > MaxStateBytes {
-			return -1
-		}
-		if size = n; k == String {
-			size += int(x)
-		}
-	}
-	if size > len(b) {
+	r := reader{b: b}
+	if r.skipValue(k); r.bad {
 		return -1
 	}
-	return size
+	return r.at
 }
 
 // ReadValue decodes the value of kind k that fills b.
@@ -146,7 +132,7 @@ type Column struct {
 // Columns lists a shape's fields in the order of their values.
 func Columns(shape string) ([]Column, error) {
 	var columns []Column
-	for r := (reader{b: []byte(shape)}); len(r.b) > 0; {
+	for r := (reader{b: []byte(shape)}); len(r.rest()) > 0; {
 		c := Column{Kind: Kind(r.byte())}
 		c.Name = string(r.text(MaxStateBytes))
 		if r.bad || c.Kind > String || len(columns) > 0 && columns[len(columns)-1].Name >= c.Name {

@@ -12,7 +12,7 @@ const (
 	cachedChunks = 3
 	// cacheTime is how long such a chunk stays unused before it is dropped.
 	cacheTime   = 100 * time.Millisecond
-	spareChunks = 512
+	spareChunks = 4096
 )
 
 // historyError carries a failed read out of the code that merely follows

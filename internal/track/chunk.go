@@ -1,9 +1,11 @@
 package track
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/rules"
 )
 
 // Flags describe an event.
@@ -54,23 +56,27 @@ type Chunk struct {
 	Points []Point
 
 	track *Track
-	// base and seq are the position and number of Points[0].
-	base, seq   uint64
-	incarnation uint64
+	// base is the position of Points[0].
+	base   uint64
+	clocks []Clock
+	// plain is the index from which no event is odd.
+	plain int
+	// classes serves the first classifier, which is most often the only one.
+	classes     classes
+	moreClasses []classes
+
+	// seq is the number of Points[0] in its incarnation.
+	seq, incarnation uint64
 	// inherited is the seq that opened the state which Points[0] restates, when
 	// the stream was joined in the middle of an interval.
 	inherited uint64
-	clocks    []Clock
 	links     []event.Link
 	fulls     []event.Reading
 	peers     []peer
 	values    []byte
 	shapes    []string
 	// carry holds the opening event of an interval from an earlier chunk.
-	carry   *Chunk
-	classes []classes
-	// plain is the index from which no event is odd.
-	plain  int
+	carry  *Chunk
 	frames int
 	used   time.Duration
 }
@@ -81,12 +87,9 @@ type peer struct {
 }
 
 func (c *Chunk) reset() {
-	for i := range c.classes {
-		c.classes[i] = classes{of: c.classes[i].of[:0]}
-	}
 	*c = Chunk{
 		Points: c.Points[:0], clocks: c.clocks[:0], links: c.links[:0], fulls: c.fulls[:0], peers: c.peers[:0],
-		values: c.values[:0], shapes: c.shapes[:0], carry: c.carry, classes: c.classes,
+		values: c.values[:0], shapes: c.shapes[:0], carry: c.carry, classes: classes{of: c.classes.of[:0]},
 	}
 }
 
@@ -100,11 +103,9 @@ func (c *Chunk) Ready() int {
 	return int(min(uint64(len(c.Points)), max(c.track.ready, c.base)-c.base))
 }
 
-// Classifier sorts states into classes. Class 0 is also that of an unknown
-// state, and class 1 needs a closer look, as odd events do.
-type Classifier struct {
-	Class func(event.State) uint16
-}
+// Classifier sorts states into classes. An unknown state is of class Never, and
+// class Wild needs a closer look, as odd events do.
+type Classifier struct{ rules.Matcher }
 
 type classes struct {
 	by    *Classifier
@@ -113,36 +114,48 @@ type classes struct {
 }
 
 // Classes returns the class of the state in force after each event, and the
-// index from which no event is odd or of class 1.
+// index from which no event is odd or Wild.
 func (c *Chunk) Classes(by *Classifier) (of []uint16, plain int) {
-	set := c.classSet(by)
-	for i := len(set.of); i < len(c.Points); i++ {
-		var class uint16
-		switch flags := c.Points[i].Flags; {
-		case flags&Opens != 0:
-			class = by.Class(c.state(i))
-		case flags&Unknown != 0:
-		case i == 0:
-			class = by.Class(c.carry.state(0))
-		default:
-			class = set.of[i-1]
-		}
-		if set.of = append(set.of, class); class == 1 {
-			set.plain = i + 1
-		}
+	set := &c.classes
+	if set.by != by || len(set.of) != len(c.Points) {
+		set = c.classSet(by)
+		c.classify(set)
 	}
 	return set.of, max(set.plain, c.plain)
 }
 
 func (c *Chunk) classSet(by *Classifier) *classes {
-	for i := range c.classes {
-		if set := &c.classes[i]; set.by == by || set.by == nil {
-			set.by = by
-			return set
+	if c.classes.by == nil || c.classes.by == by {
+		c.classes.by = by
+		return &c.classes
+	}
+	for i := range c.moreClasses {
+		if c.moreClasses[i].by == by {
+			return &c.moreClasses[i]
 		}
 	}
-	c.classes = append(c.classes, classes{by: by})
-	return &c.classes[len(c.classes)-1]
+	c.moreClasses = append(c.moreClasses, classes{by: by, of: make([]uint16, 0, cap(c.Points))})
+	return &c.moreClasses[len(c.moreClasses)-1]
+}
+
+func (c *Chunk) classify(set *classes) {
+	from := len(set.of)
+	set.of = slices.Grow(set.of, len(c.Points)-from)[:len(c.Points)]
+	for i := from; i < len(c.Points); i++ {
+		var class uint16
+		switch flags := c.Points[i].Flags; {
+		case flags&Opens != 0:
+			class = uint16(set.by.Class(c.state(i)))
+		case flags&Unknown != 0:
+		case i == 0:
+			class = uint16(set.by.Class(c.carry.state(0)))
+		default:
+			class = set.of[i-1]
+		}
+		if set.of[i] = class; class == uint16(rules.Wild) {
+			set.plain = i + 1
+		}
+	}
 }
 
 func (c *Chunk) state(i int) event.State {

@@ -6,21 +6,20 @@ import (
 
 // Clock is what is known about a process's clock over a run of its events.
 type Clock struct {
-	// bounds[:measured] came from the traffic. If the process reported an
-	// offset, it follows them, with reference trueTime.
-	bounds   [event.MaxBounds + 1]event.Bound
-	measured uint8
-	n        uint8
 	// Shift is the reading minus the label.
 	Shift int64
-	// Spread bounds the reading minus the time in which labels are given.
-	Spread event.Range
 	// earlier is the latest that any event before this run can have happened,
 	// on the reference of bounds[0].
 	earlier int64
 	// then is the measurement that ended a stretch of coarse ones, if the clock
 	// had moved meanwhile. Skew in it counts for the whole stretch.
 	then *Clock
+	// bounds[:measured] came from the traffic. If the process reported an
+	// offset, it follows them, with reference trueTime.
+	measured, n uint8
+	bounds      [event.MaxBounds + 1]event.Bound
+	// Spread bounds the reading minus the time in which labels are given.
+	Spread event.Range
 }
 
 // trueTime is the reference of a reported offset.

@@ -3,6 +3,7 @@ package track
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/event"
 )
@@ -42,13 +43,18 @@ func (w *writer) decode(c *Chunk, f *event.Frame) error {
 	w.keyEvents, w.keyFrames, w.notes = w.keyEvents+f.Count, w.keyFrames+1, w.notes[:0]
 	c.frames++
 	d := &w.decoder
-	for d.Open(f); d.Next(); {
-		ev := &d.Head
+	if d.Open(f); d.Err() != nil {
+		return d.Err()
+	}
+	from := len(c.Points)
+	c.Points = slices.Grow(c.Points, f.Count)[:from+f.Count]
+	for i := from; d.Next(); i++ {
+		ev, p := &d.Head, &c.Points[i]
 		if !ev.HLC.IsZero() {
 			if !w.hlc.Less(ev.HLC) {
 				return fmt.Errorf("event %d has an hlc that does not rise", ev.Seq)
 			}
-			w.hlc = ev.HLC
+			w.hlc.L, w.hlc.C = ev.HLC.L, ev.HLC.C
 		}
 		var flags Flags
 		if ev.Gap {
@@ -56,22 +62,21 @@ func (w *writer) decode(c *Chunk, f *event.Frame) error {
 		}
 		if ev.HasState {
 			flags |= Opens
-			c.appendState(ev.State)
-		} else if w.inherit && len(c.Points) == 0 && !ev.Gap {
+			c.appendState(ev.State.Shape, ev.State.Values)
+		} else if w.inherit && i == 0 && !ev.Gap {
 			flags |= Opens
-			c.appendState(c.carry.state(0))
+			c.appendState(c.carry.shapes[0], c.carry.values)
 			c.inherited = c.carry.seq
 		}
 		if ev.HasOffset || ev.Step != 0 {
-			w.notes = append(w.notes, note{len(c.Points), ev.Step, ev.HasOffset, ev.Offset})
+			w.notes = append(w.notes, note{i, ev.Step, ev.HasOffset, ev.Offset})
 		}
 		if len(d.Links) > 0 {
 			flags |= w.appendLinks(c)
 		}
-		c.Points = append(c.Points, Point{
-			Time: ev.Time, HLC: ev.HLC, Flags: flags,
-			links: uint32(len(c.links)), values: uint32(len(c.values)), shape: uint16(len(c.shapes) - 1),
-		})
+		// Setting fields one by one is much faster here than copying a Point.
+		p.Time, p.HLC.L, p.HLC.C, p.Flags = ev.Time, ev.HLC.L, ev.HLC.C, flags
+		p.links, p.values, p.shape = uint32(len(c.links)), uint32(len(c.values)), uint16(len(c.shapes)-1)
 	}
 	for _, s := range d.Peers[len(c.peers)-w.peerBase:] {
 		c.peers = append(c.peers, peer{Stream: s})
@@ -79,14 +84,15 @@ func (w *writer) decode(c *Chunk, f *event.Frame) error {
 	return d.Err()
 }
 
-func (c *Chunk) appendState(s event.State) {
-	if n := len(c.shapes); n == 0 || c.shapes[n-1] != s.Shape {
-		c.shapes = append(c.shapes, s.Shape)
+func (c *Chunk) appendState(shape string, values []byte) {
+	if n := len(c.shapes); n == 0 || c.shapes[n-1] != shape {
+		c.shapes = append(c.shapes, shape)
 	}
-	if len(s.Values) == 1 {
-		c.values = append(c.values, s.Values[0])
+	// Most states are a byte or two, which one fixed move covers without a call.
+	if n := len(c.values); len(values) > 0 && len(values) <= 2 && n+2 <= cap(c.values) {
+		c.values = append(c.values, values[0], values[len(values)-1])[:n+len(values)]
 	} else {
-		c.values = append(c.values, s.Values...)
+		c.values = append(c.values, values...)
 	}
 }
 
@@ -94,11 +100,13 @@ func (c *Chunk) appendState(s event.State) {
 // them has a reading, which label then compares with epsilon.
 func (w *writer) appendLinks(c *Chunk) Flags {
 	d := &w.decoder
-	for _, l := range d.Links {
-		if l.Peer += uint32(w.peerBase); l.Full > 0 {
-			l.Full += uint32(len(c.fulls))
+	n := len(c.links)
+	c.links = slices.Grow(c.links, len(d.Links))[:n+len(d.Links)]
+	for i := range d.Links {
+		from, to := &d.Links[i], &c.links[n+i]
+		if to.Seq, to.Peer, to.Full = from.Seq, from.Peer+uint32(w.peerBase), from.Full; from.Full > 0 {
+			to.Full += uint32(len(c.fulls))
 		}
-		c.links = append(c.links, l)
 	}
 	if len(d.Fulls) == 0 {
 		return 0

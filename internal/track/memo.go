@@ -47,7 +47,8 @@ func (c *Chunk) copyOpening(e At) {
 	p := e.Point()
 	_, c.seq = e.Name()
 	c.base = e.Pos()
-	c.appendState(e.State())
+	state := e.State()
+	c.appendState(state.Shape, state.Values)
 	c.clocks = append(c.clocks, *e.Clock())
 	c.Points = append(c.Points, Point{Time: p.Time, Label: p.Label, HLC: p.HLC, Flags: p.Flags, values: uint32(len(c.values))})
 }
