@@ -36,6 +36,11 @@ type Config struct {
 // catching up does not delay the others. A unit is about one event judged.
 const quantum = 1024
 
+// lap returns the number of the stretch of time that holds a label. Predicates
+// that are behind go one lap in each Step, so that they read the same chunks at
+// the same time, and each is decoded once.
+func lap(label int64) int64 { return label >> 28 }
+
 // Detector judges the predicates of one set of rules. It is not safe for
 // concurrent use.
 type Detector struct {
@@ -67,6 +72,7 @@ type Detector struct {
 type watchers struct {
 	predicates []*predicate
 	members    []*member
+	found      answer
 }
 
 // New returns a detector that has seen no events.

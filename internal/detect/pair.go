@@ -46,6 +46,8 @@ func (p *pair) needs(n *needs) {
 
 func (p *pair) backlog() uint64 { return max(p.track[0].After(p.next[0]), p.track[1].After(p.next[1])) }
 
+func (p *pair) unjudged() int64 { return p.at }
+
 func (p *pair) moveTo(c *cursor, s int, next uint64) {
 	p.next[s] = next
 	c.prev[s], c.next[s] = p.track[s].At(next-1), p.track[s].Ready(next)
@@ -55,7 +57,7 @@ func (p *pair) run(d *Detector) bool {
 	var c cursor
 	p.moveTo(&c, 0, p.next[0])
 	p.moveTo(&c, 1, p.next[1])
-	for patience := 0; d.work < quantum; d.work++ {
+	for patience, first := 0, lap(p.at); d.work < quantum && (d.work < quantum/16 || lap(p.at) == first); d.work++ {
 		if p.task != none && !p.match(d, &c) {
 			return false
 		}

@@ -41,6 +41,8 @@ type body interface {
 	needs(n *needs)
 	// backlog is about the most events of one process that it holds back.
 	backlog() uint64
+	// unjudged is the label from which it has yet to judge.
+	unjudged() int64
 	visit(d *Detector, c *snap.Codec)
 }
 

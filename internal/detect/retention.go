@@ -3,6 +3,7 @@ package detect
 import (
 	"iter"
 	"math"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/track"
 )
@@ -27,12 +28,18 @@ func (n *needs) label(t *track.Track, label int64) {
 }
 
 // Needs yields, for each process that has saved events, the oldest position that
-// a predicate may still read. That is never later than its last event. A causal
-// walk may also read other processes' events of the same time.
+// a predicate may still read. That is never later than its last event.
 func (d *Detector) Needs() iter.Seq2[uint32, uint64] {
+	// Any process may have relayed a message in the time that is yet to be judged.
+	relays := int64(math.MaxInt64)
+	for p := range d.live {
+		if p.holdsRelays() {
+			relays = min(relays, p.body.unjudged()-p.rule.reach())
+		}
+	}
 	n := make(needs, len(d.store.Tracks))
 	for i := range n {
-		n[i] = need{position: math.MaxUint64, label: math.MaxInt64}
+		n[i] = need{position: math.MaxUint64, label: relays}
 	}
 	for p := range d.live {
 		p.body.needs(&n)
@@ -41,7 +48,7 @@ func (d *Detector) Needs() iter.Seq2[uint32, uint64] {
 		for id, t := range d.store.Saving() {
 			// If History fails, all is needed, and Step reports the failure.
 			pos := t.Oldest()
-			_ = d.store.Guard(func() { pos = n[t.Index].oldest(t) })
+			_ = d.store.Guard(func() { pos = n[t.Index].oldest(t, &d.watchersOf(t).found) })
 			if d.store.Release(); !yield(uint32(id), pos) {
 				return
 			}
@@ -49,17 +56,39 @@ func (d *Detector) Needs() iter.Seq2[uint32, uint64] {
 	}
 }
 
-func (n need) oldest(t *track.Track) uint64 {
-	info, _ := t.Info()
-	pos := max(min(n.position, info.Events-1), t.Oldest())
-	if n.label != math.MaxInt64 {
-		pos = min(pos, max(t.Seek(0, n.label), t.Oldest()+1)-1)
+// holdsRelays reports whether the predicate has saved events left to judge, and
+// expects more from that time.
+func (p *predicate) holdsRelays() bool {
+	for t := range p.awaited {
+		if t.Closed() {
+			return false
+		}
 	}
-	e := t.At(pos)
+	return p.begun && p.body.backlog() > 0
+}
+
+// answer remembers the position that met a need. While a predicate waits, the
+// need stays the same and its events sink into History, where searching is slow.
+type answer struct {
+	to       need
+	position uint64
+}
+
+func (n need) oldest(t *track.Track, found *answer) uint64 {
+	last := t.After(0) - 1
+	n.position = max(min(n.position, last), t.Oldest())
+	if n.label != math.MaxInt64 && n.label == found.to.label && n.reach == found.to.reach && n.position >= found.to.position {
+		return max(found.position, t.Oldest())
+	}
+	e := t.At(n.position)
 	for label := e.Label() - n.reach; e.Label() > label && e.Pos() > t.Oldest(); {
 		e = e.Prev()
 	}
-	return e.Pos()
+	*found = answer{n, e.Pos()}
+	if n.label != math.MaxInt64 {
+		found.position = min(found.position, max(t.Seek(0, n.label), t.Oldest()+1)-1)
+	}
+	return found.position
 }
 
 // Expire says that a process's events before a position are gone. The position
@@ -68,17 +97,19 @@ func (d *Detector) Expire(process uint32, before uint64) {
 	d.store.Saving()[process].Expire(before)
 }
 
-// Laggards lists the processes that are waited for by a predicate which holds
-// back more than backlog events of one of its processes.
+// Laggards lists the processes that keep history from expiring: those waited for
+// by a predicate which holds back more than backlog events of one process, or
+// which may need relays from well before the newest saved event.
 func (d *Detector) Laggards(backlog uint64) []string {
+	quiet := time.Duration(math.MaxInt64)
+	for _, t := range d.store.Saving() {
+		quiet = min(quiet, t.Silence())
+	}
 	var laggards []string
 	listed := map[*track.Track]bool{}
 	for p := range d.live {
-		if p.body.backlog() <= backlog {
-			continue
-		}
 		for t := range p.awaited {
-			if !listed[t] && !t.Silenced() {
+			if !listed[t] && !t.Silenced() && (p.body.backlog() > backlog || t.Silence()-quiet > time.Second && p.holdsRelays()) {
 				listed[t], laggards = true, append(laggards, t.Name)
 			}
 		}

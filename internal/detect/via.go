@@ -68,6 +68,8 @@ func (v *via) backlog() (events uint64) {
 	return events
 }
 
+func (v *via) unjudged() int64 { return v.queue[0].label }
+
 func (v *via) run(d *Detector) bool {
 	for ; len(v.queue) > 0; v.queue, v.proofDeadline = v.queue[1:], 0 {
 		if d.work >= quantum {

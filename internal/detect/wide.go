@@ -61,6 +61,8 @@ func (w *wide) backlog() (events uint64) {
 	return events
 }
 
+func (w *wide) unjudged() int64 { return w.moment }
+
 // horizons returns the label up to which every member's events are known, and
 // the label up to which time is to be covered, which is less after a clean end.
 // It also makes the predicate wait for the member that sets the first.

@@ -9,7 +9,7 @@ import (
 
 const (
 	// cachedChunks is how many chunks a process keeps besides its newest.
-	cachedChunks = 3
+	cachedChunks = 6
 	// cacheTime is how long such a chunk stays unused before it is dropped.
 	cacheTime   = 100 * time.Millisecond
 	spareChunks = 4096

@@ -23,9 +23,14 @@ type Cause struct {
 	Via event.Stamp
 }
 
-// maxWalk bounds one walk. Only unbounded clocks whose HLCs were dragged far
-// ahead come near it, and the answer is then Lost.
-const maxWalk = 200_000
+const (
+	// exactWalk is the length up to which a walk trusts only HLCs and bounds to
+	// tell it where to stop. A fast clock can drag the HLCs so far that they stop
+	// nothing, so a longer walk also trusts epsilon.
+	exactWalk = 128
+	// maxWalk is the length at which the answer becomes Lost.
+	maxWalk = 100_000
+)
 
 // walk follows received stamps backwards from one event in search of another.
 type walk struct {
@@ -88,7 +93,7 @@ func (w *walk) scan(s stretch) {
 			w.lose(s.track)
 			return
 		}
-		if hlc := e.Point().HLC; !hlc.IsZero() && !w.hlc.Less(hlc) || Compare(e, w.target) == Before {
+		if w.precedes(e) {
 			return
 		}
 		for _, l := range e.Chunk.linksOf(e.Index) {
@@ -101,6 +106,13 @@ func (w *walk) scan(s stretch) {
 			return
 		}
 	}
+}
+
+// precedes reports whether e cannot have happened after the target.
+func (w *walk) precedes(e At) bool {
+	p := e.Point()
+	return !p.HLC.IsZero() && !w.hlc.Less(p.HLC) || Compare(e, w.target) == Before ||
+		w.steps > exactWalk && p.Flags&Bad == 0 && w.target.Label()-p.Label > 2*e.Track().store.Epsilon
 }
 
 func (w *walk) follow(c *Chunk, l event.Link) {

@@ -68,7 +68,8 @@ func (s *Store) Track(name string) *Track {
 }
 
 // Add saves all of a frame's events or none. With the memo that another store
-// gave for the frame, it may skip seqs, and continues from that store's view.
+// gave for the frame, it may skip seqs or resume a silenced stream, and continues
+// from that store's view.
 // The track is nil unless the frame was saved.
 func (s *Store) Add(f *event.Frame, memo []byte) (*Track, Result) {
 	t := s.byName[f.Process]
@@ -103,7 +104,7 @@ func (t *Track) admit(f *event.Frame, joining bool) Result {
 	switch {
 	case same && f.Seq < info.NextSeq && f.Seq > 0:
 		return Result{Status: Duplicate}
-	case same && t.sealed, begun && f.Incarnation < info.Incarnation, t.store.finished:
+	case same && t.sealed && (!joining || !t.silenced), begun && f.Incarnation < info.Incarnation, t.store.finished:
 		return Result{Status: Sealed}
 	case !joining && (same && f.Seq > info.NextSeq || !same && f.Seq > 1):
 		return Result{Status: Skipped}
@@ -128,7 +129,7 @@ func checkMeasurement(m *event.Measurement) error {
 // append decodes and labels a frame, and returns a memo if it starts a chunk.
 func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) {
 	info, _ := t.Info()
-	follows := t.count > 0 && f.Incarnation == info.Incarnation && f.Seq == info.NextSeq
+	follows := t.count > 0 && !t.sealed && f.Incarnation == info.Incarnation && f.Seq == info.NextSeq
 	last := t.At(t.count - 1)
 	if t.writer == nil {
 		t.writer = &writer{}
