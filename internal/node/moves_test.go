@@ -1,0 +1,168 @@
+package node_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/await"
+	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/jsonl"
+	"github.com/skewmon/skewmon/internal/node"
+	"github.com/skewmon/skewmon/internal/placement"
+	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+func (m *member) roster() (roster placement.Roster) {
+	m.t.Helper()
+	m.must(func(ctx context.Context) error { return m.Call(ctx, http.MethodGet, node.ClusterPath, nil, &roster) })
+	return roster
+}
+
+// change returns once the shards have moved.
+func (m *member) change(change node.Change) {
+	m.t.Helper()
+	body, _ := json.Marshal(change)
+	m.must(func(ctx context.Context) error {
+		return m.Call(ctx, http.MethodPost, node.ClusterPath, body, new(placement.Roster))
+	})
+	await.Until(m.t, "the shards to move", func() bool { return new(m.roster()).Moving() == 0 })
+}
+
+// towers change channel through the SDK until stop is called, which returns how
+// many changes each made.
+func towers(t *testing.T, addresses []string, count int) (stop func() []int) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	changes := make([]int, count)
+	var running sync.WaitGroup
+	for i := range count {
+		tower, err := sdk.Connect(addresses, fmt.Sprint("t", i), sdk.WithIncarnation(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		running.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				if err := tower.Set(sdk.Int("channel", int64(changes[i]%3))); err != nil {
+					t.Error(err)
+				}
+				changes[i]++
+			}
+			saving, cancel := context.WithTimeout(context.Background(), time.Minute)
+			defer cancel()
+			if err := tower.Flush(saving); err != nil {
+				t.Error(err)
+			}
+			_ = tower.Close()
+		})
+	}
+	t.Cleanup(running.Wait)
+	return func() []int {
+		cancel()
+		running.Wait()
+		return changes
+	}
+}
+
+// follow gathers violations as they come, until the test ends.
+func follow(t *testing.T, addresses []string, q client.Query) (sofar func() []verdict.Verdict) {
+	t.Helper()
+	var (
+		mu      sync.Mutex
+		seen    []verdict.Verdict
+		running sync.WaitGroup
+	)
+	q.Follow, q.Status = true, "violated"
+	running.Go(func() {
+		err := client.New(addresses, secure.Client{}).Verdicts(t.Context(), q, func(line []byte) error {
+			v, _, err := jsonl.ParseVerdict(line)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				seen = append(seen, *v)
+			}
+			return err
+		})
+		if t.Context().Err() == nil {
+			t.Errorf("the follower ended: %v", err)
+		}
+	})
+	t.Cleanup(running.Wait)
+	return func() []verdict.Verdict {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Clone(seen)
+	}
+}
+
+func TestNothingIsLostOrRepeatedWhileEveryNodeIsExchanged(t *testing.T) {
+	const count = 8
+	first := startAll(plan(t, 3, 3, ring(count)))
+	var later []*member
+	for range 3 {
+		m := newMember(t, node.Config{})
+		m.config.Peers = append(addresses(first), m.config.Address)
+		m.start()
+		m.awaitReason("not a member")
+		later = append(later, m)
+	}
+	stop, followed := towers(t, addresses(first), count), follow(t, addresses(slices.Concat(first, later)), client.Query{})
+	await.Until(t, "a violation", func() bool { return len(followed()) > 0 })
+
+	first[1].change(node.Change{Add: later[0].config.Address})
+	first[1].change(node.Change{Drain: first[0].config.Address})
+	first[1].stop()
+	later[0].change(node.Change{Add: later[1].config.Address, Drain: first[1].config.Address})
+	later[0].change(node.Change{Add: later[2].config.Address, Drain: first[2].config.Address})
+	first[2].awaitReason("not a member")
+
+	for i, changes := range stop() {
+		if saved := strings.Count(later[i%3].events(fmt.Sprint("t", i)), `"state"`); saved != changes {
+			t.Errorf("tower %d made %d changes, and %d are saved", i, changes, saved)
+		}
+	}
+	decided, _ := later[2].verdicts(client.Query{Status: "violated"})
+	await.Until(t, "the follower", func() bool { return len(followed()) >= len(decided) })
+	if got, want := violations(followed()), violations(decided); !slices.Equal(got, want) || len(slices.Compact(got)) != len(want) {
+		t.Errorf("followed %d violations of %d", len(got), len(want))
+	}
+	if roster := later[1].roster(); len(roster.Members) != 3 {
+		t.Errorf("the roster is %+v", roster)
+	}
+}
+
+func TestAShardWithoutQuorumDelaysOnlyWhatNeedsIt(t *testing.T) {
+	const source = "epsilon: 5ms\ntopology: [[a, b], [c, d]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	members := startAll(plan(t, 6, 2, source))
+	roster, homes := members[0].roster(), placement.NewPlan(parseRules(t, source), 2)
+	holders := func(process string) (list []*member) {
+		for _, address := range roster.Addresses(roster.Shards[homes.Home(process)].Holders) {
+			list = append(list, members[slices.Index(addresses(members), address)])
+		}
+		return list
+	}
+	lost, kept := holders("a"), holders("c")
+	lost[2].send(lines("a", 1, 3))
+	lost[0].stop()
+	lost[1].stop()
+	followed := follow(t, addresses(kept[:1]), client.Query{})
+	lost[2].send(lines("c", 1, 3) + lines("d", 1, 3))
+	await.Until(t, "the other shard's violations", func() bool { return len(followed()) > 0 })
+	if _, err := kept[0].Send(t.Context(), []byte(lines("b", 1, 3))); !refusal(t, err).Code.Temporary() {
+		t.Errorf("saving without a quorum gave %v", err)
+	}
+
+	startAll(lost[:2])
+	kept[0].send(lines("b", 1, 3))
+	await.Until(t, "the delayed violations", func() bool {
+		return slices.ContainsFunc(followed(), func(v verdict.Verdict) bool { return slices.Contains(v.Processes, "a") })
+	})
+}
