@@ -21,6 +21,8 @@ var chunkCall = shardCall[chunkQuery, chunkReply]{"chunk", suspectFor}
 type chunkQuery struct {
 	api.EventQuery
 	Pos uint64
+	// Latest asks for all that was acknowledged before the call.
+	Latest bool
 }
 
 // chunkReply has the event's position, and the end of the process's history.
@@ -30,7 +32,14 @@ type chunkReply struct {
 	Pos, End uint64
 }
 
-func (h *held) chunk(_ context.Context, q chunkQuery) (reply chunkReply, err error) {
+func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err error) {
+	if q.Latest {
+		ctx, cancel := context.WithTimeout(ctx, suspectFor)
+		defer cancel()
+		if err := h.Replica.Barrier(ctx); err != nil {
+			return reply, err
+		}
+	}
 	oldest, end := h.Machine.Extent(q.Process)
 	reply.Pos, reply.End = q.Pos, end
 	if q.Seq != 0 || q.Incarnation != 0 {
@@ -51,14 +60,15 @@ func (h *held) chunk(_ context.Context, q chunkQuery) (reply chunkReply, err err
 	return reply, err
 }
 
-// Events implements api.Backend.
+// Events implements api.Backend. It needs only the shards of the process and of
+// those that it heard from, and no Sync.
 func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*event.Event) error) error {
 	v, err := n.routable(ctx)
 	if err != nil {
 		return err
 	}
-	stamps := stampFiller{n: n, view: v, senders: map[event.Stream]*readings{}}
-	for q, end := (chunkQuery{EventQuery: query}), uint64(math.MaxUint64); q.Pos < end; {
+	stamps := stampFiller{n: n, view: v, senders: map[event.Stream]*readings{}, current: map[int]bool{}}
+	for q, end := (chunkQuery{EventQuery: query, Latest: true}), uint64(math.MaxUint64); q.Pos < end; {
 		reply, err := chunkCall.insist(ctx, n, v.layout.Home(q.Process), q)
 		if err != nil || len(reply.Chunk.Frames) == 0 {
 			return err
@@ -73,7 +83,7 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 		if err != nil {
 			return err
 		}
-		q = chunkQuery{api.EventQuery{Process: q.Process}, reply.Chunk.End}
+		q = chunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End}
 	}
 	return nil
 }
@@ -83,6 +93,8 @@ type stampFiller struct {
 	n       *Node
 	view    *view
 	senders map[event.Stream]*readings
+	// current marks the shards that have been brought up to date.
+	current map[int]bool
 }
 
 // readings are those of consecutive events of one sender.
@@ -116,7 +128,9 @@ func (f *stampFiller) fill(ctx context.Context, stamps []event.Stamp) error {
 // read fetches the readings around the event that a stamp names.
 func (f *stampFiller) read(ctx context.Context, s *event.Stamp) (*readings, error) {
 	q := chunkQuery{EventQuery: api.EventQuery{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq}}
-	reply, err := chunkCall.insist(ctx, f.n, f.view.layout.Home(s.Process), q)
+	home := f.view.layout.Home(s.Process)
+	q.Latest, f.current[home] = !f.current[home], true
+	reply, err := chunkCall.insist(ctx, f.n, home, q)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
 		return &readings{}, nil
 	}

@@ -154,9 +154,9 @@ func TestAShardWithoutQuorumDelaysOnlyWhatNeedsIt(t *testing.T) {
 	lost[0].stop()
 	lost[1].stop()
 	followed := follow(t, addresses(kept[:1]), client.Query{})
-	lost[2].send(lines("c", 1, 3) + lines("d", 1, 3))
+	kept[1].send(lines("c", 1, 3) + lines("d", 1, 3))
 	await.Until(t, "the other shard's violations", func() bool { return len(followed()) > 0 })
-	if _, err := kept[0].Send(t.Context(), []byte(lines("b", 1, 3))); !refusal(t, err).Code.Temporary() {
+	if err := kept[0].Call(t.Context(), http.MethodPost, "/v1/events", []byte(lines("b", 1, 3)), new(any)); !refusal(t, err).Code.Temporary() {
 		t.Errorf("saving without a quorum gave %v", err)
 	}
 
