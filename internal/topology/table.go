@@ -125,15 +125,16 @@ func dropHeader(rows []row) (body []row, columns [2]int, width int) {
 	return rows, [2]int{0, 1}, 0
 }
 
-// namesProcesses tells "node1 node2" the edge from "node1 node2" the header: an
-// edge is followed by nothing, or by names like its own.
+// namesProcesses tells "node1 node2" the edge from "node1 node2" the header: the
+// names of an edge come again, or are of one series with those that follow.
 func namesProcesses(a, b string, rest []row) bool {
-	stem := func(s string) string { return strings.TrimRight(s, "0123456789") }
-	return len(rest) == 0 || slices.ContainsFunc(rest, func(r row) bool {
-		return slices.ContainsFunc(r.cells, func(cell string) bool {
-			return cell == a || cell == b || stem(a) != a && stem(cell) == stem(a) ||
-				len(cell) == len(a) && stem(a) == a && cell[:len(a)-1] == a[:len(a)-1] && a[:len(a)-1] == b[:len(b)-1]
-		})
+	series := func(name string) string { return strings.TrimRight(name[:len(name)-1], "0123456789") }
+	inSeries := func(name string) bool { return name != "" && series(name) == series(a) }
+	if len(rest) == 0 {
+		return inSeries(b)
+	}
+	return slices.ContainsFunc(rest, func(r row) bool {
+		return slices.Contains(r.cells, a) || slices.Contains(r.cells, b) || inSeries(b) && slices.ContainsFunc(r.cells, inSeries)
 	})
 }
 

@@ -45,6 +45,7 @@ func TestEdgesAreNotTakenForHeaders(t *testing.T) {
 func TestDoubtfulFilesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                          "no edges",
+		"source,target\n":           "no edges",
 		"a b\nc\n":                  "line 2: expected two",
 		"1 2 3\n2 3\n":              "line 1: expected two",
 		"a,b\n,c\n":                 "line 2: the process name is empty",

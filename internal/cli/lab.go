@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/lab/experiment"
+	"github.com/skewmon/skewmon/internal/lab/live"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/secure"
+)
+
+func init() {
+	register("lab", "Measure what tolerating inconsistency costs, against locking.", &struct {
+		Run    labRunCommand    `cmd:"" help:"Run a scenario, and write its schedule, results and report."`
+		Replay labReplayCommand `cmd:"" help:"Run a folder's experiment again. Exits 1 if what should repeat does not."`
+		Host   labHostCommand   `cmd:"" help:"Run towers on this machine for a live experiment on another."`
+		Towers labTowersCommand `cmd:"" hidden:"" help:"Be one process of towers."`
+	}{})
+}
+
+// labLiveFlags take nothing from the environment, because the lab replaces the
+// rules of the cluster that it is given.
+type labLiveFlags struct {
+	Cluster     []string `group:"Live engine" placeholder:"HOST:PORT" help:"Use this cluster, and REPLACE ITS RULES. The default is to start one."`
+	Hosts       []string `group:"Live engine" placeholder:"HOST:PORT" help:"Run the towers on these machines, where 'skewmon lab host' listens."`
+	Credentials string   `group:"Live engine" placeholder:"DIR" help:"The admin folder from 'skewmon secure', for the cluster and the hosts."`
+}
+
+func (f labLiveFlags) run(ctx context.Context, e *experiment.Experiment, dir string) error {
+	if e.Engine != experiment.Live && len(f.Cluster)+len(f.Hosts) > 0 {
+		return errors.New("--cluster and --hosts are for --engine live")
+	}
+	e.Live = live.Config{Cluster: f.Cluster, Hosts: f.Hosts, Credentials: f.Credentials}
+	start, shown := time.Now(), time.Now()
+	e.Progress = func(done, total int) {
+		if elapsed := time.Since(start); time.Since(shown) > min(time.Second+elapsed/5, 30*time.Second) {
+			shown = time.Now()
+			left := elapsed / time.Duration(done) * time.Duration(total-done)
+			fmt.Fprintf(os.Stderr, "%d of %d runs, about %v to go\n", done, total, left.Round(time.Second))
+		}
+	}
+	found, err := e.Run(ctx, dir)
+	if err != nil {
+		return err
+	}
+	for _, sentence := range found.Answer {
+		fmt.Println(sentence)
+	}
+	fmt.Printf("That took %v. The report is %s\n", time.Since(start).Round(100*time.Millisecond), filepath.Join(dir, experiment.ReportFile))
+	return nil
+}
+
+type labRunCommand struct {
+	Scenario string `arg:"" help:"The scenario file, such as examples/lab/tidewell.yaml."`
+	Seed     uint64 `default:"1" help:"Draws the first states, the clocks and the faults."`
+	Out      string `required:"" placeholder:"DIR" help:"The folder to write to."`
+	Engine   string `default:"sim" enum:"sim,live" help:"sim runs in virtual time; live runs real processes against a real cluster."`
+	labLiveFlags
+}
+
+func (c *labRunCommand) Run(ctx context.Context) error {
+	s, err := scenario.Load(c.Scenario)
+	if err != nil {
+		return err
+	}
+	return c.run(ctx, &experiment.Experiment{Scenario: s, Seed: c.Seed, Engine: c.Engine}, c.Out)
+}
+
+type labReplayCommand struct {
+	Dir string `arg:"" help:"A folder that 'skewmon lab run' wrote."`
+	Out string `placeholder:"DIR" help:"The folder to write to. The default is replay, inside the first."`
+	labLiveFlags
+}
+
+func (c *labReplayCommand) Run(ctx context.Context) error {
+	e, err := experiment.Load(c.Dir)
+	if err != nil {
+		return err
+	}
+	files, out := experiment.Repeatable(e.Engine), cmp.Or(c.Out, filepath.Join(c.Dir, "replay"))
+	before := experiment.Digests(c.Dir, files)
+	if err := c.run(ctx, e, out); err != nil {
+		return err
+	}
+	after := experiment.Digests(out, files)
+	for _, name := range files {
+		switch before[name] {
+		case "":
+			fmt.Println(name, "has no original to compare with.")
+		case after[name]:
+			fmt.Println(name, "is identical.")
+		default:
+			fmt.Println(name, "DIFFERS from the original.")
+			err = exitStatus(1)
+		}
+	}
+	return err
+}
+
+type labHostCommand struct {
+	Listen          string `default:"127.0.0.1:7420" placeholder:"HOST:PORT" help:"Where to wait for 'skewmon lab run --hosts'."`
+	Credentials     string `placeholder:"DIR" help:"The node folder from 'skewmon secure'. Callers then need TLS and the admin token."`
+	SendCredentials string `placeholder:"DIR" help:"The send folder, with which the towers reach a secured cluster."`
+	Insecure        bool   `help:"Listen beyond loopback without credentials."`
+}
+
+func (c *labHostCommand) Run(ctx context.Context) (err error) {
+	host := live.HostConfig{Credentials: c.SendCredentials}
+	if host.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if host.Guard, err = secure.LoadNode(c.Credentials); err != nil {
+		return err
+	}
+	if err := secure.CheckListen(c.Listen, host.Guard, c.Insecure); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	fmt.Println("Waiting for experiments on", listener.Addr())
+	return host.Serve(ctx, listener)
+}
+
+type labTowersCommand struct{}
+
+func (*labTowersCommand) Run() error { return live.Work(os.Stdin, os.Stdout) }

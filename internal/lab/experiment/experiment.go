@@ -1,0 +1,176 @@
+// Package experiment runs a whole scenario into a folder, and runs a folder again.
+package experiment
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/skewmon/skewmon/internal/lab/live"
+	"github.com/skewmon/skewmon/internal/lab/measure"
+	"github.com/skewmon/skewmon/internal/lab/report"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/schedule"
+	"github.com/skewmon/skewmon/internal/lab/sim"
+	"github.com/skewmon/skewmon/internal/lab/skew"
+	"github.com/skewmon/skewmon/internal/lab/world"
+)
+
+// The files of a run's folder.
+const (
+	ManifestFile = "run.json"
+	ScheduleFile = "schedule.jsonl"
+	ResultsFile  = "results.csv"
+	ReportFile   = "report.html"
+)
+
+// The engines.
+const (
+	Sim  = "sim"
+	Live = "live"
+)
+
+// Experiment is a scenario with all that it takes to run it.
+type Experiment struct {
+	Scenario *scenario.Scenario
+	Seed     uint64
+	Engine   string
+	Live     live.Config
+	// Progress, if set, is told of each run that ends. Its calls take turns.
+	Progress func(done, total int)
+}
+
+// Run fills dir, and returns what it found.
+func (e *Experiment) Run(ctx context.Context, dir string) (*report.Report, error) {
+	if e.Scenario.Skew != nil && e.Engine == Live {
+		return nil, errors.New("a skew study needs the true time of every event, and so runs only on the sim engine")
+	}
+	if err := e.prepare(dir); err != nil {
+		return nil, err
+	}
+	found, err := e.find(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return found, errors.Join(write(dir, ResultsFile, found.WriteCSV), write(dir, ReportFile, found.WriteHTML))
+}
+
+// prepare writes what is known before anything runs. It removes an earlier run's
+// findings, which would pass for this one's if it failed.
+func (e *Experiment) prepare(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return errors.Join(
+		os.RemoveAll(filepath.Join(dir, ResultsFile)), os.RemoveAll(filepath.Join(dir, ReportFile)),
+		write(dir, ManifestFile, func(w io.Writer) error {
+			return json.NewEncoder(w).Encode(manifest{manifestVersion, e.Seed, e.Engine, e.Scenario.Source})
+		}),
+		write(dir, ScheduleFile, e.writeSchedule))
+}
+
+func (e *Experiment) writeSchedule(w io.Writer) error {
+	s, trials := e.Scenario, e.Scenario.Trials
+	if s.Skew != nil {
+		trials = 1 // the towers run once for each setting, all from this start
+	}
+	var lines []byte
+	for trial := 1; trial <= trials; trial++ {
+		lines = schedule.New(s, e.Seed, trial).AppendLines(lines[:0])
+		if _, err := w.Write(lines); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func write(dir, name string, content func(io.Writer) error) error {
+	f, err := os.Create(filepath.Join(dir, name))
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriter(f)
+	return errors.Join(content(w), w.Flush(), f.Close())
+}
+
+func (e *Experiment) find(ctx context.Context) (*report.Report, error) {
+	var mu sync.Mutex
+	done := 0
+	progress := func(total int) {
+		mu.Lock()
+		defer mu.Unlock()
+		if done++; e.Progress != nil {
+			e.Progress(done, total)
+		}
+	}
+	if e.Scenario.Skew != nil {
+		study, err := skew.Run(ctx, e.Scenario, e.Seed, progress)
+		if err != nil {
+			return nil, err
+		}
+		return report.Skew(e.Scenario, e.Seed, study), nil
+	}
+	results, err := e.compare(ctx, progress)
+	if err != nil {
+		return nil, err
+	}
+	return report.Comparison(e.Scenario, e.Seed, e.Engine, results), nil
+}
+
+// compare plays every trial at every rate in both modes.
+func (e *Experiment) compare(ctx context.Context, progress func(total int)) ([]measure.Result, error) {
+	s := e.Scenario
+	play := func(run *schedule.Trial, _ float64, mode world.Mode) (measure.Result, error) {
+		return sim.Run(run, mode)
+	}
+	runs, running := errgroup.WithContext(ctx)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	if e.Engine == Live {
+		engine, err := live.Open(ctx, s, e.Seed, e.Live)
+		if err != nil {
+			return nil, err
+		}
+		defer engine.Close()
+		runs.SetLimit(1)
+		play = func(run *schedule.Trial, rate float64, mode world.Mode) (measure.Result, error) {
+			return engine.Run(ctx, run.Number, rate, mode)
+		}
+	}
+	results := make([]measure.Result, s.Trials*len(s.Rates)*len(world.Modes))
+	next := results
+	for number := 1; number <= s.Trials && running.Err() == nil; number++ {
+		trial := schedule.New(s, e.Seed, number)
+		for _, rate := range s.Rates {
+			for i := range world.Modes {
+				// The modes take turns to go first, so that neither always meets a warmer machine.
+				mode := world.Modes[(i+number)%2]
+				r := &next[mode]
+				runs.Go(func() (err error) {
+					if running.Err() != nil {
+						return nil //nolint:nilerr // the cause is returned below
+					}
+					defer progress(len(results))
+					run := trial.At(rate)
+					*r, err = play(run, rate, mode)
+					r.Trial, r.Rate, r.Mode, r.Planned = number, rate, mode, run.Planned()
+					if number > 1 {
+						r.Seen.Violated.Edges, r.Seen.Unclear.Edges, r.True.Violated.Edges = nil, nil, nil // only the first is drawn
+					}
+					return err
+				})
+			}
+			next = next[len(world.Modes):]
+		}
+	}
+	err := runs.Wait()
+	return results, cmp.Or(ctx.Err(), err)
+}

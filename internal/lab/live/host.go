@@ -1,0 +1,275 @@
+package live
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"net/rpc"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/skewmon/skewmon/internal/lab/measure"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/schedule"
+	"github.com/skewmon/skewmon/internal/local"
+	"github.com/skewmon/skewmon/internal/secure"
+)
+
+const (
+	// maxWorkers bounds the processes that one host starts.
+	maxWorkers = 1024
+	// patience is how long anything may take beyond its plan before it counts as stuck.
+	patience = 30 * time.Second
+)
+
+// HostConfig says how a machine runs towers.
+type HostConfig struct {
+	// Binary is the program to start as a worker.
+	Binary string
+	// Guard checks the engine's token, unless it is nil.
+	Guard *secure.Node
+	// Credentials is the folder with which towers reach the cluster, if it needs one.
+	Credentials string
+}
+
+// Serve runs the towers of one engine after another, until ctx ends.
+func (c HostConfig) Serve(ctx context.Context, listener net.Listener) error {
+	if c.Guard != nil {
+		listener = tls.NewListener(listener, c.Guard.ServerTLS())
+	}
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // it was asked to stop
+		} else if err != nil {
+			return err
+		}
+		c.serve(ctx, conn, conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
+	}
+}
+
+// serve answers one engine. Its workers end with the connection.
+func (c HostConfig) serve(ctx context.Context, conn net.Conn, ip netip.Addr) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	_ = conn.SetDeadline(time.Now().Add(patience)) // until Open, so that a stranger cannot hold the host
+	h := &Host{config: c, ctx: ctx, conn: conn, ip: ip}
+	server := rpc.NewServer()
+	_ = server.Register(h) // it fails only for a type with no calls
+	server.ServeConn(watched{conn, cancel})
+	cancel()
+	h.children.Wait()
+}
+
+// watched calls broken once the connection can no longer be read.
+type watched struct {
+	net.Conn
+	broken func()
+}
+
+func (w watched) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b)
+	if err != nil {
+		w.broken()
+	}
+	return n, err
+}
+
+// Host holds the calls that an engine makes over net/rpc.
+type Host struct {
+	config HostConfig
+	ctx    context.Context
+	conn   net.Conn
+	ip     netip.Addr
+
+	// mu makes calls take turns.
+	mu       sync.Mutex
+	session  Session
+	scenario *scenario.Scenario
+	workers  []*child
+	children sync.WaitGroup
+}
+
+// Clock reads the host's wall clock.
+func (h *Host) Clock(_ int, now *int64) error {
+	*now = time.Now().UnixNano()
+	return nil
+}
+
+// Open starts the workers, and returns their sockets.
+func (h *Host) Open(session Session, sockets *[]netip.AddrPort) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case !h.config.Guard.Allows(session.Token, secure.Admin):
+		return errors.New("the host needs an admin token")
+	case session.Version != version:
+		return fmt.Errorf("the host speaks version %d of the lab's protocol, not %d", version, session.Version)
+	case len(session.Processes) > maxWorkers || h.scenario != nil:
+		return fmt.Errorf("a host runs one scenario, in at most %d processes: raise towers_per_process, or add hosts", maxWorkers)
+	}
+	s, err := scenario.Parse(session.Source)
+	if err != nil {
+		return err
+	}
+	session.Token = ""
+	h.session, h.scenario = session, s
+	h.workers, *sockets = make([]*child, len(session.Processes)), make([]netip.AddrPort, len(session.Processes))
+	var starting errgroup.Group
+	for i, process := range session.Processes {
+		starting.Go(func() (err error) {
+			if h.workers[i], err = h.spawn(process, netip.AddrPortFrom(h.ip, 0)); err == nil {
+				(*sockets)[i] = h.workers[i].address
+			}
+			return err
+		})
+	}
+	return errors.Join(h.conn.SetDeadline(time.Time{}), starting.Wait())
+}
+
+// Run plays the host's part of one run.
+func (h *Host) Run(order Order, outcome *Outcome) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.scenario == nil || slices.Contains(h.workers, nil) || len(order.Peers) != h.scenario.Processes()+1 {
+		return errors.New("the host is not ready for this run")
+	}
+	outcomes := make([]Outcome, len(h.workers))
+	var running errgroup.Group
+	outages := sync.OnceValue(func() []schedule.Outage {
+		return schedule.New(h.scenario, h.session.Seed, order.Trial).At(order.Rate).Outages()
+	})
+	for i := range h.workers {
+		running.Go(func() error { return h.conduct(i, order, outages, &outcomes[i]) })
+	}
+	err := running.Wait()
+	for _, o := range outcomes {
+		outcome.add(o)
+	}
+	return err
+}
+
+// conduct takes one process through a run, with its kills and freezes.
+func (h *Host) conduct(i int, order Order, outages func() []schedule.Outage, outcome *Outcome) error {
+	process, start := h.session.Processes[i], instant(order.Start)
+	deadline := start.Add(h.scenario.End() + patience)
+	h.workers[i].play(order, deadline)
+	for _, o := range outages() {
+		if o.Target != process || o.Over && o.Kind == scenario.Crash {
+			continue
+		}
+		select {
+		case <-time.After(time.Until(start.Add(o.At))):
+		case <-h.ctx.Done():
+		}
+		var err error
+		switch w := h.workers[i]; {
+		case o.Over:
+			err = w.Thaw()
+		case o.Kind == scenario.Pause:
+			err = w.Freeze()
+		default:
+			w.Kill()
+			before := <-w.played // it ends in an error, of course
+			outcome.add(before.Outcome)
+			for tower, end := h.scenario.Towers(process); tower < end; tower++ {
+				outcome.Changes = append(outcome.Changes, measure.Change{At: time.Since(start), Tower: tower, Down: true})
+			}
+			if h.workers[i], err = h.spawn(process, w.address); err == nil {
+				order.Resume = o.End
+				h.workers[i].play(order, deadline)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if !o.Over {
+			outcome.Tally.Delivered[o.Kind]++
+		}
+	}
+	last := <-h.workers[i].played
+	outcome.add(last.Outcome)
+	return last.err
+}
+
+// child is a worker as its host sees it.
+type child struct {
+	*local.Process
+	number  int
+	address netip.AddrPort
+	orders  *gob.Encoder
+	out     *os.File
+	notes   *gob.Decoder
+	played  chan played
+}
+
+type played struct {
+	Outcome
+	err error
+}
+
+func (h *Host) spawn(process int, listen netip.AddrPort) (*child, error) {
+	cmd := exec.CommandContext(h.ctx, h.config.Binary, "lab", "towers")
+	// This pipe is not cmd's own, which would close before its last notes were read.
+	out, theirs, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer theirs.Close()
+	cmd.Stdout, cmd.Stderr = theirs, os.Stderr
+	in, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	c := &child{number: process, orders: gob.NewEncoder(in), out: out, notes: gob.NewDecoder(out), played: make(chan played, 1)}
+	if c.Process, err = local.Spawn(cmd, nil); err != nil {
+		return nil, err
+	}
+	h.children.Go(func() { <-c.Done() })
+	err = errors.Join(out.SetDeadline(time.Now().Add(patience)), c.orders.Encode(assignment{h.session, process, listen, h.config.Credentials}))
+	if err != nil {
+		return nil, err
+	}
+	ready, err := c.read()
+	if err != nil {
+		return nil, err
+	}
+	c.address = ready.Address
+	return c, nil
+}
+
+func (c *child) read() (n note, err error) {
+	if err = c.notes.Decode(&n); errors.Is(err, io.EOF) {
+		err = errors.New("it ended")
+	} else if n.Failure != "" {
+		err = errors.New(n.Failure)
+	}
+	if err != nil {
+		c.out.Close()
+		return n, fmt.Errorf("tower process %d: %w", c.number, err)
+	}
+	return n, nil
+}
+
+// play gives the order, and sends the outcome to c.played once there is no more.
+func (c *child) play(order Order, deadline time.Time) {
+	go func() {
+		p := played{err: errors.Join(c.out.SetDeadline(deadline), c.orders.Encode(order))}
+		for n := (note{}); p.err == nil && !n.Done; p.add(n.Outcome) {
+			n, p.err = c.read()
+		}
+		c.played <- p
+	}()
+}

@@ -1,0 +1,107 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/jsonl"
+	"github.com/skewmon/skewmon/internal/lab/measure"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// monitor follows the cluster's verdicts, as any subscriber could.
+type monitor struct {
+	cluster *client.Client
+	stop    func()
+	failed  chan error
+
+	mu     sync.Mutex
+	origin int64
+	// observer is that of the current run, until its verdicts are all in. It then
+	// moves to done.
+	observer *measure.Observer
+	done     chan *measure.Observer
+}
+
+func follow(ctx context.Context, cluster *client.Client) *monitor {
+	ctx, stop := context.WithCancel(ctx)
+	m := &monitor{cluster: cluster, stop: stop, failed: make(chan error, 1), done: make(chan *measure.Observer, 1)}
+	go func() {
+		m.failed <- cluster.Verdicts(ctx, client.Query{After: api.Now, Follow: true, Status: "all"}, m.take)
+	}()
+	return m
+}
+
+func (m *monitor) watch(s *scenario.Scenario, origin int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.origin, m.observer = origin, measure.NewObserver(s, origin)
+}
+
+func (m *monitor) take(line []byte) error {
+	v, _, err := jsonl.ParseVerdict(line)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err != nil || m.observer == nil || v.Status == verdict.Violated && v.Intervals[0].Incarnation < uint64(m.origin) {
+		return err // or it belongs to the end of the previous run
+	}
+	if m.observer.Take(v); m.observer.Done() {
+		m.done <- m.observer
+		m.observer = nil
+	}
+	return nil
+}
+
+// conclude waits for the run's last verdicts. doubt is how far a host's idea of
+// the start may be out.
+func (m *monitor) conclude(ctx context.Context, doubt time.Duration) (seen measure.Seen, err error) {
+	select {
+	case err := <-m.failed:
+		return seen, fmt.Errorf("following the verdicts: %w", err)
+	case <-time.After(patience):
+		return seen, fmt.Errorf("the cluster's verdicts did not reach the end of the run in %v", patience)
+	case observer := <-m.done:
+		known := map[string]time.Duration{}
+		seen = observer.Seen(func(tower string) time.Duration {
+			if _, ok := known[tower]; !ok && err == nil {
+				known[tower], err = m.labelError(ctx, tower)
+			}
+			return known[tower] + doubt
+		})
+		return seen, err
+	}
+}
+
+// labelError is how far the verdicts' times for a tower's states may be wrong in
+// this run: half the widest bounds that the cluster measured for them.
+func (m *monitor) labelError(ctx context.Context, tower string) (widest time.Duration, err error) {
+	query := url.Values{"process": {tower}, "incarnation": {strconv.FormatInt(m.origin, 10)}}
+	body, err := m.cluster.Open(ctx, http.MethodGet, "/v1/events?"+query.Encode(), nil)
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	var ev event.Event
+	for r := jsonl.NewReader(body); ; {
+		if err := r.Next(&ev); errors.Is(err, io.EOF) {
+			return widest, nil
+		} else if err != nil {
+			return 0, err
+		}
+		// The very first state is from before the run, and its start does not count.
+		if ev.HasState && (ev.Seq > 1 || ev.Incarnation > uint64(m.origin)) {
+			widest = max(widest, time.Duration(ev.Measured.Bounds[0].Width()/2))
+		}
+	}
+}

@@ -1,0 +1,133 @@
+// Package live runs trials for real: towers in separate processes, talking over
+// UDP, reporting through the SDK to a real cluster, and killed or frozen by signal.
+//
+// An Engine directs one or more hosts. A host keeps one worker for each process
+// of towers. Hosts and workers are told only a scenario, a seed and when to start,
+// and work out the rest. All that a host can start is its own binary as a worker.
+package live
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/lab/measure"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/world"
+	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+// version is that of the calls below, and of the datagrams.
+const version = 1
+
+// Session is what a host needs for a whole experiment.
+type Session struct {
+	Version int
+	// Token is an admin token, for a host that has credentials.
+	Token   string
+	Source  scenario.Source
+	Seed    uint64
+	Cluster []string
+	// Processes are those that this host runs.
+	Processes []int
+}
+
+// Order starts one run.
+type Order struct {
+	Trial int
+	Rate  float64
+	Mode  world.Mode
+	// Origin is the start on the engine's clock, and Start the same moment on the
+	// host's, in Unix nanoseconds.
+	Origin, Start int64
+	// Peers holds each process's socket.
+	Peers []netip.AddrPort
+	// Resume, if not 0, tells a worker to begin at the end of the crash that ends then.
+	Resume time.Duration
+}
+
+// Outcome is what happened in some processes during some of a run.
+type Outcome struct {
+	Tally   world.Tally
+	Changes []measure.Change
+}
+
+func (o *Outcome) add(more Outcome) {
+	o.Tally.Add(more.Tally)
+	o.Changes = append(o.Changes, more.Changes...)
+}
+
+// assignment is the first thing that a worker reads. Orders follow.
+type assignment struct {
+	Session
+	Process     int
+	Listen      netip.AddrPort
+	Credentials string
+}
+
+// note is what a worker writes: its address once, and then the outcome of each
+// run, a little at a time so that a kill loses none of it.
+type note struct {
+	Address netip.AddrPort
+	Outcome Outcome
+	Done    bool
+	Failure string
+}
+
+// A datagram is the version, the run's origin, and any number of messages.
+
+func appendHeader(b []byte, origin int64) []byte { return pack.AppendInts(append(b, version), origin) }
+
+func appendMessage(b []byte, m *world.Message) []byte {
+	b = pack.AppendUints(b, uint64(m.Kind), uint64(m.From), uint64(m.To))
+	b = pack.AppendUints(pack.AppendInts(b, m.Ticket, int64(m.Asked)), uint64(len(m.News)))
+	var buffer [event.MaxNameBytes + 64]byte
+	for _, news := range m.News {
+		b = pack.AppendInts(b, int64(news.Tower), news.Version)
+		for _, v := range news.State {
+			b = pack.AppendInts(b, int64(v))
+		}
+		stamp, _ := news.Stamp.(sdk.Stamp).AppendBinary(buffer[:0]) // it never fails
+		b = pack.AppendBytes(b, stamp)
+	}
+	return b
+}
+
+// readDatagram returns the messages of a datagram, or none if it is malformed or
+// is left over from another run.
+func readDatagram(b []byte, origin int64, towers int) (messages []*world.Message) {
+	r := pack.NewReader(b)
+	if r.Byte() != version || r.Int() != origin {
+		return nil
+	}
+	for r.Len() > 0 {
+		kind, from, to := r.Uint(), r.Uint(), r.Uint()
+		// Only towers write to the lock service, whose address is their number.
+		if kind > uint64(world.Released) || max(from, to) > uint64(towers) || from == to {
+			return nil
+		}
+		m := &world.Message{Kind: world.MessageKind(kind), From: int(from), To: int(to), Ticket: r.Int(), Asked: time.Duration(r.Int())}
+		for range r.Count() {
+			m.News = append(m.News, readNews(&r))
+		}
+		messages = append(messages, m)
+	}
+	if r.Err() != nil {
+		return nil
+	}
+	return messages
+}
+
+func readNews(r *pack.Reader) world.News {
+	news := world.News{Tower: int(r.Int()), Version: r.Int()}
+	for i := range news.State {
+		news.State[i] = int32(r.Int())
+	}
+	var stamp sdk.Stamp
+	if stamp.UnmarshalBinary(r.Bytes()) != nil {
+		r.Fail()
+	}
+	news.Stamp = stamp
+	return news
+}

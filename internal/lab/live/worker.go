@@ -1,0 +1,193 @@
+package live
+
+import (
+	"cmp"
+	"encoding/gob"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/lab/measure"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/schedule"
+	"github.com/skewmon/skewmon/internal/lab/world"
+	"github.com/skewmon/skewmon/lab"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+const (
+	// burst is the most tasks, or datagrams, that are handled before the others get a turn.
+	burst = 64
+	// noteEvery is how long counts wait for a change of state to travel with.
+	noteEvery = 2 * time.Millisecond
+)
+
+// worker is one process of towers, or the lock service.
+type worker struct {
+	assignment
+	scenario *scenario.Scenario
+	notes    *gob.Encoder
+	socket   *socket
+	client   *sdk.Client
+	// trial is the schedule that was last drawn.
+	trial *schedule.Trial
+}
+
+// Work is the life of a worker. It takes its host's orders from in, until that ends.
+func Work(in io.Reader, out io.Writer) error {
+	w, orders := worker{notes: gob.NewEncoder(out)}, gob.NewDecoder(in)
+	err := orders.Decode(&w.assignment)
+	if err == nil {
+		err = w.open()
+	}
+	for err == nil {
+		var order Order
+		if orders.Decode(&order) != nil {
+			return nil //nolint:nilerr // the host has gone, which is how a worker is dismissed
+		}
+		err = w.play(order)
+	}
+	return w.notes.Encode(note{Failure: err.Error()})
+}
+
+func (w *worker) open() (err error) {
+	if w.scenario, err = scenario.Parse(w.Source); err != nil {
+		return err
+	}
+	if w.socket, err = listen(w.Listen); err != nil {
+		return err
+	}
+	if w.client, err = sdk.Dial(w.Cluster, sdk.WithCredentials(w.Credentials)); err != nil {
+		return err
+	}
+	return w.notes.Encode(note{Address: w.socket.address()})
+}
+
+// run is a worker during one run. It implements world.Engine.
+type run struct {
+	*worker
+	Order
+	schedule  *schedule.Trial
+	world     *world.World
+	start     time.Time
+	changes   []measure.Change
+	noted     time.Duration
+	processes []*sdk.Process
+	failure   error
+}
+
+// instant turns Unix nanoseconds into a time that follows the monotonic clock.
+func instant(ns int64) time.Time {
+	now := time.Now()
+	return now.Add(time.Duration(ns - now.UnixNano()))
+}
+
+func (r *run) now() time.Duration { return time.Since(r.start) }
+
+func (w *worker) play(order Order) error {
+	if w.trial == nil || w.trial.Number != order.Trial {
+		w.trial = schedule.New(w.scenario, w.Seed, order.Trial)
+	}
+	r := &run{worker: w, Order: order, schedule: w.trial.At(order.Rate), start: instant(order.Start)}
+	w.socket.origin, w.socket.peers = order.Origin, order.Peers
+	r.world = world.New(r.schedule, order.Mode, r)
+	r.begin()
+	for r.failure == nil && r.now() < w.scenario.End() {
+		r.turn()
+	}
+	var closing sync.WaitGroup
+	failures := make([]error, len(r.processes))
+	for i, p := range r.processes {
+		closing.Go(func() { failures[i] = p.Close() })
+	}
+	closing.Wait()
+	if err := cmp.Or(r.failure, cmp.Or(failures...)); err != nil {
+		return err
+	}
+	return r.note(true)
+}
+
+func (r *run) begin() {
+	if r.Resume == 0 {
+		r.world.Start(r.now(), r.Process)
+	}
+	for _, o := range r.schedule.Outages() {
+		if r.Resume > 0 && o.Over && o.At == r.Resume && o.Target == r.Process {
+			time.Sleep(r.Resume - r.now())
+			r.world.Restart(r.now(), o.Fault)
+		}
+	}
+}
+
+// turn does what is due, and then waits for a message or for the next thing due.
+func (r *run) turn() {
+	for i := 0; i < burst && r.world.Due() <= r.now(); i++ {
+		r.world.Step(r.now())
+	}
+	r.socket.flush()
+	if len(r.changes) > 0 || r.now() > r.noted+noteEvery {
+		r.failure = cmp.Or(r.failure, r.note(false))
+	}
+	patience := min(r.world.Due(), r.scenario.End()) - r.now()
+	for range burst {
+		messages, arrived := r.socket.receive(patience, len(r.scenario.Graph.Names))
+		if patience = 0; !arrived {
+			break
+		}
+		for _, m := range messages {
+			r.world.Receive(r.now(), m)
+		}
+	}
+}
+
+func (r *run) note(done bool) error {
+	err := r.notes.Encode(note{Outcome: Outcome{r.world.Tally, r.changes}, Done: done})
+	r.world.Tally, r.changes, r.noted = world.Tally{}, r.changes[:0], r.now()
+	return err
+}
+
+func (r *run) Carry(m *world.Message) {
+	process := r.scenario.Processes()
+	if m.To < len(r.scenario.Graph.Names) {
+		process = m.To / r.scenario.PerProcess
+	}
+	r.socket.send(process, m)
+}
+
+func (r *run) Attach(tower int) world.Monitor {
+	clock := &r.schedule.Clocks[tower]
+	p, err := r.client.Process(r.scenario.Graph.Names[tower], sdk.WithIncarnation(uint64(r.Origin)+uint64(r.Resume)),
+		sdk.WithClock(func() (wall, monotonic int64) {
+			now := r.now()
+			return r.Origin + int64(clock.Read(now)), int64(now + clock.Drifted(now))
+		}))
+	if err != nil {
+		panic(err) // the names were checked, and the client is never closed
+	}
+	r.processes = append(r.processes, p)
+	return &reporter{r, tower, p, r.scenario.Program.Fields()}
+}
+
+// reporter implements world.Monitor on the SDK.
+type reporter struct {
+	run     *run
+	tower   int
+	process *sdk.Process
+	fields  []string
+}
+
+func (r *reporter) Set(s lab.State) world.Stamp {
+	var fields [len(s)]sdk.Field
+	for i, name := range r.fields {
+		fields[i] = sdk.Int(name, int64(s[i]))
+	}
+	// A refusal becomes a gap, which the verdicts show.
+	_ = r.process.Set(fields[:len(r.fields)]...)
+	r.run.changes = append(r.run.changes, measure.Change{At: r.run.now(), Tower: r.tower, State: s})
+	return r.process.Stamp()
+}
+
+func (r *reporter) Receive(s world.Stamp) { r.process.Receive(s.(sdk.Stamp)) }
+
+// Beat has nothing to do, as the SDK sends heartbeats.
+func (*reporter) Beat() {}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/hlc"
+	"github.com/skewmon/skewmon/internal/lab/measure"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/world"
+	"github.com/skewmon/skewmon/lab"
+)
+
+// reporter stands in for the SDK, which has goroutines and sockets. It makes the
+// events of a tower that knows its clock's bounds from a service such as chrony.
+type reporter struct {
+	engine  *engine
+	tower   int
+	hlc     hlc.Clock
+	encoder event.Encoder
+	// next gathers what the next event will say.
+	next event.Event
+	// stepped is the sum of the clock's steps at the previous event.
+	stepped time.Duration
+}
+
+// halfWidth is how far either way a tower's bounds reach. They are given once,
+// so they must allow for the whole run's drift.
+func halfWidth(s *scenario.Scenario) time.Duration {
+	return s.Clocks.Bounds + time.Duration(s.Clocks.Drift*float64(s.End())) + 1
+}
+
+// labelError is the most by which the monitor's times can be wrong.
+func labelError(s *scenario.Scenario) time.Duration {
+	if s.Clocks.Bounds > 0 {
+		return halfWidth(s)
+	}
+	worst := halfWidth(s) + s.Clocks.Spread/2
+	for _, f := range s.Faults {
+		if f.Kind == scenario.ClockStep {
+			worst += min(f.By.Abs(), s.Clocks.Epsilon) // a greater one is uncertain
+		}
+	}
+	return worst
+}
+
+func (r *reporter) Set(s lab.State) world.Stamp {
+	e := r.engine
+	e.Changes = append(e.Changes, measure.Change{At: e.now, Tower: r.tower, State: s})
+	r.next.HasState, r.next.State = true, e.encode(s)
+	r.Beat()
+	return &event.Stamp{Stream: r.next.Stream, Seq: r.next.Seq, Full: true, Time: r.next.Time, HLC: r.next.HLC}
+}
+
+func (r *reporter) Receive(stamp world.Stamp) {
+	s := stamp.(*event.Stamp)
+	r.hlc.Observe(s.HLC)
+	r.next.Received = append(slices.DeleteFunc(r.next.Received, func(old event.Stamp) bool { return old.Stream == s.Stream }), *s)
+}
+
+func (r *reporter) Beat() {
+	e, ev := r.engine, &r.next
+	s, clock := e.trial.Scenario, &e.trial.Clocks[r.tower]
+	stepped := clock.Stepped(e.now)
+	ev.Seq, ev.Time, ev.Step = ev.Seq+1, Origin+int64(clock.Read(e.now)), 0
+	ev.HLC = r.hlc.Tick(ev.Time)
+	if ev.Seq > 1 {
+		ev.Step = int64(stepped - r.stepped)
+	}
+	if ev.HasOffset = s.Clocks.Bounds > 0 && (ev.Seq == 1 || ev.Step != 0); ev.HasOffset {
+		middle := clock.Offset + stepped + time.Duration(clock.Blur*float64(s.Clocks.Bounds))
+		ev.Offset = event.Range{Lo: int64(middle - halfWidth(s)), Hi: int64(middle + halfWidth(s))}
+	}
+	if r.encoder.Full() {
+		r.cut()
+	}
+	r.encoder.Add(ev)
+	ev.HasState, ev.Received, r.stepped = false, ev.Received[:0], stepped
+}
+
+func (r *reporter) cut() {
+	r.engine.Frames = append(r.engine.Frames, r.encoder.Cut(nil))
+	r.encoder.Rekey()
+}
+
+// stop ends the incarnation, cleanly or by a crash.
+func (r *reporter) stop(cleanly bool) {
+	r.next.Last = cleanly
+	r.Beat()
+	r.cut()
+}

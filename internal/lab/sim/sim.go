@@ -1,0 +1,109 @@
+// Package sim runs a trial in virtual time, through the real detector. A run uses
+// one goroutine and no clock, so the same schedule always gives the same result.
+package sim
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/check"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/lab/measure"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/schedule"
+	"github.com/skewmon/skewmon/internal/lab/world"
+	"github.com/skewmon/skewmon/lab"
+)
+
+// Origin is the Unix time, in nanoseconds, at which every simulated run starts.
+const Origin = 1_800_000_000 * int64(time.Second)
+
+// Recording is all that came of a run, before anything judges it.
+type Recording struct {
+	world.Tally
+	// Frames are the towers' events, and Changes their states by the true clock.
+	Frames  []event.Frame
+	Changes []measure.Change
+}
+
+// engine implements world.Engine.
+type engine struct {
+	Recording
+	trial     *schedule.Trial
+	world     *world.World
+	now       time.Duration
+	encode    func(lab.State) event.State
+	reporters []*reporter
+}
+
+// Run plays a schedule at one rate, and measures it.
+func Run(trial *schedule.Trial, mode world.Mode) (measure.Result, error) {
+	s, recording := trial.Scenario, Record(trial, mode)
+	observer := measure.NewObserver(s, Origin)
+	if err := check.Frames(s.Rules, recording.Frames, observer.Take); err != nil {
+		return measure.Result{}, err
+	}
+	margin := labelError(s)
+	return measure.Result{
+		Tally: recording.Tally, True: measure.Truth(s, recording.Changes),
+		Seen: observer.Seen(func(string) time.Duration { return margin }),
+	}, nil
+}
+
+// Record plays a schedule at one rate.
+func Record(trial *schedule.Trial, mode world.Mode) Recording {
+	s := trial.Scenario
+	e := &engine{trial: trial, encode: s.Encoder(), reporters: make([]*reporter, len(s.Graph.Names))}
+	e.world = world.New(trial, mode, e)
+	// The towers are up as long before the run as after it.
+	e.now = s.Duration - s.End()
+	for process := range s.Processes() + 1 {
+		e.world.Start(e.now, process)
+	}
+	for _, o := range trial.Outages() {
+		e.advance(o.At)
+		e.apply(o)
+	}
+	e.advance(s.End())
+	for _, r := range e.reporters {
+		r.stop(true)
+	}
+	e.Add(e.world.Tally)
+	return e.Recording
+}
+
+// advance does all that is due before the given time.
+func (e *engine) advance(to time.Duration) {
+	for e.now = e.world.Due(); e.now < to; e.now = e.world.Due() {
+		e.world.Step(e.now)
+	}
+	e.now = to
+}
+
+func (e *engine) apply(o schedule.Outage) {
+	switch {
+	case o.Over && o.Kind == scenario.Crash:
+		e.world.Restart(e.now, o.Fault)
+	case o.Over:
+		e.Delivered[o.Kind]++
+	case o.Kind == scenario.Pause:
+		e.world.Pause(o.Target, o.End)
+	default:
+		e.Delivered[o.Kind]++
+		e.world.Crash(o.Target)
+		for tower, end := e.trial.Scenario.Towers(o.Target); tower < end; tower++ {
+			e.reporters[tower].stop(false)
+			e.Changes = append(e.Changes, measure.Change{At: e.now, Tower: tower, Down: true})
+		}
+	}
+}
+
+func (e *engine) Carry(m *world.Message) { e.world.Receive(e.now, m) }
+
+func (e *engine) Attach(tower int) world.Monitor {
+	stream := event.Stream{Process: e.trial.Scenario.Graph.Names[tower], Incarnation: 1}
+	if previous := e.reporters[tower]; previous != nil {
+		stream.Incarnation = previous.next.Incarnation + 1
+	}
+	e.reporters[tower] = &reporter{engine: e, tower: tower, next: event.Event{Stream: stream}}
+	return e.reporters[tower]
+}

@@ -1,0 +1,167 @@
+package world
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/lab/schedule"
+)
+
+// The locking mode uses a lock service, as one would use etcd or ZooKeeper. One
+// request takes all of a tower's edges at once, so there is no deadlock and an
+// uncontended step costs one round trip. Locks between the towers themselves
+// could not tell a crashed neighbour from a cut-off one, and so would have to
+// give up either exclusion or progress.
+
+// trusted is the share of a lease that its holder relies on, counted from when
+// it asked. The rest covers a clock that runs slow.
+const trusted = 0.9
+
+// lockClient is a tower's side of the lock.
+type lockClient struct {
+	wanted bool
+	// ticket names the newest use, and confirmed the newest whose release arrived.
+	ticket, confirmed int64
+	// since is the earliest request whose grant will do, and told is when it
+	// last sent the service anything.
+	since, told time.Duration
+}
+
+func (t *tower) acquire() {
+	t.lock.wanted, t.lock.ticket, t.lock.since = true, t.rise(t.lock.ticket), t.w.now
+	t.tellService()
+	t.retry(t.lock.ticket)
+}
+
+// tellService sends the request or the release, whichever is outstanding.
+func (t *tower) tellService() {
+	m := Message{Kind: Release, From: t.ID, To: len(t.w.towers), Ticket: t.lock.ticket, Asked: t.w.now, News: t.news}
+	if t.lock.wanted {
+		m.Kind = Request
+	}
+	t.w.send(m, t.Rand)
+	t.lock.told = t.w.now
+}
+
+// retry repeats what the service has left unanswered, until the ticket is done with.
+func (t *tower) retry(ticket int64) {
+	t.w.agenda.add(t.lock.told+t.w.Locking.Retry, t, func() {
+		if t.lock.ticket != ticket || t.lock.confirmed >= ticket {
+			return
+		}
+		if t.w.now >= t.lock.told+t.w.Locking.Retry {
+			t.tellService()
+		}
+		t.retry(ticket)
+	})
+}
+
+func (t *tower) granted(m *Message) {
+	expires := m.Asked + time.Duration(trusted*float64(t.w.Locking.Lease))
+	switch {
+	case !t.lock.wanted || m.Ticket != t.lock.ticket || m.Asked < t.lock.since || t.w.now >= expires:
+	case len(t.stale) > 0:
+		// Versions show the holder that its read was stale, so it reads again.
+		t.spendStale()
+		t.w.count(&t.w.Tally.Rereads)
+		t.lock.since = t.w.now
+		t.tellService()
+	default:
+		t.step(&t.Tower)
+		t.lock.wanted = false
+		t.tellService()
+		t.wake()
+	}
+}
+
+// lockService grants a tower's lock while no neighbour holds its own. It takes
+// no time to decide, and never fails.
+type lockService struct {
+	w      *World
+	random *rand.Rand
+	locks  []lock
+}
+
+type lock struct {
+	ticket        int64
+	waiting, held bool
+	// queued is when the ticket first arrived, and asked its latest request's time.
+	queued, asked, expires time.Duration
+	// news is the tower's state as of its last request or release.
+	news News
+}
+
+func newLockService(w *World) *lockService {
+	return &lockService{w, schedule.Random(^w.trial.Seed, uint64(len(w.towers))), make([]lock, len(w.towers))}
+}
+
+func (s *lockService) receive(m *Message) {
+	l := &s.locks[m.From]
+	if len(m.News) > 0 && m.News[0].Version > l.news.Version {
+		l.news = m.News[0]
+	}
+	switch {
+	case m.Kind == Release:
+		s.w.send(Message{Kind: Released, From: m.To, To: m.From, Ticket: m.Ticket}, s.random)
+		if m.Ticket >= l.ticket {
+			// Counting past the ticket disarms any of its requests still on the way.
+			l.ticket, l.waiting = m.Ticket+1, false
+			s.free(m.From)
+		}
+	case m.Ticket < l.ticket:
+	case l.held && m.Ticket == l.ticket:
+		l.asked = max(l.asked, m.Asked)
+		s.grant(m.From)
+	default:
+		if !l.waiting {
+			l.waiting, l.queued = true, s.w.now
+		}
+		l.ticket, l.asked = m.Ticket, max(l.asked, m.Asked)
+		if l.held {
+			s.free(m.From) // a new ticket gives up the old one
+		}
+		s.consider(m.From)
+	}
+}
+
+// free ends a tower's hold, and offers their locks to its neighbours, oldest first.
+func (s *lockService) free(tower int) {
+	s.locks[tower].held = false
+	waiting := slices.DeleteFunc(slices.Clone(s.w.Graph.Neighbours[tower]), func(n int) bool { return !s.locks[n].waiting })
+	slices.SortStableFunc(waiting, func(a, b int) int { return cmp.Compare(s.locks[a].queued, s.locks[b].queued) })
+	for _, n := range waiting {
+		s.consider(n)
+	}
+}
+
+// consider grants a waiting tower's lock if it can. A tower may pass neighbours
+// that wait for somebody else, which keeps many at work, but not one that has
+// waited a whole lease, or a hub would starve.
+func (s *lockService) consider(tower int) {
+	l := &s.locks[tower]
+	if l.waiting && !slices.ContainsFunc(s.w.Graph.Neighbours[tower], func(n int) bool {
+		other := &s.locks[n]
+		return other.held || other.waiting && other.queued < min(l.queued, s.w.now-s.w.Locking.Lease)
+	}) {
+		s.grant(tower)
+	}
+}
+
+func (s *lockService) grant(tower int) {
+	l, expires := &s.locks[tower], s.w.now+s.w.Locking.Lease
+	l.waiting, l.held, l.expires = false, true, expires
+	m := Message{Kind: Grant, From: len(s.locks), To: tower, Ticket: l.ticket, Asked: l.asked}
+	for _, n := range s.w.Graph.Neighbours[tower] {
+		if news := s.locks[n].news; news.Version > 0 {
+			m.News = append(m.News, news)
+		}
+	}
+	s.w.send(m, s.random)
+	s.w.agenda.add(expires, nil, func() {
+		if l.held && l.expires == expires {
+			s.free(tower)
+		}
+	})
+}
