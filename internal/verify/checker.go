@@ -111,6 +111,9 @@ func (c *checker) oldest() int64 {
 	oldest := c.now
 	for _, p := range c.predicates {
 		oldest = min(oldest, p.needs())
+		for _, r := range p.relayed {
+			oldest = min(oldest, r.began)
+		}
 	}
 	return oldest
 }

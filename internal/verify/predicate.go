@@ -75,6 +75,9 @@ func (p *predicate) take(a *arrival) {
 		p.enter(p.entered, a.Verdict, a.line)
 		p.entered++
 	}
+	if p.abandoned {
+		return
+	}
 	if a.Epsilon != epsilon && (a.Status == verdict.Violated || a.Epsilon != 0) {
 		p.findings.broken(P5, "epsilon changed by itself: %s", a.line)
 	}
@@ -201,11 +204,16 @@ func (p *predicate) explainsGap(a *arrival) bool {
 // checkDeadline is the time limit of P3. Verdicts come in order, so a predicate
 // that has reached a time has reported, or missed, all that came before.
 func (p *predicate) checkDeadline() {
+	if p.abandoned {
+		return
+	}
 	late := p.now - p.periods.reachable(p.progress, p.members...) - promisedDelay
 	if late > 0 && !p.overdue {
 		p.findings.broken(P3, "%s is decided only up to %s, though its processes have been reachable for 10 s", p.key, clock(p.progress))
 	}
-	p.overdue, p.abandoned = late > 0, p.abandoned || late > patience
+	if p.overdue = late > 0; late > patience {
+		p.abandoned, p.owed = true, nil
+	}
 }
 
 // needs is the true time from which its members' past is still wanted.

@@ -127,7 +127,7 @@ func (r *run) runSchedule(ctx context.Context, began time.Time) {
 	r.settle(ctx, towers.Now()+int64(roundEvery))
 	for _, e := range r.config.Schedule {
 		over := r.timed && time.Since(began) > r.config.Duration
-		if over || r.findings.anyBroken() && !r.config.KeepGoing || !sleep(ctx, time.Duration(e.Rest)) {
+		if over || r.givenUp() || !sleep(ctx, time.Duration(e.Rest)) {
 			return
 		}
 		injected := make([]Injected, len(e.Faults))
@@ -142,6 +142,8 @@ func (r *run) runSchedule(ctx context.Context, began time.Time) {
 		}
 	}
 }
+
+func (r *run) givenUp() bool { return !r.config.KeepGoing && r.findings.anyBroken() }
 
 func (r *run) inject(ctx context.Context, f Fault) Injected {
 	done := Injected{Fault: f, Began: api.Time(towers.Now())}
@@ -162,8 +164,8 @@ func (r *run) inject(ctx context.Context, f Fault) Injected {
 func (r *run) settle(ctx context.Context, through int64) bool {
 	whole := r.cluster == nil || r.awaitNodes(ctx)
 	// The checker itself reports a predicate that takes too long.
-	waitFor(ctx, recoveryLimit, func() bool { return r.checker.decidedThrough(through) })
-	if whole {
+	waitFor(ctx, recoveryLimit, func() bool { return r.checker.decidedThrough(through) || r.givenUp() })
+	if whole && !r.givenUp() {
 		r.readAllBack(ctx)
 	}
 	return whole
@@ -172,7 +174,7 @@ func (r *run) settle(ctx context.Context, through int64) bool {
 // finish stops the changes, and requires that all of them are saved and judged.
 func (r *run) finish(ctx context.Context) {
 	stopped := towers.Now()
-	if r.findings.anyBroken() && !r.config.KeepGoing {
+	if r.givenUp() {
 		return
 	}
 	// The load goes on meanwhile, since only later events close the last intervals.

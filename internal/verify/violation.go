@@ -168,9 +168,6 @@ func (p *predicate) takeViolation(a *arrival) {
 
 // accept checks a reported violation against its judgement.
 func (p *predicate) accept(a *arrival, c citation, j judgement, involved ...int) {
-	if p.abandoned {
-		return
-	}
 	p.findings.checked(P2, 1)
 	// A violation that outlasts a skew window is reported anew at the window's end.
 	_, repeated := p.reported[c]
