@@ -57,8 +57,7 @@ func (c *Core) tickBarriers() {
 
 func (c *Core) askBarrier() {
 	// A lone voter would answer even before it has committed in its own term.
-	committed, _ := c.log.Term(c.state.commit)
-	if c.leader == 0 || c.leads() && committed != c.state.term {
+	if c.leader == 0 || c.leads() && !c.committedInTerm() {
 		c.barriers.askAt = 0
 		return
 	}

@@ -29,7 +29,11 @@ func (c *Core) tickElection() {
 	switch {
 	case c.leads():
 		e.leaderAt = c.now
-		c.raft.Tick()
+		// A new leader's clock runs slow, or on a slow network it would step
+		// down for want of a quorum before the first answers could arrive.
+		if c.committedInTerm() || c.now%3 == 0 {
+			c.raft.Tick()
+		}
 	case c.leader != 0:
 		if c.now-e.leaderAt >= c.timeout() {
 			c.suspectLeader()
@@ -40,6 +44,11 @@ func (c *Core) tickElection() {
 	case c.now >= e.campaignAt:
 		c.campaign()
 	}
+}
+
+func (c *Core) committedInTerm() bool {
+	term, _ := c.log.Term(c.state.commit)
+	return term == c.state.term
 }
 
 // PeerDown is Replica.PeerDown.

@@ -16,7 +16,8 @@ import (
 // and backs no log that ends before the floor, its own included.
 type recovery struct {
 	floor position
-	// whole says that the log on disk has reached the floor.
+	// whole says that the log on disk has reached the floor, and that the disk
+	// no longer records a loss. Another member may then be wiped.
 	whole bool
 	// trust is TrustDisk, until it has been used.
 	trust   bool
@@ -137,10 +138,10 @@ func (c *Core) checkWhole() {
 	if c.recovery.whole || c.savedEnd().before(c.recovery.floor) {
 		return
 	}
-	c.recovery.whole = true
 	if c.state.lost != (position{}) {
 		c.state.lost, c.writer.next.saveState = position{}, true
 	}
+	c.recovery.whole = !c.writer.savingState()
 }
 
 // acquaintances lists the other members and, until it joins, anyone who has

@@ -9,7 +9,7 @@ import (
 const (
 	// Old entries are read back at this pace, so that damage is found while the
 	// other members still have good copies.
-	scrubEvery = second / 20
+	scrubEvery = second / 8
 	scrubRest  = 60 * second
 )
 

@@ -95,6 +95,7 @@ func (m *ledgerMachine) Open(store replica.Store, from replica.Checkpoint) error
 
 func (m *ledgerMachine) Apply(index uint64, data []byte) error {
 	w := m.ledger.world
+	w.history.applied = max(w.history.applied, index)
 	m.sum = pack.Sum(m.sum, data)
 	m.closed = m.closed || slices.Equal(data, m.ledger.closing)
 	if !agrees(m.ledger.chain, index, m.sum) && !w.history.forced {

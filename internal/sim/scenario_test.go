@@ -429,3 +429,13 @@ func TestAGroupMovesToOtherNodes(t *testing.T) {
 		t.Run(name, func(t *testing.T) { script(t, move) })
 	}
 }
+
+func TestAnElectionOutlastsAVerySlowNetwork(t *testing.T) {
+	script(t, func(p play) {
+		restore := setFor(&p.net.latency, 150*ms, p.net.latency)
+		p.a.Kill()
+		p.commits(p.b, 10*time.Second)
+		restore()
+		p.a.Start()
+	})
+}

@@ -95,3 +95,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+func TestTowerStorms(t *testing.T) {
+	if stats := storms(t, 100, NewTowers); stats["verdicts"] == 0 {
+		t.Error("no run published a verdict")
+	}
+}

@@ -54,7 +54,7 @@ func NewTowers(w *World) Workload {
 	t := &Towers{world: w, monitors: map[uint64]*monitor{}, digests: map[uint64]digest{}}
 	t.execution = oracle.Generate(w.Rand.Uint64(), oracle.Features{
 		Processes: 3 + w.Rand.IntN(2), Actions: 500, Bounds: oracle.Bounds(w.Rand.IntN(4)),
-		Hub: coin(), Unsteady: coin(), Restarts: coin(),
+		Hub: coin(), Wide: w.chance(0.2), Errors: coin(), Unsteady: coin(), Restarts: coin(),
 	}).Run()
 	if t.senders = newSenders(t); w.chance(0.7) {
 		t.retain = time.Second
@@ -99,6 +99,7 @@ func (t *Towers) Offer(n *Node) {
 
 func (t *Towers) applied(m *monitor, o *shard.Outcome) {
 	w, log := t.world, m.shard.Verdicts()
+	w.history.applied = max(w.history.applied, o.Index)
 	if o.Err != nil {
 		w.Failf("node %d passed over entry %d: %v", m.ID, o.Index, o.Err)
 	}
