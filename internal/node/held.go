@@ -109,7 +109,8 @@ func (h *held) whileLeading(ctx context.Context, task func(context.Context)) {
 		spell, end := context.WithCancel(ctx)
 		var running sync.WaitGroup
 		running.Go(func() { task(spell) })
-		for h.Leads() && pause(ctx, tendEvery) {
+		for leads := true; leads; {
+			leads = pause(ctx, tendEvery) && h.Leads()
 		}
 		end()
 		running.Wait()

@@ -184,10 +184,11 @@ func (s *subscription) Bound() {
 func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) {
 	coming := false
 	for i := range s.feeds {
-		f, again := &s.feeds[i], false
+		f := &s.feeds[i]
 		if f.after >= f.end {
 			continue
 		}
+		var again bool
 		s.reading = i
 		if s.attach(f); f.local != nil {
 			again, err = f.readLocal(emit)

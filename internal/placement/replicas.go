@@ -45,7 +45,8 @@ func Spread[Node comparable](current [][]Node, nodes []Node) [][]Node {
 			held[node]++
 		}
 	}
-	for moveOne(sets, nodes, held) {
+	for moved := true; moved; {
+		moved = moveOne(sets, nodes, held)
 	}
 	leads := map[Node]int{}
 	for _, set := range sets {
