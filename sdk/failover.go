@@ -25,8 +25,8 @@ const (
 	electionGrace = 40 * time.Millisecond
 	recheckEvery  = 20 * time.Millisecond
 	// A link goes back to its home node after about this long, so that load
-	// evens out after a restart. It waits longer if the node keeps failing.
-	firstHoming = 2 * time.Second
+	// evens out after a restart. It waits longer if the node keeps failing it at once.
+	firstHoming = time.Second
 	maxHoming   = time.Minute
 )
 
@@ -62,7 +62,7 @@ func (l *link) run(ctx context.Context) {
 		s.stop()
 		l.use("")
 		if s.addr == l.home {
-			if homing = min(2*homing, maxHoming); time.Since(began) > 5*firstHoming {
+			if homing = min(2*homing, maxHoming); time.Since(began) > 2*stalledAfter {
 				homing = firstHoming
 			}
 		}
