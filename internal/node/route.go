@@ -45,10 +45,16 @@ var errNotServing = errors.New("its replica there is not ready")
 func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Context, Request) (Reply, error)) {
 	c.method.Handle(n.calls, func(ctx context.Context, q addressed[Request]) (out answered[Reply], err error) {
 		h := n.view.Load().replica(q.Shard)
-		if h == nil || !h.Serving() {
+		if h == nil {
 			return out, errNotServing
 		}
-		out.Reply, err = serve(h, ctx, q.Request)
+		epoch := h.Epoch()
+		if !h.Serving() {
+			return out, errNotServing
+		}
+		if out.Reply, err = serve(h, ctx, q.Request); h.Epoch() != epoch {
+			return answered[Reply]{}, errNotServing
+		}
 		if refusal, ok := errors.AsType[*api.Error](err); ok {
 			out.Refusal, err = refusal, nil
 		}

@@ -150,14 +150,19 @@ func resolve(log *verdictlog.Log, after int64) int64 {
 func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
 	switch serving := h != nil && h.Serving(); {
+	case s.bounded && f.remote != nil:
 	case serving && (f.local == nil || f.host != h):
 		f.detach()
 		f.after = resolve(h.Machine.Verdicts(), f.after)
 		f.host, f.local = h, h.Machine.Verdicts().NewReader(uint64(f.after), s.filter, s.wake)
 	case !serving && f.remote == nil:
-		f.detach()
-		f.remote = s.n.pull(f.shard, f.after, s.filter, s.wake)
+		s.pull(f)
 	}
+}
+
+func (s *subscription) pull(f *feed) {
+	f.detach()
+	f.remote = s.n.pull(f.shard, f.after, s.filter, s.wake)
 }
 
 func (f *feed) detach() {
@@ -170,14 +175,25 @@ func (f *feed) detach() {
 	f.local, f.remote = nil, nil
 }
 
-// Bound implements api.Subscription. Another node's end comes with its first page.
+// Bound implements api.Subscription. The replica that is read must itself be up to
+// date, since another may have served the Sync. A remote one sees to that, and
+// gives its end, with its first page.
 func (s *subscription) Bound() {
 	s.bounded = true
-	for i := range s.feeds {
-		if f := &s.feeds[i]; f.local != nil {
-			f.end = resolve(f.host.Machine.Verdicts(), atNewest)
+	ctx, cancel := context.WithTimeout(s.n.life, suspectFor)
+	defer cancel()
+	inParallel(len(s.feeds), func(shard int) none {
+		if f := &s.feeds[shard]; f.local != nil {
+			epoch := f.host.Epoch()
+			err := f.host.Replica.Barrier(ctx)
+			if end := resolve(f.host.Machine.Verdicts(), atNewest); err == nil && f.host.Epoch() == epoch {
+				f.end = end
+			} else {
+				s.pull(f)
+			}
 		}
-	}
+		return false
+	})
 }
 
 // Read implements api.Subscription.

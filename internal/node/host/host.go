@@ -45,6 +45,7 @@ type Group struct {
 	// serving is set once the replica has caught up and has rules, and ready
 	// while it is also in touch with a quorum.
 	serving, ready atomic.Bool
+	epoch          atomic.Uint64
 	// awaited holds the processes that are admitted first under overload.
 	awaited atomic.Pointer[map[string]bool]
 	ticker  ticker
@@ -68,7 +69,7 @@ func Start(cfg Config) (*Group, error) {
 	g.ticker.origin = rand.Uint64()
 	g.awaited.Store(new(map[string]bool))
 	g.Machine = shard.New(shard.Config{Owns: g.owns, Applied: g.applied})
-	cfg.Replica.Machine, cfg.Replica.Notify = timed{g.Machine, g}, g.nudge
+	cfg.Replica.Machine, cfg.Replica.Notify = watchedMachine{g.Machine, g}, g.nudge
 	var err error
 	if g.Replica, err = replica.Start(cfg.Replica); err != nil {
 		return nil, err
@@ -81,11 +82,37 @@ func Start(cfg Config) (*Group, error) {
 	return g, nil
 }
 
+// watchedMachine lets the group see what the replica does to its machine.
+type watchedMachine struct {
+	*shard.Machine
+	g *Group
+}
+
+func (m watchedMachine) Apply(index uint64, data []byte) error {
+	m.g.sampler.began = m.g.now()
+	return m.Machine.Apply(index, data)
+}
+
+// Close may be followed by an Open at an older entry, as the replica repairs itself.
+func (m watchedMachine) Close() {
+	m.g.withdraw()
+	m.Machine.Close()
+}
+
+func (g *Group) withdraw() {
+	g.serving.Store(false)
+	g.ready.Store(false)
+	g.epoch.Add(1)
+}
+
+// Epoch changes whenever the replica stops serving. What was read from the
+// Machine during a change may be wrong.
+func (g *Group) Epoch() uint64 { return g.epoch.Load() }
+
 // Close stops the replica. Frames that are still waiting get no quorum.
 func (g *Group) Close() error {
 	g.stop()
-	g.serving.Store(false)
-	g.ready.Store(false)
+	g.withdraw()
 	g.mu.Lock()
 	g.closed = true
 	g.outbox.Fail(outbox.NoQuorum)
@@ -93,8 +120,8 @@ func (g *Group) Close() error {
 	return g.Replica.Close()
 }
 
-// Serving reports whether the replica has caught up since it started. Until then
-// its disk may be old, so it must not answer.
+// Serving reports whether the replica has caught up since it started or was last
+// repaired. Until then its state may be old, so it must not answer.
 func (g *Group) Serving() bool { return g.serving.Load() }
 
 // Ready reports whether the replica is serving and in touch with a quorum.

@@ -60,17 +60,6 @@ func (s *Stages) sampleFlush(f *event.Frame) {
 	}
 }
 
-// timed is a machine whose work is timed.
-type timed struct {
-	*shard.Machine
-	g *Group
-}
-
-func (t timed) Apply(index uint64, data []byte) error {
-	t.g.sampler.began = t.g.now()
-	return t.Machine.Apply(index, data)
-}
-
 // marks remembers when a rising count reached its latest values.
 type marks []mark
 
