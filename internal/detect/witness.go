@@ -48,11 +48,11 @@ func (w *wide) examine(d *Detector, end int64, measured bool) (next int64, ok bo
 // within slack of t.
 func (m *member) lastSatisfying(d *Detector, t, slack int64) track.At {
 	r := m.wide.rule
-	for e := m.seek(d, t); e.OK(); e = e.Prev() {
+	for e := m.seek(d, t); e.OK() && !e.Has(track.Bad); e = e.Prev() {
 		if e.Class(&r.matcher) == holds {
 			return e
 		}
-		if e.Pos() <= m.floor || e.Has(track.Bad|track.Stepped) || t-e.Label() > min(r.reach(), slack+m.wide.slackOf(e.Clock())+m.overhang(e)) {
+		if e.Pos() <= m.floor || e.Has(track.Stepped) || t-e.Label() > min(r.reach(), slack+m.wide.slackOf(e.Clock())+m.overhang(e)) {
 			break
 		}
 	}

@@ -51,7 +51,7 @@ type arrival struct {
 const (
 	// ArrivalMemory is how long SavedAt remembers.
 	ArrivalMemory = 6 * time.Second
-	arrivalGrain  = 250 * time.Millisecond
+	arrivalGrain  = 100 * time.Millisecond
 )
 
 // epsilonFrom is the epsilon under which events from a position on were read.
