@@ -9,10 +9,14 @@ import (
 
 const (
 	// cachedChunks is how many chunks a process keeps besides its newest.
-	cachedChunks = 6
-	// cacheTime is how long such a chunk stays unused before it is dropped.
-	cacheTime   = 100 * time.Millisecond
-	spareChunks = 4096
+	cachedChunks = 16
+	// A chunk is dropped once it has been unused for cacheTime. One that had to be
+	// read from History shows that predicates are behind, and that others will
+	// pass the same way, so it stays for reloadedTime while there is room.
+	cacheTime      = 100 * time.Millisecond
+	reloadedTime   = 2 * time.Second
+	reloadedChunks = 2048
+	spareChunks    = 4096
 )
 
 // historyError carries a failed read out of the code that merely follows
@@ -52,6 +56,7 @@ func (t *Track) chunk(pos uint64) *Chunk {
 	if c.holds(t.count - 1) {
 		t.tail, t.writer = c, w
 	} else {
+		c.reloaded = true
 		t.keep(c)
 	}
 	return c
@@ -107,13 +112,19 @@ func (t *Track) keep(c *Chunk) {
 }
 
 func (s *Store) evict() {
+	// The fuller the cache, the sooner reloaded chunks go.
+	patience := cacheTime + reloadedTime*time.Duration(max(reloadedChunks-s.reloaded, 0))/reloadedChunks
+	s.reloaded = 0
 	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {
 		t.cache = slices.DeleteFunc(t.cache, func(c *Chunk) bool {
-			if s.now-c.used <= cacheTime {
-				return false
+			switch idle := s.now - c.used; {
+			case c.reloaded && idle <= patience:
+				s.reloaded++
+			case idle > cacheTime:
+				s.retired = append(s.retired, c)
+				return true
 			}
-			s.retired = append(s.retired, c)
-			return true
+			return false
 		})
 		return len(t.cache) == 0
 	})

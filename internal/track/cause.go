@@ -97,7 +97,7 @@ func (w *walk) scan(s stretch) {
 			return
 		}
 		for _, l := range e.Chunk.linksOf(e.Index) {
-			w.follow(e.Chunk, l)
+			w.follow(e, l)
 		}
 		if e.Pos() == s.from {
 			if s.open {
@@ -115,7 +115,14 @@ func (w *walk) precedes(e At) bool {
 		w.steps > exactWalk && p.Flags&Bad == 0 && w.target.Label()-p.Label > 2*e.Track().store.Epsilon
 }
 
-func (w *walk) follow(c *Chunk, l event.Link) {
+func (w *walk) follow(e At, l event.Link) {
+	c := e.Chunk
+	// The SDK copies a stamp from the event itself, so it is believed without
+	// reading that event, which may be on disk.
+	believed := l.Full > 0 && e.Clock().Measured()
+	if believed && c.fulls[l.Full-1].HLC.Less(w.hlc) {
+		return
+	}
 	t, incarnation := c.sender(l), c.peers[l.Peer].Incarnation
 	home := t == w.target.Track() && incarnation == w.target.Chunk.incarnation
 	if home && l.Seq < w.target.Seq() {
@@ -135,7 +142,7 @@ func (w *walk) follow(c *Chunk, l event.Link) {
 	}
 	pos := r.pos + l.Seq - r.seq
 	switch {
-	case l.Full > 0 && contradicts(c.fulls[l.Full-1], t.At(pos)):
+	case l.Full > 0 && !believed && contradicts(c.fulls[l.Full-1], t.At(pos)):
 		w.note(Cause{Lost, c.stamp(l)})
 	case home:
 		w.found = Cause{Answer: Yes}

@@ -76,9 +76,10 @@ type Chunk struct {
 	values    []byte
 	shapes    []string
 	// carry holds the opening event of an interval from an earlier chunk.
-	carry  *Chunk
-	frames int
-	used   time.Duration
+	carry    *Chunk
+	frames   int
+	reloaded bool
+	used     time.Duration
 }
 
 type peer struct {

@@ -25,6 +25,7 @@ type Store struct {
 	err      error
 
 	caching        []*Track
+	reloaded       int
 	retired, spare []*Chunk
 	walk           walk
 }
