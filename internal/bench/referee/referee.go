@@ -261,10 +261,11 @@ func (r *Referee) Behind() time.Duration { return time.Duration(max(0, r.through
 // Score gives what has been found so far.
 func (r *Referee) Score() *Score { return &r.score }
 
-// Conclude makes the checks that need every stream to have run dry.
+// Conclude makes the checks that need every stream to have run dry. If verdicts
+// were missed the streams may still be flowing, so they are not compared.
 func (r *Referee) Conclude() {
 	for _, s := range r.subscribers {
-		if want := r.alarmsOn(s.towers); s.towers != nil && s.alarms != want {
+		if want := r.alarmsOn(s.towers); s.towers != nil && s.alarms != want && r.score.Missed == 0 {
 			r.score.Wrong++
 			r.score.fault("wrong: the subscriber to towers %v got %d violations, and the one to all got %d on them", s.towers, s.alarms, want)
 		}
