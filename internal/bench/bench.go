@@ -23,18 +23,19 @@ type Options struct {
 	Warmup   time.Duration `default:"3s" help:"Time under load before that, which is checked but not timed."`
 	Seed     uint64        `help:"Seed of the load. The default is a fresh one."`
 
-	Towers        int      `group:"Load" help:"Number of towers. In 'peak', try only this load."`
-	Rate          float64  `group:"Load" help:"Mean changes a second at each tower."`
-	Channels      int      `group:"Load" help:"Number of channels."`
-	Talk          *float64 `group:"Load" help:"Share of the towers' messages that are sent, from 0 to 1."`
-	Topology      string   `group:"Load" type:"existingfile" placeholder:"FILE" help:"Take the towers and their neighbours from a topology file."`
-	Rule          string   `group:"Load" default:"channel" enum:"channel,string,fields,distance,pairs" help:"Form of the rule and the state: ${enum}."`
-	NoBounds      bool     `group:"Load" help:"Send no clock bounds."`
-	PerConnection int      `group:"Load" help:"Towers that share one connection."`
-	Subscribers   int      `group:"Load" help:"Subscribers: one to all towers, and the rest to three each."`
-	Events        int      `group:"Load" default:"3000000" help:"Length of the trace in 'http' and 'check'."`
-	Spike         bool     `group:"Load" help:"A third of the way in, step one tower's clock by 50 ms for 2 s."`
-	Pause         bool     `group:"Load" help:"Pause one tower for the middle third of the run."`
+	Towers        int            `group:"Load" help:"Number of towers. In 'peak', try only this load."`
+	Rate          float64        `group:"Load" help:"Mean changes a second at each tower."`
+	Channels      int            `group:"Load" help:"Number of channels."`
+	Talk          *float64       `group:"Load" help:"Share of the towers' messages that are sent, from 0 to 1."`
+	Spread        *time.Duration `group:"Load" help:"The most that two towers' clocks differ. The default is 4ms."`
+	Topology      string         `group:"Load" type:"existingfile" placeholder:"FILE" help:"Take the towers and their neighbours from a topology file."`
+	Rule          string         `group:"Load" default:"channel" enum:"channel,string,fields,distance,pairs" help:"Form of the rule and the state: ${enum}."`
+	NoBounds      bool           `group:"Load" help:"Send no clock bounds."`
+	PerConnection int            `group:"Load" help:"Towers that share one connection."`
+	Subscribers   int            `group:"Load" help:"Subscribers: one to all towers, and the rest to three each."`
+	Events        int            `group:"Load" default:"3000000" help:"Length of the trace in 'http' and 'check'."`
+	Spike         bool           `group:"Load" help:"A third of the way in, step one tower's clock by 50 ms for 2 s."`
+	Pause         bool           `group:"Load" help:"Pause one tower for the middle third of the run."`
 
 	Nodes    int      `group:"Nodes" default:"3" help:"Nodes to start."`
 	Cores    int      `group:"Nodes" help:"Cores for each node: 2 by default, and 8 in 'scale' and 'check'."`

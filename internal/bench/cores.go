@@ -1,15 +1,16 @@
 package bench
 
 import (
+	"math"
 	"runtime"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/local"
 )
 
-// A worker that has a core to itself is given spinningRate changes a second,
-// well under what it can do, so that a burst does not make it late.
-const spinningRate = 500_000
+// A worker is given workerRate silent changes a second, or half as many that are
+// announced. That is well under what it can do, so that it soon makes up a delay.
+const workerRate = 600_000
 
 const leastLoadCores = 2
 
@@ -46,8 +47,8 @@ func (c *Cores) Release() {
 
 // workers says how to run a load. Workers spin only if that leaves the SDK, the
 // subscribers and the referee as many cores again.
-func workers(rate float64) (count int, spin bool) {
-	count = int(rate/spinningRate) + 1
+func (p *plan) workers() (count int, spin bool) {
+	count = max(1, int(math.Ceil(p.offered()*(1+p.load.Talk)/workerRate)))
 	available := runtime.GOMAXPROCS(0)
 	if 2*count+2 <= available {
 		return count, true

@@ -112,6 +112,9 @@ func (p *plan) configure(graph topology.Graph) towers.Config {
 	if p.profile.adjust != nil {
 		p.profile.adjust(&c)
 	}
+	if p.Spread != nil {
+		c.Spread = *p.Spread
+	}
 	if p.Talk != nil {
 		c.Talk = *p.Talk
 	}

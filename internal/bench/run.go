@@ -93,7 +93,7 @@ func (r *run) start(ctx context.Context) (err error) {
 	}
 	config := r.load
 	config.Addrs = r.nodes.addresses
-	config.Workers, config.Spin = workers(r.offered())
+	config.Workers, config.Spin = r.workers()
 	starting, cancel := context.WithTimeout(ctx, readyWithin)
 	defer cancel()
 	if r.fleet, err = towers.Start(starting, config); err != nil {
