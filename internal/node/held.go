@@ -77,6 +77,9 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	if shard == controlShard {
 		n.tasks.Go(func() { h.whileLeading(ctx, n.finishMoves) })
 	}
+	if shard == controlShard && n.cfg.Rebalance > 0 && len(v.roster.Shards) > 1 {
+		n.tasks.Go(func() { h.whileLeading(ctx, n.balance) })
+	}
 	return h, nil
 }
 

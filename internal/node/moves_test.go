@@ -166,3 +166,30 @@ func TestAShardWithoutQuorumDelaysOnlyWhatNeedsIt(t *testing.T) {
 		return slices.ContainsFunc(followed(), func(v verdict.Verdict) bool { return slices.Contains(v.Processes, "a") })
 	})
 }
+
+func TestBusyShardsMoveApartByThemselves(t *testing.T) {
+	const source = "epsilon: 5ms\ntopology: [[a, b], [c, d], [e, f], [g, h]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	members := plan(t, 6, 4, source)
+	for _, m := range members {
+		m.config.Rebalance = 300 * time.Millisecond
+	}
+	startAll(members)
+	// No rule names these two, so their events cost little.
+	homes, busy := placement.NewPlan(parseRules(t, source), 4), map[int]string{}
+	for i := 0; len(busy) < 4; i++ {
+		busy[homes.Home(fmt.Sprint("p", i))] = fmt.Sprint("p", i)
+	}
+	shared := func() int {
+		seats := members[0].roster().Shards
+		return len(slices.DeleteFunc(seats[0].All(), func(id uint64) bool { return !slices.Contains(seats[2].All(), id) }))
+	}
+	sent, before := 0, shared()
+	await.Until(t, "shards 0 and 2 to part", func() bool {
+		members[1].send(lines(busy[0], sent+1, sent+300) + lines(busy[2], sent+1, sent+300))
+		sent += 300
+		return shared() < before
+	})
+	if saved := strings.Count(members[5].events(busy[2]), "\n"); saved != sent {
+		t.Errorf("%d of %d events are saved", saved, sent)
+	}
+}

@@ -59,6 +59,8 @@ type Config struct {
 	// Retain and Disk bound the node's history. Zero means no limit.
 	Retain time.Duration
 	Disk   uint64
+	// Rebalance is how often shards may be moved to even out the load, or 0 for never.
+	Rebalance time.Duration
 	// TrustDisk takes part without hearing from the other replicas.
 	TrustDisk   bool
 	Credentials *secure.Node

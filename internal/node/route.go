@@ -161,6 +161,7 @@ func (n *Node) handleCalls() {
 	spreadCall.handle(n, (*held).takeRules)
 	membersCall.handle(n, (*held).changeMembers)
 	settledCall.handle(n, (*held).settled)
+	countCall.handle(n, (*held).count)
 	copyCall.handle(n, (*held).export)
 }
 

@@ -43,3 +43,26 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyShardsArePartedAndThenLeftAlone(t *testing.T) {
+	roster := Found(7, []string{"a", "b", "c", "d", "e", "f"}, 4)
+	if roster.Balance([]float64{10, 11, 12, 9}) != roster {
+		t.Error("an even load moved a shard")
+	}
+	// Shards 0 and 2 start on the same three nodes.
+	load, swaps := []float64{100, 10, 100, 10}, 0
+	for next := roster.Balance(load); next != roster; next = roster.Balance(load) {
+		if swaps++; swaps > 3 || next.Balance(load) != next {
+			t.Fatalf("swap %d gave %+v", swaps, next)
+		}
+		roster = next.Settle([]int{0, 1, 2, 3})
+	}
+	if shared := Replicas - len(outside(roster.Shards[0].Holders, roster.Shards[2].Holders)); shared > 0 {
+		t.Errorf("the busy shards share %d nodes", shared)
+	}
+	for _, member := range roster.Members {
+		if roster.Held(member.ID) != 2 {
+			t.Errorf("%s holds %d replicas", member.Address, roster.Held(member.ID))
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/placement"
+	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/shard/entry"
+)
+
+const (
+	// rosterKey names the roster in the control shard's store, from its second version on.
+	rosterKey = "roster"
+	// settleEvery is how often moving shards are asked whether they have arrived.
+	settleEvery = 100 * time.Millisecond
+	// busyRate is the events a second below which no shard is worth moving.
+	busyRate = 1000
+)
+
+var (
+	membersCall = shardCall[Change, *placement.Roster]{"members", api.QuorumTimeout}
+	settledCall = shardCall[[]uint64, bool]{"settled", quickWait}
+	countCall   = shardCall[none, uint64]{"count", quickWait}
+)
+
+// ClusterPath answers GET with the roster. POST takes a Change, and answers with
+// the roster that begins it.
+const ClusterPath = "/v1/cluster"
+
+// Change adds a node, drains one, or replaces one by doing both.
+type Change struct {
+	Add   string `json:"add,omitempty"`
+	Drain string `json:"drain,omitempty"`
+}
+
+func (n *Node) clusterRoutes() []api.Route {
+	return []api.Route{
+		{Pattern: "GET " + ClusterPath, Role: secure.Read, Handle: func(w http.ResponseWriter, r *http.Request) error {
+			return n.answerChange(w, r, Change{})
+		}},
+		{Pattern: "POST " + ClusterPath, Role: secure.Admin, Handle: func(w http.ResponseWriter, r *http.Request) error {
+			var change Change
+			body := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4<<10))
+			body.DisallowUnknownFields()
+			if err := body.Decode(&change); err != nil {
+				return api.Errorf(api.CodeBadInput, `the body should be like {"add":"HOST:PORT","drain":"HOST:PORT"}: %v`, err)
+			}
+			return n.answerChange(w, r, change)
+		}},
+	}
+}
+
+func (n *Node) answerChange(w http.ResponseWriter, r *http.Request, change Change) error {
+	ctx, cancel := context.WithTimeout(r.Context(), api.QuorumTimeout)
+	defer cancel()
+	if change.Add != "" {
+		if _, err := n.fetchNews(ctx, change.Add); err != nil {
+			return api.Errorf(api.CodeConflict, "start the new node first, with this cluster among its --peers: %v", err)
+		}
+	}
+	roster, err := membersCall.insist(ctx, n, controlShard, change)
+	if err == nil {
+		n.learn(news{Roster: roster})
+		api.WriteJSON(w, roster)
+	}
+	return err
+}
+
+func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Roster, error) {
+	return h.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
+		next, err := current.Change(change.Add, change.Drain)
+		if err != nil {
+			return nil, api.Errorf(api.CodeConflict, "%v", err)
+		}
+		return next, nil
+	})
+}
+
+// changeRoster commits what change makes of the newest roster, unless that is the same.
+func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) (*placement.Roster, error)) (*placement.Roster, error) {
+	for {
+		if err := h.Replica.Barrier(ctx); err != nil {
+			return nil, err
+		}
+		h.report()
+		current := h.n.view.Load().roster
+		next, err := change(current)
+		if err != nil || next == current {
+			return next, err
+		}
+		// The first roster is not in the store, whose versions therefore lag by one.
+		put := entry.Put{Key: rosterKey, Value: next.Marshal(), IfVersion: current.Version - 1}
+		if won, err := h.commitControl(ctx, func(b *entry.Builder) { b.Put(put) }); won || err != nil {
+			return next, err
+		}
+	}
+}
+
+// finishMoves lets nodes delete the replicas that their shards no longer need.
+func (n *Node) finishMoves(ctx context.Context) {
+	for pause(ctx, settleEvery) {
+		v := n.view.Load()
+		var arrived []int
+		for shard, seats := range v.roster.Shards {
+			if len(seats.Leaving) == 0 {
+				continue
+			}
+			if done, _ := settledCall.ask(ctx, n, shard, seats.Holders); done {
+				arrived = append(arrived, shard)
+			}
+		}
+		if len(arrived) > 0 {
+			n.propose(ctx, v, v.roster.Settle(arrived))
+		}
+	}
+}
+
+// settled reports whether the shard's members are exactly the holders.
+func (h *held) settled(ctx context.Context, holders []uint64) (bool, error) {
+	if !slices.Contains(holders, h.id) {
+		return false, errNotServing
+	}
+	if err := h.Replica.Barrier(ctx); err != nil {
+		return false, err
+	}
+	status := h.Replica.Status()
+	return len(status.Learners) == 0 && slices.Equal(slices.Sorted(slices.Values(status.Voters)), slices.Sorted(slices.Values(holders))), nil
+}
+
+func (h *held) count(context.Context, none) (uint64, error) { return h.Machine.Usage().Events, nil }
+
+// balance measures each shard's rate of events, and parts busy shards that share
+// a node. It moves nothing while any member or shard is out of touch.
+func (n *Node) balance(ctx context.Context) {
+	var before []uint64
+	for pause(ctx, n.cfg.Rebalance) {
+		v := n.view.Load()
+		counts, rates := n.countEvents(ctx, v), make([]float64, len(v.held))
+		for shard := range min(len(before), len(counts)) {
+			rates[shard] = (float64(counts[shard]) - float64(before[shard])) / n.cfg.Rebalance.Seconds()
+		}
+		if before = counts; slices.Max(rates) >= busyRate {
+			if next := v.roster.Balance(rates); next != v.roster {
+				n.cfg.Log.Info("moving replicas to even out the load", "events_per_second", rates)
+				n.propose(ctx, v, next)
+			}
+		}
+	}
+}
+
+// countEvents returns what each shard has saved, or nil unless all is well.
+func (n *Node) countEvents(ctx context.Context, v *view) (counts []uint64) {
+	if slices.ContainsFunc(n.members(ctx, v), func(m api.NodeStatus) bool { return !m.Up || m.Detail != "" }) {
+		return nil
+	}
+	for shard := range v.held {
+		count, err := countCall.ask(ctx, n, shard, false)
+		if err != nil {
+			return nil
+		}
+		counts = append(counts, count)
+	}
+	return counts
+}
+
+// propose commits the successor of a view's roster, unless that has one already.
+func (n *Node) propose(ctx context.Context, v *view, next *placement.Roster) {
+	control := v.replica(controlShard)
+	if control == nil {
+		return
+	}
+	_, err := control.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
+		if current.Version != v.roster.Version {
+			return current, nil
+		}
+		return next, nil
+	})
+	if err != nil {
+		n.cfg.Log.Debug("the next roster is not yet saved", "error", err)
+	}
+}
