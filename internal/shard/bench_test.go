@@ -20,7 +20,7 @@ func BenchmarkApply(b *testing.B) {
 	for range b.N {
 		entries = append(entries, n.entries(m.Handle)...)
 	}
-	before, files := m.Usage(), m.historySpool.End()
+	before, files := m.Usage(), m.spools[historySpool].End()
 	_, verdicts := m.Verdicts().Bounds()
 	b.ReportAllocs()
 	b.ResetTimer()
@@ -32,7 +32,7 @@ func BenchmarkApply(b *testing.B) {
 	_, last := m.Verdicts().Bounds()
 	b.ReportMetric(float64(b.Elapsed())/events, "ns/event")
 	b.ReportMetric(float64(m.Usage().Bytes-before.Bytes)/events, "B/event")
-	b.ReportMetric(float64(m.historySpool.End()-files)/events, "index-B/event")
+	b.ReportMetric(float64(m.spools[historySpool].End()-files)/events, "index-B/event")
 	b.ReportMetric(float64(last-verdicts)/events, "verdicts/event")
 }
 

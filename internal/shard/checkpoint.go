@@ -19,38 +19,52 @@ const stateVersion = 1
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20
 
+// The machine's spools, and the prefixes of their files.
+const (
+	historySpool = iota
+	verdictSpool
+	predicateSpool
+	rulesSpool
+)
+
+var spoolNames = [...]string{"history", "verdicts", "predicates", "rules"}
+
 // savedState describes the newest checkpoint.
 type savedState struct {
 	size               int
 	oldest, verdictEnd uint64
 }
 
-// Checkpoint implements replica.Machine. The parts keep their state mostly in
-// encoded form, so that this is little more than a copy.
-func (m *Machine) Checkpoint() (replica.Checkpoint, error) {
+// Checkpoint implements replica.Machine. It stalls the applying of entries, so
+// all that is large and does not change is in the spools.
+func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	b := append(make([]byte, 0, m.saved.size+m.saved.size/8+1), stateVersion)
+	var judged []byte
+	if m.detector != nil {
+		judged = m.detector.Checkpoint()
+	}
+	b := append(make([]byte, 0, max(m.saved.size+m.saved.size/16, len(judged))+1), stateVersion)
 	b = m.streams.Append(m.control.appendValues(pack.AppendUints(b, m.events)))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
-	if b = m.control.rules.Append(b); m.detector != nil {
-		b = pack.AppendBytes(b, m.detector.Checkpoint())
+	c.State = pack.AppendBytes(m.storedRules.Checkpoint(b), judged)
+	for _, s := range m.spools {
+		files, failure := s.Files()
+		c.Files, err = append(c.Files, files...), cmp.Or(err, failure)
 	}
-	historyFiles, historyErr := m.historySpool.Files()
-	verdictFiles, verdictErr := m.verdictSpool.Files()
-	m.noteSaved(b)
-	return replica.Checkpoint{Oldest: m.saved.oldest, State: b, Files: append(historyFiles, verdictFiles...)},
-		cmp.Or(historyErr, verdictErr, m.unread)
+	m.noteSaved(c.State)
+	c.Oldest = m.saved.oldest
+	return c, cmp.Or(err, m.unread)
 }
 
 func (m *Machine) noteSaved(state []byte) {
-	m.saved = savedState{len(state), m.retention.expired.nextEntry, m.verdictSpool.End()}
+	m.saved = savedState{len(state), m.retention.expired.nextEntry, m.spools[verdictSpool].End()}
 }
 
 // CheckpointDue reports whether a checkpoint would free disk space, or spare a
 // restart much work. Only the applying goroutine may call it.
 func (m *Machine) CheckpointDue() bool {
-	return m.retention.expired.nextEntry > m.saved.oldest || m.verdictSpool.End()-m.saved.verdictEnd > replayBytes
+	return m.retention.expired.nextEntry > m.saved.oldest || m.spools[verdictSpool].End()-m.saved.verdictEnd > replayBytes
 }
 
 // Open implements replica.Machine.
@@ -62,11 +76,10 @@ func (m *Machine) Open(store replica.Store, from replica.Checkpoint) (err error)
 			m.close()
 		}
 	}()
-	if m.historySpool, err = spool.Open(store, "history", from.Files); err != nil {
-		return err
-	}
-	if m.verdictSpool, err = spool.Open(store, "verdicts", from.Files); err != nil {
-		return err
+	for i, name := range spoolNames {
+		if m.spools[i], err = spool.Open(store, name, from.Files); err != nil {
+			return err
+		}
 	}
 	if err := m.restore(store, from.State); err != nil {
 		return fmt.Errorf("reading the checkpoint at entry %d: %w", from.Index, err)
@@ -77,7 +90,7 @@ func (m *Machine) Open(store replica.Store, from replica.Checkpoint) (err error)
 }
 
 // restore relies on an empty state reading as zeros, which mean a new machine.
-func (m *Machine) restore(store replica.Store, state []byte) error {
+func (m *Machine) restore(store replica.Store, state []byte) (err error) {
 	r := pack.NewReader(state)
 	if version := r.Byte(); len(state) > 0 && version != stateVersion {
 		return fmt.Errorf("it has format %d, and this program reads format %d", version, stateVersion)
@@ -86,22 +99,28 @@ func (m *Machine) restore(store replica.Store, state []byte) error {
 	m.control.readValues(&r)
 	m.streams.Load(&r)
 	m.retention.read(&r)
-	m.history = history.Open(history.Source{Log: store.Log, Spool: m.historySpool, Streams: &m.streams}, &r)
-	m.verdicts.Open(m.verdictSpool, &r)
-	source := entry.ReadRules(&r)
+	m.history = history.Open(history.Source{Log: store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
+	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
+		return err
+	}
+	var stored []byte
+	if m.storedRules, stored, err = spool.OpenBlob(m.spools[rulesSpool], &r); err != nil {
+		return err
+	}
+	judged := r.Bytes()
 	if len(state) > 0 && r.Err() != nil {
 		return vfs.ErrDamaged
 	}
-	if source.Version == 0 {
+	if len(stored) == 0 {
 		m.control.setRules(Rules{})
 		return nil
 	}
-	inForce, err := m.compile(source)
+	inForce, err := m.compile(entry.ReadRules(new(pack.NewReader(stored))))
 	if err != nil {
 		return err
 	}
 	m.control.setRules(inForce)
-	m.detector, err = detect.Restore(m.detectorConfig(inForce.Set), r.Bytes())
+	m.detector, err = detect.Restore(m.detectorConfig(inForce.Set), judged)
 	return err
 }
 
@@ -114,7 +133,7 @@ func (m *Machine) Close() {
 
 func (m *Machine) close() {
 	m.verdicts.Close()
-	for _, s := range []*spool.Spool{m.historySpool, m.verdictSpool} {
+	for _, s := range m.spools {
 		if s != nil {
 			s.Close()
 		}

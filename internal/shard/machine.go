@@ -70,13 +70,13 @@ type Machine struct {
 // state is what Open replaces.
 type state struct {
 	// detector is nil while the machine is closed or has no rules.
-	detector *detect.Detector
-	owns     func(rule string, processes []string) bool
-	history  *history.Index
-	// The history index and the verdict log each have a spool.
-	historySpool, verdictSpool *spool.Spool
-	retention                  retention
-	events                     uint64
+	detector    *detect.Detector
+	owns        func(rule string, processes []string) bool
+	history     *history.Index
+	spools      [len(spoolNames)]*spool.Spool
+	storedRules *spool.Blob
+	retention   retention
+	events      uint64
 	// unread is the first failure to read history for the detector.
 	unread error
 
@@ -102,7 +102,12 @@ func (m *Machine) Apply(index uint64, data []byte) error {
 
 // Flush implements replica.Machine. It reports what has failed in the spools,
 // for the writer or for any reader.
-func (m *Machine) Flush() error { return cmp.Or(m.historySpool.Err(), m.verdictSpool.Err()) }
+func (m *Machine) Flush() (err error) {
+	for _, s := range m.spools {
+		err = cmp.Or(err, s.Err())
+	}
+	return err
+}
 
 func (m *Machine) apply(index uint64, data []byte) (err error) {
 	m.mu.Lock()
@@ -183,6 +188,8 @@ func (m *Machine) setRules(item *entry.Rules) error {
 	} else {
 		next.From = m.detector.SetRules(next.Set, next.From)
 	}
+	m.storedRules.Reset()
+	m.storedRules.Add(next.Append(nil))
 	m.control.setRules(next)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -140,6 +141,25 @@ func TestIdleProcessesDoNotHoldBackExpiry(t *testing.T) {
 	}
 }
 
+func TestNothingYoungerThanRetainExpires(t *testing.T) {
+	const retain, beat = 20 * time.Second, 500 * time.Millisecond
+	m := newMember(t)
+	newNetwork(topology.Ring(3), 16, m)
+	var slow event.Encoder
+	for seq := uint64(1); seq <= 400; seq++ {
+		slow.Add(&event.Event{Stream: event.Stream{Process: "slow", Incarnation: 1}, Seq: seq, Time: int64(seq) * int64(beat)})
+		m.propose(func(b *entry.Builder) {
+			b.Frame(new(slow.Cut(nil)), 0, nil)
+			b.Tick(entry.Tick{Elapsed: beat, Retain: retain})
+		})
+		first, _ := m.Extent("slow")
+		_, count, err := m.seqs("slow", first)
+		if kept := time.Duration(count) * beat; err != nil || first > 0 && kept < retain || kept > 4*retain {
+			t.Fatalf("at seq %d, %v is kept: %v", seq, kept, err)
+		}
+	}
+}
+
 func TestUndecidedHistoryOutlastsRetain(t *testing.T) {
 	m := newMember(t)
 	n := newNetwork(topology.Ring(4), 16, m)
@@ -152,7 +172,7 @@ func TestUndecidedHistoryOutlastsRetain(t *testing.T) {
 	}
 	n.towers[1].paused = false
 	n.run(4*time.Second, m)
-	if info, _ := m.Process("tower-1"); info.Sealed || m.Usage().Age > 3*time.Second {
+	if info, _ := m.Process("tower-1"); info.Sealed || m.Usage().Age > 4*time.Second {
 		t.Errorf("after catching up: %+v, %+v", info, m.Usage())
 	}
 }
@@ -174,6 +194,25 @@ func TestASilentProcessIsSealedBeforeAnyoneIsRefused(t *testing.T) {
 		if sealed := m.outcome.Results[i].Status == track.Sealed; sealed != (f.Process == "tower-1") {
 			t.Fatalf("%s got %+v", f.Process, m.outcome.Results[i])
 		}
+	}
+}
+
+func TestASilentProcessWithASlowNeighbourIsSealedToo(t *testing.T) {
+	m := newMember(t)
+	n := newNetwork(topology.FromEdges([][2]string{{"busy", "eager"}, {"silent", "slow"}}), 16, m)
+	n.limits.Disk = 1 << 20
+	tower := func(name string) *tower { return &n.towers[slices.Index(n.graph.Names, name)] }
+	n.run(round, m)
+	tower("silent").paused = true
+	n.run(4*round, m)
+	tower("slow").paused = true
+	for range 1200 {
+		if n.run(50*time.Millisecond, m); !m.Admits("busy") {
+			t.Fatalf("refused at %+v", m.Usage())
+		}
+	}
+	if info, _ := m.Process("silent"); !info.Sealed {
+		t.Errorf("the silent process is %+v", info)
 	}
 }
 

@@ -19,10 +19,13 @@ const (
 	expireAt, sealAt = 13, 15
 	// maxMarks bounds the open files while nothing can expire.
 	maxMarks = 4 * steps
+	// farBehind is how many events a process must hold back to be admitted first.
+	farBehind = 512
 	// minSilence spares a process that merely lags, however small the budget.
 	minSilence = 2 * time.Second
-	// retryEvery spaces out attempts that find undecided history in the way.
-	retryEvery = 200 * time.Millisecond
+	// These space out attempts that find undecided history in the way. The second
+	// applies from sealAt.
+	retryEvery, hurriedRetry = time.Second, 200 * time.Millisecond
 )
 
 // mark is a point in the log. Everything before it expires together.
@@ -40,7 +43,7 @@ func (k *mark) bytes() uint64 { return k.logged + k.historyEnd + k.verdictEnd }
 // retention decides what expires. It counts bytes and time by the log alone, so
 // that every replica decides alike.
 type retention struct {
-	now, retryAt   time.Duration
+	now, blockedAt time.Duration
 	logged, budget uint64
 	// expired is the newest mark that has expired, and marks are the later ones.
 	expired mark
@@ -48,7 +51,7 @@ type retention struct {
 }
 
 func (m *Machine) totalBytes() uint64 {
-	return m.retention.logged + m.historySpool.End() + m.verdictSpool.End()
+	return m.retention.logged + m.spools[historySpool].End() + m.spools[verdictSpool].End()
 }
 
 func (m *Machine) keptBytes() uint64 { return m.totalBytes() - m.retention.expired.bytes() }
@@ -71,7 +74,7 @@ func (m *Machine) retain(t *entry.Tick) error {
 	if (grown || aged) && len(r.marks) < maxMarks {
 		m.mark()
 	}
-	for len(r.marks) > 0 && r.now >= r.retryAt && (m.filled(expireAt) || t.Retain > 0 && r.now-r.marks[0].at >= t.Retain) {
+	for m.expiryDue(t.Retain) {
 		if done, err := m.expire(r.marks[0]); !done {
 			return err
 		}
@@ -79,47 +82,59 @@ func (m *Machine) retain(t *entry.Tick) error {
 	return nil
 }
 
+// expiryDue judges age by the second mark, because a chunk that straddles the
+// first goes with it.
+func (m *Machine) expiryDue(retain time.Duration) bool {
+	r := &m.retention
+	if waited := r.now - r.blockedAt; r.blockedAt > 0 && waited < retryEvery && (waited < hurriedRetry || !m.filled(sealAt)) {
+		return false
+	}
+	return len(r.marks) > 0 && m.filled(expireAt) || len(r.marks) > 1 && retain > 0 && r.now-r.marks[1].at >= retain
+}
+
 // mark keeps the present entry, which may have frames after its tick.
 func (m *Machine) mark() {
 	r := &m.retention
 	r.marks = append(r.marks, mark{
 		at: r.now, nextEntry: m.outcome.Index, logged: r.logged, epoch: m.history.Mark(), verdict: m.verdicts.Mark(),
-		historyEnd: m.historySpool.Roll(), verdictEnd: m.verdictSpool.Roll(),
+		historyEnd: m.spools[historySpool].Roll(), verdictEnd: m.spools[verdictSpool].Roll(),
 	})
 }
 
 // expire tries to drop everything before the oldest mark.
 func (m *Machine) expire(k mark) (done bool, err error) {
 	r := &m.retention
-	progress, err := m.history.Expire(k.epoch, m.detector.Needs(), m.detector.Expire)
+	progress, err := m.history.Expire(history.Expiry{Epoch: k.epoch, Gentle: !m.filled(expireAt), Needs: m.detector.Needs(), Expired: m.detector.Expire})
 	switch progress {
 	case history.Done:
 		m.verdicts.Expire(k.verdict)
-		m.historySpool.Drop(k.historyEnd)
-		m.verdictSpool.Drop(k.verdictEnd)
-		r.expired, r.marks = k, r.marks[1:]
+		m.spools[historySpool].Drop(k.historyEnd)
+		m.spools[verdictSpool].Drop(k.verdictEnd)
+		r.expired, r.marks, r.blockedAt = k, r.marks[1:], 0
 	case history.Blocked:
-		if r.retryAt = r.now + retryEvery; m.filled(sealAt) {
+		if r.blockedAt = r.now; m.filled(sealAt) {
 			m.relieve(max((r.now-k.at)/2, minSilence))
 		}
 	}
 	return progress == history.Done, err
 }
 
-// relieve finds the processes that hold back expiry. It seals those that have
-// been silent that long, and favours the rest. Being waited for is not enough:
-// at any moment half of all processes are, and more so once they are refused.
+// relieve seals the processes that have held back others for that long in silence,
+// and favours those that are far behind but catching up. Being waited for is not
+// enough for that: at any moment half of all processes are.
 func (m *Machine) relieve(silence time.Duration) {
-	laggards := map[string]bool{}
-	for _, name := range m.detector.Laggards(history.TailEvents / 2) {
+	for _, name := range m.detector.Laggards(0) {
 		m.detector.GiveUp(name, silence)
+	}
+	laggards := map[string]bool{}
+	for _, name := range m.detector.Laggards(farBehind) {
 		laggards[name] = true
 	}
 	m.gauges.laggards.Store(&laggards)
 }
 
 func (r *retention) append(b []byte) []byte {
-	b = pack.AppendUints(b, uint64(r.now), uint64(r.retryAt), r.logged, r.budget, uint64(len(r.marks)))
+	b = pack.AppendUints(b, uint64(r.now), uint64(r.blockedAt), r.logged, r.budget, uint64(len(r.marks)))
 	for _, k := range append([]mark{r.expired}, r.marks...) {
 		b = pack.AppendUints(b, uint64(k.at), k.nextEntry, k.logged, k.epoch, k.verdict, k.historyEnd, k.verdictEnd)
 	}
@@ -127,7 +142,7 @@ func (r *retention) append(b []byte) []byte {
 }
 
 func (r *retention) read(in *pack.Reader) {
-	r.now, r.retryAt, r.logged, r.budget = time.Duration(in.Uint()), time.Duration(in.Uint()), in.Uint(), in.Uint()
+	r.now, r.blockedAt, r.logged, r.budget = time.Duration(in.Uint()), time.Duration(in.Uint()), in.Uint(), in.Uint()
 	marks := make([]mark, 1+in.Count())
 	for i := range marks {
 		marks[i] = mark{time.Duration(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()}

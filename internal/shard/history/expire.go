@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// TailEvents is the most events of one process that expiry moves out of its way.
-	TailEvents = 2048
-	// movesPerCall bounds the time that one call to Expire spends reading.
-	movesPerCall = 64
+	// tailEvents is the most events of one process that expiry moves out of its way.
+	tailEvents = 2048
+	// minFramesMoved takes a few milliseconds to read.
+	minFramesMoved = 512
 )
 
 // Progress says how far Expire got.
@@ -34,44 +34,76 @@ func (x *Index) Mark() uint64 {
 	return x.epoch - 1
 }
 
-// Expire drops the chunks that were started in an epoch or before it. needs gives
-// the oldest position that each process must keep, and expired is told each
-// process's new first position.
+// Expiry describes one call to Expire.
+type Expiry struct {
+	// Epoch is the newest whose chunks are to go.
+	Epoch uint64
+	// Gentle also keeps, where that is cheap, a chunk that was still open after the
+	// following epoch, since a slow process's chunk may hold recent events.
+	Gentle bool
+	// Needs gives the oldest position that each process must keep, and Expired is
+	// told each process's new first position.
+	Needs   iter.Seq2[uint32, uint64]
+	Expired func(id uint32, first uint64)
+}
+
+// tail is the part of a process's history that is to be moved.
+type tail struct {
+	id   uint32
+	from uint64
+}
+
+// tails lists what is in the way of an expiry, unless that is worth no copying.
+// When many processes have each gone on a little since an undecided time, to move
+// them would only double the log.
+func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
+	room := tailEvents + 2*uint64(len(x.processes))
+	for id, need := range e.Needs {
+		first, end := x.Extent(id)
+		if first == end {
+			continue
+		}
+		p := &x.processes[id]
+		need, cut := min(max(need, first), end-1), p.cut(e.Epoch)
+		switch {
+		case need < cut && (end-need > tailEvents || end-cut > room):
+			return nil, false
+		case need < cut:
+			tails, room = append(tails, tail{id, need}), room-(end-cut)
+		case e.Gentle && cut > first && cut == p.cut(e.Epoch+1) && end-cut < tailEvents:
+			tails = append(tails, tail{id, cut - 1})
+		}
+	}
+	return tails, true
+}
+
+// Expire drops the chunks that were started in an epoch or before it.
 //
 // An idle or closed process always needs its last few events. They are copied to
 // the spool, so that they do not hold everyone's history in the log.
-func (x *Index) Expire(epoch uint64, needs iter.Seq2[uint32, uint64], expired func(id uint32, first uint64)) (Progress, error) {
-	type tail struct {
-		id   uint32
-		from uint64
+func (x *Index) Expire(e Expiry) (Progress, error) {
+	tails, ok := x.tails(e)
+	if !ok {
+		return Blocked, nil
 	}
-	var tails []tail
-	for id, need := range needs {
-		if first, end := x.Extent(id); first < end {
-			need = min(max(need, first), end-1)
-			if need >= x.processes[id].cut(epoch) {
-				continue
-			}
-			if end-need > TailEvents {
-				return Blocked, nil
-			}
-			tails = append(tails, tail{id, need})
-		}
-	}
-	for i, t := range tails {
-		if i == movesPerCall {
+	// Each call asks every process for its needs, so it may read as many frames.
+	allowance := max(minFramesMoved, len(x.processes))
+	for _, t := range tails {
+		if allowance <= 0 {
 			return Partial, nil
 		}
-		if err := x.move(t.id, t.from); err != nil {
+		frames, err := x.move(t.id, t.from)
+		if err != nil {
 			return Partial, err
 		}
-		expired(t.id, x.processes[t.id].first)
+		allowance -= frames
+		e.Expired(t.id, x.processes[t.id].first)
 	}
 	for id := range x.processes {
 		p := &x.processes[id]
-		if cut := p.cut(epoch); cut > p.first {
-			p.first, p.births = cut, slices.DeleteFunc(p.births, func(b birth) bool { return b.epoch <= epoch })
-			expired(uint32(id), cut)
+		if cut := p.cut(e.Epoch); cut > p.first {
+			p.first, p.births = cut, slices.DeleteFunc(p.births, func(b birth) bool { return b.epoch <= e.Epoch })
+			e.Expired(uint32(id), cut)
 		}
 	}
 	return Done, nil
@@ -89,13 +121,14 @@ func (p *process) cut(epoch uint64) uint64 {
 
 // move records the process afresh, in the present epoch, with copies of its
 // chunks from the one that holds a position.
-func (x *Index) move(id uint32, pos uint64) error {
+func (x *Index) move(id uint32, pos uint64) (frames int, _ error) {
 	var moved process
 	for end := x.processes[id].end; pos < end; {
 		c, err := x.Locate(id, pos).Read()
 		if err != nil {
-			return err
+			return 0, err
 		}
+		frames += len(c.Frames)
 		var b entry.Builder
 		b.Start(entry.ID{})
 		for i := range c.Frames {
@@ -106,5 +139,5 @@ func (x *Index) move(id uint32, pos uint64) error {
 		moved.open, moved.end, pos = pack.AppendUints(moved.open, 0, ref.Address, ref.Size), c.End, c.End
 	}
 	x.processes[id] = moved
-	return nil
+	return frames, nil
 }

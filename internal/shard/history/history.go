@@ -55,11 +55,7 @@ type birth struct{ epoch, pos uint64 }
 
 // Open starts from what Checkpoint wrote, or, if r is empty, from nothing.
 func Open(source Source, r *pack.Reader) *Index {
-	x := &Index{source: source}
-	if r.Len() == 0 {
-		return x
-	}
-	x.epoch, x.processes = r.Uint(), make([]process, r.Count())
+	x := &Index{source: source, epoch: r.Uint(), processes: make([]process, r.Count())}
 	for i := range x.processes {
 		p := &x.processes[i]
 		p.first, p.start, p.end, p.lastEntry = r.Uint(), r.Uint(), r.Uint(), r.Uint()

@@ -58,6 +58,23 @@ func TestIndexFindsEveryKeptRecordAfterReopening(t *testing.T) {
 	}
 }
 
+func TestABlobKeepsItsBulkOutOfTheCheckpoint(t *testing.T) {
+	disk := vfs.NewMem(1)
+	s := open(t, disk, nil)
+	b, _, _ := OpenBlob(s, &pack.Reader{})
+	b.Add(make([]byte, 1<<20))
+	b.Reset()
+	want := bytes.Repeat([]byte("0123456789"), 100_000)
+	b.Add(want[:7])
+	b.Add(want[7:])
+	state := b.Checkpoint(nil)
+	files, _ := s.Files()
+	_, got, err := OpenBlob(open(t, disk, files), new(pack.NewReader(state)))
+	if err != nil || !bytes.Equal(got, want) || len(state) > writeBytes || len(files) != 1 || files[0].Size > int64(len(want)) {
+		t.Errorf("read %d bytes from a state of %d and files %v: %v", len(got), len(state), files, err)
+	}
+}
+
 func TestDamageFoundByAReaderReachesTheWriter(t *testing.T) {
 	disk := vfs.NewMem(1)
 	s := open(t, disk, nil)

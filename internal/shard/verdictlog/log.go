@@ -76,21 +76,22 @@ type label struct {
 	kind kind
 }
 
-// Open starts from what Checkpoint wrote, or, if r is empty, from nothing.
-func (l *Log) Open(s *spool.Spool, r *pack.Reader) {
+// Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The
+// log needs two spools to itself.
+func (l *Log) Open(blocks, predicates *spool.Spool, r *pack.Reader) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if r.Len() == 0 {
-		r = new(pack.NewReader(nil)) // Every field then reads as zero.
-	}
 	last := r.Uint()
 	l.expired, l.sum, l.index = r.Uint(), uint32(r.Uint()), spool.ReadIndex(r)
 	l.open = block{first: last + 1 - r.Uint(), data: slices.Clone(r.Bytes())}
 	l.base, _ = binary.Varint(l.open.data)
-	l.table.read(r, last)
-	l.spool, l.tail, l.slots, l.fresh = s, []block{l.open}, l.table.slots, nil
+	if err := l.table.read(predicates, r, last); err != nil {
+		return err
+	}
+	l.spool, l.tail, l.slots, l.fresh = blocks, []block{l.open}, l.table.slots, nil
 	l.head = position{last, l.open.first, len(l.open.data)}
 	l.wakeAll()
+	return nil
 }
 
 // Checkpoint publishes, and appends the state that is not in the spool.

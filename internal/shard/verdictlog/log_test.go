@@ -65,10 +65,10 @@ func same(a, b verdict.Verdict) bool {
 func open(tb testing.TB, l *Log, disk vfs.FS, files []replica.File, state []byte) *spool.Spool {
 	tb.Helper()
 	s, err := spool.Open(replica.Store{FS: disk, Dir: "d"}, "v", files)
-	if err != nil {
+	predicates, predicatesErr := spool.Open(replica.Store{FS: disk, Dir: "d"}, "p", files)
+	if err := errors.Join(err, predicatesErr, l.Open(s, predicates, new(pack.NewReader(state)))); err != nil {
 		tb.Fatal(err)
 	}
-	l.Open(s, new(pack.NewReader(state)))
 	return s
 }
 

@@ -6,6 +6,7 @@ import (
 	"unique"
 
 	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/shard/spool"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
@@ -83,7 +84,8 @@ type table struct {
 	lastUsed []uint64
 	// current is indexed by predicate ID.
 	current []usage
-	// encoded holds the number and form of every slot, ready for a checkpoint.
+	// stored holds the number and form of every slot.
+	stored  *spool.Blob
 	encoded []byte
 	counters
 }
@@ -102,7 +104,7 @@ func (t *table) use(v *verdict.Verdict, ordinal uint64) (number int) {
 	if u.predicate == nil || !samePredicate(u.predicate, v.Predicate) ||
 		len(v.Intervals) > 0 && !t.slots[u.number].cites(v.Intervals) {
 		t.slots, t.lastUsed = append(t.slots, nil), append(t.lastUsed, 0)
-		t.set(len(t.slots)-1, newSlot(v))
+		t.add(len(t.slots)-1, newSlot(v))
 	}
 	u.predicate, t.lastUsed[u.number] = v.Predicate, ordinal
 	u.counts[kindOf(v)].Add(1)
@@ -116,9 +118,14 @@ func (t *table) usage(id uint32) *usage {
 	return &t.current[id]
 }
 
+func (t *table) add(number int, s *slot) {
+	t.encoded = s.append(pack.AppendUints(t.encoded[:0], uint64(number)))
+	t.stored.Add(t.encoded)
+	t.set(number, s)
+}
+
 func (t *table) set(number int, s *slot) {
-	t.slots[number], t.encoded = s, s.append(pack.AppendUints(t.encoded, uint64(number)))
-	*t.usage(s.predicate.ID) = usage{s.predicate, t.tally(s.predicate.Rule), number}
+	t.slots[number], *t.usage(s.predicate.ID) = s, usage{s.predicate, t.tally(s.predicate.Rule), number}
 }
 
 // expire drops the slots that only verdicts up to that ordinal use.
@@ -130,11 +137,12 @@ func (t *table) expire(ordinal uint64) {
 	if !dead {
 		return
 	}
-	t.slots, t.encoded = make([]*slot, len(old)), t.encoded[:0]
+	t.slots = make([]*slot, len(old))
+	t.stored.Reset()
 	clear(t.current)
 	for number, s := range old {
 		if s != nil && t.lastUsed[number] > ordinal {
-			t.set(number, s)
+			t.add(number, s)
 		}
 	}
 }
@@ -144,23 +152,24 @@ func (t *table) append(b []byte, last uint64) []byte {
 	for _, ordinal := range t.lastUsed {
 		b = pack.AppendUints(b, last-ordinal)
 	}
-	return t.counters.append(pack.AppendBytes(b, t.encoded))
+	return t.stored.Checkpoint(t.counters.append(b))
 }
 
-func (t *table) read(r *pack.Reader, last uint64) {
+func (t *table) read(s *spool.Spool, r *pack.Reader, last uint64) (err error) {
 	n := r.Count()
-	t.slots, t.lastUsed, t.current, t.encoded = make([]*slot, n), make([]uint64, n), nil, nil
+	t.slots, t.lastUsed, t.current = make([]*slot, n), make([]uint64, n), nil
 	for i := range n {
 		t.lastUsed[i] = last - r.Uint()
 	}
-	slots := pack.NewReader(r.Bytes())
 	t.counters.read(r)
-	for slots.Len() > 0 {
+	var stored []byte
+	t.stored, stored, err = spool.OpenBlob(s, r)
+	for slots := pack.NewReader(stored); slots.Len() > 0; {
 		number, s := slots.Uint(), readSlot(&slots)
 		if number >= uint64(n) || slots.Err() != nil {
-			r.Fail()
-			return
+			return pack.ErrMalformed
 		}
 		t.set(int(number), s)
 	}
+	return err
 }
