@@ -37,7 +37,7 @@ type held struct {
 	log      *slog.Logger
 	exporter *ferry.Exporter
 	importer *ferry.Importer
-	// joining says that the replica began after its shard moved.
+	// joining says that the replica began as a newcomer to its shard.
 	joining bool
 	stop    context.CancelFunc
 }
@@ -47,7 +47,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	seats := v.roster.Shards[shard]
 	h = &held{
 		n: n, shard: shard, id: v.id, dir: path.Join(n.cfg.Dir, fmt.Sprintf("shard-%d", shard)),
-		log: n.cfg.Log.With("shard", shard), exporter: ferry.NewExporter(shard), joining: len(seats.Leaving) > 0,
+		log: n.cfg.Log.With("shard", shard), exporter: ferry.NewExporter(shard), joining: slices.Contains(seats.Coming, v.id),
 	}
 	var founders []uint64
 	if !seats.Moved {
@@ -56,7 +56,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	h.Group, err = host.Start(host.Config{
 		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied,
 		Replica: replica.Config{
-			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk, Logger: h.log,
+			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.foundOnDisk, Logger: h.log,
 			Transport: raftSender{n, pack.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk),
 		},
 	})

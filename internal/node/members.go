@@ -107,7 +107,7 @@ func (n *Node) finishMoves(ctx context.Context) {
 		v := n.view.Load()
 		var arrived []int
 		for shard, seats := range v.roster.Shards {
-			if len(seats.Leaving) == 0 {
+			if !seats.Moving() {
 				continue
 			}
 			if done, _ := settledCall.ask(ctx, n, shard, seats.Holders); done {

@@ -193,3 +193,21 @@ func TestBusyShardsMoveApartByThemselves(t *testing.T) {
 		t.Errorf("%d of %d events are saved", saved, sent)
 	}
 }
+
+func TestALoneNodeGrowsIntoAClusterThatOutlivesIt(t *testing.T) {
+	members := startAll(plan(t, 1, 2, ring(4)))
+	members[0].send(lines("t0", 1, 5) + lines("t2", 1, 5))
+	for range 2 {
+		m := newMember(t, node.Config{})
+		m.config.Peers = []string{members[0].config.Address, m.config.Address}
+		m.start()
+		m.awaitReason("not a member")
+		members[0].change(node.Change{Add: m.config.Address})
+		members = append(members, m)
+	}
+	members[0].stop()
+	members[1].send(lines("t0", 6, 8) + lines("t2", 6, 8))
+	if saved := strings.Count(members[2].events("t0")+members[2].events("t2"), "\n"); saved != 16 {
+		t.Errorf("%d events are saved", saved)
+	}
+}

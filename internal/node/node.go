@@ -91,8 +91,9 @@ type Node struct {
 	obstacle atomic.Pointer[string]
 	// heard is when a peer last answered, in arrival.Now time.
 	heard atomic.Int64
-	// stored is the version of the roster on disk.
-	stored uint64
+	// stored is the version of the roster on disk, and foundOnDisk the one that
+	// the node started with. Only that one's replicas have a disk to trust.
+	stored, foundOnDisk uint64
 }
 
 // Run serves on the listener until ctx ends. It returns early only if the node
@@ -110,7 +111,9 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 		return err
 	}
 	n := newNode(ctx, listener, cfg)
-	n.obstruct("the node is starting")
+	if n.obstruct("the node is starting"); roster != nil {
+		n.stored, n.foundOnDisk = roster.Version, roster.Version
+	}
 	if err := n.serve(); err != nil {
 		return err
 	}

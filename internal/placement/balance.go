@@ -48,5 +48,5 @@ func (r *Roster) Balance(load []float64) *Roster {
 func (s Seats) exchange(leaving, coming uint64) Seats {
 	holders := slices.Clone(s.Holders)
 	holders[slices.Index(holders, leaving)] = coming
-	return Seats{Holders: holders, Leaving: []uint64{leaving}, Moved: true}
+	return s.give(holders)
 }

@@ -33,7 +33,9 @@ type Member struct {
 type Seats struct {
 	// Holders should be the voters. The first should lead.
 	Holders []uint64 `json:"holders"`
-	// Leaving nodes keep their replica until all the holders vote.
+	// Coming are the holders that may not vote yet. Leaving nodes keep their
+	// replica until all do.
+	Coming  []uint64 `json:"coming,omitempty"`
 	Leaving []uint64 `json:"leaving,omitempty"`
 	// Moved says that the holders are no longer the shard's founders.
 	Moved bool `json:"moved,omitempty"`
@@ -41,6 +43,15 @@ type Seats struct {
 
 // All lists the nodes that run a replica, holders first.
 func (s Seats) All() []uint64 { return slices.Concat(s.Holders, s.Leaving) }
+
+// Moving reports whether the shard is on its way to other nodes.
+func (s Seats) Moving() bool { return len(s.Coming)+len(s.Leaving) > 0 }
+
+// give returns the seats as they start to move to the given holders.
+func (s Seats) give(holders []uint64) Seats {
+	coming := outside(holders, outside(s.Holders, s.Coming))
+	return Seats{holders, coming, outside(s.All(), holders), s.Moved || len(coming) > 0}
+}
 
 // Found returns the first roster of a cluster.
 func Found(cluster uint64, addresses []string, shards int) *Roster {
@@ -94,7 +105,9 @@ func (r *Roster) Held(id uint64) (count int) {
 // Moving counts the shards that are on their way to other nodes.
 func (r *Roster) Moving() (count int) {
 	for _, seats := range r.Shards {
-		count += min(len(seats.Leaving), 1)
+		if seats.Moving() {
+			count++
+		}
 	}
 	return count
 }
@@ -144,8 +157,7 @@ func (r *Roster) Change(add, drain string) (*Roster, error) {
 		return nil, fmt.Errorf("that would leave %d nodes, and a shard needs %d; add or replace a node instead", left, Replicas)
 	}
 	for shard, holders := range next.spread() {
-		was := r.Shards[shard]
-		next.Shards[shard] = Seats{holders, outside(was.All(), holders), was.Moved || len(outside(holders, was.Holders)) > 0}
+		next.Shards[shard] = r.Shards[shard].give(holders)
 	}
 	next.dismiss()
 	return next, nil
@@ -155,7 +167,7 @@ func (r *Roster) Change(add, drain string) (*Roster, error) {
 func (r *Roster) Settle(shards []int) *Roster {
 	next := r.next()
 	for _, shard := range shards {
-		next.Shards[shard].Leaving = nil
+		next.Shards[shard].Coming, next.Shards[shard].Leaving = nil, nil
 	}
 	next.dismiss()
 	return next
