@@ -69,6 +69,11 @@ func (b tab) eval(expression string) string {
 // shows waits until the element's text includes every part.
 func (b tab) shows(selector string, parts ...string) {
 	b.t.Helper()
+	defer func() {
+		if b.t.Failed() {
+			b.t.Log("the page says:", b.eval(`[...document.querySelectorAll("#trouble, #evidence")].map((e) => e.textContent)`))
+		}
+	}()
 	for _, part := range parts {
 		await.Until(b.t, selector+" shows "+part, func() bool {
 			return strings.Contains(b.eval(fmt.Sprintf("document.querySelector(%q)?.textContent", selector)), part)

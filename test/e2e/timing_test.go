@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -108,20 +109,17 @@ func BenchmarkEverydayUse(b *testing.B) {
 // one that leads nothing, so that the silence is the follower's and no election's.
 func BenchmarkFollowerFailover(b *testing.B) {
 	cluster, _ := underLoad(b, 30, 2000)
-	for unit, fail := range map[string]func(*local.Node){
-		"killed-ms": (*local.Node).Kill,
-		"frozen-ms": func(n *local.Node) { must(b, n.Freeze()) },
-	} {
+	for unit, signal := range map[string]syscall.Signal{"killed-ms": syscall.SIGKILL, "frozen-ms": syscall.SIGSTOP} {
 		var worst time.Duration
 		for range 5 {
-			worst = max(worst, longestSilence(b, cluster, fail))
+			worst = max(worst, longestSilence(b, cluster, signal))
 		}
 		b.ReportMetric(float64(worst)/float64(time.Millisecond), unit)
 	}
 	b.ReportMetric(0, "ns/op")
 }
 
-func longestSilence(b *testing.B, cluster *local.Cluster, fail func(*local.Node)) (longest time.Duration) {
+func longestSilence(b *testing.B, cluster *local.Cluster, signal syscall.Signal) (longest time.Duration) {
 	b.Helper()
 	status, err := cluster.Client().Status(patiently(b), 0)
 	must(b, err)
@@ -135,7 +133,7 @@ func longestSilence(b *testing.B, cluster *local.Cluster, fail func(*local.Node)
 	_ = follower.Verdicts(ctx, client.Query{Follow: true, After: api.Now}, func([]byte) error { // It ends with the context.
 		if last.IsZero() {
 			last = time.Now()
-			fail(cluster.Nodes[index])
+			must(b, syscall.Kill(cluster.Nodes[index].Process().PID(), signal))
 		}
 		longest, last = max(longest, time.Since(last)), time.Now()
 		return nil
