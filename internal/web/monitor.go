@@ -25,6 +25,7 @@ const (
 
 	// statusLimit bounds the predicates that are painted as violated or uncertain now.
 	statusLimit = 5000
+	shownWait   = 2 * time.Second
 	listedWaits = 20
 	plottedSkew = 150
 )
@@ -85,6 +86,7 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	status := m.backend.Status(ctx, statusLimit)
+	dropShortWaits(&status)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -99,6 +101,20 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	v.Status, v.Network = status.WithEmptyLists(), m.networkVersion()
 	m.view, m.built = v, time.Now()
 	return v
+}
+
+// dropShortWaits keeps the gaps between heartbeats from colouring a whole network.
+func dropShortWaits(status *api.Status) {
+	var long []api.Wait
+	heldBack := 0
+	for _, wait := range status.Waiting {
+		if wait.NeverSeen || time.Duration(wait.For) >= shownWait {
+			long, heldBack = append(long, wait), heldBack+wait.Predicates
+		}
+	}
+	if len(long) < len(status.Waiting) {
+		status.Waiting, status.Counts.Waiting = long, min(heldBack, status.Counts.Waiting)
+	}
 }
 
 // sampleClocks orders the clocks, and thins them but for the ends and a few at fault.

@@ -96,3 +96,12 @@ func TestViewStaysSmallAndAFloodHidesNoOtherKind(t *testing.T) {
 		t.Errorf("the edge's newest verdict is %q", edge.Cursor)
 	}
 }
+
+func TestGapsBetweenHeartbeatsAreNotShownAsWaits(t *testing.T) {
+	status := api.Status{Counts: api.Counts{Waiting: 10}, Waiting: []api.Wait{
+		{For: api.Duration(time.Minute), Predicates: 3}, {For: api.Duration(time.Second), Predicates: 6}, {NeverSeen: true, Predicates: 1},
+	}}
+	if dropShortWaits(&status); len(status.Waiting) != 2 || status.Counts.Waiting != 4 {
+		t.Errorf("got %+v", status)
+	}
+}

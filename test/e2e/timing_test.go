@@ -138,6 +138,7 @@ func longestSilence(b *testing.B, cluster *local.Cluster, signal syscall.Signal)
 		longest, last = max(longest, time.Since(last)), time.Now()
 		return nil
 	})
+	longest = max(longest, time.Since(last))
 	must(b, errors.Join(cluster.Nodes[index].Start(), cluster.Nodes[index].Thaw(), cluster.WaitReady(patiently(b))))
-	return max(longest, time.Since(last))
+	return longest
 }
