@@ -40,6 +40,9 @@ func TestFailoverSavesEachStateOnce(t *testing.T) {
 		"killed":  func(_ *testing.T, n *node) { n.kill() },
 		"frozen":  func(t *testing.T, n *node) { t.Helper(); n.gate.Lock(); t.Cleanup(n.gate.Unlock) },
 		"cut off": func(_ *testing.T, n *node) { n.unready.Store(true); n.stalled.Store(true) },
+		"refusing": func(_ *testing.T, n *node) {
+			n.refuseWith(func(*event.Frame) wire.Outcome { return wire.Outcome{Code: wire.Overloaded} })
+		},
 		"stalled": func(_ *testing.T, n *node) { n.stalled.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {

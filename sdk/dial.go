@@ -13,9 +13,9 @@ import (
 // dialTimeout bounds one attempt to reach a node and find it ready.
 const dialTimeout = 5 * time.Second
 
-// dialSession connects to a node and waits until it is ready. It calls notReady
-// if the node says that it is not yet.
-func dialSession(ctx context.Context, l *link, addr string, notReady func()) (*session, error) {
+// dialSession connects to a node and waits until it is ready, and if picky
+// also not behind. It calls notReady if the node says that it is not yet.
+func dialSession(ctx context.Context, l *link, addr string, picky bool, notReady func()) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := l.cfg.dial(ctx, addr)
@@ -24,7 +24,7 @@ func dialSession(ctx context.Context, l *link, addr string, notReady func()) (*s
 	}
 	s := newSession(l, addr, conn)
 	keep := context.AfterFunc(ctx, s.stop)
-	err = s.greet(notReady)
+	err = s.greet(picky, notReady)
 	if !keep() {
 		return nil, ctx.Err()
 	}
@@ -48,7 +48,7 @@ func (c *config) secure(conn net.Conn, addr string) net.Conn {
 	return tls.Client(arrival.Wrap(conn), settings)
 }
 
-func (s *session) greet(notReady func()) error {
+func (s *session) greet(picky bool, notReady func()) error {
 	began := arrival.Now()
 	if _, err := s.conn.Write(wire.AppendHello(nil, s.link.cfg.token)); err != nil {
 		return err
@@ -60,7 +60,7 @@ func (s *session) greet(notReady func()) error {
 		if s.roundTrip == 0 {
 			s.roundTrip = time.Duration(arrival.Now() - began)
 		}
-		if s.reply.Ready {
+		if s.reply.Ready && (!picky || !s.reply.Behind) {
 			return nil
 		}
 		notReady()

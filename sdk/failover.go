@@ -55,7 +55,7 @@ func unreachable(failures map[string]error) error {
 func (l *link) run(ctx context.Context) {
 	all := append([]string{l.home}, l.others...)
 	homing := firstHoming
-	for s := l.find(ctx, all, firstStagger, nil); s != nil; {
+	for s := l.find(ctx, search{addrs: all, stagger: firstStagger}); s != nil; {
 		began := time.Now()
 		s.start()
 		next := l.watch(ctx, s, homing)
@@ -70,14 +70,26 @@ func (l *link) run(ctx context.Context) {
 			l.failed(s.addr, s.cause())
 			// A node that accepts connections and drops them must not be hammered.
 			sleep(ctx, firstRedial-time.Since(began))
-			next = l.find(ctx, append(l.without(s.addr), s.addr), rescueStagger, nil)
+			next = l.find(ctx, l.rescue(s))
 		}
 		s = next
 	}
 }
 
-func (l *link) without(addr string) []string {
-	return slices.DeleteFunc(append([]string{l.home}, l.others...), func(a string) bool { return a == addr })
+// search describes a look for a node.
+type search struct {
+	addrs   []string
+	stagger time.Duration
+	// picky passes over nodes that are behind.
+	picky bool
+	// wanted, if not nil, says whether to go on.
+	wanted func() bool
+}
+
+// rescue looks for a successor to s. Its own node comes last, in case only the connection broke.
+func (l *link) rescue(s *session) search {
+	others := slices.DeleteFunc(append([]string{l.home}, l.others...), func(addr string) bool { return addr == s.addr })
+	return search{addrs: append(others, s.addr), stagger: rescueStagger}
 }
 
 // watch returns a better session than s, or nil once s or ctx has ended.
@@ -89,8 +101,11 @@ func (l *link) watch(ctx context.Context, s *session, homing time.Duration) *ses
 	for homeAt := time.Now().Add(homing + rand.N(homing)); sleep(ctx, max(s.untilAiling(), time.Millisecond)); {
 		switch {
 		case ailing():
-			// The same node is tried too, in case only this connection is broken.
-			next := l.find(ctx, append(l.without(s.addr), s.addr), rescueStagger, ailing)
+			// When the whole cluster is slow, moving would only add resends to its load.
+			look := l.rescue(s)
+			look.picky = s.untilLost() > 0
+			look.wanted = func() bool { return ailing() && look.picky == (s.untilLost() > 0) }
+			next := l.find(ctx, look)
 			if next == nil {
 				continue
 			}
@@ -103,7 +118,8 @@ func (l *link) watch(ctx context.Context, s *session, homing time.Duration) *ses
 			next.stop()
 		case s.addr != l.home && time.Now().After(homeAt):
 			giveUp := time.Now().Add(time.Second)
-			if next := l.find(ctx, []string{l.home}, 0, func() bool { return !ailing() && time.Now().Before(giveUp) }); next != nil {
+			wanted := func() bool { return !ailing() && time.Now().Before(giveUp) }
+			if next := l.find(ctx, search{addrs: []string{l.home}, picky: true, wanted: wanted}); next != nil {
 				return next
 			}
 			homeAt = time.Now().Add(homing + rand.N(homing))
@@ -112,28 +128,28 @@ func (l *link) watch(ctx context.Context, s *session, homing time.Duration) *ses
 	return nil
 }
 
-// find returns a session with the first of the nodes to say that it is ready.
-// It gives up when ctx ends, or when wanted, which may be nil, returns false.
-func (l *link) find(ctx context.Context, addrs []string, stagger time.Duration, wanted func() bool) *session {
+// find returns a session with the first of the nodes to say that it is ready,
+// or nil if ctx ends or the search is no longer wanted.
+func (l *link) find(ctx context.Context, look search) *session {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	found := make(chan *session)
 	go func() {
-		for _, addr := range addrs {
+		for _, addr := range look.addrs {
 			turn, pass := context.WithCancel(ctx)
-			go l.court(ctx, addr, found, pass)
-			sleep(turn, stagger)
+			go l.court(ctx, addr, look.picky, found, pass)
+			sleep(turn, look.stagger)
 			pass()
 		}
 		if len(l.fallback) > 0 && sleep(ctx, fallbackAfter) {
 			for _, addr := range l.fallback {
-				go l.court(ctx, addr, found, func() {})
+				go l.court(ctx, addr, look.picky, found, func() {})
 			}
 		}
 	}()
-	for wanted == nil || wanted() {
+	for look.wanted == nil || look.wanted() {
 		var recheck <-chan time.Time
-		if wanted != nil {
+		if look.wanted != nil {
 			recheck = time.After(recheckEvery)
 		}
 		select {
@@ -148,9 +164,9 @@ func (l *link) find(ctx context.Context, addrs []string, stagger time.Duration, 
 }
 
 // court dials one node until it is ready or ctx ends. It calls pass at each setback.
-func (l *link) court(ctx context.Context, addr string, found chan<- *session, pass func()) {
+func (l *link) court(ctx context.Context, addr string, picky bool, found chan<- *session, pass func()) {
 	for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, maxRedial) {
-		s, err := dialSession(ctx, l, addr, func() {
+		s, err := dialSession(ctx, l, addr, picky, func() {
 			l.failed(addr, errNotReady)
 			pass()
 		})

@@ -16,16 +16,17 @@ import (
 type contact struct {
 	wire.Settings
 	floors refclock.Floors
-	// lagAfter is the age from which an unsaved event counts as held up.
-	lagAfter int64
 }
 
 var noContact = &contact{}
 
 // after returns the contact after a reply that arrived no later than the instant at.
 func (c *contact) after(m *wire.Reply, at int64) *contact {
-	return &contact{m.Settings, c.floors.Heard(m.Readings, at, m.Drift), int64(35*time.Millisecond + 4*m.FlushEvery)}
+	return &contact{m.Settings, c.floors.Heard(m.Readings, m.Echo, at, m.Drift)}
 }
+
+// heldUpAfter is the age from which an unsaved event counts as held up. A failover takes less.
+func (c *contact) heldUpAfter() int64 { return int64(200*time.Millisecond + 8*c.FlushEvery) }
 
 // fullAfter is the time past which a stamp received at now shows skew, and must be recorded whole.
 func (c *contact) fullAfter(now int64) int64 {
@@ -45,6 +46,7 @@ type link struct {
 	others, fallback []string
 
 	contact atomic.Pointer[contact]
+	place   atomic.Pointer[place]
 	woken   chan struct{}
 	stop    context.CancelFunc
 	// tried ends once a node has been chosen, or all have failed.
@@ -58,8 +60,13 @@ type link struct {
 	// beatCursor is the next member to send a heartbeat, and beatsOwed a share of one.
 	beatCursor int
 	beatsOwed  float64
-	node       string
 	failures   map[string]error
+}
+
+// place is the node in use, or else why there is none.
+type place struct {
+	node string
+	err  error
 }
 
 // turn deals out home nodes, so that one program's connections spread evenly.
@@ -76,6 +83,7 @@ func startLink(cfg *config, addrs, seeds []string, known *contact) *link {
 	rand.Shuffle(len(l.others), func(a, b int) { l.others[a], l.others[b] = l.others[b], l.others[a] })
 	l.fallback = slices.DeleteFunc(slices.Clone(seeds), func(addr string) bool { return slices.Contains(addrs, addr) })
 	l.contact.Store(known)
+	l.use("")
 	l.tried, l.markTried = context.WithCancel(context.Background())
 	ctx, stop := context.WithCancel(context.Background())
 	l.stop = stop
@@ -146,31 +154,32 @@ func (l *link) takeErrands(errands []errand, share float64) []errand {
 func (l *link) use(node string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.node = node; node != "" {
-		l.due = append(l.due[:0], l.members...)
-		clear(l.failures)
-		l.markTried()
+	if node == "" {
+		l.place.Store(&place{err: unreachable(l.failures)})
+		return
 	}
+	l.place.Store(&place{node: node})
+	l.due = append(l.due[:0], l.members...)
+	clear(l.failures)
+	l.markTried()
 }
 
 func (l *link) failed(addr string, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.failures[addr] = err; len(l.failures) > len(l.others) || isRefusal(err) {
+	if l.failures[addr] = err; l.place.Load().node == "" {
+		l.place.Store(&place{err: unreachable(l.failures)})
+	}
+	if len(l.failures) > len(l.others) || isRefusal(err) {
 		l.markTried()
 	}
 }
 
 // status returns the node in use, and what is wrong with the connection.
 func (l *link) status() (node string, err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case l.node == "":
-		return "", unreachable(l.failures)
-	case !l.contact.Load().Ready:
-		return l.node, errNotReady
-	default:
-		return l.node, nil
+	at := l.place.Load()
+	if at.err == nil && !l.contact.Load().Ready {
+		return at.node, errNotReady
 	}
+	return at.node, at.err
 }

@@ -14,11 +14,12 @@ import (
 
 const (
 	// frameOverhead is about what a queued frame takes besides its body.
-	frameOverhead = 256
-	// The window bounds what one process has under way. Behind a full window the
-	// open frame grows, so a slow cluster gets fewer and larger frames.
+	frameOverhead = 320
+	// The window bounds what one process has under way. Behind a full window, frames
+	// are cut only every heldFrame, so a slow cluster gets fewer and larger ones.
 	windowFrames = 64
 	windowBytes  = 1 << 20
+	heldFrame    = int64(50 * time.Millisecond)
 	// Bodies of saved frames are kept for reuse, unless they are larger than this.
 	maxSpareBytes = 32 << 10
 
@@ -26,13 +27,15 @@ const (
 	maxBackoff   = 500 * time.Millisecond
 )
 
-// frame is a cut frame that waits to be saved. It never changes, so a resend is identical.
+// frame is a cut frame that waits to be saved. Its body never changes, so a resend is identical.
 type frame struct {
 	seq      uint64
 	count    int
 	key      bool
 	body     []byte
 	evidence refclock.Evidence
+	// cutAt is an instant after its last event.
+	cutAt int64
 }
 
 func (f *frame) lastSeq() uint64 { return f.seq + uint64(f.count) - 1 }
@@ -49,6 +52,8 @@ type outbox struct {
 
 	queue []frame
 	spare [][]byte
+	// The first capped frames of the queue have their ceilings.
+	capped int
 	// The first sent frames of the queue went out on lane of session.
 	session         *session
 	lane            uint64
@@ -64,8 +69,20 @@ type outbox struct {
 
 func (p *Process) hasRoom() bool { return p.buffered < p.cfg.buffer }
 
+// outlook judges by whether the oldest unsaved event is older than patience.
+func (p *Process) outlook(patience int64) outlook {
+	switch {
+	case p.saved == 0:
+		return unconfirmed
+	case p.ev.Seq > p.saved && p.watch.mono-p.oldest > patience:
+		return heldUp
+	default:
+		return prompt
+	}
+}
+
 func (o *outbox) push(f event.Frame, e *refclock.Evidence) {
-	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e})
+	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e, arrival.Now()})
 	o.buffered += frameOverhead
 }
 
@@ -110,11 +127,18 @@ func (p *Process) collect(s *session, v visit) (again bool) {
 	if p.session != s {
 		p.rewind()
 	}
-	if p.retryAt <= s.batchAt {
+	floors := &p.link.contact.Load().floors
+	for p.capped < len(p.queue) && floors.Cap(&p.queue[p.capped].evidence, p.queue[p.capped].cutAt) {
+		p.capped++
+	}
+	mayRetry := p.retryAt <= s.batchAt
+	if mayRetry && p.sent == len(p.queue) && p.windowOpen() {
 		p.endFrame(v.beat)
-		if p.send(s) {
-			return true
-		}
+	} else if s.batchAt-p.begunAt > heldFrame {
+		p.cutFrame()
+	}
+	if mayRetry && p.send(s) {
+		return true
 	}
 	if p.scheduled = p.scheduled && !v.delisted; p.sent < len(p.queue) || p.encoder.Len() > 0 {
 		p.schedule()
@@ -122,12 +146,9 @@ func (p *Process) collect(s *session, v visit) (again bool) {
 	return false
 }
 
-// endFrame cuts the open frame if it can go out now. It ends with a heartbeat,
-// which tells how long the last state is known to have lasted.
+// endFrame cuts the open frame after a heartbeat, which tells how long the last
+// state is known to have lasted.
 func (p *Process) endFrame(beat bool) {
-	if p.sent < len(p.queue) || !p.windowOpen() {
-		return
-	}
 	beat = beat && (p.ev.Seq > 0 || p.owesEvent())
 	if (beat || p.gap || p.encoder.Len() > 0 || p.urgent > p.ev.Seq) && p.closed == nil && p.hasRoom() {
 		// A frame that begins here needs no place on the list.
@@ -140,7 +161,7 @@ func (p *Process) endFrame(beat bool) {
 }
 
 func (p *Process) send(s *session) (again bool) {
-	if p.sent == len(p.queue) {
+	if p.sent == len(p.queue) || !p.windowOpen() {
 		return false
 	}
 	// This reading must not hide a step from the next event, so it bypasses the watch.
@@ -196,6 +217,7 @@ func (p *Process) release(saved uint64) {
 		return
 	}
 	p.saved, p.sent, p.refusal, p.backoff = p.queue[n-1].lastSeq(), p.sent-n, nil, 0
+	p.capped = max(p.capped-n, 0)
 	if len(p.queue) <= 2*windowFrames {
 		p.queue = slices.Delete(p.queue, 0, n)
 	} else {

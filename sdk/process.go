@@ -67,8 +67,7 @@ func (p *Process) Stamp() Stamp {
 	if (len(p.inbox.stamps) > 0 || p.ev.Seq == 0) && p.closed == nil && p.buffered/2 < p.cfg.buffer {
 		p.record(false)
 	}
-	lagging := p.saved == 0 || p.ev.Seq > p.saved && p.watch.mono-p.oldest > p.contact.lagAfter
-	return Stamp{p.self, p.ev.Seq, p.ev.Time, p.ev.HLC, lagging}
+	return Stamp{p.self, p.ev.Seq, p.ev.Time, p.ev.HLC, p.outlook(p.contact.heldUpAfter())}
 }
 
 // Receive reports that a message with this stamp has arrived.

@@ -29,6 +29,7 @@ type recorder struct {
 	encoder  event.Encoder
 	evidence refclock.Evidence
 	contact  *contact
+	begunAt  int64
 }
 
 func (r *recorder) rename(stream event.Stream) {
@@ -50,7 +51,9 @@ func (p *Process) record(withState bool) {
 		p.beginFrame()
 		ev.Step += p.watch.read()
 	}
-	ev.Seq++
+	if ev.Seq++; ev.Seq == p.saved+1 {
+		p.oldest = p.watch.mono
+	}
 	ev.Time = p.watch.wall
 	ev.HLC = p.hlc.Tick(ev.Time)
 	if p.client.offsets != nil {
@@ -61,10 +64,9 @@ func (p *Process) record(withState bool) {
 		p.stateSeq, p.stateTime = ev.Seq, ev.Time
 	}
 	if ev.Received = ev.Received[:0]; len(p.inbox.stamps) > 0 {
-		ev.Received = p.inbox.drain(ev.Received, p.contact.fullAfter(ev.Time))
-	}
-	if ev.Seq == p.saved+1 {
-		p.oldest = p.watch.mono
+		// When the whole cluster is slow, whole stamps would triple its load for
+		// nothing. So a receiver counts itself held up before its senders do.
+		ev.Received = p.inbox.drain(ev.Received, p.contact.fullAfter(ev.Time), p.outlook(p.contact.heldUpAfter()/2))
 	}
 	p.evidence.Add(ev.Time, p.watch.mono)
 	before := p.encoder.Size()
@@ -80,8 +82,8 @@ func (p *Process) record(withState bool) {
 
 // beginFrame must come before the clock is read for the frame's first event.
 func (p *Process) beginFrame() {
-	p.contact = p.link.contact.Load()
-	if p.evidence = p.contact.floors.Begin(arrival.Now(), p.saved); p.cfg.unmeasured {
+	p.contact, p.begunAt = p.link.contact.Load(), arrival.Now()
+	if p.evidence = p.contact.floors.Begin(p.begunAt, p.saved); p.cfg.unmeasured {
 		p.evidence.N = 0
 	}
 	p.schedule()

@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,7 @@ const (
 	// doubtAfter is how long past the usual a node may be silent, or not ready,
 	// before others are tried.
 	doubtAfter = 55 * time.Millisecond
-	// stalledAfter is the same for a node that answers and settles nothing.
+	// stalledAfter is the same for a node that answers and saves nothing.
 	stalledAfter = time.Second
 )
 
@@ -38,6 +39,8 @@ type session struct {
 	in      *wire.Reader
 	arrived arrival.Timer
 	reply   wire.Reply
+	// turnedAway says that the last acknowledgements were all passing refusals.
+	turnedAway bool
 
 	// These belong to the writing goroutine. The batch was begun at the instant batchAt.
 	batch            wire.BatchWriter
@@ -45,7 +48,7 @@ type session struct {
 	prompt           bool
 
 	// These are the instants since which the node has not answered, has not been
-	// ready, and has settled nothing of what it holds. 0 means that all is well.
+	// ready, and has saved nothing of what it was sent. 0 means that all is well.
 	silentSince, unreadySince, stalledSince atomic.Int64
 
 	mu       sync.Mutex
@@ -117,7 +120,10 @@ func (s *session) hear() {
 	s.link.contact.Store(s.link.contact.Load().after(m, at))
 	s.silentSince.Store(0)
 	since(&s.unreadySince, !m.Ready, at)
-	since(&s.stalledSince, m.Waiting && len(m.Acks) == 0, at)
+	if len(m.Acks) > 0 {
+		s.turnedAway = !slices.ContainsFunc(m.Acks, func(a wire.Ack) bool { return a.Saved > 0 || !a.Code.Passing() })
+	}
+	since(&s.stalledSince, s.turnedAway || m.Waiting && len(m.Acks) == 0, at)
 }
 
 // since keeps the instant from which a condition has held, or 0.
@@ -142,10 +148,14 @@ func remaining(from *atomic.Int64, limit time.Duration) time.Duration {
 
 func (s *session) silent() bool { return remaining(&s.silentSince, s.patience()) <= 0 }
 
-// untilAiling returns the least time before the node comes into doubt.
+// untilLost returns the least time before the node counts as silent or not ready.
+func (s *session) untilLost() time.Duration {
+	return min(remaining(&s.silentSince, s.patience()), remaining(&s.unreadySince, s.patience()))
+}
+
+// untilAiling returns the least time before the node comes into doubt for any reason.
 func (s *session) untilAiling() time.Duration {
-	patience := s.patience()
-	return min(remaining(&s.silentSince, patience), remaining(&s.unreadySince, patience), remaining(&s.stalledSince, patience+stalledAfter))
+	return min(s.untilLost(), remaining(&s.stalledSince, s.patience()+stalledAfter))
 }
 
 // write flushes at the node's interval. Flushes fall on its multiples in wall

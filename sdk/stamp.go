@@ -14,14 +14,24 @@ const stampVersion = 1
 // it left. It is a plain value: pass it in memory, or as MarshalBinary's bytes.
 // The zero Stamp names nothing, and Receive ignores it.
 type Stamp struct {
-	sender sender
-	seq    uint64
-	time   int64
-	hlc    event.HLC
-	// lagging says that the named event may not be saved soon, so the receiver
-	// should record all that the stamp knows of it.
-	lagging bool
+	sender  sender
+	seq     uint64
+	time    int64
+	hlc     event.HLC
+	outlook outlook
 }
+
+// outlook says how likely a process's newest event is to be saved soon. The
+// receiver of a stamp leaves out its time and HLC when the monitor will have them anyway.
+type outlook uint8
+
+const (
+	prompt outlook = iota
+	// heldUp means that the process has been waiting for acknowledgements.
+	heldUp
+	// unconfirmed means that nothing of the incarnation is saved, and its number may yet change.
+	unconfirmed
+)
 
 // sender is a stream that compares as one pointer.
 type sender = unique.Handle[event.Stream]
@@ -50,7 +60,7 @@ func (s Stamp) HLC() (l int64, c uint64) { return s.hlc.L, s.hlc.C }
 
 // AppendBinary implements encoding.BinaryAppender. It never fails.
 func (s Stamp) AppendBinary(b []byte) ([]byte, error) {
-	b = pack.AppendBytes(append(b, stampVersion, pack.Bit(s.lagging, 1)), s.Process())
+	b = pack.AppendBytes(append(b, stampVersion, byte(s.outlook)), s.Process())
 	return pack.AppendInts(pack.AppendUints(b, s.Incarnation(), s.seq, s.hlc.C), s.time, s.hlc.L-s.time), nil
 }
 
@@ -64,7 +74,7 @@ func (s *Stamp) UnmarshalBinary(b []byte) error {
 	if r.Byte() != stampVersion {
 		return errors.New("skewmon: not a stamp, or one of an unknown version")
 	}
-	next := Stamp{lagging: r.Byte() != 0}
+	next := Stamp{outlook: outlook(r.Byte())}
 	stream := event.Stream{Process: r.Text(), Incarnation: r.Uint()}
 	next.seq, next.hlc.C, next.time = r.Uint(), r.Uint(), r.Int()
 	next.hlc.L = next.time + r.Int()
@@ -129,11 +139,12 @@ func (in *inbox) find(from sender) int {
 	return -1
 }
 
-// drain appends the stamps to received. Those read after fullAfter keep their time and HLC.
-func (in *inbox) drain(received []event.Stamp, fullAfter int64) []event.Stamp {
+// drain appends the stamps to received. They keep their time and HLC if they
+// were read after fullAfter, or their outlook is worse than the receiver's own.
+func (in *inbox) drain(received []event.Stamp, fullAfter int64, own outlook) []event.Stamp {
 	for i := range in.stamps {
 		s := &in.stamps[i]
-		received = append(received, event.Stamp{Stream: s.sender.Value(), Seq: s.seq, Full: s.lagging || s.time > fullAfter, Time: s.time, HLC: s.hlc})
+		received = append(received, event.Stamp{Stream: s.sender.Value(), Seq: s.seq, Full: s.outlook > min(own, heldUp) || s.time > fullAfter, Time: s.time, HLC: s.hlc})
 	}
 	if len(in.stamps) > scanSenders {
 		clear(in.index)

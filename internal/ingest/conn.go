@@ -28,8 +28,9 @@ type conn struct {
 	paced bool
 
 	// These belong to whoever set writing.
-	reply wire.Reply
-	out   []byte
+	reply       wire.Reply
+	echoArrived int64
+	out         []byte
 
 	mu sync.Mutex
 	// submitted and settled count frames.
@@ -41,7 +42,12 @@ type conn struct {
 	// due asks for a reply, and writing says that a goroutine will see to it.
 	due, writing bool
 	repliedAt    int64
+	// newest is the batch that replies give ceilings for.
+	newest trip
 }
+
+// trip is when a batch left by the client's clock, and arrived by the node's.
+type trip struct{ sent, arrived int64 }
 
 // lane is one attempt at sending one stream. See wire.Item.
 type lane struct {
@@ -67,7 +73,7 @@ func newConn(s *Server, nc net.Conn) *conn {
 }
 
 func (c *conn) serve() error {
-	if set := c.server.settings.Load(); !set.Ready {
+	if set := c.server.settings.Load(); !set.Ready || set.Behind {
 		ended := make(chan struct{})
 		defer close(ended)
 		go c.announceReady(set, ended)
@@ -86,14 +92,15 @@ func (c *conn) serve() error {
 
 // announceReady saves clients that are looking for a node from polling.
 func (c *conn) announceReady(set *settings, ended <-chan struct{}) {
-	for ; !set.Ready; set = c.server.settings.Load() {
+	for !set.Ready || set.Behind {
 		select {
 		case <-set.changed:
+			set = c.server.settings.Load()
+			c.replyNow()
 		case <-ended:
 			return
 		}
 	}
-	c.replyNow()
 }
 
 func (c *conn) take(batch *wire.Batch) error {
@@ -119,7 +126,7 @@ func (c *conn) take(batch *wire.Batch) error {
 		prompt = s.count(f, set) || prompt
 		s.cfg.Sink.Submit(f, l)
 	}
-	if c.schedule(prompt, arrived) || ping {
+	if c.schedule(prompt, trip{batch.Sent, arrived}) || ping {
 		c.replyNow()
 	}
 	return nil

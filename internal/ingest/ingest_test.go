@@ -113,13 +113,30 @@ func TestPacerSettlesOnTheShortestAffordableInterval(t *testing.T) {
 	for _, connections := range []float64{3, 200, 300, 830, 17_000, 200, 3} {
 		var intervals []time.Duration
 		for range 2000 {
-			work, now = work+2*connections*0.01/p.interval().Seconds(), now+1e7
-			p.observe(uint64(work), int64(now))
+			work, now = work+connections*0.01/p.interval().Seconds(), now+1e7
+			p.observe(totals{uint64(work), uint64(work), uint64(work)}, int64(now))
 			intervals = append(intervals, p.interval())
 		}
 		load := func(step int) float64 { return 2 * connections / flushSteps[step].Seconds() / p.budget }
 		if load(p.step) > 1 || p.step > 0 && load(p.step-1) < 0.9 || len(slices.Compact(intervals[1500:])) > 1 || p.eager != (connections == 3) {
 			t.Errorf("%v connections ended at %v, eager %v", connections, p.interval(), p.eager)
+		}
+	}
+}
+
+func TestPacerAsksForLargerFramesWhileTheSinkIsBehind(t *testing.T) {
+	p := newPacer(2, 0)
+	var sum totals
+	var now int64
+	for _, want := range []time.Duration{catchUpFlush, flushSteps[0]} {
+		for range 500 {
+			if sum.frames, now = sum.frames+10, now+1e7; want != catchUpFlush {
+				sum.settled = sum.frames
+			}
+			p.observe(sum, now)
+		}
+		if p.interval() != want || p.behind != (want == catchUpFlush) {
+			t.Errorf("the interval is %v, want %v; behind is %v", p.interval(), want, p.behind)
 		}
 	}
 }

@@ -6,7 +6,11 @@ const (
 	// workPerCore is the batches plus frames a second that a core takes in while
 	// it still has most of its time left for the log and the detector.
 	workPerCore = 24_000
-	paceWindow  = int64(200 * time.Millisecond)
+	paceWindow  = int64(100 * time.Millisecond)
+	// A sink that takes longer than behindAfter to settle a frame is behind. It
+	// gets larger frames to catch up on, at intervals of up to catchUpFlush.
+	behindAfter  = 200 * time.Millisecond
+	catchUpFlush = 40 * time.Millisecond
 )
 
 // flushSteps are the intervals that clients are asked to keep. They are few, so
@@ -17,15 +21,19 @@ var flushSteps = [...]time.Duration{
 	200 * time.Millisecond, 500 * time.Millisecond, time.Second,
 }
 
+// totals count from the server's start.
+type totals struct{ batches, frames, settled uint64 }
+
 // pacer chooses the shortest flush interval that the node can afford.
 // A frame costs about the same whether it holds one event or a hundred.
 type pacer struct {
 	budget float64
 	step   int
-	eager  bool
-	// work is the total at the instant since.
-	work  uint64
-	since int64
+	// eager says that the node is nearly idle.
+	eager, behind bool
+	// before holds the totals at the instant since.
+	before totals
+	since  int64
 	// settling skips the window after a change, which mixes two intervals.
 	settling bool
 }
@@ -36,14 +44,18 @@ func newPacer(cores int, now int64) *pacer {
 
 func (p *pacer) interval() time.Duration { return flushSteps[p.step] }
 
-// observe takes the total work done by the instant now.
-func (p *pacer) observe(work uint64, now int64) {
+// observe takes the totals at the instant now.
+func (p *pacer) observe(t totals, now int64) {
 	elapsed := now - p.since
-	if elapsed < max(paceWindow, 2*int64(p.interval())) {
+	if elapsed < max(paceWindow, 4*int64(p.interval())) {
 		return
 	}
-	load := float64(work-p.work) / time.Duration(elapsed).Seconds() / p.budget
-	p.work, p.since = work, now
+	seconds := time.Duration(elapsed).Seconds()
+	load := float64(t.batches+t.frames-p.before.batches-p.before.frames) / seconds / p.budget
+	// Frames that were already waiting a window ago, and still are, show a backlog;
+	// its length in time is its size over the rate at which frames are settled.
+	p.behind = t.settled < p.before.frames && float64(t.frames-t.settled)*seconds > float64(t.settled-p.before.settled)*behindAfter.Seconds()
+	p.before, p.since = t, now
 	if p.settling {
 		p.settling = false
 		return
@@ -54,7 +66,10 @@ func (p *pacer) observe(work uint64, now int64) {
 	for p.step < min(was+2, len(flushSteps)-1) && loadAt(p.step) > 1 {
 		p.step++
 	}
-	for p.step > 0 && loadAt(p.step-1) < 0.9 {
+	if p.behind && p.step == was && p.interval() < catchUpFlush {
+		p.step++
+	}
+	for !p.behind && p.step > 0 && loadAt(p.step-1) < 0.9 {
 		p.step--
 	}
 	p.settling, p.eager = p.step != was, p.step == 0 && loadAt(0) < 0.25

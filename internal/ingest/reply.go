@@ -15,10 +15,13 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 	defer c.mu.Unlock()
 	l.unsettled--
 	c.settled++
+	c.server.settled.Add(1)
 	if o.Code == wire.Saved {
 		l.saved = max(l.saved, lastSeq)
 	} else {
-		c.server.refusals.Add(1)
+		if c.server.refusals.Add(1); o.Code.Passing() {
+			c.server.strainedAt.Store(arrival.Now())
+		}
 		if l.refusal == nil || lastSeq < l.refusedSeq {
 			l.refusal, l.refusedSeq = new(o), lastSeq
 		}
@@ -43,16 +46,17 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 func (l *lane) ended() bool { return l.refusal != nil && l.unsettled == 0 }
 
 // schedule notes that a batch was read, and reports whether to reply at once.
-func (c *conn) schedule(prompt bool, now int64) bool {
+func (c *conn) schedule(prompt bool, batch trip) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.newest = batch
 	if prompt && c.settled < c.submitted {
 		if c.promptNext = c.submitted; c.promptAt == 0 {
 			c.promptAt = c.submitted
 			return false
 		}
 	}
-	return prompt && c.settled == c.submitted || c.overdue(now)
+	return prompt && c.settled == c.submitted || c.overdue(batch.arrived)
 }
 
 // overdue reports whether a second flush has come due since the last reply.
@@ -64,7 +68,10 @@ func (c *conn) overdue(now int64) bool {
 // Linux answers the read of every second small segment with a bare ACK, unless
 // something has been sent since, and that packet costs almost as much as a reply.
 func (c *conn) beforeRead() {
-	if c.paced && c.schedule(false, arrival.Now()) {
+	c.mu.Lock()
+	due := c.paced && c.overdue(arrival.Now())
+	c.mu.Unlock()
+	if due {
 		c.replyNow()
 	}
 }
@@ -91,7 +98,7 @@ func (c *conn) write() {
 	for c.gather() {
 		m := &c.reply
 		m.Settings = c.server.settings.Load().Settings
-		m.Readings = c.server.cfg.Clock.View().AppendReadings(m.Readings[:0], arrival.Now())
+		m.Readings = c.server.cfg.Clock.View().AppendReadings(m.Readings[:0], c.echoArrived, arrival.Now())
 		c.out = m.Append(c.out[:0])
 		c.server.replies.Add(1)
 		if _, err := c.net.Write(c.out); err != nil {
@@ -108,6 +115,7 @@ func (c *conn) gather() bool {
 		return false
 	}
 	m, rest := &c.reply, max(len(c.news)-maxAcks, 0)
+	m.Echo, c.echoArrived = c.newest.sent, c.newest.arrived
 	m.Acks, m.Waiting = m.Acks[:0], c.settled < c.submitted
 	for _, l := range c.news[rest:] {
 		ack := wire.Ack{Lane: l.id, Saved: l.saved}

@@ -20,6 +20,8 @@ const (
 	pollEvery    = 10 * time.Millisecond
 	// maxConnections bounds the clients of one node. More processes than that share connections.
 	maxConnections = 30_000
+	// maxEager is the most connections that get a reply to every batch.
+	maxEager = 32
 )
 
 // Config describes a Server.
@@ -58,7 +60,9 @@ type Server struct {
 	connections                      atomic.Int64
 	batches, frames, events, replies atomic.Uint64
 	refusals, rejections             atomic.Uint64
-	unmeasured, coarse               atomic.Uint64
+	unmeasured, coarse, settled      atomic.Uint64
+	// strainedAt is the instant of the last passing refusal.
+	strainedAt atomic.Int64
 }
 
 // settings is what holds for all connections until changed is closed.
@@ -87,7 +91,8 @@ func (s *Server) Run(ctx context.Context) {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for {
-		pace.observe(s.batches.Load()+s.frames.Load(), arrival.Now())
+		// Reading settled first keeps it from passing frames.
+		pace.observe(totals{settled: s.settled.Load(), frames: s.frames.Load(), batches: s.batches.Load()}, arrival.Now())
 		s.publish(s.cfg.Sink.Status(), pace)
 		select {
 		case <-ctx.Done():
@@ -100,11 +105,14 @@ func (s *Server) Run(ctx context.Context) {
 func (s *Server) publish(status Status, pace *pacer) {
 	old := s.settings.Load()
 	next := wire.Settings{Ready: status.Ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
-	if next == old.Settings && pace.eager == old.eager {
+	strainedAt := s.strainedAt.Load()
+	next.Behind = pace.behind || strainedAt != 0 && arrival.Now()-strainedAt < int64(time.Second)
+	eager := pace.eager && s.connections.Load() <= maxEager
+	if next == old.Settings && eager == old.eager {
 		return
 	}
 	s.cfg.Clock.SetMaxDrift(status.MaxDrift)
-	s.settings.Store(&settings{next, pace.eager, make(chan struct{})})
+	s.settings.Store(&settings{next, eager, make(chan struct{})})
 	close(old.changed)
 }
 

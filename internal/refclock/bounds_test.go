@@ -66,6 +66,7 @@ func TestBoundsHoldTheTrueOffset(t *testing.T) {
 		"frozen process": func(w *world) { w.processes[0].stopAt, w.processes[0].stopOf = 100*ms, w.Int64N(500*ms) },
 		"slow way up":    func(w *world) { w.up = func() int64 { return 50*ms + w.loopback() } },
 		"slow way down":  func(w *world) { w.down = func() int64 { return 5*ms + w.loopback() } },
+		"resent late":    func(w *world) { w.resendAfter = 500 * ms },
 		"dead node": func(w *world) {
 			w.at(200*ms, func() { w.nodes[0].dead = true })
 			w.at(220*ms+w.Int64N(400*ms), func() { w.failOver(w.processes[0], w.nodes[1]) })
@@ -96,6 +97,15 @@ func TestBoundsAreTightAndCentred(t *testing.T) {
 				t.Fatalf("seed %d: the middle of %+v is off by %v", seed, s.Measurement, time.Duration(miss))
 			}
 		}
+	}
+}
+
+func TestLateFramesStayTight(t *testing.T) {
+	w := newWorld(1)
+	w.resendAfter = 2000 * ms
+	w.run(3000 * ms)
+	if width := medianWidth(w.seen); width > 120*us {
+		t.Errorf("the median width is %v", time.Duration(width))
 	}
 }
 
@@ -153,7 +163,7 @@ func TestOneWrongWallClockDoesNotMatter(t *testing.T) {
 
 func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 	c := New(Config{})
-	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1), 1, c.View().Drift())
+	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1, 1), 0, 1, c.View().Drift())
 	e := floors.Begin(2, 0)
 	e.Add(math.MaxInt64, 5)
 	if m := new(Gauge).Measure(c.View(), &e, 0, 1000); m != (event.Measurement{}) {

@@ -10,10 +10,13 @@ import (
 // too fast makes old readings look better than they are, and they must age out.
 const floorLife = int64(250 * time.Millisecond)
 
-// Reading says that a reference clock has reached At.
+// Reading is what a reply says of one reference clock.
 type Reading struct {
 	Ref uint64
-	At  int64
+	// At is the least that it read when the reply left.
+	At int64
+	// Ceiling is the most that it read when the client's newest batch arrived.
+	Ceiling int64
 }
 
 // Floors is what a client knows the reference clocks to have reached.
@@ -22,20 +25,23 @@ type Floors struct {
 	n     int
 	refs  [event.MaxBounds]heard
 	drift Drift
+	// echo is when the batch left that the ceilings are for.
+	echo int64
 }
 
 type heard struct {
 	ref uint64
 	// best is the reading that came with the least delay, at the instant bestAt.
-	best, bestAt int64
-	newest       int64
+	best, bestAt    int64
+	newest, ceiling int64
 }
 
 // Heard returns the floors after a reply that arrived no later than at.
-func (f *Floors) Heard(readings []Reading, at int64, drift Drift) Floors {
-	next := Floors{n: min(len(readings), event.MaxBounds), drift: drift}
+// Its ceilings are for the batch that left at the instant echo, or 0 if for none.
+func (f *Floors) Heard(readings []Reading, echo, at int64, drift Drift) Floors {
+	next := Floors{n: min(len(readings), event.MaxBounds), drift: drift, echo: echo}
 	for i, r := range readings[:next.n] {
-		h := heard{ref: r.Ref, best: r.At, bestAt: at, newest: r.At}
+		h := heard{ref: r.Ref, best: r.At, bestAt: at, newest: r.At, ceiling: r.Ceiling}
 		for _, old := range f.refs[:f.n] {
 			if age := at - old.bestAt; old.ref == r.Ref && age < floorLife && old.best+drift.atLeast(age) > r.At {
 				h.best, h.bestAt = old.best, old.bestAt
@@ -51,6 +57,9 @@ type Floor struct {
 	Ref uint64
 	// Tight rests on the drift limit, and Loose does not.
 	Tight, Loose int64
+	// Ceiling, unless it is 0, is the most that the reference read when the first
+	// event was Evidence.CappedAge old.
+	Ceiling int64
 }
 
 // Evidence is a process's half of one frame's clock bounds.
@@ -63,8 +72,10 @@ type Evidence struct {
 	// Epoch covers wall minus monotonic time at every event.
 	Epoch event.Range
 	// Acked becomes event.Measurement.Acked.
-	Acked   uint64
-	started bool
+	Acked uint64
+	// CappedAge is 0 until Cap has succeeded.
+	CappedAge int64
+	started   bool
 }
 
 // Begin starts the evidence for a frame. The instant now must be read before
@@ -72,9 +83,28 @@ type Evidence struct {
 func (f *Floors) Begin(now int64, acked uint64) Evidence {
 	e := Evidence{N: f.n, Acked: acked}
 	for i, h := range f.refs[:f.n] {
-		e.Floors[i] = Floor{h.ref, max(h.best+f.drift.atLeast(now-h.bestAt), h.newest) - tick, h.newest - tick}
+		e.Floors[i] = Floor{Ref: h.ref, Tight: max(h.best+f.drift.atLeast(now-h.bestAt), h.newest) - tick, Loose: h.newest - tick}
 	}
 	return e
+}
+
+// Cap gives a finished frame the ceilings of a batch that left after it was
+// cut. They keep its bounds tight however long it then waits to be sent or
+// resent. Its last event was no later than the instant cut. Cap reports false if
+// no such batch has been answered yet.
+func (f *Floors) Cap(e *Evidence, cut int64) bool {
+	if f.echo <= cut {
+		return false
+	}
+	e.CappedAge = max(e.Span+f.echo-cut-tick, 1)
+	for i := range e.Floors[:e.N] {
+		for _, h := range f.refs[:f.n] {
+			if h.ref == e.Floors[i].Ref {
+				e.Floors[i].Ceiling = h.ceiling
+			}
+		}
+	}
+	return true
 }
 
 // Add covers one more event. Monotonic readings must not decrease.

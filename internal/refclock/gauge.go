@@ -33,8 +33,9 @@ type Gauge struct {
 // bracket holds a frame between a floor and a ceiling of one reference.
 type bracket struct {
 	Floor
-	ceiling int64
-	wall    int64
+	// The reference read at most ceiling when it had advanced by age since the first event.
+	ceiling, age int64
+	wall         int64
 }
 
 // Measure bounds the clock of a frame that arrived no later than the instant
@@ -42,18 +43,18 @@ type bracket struct {
 func (g *Gauge) Measure(v *View, e *Evidence, age, arrived int64) event.Measurement {
 	now := v.source.monotonic(arrived)
 	var store [event.MaxBounds]bracket
-	brackets := v.brackets(store[:0], e, now)
+	brackets := v.brackets(store[:0], e, age, now)
 	if len(brackets) == 0 {
 		return event.Measurement{Acked: e.Acked}
 	}
-	age, span := v.drift.atLeast(age), v.drift.atLeast(e.Span)
+	span := v.drift.atLeast(e.Span)
 	tight := func(b bracket) event.Range {
-		return event.Range{Lo: e.Mono + age - b.ceiling, Hi: e.Mono + e.Span - span - b.Tight}
+		return event.Range{Lo: e.Mono + b.age - b.ceiling, Hi: e.Mono + e.Span - span - b.Tight}
 	}
 	// excess is the time that the process counted and no reference can have.
 	var excess int64
 	for _, b := range brackets {
-		excess = max(excess, b.Tight+age-b.ceiling)
+		excess = max(excess, b.Tight+b.age-b.ceiling)
 	}
 	late, tooFast := g.track(brackets[0].Ref, tight(brackets[0]), e, now, v.drift)
 	if tooFast || excess > 0 {

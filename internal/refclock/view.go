@@ -36,27 +36,36 @@ func (r *reference) at(now int64, drift Drift) (floor, ceiling int64, ok bool) {
 // Drift returns the limit that the view's bounds rest on.
 func (v *View) Drift() Drift { return v.drift }
 
-// AppendReadings appends what the reference clocks have reached at the instant now.
-func (v *View) AppendReadings(readings []Reading, now int64) []Reading {
-	now = v.source.monotonic(now)
+// AppendReadings appends what the reference clocks have reached at the instant
+// now, and the most that they read at the earlier instant arrived.
+func (v *View) AppendReadings(readings []Reading, arrived, now int64) []Reading {
+	arrived, now = v.source.monotonic(arrived), v.source.monotonic(now)
 	for i := range v.refs {
-		if floor, _, ok := v.refs[i].at(now, v.drift); ok {
-			readings = append(readings, Reading{v.refs[i].ref, floor})
+		r := &v.refs[i]
+		if floor, _, ok := r.at(now, v.drift); ok {
+			_, ceiling, _ := r.at(arrived, v.drift)
+			readings = append(readings, Reading{r.ref, floor, ceiling + tick})
 		}
 	}
 	return readings
 }
 
 // brackets appends the references that both the node and the evidence know.
-func (v *View) brackets(brackets []bracket, e *Evidence, now int64) []bracket {
+// The frame's first event was at least age old when it left, and it arrived at now.
+func (v *View) brackets(brackets []bracket, e *Evidence, age, now int64) []bracket {
 	for i := range v.refs {
 		r := &v.refs[i]
 		_, ceiling, ok := r.at(now, v.drift)
 		for _, floor := range e.Floors[:e.N] {
-			if ok && floor.Ref == r.ref {
-				brackets = append(brackets, bracket{floor, ceiling + tick, v.wall - r.estimate})
-				break
+			if !ok || floor.Ref != r.ref {
+				continue
 			}
+			b := bracket{floor, ceiling + tick, v.drift.atLeast(age), v.wall - r.estimate}
+			if capped := v.drift.atLeast(e.CappedAge); floor.Ceiling != 0 && floor.Ceiling-capped < b.ceiling-b.age {
+				b.ceiling, b.age = floor.Ceiling, capped
+			}
+			brackets = append(brackets, b)
+			break
 		}
 	}
 	return brackets

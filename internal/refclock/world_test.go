@@ -51,9 +51,10 @@ type simProcess struct {
 }
 
 type simFrame struct {
-	evidence Evidence
-	events   []sighting
-	saved    bool
+	evidence      Evidence
+	events        []sighting
+	cut           int64
+	saved, capped bool
 }
 
 // sighting is one event: when it truly happened, and what was said of it.
@@ -72,7 +73,9 @@ type world struct {
 	processes []*simProcess
 	// up and down give the delays to and from a node.
 	up, down func() int64
-	seen     []sighting
+	// resendAfter, if set, has each frame refused and sent again this much later.
+	resendAfter int64
+	seen        []sighting
 }
 
 type task struct {
@@ -98,7 +101,7 @@ func newWorld(seed uint64) *world {
 		}
 		p := &simProcess{machine: machine{rate: 1 + (w.Float64()*2-1)*defaultDrift}, epoch: n.source.base + w.Int64N(4*ms), node: n, gauge: &Gauge{}}
 		w.processes = append(w.processes, p)
-		w.at(10*ms, func() { w.reply(p, n) })
+		w.at(10*ms, func() { w.reply(p, n, 0) })
 		w.at(20*ms+w.Int64N(ms), func() { w.record(p, nil) })
 	}
 	return w
@@ -147,9 +150,14 @@ func (w *world) probe(n, other *simNode, p *peer) {
 	})
 }
 
-func (w *world) reply(p *simProcess, n *simNode) {
-	readings := n.View().AppendReadings(nil, n.read(w.now))
-	w.on(&p.machine, w.down(), func() { p.floors = p.floors.Heard(readings, p.read(w.now), n.View().Drift()) })
+func (w *world) reply(p *simProcess, n *simNode, echo int64) {
+	readings := n.View().AppendReadings(nil, n.read(w.now), n.read(w.now))
+	w.on(&p.machine, w.down(), func() {
+		p.floors = p.floors.Heard(readings, echo, p.read(w.now), n.View().Drift())
+		for _, f := range p.unsaved {
+			f.capped = f.capped || p.floors.Cap(&f.evidence, f.cut)
+		}
+	})
 }
 
 // record makes an event, and sends the frame after every twenty.
@@ -161,34 +169,38 @@ func (w *world) record(p *simProcess, f *simFrame) {
 	f.evidence.Add(p.epoch+mono, mono)
 	if f.events = append(f.events, sighting{process: p, at: w.now, wall: p.epoch + mono}); len(f.events) == 20 {
 		p.unsaved = append(slices.DeleteFunc(p.unsaved, func(f *simFrame) bool { return f.saved }), f)
-		w.send(p, f)
+		f.cut = mono
+		w.send(p, f, w.resendAfter == 0)
 		f = nil
 	}
 	w.on(&p.machine, 1+w.Int64N(ms), func() { w.record(p, f) })
 }
 
-func (w *world) send(p *simProcess, f *simFrame) {
-	n, gauge, age := p.node, p.gauge, f.evidence.Age(p.read(w.now))
+func (w *world) send(p *simProcess, f *simFrame, accept bool) {
+	n, gauge, sent, evidence := p.node, p.gauge, p.read(w.now), f.evidence
 	p.lastSent = max(p.lastSent, w.now+w.up())
 	w.on(&n.machine, p.lastSent-w.now, func() {
 		if n.dead {
 			return
 		}
-		m := gauge.Measure(n.View(), &f.evidence, age, n.read(w.now))
+		if w.reply(p, n, sent); !accept {
+			w.on(&p.machine, w.resendAfter, func() { w.send(p, f, true) })
+			return
+		}
+		m := gauge.Measure(n.View(), &evidence, evidence.Age(sent), n.read(w.now))
 		for _, s := range f.events {
 			s.Measurement = m
 			w.seen = append(w.seen, s)
 		}
 		f.saved = true
-		w.reply(p, n)
 	})
 }
 
 // failOver moves p to another node, and resends what is unsaved.
 func (w *world) failOver(p *simProcess, n *simNode) {
 	p.node, p.gauge = n, &Gauge{}
-	w.reply(p, n)
+	w.reply(p, n, 0)
 	for _, f := range p.unsaved {
-		w.send(p, f)
+		w.send(p, f, true)
 	}
 }

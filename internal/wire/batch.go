@@ -66,9 +66,12 @@ func (w *BatchWriter) Add(it *Item) {
 		b = pack.AppendUints(pack.AppendBytes(b, f.Process), f.Incarnation)
 	}
 	b = pack.AppendBytes(pack.AppendUints(b, f.Seq, uint64(f.Count), f.Seq-e.Acked), f.Body)
-	b = append(pack.AppendInts(b, it.Origin, e.Mono, e.Span, e.Epoch.Lo, e.Epoch.Width()), byte(e.N))
+	b = append(pack.AppendInts(b, it.Origin, e.Mono, e.Span, e.Epoch.Lo, e.Epoch.Width(), e.CappedAge), byte(e.N))
 	for _, floor := range e.Floors[:e.N] {
 		b = pack.AppendInts(binary.LittleEndian.AppendUint64(b, floor.Ref), floor.Tight-e.Mono-e.Epoch.Lo, floor.Tight-floor.Loose)
+		if e.CappedAge != 0 {
+			b = pack.AppendInts(b, floor.Ceiling-floor.Tight)
+		}
 	}
 	w.b = b
 }
@@ -124,7 +127,7 @@ func (b *Batch) Next(it *Item) error {
 	seq, count, unacked := r.Uint(), r.Uint(), r.Uint()
 	f.Seq, f.Count, f.Key, f.Body, e.Acked = seq, int(count), flags&itemKey != 0, r.Bytes(), seq-unacked
 	it.Origin, e.Mono, e.Span, e.Epoch.Lo = r.Int(), r.Int(), r.Int(), r.Int()
-	e.Epoch.Hi, e.N = e.Epoch.Lo+r.Int(), int(r.Byte())
+	e.Epoch.Hi, e.CappedAge, e.N = e.Epoch.Lo+r.Int(), r.Int(), int(r.Byte())
 	if seq > event.MaxTime || unacked-1 >= seq || count-1 >= event.MaxFrameEvents || len(f.Body) > event.MaxFrameBytes || e.N > event.MaxBounds {
 		return pack.ErrMalformed
 	}
@@ -132,6 +135,9 @@ func (b *Batch) Next(it *Item) error {
 		floor := &e.Floors[i]
 		floor.Ref, floor.Tight = fixed(r), r.Int()+e.Mono+e.Epoch.Lo
 		floor.Loose = floor.Tight - r.Int()
+		if e.CappedAge != 0 {
+			floor.Ceiling = floor.Tight + r.Int()
+		}
 	}
 	return r.Err()
 }

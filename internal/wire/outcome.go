@@ -34,6 +34,9 @@ func (c Code) String() string {
 	return fmt.Sprintf("code %d", uint8(c))
 }
 
+// Passing reports whether the code is a refusal that is the cluster's fault, and should pass.
+func (c Code) Passing() bool { return c == Overloaded || c == Unavailable }
+
 // Outcome is a node's answer to one frame.
 type Outcome struct {
 	Code Code

@@ -22,6 +22,8 @@ type Ack struct {
 type Settings struct {
 	// Ready says that the node can save frames.
 	Ready bool
+	// Behind says that it is lately refusing them, or slow to save them.
+	Behind bool
 	// Epsilon is 0 while it is unknown.
 	Epsilon time.Duration
 	Drift   refclock.Drift
@@ -37,24 +39,28 @@ type Reply struct {
 	Waiting  bool
 	Acks     []Ack
 	Readings []refclock.Reading
+	// Echo is Batch.Sent of the batch that the readings' ceilings are for, or 0.
+	Echo int64
 }
 
 const (
 	replyReady = 1 << iota
 	replyWaiting
+	replyBehind
 )
 
 // Append appends the message.
 func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
-	b = append(begin(b, kindReply), pack.Bit(m.Ready, replyReady)|pack.Bit(m.Waiting, replyWaiting))
+	b = append(begin(b, kindReply), pack.Bit(m.Ready, replyReady)|pack.Bit(m.Waiting, replyWaiting)|pack.Bit(m.Behind, replyBehind))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
-	b = pack.AppendUints(pack.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery)), uint64(len(m.Acks)))
+	b = pack.AppendUints(pack.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo), uint64(len(m.Acks)))
 	for i := range m.Acks {
 		b = m.Acks[i].append(b)
 	}
 	for _, r := range m.Readings {
 		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, r.Ref), uint64(r.At))
+		b = pack.AppendInts(b, r.Ceiling-r.At)
 	}
 	return finish(b, start)
 }
@@ -94,10 +100,10 @@ func (r *Reader) Reply(m *Reply) error {
 	flags := body.Byte()
 	*m = Reply{Waiting: flags&replyWaiting != 0, Acks: m.Acks[:0], Readings: m.Readings[:0]}
 	m.Settings = Settings{
-		Ready: flags&replyReady != 0, Drift: refclock.Drift(math.Float64frombits(fixed(&body))),
+		Ready: flags&replyReady != 0, Behind: flags&replyBehind != 0, Drift: refclock.Drift(math.Float64frombits(fixed(&body))),
 		Epsilon: time.Duration(body.Int()), FlushEvery: time.Duration(body.Int()),
 	}
-	if m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
+	if m.Echo = body.Int(); m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
 		body.Fail()
 	}
 	for n := body.Count(); n > 0 && body.Err() == nil; n-- {
@@ -105,7 +111,8 @@ func (r *Reader) Reply(m *Reply) error {
 		m.Acks[len(m.Acks)-1].read(&body)
 	}
 	for body.Len() > 0 {
-		m.Readings = append(m.Readings, refclock.Reading{Ref: fixed(&body), At: int64(fixed(&body))})
+		ref, at := fixed(&body), int64(fixed(&body))
+		m.Readings = append(m.Readings, refclock.Reading{Ref: ref, At: at, Ceiling: at + body.Int()})
 	}
 	return body.Err()
 }

@@ -18,8 +18,8 @@ var sampleItems = []Item{
 		Lane: 1, Opens: true, Origin: 9,
 		Frame: event.Frame{Stream: event.Stream{Process: "p", Incarnation: 2}, Seq: 3, Count: 4, Key: true, Body: []byte("body")},
 		Evidence: refclock.Evidence{
-			N: 1, Floors: [event.MaxBounds]refclock.Floor{{Ref: 7, Tight: 110, Loose: 100}},
-			Mono: 20, Span: 5, Epoch: event.Range{Lo: 80, Hi: 81}, Acked: 2,
+			N: 1, Floors: [event.MaxBounds]refclock.Floor{{Ref: 7, Tight: 110, Loose: 100, Ceiling: 120}},
+			Mono: 20, Span: 5, Epoch: event.Range{Lo: 80, Hi: 81}, Acked: 2, CappedAge: 6,
 		},
 	},
 	{Lane: 1, Closes: true},
@@ -28,7 +28,7 @@ var sampleItems = []Item{
 var sampleReply = Reply{
 	Settings: Settings{Ready: true, Epsilon: 5, Drift: 0.5, FlushEvery: time.Nanosecond}, Waiting: true,
 	Acks:     []Ack{{Lane: 1, Saved: 6}, {Lane: 2, Outcome: Outcome{Code: Moved, Incarnation: 3, NextSeq: 4, Nodes: []string{"n:1"}, Message: "m"}}},
-	Readings: []refclock.Reading{{Ref: 7, At: 8}},
+	Readings: []refclock.Reading{{Ref: 7, At: 8, Ceiling: 5}}, Echo: 9,
 }
 
 func writeBatch(items []Item) []byte {
@@ -58,8 +58,8 @@ func readReply(b []byte) (m Reply, err error) {
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
 		"f753444b0400000001010174": AppendHello(nil, "t"),
-		"2a00000002010b00000000000000010301700203040104626f647912280aa0010201070000000000000014140104":     writeBatch(sampleItems),
-		"2c0000000303000000000000e03f0a0202010600020007016d030401036e3a3107000000000000000800000000000000": sampleReply.Append(nil),
+		"2c00000002010b00000000000000010301700203040104626f647912280aa001020c0107000000000000001414140104":     writeBatch(sampleItems),
+		"2e0000000303000000000000e03f0a021202010600020007016d030401036e3a310700000000000000080000000000000005": sampleReply.Append(nil),
 	} {
 		if got := hex.EncodeToString(b); got != want {
 			t.Errorf("got %s, want %s", got, want)
