@@ -30,7 +30,8 @@ type Backend interface {
 	// everything that any node acknowledged before the call.
 	Sync(ctx context.Context) error
 	// Events passes the process's saved events to yield, oldest first, with
-	// their stamps filled in. An event is valid only during the call, and yield
+	// their stamps filled in. It needs no Sync, and waits only for the shards
+	// that it reads. An event is valid only during the call, and yield
 	// may block. An unknown process has no events. Expired events fail with
 	// CodeExpired, before any is yielded, unless the query skips them.
 	Events(ctx context.Context, q EventQuery, yield func(*event.Event) error) error

@@ -183,7 +183,7 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 		return q.err
 	}
 	return s.stream(w, func(out *lineStream) error {
-		if err := s.sync(r.Context()); err != nil {
+		if err := s.awaitReadable(r.Context()); err != nil {
 			return err
 		}
 		return s.backend.Events(r.Context(), query, func(ev *event.Event) error {

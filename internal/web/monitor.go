@@ -20,8 +20,12 @@ const (
 	readFor   = 30 * time.Millisecond
 	// idleAfter is how long verdicts are followed after the last request.
 	idleAfter = 30 * time.Second
-	// viewLife is how long one view serves every open page.
-	viewLife = 400 * time.Millisecond
+	// One view serves every open page for viewShare times as long as it took to
+	// make, within these limits. A status holds up the detector, and a large
+	// network's takes tens of milliseconds.
+	viewShare       = 25
+	shortestViewUse = 400 * time.Millisecond
+	longestViewUse  = 3 * time.Second
 
 	// statusLimit bounds the predicates that are painted as violated or uncertain now.
 	statusLimit = 5000
@@ -37,7 +41,7 @@ type monitor struct {
 	// building lets one request at a time make a view. It is taken before mu.
 	building sync.Mutex
 	view     *view
-	built    time.Time
+	expires  time.Time
 
 	mu           sync.Mutex
 	subscription api.Subscription
@@ -52,6 +56,8 @@ type monitor struct {
 // view is all that the page shows at one moment.
 type view struct {
 	Status api.Status `json:"status"`
+	// Taken is when the status was, in Unix milliseconds.
+	Taken int64 `json:"taken_ms"`
 	// Network changes when the graph does, and Edges paints it.
 	Network string `json:"network"`
 	Edges   []byte `json:"edges"`
@@ -80,26 +86,28 @@ func (m *monitor) serveView(w http.ResponseWriter, r *http.Request) error {
 func (m *monitor) currentView(ctx context.Context) *view {
 	m.building.Lock()
 	defer m.building.Unlock()
-	if time.Since(m.built) < viewLife {
+	start := time.Now()
+	if start.Before(m.expires) {
 		return m.view
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	status := m.backend.Status(ctx, statusLimit)
+	m.expires = time.Now().Add(min(max(viewShare*time.Since(start), shortestViewUse), longestViewUse))
 	dropShortWaits(&status)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.wake()
 	v := &view{Edges: m.network.paint(&status), Chart: m.tally.chart(time.Now()), Recent: m.tally.rows(),
-		Clocks: sampleClocks(status.Skew), EpsilonNanos: int64(status.Epsilon)}
+		Clocks: sampleClocks(status.Skew), EpsilonNanos: int64(status.Epsilon), Taken: start.UnixMilli()}
 	if !m.skipped.IsZero() {
 		v.CountedSince = api.Time(m.skipped.UnixNano())
 	}
 	status.Violated, status.Uncertain, status.Skew = nil, nil, nil
 	status.Waiting = status.Waiting[:min(len(status.Waiting), listedWaits)]
 	v.Status, v.Network = status.WithEmptyLists(), m.networkVersion()
-	m.view, m.built = v, time.Now()
+	m.view = v
 	return v
 }
 

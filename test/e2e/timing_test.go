@@ -71,7 +71,7 @@ func BenchmarkEverydayUse(b *testing.B) {
 	for _, size := range []struct {
 		towers int
 		rate   float64
-	}{{10, 2000}, {600, 2000}, {20_000, 1}} {
+	}{{10, 2000}, {600, 2000}, {20_000, 0.1}} {
 		b.Run(fmt.Sprintf("%d towers at %g a second", size.towers, size.rate), func(b *testing.B) {
 			page := newTab(b)
 			page.eval("0")

@@ -14,6 +14,7 @@ import { get, reason } from "./request.js";
 /**
  * @typedef {object} View
  * @property {Status} status
+ * @property {number} taken_ms
  * @property {string} network
  * @property {string} edges
  * @property {import("./charts.js").Chart} chart
@@ -53,10 +54,13 @@ function showRows() {
   element("verdicts").replaceChildren(...(items.length > 0 ? items : [html("li", "quiet", "None yet.")]));
 }
 
-/** @param {Counts} counts */
-function showTiles(counts) {
-  samples = [...samples.slice(-rateSamples), { at: performance.now(), events: counts.events }];
-  const rate = Math.max(0, ((counts.events - samples[0].events) * 1000) / (performance.now() - samples[0].at || 1));
+/**
+ * @param {Counts} counts
+ * @param {number} at When they were taken, in milliseconds.
+ */
+function showTiles(counts, at) {
+  if (at !== samples.at(-1)?.at) samples = [...samples.slice(-rateSamples), { at, events: counts.events }];
+  const rate = Math.max(0, ((counts.events - samples[0].events) * 1000) / (at - samples[0].at || 1));
   const tiles = {
     "now-proven": counts.proven, "now-possible": counts.violated - counts.proven,
     "now-uncertain": counts.uncertain, "now-waiting": counts.waiting, "event-rate": rate,
@@ -88,7 +92,7 @@ function show(view) {
   ].join(" · ");
   element("nodes").replaceChildren(...status.nodes.map(memberItem));
   element("waiting").replaceChildren(...(status.waiting.length > 0 ? status.waiting.map(waitItem) : [html("li", "quiet", "Nobody. Every predicate is advancing.")]));
-  showTiles(status.counts);
+  showTiles(status.counts, view.taken_ms);
   if (view.network === map.network.version) map.setColours(view.edges);
   const since = view.counted_since && view.counted_since > view.chart.start ? ` · partial before ${view.counted_since.slice(11, 19)}` : "";
   element("chart-note").textContent = drawVerdicts(byId("chart", SVGSVGElement), view.chart) + since;
