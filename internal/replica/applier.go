@@ -88,11 +88,12 @@ func (c *Core) checkpointDue() bool {
 func (c *Core) openJob() *Job {
 	a, w := &c.applier, &c.writer
 	if c.now < a.openAt || a.unsaved != nil || a.mustDiscard || c.upkeep.onShelf || c.fetch.offer != nil ||
-		w.mustRepair || w.mustWipe || w.restarting() || c.lacksCheckpoint() {
+		c.repair != (repair{}) || w.restarting() || c.lacksCheckpoint() {
 		return nil
 	}
 	if term, ok := c.log.Term(a.saved.Index); !ok || term != a.saved.term {
-		if c.state.commit >= a.saved.Index && c.raft != nil {
+		committed, _ := c.log.Term(c.state.commit)
+		if (c.state.commit >= a.saved.Index || committed > a.saved.term) && c.raft != nil {
 			c.discardMachine() // it belongs to another history
 		}
 		return nil

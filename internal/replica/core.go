@@ -59,6 +59,7 @@ type Core struct {
 	target []uint64
 
 	recovery  recovery
+	repair    repair
 	election  election
 	admission admission
 	writer    writer

@@ -20,10 +20,12 @@ type recovery struct {
 	// no longer records a loss. Another member may then be wiped.
 	whole bool
 	// trust is TrustDisk, until it has been used.
-	trust   bool
-	since   ticks
-	askAt   ticks
-	waiting string
+	trust bool
+	since ticks
+	askAt ticks
+	// reread says that the log's end has been read since the last write.
+	reread          bool
+	waiting, logged string
 }
 
 const (
@@ -87,7 +89,6 @@ func (c *Core) leave() {
 	c.barriers.forget()
 	c.fetch = fetch{attempts: c.fetch.attempts}
 	c.writer.next = batch{}
-	c.writer.mustReread = true
 	if c.log.Damage() != nil {
 		c.beginRepair()
 	} else if !c.busy[LogLane] {
@@ -95,26 +96,8 @@ func (c *Core) leave() {
 	}
 }
 
-func (c *Core) beginRepair() {
-	c.cfg.Logger.Warn("the log will be refilled from a peer", "error", c.log.Damage())
-	c.counts.Repairs++
-	c.state.lost = later(c.state.lost, c.end)
-	c.writer.mustRepair, c.applier.mustClose = true, true
-}
-
-// abandonHistory discards everything, because the group has gone on without
-// entries that were committed here.
-func (c *Core) abandonHistory() {
-	c.cfg.Logger.Error("the group was forced to go on without entries that this member saved; discarding its copy")
-	c.leave()
-	c.counts.Repairs++
-	c.state.lost, c.state.members.index = unknownEnd, 0
-	c.writer.mustWipe = true
-	c.discardMachine()
-}
-
 func (c *Core) tickRecovery() {
-	if c.log.Damage() != nil && !c.writer.mustRepair {
+	if c.log.Damage() != nil && !c.repair.damaged {
 		c.leave()
 	}
 	behind := !c.recovery.whole
@@ -186,10 +169,10 @@ func (c *Core) mayBeSilent() int {
 // by the reports so far. If they are not enough, it also says why.
 func (c *Core) safeFloor() (floor position, why string) {
 	reports, silent := c.testimony()
+	floor = longestLog(reports)
 	var lost, blank int
 	var lostEnd position
 	for _, r := range reports {
-		floor = later(floor, r.end)
 		if r.lost == unknownEnd {
 			blank++
 		} else if r.lost != (position{}) {
@@ -219,37 +202,54 @@ func (c *Core) isNewGroup(reports []*report) bool {
 }
 
 func (c *Core) tryToJoin() {
-	if c.busy[LogLane] || c.writer.mustRepair || c.writer.mustWipe {
-		c.recovery.waiting = "repairing the log"
+	r := &c.recovery
+	if c.busy[LogLane] || c.repair.mayCut || c.repair.wipe {
+		r.waiting = "repairing the log"
 		return
 	}
-	if c.writer.mustReread {
+	if !r.reread && !c.repair.damaged {
 		c.readLogEnd()
-		c.writer.mustReread = false
+		r.reread = true
 	}
 	floor, why := c.safeFloor()
-	trusted := c.recovery.trust && c.now-c.recovery.since >= trustAfter && len(c.state.members.voters) > 0
-	if why != "" && !trusted {
-		if why != c.recovery.waiting && c.now-c.recovery.since > second || c.now-c.recovery.since == second {
-			c.cfg.Logger.Warn(why)
-		}
-		c.recovery.waiting = why
-		return
-	}
 	reports, _ := c.testimony()
-	if c.recovery.trust {
-		floor = position{}
-		for _, r := range reports {
-			floor = later(floor, r.end)
-		}
+	if why == "" && c.repair.damaged && longestLog(reports).before(floor) {
+		why = "the log is damaged, and no other member has all that it held; restore a disk, or give up the rest with --trust-disk"
 	}
-	if why != "" {
+	trusted := r.trust && c.now-r.since >= trustAfter && len(c.state.members.voters) > 0
+	switch {
+	case why != "" && !trusted:
+		c.waitBecause(why)
+		return
+	case c.repair.damaged:
+		c.repair.mayCut = true
+		return
+	case why != "":
 		c.cfg.Logger.Warn("trusting this disk, as asked; saved events are lost if it is out of date")
-	}
-	if why != "" || c.isNewGroup(reports) {
+		c.state.lost = position{}
+	case c.isNewGroup(reports):
 		c.state.lost = position{}
 	}
+	if r.trust {
+		floor = longestLog(reports)
+	}
 	c.join(floor, reports)
+}
+
+// waitBecause records the reason, and logs it unless the wait is the usual short one.
+func (c *Core) waitBecause(why string) {
+	r := &c.recovery
+	if r.waiting = why; why != r.logged && c.now-r.since >= second {
+		r.logged = why
+		c.cfg.Logger.Warn(why)
+	}
+}
+
+func longestLog(reports []*report) (end position) {
+	for _, r := range reports {
+		end = later(end, r.end)
+	}
+	return end
 }
 
 func (c *Core) join(floor position, reports []*report) {

@@ -11,7 +11,8 @@ const notAMember = "waiting to be added to the group"
 type Status struct {
 	ID, Leader, Term uint64 // Leader is 0 if none is known
 	Voters, Learners []uint64
-	// Vote is whom it backs in this term. Its own ID also stands for abstaining.
+	// Vote is whom it backs in this term, once that is saved. Its own ID also
+	// stands for abstaining.
 	Vote uint64
 	// Ready says that the member has caught up since it started, is in touch
 	// with a leader that holds a quorum, and can write.
@@ -37,11 +38,14 @@ type Counts struct {
 func (c *Core) Status() Status {
 	first, last := c.log.Bounds()
 	s := Status{
-		ID: c.cfg.ID, Leader: c.leader, Term: c.state.term, Vote: c.state.vote,
+		ID: c.cfg.ID, Leader: c.leader, Term: c.state.term,
 		Voters: c.state.members.voters, Learners: c.state.members.learners,
 		First: first, Last: last, Commit: c.commit, Applied: c.applier.applied,
 		LogBytes: c.log.BytesFrom(0), BacklogBytes: c.backlog(),
 		Ready: c.ready(), Counts: c.counts,
+	}
+	if !c.writer.savingState() {
+		s.Vote = c.state.vote
 	}
 	if !s.Ready {
 		s.Waiting = c.whyNotReady()
@@ -77,6 +81,8 @@ func (c *Core) whyNotReady() string {
 		return fmt.Sprintf("cannot apply the log: %v", a.err)
 	case c.fetch.offer != nil:
 		return fmt.Sprintf("copying a checkpoint from member %d", c.fetch.lender)
+	case !a.open && c.lacksCheckpoint() && c.logIsCurrent():
+		return "this member has no usable checkpoint, and is looking for one that has"
 	case c.now-c.barriers.answered.askedAt >= barrierFreshFor:
 		return "the leader is not answering"
 	}

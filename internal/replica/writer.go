@@ -51,9 +51,6 @@ type writer struct {
 	// err is why the last write failed. It is tried again until it works.
 	err     error
 	retryAt ticks
-	// Before the member may join again, the log must be cut at its damage, or
-	// emptied, or just looked at afresh.
-	mustRepair, mustWipe, mustReread bool
 }
 
 func (w *writer) unsavedBytes() int64 { return w.current.bytes + w.next.bytes }
@@ -103,7 +100,7 @@ func (c *Core) nextWrite() *Job {
 	switch {
 	case c.now < w.retryAt:
 		return nil
-	case w.mustRepair || w.mustWipe:
+	case c.repair.mayCut || c.repair.wipe:
 		return c.repairJob()
 	case c.raft == nil:
 		return nil
@@ -171,33 +168,6 @@ func (c *Core) noteSaved(b batch) {
 	c.checkWhole()
 	for _, m := range b.then {
 		c.route(m)
-	}
-}
-
-// repairJob records the loss before it destroys the evidence.
-func (c *Core) repairJob() *Job {
-	w := &c.writer
-	wipe := w.mustWipe
-	if c.applier.open || wipe && c.applier.mustDiscard {
-		return nil
-	}
-	state := c.state
-	return &Job{
-		run: func() error {
-			if err := c.log.SaveState(state.encode()); err != nil {
-				return err
-			}
-			if wipe {
-				return c.log.Reset(0, 0)
-			}
-			return c.log.Repair()
-		},
-		done: func(err error) {
-			if c.noteWrite(err); err == nil {
-				w.mustRepair, w.mustWipe = false, w.mustWipe && !wipe
-				c.readLogEnd()
-			}
-		},
 	}
 }
 

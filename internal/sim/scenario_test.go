@@ -176,15 +176,14 @@ func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 		p.Run(time.Second)
 		p.Cut(p.b.ID, p.c.ID, false)
 		p.Cut(p.c.ID, p.b.ID, false)
-		var voter, candidate *Node
-		p.Await("a vote", time.Second, func() bool {
-			for _, pair := range [][2]*Node{{p.b, p.c}, {p.c, p.b}} {
-				if s := pair[0].Status(); s.Term > term && s.Vote == pair[1].ID {
-					voter, candidate = pair[0], pair[1]
-				}
-			}
-			return voter != nil
-		})
+		p.Await("a candidate", time.Second, func() bool { return max(p.b.Status().Term, p.c.Status().Term) > term })
+		candidate, voter := p.b, p.c
+		if p.b.Status().Term == term {
+			candidate, voter = p.c, p.b
+		}
+		p.Cut(voter.ID, candidate.ID, true)
+		p.Await("a vote", time.Second, func() bool { s := voter.Status(); return s.Term > term && s.Vote == candidate.ID })
+		p.Cut(voter.ID, candidate.ID, false)
 		p.forgetAndHear(voter, candidate)
 		p.workload.(*Ledger).rate = 0.2
 	})
@@ -266,6 +265,25 @@ func TestDamageInTheMiddleOfALogIsRepaired(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheOnlyCopyOfADamagedLogIsLeftAlone(t *testing.T) {
+	script(t, func(p play) {
+		p.SetMembers([]uint64{p.a.ID})
+		p.Await("a lone member", 3*time.Second, p.AllReady)
+		p.Run(2 * time.Second)
+		p.workload.(*Ledger).rate = 0
+		p.Run(100 * ms)
+		backup, last := p.a.Disk.Crash(), p.a.Status().Last
+		p.a.Disk.FlipBit(oldSegment(p.a), 4000)
+		p.Await("the damage to be found", 2*time.Minute, func() bool { return p.a.Status().Repairs > 0 })
+		if p.waits("the log is damaged", p.a); p.a.Status().Last != last {
+			p.Failf("the log was cut: %+v", p.a.Status())
+		}
+		p.a.Kill()
+		p.a.Disk, p.workload.(*Ledger).rate = backup, 0.2
+		p.a.Start()
+	})
 }
 
 func TestTwoFullDisksRefuseAndRecover(t *testing.T) {

@@ -72,7 +72,7 @@ func TestLedgerStorms(t *testing.T) {
 	if *seedCount > 0 {
 		return
 	}
-	wanted := []string{"copying a checkpoint", "the log will be refilled from a peer", "restored a backup", "died mid-write", "the members have changed"}
+	wanted := []string{"copying a checkpoint", "the log must be refilled from a peer", "restored a backup", "died mid-write", "the members have changed"}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)
 	}
