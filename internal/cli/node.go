@@ -78,8 +78,11 @@ func (c *nodeCommand) config() (config node.Config, err error) {
 		return config, err
 	}
 	if c.Rules != "" {
-		if config.Rules, err = rules.Load(c.Rules); err != nil {
+		// A file that has since been spoilt must not keep a member from restarting.
+		if config.Rules, err = rules.Load(c.Rules); err != nil && !node.HasJoined(c.Data) {
 			return config, err
+		} else if err != nil {
+			config.Log.Warn("the rules file cannot be read; the cluster's rules are used, as on any restart", "error", err)
 		}
 	}
 	return config, cmp.Or(secure.CheckListen(c.Listen, config.Credentials, c.Insecure), config.Check())

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"path"
 	"runtime"
@@ -68,19 +69,31 @@ func (n *Node) fetchNews(ctx context.Context, address string) (news, error) {
 	return askNews.Call(ctx, n.calls, address, versions{v.rosterVersion(), v.rules.Version})
 }
 
-// gossip finds the cluster, and then keeps up with its roster and rules.
-func (n *Node) gossip(ctx context.Context) {
+// join returns once the node has a roster, or ctx ends.
+func (n *Node) join(ctx context.Context) error {
 	for n.view.Load().roster == nil {
-		if err := n.search(ctx); err != nil && ctx.Err() == nil {
-			n.obstruct(err.Error())
+		switch problems := n.search(ctx); {
+		case n.view.Load().roster != nil:
+			continue
+		case problems != "":
+			n.obstruct(slog.LevelInfo, "waiting to find the cluster, or for all its first members: "+problems)
+		case n.cfg.Peers[0] != n.cfg.Address:
+			n.obstruct(slog.LevelInfo, "waiting for "+n.cfg.Peers[0]+" to found the cluster")
+		default:
+			return n.found()
 		}
 		if !pause(ctx, searchEvery) {
-			return
+			return nil
 		}
 	}
-	if shards := len(n.view.Load().roster.Shards); n.cfg.Shards != 0 && n.cfg.Shards != shards {
+	if shards := len(n.view.Load().held); n.cfg.Shards != 0 && n.cfg.Shards != shards {
 		n.cfg.Log.Warn("--shards applies only to a new cluster", "shards", shards)
 	}
+	return nil
+}
+
+// gossip keeps up with the cluster's roster and rules until ctx ends.
+func (n *Node) gossip(ctx context.Context) {
 	for pause(ctx, gossipEvery) {
 		var fresh news
 		if address := n.pickPeer(); address != "" {
@@ -111,9 +124,10 @@ func (n *Node) pickPeer() string {
 	return choices[rand.IntN(len(choices))]
 }
 
-// search takes the roster from any peer that has one. Only when every peer says
-// that it has none does the first of them found a cluster.
-func (n *Node) search(ctx context.Context) error {
+// search takes the roster from any peer that has one. Otherwise it lists the
+// peers that did not say that they have none: only if there are no such peers may
+// a cluster be founded.
+func (n *Node) search(ctx context.Context) string {
 	peers := n.cfg.Peers
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
@@ -131,21 +145,13 @@ func (n *Node) search(ctx context.Context) error {
 		}
 		return ""
 	})
-	problems = slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
-	switch {
-	case n.view.Load().roster != nil:
-		return nil
-	case len(problems) > 0:
-		return fmt.Errorf("waiting to find the cluster, or for all its first members: %s", strings.Join(problems, "; "))
-	case peers[0] != n.cfg.Address:
-		return fmt.Errorf("waiting for %s to found the cluster, for which it needs --rules", peers[0])
-	case n.cfg.Rules == nil:
-		return errors.New("a new cluster needs --rules")
-	}
-	return n.found()
+	return strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), "; ")
 }
 
 func (n *Node) found() error {
+	if n.cfg.Rules == nil {
+		return errors.New("this node is to found a new cluster, and for that it needs --rules")
+	}
 	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), runtime.GOMAXPROCS(0), countProcesses(n.cfg.Rules)))
 	roster := placement.Found(rand.Uint64()|1, n.cfg.Peers, shards)
 	n.arranging.Lock()
@@ -199,4 +205,10 @@ func loadRoster(cfg *Config) (roster *placement.Roster, err error) {
 		roster, err = placement.ParseRoster(stored)
 	}
 	return roster, err
+}
+
+// HasJoined reports whether a folder is that of a node that has been in a cluster.
+func HasJoined(dir string) bool {
+	_, err := vfs.ReadFile(vfs.OS{}, path.Join(dir, rosterFile))
+	return err == nil
 }

@@ -110,15 +110,20 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	n := newNode(ctx, listener, cfg)
-	if n.obstruct("the node is starting"); roster != nil {
+	if n.obstruct(slog.LevelDebug, "the node is starting"); roster != nil {
 		n.stored, n.foundOnDisk = roster.Version, roster.Version
 	}
 	if err := n.serve(); err != nil {
 		return err
 	}
 	n.learn(news{Roster: roster})
-	n.gossip(ctx)
+	if err = n.join(ctx); err == nil {
+		n.gossip(ctx)
+	}
+	stop()
 	n.arranging.Lock()
 	last := n.view.Load()
 	n.arranging.Unlock()
@@ -215,9 +220,9 @@ func (n *Node) handler(registry *prometheus.Registry) http.Handler {
 }
 
 // obstruct records what keeps the node from working, or that nothing does.
-func (n *Node) obstruct(why string) {
+func (n *Node) obstruct(level slog.Level, why string) {
 	if was := n.obstacle.Swap(&why); was != nil && *was != why && why != "" {
-		n.cfg.Log.Warn(why)
+		n.cfg.Log.Log(n.life, level, why)
 	}
 }
 

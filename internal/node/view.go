@@ -2,8 +2,10 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -89,7 +91,7 @@ func (n *Node) learn(fresh news) {
 	if err := n.arrange(&next); err != nil {
 		obstacle = err.Error()
 	}
-	n.obstruct(obstacle)
+	n.obstruct(slog.LevelError, obstacle)
 }
 
 func (n *Node) adoptRules(v *view, r shard.Rules) error {
@@ -142,7 +144,7 @@ func (n *Node) link(member placement.Member) *peer {
 
 // arrange runs exactly the replicas that the roster gives the node, and makes v
 // the node's view.
-func (n *Node) arrange(v *view) (err error) {
+func (n *Node) arrange(v *view) error {
 	was := *v
 	v.held = make([]*held, len(v.roster.Shards))
 	var wanted []int
@@ -165,12 +167,12 @@ func (n *Node) arrange(v *view) (err error) {
 	}
 	n.view.Store(new(*v))
 	v.held = slices.Clone(v.held)
-	for _, shard := range wanted {
-		h, failure := n.hold(v, shard)
-		if v.held[shard] = h; failure != nil {
-			err = fmt.Errorf("shard %d cannot start: %w", shard, failure)
+	err := cmp.Or(inParallel(len(wanted), func(i int) (err error) {
+		if v.held[wanted[i]], err = n.hold(v, wanted[i]); err != nil {
+			return fmt.Errorf("shard %d cannot start: %w", wanted[i], err)
 		}
-	}
+		return nil
+	})...)
 	for shard, h := range v.held {
 		if h != nil {
 			h.Replica.SetMembers(v.roster.Shards[shard].Holders)

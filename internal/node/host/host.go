@@ -100,6 +100,8 @@ func (m watchedMachine) Close() {
 }
 
 func (g *Group) withdraw() {
+	// Counting on both sides shows the change to whoever read either flag before it.
+	g.epoch.Add(1)
 	g.serving.Store(false)
 	g.ready.Store(false)
 	g.epoch.Add(1)

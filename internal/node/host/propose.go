@@ -56,11 +56,14 @@ func (g *Group) propose(ctx context.Context) {
 }
 
 func (g *Group) noteReadiness() {
+	epoch := g.Epoch()
 	ready := g.Replica.Status().Ready && (g.Serving() || g.Machine.Rules().Set != nil)
 	if ready {
 		g.serving.Store(true)
 	}
-	g.ready.Store(ready)
+	if g.ready.Store(ready); g.Epoch() != epoch {
+		g.withdraw()
+	}
 }
 
 // ticker is the state of a leader's ticks. Ticks are never proposed again, so
