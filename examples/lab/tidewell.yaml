@@ -18,4 +18,4 @@ faults:
   - kind: stale-read
     age: 5ms
     rate: 10                  # a second per tower: the rate that the answer is about
-    sweep: [0, 30, 100, 200]  # and others, to find the break-even point
+    sweep: [0, 1, 3, 30, 100] # and others, to find the break-even point

@@ -158,16 +158,22 @@ func TestMistakesInExamples(t *testing.T) {
 
 func BenchmarkCheck(b *testing.B) {
 	set, lines := hopping(600, 2_400_000, "")
-	for layout, lines := range map[string][]string{"time-ordered": lines, "grouped": byProcess(lines)} {
-		text := strings.Join(lines, "")
-		b.Run(layout, func(b *testing.B) {
+	ordered := strings.Join(lines, "")
+	for _, c := range []struct{ name, when, text string }{
+		{"time-ordered", set.Rules[0].When, ordered},
+		{"grouped", set.Rules[0].When, strings.Join(byProcess(lines), "")},
+		{"distance", "a.channel - b.channel < 2 && b.channel - a.channel < 2", ordered},
+		{"not-lowered", "[a.channel] == [b.channel]", ordered},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			set.Rules[0].When, lines = c.when, nil
 			var line []byte
 			for b.Loop() {
-				if _, err := Run(b.Context(), set, strings.NewReader(text), func(v *verdict.Verdict) { line = jsonl.AppendVerdict(line[:0], v, "") }); err != nil {
+				if _, err := Run(b.Context(), set, strings.NewReader(c.text), func(v *verdict.Verdict) { line = jsonl.AppendVerdict(line[:0], v, "") }); err != nil {
 					b.Fatal(err)
 				}
 			}
-			b.ReportMetric(float64(b.N*len(lines))/b.Elapsed().Seconds(), "events/s")
+			b.ReportMetric(float64(b.N*2_400_000)/b.Elapsed().Seconds(), "events/s")
 		})
 	}
 }

@@ -47,7 +47,9 @@ func (f labLiveFlags) run(ctx context.Context, e *experiment.Experiment, dir str
 		}
 	}
 	found, err := e.Run(ctx, dir)
-	if err != nil {
+	if ctx.Err() != nil {
+		return errors.New("interrupted, so there are no results")
+	} else if err != nil {
 		return err
 	}
 	for _, sentence := range found.Answer {

@@ -28,11 +28,11 @@ const (
 		`"measured":{"wall":"1744817139545250561","acked":40,"bounds":[{"ref":5,"lo":-1,"hi":2}]}}`
 )
 
-func mustState(t testing.TB, fields ...event.Field) event.State {
-	t.Helper()
+func mustState(tb testing.TB, fields ...event.Field) event.State {
+	tb.Helper()
 	s, err := event.NewState(fields...)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	return s
 }
@@ -158,8 +158,9 @@ func TestFramerCutsWhereItMust(t *testing.T) {
 	}
 }
 
-func sampleViolation(t testing.TB) *verdict.Verdict {
-	state := mustState(t, field("channel", event.Int, 11, ""))
+func sampleViolation(tb testing.TB) *verdict.Verdict {
+	tb.Helper()
+	state := mustState(tb, field("channel", event.Int, 11, ""))
 	return &verdict.Verdict{
 		Predicate: &verdict.Predicate{Rule: "clash", Processes: []string{"a", "b"}, Epsilon: 5 * time.Millisecond},
 		Status:    verdict.Violated, Proven: true, Measured: true, From: 1744817139545250561,

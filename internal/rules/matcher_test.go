@@ -11,11 +11,11 @@ import (
 	"github.com/skewmon/skewmon/internal/jsonl"
 )
 
-func state(t testing.TB, text string) event.State {
-	t.Helper()
+func state(tb testing.TB, text string) event.State {
+	tb.Helper()
 	s, err := jsonl.ParseState([]byte(text))
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	return s
 }
@@ -69,6 +69,7 @@ func (g generator) condition(depth int) string {
 }
 
 func (g generator) state(t *testing.T) event.State {
+	t.Helper()
 	var fields []event.Field
 	for _, name := range []string{"e", "f", "g", "h"} {
 		v := pick(g, integer(g.Int64N(4)-1), integer(g.Int64N(4)-1), integer(pick[int64](g, 64, -65, 8191, 8192, -8193)),
@@ -113,6 +114,7 @@ func TestPairsAgreeWithCEL(t *testing.T) {
 }
 
 func checkPair(t *testing.T, when string, m Matcher, c *condition, a, b event.State) (outcome string) {
+	t.Helper()
 	want, wantErr := c.eval(a, b)
 	if reverse, err := c.eval(b, a); reverse || want {
 		want, wantErr = true, nil

@@ -156,7 +156,7 @@ func (e *Experiment) compare(ctx context.Context, progress func(total int)) ([]m
 				r := &next[mode]
 				runs.Go(func() (err error) {
 					if running.Err() != nil {
-						return nil //nolint:nilerr // the cause is returned below
+						return nil // the cause is returned below
 					}
 					defer progress(len(results))
 					run := trial.At(rate)

@@ -51,7 +51,7 @@ func (c HostConfig) Serve(ctx context.Context, listener net.Listener) error {
 	for {
 		conn, err := listener.Accept()
 		if ctx.Err() != nil {
-			return nil //nolint:nilerr // it was asked to stop
+			return nil // it was asked to stop
 		} else if err != nil {
 			return err
 		}

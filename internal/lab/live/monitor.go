@@ -28,8 +28,7 @@ type monitor struct {
 
 	mu     sync.Mutex
 	origin int64
-	// observer is that of the current run, until its verdicts are all in. It then
-	// moves to done.
+	// observer is that of the current run. It goes to done once its verdicts are all in.
 	observer *measure.Observer
 	done     chan *measure.Observer
 }
@@ -53,12 +52,11 @@ func (m *monitor) take(line []byte) error {
 	v, _, err := jsonl.ParseVerdict(line)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err != nil || m.observer == nil || v.Status == verdict.Violated && v.Intervals[0].Incarnation < uint64(m.origin) {
+	if err != nil || m.observer == nil || m.observer.Done() || v.Status == verdict.Violated && v.Intervals[0].Incarnation < uint64(m.origin) {
 		return err // or it belongs to the end of the previous run
 	}
 	if m.observer.Take(v); m.observer.Done() {
 		m.done <- m.observer
-		m.observer = nil
 	}
 	return nil
 }
@@ -70,7 +68,9 @@ func (m *monitor) conclude(ctx context.Context, doubt time.Duration) (seen measu
 	case err := <-m.failed:
 		return seen, fmt.Errorf("following the verdicts: %w", err)
 	case <-time.After(patience):
-		return seen, fmt.Errorf("the cluster's verdicts did not reach the end of the run in %v", patience)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return seen, fmt.Errorf("%v after a run, the cluster had still not judged %s", patience, m.observer.Laggard())
 	case observer := <-m.done:
 		known := map[string]time.Duration{}
 		seen = observer.Seen(func(tower string) time.Duration {

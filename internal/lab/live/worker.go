@@ -72,7 +72,7 @@ type run struct {
 	start     time.Time
 	changes   []measure.Change
 	noted     time.Duration
-	processes []*sdk.Process
+	reporters []*reporter
 	failure   error
 }
 
@@ -96,9 +96,9 @@ func (w *worker) play(order Order) error {
 		r.turn()
 	}
 	var closing sync.WaitGroup
-	failures := make([]error, len(r.processes))
-	for i, p := range r.processes {
-		closing.Go(func() { failures[i] = p.Close() })
+	failures := make([]error, len(r.reporters))
+	for i, reporter := range r.reporters {
+		closing.Go(func() { failures[i] = reporter.close() })
 	}
 	closing.Wait()
 	if err := cmp.Or(r.failure, cmp.Or(failures...)); err != nil {
@@ -164,8 +164,8 @@ func (r *run) Attach(tower int) world.Monitor {
 	if err != nil {
 		panic(err) // the names were checked, and the client is never closed
 	}
-	r.processes = append(r.processes, p)
-	return &reporter{r, tower, p, r.scenario.Program.Fields()}
+	r.reporters = append(r.reporters, &reporter{run: r, tower: tower, process: p, names: r.scenario.Program.Fields()})
+	return r.reporters[len(r.reporters)-1]
 }
 
 // reporter implements world.Monitor on the SDK.
@@ -173,16 +173,17 @@ type reporter struct {
 	run     *run
 	tower   int
 	process *sdk.Process
-	fields  []string
+	names   []string
+	state   []sdk.Field
 }
 
 func (r *reporter) Set(s lab.State) world.Stamp {
-	var fields [len(s)]sdk.Field
-	for i, name := range r.fields {
-		fields[i] = sdk.Int(name, int64(s[i]))
+	r.state = r.state[:0]
+	for i, name := range r.names {
+		r.state = append(r.state, sdk.Int(name, int64(s[i])))
 	}
 	// A refusal becomes a gap, which the verdicts show.
-	_ = r.process.Set(fields[:len(r.fields)]...)
+	_ = r.process.Set(r.state...)
 	r.run.changes = append(r.run.changes, measure.Change{At: r.run.now(), Tower: r.tower, State: s})
 	return r.process.Stamp()
 }
@@ -191,3 +192,11 @@ func (r *reporter) Receive(s world.Stamp) { r.process.Receive(s.(sdk.Stamp)) }
 
 // Beat has nothing to do, as the SDK sends heartbeats.
 func (*reporter) Beat() {}
+
+// close first repeats the state. A violation is reported only as it begins, so
+// one that is still open would leave its predicate silent, and the engine unable
+// to tell that from verdicts yet to come.
+func (r *reporter) close() error {
+	_ = r.process.Set(r.state...)
+	return r.process.Close()
+}

@@ -12,7 +12,7 @@ import (
 )
 
 // Bins is the number of points in a timeline.
-const Bins = 600
+const Bins = 2000
 
 // Result is the outcome of one run.
 type Result struct {
@@ -69,8 +69,8 @@ func expose(spans []span, duration time.Duration) Exposure {
 		e.Total += to - from
 		e.Any += max(to-max(from, reached), 0)
 		reached = max(reached, to)
-		for bin := from / width; bin*width < to; bin++ {
-			e.Edges[bin] += float32(min(to, (bin+1)*width)-max(from, bin*width)) / float32(width)
+		for start := from.Truncate(width); start < to; start += width {
+			e.Edges[start/width] += float32(min(to, start+width)-max(from, start)) / float32(width)
 		}
 	}
 	return e

@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -47,6 +48,16 @@ func NewObserver(s *scenario.Scenario, origin int64) *Observer {
 
 // Done reports whether the verdicts have covered the whole run.
 func (o *Observer) Done() bool { return o.waiting == 0 }
+
+// Laggard describes an edge whose verdicts have not yet covered the run.
+func (o *Observer) Laggard() string {
+	for towers, e := range o.edges {
+		if e.reached < o.s.Duration {
+			return fmt.Sprintf("%d edges, among them %q, which reached %v", o.waiting, towers, max(e.reached, 0))
+		}
+	}
+	return "nothing"
+}
 
 // Take adds the next verdict, of any status.
 func (o *Observer) Take(v *verdict.Verdict) {

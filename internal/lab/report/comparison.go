@@ -89,8 +89,8 @@ func (c *comparison) distribution() Section {
 	for mode, runs := range c.own.Runs {
 		seen := chart.Series{Name: world.Modes[mode].String() + ", the monitor's range", Colour: mode, Band: true, NoLine: true}
 		truth := chart.Series{Name: world.Modes[mode].String() + ", true", Colour: mode}
-		for i := range measure.Bins + 1 {
-			x := plot.X.Max * float64(i) / measure.Bins
+		for i := range wide/2 + 1 {
+			x := plot.X.Max * float64(i) / (wide / 2)
 			by := func(done func(r *measure.Result) bool) float64 {
 				return mean(runs, func(r *measure.Result) float64 { return map[bool]float64{true: 100}[done(r)] })
 			}

@@ -68,7 +68,7 @@ func parse(source Source, dir string) (*Scenario, error) {
 	found := p.Mapping(root, "a scenario", p.keys(), "topology")
 	s.Hold = cmp.Or(s.Hold, s.Duration/3)
 	s.Locking.Retry = cmp.Or(s.Locking.Retry, max(time.Millisecond, 8*s.Network.Delay))
-	s.Locking.Lease = cmp.Or(s.Locking.Lease, max(20*time.Millisecond, 4*s.Locking.Retry))
+	s.Locking.Lease = cmp.Or(s.Locking.Lease, max(50*time.Millisecond, 8*s.Locking.Retry))
 	if found["faults"] != nil {
 		p.faults(found["faults"])
 	}

@@ -78,10 +78,14 @@ type garg struct {
 
 func (g *garg) head(process int) int32 { return g.queues[process][0].tick }
 
-func (g *garg) Len() int           { return len(g.order) }
-func (g *garg) Less(i, j int) bool { return g.head(g.order[i]) < g.head(g.order[j]) }
-func (g *garg) Push(any)           { panic("the heap keeps its size") }
-func (g *garg) Pop() any           { panic("the heap keeps its size") }
+func (g *garg) Len() int { return len(g.order) }
+func (g *garg) Push(any) { panic("the heap keeps its size") }
+func (g *garg) Pop() any { panic("the heap keeps its size") }
+
+func (g *garg) Less(i, j int) bool {
+	a, b := g.order[i], g.order[j]
+	return g.head(a) < g.head(b) || g.head(a) == g.head(b) && a < b
+}
 
 func (g *garg) Swap(i, j int) {
 	g.order[i], g.order[j] = g.order[j], g.order[i]

@@ -21,57 +21,58 @@ const trusted = 0.9
 
 // lockClient is a tower's side of the lock.
 type lockClient struct {
-	wanted bool
+	// reread says that this use has already waited for fresh values.
+	wanted, reread bool
 	// ticket names the newest use, and confirmed the newest whose release arrived.
 	ticket, confirmed int64
-	// since is the earliest request whose grant will do, and told is when it
-	// last sent the service anything.
-	since, told time.Duration
+	// round counts its fresh starts at asking, and since is when the latest was.
+	round int
+	since time.Duration
 }
 
 func (t *tower) acquire() {
-	t.lock.wanted, t.lock.ticket, t.lock.since = true, t.rise(t.lock.ticket), t.w.now
-	t.tellService()
-	t.retry(t.lock.ticket)
+	t.lock.wanted, t.lock.ticket = true, t.rise(t.lock.ticket)
+	t.askAfresh()
 }
 
-// tellService sends the request or the release, whichever is outstanding.
-func (t *tower) tellService() {
+// askAfresh sends the request or the release, whichever is outstanding, and sets
+// aside the answers to all earlier ones.
+func (t *tower) askAfresh() {
+	t.lock.round++
+	t.lock.since = t.w.now
+	t.ask(t.lock.round, t.w.Locking.Retry)
+}
+
+// ask repeats itself until it is answered or a later round begins. It backs off,
+// or a queue of waiting towers would swamp the service. It still asks twice a
+// lease, so that a grant has time left when it comes.
+func (t *tower) ask(round int, patience time.Duration) {
+	if t.lock.round != round || t.lock.confirmed >= t.lock.ticket {
+		return
+	}
 	m := Message{Kind: Release, From: t.ID, To: len(t.w.towers), Ticket: t.lock.ticket, Asked: t.w.now, News: t.news}
 	if t.lock.wanted {
 		m.Kind = Request
 	}
 	t.w.send(m, t.Rand)
-	t.lock.told = t.w.now
-}
-
-// retry repeats what the service has left unanswered, until the ticket is done with.
-func (t *tower) retry(ticket int64) {
-	t.w.agenda.add(t.lock.told+t.w.Locking.Retry, t, func() {
-		if t.lock.ticket != ticket || t.lock.confirmed >= ticket {
-			return
-		}
-		if t.w.now >= t.lock.told+t.w.Locking.Retry {
-			t.tellService()
-		}
-		t.retry(ticket)
-	})
+	t.after(patience, func() { t.ask(round, min(2*patience, t.w.Locking.Lease/2)) })
 }
 
 func (t *tower) granted(m *Message) {
 	expires := m.Asked + time.Duration(trusted*float64(t.w.Locking.Lease))
 	switch {
 	case !t.lock.wanted || m.Ticket != t.lock.ticket || m.Asked < t.lock.since || t.w.now >= expires:
-	case len(t.stale) > 0:
-		// Versions show the holder that its read was stale, so it reads again.
-		t.spendStale()
+	case len(t.stale) > 0 && !t.lock.reread:
+		// Versions show the holder that its read was stale, so it asks for the fresh
+		// values. That answer is fresh whatever else strikes while it waits.
+		t.lock.reread = true
 		t.w.count(&t.w.Tally.Rereads)
-		t.lock.since = t.w.now
-		t.tellService()
+		t.askAfresh()
 	default:
+		t.spendStale()
 		t.step(&t.Tower)
-		t.lock.wanted = false
-		t.tellService()
+		t.lock.wanted, t.lock.reread = false, false
+		t.askAfresh()
 		t.wake()
 	}
 }
