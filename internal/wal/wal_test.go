@@ -331,3 +331,24 @@ func BenchmarkReadAt(b *testing.B) {
 		must(b, l.ReadAt(p, 1, i*7919%1000000))
 	}
 }
+
+// BenchmarkOpen opens an hour of log: 900 segments of 6,000 entries, of which
+// only the newest has its real size, since no other is scanned.
+func BenchmarkOpen(b *testing.B) {
+	dir := b.TempDir()
+	l, err := Open(vfs.OS{}, dir, Options{SegmentBytes: 1})
+	must(b, err)
+	batch, index := make([]Entry, 6000), uint64(0)
+	for _, size := range append(make([]int, 899), 11<<10) {
+		data := make([]byte, size)
+		for i := range batch {
+			index++
+			batch[i] = Entry{Index: index, Term: 1, Data: data}
+		}
+		must(b, l.Append(batch))
+	}
+	for must(b, l.Close()); b.Loop(); must(b, l.Close()) {
+		l, err = Open(vfs.OS{}, dir, small)
+		must(b, err)
+	}
+}
