@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/await"
 	"github.com/skewmon/skewmon/internal/client"
 	"github.com/skewmon/skewmon/internal/jsonl"
@@ -35,6 +37,14 @@ func (m *member) change(change node.Change) {
 		return m.Call(ctx, http.MethodPost, node.ClusterPath, body, new(placement.Roster))
 	})
 	await.Until(m.t, "the shards to move", func() bool { return new(m.roster()).Moving() == 0 })
+}
+
+func holders(members []*member, shard int) (list []*member) {
+	roster := members[0].roster()
+	for _, address := range roster.Addresses(roster.Shards[shard].Holders) {
+		list = append(list, members[slices.Index(addresses(members), address)])
+	}
+	return list
 }
 
 // towers change channel through the SDK until stop is called, which returns how
@@ -142,14 +152,8 @@ func TestNothingIsLostOrRepeatedWhileEveryNodeIsExchanged(t *testing.T) {
 func TestAShardWithoutQuorumDelaysOnlyWhatNeedsIt(t *testing.T) {
 	const source = "epsilon: 5ms\ntopology: [[a, b], [c, d]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
 	members := startAll(plan(t, 6, 2, source))
-	roster, homes := members[0].roster(), placement.NewPlan(parseRules(t, source), 2)
-	holders := func(process string) (list []*member) {
-		for _, address := range roster.Addresses(roster.Shards[homes.Home(process)].Holders) {
-			list = append(list, members[slices.Index(addresses(members), address)])
-		}
-		return list
-	}
-	lost, kept := holders("a"), holders("c")
+	homes := placement.NewPlan(parseRules(t, source), 2)
+	lost, kept := holders(members, homes.Home("a")), holders(members, homes.Home("c"))
 	lost[2].send(lines("a", 1, 3))
 	lost[0].stop()
 	lost[1].stop()
@@ -209,5 +213,47 @@ func TestALoneNodeGrowsIntoAClusterThatOutlivesIt(t *testing.T) {
 	members[1].send(lines("t0", 6, 8) + lines("t2", 6, 8))
 	if saved := strings.Count(members[2].events("t0")+members[2].events("t2"), "\n"); saved != 16 {
 		t.Errorf("%d events are saved", saved)
+	}
+}
+
+func TestEventsThatExpireBeforeTheyAreCopiedAreNeverClear(t *testing.T) {
+	const source = "epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	layout := placement.NewLayout(placement.NewPlan(parseRules(t, source), 2), parseRules(t, source))
+	owner, copied, own := layout.Owner("shared", []string{"a", "b"}), "a", "b"
+	if layout.Home(copied) == owner {
+		copied, own = own, copied
+	}
+	members := plan(t, 6, 2, source)
+	seats := placement.Found(1, slices.Sorted(slices.Values(addresses(members))), 2)
+	for _, m := range members {
+		if slices.Contains(seats.Shards[1-owner].Holders, seats.ID(m.config.Address)) {
+			m.config.Retain = 200 * time.Millisecond
+		}
+	}
+	deciders, savers := holders(startAll(members), owner), holders(members, 1-owner)
+	savers[0].send(lines(copied, 1, 3) + lines(own, 1, 3))
+	deciders[0].verdicts(client.Query{})
+	for _, m := range deciders {
+		m.stop()
+	}
+	savers[0].send(lines(copied, 4, 3000))
+	await.Until(t, "events to expire", func() bool {
+		return !slices.ContainsFunc(savers, func(m *member) bool {
+			err := m.Call(t.Context(), http.MethodGet, "/v1/events?incarnation=1&seq=1500&process="+copied, nil, new(any))
+			refusal, ok := errors.AsType[*api.Error](err)
+			return !ok || refusal.Code != api.CodeExpired
+		})
+	})
+	startAll(deciders)
+	savers[0].send(lines(copied, 3001, 3005) + lines(own, 4, 3005))
+
+	verdicts, _ := deciders[0].verdicts(client.Query{Status: "all"})
+	const lost = origin + 1500e9
+	covering := slices.DeleteFunc(slices.Clone(verdicts), func(v verdict.Verdict) bool { return lost < v.From || v.To <= lost })
+	if len(covering) != 1 || covering[0].Reason != verdict.Gap {
+		t.Errorf("the lost time is covered by %+v", covering)
+	}
+	if !slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Status == verdict.Violated && v.From > origin+3001e9 }) {
+		t.Error("no violation was found after the hole")
 	}
 }
