@@ -19,7 +19,6 @@ linters:
     - nilnil
     - nolintlint
     - revive
-    - thelper
     - unconvert
     - unparam
     - usestdlibvars

@@ -41,6 +41,8 @@ func (c *sendCommand) Run(ctx context.Context) error {
 	switch {
 	case c.JSON && refused:
 		return errors.Join(printJSON(refusal), exitStatus(exitError))
+	case refused && c.Seal && refusal.Code == api.CodeConflict:
+		return fmt.Errorf("%s: %w\nIf the file was sent before without --seal, send one more event for each process, with \"last\":true", c.File, err)
 	case err != nil && saved > 0:
 		return fmt.Errorf("%s: %w\nThe first %s are saved. Sending the whole file again is safe", c.File, err, counted(saved, "event"))
 	case err != nil:

@@ -229,11 +229,26 @@ func (c *Client) Ready(ctx context.Context) error {
 	return c.call(ctx, http.MethodGet, "/readyz", nil, nil, healthTimeout)
 }
 
-// Status returns the cluster's status, with lists of at most limit entries.
+// Status returns the cluster's status, with lists of at most limit entries. It
+// prefers the word of a node that is ready, since any other's view may be old.
 func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
-	var status api.Status
-	err := c.call(ctx, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status, healthTimeout)
-	return status, err
+	ask := func(of *Client) (status api.Status, err error) {
+		err = of.call(ctx, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status, healthTimeout)
+		return status, err
+	}
+	status, err := ask(c)
+	if err != nil || status.Ready {
+		return status, err
+	}
+	answered := int(c.current.Load())
+	for index := answered + 1; index < answered+len(c.nodes); index++ {
+		one := &Client{nodes: []string{c.nodes[index%len(c.nodes)]}, token: c.token, http: c.http}
+		if other, err := ask(one); err == nil && other.Ready {
+			c.current.Store(int64(index % len(c.nodes)))
+			return other, nil
+		}
+	}
+	return status, nil
 }
 
 // Rules returns the rules in force.

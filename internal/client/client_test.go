@@ -99,6 +99,22 @@ func TestReadingWithoutFollowingGivesUp(t *testing.T) {
 	}
 }
 
+func TestStatusPrefersANodeThatIsReady(t *testing.T) {
+	node := func(name string, ready bool) http.Handler {
+		backend := new(apitest.Backend)
+		backend.Update(func(s *apitest.State) { s.Status = api.Status{Node: name, Ready: ready} })
+		return api.New(backend, api.Options{})
+	}
+	for want, c := range map[string]*client.Client{
+		"third": connect(t, node("first", false), node("second", false), node("third", true)),
+		"first": connect(t, node("first", false), node("second", false)),
+	} {
+		if status, err := c.Status(t.Context(), 0); err != nil || status.Node != want {
+			t.Errorf("got %q and %v, want %q", status.Node, err, want)
+		}
+	}
+}
+
 func line(seq int) string {
 	return fmt.Sprintf(`{"process":"a","seq":%d,"time":1790000000000000000,"state":{"pad":%q}}`+"\n", seq, strings.Repeat("x", 1000))
 }

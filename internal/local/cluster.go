@@ -90,7 +90,7 @@ func (c *Cluster) prepare() (err error) {
 	}
 	if c.config.Credentials != "" {
 		if c.credentials, err = secure.LoadClient(filepath.Join(c.config.Credentials, string(secure.Admin))); err != nil {
-			return err
+			return fmt.Errorf("%s is not a folder that `skewmon secure` wrote: %w", c.config.Credentials, cmp.Or(errors.Unwrap(err), err))
 		}
 	}
 	if err := os.MkdirAll(c.config.Dir, 0o700); err != nil {

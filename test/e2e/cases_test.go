@@ -13,7 +13,7 @@ import (
 
 func TestKnownAnswers(t *testing.T) {
 	t.Parallel()
-	cases.Each(t, func(t *testing.T, c cases.Case) { //nolint:thelper // This is the test itself.
+	cases.Each(t, func(t *testing.T, c cases.Case) {
 		t.Parallel()
 		cluster := localtest.Start(t, local.Config{Rules: c.Rules})
 		expectText(t, run(t, command(t, cluster, "send", "--seal", c.Events), 0), "Saved")
