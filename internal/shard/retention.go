@@ -23,9 +23,10 @@ const (
 	farBehind = 512
 	// minSilence spares a process that merely lags, however small the budget.
 	minSilence = 2 * time.Second
-	// These space out attempts that find undecided history in the way. The second
-	// applies from sealAt.
-	retryEvery, hurriedRetry = time.Second, 200 * time.Millisecond
+	// Expiry rests after finding undecided history in its way, and for each frame
+	// that it moved, so that it leaves most of the time to ingestion. From sealAt
+	// on, no rest is longer than hurriedRest.
+	blockedRest, movedRest, hurriedRest = time.Second, 20 * time.Microsecond, 200 * time.Millisecond
 )
 
 // mark is a point in the log. Everything before it expires together.
@@ -43,8 +44,8 @@ func (k *mark) bytes() uint64 { return k.logged + k.historyEnd + k.verdictEnd }
 // retention decides what expires. It counts bytes and time by the log alone, so
 // that every replica decides alike.
 type retention struct {
-	now, blockedAt time.Duration
-	logged, budget uint64
+	now, triedAt, rest time.Duration
+	logged, budget     uint64
 	// expired is the newest mark that has expired, and marks are the later ones.
 	expired mark
 	marks   []mark
@@ -86,7 +87,7 @@ func (m *Machine) retain(t *entry.Tick) error {
 // first goes with it.
 func (m *Machine) expiryDue(retain time.Duration) bool {
 	r := &m.retention
-	if waited := r.now - r.blockedAt; r.blockedAt > 0 && waited < retryEvery && (waited < hurriedRetry || !m.filled(sealAt)) {
+	if waited := r.now - r.triedAt; waited < r.rest && (waited < hurriedRest || !m.filled(sealAt)) {
 		return false
 	}
 	return len(r.marks) > 0 && m.filled(expireAt) || len(r.marks) > 1 && retain > 0 && r.now-r.marks[1].at >= retain
@@ -104,15 +105,16 @@ func (m *Machine) mark() {
 // expire tries to drop everything before the oldest mark.
 func (m *Machine) expire(k mark) (done bool, err error) {
 	r := &m.retention
-	progress, err := m.history.Expire(history.Expiry{Epoch: k.epoch, Gentle: !m.filled(expireAt), Needs: m.detector.Needs(), Expired: m.detector.Expire})
+	progress, moved, err := m.history.Expire(history.Expiry{Epoch: k.epoch, Gentle: !m.filled(expireAt), Needs: m.detector.Needs(), Expired: m.detector.Expire})
+	r.triedAt, r.rest = r.now, time.Duration(moved)*movedRest
 	switch progress {
 	case history.Done:
 		m.verdicts.Expire(k.verdict)
 		m.spools[historySpool].Drop(k.historyEnd)
 		m.spools[verdictSpool].Drop(k.verdictEnd)
-		r.expired, r.marks, r.blockedAt = k, r.marks[1:], 0
+		r.expired, r.marks = k, r.marks[1:]
 	case history.Blocked:
-		if r.blockedAt = r.now; m.filled(sealAt) {
+		if r.rest = blockedRest; m.filled(sealAt) {
 			m.relieve(max((r.now-k.at)/2, minSilence))
 		}
 	}
@@ -134,7 +136,7 @@ func (m *Machine) relieve(silence time.Duration) {
 }
 
 func (r *retention) append(b []byte) []byte {
-	b = pack.AppendUints(b, uint64(r.now), uint64(r.blockedAt), r.logged, r.budget, uint64(len(r.marks)))
+	b = pack.AppendUints(b, uint64(r.now), uint64(r.triedAt), uint64(r.rest), r.logged, r.budget, uint64(len(r.marks)))
 	for _, k := range append([]mark{r.expired}, r.marks...) {
 		b = pack.AppendUints(b, uint64(k.at), k.nextEntry, k.logged, k.epoch, k.verdict, k.historyEnd, k.verdictEnd)
 	}
@@ -142,7 +144,8 @@ func (r *retention) append(b []byte) []byte {
 }
 
 func (r *retention) read(in *pack.Reader) {
-	r.now, r.blockedAt, r.logged, r.budget = time.Duration(in.Uint()), time.Duration(in.Uint()), in.Uint(), in.Uint()
+	r.now, r.triedAt, r.rest = time.Duration(in.Uint()), time.Duration(in.Uint()), time.Duration(in.Uint())
+	r.logged, r.budget = in.Uint(), in.Uint()
 	marks := make([]mark, 1+in.Count())
 	for i := range marks {
 		marks[i] = mark{time.Duration(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()}

@@ -80,23 +80,23 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 // Expire drops the chunks that were started in an epoch or before it.
 //
 // An idle or closed process always needs its last few events. They are copied to
-// the spool, so that they do not hold everyone's history in the log.
-func (x *Index) Expire(e Expiry) (Progress, error) {
+// the spool, so that they do not hold everyone's history in the log. It
+// returns how many frames it moved.
+func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 	tails, ok := x.tails(e)
 	if !ok {
-		return Blocked, nil
+		return Blocked, 0, nil
 	}
-	// Each call asks every process for its needs, so it may read as many frames.
-	allowance := max(minFramesMoved, len(x.processes))
 	for _, t := range tails {
-		if allowance <= 0 {
-			return Partial, nil
+		// Each call asks every process for its needs, so it may read as many frames.
+		if moved >= max(minFramesMoved, len(x.processes)) {
+			return Partial, moved, nil
 		}
 		frames, err := x.move(t.id, t.from)
 		if err != nil {
-			return Partial, err
+			return Partial, moved, err
 		}
-		allowance -= frames
+		moved += frames
 		e.Expired(t.id, x.processes[t.id].first)
 	}
 	for id := range x.processes {
@@ -106,7 +106,7 @@ func (x *Index) Expire(e Expiry) (Progress, error) {
 			e.Expired(uint32(id), cut)
 		}
 	}
-	return Done, nil
+	return Done, moved, nil
 }
 
 // cut is the position of the first chunk started after the epoch.
