@@ -195,10 +195,24 @@ func meeting(a *stretch, i int, b *stretch, j int, stop int64, r *rule) int64 {
 		}
 	case j < b.next || later.Flags&track.Opens == 0:
 		return stop
-	case a.chunk.Points[i+1].Label < later.Label:
-		if horizon := track.HorizonOf(b.at(j), r.refute); horizon.Past(a.at(i+1), r.epsilon) {
-			return stop
-		}
+	case separate(a.at(i), b.at(j), r):
+		return stop
 	}
 	return later.Label
+}
+
+// separate reports whether it is plain to see that the interval which x opens
+// cannot overlap the time from y to its process's next event.
+func separate(y, x track.At, r *rule) bool {
+	afterY, afterX := track.At{Chunk: y.Chunk, Index: y.Index + 1}, track.At{Chunk: x.Chunk, Index: x.Index + 1}
+	if horizon := track.HorizonOf(x, r.refute); afterY.Label() < x.Label() && horizon.Past(afterY, r.epsilon) {
+		return true
+	}
+	// Bounded clocks that fail the epsilon test may yet make the time uncertain.
+	gap := x.Point().Time - y.Point().Time
+	if (gap > r.epsilon || -gap > r.epsilon) && x.Clock().Bounded() && y.Clock().Bounded() {
+		return false
+	}
+	return afterY.Has(track.Opens) && track.Heard(afterY, x) ||
+		afterX.Has(track.Opens) && y.Has(track.Opens) && track.Heard(afterX, y)
 }

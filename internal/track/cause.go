@@ -179,3 +179,25 @@ func (w *walk) note(c Cause) {
 		w.found = c
 	}
 }
+
+// Heard reports whether f's process had, shortly before f, received a stamp of e
+// or of a later event in e's chunk. It reads no other chunk, and is a quick way to
+// the most common Yes of HappenedBefore.
+func Heard(e, f At) bool {
+	const recent = 8
+	c, from := f.Chunk, e.Chunk
+	if !e.Point().HLC.Less(f.Point().HLC) || e.Point().HLC.IsZero() {
+		return false
+	}
+	for i := f.Index; i >= max(f.Index-recent, 0); i-- {
+		for _, l := range c.linksOf(i) {
+			if c.sender(l) != from.track || c.peers[l.Peer].Incarnation != from.incarnation {
+				continue
+			}
+			index := l.Seq - from.seq
+			return l.Seq >= e.Seq() && index < uint64(len(from.Points)) &&
+				(l.Full == 0 || !contradicts(c.fulls[l.Full-1], At{from, int(index)}))
+		}
+	}
+	return false
+}
