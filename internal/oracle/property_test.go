@@ -41,6 +41,7 @@ var goodWorlds = []world{
 	{"lost-relay", oracle.Features{Lost: true}},
 	{"lost-tails", oracle.Features{Lost: true, Restarts: true, Bounds: oracle.Offsets}},
 	{"wide", oracle.Features{Wide: true}},
+	{"wide-restarts", oracle.Features{Wide: true, Restarts: true}},
 	{"wide-measured", oracle.Features{Wide: true, Bounds: oracle.Measured}},
 	{"everything", oracle.Features{Wide: true, Bounds: oracle.Mixed, Unsteady: true, Restarts: true, Errors: true, Lost: true}},
 	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets}},

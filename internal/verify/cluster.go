@@ -88,20 +88,26 @@ func (r *run) closeCluster() {
 }
 
 // awaitNodes reports whether every node becomes ready. One that has ended by
-// itself is a finding, and is started again.
+// itself is a finding, and is started once more.
 func (r *run) awaitNodes(ctx context.Context) bool {
 	for i, n := range r.cluster.Nodes {
 		r.findings.checked(Alive, 1)
-		recovered := func() bool { return !n.Running() || r.ready(ctx, i) }
-		if waitFor(ctx, recoveryLimit, recovered) && !n.Running() {
-			r.findings.broken(Alive, "node %d ended by itself: %s", i, n.LogTail())
-			if n.Start() != nil || !waitFor(ctx, recoveryLimit, recovered) || !n.Running() {
-				return false
+		ready, restarted := false, false
+		inTime := waitFor(ctx, recoveryLimit, func() bool {
+			if !n.Running() {
+				r.findings.broken(Alive, "node %d ended by itself: %s", i, n.LogTail())
+				if restarted || n.Start() != nil {
+					return true
+				}
+				restarted = true
 			}
-		} else if !waitFor(ctx, confirmLimit, recovered) {
-			if ctx.Err() == nil {
-				r.findings.broken(Alive, "node %d is not ready %v after the fault: %v", i, recoveryLimit, r.nodeClients[i].Ready(ctx))
-			}
+			ready = r.ready(ctx, i)
+			return ready || r.givenUp()
+		})
+		if !inTime && ctx.Err() == nil {
+			r.findings.broken(Alive, "node %d is not ready %v after the fault: %v", i, recoveryLimit, r.nodeClients[i].Ready(ctx))
+		}
+		if !ready {
 			return false
 		}
 	}
