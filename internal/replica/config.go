@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -49,6 +50,8 @@ type Config struct {
 	// Notify, if set, is called when the leader, term, members or readiness
 	// change. It must not block or call the replica.
 	Notify func()
+	// Name, if set, says what people call a member. It must not call the replica.
+	Name   func(id uint64) string
 	Logger *slog.Logger
 
 	// ElectionTimeout is how long a leader may be silent. Default 120 ms.
@@ -73,6 +76,9 @@ func (c Config) withDefaults() Config {
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
 	if c.Notify == nil {
 		c.Notify = func() {}
+	}
+	if c.Name == nil {
+		c.Name = func(id uint64) string { return fmt.Sprint("member ", id) }
 	}
 	return c
 }

@@ -111,7 +111,7 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 		c.endFetch(repeatRequestAfter)
 		return
 	}
-	c.cfg.Logger.Info("copying a checkpoint", "from", f.lender, "index", o.manifest.Index)
+	c.cfg.Logger.Info("copying a checkpoint", "from", c.cfg.Name(f.lender), "index", o.manifest.Index)
 	f.offer, f.movedAt = o, c.now
 	c.discardMachine()
 	c.requestChunk()

@@ -124,7 +124,7 @@ func (c *Core) applyMemberChange(e *pb.Entry) {
 	cs := c.raft.ApplyConfChange(&cc)
 	c.state.members = membership{e.GetIndex(), cs.GetVoters(), cs.GetLearners()}
 	c.writer.next.saveState = true
-	c.cfg.Logger.Info("the members have changed", "voters", cs.GetVoters(), "learners", cs.GetLearners())
+	c.cfg.Logger.Info("the members have changed", "voters", c.names(cs.GetVoters()), "learners", c.names(cs.GetLearners()))
 }
 
 // forgetProgress makes the leader find out afresh what a restarted member

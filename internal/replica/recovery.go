@@ -183,7 +183,7 @@ func (c *Core) safeFloor() (floor position, why string) {
 	case len(c.state.members.voters) == 0:
 		return floor, notAMember
 	case len(silent) > c.mayBeSilent():
-		return floor, fmt.Sprintf("waiting to hear from members %v, because this disk may be an old copy; --trust-disk goes on without them", silent)
+		return floor, fmt.Sprintf("waiting to hear from %s, because this disk may be an old copy; --trust-disk goes on regardless", c.names(silent))
 	case c.isNewGroup(reports):
 		return floor, ""
 	case blank+len(silent) >= quorum:

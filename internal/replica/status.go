@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 const notAMember = "waiting to be added to the group"
@@ -80,13 +81,21 @@ func (c *Core) whyNotReady() string {
 	case a.err != nil:
 		return fmt.Sprintf("cannot apply the log: %v", a.err)
 	case c.fetch.offer != nil:
-		return fmt.Sprintf("copying a checkpoint from member %d", c.fetch.lender)
+		return "copying a checkpoint from " + c.cfg.Name(c.fetch.lender)
 	case !a.open && c.lacksCheckpoint() && c.logIsCurrent():
 		return "this member has no usable checkpoint, and is looking for one that has"
 	case c.now-c.barriers.answered.askedAt >= barrierFreshFor:
 		return "the leader is not answering"
 	}
 	return fmt.Sprintf("catching up: saved to entry %d and applied to %d, of %d", c.state.commit, c.applier.applied, c.barriers.answered.index)
+}
+
+func (c *Core) names(ids []uint64) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = c.cfg.Name(id)
+	}
+	return strings.Join(names, " and ")
 }
 
 // announcement is what Config.Notify reports changes of.
@@ -105,7 +114,7 @@ func (c *Core) announce() {
 	if now.leader != 0 && now.ledTerm != now.term {
 		now.ledTerm = now.term
 		c.counts.Elections++
-		c.cfg.Logger.Info("a leader was elected", "leader", now.leader, "term", now.term)
+		c.cfg.Logger.Info("a leader was elected", "leader", c.cfg.Name(now.leader), "term", now.term)
 	}
 	c.announced = now
 	c.cfg.Notify()

@@ -225,7 +225,7 @@ func TestANewGroupWaitsForAllItsFirstMembers(t *testing.T) {
 	w := NewWorld(1, NewLedger, tracer())
 	w.Node(1).Start()
 	w.Node(2).Start()
-	play{World: w}.waits("members [3]", w.Node(1), w.Node(2))
+	play{World: w}.waits("member 3", w.Node(1), w.Node(2))
 	w.Node(3).Start()
 	if err := w.Settle(); err != nil {
 		t.Fatal(err)
