@@ -30,13 +30,7 @@ func (n *needs) label(t *track.Track, label int64) {
 // Needs yields, for each process that has saved events, the oldest position that
 // a predicate may still read. That is never later than its last event.
 func (d *Detector) Needs() iter.Seq2[uint32, uint64] {
-	// Any process may have relayed a message in the time that is yet to be judged.
-	relays := int64(math.MaxInt64)
-	for p := range d.live {
-		if p.holdsRelays() {
-			relays = min(relays, p.body.unjudged()-p.rule.reach())
-		}
-	}
+	relays := d.Horizon()
 	n := make(needs, len(d.store.Tracks))
 	for i := range n {
 		n[i] = need{position: math.MaxUint64, label: relays}
@@ -57,14 +51,14 @@ func (d *Detector) Needs() iter.Seq2[uint32, uint64] {
 }
 
 // holdsRelays reports whether the predicate has saved events left to judge, and
-// expects more from that time.
+// expects more from that time, in which any process may have relayed a message.
 func (p *predicate) holdsRelays() bool {
 	for t := range p.awaited {
 		if t.Closed() {
 			return false
 		}
 	}
-	return p.begun && p.body.backlog() > 0
+	return p.begun && (p.relay != nil || p.body.backlog() > 0)
 }
 
 // answer remembers the position that met a need. While a predicate waits, the
@@ -115,4 +109,16 @@ func (d *Detector) Laggards(backlog uint64) []string {
 		}
 	}
 	return laggards
+}
+
+// Horizon returns the earliest time, as verdicts give it, at which an event of any
+// process may still matter as a relay. It is math.MaxInt64 if none can.
+func (d *Detector) Horizon() int64 {
+	horizon := int64(math.MaxInt64)
+	for p := range d.live {
+		if p.holdsRelays() {
+			horizon = min(horizon, p.body.unjudged()-p.rule.reach())
+		}
+	}
+	return horizon
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/detect"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/topology"
 	"github.com/skewmon/skewmon/internal/verdict"
@@ -229,5 +230,37 @@ func BenchmarkTowers(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*intervals/2), "ns/interval")
 			b.ReportMetric(float64(violations)/float64(b.N)/2, "violations/s")
 		})
+	}
+}
+
+// BenchmarkIdle times one second of heartbeats under a million predicates.
+func BenchmarkIdle(b *testing.B) {
+	const processes, reach = 50_000, 20
+	r := newRig(b, clash)
+	r.config.Rules.Edges, r.config.Emit = nil, func(*verdict.Verdict) {}
+	towers := make([]tower, processes)
+	for i := range towers {
+		towers[i].Process = fmt.Sprint("p", i)
+		ch(int64(i))(&towers[i].Event)
+	}
+	for i := range processes * reach {
+		r.config.Rules.Edges = append(r.config.Rules.Edges, [2]string{towers[i/reach].Process, towers[(i/reach+1+i%reach)%processes].Process})
+	}
+	r.Detector = detect.New(r.config)
+	for second := int64(0); b.Loop(); second++ {
+		for n := range towers {
+			t := &towers[n*7919%processes]
+			t.advance(second*1000*ms + int64(n)*20_000)
+			t.encoder.Add(&t.Event)
+			frame := t.encoder.Cut(nil)
+			measured(-500, 500)(&t.Event)
+			frame.Measured, t.HasState = t.Measured, false
+			if r.offer(frame); n%100 == 0 {
+				r.settle()
+			}
+			if n%2500 == 0 {
+				r.Tick(50 * time.Millisecond)
+			}
+		}
 	}
 }
