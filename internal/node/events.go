@@ -34,9 +34,7 @@ type chunkReply struct {
 
 func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err error) {
 	if q.Latest {
-		ctx, cancel := context.WithTimeout(ctx, suspectFor)
-		defer cancel()
-		if err := h.Replica.Barrier(ctx); err != nil {
+		if err := h.catchUp(ctx); err != nil {
 			return reply, err
 		}
 	}

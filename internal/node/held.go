@@ -54,7 +54,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		founders = slices.Sorted(slices.Values(seats.Holders))
 	}
 	h.Group, err = host.Start(host.Config{
-		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied,
+		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset,
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.foundOnDisk, Logger: h.log,
 			Transport: raftSender{n, pack.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk),
@@ -86,6 +86,14 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 func (h *held) close() error {
 	h.stop()
 	return h.Close()
+}
+
+// catchUp returns once the replica has all that was committed before the call. It
+// gives up in time for another replica to be asked.
+func (h *held) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, suspectFor)
+	defer cancel()
+	return h.Replica.Barrier(ctx)
 }
 
 // limits shares the node's disk budget among its replicas. A tenth is left for
@@ -135,7 +143,6 @@ func (h *held) offerLead(ctx context.Context) {
 func (h *held) tend(ctx context.Context) {
 	for rosterSeen := uint64(0); pause(ctx, tendEvery); {
 		if !h.Replica.Status().Ready {
-			h.exporter.Reset()
 			continue
 		}
 		if _, version := h.Machine.Get(rosterKey); version != rosterSeen || h.Machine.Rules().Version > h.n.view.Load().rules.Version {

@@ -25,8 +25,8 @@ var pageCall = shardCall[pageQuery, page]{"page", pageWait + quickWait}
 type pageQuery struct {
 	After  int64
 	Filter portableFilter
-	// First asks for an answer at once, from a replica that is up to date.
-	First bool
+	// First asks for an answer at once, and Latest for one that is up to date.
+	First, Latest bool
 }
 
 // page holds the accepted verdicts up to After. Last is the newest decided.
@@ -59,16 +59,16 @@ func (p portableFilter) Kind(status verdict.Status, proven bool) bool {
 }
 
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
-	if !h.Ready() {
+	if !h.Following() {
 		return page{}, errNotServing
 	}
-	ctx, cancel := context.WithTimeout(ctx, pageWait)
-	defer cancel()
-	if q.First {
-		if err := h.Replica.Barrier(ctx); err != nil {
+	if q.Latest {
+		if err := h.catchUp(ctx); err != nil {
 			return page{}, err
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, pageWait)
+	defer cancel()
 	var batch verdictlog.Batch
 	log, wake, found := h.Machine.Verdicts(), make(chan struct{}, 1), q.First
 	reader := log.NewReader(uint64(resolve(log, q.After)), q.Filter, wake)
@@ -100,6 +100,14 @@ func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 	return page{Batch: batch.Bytes(), After: int64(reader.After()), Last: resolve(log, atNewest)}, nil
 }
 
+func (n *Node) fetchPage(ctx context.Context, shard int, q pageQuery) (page, error) {
+	call := pageCall
+	if q.Latest {
+		call.patience += suspectFor
+	}
+	return call.insist(ctx, n, shard, q)
+}
+
 // puller fetches one shard's pages, at most two ahead of its reader.
 type puller struct {
 	pages chan page
@@ -108,15 +116,15 @@ type puller struct {
 	behind bool
 }
 
-func (n *Node) pull(shard int, after int64, filter api.Filter, wake chan<- struct{}) *puller {
+func (n *Node) pull(shard int, q pageQuery, wake chan<- struct{}) *puller {
 	ctx, stop := context.WithCancel(n.life)
 	p := &puller{pages: make(chan page, 1), stop: stop, behind: true}
 	go func() {
-		for q := (pageQuery{after, portable(filter), true}); ; {
+		for {
 			began := time.Now()
-			next, err := pageCall.insist(ctx, n, shard, q)
+			next, err := n.fetchPage(ctx, shard, q)
 			if next.err = err; err == nil {
-				q.After, q.First = next.After, false
+				q = pageQuery{After: next.After, Filter: q.Filter}
 			}
 			select {
 			case p.pages <- next:

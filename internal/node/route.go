@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -168,25 +167,25 @@ func (n *Node) handleCalls() {
 var copyCall = shardCall[ferry.Request, ferry.Reply]{"copy", ferry.PollWait + quickWait}
 
 func (n *Node) fetchCopies(ctx context.Context, home int, q ferry.Request) (ferry.Reply, error) {
-	if q.Once {
-		return copyCall.insist(ctx, n, home, q)
-	}
 	call := copyCall
 	if q.Round == 0 || len(q.Behind) > 0 {
 		// History may have to come from the disk.
-		call.patience = suspectFor
+		call.patience += suspectFor
+	}
+	if q.Once {
+		return call.insist(ctx, n, home, q)
 	}
 	return call.ask(ctx, n, home, q)
 }
 
 func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error) {
 	layout := h.n.view.Load().layout
-	if !h.Ready() || layout == nil {
+	if !h.Following() || layout == nil {
 		return ferry.Reply{}, errNotServing
 	}
 	if q.Once && q.Round == 0 {
-		if err := h.Replica.Barrier(ctx); err != nil {
-			return ferry.Reply{}, fmt.Errorf("shard %d: %w", h.shard, err)
+		if err := h.catchUp(ctx); err != nil {
+			return ferry.Reply{}, err
 		}
 	}
 	return h.exporter.Serve(ctx, h.Machine, layout, q)

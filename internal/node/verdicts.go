@@ -115,7 +115,7 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 		shard = strings.Count(before, ".")
 	}
 	if want := ordinals[shard]; want > 0 {
-		p, err := pageCall.insist(ctx, n, shard, pageQuery{want - 1, portable(api.Filter{}), true})
+		p, err := n.fetchPage(ctx, shard, pageQuery{want - 1, portable(api.Filter{}), true, true})
 		if err == nil {
 			err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
 				if int64(ordinal) == want {
@@ -162,7 +162,7 @@ func (s *subscription) attach(f *feed) {
 
 func (s *subscription) pull(f *feed) {
 	f.detach()
-	f.remote = s.n.pull(f.shard, f.after, s.filter, s.wake)
+	f.remote = s.n.pull(f.shard, pageQuery{f.after, portable(s.filter), true, s.bounded}, s.wake)
 }
 
 func (f *feed) detach() {
@@ -180,18 +180,17 @@ func (f *feed) detach() {
 // gives its end, with its first page.
 func (s *subscription) Bound() {
 	s.bounded = true
-	ctx, cancel := context.WithTimeout(s.n.life, suspectFor)
-	defer cancel()
 	inParallel(len(s.feeds), func(shard int) none {
-		if f := &s.feeds[shard]; f.local != nil {
+		f := &s.feeds[shard]
+		if f.local != nil {
 			epoch := f.host.Epoch()
-			err := f.host.Replica.Barrier(ctx)
+			err := f.host.catchUp(s.n.life)
 			if end := resolve(f.host.Machine.Verdicts(), atNewest); err == nil && f.host.Epoch() == epoch {
 				f.end = end
-			} else {
-				s.pull(f)
+				return false
 			}
 		}
+		s.pull(f)
 		return false
 	})
 }

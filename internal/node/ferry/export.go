@@ -12,13 +12,11 @@ package ferry
 import (
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/placement"
 	"github.com/skewmon/skewmon/internal/shard"
 	"github.com/skewmon/skewmon/internal/shard/entry"
@@ -28,15 +26,13 @@ import (
 const (
 	// PollWait is the longest that a request waits for a frame.
 	PollWait = 100 * time.Millisecond
-	// historyBytes bounds what one reply reads from history.
-	historyBytes = 512 << 10
+	// historyBytes bounds what one reply reads from history. Rounds do not overlap,
+	// so it must cover what a home shard saves while a busy importer commits one.
+	historyBytes = 4 << 20
 	// tapBytes bounds the frames that wait for a request. Beyond it the session ends.
-	tapBytes = 4 << 20
+	tapBytes = 8 << 20
 	// tapIdle ends a session whose importer has gone.
 	tapIdle = 5 * time.Second
-	// relayLookback is how many events before the wanted one a relay is first
-	// copied from, since walks go backwards.
-	relayLookback = 1 << 15
 )
 
 // ErrNoSession asks the importer to start again.
@@ -238,63 +234,4 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 		reply.Entries = append(reply.Entries, past.Bytes())
 	}
 	return reply, nil
-}
-
-// backlog builds an entry out of history, one process after another.
-type backlog struct {
-	entry.Builder
-	machine *shard.Machine
-	frames  int
-	process string
-	pos     uint64
-	// jump says that the importer lacks the event before pos, so that it must
-	// join at the start of a chunk.
-	jump bool
-}
-
-func (b *backlog) seek(process string, from Place) {
-	oldest, end := b.machine.Extent(process)
-	pos, saved := b.machine.Position(event.Stream{Process: process, Incarnation: from.Incarnation}, from.Seq)
-	switch {
-	case from == Place{}:
-		pos = 0
-	case from.Wanted && saved:
-		pos -= min(pos, relayLookback)
-	case from.Wanted:
-		pos = end - min(end, relayLookback)
-	case saved:
-		pos++
-	default:
-		// The importer has more than this replica has applied so far.
-		pos = end
-	}
-	b.process, b.pos, b.jump = process, max(pos, oldest), from.Wanted || pos < oldest
-}
-
-// read adds frames until history ends or the entry has the given size.
-func (b *backlog) read(limit int) error {
-	for b.Len() < limit {
-		chunk, err := b.machine.Chunk(b.process, b.pos)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		var memo []byte
-		if b.jump || chunk.Pos > b.pos {
-			if b.pos, b.jump = chunk.Pos, false; chunk.Pos > 0 {
-				memo = chunk.Memo
-			}
-		}
-		for i, pos := 0, chunk.Pos; i < len(chunk.Frames); i++ {
-			if pos >= b.pos {
-				b.Frame(&chunk.Frames[i], 0, memo)
-				b.frames, memo = b.frames+1, nil
-			}
-			pos += uint64(chunk.Frames[i].Count)
-		}
-		b.pos = chunk.End
-	}
-	return nil
 }

@@ -31,6 +31,8 @@ type Config struct {
 	Stages *Stages
 	// Applied sees each entry's outcome, on the goroutine that applies them.
 	Applied func(*shard.Outcome)
+	// Withdrawn says that the entries which Applied sees next may not follow on.
+	Withdrawn func()
 }
 
 // Group is a running replica. It is safe for concurrent use.
@@ -96,6 +98,7 @@ func (m watchedMachine) Apply(index uint64, data []byte) error {
 // Close may be followed by an Open at an older entry, as the replica repairs itself.
 func (m watchedMachine) Close() {
 	m.g.withdraw()
+	m.g.cfg.Withdrawn()
 	m.Machine.Close()
 }
 
@@ -128,6 +131,13 @@ func (g *Group) Serving() bool { return g.serving.Load() }
 
 // Ready reports whether the replica is serving and in touch with a quorum.
 func (g *Group) Ready() bool { return g.ready.Load() }
+
+// Following reports whether the replica is serving and has a leader, however far
+// behind a heavy load has put it.
+func (g *Group) Following() bool {
+	leader, _ := g.Replica.Leader()
+	return leader != 0 && g.Serving()
+}
 
 // Leads reports whether this replica is the leader.
 func (g *Group) Leads() bool {
