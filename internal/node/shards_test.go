@@ -12,6 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/jsonl"
 	"github.com/skewmon/skewmon/internal/oracle"
 	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/vfs"
 )
 
 var seeds = flag.Uint64("seeds", 6, "how many executions to try on each number of shards")
@@ -60,7 +61,12 @@ func play(t *testing.T, x *oracle.Execution, members []*member) []string {
 	for i, body := range requests(x, 200) {
 		members[i%len(members)].send(body)
 	}
-	verdicts, _ := members[0].verdicts(client.Query{Status: "all"})
+	return audit(t, x, members[0])
+}
+
+func audit(t *testing.T, x *oracle.Execution, m *member) []string {
+	t.Helper()
+	verdicts, _ := m.verdicts(client.Query{Status: "all"})
 	for _, finding := range x.Audit(verdicts, true) {
 		t.Error(finding)
 	}
@@ -106,6 +112,25 @@ func TestAnyNodeContinuesTheOneStreamOfVerdicts(t *testing.T) {
 	}
 	if got := violations(joined); !slices.Equal(got, want) {
 		t.Errorf("hopping between nodes gave %d violations, not %d", len(got), len(want))
+	}
+}
+
+func TestCopiesSurviveRestartsAndLostDisks(t *testing.T) {
+	x := execution(1)
+	want := play(t, x, startAll(plan(t, 1, 1, string(x.Rules()))))
+	members := startAll(plan(t, 3, 4, string(x.Rules())))
+	for i, body := range requests(x, len(x.Events)/6) {
+		victim := members[i%3]
+		members[(i+1)%3].send(body)
+		// The body is saved at home, and its copies are on their way.
+		victim.stop()
+		if victim.config.FS = victim.config.FS.(*vfs.Mem).Crash(); i%2 == 1 {
+			victim.config.FS = vfs.NewMem(uint64(i))
+		}
+		startAll([]*member{victim})
+	}
+	if got := audit(t, x, members[0]); !slices.Equal(got, want) {
+		t.Errorf("got %d violations, and %d on one shard", len(got), len(want))
 	}
 }
 
