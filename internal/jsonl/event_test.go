@@ -100,6 +100,14 @@ func TestBadEventsNameTheirCause(t *testing.T) {
 	}
 }
 
+func TestTimesHaveNineDigits(t *testing.T) {
+	for _, ns := range []int64{0, -1, 1, 59_999_999_999, 60e9, 1744817139545250561, math.MaxInt64, -event.MaxTime, math.MinInt64, event.MaxTime} {
+		if got, want := FormatTime(ns), time.Unix(0, ns).UTC().Format("2006-01-02T15:04:05.000000000Z"); got != want {
+			t.Errorf("%d is %s, not %s", ns, want, got)
+		}
+	}
+}
+
 func TestToyTimesAreLegal(t *testing.T) {
 	for _, ns := range []int64{0, 1000, 1e9, 15e8, 1e12, 5e12, 1e15} {
 		if err := ParseEvent(fmt.Appendf(nil, `{"process":"a","seq":1,"time":%d}`, ns), new(event.Event)); err != nil {
@@ -166,7 +174,7 @@ func sampleViolation(tb testing.TB) *verdict.Verdict {
 		Status:    verdict.Violated, Proven: true, Measured: true, From: 1744817139545250561,
 		Intervals: []verdict.Interval{
 			{Stream: event.Stream{Process: "a", Incarnation: 1}, Seq: 41, Start: 1744817139000000000, Open: true, State: state},
-			{Stream: event.Stream{Process: "b", Incarnation: 2}, Seq: 7, Start: 1, End: 2, State: state},
+			{Stream: event.Stream{Process: "b", Incarnation: 2}, Seq: 7, Start: 1744817139545250561, End: 1744817139545250562, State: state},
 		},
 	}
 }

@@ -5,19 +5,38 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
 )
 
+// day is a date, with the text that starts its times.
+type day struct {
+	start int64
+	text  string
+}
+
+// lastDay saves formatting the date, five times for each violation.
+var lastDay atomic.Pointer[day]
+
 // AppendTime appends Unix nanoseconds as RFC 3339 in UTC, with nine digits.
 func AppendTime(b []byte, ns int64) []byte {
-	t := time.Unix(0, ns).UTC()
-	// This layout has a fast path, which one with a fixed fraction has not.
-	b = t.AppendFormat(b, time.RFC3339)
-	dot := len(b) - 1
-	b = strconv.AppendInt(b[:dot], 1e9+int64(t.Nanosecond()), 10)
-	b[dot] = '.'
+	const length = 24 * time.Hour
+	d := lastDay.Load()
+	if d == nil || uint64(ns-d.start) >= uint64(length) {
+		t := time.Unix(0, ns).UTC().Truncate(length)
+		d = &day{t.UnixNano(), t.Format("2006-01-02T")}
+		lastDay.Store(d)
+	}
+	b, ns = append(b, d.text...), ns-d.start
+	for _, n := range [...]int64{ns / 3600e9, ns / 60e9 % 60, ns / 1e9 % 60} {
+		b = append(b, byte('0'+n/10), byte('0'+n%10), ':')
+	}
+	// A leading 1 keeps the zeros, and then makes way for the point.
+	point := len(b) - 1
+	b = strconv.AppendInt(b[:point], 1e9+ns%1e9, 10)
+	b[point] = '.'
 	return append(b, 'Z')
 }
 

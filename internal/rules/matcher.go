@@ -8,10 +8,15 @@ import (
 	"cel.dev/cel-go/common/operators"
 
 	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/pack"
 )
 
-// firstHash is the lowest class that is neither Never nor Wild.
-const firstHash = 2
+const (
+	// firstHash is the lowest class that is neither Never nor Wild.
+	firstHash = 2
+	// These keep a rule's memory of CEL's answers to a few megabytes.
+	maxAnswers, maxAnswerKey = 1 << 14, 128
+)
 
 func hashClass(h uint64) Class { return firstHash + Class(h%(1<<15)) }
 
@@ -27,8 +32,16 @@ type matcher struct {
 	unknown []value
 	// keys are the two sides of each equality that a match needs.
 	keys [][2]term
-	// guarded says that one state alone may make the condition false.
-	guarded bool
+	// guards are the parts that a, and that b, may make false on its own.
+	guards [2][]term
+	// answers remembers what CEL said of small states, as it is slow.
+	answers map[string]answer
+	key     []byte
+}
+
+type answer struct {
+	holds bool
+	err   error
 }
 
 // NewMatcher returns an evaluator of the rule, which must be a valid one, as
@@ -39,12 +52,16 @@ func (r *Rule) NewMatcher() Matcher {
 		panic(errors.New("rules: invalid rule " + r.Name + ": " + strings.Join(problems, "; ")))
 	}
 	var l lowering
-	m := &matcher{condition: c, over: r.Over, when: l.lower(c.tree)}
+	m := &matcher{condition: c, over: r.Over, when: l.lower(c.tree), answers: map[string]answer{}}
 	for _, part := range conjuncts(c.tree) {
 		if x, y := equality(part); x != nil {
 			m.keys = append(m.keys, [2]term{l.lower(x), l.lower(y)})
-		} else if !isComparison(part) || reads(part) != sideA|sideB {
-			m.guarded = true
+			continue
+		}
+		for i, side := range []sides{sideA, sideB} {
+			if read := reads(part); read == side || read == sideA|sideB && !isComparison(part) {
+				m.guards[i] = append(m.guards[i], l.lower(part))
+			}
 		}
 	}
 	m.layouts = layouts{fields: l.fields, cache: map[string][]column{}}
@@ -80,7 +97,7 @@ func (m *matcher) Class(s event.State) Class {
 	if m.over == All {
 		return m.classOfOne(s)
 	}
-	if !m.guarded && len(m.keys) == 0 {
+	if len(m.keys)+len(m.guards[0])+len(m.guards[1]) == 0 {
 		return firstHash
 	}
 	fields := m.load(&m.a, s)
@@ -97,8 +114,10 @@ func (m *matcher) Class(s event.State) Class {
 
 // classAs is the class of a state that plays one side, with the other unknown.
 func (m *matcher) classAs(side int, a, b []value) Class {
-	if m.guarded && is(m.when(a, b), false) {
-		return Never
+	for _, guard := range m.guards[side] {
+		if is(guard(a, b), false) {
+			return Never
+		}
 	}
 	var h uint64
 	for _, key := range m.keys {
@@ -143,5 +162,18 @@ func (m *matcher) decide(lowered value, a, b event.State) (bool, error) {
 	if lowered.Kind == event.Bool {
 		return lowered.Bits != 0, nil
 	}
-	return m.eval(a, b)
+	if len(a.Shape)+len(a.Values)+len(b.Shape)+len(b.Values) > maxAnswerKey {
+		return m.eval(a, b)
+	}
+	m.key = pack.AppendBytes(pack.AppendBytes(m.key[:0], a.Shape), a.Values)
+	m.key = pack.AppendBytes(pack.AppendBytes(m.key, b.Shape), b.Values)
+	known, ok := m.answers[string(m.key)]
+	if !ok {
+		if len(m.answers) == maxAnswers {
+			clear(m.answers)
+		}
+		known.holds, known.err = m.eval(a, b)
+		m.answers[string(m.key)] = known
+	}
+	return known.holds, known.err
 }

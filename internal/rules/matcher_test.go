@@ -186,6 +186,7 @@ var commonForms = []struct{ name, when, a, b string }{
 	{"string", "a.lock == b.lock", `{"lock":"orders"}`, `{"lock":"orders"}`},
 	{"several", `a.role == "leader" && b.role == "leader" && a.term == b.term`, `{"role":"leader","term":3}`, `{"role":"leader","term":3}`},
 	{"distance", "a.f - b.f < 2 && b.f - a.f < 2", `{"f":11}`, `{"f":30}`},
+	{"remembered", `a.name.matches("^db") && size(a.name) == size(b.name)`, `{"name":"db-1"}`, `{"name":"web-1"}`},
 }
 
 func TestCommonFormsDoNotAllocate(t *testing.T) {
