@@ -106,7 +106,9 @@ func (w *worker) pass() (next int64) {
 		}
 		next = min(next, due)
 	}
-	w.post.send()
+	if w.post.exchange != nil {
+		w.post.send()
+	}
 	return next
 }
 
