@@ -63,6 +63,11 @@ func (v *view) replica(shard int) *held {
 	return v.held[shard]
 }
 
+// nameOf returns a member's address, or its number once it has left the roster.
+func (n *Node) nameOf(id uint64) string {
+	return cmp.Or(append(n.view.Load().roster.Addresses([]uint64{id}), fmt.Sprint("member ", id))...)
+}
+
 // learn acts on whatever is newer in the news, and tries again what failed before.
 func (n *Node) learn(fresh news) {
 	n.arranging.Lock()

@@ -48,6 +48,12 @@ func (m *Machine) Wanted() (stamps []event.Stamp) {
 	return stamps
 }
 
+// Horizon is the earliest time at which a relay's event may still matter.
+func (m *Machine) Horizon() (horizon int64) {
+	m.inspect(func(d *detect.Detector) { horizon = d.Horizon() })
+	return horizon
+}
+
 // Report describes the predicates and clocks, in lists no longer than limit.
 func (m *Machine) Report(limit int) (report detect.Report) {
 	m.inspect(func(d *detect.Detector) { report = d.Report(limit) })

@@ -9,9 +9,9 @@ import (
 	"github.com/skewmon/skewmon/internal/shard/entry"
 )
 
-// relayLookback is how many events before the wanted one a relay is first copied
-// from, since walks go backwards.
-const relayLookback = 1 << 15
+// relayLookback is the fewest events before the wanted one that a relay is first
+// copied from. It serves pairs whose own events have yet to arrive.
+const relayLookback = 1 << 13
 
 // backlog builds an entry out of history, one process after another.
 type backlog struct {
@@ -20,6 +20,8 @@ type backlog struct {
 	frames  int
 	process string
 	pos     uint64
+	// horizon is the importer's, from which it needs relays' events.
+	horizon int64
 	// jump says that the importer lacks the event before pos, so that it must
 	// join at the start of a chunk.
 	jump bool
@@ -32,9 +34,9 @@ func (b *backlog) seek(process string, from Place) {
 	case from == Place{}:
 		pos = 0
 	case from.Wanted && saved:
-		pos -= min(pos, relayLookback)
+		pos = b.relayStart(process, pos)
 	case from.Wanted:
-		pos = end - min(end, relayLookback)
+		pos = b.relayStart(process, end)
 	case saved:
 		pos++
 	default:
@@ -42,6 +44,21 @@ func (b *backlog) seek(process string, from Place) {
 		pos = end
 	}
 	b.process, b.pos, b.jump = process, max(pos, oldest), from.Wanted || pos < oldest
+}
+
+// relayStart returns where to copy a relay from. A copy can only grow forwards,
+// so it must start before anything that a walk may come to need.
+func (b *backlog) relayStart(process string, wanted uint64) uint64 {
+	start := wanted - min(wanted, relayLookback)
+	if start == 0 {
+		return 0
+	}
+	if place, err := b.machine.Place(process, b.horizon); err == nil {
+		if pos, saved := b.machine.Position(place.Stream, place.Seq); saved {
+			return min(start, pos)
+		}
+	}
+	return start
 }
 
 // read adds frames until history ends or the entry has the given size.

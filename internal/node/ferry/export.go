@@ -49,6 +49,8 @@ type Request struct {
 	// Behind lists the processes to read from history. The first round adds
 	// those that the importer's predicates need and that it has never seen.
 	Behind map[string]Place
+	// Horizon is the earliest time at which the importer may need a relay's event.
+	Horizon int64
 }
 
 // Place is an event of the process: the last that the importer has, or, if
@@ -212,7 +214,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	}
 	e.mu.Unlock()
 
-	past := backlog{machine: m}
+	past := backlog{machine: m, horizon: q.Horizon}
 	past.Start(entry.ID{Origin: q.Session, Number: 2*q.Round + 1})
 	for _, process := range slices.Sorted(maps.Keys(behind)) {
 		past.seek(process, behind[process])

@@ -132,6 +132,12 @@ func (im *Importer) follow(ctx context.Context, home int, relays <-chan places) 
 
 // round makes one request, commits the reply, and readies the next request.
 func (im *Importer) round(ctx context.Context, home int, q *Request) error {
+	for _, place := range q.Behind {
+		if place.Wanted {
+			q.Horizon = im.Group.Machine.Horizon()
+			break
+		}
+	}
 	reply, err := im.Fetch(ctx, home, *q)
 	if err != nil {
 		return err
