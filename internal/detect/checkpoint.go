@@ -133,7 +133,7 @@ func (r *rule) visit(d *Detector, c *snap.Codec) {
 }
 
 func (p *predicate) visit(d *Detector, c *snap.Codec) {
-	c.Bools(&p.parked, &p.begun, &p.measured, &p.stalled)
+	c.Bools(&p.parked, &p.begun, &p.measured, &p.stalled, &p.dozing)
 	snap.Ints(c, &p.at, &p.tally.second, &p.tally.count)
 	snap.Near(c, &p.from, p.at)
 	snap.Near(c, &p.lastFrom, p.at)

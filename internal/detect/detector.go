@@ -72,7 +72,9 @@ type Detector struct {
 type watchers struct {
 	predicates []*predicate
 	members    []*member
-	found      answer
+	// dozing says that no predicate is eager for the process's next heartbeat.
+	dozing bool
+	found  answer
 }
 
 // New returns a detector that has seen no events.
@@ -103,7 +105,7 @@ func (d *Detector) Join(f *event.Frame, memo []byte) track.Result {
 			if result.Pos == 0 {
 				d.admit(t)
 			}
-			d.wake(t)
+			d.wake(t, t.Quiet(result.Pos))
 		})
 	}
 	return result
@@ -116,17 +118,21 @@ func (d *Detector) watchersOf(t *track.Track) *watchers {
 	return &d.watchers[t.Index]
 }
 
-// wake tells what depends on t that it has changed.
-func (d *Detector) wake(t *track.Track) {
+// wake tells what depends on t that it has changed, if quiet by mere heartbeats.
+func (d *Detector) wake(t *track.Track, quiet bool) {
 	w := d.watchersOf(t)
 	for _, m := range w.members {
 		m.absorb()
 	}
+	if quiet && w.dozing {
+		return
+	}
 	for _, p := range w.predicates {
-		if p.waitsFor(t) {
+		if p.dozing && !quiet || !p.dozing && p.waitsFor(t) {
 			d.schedule(p)
 		}
 	}
+	w.dozing = true
 }
 
 func (d *Detector) schedule(p *predicate) { d.runnable[p.slot/64] |= 1 << (p.slot % 64) }
@@ -160,9 +166,14 @@ func (d *Detector) run(p *predicate) {
 	if p == nil || p.parked {
 		return
 	}
-	d.work, p.waits, p.relay = 0, [2]*track.Track{}, nil
+	d.work, p.waits, p.relay, p.dozing = 0, [2]*track.Track{}, nil, false
 	if p.body.run(d) {
 		d.schedule(p)
+	}
+	for _, t := range p.waits {
+		if t != nil && !p.dozing {
+			d.watchersOf(t).dozing = false
+		}
 	}
 	d.store.Release()
 }
@@ -176,7 +187,9 @@ func (d *Detector) Tick(elapsed time.Duration) {
 		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
 			d.patrolled = (d.patrolled + 1) % n
 			if p := d.predicates[d.patrolled]; p != nil {
-				p.publishIfStalled(d)
+				if p.publishIfStalled(d); p.dozing {
+					d.schedule(p)
+				}
 				for t := range p.awaited {
 					d.giveUp(t, d.maxSilence)
 				}
@@ -196,7 +209,7 @@ func (d *Detector) GiveUp(process string, silence time.Duration) {
 func (d *Detector) giveUp(t *track.Track, silence time.Duration) {
 	if !t.Silenced() && t.Silence() >= silence {
 		t.GiveUp()
-		d.wake(t)
+		d.wake(t, false)
 	}
 }
 
@@ -205,7 +218,7 @@ func (d *Detector) Finish() error {
 	d.store.Finish()
 	err := d.store.Guard(func() {
 		for _, t := range d.store.Tracks {
-			d.wake(t)
+			d.wake(t, false)
 		}
 	})
 	for more := true; more && err == nil; {

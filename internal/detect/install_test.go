@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -47,4 +48,19 @@ func TestPatternsPickUpNewProcesses(t *testing.T) {
 	r.send("db-1", 150, ch(1))
 	r.beat(200, "db-1", "db-2")
 	r.expect("every clear 0-100", "two clear 100-150", "two proven 150 db-1/3 db-2/1", "every clear 100-150", "every proven 150 db-1/3 db-2/1")
+}
+
+func TestIdlePredicatesOfALargeGroupWakeAtOnceForAChange(t *testing.T) {
+	names := []string{"a", "b"}
+	for i := range 210 {
+		names = append(names, fmt.Sprint("absent-", i))
+	}
+	r := started(t, "epsilon: 5ms\nrules:\n  - {name: clash, over: pairs, when: a.ch == b.ch, processes: ["+strings.Join(names, ", ")+"]}\n")
+	r.beat(10, "a", "b")
+	r.beat(3000, "a", "b")
+	r.pass(1100 * time.Millisecond)
+	r.expect("clash clear 0-3000")
+	r.send("b", 3100, ch(1))
+	r.beat(3200, "b", "a")
+	r.expect("clash clear 0-3100", "clash proven 3100 a/1 b/4")
 }

@@ -134,6 +134,7 @@ func (p *pair) earlierSide(d *Detector, c *cursor) (int, bool) {
 		}
 	}
 	if running {
+		p.dozing = len(d.predicates) > dozeAbove && p.track[0].Quiet(p.next[0]) && p.track[1].Quiet(p.next[1])
 		return 0, false
 	}
 	for s, e := range c.next {

@@ -12,6 +12,10 @@ import (
 // relayPatience is how long after a pair was saved its verdict waits for a relay.
 const relayPatience = 5 * time.Second
 
+// dozeAbove is the number of predicates beyond which idle ones are visited once a
+// second, in the order in which they lie in memory, and not at each heartbeat.
+const dozeAbove = 20_000
+
 // predicate is what pairs, wide rules and late violations have in common.
 type predicate struct {
 	// waits and relay say what must arrive before the predicate can advance.
@@ -19,6 +23,9 @@ type predicate struct {
 	slot  int
 	body  body
 	relay *relayWait
+	// dozing says that it has only heartbeats to sweep, and leaves them for the
+	// next patrol.
+	dozing bool
 	// listed says that the predicate is in Detector.relayWaits.
 	listed bool
 	// parked says that an earlier version is still running. That one's successor

@@ -61,7 +61,7 @@ func (d *Detector) Report(limit int) Report {
 	for p := range d.live {
 		stalled := false
 		for t := range p.awaited {
-			if !t.Silenced() && t.Silence() >= noticeableWait {
+			if !t.Silenced() && t.Silence() >= noticeableWait && (!p.dozing || t.Silence() >= 2*time.Second) {
 				waiting[t.Index]++
 				stalled = true
 			}

@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/track"
 )
 
@@ -62,31 +64,51 @@ func (m *member) lastSatisfying(d *Detector, t, slack int64) track.At {
 // overhang allows for earlier events having had looser bounds than e.
 func (m *member) overhang(e track.At) int64 { return min(e.Overhang(), m.wide.rule.reach()) }
 
-// settle turns the members' latest satisfying intervals into a witness, if there
-// is one, and publishes it. Where one interval ended before another began, the
-// first has no later one to offer, so the second must give way to an earlier.
+// settle publishes the witness that the members' latest satisfying intervals lead
+// to, if there is one. It reports false if it must wait.
 func (w *wide) settle(d *Detector, cites []cite, measured bool) bool {
+	f := w.narrow(d, cites)
+	if f.outcome == apart {
+		return true
+	}
+	if w.waits = [2]*track.Track{}; d.awaits(&w.predicate, &f, cites) {
+		return false
+	}
+	w.current = d.conclude(&w.predicate, &f, cites, measured, w.moment)
+	for i := range cites {
+		if cites[i].from.Pos() != w.members[i].hint-1 {
+			w.current = condition{}
+		}
+	}
+	return true
+}
+
+// narrow replaces intervals until they are not apart. Where one ended before
+// another began, the first has no later one to offer, so the second must give way
+// to an earlier.
+func (w *wide) narrow(d *Detector, cites []cite) finding {
 	for {
 		x := w.latest(cites)
-		if !w.afresh && cites[x].start.Label() != w.moment {
-			return true
+		latest := cites[x].start
+		if !w.afresh && latest.Label() != w.moment {
+			return finding{outcome: apart}
 		}
 		f := w.judgeAround(d, cites, x)
 		if f.outcome != apart {
-			w.waits = [2]*track.Track{}
-			if d.awaits(&w.predicate, &f, cites) {
-				return false
-			}
-			w.current = d.conclude(&w.predicate, &f, cites, measured, w.moment)
-			for i := range cites {
-				if cites[i].from.Pos() != w.members[i].hint-1 {
-					w.current = condition{}
-				}
-			}
-			return true
+			return f
 		}
-		if !w.giveWay(&cites[f.start], &w.members[f.start], cites[x].start) {
-			return true
+		// Messages order nothing across a restart, so an earlier incarnation may
+		// succeed where this one failed.
+		if c := cites[f.end]; w.giveWay(&c, &w.members[f.end], latest, true) {
+			other := slices.Clone(cites)
+			other[f.end] = c
+			if f := w.narrow(d, other); f.outcome != apart {
+				copy(cites, other)
+				return f
+			}
+		}
+		if !w.giveWay(&cites[f.start], &w.members[f.start], latest, false) {
+			return f
 		}
 	}
 }
@@ -119,12 +141,14 @@ func (w *wide) judgeAround(d *Detector, cites []cite, x int) finding {
 	return d.judge(w.rule, cites)
 }
 
-// giveWay moves c to the member's previous satisfying interval, and reports
-// whether there is one that may overlap the latest start.
-func (w *wide) giveWay(c *cite, m *member, latest track.At) bool {
+// giveWay moves c to the member's previous satisfying interval, or with restart
+// to one from an earlier incarnation. It reports whether there is one that may
+// overlap the latest start.
+func (w *wide) giveWay(c *cite, m *member, latest track.At, restart bool) bool {
 	horizon := track.HorizonOf(latest, w.rule.refute)
+	own, _ := c.from.Name()
 	for e := earlier(c.from, m.floor, &horizon, w.rule.epsilon); e.OK(); e = earlier(e, m.floor, &horizon, w.rule.epsilon) {
-		if e.Class(&w.rule.matcher) == holds {
+		if stream, _ := e.Name(); e.Class(&w.rule.matcher) == holds && (!restart || stream != own) {
 			*c = cite{from: e, start: startOf(e, m.floor)}
 			return true
 		}

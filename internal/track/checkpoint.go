@@ -41,7 +41,7 @@ func (s *Store) VisitTrack(c *snap.Codec, t **Track) {
 func (t *Track) visit(c *snap.Codec) {
 	c.String(&t.Name)
 	c.Bools(&t.sealed, &t.silenced)
-	snap.Ints(c, &t.floor, &t.ready, &t.count)
+	snap.Ints(c, &t.floor, &t.ready, &t.count, &t.quiet)
 	snap.Ints(c, &t.heard)
 	snap.Slice(c, &t.runs, func(r *run) { snap.Ints(c, &r.incarnation, &r.seq, &r.pos) })
 	snap.Slice(c, &t.arrivals, func(a *arrival) {

@@ -2,6 +2,7 @@ package track
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -152,6 +153,9 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	t.accept(c, f, follows)
 	w.label(c, from, f, true)
 	t.count += uint64(f.Count)
+	if slices.ContainsFunc(c.Points[from:], func(p Point) bool { return p.Flags&(Opens|odd) != 0 }) {
+		t.quiet = t.count
+	}
 	if t.ready = t.count; len(t.held) > 0 {
 		t.ready = t.held[0].from
 	}

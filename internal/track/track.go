@@ -18,6 +18,8 @@ type Track struct {
 	store *Store
 	// Events from floor to count are saved, and those below ready may be judged.
 	floor, ready, count uint64
+	// quiet is the position from which all events are plain heartbeats.
+	quiet uint64
 	// tail holds the newest events, and writer continues it. Both are nil until
 	// they are needed.
 	tail   *Chunk
@@ -187,6 +189,10 @@ func (t *Track) LatestBounds() (event.Range, bool) {
 	clock := &t.tail.clocks[len(t.tail.clocks)-1]
 	return clock.Spread, clock.Bounded()
 }
+
+// Quiet reports whether the process is running, and has saved only heartbeats on
+// a steady clock from a position on.
+func (t *Track) Quiet(pos uint64) bool { return pos >= t.quiet && !t.sealed }
 
 // After is the number of saved events from a position on.
 func (t *Track) After(pos uint64) uint64 { return t.count - pos }
