@@ -80,22 +80,27 @@ func continues(e, next, beside track.At, epsilon int64) bool {
 	if next.Has(track.Break | track.Bad | track.Stepped) {
 		return false
 	}
-	if _, early := earlyFrom(next, beside.Track(), epsilon); early {
+	if arrivesEarly(next, beside.Track(), epsilon) {
 		return false
 	}
 	return next.Clock().Equal(e.Clock()) || track.Agree(next.Clock(), beside.Clock(), epsilon) != track.Skewed
 }
 
-// earlyFrom reports whether e received a message from sender more than epsilon
-// before it was sent, and returns the sender's reading if so.
-func earlyFrom(e track.At, sender *track.Track, epsilon int64) (sent int64, early bool) {
+func arrivesEarly(e track.At, sender *track.Track, epsilon int64) (early bool) {
 	if e.Has(track.Early) {
-		e.EarlyStamps(epsilon, func(from *track.Track, s event.Stamp) {
-			if from == sender {
-				sent, early = max(sent, s.Time), true
-			}
-		})
+		_, early = earlyFrom(e, sender, epsilon)
 	}
+	return early
+}
+
+// earlyFrom reports whether e received a message from sender more than epsilon
+// before it was sent, and returns its stamp if so.
+func earlyFrom(e track.At, sender *track.Track, epsilon int64) (sent event.Stamp, early bool) {
+	e.EarlyStamps(epsilon, func(from *track.Track, s event.Stamp) {
+		if from == sender && s.Time > sent.Time {
+			sent, early = s, true
+		}
+	})
 	return sent, early
 }
 

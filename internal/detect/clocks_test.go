@@ -111,3 +111,19 @@ func TestMissingFieldIsUncertainWithTheMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestLateMessageFromAClockSincePutRightDoesNotProlongTheWindow(t *testing.T) {
+	const hours = 8 * 3_600_000
+	r, good := newRig(t, clash), measured(-50, 50)
+	r.send("a", 0, ch(1), good)
+	r.send("b", 0, ch(2), good)
+	r.send("a", 100, good)
+	sent := r.send("a", hours+110, measured(hours*1000-50, hours*1000+50))
+	r.send("a", 120, good)
+	r.send("b", 115, good)
+	r.send("b", 130, heard(sent), good)
+	r.send("a", 300, good)
+	r.send("b", 300, good)
+	r.finish()
+	r.expect("clash clear 0-100", "clash uncertain skew 100-130", "clash clear 130-300")
+}

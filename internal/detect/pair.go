@@ -164,7 +164,7 @@ func (p *pair) doubt(c *cursor) verdict.Reason {
 			continue
 		}
 		after, clocks[2*s+1] = after|next.Point().Flags, next.Clock()
-		if _, early := earlyFrom(next, p.track[1-s], p.rule.epsilon); early {
+		if arrivesEarly(next, p.track[1-s], p.rule.epsilon) {
 			after |= track.Bad
 		}
 	}
@@ -224,11 +224,8 @@ func (p *pair) sweep(c *cursor, s int) {
 		// meanwhile stands.
 		p.mute, p.redo = max(p.mute, p.at), afresh
 	}
-	if sent, early := earlyFrom(e, p.track[other], p.rule.epsilon); early {
-		if c.prev[other].OK() {
-			sent -= c.prev[other].Clock().Shift
-		}
-		p.hold = max(p.hold, sent)
+	if e.Has(track.Early) {
+		p.holdForSender(e, c.prev[other], p.track[other])
 	}
 	if !c.next[other].OK() && p.track[other].Silenced() {
 		// This time is published, whatever a later incarnation says of it.
@@ -250,5 +247,21 @@ func (p *pair) sweep(c *cursor, s int) {
 	}
 	if p.task, p.partner = opening, p.next[other]-1; c.next[other].OK() {
 		p.redo = none
+	}
+}
+
+// holdForSender keeps the window open until the sweep reaches the sending of a
+// message that e received early. swept is the sender's last swept event.
+func (p *pair) holdForSender(e, swept track.At, sender *track.Track) {
+	sent, early := earlyFrom(e, sender, p.rule.epsilon)
+	if swept.OK() {
+		// If the sending is behind us, its clock may since have been put right.
+		pos, saved := sender.Position(sent.Incarnation, sent.Seq)
+		stream, _ := swept.Name()
+		early = early && (!saved || pos > swept.Pos()) && sent.Incarnation >= stream.Incarnation
+		sent.Time -= swept.Clock().Shift
+	}
+	if early {
+		p.hold = max(p.hold, sent.Time)
 	}
 }
