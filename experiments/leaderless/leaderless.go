@@ -5,6 +5,7 @@ package main
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/pack"
 	"github.com/skewmon/skewmon/internal/replica"
@@ -91,9 +92,13 @@ func (c *copier) write() {
 		c.peers.broadcast([]byte{tagSynced}, synced.encode())
 		c.noteSynced(*nodeID, synced)
 		if entries = entries[:0]; log.CanDrop(index) {
-			free, err := log.Drop(index)
+			trash, err := log.Drop(index)
 			check(err)
-			go func() { check(free()) }()
+			go func() {
+				for ; len(trash) > 0; trash = trash.Shred() {
+					time.Sleep(replica.TickEvery)
+				}
+			}()
 		}
 	}
 }

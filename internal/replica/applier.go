@@ -198,9 +198,21 @@ func (r *application) capture(machine Machine, log *wal.Log) error {
 func (c *Core) saveCheckpointJob() *Job {
 	a := &c.applier
 	m, synced, obsolete := *a.unsaved, a.saved.Files, unlisted(a.listed, a.unsaved.Files)
+	lent := len(c.upkeep.loans) > 0
+	var trash vfs.Trash
 	return &Job{
-		run: func() error { return c.shelf().save(m, synced, obsolete) },
+		run: func() (err error) {
+			if err := c.shelf().save(m, synced); err != nil {
+				return err
+			}
+			// Shredding would spoil the files for a peer that is copying them.
+			if trash, err = c.shelf().remove(obsolete); lent {
+				trash, err = nil, errors.Join(err, trash.Close())
+			}
+			return err
+		},
 		done: func(err error) {
+			c.upkeep.trash = append(c.upkeep.trash, trash...)
 			a.unsaved, a.listed = nil, fileNames(m.Files)
 			switch {
 			case err == nil:

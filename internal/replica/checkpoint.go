@@ -115,8 +115,8 @@ func (s shelf) open(name string) (vfs.File, error) {
 	return f, err
 }
 
-// save makes m durable, and then deletes the obsolete files.
-func (s shelf) save(m manifest, synced []File, obsolete []string) error {
+// save makes m durable.
+func (s shelf) save(m manifest, synced []File) error {
 	done := make(map[File]bool, len(synced))
 	for _, f := range synced {
 		done[f] = true
@@ -132,17 +132,14 @@ func (s shelf) save(m manifest, synced []File, obsolete []string) error {
 	if err := s.fs.SyncDir(s.path("")); err != nil {
 		return err
 	}
-	if err := vfs.WriteFile(s.fs, s.manifestPath(), vfs.Seal(m.append(nil))); err != nil {
-		return err
-	}
-	return s.remove(obsolete)
+	return vfs.WriteFile(s.fs, s.manifestPath(), vfs.Seal(m.append(nil)))
 }
 
-func (s shelf) remove(names []string) (err error) {
+func (s shelf) remove(names []string) (trash vfs.Trash, err error) {
 	for _, name := range names {
-		err = errors.Join(err, vfs.RemoveIfExists(s.fs, s.path(name)))
+		err = errors.Join(err, trash.Discard(s.fs, s.path(name)))
 	}
-	return err
+	return trash, err
 }
 
 // rewind leaves the Machine's folder with exactly the given files.
@@ -165,7 +162,8 @@ func (s shelf) rewind(files []File) error {
 			return err
 		}
 	}
-	return s.remove(unlisted(names, files))
+	trash, err := s.remove(unlisted(names, files))
+	return errors.Join(err, trash.Close())
 }
 
 // discard deletes the checkpoint and then its files.

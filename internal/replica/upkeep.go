@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
+
+	"github.com/skewmon/skewmon/internal/vfs"
 )
 
 const (
@@ -15,9 +17,9 @@ const (
 
 // upkeep is the background lane's state.
 type upkeep struct {
-	// frees release the space of dropped segments.
-	frees  []func() error
-	dropAt ticks
+	// trash is shredded a little at each tick.
+	trash           vfs.Trash
+	dropAt, shredAt ticks
 	// onShelf says that a job is replacing the Machine's files.
 	onShelf bool
 	// loans are the checkpoints that peers are copying.
@@ -29,10 +31,8 @@ type upkeep struct {
 func (c *Core) nextUpkeep() *Job {
 	a, u := &c.applier, &c.upkeep
 	switch {
-	case len(u.frees) > 0:
-		free := u.frees[0]
-		u.frees = u.frees[1:]
-		return &Job{run: free, done: func(error) {}} // nothing is lost if closing fails
+	case len(u.trash) > 0 && c.now >= u.shredAt:
+		return c.shredJob()
 	case a.unsaved != nil:
 		return c.saveCheckpointJob()
 	case a.mustDiscard && !a.open && !c.busy[MachineLane] && c.now >= a.openAt:
@@ -70,6 +70,16 @@ func (c *Core) discardJob() *Job {
 	})
 }
 
+func (c *Core) shredJob() *Job {
+	u := &c.upkeep
+	trash := u.trash
+	u.trash = nil
+	return &Job{
+		run:  func() error { trash = trash.Shred(); return nil },
+		done: func(error) { u.trash, u.shredAt = append(trash, u.trash...), c.now+1 },
+	}
+}
+
 func (c *Core) scrubJob() *Job {
 	u := &c.upkeep
 	if c.now < u.scrubAt || c.raft == nil {
@@ -93,10 +103,8 @@ func (c *Core) scrubJob() *Job {
 	}
 }
 
-func (u *upkeep) close() (err error) {
-	for _, free := range u.frees {
-		err = errors.Join(err, free())
-	}
+func (u *upkeep) close() error {
+	err := u.trash.Close()
 	for _, l := range u.loans {
 		err = errors.Join(err, l.close())
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/vfs"
 	"github.com/skewmon/skewmon/internal/wal"
 )
 
@@ -183,22 +184,20 @@ func (c *Core) dropJob() *Job {
 		return nil
 	}
 	state := c.state
-	var free func() error
+	var trash vfs.Trash
 	return &Job{
 		run: func() (err error) {
 			// The members must be saved before the entries that changed them go.
 			if err = c.log.SaveState(state.encode()); err == nil {
-				free, err = c.log.Drop(keep)
+				trash, err = c.log.Drop(keep)
 			}
 			return err
 		},
 		done: func(err error) {
-			if err != nil {
+			if u.trash = append(u.trash, trash...); err != nil {
 				c.cfg.Logger.Warn("cannot drop old history", "error", err)
 				u.dropAt = c.now + second
-				return
 			}
-			u.frees = append(u.frees, free)
 		},
 	}
 }

@@ -97,3 +97,19 @@ func TestAFullDiskKeepsTheOldFile(t *testing.T) {
 		t.Errorf("left %q, using %d bytes", got, m.Used())
 	}
 }
+
+func TestTrashFreesALittleAtATime(t *testing.T) {
+	m := NewMem(1)
+	var trash Trash
+	for _, size := range []int{10, 2 * shredBytes, 0} {
+		must(t, WriteFile(m, "f", make([]byte, size)))
+		must(t, errors.Join(trash.Discard(m, "f"), trash.Discard(m, "missing")))
+	}
+	steps := 0
+	for ; len(trash) > 0; trash = trash.Shred() {
+		steps++
+	}
+	if steps != 3 || len(m.Names()) > 0 {
+		t.Errorf("took %d steps, and left %v", steps, m.Names())
+	}
+}

@@ -245,8 +245,8 @@ func TestReadAt(t *testing.T) {
 			readers.Go(func() { checkRanges(t, l, e) })
 		}
 		readers.Wait()
-		free, err := l.Drop(30)
-		must(t, errors.Join(err, free()))
+		trash, err := l.Drop(30)
+		must(t, errors.Join(err, trash.Close()))
 		if err := l.ReadAt(make([]byte, 1), 2, 0); !errors.Is(err, ErrDropped) || l.Damage() != nil {
 			t.Errorf("reading a dropped entry: %v, damage %v", err, l.Damage())
 		}

@@ -164,10 +164,9 @@ func (l *Log) CanDrop(index uint64) bool {
 	return l.find(index) > 0
 }
 
-// Drop forgets the segments that hold only entries before index. Their space
-// is freed by the function it returns, which is slow but may run alongside
-// other changes.
-func (l *Log) Drop(index uint64) (free func() error, err error) {
+// Drop forgets the segments that hold only entries before index, and returns
+// their files, even with an error, for the caller to free.
+func (l *Log) Drop(index uint64) (trash vfs.Trash, err error) {
 	n := max(l.find(index), 0)
 	if err := l.meta.save(l.segments[n].first, l.meta.state); err != nil {
 		return nil, err
@@ -176,15 +175,12 @@ func (l *Log) Drop(index uint64) (free func() error, err error) {
 	gone := l.segments[:n]
 	l.segments = slices.Clone(l.segments[n:])
 	l.mu.Unlock()
-	// Unlinking an open file is quick. The work is done when it is closed.
 	for _, s := range gone {
+		trash = append(trash, s.file)
 		err = errors.Join(err, vfs.RemoveIfExists(l.fs, l.path(indexName, s.first)), vfs.RemoveIfExists(l.fs, l.path(segmentName, s.first)))
 	}
-	if err != nil {
-		l.untidy = true
-		return nil, errors.Join(err, closeSegments(gone))
-	}
-	return func() error { return closeSegments(gone) }, nil
+	l.untidy = l.untidy || err != nil
+	return trash, err
 }
 
 // Reset empties the log, so that it continues after the given entry.
