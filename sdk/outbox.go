@@ -1,8 +1,6 @@
 package sdk
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,16 +13,11 @@ import (
 const (
 	// frameOverhead is about what a queued frame takes besides its body.
 	frameOverhead = 320
-	// The window bounds what one process has under way. Behind a full window, frames
-	// are cut only every heldFrame, so a slow cluster gets fewer and larger ones.
-	windowFrames = 64
-	windowBytes  = 1 << 20
-	heldFrame    = int64(50 * time.Millisecond)
+	// While frames cannot go out, one is cut only this often, so that a slow
+	// cluster gets fewer and larger ones.
+	heldFrame = int64(50 * time.Millisecond)
 	// Bodies of saved frames are kept for reuse, unless they are larger than this.
 	maxSpareBytes = 32 << 10
-
-	firstBackoff = 10 * time.Millisecond
-	maxBackoff   = 500 * time.Millisecond
 )
 
 // frame is a cut frame that waits to be saved. Its body never changes, so a resend is identical.
@@ -35,7 +28,7 @@ type frame struct {
 	body     []byte
 	evidence refclock.Evidence
 	// cutAt is an instant after its last event.
-	cutAt int64
+	cutAt, sentAt int64
 }
 
 func (f *frame) lastSeq() uint64 { return f.seq + uint64(f.count) - 1 }
@@ -54,10 +47,10 @@ type outbox struct {
 	spare [][]byte
 	// The first capped frames of the queue have their ceilings.
 	capped int
-	// The first sent frames of the queue went out on lane of session.
-	session         *session
-	lane            uint64
-	sent, sentBytes int
+	// The first sent.frames of the queue went out on lane of session.
+	session *session
+	lane    uint64
+	sent    window
 	// urgent is the highest seq that a Flush waits for.
 	urgent uint64
 
@@ -82,7 +75,7 @@ func (p *Process) outlook(patience int64) outlook {
 }
 
 func (o *outbox) push(f event.Frame, e *refclock.Evidence) {
-	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e, arrival.Now()})
+	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e, arrival.Now(), 0})
 	o.buffered += frameOverhead
 }
 
@@ -93,7 +86,15 @@ func (o *outbox) takeSpare() (body []byte) {
 	return body
 }
 
-func (o *outbox) windowOpen() bool { return o.sent < windowFrames && o.sentBytes < windowBytes }
+// admits reports whether the window has room for a frame cut at an instant.
+func (o *outbox) admits(cutAt int64) bool {
+	return len(o.queue) == 0 || o.sent.admits(cutAt-o.queue[0].cutAt)
+}
+
+// sendable reports whether a queued frame may go out.
+func (o *outbox) sendable() bool {
+	return o.sent.frames < len(o.queue) && o.admits(o.queue[o.sent.frames].cutAt)
+}
 
 func (p *Process) schedule() {
 	if !p.scheduled {
@@ -107,7 +108,7 @@ func (o *outbox) rewind() {
 	if o.session != nil {
 		o.session.closeLane(o.lane)
 	}
-	o.session, o.sent, o.sentBytes = nil, 0, 0
+	o.session, o.sent = nil, window{}
 }
 
 // visit is why a flush looks at a process.
@@ -132,7 +133,7 @@ func (p *Process) collect(s *session, v visit) (again bool) {
 		p.capped++
 	}
 	mayRetry := p.retryAt <= s.batchAt
-	if mayRetry && p.sent == len(p.queue) && p.windowOpen() {
+	if mayRetry && p.sent.frames == len(p.queue) && p.admits(s.batchAt) {
 		p.endFrame(v.beat)
 	} else if s.batchAt-p.begunAt > heldFrame {
 		p.cutFrame()
@@ -140,7 +141,7 @@ func (p *Process) collect(s *session, v visit) (again bool) {
 	if mayRetry && p.send(s) {
 		return true
 	}
-	if p.scheduled = p.scheduled && !v.delisted; p.sent < len(p.queue) || p.encoder.Len() > 0 {
+	if p.scheduled = p.scheduled && !v.delisted; p.sent.frames < len(p.queue) || p.encoder.Len() > 0 {
 		p.schedule()
 	}
 	return false
@@ -161,17 +162,17 @@ func (p *Process) endFrame(beat bool) {
 }
 
 func (p *Process) send(s *session) (again bool) {
-	if p.sent == len(p.queue) || !p.windowOpen() {
+	if !p.sendable() {
 		return false
 	}
 	// This reading must not hide a step from the next event, so it bypasses the watch.
 	_, mono := p.cfg.clock()
 	now := arrival.Now()
-	for ; p.sent < len(p.queue) && p.windowOpen(); p.sent++ {
+	for ; p.sendable(); p.sent.frames++ {
 		if s.batch.Full() {
 			return true
 		}
-		f := &p.queue[p.sent]
+		f := &p.queue[p.sent.frames]
 		item := wire.Item{
 			Opens: p.session == nil, Evidence: f.evidence, Origin: now - f.evidence.Age(mono),
 			Frame: event.Frame{Stream: p.ev.Stream, Seq: f.seq, Count: f.count, Key: f.key, Body: f.body},
@@ -181,9 +182,11 @@ func (p *Process) send(s *session) (again bool) {
 		}
 		item.Lane = p.lane
 		s.batch.Add(&item)
-		p.sentBytes += len(f.body)
+		f.sentAt = now
+		p.sent.bytes += len(f.body)
 		s.prompt = s.prompt || p.urgent > p.saved
 	}
+	s.prompt = s.prompt || p.sent.frames < len(p.queue)
 	return false
 }
 
@@ -205,10 +208,10 @@ func (p *Process) acknowledge(s *session, ack *wire.Ack) {
 // release drops the frames up to saved.
 func (p *Process) release(saved uint64) {
 	n := 0
-	for ; n < p.sent && p.queue[n].lastSeq() <= saved; n++ {
+	for ; n < p.sent.frames && p.queue[n].lastSeq() <= saved; n++ {
 		body := p.queue[n].body
 		p.buffered -= len(body) + frameOverhead
-		p.sentBytes -= len(body)
+		p.sent.bytes -= len(body)
 		if len(p.spare) < windowFrames && cap(body) <= maxSpareBytes {
 			p.spare = append(p.spare, body)
 		}
@@ -216,7 +219,8 @@ func (p *Process) release(saved uint64) {
 	if n == 0 {
 		return
 	}
-	p.saved, p.sent, p.refusal, p.backoff = p.queue[n-1].lastSeq(), p.sent-n, nil, 0
+	p.sent.adapt(arrival.Now()-p.queue[n-1].sentAt, p.sent.frames < len(p.queue))
+	p.saved, p.sent.frames, p.refusal, p.backoff = p.queue[n-1].lastSeq(), p.sent.frames-n, nil, 0
 	p.capped = max(p.capped-n, 0)
 	if len(p.queue) <= 2*windowFrames {
 		p.queue = slices.Delete(p.queue, 0, n)
@@ -233,47 +237,5 @@ func (p *Process) release(saved uint64) {
 	}
 	if p.cfg.onSaved != nil {
 		p.cfg.onSaved(p.ev.Incarnation, p.saved)
-	}
-}
-
-func (p *Process) refused(o *wire.Outcome) {
-	if o.Code == wire.Moved && p.client.move(p, o.Nodes) {
-		return
-	}
-	err := fmt.Errorf("a node refused events as %v: %q", o.Code, o.Message)
-	forgotten := o.Code == wire.Skipped && o.NextSeq != 0 && o.NextSeq <= p.saved
-	switch {
-	case o.Code == wire.Sealed || o.Code == wire.Conflict || forgotten:
-		p.replace(o, err)
-	case o.Code == wire.Malformed:
-		p.stop(fmt.Errorf("skewmon: %w", err))
-	default:
-		p.refusals++
-		p.backoff = min(max(2*p.backoff, firstBackoff), maxBackoff)
-		p.refusal, p.retryAt = err, arrival.Now()+int64(p.backoff/2+rand.N(p.backoff))
-		p.schedule()
-	}
-}
-
-// replace deals with an incarnation that can be saved no further.
-func (p *Process) replace(o *wire.Outcome, cause error) {
-	next := max(o.Incarnation, p.ev.Incarnation) + 1
-	switch {
-	case p.saved == 0 && p.cfg.incarnation == 0:
-		// An earlier run had a clock that was ahead of this one's. Frames do not
-		// name their stream, so nothing need be lost.
-		p.cutFrame()
-		p.rename(event.Stream{Process: p.ev.Process, Incarnation: next})
-		p.schedule()
-	case o.Incarnation > p.ev.Incarnation || o.Code == wire.Conflict:
-		// Taking the name back would make two live processes seal each other for ever.
-		p.stop(fmt.Errorf("%w: %w", ErrSuperseded, cause))
-	case p.closed != nil:
-		p.stop(ErrSealed)
-	default:
-		if p.stateSeq > p.saved {
-			p.lost = ErrSealed
-		}
-		p.restart(next)
 	}
 }

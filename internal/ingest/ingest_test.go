@@ -117,7 +117,7 @@ func TestPacerSettlesOnTheShortestAffordableInterval(t *testing.T) {
 			p.observe(totals{uint64(work), uint64(work), uint64(work)}, int64(now))
 			intervals = append(intervals, p.interval())
 		}
-		load := func(step int) float64 { return 2 * connections / flushSteps[step].Seconds() / p.budget }
+		load := func(step int) float64 { return (1 + frameWork) * connections / flushSteps[step].Seconds() / p.budget }
 		if load(p.step) > 1 || p.step > 0 && load(p.step-1) < 0.9 || len(slices.Compact(intervals[1500:])) > 1 || p.eager != (connections == 3) {
 			t.Errorf("%v connections ended at %v, eager %v", connections, p.interval(), p.eager)
 		}
@@ -128,15 +128,19 @@ func TestPacerAsksForLargerFramesWhileTheSinkIsBehind(t *testing.T) {
 	p := newPacer(2, 0)
 	var sum totals
 	var now int64
-	for _, want := range []time.Duration{catchUpFlush, flushSteps[0]} {
-		for range 500 {
-			if sum.frames, now = sum.frames+10, now+1e7; want != catchUpFlush {
+	for i, phase := range []struct {
+		stuck   bool
+		seconds int
+		want    time.Duration
+	}{{true, 5, catchUpFlush}, {false, 2, flushSteps[0]}, {true, 5, catchUpFlush}, {false, 2, flushSteps[1]}, {false, 60, flushSteps[0]}} {
+		for range 100 * phase.seconds {
+			if sum.frames, now = sum.frames+10, now+1e7; !phase.stuck {
 				sum.settled = sum.frames
 			}
 			p.observe(sum, now)
 		}
-		if p.interval() != want || p.behind != (want == catchUpFlush) {
-			t.Errorf("the interval is %v, want %v; behind is %v", p.interval(), want, p.behind)
+		if p.interval() != phase.want || p.behind != phase.stuck {
+			t.Errorf("after phase %d the interval is %v, want %v; behind is %v", i, p.interval(), phase.want, p.behind)
 		}
 	}
 }

@@ -3,14 +3,18 @@ package ingest
 import "time"
 
 const (
-	// workPerCore is the batches plus frames a second that a core takes in while
-	// it still has most of its time left for the log and the detector.
-	workPerCore = 24_000
+	// workPerCore is the batches a second that a core can take in, and still have
+	// most of its time left. A frame counts as frameWork batches, since every
+	// replica's log and detector handle it.
+	workPerCore = 48_000
+	frameWork   = 3
 	paceWindow  = int64(100 * time.Millisecond)
 	// A sink that takes longer than behindAfter to settle a frame is behind. It
 	// gets larger frames to catch up on, at intervals of up to catchUpFlush.
-	behindAfter  = 200 * time.Millisecond
-	catchUpFlush = 40 * time.Millisecond
+	behindAfter   = 200 * time.Millisecond
+	catchUpFlush  = 40 * time.Millisecond
+	relapseWithin = int64(5 * time.Second)
+	shunFor       = int64(time.Minute)
 )
 
 // flushSteps are the intervals that clients are asked to keep. They are few, so
@@ -31,6 +35,10 @@ type pacer struct {
 	step   int
 	// eager says that the node is nearly idle.
 	eager, behind bool
+	behindAt      int64
+	// No step below least is used until the instant leastUntil.
+	least      int
+	leastUntil int64
 	// before holds the totals at the instant since.
 	before totals
 	since  int64
@@ -50,16 +58,34 @@ func (p *pacer) observe(t totals, now int64) {
 	if elapsed < max(paceWindow, 4*int64(p.interval())) {
 		return
 	}
-	seconds := time.Duration(elapsed).Seconds()
-	load := float64(t.batches+t.frames-p.before.batches-p.before.frames) / seconds / p.budget
+	seconds, before := time.Duration(elapsed).Seconds(), p.before
+	p.before, p.since = t, now
 	// Frames that were already waiting a window ago, and still are, show a backlog;
 	// its length in time is its size over the rate at which frames are settled.
-	p.behind = t.settled < p.before.frames && float64(t.frames-t.settled)*seconds > float64(t.settled-p.before.settled)*behindAfter.Seconds()
-	p.before, p.since = t, now
+	backlog := float64(t.frames-t.settled) * seconds / float64(t.settled-before.settled)
+	p.noteBehind(t.settled < before.frames && backlog > behindAfter.Seconds(), now)
 	if p.settling {
 		p.settling = false
 		return
 	}
+	p.choose(float64(t.batches-before.batches+frameWork*(t.frames-before.frames)) / seconds / p.budget)
+}
+
+// noteBehind rules out, for a while, an interval at which the sink keeps falling behind.
+func (p *pacer) noteBehind(behind bool, now int64) {
+	if behind && !p.behind && p.behindAt != 0 && now-p.behindAt < relapseWithin && p.interval() < catchUpFlush {
+		p.least, p.leastUntil = p.step+1, now+shunFor
+	}
+	if now > p.leastUntil {
+		p.least = 0
+	}
+	if p.behind = behind; behind {
+		p.behindAt = now
+	}
+}
+
+// choose takes the share of the budget that the present interval uses.
+func (p *pacer) choose(load float64) {
 	was := p.step
 	loadAt := func(step int) float64 { return load * float64(flushSteps[was]) / float64(flushSteps[step]) }
 	// A burst of resent frames must not slow everyone for long, so it climbs by at most two steps.
@@ -69,7 +95,7 @@ func (p *pacer) observe(t totals, now int64) {
 	if p.behind && p.step == was && p.interval() < catchUpFlush {
 		p.step++
 	}
-	for !p.behind && p.step > 0 && loadAt(p.step-1) < 0.9 {
+	for !p.behind && p.step > p.least && loadAt(p.step-1) < 0.9 {
 		p.step--
 	}
 	p.settling, p.eager = p.step != was, p.step == 0 && loadAt(0) < 0.25

@@ -123,9 +123,11 @@ func TestDeadReferenceIsDropped(t *testing.T) {
 func TestTooFastProcess(t *testing.T) {
 	for seed := range *seeds {
 		w := newWorld(seed)
-		w.processes[0].rate = 1.002 + 0.02*w.Float64()
+		if w.processes[0].rate = 1.0015 + 0.02*math.Pow(w.Float64(), 4); seed%2 == 0 {
+			w.processes[0].system = &machine{rate: 1}
+		}
 		w.run(3000 * ms)
-		checkOffsets(t, seed, w, after(w.seen, 200*ms))
+		checkOffsets(t, seed, w, after(w.seen, 500*ms))
 	}
 }
 

@@ -41,6 +41,8 @@ type simNode struct {
 
 type simProcess struct {
 	machine
+	// system times the process's traffic. It differs from machine if the clock is injected.
+	system *machine
 	// epoch is wall minus monotonic time.
 	epoch    int64
 	node     *simNode
@@ -100,6 +102,7 @@ func newWorld(seed uint64) *world {
 			}
 		}
 		p := &simProcess{machine: machine{rate: 1 + (w.Float64()*2-1)*defaultDrift}, epoch: n.source.base + w.Int64N(4*ms), node: n, gauge: &Gauge{}}
+		p.system = &p.machine
 		w.processes = append(w.processes, p)
 		w.at(10*ms, func() { w.reply(p, n, 0) })
 		w.at(20*ms+w.Int64N(ms), func() { w.record(p, nil) })
@@ -153,7 +156,7 @@ func (w *world) probe(n, other *simNode, p *peer) {
 func (w *world) reply(p *simProcess, n *simNode, echo int64) {
 	readings := n.View().AppendReadings(nil, n.read(w.now), n.read(w.now))
 	w.on(&p.machine, w.down(), func() {
-		p.floors = p.floors.Heard(readings, echo, p.read(w.now), n.View().Drift())
+		p.floors = p.floors.Heard(readings, echo, p.system.read(w.now), n.View().Drift())
 		for _, f := range p.unsaved {
 			f.capped = f.capped || p.floors.Cap(&f.evidence, f.cut)
 		}
@@ -164,12 +167,12 @@ func (w *world) reply(p *simProcess, n *simNode, echo int64) {
 func (w *world) record(p *simProcess, f *simFrame) {
 	mono := p.read(w.now)
 	if f == nil {
-		f = &simFrame{evidence: p.floors.Begin(mono, 0)}
+		f = &simFrame{evidence: p.floors.Begin(p.system.read(w.now), 0)}
 	}
 	f.evidence.Add(p.epoch+mono, mono)
 	if f.events = append(f.events, sighting{process: p, at: w.now, wall: p.epoch + mono}); len(f.events) == 20 {
 		p.unsaved = append(slices.DeleteFunc(p.unsaved, func(f *simFrame) bool { return f.saved }), f)
-		f.cut = mono
+		f.cut = p.system.read(w.now)
 		w.send(p, f, w.resendAfter == 0)
 		f = nil
 	}
@@ -177,7 +180,7 @@ func (w *world) record(p *simProcess, f *simFrame) {
 }
 
 func (w *world) send(p *simProcess, f *simFrame, accept bool) {
-	n, gauge, sent, evidence := p.node, p.gauge, p.read(w.now), f.evidence
+	n, gauge, sent, evidence, age := p.node, p.gauge, p.system.read(w.now), f.evidence, f.evidence.Age(p.read(w.now))
 	p.lastSent = max(p.lastSent, w.now+w.up())
 	w.on(&n.machine, p.lastSent-w.now, func() {
 		if n.dead {
@@ -187,7 +190,7 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 			w.on(&p.machine, w.resendAfter, func() { w.send(p, f, true) })
 			return
 		}
-		m := gauge.Measure(n.View(), &evidence, evidence.Age(sent), n.read(w.now))
+		m := gauge.Measure(n.View(), &evidence, age, n.read(w.now))
 		for _, s := range f.events {
 			s.Measurement = m
 			w.seen = append(w.seen, s)
