@@ -18,8 +18,16 @@ while carrying bounds against four references. Header sizes, for an entry of 80 
 The last two are properties of the measurements and not of the format, which is lossless, so the code that measures was made to give them.
 
 Coding against the stream's previous frame was rejected without being built. Any node builds entries, with frames in flight, and cannot know which
-copy of a resent frame the log will accept. The template costs a second small read for each frame of history. In a profile of an overloaded node
-that was a third of the time spent fetching frames, and 4% of the whole.
+copy of a resent frame the log will accept.
+
+The template costs a second small read for each frame of history. That was guessed not to matter, but a node that had fallen behind at full load spent 27% of
+its applying time fetching frames, two fifths of that on templates. They are now cached, and neighbouring frames are read together. `BenchmarkChunk`, three
+alternating runs, for a chunk of 320 events:
+
+| Processes reading | Before | After |
+|---|---|---|
+| 600, as after a stall | 96 to 108 µs | 45 to 53 µs |
+| 6, as after one tower's pause | 106 to 117 µs | 100 to 111 µs |
 
 ## The history index
 

@@ -61,6 +61,7 @@ type Machine struct {
 	verdicts verdictlog.Log
 	control  control
 	gauges   gauges
+	report   sharedReport
 
 	// mu is held for each entry. Readers take it only to look things up.
 	mu sync.Mutex

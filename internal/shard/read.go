@@ -3,6 +3,9 @@ package shard
 import (
 	"errors"
 	"io"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/detect"
 	"github.com/skewmon/skewmon/internal/event"
@@ -54,10 +57,41 @@ func (m *Machine) Horizon() (horizon int64) {
 	return horizon
 }
 
-// Report describes the predicates and clocks, in lists no longer than limit.
-func (m *Machine) Report(limit int) (report detect.Report) {
-	m.inspect(func(d *detect.Detector) { report = d.Report(limit) })
-	return report
+// A report stalls the shard for a time that grows with its predicates. One that
+// took long is shared for reportReuse times as long, however many ask.
+const (
+	slowReport  = 2 * time.Millisecond
+	reportReuse = 20
+	reportLimit = 1000
+)
+
+type sharedReport struct {
+	mu      sync.Mutex
+	report  detect.Report
+	limit   int
+	expires time.Time
+}
+
+// Report describes the predicates and clocks, in lists no longer than limit. With
+// many predicates it may be a few seconds old.
+func (m *Machine) Report(limit int) detect.Report {
+	s := &m.report
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if limit > s.limit || time.Now().After(s.expires) {
+		s.report, s.limit = detect.Report{}, max(limit, reportLimit)
+		m.inspect(func(d *detect.Detector) {
+			began := time.Now()
+			s.report = d.Report(s.limit)
+			if took := time.Since(began); took > slowReport && s.report.Predicates > reportLimit {
+				s.expires = began.Add(reportReuse * took)
+			}
+		})
+	}
+	r := s.report
+	r.Troubled, r.Waits = slices.Clone(r.Troubled[:min(len(r.Troubled), limit)]), slices.Clone(r.Waits[:min(len(r.Waits), limit)])
+	r.Clocks = slices.Clone(r.Clocks)
+	return r
 }
 
 // Place finds a process's last event at or before a time, as verdicts give it, or

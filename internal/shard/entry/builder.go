@@ -14,7 +14,7 @@ const searchTemplates = 8
 // what it is given. The zero value is ready.
 type Builder struct {
 	b         []byte
-	templates []template
+	templates []Template
 	residue   residue
 }
 
@@ -33,7 +33,7 @@ func (b *Builder) Len() int { return len(b.b) }
 // Frame adds a frame. The handle is the stream's, or 0 to spell the stream out.
 // A memo that is not nil marks the start of a chunk copied from another shard.
 func (b *Builder) Frame(f *event.Frame, handle Handle, memo []byte) {
-	var t *template
+	var t *Template
 	if f.Measured != (event.Measurement{}) {
 		t = b.template(&f.Measured)
 	}
@@ -61,7 +61,7 @@ func (b *Builder) Frame(f *event.Frame, handle Handle, memo []byte) {
 
 // template returns one that suits m, writing it if need be. A residue seen twice
 // running is taken to be the new normal, and gets a template of its own.
-func (b *Builder) template(m *event.Measurement) *template {
+func (b *Builder) template(m *event.Measurement) *Template {
 	recent := b.templates[max(0, len(b.templates)-searchTemplates):]
 	for i := range slices.Backward(recent) {
 		if t := &recent[i]; t.sameRefs(m) {
@@ -73,7 +73,7 @@ func (b *Builder) template(m *event.Measurement) *template {
 			return t
 		}
 	}
-	b.templates = append(b.templates, template{len(b.b), *m})
+	b.templates = append(b.templates, Template{len(b.b), *m})
 	t := &b.templates[len(b.templates)-1]
 	t.N = min(max(t.N, 0), event.MaxBounds)
 	b.b = t.append(b.b)

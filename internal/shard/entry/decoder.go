@@ -16,7 +16,7 @@ type Decoder struct {
 
 	size      int
 	r         pack.Reader
-	templates []template
+	templates []Template
 	frame     Frame
 	tick      Tick
 }
@@ -41,7 +41,7 @@ func (d *Decoder) Next() (item any) {
 		offset := d.size - r.Len()
 		switch lead := r.Byte(); lead {
 		case tagTemplate:
-			d.templates = append(d.templates, template{offset: offset})
+			d.templates = append(d.templates, Template{offset: offset})
 			d.templates[len(d.templates)-1].read(r)
 		case tagTick:
 			d.tick = Tick{time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint()}
@@ -62,11 +62,11 @@ func (d *Decoder) Next() (item any) {
 	return item
 }
 
-func (d *Decoder) findTemplate(offset int) *template {
+func (d *Decoder) findTemplate(offset int) *Template {
 	if last := len(d.templates) - 1; last >= 0 && d.templates[last].offset == offset {
 		return &d.templates[last]
 	}
-	i, ok := slices.BinarySearchFunc(d.templates, offset, func(t template, offset int) int { return cmp.Compare(t.offset, offset) })
+	i, ok := slices.BinarySearchFunc(d.templates, offset, func(t Template, offset int) int { return cmp.Compare(t.offset, offset) })
 	if !ok {
 		return nil
 	}
@@ -78,25 +78,25 @@ func ReadRules(r *pack.Reader) Rules {
 	return Rules{Version: r.Uint(), From: r.Int(), Source: r.Bytes(), Placement: r.Bytes()}
 }
 
-// ReadFrame decodes one frame item without the rest of its entry. If the frame
-// has a template, from must return the entry's bytes from that offset: at least
-// MaxTemplateBytes of them, or all that there are.
-func ReadFrame(item []byte, from func(offset int) []byte) (Frame, error) {
-	var f Frame
-	var t template
-	r := pack.NewReader(item)
-	f.read(&r, r.Byte(), func(offset int) *template {
-		tr := pack.NewReader(from(offset))
-		tag := tr.Byte()
-		if t.read(&tr); tag != tagTemplate || tr.Err() != nil {
-			return nil
-		}
-		return &t
-	})
-	return f, r.Err()
+// ReadTemplate decodes the template with which b starts, or returns nil.
+func ReadTemplate(b []byte) *Template {
+	t, r := &Template{}, pack.NewReader(b)
+	tag := r.Byte()
+	if t.read(&r); tag != tagTemplate || r.Err() != nil {
+		return nil
+	}
+	return t
 }
 
-func (f *Frame) read(r *pack.Reader, flags byte, find func(offset int) *template) {
+// Read decodes one frame item without the rest of its entry. If the frame rests
+// on a template, find must return the one at that offset of the entry.
+func (f *Frame) Read(item []byte, find func(offset int) *Template) error {
+	r := pack.NewReader(item)
+	f.read(&r, r.Byte(), find)
+	return r.Err()
+}
+
+func (f *Frame) read(r *pack.Reader, flags byte, find func(offset int) *Template) {
 	*f = Frame{}
 	if flags >= tagTemplate {
 		r.Fail()

@@ -35,6 +35,13 @@ func wild(rng *rand.Rand) event.Frame {
 	return f
 }
 
+func readAlone(data []byte, at *Frame) (f Frame, err error) {
+	err = f.Read(data[at.Offset:][:at.Size], func(offset int) *Template {
+		return ReadTemplate(data[offset:min(offset+MaxTemplateBytes, len(data))])
+	})
+	return f, err
+}
+
 func TestFramesComeBackExactly(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	var b Builder
@@ -58,7 +65,7 @@ func TestFramesComeBackExactly(t *testing.T) {
 		for _, w := range want {
 			got := *d.Next().(*Frame)
 			w.Offset, w.Size = got.Offset, got.Size
-			alone, err := ReadFrame(data[got.Offset:][:got.Size], func(at int) []byte { return data[at:min(at+MaxTemplateBytes, len(data))] })
+			alone, err := readAlone(data, &got)
 			alone.Offset, alone.Size = got.Offset, got.Size
 			if err != nil || !reflect.DeepEqual(got, w) || !reflect.DeepEqual(alone, w) {
 				t.Fatalf("wrote %+v\nread  %+v\nalone %+v, %v", w, got, alone, err)
@@ -131,7 +138,7 @@ func FuzzDecoder(f *testing.F) {
 			if !ok {
 				continue
 			}
-			alone, err := ReadFrame(data[got.Offset:][:got.Size], func(at int) []byte { return data[at:] })
+			alone, err := readAlone(data, got)
 			if err != nil || !reflect.DeepEqual(alone.Frame, got.Frame) {
 				t.Fatalf("%+v reads alone as %+v, %v", got, alone, err)
 			}

@@ -8,8 +8,8 @@ import (
 // MaxTemplateBytes bounds the size of a template item.
 const MaxTemplateBytes = 2 + 10*(1+3*event.MaxBounds)
 
-// template is a measurement that later frames of an entry are coded against.
-type template struct {
+// Template is a measurement that later frames of an entry are coded against.
+type Template struct {
 	offset int
 	event.Measurement
 }
@@ -21,7 +21,7 @@ type residue struct {
 	bounds [event.MaxBounds]event.Range
 }
 
-func (t *template) sameRefs(m *event.Measurement) bool {
+func (t *Template) sameRefs(m *event.Measurement) bool {
 	for i := range m.Bounds {
 		if t.Bounds[i].Ref != m.Bounds[i].Ref {
 			return false
@@ -31,7 +31,7 @@ func (t *template) sameRefs(m *event.Measurement) bool {
 }
 
 // diff splits m into the move of its first bound, and the residue.
-func (t *template) diff(m *event.Measurement) (move event.Range, rest residue) {
+func (t *Template) diff(m *event.Measurement) (move event.Range, rest residue) {
 	move = event.Range{Lo: m.Bounds[0].Lo - t.Bounds[0].Lo, Hi: m.Bounds[0].Hi - t.Bounds[0].Hi}
 	rest.wall = m.Wall - t.Wall
 	for i := 1; i < t.N; i++ {
@@ -41,7 +41,7 @@ func (t *template) diff(m *event.Measurement) (move event.Range, rest residue) {
 	return move, rest
 }
 
-func (t *template) append(b []byte) []byte {
+func (t *Template) append(b []byte) []byte {
 	b = pack.AppendInts(append(b, tagTemplate, byte(t.N)), t.Wall)
 	for _, bound := range t.Bounds[:t.N] {
 		b = pack.AppendInts(pack.AppendUints(b, bound.Ref), bound.Lo, bound.Width())
@@ -50,7 +50,7 @@ func (t *template) append(b []byte) []byte {
 }
 
 // read reads a template after its tag.
-func (t *template) read(r *pack.Reader) {
+func (t *Template) read(r *pack.Reader) {
 	t.Measurement = event.Measurement{N: int(r.Byte()), Wall: r.Int()}
 	if t.N > event.MaxBounds {
 		t.N = 0
@@ -64,7 +64,7 @@ func (t *template) read(r *pack.Reader) {
 }
 
 // appendMeasurement returns the flags that readMeasurement needs.
-func (t *template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
+func (t *Template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
 	move, rest := t.diff(&f.Measured)
 	low := move.Lo | move.Hi
 	for _, r := range rest.bounds {
@@ -84,7 +84,7 @@ func (t *template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
 }
 
 // readMeasurement reads what follows the template's offset.
-func (t *template) readMeasurement(r *pack.Reader, flags byte, f *event.Frame) {
+func (t *Template) readMeasurement(r *pack.Reader, flags byte, f *event.Frame) {
 	m, unit := &f.Measured, unitOf(flags)
 	*m = t.Measurement
 	m.Acked = f.Seq - r.Uint()

@@ -26,6 +26,8 @@ type Source struct {
 	Log     replica.Log
 	Spool   *spool.Spool
 	Streams *entry.Streams
+
+	templates *templateCache
 }
 
 // Index knows where every kept frame is. Processes are named by the detector's
@@ -55,6 +57,7 @@ type birth struct{ epoch, pos uint64 }
 
 // Open starts from what Checkpoint wrote, or, if r is empty, from nothing.
 func Open(source Source, r *pack.Reader) *Index {
+	source.templates = new(templateCache)
 	x := &Index{source: source, epoch: r.Uint(), processes: make([]process, r.Count())}
 	for i := range x.processes {
 		p := &x.processes[i]

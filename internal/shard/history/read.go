@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/pack"
@@ -57,13 +58,14 @@ func (l Lookup) Read() (c Chunk, err error) {
 		return Chunk{}, err
 	}
 	r := pack.NewReader(record)
-	c.Memo, c.Frames = r.Bytes(), make([]event.Frame, 0, r.Len()/4)
-	for index := uint64(0); r.Len() > 0 && err == nil; {
-		if step, at, size := r.Uint(), r.Uint(), r.Uint(); step == 0 {
-			err = l.source.readMoved(&c, spool.Ref{Address: at, Size: size})
+	c.Memo = r.Bytes()
+	places := readPlaces(&r, make([]place, 0, 2*event.KeyFrames))
+	for c.Frames = make([]event.Frame, 0, len(places)); len(places) > 0 && err == nil; {
+		run := places[:together(places)]
+		if places = places[len(run):]; run[0].index == 0 {
+			err = l.source.readMoved(&c, spool.Ref{Address: uint64(run[0].offset), Size: uint64(run[0].size)})
 		} else {
-			index += step - 1
-			err = l.source.readLogged(&c, index, int(at), int(size))
+			err = l.source.readLogged(&c, run)
 		}
 	}
 	c.End = c.Pos
@@ -73,25 +75,78 @@ func (l Lookup) Read() (c Chunk, err error) {
 	return c, err
 }
 
-func (s Source) readLogged(c *Chunk, index uint64, offset, size int) error {
-	item := make([]byte, size)
-	err := s.Log.ReadAt(item, index, offset)
-	if err != nil {
-		return err
+// place is where a frame is in an entry. With index 0, it is a record of the spool.
+type place struct {
+	index        uint64
+	offset, size int
+}
+
+func readPlaces(r *pack.Reader, places []place) []place {
+	for index := uint64(0); r.Len() > 0; {
+		step, p := r.Uint(), place{offset: int(r.Uint()), size: int(r.Uint())}
+		if step > 0 {
+			index += step - 1
+			p.index = index
+		}
+		places = append(places, p)
 	}
-	f, malformed := entry.ReadFrame(item, func(at int) []byte {
-		template := make([]byte, max(0, min(offset-at, entry.MaxTemplateBytes)))
-		err = s.Log.ReadAt(template, index, at)
-		return template
-	})
-	if err != nil {
-		return err
+	return places
+}
+
+// together counts the first places that are worth a single read. A process that
+// is catching up has many frames side by side.
+func together(places []place) (n int) {
+	const cheapGap = 2 << 10
+	for n = 1; n < len(places) && places[0].index != 0; n++ {
+		if last, next := places[n-1], places[n]; next.index != last.index || next.offset-last.offset-last.size > cheapGap {
+			break
+		}
 	}
-	if malformed != nil || !s.Streams.Resolve(&f) {
-		return fmt.Errorf("entry %d has no frame at byte %d: %w", index, offset, vfs.ErrDamaged)
+	return n
+}
+
+func (s Source) readLogged(c *Chunk, run []place) error {
+	first, last := run[0], run[len(run)-1]
+	b := make([]byte, last.offset+last.size-first.offset)
+	err := s.Log.ReadAt(b, first.index, first.offset)
+	for i := 0; i < len(run) && err == nil; i++ {
+		var f entry.Frame
+		p := run[i]
+		malformed := f.Read(b[p.offset-first.offset:][:p.size], func(offset int) (t *entry.Template) {
+			t, err = s.template(p, offset)
+			return t
+		})
+		if err == nil && (malformed != nil || !s.Streams.Resolve(&f)) {
+			err = fmt.Errorf("entry %d has no frame at byte %d: %w", p.index, p.offset, vfs.ErrDamaged)
+		}
+		c.Frames = append(c.Frames, f.Frame)
 	}
-	c.Frames = append(c.Frames, f.Frame)
-	return nil
+	return err
+}
+
+// templateCache spares most frames a second read: processes that fall behind do
+// so together, and their frames share entries. It holds some seconds of templates.
+type templateCache [1 << 13]atomic.Pointer[cachedTemplate]
+
+type cachedTemplate struct {
+	index  uint64
+	offset int
+	*entry.Template
+}
+
+// template returns the one at an offset before a frame, or nil.
+func (s Source) template(frame place, offset int) (*entry.Template, error) {
+	line := &s.templates[(frame.index+uint64(offset)*0x9e3779b1)%uint64(len(s.templates))]
+	if t := line.Load(); t != nil && t.index == frame.index && t.offset == offset {
+		return t.Template, nil
+	}
+	b := make([]byte, max(0, min(frame.offset-offset, entry.MaxTemplateBytes)))
+	if err := s.Log.ReadAt(b, frame.index, offset); err != nil {
+		return nil, err
+	}
+	t := entry.ReadTemplate(b)
+	line.Store(&cachedTemplate{frame.index, offset, t})
+	return t, nil
 }
 
 func (s Source) readMoved(c *Chunk, ref spool.Ref) error {
