@@ -114,15 +114,29 @@ func (r *run) awaitNodes(ctx context.Context) bool {
 	return true
 }
 
-// watchMemory notes the nodes' resident memory, on systems that show it.
-func (r *run) watchMemory() {
-	for _, n := range r.cluster.Nodes {
-		var size, resident int64
-		if text, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", n.Process().PID())); err == nil {
-			_, _ = fmt.Sscan(string(text), &size, &resident) // Unreadable counts as 0.
-		}
-		r.result.PeakNodeMB = max(r.result.PeakNodeMB, resident*int64(os.Getpagesize())>>20)
+// residentMB is a process's memory, or 0 on a system that does not show it.
+func residentMB(pid int) int64 {
+	var size, resident int64
+	if text, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid)); err == nil {
+		_, _ = fmt.Sscan(string(text), &size, &resident) // Unreadable counts as 0.
 	}
+	return resident * int64(os.Getpagesize()) >> 20
+}
+
+func (r *run) watchMemory(ctx context.Context) {
+	began, result := time.Now(), &r.result
+	every(ctx, roundEvery, func() {
+		if result.CheckerMB = max(result.CheckerMB, residentMB(os.Getpid())); r.cluster == nil {
+			return
+		}
+		if len(result.NodeMB) <= int(time.Since(began).Minutes()) {
+			result.NodeMB = append(result.NodeMB, 0)
+		}
+		peak := &result.NodeMB[len(result.NodeMB)-1]
+		for _, n := range r.cluster.Nodes {
+			*peak = max(*peak, residentMB(n.Process().PID()))
+		}
+	})
 }
 
 // watchOutages learns of faults that come from outside by asking each node

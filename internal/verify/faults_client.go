@@ -137,6 +137,25 @@ func (in *injection) staleWake() (string, error) {
 	})
 }
 
+// oneChannel puts every tower on the same channel, so that all their predicates are violated at once.
+func (in *injection) oneChannel() (string, error) {
+	for tower := range in.config.Towers {
+		in.load.fleet.Hold(tower, wideChannel)
+		defer in.load.fleet.Resume(tower)
+	}
+	return in.counted("%d towers held one channel", func() int64 {
+		in.checker.mu.Lock()
+		defer in.checker.mu.Unlock()
+		var holding int64
+		for _, p := range in.checker.processes[:in.config.Towers] {
+			if p.open && p.newest().channel == wideChannel {
+				holding++
+			}
+		}
+		return holding
+	})
+}
+
 func (in *injection) clientWires(direction func(path) *wire) []*wire {
 	var wires []*wire
 	for _, p := range in.network.clients {

@@ -106,9 +106,8 @@ func (r *run) watch(ctx context.Context) *sync.WaitGroup {
 	}
 	if r.cluster == nil {
 		all.Go(func() { r.watchOutages(ctx) })
-	} else {
-		all.Go(func() { every(ctx, roundEvery, r.watchMemory) })
 	}
+	all.Go(func() { r.watchMemory(ctx) })
 	return &all
 }
 

@@ -97,6 +97,7 @@ var kinds = map[string]kind{
 	"clock-drift":       {target: onTower, inject: (*injection).clockDrift, sizes: signed(900*time.Microsecond, 5*ms, 10*ms)},
 	"clock-freeze":      {target: onTower, inject: (*injection).clockFreeze},
 	"stale-wake":        {target: onTower, inject: (*injection).staleWake},
+	"one-channel":       {target: onTower, inject: (*injection).oneChannel},
 	"lose-acks":         {target: onSenders, inject: (*injection).loseAcks},
 	"slow-senders":      {target: onSenders, inject: (*injection).slowSenders, sizes: []time.Duration{3 * ms, 50 * ms}},
 	"stall-subscriber":  {target: onSubscriber, inject: (*injection).stallSubscriber},

@@ -86,8 +86,10 @@ type Result struct {
 	Changes    int64 `json:"changes"`
 	Refused    int64 `json:"refused"`
 	Violations Tally `json:"violations"`
-	// PeakNodeMB is the most memory that a node which the run started has held.
-	PeakNodeMB int64 `json:"peak_node_mb,omitempty"`
+	// NodeMB is the most memory that any node held in each minute, and CheckerMB
+	// the most that this process did. Only nodes that the run started are seen.
+	NodeMB    []int64 `json:"node_mb_by_minute,omitempty"`
+	CheckerMB int64   `json:"checker_mb"`
 }
 
 // Broken lists the promises that did not hold.
