@@ -122,16 +122,12 @@ func (n *network) interpose(ctx context.Context, nodes []*local.Node) error {
 			if a == b {
 				continue
 			}
-			address, err := n.reserve()
-			if err != nil {
-				return err
-			}
-			listener, err := net.Listen("tcp", address)
+			listener, err := net.Listen("tcp", local.Loopback(0))
 			if err != nil {
 				return err
 			}
 			n.listeners = append(n.listeners, listener)
-			from.Args = append(from.Args, "--dial-via", to.Address+"="+address)
+			from.Args = append(from.Args, "--dial-via", to.Address+"="+listener.Addr().String())
 			go proxy(ctx, listener, path{&n.peers[a][b], &n.peers[b][a]}, to.Address)
 		}
 	}
