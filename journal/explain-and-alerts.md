@@ -10,6 +10,15 @@ On 200 generated executions of four processes, all 4,875 violations were reprodu
 reproduced too, clear and uncertain ones included. Those executions have no bad clocks. Near a skew window the cause can lie outside the largest excerpt,
 and the answer then says that it was not reproduced.
 
+On running clusters, verdicts drawn at random were explained over HTTP, on a loaded machine:
+
+| Load | Verdicts | Reproduced | Median time | Median trace |
+|---|---|---|---|---|
+| `tidewell`, 60 towers, 4 shards, one clock step | violations | 300 of 300 | 11 ms | 4 events |
+| | uncertain (skew) | 18 of 18 | 80 ms | 4,475 events |
+| | clear | 150 of 150 | 17 ms | 271 events |
+| `storm`, 30 towers | folded, each covering 387 to 462 | 20 of 20 | 247 ms | 4 events |
+
 The sentence takes its facts from `track`, loaded with the same excerpt, and so cannot compare clocks differently from the detector.
 
 ## Alerts

@@ -3,7 +3,6 @@ package explain
 import (
 	"context"
 	"errors"
-	"slices"
 	"sort"
 
 	"github.com/skewmon/skewmon/internal/api"
@@ -162,7 +161,7 @@ func (x *excerpt) find(incarnation, seq uint64) (int, bool) {
 
 // start returns the index of an incarnation's first event.
 func (x *excerpt) start(incarnation uint64) int {
-	return slices.IndexFunc(x.events, func(ev event.Event) bool { return ev.Incarnation == incarnation })
+	return sort.Search(len(x.events), func(i int) bool { return x.events[i].Incarnation >= incarnation })
 }
 
 // closing returns the index of the last event of the interval that opens at i,
