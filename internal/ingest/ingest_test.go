@@ -132,7 +132,7 @@ func TestPacerAsksForLargerFramesWhileTheSinkIsBehind(t *testing.T) {
 		stuck   bool
 		seconds int
 		want    time.Duration
-	}{{true, 5, catchUpFlush}, {false, 2, flushSteps[0]}, {true, 5, catchUpFlush}, {false, 2, flushSteps[1]}, {false, 60, flushSteps[0]}} {
+	}{{true, 5, flushSteps[catchUpStep]}, {false, 2, flushSteps[0]}, {true, 5, flushSteps[catchUpStep]}, {false, 2, flushSteps[1]}, {false, 60, flushSteps[0]}} {
 		for range 100 * phase.seconds {
 			if sum.frames, now = sum.frames+10, now+1e7; !phase.stuck {
 				sum.settled = sum.frames

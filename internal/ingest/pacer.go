@@ -10,9 +10,9 @@ const (
 	frameWork   = 3
 	paceWindow  = int64(100 * time.Millisecond)
 	// A sink that takes longer than behindAfter to settle a frame is behind. It
-	// gets larger frames to catch up on, at intervals of up to catchUpFlush.
+	// gets larger frames to catch up on, at intervals up to that of catchUpStep.
 	behindAfter   = 200 * time.Millisecond
-	catchUpFlush  = 40 * time.Millisecond
+	catchUpStep   = 5
 	relapseWithin = int64(5 * time.Second)
 	shunFor       = int64(time.Minute)
 )
@@ -73,7 +73,7 @@ func (p *pacer) observe(t totals, now int64) {
 
 // noteBehind rules out, for a while, an interval at which the sink keeps falling behind.
 func (p *pacer) noteBehind(behind bool, now int64) {
-	if behind && !p.behind && p.behindAt != 0 && now-p.behindAt < relapseWithin && p.interval() < catchUpFlush {
+	if behind && !p.behind && p.behindAt != 0 && now-p.behindAt < relapseWithin && p.step < catchUpStep {
 		p.least, p.leastUntil = p.step+1, now+shunFor
 	}
 	if now > p.leastUntil {
@@ -92,7 +92,7 @@ func (p *pacer) choose(load float64) {
 	for p.step < min(was+2, len(flushSteps)-1) && loadAt(p.step) > 1 {
 		p.step++
 	}
-	if p.behind && p.step == was && p.interval() < catchUpFlush {
+	if p.behind && p.step == was && p.step < catchUpStep {
 		p.step++
 	}
 	for !p.behind && p.step > p.least && loadAt(p.step-1) < 0.9 {

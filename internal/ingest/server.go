@@ -111,7 +111,7 @@ func (s *Server) publish(status Status, pace *pacer) {
 	if next == old.Settings && eager == old.eager {
 		return
 	}
-	s.cfg.Clock.SetMaxDrift(status.MaxDrift)
+	s.cfg.Clock.SetLimits(status.Epsilon, status.MaxDrift)
 	s.settings.Store(&settings{next, eager, make(chan struct{})})
 	close(old.changed)
 }

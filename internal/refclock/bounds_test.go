@@ -100,6 +100,19 @@ func TestBoundsAreTightAndCentred(t *testing.T) {
 	}
 }
 
+// Field report 8, and its converse: delay neither looks like skew nor hides it.
+func TestSlowWayUpKeepsTheOtherEndTight(t *testing.T) {
+	w := newWorld(1)
+	w.at(200*ms, func() { w.up = func() int64 { return 50 * ms } })
+	w.run(600 * ms)
+	for _, s := range after(w.seen, 400*ms) {
+		offset := s.wall - w.nodes[0].source.monotonic(w.nodes[0].read(s.at))
+		if b := s.Bounds[0]; b.Lo > offset-49*ms || b.Hi < offset || b.Hi > offset+ms {
+			t.Fatalf("an offset of %d was measured as %+v", offset, b)
+		}
+	}
+}
+
 func TestLateFramesStayTight(t *testing.T) {
 	w := newWorld(1)
 	w.resendAfter = 2000 * ms

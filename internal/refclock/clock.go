@@ -36,9 +36,10 @@ type Clock struct {
 	source Source
 	view   atomic.Pointer[View]
 
-	mu    sync.Mutex
-	ref   uint64
-	drift Drift
+	mu      sync.Mutex
+	ref     uint64
+	drift   Drift
+	epsilon int64
 	// epoch is the node's wall clock minus its reference clock.
 	epoch int64
 	// peers are the reference nodes, this one too if it is among them.
@@ -83,8 +84,10 @@ func (c *Clock) SetReferences(addrs []string) {
 	})
 }
 
-// SetMaxDrift passes on the rules' max_drift.
-func (c *Clock) SetMaxDrift(maxDrift float64) { c.update(func() { c.drift = NewDrift(maxDrift) }) }
+// SetLimits passes on the rules' epsilon and max_drift.
+func (c *Clock) SetLimits(epsilon time.Duration, maxDrift float64) {
+	c.update(func() { c.epsilon, c.drift = int64(epsilon), NewDrift(maxDrift) })
+}
 
 // View returns what the node knows now.
 func (c *Clock) View() *View { return c.view.Load() }
@@ -97,7 +100,7 @@ func (c *Clock) update(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change()
-	v := &View{source: &c.source, drift: c.drift, wall: c.medianWall()}
+	v := &View{source: &c.source, drift: c.drift, epsilon: c.epsilon, wall: c.medianWall()}
 	self := reference{ref: c.ref, own: true}
 	for _, p := range c.peers {
 		if p.own {

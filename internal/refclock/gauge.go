@@ -12,6 +12,8 @@ const (
 	distrustFor = int64(2 * time.Second)
 	// lateBy is the extra delay from which a frame's range is re-centred.
 	lateBy = int64(100 * time.Microsecond)
+	// usualFor is how long a delay lasts before it is the usual one.
+	usualFor = int64(time.Second)
 	// grain is the step to which bounds are rounded outward, so that they store compactly.
 	grain = 1024
 )
@@ -65,7 +67,10 @@ func (g *Gauge) Measure(v *View, e *Evidence, age, arrived int64) event.Measurem
 		r := tight(b)
 		// A frame that was held up has a low Lo, which would drag the middle of
 		// its range down and look like skew. Raising Hi as much restores the middle.
-		r.Hi += late
+		// A range wider than epsilon is judged by its ends, which are better left tight.
+		if r.Width() <= v.epsilon {
+			r.Hi += late
+		}
 		if now < g.distrustUntil {
 			// The excess may also be time for which this node's clock stood still,
 			// while other nodes took it to be running. The range covers both.
@@ -95,7 +100,7 @@ func (g *Gauge) track(ref uint64, r event.Range, e *Evidence, now int64, drift D
 		g.ceiling, g.ceilingAt = r.Hi, last
 	}
 	usual := g.usual - drift.gain(now-g.usualAt)
-	if r.Lo >= usual || r.Hi < usual {
+	if r.Lo >= usual || r.Hi < usual || now-g.usualAt > usualFor {
 		g.usual, g.usualAt = r.Lo, now
 	} else if usual-r.Lo > lateBy {
 		late = usual - r.Lo

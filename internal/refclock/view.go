@@ -7,8 +7,9 @@ const peerLife = int64(250 * time.Millisecond)
 
 // View is a node's knowledge of the reference clocks at one moment. It never changes.
 type View struct {
-	source *Source
-	drift  Drift
+	source  *Source
+	drift   Drift
+	epsilon int64
 	// refs are the usable references in their configured order. The node's own
 	// clock is always among them.
 	refs []reference

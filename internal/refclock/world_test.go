@@ -93,6 +93,7 @@ func newWorld(seed uint64) *world {
 	for _, name := range names {
 		n := &simNode{machine: machine{rate: 1 + (w.Float64()-0.5)*referenceDrift}, Clock: New(Config{Self: name})}
 		n.SetReferences(names)
+		n.SetLimits(5*time.Millisecond, defaultDrift)
 		w.nodes = append(w.nodes, n)
 	}
 	for i, n := range w.nodes {
