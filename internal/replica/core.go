@@ -160,8 +160,10 @@ func (c *Core) step(input func()) {
 	defer c.announce()
 	defer c.survivePanic()
 	input()
-	for c.raft != nil && c.raft.HasReady() {
-		c.handleReady(c.raft.Ready())
+	for again := c.raft != nil; again; again = c.startRound() {
+		for c.raft.HasReady() {
+			c.handleReady(c.raft.Ready())
+		}
 	}
 }
 

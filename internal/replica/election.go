@@ -22,6 +22,8 @@ type election struct {
 	ackedAt ticks
 }
 
+const maxDoublings = 4
+
 func (c *Core) timeout() ticks { return toTicks(c.cfg.ElectionTimeout) }
 
 func (c *Core) tickElection() {
@@ -92,9 +94,10 @@ func (c *Core) considerCandidate(m *pb.Message) bool {
 	// Two followers notice a dead leader at the same moment. So that they do
 	// not split the vote, the better one asks again rather than answer.
 	better := theirs.before(c.end) || theirs == c.end && c.cfg.ID < m.GetFrom()
+	// It insists only for a while, in case it cannot win.
 	e := &c.election
-	if better && e.role == raft.StatePreCandidate && m.GetType() == pb.MsgPreVote &&
-		m.GetTerm() == c.state.term+1 && c.now-e.leaderAt < 2*c.timeout() {
+	insists := c.now < max(e.leaderAt, e.ballotUntil)+2*c.timeout()<<min(e.ballots, maxDoublings)
+	if better && insists && e.role == raft.StatePreCandidate && m.GetType() == pb.MsgPreVote && m.GetTerm() == c.state.term+1 {
 		c.campaign()
 		return false
 	}
@@ -114,7 +117,7 @@ func (c *Core) noteBallot(newTerm bool) {
 		e.acked = 0
 		e.ballots++
 	}
-	wait := c.timeout() / 2 << min(max(e.ballots-1, 0), 4)
+	wait := c.timeout() / 2 << min(max(e.ballots-1, 0), maxDoublings)
 	e.ballotUntil = c.now + wait + ticks(c.rand.Int64N(int64(wait)+1))
 }
 

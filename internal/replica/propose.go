@@ -17,6 +17,10 @@ type admission struct {
 	// refusal is what the leader last answered to a forwarded proposal.
 	refusal      error
 	refusalUntil ticks
+	// held is what the leader has gathered for its next round.
+	held      []*pb.Entry
+	heldBytes int64
+	heldAt    ticks
 }
 
 // Propose is Replica.Propose.
@@ -28,13 +32,34 @@ func (c *Core) Propose(data []byte) (err error) {
 
 func (c *Core) propose(data []byte) error {
 	err := c.checkRoom(data)
-	if err == nil && c.raft.Propose(data) != nil {
-		err = ErrNoLeader // it is handing over
-	}
-	if err != nil {
+	switch a := &c.admission; {
+	case err != nil:
 		c.counts.Refused++
+	case c.leads():
+		if len(a.held) == 0 {
+			a.heldAt = c.now
+		}
+		a.held, a.heldBytes = append(a.held, &pb.Entry{Data: data}), a.heldBytes+int64(len(data))
+	default:
+		err = c.raft.Propose(data)
 	}
 	return err
+}
+
+// startRound gives Raft the held proposals, once all before them are committed.
+// A round costs a sync and two packets at each member whatever its size, so
+// rounds should grow as the group slows down. A long round is not waited for.
+func (c *Core) startRound() bool {
+	a := &c.admission
+	if len(a.held) == 0 || c.commit < c.end.index && a.heldBytes < int64(c.batchBytes()) && c.now-a.heldAt < 2 {
+		return false
+	}
+	if c.leads() {
+		// It drops them if it is handing over, and the new term tells the proposers.
+		_ = c.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &c.cfg.ID, Entries: a.held})
+	}
+	a.held, a.heldBytes = nil, 0
+	return true
 }
 
 func (c *Core) checkRoom(data []byte) error {
@@ -59,7 +84,7 @@ func (c *Core) stalled() bool {
 
 // backlog is the size of the entries that the Machine has yet to apply.
 func (c *Core) backlog() int64 {
-	return c.writer.unsavedBytes() + c.log.BytesFrom(c.applier.applied+1)
+	return c.admission.heldBytes + c.writer.unsavedBytes() + c.log.BytesFrom(c.applier.applied+1)
 }
 
 // proposeFor takes a follower's proposals, and tells it if they are refused.

@@ -85,7 +85,7 @@ func (c *Core) leave() {
 	c.raft, c.leader, c.boot = nil, 0, c.rand.Uint64()|1
 	c.peers = map[uint64]*peer{}
 	c.recovery = recovery{trust: c.recovery.trust, since: c.now, waiting: "starting"}
-	c.election = election{}
+	c.election, c.admission = election{}, admission{}
 	c.barriers.forget()
 	c.fetch = fetch{attempts: c.fetch.attempts}
 	c.writer.next = batch{}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"testing"
@@ -19,7 +20,7 @@ type play struct {
 func script(t *testing.T, scenario func(p play)) {
 	t.Helper()
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range cmp.Or(*seedCount, 8) {
 		w := NewWorld(seed, NewLedger, tracer())
 		w.workload.(*Ledger).rate = 0.2
 		w.startAll()
@@ -48,6 +49,7 @@ func (p play) commits(n *Node, limit time.Duration) {
 
 // waits checks that for three seconds the nodes acknowledge nothing, and that the first says why.
 func (p play) waits(why string, nodes ...*Node) {
+	p.Run(5 * ms) // what was already committed may still be applied
 	before := p.history.applied
 	p.Run(3 * time.Second)
 	for _, n := range nodes {
