@@ -65,7 +65,10 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	}
 	h.importer = &ferry.Importer{
 		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies,
-		Layout: func() *placement.Layout { return n.view.Load().layout },
+		Layout: func() (*placement.Layout, uint64) {
+			v := n.view.Load()
+			return v.layout, v.rules.Version
+		},
 	}
 	ctx, stop := context.WithCancel(n.life)
 	h.stop = stop

@@ -150,6 +150,7 @@ func TestNothingIsLostOrRepeatedWhileEveryNodeIsExchanged(t *testing.T) {
 }
 
 func TestAShardWithoutQuorumDelaysOnlyWhatNeedsIt(t *testing.T) {
+	t.Parallel()
 	const source = "epsilon: 5ms\ntopology: [[a, b], [c, d]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
 	members := startAll(plan(t, 6, 2, source))
 	homes := placement.NewPlan(parseRules(t, source), 2)
@@ -199,6 +200,7 @@ func TestBusyShardsMoveApartByThemselves(t *testing.T) {
 }
 
 func TestALoneNodeGrowsIntoAClusterThatOutlivesIt(t *testing.T) {
+	t.Parallel()
 	members := startAll(plan(t, 1, 2, ring(4)))
 	members[0].send(lines("t0", 1, 5) + lines("t2", 1, 5))
 	for range 2 {
@@ -217,6 +219,7 @@ func TestALoneNodeGrowsIntoAClusterThatOutlivesIt(t *testing.T) {
 }
 
 func TestEventsThatExpireBeforeTheyAreCopiedAreNeverClear(t *testing.T) {
+	t.Parallel()
 	const source = "epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
 	layout := placement.NewLayout(placement.NewPlan(parseRules(t, source), 2), parseRules(t, source))
 	owner, copied, own := layout.Owner("shared", []string{"a", "b"}), "a", "b"

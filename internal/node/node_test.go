@@ -105,6 +105,7 @@ func TestAnotherClustersDataIsTurnedAway(t *testing.T) {
 }
 
 func TestANodeWithAnOldDiskSaysNothingUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	members := startAll(plan(t, 3, 2, ring(4)))
 	old := members[0]
 	old.send(lines("t0", 1, 5))

@@ -51,10 +51,10 @@ func (m *Machine) Wanted() (stamps []event.Stamp) {
 	return stamps
 }
 
-// Horizon is the earliest time at which a relay's event may still matter.
-func (m *Machine) Horizon() (horizon int64) {
-	m.inspect(func(d *detect.Detector) { horizon = d.Horizon() })
-	return horizon
+// Undecided is the earliest time at which an event of any process may still matter.
+func (m *Machine) Undecided() (from int64) {
+	m.inspect(func(d *detect.Detector) { from = d.Undecided() })
+	return from
 }
 
 // A report stalls the shard for a time that grows with its predicates. One that

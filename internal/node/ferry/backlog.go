@@ -9,8 +9,8 @@ import (
 	"github.com/skewmon/skewmon/internal/shard/entry"
 )
 
-// relayLookback is the fewest events before the wanted one that a relay is first
-// copied from. It serves pairs whose own events have yet to arrive.
+// relayLookback is the fewest events before the wanted one that a relay is
+// copied from. It serves predicates that have yet to begin.
 const relayLookback = 1 << 13
 
 // backlog builds an entry out of history, one process after another.
@@ -20,45 +20,46 @@ type backlog struct {
 	frames  int
 	process string
 	pos     uint64
-	// horizon is the importer's, from which it needs relays' events.
-	horizon int64
+	// undecided is the time from which the importer needs relays' events.
+	undecided int64
 	// jump says that the importer lacks the event before pos, so that it must
-	// join at the start of a chunk.
-	jump bool
+	// join at the start of a chunk. resume says that it has that event, but takes
+	// no more until the next chunk.
+	jump, resume bool
 }
 
 func (b *backlog) seek(process string, from Place) {
 	oldest, end := b.machine.Extent(process)
-	pos, saved := b.machine.Position(event.Stream{Process: process, Incarnation: from.Incarnation}, from.Seq)
-	switch {
-	case from == Place{}:
-		pos = 0
-	case from.Wanted && saved:
-		pos = b.relayStart(process, pos)
-	case from.Wanted:
-		pos = b.relayStart(process, end)
-	case saved:
-		pos++
-	default:
-		// The importer has more than this replica has applied so far.
-		pos = end
+	// An event that this replica has not applied yet is beyond its end.
+	after := func(m Mark) uint64 {
+		if pos, saved := b.machine.Position(event.Stream{Process: process, Incarnation: m.Incarnation}, m.Seq); saved {
+			return pos + 1
+		}
+		return end
 	}
-	b.process, b.pos, b.jump = process, max(pos, oldest), from.Wanted || pos < oldest
+	next := uint64(0)
+	if from.Last != (Mark{}) {
+		next = after(from.Last)
+	}
+	b.process, b.pos = process, max(next, oldest)
+	if from.Relay {
+		b.pos = b.relayStart(after(from.Wanted))
+	}
+	b.jump, b.resume = b.pos > next, from.Sealed
 }
 
-// relayStart returns where to copy a relay from. A copy can only grow forwards,
-// so it must start before anything that a walk may come to need.
-func (b *backlog) relayStart(process string, wanted uint64) uint64 {
-	start := wanted - min(wanted, relayLookback)
-	if start == 0 {
-		return 0
+// relayStart returns where to copy a relay from, which is not before pos. A copy
+// can only grow forwards, so it must start before all that a walk may come to need.
+func (b *backlog) relayStart(wanted uint64) uint64 {
+	if wanted <= b.pos+relayLookback {
+		return b.pos
 	}
-	if place, err := b.machine.Place(process, b.horizon); err == nil {
-		if pos, saved := b.machine.Position(place.Stream, place.Seq); saved {
-			return min(start, pos)
-		}
+	place, err := b.machine.Place(b.process, b.undecided)
+	pos, saved := b.machine.Position(place.Stream, place.Seq)
+	if err != nil || !saved {
+		return b.pos
 	}
-	return start
+	return max(b.pos, min(pos, wanted-relayLookback))
 }
 
 // read adds frames until history ends or the entry has the given size.
@@ -71,9 +72,13 @@ func (b *backlog) read(limit int) error {
 		if err != nil {
 			return err
 		}
+		if b.resume && !b.jump && chunk.Pos < b.pos {
+			b.pos = chunk.End
+			continue
+		}
 		var memo []byte
-		if b.jump || chunk.Pos > b.pos {
-			if b.pos, b.jump = chunk.Pos, false; chunk.Pos > 0 {
+		if b.jump || b.resume || chunk.Pos > b.pos {
+			if b.pos, b.jump, b.resume = chunk.Pos, false, false; chunk.Pos > 0 {
 				memo = chunk.Memo
 			}
 		}

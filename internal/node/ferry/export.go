@@ -5,8 +5,10 @@
 // The importing leader pulls. It says how far it has each process, reads the rest
 // from the home shard's history, and is then sent frames as they are applied
 // there. All of that lives in memory: after any failure a new session starts
-// from what the importer's log holds. A process that has once been copied to a
-// shard goes on being copied, so that its history there has no holes.
+// from what the importer's log holds.
+//
+// A relay is copied only while walks keep reaching it. When it is wanted again
+// its copy may skip ahead, but never past the time that is still undecided.
 package ferry
 
 import (
@@ -49,16 +51,26 @@ type Request struct {
 	// Behind lists the processes to read from history. The first round adds
 	// those that the importer's predicates need and that it has never seen.
 	Behind map[string]Place
-	// Horizon is the earliest time at which the importer may need a relay's event.
-	Horizon int64
+	// Undecided is the earliest time at which the importer may need a relay's event.
+	Undecided int64
+	// Stop lists the relays that are no longer wanted.
+	Stop []string
 }
 
-// Place is an event of the process: the last that the importer has, or, if
-// Wanted, one that it wants as a relay. The zero Place is before all events.
+// Place says how far the importer has a process. The zero Place has nothing.
 type Place struct {
-	Incarnation, Seq uint64
-	Wanted           bool
+	Last Mark
+	// Sealed says that the importer has ended Last's incarnation, perhaps only
+	// because the copies fell silent.
+	Sealed bool
+	// Relay says that no predicate of the newest rules names the process, so that
+	// the copy may skip ahead: to shortly before Wanted, or before the end.
+	Relay  bool
+	Wanted Mark
 }
+
+// Mark names one event of a process, or none.
+type Mark struct{ Incarnation, Seq uint64 }
 
 // Reply holds entries to commit in order, before the next request.
 type Reply struct {
@@ -159,11 +171,8 @@ func (e *Exporter) Serve(ctx context.Context, m *shard.Machine, layout *placemen
 		}
 	}
 	for process, place := range q.Behind {
-		if !place.Wanted || !layout.Copies(q.For, process) {
-			behind[process] = place
-		} else {
-			behind[process] = Place{}
-		}
+		place.Relay = place.Relay && !layout.Copies(q.For, process)
+		behind[process] = place
 	}
 	if len(behind) == 0 && q.Round > 0 && !q.Once {
 		select {
@@ -205,6 +214,9 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	for process := range behind {
 		t.live[process] = false
 	}
+	for _, process := range q.Stop {
+		t.live[process] = e.owes(t.layout, q.For, process) && t.live[process]
+	}
 	t.next.Number += 2
 	t.builder.Start(t.next)
 	t.frames = 0
@@ -214,7 +226,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	}
 	e.mu.Unlock()
 
-	past := backlog{machine: m, horizon: q.Horizon}
+	past := backlog{machine: m, undecided: q.Undecided}
 	past.Start(entry.ID{Origin: q.Session, Number: 2*q.Round + 1})
 	for _, process := range slices.Sorted(maps.Keys(behind)) {
 		past.seek(process, behind[process])

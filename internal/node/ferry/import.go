@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// lookEvery is how often the importer looks for relays that are newly wanted.
-	lookEvery = 10 * time.Millisecond
+	// lookEvery is how often the importer looks for the relays that are wanted.
+	lookEvery = 5 * time.Millisecond
 	// restartPause follows a session that failed.
 	restartPause = 20 * time.Millisecond
 )
@@ -27,8 +28,9 @@ const (
 type Importer struct {
 	Shard int
 	Group *host.Group
-	// Layout returns the newest layout, and Fetch asks a replica of a home shard.
-	Layout func() *placement.Layout
+	// Layout returns the newest layout, with the version of its rules. Fetch asks a
+	// replica of a home shard.
+	Layout func() (*placement.Layout, uint64)
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Log    *slog.Logger
 }
@@ -44,17 +46,16 @@ func (im *Importer) Run(ctx context.Context) {
 	var seen *placement.Layout
 	relays := map[int]chan places{}
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
-		layout := im.Layout()
-		needs := im.wanted(layout, im.lacks)
+		layout, _ := im.Layout()
+		needs := im.wanted(layout)
 		if layout != seen {
-			needs, seen = im.needs(layout), layout
+			needs, seen = im.needs(), layout
 		}
 		for home, wanted := range needs {
 			if relays[home] == nil {
 				news := make(chan places, 1)
 				relays[home] = news
 				sessions.Go(func() { im.follow(ctx, home, news) })
-				continue
 			}
 			select {
 			case relays[home] <- wanted:
@@ -64,29 +65,40 @@ func (im *Importer) Run(ctx context.Context) {
 	}
 }
 
-// wanted lists, by home shard, the wanted relays that pass the test.
-func (im *Importer) wanted(layout *placement.Layout, test func(process string) bool) map[int]places {
+// wanted lists, by home shard, the relays that predicates wait for.
+func (im *Importer) wanted(layout *placement.Layout) map[int]places {
 	byHome := map[int]places{}
 	for _, stamp := range im.Group.Machine.Wanted() {
-		if home := layout.Home(stamp.Process); home != im.Shard && test(stamp.Process) {
-			of(byHome, home)[stamp.Process] = cmp.Or(im.place(stamp.Process), Place{stamp.Incarnation, stamp.Seq, true})
+		if home := layout.Home(stamp.Process); home != im.Shard && !layout.Copies(im.Shard, stamp.Process) {
+			of(byHome, home)[stamp.Process] = Place{Relay: true, Wanted: Mark{stamp.Incarnation, stamp.Seq}}
 		}
 	}
 	return byHome
 }
 
-// needs lists every shard to copy from, with the place of each known process.
-func (im *Importer) needs(layout *placement.Layout) map[int]places {
-	byHome := im.wanted(layout, im.lacks)
+// needs lists every shard to copy from, with the processes that are known to be
+// needed. While older rules still apply, that is any that has been copied before.
+func (im *Importer) needs() map[int]places {
+	layout, _ := im.Layout()
+	byHome, older := im.wanted(layout), im.olderRulesApply()
 	for _, home := range layout.Sources(im.Shard) {
 		of(byHome, home)
 	}
 	for _, process := range im.Group.Machine.Processes() {
-		if home := layout.Home(process); home != im.Shard {
-			of(byHome, home)[process] = im.place(process)
+		home, named := layout.Home(process), layout.Copies(im.Shard, process)
+		if _, listed := byHome[home][process]; home != im.Shard && !listed && (named || older) {
+			of(byHome, home)[process] = Place{Relay: !named}
 		}
 	}
 	return byHome
+}
+
+// olderRulesApply reports whether the shard has time left to decide from before
+// the newest rules, or has yet to take them.
+func (im *Importer) olderRulesApply() bool {
+	inForce := im.Group.Machine.Rules()
+	_, newest := im.Layout()
+	return inForce.Version != newest || inForce.Version > 1 && im.Group.Machine.Undecided() <= inForce.From
 }
 
 func of(byHome map[int]places, home int) places {
@@ -96,21 +108,17 @@ func of(byHome map[int]places, home int) places {
 	return byHome[home]
 }
 
-func (im *Importer) place(process string) Place {
-	if info, ok := im.Group.Machine.Process(process); ok {
-		return Place{Incarnation: info.Incarnation, Seq: info.NextSeq - 1}
-	}
-	return Place{}
-}
-
-func (im *Importer) lacks(process string) bool { return im.place(process) == Place{} }
-
 // follow copies from one home shard until ctx ends.
-func (im *Importer) follow(ctx context.Context, home int, relays <-chan places) {
+func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) {
+	held := leases{until: map[string]time.Time{}}
 	for ; ctx.Err() == nil; time.Sleep(restartPause) {
-		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: im.needs(im.Layout())[home]}
-		asked := map[string]bool{}
-		for {
+		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: of(im.needs(), home)}
+		for process := range held.until {
+			if _, listed := q.Behind[process]; !listed {
+				q.Behind[process] = Place{Relay: true}
+			}
+		}
+		for held.renew(&q, q.Behind); ; {
 			began := time.Now()
 			if err := im.round(ctx, home, &q); err != nil {
 				im.Log.Debug("copying starts again", "from", home, "error", err)
@@ -118,26 +126,18 @@ func (im *Importer) follow(ctx context.Context, home int, relays <-chan places) 
 			}
 			time.Sleep(host.BatchEvery - time.Since(began))
 			select {
-			case wanted := <-relays:
-				for process, place := range wanted {
-					if place.Wanted && !asked[process] && im.lacks(process) {
-						q.Behind[process], asked[process] = place, true
-					}
-				}
+			case relays := <-wanted:
+				held.renew(&q, relays)
 			default:
 			}
+			held.expire(&q, im)
 		}
 	}
 }
 
 // round makes one request, commits the reply, and readies the next request.
 func (im *Importer) round(ctx context.Context, home int, q *Request) error {
-	for _, place := range q.Behind {
-		if place.Wanted {
-			q.Horizon = im.Group.Machine.Horizon()
-			break
-		}
-	}
+	im.locate(q)
 	reply, err := im.Fetch(ctx, home, *q)
 	if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	for _, data := range reply.Entries {
 		err := im.Group.Commit(ctx, data, func(o *shard.Outcome) {
 			for i := range o.Results {
-				if o.Results[i].Status == track.Skipped {
+				if status := o.Results[i].Status; status == track.Skipped || status == track.Sealed && !q.Once {
 					behind = append(behind, o.Frames[i].Process)
 				}
 			}
@@ -157,18 +157,32 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	}
 	next := places{}
 	for _, process := range behind {
-		next[process] = cmp.Or(im.place(process), q.Behind[process])
+		next[process] = q.Behind[process]
 	}
-	q.Behind = next
+	q.Behind, q.Stop = next, nil
 	q.Round++
 	return nil
+}
+
+// locate fills in how far the shard has each process that is behind.
+func (im *Importer) locate(q *Request) {
+	relays := false
+	for process, place := range q.Behind {
+		if info, ok := im.Group.Machine.Process(process); ok {
+			place.Last, place.Sealed = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed
+		}
+		q.Behind[process], relays = place, relays || place.Relay
+	}
+	if relays {
+		q.Undecided = im.Group.Machine.Undecided()
+	}
 }
 
 // CatchUp copies all that the other shards had saved when it was called, then the
 // relays that this brings to light, and lets the detector decide what it can.
 func (im *Importer) CatchUp(ctx context.Context) error {
-	layout, copied := im.Layout(), map[string]bool{}
-	for needs := im.needs(layout); ; {
+	layout, _ := im.Layout()
+	for needs, copied := im.needs(), map[string]bool{}; ; {
 		passes, passCtx := errgroup.WithContext(ctx)
 		for home, behind := range needs {
 			for process := range behind {
@@ -179,7 +193,12 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 		if err := cmp.Or(passes.Wait(), im.Group.Drain(ctx)); err != nil {
 			return err
 		}
-		if needs = im.wanted(layout, func(process string) bool { return !copied[process] }); len(needs) == 0 {
+		needs = im.wanted(layout)
+		maps.DeleteFunc(needs, func(_ int, wanted places) bool {
+			maps.DeleteFunc(wanted, func(process string, _ Place) bool { return copied[process] })
+			return len(wanted) == 0
+		})
+		if len(needs) == 0 {
 			return im.Group.Drain(ctx)
 		}
 	}
