@@ -112,6 +112,7 @@ func (c *checker) take(frames []jsonl.Frame) error {
 	}
 	for {
 		if more, err := c.detector.Step(); !more || err != nil {
+			c.detector.Trim()
 			return err
 		}
 	}

@@ -178,6 +178,10 @@ func (d *Detector) run(p *predicate) {
 	d.store.Release()
 }
 
+// Trim frees the events that have not been read since the last Trim. Tick does
+// that too, but also lets waits run out.
+func (d *Detector) Trim() { d.store.Trim() }
+
 // Tick advances the time by which waits are measured.
 func (d *Detector) Tick(elapsed time.Duration) {
 	d.store.Tick(elapsed)

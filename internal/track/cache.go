@@ -111,6 +111,17 @@ func (t *Track) keep(c *Chunk) {
 	t.cache = append(t.cache, c)
 }
 
+// Trim drops what has not been used since the last Trim. It is for a user that
+// never calls Tick.
+func (s *Store) Trim() {
+	for _, t := range s.caching {
+		for _, c := range t.cache {
+			c.used -= cacheTime
+		}
+	}
+	s.evict()
+}
+
 func (s *Store) evict() {
 	// The fuller the cache, the sooner reloaded chunks go.
 	patience := cacheTime + reloadedTime*time.Duration(max(reloadedChunks-s.reloaded, 0))/reloadedChunks

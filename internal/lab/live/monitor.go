@@ -84,7 +84,9 @@ func (m *monitor) conclude(ctx context.Context, doubt time.Duration) (seen measu
 }
 
 // labelError is how far the verdicts' times for a tower's states may be wrong in
-// this run: half the widest bounds that the cluster measured for them.
+// this run: the widest bounds that the cluster measured for them. Half would not
+// do, as coarse bounds are not corrected by their middle, and the cluster's idea
+// of wall time has an error of its own.
 func (m *monitor) labelError(ctx context.Context, tower string) (widest time.Duration, err error) {
 	query := url.Values{"process": {tower}, "incarnation": {strconv.FormatInt(m.origin, 10)}}
 	body, err := m.cluster.Open(ctx, http.MethodGet, "/v1/events?"+query.Encode(), nil)
@@ -101,7 +103,7 @@ func (m *monitor) labelError(ctx context.Context, tower string) (widest time.Dur
 		}
 		// The very first state is from before the run, and its start does not count.
 		if ev.HasState && (ev.Seq > 1 || ev.Incarnation > uint64(m.origin)) {
-			widest = max(widest, time.Duration(ev.Measured.Bounds[0].Width()/2))
+			widest = max(widest, time.Duration(ev.Measured.Bounds[0].Width()))
 		}
 	}
 }

@@ -10,12 +10,10 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/world"
 	"github.com/skewmon/skewmon/internal/pack"
-	"github.com/skewmon/skewmon/sdk"
 )
 
 // version is that of the calls below, and of the datagrams.
@@ -75,21 +73,20 @@ type note struct {
 	Failure string
 }
 
-// A datagram is the version, the run's origin, and any number of messages.
+// A datagram is the version, the run's origin, and any number of messages. A stamp
+// stays in its binary form, as a string, until a tower learns something from it.
 
 func appendHeader(b []byte, origin int64) []byte { return pack.AppendInts(append(b, version), origin) }
 
 func appendMessage(b []byte, m *world.Message) []byte {
 	b = pack.AppendUints(b, uint64(m.Kind), uint64(m.From), uint64(m.To))
-	b = pack.AppendUints(pack.AppendInts(b, m.Ticket, int64(m.Asked)), uint64(len(m.News)))
-	var buffer [event.MaxNameBytes + 64]byte
+	b = pack.AppendUints(pack.AppendInts(b, m.Ticket, int64(m.Asked), int64(m.Sent)), uint64(len(m.News)))
 	for _, news := range m.News {
 		b = pack.AppendInts(b, int64(news.Tower), news.Version)
 		for _, v := range news.State {
 			b = pack.AppendInts(b, int64(v))
 		}
-		stamp, _ := news.Stamp.(sdk.Stamp).AppendBinary(buffer[:0]) // it never fails
-		b = pack.AppendBytes(b, stamp)
+		b = pack.AppendBytes(b, news.Stamp.(string))
 	}
 	return b
 }
@@ -108,6 +105,7 @@ func readDatagram(b []byte, origin int64, towers int) (messages []*world.Message
 			return nil
 		}
 		m := &world.Message{Kind: world.MessageKind(kind), From: int(from), To: int(to), Ticket: r.Int(), Asked: time.Duration(r.Int())}
+		m.Sent = time.Duration(r.Int())
 		for range r.Count() {
 			m.News = append(m.News, readNews(&r))
 		}
@@ -124,10 +122,6 @@ func readNews(r *pack.Reader) world.News {
 	for i := range news.State {
 		news.State[i] = int32(r.Int())
 	}
-	var stamp sdk.Stamp
-	if stamp.UnmarshalBinary(r.Bytes()) != nil {
-		r.Fail()
-	}
-	news.Stamp = stamp
+	news.Stamp = r.Text()
 	return news
 }

@@ -5,12 +5,11 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/lab/world"
-	"github.com/skewmon/skewmon/sdk"
 )
 
 func FuzzDatagram(f *testing.F) {
 	const origin, towers = 1e18, 10
-	m := &world.Message{Kind: world.Grant, From: towers, To: 3, Ticket: 9, Asked: -5, News: []world.News{{Tower: 2, Version: 7, State: [4]int32{-1, 4}, Stamp: sdk.Stamp{}}}}
+	m := &world.Message{Kind: world.Grant, From: towers, To: 3, Ticket: 9, Asked: -5, News: []world.News{{Tower: 2, Version: 7, State: [4]int32{-1, 4}, Stamp: "stamp"}}}
 	seed := appendMessage(appendMessage(appendHeader(nil, origin), m), m)
 	if got := readDatagram(seed, origin, towers); !reflect.DeepEqual(got, []*world.Message{m, m}) || readDatagram(seed, origin+1, towers) != nil {
 		f.Errorf("got %+v, or took the messages of another run", got)

@@ -3,7 +3,6 @@ package live
 import (
 	"net"
 	"net/netip"
-	"slices"
 	"syscall"
 	"time"
 
@@ -65,17 +64,17 @@ func (s *socket) flush() {
 // which is several message delays.
 func (s *socket) receive(patience time.Duration, towers int) (messages []*world.Message, arrived bool) {
 	_ = s.raw.Control(func(fd uintptr) {
-		var readable unix.FdSet
-		readable.Set(int(fd))
-		n, err := unix.Select(int(fd)+1, &readable, nil, nil, new(unix.NsecToTimeval(int64(max(patience, 0)))))
-		arrived = err == nil && n > 0
+		if patience > 0 {
+			var readable unix.FdSet
+			readable.Set(int(fd))
+			if n, _ := unix.Select(int(fd)+1, &readable, nil, nil, new(unix.NsecToTimeval(int64(patience)))); n <= 0 {
+				return
+			}
+		}
+		// The socket does not block. The run's origin keeps out all but its own datagrams.
+		if n, err := unix.Read(int(fd), s.buffer); err == nil {
+			messages, arrived = readDatagram(s.buffer[:n], s.origin, towers), true
+		}
 	})
-	if !arrived {
-		return nil, false
-	}
-	n, from, err := s.conn.ReadFromUDPAddrPort(s.buffer)
-	if err != nil || !slices.Contains(s.peers, from) {
-		return nil, true
-	}
-	return readDatagram(s.buffer[:n], s.origin, towers), true
+	return messages, arrived
 }

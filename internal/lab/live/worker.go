@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/gob"
 	"io"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,6 +37,7 @@ type worker struct {
 
 // Work is the life of a worker. It takes its host's orders from in, until that ends.
 func Work(in io.Reader, out io.Writer) error {
+	runtime.GOMAXPROCS(2) // one for the towers and one for the SDK, as a machine has many workers
 	w, orders := worker{notes: gob.NewEncoder(out)}, gob.NewDecoder(in)
 	err := orders.Decode(&w.assignment)
 	if err == nil {
@@ -90,8 +93,15 @@ func (w *worker) play(order Order) error {
 	}
 	r := &run{worker: w, Order: order, schedule: w.trial.At(order.Rate), start: instant(order.Start)}
 	w.socket.origin, w.socket.peers = order.Origin, order.Peers
+	// Waking for the faults of other processes' towers would cost more than the work.
+	r.schedule.Faults = slices.DeleteFunc(r.schedule.Faults, func(f schedule.Fault) bool {
+		return f.Kind.Target() == "tower" && f.Target/w.scenario.PerProcess != w.Process
+	})
 	r.world = world.New(r.schedule, order.Mode, r)
 	r.begin()
+	if r.Resume == 0 {
+		runtime.GC() // now, so that it does not fall on the start
+	}
 	for r.failure == nil && r.now() < w.scenario.End() {
 		r.turn()
 	}
@@ -182,13 +192,24 @@ func (r *reporter) Set(s lab.State) world.Stamp {
 	for i, name := range r.names {
 		r.state = append(r.state, sdk.Int(name, int64(s[i])))
 	}
-	// A refusal becomes a gap, which the verdicts show.
-	_ = r.process.Set(r.state...)
-	r.run.changes = append(r.run.changes, measure.Change{At: r.run.now(), Tower: r.tower, State: s})
-	return r.process.Stamp()
+	called := r.run.now()
+	err := r.process.Set(r.state...) // a refusal becomes a gap, which the verdicts show
+	// The state began when the SDK read the clock, a little while ago.
+	began, now := time.Duration(r.process.Status().StateTime-r.run.Origin), r.run.now()
+	if clock := &r.run.schedule.Clocks[r.tower]; err == nil && clock.Stepped(now) == clock.Stepped(called) {
+		now = max(called, now-(clock.Read(now)-began))
+	}
+	r.run.changes = append(r.run.changes, measure.Change{At: now, Tower: r.tower, State: s})
+	stamp, _ := r.process.Stamp().MarshalBinary() // it never fails
+	return string(stamp)
 }
 
-func (r *reporter) Receive(s world.Stamp) { r.process.Receive(s.(sdk.Stamp)) }
+func (r *reporter) Receive(s world.Stamp) {
+	var stamp sdk.Stamp
+	if stamp.UnmarshalBinary([]byte(s.(string))) == nil {
+		r.process.Receive(stamp)
+	}
+}
 
 // Beat has nothing to do, as the SDK sends heartbeats.
 func (*reporter) Beat() {}

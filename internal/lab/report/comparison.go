@@ -200,6 +200,7 @@ var quantities = []struct {
 	{"hops", "hops", func(r *measure.Result) float64 { return float64(r.Hops) }},
 	{"messages", "messages", func(r *measure.Result) float64 { return float64(r.Messages) }},
 	{"of them for locks", "lock_messages", func(r *measure.Result) float64 { return float64(r.LockMessages) }},
+	{"ms a message", "message_ms", func(r *measure.Result) float64 { return ms(r.Transit) / float64(max(r.Arrivals, 1)) }},
 	{"rereads under a lock", "rereads", func(r *measure.Result) float64 { return float64(r.Rereads) }},
 	{"proven violations", "proven", func(r *measure.Result) float64 { return float64(r.Seen.Proven) }},
 	{"possible ones", "possible", func(r *measure.Result) float64 { return float64(r.Seen.Possible) }},
@@ -227,7 +228,7 @@ func (c *comparison) effort() Section {
 	}
 	return Section{
 		Title: "Steps, messages and time in violation", Table: table,
-		Note: fmt.Sprintf("Means for one run. Messages include each tower repeating its state every %v. Time counts while any edge is in violation, and edge-ms adds up the edges.", c.s.Refresh),
+		Note: fmt.Sprintf("Means for one run. Messages include each tower repeating its state every %v; their mean delay, queues included, leaves those out. Time counts while any edge is in violation, and edge-ms adds up the edges.", c.s.Refresh),
 	}
 }
 

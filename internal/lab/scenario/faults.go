@@ -31,6 +31,9 @@ func (p *parser) faults(n *node) {
 		}
 		expected += count * float64(p.Targets(f.Kind))
 	}
+	if first := slices.IndexFunc(p.Faults, func(f Fault) bool { return f.Rate > 0 }); p.Swept < 0 && first >= 0 {
+		p.Swept, p.Rates = first, []float64{p.Faults[first].Rate}
+	}
 	if expected > maxWork {
 		p.Fail(n, "a trial would have %.0f faults; the limit is %.0f", expected, maxWork)
 	}

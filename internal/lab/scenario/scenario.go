@@ -44,8 +44,8 @@ type Scenario struct {
 	Locking           Locking
 	Clocks            Clocks
 	Faults            []Fault
-	// Swept indexes the fault whose rate varies, or is -1. Rates are the rates that
-	// it takes in rising order, its own among them; with no such fault, just 0.
+	// Swept indexes the fault with a sweep, or else the first with a rate, or is -1.
+	// Rates are those that it takes, in rising order; with no such fault, just 0.
 	Swept int
 	Rates []float64
 	// Skew is set if this is a skew study.

@@ -50,7 +50,7 @@ func TestAHigherRateOnlyAddsFaults(t *testing.T) {
 
 func TestOutagesOfOneProcessDoNotOverlap(t *testing.T) {
 	s := labtest.Scenario(t, "topology: {kind: ring, towers: 9}\nfaults: [{kind: crash, rate: 100, for: 20ms}, {kind: pause, rate: 100, for: 5ms}]")
-	outages := New(s, 1, 1).At(0).Outages()
+	outages := New(s, 1, 1).At(s.OwnRate()).Outages()
 	for i, o := range outages {
 		if o.Over != (i%2 == 1) || o.At > s.Duration {
 			t.Fatalf("outage %d is %+v", i, o)

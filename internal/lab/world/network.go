@@ -13,9 +13,10 @@ type MessageKind uint8
 
 // The kinds of message.
 const (
-	// Update tells a neighbour the sender's state. Hello also asks for the
-	// neighbour's, after a restart.
+	// Update tells a neighbour the sender's new state, and Refresh repeats it.
+	// Hello also asks for the neighbour's, after a restart.
 	Update MessageKind = iota
+	Refresh
 	Hello
 	// Request asks the lock service for the sender's lock, or renews it.
 	Request
@@ -44,6 +45,8 @@ type Message struct {
 	Ticket int64
 	Asked  time.Duration
 	News   []News
+	// Sent is when it was sent, by the true clock.
+	Sent time.Duration
 }
 
 // send loses a message, or has the engine carry it once its delay is over.
@@ -52,6 +55,7 @@ func (w *World) send(m Message, random *rand.Rand) {
 		w.count(&w.Tally.LockMessages)
 	}
 	n := &w.Network
+	m.Sent = w.now
 	delay, lost := n.Delay/2+exponential(random, n.Delay/2), random.Float64() < n.Loss
 	if random.Float64() < n.SlowShare {
 		delay += n.SlowDelay
@@ -74,7 +78,9 @@ func (w *World) send(m Message, random *rand.Rand) {
 
 // Receive hands over a message. It is lost if its addressee is not here.
 func (w *World) Receive(now time.Duration, m *Message) {
-	w.now = now
+	if w.now = now; m.Kind != Refresh {
+		w.Tally.Arrivals, w.Tally.Transit = w.Tally.Arrivals+1, w.Tally.Transit+now-m.Sent
+	}
 	switch {
 	case m.To == len(w.towers) && w.service != nil:
 		w.service.receive(m)

@@ -88,7 +88,7 @@ func (t *tower) broadcast(kind MessageKind) {
 // refresh makes up for lost messages.
 func (t *tower) refresh() {
 	t.monitor.Beat()
-	t.broadcast(Update)
+	t.broadcast(Refresh)
 	t.after(t.w.Refresh, t.refresh)
 }
 

@@ -57,6 +57,9 @@ type Tally struct {
 	Steps, Hops int
 	// Messages counts all that were sent, and LockMessages those of them for locks.
 	Messages, LockMessages int
+	// Transit is the total time that Arrivals messages took, refreshes left out.
+	Transit  time.Duration
+	Arrivals int
 	// Rereads counts the waits for a fresh value that stale reads cost a lock holder.
 	Rereads int
 	// Delivered counts the faults that took effect.
@@ -67,6 +70,7 @@ type Tally struct {
 func (t *Tally) Add(o Tally) {
 	t.Steps, t.Hops, t.Rereads = t.Steps+o.Steps, t.Hops+o.Hops, t.Rereads+o.Rereads
 	t.Messages, t.LockMessages = t.Messages+o.Messages, t.LockMessages+o.LockMessages
+	t.Transit, t.Arrivals = t.Transit+o.Transit, t.Arrivals+o.Arrivals
 	for k, n := range o.Delivered {
 		t.Delivered[k] += n
 	}
