@@ -53,6 +53,10 @@ a sleeping follower forward, so one that wants nothing for hours neither falls o
 The leader's ticks carry its limits, and the machine does the rest from the log's own sizes and times. An `expire` command proposed by the leader would
 have needed the same logic, and a second path for when it is lost or stale.
 
+Three nodes with `--disk 128MiB` took `tidewell` at 200 towers (400,000 intervals a second) for 100 s, with nothing refused, missed or wrong. From the 20th second
+a node's folder stayed between 91 and 99 MiB and held about 16 s of history, which is about 15 B an interval. Its memory levelled off at 233 MB. After a stop, the
+three started again and the first was ready in 0.35 s.
+
 Faults found on the way:
 
 - **A full shard admitted half of everyone.** The first rule was to admit whoever a predicate waits for. In a ring of 40 with one paused, that admitted
