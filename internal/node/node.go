@@ -43,6 +43,9 @@ const (
 	probeService = "probe"
 )
 
+// minDisk is the smallest disk budget.
+const minDisk = 1 << 20
+
 // Config describes a node.
 type Config struct {
 	// Address is where peers and clients reach the node.
@@ -148,6 +151,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("the peers do not include this node's own address, %s; list it, or give the listed one with --advertise", c.Address)
 	case c.Shards < 0 || c.Shards > placement.MaxShards:
 		return fmt.Errorf("a cluster has from 1 to %d shards, not %d", placement.MaxShards, c.Shards)
+	case c.Disk != 0 && c.Disk < minDisk:
+		return fmt.Errorf("a disk budget of %d bytes is too small; give at least 1MiB, with its unit", c.Disk)
 	case c.Retain < 0:
 		return fmt.Errorf("history cannot be kept for %v", c.Retain)
 	}

@@ -11,8 +11,9 @@ const Replicas = 3
 const (
 	// coresPerShard is how many of a node's cores justify one more replica.
 	coresPerShard = 1.25
-	// processesPerShard is the fewest processes worth a shard of their own.
-	processesPerShard = 100
+	// processesPerShard is the fewest processes worth a shard of their own. A smaller
+	// shard spends most of its time on copies of its neighbours.
+	processesPerShard = 300
 )
 
 // DefaultShards picks the shard count of a new cluster. Every node gets a
