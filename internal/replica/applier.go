@@ -33,15 +33,6 @@ type applier struct {
 	openAt ticks
 }
 
-// Damaged is Replica.Damaged.
-func (c *Core) Damaged(err error) {
-	c.step(func() {
-		if c.applier.open && !c.applier.mustClose {
-			c.noteMachineFailed(err)
-		}
-	})
-}
-
 func (c *Core) noteMachineFailed(err error) {
 	a := &c.applier
 	a.mustClose = true

@@ -15,7 +15,8 @@ type Machine interface {
 	// Apply takes the next committed entry. Indexes rise, with holes where
 	// Raft has entries of its own. data may be kept, but not changed.
 	Apply(index uint64, data []byte) error
-	// Flush ends a run of Apply calls: the time to publish their results.
+	// Flush ends a run of Apply calls: the time to publish their results, and
+	// to report damage that other readers of the files have met.
 	Flush() error
 	// Checkpoint captures the state after the last Apply, and should be quick.
 	// The replica fills in Index, and syncs and saves it all in the background.

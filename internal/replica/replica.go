@@ -161,10 +161,6 @@ func (r *Replica) TransferLeader(to uint64) { r.do(func(c *Core) { c.TransferLea
 // ready, and only then removes a voter. Call it on every member.
 func (r *Replica) SetMembers(voters []uint64) { r.do(func(c *Core) { c.SetMembers(voters) }) }
 
-// Damaged reports an error that a reader met in the Machine's files or the log.
-// One that matches vfs.ErrDamaged has the files replaced.
-func (r *Replica) Damaged(err error) { r.do(func(c *Core) { c.Damaged(err) }) }
-
 // Close stops the member and closes its Machine.
 func (r *Replica) Close() error {
 	r.mu.Lock()

@@ -197,14 +197,10 @@ func (w *World) corrupt(n *Node) func() {
 	return n.Start
 }
 
-// explains reports whether err is damage that the storm did, and has the node repair it.
-func (w *World) explains(n *Node, err error) bool {
+// explains reports whether err is damage that the storm did, which the node is yet to repair.
+func (w *World) explains(err error) bool {
 	var logDamage *wal.DamageError
-	if !w.history.hidden || !errors.Is(err, vfs.ErrDamaged) && !errors.As(err, &logDamage) {
-		return false
-	}
-	n.Do(func(c *replica.Core) { c.Damaged(err) })
-	return true
+	return w.history.hidden && (errors.Is(err, vfs.ErrDamaged) || errors.As(err, &logDamage))
 }
 
 func (w *World) transfer(n *Node) func() {

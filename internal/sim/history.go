@@ -114,7 +114,7 @@ func (w *World) Settle() error {
 				return false
 			}
 			err = w.workload.Audit(n)
-			return !w.explains(n, err)
+			return !w.explains(err)
 		})
 		if err != nil {
 			w.Failf("node %d: %v", id, err)

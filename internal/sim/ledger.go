@@ -59,8 +59,8 @@ func (l *Ledger) Settled() bool {
 func (*Ledger) Audit(n *Node) error {
 	m := n.Machine.(*ledgerMachine)
 	for i := m.firstRecord; i < m.records; i++ {
-		if _, err := m.check(i); err != nil {
-			return err
+		if _, m.readErr = m.check(i); m.readErr != nil {
+			return m.readErr
 		}
 	}
 	return nil
@@ -80,12 +80,15 @@ type ledgerMachine struct {
 	sum                  uint32
 	firstRecord, records uint64
 	closed               bool
+	// readErr is what the last audit met.
+	readErr error
 }
 
 func pageName(record uint64) string { return fmt.Sprint("page", record/pageRecords) }
 
 func (m *ledgerMachine) Open(store replica.Store, from replica.Checkpoint) error {
 	r := pack.NewReader(from.State)
+	m.readErr = nil
 	m.store, m.sum, m.firstRecord, m.records, m.closed = store, uint32(r.Uint()), r.Uint(), r.Uint(), r.Byte() != 0
 	if from.Index > 0 {
 		return r.Err()
@@ -162,5 +165,5 @@ func (m *ledgerMachine) Checkpoint() (cp replica.Checkpoint, err error) {
 	return cp, nil
 }
 
-func (*ledgerMachine) Flush() error { return nil }
-func (*ledgerMachine) Close()       {}
+func (m *ledgerMachine) Flush() error { return m.readErr }
+func (*ledgerMachine) Close()         {}

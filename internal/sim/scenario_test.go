@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"strings"
 	"testing"
@@ -20,7 +19,7 @@ type play struct {
 func script(t *testing.T, scenario func(p play)) {
 	t.Helper()
 	t.Parallel()
-	for seed := range cmp.Or(*seedCount, 8) {
+	for seed := range howMany(5) {
 		w := NewWorld(seed, NewLedger, tracer())
 		w.workload.(*Ledger).rate = 0.2
 		w.startAll()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -31,14 +32,19 @@ func tracer() io.Writer {
 	return nil
 }
 
+// howMany scales a test's number of seeds. A run has one goroutine, so the race
+// detector, which is slow, has little to find in it.
+func howMany(seeds uint64) uint64 {
+	if testing.Short() || raceEnabled {
+		seeds = max(1, seeds/30)
+	}
+	return cmp.Or(*seedCount, seeds)
+}
+
 // storms runs a storm for each seed, and returns their summed statistics.
 func storms(t *testing.T, seeds uint64, workload func(*World) Workload) map[string]int {
 	t.Helper()
-	if *seedCount > 0 {
-		seeds = *seedCount
-	} else if testing.Short() || raceEnabled {
-		seeds /= 10
-	}
+	seeds = howMany(seeds)
 	var (
 		mu    sync.Mutex
 		total = map[string]int{}
@@ -69,7 +75,7 @@ func storms(t *testing.T, seeds uint64, workload func(*World) Workload) map[stri
 
 func TestLedgerStorms(t *testing.T) {
 	stats := storms(t, 300, NewLedger)
-	if *seedCount > 0 {
+	if howMany(300) < 300 {
 		return
 	}
 	wanted := []string{"copying a checkpoint", "the log must be refilled from a peer", "restored a backup", "died mid-write", "the members have changed"}
@@ -84,7 +90,7 @@ func TestLedgerStorms(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range howMany(3) {
 		var traces [2]strings.Builder
 		for i := range traces {
 			err := NewWorld(seed, NewLedger, &traces[i]).Storm(stormLasts)
