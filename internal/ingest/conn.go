@@ -19,6 +19,8 @@ type conn struct {
 	server  *Server
 	net     net.Conn
 	arrived arrival.Timer
+	// local says that the client is on this machine.
+	local bool
 
 	// These belong to the reading goroutine.
 	in    *wire.Reader
@@ -66,7 +68,7 @@ type lane struct {
 }
 
 func newConn(s *Server, nc net.Conn) *conn {
-	c := &conn{server: s, lanes: map[uint64]*lane{}}
+	c := &conn{server: s, lanes: map[uint64]*lane{}, local: refclock.SameMachine(nc)}
 	c.net, c.arrived = arrival.Watch(nc, c.beforeRead)
 	c.in = wire.NewReader(c.net)
 	return c
@@ -106,6 +108,9 @@ func (c *conn) announceReady(set *settings, ended <-chan struct{}) {
 func (c *conn) take(batch *wire.Batch) error {
 	s, it := c.server, &c.item
 	set, view, arrived := s.settings.Load(), s.cfg.Clock.View(), c.arrived()
+	if c.local {
+		view = s.cfg.Clock.ConfirmedView(arrived)
+	}
 	ping, prompt := !batch.More(), batch.Prompt || set.eager
 	c.paced = !prompt
 	s.batches.Add(1)

@@ -159,6 +159,24 @@ func TestNodeFrozenWithItsClocks(t *testing.T) {
 	}
 }
 
+// Field report 7, on a machine that holds both a node and a process.
+func TestProcessFrozenWithItsNode(t *testing.T) {
+	for seed := range 2 * *seeds {
+		w := newWorld(seed)
+		n, p := w.nodes[0], w.processes[0]
+		n.stopAt, n.stopOf = 200*ms+w.Int64N(10*ms), 10*ms+w.Int64N(400*ms)
+		p.machine, p.local = n.machine, true
+		w.run(1000 * ms)
+		checkOrder(t, seed, w.seen)
+		for _, s := range after(w.seen, 100*ms) {
+			shared := func(b event.Bound) bool { return b.Ref == w.nodes[1].ref || b.Ref == w.nodes[2].ref }
+			if s.process == p && !slices.ContainsFunc(s.Bounds[:], shared) {
+				t.Fatalf("seed %d: the event at %v cannot be compared with other machines'", seed, time.Duration(s.at))
+			}
+		}
+	}
+}
+
 func TestOneWrongWallClockDoesNotMatter(t *testing.T) {
 	for wrong := range 3 {
 		w := newWorld(1)

@@ -16,7 +16,7 @@ import (
 // MaxReferences is how many nodes serve as references.
 const MaxReferences = event.MaxBounds - 1
 
-// benchFor is how long a peer goes unused after its clock and ours disagreed.
+// benchFor is how long a peer goes unused if its clock lags ours, or keeps gaining on it.
 const benchFor = int64(500 * time.Millisecond)
 
 // Config describes a node's Clock.
@@ -41,7 +41,8 @@ type Clock struct {
 	drift   Drift
 	epsilon int64
 	// epoch is the node's wall clock minus its reference clock.
-	epoch int64
+	epoch  int64
+	wokeAt int64
 	// peers are the reference nodes, this one too if it is among them.
 	peers []*peer
 }
@@ -50,9 +51,14 @@ type Clock struct {
 type peer struct {
 	addr string
 	reference
-	epoch        int64
-	benchedUntil int64
+	epoch int64
+	// elsewhere says that it is on another machine.
+	elsewhere bool
+	// It is not used until a probe that left after benchedUntil is answered.
+	benchedUntil, disagreedAt int64
 }
+
+func (p *peer) usable() bool { return p.ref != 0 && p.heardAt >= p.benchedUntil }
 
 // New returns a clock that knows no reference but itself.
 func New(cfg Config) *Clock {
@@ -100,19 +106,26 @@ func (c *Clock) update(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change()
-	v := &View{source: &c.source, drift: c.drift, epsilon: c.epsilon, wall: c.medianWall()}
+	v := &View{source: &c.source, drift: c.drift, epsilon: c.epsilon, wall: c.medianWall(), replaced: make(chan struct{})}
 	self := reference{ref: c.ref, own: true}
 	for _, p := range c.peers {
 		if p.own {
 			v.refs = append(v.refs, self)
-		} else if p.ref != 0 && p.heardAt >= p.benchedUntil {
+		} else if p.usable() {
 			v.refs = append(v.refs, p.reference)
+		}
+		if p.elsewhere && (p.usable() || p.benchedUntil <= c.wokeAt) {
+			if v.elsewhereAt = max(v.elsewhereAt, p.heardAt); p.usable() {
+				v.confirmedAt = max(v.confirmedAt, p.heardAt)
+			}
 		}
 	}
 	if !slices.Contains(v.refs, self) {
 		v.refs = append(v.refs, self)
 	}
-	c.view.Store(v)
+	if old := c.view.Swap(v); old != nil {
+		close(old.replaced)
+	}
 }
 
 // medianWall counts a dead reference at its last known offset, so that it still
@@ -142,19 +155,30 @@ func (c *Clock) heard(p *peer, ref uint64, epoch int64, x exchange) {
 	c.update(func() {
 		p.epoch = epoch
 		if p.ref != ref {
-			p.ref, p.offset = ref, newOffset(x)
+			p.ref, p.offset, p.benchedUntil = ref, newOffset(x), c.wokeAt
 			return
 		}
 		who := p.add(x, c.drift)
-		// Other nodes took this clock to be running while it stood still. Under a
-		// new name, its readings are never compared with their guesses.
-		if who == selfLags && x.left >= p.benchedUntil {
-			c.ref = newRef()
+		if who == neitherLags {
+			return
 		}
-		if who != neitherLags {
+		if who == selfLags && x.left-p.disagreedAt > benchFor {
+			c.woke(x.returned)
+		} else {
 			p.benchedUntil = x.returned + benchFor
 		}
+		p.disagreedAt = x.returned
 	})
+}
+
+// woke deals with this node's clock having stood still. Other nodes took it to be
+// running, so it takes a new name, and its readings are never compared with their
+// guesses. Its own guesses are void until the next probes.
+func (c *Clock) woke(now int64) {
+	c.ref, c.wokeAt = newRef(), now
+	for _, p := range c.peers {
+		p.benchedUntil = max(p.benchedUntil, now)
+	}
 }
 
 // PeerStatus describes one reference node as this node sees it.
@@ -180,7 +204,7 @@ func (c *Clock) Peers() []PeerStatus {
 			list[i].Usable, list[i].WallOffset = true, time.Duration(c.epoch-wall)
 		} else if p.ref != 0 {
 			floor, ceiling, ok := p.at(now, c.drift)
-			list[i] = PeerStatus{p.addr, ok && p.heardAt >= p.benchedUntil, time.Duration(ceiling - floor), time.Duration(p.epoch + p.estimate - wall)}
+			list[i] = PeerStatus{p.addr, ok && p.usable(), time.Duration(ceiling - floor), time.Duration(p.epoch + p.estimate - wall)}
 		}
 	}
 	return list

@@ -20,13 +20,14 @@ type exchange struct {
 type offset struct {
 	lo, loAt int64
 	hi, hiAt int64
-	heardAt  int64
+	// heardAt is when the newest answered probe left.
+	heardAt int64
 	// estimate is a steady guess, for labels only.
 	estimate int64
 }
 
 func newOffset(x exchange) offset {
-	o := offset{lo: x.answered - x.returned - tick, loAt: x.returned, hi: x.arrived - x.left + tick, hiAt: x.left, heardAt: x.returned}
+	o := offset{lo: x.answered - x.returned - tick, loAt: x.returned, hi: x.arrived - x.left + tick, hiAt: x.left, heardAt: x.left}
 	o.estimate = event.Range{Lo: o.lo, Hi: o.hi}.Mid()
 	return o
 }

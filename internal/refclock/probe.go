@@ -81,6 +81,7 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 	defer func() { _ = conn.Close() }()
 	conn, arrived := arrival.Watch(conn, nil)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	c.update(func() { p.elsewhere = !SameMachine(conn) })
 	in := bufio.NewReaderSize(conn, readAhead)
 	for request := []byte{probeVersion}; ; time.Sleep(probeEvery) {
 		_ = conn.SetDeadline(time.Now().Add(probeTimeout))

@@ -46,7 +46,12 @@ func TestNodesBoundEachOtherOverTCP(t *testing.T) {
 		if off := time.Until(time.Unix(0, c.Now())).Round(time.Hour); off != 0 || c.Peers()[0].WallOffset.Round(time.Hour) != 8*time.Hour {
 			t.Errorf("node %d is %v ahead, and sees %+v", i, off, c.Peers())
 		}
-		view, now := c.View(), arrival.Now()
+		c.update(func() { c.peers[(i+1)%MaxReferences].elsewhere = true })
+		now := arrival.Now()
+		view := c.ConfirmedView(now)
+		if !view.confirms(now) && arrival.Now()-now < peerLife {
+			t.Errorf("node %d did not wait for a probe", i)
+		}
 		for j, r := range view.refs {
 			floor, ceiling, _ := r.at(c.source.monotonic(now), view.drift)
 			if truth := clocks[j].source.monotonic(now); !slices.Contains(clocks[j].View().refs, reference{ref: r.ref, own: true}) || truth < floor || truth > ceiling {

@@ -15,6 +15,11 @@ type View struct {
 	refs []reference
 	// wall is the cluster's wall time minus the node's own reference clock.
 	wall int64
+	// elsewhereAt is when the newest answered probe of another machine left, among
+	// the references that are usable or about to be. confirmedAt counts only the former.
+	elsewhereAt, confirmedAt int64
+	// replaced is closed when there is a newer view.
+	replaced chan struct{}
 }
 
 // reference relates one reference clock to the node's own.

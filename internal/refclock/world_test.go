@@ -50,6 +50,8 @@ type simProcess struct {
 	gauge    *Gauge
 	unsaved  []*simFrame
 	lastSent int64
+	// local says that it shares its node's machine.
+	local bool
 }
 
 type simFrame struct {
@@ -99,6 +101,7 @@ func newWorld(seed uint64) *world {
 	for i, n := range w.nodes {
 		for j, other := range w.nodes {
 			if i != j {
+				n.peers[j].elsewhere = true
 				w.at(w.Int64N(ms), func() { w.probe(n, other, n.peers[j]) })
 			}
 		}
@@ -183,21 +186,28 @@ func (w *world) record(p *simProcess, f *simFrame) {
 func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 	n, gauge, sent, evidence, age := p.node, p.gauge, p.system.read(w.now), f.evidence, f.evidence.Age(p.read(w.now))
 	p.lastSent = max(p.lastSent, w.now+w.up())
-	w.on(&n.machine, p.lastSent-w.now, func() {
-		if n.dead {
+	var arrived int64
+	var take func()
+	take = func() {
+		if arrived = cmp.Or(arrived, n.read(w.now)); n.dead {
+			return
+		}
+		if p.local && !n.View().confirms(arrived) {
+			w.on(&n.machine, 100*us, take)
 			return
 		}
 		if w.reply(p, n, sent); !accept {
 			w.on(&p.machine, w.resendAfter, func() { w.send(p, f, true) })
 			return
 		}
-		m := gauge.Measure(n.View(), &evidence, age, n.read(w.now))
+		m := gauge.Measure(n.View(), &evidence, age, arrived)
 		for _, s := range f.events {
 			s.Measurement = m
 			w.seen = append(w.seen, s)
 		}
 		f.saved = true
-	})
+	}
+	w.on(&n.machine, p.lastSent-w.now, take)
 }
 
 // failOver moves p to another node, and resends what is unsaved.
