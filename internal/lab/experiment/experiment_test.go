@@ -70,7 +70,7 @@ func TestAnswers(t *testing.T) {
 		"trials: 10\nnetwork: {delay: 1ms}\noptions: {channels: 20}":                 `lock-free converges [\d.]+ times sooner than locking`,
 		"trials: 20\nfaults: [{kind: stale-read, age: 10ms, rate: 500, sweep: [0]}]": `(?s)locking converges [\d.]+ times sooner.*break even at about`,
 		"trials: 2":                         "do not settle",
-		"trials: 2\noptions: {channels: 2}": `(?s)neither mode.*2 lock-free and 2 locking never stayed clear`,
+		"trials: 2\noptions: {channels: 2}": `(?s)neither mode.*In 2 of 2 lock-free runs and 2 of 2 locking ones`,
 		"trials: 2\nhop_rate: 1000\noptions: {channels: 20}": "lock-free usually does not",
 	} {
 		s := labtest.Scenario(t, towers+text)

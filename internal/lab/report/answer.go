@@ -9,31 +9,48 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/world"
 )
 
-// unit is that of the swept rate.
-func (c *comparison) unit() string {
+// nouns holds the singular and the plural of each kind of fault.
+var nouns = map[scenario.Kind][2]string{
+	scenario.StaleRead: {"stale read", "stale reads"}, scenario.Perturb: {"perturbation", "perturbations"},
+	scenario.ClockStep: {"clock step", "clock steps"}, scenario.Crash: {"crash", "crashes"}, scenario.Pause: {"pause", "pauses"},
+	scenario.Delay: {"spell of delay", "spells of delay"}, scenario.Loss: {"spell of loss", "spells of loss"},
+	scenario.Partition: {"partition", "partitions"},
+}
+
+// unitOf is the unit that follows one value of the swept rate.
+func (c *comparison) unitOf(rate float64) string {
 	if c.s.Swept < 0 {
 		return "fault rate"
 	}
 	kind := c.s.Faults[c.s.Swept].Kind
-	plural := map[scenario.Kind]string{
-		scenario.StaleRead: "stale reads", scenario.Perturb: "perturbations", scenario.ClockStep: "clock steps", scenario.Crash: "crashes",
-		scenario.Pause: "pauses", scenario.Delay: "spells of delay", scenario.Loss: "spells of loss", scenario.Partition: "partitions",
-	}[kind]
-	if kind.Target() == "network" {
-		return plural + " a second"
+	noun := nouns[kind][1]
+	if rate == 1 {
+		noun = nouns[kind][0]
 	}
-	return plural + " a second per " + kind.Target()
+	if kind.Target() == "network" {
+		return noun + " a second"
+	}
+	return noun + " a second per " + kind.Target()
 }
+
+func (c *comparison) unit() string             { return c.unitOf(0) }
+func (c *comparison) rate(rate float64) string { return number(rate) + " " + c.unitOf(rate) }
 
 func (c *comparison) answer() []string {
 	l, opening := c.own, "In this scenario"
 	if c.s.Swept >= 0 {
-		opening = fmt.Sprintf("At %s %s", number(l.Rate), c.unit())
+		opening = fmt.Sprintf("At %s", c.rate(l.Rate))
 	}
 	sentences := []string{opening + ", " + c.winner(l) + "."}
 	if failures := l.Failures; failures != [2]int{} {
-		sentences = append(sentences, fmt.Sprintf("Of %d runs each, %d lock-free and %d locking never stayed clear for %v. Lock-free was in proven violation for %s of the time, and locking for %s.",
-			c.s.Trials, failures[world.LockFree], failures[world.Locking], c.s.Hold, percent(c.violatedShare(world.LockFree)), percent(c.violatedShare(world.Locking))))
+		sentences = append(sentences, fmt.Sprintf(
+			"In %d of %d lock-free runs and %d of %[2]d locking ones, the end was not clear for %[4]v. Lock-free was in proven violation for %s of the time, and locking for %s.",
+			failures[world.LockFree], c.s.Trials, failures[world.Locking], c.s.Hold,
+			percent(c.violatedShare(world.LockFree)), percent(c.violatedShare(world.Locking))))
+	}
+	if c.s.HopRate > 0 {
+		sentences = append(sentences, fmt.Sprintf("Of the %s hops a second that a tower wanted, it made %s lock-free and %s locking.",
+			number(c.s.HopRate), number(c.hopRate(world.LockFree)), number(c.hopRate(world.Locking))))
 	}
 	if len(c.levels) > 1 {
 		sentences = append(sentences, c.breakEven())
@@ -43,6 +60,11 @@ func (c *comparison) answer() []string {
 
 func (c *comparison) violatedShare(mode world.Mode) float64 {
 	return mean(c.own.Runs[mode], func(r *measure.Result) float64 { return r.Seen.Violated.Any.Seconds() }) / c.s.Duration.Seconds()
+}
+
+func (c *comparison) hopRate(mode world.Mode) float64 {
+	hops := mean(c.own.Runs[mode], func(r *measure.Result) float64 { return float64(r.Hops) })
+	return hops / c.s.Duration.Seconds() / float64(len(c.s.Graph.Names))
 }
 
 func (c *comparison) winner(l *measure.Level) string {

@@ -80,7 +80,7 @@ func (c *comparison) at() string {
 	if c.s.Swept < 0 {
 		return ""
 	}
-	return fmt.Sprintf(", at %s %s", number(c.own.Rate), c.unit())
+	return ", at " + c.rate(c.own.Rate)
 }
 
 func (c *comparison) distribution() Section {
