@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -99,38 +100,43 @@ func (l *layout) fits(fields []Field) bool {
 	return true
 }
 
-// layouts holds the most recently added layouts.
+// layouts holds the newest layouts, with the one in use first.
 type layouts []layout
 
-func (ls *layouts) find(fields []Field) (*layout, error) {
+// choose puts the layout of fields first.
+func (ls *layouts) choose(fields []Field) error {
 	for i := range *ls {
-		if l := &(*ls)[i]; l.fits(fields) {
-			return l, nil
+		if (*ls)[i].fits(fields) {
+			(*ls)[0], (*ls)[i] = (*ls)[i], (*ls)[0]
+			return nil
 		}
 	}
 	l, err := newLayout(fields)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		*ls = slices.Insert((*ls)[:min(len(*ls), maxLayouts-1)], 0, l)
 	}
-	*ls = slices.Insert((*ls)[:min(len(*ls), maxLayouts-1)], 0, l)
-	return &(*ls)[0], nil
+	return err
 }
 
 // encode overwrites state with fields.
-func (ls *layouts) encode(state *event.State, fields []Field) error {
-	l, err := ls.find(fields)
-	if err != nil {
-		return err
-	}
-	state.Shape, state.Values = l.shape, state.Values[:0]
-	for _, i := range l.order {
-		if state.Values, err = fields[i].appendValue(state.Values); err != nil {
+func (ls *layouts) encode(state *event.State, fields []Field) (err error) {
+	if len(*ls) == 0 || !(*ls)[0].fits(fields) {
+		if err := ls.choose(fields); err != nil {
 			return err
 		}
 	}
-	if size := len(state.Shape) + len(state.Values); size > event.MaxStateBytes {
+	l, values := &(*ls)[0], state.Values[:0]
+	for _, i := range l.order {
+		if f := &fields[i]; f.data == &kinds[event.Int] {
+			values = binary.AppendVarint(values, int64(f.bits))
+		} else if values, err = f.appendValue(values); err != nil {
+			return err
+		}
+	}
+	if size := len(l.shape) + len(values); size > event.MaxStateBytes {
 		return tooLarge(size)
 	}
+	state.Shape, state.Values = l.shape, values
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/secure"
 )
@@ -37,7 +38,7 @@ type config struct {
 
 func defaults() config {
 	return config{
-		clock: SystemClock, buffer: 16 << 20,
+		clock: arrival.Read, buffer: 16 << 20,
 		dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		},

@@ -39,22 +39,19 @@ type Process struct {
 //
 // If it returns an error, the previous state has ended all the same: the monitor
 // is told that the state is unknown, so that it does not judge a stale one.
-func (p *Process) Set(fields ...Field) error {
+func (p *Process) Set(fields ...Field) (err error) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	if p.closed != nil {
-		return p.closed
+		err = p.closed
+	} else if err = p.layouts.encode(&p.ev.State, fields); err != nil {
+		p.known, p.gap, err = false, true, fmt.Errorf("skewmon: %w", err)
+	} else if p.known = true; p.hasRoom() {
+		p.record(true)
+	} else {
+		p.gap, err = true, ErrOverloaded
 	}
-	if err := p.layouts.encode(&p.ev.State, fields); err != nil {
-		p.known, p.gap = false, true
-		return fmt.Errorf("skewmon: %w", err)
-	}
-	if p.known = true; !p.hasRoom() {
-		p.gap = true
-		return ErrOverloaded
-	}
-	p.record(true)
-	return nil
+	p.mu.Unlock()
+	return err
 }
 
 // Stamp returns the stamp for a message that is about to be sent. If stamps were
