@@ -50,13 +50,13 @@ func (m *member) absorb() {
 		// Take the run of events that share a clock.
 		from, clock := prev.Label(), e.Clock()
 		w.noteClock(prev, from, e.Label())
-		classes, plain := e.Chunk.Classes(&w.rule.matcher)
+		keys, plain := e.Chunk.Keys(&w.rule.matcher)
 		lag, ready := int64(0), e.Chunk.Ready()
 		for ; e.Index < ready && e.Clock() == clock; e.Index++ {
 			if e.Index <= plain {
 				w.noteDoubts(prev, e)
 			}
-			if p := e.Point(); classes[e.Index] == holds {
+			if p := e.Point(); keys[e.Index].Class() == holds {
 				lag = max(lag, p.Label-p.Time+clock.Shift)
 			}
 			prev = e
@@ -168,10 +168,10 @@ func (m *member) nextOpening(d *Detector, t, limit int64, satisfying bool) int64
 	if !e.OK() {
 		return limit
 	}
-	classes, _ := e.Chunk.Classes(&m.wide.rule.matcher)
+	keys, _ := e.Chunk.Keys(&m.wide.rule.matcher)
 	points := e.Chunk.Points[:e.Chunk.Ready()]
 	for i := e.Index; i < len(points); i++ {
-		if p := &points[i]; p.Label >= limit || p.Flags&track.Opens != 0 && (!satisfying || classes[i] == holds) {
+		if p := &points[i]; p.Label >= limit || p.Flags&track.Opens != 0 && (!satisfying || keys[i].Class() == holds) {
 			return min(p.Label, limit)
 		}
 	}

@@ -49,12 +49,12 @@ func (p *pair) match(d *Detector, c *cursor) bool {
 // given one, and returns an event of the last that it passed.
 func passOver(y track.At, class uint16, by *track.Classifier) track.At {
 	const most = 32
-	classes, plain := y.Chunk.Classes(by)
+	keys, plain := y.Chunk.Keys(by)
 	if class == wild || y.Index < plain || y.Opening().Chunk != y.Chunk {
 		return y
 	}
 	y = y.Opening()
-	for limit := max(plain, y.Index-most); y.Index > limit && classes[y.Index-1] != class; {
+	for limit := max(plain, y.Index-most); y.Index > limit && keys[y.Index-1].Class() != class; {
 		y.Index--
 	}
 	return y

@@ -1,43 +1,37 @@
 package detect
 
 import (
+	"math"
+
 	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
 const (
 	// skipBatch is how far ahead the slower side is indexed at once.
-	skipBatch = 96
+	skipBatch = 128
 	// skipPatience is how many steps go by after a skip that gained little.
 	skipPatience = 8
 )
-
-// classIndex finds the events of one side by class.
-type classIndex struct {
-	// first and next hold one more than an event's offset in its stretch, or 0.
-	first [4096]uint8
-	next  [256]uint8
-}
 
 // stretch is the part of one side's chunk that a skip looks at. The events from
 // start to next are swept, but may overlap new ones. Those up to end are new.
 type stretch struct {
 	chunk            *track.Chunk
-	classes          []uint16
+	keys             []track.Key
 	start, next, end int
 }
 
 func (s *stretch) at(i int) track.At { return track.At{Chunk: s.chunk, Index: i} }
 
-// seek moves end to the first new event whose label is not below the given one.
-// There must be such an event at or before limit.
-func (s *stretch) seek(label int64, limit int) {
-	points, i := s.chunk.Points[:limit+1], s.next
-	for i+8 < len(points) && points[i+8].Label < label {
-		i += 8
-	}
-	for points[i].Label < label {
-		i++
+// cut moves end back to the first new event whose label is not below the given
+// one. The event at end must be such an event.
+func (s *stretch) cut(label int64) {
+	points, i := s.chunk.Points, s.end
+	for i > s.next && points[i-1].Label >= label {
+		if i--; i-8 >= s.next && points[i-8].Label >= label {
+			i -= 8
+		}
 	}
 	s.end = i
 }
@@ -60,10 +54,10 @@ func (p *pair) skip(d *Detector, c *cursor) int {
 		return 1
 	}
 	if !blind {
-		stop := min(sides[0].at(sides[0].end).Label(), sides[1].at(sides[1].end).Label())
-		stop = d.index.firstMatch(&sides, stop, p.rule)
-		sides[0].seek(stop, sides[0].end)
-		sides[1].seek(stop, sides[1].end)
+		if stop, found := d.index.firstMatch(&sides, p.rule); found {
+			sides[0].cut(stop)
+			sides[1].cut(stop)
+		}
 	}
 	swept := sides[0].end - sides[0].next + sides[1].end - sides[1].next
 	if swept == 0 {
@@ -89,7 +83,7 @@ func (p *pair) skip(d *Detector, c *cursor) int {
 
 // frame picks the new events to look at, and reports whether there are enough.
 func (p *pair) frame(c *cursor, sides *[2]stretch) bool {
-	horizon, batch := min(p.until, p.from+longestSpan), int64(0)
+	horizon, batch := min(p.until, p.from+longestSpan), int64(math.MinInt64)
 	if p.fold != nil {
 		horizon = min(horizon, p.fold.To)
 	}
@@ -101,12 +95,14 @@ func (p *pair) frame(c *cursor, sides *[2]stretch) bool {
 		newest := next.Chunk.Ready() - 1
 		sides[s] = stretch{chunk: next.Chunk, next: next.Index, end: newest}
 		horizon = min(horizon, next.Chunk.Points[newest].Label)
-		if label := next.Chunk.Points[min(newest, next.Index+skipBatch)].Label; s == 0 || label > batch {
-			batch = label
+		if next.Index+skipBatch >= newest {
+			batch = math.MaxInt64
+		} else {
+			batch = max(batch, next.Chunk.Points[next.Index+skipBatch].Label)
 		}
 	}
-	sides[0].seek(min(horizon, batch), sides[0].end)
-	sides[1].seek(min(horizon, batch), sides[1].end)
+	sides[0].cut(min(horizon, batch))
+	sides[1].cut(min(horizon, batch))
 	return sides[0].end-sides[0].next+sides[1].end-sides[1].next >= 2
 }
 
@@ -133,86 +129,13 @@ func (p *pair) lookBack(sides *[2]stretch) bool {
 			horizon.Include(&clocks[i])
 		}
 		var plain int
-		side.classes, plain = side.chunk.Classes(&p.rule.matcher)
+		side.keys, plain = side.chunk.Keys(&p.rule.matcher)
 		for side.start = side.next - 1; side.start >= plain && !horizon.Past(side.at(side.start), p.rule.epsilon); {
 			side.start--
 		}
-		if side.start < plain {
+		if side.start < plain || side.at(side.end).Point().Time-side.at(side.start).Point().Time > track.KeyRange/4 {
 			return false
 		}
 	}
-	return min(sides[0].end-sides[0].start, sides[1].end-sides[1].start) < len(classIndex{}.next)
-}
-
-// firstMatch returns the label of the first new opening that has the class of an
-// interval which it may overlap, or stop if there is none before that.
-func (x *classIndex) firstMatch(sides *[2]stretch, stop int64, r *rule) int64 {
-	const mask = len(classIndex{}.first) - 1
-	few, many := &sides[0], &sides[1]
-	if few.end-few.start > many.end-many.start {
-		few, many = many, few
-	}
-	indexed := few.classes[few.start:few.end]
-	for i, class := range indexed {
-		if class != never {
-			slot := &x.first[int(class)&mask]
-			x.next[uint8(i)], *slot = *slot, uint8(i+1)
-		}
-	}
-	for j, class := range many.classes[many.start:many.end] {
-		link := x.first[int(class)&mask]
-		if link == 0 {
-			continue
-		}
-		if j += many.start; many.chunk.Points[j].Label >= stop {
-			break
-		}
-		for ; link != 0; link = x.next[link-1] {
-			if indexed[link-1] == class {
-				stop = meeting(few, few.start+int(link-1), many, j, stop, r)
-			}
-		}
-	}
-	for _, class := range indexed {
-		x.first[int(class)&mask] = 0
-	}
-	return stop
-}
-
-// meeting lowers stop to the later of two events of equal class, if that opens a
-// new interval which may overlap the other's.
-func meeting(a *stretch, i int, b *stretch, j int, stop int64, r *rule) int64 {
-	if a.chunk.Points[i].Label > b.chunk.Points[j].Label {
-		a, i, b, j = b, j, a, i
-	}
-	later := &b.chunk.Points[j]
-	switch {
-	case later.Label >= stop:
-		return stop
-	case later.Label == a.chunk.Points[i].Label:
-		if i < a.next && j < b.next {
-			return stop
-		}
-	case j < b.next || later.Flags&track.Opens == 0:
-		return stop
-	case separate(a.at(i), b.at(j), r):
-		return stop
-	}
-	return later.Label
-}
-
-// separate reports whether it is plain to see that the interval which x opens
-// cannot overlap the time from y to its process's next event.
-func separate(y, x track.At, r *rule) bool {
-	afterY, afterX := track.At{Chunk: y.Chunk, Index: y.Index + 1}, track.At{Chunk: x.Chunk, Index: x.Index + 1}
-	if horizon := track.HorizonOf(x, r.refute); afterY.Label() < x.Label() && horizon.Past(afterY, r.epsilon) {
-		return true
-	}
-	// Bounded clocks that fail the epsilon test may yet make the time uncertain.
-	gap := x.Point().Time - y.Point().Time
-	if (gap > r.epsilon || -gap > r.epsilon) && x.Clock().Bounded() && y.Clock().Bounded() {
-		return false
-	}
-	return afterY.Has(track.Opens) && track.Heard(afterY, x) ||
-		afterX.Has(track.Opens) && y.Has(track.Opens) && track.Heard(afterX, y)
+	return min(sides[0].end-sides[0].start, sides[1].end-sides[1].start) < len(classIndex{}.next) && p.rule.epsilon < track.KeyRange/8
 }

@@ -208,6 +208,8 @@ func BenchmarkTowers(b *testing.B) {
 		field
 	}{
 		{"tidewell", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms}},
+		{"small", field{graph: topology.Hexagonal(49), channels: 64, talk: 1, flush: 10 * ms}},
+		{"behind", field{graph: grid, channels: 64, talk: 1, flush: 40 * ms}},
 		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1, flush: 40 * ms}},
 		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, flush: 10 * ms, rate: zipf}},
 		{"unbounded", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, unbounded: true}},

@@ -59,8 +59,8 @@ func (e At) State() event.State {
 
 // Class returns the class of the state in force after e.
 func (e At) Class(by *Classifier) uint16 {
-	classes, _ := e.Chunk.Classes(by)
-	return classes[e.Index]
+	keys, _ := e.Chunk.Keys(by)
+	return keys[e.Index].Class()
 }
 
 // Next returns the process's next event, if it is ready to be judged.

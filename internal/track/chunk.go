@@ -1,11 +1,9 @@
 package track
 
 import (
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/rules"
 )
 
 // Flags describe an event.
@@ -61,9 +59,9 @@ type Chunk struct {
 	clocks []Clock
 	// plain is the index from which no event is odd.
 	plain int
-	// classes serves the first classifier, which is most often the only one.
-	classes     classes
-	moreClasses []classes
+	// keys serves the first classifier, which is most often the only one.
+	keys     keys
+	moreKeys []keys
 
 	// seq is the number of Points[0] in its incarnation.
 	seq, incarnation uint64
@@ -90,7 +88,7 @@ type peer struct {
 func (c *Chunk) reset() {
 	*c = Chunk{
 		Points: c.Points[:0], clocks: c.clocks[:0], links: c.links[:0], fulls: c.fulls[:0], peers: c.peers[:0],
-		values: c.values[:0], shapes: c.shapes[:0], carry: c.carry, classes: classes{of: c.classes.of[:0]},
+		values: c.values[:0], shapes: c.shapes[:0], carry: c.carry, keys: keys{of: c.keys.of[:0]},
 	}
 }
 
@@ -102,61 +100,6 @@ func (c *Chunk) Clocks(i, j int) []Clock { return c.clocks[c.Points[i].clock : c
 // Ready is the number of the chunk's events that may be judged.
 func (c *Chunk) Ready() int {
 	return int(min(uint64(len(c.Points)), max(c.track.ready, c.base)-c.base))
-}
-
-// Classifier sorts states into classes. An unknown state is of class Never, and
-// class Wild needs a closer look, as odd events do.
-type Classifier struct{ rules.Matcher }
-
-type classes struct {
-	by    *Classifier
-	of    []uint16
-	plain int
-}
-
-// Classes returns the class of the state in force after each event, and the
-// index from which no event is odd or Wild.
-func (c *Chunk) Classes(by *Classifier) (of []uint16, plain int) {
-	set := &c.classes
-	if set.by != by || len(set.of) != len(c.Points) {
-		set = c.classSet(by)
-		c.classify(set)
-	}
-	return set.of, max(set.plain, c.plain)
-}
-
-func (c *Chunk) classSet(by *Classifier) *classes {
-	if c.classes.by == nil || c.classes.by == by {
-		c.classes.by = by
-		return &c.classes
-	}
-	for i := range c.moreClasses {
-		if c.moreClasses[i].by == by {
-			return &c.moreClasses[i]
-		}
-	}
-	c.moreClasses = append(c.moreClasses, classes{by: by, of: make([]uint16, 0, cap(c.Points))})
-	return &c.moreClasses[len(c.moreClasses)-1]
-}
-
-func (c *Chunk) classify(set *classes) {
-	from := len(set.of)
-	set.of = slices.Grow(set.of, len(c.Points)-from)[:len(c.Points)]
-	for i := from; i < len(c.Points); i++ {
-		var class uint16
-		switch flags := c.Points[i].Flags; {
-		case flags&Opens != 0:
-			class = uint16(set.by.Class(c.state(i)))
-		case flags&Unknown != 0:
-		case i == 0:
-			class = uint16(set.by.Class(c.carry.state(0)))
-		default:
-			class = set.of[i-1]
-		}
-		if set.of[i] = class; class == uint16(rules.Wild) {
-			set.plain = i + 1
-		}
-	}
 }
 
 func (c *Chunk) state(i int) event.State {

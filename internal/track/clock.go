@@ -1,6 +1,8 @@
 package track
 
 import (
+	"math"
+
 	"github.com/skewmon/skewmon/internal/event"
 )
 
@@ -202,9 +204,7 @@ func (h *Horizon) Past(e At, epsilon int64) bool {
 	if p.Flags&Dips != 0 {
 		return false
 	}
-	// A range no wider than epsilon, whose middle is within epsilon, reaches
-	// half an epsilon further.
-	if h.time-p.Time > epsilon+epsilon/2 {
+	if h.time-p.Time > widest(epsilon) {
 		return true
 	}
 	c := e.Clock()
@@ -217,3 +217,24 @@ func (e At) Overhang() int64 {
 	c := e.Clock()
 	return max(c.earlier-(e.Point().Time-c.bounds[0].Lo), 0)
 }
+
+// Leeway returns the most by which a start, read on one of some clocks, can
+// exceed an end, read on one of the others, while the two intervals may still
+// overlap or seem to. Bounds count only if refute.
+func Leeway(starts, ends []Clock, epsilon int64, refute bool) int64 {
+	leeway, ref := int64(math.MinInt64), starts[0].bounds[0].Ref
+	for i := range starts {
+		for j := range ends {
+			a, b := &starts[i], &ends[j]
+			if !refute || a.n == 0 || b.n == 0 || a.bounds[0].Ref != ref || b.bounds[0].Ref != ref {
+				return widest(epsilon)
+			}
+			leeway = max(leeway, a.bounds[0].Hi-b.bounds[0].Lo)
+		}
+	}
+	return min(leeway, widest(epsilon))
+}
+
+// widest is the gap between readings beyond which nothing is in doubt: a range no
+// wider than epsilon, whose middle is within epsilon, reaches half of one further.
+func widest(epsilon int64) int64 { return epsilon + epsilon/2 }

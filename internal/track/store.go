@@ -152,6 +152,10 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	}
 	t.accept(c, f, follows)
 	w.label(c, from, f, true)
+	if c.keys.by != nil {
+		// The events are in the processor's cache now, and will not be later.
+		c.classify(&c.keys)
+	}
 	t.count += uint64(f.Count)
 	if slices.ContainsFunc(c.Points[from:], func(p Point) bool { return p.Flags&(Opens|odd) != 0 }) {
 		t.quiet = t.count

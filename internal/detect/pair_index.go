@@ -1,0 +1,101 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+// classIndex joins two stretches by class. It indexes the shorter and passes
+// over the longer, so that a hub costs each neighbour a nanosecond an event.
+type classIndex struct {
+	// first and next chain a class's events in time order. Each holds one more
+	// than an offset in the stretch, or 0.
+	first [1 << 12]uint8
+	next  [256]uint8
+	// hits are the offsets in the longer stretch whose class is in the index.
+	hits []uint16
+}
+
+func (x *classIndex) slot(k track.Key) *uint8 { return &x.first[k.Class()%uint16(len(x.first))] }
+
+// firstMatch returns the label of the first new opening that has the class of an
+// interval which it may overlap, if there is one.
+func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found bool) {
+	few, many := &sides[0], &sides[1]
+	if few.end-few.start > many.end-many.start {
+		few, many = many, few
+	}
+	indexed := few.keys[few.start:few.end]
+	for i := len(indexed) - 1; i >= 0; i-- {
+		if k := indexed[i]; k.Class() != never {
+			slot := x.slot(k)
+			x.next[uint8(i)], *slot = *slot, uint8(i+1)
+		}
+	}
+	// Hits come at random, so they are gathered without a branch.
+	passed := many.keys[many.start:many.end]
+	x.hits = slices.Grow(x.hits[:0], len(passed))
+	hits, n := x.hits[:len(passed)], 0
+	for j, k := range passed {
+		hits[n] = uint16(j)
+		n += (int(*x.slot(k)) + 255) >> 8
+	}
+	if n > 0 {
+		stop, found = x.nearest(few, many, hits[:n], r)
+	}
+	for _, k := range indexed {
+		*x.slot(k) = 0
+	}
+	return stop, found
+}
+
+// nearest looks among the hits for events that are also near in time. Each event
+// stands for the time until the next, and the last for all that follows.
+func (x *classIndex) nearest(few, many *stretch, hits []uint16, r *rule) (stop int64, found bool) {
+	a, b := few.keys[few.start:few.end], many.keys[many.start:many.end]
+	clocksA, clocksB := few.chunk.Clocks(few.start, few.end), many.chunk.Clocks(many.start, many.end)
+	leadA, leadB := track.Leeway(clocksA, clocksB, r.epsilon, r.refute), track.Leeway(clocksB, clocksA, r.epsilon, r.refute)
+	for _, hit := range hits {
+		j := int(hit)
+		if found && many.at(many.start+j).Label() >= stop {
+			break
+		}
+		slot := x.slot(b[j])
+		for link := *slot; link != 0; link = x.next[link-1] {
+			i := int(link - 1)
+			if i+1 < len(a) && b[j].Since(a[i+1]) > leadB {
+				// It is over for all later hits too.
+				*slot = x.next[i]
+				continue
+			}
+			if j+1 < len(b) && a[i].Since(b[j+1]) > leadA {
+				break
+			}
+			if a[i].Class() != b[j].Class() {
+				continue
+			}
+			if label, ok := meeting(few, few.start+i, many, many.start+j, r.epsilon); ok && (!found || label < stop) {
+				stop, found = label, true
+			}
+		}
+	}
+	return stop, found
+}
+
+// meeting returns the label of the later opening of the intervals in force after
+// two events, unless that is swept already or a message plainly orders them.
+func meeting(a *stretch, i int, b *stretch, j int, epsilon int64) (label int64, ok bool) {
+	x, y := a.at(i).Opening(), b.at(j).Opening()
+	if (x.Chunk != a.chunk || x.Index < a.next) && (y.Chunk != b.chunk || y.Index < b.next) {
+		return 0, false
+	}
+	// Bounded clocks that fail the epsilon test may yet make the time uncertain.
+	if gap := x.Point().Time - y.Point().Time; max(gap, -gap) <= epsilon || !x.Clock().Bounded() || !y.Clock().Bounded() {
+		afterX, afterY := a.at(i+1), b.at(j+1)
+		if afterX.Has(track.Opens) && track.Heard(afterX, y) || afterY.Has(track.Opens) && track.Heard(afterY, x) {
+			return 0, false
+		}
+	}
+	return max(x.Label(), y.Label()), true
+}
