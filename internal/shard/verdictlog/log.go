@@ -35,6 +35,10 @@ type block struct {
 	// first is the ordinal of the first record.
 	first uint64
 	data  []byte
+	// labels describe the records from ordinal labelled on, so that a reader can
+	// pass over them unread. A block that was read from disk has none.
+	labels   []label
+	labelled uint64
 }
 
 // position lies just after one verdict.
@@ -74,6 +78,8 @@ type Log struct {
 type label struct {
 	slot uint32
 	kind kind
+	// end is the offset in the block at which the verdict's record ends.
+	end uint32
 }
 
 // Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The
@@ -83,7 +89,7 @@ func (l *Log) Open(blocks, predicates *spool.Spool, r *pack.Reader) error {
 	defer l.mu.Unlock()
 	last := r.Uint()
 	l.expired, l.sum, l.index = r.Uint(), uint32(r.Uint()), spool.ReadIndex(r)
-	l.open = block{first: last + 1 - r.Uint(), data: slices.Clone(r.Bytes())}
+	l.open = block{first: last + 1 - r.Uint(), data: slices.Clone(r.Bytes()), labelled: last + 1}
 	l.base, _ = binary.Varint(l.open.data)
 	if err := l.table.read(predicates, r, last); err != nil {
 		return err
@@ -120,7 +126,7 @@ func (l *Log) Append(v *verdict.Verdict) {
 	rec := record{slot: uint64(number)}
 	rec.body, rec.head = appendBody(l.body[:0], v, l.table.slots[number], l.base)
 	l.body, l.open.data = rec.body, rec.append(l.open.data)
-	l.fresh = append(l.fresh, label{uint32(number), kind(rec.head & headKind)})
+	l.fresh = append(l.fresh, label{uint32(number), kind(rec.head & headKind), uint32(len(l.open.data))})
 	if len(l.open.data) >= blockBytes {
 		l.seal()
 	}
@@ -136,6 +142,7 @@ func (l *Log) Publish() {
 	before := l.head
 	l.head = position{before.ordinal + uint64(len(l.fresh)), l.open.first, len(l.open.data)}
 	l.sum = pack.Sum(l.sum, l.open.data[before.offset:])
+	l.open.labels = append(l.open.labels, l.fresh...)
 	l.tail[len(l.tail)-1], l.slots = l.open, l.table.slots
 	var kinds byte
 	for _, v := range l.fresh {
@@ -154,7 +161,7 @@ func (l *Log) seal() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.index.Add(l.spool, l.open.first, ref)
-	l.open = block{first: l.head.ordinal + 1}
+	l.open = block{first: l.head.ordinal + 1, labelled: l.head.ordinal + 1, labels: make([]label, 0, len(l.open.labels)*9/8)}
 	l.head.block, l.head.offset = l.open.first, 0
 	l.tail = append(slices.Delete(l.tail, 0, max(0, len(l.tail)-tailBlocks)), l.open)
 }

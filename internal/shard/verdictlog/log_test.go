@@ -247,6 +247,21 @@ func FuzzReadBatch(f *testing.F) {
 	})
 }
 
+// BenchmarkNarrowRead reads one predicate's violations from the blocks in memory.
+func BenchmarkNarrowRead(b *testing.B) {
+	var l Log
+	open(b, &l, vfs.NewMem(1), nil, nil)
+	list := generate(20_000)
+	appendAll(&l, list, 50)
+	for b.Loop() {
+		r := l.NewReader(0, only(3), nil)
+		for more := true; more; {
+			more, _ = r.Read(func(*verdict.Verdict) {})
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(list)), "ns/verdict")
+}
+
 // BenchmarkAppend publishes every 50 verdicts, to 40 followers who want none.
 func BenchmarkAppend(b *testing.B) {
 	var l Log

@@ -125,12 +125,16 @@ func (r *Reader) scan(b block, slots []*slot, emit func(*verdict.Verdict)) error
 		}
 	}
 	for in.Len() > 0 {
+		if r.passOver(b, slots) {
+			in = pack.NewReader(b.data[r.at.offset:])
+			continue
+		}
 		rec := readRecord(&in)
 		r.at = position{r.at.ordinal + 1, b.first, len(b.data) - in.Len()}
 		if in.Err() != nil || rec.slot >= uint64(len(slots)) || slots[rec.slot] == nil {
 			return pack.ErrMalformed
 		}
-		if !r.wants(label{uint32(rec.slot), kind(rec.head & headKind)}, slots) {
+		if !r.wants(label{slot: uint32(rec.slot), kind: kind(rec.head & headKind)}, slots) {
 			continue
 		}
 		if err := rec.decode(&r.verdict, slots[rec.slot], base); err != nil {
@@ -139,6 +143,27 @@ func (r *Reader) scan(b block, slots []*slot, emit func(*verdict.Verdict)) error
 		emit(&r.verdict)
 	}
 	return in.Err()
+}
+
+// passOver moves past the unwanted verdicts that come next, if the block has
+// their labels, and reports whether there were any.
+func (r *Reader) passOver(b block, slots []*slot) bool {
+	if r.at.ordinal+1 < b.labelled {
+		return false
+	}
+	labels, n := b.labels[min(r.at.ordinal+1-b.labelled, uint64(len(b.labels))):], 0
+	for n < len(labels) && (r.rejects(labels[n]) || slots[labels[n].slot] != nil && !r.wants(labels[n], slots)) {
+		n++
+	}
+	if n > 0 {
+		r.at = position{r.at.ordinal + uint64(n), b.first, int(labels[n-1].end)}
+	}
+	return n > 0
+}
+
+// rejects is a quick test for verdicts that are already known to be unwanted.
+func (r *Reader) rejects(v label) bool {
+	return r.kinds&(1<<v.kind) == 0 || int(v.slot) < len(r.answers) && r.answers[v.slot] == rejected
 }
 
 func (r *Reader) wants(v label, slots []*slot) bool {
@@ -167,8 +192,7 @@ func (r *Reader) offer(after uint64, fresh []label, kinds byte) bool {
 	}
 	if r.kinds&kinds != 0 {
 		for _, v := range fresh[r.skipped.ordinal-after:] {
-			known := int(v.slot) < len(r.answers) && r.answers[v.slot] == rejected
-			if !known && r.wants(v, l.slots) {
+			if !r.rejects(v) && r.wants(v, l.slots) {
 				r.wakeUp()
 				return true
 			}
