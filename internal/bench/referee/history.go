@@ -66,6 +66,8 @@ type history struct {
 	heard       ring[message]
 	// faulty says that its clock was disturbed, so its citations may be clipped.
 	faulty bool
+	// restarted says that the monitor sealed it, so its seqs began again.
+	restarted bool
 }
 
 func (h *history) add(c *towers.Change, heard []towers.Heard) {
@@ -74,6 +76,7 @@ func (h *history) add(c *towers.Change, heard []towers.Heard) {
 	if c.Refused {
 		item.channel = unsaved
 	}
+	h.restarted = h.restarted || h.changes.end > 0 && c.Incarnation != h.incarnation
 	h.incarnation = c.Incarnation
 	h.changes.push(item)
 	for _, m := range heard {

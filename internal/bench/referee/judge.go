@@ -108,7 +108,7 @@ func (r *Referee) resolve(l *line) ([]interval, error) {
 func (in *interval) lookUp(h *history) error {
 	var found bool
 	switch in.index, found = h.find(uint64(in.Seq)); {
-	case uint64(in.Incarnation) != h.incarnation || !found && h.forgotten(uint64(in.Seq)):
+	case h.restarted || uint64(in.Incarnation) != h.incarnation || !found && h.forgotten(uint64(in.Seq)):
 		return errUnchecked
 	case !found:
 		return fmt.Errorf("event %d of %s opened no interval", in.Seq, in.Process)
