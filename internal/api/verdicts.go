@@ -16,6 +16,8 @@ const (
 	restPerStream = 150 * time.Microsecond
 	shortestRest  = time.Millisecond
 	longestRest   = 100 * time.Millisecond
+	// A write of busyWrite bytes is worth its cost, so no rest follows it.
+	busyWrite = 8 << 10
 
 	shortestProgress = 10 * time.Millisecond
 	// cutOffGrace is how long a node that is out of touch keeps followers that
@@ -92,6 +94,7 @@ func (f *follower) copyForever(ctx context.Context) error {
 		if err := f.drain(ctx); err != nil {
 			return err
 		}
+		busy := len(f.out.pending) >= busyWrite
 		if len(f.out.pending) > 0 || !f.out.started || f.progressDue() {
 			if err := f.write(); err != nil {
 				return err
@@ -100,7 +103,9 @@ func (f *follower) copyForever(ctx context.Context) error {
 		if err := f.checkInTouch(); err != nil {
 			return err
 		}
-		time.Sleep(min(max(time.Duration(f.streams.Load())*restPerStream, shortestRest), longestRest))
+		if !busy {
+			time.Sleep(min(max(time.Duration(f.streams.Load())*restPerStream, shortestRest), longestRest))
+		}
 		if err := f.wait(ctx); err != nil {
 			return err
 		}
