@@ -29,17 +29,26 @@ func (r *reader) byte() byte {
 	return 0
 }
 
-func (r *reader) uvarint() uint64 {
-	// The lengths of these numbers are random, so a loop over their bytes would
-	// mispredict a branch for most of them.
-	if rest := r.rest(); len(rest) >= 4 {
-		word := binary.LittleEndian.Uint32(rest)
-		if ends := ^word & 0x80808080; ends != 0 {
-			r.at += bits.TrailingZeros32(ends)/8 + 1
-			word &= ends ^ (ends - 1)
-			return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21))
-		}
+// from moves the reader to a position, and fails it if that is past the end.
+func (r *reader) from(at int) *reader {
+	if r.at = at; at > len(r.b) {
+		r.fail()
 	}
+	return r
+}
+
+// shortUvarint decodes the varint that starts a little-endian word. A length over
+// four says that it does not end there. Lengths are random, so a loop over the
+// bytes would mispredict a branch for most numbers.
+func shortUvarint(word uint32) (x uint64, n int) {
+	ends := ^word & 0x80808080
+	word &= ends ^ (ends - 1)
+	return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)), bits.TrailingZeros32(ends)>>3 + 1
+}
+
+func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
+
+func (r *reader) uvarint() uint64 {
 	x, n := binary.Uvarint(r.rest())
 	if n <= 0 {
 		r.fail()
@@ -49,10 +58,7 @@ func (r *reader) uvarint() uint64 {
 	return x
 }
 
-func (r *reader) varint() int64 {
-	x := r.uvarint()
-	return int64(x>>1) ^ -int64(x&1)
-}
+func (r *reader) varint() int64 { return unzigzag(r.uvarint()) }
 
 func (r *reader) take(n uint64) []byte {
 	if n > uint64(len(r.rest())) {

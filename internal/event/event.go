@@ -4,6 +4,13 @@
 // It depends on nothing outside the standard library, because the SDK imports it.
 package event
 
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+)
+
 // Limits on what one event or frame may hold. Input past them is refused.
 const (
 	MaxNameBytes   = 256
@@ -81,4 +88,26 @@ type Event struct {
 	Step int64
 	// Measured holds the bounds that the cluster measured for this event.
 	Measured Measurement
+}
+
+// Clone returns an event that shares no mutable memory with ev.
+func (ev Event) Clone() Event {
+	ev.State, ev.Received = ev.State.Clone(), slices.Clone(ev.Received)
+	return ev
+}
+
+// Valid reports whether the range is ordered and small enough to compute with.
+func (r Range) Valid() bool { return -MaxTime/2 <= r.Lo && r.Lo <= r.Hi && r.Hi <= MaxTime/2 }
+
+// CheckName says what is wrong with a process name, if anything.
+func CheckName(name string) error {
+	switch {
+	case name == "":
+		return errors.New("the process name is empty")
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("the process name has %d bytes; the limit is %d", len(name), MaxNameBytes)
+	case !utf8.ValidString(name):
+		return errors.New("the process name is not UTF-8")
+	}
+	return nil
 }

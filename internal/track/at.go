@@ -96,25 +96,16 @@ func (e At) Peak(start uint64) int64 {
 func (e At) EarlyStamps(epsilon int64, visit func(sender *Track, s event.Stamp)) {
 	c := e.Chunk
 	for _, l := range c.linksOf(e.Index) {
-		if l.Full > 0 && c.fulls[l.Full-1].Time-e.Point().Time > epsilon {
-			visit(c.sender(l), c.stamp(l))
+		if l.Full > 0 && c.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon {
+			visit(c.sender(l), c.table.Stamp(l))
 		}
 	}
 }
 
 // sender returns the track that a link names, or nil if there is none yet.
 func (c *Chunk) sender(l event.Link) *Track {
-	p := &c.peers[l.Peer]
-	if p.track == nil {
-		p.track = c.track.store.byName[p.Process]
+	if c.senders[l.Peer] == nil {
+		c.senders[l.Peer] = c.track.store.byName[c.table.Peers[l.Peer].Process]
 	}
-	return p.track
-}
-
-func (c *Chunk) stamp(l event.Link) event.Stamp {
-	s := event.Stamp{Stream: c.peers[l.Peer].Stream, Seq: l.Seq, Full: l.Full > 0}
-	if s.Full {
-		s.Time, s.HLC = c.fulls[l.Full-1].Time, c.fulls[l.Full-1].HLC
-	}
-	return s
+	return c.senders[l.Peer]
 }

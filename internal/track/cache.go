@@ -76,11 +76,10 @@ func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
 		if c.base+uint64(len(c.Points)) >= t.count {
 			break
 		}
-		from := len(c.Points)
 		if err := w.decode(c, &frames[i]); err != nil {
 			return nil, nil, err
 		}
-		w.label(c, from, &frames[i], false)
+		w.label(c, &frames[i], false)
 	}
 	if !c.holds(pos) {
 		return nil, nil, errors.New("its chunk is incomplete")

@@ -120,10 +120,10 @@ func (w *walk) follow(e At, l event.Link) {
 	// The SDK copies a stamp from the event itself, so it is believed without
 	// reading that event, which may be on disk.
 	believed := l.Full > 0 && e.Clock().Measured()
-	if believed && c.fulls[l.Full-1].HLC.Less(w.hlc) {
+	if believed && c.table.Fulls[l.Full-1].HLC.Less(w.hlc) {
 		return
 	}
-	t, incarnation := c.sender(l), c.peers[l.Peer].Incarnation
+	t, incarnation := c.sender(l), c.table.Peers[l.Peer].Incarnation
 	home := t == w.target.Track() && incarnation == w.target.Chunk.incarnation
 	if home && l.Seq < w.target.Seq() {
 		return
@@ -134,7 +134,7 @@ func (w *walk) follow(e At, l event.Link) {
 		r, end = t.locate(incarnation, l.Seq)
 	}
 	if r == nil || l.Seq-r.seq >= end-r.pos {
-		w.followUnsaved(t, c.stamp(l), home)
+		w.followUnsaved(t, c.table.Stamp(l), home)
 		if r != nil && !home {
 			w.push(t, r, end-1)
 		}
@@ -142,8 +142,8 @@ func (w *walk) follow(e At, l event.Link) {
 	}
 	pos := r.pos + l.Seq - r.seq
 	switch {
-	case l.Full > 0 && !believed && contradicts(c.fulls[l.Full-1], t.At(pos)):
-		w.note(Cause{Lost, c.stamp(l)})
+	case l.Full > 0 && !believed && contradicts(c.table.Fulls[l.Full-1], t.At(pos)):
+		w.note(Cause{Lost, c.table.Stamp(l)})
 	case home:
 		w.found = Cause{Answer: Yes}
 	default:
@@ -191,12 +191,12 @@ func Heard(e, f At) bool {
 	}
 	for i := f.Index; i >= max(f.Index-recent, 0); i-- {
 		for _, l := range c.linksOf(i) {
-			if c.sender(l) != from.track || c.peers[l.Peer].Incarnation != from.incarnation {
+			if c.sender(l) != from.track || c.table.Peers[l.Peer].Incarnation != from.incarnation {
 				continue
 			}
 			index := l.Seq - from.seq
 			return l.Seq >= e.Seq() && index < uint64(len(from.Points)) &&
-				(l.Full == 0 || !contradicts(c.fulls[l.Full-1], At{from, int(index)}))
+				(l.Full == 0 || !contradicts(c.table.Fulls[l.Full-1], At{from, int(index)}))
 		}
 	}
 	return false

@@ -39,7 +39,7 @@ type Point struct {
 	// along a process, and is the time in which verdicts are given.
 	Label int64
 	HLC   event.HLC
-	// links and values are where the event's share of the chunk's slices ends.
+	// links and values are where the event's share of the chunk's table ends.
 	links, values uint32
 	// open is the index of the event that opened the interval, or carried.
 	open         uint16
@@ -68,11 +68,9 @@ type Chunk struct {
 	// inherited is the seq that opened the state which Points[0] restates, when
 	// the stream was joined in the middle of an interval.
 	inherited uint64
-	links     []event.Link
-	fulls     []event.Reading
-	peers     []peer
-	values    []byte
-	shapes    []string
+	table     event.Table
+	// senders caches the track of each peer in the table.
+	senders []*Track
 	// carry holds the opening event of an interval from an earlier chunk.
 	carry    *Chunk
 	frames   int
@@ -80,15 +78,11 @@ type Chunk struct {
 	used     time.Duration
 }
 
-type peer struct {
-	event.Stream
-	track *Track
-}
-
 func (c *Chunk) reset() {
+	c.table.Reset()
 	*c = Chunk{
-		Points: c.Points[:0], clocks: c.clocks[:0], links: c.links[:0], fulls: c.fulls[:0], peers: c.peers[:0],
-		values: c.values[:0], shapes: c.shapes[:0], carry: c.carry, keys: keys{of: c.keys.of[:0]},
+		Points: c.Points[:0], clocks: c.clocks[:0], keys: keys{of: c.keys.of[:0]},
+		table: c.table, senders: c.senders[:0], carry: c.carry,
 	}
 }
 
@@ -106,14 +100,16 @@ func (c *Chunk) state(i int) event.State {
 	var from uint32
 	if i > 0 {
 		from = c.Points[i-1].values
+	} else if c.inherited != 0 {
+		return c.carry.state(0)
 	}
 	p := &c.Points[i]
-	return event.State{Shape: c.shapes[p.shape], Values: c.values[from:p.values]}
+	return event.State{Shape: c.table.Shapes[p.shape], Values: c.table.Values[from:p.values]}
 }
 
 func (c *Chunk) linksOf(i int) []event.Link {
 	if i == 0 {
-		return c.links[:c.Points[0].links]
+		return c.table.Links[:c.Points[0].links]
 	}
-	return c.links[c.Points[i-1].links:c.Points[i].links]
+	return c.table.Links[c.Points[i-1].links:c.Points[i].links]
 }

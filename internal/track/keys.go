@@ -8,7 +8,28 @@ import (
 
 // Classifier sorts states into classes. An unknown state is of class Never, and
 // class Wild needs a closer look, as odd events do.
-type Classifier struct{ rules.Matcher }
+type Classifier struct {
+	rules.Matcher
+	// small remembers the complement of the class of each state that has the given
+	// shape and one or two bytes of values. 0 is not yet known.
+	shape string
+	small *[1 << 16]rules.Class
+}
+
+// smallFor returns the memory for a chunk whose states all have one shape, if that
+// is the first such shape.
+func (by *Classifier) smallFor(c *Chunk) *[1 << 16]rules.Class {
+	if len(c.table.Shapes) != 1 {
+		return nil
+	}
+	if by.small == nil {
+		by.shape, by.small = c.table.Shapes[0], new([1 << 16]rules.Class)
+	}
+	if by.shape != c.table.Shapes[0] {
+		return nil
+	}
+	return by.small
+}
 
 // Key packs an event's reading with the class of the state in force after it, so
 // that a search for equal states at near times reads eight bytes an event.
@@ -57,9 +78,21 @@ func (c *Chunk) keySet(by *Classifier) *keys {
 func (c *Chunk) classify(set *keys) {
 	from := len(set.of)
 	set.of = slices.Grow(set.of, len(c.Points)-from)[:len(c.Points)]
+	small, values, start := set.by.smallFor(c), c.table.Values, uint32(0)
+	if from > 0 {
+		start = c.Points[from-1].values
+	}
 	for i := from; i < len(c.Points); i++ {
 		p, class := &c.Points[i], rules.Never
-		switch {
+		size := p.values - start
+		switch start = p.values; {
+		case small != nil && size-1 < 2:
+			// Values give their own length, so the second byte may repeat the first.
+			known := &small[uint16(values[start-size])|uint16(values[start-1])<<8]
+			if *known == 0 {
+				*known = ^set.by.Class(c.state(i))
+			}
+			class = ^*known
 		case p.Flags&Opens != 0:
 			class = set.by.Class(c.state(i))
 		case p.Flags&Unknown != 0:

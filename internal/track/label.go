@@ -1,6 +1,8 @@
 package track
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/event"
 )
 
@@ -28,16 +30,20 @@ type head struct {
 	ref    uint64
 }
 
-// label works out the clocks, labels and flags of c's events from index from
-// on. It is live the first time that it sees them.
-func (w *writer) label(c *Chunk, from int, f *event.Frame, live bool) {
-	t, notes := c.track, w.notes
+// label appends the decoded frame's events to c, with their clocks, labels and
+// flags. It is live the first time that it sees them.
+func (w *writer) label(c *Chunk, f *event.Frame, live bool) {
+	t, from := c.track, len(c.Points)
+	records, notes := t.store.batch.Records, t.store.batch.Notes
 	epsilon := t.epsilonAt(c.base + uint64(from))
+	c.Points = slices.Grow(c.Points, len(records))[:from+len(records)]
 	var clock *Clock
 	for i := from; i < len(c.Points); i++ {
-		p := &c.Points[i]
+		rec, p := &records[i-from], &c.Points[i]
+		p.take(rec)
+		w.flag(c, i, rec.Facts)
 		changed := i == from
-		if len(notes) > 0 && notes[0].index == i {
+		if rec.Facts&event.HasNote != 0 {
 			changed = w.readNote(p, &notes[0], epsilon) || changed
 			notes = notes[1:]
 		}
@@ -52,35 +58,72 @@ func (w *writer) label(c *Chunk, from int, f *event.Frame, live bool) {
 			}
 		}
 		p.clock = uint16(len(c.clocks) - 1)
-		w.latest = max(w.latest, p.Time-clock.bounds[0].Lo)
-		raw := min(p.Time-clock.Shift, event.MaxTime)
-		if p.Flags == Opens && !w.restart && !w.behind && p.Time >= w.high && uint64(raw-w.latestLabel) <= uint64(rewindStep) {
-			// The usual event, with nothing to doubt.
-			p.Label, p.open = raw, uint16(i)
-			w.latestLabel, w.high, w.open, w.known, w.torn = raw, p.Time, p.open, true, false
-			continue
-		}
-		w.placeInTime(At{c, i}, raw, epsilon, live)
+		w.placeInTime(At{c, i}, min(p.Time-clock.Shift, event.MaxTime), epsilon, live)
 		w.placeInInterval(p, i)
-		if p.Flags&Early != 0 {
-			p.Flags &^= Early
+		if rec.Facts&event.HasFull != 0 {
 			At{c, i}.EarlyStamps(epsilon, func(*Track, event.Stamp) { p.Flags |= Early })
 		}
 		if p.Flags&odd != 0 {
 			c.plain = i + 1
 		}
+		w.latest = max(w.latest, p.Time-clock.bounds[0].Lo)
+		if !w.behind {
+			i = w.labelUsual(c, i, records[i+1-from:], clock)
+		}
+	}
+}
+
+// labelUsual labels the events after index i for as long as each only opens an
+// interval a little later on the same clock. It returns the last index done.
+func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock) int {
+	label, high, shift := w.latestLabel, w.high, clock.Shift
+	points, index := c.Points[i+1:], c.Points[i].clock
+	n := 0
+	for ; n < len(records); n++ {
+		rec, p := &records[n], &points[n]
+		raw := min(rec.Time-shift, event.MaxTime)
+		if rec.Facts != event.HasState || rec.Time < high || uint64(raw-label) > uint64(rewindStep) {
+			break
+		}
+		label, high = raw, rec.Time
+		p.take(rec)
+		p.Label, p.open, p.clock, p.Flags = label, uint16(i+1+n), index, Opens
+	}
+	if n > 0 {
+		w.latestLabel, w.high, w.latest = label, high, max(w.latest, high-clock.bounds[0].Lo)
+		w.open, w.known, w.torn = uint16(i+n), true, false
+	}
+	return i + n
+}
+
+// take copies a record field by field, which is much faster than building a Point.
+func (p *Point) take(r *event.Record) {
+	p.Time, p.HLC.L, p.HLC.C = r.Time, r.HLC.L, r.HLC.C
+	p.links, p.values, p.shape = r.Links, r.Values, r.Shape
+}
+
+// flag gives event i the flags that it states itself.
+func (w *writer) flag(c *Chunk, i int, facts event.Facts) {
+	p := &c.Points[i]
+	if p.Flags = 0; facts&event.HasGap != 0 {
+		p.Flags = Break
+	}
+	if facts&event.HasState != 0 {
+		p.Flags |= Opens
+	} else if w.inherit && p.Flags == 0 {
+		p.Flags, c.inherited = Opens, c.carry.seq
 	}
 }
 
 // readNote applies a reported step or offset, and says if the clock changed.
-func (w *writer) readNote(p *Point, n *note, epsilon int64) bool {
-	if n.step > epsilon || n.step < -epsilon {
+func (w *writer) readNote(p *Point, n *event.Note, epsilon int64) bool {
+	if n.Step > epsilon || n.Step < -epsilon {
 		p.Flags |= Stepped
 	}
-	if !n.hasOffset || w.reports && w.offset == n.offset {
+	if !n.HasOffset || w.reports && w.offset == n.Offset {
 		return false
 	}
-	w.reports, w.offset = true, n.offset
+	w.reports, w.offset = true, n.Offset
 	return true
 }
 

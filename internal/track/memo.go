@@ -48,9 +48,9 @@ func (c *Chunk) copyOpening(e At) {
 	_, c.seq = e.Name()
 	c.base = e.Pos()
 	state := e.State()
-	c.appendState(state.Shape, state.Values)
+	c.table.Shapes, c.table.Values = append(c.table.Shapes, state.Shape), append(c.table.Values, state.Values...)
 	c.clocks = append(c.clocks, *e.Clock())
-	c.Points = append(c.Points, Point{Time: p.Time, Label: p.Label, HLC: p.HLC, Flags: p.Flags, values: uint32(len(c.values))})
+	c.Points = append(c.Points, Point{Time: p.Time, Label: p.Label, HLC: p.HLC, Flags: p.Flags, values: uint32(len(c.table.Values))})
 }
 
 func (w *writer) readMemo(c *Chunk, memo []byte) error {
@@ -78,17 +78,17 @@ func (w *writer) visitMemo(c *snap.Codec, chunk *Chunk) {
 
 func (c *Chunk) visitOpening(codec *snap.Codec, h *head) {
 	if codec.Reading() {
-		c.Points, c.clocks, c.shapes = append(c.Points, Point{}), append(c.clocks, Clock{}), append(c.shapes, "")
+		c.Points, c.clocks, c.table.Shapes = append(c.Points, Point{}), append(c.clocks, Clock{}), append(c.table.Shapes, "")
 	}
-	p, values := &c.Points[0], string(c.values)
+	p, values := &c.Points[0], string(c.table.Values)
 	snap.Ints(codec, &c.base, &c.seq, &p.HLC.C)
 	snap.Ints(codec, &p.Flags)
 	for _, v := range []*int64{&p.Time, &p.Label, &p.HLC.L} {
 		snap.Near(codec, v, h.high)
 	}
-	codec.String(&c.shapes[0])
+	codec.String(&c.table.Shapes[0])
 	codec.String(&values)
-	c.values, p.values = append(c.values[:0], values...), uint32(len(values))
+	c.table.Values, p.values = append(c.table.Values[:0], values...), uint32(len(values))
 	c.clocks[0].visit(codec, &h.anchor, h.high)
 }
 

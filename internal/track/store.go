@@ -28,6 +28,7 @@ type Store struct {
 	caching        []*Track
 	reloaded       int
 	retired, spare []*Chunk
+	batch          event.Batch
 	walk           walk
 }
 
@@ -151,7 +152,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 		return nil, err
 	}
 	t.accept(c, f, follows)
-	w.label(c, from, f, true)
+	w.label(c, f, true)
 	if c.keys.by != nil {
 		// The events are in the processor's cache now, and will not be later.
 		c.classify(&c.keys)
@@ -163,7 +164,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	if t.ready = t.count; len(t.held) > 0 {
 		t.ready = t.held[0].from
 	}
-	if w.decoder.Head.Last {
+	if t.store.batch.Records[f.Count-1].Facts&event.IsLast != 0 {
 		t.Close()
 	}
 	return memo, nil
