@@ -14,7 +14,7 @@ import (
 // maxSenders bounds the senders whose readings one export keeps at hand.
 const maxSenders = 512
 
-var chunkCall = shardCall[chunkQuery, chunkReply]{"chunk", suspectFor}
+var chunkCall = shardCall[chunkQuery, chunkReply]{"chunk", slowWait}
 
 // chunkQuery asks for the chunk that holds an event: the one with Seq, if that is
 // set, and otherwise the one at Pos.

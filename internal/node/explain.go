@@ -6,7 +6,7 @@ import (
 	"github.com/skewmon/skewmon/internal/detect"
 )
 
-var placeCall = shardCall[placeQuery, detect.Place]{"place", suspectFor}
+var placeCall = shardCall[placeQuery, detect.Place]{"place", slowWait}
 
 type placeQuery struct {
 	Process string

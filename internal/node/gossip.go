@@ -111,7 +111,7 @@ func (n *Node) gossip(ctx context.Context) {
 func (n *Node) pickPeer() string {
 	var choices []string
 	for _, p := range n.view.Load().peers {
-		if p.link.State().Up {
+		if p.link.State().Lively {
 			choices = append(choices, p.address)
 		}
 	}

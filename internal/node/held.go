@@ -94,7 +94,7 @@ func (h *held) close() error {
 // catchUp returns once the replica has all that was committed before the call. It
 // gives up in time for another replica to be asked.
 func (h *held) catchUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, suspectFor)
+	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
 	return h.Replica.Barrier(ctx)
 }
@@ -136,7 +136,7 @@ func (h *held) offerLead(ctx context.Context) {
 	for pause(ctx, handOverEvery) {
 		v := h.n.view.Load()
 		preferred := v.roster.Shards[h.shard].Holders[0]
-		if p := v.peers[preferred]; p != nil && p.link.State().Up {
+		if p := v.peers[preferred]; p != nil && p.link.State().Lively {
 			h.Replica.TransferLeader(preferred)
 		}
 	}

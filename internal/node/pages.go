@@ -19,7 +19,7 @@ const (
 	pageEvery = 4 * time.Millisecond
 )
 
-var pageCall = shardCall[pageQuery, page]{"page", pageWait + quickWait}
+var pageCall = shardCall[pageQuery, page]{"page", slowWait}
 
 // pageQuery asks for a shard's verdicts on behalf of a node that does not hold it.
 type pageQuery struct {
@@ -100,14 +100,6 @@ func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 	return page{Batch: batch.Bytes(), After: int64(reader.After()), Last: resolve(log, atNewest)}, nil
 }
 
-func (n *Node) fetchPage(ctx context.Context, shard int, q pageQuery) (page, error) {
-	call := pageCall
-	if q.Latest {
-		call.patience += suspectFor
-	}
-	return call.insist(ctx, n, shard, q)
-}
-
 // puller fetches one shard's pages, at most two ahead of its reader.
 type puller struct {
 	pages chan page
@@ -122,7 +114,7 @@ func (n *Node) pull(shard int, q pageQuery, wake chan<- struct{}) *puller {
 	go func() {
 		for {
 			began := time.Now()
-			next, err := n.fetchPage(ctx, shard, q)
+			next, err := pageCall.insist(ctx, n, shard, q)
 			if next.err = err; err == nil {
 				q = pageQuery{After: next.After, Filter: q.Filter}
 			}

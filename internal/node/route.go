@@ -15,8 +15,12 @@ import (
 const (
 	// suspectFor is how long a peer whose call failed is asked only after others.
 	suspectFor = 2 * time.Second
-	// quickWait is how long a peer may take over a call that needs no quorum.
+	// quickWait is how long a lively peer may take over a call that needs neither
+	// a quorum nor its disk, and slowWait over one that may.
 	quickWait = 500 * time.Millisecond
+	slowWait  = 3 * time.Second
+	// electionWait is how long a request waits for a shard to have a quorum again.
+	electionWait = 2 * time.Second
 	// retryEvery is the pause before a shard's replicas are all asked again.
 	retryEvery = 20 * time.Millisecond
 )
@@ -89,7 +93,7 @@ func (e unavailableError) Unwrap() error { return e.cause }
 func (c shardCall[Request, Reply]) insist(ctx context.Context, n *Node, shard int, request Request) (Reply, error) {
 	for began := time.Now(); ; {
 		reply, err := c.ask(ctx, n, shard, request)
-		if !errors.As(err, new(unavailableError)) || time.Since(began) > suspectFor || !pause(ctx, retryEvery) {
+		if !errors.As(err, new(unavailableError)) || time.Since(began) > electionWait || !pause(ctx, retryEvery) {
 			return reply, err
 		}
 	}
@@ -102,6 +106,8 @@ func (c shardCall[Request, Reply]) askAt(ctx context.Context, n *Node, p *peer, 
 	}
 	attempt, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
+	attempt, stop := p.link.WhileLively(attempt)
+	defer stop()
 	out, err := c.method.Call(attempt, n.calls, p.address, q)
 	if err != nil && ctx.Err() == nil && !errors.As(err, new(transport.RemoteError)) {
 		p.failed.Store(arrival.Now())
@@ -122,7 +128,7 @@ func (n *Node) replicasOf(shard int) (trusted []*peer) {
 	for _, id := range v.roster.Shards[shard].All() {
 		switch p := v.peers[id]; {
 		case p == nil || !p.link.State().Up:
-		case p.suspect():
+		case p.suspect() || !p.link.State().Lively:
 			suspects = append(suspects, p)
 		default:
 			trusted = append(trusted, p)
@@ -164,18 +170,13 @@ func (n *Node) handleCalls() {
 	copyCall.handle(n, (*held).export)
 }
 
-var copyCall = shardCall[ferry.Request, ferry.Reply]{"copy", ferry.PollWait + quickWait}
+var copyCall = shardCall[ferry.Request, ferry.Reply]{"copy", slowWait}
 
 func (n *Node) fetchCopies(ctx context.Context, home int, q ferry.Request) (ferry.Reply, error) {
-	call := copyCall
-	if q.Round == 0 || len(q.Behind) > 0 {
-		// History may have to come from the disk.
-		call.patience += suspectFor
-	}
 	if q.Once {
-		return call.insist(ctx, n, home, q)
+		return copyCall.insist(ctx, n, home, q)
 	}
-	return call.ask(ctx, n, home, q)
+	return copyCall.ask(ctx, n, home, q)
 }
 
 func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error) {

@@ -58,7 +58,7 @@ func (n *Node) routable(ctx context.Context) (*view, error) {
 		if v := n.view.Load(); v.layout != nil {
 			return v, nil
 		}
-		if time.Since(began) > suspectFor || !pause(ctx, retryEvery) {
+		if time.Since(began) > electionWait || !pause(ctx, retryEvery) {
 			return nil, cmp.Or(n.inStep(), errNotServing)
 		}
 	}

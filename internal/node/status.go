@@ -132,7 +132,7 @@ func (n *Node) members(ctx context.Context, v *view) []api.NodeStatus {
 	})
 }
 
-var summaryCall = shardCall[int, api.Status]{"summary", suspectFor}
+var summaryCall = shardCall[int, api.Status]{"summary", slowWait}
 
 // summary is one shard's part of the status. It leaves out the copies that the
 // shard holds of other shards' processes.

@@ -115,7 +115,7 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 		shard = strings.Count(before, ".")
 	}
 	if want := ordinals[shard]; want > 0 {
-		p, err := n.fetchPage(ctx, shard, pageQuery{want - 1, portable(api.Filter{}), true, true})
+		p, err := pageCall.insist(ctx, n, shard, pageQuery{want - 1, portable(api.Filter{}), true, true})
 		if err == nil {
 			err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
 				if int64(ordinal) == want {

@@ -19,8 +19,10 @@ const (
 	keptBuffer = 2 << 20
 	// The receiver writes a byte every pulse. A link that hears none for
 	// pulseTimeout dials again, since TCP alone may take minutes to notice.
-	pulse        = 250 * time.Millisecond
+	pulse        = 50 * time.Millisecond
 	pulseTimeout = 2 * time.Second
+	// quietAfter is the lack of pulses that suggests a frozen or cut-off peer.
+	quietAfter = 4 * pulse
 	// The pause between dials doubles from the first value to the second.
 	firstRedial = 10 * time.Millisecond
 	lastRedial  = 160 * time.Millisecond
@@ -37,6 +39,7 @@ type Link struct {
 	queue   []byte
 	up      bool
 	dropped uint64
+	pulsed  time.Time
 }
 
 // NewLink prepares a link to a service of the peer at addr.
@@ -70,7 +73,8 @@ func (l *Link) Send(head []byte, parts ...[]byte) bool {
 
 // LinkState is a link's health at one moment.
 type LinkState struct {
-	Up bool
+	// Up says that the link is connected, and Lively that it has just heard from the peer.
+	Up, Lively bool
 	// Queued counts bytes, and Dropped messages.
 	Queued  int
 	Dropped uint64
@@ -80,7 +84,24 @@ type LinkState struct {
 func (l *Link) State() LinkState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return LinkState{l.up, len(l.queue), l.dropped}
+	return LinkState{l.up, l.up && time.Since(l.pulsed) < quietAfter, len(l.queue), l.dropped}
+}
+
+// WhileLively returns a context that also ends if the peer falls quiet, so that a
+// call need not wait out its whole time on a frozen peer.
+func (l *Link) WhileLively(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	watch := time.AfterFunc(pulse, func() {
+		for ; ctx.Err() == nil; time.Sleep(pulse / 2) {
+			if !l.State().Lively {
+				cancel(errors.New("it has fallen quiet"))
+			}
+		}
+	})
+	return ctx, func() {
+		watch.Stop()
+		cancel(nil)
+	}
 }
 
 // Run keeps the link connected until ctx ends. It calls broken each time an
@@ -111,7 +132,7 @@ func (l *Link) Run(ctx context.Context, broken func()) {
 func (l *Link) setUp(up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.up, l.queue = up, nil
+	l.up, l.queue, l.pulsed = up, nil, time.Now()
 }
 
 // carry writes the queue to conn until either fails.
@@ -119,7 +140,7 @@ func (l *Link) carry(ctx context.Context, conn net.Conn) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	go func() { fail(awaitSilence(conn)) }()
+	go func() { fail(l.awaitSilence(conn)) }()
 	l.setUp(true)
 	defer l.setUp(false)
 	var batch []byte
@@ -146,7 +167,7 @@ func emptied(b []byte) []byte {
 }
 
 // awaitSilence returns when the receiver's pulses stop.
-func awaitSilence(conn net.Conn) error {
+func (l *Link) awaitSilence(conn net.Conn) error {
 	for b := make([]byte, 64); ; {
 		if err := conn.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
 			return err
@@ -154,6 +175,9 @@ func awaitSilence(conn net.Conn) error {
 		if _, err := conn.Read(b); err != nil {
 			return err
 		}
+		l.mu.Lock()
+		l.pulsed = time.Now()
+		l.mu.Unlock()
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
+
+	"github.com/skewmon/skewmon/internal/await"
 )
 
 // startPort runs a port on loopback until the test ends.
@@ -32,15 +33,6 @@ func startPort(t *testing.T, cfg Config) *Port {
 }
 
 func inCluster(id uint64) func() uint64 { return func() uint64 { return id } }
-
-func await(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
-		}
-	}
-}
 
 func TestOnePortServesHTTPAndTheSDK(t *testing.T) {
 	p := startPort(t, Config{})
@@ -100,7 +92,7 @@ func TestLinkKeepsOrderAndReconnects(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		await(t, "the link", func() bool { return link.State().Up })
+		await.Until(t, "the link", func() bool { return link.State().Up })
 		const count = 1000
 		for i := range uint32(count) {
 			link.Send(binary.BigEndian.AppendUint32(nil, i))
@@ -124,7 +116,7 @@ func TestLinkToAStalledPeerIsBounded(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	go link.Run(ctx, func() {})
-	await(t, "the link", func() bool { return link.State().Up })
+	await.Until(t, "the link", func() bool { return link.State().Up })
 	for message := make([]byte, 8<<20); link.Send(message); {
 		if queued := link.State().Queued; queued > MaxQueued+4 {
 			t.Fatalf("%d bytes are queued", queued)
@@ -179,5 +171,21 @@ func TestCallsCarryRepliesErrorsAndCancellation(t *testing.T) {
 	cancel()
 	if err := <-hung; !errors.Is(err, context.Canceled) {
 		t.Errorf("a cancelled call returned %v", err)
+	}
+}
+
+func TestAPeerThatStopsPulsingEndsWhatWaitsOnIt(t *testing.T) {
+	server := startPort(t, Config{})
+	link := startPort(t, Config{}).NewLink(server.cfg.Self, "test")
+	go link.Run(t.Context(), func() {})
+	frozen, err := server.Service("test").Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer frozen.Close()
+	ctx, cancel := link.WhileLively(t.Context())
+	defer cancel()
+	if <-ctx.Done(); !strings.Contains(context.Cause(ctx).Error(), "quiet") {
+		t.Errorf("it ended with %v", context.Cause(ctx))
 	}
 }

@@ -48,6 +48,8 @@ type Group struct {
 	// while it is also in touch with a quorum.
 	serving, ready atomic.Bool
 	epoch          atomic.Uint64
+	// appliedAt is when the newest entry was applied.
+	appliedAt atomic.Int64
 	// awaited holds the processes that are admitted first under overload.
 	awaited atomic.Pointer[map[string]bool]
 	ticker  ticker
@@ -132,11 +134,10 @@ func (g *Group) Serving() bool { return g.serving.Load() }
 // Ready reports whether the replica is serving and in touch with a quorum.
 func (g *Group) Ready() bool { return g.ready.Load() }
 
-// Following reports whether the replica is serving and has a leader, however far
-// behind a heavy load has put it.
+// Following reports whether the replica is serving and still applying entries,
+// however far behind a heavy load has put it. Ticks keep an idle one applying.
 func (g *Group) Following() bool {
-	leader, _ := g.Replica.Leader()
-	return leader != 0 && g.Serving()
+	return g.Serving() && g.now()-time.Duration(g.appliedAt.Load()) < stalledAfter
 }
 
 // Leads reports whether this replica is the leader.
@@ -201,6 +202,7 @@ func lastSeq(f *event.Frame) uint64 { return f.Seq + uint64(f.Count) - 1 }
 
 // applied passes an entry's outcome to whoever proposed it.
 func (g *Group) applied(o *shard.Outcome) {
+	g.appliedAt.Store(int64(g.now()))
 	g.mu.Lock()
 	mine, commit := g.outbox.Awaits(o.ID), g.commits[o.ID]
 	if commit != nil {

@@ -22,6 +22,8 @@ const (
 	tickEvery = 50 * time.Millisecond
 	// longestTick stops a leader that was frozen from ending waits at a stroke.
 	longestTick = 4 * tickEvery
+	// stalledAfter is how long a replica that is in touch may apply nothing.
+	stalledAfter = 6 * tickEvery
 	// commitCheck is how often Commit looks for a new leader, and commitRetry
 	// how long it first waits for an entry that may be lost.
 	commitCheck = 5 * time.Millisecond
