@@ -1,0 +1,87 @@
+"""Reads the clock, notices when it steps, and keeps bounds on its error."""
+
+from __future__ import annotations
+
+import logging
+import threading
+import time
+from typing import Callable, NamedTuple, Optional
+
+from ._stamp import MAX_TIME
+
+OffsetSource = Callable[[], Optional[tuple[int, int]]]
+"""Bounds the clock minus true time now, in ns. None says that nothing is known."""
+
+UNBOUNDED = MAX_TIME // 4
+
+# The smallest move of wall against monotonic time that counts as a step.
+LEAST_STEP = 20_000 + round(
+    1e9 * sum(time.get_clock_info(c).resolution for c in ("time", "monotonic"))
+)
+_REREADS = 3
+_WANDER_PER_MILLION = 50
+_READ_OFFSET_EVERY = 1.0
+
+_log = logging.getLogger("skewmon")
+
+
+class Reading(NamedTuple):
+    """A wall time, read between two monotonic times."""
+
+    wall: int
+    before: int
+    after: int
+
+    def step_since(self, earlier: Reading) -> int:
+        """The least that the wall clock must have jumped. Preemption only hides it."""
+        passed = self.wall - earlier.wall
+        least, most = self.before - earlier.after, self.after - earlier.before
+        step = passed - min(max(passed, least), most)
+        return step if abs(step) >= LEAST_STEP else 0
+
+
+class Clock(NamedTuple):
+    wall: Callable[[], int] = time.time_ns
+    monotonic: Callable[[], int] = time.monotonic_ns
+
+    def read(self) -> Reading:
+        for _ in range(_REREADS):
+            before, wall, after = self.monotonic(), self.wall(), self.monotonic()
+            if after - before < LEAST_STEP:
+                break
+        return Reading(min(max(wall, 0), MAX_TIME), before, after)
+
+
+class Offsets:
+    """Holds the newest bounds from a source, so that no event waits for it."""
+
+    def __init__(self, source: OffsetSource, clock: Clock) -> None:
+        self._source, self._clock = source, clock
+        # A source that fails at once is a mistake in the set-up, and raises.
+        self._newest = clock.read(), source()
+
+    def refresh(self) -> None:
+        taken = self._clock.read()
+        try:
+            self._newest = taken, self._source()
+        except Exception as error:  # noqa: BLE001 - any failure means no bounds
+            if self._newest[1] is not None:
+                _log.warning("skewmon: the clock's bounds are unknown: %s", error)
+            self._newest = taken, None
+
+    def refresh_until(self, stop: threading.Event) -> None:
+        while not stop.wait(_READ_OFFSET_EVERY):
+            self.refresh()
+
+    def at(self, now: Reading) -> tuple[int, int]:
+        """The bounds, widened by what the clock may have done since they were read."""
+        taken, bounds = self._newest
+        if bounds is None or bounds[0] > bounds[1]:
+            return -UNBOUNDED, UNBOUNDED
+        wander = abs(now.after - taken.before) * _WANDER_PER_MILLION // 1_000_000
+        slack = LEAST_STEP + wander + abs(now.step_since(taken))
+        return _clamp(bounds[0] - slack), _clamp(bounds[1] + slack)
+
+
+def _clamp(offset: int) -> int:
+    return min(max(int(offset), -UNBOUNDED), UNBOUNDED)

@@ -1,0 +1,134 @@
+"""Posts events to one node at a time, and moves on when it fails."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import random
+import socket
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+# Every node's certificate has this name, whatever its address.
+_NODE_NAME = "node.skewmon.internal"
+# A node gives up on a quorum after 7 s, so none is worth more than the longest wait.
+_FIRST_TIMEOUT, _MAX_TIMEOUT = 1.0, 8.0
+_FIRST_BACKOFF, _MAX_BACKOFF = 0.02, 1.0
+_MAX_RETRY_AFTER = 10
+_MAX_ANSWER_BYTES = 1 << 20
+
+
+@dataclass(frozen=True)
+class Failure:
+    """Why a request was not saved. Only a node's own refusal has a code."""
+
+    message: str
+    code: str = ""
+    incarnation: int = 0
+    next_seq: int = 0
+    retry_after: float = 0
+
+
+class _Connection(http.client.HTTPConnection):
+    def __init__(self, address: str, tls: ssl.SSLContext | None) -> None:
+        host, _, port = address.rpartition(":")
+        if not host or "/" in host or not port.isdigit() or int(port) > 0xFFFF:
+            raise ValueError(f"a node's address is HOST:PORT, not {address!r}")
+        super().__init__(host.strip("[]"), int(port))
+        self.address, self._tls = address, tls
+
+    def connect(self) -> None:
+        super().connect()
+        if self._tls:
+            self.sock = self._tls.wrap_socket(self.sock, server_hostname=_NODE_NAME)
+
+
+class Link:
+    """Not safe for concurrent use."""
+
+    def __init__(self, addresses: Sequence[str], credentials: Path | None) -> None:
+        if not addresses:
+            raise ValueError("give the address of at least one node")
+        tls = None
+        self._headers = {"Content-Type": "application/jsonl"}
+        if credentials:
+            authority = (credentials / "ca.pem").read_text()
+            tls = ssl.create_default_context(cadata=authority)
+            tls.minimum_version = ssl.TLSVersion.TLSv1_3
+            token = (credentials / "token").read_text().strip()
+            # http.client would quote a bad header, and so the secret, in its error.
+            if not (token.isascii() and token.isprintable()):
+                raise ValueError(f"{credentials / 'token'} does not hold one token")
+            self._headers["Authorization"] = f"Bearer {token}"
+        self._nodes = [_Connection(address.strip(), tls) for address in addresses]
+        self._index = random.randrange(len(self._nodes))
+        self._timeout = _FIRST_TIMEOUT
+        self._failures = 0
+
+    @property
+    def node(self) -> str:
+        return self._nodes[self._index].address
+
+    @property
+    def just_lost(self) -> bool:
+        """True once in an outage, when every node has failed twice."""
+        return self._failures == 2 * len(self._nodes)
+
+    def post(self, body: bytes) -> Failure | None:
+        """Returns None only if every event is saved."""
+        failure = self._exchange(body)
+        if failure is None:
+            self._failures = 0
+            self._timeout = max(0.9 * self._timeout, _FIRST_TIMEOUT)
+        else:
+            self.close()
+            self._failures += 1
+            self._index = (self._index + 1) % len(self._nodes)
+        return failure
+
+    def pause(self, failure: Failure) -> float:
+        """Seconds to wait after a failure. The next node is tried at once."""
+        rounds, into_round = divmod(self._failures, len(self._nodes))
+        if failure.retry_after or into_round:
+            return failure.retry_after
+        backoff = _FIRST_BACKOFF * (1 << min(rounds, 10))
+        return min(backoff, _MAX_BACKOFF) * random.uniform(0.5, 1)
+
+    def close(self) -> None:
+        self._nodes[self._index].close()
+
+    def _exchange(self, body: bytes) -> Failure | None:
+        connection = self._nodes[self._index]
+        connection.timeout = self._timeout
+        try:
+            if connection.sock:
+                connection.sock.settimeout(self._timeout)
+            connection.request("POST", "/v1/events", body, self._headers)
+            response = connection.getresponse()
+            return self._judge(body, response, response.read(_MAX_ANSWER_BYTES))
+        except (OSError, http.client.HTTPException) as error:
+            if isinstance(error, socket.timeout):
+                self._timeout = min(2 * self._timeout, _MAX_TIMEOUT)
+            return Failure(f"{self.node}: {error}")
+
+    def _judge(
+        self, body: bytes, response: http.client.HTTPResponse, text: bytes
+    ) -> Failure | None:
+        try:
+            answer = json.loads(text)
+            if response.status == 200 and answer["saved"] == body.count(b"\n"):
+                return None
+            position = (answer.get("processes") or [{}])[0]
+            # Overload is the whole cluster's, so another node would do no better.
+            wait = response.getheader("Retry-After", 1) if response.status == 429 else 0
+            return Failure(
+                f"{self.node}: {answer['message']}",
+                answer["code"],
+                int(position.get("incarnation", 0)),
+                int(position.get("next_seq", 0)),
+                min(int(wait), _MAX_RETRY_AFTER),
+            )
+        except (ValueError, LookupError, TypeError, AttributeError):
+            return Failure(f"{self.node} answered {response.status}: {text[:200]!r}")

@@ -1,0 +1,258 @@
+"""The monitored process: its calls, and the thread that delivers their events."""
+
+from __future__ import annotations
+
+import logging
+import os
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from ._clock import Clock, Offsets, OffsetSource
+from ._errors import ClosedError, Error, NotSavedError, SealedError, SupersededError
+from ._link import Failure, Link
+from ._recorder import Recorder
+from ._stamp import Stamp
+from ._state import Value, check_name
+
+_LOCAL_CLUSTER = "127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413"
+
+_log = logging.getLogger("skewmon")
+
+
+@dataclass(frozen=True)
+class Status:
+    incarnation: int
+    seq: int
+    """That of the newest event, which may be a heartbeat."""
+    saved: int
+    """The highest seq known to be saved."""
+    buffered: int
+    """The bytes of unsaved events."""
+    node: str
+    trouble: str | None
+    """Why events are not being saved."""
+
+
+class Process:
+    """One monitored process. Threads may share it.
+
+    Only flush and close wait for the network. Creating one does not, so a program
+    starts without its monitor.
+
+    Args:
+        name: The name that rules know it by.
+        cluster: The nodes' HOST:PORT, as a list or with commas. By default
+            $SKEWMON_CLUSTER, or else where `skewmon up` listens.
+        credentials: The `send` folder that `skewmon secure` wrote. By default
+            $SKEWMON_CREDENTIALS.
+        heartbeat: Seconds between requests, each of which ends with a heartbeat.
+        buffer: The bound on unsaved events, in bytes.
+        offsets: Bounds on the clock's error, such as `skewmon.chrony.offset`.
+        clock: Reads Unix nanoseconds. Replace it to try out clock faults.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        cluster: str | Sequence[str] | None = None,
+        *,
+        credentials: str | os.PathLike[str] | None = None,
+        heartbeat: float = 0.05,
+        buffer: int = 16 << 20,
+        offsets: OffsetSource | None = None,
+        clock: Callable[[], int] = time.time_ns,
+    ) -> None:
+        check_name(name)
+        if not (heartbeat > 0 and buffer > 0):
+            raise ValueError("heartbeat and buffer must be above zero")
+        if cluster is None:
+            cluster = os.environ.get("SKEWMON_CLUSTER") or _LOCAL_CLUSTER
+        if credentials is None:
+            credentials = os.environ.get("SKEWMON_CREDENTIALS")
+        self._link = Link(
+            cluster.split(",") if isinstance(cluster, str) else cluster,
+            Path(credentials) if credentials else None,
+        )
+        bounds = Offsets(offsets, Clock(clock)) if offsets else None
+        self._events = Recorder(name, buffer, Clock(clock), bounds)
+        self._heartbeat, self._pid = heartbeat, os.getpid()
+        self._changed = threading.Condition(threading.Lock())
+        self._hurry, self._stopped = threading.Event(), threading.Event()
+        # Why no more events are taken, and what the next flush must report.
+        self._closed: Error | None = None
+        self._lost: SealedError | None = None
+        self._trouble: str | None = None
+        _background(self._deliver)
+        if bounds:
+            _background(lambda: bounds.refresh_until(self._stopped))
+
+    def set(self, state: Mapping[str, Value] | None = None, /, **fields: Value) -> None:
+        """Reports the whole state, which ends the previous one.
+
+        If this raises, the previous state has ended all the same: the monitor is
+        told that the state is unknown, so that it does not judge a stale one.
+        """
+        with self._lock():
+            self._check_open()
+            self._events.set({**(state or {}), **fields})
+
+    def stamp(self) -> Stamp:
+        """Returns the stamp for a message that is about to be sent."""
+        with self._lock():
+            self._check_open()
+            return self._events.stamp()
+
+    def receive(self, stamp: Stamp) -> None:
+        """Reports that a message with this stamp has arrived."""
+        with self._lock():
+            self._check_open()
+            self._events.receive(stamp)
+
+    def flush(self, timeout: float | None = 30) -> None:
+        """Waits until everything reported so far is on two of three disks."""
+        events = self._events
+        with self._lock():
+            incarnation, target = events.incarnation, events.seq + events.owes_event
+
+            def saved() -> bool:
+                nonlocal incarnation, target
+                if events.incarnation != incarnation:
+                    incarnation = events.incarnation
+                    target = events.seq + events.owes_event
+                return events.saved >= target
+
+            self._hurry.set()
+            self._changed.wait_for(lambda: saved() or self._stopped.is_set(), timeout)
+            lost, self._lost = self._lost, None
+            if lost:
+                raise lost
+            if saved():
+                return
+            if self._stopped.is_set():
+                self._check_open()
+            why = self._trouble or f"{self._link.node} has not answered"
+            raise NotSavedError(f"{target - events.saved} events are not saved: {why}")
+
+    def close(self, timeout: float | None = 5) -> None:
+        """Ends the last state and seals the stream, so that nothing waits for it."""
+        with self._lock():
+            if self._closed:
+                return
+            self._closed = ClosedError("the process is closed")
+            self._events.seal()
+        try:
+            self.flush(timeout)
+        finally:
+            with self._changed:
+                self._stop(self._closed)
+
+    def status(self) -> Status:
+        with self._lock():
+            e = self._events
+            node, trouble = self._link.node, self._trouble
+            return Status(e.incarnation, e.seq, e.saved, e.buffered, node, trouble)
+
+    def __enter__(self) -> Process:  # noqa: PYI034 - Self needs Python 3.11
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        # A missing monitor should not fail the program, or hide its own exception.
+        try:
+            self.close()
+        except Error as error:
+            self._warn(error)
+
+    def _lock(self) -> threading.Condition:
+        # A forked child has no delivery thread, and the lock may be held for ever.
+        if os.getpid() != self._pid:
+            raise ClosedError("a Process does not survive fork: create it in the child")
+        return self._changed
+
+    def _check_open(self) -> None:
+        if self._closed:
+            raise type(self._closed)(*self._closed.args)
+
+    def _stop(self, why: Error) -> None:
+        self._closed = why
+        self._stopped.set()
+        self._hurry.set()
+        self._changed.notify_all()
+
+    def _warn(self, what: object) -> None:
+        _log.warning("skewmon: %r: %s", self._events.name, what)
+
+    def _deliver(self) -> None:
+        self._hurry.wait(self._heartbeat)
+        while not self._stopped.is_set():
+            self._hurry.clear()
+            failure, more = self._send()
+            if failure:
+                self._stopped.wait(self._link.pause(failure))
+            elif not more:
+                self._hurry.wait(self._heartbeat)
+        self._link.close()
+
+    def _send(self) -> tuple[Failure | None, bool]:
+        """Makes one request, and says whether it left events that should not wait."""
+        events = self._events
+        with self._changed:
+            # Heartbeats made in an outage would only fill the buffer.
+            idle = events.buffered == 0
+            if not self._closed and events.has_room and (idle or not self._trouble):
+                events.beat()
+            batch = events.oldest()
+            more = events.saved + len(batch) < events.seq or not events.has_room
+        if not batch:
+            return None, False
+        failure = self._link.post(events.lines(batch))
+        with self._changed:
+            more = more or self._trouble is not None
+            if failure:
+                warning = self._refused(failure)
+            else:
+                events.acknowledge(len(batch))
+                warning = self._trouble = None
+            self._changed.notify_all()
+        if warning:
+            self._warn(warning)
+        return failure, more
+
+    def _refused(self, failure: Failure) -> str | None:
+        """Acts on a failure, and returns a warning if it deserves one."""
+        events, code = self._events, failure.code
+        self._trouble = failure.message
+        forgotten = code == "skipped_seq" and 0 < failure.next_seq <= events.saved
+        if code in ("sealed", "conflict") or forgotten:
+            return self._replace(failure)
+        if code == "bad_input":
+            self._stop(Error(f"an event was refused: {failure.message}"))
+            return str(self._closed)
+        return f"retrying: {failure.message}" if self._link.just_lost else None
+
+    def _replace(self, failure: Failure) -> str | None:
+        """Deals with an incarnation that can be saved no further."""
+        events = self._events
+        taken = failure.incarnation > events.incarnation or failure.code == "conflict"
+        following = max(failure.incarnation, events.incarnation) + 1
+        if taken and events.saved == 0:
+            # An earlier run had a clock that was ahead of this one's.
+            events.incarnation = following
+            return None
+        if taken:
+            # Taking the name back would make two processes seal each other for ever.
+            self._stop(SupersededError(f"the name was taken: {failure.message}"))
+            return str(self._closed)
+        if self._closed:
+            self._stop(SealedError(failure.message))
+            return None
+        if events.state_seq > events.saved:
+            self._lost = SealedError(failure.message)
+        events.restart(following)
+        return f"starting a new incarnation: {failure.message}"
+
+
+def _background(work: Callable[[], None]) -> None:
+    threading.Thread(target=work, name="skewmon", daemon=True).start()

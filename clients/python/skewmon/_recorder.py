@@ -1,0 +1,135 @@
+"""Turns calls into events, and keeps them until saved. It has no threads or I/O."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Mapping
+
+from ._clock import Clock, Offsets
+from ._errors import OverloadedError
+from ._stamp import Stamp
+from ._state import Value, encode_state, to_json
+
+MAX_SENDERS = 1024
+_BATCH_BYTES = 1 << 20
+
+
+class Recorder:
+    def __init__(
+        self, name: str, buffer: int, clock: Clock, offsets: Offsets | None = None
+    ) -> None:
+        self.name = name
+        self._buffer, self._clock, self._offsets = buffer, clock, offsets
+        self._reading = clock.read()
+        # Microseconds stay exact in languages whose numbers are floats.
+        self.incarnation = self._reading.wall // 1000 + 1
+        self.saved = 0
+        self.state_seq = 0
+        self.buffered = 0
+        # The unsaved events, each without its process, incarnation and seq.
+        self._queue: deque[bytes] = deque()
+        self._hlc = (0, 0)
+        # The newest stamp from each sender since the last event.
+        self._inbox: dict[tuple[str, int], Stamp] = {}
+        # The program's state, if known, and whether it changed without an event.
+        self._state: bytes | None = None
+        self._gap = False
+
+    @property
+    def seq(self) -> int:
+        return self.saved + len(self._queue)
+
+    @property
+    def has_room(self) -> bool:
+        return self.buffered < self._buffer
+
+    @property
+    def owes_event(self) -> bool:
+        """Whether something was reported that no event holds yet."""
+        return self._gap or bool(self._inbox)
+
+    def set(self, state: Mapping[str, Value]) -> None:
+        # The old state is over even if the new one cannot be recorded.
+        gap, self._gap, self._state = self._gap, True, None
+        self._state = encode_state(state)
+        if not self.has_room:
+            raise OverloadedError(f"{self.buffered} bytes of events are not saved")
+        self._gap = gap
+        self._record(self._state)
+
+    def stamp(self) -> Stamp:
+        # A relay may use a reserve beyond the buffer. Past that, the stamp names
+        # an earlier event, which is true but tells the monitor less.
+        if self.seq == 0 or (self._inbox and self.buffered < 2 * self._buffer):
+            self.beat()
+        return Stamp(
+            self.name, self.incarnation, self.seq, self._reading.wall, self._hlc
+        )
+
+    def receive(self, stamp: Stamp) -> None:
+        sender = stamp.process, stamp.incarnation
+        if sender == (self.name, self.incarnation):
+            return
+        if len(self._inbox) >= MAX_SENDERS and self.has_room:
+            self.beat()
+        known = self._inbox.get(sender)
+        if known.seq < stamp.seq if known else len(self._inbox) < MAX_SENDERS:
+            self._inbox[sender] = stamp
+
+    def beat(self) -> None:
+        """Records that the state still holds, or after a gap what it has become."""
+        self._record(self._state if self._gap else None)
+
+    def seal(self) -> None:
+        self._record(None, last=True)
+
+    def _record(self, state: bytes | None, last: bool = False) -> None:
+        now = self._clock.read()
+        stamps = self._inbox.values()
+        greatest, count = max([self._hlc, *(s.hlc for s in stamps)])
+        hlc = (now.wall, 0) if now.wall > greatest else (greatest, count + 1)
+        fields = {
+            "hlc": hlc,
+            "received": [vars(s) for s in stamps],
+            "offset": self._offsets and self._offsets.at(now),
+            "step": now.step_since(self._reading),
+            "gap": self._gap,
+            "last": last,
+        }
+        text = to_json({"time": now.wall, **{k: v for k, v in fields.items() if v}})
+        event = text[1:-1] + (b',"state":' + state if state else b"")
+        self._reading, self._hlc = now, hlc
+        self._queue.append(event)
+        self.buffered += len(event)
+        self._gap, self._inbox = False, {}
+        if state:
+            self.state_seq = self.seq
+
+    def oldest(self) -> list[bytes]:
+        """The unsaved events that fit one request."""
+        events: list[bytes] = []
+        size = 0
+        for event in self._queue:
+            size += len(event)
+            if events and size > _BATCH_BYTES:
+                break
+            events.append(event)
+        return events
+
+    def lines(self, events: list[bytes]) -> bytes:
+        """Writes what oldest returned as JSON Lines."""
+        head = to_json({"process": self.name, "incarnation": self.incarnation})[:-1]
+        numbered = enumerate(events, self.saved + 1)
+        return b"".join(b'%b,"seq":%d,%b}\n' % (head, *item) for item in numbered)
+
+    def acknowledge(self, count: int) -> None:
+        for _ in range(count):
+            self.buffered -= len(self._queue.popleft())
+        self.saved += count
+
+    def restart(self, incarnation: int) -> None:
+        """Drops the unsaved events, and begins again with the current state."""
+        self._queue.clear()
+        self.incarnation, self._gap = incarnation, False
+        self.saved = self.state_seq = self.buffered = 0
+        self._record(self._state)

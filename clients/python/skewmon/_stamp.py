@@ -1,0 +1,83 @@
+"""Stamps, in the same bytes as the Go SDK's, so that the two can exchange them."""
+
+from __future__ import annotations
+
+import io
+from dataclasses import dataclass
+
+from ._state import check_name
+
+MAX_TIME = (1 << 62) - 1
+
+_VERSION = 1
+# Asks a Go receiver to record the time and HLC, and not only the seq.
+_RECORD_WHOLE = 2
+
+
+@dataclass(frozen=True)
+class Stamp:
+    """Travels with a message, and names the sender's last event before it left."""
+
+    process: str
+    incarnation: int
+    seq: int
+    time: int
+    hlc: tuple[int, int]
+
+    def __post_init__(self) -> None:
+        # A stamp out of range would make the receiver's own events unacceptable.
+        check_name(self.process)
+        if not (
+            1 <= self.incarnation < 1 << 64
+            and 1 <= self.seq <= MAX_TIME
+            and all(0 <= n <= MAX_TIME for n in (self.time, *self.hlc))
+        ):
+            raise ValueError("a number in the stamp is out of range")
+
+    def to_bytes(self) -> bytes:
+        name = self.process.encode()
+        lead = self.hlc[0] - self.time
+        numbers = self.incarnation, self.seq, self.hlc[1], _zig(self.time), _zig(lead)
+        head = bytes([_VERSION, _RECORD_WHOLE]) + _varint(len(name)) + name
+        return head + b"".join(map(_varint, numbers))
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> Stamp:
+        """Raises ValueError unless data is exactly one stamp."""
+        source = io.BytesIO(data)
+        if source.read(2)[:1] != bytes([_VERSION]):
+            raise ValueError("not a stamp, or one of an unknown version")
+        name = source.read(min(_read_varint(source), len(data))).decode()
+        incarnation, seq, count, time, lead = (_read_varint(source) for _ in range(5))
+        if source.read(1):
+            raise ValueError("the stamp has bytes after its end")
+        time = _zag(time)
+        return cls(name, incarnation, seq, time, (time + _zag(lead), count))
+
+
+def _zig(n: int) -> int:
+    return (n << 1) ^ (n >> 63)
+
+
+def _zag(n: int) -> int:
+    return (n >> 1) ^ -(n & 1)
+
+
+def _varint(n: int) -> bytes:
+    out = bytearray()
+    while n > 0x7F:
+        out.append(n & 0x7F | 0x80)
+        n >>= 7
+    return bytes([*out, n])
+
+
+def _read_varint(source: io.BytesIO) -> int:
+    n = 0
+    for shift in range(0, 64, 7):
+        byte = source.read(1)
+        if not byte:
+            raise ValueError("the stamp is cut short")
+        n |= (byte[0] & 0x7F) << shift
+        if byte[0] < 0x80:
+            return n
+    raise ValueError("a number in the stamp is too long")

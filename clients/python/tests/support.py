@@ -1,0 +1,81 @@
+"""A stand-in for a node, and a clock that tests move by hand."""
+
+from __future__ import annotations
+
+import json
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+from skewmon._clock import Clock
+
+START = 1_790_000_000_000_000_000
+MS = 1_000_000
+
+Event = dict[str, Any]
+
+
+def parse(lines: bytes) -> list[Event]:
+    return [json.loads(line) for line in lines.splitlines()]
+
+
+def until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline, "the condition never held"
+        time.sleep(0.002)
+
+
+class HandClock:
+    def __init__(self) -> None:
+        self.elapsed = 0
+        self.stepped = 0
+        self.clock = Clock(
+            lambda: START + self.elapsed + self.stepped, lambda: self.elapsed
+        )
+
+
+class Node:
+    """Saves what it is sent, unless refuse gives a status and a body for it."""
+
+    def __init__(self, test: unittest.TestCase) -> None:
+        self.requests: list[list[Event]] = []
+        self.saved: list[Event] = []
+        self.refuse: Callable[[Event], tuple[int, object] | None] = lambda _: None
+        node = self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                status, answer = node._answer(parse(body))
+                self.send_response_only(status)
+                self.send_header("Retry-After", "0")
+                self.end_headers()
+                self.wfile.write(json.dumps(answer).encode())
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.address = f"127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        test.addCleanup(server.server_close)
+        test.addCleanup(server.shutdown)
+
+    def _answer(self, events: list[Event]) -> tuple[int, object]:
+        self.requests.append(events)
+        refusal = self.refuse(events[0])
+        if refusal:
+            return refusal
+        self.saved += events
+        return 200, {"saved": len(events)}
+
+    def states(self) -> list[object]:
+        return [event["state"] for event in self.saved if "state" in event]
+
+
+def refusal(
+    status: int, code: str, incarnation: int = 1, next_seq: int = 1
+) -> tuple[int, object]:
+    position = {"incarnation": incarnation, "next_seq": next_seq}
+    return status, {"code": code, "message": f"it is {code}", "processes": [position]}

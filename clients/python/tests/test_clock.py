@@ -1,0 +1,70 @@
+from __future__ import annotations
+
+import unittest
+from unittest import mock
+
+from support import MS, HandClock, parse
+
+from skewmon import chrony
+from skewmon._clock import LEAST_STEP, UNBOUNDED, Offsets, Reading
+from skewmon._recorder import Recorder
+
+
+def tracking(
+    reference: str = "0A000001 (10.0.0.1)", stratum: int = 2, leap: str = "Normal"
+) -> str:
+    return f"""Reference ID    : {reference}
+Stratum         : {stratum}
+Ref time (UTC)  : Mon Sep 21 14:13:20 2026
+System time     : 0.000250000 seconds slow of NTP time
+Root delay      : 0.001000000 seconds
+Root dispersion : 0.000250000 seconds
+Leap status     : {leap}
+"""
+
+
+class ChronyTest(unittest.TestCase):
+    def test_the_bound_is_offset_dispersion_and_half_the_delay(self) -> None:
+        self.assertEqual(chrony.parse(tracking()), (-MS, MS))
+
+    def test_a_clock_with_no_source_has_no_bounds(self) -> None:
+        self.assertIsNone(chrony.parse(tracking(leap="Not synchronised")))
+        self.assertIsNone(chrony.parse(tracking(stratum=0)))
+        self.assertIsNone(chrony.parse(tracking(reference="7F7F0101 ()")))
+
+    def test_other_output_is_an_error(self) -> None:
+        with self.assertRaisesRegex(ValueError, "System time"):
+            chrony.parse("506 Cannot talk to daemon")
+
+
+class OffsetsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.time = HandClock()
+        self.source = mock.Mock(return_value=(-MS, 2 * MS))
+        self.offsets = Offsets(self.source, self.time.clock)
+
+    def reported(self) -> object:
+        recorder = Recorder("a", 1000, self.time.clock, self.offsets)
+        recorder.beat()
+        return parse(recorder.lines(recorder.oldest()))[0]["offset"]
+
+    def test_bounds_widen_with_age_and_steps_until_read_again(self) -> None:
+        self.time.elapsed, self.time.stepped = 20_000 * MS, -7 * MS
+        self.assertEqual(self.reported(), [-9 * MS - LEAST_STEP, 10 * MS + LEAST_STEP])
+        self.offsets.refresh()
+        self.assertEqual(self.reported(), [-MS - LEAST_STEP, 2 * MS + LEAST_STEP])
+
+    def test_an_unsynchronised_clock_is_reported_as_unbounded(self) -> None:
+        self.source.return_value = chrony.parse(tracking(leap="Not synchronised"))
+        self.offsets.refresh()
+        self.assertEqual(self.reported(), [-UNBOUNDED, UNBOUNDED])
+
+    def test_a_source_that_fails_leaves_no_old_bounds(self) -> None:
+        self.source.side_effect = OSError("gone")
+        with self.assertLogs("skewmon"):
+            self.offsets.refresh()
+        self.assertEqual(self.reported(), [-UNBOUNDED, UNBOUNDED])
+
+    def test_preemption_between_the_clocks_is_not_a_step(self) -> None:
+        preempted = Reading(wall=50 * MS, before=MS, after=50 * MS)
+        self.assertEqual(preempted.step_since(Reading(0, 0, 0)), 0)

@@ -1,0 +1,140 @@
+from __future__ import annotations
+
+import logging
+import socket
+import threading
+import unittest
+from collections.abc import Sequence
+from unittest import mock
+
+from support import Node, refusal, until
+
+import skewmon
+
+logging.getLogger("skewmon").addHandler(logging.NullHandler())
+
+
+class ProcessTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.node = Node(self)
+
+    def start(
+        self, others: Sequence[str] = (), buffer: int = 1 << 20
+    ) -> skewmon.Process:
+        """Starts a process that tries the other addresses before the node's."""
+        cluster = [*others, self.node.address]
+        with mock.patch("random.randrange", return_value=0):
+            p = skewmon.Process(
+                "a", cluster, credentials="", heartbeat=0.005, buffer=buffer
+            )
+        self.addCleanup(p.__exit__)
+        return p
+
+    def started(self) -> tuple[skewmon.Process, int]:
+        p = self.start()
+        p.set(n=1)
+        p.flush()
+        return p, p.status().incarnation
+
+    def end(self, incarnation: int, answer: tuple[int, object]) -> None:
+        self.node.refuse = lambda e: answer if e["incarnation"] == incarnation else None
+
+    def test_heartbeats_follow_a_state_and_close_seals(self) -> None:
+        p, _ = self.started()
+        seq = p.status().seq
+        until(lambda: p.status().saved > seq + 3)
+        p.close()
+        self.assertEqual(self.node.states(), [{"n": 1}])
+        self.assertTrue(self.node.saved[-1]["last"])
+        with self.assertRaises(skewmon.ClosedError):
+            p.set(n=2)
+
+    def test_threads_share_one_ordered_stream(self) -> None:
+        p = self.start()
+
+        def work() -> None:
+            for n in range(500):
+                p.set(n=n)
+
+        threads = [threading.Thread(target=work) for _ in range(4)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+        p.close(60)
+        saved = {e["seq"]: e for e in self.node.saved}
+        self.assertEqual(sorted(saved), list(range(1, len(saved) + 1)))
+        self.assertEqual(sum("state" in e for e in saved.values()), 2000)
+
+    def test_it_leaves_nodes_that_are_silent_lost_or_not_nodes(self) -> None:
+        silent = socket.create_server(("127.0.0.1", 0))
+        self.addCleanup(silent.close)
+        lost, stranger = Node(self), Node(self)
+        lost.refuse = lambda _: refusal(503, "no_quorum")
+        stranger.refuse = lambda _: (200, "welcome")
+        frozen = f"127.0.0.1:{silent.getsockname()[1]}"
+        p = self.start([frozen, lost.address, stranger.address])
+        p.set(n=1)
+        p.flush()
+        self.assertEqual(self.node.states(), [{"n": 1}])
+        self.assertEqual(lost.requests[0][0], self.node.saved[0])
+
+    def test_an_outage_fills_the_buffer_and_ends_in_a_gap(self) -> None:
+        self.node.refuse = lambda _: refusal(429, "overloaded")
+        p = self.start(buffer=2000)
+        with self.assertRaises(skewmon.OverloadedError):
+            for n in range(1000):
+                p.set(n=n)
+        until(lambda: p.status().trouble)
+        with self.assertRaisesRegex(skewmon.NotSavedError, "it is overloaded"):
+            p.flush(0)
+        self.node.refuse = lambda _: None
+        p.flush()
+        self.assertEqual(self.node.states(), [{"n": i} for i in range(n + 1)])
+        gaps = [e["state"] for e in self.node.saved if "gap" in e]
+        self.assertEqual(gaps, [{"n": n}])
+
+    def test_a_sealed_or_forgotten_process_begins_again_with_its_state(self) -> None:
+        for code in ("sealed", "skipped_seq"):
+            p, first = self.started()
+            self.end(first, refusal(409, code, first))
+            until(lambda: self.node.saved[-1]["incarnation"] == first + 1)  # noqa: B023
+            p.close()
+            opening = next(e for e in self.node.saved if e["incarnation"] == first + 1)
+            self.assertEqual((opening["seq"], opening["state"]), (1, {"n": 1}))
+
+    def test_flush_says_once_that_a_seal_lost_states(self) -> None:
+        p, first = self.started()
+        self.end(first, refusal(503, "no_quorum"))
+        until(lambda: p.status().trouble)
+        p.set(n=2)
+        p.set(n=3)
+        self.end(first, refusal(409, "sealed", first))
+        with self.assertRaises(skewmon.SealedError):
+            p.flush()
+        p.flush()
+        self.assertEqual(self.node.states(), [{"n": 1}, {"n": 3}])
+
+    def test_it_outbids_an_earlier_run_whose_clock_was_ahead(self) -> None:
+        ahead = 1 << 60
+        sealed = refusal(409, "sealed", ahead)
+        self.node.refuse = lambda e: sealed if e["incarnation"] <= ahead else None
+        _, incarnation = self.started()
+        self.assertEqual((incarnation, self.node.states()), (ahead + 1, [{"n": 1}]))
+
+    def test_it_gives_way_to_a_newer_process_of_its_name(self) -> None:
+        p, first = self.started()
+        self.end(first, refusal(409, "sealed", first + 1))
+        until(lambda: p.status().trouble)
+        with self.assertRaises(skewmon.SupersededError):
+            p.set(n=2)
+
+    def test_a_forked_child_is_told_to_make_its_own(self) -> None:
+        p = self.start()
+        child = mock.patch("os.getpid", return_value=-1)
+        with child, self.assertRaisesRegex(skewmon.ClosedError, "fork"):
+            p.set(n=1)
+
+    def test_a_url_is_not_an_address(self) -> None:
+        with self.assertRaisesRegex(ValueError, "HOST:PORT"):
+            skewmon.Process("a", f"http://{self.node.address}", credentials="")
