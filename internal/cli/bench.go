@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/skewmon/skewmon/internal/bench"
+	"github.com/skewmon/skewmon/internal/hugepage"
 	"github.com/skewmon/skewmon/internal/secure"
 )
 
@@ -58,6 +59,7 @@ func (c *benchCommand) result(ctx context.Context) (result *bench.Result, err er
 		return nil, err
 	}
 	c.Log = os.Stderr
+	hugepage.Prefer(hugeHeap)
 	return bench.Run(ctx, c.Options)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/check"
+	"github.com/skewmon/skewmon/internal/hugepage"
 	"github.com/skewmon/skewmon/internal/jsonl"
 	"github.com/skewmon/skewmon/internal/rules"
 	"github.com/skewmon/skewmon/internal/verdict"
@@ -44,6 +45,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	hugepage.Prefer(hugeHeap)
 	out := bufio.NewWriterSize(os.Stdout, 1<<16)
 	defer out.Flush()
 	found, err := check.Run(ctx, set, c.Trace, func(v *verdict.Verdict) {

@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/skewmon/skewmon/internal/alert"
+	"github.com/skewmon/skewmon/internal/hugepage"
 	"github.com/skewmon/skewmon/internal/node"
 	"github.com/skewmon/skewmon/internal/refclock"
 	"github.com/skewmon/skewmon/internal/rules"
@@ -25,6 +26,9 @@ func init() { register("node", "Run one node of a cluster.", &nodeCommand{}) }
 
 // gcPercent trades some memory for fewer collections, unless GOGC is set.
 const gcPercent = 200
+
+// hugeHeap is how much of a heap should lie on huge pages.
+const hugeHeap = 1<<31 - 1
 
 type nodeCommand struct {
 	Listen      string        `default:"127.0.0.1:7411" placeholder:"HOST:PORT" help:"Where to serve peers, the SDK and HTTP."`
@@ -94,6 +98,7 @@ func (c *nodeCommand) serve(ctx context.Context, config node.Config) error {
 		return err
 	}
 	defer unlock()
+	hugepage.Prefer(hugeHeap)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
