@@ -127,3 +127,20 @@ func TestLateMessageFromAClockSincePutRightDoesNotProlongTheWindow(t *testing.T)
 	r.finish()
 	r.expect("clash clear 0-100", "clash uncertain skew 100-130", "clash clear 130-300")
 }
+
+func TestStepOnASlowNetworkStaysInDoubtUntilItIsUndone(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		slow := measured(-50_000, 50_000)
+		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
+		r.send("a", 0, ch(1), slow)
+		r.send("b", 0, ch(2), measured(-50, 50))
+		r.send("a", 100, slow)
+		r.send("a", 212, slow, step(12))
+		r.send("a", 412, slow)
+		r.send("a", 600, slow, step(-12))
+		r.send("a", 900, slow)
+		r.send("b", 900, measured(-50, 50))
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-600", "clash clear 600-900")
+	})
+}

@@ -8,15 +8,17 @@ import (
 )
 
 const (
-	// cachedChunks is how many chunks a process keeps besides its newest.
+	// A process keeps up to cachedChunks besides its newest, or up to hubChunks
+	// while there is room. A hub fills a chunk every few milliseconds.
 	cachedChunks = 16
-	// A chunk is dropped once it has been unused for cacheTime. One that had to be
-	// read from History shows that predicates are behind, and that others will
-	// pass the same way, so it stays for reloadedTime while there is room.
-	cacheTime      = 100 * time.Millisecond
-	reloadedTime   = 2 * time.Second
-	reloadedChunks = 2048
-	spareChunks    = 4096
+	hubChunks    = 128
+	// A chunk is dropped once it has been unused for cacheTime. A read from History
+	// shows that predicates are behind, so chunks then stay up to behindTime
+	// longer, the less so the nearer their number is to roomyChunks.
+	cacheTime   = 100 * time.Millisecond
+	behindTime  = 2 * time.Second
+	roomyChunks = 3072
+	spareChunks = 4096
 )
 
 // historyError carries a failed read out of the code that merely follows
@@ -43,7 +45,7 @@ func (s *Store) Guard(work func()) (err error) {
 }
 
 func (t *Track) chunk(pos uint64) *Chunk {
-	for _, c := range t.cache {
+	for _, c := range slices.Backward(t.cache) {
 		if c.holds(pos) {
 			c.used = t.store.now
 			return c
@@ -56,7 +58,7 @@ func (t *Track) chunk(pos uint64) *Chunk {
 	if c.holds(t.count - 1) {
 		t.tail, t.writer = c, w
 	} else {
-		c.reloaded = true
+		t.store.behindUntil = t.store.now + behindTime
 		t.keep(c)
 	}
 	return c
@@ -97,7 +99,7 @@ func (t *Track) keep(c *Chunk) {
 	if len(t.cache) == 0 {
 		s.caching = append(s.caching, t)
 	}
-	if len(t.cache) == cachedChunks {
+	if len(t.cache) >= hubChunks || len(t.cache) >= cachedChunks && s.cached >= roomyChunks {
 		oldest := 0
 		for i, old := range t.cache {
 			if old.used < t.cache[oldest].used {
@@ -106,6 +108,8 @@ func (t *Track) keep(c *Chunk) {
 		}
 		s.retired = append(s.retired, t.cache[oldest])
 		t.cache = slices.Delete(t.cache, oldest, oldest+1)
+	} else {
+		s.cached++
 	}
 	t.cache = append(t.cache, c)
 }
@@ -122,20 +126,19 @@ func (s *Store) Trim() {
 }
 
 func (s *Store) evict() {
-	// The fuller the cache, the sooner reloaded chunks go.
-	patience := cacheTime + reloadedTime*time.Duration(max(reloadedChunks-s.reloaded, 0))/reloadedChunks
-	s.reloaded = 0
+	patience := cacheTime
+	if s.now < s.behindUntil {
+		patience += behindTime * time.Duration(max(roomyChunks-s.cached, 0)) / roomyChunks
+	}
+	s.cached = 0
 	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {
 		t.cache = slices.DeleteFunc(t.cache, func(c *Chunk) bool {
-			switch idle := s.now - c.used; {
-			case c.reloaded && idle <= patience:
-				s.reloaded++
-			case idle > cacheTime:
+			if s.now-c.used > patience {
 				s.retired = append(s.retired, c)
-				return true
 			}
-			return false
+			return s.now-c.used > patience
 		})
+		s.cached += len(t.cache)
 		return len(t.cache) == 0
 	})
 	s.Release()

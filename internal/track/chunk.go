@@ -72,10 +72,9 @@ type Chunk struct {
 	// senders caches the track of each peer in the table.
 	senders []*Track
 	// carry holds the opening event of an interval from an earlier chunk.
-	carry    *Chunk
-	frames   int
-	reloaded bool
-	used     time.Duration
+	carry  *Chunk
+	frames int
+	used   time.Duration
 }
 
 func (c *Chunk) reset() {

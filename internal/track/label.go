@@ -2,6 +2,7 @@ package track
 
 import (
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
 )
@@ -16,6 +17,10 @@ type head struct {
 	open        uint16
 	// behind says that the clock went back and has not yet made up the time.
 	behind bool
+	// stepped sums the clock's steps since it was last measured finely, the last of
+	// them at label steppedAt. suspect says that they leave it in doubt.
+	stepped, steppedAt int64
+	suspect            bool
 	// latestLabel is the newest label, and high the greatest reading since the
 	// clock last jumped.
 	latestLabel, high int64
@@ -67,7 +72,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, live bool) {
 			c.plain = i + 1
 		}
 		w.latest = max(w.latest, p.Time-clock.bounds[0].Lo)
-		if !w.behind {
+		if !w.behind && !w.suspect {
 			i = w.labelUsual(c, i, records[i+1-from:], clock)
 		}
 	}
@@ -119,6 +124,9 @@ func (w *writer) flag(c *Chunk, i int, facts event.Facts) {
 func (w *writer) readNote(p *Point, n *event.Note, epsilon int64) bool {
 	if n.Step > epsilon || n.Step < -epsilon {
 		p.Flags |= Stepped
+	}
+	if n.Step != 0 {
+		w.stepped, w.steppedAt = w.stepped+n.Step, w.latestLabel
 	}
 	if !n.HasOffset || w.reports && w.offset == n.Offset {
 		return false
@@ -199,7 +207,7 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 	case -back > rewindStep && live:
 		t.noteLeap(leap{e.Pos(), w.latestLabel, raw})
 	}
-	if w.behind {
+	if w.watchSteps(e, epsilon); w.behind || w.suspect {
 		p.Flags |= Bad
 	}
 	if p.Flags&Stepped != 0 || p.Time >= w.high {
@@ -209,6 +217,21 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 	}
 	w.latestLabel = max(w.latestLabel, raw)
 	p.Label = w.latestLabel
+}
+
+// stepMemory is how long a step stays suspect on a network too slow to measure it.
+const stepMemory = int64(time.Minute)
+
+// watchSteps keeps a clock that stepped in doubt while its bounds are too coarse
+// to show whether the step made it right or wrong.
+func (w *writer) watchSteps(e At, epsilon int64) {
+	if !e.Clock().coarse(epsilon) || w.latestLabel-w.steppedAt > stepMemory {
+		w.stepped = 0
+	}
+	was := w.suspect
+	if w.suspect = max(w.stepped, -w.stepped) > epsilon; was && !w.suspect {
+		e.Point().Flags |= Stepped
+	}
 }
 
 // placeInInterval works out which interval is open after event i.

@@ -64,9 +64,12 @@ func (w *writer) readMemo(c *Chunk, memo []byte) error {
 }
 
 func (w *writer) visitMemo(c *snap.Codec, chunk *Chunk) {
-	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports)
+	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.suspect)
 	snap.Ints(c, &chunk.base, &w.hlc.C, &w.ref)
-	snap.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift)
+	snap.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
+	if w.stepped != 0 {
+		snap.Near(c, &w.steppedAt, w.high)
+	}
 	for _, v := range []*int64{&w.latestLabel, &w.hlc.L, &w.latest} {
 		snap.Near(c, v, w.high)
 	}

@@ -26,7 +26,8 @@ type Store struct {
 	err      error
 
 	caching        []*Track
-	reloaded       int
+	cached         int
+	behindUntil    time.Duration
 	retired, spare []*Chunk
 	batch          event.Batch
 	walk           walk
