@@ -125,14 +125,19 @@ func TestPacerSettlesOnTheShortestAffordableInterval(t *testing.T) {
 }
 
 func TestPacerAsksForLargerFramesWhileTheSinkIsBehind(t *testing.T) {
-	p := newPacer(2, 0)
 	var sum totals
-	var now int64
+	now := int64(time.Minute)
+	p := newPacer(2, now)
 	for i, phase := range []struct {
 		stuck   bool
 		seconds int
 		want    time.Duration
-	}{{true, 5, flushSteps[catchUpStep]}, {false, 2, flushSteps[0]}, {true, 5, flushSteps[catchUpStep]}, {false, 2, flushSteps[1]}, {false, 60, flushSteps[0]}} {
+	}{
+		{true, 5, flushSteps[catchUpStep]}, {false, 2, flushSteps[0]},
+		{true, 5, flushSteps[catchUpStep]}, {false, 2, flushSteps[0]},
+		{true, 5, flushSteps[catchUpStep]}, {false, 2, flushSteps[1]},
+		{false, 30, flushSteps[0]},
+	} {
 		for range 100 * phase.seconds {
 			if sum.frames, now = sum.frames+10, now+1e7; !phase.stuck {
 				sum.settled = sum.frames

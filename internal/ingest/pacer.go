@@ -11,10 +11,14 @@ const (
 	paceWindow  = int64(100 * time.Millisecond)
 	// A sink that takes longer than behindAfter to settle a frame is behind. It
 	// gets larger frames to catch up on, at intervals up to that of catchUpStep.
-	behindAfter   = 200 * time.Millisecond
-	catchUpStep   = 5
+	behindAfter = 200 * time.Millisecond
+	catchUpStep = 5
+	// An interval is shunned after this many episodes of being behind in a row,
+	// with between leastCalm and relapseWithin from one to the next.
+	shunAfter     = 3
+	leastCalm     = int64(500 * time.Millisecond)
 	relapseWithin = int64(5 * time.Second)
-	shunFor       = int64(time.Minute)
+	shunFor       = int64(30 * time.Second)
 )
 
 // flushSteps are the intervals that clients are asked to keep. They are few, so
@@ -36,6 +40,7 @@ type pacer struct {
 	// eager says that the node is nearly idle.
 	eager, behind bool
 	behindAt      int64
+	episodes      int
 	// No step below least is used until the instant leastUntil.
 	least      int
 	leastUntil int64
@@ -73,8 +78,13 @@ func (p *pacer) observe(t totals, now int64) {
 
 // noteBehind rules out, for a while, an interval at which the sink keeps falling behind.
 func (p *pacer) noteBehind(behind bool, now int64) {
-	if behind && !p.behind && p.behindAt != 0 && now-p.behindAt < relapseWithin && p.step < catchUpStep {
-		p.least, p.leastUntil = p.step+1, now+shunFor
+	if calm := now - p.behindAt; behind && !p.behind && calm > leastCalm {
+		if p.episodes++; calm > relapseWithin {
+			p.episodes = 1
+		}
+		if p.episodes >= shunAfter && p.step < catchUpStep {
+			p.least, p.leastUntil, p.episodes = p.step+1, now+shunFor, 0
+		}
 	}
 	if now > p.leastUntil {
 		p.least = 0
