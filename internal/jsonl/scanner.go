@@ -76,7 +76,9 @@ func (s *scanner) word(w string) bool {
 }
 
 func (s *scanner) end() {
-	if s.peek(); s.at < len(s.b) {
+	if s.peek() == '{' {
+		s.fail("a second object starts at column %d, but each needs its own line, ended by LF or CRLF (curl -d removes those; use --data-binary)", s.at+1)
+	} else if s.at < len(s.b) {
 		s.unexpected("the end of the line")
 	}
 }

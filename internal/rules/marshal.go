@@ -43,9 +43,9 @@ func (s *Set) appendTopology(b []byte) []byte {
 }
 
 // plain reports whether a name cannot be mistaken for anything else in an edge
-// list. The digit tells it from a heading.
+// list. The digit tells it from a heading, and a final ".0" looks like a spreadsheet's.
 func plain(name string) bool {
-	return strings.ContainsAny(name, "0123456789") && !strings.ContainsFunc(name, func(c rune) bool {
+	return strings.ContainsAny(name, "0123456789") && !strings.HasSuffix(name, ".0") && !strings.ContainsFunc(name, func(c rune) bool {
 		return (c < '0' || c > '9') && (c < 'a' || c > 'z') && (c < 'A' || c > 'Z') && !strings.ContainsRune("-_.:", c)
 	})
 }

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -57,6 +58,17 @@ func TestEveryMistakeIsListed(t *testing.T) {
 		}
 		if wrong != (found != "") || !strings.Contains(found, want) {
 			t.Errorf("line %d: got %q, want %q", i+1, found, want)
+		}
+	}
+}
+
+func TestInvisibleSyntaxErrorsAreNamed(t *testing.T) {
+	for src, want := range map[string]string{
+		"rules:\n\t- name: x\n":          "line 2 is indented with a tab",
+		"epsilon:\u00a05ms\nrules: []\n": "line 1 has a no-break space",
+	} {
+		if _, err := Parse([]byte(src), ""); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", src, err, want)
 		}
 	}
 }
@@ -122,6 +134,11 @@ func checkRoundTrip(t *testing.T, s *Set) {
 func TestLargeTopologiesRoundTrip(t *testing.T) {
 	s := &Set{Epsilon: time.Microsecond, MaxSilence: time.Minute, Edges: topology.Hexagonal(600).Edges()}
 	checkRoundTrip(t, s)
+	for i := range s.Edges {
+		s.Edges[i][0] = fmt.Sprint(i, ".0")
+	}
+	checkRoundTrip(t, s)
+	s.Edges = topology.Hexagonal(600).Edges()
 	s.Edges[0][0] = "# 1"
 	checkRoundTrip(t, s)
 }

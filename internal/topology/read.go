@@ -72,7 +72,7 @@ func readLines(r io.Reader) ([]line, error) {
 	for ; scanner.Scan(); l.number++ {
 		l.text = strings.Trim(scanner.Text(), " \r\x1a")
 		switch start := strings.TrimSpace(l.text); {
-		case start == "" || start[0] == '#' || start[0] == '%' || strings.HasPrefix(start, "//"):
+		case start == "" || start[0] == '#' && !errorCell.MatchString(start) || start[0] == '%' || strings.HasPrefix(start, "//"):
 		case !utf8.ValidString(l.text) || strings.ContainsRune(l.text, 0):
 			return nil, l.errorf("this is not UTF-8 text: save the file as UTF-8")
 		case strings.ContainsRune(l.text, '\r'):

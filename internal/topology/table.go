@@ -47,7 +47,7 @@ func readTable(lines []line) ([][2]string, error) {
 			return nil, err
 		}
 	}
-	return edges, nil
+	return edges, checkNames(body, columns)
 }
 
 // separator picks the character that most lines hold, or else a space.

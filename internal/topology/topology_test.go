@@ -53,6 +53,10 @@ func TestDoubtfulFilesAreRefused(t *testing.T) {
 		"from,to\na,b\nc,d,e\n":     "line 3: there are 3 values",
 		"a b\ncaf\xe9 b\n":          "line 2: this is not UTF-8",
 		"a,b\n\"c,d\n":              "line 2: the quotes",
+		"from,to\n#N/A,2\n2,3\n":    "line 2: \"#N/A\" is a spreadsheet's error",
+		"1,2\n2,1.2E+11\n":          "line 2: \"1.2E+11\" looks like a number",
+		"1,2\n2,\"1,004\"\n":        "line 2: \"1,004\" looks like a number",
+		"1,2.0\n2,3.0\n":            "line 1: \"2.0\" and all names below",
 		"p edge 2 1\ne 1 3\n":       "line 2: \"3\" is not one of the 2 nodes",
 		"p edge 2 1\ne 1 2\nwhat\n": "line 3: expected a DIMACS edge",
 	} {

@@ -52,7 +52,7 @@ type Reader struct{ mistakes Mistakes }
 func Root(src []byte) (*Node, error) {
 	var documents []Node
 	if err := yaml.Load(src, &documents, yaml.WithAllDocuments(), yaml.WithUniqueKeys(false)); err != nil {
-		return nil, syntaxMistake(err)
+		return nil, syntaxMistake(src, err)
 	}
 	documents = slices.DeleteFunc(documents, func(d Node) bool { return len(d.Content) == 0 || d.Content[0].ShortTag() == "!!null" })
 	switch len(documents) {
@@ -65,11 +65,27 @@ func Root(src []byte) (*Node, error) {
 	}
 }
 
-func syntaxMistake(err error) error {
+func syntaxMistake(src []byte, err error) error {
 	if load, ok := errors.AsType[*yaml.LoadError](err); ok {
-		return Mistakes{{max(load.Mark.Line, 1), "this is not valid YAML: " + load.Message}}
+		line := max(load.Mark.Line, 1)
+		return Mistakes{{line, "this is not valid YAML: " + load.Message + invisibleCause(src, line)}}
 	}
 	return fmt.Errorf("this is not valid YAML: %w", err)
+}
+
+// invisibleCause names a likely cause that an editor does not show. The parser
+// may stumble only at the line after it.
+func invisibleCause(src []byte, line int) string {
+	for i, text := range strings.Split(string(src), "\n") {
+		switch number := i + 1; {
+		case number != line && number != line-1:
+		case strings.HasPrefix(strings.TrimLeft(text, " "), "\t"):
+			return fmt.Sprintf("; line %d is indented with a tab, where YAML needs spaces", number)
+		case strings.ContainsRune(text, '\u00a0'):
+			return fmt.Sprintf("; line %d has a no-break space, where YAML needs an ordinary one", number)
+		}
+	}
+	return ""
 }
 
 // Beside resolves a path that a file in dir names.
