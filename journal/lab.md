@@ -38,7 +38,7 @@ of 0.55 and 0.56.
 - **A live run hung for 30 s** when a violation was still open at its end. A violation is reported once, as it begins, so that
   predicate said nothing more, which looked like verdicts still to come. Towers now repeat their state as they close.
 - **One live range in 20 missed the true time, by 5 µs.** The margin was half the measured bounds, which leaves nothing for the cluster's own
-  wall time, and the true time was read after `Set` returned. Which of the two caused it is not known. Both were changed, and the next 376 live runs
+  wall time, and the true time was read after `Set` returned. Which of the two caused it is not known. Both were changed, and the next 336 live runs
   all held.
 
 ## The threshold
