@@ -117,14 +117,14 @@ func (u *Unpacker) readEvents(t *Table, batch *Batch) (good, at int, err error) 
 				at = r.at
 			}
 		}
-		if count := int(head >> headStampShift & headSpill); count > 0 {
-			if rare&rareNoHLC != 0 {
-				return i, at, errNoHLC
-			}
-			at = u.readStamps(r, b, at, count, t, rec)
+		stamps := int(head >> headStampShift & headSpill)
+		if stamps > 0 {
+			at = u.readStamps(r, b, at, stamps, t, rec)
 		}
 		rec.Links, rec.Values, rec.Shape = uint32(len(t.Links)), uint32(len(t.Values)), uint16(u.shapeIndex-1)
 		switch {
+		case stamps > 0 && rare&rareNoHLC != 0:
+			return i, at, errNoHLC
 		case r.bad || at > size:
 			return i, at, errMalformed
 		case uint64(rec.Time) > MaxTime:

@@ -1,0 +1,55 @@
+# Making the detector fast enough to run on every replica
+
+Figures are nanoseconds an interval from `go test ./internal/detect -run '^$' -bench Towers`, on a shared 32-core EPYC virtual
+machine. It was busy, and the same binary varied by up to a factor of two between minutes. So variants ran side by side, and each cell
+lists every run.
+
+## The wrong guess
+
+The design rested on an estimate of 150 to 250 ns an interval. The first version took 400 to 800. At 1.2M intervals a second that is
+most of a core, on one goroutine, and the first full runs fell behind and never recovered.
+
+## Falling behind must not make it slower
+
+The average cost was not what sank those runs. Four loops each turned a short stall into a permanent one:
+
+| Loop | How we knew | Fix |
+|---|---|---|
+| Late senders mark stamps full, and each full stamp was checked against its event, on disk by then | 61% of a node's CPU was in chunk loads under the causal walk | Believe the SDK's stamps, and mark them full later |
+| Late frames had wide bounds, so 15 times as many pairs needed a walk | Median width 3 ms in a 2 s backlog | Take the upper bound from the first later message to arrive. Pass over pairs that one direct stamp orders. |
+| A lagging node asks for longer frames, and the join examined every pair of equal classes | 40 ms frames cost 528, 573; more than 10 ms ones | Join by class and time, in linear work: 329, 428 |
+| Each lagging predicate read seconds of its neighbours' chunks alone, through a cache of three | Loads were half of the apply goroutine | Predicates go 268 ms at a time, together. Chunks stay longer while any is being reloaded. |
+
+## Merge each pair, or index by the compared value
+
+Both are built. The merge is the plain sweep, and the index is `pair_skip.go` on top of it, so their verdicts are the same.
+`experiments/detector/merge-only.patch` removes the index.
+
+| Load | Merge only | With the index |
+|---|---|---|
+| Tidewell, 10 ms frames | 1117, 1175, 1236 | 367, 438, 460 |
+| Tidewell, 40 ms frames, as after a failover | 755, 839, 886 | 218, 227, 286 |
+| 2,500 towers, 4,096 channels, 40 ms frames | 744, 752, 787 | 173, 180, 196 |
+| Four hubs of 300 neighbours, up to 50,000 changes a second | 7530, 7734, 8012 | 513, 531, 624 |
+| Tidewell with no clock bounds | 1437, 1685, 1871 | 864, 1015, 1052 |
+
+We expected the index to win only on hubs. It wins everywhere, because the merge mispredicts a branch at nearly every step, six times
+an interval. The merge alone cannot hold Tidewell on one core.
+
+The index is built for each visit, over the shorter side only. A lasting index for each process would have to be rebuilt for every
+chunk that is read back from disk, and was not tried.
+
+## What else was tried
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Huge pages under the heap | 570, 707, 758 | 535, 596, 624 | Yes |
+| Decode a frame at a time, with the position in a register, and classify small states from a table (Tidewell) | 848, 858 | 463, 507 | Yes |
+| The same, on 49 towers | 329, 454 | 358, 404 | |
+| Prefetch from assembly (Tidewell) | 312, 334, 428, 527 | 345, 369, 382, 543 | No |
+| The same, on 2,500 towers | 196, 199, 229, 269 | 158, 172, 195, 226 | No: 15% on one load is not worth assembly |
+| A million idle predicates: visit them once a second in memory order, not at each heartbeat | 2.83 s of CPU a second | 0.86 | Yes, above 20,000 predicates |
+
+The profile's flat time sat on first touches, so we took the detector to be bound by memory. That was at most half right: 49 towers,
+whose working set is a twelfth of the size, cost nearly as much an interval as 600. What remains is spread thinly, about equally between
+decoding and the fixed cost of visiting a pair. That fixed cost is why a 10 ms flush is so much cheaper than a 5 ms one.

@@ -1,0 +1,99 @@
+// Package test checks the shape of the code base.
+package test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/skewmon/skewmon/"
+
+// layers is the table in docs/architecture.md.
+var layers = [][]string{
+	{"event", "verdict", "hlc", "pack", "snap", "secure", "arrival", "hugepage", "yamlfile", "topology", "await"},
+	{"rules", "jsonl", "wire", "refclock", "cases"},
+	{"track", "detect", "check"},
+	{"vfs", "wal", "replica", "shard"},
+	{"api", "ingest", "transport", "placement", "explain", "alert", "web", "client"},
+	{"node"},
+	{"local", "towers", "demo", "bench", "verify", "oracle", "sim", "lab"},
+	{"cli"},
+}
+
+// list maps each package that matches the pattern to its Imports or its Deps.
+func list(t *testing.T, field, pattern string) map[string][]string {
+	t.Helper()
+	format := "{{.ImportPath}} {{join ." + field + ` " "}}`
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-f", format, module+pattern).Output()
+	if err != nil || len(out) == 0 {
+		t.Fatalf("go list %s: %v", pattern, err)
+	}
+	packages := map[string][]string{}
+	for line := range strings.Lines(string(out)) {
+		words := strings.Fields(line)
+		packages[words[0]] = words[1:]
+	}
+	return packages
+}
+
+// part returns the folder under internal that holds a package, or "".
+func part(path string) string {
+	inside, ok := strings.CutPrefix(path, module+"internal/")
+	if !ok {
+		return ""
+	}
+	name, _, _ := strings.Cut(inside, "/")
+	return name
+}
+
+func layerOf(path string) int {
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, part(path)) })
+}
+
+func TestImportsGoOneWay(t *testing.T) {
+	for path, imports := range list(t, "Imports", "internal/...") {
+		if layerOf(path) < 0 {
+			t.Errorf("%s is in no layer", path)
+		}
+		for _, imported := range imports {
+			if layerOf(imported) > layerOf(path) {
+				t.Errorf("%s imports %s, of a later layer", path, imported)
+			}
+		}
+	}
+}
+
+func TestTheSDKNeedsOnlyTheStandardLibrary(t *testing.T) {
+	for path, deps := range list(t, "Deps", "sdk/...") {
+		for _, dep := range deps {
+			if host, _, _ := strings.Cut(dep, "/"); strings.Contains(host, ".") && !strings.HasPrefix(dep, module) {
+				t.Errorf("%s depends on %s", path, dep)
+			}
+		}
+	}
+}
+
+func TestTheDetectorDoesNoIO(t *testing.T) {
+	pure := []string{"cmp", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "strings", "time"}
+	for _, name := range []string{"track", "detect"} {
+		for path, imports := range list(t, "Imports", "internal/"+name) {
+			for _, imported := range imports {
+				if part(imported) == "" && !slices.Contains(pure, imported) {
+					t.Errorf("%s imports %s", path, imported)
+				}
+			}
+		}
+	}
+}
+
+func TestCheckersShareNoCodeWithTheDetector(t *testing.T) {
+	for _, name := range []string{"oracle", "verify", "bench"} {
+		for path, deps := range list(t, "Deps", "internal/"+name+"/...") {
+			if i := slices.IndexFunc(deps, func(dep string) bool { return part(dep) == "track" || part(dep) == "detect" }); i >= 0 {
+				t.Errorf("%s depends on %s", path, deps[i])
+			}
+		}
+	}
+}
