@@ -54,6 +54,8 @@ func newChecker(w *workload, found *findings, t *timeline, slack time.Duration, 
 			checker: c, members: members, wide: rule == wideRule, progress: start,
 			cursors: make([]int, len(members)), reported: map[citation]int64{}, relayed: map[citation]*relayed{}, viaFrom: map[string]int64{},
 		}
+		isTower := func(m int) bool { return m < len(w.graph.Names) }
+		p.remote = slack > defaultSlack && isTower(members[0]) != isTower(members[1])
 		p.key = predicateKey(rule, w.namesOf(members))
 		c.predicates, c.byKey[p.key] = append(c.predicates, p), p
 	}
