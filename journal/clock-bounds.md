@@ -1,0 +1,87 @@
+# Clock bounds
+
+The width of the bounds decides how many alarms are real, and one bound that excludes the truth can make a false
+`proven`. The aim was ±30 to 50 µs on loopback under full load, and never a wrong bound.
+
+Figures are from a shared 32-vCPU VM with a load average of 20 to 60 from other work, one short run each, so read them as
+comparisons. Those marked *rig* come from `experiments/ingestion` (600 connections, three 2-core nodes, no log or detector).
+
+## The shape
+
+A reply gives a floor, and a frame's arrival a ceiling. The two are not symmetric. An old floor stays true whatever the
+process's clock does, since a slow clock only understates the time since. An old arrival says nothing about a later
+event, because the clock may have stopped in between. So floors are the best of the last 250 ms, and each frame needs a
+ceiling from after its own events. That made the time of arrival the thing to get right.
+
+Replies carry floors for every reference, and the client keeps them per reference. The other choice was to bracket
+against the receiving node alone and translate there. That needs a history of node-to-node offsets for frames resent
+after a failover, and was not built.
+
+## Tightness
+
+Width in µs, median / p99 (*rig*):
+
+| Variant | Against the receiving node | Against another node |
+|---|---|---|
+| Arrival taken when the reader runs | 259 / 4,895 | 395 / 5,023 |
+| Kernel timestamps, with the bug below | 47 / 91 | 200 / 311 |
+| **Kernel timestamps** | **47 / 71** | **79 / 111** |
+| The same, with a reply to every batch | 43 / 55 | 73 / 100 |
+| The same, flushing every 5 ms | 27 / 43 | 56 / 86 |
+| The same, flushing every 20 ms | 79 / 112 | 119 / 163 |
+| 2,500 connections, flushing every 40 ms | 162 / 203 | 202 / 254 |
+
+None of the 190,000 to 800,000 bounds that a node made in a run excluded the true offset. Most of what is left is `max_drift`
+times the age of the floor, which is why the width follows the flush interval.
+
+- **The bug.** Kernel stamps are wall time, so they are trusted only if the wall clock has not stepped since the socket was last
+  emptied. Probes were read into buffers of exactly their size, no read ever came up short, and their stamps were never
+  used. The first guess was cold caches on an idle probe path. Splitting the histogram into own and remote bounds showed
+  that only the link between nodes was wide.
+- **Batches read together.** A read has one timestamp, the newest segment's, so a node that falls 10 ms behind gave the
+  older batch a 10 ms range. Each batch now says when it left, and those read together are all timed from the last.
+- **Not tried:** transmit timestamps, which would remove the few µs between reading the clock and the packet leaving.
+
+In the whole system, `tidewell` gave a median of 75 to 83 µs for the widest bound of each event, and 89.5 to 91.5% real alarms.
+`no-messages` gave 84 µs, 84.9% real and 70.8% proven.
+
+## Queueing must not widen bounds
+
+The first full-load runs collapsed. Once the detector fell behind, frames waited at the client, and a frame that is 10 s
+old when it arrives has 11 ms of drift allowance. The median width was 14,919 µs. Wide bounds refute nothing, so the
+detector had far more to do, and never caught up: the run ended with p50 at the 10 s limit.
+
+Replies now also say when the client's newest batch or ping arrived. A waiting frame keeps the first such ceiling, and
+takes it along whenever it is sent or resent. Frames are also still cut every 50 ms while they cannot go out. The next run, which also had
+the other changes in [ingestion.md](ingestion.md) and a newer detector, built a 1 s backlog with a median width of 174 µs, and recovered.
+
+## Lopsided ranges
+
+Skew is judged by the middle of a range no wider than epsilon. With clocks spread over 4 ms and epsilon 5 ms, one frame
+held up for 3 ms would look like skew. Widening is always sound, so `hi` is raised by as much as `lo` fell below its
+recent best. In the *rig* the middle is then off by 27 µs at p99.9. In runs where 1% of ranges were over 10 ms wide, it was 31 µs.
+
+The first version did that at any width, and for as long as a delay lasted. `skewmon verify` showed that this hid a
+real 12 ms step behind a slow network. It now applies only to ranges no wider than epsilon, and for one second.
+
+## Clocks that break the assumptions
+
+`internal/refclock` runs the real code against a true clock, with frozen, slow and fast machines, lopsided delay, a dead
+node and late resends. It checks that each bound holds the true offset and, where a reference itself stops, that bounds
+never put two events in the wrong order. It passed with `-seeds 200`.
+
+| Case | Why the obvious design is wrong | What is done |
+|---|---|---|
+| A fast process | Floors are renewed with each frame, so a clock that is only a little too fast never contradicts a single frame. | The node tracks the offset across frames, and drops the tightening for 2 s when it rises too fast. |
+| A frozen node, seen by its clients | "Use only what does not rest on drift" gives bounds on the stopped clock, while other nodes go on extrapolating it. | The fallback range also covers the time that went missing. |
+| A frozen node, after waking | Its real readings would be compared with the others' extrapolations. | It renames its clock. |
+| A process frozen with its node | Both are stale and agree. | A client on the node's own machine is measured only after a probe of another machine. Doing that for all clients would add a probe's wait to every verdict, so two containers in one VM remain exposed for about 10 ms. |
+
+Each of these guards was removed in turn, as were the drift allowance, the re-centring and the ceilings from replies.
+A test failed each time but one: without the tracking across frames, all passed, because the simulated process timed its
+traffic with the same fast clock. An injected clock does not, and that case was added.
+
+## Steps
+
+Wall and monotonic time cannot be read at once, so a preemption between the two looks like a step. The SDK reads again when
+their difference has moved by 20 µs, and believes only two readings that agree. Smaller moves are added to the frame's range.
