@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/node/outbox"
 	"github.com/skewmon/skewmon/internal/replica"
 	"github.com/skewmon/skewmon/internal/shard"
 	"github.com/skewmon/skewmon/internal/shard/entry"
@@ -165,7 +164,10 @@ func (g *Group) watchPressure(ctx context.Context) {
 			return
 		}
 		var awaited map[string]bool
-		if queued, _ := g.Queue(); queued > outbox.Limit/2 {
+		g.mu.Lock()
+		pressed := g.outbox.Pressed()
+		g.mu.Unlock()
+		if pressed {
 			awaited = map[string]bool{}
 			for _, wait := range g.Machine.Report(maxAwaited).Waits {
 				awaited[wait.Process] = true

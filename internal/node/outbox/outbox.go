@@ -24,6 +24,11 @@ import (
 const (
 	// Limit bounds the unanswered bytes. Urgent frames may use as much again.
 	Limit = 8 << 20
+	// Once an answer takes longer than slowAfter, the bound is what was answered in
+	// the last second, or minLimit. An overloaded node then stays a second or so
+	// behind whatever its speed, and can still be read from.
+	slowAfter = 500 * time.Millisecond
+	minLimit  = 256 << 10
 	// frameCost is what a frame counts for beside its bytes in the entry.
 	frameCost = 32
 	// entryBytes is the size at which a batch is closed early.
@@ -68,7 +73,10 @@ type Outbox struct {
 	led, progress time.Duration
 	retry         time.Duration
 	leaderless    bool
-	rewinds       uint64
+	// answered counts bytes since the time window, and pace those of the second before.
+	limit, answered, pace int
+	window                time.Duration
+	rewinds               uint64
 }
 
 type batch struct {
@@ -88,7 +96,7 @@ type slot struct {
 
 // New returns an outbox whose entries carry the given origin, which must be its
 // alone. All times given to it count from about now.
-func New(origin uint64) *Outbox { return &Outbox{origin: origin} }
+func New(origin uint64) *Outbox { return &Outbox{origin: origin, limit: Limit} }
 
 // Bytes is the size of what is unanswered.
 func (o *Outbox) Bytes() int {
@@ -97,6 +105,9 @@ func (o *Outbox) Bytes() int {
 	}
 	return o.bytes + o.builder.Len() + frameCost*len(o.open.slots)
 }
+
+// Pressed reports whether frames may soon be refused, unless they are urgent.
+func (o *Outbox) Pressed() bool { return o.Bytes() > o.limit/2 }
 
 // Rewinds counts the times that batches had to go again.
 func (o *Outbox) Rewinds() uint64 { return o.rewinds }
@@ -109,7 +120,7 @@ func (o *Outbox) Add(f *event.Frame, handle entry.Handle, r ingest.Receipt, urge
 		r.Done(lastSeq, NoQuorum)
 		return false
 	}
-	if held := o.Bytes(); held >= 2*Limit || held >= Limit && !urgent {
+	if held := o.Bytes(); held >= 2*o.limit || held >= o.limit && !urgent {
 		r.Done(lastSeq, Overloaded)
 		return false
 	}
@@ -160,6 +171,7 @@ func (o *Outbox) Step(log Log, now time.Duration) (proposed bool) {
 		o.retry = stalled * 2
 		o.rewind()
 	}
+	o.adjustLimit(leader != 0, now)
 	for ; leader != 0 && o.unsent < len(o.closed); o.unsent++ {
 		b := o.closed[o.unsent]
 		if err := log.Propose(b.data); err != nil {
@@ -171,6 +183,15 @@ func (o *Outbox) Step(log Log, now time.Duration) (proposed bool) {
 		b.proposed, proposed = true, true
 	}
 	return proposed
+}
+
+func (o *Outbox) adjustLimit(led bool, now time.Duration) {
+	if elapsed := now - o.window; elapsed >= time.Second {
+		o.pace, o.answered, o.window = int(float64(o.answered)/elapsed.Seconds()), 0, now
+	}
+	if o.limit = Limit; led && len(o.closed) > 0 && now-o.closed[0].began > slowAfter {
+		o.limit = min(max(o.pace, o.answered, minLimit), Limit)
+	}
 }
 
 func (o *Outbox) rewind() {
@@ -229,6 +250,7 @@ func (o *Outbox) Applied(id entry.ID, outcome func(frame int) wire.Outcome, now 
 		return 0, due
 	}
 	o.bytes -= b.size()
+	o.answered += b.size()
 	o.closed, o.unsent = slices.Delete(o.closed, 0, 1), max(o.unsent-1, 0)
 	o.advance(now)
 	return now - b.began, false

@@ -168,3 +168,21 @@ func TestAFullDiskRefusesOnlyWhatCannotBeInTheLog(t *testing.T) {
 	r.step(answerWait + 1)
 	r.want(t, 1, wire.Unavailable)
 }
+
+func TestOverloadKeepsTheQueueToAboutASecondOfWork(t *testing.T) {
+	const frameBytes, framesPerSecond = 10 << 10, 100
+	r := newRig()
+	for range 20 * framesPerSecond {
+		for range 3 {
+			if r.add(frameBytes, false); len(r.outcomes[r.sent]) > 0 {
+				r.sent--
+				delete(r.outcomes, r.sent+1)
+			}
+			r.step(time.Second / framesPerSecond / 3)
+		}
+		r.apply()
+	}
+	if seconds := float64(r.Bytes()) / frameBytes / framesPerSecond; seconds > 1.2 || r.saved < 19*framesPerSecond {
+		t.Errorf("%.1f s of work is queued, and %d frames are saved", seconds, r.saved)
+	}
+}
