@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -65,8 +66,20 @@ func (t *trace) whyGap() string {
 	return cmp.Or(clause, "a process has sent none since a gap or a restart, or was sealed for silence")
 }
 
+// whyError adds, to CEL's message about a missing field, whose state lacks it.
+func (t *trace) whyError() string {
+	name, missing := strings.CutPrefix(t.verdict.Message, "no such key: ")
+	return t.verdict.Message + t.nearest(func(s sighting) string {
+		columns, _ := event.Columns(s.State.Shape) // A saved state is well formed.
+		if !missing || !s.HasState || slices.ContainsFunc(columns, func(c event.Column) bool { return c.Name == name }) {
+			return ""
+		}
+		return fmt.Sprintf(", which %s's state at seq %d lacks", s.Process, s.Seq)
+	})
+}
+
 func (t *trace) whySkew() string {
-	return cmp.Or(t.nearest(describeStep), t.nearest(t.describeEarly), t.describeSpread(),
+	return cmp.Or(t.nearest(describeStep), t.nearest(t.describeEarly), t.nearest(describeUnbounded), t.describeSpread(),
 		"matching states lie further apart than that while their clock bounds allow an overlap, or a clock has not yet recovered from an earlier fault")
 }
 
@@ -93,6 +106,16 @@ func (t *trace) describeEarly(s sighting) string {
 	return ""
 }
 
+// unbounded reports whether a range says nothing. Clients give decades for a clock that has no source.
+func unbounded(r event.Range) bool { return r.Width() > int64(365*24*time.Hour) }
+
+func describeUnbounded(s sighting) string {
+	if r, ok := s.at.Clock().Reported(); ok && unbounded(r) {
+		return fmt.Sprintf("%s reported at seq %d that it has no bounds on its clock, as when chrony is not synchronised or does not answer", s.Process, s.Seq)
+	}
+	return ""
+}
+
 // describeSpread looks for the two clocks whose bounds put them furthest apart.
 func (t *trace) describeSpread() string {
 	type extent struct {
@@ -102,10 +125,11 @@ func (t *trace) describeSpread() string {
 	extents := map[string]extent{}
 	for s := range t.sightings() {
 		high, low := s.at.Clock().Extent(int64(t.verdict.Epsilon))
-		if e, ok := extents[s.Process]; ok {
+		e, ok := extents[s.Process]
+		if ok {
 			high, low = max(high, e.high), min(low, e.low)
 		}
-		extents[s.Process] = extent{high, low, s.at.Clock().Bounded()}
+		extents[s.Process] = extent{high, low, e.bounded || s.at.Clock().Bounded()}
 	}
 	clause, widest := "", int64(t.verdict.Epsilon)
 	for _, ahead := range t.verdict.Processes {

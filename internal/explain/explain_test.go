@@ -183,7 +183,8 @@ func TestTheSentenceNamesTheCause(t *testing.T) {
 		"a reported a gap at seq 3":                                                           {"a 0 " + one, "b 0 " + two, "a 10", `a 50 "gap":true,` + one, "a 60", "b 60"},
 		"a's clock stepped forward by 20ms before seq 3":                                      {"a 0 " + one, "b 0 " + two, "a 10", `a 40 "step":20000000`, "a 60", "b 60"},
 		"b's clock may be 8.05ms ahead of a's":                                                {"a 0 " + one + tight, "b 8 " + two + `,"offset":[7000000,8000000]`, "a 60", "b 68"},
-		"no such key":                                                                         {"a 0 " + one, `b 0 "state":{"y":1}`, "a 60", "b 60"},
+		"b reported at seq 1 that it has no bounds":                                           {"a 0 " + one + tight, "b 0 " + two + `,"offset":[-1152921504606846975,1152921504606846975]`, "a 60", "b 60"},
+		"no such key: x, which b's state at seq 1 lacks":                                      {"a 0 " + one, `b 0 "state":{"y":1}`, "a 60", "b 60"},
 	} {
 		m := newMonitor(t, []byte(sameState), script(lines...))
 		if e := m.explain(t, max(m.first(verdict.Violated), m.first(verdict.Uncertain))); !strings.Contains(e.Why, want) || !e.Reproduced {

@@ -24,7 +24,7 @@ func (t *trace) why() string {
 	case v.Reason == verdict.Gap:
 		return "Uncertain: a state is unknown, because " + t.whyGap() + "."
 	case v.Reason == verdict.Error:
-		return "Uncertain: the rule cannot be evaluated on these states: " + v.Message + "."
+		return "Uncertain: the rule cannot be evaluated on these states: " + t.whyError() + "."
 	case v.Reason == verdict.Relay:
 		return fmt.Sprintf("Uncertain: the states match, but whether one ended before another began hinges on events of %s "+
 			"that were not saved in time, or that a stamp contradicts.", v.Message)
