@@ -58,7 +58,8 @@ type span struct{ from, to time.Duration }
 
 // expose sorts the spans, and sums up their parts that lie within the run.
 func expose(spans []span, duration time.Duration) Exposure {
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	// The order is total, so that the rounding of the sums is the same in every replay.
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
 	e := Exposure{Edges: make([]float32, Bins)}
 	width, reached := (duration+Bins-1)/Bins, time.Duration(0)
 	for _, s := range spans {

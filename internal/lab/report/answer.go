@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
@@ -55,7 +56,19 @@ func (c *comparison) answer() []string {
 	if len(c.levels) > 1 {
 		sentences = append(sentences, c.breakEven())
 	}
-	return sentences
+	return append(sentences, c.overload()...)
+}
+
+// overload warns when messages were much slower than the scenario says, and no
+// fault explains it.
+func (c *comparison) overload() []string {
+	n := c.s.Network
+	planned, took := ms(n.Delay)+n.SlowShare*ms(n.SlowDelay), mean(c.results, messageTime)
+	if took < 2*planned || slices.ContainsFunc(c.s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Delay || f.Kind == scenario.Pause }) {
+		return nil
+	}
+	return []string{fmt.Sprintf("Beware: messages took %s ms where the scenario says %s ms, so this describes the machine's queues more than that network.",
+		number(took), number(planned))}
 }
 
 func (c *comparison) violatedShare(mode world.Mode) float64 {
@@ -74,6 +87,9 @@ func (c *comparison) winner(l *measure.Level) string {
 	}
 	times := fmt.Sprintf("a median of %s ms against %s ms", number(l.Time[winner].Mid), number(l.Time[loser].Mid))
 	interval := fmt.Sprintf("95%% interval %s to %s, from %d paired trials", number(by.Lo), number(by.Hi), c.s.Trials)
+	if by.Lo == 0 && math.IsInf(by.Hi, 0) {
+		interval = "too few paired trials converged for an interval"
+	}
 	switch never := func(m world.Mode) bool { return math.IsInf(l.Time[m].Mid, 0) }; {
 	case never(winner) && never(loser):
 		return fmt.Sprintf("neither mode usually converges within %v", c.s.Duration-c.s.Hold)

@@ -191,6 +191,8 @@ func lanes(trial *schedule.Trial) (lanes []chart.Lane) {
 	return lanes
 }
 
+func messageTime(r *measure.Result) float64 { return ms(r.Transit) / float64(max(r.Arrivals, 1)) }
+
 // quantities are what is counted in each run.
 var quantities = []struct {
 	heading, column string
@@ -200,7 +202,7 @@ var quantities = []struct {
 	{"hops", "hops", func(r *measure.Result) float64 { return float64(r.Hops) }},
 	{"messages", "messages", func(r *measure.Result) float64 { return float64(r.Messages) }},
 	{"of them for locks", "lock_messages", func(r *measure.Result) float64 { return float64(r.LockMessages) }},
-	{"ms a message", "message_ms", func(r *measure.Result) float64 { return ms(r.Transit) / float64(max(r.Arrivals, 1)) }},
+	{"ms a message", "message_ms", messageTime},
 	{"rereads under a lock", "rereads", func(r *measure.Result) float64 { return float64(r.Rereads) }},
 	{"proven violations", "proven", func(r *measure.Result) float64 { return float64(r.Seen.Proven) }},
 	{"possible ones", "possible", func(r *measure.Result) float64 { return float64(r.Seen.Possible) }},
