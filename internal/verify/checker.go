@@ -54,8 +54,6 @@ func newChecker(w *workload, found *findings, t *timeline, slack time.Duration, 
 			checker: c, members: members, wide: rule == wideRule, progress: start,
 			cursors: make([]int, len(members)), reported: map[citation]int64{}, relayed: map[citation]*relayed{}, viaFrom: map[string]int64{},
 		}
-		isTower := func(m int) bool { return m < len(w.graph.Names) }
-		p.remote = slack > defaultSlack && isTower(members[0]) != isTower(members[1])
 		p.key = predicateKey(rule, w.namesOf(members))
 		c.predicates, c.byKey[p.key] = append(c.predicates, p), p
 	}
@@ -65,6 +63,11 @@ func newChecker(w *workload, found *findings, t *timeline, slack time.Duration, 
 	add(wideRule, w.group...)
 	return c
 }
+
+// remote reports whether this machine's clock may really be over epsilon from the
+// cluster's. The monitor then doubts a tower whose partner has no comparable
+// bounds, as in an outage, so skew and clipped intervals need no clock fault.
+func (c *checker) remote() bool { return c.slack > int64(defaultSlack) }
 
 // inParallel calls f for each index below n, on all cores.
 func inParallel(n int, f func(i int)) {

@@ -20,10 +20,7 @@ type predicate struct {
 	key     string
 	members []int
 	wide    bool
-	// remote says that it joins a tower and an HTTP sender, on a machine whose
-	// clock may really be over epsilon from the cluster's.
-	remote bool
-	inbox  []*arrival
+	inbox   []*arrival
 
 	// from is the last verdict's, and progress the furthest that any has reached.
 	from, progress int64
@@ -184,7 +181,7 @@ func (p *predicate) takeUncertain(a *arrival) {
 			p.skewRun.from = a.From
 		}
 		p.skewRun.to = a.To
-		if a.To-p.skewRun.from > needlessSkew && !p.remote && !p.periods.near(badClock, a.From, p.members...) {
+		if a.To-p.skewRun.from > needlessSkew && !p.remote() && !p.periods.near(badClock, a.From, p.members...) {
 			p.findings.broken(P5, "healthy clocks are called skewed since %s: %s", clock(p.skewRun.from), a.line)
 		}
 	default:

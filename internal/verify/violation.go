@@ -133,7 +133,7 @@ func (p *predicate) flaw(a *arrival, intervals []*interval) string {
 	if d := apart(intervals); d > epsilon {
 		return fmt.Sprintf("they are %v apart, which is more than epsilon", d)
 	}
-	if p.remote {
+	if p.remote() {
 		return ""
 	}
 	return p.misquote(a, intervals)
