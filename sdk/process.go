@@ -133,8 +133,8 @@ func (p *Process) notify() {
 	}
 }
 
-// Close ends the process's last state and seals its stream, so that no predicate
-// waits for it. It returns an error if that is not saved within five seconds.
+// Close ends the process's last state and seals its incarnation. It returns an
+// error if that is not saved within five seconds.
 func (p *Process) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
