@@ -3,10 +3,12 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/placement"
 	"github.com/skewmon/skewmon/internal/replica"
 	"github.com/skewmon/skewmon/internal/rules"
 	"github.com/skewmon/skewmon/internal/shard/entry"
@@ -43,6 +45,13 @@ func (n *Node) Rules() (*rules.Set, api.RulesVersion) {
 	return inForce.Set, api.RulesVersion{Version: inForce.Version, From: api.Time(inForce.From)}
 }
 
+var errRulesTooLarge = api.Errorf(api.CodeTooLarge, "even compressed, the rules are over the limit of %d bytes", replica.MaxEntryBytes)
+
+// firstRules are the node's own, as they would seed a cluster.
+func (n *Node) firstRules(shards int) entry.Rules {
+	return entry.Rules{Version: 1, Source: n.cfg.Rules.Marshal(), Placement: placement.NewPlan(n.cfg.Rules, shards).Marshal()}
+}
+
 type rulesChange struct {
 	Source    []byte
 	From      int64
@@ -56,11 +65,7 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 	if err != nil {
 		return api.RulesVersion{}, err
 	}
-	source := set.Marshal()
-	if size := len(source) + len(v.rules.Placement); size > replica.MaxEntryBytes-1<<10 {
-		return api.RulesVersion{}, api.Errorf(api.CodeTooLarge, "the rules take %d bytes; the limit is %d", size, replica.MaxEntryBytes)
-	}
-	next, err := rulesCall.insist(ctx, n, controlShard, rulesChange{source, from, ifVersion})
+	next, err := rulesCall.insist(ctx, n, controlShard, rulesChange{set.Marshal(), from, ifVersion})
 	if err != nil {
 		return api.RulesVersion{}, err
 	}
@@ -87,6 +92,9 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (entry.Rules
 		won, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) })
 		if now := h.Machine.Rules(); now.Version == next.Version && bytes.Equal(now.Source, next.Source) {
 			return now.Rules, nil
+		}
+		if errors.Is(err, replica.ErrTooLarge) {
+			return entry.Rules{}, errRulesTooLarge
 		}
 		if won || err != nil {
 			return next, err

@@ -17,6 +17,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/placement"
+	"github.com/skewmon/skewmon/internal/replica"
 	"github.com/skewmon/skewmon/internal/rules"
 	"github.com/skewmon/skewmon/internal/shard/entry"
 	"github.com/skewmon/skewmon/internal/transport"
@@ -153,6 +154,10 @@ func (n *Node) found() error {
 		return errors.New("this node is to found a new cluster, and for that it needs --rules")
 	}
 	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), runtime.GOMAXPROCS(0), countProcesses(n.cfg.Rules)))
+	var seed entry.Builder
+	if seed.Rules(n.firstRules(shards)); seed.Len() > replica.MaxEntryBytes-1<<10 {
+		return errRulesTooLarge
+	}
 	roster := placement.Found(rand.Uint64()|1, n.cfg.Peers, shards)
 	n.arranging.Lock()
 	err := n.storeRoster(roster)

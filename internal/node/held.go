@@ -181,7 +181,7 @@ func (h *held) nextRules() entry.Rules {
 	case v.layout != nil && h.Leads():
 		return v.rules.Rules
 	case v.layout == nil && h.shard == controlShard && cfg.Rules != nil && v.id == v.roster.Members[0].ID:
-		return entry.Rules{Version: 1, Source: cfg.Rules.Marshal(), Placement: placement.NewPlan(cfg.Rules, len(v.roster.Shards)).Marshal()}
+		return h.n.firstRules(len(v.held))
 	default:
 		return entry.Rules{}
 	}

@@ -85,8 +85,14 @@ func (b *Builder) Tick(t Tick) {
 	b.b = pack.AppendUints(append(b.b, tagTick), uint64(t.Elapsed), uint64(t.Retain), t.Disk)
 }
 
-// Rules adds a version of the rules.
-func (b *Builder) Rules(r Rules) { b.b = r.Append(append(b.b, tagRules)) }
+// Rules adds a version of the rules. Large ones are compressed, to fit in an entry.
+func (b *Builder) Rules(r Rules) {
+	if len(r.Source) < deflateFrom {
+		b.b = r.Append(append(b.b, tagRules))
+	} else {
+		b.b = pack.AppendBytes(append(b.b, tagDeflatedRules), deflate(r.Append(nil)))
+	}
+}
 
 // Append appends the form that ReadRules reads.
 func (r *Rules) Append(b []byte) []byte {

@@ -48,6 +48,8 @@ func (d *Decoder) Next() (item any) {
 			item = &d.tick
 		case tagRules:
 			item = new(ReadRules(r))
+		case tagDeflatedRules:
+			item = readDeflatedRules(r)
 		case tagPut:
 			item = &Put{r.Text(), r.Bytes(), r.Uint()}
 		default:

@@ -33,6 +33,7 @@ const (
 	tagTick
 	tagRules
 	tagPut
+	tagDeflatedRules
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
