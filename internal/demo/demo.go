@@ -18,7 +18,7 @@ const Hosts = 4
 
 // These give a few collisions a second: enough to see, and few enough to read.
 const (
-	changesPerSecond = 8
+	changesPerSecond = 12
 	channels         = 16
 )
 

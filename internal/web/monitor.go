@@ -220,6 +220,11 @@ func (m *monitor) read() {
 			return
 		}
 	}
+	if m.skipped.IsZero() {
+		// What was read is the oldest part of a long history, not the newest.
+		m.tally = tally{}
+		m.network.fade(time.Hour)
+	}
 	m.unsubscribe()
 	m.skipped = time.Now()
 	m.subscribe()

@@ -16,7 +16,7 @@ const (
 	// start. A larger one is a ring, and gains edges as verdicts name them.
 	maxClique = 16
 	// heatHalfLife is how fast an edge's colour fades after a verdict.
-	heatHalfLife = time.Second
+	heatHalfLife = 3 * time.Second
 	maxHeat      = 31
 	heatShift    = 3
 )

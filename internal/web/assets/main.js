@@ -35,6 +35,7 @@ const map = new NetworkMap(byId("network", HTMLCanvasElement), element("hover"),
 
 /** @type {Row[]} */
 let rows = [];
+let skippedOlder = false;
 let chosenKind = "";
 /** @type {{at: number, events: number}[]} */
 let samples = [];
@@ -51,7 +52,7 @@ function showRows() {
     button.onclick = () => explain(Promise.resolve(row.cursor));
     return html("li", "", button);
   });
-  element("verdicts").replaceChildren(...(items.length > 0 ? items : [html("li", "quiet", "None yet.")]));
+  element("verdicts").replaceChildren(...(items.length > 0 ? items : [html("li", "quiet", skippedOlder ? "None lately. For older ones, use skewmon watch." : "None yet.")]));
 }
 
 /**
@@ -98,6 +99,7 @@ function show(view) {
   element("chart-note").textContent = drawVerdicts(byId("chart", SVGSVGElement), view.chart) + since;
   element("skew-note").textContent = drawClocks(byId("skew", SVGSVGElement), view.clocks, view.epsilon_ns);
   rows = view.recent;
+  skippedOlder = view.counted_since !== undefined;
   if (!element("verdicts").matches(":hover, :has(:focus-visible)")) showRows();
 }
 

@@ -36,24 +36,26 @@ const laneY = (lane) => top + (lane + 0.5) * laneHeight;
 
 /**
  * The time that the verdict is about: its span, or from the latest start to the
- * earliest end of the intervals that it cites.
+ * earliest end of the intervals that it cites. The third number is the length
+ * that it takes to show those intervals whole.
  * @param {Evidence} evidence
  */
 function focus({ lanes, until }) {
   const cited = lanes.flatMap((lane) => lane.intervals.filter((bar) => bar.cited).map((bar) => [lane.events[bar.start].at, lane.events[bar.end].at].map(Number)));
-  if (cited.length === 0) return [0, Number(until)];
-  return [Math.max(...cited.map(([start]) => start)), Math.min(...cited.map(([, end]) => end))];
+  if (cited.length === 0) return [0, Number(until), Infinity];
+  const [begin, end] = [Math.max(...cited.map(([start]) => start)), Math.min(...cited.map(([, end]) => end))];
+  return [begin, end, 2 * Math.max(...cited.flat().map((at) => Math.abs(at - (begin + end) / 2)))];
 }
 
 /**
  * @param {Evidence} evidence
  * @param {string} kind The verdict's class.
  * @param {number} epsilon
- * @param {number} zoom At 1, epsilon and the verdict's whole time are in view.
+ * @param {number} zoom At 1, the verdict's whole time is in view.
  */
 export function drawTimeline(evidence, kind, epsilon, zoom) {
-  const [begin, end] = focus(evidence);
-  const span = Math.max(1.6 * Math.abs(end - begin), 1.4 * epsilon, 1000) / zoom;
+  const [begin, end, whole] = focus(evidence);
+  const span = Math.max(1.6 * Math.abs(end - begin), Math.min(1.4 * epsilon, 1.2 * whole + epsilon / 10), 1000) / zoom;
   // Zooming in stays on the start, where a long overlap has its detail.
   const first = begin + Math.max(Math.min((end - begin) / 2, 0.32 * span), -0.32 * span) - span / 2;
   const exact = (/** @type {Offset} */ offset) => left + ((Number(offset) - first) / span) * (right - left);
@@ -110,11 +112,11 @@ function ruler(epsilon, span) {
  * @param {Scale} x
  */
 function drawLane(lane, y, x) {
-  const bars = lane.intervals.flatMap((bar) => {
+  const bars = [...lane.intervals].sort((a, b) => Number(a.cited ?? false) - Number(b.cited ?? false)).flatMap((bar) => {
     const [start, end] = [x(lane.events[bar.start].at), x(lane.events[bar.end].at)];
     if (end <= left || start >= right) return [];
     const state = describeState(bar.state);
-    const shape = `M${start},${y - barHeight / 2}H${Math.max(end - 1, start + 1)}${bar.open ? `l8,${barHeight / 2}l-8,${barHeight / 2}` : `v${barHeight}`}H${start}z`;
+    const shape = `M${start},${y - barHeight / 2}H${Math.max(end - 1, start + (bar.cited ? 3 : 1))}${bar.open ? `l8,${barHeight / 2}l-8,${barHeight / 2}` : `v${barHeight}`}H${start}z`;
     return [
       svg("path", { class: bar.cited ? "mark" : "other", d: shape }, svg("title", {}, state)),
       svg("text", { class: bar.cited ? "on-mark" : "", x: start + 6, y: y + 4 }, fit(state, end - start - 8)),
