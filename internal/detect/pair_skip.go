@@ -130,8 +130,9 @@ func (p *pair) lookBack(sides *[2]stretch) bool {
 		}
 		var plain int
 		side.keys, plain = side.chunk.Keys(&p.rule.matcher)
+		// Going back too far costs less than testing every event on the way.
 		for side.start = side.next - 1; side.start >= plain && !horizon.Past(side.at(side.start), p.rule.epsilon); {
-			side.start--
+			side.start = max(side.start-(side.next-side.start+1)/2, min(plain, side.start-1))
 		}
 		if side.start < plain || side.at(side.end).Point().Time-side.at(side.start).Point().Time > track.KeyRange/4 {
 			return false

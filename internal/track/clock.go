@@ -182,18 +182,20 @@ func (c *Clock) find(ref uint64, likely int) int {
 type Horizon struct {
 	time, earliest int64
 	ref            uint64
-	bounded        bool
+	// refutes says that all the events have bounds on ref which count, and bounded
+	// that any has bounds.
+	refutes, bounded bool
 }
 
 // HorizonOf returns the horizon of one event. Its bounds count only if refute.
 func HorizonOf(x At, refute bool) Horizon {
 	c, t := x.Clock(), x.Point().Time
-	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.n > 0}
+	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.n > 0, c.n > 0}
 }
 
 // Include widens h to the later events that were read on clock c.
 func (h *Horizon) Include(c *Clock) {
-	h.bounded = h.bounded && c.n > 0 && c.bounds[0].Ref == h.ref
+	h.refutes, h.bounded = h.refutes && c.n > 0 && c.bounds[0].Ref == h.ref, h.bounded || c.n > 0
 	h.earliest = min(h.earliest, h.time-c.bounds[0].Hi)
 }
 
@@ -204,11 +206,11 @@ func (h *Horizon) Past(e At, epsilon int64) bool {
 	if p.Flags&Dips != 0 {
 		return false
 	}
-	if h.time-p.Time > widest(epsilon) {
+	if h.time-p.Time > widest(epsilon, h.bounded) {
 		return true
 	}
 	c := e.Clock()
-	return h.bounded && c.n > 0 && c.bounds[0].Ref == h.ref && max(p.Time-c.bounds[0].Lo, c.earlier) < h.earliest
+	return h.refutes && c.n > 0 && c.bounds[0].Ref == h.ref && max(p.Time-c.bounds[0].Lo, c.earlier) < h.earliest
 }
 
 // Overhang is how much later than e, at its latest, an earlier event of its
@@ -226,15 +228,21 @@ func Leeway(starts, ends []Clock, epsilon int64, refute bool) int64 {
 	for i := range starts {
 		for j := range ends {
 			a, b := &starts[i], &ends[j]
-			if !refute || a.n == 0 || b.n == 0 || a.bounds[0].Ref != ref || b.bounds[0].Ref != ref {
-				return widest(epsilon)
+			gap := widest(epsilon, a.n > 0 && b.n > 0)
+			if refute && a.n > 0 && b.n > 0 && a.bounds[0].Ref == ref && b.bounds[0].Ref == ref {
+				gap = min(gap, a.bounds[0].Hi-b.bounds[0].Lo)
 			}
-			leeway = max(leeway, a.bounds[0].Hi-b.bounds[0].Lo)
+			leeway = max(leeway, gap)
 		}
 	}
-	return min(leeway, widest(epsilon))
+	return leeway
 }
 
-// widest is the gap between readings beyond which nothing is in doubt: a range no
-// wider than epsilon, whose middle is within epsilon, reaches half of one further.
-func widest(epsilon int64) int64 { return epsilon + epsilon/2 }
+// widest is the gap between readings beyond which nothing is in doubt. With bounds,
+// a range no wider than epsilon whose middle is within epsilon reaches further.
+func widest(epsilon int64, bounded bool) int64 {
+	if bounded {
+		return epsilon + epsilon/2
+	}
+	return epsilon
+}
