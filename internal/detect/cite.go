@@ -34,6 +34,8 @@ type cite struct {
 	// follows says how some event of the interval was shown to follow target.
 	follows proof
 	target  track.At
+	// followsAll says the same of end and every start, where that was worked out.
+	followsAll proof
 }
 
 // startOf returns the start of the interval in force after e, where events
@@ -48,7 +50,7 @@ func startOf(e track.At, floor uint64) track.At {
 // extend finds the interval's end. target is the start that it most needs to
 // follow, and beside is the other process's event at the moment in question.
 func (c *cite) extend(d *Detector, epsilon int64, target, beside track.At) {
-	c.target, c.follows, c.closed, c.cut = target, unproven, false, false
+	c.target, c.follows, c.followsAll, c.closed, c.cut = target, unproven, unproven, false, false
 	e, spare := c.from, lookAhead
 	for {
 		if c.follows == unproven {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
 )
 
 func (r *rig) apply(source string, from int64) int64 {
@@ -63,4 +65,35 @@ func TestIdlePredicatesOfALargeGroupWakeAtOnceForAChange(t *testing.T) {
 	r.send("b", 3100, ch(1))
 	r.beat(3200, "b", "a")
 	r.expect("clash clear 0-3100", "clash proven 3100 a/1 b/4")
+}
+
+func TestWideRuleOverThousandsTestsFewPairs(t *testing.T) {
+	for name, bounds := range map[string]func(*event.Event){"measured": measured(-50, 50), "declared": func(*event.Event) {}} {
+		t.Run(name, func(t *testing.T) {
+			names := make([]string, 5000)
+			for i := range names {
+				names[i] = fmt.Sprint("p", i)
+			}
+			r := newRig(t, strings.Replace(everyone, "a, b", strings.Join(names, ", "), 1))
+			// All hold channel 7 from 10 ms and again from 200 ms, but one lets go at
+			// 10 ms the first time, so only the second overlap is certain.
+			for _, round := range []struct{ at, channel, first int64 }{{0, 1, 1}, {10, 7, 7}, {10, 7, 1}, {100, 1, 1}, {200, 7, 7}, {300, 1, 1}, {400, 1, 1}} {
+				r.offer(frameOf(r.draft(names[0], round.at, ch(round.first), bounds)))
+				for _, name := range names[1:] {
+					r.offer(frameOf(r.draft(name, round.at, ch(round.channel), bounds)))
+				}
+				r.settle()
+			}
+			r.finish()
+			var got []string
+			for _, v := range r.verdicts {
+				if len(v.Intervals) == len(names) {
+					got = append(got, fmt.Sprint((v.From-t0)/ms, v.Proven, v.Measured))
+				}
+			}
+			if want := fmt.Sprintf("[10 false %t 200 true %[1]t]", name == "measured"); fmt.Sprint(got) != want {
+				t.Fatalf("got %v, want %s", got, want)
+			}
+		})
+	}
 }

@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -51,9 +53,15 @@ func (f *finding) raise(o outcome, end, start int, via *event.Stamp) {
 // first, and then looks for a proof.
 func (d *Detector) judge(r *rule, cites []cite) finding {
 	var f finding
-	d.work += len(cites) * len(cites) / 4
+	if d.work += len(cites); len(cites) > crowd {
+		if h := thinCrowd(cites, r); h >= 0 {
+			return finding{outcome: open, end: h, start: h}
+		}
+		f.declared = slices.ContainsFunc(cites, func(c cite) bool { return c.followsAll == byDeclaration })
+	}
 	settled := true
-	for h := range cites {
+	for h := range untested(cites) {
+		d.work += len(cites) / 4
 		for g := range cites {
 			if h == g {
 				continue
@@ -72,6 +80,17 @@ func (d *Detector) judge(r *rule, cites []cite) finding {
 		d.seekProof(r, cites, &f)
 	}
 	return f
+}
+
+// untested yields the intervals whose ends must be tested against each start.
+func untested(cites []cite) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for h := range cites {
+			if cites[h].followsAll == unproven && !yield(h) {
+				return
+			}
+		}
+	}
 }
 
 // byClocks tests one interval's end against another's start, by epsilon and by
@@ -102,7 +121,7 @@ func (d *Detector) happenedBefore(e, f track.At) track.Cause {
 
 // testCausality looks for an interval that closed before another opened.
 func (d *Detector) testCausality(r *rule, cites []cite, f *finding) {
-	for h := range cites {
+	for h := range untested(cites) {
 		c := &cites[h]
 		for g := range cites {
 			if _, how := r.byClocks(c, cites[g].start); h == g || how == byBounds {
@@ -128,7 +147,7 @@ func (d *Detector) testCausality(r *rule, cites []cite, f *finding) {
 // follows another's start.
 func (d *Detector) seekProof(r *rule, cites []cite, f *finding) {
 	hopeless := false
-	for h := range cites {
+	for h := range untested(cites) {
 		c := &cites[h]
 		for g := range cites {
 			start := cites[g].start

@@ -1,0 +1,67 @@
+package detect
+
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
+
+// crowd is the number of intervals beyond which testing each end against each
+// start would hold up the node.
+const crowd = 64
+
+// starts sums up the starts of many intervals.
+type starts struct {
+	// time and hlc are the greatest among them.
+	time int64
+	hlc  event.HLC
+	// latest is the latest that any can have happened on ref, if all have bounds
+	// on it.
+	latest             int64
+	ref                uint64
+	bounded, unbounded bool
+}
+
+func sumStarts(cites []cite) starts {
+	first, _ := cites[0].start.Clock().Primary()
+	s := starts{time: math.MinInt64, latest: math.MinInt64, ref: first.Ref, bounded: true, unbounded: true}
+	for i := range cites {
+		p := cites[i].start.Point()
+		bound, ok := cites[i].start.Clock().Primary()
+		s.time, s.latest = max(s.time, p.Time), max(s.latest, p.Time-bound.Lo)
+		s.bounded, s.unbounded = s.bounded && ok && bound.Ref == s.ref, s.unbounded && !ok
+		if s.hlc.Less(p.HLC) {
+			s.hlc = p.HLC
+		}
+	}
+	return s
+}
+
+// passedBy says how an interval's end is known to follow all the starts, in a way
+// that leaves nothing to test.
+func (s *starts) passedBy(c *cite, epsilon int64) proof {
+	p := c.end.Point()
+	bound, ok := c.end.Clock().Primary()
+	switch {
+	case s.bounded && ok && bound.Ref == s.ref && p.Time-bound.Hi > s.latest && s.time-c.peak <= epsilon:
+		return byBounds
+	case s.unbounded && c.peak-s.time > epsilon && (p.HLC.IsZero() || !p.HLC.Less(s.hlc)):
+		return byDeclaration
+	}
+	return unproven
+}
+
+// thinCrowd marks the ends that follow every start, so that judge need not test
+// them. It returns an open interval that has yet to be so marked, or -1.
+func thinCrowd(cites []cite, r *rule) (growing int) {
+	s := sumStarts(cites)
+	growing = -1
+	for i := range cites {
+		c := &cites[i]
+		c.followsAll = s.passedBy(c, r.epsilon)
+		if c.followsAll == unproven && !c.closed && c.end.Point().Time-s.time <= r.reach() {
+			growing = i
+		}
+	}
+	return growing
+}
