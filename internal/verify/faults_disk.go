@@ -229,7 +229,7 @@ func (in *injection) whileLagging(node int, harm damage) (string, error) {
 	// Whether they wait or not, they must show all that was acknowledged if they answer.
 	serving := slices.ContainsFunc([]int{node, lagger}, func(n int) bool { return in.ready(in.ctx, n) })
 	if in.findings.checked(P8, 1); serving {
-		in.readAllBack(in.ctx)
+		in.readStreams(in.ctx, episodeReads)
 	}
 	effect += fmt.Sprintf(" while node %d lagged and node %d was frozen; the two served: %t", lagger, witness, serving)
 	return effect, errors.Join(err, in.node(witness).Thaw())

@@ -57,8 +57,6 @@ type load struct {
 	outboxes []outbox
 	// pending holds each tower's events that are not in the record yet.
 	pending [][]fact
-	changes int64
-	refused int64
 }
 
 func (r *run) startLoad(ctx context.Context) (err error) {
@@ -138,9 +136,10 @@ func (l *load) drain(r *record, h *history, now int64) {
 			c, tower := &group.Changes[i], int(group.Changes[i].Tower)
 			own := heard[:c.Heard]
 			heard = heard[c.Heard:]
-			if l.changes++; c.Refused {
+			if c.Refused {
 				advance(tower, func(f *fact) bool { return f.at <= c.At })
-				l.refuse(r, c)
+				r.findings.checked(P6, 1)
+				r.processes[tower].refuse(c.Seq, c.At)
 				continue
 			}
 			f := advance(tower, func(f *fact) bool { return f.incarnation != c.Incarnation || f.seq != c.Seq })
@@ -163,10 +162,4 @@ func (l *load) drain(r *record, h *history, now int64) {
 			h.acknowledged(p, a)
 		}
 	}
-}
-
-func (l *load) refuse(r *record, c *towers.Change) {
-	l.refused++
-	r.findings.checked(P6, 1)
-	r.processes[c.Tower].refuse(c.Seq, c.At)
 }

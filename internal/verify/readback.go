@@ -2,10 +2,12 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -26,7 +28,11 @@ const (
 	// readBackEvents is how many events are compared. A stream has no holes, so
 	// whatever a failure loses, the newest acknowledged event is among it.
 	readBackEvents = 64
-	readersAtOnce  = 4
+	readersAtOnce  = 8
+	// episodeReads is how many streams are read after an episode, and allReads
+	// stands for every one.
+	episodeReads = 64
+	allReads     = math.MaxInt
 )
 
 // expectation is the end of one stream, as a node must show it.
@@ -136,11 +142,13 @@ func (r *run) readBack(ctx context.Context, node int, id eventID) bool {
 	r.checker.mu.Lock()
 	defer r.checker.mu.Unlock()
 	s := &r.checker.processes[id.process].streams[id.stream]
-	s.readBack = max(s.readBack, want.last)
+	s.readBack, s.readAt = max(s.readBack, want.last), towers.Now()
 	return true
 }
 
 // unread lists the streams with acknowledged or cited events that no node has shown yet.
+// Those that have ended come first, as that is how a sender reacts to a loss, and
+// then those that have gone unread longest.
 func (c *checker) unread() []eventID {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -152,27 +160,33 @@ func (c *checker) unread() []eventID {
 			}
 		}
 	}
+	readAt := func(e eventID) int64 {
+		if p := c.processes[e.process]; !p.ended(e) {
+			return p.streams[e.stream].readAt
+		}
+		return -1
+	}
+	slices.SortStableFunc(list, func(a, b eventID) int { return cmp.Compare(readAt(a), readAt(b)) })
 	return list
 }
 
 // keepReading asks one node for one stream after another, whatever state it is in.
 func (r *run) keepReading(ctx context.Context, node int) {
-	turn := node
 	every(ctx, readBackEvery, func() {
 		if list := r.checker.unread(); len(list) > 0 {
-			turn += len(r.addresses)
-			r.readBack(ctx, node, list[turn%len(list)])
+			r.readBack(ctx, node, list[node%len(list)])
 		}
 	})
 }
 
-// readAllBack reads the end of every stream from whichever node answers.
-func (r *run) readAllBack(ctx context.Context) {
+// readStreams reads the end of at most so many streams, from whichever node answers.
+func (r *run) readStreams(ctx context.Context, limit int) {
 	var readers errgroup.Group
 	readers.SetLimit(readersAtOnce)
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	for node, id := range r.checker.unread() {
+	unread := r.checker.unread()
+	for node, id := range unread[:min(len(unread), limit)] {
 		readers.Go(func() error {
 			if !waitFor(ctx, recoveryLimit, func() bool { node++; return r.readBack(ctx, node%len(r.addresses), id) }) {
 				return fmt.Errorf("no node shows the events of %s", r.workload.names[id.process])

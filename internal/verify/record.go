@@ -70,8 +70,8 @@ type stream struct {
 	// sent, acked and cited are the highest seq that was made, acknowledged, and
 	// named by a verdict. readBack is the highest that a node has shown.
 	sent, acked, cited, readBack uint32
-	// lastAt is the true time of its newest event.
-	lastAt int64
+	// lastAt is the true time of its newest event, and readAt of its last read-back.
+	lastAt, readAt int64
 }
 
 // window is a stretch of true time.

@@ -74,7 +74,7 @@ func (r *run) carryOut(outer context.Context) (_ *Result, err error) {
 	watching := r.watch(ctx)
 	r.history.notef("seed %d: %d towers at %g changes a second, and %d HTTP senders, on %d nodes", c.Seed, c.Towers, c.Rate, httpSenders, c.Nodes)
 	r.runSchedule(ctx, began)
-	r.result.Seconds = time.Since(began).Seconds()
+	r.result.Seconds, r.result.Changes = time.Since(began).Seconds(), r.load.fleet.Stats().Changes
 	r.finish(ctx)
 	cancel()
 	watching.Wait()
@@ -84,7 +84,7 @@ func (r *run) carryOut(outer context.Context) (_ *Result, err error) {
 		return nil, outer.Err()
 	}
 	r.result.Seed, r.result.Promises, r.result.Violations = c.Seed, r.findings.outcomes(), r.checker.tally()
-	r.result.Changes, r.result.Refused = r.load.changes, r.load.refused
+	r.result.Refused = r.load.fleet.Stats().Refused
 	return &r.result, nil
 }
 
@@ -159,13 +159,13 @@ func (r *run) inject(ctx context.Context, f Fault) Injected {
 }
 
 // settle waits until the cluster is whole and has decided all up to a true time,
-// and reads every stream back. It reports whether the run can go on.
+// and reads streams back. It reports whether the run can go on.
 func (r *run) settle(ctx context.Context, through int64) bool {
 	whole := r.cluster == nil || r.awaitNodes(ctx)
 	// The checker itself reports a predicate that takes too long.
 	waitFor(ctx, recoveryLimit, func() bool { return r.checker.decidedThrough(through) || r.givenUp() })
 	if whole && !r.givenUp() {
-		r.readAllBack(ctx)
+		r.readStreams(ctx, episodeReads)
 	}
 	return whole
 }
@@ -186,7 +186,7 @@ func (r *run) finish(ctx context.Context) {
 	if !waitFor(ctx, recoveryLimit, func() bool { return r.checker.unacknowledged(sent) == "" }) && ctx.Err() == nil {
 		r.findings.broken(P6, "%s has events that were taken, but neither saved nor refused", r.checker.unacknowledged(sent))
 	}
-	r.readAllBack(ctx)
+	r.readStreams(ctx, allReads)
 	for _, f := range r.followers {
 		if !f.catchUp(ctx) && ctx.Err() == nil {
 			r.findings.broken(P4, "a subscriber to %v never got verdicts that another one did", f.names)
