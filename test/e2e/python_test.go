@@ -158,10 +158,7 @@ func expectNoAlarm(t *testing.T, c *client.Client) {
 		return len(pairs) == 3
 	})
 	for _, v := range verdicts(t, c, client.Query{}) {
-		// Once one process has ended, the others' last moments are a gap.
-		if v.Reason != verdict.Gap {
-			t.Errorf("clean handovers gave %s", jsonl.AppendVerdict(nil, v, ""))
-		}
+		t.Errorf("clean handovers gave %s", jsonl.AppendVerdict(nil, v, ""))
 	}
 }
 

@@ -137,7 +137,7 @@ class Process:
             raise NotSavedError(f"{target - events.saved} events are not saved: {why}")
 
     def close(self, timeout: float | None = 5) -> None:
-        """Ends the last state and seals the stream, so that nothing waits for it."""
+        """Ends the last state, seals the stream, and waits until that is saved."""
         with self._lock():
             if self._closed:
                 return
