@@ -87,6 +87,8 @@ type Wait struct {
 	Predicates int `json:"predicates"`
 	// NeverSeen says that the process has saved no event at all.
 	NeverSeen bool `json:"never_seen,omitempty"`
+	// Ended says that its last incarnation is sealed, so only a new one can follow.
+	Ended bool `json:"ended,omitempty"`
 }
 
 // Skew bounds one process's clock minus the cluster's time.

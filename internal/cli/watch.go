@@ -114,9 +114,13 @@ func warnOfWaits(waits []api.Wait, warned map[string]bool) map[string]bool {
 }
 
 func describeWait(wait api.Wait) string {
-	since := "silent for " + time.Duration(wait.For).Round(100*time.Millisecond).String()
-	if wait.NeverSeen {
+	length := time.Duration(wait.For).Round(100 * time.Millisecond).String()
+	since := "silent for " + length
+	switch {
+	case wait.NeverSeen:
 		since = "never seen"
+	case wait.Ended:
+		since = "ended " + length + " ago"
 	}
 	return since + ", holding back " + counted(wait.Predicates, "predicate")
 }

@@ -32,9 +32,7 @@ func advice(out, words string) string {
 
 func TestUpPrintsCommandsThatWork(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("curl is not installed")
-	}
+	needs(t, "curl")
 	data, events := t.TempDir(), writeFile(t, "events.jsonl", clashes(&tower{name: "a"}, &tower{name: "b"}, 0, 2))
 	up := launch(t, command(t, nil, "up", "--port=0", "--data", data, "--rules", writeFile(t, "rules.yaml", clashRules("[[a, b]]"))))
 	out := up.prints(t, "skewmon watch")
@@ -49,9 +47,7 @@ func TestUpPrintsCommandsThatWork(t *testing.T) {
 
 func TestSecuredCluster(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("curl is not installed")
-	}
+	needs(t, "curl")
 	keys, data := filepath.Join(t.TempDir(), "my keys"), t.TempDir()
 	rules, events := writeFile(t, "rules.yaml", clashRules("[[a, b]]")), writeFile(t, "events.jsonl", clashes(&tower{name: "a"}, &tower{name: "b"}, 0, 2))
 	printed := run(t, command(t, nil, "secure", keys), 0)

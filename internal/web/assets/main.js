@@ -8,7 +8,7 @@ import { get, reason } from "./request.js";
 
 /** @typedef {{cursor: string, kind: string, rule: string, processes: string[], others: number, from: string, note: string}} Row */
 /** @typedef {{address: string, up: boolean, leads: number, detail?: string}} Member */
-/** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean}} Wait */
+/** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean, ended?: boolean}} Wait */
 /** @typedef {{processes: number, predicates: number, violated: number, proven: number, uncertain: number, waiting: number, events: number}} Counts */
 /** @typedef {{ready: boolean, reason?: string, nodes: Member[], shards: number, rules: {version: number}, counts: Counts, waiting: Wait[]}} Status */
 /**
@@ -80,7 +80,8 @@ function memberItem({ address, up, leads, detail }) {
 
 /** @param {Wait} wait */
 function waitItem(wait) {
-  const since = wait.never_seen ? "never seen" : `silent for ${wait.for.replace(/(\.\d)\d+/, "$1")}`;
+  const length = wait.for.replace(/(\.\d)\d+/, "$1");
+  const since = wait.never_seen ? "never seen" : wait.ended ? `ended ${length} ago` : `silent for ${length}`;
   return html("li", "", html("span", "name", wait.process), html("span", "quiet", `${since} · holds back ${plural(wait.predicates, "predicate")}`));
 }
 
