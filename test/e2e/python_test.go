@@ -135,6 +135,25 @@ func expectCount(t *testing.T, c *client.Client, last int) (first event.Event) {
 	}
 }
 
+func TestPythonBeginsAgainAfterASealForSilence(t *testing.T) {
+	needs(t, "python3")
+	cluster := localtest.Start(t, local.Config{Rules: writeFile(t, "rules.yaml", clashRules("[[a, b]]")+"max_silence: 1s\n")})
+	b, err := sdk.Connect(cluster.Addresses(), "b")
+	must(t, err)
+	defer b.Abandon()
+	must(t, b.Set(sdk.Int("channel", 1)))
+
+	a := launch(t, python(t, cluster.Addresses(), "testdata/sleeper.py"))
+	a.prints(t, "saved")
+	must(t, a.Freeze())
+	await.Until(t, "the cluster gives up on a", func() bool { return len(verdicts(t, cluster.Client(), client.Query{Status: "uncertain"})) > 0 })
+	must(t, errors.Join(b.Set(sdk.Int("channel", 7)), a.Thaw(), a.Wait()))
+
+	// Only the state that a's new incarnation began with can clash.
+	await.Until(t, "the state is judged again", func() bool { return len(verdicts(t, cluster.Client(), client.Query{Status: "violated"})) > 0 })
+	expectText(t, a.output(), "new incarnation")
+}
+
 func TestPythonExampleFindsTwoLeadersOnlyWithItsBug(t *testing.T) {
 	needs(t, "python3")
 	const example = "../../examples/python/"

@@ -1,11 +1,14 @@
 from __future__ import annotations
 
+import os
 import unittest
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from unittest import mock
 
 from support import MS, HandClock, parse
 
-from skewmon import chrony
+from skewmon import Error, chrony
 from skewmon._clock import LEAST_STEP, UNBOUNDED, Offsets, Reading
 from skewmon._recorder import Recorder
 
@@ -31,6 +34,16 @@ class ChronyTest(unittest.TestCase):
         self.assertIsNone(chrony.parse(tracking(leap="Not synchronised")))
         self.assertIsNone(chrony.parse(tracking(stratum=0)))
         self.assertIsNone(chrony.parse(tracking(reference="7F7F0101 ()")))
+
+    def test_offset_runs_chronyc_and_passes_on_its_complaint(self) -> None:
+        with TemporaryDirectory() as folder, mock.patch.dict(os.environ, PATH=folder):
+            chronyc = Path(folder, "chronyc")
+            chronyc.write_text(f"#!/bin/sh\necho '{tracking()}'")
+            chronyc.chmod(0o700)
+            self.assertEqual(chrony.offset(), (-MS, MS))
+            chronyc.write_text("#!/bin/sh\necho 506 Cannot talk to daemon; exit 1")
+            with self.assertRaisesRegex(Error, "Cannot talk to daemon"):
+                chrony.offset()
 
     def test_other_output_is_an_error(self) -> None:
         with self.assertRaisesRegex(ValueError, "System time"):
