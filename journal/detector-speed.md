@@ -48,7 +48,8 @@ chunk that is read back from disk, and was not tried.
 | The same, on 49 towers | 329, 454 | 358, 404 | |
 | Prefetch from assembly (Tidewell) | 312, 334, 428, 527 | 345, 369, 382, 543 | No |
 | The same, on 2,500 towers | 196, 199, 229, 269 | 158, 172, 195, 226 | No: 15% on one load is not worth assembly |
-| A million idle predicates: visit them once a second in memory order, not at each heartbeat | 2.83 s of CPU a second | 0.86 | Yes, above 20,000 predicates |
+| A million idle predicates: visit them once a second in memory order, not at each heartbeat | 2.83 s of CPU a second | 0.86 | Yes, above 5,000 predicates |
+| Index a rule on distance by bands, and join neighbouring bands (`check`, events a second) | 0.37M | 0.75M | Yes |
 
 The profile's flat time sat on first touches, so we took the detector to be bound by memory. That was at most half right: 49 towers,
 whose working set is a twelfth of the size, cost nearly as much an interval as 600. What remains is spread thinly, about equally between

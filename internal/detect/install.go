@@ -186,7 +186,7 @@ func (d *Detector) admit(t *track.Track) {
 		in := installation{Detector: d, from: r.from}
 		if r.over == rules.Pairs {
 			for _, other := range r.members[:len(r.members)-1] {
-				in.claim(r, []string{other.Name, t.Name})
+				in.claim(r, []string{min(other.Name, t.Name), max(other.Name, t.Name)})
 			}
 			continue
 		}

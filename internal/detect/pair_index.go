@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/track"
@@ -22,7 +23,7 @@ func (x *classIndex) slot(k track.Key) *uint8 { return &x.first[k.Class()%uint16
 // firstMatch returns the label of the first new opening that has the class of an
 // interval which it may overlap, if there is one.
 func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found bool) {
-	few, many := &sides[0], &sides[1]
+	few, many, stop := &sides[0], &sides[1], int64(math.MaxInt64)
 	if few.end-few.start > many.end-many.start {
 		few, many = many, few
 	}
@@ -33,54 +34,60 @@ func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found b
 			x.next[uint8(i)], *slot = *slot, uint8(i+1)
 		}
 	}
-	// Hits come at random, so they are gathered without a branch.
+	// Hits come at random, so they are gathered without a branch. A rule on distance
+	// takes a pass for each class that can meet an event's own.
 	passed := many.keys[many.start:many.end]
 	x.hits = slices.Grow(x.hits[:0], len(passed))
-	hits, n := x.hits[:len(passed)], 0
-	for j, k := range passed {
-		hits[n] = uint16(j)
-		n += (int(*x.slot(k)) + 255) >> 8
-	}
-	if n > 0 {
-		stop, found = x.nearest(few, many, hits[:n], r)
+	for aside := -track.Key(r.near); aside != track.Key(r.near)+1; aside++ {
+		hits, n := x.hits[:len(passed)], 0
+		for j, k := range passed {
+			hits[n] = uint16(j)
+			n += (int(*x.slot(k + aside)) + 255) >> 8
+		}
+		if n > 0 {
+			stop = x.nearest(few, many, hits[:n], aside, stop, r)
+		}
 	}
 	for _, k := range indexed {
 		*x.slot(k) = 0
 	}
-	return stop, found
+	return stop, stop != math.MaxInt64
 }
 
-// nearest looks among the hits for events that are also near in time. Each event
-// stands for the time until the next, and the last for all that follows.
-func (x *classIndex) nearest(few, many *stretch, hits []uint16, r *rule) (stop int64, found bool) {
+// nearest lowers stop to the first of the hits, whose partners are in the class
+// aside from their own, that is also near in time. Each event stands
+// for the time until the next, and the last for all that follows.
+func (x *classIndex) nearest(few, many *stretch, hits []uint16, aside track.Key, stop int64, r *rule) int64 {
 	a, b := few.keys[few.start:few.end], many.keys[many.start:many.end]
 	clocksA, clocksB := few.chunk.Clocks(few.start, few.end), many.chunk.Clocks(many.start, many.end)
 	leadA, leadB := track.Leeway(clocksA, clocksB, r.epsilon, r.refute), track.Leeway(clocksB, clocksA, r.epsilon, r.refute)
 	for _, hit := range hits {
 		j := int(hit)
-		if found && many.at(many.start+j).Label() >= stop {
+		if stop != math.MaxInt64 && many.at(many.start+j).Label() >= stop {
 			break
 		}
-		slot := x.slot(b[j])
+		slot := x.slot(b[j] + aside)
 		for link := *slot; link != 0; link = x.next[link-1] {
 			i := int(link - 1)
 			if i+1 < len(a) && b[j].Since(a[i+1]) > leadB {
-				// It is over for all later hits too.
-				*slot = x.next[i]
+				// It is over for all later hits too, unless another pass follows.
+				if r.near == 0 {
+					*slot = x.next[i]
+				}
 				continue
 			}
 			if j+1 < len(b) && a[i].Since(b[j+1]) > leadA {
 				break
 			}
-			if a[i].Class() != b[j].Class() {
+			if !r.meets(a[i].Class(), b[j].Class()) {
 				continue
 			}
-			if label, ok := meeting(few, few.start+i, many, many.start+j, r.epsilon); ok && (!found || label < stop) {
-				stop, found = label, true
+			if label, ok := meeting(few, few.start+i, many, many.start+j, r.epsilon); ok {
+				stop = min(stop, label)
 			}
 		}
 	}
-	return stop, found
+	return stop
 }
 
 // meeting returns the label of the later opening of the intervals in force after

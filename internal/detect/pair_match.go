@@ -31,7 +31,7 @@ func (p *pair) match(d *Detector, c *cursor) bool {
 	}
 	horizon := track.HorizonOf(x, r.refute)
 	for y.OK() {
-		if theirs := y.Class(&r.matcher); !y.Has(track.Unknown) && (class == wild || theirs == wild || class == theirs && class != never) {
+		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) {
 			if p.partner = y.Pos(); !p.consider(d, c, y) {
 				return false
 			}
@@ -39,22 +39,22 @@ func (p *pair) match(d *Detector, c *cursor) bool {
 		if p.task >= afresh {
 			break
 		}
-		y = earlier(passOver(y, class, &r.matcher), p.floor[other], &horizon, r.epsilon)
+		y = earlier(r.passOver(y, class), p.floor[other], &horizon, r.epsilon)
 	}
 	p.task = none
 	return true
 }
 
-// passOver moves back from y's interval over plain ones of other classes than the
-// given one, and returns an event of the last that it passed.
-func passOver(y track.At, class uint16, by *track.Classifier) track.At {
+// passOver moves back from y's interval over plain ones that cannot meet the given
+// class, and returns an event of the last that it passed.
+func (r *rule) passOver(y track.At, class uint16) track.At {
 	const most = 32
-	keys, plain := y.Chunk.Keys(by)
+	keys, plain := y.Chunk.Keys(&r.matcher)
 	if class == wild || y.Index < plain || y.Opening().Chunk != y.Chunk {
 		return y
 	}
 	y = y.Opening()
-	for limit := max(plain, y.Index-most); y.Index > limit && keys[y.Index-1].Class() != class; {
+	for limit := max(plain, y.Index-most); y.Index > limit && !r.meets(keys[y.Index-1].Class(), class); {
 		y.Index--
 	}
 	return y

@@ -14,7 +14,7 @@ const relayPatience = 5 * time.Second
 
 // dozeAbove is the number of predicates beyond which idle ones are visited once a
 // second, in the order in which they lie in memory, and not at each heartbeat.
-const dozeAbove = 20_000
+const dozeAbove = 5000
 
 // predicate is what pairs, wide rules and late violations have in common.
 type predicate struct {

@@ -36,6 +36,8 @@ type rule struct {
 	// seconds counts the violations in the latest seconds of label time.
 	seconds [4]tally
 
+	// near is the matcher's Reach.
+	near       rules.Class
 	matcher    track.Classifier
 	predicates int
 }
@@ -56,10 +58,13 @@ func (t *tally) add(second int64) int64 {
 
 func (r *rule) compile() {
 	r.matcher.Matcher = (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewMatcher()
-	if r.over == rules.All {
+	if r.near = r.matcher.Reach(); r.over == rules.All {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}
 }
+
+// meets reports whether states of two classes may match.
+func (r *rule) meets(x, y uint16) bool { return rules.Meet(rules.Class(x), rules.Class(y), r.near) }
 
 // exact gives the states of an `all` rule three classes: false, error and true.
 type exact struct{ rules.Matcher }

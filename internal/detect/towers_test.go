@@ -198,6 +198,23 @@ func TestStormFoldsOnlyAboveItsRateAndHidesNothing(t *testing.T) {
 	}
 }
 
+func TestDistanceRuleFindsWhatItsUnindexedFormFinds(t *testing.T) {
+	f := field{graph: topology.Hexagonal(16), channels: 40, talk: 0.5, flush: 10 * ms}
+	batches, _ := f.frames(400 * ms)
+	var transcripts []string
+	for _, when := range []string{"a.ch - b.ch < 3 && b.ch - a.ch < 3", "a.ch < b.ch + 3 && b.ch < a.ch + 3"} {
+		r := newRig(t, strings.Replace(f.rules(), "a.ch == b.ch", when, 1))
+		r.play(batches)
+		r.finish()
+		r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
+		slices.SortStableFunc(r.verdicts, func(a, b *verdict.Verdict) int { return cmp.Compare(a.ID, b.ID) })
+		transcripts = append(transcripts, r.transcript())
+	}
+	if transcripts[0] != transcripts[1] || len(transcripts[0]) < 10_000 {
+		t.Fatalf("the transcripts have %d and %d bytes", len(transcripts[0]), len(transcripts[1]))
+	}
+}
+
 func BenchmarkTowers(b *testing.B) {
 	grid, hubs := topology.Hexagonal(600), topology.Hexagonal(600).WithHubs(4, 300, 1)
 	zipf := func(tower int) float64 {

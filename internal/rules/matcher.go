@@ -14,11 +14,12 @@ import (
 const (
 	// firstHash is the lowest class that is neither Never nor Wild.
 	firstHash = 2
+	hashes    = 1 << 15
 	// These keep a rule's memory of CEL's answers to a few megabytes.
 	maxAnswers, maxAnswerKey = 1 << 14, 128
 )
 
-func hashClass(h uint64) Class { return firstHash + Class(h%(1<<15)) }
+func hashClass(h uint64) Class { return firstHash + Class(h%hashes) }
 
 // matcher answers from the lowered condition where that is sure, and asks CEL
 // for the rest, so every error message is CEL's own.
@@ -64,10 +65,15 @@ func (r *Rule) NewMatcher() Matcher {
 			}
 		}
 	}
+	near, banded := findBand(&l, conjuncts(c.tree))
 	m.layouts = layouts{fields: l.fields, cache: map[string][]column{}}
 	m.a, m.b, m.unknown = m.newOperand(absent), m.newOperand(absent), m.newOperand(unsure).slots
 	if x, y := equality(c.tree); x != nil && isField(x) && isField(y) && len(l.fields) == 1 {
 		return &sameField{general: m}
+	}
+	if banded && len(m.keys) == 0 {
+		near.matcher = m
+		return &near
 	}
 	return m
 }
@@ -92,6 +98,8 @@ func isComparison(e ast.Expr) bool {
 	_, ordering := orderings[e.AsCall().FunctionName()]
 	return ordering
 }
+
+func (m *matcher) Reach() Class { return 0 }
 
 func (m *matcher) Class(s event.State) Class {
 	if m.over == All {

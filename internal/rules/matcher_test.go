@@ -122,7 +122,7 @@ func checkPair(t *testing.T, when string, m Matcher, c *condition, a, b event.St
 		wantErr = err
 	}
 	x, y := m.Class(a), m.Class(b)
-	candidates := x == Wild || y == Wild || x == y && x != Never
+	candidates := Meet(x, y, m.Reach())
 	if got, err := m.Pair(a, b); got != want || fmt.Sprint(err) != fmt.Sprint(wantErr) || !candidates && (want || wantErr != nil) {
 		t.Fatalf("%s on %v and %v: got %t, %v and classes %d, %d; CEL gives %t, %v", when, object(a), object(b), got, err, x, y, want, wantErr)
 	}
@@ -152,6 +152,34 @@ func TestOneAgreesWithCEL(t *testing.T) {
 			if class := m.Class(p); got != want || fmt.Sprint(err) != fmt.Sprint(wantErr) || (class > Wild) != want || (class == Wild) != (err != nil) {
 				t.Fatalf("%s on %v: got %t, %v and class %d; CEL gives %t, %v", when, object(p), got, err, class, want, wantErr)
 			}
+		}
+	}
+}
+
+func TestBandsPartOnlyStatesThatCannotMatch(t *testing.T) {
+	numbers := []string{"-9223372036854775808", "9223372036854775807", "65535", "65601", "65602", "1e300", `"text"`, "null"}
+	for n := -12; n <= 12; n++ {
+		numbers = append(numbers, fmt.Sprint(n), fmt.Sprintf("%.2f", float64(n)/4))
+	}
+	for _, when := range []string{
+		"a.f - b.f < 2 && b.f - a.f < 2", "b.f - a.f <= 3 && a.f > 0 && a.f - b.f <= 1", "math.abs(a.f - b.f) <= 0.5",
+	} {
+		m, parted := (&Rule{When: when}).NewMatcher(), 0
+		c, _ := compile(when, Pairs)
+		for _, x := range numbers {
+			for _, y := range numbers {
+				a, b := state(t, `{"f":`+x+`}`), state(t, `{"f":`+y+`}`)
+				if Meet(m.Class(a), m.Class(b), m.Reach()) {
+					continue
+				}
+				parted++
+				if holds, err := c.eval(a, b); holds || err != nil {
+					t.Fatalf("%s parts %s and %s, for which CEL gives %t, %v", when, x, y, holds, err)
+				}
+			}
+		}
+		if parted < 200 {
+			t.Errorf("%s parts only %d pairs", when, parted)
 		}
 	}
 }

@@ -47,3 +47,5 @@ func (m *sameField) Pair(a, b event.State) (bool, error) {
 }
 
 func (m *sameField) One(p event.State) (bool, error) { return m.general.One(p) }
+
+func (m *sameField) Reach() Class { return 0 }
