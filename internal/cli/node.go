@@ -9,7 +9,6 @@ import (
 	"net/http"
 	_ "net/http/pprof" // Served only on --pprof's address.
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -23,9 +22,6 @@ import (
 )
 
 func init() { register("node", "Run one node of a cluster.", &nodeCommand{}) }
-
-// gcPercent trades some memory for fewer collections, unless GOGC is set.
-const gcPercent = 200
 
 // hugeHeap is how much of a heap should lie on huge pages.
 const hugeHeap = 1<<31 - 1
@@ -100,7 +96,7 @@ func (c *nodeCommand) serve(ctx context.Context, config node.Config) error {
 	defer unlock()
 	hugepage.Prefer(hugeHeap)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		go node.PaceCollector(ctx)
 	}
 	if err := c.serveProfiler(config.Log); err != nil {
 		return err

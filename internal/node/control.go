@@ -47,9 +47,9 @@ func (n *Node) Rules() (*rules.Set, api.RulesVersion) {
 
 var errRulesTooLarge = api.Errorf(api.CodeTooLarge, "even compressed, the rules are over the limit of %d bytes", replica.MaxEntryBytes)
 
-// firstRules are the node's own, as they would seed a cluster.
-func (n *Node) firstRules(shards int) entry.Rules {
-	return entry.Rules{Version: 1, Source: n.cfg.Rules.Marshal(), Placement: placement.NewPlan(n.cfg.Rules, shards).Marshal()}
+// firstRules returns the version of the rules that seeds a cluster.
+func firstRules(seed *rules.Set, shards int) entry.Rules {
+	return entry.Rules{Version: 1, Source: seed.Marshal(), Placement: placement.NewPlan(seed, shards).Marshal()}
 }
 
 type rulesChange struct {

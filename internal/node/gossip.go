@@ -150,12 +150,13 @@ func (n *Node) search(ctx context.Context) string {
 }
 
 func (n *Node) found() error {
-	if n.cfg.Rules == nil {
+	seed := n.view.Load().seed
+	if seed == nil {
 		return errors.New("this node is to found a new cluster, and for that it needs --rules")
 	}
-	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), runtime.GOMAXPROCS(0), countProcesses(n.cfg.Rules)))
-	var seed entry.Builder
-	if seed.Rules(n.firstRules(shards)); seed.Len() > replica.MaxEntryBytes-1<<10 {
+	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), runtime.GOMAXPROCS(0), countProcesses(seed)))
+	var first entry.Builder
+	if first.Rules(firstRules(seed, shards)); first.Len() > replica.MaxEntryBytes-1<<10 {
 		return errRulesTooLarge
 	}
 	roster := placement.Found(rand.Uint64()|1, n.cfg.Peers, shards)

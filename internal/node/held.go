@@ -176,12 +176,12 @@ func (h *held) report() {
 // nextRules returns the rules that this replica should see into its shard's log:
 // the cluster's if it leads, or the node's file if it founded the cluster.
 func (h *held) nextRules() entry.Rules {
-	v, cfg := h.n.view.Load(), &h.n.cfg
+	v := h.n.view.Load()
 	switch {
 	case v.layout != nil && h.Leads():
 		return v.rules.Rules
-	case v.layout == nil && h.shard == controlShard && cfg.Rules != nil && v.id == v.roster.Members[0].ID:
-		return h.n.firstRules(len(v.held))
+	case v.layout == nil && h.shard == controlShard && v.seed != nil && v.id == v.roster.Members[0].ID:
+		return firstRules(v.seed, len(v.held))
 	default:
 		return entry.Rules{}
 	}

@@ -161,7 +161,8 @@ func (c *Config) Check() error {
 
 func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	n := &Node{cfg: cfg, life: ctx}
-	n.view.Store(&view{})
+	n.view.Store(&view{seed: cfg.Rules})
+	n.cfg.Rules = nil
 	n.port = transport.NewPort(listener, transport.Config{
 		Self: cfg.Address, Cluster: func() uint64 { return n.view.Load().cluster() },
 		ServerTLS: cfg.Credentials.ServerTLS(), PeerTLS: cfg.Credentials.PeerTLS(), IsPeer: cfg.Credentials.IsPeer,

@@ -24,7 +24,9 @@ type view struct {
 	// node is a member.
 	roster *placement.Roster
 	id     uint64
-	// layout is nil until the cluster has rules.
+	// layout is nil until the cluster has rules. The node's own, seed, are then
+	// let go, since they may be large.
+	seed   *rules.Set
 	rules  shard.Rules
 	layout *placement.Layout
 	// held has a place for each shard, which is nil unless a replica runs here.
@@ -108,10 +110,10 @@ func (n *Node) adoptRules(v *view, r shard.Rules) error {
 		return fmt.Errorf("this node cannot read version %d of the rules: %w", r.Version, err)
 	}
 	n.cfg.Log.Info("rules", "version", r.Version, "epsilon", r.Set.Epsilon, "rules", len(r.Set.Rules), "edges", len(r.Set.Edges))
-	if v.layout == nil && n.cfg.Rules != nil && !bytes.Equal(n.cfg.Rules.Marshal(), r.Source) {
+	if v.seed != nil && !bytes.Equal(v.seed.Marshal(), r.Source) {
 		n.cfg.Log.Warn("the rules file differs from the cluster's rules, which are used instead; change them with `skewmon rules apply`")
 	}
-	v.rules, v.layout = r, placement.NewLayout(plan, r.Set)
+	v.rules, v.layout, v.seed = r, placement.NewLayout(plan, r.Set), nil
 	return nil
 }
 

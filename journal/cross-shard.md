@@ -1,0 +1,71 @@
+# Predicates and relays across shards
+
+All figures are from one shared 32-vCPU machine with other work running, so ratios mean more than times. Each is a single run of 6 to 30 s.
+
+## The design: copy frames into the owner's log
+
+Every replica runs the detector and numbers the verdicts alike. That holds only if a shard is a pure function of its own log, so a detector cannot
+read another shard, even one on the same node: its replicas would see those events at different moments. The owner of a predicate therefore
+commits a copy of each foreign process's frames, taken from the home shard after they are saved there.
+
+Two alternatives were rejected on paper, and not built:
+
+- *The ingesting node proposes each frame to every shard that needs it.* That saves a commit, but a frame that the home refuses could be saved in the
+  copy, and a resend through another node carries other clock bounds. Verdicts would cite events that were never saved.
+- *The home shard pushes.* It would need replicated state for each importer. Pulling needs none: the importer's own log says how far it is, so
+  every failure has the same cure, a new session.
+
+Rounds do not overlap, and each commits before the next is asked for. If a later copy overtook a lost one, a new incarnation could seal the old
+one too early, and nothing could put that right.
+
+A cursor is a vector of ordinals, one for each shard. A total order would need a log of its own, and one shard without a quorum would stop it.
+
+## Is it exact?
+
+`go test ./internal/node -run ShardCount -seeds 200` plays the oracle's executions through real nodes with 1, 3 and 16 shards. All 231,729
+violations of pair predicates, and their certainty, were the same, and the oracle accepted every run. An `all` rule's witnesses may differ, so those are only audited.
+On its first run, two seeds failed the audit on one shard as well. That was a fault of `all` rules in the detector, since fixed.
+
+`skewmon verify` held every promise with four shards on three nodes (120 s, 29 mixed faults, seed 11), and every promise that it tested on nine nodes
+while shards moved and nodes were killed (77 s, 7 faults, seed 5).
+
+## What it costs
+
+Events applied for each event sent, from `skewmon_shard_events_total`:
+
+| Load | Shards | Edges alone | Relays kept for good | Relays leased for 3 s |
+|---|---|---|---|---|
+| `tidewell`, 600 towers | 3 | 1.09 | 1.75 rising to 1.91–1.95 | 1.78–1.79, steady |
+| `peak`, 1,000 towers | 3 | under 1.09 | 1.21 rising to 1.28 | 1.22–1.25, steady |
+
+The guess had been that edges are the cost and relays a detail. It is the other way round. Messages take 0.2 ms, so a walk over a few milliseconds
+reaches several hops beyond the border, and a compact stamp has no HLC, so its sender must be copied merely to rule it out. Leases gain little
+in a steady run. They are there so that a spell of wide clock bounds, when walks go deep, does not enlarge the copied set for ever.
+
+For the same reason a default shard has at least 300 processes, not the 100 first chosen, and `tidewell` on two cores has one shard. While the detector
+was still too slow for it, two shards there were no better than one: a p99 of 6 to 10 s, against 0.5 to 8 s.
+
+One core a node, with `peak`'s traffic and 250 towers for every three nodes:
+
+| Nodes | Intervals/s | Applied per sent | Mean cores a node | p99 |
+|---|---|---|---|---|
+| 3 | 0.5M | 1.00 | 0.57 | 23 ms |
+| 6 | 1.0M | 1.14–1.21 | 0.66 | 33 ms |
+| 9 | 1.5M | 1.18–1.31 | 0.62 | 88 ms |
+
+None missed a violation or gave a wrong one. These are fixed loads, not the highest held.
+
+## What would limit 100 nodes
+
+Reasoned, not measured. The share of copies depends on a shard's size and not on their number, so ingestion and detection should keep scaling.
+These do not: a subscriber to everything, which one node must merge and encode; the cursor, which grows by about seven characters a shard and is on every
+verdict; the three reference nodes, which every node probes; the links, 99 a node with 20 pulses a second each; and any `all` rule over all processes.
+
+## Faults found
+
+| Found by | Fault | Cause and fix |
+|---|---|---|
+| `verify`, nine nodes | `GET /v1/events` answered 200 with nothing, for saved events, while a shard moved | One replica passed the read barrier, and another served the read. The replica that serves now passes its own, and an answer read while its machine closes is thrown away. |
+| `bench`, two shards under overload | 3,583 violations were over 10 s late | By the code, a replica that was behind counted as not ready, which ended its copying sessions, and 512 KiB of history a round could not catch up. Copying now needs only a replica that is applying entries, and a round is 4 MiB. The next run had none late. |
+| Reading the code; now a test | A pair was `uncertain` on two shards and clear on one | A relay was copied from a fixed distance back, which a waiting pair can outlast. It now starts at the shard's oldest undecided time. |
+| `bench --profile failover`, six nodes | Freezing a leader delayed verdicts for as long as the freeze, 396 ms | A copy waited out a 600 ms timeout. Links now carry a pulse every 50 ms, and a call is dropped after four are missed. At 600,000 intervals/s the worst of twelve kills and freezes, 2.5 s apart, was then 226 ms. An earlier run of the same code, with faults twice as close, had 735 ms, which was not explained. |
