@@ -36,7 +36,7 @@ Events applied for each event sent, from `skewmon_shard_events_total`:
 | Load | Shards | Edges alone | Relays kept for good | Relays leased for 3 s |
 |---|---|---|---|---|
 | `tidewell`, 600 towers | 3 | 1.09 | 1.75 rising to 1.91–1.95 | 1.78–1.79, steady |
-| `peak`, 1,000 towers | 3 | under 1.09 | 1.21 rising to 1.28 | 1.22–1.25, steady |
+| `peak`, 1,000 towers | 3 | not counted | 1.21 rising to 1.28 | 1.22–1.25, steady |
 
 The guess had been that edges are the cost and relays a detail. It is the other way round. Messages take 0.2 ms, so a walk over a few milliseconds
 reaches several hops beyond the border, and a compact stamp has no HLC, so its sender must be copied merely to rule it out. Leases gain little

@@ -8,7 +8,7 @@ process's whole stream, saved and decoded three more times. Shards must also be 
 ## Processes on shards
 
 Copies per process, with the fullest shard's predicates against the mean in brackets. These are counts from the graphs, not timings. The
-first and third columns are also printed by `go test -v ./internal/placement`.
+table comes from `experiments/placement`.
 
 | Graph | Shards | Hash of the name | Strips | Bisection (chosen) | Bisection, owner by hash of the edge |
 |---|---|---|---|---|---|

@@ -155,7 +155,9 @@ func (h *held) summary(_ context.Context, limit int) (part api.Status, _ error) 
 	}
 	skewed := listTroubled(&part, report.Troubled)
 	for _, wait := range report.Waits {
-		part.Waiting = append(part.Waiting, api.Wait{Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen})
+		part.Waiting = append(part.Waiting, api.Wait{
+			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen, Ended: wait.Closed,
+		})
 	}
 	epsilon := int64(h.n.view.Load().rules.Set.Epsilon)
 	for _, clock := range report.Clocks {
