@@ -136,7 +136,7 @@ type verifyNodeCommand struct {
 }
 
 func (c *verifyNodeCommand) Run(ctx context.Context) error {
-	config, err := c.nodeCommand.config()
+	config, err := c.config()
 	if err != nil {
 		return err
 	}

@@ -223,7 +223,7 @@ func (c *checker) unacknowledged(events []eventID) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, e := range events {
-		if p := c.processes[e.process]; p.streams[e.stream].acked < e.seq {
+		if p := c.processes[e.process]; p.streams[e.stream].acked < e.seq && !p.ended(e) {
 			return p.name
 		}
 	}

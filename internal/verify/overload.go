@@ -67,6 +67,8 @@ func (in *injection) overload() (string, error) {
 	running.Wait()
 	in.load.fleet.SetPace(1)
 	_, _, mendErr := in.setDisks(faultydisk.Condition{}, in.allNodes()...)
+	// The overload lasts for as long as the senders' backlog is being refused.
+	in.awaitSaved(in.ctx)
 	reachable()
 	for i := range floods {
 		in.checkFlood(i, &floods[i])

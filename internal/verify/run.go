@@ -180,16 +180,21 @@ func (r *run) finish(ctx context.Context) {
 	r.settle(ctx, stopped+4*int64(r.config.Slack))
 	r.load.fleet.Stop()
 	r.load.senders.stop()
-	sent := r.checker.sentBy(ctx, towers.Now())
 	// A stopped sender is silent, which the checker must not hold against the monitor.
 	r.timeline.begin(unreachable, everyone)
-	if !waitFor(ctx, recoveryLimit, func() bool { return r.checker.unacknowledged(sent) == "" }) && ctx.Err() == nil {
-		r.findings.broken(P6, "%s has events that were taken, but neither saved nor refused", r.checker.unacknowledged(sent))
-	}
+	r.awaitSaved(ctx)
 	r.readStreams(ctx, allReads)
 	for _, f := range r.followers {
 		if !f.catchUp(ctx) && ctx.Err() == nil {
 			r.findings.broken(P4, "a subscriber to %v never got verdicts that another one did", f.names)
 		}
+	}
+}
+
+// awaitSaved requires that all events made so far are acknowledged before long.
+func (r *run) awaitSaved(ctx context.Context) {
+	sent := r.checker.sentBy(ctx, towers.Now())
+	if !waitFor(ctx, recoveryLimit, func() bool { return r.checker.unacknowledged(sent) == "" || r.givenUp() }) && ctx.Err() == nil {
+		r.findings.broken(P6, "%s has events that were taken, but neither saved nor refused", r.checker.unacknowledged(sent))
 	}
 }
