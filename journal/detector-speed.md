@@ -20,6 +20,10 @@ The average cost was not what sank those runs. Four loops each turned a short st
 | A lagging node asks for longer frames, and the join examined every pair of equal classes | 40 ms frames cost 528, 573; more than 10 ms ones | Join by class and time, in linear work: 329, 428 |
 | Each lagging predicate read seconds of its neighbours' chunks alone, through a cache of three | Loads were half of the apply goroutine | Predicates go 268 ms at a time, together. Chunks stay longer while any is being reloaded. |
 
+To see whether a loop remained, we delayed the towers' frames unevenly in the benchmark: a third by 2 s, each by up to 3 s, each at its
+own pace, and twelve by 6 s. Each chunk was read back 0.3 to 1.1 times, and an interval cost 406 to 735 ns. So a backlog costs up to
+about twice the steady rate, and a node that is more than half busy may not work one off.
+
 ## Merge each pair, or index by the compared value
 
 Both are built. The merge is the plain sweep, and the index is `pair_skip.go` on top of it, so their verdicts are the same.
