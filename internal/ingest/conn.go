@@ -173,7 +173,9 @@ func (l *lane) admit() bool {
 	if l.refusal != nil {
 		return false
 	}
-	l.unsettled++
+	if l.unsettled++; l.unsettled > 1 {
+		l.conn.server.overruns.Add(1)
+	}
 	l.conn.submitted++
 	return true
 }

@@ -114,12 +114,38 @@ func TestPacerSettlesOnTheShortestAffordableInterval(t *testing.T) {
 		var intervals []time.Duration
 		for range 2000 {
 			work, now = work+connections*0.01/p.interval().Seconds(), now+1e7
-			p.observe(totals{uint64(work), uint64(work), uint64(work)}, int64(now))
+			p.observe(totals{batches: uint64(work), frames: uint64(work), settled: uint64(work)}, int64(now))
 			intervals = append(intervals, p.interval())
 		}
 		load := func(step int) float64 { return (1 + frameWork) * connections / flushSteps[step].Seconds() / p.budget }
 		if load(p.step) > 1 || p.step > 0 && load(p.step-1) < 0.9 || len(slices.Compact(intervals[1500:])) > 1 || p.eager != (connections == 3) {
 			t.Errorf("%v connections ended at %v, eager %v", connections, p.interval(), p.eager)
+		}
+	}
+}
+
+func TestPacerLeavesAnIntervalThatTheSinkOverruns(t *testing.T) {
+	for _, test := range []struct {
+		clients      uint64
+		settle, want time.Duration
+	}{
+		{200, 6 * time.Millisecond, 10 * time.Millisecond},
+		{200, 12 * time.Millisecond, 15 * time.Millisecond},
+		{10, 12 * time.Millisecond, 5 * time.Millisecond},
+	} {
+		var sum totals
+		p, windows := newPacer(2, 0), map[time.Duration]int{}
+		for window := range int64(100) {
+			frames := test.clients * uint64(paceWindow/int64(p.interval()))
+			sum.batches, sum.frames, sum.settled = sum.batches+frames, sum.frames+frames, sum.settled+frames
+			if p.interval() < test.settle {
+				sum.overruns += frames
+			}
+			p.observe(sum, (window+1)*paceWindow)
+			windows[p.interval()]++
+		}
+		if windows[test.want] < 75 {
+			t.Errorf("%d clients whose frames settle in %v were paced %v; want mostly %v", test.clients, test.settle, windows, test.want)
 		}
 	}
 }

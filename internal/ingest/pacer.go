@@ -19,6 +19,13 @@ const (
 	leastCalm     = int64(500 * time.Millisecond)
 	relapseWithin = int64(5 * time.Second)
 	shunFor       = int64(30 * time.Second)
+	// A queue forms long before the sink is behind. If most frames find their
+	// process's previous one unsettled for overrunAfter windows in a row, the
+	// interval is left for a while. Under overrunLoad of the budget the cause is
+	// rather the disk or the network, which larger frames would not help.
+	overrunAfter = 3
+	overrunLoad  = 0.3
+	overrunFor   = int64(2 * time.Second)
 )
 
 // flushSteps are the intervals that clients are asked to keep. They are few, so
@@ -30,7 +37,7 @@ var flushSteps = [...]time.Duration{
 }
 
 // totals count from the server's start.
-type totals struct{ batches, frames, settled uint64 }
+type totals struct{ batches, frames, settled, overruns uint64 }
 
 // pacer chooses the shortest flush interval that the node can afford.
 // A frame costs about the same whether it holds one event or a hundred.
@@ -41,6 +48,8 @@ type pacer struct {
 	eager, behind bool
 	behindAt      int64
 	episodes      int
+	// overrunning counts the windows in a row in which most frames overran.
+	overrunning int
 	// No step below least is used until the instant leastUntil.
 	least      int
 	leastUntil int64
@@ -73,7 +82,19 @@ func (p *pacer) observe(t totals, now int64) {
 		p.settling = false
 		return
 	}
-	p.choose(float64(t.batches-before.batches+frameWork*(t.frames-before.frames)) / seconds / p.budget)
+	frames := t.frames - before.frames
+	load := float64(t.batches-before.batches+frameWork*frames) / seconds / p.budget
+	p.noteOverruns(2*(t.overruns-before.overruns) > frames && load > overrunLoad, now)
+	p.choose(load)
+}
+
+func (p *pacer) noteOverruns(overran bool, now int64) {
+	if p.overrunning++; !overran {
+		p.overrunning = 0
+	}
+	if p.overrunning >= overrunAfter && p.step < catchUpStep {
+		p.least, p.leastUntil, p.overrunning = p.step+1, max(p.leastUntil, now+overrunFor), 0
+	}
 }
 
 // noteBehind rules out, for a while, an interval at which the sink keeps falling behind.
@@ -102,6 +123,7 @@ func (p *pacer) choose(load float64) {
 	for p.step < min(was+2, len(flushSteps)-1) && loadAt(p.step) > 1 {
 		p.step++
 	}
+	p.step = max(p.step, p.least)
 	if p.behind && p.step == was && p.step < catchUpStep {
 		p.step++
 	}

@@ -61,6 +61,8 @@ type Server struct {
 	batches, frames, events, replies atomic.Uint64
 	refusals, rejections             atomic.Uint64
 	unmeasured, coarse, settled      atomic.Uint64
+	// overruns counts frames that came while an earlier one of their stream was unsettled.
+	overruns atomic.Uint64
 	// strainedAt is the instant of the last passing refusal.
 	strainedAt atomic.Int64
 }
@@ -92,7 +94,7 @@ func (s *Server) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		// Reading settled first keeps it from passing frames.
-		pace.observe(totals{settled: s.settled.Load(), frames: s.frames.Load(), batches: s.batches.Load()}, arrival.Now())
+		pace.observe(totals{settled: s.settled.Load(), frames: s.frames.Load(), batches: s.batches.Load(), overruns: s.overruns.Load()}, arrival.Now())
 		s.publish(s.cfg.Sink.Status(), pace)
 		select {
 		case <-ctx.Done():
