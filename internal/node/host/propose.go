@@ -14,7 +14,7 @@ import (
 const (
 	// BatchEvery is the least time between a node's entries of frames. An entry
 	// costs every replica a write and some messages, whatever its size.
-	BatchEvery = 2 * time.Millisecond
+	BatchEvery = time.Millisecond
 	// stepEvery is the longest that the outbox goes without a step.
 	stepEvery = 25 * time.Millisecond
 	// tickEvery is how often the leader advances log time.
