@@ -65,6 +65,8 @@ func (o *Options) check() error {
 		return errors.New("--duration, --events and --nodes must be positive, and --warmup not negative")
 	case min(o.Towers, o.Channels, o.PerConnection, o.Subscribers, o.Cores, o.Shards) < 0 || o.Towers == 1:
 		return errors.New("a count must not be negative, and there must be at least two towers")
+	case o.Pprof != "" && o.Profile == "failover":
+		return errors.New("a killed node loses its profile, so 'failover' cannot use --pprof")
 	case split && (len(o.Cluster) == 0 || o.Seed == 0):
 		return errors.New("--hosts needs --cluster, and the same --seed on every machine")
 	case split && (o.Profile == "paused" || o.Profile == "peak" && o.Towers == 0):

@@ -91,7 +91,7 @@ func TestHostsShareOneRun(t *testing.T) {
 
 func TestTheResultHasItsFixedFields(t *testing.T) {
 	line, err := json.Marshal(new(Result))
-	for _, name := range strings.Fields("intervals_per_second p50_ms p99_ms max_ms missed wrong refused real_share proven_share uncertain_share peak_rss_mb") {
+	for name := range strings.FieldsSeq("intervals_per_second p50_ms p99_ms max_ms missed wrong refused real_share proven_share uncertain_share peak_rss_mb") {
 		if !strings.Contains(string(line), `"`+name+`":0`) {
 			t.Errorf("%s is not in %s (%v)", name, line, err)
 		}
