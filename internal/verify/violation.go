@@ -214,6 +214,8 @@ func (p *predicate) takeVia(a *arrival) {
 	switch r := p.relayed[c]; {
 	case r == nil && p.wide:
 		// A wide rule may settle on a witness other than the one that it cited.
+	case r == nil && p.now > p.relayDeadline(a.From)+patience-coarsest:
+		// It is so late that its citation has been forgotten.
 	case r == nil:
 		p.findings.broken(P2, "no uncertain span had cited this pair: %s", a.line)
 	case r.reported:
@@ -234,10 +236,15 @@ func (p *predicate) awaitsRelay(before int64) bool {
 	return false
 }
 
+// relayDeadline is when a violation is due that any process may have relayed.
+func (p *predicate) relayDeadline(began int64) int64 {
+	return p.periods.reachable(began, anyone) + promisedDelay
+}
+
 // expireRelayed settles the citations whose relays have had time to be saved.
 func (p *predicate) expireRelayed(before int64) {
 	for c, r := range p.relayed {
-		deadline := p.periods.reachable(r.began, anyone) + promisedDelay
+		deadline := p.relayDeadline(r.began)
 		if r.began >= before || p.now < deadline {
 			continue
 		}

@@ -117,6 +117,13 @@ type file struct {
 	unsynced *unsynced
 }
 
+// ReadAt waits for power too, or the node would see its writes being undone.
+func (f *file) ReadAt(b []byte, at int64) (int, error) {
+	f.disk.power.RLock()
+	defer f.disk.power.RUnlock()
+	return f.File.ReadAt(b, at)
+}
+
 func (f *file) WriteAt(b []byte, at int64) (int, error) {
 	if err := f.disk.refuse("write", f.name); err != nil {
 		return 0, err
@@ -130,7 +137,7 @@ func (f *file) WriteAt(b []byte, at int64) (int, error) {
 		return 0, err
 	}
 	old := make([]byte, max(min(size-at, int64(len(b))), 0))
-	if _, err := f.ReadAt(old, at); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := f.File.ReadAt(old, at); err != nil && !errors.Is(err, io.EOF) {
 		return 0, err
 	}
 	f.unsynced.writes = append(f.unsynced.writes, write{at, size, old, len(b)})
