@@ -132,12 +132,12 @@ func clip(e, recovered track.At, floor uint64, epsilon int64) uint64 {
 
 // earlier returns the last event of the process's previous interval, if that
 // can still overlap something at the horizon. e is an event of this one.
-func earlier(e track.At, floor uint64, horizon *track.Horizon, epsilon int64) track.At {
+func earlier(e track.At, floor uint64, horizon *track.Horizon) track.At {
 	for {
 		if !e.Has(track.Unknown) {
 			e = e.Opening()
 		}
-		if e.Pos() <= floor || e.Has(track.Bad|track.Stepped) || horizon.Past(e, epsilon) {
+		if e.Pos() <= floor || e.Has(track.Bad|track.Stepped) || horizon.Past(e) {
 			return track.At{}
 		}
 		if e = e.Prev(); !e.OK() || e.Has(track.Bad) || e.Has(track.Torn) && e.Opening().Pos() >= floor {

@@ -97,8 +97,8 @@ func meeting(a *stretch, i int, b *stretch, j int, epsilon int64) (label int64, 
 	if (x.Chunk != a.chunk || x.Index < a.next) && (y.Chunk != b.chunk || y.Index < b.next) {
 		return 0, false
 	}
-	// Bounded clocks that fail the epsilon test may yet make the time uncertain.
-	if gap := x.Point().Time - y.Point().Time; max(gap, -gap) <= epsilon || !x.Clock().Bounded() || !y.Clock().Bounded() {
+	// Fine clocks that fail the epsilon test may yet make the time uncertain.
+	if gap := x.Point().Time - y.Point().Time; max(gap, -gap) <= epsilon || !x.Clock().Fine(epsilon) || !y.Clock().Fine(epsilon) {
 		afterX, afterY := a.at(i+1), b.at(j+1)
 		if afterX.Has(track.Opens) && track.Heard(afterX, y) || afterY.Has(track.Opens) && track.Heard(afterY, x) {
 			return 0, false

@@ -29,7 +29,7 @@ func (p *pair) match(d *Detector, c *cursor) bool {
 	if class == never && x.Has(track.Unknown) {
 		y = track.At{}
 	}
-	horizon := track.HorizonOf(x, r.refute)
+	horizon := track.HorizonOf(x, r.epsilon, r.refute)
 	for y.OK() {
 		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) {
 			if p.partner = y.Pos(); !p.consider(d, c, y) {
@@ -39,7 +39,7 @@ func (p *pair) match(d *Detector, c *cursor) bool {
 		if p.task >= afresh {
 			break
 		}
-		y = earlier(r.passOver(y, class), p.floor[other], &horizon, r.epsilon)
+		y = earlier(r.passOver(y, class), p.floor[other], &horizon)
 	}
 	p.task = none
 	return true

@@ -123,7 +123,7 @@ func (p *pair) agree(sides *[2]stretch) track.Agreement {
 func (p *pair) lookBack(sides *[2]stretch) bool {
 	for s := range sides {
 		side, other := &sides[s], &sides[1-s]
-		horizon := track.HorizonOf(other.at(other.next), p.rule.refute)
+		horizon := track.HorizonOf(other.at(other.next), p.rule.epsilon, p.rule.refute)
 		clocks := other.chunk.Clocks(other.next, other.end)
 		for i := 1; i < len(clocks); i++ {
 			horizon.Include(&clocks[i])
@@ -131,7 +131,7 @@ func (p *pair) lookBack(sides *[2]stretch) bool {
 		var plain int
 		side.keys, plain = side.chunk.Keys(&p.rule.matcher)
 		// Going back too far costs less than testing every event on the way.
-		for side.start = side.next - 1; side.start >= plain && !horizon.Past(side.at(side.start), p.rule.epsilon); {
+		for side.start = side.next - 1; side.start >= plain && !horizon.Past(side.at(side.start)); {
 			side.start = max(side.start-(side.next-side.start+1)/2, min(plain, side.start-1))
 		}
 		if side.start < plain || side.at(side.end).Point().Time-side.at(side.start).Point().Time > track.KeyRange/4 {

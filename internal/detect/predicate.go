@@ -57,10 +57,17 @@ type relayWait struct {
 	track    *track.Track
 	stamp    event.Stamp
 	deadline time.Duration
+	// seen is the track's count of events when the stamp was last looked for.
+	seen uint64
 }
 
 func (w *relayWait) over(now time.Duration) bool {
-	return now >= w.deadline || !w.track.Awaits(w.stamp)
+	if saved := w.track.After(0); saved != w.seen || w.track.Closed() {
+		if w.seen = saved; !w.track.Awaits(w.stamp) {
+			return true
+		}
+	}
+	return now >= w.deadline
 }
 
 func (p *predicate) waitsFor(t *track.Track) bool { return p.waits[0] == t || p.waits[1] == t }
@@ -83,7 +90,7 @@ func (d *Detector) awaitRelay(p *predicate, stamp event.Stamp, deadline time.Dur
 	if d.store.Now() >= deadline {
 		return false
 	}
-	p.relay = &relayWait{d.store.Track(stamp.Process), stamp, deadline}
+	p.relay = &relayWait{track: d.store.Track(stamp.Process), stamp: stamp, deadline: deadline}
 	d.listRelayWait(p)
 	return true
 }

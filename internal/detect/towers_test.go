@@ -22,6 +22,8 @@ type field struct {
 	// talk is the share of changes that a neighbour hears of.
 	talk      float64
 	unbounded bool
+	// slack widens the bounds on each side, as after an outage.
+	slack int64
 	// rate gives a tower's changes a second; the default is 2,000.
 	rate func(tower int) float64
 	// wide adds an `all` rule with this condition.
@@ -99,9 +101,10 @@ func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 			t.encoder.Add(&t.Event)
 			frame := t.encoder.Cut(nil)
 			for i := 0; i < 3 && !f.unbounded; i++ {
-				bounds := event.Range{Lo: t.offset - 20_000 - random.Int64N(40_000), Hi: t.offset + 20_000 + random.Int64N(40_000)}
+				bounds := event.Range{Lo: t.offset - f.slack - 20_000 - random.Int64N(40_000), Hi: t.offset + f.slack + 20_000 + random.Int64N(40_000)}
 				frame.Measured.N, frame.Measured.Bounds[i] = i+1, event.Bound{Ref: uint64(i + 1), Range: bounds}
 			}
+			frame.Measured.Acked = frame.Seq - 1
 			batches[m.at/ms] = append(batches[m.at/ms], frame)
 			continue
 		}
@@ -230,6 +233,8 @@ func BenchmarkTowers(b *testing.B) {
 		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1, flush: 40 * ms}},
 		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, flush: 10 * ms, rate: zipf}},
 		{"unbounded", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, unbounded: true}},
+		{"loose", field{graph: grid, channels: 64, talk: 1, slack: ms, flush: 10 * ms}},
+		{"outage", field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms}},
 		{"wide", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch < 32"}},
 		{"storm", field{graph: grid, channels: 1, talk: 1, flush: 10 * ms}},
 	} {

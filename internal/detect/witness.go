@@ -145,9 +145,9 @@ func (w *wide) judgeAround(d *Detector, cites []cite, x int) finding {
 // to one from an earlier incarnation. It reports whether there is one that may
 // overlap the latest start.
 func (w *wide) giveWay(c *cite, m *member, latest track.At, restart bool) bool {
-	horizon := track.HorizonOf(latest, w.rule.refute)
+	horizon := track.HorizonOf(latest, w.rule.epsilon, w.rule.refute)
 	own, _ := c.from.Name()
-	for e := earlier(c.from, m.floor, &horizon, w.rule.epsilon); e.OK(); e = earlier(e, m.floor, &horizon, w.rule.epsilon) {
+	for e := earlier(c.from, m.floor, &horizon); e.OK(); e = earlier(e, m.floor, &horizon) {
 		if stream, _ := e.Name(); e.Class(&w.rule.matcher) == holds && (!restart || stream != own) {
 			*c = cite{from: e, start: startOf(e, m.floor)}
 			return true

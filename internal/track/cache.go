@@ -12,12 +12,13 @@ const (
 	// while there is room. A hub fills a chunk every few milliseconds.
 	cachedChunks = 16
 	hubChunks    = 128
-	// A chunk is dropped once it has been unused for cacheTime. A read from History
-	// shows that predicates are behind, so chunks then stay up to behindTime
-	// longer, the less so the nearer their number is to roomyChunks.
+	// A chunk is dropped once it has been unused for cacheTime. Reading manyLoads
+	// from History between two ticks shows that most predicates are behind. The
+	// roomyChunks most recently used then stay, for up to behindTime.
 	cacheTime   = 100 * time.Millisecond
-	behindTime  = 2 * time.Second
-	roomyChunks = 3072
+	behindTime  = 5 * time.Second
+	manyLoads   = 32
+	roomyChunks = 6144
 	spareChunks = 4096
 )
 
@@ -58,7 +59,7 @@ func (t *Track) chunk(pos uint64) *Chunk {
 	if c.holds(t.count - 1) {
 		t.tail, t.writer = c, w
 	} else {
-		t.store.behindUntil = t.store.now + behindTime
+		t.store.loads++
 		t.keep(c)
 	}
 	return c
@@ -126,22 +127,40 @@ func (s *Store) Trim() {
 }
 
 func (s *Store) evict() {
-	patience := cacheTime
-	if s.now < s.behindUntil {
-		patience += behindTime * time.Duration(max(roomyChunks-s.cached, 0)) / roomyChunks
+	if s.loads >= manyLoads {
+		s.behindUntil = s.now + behindTime
+	}
+	oldest := s.now - cacheTime
+	if s.loads = 0; s.now < s.behindUntil {
+		oldest = min(oldest, s.leastRecent(roomyChunks))
 	}
 	s.cached = 0
 	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {
 		t.cache = slices.DeleteFunc(t.cache, func(c *Chunk) bool {
-			if s.now-c.used > patience {
+			if c.used < oldest {
 				s.retired = append(s.retired, c)
 			}
-			return s.now-c.used > patience
+			return c.used < oldest
 		})
 		s.cached += len(t.cache)
 		return len(t.cache) == 0
 	})
 	s.Release()
+}
+
+// leastRecent returns a time of use from which on there are at most n chunks.
+func (s *Store) leastRecent(n int) time.Duration {
+	if s.cached <= n {
+		return s.now - behindTime
+	}
+	uses := make([]time.Duration, 0, s.cached)
+	for _, t := range s.caching {
+		for _, c := range t.cache {
+			uses = append(uses, c.used)
+		}
+	}
+	slices.Sort(uses)
+	return max(uses[len(uses)-n-1]+1, s.now-behindTime)
 }
 
 // Release declares that no At is held, so that dropped chunks can be reused.

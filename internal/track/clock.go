@@ -45,6 +45,17 @@ func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Ran
 // coarse reports whether the measurement is too wide to confirm epsilon.
 func (c *Clock) coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
 
+// Fine reports whether some measurement is narrow enough to confirm epsilon. Only
+// then can a pair that fails the epsilon test leave its time in doubt.
+func (c *Clock) Fine(epsilon int64) bool {
+	for i := range c.bounds[:c.measured] {
+		if narrow(c.bounds[i].Range, epsilon) {
+			return true
+		}
+	}
+	return false
+}
+
 // Extent returns the highest and lowest that the clock counts as being ahead of
 // label time. A group of clocks is skewed when one's high exceeds another's low
 // by more than epsilon.
@@ -185,31 +196,32 @@ func (c *Clock) find(ref uint64, likely int) int {
 type Horizon struct {
 	time, earliest int64
 	ref            uint64
-	// refutes says that all the events have bounds on ref which count, and bounded
-	// that any has bounds.
-	refutes, bounded bool
+	// refutes says that all the events have bounds on ref which count, and fine
+	// that the clock of any is Fine.
+	refutes, fine bool
+	epsilon       int64
 }
 
 // HorizonOf returns the horizon of one event. Its bounds count only if refute.
-func HorizonOf(x At, refute bool) Horizon {
+func HorizonOf(x At, epsilon int64, refute bool) Horizon {
 	c, t := x.Clock(), x.Point().Time
-	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.n > 0, c.n > 0}
+	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.n > 0, c.Fine(epsilon), epsilon}
 }
 
 // Include widens h to the later events that were read on clock c.
 func (h *Horizon) Include(c *Clock) {
-	h.refutes, h.bounded = h.refutes && c.n > 0 && c.bounds[0].Ref == h.ref, h.bounded || c.n > 0
+	h.refutes, h.fine = h.refutes && c.n > 0 && c.bounds[0].Ref == h.ref, h.fine || c.Fine(h.epsilon)
 	h.earliest = min(h.earliest, h.time-c.bounds[0].Hi)
 }
 
 // Past reports whether e and every earlier event of its process are too early
 // to overlap, or seem to overlap, anything that begins at the horizon.
-func (h *Horizon) Past(e At, epsilon int64) bool {
+func (h *Horizon) Past(e At) bool {
 	p := e.Point()
 	if p.Flags&Dips != 0 {
 		return false
 	}
-	if h.time-p.Time > widest(epsilon, h.bounded) {
+	if h.time-p.Time > widest(h.epsilon, h.fine) {
 		return true
 	}
 	c := e.Clock()
@@ -231,7 +243,7 @@ func Leeway(starts, ends []Clock, epsilon int64, refute bool) int64 {
 	for i := range starts {
 		for j := range ends {
 			a, b := &starts[i], &ends[j]
-			gap := widest(epsilon, a.n > 0 && b.n > 0)
+			gap := widest(epsilon, a.Fine(epsilon) && b.Fine(epsilon))
 			if refute && a.n > 0 && b.n > 0 && a.bounds[0].Ref == ref && b.bounds[0].Ref == ref {
 				gap = min(gap, a.bounds[0].Hi-b.bounds[0].Lo)
 			}
@@ -241,10 +253,10 @@ func Leeway(starts, ends []Clock, epsilon int64, refute bool) int64 {
 	return leeway
 }
 
-// widest is the gap between readings beyond which nothing is in doubt. With bounds,
+// widest is the gap between readings beyond which nothing is in doubt. With fine bounds,
 // a range no wider than epsilon whose middle is within epsilon reaches further.
-func widest(epsilon int64, bounded bool) int64 {
-	if bounded {
+func widest(epsilon int64, fine bool) int64 {
+	if fine {
 		return epsilon + epsilon/2
 	}
 	return epsilon

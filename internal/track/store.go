@@ -26,7 +26,7 @@ type Store struct {
 	err      error
 
 	caching        []*Track
-	cached         int
+	cached, loads  int
 	behindUntil    time.Duration
 	retired, spare []*Chunk
 	batch          event.Batch
