@@ -23,6 +23,12 @@ With only a bound of 8 MiB, twice `tidewell` on one-core nodes had a mean commit
 ready. Bounding the queue to the last second's work cut that to 801 ms, and about twice as many bytes were saved in the run. It did not cure everything: `/readyz`
 still answered 503 in 4 of 24 polls, against 1 before, and peak memory rose from 1.0 to 1.5 GB. The node's own queues account for at most 16 MiB a shard of that.
 
+## A fault found by a test: another cluster's messages
+
+An empty node talks to any peer, since it has no cluster yet. Under the race detector, a wiped node that founded a cluster of its own never became
+ready. By the code, links that its old peers had made in that moment stayed open, and carried their Raft messages into the new group. A node now closes
+every such connection when it takes an identity, so each is checked as it is made again. The test had failed once in 59 runs, and then passed 375.
+
 ## The collector
 
 `GOGC=200` suits a small busy heap, but `idle` holds about 1 GB live, which it would let triple. The percentage now falls from 200 to 50 as the heap grows. `idle` peaked at 1,906 MB

@@ -118,6 +118,7 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	n := newNode(ctx, listener, cfg)
 	if n.obstruct(slog.LevelDebug, "the node is starting"); roster != nil {
 		n.stored, n.foundOnDisk = roster.Version, roster.Version
+		n.port.SetCluster(roster.Cluster)
 	}
 	if err := n.serve(); err != nil {
 		return err
@@ -164,8 +165,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	n.view.Store(&view{seed: cfg.Rules})
 	n.cfg.Rules = nil
 	n.port = transport.NewPort(listener, transport.Config{
-		Self: cfg.Address, Cluster: func() uint64 { return n.view.Load().cluster() },
-		ServerTLS: cfg.Credentials.ServerTLS(), PeerTLS: cfg.Credentials.PeerTLS(), IsPeer: cfg.Credentials.IsPeer,
+		Self: cfg.Address, ServerTLS: cfg.Credentials.ServerTLS(), PeerTLS: cfg.Credentials.PeerTLS(), IsPeer: cfg.Credentials.IsPeer,
 		Via: cfg.DialVia, Wrap: arrival.Wrap, Log: cfg.Log,
 	})
 	n.calls = n.port.NewCalls()

@@ -43,13 +43,6 @@ type peer struct {
 	failed atomic.Int64
 }
 
-func (v *view) cluster() uint64 {
-	if v.roster == nil {
-		return 0
-	}
-	return v.roster.Cluster
-}
-
 func (v *view) rosterVersion() uint64 {
 	if v.roster == nil {
 		return 0
@@ -78,10 +71,14 @@ func (n *Node) learn(fresh news) {
 		return
 	}
 	next := *n.view.Load()
+	if fresh.Roster != nil && next.roster != nil && fresh.Roster.Cluster != next.roster.Cluster {
+		return
+	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
 		next.roster, next.id = fresh.Roster, fresh.Roster.ID(n.cfg.Address)
 		n.cfg.Log.Info("roster", "version", next.roster.Version, "nodes", len(next.roster.Members), "shards", len(next.roster.Shards),
 			"replicas_here", next.roster.Held(next.id), "moving", next.roster.Moving())
+		n.port.SetCluster(next.roster.Cluster)
 		n.linkPeers(&next)
 		// Any two processes share a reference while at most one of these changes.
 		n.clock.SetReferences(next.roster.Addresses(slices.Sorted(slices.Values(next.roster.Shards[0].Holders))))

@@ -19,6 +19,8 @@ const (
 	version = 1
 	// maxLine bounds a hello or a welcome.
 	maxLine = 1024
+	// maxUnchecked bounds the connections of a node that has no cluster yet.
+	maxUnchecked = 1024
 	// dialTimeout bounds connecting and greeting together.
 	dialTimeout = 2 * time.Second
 )
@@ -38,6 +40,31 @@ type welcome struct {
 	Refusal string `json:"refusal,omitempty"`
 }
 
+// SetCluster gives the node its cluster's identity. Until then it talks to any
+// peer, so those connections are closed, to be checked when they are made again.
+func (p *Port) SetCluster(id uint64) {
+	p.mu.Lock()
+	unchecked := p.unchecked
+	p.cluster, p.unchecked = id, nil
+	p.mu.Unlock()
+	for _, conn := range unchecked {
+		_ = conn.Close()
+	}
+}
+
+// identify returns the identity with which a connection is greeted.
+func (p *Port) identify(conn net.Conn) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.cluster == 0 {
+		if p.unchecked = append(p.unchecked, conn); len(p.unchecked) > maxUnchecked {
+			go p.unchecked[0].Close()
+			p.unchecked = p.unchecked[1:]
+		}
+	}
+	return p.cluster
+}
+
 // Dial opens a connection of its own to a service of the peer at addr.
 func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
@@ -54,7 +81,7 @@ func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error)
 		conn = tls.Client(conn, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	err = greet(conn, hello{version, p.cfg.Cluster(), p.cfg.Self, addr, service})
+	err = greet(conn, hello{version, p.identify(raw), p.cfg.Self, addr, service})
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -101,7 +128,7 @@ func (p *Port) answerHello(conn net.Conn) (*inbox, error) {
 // judge says why a hello is refused, or nothing.
 func (p *Port) judge(conn net.Conn, h hello) string {
 	secure, isTLS := conn.(*rewoundTLS)
-	switch cluster := p.cfg.Cluster(); {
+	switch cluster := p.identify(conn); {
 	case isTLS && !p.cfg.IsPeer(new(secure.ConnectionState())):
 		return "the caller has no certificate of this cluster's nodes"
 	case h.Version != version:

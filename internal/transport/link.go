@@ -113,8 +113,12 @@ func (l *Link) Run(ctx context.Context, broken func()) {
 		conn, err := l.port.Dial(ctx, l.addr, l.service)
 		if err == nil {
 			pause, refusal = firstRedial, ""
-			if err = l.carry(ctx, conn); ctx.Err() == nil {
-				broken()
+			began := time.Now()
+			if err = l.carry(ctx, conn); ctx.Err() != nil {
+				return
+			}
+			// A peer that has just joined the cluster drops its first links on purpose.
+			if broken(); time.Since(began) > time.Second {
 				log.Warn("lost the link to a peer", "error", err)
 			}
 		} else if errors.Is(err, ErrRefused) && err.Error() != refusal {

@@ -33,8 +33,6 @@ const (
 type Config struct {
 	// Self is the address at which peers reach this node.
 	Self string
-	// Cluster returns the cluster's identity, or 0 while it is unknown.
-	Cluster func() uint64
 	// ServerTLS and PeerTLS are both nil for plain TCP, which has no use for IsPeer.
 	ServerTLS, PeerTLS *tls.Config
 	IsPeer             func(*tls.ConnectionState) bool
@@ -53,6 +51,10 @@ type Port struct {
 
 	mu       sync.Mutex
 	services map[string]*inbox
+	// cluster is the cluster's identity, or 0 while it is unknown. unchecked holds
+	// the peers' connections that were greeted until then.
+	cluster   uint64
+	unchecked []net.Conn
 }
 
 // NewPort takes over the listener. Nothing is accepted until Run.

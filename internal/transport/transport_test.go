@@ -23,16 +23,12 @@ func startPort(t *testing.T, cfg Config) *Port {
 		t.Fatal(err)
 	}
 	cfg.Self, cfg.Log = listener.Addr().String(), slog.New(slog.DiscardHandler)
-	if cfg.Cluster == nil {
-		cfg.Cluster = inCluster(1)
-	}
 	p := NewPort(listener, cfg)
 	p.Service("test")
+	p.SetCluster(1)
 	go p.Run(t.Context())
 	return p
 }
-
-func inCluster(id uint64) func() uint64 { return func() uint64 { return id } }
 
 func TestOnePortServesHTTPAndTheSDK(t *testing.T) {
 	p := startPort(t, Config{})
@@ -62,21 +58,37 @@ func TestPeersAreTurnedAwayWithAReason(t *testing.T) {
 	server := startPort(t, Config{})
 	self := server.cfg.Self
 	for _, c := range []struct {
-		caller              Config
+		cluster             uint64
 		addr, service, want string
 	}{
-		{Config{}, self, "test", ""},
-		{Config{Cluster: inCluster(0)}, self, "test", ""},
-		{Config{Cluster: inCluster(2)}, self, "test", "belongs to cluster"},
-		{Config{}, self, "other", "does not offer"},
-		{Config{Via: map[string]string{"alias:1": self}}, "alias:1", "test", "advertises " + self},
+		{1, self, "test", ""},
+		{0, self, "test", ""},
+		{2, self, "test", "belongs to cluster"},
+		{1, self, "other", "does not offer"},
+		{1, "alias:1", "test", "advertises " + self},
 	} {
-		conn, err := startPort(t, c.caller).Dial(t.Context(), c.addr, c.service)
+		caller := startPort(t, Config{Via: map[string]string{"alias:1": self}})
+		caller.SetCluster(c.cluster)
+		conn, err := caller.Dial(t.Context(), c.addr, c.service)
 		if c.want == "" && err == nil {
 			_ = conn.Close()
 		} else if c.want == "" || !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("want refusal %q, got %v", c.want, err)
 		}
+	}
+}
+
+func TestAnEmptyNodeDropsItsPeersWhenItJoinsACluster(t *testing.T) {
+	server := startPort(t, Config{})
+	server.SetCluster(0)
+	conn, err := startPort(t, Config{}).Dial(t.Context(), server.cfg.Self, "test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	server.SetCluster(2)
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("the connection from cluster 1 gave %v", err)
 	}
 }
 
