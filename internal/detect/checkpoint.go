@@ -55,6 +55,11 @@ func (d *Detector) visit(c *snap.Codec) {
 	d.store.Visit(c)
 	snap.Ints(c, &d.nextID)
 	snap.Ints(c, &d.patrolled)
+	for _, t := range d.store.Saving() {
+		if t != nil {
+			d.watchersOf(t).found.visit(c)
+		}
+	}
 	snap.Slice(c, &d.runnable, func(word *uint64) { snap.Ints(c, word) })
 
 	// Older versions of a rule live on in the predicates that are finishing.
@@ -183,6 +188,12 @@ func visitInterval(c *snap.Codec, i *verdict.Interval) {
 	snap.Ints(c, &i.Incarnation, &i.Seq)
 	snap.Ints(c, &i.Start, &i.End)
 	i.State.Values = []byte(values)
+}
+
+// An answer may be older than a new search would give, so it decides what expires.
+func (a *answer) visit(c *snap.Codec) {
+	snap.Ints(c, &a.to.position, &a.position)
+	snap.Ints(c, &a.to.reach, &a.to.label)
 }
 
 func (k *condition) visit(c *snap.Codec) {

@@ -126,10 +126,9 @@ func (w *wide) run(d *Detector) bool {
 			return true
 		}
 		// Looking far ahead for a change of doubt would be wasted on one quantum.
-		doubt, end := w.doubtAt(w.moment, min(known, w.moment+longestFold))
-		if w.ahead.find(w.moment) == w.ahead.find(known) && w.behind.find(w.moment) == w.behind.find(known) {
-			doubt, end = w.doubtAt(w.moment, known)
-		}
+		// Up to the next change of any clock it is free, even if that is decades away.
+		_, steady := w.skewedAt(w.moment)
+		doubt, end := w.doubtAt(w.moment, min(known, max(steady, w.moment+longestFold)))
 		if !w.search(d, &doubt, end, covered) {
 			return false
 		}

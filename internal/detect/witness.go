@@ -67,7 +67,7 @@ func (m *member) overhang(e track.At) int64 { return min(e.Overhang(), m.wide.ru
 // settle publishes the witness that the members' latest satisfying intervals lead
 // to, if there is one. It reports false if it must wait.
 func (w *wide) settle(d *Detector, cites []cite, measured bool) bool {
-	f := w.narrow(d, cites)
+	f := w.narrow(d, cites, new(maxDetours))
 	if f.outcome == apart {
 		return true
 	}
@@ -83,10 +83,14 @@ func (w *wide) settle(d *Detector, cites []cite, measured bool) bool {
 	return true
 }
 
+// maxDetours bounds the tries of an earlier incarnation in one search, whose
+// number can double with each restart within epsilon. The moment is then uncertain.
+const maxDetours = 64
+
 // narrow replaces intervals until they are not apart. Where one ended before
 // another began, the first has no later one to offer, so the second must give way
 // to an earlier.
-func (w *wide) narrow(d *Detector, cites []cite) finding {
+func (w *wide) narrow(d *Detector, cites []cite, detours *int) finding {
 	for {
 		x := w.latest(cites)
 		latest := cites[x].start
@@ -100,9 +104,12 @@ func (w *wide) narrow(d *Detector, cites []cite) finding {
 		// Messages order nothing across a restart, so an earlier incarnation may
 		// succeed where this one failed.
 		if c := cites[f.end]; w.giveWay(&c, &w.members[f.end], latest, true) {
+			if *detours--; *detours < 0 {
+				return finding{outcome: nearMiss}
+			}
 			other := slices.Clone(cites)
 			other[f.end] = c
-			if f := w.narrow(d, other); f.outcome != apart {
+			if f := w.narrow(d, other, detours); f.outcome != apart {
 				copy(cites, other)
 				return f
 			}
