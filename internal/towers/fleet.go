@@ -64,7 +64,7 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	for _, w := range f.workers {
-		w.post = postbag{f.exchange, map[int][]byte{}}
+		w.post = postbag{exchange: f.exchange, bags: map[int][]byte{}}
 		now := Now()
 		for i := range w.due {
 			w.due[i] = now
@@ -107,8 +107,9 @@ func (f *Fleet) newTower(index int, rates []float64, neighbours []int) *tower {
 	t.neighbours, t.believed = neighbours, slices.Repeat([]int32{noChannel}, len(neighbours))
 	for _, from := range neighbours {
 		f.outboxes[from].size(rates[from])
-		t.links = append(t.links, link{from: &f.outboxes[from], salt: random.Uint64()})
-		if host := c.Split.hostOf(from, len(rates)); host != c.Split.Index && !slices.Contains(t.hosts, host) {
+		host := c.Split.hostOf(from, len(rates))
+		t.links = append(t.links, link{from: &f.outboxes[from], salt: random.Uint64(), remote: host != c.Split.Index})
+		if host != c.Split.Index && !slices.Contains(t.hosts, host) {
 			t.hosts = append(t.hosts, host)
 		}
 	}

@@ -184,18 +184,26 @@ func (x *exchange) follow(ctx, alive context.Context) error {
 	return nil
 }
 
-// postbag gathers one pass's messages into a datagram for each other machine.
+// postbag gathers messages into a datagram for each other machine.
 type postbag struct {
 	exchange *exchange
 	bags     map[int][]byte
+	// waiting says that there are messages, which may leave at the time due.
+	waiting bool
+	due     int64
 }
 
-func (p *postbag) add(t *tower, m *message) {
+// add draws here which messages are lost, so that those cost no packet.
+func (p *postbag) add(t *tower, m *message, talk float64) {
 	if len(t.hosts) == 0 {
 		return
 	}
 	stamp, _ := m.stamp.MarshalBinary() // It never fails.
 	for _, host := range t.hosts {
+		if t.random.Float64() >= talk {
+			continue
+		}
+		p.waiting = true
 		b := p.bags[host]
 		if len(b) == 0 {
 			b = append(b, kindMessages)
@@ -206,6 +214,20 @@ func (p *postbag) add(t *tower, m *message) {
 			p.send()
 		}
 	}
+}
+
+// collect sends what waits, at most once in meanDelay, since packets cost more
+// than bytes. It returns when to call again.
+func (p *postbag) collect(now int64) int64 {
+	if !p.waiting {
+		return never
+	}
+	if now < p.due {
+		return p.due
+	}
+	p.send()
+	p.waiting, p.due = false, now+int64(meanDelay)
+	return never
 }
 
 func (p *postbag) send() {

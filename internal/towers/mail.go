@@ -82,6 +82,8 @@ type link struct {
 	// settled counts the messages that were delivered, overtaken or lost.
 	settled uint64
 	salt    uint64
+	// remote says that the messages have already been delayed, or lost.
+	remote bool
 }
 
 // fetch copies the newest message that has arrived by now and is news, if there
@@ -95,7 +97,7 @@ func (l *link) fetch(d *delays, now int64, m *message) (found bool) {
 	for i := count; i > oldest && !found; i-- {
 		delay, slot := d.of(l.salt, i), &o.ring[(i-1)&(size-1)]
 		switch {
-		case delay == lost:
+		case delay == lost && !l.remote:
 		case slot.left+delay > now:
 			settled = i - 1
 		default:

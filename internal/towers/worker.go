@@ -106,10 +106,7 @@ func (w *worker) pass() (next int64) {
 		}
 		next = min(next, due)
 	}
-	if w.post.exchange != nil {
-		w.post.send()
-	}
-	return next
+	return min(next, w.post.collect(now))
 }
 
 // change reads the tower's mail, takes a channel and tells the neighbours.
@@ -130,7 +127,7 @@ func (w *worker) change(t *tower, due, now int64) {
 	if config.Talk > 0 && !c.Refused {
 		*m = message{left: c.At, incarnation: c.Incarnation, seq: c.Seq, channel: c.Channel, stamp: t.process.Stamp()}
 		t.outbox.post(m)
-		w.post.add(t, m)
+		w.post.add(t, m, config.Talk)
 	}
 }
 
