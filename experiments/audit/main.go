@@ -1,0 +1,275 @@
+//go:build ignore
+
+// Audit reads a cluster's saved events back after a run of `skewmon bench`, finds
+// the violations of a.channel == b.channel by the four tests, and compares them with
+// the cluster's verdicts. It needs no true clock, and shares only the JSON parser
+// with the monitor.
+//
+//	go run experiments/audit/main.go NODE:PORT TOPOLOGY TOWER HOPS
+//
+// It audits the pairs within HOPS of TOWER, and reads two hops more for relays.
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/jsonl"
+	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/topology"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+const (
+	epsilon   = int64(5 * time.Millisecond)
+	relayHops = 2
+)
+
+// point is a saved event. Towers do not restart, so seq is its index plus one.
+type point struct {
+	time     int64
+	hlc      event.HLC
+	measured *event.Measurement
+	received []name
+}
+
+type name struct {
+	tower *tower
+	index int
+}
+
+func (n name) point() *point { return &n.tower.points[n.index] }
+
+// interval is a closed one. end is its greatest reading.
+type interval struct {
+	open, close name
+	state       []byte
+	end         int64
+}
+
+type tower struct {
+	points    []point
+	intervals []interval
+}
+
+func main() {
+	if len(os.Args) != 5 {
+		log.Fatal("usage: audit NODE:PORT TOPOLOGY TOWER HOPS")
+	}
+	edges, err := topology.Load(os.Args[2])
+	hops, badHops := strconv.Atoi(os.Args[4])
+	if err := errors.Join(err, badHops); err != nil {
+		log.Fatal(err)
+	}
+	c := client.New(os.Args[1:2], secure.Client{})
+	towers := map[string]*tower{}
+	for process := range within(edges, os.Args[3], hops+relayHops) {
+		towers[process] = &tower{}
+	}
+	var reads errgroup.Group
+	reads.SetLimit(8)
+	for process := range towers {
+		reads.Go(func() error { return read(c, process, towers) })
+	}
+	if err := reads.Wait(); err != nil {
+		log.Fatal(err)
+	}
+	counts, near := map[string]int{}, within(edges, os.Args[3], hops)
+	published, err := readVerdicts(c, slices.Collect(maps.Keys(near)))
+	if err != nil {
+		log.Fatal(err)
+	}
+	for _, edge := range edges {
+		if edge = sorted(edge); near[edge[0]] && near[edge[1]] {
+			counts["pairs of towers"]++
+			audit(towers[edge[0]], towers[edge[1]], published[edge], counts)
+		}
+	}
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf("%9d %s\n", counts[what], what)
+	}
+}
+
+func sorted(edge [2]string) [2]string { return [2]string{min(edge[0], edge[1]), max(edge[0], edge[1])} }
+
+func within(edges [][2]string, centre string, hops int) map[string]bool {
+	near := map[string]bool{centre: true}
+	for range hops {
+		before := maps.Clone(near)
+		for _, e := range edges {
+			if before[e[0]] || before[e[1]] {
+				near[e[0]], near[e[1]] = true, true
+			}
+		}
+	}
+	return near
+}
+
+func read(c *client.Client, process string, towers map[string]*tower) error {
+	body, err := c.Events(context.Background(), process)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	t, lines, measured := towers[process], jsonl.NewReader(body), new(event.Measurement)
+	var open interval
+	for ev := new(event.Event); ; {
+		if err := lines.Next(ev); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil || ev.Seq != uint64(len(t.points))+1 {
+			return errors.Join(fmt.Errorf("%s has no event %d", process, len(t.points)+1), err)
+		}
+		if ev.Measured != *measured {
+			measured = new(ev.Measured)
+		}
+		p, here := point{time: ev.Time, hlc: ev.HLC, measured: measured}, name{t, len(t.points)}
+		for _, stamp := range ev.Received {
+			if from := towers[stamp.Process]; from != nil {
+				p.received = append(p.received, name{from, int(stamp.Seq) - 1})
+			}
+		}
+		t.points = append(t.points, p)
+		if open.close, open.end = here, max(open.end, ev.Time); (ev.HasState || ev.Last) && open.state != nil {
+			t.intervals = append(t.intervals, open)
+		}
+		if ev.HasState {
+			open = interval{open: here, state: bytes.Clone(ev.State.Values), end: ev.Time}
+		}
+	}
+}
+
+// verdicts are one pair's: whether each alarm is proven, and the uncertain spans.
+type verdicts struct {
+	alarms    map[[2]int]bool
+	repeats   int
+	uncertain []event.Range
+}
+
+func readVerdicts(c *client.Client, processes []string) (map[[2]string]verdicts, error) {
+	all := map[[2]string]verdicts{}
+	return all, c.Verdicts(context.Background(), client.Query{Processes: processes}, func(line []byte) error {
+		v, _, err := jsonl.ParseVerdict(line)
+		if err != nil {
+			return err
+		}
+		edge := sorted([2]string(v.Processes))
+		of := all[edge]
+		if of.alarms == nil {
+			of.alarms = map[[2]int]bool{}
+		}
+		if v.Status == verdict.Uncertain {
+			of.uncertain = append(of.uncertain, event.Range{Lo: v.From, Hi: v.To})
+		} else {
+			var opens [2]int
+			for _, in := range v.Intervals {
+				opens[slices.Index(edge[:], in.Process)] = int(in.Seq) - 1
+			}
+			if _, seen := of.alarms[opens]; seen {
+				of.repeats++
+			}
+			of.alarms[opens] = v.Proven
+		}
+		all[edge] = of
+		return nil
+	})
+}
+
+// doubts reports whether a reading is in or beside an uncertain span. The margin
+// covers the difference between a tower's clock and the verdicts' times.
+func (v verdicts) doubts(reading int64) bool {
+	const margin = int64(100 * time.Millisecond)
+	return slices.ContainsFunc(v.uncertain, func(r event.Range) bool { return r.Lo-margin < reading && reading < r.Hi+margin })
+}
+
+func audit(a, b *tower, published verdicts, counts map[string]int) {
+	counts["WRONG: reported twice"] += published.repeats
+	byState := map[string][]interval{}
+	for _, y := range b.intervals {
+		byState[string(y.state)] = append(byState[string(y.state)], y)
+	}
+	for _, x := range a.intervals {
+		for _, y := range byState[string(x.state)] {
+			start, opens := max(x.open.point().time, y.open.point().time), [2]int{x.open.index, y.open.index}
+			overlaps := start-min(x.end, y.end) <= epsilon
+			if !overlaps && start-min(x.end, y.end) > 20*epsilon {
+				continue
+			}
+			proven, reported := published.alarms[opens]
+			if delete(published.alarms, opens); reported || overlaps {
+				counts[judge(x, y, overlaps, reported, proven, published.doubts(start))]++
+			}
+		}
+	}
+	counts["WRONG: cites no two matching intervals near in time"] += len(published.alarms)
+}
+
+func judge(x, y interval, overlaps, reported, proven, doubted bool) string {
+	refuted := surelyBefore(x.close, y.open) || surelyBefore(y.close, x.open)
+	ordered := (reported || !refuted) && (happenedBefore(x.close, y.open) || happenedBefore(y.close, x.open))
+	follows := func(open, end name) bool { return surelyBefore(open, end) || happenedBefore(open, end) }
+	switch {
+	case !reported && (refuted || ordered):
+		return "rightly not reported: within epsilon, but fails test 3 or 4"
+	case !reported && doubted:
+		return "not reported, in or beside an uncertain span"
+	case !reported:
+		return "MISSED: passes all four tests"
+	case !overlaps:
+		return "WRONG: fails test 2"
+	case ordered:
+		return "WRONG: fails test 3"
+	case refuted:
+		return "WRONG: fails test 4"
+	case !proven:
+		return "right: possible"
+	case follows(x.open, y.close) && follows(y.open, x.close):
+		return "right: proven"
+	case min(x.end, y.end)-max(x.open.point().time, y.open.point().time) > epsilon:
+		return "right: proven by the declared epsilon"
+	default:
+		return "WRONG: proven without the evidence"
+	}
+}
+
+// surelyBefore takes the worst case of the bounds against any shared reference.
+func surelyBefore(a, b name) bool {
+	p, q := a.point(), b.point()
+	for _, i := range p.measured.Bounds[:p.measured.N] {
+		for _, j := range q.measured.Bounds[:q.measured.N] {
+			if i.Ref == j.Ref && p.time-i.Lo <= q.time-j.Hi {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// happenedBefore walks back from b. An event with an HLC below a's cannot follow a.
+func happenedBefore(a, b name) bool {
+	floor, seen := a.point().hlc, map[name]bool{}
+	for stack := []name{b}; len(stack) > 0; {
+		n := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if n.tower == a.tower && n.index >= a.index {
+			return true
+		}
+		if n.index >= 0 && n.index < len(n.tower.points) && !seen[n] && !n.point().hlc.Less(floor) {
+			seen[n] = true
+			stack = append(append(stack, name{n.tower, n.index - 1}), n.point().received...)
+		}
+	}
+	return false
+}
