@@ -45,12 +45,15 @@ func (c *Cores) Release() {
 	}
 }
 
-// workers says how to run a load. Workers spin only if that leaves the SDK, the
-// subscribers and the referee as many cores again.
+// workers says how to run a load. Workers spin only if that leaves enough cores
+// for the SDK, the subscribers and the referee.
 func (p *plan) workers() (count int, spin bool) {
 	count = max(1, int(math.Ceil(p.offered()*(1+p.load.Talk)/workerRate)))
+	if p.load.TopRate > 0 {
+		count += count / 2 // The busiest towers need a worker each.
+	}
 	available := runtime.GOMAXPROCS(0)
-	if 2*count+2 <= available {
+	if count*3/2+3 <= available {
 		return count, true
 	}
 	return max(1, min(count, available*2/3)), false

@@ -18,6 +18,10 @@ const (
 	// pickTries bounds the search for a free channel, as there may be none.
 	pickTries = 8
 	noChannel = -1
+	// A tower with over hubDegree neighbours rests hubRest for each of them between
+	// readings of its mail. A busy hub would otherwise need more than a core.
+	hubDegree = 32
+	hubRest   = int64(200 * time.Nanosecond)
 )
 
 type tower struct {
@@ -38,6 +42,7 @@ type tower struct {
 	// believed holds the channel last heard of from each neighbour.
 	believed []int32
 	outbox   *outbox
+	mailDue  int64
 	// hosts are the other machines that run a neighbour.
 	hosts []int
 }
@@ -111,7 +116,24 @@ func (w *worker) pass() (next int64) {
 
 // change reads the tower's mail, takes a channel and tells the neighbours.
 func (w *worker) change(t *tower, due, now int64) {
-	config, m, heard := &w.fleet.config, &w.message, int32(0)
+	config, m, heard := &w.fleet.config, &w.message, w.readMail(t, now)
+	c := w.take(t, Pick(t.random, config.Channels, t.believed), due, heard)
+	if config.Talk > 0 && !c.Refused {
+		*m = message{left: c.At, incarnation: c.Incarnation, seq: c.Seq, channel: c.Channel, stamp: t.process.Stamp()}
+		t.outbox.post(m)
+		w.post.add(t, m, config.Talk)
+	}
+}
+
+// readMail passes the messages that have arrived to the SDK, and counts them.
+func (w *worker) readMail(t *tower, now int64) (heard int32) {
+	if now < t.mailDue {
+		return 0
+	}
+	if len(t.links) > hubDegree {
+		t.mailDue = now + int64(len(t.links))*hubRest
+	}
+	config, m := &w.fleet.config, &w.message
 	for i := range t.links {
 		l := &t.links[i]
 		if l.from.count.Load() == l.settled || !l.fetch(w.fleet.delays, now, m) {
@@ -123,12 +145,7 @@ func (w *worker) change(t *tower, due, now int64) {
 			w.record.Heard = append(w.record.Heard, Heard{Incarnation: m.incarnation, Seq: m.seq, From: int32(t.neighbours[i])})
 		}
 	}
-	c := w.take(t, Pick(t.random, config.Channels, t.believed), due, heard)
-	if config.Talk > 0 && !c.Refused {
-		*m = message{left: c.At, incarnation: c.Incarnation, seq: c.Seq, channel: c.Channel, stamp: t.process.Stamp()}
-		t.outbox.post(m)
-		w.post.add(t, m, config.Talk)
-	}
+	return heard
 }
 
 // Pick draws a channel that is not believed to be taken, if it soon finds one.
