@@ -52,6 +52,10 @@ var (
 	positionCall = shardCall[string, api.Position]{"position", quickWait}
 )
 
+// backlogWait is how long a read waits for the detector. A long backlog is no lack
+// of quorum, so the read then gets what is decided so far.
+const backlogWait = 3 * time.Second
+
 // routable returns the view once it can say where each process lives.
 func (n *Node) routable(ctx context.Context) (*view, error) {
 	for began := time.Now(); ; {
@@ -134,8 +138,14 @@ func (h *held) sync(ctx context.Context, _ none) (none, error) {
 	if h.shard == controlShard || h.n.view.Load().layout == nil {
 		h.report()
 	}
+	decide := h.Drain
 	if layout := h.n.view.Load().layout; layout != nil && layout.Shards > 1 {
-		return false, h.importer.CatchUp(ctx)
+		decide = h.importer.CatchUp
 	}
-	return false, h.Drain(ctx)
+	deciding, cancel := context.WithTimeout(ctx, backlogWait)
+	defer cancel()
+	if err := decide(deciding); deciding.Err() == nil {
+		return false, err
+	}
+	return false, ctx.Err()
 }
