@@ -48,19 +48,22 @@ func webhookBody(episodes []Episode, _ time.Time) any { return Message{1, episod
 type postableAlert struct {
 	Labels      map[string]string `json:"labels"`
 	Annotations map[string]string `json:"annotations"`
+	StartsAt    time.Time         `json:"startsAt"`
 	EndsAt      time.Time         `json:"endsAt"`
 }
 
 var alertNames = map[Kind]string{Violated: "SkewmonViolated", Uncertain: "SkewmonUncertain", Waiting: "SkewmonWaiting"}
 
 // alertmanagerBody keeps all that changes out of the labels, which identify an
-// alert. It leaves startsAt to Alertmanager: a process's clock may be hours off.
+// alert. It starts now, since a process's clock may be hours off: Alertmanager keeps
+// the earliest start that it was given, and takes a missing one to equal the end.
 func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 	alerts := make([]postableAlert, len(episodes))
 	for i, e := range episodes {
 		a := postableAlert{
 			Labels:      map[string]string{"alertname": alertNames[e.Kind], "rule": e.Rule, "processes": strings.Join(e.Processes, ",")},
 			Annotations: map[string]string{"summary": e.Summary, "since": e.Since.String(), "subjects": strconv.Itoa(e.Subjects)},
+			StartsAt:    now,
 			EndsAt:      now.Add(max(lapseRepeats*c.Repeat, minLapse)),
 		}
 		if e.Storm {

@@ -148,3 +148,14 @@ func TestRemovingAPredicateResolvesItsEpisode(t *testing.T) {
 	s.setRules(&rules.Set{Edges: [][2]string{{"t2", "t1"}}, Rules: []rules.Rule{{Name: "r"}}})
 	s.expect(time.Minute, "resolved: r is violated by t2, t3: 0 proven, 1 possible", "resolved: gone is violated by t1, t2: 0 proven, 1 possible")
 }
+
+func TestAlertmanagerIsToldThatAnAlertHasStarted(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	alerts := testConfig.alertmanagerBody([]Episode{{Status: firing}, {Status: resolved}}, now).([]postableAlert)
+	if a := alerts[0]; !a.StartsAt.Equal(now) || !a.EndsAt.After(now) {
+		t.Errorf("a firing alert lasts from %v to %v", a.StartsAt, a.EndsAt)
+	}
+	if a := alerts[1]; !a.StartsAt.Equal(now) || !a.EndsAt.Equal(now) {
+		t.Errorf("a resolved alert lasts from %v to %v", a.StartsAt, a.EndsAt)
+	}
+}
