@@ -3,6 +3,7 @@ package rules
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -81,8 +82,12 @@ func plan(env *cel.Env, checked *cel.Ast) (*condition, error) {
 	if t := checked.OutputType(); t.Kind() != types.BoolKind && t.Kind() != types.DynKind {
 		return nil, fmt.Errorf("the condition must be true or false, but it is of type %s", t)
 	}
+	tree := ast.NavigateAST(checked.NativeRep())
+	if slices.ContainsFunc(ast.MatchDescendants(tree, ast.KindMatcher(ast.CallKind)), readsZoneFiles) {
+		return nil, errors.New(`a time zone must be "UTC" or an offset such as "+02:00", since nodes may differ on what a name means`)
+	}
 	options := []cel.ProgramOption{cel.OptimizeRegex(interpreter.MatchesRegexOptimization)}
-	for _, loop := range ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), ast.KindMatcher(ast.ComprehensionKind)) {
+	for _, loop := range ast.MatchDescendants(tree, ast.KindMatcher(ast.ComprehensionKind)) {
 		if checked.NativeRep().GetType(loop.AsComprehension().IterRange().ID()).Kind() != types.ListKind {
 			return nil, errors.New("a loop must be over a list, since replicas would visit a map in different orders")
 		}
@@ -91,6 +96,17 @@ func plan(env *cel.Env, checked *cel.Ast) (*condition, error) {
 	}
 	program, err := env.Program(checked, options...)
 	return &condition{checked.NativeRep().Expr(), program}, err
+}
+
+// readsZoneFiles reports whether e is a call such as t.getHours("Local"), for which
+// CEL would consult the machine that it runs on.
+func readsZoneFiles(e ast.NavigableExpr) bool {
+	call := e.AsCall()
+	if !strings.HasPrefix(call.FunctionName(), "get") || len(call.Args()) != 1 {
+		return false
+	}
+	zone := literal(call.Args()[0]).Text
+	return zone != "UTC" && !strings.Contains(zone, ":")
 }
 
 // eval runs CEL itself. The variable p is the same as a.

@@ -209,6 +209,15 @@ func TestCostIsLimited(t *testing.T) {
 	}
 }
 
+func TestConditionsCannotDependOnTheNodesTimeZones(t *testing.T) {
+	for zone, allowed := range map[string]bool{``: true, `"UTC"`: true, `"+02:00"`: true, `"Local"`: false, `"Europe/Paris"`: false, `p.zone`: false} {
+		r := Rule{Over: All, When: "timestamp(p.at).getHours(" + zone + ") < 6"}
+		if problems := r.Problems(); (problems == nil) != allowed {
+			t.Errorf("%s has problems %q", r.When, problems)
+		}
+	}
+}
+
 var commonForms = []struct{ name, when, a, b string }{
 	{"channel", "a.channel == b.channel", `{"channel":11}`, `{"channel":11}`},
 	{"string", "a.lock == b.lock", `{"lock":"orders"}`, `{"lock":"orders"}`},
