@@ -98,6 +98,9 @@ func (d *Detector) Add(f *event.Frame) track.Result { return d.Join(f, nil) }
 // Join is Add for a stream that is copied from another detector. With the memo
 // that the other gave for this frame, the copy may start in mid-stream.
 func (d *Detector) Join(f *event.Frame, memo []byte) track.Result {
+	if err := d.checkRoom(f.Process); err != nil {
+		return track.Result{Status: track.Malformed, Err: err, NextSeq: 1}
+	}
 	t, result := d.store.Add(f, memo)
 	if t != nil {
 		// A failure of History is kept, and Step reports it.

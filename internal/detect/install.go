@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -173,6 +174,19 @@ func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 	}
 	d.enlist(&p.predicate)
 	return &p.predicate
+}
+
+// checkRoom refuses a new process that a pattern would add to a full group.
+func (d *Detector) checkRoom(process string) error {
+	for _, r := range d.rules {
+		if r.over != rules.Pairs || len(r.members) < rules.MaxPairGroup || !r.group.Includes(process) {
+			continue
+		}
+		if _, begun := d.Process(process); !begun && !slices.Contains(r.group.Processes, process) {
+			return fmt.Errorf("rule %q already has %d processes, the most for a rule over pairs", r.name, len(r.members))
+		}
+	}
+	return nil
 }
 
 // admit adds a process that has just saved its first events to the groups whose

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/detect"
 	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/track"
 )
 
 func (r *rig) apply(source string, from int64) int64 {
@@ -95,5 +98,19 @@ func TestWideRuleOverThousandsTestsFewPairs(t *testing.T) {
 				t.Fatalf("got %v, want %s", got, want)
 			}
 		})
+	}
+}
+
+func TestPatternCannotOverfillAPairsRule(t *testing.T) {
+	r := newRig(t, "{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [v*], when: a.ch == b.ch}]}")
+	r.config.Owns = func(string, []string) bool { return false }
+	r.Detector = detect.New(r.config)
+	for i := range rules.MaxPairGroup {
+		r.offer(frameOf(r.draft(fmt.Sprint("v", i), 0)))
+	}
+	for process, want := range map[string]track.Status{"v0": track.Saved, "other": track.Saved, "v-new": track.Malformed} {
+		if got := r.offer(frameOf(r.draft(process, 1))); got.Status != want {
+			t.Errorf("%s is %v: %v", process, got.Status, got.Err)
+		}
 	}
 }

@@ -19,8 +19,6 @@ const (
 	MaxFileBytes = 64 << 20
 	maxRules     = 1000
 	maxRuleName  = 128
-	// maxPairGroup keeps one pairs rule to two million predicates.
-	maxPairGroup = 2000
 )
 
 // Load reads the rules file at path.
@@ -62,6 +60,9 @@ func Parse(src []byte, dir string) (*Set, error) {
 		p.Fail(p.overNeighbours, `a rule over neighbours needs a "topology" in the file`)
 	}
 	if err := p.Err(); err != nil {
+		return nil, err
+	}
+	if err := set.CheckSize(nil); err != nil {
 		return nil, err
 	}
 	return set, nil
@@ -202,7 +203,7 @@ func (p *parser) checkGroup(r *Rule, over, group *yamlfile.Node) {
 		p.Fail(over, `a rule over %s needs "processes"`, r.Over)
 	case yamlfile.IsList(group) && len(r.Patterns) == 0 && len(r.Processes) < least:
 		p.Fail(group, "a rule over %s needs a pattern, or %d or more processes", r.Over, least)
-	case r.Over == Pairs && len(r.Processes) > maxPairGroup:
-		p.Fail(group, "a rule over pairs may list %d processes, and this one lists %d", maxPairGroup, len(r.Processes))
+	case r.Over == Pairs && len(r.Processes) > MaxPairGroup:
+		p.Fail(group, "a rule over pairs may list %d processes, and this one lists %d", MaxPairGroup, len(r.Processes))
 	}
 }

@@ -115,7 +115,7 @@ func (m *Machine) restore(store replica.Store, state []byte) (err error) {
 		m.control.setRules(Rules{})
 		return nil
 	}
-	inForce, err := m.compile(entry.ReadRules(new(pack.NewReader(stored))))
+	inForce, err := m.compile(entry.ReadRules(new(pack.NewReader(stored))), nil)
 	if err != nil {
 		return err
 	}

@@ -180,7 +180,7 @@ func (m *Machine) setRules(item *entry.Rules) error {
 		m.outcome.Stale = true
 		return nil
 	}
-	next, err := m.compile(*item)
+	next, err := m.compile(*item, m.streams.Processes())
 	if err != nil {
 		return err
 	}
@@ -195,11 +195,15 @@ func (m *Machine) setRules(item *entry.Rules) error {
 	return nil
 }
 
-// compile parses the rules, and makes their placement the one in force.
-func (m *Machine) compile(source entry.Rules) (Rules, error) {
+// compile parses the rules, checks their size for the given processes, and makes
+// their placement the one in force.
+func (m *Machine) compile(source entry.Rules, processes []string) (Rules, error) {
 	set, err := rules.Parse(source.Source, "")
 	if err != nil {
 		return Rules{}, fmt.Errorf("this program cannot read version %d of the rules: %w", source.Version, err)
+	}
+	if err := set.CheckSize(processes); err != nil {
+		return Rules{}, err
 	}
 	if m.config.Owns != nil {
 		m.owns = m.config.Owns(set, source.Placement)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/rules"
 	"github.com/skewmon/skewmon/internal/shard/entry"
 	"github.com/skewmon/skewmon/internal/shard/history"
 	"github.com/skewmon/skewmon/internal/topology"
@@ -266,6 +267,20 @@ func TestCommandsThatLoseOrMakeNoSenseChangeNothing(t *testing.T) {
 	}
 	if err := m.Apply(m.index+1, []byte{entry.Version + 1}); err == nil {
 		t.Error("an entry in a later format was passed over")
+	}
+}
+
+func TestAPatternThatMatchesTooManyProcessesIsRefused(t *testing.T) {
+	m := newMember(t)
+	newNetwork(topology.Ring(3), 2, m)
+	o := m.propose(func(b *entry.Builder) {
+		for i := range rules.MaxPairGroup + 1 {
+			b.Frame(visitor(fmt.Sprint("v", i)), 0, nil)
+		}
+		b.Rules(entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [v*], when: a.x == b.x}]}")})
+	})
+	if o.Err == nil || m.Rules().Version != 1 {
+		t.Errorf("the rules are at version %d: %v", m.Rules().Version, o.Err)
 	}
 }
 

@@ -1,0 +1,45 @@
+package rules
+
+import "fmt"
+
+// Every replica holds every predicate of its shard in memory. Rules that exhausted
+// it would do so again at each restart, so their size is limited.
+const (
+	// MaxPairGroup keeps one pairs rule to two million predicates.
+	MaxPairGroup  = 2000
+	maxPredicates = 8_000_000
+)
+
+// CheckSize says whether the rules make too many predicates, when their patterns
+// are matched against the given processes.
+func (s *Set) CheckSize(processes []string) error {
+	total := 0
+	for i := range s.Rules {
+		switch r := &s.Rules[i]; r.Over {
+		case Neighbours:
+			total += len(s.Edges)
+		case Pairs:
+			n := r.groupSize(processes)
+			if n > MaxPairGroup {
+				return fmt.Errorf("a rule over pairs may have %d processes, and %q would have %d", MaxPairGroup, r.Name, n)
+			}
+			total += n * (n - 1) / 2
+		case All:
+			total++
+		}
+	}
+	if total > maxPredicates {
+		return fmt.Errorf("the rules make %d predicates; the limit is %d", total, maxPredicates)
+	}
+	return nil
+}
+
+func (r *Rule) groupSize(processes []string) int {
+	n := len(r.Processes)
+	for i := 0; i < len(processes) && len(r.Patterns) > 0; i++ {
+		if !r.members[processes[i]] && r.Includes(processes[i]) {
+			n++
+		}
+	}
+	return n
+}
