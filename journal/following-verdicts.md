@@ -44,6 +44,12 @@ The first version of that benchmark reported 650 to 700 ms for a kill; it was co
 A reader that fails over during an election is served at once from its cursor, though the node is not ready. Otherwise it
 would be turned away by both healthy nodes and come round to the frozen one.
 
+## Reading what was just written
+
+A read waits for a Raft barrier and then for the detector, so that `send` followed by `watch --no-follow` shows the answer. With
+nodes built for the race detector, a 160,000-event upload left a backlog of over 5 s, and the read failed with 503 though the cluster
+was healthy. The wait for the detector now ends after 3 s, with what is decided by then.
+
 ## Refusing a request
 
 A body is parsed whole before any of it is saved, so a bad line has no effect. Refusing early has a trap: clients such as Python's

@@ -27,7 +27,8 @@ type Backend interface {
 	Position(process string) (Position, bool)
 
 	// Sync returns once this node has applied, and has decided what it can of,
-	// everything that any node acknowledged before the call.
+	// everything that any node acknowledged before the call. It does not wait
+	// out a long backlog of deciding.
 	Sync(ctx context.Context) error
 	// Events passes the process's saved events to yield, oldest first, with
 	// their stamps filled in. It needs no Sync, and waits only for the shards

@@ -102,6 +102,13 @@ func TestPage(t *testing.T) {
 	page.do(chromedp.Click(chromedp.CSS("#explanation .close")))
 	send(t, cluster.Client(), c.takes(0, 7), d.takes(0, 7), c.beats(50), d.beats(50))
 	page.shows("#now-proven", "1")
+
+	// Searching centres the map on c, so a click there picks c's only edge.
+	page.shows("#verdicts", "c – d")
+	page.do(chromedp.SendKeys(chromedp.CSS("#find"), "c"), chromedp.Click(chromedp.CSS("#network")))
+	page.shows("#evidence h2", "c – d")
+	page.do(chromedp.Click(chromedp.CSS("#explanation .close")))
+
 	cluster.Nodes[2].Kill()
 	page.shows("#nodes", cluster.Nodes[2].Address+" · down")
 	cluster.Nodes[0].Kill()

@@ -122,7 +122,16 @@ func TestSubscriberThatStopsReading(t *testing.T) {
 		v, cursor = parse(t, stalled.Text())
 		got = append(got, v)
 	}
-	expectClashes(t, append(got, verdicts(t, cluster.Nodes[1].Client(), client.Query{After: cursor})...), count)
+	// A read gives what is decided so far, and the detector may still be at work.
+	await.Until(t, "another node has given the rest", func() bool {
+		for _, line := range lines(t, cluster.Nodes[1].Client(), client.Query{After: cursor}) {
+			var v *verdict.Verdict
+			v, cursor = parse(t, line)
+			got = append(got, v)
+		}
+		return len(got) >= count
+	})
+	expectClashes(t, got, count)
 }
 
 func TestFollowerRidesOutEachNodeKilledOrFrozen(t *testing.T) {
