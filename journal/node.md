@@ -31,5 +31,5 @@ every such connection when it takes an identity, so each is checked as it is mad
 
 ## The collector
 
-`GOGC=200` suits a small busy heap, but `idle` holds about 1 GB live, which it would let triple. The percentage now falls from 200 to 50 as the heap grows. `idle` peaked at 1,906 MB
+`GOGC=200` suits a small busy heap, but `idle` holds about 1 GB live, which it would let triple. The percentage now falls from 200 to 25 as the heap grows (at first to 50). `idle` peaked at 1,906 MB
 in an 8 s run before, and at 1,910 MB in a 30 s run after; its live heap grows through the first half minute.

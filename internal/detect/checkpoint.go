@@ -54,7 +54,10 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 func (d *Detector) visit(c *snap.Codec) {
 	d.store.Visit(c)
 	snap.Ints(c, &d.nextID)
-	snap.Ints(c, &d.patrolled)
+	snap.Ints(c, &d.patrolled, &d.polling.next)
+	snap.Ints(c, &d.polling.stirred)
+	snap.Ints(c, &d.polling.since)
+	c.Bools(&d.polling.on)
 	for _, t := range d.store.Saving() {
 		if t != nil {
 			d.watchersOf(t).found.visit(c)

@@ -55,6 +55,7 @@ type Detector struct {
 	runnable []uint64
 	// patrolled is the slot that the next Tick looks at first.
 	patrolled int
+	polling   polling
 
 	// These follow from the above, and are rebuilt by Restore.
 	watchers   []watchers
@@ -66,15 +67,6 @@ type Detector struct {
 	cites     []cite
 	intervals []verdict.Interval
 	index     classIndex
-}
-
-// watchers lists what depends on one process.
-type watchers struct {
-	predicates []*predicate
-	members    []*member
-	// dozing says that no predicate is eager for the process's next heartbeat.
-	dozing bool
-	found  answer
 }
 
 // New returns a detector that has seen no events.
@@ -113,32 +105,6 @@ func (d *Detector) Join(f *event.Frame, memo []byte) track.Result {
 	}
 	return result
 }
-
-func (d *Detector) watchersOf(t *track.Track) *watchers {
-	for t.Index >= len(d.watchers) {
-		d.watchers = append(d.watchers, watchers{})
-	}
-	return &d.watchers[t.Index]
-}
-
-// wake tells what depends on t that it has changed, if quiet by mere heartbeats.
-func (d *Detector) wake(t *track.Track, quiet bool) {
-	w := d.watchersOf(t)
-	for _, m := range w.members {
-		m.absorb()
-	}
-	if quiet && w.dozing {
-		return
-	}
-	for _, p := range w.predicates {
-		if p.dozing && !quiet || !p.dozing && p.waitsFor(t) {
-			d.schedule(p)
-		}
-	}
-	w.dozing = true
-}
-
-func (d *Detector) schedule(p *predicate) { d.runnable[p.slot/64] |= 1 << (p.slot % 64) }
 
 // Step does a bounded amount of work for each predicate that can advance, and
 // reports whether any has more to do. After an error from History the detector
@@ -185,44 +151,10 @@ func (d *Detector) run(p *predicate) {
 // that too, but also lets waits run out.
 func (d *Detector) Trim() { d.store.Trim() }
 
-// Tick advances the time by which waits are measured.
-func (d *Detector) Tick(elapsed time.Duration) {
-	d.store.Tick(elapsed)
-	_ = d.store.Guard(func() {
-		// Each predicate gets a look about once a second.
-		n := len(d.predicates)
-		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
-			d.patrolled = (d.patrolled + 1) % n
-			if p := d.predicates[d.patrolled]; p != nil {
-				if p.publishIfStalled(d); p.dozing {
-					d.schedule(p)
-				}
-				for t := range p.awaited {
-					d.giveUp(t, d.maxSilence)
-				}
-			}
-		}
-	})
-}
-
-// GiveUp seals a process and stops waiting for it, if it has saved nothing for
-// at least the given time.
-func (d *Detector) GiveUp(process string, silence time.Duration) {
-	if t := d.store.Lookup(process); t != nil {
-		_ = d.store.Guard(func() { d.giveUp(t, silence) })
-	}
-}
-
-func (d *Detector) giveUp(t *track.Track, silence time.Duration) {
-	if !t.Silenced() && t.Silence() >= silence {
-		t.GiveUp()
-		d.wake(t, false)
-	}
-}
-
 // Finish ends a trace: it seals every stream, and decides all that is left.
 func (d *Detector) Finish() error {
 	d.store.Finish()
+	d.setPolling(false)
 	err := d.store.Guard(func() {
 		for _, t := range d.store.Tracks {
 			d.wake(t, false)

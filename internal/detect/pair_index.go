@@ -59,8 +59,9 @@ func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found b
 // for the time until the next, and the last for all that follows.
 func (x *classIndex) nearest(few, many *stretch, hits []uint16, aside track.Key, stop int64, r *rule) int64 {
 	a, b := few.keys[few.start:few.end], many.keys[many.start:many.end]
-	clocksA, clocksB := few.chunk.Clocks(few.start, few.end), many.chunk.Clocks(many.start, many.end)
-	leadA, leadB := track.Leeway(clocksA, clocksB, r.epsilon, r.refute), track.Leeway(clocksB, clocksA, r.epsilon, r.refute)
+	hullA := track.HullOf(few.chunk.Clocks(few.start, few.end), r.epsilon)
+	hullB := track.HullOf(many.chunk.Clocks(many.start, many.end), r.epsilon)
+	leadA, leadB := hullA.Leeway(&hullB, r.epsilon, r.refute), hullB.Leeway(&hullA, r.epsilon, r.refute)
 	for _, hit := range hits {
 		j := int(hit)
 		if stop != math.MaxInt64 && many.at(many.start+j).Label() >= stop {

@@ -20,6 +20,8 @@ type stretch struct {
 	chunk            *track.Chunk
 	keys             []track.Key
 	start, next, end int
+	// hull sums up the clocks from the last swept event to end.
+	hull track.Hull
 }
 
 func (s *stretch) at(i int) track.At { return track.At{Chunk: s.chunk, Index: i} }
@@ -109,6 +111,10 @@ func (p *pair) frame(c *cursor, sides *[2]stretch) bool {
 // agree judges every clock of one stretch against every clock of the other.
 func (p *pair) agree(sides *[2]stretch) track.Agreement {
 	a, b := sides[0].chunk.Clocks(sides[0].next-1, sides[0].end), sides[1].chunk.Clocks(sides[1].next-1, sides[1].end)
+	sides[0].hull, sides[1].hull = track.HullOf(a, p.rule.epsilon), track.HullOf(b, p.rule.epsilon)
+	if agreement, ok := sides[0].hull.Agree(&sides[1].hull, p.rule.epsilon); ok {
+		return agreement
+	}
 	agreement := track.Confirmed
 	for i := range a {
 		for j := range b {
@@ -124,10 +130,7 @@ func (p *pair) lookBack(sides *[2]stretch) bool {
 	for s := range sides {
 		side, other := &sides[s], &sides[1-s]
 		horizon := track.HorizonOf(other.at(other.next), p.rule.epsilon, p.rule.refute)
-		clocks := other.chunk.Clocks(other.next, other.end)
-		for i := 1; i < len(clocks); i++ {
-			horizon.Include(&clocks[i])
-		}
+		horizon.Include(&other.hull)
 		var plain int
 		side.keys, plain = side.chunk.Keys(&p.rule.matcher)
 		// Going back too far costs less than testing every event on the way.

@@ -218,6 +218,31 @@ func TestDistanceRuleFindsWhatItsUnindexedFormFinds(t *testing.T) {
 	}
 }
 
+func TestPredicatesThatTakeTurnsFindTheSameViolations(t *testing.T) {
+	const towers = 140
+	f := field{graph: topology.Ring(towers), channels: 2000, flush: 5 * ms, rate: func(int) float64 { return 400 }}
+	batches, _ := f.frames(700 * ms)
+	source := strings.Replace(clash, "over: neighbours", "over: pairs, processes: ['tower-*']", 1)
+	// A detector that is never told of time never counts wakings.
+	turns, prompt := newRig(t, source), newRig(t, source)
+	turns.play(batches[:400])
+	turns.restore()
+	turns.play(batches[400:])
+	for i, frame := range slices.Concat(batches...) {
+		if prompt.offer(frame); i%(20*towers) == 0 {
+			prompt.settle()
+		}
+	}
+	found := func(r *rig) []string {
+		r.finish()
+		r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
+		return slices.Sorted(strings.SplitSeq(r.transcript(), "\n"))
+	}
+	if got, want := found(turns), found(prompt); !slices.Equal(got, want) || len(want) < 1000 {
+		t.Fatalf("found %d violations, and %d without turns", len(got), len(want))
+	}
+}
+
 func BenchmarkTowers(b *testing.B) {
 	grid, hubs := topology.Hexagonal(600), topology.Hexagonal(600).WithHubs(4, 300, 1)
 	zipf := func(tower int) float64 {

@@ -10,8 +10,8 @@ import (
 const (
 	// headroom is how far a middling heap may grow between collections.
 	headroom = 192 << 20
-	// A small heap may triple, and a large one may grow by half.
-	mostGrowth, leastGrowth = 200, 50
+	// A small heap may triple, and a large one may grow by a quarter.
+	mostGrowth, leastGrowth = 200, 25
 	paceEvery               = 250 * time.Millisecond
 )
 

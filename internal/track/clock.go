@@ -1,8 +1,6 @@
 package track
 
 import (
-	"math"
-
 	"github.com/skewmon/skewmon/internal/event"
 )
 
@@ -97,6 +95,11 @@ func between(a, b *Clock) (r event.Range, shared bool) {
 
 func narrow(r event.Range, epsilon int64) bool { return uint64(r.Width()) <= uint64(epsilon) }
 
+// confirms reports whether a range for two clocks' difference rules out skew.
+func confirms(r event.Range, epsilon int64) bool {
+	return -epsilon <= r.Lo && r.Hi <= epsilon && narrow(r, epsilon)
+}
+
 // Agreement says how two clocks stand against epsilon.
 type Agreement uint8
 
@@ -114,7 +117,7 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	if a.measured > 0 && b.measured > 0 && a.n == a.measured && b.n == b.measured &&
 		a.bounds[0].Ref == b.bounds[0].Ref && a.then == nil && b.then == nil {
 		// The usual case: no reference can show skew if this one rules it out.
-		if r := difference(a.bounds[0].Range, b.bounds[0].Range); -epsilon <= r.Lo && r.Hi <= epsilon && narrow(r, epsilon) {
+		if confirms(difference(a.bounds[0].Range, b.bounds[0].Range), epsilon) {
 			return Confirmed
 		}
 	}
@@ -189,75 +192,4 @@ func (c *Clock) find(ref uint64, likely int) int {
 		}
 	}
 	return -1
-}
-
-// Horizon stands for a set of events of one process, by the earliest that any
-// of them can have begun.
-type Horizon struct {
-	time, earliest int64
-	ref            uint64
-	// refutes says that all the events have bounds on ref which count, and fine
-	// that the clock of any is Fine.
-	refutes, fine bool
-	epsilon       int64
-}
-
-// HorizonOf returns the horizon of one event. Its bounds count only if refute.
-func HorizonOf(x At, epsilon int64, refute bool) Horizon {
-	c, t := x.Clock(), x.Point().Time
-	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.n > 0, c.Fine(epsilon), epsilon}
-}
-
-// Include widens h to the later events that were read on clock c.
-func (h *Horizon) Include(c *Clock) {
-	h.refutes, h.fine = h.refutes && c.n > 0 && c.bounds[0].Ref == h.ref, h.fine || c.Fine(h.epsilon)
-	h.earliest = min(h.earliest, h.time-c.bounds[0].Hi)
-}
-
-// Past reports whether e and every earlier event of its process are too early
-// to overlap, or seem to overlap, anything that begins at the horizon.
-func (h *Horizon) Past(e At) bool {
-	p := e.Point()
-	if p.Flags&Dips != 0 {
-		return false
-	}
-	if h.time-p.Time > widest(h.epsilon, h.fine) {
-		return true
-	}
-	c := e.Clock()
-	return h.refutes && c.n > 0 && c.bounds[0].Ref == h.ref && max(p.Time-c.bounds[0].Lo, c.earlier) < h.earliest
-}
-
-// Overhang is how much later than e, at its latest, an earlier event of its
-// process may have happened, because that one had looser bounds.
-func (e At) Overhang() int64 {
-	c := e.Clock()
-	return max(c.earlier-(e.Point().Time-c.bounds[0].Lo), 0)
-}
-
-// Leeway returns the most by which a start, read on one of some clocks, can
-// exceed an end, read on one of the others, while the two intervals may still
-// overlap or seem to. Bounds count only if refute.
-func Leeway(starts, ends []Clock, epsilon int64, refute bool) int64 {
-	leeway, ref := int64(math.MinInt64), starts[0].bounds[0].Ref
-	for i := range starts {
-		for j := range ends {
-			a, b := &starts[i], &ends[j]
-			gap := widest(epsilon, a.Fine(epsilon) && b.Fine(epsilon))
-			if refute && a.n > 0 && b.n > 0 && a.bounds[0].Ref == ref && b.bounds[0].Ref == ref {
-				gap = min(gap, a.bounds[0].Hi-b.bounds[0].Lo)
-			}
-			leeway = max(leeway, gap)
-		}
-	}
-	return leeway
-}
-
-// widest is the gap between readings beyond which nothing is in doubt. With fine bounds,
-// a range no wider than epsilon whose middle is within epsilon reaches further.
-func widest(epsilon int64, fine bool) int64 {
-	if fine {
-		return epsilon + epsilon/2
-	}
-	return epsilon
 }

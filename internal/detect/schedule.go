@@ -1,0 +1,127 @@
+package detect
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+// watchers lists what depends on one process.
+type watchers struct {
+	predicates []*predicate
+	members    []*member
+	// dozing says that no predicate is eager for the process's next heartbeat.
+	dozing bool
+	found  answer
+}
+
+func (d *Detector) watchersOf(t *track.Track) *watchers {
+	for t.Index >= len(d.watchers) {
+		d.watchers = append(d.watchers, watchers{})
+	}
+	return &d.watchers[t.Index]
+}
+
+// wake tells what depends on t that it has changed, if quiet by mere heartbeats.
+func (d *Detector) wake(t *track.Track, quiet bool) {
+	w := d.watchersOf(t)
+	for _, m := range w.members {
+		m.absorb()
+	}
+	if !quiet {
+		d.polling.stirred += int64(len(w.predicates))
+	}
+	if d.polling.on || quiet && w.dozing {
+		return
+	}
+	for _, p := range w.predicates {
+		if p.dozing && !quiet || !p.dozing && p.waitsFor(t) {
+			d.schedule(p)
+		}
+	}
+	w.dozing = true
+}
+
+func (d *Detector) schedule(p *predicate) { d.runnable[p.slot/64] |= 1 << (p.slot % 64) }
+
+// Tick advances the time by which waits are measured.
+func (d *Detector) Tick(elapsed time.Duration) {
+	d.store.Tick(elapsed)
+	d.poll(elapsed)
+	_ = d.store.Guard(func() {
+		// Each predicate gets a look about once a second.
+		n := len(d.predicates)
+		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
+			d.patrolled = (d.patrolled + 1) % n
+			if p := d.predicates[d.patrolled]; p != nil {
+				if p.publishIfStalled(d); p.dozing {
+					d.schedule(p)
+				}
+				for t := range p.awaited {
+					d.giveUp(t, d.maxSilence)
+				}
+			}
+		}
+	})
+}
+
+// GiveUp seals a process and stops waiting for it, if it has saved nothing for
+// at least the given time.
+func (d *Detector) GiveUp(process string, silence time.Duration) {
+	if t := d.store.Lookup(process); t != nil {
+		_ = d.store.Guard(func() { d.giveUp(t, silence) })
+	}
+}
+
+func (d *Detector) giveUp(t *track.Track, silence time.Duration) {
+	if !t.Silenced() && t.Silence() >= silence {
+		t.GiveUp()
+		d.wake(t, false)
+	}
+}
+
+// Waking a predicate for every frame is prompt, but where each process is in
+// hundreds of them it costs more than a core. Above pollAbove wakings a second,
+// predicates take turns instead, and each turn passes over many frames at once.
+const (
+	pollAbove = 1_500_000
+	pollRate  = 125_000
+	// pollWindow is the time over which wakings are counted.
+	pollWindow = 250 * time.Millisecond
+)
+
+type polling struct {
+	on bool
+	// next is the slot whose turn it is.
+	next int
+	// stirred counts the wakings that frames have called for since the given time.
+	stirred int64
+	since   time.Duration
+}
+
+func (d *Detector) poll(elapsed time.Duration) {
+	p := &d.polling
+	if window := d.store.Now() - p.since; window >= pollWindow {
+		rate := float64(p.stirred) / window.Seconds()
+		p.stirred, p.since = 0, d.store.Now()
+		d.setPolling(rate > pollAbove || p.on && rate > pollAbove/4)
+	}
+	if !p.on {
+		return
+	}
+	for range min(len(d.predicates), int(pollRate*elapsed.Seconds())) {
+		p.next = (p.next + 1) % len(d.predicates)
+		if turn := d.predicates[p.next]; turn != nil {
+			d.schedule(turn)
+		}
+	}
+}
+
+func (d *Detector) setPolling(on bool) {
+	if d.polling.on && !on {
+		for p := range d.live {
+			d.schedule(p)
+		}
+	}
+	d.polling.on = on
+}
