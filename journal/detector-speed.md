@@ -11,13 +11,15 @@ most of a core, on one goroutine, and the first full runs fell behind and never 
 
 ## Falling behind must not make it slower
 
-The average cost was not what sank those runs. Four loops each turned a short stall into a permanent one:
+The average cost was not what sank those runs. Six loops each turned a short stall into a permanent one:
 
 | Loop | How we knew | Fix |
 |---|---|---|
 | Late senders mark stamps full, and each full stamp was checked against its event, on disk by then | 61% of a node's CPU was in chunk loads under the causal walk | Believe the SDK's stamps, and mark them full later |
 | Late frames had wide bounds, so 15 times as many pairs needed a walk | Median width 3 ms in a 2 s backlog | Take the upper bound from the first later message to arrive. Pass over pairs that one direct stamp orders. |
 | A lagging node asks for longer frames, and the join examined every pair of equal classes | 40 ms frames cost 528, 573; more than 10 ms ones | Join by class and time, in linear work: 329, 428 |
+| Chunks were dropped by wall time, which runs ahead of a slow node | After a 7 s outage at 600,000 a second, loads took six times as long as first decodes, and the cluster was still behind 90 s later | While behind, keep the 6,144 most recently used. The same run then caught up, with a worst verdict of 5.7 s. |
+| An outage leaves its events with wide bounds, which switched off the direct-stamp short cut | 1519, against 714 with it | It is needed off only for bounds fine enough to confirm epsilon |
 | Each lagging predicate read seconds of its neighbours' chunks alone, through a cache of three | Loads were half of the apply goroutine | Predicates go 268 ms at a time, together. Chunks stay longer while any is being reloaded. |
 
 To see whether a loop remained, we delayed the towers' frames unevenly in the benchmark: a third by 2 s, each by up to 3 s, each at its
@@ -54,7 +56,12 @@ chunk that is read back from disk, and was not tried.
 | The same, on 2,500 towers | 196, 199, 229, 269 | 158, 172, 195, 226 | No: 15% on one load is not worth assembly |
 | A million idle predicates: visit them once a second in memory order, not at each heartbeat | 2.83 s of CPU a second | 0.86 | Yes, above 5,000 predicates |
 | Index a rule on distance by bands, and join neighbouring bands (`check`, events a second) | 0.37M | 0.75M | Yes |
+| `pairs` over 500 processes at 100,000 changes a second: predicates take turns, 300,000 a second (p99) | over 10 s | 4.7 s, 7.3 s, and rising | No |
+| The same, 125,000 turns a second | | 1.5 s | Yes. One index for the whole group would be the real cure, and is not built. |
 
 The profile's flat time sat on first touches, so we took the detector to be bound by memory. That was at most half right: 49 towers,
 whose working set is a twelfth of the size, cost nearly as much an interval as 600. What remains is spread thinly, about equally between
 decoding and the fixed cost of visiting a pair. That fixed cost is why a 10 ms flush is so much cheaper than a 5 ms one.
+
+At 1.2M a second, the backlog of a 7 s outage of the whole cluster drained at about 0.9M a second, so it grew. One goroutine applies a
+shard's log. Splitting a step across cores would need the chunk cache, the walk's marks and the matchers to be made safe for it, and was not tried.
