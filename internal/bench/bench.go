@@ -34,6 +34,7 @@ type Options struct {
 	PerConnection int            `group:"Load" help:"Towers that share one connection."`
 	Subscribers   int            `group:"Load" help:"Subscribers: one to all towers, and the rest to three each."`
 	Events        int            `group:"Load" default:"3000000" help:"Length of the trace in 'http' and 'check'."`
+	Reserved      int            `group:"Load" help:"In 'paused', the rule over all towers holds while none is on a channel below this. The default is an eighth of them."`
 	Spike         bool           `group:"Load" help:"A third of the way in, step one tower's clock by 50 ms for 2 s."`
 	Pause         bool           `group:"Load" help:"Pause one tower for the middle third of the run."`
 

@@ -99,6 +99,7 @@ func newPlan(o Options) (*plan, error) {
 		graph = topology.FromEdges(edges)
 	}
 	p.load = p.configure(graph)
+	p.Reserved = cmp.Or(o.Reserved, p.load.Channels/8)
 	return p, p.load.Check()
 }
 

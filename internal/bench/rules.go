@@ -15,10 +15,8 @@ import (
 
 const (
 	pairRule = "shared-channel"
-	// wideRule holds while no tower is on the reserved channel, which with 600
-	// towers on 64 channels truly happens once or twice a second.
-	wideRule        = "reserve-unused"
-	reservedChannel = 0
+	// wideRule holds while no tower is on one of the lowest channels.
+	wideRule = "reserve-unused"
 	// truthBudget is about how many changes the referee keeps when all is prompt.
 	truthBudget = 4e6
 )
@@ -80,7 +78,7 @@ func (p *plan) writeRules(dir string) (string, error) {
 	}
 	rules := []string{fmt.Sprintf("{name: %s, when: %q, over: %s}", pairRule, p.rule.when, over)}
 	if p.profile.wide {
-		rules = append(rules, fmt.Sprintf("{name: %s, when: p.channel != %d, over: all, processes: %s}", wideRule, reservedChannel, everyone))
+		rules = append(rules, fmt.Sprintf("{name: %s, when: p.channel >= %d, over: all, processes: %s}", wideRule, p.Reserved, everyone))
 	}
 	return towers.WriteRules(dir, p.load.Graph, rules...)
 }
@@ -88,7 +86,7 @@ func (p *plan) writeRules(dir string) (string, error) {
 // refereeConfig states the rules again, in terms of channels and with no CEL.
 func (p *plan) refereeConfig() referee.Config {
 	graph := p.load.Graph
-	c := referee.Config{Names: graph.Names, PairRule: pairRule, Reach: p.rule.reach, Avoided: reservedChannel, Channels: map[string]int32{}}
+	c := referee.Config{Names: graph.Names, PairRule: pairRule, Reach: p.rule.reach, Reserved: int32(p.Reserved), Channels: map[string]int32{}}
 	c.First, c.End = p.load.Split.Range(len(graph.Names))
 	c.Keep = time.Duration(min(max(1, truthBudget/p.offered()), referee.Deadline.Seconds()) * float64(time.Second))
 	if p.profile.wide {

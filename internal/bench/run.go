@@ -108,14 +108,14 @@ func (r *run) start(ctx context.Context) (err error) {
 func (r *run) subscribeAll(ctx context.Context) error {
 	names := r.load.Graph.Names
 	first, end := r.load.Split.Range(len(names))
-	all := client.Query{Rules: []string{pairRule, wideRule}}
-	if !r.profile.wide {
-		all.Rules = all.Rules[:1]
-	}
+	all := client.Query{Rules: []string{pairRule}}
 	if end-first < len(names) {
 		all.Processes = names[first:end]
 	}
 	placed := []<-chan struct{}{r.subscribe(ctx, r.Host, all, r.referee.Subscribe())}
+	if r.profile.wide {
+		placed = append(placed, r.subscribe(ctx, 1, client.Query{Rules: []string{wideRule}, Status: "all"}, r.referee.Subscribe()))
+	}
 	random := rand.New(rand.NewPCG(r.Seed, uint64(r.Host)))
 	for i := 1; i < r.Subscribers; i++ {
 		if i%max(1, len(r.Hosts)) != r.Host {

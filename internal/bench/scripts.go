@@ -18,8 +18,6 @@ const (
 	spikeLength = 2 * time.Second
 	// longestOutage is how long a node stays down, if its turn is long enough.
 	longestOutage = 3 * time.Second
-	// heldChannel satisfies the rule over all towers.
-	heldChannel = reservedChannel + 1
 )
 
 // holdSteady keeps the load up for the duration, with the faults that the options ask for.
@@ -46,18 +44,18 @@ func (r *run) spike(ctx context.Context, tower int) error {
 	return sleep(ctx, min(spikeLength, r.Duration/3))
 }
 
-// pause stops a tower on a channel that its neighbours were not told of, so
-// that they collide with it all the while.
+// pause stops a tower on the highest channel, which is not reserved. Its
+// neighbours are not told, so they collide with it all the while.
 func (r *run) pause(ctx context.Context, tower int, length time.Duration) error {
 	if r.load.PerConnection > 1 {
 		return errors.New("pausing a tower needs --per-connection 1")
 	}
 	r.judged(func(j *referee.Referee) { j.Pause(tower) })
-	r.fleet.Hold(tower, heldChannel%r.load.Channels)
-	saving, cancel := context.WithTimeout(ctx, readyWithin)
+	r.fleet.Hold(tower, r.load.Channels-1)
+	saving, cancel := context.WithTimeout(ctx, referee.Deadline)
 	defer cancel()
 	if err := r.fleet.Process(tower).Flush(saving); err != nil {
-		return err
+		r.logf("The tower stops with its last state unsaved: %v", err)
 	}
 	r.fleet.Pause(tower)
 	err := sleep(ctx, length)

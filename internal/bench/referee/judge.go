@@ -59,6 +59,8 @@ func (r *Referee) check(s *Subscriber, l *line) error {
 	switch {
 	case l.Status == "uncertain":
 		r.noteUncertain(p, l)
+	case l.Status == "clear" && rule == r.config.WideRule:
+		// It only shows progress. A violation inside it has no witness, so is missed.
 	case l.Status != "violated":
 		err = fmt.Errorf("status %q was not asked for", l.Status)
 	case rule == r.config.WideRule:
@@ -265,7 +267,7 @@ func (r *Referee) checkWide(l *line) error {
 		return err
 	}
 	for _, in := range intervals {
-		if in.channel == r.config.Avoided {
+		if in.channel < r.config.Reserved {
 			return fmt.Errorf("the state of %s does not satisfy the rule", in.Process)
 		}
 	}
@@ -298,7 +300,7 @@ func (r *Referee) noteUncertain(p *predicate, l *line) {
 }
 
 func (r *Referee) noteCatchUp(p *predicate, l *line) {
-	if p.pause == nil || p.caughtUp || int64(l.From) < p.pause.end {
+	if p.pause == nil || p.caughtUp || int64(max(l.From, l.To)) < p.pause.end {
 		return
 	}
 	p.caughtUp = true

@@ -101,7 +101,7 @@ func (p *predicate) cite(seqs [2]uint64) bool {
 	return true
 }
 
-// wide follows the rule that holds while no tower is on one channel.
+// wide follows the rule that holds while no tower is on a reserved channel.
 type wide struct {
 	predicate
 	nexts []int
@@ -109,13 +109,13 @@ type wide struct {
 	satisfied int
 }
 
-func (w *wide) sweep(histories []history, through int64, avoided int32) {
+func (w *wide) sweep(histories []history, through int64, reserved int32) {
 	type turn struct {
 		*change
 		by int
 	}
 	var turns []turn
-	satisfies := func(channel int32) bool { return channel != avoided && channel != unsaved }
+	satisfies := func(channel int32) bool { return channel >= reserved }
 	for t := range histories {
 		changes := &histories[t].changes
 		for i := &w.nexts[t]; coming(changes, *i) < through; *i++ {

@@ -38,9 +38,9 @@ type Config struct {
 	PairRule string
 	Pairs    [][2]int32
 	Reach    int32
-	// WideRule, if not empty, holds while no tower is on channel Avoided.
+	// WideRule, if not empty, holds while no tower is on a channel below Reserved.
 	WideRule string
-	Avoided  int32
+	Reserved int32
 	// Channels gives the channel for each state, as JSON.
 	Channels map[string]int32
 	// Towers from First up to End run here. Of a pair that spans machines, only
@@ -101,7 +101,7 @@ func (r *Referee) local(tower int32) bool {
 }
 
 // Subscribe adds a stream of the pair rule's verdicts on the given towers. With
-// none it is the one stream of everything, against which the others are compared.
+// none it is a stream whose verdicts are judged, and must be the only one for its rule.
 func (r *Referee) Subscribe(towers ...int32) *Subscriber {
 	s := &Subscriber{towers: towers}
 	r.subscribers = append(r.subscribers, s)
@@ -150,7 +150,7 @@ func (r *Referee) Advance(records []*towers.Record) {
 		}
 	})
 	if r.wide != nil {
-		r.wide.sweep(r.histories, r.through, r.config.Avoided)
+		r.wide.sweep(r.histories, r.through, r.config.Reserved)
 	}
 	// A verdict waits until the sweep is past all that its label may cover.
 	heard := r.through - 2*slack

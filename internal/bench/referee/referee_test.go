@@ -32,7 +32,7 @@ type scene struct {
 func newScene() *scene {
 	config := Config{
 		Names: []string{"a", "b", "c"}, PairRule: "pair", Pairs: [][2]int32{{a, b}}, End: 3,
-		WideRule: "wide", Avoided: 0, Channels: map[string]int32{}, Keep: time.Second,
+		WideRule: "wide", Reserved: 1, Channels: map[string]int32{}, Keep: time.Second,
 	}
 	for channel := range int32(10) {
 		config.Channels[fmt.Sprintf(`{"channel":%d}`, channel)] = channel
