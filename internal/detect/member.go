@@ -150,7 +150,10 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 
 // seek returns the member's last event at or before label t.
 func (m *member) seek(d *Detector, t int64) track.At {
-	next := m.track.Seek(m.hint, t)
+	next := m.hint
+	if e := m.track.Ready(next); !e.OK() || e.Label() <= t {
+		next = m.track.Seek(next, t)
+	}
 	// A long jump is likely to have read a chunk from History.
 	if d.work++; next-m.hint > event.KeyEvents/2 {
 		d.work += quantum / 16
@@ -159,10 +162,24 @@ func (m *member) seek(d *Detector, t int64) track.At {
 	return m.track.At(next - 1)
 }
 
-// nextOpening returns the label of the member's first event from label t on that
-// opens an interval, and if satisfying one that satisfies the rule. It returns
-// limit, or some earlier label, if there is none before that.
-func (m *member) nextOpening(d *Detector, t, limit int64, satisfying bool) int64 {
+// wanted says which openings to look for: those that satisfy the rule, or any, and
+// if near is an event only those that may overlap an interval which it closes.
+type wanted struct {
+	satisfying bool
+	near       track.At
+}
+
+func (w *wanted) accepts(e track.At, class uint16, r *rule) bool {
+	if !e.Has(track.Opens) || w.satisfying && class != holds {
+		return false
+	}
+	horizon := track.HorizonOf(e, r.epsilon, r.refute)
+	return !w.near.OK() || !horizon.Past(w.near)
+}
+
+// nextOpening returns the label of the member's first wanted opening from label t
+// on. It returns limit, or some earlier label, if there is none before that.
+func (m *member) nextOpening(d *Detector, t, limit int64, want wanted) int64 {
 	m.seek(d, t-1)
 	e := m.track.Ready(m.hint)
 	if !e.OK() {
@@ -171,7 +188,7 @@ func (m *member) nextOpening(d *Detector, t, limit int64, satisfying bool) int64
 	keys, _ := e.Chunk.Keys(&m.wide.rule.matcher)
 	points := e.Chunk.Points[:e.Chunk.Ready()]
 	for i := e.Index; i < len(points); i++ {
-		if p := &points[i]; p.Label >= limit || p.Flags&track.Opens != 0 && (!satisfying || keys[i].Class() == holds) {
+		if p := &points[i]; p.Label >= limit || want.accepts(track.At{Chunk: e.Chunk, Index: i}, keys[i].Class(), m.wide.rule) {
 			return min(p.Label, limit)
 		}
 	}
@@ -184,5 +201,5 @@ func (m *member) nextOpening(d *Detector, t, limit int64, satisfying bool) int64
 		return min(e.Label(), limit)
 	}
 	m.hint = e.Pos()
-	return m.nextOpening(d, t, limit, satisfying)
+	return m.nextOpening(d, t, limit, want)
 }

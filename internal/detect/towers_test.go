@@ -261,6 +261,7 @@ func BenchmarkTowers(b *testing.B) {
 		{"loose", field{graph: grid, channels: 64, talk: 1, slack: ms, flush: 10 * ms}},
 		{"outage", field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms}},
 		{"wide", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch < 32"}},
+		{"nearly", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch != 0"}},
 		{"storm", field{graph: grid, channels: 1, talk: 1, flush: 10 * ms}},
 	} {
 		b.Run(c.name, func(b *testing.B) {

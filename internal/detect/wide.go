@@ -183,7 +183,7 @@ func (w *wide) search(d *Detector, doubt *condition, end, covered int64) bool {
 func (w *wide) outlast(d *Detector, end, covered int64, measured bool) {
 	next := end
 	for i := range w.members {
-		next = w.members[i].nextOpening(d, w.moment, next, false)
+		next = w.members[i].nextOpening(d, w.moment, next, wanted{})
 	}
 	w.cover(d, &w.current, measured, min(next, covered))
 	if w.moment = next; next == end {

@@ -29,20 +29,39 @@ func (w *wide) examine(d *Detector, end int64, measured bool) (next int64, ok bo
 		e := m.lastSatisfying(d, t, slack)
 		if !e.OK() {
 			w.blocker = i
-			return m.nextOpening(d, t+1, end, true), true
+			return m.nextOpening(d, t+1, end, wanted{satisfying: true}), true
 		}
 		cites[i] = cite{from: e, start: startOf(e, m.floor)}
 	}
 	if !w.settle(d, cites, measured) {
 		return 0, false
 	}
-	if next = end; w.current != (condition{}) {
+	if w.current != (condition{}) {
 		return t + 1, true
 	}
+	return w.nextCandidate(d, end), true
+}
+
+// nextCandidate returns the label, at most end, of the next opening after the moment
+// that might begin a witness. If some member has just stopped satisfying the rule,
+// that is only an opening too close to the stop, until the member satisfies it again.
+func (w *wide) nextCandidate(d *Detector, end int64) int64 {
+	var stop track.At
 	for i := range w.members {
-		next = w.members[i].nextOpening(d, t+1, next, true)
+		m := &w.members[i]
+		e := m.track.At(m.hint - 1)
+		if e.Has(track.Unknown) || e.Class(&w.rule.matcher) == holds {
+			continue
+		}
+		if e = e.Opening(); !stop.OK() || e.Label() < stop.Label() {
+			stop, w.blocker = e, i
+		}
 	}
-	return next, true
+	next := w.members[w.blocker].nextOpening(d, w.moment+1, end, wanted{satisfying: true})
+	for i := range w.members {
+		next = w.members[i].nextOpening(d, w.moment+1, next, wanted{satisfying: true, near: stop})
+	}
+	return next
 }
 
 // lastSatisfying returns the last event, up to label t, after which the member

@@ -219,7 +219,7 @@ func (t *Track) Seek(pos uint64, label int64) uint64 {
 		c := t.At(probe).Chunk
 		from, to := max(lo, c.base), min(hi, c.base+uint64(len(c.Points)))
 		points := c.Points[from-c.base : to-c.base]
-		switch i := sort.Search(len(points), func(i int) bool { return points[i].Label > label }); i {
+		switch i := firstAfter(points, label); i {
 		case 0:
 			hi = from
 		case len(points):
@@ -229,6 +229,17 @@ func (t *Track) Seek(pos uint64, label int64) uint64 {
 		}
 	}
 	return lo
+}
+
+// firstAfter returns the index of the first point whose label exceeds the given one.
+// It gallops, since the answer is usually among the first few.
+func firstAfter(points []Point, label int64) int {
+	lo, hi := 0, 1
+	for hi < len(points) && points[hi-1].Label <= label {
+		lo, hi = hi, 2*hi
+	}
+	points = points[lo:min(hi, len(points))]
+	return lo + sort.Search(len(points), func(i int) bool { return points[i].Label > label })
 }
 
 // Expire forgets the events before pos, which must not include the newest.
