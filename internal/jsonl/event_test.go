@@ -23,7 +23,7 @@ const (
 		`"received":[{"process":"tower-8","seq":90,"time":1790000000001300000,"hlc":[1790000000001300000,0]}]}`
 	everything = `{"process":"t\u00f6wer \"7\"","incarnation":"18446744073709551615","seq":"42","time":"2026-09-21T16:13:20.0011+02:00",` +
 		`"hlc":["1790000000001300001",1],"offset":[-40000,"55000"],"gap":true,"last":true,"step":-5,` +
-		`"state":{"z":null,"big":-9223372036854775808,"on":true,"off":false,"f":2.0,"s":"é","inf":{"double":"-Inf"}},` +
+		`"state":{"z":null,"big":-9223372036854775808,"on":true,"off":false,"f":2.0,"s":"é","inf":{ "double" : "-Inf" }},` +
 		`"received":[{"process":"b","incarnation":3,"seq":9},{"process":"c","seq":1,"time":7,"hlc":[7,0]}],` +
 		`"measured":{"wall":"1744817139545250561","acked":40,"bounds":[{"ref":5,"lo":-1,"hi":2}]}}`
 )

@@ -3,6 +3,7 @@ package jsonl
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -77,9 +78,11 @@ func (p *parser) numberValue(name []byte) event.Value {
 // nonFinite reads the one object that a state may hold. The SDK can set these
 // doubles, and JSON has no number for them.
 func (p *parser) nonFinite(name []byte) event.Value {
-	for _, f := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
-		if p.word(string(appendFloat(nil, f))) {
-			return event.Value{Kind: event.Float, Bits: math.Float64bits(f)}
+	if p.take('{') && p.word(`"double"`) && p.take(':') {
+		for _, f := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
+			if p.word(fmt.Sprintf(`"%g"`, f)) && p.take('}') {
+				return event.Value{Kind: event.Float, Bits: math.Float64bits(f)}
+			}
 		}
 	}
 	p.fail("state field %s holds an object or a list, but a state must be flat", excerpt(name))
