@@ -58,6 +58,7 @@ func (d *Detector) visit(c *snap.Codec) {
 	snap.Ints(c, &d.polling.stirred)
 	snap.Ints(c, &d.polling.since)
 	c.Bools(&d.polling.on)
+	snap.Ints(c, &d.from, &d.retiredAt)
 	for _, t := range d.store.Saving() {
 		if t != nil {
 			d.watchersOf(t).found.visit(c)
@@ -129,7 +130,7 @@ func (r *rule) visit(d *Detector, c *snap.Codec) {
 	c.String(&r.name)
 	c.String(&r.when)
 	snap.Ints(c, &r.over)
-	snap.Ints(c, &r.epsilon, &r.from)
+	snap.Ints(c, &r.epsilon)
 	c.Bools(&r.refute, &r.fold)
 	snap.Slice(c, &r.members, func(t **track.Track) { d.store.VisitTrack(c, t) })
 	for i := range r.seconds {
@@ -141,7 +142,7 @@ func (r *rule) visit(d *Detector, c *snap.Codec) {
 }
 
 func (p *predicate) visit(d *Detector, c *snap.Codec) {
-	c.Bools(&p.parked, &p.begun, &p.measured, &p.stalled, &p.dozing)
+	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing)
 	snap.Ints(c, &p.at, &p.tally.second, &p.tally.count)
 	snap.Near(c, &p.from, p.at)
 	snap.Near(c, &p.lastFrom, p.at)

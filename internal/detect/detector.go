@@ -48,6 +48,9 @@ type Detector struct {
 	store      *track.Store
 	maxSilence time.Duration
 	rules      []*rule
+	// from is when the rules apply from, and retiredAt the end of the time that
+	// retired predicates decided.
+	from, retiredAt int64
 	// predicates is indexed by slot. A retired predicate leaves a nil.
 	predicates []*predicate
 	nextID     uint32
@@ -78,7 +81,7 @@ func New(config Config) *Detector {
 
 func newDetector(config Config) *Detector {
 	return &Detector{
-		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{},
+		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{}, retiredAt: math.MinInt64,
 		store: track.NewStore(config.History, config.Rules.Epsilon),
 	}
 }

@@ -14,16 +14,45 @@ import (
 
 // SetRules replaces the rules from the given time on, or from just after all
 // that is decided if that is later, and returns the time that it used.
-// Predicates that the change does not touch carry on undisturbed.
+// Predicates that the change does not touch carry on undisturbed. An earlier
+// change that was to apply from a later time is withdrawn.
 func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
+	from = max(from, d.retiredAt)
 	for p := range d.live {
-		if p.begun {
+		if d.hasDecided(p) {
 			from = max(from, p.at+1)
 		}
+	}
+	if from < d.from {
+		d.withdraw(from)
 	}
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() { d.install(set, from) })
 	return from
+}
+
+// hasDecided reports whether p has decided the time up to p.at, and does not merely
+// stand there waiting for the newest rules to apply.
+func (d *Detector) hasDecided(p *predicate) bool {
+	return p.begun && (p.advanced || p.at != d.from)
+}
+
+// withdraw removes the predicates that were to start after the given time, and ends
+// there those that were to make way for them.
+func (d *Detector) withdraw(from int64) {
+	for p := range d.live {
+		if p.mute > from {
+			d.retire(p)
+		}
+	}
+	for p := range d.live {
+		if next := p.successor; next != nil && d.predicates[next.slot] == nil {
+			p.successor = nil
+		}
+		if p.until != math.MaxInt64 {
+			d.end(p, from)
+		}
+	}
 }
 
 // identity is what makes two predicates versions of the same one.
@@ -45,7 +74,7 @@ type installation struct {
 }
 
 func (d *Detector) install(set *rules.Set, from int64) {
-	d.store.Epsilon, d.maxSilence = int64(set.Epsilon), set.MaxSilence
+	d.store.Epsilon, d.maxSilence, d.from = int64(set.Epsilon), set.MaxSilence, from
 	in := installation{d, from, map[identity]*predicate{}}
 	for p := range d.live {
 		if _, late := p.body.(*via); !late {
@@ -61,7 +90,7 @@ func (d *Detector) install(set *rules.Set, from int64) {
 		} else {
 			r.compile()
 		}
-		r.group, r.from, r.members, r.whole = spec, from, nil, nil
+		r.group, r.members, r.whole = spec, nil, nil
 		d.rules = append(d.rules, r)
 		in.apply(r, set.Edges)
 	}
@@ -197,7 +226,7 @@ func (d *Detector) admit(t *track.Track) {
 			continue
 		}
 		r.members = append(r.members, t)
-		in := installation{Detector: d, from: r.from}
+		in := installation{Detector: d, from: d.from}
 		if r.over == rules.Pairs {
 			for _, other := range r.members[:len(r.members)-1] {
 				in.claim(r, []string{min(other.Name, t.Name), max(other.Name, t.Name)})

@@ -114,3 +114,44 @@ func TestPatternCannotOverfillAPairsRule(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeReplacesOneThatHasYetToApply(t *testing.T) {
+	const tomorrow = 86_400_000
+	r := started(t, clash)
+	r.send("c", 0, ch(1))
+	r.beat(100, "a", "b", "c")
+	wider := strings.Replace(clash, "[a, b]", "[a, b], [b, c]", 1)
+	r.apply(strings.Replace(wider, "==", "<", 1), tomorrow)
+	r.beat(120, "a", "b", "c")
+	if effective := r.apply(strings.Replace(wider, "==", "<", 1), 150); effective != t0+150*ms {
+		t.Errorf("takes effect at %d ms", (effective-t0)/ms)
+	}
+	r.beat(200, "a", "b", "c")
+	r.expect("clash clear 0-150", "clash proven 150 a/1 b/1", "clash proven 150 b/1 c/1")
+}
+
+func TestChangeThatHasYetToApplyHoldsNothingBack(t *testing.T) {
+	const both = clash + "  - {name: every, over: all, processes: [a, b], when: p.ch == 1}\n"
+	r := started(t, both)
+	r.apply(strings.Replace(both, "5ms", "2ms", 1), 100_000)
+	size := 0
+	for at := int64(100); at <= 50_000; at += 100 {
+		r.send("a", at, measured(-50-at%300/10, 50))
+		if r.send("b", at, measured(-50, 50)); at == 10_000 {
+			size = len(r.Checkpoint())
+		}
+	}
+	if grown := len(r.Checkpoint()); grown > size+100 {
+		t.Errorf("the state grew from %d to %d bytes", size, grown)
+	}
+	for id, need := range r.Needs() {
+		if r.Expire(id, need); need < 490 {
+			t.Errorf("process %d is needed from position %d of 501", id, need)
+		}
+	}
+	r.send("b", 100_100, ch(1))
+	r.beat(100_200, "a", "b")
+	if got := r.transcript(); !strings.Contains(got, "clash proven 100100") || !strings.Contains(got, "every proven 100100") {
+		t.Error(got)
+	}
+}

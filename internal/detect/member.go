@@ -64,7 +64,10 @@ func (m *member) absorb() {
 		w.noteClock(prev, from, prev.Label())
 		w.slack.raise(from, prev.Label()+1, w.slackOf(clock)+min(lag, w.rule.reach()))
 	}
-	m.absorbed, m.label = prev.Pos()+1, prev.Label()
+	if m.absorbed, m.label = prev.Pos()+1, prev.Label(); m.label < w.mute {
+		// The rule may not apply for days yet.
+		w.forget(w.mute)
+	}
 }
 
 // noteClock records that e's clock counts from one label up to another.

@@ -40,6 +40,10 @@ func (p *pair) tracks() []*track.Track { return p.track[:] }
 
 func (p *pair) needs(n *needs) {
 	for s, t := range p.track {
+		if p.parked {
+			// It may wait for days, and will not judge what comes meanwhile.
+			p.next[s] = t.Seek(p.next[s], p.mute)
+		}
 		n.position(t, max(p.next[s], 1)-1, p.rule.reach())
 	}
 }

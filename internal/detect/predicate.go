@@ -132,7 +132,9 @@ func (d *Detector) connect(p *predicate) {
 
 // retire removes a predicate that has nothing more to judge.
 func (d *Detector) retire(p *predicate) {
-	p.publish(d)
+	if p.publish(d); d.hasDecided(p) {
+		d.retiredAt = max(d.retiredAt, p.at)
+	}
 	d.predicates[p.slot], p.relay = nil, nil
 	p.rule.predicates--
 	for _, t := range p.body.tracks() {

@@ -29,8 +29,6 @@ type rule struct {
 	// group says which processes belong, and members lists those known so far.
 	group   rules.Rule
 	members []*track.Track
-	// from is when the group took effect.
-	from int64
 	// whole is the current predicate of an `all` rule.
 	whole *predicate
 	// seconds counts the violations in the latest seconds of label time.

@@ -36,8 +36,9 @@ type timeline struct {
 	from, at int64
 	span     condition
 	measured bool
-	// stalled says that there was no progress since the last patrol.
-	stalled bool
+	// advanced says that there was any progress, and stalled that there was none
+	// since the last patrol.
+	advanced, stalled bool
 	// lastFrom is the from of the newest verdict.
 	lastFrom int64
 	// current is the condition of the intervals that are open at time at.
@@ -53,7 +54,7 @@ func (t *timeline) cover(d *Detector, c *condition, measured bool, to int64) {
 	if to <= t.at {
 		return
 	}
-	t.stalled = false
+	t.advanced, t.stalled = true, false
 	if t.fold != nil {
 		if c.status != verdict.Uncertain {
 			t.at = min(to, t.fold.To)
@@ -121,7 +122,7 @@ func (t *timeline) cite(d *Detector, c *condition, measured bool, from int64, ci
 	v := t.draft(d, c, from)
 	v.Measured, v.Intervals = measured && violated, d.intervalsOf(cites)
 	t.at = max(t.at, v.From+1)
-	t.from, t.stalled = t.at, false
+	t.from, t.advanced, t.stalled = t.at, true, false
 	switch {
 	case !violated:
 		v.To = v.From + 1

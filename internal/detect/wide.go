@@ -45,7 +45,7 @@ func (w *wide) needs(n *needs) {
 		if n.position(m.track, max(m.absorbed, 1)-1, 0); w.begun {
 			n.label(m.track, w.moment-w.rule.reach())
 		} else if m.begun {
-			n.label(m.track, m.first)
+			n.label(m.track, max(m.first, max(w.mute, math.MinInt64/2)-w.rule.reach()))
 		}
 	}
 }
