@@ -66,7 +66,7 @@ func (t *trace) renumber(x *excerpt, i int) event.Event {
 		if from, ok := t.sender(s); ok {
 			sender := &t.excerpts[from.Lane]
 			if named := &sender.events[from.Event]; named.Seq != s.Seq {
-				s.Full, s.Time, s.HLC = !named.HLC.IsZero(), named.Time, named.HLC
+				s.Full, s.Time, s.HLC = !named.HLC.IsZero() && named.HLC.Less(ev.HLC), named.Time, named.HLC
 			}
 			s.Seq = sender.number(from.Event)
 		} else if t.verdict.Reason != verdict.Relay || s.Process != t.verdict.Message || slices.Contains(t.verdict.Processes, s.Process) {
