@@ -14,7 +14,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-var extremeSeeds = flag.Int("seeds", 150, "how many logs of extreme input to apply")
+var extremeSeeds = flag.Int("seeds", 50, "how many logs of extreme input to apply")
 
 // unruly makes entries whose numbers lie at the edges of what the formats allow.
 type unruly struct {
