@@ -9,7 +9,7 @@ import (
 )
 
 // A worker is given workerRate silent changes a second, or half as many that are
-// announced. That is well under what it can do, so that it soon makes up a delay.
+// announced to six neighbours. That is well under what it can do, so that it soon makes up a delay.
 const workerRate = 600_000
 
 const leastLoadCores = 2
@@ -48,7 +48,12 @@ func (c *Cores) Release() {
 // workers says how to run a load. Workers spin only if that leaves enough cores
 // for the SDK, the subscribers and the referee.
 func (p *plan) workers() (count int, spin bool) {
-	count = max(1, int(math.Ceil(p.offered()*(1+p.load.Talk)/workerRate)))
+	links := 0
+	for _, neighbours := range p.load.Graph.Neighbours {
+		links += len(neighbours)
+	}
+	sixes := float64(links) / float64(6*len(p.load.Graph.Names))
+	count = max(1, int(math.Round(p.offered()*(1+p.load.Talk*sixes)/workerRate)))
 	if p.load.TopRate > 0 {
 		count += count / 2 // The busiest towers need a worker each.
 	}
