@@ -70,6 +70,9 @@ func forAll(t *testing.T, worlds []world, holds property) {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()
 			count := *seeds
+			if testing.Short() {
+				count = count/6 + 1
+			}
 			if w.Actions > 1000 {
 				count = count/30 + 1
 			}
