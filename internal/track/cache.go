@@ -3,6 +3,7 @@ package track
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -20,6 +21,9 @@ const (
 	manyLoads   = 32
 	roomyChunks = 6144
 	spareChunks = 4096
+	// The smallest of the sizeClasses has room for under plainLinks stamps.
+	sizeClasses = 4
+	plainLinks  = 4096
 )
 
 // historyError carries a failed read out of the code that merely follows
@@ -166,16 +170,34 @@ func (s *Store) leastRecent(n int) time.Duration {
 // Release declares that no At is held, so that dropped chunks can be reused.
 func (s *Store) Release() {
 	if len(s.retired) > 0 {
-		s.spare = append(s.spare, s.retired[:min(len(s.retired), spareChunks-len(s.spare))]...)
-		clear(s.retired)
-		s.retired = s.retired[:0]
+		s.recycle()
 	}
+}
+
+func (s *Store) recycle() {
+	for _, c := range s.retired {
+		if size := c.sizeClass(); len(s.spare[size]) < spareChunks>>(2*size) {
+			s.spare[size] = append(s.spare[size], c)
+		}
+	}
+	clear(s.retired)
+	s.retired = s.retired[:0]
+}
+
+// sizeClass rises by one for each fourfold of the room for stamps. A hub's chunks
+// are kept for hubs, or every chunk would in turn be grown to a hub's size.
+func (c *Chunk) sizeClass() int {
+	if c == nil {
+		return 0
+	}
+	return min((bits.Len(uint(cap(c.table.Links)/plainLinks))+1)/2, sizeClasses-1)
 }
 
 func (s *Store) newChunk(t *Track) *Chunk {
 	var c *Chunk
-	if n := len(s.spare); n > 0 {
-		c, s.spare[n-1], s.spare = s.spare[n-1], nil, s.spare[:n-1]
+	spare := &s.spare[t.tail.sizeClass()]
+	if n := len(*spare); n > 0 {
+		c, (*spare)[n-1], *spare = (*spare)[n-1], nil, (*spare)[:n-1]
 		c.reset()
 		c.carry.reset()
 	} else {

@@ -25,12 +25,13 @@ type Store struct {
 	finished bool
 	err      error
 
-	caching        []*Track
-	cached, loads  int
-	behindUntil    time.Duration
-	retired, spare []*Chunk
-	batch          event.Batch
-	walk           walk
+	caching       []*Track
+	cached, loads int
+	behindUntil   time.Duration
+	retired       []*Chunk
+	spare         [sizeClasses][]*Chunk
+	batch         event.Batch
+	walk          walk
 }
 
 // NewStore returns an empty store.
