@@ -92,10 +92,10 @@ func (r *Reader) Uint() uint64 {
 }
 
 // Int reads a signed varint.
-func (r *Reader) Int() int64 {
-	x := r.Uint()
-	return int64(x>>1) ^ -int64(x&1)
-}
+func (r *Reader) Int() int64 { return Unzigzag(r.Uint()) }
+
+// Unzigzag returns the signed number that a varint's bits stand for.
+func Unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
 
 // Count reads the length of a list whose items take at least a byte each, so
 // that bad data cannot cause a large allocation.

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/pack"
 )
 
 // maxLayouts bounds the cache of shapes, which clients control.
@@ -43,7 +44,7 @@ func (l *layouts) load(o *operand, s event.State) []value {
 	for _, c := range o.columns {
 		if c.kind == event.Int && b[0] < 0x80 && c.slot >= 0 {
 			v := &o.slots[c.slot]
-			v.Kind, v.Bits, b = event.Int, uint64(unzigzag(uint64(b[0]))), b[1:]
+			v.Kind, v.Bits, b = event.Int, uint64(pack.Unzigzag(uint64(b[0]))), b[1:]
 			continue
 		}
 		n := event.ValueSize(c.kind, b)
@@ -54,8 +55,6 @@ func (l *layouts) load(o *operand, s event.State) []value {
 	}
 	return o.slots
 }
-
-func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
 
 // borrow is event.ReadValue without the copy of a string.
 func borrow(kind event.Kind, b []byte) value {

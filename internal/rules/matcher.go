@@ -68,9 +68,6 @@ func (r *Rule) NewMatcher() Matcher {
 	near, banded := findBand(&l, conjuncts(c.tree))
 	m.layouts = layouts{fields: l.fields, cache: map[string][]column{}}
 	m.a, m.b, m.unknown = m.newOperand(absent), m.newOperand(absent), m.newOperand(unsure).slots
-	if x, y := equality(c.tree); x != nil && isField(x) && isField(y) && len(l.fields) == 1 {
-		return &sameField{general: m}
-	}
 	if banded && len(m.keys) == 0 {
 		near.matcher = m
 		return &near
