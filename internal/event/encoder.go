@@ -1,6 +1,10 @@
 package event
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/skewmon/skewmon/internal/pack"
+)
 
 // scanPeers is the table size up to which a scan beats a map.
 const scanPeers = 8
@@ -81,7 +85,7 @@ func (e *Encoder) Add(ev *Event) {
 	}
 	if rare&rareShape != 0 {
 		e.shape = ev.State.Shape
-		b = appendText(b, e.shape)
+		b = pack.AppendBytes(b, e.shape)
 	}
 	if rare&rareOffset != 0 {
 		b = binary.AppendVarint(binary.AppendVarint(b, ev.Offset.Lo), ev.Offset.Hi)
@@ -139,7 +143,7 @@ func (e *Encoder) appendStamp(b []byte, s *Stamp) []byte {
 	if known {
 		b = binary.AppendUvarint(append(b, lead), uint64(slot))
 	} else {
-		b = binary.AppendUvarint(appendText(append(b, lead|stampNewPeer), s.Process), s.Incarnation)
+		b = binary.AppendUvarint(pack.AppendBytes(append(b, lead|stampNewPeer), s.Process), s.Incarnation)
 	}
 	b = binary.AppendVarint(b, int64(rise))
 	if s.Full {

@@ -1,7 +1,7 @@
 // Package event defines what a process tells the monitor, and the compact
 // binary frames in which those facts travel and are stored.
 //
-// It depends on nothing outside the standard library, because the SDK imports it.
+// It depends on no other module, because the SDK imports it.
 package event
 
 import (

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/skewmon/skewmon/internal/pack"
 )
 
 // Kind is the type of a state field.
@@ -70,7 +72,7 @@ func NewState(fields ...Field) (State, error) {
 		if i > 0 && f.Name == fields[i-1].Name {
 			return State{}, fmt.Errorf("state field %q is given twice", f.Name)
 		}
-		shape = appendText(append(shape, byte(f.Kind)), f.Name)
+		shape = pack.AppendBytes(append(shape, byte(f.Kind)), f.Name)
 		values = AppendValue(values, f.Value)
 	}
 	if n := len(shape) + len(values); n > MaxStateBytes {
@@ -89,7 +91,7 @@ func AppendValue(b []byte, v Value) []byte {
 	case Float:
 		return binary.LittleEndian.AppendUint64(b, v.Bits)
 	case String:
-		return appendText(b, v.Text)
+		return pack.AppendBytes(b, v.Text)
 	default:
 		return b
 	}
@@ -98,11 +100,11 @@ func AppendValue(b []byte, v Value) []byte {
 // ValueSize returns the length of the value of kind k at the start of b, or -1
 // if b does not hold one.
 func ValueSize(k Kind, b []byte) int {
-	r := reader{b: b}
-	if r.skipValue(k); r.bad {
+	r := reader{pack.NewReader(b), b}
+	if r.skipValue(k); r.Err() != nil {
 		return -1
 	}
-	return r.at
+	return r.at()
 }
 
 // ReadValue decodes the value of kind k that fills b.
@@ -132,10 +134,10 @@ type Column struct {
 // Columns lists a shape's fields in the order of their values.
 func Columns(shape string) ([]Column, error) {
 	var columns []Column
-	for r := (reader{b: []byte(shape)}); len(r.rest()) > 0; {
-		c := Column{Kind: Kind(r.byte())}
+	for r := (reader{Reader: pack.NewReader([]byte(shape))}); r.Len() > 0; {
+		c := Column{Kind: Kind(r.Byte())}
 		c.Name = string(r.text(MaxStateBytes))
-		if r.bad || c.Kind > String || len(columns) > 0 && columns[len(columns)-1].Name >= c.Name {
+		if r.Err() != nil || c.Kind > String || len(columns) > 0 && columns[len(columns)-1].Name >= c.Name {
 			return nil, errors.New("malformed state shape")
 		}
 		columns = append(columns, c)

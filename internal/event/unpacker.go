@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"unique"
+
+	"github.com/skewmon/skewmon/internal/pack"
 )
 
 // Unpacker decodes one stream's frames in order, a whole frame at a time, and
@@ -76,7 +78,7 @@ var noShape = unique.Make("")
 // and reads the usual parts itself. The rare ones go through a reader.
 func (u *Unpacker) readEvents(t *Table, batch *Batch) (good, at int, err error) {
 	b, size := batch.padded, len(batch.padded)-padding
-	r := &reader{b: b[:size]}
+	r := &reader{body: b[:size]}
 	for i := range batch.Records {
 		rec := &batch.Records[i]
 		head, rare := b[at], byte(0)
@@ -86,10 +88,10 @@ func (u *Unpacker) readEvents(t *Table, batch *Batch) (good, at int, err error) 
 		}
 		x, n := shortUvarint(binary.LittleEndian.Uint32(b[at:]))
 		if at += n; n > 4 {
-			x = r.from(at - n).uvarint()
-			at = r.at
+			x = r.from(at - n).Uint()
+			at = r.at()
 		}
-		u.time += unzigzag(x)
+		u.time += pack.Unzigzag(x)
 		rec.Time, rec.Facts = u.time, Facts(head&headState)
 
 		counter := uint64(head >> headCounterShift)
@@ -98,10 +100,10 @@ func (u *Unpacker) readEvents(t *Table, batch *Batch) (good, at int, err error) 
 			rec.HLC.L, rec.HLC.C = u.hlc.L+int64(rise)*HLCGrain, counter
 		} else {
 			u.readUnusual(r.from(at), rec, batch, counter, rare)
-			at = r.at
+			at = r.at()
 		}
 		if rare&rareNoHLC == 0 {
-			if !u.hlc.Less(rec.HLC) && at <= size && !r.bad {
+			if !u.hlc.Less(rec.HLC) && at <= size && r.Err() == nil {
 				return i, at, errFalls
 			}
 			u.hlc.L, u.hlc.C = rec.HLC.L, rec.HLC.C
@@ -114,7 +116,7 @@ func (u *Unpacker) readEvents(t *Table, batch *Batch) (good, at int, err error) 
 				at += n
 			} else {
 				u.readValues(r.from(at), t)
-				at = r.at
+				at = r.at()
 			}
 		}
 		stamps := int(head >> headStampShift & headSpill)
@@ -125,7 +127,7 @@ func (u *Unpacker) readEvents(t *Table, batch *Batch) (good, at int, err error) 
 		switch {
 		case stamps > 0 && rare&rareNoHLC != 0:
 			return i, at, errNoHLC
-		case r.bad || at > size:
+		case r.Err() != nil || at > size:
 			return i, at, errMalformed
 		case uint64(rec.Time) > MaxTime:
 			return i, at, errTime
@@ -140,12 +142,12 @@ func (u *Unpacker) readEvents(t *Table, batch *Batch) (good, at int, err error) 
 func (u *Unpacker) readUnusual(r *reader, rec *Record, batch *Batch, counter uint64, rare byte) {
 	if rec.HLC = (HLC{}); rare&rareNoHLC == 0 {
 		if rare&rareFineHLC != 0 {
-			rec.HLC.L = rec.Time + r.varint()
+			rec.HLC.L = rec.Time + r.Int()
 		} else {
-			rec.HLC.L = u.hlc.L + int64(r.uvarint()*HLCGrain)
+			rec.HLC.L = u.hlc.L + int64(r.Uint()*HLCGrain)
 		}
 		if rec.HLC.C = counter; counter == headSpill {
-			rec.HLC.C = u.hlc.C + uint64(r.varint())
+			rec.HLC.C = u.hlc.C + uint64(r.Int())
 		}
 	}
 	if rare&rareShape != 0 {
@@ -153,19 +155,19 @@ func (u *Unpacker) readUnusual(r *reader, rec *Record, batch *Batch, counter uin
 		var err error
 		u.shape, u.shapeIndex = unique.Make(string(r.text(MaxStateBytes))), 0
 		if u.columns, err = Columns(u.shape.Value()); err != nil {
-			r.fail()
+			r.Fail()
 		}
 		u.oneInt = len(u.columns) == 1 && u.columns[0].Kind == Int
 	}
 	if rare&(rareOffset|rareStep) != 0 {
 		note := Note{HasOffset: rare&rareOffset != 0}
 		if note.HasOffset {
-			if note.Offset = (Range{r.varint(), r.varint()}); !note.Offset.Valid() {
-				r.fail()
+			if note.Offset = (Range{r.Int(), r.Int()}); !note.Offset.Valid() {
+				r.Fail()
 			}
 		}
 		if rare&rareStep != 0 {
-			note.Step = r.varint()
+			note.Step = r.Int()
 		}
 		rec.Facts, batch.Notes = rec.Facts|HasNote, append(batch.Notes, note)
 	}
@@ -184,23 +186,23 @@ func (u *Unpacker) readValues(r *reader, t *Table) {
 		}
 		u.shapeIndex = len(t.Shapes)
 	}
-	from := r.at
+	from := r.at()
 	for i := range u.columns {
 		r.skipValue(u.columns[i].Kind)
 	}
-	if r.at-from > MaxStateBytes || u.shapeIndex >= 1<<16 {
-		r.fail()
+	if r.at()-from > MaxStateBytes || u.shapeIndex >= 1<<16 {
+		r.Fail()
 		return
 	}
-	t.Values = append(t.Values, r.b[from:r.at]...)
+	t.Values = append(t.Values, r.body[from:r.at()]...)
 }
 
 // readStamps reads the stamps that start at b[at], and returns where they end.
 func (u *Unpacker) readStamps(r *reader, b []byte, at, count int, t *Table, rec *Record) int {
 	if count == headSpill {
-		count = int(min(r.from(at).uvarint(), MaxStamps+1))
-		if at = r.at; count > MaxStamps {
-			r.fail()
+		count = int(min(r.from(at).Uint(), MaxStamps+1))
+		if at = r.at(); count > MaxStamps {
+			r.Fail()
 			return at
 		}
 	}
@@ -208,18 +210,18 @@ func (u *Unpacker) readStamps(r *reader, b []byte, at, count int, t *Table, rec 
 	t.Links = slices.Grow(t.Links, count)[:from+count]
 	links := t.Links[from:]
 	for i := range links {
-		if at >= len(r.b) {
-			r.fail()
+		if at >= len(r.body) {
+			r.Fail()
 			break
 		}
 		lead, link := b[at], &links[i]
 		slot, rise := uint64(lead>>3), uint64(lead&stampMaxRise)
 		if at, link.Full = at+1, 0; slot == stampSpill {
 			slot, rise = u.readLongStamp(r.from(at), lead, t, rec, link)
-			at = r.at
+			at = r.at()
 		}
 		if slot >= uint64(len(u.peerSeq)) || u.peerSeq[slot]+rise-1 >= MaxTime {
-			r.fail()
+			r.Fail()
 			break
 		}
 		u.peerSeq[slot] += rise
@@ -230,21 +232,21 @@ func (u *Unpacker) readStamps(r *reader, b []byte, at, count int, t *Table, rec 
 
 func (u *Unpacker) readLongStamp(r *reader, lead byte, t *Table, rec *Record, link *Link) (slot, rise uint64) {
 	if lead&stampNewPeer == 0 {
-		slot = r.uvarint()
+		slot = r.Uint()
 	} else {
 		slot = uint64(len(u.peerSeq))
-		peer := Stream{string(r.text(MaxNameBytes)), r.uvarint()}
+		peer := Stream{string(r.text(MaxNameBytes)), r.Uint()}
 		if slot >= maxPeers || CheckName(peer.Process) != nil {
-			r.fail()
+			r.Fail()
 		}
 		t.Peers, u.peerSeq = append(t.Peers, peer), append(u.peerSeq, 0)
 	}
-	rise = uint64(r.varint())
+	rise = uint64(r.Int())
 	if lead&stampFull != 0 {
-		sent := Reading{Time: rec.Time + r.varint()}
-		sent.HLC = HLC{sent.Time + r.varint(), r.uvarint()}
+		sent := Reading{Time: rec.Time + r.Int()}
+		sent.HLC = HLC{sent.Time + r.Int(), r.Uint()}
 		if uint64(sent.Time) > MaxTime || !sent.HLC.Less(rec.HLC) {
-			r.fail()
+			r.Fail()
 		}
 		t.Fulls = append(t.Fulls, sent)
 		link.Full, rec.Facts = uint32(len(t.Fulls)), rec.Facts|HasFull

@@ -3,15 +3,18 @@
 package snap
 
 import (
+	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
+
+	"github.com/skewmon/skewmon/internal/pack"
 )
 
 // Codec writes or reads a sequence of values. After bad input it reads zeros,
 // and Close reports the error.
 type Codec struct {
 	b       []byte
+	in      pack.Reader
 	reading bool
 	err     error
 }
@@ -25,7 +28,7 @@ func Reader(version byte, b []byte) *Codec {
 	if len(b) == 0 || b[0] != version {
 		c.err = fmt.Errorf("not in format version %d", version)
 	} else {
-		c.b = b[1:]
+		c.in = pack.NewReader(b[1:])
 	}
 	return c
 }
@@ -38,20 +41,18 @@ func (c *Codec) Bytes() []byte { return c.b }
 
 // Fail stops reading.
 func (c *Codec) Fail(err error) {
-	if c.b = nil; c.err == nil {
+	if c.in.Fail(); c.err == nil {
 		c.err = err
 	}
 }
 
 // Close reports whether the input was read whole.
 func (c *Codec) Close() error {
-	if c.err == nil && len(c.b) > 0 {
-		return errMalformed
+	if c.in.Len() > 0 {
+		c.in.Fail()
 	}
-	return c.err
+	return cmp.Or(c.err, c.in.Err())
 }
-
-var errMalformed = errors.New("malformed")
 
 type integer interface {
 	~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
@@ -60,15 +61,10 @@ type integer interface {
 // Ints visits integers.
 func Ints[T integer](c *Codec, values ...*T) {
 	for _, v := range values {
-		if !c.reading {
-			c.b = binary.AppendVarint(c.b, int64(*v))
-			continue
-		}
-		x, n := binary.Varint(c.b)
-		if *v = T(x); n <= 0 {
-			c.Fail(errMalformed)
+		if c.reading {
+			*v = T(c.in.Int())
 		} else {
-			c.b = c.b[n:]
+			c.b = binary.AppendVarint(c.b, int64(*v))
 		}
 	}
 }
@@ -96,8 +92,8 @@ func (c *Codec) Bools(values ...*bool) {
 
 // Len visits the length of something whose items take a byte or more each.
 func (c *Codec) Len(n int) int {
-	if Ints(c, &n); c.reading && (n < 0 || n > len(c.b)) {
-		c.Fail(errMalformed)
+	if Ints(c, &n); c.reading && (n < 0 || n > c.in.Len()) {
+		c.in.Fail()
 		return 0
 	}
 	return n
@@ -106,7 +102,7 @@ func (c *Codec) Len(n int) int {
 // String visits a string.
 func (c *Codec) String(s *string) {
 	if n := c.Len(len(*s)); c.reading {
-		*s, c.b = string(c.b[:n]), c.b[n:]
+		*s = string(c.in.Take(uint64(n)))
 	} else {
 		c.b = append(c.b, *s...)
 	}
@@ -142,7 +138,7 @@ func Ref[T any](c *Codec, p **T, table []*T, index func(*T) int) {
 	}
 	switch Ints(c, &i); {
 	case i >= len(table):
-		c.Fail(errMalformed)
+		c.in.Fail()
 	case c.reading && i >= 0:
 		*p = table[i]
 	}
