@@ -110,16 +110,6 @@ func (r *Report) count(p *predicate, limit int) {
 	}
 }
 
-// Awaited reports whether some predicate cannot advance without the process.
-func (d *Detector) Awaited(process string) bool {
-	t := d.store.Lookup(process)
-	if t == nil {
-		return false
-	}
-	awaits := func(p *predicate) bool { return p.waitsFor(t) || p.relay != nil && p.relay.track == t }
-	return slices.ContainsFunc(d.watchersOf(t).predicates, awaits) || slices.ContainsFunc(d.relayWaits, awaits)
-}
-
 // Wanted lists the unsaved relay events that predicates wait for, in no order.
 func (d *Detector) Wanted() []event.Stamp {
 	var wanted []event.Stamp

@@ -36,7 +36,7 @@ func TestRelayWaitsDoNotAddUpAndLateViolationsGoVia(t *testing.T) {
 	unsaved := append(handover(r, 0, false), handover(r, 100, true)...)
 	r.pass(4900 * time.Millisecond)
 	r.expect("clash clear 0-22")
-	if wanted := r.Wanted(); len(wanted) != 1 || wanted[0].Process != "c" || !r.Awaited("c") {
+	if wanted := r.Wanted(); len(wanted) != 1 || wanted[0].Process != "c" {
 		t.Fatalf("wanted %v", wanted)
 	}
 	r.pass(500 * time.Millisecond)

@@ -39,18 +39,12 @@ func (b *Batch) Add(ordinal uint64, v *verdict.Verdict) {
 	b.body, b.ordinal, b.from = rec.body, ordinal, v.From
 }
 
-// Bytes returns the batch so far, in memory that Reset reuses.
+// Bytes returns the batch so far.
 func (b *Batch) Bytes() []byte {
 	if len(b.b) == 0 {
 		b.b = append(b.b, batchVersion)
 	}
 	return b.b
-}
-
-// Reset empties the batch.
-func (b *Batch) Reset() {
-	clear(b.numbers)
-	*b = Batch{b: b.b[:0], body: b.body, slots: b.slots[:0], numbers: b.numbers}
 }
 
 // ReadBatch passes a batch's verdicts to emit. Each is valid during the call.

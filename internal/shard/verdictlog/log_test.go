@@ -215,8 +215,6 @@ func TestARestoredLogContinuesByteForByte(t *testing.T) {
 
 func batchOf(list []verdict.Verdict) []byte {
 	var b Batch
-	b.Add(1, &list[1])
-	b.Reset()
 	for i := range list {
 		b.Add(uint64(i)*3, &list[i])
 	}
