@@ -238,7 +238,12 @@ func (d *Detector) admit(t *track.Track) {
 			if in.from = max(old.mute, t.At(0).Label()); old.begun {
 				in.from = max(in.from, old.at)
 			}
-			d.end(old, in.from)
+			until := in.from
+			if len(r.members) > crowd && !old.advanced && old.mute > until-longestSpan {
+				// A crowd that starts together would leave a predicate for each size.
+				until = old.mute
+			}
+			d.end(old, until)
 		}
 		r.whole = in.claim(r, names(r.members))
 	}

@@ -2,6 +2,7 @@ package detect_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/rules"
 	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
 )
 
 func (r *rig) apply(source string, from int64) int64 {
@@ -153,5 +155,24 @@ func TestChangeThatHasYetToApplyHoldsNothingBack(t *testing.T) {
 	r.beat(100_200, "a", "b")
 	if got := r.transcript(); !strings.Contains(got, "clash proven 100100") || !strings.Contains(got, "every proven 100100") {
 		t.Error(got)
+	}
+}
+
+func TestCrowdThatJoinsAWideRuleLeavesFewPredicates(t *testing.T) {
+	const processes = 300
+	r := newRig(t, "{epsilon: 5ms, rules: [{name: every, over: all, processes: [v*], when: p.ch == 1}]}")
+	for i := range int64(processes) {
+		r.offer(frameOf(r.draft(fmt.Sprint("v", i), i, ch(1))))
+		r.settle()
+	}
+	if n := r.Report(0).Predicates; n > processes/4 {
+		t.Errorf("%d predicates are live", n)
+	}
+	for i := range processes {
+		r.offer(frameOf(r.draft(fmt.Sprint("v", i), 1000)))
+	}
+	r.settle()
+	if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return len(v.Intervals) == processes }) {
+		t.Error("the whole group's violation is missing")
 	}
 }
