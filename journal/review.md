@@ -1,0 +1,46 @@
+# What an independent reading found
+
+The code was read against what it relies on, by someone who had not written it. Then two kinds of input were tried:
+`TestExtremeInputNeitherStopsNorPartsReplicas`, which applies one log to a steady replica and to one that keeps restarting, and the
+same sort of events as JSON, through `skewmon check` (200 traces) and through 18 clusters of one and of three shards.
+
+## Faults
+
+| Fault | How it showed | Cause | Remedy |
+|---|---|---|---|
+| Replicas numbered their verdicts differently | 9 of 301 seeds | `Needs` remembers its last answer, which can be older than a new search gives. A restarted replica had lost it, so it expired other history. | The answer is in the checkpoint. |
+| A wide rule never finished | 54 of 151 seeds timed out in it | With any change of clock ahead, it went 100 ms at a time, also across a leap from 1970. | It goes to the next change at once. |
+| One entry took over 20 s | 1 seed, with 4 processes | The search for a witness forked at each restart within epsilon. | After 64 forks the moment is `uncertain`. |
+| One entry could exhaust every replica's memory, at every start | Reading | The limit of 2,000 on a `pairs` group did not count what a pattern matched. | Such rules, and the process that would pass the limit, are refused. |
+| 2,000 processes joining an `all` rule took 206 MB and 36 s | Reading, then a trial | Each left a predicate over all before it. | Short-lived groups of a crowd are dropped: 6 MB and 0.8 s, on a busy machine. |
+| A change `--from` tomorrow blocked any change today, and nothing expired until then | Reading | Predicates that were waiting to start counted as having decided up to their start, and needed all since their creation. | A change withdraws a pending one, and waiting predicates need nothing. |
+| A shard's refusal of rules counted as success | Reading | The node looked only at whether the entry was stale. | The request gets the error. |
+| An export that `check` refused, and a 500 from `explain` | 11 of 18 clusters | A short stamp was filled in from the event that it named, even if that one's HLC was not below the receiver's. | Such a stamp stays short. |
+| A condition could depend on the node | CEL's source | `getHours("Local")`, or any named zone, reads the machine's zone files. | Only UTC and offsets are accepted. |
+| Every alert started four minutes in the future | Alertmanager's source | It takes a missing `startsAt` to equal `endsAt`. | The start is sent. |
+| `{"double": "NaN"}` was refused | Python's encoder | The parser matched the text without the space. | It reads tokens. |
+
+The first remedy for pending changes was wrong. It took a predicate that stood at its own start to have decided nothing, but a clock
+that steps back moves that start. The same test caught verdicts out of order, and a flag now says whether a predicate has advanced.
+
+## Found in order
+
+- **Raft.** Votes and acknowledgements wait for the write before them, entries are applied only from the disk, and the term is saved
+  before the entries.
+- **Files.** Every creation and renaming that matters is followed by a sync of the folder. After a failed sync the tail is cut and
+  written again.
+- **CEL.** The fast path agrees with it on overflow, mixed numbers, NaN, and errors under `&&` and `||`. Of 24 conditions that pass a whole state
+  where it does not belong, none gave an answer or message that depended on map order.
+- **chrony and the monotonic clock.** The bound is chrony's own formula. A machine that sleeps shows as a step.
+
+## Removed
+
+- The matcher for `a.f == b.f`, since `track` classifies small states from a table.
+- Two of the three varint readers. `BenchmarkTowers/tidewell` gave 351 ns an interval before both changes and 350 after, each the best of three
+  on a busy machine.
+
+## Left as it is
+
+- One opening is matched against all that lies within epsilon in a single step. With an epsilon of an hour, 300 entries took up to 9 s.
+- Nothing recovers from a panic in `Apply`. No input was found that causes one.
+- Names, incarnations and `RULE/via/C` predicates are never forgotten: see [storage](../docs/storage.md).
