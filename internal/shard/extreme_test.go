@@ -89,7 +89,7 @@ func (u *unruly) receive(ev *event.Event) {
 	if ev.HLC.C++; ev.HLC.L < ev.Time {
 		ev.HLC = event.HLC{L: ev.Time}
 	}
-	if u.rarely() && u.rarely() {
+	if rare := u.rarely(); rare && u.rarely() {
 		ev.HLC = event.HLC{L: math.MaxInt64, C: ev.HLC.C + 1<<40}
 	}
 }
