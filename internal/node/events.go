@@ -73,7 +73,7 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 		}
 		end = min(end, reply.End)
 		err = reply.Chunk.Events(reply.Pos, end, func(ev *event.Event) error {
-			if err := stamps.fill(ctx, ev.Received); err != nil {
+			if err := stamps.fill(ctx, ev); err != nil {
 				return err
 			}
 			return yield(ev)
@@ -103,9 +103,11 @@ type readings struct {
 	unsaved uint64
 }
 
-func (f *stampFiller) fill(ctx context.Context, stamps []event.Stamp) error {
-	for i := range stamps {
-		s := &stamps[i]
+// fill leaves out a reading whose HLC is not below ev's, since no reader of the
+// export would accept it.
+func (f *stampFiller) fill(ctx context.Context, ev *event.Event) error {
+	for i := range ev.Received {
+		s := &ev.Received[i]
 		if s.Full {
 			continue
 		}
@@ -116,7 +118,7 @@ func (f *stampFiller) fill(ctx context.Context, stamps []event.Stamp) error {
 				return err
 			}
 		}
-		if at := s.Seq - r.seq; at < uint64(len(r.list)) {
+		if at := s.Seq - r.seq; at < uint64(len(r.list)) && r.list[at].HLC.Less(ev.HLC) {
 			s.Full, s.Time, s.HLC = true, r.list[at].Time, r.list[at].HLC
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/node/ferry"
 	"github.com/skewmon/skewmon/internal/node/host"
 	"github.com/skewmon/skewmon/internal/pack"
@@ -192,7 +193,11 @@ func (h *held) nextRules() entry.Rules {
 func (h *held) commitControl(ctx context.Context, add func(*entry.Builder)) (won bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dutyWait)
 	defer cancel()
-	if err = h.Commit(ctx, h.Build(add), func(o *shard.Outcome) { won = !o.Stale }); err == nil {
+	var refused error
+	if err = h.Commit(ctx, h.Build(add), func(o *shard.Outcome) { won, refused = !o.Stale, o.Err }); err == nil {
+		if refused != nil {
+			return false, api.Errorf(api.CodeBadInput, "%v", refused)
+		}
 		h.report()
 	}
 	return won, err

@@ -14,6 +14,7 @@ import (
 	"github.com/skewmon/skewmon/internal/await"
 	"github.com/skewmon/skewmon/internal/client"
 	"github.com/skewmon/skewmon/internal/node"
+	"github.com/skewmon/skewmon/internal/rules"
 	"github.com/skewmon/skewmon/internal/secure"
 	"github.com/skewmon/skewmon/internal/vfs"
 	"github.com/skewmon/skewmon/sdk"
@@ -210,4 +211,29 @@ func TestStatusAddsUpTheShards(t *testing.T) {
 		silent := func(w api.Wait) bool { return w.Process == "t5" && w.NeverSeen && w.Predicates == 2 }
 		return err == nil && got == want && len(s.Nodes) == 4 && s.Shards == 3 && slices.ContainsFunc(s.Waiting, silent)
 	})
+}
+
+func TestRulesThatAShardRefusesAreReportedAndNotSpread(t *testing.T) {
+	m := startAll(plan(t, 1, 1, ring(3)))[0]
+	var crowd strings.Builder
+	for i := range rules.MaxPairGroup + 1 {
+		crowd.WriteString(line(fmt.Sprint("v", i), 1, 1))
+	}
+	m.send(crowd.String())
+	err := m.settle(func(ctx context.Context) error {
+		_, err := m.ApplyRules(ctx, []byte("{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [v*], when: a.x == b.x}]}"), 0, 0)
+		return err
+	})
+	if e := refusal(t, err); e.Code != api.CodeBadInput || !strings.Contains(e.Message, "would have 2001") {
+		t.Errorf("got %v", e)
+	}
+	if got, err := m.Rules(t.Context()); err != nil || got.Version != 1 {
+		t.Errorf("the rules are at version %d: %v", got.Version, err)
+	}
+}
+
+func TestAnExportWithAFalseStampCanBeSentAgain(t *testing.T) {
+	m := startAll(plan(t, 1, 1, ring(3)))[0]
+	m.send(event("late", 1, 9000, `"gap":false`) + event("early", 1, 1000, `"received":[{"process":"late","seq":1}]`))
+	m.send(m.events("early"))
 }
