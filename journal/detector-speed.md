@@ -57,6 +57,7 @@ chunk that is read back from disk, and was not tried.
 | A million idle predicates: visit them once a second in memory order, not at each heartbeat | 2.83 s of CPU a second | 0.86 | Yes, above 5,000 predicates |
 | Index a rule on distance by bands, and join neighbouring bands (`check`, events a second) | 0.37M | 0.75M | Yes |
 | An `all` rule that nearly holds (`p.ch != 0` over 600): test only openings that bounds leave near the last stop, not every one within a margin | 4571 | 606 | Yes |
+| A crowd with coarse clocks: limit its search by the time covered, and call the rest uncertain | starved the pairs | 1151 | Yes |
 | `pairs` over 500 processes at 100,000 changes a second: predicates take turns, 300,000 a second (p99) | over 10 s | 4.7 s, 7.3 s, and rising | No |
 | The same, 125,000 turns a second | | 1.5 s | Yes. One index for the whole group would be the real cure, and is not built. |
 

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
 )
@@ -64,4 +65,22 @@ func thinCrowd(cites []cite, r *rule) (growing int) {
 		}
 	}
 	return growing
+}
+
+// allowance limits a crowd's search by the time that it covers. With coarse clocks
+// nearly every opening of a busy crowd begins a possible witness, each costing a
+// look at all members, and the search would never catch up.
+type allowance struct{ spent, at int64 }
+
+const (
+	// A unit of work is earned for each workEvery of label time, which is about a
+	// fifth of a core, and up to mostOwed may be spent in advance.
+	workEvery = 500 * time.Nanosecond
+	mostOwed  = 2_000_000
+)
+
+// left reports whether there is any allowance at the given label.
+func (a *allowance) left(label int64) bool {
+	a.spent, a.at = min(max(a.spent-(label-a.at)/int64(workEvery), 0), 2*mostOwed), label
+	return a.spent < mostOwed
 }

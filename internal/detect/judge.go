@@ -61,7 +61,7 @@ func (d *Detector) judge(r *rule, cites []cite) finding {
 	}
 	settled := true
 	for h := range untested(cites) {
-		d.work += len(cites) / 4
+		d.work += len(cites) / 2
 		for g := range cites {
 			if h == g {
 				continue

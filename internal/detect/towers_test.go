@@ -243,6 +243,41 @@ func TestPredicatesThatTakeTurnsFindTheSameViolations(t *testing.T) {
 	}
 }
 
+func TestBusyCrowdWithCoarseClocksIsUncertainWhereItIsNotSearched(t *testing.T) {
+	f := field{graph: topology.Hexagonal(100), channels: 64, slack: 4 * ms, flush: 10 * ms, wide: "p.ch >= 8"}
+	batches, _ := f.frames(200 * ms)
+	r := newRig(t, f.rules())
+	r.play(batches)
+	r.finish()
+	// There can be no witness until every tower has satisfied the rule once.
+	var earliest int64
+	decoders, satisfied := map[string]*event.Decoder{}, map[string]bool{}
+	for _, frame := range slices.Concat(batches...) {
+		d := cmp.Or(decoders[frame.Process], &event.Decoder{})
+		decoders[frame.Process] = d
+		for d.Open(&frame); d.Next(); {
+			if d.Head.HasState && !satisfied[frame.Process] && event.ReadValue(event.Int, d.Head.State.Values).Bits >= 8 {
+				satisfied[frame.Process], earliest = true, max(earliest, d.Head.Time)
+			}
+		}
+	}
+	var witnesses, passedOver, reached int64
+	for _, v := range r.verdicts {
+		switch {
+		case v.Rule != "every":
+		case v.Status == verdict.Violated:
+			witnesses++
+		case v.Status == verdict.Uncertain:
+			passedOver, reached = passedOver+v.To-v.From, v.To
+		case v.To > earliest && v.To-v.From > ms:
+			t.Fatalf("with bounds this wide, no millisecond is clear: %+v", v)
+		}
+	}
+	if witnesses == 0 || passedOver < 100*ms || reached < t0+180*ms {
+		t.Fatalf("%d witnesses, and %d ns uncertain up to %d", witnesses, passedOver, reached-t0)
+	}
+}
+
 func BenchmarkTowers(b *testing.B) {
 	grid, hubs := topology.Hexagonal(600), topology.Hexagonal(600).WithHubs(4, 300, 1)
 	zipf := func(tower int) float64 {
@@ -262,6 +297,7 @@ func BenchmarkTowers(b *testing.B) {
 		{"outage", field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms}},
 		{"wide", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch < 32"}},
 		{"nearly", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch != 0"}},
+		{"murky", field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms, wide: "p.ch >= 8"}},
 		{"storm", field{graph: grid, channels: 1, talk: 1, flush: 10 * ms}},
 	} {
 		b.Run(c.name, func(b *testing.B) {

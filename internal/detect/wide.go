@@ -21,6 +21,9 @@ type wide struct {
 	// window says that the time before moment was skewed, and afresh that a
 	// witness at moment need not begin there.
 	window, afresh bool
+	// owed is the work by which earlier runs exceeded their quantum.
+	owed      int
+	allowance allowance
 
 	// These skylines sum up the members' events from moment on: what is in
 	// doubt, how far clocks are ahead and behind, and how far from its label an
@@ -115,14 +118,28 @@ func (w *wide) forget(t int64) {
 	}
 }
 
+// wideQuantum is a wide predicate's share of a Step. One witness may cost far more,
+// and the predicate then sits out as many Steps.
+const wideQuantum = 4 * quantum
+
 func (w *wide) run(d *Detector) bool {
+	if w.owed >= wideQuantum {
+		w.owed -= wideQuantum
+		return true
+	}
+	more := w.advance(d)
+	w.owed = max(w.owed+d.work-wideQuantum, 0)
+	return more
+}
+
+func (w *wide) advance(d *Detector) bool {
 	known, covered := w.horizons()
 	if !w.begun {
 		return false
 	}
 	waits := w.waits
 	for w.moment < known {
-		if d.work++; d.work >= 4*quantum {
+		if d.work++; d.work >= wideQuantum {
 			return true
 		}
 		// Looking far ahead for a change of doubt would be wasted on one quantum.
@@ -161,15 +178,22 @@ func (w *wide) search(d *Detector, doubt *condition, end, covered int64) bool {
 		w.window, w.afresh = false, true
 		w.clip(d)
 	}
-	for w.moment < end && d.work < 4*quantum {
+	for w.moment < end && d.work < wideQuantum {
 		if w.current.status != verdict.Clear {
 			w.outlast(d, end, covered, measured)
 			continue
 		}
+		if len(w.members) > crowd && !measured && !w.allowance.left(w.moment) {
+			w.moment, w.afresh = min(end, w.moment+w.rule.reach()), true
+			w.cover(d, new(uncertain(verdict.Skew)), false, min(w.moment, covered))
+			continue
+		}
+		before := d.work
 		next, ok := w.examine(d, end, measured)
 		if !ok {
 			return false
 		}
+		w.allowance.spent += int64(d.work - before)
 		if doubt.status == verdict.Uncertain {
 			w.current = condition{}
 		}

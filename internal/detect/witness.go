@@ -116,6 +116,9 @@ func (w *wide) narrow(d *Detector, cites []cite, detours *int) finding {
 		if !w.afresh && latest.Label() != w.moment {
 			return finding{outcome: apart}
 		}
+		if len(cites) > crowd && d.work > mostOwed/4 {
+			return finding{outcome: nearMiss}
+		}
 		f := w.judgeAround(d, cites, x)
 		if f.outcome != apart {
 			return f
