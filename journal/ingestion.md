@@ -84,3 +84,10 @@ earlier frames are settled. Otherwise an overloaded client would resend those fo
 
 A tower's whole change, with a `Stamp` and six `Receive`s, took 426 to 480 ns in the noisier period. Reading only one of the two
 clocks would save about 30 ns, but a step could then not be seen at the event itself.
+
+## A reply that closed its own read
+
+Under the race detector on a busy machine, the test that exchanges every node sometimes never ended: a node would not stop. The stacks
+showed one connection closing itself from inside its own read. The reply that is sent just before a read had failed, because the
+client had gone, and `Close` waits for reads in progress. Each such client also leaked a goroutine and a socket. The close now runs
+apart from the reader, and `TestReplyThatFailsInsideAReadDoesNotWaitForThatRead` fails without that.

@@ -175,3 +175,35 @@ func TestPacerAsksForLargerFramesWhileTheSinkIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestReplyThatFailsInsideAReadDoesNotWaitForThatRead(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	socket, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	raw, err := socket.SyscallConn()
+	if err := errors.Join(err, socket.CloseWrite()); err != nil {
+		t.Fatal(err)
+	}
+	c := newConn(New(Config{Sink: heldSink(nil), Clock: refclock.New(refclock.Config{})}), socket)
+	ended := make(chan error, 1)
+	go func() {
+		ended <- raw.Read(func(uintptr) bool {
+			c.replyNow()
+			return false
+		})
+	}()
+	select {
+	case err := <-ended:
+		if !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the read ended with %v", err)
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the connection never closed")
+	}
+}

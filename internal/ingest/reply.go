@@ -102,7 +102,8 @@ func (c *conn) write() {
 		c.out = m.Append(c.out[:0])
 		c.server.replies.Add(1)
 		if _, err := c.net.Write(c.out); err != nil {
-			c.net.Close()
+			// This may run inside a read, and Close waits for reads to end.
+			go c.net.Close()
 		}
 	}
 }
