@@ -11,7 +11,7 @@ most of a core, on one goroutine, and the first full runs fell behind and never 
 
 ## Falling behind must not make it slower
 
-The average cost was not what sank those runs. Six loops each turned a short stall into a permanent one:
+The average cost was not what sank those runs. Seven loops each turned a short stall into a permanent one:
 
 | Loop | How we knew | Fix |
 |---|---|---|
@@ -20,6 +20,7 @@ The average cost was not what sank those runs. Six loops each turned a short sta
 | A lagging node asks for longer frames, and the join examined every pair of equal classes | 40 ms frames cost 528, 573; more than 10 ms ones | Join by class and time, in linear work: 329, 428 |
 | Chunks were dropped by wall time, which runs ahead of a slow node | After a 7 s outage at 600,000 a second, loads took six times as long as first decodes, and the cluster was still behind 90 s later | While behind, keep the 6,144 most recently used. The same run then caught up, with a worst verdict of 5.7 s. |
 | An outage leaves its events with wide bounds, which switched off the direct-stamp short cut | 1519, against 714 with it | It is needed off only for bounds fine enough to confirm epsilon |
+| Saving outran judging, since each entry gave a predicate one quantum | After an overload at 480,000 a second, all was saved at once and judged 65 s later | A step makes up to eight passes while many predicates are behind, which holds ingestion back |
 | Each lagging predicate read seconds of its neighbours' chunks alone, through a cache of three | Loads were half of the apply goroutine | Predicates go 268 ms at a time, together. Chunks stay longer while any is being reloaded. |
 
 To see whether a loop remained, we delayed the towers' frames unevenly in the benchmark: a third by 2 s, each by up to 3 s, each at its

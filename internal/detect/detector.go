@@ -122,16 +122,33 @@ func (d *Detector) Step() (more bool, err error) {
 			p.listed = !over
 			return over
 		})
-		for i := 0; i < len(d.runnable); i++ {
-			word := d.runnable[i]
-			for d.runnable[i] = 0; word != 0; word &= word - 1 {
-				d.run(d.predicates[i*64+bits.TrailingZeros64(word)])
-			}
+		behind := d.pass()
+		for round := 1; round < catchUpPasses && behind > max(32, len(d.predicates)/16); round++ {
+			behind = d.pass()
 		}
-		d.store.Release()
-		more = slices.ContainsFunc(d.runnable, func(word uint64) bool { return word != 0 })
+		more = behind > 0
 	})
 	return more, err
+}
+
+// catchUpPasses bounds a Step while many predicates are behind. The node is then
+// overloaded, and a longer Step holds back ingestion, so that senders are refused
+// and events do not pile up saved but unjudged.
+const catchUpPasses = 8
+
+// pass runs each runnable predicate once, and returns how many are runnable still.
+func (d *Detector) pass() (behind int) {
+	for i := 0; i < len(d.runnable); i++ {
+		word := d.runnable[i]
+		for d.runnable[i] = 0; word != 0; word &= word - 1 {
+			d.run(d.predicates[i*64+bits.TrailingZeros64(word)])
+		}
+	}
+	d.store.Release()
+	for _, word := range d.runnable {
+		behind += bits.OnesCount64(word)
+	}
+	return behind
 }
 
 func (d *Detector) run(p *predicate) {

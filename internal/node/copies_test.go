@@ -140,9 +140,14 @@ func TestACopyThatWasSealedForSilenceResumes(t *testing.T) {
 		gaps, _ := m.verdicts(client.Query{Status: "uncertain"})
 		return len(gaps) > 0
 	})
-	m.send(lines(copied, 3, seq+3000))
-	m.send(lines(own, seq+1, seq+3000))
+	// Both go on together, since either is rightly sealed if it rests for a second.
+	m.send(lines(copied, 3, seq))
+	sent := seq
 	await.Until(t, "a later violation", func() bool {
+		if sent < seq+3000 {
+			m.send(lines(copied, sent+1, sent+100) + lines(own, sent+1, sent+100))
+			sent += 100
+		}
 		found, _ := m.verdicts(client.Query{Status: "violated"})
 		return len(found) > 0 && found[len(found)-1].From > origin+int64(seq+2990)*1e9
 	})
