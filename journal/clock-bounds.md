@@ -85,3 +85,11 @@ traffic with the same fast clock. An injected clock does not, and that case was 
 
 Wall and monotonic time cannot be read at once, so a preemption between the two looks like a step. The SDK reads again when
 their difference has moved by 20 µs, and believes only two readings that agree. Smaller moves are added to the frame's range.
+
+## A wrong wall clock, before all three are heard
+
+The fault check failed once, on a loaded machine, with healthy clocks called skewed for 340 ms while a node that had just restarted ran
+8 h slow. Until a node had heard all three references, the first one set the cluster's wall time, even if that was its own wrong clock.
+A fast one would have been worse: labels never go back, so the process would have stayed uncertain for 8 h. A unit test with one wrong and
+one dead node reproduced the 8 h error at once. Now two clocks that agree within 50 ms vouch for each other, and otherwise the process's
+own clock picks between them.

@@ -194,6 +194,23 @@ func TestOneWrongWallClockDoesNotMatter(t *testing.T) {
 	}
 }
 
+func TestOneWrongWallClockDoesNotMatterBeforeAllAreHeard(t *testing.T) {
+	for wrong := range 3 {
+		w := newWorld(1)
+		w.nodes[wrong].epoch += int64(8 * time.Hour)
+		w.nodes[(wrong+1)%3].dead = true
+		w.run(500 * ms)
+		for _, s := range w.seen {
+			if shift := s.Bounds[0].Mid() - s.Wall; s.N > 0 && max(shift, -shift) > int64(time.Second) {
+				t.Fatalf("with node %d wrong, the label at %v is off by %v", wrong, time.Duration(s.at), time.Duration(shift))
+			}
+		}
+		if len(w.seen) == 0 {
+			t.Fatal("nothing was measured")
+		}
+	}
+}
+
 func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 	c := New(Config{})
 	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1, 1), 0, 1, c.View().Drift())

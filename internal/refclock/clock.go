@@ -106,7 +106,8 @@ func (c *Clock) update(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change()
-	v := &View{source: &c.source, drift: c.drift, epsilon: c.epsilon, wall: c.medianWall(), replaced: make(chan struct{})}
+	v := &View{source: &c.source, drift: c.drift, epsilon: c.epsilon, replaced: make(chan struct{})}
+	v.wall, v.rivals = c.medianWall()
 	self := reference{ref: c.ref, own: true}
 	for _, p := range c.peers {
 		if p.own {
@@ -129,8 +130,9 @@ func (c *Clock) update(change func()) {
 }
 
 // medianWall counts a dead reference at its last known offset, so that it still
-// outvotes a wrong clock. Until all three have been heard, the first one decides.
-func (c *Clock) medianWall() int64 {
+// outvotes a wrong clock. Until all three have been heard, the first one decides,
+// and unless another agrees with it, all that were heard are returned as rivals.
+func (c *Clock) medianWall() (wall int64, rivals []int64) {
 	walls := make([]int64, 0, MaxReferences)
 	for _, p := range c.peers {
 		if p.own {
@@ -139,16 +141,21 @@ func (c *Clock) medianWall() int64 {
 			walls = append(walls, p.epoch+p.estimate)
 		}
 	}
-	switch len(walls) {
-	case 0:
-		return c.epoch
-	case MaxReferences:
+	switch {
+	case len(walls) == 0:
+		walls = append(walls, c.epoch)
+	case len(walls) == MaxReferences:
 		slices.Sort(walls)
-		return walls[1]
-	default:
-		return walls[0]
+		return walls[1], nil
 	}
+	if len(c.peers) <= 1 || len(walls) == 2 && max(walls[0]-walls[1], walls[1]-walls[0]) <= wallsAgree {
+		return walls[0], nil
+	}
+	return walls[0], walls
 }
+
+// wallsAgree is how near two wall clocks must be to vouch for each other.
+const wallsAgree = int64(50 * time.Millisecond)
 
 // heard takes in a probe of p, which names its clock ref.
 func (c *Clock) heard(p *peer, ref uint64, epoch int64, x exchange) {
@@ -196,7 +203,8 @@ type PeerStatus struct {
 func (c *Clock) Peers() []PeerStatus {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, wall := c.source.monotonic(arrival.Now()), c.medianWall()
+	now := c.source.monotonic(arrival.Now())
+	wall, _ := c.medianWall()
 	list := make([]PeerStatus, len(c.peers))
 	for i, p := range c.peers {
 		list[i].Address = p.addr

@@ -82,7 +82,24 @@ func (g *Gauge) Measure(v *View, e *Evidence, age, arrived int64) event.Measurem
 		}
 		m.Bounds[i] = event.Bound{Ref: b.Ref, Range: r}
 	}
+	if v.rivals != nil {
+		m.Wall = v.breakTie(m.Wall, m.Bounds[0].Mid())
+	}
 	return m
+}
+
+// breakTie lets the process's own clock choose among rival wall clocks, or stand in
+// if none is near it. A wrong choice would drag its verdicts' times by hours.
+// proposed is the Wall that v.wall gives, and own the one that corrects nothing.
+func (v *View) breakTie(proposed, own int64) int64 {
+	best, distance := own, int64(time.Second)
+	for _, rival := range v.rivals {
+		wall := proposed - v.wall + rival
+		if d := max(wall-own, own-wall); d < distance {
+			best, distance = wall, d
+		}
+	}
+	return best
 }
 
 // track compares a frame's range with earlier ones. It returns how much later

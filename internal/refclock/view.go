@@ -15,6 +15,8 @@ type View struct {
 	refs []reference
 	// wall is the cluster's wall time minus the node's own reference clock.
 	wall int64
+	// rivals lists the candidates for wall, while no majority stands behind it.
+	rivals []int64
 	// elsewhereAt is when the newest answered probe of another machine left, among
 	// the references that are usable or about to be. confirmedAt counts only the former.
 	elsewhereAt, confirmedAt int64
