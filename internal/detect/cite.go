@@ -68,6 +68,7 @@ func (c *cite) extend(d *Detector, epsilon int64, target, beside track.At) {
 			break
 		}
 		if c.closed = !continues(e, next, beside, epsilon); c.closed {
+			c.cut = driftedTogether(next, beside, epsilon)
 			break
 		}
 		e = next
@@ -86,6 +87,17 @@ func continues(e, next, beside track.At, epsilon int64) bool {
 		return false
 	}
 	return next.Clock().Equal(e.Clock()) || track.Agree(next.Clock(), beside.Clock(), epsilon) != track.Skewed
+}
+
+// driftedTogether reports whether next seems bad only against the other's clock as
+// it was at beside. No window may follow, so no end must be cited there.
+func driftedTogether(next, beside track.At, epsilon int64) bool {
+	if next.Has(track.Break | track.Bad | track.Stepped | track.Early) {
+		return false
+	}
+	t := beside.Track()
+	then := t.At(max(t.Seek(beside.Pos(), next.Label()), beside.Pos()+1) - 1)
+	return then.Pos()+1 == t.After(0) || track.Agree(next.Clock(), then.Clock(), epsilon) != track.Skewed
 }
 
 func arrivesEarly(e track.At, sender *track.Track, epsilon int64) (early bool) {

@@ -144,3 +144,24 @@ func TestStepOnASlowNetworkStaysInDoubtUntilItIsUndone(t *testing.T) {
 		r.expect("clash clear 0-100", "clash uncertain skew 100-600", "clash clear 600-900")
 	})
 }
+
+func TestClocksThatDriftTogetherDoNotShortenACitedInterval(t *testing.T) {
+	r := newRig(t, clash)
+	for _, process := range []string{"a", "b"} {
+		for step := range int64(5) {
+			drift := measured(2000*step-50, 2000*step+50)
+			if step%4 == 0 {
+				r.offer(frameOf(r.draft(process, 100*step, ch(7+step*int64(process[0])), drift)))
+			} else {
+				r.offer(frameOf(r.draft(process, 100*step, drift)))
+			}
+		}
+	}
+	r.finish()
+	r.expect("clash proven 0 a/1 b/1")
+	for _, cited := range r.verdicts[0].Intervals {
+		if !cited.Open && cited.End != t0+400*ms {
+			t.Fatalf("%s is cited as ending %d ms in", cited.Process, (cited.End-t0)/ms)
+		}
+	}
+}
