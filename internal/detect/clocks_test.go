@@ -165,3 +165,61 @@ func TestClocksThatDriftTogetherDoNotShortenACitedInterval(t *testing.T) {
 		}
 	}
 }
+
+// lapsed is an SDK's event from a time when no node was up to measure its clock.
+func lapsed(ev *event.Event) { ev.Measured = event.Measurement{Acked: 1} }
+
+func TestABadClockStaysBadWhileNothingMeasuresIt(t *testing.T) {
+	for name, fast := range map[string]int64{"40 ms": 40, "8 h": 8 * 3_600_000} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				good, bad := measured(-50, 50), measured(fast*1000-50, fast*1000+50)
+				r.send("a", fast, ch(1), bad)
+				r.send("b", 0, ch(2), good)
+				r.send("a", fast+100, ch(7), lapsed)
+				r.send("a", fast+130, ch(1), lapsed)
+				r.send("b", 140, ch(7), lapsed)
+				r.send("b", 170, ch(2), lapsed)
+				r.send("a", fast+300, bad)
+				r.send("b", 300, good)
+				r.finish()
+				r.expect("clash uncertain skew 0-300")
+			})
+		})
+	}
+}
+
+func TestAStepWhileNothingMeasuresIsInDoubtUntilItIsUndone(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		good := measured(-50, 50)
+		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
+		r.send("a", 0, ch(1), good)
+		r.send("b", 0, ch(2), good)
+		r.send("a", 100, lapsed)
+		r.send("a", 150, lapsed, step(40))
+		r.send("a", 240, ch(7), lapsed)
+		r.send("a", 270, ch(1), lapsed)
+		r.send("b", 240, ch(7), lapsed)
+		r.send("b", 270, ch(2), lapsed)
+		r.send("a", 400, lapsed, step(-40))
+		r.send("a", 500, good)
+		r.send("b", 500, good)
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-400", "clash clear 400-500")
+	})
+}
+
+func TestAnOutageAloneIsNotSkew(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		good := measured(950, 1050)
+		r.send("a", 1, ch(1), good)
+		r.send("b", 1, ch(7), good)
+		r.send("a", 101, ch(7), lapsed)
+		r.send("a", 201, ch(1), lapsed)
+		r.send("b", 251, lapsed)
+		r.send("a", 301, good)
+		r.send("b", 301, good)
+		r.finish()
+		r.expect("clash clear 0-100", "clash proven 100 a/2 b/1", "clash clear 200-300")
+	})
+}

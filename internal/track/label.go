@@ -49,7 +49,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, live bool) {
 		w.flag(c, i, rec.Facts)
 		changed := i == from
 		if rec.Facts&event.HasNote != 0 {
-			changed = w.readNote(p, &notes[0], epsilon) || changed
+			changed = w.readNote(p, &notes[0], &f.Measured, epsilon) || changed
 			notes = notes[1:]
 		}
 		if changed {
@@ -59,7 +59,8 @@ func (w *writer) label(c *Chunk, f *event.Frame, live bool) {
 				p.Flags |= Stepped
 			}
 			if live && i == from {
-				t.confirm(clock, jumped, f, epsilon)
+				lapsed := w.lapsed(&f.Measured) && f.Measured.Acked > 0
+				t.confirm(clock, jumped, lapsed || clock.coarse(epsilon), f, epsilon)
 			}
 		}
 		p.clock = uint16(len(c.clocks) - 1)
@@ -121,19 +122,32 @@ func (w *writer) flag(c *Chunk, i int, facts event.Facts) {
 }
 
 // readNote applies a reported step or offset, and says if the clock changed.
-func (w *writer) readNote(p *Point, n *event.Note, epsilon int64) bool {
+func (w *writer) readNote(p *Point, n *event.Note, m *event.Measurement, epsilon int64) bool {
 	if n.Step > epsilon || n.Step < -epsilon {
 		p.Flags |= Stepped
 	}
 	if n.Step != 0 {
 		w.stepped, w.steppedAt = w.stepped+n.Step, w.latestLabel
 	}
-	if !n.HasOffset || w.reports && w.offset == n.Offset {
+	if n.HasOffset && (!w.reports || w.offset != n.Offset) {
+		w.reports, w.offset = true, n.Offset
+		return true
+	}
+	if n.Step == 0 || !w.lapsed(m) {
 		return false
 	}
-	w.reports, w.offset = true, n.Offset
+	w.shift = clampOffset(w.shift + clampOffset(n.Step))
 	return true
 }
+
+// lapsed reports whether a clock that was measured earlier now has no bounds, as
+// happens while every node is down. It is then taken to be where it was last
+// seen, plus its steps: a clock does not become right by going unmeasured.
+func (w *writer) lapsed(m *event.Measurement) bool {
+	return m.N == 0 && !w.reports && w.anchor.measured > 0
+}
+
+func clampOffset(offset int64) int64 { return min(max(offset, -event.MaxTime/2), event.MaxTime/2) }
 
 // appendClock starts a run of events, from p on, that share a clock.
 func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon int64) *Clock {
@@ -146,9 +160,9 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	}
 	clock.Spread = clock.bounds[0].Range
 	if m.N > 0 {
-		const limit = event.MaxTime / 2
-		clock.Spread.Lo = min(max(clock.Spread.Lo-m.Wall, -limit), limit)
-		clock.Spread.Hi = min(max(clock.Spread.Hi-m.Wall, -limit), limit)
+		clock.Spread = event.Range{Lo: clampOffset(clock.Spread.Lo - m.Wall), Hi: clampOffset(clock.Spread.Hi - m.Wall)}
+	} else if w.lapsed(m) {
+		clock.Spread = event.Range{Lo: w.shift, Hi: w.shift}
 	}
 	if clock.Shift = clock.Spread.Mid(); clock.coarse(epsilon) {
 		// The middle of a lopsided range says more about the network than the
@@ -170,8 +184,14 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	return clock
 }
 
+// unmeasured reports whether a clock is that of a lapsed frame.
+func (w *writer) unmeasured(clock *Clock) bool { return clock.n == 0 && w.anchor.measured > 0 }
+
 // moveAnchor reports whether bounds show that the clock jumped.
 func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
+	if w.unmeasured(clock) {
+		return false
+	}
 	if clock.n > 0 && w.anchor.n > 0 {
 		if a, b := clock.Spread, w.anchor.Spread; a.Lo-b.Hi > epsilon || b.Lo-a.Hi > epsilon {
 			r, _ := between(clock, &w.anchor)
@@ -225,7 +245,7 @@ const stepMemory = int64(time.Minute)
 // watchSteps keeps a clock that stepped in doubt while its bounds are too coarse
 // to show whether the step made it right or wrong.
 func (w *writer) watchSteps(e At, epsilon int64) {
-	if !e.Clock().coarse(epsilon) || w.latestLabel-w.steppedAt > stepMemory {
+	if clock := e.Clock(); !clock.coarse(epsilon) && !w.unmeasured(clock) || w.latestLabel-w.steppedAt > stepMemory {
 		w.stepped = 0
 	}
 	was := w.suspect
