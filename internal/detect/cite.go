@@ -77,6 +77,21 @@ func (c *cite) extend(d *Detector, epsilon int64, target, beside track.At) {
 	d.work += 1 + int(e.Pos()-c.from.Pos())/8
 }
 
+// passedByBounds reports whether an event of the interval before its end certainly
+// follows start. The end's own bounds may be looser, or missing.
+func (c *cite) passedByBounds(start track.At) bool {
+	e := c.end
+	for spare := lookAhead; spare > 0 && e.Pos() > c.from.Pos(); spare-- {
+		if e = e.Prev(); !e.OK() {
+			break
+		}
+		if order := track.Compare(e, start); order == track.After || order == track.Before {
+			return order == track.After
+		}
+	}
+	return false
+}
+
 // continues reports whether next is a good reading within, or at the close of,
 // the interval that is in force after e.
 func continues(e, next, beside track.At, epsilon int64) bool {

@@ -223,3 +223,28 @@ func TestAnOutageAloneIsNotSkew(t *testing.T) {
 		r.expect("clash clear 0-100", "clash proven 100 a/2 b/1", "clash clear 200-300")
 	})
 }
+
+func TestAWideProofDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T) {
+	const three = "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: [a, b, c], when: p.ch == 7}\n"
+	for _, closedFirst := range []bool{false, true} {
+		r, good := newRig(t, three), measured(-50, 50)
+		r.send("a", 0, ch(7), good)
+		r.send("b", 1, ch(7), good)
+		r.send("c", 2, ch(7), good)
+		r.send("a", 3, good)
+		r.send("b", 3, good)
+		// a's close has no bounds, and is within epsilon of every start.
+		closeA := func() { r.send("a", 4, ch(1), lapsed); r.send("a", 100, good) }
+		if closedFirst {
+			closeA()
+		}
+		r.send("c", 3, good)
+		if !closedFirst {
+			closeA()
+		}
+		r.send("b", 100, good)
+		r.send("c", 100, good)
+		r.finish()
+		r.expect("clash proven 2 a/1 b/1 c/1", "clash clear 4-100")
+	}
+}
