@@ -1,0 +1,49 @@
+# Bugs that the oracle and `skewmon verify` found
+
+Causes are as given by the commit that fixed each. Bugs that the simulation found are in `replication.md`.
+
+## By the oracle
+
+| What it saw | Replay | Cause | Fixed in |
+|---|---|---|---|
+| A restore changed the verdicts: the last clear span went missing. Replicas would have diverged. | `TestRestoreChangesNoVerdict`, seed 1 of nearly every world | After a restore, finishing a trace did not publish the last span. | 6ad8ba7 |
+| A pair that bounds refute was reported, depending on arrival order. | `hub`, seed 9 | An open interval was reported as possible, and then refuted by its closing event. | 6ad8ba7 |
+| A violation was published inside a span already called clear. | `bad-declared`, seed 32 | A clock with no bounds came back from a leap of 8 h, into published time. | 6ad8ba7 |
+| Certainty, and violations at the end of a skew window, depended on batching. | `everything`, seed 128; `coarse-offsets`, seed 207 | Clipping and unsaved stamps were judged by what had arrived so far. | e15f54c |
+| An `all` rule called a violation clear. The shard-count test and the simulation met it first, through the same audit. | `wide-restarts`, seed 12 | It did not look for witnesses just before a restart. | ec34615 |
+| An `all` rule published one witness twice. | `coarse-offsets`, seed 1483 | Not recorded; the bounds turned coarse within the witness. | by 5e8eedc |
+
+## By verify
+
+| Promise | What it saw | Cause | Fixed in |
+|---|---|---|---|
+| P3 | One tower stepped 8 h ahead for 2.5 s. Every predicate then stalled for good, with all nodes at full CPU, at only 1,200 changes a second. | Every HLC was dragged 8 h ahead, and the walk through relays had only the HLC to stop it. | b4b1c6f |
+| P5 | After the same step was undone, one pair stayed `uncertain` for good. | A message sent during the step arrived after it, and kept the skew window open. | dee94a7 |
+| P5 | A clock stepped by 12 ms while senders had 50 ms of delay. Its pairs were clear for the whole 1.5 s. | The step was in doubt only for an instant, and coarse bounds then fell back on the declaration. | e5576ce, 5e8eedc |
+| P1 | On nine nodes, while a shard moved, a node answered 200 with none of the acknowledged events. Nothing was lost. | One replica passed the read barrier, and another, still catching up or closing, served the read. | c406434 |
+| P3 | After an outage of 4 s at 1.2M changes a second, or 7 s at 600,000, the cluster fell further and further behind. On VMs, 300,000 did the same. Reading chunks back took 43 to 51% of the apply goroutine. | Cached chunks were dropped by wall time, so each was read about five times, and wide bounds switched off a short cut. | 08664aa; still too slow at 1.2M |
+| P3 | At 480,000 a second, the backlog of an overload was all saved at once, and judged 65 s later. | Nothing held ingestion back while the detector was behind. | a34141c |
+| P5 | Healthy clocks were called skewed for 340 ms, once, in `TestWrongClockOnAMonitorNode`. | A node that had just started took its own wrong wall clock for the cluster's. | 942342f |
+
+One bug got past `verify`: a drifted clock was taken to be right while every node was down, which gave `proven` violations that never
+happened (fixed in 7a6d867). The checker excuses a verdict that rests on the declaration near a drift, so it could not have seen that.
+
+## Findings that were the checker's fault
+
+- **A violation reported twice.** One that outlasts a skew window is reported anew at the window's end, or the time after it would be uncovered. Both checkers now allow that.
+- **Batching changes the answer when an unbounded clock leaps forward.** That is inherent: until it comes back, the leap looks like idleness. That world is left out of the batching property only.
+- **A label 17 ms off.** The event was one that the SDK made itself after a refusal, and a starved machine noticed it late. Such events now have only bounds on their true time.
+- **A misquoted end.** The checker expected the end that the sender had made, but that event had not been acknowledged.
+- **Skew with no clock fault, on separate machines.** The load machine's clock really was about 6 ms from the cluster's. In an outage some frames have no bounds,
+  and the monitor then doubts a partner that is over epsilon from the cluster's time. With `--slack` above its default, the checker no longer treats that as a fault.
+
+## How the checker came to be as it is
+
+Vector clocks suit the oracle, but 600 entries for each of 1.2M events a second do not suit a live check. `verify` walks messages backwards
+instead, and stops by the true clock, which the detector does not have. It keeps 7 s behind each predicate's progress.
+
+Reading all 606 streams back after each episode took about 20 s at 1.2M a second, so that a 23 s run had no fault at all. It now reads ended
+streams and the longest unread, 64 in all, and everything at the end.
+
+Disk faults needed a way in that is not a switch in the product. A hidden command runs the ordinary node on a wrapper of the real filesystem,
+which keeps what each unsynced write replaced. Killing the process alone would have kept the page cache, and let a missing fsync pass.
