@@ -212,7 +212,10 @@ func (r *Referee) expire(p *predicate, now int64) {
 		if r.score.Violations++; !v.settled && !v.excused && !r.tied(p, v) {
 			r.score.Missed++
 			r.time(p, v.due, now)
-			r.score.fault("missed: %s, seqs %v, began %s", r.describe(p), v.seqs, time.Unix(0, v.begin).UTC().Format(time.RFC3339Nano))
+			// A storm can miss millions a second, which is too many to put into words.
+			if r.score.Missed <= maxFaults {
+				r.score.fault("missed: %s, seqs %v, began %s", r.describe(p), v.seqs, time.Unix(0, v.begin).UTC().Format(time.RFC3339Nano))
+			}
 		}
 	}
 	p.awaited = slices.Delete(p.awaited, 0, done)
