@@ -8,6 +8,7 @@ The aim was the `scale` profile on 3, 9 and 18 machines of eight cores, and Tide
 |---|---|
 | 18 monitors and 20 load machines, eight cores each | None could be started |
 | Ten minutes later: three monitors of two cores and a load machine of four | None could be started |
+| Ten minutes later again: seven machines of one core | None could be started |
 
 So [docs/scale.md](../docs/scale.md) has no curve, and the target of 40M intervals/s is neither met nor refuted.
 
