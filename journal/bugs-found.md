@@ -23,10 +23,11 @@ Causes are as given by the commit that fixed each. Bugs that the simulation foun
 | P1 | On nine nodes, while a shard moved, a node answered 200 with none of the acknowledged events. Nothing was lost. | One replica passed the read barrier, and another, still catching up or closing, served the read. | c406434 |
 | P3 | After an outage of 4 s at 1.2M changes a second, or 7 s at 600,000, the cluster fell further and further behind. On VMs, 300,000 did the same. Reading chunks back took 43 to 51% of the apply goroutine. | Cached chunks were dropped by wall time, so each was read about five times, and wide bounds switched off a short cut. | 08664aa; still too slow at 1.2M |
 | P3 | At 480,000 a second, the backlog of an overload was all saved at once, and judged 65 s later. | Nothing held ingestion back while the detector was behind. | a34141c |
+| P3, P6, alive | At 480,000 a second (seed 2027, minute 22, `--disk=2GiB`), after `mute` with `clock-drift` and then `full-disk` with `clock-step`, the cluster fell behind, used up its disk budget, and refused events until the run ended 4 minutes later. | **Unknown.** The run predates a34141c. Those episodes pass on a fresh cluster at 5ab9232. | Open |
 | P5 | Healthy clocks were called skewed for 340 ms, once, in `TestWrongClockOnAMonitorNode`. | A node that had just started took its own wrong wall clock for the cluster's. | 942342f |
 
 One bug got past `verify`: a drifted clock was taken to be right while every node was down, which gave `proven` violations that never
-happened (fixed in 7a6d867). The checker excuses a verdict that rests on the declaration near a drift, so it could not have seen that.
+happened (fixed in 7a6d867). The checker excuses a verdict that rests on the declaration near a drift, which can hide such a bug.
 
 ## Findings that were the checker's fault
 
@@ -34,6 +35,7 @@ happened (fixed in 7a6d867). The checker excuses a verdict that rests on the dec
 - **Batching changes the answer when an unbounded clock leaps forward.** That is inherent: until it comes back, the leap looks like idleness. That world is left out of the batching property only.
 - **A label 17 ms off.** The event was one that the SDK made itself after a refusal, and a starved machine noticed it late. Such events now have only bounds on their true time.
 - **A misquoted end.** The checker expected the end that the sender had made, but that event had not been acknowledged.
+- **A late `RULE/via/C` that nothing had cited.** It showed only where P3 was already broken by over 30 s, and the checker had forgotten the citation by then.
 - **Skew with no clock fault, on separate machines.** The load machine's clock really was about 6 ms from the cluster's. In an outage some frames have no bounds,
   and the monitor then doubts a partner that is over epsilon from the cluster's time. With `--slack` above its default, the checker no longer treats that as a fault.
 
