@@ -1,0 +1,334 @@
+//go:build unix
+
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"reflect"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+func check(c *cluster, f *fleet, followed []*verdict) error {
+	f.findPasts()
+	export, err := checkEvents(c, f)
+	if err != nil {
+		return err
+	}
+	timelines := byPredicate(followed)
+	for _, addr := range c.addrs {
+		body, err := get(addr, "/v1/verdicts?status=all")
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(c.path("verdicts.jsonl"), body, 0o600); err != nil {
+			return err
+		}
+		checkSame(timelines, byPredicate(parse[verdict](body)))
+	}
+	reported := map[string]*verdict{}
+	for _, v := range followed {
+		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
+		checkClocks(v)
+		if v.Status != "violated" {
+			continue
+		}
+		if reported[v.cites()] != nil && !slices.Contains(v.Processes, badClock) {
+			fail("P4: a violation was reported twice", v)
+		}
+		reported[v.cites()] = v
+		f.checkViolation(v)
+	}
+	for _, timeline := range timelines {
+		checkOrder(timeline)
+	}
+	slowest := int64(0)
+	for _, group := range f.groups {
+		name := (&verdict{Rule: ruleOf(group), Processes: group}).predicate()
+		slowest = max(slowest, f.checkFound(c, group, timelines[name], reported))
+	}
+	count("ms for the slowest report", int(slowest/1e6))
+	return checkOffline(c, export, followed, reported)
+}
+
+func ruleOf(group []string) string {
+	if len(group) == 2 {
+		return "same"
+	}
+	return "low"
+}
+
+func matches(channels []int64) bool {
+	if len(channels) == 2 {
+		return channels[0] == channels[1]
+	}
+	return slices.Max(channels) < 3
+}
+
+// findPasts gives every event its vector clock.
+func (f *fleet) findPasts() {
+	type place struct {
+		t *tower
+		i int
+	}
+	var order []place
+	for _, t := range f.towers {
+		for i := range t.events {
+			order = append(order, place{t, i})
+		}
+	}
+	slices.SortStableFunc(order, func(a, b place) int { return cmp.Compare(a.t.events[a.i].truth, b.t.events[b.i].truth) })
+	for _, p := range order {
+		r := p.t.events[p.i]
+		r.past = p.t.events[max(p.i-1, 0)].past
+		for _, s := range r.received {
+			for k, seq := range f.byName[s.Process].events[s.Seq-1].past {
+				r.past[k] = max(r.past[k], seq)
+			}
+		}
+		r.past[p.t.index] = int32(p.i + 1)
+	}
+}
+
+// closing returns the index of the event that closes the interval opened at index i.
+func (t *tower) closing(i int) int {
+	for i++; i < len(t.events)-1 && t.events[i].channel == noState; {
+		i++
+	}
+	return i
+}
+
+// checkEvents holds P1: every node gives back exactly what was sent.
+func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
+	type event struct {
+		Seq   int
+		Time  time.Time
+		State *state
+	}
+	for _, t := range f.towers {
+		var bodies [3][]byte
+		for i, addr := range c.addrs {
+			if bodies[i], err = get(addr, "/v1/events?process="+t.name); err != nil {
+				return nil, err
+			}
+			if !bytes.Equal(bodies[i], bodies[0]) {
+				fail("P1: nodes give different events", t.name, len(bodies[i]), len(bodies[0]))
+			}
+		}
+		export = append(export, bodies[0]...)
+		saved := parse[event](bodies[0])
+		count("events", len(saved))
+		if len(saved) != len(t.events) || len(saved) < int(t.acked.Load()) {
+			fail("P1: events are missing", t.name, len(saved), len(t.events), t.acked.Load())
+			continue
+		}
+		for i, ev := range saved {
+			r := t.events[i]
+			if ev.Seq != i+1 || ev.Time.UnixNano() != r.reading || cmp.Or(ev.State, &state{noState}).Channel != r.channel {
+				fail("P1: an event changed", t.name, ev, r)
+			}
+		}
+	}
+	return export, nil
+}
+
+func byPredicate(verdicts []*verdict) map[string][]*verdict {
+	timelines := map[string][]*verdict{}
+	for _, v := range verdicts {
+		timelines[v.predicate()] = append(timelines[v.predicate()], v)
+	}
+	return timelines
+}
+
+// checkSame holds P4: a node's final answer is what the follower was told.
+func checkSame(followed, final map[string][]*verdict) {
+	same := func(a, b *verdict) bool {
+		x, y := *a, *b
+		x.Cursor, x.seen, y.Cursor = "", 0, ""
+		return reflect.DeepEqual(x, y)
+	}
+	if len(followed) != len(final) {
+		fail("P4: predicates came or went", len(followed), len(final))
+	}
+	for name, timeline := range final {
+		if !slices.EqualFunc(followed[name], timeline, same) {
+			fail("P4: a verdict was lost, repeated or changed", name, len(followed[name]), len(timeline))
+		}
+	}
+}
+
+func checkOrder(timeline []*verdict) {
+	for i, v := range timeline[1:] {
+		before := timeline[i]
+		if v.From.Before(before.From) {
+			fail("P4: from went back", before, v)
+		}
+		if before.Status == "clear" && v.From.Before(before.To) {
+			fail("a verdict begins inside a clear span", before, v)
+		}
+	}
+}
+
+// checkClocks holds P5: the bad clock's predicates are uncertain while it is bad.
+func checkClocks(v *verdict) {
+	bad := slices.Contains(v.Processes, badClock)
+	if v.Epsilon != "5ms" {
+		fail("P5: epsilon changed", v)
+	}
+	if v.Reason == "skew" && !bad {
+		count("skew verdicts on good clocks", 1)
+	}
+	if !bad || v.Status == "uncertain" {
+		return
+	}
+	for t := v.From.UnixNano(); t == v.From.UnixNano() || v.Status == "clear" && t < v.To.UnixNano(); t += epsilon {
+		if skewed(t-epsilon) && skewed(t+epsilon) {
+			fail("P5: decided during skew", v)
+			return
+		}
+	}
+}
+
+// checkViolation holds P2, and that a proven violation really happened.
+func (f *fleet) checkViolation(v *verdict) {
+	var channels []int64
+	for _, a := range v.Intervals {
+		t := f.byName[a.Process]
+		open, end := t.events[a.Seq-1], t.closing(a.Seq-1)
+		channels = append(channels, open.channel)
+		cited := a.Start.UnixNano() == open.reading && (a.End.IsZero() || a.End.UnixNano() >= t.events[end].reading)
+		if open.channel != a.State.Channel || !cited && a.Process != badClock {
+			fail("P2: it cites what was not sent", v)
+		}
+		for _, b := range v.Intervals {
+			other := f.byName[b.Process].events[b.Seq-1]
+			switch {
+			case a.Process == b.Process:
+			case b.Start.UnixNano()-t.events[end].reading > epsilon && a.Process != badClock:
+				fail("P2: no overlap within epsilon", v)
+			case int(other.past[t.index]) > end:
+				fail("P2: not causally consistent", v)
+			case v.Certainty == "proven" && other.truth > t.events[end].truth:
+				fail("a proven violation did not happen", v)
+			}
+		}
+	}
+	if len(channels) != len(v.Processes) || !matches(channels) {
+		fail("P2: the states do not match", v)
+	}
+}
+
+// overlaps calls found for each true violation of a predicate.
+func (f *fleet) overlaps(group []string, found func(cites string, during span)) {
+	at := make([]int, len(group))
+	for {
+		during, first := span{0, math.MaxInt64}, 0
+		seqs, channels := map[string]int{}, []int64{}
+		for k, name := range group {
+			t := f.byName[name]
+			if at[k] >= len(t.events)-1 {
+				return
+			}
+			during.from = max(during.from, t.events[at[k]].truth)
+			if end := t.events[t.closing(at[k])].truth; end < during.to {
+				during.to, first = end, k
+			}
+			seqs[name], channels = at[k]+1, append(channels, t.events[at[k]].channel)
+		}
+		if during.from < during.to && slices.Min(channels) != noState && matches(channels) {
+			found(fmt.Sprint(seqs), during)
+		}
+		at[first] = f.byName[group[first]].closing(at[first])
+	}
+}
+
+// checkFound holds P3, and returns the longest wait for a report.
+func (f *fleet) checkFound(c *cluster, group []string, timeline []*verdict, reported map[string]*verdict) (slowest int64) {
+	spans := map[string][]*verdict{}
+	for _, v := range timeline {
+		spans[v.Status] = append(spans[v.Status], v)
+	}
+	touches := func(status string, s span) bool {
+		list := spans[status]
+		i := sort.Search(len(list), func(i int) bool { return list[i].To.UnixNano() > s.from })
+		return i < len(list) && list[i].From.UnixNano() <= s.to
+	}
+	f.overlaps(group, func(cites string, during span) {
+		count("true violations", 1)
+		v := reported[cites]
+		switch {
+		case v != nil:
+			reachable := during.to
+			for _, outage := range c.outages {
+				if outage.from < v.seen && outage.from < reachable+10e9 {
+					reachable = max(reachable, outage.to)
+				}
+			}
+			if slowest = max(slowest, v.seen-reachable); v.seen-reachable > 10e9 {
+				fail("P3: reported after more than 10 s", v)
+			}
+		case len(group) > 2:
+			// A wider rule owes only enough witnesses.
+			if during.to-during.from > epsilon && touches("clear", span{during.from + epsilon/2, during.to - epsilon/2}) {
+				fail("P3: a violation lies in a clear span", cites, during)
+			}
+		case !touches("uncertain", span{during.from - epsilon, during.to + epsilon}):
+			fail("P3: a true violation was not reported", cites, during)
+		case slices.Contains(group, badClock):
+			count("true violations left uncertain, with the bad clock", 1)
+		default:
+			count("true violations left uncertain, on good clocks", 1)
+		}
+	})
+	return slowest
+}
+
+// checkOffline compares `skewmon check` on the exported events with the cluster.
+func checkOffline(c *cluster, export []byte, followed []*verdict, reported map[string]*verdict) error {
+	if err := os.WriteFile(c.path("events.jsonl"), export, 0o600); err != nil {
+		return err
+	}
+	cmd := exec.Command(*binary, "check", "--json", "--rules", c.path("rules.yaml"), c.path("events.jsonl"))
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	if cmd.ProcessState.ExitCode() != 1 {
+		return fmt.Errorf("check did not exit with 1: %w", err)
+	}
+	offline, cited := parse[verdict](out), map[string]bool{}
+	for _, v := range offline {
+		if v.Status != "violated" {
+			continue
+		}
+		cited[v.cites()] = true
+		if live := reported[v.cites()]; live == nil {
+			fail("check found a violation that the cluster did not", v)
+		} else if live.Certainty != v.Certainty && !slices.Contains(v.Processes, badClock) {
+			fail("check and the cluster differ on certainty", v, live)
+		}
+	}
+	for cites, v := range reported {
+		if !cited[cites] {
+			fail("the cluster found a violation that check did not", v)
+		}
+	}
+	if a, b := skewTime(offline), skewTime(followed); a != b {
+		fail("check and the cluster found different skew", a, b)
+	}
+	return nil
+}
+
+func skewTime(verdicts []*verdict) (total time.Duration) {
+	for _, v := range verdicts {
+		if v.Reason == "skew" {
+			total += v.To.Sub(v.From)
+		}
+	}
+	return total
+}

@@ -1,0 +1,171 @@
+//go:build unix
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// span is a stretch of time, in Unix nanoseconds.
+type span struct{ from, to int64 }
+
+// cluster is three node processes.
+type cluster struct {
+	dir   string
+	addrs [3]string
+	nodes [3]*exec.Cmd
+	// outages are the times without a quorum.
+	outages []span
+}
+
+func newCluster(dir, rules string) (*cluster, error) {
+	c := &cluster{dir: dir}
+	for i := range c.addrs {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		defer l.Close()
+		c.addrs[i] = l.Addr().String()
+	}
+	return c, os.WriteFile(c.path("rules.yaml"), []byte(rules), 0o600)
+}
+
+func (c *cluster) path(name string) string { return filepath.Join(c.dir, name) }
+func (c *cluster) data(node int) string    { return c.path(fmt.Sprint("node-", node)) }
+
+// start runs the nodes, and waits until all three are ready.
+func (c *cluster) start(nodes ...int) error {
+	for _, i := range nodes {
+		if err := c.launch(i); err != nil {
+			return err
+		}
+	}
+	deadline := time.Now().Add(30 * time.Second)
+	for _, addr := range c.addrs {
+		for _, err := get(addr, "/readyz"); err != nil; _, err = get(addr, "/readyz") {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("%s is not ready after 30 s: %w", addr, err)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+func (c *cluster) launch(i int) error {
+	out, err := os.OpenFile(c.data(i)+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	cmd := exec.Command(*binary, "node", "--listen", c.addrs[i], "--peers", strings.Join(c.addrs[:], ","),
+		"--data", c.data(i), "--rules", c.path("rules.yaml"), "--shards", fmt.Sprint(*shards))
+	cmd.Stderr = out
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	c.nodes[i] = cmd
+	return nil
+}
+
+func (c *cluster) stop(i int, signal os.Signal) {
+	if cmd := c.nodes[i]; cmd != nil {
+		_ = cmd.Process.Signal(signal)
+		_ = cmd.Wait()
+		c.nodes[i] = nil
+	}
+}
+
+func (c *cluster) close() {
+	for i := range c.nodes {
+		c.stop(i, os.Kill)
+	}
+}
+
+// freeze stops a node while something else happens, and waits until all are ready again.
+func (c *cluster) freeze(i int, meanwhile func() error) error {
+	p := c.nodes[i].Process
+	return errors.Join(p.Signal(syscall.SIGSTOP), meanwhile(), p.Signal(syscall.SIGCONT), c.start())
+}
+
+func replace(to, from string) error {
+	return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from)))
+}
+
+// torment injects every kind of fault, in one shuffled round after another.
+func (c *cluster) torment() error {
+	rng := random(0)
+	pause := func() { time.Sleep(time.Duration(300+rng.IntN(2000)) * time.Millisecond) }
+	down := func(signal os.Signal, meanwhile func(int) error) func(int) error {
+		return func(i int) error {
+			c.stop(i, signal)
+			err := meanwhile(i)
+			pause()
+			return errors.Join(err, c.start(i))
+		}
+	}
+	nothing := func(int) error { return nil }
+	wipe := func(i int) error { return os.RemoveAll(c.data(i)) }
+	backUp := func(i int) error { return replace(c.data(i)+".old", c.data(i)) }
+	restore := func(i int) error { return replace(c.data(i), c.data(i)+".old") }
+	// What the lagging node misses is then on one disk alone.
+	whileOneLags := func(damage func(int) error) func(int) error {
+		return func(i int) error {
+			from := now()
+			defer func() { c.outages = append(c.outages, span{from, now()}) }()
+			return c.freeze((i+1)%3, func() error {
+				pause()
+				defer pause()
+				c.stop(i, os.Kill)
+				return errors.Join(damage(i), c.launch(i))
+			})
+		}
+	}
+	faults := []struct {
+		name   string
+		inject func(int) error
+	}{
+		{"kill", down(os.Kill, backUp)},
+		{"restart", down(syscall.SIGTERM, nothing)},
+		{"wipe", down(os.Kill, wipe)},
+		{"old copy", down(os.Kill, restore)},
+		{"freeze", func(i int) error { return c.freeze(i, func() error { pause(); return nil }) }},
+		{"wipe while one lags", whileOneLags(wipe)},
+		{"old copy while one lags", whileOneLags(restore)},
+		{"kill all", func(int) error {
+			from := now()
+			defer func() { c.outages = append(c.outages, span{from, now()}) }()
+			c.close()
+			pause()
+			return c.start(0, 1, 2)
+		}},
+	}
+	for i := range c.nodes {
+		pause()
+		if err := down(os.Kill, backUp)(i); err != nil {
+			return err
+		}
+	}
+	for end := time.Now().Add(*duration); time.Now().Before(end); {
+		for _, k := range rng.Perm(len(faults)) {
+			node := rng.IntN(3)
+			log.Println(faults[k].name, node)
+			count("faults", 1)
+			if err := faults[k].inject(node); err != nil {
+				return err
+			}
+			pause()
+		}
+	}
+	return nil
+}

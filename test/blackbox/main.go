@@ -1,0 +1,116 @@
+//go:build unix
+
+// Blackbox checks a skewmon binary from outside, as a second opinion beside
+// `skewmon verify`. It uses only the public SDK, HTTP and the command line.
+//
+// It starts three nodes, breaks them in turn under uneven traffic, records what
+// every client sent and was told, and checks that record against the promises.
+//
+//	go build ./cmd/skewmon && go run ./test/blackbox -binary ./skewmon -seed 1
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+var (
+	binary   = flag.String("binary", "skewmon", "the program to check")
+	seed     = flag.Uint64("seed", 1, "draws the faults and the traffic")
+	duration = flag.Duration("duration", time.Minute, "how long new faults are begun for")
+	shards   = flag.Int("shards", 1, "the cluster's shards")
+	rate     = flag.Float64("rate", 1500, "changes a second at the busiest tower, outside bursts")
+)
+
+var began = time.Now()
+
+// now is true time: the machine's monotonic clock, in Unix nanoseconds.
+func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
+
+func random(stream int) *rand.Rand { return rand.New(rand.NewPCG(*seed, uint64(stream))) }
+
+// tally counts what was seen and what was broken.
+var tally = struct {
+	sync.Mutex
+	counts map[string]int
+	broken bool
+}{counts: map[string]int{}}
+
+func count(what string, n int) int {
+	tally.Lock()
+	defer tally.Unlock()
+	tally.counts[what] += n
+	return tally.counts[what]
+}
+
+// fail records a broken promise, and prints the first few of each kind.
+func fail(promise string, details ...any) {
+	if count("BROKEN: "+promise, 1) <= 3 {
+		log.Printf("BROKEN: %s: %.1500s", promise, fmt.Sprintln(details...))
+	}
+	tally.Lock()
+	defer tally.Unlock()
+	tally.broken = true
+}
+
+func main() {
+	flag.Parse()
+	dir, err := os.MkdirTemp("", "blackbox")
+	if err != nil {
+		log.Fatal(err)
+	}
+	if err := run(dir); err != nil {
+		fail("the run did not finish", err)
+	}
+	for _, what := range slices.Sorted(maps.Keys(tally.counts)) {
+		fmt.Printf("%9d  %s\n", tally.counts[what], what)
+	}
+	if tally.broken {
+		log.Fatalf("seed %d broke a promise; its files are in %s", *seed, dir)
+	}
+	os.RemoveAll(dir)
+	log.Printf("seed %d: every promise held", *seed)
+}
+
+func run(dir string) error {
+	f := newFleet()
+	c, err := newCluster(dir, f.rules())
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	if err := c.start(0, 1, 2); err != nil {
+		return err
+	}
+	reading, stopReading := context.WithCancel(context.Background())
+	defer stopReading()
+	sending, stopSending := context.WithCancel(reading)
+	defer stopSending()
+
+	var senders, readers sync.WaitGroup
+	var followed []*verdict
+	readers.Go(func() { followed = follow(reading, c) })
+	for _, t := range f.towers {
+		senders.Go(func() { t.run(sending, f, c) })
+	}
+	for node := range c.addrs {
+		senders.Go(func() { probe(sending, c.addrs[node], f.byName["h-0"]) })
+	}
+	if err := c.torment(); err != nil {
+		return err
+	}
+	stopSending()
+	senders.Wait()
+	time.Sleep(10 * time.Second) // all that P3 allows
+	stopReading()
+	readers.Wait()
+	return check(c, f, followed)
+}

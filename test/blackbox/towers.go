@@ -1,0 +1,263 @@
+//go:build unix
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/sdk"
+)
+
+const (
+	epsilon   = int64(5 * time.Millisecond)
+	channels  = 6
+	noState   = -1
+	sdkTowers = 14 // the last is in no rule, and only relays
+	allTowers = sdkTowers + 6
+	badClock  = "s-7"
+)
+
+// skewed is when the bad clock runs 40 ms ahead: 3 s in every 20.
+func skewed(t int64) bool { return (t-began.UnixNano())/1e9%20 >= 17 }
+
+// stamp names an event in JSON.
+type stamp struct {
+	Process string   `json:"process"`
+	Seq     int      `json:"seq"`
+	Time    int64    `json:"time"`
+	HLC     [2]int64 `json:"hlc"`
+}
+
+// record is one event as its sender made it.
+type record struct {
+	reading, truth int64
+	channel        int64
+	received       []stamp
+	// past holds each tower's highest seq that happened before or at this event.
+	past [allTowers]int32
+}
+
+// tower is a monitored process. Its events are numbered from 1.
+type tower struct {
+	index  int
+	name   string
+	offset int64
+	events []*record
+	acked  atomic.Int64
+	mail   chan any
+	// wanted is the channel being given to the SDK.
+	wanted int64
+}
+
+type fleet struct {
+	towers []*tower
+	byName map[string]*tower
+	// groups are the predicates: the edges, and one group of three.
+	groups [][]string
+}
+
+func newFleet() *fleet {
+	f := &fleet{byName: map[string]*tower{}}
+	rng := random(1)
+	for i := range allTowers {
+		t := &tower{index: i, name: fmt.Sprint("s-", i), offset: rng.Int64N(3e6) - 1.5e6, mail: make(chan any, 64)}
+		if i >= sdkTowers {
+			t.name = fmt.Sprint("h-", i-sdkTowers)
+		}
+		f.towers, f.byName[t.name] = append(f.towers, t), t
+	}
+	for i := range allTowers {
+		for j := range i {
+			if i != sdkTowers-1 && j != sdkTowers-1 && (j == 0 || j == i-1 || rng.IntN(8) == 0) {
+				f.groups = append(f.groups, []string{f.towers[j].name, f.towers[i].name})
+			}
+		}
+	}
+	f.groups = append(f.groups, []string{"s-2", "s-4", "s-6"})
+	return f
+}
+
+func (f *fleet) rules() string {
+	edges, _ := json.Marshal(f.groups[:len(f.groups)-1])
+	return fmt.Sprintf(`epsilon: 5ms
+topology: %s
+rules:
+  - {name: same, over: neighbours, when: a.channel == b.channel}
+  - {name: low, over: all, processes: [%s], when: p.channel < 3}
+`, edges, strings.Join(f.groups[len(f.groups)-1], ", "))
+}
+
+// sender is the SDK or HTTP.
+type sender interface {
+	set(channel int64)
+	stamp() any
+	receive(stamp any)
+	close() error
+}
+
+// run changes channel at a rate that follows Zipf's law, with bursts, and
+// sends messages to any tower that uses the same kind of sender.
+func (t *tower) run(ctx context.Context, f *fleet, c *cluster) {
+	rng := random(10 + t.index)
+	connect, peers := t.overSDK, f.towers[:sdkTowers]
+	if t.index >= sdkTowers {
+		connect, peers = t.overHTTP, f.towers[sdkTowers:]
+	}
+	s, err := connect(c)
+	if err != nil {
+		fail("a tower cannot connect", err)
+		return
+	}
+	for ctx.Err() == nil {
+		burst := 1
+		if rng.IntN(200) == 0 {
+			burst += rng.IntN(200)
+		}
+		for range burst {
+			for len(t.mail) > 0 {
+				s.receive(<-t.mail)
+			}
+			s.set(rng.Int64N(channels))
+		}
+		if to := peers[rng.IntN(len(peers))]; to != t {
+			select {
+			case to.mail <- s.stamp():
+			default:
+			}
+		}
+		time.Sleep(time.Duration(rng.ExpFloat64() * float64(1+t.index%sdkTowers) / *rate * 1e9))
+	}
+	if err := s.close(); err != nil {
+		fail("a healthy cluster did not save a tower's last events", t.name, err)
+	}
+}
+
+type sdkSender struct {
+	t *tower
+	p *sdk.Process
+}
+
+func (t *tower) overSDK(c *cluster) (sender, error) {
+	var truth atomic.Int64
+	clock := func() (wall, monotonic int64) {
+		at := now()
+		truth.Store(at)
+		if t.name == badClock && skewed(at) {
+			return at + t.offset + 8*epsilon, at
+		}
+		return at + t.offset, at
+	}
+	observe := func(ev *sdk.Event) {
+		r := &record{reading: ev.Time, truth: truth.Load(), channel: noState}
+		for _, s := range ev.Received {
+			r.received = append(r.received, stamp{Process: s.Process, Seq: int(s.Seq)})
+		}
+		if ev.HasState {
+			r.channel = t.wanted
+		}
+		t.events = append(t.events, r)
+	}
+	first := t.index % 3
+	p, err := sdk.Connect([]string{c.addrs[first], c.addrs[(first+1)%3], c.addrs[(first+2)%3]}, t.name,
+		sdk.WithIncarnation(1), sdk.WithClock(clock), sdk.WithObserver(observe),
+		sdk.WithOnSaved(func(_, seq uint64) { t.acked.Store(int64(seq)) }))
+	return sdkSender{t, p}, err
+}
+
+func (s sdkSender) set(channel int64) {
+	s.t.wanted = channel
+	if err := s.p.Set(sdk.Int("channel", channel)); err != nil {
+		fail("Set failed at a light load", err)
+	}
+}
+func (s sdkSender) stamp() any        { return s.p.Stamp() }
+func (s sdkSender) receive(stamp any) { s.p.Receive(stamp.(sdk.Stamp)) }
+func (s sdkSender) close() error      { return s.p.Close() }
+
+// httpSender keeps its own HLC, and posts to a node drawn at random.
+type httpSender struct {
+	t        *tower
+	newest   stamp
+	received []stamp
+	lines    chan []byte
+	posting  sync.WaitGroup
+	err      error
+}
+
+func (t *tower) overHTTP(c *cluster) (sender, error) {
+	s := &httpSender{t: t, newest: stamp{Process: t.name}, lines: make(chan []byte, 1<<20)}
+	s.posting.Go(func() { s.err = s.post(c) })
+	return s, nil
+}
+
+func (s *httpSender) set(channel int64) {
+	s.emit(channel, "state", map[string]int64{"channel": channel})
+}
+func (s *httpSender) stamp() any    { return s.newest }
+func (s *httpSender) receive(m any) { s.received = append(s.received, m.(stamp)) }
+
+func (s *httpSender) close() error {
+	s.emit(noState, "last", true)
+	close(s.lines)
+	s.posting.Wait()
+	return s.err
+}
+
+func (s *httpSender) emit(channel int64, key string, value any) {
+	r := &record{truth: now(), channel: channel, received: s.received}
+	r.reading, s.received = r.truth+s.t.offset, nil
+	s.t.events = append(s.t.events, r)
+	l, c := s.newest.HLC[0], s.newest.HLC[1]
+	for _, m := range r.received {
+		l, c = max(l, m.HLC[0]), max(c, m.HLC[1])
+	}
+	if c++; r.reading > l {
+		l, c = r.reading, 0
+	}
+	s.newest = stamp{s.t.name, len(s.t.events), r.reading, [2]int64{l, c}}
+	event := map[string]any{"process": s.t.name, "seq": s.newest.Seq, "time": r.reading, "hlc": s.newest.HLC, "received": r.received, key: value}
+	if s.t.index%2 == 0 {
+		event["offset"] = []int64{s.t.offset - 2e5, s.t.offset + 3e5}
+	}
+	line, _ := json.Marshal(event)
+	s.lines <- append(line, '\n')
+}
+
+// post sends each batch until it is saved, and one in ten again after that.
+func (s *httpSender) post(c *cluster) error {
+	rng := random(100 + s.t.index)
+	client := &http.Client{Timeout: time.Second}
+	for batch := range s.lines {
+		n := int64(1)
+		for ; len(s.lines) > 0 && n < 2000; n++ {
+			batch = append(batch, <-s.lines...)
+		}
+		saved := s.t.acked.Load() + n
+		for deadline := time.Now().Add(time.Minute); s.t.acked.Load() < saved || rng.IntN(10) == 0; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				return context.DeadlineExceeded
+			}
+			resp, err := client.Post("http://"+c.addrs[rng.IntN(3)]+"/v1/events", "", bytes.NewReader(batch))
+			if err != nil {
+				continue
+			}
+			body, err := read(resp)
+			count("POST answered "+resp.Status, 1)
+			switch {
+			case err == nil:
+				s.t.acked.Store(saved)
+			case resp.StatusCode != http.StatusOK && resp.Header.Get("Retry-After") == "":
+				fail("P6: a good POST was refused for good", resp.Status, string(body))
+			}
+		}
+	}
+	return nil
+}
