@@ -61,6 +61,9 @@ The fault check and the simulation found four more:
 - A 12 ms step behind 50 ms of network delay was uncertain for an instant and then clear.
 - Retention expired a relay's events that a waiting pair later needed. A waiting predicate now holds back everyone's history.
 
+The closing check found that a process which began unmeasured, on a clock 8 h fast, began its predicates 8 h in the future and so silenced
+them. Its first bounds now undo that start as they would a leap.
+
 ## Where the specification pulls two ways
 
 - A violation is reported once, yet one that outlasts a skew window is reported at the window's end, and verdicts must cover all time.

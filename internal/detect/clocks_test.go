@@ -248,3 +248,20 @@ func TestAWideProofDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T) {
 		r.expect("clash proven 2 a/1 b/1 c/1", "clash clear 4-100")
 	}
 }
+
+func TestProcessThatBeganOnAFastClockIsJudgedOnceItIsMeasured(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		const hours = 8 * 3_600_000
+		good := measured(-50, 50)
+		r.send("a", hours, ch(1))
+		r.send("b", 0, ch(7), good)
+		r.send("b", 50, good)
+		r.send("a", hours+100, measured(hours*1000-50, hours*1000+50))
+		r.send("a", 200, good)
+		r.send("a", 300, ch(7), good)
+		r.send("a", 900, good)
+		r.send("b", 900, good)
+		r.finish()
+		r.expect("clash uncertain skew 100-200", "clash clear 200-300", "clash proven 300 a/4 b/1")
+	})
+}

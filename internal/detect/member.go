@@ -46,6 +46,7 @@ func (m *member) absorb() {
 		}
 		m.begun, m.first = true, prev.Label()
 	}
+	m.first = min(m.first, prev.Label())
 	for ; e.OK(); e = prev.Next() {
 		// Take the run of events that share a clock.
 		from, clock := prev.Label(), e.Clock()

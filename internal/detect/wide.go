@@ -99,6 +99,10 @@ func (w *wide) horizons() (known, covered int64) {
 		w.forget(known)
 		return math.MinInt64, math.MinInt64
 	}
+	if !w.begun && known < min(first, w.until) {
+		// The last to begin may yet prove to have begun on a fast clock.
+		return math.MinInt64, math.MinInt64
+	}
 	if !w.begun {
 		w.begin(first)
 		w.moment, w.afresh = first, true

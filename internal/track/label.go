@@ -21,6 +21,8 @@ type head struct {
 	// them at label steppedAt. suspect says that they leave it in doubt.
 	stepped, steppedAt int64
 	suspect            bool
+	// bounded says that some earlier event had clock bounds.
+	bounded bool
 	// latestLabel is the newest label, and high the greatest reading since the
 	// clock last jumped.
 	latestLabel, high int64
@@ -214,12 +216,18 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 		p.Flags |= Stepped
 	}
 	back := w.latestLabel - raw
+	if e.Clock().Bounded() && !w.bounded {
+		if w.bounded, w.behind = true, w.behind && back <= rewindStep; back > rewindStep && live {
+			// The first bounds show that the process began on a fast clock.
+			t.leaps = []leap{{from: raw, to: w.latestLabel}}
+		}
+	}
 	switch {
 	case w.behind:
 		if w.behind = back > 0; !w.behind {
 			p.Flags |= Stepped
 		}
-	case back > epsilon && e.Clock().measured == 0 && t.rewinds(e.Pos(), back, raw, live):
+	case back > epsilon && t.rewinds(e.Pos(), back, raw, live):
 		p.Flags |= Stepped
 		w.latestLabel = min(raw, w.latestLabel)
 	case back > epsilon:

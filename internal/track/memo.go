@@ -37,6 +37,7 @@ func (w *writer) restartAt(c *Chunk, f *event.Frame, foreign []byte) error {
 	}
 	if old.begun {
 		w.begun, w.latestLabel, w.high, w.behind = true, old.latestLabel, old.high, old.behind
+		w.bounded = old.bounded
 	}
 	w.restart, w.inherit, w.ref = true, w.known, ^uint64(1)
 	c.carry.base = ^uint64(0) - 1
@@ -64,7 +65,7 @@ func (w *writer) readMemo(c *Chunk, memo []byte) error {
 }
 
 func (w *writer) visitMemo(c *snap.Codec, chunk *Chunk) {
-	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.suspect)
+	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.suspect, &w.bounded)
 	snap.Ints(c, &chunk.base, &w.hlc.C, &w.ref)
 	snap.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
 	if w.stepped != 0 {
