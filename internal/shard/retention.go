@@ -23,6 +23,8 @@ const (
 	farBehind = 512
 	// minSilence spares a process that merely lags, however small the budget.
 	minSilence = 2 * time.Second
+	// fullSilence is the longest that anyone is waited for while all are refused.
+	fullSilence = 5 * time.Second
 	// Expiry rests after finding undecided history in its way, and for each frame
 	// that it moved, so that it leaves most of the time to ingestion. From sealAt
 	// on, no rest is longer than hurriedRest.
@@ -115,7 +117,11 @@ func (m *Machine) expire(k mark) (done bool, err error) {
 		r.expired, r.marks = k, r.marks[1:]
 	case history.Blocked:
 		if r.rest = blockedRest; m.filled(sealAt) {
-			m.relieve(max((r.now-k.at)/2, minSilence))
+			silence := max((r.now-k.at)/2, minSilence)
+			if m.filled(steps) {
+				silence = min(silence, fullSilence)
+			}
+			m.relieve(silence)
 		}
 	}
 	return progress == history.Done, err
