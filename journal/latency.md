@@ -35,6 +35,19 @@ detector 55%.
 | Spare chunks pooled by size | In `uneven`, growing slices was 35% of the applying goroutine: one pool handed small chunks to hubs until all were a hub's size | Yes |
 | Profile-guided optimisation | Built, but not measured: it makes every fresh build recompile the standard library | No |
 
+With all that was kept, and the machine quiet at last, three 60 s runs gave a p99 of 21.7, 19.6 and 20.7 ms (34a8dd6).
+The flush interval is now half of the delay.
+
+## Left open
+
+- Losing the leader costs 0.6 to 1.7 s, and losing a follower 0.1 to 0.2 s, though the election takes under 0.2 s and both
+  move a third of the clients. Two untested guesses: frames that are proposed again are compared with history on disk, and
+  the returning node takes clients or followers before it has applied its backlog.
+- At 5M/s the nodes used 1.2 of their 2 cores and still collapsed, since one goroutine applies entries. Decoding on the
+  other core is the next thing to try.
+- After a 60 s pause the wide rule needs over 12 s, and slows the other predicates to a p99 of 1.1 s meanwhile.
+- Of the three design trade-offs, only the shipped sides were run through `skewmon bench`.
+
 ## Cliffs found
 
 - **A nearly true `all` rule.** `p.channel != 0` over 600 towers truly holds once or twice a second, and nearly holds a
