@@ -21,8 +21,12 @@ verdicts, and with `skewmon check` on the export.
 | 90102 | 3 | with the first fix | 8 | 506,654 | 413,284 | 1.6 s | Held |
 | 90103 | 1 | with the first fix | 24 | 742,769 | 546,554 | 3.4 s | Held |
 | 90104 | 2 | d528c92 | 8 | 187,082 | 121,687 | 1.9 s | Held |
+| 90105 | 1 | ac7caeb | 16 | 325,329 | 212,882 | 2.2 s | Held |
+| 90106 | 3 | ac7caeb | 16 | 359,917 | 227,892 | 1.1 s | Held |
 
 A seed fixes the order of faults and the draws, not their timing, so a rerun is weaker evidence for a fix than its unit test.
+In the runs that held, the only true violations left `uncertain` involved the bad clock. Up to two `skew` verdicts a run fell on good clocks. The one that
+was looked at lasted 1 ns, as a pair that narrowly fails the epsilon test does.
 
 ## Faults found
 
@@ -37,19 +41,21 @@ Tests: `TestABadClockStaysBadWhileNothingMeasuresIt` and the two after it.
 interval's newest event was compared with the third member's start. If that was a close with looser bounds, the proof from an earlier
 heartbeat was lost. Both answers were true of the world. Earlier events now count too: `TestAWideProofDoesNotDependOnWhetherItsCloseWasSaved`.
 
-**Not fixed: a fast clock that starts during an outage.** Its first frames have no bounds and no earlier offset, so they look like those of an HTTP
+**Partly fixed: a bad clock that starts during an outage.** Its first frames have no bounds and no earlier offset, so they look like those of an HTTP
 sender. In a hand-written trace with a clock 8 h fast, the predicate began 8 h ahead and published nothing, even once the clock was right and
-measured, and `check` exited 0 over a violation of 600 ms. A likely cure is for the SDK to give such frames a floor far in the past, which
+measured. The first bounds now undo a start that is over a second fast, and that trace gives its violation. With a clock 40 ms fast, another trace
+still gives a `proven, declared` violation for states that were 10 ms apart. A likely cure is for the SDK to give such frames a floor far in the past, which
 leaves a one-sided bound. That turns `proven, declared` into `possible` for good clocks too, and was not tried. `docs/clocks.md` states the limit.
 
 ## The rest
 
 | Check | Result |
 |---|---|
-| A script of about 300 HTTP and command-line assertions, on one shard and on three: fields, 400, 409, 410, 413 and 503, filters, cursors, each `uncertain` reason, `/via/`, a false stamp, silence, retention, a rule change, another rules file at restart, and `check`'s exit codes. It is not kept. | All held |
+| A script of about 300 HTTP and command-line assertions, on one shard and on three: fields, 400, 409, 410, 413 and 503, filters, cursors, each `uncertain` reason, `/via/`, a false stamp, silence, retention, a rule change, another rules file at restart, and `check`'s exit codes. It is not kept. | All held at 8fe7acf, and on one shard at ac7caeb |
 | `verify`, seed 880131, three nodes, 27 faults, at 8fe7acf | Held; slowest report 5.2 s |
 | `verify`, seed 880977, nine nodes, 24 faults, at 8fe7acf | Held; 5.3 s |
 | `verify`, seed 881313, nine nodes, 12 faults with moves, at 8fe7acf | Held; P5 not tested |
+| `verify`, seed 882718, three nodes, 11 faults, at ac7caeb | Held; 5.3 s |
 | `lab run` of `matching.yaml` with seed 4711, replayed on fewer cores | Schedule, results and report identical |
 | The README's commands and snippets; the demo on two cores, ended with Ctrl-C | Worked, and left no process or file. Python was run from `PYTHONPATH`. |
 | `go test ./...` in a fresh clone at 9d93cdb | Passed, in 56 s on 14 cores |
