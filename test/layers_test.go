@@ -12,7 +12,7 @@ const module = "github.com/skewmon/skewmon/"
 
 // layers is the table in docs/architecture.md.
 var layers = [][]string{
-	{"event", "verdict", "hlc", "pack", "snap", "secure", "arrival", "hugepage", "yamlfile", "topology", "await"},
+	{"event", "verdict", "hlc", "pack", "snap", "secure", "arrival", "hugepage", "yamlfile", "topology", "await", "ctxtime"},
 	{"rules", "jsonl", "wire", "refclock", "cases"},
 	{"track", "detect", "check"},
 	{"vfs", "wal", "replica", "shard"},

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/secure"
 )
 
@@ -203,19 +204,9 @@ func (c *Client) Send(ctx context.Context, events []byte) (int, error) {
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		if !sleep(ctx, pause) {
+		if !ctxtime.Sleep(ctx, pause) {
 			return 0, last
 		}
-	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 )
 
 const (
@@ -87,7 +88,7 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 		if !q.Follow && !s.heard {
 			return err
 		}
-		sleep(ctx, min(firstPause<<rounds, longestPause/4))
+		ctxtime.Sleep(ctx, min(firstPause<<rounds, longestPause/4))
 	}
 }
 

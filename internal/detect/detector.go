@@ -236,7 +236,7 @@ func (d *Detector) Place(process string, time int64) (place Place, ok bool, err 
 		return place, false, nil
 	}
 	err = d.store.Guard(func() {
-		e := t.At(max(t.Seek(0, time), t.Oldest()+1) - 1)
+		e := t.At(t.LastBy(time))
 		if ok = e.OK(); !ok {
 			return
 		}

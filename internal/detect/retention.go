@@ -53,12 +53,17 @@ func (d *Detector) Needs() iter.Seq2[uint32, uint64] {
 // holdsRelays reports whether the predicate has saved events left to judge, and
 // expects more from that time, in which any process may have relayed a message.
 func (p *predicate) holdsRelays() bool {
+	return !p.awaitsRestart() && p.begun && (p.relay != nil || p.body.backlog() > 0)
+}
+
+// awaitsRestart reports whether the predicate waits for a process that has ended.
+func (p *predicate) awaitsRestart() bool {
 	for t := range p.awaited {
 		if t.Closed() {
-			return false
+			return true
 		}
 	}
-	return p.begun && (p.relay != nil || p.body.backlog() > 0)
+	return false
 }
 
 // answer remembers the position that met a need. While a predicate waits, the
@@ -80,7 +85,7 @@ func (n need) oldest(t *track.Track, found *answer) uint64 {
 	}
 	*found = answer{n, e.Pos()}
 	if n.label != math.MaxInt64 {
-		found.position = min(found.position, max(t.Seek(0, n.label), t.Oldest()+1)-1)
+		found.position = min(found.position, t.LastBy(n.label))
 	}
 	return found.position
 }

@@ -8,14 +8,7 @@ import "math"
 func (d *Detector) Undecided() int64 {
 	from := d.Horizon()
 	for p := range d.live {
-		if _, late := p.body.(*via); late || !p.begun || p.parked {
-			continue
-		}
-		ended := false
-		for t := range p.awaited {
-			ended = ended || t.Closed()
-		}
-		if !ended {
+		if _, late := p.body.(*via); !late && p.begun && !p.parked && !p.awaitsRestart() {
 			from = min(from, max(p.body.unjudged(), math.MinInt64/2)-p.rule.reach())
 		}
 	}

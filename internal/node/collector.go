@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/ctxtime"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 // delay verdicts, and one with a million predicates cannot afford to triple.
 func PaceCollector(ctx context.Context) {
 	live, current := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
-	for alive := true; alive; alive = pause(ctx, paceEvery) {
+	for alive := true; alive; alive = ctxtime.Sleep(ctx, paceEvery) {
 		metrics.Read(live)
 		// Setting it stops the world, so it moves only in steps.
 		const step = 25

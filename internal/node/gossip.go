@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/placement"
 	"github.com/skewmon/skewmon/internal/replica"
 	"github.com/skewmon/skewmon/internal/rules"
@@ -83,7 +84,7 @@ func (n *Node) join(ctx context.Context) error {
 		default:
 			return n.found()
 		}
-		if !pause(ctx, searchEvery) {
+		if !ctxtime.Sleep(ctx, searchEvery) {
 			return nil
 		}
 	}
@@ -95,7 +96,7 @@ func (n *Node) join(ctx context.Context) error {
 
 // gossip keeps up with the cluster's roster and rules until ctx ends.
 func (n *Node) gossip(ctx context.Context) {
-	for pause(ctx, gossipEvery) {
+	for ctxtime.Sleep(ctx, gossipEvery) {
 		var fresh news
 		if address := n.pickPeer(); address != "" {
 			var err error

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/node/ferry"
 	"github.com/skewmon/skewmon/internal/node/host"
 	"github.com/skewmon/skewmon/internal/pack"
@@ -117,7 +118,7 @@ func segmentBytes(budget uint64) int64 {
 
 // whileLeading runs a task for each spell in which the replica leads.
 func (h *held) whileLeading(ctx context.Context, task func(context.Context)) {
-	for pause(ctx, tendEvery) {
+	for ctxtime.Sleep(ctx, tendEvery) {
 		if !h.Leads() || !h.Serving() || h.n.view.Load().layout == nil {
 			continue
 		}
@@ -125,7 +126,7 @@ func (h *held) whileLeading(ctx context.Context, task func(context.Context)) {
 		var running sync.WaitGroup
 		running.Go(func() { task(spell) })
 		for leads := true; leads; {
-			leads = pause(ctx, tendEvery) && h.Leads()
+			leads = ctxtime.Sleep(ctx, tendEvery) && h.Leads()
 		}
 		end()
 		running.Wait()
@@ -134,7 +135,7 @@ func (h *held) whileLeading(ctx context.Context, task func(context.Context)) {
 
 // offerLead keeps leaders spread over the nodes.
 func (h *held) offerLead(ctx context.Context) {
-	for pause(ctx, handOverEvery) {
+	for ctxtime.Sleep(ctx, handOverEvery) {
 		v := h.n.view.Load()
 		preferred := v.roster.Shards[h.shard].Holders[0]
 		if p := v.peers[preferred]; p != nil && p.link.State().Lively {
@@ -145,7 +146,7 @@ func (h *held) offerLead(ctx context.Context) {
 
 // tend passes the rules and the roster between the shard's log and the node.
 func (h *held) tend(ctx context.Context) {
-	for rosterSeen := uint64(0); pause(ctx, tendEvery); {
+	for rosterSeen := uint64(0); ctxtime.Sleep(ctx, tendEvery); {
 		if !h.Replica.Status().Ready {
 			continue
 		}

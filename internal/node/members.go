@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/placement"
 	"github.com/skewmon/skewmon/internal/secure"
 	"github.com/skewmon/skewmon/internal/shard/entry"
@@ -103,7 +104,7 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 
 // finishMoves lets nodes delete the replicas that their shards no longer need.
 func (n *Node) finishMoves(ctx context.Context) {
-	for pause(ctx, settleEvery) {
+	for ctxtime.Sleep(ctx, settleEvery) {
 		v := n.view.Load()
 		var arrived []int
 		for shard, seats := range v.roster.Shards {
@@ -138,7 +139,7 @@ func (h *held) count(context.Context, none) (uint64, error) { return h.Machine.U
 // a node. It moves nothing while any member or shard is out of touch.
 func (n *Node) balance(ctx context.Context) {
 	var before []uint64
-	for pause(ctx, n.cfg.Rebalance) {
+	for ctxtime.Sleep(ctx, n.cfg.Rebalance) {
 		v := n.view.Load()
 		counts, rates := n.countEvents(ctx, v), make([]float64, len(v.held))
 		for shard := range min(len(before), len(counts)) {

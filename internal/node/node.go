@@ -232,16 +232,6 @@ func (n *Node) obstruct(level slog.Level, why string) {
 	}
 }
 
-// pause waits, and reports whether ctx is still alive.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // inParallel calls do for each index below count, and returns the results.
 func inParallel[T any](count int, do func(int) T) []T {
 	results := make([]T, count)

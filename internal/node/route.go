@@ -8,6 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/node/ferry"
 	"github.com/skewmon/skewmon/internal/transport"
 )
@@ -93,7 +94,7 @@ func (e unavailableError) Unwrap() error { return e.cause }
 func (c shardCall[Request, Reply]) insist(ctx context.Context, n *Node, shard int, request Request) (Reply, error) {
 	for began := time.Now(); ; {
 		reply, err := c.ask(ctx, n, shard, request)
-		if !errors.As(err, new(unavailableError)) || time.Since(began) > electionWait || !pause(ctx, retryEvery) {
+		if !errors.As(err, new(unavailableError)) || time.Since(began) > electionWait || !ctxtime.Sleep(ctx, retryEvery) {
 			return reply, err
 		}
 	}

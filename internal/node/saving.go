@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/node/host"
@@ -62,7 +63,7 @@ func (n *Node) routable(ctx context.Context) (*view, error) {
 		if v := n.view.Load(); v.layout != nil {
 			return v, nil
 		}
-		if time.Since(began) > electionWait || !pause(ctx, retryEvery) {
+		if time.Since(began) > electionWait || !ctxtime.Sleep(ctx, retryEvery) {
 			return nil, cmp.Or(n.inStep(), errNotServing)
 		}
 	}

@@ -194,13 +194,3 @@ func (f *Fleet) Stop() {
 		})
 	}
 }
-
-// Flush waits until every change so far is saved. No tower may be paused.
-func (f *Fleet) Flush(ctx context.Context) error {
-	for _, t := range f.local {
-		if err := f.Process(int(t.index)).Flush(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -231,6 +231,10 @@ func (t *Track) Seek(pos uint64, label int64) uint64 {
 	return lo
 }
 
+// LastBy returns the position of the last ready event whose label does not exceed
+// label, or else that of the oldest.
+func (t *Track) LastBy(label int64) uint64 { return max(t.Seek(0, label), t.floor+1) - 1 }
+
 // firstAfter returns the index of the first point whose label exceeds the given one.
 // It gallops, since the answer is usually among the first few.
 func firstAfter(points []Point, label int64) int {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 )
 
 // silence notes that the fault's process, and all that share its connection,
@@ -70,7 +71,7 @@ func (in *injection) senderCrash() (string, error) {
 	defer in.timeline.begin(crashed, in.Process)()
 	before := in.newestStream()
 	_, mend := sever([]*wire{in.network.clients[in.connectionOf(in.Process)].out})
-	sleep(in.ctx, time.Duration(in.Hold)/10)
+	ctxtime.Sleep(in.ctx, time.Duration(in.Hold)/10)
 	var err error
 	if in.Process < in.config.Towers {
 		err = in.load.fleet.Crash(in.Process)
@@ -204,7 +205,7 @@ func (in *injection) moveSubscriber() (string, error) {
 	if f.expired.Load() {
 		return "", errors.New("the subscriber's cursor has expired")
 	}
-	sleep(in.ctx, time.Duration(in.Hold)/2)
+	ctxtime.Sleep(in.ctx, time.Duration(in.Hold)/2)
 	select {
 	case f.moves <- struct{}{}:
 	default:

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/local"
 	"github.com/skewmon/skewmon/internal/verify/faultydisk"
 )
@@ -73,7 +74,7 @@ func (in *injection) twoFullDisks() (string, error) {
 func (in *injection) cutPower(nodes ...int) (string, error) {
 	const lastSync = 100 * time.Millisecond
 	_, _, slowErr := in.setDisks(faultydisk.Condition{SyncDelay: lastSync}, nodes...)
-	sleep(in.ctx, lastSync/2)
+	ctxtime.Sleep(in.ctx, lastSync/2)
 	_, lost, err := in.setDisks(faultydisk.Condition{PowerCut: true}, nodes...)
 	for _, node := range nodes {
 		err = errors.Join(err, in.down(node, (*local.Node).Kill))
@@ -222,7 +223,7 @@ func (in *injection) whileLagging(node int, harm damage) (string, error) {
 	effect, err := harm(node)
 	err = errors.Join(err, in.node(witness).Freeze())
 	// What the witness had sent must not reach the lagger after all.
-	sleep(in.ctx, pollEvery)
+	ctxtime.Sleep(in.ctx, pollEvery)
 	mend()
 	err = errors.Join(err, in.revive(node))
 	in.hold()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/local"
 	"github.com/skewmon/skewmon/internal/towers"
 )
@@ -23,7 +24,7 @@ type injection struct {
 	ctx context.Context
 }
 
-func (in *injection) hold() { sleep(in.ctx, time.Duration(in.Hold)) }
+func (in *injection) hold() { ctxtime.Sleep(in.ctx, time.Duration(in.Hold)) }
 
 // holdUntil holds the fault, and then for as long as it takes to show.
 func (in *injection) holdUntil(shown func() bool) bool {
@@ -86,7 +87,7 @@ func (in *injection) freeze() (string, error) {
 	err := in.down(node, func(n *local.Node) {
 		failure = n.Freeze()
 		// The signal takes a moment to stop every thread.
-		sleep(in.ctx, pollEvery)
+		ctxtime.Sleep(in.ctx, pollEvery)
 	})
 	in.hold()
 	return fmt.Sprintf("node %d was frozen and stopped answering", node), errors.Join(failure, err, in.node(node).Thaw())

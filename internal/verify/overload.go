@@ -12,6 +12,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/jsonl"
 	"github.com/skewmon/skewmon/internal/towers"
@@ -96,7 +97,7 @@ func (in *injection) flood(ctx context.Context, node int, saved *expectation, re
 			refusals.Add(1)
 			fallthrough
 		default:
-			sleep(ctx, 5*pollEvery)
+			ctxtime.Sleep(ctx, 5*pollEvery)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/local"
 	"github.com/skewmon/skewmon/internal/towers"
 )
@@ -126,7 +127,7 @@ func (r *run) runSchedule(ctx context.Context, began time.Time) {
 	r.settle(ctx, towers.Now()+int64(roundEvery))
 	for _, e := range r.config.Schedule {
 		over := r.timed && time.Since(began) > r.config.Duration
-		if over || r.givenUp() || !sleep(ctx, time.Duration(e.Rest)) {
+		if over || r.givenUp() || !ctxtime.Sleep(ctx, time.Duration(e.Rest)) {
 			return
 		}
 		injected := make([]Injected, len(e.Faults))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/jsonl"
 	"github.com/skewmon/skewmon/internal/towers"
 	"github.com/skewmon/skewmon/internal/verdict"
@@ -36,7 +37,7 @@ type feed struct {
 func (f *feed) follow(ctx context.Context, c *client.Client, found *findings) {
 	err := c.Verdicts(ctx, client.Query{Follow: true, Status: "all", Patience: subscriberPatience}, func(line []byte) error {
 		if f.add(arrival{line: bytes.Clone(line), at: towers.Now()}) > maxUnchecked {
-			sleep(ctx, roundEvery)
+			ctxtime.Sleep(ctx, roundEvery)
 		}
 		return nil
 	})
@@ -158,7 +159,7 @@ func (f *follower) readUntilMoved(ctx context.Context, c *client.Client) error {
 	query := client.Query{After: f.place.cursor, Follow: true, Status: "all", Processes: f.names, Patience: subscriberPatience}
 	return c.Verdicts(ctx, query, func(line []byte) error {
 		for f.stalled.Load() && ctx.Err() == nil {
-			sleep(ctx, pollEvery)
+			ctxtime.Sleep(ctx, pollEvery)
 		}
 		f.take(line)
 		return nil

@@ -3,6 +3,8 @@ package verify
 import (
 	"context"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/ctxtime"
 )
 
 const (
@@ -14,19 +16,9 @@ const (
 	recoveryLimit = 90 * time.Second
 )
 
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // every calls f with pauses in between, until ctx ends.
 func every(ctx context.Context, pause time.Duration, f func()) {
-	for sleep(ctx, pause) {
+	for ctxtime.Sleep(ctx, pause) {
 		f()
 	}
 }
@@ -36,7 +28,7 @@ func waitFor(ctx context.Context, limit time.Duration, holds func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for !holds() {
-		if !sleep(ctx, pollEvery) {
+		if !ctxtime.Sleep(ctx, pollEvery) {
 			return false
 		}
 	}
