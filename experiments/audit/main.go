@@ -5,9 +5,10 @@
 // the cluster's verdicts. It needs no true clock, and shares only the JSON parser
 // with the monitor.
 //
-//	go run experiments/audit/main.go NODE:PORT TOPOLOGY TOWER HOPS
+//	go run experiments/audit/main.go NODE:PORT TOPOLOGY PART/PARTS
 //
-// It audits the pairs within HOPS of TOWER, and reads two hops more for relays.
+// It audits one of PARTS equal runs of the topology's lines, counted from 1, and
+// reads the towers within three hops of those for relays.
 package main
 
 import (
@@ -19,10 +20,12 @@ import (
 	"log"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
-	"strconv"
+	"sort"
 	"time"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/skewmon/skewmon/internal/client"
@@ -35,7 +38,10 @@ import (
 
 const (
 	epsilon   = int64(5 * time.Millisecond)
-	relayHops = 2
+	relayHops = 3
+	// farthest is more than any clock of a run steps, so intervals further apart
+	// than it need not be compared.
+	farthest = int64(time.Second)
 )
 
 // point is a saved event. Towers do not restart, so seq is its index plus one.
@@ -66,47 +72,86 @@ type tower struct {
 }
 
 func main() {
-	if len(os.Args) != 5 {
-		log.Fatal("usage: audit NODE:PORT TOPOLOGY TOWER HOPS")
+	var part, parts int
+	if len(os.Args) == 4 {
+		fmt.Sscanf(os.Args[3], "%d/%d", &part, &parts)
+	}
+	if part < 1 || part > parts {
+		log.Fatal("usage: audit NODE:PORT TOPOLOGY PART/PARTS")
 	}
 	edges, err := topology.Load(os.Args[2])
-	hops, badHops := strconv.Atoi(os.Args[4])
-	if err := errors.Join(err, badHops); err != nil {
-		log.Fatal(err)
-	}
-	c := client.New(os.Args[1:2], secure.Client{})
-	towers := map[string]*tower{}
-	for process := range within(edges, os.Args[3], hops+relayHops) {
-		towers[process] = &tower{}
-	}
-	var reads errgroup.Group
-	reads.SetLimit(8)
-	for process := range towers {
-		reads.Go(func() error { return read(c, process, towers) })
-	}
-	if err := reads.Wait(); err != nil {
-		log.Fatal(err)
-	}
-	counts, near := map[string]int{}, within(edges, os.Args[3], hops)
-	published, err := readVerdicts(c, slices.Collect(maps.Keys(near)))
 	if err != nil {
 		log.Fatal(err)
 	}
-	for _, edge := range edges {
-		if edge = sorted(edge); near[edge[0]] && near[edge[1]] {
-			counts["pairs of towers"]++
-			audit(towers[edge[0]], towers[edge[1]], published[edge], counts)
+	chosen := edges[(part-1)*len(edges)/parts : part*len(edges)/parts]
+	c, near := client.New(os.Args[1:2], secure.Client{}), within(edges, chosen, 0)
+	towers := map[string]*tower{}
+	for process := range within(edges, chosen, relayHops) {
+		towers[process] = &tower{}
+	}
+	var work errgroup.Group
+	work.SetLimit(runtime.NumCPU())
+	var published map[[2]string]verdicts
+	work.Go(func() (err error) {
+		published, err = readVerdicts(c, slices.Collect(maps.Keys(near)))
+		return err
+	})
+	for process := range towers {
+		work.Go(func() error { return read(c, process, towers) })
+	}
+	if err := work.Wait(); err != nil {
+		log.Fatal(err)
+	}
+	found := make([]map[string]int, len(chosen))
+	for i, edge := range chosen {
+		edge = sorted(edge)
+		work.Go(func() error {
+			found[i] = audit(towers[edge[0]], towers[edge[1]], published[edge])
+			return nil
+		})
+	}
+	work.Wait()
+	printCounts(found)
+	printWidths(towers, near)
+}
+
+func printCounts(found []map[string]int) {
+	total := map[string]int{"pairs of towers": len(found)}
+	for _, counts := range found {
+		for what, n := range counts {
+			total[what] += n
 		}
 	}
-	for _, what := range slices.Sorted(maps.Keys(counts)) {
-		fmt.Printf("%9d %s\n", counts[what], what)
+	for _, what := range slices.Sorted(maps.Keys(total)) {
+		fmt.Printf("%9d %s\n", total[what], what)
 	}
+}
+
+// printWidths gives the spread of each event's widest bound.
+func printWidths(towers map[string]*tower, near map[string]bool) {
+	widths, unbounded := hdrhistogram.New(1, time.Hour.Microseconds(), 3), 0
+	for process := range near {
+		for _, p := range towers[process].points {
+			var widest int64
+			for _, b := range p.measured.Bounds[:p.measured.N] {
+				widest = max(widest, b.Width())
+			}
+			if p.measured.N == 0 || widths.RecordValue(widest/1000) != nil {
+				unbounded++
+			}
+		}
+	}
+	fmt.Printf("%9d events with bounds, %d without; width in µs: p50 %d, p90 %d, p99 %d\n", widths.TotalCount(), unbounded,
+		widths.ValueAtPercentile(50), widths.ValueAtPercentile(90), widths.ValueAtPercentile(99))
 }
 
 func sorted(edge [2]string) [2]string { return [2]string{min(edge[0], edge[1]), max(edge[0], edge[1])} }
 
-func within(edges [][2]string, centre string, hops int) map[string]bool {
-	near := map[string]bool{centre: true}
+func within(edges, chosen [][2]string, hops int) map[string]bool {
+	near := map[string]bool{}
+	for _, e := range chosen {
+		near[e[0]], near[e[1]] = true, true
+	}
 	for range hops {
 		before := maps.Clone(near)
 		for _, e := range edges {
@@ -194,14 +239,19 @@ func (v verdicts) doubts(reading int64) bool {
 	return slices.ContainsFunc(v.uncertain, func(r event.Range) bool { return r.Lo-margin < reading && reading < r.Hi+margin })
 }
 
-func audit(a, b *tower, published verdicts, counts map[string]int) {
-	counts["WRONG: reported twice"] += published.repeats
+func audit(a, b *tower, published verdicts) map[string]int {
+	counts := map[string]int{"WRONG: reported twice": published.repeats}
 	byState := map[string][]interval{}
 	for _, y := range b.intervals {
 		byState[string(y.state)] = append(byState[string(y.state)], y)
 	}
 	for _, x := range a.intervals {
-		for _, y := range byState[string(x.state)] {
+		same := byState[string(x.state)]
+		same = same[sort.Search(len(same), func(i int) bool { return same[i].end > x.open.point().time-farthest }):]
+		for _, y := range same {
+			if y.open.point().time > x.end+farthest {
+				break
+			}
 			start, opens := max(x.open.point().time, y.open.point().time), [2]int{x.open.index, y.open.index}
 			overlaps := start-min(x.end, y.end) <= epsilon
 			if !overlaps && start-min(x.end, y.end) > 20*epsilon {
@@ -214,6 +264,7 @@ func audit(a, b *tower, published verdicts, counts map[string]int) {
 		}
 	}
 	counts["WRONG: cites no two matching intervals near in time"] += len(published.alarms)
+	return counts
 }
 
 func judge(x, y interval, overlaps, reported, proven, doubted bool) string {

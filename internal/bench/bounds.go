@@ -11,10 +11,12 @@ import (
 )
 
 // The widths of the clock bounds are read back from a few towers' saved events.
+// Machines share boundEvents, down to fewestEvents each, since all read at once.
 const (
-	boundTowers = 6
-	boundEvents = 40_000
-	boundWithin = 5 * time.Second
+	boundTowers  = 6
+	boundEvents  = 40_000
+	fewestEvents = 1000
+	boundWithin  = 5 * time.Second
 )
 
 func (r *run) measureBounds(ctx context.Context, result *Result) {
@@ -30,7 +32,7 @@ func (r *run) measureBounds(ctx context.Context, result *Result) {
 			r.logf("The clock bounds could not be read back: %v", err)
 			break
 		}
-		addWidths(widths, events)
+		addWidths(widths, events, max(fewestEvents, boundEvents/result.Hosts))
 		events.Close()
 	}
 	result.BoundP50, result.BoundP99 = widths.ValueAtPercentile(50), widths.ValueAtPercentile(99)
@@ -38,10 +40,10 @@ func (r *run) measureBounds(ctx context.Context, result *Result) {
 
 // addWidths records each state's widest bound. Two towers on different nodes
 // are compared through a reference that is remote for at least one of them.
-func addWidths(widths referee.Delays, events io.Reader) {
+func addWidths(widths referee.Delays, events io.Reader, most int) {
 	var ev event.Event
 	reader := jsonl.NewReader(events)
-	for n := 0; n < boundEvents && reader.Next(&ev) == nil; n++ {
+	for n := 0; n < most && reader.Next(&ev) == nil; n++ {
 		var widest int64
 		for _, b := range ev.Measured.Bounds[:ev.Measured.N] {
 			widest = max(widest, b.Width())

@@ -33,6 +33,10 @@ func holdSteady(ctx context.Context, r *run) error {
 	}
 	later(r.Spike, n/4, func(tower int) error { return r.spike(ctx, tower) })
 	later(r.Pause, n/2, func(tower int) error { return r.pause(ctx, tower, r.Duration/3) })
+	if r.Pause && (n/2 < first || n/2 >= end) {
+		// Another machine pauses it, and its pairs with these towers wait all the same.
+		r.judged(func(j *referee.Referee) { j.Pause(n / 2) })
+	}
 	all.Go(func() error { return sleep(ctx, r.Duration) })
 	return all.Wait()
 }

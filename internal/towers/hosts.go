@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/ctxtime"
 )
 
 // Split spreads a fleet over machines. Each runs the same Config with its own
@@ -46,8 +49,10 @@ const (
 )
 
 // The first host's clock is taken from the quickest of syncProbes round trips.
+// With many hosts each asks less often, so that one of them does every syncTurn.
 const (
 	syncProbes  = 8
+	syncTurn    = 10 * time.Millisecond
 	syncEvery   = 2 * time.Second
 	syncTimeout = 200 * time.Millisecond
 )
@@ -162,19 +167,28 @@ func (x *exchange) synchronise(ctx context.Context) bool {
 	return true
 }
 
+// settle takes the first host's clock. Hosts that start together queue there, so
+// it asks again for a while if even the quickest answer may be out by an eighth of epsilon.
+func (x *exchange) settle(ctx context.Context) error {
+	for began := time.Now(); !x.synchronise(ctx) || x.quickest > int64(Epsilon/4) && time.Since(began) < syncEvery; {
+		if !ctxtime.Sleep(ctx, rand.N(syncEvery/2)) {
+			return fmt.Errorf("no answer from the first host, %v: %w", x.addrs[0], ctx.Err())
+		}
+	}
+	return nil
+}
+
 // follow stands in for a time daemon: machines' clocks may differ by more than
 // epsilon, and every verdict would then be uncertain. It returns once the first
 // host has answered, and keeps asking until alive ends.
 func (x *exchange) follow(ctx, alive context.Context) error {
-	for !x.synchronise(ctx) {
-		if ctx.Err() != nil {
-			return fmt.Errorf("no answer from the first host, %v: %w", x.addrs[0], ctx.Err())
-		}
+	if err := x.settle(ctx); err != nil {
+		return err
 	}
 	x.fleet.running.Go(func() {
 		for {
 			select {
-			case <-time.After(syncEvery):
+			case <-time.After(max(syncEvery, syncTurn*time.Duration(len(x.fleet.config.Split.Hosts)))):
 				x.synchronise(alive)
 			case <-alive.Done():
 				return
