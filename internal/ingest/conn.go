@@ -75,7 +75,7 @@ func newConn(s *Server, nc net.Conn) *conn {
 }
 
 func (c *conn) serve() error {
-	if set := c.server.settings.Load(); !set.Ready || set.Behind {
+	if set := c.server.freshSettings(); !set.Ready || set.Behind {
 		ended := make(chan struct{})
 		defer close(ended)
 		go c.announceReady(set, ended)

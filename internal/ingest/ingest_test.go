@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/refclock"
 	"github.com/skewmon/skewmon/internal/wire"
@@ -86,6 +87,21 @@ func TestRefusalWaitsForEarlierFramesAndEndsTheLane(t *testing.T) {
 	m := c.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 && m.Acks[0].Code != wire.Saved })
 	if ack := m.Acks[0]; ack.Saved != 1 || ack.Code != wire.Overloaded {
 		t.Errorf("the lane ended with %+v", ack)
+	}
+}
+
+// wakingSink was level when it was last asked, and lags now.
+type wakingSink struct{ heldSink }
+
+func (wakingSink) Status() Status { return Status{Ready: true, Lags: true} }
+
+func TestAWakingNodeDoesNotGreetClientsWithItsOldStatus(t *testing.T) {
+	s := New(Config{Sink: wakingSink{}, Clock: refclock.New(refclock.Config{})})
+	s.publish(Status{Ready: true}, newPacer(1, 0))
+	s.polledAt.Store(arrival.Now() - int64(time.Second))
+	time.AfterFunc(3*pollEvery, func() { s.Run(t.Context()) })
+	if set := s.freshSettings(); !set.Behind {
+		t.Errorf("a client was told %+v", set.Settings)
 	}
 }
 

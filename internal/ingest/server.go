@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/pack"
 	"github.com/skewmon/skewmon/internal/refclock"
 	"github.com/skewmon/skewmon/internal/wire"
@@ -18,6 +19,8 @@ import (
 const (
 	helloTimeout = 10 * time.Second
 	pollEvery    = 10 * time.Millisecond
+	// staleAfter is the age at which a poll is from before a pause of the process.
+	staleAfter = 10 * pollEvery
 	// maxConnections bounds the clients of one node. More processes than that share connections.
 	maxConnections = 30_000
 	// maxEager is the most connections that get a reply to every batch.
@@ -65,6 +68,8 @@ type Server struct {
 	overruns atomic.Uint64
 	// strainedAt is the instant of the last passing refusal.
 	strainedAt atomic.Int64
+	// polledAt is the instant at which the sink was last asked for its status.
+	polledAt atomic.Int64
 }
 
 // settings is what holds for all connections until changed is closed.
@@ -93,9 +98,11 @@ func (s *Server) Run(ctx context.Context) {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for {
+		now := arrival.Now()
 		// Reading settled first keeps it from passing frames.
-		pace.observe(totals{settled: s.settled.Load(), frames: s.frames.Load(), batches: s.batches.Load(), overruns: s.overruns.Load()}, arrival.Now())
+		pace.observe(totals{settled: s.settled.Load(), frames: s.frames.Load(), batches: s.batches.Load(), overruns: s.overruns.Load()}, now)
 		s.publish(s.cfg.Sink.Status(), pace)
+		s.polledAt.Store(now)
 		select {
 		case <-ctx.Done():
 			return
@@ -108,7 +115,7 @@ func (s *Server) publish(status Status, pace *pacer) {
 	old := s.settings.Load()
 	next := wire.Settings{Ready: status.Ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
 	strainedAt := s.strainedAt.Load()
-	next.Behind = pace.behind || strainedAt != 0 && arrival.Now()-strainedAt < int64(time.Second)
+	next.Behind = status.Lags || pace.behind || strainedAt != 0 && arrival.Now()-strainedAt < int64(time.Second)
 	eager := pace.eager && s.connections.Load() <= maxEager
 	if next == old.Settings && eager == old.eager {
 		return
@@ -116,6 +123,14 @@ func (s *Server) publish(status Status, pace *pacer) {
 	s.cfg.Clock.SetLimits(status.Epsilon, status.MaxDrift)
 	s.settings.Store(&settings{next, eager, make(chan struct{})})
 	close(old.changed)
+}
+
+// freshSettings waits out the moment after a pause. Clients that dialled a frozen
+// node are all greeted as it wakes, and must not be told that it is as it was.
+func (s *Server) freshSettings() *settings {
+	for s.settings.Load().Ready && arrival.Now()-s.polledAt.Load() > int64(staleAfter) && ctxtime.Sleep(s.life, pollEvery) {
+	}
+	return s.settings.Load()
 }
 
 // Stats returns the counters.

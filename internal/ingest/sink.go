@@ -31,6 +31,8 @@ type Status struct {
 	// Ready says that the node has caught up and hears from a leader. Clients
 	// leave a node that is not ready as soon as they find one that is.
 	Ready bool
+	// Lags says that it has a backlog to apply. Clients come to it only for lack of a better one.
+	Lags bool
 	// Epsilon and MaxDrift come from the rules. They are 0 until those are known.
 	Epsilon  time.Duration
 	MaxDrift float64

@@ -40,11 +40,13 @@ func (s sink) Submit(f *event.Frame, r ingest.Receipt) {
 
 // Status implements ingest.Sink.
 func (s sink) Status() ingest.Status {
-	set := s.n.view.Load().rules.Set
+	v := s.n.view.Load()
+	set := v.rules.Set
 	if set == nil {
 		return ingest.Status{}
 	}
-	return ingest.Status{Ready: s.n.inStep() == nil, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
+	lags := slices.ContainsFunc(v.held, func(h *held) bool { return h != nil && h.Serving() && h.Replica.Lags() })
+	return ingest.Status{Ready: s.n.inStep() == nil, Lags: lags, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
 }
 
 var (

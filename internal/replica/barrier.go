@@ -13,13 +13,15 @@ const (
 	barrierEvery    = second / 4
 	barrierFreshFor = 3 * second
 	maxBarriers     = 64
+	// A member lags if it takes longer than this to apply what a barrier names.
+	lagLimit = second / 10
 )
 
 // barrier is the leader's commit index, confirmed by a quorum after askedAt.
 type barrier struct {
-	ticket  uint64
-	askedAt ticks
-	index   uint64
+	ticket              uint64
+	askedAt, answeredAt ticks
+	index               uint64
 }
 
 // barriers batches read barriers: an answer serves every ticket taken before it was asked for.
@@ -30,10 +32,27 @@ type barriers struct {
 	// waiting are answered, but not yet applied.
 	waiting []barrier
 	passed  barrier
+	// level says that the last one was passed promptly. Those up to the ticket
+	// outdated were asked for before a pause, and show nothing.
+	level    bool
+	outdated uint64
 }
 
 // forget takes back the member's readiness.
-func (b *barriers) forget() { b.passed.askedAt = -barrierFreshFor }
+func (b *barriers) forget() { b.passed.askedAt, b.level = -barrierFreshFor, false }
+
+// Lags reports whether the Machine may be well behind the group's log. A member
+// that lags may be ready, but whatever goes through it is late.
+func (c *Core) Lags() bool {
+	b := &c.barriers
+	return !b.level || len(b.waiting) > 0 && c.now-b.waiting[0].answeredAt > lagLimit
+}
+
+// Woke says that the process was paused, which ticks do not show.
+func (c *Core) Woke() {
+	b := &c.barriers
+	b.level, b.outdated, b.askAt = false, b.asked, 0
+}
 
 // Barrier returns a ticket. Once Passed reaches it, the Machine has all that
 // was committed before this call.
@@ -69,7 +88,7 @@ func (c *Core) askBarrier() {
 func (c *Core) noteBarrier(rs raft.ReadState) {
 	b := &c.barriers
 	r := pack.NewReader(rs.RequestCtx)
-	boot, answer := r.Uint(), barrier{r.Uint(), ticks(r.Uint()), rs.Index}
+	boot, answer := r.Uint(), barrier{r.Uint(), ticks(r.Uint()), c.now, rs.Index}
 	if boot != c.boot || answer.ticket <= b.answered.ticket {
 		return
 	}
@@ -87,6 +106,7 @@ func (c *Core) passBarriers() {
 	b, a := &c.barriers, &c.applier
 	for a.open && !a.mustClose && len(b.waiting) > 0 && b.waiting[0].index <= a.applied {
 		b.passed, b.waiting = b.waiting[0], b.waiting[1:]
+		b.level = b.passed.ticket > b.outdated && c.now-b.passed.answeredAt <= lagLimit
 	}
 }
 

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// pausedAfter is the lack of ticks that shows that the process was frozen.
+const pausedAfter = 10 * TickEvery
+
 // Replica runs a member in real time. It is safe for concurrent use.
 //
 // Callers step the Core on their own goroutines, under a lock, so a message
@@ -20,6 +23,8 @@ type Replica struct {
 	mu     sync.Mutex
 	core   *Core
 	closed bool
+	// awakeAt is when the process was last seen to be running.
+	awakeAt time.Time
 	// passed, if anyone waits, is closed when the core passes a barrier beyond passedTicket.
 	passed       chan struct{}
 	passedTicket uint64
@@ -46,11 +51,19 @@ func (r *Replica) tick() {
 	for {
 		select {
 		case <-ticker.C:
-			r.do((*Core).Tick)
+			r.do(func(c *Core) { r.notePause(); c.Tick() })
 		case <-r.stop:
 			return
 		}
 	}
+}
+
+func (r *Replica) notePause() {
+	now := time.Now()
+	if now.Sub(r.awakeAt) > pausedAfter {
+		r.core.Woke()
+	}
+	r.awakeAt = now
 }
 
 func (r *Replica) work(lane Lane) {
@@ -151,6 +164,14 @@ func (r *Replica) Leader() (id, term uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.core.Leader()
+}
+
+// Lags is Core.Lags.
+func (r *Replica) Lags() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.notePause()
+	return r.core.Lags()
 }
 
 // TransferLeader has a leader hand over to another voter, if that one is ready.

@@ -458,3 +458,26 @@ func TestAnElectionOutlastsAVerySlowNetwork(t *testing.T) {
 		p.a.Start()
 	})
 }
+
+func TestAMemberSaysThatItLagsUntilItIsLevel(t *testing.T) {
+	script(t, func(p play) {
+		level := func() bool { return !p.b.core.Lags() }
+		p.Await("a level follower", time.Second, level)
+		p.b.pace[replica.MachineLane] = time.Second
+		p.Await("a lag", 2*time.Second, p.b.core.Lags)
+		if !p.b.Status().Ready || p.c.core.Lags() {
+			p.Failf("the lag of one member should change nothing else")
+		}
+		p.b.pace = healthyPace
+		p.Await("the end of the lag", 5*time.Second, level)
+
+		p.b.Freeze(true)
+		p.Run(time.Second)
+		missed := p.a.Status().Commit
+		p.b.core.Woke()
+		p.b.Freeze(false)
+		if p.Await("a thawed follower", 5*time.Second, level); p.b.Status().Applied < missed {
+			p.Failf("it is level at entry %d, but missed up to %d", p.b.Status().Applied, missed)
+		}
+	})
+}

@@ -76,6 +76,9 @@ func (m *monitor) Leader() (id, term uint64) {
 	return s.Leader, s.Term
 }
 
+// Lags implements outbox.Log.
+func (m *monitor) Lags() bool { return m.core.Lags() }
+
 // Offer implements Workload.
 func (t *Towers) Offer(n *Node) {
 	m, now := t.monitors[n.ID], t.world.now

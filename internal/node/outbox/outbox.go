@@ -36,6 +36,8 @@ const (
 	// firstRetry is how long nothing may be answered before all goes again.
 	// It doubles each time, since the cause may be a backlog and not a loss.
 	firstRetry = 150 * time.Millisecond
+	// A replica that lags probably has the batches in its backlog, so it waits longer.
+	laggingRetry = 2 * time.Second
 	// Frames are held for leaderWait with no leader, and answerWait with one.
 	leaderWait = time.Second
 	answerWait = 4 * time.Second
@@ -52,6 +54,8 @@ var (
 type Log interface {
 	Propose(entry []byte) error
 	Leader() (id, term uint64)
+	// Lags reports whether it has a backlog of entries to apply.
+	Lags() bool
 }
 
 // Outbox holds the frames that are not yet answered.
@@ -167,7 +171,7 @@ func (o *Outbox) Step(log Log, now time.Duration) (proposed bool) {
 	case len(o.closed) == 0:
 	case o.leaderless || stalled > answerWait:
 		o.Fail(NoQuorum)
-	case stalled > o.retry:
+	case stalled > o.retry && (stalled > laggingRetry || !log.Lags()):
 		o.retry = stalled * 2
 		o.rewind()
 	}

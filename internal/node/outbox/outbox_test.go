@@ -18,6 +18,7 @@ type rig struct {
 	now          time.Duration
 	leader, term uint64
 	refusal      error
+	lags         bool
 	proposed     [][]byte
 	// sent and saved count the stream's events, one to a frame.
 	sent, saved uint64
@@ -29,6 +30,8 @@ func newRig() *rig {
 }
 
 func (r *rig) Leader() (id, term uint64) { return r.leader, r.term }
+
+func (r *rig) Lags() bool { return r.lags }
 
 func (r *rig) Propose(data []byte) error {
 	if r.refusal == nil {
@@ -114,6 +117,21 @@ func TestANewLeaderGetsTheBatchesAtOnce(t *testing.T) {
 	r.leader, r.term = 2, 2
 	if r.step(0); len(r.proposed) != 2 {
 		t.Fatalf("%d batches were proposed", len(r.proposed))
+	}
+}
+
+func TestAReplicaThatLagsIsNotSentItsBacklogAgain(t *testing.T) {
+	r := newRig()
+	r.lags = true
+	r.add(1, false)
+	for r.now < laggingRetry {
+		r.step(10 * time.Millisecond)
+	}
+	if len(r.proposed) != 1 {
+		t.Fatalf("a batch was proposed %d times while it waited to be applied", len(r.proposed))
+	}
+	if r.step(10 * time.Millisecond); len(r.proposed) != 2 {
+		t.Error("a batch that may be lost was not proposed again")
 	}
 }
 
