@@ -12,7 +12,7 @@ const module = "github.com/skewmon/skewmon/"
 
 // layers is the table in docs/architecture.md.
 var layers = [][]string{
-	{"event", "verdict", "hlc", "pack", "snap", "secure", "arrival", "hugepage", "yamlfile", "topology", "await", "ctxtime"},
+	{"event", "verdict", "hlc", "pack", "snap", "secure", "arrival", "hugepage", "yamlfile", "topology", "await", "ctxtime", "crew"},
 	{"rules", "jsonl", "wire", "refclock", "cases"},
 	{"track", "detect", "check"},
 	{"vfs", "wal", "replica", "shard"},
@@ -76,7 +76,7 @@ func TestTheSDKNeedsOnlyTheStandardLibrary(t *testing.T) {
 }
 
 func TestTheDetectorDoesNoIO(t *testing.T) {
-	pure := []string{"cmp", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "strings", "time"}
+	pure := []string{"cmp", "errors", "fmt", "hash/maphash", "iter", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time"}
 	for _, name := range []string{"track", "detect"} {
 		for path, imports := range list(t, "Imports", "internal/"+name) {
 			for _, imported := range imports {

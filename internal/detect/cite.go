@@ -49,7 +49,7 @@ func startOf(e track.At, floor uint64) track.At {
 
 // extend finds the interval's end. target is the start that it most needs to
 // follow, and beside is the other process's event at the moment in question.
-func (c *cite) extend(d *Detector, epsilon int64, target, beside track.At) {
+func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
 	c.target, c.follows, c.followsAll, c.closed, c.cut = target, unproven, unproven, false, false
 	e, spare := c.from, lookAhead
 	for {
@@ -74,7 +74,7 @@ func (c *cite) extend(d *Detector, epsilon int64, target, beside track.At) {
 		e = next
 	}
 	c.end, c.peak = e, e.Peak(c.start.Pos())
-	d.work += 1 + int(e.Pos()-c.from.Pos())/8
+	h.work += 1 + int(e.Pos()-c.from.Pos())/8
 }
 
 // passedByBounds reports whether an event of the interval before its end certainly

@@ -1,9 +1,9 @@
 // Package detect turns saved events into verdicts.
 //
-// A Detector is a pure step function: it has no goroutines, reads no clock, and
-// does no I/O beyond asking a History for old frames. The same calls in the same
-// order give the same verdicts in the same order, on any machine and across
-// Checkpoint and Restore. That is what lets every replica run its own.
+// A Detector is a pure step function: it does nothing between calls, reads no clock,
+// and does no I/O beyond asking a History for old frames. The same calls in the same
+// order give the same verdicts in the same order, on any machine, with any number of
+// cores, and across Checkpoint and Restore. That is what lets every replica run its own.
 //
 // Each predicate sweeps its processes' events in label order, and is only a
 // cursor into their tracks. It stops where it needs an event that is not saved
@@ -11,8 +11,8 @@
 package detect
 
 import (
+	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -30,6 +30,9 @@ type Config struct {
 	Emit func(*verdict.Verdict)
 	// Owns, if set, selects the predicates that this detector judges.
 	Owns func(rule string, processes []string) bool
+	// Cores is how many goroutines may share a call's work. Above 1, History must be
+	// safe for concurrent use.
+	Cores int
 }
 
 // quantum bounds one predicate's work in one Step, so that a predicate which is
@@ -65,11 +68,8 @@ type Detector struct {
 	relayWaits []*predicate
 	vias       map[viaKey]*via
 
-	work      int
-	verdict   verdict.Verdict
-	cites     []cite
-	intervals []verdict.Interval
-	index     classIndex
+	hands []hand
+	wave  []turn
 }
 
 // New returns a detector that has seen no events.
@@ -82,32 +82,60 @@ func New(config Config) *Detector {
 func newDetector(config Config) *Detector {
 	return &Detector{
 		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{}, retiredAt: math.MinInt64,
-		store: track.NewStore(config.History, config.Rules.Epsilon),
+		store: track.NewStore(config.History, config.Rules.Epsilon), hands: make([]hand, max(config.Cores, 1)),
 	}
 }
 
 // Add saves all of a frame's events or none, and copies what it keeps. A saved
 // frame must be in History before the next call. Verdicts follow in Step.
-func (d *Detector) Add(f *event.Frame) track.Result { return d.Join(f, nil) }
+func (d *Detector) Add(f *event.Frame) track.Result {
+	o := track.Offer{Frame: f}
+	d.add(&o)
+	return o.Result
+}
 
-// Join is Add for a stream that is copied from another detector. With the memo
-// that the other gave for this frame, the copy may start in mid-stream.
-func (d *Detector) Join(f *event.Frame, memo []byte) track.Result {
-	if err := d.checkRoom(f.Process); err != nil {
-		return track.Result{Status: track.Malformed, Err: err, NextSeq: 1}
+// AddAll is Add for many frames, and fills in their results. It passes the index of
+// each that is saved to record, in order within a process, to be put in History.
+func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
+	d.store.AddKnown(offers, len(d.hands))
+	for i := range offers {
+		if offers[i].Track != nil {
+			record(i)
+		}
 	}
-	t, result := d.store.Add(f, memo)
-	if t != nil {
+	for i := range offers {
+		if o := &offers[i]; o.Done {
+			d.heed(o)
+		} else if d.add(o); o.Track != nil {
+			record(i)
+		}
+	}
+}
+
+func (d *Detector) add(o *track.Offer) {
+	if err := d.checkRoom(o.Frame.Process); err != nil {
+		o.Result = track.Result{Status: track.Malformed, Err: err, NextSeq: 1}
+		return
+	}
+	d.store.Add(o)
+	d.heed(o)
+}
+
+// heed tells the predicates of a frame, if it was saved.
+func (d *Detector) heed(o *track.Offer) {
+	if t := o.Track; t != nil {
 		// A failure of History is kept, and Step reports it.
 		_ = d.store.Guard(func() {
-			if result.Pos == 0 {
+			if o.Pos == 0 {
 				d.admit(t)
 			}
-			d.wake(t, t.Quiet(result.Pos))
+			d.wake(t, t.Quiet(o.Pos))
 		})
 	}
-	return result
 }
+
+// Err returns the failure of History, if there was one.
+func (d *Detector) Err() error { return d.store.Err() }
 
 // Step does a bounded amount of work for each predicate that can advance, and
 // reports whether any has more to do. After an error from History the detector
@@ -128,44 +156,13 @@ func (d *Detector) Step() (more bool, err error) {
 		}
 		more = behind > 0
 	})
-	return more, err
+	return more, cmp.Or(err, d.Err())
 }
 
 // catchUpPasses bounds a Step while many predicates are behind. The node is then
 // overloaded, and a longer Step holds back ingestion, so that senders are refused
 // and events do not pile up saved but unjudged.
 const catchUpPasses = 8
-
-// pass runs each runnable predicate once, and returns how many are runnable still.
-func (d *Detector) pass() (behind int) {
-	for i := 0; i < len(d.runnable); i++ {
-		word := d.runnable[i]
-		for d.runnable[i] = 0; word != 0; word &= word - 1 {
-			d.run(d.predicates[i*64+bits.TrailingZeros64(word)])
-		}
-	}
-	d.store.Release()
-	for _, word := range d.runnable {
-		behind += bits.OnesCount64(word)
-	}
-	return behind
-}
-
-func (d *Detector) run(p *predicate) {
-	if p == nil || p.parked {
-		return
-	}
-	d.work, p.waits, p.relay, p.dozing = 0, [2]*track.Track{}, nil, false
-	if p.body.run(d) {
-		d.schedule(p)
-	}
-	for _, t := range p.waits {
-		if t != nil && !p.dozing {
-			d.watchersOf(t).dozing = false
-		}
-	}
-	d.store.Release()
-}
 
 // Trim frees the events that have not been read since the last Trim. Tick does
 // that too, but also lets waits run out.
@@ -187,7 +184,7 @@ func (d *Detector) Finish() error {
 		return err
 	}
 	for p := range d.live {
-		p.publish(d)
+		d.publish(p)
 	}
 	return nil
 }

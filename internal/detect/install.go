@@ -186,10 +186,12 @@ func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 		for i, name := range processes {
 			t := d.store.Track(name)
 			w.members[i] = member{wide: w, track: t, absorbed: t.Seek(0, from)}
+		}
+		d.enlist(&w.predicate)
+		for i := range w.members {
 			w.members[i].absorb()
 		}
 		w.mute = from
-		d.enlist(&w.predicate)
 		return &w.predicate
 	}
 	p := &pair{hold: math.MinInt64}

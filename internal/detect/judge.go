@@ -51,33 +51,33 @@ func (f *finding) raise(o outcome, end, start int, via *event.Stamp) {
 
 // judge applies the tests for a violation to extended intervals, the cheap ones
 // first, and then looks for a proof.
-func (d *Detector) judge(r *rule, cites []cite) finding {
+func (h *hand) judge(r *rule, cites []cite) finding {
 	var f finding
-	if d.work += len(cites); len(cites) > crowd {
-		if h := thinCrowd(cites, r); h >= 0 {
-			return finding{outcome: open, end: h, start: h}
+	if h.work += len(cites); len(cites) > crowd {
+		if i := thinCrowd(cites, r); i >= 0 {
+			return finding{outcome: open, end: i, start: i}
 		}
 		f.declared = slices.ContainsFunc(cites, func(c cite) bool { return c.followsAll == byDeclaration })
 	}
 	settled := true
-	for h := range untested(cites) {
-		d.work += len(cites) / 2
-		for g := range cites {
-			if h == g {
+	for i := range untested(cites) {
+		h.work += len(cites) / 2
+		for j := range cites {
+			if i == j {
 				continue
 			}
-			o, how := r.byClocks(&cites[h], cites[g].start)
-			if f.raise(o, h, g, nil); o == apart {
+			o, how := r.byClocks(&cites[i], cites[j].start)
+			if f.raise(o, i, j, nil); o == apart {
 				return f
 			}
 			settled = settled && how == byBounds
 		}
 	}
 	if !settled && f.outcome == proven {
-		d.testCausality(r, cites, &f)
+		h.testCausality(r, cites, &f)
 	}
 	if !settled && f.outcome == proven {
-		d.seekProof(r, cites, &f)
+		h.seekProof(r, cites, &f)
 	}
 	return f
 }
@@ -85,8 +85,8 @@ func (d *Detector) judge(r *rule, cites []cite) finding {
 // untested yields the intervals whose ends must be tested against each start.
 func untested(cites []cite) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for h := range cites {
-			if cites[h].followsAll == unproven && !yield(h) {
+		for i := range cites {
+			if cites[i].followsAll == unproven && !yield(i) {
 				return
 			}
 		}
@@ -115,31 +115,31 @@ func (r *rule) byClocks(c *cite, start track.At) (outcome, proof) {
 	return apart, how
 }
 
-func (d *Detector) happenedBefore(e, f track.At) track.Cause {
-	cause, steps := d.store.HappenedBefore(e, f)
-	d.work += steps / 2
+func (h *hand) happenedBefore(e, f track.At) track.Cause {
+	cause, steps := h.walker.HappenedBefore(e, f)
+	h.work += steps / 2
 	return cause
 }
 
 // testCausality looks for an interval that closed before another opened.
-func (d *Detector) testCausality(r *rule, cites []cite, f *finding) {
-	for h := range untested(cites) {
-		c := &cites[h]
-		for g := range cites {
-			if _, how := r.byClocks(c, cites[g].start); h == g || how == byBounds {
+func (h *hand) testCausality(r *rule, cites []cite, f *finding) {
+	for i := range untested(cites) {
+		c := &cites[i]
+		for j := range cites {
+			if _, how := r.byClocks(c, cites[j].start); i == j || how == byBounds {
 				continue
 			}
-			switch cause := d.happenedBefore(c.end, cites[g].start); {
+			switch cause := h.happenedBefore(c.end, cites[j].start); {
 			case cause.Answer == track.No:
 			case !c.closed:
-				f.raise(open, h, g, nil)
+				f.raise(open, i, j, nil)
 			case cause.Answer == track.Yes:
-				f.raise(apart, h, g, nil)
+				f.raise(apart, i, j, nil)
 				return
 			case cause.Answer == track.Pending:
-				f.raise(relayPending, h, g, &cause.Via)
+				f.raise(relayPending, i, j, &cause.Via)
 			default:
-				f.raise(relayLost, h, g, &cause.Via)
+				f.raise(relayLost, i, j, &cause.Via)
 			}
 		}
 	}
@@ -147,15 +147,15 @@ func (d *Detector) testCausality(r *rule, cites []cite, f *finding) {
 
 // seekProof looks for messages where clocks do not show that an interval's end
 // follows another's start.
-func (d *Detector) seekProof(r *rule, cites []cite, f *finding) {
+func (h *hand) seekProof(r *rule, cites []cite, f *finding) {
 	hopeless := false
-	for h := range untested(cites) {
-		c := &cites[h]
-		for g := range cites {
-			start := cites[g].start
+	for i := range untested(cites) {
+		c := &cites[i]
+		for j := range cites {
+			start := cites[j].start
 			_, how := r.byClocks(c, start)
-			if h == g || how != unproven {
-				f.declared = f.declared || h != g && how == byDeclaration
+			if i == j || how != unproven {
+				f.declared = f.declared || i != j && how == byDeclaration
 				continue
 			}
 			// The closing event may yet bring tighter bounds that refute it.
@@ -163,15 +163,15 @@ func (d *Detector) seekProof(r *rule, cites []cite, f *finding) {
 			if hopeless && !refutable {
 				continue
 			}
-			switch cause := d.happenedBefore(start, c.end); {
+			switch cause := h.happenedBefore(start, c.end); {
 			case cause.Answer == track.Yes:
 			case refutable:
-				*f = finding{outcome: open, end: h, start: g}
+				*f = finding{outcome: open, end: i, start: j}
 				return
 			case !c.closed:
-				f.raise(open, h, g, nil)
+				f.raise(open, i, j, nil)
 			case cause.Answer == track.Pending:
-				f.raise(proofPending, h, g, &cause.Via)
+				f.raise(proofPending, i, j, &cause.Via)
 			default:
 				hopeless = true
 			}
@@ -192,7 +192,7 @@ func savedAt(cites []cite) (at time.Duration) {
 }
 
 // awaits makes p wait for what the finding lacks, and reports whether it must.
-func (d *Detector) awaits(p *predicate, f *finding, cites []cite) bool {
+func (h *hand) awaits(p *predicate, f *finding, cites []cite) bool {
 	switch f.outcome {
 	case open:
 		// The close of either interval can settle it.
@@ -202,7 +202,7 @@ func (d *Detector) awaits(p *predicate, f *finding, cites []cite) bool {
 		}
 		return true
 	case relayPending, proofPending:
-		return d.awaitRelay(p, f.via, savedAt(cites)+relayPatience)
+		return h.awaitRelay(p, f.via, savedAt(cites)+relayPatience)
 	default:
 		return false
 	}
@@ -223,16 +223,16 @@ func (f *finding) condition() condition {
 }
 
 // conclude publishes a finding about the moment from, and returns its condition.
-func (d *Detector) conclude(p *predicate, f *finding, cites []cite, measured bool, from int64) condition {
+func (h *hand) conclude(p *predicate, f *finding, cites []cite, measured bool, from int64) condition {
 	c := f.condition()
 	switch f.outcome {
 	case apart:
 	case nearMiss:
-		p.cover(d, &c, false, from+1)
+		p.cover(h, &c, false, from+1)
 	default:
-		p.cite(d, &c, measured && !f.declared, from, cites)
+		p.cite(h, &c, measured && !f.declared, from, cites)
 		if f.outcome == relayPending {
-			d.postpone(p, f.via.Process, cites, measured)
+			h.postpone(p, f.via.Process, cites, measured)
 		}
 	}
 	return c

@@ -153,14 +153,14 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 }
 
 // seek returns the member's last event at or before label t.
-func (m *member) seek(d *Detector, t int64) track.At {
+func (m *member) seek(h *hand, t int64) track.At {
 	next := m.hint
 	if e := m.track.Ready(next); !e.OK() || e.Label() <= t {
 		next = m.track.Seek(next, t)
 	}
 	// A long jump is likely to have read a chunk from History.
-	if d.work++; next-m.hint > event.KeyEvents/2 {
-		d.work += quantum / 16
+	if h.work++; next-m.hint > event.KeyEvents/2 {
+		h.work += quantum / 16
 	}
 	m.hint = next
 	return m.track.At(next - 1)
@@ -183,8 +183,8 @@ func (w *wanted) accepts(e track.At, class uint16, r *rule) bool {
 
 // nextOpening returns the label of the member's first wanted opening from label t
 // on. It returns limit, or some earlier label, if there is none before that.
-func (m *member) nextOpening(d *Detector, t, limit int64, want wanted) int64 {
-	m.seek(d, t-1)
+func (m *member) nextOpening(h *hand, t, limit int64, want wanted) int64 {
+	m.seek(h, t-1)
 	e := m.track.Ready(m.hint)
 	if !e.OK() {
 		return limit
@@ -197,7 +197,7 @@ func (m *member) nextOpening(d *Detector, t, limit int64, want wanted) int64 {
 		}
 	}
 	// Go on from the next chunk, in another call.
-	d.work += quantum / 16
+	h.work += quantum / 16
 	if e = (track.At{Chunk: e.Chunk, Index: len(points) - 1}).Next(); !e.OK() {
 		return limit
 	}
@@ -205,5 +205,5 @@ func (m *member) nextOpening(d *Detector, t, limit int64, want wanted) int64 {
 		return min(e.Label(), limit)
 	}
 	m.hint = e.Pos()
-	return m.nextOpening(d, t, limit, want)
+	return m.nextOpening(h, t, limit, want)
 }

@@ -57,18 +57,18 @@ func (p *pair) moveTo(c *cursor, s int, next uint64) {
 	c.prev[s], c.next[s] = p.track[s].At(next-1), p.track[s].Ready(next)
 }
 
-func (p *pair) run(d *Detector) bool {
+func (p *pair) run(h *hand) bool {
 	var c cursor
 	p.moveTo(&c, 0, p.next[0])
 	p.moveTo(&c, 1, p.next[1])
-	for patience, first := 0, lap(p.at); d.work < quantum && (d.work < quantum/16 || lap(p.at) == first); d.work++ {
-		if p.task != none && !p.match(d, &c) {
+	for patience, first := 0, lap(p.at); h.work < quantum && (h.work < quantum/16 || lap(p.at) == first); h.work++ {
+		if p.task != none && !p.match(h, &c) {
 			return false
 		}
 		if patience--; patience < 0 {
-			patience = p.skip(d, &c)
+			patience = p.skip(h, &c)
 		}
-		if !p.step(d, &c) {
+		if !p.step(h, &c) {
 			return false
 		}
 	}
@@ -77,8 +77,8 @@ func (p *pair) run(d *Detector) bool {
 
 // step decides the next cell and sweeps the event that ends it, unless some
 // matching must come first. It reports false if the pair must wait.
-func (p *pair) step(d *Detector, c *cursor) bool {
-	s, ok := p.earlierSide(d, c)
+func (p *pair) step(h *hand, c *cursor) bool {
+	s, ok := p.earlierSide(h, c)
 	if !ok {
 		return false
 	}
@@ -91,9 +91,9 @@ func (p *pair) step(d *Detector, c *cursor) bool {
 	// may still form. The time is not judged until the process returns.
 	covering := p.begun && (c.next[other].OK() || p.track[other].Silenced())
 	reason := p.doubt(c)
-	p.watchWindow(d, c, reason == verdict.Skew, covering)
+	p.watchWindow(h, c, reason == verdict.Skew, covering)
 	if p.fold != nil && to >= p.fold.To && reason == verdict.None && covering {
-		p.cover(d, &p.current, false, p.fold.To)
+		p.cover(h, &p.current, false, p.fold.To)
 	}
 	if p.redo != none && !p.window && to > p.mute && (p.fold == nil || p.redo != quietly) {
 		if p.task, p.redo = p.redo, none; reason == verdict.None && covering {
@@ -104,14 +104,14 @@ func (p *pair) step(d *Detector, c *cursor) bool {
 	}
 	if covering {
 		if reason == verdict.None {
-			p.cover(d, &p.current, c.agreement == track.Confirmed, to)
+			p.cover(h, &p.current, c.agreement == track.Confirmed, to)
 		} else {
 			doubt := uncertain(reason)
-			p.cover(d, &doubt, false, to)
+			p.cover(h, &doubt, false, to)
 		}
 	}
 	if e.Label() >= p.until {
-		d.retire(&p.predicate)
+		h.turn.retires = true
 		return false
 	}
 	p.sweep(c, s)
@@ -119,7 +119,7 @@ func (p *pair) step(d *Detector, c *cursor) bool {
 }
 
 // earlierSide returns the side whose next event comes first, if that is known.
-func (p *pair) earlierSide(d *Detector, c *cursor) (int, bool) {
+func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 	if c.next[0].OK() && c.next[1].OK() {
 		s := 0
 		if c.next[1].Label() < c.next[0].Label() {
@@ -138,7 +138,7 @@ func (p *pair) earlierSide(d *Detector, c *cursor) (int, bool) {
 		}
 	}
 	if running {
-		p.dozing = len(d.predicates) > dozeAbove && p.track[0].Quiet(p.next[0]) && p.track[1].Quiet(p.next[1])
+		p.dozing = h.dozes && p.track[0].Quiet(p.next[0]) && p.track[1].Quiet(p.next[1])
 		return 0, false
 	}
 	for s, e := range c.next {
@@ -148,8 +148,8 @@ func (p *pair) earlierSide(d *Detector, c *cursor) (int, bool) {
 			return s, true
 		}
 	}
-	if p.publish(d); p.until != math.MaxInt64 && p.track[0].Silenced() && p.track[1].Silenced() {
-		d.retire(&p.predicate)
+	if p.publish(h); p.until != math.MaxInt64 && p.track[0].Silenced() && p.track[1].Silenced() {
+		h.turn.retires = true
 	}
 	return 0, false
 }
@@ -192,14 +192,14 @@ func (p *pair) doubt(c *cursor) verdict.Reason {
 }
 
 // watchWindow handles the two ends of a skew window.
-func (p *pair) watchWindow(d *Detector, c *cursor, skewed, covering bool) {
+func (p *pair) watchWindow(h *hand, c *cursor, skewed, covering bool) {
 	if skewed == p.window {
 		return
 	}
 	if p.window, p.current = skewed, (condition{}); skewed {
 		// A step may take no label time at all, and must still be seen.
 		if doubt := uncertain(verdict.Skew); covering && p.at < p.until {
-			p.cover(d, &doubt, false, p.at+1)
+			p.cover(h, &doubt, false, p.at+1)
 		}
 		return
 	}

@@ -21,7 +21,7 @@ const (
 )
 
 // match carries out p.task. It reports false if the pair must wait.
-func (p *pair) match(d *Detector, c *cursor) bool {
+func (p *pair) match(h *hand, c *cursor) bool {
 	s, r := int(p.last), p.rule
 	other, x := 1-s, c.prev[s]
 	class := x.Class(&r.matcher)
@@ -32,7 +32,7 @@ func (p *pair) match(d *Detector, c *cursor) bool {
 	horizon := track.HorizonOf(x, r.epsilon, r.refute)
 	for y.OK() {
 		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) {
-			if p.partner = y.Pos(); !p.consider(d, c, y) {
+			if p.partner = y.Pos(); !p.consider(h, c, y) {
 				return false
 			}
 		}
@@ -62,7 +62,7 @@ func (r *rule) passOver(y track.At, class uint16) track.At {
 
 // consider judges the last side's interval with the other's that is in force
 // after y. It reports false if the pair must wait.
-func (p *pair) consider(d *Detector, c *cursor, y track.At) bool {
+func (p *pair) consider(h *hand, c *cursor, y track.At) bool {
 	s, r := int(p.last), p.rule
 	other, x := 1-s, c.prev[s]
 	from := p.at
@@ -73,21 +73,21 @@ func (p *pair) consider(d *Detector, c *cursor, y track.At) bool {
 	switch ok, err := r.matcher.Pair(x.State(), y.State()); {
 	case err != nil:
 		found = condition{status: verdict.Uncertain, reason: verdict.Error, message: err.Error()}
-		p.cover(d, &found, false, from+1)
+		p.cover(h, &found, false, from+1)
 	case ok:
 		var cites [2]cite
 		mine, theirs := &cites[s], &cites[other]
 		mine.from, mine.start = x, startOf(x, p.floor[s])
 		theirs.from, theirs.start = y, startOf(y, p.floor[other])
-		theirs.extend(d, r.epsilon, mine.start, x)
-		mine.extend(d, r.epsilon, theirs.start, c.prev[other])
-		f := d.judge(r, cites[:])
-		if d.awaits(&p.predicate, &f, cites[:]) {
+		theirs.extend(h, r.epsilon, mine.start, x)
+		mine.extend(h, r.epsilon, theirs.start, c.prev[other])
+		f := h.judge(r, cites[:])
+		if h.awaits(&p.predicate, &f, cites[:]) {
 			return false
 		}
 		if found = f.condition(); f.outcome != apart && (p.task != quietly || found.status != verdict.Violated) {
 			measured := track.Agree(x.Clock(), c.prev[other].Clock(), r.epsilon) == track.Confirmed
-			d.conclude(&p.predicate, &f, cites[:], measured, from)
+			h.conclude(&p.predicate, &f, cites[:], measured, from)
 		}
 	}
 	if y.Pos() == p.next[other]-1 {

@@ -42,7 +42,7 @@ func (s *stretch) cut(label int64) {
 // known states, and no opening of the same class as an interval that it may
 // overlap. It changes no verdict. It returns how many steps should go by before
 // it is tried again.
-func (p *pair) skip(d *Detector, c *cursor) int {
+func (p *pair) skip(h *hand, c *cursor) int {
 	blind := p.saturated()
 	if !p.begun || p.window || p.at < p.hold || p.at < p.mute || !blind && (p.redo != none || p.current.status != verdict.Clear) {
 		return 0
@@ -56,7 +56,7 @@ func (p *pair) skip(d *Detector, c *cursor) int {
 		return 1
 	}
 	if !blind {
-		if stop, found := d.index.firstMatch(&sides, p.rule); found {
+		if stop, found := h.index.firstMatch(&sides, p.rule); found {
 			sides[0].cut(stop)
 			sides[1].cut(stop)
 		}
@@ -76,8 +76,8 @@ func (p *pair) skip(d *Detector, c *cursor) int {
 	if blind {
 		p.redo, p.current = quietly, condition{}
 	}
-	p.cover(d, &p.current, agreement == track.Confirmed, c.prev[p.last].Label())
-	if d.work += swept / 8; swept < skipPatience/2 {
+	p.cover(h, &p.current, agreement == track.Confirmed, c.prev[p.last].Label())
+	if h.work += swept / 8; swept < skipPatience/2 {
 		return skipPatience
 	}
 	return 0

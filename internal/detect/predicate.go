@@ -41,7 +41,7 @@ type predicate struct {
 type body interface {
 	// run advances until it must wait, or has used its quantum. It reports
 	// whether the latter.
-	run(d *Detector) (more bool)
+	run(h *hand) (more bool)
 	// tracks returns the predicate's processes.
 	tracks() []*track.Track
 	// needs tells, for each process, from where its events are still needed.
@@ -86,12 +86,11 @@ func (p *predicate) awaited(yield func(*track.Track) bool) {
 
 // awaitRelay makes p wait for the named event. It reports false if the deadline
 // has passed.
-func (d *Detector) awaitRelay(p *predicate, stamp event.Stamp, deadline time.Duration) bool {
-	if d.store.Now() >= deadline {
+func (h *hand) awaitRelay(p *predicate, stamp event.Stamp, deadline time.Duration) bool {
+	if h.now >= deadline {
 		return false
 	}
-	p.relay = &relayWait{track: d.store.Track(stamp.Process), stamp: stamp, deadline: deadline}
-	d.listRelayWait(p)
+	p.relay, h.turn.relays = &relayWait{stamp: stamp, deadline: deadline}, true
 	return true
 }
 
@@ -116,6 +115,7 @@ func (d *Detector) connect(p *predicate) {
 	for _, t := range p.body.tracks() {
 		w := d.watchersOf(t)
 		w.predicates = append(w.predicates, p)
+		t.Watch(&p.rule.matcher)
 	}
 	switch body := p.body.(type) {
 	case *via:
@@ -132,7 +132,7 @@ func (d *Detector) connect(p *predicate) {
 
 // retire removes a predicate that has nothing more to judge.
 func (d *Detector) retire(p *predicate) {
-	if p.publish(d); d.hasDecided(p) {
+	if d.publish(p); d.hasDecided(p) {
 		d.retiredAt = max(d.retiredAt, p.at)
 	}
 	d.predicates[p.slot], p.relay = nil, nil
@@ -141,6 +141,7 @@ func (d *Detector) retire(p *predicate) {
 		w := d.watchersOf(t)
 		w.predicates = slices.DeleteFunc(w.predicates, func(other *predicate) bool { return other == p })
 		w.members = slices.DeleteFunc(w.members, func(m *member) bool { return &m.wide.predicate == p })
+		t.Unwatch(&p.rule.matcher)
 	}
 	if next := p.successor; next != nil {
 		next.parked = false

@@ -66,6 +66,10 @@ func (r *rig) offer(f event.Frame) track.Result {
 	return result
 }
 
+func (r *rig) offerAll(offers []track.Offer) {
+	r.AddAll(offers, func(i int) { r.history.Record(*offers[i].Frame, offers[i].Result) })
+}
+
 func (r *rig) settle() {
 	r.Helper()
 	for more := true; more; {

@@ -55,7 +55,7 @@ func (t *tally) add(second int64) int64 {
 }
 
 func (r *rule) compile() {
-	r.matcher.Matcher = (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewMatcher()
+	r.matcher.Matcher = (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewSharedMatcher()
 	if r.near = r.matcher.Reach(); r.over == rules.All {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}
@@ -88,10 +88,16 @@ func (r *rule) reach() int64 { return 4 * r.epsilon }
 // stormRate is the number of violations in one second above which a rule folds.
 const stormRate = 100_000
 
-// storms counts a violation at label from, for the rule and for one of its
-// predicates, and reports whether that predicate should fold it.
+// count adds a published violation to the rule's tally.
+func (r *rule) count(from int64) {
+	second := from / int64(time.Second)
+	r.seconds[second&3].add(second)
+}
+
+// storms counts a violation at label from for one of the rule's predicates, and
+// reports whether that predicate should fold it.
 func (r *rule) storms(from int64, own *tally) bool {
 	second := from / int64(time.Second)
-	total, mine := r.seconds[second&3].add(second), own.add(second)
-	return r.fold && total > stormRate && mine*2*int64(r.predicates) >= stormRate && mine > 8
+	total, mine := r.seconds[second&3], own.add(second)
+	return r.fold && total.second == second && total.count >= stormRate && mine*2*int64(r.predicates) >= stormRate && mine > 8
 }

@@ -54,7 +54,11 @@ func (d *Detector) Tick(elapsed time.Duration) {
 		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
 			d.patrolled = (d.patrolled + 1) % n
 			if p := d.predicates[d.patrolled]; p != nil {
-				if p.publishIfStalled(d); p.dozing {
+				if p.stalled {
+					// Let readers see what is decided while the predicate waits.
+					d.publish(p)
+				}
+				if p.stalled = true; p.dozing {
 					d.schedule(p)
 				}
 				for t := range p.awaited {

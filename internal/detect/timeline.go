@@ -50,7 +50,7 @@ type timeline struct {
 func (t *timeline) begin(at int64) { t.begun, t.from, t.at, t.lastFrom = true, at, at, at }
 
 // cover decides the time up to label to.
-func (t *timeline) cover(d *Detector, c *condition, measured bool, to int64) {
+func (t *timeline) cover(h *hand, c *condition, measured bool, to int64) {
 	if to <= t.at {
 		return
 	}
@@ -62,65 +62,57 @@ func (t *timeline) cover(d *Detector, c *condition, measured bool, to int64) {
 				return
 			}
 		}
-		t.publish(d)
+		t.publish(h)
 	}
 	if c.status != t.span.status || to-t.from > longestSpan || c.status != verdict.Clear && *c != t.span {
-		t.publish(d)
+		t.publish(h)
 		t.span = *c
 	}
 	t.measured = measured && (t.measured || t.from == t.at)
 	if t.at = to; t.at-t.from >= longestSpan {
-		t.publish(d)
+		t.publish(h)
 	}
 }
 
 // publish emits the fold or span that has been growing.
-func (t *timeline) publish(d *Detector) {
+func (t *timeline) publish(h *hand) {
 	if fold := t.fold; fold != nil {
 		fold.To, t.fold = t.at, nil
-		d.config.Emit(fold)
+		h.emit(fold)
 	}
 	if t.from < t.at && t.span.status != verdict.Violated {
-		v := t.draft(d, &t.span, t.from)
+		v := t.draft(h, &t.span, t.from)
 		v.To, v.Measured = t.at, t.measured && t.span.status == verdict.Clear
-		d.config.Emit(v)
+		h.emit(v)
 	}
 	t.from = t.at
 }
 
-// publishIfStalled lets readers see what is decided while a predicate waits.
-func (t *timeline) publishIfStalled(d *Detector) {
-	if t.stalled {
-		t.publish(d)
-	}
-	t.stalled = true
-}
-
-func (t *timeline) draft(d *Detector, c *condition, from int64) *verdict.Verdict {
+func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
 	t.lastFrom = max(t.lastFrom, from)
-	d.verdict = verdict.Verdict{
+	h.verdict = verdict.Verdict{
 		Predicate: t.name, Status: c.status, Reason: c.reason, Proven: c.proven, Message: c.message,
 		From: t.lastFrom,
 	}
-	return &d.verdict
+	return &h.verdict
 }
 
 // cite publishes a violation, or a pair that a relay leaves in doubt, at label
 // from. The moment itself is then never part of a clear span.
-func (t *timeline) cite(d *Detector, c *condition, measured bool, from int64, cites []cite) {
+func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites []cite) {
 	violated := c.status == verdict.Violated
 	if t.fold != nil && violated && from < t.fold.To {
 		if c.proven && !t.fold.Proven {
 			t.fold.Proven, t.fold.Measured = true, measured
-			t.fold.Intervals = detach(d.intervalsOf(cites))
+			t.fold.Intervals = detach(h.intervalsOf(cites))
 		}
 		t.at = max(t.at, from+1)
 		t.from = t.at
 		return
 	}
-	t.publish(d)
-	v := t.draft(d, c, from)
-	v.Measured, v.Intervals = measured && violated, d.intervalsOf(cites)
+	t.publish(h)
+	v := t.draft(h, c, from)
+	v.Measured, v.Intervals = measured && violated, h.intervalsOf(cites)
 	t.at = max(t.at, v.From+1)
 	t.from, t.advanced, t.stalled = t.at, true, false
 	switch {
@@ -132,15 +124,15 @@ func (t *timeline) cite(d *Detector, c *condition, measured bool, from int64, ci
 		t.fold = &fold
 		return
 	}
-	d.config.Emit(v)
+	h.emit(v)
 }
 
 // saturated reports whether more violations could add nothing to the open fold.
 func (t *timeline) saturated() bool { return t.fold != nil && t.fold.Proven }
 
-// intervalsOf describes cites in a buffer that the next call reuses.
-func (d *Detector) intervalsOf(cites []cite) []verdict.Interval {
-	d.intervals = d.intervals[:0]
+// intervalsOf describes cites in a buffer that lasts until the verdicts are out.
+func (h *hand) intervalsOf(cites []cite) []verdict.Interval {
+	from := len(h.intervals)
 	for i := range cites {
 		c := &cites[i]
 		interval := verdict.Interval{Start: c.start.Point().Time, Open: !c.closed || c.cut, State: c.from.State()}
@@ -148,9 +140,9 @@ func (d *Detector) intervalsOf(cites []cite) []verdict.Interval {
 		if !interval.Open {
 			interval.End = c.peak
 		}
-		d.intervals = append(d.intervals, interval)
+		h.intervals = append(h.intervals, interval)
 	}
-	return d.intervals
+	return h.intervals[from:]
 }
 
 // detach copies intervals, to outlive the chunks that they were read from.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/skewmon/skewmon/internal/detect"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/topology"
+	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
@@ -154,10 +156,13 @@ func (t *tower) choose(random *rand.Rand, channels int) int {
 }
 
 func (r *rig) play(batches [][]event.Frame) {
+	var offers []track.Offer
 	for i, batch := range batches {
+		offers = offers[:0]
 		for j := range batch {
-			r.history.Record(batch[j], r.Add(&batch[j]))
+			offers = append(offers, track.Offer{Frame: &batch[j]})
 		}
+		r.offerAll(offers)
 		if r.settle(); i%50 == 49 {
 			r.Tick(50 * time.Millisecond)
 		}
@@ -307,6 +312,7 @@ func BenchmarkTowers(b *testing.B) {
 				b.StopTimer()
 				r := newRig(b, source)
 				r.config.Emit = func(v *verdict.Verdict) { violations += int(v.Status & verdict.Violated) }
+				r.config.Cores = runtime.GOMAXPROCS(0)
 				r.restore()
 				// The first second fills the pools, and is not timed.
 				r.play(batches[:1000])

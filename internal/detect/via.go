@@ -32,20 +32,31 @@ type postponed struct {
 	deadline    time.Duration
 }
 
-func (d *Detector) postpone(parent *predicate, relay string, cites []cite, measured bool) {
-	key := viaKey{parent.name.ID, relay}
-	v := d.vias[key]
-	if v == nil {
-		v = &via{viaKey: key, of: parent.body.tracks()}
-		d.name(&v.predicate, v, parent.rule, parent.name.Rule+"/via/"+relay, parent.name.Processes)
-		v.begin(math.MinInt64)
-		d.enlist(&v.predicate)
-	}
-	item := postponed{label: parent.lastFrom, measured: measured, deadline: d.store.Now() + d.maxSilence}
+// referral asks for a pair to be judged again when a relay has saved its events.
+type referral struct {
+	relay string
+	postponed
+}
+
+func (h *hand) postpone(parent *predicate, relay string, cites []cite, measured bool) {
+	item := postponed{label: parent.lastFrom, measured: measured}
 	for i := range cites {
 		item.from, item.start = append(item.from, cites[i].from.Pos()), append(item.start, cites[i].start.Pos())
 	}
-	if v.queue = append(v.queue, item); len(v.queue) == 1 {
+	h.turn.referrals = append(h.turn.referrals, referral{relay, item})
+}
+
+func (d *Detector) refer(parent *predicate, r referral) {
+	key := viaKey{parent.name.ID, r.relay}
+	v := d.vias[key]
+	if v == nil {
+		v = &via{viaKey: key, of: parent.body.tracks()}
+		d.name(&v.predicate, v, parent.rule, parent.name.Rule+"/via/"+r.relay, parent.name.Processes)
+		v.begin(math.MinInt64)
+		d.enlist(&v.predicate)
+	}
+	r.deadline = d.store.Now() + d.maxSilence
+	if v.queue = append(v.queue, r.postponed); len(v.queue) == 1 {
 		d.schedule(&v.predicate)
 	}
 }
@@ -70,45 +81,45 @@ func (v *via) backlog() (events uint64) {
 
 func (v *via) unjudged() int64 { return v.queue[0].label }
 
-func (v *via) run(d *Detector) bool {
+func (v *via) run(h *hand) bool {
 	for ; len(v.queue) > 0; v.queue, v.proofDeadline = v.queue[1:], 0 {
-		if d.work >= quantum {
+		if h.work >= quantum {
 			return true
 		}
 		item := &v.queue[0]
-		cites, ok := v.recall(d, item)
+		cites, ok := v.recall(h, item)
 		if !ok {
 			continue
 		}
-		f := d.judge(v.rule, cites)
-		if v.mustWait(d, &f, item, cites) {
+		f := h.judge(v.rule, cites)
+		if v.mustWait(h, &f, item, cites) {
 			return false
 		}
 		if c := f.condition(); c.status == verdict.Violated {
-			found := v.draft(d, &c, item.label)
-			found.Measured, found.Intervals = item.measured && !f.declared, d.intervalsOf(cites)
-			d.config.Emit(found)
+			found := v.draft(h, &c, item.label)
+			found.Measured, found.Intervals = item.measured && !f.declared, h.intervalsOf(cites)
+			h.emit(found)
 		}
 	}
 	return false
 }
 
-func (v *via) mustWait(d *Detector, f *finding, item *postponed, cites []cite) bool {
+func (v *via) mustWait(h *hand, f *finding, item *postponed, cites []cite) bool {
 	switch f.outcome {
 	case relayPending:
-		return d.awaitRelay(&v.predicate, f.via, item.deadline)
+		return h.awaitRelay(&v.predicate, f.via, item.deadline)
 	case proofPending:
 		if v.proofDeadline == 0 {
-			v.proofDeadline = d.store.Now() + relayPatience
+			v.proofDeadline = h.now + relayPatience
 		}
-		return d.awaitRelay(&v.predicate, f.via, v.proofDeadline)
+		return h.awaitRelay(&v.predicate, f.via, v.proofDeadline)
 	default:
-		return d.awaits(&v.predicate, f, cites)
+		return h.awaits(&v.predicate, f, cites)
 	}
 }
 
 // recall reads a postponed pair's intervals again, unless they have expired.
-func (v *via) recall(d *Detector, item *postponed) ([]cite, bool) {
+func (v *via) recall(h *hand, item *postponed) ([]cite, bool) {
 	cites := make([]cite, len(v.of))
 	for i, t := range v.of {
 		if cites[i].from = t.At(item.from[i]); !cites[i].from.OK() {
@@ -118,7 +129,7 @@ func (v *via) recall(d *Detector, item *postponed) ([]cite, bool) {
 	}
 	for i := range cites {
 		other := &cites[(i+1)%len(cites)]
-		cites[i].extend(d, v.rule.epsilon, other.start, other.from)
+		cites[i].extend(h, v.rule.epsilon, other.start, other.from)
 	}
 	return cites, true
 }

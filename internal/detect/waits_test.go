@@ -140,7 +140,7 @@ func TestJoinedStreamInheritsItsOpenInterval(t *testing.T) {
 		f := frameOf(home.draft("a", at))
 		memo := home.offer(f).Memo
 		if joined = joined || memo != nil; joined {
-			copied.history.Record(f, copied.Join(&f, memo))
+			copied.offerAll([]track.Offer{{Frame: &f, Foreign: memo}})
 		}
 		copied.beat(at, "b")
 	}

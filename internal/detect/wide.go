@@ -126,39 +126,39 @@ func (w *wide) forget(t int64) {
 // and the predicate then sits out as many Steps.
 const wideQuantum = 4 * quantum
 
-func (w *wide) run(d *Detector) bool {
+func (w *wide) run(h *hand) bool {
 	if w.owed >= wideQuantum {
 		w.owed -= wideQuantum
 		return true
 	}
-	more := w.advance(d)
-	w.owed = max(w.owed+d.work-wideQuantum, 0)
+	more := w.advance(h)
+	w.owed = max(w.owed+h.work-wideQuantum, 0)
 	return more
 }
 
-func (w *wide) advance(d *Detector) bool {
+func (w *wide) advance(h *hand) bool {
 	known, covered := w.horizons()
 	if !w.begun {
 		return false
 	}
 	waits := w.waits
 	for w.moment < known {
-		if d.work++; d.work >= wideQuantum {
+		if h.work++; h.work >= wideQuantum {
 			return true
 		}
 		// Looking far ahead for a change of doubt would be wasted on one quantum.
 		// Up to the next change of any clock it is free, even if that is decades away.
 		_, steady := w.skewedAt(w.moment)
 		doubt, end := w.doubtAt(w.moment, min(known, max(steady, w.moment+longestFold)))
-		if !w.search(d, &doubt, end, covered) {
+		if !w.search(h, &doubt, end, covered) {
 			return false
 		}
 		w.forget(w.moment)
 	}
 	if w.waits = waits; w.moment >= w.until {
-		d.retire(&w.predicate)
+		h.turn.retires = true
 	} else if covered < known-1 {
-		w.publish(d)
+		w.publish(h)
 	}
 	return false
 }
@@ -166,7 +166,7 @@ func (w *wide) advance(d *Detector) bool {
 // search judges the time from the moment up to end, over which doubt does not
 // change, or as much of it as the quantum allows. It reports false if the
 // predicate must wait.
-func (w *wide) search(d *Detector, doubt *condition, end, covered int64) bool {
+func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 	background := &w.current
 	if doubt.status == verdict.Uncertain {
 		background, w.current = doubt, condition{}
@@ -175,50 +175,50 @@ func (w *wide) search(d *Detector, doubt *condition, end, covered int64) bool {
 	measured := slack <= w.rule.epsilon/2
 	if doubt.reason == verdict.Skew {
 		w.window, w.moment = true, end
-		w.cover(d, background, false, min(end, covered))
+		w.cover(h, background, false, min(end, covered))
 		return true
 	}
 	if w.window {
 		w.window, w.afresh = false, true
-		w.clip(d)
+		w.clip(h)
 	}
-	for w.moment < end && d.work < wideQuantum {
+	for w.moment < end && h.work < wideQuantum {
 		if w.current.status != verdict.Clear {
-			w.outlast(d, end, covered, measured)
+			w.outlast(h, end, covered, measured)
 			continue
 		}
 		if len(w.members) > crowd && !measured && !w.allowance.left(w.moment) {
 			w.moment, w.afresh = min(end, w.moment+w.rule.reach()), true
-			w.cover(d, new(uncertain(verdict.Skew)), false, min(w.moment, covered))
+			w.cover(h, new(uncertain(verdict.Skew)), false, min(w.moment, covered))
 			continue
 		}
-		before := d.work
-		next, ok := w.examine(d, end, measured)
+		before := h.work
+		next, ok := w.examine(h, end, measured)
 		if !ok {
 			return false
 		}
-		w.allowance.spent += int64(d.work - before)
+		w.allowance.spent += int64(h.work - before)
 		if doubt.status == verdict.Uncertain {
 			w.current = condition{}
 		}
 		w.moment, w.afresh = next, false
-		w.cover(d, background, measured, min(next, covered))
+		w.cover(h, background, measured, min(next, covered))
 	}
 	return true
 }
 
 // outlast covers the time for which the last witness's intervals all stay open.
-func (w *wide) outlast(d *Detector, end, covered int64, measured bool) {
+func (w *wide) outlast(h *hand, end, covered int64, measured bool) {
 	next := end
 	for i := range w.members {
-		next = w.members[i].nextOpening(d, w.moment, next, wanted{})
+		next = w.members[i].nextOpening(h, w.moment, next, wanted{})
 	}
-	w.cover(d, &w.current, measured, min(next, covered))
+	w.cover(h, &w.current, measured, min(next, covered))
 	if w.moment = next; next == end {
 		return
 	}
 	for i := range w.members {
-		if m := &w.members[i]; m.seek(d, next-1).OK() && m.opensAt(next) {
+		if m := &w.members[i]; m.seek(h, next-1).OK() && m.opensAt(next) {
 			w.current = condition{}
 			return
 		}
@@ -240,17 +240,17 @@ func (m *member) opensAt(t int64) bool {
 
 // clip moves the floors of the members whose clocks were bad in the window that
 // ends at the moment.
-func (w *wide) clip(d *Detector) {
+func (w *wide) clip(h *hand) {
 	var recovered track.At
 	for i := range w.members {
-		e := w.members[i].seek(d, w.moment)
+		e := w.members[i].seek(h, w.moment)
 		if e.OK() && (!recovered.OK() || e.Label() > recovered.Label() || e.Label() == recovered.Label() && e.Has(track.Stepped)) {
 			recovered = e
 		}
 	}
 	for i := range w.members {
-		if m := &w.members[i]; m.seek(d, w.moment).OK() {
-			m.floor = clip(m.seek(d, w.moment), recovered, m.floor, w.rule.epsilon)
+		if m := &w.members[i]; m.seek(h, w.moment).OK() {
+			m.floor = clip(m.seek(h, w.moment), recovered, m.floor, w.rule.epsilon)
 		}
 	}
 }

@@ -8,17 +8,17 @@ import (
 
 // examine looks for a witness whose latest start is the moment, and returns the
 // next moment worth a look, at most end. It reports false if it must wait.
-func (w *wide) examine(d *Detector, end int64, measured bool) (next int64, ok bool) {
+func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) {
 	t, n := w.moment, len(w.members)
 	slack := w.rule.reach()
 	if w.rule.refute {
 		// Labels from different nodes disagree a little, hence the margin.
 		slack = min(slack, w.slack.highest(t, t+slack)+w.rule.epsilon/8)
 	}
-	if cap(d.cites) < n {
-		d.cites = make([]cite, n)
+	if cap(h.cites) < n {
+		h.cites = make([]cite, n)
 	}
-	cites := d.cites[:n]
+	cites := h.cites[:n]
 	// Always asking the same few members first keeps their chunks in memory.
 	for k := -1; k < n; k++ {
 		i := k
@@ -26,26 +26,26 @@ func (w *wide) examine(d *Detector, end int64, measured bool) (next int64, ok bo
 			i = w.blocker
 		}
 		m := &w.members[i]
-		e := m.lastSatisfying(d, t, slack)
+		e := m.lastSatisfying(h, t, slack)
 		if !e.OK() {
 			w.blocker = i
-			return m.nextOpening(d, t+1, end, wanted{satisfying: true}), true
+			return m.nextOpening(h, t+1, end, wanted{satisfying: true}), true
 		}
 		cites[i] = cite{from: e, start: startOf(e, m.floor)}
 	}
-	if !w.settle(d, cites, measured) {
+	if !w.settle(h, cites, measured) {
 		return 0, false
 	}
 	if w.current != (condition{}) {
 		return t + 1, true
 	}
-	return w.nextCandidate(d, end), true
+	return w.nextCandidate(h, end), true
 }
 
 // nextCandidate returns the label, at most end, of the next opening after the moment
 // that might begin a witness. If some member has just stopped satisfying the rule,
 // that is only an opening too close to the stop, until the member satisfies it again.
-func (w *wide) nextCandidate(d *Detector, end int64) int64 {
+func (w *wide) nextCandidate(h *hand, end int64) int64 {
 	var stop track.At
 	for i := range w.members {
 		m := &w.members[i]
@@ -57,9 +57,9 @@ func (w *wide) nextCandidate(d *Detector, end int64) int64 {
 			stop, w.blocker = e, i
 		}
 	}
-	next := w.members[w.blocker].nextOpening(d, w.moment+1, end, wanted{satisfying: true})
+	next := w.members[w.blocker].nextOpening(h, w.moment+1, end, wanted{satisfying: true})
 	for i := range w.members {
-		next = w.members[i].nextOpening(d, w.moment+1, next, wanted{satisfying: true, near: stop})
+		next = w.members[i].nextOpening(h, w.moment+1, next, wanted{satisfying: true, near: stop})
 	}
 	return next
 }
@@ -67,9 +67,9 @@ func (w *wide) nextCandidate(d *Detector, end int64) int64 {
 // lastSatisfying returns the last event, up to label t, after which the member
 // satisfied the rule, unless that was too long ago to overlap an opening that is
 // within slack of t.
-func (m *member) lastSatisfying(d *Detector, t, slack int64) track.At {
+func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
 	r := m.wide.rule
-	for e := m.seek(d, t); e.OK() && !e.Has(track.Bad); e = e.Prev() {
+	for e := m.seek(h, t); e.OK() && !e.Has(track.Bad); e = e.Prev() {
 		if e.Class(&r.matcher) == holds {
 			return e
 		}
@@ -85,15 +85,15 @@ func (m *member) overhang(e track.At) int64 { return min(e.Overhang(), m.wide.ru
 
 // settle publishes the witness that the members' latest satisfying intervals lead
 // to, if there is one. It reports false if it must wait.
-func (w *wide) settle(d *Detector, cites []cite, measured bool) bool {
-	f := w.narrow(d, cites, new(maxDetours))
+func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
+	f := w.narrow(h, cites, new(maxDetours))
 	if f.outcome == apart {
 		return true
 	}
-	if w.waits = [2]*track.Track{}; d.awaits(&w.predicate, &f, cites) {
+	if w.waits = [2]*track.Track{}; h.awaits(&w.predicate, &f, cites) {
 		return false
 	}
-	w.current = d.conclude(&w.predicate, &f, cites, measured, w.moment)
+	w.current = h.conclude(&w.predicate, &f, cites, measured, w.moment)
 	for i := range cites {
 		if cites[i].from.Pos() != w.members[i].hint-1 {
 			w.current = condition{}
@@ -109,17 +109,17 @@ const maxDetours = 64
 // narrow replaces intervals until they are not apart. Where one ended before
 // another began, the first has no later one to offer, so the second must give way
 // to an earlier.
-func (w *wide) narrow(d *Detector, cites []cite, detours *int) finding {
+func (w *wide) narrow(h *hand, cites []cite, detours *int) finding {
 	for {
 		x := w.latest(cites)
 		latest := cites[x].start
 		if !w.afresh && latest.Label() != w.moment {
 			return finding{outcome: apart}
 		}
-		if len(cites) > crowd && d.work > mostOwed/4 {
+		if len(cites) > crowd && h.work > mostOwed/4 {
 			return finding{outcome: nearMiss}
 		}
-		f := w.judgeAround(d, cites, x)
+		f := w.judgeAround(h, cites, x)
 		if f.outcome != apart {
 			return f
 		}
@@ -131,7 +131,7 @@ func (w *wide) narrow(d *Detector, cites []cite, detours *int) finding {
 			}
 			other := slices.Clone(cites)
 			other[f.end] = c
-			if f := w.narrow(d, other, detours); f.outcome != apart {
+			if f := w.narrow(h, other, detours); f.outcome != apart {
 				copy(cites, other)
 				return f
 			}
@@ -154,7 +154,7 @@ func (w *wide) latest(cites []cite) int {
 
 // judgeAround judges intervals of which number x starts last. Most are ruled out
 // by an end that comes before that start, so it tries those first.
-func (w *wide) judgeAround(d *Detector, cites []cite, x int) finding {
+func (w *wide) judgeAround(h *hand, cites []cite, x int) finding {
 	latest := cites[x].start
 	for i := range cites {
 		target := latest
@@ -162,12 +162,12 @@ func (w *wide) judgeAround(d *Detector, cites []cite, x int) finding {
 			target = cites[(x+1)%len(cites)].start
 		}
 		c := &cites[i]
-		c.extend(d, w.rule.epsilon, target, w.members[(i+1)%len(cites)].seek(d, w.moment))
+		c.extend(h, w.rule.epsilon, target, w.members[(i+1)%len(cites)].seek(h, w.moment))
 		if o, _ := w.rule.byClocks(c, latest); i != x && o == apart {
 			return finding{outcome: apart, end: i, start: x}
 		}
 	}
-	return d.judge(w.rule, cites)
+	return h.judge(w.rule, cites)
 }
 
 // giveWay moves c to the member's previous satisfying interval, or with restart

@@ -42,8 +42,9 @@ func newTrace(v *verdict.Verdict, excerpts []excerpt) (*trace, error) {
 		}
 	}
 	for _, f := range framer.Flush() {
-		_, r := t.store.Add(&f.Frame, nil)
-		if history.Record(f.Frame, r); r.Status != track.Saved {
+		r := track.Offer{Frame: &f.Frame}
+		t.store.Add(&r)
+		if history.Record(f.Frame, r.Result); r.Status != track.Saved {
 			return nil, fmt.Errorf("the excerpt of %q is %v at its event %d: %w", f.Process, r.Status, f.Seq, r.Err)
 		}
 	}

@@ -82,7 +82,7 @@ func (t *trace) link(end, start track.At) link {
 	l, order := link{end: end, start: start, lead: rounded(end.Label() - start.Label())}, track.Compare(end, start)
 	if order == track.After {
 		l.proof = byBounds
-	} else if cause, _ := t.store.HappenedBefore(start, end); cause.Answer == track.Yes {
+	} else if cause, _ := new(track.Walker).HappenedBefore(start, end); cause.Answer == track.Yes {
 		l.proof = byMessages
 	} else if order == track.Incomparable && end.Point().Time-start.Point().Time > int64(t.verdict.Epsilon) {
 		l.proof = byDeclaration

@@ -46,14 +46,20 @@ type answer struct {
 }
 
 // NewMatcher returns an evaluator of the rule, which must be a valid one, as
-// those from Parse are.
-func (r *Rule) NewMatcher() Matcher {
+// those from Parse are. It is not safe for concurrent use.
+func (r *Rule) NewMatcher() Matcher { return newMatcher(r.mustCompile(), r.Over) }
+
+func (r *Rule) mustCompile() *condition {
 	c, problems := compile(r.When, r.Over)
 	if c == nil {
 		panic(errors.New("rules: invalid rule " + r.Name + ": " + strings.Join(problems, "; ")))
 	}
+	return c
+}
+
+func newMatcher(c *condition, over Scope) Matcher {
 	var l lowering
-	m := &matcher{condition: c, over: r.Over, when: l.lower(c.tree), answers: map[string]answer{}}
+	m := &matcher{condition: c, over: over, when: l.lower(c.tree), answers: map[string]answer{}}
 	for _, part := range conjuncts(c.tree) {
 		if x, y := equality(part); x != nil {
 			m.keys = append(m.keys, [2]term{l.lower(x), l.lower(y)})

@@ -85,8 +85,7 @@ func Meet(x, y, reach Class) bool {
 	return x == Wild || y == Wild || (x-y+reach)%hashes <= 2*reach && x != Never && y != Never
 }
 
-// Matcher evaluates one rule. It is deterministic, also across processes, and
-// is not safe for concurrent use.
+// Matcher evaluates one rule. It is deterministic, also across processes.
 type Matcher interface {
 	// Class is called for every state, so it must be fast.
 	Class(s event.State) Class

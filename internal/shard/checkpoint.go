@@ -14,7 +14,7 @@ import (
 )
 
 // stateVersion covers a checkpoint's state, and the files that it lists.
-const stateVersion = 1
+const stateVersion = 2
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20
@@ -42,7 +42,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	defer m.mu.Unlock()
 	var judged []byte
 	if m.detector != nil {
-		judged = m.detector.Checkpoint()
+		judged, err = m.detector.Checkpoint(), m.detector.Err()
 	}
 	b := append(make([]byte, 0, max(m.saved.size+m.saved.size/16, len(judged))+1), stateVersion)
 	b = m.streams.Append(m.control.appendValues(pack.AppendUints(b, m.events)))
@@ -54,7 +54,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	}
 	m.noteSaved(c.State)
 	c.Oldest = m.saved.oldest
-	return c, cmp.Or(err, m.unread)
+	return c, err
 }
 
 func (m *Machine) noteSaved(state []byte) {

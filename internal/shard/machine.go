@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/detect"
@@ -21,7 +22,6 @@ import (
 	"github.com/skewmon/skewmon/internal/shard/spool"
 	"github.com/skewmon/skewmon/internal/shard/verdictlog"
 	"github.com/skewmon/skewmon/internal/track"
-	"github.com/skewmon/skewmon/internal/verdict"
 )
 
 // Config connects a machine to its node. Either field may be nil.
@@ -78,11 +78,10 @@ type state struct {
 	storedRules *spool.Blob
 	retention   retention
 	events      uint64
-	// unread is the first failure to read history for the detector.
-	unread error
 
 	decoder entry.Decoder
 	outcome Outcome
+	offers  []track.Offer
 	saved   savedState
 }
 
@@ -120,9 +119,14 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 	*out = Outcome{Index: index, ID: m.decoder.ID, Frames: out.Frames[:0], Results: out.Results[:0]}
 	m.retention.logged += uint64(len(data)) + entryOverhead
 	for item := m.decoder.Next(); item != nil && err == nil; item = m.decoder.Next() {
+		if f, ok := item.(*entry.Frame); ok {
+			out.Frames = append(out.Frames, *f)
+			continue
+		}
+		if err = m.addFrames(); err != nil {
+			break
+		}
 		switch item := item.(type) {
-		case *entry.Frame:
-			err = m.addFrame(item)
 		case *entry.Tick:
 			err = m.tick(item)
 		case *entry.Rules:
@@ -131,40 +135,43 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			out.Stale = !m.control.put(item) || out.Stale
 		}
 	}
+	if err == nil {
+		err = m.addFrames()
+	}
 	if out.Err = cmp.Or(out.Err, m.decoder.Err()); err == nil && m.detector != nil {
 		out.Backlog, err = m.detector.Step()
 	}
 	m.showGauges()
-	return cmp.Or(err, m.unread)
+	return err
 }
 
-func (m *Machine) addFrame(f *entry.Frame) error {
+// addFrames gives a result to each of the outcome's frames that has none.
+func (m *Machine) addFrames() error {
 	out := &m.outcome
+	frames := out.Frames[len(out.Results):]
 	if m.detector == nil {
-		out.Early = true
+		out.Early, out.Frames = out.Early || len(frames) > 0, out.Frames[:0]
 		return nil
 	}
-	var r track.Result
-	switch {
-	case !m.streams.Resolve(f):
-		r = track.Result{Status: track.Malformed, Err: errors.New("the frame's handle names no stream")}
-	case f.Memo != nil:
-		r = m.detector.Join(&f.Frame, f.Memo)
-	default:
-		r = m.detector.Add(&f.Frame)
+	m.offers = m.offers[:0]
+	for i := range frames {
+		f := &frames[i]
+		if m.offers = append(m.offers, track.Offer{Frame: &f.Frame, Foreign: f.Memo}); !m.streams.Resolve(f) {
+			m.offers[i].Done, m.offers[i].Status, m.offers[i].Err = true, track.Malformed, errors.New("the frame's handle names no stream")
+		}
 	}
-	switch r.Status {
-	case track.Failed:
-		return r.Err
-	case track.Saved:
+	m.detector.AddAll(m.offers, func(i int) {
+		f, r := &frames[i], &m.offers[i].Result
 		if f.Handle == 0 {
 			m.streams.Add(f.Stream)
 		}
 		m.history.Record(r.Process, r.Pos, r.Memo, out.Index, f)
 		m.events += uint64(f.Count)
+	})
+	for i := range m.offers {
+		out.Results = append(out.Results, m.offers[i].Result)
 	}
-	out.Frames, out.Results = append(out.Frames, *f), append(out.Results, r)
-	return nil
+	return m.detector.Err()
 }
 
 func (m *Machine) tick(t *entry.Tick) error {
@@ -216,12 +223,8 @@ func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
 		Rules:   set,
 		History: detectorHistory{m},
 		Owns:    func(rule string, processes []string) bool { return m.owns == nil || m.owns(rule, processes) },
-		Emit: func(v *verdict.Verdict) {
-			// Other replicas would not agree with what follows a failed read.
-			if m.unread == nil {
-				m.verdicts.Append(v)
-			}
-		},
+		Emit:    m.verdicts.Append,
+		Cores:   runtime.GOMAXPROCS(0),
 	}
 }
 
@@ -230,6 +233,5 @@ type detectorHistory struct{ m *Machine }
 
 func (h detectorHistory) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, error) {
 	c, err := h.m.history.Locate(process, pos).Read()
-	h.m.unread = cmp.Or(h.m.unread, err)
 	return c.Memo, c.Frames, err
 }

@@ -2,7 +2,7 @@ package track
 
 import "github.com/skewmon/skewmon/internal/event"
 
-// At refers to one event. It is valid until the store's next Add or Release.
+// At refers to one event. It is valid until the store's next Add, Tick or Release.
 // The zero At refers to nothing.
 type At struct {
 	Chunk *Chunk
@@ -104,8 +104,10 @@ func (e At) EarlyStamps(epsilon int64, visit func(sender *Track, s event.Stamp))
 
 // sender returns the track that a link names, or nil if there is none yet.
 func (c *Chunk) sender(l event.Link) *Track {
-	if c.senders[l.Peer] == nil {
-		c.senders[l.Peer] = c.track.store.byName[c.table.Peers[l.Peer].Process]
+	t := c.senders[l.Peer].Load()
+	if t == nil {
+		t = c.track.store.byName[c.table.Peers[l.Peer].Process]
+		c.senders[l.Peer].Store(t)
 	}
-	return c.senders[l.Peer]
+	return t
 }

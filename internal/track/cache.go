@@ -1,10 +1,12 @@
 package track
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -33,14 +35,15 @@ type historyError struct{ error }
 // Guard runs work, which may read events, and returns the error if History
 // fails. The store is unusable from then on.
 func (s *Store) Guard(work func()) (err error) {
-	if s.err != nil {
-		return s.err
+	if err := s.Err(); err != nil {
+		return err
 	}
 	defer func() {
 		switch r := recover().(type) {
 		case nil:
 		case historyError:
-			s.err, err = r.error, r.error
+			s.failure.CompareAndSwap(nil, &r)
+			err = r.error
 		default:
 			panic(r)
 		}
@@ -49,22 +52,54 @@ func (s *Store) Guard(work func()) (err error) {
 	return nil
 }
 
+// Err returns the failure of History, if there was one.
+func (s *Store) Err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return failure.error
+	}
+	return nil
+}
+
+// cache is a store's account of the chunks in memory that are not tails.
+type cache struct {
+	mu sync.Mutex
+	// caching lists the tracks that have any, and crowded those that may have too many.
+	caching, crowded []*Track
+	cached, loads    int
+	behindUntil      time.Duration
+	spare            [sizeClasses][]*Chunk
+}
+
+// inMemory yields the track's decoded chunks.
+func (t *Track) inMemory(yield func(*Chunk) bool) {
+	if tail := t.tail.Load(); tail == nil || yield(tail) {
+		slices.Values(t.cache)(yield)
+	}
+}
+
+// chunk returns the chunk that holds pos. Until the next Release, every reader gets
+// the same one, so two Ats for one event are equal.
 func (t *Track) chunk(pos uint64) *Chunk {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, c := range slices.Backward(t.cache) {
 		if c.holds(pos) {
 			c.used = t.store.now
 			return c
 		}
 	}
+	if tail := t.tail.Load(); tail != nil && tail.holds(pos) {
+		return tail
+	}
 	c, w, err := t.load(pos)
 	if err != nil {
 		panic(historyError{fmt.Errorf("reading the history of %q at position %d: %w", t.Name, pos, err)})
 	}
 	if c.holds(t.count - 1) {
-		t.tail, t.writer = c, w
+		t.writer = w
+		t.tail.Store(c)
 	} else {
-		t.store.loads++
-		t.keep(c)
+		t.keep(c, 1)
 	}
 	return c
 }
@@ -75,7 +110,8 @@ func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	c, w := t.store.newChunk(t), &writer{}
+	c, w, batch := t.store.newChunk(t), &writer{}, borrowBatch()
+	defer batches.Put(batch)
 	if err := w.readMemo(c, memo); err != nil {
 		return nil, nil, err
 	}
@@ -83,10 +119,10 @@ func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
 		if c.base+uint64(len(c.Points)) >= t.count {
 			break
 		}
-		if err := w.decode(c, &frames[i]); err != nil {
+		if err := w.decode(c, &frames[i], batch); err != nil {
 			return nil, nil, err
 		}
-		w.label(c, &frames[i], false)
+		w.label(c, &frames[i], batch, false)
 	}
 	if !c.holds(pos) {
 		return nil, nil, errors.New("its chunk is incomplete")
@@ -94,29 +130,26 @@ func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
 	for i := range t.marks {
 		t.marks[i].apply(c)
 	}
+	c.classify()
 	return c, w, nil
 }
 
-// keep caches a chunk in place of the one that has been unused the longest.
-func (t *Track) keep(c *Chunk) {
+// keep caches a chunk, which took the given number of reads of History.
+func (t *Track) keep(c *Chunk, loads int) {
 	s := t.store
-	c.used = s.now
-	if len(t.cache) == 0 {
+	c.used, t.cache = s.now, append(t.cache, c)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cached, s.loads = s.cached+1, s.loads+loads; len(t.cache) == 1 {
 		s.caching = append(s.caching, t)
 	}
-	if len(t.cache) >= hubChunks || len(t.cache) >= cachedChunks && s.cached >= roomyChunks {
-		oldest := 0
-		for i, old := range t.cache {
-			if old.used < t.cache[oldest].used {
-				oldest = i
-			}
-		}
-		s.retired = append(s.retired, t.cache[oldest])
-		t.cache = slices.Delete(t.cache, oldest, oldest+1)
-	} else {
-		s.cached++
+	if t.overfull() {
+		s.crowded = append(s.crowded, t)
 	}
-	t.cache = append(t.cache, c)
+}
+
+func (t *Track) overfull() bool {
+	return len(t.cache) > hubChunks || len(t.cache) > cachedChunks && t.store.cached > roomyChunks
 }
 
 // Trim drops what has not been used since the last Trim. It is for a user that
@@ -142,14 +175,13 @@ func (s *Store) evict() {
 	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {
 		t.cache = slices.DeleteFunc(t.cache, func(c *Chunk) bool {
 			if c.used < oldest {
-				s.retired = append(s.retired, c)
+				s.recycle(c)
 			}
 			return c.used < oldest
 		})
 		s.cached += len(t.cache)
 		return len(t.cache) == 0
 	})
-	s.Release()
 }
 
 // leastRecent returns a time of use from which on there are at most n chunks.
@@ -167,21 +199,24 @@ func (s *Store) leastRecent(n int) time.Duration {
 	return max(uses[len(uses)-n-1]+1, s.now-behindTime)
 }
 
-// Release declares that no At is held, so that dropped chunks can be reused.
+// Release declares that no At is held, so that a process with too many chunks can
+// give up those that have been unused the longest.
 func (s *Store) Release() {
-	if len(s.retired) > 0 {
-		s.recycle()
-	}
-}
-
-func (s *Store) recycle() {
-	for _, c := range s.retired {
-		if size := c.sizeClass(); len(s.spare[size]) < spareChunks>>(2*size) {
-			s.spare[size] = append(s.spare[size], c)
+	for _, t := range s.crowded {
+		for t.overfull() {
+			oldest := slices.MinFunc(t.cache, func(a, b *Chunk) int { return cmp.Compare(a.used, b.used) })
+			t.cache = slices.DeleteFunc(t.cache, func(c *Chunk) bool { return c == oldest })
+			s.cached--
+			s.recycle(oldest)
 		}
 	}
-	clear(s.retired)
-	s.retired = s.retired[:0]
+	s.crowded = s.crowded[:0]
+}
+
+func (s *Store) recycle(c *Chunk) {
+	if size := c.sizeClass(); len(s.spare[size]) < spareChunks>>(2*size) {
+		s.spare[size] = append(s.spare[size], c)
+	}
 }
 
 // sizeClass rises by one for each fourfold of the room for stamps. A hub's chunks
@@ -194,15 +229,21 @@ func (c *Chunk) sizeClass() int {
 }
 
 func (s *Store) newChunk(t *Track) *Chunk {
-	var c *Chunk
-	spare := &s.spare[t.tail.sizeClass()]
-	if n := len(*spare); n > 0 {
-		c, (*spare)[n-1], *spare = (*spare)[n-1], nil, (*spare)[:n-1]
-		c.reset()
-		c.carry.reset()
-	} else {
+	c := s.takeSpare(t.tail.Load().sizeClass())
+	if c == nil {
 		c = &Chunk{carry: &Chunk{}}
 	}
+	c.reset()
+	c.carry.reset()
 	c.track, c.carry.track = t, t
+	return c
+}
+
+func (s *Store) takeSpare(size int) (c *Chunk) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if spare, n := s.spare[size], len(s.spare[size]); n > 0 {
+		c, spare[n-1], s.spare[size] = spare[n-1], nil, spare[:n-1]
+	}
 	return c
 }

@@ -32,15 +32,21 @@ const (
 	maxWalk = 100_000
 )
 
-// walk follows received stamps backwards from one event in search of another.
-type walk struct {
-	serial uint64
-	target At
-	hlc    event.HLC
-	stack  []stretch
-	found  Cause
-	steps  int
+// Walker follows received stamps backwards from one event in search of another.
+// It serves one store and one goroutine. The zero value is ready.
+type Walker struct {
+	// serial counts the walks, and covered is indexed by the id of a run.
+	serial  uint64
+	covered []coverage
+	target  At
+	hlc     event.HLC
+	stack   []stretch
+	found   Cause
+	steps   int
 }
+
+// coverage says how far a walk has already covered a run.
+type coverage struct{ serial, to uint64 }
 
 // stretch is a range of positions in one run that the walk has yet to scan.
 type stretch struct {
@@ -52,14 +58,13 @@ type stretch struct {
 
 // HappenedBefore reports whether a chain of messages leads from e to f, which
 // belong to different processes. It also returns how many events it visited.
-func (s *Store) HappenedBefore(e, f At) (Cause, int) {
+func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	hlc, later := e.Point().HLC, f.Point().HLC
 	// A process that gives no HLC exchanges no stamps.
 	if hlc.IsZero() || !later.IsZero() && !hlc.Less(later) || Compare(f, e) == Before {
 		return Cause{}, 0
 	}
-	w := &s.walk
-	*w = walk{serial: w.serial + 1, target: e, hlc: hlc, stack: w.stack[:0]}
+	*w = Walker{serial: w.serial + 1, covered: w.covered, target: e, hlc: hlc, stack: w.stack[:0]}
 	t := f.Track()
 	if r, _ := t.locate(f.Chunk.incarnation, f.Seq()); r != nil {
 		w.push(t, r, f.Pos())
@@ -75,19 +80,23 @@ func (s *Store) HappenedBefore(e, f At) (Cause, int) {
 }
 
 // push schedules the events of a run up to pos, less those already scheduled.
-func (w *walk) push(t *Track, r *run, pos uint64) {
+func (w *Walker) push(t *Track, r *run, pos uint64) {
 	next := stretch{t, r.pos, pos, r.seq > 1}
-	if r.walk == w.serial {
-		if pos <= r.walked {
+	for int(r.id) >= len(w.covered) {
+		w.covered = append(w.covered, coverage{})
+	}
+	covered := &w.covered[r.id]
+	if covered.serial == w.serial {
+		if pos <= covered.to {
 			return
 		}
-		next.from, next.open = r.walked+1, false
+		next.from, next.open = covered.to+1, false
 	}
-	r.walk, r.walked = w.serial, pos
+	*covered = coverage{w.serial, pos}
 	w.stack = append(w.stack, next)
 }
 
-func (w *walk) scan(s stretch) {
+func (w *Walker) scan(s stretch) {
 	for e := s.track.At(s.to); w.found.Answer != Yes; e = e.Prev() {
 		if w.steps++; !e.OK() || w.steps > maxWalk {
 			w.lose(s.track)
@@ -109,13 +118,13 @@ func (w *walk) scan(s stretch) {
 }
 
 // precedes reports whether e cannot have happened after the target.
-func (w *walk) precedes(e At) bool {
+func (w *Walker) precedes(e At) bool {
 	p := e.Point()
 	return !p.HLC.IsZero() && !w.hlc.Less(p.HLC) || Compare(e, w.target) == Before ||
 		w.steps > exactWalk && p.Flags&Bad == 0 && w.target.Label()-p.Label > 2*e.Track().store.Epsilon
 }
 
-func (w *walk) follow(e At, l event.Link) {
+func (w *Walker) follow(e At, l event.Link) {
 	c := e.Chunk
 	// The SDK copies a stamp from the event itself, so it is believed without
 	// reading that event, which may be on disk.
@@ -159,7 +168,7 @@ func contradicts(stamp event.Reading, e At) bool {
 	return stamp.Time != p.Time || !p.HLC.IsZero() && stamp.HLC != p.HLC
 }
 
-func (w *walk) followUnsaved(t *Track, s event.Stamp, home bool) {
+func (w *Walker) followUnsaved(t *Track, s event.Stamp, home bool) {
 	awaited := t == nil && !w.target.Track().store.finished || t != nil && t.Awaits(s)
 	switch {
 	case !home && s.Full && !w.hlc.Less(s.HLC):
@@ -170,11 +179,11 @@ func (w *walk) followUnsaved(t *Track, s event.Stamp, home bool) {
 	}
 }
 
-func (w *walk) lose(t *Track) {
+func (w *Walker) lose(t *Track) {
 	w.note(Cause{Lost, event.Stamp{Stream: event.Stream{Process: t.Name}}})
 }
 
-func (w *walk) note(c Cause) {
+func (w *Walker) note(c Cause) {
 	if c.Answer > w.found.Answer {
 		w.found = c
 	}

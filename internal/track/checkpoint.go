@@ -43,7 +43,11 @@ func (t *Track) visit(c *snap.Codec) {
 	c.Bools(&t.sealed, &t.silenced)
 	snap.Ints(c, &t.floor, &t.ready, &t.count, &t.quiet)
 	snap.Ints(c, &t.heard)
-	snap.Slice(c, &t.runs, func(r *run) { snap.Ints(c, &r.incarnation, &r.seq, &r.pos) })
+	snap.Slice(c, &t.runs, func(r *run) {
+		if snap.Ints(c, &r.incarnation, &r.seq, &r.pos); c.Reading() {
+			r.id = t.store.runs.Add(1)
+		}
+	})
 	snap.Slice(c, &t.arrivals, func(a *arrival) {
 		snap.Ints(c, &a.pos)
 		snap.Ints(c, &a.at)

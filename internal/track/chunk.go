@@ -1,6 +1,7 @@
 package track
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -70,7 +71,7 @@ type Chunk struct {
 	inherited uint64
 	table     event.Table
 	// senders caches the track of each peer in the table.
-	senders []*Track
+	senders []atomic.Pointer[Track]
 	// carry holds the opening event of an interval from an earlier chunk.
 	carry  *Chunk
 	frames int

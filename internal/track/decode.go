@@ -3,12 +3,14 @@ package track
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"github.com/skewmon/skewmon/internal/event"
 )
 
 // writer appends frames to a chunk in two passes: decode, which may refuse the
-// frame, and label, which cannot. The store's batch lies between them.
+// frame, and label, which cannot. A batch lies between them.
 type writer struct {
 	// keyEvents and keyFrames count from the last key frame.
 	keyEvents, keyFrames int
@@ -16,8 +18,15 @@ type writer struct {
 	head
 }
 
-// decode unpacks a frame into the store's batch and c's table.
-func (w *writer) decode(c *Chunk, f *event.Frame) error {
+var batches = sync.Pool{New: func() any { return new(event.Batch) }}
+
+func borrowBatch() *event.Batch {
+	batch, _ := batches.Get().(*event.Batch)
+	return batch
+}
+
+// decode unpacks a frame into the batch and c's table.
+func (w *writer) decode(c *Chunk, f *event.Frame, batch *event.Batch) error {
 	switch {
 	case f.Key:
 		w.keyEvents, w.keyFrames = 0, 0
@@ -29,12 +38,11 @@ func (w *writer) decode(c *Chunk, f *event.Frame) error {
 	}
 	w.keyEvents, w.keyFrames = w.keyEvents+f.Count, w.keyFrames+1
 	c.frames++
-	batch := &c.track.store.batch
 	if err := w.unpacker.Unpack(f, &c.table, batch); err != nil {
 		return err
 	}
 	for len(c.senders) < len(c.table.Peers) {
-		c.senders = append(c.senders, nil)
+		c.senders = append(c.senders, atomic.Pointer[Track]{})
 	}
 	return w.followHLC(f, batch.Records)
 }

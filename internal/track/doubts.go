@@ -96,8 +96,7 @@ func (t *Track) rewinds(pos uint64, back, raw int64, live bool) bool {
 
 func (t *Track) amend(m mark) {
 	t.marks = append(t.marks, m)
-	m.apply(t.tail)
-	for _, c := range t.cache {
+	for c := range t.inMemory {
 		m.apply(c)
 	}
 }

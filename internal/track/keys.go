@@ -2,33 +2,70 @@ package track
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/skewmon/skewmon/internal/rules"
 )
 
 // Classifier sorts states into classes. An unknown state is of class Never, and
-// class Wild needs a closer look, as odd events do.
+// class Wild needs a closer look, as odd events do. Its Matcher must be safe for
+// concurrent use.
 type Classifier struct {
 	rules.Matcher
-	// small remembers the complement of the class of each state that has the given
-	// shape and one or two bytes of values. 0 is not yet known.
-	shape string
-	small *[1 << 16]rules.Class
+	small atomic.Pointer[smallStates]
+}
+
+// smallStates remembers the complement of the class of each state that has the
+// given shape and one or two bytes of values. 0 is not yet known.
+type smallStates struct {
+	shape   string
+	classes [1 << 16]atomic.Uint32
 }
 
 // smallFor returns the memory for a chunk whose states all have one shape, if that
 // is the first such shape.
-func (by *Classifier) smallFor(c *Chunk) *[1 << 16]rules.Class {
+func (by *Classifier) smallFor(c *Chunk) *smallStates {
 	if len(c.table.Shapes) != 1 {
 		return nil
 	}
-	if by.small == nil {
-		by.shape, by.small = c.table.Shapes[0], new([1 << 16]rules.Class)
+	if by.small.Load() == nil {
+		by.small.CompareAndSwap(nil, &smallStates{shape: c.table.Shapes[0]})
 	}
-	if by.shape != c.table.Shapes[0] {
-		return nil
+	if small := by.small.Load(); small.shape == c.table.Shapes[0] {
+		return small
 	}
-	return by.small
+	return nil
+}
+
+// watch counts the users of one classifier on one track.
+type watch struct {
+	by    *Classifier
+	users int
+}
+
+// Watch keeps the keys of the process's events by a classifier, until Unwatch has
+// been called as often.
+func (t *Track) Watch(by *Classifier) {
+	if i := t.watchBy(by); i >= 0 {
+		t.watches[i].users++
+		return
+	}
+	t.watches = append(t.watches, watch{by, 1})
+	for c := range t.inMemory {
+		c.classify()
+	}
+}
+
+// Unwatch undoes one Watch.
+func (t *Track) Unwatch(by *Classifier) {
+	i := t.watchBy(by)
+	if t.watches[i].users--; t.watches[i].users == 0 {
+		t.watches = slices.Delete(t.watches, i, i+1)
+	}
+}
+
+func (t *Track) watchBy(by *Classifier) int {
+	return slices.IndexFunc(t.watches, func(w watch) bool { return w.by == by })
 }
 
 // Key packs an event's reading with the class of the state in force after it, so
@@ -51,14 +88,20 @@ type keys struct {
 }
 
 // Keys returns the key of each event, and the index from which no event is odd or
-// Wild.
+// Wild. The classifier must watch the process.
 func (c *Chunk) Keys(by *Classifier) (of []Key, plain int) {
 	set := &c.keys
-	if set.by != by || len(set.of) != len(c.Points) {
-		set = c.keySet(by)
-		c.classify(set)
+	for i := 0; set.by != by; i++ {
+		set = &c.moreKeys[i]
 	}
 	return set.of, max(set.plain, c.plain)
+}
+
+// classify gives keys to the events that lack them.
+func (c *Chunk) classify() {
+	for _, w := range c.track.watches {
+		c.extend(c.keySet(w.by))
+	}
 }
 
 func (c *Chunk) keySet(by *Classifier) *keys {
@@ -75,7 +118,7 @@ func (c *Chunk) keySet(by *Classifier) *keys {
 	return &c.moreKeys[len(c.moreKeys)-1]
 }
 
-func (c *Chunk) classify(set *keys) {
+func (c *Chunk) extend(set *keys) {
 	from := len(set.of)
 	set.of = slices.Grow(set.of, len(c.Points)-from)[:len(c.Points)]
 	small, values, start := set.by.smallFor(c), c.table.Values, uint32(0)
@@ -88,11 +131,11 @@ func (c *Chunk) classify(set *keys) {
 		switch start = p.values; {
 		case small != nil && size-1 < 2:
 			// Values give their own length, so the second byte may repeat the first.
-			known := &small[uint16(values[start-size])|uint16(values[start-1])<<8]
-			if *known == 0 {
-				*known = ^set.by.Class(c.state(i))
+			known := &small.classes[uint16(values[start-size])|uint16(values[start-1])<<8]
+			if class = ^rules.Class(known.Load()); class == ^rules.Class(0) {
+				class = set.by.Class(c.state(i))
+				known.Store(uint32(^class))
 			}
-			class = ^*known
 		case p.Flags&Opens != 0:
 			class = set.by.Class(c.state(i))
 		case p.Flags&Unknown != 0:

@@ -39,9 +39,9 @@ type head struct {
 
 // label appends the decoded frame's events to c, with their clocks, labels and
 // flags. It is live the first time that it sees them.
-func (w *writer) label(c *Chunk, f *event.Frame, live bool) {
+func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) {
 	t, from := c.track, len(c.Points)
-	records, notes := t.store.batch.Records, t.store.batch.Notes
+	records, notes := batch.Records, batch.Notes
 	epsilon := t.epsilonAt(c.base + uint64(from))
 	c.Points = slices.Grow(c.Points, len(records))[:from+len(records)]
 	var clock *Clock

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -22,9 +24,14 @@ type Track struct {
 	quiet uint64
 	// tail holds the newest events, and writer continues it. Both are nil until
 	// they are needed.
-	tail   *Chunk
-	cache  []*Chunk
-	writer *writer
+	tail    atomic.Pointer[Chunk]
+	writer  *writer
+	watches []watch
+	// mu guards cache and writer among readers, who may load a chunk.
+	mu    sync.Mutex
+	cache []*Chunk
+	// spoilt is the last round of AddKnown in which a frame was malformed.
+	spoilt uint64
 
 	id   uint32
 	runs []run
@@ -40,8 +47,8 @@ type Track struct {
 // run is a stretch of consecutive seqs of one incarnation.
 type run struct {
 	incarnation, seq, pos uint64
-	// walk and walked say how far a causal walk has already covered the run.
-	walk, walked uint64
+	// id is unique in the store, and says nothing else.
+	id uint32
 }
 
 // arrival says when the events from a position on were saved.
@@ -165,7 +172,7 @@ func (t *Track) At(pos uint64) At {
 	if pos < t.floor || pos >= t.count {
 		return At{}
 	}
-	c := t.tail
+	c := t.tail.Load()
 	if c == nil || pos < c.base {
 		c = t.chunk(pos)
 	}
@@ -183,10 +190,11 @@ func (t *Track) Ready(pos uint64) At {
 // LatestBounds returns how far the process's clock was from label time at its
 // newest event, if that is in memory and has bounds.
 func (t *Track) LatestBounds() (event.Range, bool) {
-	if t.tail == nil {
+	tail := t.tail.Load()
+	if tail == nil {
 		return event.Range{}, false
 	}
-	clock := &t.tail.clocks[len(t.tail.clocks)-1]
+	clock := &tail.clocks[len(tail.clocks)-1]
 	return clock.Spread, clock.Bounded()
 }
 

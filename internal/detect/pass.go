@@ -1,0 +1,142 @@
+package detect
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/crew"
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// Predicates run in waves. During one, each changes only itself, and leaves all
+// else that it wants done in its turn. The turns are then carried out in order, so
+// it makes no difference which hand ran which predicate, or when.
+const (
+	// waveSize bounds the chunks that are held in memory, and the verdicts that
+	// wait for their turn.
+	waveSize = 512
+	// handful is how many predicates a hand takes at a time.
+	handful = 16
+)
+
+// hand is what one goroutine needs to run predicates.
+type hand struct {
+	// now is the log's time, and dozes says that idle predicates should.
+	now   time.Duration
+	dozes bool
+	// turn and work belong to the predicate that is running.
+	turn *turn
+	work int
+
+	// verdicts holds those of the whole wave, and intervals what they cite.
+	verdicts  []verdict.Verdict
+	intervals []verdict.Interval
+	verdict   verdict.Verdict
+	cites     []cite
+	walker    track.Walker
+	index     classIndex
+}
+
+func (h *hand) emit(v *verdict.Verdict) { h.verdicts = append(h.verdicts, *v) }
+
+// turn is what one run of a predicate leaves for the detector to do.
+type turn struct {
+	slot     int
+	verdicts []verdict.Verdict
+	// eager lists the processes whose next heartbeat must wake the predicate.
+	eager     [2]*track.Track
+	referrals []referral
+	// more says that it has work left, and relays that it waits for a relay.
+	more, relays, retires bool
+}
+
+// pass runs each runnable predicate once, and returns how many are runnable still.
+func (d *Detector) pass() (behind int) {
+	for i := 0; i < len(d.runnable) && d.Err() == nil; {
+		for d.wave = d.wave[:0]; i < len(d.runnable) && len(d.wave) < waveSize; i++ {
+			for word := d.runnable[i]; word != 0; word &= word - 1 {
+				d.wave = append(d.wave, turn{slot: i*64 + bits.TrailingZeros64(word)})
+			}
+			d.runnable[i] = 0
+		}
+		d.runWave()
+	}
+	for _, word := range d.runnable {
+		behind += bits.OnesCount64(word)
+	}
+	return behind
+}
+
+func (d *Detector) runWave() {
+	for i := range d.hands {
+		h := &d.hands[i]
+		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), len(d.predicates) > dozeAbove, h.verdicts[:0], h.intervals[:0]
+	}
+	crew.Each(min(len(d.hands), len(d.wave)/handful), (len(d.wave)+handful-1)/handful, func(hand, task int) {
+		_ = d.store.Guard(func() {
+			for i := task * handful; i < min((task+1)*handful, len(d.wave)); i++ {
+				d.hands[hand].run(d.predicates[d.wave[i].slot], &d.wave[i])
+			}
+		})
+	})
+	for i := 0; i < len(d.wave) && d.Err() == nil; i++ {
+		d.carryOut(&d.wave[i])
+	}
+	d.store.Release()
+}
+
+func (h *hand) run(p *predicate, t *turn) {
+	if p == nil || p.parked {
+		return
+	}
+	before := len(h.verdicts)
+	h.turn, h.work, p.waits, p.relay, p.dozing = t, 0, [2]*track.Track{}, nil, false
+	if t.more = p.body.run(h); !p.dozing {
+		t.eager = p.waits
+	}
+	t.verdicts = h.verdicts[before:]
+}
+
+func (d *Detector) carryOut(t *turn) {
+	p := d.predicates[t.slot]
+	d.emit(p, t.verdicts)
+	for _, r := range t.referrals {
+		d.refer(p, r)
+	}
+	for _, awaited := range t.eager {
+		if awaited != nil {
+			d.watchersOf(awaited).dozing = false
+		}
+	}
+	switch {
+	case t.retires:
+		d.retire(p)
+	case t.relays:
+		p.relay.track = d.store.Track(p.relay.stamp.Process)
+		d.listRelayWait(p)
+	case t.more:
+		d.schedule(p)
+	}
+}
+
+func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
+	for i := range verdicts {
+		if v := &verdicts[i]; v.Status == verdict.Violated && !v.Folded {
+			p.rule.count(v.From)
+		}
+		d.config.Emit(&verdicts[i])
+	}
+}
+
+// publish emits p's fold or span, from outside its run.
+func (d *Detector) publish(p *predicate) {
+	h := &d.hands[0]
+	before := len(h.verdicts)
+	// Other replicas would not agree with what follows a failed read.
+	if p.publish(h); d.Err() == nil {
+		d.emit(p, h.verdicts[before:])
+	}
+	h.verdicts = slices.Delete(h.verdicts, before, len(h.verdicts))
+}
