@@ -34,7 +34,7 @@ func straggle(batches [][]event.Frame) (late [][]event.Frame) {
 func TestAnyNumberOfCoresGivesTheSameVerdictsAndState(t *testing.T) {
 	grid := topology.Hexagonal(64)
 	for name, f := range map[string]field{
-		"tight": {graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch != 0"},
+		"tight": {graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch >= 6"},
 		"loose": {graph: grid, channels: 64, talk: 0.3, slack: ms, flush: 10 * ms},
 		"storm": {graph: grid, channels: 1, flush: 10 * ms},
 	} {
