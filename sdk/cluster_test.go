@@ -103,7 +103,7 @@ func (n *node) Status() ingest.Status {
 	return ingest.Status{Ready: !n.unready.Load(), Epsilon: 5 * time.Millisecond}
 }
 
-func (n *node) Submit(f *event.Frame, r ingest.Receipt) {
+func (n *node) Submit(f *event.Frame, _ time.Duration, r ingest.Receipt) {
 	n.gate.RLock()
 	defer n.gate.RUnlock()
 	var o wire.Outcome

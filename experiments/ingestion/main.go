@@ -123,7 +123,7 @@ func (s *sink) Status() ingest.Status {
 	return ingest.Status{Ready: true, Epsilon: 5 * time.Millisecond}
 }
 
-func (s *sink) Submit(f *event.Frame, r ingest.Receipt) {
+func (s *sink) Submit(f *event.Frame, _ time.Duration, r ingest.Receipt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held = append(s.held, held{r, f.Seq + uint64(f.Count) - 1})

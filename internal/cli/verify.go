@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/hugepage"
 	"github.com/skewmon/skewmon/internal/secure"
 	"github.com/skewmon/skewmon/internal/verify"
 	"github.com/skewmon/skewmon/internal/verify/faultydisk"
@@ -81,6 +82,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	hugepage.Prefer(hugeHeap)
 	result, err := verify.Run(ctx, config)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package ingest
 import (
 	"net"
 	"sync"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/event"
@@ -129,7 +130,7 @@ func (c *conn) take(batch *wire.Batch) error {
 		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, batch.Sent-it.Origin, arrived)
 		// The detector holds a coarse frame until the process has seen it acknowledged.
 		prompt = s.count(f, set) || prompt
-		s.cfg.Sink.Submit(f, l)
+		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Origin-it.Evidence.Span, 0)), l)
 	}
 	if c.schedule(prompt, trip{batch.Sent, arrived}) || ping {
 		c.replyNow()

@@ -16,8 +16,8 @@ import (
 // heldSink leaves every frame for the test to settle.
 type heldSink chan Receipt
 
-func (s heldSink) Submit(_ *event.Frame, r Receipt) { s <- r }
-func (heldSink) Status() Status                     { return Status{Ready: true} }
+func (s heldSink) Submit(_ *event.Frame, _ time.Duration, r Receipt) { s <- r }
+func (heldSink) Status() Status                                      { return Status{Ready: true} }
 
 // client speaks the protocol by hand.
 type client struct {
@@ -163,6 +163,21 @@ func TestPacerLeavesAnIntervalThatTheSinkOverruns(t *testing.T) {
 		if windows[test.want] < 75 {
 			t.Errorf("%d clients whose frames settle in %v were paced %v; want mostly %v", test.clients, test.settle, windows, test.want)
 		}
+	}
+}
+
+func TestPacerLeavesAnIntervalThatKeepsTheDetectorBusy(t *testing.T) {
+	var sum totals
+	p, windows := newPacer(32, 0), map[time.Duration]int{}
+	for window := range int64(100) {
+		frames := 600 * uint64(paceWindow/int64(p.interval()))
+		sum.batches, sum.frames, sum.settled = sum.batches+frames, sum.frames+frames, sum.settled+frames
+		sum.busy += 40*time.Millisecond + time.Duration(frames)*5*time.Microsecond
+		p.observe(sum, (window+1)*paceWindow)
+		windows[p.interval()]++
+	}
+	if windows[10*time.Millisecond] < 90 {
+		t.Errorf("a detector that is saturated at 5 ms, and 70%% busy at 10 ms, was paced %v", windows)
 	}
 }
 

@@ -26,6 +26,10 @@ const (
 	overrunAfter = 3
 	overrunLoad  = 0.3
 	overrunFor   = int64(2 * time.Second)
+	// More cores read more sockets, but a detector can be the limit however many
+	// there are. One that works over tooBusy of the time counts as overrun, and the
+	// interval is shortened only while it works under roomyBelow.
+	tooBusy, roomyBelow = 0.85, 0.6
 )
 
 // flushSteps are the intervals that clients are asked to keep. They are few, so
@@ -37,7 +41,10 @@ var flushSteps = [...]time.Duration{
 }
 
 // totals count from the server's start.
-type totals struct{ batches, frames, settled, overruns uint64 }
+type totals struct {
+	batches, frames, settled, overruns uint64
+	busy                               time.Duration
+}
 
 // pacer chooses the shortest flush interval that the node can afford.
 // A frame costs about the same whether it holds one event or a hundred.
@@ -84,8 +91,9 @@ func (p *pacer) observe(t totals, now int64) {
 	}
 	frames := t.frames - before.frames
 	load := float64(t.batches-before.batches+frameWork*frames) / seconds / p.budget
-	p.noteOverruns(2*(t.overruns-before.overruns) > frames && load > overrunLoad, now)
-	p.choose(load)
+	busy := (t.busy - before.busy).Seconds() / seconds
+	p.noteOverruns(2*(t.overruns-before.overruns) > frames && load > overrunLoad || busy > tooBusy, now)
+	p.choose(load, busy)
 }
 
 func (p *pacer) noteOverruns(overran bool, now int64) {
@@ -115,8 +123,9 @@ func (p *pacer) noteBehind(behind bool, now int64) {
 	}
 }
 
-// choose takes the share of the budget that the present interval uses.
-func (p *pacer) choose(load float64) {
+// choose takes the share of the budget that the present interval uses, and the
+// share of the time that the detectors work.
+func (p *pacer) choose(load, busy float64) {
 	was := p.step
 	loadAt := func(step int) float64 { return load * float64(flushSteps[was]) / float64(flushSteps[step]) }
 	// A burst of resent frames must not slow everyone for long, so it climbs by at most two steps.
@@ -127,7 +136,8 @@ func (p *pacer) choose(load float64) {
 	if p.behind && p.step == was && p.step < catchUpStep {
 		p.step++
 	}
-	for !p.behind && p.step > p.least && loadAt(p.step-1) < 0.9 {
+	// Each step down adds a little to the detectors' work.
+	for ; !p.behind && p.step > p.least && loadAt(p.step-1) < 0.9 && busy < roomyBelow; busy *= 1.25 {
 		p.step--
 	}
 	p.settling, p.eager = p.step != was, p.step == 0 && loadAt(0) < 0.25

@@ -99,9 +99,10 @@ func (s *Server) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		now := arrival.Now()
+		status := s.cfg.Sink.Status()
 		// Reading settled first keeps it from passing frames.
-		pace.observe(totals{settled: s.settled.Load(), frames: s.frames.Load(), batches: s.batches.Load(), overruns: s.overruns.Load()}, now)
-		s.publish(s.cfg.Sink.Status(), pace)
+		pace.observe(totals{settled: s.settled.Load(), frames: s.frames.Load(), batches: s.batches.Load(), overruns: s.overruns.Load(), busy: status.Busy}, now)
+		s.publish(status, pace)
 		s.polledAt.Store(now)
 		select {
 		case <-ctx.Done():
@@ -128,7 +129,10 @@ func (s *Server) publish(status Status, pace *pacer) {
 // freshSettings waits out the moment after a pause. Clients that dialled a frozen
 // node are all greeted as it wakes, and must not be told that it is as it was.
 func (s *Server) freshSettings() *settings {
-	for s.settings.Load().Ready && arrival.Now()-s.polledAt.Load() > int64(staleAfter) && ctxtime.Sleep(s.life, pollEvery) {
+	for s.settings.Load().Ready && arrival.Now()-s.polledAt.Load() > int64(staleAfter) {
+		if !ctxtime.Sleep(s.life, pollEvery) {
+			break
+		}
 	}
 	return s.settings.Load()
 }

@@ -14,7 +14,8 @@ type Sink interface {
 	// Submit takes a frame without blocking, and keeps the frames of one stream
 	// in order. The frame and its body are valid only during the call. The sink
 	// calls r.Done exactly once for it, which may be before Submit returns.
-	Submit(f *event.Frame, r Receipt)
+	// age is about how long ago the frame's last event happened.
+	Submit(f *event.Frame, age time.Duration, r Receipt)
 	// Status is polled about a hundred times a second.
 	Status() Status
 }
@@ -33,6 +34,8 @@ type Status struct {
 	Ready bool
 	// Lags says that it has a backlog to apply. Clients come to it only for lack of a better one.
 	Lags bool
+	// Busy is how long the node's detectors have worked, on average.
+	Busy time.Duration
 	// Epsilon and MaxDrift come from the rules. They are 0 until those are known.
 	Epsilon  time.Duration
 	MaxDrift float64

@@ -13,6 +13,7 @@ import (
 	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/node/ferry"
 	"github.com/skewmon/skewmon/internal/node/host"
+	"github.com/skewmon/skewmon/internal/node/level"
 	"github.com/skewmon/skewmon/internal/pack"
 	"github.com/skewmon/skewmon/internal/placement"
 	"github.com/skewmon/skewmon/internal/replica"
@@ -39,6 +40,9 @@ type held struct {
 	log      *slog.Logger
 	exporter *ferry.Exporter
 	importer *ferry.Importer
+	// late holds the SDK's frames during a backlog, and lateCame says that it has some.
+	late     *level.Queue
+	lateCame chan struct{}
 	// joining says that the replica began as a newcomer to its shard.
 	joining bool
 	stop    context.CancelFunc
@@ -51,6 +55,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		n: n, shard: shard, id: v.id, dir: path.Join(n.cfg.Dir, fmt.Sprintf("shard-%d", shard)),
 		log: n.cfg.Log.With("shard", shard), exporter: ferry.NewExporter(shard), joining: slices.Contains(seats.Coming, v.id),
 	}
+	h.late, h.lateCame = level.New(h.passOn), make(chan struct{}, 1)
 	var founders []uint64
 	if !seats.Moved {
 		founders = slices.Sorted(slices.Values(seats.Holders))
@@ -75,6 +80,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	ctx, stop := context.WithCancel(n.life)
 	h.stop = stop
 	n.tasks.Go(func() { h.tend(ctx) })
+	n.tasks.Go(func() { h.admitLate(ctx) })
 	if len(v.roster.Shards) > 1 {
 		n.tasks.Go(func() { h.whileLeading(ctx, h.importer.Run) })
 		n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })

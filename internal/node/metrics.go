@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/jsonl"
 	"github.com/skewmon/skewmon/internal/verdict"
@@ -92,12 +93,15 @@ func collectSDK(s scrape, stats ingest.Stats) {
 func (h *held) collect(s scrape) {
 	raft, usage := h.Replica.Status(), h.Machine.Usage()
 	queued, rewinds := h.Queue()
+	age, _ := h.late.Behind(arrival.Now())
 	put(s, "shard_ready", "1 while the replica has caught up and is in touch with a quorum.", oneIf(h.Ready()))
 	put(s, "shard_leader", "1 while the replica leads.", oneIf(h.Leads()))
 	put(s, "shard_elections_total", "Leaders that the replica has seen.", raft.Elections)
 	put(s, "shard_repairs_total", "Times that the replica repaired damaged files.", raft.Repairs)
 	put(s, "shard_commit_index", "Newest entry known to be committed.", raft.Commit)
 	put(s, "shard_applied_index", "Newest entry applied.", raft.Applied)
+	put(s, "shard_late_bytes", "Bytes of late frames that wait for their turn.", h.late.Bytes())
+	put(s, "shard_late_seconds", "Age of the oldest of those frames.", age.Seconds())
 	put(s, "shard_outbox_bytes", "Bytes of frames that wait for an answer.", queued)
 	put(s, "shard_outbox_rewinds_total", "Times that unanswered frames were proposed again.", rewinds)
 	put(s, "shard_backlog_bytes", "Bytes of entries that are not yet applied.", raft.BacklogBytes)

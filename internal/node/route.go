@@ -156,6 +156,7 @@ type none bool
 func (n *Node) handleCalls() {
 	askNews.Handle(n.calls, n.tellNews)
 	askHealth.Handle(n.calls, n.tellHealth)
+	tellBehind.Handle(n.calls, n.hearBehind)
 	saveCall.handle(n, (*held).save)
 	syncCall.handle(n, (*held).sync)
 	positionCall.handle(n, (*held).position)

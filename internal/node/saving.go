@@ -20,13 +20,13 @@ type sink struct{ n *Node }
 
 // Submit implements ingest.Sink. A client goes to a node that holds its shard,
 // so that frames cross the network no more often than replication needs.
-func (s sink) Submit(f *event.Frame, r ingest.Receipt) {
+func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 	v := s.n.view.Load()
 	if v.layout != nil {
 		home := v.layout.Home(f.Process)
 		holders := v.roster.Shards[home].Holders
 		if h := v.held[home]; h != nil && h.Serving() {
-			h.Submit(f, r)
+			h.offer(f, age, r)
 			return
 		}
 		if !slices.Contains(holders, v.id) || v.held[home] != nil && v.held[home].joining {
@@ -35,7 +35,7 @@ func (s sink) Submit(f *event.Frame, r ingest.Receipt) {
 			return
 		}
 	}
-	host.Refuse(f, r, wire.Outcome{Code: wire.Unavailable, Message: "the node has not caught up"})
+	host.Refuse(f, r, notCaughtUp)
 }
 
 // Status implements ingest.Sink.
@@ -45,8 +45,16 @@ func (s sink) Status() ingest.Status {
 	if set == nil {
 		return ingest.Status{}
 	}
-	lags := slices.ContainsFunc(v.held, func(h *held) bool { return h != nil && h.Serving() && h.Replica.Lags() })
-	return ingest.Status{Ready: s.n.inStep() == nil, Lags: lags, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
+	status := ingest.Status{Ready: s.n.inStep() == nil, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
+	var replicas time.Duration
+	for _, h := range v.held {
+		if h != nil {
+			status.Lags = status.Lags || h.Serving() && h.Replica.Lags()
+			status.Busy, replicas = status.Busy+h.Replica.Busy(), replicas+1
+		}
+	}
+	status.Busy /= max(replicas, 1)
+	return status
 }
 
 var (

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,7 @@ type Replica struct {
 	lanes   [Lanes]chan *Job
 	stop    chan struct{}
 	running sync.WaitGroup
+	busy    atomic.Int64
 
 	mu     sync.Mutex
 	core   *Core
@@ -68,7 +70,10 @@ func (r *Replica) notePause() {
 
 func (r *Replica) work(lane Lane) {
 	for job := range r.lanes[lane] {
-		job.Run()
+		began := time.Now()
+		if job.Run(); lane == MachineLane {
+			r.busy.Add(int64(time.Since(began)))
+		}
 		r.mu.Lock()
 		r.core.Finish(job)
 		r.dispatch()
@@ -165,6 +170,15 @@ func (r *Replica) Leader() (id, term uint64) {
 	defer r.mu.Unlock()
 	return r.core.Leader()
 }
+
+// Unapplied returns the size of the committed entries that the Machine has yet to apply.
+func (r *Replica) Unapplied() (bytes int64) {
+	r.do(func(c *Core) { bytes = c.log.BytesFrom(c.applier.applied+1) - c.log.BytesFrom(c.state.commit+1) })
+	return bytes
+}
+
+// Busy returns how long the Machine has worked in all.
+func (r *Replica) Busy() time.Duration { return time.Duration(r.busy.Load()) }
 
 // Lags is Core.Lags.
 func (r *Replica) Lags() bool {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	timed "github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/local"
 )
 
@@ -65,7 +66,7 @@ func (p path) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &faultyConn{conn, p}, nil
+	return &faultyConn{timed.Wrap(conn), p}, nil
 }
 
 // faultyConn loses bytes silently while a wire is cut, as a partition does.
@@ -73,6 +74,9 @@ type faultyConn struct {
 	net.Conn
 	path
 }
+
+// NetConn lets the SDK time its replies by the kernel, as on a plain connection.
+func (c *faultyConn) NetConn() net.Conn { return c.Conn }
 
 func (c *faultyConn) Write(b []byte) (int, error) {
 	if delay := c.out.delay.Load(); delay > 0 {

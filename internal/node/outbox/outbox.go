@@ -28,7 +28,7 @@ const (
 	// the last second, or minLimit. An overloaded node then stays a second or so
 	// behind whatever its speed, and can still be read from.
 	slowAfter = 500 * time.Millisecond
-	minLimit  = 256 << 10
+	minLimit  = 1 << 20
 	// frameCost is what a frame counts for beside its bytes in the entry.
 	frameCost = 32
 	// entryBytes is the size at which a batch is closed early.

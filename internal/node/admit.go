@@ -1,0 +1,86 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/ctxtime"
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/ingest"
+	"github.com/skewmon/skewmon/internal/node/host"
+	"github.com/skewmon/skewmon/internal/transport"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+// tellEvery is how often a replica that holds late frames says so to the others.
+const tellEvery = 20 * time.Millisecond
+
+var notCaughtUp = wire.Outcome{Code: wire.Unavailable, Message: "the node has not caught up"}
+
+// behind is the age of the oldest frame that a node holds for a shard.
+type behind struct {
+	Shard int
+	Node  uint64
+	Age   time.Duration
+}
+
+var tellBehind = transport.Method[behind, none]("behind")
+
+// offer takes a frame from the SDK.
+func (h *held) offer(f *event.Frame, age time.Duration, r ingest.Receipt) {
+	if h.late.Submit(f, age, r, arrival.Now) {
+		select {
+		case h.lateCame <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// passOn takes a frame whose turn has come.
+func (h *held) passOn(f *event.Frame, r ingest.Receipt) {
+	if h.Serving() {
+		h.Submit(f, r)
+	} else {
+		host.Refuse(f, r, notCaughtUp)
+	}
+}
+
+// admitLate feeds late frames to the log as fast as it is applied.
+func (h *held) admitLate(ctx context.Context) {
+	defer h.late.Flush()
+	for toldAt := int64(0); ; {
+		select {
+		case <-h.lateCame:
+		case <-ctx.Done():
+			return
+		}
+		for h.late.Step(h.Replica.Unapplied(), arrival.Now()) && ctxtime.Sleep(ctx, host.BatchEvery) {
+			if now := arrival.Now(); now-toldAt >= int64(tellEvery) {
+				h.tellPeers(ctx, now)
+				toldAt = now
+			}
+		}
+	}
+}
+
+func (h *held) tellPeers(ctx context.Context, now int64) {
+	age, crowded := h.late.Behind(now)
+	v := h.n.view.Load()
+	for _, id := range v.roster.Shards[h.shard].All() {
+		if p := v.peers[id]; crowded && p != nil && p.link.State().Lively {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, quickWait)
+				defer cancel()
+				_, _ = tellBehind.Call(ctx, h.n.calls, p.address, behind{h.shard, h.id, age}) // The next will do as well.
+			}()
+		}
+	}
+}
+
+func (n *Node) hearBehind(_ context.Context, b behind) (none, error) {
+	if h := n.view.Load().replica(b.Shard); h != nil {
+		h.late.Hear(b.Node, b.Age, arrival.Now())
+	}
+	return false, nil
+}

@@ -1,0 +1,290 @@
+// Package level admits a backlog oldest first, so that all senders catch up side by side.
+//
+// The detector is several times slower on senders that are seconds apart: it reads
+// one's history back to compare it with another's, and waits for relays. Left to
+// themselves senders do drift apart, since the first to reconnect, or those on the
+// quickest node, get the most done. So when frames arrive late, a Queue keeps the
+// log's own queue short and holds the rest, where it can choose their order. The
+// shard's nodes tell one another how far behind they are, and the one that is
+// furthest behind gets most of the log.
+//
+// A Queue has no goroutines and reads no clock. Times are instants of arrival.Now.
+package level
+
+import (
+	"container/heap"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/ingest"
+	"github.com/skewmon/skewmon/internal/node/host"
+	"github.com/skewmon/skewmon/internal/node/outbox"
+	"github.com/skewmon/skewmon/internal/wire"
+)
+
+const (
+	// A frame is late if its last event is older than lateAfter when it arrives.
+	lateAfter = int64(200 * time.Millisecond)
+	// Nodes whose oldest frames are within spread of each other are level.
+	spread = int64(100 * time.Millisecond)
+	// While fewer than crowd streams are held, prompt frames pass them. So a process
+	// that returns from a pause does not delay the others.
+	crowd = 8
+	// newsLasts is how long a peer's word counts.
+	newsLasts = int64(100 * time.Millisecond)
+	// window is the bytes that a node may have in the log's queue: some tens of
+	// milliseconds of the detector's work.
+	window = 384 << 10
+	// A replica with less than idleBelow to apply is about to run dry, as when the
+	// disk or the network is the limit. It gets idleStep more at each Step, whatever
+	// the window, up to what the outbox takes without refusing.
+	idleBelow = 128 << 10
+	idleStep  = 64 << 10
+	idleLimit = outbox.Limit / 2
+	// Limit bounds the bytes held. Frames that are among the oldest may use as much again.
+	Limit = 16 << 20
+	// frameCost is what a frame counts for beside its body.
+	frameCost = 256
+)
+
+// Queue stands before one replica's outbox. It is safe for concurrent use.
+type Queue struct {
+	submit func(*event.Frame, ingest.Receipt)
+	// holding says that frames is not empty, and warned that peers is not.
+	holding, warned atomic.Bool
+	// unanswered counts the bytes that were held, and have been passed on since.
+	unanswered atomic.Int64
+
+	mu      sync.Mutex
+	frames  frames
+	bytes   int
+	serial  uint64
+	streams map[ingest.Receipt]*stream
+	peers   map[uint64]news
+
+	// refused has a lock of its own, since outcomes may come while mu is held.
+	refusedMu sync.Mutex
+	refused   map[ingest.Receipt]wire.Outcome
+}
+
+// stream counts the frames that are held for one receipt.
+type stream struct {
+	held int
+	// newest keeps them in order, even if their sender's clock is wrong.
+	newest int64
+}
+
+// news is when a peer's oldest frame ended, and how long to believe it.
+type news struct{ oldest, until int64 }
+
+// New returns a queue that passes frames to submit, which must not call it.
+func New(submit func(*event.Frame, ingest.Receipt)) *Queue {
+	return &Queue{submit: submit, streams: map[ingest.Receipt]*stream{}, peers: map[uint64]news{}}
+}
+
+// Submit passes on, holds or refuses a frame whose last event is so old. It
+// reports whether the frame is the only one held, so that Step is due.
+func (q *Queue) Submit(f *event.Frame, age time.Duration, r ingest.Receipt, clock func() int64) (first bool) {
+	prompt := int64(age) < lateAfter
+	if prompt && !q.holding.Load() && !q.warned.Load() {
+		q.submit(f, r)
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := clock()
+	q.forgetPeers(now)
+	switch ended := now - int64(age); {
+	case prompt && q.streams[r] == nil && len(q.streams) < crowd && len(q.peers) == 0:
+		q.submit(f, r)
+	case q.bytes >= 2*Limit || q.bytes >= Limit && ended > q.frames[0].ended+spread:
+		host.Refuse(f, r, outbox.Overloaded)
+	default:
+		q.hold(f, ended, r)
+		return len(q.frames) == 1
+	}
+	return false
+}
+
+func (q *Queue) hold(f *event.Frame, ended int64, r ingest.Receipt) {
+	s := q.streams[r]
+	if s == nil {
+		s = &stream{newest: ended}
+		q.streams[r] = s
+	}
+	s.held, s.newest = s.held+1, max(s.newest, ended)
+	q.serial++
+	held := &frame{Frame: *f, queue: q, receipt: r, ended: s.newest, serial: q.serial}
+	held.Body = slices.Clone(f.Body)
+	heap.Push(&q.frames, held)
+	q.bytes += held.size()
+	q.holding.Store(true)
+}
+
+// Step passes on the frames that there is room for, given the bytes that are
+// committed and not yet applied. Call it every millisecond until it reports that
+// none are left.
+func (q *Queue) Step(unapplied, now int64) (more bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.forgetPeers(now)
+	q.dropRefused()
+	var floor int64
+	if unapplied < idleBelow {
+		floor = min(q.unanswered.Load()+idleStep, idleLimit)
+	}
+	peers := now
+	for _, p := range q.peers {
+		peers = min(peers, p.oldest)
+	}
+	for len(q.frames) > 0 && q.unanswered.Load() < max(floor, share(q.frames[0].ended-peers, unapplied)) {
+		q.release()
+	}
+	return len(q.frames) > 0
+}
+
+// share is the window of a node that is so far ahead of the last of its peers.
+// That of the last node grows with its backlog, or a slow replica, whose answers
+// come later, would fall ever further behind.
+func share(ahead, unapplied int64) int64 {
+	switch {
+	case ahead > spread:
+		return 0
+	case ahead < -spread:
+		return min(window+unapplied/2, idleLimit)
+	default:
+		return window
+	}
+}
+
+func (q *Queue) release() {
+	f := heap.Pop(&q.frames).(*frame)
+	q.unanswered.Add(int64(f.size()))
+	q.submit(&f.Frame, f)
+	q.forget(f)
+}
+
+// forget comes last for a frame, since the next of its stream may then go straight through.
+func (q *Queue) forget(f *frame) {
+	s := q.streams[f.receipt]
+	if s.held--; s.held == 0 {
+		delete(q.streams, f.receipt)
+	}
+	q.bytes -= f.size()
+	q.holding.Store(q.bytes > 0)
+}
+
+// dropRefused refuses the frames that follow a refused one. They cannot be saved,
+// and their sender would be left behind while it waited to hear so.
+func (q *Queue) dropRefused() {
+	q.refusedMu.Lock()
+	refused := q.refused
+	q.refused = nil
+	q.refusedMu.Unlock()
+	if refused == nil {
+		return
+	}
+	q.frames = slices.DeleteFunc(q.frames, func(f *frame) bool {
+		why, follows := refused[f.receipt]
+		if follows {
+			host.Refuse(&f.Frame, f.receipt, why)
+			q.forget(f)
+		}
+		return follows
+	})
+	heap.Init(&q.frames)
+}
+
+func (q *Queue) noteRefusal(r ingest.Receipt, why wire.Outcome) {
+	q.refusedMu.Lock()
+	defer q.refusedMu.Unlock()
+	if q.refused == nil {
+		q.refused = map[ingest.Receipt]wire.Outcome{}
+	}
+	q.refused[r] = why
+}
+
+// Flush passes on all that is held.
+func (q *Queue) Flush() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.frames) > 0 {
+		q.release()
+	}
+}
+
+// Behind returns the age of the oldest frame held, and whether peers should hear of it.
+func (q *Queue) Behind(now int64) (age time.Duration, crowded bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.frames) == 0 {
+		return 0, false
+	}
+	age = time.Duration(now - q.frames[0].ended)
+	return age, len(q.streams) >= crowd && int64(age) >= lateAfter
+}
+
+// Hear takes a peer's Behind.
+func (q *Queue) Hear(peer uint64, age time.Duration, now int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.peers[peer] = news{now - int64(age), now + newsLasts}
+	q.warned.Store(true)
+}
+
+func (q *Queue) forgetPeers(now int64) {
+	for id, p := range q.peers {
+		if now > p.until {
+			delete(q.peers, id)
+		}
+	}
+	q.warned.Store(len(q.peers) > 0)
+}
+
+// Bytes is the size of what is held.
+func (q *Queue) Bytes() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
+}
+
+// frame is a copy that waits for its turn, and then for its outcome.
+type frame struct {
+	event.Frame
+	queue   *Queue
+	receipt ingest.Receipt
+	ended   int64
+	serial  uint64
+}
+
+func (f *frame) size() int { return len(f.Body) + frameCost }
+
+// Done implements ingest.Receipt.
+func (f *frame) Done(lastSeq uint64, o wire.Outcome) {
+	f.queue.unanswered.Add(-int64(f.size()))
+	if o.Code != wire.Saved {
+		f.queue.noteRefusal(f.receipt, o)
+	}
+	f.receipt.Done(lastSeq, o)
+}
+
+// frames is a heap with the oldest on top.
+type frames []*frame
+
+func (h frames) Len() int      { return len(h) }
+func (h frames) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *frames) Push(f any)   { *h = append(*h, f.(*frame)) }
+
+func (h frames) Less(i, j int) bool {
+	return h[i].ended < h[j].ended || h[i].ended == h[j].ended && h[i].serial < h[j].serial
+}
+
+func (h *frames) Pop() any {
+	last := len(*h) - 1
+	f := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return f
+}
