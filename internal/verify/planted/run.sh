@@ -19,7 +19,7 @@ for name in "${all[@]}" "$@"; do
 
   mkdir "$copy"
   cp -R "$root"/{go.mod,go.sum,cmd,internal,sdk,lab} "$copy"
-  patch --silent --directory "$copy" -p1 <"$patch"
+  patch --silent --fuzz=0 --directory "$copy" -p1 <"$patch"
   (cd "$copy" && go build -trimpath -o skewmon ./cmd/skewmon)
 
   "$copy/skewmon" verify --seed 1 --duration 30s --faults "$faults" --dir "$copy/run" \
