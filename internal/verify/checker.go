@@ -34,7 +34,9 @@ type checker struct {
 	*record
 	timeline *timeline
 	// slack is how far a verdict's label may lie from true time.
-	slack      int64
+	slack int64
+	// towers counts the processes that use the SDK. They come first.
+	towers     int
 	predicates []*predicate
 	byKey      map[string]*predicate
 	// periods and now are fixed for one round.
@@ -48,7 +50,7 @@ func predicateKey(rule string, processes []string) string {
 }
 
 func newChecker(w *workload, found *findings, t *timeline, slack time.Duration, start int64) *checker {
-	c := &checker{record: newRecord(w.names, found), timeline: t, slack: int64(slack), byKey: map[string]*predicate{}}
+	c := &checker{record: newRecord(w.names, found), timeline: t, slack: int64(slack), towers: len(w.graph.Names), byKey: map[string]*predicate{}}
 	add := func(rule string, members ...int) {
 		p := &predicate{
 			checker: c, members: members, wide: rule == wideRule, progress: start,
@@ -63,11 +65,6 @@ func newChecker(w *workload, found *findings, t *timeline, slack time.Duration, 
 	add(wideRule, w.group...)
 	return c
 }
-
-// remote reports whether this machine's clock may really be over epsilon from the
-// cluster's. The monitor then doubts a tower whose partner has no comparable
-// bounds, as in an outage, so skew and clipped intervals need no clock fault.
-func (c *checker) remote() bool { return c.slack > int64(defaultSlack) }
 
 // inParallel calls f for each index below n, on all cores.
 func inParallel(n int, f func(i int)) {
@@ -163,6 +160,9 @@ type Tally struct {
 	// crash lost their events or they lay in an uncertain or folded span.
 	Unsaved int64 `json:"unsaved"`
 	InDoubt int64 `json:"in_doubt"`
+	// Misled counts proven violations that did not happen, because they rested on
+	// the declared epsilon while a drift had broken it.
+	Misled int64 `json:"misled"`
 	// Slowest is the longest that a violation took, in seconds, from when it
 	// began or its processes were reachable again.
 	Slowest float64 `json:"slowest_seconds"`
@@ -176,6 +176,7 @@ func (c *checker) tally() Tally {
 		t := &p.tally
 		sum.Proven, sum.Possible, sum.Via, sum.Folded = sum.Proven+t.Proven, sum.Possible+t.Possible, sum.Via+t.Via, sum.Folded+t.Folded
 		sum.Unsaved, sum.InDoubt, sum.Slowest = sum.Unsaved+t.Unsaved, sum.InDoubt+t.InDoubt, max(sum.Slowest, t.Slowest)
+		sum.Misled += t.Misled
 		for reason, d := range p.uncertain {
 			if d > 0 {
 				sum.Uncertain[verdict.Reason(reason).String()] += d.Seconds()

@@ -100,6 +100,28 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 	}
 }
 
+func TestOnlyABrokenDeclarationExcusesAFalseProof(t *testing.T) {
+	for drift, excused := range map[time.Duration]bool{0: false, 2 * epsilon: true} {
+		c := scene()
+		c.periods = periods{{window{at(0), at(1000)}, drifting, 0}}
+		p, pair := c.predicates[0], citation{{process: 0, seq: 6}, {process: 1, seq: 6}}
+		c.processes[0].find(pair[0]).end += int64(drift)
+		a := &arrival{Verdict: &verdict.Verdict{Status: verdict.Violated, Proven: true}}
+		if p.accept(a, pair, p.judge(a, pair), 0, 1); c.findings.anyBroken() == excused || (p.tally.Misled == 1) != excused {
+			t.Errorf("with a drift of %v it found %+v, and counted %+v", drift, c.findings.outcomes(), p.tally)
+		}
+	}
+}
+
+func TestALargeSlackExcusesSkewOnlyNearAnOutage(t *testing.T) {
+	c := scene()
+	c.slack, c.towers = 10*int64(defaultSlack), 3
+	c.periods = periods{{window{at(0), at(0)}, returning, 2}}
+	if p := c.predicates[0]; !p.mayLookSkewed(at(1000)) || p.mayLookSkewed(at(60_000)) {
+		t.Error("two towers should look skewed only soon after a node came or went")
+	}
+}
+
 func TestRecordForgetsWhatIsSettled(t *testing.T) {
 	c := scene()
 	c.predicates[0].progress, c.predicates[0].swept = at(60_000), at(60_000)

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/verdict"
@@ -139,6 +140,15 @@ func (p *predicate) unmeasuredDrift(at int64, measured bool) bool {
 	return !measured && p.periods.near(drifting, at, p.members...)
 }
 
+// mayLookSkewed reports whether healthy clocks may be doubted around a time. With a
+// large slack, this machine's clock may really be over epsilon from the cluster's.
+// The monitor then doubts a tower whose partner has no comparable bounds: an HTTP
+// sender at any time, or a tower while nodes or senders come and go.
+func (p *predicate) mayLookSkewed(at int64) bool {
+	return p.slack > int64(defaultSlack) &&
+		(slices.Max(p.members) >= p.towers || p.periods.near(unreachable, at, p.members...) || p.periods.near(returning, at, anyone))
+}
+
 // slackOf is how far a verdict's label may lie from true time. Labels come from
 // the middle of clock bounds, which are coarse unless they confirm epsilon.
 func (p *predicate) slackOf(a *arrival) int64 {
@@ -181,7 +191,7 @@ func (p *predicate) takeUncertain(a *arrival) {
 			p.skewRun.from = a.From
 		}
 		p.skewRun.to = a.To
-		if a.To-p.skewRun.from > needlessSkew && !p.remote() && !p.periods.near(badClock, a.From, p.members...) {
+		if a.To-p.skewRun.from > needlessSkew && !p.mayLookSkewed(a.From) && !p.periods.near(badClock, a.From, p.members...) {
 			p.findings.broken(P5, "healthy clocks are called skewed since %s: %s", clock(p.skewRun.from), a.line)
 		}
 	default:

@@ -19,6 +19,8 @@ type judgement struct {
 	// happened says that their states may really have coexisted, from began to ended.
 	happened     bool
 	began, ended int64
+	// skewed says that their clocks really were over epsilon apart.
+	skewed bool
 	// evidence describes them, unless nothing can be wrong with them.
 	evidence string
 }
@@ -82,7 +84,7 @@ func (p *predicate) judge(a *arrival, c citation) judgement {
 	}
 	// Inverting a clock to find the true time is exact to a few nanoseconds.
 	const rounding = 10
-	j.happened = surelyFrom <= j.ended+rounding
+	j.happened, j.skewed = surelyFrom <= j.ended+rounding, trueSkew(intervals) > epsilon
 	if j.flaw = p.flaw(a, intervals); j.flaw != "" || !j.happened && (a.Proven || a.Status != verdict.Violated) {
 		j.evidence = p.describeAll(intervals)
 	}
@@ -115,6 +117,15 @@ func apart(intervals []*interval) time.Duration {
 	return time.Duration(latestStart - earliestEnd)
 }
 
+// trueSkew is the most by which the errors of the intervals' readings differ.
+func trueSkew(intervals []*interval) time.Duration {
+	least, most := int64(forever), int64(-forever)
+	for _, v := range intervals {
+		least, most = min(least, v.start-v.from, v.end-v.to), max(most, v.start-v.from, v.end-v.to)
+	}
+	return time.Duration(most - least)
+}
+
 func (p *predicate) flaw(a *arrival, intervals []*interval) string {
 	if !p.matches(intervals) {
 		return "their states do not match"
@@ -133,7 +144,7 @@ func (p *predicate) flaw(a *arrival, intervals []*interval) string {
 	if d := apart(intervals); d > epsilon {
 		return fmt.Sprintf("they are %v apart, which is more than epsilon", d)
 	}
-	if p.remote() {
+	if p.mayLookSkewed(a.From) {
 		return ""
 	}
 	return p.misquote(a, intervals)
@@ -180,7 +191,9 @@ func (p *predicate) accept(a *arrival, c citation, j judgement, involved ...int)
 		p.findings.broken(P4, "reported twice: %s", a.line)
 	case j.flaw != "":
 		p.findings.broken(P2, "not a violation, as %s: %s; the truth is %s", j.flaw, a.line, j.evidence)
-	case a.Proven && !j.happened && !p.unmeasuredDrift(j.began, a.Measured):
+	case a.Proven && !j.happened && j.skewed && p.unmeasuredDrift(j.began, a.Measured):
+		p.tally.Misled++
+	case a.Proven && !j.happened:
 		p.findings.broken(P2, "proven, but it did not happen: %s; the truth is %s", a.line, j.evidence)
 	default:
 		p.cited = append(p.cited, c[:len(p.members)]...)
