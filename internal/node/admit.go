@@ -13,8 +13,12 @@ import (
 	"github.com/skewmon/skewmon/internal/wire"
 )
 
-// tellEvery is how often a replica that holds late frames says so to the others.
-const tellEvery = 20 * time.Millisecond
+const (
+	// tellEvery is how often a replica that holds late frames says so to the others.
+	tellEvery = 20 * time.Millisecond
+	// A replica is outpaced if it has not applied what another had this long ago.
+	outpacedAfter = 300 * time.Millisecond
+)
 
 var notCaughtUp = wire.Outcome{Code: wire.Unavailable, Message: "the node has not caught up"}
 
@@ -25,7 +29,10 @@ type behind struct {
 	Age   time.Duration
 }
 
-var tellBehind = transport.Method[behind, none]("behind")
+var (
+	tellBehind  = transport.Method[behind, none]("behind")
+	appliedCall = shardCall[none, uint64]{"applied", outpacedAfter}
+)
 
 // offer takes a frame from the SDK.
 func (h *held) offer(f *event.Frame, age time.Duration, r ingest.Receipt) {
@@ -49,9 +56,10 @@ func (h *held) passOn(f *event.Frame, r ingest.Receipt) {
 // admitLate feeds late frames to the log as fast as it is applied.
 func (h *held) admitLate(ctx context.Context) {
 	defer h.late.Flush()
-	for toldAt := int64(0); ; {
+	for toldAt, checks := int64(0), time.Tick(tendEvery); ; {
 		select {
 		case <-h.lateCame:
+		case <-checks:
 		case <-ctx.Done():
 			return
 		}
@@ -83,4 +91,29 @@ func (n *Node) hearBehind(_ context.Context, b behind) (none, error) {
 		h.late.Hear(b.Node, b.Age, arrival.Now())
 	}
 	return false, nil
+}
+
+// watchPace notes whether the replica is well behind another. It answers a frame
+// only once it has applied it, so its clients would fall behind too, and hold up
+// their neighbours' predicates. They are better off on the other.
+func (h *held) watchPace(ctx context.Context) {
+	for goal := uint64(0); ctxtime.Sleep(ctx, outpacedAfter); {
+		h.outpaced.Store(h.Replica.Status().Applied < goal)
+		if goal = 0; !h.Replica.Lags() {
+			continue
+		}
+		for _, p := range h.n.replicasOf(h.shard) {
+			if p != nil && p.link.State().Lively {
+				out, _ := appliedCall.askAt(ctx, h.n, p, addressed[none]{Shard: h.shard}) // No answer counts as 0.
+				goal = max(goal, out.Reply)
+			}
+		}
+	}
+}
+
+func (h *held) applied(context.Context, none) (uint64, error) {
+	if !h.Ready() {
+		return 0, errNotServing
+	}
+	return h.Replica.Status().Applied, nil
 }

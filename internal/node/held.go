@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/api"
@@ -43,6 +44,7 @@ type held struct {
 	// late holds the SDK's frames during a backlog, and lateCame says that it has some.
 	late     *level.Queue
 	lateCame chan struct{}
+	outpaced atomic.Bool
 	// joining says that the replica began as a newcomer to its shard.
 	joining bool
 	stop    context.CancelFunc
@@ -81,6 +83,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	h.stop = stop
 	n.tasks.Go(func() { h.tend(ctx) })
 	n.tasks.Go(func() { h.admitLate(ctx) })
+	n.tasks.Go(func() { h.watchPace(ctx) })
 	if len(v.roster.Shards) > 1 {
 		n.tasks.Go(func() { h.whileLeading(ctx, h.importer.Run) })
 		n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })

@@ -157,6 +157,7 @@ func (n *Node) handleCalls() {
 	askNews.Handle(n.calls, n.tellNews)
 	askHealth.Handle(n.calls, n.tellHealth)
 	tellBehind.Handle(n.calls, n.hearBehind)
+	appliedCall.handle(n, (*held).applied)
 	saveCall.handle(n, (*held).save)
 	syncCall.handle(n, (*held).sync)
 	positionCall.handle(n, (*held).position)

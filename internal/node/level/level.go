@@ -13,6 +13,7 @@ package level
 
 import (
 	"container/heap"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,9 @@ const (
 	idleBelow = 128 << 10
 	idleStep  = 64 << 10
 	idleLimit = outbox.Limit / 2
+	// With more than pressedAbove to apply, prompt frames are held too. They would
+	// wait as long in the log's queue, where late ones could not pass them.
+	pressedAbove = 2 << 20
 	// Limit bounds the bytes held. Frames that are among the oldest may use as much again.
 	Limit = 16 << 20
 	// frameCost is what a frame counts for beside its body.
@@ -53,8 +57,8 @@ const (
 // Queue stands before one replica's outbox. It is safe for concurrent use.
 type Queue struct {
 	submit func(*event.Frame, ingest.Receipt)
-	// holding says that frames is not empty, and warned that peers is not.
-	holding, warned atomic.Bool
+	// holding says that frames is not empty, and pressed that prompt frames are held.
+	holding, pressed atomic.Bool
 	// unanswered counts the bytes that were held, and have been passed on since.
 	unanswered atomic.Int64
 
@@ -89,16 +93,14 @@ func New(submit func(*event.Frame, ingest.Receipt)) *Queue {
 // reports whether the frame is the only one held, so that Step is due.
 func (q *Queue) Submit(f *event.Frame, age time.Duration, r ingest.Receipt, clock func() int64) (first bool) {
 	prompt := int64(age) < lateAfter
-	if prompt && !q.holding.Load() && !q.warned.Load() {
+	if prompt && !q.holding.Load() && !q.pressed.Load() {
 		q.submit(f, r)
 		return false
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	now := clock()
-	q.forgetPeers(now)
-	switch ended := now - int64(age); {
-	case prompt && q.streams[r] == nil && len(q.streams) < crowd && len(q.peers) == 0:
+	switch ended := clock() - int64(age); {
+	case prompt && q.streams[r] == nil && len(q.streams) < crowd && !q.pressed.Load():
 		q.submit(f, r)
 	case q.bytes >= 2*Limit || q.bytes >= Limit && ended > q.frames[0].ended+spread:
 		host.Refuse(f, r, outbox.Overloaded)
@@ -125,12 +127,13 @@ func (q *Queue) hold(f *event.Frame, ended int64, r ingest.Receipt) {
 }
 
 // Step passes on the frames that there is room for, given the bytes that are
-// committed and not yet applied. Call it every millisecond until it reports that
-// none are left.
+// committed and not yet applied. Call it every millisecond while it reports that
+// some are left, and every few tens of milliseconds besides.
 func (q *Queue) Step(unapplied, now int64) (more bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.forgetPeers(now)
+	maps.DeleteFunc(q.peers, func(_ uint64, p news) bool { return now > p.until })
+	q.pressed.Store(len(q.peers) > 0 || unapplied > pressedAbove)
 	q.dropRefused()
 	var floor int64
 	if unapplied < idleBelow {
@@ -232,16 +235,7 @@ func (q *Queue) Hear(peer uint64, age time.Duration, now int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.peers[peer] = news{now - int64(age), now + newsLasts}
-	q.warned.Store(true)
-}
-
-func (q *Queue) forgetPeers(now int64) {
-	for id, p := range q.peers {
-		if now > p.until {
-			delete(q.peers, id)
-		}
-	}
-	q.warned.Store(len(q.peers) > 0)
+	q.pressed.Store(true)
 }
 
 // Bytes is the size of what is held.

@@ -146,6 +146,17 @@ func TestOneLateSenderDelaysNoOther(t *testing.T) {
 	}
 }
 
+func TestALateFramePassesPromptOnesWhileTheLogIsLong(t *testing.T) {
+	w := newWorld(t, 60_000*ms, 2)
+	late, prompt, q := w.senders[0], w.senders[1], w.queues[0]
+	q.Step(pressedAbove+1, w.now)
+	prompt.send(0)
+	late.send(w.now)
+	if q.Step(pressedAbove+1, w.now); len(w.log) != 2 || w.log[0].receipt.(*frame).receipt != late {
+		t.Errorf("the log has %+v", w.log)
+	}
+}
+
 func TestAPeerThatFallsSilentHoldsNobodyBack(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 1)
 	q := w.queues[0]
