@@ -24,6 +24,7 @@ const (
 // Checkpoint returns the detector's state, which holds cursors and no events.
 func (d *Detector) Checkpoint() []byte {
 	c := snap.Writer(checkpointVersion, 96*(len(d.predicates)+len(d.store.Tracks)))
+	d.countStirs()
 	d.visit(c)
 	return c.Bytes()
 }

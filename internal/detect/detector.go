@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/crew"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/rules"
 	"github.com/skewmon/skewmon/internal/track"
@@ -68,6 +69,7 @@ type Detector struct {
 	relayWaits []*predicate
 	vias       map[viaKey]*via
 
+	crew  *crew.Crew
 	hands []hand
 	wave  []turn
 }
@@ -82,7 +84,8 @@ func New(config Config) *Detector {
 func newDetector(config Config) *Detector {
 	return &Detector{
 		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{}, retiredAt: math.MinInt64,
-		store: track.NewStore(config.History, config.Rules.Epsilon), hands: make([]hand, max(config.Cores, 1)),
+		store: track.NewStore(config.History, config.Rules.Epsilon),
+		crew:  crew.New(config.Cores), hands: make([]hand, max(config.Cores, 1)),
 	}
 }
 
@@ -97,17 +100,19 @@ func (d *Detector) Add(f *event.Frame) track.Result {
 // AddAll is Add for many frames, and fills in their results. It passes the index of
 // each that is saved to record, in order within a process, to be put in History.
 func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
-	d.store.AddKnown(offers, len(d.hands))
+	d.store.AddKnown(offers, d.crew, func(hand int, o *track.Offer) { d.rouse(&d.hands[hand], o.Track, o.Track.Quiet(o.Pos)) })
 	for i := range offers {
 		if offers[i].Track != nil {
 			record(i)
 		}
 	}
 	for i := range offers {
-		if o := &offers[i]; o.Done {
-			d.heed(o)
-		} else if d.add(o); o.Track != nil {
-			record(i)
+		if o := &offers[i]; o.Track != nil {
+			_ = d.store.Guard(d.watchersOf(o.Track).absorb)
+		} else if !o.Done {
+			if d.add(o); o.Track != nil {
+				record(i)
+			}
 		}
 	}
 }
@@ -117,19 +122,13 @@ func (d *Detector) add(o *track.Offer) {
 		o.Result = track.Result{Status: track.Malformed, Err: err, NextSeq: 1}
 		return
 	}
-	d.store.Add(o)
-	d.heed(o)
-}
-
-// heed tells the predicates of a frame, if it was saved.
-func (d *Detector) heed(o *track.Offer) {
-	if t := o.Track; t != nil {
+	if d.store.Add(o); o.Track != nil {
 		// A failure of History is kept, and Step reports it.
 		_ = d.store.Guard(func() {
 			if o.Pos == 0 {
-				d.admit(t)
+				d.admit(o.Track)
 			}
-			d.wake(t, t.Quiet(o.Pos))
+			d.wake(o.Track, o.Track.Quiet(o.Pos))
 		})
 	}
 }
@@ -141,6 +140,7 @@ func (d *Detector) Err() error { return d.store.Err() }
 // reports whether any has more to do. After an error from History the detector
 // is unusable.
 func (d *Detector) Step() (more bool, err error) {
+	defer d.crew.Dismiss()
 	err = d.store.Guard(func() {
 		d.relayWaits = slices.DeleteFunc(d.relayWaits, func(p *predicate) bool {
 			over := p.relay == nil || p.relay.over(d.store.Now())

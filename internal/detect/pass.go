@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/crew"
 	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
@@ -14,9 +13,10 @@ import (
 // else that it wants done in its turn. The turns are then carried out in order, so
 // it makes no difference which hand ran which predicate, or when.
 const (
-	// waveSize bounds the chunks that are held in memory, and the verdicts that
-	// wait for their turn.
-	waveSize = 512
+	// waveSize bounds the chunks that are held in memory.
+	waveSize = 16384
+	// waveVerdicts is about the most violations that a wave cites.
+	waveVerdicts = 32768
 	// handful is how many predicates a hand takes at a time.
 	handful = 16
 )
@@ -29,6 +29,9 @@ type hand struct {
 	// turn and work belong to the predicate that is running.
 	turn *turn
 	work int
+	// citeWork is what a violation counts for, and stirred the wakings called for.
+	citeWork int
+	stirred  int64
 
 	// verdicts holds those of the whole wave, and intervals what they cite.
 	verdicts  []verdict.Verdict
@@ -43,10 +46,8 @@ func (h *hand) emit(v *verdict.Verdict) { h.verdicts = append(h.verdicts, *v) }
 
 // turn is what one run of a predicate leaves for the detector to do.
 type turn struct {
-	slot     int
-	verdicts []verdict.Verdict
-	// eager lists the processes whose next heartbeat must wake the predicate.
-	eager     [2]*track.Track
+	slot      int
+	verdicts  []verdict.Verdict
 	referrals []referral
 	// more says that it has work left, and relays that it waits for a relay.
 	more, relays, retires bool
@@ -73,11 +74,12 @@ func (d *Detector) runWave() {
 	for i := range d.hands {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), len(d.predicates) > dozeAbove, h.verdicts[:0], h.intervals[:0]
+		h.citeWork = len(d.wave) * quantum / waveVerdicts
 	}
-	crew.Each(min(len(d.hands), len(d.wave)/handful), (len(d.wave)+handful-1)/handful, func(hand, task int) {
+	d.crew.Each((len(d.wave)+handful-1)/handful, func(hand, task int) {
 		_ = d.store.Guard(func() {
 			for i := task * handful; i < min((task+1)*handful, len(d.wave)); i++ {
-				d.hands[hand].run(d.predicates[d.wave[i].slot], &d.wave[i])
+				d.run(&d.hands[hand], &d.wave[i])
 			}
 		})
 	})
@@ -87,16 +89,20 @@ func (d *Detector) runWave() {
 	d.store.Release()
 }
 
-func (h *hand) run(p *predicate, t *turn) {
+func (d *Detector) run(h *hand, t *turn) {
+	p := d.predicates[t.slot]
 	if p == nil || p.parked {
 		return
 	}
 	before := len(h.verdicts)
 	h.turn, h.work, p.waits, p.relay, p.dozing = t, 0, [2]*track.Track{}, nil, false
-	if t.more = p.body.run(h); !p.dozing {
-		t.eager = p.waits
-	}
+	t.more = p.body.run(h)
 	t.verdicts = h.verdicts[before:]
+	for _, awaited := range p.waits {
+		if awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {
+			d.watchers[awaited.Index].dozing.Store(false)
+		}
+	}
 }
 
 func (d *Detector) carryOut(t *turn) {
@@ -104,11 +110,6 @@ func (d *Detector) carryOut(t *turn) {
 	d.emit(p, t.verdicts)
 	for _, r := range t.referrals {
 		d.refer(p, r)
-	}
-	for _, awaited := range t.eager {
-		if awaited != nil {
-			d.watchersOf(awaited).dozing = false
-		}
 	}
 	switch {
 	case t.retires:

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/track"
@@ -11,7 +12,7 @@ type watchers struct {
 	predicates []*predicate
 	members    []*member
 	// dozing says that no predicate is eager for the process's next heartbeat.
-	dozing bool
+	dozing atomic.Bool
 	found  answer
 }
 
@@ -24,14 +25,24 @@ func (d *Detector) watchersOf(t *track.Track) *watchers {
 
 // wake tells what depends on t that it has changed, if quiet by mere heartbeats.
 func (d *Detector) wake(t *track.Track, quiet bool) {
-	w := d.watchersOf(t)
+	d.watchersOf(t).absorb()
+	d.rouse(&d.hands[0], t, quiet)
+}
+
+func (w *watchers) absorb() {
 	for _, m := range w.members {
 		m.absorb()
 	}
+}
+
+// rouse schedules the predicates that wait for t. Hands may rouse for different
+// processes at once.
+func (d *Detector) rouse(h *hand, t *track.Track, quiet bool) {
+	w := &d.watchers[t.Index]
 	if !quiet {
-		d.polling.stirred += int64(len(w.predicates))
+		h.stirred += int64(len(w.predicates))
 	}
-	if d.polling.on || quiet && w.dozing {
+	if d.polling.on || quiet && w.dozing.Load() {
 		return
 	}
 	for _, p := range w.predicates {
@@ -39,10 +50,17 @@ func (d *Detector) wake(t *track.Track, quiet bool) {
 			d.schedule(p)
 		}
 	}
-	w.dozing = true
+	w.dozing.Store(true)
 }
 
-func (d *Detector) schedule(p *predicate) { d.runnable[p.slot/64] |= 1 << (p.slot % 64) }
+func (d *Detector) schedule(p *predicate) { atomic.OrUint64(&d.runnable[p.slot/64], 1<<(p.slot%64)) }
+
+// countStirs moves what the hands have counted into the detector's state.
+func (d *Detector) countStirs() {
+	for i := range d.hands {
+		d.polling.stirred, d.hands[i].stirred = d.polling.stirred+d.hands[i].stirred, 0
+	}
+}
 
 // Tick advances the time by which waits are measured.
 func (d *Detector) Tick(elapsed time.Duration) {
@@ -104,6 +122,7 @@ type polling struct {
 }
 
 func (d *Detector) poll(elapsed time.Duration) {
+	d.countStirs()
 	p := &d.polling
 	if window := d.store.Now() - p.since; window >= pollWindow {
 		rate := float64(p.stirred) / window.Seconds()

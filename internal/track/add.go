@@ -2,7 +2,6 @@ package track
 
 import (
 	"errors"
-	"hash/maphash"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/crew"
@@ -34,37 +33,56 @@ func (s *Store) Add(o *Offer) {
 const (
 	// A share is about shareEvents of work for one hand. A frame costs as much as
 	// frameEvents besides its own.
-	shareEvents = 1024
+	shareEvents = 512
 	frameEvents = 16
-	maxShares   = 64
+	maxShares   = 128
 )
 
-var shareSeed = maphash.MakeSeed()
+// share is some of a round's frames, and includes all those of its processes.
+type share []struct {
+	*Offer
+	to *Track
+}
 
 // AddKnown adds, with several hands at once, the frames of the processes that have
-// saved events before. It leaves for Add the others, and those that follow a
-// malformed frame, since they need History to be up to date.
-func (s *Store) AddKnown(offers []Offer, hands int) {
+// saved events before, and lets the same hand see each one that it saved. It leaves
+// for Add the others, and those that follow a malformed frame, since they need
+// History to be up to date.
+func (s *Store) AddKnown(offers []Offer, hands *crew.Crew, saved func(hand int, o *Offer)) {
 	s.rounds++
+	shares := s.divide(offers)
+	hands.Each(len(shares), func(hand, i int) {
+		for _, o := range shares[i] {
+			if o.to.count == 0 || o.to.spoilt == s.rounds {
+				continue
+			}
+			if o.to.add(o.Offer); o.Status == Saved {
+				saved(hand, o.Offer)
+			} else if o.Status == Malformed {
+				o.to.spoilt = s.rounds
+			}
+		}
+	})
+}
+
+// divide keeps together the processes that were named together. The hand that
+// decodes a frame is then likely to be the one that judges it.
+func (s *Store) divide(offers []Offer) []share {
 	work := 0
 	for i := range offers {
 		work += frameEvents + min(max(offers[i].Frame.Count, 0), event.MaxFrameEvents)
 	}
 	shares := s.shares[:min(work/shareEvents+1, maxShares)]
-	for i := range offers {
-		share := &shares[maphash.String(shareSeed, offers[i].Frame.Process)%uint64(len(shares))]
-		*share = append(*share, &offers[i])
-	}
-	crew.Each(hands, len(shares), func(_, i int) {
-		for _, o := range shares[i] {
-			if t := s.byName[o.Frame.Process]; !o.Done && t != nil && t.count > 0 && t.spoilt != s.rounds {
-				if t.add(o); o.Status == Malformed {
-					t.spoilt = s.rounds
-				}
-			}
-		}
+	for i := range shares {
 		shares[i] = shares[i][:0]
-	})
+	}
+	for i := range offers {
+		if t := s.byName[offers[i].Frame.Process]; t != nil && !offers[i].Done {
+			to := &shares[t.Index*len(shares)/len(s.Tracks)]
+			*to = append(*to, share{{&offers[i], t}}...)
+		}
+	}
+	return shares
 }
 
 func (t *Track) add(o *Offer) {

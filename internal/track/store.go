@@ -28,7 +28,7 @@ type Store struct {
 	runs   atomic.Uint32
 	rounds uint64
 	// shares is AddKnown's scratch space.
-	shares [maxShares][]*Offer
+	shares [maxShares]share
 	cache
 }
 

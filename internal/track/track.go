@@ -17,23 +17,24 @@ type Track struct {
 	// Index is the track's place in Store.Tracks.
 	Index int
 
-	store *Store
+	store   *Store
+	id      uint32
+	watches []watch
+
 	// Events from floor to count are saved, and those below ready may be judged.
 	floor, ready, count uint64
 	// quiet is the position from which all events are plain heartbeats.
 	quiet uint64
 	// tail holds the newest events, and writer continues it. Both are nil until
 	// they are needed.
-	tail    atomic.Pointer[Chunk]
-	writer  *writer
-	watches []watch
+	tail   atomic.Pointer[Chunk]
+	writer *writer
 	// mu guards cache and writer among readers, who may load a chunk.
 	mu    sync.Mutex
 	cache []*Chunk
 	// spoilt is the last round of AddKnown in which a frame was malformed.
 	spoilt uint64
 
-	id   uint32
 	runs []run
 	// sealed says that the newest incarnation has ended, and silenced that
 	// nobody waits for another.
