@@ -11,9 +11,7 @@
 package detect
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/crew"
@@ -141,22 +139,11 @@ func (d *Detector) Err() error { return d.store.Err() }
 // is unusable.
 func (d *Detector) Step() (more bool, err error) {
 	defer d.crew.Dismiss()
-	err = d.store.Guard(func() {
-		d.relayWaits = slices.DeleteFunc(d.relayWaits, func(p *predicate) bool {
-			over := p.relay == nil || p.relay.over(d.store.Now())
-			if over && p.relay != nil {
-				d.schedule(p)
-			}
-			p.listed = !over
-			return over
-		})
-		behind := d.pass()
-		for round := 1; round < catchUpPasses && behind > max(32, len(d.predicates)/16); round++ {
-			behind = d.pass()
-		}
-		more = behind > 0
-	})
-	return more, cmp.Or(err, d.Err())
+	behind := d.pass()
+	for round := 1; round < catchUpPasses && behind > max(32, len(d.predicates)/16); round++ {
+		behind = d.pass()
+	}
+	return behind > 0 && d.Err() == nil, d.Err()
 }
 
 // catchUpPasses bounds a Step while many predicates are behind. The node is then

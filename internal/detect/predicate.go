@@ -57,17 +57,6 @@ type relayWait struct {
 	track    *track.Track
 	stamp    event.Stamp
 	deadline time.Duration
-	// seen is the track's count of events when the stamp was last looked for.
-	seen uint64
-}
-
-func (w *relayWait) over(now time.Duration) bool {
-	if saved := w.track.After(0); saved != w.seen || w.track.Closed() {
-		if w.seen = saved; !w.track.Awaits(w.stamp) {
-			return true
-		}
-	}
-	return now >= w.deadline
 }
 
 func (p *predicate) waitsFor(t *track.Track) bool { return p.waits[0] == t || p.waits[1] == t }
@@ -98,6 +87,19 @@ func (d *Detector) listRelayWait(p *predicate) {
 	if !p.listed {
 		p.listed, d.relayWaits = true, append(d.relayWaits, p)
 	}
+	if w := d.watchersOf(p.relay.track); !slices.Contains(w.relayed, p) {
+		w.relayed = append(w.relayed, p)
+	}
+}
+
+// endRelayWaits schedules the predicates whose patience has run out.
+func (d *Detector) endRelayWaits() {
+	d.relayWaits = slices.DeleteFunc(d.relayWaits, func(p *predicate) bool {
+		if p.listed = p.relay != nil; p.listed && d.store.Now() >= p.relay.deadline {
+			d.schedule(p)
+		}
+		return !p.listed
+	})
 }
 
 // enlist gives a new predicate the next slot.

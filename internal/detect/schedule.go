@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 type watchers struct {
 	predicates []*predicate
 	members    []*member
+	// relayed includes the predicates that wait for it as a relay.
+	relayed []*predicate
 	// dozing says that no predicate is eager for the process's next heartbeat.
 	dozing atomic.Bool
 	found  answer
@@ -39,6 +42,15 @@ func (w *watchers) absorb() {
 // processes at once.
 func (d *Detector) rouse(h *hand, t *track.Track, quiet bool) {
 	w := &d.watchers[t.Index]
+	w.relayed = slices.DeleteFunc(w.relayed, func(p *predicate) bool {
+		if p.relay == nil || p.relay.track != t {
+			return true
+		}
+		if !t.Awaits(p.relay.stamp) {
+			d.schedule(p)
+		}
+		return false
+	})
 	if !quiet {
 		h.stirred += int64(len(w.predicates))
 	}
@@ -65,6 +77,7 @@ func (d *Detector) countStirs() {
 // Tick advances the time by which waits are measured.
 func (d *Detector) Tick(elapsed time.Duration) {
 	d.store.Tick(elapsed)
+	d.endRelayWaits()
 	d.poll(elapsed)
 	_ = d.store.Guard(func() {
 		// Each predicate gets a look about once a second.
