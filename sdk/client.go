@@ -15,7 +15,7 @@ import (
 )
 
 // firstContactWait is how long Dial waits for a node. Events made before any
-// node has answered get no clock bounds.
+// node has answered get open-ended clock bounds.
 const firstContactWait = 2 * time.Second
 
 // Client carries any number of processes over one connection, or over one for

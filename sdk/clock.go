@@ -54,4 +54,18 @@ func (w *watch) read() (step int64) {
 	}
 }
 
+// glance returns the monotonic clock, and an instant just after it was read. It keeps
+// nothing, so it cannot hide a step from the next event.
+func (w *watch) glance() (mono, now int64) {
+	now = arrival.Now()
+	for range maxRereads {
+		before := now
+		_, mono = w.clock()
+		if now = arrival.Now(); near(now, before) {
+			break
+		}
+	}
+	return mono, now
+}
+
 func near(a, b int64) bool { return a-b < leastStep && b-a < leastStep }

@@ -165,9 +165,7 @@ func (p *Process) send(s *session) (again bool) {
 	if !p.sendable() {
 		return false
 	}
-	// This reading must not hide a step from the next event, so it bypasses the watch.
-	_, mono := p.cfg.clock()
-	now := arrival.Now()
+	mono, now := p.watch.glance()
 	for ; p.sendable(); p.sent.frames++ {
 		if s.batch.Full() {
 			return true

@@ -84,7 +84,7 @@ func (p *Process) record(withState bool) {
 func (p *Process) beginFrame() {
 	p.contact, p.begunAt = p.link.contact.Load(), arrival.Now()
 	if p.evidence = p.contact.floors.Begin(p.begunAt, p.saved); p.cfg.unmeasured {
-		p.evidence.N = 0
+		p.evidence.N, p.evidence.Declined = 0, true
 	}
 	p.schedule()
 }

@@ -219,8 +219,9 @@ func (s *session) beginBatch() {
 }
 
 func (s *session) sendBatch(prompt bool) error {
+	lead := s.link.contact.Load().lead
 	s.wroteAt = arrival.Now()
 	since(&s.silentSince, true, s.wroteAt)
-	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt))
+	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt, lead))
 	return err
 }

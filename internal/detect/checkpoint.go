@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 1
+const checkpointVersion = 2
 
 // The kinds of slot in a checkpoint.
 const (

@@ -166,27 +166,63 @@ func TestClocksThatDriftTogetherDoNotShortenACitedInterval(t *testing.T) {
 	}
 }
 
-// lapsed is an SDK's event from a time when no node was up to measure its clock.
-func lapsed(ev *event.Event) { ev.Measured = event.Measurement{Acked: 1} }
+// carried is an SDK's event from a time when no node was up. The nodes came back at
+// 300 ms with a new reference, and then found its clock this many milliseconds fast.
+func carried(fast int64) func(*event.Event) {
+	return func(ev *event.Event) {
+		ev.Measured = event.Measurement{N: 2}
+		ev.Measured.Bounds[0] = event.Bound{Ref: event.CarriedRef, Range: event.Range{Lo: fast*ms - 50_000, Hi: fast*ms + 50_000}}
+		ev.Measured.Bounds[1] = event.Bound{Ref: 7, Range: event.Range{Lo: ev.Time - t0 - 300*ms, Hi: event.MaxTime / 2}}
+	}
+}
 
-func TestABadClockStaysBadWhileNothingMeasuresIt(t *testing.T) {
-	for name, fast := range map[string]int64{"40 ms": 40, "8 h": 8 * 3_600_000} {
-		t.Run(name, func(t *testing.T) {
-			forBoth(t, func(r *rig) {
-				good, bad := measured(-50, 50), measured(fast*1000-50, fast*1000+50)
-				r.send("a", fast, ch(1), bad)
-				r.send("b", 0, ch(2), good)
-				r.send("a", fast+100, ch(7), lapsed)
-				r.send("a", fast+130, ch(1), lapsed)
-				r.send("b", 140, ch(7), lapsed)
-				r.send("b", 170, ch(2), lapsed)
-				r.send("a", fast+300, bad)
-				r.send("b", 300, good)
-				r.finish()
-				r.expect("clash uncertain skew 0-300")
-			})
+// nearClash has a leave channel 7 ten milliseconds before b takes it, while no node is up.
+func (r *rig) nearClash(fast, foundFast int64) {
+	r.send("a", fast+100, ch(7), carried(foundFast))
+	r.send("a", fast+130, ch(1), carried(foundFast))
+	r.send("b", 100, ch(2), carried(0))
+	r.send("b", 140, ch(7), carried(0))
+	r.send("b", 170, ch(2), carried(0))
+	r.send("a", foundFast+300, measured(foundFast*1000-50, foundFast*1000+50))
+	r.send("b", 300, measured(-50, 50))
+	r.finish()
+}
+
+func TestABadClockThatStartsDuringAnOutageIsUncertain(t *testing.T) {
+	for _, fast := range []int64{40, -40, 8 * 3_600_000} {
+		forBoth(t, func(r *rig) {
+			r.nearClash(fast, fast)
+			r.expect("clash uncertain skew 100-300")
 		})
 	}
+}
+
+func TestABadClockStaysBadWhileNothingMeasuresIt(t *testing.T) {
+	for _, foundFast := range []int64{40, 0} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 40, ch(1), measured(39_950, 40_050))
+			r.send("b", 0, ch(2), measured(-50, 50))
+			r.nearClash(40, foundFast)
+			r.expect("clash uncertain skew 0-300")
+		})
+	}
+}
+
+func TestAClockThatWasSlewedRightBeforeItsFirstMeasurementProvesNothing(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.nearClash(40, 0)
+		r.expect("clash possible 140 a/1 b/2", "clash clear 170-300")
+	})
+	forBoth(t, func(r *rig) {
+		r.send("a", 140, ch(7), carried(0))
+		r.send("a", 170, ch(1), carried(0))
+		r.send("b", 140, ch(7))
+		r.send("b", 170, ch(2))
+		r.send("a", 300, measured(-50, 50))
+		r.send("b", 300)
+		r.finish()
+		r.expect("clash possible 140 a/1 b/1", "clash clear 170-300")
+	})
 }
 
 func TestAStepWhileNothingMeasuresIsInDoubtUntilItIsUndone(t *testing.T) {
@@ -195,17 +231,17 @@ func TestAStepWhileNothingMeasuresIsInDoubtUntilItIsUndone(t *testing.T) {
 		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
 		r.send("a", 0, ch(1), good)
 		r.send("b", 0, ch(2), good)
-		r.send("a", 100, lapsed)
-		r.send("a", 150, lapsed, step(40))
-		r.send("a", 240, ch(7), lapsed)
-		r.send("a", 270, ch(1), lapsed)
-		r.send("b", 240, ch(7), lapsed)
-		r.send("b", 270, ch(2), lapsed)
-		r.send("a", 400, lapsed, step(-40))
+		r.send("a", 100, carried(0))
+		r.send("a", 150, carried(40), step(40))
+		r.send("a", 240, ch(7), carried(40))
+		r.send("a", 270, ch(1), carried(40))
+		r.send("b", 240, ch(7), carried(0))
+		r.send("b", 270, ch(2), carried(0))
+		r.send("a", 290, carried(0), step(-40))
 		r.send("a", 500, good)
 		r.send("b", 500, good)
 		r.finish()
-		r.expect("clash clear 0-100", "clash uncertain skew 100-400", "clash clear 400-500")
+		r.expect("clash clear 0-100", "clash uncertain skew 100-290", "clash clear 290-500")
 	})
 }
 
@@ -214,13 +250,14 @@ func TestAnOutageAloneIsNotSkew(t *testing.T) {
 		good := measured(950, 1050)
 		r.send("a", 1, ch(1), good)
 		r.send("b", 1, ch(7), good)
-		r.send("a", 101, ch(7), lapsed)
-		r.send("a", 201, ch(1), lapsed)
-		r.send("b", 251, lapsed)
-		r.send("a", 301, good)
-		r.send("b", 301, good)
+		r.send("a", 101, ch(7), carried(1))
+		r.send("a", 201, ch(1), carried(1))
+		r.send("a", 251, ch(7), carried(1))
+		r.send("b", 261, carried(1))
+		r.send("a", 401, good)
+		r.send("b", 401, good)
 		r.finish()
-		r.expect("clash clear 0-100", "clash proven 100 a/2 b/1", "clash clear 200-300")
+		r.expect("clash clear 0-100", "clash possible 100 a/2 b/1", "clash clear 200-250", "clash proven 250 a/4 b/1")
 	})
 }
 
@@ -233,8 +270,8 @@ func TestAWideProofDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T) {
 		r.send("c", 2, ch(7), good)
 		r.send("a", 3, good)
 		r.send("b", 3, good)
-		// a's close has no bounds, and is within epsilon of every start.
-		closeA := func() { r.send("a", 4, ch(1), lapsed); r.send("a", 100, good) }
+		// a's close has no floor, and is within epsilon of every start.
+		closeA := func() { r.send("a", 4, ch(1), carried(0)); r.send("a", 100, good) }
 		if closedFirst {
 			closeA()
 		}

@@ -84,7 +84,7 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 
 // slackOf is how far from its label an event on that clock may have happened.
 func (w *wide) slackOf(c *track.Clock) int64 {
-	if !c.Bounded() || w.reported && w.measuring {
+	if !c.Bounded() || c.Carried || w.reported && w.measuring {
 		return w.rule.reach()
 	}
 	return min(max(c.Shift-c.Spread.Lo, c.Spread.Hi-c.Shift), w.rule.reach())

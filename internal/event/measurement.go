@@ -4,6 +4,12 @@ package event
 // nodes, and the node that received the frame.
 const MaxBounds = 4
 
+// CarriedRef names no reference. It marks a first bound that was measured when the
+// frame was sent, and carried back to its events because their own bounds are
+// coarse or open-ended. It labels them and can show skew, but it proves nothing:
+// the clock may have been slewed or stopped in between.
+const CarriedRef = 1 << 50
+
 // Bound limits a process's clock minus a reference clock.
 type Bound struct {
 	// Ref names one node's monotonic clock in one boot. It is never 0.
@@ -26,4 +32,15 @@ type Measurement struct {
 	// before the frame's first event. The bounds are then independent evidence
 	// about the clock after that event.
 	Acked uint64
+}
+
+// Carried reports whether the first bound is on CarriedRef.
+func (m *Measurement) Carried() bool { return m.Bounds[0].Ref == CarriedRef }
+
+// Proper returns the bounds that certainly hold.
+func (m *Measurement) Proper() []Bound {
+	if m.Carried() {
+		return m.Bounds[1:m.N]
+	}
+	return m.Bounds[:m.N]
 }

@@ -127,7 +127,7 @@ func (c *conn) take(batch *wire.Batch) error {
 			continue
 		}
 		f := &it.Frame
-		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, batch.Sent-it.Origin, arrived)
+		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, batch.Sent-it.Origin, refclock.Trip{Left: batch.Sent + batch.Lead, Arrived: arrived})
 		// The detector holds a coarse frame until the process has seen it acknowledged.
 		prompt = s.count(f, set) || prompt
 		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Origin-it.Evidence.Span, 0)), l)
@@ -144,7 +144,7 @@ func (s *Server) count(f *event.Frame, set *settings) (coarse bool) {
 	s.events.Add(uint64(f.Count))
 	if f.Measured.N == 0 {
 		s.unmeasured.Add(1)
-	} else if coarse = f.Measured.Bounds[0].Width() > int64(set.Epsilon/2); coarse {
+	} else if coarse = f.Measured.Bounds[0].Width() > int64(set.Epsilon/2); coarse || f.Measured.Carried() {
 		s.coarse.Add(1)
 	}
 	return coarse

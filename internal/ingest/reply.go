@@ -98,7 +98,8 @@ func (c *conn) write() {
 	for c.gather() {
 		m := &c.reply
 		m.Settings = c.server.settings.Load().Settings
-		m.Readings = c.server.cfg.Clock.View().AppendReadings(m.Readings[:0], c.echoArrived, arrival.Now())
+		m.Left = arrival.Now()
+		m.Readings = c.server.cfg.Clock.View().AppendReadings(m.Readings[:0], c.echoArrived, m.Left)
 		c.out = m.Append(c.out[:0])
 		c.server.replies.Add(1)
 		if _, err := c.net.Write(c.out); err != nil {

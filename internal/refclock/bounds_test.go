@@ -18,7 +18,7 @@ func checkOrder(t *testing.T, seed uint64, seen []sighting) {
 	t.Helper()
 	passed := map[uint64]int64{}
 	for _, s := range seen {
-		for _, b := range s.Bounds[:s.N] {
+		for _, b := range s.Proper() {
 			if latest := s.wall - b.Lo; latest < passed[b.Ref] {
 				t.Fatalf("seed %d: the event at %v is put %v before an earlier one", seed, time.Duration(s.at), time.Duration(passed[b.Ref]-latest))
 			}
@@ -37,7 +37,7 @@ func checkOffsets(t *testing.T, seed uint64, w *world, seen []sighting) {
 		if s.N == 0 {
 			t.Fatalf("seed %d: the event at %v has no bounds", seed, time.Duration(s.at))
 		}
-		for _, b := range s.Bounds[:s.N] {
+		for _, b := range s.Proper() {
 			n := w.nodes[slices.IndexFunc(w.nodes, func(n *simNode) bool { return n.ref == b.Ref })]
 			if offset := s.wall - n.source.monotonic(n.read(s.at)); offset < b.Lo || offset > b.Hi {
 				t.Fatalf("seed %d: at %v the offset is %d, outside %+v", seed, time.Duration(s.at), offset, b)
@@ -119,6 +119,45 @@ func TestLateFramesStayTight(t *testing.T) {
 	w.run(3000 * ms)
 	if width := medianWidth(w.seen); width > 120*us {
 		t.Errorf("the median width is %v", time.Duration(width))
+	}
+}
+
+// checkCarried fails unless the events were given the offset that their process has at the end.
+func checkCarried(t *testing.T, seed uint64, w *world, seen []sighting) {
+	t.Helper()
+	for _, s := range seen {
+		n := s.process.node
+		offset := s.process.epoch + s.process.read(w.now) - w.reads(n) - n.View().wall
+		if b := s.Bounds[0]; !s.Carried() || b.Lo-s.Wall > offset+100*us || b.Hi-s.Wall < offset-100*us || b.Width() > 9*ms {
+			t.Fatalf("seed %d: the event at %v has %+v, and the offset is %d", seed, time.Duration(s.at), s.Measurement, offset)
+		}
+	}
+}
+
+func TestFramesFromBeforeAnyAnswerGetTheNextMeasurement(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(seed)
+		w.cutOff(0, 500*ms)
+		p := w.processes[0]
+		p.rate, p.stopAt, p.stopOf = 1, 100*ms, 40*ms
+		w.run(510 * ms)
+		seen := slices.DeleteFunc(w.seen, func(s sighting) bool { return s.at > 450*ms })
+		checkOffsets(t, seed, w, seen)
+		checkCarried(t, seed, w, seen)
+	}
+}
+
+func TestFramesFromALongCutGetTheNextMeasurement(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(seed)
+		for _, p := range w.processes {
+			p.rate = 1 + (p.rate-1)/10
+		}
+		w.cutOff(100*ms, 20_000*ms)
+		w.run(20_010 * ms)
+		seen := slices.DeleteFunc(w.seen, func(s sighting) bool { return s.at < 1000*ms || s.at > 15_000*ms })
+		checkOffsets(t, seed, w, seen)
+		checkCarried(t, seed, w, seen)
 	}
 }
 
@@ -216,7 +255,7 @@ func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1, 1), 0, 1, c.View().Drift())
 	e := floors.Begin(2, 0)
 	e.Add(math.MaxInt64, 5)
-	if m := new(Gauge).Measure(c.View(), &e, 0, 1000); m != (event.Measurement{}) {
+	if m := new(Gauge).Measure(c.View(), &e, 0, Trip{900, 1000}); m != (event.Measurement{}) {
 		t.Errorf("measured %+v", m)
 	}
 }

@@ -110,6 +110,7 @@ func (c *Clock) update(change func()) {
 	v.wall, v.rivals = c.medianWall()
 	self := reference{ref: c.ref, own: true}
 	for _, p := range c.peers {
+		v.shakenUntil = max(v.shakenUntil, p.disagreedAt+benchFor)
 		if p.own {
 			v.refs = append(v.refs, self)
 		} else if p.usable() {

@@ -64,8 +64,10 @@ type Floor struct {
 
 // Evidence is a process's half of one frame's clock bounds.
 type Evidence struct {
-	N      int
-	Floors [event.MaxBounds]Floor
+	// Declined says that the process wants no bounds.
+	Declined bool
+	N        int
+	Floors   [event.MaxBounds]Floor
 	// Mono is the process's monotonic clock at the first event, and Span how far
 	// it had advanced at the last.
 	Mono, Span int64

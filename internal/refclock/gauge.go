@@ -1,6 +1,7 @@
 package refclock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -40,15 +41,65 @@ type bracket struct {
 	wall         int64
 }
 
-// Measure bounds the clock of a frame that arrived no later than the instant
-// arrived. By the process's clock, its first event was at least age old when it left.
-func (g *Gauge) Measure(v *View, e *Evidence, age, arrived int64) event.Measurement {
-	now := v.source.monotonic(arrived)
+// Trip is a batch's way to the node: it left no earlier than the node's instant Left,
+// unless a clock stood still, and it arrived no later than Arrived.
+type Trip struct{ Left, Arrived int64 }
+
+// Measure bounds the clock of a frame. By the process's clock, its first event was
+// at least age old when it left.
+func (g *Gauge) Measure(v *View, e *Evidence, age int64, trip Trip) event.Measurement {
+	m, now := event.Measurement{Acked: e.Acked}, v.source.monotonic(trip.Arrived)
+	if e.Declined {
+		return m
+	}
 	var store [event.MaxBounds]bracket
 	brackets := v.brackets(store[:0], e, age, now)
-	if len(brackets) == 0 {
+	if len(brackets) > 0 {
+		g.enclose(&m, v, e, brackets, now)
+	} else {
+		v.leaveOpen(&m, e, now)
+	}
+	// The batch's own trip may show much more than the frame's bounds do. It is timed by
+	// this node alone, so it is a last resort while some node's clock may have stood still.
+	left, width := min(v.source.monotonic(trip.Left)-2*tick, now), m.Bounds[0].Width()
+	if len(brackets) == 0 || width > v.epsilon/2+2*(now-left) && now > v.shakenUntil {
+		sent := e.Mono + age
+		carry(&m, e.onWall(event.Range{Lo: sent - now, Hi: sent - left}), v.wall)
+	}
+	if slices.ContainsFunc(m.Bounds[:m.N], func(b event.Bound) bool { return !b.Valid() }) {
 		return event.Measurement{Acked: e.Acked}
 	}
+	if v.rivals != nil {
+		m.Wall = v.breakTie(m.Wall, m.Bounds[0].Mid())
+	}
+	return m
+}
+
+// leaveOpen bounds a frame that has no floor on any live reference, as it began before
+// they were heard. Its arrival is all that is certain: nothing has checked the clock's rate.
+func (v *View) leaveOpen(m *event.Measurement, e *Evidence, now int64) {
+	for i := range v.refs {
+		if _, ceiling, ok := v.refs[i].at(now, v.drift); ok {
+			lo := e.onWall(event.Range{Lo: e.Mono - ceiling - tick}).Lo
+			m.Bounds[m.N] = event.Bound{Ref: v.refs[i].ref, Range: event.Range{Lo: lo, Hi: event.MaxTime / 2}}
+			m.N++
+		}
+	}
+}
+
+// carry puts the offset that the process had when it sent the frame before the frame's own bounds.
+func carry(m *event.Measurement, offset event.Range, wall int64) {
+	m.N = 1 + copy(m.Bounds[1:], m.Bounds[:m.N])
+	m.Bounds[0], m.Wall = event.Bound{Ref: event.CarriedRef, Range: offset}, wall
+}
+
+// onWall turns a range for the process's monotonic clock into one for its wall clock.
+func (e *Evidence) onWall(r event.Range) event.Range {
+	return event.Range{Lo: (r.Lo + e.Epoch.Lo) &^ (grain - 1), Hi: (r.Hi + e.Epoch.Hi + grain - 1) &^ (grain - 1)}
+}
+
+// enclose gives m a bound for each bracket.
+func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []bracket, now int64) {
 	span := v.drift.atLeast(e.Span)
 	tight := func(b bracket) event.Range {
 		return event.Range{Lo: e.Mono + b.age - b.ceiling, Hi: e.Mono + e.Span - span - b.Tight}
@@ -62,7 +113,7 @@ func (g *Gauge) Measure(v *View, e *Evidence, age, arrived int64) event.Measurem
 	if tooFast || excess > 0 {
 		g.distrustUntil = now + distrustFor
 	}
-	m := event.Measurement{N: len(brackets), Wall: brackets[0].wall, Acked: e.Acked}
+	m.N, m.Wall = len(brackets), brackets[0].wall
 	for i, b := range brackets {
 		r := tight(b)
 		// A frame that was held up has a low Lo, which would drag the middle of
@@ -76,16 +127,8 @@ func (g *Gauge) Measure(v *View, e *Evidence, age, arrived int64) event.Measurem
 			// while other nodes took it to be running. The range covers both.
 			r = event.Range{Lo: e.Mono - b.ceiling - 2*excess, Hi: e.Mono + e.Span - b.Loose}
 		}
-		r = event.Range{Lo: (r.Lo + e.Epoch.Lo) &^ (grain - 1), Hi: (r.Hi + e.Epoch.Hi + grain - 1) &^ (grain - 1)}
-		if !r.Valid() {
-			return event.Measurement{Acked: e.Acked}
-		}
-		m.Bounds[i] = event.Bound{Ref: b.Ref, Range: r}
+		m.Bounds[i] = event.Bound{Ref: b.Ref, Range: e.onWall(r)}
 	}
-	if v.rivals != nil {
-		m.Wall = v.breakTie(m.Wall, m.Bounds[0].Mid())
-	}
-	return m
 }
 
 // breakTie lets the process's own clock choose among rival wall clocks, or stand in

@@ -20,6 +20,8 @@ type View struct {
 	// elsewhereAt is when the newest answered probe of another machine left, among
 	// the references that are usable or about to be. confirmedAt counts only the former.
 	elsewhereAt, confirmedAt int64
+	// shakenUntil is a while after two nodes' clocks last disagreed.
+	shakenUntil int64
 	// replaced is closed when there is a newer view.
 	replaced chan struct{}
 }

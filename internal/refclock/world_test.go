@@ -50,6 +50,8 @@ type simProcess struct {
 	gauge    *Gauge
 	unsaved  []*simFrame
 	lastSent int64
+	// lead is the node's instant minus the process's, at least.
+	lead int64
 	// local says that it shares its node's machine.
 	local bool
 }
@@ -79,7 +81,9 @@ type world struct {
 	up, down func() int64
 	// resendAfter, if set, has each frame refused and sent again this much later.
 	resendAfter int64
-	seen        []sighting
+	// cut says that no process can reach its node.
+	cut  bool
+	seen []sighting
 }
 
 type task struct {
@@ -158,8 +162,13 @@ func (w *world) probe(n, other *simNode, p *peer) {
 }
 
 func (w *world) reply(p *simProcess, n *simNode, echo int64) {
-	readings := n.View().AppendReadings(nil, n.read(w.now), n.read(w.now))
+	if w.cut {
+		return
+	}
+	left := n.read(w.now)
+	readings := n.View().AppendReadings(nil, left, left)
 	w.on(&p.machine, w.down(), func() {
+		p.lead = left - p.system.read(w.now)
 		p.floors = p.floors.Heard(readings, echo, p.system.read(w.now), n.View().Drift())
 		for _, f := range p.unsaved {
 			f.capped = f.capped || p.floors.Cap(&f.evidence, f.cut)
@@ -184,8 +193,12 @@ func (w *world) record(p *simProcess, f *simFrame) {
 }
 
 func (w *world) send(p *simProcess, f *simFrame, accept bool) {
+	if w.cut {
+		return
+	}
 	n, gauge, sent, evidence, age := p.node, p.gauge, p.system.read(w.now), f.evidence, f.evidence.Age(p.read(w.now))
 	p.lastSent = max(p.lastSent, w.now+w.up())
+	lead := p.lead
 	var arrived int64
 	var take func()
 	take = func() {
@@ -200,7 +213,7 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 			w.on(&p.machine, w.resendAfter, func() { w.send(p, f, true) })
 			return
 		}
-		m := gauge.Measure(n.View(), &evidence, age, arrived)
+		m := gauge.Measure(n.View(), &evidence, age, Trip{sent + lead, arrived})
 		for _, s := range f.events {
 			s.Measurement = m
 			w.seen = append(w.seen, s)
@@ -214,7 +227,20 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 func (w *world) failOver(p *simProcess, n *simNode) {
 	p.node, p.gauge = n, &Gauge{}
 	w.reply(p, n, 0)
-	for _, f := range p.unsaved {
-		w.send(p, f, true)
-	}
+	w.on(&p.machine, 5*ms, func() {
+		for _, f := range p.unsaved {
+			w.send(p, f, true)
+		}
+	})
+}
+
+// cutOff parts all processes from their nodes for a while.
+func (w *world) cutOff(from, to int64) {
+	w.at(from, func() { w.cut = true })
+	w.at(to, func() {
+		w.cut = false
+		for _, p := range w.processes {
+			w.failOver(p, p.node)
+		}
+	})
 }

@@ -11,13 +11,15 @@ type Clock struct {
 	// earlier is the latest that any event before this run can have happened,
 	// on the reference of bounds[0].
 	earlier int64
-	// then is the measurement that ended a stretch of coarse ones, if the clock
-	// had moved meanwhile. Skew in it counts for the whole stretch.
+	// then is the measurement that ended a stretch of coarse ones, or came before
+	// carried ones, if the clock moved meanwhile. Skew in it counts for the whole stretch.
 	then *Clock
 	// bounds[:measured] came from the traffic. If the process reported an
 	// offset, it follows them, with reference trueTime.
 	measured, n uint8
-	bounds      [event.MaxBounds + 1]event.Bound
+	// Carried says that Spread was measured later. See event.CarriedRef.
+	Carried bool
+	bounds  [event.MaxBounds + 1]event.Bound
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 }
@@ -59,7 +61,7 @@ func (c *Clock) Fine(epsilon int64) bool {
 // by more than epsilon.
 func (c *Clock) Extent(epsilon int64) (high, low int64) {
 	high, low = c.Shift, c.Shift
-	if c.coarse(epsilon) {
+	if c.Carried || c.coarse(epsilon) {
 		high, low = c.Spread.Lo, c.Spread.Hi
 	}
 	if r, ok := c.Reported(); ok {
@@ -134,9 +136,12 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		}
 	}
 	r, shared := between(a, b)
-	if narrow(r, epsilon) {
+	switch {
+	case a.Carried || b.Carried:
+		r, shared = difference(a.Spread, b.Spread), false
+	case narrow(r, epsilon):
 		r.Lo, r.Hi = r.Mid(), r.Mid()
-	} else {
+	default:
 		shared = aReports && bReports
 	}
 	switch {
@@ -166,6 +171,10 @@ const (
 func Compare(x, y At) Order {
 	a, b, gap := x.Clock(), y.Clock(), x.Point().Time-y.Point().Time
 	order := Incomparable
+	if a.Carried {
+		// It may have been fast and slewed back since, so epsilon must not prove x late.
+		order = Unsure
+	}
 	for i := range a.bounds[:a.n] {
 		j := b.find(a.bounds[i].Ref, i)
 		if j < 0 {

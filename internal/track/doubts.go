@@ -44,8 +44,9 @@ type leap struct {
 const rewindStep = int64(time.Second)
 
 // confirm releases the held frames that f's clock bears on, and holds f itself
-// if that clock is coarse or has lapsed.
-func (t *Track) confirm(clock *Clock, jumped, coarse bool, f *event.Frame, epsilon int64) {
+// if that clock is coarse.
+func (t *Track) confirm(clock *Clock, jumped bool, f *event.Frame, epsilon int64) {
+	coarse := clock.coarse(epsilon)
 	if len(t.held) > 0 {
 		switch oldest := t.held[0]; {
 		case jumped:

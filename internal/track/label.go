@@ -51,7 +51,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		w.flag(c, i, rec.Facts)
 		changed := i == from
 		if rec.Facts&event.HasNote != 0 {
-			changed = w.readNote(p, &notes[0], &f.Measured, epsilon) || changed
+			changed = w.readNote(p, &notes[0], epsilon) || changed
 			notes = notes[1:]
 		}
 		if changed {
@@ -61,8 +61,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 				p.Flags |= Stepped
 			}
 			if live && i == from {
-				lapsed := w.lapsed(&f.Measured) && f.Measured.Acked > 0
-				t.confirm(clock, jumped, lapsed || clock.coarse(epsilon), f, epsilon)
+				t.confirm(clock, jumped, f, epsilon)
 			}
 		}
 		p.clock = uint16(len(c.clocks) - 1)
@@ -124,7 +123,7 @@ func (w *writer) flag(c *Chunk, i int, facts event.Facts) {
 }
 
 // readNote applies a reported step or offset, and says if the clock changed.
-func (w *writer) readNote(p *Point, n *event.Note, m *event.Measurement, epsilon int64) bool {
+func (w *writer) readNote(p *Point, n *event.Note, epsilon int64) bool {
 	if n.Step > epsilon || n.Step < -epsilon {
 		p.Flags |= Stepped
 	}
@@ -135,36 +134,24 @@ func (w *writer) readNote(p *Point, n *event.Note, m *event.Measurement, epsilon
 		w.reports, w.offset = true, n.Offset
 		return true
 	}
-	if n.Step == 0 || !w.lapsed(m) {
-		return false
-	}
-	w.shift = clampOffset(w.shift + clampOffset(n.Step))
-	return true
-}
-
-// lapsed reports whether a clock that was measured earlier now has no bounds, as
-// happens while every node is down. It is then taken to be where it was last
-// seen, plus its steps: a clock does not become right by going unmeasured.
-func (w *writer) lapsed(m *event.Measurement) bool {
-	return m.N == 0 && !w.reports && w.anchor.measured > 0
+	return false
 }
 
 func clampOffset(offset int64) int64 { return min(max(offset, -event.MaxTime/2), event.MaxTime/2) }
 
 // appendClock starts a run of events, from p on, that share a clock.
 func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon int64) *Clock {
-	c.clocks = append(c.clocks, Clock{measured: uint8(m.N), n: uint8(m.N)})
+	c.clocks = append(c.clocks, Clock{Carried: m.Carried()})
 	clock := &c.clocks[len(c.clocks)-1]
-	copy(clock.bounds[:], m.Bounds[:m.N])
+	clock.measured = uint8(copy(clock.bounds[:], m.Proper()))
+	clock.n = clock.measured
 	if w.reports {
 		clock.bounds[clock.n] = event.Bound{Ref: trueTime, Range: w.offset}
 		clock.n++
 	}
 	clock.Spread = clock.bounds[0].Range
 	if m.N > 0 {
-		clock.Spread = event.Range{Lo: clampOffset(clock.Spread.Lo - m.Wall), Hi: clampOffset(clock.Spread.Hi - m.Wall)}
-	} else if w.lapsed(m) {
-		clock.Spread = event.Range{Lo: w.shift, Hi: w.shift}
+		clock.Spread = event.Range{Lo: clampOffset(m.Bounds[0].Lo - m.Wall), Hi: clampOffset(m.Bounds[0].Hi - m.Wall)}
 	}
 	if clock.Shift = clock.Spread.Mid(); clock.coarse(epsilon) {
 		// The middle of a lopsided range says more about the network than the
@@ -174,8 +161,9 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	w.shift = clock.Shift
 
 	ref := clock.bounds[0].Ref
-	if clock.n == 0 {
-		ref = ^uint64(0)
+	if clock.n == 0 || clock.Carried {
+		// Such loose bounds must not hold back the horizon of later events.
+		ref = ^ref
 	}
 	if ref != w.ref || !w.begun {
 		// Earlier events have no bounds on this reference, so nothing can be said
@@ -186,12 +174,13 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	return clock
 }
 
-// unmeasured reports whether a clock is that of a lapsed frame.
-func (w *writer) unmeasured(clock *Clock) bool { return clock.n == 0 && w.anchor.measured > 0 }
-
 // moveAnchor reports whether bounds show that the clock jumped.
 func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
-	if w.unmeasured(clock) {
+	if clock.Carried {
+		// Nothing shows when the clock moved, so where it was before counts too.
+		if moved := clock.Shift - w.anchor.Shift; w.anchor.n > 0 && max(moved, -moved) > epsilon/10 {
+			clock.then = new(w.anchor)
+		}
 		return false
 	}
 	if clock.n > 0 && w.anchor.n > 0 {
@@ -253,7 +242,7 @@ const stepMemory = int64(time.Minute)
 // watchSteps keeps a clock that stepped in doubt while its bounds are too coarse
 // to show whether the step made it right or wrong.
 func (w *writer) watchSteps(e At, epsilon int64) {
-	if clock := e.Clock(); !clock.coarse(epsilon) && !w.unmeasured(clock) || w.latestLabel-w.steppedAt > stepMemory {
+	if !e.Clock().coarse(epsilon) || w.latestLabel-w.steppedAt > stepMemory {
 		w.stepped = 0
 	}
 	was := w.suspect

@@ -8,18 +8,20 @@ import (
 	"github.com/skewmon/skewmon/internal/refclock"
 )
 
-// A batch is a prompt byte, its eight-byte time of departure and items. Both have fixed places,
-// so that they can be filled in at the last moment.
+// A batch is a prompt byte, Sent and Lead in eight bytes each, and items. The first three
+// have fixed places, so that they can be filled in at the last moment.
 const (
 	promptAt       = lengthBytes + 1
 	sentAt         = promptAt + 1
-	batchHeadBytes = sentAt + 8
+	leadAt         = sentAt + 8
+	batchHeadBytes = leadAt + 8
 )
 
 const (
 	itemKey = 1 << iota
 	itemOpens
 	itemCloses
+	itemDeclined
 )
 
 // Item is a frame, or the end of a lane.
@@ -46,7 +48,9 @@ type Item struct {
 type BatchWriter struct{ b []byte }
 
 // Reset starts an empty batch. Sent as it is, that asks for a reply at once.
-func (w *BatchWriter) Reset() { w.b = append(begin(w.b[:0], kindBatch), make([]byte, 1+8)...) }
+func (w *BatchWriter) Reset() {
+	w.b = append(begin(w.b[:0], kindBatch), make([]byte, batchHeadBytes-promptAt)...)
+}
 
 // Empty reports whether the batch has no items.
 func (w *BatchWriter) Empty() bool { return len(w.b) == batchHeadBytes }
@@ -57,7 +61,8 @@ func (w *BatchWriter) Full() bool { return len(w.b) >= fullBatchBytes }
 // Add appends an item.
 func (w *BatchWriter) Add(it *Item) {
 	f, e := &it.Frame, &it.Evidence
-	b := append(pack.AppendUints(w.b, it.Lane), pack.Bit(f.Key, itemKey)|pack.Bit(it.Opens, itemOpens)|pack.Bit(it.Closes, itemCloses))
+	flags := pack.Bit(f.Key, itemKey) | pack.Bit(it.Opens, itemOpens) | pack.Bit(it.Closes, itemCloses) | pack.Bit(e.Declined, itemDeclined)
+	b := append(pack.AppendUints(w.b, it.Lane), flags)
 	if it.Closes {
 		w.b = b
 		return
@@ -77,9 +82,10 @@ func (w *BatchWriter) Add(it *Item) {
 }
 
 // Finish returns the message. prompt asks for a reply as soon as its frames are settled.
-func (w *BatchWriter) Finish(prompt bool, now int64) []byte {
+func (w *BatchWriter) Finish(prompt bool, now, lead int64) []byte {
 	w.b[promptAt] = pack.Bit(prompt, 1)
 	binary.LittleEndian.PutUint64(w.b[sentAt:], uint64(now))
+	binary.LittleEndian.PutUint64(w.b[leadAt:], uint64(lead))
 	return finish(w.b, 0)
 }
 
@@ -90,6 +96,9 @@ type Batch struct {
 	// later one. A busy node reads several at once, and learns only when the last
 	// arrived; this gives the others bounds as tight as the last one's.
 	Sent int64
+	// Lead is the least by which the node's instants are ahead of the client's, going
+	// by the newest reply: its Left, less when it arrived.
+	Lead int64
 	r    pack.Reader
 }
 
@@ -102,12 +111,12 @@ func (r *Reader) Batch() (Batch, error) {
 	if kind != kindBatch {
 		return Batch{}, ErrForeign
 	}
-	prompt, sent := body.Byte() != 0, int64(fixed(&body))
+	prompt, sent, lead := body.Byte() != 0, int64(fixed(&body)), int64(fixed(&body))
 	for ahead, _ := r.in.Peek(r.in.Buffered()); len(ahead) >= batchHeadBytes; {
 		sent = int64(binary.LittleEndian.Uint64(ahead[sentAt:]))
 		ahead = ahead[min(lengthBytes+uint64(binary.LittleEndian.Uint32(ahead)), uint64(len(ahead))):]
 	}
-	return Batch{prompt, sent, body}, body.Err()
+	return Batch{prompt, sent, lead, body}, body.Err()
 }
 
 // More reports whether an item is left.
@@ -126,6 +135,7 @@ func (b *Batch) Next(it *Item) error {
 	}
 	seq, count, unacked := r.Uint(), r.Uint(), r.Uint()
 	f.Seq, f.Count, f.Key, f.Body, e.Acked = seq, int(count), flags&itemKey != 0, r.Bytes(), seq-unacked
+	e.Declined = flags&itemDeclined != 0
 	it.Origin, e.Mono, e.Span, e.Epoch.Lo = r.Int(), r.Int(), r.Int(), r.Int()
 	e.Epoch.Hi, e.CappedAge, e.N = e.Epoch.Lo+r.Int(), r.Int(), int(r.Byte())
 	if seq > event.MaxTime || unacked-1 >= seq || count-1 >= event.MaxFrameEvents || len(f.Body) > event.MaxFrameBytes || e.N > event.MaxBounds {

@@ -18,7 +18,7 @@ var sampleItems = []Item{
 		Lane: 1, Opens: true, Origin: 9,
 		Frame: event.Frame{Stream: event.Stream{Process: "p", Incarnation: 2}, Seq: 3, Count: 4, Key: true, Body: []byte("body")},
 		Evidence: refclock.Evidence{
-			N: 1, Floors: [event.MaxBounds]refclock.Floor{{Ref: 7, Tight: 110, Loose: 100, Ceiling: 120}},
+			Declined: true, N: 1, Floors: [event.MaxBounds]refclock.Floor{{Ref: 7, Tight: 110, Loose: 100, Ceiling: 120}},
 			Mono: 20, Span: 5, Epoch: event.Range{Lo: 80, Hi: 81}, Acked: 2, CappedAge: 6,
 		},
 	},
@@ -28,7 +28,7 @@ var sampleItems = []Item{
 var sampleReply = Reply{
 	Settings: Settings{Ready: true, Epsilon: 5, Drift: 0.5, FlushEvery: time.Nanosecond}, Waiting: true,
 	Acks:     []Ack{{Lane: 1, Saved: 6}, {Lane: 2, Outcome: Outcome{Code: Moved, Incarnation: 3, NextSeq: 4, Nodes: []string{"n:1"}, Message: "m"}}},
-	Readings: []refclock.Reading{{Ref: 7, At: 8, Ceiling: 5}}, Echo: 9,
+	Readings: []refclock.Reading{{Ref: 7, At: 8, Ceiling: 5}}, Echo: 9, Left: 10,
 }
 
 func writeBatch(items []Item) []byte {
@@ -37,7 +37,7 @@ func writeBatch(items []Item) []byte {
 	for i := range items {
 		w.Add(&items[i])
 	}
-	return w.Finish(true, 11)
+	return w.Finish(true, 11, 12)
 }
 
 func readBatch(b []byte) (items []Item, err error) {
@@ -57,9 +57,9 @@ func readReply(b []byte) (m Reply, err error) {
 // A change to these bytes needs a new Version.
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
-		"f753444b0400000001010174": AppendHello(nil, "t"),
-		"2c00000002010b00000000000000010301700203040104626f647912280aa001020c0107000000000000001414140104":     writeBatch(sampleItems),
-		"2e0000000303000000000000e03f0a021202010600020007016d030401036e3a310700000000000000080000000000000005": sampleReply.Append(nil),
+		"f753444b0400000001020174": AppendHello(nil, "t"),
+		"3400000002010b000000000000000c00000000000000010b01700203040104626f647912280aa001020c0107000000000000001414140104": writeBatch(sampleItems),
+		"2f0000000303000000000000e03f0a02121402010600020007016d030401036e3a310700000000000000080000000000000005":           sampleReply.Append(nil),
 	} {
 		if got := hex.EncodeToString(b); got != want {
 			t.Errorf("got %s, want %s", got, want)
@@ -79,7 +79,7 @@ func TestBatchesReadTogetherShareTheLastDeparture(t *testing.T) {
 	for sent := range int64(3) {
 		w.Reset()
 		w.Add(&sampleItems[0])
-		b = append(b, w.Finish(false, sent)...)
+		b = append(b, w.Finish(false, sent, 0)...)
 	}
 	if batch, err := NewReader(bytes.NewReader(b[:len(b)-1])).Batch(); err != nil || batch.Sent != 2 {
 		t.Errorf("got %+v, %v", batch, err)
@@ -93,7 +93,7 @@ func TestHello(t *testing.T) {
 		t.Errorf("got %q, %v", token, err)
 	}
 	b[len(Magic)+lengthBytes+1]++
-	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 2") {
+	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 3") {
 		t.Errorf("another version gave %v", err)
 	}
 	for _, b := range [][]byte{[]byte("GET / HTTP/1.1"), AppendHello(nil, strings.Repeat("x", maxHelloBytes))} {
