@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/refclock"
 	"github.com/skewmon/skewmon/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (c *config) secure(conn net.Conn, addr string) net.Conn {
 
 func (s *session) greet(picky bool, notReady func()) error {
 	began := arrival.Now()
-	if _, err := s.conn.Write(wire.AppendHello(nil, s.link.cfg.token)); err != nil {
+	if _, err := s.conn.Write(wire.Hello{Token: s.link.cfg.token, Boot: refclock.Boot()}.Append(nil)); err != nil {
 		return err
 	}
 	for {

@@ -20,7 +20,8 @@ const (
 	// fallbackAfter is how long a shard's own nodes are tried alone.
 	fallbackAfter = 2 * time.Second
 	firstRedial   = 20 * time.Millisecond
-	maxRedial     = time.Second
+	// maxRedial keeps processes level after an outage: a predicate advances with its last one back.
+	maxRedial = 200 * time.Millisecond
 	// electionGrace lets a node that answers hear of a new leader a little later than the others.
 	electionGrace = 40 * time.Millisecond
 	recheckEvery  = 20 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 
 const (
 	firstBackoff = 10 * time.Millisecond
-	maxBackoff   = 500 * time.Millisecond
+	maxBackoff   = 200 * time.Millisecond
 )
 
 // refused acts on the refusal that ended the process's lane.

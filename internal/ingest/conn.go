@@ -17,11 +17,10 @@ const maxLanes = 200_000
 // conn is one client. A single goroutine reads it, and under load writes the
 // replies too: they then need no wake-up, and carry TCP's own acknowledgement.
 type conn struct {
-	server  *Server
-	net     net.Conn
-	arrived arrival.Timer
-	// local says that the client is on this machine.
-	local bool
+	server   *Server
+	net      net.Conn
+	arrived  arrival.Timer
+	distance refclock.Distance
 
 	// These belong to the reading goroutine.
 	in    *wire.Reader
@@ -69,7 +68,7 @@ type lane struct {
 }
 
 func newConn(s *Server, nc net.Conn) *conn {
-	c := &conn{server: s, lanes: map[uint64]*lane{}, local: refclock.SameMachine(nc)}
+	c := &conn{server: s, lanes: map[uint64]*lane{}}
 	c.net, c.arrived = arrival.Watch(nc, c.beforeRead)
 	c.in = wire.NewReader(c.net)
 	return c
@@ -108,10 +107,8 @@ func (c *conn) announceReady(set *settings, ended <-chan struct{}) {
 
 func (c *conn) take(batch *wire.Batch) error {
 	s, it := c.server, &c.item
-	set, view, arrived := s.settings.Load(), s.cfg.Clock.View(), c.arrived()
-	if c.local {
-		view = s.cfg.Clock.ConfirmedView(arrived)
-	}
+	set, arrived := s.settings.Load(), c.arrived()
+	view := s.cfg.Clock.ConfirmedView(c.distance, arrived)
 	ping, prompt := !batch.More(), batch.Prompt || set.eager
 	c.paced = !prompt
 	s.batches.Add(1)

@@ -45,7 +45,7 @@ func newClient(t *testing.T) *client {
 	go server.Run(t.Context())
 	go server.ServeConn(accepted)
 	_ = c.conn.SetDeadline(time.Now().Add(20 * time.Second))
-	_, _ = c.conn.Write(wire.AppendHello(nil, ""))
+	_, _ = c.conn.Write(wire.Hello{}.Append(nil))
 	c.in = wire.NewReader(c.conn)
 	return c
 }

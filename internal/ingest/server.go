@@ -114,7 +114,8 @@ func (s *Server) Run(ctx context.Context) {
 
 func (s *Server) publish(status Status, pace *pacer) {
 	old := s.settings.Load()
-	next := wire.Settings{Ready: status.Ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
+	ready := status.Ready && s.cfg.Clock.View().Informed()
+	next := wire.Settings{Ready: ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
 	strainedAt := s.strainedAt.Load()
 	next.Behind = status.Lags || pace.behind || strainedAt != 0 && arrival.Now()-strainedAt < int64(time.Second)
 	eager := pace.eager && s.connections.Load() <= maxEager
@@ -172,17 +173,18 @@ func (s *Server) ServeConn(nc net.Conn) {
 
 func (s *Server) admit(c *conn) error {
 	_ = c.net.SetDeadline(time.Now().Add(helloTimeout))
-	token, err := c.in.Hello()
+	hello, err := c.in.Hello()
 	if err != nil {
 		return err
 	}
 	if s.cfg.Authorize != nil {
-		if err := s.cfg.Authorize(token); err != nil {
+		if err := s.cfg.Authorize(hello.Token); err != nil {
 			return &wire.RejectionError{Reason: err.Error()}
 		}
 	}
 	if s.connections.Load() > maxConnections {
 		return &wire.RejectionError{Reason: "the node has too many connections; let processes share them"}
 	}
+	c.distance = refclock.DistanceTo(c.net, hello.Boot)
 	return c.net.SetDeadline(time.Time{})
 }

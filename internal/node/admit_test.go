@@ -19,7 +19,7 @@ func (m *member) greeting() (reply wire.Reply) {
 		m.t.Fatal(err)
 	}
 	defer conn.Close()
-	if _, err = conn.Write(wire.AppendHello(nil, "")); err == nil {
+	if _, err = conn.Write(wire.Hello{}.Append(nil)); err == nil {
 		err = wire.NewReader(conn).Reply(&reply)
 	}
 	if err != nil {

@@ -150,12 +150,13 @@ func TestFramesFromBeforeAnyAnswerGetTheNextMeasurement(t *testing.T) {
 func TestFramesFromALongCutGetTheNextMeasurement(t *testing.T) {
 	for seed := range *seeds {
 		w := newWorld(seed)
-		for _, p := range w.processes {
+		for i, p := range w.processes {
 			p.rate = 1 + (p.rate-1)/10
+			w.nodes[i].SetLimits(5*time.Millisecond, 0.01)
 		}
-		w.cutOff(100*ms, 20_000*ms)
-		w.run(20_010 * ms)
-		seen := slices.DeleteFunc(w.seen, func(s sighting) bool { return s.at < 1000*ms || s.at > 15_000*ms })
+		w.cutOff(100*ms, 2100*ms)
+		w.run(2110 * ms)
+		seen := slices.DeleteFunc(w.seen, func(s sighting) bool { return s.at < 200*ms || s.at > 2000*ms })
 		checkOffsets(t, seed, w, seen)
 		checkCarried(t, seed, w, seen)
 	}
@@ -204,7 +205,7 @@ func TestProcessFrozenWithItsNode(t *testing.T) {
 		w := newWorld(seed)
 		n, p := w.nodes[0], w.processes[0]
 		n.stopAt, n.stopOf = 200*ms+w.Int64N(10*ms), 10*ms+w.Int64N(400*ms)
-		p.machine, p.local = n.machine, true
+		p.machine, p.distance = n.machine, Distance(seed%2)
 		w.run(1000 * ms)
 		checkOrder(t, seed, w.seen)
 		for _, s := range after(w.seen, 100*ms) {
@@ -213,6 +214,32 @@ func TestProcessFrozenWithItsNode(t *testing.T) {
 				t.Fatalf("seed %d: the event at %v cannot be compared with other machines'", seed, time.Duration(s.at))
 			}
 		}
+	}
+}
+
+// The second node wakes on the same stale clock, so its answers confirm nothing.
+func TestProcessFrozenWithTwoNodes(t *testing.T) {
+	for seed := range 2 * *seeds {
+		w := newWorld(seed)
+		n, p := w.nodes[0], w.processes[0]
+		n.stopAt, n.stopOf = 200*ms+w.Int64N(10*ms), 10*ms+w.Int64N(400*ms)
+		w.nodes[1].machine, w.nodes[1].host = n.machine, n
+		p.machine, p.distance = n.machine, SameBoot
+		w.run(1000 * ms)
+		checkOrder(t, seed, w.seen)
+	}
+}
+
+func TestANodeIsNotInformedUntilASecondReferenceAnswers(t *testing.T) {
+	w := newWorld(1)
+	n := w.nodes[0]
+	n.update(func() { n.startedAt = math.MaxInt64 / 2 })
+	if n.View().Informed() {
+		t.Error("it is informed by its own clock alone")
+	}
+	w.nodes[2].dead = true
+	if w.run(20 * ms); !n.View().Informed() {
+		t.Error("it waits for a dead reference")
 	}
 }
 

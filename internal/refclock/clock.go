@@ -19,6 +19,9 @@ const MaxReferences = event.MaxBounds - 1
 // benchFor is how long a peer goes unused if its clock lags ours, or keeps gaining on it.
 const benchFor = int64(500 * time.Millisecond)
 
+// informWithin is how long a node that has just started waits to hear the references.
+const informWithin = int64(2 * time.Second)
+
 // Config describes a node's Clock.
 type Config struct {
 	// Self is the node's address, as SetReferences would name it.
@@ -32,9 +35,10 @@ type Config struct {
 // Clock is a node's own reference clock, and its bounds on the others.
 // It is safe for concurrent use.
 type Clock struct {
-	cfg    Config
-	source Source
-	view   atomic.Pointer[View]
+	cfg       Config
+	source    Source
+	startedAt int64
+	view      atomic.Pointer[View]
 
 	mu      sync.Mutex
 	ref     uint64
@@ -51,9 +55,8 @@ type Clock struct {
 type peer struct {
 	addr string
 	reference
-	epoch int64
-	// elsewhere says that it is on another machine.
-	elsewhere bool
+	epoch    int64
+	distance Distance
 	// It is not used until a probe that left after benchedUntil is answered.
 	benchedUntil, disagreedAt int64
 }
@@ -62,7 +65,7 @@ func (p *peer) usable() bool { return p.ref != 0 && p.heardAt >= p.benchedUntil 
 
 // New returns a clock that knows no reference but itself.
 func New(cfg Config) *Clock {
-	c := &Clock{cfg: cfg, ref: newRef(), drift: NewDrift(0)}
+	c := &Clock{cfg: cfg, startedAt: arrival.Now(), ref: newRef(), drift: NewDrift(0)}
 	if cfg.Source != nil {
 		c.source = *cfg.Source
 	}
@@ -108,6 +111,7 @@ func (c *Clock) update(change func()) {
 	change()
 	v := &View{source: &c.source, drift: c.drift, epsilon: c.epsilon, replaced: make(chan struct{})}
 	v.wall, v.rivals = c.medianWall()
+	v.informed, v.furthest = c.survey()
 	self := reference{ref: c.ref, own: true}
 	for _, p := range c.peers {
 		v.shakenUntil = max(v.shakenUntil, p.disagreedAt+benchFor)
@@ -116,7 +120,7 @@ func (c *Clock) update(change func()) {
 		} else if p.usable() {
 			v.refs = append(v.refs, p.reference)
 		}
-		if p.elsewhere && (p.usable() || p.benchedUntil <= c.wokeAt) {
+		if p.distance == v.furthest && !p.own && (p.usable() || p.benchedUntil <= c.wokeAt) {
 			if v.elsewhereAt = max(v.elsewhereAt, p.heardAt); p.usable() {
 				v.confirmedAt = max(v.confirmedAt, p.heardAt)
 			}
@@ -128,6 +132,17 @@ func (c *Clock) update(change func()) {
 	if old := c.view.Swap(v); old != nil {
 		close(old.replaced)
 	}
+}
+
+// survey sums up the references that have ever answered.
+func (c *Clock) survey() (informed bool, furthest Distance) {
+	heard := 0
+	for _, p := range c.peers {
+		if p.own || p.ref != 0 {
+			heard, furthest = heard+1, max(furthest, p.distance)
+		}
+	}
+	return heard >= min(len(c.peers), 2) || arrival.Now()-c.startedAt > informWithin, furthest
 }
 
 // medianWall counts a dead reference at its last known offset, so that it still
@@ -159,9 +174,9 @@ func (c *Clock) medianWall() (wall int64, rivals []int64) {
 const wallsAgree = int64(50 * time.Millisecond)
 
 // heard takes in a probe of p, which names its clock ref.
-func (c *Clock) heard(p *peer, ref uint64, epoch int64, x exchange) {
+func (c *Clock) heard(p *peer, distance Distance, ref uint64, epoch int64, x exchange) {
 	c.update(func() {
-		p.epoch = epoch
+		p.distance, p.epoch = distance, epoch
 		if p.ref != ref {
 			p.ref, p.offset, p.benchedUntil = ref, newOffset(x), c.wokeAt
 			return

@@ -1,25 +1,58 @@
 package refclock
 
 import (
+	"hash/fnv"
 	"net"
+	"os"
+	"sync"
 	"time"
 )
 
-// SameMachine reports whether both ends of a connection have one IP address.
-func SameMachine(conn net.Conn) bool {
+// Distance says how likely the other end of a connection is to be paused with this one.
+type Distance uint8
+
+const (
+	// SameAddress is this machine.
+	SameAddress Distance = iota
+	// SameBoot is another container on this machine, or a clone of its snapshot.
+	SameBoot
+	// Elsewhere is another machine, for all that is known.
+	Elsewhere
+)
+
+// Boot names the running kernel, which containers share. It is 0 where that is unknown.
+var Boot = sync.OnceValue(func() uint64 {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return 0
+	}
+	sum := fnv.New64a()
+	sum.Write(id)
+	return sum.Sum64()
+})
+
+// DistanceTo places the other end of a connection, given its Boot.
+func DistanceTo(conn net.Conn, boot uint64) Distance {
 	local, _ := conn.LocalAddr().(*net.TCPAddr)
 	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
-	return local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
+	switch {
+	case local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP)):
+		return SameAddress
+	case boot != 0 && boot == Boot():
+		return SameBoot
+	}
+	return Elsewhere
 }
 
-// ConfirmedView returns a view that a node on another machine has confirmed since
-// the instant arrived. It waits for at most about one probe, unless they all fail.
+// ConfirmedView returns the view by which to measure a client's batch.
 //
-// A process on the node's own machine needs that. If the machine was paused,
-// both woke with stale clocks, and neither can tell from the other.
-func (c *Clock) ConfirmedView(arrived int64) *View {
+// If the client was paused with this node, both woke with stale clocks, and neither
+// can tell from the other. So where some reference is further away than the client, it
+// waits until one has answered a probe that left after the instant arrived. That
+// takes at most about one probe, unless they all fail.
+func (c *Clock) ConfirmedView(client Distance, arrived int64) *View {
 	v := c.View()
-	if v.confirms(arrived) {
+	if client >= v.furthest || v.confirms(arrived) {
 		return v
 	}
 	for giveUp := time.After(time.Duration(peerLife)); !v.confirms(arrived); v = c.View() {
@@ -32,7 +65,7 @@ func (c *Clock) ConfirmedView(arrived int64) *View {
 	return v
 }
 
-// confirms reports whether a probe of another machine left after the instant
+// confirms reports whether a probe of a furthest reference left after the instant
 // arrived, or else there is no live one to wait for.
 func (v *View) confirms(arrived int64) bool {
 	at := v.source.monotonic(arrived)

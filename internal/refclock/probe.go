@@ -15,16 +15,16 @@ import (
 const (
 	probeEvery   = 10 * time.Millisecond
 	probeTimeout = 2 * time.Second
-	redialAfter  = 100 * time.Millisecond
+	redialAfter  = 25 * time.Millisecond
 	// probeVersion is the one byte of a probe, and so the version of its answer.
-	probeVersion = 1
+	probeVersion = 2
 	// readAhead exceeds any message, as arrival.Watch needs.
 	readAhead = 64
 )
 
 // answer is the reply to a probe, written little-endian.
 type answer struct {
-	Ref                      uint64
+	Ref, Boot                uint64
 	Epoch, Arrived, Answered int64
 }
 
@@ -81,7 +81,6 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 	defer func() { _ = conn.Close() }()
 	conn, arrived := arrival.Watch(conn, nil)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	c.update(func() { p.elsewhere = !SameMachine(conn) })
 	in := bufio.NewReaderSize(conn, readAhead)
 	for request := []byte{probeVersion}; ; time.Sleep(probeEvery) {
 		_ = conn.SetDeadline(time.Now().Add(probeTimeout))
@@ -90,7 +89,8 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 		if _, err := conn.Write(request); err != nil || binary.Read(in, binary.LittleEndian, &a) != nil || a.Ref == 0 {
 			return
 		}
-		c.heard(p, a.Ref, a.Epoch, exchange{c.source.monotonic(left), a.Arrived, a.Answered, c.source.monotonic(arrived())})
+		x := exchange{c.source.monotonic(left), a.Arrived, a.Answered, c.source.monotonic(arrived())}
+		c.heard(p, DistanceTo(conn, a.Boot), a.Ref, a.Epoch, x)
 	}
 }
 
@@ -106,7 +106,7 @@ func (c *Clock) ServeProbes(conn net.Conn) {
 		c.mu.Lock()
 		ref, epoch := c.ref, c.epoch
 		c.mu.Unlock()
-		b = binary.LittleEndian.AppendUint64(b[:0], ref)
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b[:0], ref), Boot())
 		for _, t := range [...]int64{epoch, c.source.monotonic(arrived()), c.source.monotonic(arrival.Now())} {
 			b = binary.LittleEndian.AppendUint64(b, uint64(t))
 		}

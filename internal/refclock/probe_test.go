@@ -10,6 +10,23 @@ import (
 	"github.com/skewmon/skewmon/internal/arrival"
 )
 
+// remote makes a loopback connection seem to lead to another address.
+type remote struct{ net.Conn }
+
+func (remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
+func TestContainersOfOneMachineAreNotElsewhere(t *testing.T) {
+	if Boot() == 0 {
+		t.Skip("this system does not name its boot")
+	}
+	conn, _ := net.Pipe()
+	for boot, want := range map[uint64]Distance{Boot(): SameBoot, Boot() + 1: Elsewhere, 0: Elsewhere} {
+		if got := DistanceTo(remote{conn}, boot); got != want {
+			t.Errorf("boot %d is at distance %d, want %d", boot, got, want)
+		}
+	}
+}
+
 func TestNodesBoundEachOtherOverTCP(t *testing.T) {
 	var addrs []string
 	var clocks []*Clock
@@ -24,7 +41,8 @@ func TestNodesBoundEachOtherOverTCP(t *testing.T) {
 		}
 		defer listener.Close()
 		c := New(Config{Self: listener.Addr().String(), Source: source, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return remote{conn}, err
 		}})
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -46,9 +64,8 @@ func TestNodesBoundEachOtherOverTCP(t *testing.T) {
 		if off := time.Until(time.Unix(0, c.Now())).Round(time.Hour); off != 0 || c.Peers()[0].WallOffset.Round(time.Hour) != 8*time.Hour {
 			t.Errorf("node %d is %v ahead, and sees %+v", i, off, c.Peers())
 		}
-		c.update(func() { c.peers[(i+1)%MaxReferences].elsewhere = true })
 		now := arrival.Now()
-		view := c.ConfirmedView(now)
+		view := c.ConfirmedView(SameAddress, now)
 		if !view.confirms(now) && arrival.Now()-now < peerLife {
 			t.Errorf("node %d did not wait for a probe", i)
 		}

@@ -17,7 +17,11 @@ type View struct {
 	wall int64
 	// rivals lists the candidates for wall, while no majority stands behind it.
 	rivals []int64
-	// elsewhereAt is when the newest answered probe of another machine left, among
+	// informed says that most references have answered, or that it is no use waiting.
+	informed bool
+	// furthest is the greatest distance of any reference.
+	furthest Distance
+	// elsewhereAt is when the newest answered probe over that distance left, among
 	// the references that are usable or about to be. confirmedAt counts only the former.
 	elsewhereAt, confirmedAt int64
 	// shakenUntil is a while after two nodes' clocks last disagreed.
@@ -42,6 +46,10 @@ func (r *reference) at(now int64, drift Drift) (floor, ceiling int64, ok bool) {
 	bounds := r.bounds(now, drift)
 	return now + bounds.Lo, now + bounds.Hi, now-r.heardAt < peerLife
 }
+
+// Informed reports whether the node is fit to measure clocks. Until it has heard a
+// second reference it may share none with other nodes, and cannot check its wall clock.
+func (v *View) Informed() bool { return v.informed }
 
 // Drift returns the limit that the view's bounds rest on.
 func (v *View) Drift() Drift { return v.drift }

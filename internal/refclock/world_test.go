@@ -37,6 +37,15 @@ type simNode struct {
 	machine
 	*Clock
 	dead bool
+	// host, if set, is the node in whose virtual machine this one runs.
+	host *simNode
+}
+
+func (n *simNode) distanceTo(o *simNode) Distance {
+	if n.host == o || o.host == n {
+		return SameBoot
+	}
+	return Elsewhere
 }
 
 type simProcess struct {
@@ -51,9 +60,8 @@ type simProcess struct {
 	unsaved  []*simFrame
 	lastSent int64
 	// lead is the node's instant minus the process's, at least.
-	lead int64
-	// local says that it shares its node's machine.
-	local bool
+	lead     int64
+	distance Distance
 }
 
 type simFrame struct {
@@ -105,11 +113,10 @@ func newWorld(seed uint64) *world {
 	for i, n := range w.nodes {
 		for j, other := range w.nodes {
 			if i != j {
-				n.peers[j].elsewhere = true
 				w.at(w.Int64N(ms), func() { w.probe(n, other, n.peers[j]) })
 			}
 		}
-		p := &simProcess{machine: machine{rate: 1 + (w.Float64()*2-1)*defaultDrift}, epoch: n.source.base + w.Int64N(4*ms), node: n, gauge: &Gauge{}}
+		p := &simProcess{machine: machine{rate: 1 + (w.Float64()*2-1)*defaultDrift}, epoch: n.source.base + w.Int64N(4*ms), node: n, distance: Elsewhere, gauge: &Gauge{}}
 		p.system = &p.machine
 		w.processes = append(w.processes, p)
 		w.at(10*ms, func() { w.reply(p, n, 0) })
@@ -155,7 +162,7 @@ func (w *world) probe(n, other *simNode, p *peer) {
 		x.arrived, x.answered = w.reads(other), w.reads(other)
 		w.on(&n.machine, w.loopback(), func() {
 			x.returned = w.reads(n)
-			n.heard(p, ref, other.epoch, x)
+			n.heard(p, other.distanceTo(n), ref, other.epoch, x)
 			w.on(&n.machine, int64(probeEvery), func() { w.probe(n, other, p) })
 		})
 	})
@@ -205,7 +212,7 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 		if arrived = cmp.Or(arrived, n.read(w.now)); n.dead {
 			return
 		}
-		if p.local && !n.View().confirms(arrived) {
+		if v := n.View(); p.distance < v.furthest && !v.confirms(arrived) {
 			w.on(&n.machine, 100*us, take)
 			return
 		}

@@ -44,10 +44,17 @@ func (r *RejectionError) Append(b []byte) []byte {
 	return finish(pack.AppendBytes(begin(b, kindRejection), r.Reason), len(b))
 }
 
-// AppendHello appends all that opens a connection.
-func AppendHello(b []byte, token string) []byte {
+// Hello is a client's first message.
+type Hello struct {
+	Token string
+	// Boot is the client's refclock.Boot.
+	Boot uint64
+}
+
+// Append appends all that opens a connection.
+func (h Hello) Append(b []byte) []byte {
 	b = append(b, Magic...)
-	return finish(pack.AppendBytes(pack.AppendUints(begin(b, kindHello), Version), token), len(b))
+	return finish(pack.AppendBytes(pack.AppendUints(begin(b, kindHello), Version, h.Boot), h.Token), len(b))
 }
 
 func begin(b []byte, kind byte) []byte { return append(b, 0, 0, 0, 0, kind) }
@@ -83,25 +90,25 @@ func (r *Reader) next(limit uint32) (kind byte, body pack.Reader, err error) {
 	return r.body[0], pack.NewReader(r.body[1:]), nil
 }
 
-// Hello reads what AppendHello wrote, and returns the token. A client of another
+// Hello reads what Hello.Append wrote. A client of another
 // version gives a *RejectionError to send back.
-func (r *Reader) Hello() (token string, err error) {
+func (r *Reader) Hello() (Hello, error) {
 	var magic [len(Magic)]byte
 	if _, err := io.ReadFull(r.in, magic[:]); err != nil {
-		return "", err
+		return Hello{}, err
 	}
 	if string(magic[:]) != Magic {
-		return "", ErrForeign
+		return Hello{}, ErrForeign
 	}
 	kind, body, err := r.next(maxHelloBytes)
 	if err != nil {
-		return "", err
+		return Hello{}, err
 	}
 	if kind != kindHello {
-		return "", ErrForeign
+		return Hello{}, ErrForeign
 	}
 	if version := body.Uint(); version != Version {
-		return "", &RejectionError{fmt.Sprintf("the SDK speaks protocol version %d and this node speaks %d", version, Version)}
+		return Hello{}, &RejectionError{fmt.Sprintf("the SDK speaks protocol version %d and this node speaks %d", version, Version)}
 	}
-	return body.Text(), body.Err()
+	return Hello{Boot: body.Uint(), Token: body.Text()}, body.Err()
 }

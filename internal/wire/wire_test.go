@@ -57,7 +57,7 @@ func readReply(b []byte) (m Reply, err error) {
 // A change to these bytes needs a new Version.
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
-		"f753444b0400000001020174": AppendHello(nil, "t"),
+		"f753444b050000000103050174": Hello{"t", 5}.Append(nil),
 		"3400000002010b000000000000000c00000000000000010b01700203040104626f647912280aa001020c0107000000000000001414140104": writeBatch(sampleItems),
 		"2f0000000303000000000000e03f0a02121402010600020007016d030401036e3a310700000000000000080000000000000005":           sampleReply.Append(nil),
 	} {
@@ -87,16 +87,16 @@ func TestBatchesReadTogetherShareTheLastDeparture(t *testing.T) {
 }
 
 func TestHello(t *testing.T) {
-	hello := func(b []byte) (string, error) { return NewReader(bytes.NewReader(b)).Hello() }
-	b := AppendHello(nil, "secret")
-	if token, err := hello(b); token != "secret" || err != nil {
-		t.Errorf("got %q, %v", token, err)
+	hello := func(b []byte) (Hello, error) { return NewReader(bytes.NewReader(b)).Hello() }
+	b := Hello{"secret", 5}.Append(nil)
+	if got, err := hello(b); got != (Hello{"secret", 5}) || err != nil {
+		t.Errorf("got %+v, %v", got, err)
 	}
 	b[len(Magic)+lengthBytes+1]++
-	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 3") {
+	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 4") {
 		t.Errorf("another version gave %v", err)
 	}
-	for _, b := range [][]byte{[]byte("GET / HTTP/1.1"), AppendHello(nil, strings.Repeat("x", maxHelloBytes))} {
+	for _, b := range [][]byte{[]byte("GET / HTTP/1.1"), Hello{Token: strings.Repeat("x", maxHelloBytes)}.Append(nil)} {
 		if _, err := hello(b); !errors.Is(err, ErrForeign) {
 			t.Errorf("%.14q gave %v", b, err)
 		}
@@ -107,7 +107,7 @@ func TestHello(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	f.Add(writeBatch(sampleItems))
 	f.Add(sampleReply.Append(nil))
-	f.Add(AppendHello(nil, "t"))
+	f.Add(Hello{"t", 5}.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _ = NewReader(bytes.NewReader(b)).Hello()
 		if items, err := readBatch(b); err == nil {
