@@ -186,6 +186,16 @@ func (c *checker) tally() Tally {
 	return sum
 }
 
+// takeSlowest returns the longest that a violation has taken since the last call.
+func (c *checker) takeSlowest() (slowest time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.predicates {
+		slowest, p.slowestLately = max(slowest, p.slowestLately), 0
+	}
+	return slowest
+}
+
 // checkedThrough is the true time of the last round.
 func (c *checker) checkedThrough() int64 {
 	c.mu.Lock()

@@ -51,6 +51,8 @@ type predicate struct {
 	entered   int
 	tally     Tally
 	uncertain [verdict.Relay + 1]time.Duration
+	// slowestLately is the tally's Slowest since the last episode.
+	slowestLately time.Duration
 }
 
 type clearSpan struct {

@@ -140,6 +140,7 @@ func (r *run) runSchedule(ctx context.Context, began time.Time) {
 		if !r.settle(ctx, towers.Now()) {
 			return
 		}
+		r.history.notef("all is decided; the slowest violation took %v", r.checker.takeSlowest().Round(ms))
 	}
 }
 

@@ -204,7 +204,8 @@ func (p *predicate) accept(a *arrival, c citation, j judgement, involved ...int)
 	} else {
 		p.tally.Possible++
 	}
-	p.tally.Slowest = max(p.tally.Slowest, time.Duration(a.at-p.periods.reachable(max(j.began, a.From), involved...)).Seconds())
+	p.slowestLately = max(p.slowestLately, time.Duration(a.at-p.periods.reachable(max(j.began, a.From), involved...)))
+	p.tally.Slowest = max(p.tally.Slowest, p.slowestLately.Seconds())
 }
 
 func (p *predicate) takeRelayed(a *arrival) {
