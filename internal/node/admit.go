@@ -95,7 +95,8 @@ func (n *Node) hearBehind(_ context.Context, b behind) (none, error) {
 
 // watchPace notes whether the replica is well behind another. It answers a frame
 // only once it has applied it, so its clients would fall behind too, and hold up
-// their neighbours' predicates. They are better off on the other.
+// their neighbours' predicates. They are better off on the other, and its
+// subscribers are served from there.
 func (h *held) watchPace(ctx context.Context) {
 	for goal := uint64(0); ctxtime.Sleep(ctx, outpacedAfter); {
 		h.outpaced.Store(h.Replica.Status().Applied < goal)

@@ -59,7 +59,7 @@ func (p portableFilter) Kind(status verdict.Status, proven bool) bool {
 }
 
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
-	if !h.Following() {
+	if !h.Following() || h.outpaced.Load() {
 		return page{}, errNotServing
 	}
 	if q.Latest {

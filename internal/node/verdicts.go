@@ -146,10 +146,10 @@ func resolve(log *verdictlog.Log, after int64) int64 {
 	}
 }
 
-// attach reads from this node's replica whenever that is serving.
+// attach reads from this node's replica whenever that is serving and keeps up.
 func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
-	switch serving := h != nil && h.Serving(); {
+	switch serving := h != nil && h.Serving() && !h.outpaced.Load(); {
 	case s.bounded && f.remote != nil:
 	case serving && (f.local == nil || f.host != h):
 		f.detach()
