@@ -21,9 +21,9 @@ const (
 	kindVia
 )
 
-// Checkpoint returns the detector's state, which holds cursors and no events.
-func (d *Detector) Checkpoint() []byte {
-	c := snap.Writer(checkpointVersion, 96*(len(d.predicates)+len(d.store.Tracks)))
+// Checkpoint appends the detector's state, which holds cursors and no events.
+func (d *Detector) Checkpoint(b []byte) []byte {
+	c := snap.Writer(checkpointVersion, b)
 	d.countStirs()
 	d.visit(c)
 	return c.Bytes()

@@ -48,7 +48,7 @@ func TestAnyNumberOfCoresGivesTheSameVerdictsAndState(t *testing.T) {
 				alone.play(part)
 				crew.play(part)
 			}
-			if !reflect.DeepEqual(alone.verdicts, crew.verdicts) || !bytes.Equal(alone.Checkpoint(), crew.Checkpoint()) {
+			if !reflect.DeepEqual(alone.verdicts, crew.verdicts) || !bytes.Equal(alone.Checkpoint(nil), crew.Checkpoint(nil)) {
 				t.Fatalf("one core gave %d verdicts and four gave %d, or they differ", len(alone.verdicts), len(crew.verdicts))
 			}
 			relayed := slices.ContainsFunc(alone.verdicts, func(v *verdict.Verdict) bool { return v.Reason == verdict.Relay })

@@ -140,10 +140,10 @@ func TestChangeThatHasYetToApplyHoldsNothingBack(t *testing.T) {
 	for at := int64(100); at <= 50_000; at += 100 {
 		r.send("a", at, measured(-50-at%300/10, 50))
 		if r.send("b", at, measured(-50, 50)); at == 10_000 {
-			size = len(r.Checkpoint())
+			size = len(r.Checkpoint(nil))
 		}
 	}
-	if grown := len(r.Checkpoint()); grown > size+100 {
+	if grown := len(r.Checkpoint(nil)); grown > size+100 {
 		t.Errorf("the state grew from %d to %d bytes", size, grown)
 	}
 	for id, need := range r.Needs() {

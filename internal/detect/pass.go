@@ -55,17 +55,18 @@ type turn struct {
 
 // pass runs each runnable predicate once, and returns how many are runnable still.
 func (d *Detector) pass() (behind int) {
+	ran := false
 	for i := 0; i < len(d.runnable) && d.Err() == nil; {
 		for d.wave = d.wave[:0]; i < len(d.runnable) && len(d.wave) < waveSize; i++ {
-			for word := d.runnable[i]; word != 0; word &= word - 1 {
-				d.wave = append(d.wave, turn{slot: i*64 + bits.TrailingZeros64(word)})
+			for word := &d.runnable[i]; *word != 0; *word &= *word - 1 {
+				d.wave = append(d.wave, turn{slot: i*64 + bits.TrailingZeros64(*word)})
 			}
-			d.runnable[i] = 0
 		}
 		d.runWave()
+		ran = ran || len(d.wave) > 0
 	}
-	for _, word := range d.runnable {
-		behind += bits.OnesCount64(word)
+	for i := 0; ran && i < len(d.runnable); i++ {
+		behind += bits.OnesCount64(d.runnable[i])
 	}
 	return behind
 }

@@ -83,7 +83,7 @@ func (r *rig) settle() {
 func (r *rig) restore() {
 	r.Helper()
 	var err error
-	if r.Detector, err = detect.Restore(r.config, r.Checkpoint()); err != nil {
+	if r.Detector, err = detect.Restore(r.config, r.Checkpoint(nil)); err != nil {
 		r.Fatal(err)
 	}
 }

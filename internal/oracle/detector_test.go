@@ -126,7 +126,7 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 			detector.Tick(d.tick)
 		}
 		if rng.Float64() < d.restore {
-			if detector, err = detect.Restore(config, detector.Checkpoint()); err != nil {
+			if detector, err = detect.Restore(config, detector.Checkpoint(nil)); err != nil {
 				return nil, err
 			}
 		}

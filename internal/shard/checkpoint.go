@@ -40,14 +40,12 @@ type savedState struct {
 func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var judged []byte
-	if m.detector != nil {
-		judged, err = m.detector.Checkpoint(), m.detector.Err()
-	}
-	b := append(make([]byte, 0, max(m.saved.size+m.saved.size/16, len(judged))+1), stateVersion)
+	b := append(make([]byte, 0, m.saved.size+m.saved.size/16+1), stateVersion)
 	b = m.streams.Append(m.control.appendValues(pack.AppendUints(b, m.events)))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
-	c.State = pack.AppendBytes(m.storedRules.Checkpoint(b), judged)
+	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
+		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
+	}
 	for _, s := range m.spools {
 		files, failure := s.Files()
 		c.Files, err = append(c.Files, files...), cmp.Or(err, failure)
@@ -107,7 +105,7 @@ func (m *Machine) restore(store replica.Store, state []byte) (err error) {
 	if m.storedRules, stored, err = spool.OpenBlob(m.spools[rulesSpool], &r); err != nil {
 		return err
 	}
-	judged := r.Bytes()
+	judged := r.Take(uint64(r.Len()))
 	if len(state) > 0 && r.Err() != nil {
 		return vfs.ErrDamaged
 	}

@@ -19,8 +19,8 @@ type Codec struct {
 	err     error
 }
 
-// Writer starts a sequence in the given format version.
-func Writer(version byte, size int) *Codec { return &Codec{b: append(make([]byte, 0, size), version)} }
+// Writer starts a sequence in the given format version, which it appends to b.
+func Writer(version byte, b []byte) *Codec { return &Codec{b: append(b, version)} }
 
 // Reader reads what a Writer of the same version wrote.
 func Reader(version byte, b []byte) *Codec {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
 )
 
 const (
@@ -23,6 +25,10 @@ const (
 	manyLoads   = 32
 	roomyChunks = 6144
 	spareChunks = 4096
+	// A chunk of up to fewEvents is small, and dear to read back frame by frame. It
+	// stays for slowTime, as the predicates of a slow process are visited seldom.
+	fewEvents = 4 * event.KeyFrames
+	slowTime  = 2500 * time.Millisecond
 	// The smallest of the sizeClasses has room for under plainLinks stamps.
 	sizeClasses = 4
 	plainLinks  = 4096
@@ -84,7 +90,7 @@ func (t *Track) chunk(pos uint64) *Chunk {
 	defer t.mu.Unlock()
 	for _, c := range slices.Backward(t.cache) {
 		if c.holds(pos) {
-			c.used = t.store.now
+			c.used = max(c.used, t.store.now)
 			return c
 		}
 	}
@@ -137,7 +143,9 @@ func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
 // keep caches a chunk, which took the given number of reads of History.
 func (t *Track) keep(c *Chunk, loads int) {
 	s := t.store
-	c.used, t.cache = s.now, append(t.cache, c)
+	if c.used, t.cache = s.now, append(t.cache, c); len(c.Points) <= fewEvents {
+		c.used += slowTime
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.cached, s.loads = s.cached+1, s.loads+loads; len(t.cache) == 1 {
@@ -229,9 +237,10 @@ func (c *Chunk) sizeClass() int {
 }
 
 func (s *Store) newChunk(t *Track) *Chunk {
-	c := s.takeSpare(t.tail.Load().sizeClass())
+	like := t.tail.Load()
+	c := s.takeSpare(like.sizeClass())
 	if c == nil {
-		c = &Chunk{carry: &Chunk{}}
+		c = like.sibling()
 	}
 	c.reset()
 	c.carry.reset()

@@ -22,7 +22,7 @@ func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign 
 		return nil, err
 	}
 	c.base, w.open = c.track.count, carried
-	codec := snap.Writer(memoVersion, 256)
+	codec := snap.Writer(memoVersion, make([]byte, 0, 256))
 	w.visitMemo(codec, c)
 	return codec.Bytes(), nil
 }
