@@ -81,7 +81,12 @@ func TestARelayIsCopiedFromTheOldestUnjudgedTime(t *testing.T) {
 
 func TestAnIdleRelayIsDroppedAndRejoinedFurtherOn(t *testing.T) {
 	t.Parallel()
-	const source = "epsilon: 5ms\ntopology: [[a, b], [y, z]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	t.Run("every predicate has begun", func(t *testing.T) { dropAndRejoin(t, "[[a, b], [y, z]]", 39_000, 41_000) })
+	t.Run("one may yet need older events", func(t *testing.T) { dropAndRejoin(t, "[[a, b], [b, late], [x, y], [y, z]]", 20_000, 32_500) })
+}
+
+func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int) {
+	source := "epsilon: 5ms\ntopology: " + topology + "\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
 	homes, relay := placement.NewPlan(parseRules(t, source), 2), "c"
 	for homes.Home(relay) == homes.Home("a") {
 		relay += "1"
@@ -119,7 +124,7 @@ func TestAnIdleRelayIsDroppedAndRejoinedFurtherOn(t *testing.T) {
 	idle(1)
 	handOver()
 	verdicts, _ := m.verdicts(client.Query{})
-	if skipped := seqs[relay] - copies(); len(verdicts) > 0 || skipped < 20_000 || skipped > 39_000 {
+	if skipped := seqs[relay] - copies(); len(verdicts) > 0 || skipped < leastSkipped || skipped > mostSkipped {
 		t.Errorf("%d of the relay's events were skipped, and the verdicts are %+v", skipped, verdicts)
 	}
 }

@@ -74,6 +74,11 @@ func pairOwner(a, b int) int {
 	return max(a, b)
 }
 
+// Open reports whether a process that no rule names can bring new predicates.
+func (l *Layout) Open() bool {
+	return slices.ContainsFunc(l.set.Rules, func(r rules.Rule) bool { return len(r.Patterns) > 0 })
+}
+
 // Owner returns the shard that decides a predicate.
 func (l *Layout) Owner(rule string, processes []string) int {
 	if shard, ok := l.wide[rule]; ok || len(processes) != 2 {

@@ -52,9 +52,10 @@ func (m *Machine) Wanted() (stamps []event.Stamp) {
 }
 
 // Undecided is the earliest time at which an event of any process may still matter.
-func (m *Machine) Undecided() (from int64) {
-	m.inspect(func(d *detect.Detector) { from = d.Undecided() })
-	return from
+// It is not sure while a predicate has yet to begin.
+func (m *Machine) Undecided() (from int64, sure bool) {
+	m.inspect(func(d *detect.Detector) { from, sure = d.Undecided() })
+	return from, sure
 }
 
 // A report stalls the shard for a time that grows with its predicates. One that

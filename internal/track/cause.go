@@ -143,6 +143,9 @@ func (w *Walker) follow(e At, l event.Link) {
 		r, end = t.locate(incarnation, l.Seq)
 	}
 	if r == nil || l.Seq-r.seq >= end-r.pos {
+		if t != nil && !home && w.skippedBefore(t, incarnation, l.Seq) {
+			return
+		}
 		w.followUnsaved(t, c.table.Stamp(l), home)
 		if r != nil && !home {
 			w.push(t, r, end-1)
@@ -158,6 +161,20 @@ func (w *Walker) follow(e At, l event.Link) {
 	default:
 		w.push(t, r, pos)
 	}
+}
+
+// skippedBefore reports whether a missing event cannot follow the target, because
+// its stream was joined further on, at an event that does not.
+func (w *Walker) skippedBefore(t *Track, incarnation, seq uint64) bool {
+	var next At
+	for i := len(t.runs) - 1; i >= 0 && t.runs[i].incarnation >= incarnation; i-- {
+		if r := &t.runs[i]; r.incarnation == incarnation && r.seq <= seq {
+			break
+		} else if r.incarnation == incarnation {
+			next = t.At(r.pos)
+		}
+	}
+	return next.OK() && w.precedes(next)
 }
 
 func contradicts(stamp event.Reading, e At) bool {

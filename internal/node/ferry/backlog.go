@@ -10,18 +10,17 @@ import (
 )
 
 // relayLookback is the fewest events before the wanted one that a relay is
-// copied from. It serves predicates that have yet to begin.
+// copied from, while the importer may have predicates that have yet to begin.
 const relayLookback = 1 << 13
 
 // backlog builds an entry out of history, one process after another.
 type backlog struct {
 	entry.Builder
-	machine *shard.Machine
-	frames  int
-	process string
-	pos     uint64
-	// undecided is the time from which the importer needs relays' events.
-	undecided int64
+	machine   *shard.Machine
+	frames    int
+	process   string
+	pos       uint64
+	undecided Undecided
 	// jump says that the importer lacks the event before pos, so that it must
 	// join at the start of a chunk. resume says that it has that event, but takes
 	// no more until the next chunk.
@@ -51,15 +50,23 @@ func (b *backlog) seek(process string, from Place) {
 // relayStart returns where to copy a relay from, which is not before pos. A copy
 // can only grow forwards, so it must start before all that a walk may come to need.
 func (b *backlog) relayStart(wanted uint64) uint64 {
-	if wanted <= b.pos+relayLookback {
+	lookback := uint64(relayLookback)
+	if b.undecided.Sure {
+		lookback = 1
+	}
+	if wanted <= b.pos+max(lookback, event.KeyEvents) {
 		return b.pos
 	}
-	place, err := b.machine.Place(b.process, b.undecided)
+	place, err := b.machine.Place(b.process, b.undecided.From)
 	pos, saved := b.machine.Position(place.Stream, place.Seq)
 	if err != nil || !saved {
 		return b.pos
 	}
-	return max(b.pos, min(pos, wanted-relayLookback))
+	// A jump goes to the start of a chunk, so a shorter one would repeat events.
+	if pos = min(pos, wanted-lookback); pos < b.pos+event.KeyEvents {
+		return b.pos
+	}
+	return pos
 }
 
 // read adds frames until history ends or the entry has the given size.

@@ -50,11 +50,17 @@ type Request struct {
 	Once bool
 	// Behind lists the processes to read from history. The first round adds
 	// those that the importer's predicates need and that it has never seen.
-	Behind map[string]Place
-	// Undecided is the earliest time at which the importer may need a relay's event.
-	Undecided int64
+	Behind    map[string]Place
+	Undecided Undecided
 	// Stop lists the relays that are no longer wanted.
 	Stop []string
+}
+
+// Undecided is the earliest time at which the importer may need a relay's event.
+type Undecided struct {
+	From int64
+	// Sure says that no predicate can begin, later on, at an earlier time.
+	Sure bool
 }
 
 // Place says how far the importer has a process. The zero Place has nothing.

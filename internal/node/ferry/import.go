@@ -33,6 +33,8 @@ type Importer struct {
 	Layout func() (*placement.Layout, uint64)
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Log    *slog.Logger
+
+	progress progress
 }
 
 // places maps processes to where each should be copied from.
@@ -98,7 +100,7 @@ func (im *Importer) needs() map[int]places {
 func (im *Importer) olderRulesApply() bool {
 	inForce := im.Group.Machine.Rules()
 	_, newest := im.Layout()
-	return inForce.Version != newest || inForce.Version > 1 && im.Group.Machine.Undecided() <= inForce.From
+	return inForce.Version != newest || inForce.Version > 1 && im.undecided().From <= inForce.From
 }
 
 func of(byHome map[int]places, home int) places {
@@ -110,15 +112,15 @@ func of(byHome map[int]places, home int) places {
 
 // follow copies from one home shard until ctx ends.
 func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) {
-	held := leases{until: map[string]time.Time{}}
+	held := leases{of: map[string]lease{}}
 	for ; ctx.Err() == nil; time.Sleep(restartPause) {
 		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: of(im.needs(), home)}
-		for process := range held.until {
-			if _, listed := q.Behind[process]; !listed {
+		for process, l := range held.of {
+			if _, listed := q.Behind[process]; !listed && l.running {
 				q.Behind[process] = Place{Relay: true}
 			}
 		}
-		for held.renew(&q, q.Behind); ; {
+		for held.renew(&q, q.Behind, time.Now()); ; {
 			began := time.Now()
 			if err := im.round(ctx, home, &q); err != nil {
 				im.Log.Debug("copying starts again", "from", home, "error", err)
@@ -127,10 +129,10 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) 
 			time.Sleep(host.BatchEvery - time.Since(began))
 			select {
 			case relays := <-wanted:
-				held.renew(&q, relays)
+				held.renew(&q, relays, time.Now())
 			default:
 			}
-			held.expire(&q, im)
+			held.expire(&q, time.Now(), im.advancing)
 		}
 	}
 }
@@ -174,7 +176,7 @@ func (im *Importer) locate(q *Request) {
 		q.Behind[process], relays = place, relays || place.Relay
 	}
 	if relays {
-		q.Undecided = im.Group.Machine.Undecided()
+		q.Undecided = im.undecided()
 	}
 }
 

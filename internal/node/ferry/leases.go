@@ -2,45 +2,65 @@ package ferry
 
 import "time"
 
-// relayLease is how long a relay is copied after it was last seen to be wanted.
-const relayLease = 3 * time.Second
+// A relay is copied for a while after it was last seen to be wanted. Most are wanted
+// by one rare, deep walk, so that while is short. It doubles for a relay that is
+// wanted again within rejoinCost, and halves for one that is not.
+const (
+	shortestLease = 100 * time.Millisecond
+	longestLease  = 3200 * time.Millisecond
+	// rejoinCost is about how much of a busy stream is sent again merely to join it.
+	rejoinCost = 250 * time.Millisecond
+)
 
-// leases are the relays that one home shard is sending.
+// leases are the relays that one home shard is sending, or lately sent.
 type leases struct {
-	until map[string]time.Time
-	// checked is when expire last looked, and undecided what it saw.
-	checked   time.Time
-	undecided int64
+	of map[string]lease
+	// checked is when expire last looked.
+	checked time.Time
+}
+
+type lease struct {
+	until   time.Time
+	length  time.Duration
+	running bool
 }
 
 // renew extends the relays' leases, and asks for those that had none.
-func (l *leases) renew(q *Request, wanted places) {
+func (l *leases) renew(q *Request, wanted places, now time.Time) {
 	for process, place := range wanted {
 		if !place.Relay {
 			continue
 		}
-		if _, held := l.until[process]; !held {
-			q.Behind[process] = place
+		held := l.of[process]
+		if !held.running {
+			if q.Behind[process] = place; now.Sub(held.until) < rejoinCost {
+				held.length *= 2
+			} else {
+				held.length /= 2
+			}
+			held.length = min(max(held.length, shortestLease), longestLease)
 		}
-		l.until[process] = time.Now().Add(relayLease)
+		l.of[process] = lease{now.Add(held.length), held.length, true}
 	}
 }
 
-// expire stops the relays that have not been wanted lately. None is stopped while
-// some predicate is stuck, since all that it skipped would have to be copied later.
-func (l *leases) expire(q *Request, im *Importer) {
-	now := time.Now()
-	if len(l.until) == 0 || now.Sub(l.checked) < relayLease/2 {
+// expire stops the relays that have not been wanted lately, if the shard is advancing.
+// Otherwise all that they skipped would have to be copied later.
+func (l *leases) expire(q *Request, now time.Time, advancing func() bool) {
+	if len(l.of) == 0 || now.Sub(l.checked) < shortestLease/2 {
 		return
 	}
-	was := l.undecided
-	if l.checked, l.undecided = now, im.Group.Machine.Undecided(); l.undecided == was || im.olderRulesApply() {
+	if l.checked = now; !advancing() {
 		return
 	}
-	for process, until := range l.until {
-		if _, behind := q.Behind[process]; !behind && now.After(until) {
+	for process, held := range l.of {
+		_, behind := q.Behind[process]
+		switch over := now.Sub(held.until); {
+		case held.running && !behind && over > 0:
 			q.Stop = append(q.Stop, process)
-			delete(l.until, process)
+			l.of[process] = lease{now, held.length, false}
+		case !held.running && over > longestLease:
+			delete(l.of, process)
 		}
 	}
 }

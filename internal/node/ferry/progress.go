@@ -1,0 +1,50 @@
+package ferry
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// Finding what is undecided stalls the shard for a time that grows with its
+	// predicates, so the answer is used for lookReuse times as long.
+	lookReuse = 100
+	// stuckAfter is how long the undecided time may stand still in a shard that advances.
+	stuckAfter = time.Second
+)
+
+// progress is the newest look at how far the importing shard has decided.
+type progress struct {
+	mu sync.Mutex
+	Undecided
+	// rules is the version that the shard then had.
+	rules          uint64
+	moved, expires time.Time
+}
+
+// undecided may be a little out of date, which only makes copies start earlier.
+func (im *Importer) undecided() Undecided {
+	p := &im.progress
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	version := im.Group.Machine.Rules().Version
+	if began := time.Now(); began.After(p.expires) || version != p.rules {
+		from, sure := im.Group.Machine.Undecided()
+		if from != p.From {
+			p.moved = began
+		}
+		p.Undecided, p.rules = Undecided{from, sure}, version
+		p.expires = began.Add(min(lookReuse*time.Since(began), stuckAfter))
+	}
+	layout, newest := im.Layout()
+	return Undecided{p.From, p.Sure && version == newest && !layout.Open()}
+}
+
+// advancing reports whether no predicate is stuck, and only the newest rules apply.
+func (im *Importer) advancing() bool {
+	im.undecided()
+	im.progress.mu.Lock()
+	moving := time.Since(im.progress.moved) < stuckAfter
+	im.progress.mu.Unlock()
+	return moving && !im.olderRulesApply()
+}
