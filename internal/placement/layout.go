@@ -13,7 +13,7 @@ type Layout struct {
 	set *rules.Set
 	// wide holds the owner of each `all` rule.
 	wide map[string]int
-	// acrossEdges lists the shards that own an edge of a process from elsewhere.
+	// acrossEdges lists the shards that own an edge of a process from elsewhere, or a pair of a hub.
 	acrossEdges map[string][]int
 	// groupHomes lists, for each rule with a group, the shards that may hold members.
 	groupHomes map[string][]int
@@ -32,18 +32,28 @@ func NewLayout(plan *Plan, set *rules.Set) *Layout {
 		if rule.Over != rules.Neighbours {
 			l.groupHomes[rule.Name] = plan.homesOf(&rule)
 		}
-	}
-	if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
-		for _, edge := range set.Edges {
-			owner := pairOwner(plan.Home(edge[0]), plan.Home(edge[1]))
-			for _, process := range edge {
-				if plan.Home(process) != owner {
-					l.acrossEdges[process] = with(l.acrossEdges[process], owner)
-				}
+		for hub := range plan.Hubs {
+			if rule.Over == rules.Pairs && rule.Includes(hub) {
+				l.copyTo(hub, l.groupHomes[rule.Name]...)
 			}
 		}
 	}
+	if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
+		for _, edge := range set.Edges {
+			owner := plan.edgeOwner(edge[0], edge[1])
+			l.copyTo(edge[0], owner)
+			l.copyTo(edge[1], owner)
+		}
+	}
 	return l
+}
+
+func (l *Layout) copyTo(process string, shards ...int) {
+	for _, shard := range shards {
+		if shard != l.Home(process) {
+			l.acrossEdges[process] = with(l.acrossEdges[process], shard)
+		}
+	}
 }
 
 func (p *Plan) homesOf(rule *rules.Rule) (homes []int) {
@@ -74,6 +84,19 @@ func pairOwner(a, b int) int {
 	return max(a, b)
 }
 
+// edgeOwner gives a hub's edges to its neighbours' shards. Each of those then copies
+// one process, and the hub's own shard neither copies nor judges hundreds.
+func (p *Plan) edgeOwner(a, b string) int {
+	switch {
+	case p.Hubs[a] == p.Hubs[b]:
+		return pairOwner(p.Home(a), p.Home(b))
+	case p.Hubs[a]:
+		return p.Home(b)
+	default:
+		return p.Home(a)
+	}
+}
+
 // Open reports whether a process that no rule names can bring new predicates.
 func (l *Layout) Open() bool {
 	return slices.ContainsFunc(l.set.Rules, func(r rules.Rule) bool { return len(r.Patterns) > 0 })
@@ -84,7 +107,7 @@ func (l *Layout) Owner(rule string, processes []string) int {
 	if shard, ok := l.wide[rule]; ok || len(processes) != 2 {
 		return shard
 	}
-	return pairOwner(l.Home(processes[0]), l.Home(processes[1]))
+	return l.edgeOwner(processes[0], processes[1])
 }
 
 // Sources lists the other shards from which a shard may need copies.

@@ -20,11 +20,7 @@ type graph struct {
 // partition cuts the topology into parts of equal weight with short borders.
 func partition(edges [][2]string, parts int) map[string]int {
 	g := newGraph(edges)
-	all := make([]int, len(g.names))
-	for v := range all {
-		all[v] = v
-	}
-	g.bisect(all, 0, parts)
+	g.bisect(g.vertices(), 0, parts)
 	homes := make(map[string]int, len(g.names))
 	for v, name := range g.names {
 		homes[name] = g.part[v]
@@ -46,6 +42,14 @@ func newGraph(edges [][2]string) *graph {
 		g.links[a], g.links[b] = append(g.links[a], b), append(g.links[b], a)
 	}
 	return g
+}
+
+func (g *graph) vertices() []int {
+	all := make([]int, len(g.names))
+	for v := range all {
+		all[v] = v
+	}
+	return all
 }
 
 func (g *graph) weight(v int) int { return baseWeight + len(g.links[v]) }

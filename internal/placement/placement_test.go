@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -57,14 +58,14 @@ func TestPlanSurvivesItsStoredForm(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(again.Homes, plan.Homes) {
 		t.Fatalf("got %v, %v", again, err)
 	}
-	if _, err := ParsePlan([]byte(`{"version":2,"shards":1}`)); err == nil {
+	if _, err := ParsePlan([]byte(`{"version":99,"shards":1}`)); err == nil {
 		t.Error("a plan of another version was accepted")
 	}
 }
 
 func TestAnOwnerSeesEveryProcessOfItsPredicates(t *testing.T) {
-	seed, set := hexagons(4, 4), hexagons(6, 6)
-	group := []string{"t1", "t20", "t35", "db-1", "db-2"}
+	seed, set := withHubs(hexagons(18, 18), 324, 2), withHubs(hexagons(20, 20), 400, 2)
+	group := []string{"t1", "t20", "t200", "t399", "db-1", "db-2"}
 	set.Rules = append(set.Rules,
 		rules.Rule{Name: "two", Over: rules.Pairs, Processes: group},
 		rules.Rule{Name: "glob", Over: rules.Pairs, Patterns: []string{"db-*"}},
@@ -129,5 +130,50 @@ func TestDefaultShards(t *testing.T) {
 		if got := DefaultShards(c.nodes, c.cores, c.processes); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
+	}
+}
+
+// withHubs links each of the first few towers to 300 others from all over the grid.
+func withHubs(set *rules.Set, towers, hubs int) *rules.Set {
+	random := rand.New(rand.NewPCG(1, 2))
+	for hub := range hubs {
+		for _, other := range random.Perm(towers - hubs)[:300] {
+			set.Edges = append(set.Edges, [2]string{fmt.Sprint("t", hub), fmt.Sprint("t", hubs+other)})
+		}
+	}
+	return set
+}
+
+func TestHubsAreSpreadAndLeaveTheRestWhole(t *testing.T) {
+	const hubs = 3
+	for _, c := range []struct{ rows, columns, shards int }{{24, 25, 3}, {125, 160, 36}} {
+		towers := c.rows * c.columns
+		plain, set := hexagons(c.rows, c.columns), withHubs(hexagons(c.rows, c.columns), towers, hubs)
+		plan := NewPlan(set, c.shards)
+		without, _ := cost(NewPlan(plain, c.shards), plain, towers)
+		copies, _ := cost(plan, set, towers)
+		layout, owned, homes := NewLayout(plan, set), make([]float64, c.shards), map[int]bool{}
+		for _, edge := range set.Edges {
+			owned[layout.Owner("near", edge[:])] += float64(c.shards) / float64(len(set.Edges))
+		}
+		for hub := range hubs {
+			homes[plan.Home(fmt.Sprint("t", hub))] = true
+		}
+		t.Logf("%d towers, %d shards: %.3f copies each (%.3f without hubs), hubs on %d shards, most predicates %.2f",
+			towers, c.shards, copies, without, len(homes), slices.Max(owned))
+		if copies > 1.3*without || len(homes) < hubs || slices.Max(owned) > 1.15 {
+			t.Error("the placement is poor")
+		}
+	}
+}
+
+func TestAStarStaysWithItsHub(t *testing.T) {
+	const stars, points = 4, 100
+	set := &rules.Set{Rules: []rules.Rule{{Name: "near", Over: rules.Neighbours}}}
+	for i := stars; i < stars*(points+1); i++ {
+		set.Edges = append(set.Edges, [2]string{fmt.Sprint("t", i%stars), fmt.Sprint("t", i)})
+	}
+	if copies, fullest := cost(NewPlan(set, stars), set, stars*(points+1)); copies > 0 || fullest > 1.05 {
+		t.Errorf("%.3f copies each, and the fullest shard has %.2f of the mean", copies, fullest)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // MaxShards is the most shards that a cluster may have.
 const MaxShards = 256
 
-const planVersion = 1
+const planVersion = 2
 
 // Plan gives every process its home shard, which saves its events. It is made
 // once, with the cluster: a stream's history never changes shards.
@@ -26,6 +26,8 @@ type Plan struct {
 	// rules. Any other name is hashed.
 	Homes map[string]int `json:"homes,omitempty"`
 	Wide  map[string]int `json:"wide,omitempty"`
+	// Hubs are the processes of the first rules with far more neighbours than most.
+	Hubs map[string]bool `json:"hubs,omitempty"`
 }
 
 // NewPlan spreads the rules' processes evenly, and keeps together those that
@@ -35,7 +37,8 @@ func NewPlan(set *rules.Set, shards int) *Plan {
 	if shards == 1 {
 		return p
 	}
-	p.Homes, p.Wide = partition(set.Edges, shards), map[string]int{}
+	p.Homes, p.Hubs = partitionAroundHubs(set.Edges, shards)
+	p.Wide = map[string]int{}
 	load := make([]int, shards)
 	for _, home := range p.Homes {
 		load[home]++

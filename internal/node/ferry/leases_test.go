@@ -10,9 +10,9 @@ import (
 func copiedShare(every time.Duration, advancing bool) (share float64, joins int) {
 	const step, steps = 10 * time.Millisecond, 6000
 	held, copying := leases{of: map[string]lease{}}, false
-	for i := range time.Duration(steps) {
-		q, now := Request{Behind: places{}}, time.Unix(0, 0).Add(i*step)
-		if i*step%every == 0 {
+	for at := time.Duration(0); at < steps*step; at += step {
+		q, now := Request{Behind: places{}}, time.Unix(0, 0).Add(at)
+		if at%every == 0 {
 			held.renew(&q, places{"c": {Relay: true}}, now)
 		}
 		held.expire(&q, now, func() bool { return advancing })
