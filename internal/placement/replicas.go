@@ -10,18 +10,18 @@ const Replicas = 3
 
 const (
 	// coresPerShard is how many of a node's cores justify one more replica.
-	coresPerShard = 1.25
+	coresPerShard = 4
 	// processesPerShard is the fewest processes worth a shard of their own. A smaller
 	// shard spends most of its time on copies of its neighbours.
-	processesPerShard = 300
+	processesPerShard = 1000
 )
 
 // DefaultShards picks the shard count of a new cluster. Every node gets a
-// replica. A replica detects on one core, so larger nodes get several, if there
-// are enough processes to keep them busy.
+// replica. Part of a replica's work stays on one core, so larger nodes get several,
+// if there are enough processes to keep them busy.
 func DefaultShards(nodes, cores, processes int) int {
 	trios := (nodes + Replicas - 1) / Replicas
-	byCores := trios * int(float64(min(cores, 8))/coresPerShard)
+	byCores := trios * (min(cores, 16) / coresPerShard)
 	return min(max(trios, min(byCores, processes/processesPerShard)), MaxShards)
 }
 
