@@ -133,10 +133,10 @@ func printWidths(towers map[string]*tower, near map[string]bool) {
 	for process := range near {
 		for _, p := range towers[process].points {
 			var widest int64
-			for _, b := range p.measured.Bounds[:p.measured.N] {
+			for _, b := range p.measured.Proper() {
 				widest = max(widest, b.Width())
 			}
-			if p.measured.N == 0 || widths.RecordValue(widest/1000) != nil {
+			if len(p.measured.Proper()) == 0 || widths.RecordValue(widest/1000) != nil {
 				unbounded++
 			}
 		}
@@ -298,8 +298,8 @@ func judge(x, y interval, overlaps, reported, proven, doubted bool) string {
 // surelyBefore takes the worst case of the bounds against any shared reference.
 func surelyBefore(a, b name) bool {
 	p, q := a.point(), b.point()
-	for _, i := range p.measured.Bounds[:p.measured.N] {
-		for _, j := range q.measured.Bounds[:q.measured.N] {
+	for _, i := range p.measured.Proper() {
+		for _, j := range q.measured.Proper() {
 			if i.Ref == j.Ref && p.time-i.Lo <= q.time-j.Hi {
 				return true
 			}

@@ -45,10 +45,10 @@ func addWidths(widths referee.Delays, events io.Reader, most int) {
 	reader := jsonl.NewReader(events)
 	for n := 0; n < most && reader.Next(&ev) == nil; n++ {
 		var widest int64
-		for _, b := range ev.Measured.Bounds[:ev.Measured.N] {
+		for _, b := range ev.Measured.Proper() {
 			widest = max(widest, b.Width())
 		}
-		if ev.HasState && ev.Measured.N > 0 {
+		if ev.HasState && len(ev.Measured.Proper()) > 0 {
 			widths.Add(time.Duration(widest))
 		}
 	}
