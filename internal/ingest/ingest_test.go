@@ -166,6 +166,14 @@ func TestPacerLeavesAnIntervalThatTheSinkOverruns(t *testing.T) {
 	}
 }
 
+func TestPacerMeetsASuddenLoadInOneWindow(t *testing.T) {
+	const frames = 800 * uint64(paceWindow/int64(5*time.Millisecond))
+	p := newPacer(2, 0)
+	if p.observe(totals{batches: frames, frames: frames, settled: frames}, paceWindow); p.interval() != 40*time.Millisecond {
+		t.Errorf("800 new clients were paced at %v", p.interval())
+	}
+}
+
 func TestPacerLeavesAnIntervalThatKeepsTheDetectorBusy(t *testing.T) {
 	var sum totals
 	p, windows := newPacer(32, 0), map[time.Duration]int{}

@@ -36,8 +36,8 @@ const (
 // that nodes with like loads agree and their clients flush together.
 var flushSteps = [...]time.Duration{
 	5 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond,
-	30 * time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond, 100 * time.Millisecond,
-	200 * time.Millisecond, 500 * time.Millisecond, time.Second,
+	30 * time.Millisecond, 40 * time.Millisecond, 50 * time.Millisecond, 60 * time.Millisecond,
+	100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second,
 }
 
 // totals count from the server's start.
@@ -128,17 +128,20 @@ func (p *pacer) noteBehind(behind bool, now int64) {
 func (p *pacer) choose(load, busy float64) {
 	was := p.step
 	loadAt := func(step int) float64 { return load * float64(flushSteps[was]) / float64(flushSteps[step]) }
-	// A burst of resent frames must not slow everyone for long, so it climbs by at most two steps.
-	for p.step < min(was+2, len(flushSteps)-1) && loadAt(p.step) > 1 {
+	// A burst of resent frames must not slow everyone for long, so past catchUpStep
+	// it climbs by at most two steps.
+	for p.step < min(max(was+2, catchUpStep), len(flushSteps)-1) && loadAt(p.step) > 1 {
 		p.step++
 	}
 	p.step = max(p.step, p.least)
 	if p.behind && p.step == was && p.step < catchUpStep {
 		p.step++
 	}
-	// Each step down adds a little to the detectors' work.
-	for ; !p.behind && p.step > p.least && loadAt(p.step-1) < 0.9 && busy < roomyBelow; busy *= 1.25 {
-		p.step--
+	for !p.behind && p.step > p.least && loadAt(p.step-1) < 0.9 && (p.step > catchUpStep || busy < roomyBelow) {
+		// Among the short intervals, each step down adds to the detectors' work.
+		if p.step--; p.step < catchUpStep {
+			busy *= 1.25
+		}
 	}
 	p.settling, p.eager = p.step != was, p.step == 0 && loadAt(0) < 0.25
 }
