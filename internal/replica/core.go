@@ -66,6 +66,7 @@ type Core struct {
 	applier   applier
 	barriers  barriers
 	fetch     fetch
+	refill    refill
 	upkeep    upkeep
 	counts    Counts
 	announced announcement
@@ -111,6 +112,7 @@ func (c *Core) Close() error {
 func (c *Core) Tick() {
 	c.step(func() {
 		c.now++
+		c.earnRefill(int64(c.batchBytes()))
 		c.tickRecovery()
 		if c.raft != nil {
 			c.tickElection()
@@ -159,6 +161,7 @@ func (c *Core) leads() bool { return c.leader == c.cfg.ID }
 func (c *Core) step(input func()) {
 	defer c.announce()
 	defer c.survivePanic()
+	c.offerSpareTime()
 	input()
 	for again := c.raft != nil; again; again = c.startRound() {
 		for c.raft.HasReady() {

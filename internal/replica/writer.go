@@ -78,6 +78,7 @@ func (c *Core) queueWrite(m *pb.Message) {
 		b.bytes += int64(len(e.GetData()))
 		c.end = position{e.GetTerm(), e.GetIndex()}
 	}
+	c.earnRefill(2 * b.bytes)
 	c.writer.next.add(b)
 	c.afterWrite(m.GetResponses())
 }

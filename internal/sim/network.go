@@ -29,6 +29,7 @@ func (n *Node) Send(to uint64, parts [][]byte) bool {
 		return true
 	}
 	data := bytes.Join(parts, nil)
+	n.sent += len(data)
 	deliver := func() {
 		w.Node(to).Do(func(c *replica.Core) {
 			if err := c.Receive(n.ID, data); err != nil {

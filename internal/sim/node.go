@@ -32,6 +32,8 @@ type Node struct {
 	dying   bool
 	// flaky is the chance that a change to the disk fails.
 	flaky float64
+	// sent counts the bytes of its messages.
+	sent  int
 	watch watch
 }
 

@@ -481,3 +481,18 @@ func TestAMemberSaysThatItLagsUntilItIsLevel(t *testing.T) {
 		}
 	})
 }
+
+func TestAReturningMemberIsRefilledALittleAtATime(t *testing.T) {
+	script(t, func(p play) {
+		p.b.Kill()
+		p.Run(time.Second)
+		p.b.Start()
+		for range 20_000 {
+			before := p.a.sent
+			// Raft's own limit is 16 KiB, and an entry has up to 2.5 KB.
+			if p.Run(10 * time.Microsecond); p.a.sent-before > 12<<10 {
+				p.Failf("the leader sent %d bytes at once", p.a.sent-before)
+			}
+		}
+	})
+}
