@@ -49,7 +49,7 @@ func (s sink) Status() ingest.Status {
 	var replicas time.Duration
 	for _, h := range v.held {
 		if h != nil {
-			status.Ready = status.Ready && !(h.Serving() && h.outpaced.Load())
+			status.Ready = status.Ready && (!h.Serving() || !h.outpaced.Load())
 			status.Lags = status.Lags || h.Serving() && h.Replica.Lags()
 			status.Busy, replicas = status.Busy+h.Replica.Busy(), replicas+1
 		}
