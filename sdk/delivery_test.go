@@ -130,6 +130,47 @@ func TestFullBufferLeavesAGap(t *testing.T) {
 	c.wantStates("a", append(upTo(accepted), -1, 777_777)...)
 }
 
+// A frame's ceiling is timed from its cut, so idle time before that would widen its bounds.
+func TestFramesThatMustWaitEndWithAHeartbeat(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	p := c.connect("a")
+	c.nodes[0].refuseWith(func(*event.Frame) wire.Outcome { return wire.Outcome{Code: wire.Overloaded} })
+	for _, n := range upTo(20) {
+		must(t, p.Set(sdk.Int("n", n)))
+		time.Sleep(30 * time.Millisecond)
+	}
+	c.nodes[0].refuse.Store(nil)
+	must(t, p.Close())
+	c.change(func(all map[string]*history) {
+		for _, ev := range all["a"].events {
+			if ev.HasState && all["a"].bodies[[2]uint64{ev.Incarnation, ev.Seq + 1}] != nil {
+				t.Errorf("a frame ends with the state at seq %d", ev.Seq)
+			}
+		}
+	})
+}
+
+// Every change has six whole stamps, which is the most that a tower of the benchmark records.
+func TestDefaultBufferHoldsAMinutesOutage(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].kill()
+	p, neighbours := c.connect("a"), make([]*sdk.Process, 6)
+	for i := range neighbours {
+		neighbours[i] = c.connect(fmt.Sprint("tower-", i))
+	}
+	for n := range int64(60 * 2000) {
+		for _, neighbour := range neighbours {
+			must(t, neighbour.Set(sdk.Int("n", n&63)))
+			p.Receive(neighbour.Stamp())
+		}
+		must(t, p.Set(sdk.Int("n", n&63)))
+	}
+	if status := p.Status(); status.Saved > 0 || status.Buffered > 8<<20 {
+		t.Errorf("after a minute's changes, the status is %+v", status)
+	}
+}
+
 func TestSharedConnectionUnderRandomFaults(t *testing.T) {
 	const processes, states = 40, 300
 	c := newCluster(t, 3)

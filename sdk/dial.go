@@ -58,9 +58,7 @@ func (s *session) greet(picky bool, notReady func()) error {
 		if err := s.in.Reply(&s.reply); err != nil {
 			return err
 		}
-		if s.roundTrip == 0 {
-			s.roundTrip = time.Duration(arrival.Now() - began)
-		}
+		s.roundTrip.CompareAndSwap(0, arrival.Now()-began)
 		if s.reply.Ready && (!picky || !s.reply.Behind) {
 			return nil
 		}

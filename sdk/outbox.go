@@ -16,8 +16,8 @@ const (
 	// While frames cannot go out, one is cut only this often, so that a slow
 	// cluster gets fewer and larger ones.
 	heldFrame = int64(50 * time.Millisecond)
-	// Bodies of saved frames are kept for reuse, unless they are larger than this.
-	maxSpareBytes = 32 << 10
+	// A few bodies of saved frames are kept for reuse. More would pin a backlog's memory.
+	maxSpares, maxSpareBytes = 8, 32 << 10
 )
 
 // frame is a cut frame that waits to be saved. Its body never changes, so a resend is identical.
@@ -45,7 +45,7 @@ type outbox struct {
 
 	queue []frame
 	spare [][]byte
-	// The first capped frames of the queue have their ceilings.
+	// The first capped frames of the queue have their final ceilings.
 	capped int
 	// The first sent.frames of the queue went out on lane of session.
 	session *session
@@ -103,6 +103,15 @@ func (p *Process) schedule() {
 	}
 }
 
+// capFrames tightens the newest frames' evidence by the newest reply.
+func (o *outbox) capFrames(floors *refclock.Floors) {
+	for i := o.capped; i < len(o.queue); i++ {
+		if f := &o.queue[i]; floors.Cap(&f.evidence, f.cutAt) {
+			o.capped = i + 1
+		}
+	}
+}
+
 // rewind ends the lane, so that all unsaved frames are sent again.
 func (o *outbox) rewind() {
 	if o.session != nil {
@@ -128,15 +137,12 @@ func (p *Process) collect(s *session, v visit) (again bool) {
 	if p.session != s {
 		p.rewind()
 	}
-	floors := &p.link.contact.Load().floors
-	for p.capped < len(p.queue) && floors.Cap(&p.queue[p.capped].evidence, p.queue[p.capped].cutAt) {
-		p.capped++
-	}
+	p.capFrames(&p.link.contact.Load().floors)
 	mayRetry := p.retryAt <= s.batchAt
 	if mayRetry && p.sent.frames == len(p.queue) && p.admits(s.batchAt) {
 		p.endFrame(v.beat)
 	} else if s.batchAt-p.begunAt > heldFrame {
-		p.cutFrame()
+		p.endFrame(false)
 	}
 	if mayRetry && p.send(s) {
 		return true
@@ -148,7 +154,8 @@ func (p *Process) collect(s *session, v visit) (again bool) {
 }
 
 // endFrame cuts the open frame after a heartbeat, which tells how long the last
-// state is known to have lasted.
+// state is known to have lasted. Any time between the last event and the cut
+// would also widen the bounds of a frame that has to wait.
 func (p *Process) endFrame(beat bool) {
 	beat = beat && (p.ev.Seq > 0 || p.owesEvent())
 	if (beat || p.gap || p.encoder.Len() > 0 || p.urgent > p.ev.Seq) && p.closed == nil && p.hasRoom() {
@@ -210,7 +217,7 @@ func (p *Process) release(saved uint64) {
 		body := p.queue[n].body
 		p.buffered -= len(body) + frameOverhead
 		p.sent.bytes -= len(body)
-		if len(p.spare) < windowFrames && cap(body) <= maxSpareBytes {
+		if len(p.spare) < maxSpares && cap(body) <= maxSpareBytes {
 			p.spare = append(p.spare, body)
 		}
 	}

@@ -30,7 +30,8 @@ type session struct {
 	addr string
 	// raw is the connection beneath TLS. Closing it never blocks.
 	raw, conn net.Conn
-	roundTrip time.Duration
+	// roundTrip is the quickest so far. The greeting's may have waited for a frozen node.
+	roundTrip atomic.Int64
 	life      context.Context
 	end       context.CancelCauseFunc
 	running   sync.WaitGroup
@@ -118,6 +119,9 @@ func (s *session) read() error {
 func (s *session) hear() {
 	m, at := &s.reply, s.arrived()
 	s.link.contact.Store(s.link.contact.Load().after(m, at))
+	if m.Echo != 0 {
+		s.roundTrip.Store(min(s.roundTrip.Load(), at-m.Echo))
+	}
 	s.silentSince.Store(0)
 	since(&s.unreadySince, !m.Ready, at)
 	if len(m.Acks) > 0 {
@@ -136,7 +140,7 @@ func since(from *atomic.Int64, holds bool, now int64) {
 }
 
 func (s *session) patience() time.Duration {
-	return doubtAfter + 2*s.link.contact.Load().FlushEvery + 2*s.roundTrip
+	return doubtAfter + 2*s.link.contact.Load().FlushEvery + 2*time.Duration(s.roundTrip.Load())
 }
 
 func remaining(from *atomic.Int64, limit time.Duration) time.Duration {

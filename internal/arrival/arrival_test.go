@@ -13,13 +13,15 @@ type wrapper struct{ net.Conn }
 
 func (w wrapper) NetConn() net.Conn { return w.Conn }
 
-func TestArrivalLiesBetweenWriteAndRead(t *testing.T) {
+// watched returns the two ends of a connection, and the timer of the second.
+func watched(t *testing.T) (sender, conn net.Conn, arrived Timer) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	sender, err := net.Dial("tcp", listener.Addr().String())
+	sender, err = net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,9 +29,30 @@ func TestArrivalLiesBetweenWriteAndRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn, arrived := Watch(wrapper{Wrap(accepted)}, nil)
-	defer conn.Close()
+	conn, arrived = Watch(wrapper{Wrap(accepted)}, nil)
+	t.Cleanup(func() { _, _ = sender.Close(), conn.Close() })
+	return sender, conn, arrived
+}
 
+func TestTheFirstReadIsStamped(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux stamps packets")
+	}
+	// The kernel starts stamping a moment after it is first asked to.
+	for range 500 {
+		sender, conn, arrived := watched(t)
+		_, _ = sender.Write([]byte("a"))
+		time.Sleep(time.Millisecond)
+		reading := Now()
+		if _, err := conn.Read(make([]byte, 8)); err == nil && arrived() < reading {
+			return
+		}
+	}
+	t.Error("no connection's first read had a kernel timestamp")
+}
+
+func TestArrivalLiesBetweenWriteAndRead(t *testing.T) {
+	sender, conn, arrived := watched(t)
 	// The kernel starts stamping a moment after it is asked to.
 	stamped, b := runtime.GOOS != "linux", make([]byte, 8)
 	for i, deadline := 0, time.Now().Add(20*time.Second); i < 100 || !stamped; i++ {

@@ -59,7 +59,10 @@ func (c *conn) watch(woken func()) Timer {
 	_ = raw.Control(func(fd uintptr) {
 		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
 	})
-	c.raw, c.woken, c.receiveFunc, c.latest = raw, woken, c.receive, Now()
+	// What came earlier is timed as now, so even the first read can use its stamp.
+	wall, now := Read()
+	c.raw, c.woken, c.receiveFunc = raw, woken, c.receive
+	c.latest, c.drainedAt, c.epoch = now, now, wall-now
 	return func() int64 { return c.latest }
 }
 

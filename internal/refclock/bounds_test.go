@@ -162,6 +162,16 @@ func TestFramesFromALongCutGetTheNextMeasurement(t *testing.T) {
 	}
 }
 
+func TestOneHeldUpBatchDoesNotWidenWaitingFrames(t *testing.T) {
+	w := newWorld(1)
+	w.resendAfter, w.up = 2000*ms, func() int64 { return 10*us + w.Int64N(2)*2*ms }
+	w.run(3000 * ms)
+	wide := slices.DeleteFunc(slices.Clone(w.seen), func(s sighting) bool { return s.Bounds[0].Width() < ms })
+	if checkOffsets(t, 1, w, w.seen); len(wide) > len(w.seen)/50 {
+		t.Errorf("%d of %d events have wide bounds", len(wide), len(w.seen))
+	}
+}
+
 func TestDeadReferenceIsDropped(t *testing.T) {
 	w := newWorld(1)
 	w.at(200*ms, func() { w.nodes[0].dead = true })

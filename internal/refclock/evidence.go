@@ -75,7 +75,7 @@ type Evidence struct {
 	Epoch event.Range
 	// Acked becomes event.Measurement.Acked.
 	Acked uint64
-	// CappedAge is 0 until Cap has succeeded.
+	// CappedAge is 0 until Cap has given ceilings.
 	CappedAge int64
 	started   bool
 }
@@ -90,23 +90,45 @@ func (f *Floors) Begin(now int64, acked uint64) Evidence {
 	return e
 }
 
-// Cap gives a finished frame the ceilings of a batch that left after it was
-// cut. They keep its bounds tight however long it then waits to be sent or
-// resent. Its last event was no later than the instant cut. Cap reports false if
-// no such batch has been answered yet.
-func (f *Floors) Cap(e *Evidence, cut int64) bool {
+// Cap gives a finished frame the ceilings of a batch that left after it was cut,
+// unless it has better ones. They keep its bounds tight however long it then waits
+// to be sent or resent. Its last event was no later than the instant cut.
+//
+// Any one batch may have been held up, so Cap should see each reply until it reports done.
+func (f *Floors) Cap(e *Evidence, cut int64) (done bool) {
 	if f.echo <= cut {
 		return false
 	}
-	e.CappedAge = max(e.Span+f.echo-cut-tick, 1)
-	for i := range e.Floors[:e.N] {
-		for _, h := range f.refs[:f.n] {
-			if h.ref == e.Floors[i].Ref {
-				e.Floors[i].Ceiling = h.ceiling
-			}
+	age := max(e.Span+f.echo-cut-tick, 1)
+	if f.improves(e, age) {
+		e.CappedAge = age
+		for i := range e.Floors[:e.N] {
+			e.Floors[i].Ceiling = f.ceiling(e.Floors[i].Ref)
+		}
+	}
+	return f.echo-cut > floorLife
+}
+
+// improves reports whether the newest ceilings, for when the first event was age old,
+// are better than those that e has. They are not if they would lose it a reference.
+func (f *Floors) improves(e *Evidence, age int64) bool {
+	for _, floor := range e.Floors[:e.N] {
+		ceiling := f.ceiling(floor.Ref)
+		if floor.Ceiling != 0 && (ceiling == 0 || ceiling-f.drift.atLeast(age) >= floor.Ceiling-f.drift.atLeast(e.CappedAge)) {
+			return false
 		}
 	}
 	return true
+}
+
+// ceiling returns the newest ceiling of a reference, or 0.
+func (f *Floors) ceiling(ref uint64) int64 {
+	for i := range f.refs[:f.n] {
+		if f.refs[i].ref == ref {
+			return f.refs[i].ceiling
+		}
+	}
+	return 0
 }
 
 // Add covers one more event. Monotonic readings must not decrease.
