@@ -16,6 +16,9 @@ import (
 // localReference is the ID that chrony shows while it serves its own free-running clock.
 const localReference = "7F7F0101"
 
+// heldFor is about how many seconds the SDK goes by one reading.
+const heldFor = 1.5
+
 // Offset runs `chronyc tracking` and returns what Parse makes of it.
 func Offset(ctx context.Context) (lo, hi time.Duration, err error) {
 	out, err := exec.CommandContext(ctx, "chronyc", "-n", "tracking").CombinedOutput()
@@ -27,7 +30,8 @@ func Offset(ctx context.Context) (lo, hi time.Duration, err error) {
 
 // Parse turns the output of `chronyc tracking` into bounds on the system clock
 // minus true time: the offset that chrony is still correcting, plus the root
-// dispersion, plus half the root delay, either way.
+// dispersion, plus half the root delay, either way. To that it adds what the
+// dispersion will grow by before the next reading, as chrony reckons it.
 //
 // An unsynchronised chrony reports an offset of zero, which says nothing. The
 // bounds are then the widest there are.
@@ -39,13 +43,16 @@ func Parse(tracking string) (lo, hi time.Duration, err error) {
 	}
 	var seconds float64
 	for _, part := range []struct {
-		name  string
-		share float64
-	}{{"System time", 1}, {"Root dispersion", 1}, {"Root delay", 0.5}} {
+		name, unit string
+		share      float64
+	}{
+		{"System time", "seconds", 1}, {"Root dispersion", "seconds", 1}, {"Root delay", "seconds", 0.5},
+		{"Skew", "ppm", heldFor / 1e6}, {"Residual freq", "ppm", heldFor / 1e6},
+	} {
 		number, unit, _ := strings.Cut(values[part.name], " ")
 		x, err := strconv.ParseFloat(number, 64)
-		if err != nil || !strings.HasPrefix(unit, "seconds") {
-			return 0, 0, fmt.Errorf("chronyc tracking gave %q as its %s, not a number of seconds", values[part.name], part.name)
+		if err != nil || !strings.HasPrefix(unit, part.unit) {
+			return 0, 0, fmt.Errorf("chronyc tracking gave %q as its %s, not a number of %s", values[part.name], part.name, part.unit)
 		}
 		seconds += math.Abs(x) * part.share
 	}

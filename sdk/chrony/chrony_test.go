@@ -17,6 +17,8 @@ Ref time (UTC)  : Mon Feb 02 10:20:30 2026
 System time     : %s of NTP time
 Last offset     : -0.000003000 seconds
 Frequency       : 3.210 ppm slow
+Residual freq   : -0.000 ppm
+Skew            : 0.000 ppm
 Root delay      : %s seconds
 Root dispersion : %s seconds
 Leap status     : %s
@@ -30,6 +32,7 @@ func TestParse(t *testing.T) {
 		want time.Duration
 	}{
 		"on a LAN":       {lan, 350 * time.Microsecond},
+		"just started":   {strings.ReplaceAll(lan, "0.000 ppm", "400.000 ppm"), 1550 * time.Microsecond},
 		"with CRLF":      {strings.ReplaceAll(lan, "\n", "\r\n"), 350 * time.Microsecond},
 		"far away":       {tracking("C0000202 (192.0.2.2)", 3, "0.001000000 seconds fast", "0.060000000", "0.004000000", "Insert second"), 35 * time.Millisecond},
 		"unsynchronised": {tracking("00000000 ()", 0, "0.000000000 seconds fast", "0.000000000", "0.000000000", "Not synchronised"), math.MaxInt64},

@@ -14,7 +14,14 @@ from ._errors import Error
 # The ID that chrony shows while it serves its own free-running clock.
 _LOCAL_REFERENCE = "7F7F0101"
 _SYNCHRONISED = ("Normal", "Insert second", "Delete second")
-_SHARES = {"System time": 1, "Root dispersion": 1, "Root delay": 0.5}
+# The last two are what the dispersion grows by in the 1.5 s that a reading is used for.
+_SHARES = (
+    ("System time", "seconds", 1),
+    ("Root dispersion", "seconds", 1),
+    ("Root delay", "seconds", 0.5),
+    ("Skew", "ppm", 1.5e-6),
+    ("Residual freq", "ppm", 1.5e-6),
+)
 
 
 def offset() -> tuple[int, int] | None:
@@ -40,10 +47,10 @@ def parse(tracking: str) -> tuple[int, int] | None:
     rows = (line.partition(":") for line in tracking.splitlines())
     values = {name.strip(): value.strip() for name, _, value in rows}
     seconds = 0.0
-    for name, share in _SHARES.items():
-        number = re.match(r"[-+]?(\d+\.\d+) seconds", values.get(name, ""))
+    for name, unit, share in _SHARES:
+        number = re.match(rf"[-+]?(\d+\.\d+) {unit}", values.get(name, ""))
         if number is None:
-            raise ValueError(f"chronyc tracking gave no seconds for its {name}")
+            raise ValueError(f"chronyc tracking gave no {unit} for its {name}")
         seconds += float(number[1]) * share
     if (
         values.get("Leap status") not in _SYNCHRONISED

@@ -20,6 +20,8 @@ def tracking(
 Stratum         : {stratum}
 Ref time (UTC)  : Mon Sep 21 14:13:20 2026
 System time     : 0.000250000 seconds slow of NTP time
+Residual freq   : -0.000 ppm
+Skew            : 0.000 ppm
 Root delay      : 0.001000000 seconds
 Root dispersion : 0.000250000 seconds
 Leap status     : {leap}
@@ -29,6 +31,10 @@ Leap status     : {leap}
 class ChronyTest(unittest.TestCase):
     def test_the_bound_is_offset_dispersion_and_half_the_delay(self) -> None:
         self.assertEqual(chrony.parse(tracking()), (-MS, MS))
+
+    def test_an_unsettled_frequency_widens_the_bound(self) -> None:
+        bounds = chrony.parse(tracking().replace("0.000 ppm", "400.000 ppm"))
+        self.assertAlmostEqual((bounds or (0, 0))[1], 2_200_000, delta=1)
 
     def test_a_clock_with_no_source_has_no_bounds(self) -> None:
         self.assertIsNone(chrony.parse(tracking(leap="Not synchronised")))
