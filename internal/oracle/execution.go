@@ -74,6 +74,9 @@ func (s Script) Run() *Execution {
 			e.HLC = event.HLC{}
 		}
 		p.bound(e, a, s.bounds[a.process])
+		if e.Measured.N > 0 && s.outage.Lo <= a.at && a.at < s.outage.Hi {
+			e.carry(s.outage.Hi)
+		}
 		p.last, p.skew, byID[a.id] = e, a.skew, e
 		x.Events = append(x.Events, e)
 	}
@@ -155,6 +158,18 @@ func (p *process) bound(e *Event, a action, kind Bounds) {
 		for _, b := range e.Measured.Bounds[:e.Measured.N] {
 			e.windows[b.Ref] = event.Range{Lo: e.Time - b.Hi, Hi: e.Time - b.Lo}
 		}
+	}
+}
+
+// carry leaves e with a carried measurement, and bounds that only put it before the true time back.
+func (e *Event) carry(back int64) {
+	m := &e.Measured
+	m.N = 1 + copy(m.Bounds[1:], m.Bounds[:m.N])
+	m.Bounds[0].Ref = event.CarriedRef
+	for i := range m.Proper() {
+		b := &m.Proper()[i]
+		b.Lo, b.Hi = b.Lo-(back-e.True), event.MaxTime/2
+		e.windows[b.Ref] = event.Range{Lo: e.Time - b.Hi, Hi: e.Time - b.Lo}
 	}
 }
 

@@ -43,6 +43,7 @@ var goodWorlds = []world{
 	{"wide", oracle.Features{Wide: true}},
 	{"wide-restarts", oracle.Features{Wide: true, Restarts: true}},
 	{"wide-measured", oracle.Features{Wide: true, Bounds: oracle.Measured}},
+	{"outage", oracle.Features{Wide: true, Bounds: oracle.Measured, Outage: true, Restarts: true}},
 	{"everything", oracle.Features{Wide: true, Bounds: oracle.Mixed, Unsteady: true, Restarts: true, Errors: true, Lost: true}},
 	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets}},
 	{"long-wide", oracle.Features{Actions: 2500, Processes: 4, Wide: true}},
@@ -51,6 +52,7 @@ var goodWorlds = []world{
 var badWorlds = []world{
 	{"bad-offsets", oracle.Features{BadClock: true, Bounds: oracle.Offsets, Wide: true}},
 	{"bad-measured", oracle.Features{BadClock: true, Bounds: oracle.Measured, Wide: true}},
+	{"bad-outage", oracle.Features{BadClock: true, Bounds: oracle.Measured, Outage: true, Wide: true}},
 	{"bad-restarts", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Lost: true}},
 	{"coarse-offsets", oracle.Features{Coarse: true, Bounds: oracle.Offsets, Wide: true}},
 	{"coarse-measured", oracle.Features{Coarse: true, Bounds: oracle.Measured, Wide: true}},

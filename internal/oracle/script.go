@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/event"
 )
 
 const (
@@ -53,6 +55,8 @@ type Features struct {
 	Coarse bool
 	// BadClock puts the first process's clock beyond epsilon for a while.
 	BadClock bool
+	// Outage leaves measured clocks with open-ended and carried bounds for a while.
+	Outage   bool
 	NoRefute bool
 }
 
@@ -89,6 +93,8 @@ type Script struct {
 	edges   [][2]int
 	bounds  []Bounds
 	actions []action
+	// outage is the true time for which no node is up.
+	outage event.Range
 }
 
 // generator holds the choices that vary from seed to seed.
@@ -116,6 +122,10 @@ func Generate(seed uint64, f Features) Script {
 			at += g.Int64N(6 * Epsilon)
 		}
 		g.actions = append(g.actions, g.act(id, at))
+	}
+	if f.Outage {
+		first := pick(&g, 0, f.Actions/3)
+		g.outage = event.Range{Lo: g.actions[first].at, Hi: g.actions[first+g.IntN(f.Actions-first)].at}
 	}
 	return g.Script
 }
