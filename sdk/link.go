@@ -24,7 +24,7 @@ var noContact = &contact{}
 
 // after returns the contact after a reply that arrived no later than the instant at.
 func (c *contact) after(m *wire.Reply, at int64) *contact {
-	return &contact{m.Settings, c.floors.Heard(m.Readings, m.Echo, at, m.Drift), m.Left - at}
+	return &contact{m.Settings, c.floors.Heard(m.Readings, m.Echo, at, m.Drift), refclock.Lead(m.Left, at)}
 }
 
 // heldUpAfter is the age from which an unsaved event counts as held up. A failover takes less.

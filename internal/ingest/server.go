@@ -48,7 +48,7 @@ type Stats struct {
 	// Refusals counts frames that the sink refused, and Rejections whole connections.
 	Refusals, Rejections uint64
 	// Unmeasured counts frames without clock bounds, and Coarse those whose
-	// bounds are wider than half of epsilon.
+	// own bounds are open-ended or wider than half of epsilon.
 	Unmeasured, Coarse uint64
 }
 

@@ -52,6 +52,10 @@ func (f *Floors) Heard(readings []Reading, echo, at int64, drift Drift) Floors {
 	return next
 }
 
+// Lead is the least by which a node's instants are ahead of this client's, given a reply that
+// left the node at one and arrived at the other. It also makes up for the ticks that Age gives away.
+func Lead(left, arrived int64) int64 { return left - arrived - 3*tick }
+
 // Floor is the least that a reference read at a frame's first event.
 type Floor struct {
 	Ref uint64

@@ -61,7 +61,7 @@ func (g *Gauge) Measure(v *View, e *Evidence, age int64, trip Trip) event.Measur
 	}
 	// The batch's own trip may show much more than the frame's bounds do. It is timed by
 	// this node alone, so it is a last resort while some node's clock may have stood still.
-	left, width := min(v.source.monotonic(trip.Left)-2*tick, now), m.Bounds[0].Width()
+	left, width := min(v.source.monotonic(trip.Left), now), m.Bounds[0].Width()
 	if len(brackets) == 0 || width > v.epsilon/2+2*(now-left) && now > v.shakenUntil {
 		sent := e.Mono + age
 		carry(&m, e.onWall(event.Range{Lo: sent - now, Hi: sent - left}), v.wall)

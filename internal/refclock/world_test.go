@@ -175,7 +175,7 @@ func (w *world) reply(p *simProcess, n *simNode, echo int64) {
 	left := n.read(w.now)
 	readings := n.View().AppendReadings(nil, left, left)
 	w.on(&p.machine, w.down(), func() {
-		p.lead = left - p.system.read(w.now)
+		p.lead = Lead(left, p.system.read(w.now))
 		p.floors = p.floors.Heard(readings, echo, p.system.read(w.now), n.View().Drift())
 		for _, f := range p.unsaved {
 			f.capped = f.capped || p.floors.Cap(&f.evidence, f.cut)

@@ -96,8 +96,7 @@ type Batch struct {
 	// later one. A busy node reads several at once, and learns only when the last
 	// arrived; this gives the others bounds as tight as the last one's.
 	Sent int64
-	// Lead is the least by which the node's instants are ahead of the client's, going
-	// by the newest reply: its Left, less when it arrived.
+	// Lead is the refclock.Lead of the newest reply that the client had.
 	Lead int64
 	r    pack.Reader
 }
