@@ -93,3 +93,58 @@ The fault check failed once, on a loaded machine, with healthy clocks called ske
 A fast one would have been worse: labels never go back, so the process would have stayed uncertain for 8 h. A unit test with one wrong and
 one dead node reproduced the 8 h error at once. Now two clocks that agree within 50 ms vouch for each other, and otherwise the process's
 own clock picks between them.
+
+## Events that nothing measured
+
+A process that started while no node answered had no bounds, and the detector took it for an HTTP sender. With its clock 800 ms fast,
+`TestProcessesThatStartBeforeAnyNode` got `proven, declared` for states that never met. It got the same for a clock that was put right before the nodes came up.
+
+| Option | Why not, or why |
+|---|---|
+| Hold the frames for the next measurement, as was done for clocks measured earlier | Trusts a clock that was fast at boot and slewed right since. A process that closes first is never measured. A whole backlog must be saved before any of it is judged. |
+| Carry the next measurement back as a bound | Unsound: a clock may lose any amount of time. |
+| A one-sided bound alone | Sound, but two one-sided ranges never show skew, so violations of a bad clock would fall in clear spans. |
+| A range that is huge on both sides, centred on the guess | A state that began in the outage could never be proven, and so would not be reported until it ended. |
+| **A one-sided bound for proofs, and the carried measurement for skew and labels** | Needs no waiting, and each frame holds all that is known of it. |
+
+The price is that good clocks get `possible` for a violation wholly inside an outage, where they got `proven, declared`.
+The oracle's `outage` and `bad-outage` worlds passed 1,500 seeds.
+
+One related hole came out of reading, and was not seen in a run. A leader was elected 56 ms after a restart, but nodes redialled their references only every 100 ms.
+A node could then measure a whole backlog against its own clock alone. It now waits for a second reference.
+
+## Skew on good clocks
+
+The closing check saw up to two tiny `skew` verdicts a run on good clocks. Two more runs of it showed none, so the cause was sought with `tidewell`
+on 60 towers, whose clocks are 4 ms apart, and two of three nodes stopped for 5 s. Those that were looked at were near misses: a pair that fails
+the epsilon test by less than its range. The ranges were 1 to 2.5 ms wide, on frames that had waited.
+
+The first guess was that the one batch which gave a waiting frame its ceiling was often held up. Taking the best of 250 ms of replies is sound, and stayed,
+but did not help. The cause was that a frame which could not go out was cut without a heartbeat, while its ceiling was timed from the cut. The idle time before the cut
+lowered `lo`, and re-centring doubled that. One run each, on four shared cores:
+
+| | Findings of skew | Events with bounds of 1 to 2.5 ms | Real alarms |
+|---|---|---|---|
+| At first | 98 | 451,346 | 59% |
+| The best ceiling of several | 247 | 315,158 | 75% |
+| **And a heartbeat before the cut** | **0** | **283** | **86%** |
+
+A frame that really is held up for a millisecond or two can still cause one, and the contract asks for that verdict.
+
+## Failover and outages
+
+In `failover` with 100 towers, 98.5% of the events that reached a node had a first bound under 100 µs, and 0.15% one over 2.5 ms. Most of those came in the moment after
+a frozen node woke. So a single failure needs no second connection for probes. That would help only while a quorum is lost
+and one node still answers, and was not built.
+
+The buffer was suspected of overflowing after 7 s. That is `verify`'s doing, which gives every eighth tower a small one on purpose. A minute of 2,000 changes a second, with six
+whole stamps each, takes 6.8 MB of the default 16 MiB.
+
+A session took its round trip from the greeting alone. One that was greeted by a node waking from a 2 s freeze would have waited 4 s
+before leaving it the next time. It now uses the quickest round trip so far.
+
+## Sources read again
+
+Go reads `CLOCK_REALTIME` and then `CLOCK_MONOTONIC` on Linux, as `arrival.Read` assumes, and documents that the second may stop during sleep, which bounds allow.
+chrony's `reference.c` grows the root dispersion by its skew and residual frequency. Just after a start those can far exceed the 50 ppm that the SDK allowed between
+readings, so both clients add them. No real chronyd was run.

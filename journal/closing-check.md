@@ -45,7 +45,8 @@ heartbeat was lost. Both answers were true of the world. Earlier events now coun
 sender. In a hand-written trace with a clock 8 h fast, the predicate began 8 h ahead and published nothing, even once the clock was right and
 measured. The first bounds now undo a start that is over a second fast, and that trace gives its violation. With a clock 40 ms fast, another trace
 still gives a `proven, declared` violation for states that were 10 ms apart. A likely cure is for the SDK to give such frames a floor far in the past, which
-leaves a one-sided bound. That turns `proven, declared` into `possible` for good clocks too, and was not tried. `docs/clocks.md` states the limit.
+leaves a one-sided bound. That turns `proven, declared` into `possible` for good clocks too, and was not tried then.
+[Clock bounds](clock-bounds.md#events-that-nothing-measured) tells how it was fixed, which also replaced the first fix above.
 
 ## The rest
 
