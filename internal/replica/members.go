@@ -24,7 +24,7 @@ func (c *Core) TransferLeader(to uint64) { c.step(func() { c.handOver([]uint64{t
 func (c *Core) fitToLead() bool {
 	w, a := &c.writer, &c.applier
 	stuck := w.err != nil || w.current.hasWork() && c.now-w.startedAt > slowWrite
-	return !stuck && a.open && !a.mustClose && c.backlog() <= 2*c.cfg.MaxBacklogBytes
+	return !stuck && a.open && !a.mustClose && c.Backlog() <= 2*c.cfg.MaxBacklogBytes
 }
 
 // isFit reports whether a peer has lately said that it is ready, and still follows.

@@ -70,7 +70,7 @@ func (c *Core) checkRoom(data []byte) error {
 		return ErrDisk
 	case c.leader == 0 || c.stalled():
 		return ErrNoLeader
-	case c.backlog() > c.cfg.MaxBacklogBytes:
+	case c.Backlog() > c.cfg.MaxBacklogBytes:
 		return ErrOverloaded
 	case c.now < c.admission.refusalUntil:
 		return c.admission.refusal
@@ -82,8 +82,8 @@ func (c *Core) stalled() bool {
 	return c.commit < c.end.index && c.now-c.admission.movedAt > stallAfter
 }
 
-// backlog is the size of the entries that the Machine has yet to apply.
-func (c *Core) backlog() int64 {
+// Backlog is the size of the entries that the Machine has yet to apply.
+func (c *Core) Backlog() int64 {
 	return c.admission.heldBytes + c.writer.unsavedBytes() + c.log.BytesFrom(c.applier.applied+1)
 }
 

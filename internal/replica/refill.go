@@ -24,7 +24,7 @@ func (c *Core) isOld(index uint64) bool {
 
 // offerSpareTime lets one more batch go at once, unless new entries are waiting.
 func (c *Core) offerSpareTime() {
-	if c.refill.credit <= 0 && (c.backlog() < int64(c.batchBytes()/4) || c.now-c.admission.movedAt > needsRefillAfter) {
+	if c.refill.credit <= 0 && (c.Backlog() < int64(c.batchBytes()/4) || c.now-c.admission.movedAt > needsRefillAfter) {
 		c.refill.credit = 1
 	}
 }

@@ -171,6 +171,12 @@ func (r *Replica) Leader() (id, term uint64) {
 	return r.core.Leader()
 }
 
+// Backlog is Core.Backlog.
+func (r *Replica) Backlog() (bytes int64) {
+	r.do(func(c *Core) { bytes = c.Backlog() })
+	return bytes
+}
+
 // Unapplied returns the size of the committed entries that the Machine has yet to apply.
 func (r *Replica) Unapplied() (bytes int64) {
 	r.do(func(c *Core) { bytes = c.log.BytesFrom(c.applier.applied+1) - c.log.BytesFrom(c.state.commit+1) })

@@ -42,7 +42,7 @@ func (c *Core) Status() Status {
 		ID: c.cfg.ID, Leader: c.leader, Term: c.state.term,
 		Voters: c.state.members.voters, Learners: c.state.members.learners,
 		First: first, Last: last, Commit: c.commit, Applied: c.applier.applied,
-		LogBytes: c.log.BytesFrom(0), BacklogBytes: c.backlog(),
+		LogBytes: c.log.BytesFrom(0), BacklogBytes: c.Backlog(),
 		Ready: c.ready(), Counts: c.counts,
 	}
 	if !c.writer.savingState() {

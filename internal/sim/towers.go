@@ -76,6 +76,9 @@ func (m *monitor) Leader() (id, term uint64) {
 	return s.Leader, s.Term
 }
 
+// Backlog implements outbox.Log.
+func (m *monitor) Backlog() int64 { return m.core.Backlog() }
+
 // Lags implements outbox.Log.
 func (m *monitor) Lags() bool { return m.core.Lags() }
 

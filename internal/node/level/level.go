@@ -41,7 +41,7 @@ const (
 	window = 384 << 10
 	// A replica with less than idleBelow to apply is about to run dry, as when the
 	// disk or the network is the limit. It gets idleStep more at each Step, whatever
-	// the window, up to what the outbox takes without refusing.
+	// the window, up to idleLimit.
 	idleBelow = 128 << 10
 	idleStep  = 64 << 10
 	idleLimit = outbox.Limit / 2
@@ -255,6 +255,10 @@ type frame struct {
 }
 
 func (f *frame) size() int { return len(f.Body) + frameCost }
+
+// Rationed implements outbox.Rationed. Were late frames refused while HTTP senders
+// fill the outbox, their senders would each back off for a different time.
+func (*frame) Rationed() {}
 
 // Done implements ingest.Receipt.
 func (f *frame) Done(lastSeq uint64, o wire.Outcome) {

@@ -22,13 +22,14 @@ import (
 )
 
 const (
-	// Limit bounds the unanswered bytes. Urgent frames may use as much again.
+	// Limit bounds the unanswered bytes. Urgent frames may use as much again,
+	// and Rationed ones come on top.
 	Limit = 8 << 20
 	// Once an answer takes longer than slowAfter, the bound is what was answered in
 	// the last second, or minLimit. An overloaded node then stays a second or so
 	// behind whatever its speed, and can still be read from.
 	slowAfter = 500 * time.Millisecond
-	minLimit  = 1 << 20
+	minLimit  = 256 << 10
 	// frameCost is what a frame counts for beside its bytes in the entry.
 	frameCost = 32
 	// entryBytes is the size at which a batch is closed early.
@@ -36,8 +37,9 @@ const (
 	// firstRetry is how long nothing may be answered before all goes again.
 	// It doubles each time, since the cause may be a backlog and not a loss.
 	firstRetry = 150 * time.Millisecond
-	// A replica that lags probably has the batches in its backlog, so it waits longer.
-	laggingRetry = 2 * time.Second
+	// The replica's backlog shows which it is. If that is too small to hold the
+	// batches, they go again every lostRetry. If the replica lags, not before laggingRetry.
+	lostRetry, laggingRetry = 300 * time.Millisecond, 2 * time.Second
 	// Frames are held for leaderWait with no leader, and answerWait with one.
 	leaderWait = time.Second
 	answerWait = 4 * time.Second
@@ -54,9 +56,14 @@ var (
 type Log interface {
 	Propose(entry []byte) error
 	Leader() (id, term uint64)
-	// Lags reports whether it has a backlog of entries to apply.
+	// Backlog is the size of the entries that it has yet to apply, and Lags says that they are old.
+	Backlog() int64
 	Lags() bool
 }
+
+// Rationed is the receipt of a frame whose sender keeps under half of Limit by
+// itself. It is not refused for lack of room.
+type Rationed interface{ Rationed() }
 
 // Outbox holds the frames that are not yet answered.
 type Outbox struct {
@@ -124,7 +131,7 @@ func (o *Outbox) Add(f *event.Frame, handle entry.Handle, r ingest.Receipt, urge
 		r.Done(lastSeq, NoQuorum)
 		return false
 	}
-	if held := o.Bytes(); held >= 2*o.limit || held >= o.limit && !urgent {
+	if o.isFull(r, urgent) {
 		r.Done(lastSeq, Overloaded)
 		return false
 	}
@@ -139,6 +146,15 @@ func (o *Outbox) Add(f *event.Frame, handle entry.Handle, r ingest.Receipt, urge
 		o.close()
 	}
 	return opened
+}
+
+func (o *Outbox) isFull(r ingest.Receipt, urgent bool) bool {
+	held := o.Bytes()
+	if held < o.limit {
+		return false
+	}
+	_, rationed := r.(Rationed)
+	return !rationed && (!urgent || held >= 2*o.limit)
 }
 
 func (o *Outbox) close() {
@@ -171,7 +187,8 @@ func (o *Outbox) Step(log Log, now time.Duration) (proposed bool) {
 	case len(o.closed) == 0:
 	case o.leaderless || stalled > answerWait:
 		o.Fail(NoQuorum)
-	case stalled > o.retry && (stalled > laggingRetry || !log.Lags()):
+	case stalled > o.retry && (stalled > laggingRetry || !log.Lags()),
+		stalled > o.retry/2+lostRetry && log.Backlog() < int64(o.bytes/2):
 		o.retry = stalled * 2
 		o.rewind()
 	}

@@ -19,6 +19,7 @@ type rig struct {
 	leader, term uint64
 	refusal      error
 	lags         bool
+	backlog      int64
 	proposed     [][]byte
 	// sent and saved count the stream's events, one to a frame.
 	sent, saved uint64
@@ -31,7 +32,8 @@ func newRig() *rig {
 
 func (r *rig) Leader() (id, term uint64) { return r.leader, r.term }
 
-func (r *rig) Lags() bool { return r.lags }
+func (r *rig) Lags() bool     { return r.lags }
+func (r *rig) Backlog() int64 { return r.backlog }
 
 func (r *rig) Propose(data []byte) error {
 	if r.refusal == nil {
@@ -122,7 +124,7 @@ func TestANewLeaderGetsTheBatchesAtOnce(t *testing.T) {
 
 func TestAReplicaThatLagsIsNotSentItsBacklogAgain(t *testing.T) {
 	r := newRig()
-	r.lags = true
+	r.lags, r.backlog = true, Limit
 	r.add(1, false)
 	for r.now < laggingRetry {
 		r.step(10 * time.Millisecond)
@@ -133,6 +135,29 @@ func TestAReplicaThatLagsIsNotSentItsBacklogAgain(t *testing.T) {
 	if r.step(10 * time.Millisecond); len(r.proposed) != 2 {
 		t.Error("a batch that may be lost was not proposed again")
 	}
+}
+
+func TestBatchesThatAreNotInTheLogGoAgainSoon(t *testing.T) {
+	r := newRig()
+	r.add(1, false)
+	for r.now < 3*time.Second {
+		r.step(10 * time.Millisecond)
+	}
+	r.proposed = nil
+	if r.step(lostRetry + 10*time.Millisecond); len(r.proposed) != 1 {
+		t.Error("a batch that has long been lost was not proposed again")
+	}
+}
+
+type rationed struct{ *rig }
+
+func (rationed) Rationed() {}
+
+func TestAFullOutboxStillTakesRationedFrames(t *testing.T) {
+	r := newRig()
+	r.add(2*Limit, false)
+	r.Add(&event.Frame{Seq: 2, Count: 1}, 0, rationed{r}, false, func() time.Duration { return 0 })
+	r.want(t, 2)
 }
 
 func TestARealSkipIsRefused(t *testing.T) {
