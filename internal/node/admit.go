@@ -64,7 +64,7 @@ func (h *held) admitLate(ctx context.Context) {
 			return
 		}
 		for h.late.Step(h.Replica.Unapplied(), arrival.Now()) && ctxtime.Sleep(ctx, host.BatchEvery) {
-			if now := arrival.Now(); now-toldAt >= int64(tellEvery) {
+			if now := arrival.Now(); now-toldAt >= int64(tellEvery) && !h.outpaced.Load() {
 				h.tellPeers(ctx, now)
 				toldAt = now
 			}

@@ -41,7 +41,8 @@ const (
 	window = 384 << 10
 	// A replica with less than idleBelow to apply is about to run dry, as when the
 	// disk or the network is the limit. It gets idleStep more at each Step, whatever
-	// the window, up to idleLimit.
+	// the window, up to idleLimit. A node that is ahead leaves that to the others for idleFor.
+	idleFor   = int64(20 * time.Millisecond)
 	idleBelow = 128 << 10
 	idleStep  = 64 << 10
 	idleLimit = outbox.Limit / 2
@@ -68,6 +69,8 @@ type Queue struct {
 	serial  uint64
 	streams map[ingest.Receipt]*stream
 	peers   map[uint64]news
+	// busyAt is when the replica last had enough to apply.
+	busyAt int64
 
 	// refused has a lock of its own, since outcomes may come while mu is held.
 	refusedMu sync.Mutex
@@ -135,15 +138,22 @@ func (q *Queue) Step(unapplied, now int64) (more bool) {
 	maps.DeleteFunc(q.peers, func(_ uint64, p news) bool { return now > p.until })
 	q.pressed.Store(len(q.peers) > 0 || unapplied > pressedAbove)
 	q.dropRefused()
-	var floor int64
-	if unapplied < idleBelow {
-		floor = min(q.unanswered.Load()+idleStep, idleLimit)
+	if unapplied >= idleBelow {
+		q.busyAt = now
 	}
-	peers := now
+	floor, peers := min(q.unanswered.Load()+idleStep, idleLimit), now
 	for _, p := range q.peers {
 		peers = min(peers, p.oldest)
 	}
-	for len(q.frames) > 0 && q.unanswered.Load() < max(floor, share(q.frames[0].ended-peers, unapplied)) {
+	for len(q.frames) > 0 {
+		ahead := q.frames[0].ended - peers
+		room := share(ahead, unapplied)
+		if idle := now - q.busyAt; idle > idleFor || idle > 0 && ahead <= spread {
+			room = max(room, floor)
+		}
+		if q.unanswered.Load() >= room {
+			break
+		}
 		q.release()
 	}
 	return len(q.frames) > 0

@@ -170,6 +170,19 @@ func TestAPeerThatFallsSilentHoldsNobodyBack(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsAheadFillsOnlyALogThatStaysIdle(t *testing.T) {
+	w := newWorld(t, 60_000*ms, 1)
+	q := w.queues[0]
+	q.Hear(2, time.Minute, w.now)
+	w.senders[0].send(0)
+	if !q.Step(idleBelow, w.now) || !q.Step(0, w.now+idleFor) {
+		t.Fatal("a frame went ahead of a peer's older ones")
+	}
+	if q.Step(0, w.now+idleFor+1) {
+		t.Error("the log stands idle while a frame is held")
+	}
+}
+
 func TestARefusalReachesTheFramesHeldBehindIt(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 1)
 	s, q := w.senders[0], w.queues[0]
