@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 2
+const checkpointVersion = 3
 
 // The kinds of slot in a checkpoint.
 const (
@@ -38,6 +38,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	if err == nil && len(d.rules) != len(config.Rules.Rules) {
 		err = errors.New("it was made under other rules")
 	}
+	if err == nil && slices.ContainsFunc(d.behind, func(slot int) bool { return slot < 0 || slot/64 >= len(d.runnable) }) {
+		err = errors.New("a predicate is missing")
+	}
 	if err != nil {
 		return nil, fmt.Errorf("detector checkpoint: %w", err)
 	}
@@ -58,7 +61,8 @@ func (d *Detector) visit(c *snap.Codec) {
 	snap.Ints(c, &d.patrolled, &d.polling.next)
 	snap.Ints(c, &d.polling.stirred)
 	snap.Ints(c, &d.polling.since)
-	c.Bools(&d.polling.on)
+	c.Bools(&d.polling.on, &d.fed)
+	snap.Slice(c, &d.behind, func(slot *int) { snap.Ints(c, slot) })
 	snap.Ints(c, &d.from, &d.retiredAt)
 	for _, t := range d.store.Saving() {
 		if t != nil {

@@ -58,6 +58,9 @@ type Detector struct {
 	nextID     uint32
 	// runnable has a bit for each slot.
 	runnable []uint64
+	// behind lists the slots with work left, and fed says that frames came since the last Step.
+	behind []int
+	fed    bool
 	// patrolled is the slot that the next Tick looks at first.
 	patrolled int
 	polling   polling
@@ -98,6 +101,7 @@ func (d *Detector) Add(f *event.Frame) track.Result {
 // AddAll is Add for many frames, and fills in their results. It passes the index of
 // each that is saved to record, in order within a process, to be put in History.
 func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
+	d.fed = d.fed || len(offers) > 0
 	d.store.AddKnown(offers, d.crew, func(hand int, o *track.Offer) { d.rouse(&d.hands[hand], o.Track, o.Track.Quiet(o.Pos)) })
 	for i := range offers {
 		if offers[i].Track != nil {
@@ -137,13 +141,32 @@ func (d *Detector) Err() error { return d.store.Err() }
 // Step does a bounded amount of work for each predicate that can advance, and
 // reports whether any has more to do. After an error from History the detector
 // is unusable.
+//
+// A predicate that is behind waits for a Tick, or a Step that follows no frames. The
+// caller makes those when it has time to spare, so a few that are catching up cannot
+// make all the others late.
 func (d *Detector) Step() (more bool, err error) {
 	defer d.crew.Dismiss()
-	behind := d.pass()
-	for round := 1; round < catchUpPasses && behind > max(32, len(d.predicates)/16); round++ {
-		behind = d.pass()
+	if !d.fed || d.overloaded() {
+		d.resume()
 	}
-	return behind > 0 && d.Err() == nil, d.Err()
+	d.fed = false
+	d.pass()
+	for round := 1; round < catchUpPasses && d.overloaded(); round++ {
+		d.resume()
+		d.pass()
+	}
+	return len(d.behind) > 0 && d.Err() == nil, d.Err()
+}
+
+func (d *Detector) overloaded() bool { return len(d.behind) > max(32, len(d.predicates)/16) }
+
+// resume makes the predicates that are behind runnable.
+func (d *Detector) resume() {
+	for _, slot := range d.behind {
+		d.runnable[slot/64] |= 1 << (slot % 64)
+	}
+	d.behind = d.behind[:0]
 }
 
 // catchUpPasses bounds a Step while many predicates are behind. The node is then

@@ -18,7 +18,7 @@ const (
 	// waveVerdicts is about the most violations that a wave cites.
 	waveVerdicts = 32768
 	// handful is how many predicates a hand takes at a time.
-	handful = 16
+	handful = 8
 )
 
 // hand is what one goroutine needs to run predicates.
@@ -53,9 +53,8 @@ type turn struct {
 	more, relays, retires bool
 }
 
-// pass runs each runnable predicate once, and returns how many are runnable still.
-func (d *Detector) pass() (behind int) {
-	ran := false
+// pass runs each runnable predicate once.
+func (d *Detector) pass() {
 	for i := 0; i < len(d.runnable) && d.Err() == nil; {
 		for d.wave = d.wave[:0]; i < len(d.runnable) && len(d.wave) < waveSize; i++ {
 			for word := &d.runnable[i]; *word != 0; *word &= *word - 1 {
@@ -63,12 +62,7 @@ func (d *Detector) pass() (behind int) {
 			}
 		}
 		d.runWave()
-		ran = ran || len(d.wave) > 0
 	}
-	for i := 0; ran && i < len(d.runnable); i++ {
-		behind += bits.OnesCount64(d.runnable[i])
-	}
-	return behind
 }
 
 func (d *Detector) runWave() {
@@ -114,12 +108,14 @@ func (d *Detector) carryOut(t *turn) {
 	}
 	switch {
 	case t.retires:
-		d.retire(p)
+		if d.retire(p); p.successor != nil {
+			d.behind = append(d.behind, p.successor.slot)
+		}
 	case t.relays:
 		p.relay.track = d.store.Track(p.relay.stamp.Process)
 		d.listRelayWait(p)
 	case t.more:
-		d.schedule(p)
+		d.behind = append(d.behind, t.slot)
 	}
 }
 

@@ -57,7 +57,7 @@ func (d *Detector) refer(parent *predicate, r referral) {
 	}
 	r.deadline = d.store.Now() + d.maxSilence
 	if v.queue = append(v.queue, r.postponed); len(v.queue) == 1 {
-		d.schedule(&v.predicate)
+		d.behind = append(d.behind, v.slot)
 	}
 }
 

@@ -1,6 +1,10 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/event"
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/event"
+)
 
 // Answer says whether one event happened before another.
 type Answer uint8
@@ -38,22 +42,36 @@ type Walker struct {
 	// serial counts the walks, and covered is indexed by the id of a run.
 	serial  uint64
 	covered []coverage
-	target  At
-	hlc     event.HLC
-	stack   []stretch
+	queue   []stretch
+	// followed is indexed by the peers of the chunk that is being scanned.
+	followed []seqs
+
+	target At
+	hlc    event.HLC
+	// The target cannot have happened before floor.Lo on floor.Ref, if its clock is
+	// within epsilon of the one at which the walk began.
+	floor event.Bound
+	// strange is a clock that cannot be compared with the target's.
+	strange *Clock
 	found   Cause
 	steps   int
 }
 
-// coverage says how far a walk has already covered a run.
-type coverage struct{ serial, to uint64 }
+// coverage says how far a walk has covered a run, and by which of its stretches.
+type coverage struct {
+	serial, to uint64
+	stretch    int
+}
+
+// seqs is a range of one sender's events that more stamps could add nothing to.
+type seqs struct{ from, count uint64 }
 
 // stretch is a range of positions in one run that the walk has yet to scan.
 type stretch struct {
 	track    *Track
 	from, to uint64
-	// open says that events before from are missing.
-	open bool
+	// open says that events before from are missing, and begun that it is being scanned.
+	open, begun bool
 }
 
 // HappenedBefore reports whether a chain of messages leads from e to f, which
@@ -64,39 +82,47 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	if hlc.IsZero() || !later.IsZero() && !hlc.Less(later) || Compare(f, e) == Before {
 		return Cause{}, 0
 	}
-	*w = Walker{serial: w.serial + 1, covered: w.covered, target: e, hlc: hlc, stack: w.stack[:0]}
 	t := f.Track()
+	w.serial, w.queue, w.strange, w.found, w.steps = w.serial+1, w.queue[:0], nil, Cause{}, 0
+	w.target, w.hlc, w.floor = e, hlc, f.Clock().bounds[0]
+	if w.floor.Lo = e.Point().Time - t.store.Epsilon - w.floor.Hi; !f.Clock().Bounded() || f.Clock().Carried || e.Has(Bad) || f.Has(Bad) {
+		w.floor.Lo = math.MinInt64
+	}
 	if r, _ := t.locate(f.Chunk.incarnation, f.Seq()); r != nil {
 		w.push(t, r, f.Pos())
 	} else {
 		w.lose(f.Track())
 	}
-	for len(w.stack) > 0 && w.found.Answer != Yes {
-		next := w.stack[len(w.stack)-1]
-		w.stack = w.stack[:len(w.stack)-1]
-		w.scan(next)
+	// Near processes go first. Each is then mostly reached at its latest event, once.
+	for i := 0; i < len(w.queue) && w.found.Answer != Yes; i++ {
+		w.queue[i].begun = true
+		w.scan(w.queue[i])
 	}
 	return w.found, w.steps
 }
 
 // push schedules the events of a run up to pos, less those already scheduled.
 func (w *Walker) push(t *Track, r *run, pos uint64) {
-	next := stretch{t, r.pos, pos, r.seq > 1}
 	for int(r.id) >= len(w.covered) {
 		w.covered = append(w.covered, coverage{})
 	}
-	covered := &w.covered[r.id]
-	if covered.serial == w.serial {
-		if pos <= covered.to {
-			return
-		}
+	next, covered := stretch{track: t, from: r.pos, to: pos, open: r.seq > 1}, &w.covered[r.id]
+	switch {
+	case covered.serial != w.serial:
+	case pos <= covered.to:
+		return
+	case !w.queue[covered.stretch].begun:
+		w.queue[covered.stretch].to, covered.to = pos, pos
+		return
+	default:
 		next.from, next.open = covered.to+1, false
 	}
-	*covered = coverage{w.serial, pos}
-	w.stack = append(w.stack, next)
+	*covered = coverage{w.serial, pos, len(w.queue)}
+	w.queue = append(w.queue, next)
 }
 
 func (w *Walker) scan(s stretch) {
+	var c *Chunk
 	for e := s.track.At(s.to); w.found.Answer != Yes; e = e.Prev() {
 		if w.steps++; !e.OK() || w.steps > maxWalk {
 			w.lose(s.track)
@@ -105,8 +131,14 @@ func (w *Walker) scan(s stretch) {
 		if w.precedes(e) {
 			return
 		}
-		for _, l := range e.Chunk.linksOf(e.Index) {
-			w.follow(e, l)
+		if e.Chunk != c {
+			c = e.Chunk
+			w.followed = append(w.followed[:0], make([]seqs, len(c.table.Peers))...)
+		}
+		for _, l := range c.linksOf(e.Index) {
+			if known := w.followed[l.Peer]; l.Seq-known.from >= known.count || l.Full > 0 {
+				w.follow(e, l)
+			}
 		}
 		if e.Pos() == s.from {
 			if s.open {
@@ -119,9 +151,22 @@ func (w *Walker) scan(s stretch) {
 
 // precedes reports whether e cannot have happened after the target.
 func (w *Walker) precedes(e At) bool {
-	p := e.Point()
-	return !p.HLC.IsZero() && !w.hlc.Less(p.HLC) || Compare(e, w.target) == Before ||
-		w.steps > exactWalk && p.Flags&Bad == 0 && w.target.Label()-p.Label > 2*e.Track().store.Epsilon
+	p, clock := e.Point(), e.Clock()
+	if !p.HLC.IsZero() && !w.hlc.Less(p.HLC) {
+		return true
+	}
+	if clock != w.strange {
+		if order := Compare(e, w.target); order == Incomparable {
+			w.strange = clock
+		} else if order == Before {
+			return true
+		}
+	}
+	if w.steps <= exactWalk || p.Flags&Bad != 0 {
+		return false
+	}
+	bound, bounded := clock.Primary()
+	return bounded && bound.Ref == w.floor.Ref && p.Time-bound.Lo < w.floor.Lo || w.target.Label()-p.Label > 2*e.Track().store.Epsilon
 }
 
 func (w *Walker) follow(e At, l event.Link) {
@@ -160,6 +205,7 @@ func (w *Walker) follow(e At, l event.Link) {
 		w.found = Cause{Answer: Yes}
 	default:
 		w.push(t, r, pos)
+		w.followed[l.Peer] = seqs{r.seq, l.Seq - r.seq + 1}
 	}
 }
 
