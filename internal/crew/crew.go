@@ -46,7 +46,7 @@ type part struct {
 // caller is hand 0. It never waits for a hand that has not begun, so on a busy
 // machine it loses little against working alone.
 func (c *Crew) Each(n int, do func(hand, task int)) {
-	hands := min(c.Size(), n/2)
+	hands := min(c.Size(), n)
 	if hands <= 1 {
 		for task := range n {
 			do(0, task)

@@ -73,6 +73,8 @@ type Detector struct {
 	crew  *crew.Crew
 	hands []hand
 	wave  []turn
+	// resumed says that the next pass has predicates with much to do.
+	resumed bool
 }
 
 // New returns a detector that has seen no events.
@@ -166,7 +168,7 @@ func (d *Detector) resume() {
 	for _, slot := range d.behind {
 		d.runnable[slot/64] |= 1 << (slot % 64)
 	}
-	d.behind = d.behind[:0]
+	d.behind, d.resumed = d.behind[:0], d.resumed || len(d.behind) > 0
 }
 
 // catchUpPasses bounds a Step while many predicates are behind. The node is then

@@ -17,8 +17,10 @@ const (
 	waveSize = 16384
 	// waveVerdicts is about the most violations that a wave cites.
 	waveVerdicts = 32768
-	// handful is how many predicates a hand takes at a time.
-	handful = 8
+	// handful is how many predicates a hand takes at a time, unless there are fewer
+	// than leastShared or some are behind.
+	handful     = 8
+	leastShared = 64
 )
 
 // hand is what one goroutine needs to run predicates.
@@ -63,6 +65,7 @@ func (d *Detector) pass() {
 		}
 		d.runWave()
 	}
+	d.resumed = false
 }
 
 func (d *Detector) runWave() {
@@ -71,9 +74,15 @@ func (d *Detector) runWave() {
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), len(d.predicates) > dozeAbove, h.verdicts[:0], h.intervals[:0]
 		h.citeWork = len(d.wave) * quantum / waveVerdicts
 	}
-	d.crew.Each((len(d.wave)+handful-1)/handful, func(hand, task int) {
+	size := handful
+	if d.resumed {
+		size = 1
+	} else if len(d.wave) < leastShared {
+		size = leastShared
+	}
+	d.crew.Each((len(d.wave)+size-1)/size, func(hand, task int) {
 		_ = d.store.Guard(func() {
-			for i := task * handful; i < min((task+1)*handful, len(d.wave)); i++ {
+			for i := task * size; i < min((task+1)*size, len(d.wave)); i++ {
 				d.run(&d.hands[hand], &d.wave[i])
 			}
 		})

@@ -32,7 +32,8 @@ func (s *Store) Add(o *Offer) {
 
 const (
 	// A share is about shareEvents of work for one hand. A frame costs as much as
-	// frameEvents besides its own.
+	// frameEvents besides its own. Under leastShared, waking a core takes longer.
+	leastShared = 2048
 	shareEvents = 512
 	frameEvents = 16
 	maxShares   = 128
@@ -72,7 +73,10 @@ func (s *Store) divide(offers []Offer) []share {
 	for i := range offers {
 		work += frameEvents + min(max(offers[i].Frame.Count, 0), event.MaxFrameEvents)
 	}
-	shares := s.shares[:min(work/shareEvents+1, maxShares)]
+	shares := s.shares[:1]
+	if work > leastShared {
+		shares = s.shares[:min(work/shareEvents, maxShares)]
+	}
 	for i := range shares {
 		shares[i] = shares[i][:0]
 	}

@@ -74,35 +74,38 @@ type ticker struct {
 	builder entry.Builder
 	last    time.Duration
 	// backlog says that the detector has work left, which only entries drive.
-	// The next tick then follows as soon as the last is no longer pending.
-	backlog, pending atomic.Bool
+	// The next tick then follows as soon as the newest is applied. With several
+	// under way, catching up would crowd out the frames.
+	backlog      atomic.Bool
+	newest, done atomic.Uint64
 }
+
+func (t *ticker) due() bool { return t.backlog.Load() && t.done.Load() == t.newest.Load() }
 
 // applied reports whether a tick is due.
 func (t *ticker) applied(o *shard.Outcome) bool {
 	if o.ID.Origin == t.origin {
-		t.pending.Store(false)
+		t.done.Store(o.ID.Number)
 	}
 	t.backlog.Store(o.Backlog)
-	return o.Backlog && !t.pending.Load()
+	return t.due()
 }
 
 func (g *Group) tick(now time.Duration) {
 	t := &g.ticker
 	if !g.Leads() {
 		t.last = now
-		t.pending.Store(true)
+		t.newest.Add(1)
 		return
 	}
 	// Half a step of slack keeps ticks from slipping to the step after.
-	if now-t.last < tickEvery-stepEvery/2 && (!t.backlog.Load() || t.pending.Load()) {
+	if now-t.last < tickEvery-stepEvery/2 && !t.due() {
 		return
 	}
 	tick := g.cfg.Limits()
 	tick.Elapsed = min(now-t.last, longestTick)
-	t.builder.Start(entry.ID{Origin: t.origin})
+	t.builder.Start(entry.ID{Origin: t.origin, Number: t.newest.Add(1)})
 	t.builder.Tick(tick)
-	t.pending.Store(true)
 	if g.Replica.Propose(t.builder.Bytes()) == nil {
 		t.last = now
 	}
