@@ -23,11 +23,14 @@ Causes are as given by the commit that fixed each. Bugs that the simulation foun
 | P1 | On nine nodes, while a shard moved, a node answered 200 with none of the acknowledged events. Nothing was lost. | One replica passed the read barrier, and another, still catching up or closing, served the read. | c406434 |
 | P3 | After an outage of 4 s at 1.2M changes a second, or 7 s at 600,000, the cluster fell further and further behind. On VMs, 300,000 did the same. Reading chunks back took 43 to 51% of the apply goroutine. | Cached chunks were dropped by wall time, so each was read about five times, and wide bounds switched off a short cut. | 08664aa; still too slow at 1.2M |
 | P3 | At 480,000 a second, the backlog of an overload was all saved at once, and judged 65 s later. | Nothing held ingestion back while the detector was behind. | a34141c |
-| P3, P6, alive | At 480,000 a second (seed 2027, minute 22, `--disk=2GiB`), after `mute` with `clock-drift` and then `full-disk` with `clock-step`, the cluster fell behind, used up its disk budget, and refused events until the run ended 4 minutes later. | On the saved data the nodes were idle, not slow. Towers had drifted five minutes apart, all were refused, and sealing waited for half the age of the oldest history, which grows during the wait. | Sealed after 5 s once the budget is full. That data was then ready in 56 s, 40 s of it in one step over some 5,000 queues of postponed pairs. Nothing yet stops senders drifting apart under overload. |
+| P3, P6, alive | At 480,000 a second (seed 2027, minute 22, `--disk=2GiB`), after `mute` with `clock-drift` and then `full-disk` with `clock-step`, the cluster fell behind, used up its disk budget, and refused events until the run ended 4 minutes later. | On the saved data the nodes were idle, not slow. Towers had drifted five minutes apart, all were refused, and sealing waited for half the age of the oldest history, which grows during the wait. | Sealed after 5 s once the budget is full. That data was then ready in 56 s, 40 s of it in one step over some 5,000 queues of postponed pairs. Senders are now kept level; see below. |
 | P5 | Healthy clocks were called skewed for 340 ms, once, in `TestWrongClockOnAMonitorNode`. | A node that had just started took its own wrong wall clock for the cluster's. | 942342f |
+| P3 | At 1.2M a second, a cluster never recovered from 4 s of overload. | Senders drifted apart; see `node.md`. | 0d2aef4, 93a1052, 3c7e224 |
+| P3 | At 1.2M a second on 12 cores, the nodes fell behind with no fault at all. | They chose two shards, each of which applied most of the other's events as well. | 21994b3 |
 
 One bug got past `verify`: a drifted clock was taken to be right while every node was down, which gave `proven` violations that never
-happened (fixed in 7a6d867). The checker excuses a verdict that rests on the declaration near a drift, which can hide such a bug.
+happened (fixed in 7a6d867). The checker then excused any verdict that rested on the declaration near a drift. It now excuses a false proof only if the clocks
+really were over epsilon apart, and counts it. That bug would show in the count, and not as a broken promise, since the checker cannot know which bounds the monitor had.
 
 ## Findings that were the checker's fault
 

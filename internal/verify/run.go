@@ -163,7 +163,11 @@ func (r *run) inject(ctx context.Context, f Fault) Injected {
 // settle waits until the cluster is whole and has decided all up to a true time,
 // and reads streams back. It reports whether the run can go on.
 func (r *run) settle(ctx context.Context, through int64) bool {
+	began := time.Now()
 	whole := r.cluster == nil || r.awaitNodes(ctx)
+	if took := time.Since(began); whole && took > roundEvery {
+		r.history.notef("every node is ready after %v", took.Round(ms))
+	}
 	// The checker itself reports a predicate that takes too long.
 	waitFor(ctx, recoveryLimit, func() bool { return r.checker.decidedThrough(through) || r.givenUp() })
 	if whole && !r.givenUp() {
