@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,17 +30,44 @@ func (m *member) greeting() (reply wire.Reply) {
 	return reply
 }
 
-// onSync has each sync of the node's disk wait for delay.
-func (m *member) onSync(delay func()) {
-	m.config.FS.(*vfs.Mem).SetFault(func(op, _ string) error {
-		if op == "sync" {
-			delay()
-		}
-		return nil
-	})
+// slowDisk has each sync wait for delay, once that is set. Reads go on meanwhile.
+type slowDisk struct {
+	vfs.FS
+	delay atomic.Pointer[func()]
 }
 
-func followerOf(members []*member) (follower, other *member) {
+type slowFile struct {
+	vfs.File
+	disk *slowDisk
+}
+
+func (d *slowDisk) Create(name string) (vfs.File, error) { return d.wrap(d.FS.Create(name)) }
+func (d *slowDisk) Open(name string) (vfs.File, error)   { return d.wrap(d.FS.Open(name)) }
+
+func (d *slowDisk) wrap(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return slowFile{f, d}, nil
+}
+
+func (f slowFile) Sync() error {
+	if delay := f.disk.delay.Load(); delay != nil {
+		(*delay)()
+	}
+	return f.File.Sync()
+}
+
+func (m *member) onSync(delay func()) { m.config.FS.(*slowDisk).delay.Store(&delay) }
+
+// startTrio starts three nodes on disks that can be slowed.
+func startTrio(t *testing.T) (follower, other *member) {
+	t.Helper()
+	members := plan(t, 3, 1, ring(3))
+	for _, m := range members {
+		m.config.FS = &slowDisk{FS: m.config.FS}
+	}
+	startAll(members)
 	if members[0].metric("skewmon_shard_leader") > 0 {
 		return members[1], members[0]
 	}
@@ -48,7 +76,7 @@ func followerOf(members []*member) (follower, other *member) {
 
 func TestANodeThatOthersOutpaceSendsItsClientsAway(t *testing.T) {
 	t.Parallel()
-	follower, _ := followerOf(startAll(plan(t, 3, 1, ring(3))))
+	follower, _ := startTrio(t)
 	wantsClients := func() bool {
 		reply := follower.greeting()
 		return reply.Ready && !reply.Behind
@@ -68,7 +96,7 @@ func TestANodeThatOthersOutpaceSendsItsClientsAway(t *testing.T) {
 
 func TestANodeThatOthersOutpaceShowsTheirVerdicts(t *testing.T) {
 	t.Parallel()
-	follower, other := followerOf(startAll(plan(t, 3, 1, ring(3))))
+	follower, other := startTrio(t)
 	var seen atomic.Int64
 	go func() {
 		_ = follower.Verdicts(t.Context(), client.Query{Follow: true}, func([]byte) error { seen.Add(1); return nil })
@@ -83,4 +111,19 @@ func TestANodeThatOthersOutpaceShowsTheirVerdicts(t *testing.T) {
 	follower.onSync(func() { <-stuck })
 	clash(3)
 	clash(5)
+}
+
+func TestAReadThatAnotherReplicaBeganIsNotCutShortByOneThatLags(t *testing.T) {
+	t.Parallel()
+	follower, other := startTrio(t)
+	const first = 1200 // two chunks and part of a third
+	other.send(lines("t0", 1, first))
+	follower.events("t0")
+	stuck := make(chan struct{})
+	defer close(stuck)
+	follower.onSync(func() { <-stuck })
+	other.send(lines("t0", first+1, first+10))
+	if got := strings.Count(follower.events("t0"), "\n"); got != first+10 {
+		t.Errorf("the node shows %d of %d acknowledged events", got, first+10)
+	}
 }

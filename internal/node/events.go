@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -21,29 +22,36 @@ var chunkCall = shardCall[chunkQuery, chunkReply]{"chunk", slowWait}
 type chunkQuery struct {
 	api.EventQuery
 	Pos uint64
-	// Latest asks for all that was acknowledged before the call.
-	Latest bool
+	// Applied is the entry that the replica must have reached. A reader's first query
+	// gives 0, which asks for all that was acknowledged before the call. Its later
+	// ones repeat the answer, since they may reach a replica that lags.
+	Applied uint64
 }
 
 // chunkReply has the event's position, and the end of the process's history.
 // Its chunk is empty if the event is not saved.
 type chunkReply struct {
-	Chunk    history.Chunk
-	Pos, End uint64
+	Chunk             history.Chunk
+	Pos, End, Applied uint64
 }
 
 func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err error) {
-	if q.Latest {
+	if q.Applied == 0 {
 		if err := h.catchUp(ctx); err != nil {
 			return reply, err
 		}
 	}
+	applied := h.Replica.Status().Applied
+	if applied < q.Applied {
+		return reply, errNotServing
+	}
+	reply.Applied = cmp.Or(q.Applied, applied)
 	oldest, end := h.Machine.Extent(q.Process)
 	reply.Pos, reply.End = q.Pos, end
 	if q.Seq != 0 || q.Incarnation != 0 {
 		var saved bool
 		if reply.Pos, saved = h.Machine.Position(event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)); !saved {
-			return chunkReply{}, nil
+			return chunkReply{Applied: reply.Applied}, nil
 		}
 	}
 	if q.Retained {
@@ -65,8 +73,8 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 	if err != nil {
 		return err
 	}
-	stamps := stampFiller{n: n, view: v, senders: map[event.Stream]*readings{}, current: map[int]bool{}}
-	for q, end := (chunkQuery{EventQuery: query, Latest: true}), uint64(math.MaxUint64); q.Pos < end; {
+	stamps := stampFiller{n: n, view: v, senders: map[event.Stream]*readings{}, applied: map[int]uint64{}}
+	for q, end := (chunkQuery{EventQuery: query}), uint64(math.MaxUint64); q.Pos < end; {
 		reply, err := chunkCall.insist(ctx, n, v.layout.Home(q.Process), q)
 		if err != nil || len(reply.Chunk.Frames) == 0 {
 			return err
@@ -81,7 +89,7 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 		if err != nil {
 			return err
 		}
-		q = chunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End}
+		q = chunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End, Applied: reply.Applied}
 	}
 	return nil
 }
@@ -91,8 +99,8 @@ type stampFiller struct {
 	n       *Node
 	view    *view
 	senders map[event.Stream]*readings
-	// current marks the shards that have been brought up to date.
-	current map[int]bool
+	// applied holds each shard's chunkReply.Applied.
+	applied map[int]uint64
 }
 
 // readings are those of consecutive events of one sender.
@@ -129,8 +137,9 @@ func (f *stampFiller) fill(ctx context.Context, ev *event.Event) error {
 func (f *stampFiller) read(ctx context.Context, s *event.Stamp) (*readings, error) {
 	q := chunkQuery{EventQuery: api.EventQuery{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq}}
 	home := f.view.layout.Home(s.Process)
-	q.Latest, f.current[home] = !f.current[home], true
+	q.Applied = f.applied[home]
 	reply, err := chunkCall.insist(ctx, f.n, home, q)
+	f.applied[home] = max(q.Applied, reply.Applied)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
 		return &readings{}, nil
 	}

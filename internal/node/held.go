@@ -105,6 +105,9 @@ func (h *held) close() error {
 // catchUp returns once the replica has all that was committed before the call. It
 // gives up in time for another replica to be asked.
 func (h *held) catchUp(ctx context.Context) error {
+	if h.outpaced.Load() {
+		return errNotServing
+	}
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
 	return h.Replica.Barrier(ctx)
