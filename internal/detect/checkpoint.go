@@ -230,10 +230,11 @@ func (w *wide) visit(d *Detector, c *snap.Codec) {
 	snap.Slice(c, &w.members, func(m *member) {
 		m.wide = w
 		d.store.VisitTrack(c, &m.track)
-		c.Bools(&m.begun)
-		snap.Ints(c, &m.absorbed, &m.hint, &m.floor)
-		snap.Ints(c, &m.label, &m.first)
+		c.Bools(&m.begun, &m.lapse.ongoing)
+		snap.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.lapse.ref)
+		snap.Ints(c, &m.label, &m.first, &m.lapse.since.at, &m.lapse.since.label)
 	})
+	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.reported, &w.measuring)
 	snap.Ints(c, &w.moment, &w.allowance.spent, &w.allowance.at)
 	snap.Ints(c, &w.blocker, &w.owed)

@@ -21,6 +21,7 @@ type member struct {
 	// hint is at or before the first event after the predicate's moment. Events
 	// before floor are on the far side of a skew window.
 	hint, floor uint64
+	lapse       lapse
 }
 
 // Doubts are heights in a skyline, so that the gravest one shows. An error's
@@ -52,7 +53,7 @@ func (m *member) absorb() {
 		from, clock := prev.Label(), e.Clock()
 		w.noteClock(prev, from, e.Label())
 		keys, plain := e.Chunk.Keys(&w.rule.matcher)
-		lag, ready := int64(0), e.Chunk.Ready()
+		lag, start, ready := int64(0), e.Index, e.Chunk.Ready()
 		for ; e.Index < ready && e.Clock() == clock; e.Index++ {
 			if e.Index <= plain {
 				w.noteDoubts(prev, e)
@@ -61,6 +62,12 @@ func (m *member) absorb() {
 				lag = max(lag, p.Label-p.Time+clock.Shift)
 			}
 			prev = e
+		}
+		if start < plain {
+			m.lapse = lapse{}
+		}
+		if start = max(start, plain); start < e.Index && w.sifts() {
+			m.lapse.follow(&w.sieve, e.Chunk, keys, start, e.Index)
 		}
 		w.noteClock(prev, from, prev.Label())
 		w.slack.raise(from, prev.Label()+1, w.slackOf(clock)+min(lag, w.rule.reach()))

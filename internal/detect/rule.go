@@ -85,6 +85,9 @@ func (m exact) Class(s event.State) rules.Class {
 // another, and may each have dipped by one.
 func (r *rule) reach() int64 { return 4 * r.epsilon }
 
+// labelError allows for different nodes' labels disagreeing a little.
+func (r *rule) labelError() int64 { return r.epsilon / 8 }
+
 // stormRate is the number of violations in one second above which a rule folds.
 const stormRate = 100_000
 

@@ -30,6 +30,7 @@ type wide struct {
 	// opening may have happened.
 	doubts, ahead, behind, slack skyline
 	messages                     []string
+	sieve                        sieve
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }
@@ -120,6 +121,19 @@ func (w *wide) forget(t int64) {
 	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {
 		s.forget(t)
 	}
+	w.sieve.forget(t)
+}
+
+func (w *wide) sifts() bool { return len(w.members) > crowd && w.rule.refute }
+
+// sifted returns the label up to which the sieve rules out witnesses from the moment on.
+// A witness's states coexisted, if at all, by its latest start, and not long before.
+func (w *wide) sifted() int64 {
+	if w.afresh || len(w.sieve) == 0 {
+		return w.moment
+	}
+	slack := w.slack.highest(w.moment, w.moment+2*w.rule.reach())
+	return max(w.sieve.reach(w.moment-max(slack, 0)-w.rule.labelError())-w.rule.labelError(), w.moment)
 }
 
 // wideQuantum is a wide predicate's share of a Step. One witness may cost far more,
@@ -185,6 +199,11 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 	for w.moment < end && h.work < wideQuantum {
 		if w.current.status != verdict.Clear {
 			w.outlast(h, end, covered, measured)
+			continue
+		}
+		if next := min(w.sifted(), end); next > w.moment {
+			w.moment = next
+			w.cover(h, background, measured, min(next, covered))
 			continue
 		}
 		if len(w.members) > crowd && !measured && !w.allowance.left(w.moment) {

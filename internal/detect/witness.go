@@ -12,8 +12,7 @@ func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) 
 	t, n := w.moment, len(w.members)
 	slack := w.rule.reach()
 	if w.rule.refute {
-		// Labels from different nodes disagree a little, hence the margin.
-		slack = min(slack, w.slack.highest(t, t+slack)+w.rule.epsilon/8)
+		slack = min(slack, w.slack.highest(t, t+slack)+w.rule.labelError())
 	}
 	if cap(h.cites) < n {
 		h.cites = make([]cite, n)

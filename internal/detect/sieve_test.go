@@ -1,0 +1,101 @@
+package detect_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/topology"
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// certainMoments returns when, by their bounds, the towers certainly began to be all
+// off channel 0 at once.
+func certainMoments(frames []event.Frame, towers int) (moments []int64) {
+	type change struct{ at, by int64 }
+	var changes []change
+	decoders, since := map[string]*event.Decoder{}, map[string]int64{}
+	for _, f := range frames {
+		d, bound := cmp.Or(decoders[f.Process], &event.Decoder{}), f.Measured.Bounds[0]
+		decoders[f.Process] = d
+		for d.Open(&f); d.Next(); {
+			start, free := since[f.Process]
+			switch {
+			case !d.Head.HasState:
+			case event.ReadValue(event.Int, d.Head.State.Values).Bits == 0:
+				if delete(since, f.Process); free && start < d.Head.Time-bound.Hi {
+					changes = append(changes, change{start, 1}, change{d.Head.Time - bound.Hi, -1})
+				}
+			case !free:
+				since[f.Process] = d.Head.Time - bound.Lo
+			}
+		}
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.by, b.by)) })
+	var free int64
+	for _, c := range changes {
+		if free += c.by; free == int64(towers) {
+			moments = append(moments, c.at)
+		}
+	}
+	return moments
+}
+
+func crowdRules(when string) string {
+	return "epsilon: 5ms\nrules:\n  - {name: every, over: all, processes: ['tower-*'], when: " + when + "}\n"
+}
+
+func TestACrowdsWitnessesSurviveTheSieve(t *testing.T) {
+	const towers = 81
+	batches, _ := field{graph: topology.Hexagonal(towers), channels: 16, flush: 10 * ms}.frames(1500 * ms)
+	r := newRig(t, crowdRules("p.ch != 0"))
+	for part := range slices.Chunk(batches, 500) {
+		r.play(part)
+		r.restore()
+	}
+	r.finish()
+	moments := certainMoments(slices.Concat(batches...), towers)
+	for _, at := range moments {
+		// A start's label is the middle of its bounds, which reach at most 60 µs each way.
+		if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Violated && at-120_000 <= v.From && v.From <= at
+		}) {
+			t.Errorf("no witness at %d", at-t0)
+		}
+	}
+	if len(moments) < 20 {
+		t.Errorf("%d witnesses test too little", len(moments))
+	}
+}
+
+type countedHistory struct {
+	track.History
+	reads int
+}
+
+func (h *countedHistory) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, error) {
+	h.reads++
+	return h.History.Chunk(process, pos)
+}
+
+func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
+	const towers = 81
+	batches, _ := field{graph: topology.Hexagonal(towers), channels: 2, flush: 10 * ms}.frames(3000 * ms)
+	var held []event.Frame
+	for i := 100; i < len(batches); i++ {
+		if j := slices.IndexFunc(batches[i], func(f event.Frame) bool { return f.Process == "tower-7" }); j >= 0 {
+			held, batches[i] = append(held, batches[i][j]), slices.Delete(batches[i], j, j+1)
+		}
+	}
+	r := newRig(t, crowdRules("p.ch != 0"))
+	history := &countedHistory{History: &r.history}
+	r.config.History = history
+	r.restore()
+	r.play(append(batches, held))
+	r.finish()
+	if last := r.verdicts[len(r.verdicts)-1]; last.Status != verdict.Clear || last.To < t0+2990*ms || history.reads > 10 {
+		t.Fatalf("%d chunks were read, and the last verdict is %+v", history.reads, last)
+	}
+}
