@@ -237,7 +237,7 @@ func (w *wide) visit(d *Detector, c *snap.Codec) {
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.reported, &w.measuring)
 	snap.Ints(c, &w.moment, &w.allowance.spent, &w.allowance.at)
-	snap.Ints(c, &w.blocker, &w.owed)
+	snap.Ints(c, &w.blocker)
 	snap.Slice(c, &w.messages, c.String)
 	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {
 		var last int64

@@ -67,9 +67,9 @@ func thinCrowd(cites []cite, r *rule) (growing int) {
 	return growing
 }
 
-// allowance limits a crowd's search by the time that it covers. With coarse clocks
-// nearly every opening of a busy crowd begins a possible witness, each costing a
-// look at all members, and the search would never catch up.
+// allowance limits a crowd's search by the time that it covers. Where clocks are
+// coarse or the rule holds, nearly every opening of a busy crowd begins a witness,
+// each costing a look at all members, and the search would never catch up.
 type allowance struct{ spent, at int64 }
 
 const (

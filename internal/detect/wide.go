@@ -21,9 +21,7 @@ type wide struct {
 	// window says that the time before moment was skewed, and afresh that a
 	// witness at moment need not begin there.
 	window, afresh bool
-	// owed is the work by which earlier runs exceeded their quantum.
-	owed      int
-	allowance allowance
+	allowance      allowance
 
 	// These skylines sum up the members' events from moment on: what is in
 	// doubt, how far clocks are ahead and behind, and how far from its label an
@@ -136,21 +134,10 @@ func (w *wide) sifted() int64 {
 	return max(w.sieve.reach(w.moment-max(slack, 0)-w.rule.labelError())-w.rule.labelError(), w.moment)
 }
 
-// wideQuantum is a wide predicate's share of a Step. One witness may cost far more,
-// and the predicate then sits out as many Steps.
-const wideQuantum = 4 * quantum
+// wideQuantum is a wide predicate's share of a Step, though one witness may cost more.
+const wideQuantum = 16 * quantum
 
 func (w *wide) run(h *hand) bool {
-	if w.owed >= wideQuantum {
-		w.owed -= wideQuantum
-		return true
-	}
-	more := w.advance(h)
-	w.owed = max(w.owed+h.work-wideQuantum, 0)
-	return more
-}
-
-func (w *wide) advance(h *hand) bool {
 	known, covered := w.horizons()
 	if !w.begun {
 		return false
@@ -206,7 +193,7 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 			w.cover(h, background, measured, min(next, covered))
 			continue
 		}
-		if len(w.members) > crowd && !measured && !w.allowance.left(w.moment) {
+		if len(w.members) > crowd && (!measured || w.rule.fold) && !w.allowance.left(w.moment) {
 			w.moment, w.afresh = min(end, w.moment+w.rule.reach()), true
 			w.cover(h, new(uncertain(verdict.Skew)), false, min(w.moment, covered))
 			continue

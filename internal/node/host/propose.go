@@ -98,8 +98,12 @@ func (g *Group) tick(now time.Duration) {
 		t.newest.Add(1)
 		return
 	}
+	every := tickEvery
+	if t.backlog.Load() {
+		every = longestTick
+	}
 	// Half a step of slack keeps ticks from slipping to the step after.
-	if now-t.last < tickEvery-stepEvery/2 && !t.due() {
+	if now-t.last < every-stepEvery/2 && !t.due() {
 		return
 	}
 	tick := g.cfg.Limits()
