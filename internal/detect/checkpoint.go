@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 3
+const checkpointVersion = 4
 
 // The kinds of slot in a checkpoint.
 const (
@@ -50,6 +50,8 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	for p := range d.live {
 		if d.connect(p); p.relay != nil {
 			d.listRelayWait(p)
+		} else if p.lazy && !p.dozing {
+			d.listWaits(p)
 		}
 	}
 	return d, nil
@@ -144,10 +146,21 @@ func (r *rule) visit(d *Detector, c *snap.Codec) {
 	if c.Reading() && r.when != "" {
 		r.compile()
 	}
+	snap.Optional(c, &r.registry, func(registry *registry) {
+		registry.visit(d, c)
+		for i := 0; c.Reading() && i < len(registry.guests); i++ {
+			if g := registry.guests[i]; g == nil || g.track == nil {
+				c.Fail(errors.New("a process is missing"))
+			} else {
+				g.rule = r
+				d.seat(g)
+			}
+		}
+	})
 }
 
 func (p *predicate) visit(d *Detector, c *snap.Codec) {
-	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing)
+	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy)
 	snap.Ints(c, &p.at, &p.tally.second, &p.tally.count)
 	snap.Near(c, &p.from, p.at)
 	snap.Near(c, &p.lastFrom, p.at)
@@ -224,6 +237,10 @@ func (p *pair) visit(d *Detector, c *snap.Codec) {
 	snap.Ints(c, &p.task, &p.redo)
 	snap.Ints(c, &p.partner)
 	snap.Near(c, &p.hold, -1<<63)
+	snap.Optional(c, &p.listing, func(l *listing) {
+		snap.Near(c, &l.from, 1<<63-1)
+		snap.Near(c, &l.to, -1<<63)
+	})
 }
 
 func (w *wide) visit(d *Detector, c *snap.Codec) {

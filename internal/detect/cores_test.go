@@ -36,6 +36,7 @@ func TestAnyNumberOfCoresGivesTheSameVerdictsAndState(t *testing.T) {
 	for name, f := range map[string]field{
 		"tight": {graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch >= 6"},
 		"loose": {graph: grid, channels: 64, talk: 0.3, slack: ms, flush: 10 * ms},
+		"pairs": {graph: grid, channels: 1024, talk: 0.3, flush: 10 * ms, everyPair: true},
 		"storm": {graph: grid, channels: 1, flush: 10 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {

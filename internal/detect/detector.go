@@ -112,7 +112,7 @@ func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
 	}
 	for i := range offers {
 		if o := &offers[i]; o.Track != nil {
-			_ = d.store.Guard(d.watchersOf(o.Track).absorb)
+			_ = d.store.Guard(func() { d.watchersOf(o.Track).absorb(d) })
 		} else if !o.Done {
 			if d.add(o); o.Track != nil {
 				record(i)
@@ -176,14 +176,26 @@ func (d *Detector) resume() {
 // and events do not pile up saved but unjudged.
 const catchUpPasses = 8
 
-// Trim frees the events that have not been read since the last Trim. Tick does
-// that too, but also lets waits run out.
-func (d *Detector) Trim() { d.store.Trim() }
+// Trim frees the events that have not been read since the last Trim, and makes lazy
+// predicates catch up. Tick does that too, but also lets waits run out.
+func (d *Detector) Trim() {
+	d.store.Trim()
+	d.scheduleLazy()
+}
+
+func (d *Detector) scheduleLazy() {
+	for p := range d.live {
+		if p.lazy {
+			d.schedule(p)
+		}
+	}
+}
 
 // Finish ends a trace: it seals every stream, and decides all that is left.
 func (d *Detector) Finish() error {
 	d.store.Finish()
 	d.setPolling(false)
+	d.scheduleLazy()
 	err := d.store.Guard(func() {
 		for _, t := range d.store.Tracks {
 			d.wake(t, false)

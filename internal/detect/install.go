@@ -123,6 +123,9 @@ func (in *installation) apply(r *rule, edges [][2]string) {
 		r.whole = in.claim(r, names(r.members))
 		return
 	}
+	if r.registry == nil && (len(r.members) > fewGuests || len(r.group.Patterns) > 0) {
+		r.registry = &registry{shelves: map[uint16]*shelf{}}
+	}
 	for i, a := range r.members {
 		for _, b := range r.members[i+1:] {
 			in.claim(r, []string{a.Name, b.Name})
@@ -151,7 +154,9 @@ func (in *installation) claim(r *rule, processes []string) *predicate {
 		return old
 	}
 	p := in.create(r, slices.Clone(processes), in.from)
-	if old != nil {
+	if old == nil {
+		in.list(p)
+	} else {
 		old.successor, p.parked = p, true
 		in.end(old, in.from)
 	}
@@ -203,6 +208,7 @@ func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 	if p.mute = from; from != math.MinInt64 {
 		p.redo = afresh
 	}
+	p.lazy = len(r.members) > fewGuests
 	d.enlist(&p.predicate)
 	return &p.predicate
 }

@@ -26,6 +26,8 @@ type pair struct {
 	// other side. redo is a matching to do before the next good cell.
 	task, redo task
 	partner    uint64
+	// listing is set if the rule has a registry.
+	listing *listing
 }
 
 // cursor caches the events around a pair's position during one run.
@@ -58,6 +60,9 @@ func (p *pair) moveTo(c *cursor, s int, next uint64) {
 }
 
 func (p *pair) run(h *hand) bool {
+	if p.listing != nil {
+		p.leap(h)
+	}
 	var c cursor
 	p.moveTo(&c, 0, p.next[0])
 	p.moveTo(&c, 1, p.next[1])
@@ -138,7 +143,11 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		}
 	}
 	if running {
-		p.dozing = h.dozes && p.track[0].Quiet(p.next[0]) && p.track[1].Quiet(p.next[1])
+		if p.listing != nil {
+			p.dozing = p.rests(c) && p.lazy
+		} else {
+			p.dozing = h.dozes && p.track[0].Quiet(p.next[0]) && p.track[1].Quiet(p.next[1])
+		}
 		return 0, false
 	}
 	for s, e := range c.next {

@@ -44,7 +44,7 @@ func (s *stretch) cut(label int64) {
 // it is tried again.
 func (p *pair) skip(h *hand, c *cursor) int {
 	blind := p.saturated()
-	if !p.begun || p.window || p.at < p.hold || p.at < p.mute || !blind && (p.redo != none || p.current.status != verdict.Clear) {
+	if !p.steady() || !blind && (p.redo != none || p.current.status != verdict.Clear) {
 		return 0
 	}
 	var sides [2]stretch
@@ -70,17 +70,28 @@ func (p *pair) skip(h *hand, c *cursor) int {
 		p.next[s] += uint64(side.end - side.next)
 		c.prev[s], c.next[s] = side.at(side.end-1), side.at(side.end)
 	}
-	if p.last = 1; c.prev[0].Label() > c.prev[1].Label() {
-		p.last = 0
-	}
 	if blind {
 		p.redo, p.current = quietly, condition{}
 	}
-	p.cover(h, &p.current, agreement == track.Confirmed, c.prev[p.last].Label())
+	p.coverSwept(h, &c.prev, agreement)
 	if h.work += swept / 8; swept < skipPatience/2 {
 		return skipPatience
 	}
 	return 0
+}
+
+// steady reports whether the pair is judging, outside any skew window.
+func (p *pair) steady() bool { return p.begun && !p.window && p.at >= p.hold && p.at >= p.mute }
+
+// coverSwept decides the time up to the last of two sides' swept events, in which
+// nothing happened.
+func (p *pair) coverSwept(h *hand, last *[2]track.At, agreement track.Agreement) {
+	if p.last = 1; last[0].Label() > last[1].Label() {
+		p.last = 0
+	}
+	to := last[p.last].Label()
+	p.cover(h, &p.current, agreement == track.Confirmed, min(to, p.from+longestSpan))
+	p.cover(h, &p.current, agreement == track.Confirmed, to)
 }
 
 // frame picks the new events to look at, and reports whether there are enough.

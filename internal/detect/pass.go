@@ -51,8 +51,9 @@ type turn struct {
 	slot      int
 	verdicts  []verdict.Verdict
 	referrals []referral
-	// more says that it has work left, and relays that it waits for a relay.
-	more, relays, retires bool
+	// more says that it has work left, relays that it waits for a relay, and eager
+	// that it is lazy but must be woken.
+	more, relays, eager, retires bool
 }
 
 // pass runs each runnable predicate once.
@@ -101,7 +102,7 @@ func (d *Detector) run(h *hand, t *turn) {
 	before := len(h.verdicts)
 	h.turn, h.work, p.waits, p.relay, p.dozing = t, 0, [2]*track.Track{}, nil, false
 	t.more = p.body.run(h)
-	t.verdicts = h.verdicts[before:]
+	t.verdicts, t.eager = h.verdicts[before:], p.lazy && !p.dozing
 	for _, awaited := range p.waits {
 		if awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {
 			d.watchers[awaited.Index].dozing.Store(false)
@@ -125,6 +126,8 @@ func (d *Detector) carryOut(t *turn) {
 		d.listRelayWait(p)
 	case t.more:
 		d.behind = append(d.behind, t.slot)
+	case t.eager:
+		d.listWaits(p)
 	}
 }
 

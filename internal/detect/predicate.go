@@ -23,9 +23,9 @@ type predicate struct {
 	slot  int
 	body  body
 	relay *relayWait
-	// dozing says that it has only heartbeats to sweep, and leaves them for the
-	// next patrol.
-	dozing bool
+	// dozing says that it expects nothing of the events that it has yet to sweep, and
+	// leaves them for the next patrol. A lazy one is then woken only by its registry.
+	dozing, lazy bool
 	// listed says that the predicate is in Detector.relayWaits.
 	listed bool
 	// parked says that an earlier version is still running. That one's successor
@@ -87,8 +87,15 @@ func (d *Detector) listRelayWait(p *predicate) {
 	if !p.listed {
 		p.listed, d.relayWaits = true, append(d.relayWaits, p)
 	}
-	if w := d.watchersOf(p.relay.track); !slices.Contains(w.relayed, p) {
-		w.relayed = append(w.relayed, p)
+	d.watchersOf(p.relay.track).addWaiter(p)
+}
+
+// listWaits makes the next events that a lazy predicate waits for wake it.
+func (d *Detector) listWaits(p *predicate) {
+	for _, t := range p.waits {
+		if t != nil {
+			d.watchersOf(t).addWaiter(p)
+		}
 	}
 }
 
@@ -115,14 +122,19 @@ func (d *Detector) enlist(p *predicate) {
 // connect links a predicate to what wakes it.
 func (d *Detector) connect(p *predicate) {
 	for _, t := range p.body.tracks() {
-		w := d.watchersOf(t)
-		w.predicates = append(w.predicates, p)
+		if w := d.watchersOf(t); !p.lazy {
+			w.predicates = append(w.predicates, p)
+		}
 		t.Watch(&p.rule.matcher)
 	}
 	switch body := p.body.(type) {
 	case *via:
 		d.vias[body.viaKey] = body
 		return
+	case *pair:
+		if body.listing != nil {
+			d.introduce(body)
+		}
 	case *wide:
 		for i := range body.members {
 			w := d.watchersOf(body.members[i].track)
@@ -137,7 +149,7 @@ func (d *Detector) retire(p *predicate) {
 	if d.publish(p); d.hasDecided(p) {
 		d.retiredAt = max(d.retiredAt, p.at)
 	}
-	d.predicates[p.slot], p.relay = nil, nil
+	d.predicates[p.slot], p.relay, p.waits = nil, nil, [2]*track.Track{}
 	p.rule.predicates--
 	for _, t := range p.body.tracks() {
 		w := d.watchersOf(t)
@@ -145,8 +157,14 @@ func (d *Detector) retire(p *predicate) {
 		w.members = slices.DeleteFunc(w.members, func(m *member) bool { return &m.wide.predicate == p })
 		t.Unwatch(&p.rule.matcher)
 	}
+	if body, ok := p.body.(*pair); ok && body.listing != nil {
+		for s, g := range body.listing.guests {
+			d.part(g, body.track[1-s])
+		}
+	}
 	if next := p.successor; next != nil {
 		next.parked = false
+		d.list(next)
 		d.schedule(next)
 	}
 }

@@ -31,6 +31,8 @@ type rule struct {
 	members []*track.Track
 	// whole is the current predicate of an `all` rule.
 	whole *predicate
+	// registry belongs to a `pairs` rule whose group may be large.
+	registry *registry
 	// seconds counts the violations in the latest seconds of label time.
 	seconds [4]tally
 

@@ -12,8 +12,10 @@ import (
 type watchers struct {
 	predicates []*predicate
 	members    []*member
-	// relayed includes the predicates that wait for it as a relay.
-	relayed []*predicate
+	guests     []*guest
+	// waiters includes the other predicates that wait for it, as a relay or because
+	// they are lazy.
+	waiters []*predicate
 	// dozing says that no predicate is eager for the process's next heartbeat.
 	dozing atomic.Bool
 	found  answer
@@ -28,13 +30,22 @@ func (d *Detector) watchersOf(t *track.Track) *watchers {
 
 // wake tells what depends on t that it has changed, if quiet by mere heartbeats.
 func (d *Detector) wake(t *track.Track, quiet bool) {
-	d.watchersOf(t).absorb()
+	d.watchersOf(t).absorb(d)
 	d.rouse(&d.hands[0], t, quiet)
 }
 
-func (w *watchers) absorb() {
+func (w *watchers) absorb(d *Detector) {
 	for _, m := range w.members {
 		m.absorb()
+	}
+	for _, g := range w.guests {
+		g.absorb(d)
+	}
+}
+
+func (w *watchers) addWaiter(p *predicate) {
+	if !slices.Contains(w.waiters, p) {
+		w.waiters = append(w.waiters, p)
 	}
 }
 
@@ -42,14 +53,12 @@ func (w *watchers) absorb() {
 // processes at once.
 func (d *Detector) rouse(h *hand, t *track.Track, quiet bool) {
 	w := &d.watchers[t.Index]
-	w.relayed = slices.DeleteFunc(w.relayed, func(p *predicate) bool {
-		if p.relay == nil || p.relay.track != t {
-			return true
-		}
-		if !t.Awaits(p.relay.stamp) {
+	w.waiters = slices.DeleteFunc(w.waiters, func(p *predicate) bool {
+		relays, eager := p.relay != nil && p.relay.track == t, p.lazy && !p.dozing && p.waitsFor(t)
+		if eager || relays && !t.Awaits(p.relay.stamp) {
 			d.schedule(p)
 		}
-		return false
+		return !relays && !eager
 	})
 	if !quiet {
 		h.stirred += int64(len(w.predicates))

@@ -30,6 +30,8 @@ type field struct {
 	rate func(tower int) float64
 	// wide adds an `all` rule with this condition.
 	wide string
+	// everyPair watches all pairs, and not only neighbours.
+	everyPair bool
 	// flush is the time between a tower's frames.
 	flush int64
 }
@@ -40,6 +42,9 @@ func (f field) rules() string {
 		edges = append(edges, "["+e[0]+", "+e[1]+"]")
 	}
 	source := strings.Replace(clash, "[a, b]", strings.Join(edges, ", "), 1)
+	if f.everyPair {
+		source = strings.Replace(clash, "over: neighbours", "over: pairs, processes: ['tower-*']", 1)
+	}
 	if f.wide != "" {
 		source += fmt.Sprintf("  - {name: every, over: all, processes: [%s], when: %s}\n", strings.Join(f.graph.Names, ", "), f.wide)
 	}
@@ -223,28 +228,47 @@ func TestDistanceRuleFindsWhatItsUnindexedFormFinds(t *testing.T) {
 	}
 }
 
-func TestPredicatesThatTakeTurnsFindTheSameViolations(t *testing.T) {
+func TestTurnsAndRegistriesFindWhatPromptPairsFind(t *testing.T) {
 	const towers = 140
 	f := field{graph: topology.Ring(towers), channels: 2000, flush: 5 * ms, rate: func(int) float64 { return 400 }}
 	batches, _ := f.frames(700 * ms)
-	source := strings.Replace(clash, "over: neighbours", "over: pairs, processes: ['tower-*']", 1)
+	var edges [][2]string
+	for i, a := range f.graph.Names {
+		for _, b := range f.graph.Names[:i] {
+			edges = append(edges, [2]string{min(a, b), max(a, b)})
+		}
+	}
+	f.graph = topology.FromEdges(edges)
+	found := func(r *rig) []string {
+		r.finish()
+		r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
+		for _, v := range r.verdicts {
+			slices.SortFunc(v.Intervals, func(a, b verdict.Interval) int { return cmp.Compare(a.Process, b.Process) })
+		}
+		return slices.Sorted(strings.SplitSeq(r.transcript(), "\n"))
+	}
 	// A detector that is never told of time never counts wakings.
-	turns, prompt := newRig(t, source), newRig(t, source)
-	turns.play(batches[:400])
-	turns.restore()
-	turns.play(batches[400:])
+	prompt := newRig(t, f.rules())
 	for i, frame := range slices.Concat(batches...) {
 		if prompt.offer(frame); i%(20*towers) == 0 {
 			prompt.settle()
 		}
 	}
-	found := func(r *rig) []string {
-		r.finish()
-		r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
-		return slices.Sorted(strings.SplitSeq(r.transcript(), "\n"))
-	}
-	if got, want := found(turns), found(prompt); !slices.Equal(got, want) || len(want) < 1000 {
-		t.Fatalf("found %d violations, and %d without turns", len(got), len(want))
+	want := found(prompt)
+	for name, source := range map[string]string{
+		"turns": f.rules(), "a registry": field{everyPair: true}.rules(),
+	} {
+		r := newRig(t, source)
+		r.play(batches[:400])
+		r.restore()
+		r.play(batches[400:])
+		early := len(slices.DeleteFunc(slices.Clone(r.verdicts), func(v *verdict.Verdict) bool { return v.Status == verdict.Clear }))
+		if got := found(r); !slices.Equal(got, want) || len(want) < 1000 {
+			t.Errorf("found %d violations with %s, and %d without", len(got), name, len(want))
+		}
+		if name == "a registry" && early < len(want)*98/100 {
+			t.Errorf("only %d of %d violations came before the end", early, len(want))
+		}
 	}
 }
 
@@ -355,4 +379,18 @@ func BenchmarkIdle(b *testing.B) {
 			}
 		}
 	}
+}
+
+func BenchmarkCheckpoint(b *testing.B) {
+	f := field{graph: topology.Ring(500), channels: 16384, flush: 10 * ms, everyPair: true, rate: func(int) float64 { return 200 }}
+	batches, _ := f.frames(1000 * ms)
+	r := newRig(b, f.rules())
+	r.config.Cores, r.config.Emit = runtime.GOMAXPROCS(0), func(*verdict.Verdict) {}
+	r.restore()
+	r.play(batches)
+	state := r.Checkpoint(nil)
+	for b.Loop() {
+		state = r.Checkpoint(state[:0])
+	}
+	b.ReportMetric(float64(len(state)), "B")
 }

@@ -34,6 +34,9 @@ func (x *Execution) group() []string {
 	return names
 }
 
+// groupPattern matches the same processes. A detector cannot tell that they are few.
+func (x *Execution) groupPattern() string { return fmt.Sprintf("p[0-%d]*", len(x.group())-1) }
+
 // Rules returns the execution's rules file.
 func (x *Execution) Rules() []byte {
 	var edges []string
@@ -50,7 +53,8 @@ rules:
 	if x.Wide {
 		text = fmt.Appendf(text, `  - {name: next, over: pairs, processes: [%[1]s], when: a.channel == 2 * b.channel}
   - {name: busy, over: all, processes: [%[1]s], when: p.channel %% 2 == 1}
-`, strings.Join(x.group(), ", "))
+  - {name: twins, over: pairs, processes: ['%[2]s'], when: a.channel == b.channel}
+`, strings.Join(x.group(), ", "), x.groupPattern())
 	}
 	return text
 }
@@ -58,9 +62,9 @@ rules:
 func (x *Execution) listPredicates() []predicate {
 	var list []predicate
 	present := func(c int) bool { return c != noChannel }
+	equal := func(c []int) bool { return c[0] == c[1] }
 	for _, e := range x.edges {
-		list = append(list, predicate{"same", []string{name(e[0]), name(e[1])}, present,
-			func(c []int) bool { return c[0] == c[1] }})
+		list = append(list, predicate{"same", []string{name(e[0]), name(e[1])}, present, equal})
 	}
 	if !x.Wide {
 		return list
@@ -69,7 +73,7 @@ func (x *Execution) listPredicates() []predicate {
 	for i, a := range group {
 		for _, b := range group[:i] {
 			list = append(list, predicate{"next", []string{b, a}, present,
-				func(c []int) bool { return c[0] == 2*c[1] || c[1] == 2*c[0] }})
+				func(c []int) bool { return c[0] == 2*c[1] || c[1] == 2*c[0] }}, predicate{"twins", []string{b, a}, present, equal})
 		}
 	}
 	return append(list, predicate{"busy", group,

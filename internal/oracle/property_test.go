@@ -47,6 +47,7 @@ var goodWorlds = []world{
 	{"everything", oracle.Features{Wide: true, Bounds: oracle.Mixed, Unsteady: true, Restarts: true, Errors: true, Lost: true}},
 	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets}},
 	{"long-wide", oracle.Features{Actions: 2500, Processes: 4, Wide: true}},
+	{"long-wide-measured", oracle.Features{Actions: 2500, Processes: 4, Wide: true, Bounds: oracle.Measured, Restarts: true}},
 }
 
 var badWorlds = []world{

@@ -40,7 +40,7 @@ type Features struct {
 	Bounds             Bounds
 	// Hub makes the topology a star, in place of a random graph.
 	Hub bool
-	// Wide adds a `pairs` rule and an `all` rule to the `neighbours` rule.
+	// Wide adds two `pairs` rules and an `all` rule to the `neighbours` rule.
 	Wide bool
 	// Silent processes exchange no stamps and give no HLC.
 	Silent bool

@@ -18,6 +18,9 @@ func (e At) Point() *Point { return &e.Chunk.Points[e.Index] }
 // Has reports whether the event has any of the flags.
 func (e At) Has(f Flags) bool { return e.Point().Flags&f != 0 }
 
+// Odd reports whether the event needs a closer look than its time and state.
+func (e At) Odd() bool { return e.Has(odd) }
+
 // Label is the event's corrected time.
 func (e At) Label() int64 { return e.Point().Label }
 

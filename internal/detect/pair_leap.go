@@ -1,0 +1,75 @@
+package detect
+
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
+)
+
+// fewGuests is the size of group up to which each frame may as well wake every pair.
+const fewGuests = 16
+
+// listing is what a pair knows from its rule's registry.
+type listing struct {
+	guests [2]*guest
+	// Intervals that may match open between these labels, both included.
+	from, to int64
+}
+
+func (l *listing) alert(label int64) { l.from, l.to = min(l.from, label), max(l.to, label) }
+
+func (l *listing) calm() bool { return l.from > l.to }
+
+// list makes a pair that starts to run rely on its rule's registry, if there is one,
+// for the events that are yet to come.
+func (d *Detector) list(p *predicate) {
+	body, ok := p.body.(*pair)
+	if !ok || p.rule.registry == nil {
+		return
+	}
+	l := &listing{from: math.MinInt64, to: math.MinInt64}
+	body.listing = l
+	d.introduce(body)
+	for _, g := range l.guests {
+		g.absorb(d)
+		l.to = max(l.to, g.label)
+	}
+}
+
+func (d *Detector) introduce(p *pair) {
+	for s, t := range p.track {
+		g := d.guestOf(p.rule, t)
+		p.listing.guests[s], g.pairs[p.track[1-s]] = g, p
+	}
+}
+
+// leap passes, without reading them, over the events in which the registry and the
+// guests show that step would find nothing. It changes no verdict.
+func (p *pair) leap(h *hand) {
+	l := p.listing
+	a, b := l.guests[0], l.guests[1]
+	to := min(a.label, b.label, l.from, p.until)
+	if !p.steady() || p.task != none || p.redo != none || p.current.status != verdict.Clear || p.fold != nil ||
+		to <= p.at || p.at <= max(a.unsure, b.unsure) || p.at-p.rule.reach() <= max(a.since[0], b.since[0]) {
+		return
+	}
+	agreement, ok := a.hulls[0].Agree(&b.hulls[0], p.rule.epsilon)
+	if !ok {
+		return
+	}
+	var last [2]track.At
+	for s, t := range p.track {
+		p.next[s] = t.Seek(p.next[s], to-1)
+		last[s] = t.At(p.next[s] - 1)
+	}
+	p.coverSwept(h, &last, agreement)
+}
+
+// rests reports whether the pair has swept all that the registry alerted it to.
+func (p *pair) rests(c *cursor) bool {
+	if l, last := p.listing, c.prev[p.last]; last.OK() && last.Label() > l.to {
+		l.from, l.to = math.MaxInt64, math.MinInt64
+	}
+	return p.listing.calm() || p.listing.to == math.MinInt64
+}
