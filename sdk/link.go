@@ -131,6 +131,9 @@ type errand struct {
 	visit
 }
 
+// beatGroups is the most batches that one round of heartbeats takes.
+const beatGroups = 10
+
 // takeErrands appends the work of a flush. share is the part of all members
 // whose heartbeat has come due; they take turns, to spread the load.
 func (l *link) takeErrands(errands []errand, share float64) []errand {
@@ -139,7 +142,7 @@ func (l *link) takeErrands(errands []errand, share float64) []errand {
 	n := float64(len(l.members))
 	l.beatsOwed = min(l.beatsOwed+share*n, n)
 	everyone := l.beatsOwed == n
-	for ; l.beatsOwed >= 1; l.beatsOwed-- {
+	for due := l.beatsOwed >= n/beatGroups; due && l.beatsOwed >= 1; l.beatsOwed-- {
 		l.beatCursor = (l.beatCursor + 1) % len(l.members)
 		errands = append(errands, errand{l.members[l.beatCursor], visit{beat: true, delisted: everyone}})
 	}

@@ -15,7 +15,7 @@ type Encoder struct {
 	frame Frame
 	// events and frames count from the last key frame.
 	events, frames int
-	time           int64
+	time, keyTime  int64
 	hlc            HLC
 	shape          string
 	peers          []Stream
@@ -40,7 +40,7 @@ func (e *Encoder) Cut(spare []byte) Frame {
 	f := e.frame
 	e.frame = Frame{Body: spare[:0]}
 	e.events += f.Count
-	if e.frames++; e.events >= KeyEvents || e.frames >= KeyFrames {
+	if e.frames++; e.events >= KeyEvents || e.frames >= KeyFrames || e.time-e.keyTime >= KeyTime {
 		e.Rekey()
 	}
 	return f
@@ -58,7 +58,9 @@ func (e *Encoder) Add(ev *Event) {
 	if e.frame.Count == 0 {
 		e.frame.Stream, e.frame.Seq, e.frame.Key = ev.Stream, ev.Seq, e.frames == 0
 	}
-	e.frame.Count++
+	if e.frame.Count++; e.frame.Key && e.frame.Count == 1 {
+		e.keyTime = ev.Time
+	}
 	rare := e.rareFlags(ev)
 	head := byte(min(len(ev.Received), headSpill))<<headStampShift | byte(min(ev.HLC.C, headSpill))<<headCounterShift
 	if ev.HasState {

@@ -1,5 +1,7 @@
 package event
 
+import "time"
+
 // Frame holds consecutive events of one stream. Its body is written once, by
 // an Encoder, and reaches the disk unchanged; the wire and log formats, which
 // carry the version, each write the other fields in their own way.
@@ -16,10 +18,12 @@ type Frame struct {
 }
 
 // An encoder starts a key frame once this many events or frames have followed
-// the last one. Reading an old event costs decoding from its key frame.
+// the last one, or they span KeyTime. Reading an old event costs decoding from its
+// key frame, and a node keeps all that follows the newest one in memory.
 const (
 	KeyEvents = 512
 	KeyFrames = 32
+	KeyTime   = int64(8 * time.Second)
 )
 
 // An event in a body is a head byte, an optional byte of rare flags, the time,

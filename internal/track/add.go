@@ -150,7 +150,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	}
 	c, w, batch := t.tail.Load(), t.writer, borrowBatch()
 	defer batches.Put(batch)
-	if !follows || f.Key && (len(c.Points) >= event.KeyEvents || c.frames >= event.KeyFrames) {
+	if !follows || f.Key && c.full() {
 		c = t.store.newChunk(t)
 		memo, err = w.begin(c, last, f, follows, foreign)
 	}
