@@ -146,7 +146,7 @@ func TestChangeThatHasYetToApplyHoldsNothingBack(t *testing.T) {
 	if grown := len(r.Checkpoint(nil)); grown > size+100 {
 		t.Errorf("the state grew from %d to %d bytes", size, grown)
 	}
-	for id, need := range r.Needs() {
+	for id, need := range r.Needs(nothingIsEnough) {
 		if r.Expire(id, need); need < 490 {
 			t.Errorf("process %d is needed from position %d of 501", id, need)
 		}

@@ -28,8 +28,9 @@ func (n *needs) label(t *track.Track, label int64) {
 }
 
 // Needs yields, for each process that has saved events, the oldest position that
-// a predicate may still read. That is never later than its last event.
-func (d *Detector) Needs() iter.Seq2[uint32, uint64] {
+// a predicate may still read. That is never later than its last event. Where it is
+// past the position that enough gives, that may be yielded instead.
+func (d *Detector) Needs(enough func(process uint32) uint64) iter.Seq2[uint32, uint64] {
 	relays := d.Horizon()
 	n := make(needs, len(d.store.Tracks))
 	for i := range n {
@@ -42,7 +43,7 @@ func (d *Detector) Needs() iter.Seq2[uint32, uint64] {
 		for id, t := range d.store.Saving() {
 			// If History fails, all is needed, and Step reports the failure.
 			pos := t.Oldest()
-			_ = d.store.Guard(func() { pos = n[t.Index].oldest(t, &d.watchersOf(t).found) })
+			_ = d.store.Guard(func() { pos = n[t.Index].oldest(t, enough(uint32(id)), &d.watchersOf(t).found) })
 			if d.store.Release(); !yield(uint32(id), pos) {
 				return
 			}
@@ -66,6 +67,8 @@ func (p *predicate) awaitsRestart() bool {
 	return false
 }
 
+const nearNewest = 64
+
 // answer remembers the position that met a need. While a predicate waits, the
 // need stays the same and its events sink into History, where searching is slow.
 type answer struct {
@@ -73,13 +76,20 @@ type answer struct {
 	position uint64
 }
 
-func (n need) oldest(t *track.Track, found *answer) uint64 {
+func (n need) oldest(t *track.Track, enough uint64, found *answer) uint64 {
 	last := t.After(0) - 1
 	n.position = max(min(n.position, last), t.Oldest())
 	if n.label != math.MaxInt64 && n.label == found.to.label && n.reach == found.to.reach && n.position >= found.to.position {
 		return max(found.position, t.Oldest())
 	}
 	e := t.At(n.position)
+	// One event can show that enough is not needed, where a search would read many
+	// from History. One that is near the newest is likely to be in memory.
+	for _, pos := range []uint64{last - min(last, nearNewest), enough} {
+		if enough <= pos && t.Oldest() <= pos && pos <= n.position && t.At(pos).Label() <= min(n.label, e.Label()-n.reach) {
+			return enough
+		}
+	}
 	for label := e.Label() - n.reach; e.Label() > label && e.Pos() > t.Oldest(); {
 		e = e.Prev()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -87,6 +88,8 @@ func (r *rig) restore() {
 		r.Fatal(err)
 	}
 }
+
+func nothingIsEnough(uint32) uint64 { return math.MaxUint64 }
 
 func frameOf(ev *event.Event) event.Frame {
 	var e event.Encoder

@@ -120,7 +120,7 @@ func TestExpiryKeepsWhatPredicatesNeed(t *testing.T) {
 	for at := int64(10); at <= 2000; at += 10 {
 		r.beat(at, "a", "b")
 	}
-	for process, pos := range r.Needs() {
+	for process, pos := range r.Needs(nothingIsEnough) {
 		if pos < 190 {
 			t.Fatalf("process %d still needs position %d", process, pos)
 		}

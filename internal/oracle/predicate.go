@@ -34,9 +34,6 @@ func (x *Execution) group() []string {
 	return names
 }
 
-// groupPattern matches the same processes. A detector cannot tell that they are few.
-func (x *Execution) groupPattern() string { return fmt.Sprintf("p[0-%d]*", len(x.group())-1) }
-
 // Rules returns the execution's rules file.
 func (x *Execution) Rules() []byte {
 	var edges []string
@@ -51,10 +48,11 @@ rules:
   - {name: same, over: neighbours, when: a.channel == b.channel}
 `, !x.NoRefute, strings.Join(edges, ", "))
 	if x.Wide {
+		// The pattern keeps a detector from knowing that the twins are few.
 		text = fmt.Appendf(text, `  - {name: next, over: pairs, processes: [%[1]s], when: a.channel == 2 * b.channel}
   - {name: busy, over: all, processes: [%[1]s], when: p.channel %% 2 == 1}
-  - {name: twins, over: pairs, processes: ['%[2]s'], when: a.channel == b.channel}
-`, strings.Join(x.group(), ", "), x.groupPattern())
+  - {name: twins, over: pairs, processes: [%[1]s, 'spare-*'], when: a.channel == b.channel}
+`, strings.Join(x.group(), ", "))
 	}
 	return text
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -26,6 +27,8 @@ type applier struct {
 	// sinceBytes and sinceTick measure the way to the next checkpoint.
 	sinceBytes int64
 	sinceTick  ticks
+	// stateBytes is the size of the newest captured State.
+	stateBytes int64
 
 	mustClose, mustDiscard bool
 	// err is why the Machine last closed, until it applies again.
@@ -71,8 +74,10 @@ func (c *Core) nextMachineJob() *Job {
 
 func (c *Core) checkpointDue() bool {
 	a := &c.applier
+	// A state that is larger than the log it would spare is saved less often.
+	rarer := 1 + a.stateBytes/c.cfg.CheckpointBytes
 	return a.unsaved == nil && a.applied > a.saved.Index &&
-		(a.sinceBytes >= c.cfg.CheckpointBytes || c.now-a.sinceTick >= toTicks(c.cfg.CheckpointEvery))
+		(a.sinceBytes >= rarer*c.cfg.CheckpointBytes || c.now-a.sinceTick >= toTicks(time.Duration(rarer)*c.cfg.CheckpointEvery))
 }
 
 // openJob opens the Machine once the log reaches its checkpoint.
@@ -150,6 +155,7 @@ func (c *Core) applyJob() *Job {
 			a.applied, a.sinceBytes, a.err = run.applied, a.sinceBytes+run.bytes, nil
 			if run.captured != nil {
 				a.unsaved, a.sinceBytes, a.sinceTick = run.captured, 0, c.now
+				a.stateBytes = int64(len(run.captured.State))
 			}
 			c.passBarriers()
 		},

@@ -62,7 +62,7 @@ func (m *Machine) noteSaved(state []byte) {
 // CheckpointDue reports whether a checkpoint would free disk space, or spare a
 // restart much work. Only the applying goroutine may call it.
 func (m *Machine) CheckpointDue() bool {
-	return m.retention.expired.nextEntry > m.saved.oldest || m.spools[verdictSpool].End()-m.saved.verdictEnd > replayBytes
+	return m.retention.expired.nextEntry > m.saved.oldest || m.spools[verdictSpool].End()-m.saved.verdictEnd > replayBytes+4*uint64(m.saved.size)
 }
 
 // Open implements replica.Machine.

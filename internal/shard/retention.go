@@ -107,7 +107,7 @@ func (m *Machine) mark() {
 // expire tries to drop everything before the oldest mark.
 func (m *Machine) expire(k mark) (done bool, err error) {
 	r := &m.retention
-	progress, moved, err := m.history.Expire(history.Expiry{Epoch: k.epoch, Gentle: !m.filled(expireAt), Needs: m.detector.Needs(), Expired: m.detector.Expire})
+	progress, moved, err := m.history.Expire(history.Expiry{Epoch: k.epoch, Gentle: !m.filled(expireAt), Needs: m.detector.Needs, Expired: m.detector.Expire})
 	r.triedAt, r.rest = r.now, time.Duration(moved)*movedRest
 	switch progress {
 	case history.Done:

@@ -24,15 +24,18 @@ const (
 	behindTime  = 5 * time.Second
 	manyLoads   = 32
 	roomyChunks = 6144
-	spareChunks = 4096
 	// A chunk of up to fewEvents is small, and dear to read back frame by frame. It
 	// stays for slowTime, as the predicates of a slow process are visited seldom.
 	fewEvents = 4 * event.KeyFrames
 	slowTime  = 2500 * time.Millisecond
-	// The smallest of the sizeClasses has room for under plainLinks stamps.
-	sizeClasses = 4
+	// The first of the sizeClasses is for small chunks, and the second has room for
+	// under plainLinks stamps.
+	sizeClasses = 5
 	plainLinks  = 4096
 )
+
+// spareChunks is how many chunks of each size class wait to be used again.
+var spareChunks = [sizeClasses]int{1 << 16, 4096, 1024, 256, 64}
 
 // historyError carries a failed read out of the code that merely follows
 // events, up to Guard.
@@ -70,10 +73,10 @@ func (s *Store) Err() error {
 type cache struct {
 	mu sync.Mutex
 	// caching lists the tracks that have any, and crowded those that may have too many.
-	caching, crowded []*Track
-	cached, loads    int
-	behindUntil      time.Duration
-	spare            [sizeClasses][]*Chunk
+	caching, crowded     []*Track
+	cached, loads        int
+	behindUntil, evicted time.Duration
+	spare                [sizeClasses][]*Chunk
 }
 
 // inMemory yields the track's decoded chunks.
@@ -222,7 +225,7 @@ func (s *Store) Release() {
 }
 
 func (s *Store) recycle(c *Chunk) {
-	if size := c.sizeClass(); len(s.spare[size]) < spareChunks>>(2*size) {
+	if size := c.sizeClass(); len(s.spare[size]) < spareChunks[size] {
 		s.spare[size] = append(s.spare[size], c)
 	}
 }
@@ -230,10 +233,10 @@ func (s *Store) recycle(c *Chunk) {
 // sizeClass rises by one for each fourfold of the room for stamps. A hub's chunks
 // are kept for hubs, or every chunk would in turn be grown to a hub's size.
 func (c *Chunk) sizeClass() int {
-	if c == nil {
+	if c == nil || cap(c.Points) <= event.KeyFrames/2 && cap(c.table.Links) <= fewEvents {
 		return 0
 	}
-	return min((bits.Len(uint(cap(c.table.Links)/plainLinks))+1)/2, sizeClasses-1)
+	return min(1+(bits.Len(uint(cap(c.table.Links)/plainLinks))+1)/2, sizeClasses-1)
 }
 
 func (s *Store) newChunk(t *Track) *Chunk {

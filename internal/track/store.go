@@ -42,8 +42,11 @@ func (s *Store) Now() time.Duration { return s.now }
 
 // Tick advances the store's time, and drops what has not been used lately.
 func (s *Store) Tick(elapsed time.Duration) {
-	s.now += elapsed
-	s.evict()
+	// Looking over very many chunks costs more than keeping some a little longer.
+	if s.now += elapsed; len(s.caching) <= roomyChunks || s.now-s.evicted >= slowTime/4 {
+		s.evicted = s.now
+		s.evict()
+	}
 }
 
 // Finish says that no process will ever save another event.

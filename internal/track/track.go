@@ -242,7 +242,16 @@ func (t *Track) Seek(pos uint64, label int64) uint64 {
 
 // LastBy returns the position of the last ready event whose label does not exceed
 // label, or else that of the oldest.
-func (t *Track) LastBy(label int64) uint64 { return max(t.Seek(0, label), t.floor+1) - 1 }
+// It looks back from the newest, since old events are dear to read.
+func (t *Track) LastBy(label int64) uint64 {
+	from := t.ready
+	for step := uint64(16); from > t.floor; step *= 2 {
+		if from -= min(step, from-t.floor); t.At(from).Label() <= label {
+			break
+		}
+	}
+	return max(t.Seek(from, label), t.floor+1) - 1
+}
 
 // firstAfter returns the index of the first point whose label exceeds the given one.
 // It gallops, since the answer is usually among the first few.

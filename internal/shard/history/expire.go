@@ -41,9 +41,9 @@ type Expiry struct {
 	// Gentle also keeps, where that is cheap, a chunk that was still open after the
 	// following epoch, since a slow process's chunk may hold recent events.
 	Gentle bool
-	// Needs gives the oldest position that each process must keep, and Expired is
-	// told each process's new first position.
-	Needs   iter.Seq2[uint32, uint64]
+	// Needs gives the oldest position that each process must keep, unless it is past
+	// enough. Expired is told each process's new first position.
+	Needs   func(enough func(id uint32) uint64) iter.Seq2[uint32, uint64]
 	Expired func(id uint32, first uint64)
 }
 
@@ -58,7 +58,7 @@ type tail struct {
 // them would only double the log.
 func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 	room := tailEvents + 2*uint64(len(x.processes))
-	for id, need := range e.Needs {
+	for id, need := range e.Needs(func(id uint32) uint64 { return x.processes[id].cut(e.Epoch) }) {
 		first, end := x.Extent(id)
 		if first == end {
 			continue
