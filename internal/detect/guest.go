@@ -104,15 +104,16 @@ func (g *guest) stir(d *Detector) {
 }
 
 func (g *guest) noteClock(e track.At, first bool) {
-	hull := track.HullOf(e.Chunk.Clocks(e.Index, e.Index), g.rule.epsilon)
+	clock := e.Chunk.Clocks(e.Index, e.Index)
+	hull := track.HullOf(clock, g.rule.epsilon)
 	switch {
 	case first:
 		g.hulls, g.since = [2]track.Hull{hull, hull}, [2]int64{e.Label(), e.Label()}
 	case e.Label()-g.since[1] > hullLife:
 		g.hulls, g.since = [2]track.Hull{g.hulls[1], hull}, [2]int64{g.since[1], e.Label()}
 	}
-	g.hulls[0].Join(&hull)
-	g.hulls[1].Join(&hull)
+	g.hulls[0].Include(clock, g.rule.epsilon)
+	g.hulls[1].Include(clock, g.rule.epsilon)
 }
 
 // close ends the open interval, which is in the registry unless it is unfiled.

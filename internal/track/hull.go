@@ -19,21 +19,21 @@ type Hull struct {
 
 // HullOf sums up one or more clocks.
 func HullOf(clocks []Clock, epsilon int64) Hull {
-	h := hullOfOne(&clocks[0], epsilon)
-	for i := 1; i < len(clocks); i++ {
-		h.Join(new(hullOfOne(&clocks[i], epsilon)))
-	}
+	first := &clocks[0].bounds[0]
+	h := Hull{Range: first.Range, ref: first.Ref, shared: true, plain: true, none: true}
+	h.Include(clocks, epsilon)
 	return h
 }
 
-func hullOfOne(c *Clock, epsilon int64) Hull {
-	return Hull{c.bounds[0].Range, c.bounds[0].Ref, c.n > 0, c.n == c.measured && c.then == nil, c.n == 0, c.Fine(epsilon)}
-}
-
-// Join makes h sum up o's clocks as well.
-func (h *Hull) Join(o *Hull) {
-	h.Lo, h.Hi, h.shared = min(h.Lo, o.Lo), max(h.Hi, o.Hi), h.comparable(o)
-	h.plain, h.none, h.fine = h.plain && o.plain, h.none && o.none, h.fine || o.fine
+// Include makes h sum up more clocks.
+func (h *Hull) Include(clocks []Clock, epsilon int64) {
+	for i := range clocks {
+		c := &clocks[i]
+		h.Lo, h.Hi = min(h.Lo, c.bounds[0].Lo), max(h.Hi, c.bounds[0].Hi)
+		h.shared = h.shared && c.n > 0 && c.bounds[0].Ref == h.ref
+		h.plain, h.none = h.plain && c.n == c.measured && c.then == nil, h.none && c.n == 0
+		h.fine = h.fine || c.Fine(epsilon)
+	}
 }
 
 // Visit saves or restores the hull.
