@@ -27,6 +27,8 @@ Causes are as given by the commit that fixed each. Bugs that the simulation foun
 | P5 | Healthy clocks were called skewed for 340 ms, once, in `TestWrongClockOnAMonitorNode`. | A node that had just started took its own wrong wall clock for the cluster's. | 942342f |
 | P3 | At 1.2M a second, a cluster never recovered from 4 s of overload. | Senders drifted apart; see `node.md`. | 0d2aef4, 93a1052, 3c7e224 |
 | P3 | At 1.2M a second on 12 cores, the nodes fell behind with no fault at all. | They chose two shards, each of which applied most of the other's events as well. | 21994b3 |
+| P3 | At 1.2M a second, after one tower had stepped 8 h ahead, the backlog of an overload was over 10 s late. | The HLCs stay dragged for 8 h, and every causal walk cost over ten times as much from then on. | 2a1db27 |
+| P1, P8 | At 1.2M a second (seed 11, minute 4, at 64b5216), a node that had just restarted answered 200 without the last 55 acknowledged events. Nothing was lost. | Its replica was 2 s behind, so a peer served the first chunk. The replica itself served the second, and its end was taken for the stream's. The fix in c406434 had covered only the first chunk. | cceb8b5 |
 
 One bug got past `verify`: a drifted clock was taken to be right while every node was down, which gave `proven` violations that never
 happened (fixed in 7a6d867). The checker then excused any verdict that rested on the declaration near a drift. It now excuses a false proof only if the clocks
