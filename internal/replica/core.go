@@ -55,6 +55,8 @@ type Core struct {
 	leader uint64
 	peers  map[uint64]*peer
 	busy   [Lanes]bool
+	// refill is the allowance for old entries. See refill.go.
+	refill int64
 	// target is the voters that SetMembers asked for.
 	target []uint64
 
@@ -66,7 +68,6 @@ type Core struct {
 	applier   applier
 	barriers  barriers
 	fetch     fetch
-	refill    refill
 	upkeep    upkeep
 	counts    Counts
 	announced announcement

@@ -50,8 +50,7 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	old := s.isOld(lo)
-	if old && s.refill.credit <= 0 {
+	if !s.mayRead(lo) {
 		return nil, nil // Raft asks again at the next answer or new entry.
 	}
 	entries, err := s.log.Entries(lo, hi, int(min(maxSize, math.MaxInt32)))
@@ -64,9 +63,6 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	for i := range entries {
 		e := &entries[i]
 		out[i] = &pb.Entry{Term: &e.Term, Index: &e.Index, Type: pb.EntryType(e.Kind).Enum(), Data: e.Data}
-		if old {
-			s.refill.credit -= int64(len(e.Data))
-		}
 	}
 	return out, nil
 }
