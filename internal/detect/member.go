@@ -47,7 +47,10 @@ func (m *member) absorb() {
 		}
 		m.begun, m.first = true, prev.Label()
 	}
-	m.first = min(m.first, prev.Label())
+	if m.first = min(m.first, prev.Label()); prev.Label() < m.label && m.absorbed > 0 {
+		// The clock had leapt ahead, and so had the end of any bar that was read on it.
+		w.sieve = nil
+	}
 	for ; e.OK(); e = prev.Next() {
 		// Take the run of events that share a clock.
 		from, clock := prev.Label(), e.Clock()

@@ -2,7 +2,10 @@ package detect_test
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -72,11 +75,14 @@ func TestACrowdsWitnessesSurviveTheSieve(t *testing.T) {
 
 type countedHistory struct {
 	track.History
-	reads int
+	// Read number failAt fails.
+	reads, failAt int
 }
 
 func (h *countedHistory) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, error) {
-	h.reads++
+	if h.reads++; h.reads == h.failAt {
+		return nil, nil, errors.New("the disk failed")
+	}
 	return h.History.Chunk(process, pos)
 }
 
@@ -97,5 +103,31 @@ func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
 	r.finish()
 	if last := r.verdicts[len(r.verdicts)-1]; last.Status != verdict.Clear || last.To < t0+2990*ms || history.reads > 10 {
 		t.Fatalf("%d chunks were read, and the last verdict is %+v", history.reads, last)
+	}
+}
+
+func TestALapseReadOnAClockThatLeaptHidesNoLaterWitness(t *testing.T) {
+	const hour = 3_600_000
+	r := newRig(t, crowdRules("p.ch != 0"))
+	save := func(tower int, at int64, parts ...func(*event.Event)) {
+		ev := r.draft(fmt.Sprint("tower-", tower), at, parts...)
+		ev.HasOffset, ev.Offset = true, event.Range{Lo: -1000, Hi: 1000}
+		r.offer(frameOf(ev))
+		r.settle()
+	}
+	all := func(at int64, parts ...func(*event.Event)) {
+		for tower := range 70 {
+			save(tower, at, parts...)
+		}
+	}
+	all(0, ch(0))
+	all(50)
+	save(0, hour)
+	all(100)
+	all(200, ch(1))
+	all(300)
+	r.finish()
+	if got := r.transcript(); !strings.Contains(got, "every proven 200") {
+		t.Fatal(got)
 	}
 }
