@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 4
+const checkpointVersion = 5
 
 // The kinds of slot in a checkpoint.
 const (
@@ -137,7 +137,7 @@ func (r *rule) visit(d *Detector, c *snap.Codec) {
 	c.String(&r.name)
 	c.String(&r.when)
 	snap.Ints(c, &r.over)
-	snap.Ints(c, &r.epsilon)
+	snap.Ints(c, &r.epsilon, &r.since)
 	c.Bools(&r.refute, &r.fold)
 	snap.Slice(c, &r.members, func(t **track.Track) { d.store.VisitTrack(c, t) })
 	for i := range r.seconds {

@@ -90,6 +90,9 @@ func (d *Detector) install(set *rules.Set, from int64) {
 		} else {
 			r.compile()
 		}
+		if from < r.since || !slices.Equal(r.group.Processes, spec.Processes) || !slices.Equal(r.group.Patterns, spec.Patterns) {
+			r.since = from
+		}
 		r.group, r.members, r.whole = spec, nil, nil
 		d.rules = append(d.rules, r)
 		in.apply(r, set.Edges)
@@ -234,7 +237,7 @@ func (d *Detector) admit(t *track.Track) {
 			continue
 		}
 		r.members = append(r.members, t)
-		in := installation{Detector: d, from: d.from}
+		in := installation{Detector: d, from: r.since}
 		if r.over == rules.Pairs {
 			for _, other := range r.members[:len(r.members)-1] {
 				in.claim(r, []string{min(other.Name, t.Name), max(other.Name, t.Name)})

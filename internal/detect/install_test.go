@@ -176,3 +176,14 @@ func TestCrowdThatJoinsAWideRuleLeavesFewPredicates(t *testing.T) {
 		t.Error("the whole group's violation is missing")
 	}
 }
+
+func TestAPendingChangeKeepsNoProcessFromARuleThatItDoesNotTouch(t *testing.T) {
+	const kept = "epsilon: 5ms\nrules:\n  - {name: kept, over: pairs, processes: ['*'], when: a.ch == b.ch}\n"
+	r := newRig(t, kept)
+	r.send("a", 0, ch(1))
+	r.config.Rules = parse(t, kept+"  - {name: new, over: pairs, processes: [x, y], when: a.ch == b.ch}\n")
+	r.SetRules(r.config.Rules, t0+86_400_000*ms)
+	r.send("b", 10, ch(1))
+	r.beat(50, "a", "b")
+	r.expect("kept proven 10 a/1 b/1")
+}

@@ -29,6 +29,8 @@ type rule struct {
 	// group says which processes belong, and members lists those known so far.
 	group   rules.Rule
 	members []*track.Track
+	// since is when this group applies from, and so for a process that joins it.
+	since int64
 	// whole is the current predicate of an `all` rule.
 	whole *predicate
 	// registry belongs to a `pairs` rule whose group may be large.
