@@ -4,12 +4,13 @@ import (
 	"math"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/snap"
 	"github.com/skewmon/skewmon/internal/track"
 )
 
-// hullLife is how much label time one hull sums up. A pair is visited more often.
-const hullLife = 3 * longestSpan / 2
+// eraLength is how much label time passes before a new era begins. A pair is visited more often.
+const eraLength = 3 * longestSpan / 2
 
 // guest is one process in a registry. It files the process's intervals as they
 // arrive, and sums up all else that its pairs would read the events for.
@@ -25,9 +26,29 @@ type guest struct {
 	class    uint16
 	// Up to label unsure, the registry may not show all that matters.
 	unsure int64
-	// hulls sum up the clocks since two labels. The first is the earlier.
-	hulls [2]track.Hull
-	since [2]int64
+	// eras sum up the clocks since two labels. The first is the earlier.
+	eras [2]era
+}
+
+// era sums up a process's clocks since a label.
+type era struct {
+	since int64
+	hull  track.Hull
+	// shift holds their readings minus their labels.
+	shift event.Range
+}
+
+func (e *era) include(at track.At, epsilon int64) {
+	shift := at.Clock().Shift
+	e.hull.Include(at.Chunk.Clocks(at.Index, at.Index), epsilon)
+	e.shift = event.Range{Lo: min(e.shift.Lo, shift), Hi: max(e.shift.Hi, shift)}
+}
+
+// agree is like Hull.Agree. It also requires that near readings have near labels, which
+// fails when the cluster's wall time steps, since processes learn of that one by one.
+func (e *era) agree(o *era, epsilon int64) (track.Agreement, bool) {
+	agreement, ok := e.hull.Agree(&o.hull, epsilon)
+	return agreement, ok && max(e.shift.Hi-o.shift.Lo, o.shift.Hi-e.shift.Lo) <= 2*epsilon
 }
 
 // guestOf returns a process's guest in a rule's registry, which it creates if need be.
@@ -104,16 +125,16 @@ func (g *guest) stir(d *Detector) {
 }
 
 func (g *guest) noteClock(e track.At, first bool) {
-	clock := e.Chunk.Clocks(e.Index, e.Index)
-	hull := track.HullOf(clock, g.rule.epsilon)
+	shift := e.Clock().Shift
+	now := era{e.Label(), track.HullOf(e.Chunk.Clocks(e.Index, e.Index), g.rule.epsilon), event.Range{Lo: shift, Hi: shift}}
 	switch {
 	case first:
-		g.hulls, g.since = [2]track.Hull{hull, hull}, [2]int64{e.Label(), e.Label()}
-	case e.Label()-g.since[1] > hullLife:
-		g.hulls, g.since = [2]track.Hull{g.hulls[1], hull}, [2]int64{g.since[1], e.Label()}
+		g.eras = [2]era{now, now}
+	case now.since-g.eras[1].since > eraLength:
+		g.eras = [2]era{g.eras[1], now}
 	}
-	g.hulls[0].Include(clock, g.rule.epsilon)
-	g.hulls[1].Include(clock, g.rule.epsilon)
+	g.eras[0].include(e, g.rule.epsilon)
+	g.eras[1].include(e, g.rule.epsilon)
 }
 
 // close ends the open interval, which is in the registry unless it is unfiled.
@@ -148,7 +169,10 @@ func (g *guest) visit(d *Detector, c *snap.Codec) {
 	d.store.VisitTrack(c, &g.track)
 	snap.Ints(c, &g.absorbed)
 	snap.Ints(c, &g.class)
-	snap.Ints(c, &g.label, &g.unsure, &g.since[0], &g.since[1])
-	g.hulls[0].Visit(c)
-	g.hulls[1].Visit(c)
+	snap.Ints(c, &g.label, &g.unsure)
+	for i := range g.eras {
+		e := &g.eras[i]
+		snap.Ints(c, &e.since, &e.shift.Lo, &e.shift.Hi)
+		e.hull.Visit(c)
+	}
 }

@@ -23,11 +23,13 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 			from = max(from, p.at+1)
 		}
 	}
-	if from < d.from {
-		d.withdraw(from)
-	}
 	// A failure of History is kept, and Step reports it.
-	_ = d.store.Guard(func() { d.install(set, from) })
+	_ = d.store.Guard(func() {
+		if from < d.from {
+			d.withdraw(from)
+		}
+		d.install(set, from)
+	})
 	return from
 }
 
@@ -42,6 +44,8 @@ func (d *Detector) hasDecided(p *predicate) bool {
 func (d *Detector) withdraw(from int64) {
 	for p := range d.live {
 		if p.mute > from {
+			// Its successor goes too, and must not take the place of a version that still runs.
+			p.successor = nil
 			d.retire(p)
 		}
 	}

@@ -51,10 +51,10 @@ func (p *pair) leap(h *hand) {
 	a, b := l.guests[0], l.guests[1]
 	to := min(a.label, b.label, l.from, p.until)
 	if !p.steady() || p.task != none || p.redo != none || p.current.status != verdict.Clear || p.fold != nil ||
-		to <= p.at || p.at <= max(a.unsure, b.unsure) || p.at-p.rule.reach() <= max(a.since[0], b.since[0]) {
+		to <= p.at || p.at <= max(a.unsure, b.unsure) || p.at-p.rule.reach() <= max(a.eras[0].since, b.eras[0].since) {
 		return
 	}
-	agreement, ok := a.hulls[0].Agree(&b.hulls[0], p.rule.epsilon)
+	agreement, ok := a.eras[0].agree(&b.eras[0], p.rule.epsilon)
 	if !ok {
 		return
 	}

@@ -88,9 +88,11 @@ func (d *Detector) runWave() {
 			}
 		})
 	})
-	for i := 0; i < len(d.wave) && d.Err() == nil; i++ {
-		d.carryOut(&d.wave[i])
-	}
+	_ = d.store.Guard(func() {
+		for i := range d.wave {
+			d.carryOut(&d.wave[i])
+		}
+	})
 	d.store.Release()
 }
 
