@@ -352,3 +352,20 @@ func BenchmarkOpen(b *testing.B) {
 		must(b, err)
 	}
 }
+
+func TestRepeatingAResetDoesNotEndangerTheNewLog(t *testing.T) {
+	disk := filled(t, 20)
+	l := open(t, disk)
+	must(t, l.Reset(100, 2))
+	disk.SetFault(func(op, _ string) error {
+		if op == "create" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_ = l.Reset(100, 2) // It may fail, if it does no harm.
+	l = open(t, disk.Crash())
+	if first, last := l.Bounds(); first != 101 || last != 100 || l.Damage() != nil {
+		t.Errorf("the log holds %d to %d, and its damage is %v", first, last, l.Damage())
+	}
+}

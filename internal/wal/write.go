@@ -186,6 +186,10 @@ func (l *Log) Drop(index uint64) (trash vfs.Trash, err error) {
 // Reset empties the log, so that it continues after the given entry.
 func (l *Log) Reset(index, term uint64) error {
 	l.untidy = true
+	// An earlier try may have got this far, and deleted old segments since. The new one must then stay.
+	if l.startsAfter(index, term) {
+		return l.truncate(index + 1)
+	}
 	// If the log moves forward, the old segments count until the new one exists.
 	if len(l.segments) > 0 {
 		if err := errors.Join(l.removeOutside(l.segments[0].first, index), l.fs.SyncDir(l.dir)); err != nil {
@@ -204,6 +208,10 @@ func (l *Log) Reset(index, term uint64) error {
 	l.segments, l.cache, l.cacheBytes, l.damage = []*segment{s}, nil, 0, nil
 	l.mu.Unlock()
 	return errors.Join(closeSegments(gone), l.truncate(index+1))
+}
+
+func (l *Log) startsAfter(index, term uint64) bool {
+	return len(l.segments) > 0 && l.Damage() == nil && l.segments[0].first == index+1 && l.segments[0].term(index) == term
 }
 
 // Repair cuts off the damaged entry and all after it, for a peer to refill.
