@@ -152,15 +152,12 @@ func (c *Core) testimony() (reports []*report, silent []uint64) {
 	return reports, silent
 }
 
-// mayBeSilent is how many voters this member can do without hearing.
+// mayBeSilent is how many voters this member can do without hearing. A voter must
+// hear all, however many there are: with any one of them it may have made a
+// quorum, after a change of members that the rest have not seen.
 func (c *Core) mayBeSilent() int {
-	m := c.state.members
-	switch {
-	case !m.votes(c.cfg.ID):
+	if m := c.state.members; !m.votes(c.cfg.ID) {
 		return len(m.voters) - m.quorum()
-	case len(m.voters)%2 == 0:
-		// Quorums of an even group overlap in two, so one may have forgotten.
-		return len(m.voters)/2 - 1
 	}
 	return 0
 }

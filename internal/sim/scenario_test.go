@@ -449,6 +449,36 @@ func TestAGroupMovesToOtherNodes(t *testing.T) {
 	}
 }
 
+// Two of four voters have not seen the fourth's removal take effect. With a third
+// that has forgotten it, they would outvote the only one that holds what followed.
+func TestAForgetfulMemberIsNotMisledByAnOldMembership(t *testing.T) {
+	script(t, func(p play) {
+		p.SetMembers([]uint64{1, 2, 3, 4})
+		p.Await("four voters", 2*time.Second, p.AllReady)
+		p.workload.(*Ledger).rate = 0
+		p.Run(100 * ms)
+		p.Isolate(4, true)
+		p.c.pace[replica.LogLane] = 100 * ms
+		before := p.a.Status().Last
+		p.SetMembers([]uint64{p.a.ID, p.c.ID, 4})
+		p.Await("b to save its own removal, which waits for c", time.Second, func() bool { return p.b.Status().Last > before })
+		p.Cut(p.a.ID, p.b.ID, true)
+		p.c.pace = healthyPace
+		p.Await("the removal", 3*time.Second, func() bool { return len(p.a.Status().Voters) == 3 })
+		p.commits(p.a, time.Second)
+
+		p.c.Freeze(true)
+		p.a.Wipe()
+		p.Run(5 * ms)
+		p.Isolate(p.a.ID, false)
+		p.Isolate(4, false)
+		p.a.Start()
+		p.waits("waiting to hear", p.a)
+		p.workload.(*Ledger).rate = 0.2
+		p.c.Freeze(false)
+	})
+}
+
 func TestAnElectionOutlastsAVerySlowNetwork(t *testing.T) {
 	script(t, func(p play) {
 		restore := setFor(&p.net.latency, 150*ms, p.net.latency)
