@@ -66,7 +66,8 @@ func (p *pair) leap(h *hand) {
 	p.coverSwept(h, &last, agreement)
 }
 
-// rests reports whether the pair has swept all that the registry alerted it to.
+// rests reports whether the pair has swept all that the registry alerted it to, and
+// then ends the alert. One that was listed before any event has nothing to sweep either.
 func (p *pair) rests(c *cursor) bool {
 	if l, last := p.listing, c.prev[p.last]; last.OK() && last.Label() > l.to {
 		l.from, l.to = math.MaxInt64, math.MinInt64

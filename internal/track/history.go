@@ -24,6 +24,38 @@ type History interface {
 	Chunk(process uint32, pos uint64) (memo []byte, frames []event.Frame, err error)
 }
 
+// historyError carries a failed read out of the code that merely follows
+// events, up to Guard.
+type historyError struct{ error }
+
+// Guard runs work, which may read events, and returns the error if History
+// fails. The store is unusable from then on.
+func (s *Store) Guard(work func()) (err error) {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case historyError:
+			s.failure.CompareAndSwap(nil, &r)
+			err = r.error
+		default:
+			panic(r)
+		}
+	}()
+	work()
+	return nil
+}
+
+// Err returns the failure of History, if there was one.
+func (s *Store) Err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return failure.error
+	}
+	return nil
+}
+
 // Status is what became of a frame.
 type Status uint8
 
