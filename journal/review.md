@@ -23,6 +23,25 @@ same sort of events as JSON, through `skewmon check` (200 traces) and through 18
 The first remedy for pending changes was wrong. It took a predicate that stood at its own start to have decided nothing, but a clock
 that steps back moves that start. The same test caught verdicts out of order, and a flag now says whether a predicate has advanced.
 
+## The registry, the sieve and the crew
+
+These were read later, in the same way. `TestARegistryChangesNoVerdict` gives some of 18 processes one mishap after another (late, paused, restarted, stepped
+and so on), and requires a `pairs` rule to give the verdicts of a `neighbours` rule over the complete graph, also on a replica with three
+cores that keeps restarting.
+
+| Fault | How it showed | Cause | Remedy |
+|---|---|---|---|
+| A large `pairs` rule lost proven violations | 8 of 8 seeds in which the cluster's wall time steps by 60 ms | The registry compares labels, and processes learn of such a step one by one. | A pair leaps only while both sides' labels stand alike to their readings. |
+| A crowd was called clear while it was violated | Reading, then a test | A lapse that was read on a clock an hour ahead left a bar an hour long, which stayed when the clock came back. | The sieve is emptied when a leap is undone. |
+| Withdrawing four pending changes stopped every replica | Reading, then a test | Retiring a parked pair started its successor beside the version that still ran, and took that one out of the registry. | A withdrawn predicate starts no successor. |
+| A failed read of history was a panic | Reading, then a test | A successor reads events as it joins the registry, and that was outside `Guard`. | It is inside. |
+| With a change dated tomorrow, no pattern's newcomer was judged until then | The comparison | A newcomer's pairs began when the newest rules did. | They begin when their own group did. |
+
+No two replicas differed. That includes 240 logs with mixed mishaps, silence, expiry and shards, and the test of extreme input with several
+frames in an entry: 600 seeds with 20 processes, 80 with 70, and 20 under `-race`. The oracle agreed, over up to 500 seeds a world, with a build in
+which every `pairs` rule is lazy, every `all` rule sifts, and the walk's floor counts from the first step. The mixed logs do not
+compare exactly with `neighbours`: when a silent process is sealed, and how much of a quick restart is a gap, depend on when a pair runs.
+
 ## Found in order
 
 - **Raft.** Votes and acknowledgements wait for the write before them, entries are applied only from the disk, and the term is saved
@@ -44,3 +63,9 @@ that steps back moves that start. The same test caught verdicts out of order, an
 - One opening is matched against all that lies within epsilon in a single step. With an epsilon of an hour, 300 entries took up to 9 s.
 - Nothing recovers from a panic in `Apply`. No input was found that causes one.
 - Names, incarnations and `RULE/via/C` predicates are never forgotten: see [storage](../docs/storage.md).
+- One process that gives no bounds and leaps hours ahead can leave a registry's every guest unsure for those hours (3 of 6 seeds had 15 or more of
+  18), since a shelf remembers the latest end that it dropped. Verdicts stay right, and come as slowly as without a registry.
+- A lazy pair learns of a change of rules at its next patrol, so its successor's first violation can be a second late.
+- A process that appears while a change to its own rule is pending is judged only from that change on.
+- With two changes pending, a predicate that waits for the earlier one counts as having decided up to it, so a third cannot apply sooner.
+- After 128 steps a walk trusts labels. Made to do so from the first step, it gave a false violation in two of the oracle's worlds of bad clocks.
