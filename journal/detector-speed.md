@@ -60,11 +60,25 @@ chunk that is read back from disk, and was not tried.
 | An `all` rule that nearly holds (`p.ch != 0` over 600): test only openings that bounds leave near the last stop, not every one within a margin | 4571 | 606 | Yes |
 | A crowd with coarse clocks: limit its search by the time covered, and call the rest uncertain | starved the pairs | 1151 | Yes |
 | `pairs` over 500 processes at 100,000 changes a second: predicates take turns, 300,000 a second (p99) | over 10 s | 4.7 s, 7.3 s, and rising | No |
-| The same, 125,000 turns a second | | 1.5 s | Yes. One index for the whole group would be the real cure, and is not built. |
+| The same, 125,000 turns a second | | 1.5 s | Yes, for dense graphs. Large groups got [an index of their own](large-groups.md). |
 
 The profile's flat time sat on first touches, so we took the detector to be bound by memory. That was at most half right: 49 towers,
 whose working set is a twelfth of the size, cost nearly as much an interval as 600. What remains is spread thinly, about equally between
 decoding and the fixed cost of visiting a pair. That fixed cost is why a 10 ms flush is so much cheaper than a 5 ms one.
 
-At 1.2M a second, the backlog of a 7 s outage of the whole cluster drained at about 0.9M a second, so it grew. One goroutine applies a
-shard's log. Splitting a step across cores would need the chunk cache, the walk's marks and the matchers to be made safe for it, and was not tried.
+At 1.2M a second, the backlog of a 7 s outage of the whole cluster drained at about 0.9M a second, so it grew. One goroutine applied a
+shard's log. That led to [using every core](many-cores.md).
+
+## A million idle predicates
+
+| Finding | How we knew | Change |
+|---|---|---|
+| After 32 s, all 50,000 processes began a new chunk together. The old ones were dropped 100 ms later, but dozing pairs came for them up to a second later. | A 20 s run took 1.3 cores and a 50 s run 1.55, with a third of it in chunk loads. Short runs had hidden it. | A small chunk stays for 2.5 s |
+| That raised memory to 2,256 MB, since a chunk of 32 heartbeats is mostly clock bounds | The next run | A key frame also comes every 8 s: 1,633 MB |
+| Each heartbeat was its own batch and reply | Socket writes were 7% of the profile | Heartbeats leave in ten groups a round |
+| A checkpoint of 1M cursors stalled the shard every 10 s | 0.75 s each | A state over 32 MiB is saved less often |
+| Guess: a pair's two steps for each second of heartbeats are the cost, so a short cut for quiet pairs will save a fifth of a core | `BenchmarkIdle` gave 551, 581, 615 ms a second without it, and 570, 590, 612 with it | Dropped. The time goes to the first touch of each predicate, track and clock, which a short cut needs too. |
+
+Expiry had a stall that no short run could show. Once the disk budget was reached, and if any predicate was a few seconds behind, finding
+each process's oldest needed event took about ten chunk loads: 0.5 to 1.8 s for 600 processes, every 20 s. Expiry only has to know
+that the need lies past the mark, and one event shows that.

@@ -64,14 +64,16 @@ func (b *block) parse() {
 	b.parsed <- struct{}{}
 }
 
+// usefulCores is limited by the one goroutine that adds the frames to the detector.
+func usefulCores() int { return min(runtime.GOMAXPROCS(0), 8) }
+
 // blocks parses a trace on several cores, and yields its frames in order, a
 // block at a time. The blocks depend only on the text, and so do the verdicts.
 func blocks(ctx context.Context, trace io.Reader) iter.Seq2[[]jsonl.Frame, error] {
 	return func(yield func([]jsonl.Frame, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		// One detector takes the frames, and more parsers than this outrun it.
-		inFlight := min(runtime.GOMAXPROCS(0), 8) + 1
+		inFlight := usefulCores() + 1
 		free, ordered := make(chan *block, inFlight), make(chan *block, inFlight)
 		for range inFlight {
 			free <- &block{parsed: make(chan struct{}, 1)}

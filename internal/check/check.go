@@ -59,7 +59,7 @@ func Run(ctx context.Context, set *rules.Set, trace io.Reader, emit func(*verdic
 		defer again.Close()
 		set, trace = withNames(set, names), again
 	}
-	c := newChecker(set, emit)
+	c := newChecker(set, usefulCores(), emit)
 	defer c.history.close()
 	for frames, parseErr := range blocks(ctx, trace) {
 		if err := c.take(frames); err != nil {
@@ -78,13 +78,13 @@ func Run(ctx context.Context, set *rules.Set, trace io.Reader, emit func(*verdic
 }
 
 // Frames checks key frames that are already in memory, as Run does a file, except
-// that a process may have no events.
+// that a process may have no events. It uses one core.
 func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) error {
 	lined, lines, names := make([]jsonl.Frame, len(frames)), make([]int, event.MaxFrameEvents), map[string]bool{}
 	for i, f := range frames {
 		lined[i], names[f.Process] = jsonl.Frame{Frame: f, Lines: lines}, true
 	}
-	c := newChecker(withNames(set, names), emit)
+	c := newChecker(withNames(set, names), 1, emit)
 	defer c.history.close()
 	if err := c.take(lined); err != nil {
 		return err
@@ -92,10 +92,10 @@ func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) e
 	return c.detector.Finish()
 }
 
-func newChecker(set *rules.Set, emit func(*verdict.Verdict)) *checker {
+func newChecker(set *rules.Set, cores int, emit func(*verdict.Verdict)) *checker {
 	c, unfolded := &checker{}, *set
 	unfolded.Fold = false
-	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Emit: func(v *verdict.Verdict) {
+	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Cores: cores, Emit: func(v *verdict.Verdict) {
 		c.count(v)
 		emit(v)
 	}})

@@ -23,7 +23,6 @@ type history struct {
 	// pending is what follows the written bytes of the file.
 	pending []byte
 	written int64
-	frames  []event.Frame
 }
 
 // chunks is one process's history. All but the last of its extents are filled in.
@@ -104,10 +103,11 @@ func (h *history) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, erro
 	}
 	r := pack.NewReader(stored)
 	memo := r.Bytes()
-	for h.frames = h.frames[:0]; r.Len() > 0; {
-		h.frames = append(h.frames, readFrame(&r, c.name))
+	var frames []event.Frame
+	for r.Len() > 0 {
+		frames = append(frames, readFrame(&r, c.name))
 	}
-	return memo, h.frames, r.Err()
+	return memo, frames, r.Err()
 }
 
 // appendFrame leaves out Key, as a jsonl.Framer makes only key frames.

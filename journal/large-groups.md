@@ -1,0 +1,45 @@
+# Rules over hundreds of processes
+
+Both kinds of group rule read far more events than they needed. Both cures work on arrival, while the events are in the processor's cache.
+
+## An `all` rule: the sieve
+
+In the `paused` profile, the rule over 600 towers had not caught up 12 s after the tower returned. We blamed reading 60 s of history back. Counting each
+predicate's time showed that it was worse: the rule fell behind from the first second, with no pause and no loads.
+
+One member that is false rules out a moment only if it has been false for longer than the margin. That margin was the widest bound in the group, plus
+625 µs for nodes' labels disagreeing. With towers that change every 500 µs, few lapses are that long, so each leap asked about 55 members and gained half a millisecond.
+
+The margin is needed only between different references and at the ends. On one reference, a lapse from the latest that it can have begun to the earliest
+that it can have ended is certain, and such lapses join exactly. So the sieve joins them as they arrive, also while one member is silent.
+
+| Rule | Before | After |
+|---|---|---|
+| No tower on the lowest 8 of 64 channels | 150 to 600 ms of CPU a second, and never caught up. The others' p99 was 330 to 410 ms, in 1.2 GB. | 1 ms a second. It caught up in 1.0 s after a 20 s pause, in 350 MB. |
+| No tower on channel 0, which really holds about once a second | 44 violations were over 10 s late, with the sieve alone | None, and 8 s to catch up on a 12 s pause |
+
+The second rule is dear by its nature: while it holds, every change of any tower begins another witness of 600 intervals. It needed the limit on a crowd's search to apply
+on good clocks too, and the end of a rule by which a costly step sat out later ones.
+
+The sieve uses each process's own order, which test 4 does not: a start with loose bounds cannot come before an earlier start with tight ones. So it may drop a `possible`
+witness that provably never coexisted. The oracle found no such case in 400 seeds with the sieve forced on, but small groups do not need it, and keep the plain test.
+
+## A `pairs` rule: the registry
+
+500 processes make 124,750 pairs, and each pair read both its processes' events. Taking turns kept that to a core, at the price of a second's delay.
+
+| Option | At 100,000 changes a second |
+|---|---|
+| Wake each pair for each frame | Over 10 s behind |
+| Take turns | p50 508 ms, p99 1,017 ms, 1.4 cores |
+| Use an index only to wake the pairs that match | Not built. It cures the delay and not the cost. |
+| An index that also lets the others leap | p50 11 ms, p99 86 to 108 ms, 0.8 cores. The tail is the checkpoint of 124,750 cursors; p99 was 21 ms before the first. |
+
+A leap needs three facts without reading an event: no interval of a meeting class was near, nothing odd happened, and the clocks agreed. The registry gives the
+first, and each process's guest sums up the others. Where any is in doubt, the pair sweeps as before. So the registry can cost time, and must never change a verdict.
+[The review](review.md) found one way in which it did.
+
+At 1M changes a second it still collapses. We first blamed false alerts from intervals that were filed before their end was known, and fixed that. It
+made no difference: filing is one goroutine and a cache miss or more for each interval, a quarter of the node's CPU by itself.
+
+One process with no bounds whose clock leaps hours ahead can leave its intervals on the shelves. Dropping them later makes the others unsure until that time, so the rule takes turns again.

@@ -1,0 +1,66 @@
+# One shard on many cores
+
+## The problem
+
+Three nodes of two cores held 3.6M intervals a second, and collapsed at 5M. A profile at 3.6M showed why: the node used 0.95 of its two
+cores, and 83% of that was the one goroutine that applies the log. Decoding was 41% and judging 35%. The same limit made every backlog
+drain slowly, so it also stood in the way of failover and of the 30-minute fault run.
+
+## The options
+
+| Option | Result |
+|---|---|
+| More shards on the same nodes | It was the only way to use more cores. Frames near a border are copied, so with Tidewell's traffic each of two shards applied 1.8 times its share, and `verify` at 1.2M a second broke P3 with no fault at all. |
+| Decode the next entry while judging this one | Not built. It gives two cores at most, and judging reads the tracks that decoding writes. |
+| Share each entry's decoding by process, and its judging by predicate | Chosen |
+
+The design called for a detector with no goroutines. What that was for is determinism, since every replica must number its verdicts alike.
+That is kept, and tested by comparing verdicts and checkpoints from one core and from four.
+
+## What had to change for the cores not to matter
+
+- A predicate may change only itself during a wave. Verdicts, relay waits, late pairs and retirement go into its turn, and turns are carried out in order.
+- The storm counter is read as it stood when the wave began. A violation counts as work, so that a wave cannot overshoot it by much.
+- Keys were made on first use. They are now made when a chunk is decoded, for the rules that watch the process.
+- Nothing is evicted during a wave. Code compares events by their chunk's address, so a chunk that another core evicted and read again would have
+  changed how much work a predicate did, and so the order of verdicts.
+
+## Figures
+
+Nanoseconds an interval in `BenchmarkTowers`, one run each, on a busy machine:
+
+| Load | Before | 1 core | 2 cores | 4 cores |
+|---|---|---|---|---|
+| Tidewell, 10 ms frames | 384 | 347 | 379 | 275 |
+| 2,500 towers, 40 ms frames | 213 | 249 | 119 | 106 |
+| Wide bounds, as after an outage | 980 | 979 | 543 | 447 |
+
+The cluster then held 5M a second at a p99 of 62 ms. Tidewell itself gains almost nothing, because its entries take half a millisecond.
+On this virtual machine, starting a goroutine on an idle core took 90 to 140 µs, and a cache line took 28 ns or 175 ns to cross, depending on the pair of cores.
+
+So hands now stay awake from decoding to judging, and each starts on the same processes in both. In two runs each that took the large load from
+122 and 88 to 112 and 78 on two cores, and from 68 and 88 to 65 and 69 on four. For Tidewell it was lost in the noise. A hand that
+waits for work spins, which was a tenth of a saturated node's CPU on four cores.
+
+Flushing in two, three or four phases, to make the bursts smaller, did not help either. Over five runs of Tidewell, p99 was 24 to 44 ms with one
+phase and 23 to 35 ms with two, and one phase was ahead in three of the five.
+
+## Three stragglers held up 1,800 predicates
+
+The fault check at full load showed two more limits. We counted walks, steps and loads for each predicate, each second.
+
+**Long walks.** After one clock steps 8 h ahead, every tower's HLC stays dragged. Three pairs had one side with an undragged HLC and no comparable
+bounds, so nothing stopped their walks short of two epsilons. Each took about 2,500 steps, 0.5 core in all.
+
+| Change | Steps a second for one such pair | Its time |
+|---|---|---|
+| None | About 900,000 | 150 ms a second |
+| Breadth first, skip a stamp that an earlier one covers, and stop one epsilon before the target on the clock that the walk began from | About 300,000 | 45 ms |
+
+We considered answering "no" at once when two processes have never exchanged stamps, directly or not. It does not work, since an event that is not yet saved
+might be the first to do so, and finding those is the walk.
+
+**Catching up.** A predicate that was behind got a quantum at every entry, so its cost grew with the traffic. We moved that work to ticks, which the
+leader proposes one at a time behind the frames. It changed nothing: after a 3 s cut-off, all 1,800 predicates were still late. The cause was an old bug.
+A periodic tick was added every 50 ms, and each tick that was applied called for another, so the number under way only grew. With one under way, only the
+three stragglers were late.
