@@ -142,7 +142,12 @@ func (l *link) takeErrands(errands []errand, share float64) []errand {
 	n := float64(len(l.members))
 	l.beatsOwed = min(l.beatsOwed+share*n, n)
 	everyone := l.beatsOwed == n
-	for due := l.beatsOwed >= n/beatGroups; due && l.beatsOwed >= 1; l.beatsOwed-- {
+	beats := 0
+	if l.beatsOwed >= n/beatGroups {
+		beats = int(l.beatsOwed)
+	}
+	l.beatsOwed -= float64(beats)
+	for range beats {
 		l.beatCursor = (l.beatCursor + 1) % len(l.members)
 		errands = append(errands, errand{l.members[l.beatCursor], visit{beat: true, delisted: everyone}})
 	}
