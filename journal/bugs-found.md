@@ -34,6 +34,27 @@ One bug got past `verify`: a drifted clock was taken to be right while every nod
 happened (fixed in 7a6d867). The checker then excused any verdict that rested on the declaration near a drift. It now excuses a false proof only if the clocks
 really were over epsilon apart, and counts it. That bug would show in the count, and not as a broken promise, since the checker cannot know which bounds the monitor had.
 
+## Runs on the way to 1.2M a second
+
+All on one machine with three nodes, unless noted. Those that still describe the product are in `docs/verify.md`.
+
+| Changes a second | Length | Faults | Slowest | Result | Commit |
+|---|---|---|---|---|---|
+| 100,000, uneven | 30 min | 420 | 5.9 s | All held | 7f04845 |
+| 300,000, on four VMs | Stopped after 10 min | | | P3 broke after all three lost power | 3db7017 |
+| 1,200,000 | 23 s | None | 0.4 s | All held | 3db7017 |
+| 1,200,000 | 29 s | One blackout | Over 10 s | P3 broke | 910506a |
+| 480,000 | Ended after 24 min | 154 | Over 40 s | P3, P6 and `alive` broke | e44d3de |
+| 480,000, the three episodes that went wrong | 26 s | 5 | 2.2 s | All held | 5ab9232 |
+| 1,200,000, two shards | 23 s | One blackout | 14.4 s | P3 broke before the fault | 62586cc |
+| 1,200,000 | Stopped after 3.5 min | A blackout and an overload | | P3 broke, and the overload never ended | 62586cc |
+| 1,200,000 | 4 min | 34 | 9.4 s | All held | About 0d2aef4 |
+| 1,200,000 | About 1 min, three times | A step of 8 h, a blackout, an overload | 10.0, 10.1, 6.8 s | P3 broke twice | From 93a1052 to 3c7e224 |
+| 1,200,000 | Stopped after 6.5 min | 62 | | P1 and P8 broke once, by the short read above | 64b5216 |
+
+The first run to pass 30 minutes, at cceb8b5, had a tracer and a CPU profiler compiled in. They showed one more fault, which broke no promise. Once the disk budget was reached,
+a single entry took 0.5 to 1.8 s on every replica, about every 20 s: expiry searched each process's history for what a lagging predicate still needed.
+
 ## Findings that were the checker's fault
 
 - **A violation reported twice.** One that outlasts a skew window is reported anew at the window's end, or the time after it would be uncovered. Both checkers now allow that.
@@ -51,6 +72,11 @@ instead, and stops by the true clock, which the detector does not have. It keeps
 
 Reading all 606 streams back after each episode took about 20 s at 1.2M a second, so that a 23 s run had no fault at all. It now reads ended
 streams and the longest unread, 64 in all, and everything at the end.
+
+The wrapper that cuts the towers' connections hid the kernel's receive times from the SDK, so bounds under `verify` were wider than a user's. It now lets them through.
+
+With a large `--slack`, needless skew and misquoted readings were not checked at all. They are now excused only for pairs with an HTTP sender, and near an outage. With
+all three nodes' clocks 7 ms out, 203 s with a kill, a blackout, a freeze and 49 faults of senders gave no false finding.
 
 Disk faults needed a way in that is not a switch in the product. A hidden command runs the ordinary node on a wrapper of the real filesystem,
 which keeps what each unsynced write replaced. Killing the process alone would have kept the page cache, and let a missing fsync pass.

@@ -67,6 +67,8 @@ Shipping the machine's files and the retained log as one snapshot would pin giga
 | Storm | The group waited for an operator after a single lost disk | A refilled member said that it was ready before its "lost" mark had been cleared on disk. The next wipe, with a power cut, showed two losses. |
 | Storm, 3 of 100 seeds | True violations ended as `uncertain` | Retention let a relay's history expire while a lagging pair still had to walk through it. |
 | Storm, 8 of 6,000 seeds | An `all` rule's violation lay in a clear span | A fault of the detector, around restarted processes. The replicas agreed. |
+| Storm, 1 of 20,000 runs at c944a36 | **Committed entries were lost** | A starting voter of four was content to hear two others, since two quorums of four share two voters. But the leader had removed one of those two, and had gone on to commit with the silent one alone. Emptied, it then helped the two to elect a leader without those entries. The earlier 20,000 runs had not met it; a change of timing did. |
+| Storm, 1 of 20,000 runs at c944a36 | The group waited for an operator after a single damaged disk | Another member's reset of its log had failed while deleting old segments. The second try deleted the new one, and then the power went. |
 | Script | With 700 ms syncs, an election took four ballots | The candidate gave up before the voter could save its vote. |
 | Script | With a 300 ms round trip, nothing was ever committed | Each new leader stepped down for want of a quorum before its first answers could arrive. |
 | Script | On that network, eight split votes in a row | The tie-break between two candidates applied only just after the leader was lost. |
