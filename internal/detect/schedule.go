@@ -130,7 +130,7 @@ func (d *Detector) giveUp(t *track.Track, silence time.Duration) {
 // predicates take turns instead, and each turn passes over many frames at once.
 const (
 	pollAbove = 1_500_000
-	pollRate  = 125_000
+	pollRate  = 300_000
 	// pollWindow is the time over which wakings are counted.
 	pollWindow = 250 * time.Millisecond
 )

@@ -1,9 +1,11 @@
 package track
 
 import (
+	"hash/maphash"
 	"slices"
 	"sync/atomic"
 
+	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/rules"
 )
 
@@ -13,6 +15,35 @@ import (
 type Classifier struct {
 	rules.Matcher
 	small atomic.Pointer[smallStates]
+	// recent remembers larger states by their hash.
+	recent [1 << 12]atomic.Pointer[classified]
+}
+
+type classified struct {
+	state event.State
+	class rules.Class
+}
+
+var recentSeed = maphash.MakeSeed()
+
+// classOf is Class, but quicker for a state that it has seen before. turn should
+// differ from call to call.
+func (by *Classifier) classOf(s event.State, turn int) rules.Class {
+	const longest, replaceEvery = 128, 64
+	if len(s.Values) > longest {
+		return by.Class(s)
+	}
+	slot := &by.recent[maphash.Bytes(recentSeed, s.Values)%uint64(len(by.recent))]
+	known := slot.Load()
+	if known != nil && known.state.Equal(s) {
+		return known.class
+	}
+	class := by.Class(s)
+	// States that never repeat must not cost an allocation each.
+	if known == nil || turn%replaceEvery == 0 {
+		slot.Store(&classified{s.Clone(), class})
+	}
+	return class
 }
 
 // smallStates remembers the complement of the class of each state that has the
@@ -137,10 +168,10 @@ func (c *Chunk) extend(set *keys) {
 				known.Store(uint32(^class))
 			}
 		case p.Flags&Opens != 0:
-			class = set.by.Class(c.state(i))
+			class = set.by.classOf(c.state(i), i)
 		case p.Flags&Unknown != 0:
 		case i == 0:
-			class = set.by.Class(c.carry.state(0))
+			class = set.by.classOf(c.carry.state(0), i)
 		default:
 			class = rules.Class(set.of[i-1].Class())
 		}
