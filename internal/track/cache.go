@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -18,8 +19,9 @@ const (
 	cachedChunks = 16
 	hubChunks    = 128
 	// A chunk is dropped once it has been unused for cacheTime. Reading manyLoads
-	// from History between two ticks shows that most predicates are behind. The
-	// roomyChunks most recently used then stay, for up to behindTime.
+	// from History between two ticks shows that most predicates are behind. Each such
+	// tick lets the roomyChunks most recently used stay longerBy, up to behindTime.
+	longerBy    = 200 * time.Millisecond
 	cacheTime   = 100 * time.Millisecond
 	behindTime  = 5 * time.Second
 	manyLoads   = 32
@@ -41,10 +43,11 @@ var spareChunks = [sizeClasses]int{1 << 16, 4096, 1024, 256, 64}
 type cache struct {
 	mu sync.Mutex
 	// caching lists the tracks that have any, and crowded those that may have too many.
-	caching, crowded     []*Track
-	cached, loads        int
-	behindUntil, evicted time.Duration
-	spare                [sizeClasses][]*Chunk
+	caching, crowded []*Track
+	cached, loads    int
+	// Chunks stay for longer than usual until behindUntil.
+	longer, behindUntil, evicted time.Duration
+	spare                        [sizeClasses][]*Chunk
 }
 
 // inMemory yields the track's decoded chunks.
@@ -144,11 +147,13 @@ func (s *Store) Trim() {
 
 func (s *Store) evict() {
 	if s.loads >= manyLoads {
-		s.behindUntil = s.now + behindTime
+		s.longer, s.behindUntil = min(s.longer+longerBy, behindTime), s.now+behindTime
+	} else if s.now >= s.behindUntil {
+		s.longer = 0
 	}
 	oldest := s.now - cacheTime
-	if s.loads = 0; s.now < s.behindUntil {
-		oldest = min(oldest, s.leastRecent(roomyChunks))
+	if s.loads = 0; s.longer > 0 {
+		oldest = min(oldest, max(s.leastRecent(roomyChunks), oldest-s.longer))
 	}
 	s.cached = 0
 	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {
@@ -166,7 +171,7 @@ func (s *Store) evict() {
 // leastRecent returns a time of use from which on there are at most n chunks.
 func (s *Store) leastRecent(n int) time.Duration {
 	if s.cached <= n {
-		return s.now - behindTime
+		return math.MinInt64
 	}
 	uses := make([]time.Duration, 0, s.cached)
 	for _, t := range s.caching {
@@ -175,7 +180,7 @@ func (s *Store) leastRecent(n int) time.Duration {
 		}
 	}
 	slices.Sort(uses)
-	return max(uses[len(uses)-n-1]+1, s.now-behindTime)
+	return uses[len(uses)-n-1] + 1
 }
 
 // Release declares that no At is held, so that a process with too many chunks can

@@ -78,13 +78,14 @@ type Chunk struct {
 	used   time.Duration
 }
 
-// sibling returns an empty chunk with room for as much as c holds, if c is not nil.
+// sibling returns an empty chunk with room for a little more than c holds, if c is not nil.
 // Growing by doubling would leave twice as much garbage.
 func (c *Chunk) sibling() *Chunk {
 	s := &Chunk{carry: &Chunk{}}
 	if c != nil {
-		s.Points, s.keys.of = make([]Point, 0, len(c.Points)), make([]Key, 0, len(c.keys.of))
-		s.clocks, s.table.Links = make([]Clock, 0, len(c.clocks)), make([]event.Link, 0, len(c.table.Links)*9/8)
+		room := len(c.Points) + len(c.Points)/16*2
+		s.Points, s.keys.of = make([]Point, 0, room), make([]Key, 0, room)
+		s.clocks, s.table.Links = make([]Clock, 0, len(c.clocks)), make([]event.Link, 0, len(c.table.Links)*5/4)
 	}
 	return s
 }
