@@ -36,11 +36,11 @@ func check(c *cluster, f *fleet, followed []*verdict) error {
 	reported := map[string]*verdict{}
 	for _, v := range followed {
 		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
-		checkClocks(v)
+		f.checkClocks(v)
 		if v.Status != "violated" {
 			continue
 		}
-		if reported[v.cites()] != nil && !slices.Contains(v.Processes, badClock) {
+		if reported[v.cites()] != nil && f.badClocks(v.Processes) == nil {
 			fail("P4: a violation was reported twice", v)
 		}
 		reported[v.cites()] = v
@@ -50,26 +50,17 @@ func check(c *cluster, f *fleet, followed []*verdict) error {
 		checkOrder(timeline)
 	}
 	slowest := int64(0)
-	for _, group := range f.groups {
-		name := (&verdict{Rule: ruleOf(group), Processes: group}).predicate()
-		slowest = max(slowest, f.checkFound(c, group, timelines[name], reported))
+	for _, p := range f.predicates {
+		name := (&verdict{Rule: p.name, Processes: p.group}).predicate()
+		slowest = max(slowest, f.checkFound(c, p, timelines[name], reported))
 	}
 	count("ms for the slowest report", int(slowest/1e6))
-	return checkOffline(c, export, followed, reported)
-}
-
-func ruleOf(group []string) string {
-	if len(group) == 2 {
-		return "same"
+	for name := range f.rules {
+		if count("true violations of "+name, 0) == 0 {
+			fail("nothing tested a rule", name)
+		}
 	}
-	return "low"
-}
-
-func matches(channels []int64) bool {
-	if len(channels) == 2 {
-		return channels[0] == channels[1]
-	}
-	return slices.Max(channels) < 3
+	return f.checkOffline(c, export, followed, reported)
 }
 
 // findPasts gives every event its vector clock.
@@ -87,13 +78,17 @@ func (f *fleet) findPasts() {
 	slices.SortStableFunc(order, func(a, b place) int { return cmp.Compare(a.t.events[a.i].truth, b.t.events[b.i].truth) })
 	for _, p := range order {
 		r := p.t.events[p.i]
-		r.past = p.t.events[max(p.i-1, 0)].past
-		for _, s := range r.received {
-			for k, seq := range f.byName[s.Process].events[s.Seq-1].past {
-				r.past[k] = max(r.past[k], seq)
-			}
+		if r.past = p.t.events[max(p.i-1, 0)].past; r.past == nil {
+			r.past = new([allTowers]int32)
 		}
-		r.past[p.t.index] = int32(p.i + 1)
+		for _, s := range r.received {
+			sender, past := f.byName[s.Process], *r.past
+			for k, seq := range sender.events[s.Seq-1].past {
+				past[k] = max(past[k], seq)
+			}
+			past[sender.index] = max(past[sender.index], int32(s.Seq))
+			r.past = &past
+		}
 	}
 }
 
@@ -173,23 +168,27 @@ func checkOrder(timeline []*verdict) {
 		if before.Status == "clear" && v.From.Before(before.To) {
 			fail("a verdict begins inside a clear span", before, v)
 		}
+		if before.Status == "clear" && v.From.After(before.To) {
+			fail("no verdict covers the time after a clear span", before, v)
+		}
 	}
 }
 
-// checkClocks holds P5: the bad clock's predicates are uncertain while it is bad.
-func checkClocks(v *verdict) {
-	bad := slices.Contains(v.Processes, badClock)
+// checkClocks holds P5: a bad clock's predicates are uncertain while it is bad.
+func (f *fleet) checkClocks(v *verdict) {
+	bad := f.badClocks(v.Processes)
 	if v.Epsilon != "5ms" {
 		fail("P5: epsilon changed", v)
 	}
-	if v.Reason == "skew" && !bad {
+	if v.Reason == "skew" && bad == nil {
 		count("skew verdicts on good clocks", 1)
+		count("µs of skew on good clocks, in "+v.rule(), int(v.To.Sub(v.From).Microseconds()))
 	}
-	if !bad || v.Status == "uncertain" {
+	if bad == nil || v.Status == "uncertain" {
 		return
 	}
 	for t := v.From.UnixNano(); t == v.From.UnixNano() || v.Status == "clear" && t < v.To.UnixNano(); t += epsilon {
-		if skewed(t-epsilon) && skewed(t+epsilon) {
+		if slices.ContainsFunc(bad, func(b *tower) bool { return b.skewed(t-epsilon) && b.skewed(t+epsilon) }) {
 			fail("P5: decided during skew", v)
 			return
 		}
@@ -204,14 +203,14 @@ func (f *fleet) checkViolation(v *verdict) {
 		open, end := t.events[a.Seq-1], t.closing(a.Seq-1)
 		channels = append(channels, open.channel)
 		cited := a.Start.UnixNano() == open.reading && (a.End.IsZero() || a.End.UnixNano() >= t.events[end].reading)
-		if open.channel != a.State.Channel || !cited && a.Process != badClock {
+		if open.channel != a.State.Channel || !cited && t.skewed == nil {
 			fail("P2: it cites what was not sent", v)
 		}
 		for _, b := range v.Intervals {
 			other := f.byName[b.Process].events[b.Seq-1]
 			switch {
 			case a.Process == b.Process:
-			case b.Start.UnixNano()-t.events[end].reading > epsilon && a.Process != badClock:
+			case b.Start.UnixNano()-t.events[end].reading > epsilon && t.skewed == nil:
 				fail("P2: no overlap within epsilon", v)
 			case int(other.past[t.index]) > end:
 				fail("P2: not causally consistent", v)
@@ -220,18 +219,18 @@ func (f *fleet) checkViolation(v *verdict) {
 			}
 		}
 	}
-	if len(channels) != len(v.Processes) || !matches(channels) {
+	if len(channels) != len(v.Processes) || !f.rules[v.rule()].holds(channels) {
 		fail("P2: the states do not match", v)
 	}
 }
 
 // overlaps calls found for each true violation of a predicate.
-func (f *fleet) overlaps(group []string, found func(cites string, during span)) {
-	at := make([]int, len(group))
+func (f *fleet) overlaps(p predicate, found func(cites string, during span)) {
+	at := make([]int, len(p.group))
 	for {
 		during, first := span{0, math.MaxInt64}, 0
 		seqs, channels := map[string]int{}, []int64{}
-		for k, name := range group {
+		for k, name := range p.group {
 			t := f.byName[name]
 			if at[k] >= len(t.events)-1 {
 				return
@@ -242,15 +241,15 @@ func (f *fleet) overlaps(group []string, found func(cites string, during span)) 
 			}
 			seqs[name], channels = at[k]+1, append(channels, t.events[at[k]].channel)
 		}
-		if during.from < during.to && slices.Min(channels) != noState && matches(channels) {
-			found(fmt.Sprint(seqs), during)
+		if during.from < during.to && slices.Min(channels) != noState && p.holds(channels) {
+			found(fmt.Sprint(p.name, seqs), during)
 		}
-		at[first] = f.byName[group[first]].closing(at[first])
+		at[first] = f.byName[p.group[first]].closing(at[first])
 	}
 }
 
 // checkFound holds P3, and returns the longest wait for a report.
-func (f *fleet) checkFound(c *cluster, group []string, timeline []*verdict, reported map[string]*verdict) (slowest int64) {
+func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reported map[string]*verdict) (slowest int64) {
 	spans := map[string][]*verdict{}
 	for _, v := range timeline {
 		spans[v.Status] = append(spans[v.Status], v)
@@ -260,8 +259,17 @@ func (f *fleet) checkFound(c *cluster, group []string, timeline []*verdict, repo
 		i := sort.Search(len(list), func(i int) bool { return list[i].To.UnixNano() > s.from })
 		return i < len(list) && list[i].From.UnixNano() <= s.to
 	}
-	f.overlaps(group, func(cites string, during span) {
-		count("true violations", 1)
+	// held is how long the rule has held without a break.
+	var held span
+	f.overlaps(p, func(cites string, during span) {
+		count("true violations of "+p.name, 1)
+		if during.from > held.to {
+			held.from = during.from
+		}
+		held.to = during.to
+		if inner := (span{held.from + epsilon/2, held.to - epsilon/2}); inner.from < inner.to && touches("clear", inner) {
+			fail("P3: a violation lies in a clear span", held, cites)
+		}
 		v := reported[cites]
 		switch {
 		case v != nil:
@@ -272,17 +280,14 @@ func (f *fleet) checkFound(c *cluster, group []string, timeline []*verdict, repo
 				}
 			}
 			if slowest = max(slowest, v.seen-reachable); v.seen-reachable > 10e9 {
-				fail("P3: reported after more than 10 s", v)
+				fail("P3: reported after more than 10 s", f.delays(v), v)
 			}
-		case len(group) > 2:
+		case len(p.group) > 2:
 			// A wider rule owes only enough witnesses.
-			if during.to-during.from > epsilon && touches("clear", span{during.from + epsilon/2, during.to - epsilon/2}) {
-				fail("P3: a violation lies in a clear span", cites, during)
-			}
 		case !touches("uncertain", span{during.from - epsilon, during.to + epsilon}):
 			fail("P3: a true violation was not reported", cites, during)
-		case slices.Contains(group, badClock):
-			count("true violations left uncertain, with the bad clock", 1)
+		case f.badClocks(p.group) != nil:
+			count("true violations left uncertain, with a bad clock", 1)
 		default:
 			count("true violations left uncertain, on good clocks", 1)
 		}
@@ -290,8 +295,17 @@ func (f *fleet) checkFound(c *cluster, group []string, timeline []*verdict, repo
 	return slowest
 }
 
+// delays says how long after a violation each cited interval's opening was saved, and it was read.
+func (f *fleet) delays(v *verdict) string {
+	saved := map[string]time.Duration{}
+	for _, in := range v.Intervals {
+		saved[in.Process] = f.byName[in.Process].savedAt(in.Seq).Sub(v.From)
+	}
+	return fmt.Sprint("saved after ", saved, ", read after ", time.Unix(0, v.seen).Sub(v.From))
+}
+
 // checkOffline compares `skewmon check` on the exported events with the cluster.
-func checkOffline(c *cluster, export []byte, followed []*verdict, reported map[string]*verdict) error {
+func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, reported map[string]*verdict) error {
 	if err := os.WriteFile(c.path("events.jsonl"), export, 0o600); err != nil {
 		return err
 	}
@@ -309,7 +323,7 @@ func checkOffline(c *cluster, export []byte, followed []*verdict, reported map[s
 		cited[v.cites()] = true
 		if live := reported[v.cites()]; live == nil {
 			fail("check found a violation that the cluster did not", v)
-		} else if live.Certainty != v.Certainty && !slices.Contains(v.Processes, badClock) {
+		} else if live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil {
 			fail("check and the cluster differ on certainty", v, live)
 		}
 	}

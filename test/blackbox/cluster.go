@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -25,10 +26,12 @@ type cluster struct {
 	nodes [3]*exec.Cmd
 	// outages are the times without a quorum.
 	outages []span
+	// dark is closed when all nodes are first down at once.
+	dark chan struct{}
 }
 
-func newCluster(dir, rules string) (*cluster, error) {
-	c := &cluster{dir: dir}
+func newCluster(dir string, rules []byte) (*cluster, error) {
+	c := &cluster{dir: dir, dark: make(chan struct{})}
 	for i := range c.addrs {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -37,7 +40,7 @@ func newCluster(dir, rules string) (*cluster, error) {
 		defer l.Close()
 		c.addrs[i] = l.Addr().String()
 	}
-	return c, os.WriteFile(c.path("rules.yaml"), []byte(rules), 0o600)
+	return c, os.WriteFile(c.path("rules.yaml"), rules, 0o600)
 }
 
 func (c *cluster) path(name string) string { return filepath.Join(c.dir, name) }
@@ -70,7 +73,8 @@ func (c *cluster) launch(i int) error {
 	defer out.Close()
 	cmd := exec.Command(*binary, "node", "--listen", c.addrs[i], "--peers", strings.Join(c.addrs[:], ","),
 		"--data", c.data(i), "--rules", c.path("rules.yaml"), "--shards", fmt.Sprint(*shards))
-	cmd.Stderr = out
+	// Replicas must agree, however many cores share their work.
+	cmd.Stderr, cmd.Env = out, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1<<i))
 	if err := cmd.Start(); err != nil {
 		return err
 	}
@@ -131,6 +135,8 @@ func (c *cluster) torment() error {
 			})
 		}
 	}
+	// The SDK waits 2 s for a first node, and the late towers are to work before any is back.
+	startLateTowers := sync.OnceFunc(func() { close(c.dark); time.Sleep(3 * time.Second) })
 	faults := []struct {
 		name   string
 		inject func(int) error
@@ -146,6 +152,7 @@ func (c *cluster) torment() error {
 			from := now()
 			defer func() { c.outages = append(c.outages, span{from, now()}) }()
 			c.close()
+			startLateTowers()
 			pause()
 			return c.start(0, 1, 2)
 		}},

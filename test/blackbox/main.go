@@ -82,7 +82,7 @@ func main() {
 
 func run(dir string) error {
 	f := newFleet()
-	c, err := newCluster(dir, f.rules())
+	c, err := newCluster(dir, f.rulesFile())
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func run(dir string) error {
 	var followed []*verdict
 	readers.Go(func() { followed = follow(reading, c) })
 	for _, t := range f.towers {
-		senders.Go(func() { t.run(sending, f, c) })
+		senders.Go(func() { t.run(sending, c) })
 	}
 	for node := range c.addrs {
 		senders.Go(func() { probe(sending, c.addrs[node], f.byName["h-0"]) })

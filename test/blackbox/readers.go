@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -35,13 +36,19 @@ func (v *verdict) predicate() string {
 	return fmt.Sprint(v.Rule, slices.Sorted(slices.Values(v.Processes)))
 }
 
-// cites names a violation's intervals, in no particular order of processes.
+// rule is the name of its rule, without any /via/.
+func (v *verdict) rule() string {
+	name, _, _ := strings.Cut(v.Rule, "/")
+	return name
+}
+
+// cites names a violation's rule and intervals, in no particular order of processes.
 func (v *verdict) cites() string {
 	seqs := map[string]int{}
 	for _, in := range v.Intervals {
 		seqs[in.Process] = in.Seq
 	}
-	return fmt.Sprint(seqs)
+	return fmt.Sprint(v.rule(), seqs)
 }
 
 func read(resp *http.Response) ([]byte, error) {
@@ -73,28 +80,53 @@ func parse[T any](body []byte) (items []*T) {
 }
 
 // follow reads all verdicts, and takes its cursor to another node twice a second.
+// It parses them only afterwards, or its own delay would count against P3.
 func follow(ctx context.Context, c *cluster) (all []*verdict) {
+	var lines []timedLine
 	after := ""
 	for node := 0; ctx.Err() == nil; node++ {
-		turn, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-		req, _ := http.NewRequestWithContext(turn, http.MethodGet, "http://"+c.addrs[node%3]+"/v1/verdicts?follow=true&status=all"+after, nil)
-		if resp, err := http.DefaultClient.Do(req); err == nil {
-			count("follow answered "+resp.Status, 1)
-			if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusServiceUnavailable {
-				fail("P4: a cursor was refused", after, resp.Status)
+		turn := followBriefly(ctx, c.addrs[node%3], after)
+		// The last line may be an error.
+		for _, line := range slices.Backward(turn) {
+			if v := parse[verdict](line.text)[0]; v.Code == "" {
+				after = "&after=" + v.Cursor
+				break
 			}
-			lines := bufio.NewReader(resp.Body)
-			for line, err := lines.ReadBytes('\n'); err == nil; line, err = lines.ReadBytes('\n') {
-				if v := parse[verdict](line)[0]; v.Code == "" {
-					v.seen, after, all = now(), "&after="+v.Cursor, append(all, v)
-				}
-			}
-			resp.Body.Close()
 		}
-		cancel()
+		lines = append(lines, turn...)
 		time.Sleep(10 * time.Millisecond)
 	}
+	for _, line := range lines {
+		if v := parse[verdict](line.text)[0]; v.Code == "" {
+			v.seen, all = line.seen, append(all, v)
+		}
+	}
 	return all
+}
+
+type timedLine struct {
+	text []byte
+	seen int64
+}
+
+func followBriefly(ctx context.Context, addr, after string) (lines []timedLine) {
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+"/v1/verdicts?follow=true&status=all"+after, nil)
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil
+	}
+	defer resp.Body.Close()
+	count("follow answered "+resp.Status, 1)
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusServiceUnavailable {
+		fail("P4: a cursor was refused", after, resp.Status)
+	}
+	body := bufio.NewReaderSize(resp.Body, 64<<10)
+	for text, err := body.ReadBytes('\n'); err == nil; text, err = body.ReadBytes('\n') {
+		lines = append(lines, timedLine{text, now()})
+	}
+	return lines
 }
 
 // probe keeps asking one node for the event that was acknowledged last.

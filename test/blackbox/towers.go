@@ -6,9 +6,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
-	"strings"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,17 +15,7 @@ import (
 	"github.com/skewmon/skewmon/sdk"
 )
 
-const (
-	epsilon   = int64(5 * time.Millisecond)
-	channels  = 6
-	noState   = -1
-	sdkTowers = 14 // the last is in no rule, and only relays
-	allTowers = sdkTowers + 6
-	badClock  = "s-7"
-)
-
-// skewed is when the bad clock runs 40 ms ahead: 3 s in every 20.
-func skewed(t int64) bool { return (t-began.UnixNano())/1e9%20 >= 17 }
+const noState = -1
 
 // stamp names an event in JSON.
 type stamp struct {
@@ -41,58 +30,45 @@ type record struct {
 	reading, truth int64
 	channel        int64
 	received       []stamp
-	// past holds each tower's highest seq that happened before or at this event.
-	past [allTowers]int32
+	// past holds each other tower's highest seq that happened before this event.
+	past *[allTowers]int32
 }
 
 // tower is a monitored process. Its events are numbered from 1.
 type tower struct {
-	index  int
-	name   string
+	index    int
+	name     string
+	rate     float64
+	channels int64
+	// A late tower starts while no node is up. A quiet one sends few heartbeats.
+	http, late, quiet bool
+	peers             []*tower
+	mail              chan any
+
 	offset int64
+	// skewed, if set, says when the clock runs 40 ms ahead.
+	skewed func(at int64) bool
+	began  int64
+
 	events []*record
 	acked  atomic.Int64
-	mail   chan any
+	saves  []save
 	// wanted is the channel being given to the SDK.
 	wanted int64
 }
 
-type fleet struct {
-	towers []*tower
-	byName map[string]*tower
-	// groups are the predicates: the edges, and one group of three.
-	groups [][]string
+// save is an acknowledgement of all events up to seq.
+type save struct{ seq, at int64 }
+
+func (t *tower) acknowledge(seq int64) {
+	t.saves = append(t.saves, save{seq, now()})
+	t.acked.Store(seq)
 }
 
-func newFleet() *fleet {
-	f := &fleet{byName: map[string]*tower{}}
-	rng := random(1)
-	for i := range allTowers {
-		t := &tower{index: i, name: fmt.Sprint("s-", i), offset: rng.Int64N(3e6) - 1.5e6, mail: make(chan any, 64)}
-		if i >= sdkTowers {
-			t.name = fmt.Sprint("h-", i-sdkTowers)
-		}
-		f.towers, f.byName[t.name] = append(f.towers, t), t
-	}
-	for i := range allTowers {
-		for j := range i {
-			if i != sdkTowers-1 && j != sdkTowers-1 && (j == 0 || j == i-1 || rng.IntN(8) == 0) {
-				f.groups = append(f.groups, []string{f.towers[j].name, f.towers[i].name})
-			}
-		}
-	}
-	f.groups = append(f.groups, []string{"s-2", "s-4", "s-6"})
-	return f
-}
-
-func (f *fleet) rules() string {
-	edges, _ := json.Marshal(f.groups[:len(f.groups)-1])
-	return fmt.Sprintf(`epsilon: 5ms
-topology: %s
-rules:
-  - {name: same, over: neighbours, when: a.channel == b.channel}
-  - {name: low, over: all, processes: [%s], when: p.channel < 3}
-`, edges, strings.Join(f.groups[len(f.groups)-1], ", "))
+// savedAt returns when an event was acknowledged.
+func (t *tower) savedAt(seq int) time.Time {
+	i := sort.Search(len(t.saves)-1, func(i int) bool { return t.saves[i].seq >= int64(seq) })
+	return time.Unix(0, t.saves[i].at)
 }
 
 // sender is the SDK or HTTP.
@@ -103,13 +79,20 @@ type sender interface {
 	close() error
 }
 
-// run changes channel at a rate that follows Zipf's law, with bursts, and
-// sends messages to any tower that uses the same kind of sender.
-func (t *tower) run(ctx context.Context, f *fleet, c *cluster) {
+// run changes channel in bursts, and sends messages to its peers.
+func (t *tower) run(ctx context.Context, c *cluster) {
+	if t.late {
+		select {
+		case <-c.dark:
+		case <-ctx.Done():
+			return
+		}
+	}
+	t.began = now()
 	rng := random(10 + t.index)
-	connect, peers := t.overSDK, f.towers[:sdkTowers]
-	if t.index >= sdkTowers {
-		connect, peers = t.overHTTP, f.towers[sdkTowers:]
+	connect := t.overSDK
+	if t.http {
+		connect = t.overHTTP
 	}
 	s, err := connect(c)
 	if err != nil {
@@ -125,15 +108,15 @@ func (t *tower) run(ctx context.Context, f *fleet, c *cluster) {
 			for len(t.mail) > 0 {
 				s.receive(<-t.mail)
 			}
-			s.set(rng.Int64N(channels))
+			s.set(rng.Int64N(t.channels))
 		}
-		if to := peers[rng.IntN(len(peers))]; to != t {
+		if to := t.peers[rng.IntN(len(t.peers))]; to != t {
 			select {
 			case to.mail <- s.stamp():
 			default:
 			}
 		}
-		time.Sleep(time.Duration(rng.ExpFloat64() * float64(1+t.index%sdkTowers) / *rate * 1e9))
+		time.Sleep(time.Duration(rng.ExpFloat64() / t.rate * 1e9))
 	}
 	if err := s.close(); err != nil {
 		fail("a healthy cluster did not save a tower's last events", t.name, err)
@@ -150,7 +133,7 @@ func (t *tower) overSDK(c *cluster) (sender, error) {
 	clock := func() (wall, monotonic int64) {
 		at := now()
 		truth.Store(at)
-		if t.name == badClock && skewed(at) {
+		if t.skewed != nil && t.skewed(at) {
 			return at + t.offset + 8*epsilon, at
 		}
 		return at + t.offset, at
@@ -165,10 +148,15 @@ func (t *tower) overSDK(c *cluster) (sender, error) {
 		}
 		t.events = append(t.events, r)
 	}
-	first := t.index % 3
-	p, err := sdk.Connect([]string{c.addrs[first], c.addrs[(first+1)%3], c.addrs[(first+2)%3]}, t.name,
+	options := []sdk.Option{
 		sdk.WithIncarnation(1), sdk.WithClock(clock), sdk.WithObserver(observe),
-		sdk.WithOnSaved(func(_, seq uint64) { t.acked.Store(int64(seq)) }))
+		sdk.WithOnSaved(func(_, seq uint64) { t.acknowledge(int64(seq)) }),
+	}
+	if t.quiet {
+		options = append(options, sdk.WithHeartbeat(50*time.Millisecond))
+	}
+	first := t.index % 3
+	p, err := sdk.Connect([]string{c.addrs[first], c.addrs[(first+1)%3], c.addrs[(first+2)%3]}, t.name, options...)
 	return sdkSender{t, p}, err
 }
 
@@ -233,7 +221,7 @@ func (s *httpSender) emit(channel int64, key string, value any) {
 
 // post sends each batch until it is saved, and one in ten again after that.
 func (s *httpSender) post(c *cluster) error {
-	rng := random(100 + s.t.index)
+	rng := random(500 + s.t.index)
 	client := &http.Client{Timeout: time.Second}
 	for batch := range s.lines {
 		n := int64(1)
@@ -253,7 +241,7 @@ func (s *httpSender) post(c *cluster) error {
 			count("POST answered "+resp.Status, 1)
 			switch {
 			case err == nil:
-				s.t.acked.Store(saved)
+				s.t.acknowledge(saved)
 			case resp.StatusCode != http.StatusOK && resp.Header.Get("Retry-After") == "":
 				fail("P6: a good POST was refused for good", resp.Status, string(body))
 			}

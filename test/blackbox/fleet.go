@@ -1,0 +1,141 @@
+//go:build unix
+
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const epsilon = int64(5 * time.Millisecond)
+
+// The sizes of the families of towers. A crowd of over 64 in an `all` rule, like a
+// group of over 16 in a `pairs` rule, is judged by other means than a few are.
+const (
+	sdkTowers   = 14 // the last is in no rule, and only relays
+	httpTowers  = 6
+	lateTowers  = 3
+	crowdTowers = 70
+	allTowers   = sdkTowers + httpTowers + lateTowers + crowdTowers
+)
+
+type rule struct {
+	name, over, when string
+	// listed is how the rules file names the group.
+	listed []string
+	holds  func(channels []int64) bool
+}
+
+// predicate is a rule applied to a group.
+type predicate struct {
+	*rule
+	group []string
+}
+
+type fleet struct {
+	towers     []*tower
+	byName     map[string]*tower
+	edges      [][]string
+	rules      map[string]*rule
+	predicates []predicate
+}
+
+func newFleet() *fleet {
+	f := &fleet{byName: map[string]*tower{}, rules: map[string]*rule{}}
+	busy := func(t *tower, i int) { t.rate = *rate / float64(1+i) }
+	early := f.addFamily("s", sdkTowers, busy)
+	posting := f.addFamily("h", httpTowers, func(t *tower, i int) { busy(t, i); t.http = true })
+	late := f.addFamily("l", lateTowers, func(t *tower, i int) { busy(t, 8+i); t.late = true })
+	crowd := f.addFamily("c", crowdTowers, func(t *tower, _ int) { t.rate, t.channels, t.quiet = 5, 25, true })
+	for _, t := range slices.Concat(early, late, crowd) {
+		t.peers = slices.Concat(early, late)
+	}
+	for _, t := range posting {
+		t.peers = posting
+	}
+	// Both bad clocks run 40 ms ahead: one for 3 s in every 20, and one from before it is first measured.
+	early[7].skewed = func(at int64) bool { return (at-began.UnixNano())/1e9%20 >= 17 }
+	late[0].skewed = func(at int64) bool { return at < late[0].began+6e9 }
+
+	f.addEdges(slices.Concat(early[:sdkTowers-1], posting, late[:2]))
+	f.addPairs(slices.Concat(early[7:9], posting[4:], crowd[:13]), late)
+	f.addAll("low", "p.channel < 3", []*tower{early[2], early[4], early[6]}, func(c []int64) bool { return slices.Max(c) < 3 })
+	f.addAll("crowd", "p.channel != 0", crowd, func(c []int64) bool { return !slices.Contains(c, 0) })
+	return f
+}
+
+func (f *fleet) addFamily(prefix string, size int, shape func(t *tower, i int)) []*tower {
+	for i := range size {
+		t := &tower{index: len(f.towers), name: fmt.Sprint(prefix, "-", i), channels: 6, mail: make(chan any, 64)}
+		t.offset = random(1000+t.index).Int64N(3e6) - 1.5e6
+		shape(t, i)
+		f.towers, f.byName[t.name] = append(f.towers, t), t
+	}
+	return f.towers[len(f.towers)-size:]
+}
+
+func names(towers []*tower) (list []string) {
+	for _, t := range towers {
+		list = append(list, t.name)
+	}
+	return list
+}
+
+func equal(channels []int64) bool { return channels[0] == channels[1] }
+
+// addEdges joins the towers in a chain, to the first as a hub, and at random.
+func (f *fleet) addEdges(towers []*tower) {
+	r := &rule{name: "same", over: "neighbours", when: "a.channel == b.channel", holds: equal}
+	f.rules[r.name] = r
+	rng := random(1)
+	for i, a := range towers {
+		for j, b := range towers[:i] {
+			if j == 0 || j == i-1 || rng.IntN(8) == 0 {
+				edge := []string{b.name, a.name}
+				f.edges, f.predicates = append(f.edges, edge), append(f.predicates, predicate{r, edge})
+			}
+		}
+	}
+}
+
+// addPairs watches every two towers. Only a pattern names the late ones.
+func (f *fleet) addPairs(named, late []*tower) {
+	r := &rule{"twins", "pairs", "a.channel == b.channel", append(names(named), "l-*"), equal}
+	f.rules[r.name] = r
+	group := names(slices.Concat(named, late))
+	for i, a := range group {
+		for _, b := range group[:i] {
+			f.predicates = append(f.predicates, predicate{r, []string{b, a}})
+		}
+	}
+}
+
+func (f *fleet) addAll(name, when string, towers []*tower, holds func([]int64) bool) {
+	r := &rule{name, "all", when, names(towers), holds}
+	f.rules[name], f.predicates = r, append(f.predicates, predicate{r, r.listed})
+}
+
+func (f *fleet) rulesFile() []byte {
+	edges, _ := json.Marshal(f.edges)
+	text := fmt.Appendf(nil, "epsilon: 5ms\ntopology: %s\nrules:\n", edges)
+	for _, r := range f.rules {
+		text = fmt.Appendf(text, "  - name: %s\n    over: %s\n    when: %s\n", r.name, r.over, r.when)
+		if r.listed != nil {
+			text = fmt.Appendf(text, "    processes: [%s]\n", strings.Join(r.listed, ", "))
+		}
+	}
+	return text
+}
+
+// badClocks returns those of the named towers whose clocks are sometimes beyond epsilon.
+func (f *fleet) badClocks(group []string) (bad []*tower) {
+	for _, name := range group {
+		if t := f.byName[name]; t.skewed != nil {
+			bad = append(bad, t)
+		}
+	}
+	return bad
+}
