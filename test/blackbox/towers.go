@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"os"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -223,6 +224,9 @@ func (s *httpSender) emit(channel int64, key string, value any) {
 func (s *httpSender) post(c *cluster) error {
 	rng := random(500 + s.t.index)
 	client := &http.Client{Timeout: time.Second}
+	// A node that is catching up holds a request. Going straight back to it would
+	// leave events unsaved for so long that the sender itself broke P3.
+	slow, slowUntil := 0, int64(0)
 	for batch := range s.lines {
 		n := int64(1)
 		for ; len(s.lines) > 0 && n < 2000; n++ {
@@ -233,7 +237,14 @@ func (s *httpSender) post(c *cluster) error {
 			if time.Now().After(deadline) {
 				return context.DeadlineExceeded
 			}
-			resp, err := client.Post("http://"+c.addrs[rng.IntN(3)]+"/v1/events", "", bytes.NewReader(batch))
+			node := rng.IntN(3)
+			if node == slow && now() < slowUntil {
+				node = (node + 1) % 3
+			}
+			resp, err := client.Post("http://"+c.addrs[node]+"/v1/events", "", bytes.NewReader(batch))
+			if os.IsTimeout(err) {
+				slow, slowUntil = node, now()+3e9
+			}
 			if err != nil {
 				continue
 			}
