@@ -64,3 +64,12 @@ might be the first to do so, and finding those is the walk.
 leader proposes one at a time behind the frames. It changed nothing: after a 3 s cut-off, all 1,800 predicates were still late. The cause was an old bug.
 A periodic tick was added every 50 ms, and each tick that was applied called for another, so the number under way only grew. With one under way, only the
 three stragglers were late.
+
+## Smaller things that a saturated node showed
+
+| Finding | Change | Before | After |
+|---|---|---|---|
+| Entries left every millisecond whatever the load, too small to share among cores | Their spacing grows with the time that they take, up to 8 ms. p99 at 5M a second, three runs each: | 127, 2,451, 79 ms | 72, 173, 75 ms |
+| A short stall made the cache keep 6,144 chunks, and faulting in those pages prolonged the stall | Chunks stay 200 ms longer for each tick with many loads. p99 at 4.6M a second, two runs each: | 476, 1,182 ms | 253, 62 ms |
+| Classifying a state of three fields took 190 ns, and a string 110 ns | A table of recent states, compared exactly. Share of the node's CPU for three fields: | 17% | 5% |
+| A real graph of 13,817 pairs took turns at 125,000 a second | 300,000, now that a wave is shared. p99: | 211 ms | 114 ms |

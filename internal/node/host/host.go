@@ -50,6 +50,8 @@ type Group struct {
 	epoch          atomic.Uint64
 	// appliedAt is when the newest entry was applied.
 	appliedAt atomic.Int64
+	// commitTime is a running mean of how long the node's batches take.
+	commitTime atomic.Int64
 	// awaited holds the processes that are admitted first under overload.
 	awaited atomic.Pointer[map[string]bool]
 	ticker  ticker
@@ -229,6 +231,7 @@ func (g *Group) answer(o *shard.Outcome) {
 		g.nudge()
 	}
 	if took > 0 {
+		g.commitTime.Add((int64(min(took, 4*slowestBatch)) - g.commitTime.Load()) / 8)
 		g.cfg.Stages.commit.Observe(took.Seconds())
 	}
 }

@@ -15,6 +15,11 @@ const (
 	// BatchEvery is the least time between a node's entries of frames. An entry
 	// costs every replica a write and some messages, whatever its size.
 	BatchEvery = time.Millisecond
+	// Once entries take longer than promptCommit to be applied, the time between them
+	// grows, up to slowestBatch. Larger ones cost less an event, and give the node's
+	// other cores more to share.
+	promptCommit = 5 * time.Millisecond
+	slowestBatch = 8 * time.Millisecond
 	// stepEvery is the longest that the outbox goes without a step.
 	stepEvery = 25 * time.Millisecond
 	// tickEvery is how often the leader advances log time.
@@ -51,7 +56,8 @@ func (g *Group) propose(ctx context.Context) {
 		g.tick(now)
 		g.noteReadiness()
 		if batched {
-			time.Sleep(now + BatchEvery - g.now())
+			every := (time.Duration(g.commitTime.Load()) - promptCommit) / 2
+			time.Sleep(now + min(max(every, BatchEvery), slowestBatch) - g.now())
 		}
 	}
 }
