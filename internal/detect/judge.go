@@ -117,7 +117,7 @@ func (r *rule) byClocks(c *cite, start track.At) (outcome, proof) {
 
 func (h *hand) happenedBefore(e, f track.At) track.Cause {
 	cause, steps := h.walker.HappenedBefore(e, f)
-	h.work += steps / 2
+	h.work += steps / h.unitSteps
 	return cause
 }
 

@@ -21,6 +21,10 @@ const (
 	// than leastShared or some are behind.
 	handful     = 8
 	leastShared = 64
+	// A unit of work is walkSteps of a walk, or smallWalkSteps in a wave of up to
+	// smallWave. One walk can take thousands of steps, and at one for each Tick
+	// a predicate might never catch up.
+	walkSteps, smallWalkSteps, smallWave = 2, 16, 32
 )
 
 // hand is what one goroutine needs to run predicates.
@@ -34,6 +38,8 @@ type hand struct {
 	// citeWork is what a violation counts for, and stirred the wakings called for.
 	citeWork int
 	stirred  int64
+	// unitSteps is how many steps of a walk count for one unit.
+	unitSteps int
 
 	// verdicts holds those of the whole wave, and intervals what they cite.
 	verdicts  []verdict.Verdict
@@ -73,7 +79,10 @@ func (d *Detector) runWave() {
 	for i := range d.hands {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), len(d.predicates) > dozeAbove, h.verdicts[:0], h.intervals[:0]
-		h.citeWork = len(d.wave) * quantum / waveVerdicts
+		h.citeWork, h.unitSteps = len(d.wave)*quantum/waveVerdicts, walkSteps
+		if len(d.wave) <= smallWave {
+			h.unitSteps = smallWalkSteps
+		}
 	}
 	size := handful
 	if d.resumed {

@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -145,4 +146,28 @@ func TestJoinedStreamInheritsItsOpenInterval(t *testing.T) {
 		copied.beat(at, "b")
 	}
 	copied.expect("clash proven 320 a/1 b/1")
+}
+
+func TestALonePredicateThatIsBehindTakesSeveralLongWalksInAStep(t *testing.T) {
+	const walks, length = 40, 2000
+	r := started(t, clash)
+	add := func(ev *event.Event) *event.Event { r.offer(frameOf(ev)); return ev }
+	for at := int64(20); at <= 20*walks; at += 20 {
+		add(r.draft("a", at, ch(7)))
+		add(r.draft("a", at+2, ch(1)))
+		var relayed *event.Event
+		for range length {
+			relayed = add(r.draft("c", at+3))
+		}
+		add(r.draft("b", at+4, ch(7), heard(relayed)))
+		add(r.draft("b", at+6, ch(2)))
+	}
+	for range walks / 3 {
+		if _, err := r.Step(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if found := strings.Count(r.transcript(), "possible"); found < walks-1 {
+		t.Errorf("%d of %d pairs are judged", found, walks)
+	}
 }
