@@ -270,7 +270,6 @@ func audit(a, b *tower, published verdicts) map[string]int {
 func judge(x, y interval, overlaps, reported, proven, doubted bool) string {
 	refuted := surelyBefore(x.close, y.open) || surelyBefore(y.close, x.open)
 	ordered := (reported || !refuted) && (happenedBefore(x.close, y.open) || happenedBefore(y.close, x.open))
-	follows := func(open, end name) bool { return surelyBefore(open, end) || happenedBefore(open, end) }
 	switch {
 	case !reported && (refuted || ordered):
 		return "rightly not reported: within epsilon, but fails test 3 or 4"
@@ -286,13 +285,30 @@ func judge(x, y interval, overlaps, reported, proven, doubted bool) string {
 		return "WRONG: fails test 4"
 	case !proven:
 		return "right: possible"
-	case follows(x.open, y.close) && follows(y.open, x.close):
+	case y.outlasts(x.open) && x.outlasts(y.open):
 		return "right: proven"
 	case min(x.end, y.end)-max(x.open.point().time, y.open.point().time) > epsilon:
 		return "right: proven by the declared epsilon"
 	default:
+		log.Printf("unproven: %v and %v", x, y)
 		return "WRONG: proven without the evidence"
 	}
+}
+
+// outlasts reports whether the interval's end surely follows an event. Any of its own
+// events may show that, since a later one can have looser bounds.
+func (in interval) outlasts(start name) bool {
+	for n := in.close; n.index >= in.open.index; n.index-- {
+		if surelyBefore(start, n) {
+			return true
+		}
+	}
+	return happenedBefore(start, in.close)
+}
+
+func (in interval) String() string {
+	open, end := in.open.point(), in.close.point()
+	return fmt.Sprintf("seq %d at %d %v to seq %d at %d %v", in.open.index+1, open.time, open.measured.Proper(), in.close.index+1, end.time, end.measured.Proper())
 }
 
 // surelyBefore takes the worst case of the bounds against any shared reference.

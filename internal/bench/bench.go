@@ -21,6 +21,7 @@ type Options struct {
 	Profile  string        `default:"tidewell" enum:"tidewell,no-messages,uneven,failover,paused,storm,peak,idle,scale,http,check" help:"What to measure: ${enum}."`
 	Duration time.Duration `default:"60s" help:"The measured time. In 'paused', the length of the pause."`
 	Warmup   time.Duration `default:"3s" help:"Time under load before that, which is checked but not timed."`
+	Ramp     bool          `help:"Raise the load gradually over the first half of the warm-up."`
 	Seed     uint64        `help:"Seed of the load. The default is a fresh one."`
 
 	Towers        int            `group:"Load" help:"Number of towers. In 'peak', try only this load."`

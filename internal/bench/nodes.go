@@ -73,6 +73,11 @@ func (n *nodes) describe(ctx context.Context, result *Result) error {
 	c := n.client(n.plan.Host)
 	defer c.Close()
 	status, err := c.Status(ctx, 1)
+	for err == nil && status.Shards == 0 { // The cluster is still forming.
+		if err = sleep(ctx, roundEvery); err == nil {
+			status, err = c.Status(ctx, 1)
+		}
+	}
 	if err != nil {
 		return err
 	}

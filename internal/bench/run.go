@@ -100,7 +100,20 @@ func (r *run) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.background.Go(func() { r.rounds(ctx) })
-	return sleep(ctx, r.Warmup)
+	return r.warmUp(ctx)
+}
+
+// warmUp raises the load in steps over the first half of the warm-up, if that was asked for.
+func (r *run) warmUp(ctx context.Context) error {
+	const steps = 10
+	end := time.Now().Add(r.Warmup)
+	for step := 1; r.Ramp && step <= steps; step++ {
+		r.fleet.SetPace(float64(step) / steps)
+		if err := sleep(ctx, r.Warmup/2/steps); err != nil {
+			return err
+		}
+	}
+	return sleep(ctx, time.Until(end))
 }
 
 // subscribeAll spreads the subscribers over the nodes and the machines, and
