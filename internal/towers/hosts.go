@@ -57,6 +57,9 @@ const (
 	syncTimeout = 200 * time.Millisecond
 )
 
+// restFactor keeps a worker from spending more than about a tenth of its time on sending.
+const restFactor = 10
+
 var order = binary.LittleEndian
 
 // exchange is one machine's end of the network between towers.
@@ -230,8 +233,8 @@ func (p *postbag) add(t *tower, m *message, talk float64) {
 	}
 }
 
-// collect sends what waits, at most once in meanDelay, since packets cost more
-// than bytes. It returns when to call again.
+// collect sends what waits, at most once in meanDelay, since packets cost more than
+// bytes. Where they cost much, it waits longer. It returns when to call again.
 func (p *postbag) collect(now int64) int64 {
 	if !p.waiting {
 		return never
@@ -239,8 +242,9 @@ func (p *postbag) collect(now int64) int64 {
 	if now < p.due {
 		return p.due
 	}
+	began := Now()
 	p.send()
-	p.waiting, p.due = false, now+int64(meanDelay)
+	p.waiting, p.due = false, now+min(max(int64(meanDelay), restFactor*(Now()-began)), int64(slowExtra))
 	return never
 }
 
