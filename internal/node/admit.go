@@ -99,7 +99,9 @@ func (n *Node) hearBehind(_ context.Context, b behind) (none, error) {
 // subscribers are served from there.
 func (h *held) watchPace(ctx context.Context) {
 	for goal := uint64(0); ctxtime.Sleep(ctx, outpacedAfter); {
-		h.outpaced.Store(h.Replica.Status().Applied < goal)
+		if h.outpaced.Store(h.Replica.Status().Applied < goal); h.outpaced.Load() {
+			h.outpacedAt.Store(arrival.Now())
+		}
 		if goal = 0; !h.Replica.Lags() {
 			continue
 		}

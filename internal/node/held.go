@@ -25,8 +25,6 @@ import (
 const (
 	// tendEvery is how often a replica sees to its duties.
 	tendEvery = 20 * time.Millisecond
-	// handOverEvery is how often a leader offers the lead to the preferred node.
-	handOverEvery = 2 * time.Second
 	// dutyWait bounds one attempt at a duty.
 	dutyWait = 5 * time.Second
 )
@@ -44,7 +42,9 @@ type held struct {
 	// late holds the SDK's frames during a backlog, and lateCame says that it has some.
 	late     *level.Queue
 	lateCame chan struct{}
-	outpaced atomic.Bool
+	// outpaced says that another replica is well ahead, and outpacedAt when one last was.
+	outpaced   atomic.Bool
+	outpacedAt atomic.Int64
 	// joining says that the replica began as a newcomer to its shard.
 	joining bool
 	stop    context.CancelFunc
@@ -142,17 +142,6 @@ func (h *held) whileLeading(ctx context.Context, task func(context.Context)) {
 		}
 		end()
 		running.Wait()
-	}
-}
-
-// offerLead keeps leaders spread over the nodes.
-func (h *held) offerLead(ctx context.Context) {
-	for ctxtime.Sleep(ctx, handOverEvery) {
-		v := h.n.view.Load()
-		preferred := v.roster.Shards[h.shard].Holders[0]
-		if p := v.peers[preferred]; p != nil && p.link.State().Lively {
-			h.Replica.TransferLeader(preferred)
-		}
 	}
 }
 

@@ -170,6 +170,7 @@ func (n *Node) handleCalls() {
 	membersCall.handle(n, (*held).changeMembers)
 	settledCall.handle(n, (*held).settled)
 	countCall.handle(n, (*held).count)
+	fitCall.handle(n, (*held).fit)
 	copyCall.handle(n, (*held).export)
 }
 
@@ -184,7 +185,7 @@ func (n *Node) fetchCopies(ctx context.Context, home int, q ferry.Request) (ferr
 
 func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error) {
 	layout := h.n.view.Load().layout
-	if !h.Following() || layout == nil {
+	if !h.Following() || h.outpaced.Load() || layout == nil {
 		return ferry.Reply{}, errNotServing
 	}
 	if q.Once && q.Round == 0 {

@@ -6,10 +6,10 @@ import "time"
 // by one rare, deep walk, so that while is short. It doubles for a relay that is
 // wanted again within rejoinCost, and halves for one that is not.
 const (
-	shortestLease = 100 * time.Millisecond
+	shortestLease = 400 * time.Millisecond
 	longestLease  = 3200 * time.Millisecond
-	// rejoinCost is about how much of a busy stream is sent again merely to join it.
-	rejoinCost = 250 * time.Millisecond
+	// rejoinCost is the copying that is worth as much as one verdict's wait for a relay.
+	rejoinCost = time.Second
 )
 
 // leases are the relays that one home shard is sending, or lately sent.
@@ -47,7 +47,7 @@ func (l *leases) renew(q *Request, wanted places, now time.Time) {
 // expire stops the relays that have not been wanted lately, if the shard is advancing.
 // Otherwise all that they skipped would have to be copied later.
 func (l *leases) expire(q *Request, now time.Time, advancing func() bool) {
-	if len(l.of) == 0 || now.Sub(l.checked) < shortestLease/2 {
+	if len(l.of) == 0 || now.Sub(l.checked) < shortestLease/4 {
 		return
 	}
 	if l.checked = now; !advancing() {

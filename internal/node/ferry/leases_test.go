@@ -25,10 +25,10 @@ func copiedShare(every time.Duration, advancing bool) (share float64, joins int)
 }
 
 func TestALeaseFollowsHowOftenTheRelayIsWanted(t *testing.T) {
-	if share, _ := copiedShare(2*time.Second, true); share > 0.1 {
+	if share, _ := copiedShare(4*time.Second, true); share > 0.15 {
 		t.Errorf("a rare relay was copied for %.2f of the time", share)
 	}
-	if _, joins := copiedShare(300*time.Millisecond, true); joins > 4 {
+	if _, joins := copiedShare(time.Second, true); joins > 4 {
 		t.Errorf("a frequent relay was joined %d times", joins)
 	}
 	if _, joins := copiedShare(2*time.Second, false); joins != 1 {
