@@ -9,20 +9,25 @@ import (
 const Replicas = 3
 
 const (
-	// coresPerShard is how many of a node's cores justify one more replica.
-	coresPerShard = 4
+	// One replica keeps a node of up to fewCores busy. A larger node gets one for
+	// every coresPerShard, up to mostPerNode.
+	fewCores      = 4
+	coresPerShard = 2
+	mostPerNode   = 8
 	// processesPerShard is the fewest processes worth a shard of their own. A smaller
 	// shard spends most of its time on copies of its neighbours.
-	processesPerShard = 1000
+	processesPerShard = 350
 )
 
 // DefaultShards picks the shard count of a new cluster. Every node gets a
 // replica. Part of a replica's work stays on one core, so larger nodes get several,
 // if there are enough processes to keep them busy.
 func DefaultShards(nodes, cores, processes int) int {
-	trios := (nodes + Replicas - 1) / Replicas
-	byCores := trios * (min(cores, 16) / coresPerShard)
-	return min(max(trios, min(byCores, processes/processesPerShard)), MaxShards)
+	trios, perNode := (nodes+Replicas-1)/Replicas, 1
+	if cores > fewCores {
+		perNode = max(1, min(cores/coresPerShard, mostPerNode, processes/trios/processesPerShard))
+	}
+	return min(trios*perNode, MaxShards)
 }
 
 // Spread returns the nodes of each shard, with its preferred leader first. It
