@@ -54,6 +54,9 @@ func (p *plan) workers() (count int, spin bool) {
 	}
 	sixes := float64(links) / float64(6*len(p.load.Graph.Names))
 	count = max(1, int(math.Round(p.offered()*(1+p.load.Talk*sixes)/workerRate)))
+	if len(p.Hosts) > 1 && p.offered() > workerRate/2 {
+		count++ // Sending to other machines takes a worker's time too.
+	}
 	if p.load.TopRate > 0 {
 		count += count / 2 // The busiest towers need a worker each.
 	}
