@@ -34,6 +34,9 @@ type Config struct {
 	// Authorize checks a client's token. Its error is shown to the client.
 	// Nil admits everyone.
 	Authorize func(token string) error
+	// LeastFlush is the shortest interval that clients are asked to keep. The pacer
+	// sees only the batches that arrive, so it cannot tell that a network is full.
+	LeastFlush time.Duration
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -87,7 +90,7 @@ func New(cfg Config) *Server {
 	}
 	s := &Server{cfg: cfg}
 	s.life, s.stop = context.WithCancel(context.Background())
-	s.settings.Store(&settings{Settings: wire.Settings{Drift: refclock.NewDrift(0), FlushEvery: flushSteps[0]}, changed: make(chan struct{})})
+	s.settings.Store(&settings{Settings: wire.Settings{Drift: refclock.NewDrift(0), FlushEvery: max(flushSteps[0], cfg.LeastFlush)}, changed: make(chan struct{})})
 	return s
 }
 
@@ -115,7 +118,7 @@ func (s *Server) Run(ctx context.Context) {
 func (s *Server) publish(status Status, pace *pacer) {
 	old := s.settings.Load()
 	ready := status.Ready && s.cfg.Clock.View().Informed()
-	next := wire.Settings{Ready: ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
+	next := wire.Settings{Ready: ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: max(pace.interval(), s.cfg.LeastFlush)}
 	strainedAt := s.strainedAt.Load()
 	next.Behind = status.Lags || pace.behind || strainedAt != 0 && arrival.Now()-strainedAt < int64(time.Second)
 	eager := pace.eager && s.connections.Load() <= maxEager
