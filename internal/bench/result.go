@@ -32,6 +32,8 @@ type Result struct {
 	NarrowP99 float64 `json:"narrow_p99_ms"`
 	referee.Counts
 	Refused int64 `json:"refused"`
+	// Unsaved says that some machine's events were never saved.
+	Unsaved bool `json:"unsaved,omitempty"`
 	// The shares of alarms that truly happened, were proven and were only possible,
 	// and the share of the predicates' time that was uncertain.
 	RealShare      float64 `json:"real_share"`
@@ -146,6 +148,7 @@ func (r *Result) conclude() {
 	}
 	fail(r.Wrong > 0, "%d verdicts were wrong", r.Wrong)
 	fail(r.Missed > 0, "%d true violations had no verdict within %v", r.Missed, referee.Deadline)
+	fail(r.Unsaved, "some events were not saved within %v of the end", referee.Deadline)
 	fail(r.Refused > 0, "%d changes were refused", r.Refused)
 	fail(r.UncertainShare > mostUncertain && !r.Spiked, "%.2f%% of the time was uncertain", 100*r.UncertainShare)
 	fail(r.Folded > 0 && r.Profile != "storm", "%d verdicts were folded", r.Folded)
@@ -182,6 +185,7 @@ func Merge(results []*Result) (*Result, error) {
 // add sums what adds up, and keeps the worst of the rest.
 func (r *Result) add(o *Result) {
 	r.Add(o.Counts)
+	r.Unsaved = r.Unsaved || o.Unsaved
 	r.IntervalsPerSecond, r.Offered = r.IntervalsPerSecond+o.IntervalsPerSecond, r.Offered+o.Offered
 	r.StampsPerSecond, r.Refused, r.Predicates = r.StampsPerSecond+o.StampsPerSecond, r.Refused+o.Refused, r.Predicates+o.Predicates
 	for reason, seconds := range o.UncertainSeconds {

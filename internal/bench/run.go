@@ -73,8 +73,18 @@ func measureTowers(ctx context.Context, p *plan, dir string, cores *Cores, resul
 		result.takeScore(j.Score(), r.phaseMemory)
 		result.Refused, result.LagP99, result.LagMax = r.fleet.Stats().Refused, r.lags.Millis(99), r.lags.Millis(100)
 	})
+	result.Unsaved = result.Hosts > 1 && r.unsaved(ctx)
 	r.measureBounds(ctx, result)
 	return n.died()
+}
+
+// unsaved reports whether the machine's first tower has events that cannot be saved.
+// Nothing else would show that on a machine with one tower, which awaits no verdict.
+func (r *run) unsaved(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, referee.Deadline)
+	defer cancel()
+	first, _ := r.load.Split.Range(len(r.load.Graph.Names))
+	return r.fleet.Process(first).Flush(ctx) != nil
 }
 
 // judged runs f while no round does.
