@@ -66,7 +66,11 @@ func (p *pair) run(h *hand) bool {
 	var c cursor
 	p.moveTo(&c, 0, p.next[0])
 	p.moveTo(&c, 1, p.next[1])
-	for patience, first := 0, lap(p.at); h.work < quantum && (h.work < quantum/16 || lap(p.at) == first); h.work++ {
+	patience := 0
+	if p.backlog() < skipPatience/2 {
+		patience = skipPatience
+	}
+	for first := lap(p.at); h.work < quantum && (h.work < quantum/16 || lap(p.at) == first); h.work++ {
 		if p.task != none && !p.match(h, &c) {
 			return false
 		}

@@ -106,7 +106,9 @@ func (t *table) use(v *verdict.Verdict, ordinal uint64) (number int) {
 		t.slots, t.lastUsed = append(t.slots, nil), append(t.lastUsed, 0)
 		t.add(len(t.slots)-1, newSlot(v))
 	}
-	u.predicate, t.lastUsed[u.number] = v.Predicate, ordinal
+	if t.lastUsed[u.number] = ordinal; u.predicate != v.Predicate {
+		u.predicate = v.Predicate
+	}
 	u.counts[kindOf(v)].Add(1)
 	return u.number
 }
