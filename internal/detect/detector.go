@@ -75,6 +75,8 @@ type Detector struct {
 	wave  []turn
 	// resumed says that the next pass has predicates with much to do.
 	resumed bool
+	// roused counts its dozing ones. They have too little to do to be worth sharing.
+	roused int
 }
 
 // New returns a detector that has seen no events.

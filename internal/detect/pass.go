@@ -72,7 +72,7 @@ func (d *Detector) pass() {
 		}
 		d.runWave()
 	}
-	d.resumed = false
+	d.resumed, d.roused = false, 0
 }
 
 func (d *Detector) runWave() {
@@ -87,8 +87,8 @@ func (d *Detector) runWave() {
 	size := handful
 	if d.resumed {
 		size = 1
-	} else if len(d.wave) < leastShared {
-		size = leastShared
+	} else if len(d.wave)-d.roused < leastShared {
+		size = max(len(d.wave), 1)
 	}
 	d.crew.Each((len(d.wave)+size-1)/size, func(hand, task int) {
 		_ = d.store.Guard(func() {

@@ -101,6 +101,7 @@ func (d *Detector) Tick(elapsed time.Duration) {
 				}
 				if p.stalled = true; p.dozing {
 					d.schedule(p)
+					d.roused++
 				}
 				for t := range p.awaited {
 					d.giveUp(t, d.maxSilence)

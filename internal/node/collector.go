@@ -12,8 +12,8 @@ import (
 const (
 	// headroom is how far a middling heap may grow between collections.
 	headroom = 192 << 20
-	// A small heap may triple, and a large one may grow by a quarter.
-	mostGrowth, leastGrowth = 200, 25
+	// A small heap may triple, and a large one may grow by a third.
+	mostGrowth, leastGrowth = 200, 33
 	paceEvery               = 250 * time.Millisecond
 )
 
