@@ -125,7 +125,7 @@ func TestSpreadIsEvenAndMovesLittle(t *testing.T) {
 
 func TestDefaultShards(t *testing.T) {
 	for _, c := range []struct{ nodes, cores, processes, want int }{
-		{1, 1, 0, 1}, {3, 2, 600, 1}, {3, 8, 600, 1}, {3, 4, 5000, 1}, {3, 32, 5000, 8}, {9, 8, 2250, 6}, {3, 32, 3, 1}, {9, 2, 3, 3}, {18, 8, 20000, 24},
+		{1, 1, 0, 1}, {3, 2, 600, 1}, {3, 8, 600, 1}, {3, 4, 2000, 1}, {3, 4, 5000, 2}, {3, 2, 50000, 1}, {3, 32, 5000, 8}, {9, 8, 2250, 6}, {3, 32, 3, 1}, {9, 2, 3, 3}, {18, 8, 20000, 24},
 	} {
 		if got := DefaultShards(c.nodes, c.cores, c.processes); got != c.want {
 			t.Errorf("%+v: got %d", c, got)

@@ -9,24 +9,25 @@ import (
 const Replicas = 3
 
 const (
-	// One replica keeps a node of up to fewCores busy. A larger node gets one for
-	// every coresPerShard, up to mostPerNode.
-	fewCores      = 4
+	// A node gets a replica for every coresPerShard, up to mostPerNode.
 	coresPerShard = 2
 	mostPerNode   = 8
 	// processesPerShard is the fewest processes worth a shard of their own. A smaller
 	// shard spends most of its time on copies of its neighbours.
 	processesPerShard = 350
+	// A node of up to fewCores has none to spare for those copies, so it needs more.
+	fewCores, processesPerTightShard = 4, 1500
 )
 
 // DefaultShards picks the shard count of a new cluster. Every node gets a
 // replica. Part of a replica's work stays on one core, so larger nodes get several,
 // if there are enough processes to keep them busy.
 func DefaultShards(nodes, cores, processes int) int {
-	trios, perNode := (nodes+Replicas-1)/Replicas, 1
-	if cores > fewCores {
-		perNode = max(1, min(cores/coresPerShard, mostPerNode, processes/trios/processesPerShard))
+	trios, least := (nodes+Replicas-1)/Replicas, processesPerShard
+	if cores <= fewCores {
+		least = processesPerTightShard
 	}
+	perNode := max(1, min(cores/coresPerShard, mostPerNode, processes/trios/least))
 	return min(trios*perNode, MaxShards)
 }
 
