@@ -29,6 +29,7 @@ Causes are as given by the commit that fixed each. Bugs that the simulation foun
 | P3 | At 1.2M a second on 12 cores, the nodes fell behind with no fault at all. | They chose two shards, each of which applied most of the other's events as well. | 21994b3 |
 | P3 | At 1.2M a second, after one tower had stepped 8 h ahead, the backlog of an overload was over 10 s late. | The HLCs stay dragged for 8 h, and every causal walk cost over ten times as much from then on. | 2a1db27 |
 | P1, P8 | At 1.2M a second (seed 11, minute 4, at 64b5216), a node that had just restarted answered 200 without the last 55 acknowledged events. Nothing was lost. | Its replica was 2 s behind, so a peer served the first chunk. The replica itself served the second, and its end was taken for the stream's. The fix in c406434 had covered only the first chunk. | cceb8b5 |
+| P3 | At 1.2M a second (seed 12, minute 17, at ed7d8d2), one pair of an HTTP sender and a tower was 11.7 s late after lost acknowledgements. | Their clocks share no reference and the HLCs were dragged, so each walk took thousands of steps. A predicate that is behind got about one such walk for each tick. | 01a744d |
 
 One bug got past `verify`: a drifted clock was taken to be right while every node was down, which gave `proven` violations that never
 happened (fixed in 7a6d867). The checker then excused any verdict that rested on the declaration near a drift. It now excuses a false proof only if the clocks
@@ -51,9 +52,10 @@ All on one machine with three nodes, unless noted. Those that still describe the
 | 1,200,000 | 4 min | 34 | 9.4 s | All held | About 0d2aef4 |
 | 1,200,000 | About 1 min, three times | A step of 8 h, a blackout, an overload | 10.0, 10.1, 6.8 s | P3 broke twice | From 93a1052 to 3c7e224 |
 | 1,200,000 | Stopped after 6.5 min | 62 | | P1 and P8 broke once, by the short read above | 64b5216 |
+| 1,218,000 | Stopped after 19 min | 177 | 11.7 s | P3 broke once, for one predicate | ed7d8d2 |
 
 The first run to pass 30 minutes, at cceb8b5, had a tracer and a CPU profiler compiled in. They showed one more fault, which broke no promise. Once the disk budget was reached,
-a single entry took 0.5 to 1.8 s on every replica, about every 20 s: expiry searched each process's history for what a lagging predicate still needed.
+a single entry took 0.5 to 1.8 s on every replica, about every 20 s: expiry searched each process's history for what a lagging predicate still needed. It was fixed in a470f4b.
 
 ## Findings that were the checker's fault
 

@@ -59,7 +59,7 @@ Shipping the machine's files and the retained log as one snapshot would pin giga
 
 ## What the simulation found
 
-10,000 seeds of each of its two workloads pass at commit a8aa210. Together they hold 765,649 faults, 473,114 elections as counted by each member, 9,138 copied checkpoints and 3,054,460 verdicts checked by the oracle.
+10,000 seeds of each of its two workloads pass at commit a8aa210, and again at f247ccf. The first time, they held 765,649 faults, 473,114 elections as counted by each member, 9,138 copied checkpoints and 3,054,460 verdicts checked by the oracle.
 
 | Found by | Fault | Cause |
 |---|---|---|
