@@ -42,7 +42,26 @@ The guess had been that edges are the cost and relays a detail. It is the other 
 reaches several hops beyond the border, and a compact stamp has no HLC, so its sender must be copied merely to rule it out. Leases gain little
 in a steady run. They are there so that a spell of wide clock bounds, when walks go deep, does not enlarge the copied set for ever.
 
-For the same reason a default shard has at least 300 processes, not the 100 first chosen, and `tidewell` on two cores has one shard. While the detector
+### Shorter leases
+
+With 200 towers on two shards, 111 were wanted as relays in 18 s. Over half were wanted fewer than 50 times, and yet each occasion cost 4 s of history and a
+3 s lease. The grid is also a torus, so it has twice the borders that the table of edges assumes. Two changes followed. A lease now follows how often its relay is
+wanted. And a shard whose predicates have all begun joins a relay at its undecided time, which is safe because the first event kept settles any stamp
+that falls before it.
+
+| Shortest lease | 150 towers of `tidewell` on 2 shards, busy cores | 2,250 towers of `scale` on 6 shards, nine machines | p99 there |
+|---|---|---|---|
+| 3 s, with 4 s of history | 1.69, 1.85 | | |
+| 3.2 s | | 1.80 | 93 ms |
+| 400 ms (chosen) | Not measured | 1.67, 1.70 | 79 ms on other machines, 133 ms |
+| 100 ms | 1.54, 1.68 | 1.60 | 138 ms |
+
+The gain is about a tenth. The rest is needed: the first ring of relays always is, since a compact stamp has no HLC, and with bounds 3 ms wide a walk goes
+several hops. Larger shards and slower processes help more: 20,000 towers at 500 a second on 24 shards applied 1.13 to 1.16.
+
+### Few shards
+
+For the same reason a default shard has at least 350 processes, not the 100 first chosen, and `tidewell` on two cores has one shard. While the detector
 was still too slow for it, two shards there were no better than one: a p99 of 6 to 10 s, against 0.5 to 8 s.
 
 One core a node, with `peak`'s traffic and 250 towers for every three nodes:

@@ -28,6 +28,13 @@ A dense real graph has no short borders, and gains little from more than three s
 
 A process's weight is its degree plus six. Rates would be better, but nobody knows them when a cluster is founded.
 
+## Hubs
+
+Three hubs with 300 random neighbours made every tower look near every other. The copies for each process rose from 0.09 to 0.89 (600 hexagons, 3 shards, with
+two hubs on one of them) and to 0.62 (20,000, 36 shards). The graph is now cut without its hubs, each hub joins a shard that has the fewest, and a hub's pairs
+belong to its neighbours' shards. That gives 0.09 in both cases. It counts only the copies for edges: on separate machines, the relays through hubs still
+made each of 12 shards apply 4.8 times its share, and they fell behind.
+
 ## Homes never change
 
 Moving a process means moving its history, and fencing its stream between two logs while it keeps sending. Even placing a *new* name

@@ -2,15 +2,52 @@
 
 The aim was the `scale` profile on 3, 9 and 18 machines of eight cores, and Tidewell with one tower on each of 50 and then 1,000 machines.
 
-## The machines could not be had
+[docs/scale.md](../docs/scale.md) has the results. Every figure here is one run of 10 to 45 s.
+
+## Getting the machines
 
 | Asked of the VM provider | Answer |
 |---|---|
-| 18 monitors and 20 load machines, eight cores each | None could be started |
-| Ten minutes later: three monitors of two cores and a load machine of four | None could be started |
-| Ten minutes later again: seven machines of one core | None could be started |
+| 38 machines of eight cores; then 10 cores in all; then seven machines of one core | Refused, ten minutes apart |
+| Two hours later: 3 of eight cores and 50 of one; then the 3 alone; then 2 of one core | Refused, ten minutes apart |
+| 2 of one core again | Started |
+| 51 more | 18 of them did not start |
+| 25 more | Refused |
+| Ten minutes later 6, then 43, then 898 more | Started |
 
-So [docs/scale.md](../docs/scale.md) has no curve, and the target of 40M intervals/s is neither met nor refuted.
+A cluster may have 1,000 machines, counting those that failed or were given back. That left 948 towers and three monitors.
+
+## What the machines showed
+
+| Seen | Cause | Change |
+|---|---|---|
+| Nine nodes at 4.5M/s were over 4 s behind, twice, while nine others had a p99 near 100 ms. | One slow machine led a shard. A leader waits to apply each round of copies, so its two quick followers starved. | An outpaced replica hands over the lead and exports nothing. The same machines then had 79 ms. |
+| At 4M/s on three nodes, p99 was 5.8 s with one shard, over 7 s with two and 0.85 s with four. At 2.4M/s it was 447 ms with one and 126 ms with two. With 20,000 towers on 18 nodes, 12 shards gave 610 ms and 24 gave 329 ms. | Part of a shard's work stays on one core. The three-node runs were on different machines. | A large node gets a shard for every two cores. |
+| One-core towers ran 28 ms late at p99, with 5,000 packets a second each way. | A datagram cost tens of microseconds. | A worker rests ten times as long as its sending took. They then ran 1.7 ms late. |
+| Load machines with one worker fell 4 s behind at 0.7M/s. | It also had to send. | One more worker. |
+| The audit called 24 of 268,178 alarms proven without evidence. | It looked only at an interval's closing event. An event inside had tighter bounds, and proved all 24. | The audit looks at every event of the interval. |
+
+Tried and dropped:
+
+- Spacing a node's entries at a third of the commit time, to save packets. It halved the entries, but p99 was 183 against 77 ms with 32 towers,
+  and 352 against 126 ms at 2.4M/s on other machines.
+- Two hands for each replica in place of eight. A typical load machine saw 230 against 184 ms at 10M/s, in runs that a late generator spoiled.
+- A curve on one-core nodes. Three had a p99 of 150 ms at only 0.4M/s, and nine fell behind at 1.8M/s.
+
+## The runs with 948 towers
+
+Both offered 1.21M intervals/s, and the towers made it.
+
+| Nodes | Packets a second, each way | What happened |
+|---|---|---|
+| Default settings, two shards | 18,000 to 38,000 | Leaders kept falling. About 1.4M events were applied, of 73M. Two nodes were still asking for a flush every 5 ms, since the pacer counts only the batches that arrive. |
+| `--least-flush 60ms`, added for this, and one shard | 17,000 to 25,000 | Over 30 elections in 50 s. About 2.9M events were saved, of 58M. One node held 1,892 connections, and over half of its batches had no frame. |
+
+So the flush interval is not the whole cause. The guess is that clients which hear nothing dial every node and probe, which keeps a full network
+full; Raft's messages share that network and have no priority. This was not confirmed, and is not fixed. Neither record was audited. With 300 towers at the same
+total rate, a node had 8,000 to 9,000 packets a second and held.
+
+The benchmark counted both failed runs as good, because a machine with one tower awaits no verdict. It now fails a run whose events are not saved.
 
 ## One machine is no substitute
 
@@ -23,7 +60,7 @@ So [docs/scale.md](../docs/scale.md) has no curve, and the target of 40M interva
 | 18 | 12 | 91,000/s | 10.9 s | 0 |
 
 In the last two, the generator itself ran 3.6 and 10.1 s late, because the nodes took its cores. They show only that 18 nodes form a cluster and
-answer rightly. The quieter figures in [cross-shard.md](cross-shard.md) are the best evidence of scaling that there is.
+answer rightly.
 
 ## Packets between towers
 
