@@ -40,6 +40,14 @@ Both are built. The merge is the plain sweep, and the index is `pair_skip.go` on
 | Four hubs of 300 neighbours, up to 50,000 changes a second | 7530, 7734, 8012 | 513, 531, 624 |
 | Tidewell with no clock bounds | 1437, 1685, 1871 | 864, 1015, 1052 |
 
+The cluster agrees. These are three alternate runs of each at `5942c84` on a contended host, 8 s long or 18 s for `failover`, with the call of `skip` taken out for the merge.
+
+| Profile | Merge only | With the index |
+|---|---|---|
+| `tidewell`, p99 ms | 1,910, 177, 112 | 48, 39, 41 |
+| `uneven`, p99 ms | Over 10,000 in all three | 47, 40, 53 |
+| `failover`, worst ms | 8,397, 3,838, 4,530 | 220, 305, 215 |
+
 We expected the index to win only on hubs. It wins everywhere, because the merge mispredicts a branch at nearly every step, six times
 an interval. The merge alone cannot hold Tidewell on one core.
 
@@ -78,6 +86,9 @@ shard's log. That led to [using every core](many-cores.md).
 | Each heartbeat was its own batch and reply | Socket writes were 7% of the profile | Heartbeats leave in ten groups a round |
 | A checkpoint of 1M cursors stalled the shard every 10 s | 0.75 s each | A state over 32 MiB is saved less often |
 | Guess: a pair's two steps for each second of heartbeats are the cost, so a short cut for quiet pairs will save a fifth of a core | `BenchmarkIdle` gave 551, 581, 615 ms a second without it, and 570, 590, 612 with it | Dropped. The time goes to the first touch of each predicate, track and clock, which a short cut needs too. |
+
+Three small changes then took it from 1.08 cores to 0.89, each by about 0.05 in one run: no search for a stretch to skip among fewer than four events,
+a patrol on one core, and a heap that grows by a third between collections and not by a quarter. Memory rose to 1,867 MB.
 
 Expiry had a stall that no short run could show. Once the disk budget was reached, and if any predicate was a few seconds behind, finding
 each process's oldest needed event took about ten chunk loads: 0.5 to 1.8 s for 600 processes, every 20 s. Expiry only has to know

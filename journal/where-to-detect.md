@@ -35,11 +35,26 @@ No run gave a wrong or repeated verdict, and the patch went through 15 kills and
 The patch's first `failover` fell 10 s behind and stayed there, so 392,244 violations were overdue. In one `tidewell` of each side the
 generator stalled for over a second, and verdicts were folded.
 
+### At full load
+
+The same two programs, at `96c4ed1`, ran alternately on an otherwise idle virtual machine of a contended host, with 600 towers and 1.2M intervals/s. Runs lasted 8 s, or 18 s for `failover`.
+
+| Profile | Every replica | The leader |
+|---|---|---|
+| `tidewell`, p99 ms | 3,338 / 48 / 35 | 144 / 91 / 109 |
+| `tidewell`, bytes an interval | 16.4 / 12.5 / 13.4 | 20.5 / 20.5 / 19.6 |
+| `uneven`, p99 ms | 48 / 68 / 46 | 61 / 81 / 56 |
+| `failover`, worst ms | 1,933 / 1,497 / 1,445 | 416 / 521 / 397 |
+
+The leader-only side was twice as slow on the main job in two runs of three, and clearly better on `failover`. That was not expected. The likely reason is that a
+returning node had little to catch up on, since clients then went back to a node that was still behind. With that fault mended, detection on every replica gave
+220, 305 and 215 ms on the same kind of machine, at `5942c84`.
+
 ## What can be concluded
 
 - **The saving is small.** It was 2% to 21% of the cluster's CPU, where up to two thirds of the detector's share had been hoped for. Followers
   still decode and label every frame, since that is how a frame is accepted and indexed, and they now decode verdicts too.
-- **It does not relieve the leader,** whose one applying goroutine limits a shard. It would pay only on nodes that hold several shards and have no core to spare.
+- **It does not relieve the leader,** whose applying limits a shard. It would pay only on nodes that hold several shards and have no core to spare.
 - **Verdicts are written twice.** With `tidewell`'s many alarms, an interval took 24 to 38 bytes against 16 to 26.
 - **It was slower in all five pairs of `uneven`,** by 10 to 31 ms at p99, as a second commit would suggest. But its generator also lagged
   more in each. `tidewell` and `failover` are too noisy to rank.
