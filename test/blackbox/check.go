@@ -23,11 +23,16 @@ func check(c *cluster, f *fleet, followed []*verdict) error {
 		return err
 	}
 	timelines := byPredicate(followed)
+	var checked []byte
 	for _, addr := range c.addrs {
 		body, err := get(addr, "/v1/verdicts?status=all")
 		if err != nil {
 			return err
 		}
+		if checked != nil && bytes.Equal(body, checked) {
+			continue
+		}
+		checked = body
 		if err := os.WriteFile(c.path("verdicts.jsonl"), body, 0o600); err != nil {
 			return err
 		}
@@ -188,7 +193,10 @@ func (f *fleet) checkClocks(v *verdict) {
 		return
 	}
 	for t := v.From.UnixNano(); t == v.From.UnixNano() || v.Status == "clear" && t < v.To.UnixNano(); t += epsilon {
-		if slices.ContainsFunc(bad, func(b *tower) bool { return b.skewed(t-epsilon) && b.skewed(t+epsilon) }) {
+		// Two clocks that are both fast agree with each other.
+		ahead := func(b *tower) bool { return b.skewed(t-epsilon) && b.skewed(t+epsilon) }
+		right := func(name string) bool { return !f.byName[name].skewedDuring(span{t - epsilon, t + epsilon}) }
+		if slices.ContainsFunc(bad, ahead) && slices.ContainsFunc(v.Processes, right) {
 			fail("P5: decided during skew", v)
 			return
 		}
@@ -202,7 +210,8 @@ func (f *fleet) checkViolation(v *verdict) {
 		t := f.byName[a.Process]
 		open, end := t.events[a.Seq-1], t.closing(a.Seq-1)
 		channels = append(channels, open.channel)
-		cited := a.Start.UnixNano() == open.reading && (a.End.IsZero() || a.End.UnixNano() >= t.events[end].reading)
+		cited := a.Start.UnixNano() == open.reading &&
+			(a.End.IsZero() || a.End.UnixNano() >= t.events[end].reading || f.cutBySkew(v, t.events[a.Seq-1:end+1], a.End))
 		if open.channel != a.State.Channel || !cited && t.skewed == nil {
 			fail("P2: it cites what was not sent", v)
 		}
@@ -222,6 +231,14 @@ func (f *fleet) checkViolation(v *verdict) {
 	if len(channels) != len(v.Processes) || !f.rules[v.rule()].holds(channels) {
 		fail("P2: the states do not match", v)
 	}
+}
+
+// cutBySkew reports whether an interval reached into a partner's skew, and is cited up to one of its own events.
+func (f *fleet) cutBySkew(v *verdict, events []*record, end time.Time) bool {
+	i := slices.IndexFunc(events, func(r *record) bool { return r.reading == end.UnixNano() })
+	return i >= 0 && slices.ContainsFunc(f.badClocks(v.Processes), func(b *tower) bool {
+		return b.skewedDuring(span{events[i].truth, events[len(events)-1].truth})
+	})
 }
 
 // overlaps calls found for each true violation of a predicate.
@@ -253,21 +270,27 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 	spans := map[string][]*verdict{}
 	for _, v := range timeline {
 		spans[v.Status] = append(spans[v.Status], v)
+		if v.Status == "clear" && v.To.Sub(v.From) > time.Duration(epsilon) {
+			spans["long clear"] = append(spans["long clear"], v)
+		}
 	}
 	touches := func(status string, s span) bool {
 		list := spans[status]
 		i := sort.Search(len(list), func(i int) bool { return list[i].To.UnixNano() > s.from })
 		return i < len(list) && list[i].From.UnixNano() <= s.to
 	}
-	// held is how long the rule has held without a break.
+	inside := func(status string, s span) bool {
+		return s.to-s.from > epsilon && touches(status, span{s.from + epsilon/2, s.to - epsilon/2})
+	}
+	// held is how long the rule has held without a break. Corrected times are
+	// inexact, so a sliver between two of its violations may be clear.
 	var held span
 	f.overlaps(p, func(cites string, during span) {
 		count("true violations of "+p.name, 1)
 		if during.from > held.to {
 			held.from = during.from
 		}
-		held.to = during.to
-		if inner := (span{held.from + epsilon/2, held.to - epsilon/2}); inner.from < inner.to && touches("clear", inner) {
+		if held.to = during.to; inside("clear", during) || inside("long clear", held) {
 			fail("P3: a violation lies in a clear span", held, cites)
 		}
 		v := reported[cites]

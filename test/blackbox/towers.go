@@ -58,6 +58,11 @@ type tower struct {
 	wanted int64
 }
 
+// skewedDuring reports whether the clock runs ahead at either end of a short span.
+func (t *tower) skewedDuring(s span) bool {
+	return t.skewed != nil && (t.skewed(s.from) || t.skewed(s.to))
+}
+
 // save is an acknowledgement of all events up to seq.
 type save struct{ seq, at int64 }
 
