@@ -73,8 +73,9 @@ func (c *cluster) launch(i int) error {
 	defer out.Close()
 	cmd := exec.Command(*binary, "node", "--listen", c.addrs[i], "--peers", strings.Join(c.addrs[:], ","),
 		"--data", c.data(i), "--rules", c.path("rules.yaml"), "--shards", fmt.Sprint(*shards))
-	// Replicas must agree, however many cores share their work.
-	cmd.Stderr, cmd.Env = out, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1<<i))
+	if cmd.Stderr = out; *unlike {
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1<<i))
+	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}

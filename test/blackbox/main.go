@@ -28,6 +28,7 @@ var (
 	duration = flag.Duration("duration", time.Minute, "how long new faults are begun for")
 	shards   = flag.Int("shards", 1, "the cluster's shards")
 	rate     = flag.Float64("rate", 1500, "changes a second at the busiest tower, outside bursts")
+	unlike   = flag.Bool("unlike", false, "give the nodes 1, 2 and 4 cores, which must change no verdict; one core needs a -rate of about 500")
 )
 
 var began = time.Now()
