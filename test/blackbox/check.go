@@ -49,7 +49,7 @@ func check(c *cluster, f *fleet, followed []*verdict) error {
 			fail("P4: a violation was reported twice", v)
 		}
 		reported[v.cites()] = v
-		f.checkViolation(v)
+		f.checkViolation(v, timelines[v.predicate()])
 	}
 	for _, timeline := range timelines {
 		checkOrder(timeline)
@@ -204,14 +204,14 @@ func (f *fleet) checkClocks(v *verdict) {
 }
 
 // checkViolation holds P2, and that a proven violation really happened.
-func (f *fleet) checkViolation(v *verdict) {
+func (f *fleet) checkViolation(v *verdict, timeline []*verdict) {
 	var channels []int64
 	for _, a := range v.Intervals {
 		t := f.byName[a.Process]
 		open, end := t.events[a.Seq-1], t.closing(a.Seq-1)
 		channels = append(channels, open.channel)
-		cited := a.Start.UnixNano() == open.reading &&
-			(a.End.IsZero() || a.End.UnixNano() >= t.events[end].reading || f.cutBySkew(v, t.events[a.Seq-1:end+1], a.End))
+		cited := a.Start.UnixNano() == open.reading && (a.End.IsZero() || a.End.UnixNano() >= t.events[end].reading ||
+			f.badClocks(v.Processes) != nil && cutBySkew(timeline, t.events[a.Seq-1:end+1], a.End))
 		if open.channel != a.State.Channel || !cited && t.skewed == nil {
 			fail("P2: it cites what was not sent", v)
 		}
@@ -233,12 +233,32 @@ func (f *fleet) checkViolation(v *verdict) {
 	}
 }
 
-// cutBySkew reports whether an interval reached into a partner's skew, and is cited up to one of its own events.
-func (f *fleet) cutBySkew(v *verdict, events []*record, end time.Time) bool {
-	i := slices.IndexFunc(events, func(r *record) bool { return r.reading == end.UnixNano() })
-	return i >= 0 && slices.ContainsFunc(f.badClocks(v.Processes), func(b *tower) bool {
-		return b.skewedDuring(span{events[i].truth, events[len(events)-1].truth})
+// cutBySkew reports whether an interval is cited up to one of its own events, and
+// the step from there to the next one touches a published skew span.
+func cutBySkew(timeline []*verdict, events []*record, end time.Time) bool {
+	i := slices.IndexFunc(events[:len(events)-1], func(r *record) bool { return r.reading == end.UnixNano() })
+	return i >= 0 && slices.ContainsFunc(timeline, func(v *verdict) bool {
+		return v.Reason == "skew" && v.From.UnixNano() <= events[i+1].truth && v.To.UnixNano() > events[i].truth
 	})
+}
+
+// longClears joins adjacent clear spans, and returns those that are longer than
+// the group's corrected times can be out.
+func (f *fleet) longClears(group []string, clears []*verdict) (joined []*verdict) {
+	sliver := 500 * time.Microsecond
+	for _, name := range group {
+		if t := f.byName[name]; t.unbounded() {
+			sliver += time.Duration(t.offset).Abs()
+		}
+	}
+	for _, v := range clears {
+		if n := len(joined); n > 0 && joined[n-1].To.Equal(v.From) {
+			joined[n-1].To = v.To
+		} else {
+			joined = append(joined, &verdict{From: v.From, To: v.To})
+		}
+	}
+	return slices.DeleteFunc(joined, func(v *verdict) bool { return v.To.Sub(v.From) <= sliver })
 }
 
 // overlaps calls found for each true violation of a predicate.
@@ -270,10 +290,8 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 	spans := map[string][]*verdict{}
 	for _, v := range timeline {
 		spans[v.Status] = append(spans[v.Status], v)
-		if v.Status == "clear" && v.To.Sub(v.From) > time.Duration(epsilon) {
-			spans["long clear"] = append(spans["long clear"], v)
-		}
 	}
+	spans["long clear"] = f.longClears(p.group, spans["clear"])
 	touches := func(status string, s span) bool {
 		list := spans[status]
 		i := sort.Search(len(list), func(i int) bool { return list[i].To.UnixNano() > s.from })

@@ -58,6 +58,9 @@ type tower struct {
 	wanted int64
 }
 
+// unbounded reports whether the tower gives no bounds on its clock.
+func (t *tower) unbounded() bool { return t.http && t.index%2 == 1 }
+
 // skewedDuring reports whether the clock runs ahead at either end of a short span.
 func (t *tower) skewedDuring(s span) bool {
 	return t.skewed != nil && (t.skewed(s.from) || t.skewed(s.to))
@@ -218,7 +221,7 @@ func (s *httpSender) emit(channel int64, key string, value any) {
 	}
 	s.newest = stamp{s.t.name, len(s.t.events), r.reading, [2]int64{l, c}}
 	event := map[string]any{"process": s.t.name, "seq": s.newest.Seq, "time": r.reading, "hlc": s.newest.HLC, "received": r.received, key: value}
-	if s.t.index%2 == 0 {
+	if !s.t.unbounded() {
 		event["offset"] = []int64{s.t.offset - 2e5, s.t.offset + 3e5}
 	}
 	line, _ := json.Marshal(event)
