@@ -42,6 +42,8 @@ All on one machine with three nodes, unless noted. Those that still describe the
 | Changes a second | Length | Faults | Slowest | Result | Commit |
 |---|---|---|---|---|---|
 | 100,000, uneven | 30 min | 420 | 5.9 s | All held | 7f04845 |
+| 6,000, nine nodes | 4 min | 42 | 4.0 s | All held | e44d3de |
+| 150,000, on four VMs with nodes of 2 cores | 5 min | 72 | 5.3 s | All held | 7f04845 |
 | 300,000, on four VMs | Stopped after 10 min | | | P3 broke after all three lost power | 3db7017 |
 | 1,200,000 | 23 s | None | 0.4 s | All held | 3db7017 |
 | 1,200,000 | 29 s | One blackout | Over 10 s | P3 broke | 910506a |
@@ -52,10 +54,14 @@ All on one machine with three nodes, unless noted. Those that still describe the
 | 1,200,000 | 4 min | 34 | 9.4 s | All held | About 0d2aef4 |
 | 1,200,000 | About 1 min, three times | A step of 8 h, a blackout, an overload | 10.0, 10.1, 6.8 s | P3 broke twice | From 93a1052 to 3c7e224 |
 | 1,200,000 | Stopped after 6.5 min | 62 | | P1 and P8 broke once, by the short read above | 64b5216 |
+| 1,191,000, seed 11, on 16 cores | 30 min | 347 | 8.7 s | All held | cceb8b5 |
 | 1,218,000 | Stopped after 19 min | 177 | 11.7 s | P3 broke once, for one predicate | ed7d8d2 |
 
 The first run to pass 30 minutes, at cceb8b5, had a tracer and a CPU profiler compiled in. They showed one more fault, which broke no promise. Once the disk budget was reached,
 a single entry took 0.5 to 1.8 s on every replica, about every 20 s: expiry searched each process's history for what a lagging predicate still needed. It was fixed in a470f4b.
+
+The late predicate at ed7d8d2 joined an HTTP sender to a tower, after another tower's clock had stepped by 8 h. 01a744d lets such a predicate catch up faster: its episode alone
+takes 3.6 to 4.9 s with that commit, and 7.7 s without. The same seed, 12, then held at 5942c84.
 
 ## Findings that were the checker's fault
 
