@@ -61,10 +61,84 @@ leaves a one-sided bound. That turns `proven, declared` into `possible` for good
 | The README's commands and snippets; the demo on two cores, ended with Ctrl-C | Worked, and left no process or file. Python was run from `PYTHONPATH`. |
 | `go test ./...` in a fresh clone at 9d93cdb | Passed, in 56 s on 14 cores |
 
+## The second check, at 5942c84
+
+By then there were a parallel detector, the registry, the sieve, carried bounds and oldest-first admission. The promises were listed again, apart from
+the work on those, and 17 rows were added to `docs/promises.md`. No false verdict or lost event was found, and no product code was changed.
+Two things are missed and not fixed: P3 on separate machines at 900,000 changes a second, and a hole of under epsilon after a process ends.
+
+### The outside checker, extended
+
+It gained a `pairs` rule over 20 processes, an `all` rule over 70, and three towers that start while no node is up, one of them 40 ms fast.
+It also looks for holes after clear spans, and for clear spans inside long violations. `-unlike` gives the nodes 1, 2 and 4 cores.
+Three bugs were planted, one at a time, and each was caught:
+
+| Planted | Caught as |
+|---|---|
+| The registry takes an interval to end 1 ms early | 15 true violations not reported |
+| The sieve's bars run 30 ms too long | 505 violations in clear spans |
+| Frames from an outage get no measurement | 318 `proven` violations that did not happen, and 2,407 verdicts decided during skew |
+
+The runs had a virtual machine of 8 cores, alone or beside one other run.
+
+| Seed | Flags | Faults | Events | True violations | Slowest | Result |
+|---|---|---|---|---|---|---|
+| 91011 | `-duration 150s -rate 500 -unlike` | 32 | 1,784,068 | 1,137,194 | 1.6 s | Held |
+| 91012 | `-duration 150s -rate 500 -unlike -shards 3` | 32 | 1,648,993 | 1,089,739 | 1.6 s | Held |
+| 91013 | `-duration 60s -rate 500 -unlike -shards 2` | 16 | 1,057,158 | 724,923 | 1.4 s | Held |
+| 1 | `-duration 70s` | 16 | 2,422,030 | 2,358,350 | 2.5 s | One hole, below. All else held. |
+| 1 | `-duration 70s -unlike` | 16 | | | | Did not finish, below |
+
+The first runs of 91011 and 91012 failed on three of the new tests. In each example that was traced through the record, the test asked too much:
+
+- It wanted `uncertain` while both of a pair's clocks were 40 ms fast. They agreed with each other.
+- It wanted a good clock's interval cited to its close. That event had a message from the fast clock, 12 ms before it was sent, so the interval was cut.
+  The contract speaks only of clipping the bad clock's interval. Clipping its good partner's too is an interpretation: such a message does not show which clock is wrong.
+- It allowed no clear span within a run of violations. Spans of 3 and 54 µs lay between two of them, where corrected times are inexact.
+
+With those corrected, the three seeds held. A second reading found the last two corrections too lax. A cut must now lie beside a published skew span, and adjacent clear spans are joined
+and may last 500 µs, plus the offset of a clock with no bounds. The table has the runs after that, but for seed 1, which ran before.
+
+**The hole.** An HTTP sender ended with `last`. Its partner opened a matching interval 124 µs later by corrected time, which is a `possible` violation. Nothing covers those 124 µs,
+which should be a `gap`. Nothing false is published, and the oracle asks for coverage only while all processes run. The outside checker still fails on it.
+
+**The run that did not finish.** The node with one core came back with an old disk. After the 30 s that the checker allows, it had applied 140,033 of
+151,673 entries. A node judges all the log that it lacks again, here at about four times the speed at which it was made, so its return takes longer as the history grows.
+With all cores, a wiped node took about 20 s. No promise limits that time.
+
+### A missed P3 that was the checker's own
+
+One run at about 62586cc, on overloaded cores, read verdicts 10.9 s late, from the moment that a node was killed. That looked like a 10 s timeout, but only
+delays over 10 s are printed. Its files were lost, so the conditions were set up again at 62586cc, with two runs on four cores. The checker caused two delays:
+
+- Its follower parsed each verdict as it read it. A second follower that parsed afterwards ran beside it. Their worst delays, outages included, were
+  14 s against 8 s in one run, and 19 s against 8 s in the other.
+- Its HTTP senders drew a node for each attempt, and lost a second whenever that node was catching up. Five such draws in a row were seen, and events stayed unsaved for up to 9 s.
+
+Both are fixed, and P3's limit is unchanged. A late sender also showed a case that was not documented. In a run at a425a76 whose relays were saved over 5 s late, the cluster and `check` differed on
+the certainty of 34 violations. Those looked at were `possible` in the cluster and `proven` in `check`. The detector waits no longer for a proof than for test 3, and `docs/verdicts.md` now says so.
+
+### Separate machines
+
+[The results](../docs/verify.md#on-separate-machines) are in the docs. A first run of 77 s at 900,000 changes a second held, with 5.8 s at worst, so that load was tried for longer.
+In its fifth minute all nodes lost power, and none was ready for 8 s. Eleven seconds later, the 20 predicates that were logged had got through only 1 to 7 s of that outage, and the
+leader had just been cut off. The same faults were then run at 600,000.
+
+A node took up to 5 s from its start to knowing a leader after a real power cut. A likely cause is that segment indexes are not synced, so the newest segments are
+scanned again from a cold disk. That was not profiled. Syncing each index would cost one fsync for each 64 MiB, and might shorten the outage and its backlog.
+
+### Changes to other tests since 62586cc
+
+| Change | Finding |
+|---|---|
+| `verify`'s checker | Stricter: it excuses a false proof and needless skew in fewer cases. The rest is logging and reply timestamps. |
+| The oracle | Stricter: three more worlds and a second `pairs` rule. No property was weakened. |
+| `TestTurnsAndRegistriesFindWhatPromptPairsFind` | It compares both turns and the registry with prompt pairs, and coverage shows that both run. It no longer compares the order of a verdict's two intervals. |
+
 ## Not checked
 
-- Separate machines, partitions and power loss, other than as `verify` simulates them on one.
-- High load: these runs had about 10,000 events a second or fewer. The outside checker never met a 429, so P6 rests on `verify`.
+- Loads between 600,000 and 900,000 changes a second on separate machines, uneven load above 300,000 there, and several shards there.
+- The outside checker at high load, or through partitions and power loss. It never met a 429, so P6 rests on `verify`.
 - Storm folding, TLS, alerts, the live lab, systemd and macOS, beyond the repository's own tests.
 - The outside checker asks that every true violation be reported. That every merely `possible` one is reported too rests on the oracle.
 - `pip install ./clients/python`, which could not fetch its build tools here.
