@@ -78,3 +78,9 @@ The flush interval is now half of the delay.
   10 ms, p99 87 ms; at 25 ms on three streams, 222 ms; fast batches at 10 ms, 92 ms; fast batches at 25 ms on three streams,
   66 ms. With 50 towers to a connection, atomic batches gave 51 ms, and one message for all 50 gave 18 ms. That last
   setting held 5M/s at 94 ms, and 10M/s at 499 to 937 ms.
+
+## Where the comparison stands
+
+On a quiet machine, and on three streams, NATS did far better with 50 towers in a message than in the runs above: 5M/s at 15 ms and 10M/s at 19 ms. Its
+earlier limit of 5M/s was too low. With 600 connections it gave 34.4 ms against our 17 to 18. A quarter of that is less than our flush interval.
+We tried flushing every 7.5 ms on a busy machine, and p99 was 33 and 29 ms against 44 and 24, with a tenth of a core more.
