@@ -83,4 +83,4 @@ The flush interval is now half of the delay.
 
 On a quiet machine, and on three streams, NATS did far better with 50 towers in a message than in the runs above: 5M/s at 15 ms and 10M/s at 19 ms. Its
 earlier limit of 5M/s was too low. With 600 connections it gave 34.4 ms against our 17 to 18. A quarter of that is less than our flush interval.
-We tried flushing every 7.5 ms on a busy machine, and p99 was 33 and 29 ms against 44 and 24, with a tenth of a core more.
+We tried flushing every 7.5 ms on a busy machine, and p99 was 33 and 29 ms against 44 and 24, with a little more CPU.
