@@ -87,10 +87,11 @@ func New(config Config) *Detector {
 }
 
 func newDetector(config Config) *Detector {
+	hands := crew.New(config.Cores)
 	return &Detector{
 		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{}, retiredAt: math.MinInt64,
 		store: track.NewStore(config.History, config.Rules.Epsilon),
-		crew:  crew.New(config.Cores), hands: make([]hand, max(config.Cores, 1)),
+		crew:  hands, hands: make([]hand, hands.Size()),
 	}
 }
 
@@ -168,7 +169,7 @@ func (d *Detector) overloaded() bool { return len(d.behind) > max(32, len(d.pred
 // resume makes the predicates that are behind runnable.
 func (d *Detector) resume() {
 	for _, slot := range d.behind {
-		d.runnable[slot/64] |= 1 << (slot % 64)
+		d.scheduleSlot(slot)
 	}
 	d.behind, d.resumed = d.behind[:0], d.resumed || len(d.behind) > 0
 }

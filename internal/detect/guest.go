@@ -125,13 +125,12 @@ func (g *guest) stir(d *Detector) {
 }
 
 func (g *guest) noteClock(e track.At, first bool) {
-	shift := e.Clock().Shift
-	now := era{e.Label(), track.HullOf(e.Chunk.Clocks(e.Index, e.Index), g.rule.epsilon), event.Range{Lo: shift, Hi: shift}}
-	switch {
-	case first:
-		g.eras = [2]era{now, now}
-	case now.since-g.eras[1].since > eraLength:
-		g.eras = [2]era{g.eras[1], now}
+	if first || e.Label()-g.eras[1].since > eraLength {
+		shift := e.Clock().Shift
+		now := era{e.Label(), track.HullOf(e.Chunk.Clocks(e.Index, e.Index), g.rule.epsilon), event.Range{Lo: shift, Hi: shift}}
+		if g.eras = [2]era{g.eras[1], now}; first {
+			g.eras[0] = now
+		}
 	}
 	g.eras[0].include(e, g.rule.epsilon)
 	g.eras[1].include(e, g.rule.epsilon)

@@ -94,7 +94,7 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 
 // slackOf is how far from its label an event on that clock may have happened.
 func (w *wide) slackOf(c *track.Clock) int64 {
-	if !c.Bounded() || c.Carried || w.reported && w.measuring {
+	if !c.Sure() || w.reported && w.measuring {
 		return w.rule.reach()
 	}
 	return min(max(c.Shift-c.Spread.Lo, c.Spread.Hi-c.Shift), w.rule.reach())
@@ -187,8 +187,11 @@ func (w *wanted) accepts(e track.At, class uint16, r *rule) bool {
 	if !e.Has(track.Opens) || w.satisfying && class != holds {
 		return false
 	}
+	if !w.near.OK() {
+		return true
+	}
 	horizon := track.HorizonOf(e, r.epsilon, r.refute)
-	return !w.near.OK() || !horizon.Past(w.near)
+	return !horizon.Past(w.near)
 }
 
 // nextOpening returns the label of the member's first wanted opening from label t

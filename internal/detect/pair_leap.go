@@ -19,8 +19,6 @@ type listing struct {
 
 func (l *listing) alert(label int64) { l.from, l.to = min(l.from, label), max(l.to, label) }
 
-func (l *listing) calm() bool { return l.from > l.to }
-
 // list makes a pair that starts to run rely on its rule's registry, if there is one,
 // for the events that are yet to come.
 func (d *Detector) list(p *predicate) {
@@ -72,5 +70,5 @@ func (p *pair) rests(c *cursor) bool {
 	if l, last := p.listing, c.prev[p.last]; last.OK() && last.Label() > l.to {
 		l.from, l.to = math.MaxInt64, math.MinInt64
 	}
-	return p.listing.calm() || p.listing.to == math.MinInt64
+	return p.listing.to == math.MinInt64
 }

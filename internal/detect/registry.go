@@ -50,8 +50,8 @@ type edge struct {
 
 func edgesOf(e track.At) (start, end edge) {
 	earliest, latest := span(e)
-	bound, ok := e.Clock().Primary()
-	ok = ok && !e.Clock().Carried
+	bound, _ := e.Clock().Primary()
+	ok := e.Clock().Sure()
 	return edge{e.Label(), earliest.at, bound.Ref, ok}, edge{e.Label(), latest.at, bound.Ref, ok}
 }
 

@@ -74,7 +74,9 @@ func (d *Detector) rouse(h *hand, t *track.Track, quiet bool) {
 	w.dozing.Store(true)
 }
 
-func (d *Detector) schedule(p *predicate) { atomic.OrUint64(&d.runnable[p.slot/64], 1<<(p.slot%64)) }
+func (d *Detector) schedule(p *predicate) { d.scheduleSlot(p.slot) }
+
+func (d *Detector) scheduleSlot(slot int) { atomic.OrUint64(&d.runnable[slot/64], 1<<(slot%64)) }
 
 // countStirs moves what the hands have counted into the detector's state.
 func (d *Detector) countStirs() {

@@ -45,8 +45,8 @@ type lapse struct {
 // follow takes the member's events from index i up to j of a chunk, which share a clock.
 func (l *lapse) follow(s *sieve, c *track.Chunk, keys []track.Key, i, j int) {
 	clock := track.At{Chunk: c, Index: i}.Clock()
-	bound, bounded := clock.Primary()
-	if l.ongoing = l.ongoing && l.ref == bound.Ref; !bounded || clock.Carried {
+	bound, _ := clock.Primary()
+	if l.ongoing = l.ongoing && l.ref == bound.Ref; !clock.Sure() {
 		l.ongoing = false
 		return
 	}

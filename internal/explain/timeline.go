@@ -49,7 +49,7 @@ func (t *trace) point(lane, i int) Point {
 	events, at := t.excerpts[lane].events, t.at(lane, i)
 	ev, clock, origin := &events[i], at.Clock(), t.verdict.From
 	p := Point{Incarnation: ev.Incarnation, Seq: ev.Seq, Time: api.Time(ev.Time), At: Offset(ev.Time - clock.Shift - origin)}
-	if clock.Bounded() && !clock.Carried && !unbounded(clock.Spread) {
+	if clock.Sure() && !unbounded(clock.Spread) {
 		p.Bounds = &[2]Offset{Offset(ev.Time - clock.Spread.Hi - origin), Offset(ev.Time - clock.Spread.Lo - origin)}
 	}
 	switch {

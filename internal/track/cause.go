@@ -85,7 +85,7 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	t := f.Track()
 	w.serial, w.queue, w.strange, w.found, w.steps = w.serial+1, w.queue[:0], nil, Cause{}, 0
 	w.target, w.hlc, w.floor = e, hlc, f.Clock().bounds[0]
-	if w.floor.Lo = e.Point().Time - t.store.Epsilon - w.floor.Hi; !f.Clock().Bounded() || f.Clock().Carried || e.Has(Bad) || f.Has(Bad) {
+	if w.floor.Lo = e.Point().Time - t.store.Epsilon - w.floor.Hi; !f.Clock().Sure() || e.Has(Bad) || f.Has(Bad) {
 		w.floor.Lo = math.MinInt64
 	}
 	if r, _ := t.locate(f.Chunk.incarnation, f.Seq()); r != nil {

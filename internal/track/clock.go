@@ -33,6 +33,9 @@ func (c *Clock) Equal(o *Clock) bool { return c == o || c.bounds == o.bounds && 
 // Bounded reports whether the clock has bounds of any kind.
 func (c *Clock) Bounded() bool { return c.n > 0 }
 
+// Sure reports whether the clock has a primary bound that certainly holds.
+func (c *Clock) Sure() bool { return c.Bounded() && !c.Carried }
+
 // Primary returns the bound that other clocks are most likely to share, if any.
 func (c *Clock) Primary() (event.Bound, bool) { return c.bounds[0], c.n > 0 }
 
