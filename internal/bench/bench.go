@@ -32,6 +32,7 @@ type Options struct {
 	Topology      string         `group:"Load" type:"existingfile" placeholder:"FILE" help:"Take the towers and their neighbours from a topology file."`
 	Rule          string         `group:"Load" default:"channel" enum:"channel,string,fields,distance,pairs" help:"Form of the rule and the state: ${enum}."`
 	NoBounds      bool           `group:"Load" help:"Send no clock bounds."`
+	Delay         time.Duration  `group:"Load" help:"Hold up the towers' traffic with the nodes by this much each way, which widens clock bounds as a network does."`
 	PerConnection int            `group:"Load" help:"Towers that share one connection."`
 	Subscribers   int            `group:"Load" help:"Subscribers: one to all towers, and the rest to three each."`
 	Events        int            `group:"Load" default:"3000000" help:"Length of the trace in 'http' and 'check'."`

@@ -54,6 +54,16 @@ func TestEveryRuleFormMeansWhatTheRefereeThinks(t *testing.T) {
 	}
 }
 
+func TestADelayWidensTheBounds(t *testing.T) {
+	t.Parallel()
+	o := small(t, "uneven")
+	o.Delay, o.Shards = time.Millisecond, 3
+	r, err := Run(t.Context(), o)
+	if wantRight(t, r, err); r.BoundP50 < 2*o.Delay.Microseconds() || r.Applied == 0 {
+		t.Errorf("bounds were %d µs wide, and %.0f events a second were applied", r.BoundP50, r.Applied)
+	}
+}
+
 func TestHostsShareOneRun(t *testing.T) {
 	t.Parallel()
 	o := small(t, "tidewell")

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/local"
 )
 
@@ -113,7 +114,7 @@ func startMeter(ctx context.Context, every time.Duration, probes []probe) *Meter
 	clear(m.cpu)
 	m.began = time.Now()
 	m.done.Go(func() {
-		for sleep(ctx, every) == nil {
+		for ctxtime.Sleep(ctx, every) {
 			m.sample(ctx)
 		}
 	})
@@ -154,13 +155,4 @@ func (m *Meter) Stop(ctx context.Context) (cores []float64, peak float64) {
 		cores = append(cores, round(seconds/time.Since(m.began).Seconds(), 2))
 	}
 	return cores, round(m.peak/megabyte, 0)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/local"
 )
 
@@ -74,7 +75,7 @@ func (n *nodes) describe(ctx context.Context, result *Result) error {
 	defer c.Close()
 	status, err := c.Status(ctx, 1)
 	for err == nil && status.Shards == 0 { // The cluster is still forming.
-		if err = sleep(ctx, roundEvery); err == nil {
+		if err = ctxtime.Wait(ctx, roundEvery); err == nil {
 			status, err = c.Status(ctx, 1)
 		}
 	}

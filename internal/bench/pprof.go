@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/local"
 	"github.com/skewmon/skewmon/internal/secure"
 )
@@ -48,7 +49,7 @@ func (n *nodes) profileCPU(ctx context.Context) (wait func() error) {
 	if n.plan.Pprof != "" {
 		save("load", func(w io.Writer) error {
 			defer pprof.StopCPUProfile()
-			return errors.Join(pprof.StartCPUProfile(w), sleep(ctx, n.plan.Duration))
+			return errors.Join(pprof.StartCPUProfile(w), ctxtime.Wait(ctx, n.plan.Duration))
 		})
 	}
 	for i, port := range n.profiling {

@@ -126,6 +126,9 @@ func (p *plan) configure(graph topology.Graph) towers.Config {
 	if p.NoBounds {
 		options = append(options, sdk.WithoutMeasurement())
 	}
+	if p.Delay > 0 {
+		options = append(options, delayed(p.Delay))
+	}
 	c.Options = func(int) []sdk.Option { return options }
 	return c
 }

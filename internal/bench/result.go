@@ -47,6 +47,9 @@ type Result struct {
 	// PeakRSS is the most that any node held, and NodeCores what each kept busy.
 	PeakRSS   float64   `json:"peak_rss_mb"`
 	NodeCores []float64 `json:"node_cpu_cores"`
+	// Applied is the events a second that the shards saved, with the copies that they
+	// took from one another. A shard counts once, whatever its replicas.
+	Applied float64 `json:"applied_per_second"`
 	// DiskBytes is the growth of one replica for each interval, verdicts included.
 	DiskBytes float64 `json:"disk_bytes_per_interval"`
 	BoundP50  int64   `json:"bound_width_p50_us"`
@@ -194,6 +197,7 @@ func (r *Result) add(o *Result) {
 	r.NarrowP99, r.PeakRSS, r.PairsCaughtUp = max(r.NarrowP99, o.NarrowP99), max(r.PeakRSS, o.PeakRSS), max(r.PairsCaughtUp, o.PairsCaughtUp)
 	r.LagP99, r.LagMax, r.LoadCores = max(r.LagP99, o.LagP99), max(r.LagMax, o.LagMax), max(r.LoadCores, o.LoadCores)
 	r.BoundP50, r.BoundP99 = max(r.BoundP50, o.BoundP50), max(r.BoundP99, o.BoundP99)
+	r.Applied += o.Applied
 	r.NodeCores, r.Stages = append(r.NodeCores, o.NodeCores...), append(r.Stages, o.Stages...)
 	if len(r.Faults) == 0 {
 		r.Faults = o.Faults

@@ -12,6 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/bench/referee"
 	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/towers"
 )
 
@@ -95,7 +96,7 @@ func (r *run) judged(f func(*referee.Referee)) {
 }
 
 func (r *run) start(ctx context.Context) (err error) {
-	if err := sleep(ctx, time.Until(r.StartAt)); err != nil {
+	if err := ctxtime.Wait(ctx, time.Until(r.StartAt)); err != nil {
 		return err
 	}
 	if err := r.subscribeAll(ctx); err != nil {
@@ -119,11 +120,11 @@ func (r *run) warmUp(ctx context.Context) error {
 	end := time.Now().Add(r.Warmup)
 	for step := 1; r.Ramp && step <= steps; step++ {
 		r.fleet.SetPace(float64(step) / steps)
-		if err := sleep(ctx, r.Warmup/2/steps); err != nil {
+		if err := ctxtime.Wait(ctx, r.Warmup/2/steps); err != nil {
 			return err
 		}
 	}
-	return sleep(ctx, time.Until(end))
+	return ctxtime.Wait(ctx, time.Until(end))
 }
 
 // subscribeAll spreads the subscribers over the nodes and the machines, and
@@ -186,7 +187,7 @@ func (r *run) subscribe(ctx context.Context, node int, query client.Query, s *re
 func (r *run) rounds(ctx context.Context) {
 	began, shown := time.Now(), time.Now()
 	var changes int64
-	for sleep(ctx, roundEvery) == nil {
+	for ctxtime.Sleep(ctx, roundEvery) {
 		records := r.fleet.Drain()
 		r.judged(func(j *referee.Referee) {
 			j.Advance(records)
@@ -214,7 +215,7 @@ func (r *run) noteLags(record *towers.Record) {
 
 // measure runs the profile's script, and notes what was used meanwhile.
 func (r *run) measure(ctx context.Context, result *Result) error {
-	disk, stages := r.nodes.diskBytes(), r.nodes.stages(ctx)
+	disk, counted := r.nodes.diskBytes(), r.nodes.count(ctx)
 	own := startMeter(ctx, time.Hour, []probe{processProbe(os.Getpid)})
 	r.meter = startMeter(ctx, sampleEvery, r.nodes.probes())
 	r.judged(func(*referee.Referee) { r.measuring = true })
@@ -235,7 +236,8 @@ func (r *run) measure(ctx context.Context, result *Result) error {
 	result.Seconds, result.IntervalsPerSecond = round(elapsed, 1), round(intervals/elapsed, 0)
 	result.StampsPerSecond = round(float64(after.Received-before.Received)/elapsed, 0)
 	result.DiskBytes = round(share(float64(r.nodes.diskBytes()-disk), intervals), 1)
-	result.Stages = r.nodes.stages(ctx).since(stages)
+	now := r.nodes.count(ctx)
+	result.Stages, result.Applied = now.stages.since(counted.stages), now.appliedSince(counted)
 	return cmp.Or(err, profiled())
 }
 
@@ -253,11 +255,11 @@ func (r *run) begin(phase string) {
 func (r *run) drain(ctx context.Context) error {
 	r.fleet.Stop()
 	stopped := time.Now()
-	if err := sleep(ctx, linger); err != nil {
+	if err := ctxtime.Wait(ctx, linger); err != nil {
 		return err
 	}
 	for done := false; !done; {
-		if err := sleep(ctx, roundEvery); err != nil {
+		if err := ctxtime.Wait(ctx, roundEvery); err != nil {
 			return err
 		}
 		r.judged(func(j *referee.Referee) {

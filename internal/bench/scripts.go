@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/skewmon/skewmon/internal/bench/referee"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/local"
 	"github.com/skewmon/skewmon/internal/towers"
 )
@@ -28,7 +29,7 @@ func holdSteady(ctx context.Context, r *run) error {
 	var all errgroup.Group
 	later := func(wanted bool, tower int, fault func(int) error) {
 		if wanted && first <= tower && tower < end {
-			all.Go(func() error { return errors.Join(sleep(ctx, r.Duration/3), fault(tower)) })
+			all.Go(func() error { return errors.Join(ctxtime.Wait(ctx, r.Duration/3), fault(tower)) })
 		}
 	}
 	later(r.Spike, n/4, func(tower int) error { return r.spike(ctx, tower) })
@@ -37,7 +38,7 @@ func holdSteady(ctx context.Context, r *run) error {
 		// Another machine pauses it, and its pairs with these towers wait all the same.
 		r.judged(func(j *referee.Referee) { j.Pause(n / 2) })
 	}
-	all.Go(func() error { return sleep(ctx, r.Duration) })
+	all.Go(func() error { return ctxtime.Wait(ctx, r.Duration) })
 	return all.Wait()
 }
 
@@ -45,7 +46,7 @@ func (r *run) spike(ctx context.Context, tower int) error {
 	r.judged(func(j *referee.Referee) { j.Disturb(tower) })
 	r.fleet.Step(tower, spikeSize)
 	defer r.fleet.Mend(tower)
-	return sleep(ctx, min(spikeLength, r.Duration/3))
+	return ctxtime.Wait(ctx, min(spikeLength, r.Duration/3))
 }
 
 // pause stops a tower on the highest channel, which is not reserved. Its
@@ -62,7 +63,7 @@ func (r *run) pause(ctx context.Context, tower int, length time.Duration) error 
 		r.logf("The tower stops with its last state unsaved: %v", err)
 	}
 	r.fleet.Pause(tower)
-	err := sleep(ctx, length)
+	err := ctxtime.Wait(ctx, length)
 	r.judged(func(j *referee.Referee) { j.Resume(tower, towers.Now()) })
 	r.fleet.Resume(tower)
 	return err
@@ -72,7 +73,7 @@ func (r *run) pause(ctx context.Context, tower int, length time.Duration) error 
 func pauseOne(ctx context.Context, r *run) error {
 	around := min(r.Duration, 12*time.Second)
 	r.begin(phaseBefore)
-	if err := sleep(ctx, around); err != nil {
+	if err := ctxtime.Wait(ctx, around); err != nil {
 		return err
 	}
 	r.begin(phasePaused)
@@ -80,7 +81,7 @@ func pauseOne(ctx context.Context, r *run) error {
 		return err
 	}
 	r.begin("catching up")
-	return sleep(ctx, around)
+	return ctxtime.Wait(ctx, around)
 }
 
 const phaseBefore, phasePaused = "before", "paused"
@@ -99,11 +100,11 @@ func failNodes(ctx context.Context, r *run) error {
 			end := time.Now().Add(turn)
 			r.begin(fmt.Sprintf("%s node %d%s", fault.name, i+1, role(ctx, node)))
 			// A violation that began just before the fault is held up by it too.
-			if err := errors.Join(sleep(ctx, turn/20), fault.do(node), sleep(ctx, min(longestOutage, turn/3)), fault.undo(node)); err != nil {
+			if err := errors.Join(ctxtime.Wait(ctx, turn/20), fault.do(node), ctxtime.Wait(ctx, min(longestOutage, turn/3)), fault.undo(node)); err != nil {
 				return err
 			}
 			ready, cancel := context.WithTimeout(ctx, readyWithin)
-			err := errors.Join(sleep(ctx, time.Until(end)), r.nodes.own.WaitReady(ready))
+			err := errors.Join(ctxtime.Wait(ctx, time.Until(end)), r.nodes.own.WaitReady(ready))
 			if cancel(); err != nil {
 				return err
 			}

@@ -1,12 +1,11 @@
 package bench
 
 import (
-	"context"
 	"maps"
 	"slices"
-)
 
-const stageMetric = "skewmon_stage_seconds"
+	dto "github.com/prometheus/client_model/go"
+)
 
 // Stage is one stage of the delay, as the nodes' own metrics give it.
 type Stage struct {
@@ -25,24 +24,12 @@ type stageTotal struct {
 	within         map[float64]float64
 }
 
-func (n *nodes) stages(ctx context.Context) stageTotals {
-	totals := stageTotals{}
-	for node := 0; n.plan.Host == 0 && node < len(n.addresses); node++ {
-		families, _ := n.scrape(ctx, node) // A node that does not answer is left out.
-		for _, m := range families[stageMetric].GetMetric() {
-			for _, label := range m.GetLabel() {
-				if label.GetName() != "stage" {
-					continue
-				}
-				t, h := totals.of(label.GetValue()), m.GetHistogram()
-				t.count, t.seconds = t.count+h.GetSampleCountFloat()+float64(h.GetSampleCount()), t.seconds+h.GetSampleSum()
-				for _, b := range h.GetBucket() {
-					t.within[b.GetUpperBound()] += b.GetCumulativeCountFloat() + float64(b.GetCumulativeCount())
-				}
-			}
-		}
+func (s stageTotals) add(m *dto.Metric) {
+	t, h := s.of(label(m, "stage")), m.GetHistogram()
+	t.count, t.seconds = t.count+h.GetSampleCountFloat()+float64(h.GetSampleCount()), t.seconds+h.GetSampleSum()
+	for _, b := range h.GetBucket() {
+		t.within[b.GetUpperBound()] += b.GetCumulativeCountFloat() + float64(b.GetCumulativeCount())
 	}
-	return totals
 }
 
 func (s stageTotals) of(name string) *stageTotal {

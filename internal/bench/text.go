@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/local"
 )
 
@@ -44,7 +45,7 @@ func measureHTTP(ctx context.Context, p *plan, dir string, cores *Cores, result 
 	if result.NodeCores, result.PeakRSS = m.Stop(ctx); err != nil {
 		return err
 	}
-	if err := sleep(ctx, linger); err != nil {
+	if err := ctxtime.Wait(ctx, linger); err != nil {
 		return err
 	}
 	c := n.client(0)
