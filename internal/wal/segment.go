@@ -163,7 +163,7 @@ func (s *segment) scan() (damaged bool, err error) {
 }
 
 // writeIndex saves a full segment's offsets and terms, so that a restart need
-// not scan it. It is not synced, because a scan can stand in for it.
+// not scan it. The next segment's creation syncs its name.
 func (d folder) writeIndex(s *segment) error {
 	b := pack.AppendUints([]byte(indexMagic), s.first, uint64(len(s.terms)-1))
 	for _, run := range s.terms[1:] {
@@ -176,7 +176,9 @@ func (d folder) writeIndex(s *segment) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(vfs.Seal(b), 0)
+	if _, err = f.WriteAt(vfs.Seal(b), 0); err == nil {
+		err = f.Sync()
+	}
 	return errors.Join(err, f.Close())
 }
 

@@ -219,7 +219,7 @@ func TestMissingFiles(t *testing.T) {
 }
 
 func TestOpeningScansOnlyTheNewestSegment(t *testing.T) {
-	disk := filled(t, 200)
+	disk := filled(t, 200).Crash()
 	reads := map[string]int{}
 	disk.SetFault(func(op, name string) error {
 		if op == "read" && path.Ext(name) == ".log" {
