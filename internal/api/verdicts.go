@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// A follower that has caught up rests before its next write. The rest grows
+	// A follower that has caught up owes a rest before its next write. The rest grows
 	// with the number of readers, which caps the writes that they cost together.
+	// Verdicts come in bursts, so it may fall behind with its rests by restCredit.
+	restCredit    = 6 * time.Millisecond
 	restPerStream = 150 * time.Microsecond
 	shortestRest  = time.Millisecond
 	longestRest   = 100 * time.Millisecond
@@ -62,6 +64,8 @@ type follower struct {
 	// wrote is the time of the last write, and inTouch the last time that the
 	// node was seen to be in step with the cluster.
 	wrote, inTouch time.Time
+	// rested is when the rests so far are over.
+	rested time.Time
 }
 
 // admit waits until the node may answer.
@@ -104,12 +108,20 @@ func (f *follower) copyForever(ctx context.Context) error {
 			return err
 		}
 		if !busy {
-			time.Sleep(min(max(time.Duration(f.streams.Load())*restPerStream, shortestRest), longestRest))
+			f.rest()
 		}
 		if err := f.wait(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+func (f *follower) rest() {
+	if floor := time.Now().Add(-restCredit); f.rested.Before(floor) {
+		f.rested = floor
+	}
+	f.rested = f.rested.Add(min(max(time.Duration(f.streams.Load())*restPerStream, shortestRest), longestRest))
+	time.Sleep(time.Until(f.rested))
 }
 
 // drain reads all that is decided. It writes only when that is a lot, or takes long.
