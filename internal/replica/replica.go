@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,6 +71,8 @@ func (r *Replica) notePause() {
 
 func (r *Replica) work(lane Lane) {
 	for job := range r.lanes[lane] {
+		// The messages of the step that gave out the job would otherwise wait behind it.
+		runtime.Gosched()
 		began := time.Now()
 		if job.Run(); lane == MachineLane {
 			r.busy.Add(int64(time.Since(began)))
