@@ -61,7 +61,7 @@ type session struct {
 
 func newSession(l *link, addr string, raw net.Conn) *session {
 	s := &session{link: l, addr: addr, raw: raw, lanes: map[uint64]*Process{}}
-	s.conn, s.arrived = arrival.Watch(l.cfg.secure(raw, addr), nil)
+	s.conn, s.arrived = arrival.Watch(l.cfg.secure(raw, addr))
 	s.in = wire.NewReader(s.conn)
 	s.life, s.end = context.WithCancelCause(context.Background())
 	return s

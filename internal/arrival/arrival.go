@@ -32,18 +32,22 @@ type Timer func() int64
 //
 // Reads should offer more room than the bytes need: the kernel's stamps are
 // trusted only since a read that came up short, and so emptied the socket.
-//
-// woken, if not nil, may be called when a read that had to wait is about to take its bytes.
-func Watch(c net.Conn, woken func()) (net.Conn, Timer) {
+func Watch(c net.Conn) (net.Conn, Timer) {
 	c = Wrap(c)
-	for inner := c; ; {
-		switch v := inner.(type) {
-		case interface{ watch(woken func()) Timer }:
-			return c, v.watch(woken)
-		case interface{ NetConn() net.Conn }:
-			inner = v.NetConn()
-		default:
-			return c, Now
+	if inner, ok := beneath[interface{ watch() Timer }](c); ok {
+		return c, inner.watch()
+	}
+	return c, Now
+}
+
+// beneath finds a T among c and the connections that it wraps.
+func beneath[T any](c net.Conn) (T, bool) {
+	for {
+		found, ok := c.(T)
+		wrapper, wraps := c.(interface{ NetConn() net.Conn })
+		if ok || !wraps {
+			return found, ok
 		}
+		c = wrapper.NetConn()
 	}
 }

@@ -29,7 +29,7 @@ func watched(t *testing.T) (sender, conn net.Conn, arrived Timer) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn, arrived = Watch(wrapper{Wrap(accepted)}, nil)
+	conn, arrived = Watch(wrapper{Wrap(accepted)})
 	t.Cleanup(func() { _, _ = sender.Close(), conn.Close() })
 	return sender, conn, arrived
 }

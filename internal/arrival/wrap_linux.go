@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -29,8 +30,9 @@ type conn struct {
 	net.Conn
 	tcp *net.TCPConn
 	// raw is nil until the connection is watched.
-	raw   syscall.RawConn
-	woken func()
+	raw syscall.RawConn
+	// socket replaces tcp once a poller has adopted the connection.
+	socket atomic.Pointer[socket]
 
 	// latest is the answer of the timer.
 	latest int64
@@ -41,7 +43,7 @@ type conn struct {
 	// The arguments and results of receive live here so that Read does not allocate.
 	receiveFunc func(fd uintptr) bool
 	header      syscall.Msghdr
-	vector      syscall.Iovec
+	vectors     [2]syscall.Iovec
 	control     struct {
 		syscall.Cmsghdr
 		stamp syscall.Timespec
@@ -50,7 +52,7 @@ type conn struct {
 	errno syscall.Errno
 }
 
-func (c *conn) watch(woken func()) Timer {
+func (c *conn) watch() Timer {
 	raw, err := c.tcp.SyscallConn()
 	if err != nil {
 		return Now
@@ -61,40 +63,65 @@ func (c *conn) watch(woken func()) Timer {
 	})
 	// What came earlier is timed as now, so even the first read can use its stamp.
 	wall, now := Read()
-	c.raw, c.woken, c.receiveFunc = raw, woken, c.receive
+	c.raw, c.receiveFunc = raw, func(fd uintptr) bool { return c.receive(fd, 0) }
 	c.latest, c.drainedAt, c.epoch = now, now, wall-now
 	return func() int64 { return c.latest }
 }
 
 func (c *conn) Read(b []byte) (int, error) {
-	if c.raw == nil || len(b) == 0 {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	if s := c.socket.Load(); s != nil {
+		return s.read(b)
+	}
+	if c.raw == nil {
 		return c.tcp.Read(b)
 	}
-	c.vector = syscall.Iovec{Base: &b[0], Len: uint64(len(b))}
-	switch err := c.raw.Read(c.receiveFunc); {
-	case err != nil:
+	c.vectors[1] = syscall.Iovec{Base: &b[0], Len: uint64(len(b))}
+	if err := c.raw.Read(c.receiveFunc); err != nil {
 		return 0, err
+	}
+	return c.received(len(b))
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	if s := c.socket.Load(); s != nil {
+		return s.write(b)
+	}
+	return c.tcp.Write(b)
+}
+
+func (c *conn) Close() error {
+	// In this order, either Adopt sees the close or the close sees the socket.
+	err := c.tcp.Close()
+	if s := c.socket.Load(); s != nil {
+		return s.Close()
+	}
+	return err
+}
+
+// received gives the result of receive, which had room for so many bytes.
+func (c *conn) received(room int) (int, error) {
+	switch {
 	case c.errno != 0:
 		return 0, os.NewSyscallError("recvmsg", c.errno)
 	case c.n == 0:
 		return 0, io.EOF
 	}
-	c.noteArrival(c.n < len(b))
+	c.noteArrival(c.n < room)
 	return c.n, nil
 }
 
-func (c *conn) receive(fd uintptr) (done bool) {
-	if c.errno == syscall.EAGAIN && c.woken != nil {
-		c.woken()
-	}
+func (c *conn) receive(fd, flags uintptr) (done bool) {
 	for {
 		c.control.Cmsghdr = syscall.Cmsghdr{}
 		c.header = syscall.Msghdr{
-			Iov: &c.vector, Iovlen: 1,
+			Iov: &c.vectors[0], Iovlen: uint64(len(c.vectors)),
 			Control: (*byte)(unsafe.Pointer(&c.control)), Controllen: uint64(unsafe.Sizeof(c.control)),
 		}
 		// The socket never blocks, so the scheduler need not be told.
-		n, _, errno := syscall.RawSyscall(syscall.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&c.header)), 0)
+		n, _, errno := syscall.RawSyscall(syscall.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&c.header)), flags)
 		if c.n, c.errno = int(n), errno; errno != syscall.EINTR {
 			return errno != syscall.EAGAIN
 		}

@@ -1,8 +1,11 @@
 package ingest
 
 import (
+	"errors"
+	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
@@ -14,20 +17,29 @@ import (
 // maxLanes bounds the streams on one connection.
 const maxLanes = 200_000
 
-// conn is one client. A single goroutine reads it, and under load writes the
-// replies too: they then need no wake-up, and carry TCP's own acknowledgement.
+// conn is one client. One goroutine at a time reads it: a reader's, if one has
+// adopted it, or else its own. Under load that goroutine writes the replies too.
 type conn struct {
 	server   *Server
 	net      net.Conn
 	arrived  arrival.Timer
 	distance refclock.Distance
+	// phase spreads the connections' regular replies over time.
+	phase int64
+	// away says that an adopted connection is with its own goroutine. It is passed
+	// there through handed, with the reason.
+	away   atomic.Bool
+	handed chan error
 
 	// These belong to the reading goroutine.
 	in    *wire.Reader
 	lanes map[uint64]*lane
 	item  wire.Item
-	// paced says that the client is flushing steadily, and asks for no prompt replies.
-	paced bool
+	// recent spares most frames the map.
+	recent *lane
+	// batch has been read and not yet taken, if held is set.
+	batch wire.Batch
+	held  bool
 
 	// These belong to whoever set writing.
 	reply       wire.Reply
@@ -35,6 +47,8 @@ type conn struct {
 	out         []byte
 
 	mu sync.Mutex
+	// socket is set once a reader has adopted the connection.
+	socket arrival.Socket
 	// submitted and settled count frames.
 	submitted, settled uint64
 	// A reply is due when settled reaches promptAt, and again at promptNext.
@@ -43,7 +57,8 @@ type conn struct {
 	news []*lane
 	// due asks for a reply, and writing says that a goroutine will see to it.
 	due, writing bool
-	repliedAt    int64
+	// nextReply is the instant from which a batch gets a regular reply.
+	nextReply int64
 	// newest is the batch that replies give ceilings for.
 	newest trip
 }
@@ -68,26 +83,68 @@ type lane struct {
 }
 
 func newConn(s *Server, nc net.Conn) *conn {
-	c := &conn{server: s, lanes: map[uint64]*lane{}}
-	c.net, c.arrived = arrival.Watch(nc, c.beforeRead)
+	c := &conn{server: s, lanes: map[uint64]*lane{}, phase: rand.Int64N(int64(time.Minute)), handed: make(chan error, 1)}
+	c.net, c.arrived = arrival.Watch(nc)
 	c.in = wire.NewReader(c.net)
 	return c
 }
 
-func (c *conn) serve() error {
-	if set := c.server.freshSettings(); !set.Ready || set.Behind {
+// errUnconfirmed says that a batch must wait for a clock probe, which a reader cannot.
+var errUnconfirmed = errors.New("the clocks are unconfirmed")
+
+// serve is given the connection as its owner knows it.
+func (c *conn) serve(nc net.Conn) error {
+	set := c.server.freshSettings()
+	c.replyNow()
+	socket := c.server.adopt(c, nc)
+	if !set.Ready || set.Behind {
 		ended := make(chan struct{})
 		defer close(ended)
 		go c.announceReady(set, ended)
 	}
-	c.replyNow()
+	if socket == nil {
+		return c.read(nil)
+	}
 	for {
-		batch, err := c.in.Batch()
-		if err == nil {
-			err = c.take(&batch)
+		select {
+		case err := <-c.handed:
+			if errors.Is(err, errUnconfirmed) {
+				err = c.read(nil)
+			}
+			if !errors.Is(err, arrival.ErrDrained) {
+				return err
+			}
+			c.away.Store(false)
+			socket.Revisit()
+		case <-socket.Closed():
+			return net.ErrClosed
 		}
-		if err != nil {
+	}
+}
+
+// read takes batches until reading fails. by is nil on the connection's own goroutine.
+func (c *conn) read(by *reader) (err error) {
+	for clock := c.server.cfg.Clock; ; {
+		if !c.held {
+			if c.batch, err = c.in.Batch(); err != nil {
+				return err
+			}
+		}
+		view, arrived := clock.View(), c.arrived()
+		if !view.Suits(c.distance, arrived) {
+			if c.held = by != nil; c.held {
+				return errUnconfirmed
+			}
+			view = clock.ConfirmedView(c.distance, arrived)
+		}
+		c.held = false
+		switch reply, err := c.take(&c.batch, view, arrived); {
+		case err != nil:
 			return err
+		case by != nil:
+			by.took(c, reply)
+		case reply:
+			c.replyNow()
 		}
 	}
 }
@@ -105,20 +162,21 @@ func (c *conn) announceReady(set *settings, ended <-chan struct{}) {
 	}
 }
 
-func (c *conn) take(batch *wire.Batch) error {
+// take submits a batch's frames, and reports whether a reply is due.
+func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (reply bool, _ error) {
 	s, it := c.server, &c.item
-	set, arrived := s.settings.Load(), c.arrived()
-	view := s.cfg.Clock.ConfirmedView(c.distance, arrived)
-	ping, prompt := !batch.More(), batch.Prompt || set.eager
-	c.paced = !prompt
+	set := s.settings.Load()
+	ping := !batch.More()
+	batch.Prompt = batch.Prompt || set.eager
+	prompt := batch.Prompt
 	s.batches.Add(1)
 	for batch.More() {
 		if err := batch.Next(it); err != nil {
-			return err
+			return false, err
 		}
 		l, err := c.laneOf(it)
 		if err != nil {
-			return err
+			return false, err
 		}
 		if l == nil || !l.admit() {
 			continue
@@ -129,10 +187,7 @@ func (c *conn) take(batch *wire.Batch) error {
 		prompt = s.count(f, set) || prompt
 		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Origin-it.Evidence.Span, 0)), l)
 	}
-	if c.schedule(prompt, trip{batch.Sent, arrived}) || ping {
-		c.replyNow()
-	}
-	return nil
+	return c.schedule(prompt, trip{batch.Sent, arrived}) || ping, nil
 }
 
 // count adds a frame to the statistics, and reports whether its bounds are coarse.
@@ -160,8 +215,11 @@ func (c *conn) laneOf(it *wire.Item) (*lane, error) {
 			return nil, &wire.RejectionError{Reason: "too many processes share this connection"}
 		}
 		c.lanes[it.Lane] = &lane{conn: c, id: it.Lane, stream: it.Frame.Stream}
+	case c.recent != nil && c.recent.id == it.Lane:
+		return c.recent, nil
 	}
-	return c.lanes[it.Lane], nil
+	c.recent = c.lanes[it.Lane]
+	return c.recent, nil
 }
 
 // admit counts a frame as under way, unless an earlier one was refused.

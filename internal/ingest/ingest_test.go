@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,25 +26,41 @@ type client struct {
 	conn net.Conn
 	in   *wire.Reader
 	sink heldSink
+	// served is closed when the server is done with the connection.
+	served chan struct{}
+}
+
+func newServer(t *testing.T) *Server {
+	t.Helper()
+	server := New(Config{Sink: make(heldSink, 16), Clock: refclock.New(refclock.Config{})})
+	go server.Run(t.Context())
+	return server
 }
 
 func newClient(t *testing.T) *client {
+	t.Helper()
+	return dial(t, newServer(t), arrival.Wrap)
+}
+
+// dial connects to a server, which sees the connection through wrap.
+func dial(t *testing.T, server *Server, wrap func(net.Conn) net.Conn) *client {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	c := &client{t: t, sink: make(heldSink, 16)}
+	c := &client{t: t, sink: server.cfg.Sink.(heldSink), served: make(chan struct{})}
 	c.conn, err = net.Dial("tcp", listener.Addr().String())
 	accepted, acceptErr := listener.Accept()
 	if err := errors.Join(err, acceptErr); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.conn.Close() })
-	server := New(Config{Sink: c.sink, Clock: refclock.New(refclock.Config{})})
-	go server.Run(t.Context())
-	go server.ServeConn(accepted)
+	go func() {
+		defer close(c.served)
+		server.ServeConn(wrap(accepted))
+	}()
 	_ = c.conn.SetDeadline(time.Now().Add(20 * time.Second))
 	_, _ = c.conn.Write(wire.Hello{}.Append(nil))
 	c.in = wire.NewReader(c.conn)
@@ -215,34 +232,56 @@ func TestPacerAsksForLargerFramesWhileTheSinkIsBehind(t *testing.T) {
 	}
 }
 
-func TestReplyThatFailsInsideAReadDoesNotWaitForThatRead(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	socket, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
-	if err != nil {
-		t.Fatal(err)
-	}
-	raw, err := socket.SyscallConn()
-	if err := errors.Join(err, socket.CloseWrite()); err != nil {
-		t.Fatal(err)
-	}
-	c := newConn(New(Config{Sink: heldSink(nil), Clock: refclock.New(refclock.Config{})}), socket)
-	ended := make(chan error, 1)
-	go func() {
-		ended <- raw.Read(func(uintptr) bool {
-			c.replyNow()
-			return false
-		})
-	}()
-	select {
-	case err := <-ended:
-		if !errors.Is(err, net.ErrClosed) {
-			t.Errorf("the read ended with %v", err)
+func TestClientThatLeavesBeforeItsReplyIsLetGo(t *testing.T) {
+	for _, wrap := range []func(net.Conn) net.Conn{arrival.Wrap, func(c net.Conn) net.Conn { return c }} {
+		c := dial(t, newServer(t), wrap)
+		c.send(1, "a", 1)
+		receipt := <-c.sink
+		c.send(1, "a")
+		c.conn.Close()
+		receipt.Done(1, wire.Outcome{})
+		select {
+		case <-c.served:
+		case <-time.After(20 * time.Second):
+			t.Error("the connection never closed")
 		}
-	case <-time.After(20 * time.Second):
-		t.Error("the connection never closed")
+	}
+}
+
+func TestClientThatDoesNotReadHoldsUpNoOtherAndLosesNoReply(t *testing.T) {
+	server := newServer(t)
+	deaf, refusal := dial(t, server, arrival.Wrap), wire.Outcome{Code: wire.Conflict, Message: strings.Repeat("x", 200)}
+	// The refusals come to more than any socket buffers.
+	const lanes = 50_000
+	go func() {
+		for lane := range uint64(lanes) {
+			deaf.send(lane+1, "a", 1)
+		}
+	}()
+	for range lanes {
+		(<-deaf.sink).Done(1, refusal)
+	}
+	for range server.readers {
+		other := dial(t, server, arrival.Wrap)
+		other.send(1, "b", 1)
+		(<-other.sink).Done(1, wire.Outcome{})
+		other.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 })
+	}
+	acks := 0
+	deaf.until(func(m *wire.Reply) bool { acks += len(m.Acks); return acks == lanes })
+}
+
+func TestRegularRepliesKeepTheirRateWhateverTheFlushInterval(t *testing.T) {
+	for every, want := range map[time.Duration]time.Duration{2 * time.Millisecond: replyEvery, 5 * time.Millisecond: replyEvery, time.Second: 2 * time.Second} {
+		c, replies := &conn{server: &Server{}, phase: 12345}, 0
+		c.server.settings.Store(&settings{Settings: wire.Settings{FlushEvery: every}})
+		for at := time.Duration(0); at < 100*want; at += every {
+			if c.regular(int64(at)) {
+				replies++
+			}
+		}
+		if replies != 100 {
+			t.Errorf("batches every %v got %d replies in %v", every, replies, 100*want)
+		}
 	}
 }

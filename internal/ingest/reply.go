@@ -1,12 +1,18 @@
 package ingest
 
 import (
+	"time"
+
 	"github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/wire"
 )
 
-// maxAcks keeps a reply within the limit on messages, even if all are refusals.
-const maxAcks = 4096
+const (
+	// maxAcks keeps a reply within the limit on messages, even if all are refusals.
+	maxAcks = 4096
+	// replyEvery is the least time between regular replies. One costs as much as reading several batches.
+	replyEvery = 16 * time.Millisecond
+)
 
 // Done implements Receipt.
 func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
@@ -56,24 +62,17 @@ func (c *conn) schedule(prompt bool, batch trip) bool {
 			return false
 		}
 	}
-	return prompt && c.settled == c.submitted || c.overdue(batch.arrived)
+	return c.regular(batch.arrived) || prompt && c.settled == c.submitted
 }
 
-// overdue reports whether a second flush has come due since the last reply.
-func (c *conn) overdue(now int64) bool {
-	return now-c.repliedAt >= int64(c.server.settings.Load().FlushEvery*3/2)
-}
-
-// beforeRead sends a due reply ahead of reading the batch that woke the reader.
-// Linux answers the read of every second small segment with a bare ACK, unless
-// something has been sent since, and that packet costs almost as much as a reply.
-func (c *conn) beforeRead() {
-	c.mu.Lock()
-	due := c.paced && c.overdue(arrival.Now())
-	c.mu.Unlock()
-	if due {
-		c.replyNow()
+// regular reports whether a batch is the first of a new period between replies.
+func (c *conn) regular(arrived int64) bool {
+	if arrived < c.nextReply {
+		return false
 	}
+	period := int64(max(2*c.server.settings.Load().FlushEvery, replyEvery))
+	c.nextReply = arrived + period - (arrived+c.phase)%period
+	return true
 }
 
 // claim asks for a reply, and reports whether the caller must call write.
@@ -93,7 +92,7 @@ func (c *conn) replyNow() {
 }
 
 // write sends replies while they are due. A client that does not read them
-// blocks only this goroutine.
+// blocks only this goroutine, and never a reader's.
 func (c *conn) write() {
 	for c.gather() {
 		m := &c.reply
@@ -103,8 +102,7 @@ func (c *conn) write() {
 		c.out = m.Append(c.out[:0])
 		c.server.replies.Add(1)
 		if _, err := c.net.Write(c.out); err != nil {
-			// This may run inside a read, and Close waits for reads to end.
-			go c.net.Close()
+			c.net.Close()
 		}
 	}
 }
@@ -113,7 +111,8 @@ func (c *conn) write() {
 func (c *conn) gather() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.writing = c.due; !c.due {
+	// The next visit looks again at a reply that the client has no room for.
+	if c.writing = c.due && (c.socket == nil || !c.socket.Clogged()); !c.writing {
 		return false
 	}
 	m, rest := &c.reply, max(len(c.news)-maxAcks, 0)
@@ -126,6 +125,13 @@ func (c *conn) gather() bool {
 		}
 		m.Acks = append(m.Acks, ack)
 	}
-	c.news, c.due, c.repliedAt = c.news[:rest], rest > 0, arrival.Now()
+	c.news, c.due = c.news[:rest], rest > 0
 	return true
+}
+
+// stuck reports whether a reply is due that nobody is writing.
+func (c *conn) stuck() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.due && !c.writing
 }

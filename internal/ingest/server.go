@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,8 @@ type Stats struct {
 type Server struct {
 	cfg      Config
 	settings atomic.Pointer[settings]
+	readers  []*reader
+	adopted  atomic.Uint64
 	// life ends when Run returns.
 	life context.Context
 	stop context.CancelFunc
@@ -89,6 +92,7 @@ func New(cfg Config) *Server {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{cfg: cfg}
+	s.readers = newReaders(s)
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.settings.Store(&settings{Settings: wire.Settings{Drift: refclock.NewDrift(0), FlushEvery: max(flushSteps[0], cfg.LeastFlush)}, changed: make(chan struct{})})
 	return s
@@ -97,6 +101,12 @@ func New(cfg Config) *Server {
 // Run follows the sink's status and the load until ctx ends, and then closes all connections.
 func (s *Server) Run(ctx context.Context) {
 	defer s.stop()
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	for _, r := range s.readers {
+		reading.Go(r.run)
+		defer r.poller.Interrupt()
+	}
 	pace := newPacer(runtime.GOMAXPROCS(0), arrival.Now())
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
@@ -151,7 +161,8 @@ func (s *Server) Stats() Stats {
 	}
 }
 
-// ServeConn serves a connection from its first byte until it ends, and closes it.
+// ServeConn serves a connection from its first byte until it ends, and closes it. One
+// from arrival.Wrap costs far less to read, and must not be closed from beneath that.
 func (s *Server) ServeConn(nc net.Conn) {
 	defer nc.Close()
 	s.connections.Add(1)
@@ -161,7 +172,7 @@ func (s *Server) ServeConn(nc net.Conn) {
 
 	err := s.admit(c)
 	if err == nil {
-		err = c.serve()
+		err = c.serve(nc)
 	}
 	if errors.Is(err, pack.ErrMalformed) || errors.Is(err, wire.ErrForeign) {
 		err = &wire.RejectionError{Reason: err.Error()}

@@ -20,6 +20,13 @@ type Sink interface {
 	Status() Status
 }
 
+// Gatherer is a Sink that saves frames more cheaply together.
+type Gatherer interface {
+	// Gather(true) says that a burst of frames is being read, and that Gather(false)
+	// will mark its end within about a millisecond. Bursts may overlap.
+	Gather(burst bool)
+}
+
 // Receipt takes the outcomes of one stream's frames.
 type Receipt interface {
 	// Done reports on the frame whose last event is lastSeq. It never blocks,

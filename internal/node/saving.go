@@ -38,6 +38,15 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 	host.Refuse(f, r, notCaughtUp)
 }
 
+// Gather implements ingest.Gatherer.
+func (s sink) Gather(burst bool) {
+	for _, h := range s.n.view.Load().held {
+		if h != nil {
+			h.Gather(burst)
+		}
+	}
+}
+
 // Status implements ingest.Sink.
 func (s sink) Status() ingest.Status {
 	v := s.n.view.Load()

@@ -52,7 +52,7 @@ func DistanceTo(conn net.Conn, boot uint64) Distance {
 // takes at most about one probe, unless they all fail.
 func (c *Clock) ConfirmedView(client Distance, arrived int64) *View {
 	v := c.View()
-	if client >= v.furthest || v.confirms(arrived) {
+	if v.Suits(client, arrived) {
 		return v
 	}
 	for giveUp := time.After(time.Duration(peerLife)); !v.confirms(arrived); v = c.View() {
@@ -63,6 +63,11 @@ func (c *Clock) ConfirmedView(client Distance, arrived int64) *View {
 		}
 	}
 	return v
+}
+
+// Suits reports whether ConfirmedView would return v without waiting.
+func (v *View) Suits(client Distance, arrived int64) bool {
+	return client >= v.furthest || v.confirms(arrived)
 }
 
 // confirms reports whether a probe of a furthest reference left after the instant

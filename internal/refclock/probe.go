@@ -79,7 +79,7 @@ func (c *Clock) follow(ctx context.Context, p *peer) {
 // probe sends probes until the connection fails. The failure shows in Peers.
 func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 	defer func() { _ = conn.Close() }()
-	conn, arrived := arrival.Watch(conn, nil)
+	conn, arrived := arrival.Watch(conn)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	in := bufio.NewReaderSize(conn, readAhead)
 	for request := []byte{probeVersion}; ; time.Sleep(probeEvery) {
@@ -97,7 +97,7 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 // ServeProbes answers another node's probes until conn fails, and closes it.
 func (c *Clock) ServeProbes(conn net.Conn) {
 	defer func() { _ = conn.Close() }()
-	conn, arrived := arrival.Watch(conn, nil)
+	conn, arrived := arrival.Watch(conn)
 	in, b := bufio.NewReaderSize(conn, readAhead), make([]byte, 0, binary.Size(answer{}))
 	for {
 		if version, err := in.ReadByte(); err != nil || version != probeVersion {

@@ -111,7 +111,7 @@ func (r *Reader) Batch() (Batch, error) {
 		return Batch{}, ErrForeign
 	}
 	prompt, sent, lead := body.Byte() != 0, int64(fixed(&body)), int64(fixed(&body))
-	for ahead, _ := r.in.Peek(r.in.Buffered()); len(ahead) >= batchHeadBytes; {
+	for ahead := r.buffer[r.at:]; len(ahead) >= batchHeadBytes; {
 		sent = int64(binary.LittleEndian.Uint64(ahead[sentAt:]))
 		ahead = ahead[min(lengthBytes+uint64(binary.LittleEndian.Uint32(ahead)), uint64(len(ahead))):]
 	}

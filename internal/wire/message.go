@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,6 +22,11 @@ const (
 	lengthBytes = 4
 	// maxHelloBytes bounds what a client may send before it is authorized.
 	maxHelloBytes = 4 << 10
+	// Zeros fill a hello to about one whole segment. Linux takes the largest that it
+	// has seen for the unit of its ACKs, and would otherwise send one every 536 bytes.
+	paddedHello = 1380
+	// readAhead is the least room that a read is offered.
+	readAhead = 8 << 10
 	// maxMessageBytes bounds any other message. A batch that is sent once it
 	// passes fullBatchBytes stays within it.
 	maxMessageBytes = event.MaxFrameBytes + 2*fullBatchBytes
@@ -54,7 +58,9 @@ type Hello struct {
 // Append appends all that opens a connection.
 func (h Hello) Append(b []byte) []byte {
 	b = append(b, Magic...)
-	return finish(pack.AppendBytes(pack.AppendUints(begin(b, kindHello), Version, h.Boot), h.Token), len(b))
+	start := len(b)
+	b = pack.AppendBytes(pack.AppendUints(begin(b, kindHello), Version, h.Boot), h.Token)
+	return finish(append(b, make([]byte, max(start+paddedHello-len(b), 0))...), start)
 }
 
 func begin(b []byte, kind byte) []byte { return append(b, 0, 0, 0, 0, kind) }
@@ -65,39 +71,57 @@ func finish(b []byte, start int) []byte {
 	return b
 }
 
-// Reader reads messages. What it returns is valid until its next call.
+// Reader reads messages. What it returns is valid until its next call. A Batch
+// or Reply that fails for lack of bytes may be tried again.
 type Reader struct {
-	in   *bufio.Reader
-	head [lengthBytes]byte
-	body []byte
+	in io.Reader
+	// buffer holds the unread bytes from offset at on.
+	buffer []byte
+	at     int
 }
 
 // NewReader reads from r.
-func NewReader(r io.Reader) *Reader { return &Reader{in: bufio.NewReaderSize(r, 8<<10)} }
+func NewReader(r io.Reader) *Reader { return &Reader{in: r} }
+
+// peek returns the next n bytes.
+func (r *Reader) peek(n int) ([]byte, error) {
+	for len(r.buffer)-r.at < n {
+		if r.at > 0 {
+			r.buffer, r.at = r.buffer[:copy(r.buffer, r.buffer[r.at:])], 0
+		}
+		r.buffer = slices.Grow(r.buffer, max(n-len(r.buffer), 0)+readAhead)
+		got, err := r.in.Read(r.buffer[len(r.buffer):cap(r.buffer)])
+		if r.buffer = r.buffer[:len(r.buffer)+got]; got == 0 && err != nil {
+			return nil, err
+		}
+	}
+	return r.buffer[r.at : r.at+n], nil
+}
 
 func (r *Reader) next(limit uint32) (kind byte, body pack.Reader, err error) {
-	if _, err := io.ReadFull(r.in, r.head[:]); err != nil {
+	b, err := r.peek(lengthBytes)
+	if err != nil {
 		return 0, body, err
 	}
-	size := binary.LittleEndian.Uint32(r.head[:])
+	size := binary.LittleEndian.Uint32(b)
 	if size == 0 || size > limit {
 		return 0, body, ErrForeign
 	}
-	r.body = slices.Grow(r.body[:0], int(size))[:size]
-	if _, err := io.ReadFull(r.in, r.body); err != nil {
+	if b, err = r.peek(lengthBytes + int(size)); err != nil {
 		return 0, body, err
 	}
-	return r.body[0], pack.NewReader(r.body[1:]), nil
+	r.at += len(b)
+	return b[lengthBytes], pack.NewReader(b[lengthBytes+1:]), nil
 }
 
 // Hello reads what Hello.Append wrote. A client of another
 // version gives a *RejectionError to send back.
 func (r *Reader) Hello() (Hello, error) {
-	var magic [len(Magic)]byte
-	if _, err := io.ReadFull(r.in, magic[:]); err != nil {
+	magic, err := r.peek(len(Magic))
+	if err != nil {
 		return Hello{}, err
 	}
-	if string(magic[:]) != Magic {
+	if r.at += len(Magic); string(magic) != Magic {
 		return Hello{}, ErrForeign
 	}
 	kind, body, err := r.next(maxHelloBytes)

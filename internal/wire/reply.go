@@ -27,8 +27,9 @@ type Settings struct {
 	// Epsilon is 0 while it is unknown.
 	Epsilon time.Duration
 	Drift   refclock.Drift
-	// FlushEvery is how often the client should send. One that does so gets a
-	// reply to every second batch, which acknowledges all that was saved meanwhile.
+	// FlushEvery is how often the client should send. One that does so gets a reply to
+	// every second batch, or about every 16 ms if that is rarer. Each acknowledges
+	// all that was saved meanwhile.
 	FlushEvery time.Duration
 }
 

@@ -57,7 +57,7 @@ func readReply(b []byte) (m Reply, err error) {
 // A change to these bytes needs a new Version.
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
-		"f753444b050000000103050174": Hello{"t", 5}.Append(nil),
+		"f753444b600500000103050174" + strings.Repeat("00", 1371):                                                          Hello{"t", 5}.Append(nil),
 		"3400000002010b000000000000000c00000000000000010b01700203040104626f647912280aa001020c0107000000000000001414140104": writeBatch(sampleItems),
 		"2f0000000303000000000000e03f0a02121402010600020007016d030401036e3a310700000000000000080000000000000005":           sampleReply.Append(nil),
 	} {

@@ -60,10 +60,10 @@ type Group struct {
 	commitOrigin uint64
 	commitCount  atomic.Uint64
 
-	mu      sync.Mutex
-	outbox  *outbox.Outbox
-	commits map[entry.ID]func(*shard.Outcome)
-	closed  bool
+	mu                sync.Mutex
+	outbox            *outbox.Outbox
+	commits           map[entry.ID]func(*shard.Outcome)
+	gathering, closed bool
 }
 
 // Start opens the replica's folder and joins its Raft group.
@@ -192,7 +192,16 @@ func (g *Group) Submit(f *event.Frame, r ingest.Receipt) {
 	defer g.mu.Unlock()
 	if g.closed {
 		Refuse(f, r, outbox.NoQuorum)
-	} else if g.outbox.Add(f, handle, r, urgent, g.now) {
+	} else if g.outbox.Add(f, handle, r, urgent, g.now) && !g.gathering {
+		g.nudge()
+	}
+}
+
+// Gather holds frames back for the length of a burst, as ingest.Gatherer does.
+func (g *Group) Gather(burst bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.gathering = burst; !burst && g.outbox.Gathered() {
 		g.nudge()
 	}
 }

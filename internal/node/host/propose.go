@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// BatchEvery is the least time between a node's entries of frames. An entry
-	// costs every replica a write and some messages, whatever its size.
-	BatchEvery = time.Millisecond
+	// BatchEvery is the least mean time between a node's entries of frames. An entry
+	// costs every replica a write and some messages, whatever its size. Time that was
+	// not used counts for up to batchCredit, so that a burst's stragglers need not wait.
+	BatchEvery  = time.Millisecond
+	batchCredit = 2 * BatchEvery
 	// Once entries take longer than promptCommit to be applied, the time between them
 	// grows, up to slowestBatch. Larger ones cost less an event, and give the node's
 	// other cores more to share.
@@ -42,7 +44,7 @@ const (
 func (g *Group) propose(ctx context.Context) {
 	steps := time.NewTicker(stepEvery)
 	defer steps.Stop()
-	for {
+	for next := time.Duration(0); ; {
 		select {
 		case <-g.wake:
 		case <-steps.C:
@@ -57,7 +59,8 @@ func (g *Group) propose(ctx context.Context) {
 		g.noteReadiness()
 		if batched {
 			every := (time.Duration(g.commitTime.Load()) - promptCommit) / 2
-			time.Sleep(now + min(max(every, BatchEvery), slowestBatch) - g.now())
+			next = max(next, now-batchCredit) + min(max(every, BatchEvery), slowestBatch)
+			time.Sleep(next - g.now())
 		}
 	}
 }

@@ -117,6 +117,9 @@ func (o *Outbox) Bytes() int {
 	return o.bytes + o.builder.Len() + frameCost*len(o.open.slots)
 }
 
+// Gathered reports whether there are frames that no Step has proposed.
+func (o *Outbox) Gathered() bool { return o.open != nil || o.unsent < len(o.closed) }
+
 // Pressed reports whether frames may soon be refused, unless they are urgent.
 func (o *Outbox) Pressed() bool { return o.Bytes() > o.limit/2 }
 
