@@ -31,6 +31,8 @@ const (
 	// historyBytes bounds what one reply reads from history. Rounds do not overlap,
 	// so it must cover what a home shard saves while a busy importer commits one.
 	historyBytes = 4 << 20
+	// readTogether is how many processes' histories are read at once.
+	readTogether = 128
 	// tapBytes bounds the frames that wait for a request. Beyond it the session ends.
 	tapBytes = 8 << 20
 	// tapIdle ends a session whose importer has gone.
@@ -232,26 +234,74 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	}
 	e.mu.Unlock()
 
-	past := backlog{machine: m, undecided: q.Undecided}
+	past := history{exporter: e, machine: m, tap: t}
 	past.Start(entry.ID{Origin: q.Session, Number: 2*q.Round + 1})
-	for _, process := range slices.Sorted(maps.Keys(behind)) {
-		past.seek(process, behind[process])
-		if err = past.read(historyBytes); err == nil && past.Len() < historyBytes {
-			// Frames applied between the first read and going live would be missed.
-			e.mu.Lock()
-			t.live[process] = true
-			e.mu.Unlock()
-			err = past.read(tapBytes)
-		}
-		if err != nil {
+	for group := range slices.Chunk(slices.Sorted(maps.Keys(behind)), readTogether) {
+		if err := past.add(group, behind, q.Undecided); err != nil {
 			return Reply{}, err
 		}
-		if past.Len() >= historyBytes {
-			reply.Behind = append(reply.Behind, process)
-		}
 	}
-	if past.frames > 0 {
+	if reply.Behind = past.behind; past.frames > 0 {
 		reply.Entries = append(reply.Entries, past.Bytes())
 	}
 	return reply, nil
+}
+
+// history builds the second entry of a reply.
+type history struct {
+	entry.Builder
+	exporter *Exporter
+	machine  *shard.Machine
+	tap      *tap
+	frames   int
+	// behind lists the processes that have more than fitted.
+	behind []string
+}
+
+// add copies what it has room for, and lets the processes that are complete go live.
+func (h *history) add(processes []string, from places, undecided Undecided) error {
+	room := historyBytes - h.Len()
+	if room <= 0 {
+		h.behind = append(h.behind, processes...)
+		return nil
+	}
+	var group []*backlog
+	for _, process := range processes {
+		group = append(group, &backlog{machine: h.machine, process: process})
+	}
+	sideBySide(group, func(b *backlog) {
+		b.seek(from[b.process], undecided)
+		b.read(room/len(processes) + 1)
+	})
+	group, err := h.take(group, historyBytes)
+	if err != nil {
+		return err
+	}
+	// Frames applied between the first read and going live would be missed.
+	h.exporter.mu.Lock()
+	for _, b := range group {
+		h.tap.live[b.process] = true
+	}
+	h.exporter.mu.Unlock()
+	sideBySide(group, func(b *backlog) { b.read(tapBytes) })
+	live, err := h.take(group, tapBytes)
+	if err == nil && len(live) < len(group) {
+		return ErrNoSession // New frames would overtake those that did not fit.
+	}
+	return err
+}
+
+// take adds what the group has read, and returns those of it that have no more.
+func (h *history) take(group []*backlog, limit int) (complete []*backlog, _ error) {
+	for _, b := range group {
+		if b.err != nil {
+			return nil, b.err
+		}
+		if h.frames += b.pour(&h.Builder, limit); b.more {
+			h.behind = append(h.behind, b.process)
+		} else {
+			complete = append(complete, b)
+		}
+	}
+	return complete, nil
 }

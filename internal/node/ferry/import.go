@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -115,8 +116,8 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) 
 	held := leases{of: map[string]lease{}}
 	for ; ctx.Err() == nil; time.Sleep(restartPause) {
 		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: of(im.needs(), home)}
-		for process, l := range held.of {
-			if _, listed := q.Behind[process]; !listed && l.running {
+		for process := range held.of {
+			if _, listed := q.Behind[process]; !listed {
 				q.Behind[process] = Place{Relay: true}
 			}
 		}
@@ -132,7 +133,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) 
 				held.renew(&q, relays, time.Now())
 			default:
 			}
-			held.expire(&q, time.Now(), im.advancing)
+			held.expire(&q, time.Now(), im)
 		}
 	}
 }
@@ -169,8 +170,10 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 // locate fills in how far the shard has each process that is behind.
 func (im *Importer) locate(q *Request) {
 	relays := false
-	for process, place := range q.Behind {
-		if info, ok := im.Group.Machine.Process(process); ok {
+	processes := slices.Collect(maps.Keys(q.Behind))
+	for i, info := range im.Group.Machine.Describe(processes) {
+		process, place := processes[i], q.Behind[processes[i]]
+		if info.Events > 0 {
 			place.Last, place.Sealed = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed
 		}
 		q.Behind[process], relays = place, relays || place.Relay

@@ -1,18 +1,20 @@
 package ferry
 
-import "time"
-
-// A relay is copied for a while after it was last seen to be wanted. Most are wanted
-// by one rare, deep walk, so that while is short. It doubles for a relay that is
-// wanted again within rejoinCost, and halves for one that is not.
-const (
-	shortestLease = 400 * time.Millisecond
-	longestLease  = 3200 * time.Millisecond
-	// rejoinCost is the copying that is worth as much as one verdict's wait for a relay.
-	rejoinCost = time.Second
+import (
+	"maps"
+	"slices"
+	"time"
 )
 
-// leases are the relays that one home shard is sending, or lately sent.
+// A relay is copied until leaseLength after a walk last waited for it or passed
+// through it. A longer lease copies more, and a shorter one makes more verdicts wait
+// for a relay to be joined again.
+const (
+	leaseLength = 2 * time.Second
+	checkEvery  = leaseLength / 4
+)
+
+// leases are the relays that one home shard is sending.
 type leases struct {
 	of map[string]lease
 	// checked is when expire last looked.
@@ -20,9 +22,15 @@ type leases struct {
 }
 
 type lease struct {
-	until   time.Time
-	length  time.Duration
-	running bool
+	until time.Time
+	// mark is what the shard last said of the walks through the relay.
+	mark uint64
+}
+
+// walks is what leases need to know of the importing shard.
+type walks interface {
+	reached(processes []string) (marks []uint64)
+	advancing() bool
 }
 
 // renew extends the relays' leases, and asks for those that had none.
@@ -31,35 +39,32 @@ func (l *leases) renew(q *Request, wanted places, now time.Time) {
 		if !place.Relay {
 			continue
 		}
-		held := l.of[process]
-		if !held.running {
-			if q.Behind[process] = place; now.Sub(held.until) < rejoinCost {
-				held.length *= 2
-			} else {
-				held.length /= 2
-			}
-			held.length = min(max(held.length, shortestLease), longestLease)
+		held, running := l.of[process]
+		if !running {
+			q.Behind[process] = place
 		}
-		l.of[process] = lease{now.Add(held.length), held.length, true}
+		l.of[process] = lease{now.Add(leaseLength), held.mark}
 	}
 }
 
-// expire stops the relays that have not been wanted lately, if the shard is advancing.
+// expire stops the relays that have not been needed lately, if the shard is advancing.
 // Otherwise all that they skipped would have to be copied later.
-func (l *leases) expire(q *Request, now time.Time, advancing func() bool) {
-	if len(l.of) == 0 || now.Sub(l.checked) < shortestLease/4 {
+func (l *leases) expire(q *Request, now time.Time, shard walks) {
+	if len(l.of) == 0 || now.Sub(l.checked) < checkEvery {
 		return
 	}
-	if l.checked = now; !advancing() {
+	if l.checked = now; !shard.advancing() {
 		return
 	}
-	for process, held := range l.of {
+	relays := slices.Collect(maps.Keys(l.of))
+	for i, mark := range shard.reached(relays) {
+		process := relays[i]
 		_, behind := q.Behind[process]
-		switch over := now.Sub(held.until); {
-		case held.running && !behind && over > 0:
+		switch held := l.of[process]; {
+		case mark != held.mark || behind:
+			l.of[process] = lease{now.Add(leaseLength), mark}
+		case now.After(held.until):
 			q.Stop = append(q.Stop, process)
-			l.of[process] = lease{now, held.length, false}
-		case !held.running && over > longestLease:
 			delete(l.of, process)
 		}
 	}

@@ -5,17 +5,29 @@ import (
 	"time"
 )
 
-// copiedShare plays a minute in which a relay is wanted at a steady pace. It returns
-// the share of that time for which the relay was sent, and how often it was joined.
-func copiedShare(every time.Duration, advancing bool) (share float64, joins int) {
+// oneRelay is a shard that has only one relay.
+type oneRelay struct {
+	walks uint64
+	stuck bool
+}
+
+func (s *oneRelay) reached([]string) []uint64 { return []uint64{s.walks} }
+func (s *oneRelay) advancing() bool           { return !s.stuck }
+
+// copiedShare plays a minute in which a relay is needed at a steady pace. While it is
+// being copied, no walk has to wait for it. It returns the share of that time for which
+// the relay was sent, and how often it was joined.
+func copiedShare(every time.Duration, stuck bool) (share float64, joins int) {
 	const step, steps = 10 * time.Millisecond, 6000
-	held, copying := leases{of: map[string]lease{}}, false
+	held, shard, copying := leases{of: map[string]lease{}}, &oneRelay{stuck: stuck}, false
 	for at := time.Duration(0); at < steps*step; at += step {
 		q, now := Request{Behind: places{}}, time.Unix(0, 0).Add(at)
 		if at%every == 0 {
-			held.renew(&q, places{"c": {Relay: true}}, now)
+			if shard.walks++; !copying {
+				held.renew(&q, places{"c": {Relay: true}}, now)
+			}
 		}
-		held.expire(&q, now, func() bool { return advancing })
+		held.expire(&q, now, shard)
 		joins += len(q.Behind)
 		if copying = (copying || len(q.Behind) > 0) && len(q.Stop) == 0; copying {
 			share += 1.0 / steps
@@ -24,14 +36,14 @@ func copiedShare(every time.Duration, advancing bool) (share float64, joins int)
 	return share, joins
 }
 
-func TestALeaseFollowsHowOftenTheRelayIsWanted(t *testing.T) {
-	if share, _ := copiedShare(4*time.Second, true); share > 0.15 {
+func TestALeaseFollowsHowOftenTheRelayIsNeeded(t *testing.T) {
+	if share, _ := copiedShare(20*time.Second, false); share > 0.15 {
 		t.Errorf("a rare relay was copied for %.2f of the time", share)
 	}
-	if _, joins := copiedShare(time.Second, true); joins > 4 {
+	if _, joins := copiedShare(time.Second, false); joins != 1 {
 		t.Errorf("a frequent relay was joined %d times", joins)
 	}
-	if _, joins := copiedShare(2*time.Second, false); joins != 1 {
+	if _, joins := copiedShare(20*time.Second, true); joins != 1 {
 		t.Errorf("a stuck shard joined its relay %d times", joins)
 	}
 }

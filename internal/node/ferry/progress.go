@@ -48,3 +48,5 @@ func (im *Importer) advancing() bool {
 	im.progress.mu.Unlock()
 	return moving && !im.olderRulesApply()
 }
+
+func (im *Importer) reached(processes []string) []uint64 { return im.Group.Machine.Reached(processes) }
