@@ -10,7 +10,7 @@ import (
 // through it. A longer lease copies more, and a shorter one makes more verdicts wait
 // for a relay to be joined again.
 const (
-	leaseLength = 2 * time.Second
+	leaseLength = time.Second
 	checkEvery  = leaseLength / 4
 )
 

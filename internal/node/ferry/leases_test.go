@@ -40,7 +40,7 @@ func TestALeaseFollowsHowOftenTheRelayIsNeeded(t *testing.T) {
 	if share, _ := copiedShare(20*time.Second, false); share > 0.15 {
 		t.Errorf("a rare relay was copied for %.2f of the time", share)
 	}
-	if _, joins := copiedShare(time.Second, false); joins != 1 {
+	if _, joins := copiedShare(900*time.Millisecond, false); joins != 1 {
 		t.Errorf("a frequent relay was joined %d times", joins)
 	}
 	if _, joins := copiedShare(20*time.Second, true); joins != 1 {
