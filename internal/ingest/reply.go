@@ -96,7 +96,7 @@ func (c *conn) replyNow() {
 func (c *conn) write() {
 	for c.gather() {
 		m := &c.reply
-		m.Settings = c.server.settings.Load().Settings
+		m.Settings, m.Clients = c.server.settings.Load().Settings, c.server.connections.Load()
 		m.Left = arrival.Now()
 		m.Readings = c.server.cfg.Clock.View().AppendReadings(m.Readings[:0], c.echoArrived, m.Left)
 		c.out = m.Append(c.out[:0])

@@ -44,6 +44,8 @@ type Reply struct {
 	Echo int64
 	// Left is the node's instant at which the reply left, or an earlier one.
 	Left int64
+	// Clients is how many connections the node has. Few cannot be what fills a network.
+	Clients int64
 }
 
 const (
@@ -57,7 +59,7 @@ func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
 	b = append(begin(b, kindReply), pack.Bit(m.Ready, replyReady)|pack.Bit(m.Waiting, replyWaiting)|pack.Bit(m.Behind, replyBehind))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
-	b = pack.AppendUints(pack.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left), uint64(len(m.Acks)))
+	b = pack.AppendUints(pack.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left, m.Clients), uint64(len(m.Acks)))
 	for i := range m.Acks {
 		b = m.Acks[i].append(b)
 	}
@@ -106,7 +108,7 @@ func (r *Reader) Reply(m *Reply) error {
 		Ready: flags&replyReady != 0, Behind: flags&replyBehind != 0, Drift: refclock.Drift(math.Float64frombits(fixed(&body))),
 		Epsilon: time.Duration(body.Int()), FlushEvery: time.Duration(body.Int()),
 	}
-	if m.Echo, m.Left = body.Int(), body.Int(); m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
+	if m.Echo, m.Left, m.Clients = body.Int(), body.Int(), body.Int(); m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
 		body.Fail()
 	}
 	for n := body.Count(); n > 0 && body.Err() == nil; n-- {
