@@ -95,7 +95,7 @@ func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) e
 func newChecker(set *rules.Set, cores int, emit func(*verdict.Verdict)) *checker {
 	c, unfolded := &checker{}, *set
 	unfolded.Fold = false
-	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Cores: cores, Emit: func(v *verdict.Verdict) {
+	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Cores: cores, Trace: true, Emit: func(v *verdict.Verdict) {
 		c.count(v)
 		emit(v)
 	}})

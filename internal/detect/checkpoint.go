@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 5
+const checkpointVersion = 6
 
 // The kinds of slot in a checkpoint.
 const (
@@ -230,17 +230,21 @@ func (k *condition) visit(c *snap.Codec) {
 func (p *pair) visit(d *Detector, c *snap.Codec) {
 	for s := range p.track {
 		d.store.VisitTrack(c, &p.track[s])
-		snap.Ints(c, &p.next[s], &p.floor[s])
 	}
-	c.Bools(&p.window)
-	snap.Ints(c, &p.last)
-	snap.Ints(c, &p.task, &p.redo)
-	snap.Ints(c, &p.partner)
-	snap.Near(c, &p.hold, -1<<63)
+	p.sweep.visit(c)
+	snap.Optional(c, &p.ahead, func(a *lookahead) { a.visit(c) })
 	snap.Optional(c, &p.listing, func(l *listing) {
 		snap.Near(c, &l.from, 1<<63-1)
 		snap.Near(c, &l.to, -1<<63)
 	})
+}
+
+func (s *sweep) visit(c *snap.Codec) {
+	snap.Ints(c, &s.next[0], &s.next[1], &s.floor[0], &s.floor[1], &s.partner)
+	c.Bools(&s.window)
+	snap.Ints(c, &s.last)
+	snap.Ints(c, &s.task, &s.redo)
+	snap.Near(c, &s.hold, -1<<63)
 }
 
 func (w *wide) visit(d *Detector, c *snap.Codec) {
@@ -248,12 +252,12 @@ func (w *wide) visit(d *Detector, c *snap.Codec) {
 		m.wide = w
 		d.store.VisitTrack(c, &m.track)
 		c.Bools(&m.begun, &m.lapse.ongoing)
-		snap.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.lapse.ref)
+		snap.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.lapse.ref, &m.ended, &m.returned)
 		snap.Ints(c, &m.label, &m.first, &m.lapse.since.at, &m.lapse.since.label)
 	})
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.reported, &w.measuring)
-	snap.Ints(c, &w.moment, &w.allowance.spent, &w.allowance.at)
+	snap.Ints(c, &w.moment, &w.searched, &w.allowance.spent, &w.allowance.at)
 	snap.Ints(c, &w.blocker)
 	snap.Slice(c, &w.messages, c.String)
 	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {

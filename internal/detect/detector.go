@@ -32,6 +32,9 @@ type Config struct {
 	// Cores is how many goroutines may share a call's work. Above 1, History must be
 	// safe for concurrent use.
 	Cores int
+	// Trace says that Finish will be called. Only then is it known whether a process
+	// that has ended returns, and so whether the time after it is a gap.
+	Trace bool
 }
 
 // quantum bounds one predicate's work in one Step, so that a predicate which is

@@ -206,7 +206,7 @@ func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 		w.mute = from
 		return &w.predicate
 	}
-	p := &pair{hold: math.MinInt64}
+	p := &pair{sweep: sweep{hold: math.MinInt64}}
 	d.name(&p.predicate, p, r, r.name, processes)
 	for s, name := range processes {
 		p.track[s] = d.store.Track(name)

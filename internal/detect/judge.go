@@ -222,11 +222,19 @@ func (f *finding) condition() condition {
 	}
 }
 
+// bridge covers the time from the end of a process up to a finding that lies past
+// it. When the process returns, it will be too late to say that this was a gap.
+// In a trace, predicates pass an end only if there is no return.
+func (h *hand) bridge(p *predicate, to int64) {
+	if !h.trace {
+		p.cover(h, new(uncertain(verdict.Gap)), false, to)
+	}
+}
+
 // conclude publishes a finding about the moment from, and returns its condition.
 func (h *hand) conclude(p *predicate, f *finding, cites []cite, measured bool, from int64) condition {
 	c := f.condition()
 	switch f.outcome {
-	case apart:
 	case nearMiss:
 		p.cover(h, &c, false, from+1)
 	default:

@@ -13,6 +13,14 @@ import (
 type pair struct {
 	predicate
 	track [2]*track.Track
+	sweep
+	ahead *lookahead
+	// listing is set if the rule has a registry.
+	listing *listing
+}
+
+// sweep is how far a pair has come.
+type sweep struct {
 	// next is the position of each side's first unswept event. Events before
 	// floor are on the far side of a skew window.
 	next, floor [2]uint64
@@ -26,8 +34,6 @@ type pair struct {
 	// other side. redo is a matching to do before the next good cell.
 	task, redo task
 	partner    uint64
-	// listing is set if the rule has a registry.
-	listing *listing
 }
 
 // cursor caches the events around a pair's position during one run.
@@ -46,7 +52,11 @@ func (p *pair) needs(n *needs) {
 			// It may wait for days, and will not judge what comes meanwhile.
 			p.next[s] = t.Seek(p.next[s], p.mute)
 		}
-		n.position(t, max(p.next[s], 1)-1, p.rule.reach())
+		next := p.next[s]
+		if p.looksAhead() {
+			next = p.ahead.from.next[s]
+		}
+		n.position(t, max(next, 1)-1, p.rule.reach())
 	}
 }
 
@@ -87,6 +97,9 @@ func (p *pair) run(h *hand) bool {
 // step decides the next cell and sweeps the event that ends it, unless some
 // matching must come first. It reports false if the pair must wait.
 func (p *pair) step(h *hand, c *cursor) bool {
+	if p.ahead != nil {
+		p.comeBack(c)
+	}
 	s, ok := p.earlierSide(h, c)
 	if !ok {
 		return false
@@ -97,7 +110,7 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	}
 	to := min(e.Label(), p.until)
 	// After a clean end, the other side is swept only for the violations that it
-	// may still form. The time is not judged until the process returns.
+	// may still form. The rest of the time is not judged until the process returns.
 	covering := p.begun && (c.next[other].OK() || p.track[other].Silenced())
 	reason := p.doubt(c)
 	p.watchWindow(h, c, reason == verdict.Skew, covering)
@@ -123,7 +136,7 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		h.turn.retires = true
 		return false
 	}
-	p.sweep(c, s)
+	p.pass(c, s)
 	return true
 }
 
@@ -143,7 +156,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 	running := false
 	for s, t := range p.track {
 		if !c.next[s].OK() {
-			p.waits[s], running = t, running || !t.Closed()
+			p.waits[s], running = t, running || !h.ended(t)
 		}
 	}
 	if running {
@@ -155,11 +168,18 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		return 0, false
 	}
 	for s, e := range c.next {
-		end := c.prev[1-s]
-		if e.OK() && (p.track[1-s].Silenced() || end.OK() && e.Label() <= end.Label()+p.rule.reach()) {
-			p.waits[1-s] = nil
-			return s, true
+		switch end := c.prev[1-s]; {
+		case !e.OK():
+			continue
+		case p.track[1-s].Silenced():
+			p.ahead = nil
+		case end.OK() && e.Label() <= end.Label()+p.rule.reach() && e.Label() < p.until:
+			p.passEnd(1 - s)
+		default:
+			continue
 		}
+		p.waits[1-s] = nil
+		return s, true
 	}
 	if p.publish(h); p.until != math.MaxInt64 && p.track[0].Silenced() && p.track[1].Silenced() {
 		h.turn.retires = true
@@ -226,9 +246,9 @@ func (p *pair) watchWindow(h *hand, c *cursor, skewed, covering bool) {
 	}
 }
 
-// sweep moves past side s's next event, and starts matching it if it opens an
+// pass moves past side s's next event, and starts matching it if it opens an
 // interval.
-func (p *pair) sweep(c *cursor, s int) {
+func (p *pair) pass(c *cursor, s int) {
 	e, other := c.next[s], 1-s
 	c.prev[s], c.next[s] = e, e.Next()
 	p.next[s]++

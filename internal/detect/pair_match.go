@@ -31,7 +31,7 @@ func (p *pair) match(h *hand, c *cursor) bool {
 	}
 	horizon := track.HorizonOf(x, r.epsilon, r.refute)
 	for y.OK() {
-		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) {
+		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) && !p.judgedAhead(x, y) {
 			if p.partner = y.Pos(); !p.consider(h, c, y) {
 				return false
 			}
@@ -87,6 +87,9 @@ func (p *pair) consider(h *hand, c *cursor, y track.At) bool {
 		}
 		if found = f.condition(); f.outcome != apart && (p.task != quietly || found.status != verdict.Violated) {
 			measured := track.Agree(x.Clock(), c.prev[other].Clock(), r.epsilon) == track.Confirmed
+			if p.looksAhead() {
+				h.bridge(&p.predicate, from)
+			}
 			h.conclude(&p.predicate, &f, cites[:], measured, from)
 		}
 	}

@@ -80,8 +80,10 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	return 0
 }
 
-// steady reports whether the pair is judging, outside any skew window.
-func (p *pair) steady() bool { return p.begun && !p.window && p.at >= p.hold && p.at >= p.mute }
+// steady reports whether the pair is judging, in order and outside any skew window.
+func (p *pair) steady() bool {
+	return p.begun && !p.window && p.at >= p.hold && p.at >= p.mute && p.ahead == nil
+}
 
 // coverSwept decides the time up to the last of two sides' swept events, in which
 // nothing happened.

@@ -32,6 +32,8 @@ type hand struct {
 	// now is the log's time, and dozes says that idle predicates should.
 	now   time.Duration
 	dozes bool
+	// trace is Config.Trace, and unfinished says that the trace has yet to end.
+	trace, unfinished bool
 	// turn and work belong to the predicate that is running.
 	turn *turn
 	work int
@@ -49,6 +51,9 @@ type hand struct {
 	walker    track.Walker
 	index     classIndex
 }
+
+// ended reports whether predicates may go on without a process's next incarnation.
+func (h *hand) ended(t *track.Track) bool { return t.Closed() && (!h.unfinished || t.Silenced()) }
 
 func (h *hand) emit(v *verdict.Verdict) { h.verdicts = append(h.verdicts, *v) }
 
@@ -79,6 +84,7 @@ func (d *Detector) runWave() {
 	for i := range d.hands {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), len(d.predicates) > dozeAbove, h.verdicts[:0], h.intervals[:0]
+		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 		h.citeWork, h.unitSteps = len(d.wave)*quantum/waveVerdicts, walkSteps
 		if len(d.wave) <= smallWave {
 			h.unitSteps = smallWalkSteps

@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -169,5 +170,33 @@ func TestALonePredicateThatIsBehindTakesSeveralLongWalksInAStep(t *testing.T) {
 	}
 	if found := strings.Count(r.transcript(), "possible"); found < walks-1 {
 		t.Errorf("%d of %d pairs are judged", found, walks)
+	}
+}
+
+func TestTheTimeBetweenAnEndAndALaterViolationIsAGap(t *testing.T) {
+	const both = "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: [a, b], when: p.ch == 1}\n"
+	for _, source := range []string{clash, both} {
+		for _, c := range []struct{ trace, returns bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+			r := newRig(t, source)
+			r.config.Trace = c.trace
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(2))
+			r.send("a", 20, func(ev *event.Event) { ev.Last = true })
+			r.send("b", 23, ch(1))
+			r.send("b", 60, ch(2))
+			want := []string{"clash clear 0-20", "clash uncertain gap 20-23", "clash possible 23 a/1 b/2"}
+			if !c.trace {
+				r.expect(want...)
+			}
+			if c.returns {
+				r.send("a", 50, restarted, ch(3))
+				r.beat(70, "a", "b")
+				want = append(want, "clash uncertain gap 23-50", "clash clear 50-70")
+			} else if c.trace {
+				want = slices.Delete(want, 1, 2)
+			}
+			r.finish()
+			r.expect(want...)
+		}
 	}
 }

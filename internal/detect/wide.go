@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -16,6 +17,8 @@ type wide struct {
 	members []member
 	// moment is the earliest label not yet searched for a witness.
 	moment int64
+	// searched is where the search stood when it last went back for a member that returned.
+	searched int64
 	// blocker is the member that last ruled a moment out.
 	blocker int
 	// window says that the time before moment was skewed, and afresh that a
@@ -45,7 +48,8 @@ func (w *wide) needs(n *needs) {
 	for i := range w.members {
 		m := &w.members[i]
 		if n.position(m.track, max(m.absorbed, 1)-1, 0); w.begun {
-			n.label(m.track, w.moment-w.rule.reach())
+			// The search may go back by one reach, and look back by another.
+			n.label(m.track, w.moment-2*w.rule.reach())
 		} else if m.begun {
 			n.label(m.track, max(m.first, max(w.mute, math.MinInt64/2)-w.rule.reach()))
 		}
@@ -68,7 +72,7 @@ func (w *wide) unjudged() int64 { return w.moment }
 // horizons returns the label up to which every member's events are known, and
 // the label up to which time is to be covered, which is less after a clean end.
 // It also makes the predicate wait for the member that sets the first.
-func (w *wide) horizons() (known, covered int64) {
+func (w *wide) horizons(h *hand) (known, covered int64) {
 	known, covered = w.until, w.until
 	first, furthest := w.mute, int64(math.MinInt64)
 	for i := range w.members {
@@ -84,9 +88,11 @@ func (w *wide) horizons() (known, covered int64) {
 			w.waits[0] = m.track
 			return math.MinInt64, math.MinInt64
 		case m.track.Silenced():
+			m.ended = 0
 			continue
-		case m.track.Closed():
+		case h.ended(m.track):
 			covered, label = min(covered, label), label+w.rule.reach()
+			m.passEnd(label)
 		}
 		if label < known {
 			known, w.waits[0] = label, m.track
@@ -115,6 +121,41 @@ func (w *wide) horizons() (known, covered int64) {
 	return known, min(covered, known, furthest)
 }
 
+// comeBack searches again from the end of a member that has returned. The search
+// had gone on past it, for the witnesses that its last intervals could still join.
+func (w *wide) comeBack() {
+	back := w.moment
+	for i := range w.members {
+		if m := &w.members[i]; m.ended != 0 && m.absorbed > m.ended && m.track.At(m.ended-1).OK() {
+			back = min(back, m.track.At(m.ended-1).Label())
+		}
+	}
+	back = max(back, w.mute)
+	rewinds := w.begun && back < w.moment
+	for i := range w.members {
+		m := &w.members[i]
+		if rewinds {
+			m.hint, m.returned = m.track.LastBy(back), 0
+		}
+		if m.ended != 0 && m.absorbed > m.ended {
+			m.ended, m.returned = 0, cmp.Or(m.returned, m.ended)
+		}
+	}
+	if rewinds {
+		w.searched, w.moment, w.current = w.moment, back, condition{}
+	}
+}
+
+// foundBefore reports whether the search came upon these intervals before it went back.
+func (w *wide) foundBefore(cites []cite) bool {
+	for i := range cites {
+		if returned := w.members[i].returned; returned != 0 && cites[i].from.Pos() >= returned {
+			return false
+		}
+	}
+	return w.moment < w.searched
+}
+
 func (w *wide) forget(t int64) {
 	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {
 		s.forget(t)
@@ -138,7 +179,8 @@ func (w *wide) sifted() int64 {
 const wideQuantum = 16 * quantum
 
 func (w *wide) run(h *hand) bool {
-	known, covered := w.horizons()
+	w.comeBack()
+	known, covered := w.horizons(h)
 	if !w.begun {
 		return false
 	}
@@ -154,7 +196,7 @@ func (w *wide) run(h *hand) bool {
 		if !w.search(h, &doubt, end, covered) {
 			return false
 		}
-		w.forget(w.moment)
+		w.forget(min(w.moment, covered))
 	}
 	if w.waits = waits; w.moment >= w.until {
 		h.turn.retires = true

@@ -86,11 +86,14 @@ func (m *member) overhang(e track.At) int64 { return min(e.Overhang(), m.wide.ru
 // to, if there is one. It reports false if it must wait.
 func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
 	f := w.narrow(h, cites, new(maxDetours))
-	if f.outcome == apart {
+	if f.outcome == apart || w.foundBefore(cites) {
 		return true
 	}
 	if w.waits = [2]*track.Track{}; h.awaits(&w.predicate, &f, cites) {
 		return false
+	}
+	if w.moment > w.at && slices.ContainsFunc(w.members, func(m member) bool { return m.ended != 0 }) {
+		h.bridge(&w.predicate, w.moment)
 	}
 	w.current = h.conclude(&w.predicate, &f, cites, measured, w.moment)
 	for i := range cites {

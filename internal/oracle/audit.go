@@ -158,7 +158,11 @@ func (a *audit) checkCitation(v verdict.Verdict, c *candidate) {
 			a.failf("misquoted", "%s gives %s as %s to %s", Describe(v), cited.Process, show(cited.Start), show(cited.End))
 		}
 	}
-	if v.From < c.latestStart-a.slack || v.From > c.latestStart+a.slack {
+	// A violation past an incarnation's end may be published before the next is saved.
+	raised := a.Ends && v.From <= c.latestStart+Epsilon && slices.ContainsFunc(a.verdicts, func(o verdict.Verdict) bool {
+		return o.From == v.From && Cited(o) != Cited(v)
+	})
+	if v.From < c.latestStart-a.slack || v.From > c.latestStart+a.slack && !raised {
 		a.failf("wrong from", "%s, but the latest start is %s", Describe(v), show(c.latestStart))
 	}
 }
@@ -264,6 +268,11 @@ func (a *audit) checkReasons() {
 			var stretches []event.Range
 			for _, process := range a.processes {
 				stretches = append(stretches, a.unknown(process)...)
+				if events := a.saved(process); a.Ends {
+					// A cluster cannot tell that a process will never return.
+					end := events[len(events)-1].True
+					stretches = append(stretches, event.Range{Lo: end, Hi: end})
+				}
 			}
 			justified = slices.ContainsFunc(union(stretches, 2*Epsilon), near)
 		case verdict.Error:

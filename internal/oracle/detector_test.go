@@ -26,6 +26,8 @@ type delivery struct {
 	tick time.Duration
 	// restore is the chance of a checkpoint and restore after each frame.
 	restore float64
+	// live says that the detector cannot tell whether a process that has ended will return.
+	live bool
 }
 
 // late reports whether so much time may pass that a wait for a relay runs out.
@@ -103,7 +105,7 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 		return nil, err
 	}
 	history := &track.MemoryHistory{}
-	config := detect.Config{Rules: set, History: history, Emit: func(v *verdict.Verdict) {
+	config := detect.Config{Rules: set, History: history, Trace: !d.live, Emit: func(v *verdict.Verdict) {
 		kept := *v
 		kept.Intervals = slices.Clone(v.Intervals)
 		for i := range kept.Intervals {

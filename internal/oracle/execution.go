@@ -64,6 +64,9 @@ func (s Script) Run() *Execution {
 	byID := map[int]*Event{}
 	for _, a := range s.actions {
 		p := &processes[a.process]
+		if s.Ends && a.restart && p.last != nil {
+			p.last.Last = true
+		}
 		e := p.next(a)
 		for _, m := range a.heard {
 			if sent := byID[m.from]; sent != nil {
@@ -201,6 +204,7 @@ func (x *Execution) String() string {
 		add(!e.HLC.IsZero(), " hlc=%s+%d", show(e.HLC.L), e.HLC.C)
 		add(e.HasState, " channel=%d", e.channel)
 		add(e.Gap, " gap")
+		add(e.Last, " last")
 		add(e.Step != 0, " step=%d", e.Step)
 		add(e.HasOffset, " offset=%v", e.Offset)
 		first := e.Measured.Bounds[0]

@@ -37,6 +37,8 @@ var goodWorlds = []world{
 	{"unsteady-offsets", oracle.Features{Unsteady: true, Bounds: oracle.Offsets}},
 	{"unsteady-measured", oracle.Features{Unsteady: true, Bounds: oracle.Measured}},
 	{"restarts", oracle.Features{Restarts: true}},
+	{"ends", oracle.Features{Restarts: true, Ends: true, Wide: true}},
+	{"ends-measured", oracle.Features{Restarts: true, Ends: true, Wide: true, Bounds: oracle.Measured}},
 	{"errors", oracle.Features{Errors: true, Wide: true}},
 	{"lost-relay", oracle.Features{Lost: true}},
 	{"lost-tails", oracle.Features{Lost: true, Restarts: true, Bounds: oracle.Offsets}},
@@ -55,6 +57,7 @@ var badWorlds = []world{
 	{"bad-measured", oracle.Features{BadClock: true, Bounds: oracle.Measured, Wide: true}},
 	{"bad-outage", oracle.Features{BadClock: true, Bounds: oracle.Measured, Outage: true, Wide: true}},
 	{"bad-restarts", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Lost: true}},
+	{"bad-ends", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Ends: true, Wide: true}},
 	{"coarse-offsets", oracle.Features{Coarse: true, Bounds: oracle.Offsets, Wide: true}},
 	{"coarse-measured", oracle.Features{Coarse: true, Bounds: oracle.Measured, Wide: true}},
 }
@@ -100,6 +103,7 @@ func draw(seed uint64, f oracle.Features) (oracle.Script, delivery) {
 		batch: []int{1, 3, 40}[rng.IntN(3)],
 		burst: []int{0, 1, 10, 1000}[rng.IntN(4)],
 		tick:  []time.Duration{0, 100 * time.Microsecond}[rng.IntN(2)],
+		live:  f.Ends && seed%2 == 1,
 	}
 }
 
@@ -172,6 +176,8 @@ func without(list, others []string) []string {
 
 func TestBatchingAndArrivalOrderChangeNoViolation(t *testing.T) {
 	forAll(t, slices.Concat(goodWorlds, badWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		// A process that returns on a bad clock casts doubt back to its end, which may be too late.
+		d.live = d.live && !x.BadClock
 		plain, err := delivery{batch: 1}.detect(x)
 		if err != nil {
 			return failed(err), nil

@@ -49,6 +49,8 @@ type Features struct {
 	// Restarts adds new incarnations and gaps, and Errors adds states on which
 	// the rules cannot be evaluated.
 	Restarts, Errors bool
+	// Ends makes each incarnation that has a successor end with `last`.
+	Ends bool
 	// Lost ends some incarnations with events that are sent on but never saved.
 	Lost bool
 	// Coarse bounds are true, but often too wide to confirm epsilon.

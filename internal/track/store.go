@@ -57,6 +57,9 @@ func (s *Store) Finish() {
 	}
 }
 
+// Finished reports whether Finish was called.
+func (s *Store) Finished() bool { return s.finished }
+
 // Lookup returns a process's track, or nil.
 func (s *Store) Lookup(name string) *Track { return s.byName[name] }
 
