@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the first byte of every entry.
-const Version = 1
+const Version = 2
 
 // A frame's first byte has its top bit clear. Its parts follow in this order:
 // handle or stream, seq, count, measurement, memo, body.
@@ -26,6 +26,8 @@ const (
 	flagCoarse
 	// flagResidue says that the other bounds differ from the template's.
 	flagResidue
+	// flagSlight says that they differ slightly, in one number each.
+	flagSlight
 )
 
 const (

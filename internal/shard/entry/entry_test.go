@@ -23,6 +23,16 @@ func typical(rng *rand.Rand) event.Frame {
 	return f
 }
 
+// jittered is a typical frame whose other bounds stray a little.
+func jittered(rng *rand.Rand) event.Frame {
+	f := typical(rng)
+	for i := 1; i < f.Measured.N; i++ {
+		f.Measured.Bounds[i].Lo += rng.Int64N(3) * Grain
+		f.Measured.Bounds[i].Hi += rng.Int64N(40) * Grain
+	}
+	return f
+}
+
 func wild(rng *rand.Rand) event.Frame {
 	number := func() int64 {
 		return []int64{0, -1, Grain, math.MinInt64, math.MaxInt64, int64(rng.Uint64())}[rng.IntN(6)]
@@ -51,7 +61,7 @@ func TestFramesComeBackExactly(t *testing.T) {
 		want := make([]Frame, 40)
 		for i := range want {
 			f := &want[i]
-			f.Frame = []func(*rand.Rand) event.Frame{typical, wild}[rng.IntN(2)](rng)
+			f.Frame = []func(*rand.Rand) event.Frame{typical, jittered, wild}[rng.IntN(3)](rng)
 			if f.Handle = Handle(rng.IntN(3)); f.Handle == 0 {
 				f.Stream = event.Stream{Process: "tour-é", Incarnation: rng.Uint64()}
 			}
@@ -106,7 +116,7 @@ func sample() ([]byte, []any) {
 }
 
 func TestFormatIsStable(t *testing.T) {
-	const golden = "010102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64"
+	const golden = "020102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64"
 	data, items := sample()
 	if got := hex.EncodeToString(data); got != golden {
 		t.Fatalf("the format changed, so Version must too:\n%s\n%s", got, golden)

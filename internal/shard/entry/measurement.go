@@ -70,8 +70,12 @@ func (t *Template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
 	for _, r := range rest.bounds {
 		low |= r.Lo | r.Hi
 	}
-	flags := flagMeasured | pack.Bit(low%Grain == 0, flagCoarse) | pack.Bit(rest != residue{}, flagResidue)
+	flags := flagMeasured | pack.Bit(low%Grain == 0, flagCoarse)
 	unit := unitOf(flags)
+	if rest != (residue{}) {
+		slight := rest.slight(unit)
+		flags |= pack.Bit(slight, flagSlight) | pack.Bit(!slight, flagResidue)
+	}
 	b = pack.AppendUints(b, uint64(t.offset), f.Seq-f.Measured.Acked)
 	b = pack.AppendInts(b, move.Lo/unit, move.Hi/unit-move.Lo/unit)
 	if flags&flagResidue != 0 {
@@ -80,7 +84,23 @@ func (t *Template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
 			b = pack.AppendInts(b, rest.bounds[i].Lo/unit, rest.bounds[i].Hi/unit)
 		}
 	}
+	for i := 1; i < t.N && flags&flagSlight != 0; i++ {
+		b = pack.AppendInts(b, rest.bounds[i].Hi/unit*slightLows+rest.bounds[i].Lo/unit+1)
+	}
 	return b, flags
+}
+
+// slightLows is the number of differences, from -1 units up, that rounding alone
+// gives a low end. High ends rest on what each process last heard, and vary more.
+const slightLows = 4
+
+func (r *residue) slight(unit int64) bool {
+	for _, b := range r.bounds {
+		if uint64(b.Lo/unit+1) >= slightLows || b.Hi != int64(int32(b.Hi)) {
+			return false
+		}
+	}
+	return r.wall == 0
 }
 
 // readMeasurement reads what follows the template's offset.
@@ -100,6 +120,12 @@ func (t *Template) readMeasurement(r *pack.Reader, flags byte, f *event.Frame) {
 			m.Bounds[i].Lo += r.Int() * unit
 			m.Bounds[i].Hi += r.Int() * unit
 		}
+	}
+	for i := 1; i < t.N && flags&flagSlight != 0; i++ {
+		both := r.Int()
+		lo := both & (slightLows - 1)
+		m.Bounds[i].Lo += (lo - 1) * unit
+		m.Bounds[i].Hi += (both - lo) / slightLows * unit
 	}
 }
 
