@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/skewmon/skewmon/internal/alert"
+	"github.com/skewmon/skewmon/internal/crew"
 	"github.com/skewmon/skewmon/internal/hugepage"
 	"github.com/skewmon/skewmon/internal/node"
 	"github.com/skewmon/skewmon/internal/refclock"
@@ -36,7 +37,6 @@ type nodeCommand struct {
 	Retain      time.Duration `default:"24h" help:"How long history is kept; 0 for no limit."`
 	Disk        string        `default:"10GiB" help:"How much disk this node's history may take; 0 for no limit."`
 	Rebalance   time.Duration `default:"2m" help:"How often replicas may move to even out the nodes' load; 0 for never."`
-	LeastFlush  time.Duration `default:"5ms" help:"The shortest interval at which SDK clients send. Raise it if their packets would fill the network."`
 	TrustDisk   bool          `help:"Take part without hearing from the other replicas. Saved events are lost if this disk is old."`
 	Credentials string        `env:"SKEWMON_CREDENTIALS" placeholder:"DIR" help:"The node folder from 'skewmon secure'."`
 	Insecure    bool          `help:"Listen beyond loopback without credentials."`
@@ -63,7 +63,7 @@ func (c *nodeCommand) config() (config node.Config, err error) {
 	}
 	config = node.Config{
 		Address: cmp.Or(c.Advertise, c.Listen), Peers: c.Peers, Dir: c.Data, Shards: c.Shards, Retain: c.Retain, TrustDisk: c.TrustDisk,
-		Rebalance: c.Rebalance, LeastFlush: c.LeastFlush, AnyHost: !secure.IsLoopback(c.Listen), Alerts: c.Alerts, DialVia: c.DialVia,
+		Rebalance: c.Rebalance, AnyHost: !secure.IsLoopback(c.Listen), Alerts: c.Alerts, DialVia: c.DialVia,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	if len(c.Peers) == 0 {
@@ -96,6 +96,7 @@ func (c *nodeCommand) serve(ctx context.Context, config node.Config) error {
 	}
 	defer unlock()
 	hugepage.Prefer(hugeHeap)
+	crew.LeaveRoom()
 	if os.Getenv("GOGC") == "" {
 		go node.PaceCollector(ctx)
 	}

@@ -285,3 +285,58 @@ func TestRegularRepliesKeepTheirRateWhateverTheFlushInterval(t *testing.T) {
 		}
 	}
 }
+
+// hasten runs 200 clients against a cluster that takes commit(interval) over each frame, and
+// returns how many windows it spent at each interval, after the first two seconds.
+func hasten(windows int64, others time.Duration, commit func(interval time.Duration, window int64) time.Duration) map[time.Duration]int64 {
+	var sum totals
+	p, spent := newPacer(2, 0), map[time.Duration]int64{}
+	p.others = others
+	for window := range windows {
+		frames, took := 200*uint64(paceWindow/int64(p.interval())), commit(p.interval(), window)
+		sum.batches, sum.frames, sum.settled = sum.batches+frames, sum.frames+frames, sum.settled+frames
+		if sum.commits, sum.polls = sum.commits+10*took, sum.polls+10; took > p.interval() {
+			sum.overruns += frames
+		}
+		if p.observe(sum, (window+1)*paceWindow); window >= 20 {
+			spent[p.interval()]++
+		}
+	}
+	return spent
+}
+
+func TestHasteSettlesOnTheShortestIntervalThatHoldsACommit(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct{ commit, others, want time.Duration }{
+		{2 * ms, 0, 3 * ms}, {4500 * time.Microsecond, 3 * ms, 5 * ms}, {8 * ms, 0, 10 * ms}, {0, 0, 10 * ms},
+		{2 * ms, 7 * ms, 7 * ms}, {2 * ms, time.Second, 10 * ms},
+	} {
+		if spent := hasten(600, test.others, func(time.Duration, int64) time.Duration { return test.commit }); spent[test.want] != 580 {
+			t.Errorf("%+v: the windows were spent at %v", test, spent)
+		}
+	}
+}
+
+func TestHasteSeldomRetriesAnIntervalThatOverloadsTheCluster(t *testing.T) {
+	spent := hasten(3000, 0, func(interval time.Duration, _ int64) time.Duration {
+		if interval < 4*time.Millisecond {
+			return 10 * time.Millisecond
+		}
+		return 2 * time.Millisecond
+	})
+	if spent[4*time.Millisecond] < 2800 {
+		t.Errorf("the windows were spent at %v", spent)
+	}
+}
+
+func TestHasteComesBackAfterAHiccup(t *testing.T) {
+	spent := hasten(200, 0, func(_ time.Duration, window int64) time.Duration {
+		if 50 <= window && window < 54 {
+			return 30 * time.Millisecond
+		}
+		return 2 * time.Millisecond
+	})
+	if spent[3*time.Millisecond] < 165 {
+		t.Errorf("the windows were spent at %v", spent)
+	}
+}

@@ -1,6 +1,9 @@
 package ingest
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// workPerCore is the batches a second that a core can take in, and still have
@@ -44,6 +47,9 @@ var flushSteps = [...]time.Duration{
 type totals struct {
 	batches, frames, settled, overruns uint64
 	busy                               time.Duration
+	// commits sums the sink's commit time over so many polls.
+	commits time.Duration
+	polls   uint64
 }
 
 // pacer chooses the shortest flush interval that the node can afford.
@@ -51,6 +57,10 @@ type totals struct {
 type pacer struct {
 	budget float64
 	step   int
+	haste  haste
+	// others is the longest wish among the nodes that apply this one's frames.
+	// hastened, unless it is 0, is an interval below the step's that all can hold.
+	others, hastened time.Duration
 	// eager says that the node is nearly idle.
 	eager, behind bool
 	behindAt      int64
@@ -71,7 +81,7 @@ func newPacer(cores int, now int64) *pacer {
 	return &pacer{budget: float64(cores * workPerCore), since: now, eager: true}
 }
 
-func (p *pacer) interval() time.Duration { return flushSteps[p.step] }
+func (p *pacer) interval() time.Duration { return cmp.Or(p.hastened, flushSteps[p.step]) }
 
 // observe takes the totals at the instant now.
 func (p *pacer) observe(t totals, now int64) {
@@ -90,16 +100,38 @@ func (p *pacer) observe(t totals, now int64) {
 		return
 	}
 	frames := t.frames - before.frames
-	load := float64(t.batches-before.batches+frameWork*frames) / seconds / p.budget
-	busy := (t.busy - before.busy).Seconds() / seconds
-	p.noteOverruns(2*(t.overruns-before.overruns) > frames && load > overrunLoad || busy > tooBusy, now)
-	p.choose(load, busy)
+	w := window{
+		interval: p.interval(),
+		load:     float64(t.batches-before.batches+frameWork*frames) / seconds / p.budget,
+		busy:     (t.busy - before.busy).Seconds() / seconds,
+		overrun:  2*(t.overruns-before.overruns) > frames,
+		commit:   (t.commits - before.commits) / time.Duration(max(t.polls-before.polls, 1)),
+	}
+	p.noteOverruns(p.hastened == 0 && (w.overrun && w.load > overrunLoad || w.busy > tooBusy), now)
+	p.choose(w)
+	p.hasten(w)
+	if p.settling = p.interval() != w.interval; p.settling {
+		p.haste.roomy, p.haste.overrun = 0, 0
+	}
+}
+
+func (p *pacer) hasten(w window) {
+	switch safe := flushSteps[p.step]; {
+	case p.eager:
+		// The node mostly saves heartbeats, which haste would only multiply.
+		p.haste.wish, p.hastened = 0, 0
+	case p.behind || p.least > 0 || safe > hasteFrom || p.hastened == 0 && safe != w.interval:
+		p.haste.wish, p.hastened = safe, 0
+	default:
+		p.haste.observe(w, p.hastened != 0)
+		if p.hastened = max(p.haste.wish, p.others); p.hastened >= safe {
+			p.hastened = 0
+		}
+	}
 }
 
 func (p *pacer) noteOverruns(overran bool, now int64) {
-	if p.overrunning++; !overran {
-		p.overrunning = 0
-	}
+	p.overrunning = streak(p.overrunning, overran)
 	if p.overrunning >= overrunAfter && p.step < catchUpStep {
 		p.least, p.leastUntil, p.overrunning = p.step+1, max(p.leastUntil, now+overrunFor), 0
 	}
@@ -123,11 +155,10 @@ func (p *pacer) noteBehind(behind bool, now int64) {
 	}
 }
 
-// choose takes the share of the budget that the present interval uses, and the
-// share of the time that the detectors work.
-func (p *pacer) choose(load, busy float64) {
-	was := p.step
-	loadAt := func(step int) float64 { return load * float64(flushSteps[was]) / float64(flushSteps[step]) }
+// choose sets the step.
+func (p *pacer) choose(w window) {
+	was, busy := p.step, w.busy
+	loadAt := func(step int) float64 { return w.load * float64(w.interval) / float64(flushSteps[step]) }
 	// A burst of resent frames must not slow everyone for long, so past catchUpStep
 	// it climbs by at most two steps.
 	for p.step < min(max(was+2, catchUpStep), len(flushSteps)-1) && loadAt(p.step) > 1 {
@@ -143,5 +174,5 @@ func (p *pacer) choose(load, busy float64) {
 			busy *= 1.25
 		}
 	}
-	p.settling, p.eager = p.step != was, p.step == 0 && loadAt(0) < 0.25
+	p.eager = p.step == 0 && loadAt(0) < 0.25
 }

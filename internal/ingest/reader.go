@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/crew"
 )
 
 const (
@@ -30,7 +31,7 @@ type reader struct {
 
 // newReaders returns none on a system that has no poller.
 func newReaders(s *Server) (readers []*reader) {
-	for range (runtime.GOMAXPROCS(0) + coresPerReader - 1) / coresPerReader {
+	for range (crew.Cores() + coresPerReader - 1) / coresPerReader {
 		if poller, err := arrival.NewPoller(); err == nil {
 			readers = append(readers, &reader{server: s, poller: poller})
 		}

@@ -11,7 +11,7 @@ const (
 	// maxAcks keeps a reply within the limit on messages, even if all are refusals.
 	maxAcks = 4096
 	// replyEvery is the least time between regular replies. One costs as much as reading several batches.
-	replyEvery = 16 * time.Millisecond
+	replyEvery = 20 * time.Millisecond
 )
 
 // Done implements Receipt.

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/crew"
 	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/pack"
 	"github.com/skewmon/skewmon/internal/refclock"
@@ -35,9 +35,6 @@ type Config struct {
 	// Authorize checks a client's token. Its error is shown to the client.
 	// Nil admits everyone.
 	Authorize func(token string) error
-	// LeastFlush is the shortest interval that clients are asked to keep. The pacer
-	// sees only the batches that arrive, so it cannot tell that a network is full.
-	LeastFlush time.Duration
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -94,7 +91,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg}
 	s.readers = newReaders(s)
 	s.life, s.stop = context.WithCancel(context.Background())
-	s.settings.Store(&settings{Settings: wire.Settings{Drift: refclock.NewDrift(0), FlushEvery: max(flushSteps[0], cfg.LeastFlush)}, changed: make(chan struct{})})
+	s.settings.Store(&settings{Settings: wire.Settings{Drift: refclock.NewDrift(0), FlushEvery: flushSteps[0]}, changed: make(chan struct{})})
 	return s
 }
 
@@ -107,14 +104,20 @@ func (s *Server) Run(ctx context.Context) {
 		reading.Go(r.run)
 		defer r.poller.Interrupt()
 	}
-	pace := newPacer(runtime.GOMAXPROCS(0), arrival.Now())
+	pace := newPacer(crew.Cores(), arrival.Now())
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
-	for {
+	for sum := (totals{}); ; {
 		now := arrival.Now()
 		status := s.cfg.Sink.Status()
 		// Reading settled first keeps it from passing frames.
-		pace.observe(totals{settled: s.settled.Load(), frames: s.frames.Load(), batches: s.batches.Load(), overruns: s.overruns.Load(), busy: status.Busy}, now)
+		sum.settled = s.settled.Load()
+		sum.frames, sum.batches, sum.overruns = s.frames.Load(), s.batches.Load(), s.overruns.Load()
+		sum.busy, sum.commits, sum.polls = status.Busy, sum.commits+status.Commit, sum.polls+1
+		pace.observe(sum, now)
+		if sink, ok := s.cfg.Sink.(Replicated); ok {
+			pace.others = sink.Wish(pace.haste.wish)
+		}
 		s.publish(status, pace)
 		s.polledAt.Store(now)
 		select {
@@ -128,7 +131,7 @@ func (s *Server) Run(ctx context.Context) {
 func (s *Server) publish(status Status, pace *pacer) {
 	old := s.settings.Load()
 	ready := status.Ready && s.cfg.Clock.View().Informed()
-	next := wire.Settings{Ready: ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: max(pace.interval(), s.cfg.LeastFlush)}
+	next := wire.Settings{Ready: ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
 	strainedAt := s.strainedAt.Load()
 	next.Behind = status.Lags || pace.behind || strainedAt != 0 && arrival.Now()-strainedAt < int64(time.Second)
 	eager := pace.eager && s.connections.Load() <= maxEager

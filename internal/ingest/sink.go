@@ -27,6 +27,14 @@ type Gatherer interface {
 	Gather(burst bool)
 }
 
+// Replicated is a Sink whose frames other nodes apply too. Short flushes cost them as
+// much, so no node hastens its clients further than all of them wish.
+type Replicated interface {
+	// Wish takes the shortest flush interval that this node is willing to have, and
+	// returns the longest of the others'. 0 is no wish. It never blocks.
+	Wish(own time.Duration) (others time.Duration)
+}
+
 // Receipt takes the outcomes of one stream's frames.
 type Receipt interface {
 	// Done reports on the frame whose last event is lastSeq. It never blocks,
@@ -43,6 +51,8 @@ type Status struct {
 	Lags bool
 	// Busy is how long the node's detectors have worked, on average.
 	Busy time.Duration
+	// Commit is how long frames have lately taken to be settled, in the slowest shard. 0 means unknown.
+	Commit time.Duration
 	// Epsilon and MaxDrift come from the rules. They are 0 until those are known.
 	Epsilon  time.Duration
 	MaxDrift float64

@@ -10,12 +10,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/crew"
 	"github.com/skewmon/skewmon/internal/ctxtime"
 	"github.com/skewmon/skewmon/internal/placement"
 	"github.com/skewmon/skewmon/internal/replica"
@@ -155,7 +155,7 @@ func (n *Node) found() error {
 	if seed == nil {
 		return errors.New("this node is to found a new cluster, and for that it needs --rules")
 	}
-	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), runtime.GOMAXPROCS(0), countProcesses(seed)))
+	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), crew.Cores(), countProcesses(seed)))
 	var first entry.Builder
 	if first.Rules(firstRules(seed, shards)); first.Len() > replica.MaxEntryBytes-1<<10 {
 		return errRulesTooLarge

@@ -45,6 +45,8 @@ type held struct {
 	// outpaced says that another replica is well ahead, and outpacedAt when one last was.
 	outpaced   atomic.Bool
 	outpacedAt atomic.Int64
+	// These are flush intervals. See ingest.Replicated.
+	ownWish, othersWish atomic.Int64
 	// joining says that the replica began as a newcomer to its shard.
 	joining bool
 	stop    context.CancelFunc
@@ -84,6 +86,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	n.tasks.Go(func() { h.tend(ctx) })
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })
+	n.tasks.Go(func() { h.gatherWishes(ctx) })
 	if len(v.roster.Shards) > 1 {
 		n.tasks.Go(func() { h.whileLeading(ctx, h.importer.Run) })
 		n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })

@@ -41,12 +41,3 @@ func TestANodeThatOthersOutpaceIsNotGivenTheLead(t *testing.T) {
 		}
 	})
 }
-
-func TestClientsAreAskedToKeepTheLeastFlush(t *testing.T) {
-	t.Parallel()
-	members := plan(t, 1, 1, ring(3))
-	members[0].config.LeastFlush = 70 * time.Millisecond
-	if got := startAll(members)[0].greeting().FlushEvery; got != 70*time.Millisecond {
-		t.Errorf("an idle node asks for %v", got)
-	}
-}

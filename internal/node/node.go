@@ -64,8 +64,6 @@ type Config struct {
 	Disk   uint64
 	// Rebalance is how often shards may be moved to even out the load, or 0 for never.
 	Rebalance time.Duration
-	// LeastFlush is the shortest interval at which SDK clients are asked to send.
-	LeastFlush time.Duration
 	// TrustDisk takes part without hearing from the other replicas.
 	TrustDisk   bool
 	Credentials *secure.Node
@@ -182,7 +180,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 
 // serve starts everything that answers on the port.
 func (n *Node) serve() error {
-	sdk := ingest.New(ingest.Config{Sink: sink{n}, Clock: n.clock, LeastFlush: n.cfg.LeastFlush, Log: n.cfg.Log, Authorize: func(token string) error {
+	sdk := ingest.New(ingest.Config{Sink: sink{n}, Clock: n.clock, Log: n.cfg.Log, Authorize: func(token string) error {
 		if !n.cfg.Credentials.Allows(token, secure.Send) {
 			return errors.New("the token does not allow sending events")
 		}

@@ -158,6 +158,7 @@ func (n *Node) handleCalls() {
 	askHealth.Handle(n.calls, n.tellHealth)
 	tellBehind.Handle(n.calls, n.hearBehind)
 	appliedCall.handle(n, (*held).applied)
+	wishCall.handle(n, (*held).wish)
 	saveCall.handle(n, (*held).save)
 	syncCall.handle(n, (*held).sync)
 	positionCall.handle(n, (*held).position)

@@ -10,9 +10,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/crew"
 	"github.com/skewmon/skewmon/internal/detect"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/pack"
@@ -224,7 +224,7 @@ func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
 		History: detectorHistory{m},
 		Owns:    func(rule string, processes []string) bool { return m.owns == nil || m.owns(rule, processes) },
 		Emit:    m.verdicts.Append,
-		Cores:   runtime.GOMAXPROCS(0),
+		Cores:   crew.Cores(),
 	}
 }
 

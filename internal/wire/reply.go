@@ -28,7 +28,7 @@ type Settings struct {
 	Epsilon time.Duration
 	Drift   refclock.Drift
 	// FlushEvery is how often the client should send. One that does so gets a reply to
-	// every second batch, or about every 16 ms if that is rarer. Each acknowledges
+	// every second batch, or about every 20 ms if that is rarer. Each acknowledges
 	// all that was saved meanwhile.
 	FlushEvery time.Duration
 }

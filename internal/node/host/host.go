@@ -156,6 +156,9 @@ func (g *Group) Queue() (bytes int, rewinds uint64) {
 	return g.outbox.Bytes(), g.outbox.Rewinds()
 }
 
+// CommitTime is a running mean of how long the node's batches take to be applied.
+func (g *Group) CommitTime() time.Duration { return time.Duration(g.commitTime.Load()) }
+
 func (g *Group) now() time.Duration { return time.Since(g.began) }
 
 func (g *Group) nudge() {

@@ -58,7 +58,7 @@ func (g *Group) propose(ctx context.Context) {
 		g.tick(now)
 		g.noteReadiness()
 		if batched {
-			every := (time.Duration(g.commitTime.Load()) - promptCommit) / 2
+			every := (g.CommitTime() - promptCommit) / 2
 			next = max(next, now-batchCredit) + min(max(every, BatchEvery), slowestBatch)
 			time.Sleep(next - g.now())
 		}
