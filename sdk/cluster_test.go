@@ -160,11 +160,12 @@ func (c *cluster) add() *node {
 	go n.server.Run(c.t.Context())
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn = arrival.Wrap(conn)
 			if n.conns.Store(conn, nil); n.down.Load() {
 				conn.Close()
 			}
 			if secure != nil {
-				conn = tls.Server(arrival.Wrap(conn), secure)
+				conn = tls.Server(conn, secure)
 			}
 			go n.server.ServeConn(conn)
 		}

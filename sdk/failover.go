@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/wire"
 )
 
@@ -61,6 +62,7 @@ func (l *link) run(ctx context.Context) {
 		s.start()
 		next := l.watch(ctx, s, homing)
 		s.stop()
+		s.noteSilence(arrival.Now())
 		l.use("")
 		if s.addr == l.home {
 			if homing = min(2*homing, maxHoming); time.Since(began) > 2*stalledAfter {
@@ -71,6 +73,8 @@ func (l *link) run(ctx context.Context) {
 			l.failed(s.addr, s.cause())
 			// A node that accepts connections and drops them must not be hammered.
 			sleep(ctx, firstRedial-time.Since(began))
+			// All its clients have lost it at once, and must not fill a crowded network with dials.
+			sleep(ctx, rand.N(l.contact.Load().caution()/2+1))
 			next = l.find(ctx, l.rescue(s))
 		}
 		s = next
@@ -90,7 +94,7 @@ type search struct {
 // rescue looks for a successor to s. Its own node comes last, in case only the connection broke.
 func (l *link) rescue(s *session) search {
 	others := slices.DeleteFunc(append([]string{l.home}, l.others...), func(addr string) bool { return addr == s.addr })
-	return search{addrs: append(others, s.addr), stagger: rescueStagger}
+	return search{addrs: append(others, s.addr), stagger: rescueStagger + l.contact.Load().caution()}
 }
 
 // watch returns a better session than s, or nil once s or ctx has ended.
@@ -183,7 +187,7 @@ func (l *link) court(ctx context.Context, addr string, picky bool, found chan<- 
 			l.failed(addr, err)
 		}
 		pass()
-		sleep(ctx, pause/2+rand.N(pause))
+		sleep(ctx, pause/2+rand.N(pause+l.contact.Load().caution()))
 	}
 }
 

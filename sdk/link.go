@@ -18,17 +18,35 @@ type contact struct {
 	floors refclock.Floors
 	// lead becomes wire.Batch.Lead.
 	lead int64
+	// stretch is that of the link's pace.
+	stretch time.Duration
 }
 
 var noContact = &contact{}
 
 // after returns the contact after a reply that arrived no later than the instant at.
-func (c *contact) after(m *wire.Reply, at int64) *contact {
-	return &contact{m.Settings, c.floors.Heard(m.Readings, m.Echo, at, m.Drift), refclock.Lead(m.Left, at)}
+func (c *contact) after(m *wire.Reply, at int64, stretch time.Duration) *contact {
+	return &contact{m.Settings, c.floors.Heard(m.Readings, m.Echo, at, m.Drift), refclock.Lead(m.Left, at), stretch}
 }
 
+// interval is the time between flushes.
+func (c *contact) interval() time.Duration { return max(c.FlushEvery, c.stretch) }
+
+// untilFlush is the time from one flush to the next. Flushes fall on multiples of the node's
+// interval in wall time, so that neighbours' frames reach the detector together. On a
+// crowded network such a burst would fill the queues, so there they fall at random.
+func (c *contact) untilFlush(wall int64) time.Duration {
+	if c.stretch > c.FlushEvery {
+		return c.stretch*7/8 + rand.N(c.stretch/4+1)
+	}
+	return c.FlushEvery - time.Duration(wall)%c.FlushEvery
+}
+
+// caution is added to each wait of a search for a node. It is 0 on a good network.
+func (c *contact) caution() time.Duration { return 4 * (c.interval() - c.FlushEvery) }
+
 // heldUpAfter is the age from which an unsaved event counts as held up. A failover takes less.
-func (c *contact) heldUpAfter() int64 { return int64(200*time.Millisecond + 8*c.FlushEvery) }
+func (c *contact) heldUpAfter() int64 { return int64(200*time.Millisecond + 8*c.interval()) }
 
 // fullAfter is the time past which a stamp received at now shows skew, and must be recorded whole.
 func (c *contact) fullAfter(now int64) int64 {
@@ -54,6 +72,9 @@ type link struct {
 	// tried ends once a node has been chosen, or all have failed.
 	tried     context.Context
 	markTried context.CancelFunc
+
+	// pace belongs to the reading goroutine of the session in use.
+	pace pace
 
 	mu      sync.Mutex
 	members []*Process
@@ -109,6 +130,12 @@ func (l *link) part(p *Process) int {
 	l.members[p.slot], l.members[last].slot = l.members[last], p.slot
 	l.members = slices.Delete(l.members, last, last+1)
 	return last
+}
+
+func (l *link) size() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.members)
 }
 
 func (l *link) schedule(p *Process) {

@@ -42,6 +42,9 @@ type session struct {
 	reply   wire.Reply
 	// turnedAway says that the last acknowledgements were all passing refusals.
 	turnedAway bool
+	queues     queueGauge
+	// timed is the last reply whose round trip was taken.
+	timed struct{ echo, at int64 }
 
 	// These belong to the writing goroutine. The batch was begun at the instant batchAt.
 	batch            wire.BatchWriter
@@ -118,7 +121,7 @@ func (s *session) read() error {
 // hear takes in all of s.reply but its acknowledgements.
 func (s *session) hear() {
 	m, at := &s.reply, s.arrived()
-	s.link.contact.Store(s.link.contact.Load().after(m, at))
+	s.link.contact.Store(s.link.contact.Load().after(m, at, s.steer(at)))
 	if m.Echo != 0 {
 		s.roundTrip.Store(min(s.roundTrip.Load(), at-m.Echo))
 	}
@@ -130,6 +133,32 @@ func (s *session) hear() {
 	since(&s.stalledSince, s.turnedAway || m.Waiting && len(m.Acks) == 0, at)
 }
 
+// steer tells the link's pace what s.reply shows of the network, and returns its stretch.
+func (s *session) steer(at int64) time.Duration {
+	m, p := &s.reply, &s.link.pace
+	p.ease(max(at, p.at))
+	s.noteSilence(at)
+	// Replies that were read together are all timed as the last of them.
+	if trip := networkTime(m, at); trip > 0 && m.Echo != s.timed.echo && at != s.timed.at {
+		s.timed.echo, s.timed.at = m.Echo, at
+		if wait := s.queues.wait(trip, at); wait > 0 {
+			p.queued(wait, s.share())
+		}
+	}
+	return p.stretch
+}
+
+func (s *session) share() share {
+	return share{asked: s.link.contact.Load().FlushEvery, processes: s.link.size(), clients: int(s.reply.Clients)}
+}
+
+// noteSilence tells the link's pace if the node has been silent until the instant at.
+func (s *session) noteSilence(at int64) {
+	if from := s.silentSince.Load(); from != 0 && time.Duration(at-from) > s.usualSilence() {
+		s.link.pace.unanswered(time.Duration(at-from), s.share())
+	}
+}
+
 // since keeps the instant from which a condition has held, or 0.
 func since(from *atomic.Int64, holds bool, now int64) {
 	if holds {
@@ -139,9 +168,13 @@ func since(from *atomic.Int64, holds bool, now int64) {
 	}
 }
 
-func (s *session) patience() time.Duration {
-	return doubtAfter + 2*s.link.contact.Load().FlushEvery + 2*time.Duration(s.roundTrip.Load())
+// usualSilence is the longest that a healthy node on a good network leaves a batch unanswered.
+func (s *session) usualSilence() time.Duration {
+	return doubtAfter + 2*s.link.contact.Load().interval() + 2*time.Duration(s.roundTrip.Load())
 }
+
+// patience is longer on a crowded network, where TCP needs time to resend, and a search would add to the crowd.
+func (s *session) patience() time.Duration { return s.usualSilence() + s.link.contact.Load().caution() }
 
 func remaining(from *atomic.Int64, limit time.Duration) time.Duration {
 	if at := from.Load(); at != 0 {
@@ -162,21 +195,23 @@ func (s *session) untilAiling() time.Duration {
 	return min(s.untilLost(), remaining(&s.stalledSince, s.patience()+stalledAfter))
 }
 
-// write flushes at the node's interval. Flushes fall on its multiples in wall
-// time, so that neighbours' frames reach the detector together.
+// write flushes until the session ends.
 func (s *session) write() error {
 	var errands []errand
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for tickAt := arrival.Now(); ; {
-		every, share := s.link.contact.Load().FlushEvery, 0.0
+		known := s.link.contact.Load()
+		every, share := known.interval(), 0.0
 		select {
 		case <-s.life.Done():
 			return nil
 		case <-s.link.woken:
 		case <-timer.C:
 			wall, now := arrival.Read()
-			timer.Reset(every - time.Duration(wall)%every)
+			if timer.Reset(known.untilFlush(wall)); s.holdsBack(now) {
+				continue
+			}
 			if share = 1; s.link.cfg.heartbeat > every {
 				share = float64(now-tickAt) / float64(s.link.cfg.heartbeat)
 			}
@@ -187,6 +222,12 @@ func (s *session) write() error {
 			return err
 		}
 	}
+}
+
+// holdsBack spaces out the batches to a node that does not answer, each half as far again into the silence.
+func (s *session) holdsBack(now int64) bool {
+	from := s.silentSince.Load()
+	return from != 0 && time.Duration(now-from) > s.usualSilence() && now-s.wroteAt < min((now-from)/3, int64(longestStretch))
 }
 
 // flush sends what the processes have. sparse says that the next flush may send

@@ -166,3 +166,25 @@ func TestLiveUploadDoesNotWaitForAFullBatch(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestFollowerGrowsPatientWhenNodesKeepFallingSilent(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	asked := make(chan string, 1000)
+	node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked <- r.FormValue("progress")
+		_, _ = io.WriteString(w, `{"cursor":"1"}`+"\n")
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	})
+	c := connect(t, node, node, node)
+	ended := make(chan error, 1)
+	go func() { ended <- c.Verdicts(ctx, client.Query{Follow: true}, nil) }()
+	for progress := ""; progress != "120ms"; {
+		select {
+		case progress = <-asked:
+		case err := <-ended:
+			t.Fatalf("it still asks for a sign of life every %s: %v", progress, err)
+		}
+	}
+}

@@ -21,7 +21,9 @@ const (
 	defaultPatience = 120 * time.Millisecond
 	longestPatience = 4 * time.Second
 	// progressLines is how many signs of life a node is asked for within one patience.
-	progressLines   = 4
+	progressLines = 4
+	// A node that was followed for steadyFor patiences shows that the patience was enough.
+	steadyFor       = 16
 	maxVerdictBytes = 256 << 20
 )
 
@@ -65,10 +67,11 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 	if !q.Follow {
 		patience = answerTimeout
 	}
-	index, failures := int(c.current.Load()), 0
+	index, failures, silences := int(c.current.Load()), 0, 0
 	for ; ; index = (index + 1) % len(c.nodes) {
-		rounds := min(failures/len(c.nodes), 8)
-		err := s.read(ctx, c.nodes[index], max(patience, min(patience<<rounds, longestPatience)))
+		rounds, began := min(failures/len(c.nodes), 8), time.Now()
+		allowed := max(patience, min(patience<<min(max(rounds, silences-1), 8), longestPatience))
+		err := s.read(ctx, c.nodes[index], allowed)
 		switch {
 		case s.stopped != nil:
 			return s.stopped
@@ -78,6 +81,13 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 			return err
 		case s.heard:
 			failures = 0
+		}
+		// Nodes that fall silent in quick succession show a crowded network, which more dials would keep so.
+		if time.Since(began) > steadyFor*allowed {
+			silences = 0
+		}
+		if errors.Is(err, errSilent) {
+			silences++
 		}
 		if q.Left != nil {
 			q.Left(c.nodes[index], err)
