@@ -2,7 +2,65 @@
 
 ## Raft, or leaderless
 
-A stream has one writer, so in principle its frames need no leader: write them to any 2 of 3 nodes, and there is no election to wait for. Three designs were built on the same log, sockets and 2 ms batches (`experiments/leaderless`):
+A stream has one writer, so in principle its frames need no leader: write them to any 2 of 3 nodes, and there is no election to wait for.
+That was built twice: in the real node, and earlier in a harness with no clients or detector.
+
+### In the real node
+
+[A patch](../experiments/leaderless-node/README.md) on `3cf4733` ran alternately with that commit, under `skewmon bench` at full load: three nodes of two cores,
+fsync on, every verdict checked. Runs lasted 15 s, or 24 s for `failover`. The nodes had their cores to themselves, but other work shared the machine and
+its disk, at a load average of 15 to 47. These are all three runs of each, in order. None missed a violation, refused an event or gave a wrong verdict.
+
+| Profile | Design | p50, ms | p99, ms | Worst, ms | Mean commit, ms | Cores, all three nodes | MB |
+|---|---|---|---|---|---|---|---|
+| `tidewell` | Raft | 14.8, 14.7, 19.6 | 41, 30, 41 | 67, 49, 68 | 6.0, 6.1, 7.4 | 4.0, 4.1, 4.4 | 338, 333, 349 |
+| | leaderless | 15.6, 14.3, 19.3 | 35, 35, 71 | 56, 59, 117 | 5.0, 4.7, 6.2 | 4.2, 4.0, 4.3 | 358, 347, 343 |
+| `uneven` | Raft | 24.9, 16.9, 18.8 | 64, 37, 41 | 136, 57, 63 | 8.8, 5.8, 7.0 | 4.1, 4.2, 4.2 | 479, 369, 388 |
+| | leaderless | 21.5, 16.1, 16.7 | 52, 43, 40 | 79, 100, 56 | 6.6, 5.0, 5.1 | 4.2, 4.1, 4.2 | 492, 409, 368 |
+| `failover` | Raft | 20.4, 17.7, 20.5 | 131, 101, 116 | 262, 272, 308 | 15.1, 8.7, 10.7 | 3.1, 3.1, 3.4 | 357, 396, 368 |
+| | leaderless | 18.2, 21.1, 20.5 | 81, 88, 88 | 176, 186, 195 | 3.8, 5.6, 4.9 | 3.2, 3.4, 3.4 | 606, 579, 613 |
+
+| The worst verdict around each fault, ms | Killed | Frozen |
+|---|---|---|
+| Raft, a follower | 52 to 86 | 142 to 192 |
+| Raft, the leader | 67 to 112 | 207 to 308 |
+| Leaderless, any node | 67 to 117 | 148 to 195 |
+
+- **With no fault it gains little.** It saves a frame 0.8 to 2.2 ms sooner, which put its median ahead by 1 to 3 ms in `uneven` and by nothing in `tidewell`.
+  Its p99 was lower in three of the six pairs. In a profile, the log and the links took under a tenth of a node's CPU in either design.
+- **It wins when the leader freezes,** by about 100 ms. Every freeze then costs what a follower's does. That remainder is the time that clients take to leave a silent node.
+- **The least time between syncs** was tried at 0, 1 and 2 ms, in 6 s runs of `tidewell`: p99 56, 69 and 40 ms; 54 and 37 ms; 44, 50 and 47 ms. Raft had 24, 30, 30 and 48 ms
+  between them. The patch has 1 ms.
+
+**What it gives up.** To measure the first three, each node's verdicts were read after a `failover` with 100 towers: three runs with about 200,000 verdicts each, and one of Raft.
+
+| Promise | Without a leader | Raft |
+|---|---|---|
+| One order of verdicts | 44% to 50% had different numbers on different nodes. Each predicate's own order holds on each node. | None |
+| A cursor resumes on any node, with no gap or repeat | A verdict's numbers were up to 20,000 apart, or 3 s of them. The patch's subscribers go back 4,096 and drop repeats, which sufficed in these runs and is no guarantee. | Holds |
+| Replicas reach the same verdicts | `from` differed in 7 to 12 a run. In one run, 3 differed in certainty and 1 was not on every node. | None |
+| A skipped `seq` is refused with 409 | A node cannot tell it from a batch that is on its way, so the answer is "try again". | Holds |
+| Timeouts and rule changes have an agreed place | Each node ticks by itself, so relay waits, `max_silence` and expiry end at different events. Two changes of the rules at once could each win on some node. | Holds |
+
+The likely cause of the third is that the node which receives a frame gives it its clock bounds. A frame that is resent to another node then exists twice, with
+different bounds, and each replica keeps whichever it logs first. So a subscriber that moves can see a verdict change, or `from` go back, against P4. The benchmark
+failed one of the short `tidewell` runs above for such a disagreement, with no fault injected: one subscriber got 4,288 violations where another got 4,289.
+
+**What the patch leaves out.**
+
+- Any size but three nodes and one shard, and changes of members.
+- Distrust of the disk (P8), repair, a full disk, and freeing the log. A disk error ends the node.
+- A bound on catching up. A returning node pulls as fast as it can, which probably explains its 600 MB.
+- Short names for streams that are sure not to collide. With no order to count in, they are hashes.
+- One node to send alerts. Each believes that it leads.
+- Tests. Only the benchmark's referee has checked it, and it has not met a partition, `verify` or the simulation.
+
+**Raft ships.** The gain is 100 ms on one kind of fault, where Raft is already within the 500 ms that is asked. The price is promises that the contract fixes.
+Putting one order back is `sequenced`, below, which has the freeze stall again.
+
+### In a harness
+
+Three designs were built on the same log, sockets and 2 ms batches (`experiments/leaderless`):
 
 - **raft**: the product's replica. Followers forward their batches to the leader.
 - **leaderless**: the node that takes a batch sends it to both others, and each tells both how far it has synced. It has no resending, catch-up or recovery, and no order between nodes, so it is a lower bound.
@@ -30,9 +88,9 @@ The delay runs from when a batch was due until a node may detect on it, over all
 
 Leaderless is about 0.6 ms quicker at the median, and wins clearly in one case: a frozen leader, 23 ms against 131. A killed leader costs Raft nothing that shows, because closed sockets start the election at once. The single run at 100 MB/s suggests that the leader's double sending starts to tell there.
 
-**Raft ships.** Without one order, replicas would publish verdicts in different sequences, a cursor could not move between nodes, and timeouts and rule changes would have no agreed place. Putting the order back is `sequenced`, which has the freeze stall again and costs a third more CPU. And in any design, the frozen node's own clients must time out and move.
+`sequenced` costs a third more CPU than Raft, and stalls as long in a freeze.
 
-The experiment has no client sockets and no detector; the leaderless side was never run under `skewmon bench`. A variant in which clients write to two nodes themselves was not built: it doubles the frames, which are the main cost.
+A variant in which clients write to two nodes themselves was not built: it doubles the frames, which are the main cost.
 
 ## A member does not trust its disk
 
