@@ -155,7 +155,7 @@ func (n *Node) found() error {
 	if seed == nil {
 		return errors.New("this node is to found a new cluster, and for that it needs --rules")
 	}
-	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), crew.Cores(), countProcesses(seed)))
+	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), crew.Cores(), seed))
 	var first entry.Builder
 	if first.Rules(firstRules(seed, shards)); first.Len() > replica.MaxEntryBytes-1<<10 {
 		return errRulesTooLarge
@@ -169,19 +169,6 @@ func (n *Node) found() error {
 	}
 	n.learn(news{Roster: roster})
 	return nil
-}
-
-func countProcesses(set *rules.Set) int {
-	named := map[string]bool{}
-	for _, edge := range set.Edges {
-		named[edge[0]], named[edge[1]] = true, true
-	}
-	for _, rule := range set.Rules {
-		for _, process := range rule.Processes {
-			named[process] = true
-		}
-	}
-	return len(named)
 }
 
 func (n *Node) storeRoster(roster *placement.Roster) error {

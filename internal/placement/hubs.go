@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -42,6 +43,22 @@ func (g *graph) hubs() []int {
 		}
 	}
 	return nil
+}
+
+// aroundHubs counts the processes within two edges of a hub.
+func (g *graph) aroundHubs() int {
+	near := map[int]bool{}
+	for _, hub := range g.hubs() {
+		for _, v := range g.links[hub] {
+			near[v] = true
+		}
+	}
+	for _, v := range slices.Collect(maps.Keys(near)) {
+		for _, w := range g.links[v] {
+			near[w] = true
+		}
+	}
+	return len(near)
 }
 
 // placeHubs gives each hub the part with the most of its neighbours, among those

@@ -127,9 +127,20 @@ func TestDefaultShards(t *testing.T) {
 	for _, c := range []struct{ nodes, cores, processes, want int }{
 		{1, 1, 0, 1}, {3, 2, 600, 1}, {3, 8, 600, 1}, {3, 4, 2000, 1}, {3, 4, 5000, 2}, {3, 2, 50000, 1}, {3, 32, 5000, 8}, {9, 8, 2250, 6}, {3, 32, 3, 1}, {9, 2, 3, 3}, {18, 8, 20000, 24},
 	} {
-		if got := DefaultShards(c.nodes, c.cores, c.processes); got != c.want {
+		group := rules.Rule{Over: rules.All}
+		for i := range c.processes {
+			group.Processes = append(group.Processes, fmt.Sprint("t", i))
+		}
+		if got := DefaultShards(c.nodes, c.cores, &rules.Set{Rules: []rules.Rule{group}}); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
+	}
+}
+
+func TestANodeGetsOneReplicaWhereHubsReachMostProcesses(t *testing.T) {
+	plain, hubbed := DefaultShards(9, 8, hexagons(60, 75)), DefaultShards(9, 8, withHubs(hexagons(60, 75), 4500, 3))
+	if plain <= 3 || hubbed != 3 {
+		t.Errorf("nine nodes get %d shards without hubs, and %d with them", plain, hubbed)
 	}
 }
 

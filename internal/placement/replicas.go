@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/skewmon/skewmon/internal/rules"
 )
 
 // Replicas is the number of replicas of a shard, given that many nodes.
@@ -21,14 +23,29 @@ const (
 
 // DefaultShards picks the shard count of a new cluster. Every node gets a
 // replica. Part of a replica's work stays on one core, so larger nodes get several,
-// if there are enough processes to keep them busy.
-func DefaultShards(nodes, cores, processes int) int {
+// if there are enough processes to keep them busy. Every shard may come to copy the
+// processes around the hubs, so it needs more of its own than those.
+func DefaultShards(nodes, cores int, set *rules.Set) int {
 	trios, least := (nodes+Replicas-1)/Replicas, processesPerShard
 	if cores <= fewCores {
 		least = processesPerTightShard
 	}
-	perNode := max(1, min(cores/coresPerShard, mostPerNode, processes/trios/least))
+	least = max(least, newGraph(set.Edges).aroundHubs())
+	perNode := max(1, min(cores/coresPerShard, mostPerNode, countProcesses(set)/trios/least))
 	return min(trios*perNode, MaxShards)
+}
+
+func countProcesses(set *rules.Set) int {
+	named := map[string]bool{}
+	for _, edge := range set.Edges {
+		named[edge[0]], named[edge[1]] = true, true
+	}
+	for _, rule := range set.Rules {
+		for _, process := range rule.Processes {
+			named[process] = true
+		}
+	}
+	return len(named)
 }
 
 // Spread returns the nodes of each shard, with its preferred leader first. It

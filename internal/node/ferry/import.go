@@ -113,7 +113,8 @@ func of(byHome map[int]places, home int) places {
 
 // follow copies from one home shard until ctx ends.
 func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) {
-	held := leases{of: map[string]lease{}}
+	layout, _ := im.Layout()
+	held := newLeases(layout.Plan)
 	for ; ctx.Err() == nil; time.Sleep(restartPause) {
 		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: of(im.needs(), home)}
 		for process := range held.of {

@@ -4,19 +4,31 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/placement"
 )
 
-// A relay is copied until leaseLength after a walk last waited for it or passed
+// A relay is copied until a lease's length after a walk last waited for it or passed
 // through it. A longer lease copies more, and a shorter one makes more verdicts wait
-// for a relay to be joined again.
+// for a relay to be joined again. Through a hub any walk may come to need any process,
+// so dropping one there saves little.
 const (
-	leaseLength = time.Second
-	checkEvery  = leaseLength / 4
+	plainLease = time.Second
+	hubLease   = 16 * time.Second
+	checkEvery = plainLease / 4
 )
+
+func newLeases(plan *placement.Plan) leases {
+	if len(plan.Hubs) > 0 {
+		return leases{length: hubLease, of: map[string]lease{}}
+	}
+	return leases{length: plainLease, of: map[string]lease{}}
+}
 
 // leases are the relays that one home shard is sending.
 type leases struct {
-	of map[string]lease
+	length time.Duration
+	of     map[string]lease
 	// checked is when expire last looked.
 	checked time.Time
 }
@@ -43,7 +55,7 @@ func (l *leases) renew(q *Request, wanted places, now time.Time) {
 		if !running {
 			q.Behind[process] = place
 		}
-		l.of[process] = lease{now.Add(leaseLength), held.mark}
+		l.of[process] = lease{now.Add(l.length), held.mark}
 	}
 }
 
@@ -62,7 +74,7 @@ func (l *leases) expire(q *Request, now time.Time, shard walks) {
 		_, behind := q.Behind[process]
 		switch held := l.of[process]; {
 		case mark != held.mark || behind:
-			l.of[process] = lease{now.Add(leaseLength), mark}
+			l.of[process] = lease{now.Add(l.length), mark}
 		case now.After(held.until):
 			q.Stop = append(q.Stop, process)
 			delete(l.of, process)

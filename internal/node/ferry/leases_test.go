@@ -3,6 +3,8 @@ package ferry
 import (
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/placement"
 )
 
 // oneRelay is a shard that has only one relay.
@@ -19,7 +21,7 @@ func (s *oneRelay) advancing() bool           { return !s.stuck }
 // the relay was sent, and how often it was joined.
 func copiedShare(every time.Duration, stuck bool) (share float64, joins int) {
 	const step, steps = 10 * time.Millisecond, 6000
-	held, shard, copying := leases{of: map[string]lease{}}, &oneRelay{stuck: stuck}, false
+	held, shard, copying := newLeases(new(placement.Plan)), &oneRelay{stuck: stuck}, false
 	for at := time.Duration(0); at < steps*step; at += step {
 		q, now := Request{Behind: places{}}, time.Unix(0, 0).Add(at)
 		if at%every == 0 {
