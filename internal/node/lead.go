@@ -39,6 +39,10 @@ func (h *held) offerLead(ctx context.Context) {
 
 func (h *held) fit(context.Context, none) (bool, error) { return h.Ready() && h.keepsPace(), nil }
 
+// fresh reports whether others may follow the replica: it is applying entries, and no
+// other is well ahead.
+func (h *held) fresh() bool { return h.Following() && !h.outpaced.Load() }
+
 func (h *held) keepsPace() bool {
 	at := h.outpacedAt.Load()
 	return at == 0 || arrival.Now()-at > int64(unfitFor)

@@ -59,7 +59,7 @@ func (p portableFilter) Kind(status verdict.Status, proven bool) bool {
 }
 
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
-	if !h.Following() || h.outpaced.Load() {
+	if !h.fresh() {
 		return page{}, errNotServing
 	}
 	if q.Latest {

@@ -186,7 +186,7 @@ func (n *Node) fetchCopies(ctx context.Context, home int, q ferry.Request) (ferr
 
 func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error) {
 	layout := h.n.view.Load().layout
-	if !h.Following() || h.outpaced.Load() || layout == nil {
+	if !h.fresh() || layout == nil {
 		return ferry.Reply{}, errNotServing
 	}
 	if q.Once && q.Round == 0 {
