@@ -19,14 +19,11 @@ const (
 	rosterKey = "roster"
 	// settleEvery is how often moving shards are asked whether they have arrived.
 	settleEvery = 100 * time.Millisecond
-	// busyRate is the events a second below which no shard is worth moving.
-	busyRate = 1000
 )
 
 var (
 	membersCall = shardCall[Change, *placement.Roster]{"members", api.QuorumTimeout}
 	settledCall = shardCall[[]uint64, bool]{"settled", quickWait}
-	countCall   = shardCall[none, uint64]{"count", quickWait}
 )
 
 // ClusterPath answers GET with the roster. POST takes a Change, and answers with
@@ -131,42 +128,6 @@ func (h *held) settled(ctx context.Context, holders []uint64) (bool, error) {
 	}
 	status := h.Replica.Status()
 	return len(status.Learners) == 0 && slices.Equal(slices.Sorted(slices.Values(status.Voters)), slices.Sorted(slices.Values(holders))), nil
-}
-
-func (h *held) count(context.Context, none) (uint64, error) { return h.Machine.Usage().Events, nil }
-
-// balance measures each shard's rate of events, and parts busy shards that share
-// a node. It moves nothing while any member or shard is out of touch.
-func (n *Node) balance(ctx context.Context) {
-	var before []uint64
-	for ctxtime.Sleep(ctx, n.cfg.Rebalance) {
-		v := n.view.Load()
-		counts, rates := n.countEvents(ctx, v), make([]float64, len(v.held))
-		for shard := range min(len(before), len(counts)) {
-			rates[shard] = (float64(counts[shard]) - float64(before[shard])) / n.cfg.Rebalance.Seconds()
-		}
-		if before = counts; slices.Max(rates) >= busyRate {
-			if next := v.roster.Balance(rates); next != v.roster {
-				n.cfg.Log.Info("moving replicas to even out the load", "events_per_second", rates)
-				n.propose(ctx, v, next)
-			}
-		}
-	}
-}
-
-// countEvents returns what each shard has saved, or nil unless all is well.
-func (n *Node) countEvents(ctx context.Context, v *view) (counts []uint64) {
-	if slices.ContainsFunc(n.members(ctx, v), func(m api.NodeStatus) bool { return !m.Up || m.Detail != "" }) {
-		return nil
-	}
-	for shard := range v.held {
-		count, err := countCall.ask(ctx, n, shard, false)
-		if err != nil {
-			return nil
-		}
-		counts = append(counts, count)
-	}
-	return counts
 }
 
 // propose commits the successor of a view's roster, unless that has one already.

@@ -113,6 +113,22 @@ func follow(t *testing.T, addresses []string, q client.Query) (sofar func() []ve
 	}
 }
 
+// wantEachOnce checks that the towers' changes are saved, and that the follower saw
+// every violation, each once.
+func wantEachOnce(t *testing.T, members []*member, made []int, followed func() []verdict.Verdict) {
+	t.Helper()
+	for i, changes := range made {
+		if saved := strings.Count(members[i%len(members)].events(fmt.Sprint("t", i)), `"state"`); saved != changes {
+			t.Errorf("tower %d made %d changes, and %d are saved", i, changes, saved)
+		}
+	}
+	decided, _ := members[len(members)-1].verdicts(client.Query{Status: "violated"})
+	await.Until(t, "the follower", func() bool { return len(followed()) >= len(decided) })
+	if got, want := violations(followed()), violations(decided); !slices.Equal(got, want) || len(slices.Compact(got)) != len(want) {
+		t.Errorf("followed %d violations of %d", len(got), len(want))
+	}
+}
+
 func TestNothingIsLostOrRepeatedWhileEveryNodeIsExchanged(t *testing.T) {
 	const count = 8
 	first := startAll(plan(t, 3, 3, ring(count)))
@@ -134,16 +150,7 @@ func TestNothingIsLostOrRepeatedWhileEveryNodeIsExchanged(t *testing.T) {
 	later[0].change(node.Change{Add: later[2].config.Address, Drain: first[2].config.Address})
 	first[2].awaitReason("not a member")
 
-	for i, changes := range stop() {
-		if saved := strings.Count(later[i%3].events(fmt.Sprint("t", i)), `"state"`); saved != changes {
-			t.Errorf("tower %d made %d changes, and %d are saved", i, changes, saved)
-		}
-	}
-	decided, _ := later[2].verdicts(client.Query{Status: "violated"})
-	await.Until(t, "the follower", func() bool { return len(followed()) >= len(decided) })
-	if got, want := violations(followed()), violations(decided); !slices.Equal(got, want) || len(slices.Compact(got)) != len(want) {
-		t.Errorf("followed %d violations of %d", len(got), len(want))
-	}
+	wantEachOnce(t, later, stop(), followed)
 	if roster := later[1].roster(); len(roster.Members) != 3 {
 		t.Errorf("the roster is %+v", roster)
 	}
@@ -173,7 +180,8 @@ func TestAShardWithoutQuorumDelaysOnlyWhatNeedsIt(t *testing.T) {
 }
 
 func TestBusyShardsMoveApartByThemselves(t *testing.T) {
-	const source = "epsilon: 5ms\ntopology: [[a, b], [c, d], [e, f], [g, h]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	const count = 8
+	source := ring(count)
 	members := plan(t, 6, 4, source)
 	for _, m := range members {
 		m.config.Rebalance = 300 * time.Millisecond
@@ -188,15 +196,22 @@ func TestBusyShardsMoveApartByThemselves(t *testing.T) {
 		seats := members[0].roster().Shards
 		return len(slices.DeleteFunc(seats[0].All(), func(id uint64) bool { return !slices.Contains(seats[2].All(), id) }))
 	}
-	sent, before := 0, shared()
+	if shared() != placement.Replicas {
+		t.Fatal("the busy shards are apart from the start")
+	}
+	stop, followed, sent := towers(t, addresses(members), count), follow(t, addresses(members), client.Query{}), 0
+	await.Until(t, "a violation", func() bool { return len(followed()) > 0 })
 	await.Until(t, "shards 0 and 2 to part", func() bool {
 		members[1].send(lines(busy[0], sent+1, sent+300) + lines(busy[2], sent+1, sent+300))
 		sent += 300
-		return shared() < before
+		return shared() == 0 && new(members[0].roster()).Moving() == 0
 	})
-	if saved := strings.Count(members[5].events(busy[2]), "\n"); saved != sent {
-		t.Errorf("%d of %d events are saved", saved, sent)
+	for _, shard := range []int{0, 2} {
+		if saved := strings.Count(members[5].events(busy[shard]), "\n"); saved != sent {
+			t.Errorf("%d of %d events are saved in shard %d", saved, sent, shard)
+		}
 	}
+	wantEachOnce(t, members, stop(), followed)
 }
 
 func TestALoneNodeGrowsIntoAClusterThatOutlivesIt(t *testing.T) {
