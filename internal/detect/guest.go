@@ -38,9 +38,9 @@ type era struct {
 	shift event.Range
 }
 
-func (e *era) include(at track.At, epsilon int64) {
+func (e *era) include(at track.At) {
 	shift := at.Clock().Shift
-	e.hull.Include(at.Chunk.Clocks(at.Index, at.Index), epsilon)
+	e.hull.Include(at.Clock())
 	e.shift = event.Range{Lo: min(e.shift.Lo, shift), Hi: max(e.shift.Hi, shift)}
 }
 
@@ -127,13 +127,13 @@ func (g *guest) stir(d *Detector) {
 func (g *guest) noteClock(e track.At, first bool) {
 	if first || e.Label()-g.eras[1].since > eraLength {
 		shift := e.Clock().Shift
-		now := era{e.Label(), track.HullOf(e.Chunk.Clocks(e.Index, e.Index), g.rule.epsilon), event.Range{Lo: shift, Hi: shift}}
+		now := era{e.Label(), track.HullOf(e.Clock()), event.Range{Lo: shift, Hi: shift}}
 		if g.eras = [2]era{g.eras[1], now}; first {
 			g.eras[0] = now
 		}
 	}
-	g.eras[0].include(e, g.rule.epsilon)
-	g.eras[1].include(e, g.rule.epsilon)
+	g.eras[0].include(e)
+	g.eras[1].include(e)
 }
 
 // close ends the open interval, which is in the registry unless it is unfiled.

@@ -28,8 +28,8 @@ func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found b
 		few, many = many, few
 	}
 	indexed := few.keys[few.start:few.end]
-	for i, k := range slices.Backward(indexed) {
-		if k.Class() != never {
+	for i := len(indexed) - 1; i >= 0; i-- {
+		if k := indexed[i]; k.Class() != never {
 			slot := x.slot(k)
 			x.next[uint8(i)], *slot = *slot, uint8(i+1)
 		}
@@ -56,34 +56,31 @@ func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found b
 
 // nearest lowers stop to the first of the hits, whose partners are in the class
 // aside from their own, that is also near in time. Each event stands
-// for the time until the next, and the last for all that follows.
+// for the time until the next, and the newest for all that follows.
 func (x *classIndex) nearest(few, many *stretch, hits []uint16, aside track.Key, stop int64, r *rule) int64 {
-	a, b := few.keys[few.start:few.end], many.keys[many.start:many.end]
-	hullA := track.HullOf(few.chunk.Clocks(few.start, few.end), r.epsilon)
-	hullB := track.HullOf(many.chunk.Clocks(many.start, many.end), r.epsilon)
-	leadA, leadB := hullA.Leeway(&hullB, r.epsilon, r.refute), hullB.Leeway(&hullA, r.epsilon, r.refute)
+	a, b := few.keys[few.start:], many.keys[many.start:]
 	for _, hit := range hits {
 		j := int(hit)
-		if stop != math.MaxInt64 && many.at(many.start+j).Label() >= stop {
+		if many.label(many.start+j) >= stop {
 			break
 		}
 		slot := x.slot(b[j] + aside)
 		for link := *slot; link != 0; link = x.next[link-1] {
 			i := int(link - 1)
-			if i+1 < len(a) && b[j].Since(a[i+1]) > leadB {
+			if i+1 < len(a) && b[j].Since(a[i+1]) > many.lead {
 				// It is over for all later hits too, unless another pass follows.
 				if r.near == 0 {
 					*slot = x.next[i]
 				}
 				continue
 			}
-			if j+1 < len(b) && a[i].Since(b[j+1]) > leadA {
+			if j+1 < len(b) && a[i].Since(b[j+1]) > few.lead {
 				break
 			}
-			if !r.meets(a[i].Class(), b[j].Class()) {
+			if !r.meets(a[i].Class(), b[j].Class()) || few.start+i < few.next && many.start+j < many.next {
 				continue
 			}
-			if label, ok := meeting(few, few.start+i, many, many.start+j, r.epsilon); ok {
+			if label, ok := meeting(few, few.start+i, many, many.start+j, r); ok {
 				stop = min(stop, label)
 			}
 		}
@@ -92,18 +89,26 @@ func (x *classIndex) nearest(few, many *stretch, hits []uint16, aside track.Key,
 }
 
 // meeting returns the label of the later opening of the intervals in force after
-// two events, unless that is swept already or a message plainly orders them.
-func meeting(a *stretch, i int, b *stretch, j int, epsilon int64) (label int64, ok bool) {
+// two events, unless that is swept already or they are plainly apart.
+func meeting(a *stretch, i int, b *stretch, j int, r *rule) (label int64, ok bool) {
 	x, y := a.at(i).Opening(), b.at(j).Opening()
 	if (x.Chunk != a.chunk || x.Index < a.next) && (y.Chunk != b.chunk || y.Index < b.next) {
 		return 0, false
 	}
-	// Fine clocks that fail the epsilon test may yet make the time uncertain.
-	if gap := x.Point().Time - y.Point().Time; max(gap, -gap) <= epsilon || !x.Clock().Fine(epsilon) || !y.Clock().Fine(epsilon) {
-		afterX, afterY := a.at(i+1), b.at(j+1)
-		if afterX.Has(track.Opens) && track.Heard(afterX, y) || afterY.Has(track.Opens) && track.Heard(afterY, x) {
-			return 0, false
-		}
+	return max(x.Label(), y.Label()), !a.closesBefore(i, x, y, r) && !b.closesBefore(j, y, x, r)
+}
+
+// closesBefore reports whether the event after i closes the interval that began at
+// own, and bounds or a message plainly put it before the opening other.
+func (s *stretch) closesBefore(i int, own, other track.At, r *rule) bool {
+	end := s.at(i + 1)
+	if i+1 >= len(s.keys) || !end.Has(track.Opens) {
+		return false
 	}
-	return max(x.Label(), y.Label()), true
+	if order := track.Compare(end, other); order == track.After || order == track.Before && r.refute {
+		return order == track.Before
+	}
+	// Fine clocks that fail the epsilon test may yet make the time uncertain.
+	gap := own.Point().Time - other.Point().Time
+	return (max(gap, -gap) <= r.epsilon || !own.Clock().Fine(r.epsilon) || !other.Clock().Fine(r.epsilon)) && track.Heard(end, other)
 }

@@ -3,7 +3,6 @@ package detect
 import (
 	"math"
 
-	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
@@ -56,12 +55,12 @@ func (p *pair) leap(h *hand) {
 	if !ok {
 		return
 	}
-	var last [2]track.At
+	var last [2]int64
 	for s, t := range p.track {
 		p.next[s] = t.Seek(p.next[s], to-1)
-		last[s] = t.At(p.next[s] - 1)
+		last[s] = t.At(p.next[s] - 1).Label()
 	}
-	p.coverSwept(h, &last, agreement)
+	p.coverSwept(h, last[0], last[1], agreement)
 }
 
 // rests reports whether the pair has swept all that the registry alerted it to, and

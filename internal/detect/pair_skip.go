@@ -11,27 +11,29 @@ const (
 	// skipBatch is how far ahead the slower side is indexed at once.
 	skipBatch = 128
 	// skipPatience is how many steps go by after a skip that gained little.
-	skipPatience = 8
+	skipPatience = 4
 )
 
 // stretch is the part of one side's chunk that a skip looks at. The events from
 // start to next are swept, but may overlap new ones. Those up to end are new.
 type stretch struct {
-	chunk            *track.Chunk
-	keys             []track.Key
-	start, next, end int
-	// hull sums up the clocks from the last swept event to end.
-	hull track.Hull
+	chunk *track.Chunk
+	// keys has one for each event that is ready.
+	keys                    []track.Key
+	plain, start, next, end int
+	// lead is the most by which a start on this side can follow an end on the other.
+	lead int64
 }
 
 func (s *stretch) at(i int) track.At { return track.At{Chunk: s.chunk, Index: i} }
 
-// cut moves end back to the first new event whose label is not below the given
-// one. The event at end must be such an event.
+func (s *stretch) label(i int) int64 { return s.keys[i].Label(s.chunk.Outline.Labels.Lo) }
+
+// cut moves end back to the first new event whose label is not below the given one.
 func (s *stretch) cut(label int64) {
-	points, i := s.chunk.Points, s.end
-	for i > s.next && points[i-1].Label >= label {
-		if i--; i-8 >= s.next && points[i-8].Label >= label {
+	i := s.end
+	for i > s.next && s.label(i-1) >= label {
+		if i--; i-8 >= s.next && s.label(i-8) >= label {
 			i -= 8
 		}
 	}
@@ -55,8 +57,9 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	if agreement == track.Skewed || !p.lookBack(&sides) {
 		return 1
 	}
+	stop, found := int64(0), false
 	if !blind {
-		if stop, found := h.index.firstMatch(&sides, p.rule); found {
+		if stop, found = h.index.firstMatch(&sides, p.rule); found {
 			sides[0].cut(stop)
 			sides[1].cut(stop)
 		}
@@ -68,14 +71,18 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	for s := range sides {
 		side := &sides[s]
 		p.next[s] += uint64(side.end - side.next)
-		c.prev[s], c.next[s] = side.at(side.end-1), side.at(side.end)
+		c.prev[s] = side.at(side.end - 1)
+		c.next[s] = c.prev[s].Next()
 	}
 	if blind {
 		p.redo, p.current = quietly, condition{}
 	}
-	p.coverSwept(h, &c.prev, agreement)
-	if h.work += swept / 8; swept < skipPatience/2 {
-		return skipPatience
+	p.coverSwept(h, sides[0].label(sides[0].end-1), sides[1].label(sides[1].end-1), agreement)
+	switch h.work += swept / 8; {
+	case found && swept < skipPatience:
+		return 2 * skipPatience
+	case found:
+		return 1
 	}
 	return 0
 }
@@ -85,74 +92,75 @@ func (p *pair) steady() bool {
 	return p.begun && !p.window && p.at >= p.hold && p.at >= p.mute && p.ahead == nil
 }
 
-// coverSwept decides the time up to the last of two sides' swept events, in which
-// nothing happened.
-func (p *pair) coverSwept(h *hand, last *[2]track.At, agreement track.Agreement) {
-	if p.last = 1; last[0].Label() > last[1].Label() {
+// coverSwept decides the time up to the later of the two sides' last swept labels,
+// in which nothing happened.
+func (p *pair) coverSwept(h *hand, a, b int64, agreement track.Agreement) {
+	if p.last = 1; a > b {
 		p.last = 0
 	}
-	to := last[p.last].Label()
-	p.cover(h, &p.current, agreement == track.Confirmed, min(to, p.from+longestSpan))
-	p.cover(h, &p.current, agreement == track.Confirmed, to)
+	if full := p.from + longestSpan; full < max(a, b) {
+		p.cover(h, &p.current, agreement == track.Confirmed, full)
+	}
+	p.cover(h, &p.current, agreement == track.Confirmed, max(a, b))
 }
 
-// frame picks the new events to look at, and reports whether there are enough.
+// frame picks the new events to look at, and reports whether there are any.
 func (p *pair) frame(c *cursor, sides *[2]stretch) bool {
-	horizon, batch := min(p.until, p.from+longestSpan), int64(math.MinInt64)
-	if p.fold != nil {
-		horizon = min(horizon, p.fold.To)
-	}
 	for s := range sides {
-		next := c.next[s]
+		next, side := c.next[s], &sides[s]
 		if !next.OK() || next.Chunk != c.prev[s].Chunk {
 			return false
 		}
-		newest := next.Chunk.Ready() - 1
-		sides[s] = stretch{chunk: next.Chunk, next: next.Index, end: newest}
-		horizon = min(horizon, next.Chunk.Points[newest].Label)
-		if next.Index+skipBatch >= newest {
-			batch = math.MaxInt64
-		} else {
-			batch = max(batch, next.Chunk.Points[next.Index+skipBatch].Label)
+		side.chunk, side.next, side.end = next.Chunk, next.Index, next.Chunk.Ready()
+		side.keys, side.plain = next.Chunk.Keys(&p.rule.matcher)
+		if side.keys = side.keys[:side.end]; side.plain >= side.next {
+			return false
 		}
 	}
-	sides[0].cut(min(horizon, batch))
-	sides[1].cut(min(horizon, batch))
-	return sides[0].end-sides[0].next+sides[1].end-sides[1].next >= 2
+	a, b := &sides[0], &sides[1]
+	if !a.chunk.Outline.Keyed(&b.chunk.Outline) {
+		return false
+	}
+	// The side that ends first is swept to its end, if the other has an event after that.
+	endA, endB := a.label(a.end-1), b.label(b.end-1)
+	horizon := min(min(endA, endB)+1, max(endA, endB), p.until, p.from+longestSpan)
+	if p.fold != nil {
+		horizon = min(horizon, p.fold.To)
+	}
+	if a.next+skipBatch < a.end && b.next+skipBatch < b.end {
+		horizon = min(horizon, max(a.label(a.next+skipBatch), b.label(b.next+skipBatch)))
+	}
+	a.cut(horizon)
+	b.cut(horizon)
+	return a.end > a.next || b.end > b.next
 }
 
 // agree judges every clock of one stretch against every clock of the other.
 func (p *pair) agree(sides *[2]stretch) track.Agreement {
-	a, b := sides[0].chunk.Clocks(sides[0].next-1, sides[0].end), sides[1].chunk.Clocks(sides[1].next-1, sides[1].end)
-	sides[0].hull, sides[1].hull = track.HullOf(a, p.rule.epsilon), track.HullOf(b, p.rule.epsilon)
-	if agreement, ok := sides[0].hull.Agree(&sides[1].hull, p.rule.epsilon); ok {
+	a, b := &sides[0], &sides[1]
+	if agreement, ok := a.chunk.Outline.Agree(&b.chunk.Outline.Hull, p.rule.epsilon); ok {
 		return agreement
 	}
-	agreement := track.Confirmed
-	for i := range a {
-		for j := range b {
-			agreement = max(agreement, track.Agree(&a[i], &b[j], p.rule.epsilon))
-		}
-	}
-	return agreement
+	return track.AgreeAll(a.clocks(), b.clocks(), p.rule.epsilon)
 }
+
+// clocks returns those from the last swept event to the first that stays unswept.
+func (s *stretch) clocks() []track.Clock { return s.chunk.Clocks(s.next-1, min(s.end, len(s.keys)-1)) }
 
 // lookBack widens each stretch to the swept events that the other's new ones may
 // overlap. It reports whether all of them are in the chunk, and plain.
 func (p *pair) lookBack(sides *[2]stretch) bool {
 	for s := range sides {
 		side, other := &sides[s], &sides[1-s]
-		horizon := track.HorizonOf(other.at(other.next), p.rule.epsilon, p.rule.refute)
-		horizon.Include(&other.hull)
-		var plain int
-		side.keys, plain = side.chunk.Keys(&p.rule.matcher)
+		from := other.label(other.next)
+		other.lead = other.chunk.Outline.Lead(&side.chunk.Outline, from, p.rule.epsilon, p.rule.refute)
 		// Going back too far costs less than testing every event on the way.
-		for side.start = side.next - 1; side.start >= plain && !horizon.Past(side.at(side.start)); {
-			side.start = max(side.start-(side.next-side.start+1)/2, min(plain, side.start-1))
-		}
-		if side.start < plain || side.at(side.end).Point().Time-side.at(side.start).Point().Time > track.KeyRange/4 {
-			return false
+		for side.start = side.next - 1; from-side.label(side.start) <= other.lead; {
+			if side.start == side.plain {
+				return false
+			}
+			side.start = max(side.start-(side.next-side.start+1)/2, side.plain)
 		}
 	}
-	return min(sides[0].end-sides[0].start, sides[1].end-sides[1].start) < len(classIndex{}.next) && p.rule.epsilon < track.KeyRange/8
+	return min(sides[0].end-sides[0].start, sides[1].end-sides[1].start) < math.MaxUint8
 }

@@ -140,6 +140,14 @@ func (r *rig) beat(at int64, processes ...string) {
 	}
 }
 
+// endChunkAfter sends heartbeats at time 0 from a process that has sent one event,
+// until its first chunk has room for only so many more frames.
+func (r *rig) endChunkAfter(frames int, process string) {
+	for range event.KeyFrames - 1 - frames {
+		r.send(process, 0)
+	}
+}
+
 func (r *rig) pass(d time.Duration) {
 	r.Helper()
 	for ; d > 0; d -= 50 * time.Millisecond {

@@ -18,6 +18,7 @@ func TestASkippedRelayEventMattersOnlyIfItMayFollowTheEarlierEnd(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			home, r := newRig(t, clash), started(t, clash)
 			old, joined := home.send("c", 0), false
+			home.endChunkAfter(31, "c")
 			for at := int64(10); at <= 350; at += 10 {
 				f := frameOf(home.draft("c", at))
 				memo := home.offer(f).Memo

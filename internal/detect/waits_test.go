@@ -136,6 +136,7 @@ func TestExpiryKeepsWhatPredicatesNeed(t *testing.T) {
 func TestJoinedStreamInheritsItsOpenInterval(t *testing.T) {
 	home, copied := newRig(t, clash), newRig(t, clash)
 	home.send("a", 0, ch(4))
+	home.endChunkAfter(31, "a")
 	copied.send("b", 0, ch(4))
 	joined := false
 	for at := int64(10); at <= 400; at += 10 {
@@ -199,4 +200,18 @@ func TestTheTimeBetweenAnEndAndALaterViolationIsAGap(t *testing.T) {
 			r.expect(want...)
 		}
 	}
+}
+
+func TestALongChainThroughASlowClockOrdersAPair(t *testing.T) {
+	r := started(t, clash)
+	r.send("a", 110, ch(7))
+	last := r.send("c", 20, heard(r.send("a", 120, ch(1))))
+	for range 200 {
+		last = r.send("c", 21)
+	}
+	r.send("b", 122, ch(7), heard(last))
+	r.send("b", 140, ch(2))
+	r.beat(200, "a", "b")
+	r.finish()
+	r.expect("clash clear 0-200")
 }

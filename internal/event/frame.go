@@ -22,7 +22,7 @@ type Frame struct {
 // key frame, and a node keeps all that follows the newest one in memory.
 const (
 	KeyEvents = 512
-	KeyFrames = 32
+	KeyFrames = 128
 	KeyTime   = int64(8 * time.Second)
 )
 

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/event"
 )
 
 const (
@@ -28,7 +26,7 @@ const (
 	roomyChunks = 6144
 	// A chunk of up to fewEvents is small, and dear to read back frame by frame. It
 	// stays for slowTime, as the predicates of a slow process are visited seldom.
-	fewEvents = 4 * event.KeyFrames
+	fewEvents = 128
 	slowTime  = 2500 * time.Millisecond
 	// The first of the sizeClasses is for small chunks, and the second has room for
 	// under plainLinks stamps.
@@ -206,7 +204,7 @@ func (s *Store) recycle(c *Chunk) {
 // sizeClass rises by one for each fourfold of the room for stamps. A hub's chunks
 // are kept for hubs, or every chunk would in turn be grown to a hub's size.
 func (c *Chunk) sizeClass() int {
-	if c == nil || cap(c.Points) <= event.KeyFrames/2 && cap(c.table.Links) <= fewEvents {
+	if c == nil || cap(c.Points) <= fewEvents/8 && cap(c.table.Links) <= fewEvents {
 		return 0
 	}
 	return min(1+(bits.Len(uint(cap(c.table.Links)/plainLinks))+1)/2, sizeClasses-1)

@@ -30,7 +30,7 @@ type Cause struct {
 const (
 	// exactWalk is the length up to which a walk trusts only HLCs and bounds to
 	// tell it where to stop. A fast clock can drag the HLCs so far that they stop
-	// nothing, so a longer walk also trusts epsilon.
+	// nothing, so a longer walk also trusts epsilon where they are dragged.
 	exactWalk = 128
 	// maxWalk is the length at which the answer becomes Lost.
 	maxWalk = 100_000
@@ -165,8 +165,13 @@ func (w *Walker) precedes(e At) bool {
 	if w.steps <= exactWalk || p.Flags&Bad != 0 {
 		return false
 	}
-	bound, bounded := clock.Primary()
-	return bounded && bound.Ref == w.floor.Ref && p.Time-bound.Lo < w.floor.Lo || w.target.Label()-p.Label > 2*e.Track().store.Epsilon
+	if bound, bounded := clock.Primary(); bounded && bound.Ref == w.floor.Ref && p.Time-bound.Lo < w.floor.Lo {
+		return true
+	}
+	// Otherwise an early label may only show that the relay's own clock is slow.
+	epsilon := e.Track().store.Epsilon
+	dragged := p.HLC.IsZero() || p.HLC.L-w.target.Point().Time > 2*epsilon
+	return dragged && w.target.Label()-p.Label > 2*epsilon
 }
 
 func (w *Walker) follow(e At, l event.Link) {

@@ -56,12 +56,13 @@ type Chunk struct {
 
 	track *Track
 	// base is the position of Points[0].
-	base   uint64
-	clocks []Clock
+	base uint64
 	// plain is the index from which no event is odd.
 	plain int
 	// keys serves the first classifier, which is most often the only one.
 	keys     keys
+	Outline  Outline
+	clocks   []Clock
 	moreKeys []keys
 
 	// seq is the number of Points[0] in its incarnation.

@@ -83,10 +83,7 @@ func difference(a, b event.Range) event.Range { return event.Range{Lo: a.Lo - b.
 // reference gives. Without a shared reference it goes through label time.
 func between(a, b *Clock) (r event.Range, shared bool) {
 	for i := range a.bounds[:a.n] {
-		for j := range b.bounds[:b.n] {
-			if a.bounds[i].Ref != b.bounds[j].Ref {
-				continue
-			}
+		if j := b.find(a.bounds[i].Ref, i); j >= 0 {
 			if d := difference(a.bounds[i].Range, b.bounds[j].Range); !shared || uint64(d.Width()) < uint64(r.Width()) {
 				r, shared = d, true
 			}
@@ -154,6 +151,17 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		return Confirmed
 	}
 	return Declared
+}
+
+// AgreeAll returns the worst that Agree says of any two clocks, one from each list.
+func AgreeAll(a, b []Clock, epsilon int64) Agreement {
+	agreement := Confirmed
+	for i := range a {
+		for j := range b {
+			agreement = max(agreement, Agree(&a[i], &b[j], epsilon))
+		}
+	}
+	return agreement
 }
 
 // Order is what clock bounds show about two events.

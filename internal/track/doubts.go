@@ -116,7 +116,7 @@ func (m *mark) apply(c *Chunk) {
 			e.Point().Label = m.label
 		}
 		if m.then != nil {
-			e.Clock().then = m.then
+			e.Clock().then, c.Outline.plain = m.then, false
 		}
 	}
 }

@@ -1,12 +1,10 @@
 package track
 
-// Horizon stands for a set of events of one process, by the earliest that any
-// of them can have begun.
+// Horizon stands for an event, by the earliest that it can have happened.
 type Horizon struct {
 	time, earliest int64
 	ref            uint64
-	// refutes says that all the events have bounds on ref which count, and fine
-	// that the clock of any is Fine.
+	// refutes says that it has bounds on ref which count, and fine that its clock is Fine.
 	refutes, fine bool
 	epsilon       int64
 }
@@ -15,12 +13,6 @@ type Horizon struct {
 func HorizonOf(x At, epsilon int64, refute bool) Horizon {
 	c, t := x.Clock(), x.Point().Time
 	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.n > 0, c.Fine(epsilon), epsilon}
-}
-
-// Include widens h to later events that were read on clocks within the hull.
-func (h *Horizon) Include(hull *Hull) {
-	h.refutes, h.fine = h.refutes && hull.shared && hull.ref == h.ref, h.fine || hull.fine
-	h.earliest = min(h.earliest, h.time-hull.Hi)
 }
 
 // Past reports whether e and every earlier event of its process are too early

@@ -99,17 +99,20 @@ func (t *Track) watchBy(by *Classifier) int {
 	return slices.IndexFunc(t.watches, func(w watch) bool { return w.by == by })
 }
 
-// Key packs an event's reading with the class of the state in force after it, so
+// Key packs an event's label with the class of the state in force after it, so
 // that a search for equal states at near times reads eight bytes an event.
 type Key uint64
 
-// KeyRange is the greatest distance between two readings that keys can give.
-const KeyRange = 1<<47 - 1
+// keyRange is the greatest distance between two labels that keys can give.
+const keyRange = 1<<47 - 1
 
 // Class returns the class of the state.
 func (k Key) Class() uint16 { return uint16(k) }
 
-// Since returns how much later k was read than o.
+// Label returns the event's label, given any other that is within keyRange of it.
+func (k Key) Label(near int64) int64 { return near + k.Since(Key(near)<<16) }
+
+// Since returns how much later k's label is than o's.
 func (k Key) Since(o Key) int64 { return int64((k|0xffff)-o) >> 16 }
 
 type keys struct {
@@ -175,7 +178,7 @@ func (c *Chunk) extend(set *keys) {
 		default:
 			class = rules.Class(set.of[i-1].Class())
 		}
-		if set.of[i] = Key(p.Time)<<16 | Key(class); class == rules.Wild {
+		if set.of[i] = Key(p.Label)<<16 | Key(class); class == rules.Wild {
 			set.plain = i + 1
 		}
 	}

@@ -57,7 +57,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		if changed {
 			clock = w.appendClock(c, p, &f.Measured, epsilon)
 			jumped := w.moveAnchor(clock, epsilon)
-			if jumped {
+			if c.Outline.addClock(clock, i == 0); jumped {
 				p.Flags |= Stepped
 			}
 			if live && i == from {
@@ -67,6 +67,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		p.clock = uint16(len(c.clocks) - 1)
 		w.placeInTime(At{c, i}, min(p.Time-clock.Shift, event.MaxTime), epsilon, live)
 		w.placeInInterval(p, i)
+		c.Outline.addPoint(p, clock)
 		if rec.Facts&event.HasFull != 0 {
 			At{c, i}.EarlyStamps(epsilon, func(*Track, event.Stamp) { p.Flags |= Early })
 		}
@@ -99,6 +100,7 @@ func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Cloc
 	if n > 0 {
 		w.latestLabel, w.high, w.latest = label, high, max(w.latest, high-clock.bounds[0].Lo)
 		w.open, w.known, w.torn = uint16(i+n), true, false
+		c.Outline.addPoint(&points[n-1], clock)
 	}
 	return i + n
 }
