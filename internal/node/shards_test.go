@@ -17,10 +17,12 @@ import (
 var seeds = flag.Uint64("seeds", 6, "how many executions to try on each number of shards")
 
 func execution(seed uint64) *oracle.Execution {
-	return oracle.Generate(seed, oracle.Features{
+	x := oracle.Generate(seed, oracle.Features{
 		Processes: 6 + int(seed%4)*6, Actions: 600, Bounds: oracle.Bounds(seed % 4),
 		Hub: seed%5 == 4, Wide: seed%2 == 0, Restarts: seed%3 == 1, Unsteady: seed%7 == 3,
 	}).Run()
+	x.Sealed = true
+	return x
 }
 
 // requests cuts the saved events into bodies, and seals each process at its end.

@@ -268,8 +268,7 @@ func (a *audit) checkReasons() {
 			var stretches []event.Range
 			for _, process := range a.processes {
 				stretches = append(stretches, a.unknown(process)...)
-				if events := a.saved(process); a.Ends {
-					// A cluster cannot tell that a process will never return.
+				if events := a.saved(process); a.Sealed {
 					end := events[len(events)-1].True
 					stretches = append(stretches, event.Range{Lo: end, Hi: end})
 				}

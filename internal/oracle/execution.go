@@ -42,6 +42,8 @@ func (v vector) includes(e *Event) bool { return v[e.Stream] >= e.Seq }
 // Execution is everything that happened, in true order.
 type Execution struct {
 	Features
+	// Sealed says that a cluster is told of each process's end, and cannot know that it is final.
+	Sealed     bool
 	Events     []*Event
 	edges      [][2]int
 	predicates []predicate
@@ -59,7 +61,7 @@ func name(process int) string { return fmt.Sprint("p", process) }
 
 // Run plays the script.
 func (s Script) Run() *Execution {
-	x := &Execution{Features: s.Features, edges: s.edges}
+	x := &Execution{Features: s.Features, Sealed: s.Ends, edges: s.edges}
 	processes := make([]process, s.Processes)
 	byID := map[int]*Event{}
 	for _, a := range s.actions {
