@@ -44,7 +44,7 @@ its disk, at a load average of 15 to 47. These are all three runs of each, in or
 
 The likely cause of the third is that the node which receives a frame gives it its clock bounds. A frame that is resent to another node then exists twice, with
 different bounds, and each replica keeps whichever it logs first. So a subscriber that moves can see a verdict change, or `from` go back, against P4. The benchmark
-failed one of the short `tidewell` runs above for such a disagreement, with no fault injected: one subscriber got 4,288 violations where another got 4,289.
+failed one of the short `tidewell` runs above, with no fault injected: one subscriber got 4,288 violations where another got 4,289. That was not traced.
 
 **What the patch leaves out.**
 

@@ -20,12 +20,14 @@ import (
 const (
 	nodeCount   = 3
 	readyWithin = time.Minute
-	retryEvery  = 250 * time.Millisecond
+	retryEvery  = 100 * time.Millisecond
+	// savedPrefix starts the subjects on which a stream republishes what it has saved.
+	savedPrefix = "saved."
 )
 
 const serverConfig = `server_name: "%d"
 listen: %s
-jetstream { store_dir: %q, sync_interval: %s }
+jetstream { store_dir: %q, sync_interval: %s, max_buffered_msgs: 1000000, limits { batch { max_inflight_per_stream: 1000 } } }
 cluster { name: bench, listen: %s, routes: [%s], compression: off }
 `
 
@@ -59,7 +61,7 @@ func startCluster(ctx context.Context, s settings, cores [][]int) (c *cluster, e
 		cores = make([][]int, nodeCount)
 	}
 	for node := range nodeCount {
-		if err := c.startNode(ctx, strings.TrimSpace(string(server)), node, s.Sync, cores[node]); err != nil {
+		if err := c.startNode(ctx, strings.TrimSpace(string(server)), node, s, cores[node]); err != nil {
 			return c, err
 		}
 	}
@@ -73,18 +75,18 @@ func startCluster(ctx context.Context, s settings, cores [][]int) (c *cluster, e
 	return c, nil
 }
 
-func (c *cluster) startNode(ctx context.Context, server string, node int, sync string, cores []int) error {
+func (c *cluster) startNode(ctx context.Context, server string, node int, s settings, cores []int) error {
 	var routes []string
 	for _, port := range c.ports[nodeCount:] {
 		routes = append(routes, `"nats://`+port.Address+`"`)
 	}
 	folder := filepath.Join(c.dir, strconv.Itoa(node))
-	config := fmt.Appendf(nil, serverConfig, node, c.ports[node].Address, folder, sync, c.ports[nodeCount+node].Address, strings.Join(routes, ","))
+	config := fmt.Appendf(nil, serverConfig, node, c.ports[node].Address, folder, s.Sync, c.ports[nodeCount+node].Address, strings.Join(routes, ","))
 	if err := os.WriteFile(folder+".conf", config, 0o600); err != nil {
 		return err
 	}
 	command := exec.CommandContext(ctx, server, "-c", folder+".conf")
-	command.Env = append(os.Environ(), "GOGC=400")
+	command.Env = append(os.Environ(), s.Env...)
 	process, err := local.Spawn(command, cores)
 	if err == nil {
 		c.processes, c.urls = append(c.processes, process), append(c.urls, "nats://"+c.ports[node].Address)
@@ -104,10 +106,14 @@ func (c *cluster) createStream(ctx context.Context, stream int, s settings) erro
 	}
 	defer conn.Close()
 	name, leader := streamName(stream), stream%nodeCount
-	created, err := js.CreateStream(ctx, jetstream.StreamConfig{
-		Name: name, Subjects: []string{name}, Replicas: nodeCount, Storage: jetstream.FileStorage,
+	config := jetstream.StreamConfig{
+		Name: name, Subjects: []string{name + ".*"}, Replicas: nodeCount, Storage: jetstream.FileStorage,
 		AllowBatchPublish: s.Mode == "fast", AllowAtomicPublish: s.Mode == "atomic",
-	})
+	}
+	if s.Republish {
+		config.RePublish = &jetstream.RePublish{Source: ">", Destination: savedPrefix + ">"}
+	}
+	created, err := js.CreateStream(ctx, config)
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
 	"sync"
 	"time"
 
@@ -44,7 +48,7 @@ func newLoad(ctx context.Context, s settings, c *cluster) (*load, error) {
 		}
 	}
 	for first := 0; first < s.Towers; first += s.PerConnection {
-		p, err := newPublisher(l, c, len(l.publishers), min(s.PerConnection, s.Towers-first))
+		p, err := newPublisher(l, c, len(l.publishers), first, min(s.PerConnection, s.Towers-first))
 		if err != nil {
 			return nil, err
 		}
@@ -59,25 +63,37 @@ func (l *load) begin(at time.Time) {
 	l.began = at
 }
 
-// consume uses the cheapest consumer there is: pushed, in memory, unreplicated
-// and unacknowledged. Unlike a skewmon subscriber, it does not survive its node.
+// consume uses the cheapest consumer there is: pushed, in memory, unreplicated,
+// unacknowledged and on the stream's leader. Unlike a skewmon subscriber, it does
+// not survive its node.
 func (l *load) consume(ctx context.Context, c *cluster, stream, node int) error {
 	conn, js, err := c.connect(node)
 	if err != nil {
 		return err
 	}
-	inbox := conn.NewInbox()
+	name, inbox := streamName(stream), conn.NewInbox()
+	if l.Republish {
+		inbox = savedPrefix + name + ".*"
+	}
 	subscription, err := conn.Subscribe(inbox, l.deliver)
 	if err != nil {
 		return err
 	}
-	if err := subscription.SetPendingLimits(-1, -1); err != nil {
-		return err
+	if err := subscription.SetPendingLimits(-1, -1); err != nil || l.Republish {
+		return cmp.Or(err, conn.Flush())
 	}
-	_, err = js.CreatePushConsumer(ctx, streamName(stream), jetstream.ConsumerConfig{
-		DeliverSubject: inbox, AckPolicy: jetstream.AckNonePolicy, Replicas: 1, MemoryStorage: true,
+	// The servers choose a consumer's node, and a follower hears of a commit late.
+	ctx, cancel := context.WithTimeout(ctx, readyWithin)
+	defer cancel()
+	return retry(ctx, func() error {
+		consumer, err := js.CreatePushConsumer(ctx, name, jetstream.ConsumerConfig{
+			DeliverSubject: inbox, AckPolicy: jetstream.AckNonePolicy, Replicas: 1, MemoryStorage: true,
+		})
+		if err != nil || consumer.CachedInfo().Cluster.Leader == strconv.Itoa(node) {
+			return err
+		}
+		return errors.Join(fmt.Errorf("the consumer of %s is not on its leader", name), js.DeleteConsumer(ctx, name, consumer.CachedInfo().Name))
 	})
-	return err
 }
 
 // records is how many intervals some towers make between two times.
@@ -95,8 +111,9 @@ func (l *load) deliver(m *nats.Msg) {
 	from = max(from, l.Warmup)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for step := range time.Duration(spanSteps) {
-		a, b := from+(to-from)*step/spanSteps, from+(to-from)*(step+1)/spanSteps
+	at := func(step int64) time.Duration { return from + time.Duration(int64(to-from)*step/spanSteps) }
+	for step := range int64(spanSteps) {
+		a, b := at(step), at(step+1)
 		l.record(arrived.Sub(l.began)-(a+b)/2, l.records(towers, a, b))
 	}
 	l.delivered += l.records(towers, from, to)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -16,25 +17,31 @@ import (
 const (
 	// largestMessage stays under the servers' default limit on a payload.
 	largestMessage = 900 << 10
-	// A fast batch is acknowledged every fastFlow messages, and may have
-	// fastAcks of those outstanding.
-	fastFlow = 10
+	// fastAcks is how many of a fast batch's acknowledgements may be outstanding.
 	fastAcks = 2
 )
+
+// noise stands for records. The servers compress a large message, which they can
+// do to zeros and not to skewmon's frames.
+var noise = func() []byte {
+	b := make([]byte, 2*largestMessage)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b) // It never fails.
+	return b
+}()
 
 // publisher is one connection.
 type publisher struct {
 	*load
-	js      jetstream.JetStream
-	subject string
-	towers  int
-	phase   time.Duration
-	// publish sends the records of one span of time.
-	publish func(ctx context.Context, from, to time.Duration) error
-	unacked atomic.Int64
+	js jetstream.JetStream
+	// At each flush, every subject gets a message with the records of so many towers.
+	subjects []string
+	towers   int
+	phase    time.Duration
+	publish  func(ctx context.Context, message []byte) error
+	unacked  atomic.Int64
 }
 
-func newPublisher(l *load, c *cluster, index, towers int) (*publisher, error) {
+func newPublisher(l *load, c *cluster, index, first, towers int) (*publisher, error) {
 	stream, node := index%l.Streams, index%nodeCount
 	if l.Streams > 1 {
 		node = c.leaders[stream]
@@ -43,7 +50,13 @@ func newPublisher(l *load, c *cluster, index, towers int) (*publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &publisher{load: l, js: js, subject: streamName(stream), towers: towers}
+	p := &publisher{load: l, js: js, subjects: []string{streamName(stream) + ".all"}, towers: towers}
+	if l.Subjects {
+		p.subjects, p.towers = make([]string, towers), 1
+		for i := range p.subjects {
+			p.subjects[i] = streamName(stream) + "." + strconv.Itoa(first+i)
+		}
+	}
 	if !l.Aligned {
 		p.phase = rand.N(l.Flush)
 	}
@@ -60,10 +73,10 @@ func newPublisher(l *load, c *cluster, index, towers int) (*publisher, error) {
 
 func (p *publisher) usePlain(conn *nats.Conn, timed bool) error {
 	inbox := conn.NewInbox()
-	p.publish = func(_ context.Context, from, to time.Duration) error {
+	p.publish = p.toEach(func(subject string, message []byte) error {
 		p.unacked.Add(1)
-		return conn.PublishRequest(p.subject, inbox, p.message(p.towers, from, to))
-	}
+		return conn.PublishRequest(subject, inbox, message)
+	})
 	_, err := conn.Subscribe(inbox, func(m *nats.Msg) {
 		p.unacked.Add(-1)
 		if timed && len(m.Data) > 0 && !bytes.Contains(m.Data, []byte(`"error"`)) {
@@ -74,27 +87,36 @@ func (p *publisher) usePlain(conn *nats.Conn, timed bool) error {
 }
 
 func (p *publisher) useFast() error {
-	batch, err := jetstreamext.NewFastPublisher(p.js, jetstreamext.FastPublishFlowControl{Flow: fastFlow, MaxOutstandingAcks: fastAcks, AckTimeout: readyWithin})
-	p.publish = func(_ context.Context, from, to time.Duration) error {
-		_, err := batch.Add(p.subject, p.message(p.towers, from, to))
+	batch, err := jetstreamext.NewFastPublisher(p.js, jetstreamext.FastPublishFlowControl{Flow: p.Flow, MaxOutstandingAcks: fastAcks, AckTimeout: readyWithin})
+	p.publish = p.toEach(func(subject string, message []byte) error {
+		_, err := batch.Add(subject, message)
 		return err
-	}
+	})
 	return err
 }
 
-// publishAtomic sends a message for each tower, and waits until all are saved.
-func (p *publisher) publishAtomic(ctx context.Context, from, to time.Duration) error {
-	messages := make([]*nats.Msg, p.towers)
-	for i := range messages {
-		messages[i] = &nats.Msg{Subject: p.subject, Data: p.message(1, from, to)}
+func (p *publisher) toEach(send func(subject string, message []byte) error) func(context.Context, []byte) error {
+	return func(_ context.Context, message []byte) (err error) {
+		for i := 0; i < len(p.subjects) && err == nil; i++ {
+			err = send(p.subjects[i], message)
+		}
+		return err
+	}
+}
+
+// publishAtomic waits until all its messages are saved.
+func (p *publisher) publishAtomic(ctx context.Context, message []byte) error {
+	messages := make([]*nats.Msg, len(p.subjects))
+	for i, subject := range p.subjects {
+		messages[i] = &nats.Msg{Subject: subject, Data: message}
 	}
 	_, err := jetstreamext.PublishMsgBatch(ctx, p.js, messages)
 	return err
 }
 
-func (p *publisher) message(towers int, from, to time.Duration) []byte {
-	header := order.AppendUint32(order.AppendUint64(order.AppendUint64(nil, uint64(from)), uint64(to)), uint32(towers))
-	return slices.Concat(header, make([]byte, p.records(towers, from, to)*int64(p.Bytes)))
+func (p *publisher) message(from, to time.Duration) []byte {
+	header := order.AppendUint32(order.AppendUint64(order.AppendUint64(nil, uint64(from)), uint64(to)), uint32(p.towers))
+	return slices.Concat(header, noise[rand.N(largestMessage/2):][:p.records(p.towers, from, to)*int64(p.Bytes)])
 }
 
 // run is open loop: records that could not be sent in time go with the next message.
@@ -105,7 +127,7 @@ func (p *publisher) run(ctx context.Context) error {
 		time.Sleep(p.Flush - (time.Since(p.began)+p.phase)%p.Flush)
 		for now := min(time.Since(p.began), end); sent < now && (p.Window == 0 || p.unacked.Load() < int64(p.Window)); {
 			to := min(now, sent+longest)
-			if err := p.publish(ctx, sent, to); err != nil {
+			if err := p.publish(ctx, p.message(sent, to)); err != nil {
 				return err
 			}
 			sent = to
