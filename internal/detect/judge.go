@@ -148,7 +148,7 @@ func (h *hand) testCausality(r *rule, cites []cite, f *finding) {
 // seekProof looks for messages where clocks do not show that an interval's end
 // follows another's start.
 func (h *hand) seekProof(r *rule, cites []cite, f *finding) {
-	hopeless := false
+	hopeless := len(cites) == 2 && r.beyondProof(&cites[1], cites[0].start)
 	for i := range untested(cites) {
 		c := &cites[i]
 		for j := range cites {
@@ -180,6 +180,16 @@ func (h *hand) seekProof(r *rule, cites []cite, f *finding) {
 	if hopeless {
 		*f = finding{outcome: possible}
 	}
+}
+
+// beyondProof reports whether it takes no walk to see that the interval will never
+// be shown to end after start. The walk the other way, which is then a long one, can be spared.
+func (r *rule) beyondProof(c *cite, start track.At) bool {
+	if !c.closed || c.followsAll != unproven || track.MayPrecede(start, c.end) {
+		return false
+	}
+	_, how := r.byClocks(c, start)
+	return how == unproven
 }
 
 // savedAt returns when the last of the intervals was saved.

@@ -57,6 +57,8 @@ type relayWait struct {
 	track    *track.Track
 	stamp    event.Stamp
 	deadline time.Duration
+	// others are further events that the walk lacked. They are only a hint, and not saved.
+	others []event.Stamp
 }
 
 func (p *predicate) waitsFor(t *track.Track) bool { return p.waits[0] == t || p.waits[1] == t }
@@ -79,7 +81,7 @@ func (h *hand) awaitRelay(p *predicate, stamp event.Stamp, deadline time.Duratio
 	if h.now >= deadline {
 		return false
 	}
-	p.relay, h.turn.relays = &relayWait{stamp: stamp, deadline: deadline}, true
+	p.relay, h.turn.relays = &relayWait{stamp: stamp, deadline: deadline, others: h.walker.Absent()}, true
 	return true
 }
 

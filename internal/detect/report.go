@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
@@ -108,21 +107,4 @@ func (r *Report) count(p *predicate, limit int) {
 	if len(r.Troubled) < limit {
 		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, c.message, p.at})
 	}
-}
-
-// Wanted lists the unsaved relay events that predicates wait for, in no order.
-func (d *Detector) Wanted() []event.Stamp {
-	var wanted []event.Stamp
-	seen := map[*track.Track]int{}
-	for _, p := range d.relayWaits {
-		if p.relay == nil {
-			continue
-		}
-		if i, ok := seen[p.relay.track]; !ok {
-			seen[p.relay.track], wanted = len(wanted), append(wanted, p.relay.stamp)
-		} else if p.relay.stamp.Seq < wanted[i].Seq {
-			wanted[i] = p.relay.stamp
-		}
-	}
-	return wanted
 }

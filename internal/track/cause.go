@@ -55,6 +55,8 @@ type Walker struct {
 	strange *Clock
 	found   Cause
 	steps   int
+	// absent gathers stamps during a walk, and lacked holds those of the last that was Pending.
+	absent, lacked []event.Stamp
 }
 
 // coverage says how far a walk has covered a run, and by which of its stretches.
@@ -74,17 +76,23 @@ type stretch struct {
 	open, begun bool
 }
 
+// MayPrecede reports whether HLCs and clock bounds allow a chain of messages from e to f.
+func MayPrecede(e, f At) bool {
+	hlc, later := e.Point().HLC, f.Point().HLC
+	// A process that gives no HLC exchanges no stamps.
+	return !hlc.IsZero() && (later.IsZero() || hlc.Less(later)) && Compare(f, e) != Before
+}
+
 // HappenedBefore reports whether a chain of messages leads from e to f, which
 // belong to different processes. It also returns how many events it visited.
 func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
-	hlc, later := e.Point().HLC, f.Point().HLC
-	// A process that gives no HLC exchanges no stamps.
-	if hlc.IsZero() || !later.IsZero() && !hlc.Less(later) || Compare(f, e) == Before {
+	if !MayPrecede(e, f) {
 		return Cause{}, 0
 	}
 	t := f.Track()
+	w.absent = w.absent[:0]
 	w.serial, w.queue, w.strange, w.found, w.steps = w.serial+1, w.queue[:0], nil, Cause{}, 0
-	w.target, w.hlc, w.floor = e, hlc, f.Clock().bounds[0]
+	w.target, w.hlc, w.floor = e, e.Point().HLC, f.Clock().bounds[0]
 	if w.floor.Lo = e.Point().Time - t.store.Epsilon - w.floor.Hi; !f.Clock().Sure() || e.Has(Bad) || f.Has(Bad) {
 		w.floor.Lo = math.MinInt64
 	}
@@ -97,6 +105,9 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	for i := 0; i < len(w.queue) && w.found.Answer != Yes; i++ {
 		w.queue[i].begun = true
 		w.scan(w.queue[i])
+	}
+	if w.found.Answer == Pending {
+		w.absent, w.lacked = w.lacked, w.absent
 	}
 	return w.found, w.steps
 }
@@ -242,6 +253,7 @@ func (w *Walker) followUnsaved(t *Track, s event.Stamp, home bool) {
 	case !home && s.Full && !w.hlc.Less(s.HLC):
 	case awaited:
 		w.note(Cause{Pending, s})
+		w.noteAbsent(t, s)
 	default:
 		w.note(Cause{Lost, s})
 	}

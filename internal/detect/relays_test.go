@@ -1,0 +1,32 @@
+package detect_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/track"
+)
+
+func TestEveryAbsentRelayOfAWalkIsWantedAtOnce(t *testing.T) {
+	const relays = 20
+	r := started(t, clash)
+	r.send("a", 10, ch(7))
+	r.send("a", 20, ch(1))
+	parts := []func(*event.Event){ch(7)}
+	for i := range relays {
+		parts = append(parts, heard(r.draft(fmt.Sprint("c", i), 21)))
+	}
+	r.send("b", 22, parts...)
+	r.send("b", 40, ch(2))
+	// The rig's own ways to save would restore a checkpoint, which keeps no hints.
+	for _, process := range []string{"a", "b"} {
+		if result := r.offer(frameOf(r.draft(process, 100))); result.Status != track.Saved {
+			t.Fatal(result)
+		}
+	}
+	r.settle()
+	if wanted := r.Wanted(); len(wanted) != relays {
+		t.Errorf("wanted %v", wanted)
+	}
+}
