@@ -56,6 +56,7 @@ func NewTowers(w *World) Workload {
 		Processes: 3 + w.Rand.IntN(2), Actions: 500, Bounds: oracle.Bounds(w.Rand.IntN(4)),
 		Hub: coin(), Wide: w.chance(0.2), Errors: coin(), Unsteady: coin(), Restarts: coin(),
 	}).Run()
+	t.execution.Sealed = true
 	if t.senders = newSenders(t); w.chance(0.7) {
 		t.retain = time.Second
 	}
