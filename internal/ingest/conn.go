@@ -18,7 +18,7 @@ import (
 const maxLanes = 200_000
 
 // conn is one client. One goroutine at a time reads it: a reader's, if one has
-// adopted it, or else its own. Under load that goroutine writes the replies too.
+// adopted it, or else its own.
 type conn struct {
 	server   *Server
 	net      net.Conn
@@ -96,7 +96,7 @@ var errUnconfirmed = errors.New("the clocks are unconfirmed")
 func (c *conn) serve(nc net.Conn) error {
 	set := c.server.freshSettings()
 	c.replyNow()
-	socket := c.server.adopt(c, nc)
+	socket, release := c.server.adopt(c, nc)
 	if !set.Ready || set.Behind {
 		ended := make(chan struct{})
 		defer close(ended)
@@ -105,6 +105,7 @@ func (c *conn) serve(nc net.Conn) error {
 	if socket == nil {
 		return c.read(nil)
 	}
+	defer release()
 	for {
 		select {
 		case err := <-c.handed:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
@@ -13,8 +14,8 @@ import (
 const (
 	// coresPerReader leaves most cores to the detector.
 	coresPerReader = 3
-	// Clients flush together. Their burst is over when nothing has come for
-	// burstGap, and no frame waits longer than longestBurst for that.
+	// Clients flush together. Their burst is over when all have been heard, or nothing
+	// has come for burstGap. No frame waits longer than longestBurst for that.
 	burstGap     = 100 * time.Microsecond
 	longestBurst = time.Millisecond
 )
@@ -23,9 +24,13 @@ const (
 type reader struct {
 	server *Server
 	poller arrival.Poller
-	// paced says that the burst has a batch whose sender is in no hurry.
+	// clients counts the connections that it has adopted and that are open.
+	clients atomic.Int64
+
+	// heard counts the burst's batches, and paced says that one's sender is in no hurry.
+	heard int64
 	paced bool
-	// owed lists the connections that get a reply once the burst is on its way.
+	// owed lists the connections that are due a reply.
 	owed []*conn
 }
 
@@ -39,16 +44,18 @@ func newReaders(s *Server) (readers []*reader) {
 	return readers
 }
 
-// adopt gives c to a reader, or returns nil if c must read for itself.
-func (s *Server) adopt(c *conn, nc net.Conn) arrival.Socket {
+// adopt gives c to a reader until release is called. socket is nil if c must read for itself.
+func (s *Server) adopt(c *conn, nc net.Conn) (socket arrival.Socket, release func()) {
 	if len(s.readers) == 0 {
-		return nil
+		return nil, nil
 	}
 	r := s.readers[s.adopted.Add(1)%uint64(len(s.readers))]
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.socket = r.poller.Adopt(nc, func() { r.visit(c) })
-	return c.socket
+	if c.socket = r.poller.Adopt(nc, func() { r.visit(c) }); c.socket != nil {
+		r.clients.Add(1)
+	}
+	return c.socket, func() { r.clients.Add(-1) }
 }
 
 func (r *reader) run() {
@@ -57,11 +64,6 @@ func (r *reader) run() {
 		r.readBurst()
 		// Whoever the frames have woken goes first.
 		runtime.Gosched()
-		for _, c := range r.owed {
-			c.replyNow()
-		}
-		clear(r.owed)
-		r.owed = r.owed[:0]
 	}
 }
 
@@ -70,13 +72,29 @@ func (r *reader) readBurst() {
 		sink.Gather(true)
 		defer sink.Gather(false)
 	}
-	r.paced = false
-	for polled, end := arrival.Now(), arrival.Now()+int64(longestBurst); r.poller.Poll() > 0 && r.paced; polled = arrival.Now() {
+	r.heard, r.paced = 0, false
+	for polled, end := arrival.Now(), arrival.Now()+int64(longestBurst); r.poller.Poll() > 0; polled = arrival.Now() {
+		r.reply()
 		now := arrival.Now()
-		if now >= end {
+		if !r.paced || r.heard >= r.clients.Load() || now >= end {
 			return
 		}
 		r.poller.Nap(burstGap - time.Duration(now-polled))
+	}
+}
+
+// reply sends what is owed from another core. While a burst is being read,
+// that core has nothing to commit or apply.
+func (r *reader) reply() {
+	if owed := r.owed; len(owed) > 0 {
+		r.owed = make([]*conn, 0, len(owed))
+		go func() {
+			for _, c := range owed {
+				c.replyNow()
+			}
+		}()
+		// The runtime keeps the newest goroutine from other cores for a while.
+		go func() {}()
 	}
 }
 
@@ -95,6 +113,7 @@ func (r *reader) visit(c *conn) {
 
 // took notes that c's batch was taken, and whether a reply is due.
 func (r *reader) took(c *conn, reply bool) {
+	r.heard++
 	if r.paced = r.paced || !c.batch.Prompt; reply && (len(r.owed) == 0 || r.owed[len(r.owed)-1] != c) {
 		r.owed = append(r.owed, c)
 	}
