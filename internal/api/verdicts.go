@@ -66,6 +66,9 @@ type follower struct {
 	wrote, inTouch time.Time
 	// rested is when the rests so far are over.
 	rested time.Time
+	// due ends when a sign of life is due, or earlier.
+	due       context.Context
+	cancelDue context.CancelFunc
 }
 
 // admit waits until the node may answer.
@@ -93,6 +96,7 @@ func (f *follower) copyDecided(ctx context.Context) error {
 }
 
 func (f *follower) copyForever(ctx context.Context) error {
+	defer f.dropDue()
 	f.inTouch = time.Now()
 	for {
 		if err := f.drain(ctx); err != nil {
@@ -184,10 +188,19 @@ func (f *follower) wait(ctx context.Context) error {
 	if f.progress == 0 {
 		return f.subscription.Wait(ctx)
 	}
-	due, cancel := context.WithDeadline(ctx, f.wrote.Add(f.progress))
-	defer cancel()
-	if err := f.subscription.Wait(due); due.Err() == nil {
+	// A busy follower waits a thousand times a second, so one deadline serves until it passes.
+	if f.due == nil || f.due.Err() != nil {
+		f.dropDue()
+		f.due, f.cancelDue = context.WithDeadline(ctx, f.wrote.Add(f.progress))
+	}
+	if err := f.subscription.Wait(f.due); f.due.Err() == nil {
 		return err
 	}
 	return ctx.Err()
+}
+
+func (f *follower) dropDue() {
+	if f.due != nil {
+		f.cancelDue()
+	}
 }

@@ -36,6 +36,7 @@ type subscription struct {
 	filter api.Filter
 	feeds  []feed
 	wake   chan struct{}
+	checks <-chan time.Time
 	// reading is the shard whose verdict is being emitted, or 0.
 	reading int
 	// bounded says that the reader wants only what was decided at Bound.
@@ -59,7 +60,7 @@ func (n *Node) Subscribe(after string, filter api.Filter) (api.Subscription, err
 	if v.roster == nil {
 		return nil, api.Errorf(api.CodeNoQuorum, "%s", *n.obstacle.Load())
 	}
-	s := &subscription{n: n, tag: v.tag(), filter: filter, wake: make(chan struct{}, 1)}
+	s := &subscription{n: n, tag: v.tag(), filter: filter, wake: make(chan struct{}, 1), checks: time.Tick(gossipEvery)}
 	ordinals, err := parseCursor(after, s.tag, len(v.held))
 	for shard, ordinal := range ordinals {
 		s.feeds = append(s.feeds, feed{shard: shard, after: ordinal, end: math.MaxInt64})
@@ -278,7 +279,7 @@ func (f *feed) readRemote(bounded bool, emit func(*verdict.Verdict)) (more bool,
 func (s *subscription) Wait(ctx context.Context) error {
 	select {
 	case <-s.wake:
-	case <-time.After(gossipEvery):
+	case <-s.checks:
 	case <-ctx.Done():
 	}
 	return ctx.Err()

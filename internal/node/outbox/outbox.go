@@ -70,6 +70,8 @@ type Outbox struct {
 	origin  uint64
 	builder entry.Builder
 	open    *batch
+	// spare is the memory of an answered batch's slots.
+	spare []slot
 	// closed holds consecutive batches, oldest first. Those before unsent have
 	// been proposed since the last rewind.
 	closed []*batch
@@ -140,7 +142,8 @@ func (o *Outbox) Add(f *event.Frame, handle entry.Handle, r ingest.Receipt, urge
 	}
 	if opened = o.open == nil; opened {
 		o.last++
-		o.open = &batch{number: o.last, began: now(), slots: make([]slot, 0, 64)}
+		o.open = &batch{number: o.last, began: now(), slots: o.spare}
+		o.spare = nil
 		o.builder.Start(entry.ID{Origin: o.origin, Number: o.last})
 	}
 	o.builder.Frame(f, handle, nil)
@@ -275,6 +278,7 @@ func (o *Outbox) Applied(id entry.ID, outcome func(frame int) wire.Outcome, now 
 	}
 	o.bytes -= b.size()
 	o.answered += b.size()
+	o.spare = b.slots[:0]
 	o.closed, o.unsent = slices.Delete(o.closed, 0, 1), max(o.unsent-1, 0)
 	o.advance(now)
 	return now - b.began, false
