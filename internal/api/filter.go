@@ -13,7 +13,7 @@ import (
 // verdict without decoding it, and remember the answer for each predicate.
 // The zero value accepts everything.
 type Filter struct {
-	// Rules and Processes, if not empty, each need one match.
+	// Rules and Processes, if not empty, each need one match. Both are sorted.
 	Rules, Processes []string
 	// hidden is a set of kinds.
 	hidden kind
@@ -59,11 +59,15 @@ func (f Filter) Kind(status verdict.Status, proven bool) bool {
 // A rule's name also selects RULE/via/C.
 func (f Filter) Predicate(p *verdict.Predicate) bool {
 	rule, _, _ := strings.Cut(p.Rule, "/via/")
-	if len(f.Rules) > 0 && !slices.Contains(f.Rules, rule) && !slices.Contains(f.Rules, p.Rule) {
+	if len(f.Rules) > 0 && !lists(f.Rules, rule) && !lists(f.Rules, p.Rule) {
 		return false
 	}
-	return len(f.Processes) == 0 ||
-		slices.ContainsFunc(p.Processes, func(name string) bool { return slices.Contains(f.Processes, name) })
+	return len(f.Processes) == 0 || slices.ContainsFunc(p.Processes, func(name string) bool { return lists(f.Processes, name) })
+}
+
+func lists(sorted []string, name string) bool {
+	_, found := slices.BinarySearch(sorted, name)
+	return found
 }
 
 // Accepts applies both tests.
@@ -105,7 +109,7 @@ func parseKinds(q url.Values, key string, known map[string]kind, choices string)
 	return set, nil
 }
 
-// names drops empty values. It does not split at commas, which names may hold.
+// names sorts the values, and drops empty ones. It does not split at commas, which names may hold.
 func names(values []string) []string {
-	return slices.DeleteFunc(slices.Clone(values), func(s string) bool { return s == "" })
+	return slices.DeleteFunc(slices.Sorted(slices.Values(values)), func(s string) bool { return s == "" })
 }

@@ -83,6 +83,8 @@ type Node struct {
 	calls  *transport.Calls
 	clock  *refclock.Clock
 	stages *host.Stages
+	// filters are those of other nodes' subscribers.
+	filters filters
 
 	view atomic.Pointer[view]
 	// arranging is held while the next view is made.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/api"
 	"github.com/skewmon/skewmon/internal/shard/verdictlog"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
@@ -33,34 +32,18 @@ type pageQuery struct {
 type page struct {
 	Batch       []byte
 	After, Last int64
-	err         error
-}
-
-// portableFilter is an api.Filter that survives encoding.
-type portableFilter struct {
-	api.Filter
-	// Kinds has an answer for each status, possible and then proven.
-	Kinds [verdict.Uncertain + 1][2]bool
-}
-
-func portable(filter api.Filter) portableFilter {
-	p := portableFilter{Filter: filter}
-	for status := range p.Kinds {
-		p.Kinds[status] = [2]bool{filter.Kind(verdict.Status(status), false), filter.Kind(verdict.Status(status), true)}
-	}
-	return p
-}
-
-func (p portableFilter) Kind(status verdict.Status, proven bool) bool {
-	if proven {
-		return p.Kinds[status][1]
-	}
-	return p.Kinds[status][0]
+	// Forgotten says only that the query must be made again, with its whole filter.
+	Forgotten bool
+	err       error
 }
 
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 	if !h.fresh() {
 		return page{}, errNotServing
+	}
+	filter, known := h.n.filters.recall(q.Filter, time.Now())
+	if !known {
+		return page{Forgotten: true}, nil
 	}
 	if q.Latest {
 		if err := h.catchUp(ctx); err != nil {
@@ -71,7 +54,7 @@ func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 	defer cancel()
 	var batch verdictlog.Batch
 	log, wake, found := h.Machine.Verdicts(), make(chan struct{}, 1), q.First
-	reader := log.NewReader(uint64(resolve(log, q.After)), q.Filter, wake)
+	reader := log.NewReader(uint64(resolve(log, q.After)), filter, wake)
 	defer reader.Close()
 	for len(batch.Bytes()) < pageBytes {
 		more, err := reader.Read(func(v *verdict.Verdict) {
@@ -112,11 +95,15 @@ func (n *Node) pull(shard int, q pageQuery, wake chan<- struct{}) *puller {
 	ctx, stop := context.WithCancel(n.life)
 	p := &puller{pages: make(chan page, 1), stop: stop, behind: true}
 	go func() {
-		for {
+		for whole := q.Filter; ; {
 			began := time.Now()
 			next, err := pageCall.insist(ctx, n, shard, q)
+			if next.Forgotten {
+				q.Filter = whole
+				continue
+			}
 			if next.err = err; err == nil {
-				q = pageQuery{After: next.After, Filter: q.Filter}
+				q = pageQuery{After: next.After, Filter: whole.brief()}
 			}
 			select {
 			case p.pages <- next:
