@@ -14,6 +14,10 @@ import (
 // takes some tens of microseconds.
 const patience = 100_000
 
+// working counts the hands of all crews that hold a core. A node has a crew for each
+// shard, and one that finds the cores taken does without help.
+var working atomic.Int64
+
 // Crew is a number of hands. One goroutine may call its methods at a time.
 type Crew struct {
 	// present says which hands have a goroutine.
@@ -61,6 +65,8 @@ func (c *Crew) Each(n int, do func(hand, task int)) {
 	b.left.Store(int64(n))
 	b.done.Add(n)
 	c.burst.Store(b)
+	working.Add(1)
+	defer working.Add(-1)
 	c.summon(hands)
 	b.work(0)
 	for i := 0; i < patience && b.left.Load() > 0; i++ { //nolint:revive // Sleeping would move the caller to another core.
@@ -73,9 +79,10 @@ func (c *Crew) Dismiss() { c.burst.Store(nil) }
 
 func (c *Crew) summon(hands int) {
 	started := false
-	for hand := 1; hand < hands; hand++ {
+	for hand := 1; hand < hands && working.Load() < int64(c.Size()); hand++ {
 		if c.present[hand].CompareAndSwap(false, true) {
 			started = true
+			working.Add(1)
 			go c.help(hand)
 		}
 	}
@@ -87,6 +94,7 @@ func (c *Crew) summon(hands int) {
 
 func (c *Crew) help(hand int) {
 	defer c.present[hand].Store(false)
+	defer working.Add(-1)
 	var last *burst
 	for looks := 0; looks < patience; looks++ {
 		switch b := c.burst.Load(); {

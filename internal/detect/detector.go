@@ -69,7 +69,9 @@ type Detector struct {
 	polling   polling
 
 	// These follow from the above, and are rebuilt by Restore.
-	watchers   []watchers
+	watchers []watchers
+	// wakeOn is indexed by slot. It spares rouse from reading the predicates.
+	wakeOn     [][2]int32
 	relayWaits []*predicate
 	vias       map[viaKey]*via
 

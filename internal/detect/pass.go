@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math/bits"
+	"runtime"
 	"slices"
 	"time"
 
@@ -83,7 +84,7 @@ func (d *Detector) pass() {
 func (d *Detector) runWave() {
 	for i := range d.hands {
 		h := &d.hands[i]
-		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), len(d.predicates) > dozeAbove, h.verdicts[:0], h.intervals[:0]
+		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 		h.citeWork, h.unitSteps = len(d.wave)*quantum/waveVerdicts, walkSteps
 		if len(d.wave) <= smallWave {
@@ -98,8 +99,11 @@ func (d *Detector) runWave() {
 	}
 	d.crew.Each((len(d.wave)+size-1)/size, func(hand, task int) {
 		_ = d.store.Guard(func() {
-			for i := task * size; i < min((task+1)*size, len(d.wave)); i++ {
-				d.run(&d.hands[hand], &d.wave[i])
+			for turns := range slices.Chunk(d.wave[task*size:min((task+1)*size, len(d.wave))], track.WarmAtOnce) {
+				runtime.KeepAlive(d.warm(turns))
+				for i := range turns {
+					d.run(&d.hands[hand], &turns[i])
+				}
 			}
 		})
 	})
@@ -111,6 +115,26 @@ func (d *Detector) runWave() {
 	d.store.Release()
 }
 
+// warm fetches what the turns' pairs will read. See track.Warm.
+func (d *Detector) warm(turns []turn) (sum uint64) {
+	var cursors [2 * track.WarmAtOnce]track.Cursor
+	for i := range turns {
+		if p := d.predicates[turns[i].slot]; p != nil {
+			sum += uint64(int64(p.slot) + p.until + p.at + p.lastFrom + p.tally.count)
+		}
+	}
+	n := 0
+	for i := range turns {
+		if p := d.predicates[turns[i].slot]; p != nil {
+			if body, ok := p.body.(*pair); ok && body.listing == nil {
+				cursors[n], cursors[n+1] = track.Cursor{Track: body.track[0], Pos: body.next[0]}, track.Cursor{Track: body.track[1], Pos: body.next[1]}
+				n += 2
+			}
+		}
+	}
+	return sum + track.Warm(cursors[:n])
+}
+
 func (d *Detector) run(h *hand, t *turn) {
 	p := d.predicates[t.slot]
 	if p == nil || p.parked {
@@ -120,8 +144,9 @@ func (d *Detector) run(h *hand, t *turn) {
 	h.turn, h.work, p.waits, p.relay, p.dozing = t, 0, [2]*track.Track{}, nil, false
 	t.more = p.body.run(h)
 	t.verdicts, t.eager = h.verdicts[before:], p.lazy && !p.dozing
+	d.noteWaits(p)
 	for _, awaited := range p.waits {
-		if awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {
+		if h.dozes && awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {
 			d.watchers[awaited.Index].dozing.Store(false)
 		}
 	}

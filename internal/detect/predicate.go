@@ -123,9 +123,13 @@ func (d *Detector) enlist(p *predicate) {
 
 // connect links a predicate to what wakes it.
 func (d *Detector) connect(p *predicate) {
+	for len(d.wakeOn) <= p.slot {
+		d.wakeOn = append(d.wakeOn, [2]int32{})
+	}
+	d.noteWaits(p)
 	for _, t := range p.body.tracks() {
 		if w := d.watchersOf(t); !p.lazy {
-			w.predicates = append(w.predicates, p)
+			w.slots = append(w.slots, int32(p.slot))
 		}
 		t.Watch(&p.rule.matcher)
 	}
@@ -155,7 +159,7 @@ func (d *Detector) retire(p *predicate) {
 	p.rule.predicates--
 	for _, t := range p.body.tracks() {
 		w := d.watchersOf(t)
-		w.predicates = slices.DeleteFunc(w.predicates, func(other *predicate) bool { return other == p })
+		w.slots = slices.DeleteFunc(w.slots, func(slot int32) bool { return int(slot) == p.slot })
 		w.members = slices.DeleteFunc(w.members, func(m *member) bool { return &m.wide.predicate == p })
 		t.Unwatch(&p.rule.matcher)
 	}

@@ -10,9 +10,10 @@ import (
 
 // watchers lists what depends on one process.
 type watchers struct {
-	predicates []*predicate
-	members    []*member
-	guests     []*guest
+	// slots are those of the predicates that are not lazy.
+	slots   []int32
+	members []*member
+	guests  []*guest
 	// waiters includes the other predicates that wait for it, as a relay or because
 	// they are lazy.
 	waiters []*predicate
@@ -61,17 +62,38 @@ func (d *Detector) rouse(h *hand, t *track.Track, quiet bool) {
 		return !relays && !eager
 	})
 	if !quiet {
-		h.stirred += int64(len(w.predicates))
+		h.stirred += int64(len(w.slots))
 	}
 	if d.polling.on || quiet && w.dozing.Load() {
 		return
 	}
-	for _, p := range w.predicates {
-		if p.dozing && !quiet || !p.dozing && p.waitsFor(t) {
-			d.schedule(p)
+	for _, slot := range w.slots {
+		if on := d.wakeOn[slot]; on[0] == anyChange && !quiet || on[0] == int32(t.Index) || on[1] == int32(t.Index) {
+			d.scheduleSlot(int(slot))
 		}
 	}
-	w.dozing.Store(true)
+	if d.dozes() {
+		w.dozing.Store(true)
+	}
+}
+
+func (d *Detector) dozes() bool { return len(d.predicates) > dozeAbove }
+
+// These stand in Detector.wakeOn beside the indexes of tracks.
+const (
+	nobody    = -1
+	anyChange = -2
+)
+
+// noteWaits copies what a predicate waits for to where rouse finds it.
+func (d *Detector) noteWaits(p *predicate) {
+	on := [2]int32{anyChange, nobody}
+	for s := 0; s < len(on) && !p.dozing; s++ {
+		if on[s] = nobody; p.waits[s] != nil {
+			on[s] = int32(p.waits[s].Index)
+		}
+	}
+	d.wakeOn[p.slot] = on
 }
 
 func (d *Detector) schedule(p *predicate) { d.scheduleSlot(p.slot) }

@@ -253,3 +253,20 @@ func (u *Unpacker) readLongStamp(r *reader, lead byte, t *Table, rec *Record, li
 	}
 	return slot, rise
 }
+
+// Warm reads the memory that Unpack will soon need for f, and returns a meaningless sum.
+func (u *Unpacker) Warm(f *Frame, t *Table) (sum uint64) {
+	// A stamp takes a byte, and an event about five more.
+	const linksInLine, eventBytes, most = 4, 5, 48
+	links := t.Links[:min(len(t.Links)+min(max(len(f.Body)-eventBytes*f.Count, 0), most), cap(t.Links))]
+	for i := len(t.Links); i < len(links); i += linksInLine {
+		sum += links[i].Seq
+	}
+	if len(u.peerSeq) > 0 {
+		sum += u.peerSeq[0]
+	}
+	if n := len(t.Values); n > 0 && len(f.Body) > 0 {
+		sum += uint64(t.Values[n-1]+f.Body[0]) + uint64(len(t.Shapes[0]))
+	}
+	return sum
+}

@@ -2,6 +2,7 @@ package track
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/crew"
@@ -53,7 +54,11 @@ func (s *Store) AddKnown(offers []Offer, hands *crew.Crew, saved func(hand int, 
 	s.rounds++
 	shares := s.divide(offers)
 	hands.Each(len(shares), func(hand, i int) {
-		for _, o := range shares[i] {
+		var warmth uint64
+		for j, o := range shares[i] {
+			if j%WarmAtOnce == 0 {
+				warmth += shares[i][j:min(j+WarmAtOnce, len(shares[i]))].warm()
+			}
 			if o.to.count == 0 || o.to.spoilt == s.rounds {
 				continue
 			}
@@ -63,6 +68,7 @@ func (s *Store) AddKnown(offers []Offer, hands *crew.Crew, saved func(hand int, 
 				o.to.spoilt = s.rounds
 			}
 		}
+		runtime.KeepAlive(warmth)
 	})
 }
 

@@ -13,35 +13,35 @@ import (
 
 // Track is one process's events, across its incarnations.
 type Track struct {
-	Name string
-	// Index is the track's place in Store.Tracks.
+	// Index is the track's place in Store.Tracks. It shares a cache line with all
+	// else that a predicate reads at each visit.
 	Index int
-
-	store   *Store
-	id      uint32
-	watches []watch
-
 	// Events from floor to count are saved, and those below ready may be judged.
 	floor, ready, count uint64
 	// quiet is the position from which all events are plain heartbeats.
 	quiet uint64
+	// sealed says that the newest incarnation has ended, and silenced that
+	// nobody waits for another.
+	sealed, silenced bool
+	id               uint32
 	// tail holds the newest events, and writer continues it. Both are nil until
 	// they are needed.
 	tail   atomic.Pointer[Chunk]
 	writer *writer
+
+	Name    string
+	store   *Store
+	watches []watch
 	// mu guards cache and writer among readers, who may load a chunk.
 	mu    sync.Mutex
 	cache []*Chunk
 	// spoilt is the last round of AddKnown in which a frame was malformed.
 	spoilt uint64
 
-	runs []run
-	// sealed says that the newest incarnation has ended, and silenced that
-	// nobody waits for another.
-	sealed, silenced bool
-	heard            time.Duration
-	arrivals         []arrival
-	epsilons         []epsilonFrom
+	runs     []run
+	heard    time.Duration
+	arrivals []arrival
+	epsilons []epsilonFrom
 	doubts
 }
 
