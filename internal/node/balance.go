@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ type tally struct {
 
 func (t tally) ratesSince(earlier tally) (rates []float64) {
 	for shard, events := range t.events {
-		rates = append(rates, (float64(events)-float64(earlier.events[shard]))/t.at.Sub(earlier.at).Seconds())
+		rates = append(rates, math.Round((float64(events)-float64(earlier.events[shard]))/t.at.Sub(earlier.at).Seconds()))
 	}
 	return rates
 }
