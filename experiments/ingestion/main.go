@@ -25,6 +25,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/skewmon/skewmon/internal/arrival"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/refclock"
@@ -170,7 +171,7 @@ func serve() {
 	go server.Run(context.Background())
 	go s.acknowledge()
 	go listen(probes[*node], clock.ServeProbes)
-	go listen(addresses(*port)[*node], server.ServeConn)
+	go listen(addresses(*port)[*node], func(conn net.Conn) { server.ServeConn(arrival.Wrap(conn)) })
 	if *busy {
 		go func() {
 			for spin := new(atomic.Int64); ; {
