@@ -1,14 +1,17 @@
 package ingest
 
 import (
+	"context"
 	"errors"
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/arrival"
+	"github.com/skewmon/skewmon/internal/await"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/refclock"
 	"github.com/skewmon/skewmon/internal/wire"
@@ -50,7 +53,8 @@ func dial(t *testing.T, server *Server, wrap func(net.Conn) net.Conn) *client {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	c := &client{t: t, sink: server.cfg.Sink.(heldSink), served: make(chan struct{})}
+	c := &client{t: t, served: make(chan struct{})}
+	c.sink, _ = server.cfg.Sink.(heldSink)
 	c.conn, err = net.Dial("tcp", listener.Addr().String())
 	accepted, acceptErr := listener.Accept()
 	if err := errors.Join(err, acceptErr); err != nil {
@@ -339,4 +343,47 @@ func TestHasteComesBackAfterAHiccup(t *testing.T) {
 	if spent[3*time.Millisecond] < 165 {
 		t.Errorf("the windows were spent at %v", spent)
 	}
+}
+
+// With a reference further away than the client, each batch waits for a probe, off the reader's goroutine.
+func TestBatchesThatWaitForAProbeAllArriveInOrder(t *testing.T) {
+	far := refclock.New(refclock.Config{})
+	clock := refclock.New(refclock.Config{Self: "near", Dial: func(context.Context, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go far.ServeProbes(theirs)
+		return ours, nil
+	}})
+	clock.SetReferences([]string{"near", "far"})
+	go clock.Run(t.Context())
+	await.Until(t, "a probe", func() bool { return !clock.View().Suits(refclock.SameAddress, arrival.Now()) })
+	sink := &seqSink{}
+	server := New(Config{Sink: sink, Clock: clock})
+	go server.Run(t.Context())
+	c := dial(t, server, arrival.Wrap)
+	var sent []uint64
+	for seq := uint64(1); seq <= 100; seq++ {
+		c.send(1, "a", seq)
+		if sent = append(sent, seq); seq%10 == 0 {
+			c.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 && m.Acks[0].Saved == seq })
+		}
+	}
+	sink.mu.Lock()
+	defer sink.mu.Unlock()
+	if !slices.Equal(sink.seqs, sent) {
+		t.Errorf("the sink got %v", sink.seqs)
+	}
+}
+
+// seqSink saves every frame at once.
+type seqSink struct {
+	heldSink
+	mu   sync.Mutex
+	seqs []uint64
+}
+
+func (s *seqSink) Submit(f *event.Frame, _ time.Duration, r Receipt) {
+	s.mu.Lock()
+	s.seqs = append(s.seqs, f.Seq)
+	s.mu.Unlock()
+	r.Done(f.Seq, wire.Outcome{})
 }
