@@ -59,6 +59,53 @@ that falls before it.
 The gain is about a tenth. The rest is needed: the first ring of relays always is, since a compact stamp has no HLC, and with bounds 3 ms wide a walk goes
 several hops. Larger shards and slower processes help more: 20,000 towers at 500 a second on 24 shards applied 1.13 to 1.16.
 
+### Leases by use
+
+Those leases were renewed only while a predicate *waited* for the relay. One that arrived in time, or any in a shard that was behind, was dropped however
+often walks passed through it. A lease is now renewed by any walk, and has a fixed length. With 1,500 towers of `scale` on three shards of one node, bounds
+4 ms wide and 24,000 alarms a second:
+
+| Lease | Applied for each sent | Relays joined a second | p99 |
+|---|---|---|---|
+| 0.5 s | 1.72 | 300 | 64 ms |
+| 1 s (chosen) | 1.78 | 145 | 61 ms |
+| 2 s | 1.90 | 55 | 57 ms |
+
+Each join delays at least one alarm by two commits, so under 1% of alarms may need one. This was expected to help `scale`'s delay, and over loopback it did not:
+in one pair of runs the old leases gave 68 ms and 1.52, and a 2 s lease by use gave 87 ms and 1.67.
+
+### Hubs
+
+`uneven` fell behind on many shards. `bench --delay 1.5ms` shows the same over loopback. There were four causes, and only the last is in the nature of the load.
+
+| Cause | Change |
+|---|---|
+| Leases ran out while in use, as above. | Leases by use, of 16 s where the plan has hubs. |
+| Joining a relay took about ten turns at the home shard's lock, each behind an entry, and relays were joined one after another. A few hundred could outlast the call. | They are read side by side. |
+| A waiting pair named only the first relay that it lacked. A walk through a hub lacks hundreds, so one pair was seen to spend 4.7 of its 5 s on fetching them, a commit each. | A walk names up to 256 at once. |
+| A hub hears 300 towers within a millisecond, so one walk through it reaches most of the grid. | None. Each shard copies nearly everything, so the default is one replica to a node. |
+
+Most of the walking was for proofs, and a proof that HLCs rule out one way no longer walks the other way first.
+
+With 3,000 towers at 1.2M intervals/s on one node of ten cores, bounds 4 ms wide. One shard applies 1.10 events for each change, since stamps make some:
+
+| Three shards, with | p99 ms | Worst ms | Applied for each sent |
+|---|---|---|---|
+| Leases by use of 1 to 10 s, and joins side by side | 790, 5,153, 5,485 | 9,830 | 2.5–3.3 |
+| Proofs spared as well, and a 1 s lease | 478, 504 | 5,112 | 2.7–3.0 |
+| The same with a 60 s lease | 141 | 4,854 | 3.2 |
+| All relays named at once, and a 1 s lease | 181 | 271 | 2.7 |
+| The same with a 20 s lease | 125 | 197 | 3.1 |
+| One shard, to compare | 116 | 167 | 1.1 |
+
+Ways to avoid the copies were rejected on paper, and not built:
+
+- *Whole stamps.* An HLC in each stamp rules out only the last ring of relays. Near a hub all HLCs are within about a millisecond of each other, which is
+  also the length of the walk, so many of the hub's 300 senders would still pass.
+- *Searching forwards from the earlier end.* Only receivers record messages. To know that nobody else heard an event takes every process's events again.
+- *Asking the home shards to continue the walk,* and committing their answer. That copies nothing, but stalls the pair for a commit and some round trips at each
+  alarm. The busiest hub's pairs would have more alarms a second than that allows, unless a pair judged several at once. It is the way to try next.
+
 ### Few shards
 
 For the same reason a default shard has at least 350 processes, not the 100 first chosen, and `tidewell` on two cores has one shard. While the detector

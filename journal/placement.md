@@ -32,8 +32,8 @@ A process's weight is its degree plus six. Rates would be better, but nobody kno
 
 Three hubs with 300 random neighbours made every tower look near every other. The copies for each process rose from 0.09 to 0.89 (600 hexagons, 3 shards, with
 two hubs on one of them) and to 0.62 (20,000, 36 shards). The graph is now cut without its hubs, each hub joins a shard that has the fewest, and a hub's pairs
-belong to its neighbours' shards. That gives 0.09 in both cases. It counts only the copies for edges: on separate machines, the relays through hubs still
-made each of 12 shards apply 4.8 times its share, and they fell behind.
+belong to its neighbours' shards. That gives 0.09 in both cases. It counts only the copies for edges. Relays through hubs make
+each shard copy nearly everything ([cross-shard.md](cross-shard.md#hubs)), so by default a shard must be larger than the hubs' surroundings.
 
 ## Homes never change
 
@@ -50,6 +50,22 @@ Load is evened out one level up, by moving whole replicas, which Raft already do
 - Every two minutes the control shard's leader reads each shard's rate of events. If a node bears over 1.25 times the mean, one swap is
   made, provided that it cuts that load by a tenth. A swap keeps the counts even, so the two rules do not undo each other. The thresholds are
   judgement, and have not been tuned on a large cluster.
+
+### Does it trigger?
+
+It never had in a benchmark. The balancer took its first count after one period and compared after a second, so nothing could move in under four minutes, and a
+count that failed cost two more periods. It now counts at once, and again a second after a failure. Two more reasons were no faults: `uneven` deals its rates
+at random, so its shards differ little, and its hubs are copied everywhere.
+
+The trial that shows it has six nodes, four shards and `--rebalance 4s`. Two shards hold 75 separate pairs each, and two hold a clique of 30, which weighs
+the same in the plan. Every tower makes 1,000 changes a second, and the two busy shards start on the same three nodes.
+
+| | Events a second at each node |
+|---|---|
+| At the start | 360,000 on three, and 72,000 on three |
+| After three swaps, within 15 s | 216,000 on all six |
+
+All 15,923 alarms were right, none was missed or repeated, p99 was 18 ms and the worst 106 ms. Nothing moved after that.
 
 ## Founding
 
