@@ -31,6 +31,8 @@ const (
 	// historyBytes bounds what one reply reads from history. Rounds do not overlap,
 	// so it must cover what a home shard saves while a busy importer commits one.
 	historyBytes = 4 << 20
+	// sharedBelow is the size up to which new frames share their entry with history.
+	sharedBelow = historyBytes / 8
 	// readTogether is how many processes' histories are read at once.
 	readTogether = 128
 	// tapBytes bounds the frames that wait for a request. Beyond it the session ends.
@@ -212,11 +214,15 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 	return t, nil
 }
 
-// reply takes the tap's frames, and follows them with history. Each round has two
-// entry numbers, one for each.
+// reply takes the tap's frames, and follows them with history. They share an entry
+// unless the first are many, since a second commit would hold up the next round.
+// Each round has two entry numbers.
 func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]Place) (reply Reply, err error) {
+	past := history{exporter: e, machine: m, tap: t}
 	e.mu.Lock()
-	if t.frames > 0 {
+	if len(behind) > 0 && t.builder.Len() < sharedBelow {
+		past.Builder, past.frames, t.builder = t.builder, t.frames, entry.Builder{}
+	} else if past.Start(entry.ID{Origin: q.Session, Number: 2*q.Round + 1}); t.frames > 0 {
 		reply.Entries = append(reply.Entries, t.builder.Bytes())
 	}
 	for process := range behind {
@@ -234,8 +240,6 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	}
 	e.mu.Unlock()
 
-	past := history{exporter: e, machine: m, tap: t}
-	past.Start(entry.ID{Origin: q.Session, Number: 2*q.Round + 1})
 	for group := range slices.Chunk(slices.Sorted(maps.Keys(behind)), readTogether) {
 		if err := past.add(group, behind, q.Undecided); err != nil {
 			return Reply{}, err
@@ -247,7 +251,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	return reply, nil
 }
 
-// history builds the second entry of a reply.
+// history builds the last entry of a reply.
 type history struct {
 	entry.Builder
 	exporter *Exporter
