@@ -152,7 +152,7 @@ func (r *rule) visit(d *Detector, c *snap.Codec) {
 			if g := registry.guests[i]; g == nil || g.track == nil {
 				c.Fail(errors.New("a process is missing"))
 			} else {
-				g.rule = r
+				g.rule, r.registry = r, registry
 				d.seat(g)
 			}
 		}

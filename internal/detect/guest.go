@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -17,13 +18,15 @@ const eraLength = 3 * longestSpan / 2
 type guest struct {
 	rule  *rule
 	track *track.Track
-	// pairs holds its running predicates, by the other process.
-	pairs map[*track.Track]*pair
-	// absorbed is the position of the first event not yet seen. label is that of
-	// the last, and class that of the open interval if it is filed, or else never.
+	// pairs holds its running predicates, by the other process's index.
+	pairs map[int32]*pair
+	// absorbed is the position of the first event not yet seen, and label that of the last.
 	absorbed uint64
 	label    int64
-	class    uint16
+	// open is its open interval, unless the class is never. Between frames, it is on its
+	// shelf, which it shares with nextOpen.
+	open     stay
+	nextOpen *guest
 	// Up to label unsure, the registry may not show all that matters.
 	unsure int64
 	// eras sum up the clocks since two labels. The first is the earlier.
@@ -57,7 +60,7 @@ func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
 	if i := slices.IndexFunc(w.guests, func(g *guest) bool { return g.rule == r }); i >= 0 {
 		return w.guests[i]
 	}
-	g := &guest{rule: r, track: t, label: math.MinInt64, unsure: math.MinInt64, class: never}
+	g := &guest{rule: r, track: t, label: math.MinInt64, unsure: math.MinInt64, open: stay{class: never}}
 	r.registry.guests = append(r.registry.guests, g)
 	d.seat(g)
 	return g
@@ -65,20 +68,36 @@ func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
 
 func (d *Detector) seat(g *guest) {
 	w := d.watchersOf(g.track)
-	w.guests, g.pairs = append(w.guests, g), map[*track.Track]*pair{}
+	w.guests, g.pairs = append(w.guests, g), map[int32]*pair{}
+	g.shelveOpen()
+}
+
+func (g *guest) shelveOpen() {
+	if g.open.class != never {
+		on := g.rule.registry.shelf(g.open.class)
+		g.nextOpen, on.open = on.open, g
+	}
+}
+
+func (g *guest) unshelveOpen() {
+	if g.open.class != never {
+		at := &g.rule.registry.shelf(g.open.class).open
+		for *at != g {
+			at = &(*at).nextOpen
+		}
+		*at = g.nextOpen
+	}
 }
 
 // part takes a retired pair from a guest, who leaves with its last.
 func (d *Detector) part(g *guest, other *track.Track) {
-	if delete(g.pairs, other); len(g.pairs) > 0 {
+	if delete(g.pairs, int32(other.Index)); len(g.pairs) > 0 {
 		return
 	}
 	same := func(each *guest) bool { return each == g }
 	w, registry := d.watchersOf(g.track), g.rule.registry
 	w.guests, registry.guests = slices.DeleteFunc(w.guests, same), slices.DeleteFunc(registry.guests, same)
-	if g.class != never {
-		registry.take(g.class, g.track)
-	}
+	g.unshelveOpen()
 }
 
 // absorb takes in the process's new events. A new guest begins at the newest.
@@ -87,8 +106,9 @@ func (g *guest) absorb(d *Detector) {
 	if g.absorbed == 0 {
 		g.absorbed = max(g.track.Seek(0, math.MaxInt64), 1) - 1
 	}
-	// An interval is filed as late as possible, since its end spares most alerts.
-	var unfiled stay
+	// An interval is announced as late as possible, since its end spares most alerts.
+	fresh := false
+	g.warm()
 	for e := g.track.Ready(g.absorbed); e.OK(); prev, e = e, e.Next() {
 		class := e.Class(&g.rule.matcher)
 		if !prev.OK() || e.Odd() || prev.Odd() || class == wild || prev.Class(&g.rule.matcher) == wild {
@@ -98,15 +118,16 @@ func (g *guest) absorb(d *Detector) {
 			g.noteClock(e, !prev.OK())
 		}
 		if !prev.OK() || e.Has(track.Opens|track.Break) {
-			start, end := edgesOf(e)
-			if g.close(d, &unfiled, end); class != never && class != wild {
-				g.class, unfiled = class, stay{track: g.track, start: start}
+			g.close(d, e, fresh)
+			if fresh = class != never && class != wild; fresh {
+				g.open = stayFrom(e, class)
 			}
 		}
 		g.absorbed, g.label = e.Pos()+1, e.Label()
 	}
-	if unfiled.track != nil {
-		g.file(d, &unfiled)
+	if fresh {
+		g.announce(d)
+		g.shelveOpen()
 	}
 	if before <= g.unsure && before != g.label {
 		g.stir(d)
@@ -136,38 +157,59 @@ func (g *guest) noteClock(e track.At, first bool) {
 	g.eras[1].include(e)
 }
 
-// close ends the open interval, which is in the registry unless it is unfiled.
-func (g *guest) close(d *Detector, unfiled *stay, end edge) {
-	switch registry := g.rule.registry; {
-	case unfiled.track != nil:
-		unfiled.closed, unfiled.end = true, end
-		g.file(d, unfiled)
-	case g.class != never:
-		s := registry.take(g.class, g.track)
-		s.closed, s.end = true, end
-		registry.add(g.class, &s)
+// warm fetches the shelves that the new events will need. See track.Warm.
+func (g *guest) warm() {
+	const most = 64
+	e, registry, sum := g.track.Ready(g.absorbed), g.rule.registry, int64(0)
+	if !e.OK() {
+		return
 	}
-	g.class, unfiled.track = never, nil
+	keys, _ := e.Chunk.Keys(&g.rule.matcher)
+	keys = keys[e.Index:min(e.Index+most, len(keys))]
+	for _, k := range keys {
+		sum += registry.shelf(k.Class()).closed.high
+	}
+	for _, k := range keys {
+		if to := registry.shelf(k.Class()).closed; to.number >= registry.oldest && to.high >= e.Label()-g.rule.reach() {
+			sum += registry.at(to.number).before.high
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
-// file adds an interval to the registry, and alerts the pairs that it concerns.
-func (g *guest) file(d *Detector, s *stay) {
-	dropped := g.rule.registry.meet(g.rule, g.class, s, func(other *stay) {
+// close ends the open interval at e. It is on its shelf unless it is fresh.
+func (g *guest) close(d *Detector, e track.At, fresh bool) {
+	if g.open.class == never {
+		return
+	}
+	if g.open.closeAt(e); fresh {
+		g.announce(d)
+	} else {
+		g.unshelveOpen()
+	}
+	if !g.rule.registry.add(&g.open) {
+		g.doubt(g.open.end)
+	}
+	g.open = stay{class: never}
+}
+
+// announce alerts the pairs that the guest's newest interval concerns.
+func (g *guest) announce(d *Detector) {
+	unseen := g.rule.registry.meet(g.rule, &g.open, func(other *stay) {
 		if p := g.pairs[other.track]; p != nil {
-			p.listing.alert(max(s.start.label, other.start.label))
+			p.listing.alert(max(g.open.start, other.start))
 			d.schedule(&p.predicate)
 		}
 	})
-	if dropped >= s.start.label-g.rule.reach() {
-		g.doubt(dropped)
+	if unseen >= g.open.start-g.rule.reach() {
+		g.doubt(unseen)
 	}
-	g.rule.registry.add(g.class, s)
 }
 
 func (g *guest) visit(d *Detector, c *snap.Codec) {
 	d.store.VisitTrack(c, &g.track)
 	snap.Ints(c, &g.absorbed)
-	snap.Ints(c, &g.class)
+	g.open.visit(d, c, &stay{})
 	snap.Ints(c, &g.label, &g.unsure)
 	for i := range g.eras {
 		e := &g.eras[i]

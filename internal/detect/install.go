@@ -131,7 +131,7 @@ func (in *installation) apply(r *rule, edges [][2]string) {
 		return
 	}
 	if r.registry == nil && (len(r.members) > fewGuests || len(r.group.Patterns) > 0) {
-		r.registry = &registry{shelves: map[uint16]*shelf{}}
+		r.registry = newRegistry()
 	}
 	for i, a := range r.members {
 		for _, b := range r.members[i+1:] {

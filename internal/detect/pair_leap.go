@@ -37,7 +37,7 @@ func (d *Detector) list(p *predicate) {
 func (d *Detector) introduce(p *pair) {
 	for s, t := range p.track {
 		g := d.guestOf(p.rule, t)
-		p.listing.guests[s], g.pairs[p.track[1-s]] = g, p
+		p.listing.guests[s], g.pairs[int32(p.track[1-s].Index)] = g, p
 	}
 }
 
@@ -57,7 +57,7 @@ func (p *pair) leap(h *hand) {
 	}
 	var last [2]int64
 	for s, t := range p.track {
-		p.next[s] = t.Seek(p.next[s], to-1)
+		p.next[s] = max(p.next[s], t.LastBy(to-1)+1)
 		last[s] = t.At(p.next[s] - 1).Label()
 	}
 	p.coverSwept(h, last[0], last[1], agreement)
