@@ -10,7 +10,7 @@ p99 of 26, 38 and 35 ms, so a difference of under a third is a hint and no more.
 
 | Fault | Favoured | Now |
 |---|---|---|
-| Records were zeros, and NATS compresses a message of over 8 KB before its Raft log and its network see it. The same compressor (S2) takes 0.2% off real frames. At 30M/s, p99 was 244 ms with zeros and 1,701 ms without. | NATS, in large messages | Random bytes |
+| Records were zeros, and NATS compresses a message of over 8 KB before its Raft log and its network see it. The same compressor (S2) takes 0.2% off real frames. At 30M/s, the first version's p99 was 244 ms, and this one's 944 to 1,701. | NATS, in large messages | Random bytes |
 | A record had 11 B. Real frame bodies have 9.2 B an event in `tidewell`, and 8.5 in `peak`. | skewmon | 9 and 8 B |
 | The servers put the consumer on any node, and a follower hears of a commit late. | skewmon | It is on the stream's leader. The comparison uses the stream's own republishing, which is cheaper still. |
 | Each tower's messages went to its stream's one subject, so no consumer could have chosen a tower. | NATS | `--subjects` |
@@ -86,6 +86,17 @@ fails, so the limit is probably the disk, which all three share and on which eac
 ## Stall
 
 NATS waits 4 to 9 s before an election, and no setting changes that. Its stall runs to the next acknowledgement, and skewmon's to the worst verdict after any node's kill.
+
+## The first comparison
+
+`compare --quick` at `bf1997a`, on the same shared machine, with other benchmarks taking turns between its runs. Those runs took 163 s in all.
+
+| | skewmon | NATS | Ratio | Aim |
+|---|---|---|---|---|
+| p99 at 600 connections, ms | 43.7 | 33.9 | 1.29 | 0.25 |
+| Highest load, M/s, with a subject for each tower | 3.8; not 4.8 | 9.0 at 79 ms; not 11.3 | 0.42 | 2 |
+| The same, with opaque messages | | 22 at 82 ms; not 27.5 | 0.17 | |
+| Stall, ms | 147 | 4,068 | 0.036 | 0.1 |
 
 ## Runs of the first version
 
