@@ -13,7 +13,7 @@ import (
 const (
 	// A registry keeps closed intervals for shelfLife, but between fewestEach and mostEach
 	// for each guest. A look at one class goes back through at most shelfRoom of them.
-	shelfLife            = longestSpan / 2
+	shelfLife            = longestSpan / 3
 	fewestEach, mostEach = 16, 4096
 	shelfRoom            = 256
 	// An interval that ends farAhead of nearly all guests is not kept. When it was
@@ -144,7 +144,8 @@ func (g *registry) findFront() {
 // among those that it could not look at.
 func (g *registry) meet(r *rule, s *stay, found func(*stay)) (unseen int64) {
 	unseen, horizon := g.dropped, s.start-r.reach()
-	for aside := -int(r.near); aside <= int(r.near); aside++ {
+	// A guest that comes too late for some need not look at the rest.
+	for aside := -int(r.near); aside <= int(r.near) && unseen < horizon; aside++ {
 		on := g.shelf(uint16(rules.Class(s.class).Aside(aside)))
 		for each := on.open; each != nil; each = each.nextOpen {
 			if !s.over(&each.open, r) {
