@@ -52,7 +52,7 @@ func (h *haste) observe(w window, hastened bool) {
 		h.held, h.doubt = 0, max(h.doubt-1, 0)
 	}
 	at, _ := slices.BinarySearch(hasteSteps, w.interval)
-	h.overrun = streak(h.overrun, hastened && (w.overrun || w.busy > tooBusy || w.load > mostHaste))
+	h.overrun = streak(h.overrun, hastened && (w.overrun || w.commit > w.interval || w.busy > tooBusy || w.load > mostHaste))
 	h.roomy = streak(h.roomy, at > 0 && w.busy < roomyBelow && w.allows(hasteSteps[at-1]))
 	switch h.wish = w.interval; {
 	case h.overrun >= retreatAfter:
@@ -69,7 +69,7 @@ func (h *haste) observe(w window, hastened bool) {
 }
 
 func (w *window) allows(shorter time.Duration) bool {
-	return !w.overrun && 0 < w.commit && w.commit < shorter && w.load*float64(w.interval) < 0.9*mostHaste*float64(shorter)
+	return !w.overrun && 0 < w.commit && w.commit < shorter*9/10 && w.load*float64(w.interval) < 0.9*mostHaste*float64(shorter)
 }
 
 func streak(count int, goesOn bool) int {

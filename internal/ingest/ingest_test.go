@@ -312,7 +312,7 @@ func hasten(windows int64, others time.Duration, commit func(interval time.Durat
 func TestHasteSettlesOnTheShortestIntervalThatHoldsACommit(t *testing.T) {
 	const ms = time.Millisecond
 	for _, test := range []struct{ commit, others, want time.Duration }{
-		{2 * ms, 0, 3 * ms}, {4500 * time.Microsecond, 3 * ms, 5 * ms}, {8 * ms, 0, 10 * ms}, {0, 0, 10 * ms},
+		{2 * ms, 0, 3 * ms}, {4800 * time.Microsecond, 0, 7 * ms}, {4200 * time.Microsecond, 3 * ms, 5 * ms}, {8 * ms, 0, 10 * ms}, {0, 0, 10 * ms},
 		{2 * ms, 7 * ms, 7 * ms}, {2 * ms, time.Second, 10 * ms},
 	} {
 		if spent := hasten(600, test.others, func(time.Duration, int64) time.Duration { return test.commit }); spent[test.want] != 580 {
