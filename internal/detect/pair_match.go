@@ -29,7 +29,6 @@ func (p *pair) match(h *hand, c *cursor) bool {
 	if class == never && x.Has(track.Unknown) {
 		y = track.At{}
 	}
-	horizon := track.HorizonOf(x, r.epsilon, r.refute)
 	for y.OK() {
 		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) && !p.judgedAhead(x, y) {
 			if p.partner = y.Pos(); !p.consider(h, c, y) {
@@ -39,23 +38,31 @@ func (p *pair) match(h *hand, c *cursor) bool {
 		if p.task >= afresh {
 			break
 		}
-		y = earlier(r.passOver(y, class), p.floor[other], &horizon)
+		if y = r.passOver(y, x, class); y.OK() {
+			y = earlier(y, p.floor[other], new(track.HorizonOf(x, r.epsilon, r.refute)))
+		}
 	}
 	p.task = none
 	return true
 }
 
-// passOver moves back from y's interval over plain ones that cannot meet the given
-// class, and returns an event of the last that it passed.
-func (r *rule) passOver(y track.At, class uint16) track.At {
-	const most = 32
+// passOver moves back from y's interval over plain ones that cannot meet x's class, and
+// returns an event of the last that it passed, or nothing if all before are too early for x.
+func (r *rule) passOver(y, x track.At, class uint16) track.At {
 	keys, plain := y.Chunk.Keys(&r.matcher)
-	if class == wild || y.Index < plain || y.Opening().Chunk != y.Chunk {
+	own, other := &x.Chunk.Outline, &y.Chunk.Outline
+	if class == wild || y.Index < plain || y.Opening().Chunk != y.Chunk || !own.Keyed(other) || x.Odd() {
 		return y
 	}
-	y = y.Opening()
-	for limit := max(plain, y.Index-most); y.Index > limit && !r.meets(keys[y.Index-1].Class(), class); {
-		y.Index--
+	from := x.Label()
+	horizon := from - own.Lead(other, from, r.epsilon, r.refute)
+	for y = y.Opening(); y.Index >= plain; y.Index-- {
+		if keys[y.Index].Label(from) < horizon {
+			return track.At{}
+		}
+		if y.Index == plain || r.meets(keys[y.Index-1].Class(), class) {
+			break
+		}
 	}
 	return y
 }

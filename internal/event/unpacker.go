@@ -216,7 +216,13 @@ func (u *Unpacker) readStamps(r *reader, b []byte, at, count int, t *Table, rec 
 		}
 		lead, link := b[at], &links[i]
 		slot, rise := uint64(lead>>3), uint64(lead&stampMaxRise)
-		if at, link.Full = at+1, 0; slot == stampSpill {
+		switch at, link.Full = at+1, 0; {
+		case slot != stampSpill:
+		case rise == 0 && b[at]|b[at+1] < 0x80:
+			// A sender that is heard seldom has risen too far for one byte.
+			slot, rise = uint64(b[at]), uint64(pack.Unzigzag(uint64(b[at+1])))
+			at += 2
+		default:
 			slot, rise = u.readLongStamp(r.from(at), lead, t, rec, link)
 			at = r.at()
 		}

@@ -57,7 +57,7 @@ func (o *Outline) Keyed(other *Outline) bool {
 // in other, while the two intervals may still overlap or seem to. Bounds count only if
 // refute. The same then holds for all earlier ends, if the start is not before label from.
 func (o *Outline) Lead(other *Outline, from, epsilon int64, refute bool) int64 {
-	lead := widest(epsilon, max(o.narrowest, other.narrowest) <= uint64(epsilon)) + min(other.shift.Hi-o.shift.Lo, math.MaxInt64/2)
+	lead := widest(epsilon, o.narrowest <= uint64(epsilon)) + min(other.shift.Hi-o.shift.Lo, math.MaxInt64/2)
 	if refute && o.comparable(&other.Hull) && other.before < from-o.slack.Hi {
 		lead = min(lead, o.slack.Hi-other.slack.Lo)
 	}
