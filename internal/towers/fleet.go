@@ -145,10 +145,8 @@ func (f *Fleet) join(ctx, alive context.Context) error {
 		if err := f.listen(); err != nil {
 			return err
 		}
-		if c.Split.Index > 0 {
-			if err := f.exchange.follow(ctx, alive); err != nil {
-				return err
-			}
+		if err := f.exchange.follow(ctx, alive); err != nil {
+			return err
 		}
 	}
 	for _, t := range f.local {

@@ -144,11 +144,11 @@ func (f *Fleet) deliver(b []byte) {
 	}
 }
 
-// synchronise centres this machine's towers on the first host's clock, and
-// reports whether that host answered.
-func (x *exchange) synchronise(ctx context.Context) bool {
+// synchronise centres this machine's towers on the first host's clock, by the quickest
+// of some round trips, and reports whether that host answered.
+func (x *exchange) synchronise(ctx context.Context, probes int) bool {
 	best := timeSample{roundTrip: never}
-	for range syncProbes {
+	for range probes {
 		ask := order.AppendUint64(order.AppendUint64([]byte{kindAskTime}, uint64(Now())), 0)
 		_, _ = x.conn.WriteToUDPAddrPort(ask, x.addrs[0]) // A failure shows as no answer.
 		select {
@@ -170,32 +170,40 @@ func (x *exchange) synchronise(ctx context.Context) bool {
 	return true
 }
 
-// settle takes the first host's clock. Hosts that start together queue there, so
-// it asks again for a while if even the quickest answer may be out by an eighth of epsilon.
+// settle takes the first host's clock. Hosts that ask together queue there, and would be
+// out by half the wait. So once it answers they take turns, and all go on after the last.
 func (x *exchange) settle(ctx context.Context) error {
-	for began := time.Now(); !x.synchronise(ctx) || x.quickest > int64(Epsilon/4) && time.Since(began) < syncEvery; {
+	split := x.fleet.config.Split
+	round := syncTurn * time.Duration(len(split.Hosts))
+	for split.Index > 0 && !x.synchronise(ctx, 1) {
 		if !ctxtime.Sleep(ctx, rand.N(syncEvery/2)) {
 			return fmt.Errorf("no answer from the first host, %v: %w", x.addrs[0], ctx.Err())
 		}
 	}
-	return nil
+	// The first turn begins once every host has found the first.
+	first := time.Now().Add(min(round, syncEvery))
+	if split.Index > 0 && ctxtime.Sleep(ctx, time.Until(first)+syncTurn*time.Duration(split.Index)) {
+		for len(x.times) > 0 {
+			<-x.times // Late answers would take the place of fresh ones.
+		}
+		x.synchronise(ctx, syncProbes)
+	}
+	ctxtime.Sleep(ctx, time.Until(first)+round)
+	return ctx.Err()
 }
 
 // follow stands in for a time daemon: machines' clocks may differ by more than
-// epsilon, and every verdict would then be uncertain. It returns once the first
-// host has answered, and keeps asking until alive ends.
+// epsilon, and every verdict would then be uncertain. It returns once the clock
+// is settled, and keeps asking, in its turn, until alive ends.
 func (x *exchange) follow(ctx, alive context.Context) error {
-	if err := x.settle(ctx); err != nil {
+	split := x.fleet.config.Split
+	if err := x.settle(ctx); err != nil || split.Index == 0 {
 		return err
 	}
 	x.fleet.running.Go(func() {
-		for {
-			select {
-			case <-time.After(max(syncEvery, syncTurn*time.Duration(len(x.fleet.config.Split.Hosts)))):
-				x.synchronise(alive)
-			case <-alive.Done():
-				return
-			}
+		every := max(syncEvery, syncTurn*time.Duration(len(split.Hosts)))
+		for wait := syncTurn * time.Duration(split.Index); ctxtime.Sleep(alive, wait); wait = every {
+			x.synchronise(alive, syncProbes)
 		}
 	})
 	return nil
