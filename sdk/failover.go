@@ -23,6 +23,8 @@ const (
 	firstRedial   = 20 * time.Millisecond
 	// maxRedial keeps processes level after an outage: a predicate advances with its last one back.
 	maxRedial = 200 * time.Millisecond
+	// crowdedRedial is its like on a crowded network, where the dials would swamp a node that returns.
+	crowdedRedial = 2 * time.Second
 	// electionGrace lets a node that answers hear of a new leader a little later than the others.
 	electionGrace = 40 * time.Millisecond
 	recheckEvery  = 20 * time.Millisecond
@@ -170,7 +172,7 @@ func (l *link) find(ctx context.Context, look search) *session {
 
 // court dials one node until it is ready or ctx ends. It calls pass at each setback.
 func (l *link) court(ctx context.Context, addr string, picky bool, found chan<- *session, pass func()) {
-	for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, maxRedial) {
+	for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, l.contact.Load().longestRedial()) {
 		s, err := dialSession(ctx, l, addr, picky, func() {
 			l.failed(addr, errNotReady)
 			pass()
@@ -190,6 +192,8 @@ func (l *link) court(ctx context.Context, addr string, picky bool, found chan<- 
 		sleep(ctx, pause/2+rand.N(pause+l.contact.Load().caution()))
 	}
 }
+
+func (c *contact) longestRedial() time.Duration { return min(maxRedial+8*c.caution(), crowdedRedial) }
 
 // sleep reports whether d passed before ctx ended.
 func sleep(ctx context.Context, d time.Duration) bool {

@@ -154,3 +154,14 @@ func TestASlowNodeIsNotASlowNetwork(t *testing.T) {
 		t.Errorf("the network took %d ns", got)
 	}
 }
+
+func TestOnlyACrowdedNetworkSlowsTheSearchForANode(t *testing.T) {
+	good := &contact{Settings: wire.Settings{FlushEvery: asked}, stretch: asked}
+	if good.caution() != 0 || good.longestRedial() != maxRedial || good.untilFlush(int64(time.Hour+time.Millisecond)) != asked-time.Millisecond {
+		t.Errorf("a good network has a caution of %v, redials every %v, or flushes out of step", good.caution(), good.longestRedial())
+	}
+	crowded := &contact{Settings: good.Settings, stretch: 55 * time.Millisecond}
+	if crowded.caution() != 200*time.Millisecond || crowded.longestRedial() != 1800*time.Millisecond {
+		t.Errorf("a crowded network has a caution of %v, and redials every %v", crowded.caution(), crowded.longestRedial())
+	}
+}

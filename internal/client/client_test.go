@@ -167,24 +167,25 @@ func TestLiveUploadDoesNotWaitForAFullBatch(t *testing.T) {
 	}
 }
 
-func TestFollowerGrowsPatientWhenNodesKeepFallingSilent(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	asked := make(chan string, 1000)
-	node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		asked <- r.FormValue("progress")
-		_, _ = io.WriteString(w, `{"cursor":"1"}`+"\n")
-		_ = http.NewResponseController(w).Flush()
-		<-r.Context().Done()
-	})
-	c := connect(t, node, node, node)
-	ended := make(chan error, 1)
-	go func() { ended <- c.Verdicts(ctx, client.Query{Follow: true}, nil) }()
-	for progress := ""; progress != "120ms"; {
-		select {
-		case progress = <-asked:
-		case err := <-ended:
-			t.Fatalf("it still asks for a sign of life every %s: %v", progress, err)
-		}
+func TestFollowerGrowsPatientWhenNodesKeepFailingIt(t *testing.T) {
+	for name, fail := range map[string]func(*http.Request){
+		"silent":    func(r *http.Request) { <-r.Context().Done() },
+		"sent away": func(*http.Request) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.FormValue("progress") == "120ms" {
+					cancel()
+				}
+				_, _ = io.WriteString(w, `{"cursor":"1"}`+"\n")
+				_ = http.NewResponseController(w).Flush()
+				fail(r)
+			})
+			if err := connect(t, node, node, node).Verdicts(ctx, client.Query{Follow: true}, nil); !errors.Is(err, context.Canceled) {
+				t.Errorf("it never asked for rarer signs of life: %v", err)
+			}
+		})
 	}
 }

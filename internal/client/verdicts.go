@@ -67,10 +67,10 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 	if !q.Follow {
 		patience = answerTimeout
 	}
-	index, failures, silences := int(c.current.Load()), 0, 0
+	index, failures, setbacks := int(c.current.Load()), 0, 0
 	for ; ; index = (index + 1) % len(c.nodes) {
 		rounds, began := min(failures/len(c.nodes), 8), time.Now()
-		allowed := max(patience, min(patience<<min(max(rounds, silences-1), 8), longestPatience))
+		allowed := max(patience, min(patience<<min(max(rounds, setbacks-1), 8), longestPatience))
 		err := s.read(ctx, c.nodes[index], allowed)
 		switch {
 		case s.stopped != nil:
@@ -82,12 +82,12 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 		case s.heard:
 			failures = 0
 		}
-		// Nodes that fall silent in quick succession show a crowded network, which more dials would keep so.
+		// Nodes that fail a follower in quick succession may be on a crowded network, which more dials would keep so.
 		if time.Since(began) > steadyFor*allowed {
-			silences = 0
+			setbacks = 0
 		}
-		if errors.Is(err, errSilent) {
-			silences++
+		if s.heard || errors.Is(err, errSilent) {
+			setbacks++
 		}
 		if q.Left != nil {
 			q.Left(c.nodes[index], err)
