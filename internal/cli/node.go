@@ -96,7 +96,7 @@ func (c *nodeCommand) serve(ctx context.Context, config node.Config) error {
 	}
 	defer unlock()
 	hugepage.Prefer(hugeHeap)
-	crew.LeaveRoom()
+	crew.OwnThreads()
 	if os.Getenv("GOGC") == "" {
 		go node.PaceCollector(ctx)
 	}

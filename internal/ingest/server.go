@@ -114,7 +114,10 @@ func (s *Server) Run(ctx context.Context) {
 		sum.settled = s.settled.Load()
 		sum.frames, sum.batches, sum.overruns = s.frames.Load(), s.batches.Load(), s.overruns.Load()
 		sum.busy, sum.commits, sum.polls = status.Busy, sum.commits+status.Commit, sum.polls+1
-		pace.observe(sum, now)
+		hastened := pace.hastened != 0
+		if pace.observe(sum, now); hastened != (pace.hastened != 0) {
+			crew.LeaveRoom(!hastened)
+		}
 		if sink, ok := s.cfg.Sink.(Replicated); ok {
 			pace.others = sink.Wish(pace.haste.wish)
 		}
