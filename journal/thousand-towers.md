@@ -1,0 +1,68 @@
+# A thousand towers
+
+[Two runs with 948 machines](scale.md#the-runs-with-948-towers) had collapsed for lack of packets. That fault was reproduced and fixed. The next
+run, with 997, failed in another way. [docs/towers.md](../docs/towers.md) has the results. Figures are single runs, and those from one machine
+were taken at a load average of 15 to 45.
+
+## What kept the network full
+
+`benchmarks/scarce` puts a packet limit and a 20 ms queue on each side of each node. With 300 towers and 7,500 packets a second, the old code never
+settled: 7,300 packets arrived at a node each second, 3,500 more were lost, only 600 to 1,400 frames came, and there were 300 to 1,300 dials and nine leaders.
+
+| Cause | Change |
+|---|---|
+| A node asked for a flush every 5 ms, since it had cores to spare. TCP does not slow a flow that sends one packet a round trip. | The SDK stretches the interval by queueing delay and by silences. |
+| A lost packet costs 200 ms, and the SDK dialled the other nodes after 65 ms. | Its patience, and the gaps between its dials, grow with the stretch. |
+| Each tower's subscriber left after 120 ms of silence, and forgot that as soon as the next node said anything. Nobody had suspected them. | Their patience doubles while connections are short-lived. |
+| In an outage, nodes sent subscribers away every 300 ms, and clients dialled each dead node five times a second. | A patient subscriber is kept longer, and a crowded client dials less often. |
+
+| Run | Before | SDK changed | Subscribers too |
+|---|---|---|---|
+| 300 towers, 7,500 packets: p50 of the delay, and of the bounds | Most verdicts over 10 s late | 359 and 9.1 ms | 181 and 1.3 ms |
+| 1,000 towers, 25,000 packets: dials a second at a node, after the kill | 4,200, 4,700 | | 250, 960 |
+| The same: p99 with the kill | 8.1 s; 10.8 s with 2,436 missed | | 0.59 s; 2.8 s, with the generator 2.3 s late |
+| The same with a queue of 40 packets | | | 1.9 s; 5% of packets were lost throughout |
+
+The last change in the first table was measured with two nodes killed at 17,000 packets. Dials in the outage's second half fell from 2,500–2,700 to 1,200 a second
+at a node, and the worst verdict from 9.4 and 10.1 s to 7.8 and 9.0 s. Raft's timing was left alone.
+
+## Choices in the controller
+
+- **Delay, not only loss.** A queue widens clock bounds long before it drops anything. Kernel timestamps and the reply's clock readings give the
+  time in the network alone, so a busy node does not look like one. On loopback, three of about a million samples of `tidewell` counted as a wait.
+- **In the client.** A node would have more samples, but hears nothing when it matters most.
+- **A bound from the number of clients.** With 24 one-core machines, jitter alone raised p99 from 65 to 116 ms. So a reply now says how many
+  connections the node has, and delay stretches the interval to at most 1 ms for each. That run was not repeated.
+- **A queue that is always full looks like a long route.** The first simulation stuck there, losing 44%, because it let a lost flush simply vanish.
+  With TCP's 200 ms wait after two losses it settles, as real TCP did with queues of 40, 200, 500 and 5,000 packets. The escape rests on that wait.
+- The flag that fixed the least interval by hand became needless, and was removed.
+
+## The run with 997 machines
+
+Two rehearsals with 997 connections on 24 machines passed, audit included. Starting 1,000 machines took 12 minutes, and there was time for one run.
+
+| Seconds into the load | What the nodes' counters showed |
+|---|---|
+| 2 to 4 | All 997 connected. 27,000 uncertain spans a second, for skew, at a quarter of the load. The rehearsals had none at that point. |
+| 6 | 50,000 spans a second. The node that lost most time to its host fell behind, and its clients moved. Flushes were down to 3,000 to 5,000 a second at a node, with few packets resent. |
+| 8 to 14 | The other two took 1.2M/s, but applied only two thirds of what that needs. An applied event cost twice the rehearsal's bytes between nodes. |
+| 14 on | Leaders fell: a shard went through 16 terms. A node accepted up to 1,700 connections a second. The kill came at 25 s. |
+
+So the network did not fill first this time. The evidence points to the towers' clocks, but the record that would prove it was not kept.
+
+- Every machine set its clock by the first, which has one core and started last. 996 asked it at once, and one that had waited 2 s took the first
+  answer, however slow. A model of that, with 5,000 answers a second, left clocks out by 21 ms at the median. Slewing undoes 0.5 ms a second.
+  With turns, the same model gives 0.09 ms.
+- On one machine, 997 towers at 1.2M/s on three-core nodes gave the same picture with skew, and not with wide bounds:
+
+| `--spread` | `--delay` | Bounds | Uncertain | Bytes an interval | Mean commit | Nodes |
+|---|---|---|---|---|---|---|
+| 3 ms | 2.5 ms | 6 ms | 0 | 18.7 | 10 ms | Kept up |
+| 3 ms | 7 ms | 17 ms | 0 | 21.2 | 8 ms | Kept up with the 0.96M/s that the generator made |
+| 14 ms | 2.5 ms | 6 ms | 26% | 37.2 | 135 ms | Fell behind at 0.86M/s |
+
+The rehearsals could not show this: 24 machines do not queue at the first. Still open are the detector's cost under wide skew, and
+whether a tunnel with 997 peers leaves enough room for replication once the clocks are right.
+
+Before the run, each machine opened a connection to each of its peers every 12 s, because that network delays the first packet to a peer after half a
+minute of quiet.
