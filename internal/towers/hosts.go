@@ -44,8 +44,10 @@ const (
 	timeBytes    = 17
 	// letterhead holds the tower, channel, seq, incarnation and the stamp's length.
 	letterhead = 4 + 4 + 8 + 8 + 2
-	// fullDatagram leaves room for one more message within an Ethernet frame.
-	fullDatagram = 1100
+	// A datagram is full when under datagramRoom is left of a packet, for the headers and
+	// one more message. A packet has the size of an Ethernet frame, or up to largestPacket.
+	datagramRoom                  = 400
+	ethernetPacket, largestPacket = 1500, 16_000
 )
 
 // The first host's clock is taken from the quickest of syncProbes round trips.
@@ -68,6 +70,8 @@ type exchange struct {
 	conn  *net.UDPConn
 	addrs map[int]netip.AddrPort
 	times chan timeSample
+	// packet is the size of the packets that reach the first host whole.
+	packet int
 	// quickest is the shortest round trip to the first host so far.
 	quickest int64
 }
@@ -101,9 +105,23 @@ func (f *Fleet) listen() error {
 	if x.conn, err = net.ListenUDP("udp", own); err != nil {
 		return err
 	}
-	f.exchange = x
+	x.packet, f.exchange = packetSize(x.addrs[0]), x
 	f.running.Go(x.receive)
 	return nil
+}
+
+// packetSize goes by the interface whose network holds the address.
+func packetSize(to netip.AddrPort) int {
+	interfaces, _ := net.Interfaces() // Without them, the usual size will do.
+	for _, each := range interfaces {
+		addrs, _ := each.Addrs()
+		for _, addr := range addrs {
+			if network, ok := addr.(*net.IPNet); ok && network.Contains(to.Addr().AsSlice()) {
+				return min(each.MTU, largestPacket)
+			}
+		}
+	}
+	return ethernetPacket
 }
 
 func (x *exchange) receive() {
@@ -235,7 +253,7 @@ func (p *postbag) add(t *tower, m *message, talk float64) {
 		}
 		b = order.AppendUint32(order.AppendUint32(b, uint32(t.index)), uint32(m.channel))
 		b = order.AppendUint64(order.AppendUint64(b, m.seq), m.incarnation)
-		if p.bags[host] = append(order.AppendUint16(b, uint16(len(stamp))), stamp...); len(p.bags[host]) > fullDatagram {
+		if p.bags[host] = append(order.AppendUint16(b, uint16(len(stamp))), stamp...); len(p.bags[host]) > p.exchange.packet-datagramRoom {
 			p.send()
 		}
 	}
