@@ -3,7 +3,8 @@ package detect
 import "github.com/skewmon/skewmon/internal/event"
 
 // Wanted lists unsaved relay events that predicates wait for, in no order. It has
-// the earliest of each process.
+// the earliest of each process. Beside the one event that a predicate waits for, it
+// lists those that its walk lacked too, but only once.
 func (d *Detector) Wanted() (wanted []event.Stamp) {
 	seen := map[string]int{}
 	want := func(s *event.Stamp) {
@@ -13,21 +14,21 @@ func (d *Detector) Wanted() (wanted []event.Stamp) {
 			wanted[i] = *s
 		}
 	}
-	hints := 0
 	for _, p := range d.relayWaits {
 		if p.relay == nil {
 			continue
 		}
 		want(&p.relay.stamp)
-		for i := 0; i < len(p.relay.others) && hints < mostHints; i, hints = i+1, hints+1 {
+		for i := range p.relay.others {
 			want(&p.relay.others[i])
 		}
+		p.relay.others = nil
 	}
 	return wanted
 }
 
-// mostHints bounds the time for which Wanted holds up the shard.
-const mostHints = 8192
+// Present reports whether the process has saved events lately.
+func (d *Detector) Present(process string) bool { return d.store.Lookup(process).Present() }
 
 // Reached returns a number that changes whenever a walk passes through the process.
 // It differs between replicas, so no verdict may depend on it.

@@ -10,6 +10,11 @@ func (m *Machine) Reached(processes []string) []uint64 {
 	return inspectEach(m, processes, (*detect.Detector).Reached)
 }
 
+// Present reports, for each process, whether it has saved events here lately.
+func (m *Machine) Present(processes []string) []bool {
+	return inspectEach(m, processes, (*detect.Detector).Present)
+}
+
 // Describe is Process for many. One that has saved nothing has no Events.
 func (m *Machine) Describe(processes []string) []track.Info {
 	return inspectEach(m, processes, func(d *detect.Detector, process string) track.Info {

@@ -8,12 +8,15 @@ import (
 
 const (
 	// A process is absent, and not merely late, if it has saved nothing for absentAfter.
-	absentAfter = 200 * time.Millisecond
+	absentAfter = time.Second
 	mostAbsent  = 256
 )
 
+// Present reports whether the process has saved events lately. t may be nil.
+func (t *Track) Present() bool { return t != nil && t.count > 0 && t.Silence() < absentAfter }
+
 func (w *Walker) noteAbsent(t *Track, s event.Stamp) {
-	if len(w.absent) < mostAbsent && (t == nil || t.count == 0 || t.Silence() >= absentAfter) {
+	if len(w.absent) < mostAbsent && !t.Present() {
 		w.absent = append(w.absent, s)
 	}
 }

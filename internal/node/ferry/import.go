@@ -53,6 +53,7 @@ func (im *Importer) Run(ctx context.Context) {
 		needs := im.wanted(layout)
 		if layout != seen {
 			needs, seen = im.needs(), layout
+			im.inherit(layout, needs)
 		}
 		for home, wanted := range needs {
 			if relays[home] == nil {
@@ -61,9 +62,24 @@ func (im *Importer) Run(ctx context.Context) {
 				sessions.Go(func() { im.follow(ctx, home, news) })
 			}
 			select {
-			case relays[home] <- wanted:
+			case unread := <-relays[home]:
+				maps.Copy(wanted, unread)
 			default:
 			}
+			relays[home] <- wanted
+		}
+	}
+}
+
+// inherit adds the relays that were lately copied. A new leader would otherwise have
+// to find them again, one ring after another.
+func (im *Importer) inherit(layout *placement.Layout, byHome map[int]places) {
+	processes := im.Group.Machine.Processes()
+	for i, present := range im.Group.Machine.Present(processes) {
+		process := processes[i]
+		home := layout.Home(process)
+		if _, listed := byHome[home][process]; present && !listed && home != im.Shard && !layout.Copies(im.Shard, process) {
+			of(byHome, home)[process] = Place{Relay: true}
 		}
 	}
 }
