@@ -35,6 +35,9 @@ at a node, and the worst verdict from 9.4 and 10.1 s to 7.8 and 9.0 s. Raft's ti
   connections the node has, and delay stretches the interval to at most 1 ms for each. That run was not repeated.
 - **A queue that is always full looks like a long route.** The first simulation stuck there, losing 44%, because it let a lost flush simply vanish.
   With TCP's 200 ms wait after two losses it settles, as real TCP did with queues of 40, 200, 500 and 5,000 packets. The escape rests on that wait.
+- **Failover on a good network.** Against test nodes, the next event was saved 19 ms after a kill, 67 ms after a freeze and 117 ms after a cut, as before.
+  `failover` itself could not tell: at a load average of 65 to 90, the worst verdict of a phase took 33 to 588 ms before, and 148 to 625 ms after.
+  On so busy a machine, stalls may count as silences and make a client more patient.
 - The flag that fixed the least interval by hand became needless, and was removed.
 
 ## The run with 997 machines
