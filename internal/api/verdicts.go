@@ -25,6 +25,9 @@ const (
 	// cutOffGrace is how long a node that is out of touch keeps followers that
 	// can move. It outlasts an election, during which no node is any better.
 	cutOffGrace = 300 * time.Millisecond
+	// A patient follower is kept for cutOffSigns of its signs of life. In an outage,
+	// a crowd that was sent from node to node would fill the network with dials.
+	cutOffSigns = 4
 )
 
 func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
@@ -177,7 +180,7 @@ func (f *follower) checkInTouch() error {
 	if err == nil {
 		f.inTouch = time.Now()
 	}
-	if time.Since(f.inTouch) < cutOffGrace {
+	if time.Since(f.inTouch) < max(cutOffGrace, cutOffSigns*f.progress) {
 		return nil
 	}
 	return err
