@@ -123,19 +123,29 @@ type chain struct {
 	target    int32
 	seq       uint64
 	floor     int64
-	// searched holds, for each tower, one more than the newest change looked at.
-	searched map[int32]int
+	searched  map[int32]searched
+}
+
+// searched is the newest change of a tower that was looked at: one more than its index, and its seq.
+type searched struct {
+	end int
+	seq uint64
 }
 
 func (c *chain) reaches(tower int32, index int) bool {
 	h := &c.histories[tower]
-	oldest := max(h.changes.first, c.searched[tower])
-	c.searched[tower] = max(oldest, index+1)
+	oldest := max(h.changes.first, c.searched[tower].end)
+	if index >= oldest {
+		c.searched[tower] = searched{index + 1, h.changes.at(index).seq}
+	}
 	for ; index >= oldest && h.changes.at(index).at >= c.floor; index-- {
 		for i, end := h.messages(index); i < end; i++ {
 			m := h.heard.at(i)
 			if m.from == c.target && m.seq > c.seq {
 				return true
+			}
+			if m.seq <= c.searched[m.from].seq {
+				continue
 			}
 			if sent, found := c.histories[m.from].find(m.seq); found && c.reaches(m.from, sent) {
 				return true

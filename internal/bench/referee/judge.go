@@ -178,7 +178,7 @@ func (r *Referee) overlap(l *line, intervals []interval) (last, first *interval,
 // consistent fails if messages sent since a true time lead from the end of one
 // interval to the start of another.
 func (r *Referee) consistent(earlier, later *interval, since int64) error {
-	c := chain{r.histories, earlier.tower, uint64(earlier.Seq), since - tie, map[int32]int{}}
+	c := chain{r.histories, earlier.tower, uint64(earlier.Seq), since - tie, map[int32]searched{}}
 	if c.reaches(later.tower, later.index) {
 		return fmt.Errorf("messages show that %s ended before %s began", earlier.Process, later.Process)
 	}
