@@ -77,6 +77,9 @@ func (p *pair) run(h *hand) bool {
 	p.moveTo(&c, 0, p.next[0])
 	p.moveTo(&c, 1, p.next[1])
 	patience := 0
+	if h.dozes && p.backlog() < skipPatience {
+		patience = 2 * skipPatience
+	}
 	for first := lap(p.at); h.work < quantum && (h.work < quantum/16 || lap(p.at) == first); h.work++ {
 		if p.task != none && !p.match(h, &c) {
 			return false
