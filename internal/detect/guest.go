@@ -2,7 +2,6 @@ package detect
 
 import (
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -174,7 +173,7 @@ func (g *guest) warm() {
 			sum += registry.at(to.number).before.high
 		}
 	}
-	runtime.KeepAlive(sum)
+	track.Keep(uint64(sum))
 }
 
 // close ends the open interval at e. It is on its shelf unless it is fresh.

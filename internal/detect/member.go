@@ -25,6 +25,8 @@ type member struct {
 	// ended is the position of the next incarnation, if the search may pass this
 	// one's end, or else 0. returned is what it was when the search last went back.
 	ended, returned uint64
+	// waived is like ended, for a member that was given up on. The search then never goes back.
+	waived uint64
 }
 
 // Doubts are heights in a skyline, so that the gravest one shows. An error's
@@ -81,16 +83,6 @@ func (m *member) absorb() {
 	if m.absorbed, m.label = prev.Pos()+1, prev.Label(); m.label < w.mute {
 		// The rule may not apply for days yet.
 		w.forget(w.mute)
-	}
-}
-
-// passEnd lets the search go past the member's end up to a label, with its clock as it last was.
-func (m *member) passEnd(label int64) {
-	if last := m.track.At(m.absorbed - 1); m.ended == 0 && last.OK() {
-		m.ended = m.absorbed
-		if m.wide.noteClock(last, m.label, label); last.Has(track.Bad) {
-			m.wide.doubts.raise(m.label, label, doubtSkew)
-		}
 	}
 }
 

@@ -129,6 +129,10 @@ func (p *pair) step(h *hand, c *cursor) bool {
 			p.cover(h, &p.current, c.agreement == track.Confirmed, to)
 		} else {
 			doubt := uncertain(reason)
+			if !c.next[other].OK() && to < p.until {
+				// What a process that was given up on may later say of this moment is not heard.
+				to++
+			}
 			p.cover(h, &doubt, false, to)
 		}
 	}

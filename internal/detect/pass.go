@@ -2,7 +2,6 @@ package detect
 
 import (
 	"math/bits"
-	"runtime"
 	"slices"
 	"time"
 
@@ -100,7 +99,7 @@ func (d *Detector) runWave() {
 	d.crew.Each((len(d.wave)+size-1)/size, func(hand, task int) {
 		_ = d.store.Guard(func() {
 			for turns := range slices.Chunk(d.wave[task*size:min((task+1)*size, len(d.wave))], track.WarmAtOnce) {
-				runtime.KeepAlive(d.warm(turns))
+				track.Keep(d.warm(turns))
 				for i := range turns {
 					d.run(&d.hands[hand], &turns[i])
 				}

@@ -215,3 +215,20 @@ func TestALongChainThroughASlowClockOrdersAPair(t *testing.T) {
 	r.finish()
 	r.expect("clash clear 0-200")
 }
+
+func TestAProcessThatReturnsFromSilenceInThePastIsJudgedFromThenOn(t *testing.T) {
+	const both = "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: [a, b], when: p.ch == 1}\n"
+	for _, source := range []string{clash, both} {
+		r := newRig(t, source)
+		r.send("a", 0, ch(2))
+		r.send("b", 0, ch(1))
+		r.beat(10, "a")
+		r.GiveUp("a", 0)
+		r.beat(100, "b")
+		r.send("a", 80, restarted, ch(1))
+		r.beat(200, "a", "b")
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-10", "clash uncertain gap 10-100", "clash proven 100 a/1 b/1")
+	}
+}

@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -19,6 +18,8 @@ type wide struct {
 	moment int64
 	// searched is where the search stood when it last went back for a member that returned.
 	searched int64
+	// waivedTo is the end of the gap of the members that were given up on.
+	waivedTo int64
 	// blocker is the member that last ruled a moment out.
 	blocker int
 	// window says that the time before moment was skewed, and afresh that a
@@ -88,7 +89,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 			w.waits[0] = m.track
 			return math.MinInt64, math.MinInt64
 		case m.track.Silenced():
-			m.ended = 0
+			m.ended, m.waived = 0, m.absorbed
 			continue
 		case h.ended(m.track):
 			covered, label = min(covered, label), label+w.rule.reach()
@@ -115,45 +116,10 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	for i := range w.members {
 		if m := &w.members[i]; m.track.Silenced() {
 			w.doubts.raise(m.label, known, doubtGap)
-			w.waits[1] = m.track
+			w.waits[1], w.waivedTo = m.track, max(w.waivedTo, known)
 		}
 	}
 	return known, min(covered, known, furthest)
-}
-
-// comeBack searches again from the end of a member that has returned. The search
-// had gone on past it, for the witnesses that its last intervals could still join.
-func (w *wide) comeBack() {
-	back := w.moment
-	for i := range w.members {
-		if m := &w.members[i]; m.ended != 0 && m.absorbed > m.ended && m.track.At(m.ended-1).OK() {
-			back = min(back, m.track.At(m.ended-1).Label())
-		}
-	}
-	back = max(back, w.mute)
-	rewinds := w.begun && back < w.moment
-	for i := range w.members {
-		m := &w.members[i]
-		if rewinds {
-			m.hint, m.returned = m.track.LastBy(back), 0
-		}
-		if m.ended != 0 && m.absorbed > m.ended {
-			m.ended, m.returned = 0, cmp.Or(m.returned, m.ended)
-		}
-	}
-	if rewinds {
-		w.searched, w.moment, w.current = w.moment, back, condition{}
-	}
-}
-
-// foundBefore reports whether the search came upon these intervals before it went back.
-func (w *wide) foundBefore(cites []cite) bool {
-	for i := range cites {
-		if returned := w.members[i].returned; returned != 0 && cites[i].from.Pos() >= returned {
-			return false
-		}
-	}
-	return w.moment < w.searched
 }
 
 func (w *wide) forget(t int64) {
@@ -179,7 +145,7 @@ func (w *wide) sifted() int64 {
 const wideQuantum = 16 * quantum
 
 func (w *wide) run(h *hand) bool {
-	w.comeBack()
+	w.comeBack(h)
 	known, covered := w.horizons(h)
 	if !w.begun {
 		return false

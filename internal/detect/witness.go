@@ -92,7 +92,7 @@ func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
 	if w.waits = [2]*track.Track{}; h.awaits(&w.predicate, &f, cites) {
 		return false
 	}
-	if w.moment > w.at && slices.ContainsFunc(w.members, func(m member) bool { return m.ended != 0 }) {
+	if w.moment > w.at && slices.ContainsFunc(w.members, func(m member) bool { return m.ended != 0 || m.returned != 0 }) {
 		h.bridge(&w.predicate, w.moment)
 	}
 	w.current = h.conclude(&w.predicate, &f, cites, measured, w.moment)

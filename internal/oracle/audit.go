@@ -297,7 +297,10 @@ func (a *audit) checkCoverage(candidates []*candidate) {
 	cited := map[string]bool{}
 	for _, v := range a.verdicts {
 		if v.Status == verdict.Violated {
-			cited[Cited(v)] = true
+			if cited[Cited(v)] = true; a.Ends {
+				// Its from may have been raised past its intervals.
+				covered = append(covered, event.Range{Lo: v.From, Hi: v.From + 1})
+			}
 		} else {
 			covered = append(covered, event.Range{Lo: v.From, Hi: v.To})
 		}

@@ -28,6 +28,8 @@ type delivery struct {
 	restore float64
 	// live says that the detector cannot tell whether a process that has ended will return.
 	live bool
+	// impatient gives up on each process as soon as an incarnation of it has ended.
+	impatient bool
 }
 
 // late reports whether so much time may pass that a wait for a relay runs out.
@@ -121,6 +123,9 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 			return nil, fmt.Errorf("frame %v seq %d: status %v: %w", f.Stream, f.Seq, result.Status, result.Err)
 		}
 		history.Record(f, result)
+		if info, _ := detector.Process(f.Process); d.impatient && info.Sealed {
+			detector.GiveUp(f.Process, 0)
+		}
 		if _, err := detector.Step(); err != nil {
 			return nil, err
 		}

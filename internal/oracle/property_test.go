@@ -157,6 +157,18 @@ func TestLateRelaysLoseNothing(t *testing.T) {
 	})
 }
 
+// What a process did while it was given up on is published as a gap, and may be reported late.
+func TestGivingUpOnAProcessClearsNoViolation(t *testing.T) {
+	worlds := slices.DeleteFunc(slices.Clone(goodWorlds), func(w world) bool { return !w.Ends })
+	forAll(t, worlds, func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		d.live, d.impatient = true, true
+		findings, verdicts := agrees(x, d)
+		return slices.DeleteFunc(findings, func(f oracle.Finding) bool {
+			return f.Kind == "missed" || f.Kind == "proof missed" || f.Kind == "needless uncertainty" || f.Kind == "wrong from"
+		}), verdicts
+	})
+}
+
 // pairViolations lists the violations of pair rules with their certainty.
 // A wider rule may choose its witnesses.
 func pairViolations(verdicts []verdict.Verdict) []string {

@@ -2,7 +2,6 @@ package track
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/crew"
@@ -54,10 +53,9 @@ func (s *Store) AddKnown(offers []Offer, hands *crew.Crew, saved func(hand int, 
 	s.rounds++
 	shares := s.divide(offers)
 	hands.Each(len(shares), func(hand, i int) {
-		var warmth uint64
 		for j, o := range shares[i] {
 			if j%WarmAtOnce == 0 {
-				warmth += shares[i][j:min(j+WarmAtOnce, len(shares[i]))].warm()
+				Keep(shares[i][j:min(j+WarmAtOnce, len(shares[i]))].warm())
 			}
 			if o.to.count == 0 || o.to.spoilt == s.rounds {
 				continue
@@ -68,7 +66,6 @@ func (s *Store) AddKnown(offers []Offer, hands *crew.Crew, saved func(hand int, 
 				o.to.spoilt = s.rounds
 			}
 		}
-		runtime.KeepAlive(warmth)
 	})
 }
 

@@ -3,7 +3,11 @@ package track
 // Between two frames of a process, all that is known of it drops out of the processor's
 // caches, and fetching it back one line after another costs more than the work itself.
 // So the lines of several processes are read at once, one level of pointers at a time.
-// The sums mean nothing. They only keep the reads from being optimised away.
+
+// Keep takes a sum of such reads, which means nothing, so that they are not optimised away.
+//
+//go:noinline
+func Keep(uint64) {}
 
 // WarmAtOnce is how many frames or predicates are worth fetching together.
 const WarmAtOnce = 8
