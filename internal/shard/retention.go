@@ -116,24 +116,27 @@ func (m *Machine) expire(k mark) (done bool, err error) {
 		m.spools[verdictSpool].Drop(k.verdictEnd)
 		r.expired, r.marks = k, r.marks[1:]
 	case history.Blocked:
+		// Processes that have held back others for long enough in silence are sealed.
 		if r.rest = blockedRest; m.filled(sealAt) {
 			silence := max((r.now-k.at)/2, minSilence)
 			if m.filled(steps) {
 				silence = min(silence, fullSilence)
 			}
-			m.relieve(silence)
+			for _, name := range m.detector.Laggards(0) {
+				m.detector.GiveUp(name, silence)
+			}
+		}
+		// The budget may be used up before the next try.
+		if m.filled(expireAt) {
+			m.favourLaggards()
 		}
 	}
 	return progress == history.Done, err
 }
 
-// relieve seals the processes that have held back others for that long in silence,
-// and favours those that are far behind but catching up. Being waited for is not
-// enough for that: at any moment half of all processes are.
-func (m *Machine) relieve(silence time.Duration) {
-	for _, name := range m.detector.Laggards(0) {
-		m.detector.GiveUp(name, silence)
-	}
+// favourLaggards notes the processes that are far behind but may catch up. Being
+// waited for is not enough for that: at any moment half of all processes are.
+func (m *Machine) favourLaggards() {
 	laggards := map[string]bool{}
 	for _, name := range m.detector.Laggards(farBehind) {
 		laggards[name] = true
