@@ -17,6 +17,14 @@ type Frame struct {
 	Measured Measurement
 }
 
+// Stamps guesses how many stamps the frame has. One takes a byte, and an event about
+// six more. A frame of large states has fewer than that, so the guess has a limit.
+func (f *Frame) Stamps() int {
+	const eventBytes, most = 6, 4
+	count := min(max(f.Count, 0), MaxFrameEvents)
+	return min(max(len(f.Body)-eventBytes*count, 0), most*count)
+}
+
 // An encoder starts a key frame once this many events or frames have followed
 // the last one, or they span KeyTime. Reading an old event costs decoding from its
 // key frame, and a node keeps all that follows the newest one in memory.

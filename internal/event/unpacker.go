@@ -262,9 +262,8 @@ func (u *Unpacker) readLongStamp(r *reader, lead byte, t *Table, rec *Record, li
 
 // Warm reads the memory that Unpack will soon need for f, and returns a meaningless sum.
 func (u *Unpacker) Warm(f *Frame, t *Table) (sum uint64) {
-	// A stamp takes a byte, and an event about five more.
-	const linksInLine, eventBytes, most = 4, 5, 48
-	links := t.Links[:min(len(t.Links)+min(max(len(f.Body)-eventBytes*f.Count, 0), most), cap(t.Links))]
+	const linksInLine, most = 4, 48
+	links := t.Links[:min(len(t.Links)+min(f.Stamps(), most), cap(t.Links))]
 	for i := len(t.Links); i < len(links); i += linksInLine {
 		sum += links[i].Seq
 	}

@@ -18,11 +18,14 @@ const (
 	hubChunks    = 128
 	// A chunk is dropped once it has been unused for cacheTime. Reading manyLoads
 	// from History between two ticks shows that most predicates are behind. Each such
-	// tick lets the roomyChunks most recently used stay longerBy, up to behindTime.
+	// tick lets the roomyChunks most recently used stay longerBy, up to behindTime. Reading
+	// someLoads earns that once. A store of many processes has room for roomEach of each.
 	longerBy    = 200 * time.Millisecond
 	cacheTime   = 100 * time.Millisecond
 	behindTime  = 5 * time.Second
 	manyLoads   = 32
+	someLoads   = 4
+	roomEach    = 3
 	roomyChunks = 6144
 	// A chunk of up to fewEvents is small, and dear to read back frame by frame. It
 	// stays for slowTime, as the predicates of a slow process are visited seldom.
@@ -93,6 +96,7 @@ func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
 	if err := w.readMemo(c, memo); err != nil {
 		return nil, nil, err
 	}
+	c.makeRoom(frames)
 	for i := range frames {
 		if c.base+uint64(len(c.Points)) >= t.count {
 			break
@@ -146,12 +150,14 @@ func (s *Store) Trim() {
 func (s *Store) evict() {
 	if s.loads >= manyLoads {
 		s.longer, s.behindUntil = min(s.longer+longerBy, behindTime), s.now+behindTime
+	} else if s.loads >= someLoads && s.longer <= longerBy {
+		s.longer, s.behindUntil = longerBy, s.now+behindTime
 	} else if s.now >= s.behindUntil {
 		s.longer = 0
 	}
 	oldest := s.now - cacheTime
 	if s.loads = 0; s.longer > 0 {
-		oldest = min(oldest, max(s.leastRecent(roomyChunks), oldest-s.longer))
+		oldest = min(oldest, max(s.leastRecent(max(roomyChunks, roomEach*len(s.byID))), oldest-s.longer))
 	}
 	s.cached = 0
 	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {

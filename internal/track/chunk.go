@@ -1,6 +1,7 @@
 package track
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -89,6 +90,16 @@ func (c *Chunk) sibling() *Chunk {
 		s.clocks, s.table.Links = make([]Clock, 0, len(c.clocks)), make([]event.Link, 0, len(c.table.Links)*5/4)
 	}
 	return s
+}
+
+// makeRoom lets an empty chunk take the frames without growing again and again.
+func (c *Chunk) makeRoom(frames []event.Frame) {
+	events, links := 0, 0
+	for i := range frames {
+		events, links = events+frames[i].Count, links+frames[i].Stamps()
+	}
+	c.Points, c.clocks = slices.Grow(c.Points, events), slices.Grow(c.clocks, len(frames))
+	c.table.Links = slices.Grow(c.table.Links, links)
 }
 
 func (c *Chunk) reset() {
