@@ -93,3 +93,27 @@ a patrol on one core, and a heap that grows by a third between collections and n
 Expiry had a stall that no short run could show. Once the disk budget was reached, and if any predicate was a few seconds behind, finding
 each process's oldest needed event took about ten chunk loads: 0.5 to 1.8 s for 600 processes, every 20 s. Expiry only has to know
 that the need lies past the mark, and one event shows that.
+
+## The cost of a visit
+
+A shorter flush means more frames and more visits to each pair. At 3 ms an interval cost 625 to 700 ns, against 385 at 10 ms. These figures are from a host that was
+contended throughout, with old and new side by side on two cores.
+
+| Change | Measured | Kept |
+|---|---|---|
+| Keys hold labels, and a chunk sums up its clocks once. A skip then reads no points or clocks, and goes right to the newest event. Chunks take 128 frames, not 32. | 625 to 555 ns at 3 ms; 164 to 185 on the large load | Yes, though the gain was a third of what we expected |
+| Read several processes' lines at once, one level of pointers at a time | Decoding 3.9 and 4.0 s against 3.1; judging 5.6 and 5.8 against 5.3 | Yes |
+| Wake pairs from a dense array, and not from the pairs themselves | It had been 7% of the detector. With the two rows above, the large load went from 215 to 126 ns. | Yes |
+| One hand in place of two, in case lines bounced between cores | Judging 3.0 s against 2.3 and 3.1 | No |
+| End a match by keys | From 9% of the detector to 3% on the large load. Most matches there were steps across a chunk's edge. | Yes |
+| Skip at every visit, also for a million idle pairs | 1.41, 1.41, 1.62 s a second, against 1.04, 1.19, 1.51 with single steps | No |
+| Check each frame against its neighbours as it arrives, and visit only pairs that match | Not built. Pairs would then lag by a second, and one late frame would send them all back to disk, as happens to [large groups](large-groups.md). | |
+
+We had expected to save instructions. The profile kept its shape, with the time on whichever line was touched first, so the cost is the caches being cold at every flush.
+Prefetching had gained nothing [before](#what-else-was-tried), when it fetched only the data and not the five structures that lead to it. Plain reads do as well as
+assembly, if the loop holds nothing else.
+
+Runs differed by more than any of these gains. The rows in seconds are CPU time in one `tidewell` run in which only the second node had the change. Every
+replica does the same work at the same moment, so the host's noise is nearly the same for all three.
+
+Skew across a whole fleet is still dear. Stamps are then sent whole, and every event is stepped over singly: with clocks spread over 14 ms, three cores fell behind at 1.2M a second.

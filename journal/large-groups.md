@@ -42,4 +42,12 @@ first, and each process's guest sums up the others. Where any is in doubt, the p
 At 1M changes a second it still collapses. We first blamed false alerts from intervals that were filed before their end was known, and fixed that. It
 made no difference: filing is one goroutine and a cache miss or more for each interval, a quarter of the node's CPU by itself.
 
-One process with no bounds whose clock leaps hours ahead can leave its intervals on the shelves. Dropping them later makes the others unsure until that time, so the rule takes turns again.
+### One ring
+
+Each class had its own list, in a map. All closed intervals now go in one ring, chained by class, and a table gives each class's latest end, so most looks read one line.
+At 1M changes a second the whole detector went from 1,685 to 714 ns an interval. We expected the cluster to hold that load now, and on a contended host it did not, in two runs.
+A frame that is a millisecond late spoils its guest's summary of clocks for up to 3 s. Its 499 pairs then read every event, which makes more frames late. The cure
+would be to doubt only that frame's time, and let pairs leap up to it and on from it. That is not built.
+
+A process with no bounds whose clock leapt hours ahead used to leave its intervals on the shelves. Dropping them made all the others unsure until that time.
+An interval that ends 2 s ahead of nearly every guest is now not kept, and only its own process is unsure.

@@ -1,0 +1,39 @@
+# A process that ends and returns
+
+## The problem
+
+A process that sends `last` may restart, so its predicates wait for it. But its final interval can still match one that begins up to
+epsilon later, and that violation must not wait an hour. So predicates went on for a little past the end.
+
+The outside checker found a hole there: 124 µs between the end and such a violation, which no verdict covered. We took it for a missing
+`gap` and wrote a three-line fix. Then we saw that the oracle's executions never used `last` at all, and added worlds that do. They failed on the third seed.
+
+| Found | Cause |
+|---|---|
+| A violation was missed, or dated 14 ms early | The next incarnation began among the events that the pair had already passed, so the two streams were merged out of order. |
+| A hole after the violation | The events passed were never covered. |
+| An `all` rule decided during skew | Past a member's end, its clock no longer counted. |
+| An `all` rule called a lasting violation `clear` | A member that had been given up on returned with a state from before the end of its gap. No witness began after the gap, so none was sought. |
+
+None needs a fault, only a quick restart or a late delivery.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Never pass an end | Exact, but a true violation waits for `max_silence`. That breaks P3. It is what `check` now does, since a file ends. |
+| Wait 5 s, then pass it and ignore what a late return says of that time | Short, but it delays these verdicts and can still miss one. |
+| Pass it, and go back when the process returns | Chosen. The pair keeps where it stood and which openings it has judged; an `all` rule searches again and drops the witnesses that it has found before. |
+
+## What it costs
+
+- A cluster cannot tell a final end from a restart, so it publishes the `gap` before such a violation even if the process never returns. `check` does not.
+- If the next incarnation began within that gap, its first violations come after a later one, and their `from` is raised by up to epsilon.
+- A process that returns on a bad clock casts doubt back to its end. A violation that was published before it returned stands, so that one case depends on the order of arrival.
+
+The new worlds passed 8,000 seeds each, and giving up passed 3,000. Four of the faults on the way took over 100 seeds to show, and one took 2,577.
+
+## A slow relay
+
+A walk of more than 128 events used to stop at any event whose label was two epsilons before its target. That is wrong for a relay with no bounds and a
+slow clock. The cut is needed only where a fast clock has dragged the HLCs, and it now applies only there. A wrong answer takes both bad clocks at once.
