@@ -144,8 +144,7 @@ func (g *registry) findFront() {
 // among those that it could not look at.
 func (g *registry) meet(r *rule, s *stay, found func(*stay)) (unseen int64) {
 	unseen, horizon := g.dropped, s.start-r.reach()
-	// A guest that comes too late for some need not look at the rest.
-	for aside := -int(r.near); aside <= int(r.near) && unseen < horizon; aside++ {
+	for aside := -int(r.near); aside <= int(r.near); aside++ {
 		on := g.shelf(uint16(rules.Class(s.class).Aside(aside)))
 		for each := on.open; each != nil; each = each.nextOpen {
 			if !s.over(&each.open, r) {

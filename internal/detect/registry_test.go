@@ -284,3 +284,31 @@ func TestAFailedReadWhileAPairTakesOverIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestALateGuestMeetsAnIntervalThatBeganAfterAllThatWasDropped(t *testing.T) {
+	var names []string
+	for i := range 17 {
+		names = append(names, fmt.Sprint("p", i))
+	}
+	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: clash, over: pairs, processes: ["+strings.Join(names, ", ")+"], when: a.ch == b.ch}\n")
+	for i, name := range names {
+		r.send(name, 0, ch(int64(i)))
+	}
+	r.beat(100, names...)
+	// The others fill the registry, so that it drops intervals which p0's next may overlap.
+	for at := int64(110); at < 2800; at += 100 {
+		for i, name := range names[1:] {
+			r.send(name, at, ch(1000+at*100+int64(i)))
+		}
+	}
+	r.send("p1", 2850, ch(77))
+	r.send("p1", 2860, ch(78))
+	r.beat(3000, names[1:]...)
+	r.send("p0", 200, ch(77))
+	r.beat(2000, "p0")
+	r.beat(3000, "p0")
+	r.finish()
+	if !strings.Contains(r.transcript(), "clash proven 2850 p0/3 p1/30") {
+		t.Error("the violation at 2850 is missing")
+	}
+}
