@@ -2,7 +2,7 @@
 
 A bare Raft log had spent most of two cores on sockets at this load, and the nodes must also detect. So the SDK
 protocol was designed around the number of packets, and measured alone with `experiments/ingestion`: three 2-core nodes
-with no log or detector. `experiments/ingestion/variants.patch` adds the switches used below.
+with no log or detector. `experiments/ingestion/variants.patch` adds the switches used below to f3bc2a1.
 
 The machine was a shared 32-vCPU VM with a load average of 15 to 60 from other work. Each figure is one run of 4 to 10 s.
 
@@ -21,15 +21,29 @@ The machine was a shared 32-vCPU VM with a load average of 15 to 60 from other w
 
 Part of that is the cost of going idle. With one core kept busy, as the detector keeps it, the first row cost 0.30.
 
-**Replies go out before the read.** The reader writes replies itself, which needs no wake-up. The guess was that a reply right
-after a read would carry TCP's acknowledgement. `ss` showed 298 segments out for 159 replies, and `perf` put 15% of the node in
-`tcp_cleanup_rbuf`: Linux sends a bare ACK from within the read of every second small segment. Writing the reply when the reader
-wakes, before it reads, cut that to 0.6% of a real node. In alternating runs the cost beside the busy core went from
-0.24–0.39 to 0.29–0.31 cores; the lowest of the former came from a disturbed run.
+**Bare ACKs.** The guess was that a reply right after a read would carry TCP's acknowledgement. `ss` showed 298 segments out for 159
+replies, and `perf` put 15% of the node in `tcp_cleanup_rbuf`: Linux sends a bare ACK from within the read of every second small segment. Writing
+the reply before the read cut that to 0.6%, for as long as every second batch had a reply.
 
-**One epoll reader was not built.** On a real node with 200 connections, ingestion took 23% of the CPU time: 12.6% writing
-replies, 4.3% in `recvmsg` and 4.2% measuring and queueing frames. A single reader would save at most the 2.2% in the
-runtime's poller and the empty reads, and would need its own path around TLS.
+## One reader for many connections
+
+At 10 ms a single epoll reader seemed worth at most 2.2% of a node, and was not built. At 4 ms, waking a goroutine for each batch and
+answering every second one would have taken most of a core on a slow host. Now:
+
+- One goroutine reads a whole burst, and the burst makes one entry. TLS needs no path of its own, since it passes on a temporary error.
+- Replies come every 20 ms whatever the flush interval, at a phase of each connection's own.
+- Reads only peek, and the bytes are dropped after the next reply. Linux sends no ACK for a read that leaves something behind.
+- The hello is padded to a whole segment, or Linux would still acknowledge every 536 bytes.
+
+With 200 connections at 4 ms on that host, a node spent 0.16 cores in `recvmsg`, 0.08 polling, 0.08 measuring and queueing, and 0.16 on replies
+every 16 ms. `tcp_cleanup_rbuf` was under 0.01.
+
+The first version could hang a connection for good. It left up to 2 KiB unread, and when those were the end of a large packet, the kernel kept
+all that packet's memory and so kept the window shut. `TestAdoptedConnectionEchoesAStreamToItsEnd` found it on its second run. A socket is now
+emptied whenever more than 2 KiB has been read since it last was.
+
+A frame cost about 40 B on disk beside its events: 17 of header, 6 for the heartbeat, 4 of index, and 11 as its share of key frames and memos. Packing the
+bounds' small differences takes 3 off the header, and a key frame every 128 frames takes off 8.
 
 ## The flush interval
 
@@ -44,6 +58,15 @@ runtime's poller and the empty reads, and would need its own path around TLS.
 
 A node picks the shortest of a few intervals whose batches and frames fit a budget per core. The steps are few so that nodes
 agree, and neighbours' frames arrive together.
+
+### Haste
+
+That budget must suit any machine, so it leaves a quick one half idle. Below it, a node shortens the interval while its frames are applied
+within nine tenths of the shorter one. The time to apply covers cores, disk and network in one number, and the runs in
+[latency.md](latency.md#below-a-10-ms-flush) broke even at about that ratio.
+
+At first each node chose alone. One then sat at 3 ms, and its frames drove the slowest to 15 ms: p99 was 35 ms. Replicas now
+exchange wishes, and take the longest.
 
 ## Clients that made a slow cluster slower
 
@@ -89,5 +112,5 @@ clocks would save about 30 ns, but a step could then not be seen at the event it
 
 Under the race detector on a busy machine, the test that exchanges every node sometimes never ended: a node would not stop. The stacks
 showed one connection closing itself from inside its own read. The reply that is sent just before a read had failed, because the
-client had gone, and `Close` waits for reads in progress. Each such client also leaked a goroutine and a socket. The close now runs
-apart from the reader, and `TestReplyThatFailsInsideAReadDoesNotWaitForThatRead` fails without that.
+client had gone, and `Close` waits for reads in progress. Each such client also leaked a goroutine and a socket. Replies are no longer
+written from inside a read.

@@ -36,7 +36,36 @@ detector 55%.
 | Profile-guided optimisation | Built, but not measured: it makes every fresh build recompile the standard library | No |
 
 With all that was kept, and the machine quiet at last, three 60 s runs gave a p99 of 21.7, 19.6 and 20.7 ms (34a8dd6).
-The flush interval is now half of the delay.
+The flush interval was then half of the delay. Flushing every 7.5 ms on a busy machine gave a p99 of 33 and 29 ms against 44 and 24.
+
+## Below a 10 ms flush
+
+The aim was a p99 of 8.5 ms, which needs a flush of 3 or 4 ms. The host was slow throughout, and its speed changed by a factor of two
+within seconds, so runs could not be compared with each other. Variants were instead switched every 200 ms within one run, on all
+nodes at once, and each violation was counted for the variant under which it began. *Typical p99* is the median of those spells' p99s.
+The load was cut to 360 towers or fewer, since this host could not hold 600 at 4 ms. So none of these is a figure for `tidewell`.
+
+| Option, at a 4 ms flush | p50 ms | Typical p99 ms | Kept |
+|---|---|---|---|
+| Two more threads than cores, against none. Go looks at the network only when a thread is idle, so Raft's messages waited behind the detector. | 5.7 against 6.1 | 10.3 against 11.3 | Only during [haste](ingestion.md#haste). Near saturation, at a 20 ms flush, it gave 27.1 against 25.9 and 43.5 against 41.3, and cold starts were worse. |
+| Yielding before a sync or an apply, so that the step's messages leave first | 5.8 against 6.2 | 9.8 against 11.8 | Yes |
+| Replies from another core during the burst, against after it | 5.7 against 5.8 | 9.4 against 9.8 | Yes. A trace showed proposals waiting 0.4 ms behind the leader's replies. |
+| Ending a burst once every client is heard | 5.6 against 5.8 | 9.9 against 9.8 | Yes |
+| Zeroing the log ahead. A sync alone took 0.32 ms against 0.53; `O_DIRECT` added nothing to that. | 5.7 against 6.0; at 3 ms, 4.8 against 5.3 | 10.3 against 9.8; 10.4 against 9.6 | Yes, for the median. It doubles the bytes written while writes are under 64 KiB. |
+| The next Raft round once the leader has synced, not once it has committed | The same within 0.2 in four runs | No steady difference | No |
+| Bursts of up to 2 ms; of 0.6 ms at a 3 ms flush | 6.1 against 5.7; 5.0 against 4.8 | 9.7 against 10.3; 8.4 against 10.4 | No. The whole p99 was worse with both. |
+| The detector on one core | 5.9 against 5.7; 7.5 against 7.2 | 10.5 against 10.3; 12.2 against 12.3 | No |
+| A long kernel time slice for the detector, so that other threads preempt it | 7.3 against 7.2 | 11.9 against 12.3 | No |
+| Flushes of 3, 4 and 5 ms, with 300 towers | 4.8, 5.3, 5.9 | 10.4, 9.4, 10.6 | [The node chooses](ingestion.md#haste) |
+| Flushes of 4, 5, 7 and 10 ms, with 600 towers | 13.1, 11.2, 10.3, 12.2 | 21.7, 21.8, 16.8, 19.8 | |
+
+A follower used to rest for 2 ms after each write, which held back all but a burst's first entry. Rests may now be owed for 6 ms, and
+the mean `deliver` stage fell from 0.8 ms to 0.2 or 0.3. Entries are spaced the same way. Having a follower infer the commit was not
+built: in traces the leader's notice came 0.1 to 0.2 ms after the acknowledgement.
+
+**The first twelve seconds are different.** Until the heaps of the nodes and the load have reached their size, they touch new huge pages,
+which this virtual machine must fetch from its host. `perf` showed up to 1.5 s of page faults a second in the load, and those runs had stalls of
+50 to 130 ms. With `--warmup 11s` the same load had a p99.9 of 22 ms, not 126.
 
 ## Left open
 
@@ -46,7 +75,6 @@ The flush interval is now half of the delay.
 - At 5M/s the nodes used 1.2 of their 2 cores and still collapsed, since one goroutine applies entries. Decoding on the
   other core is the next thing to try.
 - After a 60 s pause the wide rule needs over 12 s, and slows the other predicates to a p99 of 1.1 s meanwhile.
-- Of the three design trade-offs, only the shipped sides were run through `skewmon bench`.
 
 ## Cliffs found
 
@@ -74,13 +102,3 @@ The flush interval is now half of the delay.
 - **Towers fetch messages** from the sender's ring when they next act, in place of a queue for each receiver. The saved
   events are the same, since the SDK keeps only a sender's newest stamp, and a paused tower's mail cannot pile up. Of 7.2M
   messages a second, 3.5M are news when read. The model gives 34,000 true violations a second.
-- **NATS** got its best of these at 600 connections, with fsync, in 6 s runs: plain publishing with a window of one at
-  10 ms, p99 87 ms; at 25 ms on three streams, 222 ms; fast batches at 10 ms, 92 ms; fast batches at 25 ms on three streams,
-  66 ms. With 50 towers to a connection, atomic batches gave 51 ms, and one message for all 50 gave 18 ms. That last
-  setting held 5M/s at 94 ms, and 10M/s at 499 to 937 ms.
-
-## Where the comparison stands
-
-On a quiet machine, and on three streams, NATS did far better with 50 towers in a message than in the runs above: 5M/s at 15 ms and 10M/s at 19 ms. Its
-earlier limit of 5M/s was too low. With 600 connections it gave 34.4 ms against our 17 to 18. A quarter of that is less than our flush interval.
-We tried flushing every 7.5 ms on a busy machine, and p99 was 33 and 29 ms against 44 and 24, with a little more CPU.
