@@ -28,8 +28,8 @@ func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found b
 		few, many = many, few
 	}
 	indexed := few.keys[few.start:few.end]
-	for i := len(indexed) - 1; i >= 0; i-- {
-		if k := indexed[i]; k.Class() != never {
+	for i, k := range slices.Backward(indexed) {
+		if k.Class() != never {
 			slot := x.slot(k)
 			x.next[uint8(i)], *slot = *slot, uint8(i+1)
 		}

@@ -57,8 +57,9 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	if agreement == track.Skewed || !p.lookBack(&sides) {
 		return 1
 	}
-	stop, found := int64(0), false
+	found := false
 	if !blind {
+		var stop int64
 		if stop, found = h.index.firstMatch(&sides, p.rule); found {
 			sides[0].cut(stop)
 			sides[1].cut(stop)

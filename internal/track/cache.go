@@ -148,11 +148,12 @@ func (s *Store) Trim() {
 }
 
 func (s *Store) evict() {
-	if s.loads >= manyLoads {
+	switch {
+	case s.loads >= manyLoads:
 		s.longer, s.behindUntil = min(s.longer+longerBy, behindTime), s.now+behindTime
-	} else if s.loads >= someLoads && s.longer <= longerBy {
+	case s.loads >= someLoads && s.longer <= longerBy:
 		s.longer, s.behindUntil = longerBy, s.now+behindTime
-	} else if s.now >= s.behindUntil {
+	case s.now >= s.behindUntil:
 		s.longer = 0
 	}
 	oldest := s.now - cacheTime
