@@ -18,14 +18,13 @@ type Builder struct {
 	residue   residue
 }
 
-// Start begins a new entry in new memory, since the log keeps the last one.
+// Start begins a new entry.
 func (b *Builder) Start(id ID) {
-	buf := make([]byte, 0, min(len(b.b)+len(b.b)/4, 1<<20)+64)
-	*b = Builder{b: pack.AppendUints(append(buf, Version), id.Origin, id.Number), templates: b.templates[:0]}
+	*b = Builder{b: pack.AppendUints(append(b.b[:0], Version), id.Origin, id.Number), templates: b.templates[:0]}
 }
 
-// Bytes returns the entry so far.
-func (b *Builder) Bytes() []byte { return b.b }
+// Bytes returns the entry so far in new memory, since the log keeps it.
+func (b *Builder) Bytes() []byte { return slices.Clone(b.b) }
 
 // Len is the size of the entry so far.
 func (b *Builder) Len() int { return len(b.b) }
