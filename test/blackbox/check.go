@@ -16,12 +16,17 @@ import (
 	"time"
 )
 
-func check(c *cluster, f *fleet, followed []*verdict) error {
+func check(c *cluster, f *fleet, lines []timedLine) error {
 	f.findPasts()
 	export, err := checkEvents(c, f)
 	if err != nil {
 		return err
 	}
+	followed := convert(lines, func(line timedLine) *verdict {
+		v := f.parseVerdict(line.text)
+		v.seen = line.seen
+		return v
+	})
 	timelines := byPredicate(followed)
 	var checked []byte
 	for _, addr := range c.addrs {
@@ -36,7 +41,7 @@ func check(c *cluster, f *fleet, followed []*verdict) error {
 		if err := os.WriteFile(c.path("verdicts.jsonl"), body, 0o600); err != nil {
 			return err
 		}
-		checkSame(timelines, byPredicate(parse[verdict](body)))
+		checkSame(timelines, byPredicate(convert(linesOf(body), f.parseVerdict)))
 	}
 	reported := map[string]*verdict{}
 	for _, v := range followed {
@@ -45,21 +50,19 @@ func check(c *cluster, f *fleet, followed []*verdict) error {
 		if v.Status != "violated" {
 			continue
 		}
-		if reported[v.cites()] != nil && f.badClocks(v.Processes) == nil {
+		if reported[v.cites] != nil && f.badClocks(v.Processes) == nil {
 			fail("P4: a violation was reported twice", v)
 		}
-		reported[v.cites()] = v
-		f.checkViolation(v, timelines[v.predicate()])
+		reported[v.cites] = v
+		f.checkViolation(v, timelines[v.predicate])
 	}
 	for _, timeline := range timelines {
 		checkOrder(timeline)
 	}
-	slowest := int64(0)
-	for _, p := range f.predicates {
-		name := (&verdict{Rule: p.name, Processes: p.group}).predicate()
-		slowest = max(slowest, f.checkFound(c, p, timelines[name], reported))
-	}
-	count("ms for the slowest report", int(slowest/1e6))
+	waits := convert(f.predicates, func(p predicate) int64 {
+		return f.checkFound(c, p, timelines[predicateName(p.name, p.group)], reported)
+	})
+	count("ms for the slowest report", int(slices.Max(waits)/1e6))
 	for name := range f.rules {
 		if count("true violations of "+name, 0) == 0 {
 			fail("nothing tested a rule", name)
@@ -99,7 +102,7 @@ func (f *fleet) findPasts() {
 
 // closing returns the index of the event that closes the interval opened at index i.
 func (t *tower) closing(i int) int {
-	for i++; i < len(t.events)-1 && t.events[i].channel == noState; {
+	for i++; i < len(t.events)-1 && t.events[i].channel == noState && !t.events[i].last; {
 		i++
 	}
 	return i
@@ -108,10 +111,13 @@ func (t *tower) closing(i int) int {
 // checkEvents holds P1: every node gives back exactly what was sent.
 func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 	type event struct {
-		Seq   int
-		Time  time.Time
-		State *state
+		Incarnation, Seq int
+		Time             time.Time
+		State            *state
+		Measured         struct{ Bounds []bound }
 	}
+	refs := references{}
+	defer refs.report()
 	for _, t := range f.towers {
 		var bodies [3][]byte
 		for i, addr := range c.addrs {
@@ -123,7 +129,7 @@ func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 			}
 		}
 		export = append(export, bodies[0]...)
-		saved := parse[event](bodies[0])
+		saved := convert(linesOf(bodies[0]), parse[event])
 		count("events", len(saved))
 		if len(saved) != len(t.events) || len(saved) < int(t.acked.Load()) {
 			fail("P1: events are missing", t.name, len(saved), len(t.events), t.acked.Load())
@@ -131,9 +137,10 @@ func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 		}
 		for i, ev := range saved {
 			r := t.events[i]
-			if ev.Seq != i+1 || ev.Time.UnixNano() != r.reading || cmp.Or(ev.State, &state{noState}).Channel != r.channel {
+			if t.number(ev.Incarnation, ev.Seq) != i+1 || ev.Time.UnixNano() != r.reading || cmp.Or(ev.State, &state{noState}).Channel != r.channel {
 				fail("P1: an event changed", t.name, ev, r)
 			}
+			refs.narrow(t, i, ev.Measured.Bounds)
 		}
 	}
 	return export, nil
@@ -142,7 +149,7 @@ func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 func byPredicate(verdicts []*verdict) map[string][]*verdict {
 	timelines := map[string][]*verdict{}
 	for _, v := range verdicts {
-		timelines[v.predicate()] = append(timelines[v.predicate()], v)
+		timelines[v.predicate] = append(timelines[v.predicate], v)
 	}
 	return timelines
 }
@@ -173,8 +180,8 @@ func checkOrder(timeline []*verdict) {
 		if before.Status == "clear" && v.From.Before(before.To) {
 			fail("a verdict begins inside a clear span", before, v)
 		}
-		if before.Status == "clear" && v.From.After(before.To) {
-			fail("no verdict covers the time after a clear span", before, v)
+		if before.Status != "violated" && before.Reason != "relay" && v.From.After(before.To) {
+			fail("no verdict covers the time after a span", before, v)
 		}
 	}
 }
@@ -210,9 +217,7 @@ func (f *fleet) checkViolation(v *verdict, timeline []*verdict) {
 		t := f.byName[a.Process]
 		open, end := t.events[a.Seq-1], t.closing(a.Seq-1)
 		channels = append(channels, open.channel)
-		cited := a.Start.UnixNano() == open.reading && (a.End.IsZero() || a.End.UnixNano() >= t.events[end].reading ||
-			f.badClocks(v.Processes) != nil && cutBySkew(timeline, t.events[a.Seq-1:end+1], a.End))
-		if open.channel != a.State.Channel || !cited && t.skewed == nil {
+		if open.channel != a.State.Channel || !f.quoted(v, timeline, t, t.events[a.Seq-1:end+1], a.Start, a.End) {
 			fail("P2: it cites what was not sent", v)
 		}
 		for _, b := range v.Intervals {
@@ -233,18 +238,38 @@ func (f *fleet) checkViolation(v *verdict, timeline []*verdict) {
 	}
 }
 
-// cutBySkew reports whether an interval is cited up to one of its own events, and
-// the step from there to the next one touches a published skew span.
-func cutBySkew(timeline []*verdict, events []*record, end time.Time) bool {
-	i := slices.IndexFunc(events[:len(events)-1], func(r *record) bool { return r.reading == end.UnixNano() })
-	return i >= 0 && slices.ContainsFunc(timeline, func(v *verdict) bool {
+// quoted reports whether an interval is cited by its own readings. One of a good
+// clock must be whole, unless it reaches into a partner's skew. One of a bad clock must be cut to good readings.
+func (f *fleet) quoted(v *verdict, timeline []*verdict, t *tower, events []*record, start, end time.Time) bool {
+	find := func(at time.Time) int {
+		return slices.IndexFunc(events, func(r *record) bool { return r.reading == at.UnixNano() })
+	}
+	first, last := find(start), len(events)-1
+	if !end.IsZero() {
+		last = find(end)
+	}
+	if first < 0 || last < 0 {
+		return false
+	}
+	if t.skewed != nil {
+		// Two clocks that are both fast agree with each other.
+		return len(f.badClocks(v.Processes)) > 1 || !events[first].ahead() && (end.IsZero() || !events[last].ahead())
+	}
+	return first == 0 && (last == len(events)-1 || f.cutBySkew(v, timeline, events, last))
+}
+
+// cutBySkew reports whether a partner's clock was really ahead in the rest of an interval,
+// and the step from its event i to the next touches a published skew span.
+func (f *fleet) cutBySkew(v *verdict, timeline []*verdict, events []*record, i int) bool {
+	ahead := func(b *tower) bool { return b.skewedDuring(span{events[i].truth, events[len(events)-1].truth}) }
+	return slices.ContainsFunc(f.badClocks(v.Processes), ahead) && slices.ContainsFunc(timeline, func(v *verdict) bool {
 		return v.Reason == "skew" && v.From.UnixNano() <= events[i+1].truth && v.To.UnixNano() > events[i].truth
 	})
 }
 
 // longClears joins adjacent clear spans, and returns those that are longer than
 // the group's corrected times can be out.
-func (f *fleet) longClears(group []string, clears []*verdict) (joined []*verdict) {
+func (f *fleet) longClears(group []string, clears spans) (joined spans) {
 	sliver := 500 * time.Microsecond
 	for _, name := range group {
 		if t := f.byName[name]; t.unbounded() {
@@ -285,21 +310,52 @@ func (f *fleet) overlaps(p predicate, found func(cites string, during span)) {
 	}
 }
 
+// spans are some of a predicate's verdicts, in order.
+type spans []*verdict
+
+func (list spans) touch(s span) bool {
+	i := sort.Search(len(list), func(i int) bool { return list[i].To.UnixNano() > s.from })
+	return i < len(list) && list[i].From.UnixNano() <= s.to
+}
+
+// reachInto reports whether one reaches further into s than a label can be out.
+func (list spans) reachInto(s span) bool {
+	return s.to-s.from > epsilon && list.touch(span{s.from + epsilon/2, s.to - epsilon/2})
+}
+
+// surround reports whether s lies well within one, which serves where s is too short to reach into.
+func (list spans) surround(s span) bool {
+	i := sort.Search(len(list), func(i int) bool { return list[i].To.UnixNano() >= s.to+epsilon/2 })
+	return i < len(list) && list[i].From.UnixNano() <= s.from-epsilon/2
+}
+
+// checkAbsences requires that the time between two incarnations is not clear.
+func (f *fleet) checkAbsences(p predicate, clears spans) {
+	for _, name := range p.group {
+		t := f.byName[name]
+		for _, n := range t.ends[:max(len(t.ends)-1, 0)] {
+			count("absences between incarnations, by predicate", 1)
+			if away := (span{t.events[n-1].truth, t.events[n].truth}); clears.reachInto(away) {
+				fail("time between incarnations is clear", p.name, p.group, away)
+			}
+		}
+	}
+}
+
 // checkFound holds P3, and returns the longest wait for a report.
 func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reported map[string]*verdict) (slowest int64) {
-	spans := map[string][]*verdict{}
+	var clears, doubts spans
 	for _, v := range timeline {
-		spans[v.Status] = append(spans[v.Status], v)
+		if v.Status == "clear" {
+			clears = append(clears, v)
+		}
+		// Both states of a true violation are known, so a gap does not excuse it.
+		if v.Status == "uncertain" && v.Reason != "gap" {
+			doubts = append(doubts, v)
+		}
 	}
-	spans["long clear"] = f.longClears(p.group, spans["clear"])
-	touches := func(status string, s span) bool {
-		list := spans[status]
-		i := sort.Search(len(list), func(i int) bool { return list[i].To.UnixNano() > s.from })
-		return i < len(list) && list[i].From.UnixNano() <= s.to
-	}
-	inside := func(status string, s span) bool {
-		return s.to-s.from > epsilon && touches(status, span{s.from + epsilon/2, s.to - epsilon/2})
-	}
+	f.checkAbsences(p, clears)
+	long := f.longClears(p.group, clears)
 	// held is how long the rule has held without a break. Corrected times are
 	// inexact, so a sliver between two of its violations may be clear.
 	var held span
@@ -308,7 +364,7 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 		if during.from > held.to {
 			held.from = during.from
 		}
-		if held.to = during.to; inside("clear", during) || inside("long clear", held) {
+		if held.to = during.to; clears.reachInto(during) || long.reachInto(held) || long.surround(during) {
 			fail("P3: a violation lies in a clear span", held, cites)
 		}
 		v := reported[cites]
@@ -325,7 +381,7 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 			}
 		case len(p.group) > 2:
 			// A wider rule owes only enough witnesses.
-		case !touches("uncertain", span{during.from - epsilon, during.to + epsilon}):
+		case !doubts.touch(span{during.from - epsilon, during.to + epsilon}):
 			fail("P3: a true violation was not reported", cites, during)
 		case f.badClocks(p.group) != nil:
 			count("true violations left uncertain, with a bad clock", 1)
@@ -356,13 +412,13 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 	if cmd.ProcessState.ExitCode() != 1 {
 		return fmt.Errorf("check did not exit with 1: %w", err)
 	}
-	offline, cited := parse[verdict](out), map[string]bool{}
+	offline, cited := convert(linesOf(out), f.parseVerdict), map[string]bool{}
 	for _, v := range offline {
 		if v.Status != "violated" {
 			continue
 		}
-		cited[v.cites()] = true
-		if live := reported[v.cites()]; live == nil {
+		cited[v.cites] = true
+		if live := reported[v.cites]; live == nil {
 			fail("check found a violation that the cluster did not", v)
 		} else if live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil {
 			fail("check and the cluster differ on certainty", v, live)

@@ -19,7 +19,8 @@ const (
 	httpTowers  = 6
 	lateTowers  = 3
 	crowdTowers = 70
-	allTowers   = sdkTowers + httpTowers + lateTowers + crowdTowers
+	backTowers  = 4 // they end, and come back as new incarnations
+	allTowers   = sdkTowers + httpTowers + lateTowers + crowdTowers + backTowers
 )
 
 type rule struct {
@@ -50,6 +51,7 @@ func newFleet() *fleet {
 	posting := f.addFamily("h", httpTowers, func(t *tower, i int) { busy(t, i); t.http = true })
 	late := f.addFamily("l", lateTowers, func(t *tower, i int) { busy(t, 8+i); t.late = true })
 	crowd := f.addFamily("c", crowdTowers, func(t *tower, _ int) { t.rate, t.channels, t.quiet = 5, 25, true })
+	back := f.addFamily("b", backTowers, func(t *tower, _ int) { t.rate, t.channels, t.http, t.returns = 100, 3, true, true })
 	for _, t := range slices.Concat(early, late, crowd) {
 		t.peers = slices.Concat(early, late)
 	}
@@ -60,9 +62,10 @@ func newFleet() *fleet {
 	early[7].skewed = func(at int64) bool { return (at-began.UnixNano())/1e9%20 >= 17 }
 	late[0].skewed = func(at int64) bool { return at < late[0].began+6e9 }
 
-	f.addEdges(slices.Concat(early[:sdkTowers-1], posting, late[:2]))
-	f.addPairs(slices.Concat(early[7:9], posting[4:], crowd[:13]), late)
+	f.addEdges(slices.Concat(early[:sdkTowers-1], posting, late[:2], back[:3]))
+	f.addPairs(slices.Concat(early[7:9], posting[4:], crowd[:13], back[1:]), late)
 	f.addAll("low", "p.channel < 3", []*tower{early[2], early[4], early[6]}, func(c []int64) bool { return slices.Max(c) < 3 })
+	f.addAll("back", "p.channel != 0", []*tower{back[0], back[3], early[5]}, func(c []int64) bool { return !slices.Contains(c, 0) })
 	f.addAll("crowd", "p.channel != 0", crowd, func(c []int64) bool { return !slices.Contains(c, 0) })
 	return f
 }
@@ -120,7 +123,7 @@ func (f *fleet) addAll(name, when string, towers []*tower, holds func([]int64) b
 
 func (f *fleet) rulesFile() []byte {
 	edges, _ := json.Marshal(f.edges)
-	text := fmt.Appendf(nil, "epsilon: 5ms\ntopology: %s\nrules:\n", edges)
+	text := fmt.Appendf(nil, "epsilon: 5ms\nmax_silence: %s\ntopology: %s\nrules:\n", *silence, edges)
 	for _, r := range f.rules {
 		text = fmt.Appendf(text, "  - name: %s\n    over: %s\n    when: %s\n", r.name, r.over, r.when)
 		if r.listed != nil {

@@ -28,6 +28,7 @@ var (
 	duration = flag.Duration("duration", time.Minute, "how long new faults are begun for")
 	shards   = flag.Int("shards", 1, "the cluster's shards")
 	rate     = flag.Float64("rate", 1500, "changes a second at the busiest tower, outside bursts")
+	silence  = flag.Duration("silence", time.Hour, "max_silence; if it is under 10 s, towers that end sometimes stay away for longer")
 	unlike   = flag.Bool("unlike", false, "give the nodes 1, 2 and 4 cores, which must change no verdict; one core needs a -rate of about 500")
 )
 
@@ -97,7 +98,7 @@ func run(dir string) error {
 	defer stopSending()
 
 	var senders, readers sync.WaitGroup
-	var followed []*verdict
+	var followed []timedLine
 	readers.Go(func() { followed = follow(reading, c) })
 	for _, t := range f.towers {
 		senders.Go(func() { t.run(sending, c) })

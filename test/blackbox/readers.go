@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -23,17 +25,21 @@ type verdict struct {
 	Processes []string
 	From, To  time.Time
 	Intervals []struct {
-		Process    string
+		Process     string
+		Incarnation int
+		// Seq is made to count through all incarnations, as the towers' records do.
 		Seq        int
 		Start, End time.Time
 		State      state
 	}
 	// seen is when a follower read it.
 	seen int64
+	// predicate and cites name its processes and its intervals, in no particular order.
+	predicate, cites string
 }
 
-func (v *verdict) predicate() string {
-	return fmt.Sprint(v.Rule, slices.Sorted(slices.Values(v.Processes)))
+func predicateName(rule string, processes []string) string {
+	return fmt.Sprint(rule, slices.Sorted(slices.Values(processes)))
 }
 
 // rule is the name of its rule, without any /via/.
@@ -42,13 +48,17 @@ func (v *verdict) rule() string {
 	return name
 }
 
-// cites names a violation's rule and intervals, in no particular order of processes.
-func (v *verdict) cites() string {
+// parseVerdict reads a line, and gives its intervals the numbers that the towers' records use.
+func (f *fleet) parseVerdict(line []byte) *verdict {
+	v := parse[verdict](line)
 	seqs := map[string]int{}
-	for _, in := range v.Intervals {
+	for i := range v.Intervals {
+		in := &v.Intervals[i]
+		in.Seq = f.byName[in.Process].number(in.Incarnation, in.Seq)
 		seqs[in.Process] = in.Seq
 	}
-	return fmt.Sprint(v.rule(), seqs)
+	v.predicate, v.cites = predicateName(v.Rule, v.Processes), fmt.Sprint(v.rule(), seqs)
+	return v
 }
 
 func read(resp *http.Response) ([]byte, error) {
@@ -68,40 +78,48 @@ func get(addr, path string) ([]byte, error) {
 	return read(resp)
 }
 
-func parse[T any](body []byte) (items []*T) {
-	for line := range bytes.Lines(body) {
-		item := new(T)
-		if err := json.Unmarshal(line, item); err != nil {
-			fail("a line is not JSON", string(line))
-		}
-		items = append(items, item)
+func parse[T any](line []byte) *T {
+	item := new(T)
+	if err := json.Unmarshal(line, item); err != nil {
+		fail("a line is not JSON", string(line))
 	}
-	return items
+	return item
+}
+
+func linesOf(body []byte) [][]byte { return slices.Collect(bytes.Lines(body)) }
+
+// convert applies f to each item, on all cores.
+func convert[From, To any](items []From, f func(From) To) []To {
+	results, cores := make([]To, len(items)), runtime.GOMAXPROCS(0)
+	var wg sync.WaitGroup
+	for core := range cores {
+		wg.Go(func() {
+			for i := core; i < len(items); i += cores {
+				results[i] = f(items[i])
+			}
+		})
+	}
+	wg.Wait()
+	return results
 }
 
 // follow reads all verdicts, and takes its cursor to another node twice a second.
-// It parses them only afterwards, or its own delay would count against P3.
-func follow(ctx context.Context, c *cluster) (all []*verdict) {
-	var lines []timedLine
+// They are parsed only afterwards, or that delay would count against P3.
+func follow(ctx context.Context, c *cluster) (lines []timedLine) {
 	after := ""
 	for node := 0; ctx.Err() == nil; node++ {
 		turn := followBriefly(ctx, c.addrs[node%3], after)
 		// The last line may be an error.
-		for _, line := range slices.Backward(turn) {
-			if v := parse[verdict](line.text)[0]; v.Code == "" {
-				after = "&after=" + v.Cursor
-				break
-			}
+		if n := len(turn); n > 0 && parse[verdict](turn[n-1].text).Code != "" {
+			turn = turn[:n-1]
+		}
+		if n := len(turn); n > 0 {
+			after = "&after=" + parse[verdict](turn[n-1].text).Cursor
 		}
 		lines = append(lines, turn...)
 		time.Sleep(10 * time.Millisecond)
 	}
-	for _, line := range lines {
-		if v := parse[verdict](line.text)[0]; v.Code == "" {
-			v.seen, all = line.seen, append(all, v)
-		}
-	}
-	return all
+	return lines
 }
 
 type timedLine struct {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"sort"
@@ -31,11 +32,15 @@ type record struct {
 	reading, truth int64
 	channel        int64
 	received       []stamp
+	last           bool
 	// past holds each other tower's highest seq that happened before this event.
 	past *[allTowers]int32
 }
 
-// tower is a monitored process. Its events are numbered from 1.
+// ahead reports whether the event was read on a bad clock.
+func (r *record) ahead() bool { return r.reading-r.truth > 4*epsilon }
+
+// tower is a monitored process. Its events are numbered from 1, through all its incarnations.
 type tower struct {
 	index    int
 	name     string
@@ -43,8 +48,10 @@ type tower struct {
 	channels int64
 	// A late tower starts while no node is up. A quiet one sends few heartbeats.
 	http, late, quiet bool
-	peers             []*tower
-	mail              chan any
+	// A tower that returns ends now and then, and exchanges no messages.
+	returns bool
+	peers   []*tower
+	mail    chan any
 
 	offset int64
 	// skewed, if set, says when the clock runs 40 ms ahead.
@@ -52,10 +59,20 @@ type tower struct {
 	began  int64
 
 	events []*record
-	acked  atomic.Int64
-	saves  []save
+	// ends holds the number of each incarnation's last event.
+	ends  []int
+	acked atomic.Int64
+	saves []save
 	// wanted is the channel being given to the SDK.
 	wanted int64
+}
+
+// number returns the place of an event among all the tower's.
+func (t *tower) number(incarnation, seq int) int {
+	if incarnation > 1 {
+		return t.ends[incarnation-2] + seq
+	}
+	return seq
 }
 
 // unbounded reports whether the tower gives no bounds on its clock.
@@ -119,7 +136,9 @@ func (t *tower) run(ctx context.Context, c *cluster) {
 			}
 			s.set(rng.Int64N(t.channels))
 		}
-		if to := t.peers[rng.IntN(len(t.peers))]; to != t {
+		if t.returns {
+			s.(*httpSender).mayLeave(rng)
+		} else if to := t.peers[rng.IntN(len(t.peers))]; to != t {
 			select {
 			case to.mail <- s.stamp():
 			default:
@@ -201,15 +220,36 @@ func (s *httpSender) set(channel int64) {
 func (s *httpSender) stamp() any    { return s.newest }
 func (s *httpSender) receive(m any) { s.received = append(s.received, m.(stamp)) }
 
-func (s *httpSender) close() error {
+// mayLeave sometimes ends the incarnation, and begins another at once, about epsilon later, or much later.
+func (s *httpSender) mayLeave(rng *rand.Rand) {
+	if rng.IntN(20) != 0 {
+		return
+	}
+	time.Sleep(time.Duration(rng.Int64N(2 * epsilon)))
+	s.end()
+	away := []int64{1, epsilon, 2 * epsilon, 10 * epsilon, 200 * epsilon}
+	time.Sleep(time.Duration(rng.Int64N(away[rng.IntN(len(away))])))
+	if *silence < 10*time.Second && rng.IntN(30) == 0 {
+		count("absences of about max_silence or more", 1)
+		time.Sleep(*silence + time.Duration(rng.Int64N(2e9)) - 300*time.Millisecond)
+	}
+	s.set(rng.Int64N(s.t.channels))
+}
+
+func (s *httpSender) end() {
 	s.emit(noState, "last", true)
+	s.t.ends, s.newest.Seq = append(s.t.ends, len(s.t.events)), 0
+}
+
+func (s *httpSender) close() error {
+	s.end()
 	close(s.lines)
 	s.posting.Wait()
 	return s.err
 }
 
 func (s *httpSender) emit(channel int64, key string, value any) {
-	r := &record{truth: now(), channel: channel, received: s.received}
+	r := &record{truth: now(), channel: channel, received: s.received, last: key == "last"}
 	r.reading, s.received = r.truth+s.t.offset, nil
 	s.t.events = append(s.t.events, r)
 	l, c := s.newest.HLC[0], s.newest.HLC[1]
@@ -219,8 +259,9 @@ func (s *httpSender) emit(channel int64, key string, value any) {
 	if c++; r.reading > l {
 		l, c = r.reading, 0
 	}
-	s.newest = stamp{s.t.name, len(s.t.events), r.reading, [2]int64{l, c}}
+	s.newest = stamp{s.t.name, s.newest.Seq + 1, r.reading, [2]int64{l, c}}
 	event := map[string]any{"process": s.t.name, "seq": s.newest.Seq, "time": r.reading, "hlc": s.newest.HLC, "received": r.received, key: value}
+	event["incarnation"] = len(s.t.ends) + 1
 	if !s.t.unbounded() {
 		event["offset"] = []int64{s.t.offset - 2e5, s.t.offset + 3e5}
 	}
