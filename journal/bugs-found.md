@@ -30,6 +30,7 @@ Causes are as given by the commit that fixed each. Bugs that the simulation foun
 | P3 | At 1.2M a second, after one tower had stepped 8 h ahead, the backlog of an overload was over 10 s late. | The HLCs stay dragged for 8 h, and every causal walk cost over ten times as much from then on. | 2a1db27 |
 | P1, P8 | At 1.2M a second (seed 11, minute 4, at 64b5216), a node that had just restarted answered 200 without the last 55 acknowledged events. Nothing was lost. | Its replica was 2 s behind, so a peer served the first chunk. The replica itself served the second, and its end was taken for the stream's. The fix in c406434 had covered only the first chunk. | cceb8b5 |
 | P3 | At 1.2M a second (seed 12, minute 17, at ed7d8d2), one pair of an HTTP sender and a tower was 11.7 s late after lost acknowledgements. | Their clocks share no reference and the HLCs were dragged, so each walk took thousands of steps. A predicate that is behind got about one such walk for each tick. | 01a744d |
+| P5 | Healthy clocks were called skewed for 190 ms, once, in `TestDamagedDisksLoseNothing` on a starved machine. | Probably a restarted node's lopsided first probes, which moved its labels; see `clock-bounds.md`. | `TestLopsidedProbesDoNotMoveTheWallTime` |
 
 One bug got past `verify`: a drifted clock was taken to be right while every node was down, which gave `proven` violations that never
 happened (fixed in 7a6d867). The checker then excused any verdict that rested on the declaration near a drift. It now excuses a false proof only if the clocks

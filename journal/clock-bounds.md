@@ -143,6 +143,22 @@ whole stamps each, takes 6.8 MB of the default 16 MiB.
 A session took its round trip from the greeting alone. One that was greeted by a node waking from a 2 s freeze would have waited 4 s
 before leaving it the next time. It now uses the quickest round trip so far.
 
+## Lopsided probes
+
+Under heavy contention, `TestDamagedDisksLoseNothing` once called good clocks skewed for 190 ms. That run's data was not kept. The first suspects were the kernel's
+stamps and the rarer replies, but a bound that holds cannot show skew between towers 2 ms apart. A label can: it rests on the middle of a node's range for each other
+node's clock, and a node that has just started has only its first probes. A label that jumps forward by more than epsilon leaves the process `Bad` until real time catches up.
+
+| Run of that test | Frames placed over 2 ms out | Result |
+|---|---|---|
+| 24 times, eight at once beside 24 busy loops on four cores | 5, by 3 ms, on a node whose range for the first reference was 7.3 ms | All passed |
+| 8 times, with each connection's first six answers held for 150 ms | 2,108, most by 75 ms | All failed: P2, and once P3 and P5 |
+| The same, once a wide range no longer moved the estimate | 0 | All passed |
+
+Widening the bounds by the doubt would be exact, but would make every frame coarse where nodes are far apart. Trusting the wall clocks for good would let one that is 20 ms
+wrong stand on a 60 ms path, where the middle outvotes it. So the old value is kept for a number of probes. The first version dropped a guess that fell outside the range,
+which with real clocks is every second one, since a one-way delay puts the truth at the range's end.
+
 ## Sources read again
 
 Go reads `CLOCK_REALTIME` and then `CLOCK_MONOTONIC` on Linux, as `arrival.Read` assumes, and documents that the second may stop during sleep, which bounds allow.

@@ -287,6 +287,55 @@ func TestOneWrongWallClockDoesNotMatterBeforeAllAreHeard(t *testing.T) {
 	}
 }
 
+// checkLabels fails if an event's range in the cluster's wall time misses the truth by over half of epsilon.
+func checkLabels(t *testing.T, w *world, seen []sighting) {
+	t.Helper()
+	n := w.nodes[1]
+	for _, s := range seen {
+		offset := s.wall - n.source.monotonic(n.read(s.at)) - n.epoch + s.Wall
+		if miss := max(s.Bounds[0].Lo-offset, offset-s.Bounds[0].Hi); miss > 2500*us {
+			t.Fatalf("the event at %v is placed %v away", time.Duration(s.at), time.Duration(miss))
+		}
+	}
+}
+
+// A starved node is slow in one direction only.
+func TestLopsidedProbesDoNotMoveTheWallTime(t *testing.T) {
+	for name, spell := range map[string]struct{ from, to int64 }{"at the start": {0, 3000 * ms}, "later": {1000 * ms, 20_000 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(1)
+			w.nodes[0].epoch += ms
+			w.nodes[2].epoch -= ms
+			w.at(spell.from-1, func() { w.answer = func() int64 { return 100 * ms } })
+			w.at(spell.to, func() { w.answer = w.loopback })
+			w.run(spell.to + 500*ms)
+			checkLabels(t, w, after(w.seen, 200*ms))
+		})
+	}
+}
+
+func TestARestartedNodeKeepsItsWrongWallClockThroughLopsidedProbes(t *testing.T) {
+	w := newWorld(1)
+	w.nodes[0].epoch += int64(8 * time.Hour)
+	w.at(500*ms, func() {
+		w.answer = func() int64 { return 100 * ms }
+		w.nodes[0].ref = newRef()
+	})
+	w.run(1000 * ms)
+	if off := w.nodes[1].Peers()[0].WallOffset - 8*time.Hour; off.Abs() > time.Millisecond {
+		t.Errorf("its wall clock seems to have moved by %v", off)
+	}
+}
+
+func TestFarNodesComeToOutvoteASlightlyWrongWallClock(t *testing.T) {
+	w := newWorld(1)
+	w.ask = func() int64 { return 30 * ms }
+	w.answer = w.ask
+	w.nodes[0].epoch += 20 * ms
+	w.run(10_000 * ms)
+	checkLabels(t, w, after(w.seen, 8000*ms))
+}
+
 func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 	c := New(Config{})
 	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1, 1), 0, 1, c.View().Drift())

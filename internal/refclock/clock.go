@@ -176,13 +176,20 @@ const wallsAgree = int64(50 * time.Millisecond)
 // heard takes in a probe of p, which names its clock ref.
 func (c *Clock) heard(p *peer, distance Distance, ref uint64, epoch int64, x exchange) {
 	c.update(func() {
-		p.distance, p.epoch = distance, epoch
-		if p.ref != ref {
+		who := neitherLags
+		if p.ref == ref {
+			who = p.add(x, c.drift)
+		} else {
+			// The guess is that its wall clock is where it was before, or else right.
+			wall := p.epoch + p.estimate
+			if p.ref == 0 {
+				wall, _ = c.medianWall()
+			}
 			p.ref, p.offset, p.benchedUntil = ref, newOffset(x), c.wokeAt
-			return
+			p.estimate, p.life = wall-epoch, guessLife
 		}
-		who := p.add(x, c.drift)
-		if who == neitherLags {
+		p.distance, p.epoch = distance, epoch
+		if p.reckon(p.bounds(x.returned, c.drift), c.epsilon/2); who == neitherLags {
 			return
 		}
 		if who == selfLags && x.left-p.disagreedAt > benchFor {

@@ -6,8 +6,13 @@ import (
 	"github.com/skewmon/skewmon/internal/event"
 )
 
-// estimateSlack is how far the middle of the bounds moves before the estimate follows.
-const estimateSlack = int64(8 * time.Microsecond)
+const (
+	// estimateSlack is how far the middle of the bounds moves before the estimate follows.
+	estimateSlack = int64(8 * time.Microsecond)
+	// Wide bounds mostly come from a delay in one direction, which puts their middle far out.
+	// So a guess outlasts this many probes that leave them wide, and a measurement that many.
+	guessLife, measurementLife = 100, 3000
+)
 
 // exchange is one probe: when it left and came back by this node's clock, and
 // when it arrived and was answered by the peer's.
@@ -22,8 +27,10 @@ type offset struct {
 	hi, hiAt int64
 	// heardAt is when the newest answered probe left.
 	heardAt int64
-	// estimate is a steady guess, for labels only.
+	// estimate is a steady value within the bounds, for labels only. life is the
+	// number of probes for which wide bounds move it no further than they must.
 	estimate int64
+	life     int
 }
 
 func newOffset(x exchange) offset {
@@ -34,6 +41,24 @@ func newOffset(x exchange) offset {
 
 func (o *offset) bounds(now int64, drift Drift) event.Range {
 	return event.Range{Lo: o.lo - drift.gain(now-o.loAt), Hi: o.hi + drift.gain(now-o.hiAt)}
+}
+
+// reckon updates the estimate after a probe. Bounds up to the width fine are a measurement.
+func (o *offset) reckon(bounds event.Range, fine int64) {
+	nearest := min(max(o.estimate, bounds.Lo), bounds.Hi)
+	switch {
+	case bounds.Width() <= fine:
+		o.life = measurementLife
+	case o.life > 0 && max(nearest-o.estimate, o.estimate-nearest) < bounds.Width()/2:
+		// After a delay in one direction the truth is at one end, so a good guess may just miss.
+		o.estimate, o.life = nearest, o.life-1
+		return
+	default:
+		o.life = 0
+	}
+	if mid := bounds.Mid(); max(mid-o.estimate, o.estimate-mid) > estimateSlack {
+		o.estimate = mid
+	}
 }
 
 // lag says which of two clocks lost more time than the drift limit allows.
@@ -60,9 +85,6 @@ func (o *offset) add(x exchange, drift Drift) lag {
 		o.hi, o.hiAt = fresh.hi, fresh.hiAt
 	}
 	o.heardAt = fresh.heardAt
-	if mid := o.bounds(x.returned, drift).Mid(); max(mid-o.estimate, o.estimate-mid) > estimateSlack {
-		o.estimate = mid
-	}
 	return neitherLags
 }
 

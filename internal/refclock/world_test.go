@@ -87,6 +87,8 @@ type world struct {
 	processes []*simProcess
 	// up and down give the delays to and from a node.
 	up, down func() int64
+	// ask and answer give the two delays of a probe.
+	ask, answer func() int64
 	// resendAfter, if set, has each frame refused and sent again this much later.
 	resendAfter int64
 	// cut says that no process can reach its node.
@@ -101,8 +103,7 @@ type task struct {
 
 func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 7))}
-	w.up = w.loopback
-	w.down = w.loopback
+	w.up, w.down, w.ask, w.answer = w.loopback, w.loopback, w.loopback, w.loopback
 	names := []string{"a", "b", "c"}
 	for _, name := range names {
 		n := &simNode{machine: machine{rate: 1 + (w.Float64()-0.5)*referenceDrift}, Clock: New(Config{Self: name})}
@@ -154,13 +155,13 @@ func (w *world) reads(n *simNode) int64 { return n.source.monotonic(n.read(w.now
 
 func (w *world) probe(n, other *simNode, p *peer) {
 	x := exchange{left: w.reads(n)}
-	w.on(&other.machine, w.loopback(), func() {
+	w.on(&other.machine, w.ask(), func() {
 		if n.dead || other.dead {
 			return
 		}
 		ref := other.ref
 		x.arrived, x.answered = w.reads(other), w.reads(other)
-		w.on(&n.machine, w.loopback(), func() {
+		w.on(&n.machine, w.answer(), func() {
 			x.returned = w.reads(n)
 			n.heard(p, other.distanceTo(n), ref, other.epoch, x)
 			w.on(&n.machine, int64(probeEvery), func() { w.probe(n, other, p) })
