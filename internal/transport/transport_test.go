@@ -78,6 +78,19 @@ func TestPeersAreTurnedAwayWithAReason(t *testing.T) {
 	}
 }
 
+// Peers of version 2 write log entries that this program stops at.
+func TestAPeerOfAnEarlierVersionIsTurnedAway(t *testing.T) {
+	self := startPort(t, Config{}).cfg.Self
+	conn, err := net.Dial("tcp", self)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if err := greet(conn, hello{Version: 2, Cluster: 1, To: self, Service: "test"}); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "protocol") {
+		t.Errorf("its hello gave %v", err)
+	}
+}
+
 func TestAnEmptyNodeDropsItsPeersWhenItJoinsACluster(t *testing.T) {
 	server := startPort(t, Config{})
 	server.SetCluster(0)
