@@ -2,8 +2,10 @@ package ingest
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/await"
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/refclock"
+	"github.com/skewmon/skewmon/internal/secure"
 	"github.com/skewmon/skewmon/internal/wire"
 )
 
@@ -45,8 +48,16 @@ func newClient(t *testing.T) *client {
 	return dial(t, newServer(t), arrival.Wrap)
 }
 
+func bare(c net.Conn) net.Conn { return c }
+
 // dial connects to a server, which sees the connection through wrap.
 func dial(t *testing.T, server *Server, wrap func(net.Conn) net.Conn) *client {
+	t.Helper()
+	return dialThrough(t, bare, server, wrap)
+}
+
+// dialThrough is dial for a client that sees the connection through own.
+func dialThrough(t *testing.T, own func(net.Conn) net.Conn, server *Server, wrap func(net.Conn) net.Conn) *client {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -60,6 +71,7 @@ func dial(t *testing.T, server *Server, wrap func(net.Conn) net.Conn) *client {
 	if err := errors.Join(err, acceptErr); err != nil {
 		t.Fatal(err)
 	}
+	c.conn = own(c.conn)
 	t.Cleanup(func() { c.conn.Close() })
 	go func() {
 		defer close(c.served)
@@ -237,7 +249,7 @@ func TestPacerAsksForLargerFramesWhileTheSinkIsBehind(t *testing.T) {
 }
 
 func TestClientThatLeavesBeforeItsReplyIsLetGo(t *testing.T) {
-	for _, wrap := range []func(net.Conn) net.Conn{arrival.Wrap, func(c net.Conn) net.Conn { return c }} {
+	for _, wrap := range []func(net.Conn) net.Conn{arrival.Wrap, bare} {
 		c := dial(t, newServer(t), wrap)
 		c.send(1, "a", 1)
 		receipt := <-c.sink
@@ -367,11 +379,43 @@ func TestBatchesThatWaitForAProbeAllArriveInOrder(t *testing.T) {
 			c.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 && m.Acks[0].Saved == seq })
 		}
 	}
-	sink.mu.Lock()
-	defer sink.mu.Unlock()
-	if !slices.Equal(sink.seqs, sent) {
-		t.Errorf("the sink got %v", sink.seqs)
+	sink.want(t, sent)
+}
+
+// halting stops in the middle of each write, so that the reader meets half a TLS record.
+type halting struct{ net.Conn }
+
+func (h halting) Write(b []byte) (int, error) {
+	n, _ := h.Conn.Write(b[:len(b)/2])
+	time.Sleep(time.Millisecond)
+	rest, err := h.Conn.Write(b[n:])
+	return n + rest, err
+}
+
+// A reader relies on crypto/tls going on after a read that found no more bytes.
+func TestOneTLSConnectionOutlastsHalfReadRecords(t *testing.T) {
+	dir := t.TempDir()
+	err := secure.Create(dir, nil)
+	node, nodeErr := secure.LoadNode(filepath.Join(dir, "node"))
+	sender, senderErr := secure.LoadClient(filepath.Join(dir, "send"))
+	if err := errors.Join(err, nodeErr, senderErr); err != nil {
+		t.Fatal(err)
 	}
+	sink := &seqSink{}
+	server := New(Config{Sink: sink, Clock: refclock.New(refclock.Config{})})
+	go server.Run(t.Context())
+	c := dialThrough(t, func(c net.Conn) net.Conn { return tls.Client(halting{c}, sender.TLS) },
+		server, func(c net.Conn) net.Conn { return tls.Server(arrival.Wrap(c), node.ServerTLS()) })
+	var sent []uint64
+	for _, frames := range []int{1, 100, 1, 30_000, 1} {
+		from := len(sent)
+		for range frames {
+			sent = append(sent, uint64(len(sent)+1))
+		}
+		c.send(1, "a", sent[from:]...)
+		c.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 && m.Acks[0].Saved == uint64(len(sent)) })
+	}
+	sink.want(t, sent)
 }
 
 // seqSink saves every frame at once.
@@ -379,6 +423,15 @@ type seqSink struct {
 	heldSink
 	mu   sync.Mutex
 	seqs []uint64
+}
+
+func (s *seqSink) want(t *testing.T, sent []uint64) {
+	t.Helper()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Equal(s.seqs, sent) {
+		t.Errorf("the sink got %v", s.seqs)
+	}
 }
 
 func (s *seqSink) Submit(f *event.Frame, _ time.Duration, r Receipt) {

@@ -19,9 +19,9 @@ func (s *oneRelay) advancing() bool           { return !s.stuck }
 // copiedShare plays a minute in which a relay is needed at a steady pace. While it is
 // being copied, no walk has to wait for it. It returns the share of that time for which
 // the relay was sent, and how often it was joined.
-func copiedShare(every time.Duration, stuck bool) (share float64, joins int) {
+func copiedShare(plan placement.Plan, every time.Duration, stuck bool) (share float64, joins int) {
 	const step, steps = 10 * time.Millisecond, 6000
-	held, shard, copying := newLeases(new(placement.Plan)), &oneRelay{stuck: stuck}, false
+	held, shard, copying := newLeases(&plan), &oneRelay{stuck: stuck}, false
 	for at := time.Duration(0); at < steps*step; at += step {
 		q, now := Request{Behind: places{}}, time.Unix(0, 0).Add(at)
 		if at%every == 0 {
@@ -39,13 +39,19 @@ func copiedShare(every time.Duration, stuck bool) (share float64, joins int) {
 }
 
 func TestALeaseFollowsHowOftenTheRelayIsNeeded(t *testing.T) {
-	if share, _ := copiedShare(20*time.Second, false); share > 0.15 {
-		t.Errorf("a rare relay was copied for %.2f of the time", share)
+	var plain placement.Plan
+	for _, every := range []time.Duration{4 * time.Second, 20 * time.Second} {
+		if share, joins := copiedShare(plain, every, false); share*60/float64(joins) > 1.5 {
+			t.Errorf("a relay needed every %v was copied for %.2f of the time", every, share)
+		}
 	}
-	if _, joins := copiedShare(900*time.Millisecond, false); joins != 1 {
+	if _, joins := copiedShare(placement.Plan{Hubs: map[string]bool{"h": true}}, 15*time.Second, false); joins != 1 {
+		t.Errorf("a relay among hubs was joined %d times", joins)
+	}
+	if _, joins := copiedShare(plain, 900*time.Millisecond, false); joins != 1 {
 		t.Errorf("a frequent relay was joined %d times", joins)
 	}
-	if _, joins := copiedShare(20*time.Second, true); joins != 1 {
+	if _, joins := copiedShare(plain, 20*time.Second, true); joins != 1 {
 		t.Errorf("a stuck shard joined its relay %d times", joins)
 	}
 }

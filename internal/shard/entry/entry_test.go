@@ -115,6 +115,18 @@ func sample() ([]byte, []any) {
 	return b.Bytes(), []any{&tick, &rules, &put, &frame}
 }
 
+func TestResiduesAreStable(t *testing.T) {
+	const golden = "020000" + "800200010000020000" + "180101010301000000" + "58010101030100002800" + "380101010301000000060a00" + "48010101030100001100"
+	var b Builder
+	b.Start(ID{})
+	for _, second := range []event.Range{{}, {Lo: -Grain, Hi: 5 * Grain}, {Lo: 3 * Grain, Hi: 5 * Grain}, {Lo: 2, Hi: -3}} {
+		b.Frame(&event.Frame{Seq: 1, Count: 1, Measured: event.Measurement{N: 2, Bounds: [4]event.Bound{{Ref: 1}, {Ref: 2, Range: second}}}}, 1, nil)
+	}
+	if got := hex.EncodeToString(b.Bytes()); got != golden {
+		t.Errorf("the format changed, so Version must too:\n%s\n%s", got, golden)
+	}
+}
+
 func TestFormatIsStable(t *testing.T) {
 	const golden = "020102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64"
 	data, items := sample()
