@@ -32,8 +32,8 @@ type segment struct {
 	// terms holds each change of term, starting with the entry before first.
 	terms []termRun
 	// base is the log's running total of bytes where the file starts.
-	base      int64
-	allocated int64
+	base              int64
+	allocated, zeroed int64
 }
 
 type termRun struct{ from, term uint64 }

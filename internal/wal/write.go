@@ -12,6 +12,9 @@ const (
 	// A segment is preallocated this much at a time, so that a sync seldom has
 	// to record a new size and an idle log stays small.
 	allocateBytes = 8 << 20
+	// The first write to a preallocated block must also sync a change to the file's
+	// extents. So small writes go to blocks that were zeroed this much at a time.
+	zeroBytes = 512 << 10
 	// A large batch is written in pieces of about this size.
 	bufferBytes = 1 << 20
 )
@@ -62,7 +65,20 @@ func (l *Log) write(entries []Entry) error {
 		}
 		off += uint32(len(b))
 	}
+	if off-s.end() < zeroBytes/8 {
+		s.zeroAhead(int64(off))
+	}
 	return s.file.Sync()
+}
+
+var zeros [zeroBytes]byte
+
+// zeroAhead writes zeros after the records, which end at end, unless some are there.
+func (s *segment) zeroAhead(end int64) {
+	if end > s.zeroed {
+		s.zeroed = min(end+zeroBytes, s.allocated)
+		_, _ = s.file.WriteAt(zeros[:s.zeroed-end], end) // It only saves time.
+	}
 }
 
 // reserve preallocates beyond size. On a nearly full disk the write may fit without.
@@ -138,7 +154,7 @@ func (l *Log) tidy() error {
 	if err := l.removeIndex(s.first); err != nil {
 		return err
 	}
-	s.allocated = 0
+	s.allocated, s.zeroed = 0, 0
 	if err := s.file.Truncate(int64(s.end())); err != nil {
 		return err
 	}
