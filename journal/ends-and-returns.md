@@ -36,4 +36,14 @@ The new worlds passed 8,000 seeds each, and giving up passed 3,000. Four of the 
 ## A slow relay
 
 A walk of more than 128 events used to stop at any event whose label was two epsilons before its target. That is wrong for a relay with no bounds and a
-slow clock. The cut is needed only where a fast clock has dragged the HLCs, and it now applies only there. A wrong answer takes both bad clocks at once.
+slow clock. The cut is needed only where a fast clock has dragged the HLCs, so it was first confined to there. Two bad clocks at once still gave a false violation.
+
+| Option | Verdict |
+|---|---|
+| Never cut | Exact, but a target that hears from nobody is never dragged, and each walk to it goes back to when the fast clock went wrong. |
+| Call the pair uncertain at the cut | One bad clock would make every predicate near it uncertain. |
+| Add up the time that passes along each chain | An event may both receive and send, so a chain of any length can add up to nothing. |
+| Measure time on each relay from its latest event that the walk has reached | Chosen. All of a chain lies between the pair's two events, whose clocks agree, so a relay's offset cancels. |
+
+The same rule stops a walk in the fast process itself, whose labels never stopped it: after 100,000 of its events the pair used to be uncertain.
+`BenchmarkTowers/dragged` went from about 2,200 to 2,900 ns an interval on one core, and the cases with no fast clock never reach the rule.

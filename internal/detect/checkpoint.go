@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 6
+const checkpointVersion = 7
 
 // The kinds of slot in a checkpoint.
 const (
@@ -252,13 +252,17 @@ func (w *wide) visit(d *Detector, c *snap.Codec) {
 		m.wide = w
 		d.store.VisitTrack(c, &m.track)
 		c.Bools(&m.begun, &m.lapse.ongoing)
-		snap.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.lapse.ref, &m.ended, &m.returned, &m.waived)
+		snap.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.lapse.ref, &m.ended, &m.waived)
 		snap.Ints(c, &m.label, &m.first, &m.lapse.since.at, &m.lapse.since.label)
 	})
 	w.sieve.visit(c)
-	c.Bools(&w.window, &w.afresh, &w.reported, &w.measuring)
-	snap.Ints(c, &w.moment, &w.searched, &w.waivedTo, &w.allowance.spent, &w.allowance.at)
+	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
+	snap.Ints(c, &w.moment, &w.waivedTo, &w.allowance.spent, &w.allowance.at)
 	snap.Ints(c, &w.blocker)
+	snap.Slice(c, &w.sightings, func(s *sighting) {
+		snap.Ints(c, &s.moment)
+		snap.Ints(c, &s.mark)
+	})
 	snap.Slice(c, &w.messages, c.String)
 	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {
 		var last int64

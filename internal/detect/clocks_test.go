@@ -302,3 +302,17 @@ func TestProcessThatBeganOnAFastClockIsJudgedOnceItIsMeasured(t *testing.T) {
 		r.expect("clash uncertain skew 100-200", "clash clear 200-300", "clash proven 300 a/4 b/1")
 	})
 }
+
+func TestARestartDuringAnOutageHidesNoEarlierInterval(t *testing.T) {
+	onFirstReference := func(ev *event.Event) { ev.Measured.Bounds[ev.Measured.N-1].Ref = 1 }
+	r := newRig(t, clash)
+	r.send("b", 0, ch(2), measured(-50, 50), onFirstReference)
+	r.send("a", 290, ch(7), carried(0), onFirstReference)
+	r.send("a", 298, carried(0), onFirstReference, func(ev *event.Event) { ev.Measured.Bounds[1].Lo -= 2 * ms })
+	r.send("a", 299, restarted, carried(0), onFirstReference)
+	r.send("b", 301, ch(7), measured(-50, 50), onFirstReference)
+	r.finish()
+	if got := r.transcript(); !strings.Contains(got, "clash possible 301 a/1 b/2") {
+		t.Fatal(got)
+	}
+}

@@ -193,7 +193,7 @@ func (d *Detector) name(p *predicate, b body, r *rule, name string, processes []
 // create starts a predicate that judges the time from the given label on.
 func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 	if r.over == rules.All {
-		w := &wide{members: make([]member, len(processes))}
+		w := &wide{members: make([]member, len(processes)), waivedTo: math.MinInt64}
 		d.name(&w.predicate, w, r, r.name, processes)
 		for i, name := range processes {
 			t := d.store.Track(name)

@@ -23,8 +23,8 @@ type member struct {
 	hint, floor uint64
 	lapse       lapse
 	// ended is the position of the next incarnation, if the search may pass this
-	// one's end, or else 0. returned is what it was when the search last went back.
-	ended, returned uint64
+	// one's end, or else 0.
+	ended uint64
 	// waived is like ended, for a member that was given up on. The search then never goes back.
 	waived uint64
 }

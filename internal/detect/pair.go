@@ -107,6 +107,9 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	e, other := c.next[s], 1-s
 	if !p.begun && c.prev[0].OK() && c.prev[1].OK() {
 		p.begin(max(c.prev[0].Label(), c.prev[1].Label(), p.mute))
+	} else if !p.begun && c.prev[other].OK() && !c.next[other].OK() && p.track[other].Silenced() {
+		// The pair's first moment is already part of a gap.
+		p.begin(max(e.Label(), p.mute))
 	}
 	to := min(e.Label(), p.until)
 	// After a clean end, the other side is swept only for the violations that it
@@ -176,7 +179,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		case !e.OK():
 			continue
 		case p.track[1-s].Silenced():
-			p.ahead = nil
+			p.letGo()
 		case end.OK() && e.Label() <= end.Label()+p.rule.reach() && e.Label() < p.until:
 			p.passEnd(1 - s)
 		default:

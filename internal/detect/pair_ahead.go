@@ -37,6 +37,14 @@ func (p *pair) passEnd(ended int) {
 	}
 }
 
+// letGo is called before sweeping past a side that was given up on, to which the
+// pair never goes back. It may still have to pass openings that it has judged.
+func (p *pair) letGo() {
+	if p.ahead != nil {
+		p.ahead.from = nil
+	}
+}
+
 // comeBack goes back to the end of a process that has returned, and forgets what
 // the sweep has passed again. No matching may be under way.
 func (p *pair) comeBack(c *cursor) {

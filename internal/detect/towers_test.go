@@ -32,6 +32,8 @@ type field struct {
 	wide string
 	// everyPair watches all pairs, and not only neighbours.
 	everyPair bool
+	// fast is how far ahead the first tower's clock is.
+	fast int64
 	// flush is the time between a tower's frames.
 	flush int64
 }
@@ -97,6 +99,7 @@ func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: uint64(i + 1)}
 		towers[i].offset, towers[i].knows = random.Int64N(4*ms)-2*ms, map[int]int{}
 	}
+	towers[0].offset += f.fast
 	for i := range states {
 		states[i] = ch(int64(i))
 	}
@@ -325,6 +328,7 @@ func BenchmarkTowers(b *testing.B) {
 		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1, flush: 40 * ms}},
 		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, flush: 10 * ms, rate: zipf}},
 		{"unbounded", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, unbounded: true}},
+		{"dragged", field{graph: grid, channels: 64, talk: 0.1, flush: 10 * ms, unbounded: true, fast: 60_000 * ms}},
 		{"loose", field{graph: grid, channels: 64, talk: 1, slack: ms, flush: 10 * ms}},
 		{"outage", field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms}},
 		{"wide", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch < 32"}},

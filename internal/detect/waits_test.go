@@ -232,3 +232,88 @@ func TestAProcessThatReturnsFromSilenceInThePastIsJudgedFromThenOn(t *testing.T)
 		r.expect("clash clear 0-10", "clash uncertain gap 10-100", "clash proven 100 a/1 b/1")
 	}
 }
+
+func TestALongChainThroughASlowClockOrdersAPairWhileAFastOneDragsItsHLC(t *testing.T) {
+	for name, bounds := range map[string]func(*event.Event){
+		"none": func(*event.Event) {},
+		"wide": func(ev *event.Event) { ev.HasOffset, ev.Offset = true, event.Range{Lo: -200 * ms, Hi: 200 * ms} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := started(t, clash)
+			r.send("a", 110, ch(7))
+			last := r.send("c", 20, bounds, heard(r.send("a", 120, ch(1))), heard(r.send("fast", 9000)))
+			for range 200 {
+				last = r.send("c", 21)
+			}
+			r.send("b", 122, ch(7), heard(last))
+			r.send("b", 140, ch(2))
+			r.beat(200, "a", "b")
+			r.finish()
+			r.expect("clash clear 0-200")
+		})
+	}
+}
+
+func TestAViolationPastAnEndIsNotRepeatedWhenTheReturnIsGivenUpOn(t *testing.T) {
+	r, last := newRig(t, clash), func(ev *event.Event) { ev.Last = true }
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(2))
+	r.send("a", 20, last)
+	r.send("b", 23, ch(1))
+	r.send("b", 60, ch(2))
+	r.offer(frameOf(r.draft("a", 21, restarted, ch(3), last)))
+	r.GiveUp("a", 0)
+	r.finish()
+	r.expect("clash clear 0-20", "clash uncertain gap 20-23", "clash possible 23 a/1 b/2", "clash uncertain gap 23-60")
+}
+
+func TestAFastRelaysLongHistoryLeavesNoPairInDoubt(t *testing.T) {
+	const hour, history = 3_600_000, 101_000
+	r := started(t, clash)
+	var last *event.Event
+	for at := range int64(history) {
+		last = r.draft("fast", hour+at)
+		r.offer(frameOf(last))
+	}
+	r.send("a", history, ch(7))
+	r.send("a", history+10, ch(1))
+	r.send("b", history+12, ch(7), heard(last))
+	r.send("b", history+30, ch(2))
+	r.finish()
+	if got := r.transcript(); !strings.Contains(got, "clash possible 101012 a/2 b/2") {
+		t.Fatal(got)
+	}
+}
+
+func TestGivingUpOnAnEndThatWasPassedLeavesNoHole(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(7))
+		r.send("b", 0, ch(2))
+		r.send("a", 20, func(ev *event.Event) { ev.Last = true })
+		r.send("b", 23, ch(7))
+		r.GiveUp("a", 0)
+		r.send("b", 60, ch(2))
+		r.finish()
+		if got, want := r.transcript(), "clash clear 0-20\nclash uncertain gap 20-23\nclash possible 23 a/1 b/2\n"; !strings.HasPrefix(got, want) {
+			r.Fatal(got)
+		}
+	})
+}
+
+func TestAReturnFromBeforeAChangeOfRulesIsJudgedFromTheChange(t *testing.T) {
+	for _, source := range []string{clash, everyone} {
+		r := newRig(t, strings.Replace(source, "5ms", "6ms", 1))
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(7))
+		r.send("a", 20, func(ev *event.Event) { ev.Last = true })
+		r.config.Rules = parse(t, source)
+		r.SetRules(r.config.Rules, t0+25*ms)
+		r.beat(30, "b")
+		r.beat(35, "b")
+		r.send("a", 22, restarted, ch(7))
+		r.beat(100, "a", "b")
+		r.beat(200, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-20", "clash uncertain gap 20-22", "clash proven 22 a/1 b/1", "clash proven 25 a/1 b/1")
+	}
+}

@@ -16,16 +16,16 @@ type wide struct {
 	members []member
 	// moment is the earliest label not yet searched for a witness.
 	moment int64
-	// searched is where the search stood when it last went back for a member that returned.
-	searched int64
+	// sightings keep a search that goes back for a member from repeating itself.
+	sightings []sighting
 	// waivedTo is the end of the gap of the members that were given up on.
 	waivedTo int64
 	// blocker is the member that last ruled a moment out.
 	blocker int
 	// window says that the time before moment was skewed, and afresh that a
-	// witness at moment need not begin there.
-	window, afresh bool
-	allowance      allowance
+	// witness at moment need not begin there. resumed says that of one which is still going on.
+	window, afresh, resumed bool
+	allowance               allowance
 
 	// These skylines sum up the members' events from moment on: what is in
 	// doubt, how far clocks are ahead and behind, and how far from its label an
@@ -92,7 +92,8 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 			m.ended, m.waived = 0, m.absorbed
 			continue
 		case h.ended(m.track):
-			covered, label = min(covered, label), label+w.rule.reach()
+			// It may return before the predicate's end, which must therefore stay ahead.
+			covered, label = min(covered, label), max(label, min(label+w.rule.reach(), w.until-1))
 			m.passEnd(label)
 		}
 		if label < known {
@@ -113,13 +114,13 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		w.begin(first)
 		w.moment, w.afresh = first, true
 	}
+	covered = min(covered, known, furthest)
 	for i := range w.members {
 		if m := &w.members[i]; m.track.Silenced() {
-			w.doubts.raise(m.label, known, doubtGap)
-			w.waits[1], w.waivedTo = m.track, max(w.waivedTo, known)
+			m.waive(h, known, covered)
 		}
 	}
-	return known, min(covered, known, furthest)
+	return known, covered
 }
 
 func (w *wide) forget(t int64) {
@@ -127,6 +128,7 @@ func (w *wide) forget(t int64) {
 		s.forget(t)
 	}
 	w.sieve.forget(t)
+	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.moment < t })
 }
 
 func (w *wide) sifts() bool { return len(w.members) > crowd && w.rule.refute }
@@ -134,7 +136,7 @@ func (w *wide) sifts() bool { return len(w.members) > crowd && w.rule.refute }
 // sifted returns the label up to which the sieve rules out witnesses from the moment on.
 // A witness's states coexisted, if at all, by its latest start, and not long before.
 func (w *wide) sifted() int64 {
-	if w.afresh || len(w.sieve) == 0 {
+	if w.afresh || w.resumed || len(w.sieve) == 0 {
 		return w.moment
 	}
 	slack := w.slack.highest(w.moment, w.moment+2*w.rule.reach())
@@ -164,7 +166,7 @@ func (w *wide) run(h *hand) bool {
 		}
 		w.forget(min(w.moment, covered))
 	}
-	if w.waits = waits; w.moment >= w.until {
+	if w.waits = waits; min(w.moment, known) >= w.until {
 		h.turn.retires = true
 	} else if covered < known-1 {
 		w.publish(h)
@@ -215,7 +217,7 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 		if doubt.status == verdict.Uncertain {
 			w.current = condition{}
 		}
-		w.moment, w.afresh = next, false
+		w.moment, w.afresh, w.resumed = next, false, false
 		w.cover(h, background, measured, min(next, covered))
 	}
 	return true

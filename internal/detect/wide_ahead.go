@@ -1,7 +1,7 @@
 package detect
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
@@ -20,55 +20,73 @@ func (m *member) passEnd(label int64) {
 	}
 }
 
-// comeBack searches again from the end of a member that has returned. If the member had
-// been given up on, that time stays a gap, and only a witness that outlasts it counts.
-func (w *wide) comeBack(h *hand) {
-	back := w.moment
-	for i := range w.members {
-		if m := &w.members[i]; m.ended != 0 && m.absorbed > m.ended && m.track.At(m.ended-1).OK() {
-			back = min(back, m.track.At(m.ended-1).Label())
-		}
-	}
-	back = max(back, w.mute)
-	rewinds := w.begun && back < w.moment
-	stale, letGo := rewinds || w.moment > w.searched, false
-	for i := range w.members {
-		m := &w.members[i]
-		if stale {
-			m.returned = 0
-		}
-		if rewinds {
-			m.hint = m.track.LastBy(back)
-		}
-		if m.ended != 0 && m.absorbed > m.ended {
-			m.ended, m.returned = 0, cmp.Or(m.returned, m.ended)
-		}
-		if m.waived != 0 && m.absorbed > m.waived {
-			if first := m.track.At(m.waived); w.begun && (!first.OK() || first.Label() < w.waivedTo) {
-				m.returned, letGo = cmp.Or(m.returned, m.waived), true
-			}
-			m.waived = 0
-		}
-	}
-	if rewinds {
-		w.searched, w.moment, w.current = w.moment, back, condition{}
-	}
-	if letGo {
-		w.cover(h, new(uncertain(verdict.Gap)), false, w.waivedTo)
-		w.searched = max(w.searched, w.moment)
-		w.moment, w.afresh, w.current = max(w.moment, w.waivedTo), true, condition{}
+// waive makes a gap of the time up to label known, for a member that was given up on.
+// The search may have passed its end before that, and left the time uncovered.
+func (m *member) waive(h *hand, known, covered int64) {
+	w := m.wide
+	w.doubts.raise(m.label, known, doubtGap)
+	if w.waits[1], w.waivedTo = m.track, max(w.waivedTo, known); m.label < w.moment {
+		w.cover(h, new(uncertain(verdict.Gap)), false, min(w.moment, covered))
 	}
 }
 
-// foundBefore reports whether the search came upon these intervals before a member returned.
-func (w *wide) foundBefore(cites []cite) bool {
-	if w.moment > max(w.searched, w.waivedTo) || cites[w.latest(cites)].start.Label() >= w.searched {
-		return false
-	}
-	for i := range cites {
-		if returned := w.members[i].returned; returned != 0 && cites[i].from.Pos() >= returned {
-			return false
+// comeBack searches again from the end of a member that has returned. Time in which any
+// member was given up on stays a gap, and only a witness that outlasts it counts.
+func (w *wide) comeBack(h *hand) {
+	back, floor, outlasts := w.moment, max(w.mute, w.waivedTo), false
+	for i := range w.members {
+		m := &w.members[i]
+		if m.ended != 0 && m.absorbed > m.ended {
+			if end := m.labelAt(m.ended - 1); end < w.moment {
+				back, outlasts = min(back, end), outlasts || m.labelAt(m.ended) < floor
+			}
+			m.ended = 0
+		}
+		if m.waived != 0 && m.absorbed > m.waived {
+			outlasts, m.waived = outlasts || m.labelAt(m.waived) < floor, 0
 		}
 	}
-	return true
+	if !w.begun || back == w.moment && !outlasts {
+		return
+	}
+	if outlasts || back < floor {
+		w.cover(h, new(uncertain(verdict.Gap)), false, floor)
+	}
+	if back = max(back, floor); back < w.moment {
+		for i := range w.members {
+			w.members[i].hint = w.members[i].track.LastBy(back)
+		}
+	}
+	w.moment, w.current, w.resumed = back, condition{}, outlasts || w.resumed && back == w.moment
+}
+
+// labelAt returns the label of an event, or of the oldest if that one has expired.
+func (m *member) labelAt(pos uint64) int64 { return m.track.At(max(pos, m.track.Oldest())).Label() }
+
+// sighting is a witness that was published past a member's end, and may be found again.
+type sighting struct {
+	moment int64
+	// mark is a hash of the positions at which its intervals start.
+	mark uint64
+}
+
+func (w *wide) sightingOf(cites []cite) sighting {
+	s := sighting{moment: w.moment}
+	for i := range cites {
+		s.mark = (s.mark ^ s.mark>>32 + cites[i].start.Pos()) * 0x9e3779b97f4a7c15
+	}
+	return s
+}
+
+// foundBefore reports whether the search published these intervals before a member returned.
+func (w *wide) foundBefore(cites []cite) bool {
+	return len(w.sightings) > 0 && slices.Contains(w.sightings, w.sightingOf(cites))
+}
+
+// noteAhead is called before a witness is published, in case it lies past a member's end.
+func (w *wide) noteAhead(h *hand, cites []cite) {
+	if slices.ContainsFunc(w.members, func(m member) bool { return m.ended != 0 && m.label <= w.moment }) {
+		h.bridge(&w.predicate, w.moment)
+		w.sightings = append(w.sightings, w.sightingOf(cites))
+	}
 }

@@ -92,13 +92,18 @@ func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
 	if w.waits = [2]*track.Track{}; h.awaits(&w.predicate, &f, cites) {
 		return false
 	}
-	if w.moment > w.at && slices.ContainsFunc(w.members, func(m member) bool { return m.ended != 0 || m.returned != 0 }) {
-		h.bridge(&w.predicate, w.moment)
+	w.noteAhead(h, cites)
+	if found := h.conclude(&w.predicate, &f, cites, measured, w.moment); w.inForce(cites) {
+		w.current = found
 	}
-	w.current = h.conclude(&w.predicate, &f, cites, measured, w.moment)
+	return true
+}
+
+// inForce reports whether these are the members' intervals at the moment.
+func (w *wide) inForce(cites []cite) bool {
 	for i := range cites {
 		if cites[i].from.Pos() != w.members[i].hint-1 {
-			w.current = condition{}
+			return false
 		}
 	}
 	return true
@@ -115,7 +120,7 @@ func (w *wide) narrow(h *hand, cites []cite, detours *int) finding {
 	for {
 		x := w.latest(cites)
 		latest := cites[x].start
-		if !w.afresh && latest.Label() != w.moment {
+		if latest.Label() != w.moment && !w.afresh && (!w.resumed || !w.inForce(cites)) {
 			return finding{outcome: apart}
 		}
 		if len(cites) > crowd && h.work > mostOwed/4 {

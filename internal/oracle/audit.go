@@ -159,7 +159,7 @@ func (a *audit) checkCitation(v verdict.Verdict, c *candidate) {
 		}
 	}
 	// A violation past an incarnation's end may be published before the next is saved.
-	raised := a.Ends && v.From <= c.latestStart+Epsilon && slices.ContainsFunc(a.verdicts, func(o verdict.Verdict) bool {
+	raised := a.Ends && a.Sealed && v.From <= c.latestStart+Epsilon && slices.ContainsFunc(a.verdicts, func(o verdict.Verdict) bool {
 		return o.From == v.From && Cited(o) != Cited(v)
 	})
 	if v.From < c.latestStart-a.slack || v.From > c.latestStart+a.slack && !raised {
@@ -297,7 +297,7 @@ func (a *audit) checkCoverage(candidates []*candidate) {
 	cited := map[string]bool{}
 	for _, v := range a.verdicts {
 		if v.Status == verdict.Violated {
-			if cited[Cited(v)] = true; a.Ends {
+			if cited[Cited(v)] = true; a.Ends && a.Sealed {
 				// Its from may have been raised past its intervals.
 				covered = append(covered, event.Range{Lo: v.From, Hi: v.From + 1})
 			}

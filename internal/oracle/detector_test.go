@@ -28,8 +28,8 @@ type delivery struct {
 	restore float64
 	// live says that the detector cannot tell whether a process that has ended will return.
 	live bool
-	// impatient gives up on each process as soon as an incarnation of it has ended.
-	impatient bool
+	// impatience is the chance, after each frame, of giving up on a process that has ended.
+	impatience float64
 }
 
 // late reports whether so much time may pass that a wait for a relay runs out.
@@ -116,16 +116,26 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 		verdicts = append(verdicts, kept)
 	}}
 	detector := detect.New(config)
-	rng := rand.New(rand.NewPCG(d.seed, 3))
+	rng, mood := rand.New(rand.NewPCG(d.seed, 3)), rand.New(rand.NewPCG(d.seed, 5))
+	var ended []string
 	for _, f := range d.frames(x) {
 		result := detector.Add(&f)
 		if result.Status != track.Saved {
 			return nil, fmt.Errorf("frame %v seq %d: status %v: %w", f.Stream, f.Seq, result.Status, result.Err)
 		}
 		history.Record(f, result)
-		if info, _ := detector.Process(f.Process); d.impatient && info.Sealed {
-			detector.GiveUp(f.Process, 0)
+		if info, _ := detector.Process(f.Process); info.Sealed {
+			ended = append(ended, f.Process)
 		}
+		ended = slices.DeleteFunc(ended, func(process string) bool {
+			if info, _ := detector.Process(process); !info.Sealed {
+				return true
+			}
+			if mood.Float64() < d.impatience {
+				detector.GiveUp(process, 0)
+			}
+			return false
+		})
 		if _, err := detector.Step(); err != nil {
 			return nil, err
 		}

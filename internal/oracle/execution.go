@@ -61,7 +61,7 @@ func name(process int) string { return fmt.Sprint("p", process) }
 
 // Run plays the script.
 func (s Script) Run() *Execution {
-	x := &Execution{Features: s.Features, Sealed: s.Ends, edges: s.edges}
+	x := &Execution{Features: s.Features, edges: s.edges}
 	processes := make([]process, s.Processes)
 	byID := map[int]*Event{}
 	for _, a := range s.actions {

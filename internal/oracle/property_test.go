@@ -139,6 +139,7 @@ func agrees(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdic
 	if err != nil {
 		return failed(err), verdicts
 	}
+	x.Sealed = d.live
 	return x.Audit(verdicts, d.late()), verdicts
 }
 
@@ -158,15 +159,43 @@ func TestLateRelaysLoseNothing(t *testing.T) {
 }
 
 // What a process did while it was given up on is published as a gap, and may be reported late.
-func TestGivingUpOnAProcessClearsNoViolation(t *testing.T) {
-	worlds := slices.DeleteFunc(slices.Clone(goodWorlds), func(w world) bool { return !w.Ends })
-	forAll(t, worlds, func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
-		d.live, d.impatient = true, true
+func survivesImpatience(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	d.live = true
+	for _, d.impatience = range []float64{1, 0.3, 0.03} {
 		findings, verdicts := agrees(x, d)
-		return slices.DeleteFunc(findings, func(f oracle.Finding) bool {
+		findings = slices.DeleteFunc(findings, func(f oracle.Finding) bool {
 			return f.Kind == "missed" || f.Kind == "proof missed" || f.Kind == "needless uncertainty" || f.Kind == "wrong from"
-		}), verdicts
-	})
+		})
+		if len(findings) > 0 {
+			return findings, verdicts
+		}
+	}
+	return nil, nil
+}
+
+func TestGivingUpOnAProcessClearsNoViolation(t *testing.T) {
+	forAll(t, slices.DeleteFunc(slices.Clone(goodWorlds), func(w world) bool { return !w.Ends }), survivesImpatience)
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, c := range []struct {
+		world string
+		seed  uint64
+		holds property
+	}{
+		{"ends", 801750, survivesImpatience},
+		{"ends", 802251, survivesImpatience},
+		{"ends", 803083, agrees},
+		{"ends", 804562, survivesImpatience},
+		{"ends", 806926, survivesImpatience},
+		{"ends-measured", 804675, survivesImpatience},
+	} {
+		w := goodWorlds[slices.IndexFunc(goodWorlds, func(w world) bool { return w.name == c.world })]
+		script, d := draw(c.seed, w.Features)
+		if findings, _ := c.holds(script.Run(), d); len(findings) > 0 {
+			t.Errorf("%s, seed %d: %v", c.world, c.seed, findings)
+		}
+	}
 }
 
 // pairViolations lists the violations of pair rules with their certainty.
@@ -209,6 +238,9 @@ func TestBatchingAndArrivalOrderChangeNoViolation(t *testing.T) {
 func TestRestoreChangesNoVerdict(t *testing.T) {
 	forAll(t, slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d.tick = []time.Duration{0, 50 * time.Millisecond, time.Second}[d.seed%3]
+		if d.seed%4 == 3 {
+			d.impatience = 0.2
+		}
 		want, err := d.detect(x)
 		if err != nil {
 			return failed(err), nil

@@ -30,7 +30,7 @@ type Cause struct {
 const (
 	// exactWalk is the length up to which a walk trusts only HLCs and bounds to
 	// tell it where to stop. A fast clock can drag the HLCs so far that they stop
-	// nothing, so a longer walk also trusts epsilon where they are dragged.
+	// nothing, so a longer walk also trusts that the two ends' clocks agree.
 	exactWalk = 128
 	// maxWalk is the length at which the answer becomes Lost.
 	maxWalk = 100_000
@@ -51,6 +51,8 @@ type Walker struct {
 	// The target cannot have happened before floor.Lo on floor.Ref, if its clock is
 	// within epsilon of the one at which the walk began.
 	floor event.Bound
+	// span is the most that a chain from the target can have taken, on any steady clock.
+	span int64
 	// strange is a clock that cannot be compared with the target's.
 	strange *Clock
 	found   Cause
@@ -96,6 +98,7 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	if w.floor.Lo = e.Point().Time - t.store.Epsilon - w.floor.Hi; !f.Clock().Sure() || e.Has(Bad) || f.Has(Bad) {
 		w.floor.Lo = math.MinInt64
 	}
+	w.span = f.Point().Time - e.Point().Time + 2*t.store.Epsilon
 	if r, _ := t.locate(f.Chunk.incarnation, f.Seq()); r != nil {
 		w.push(t, r, f.Pos())
 	} else {
@@ -134,12 +137,13 @@ func (w *Walker) push(t *Track, r *run, pos uint64) {
 
 func (w *Walker) scan(s stretch) {
 	var c *Chunk
-	for e := s.track.At(s.to); w.found.Answer != Yes; e = e.Prev() {
+	entry := s.track.At(s.to)
+	for e := entry; w.found.Answer != Yes; e = e.Prev() {
 		if w.steps++; !e.OK() || w.steps > maxWalk {
 			w.lose(s.track)
 			return
 		}
-		if w.precedes(e) {
+		if w.precedes(e, entry) {
 			return
 		}
 		if e.Chunk != c {
@@ -160,8 +164,9 @@ func (w *Walker) scan(s stretch) {
 	}
 }
 
-// precedes reports whether e cannot have happened after the target.
-func (w *Walker) precedes(e At) bool {
+// precedes reports whether e cannot have happened after the target. entry is e,
+// or a later event of its process that the walk has reached.
+func (w *Walker) precedes(e, entry At) bool {
 	p, clock := e.Point(), e.Clock()
 	if !p.HLC.IsZero() && !w.hlc.Less(p.HLC) {
 		return true
@@ -179,10 +184,18 @@ func (w *Walker) precedes(e At) bool {
 	if bound, bounded := clock.Primary(); bounded && bound.Ref == w.floor.Ref && p.Time-bound.Lo < w.floor.Lo {
 		return true
 	}
-	// Otherwise an early label may only show that the relay's own clock is slow.
 	epsilon := e.Track().store.Epsilon
-	dragged := p.HLC.IsZero() || p.HLC.L-w.target.Point().Time > 2*epsilon
-	return dragged && w.target.Label()-p.Label > 2*epsilon
+	if !p.HLC.IsZero() && p.HLC.L-w.target.Point().Time <= 2*epsilon {
+		return false
+	}
+	// The HLCs were dragged. A label far from the target's may only show that the relay's
+	// clock is wrong, but the time that passed on that clock does not depend on its offset.
+	// Near the target it may have passed in a step, by a clock that was right until then.
+	since := p.Label - w.target.Label()
+	if since < -2*epsilon && clock.vouched(epsilon) && w.target.Clock().vouched(epsilon) {
+		return true
+	}
+	return (since < -2*epsilon || since > w.span+2*epsilon) && entry.Point().Time-p.Time > w.span
 }
 
 func (w *Walker) follow(e At, l event.Link) {
@@ -236,7 +249,7 @@ func (w *Walker) skippedBefore(t *Track, incarnation, seq uint64) bool {
 			next = t.At(r.pos)
 		}
 	}
-	return next.OK() && w.precedes(next)
+	return next.OK() && w.precedes(next, next)
 }
 
 func contradicts(stamp event.Reading, e At) bool {

@@ -48,6 +48,9 @@ func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Ran
 // coarse reports whether the measurement is too wide to confirm epsilon.
 func (c *Clock) coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
 
+// vouched reports whether bounds put the clock's labels within epsilon of the truth.
+func (c *Clock) vouched(epsilon int64) bool { return c.Bounded() && narrow(c.Spread, epsilon) }
+
 // Fine reports whether some measurement is narrow enough to confirm epsilon. Only
 // then can a pair that fails the epsilon test leave its time in doubt.
 func (c *Clock) Fine(epsilon int64) bool {

@@ -167,7 +167,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 		// Such loose bounds must not hold back the horizon of later events.
 		ref = ^ref
 	}
-	if ref != w.ref || !w.begun {
+	if ref != w.ref || w.restart {
 		// Earlier events have no bounds on this reference, so nothing can be said
 		// of them until they are more than epsilon away.
 		w.ref, w.latest = ref, p.Time-clock.bounds[0].Lo+3*epsilon

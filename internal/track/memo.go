@@ -39,7 +39,7 @@ func (w *writer) restartAt(c *Chunk, f *event.Frame, foreign []byte) error {
 		w.begun, w.latestLabel, w.high, w.behind = true, old.latestLabel, old.high, old.behind
 		w.bounded = old.bounded
 	}
-	w.restart, w.inherit, w.ref = true, w.known, ^uint64(1)
+	w.restart, w.inherit = true, w.known
 	c.carry.base = ^uint64(0) - 1
 	return nil
 }
