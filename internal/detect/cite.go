@@ -77,19 +77,20 @@ func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
 	h.work += 1 + int(e.Pos()-c.from.Pos())/8
 }
 
-// passedByBounds reports whether an event of the interval before its end certainly
-// follows start. The end's own bounds may be looser, or missing.
-func (c *cite) passedByBounds(start track.At) bool {
+// passedEarlier says how an event of the interval before its end is known to follow
+// start. The end's own bounds may be looser, or carried.
+func (c *cite) passedEarlier(start track.At, epsilon int64) proof {
 	e := c.end
 	for spare := lookAhead; spare > 0 && e.Pos() > c.from.Pos(); spare-- {
 		if e = e.Prev(); !e.OK() {
 			break
 		}
-		if order := track.Compare(e, start); order == track.After || order == track.Before {
-			return order == track.After
+		order := track.Compare(e, start)
+		if how := followsByClocks(order, e.Point().Time, start, epsilon); how != unproven || order == track.Before {
+			return how
 		}
 	}
-	return false
+	return unproven
 }
 
 // continues reports whether next is a good reading within, or at the close of,

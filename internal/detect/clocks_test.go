@@ -316,3 +316,24 @@ func TestARestartDuringAnOutageHidesNoEarlierInterval(t *testing.T) {
 		t.Fatal(got)
 	}
 }
+
+func TestAWideProofByEpsilonDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T) {
+	const three = "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: [a, b, c], when: p.ch == 7}\n"
+	for _, closedFirst := range []bool{false, true} {
+		r, good := newRig(t, three), measured(-50, 50)
+		r.send("c", 0, ch(7))
+		r.send("b", 1, ch(7))
+		r.send("a", 2, ch(7), good)
+		r.send("a", 20, good)
+		closeA := func() { r.send("a", 30, ch(1), carried(0)); r.send("a", 100, good) }
+		if closedFirst {
+			closeA()
+		}
+		if r.beat(20, "b", "c"); !closedFirst {
+			closeA()
+		}
+		r.beat(100, "b", "c")
+		r.finish()
+		r.expect("clash proven 2 a/1 b/1 c/1", "clash clear 30-100")
+	}
+}

@@ -100,8 +100,8 @@ func (r *rule) byClocks(c *cite, start track.At) (outcome, proof) {
 	how := followsByClocks(order, c.peak, start, r.epsilon)
 	if start == c.target {
 		how = max(how, c.follows)
-	} else if how == unproven && c.passedByBounds(start) {
-		how = byBounds
+	} else if how == unproven {
+		how = c.passedEarlier(start, r.epsilon)
 	}
 	within := start.Point().Time-c.peak <= r.epsilon
 	switch {

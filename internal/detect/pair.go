@@ -47,6 +47,9 @@ type cursor struct {
 func (p *pair) tracks() []*track.Track { return p.track[:] }
 
 func (p *pair) needs(n *needs) {
+	if unseen(p.track[0]) || unseen(p.track[1]) {
+		return
+	}
 	for s, t := range p.track {
 		if p.parked {
 			// It may wait for days, and will not judge what comes meanwhile.
@@ -70,6 +73,9 @@ func (p *pair) moveTo(c *cursor, s int, next uint64) {
 }
 
 func (p *pair) run(h *hand) bool {
+	if !p.begun {
+		p.skipExpired(h)
+	}
 	if p.listing != nil {
 		p.leap(h)
 	}
@@ -163,7 +169,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 	running := false
 	for s, t := range p.track {
 		if !c.next[s].OK() {
-			p.waits[s], running = t, running || !h.ended(t)
+			p.waits[s], running = t, running || !h.ended(t) || unseen(t)
 		}
 	}
 	if running {

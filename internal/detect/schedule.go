@@ -128,7 +128,12 @@ func (d *Detector) Tick(elapsed time.Duration) {
 					d.roused++
 				}
 				for t := range p.awaited {
-					d.giveUp(t, d.maxSilence)
+					if d.giveUp(t, d.maxSilence) {
+						// It would come to wait for each of the others in turn.
+						for _, other := range p.body.tracks() {
+							d.giveUp(other, d.maxSilence)
+						}
+					}
 				}
 			}
 		}
@@ -143,11 +148,13 @@ func (d *Detector) GiveUp(process string, silence time.Duration) {
 	}
 }
 
-func (d *Detector) giveUp(t *track.Track, silence time.Duration) {
-	if !t.Silenced() && t.Silence() >= silence {
-		t.GiveUp()
-		d.wake(t, false)
+func (d *Detector) giveUp(t *track.Track, silence time.Duration) bool {
+	if t.Silenced() || t.Silence() < silence {
+		return false
 	}
+	t.GiveUp()
+	d.wake(t, false)
+	return true
 }
 
 // Waking a predicate for every frame is prompt, but where each process is in

@@ -18,7 +18,7 @@ type wide struct {
 	moment int64
 	// sightings keep a search that goes back for a member from repeating itself.
 	sightings []sighting
-	// waivedTo is the end of the gap of the members that were given up on.
+	// waivedTo is the end of the gap of the members that were given up on, or that were unseen.
 	waivedTo int64
 	// blocker is the member that last ruled a moment out.
 	blocker int
@@ -46,12 +46,13 @@ func (w *wide) tracks() []*track.Track {
 }
 
 func (w *wide) needs(n *needs) {
+	idle := slices.ContainsFunc(w.members, func(m member) bool { return unseen(m.track) })
 	for i := range w.members {
 		m := &w.members[i]
 		if n.position(m.track, max(m.absorbed, 1)-1, 0); w.begun {
 			// The search may go back by one reach, and look back by another.
 			n.label(m.track, w.moment-2*w.rule.reach())
-		} else if m.begun {
+		} else if m.begun && !idle {
 			n.label(m.track, max(m.first, max(w.mute, math.MinInt64/2)-w.rule.reach()))
 		}
 	}
@@ -82,7 +83,6 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		first, furthest = max(first, m.first), max(furthest, label)
 		switch {
 		case !m.begun && m.track.Silenced():
-			// It cannot begin in the time that has been let go.
 			w.waits[1] = m.track
 			continue
 		case !m.begun:
@@ -102,8 +102,8 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	}
 	known = min(known, furthest+1)
 	if w.waits[1] != nil {
-		w.mute = max(w.mute, known)
-		w.forget(known)
+		w.waivedTo = max(w.waivedTo, known-unseenGrace)
+		w.forget(w.waivedTo)
 		return math.MinInt64, math.MinInt64
 	}
 	if !w.begun && known < min(first, w.until) {
@@ -113,6 +113,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	if !w.begun {
 		w.begin(first)
 		w.moment, w.afresh = first, true
+		w.skipExpired(h)
 	}
 	covered = min(covered, known, furthest)
 	for i := range w.members {

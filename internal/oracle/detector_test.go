@@ -30,6 +30,8 @@ type delivery struct {
 	live bool
 	// impatience is the chance, after each frame, of giving up on a process that has ended.
 	impatience float64
+	// unexpected says that the processes are given up on before they begin.
+	unexpected bool
 }
 
 // late reports whether so much time may pass that a wait for a relay runs out.
@@ -117,6 +119,9 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 	}}
 	detector := detect.New(config)
 	rng, mood := rand.New(rand.NewPCG(d.seed, 3)), rand.New(rand.NewPCG(d.seed, 5))
+	for i := 0; d.unexpected && i < x.Processes; i++ {
+		detector.GiveUp(x.Events[i].Process, 0)
+	}
 	var ended []string
 	for _, f := range d.frames(x) {
 		result := detector.Add(&f)

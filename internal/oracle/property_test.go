@@ -177,6 +177,15 @@ func TestGivingUpOnAProcessClearsNoViolation(t *testing.T) {
 	forAll(t, slices.DeleteFunc(slices.Clone(goodWorlds), func(w world) bool { return !w.Ends }), survivesImpatience)
 }
 
+// No stamps are exchanged, since nobody waits for a relay that was given up on.
+func TestGivingUpBeforeAProcessBeginsLosesNothing(t *testing.T) {
+	worlds := []world{{"silent", oracle.Features{Silent: true, Restarts: true, Ends: true, Wide: true, Bounds: oracle.Offsets}}}
+	forAll(t, worlds, func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		d.unexpected = true
+		return agrees(x, d)
+	})
+}
+
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, c := range []struct {
 		world string
