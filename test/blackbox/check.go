@@ -47,6 +47,7 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 	for _, v := range followed {
 		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
 		f.checkClocks(v)
+		f.checkLength(v)
 		if v.Status != "violated" {
 			continue
 		}
@@ -67,6 +68,10 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 		if count("true violations of "+name, 0) == 0 {
 			fail("nothing tested a rule", name)
 		}
+	}
+	if impatient() {
+		// check gives up on nobody, so it finds more.
+		return nil
 	}
 	return f.checkOffline(c, export, followed, reported)
 }
@@ -165,6 +170,10 @@ func checkSame(followed, final map[string][]*verdict) {
 		fail("P4: predicates came or went", len(followed), len(final))
 	}
 	for name, timeline := range final {
+		// Giving up on the towers that have ended adds gaps after the follower has left.
+		for impatient() && len(timeline) > len(followed[name]) && timeline[len(timeline)-1].Reason == "gap" {
+			timeline = timeline[:len(timeline)-1]
+		}
 		if !slices.EqualFunc(followed[name], timeline, same) {
 			fail("P4: a verdict was lost, repeated or changed", name, len(followed[name]), len(timeline))
 		}
@@ -183,6 +192,15 @@ func checkOrder(timeline []*verdict) {
 		if before.Status != "violated" && before.Reason != "relay" && v.From.After(before.To) {
 			fail("no verdict covers the time after a span", before, v)
 		}
+	}
+}
+
+// checkLength requires a span for each second, give or take the wait for the next event.
+// When a tower returns, all its absence is decided at once.
+func (f *fleet) checkLength(v *verdict) {
+	returns := func(name string) bool { return f.byName[name].returns }
+	if v.To.Sub(v.From) > 1500*time.Millisecond && !slices.ContainsFunc(v.Processes, returns) {
+		fail("a span hides much over a second of progress", v)
 	}
 }
 
@@ -333,7 +351,7 @@ func (list spans) surround(s span) bool {
 func (f *fleet) checkAbsences(p predicate, clears spans) {
 	for _, name := range p.group {
 		t := f.byName[name]
-		for _, n := range t.ends[:max(len(t.ends)-1, 0)] {
+		for _, n := range t.returnings() {
 			count("absences between incarnations, by predicate", 1)
 			if away := (span{t.events[n-1].truth, t.events[n].truth}); clears.reachInto(away) {
 				fail("time between incarnations is clear", p.name, p.group, away)
@@ -344,13 +362,14 @@ func (f *fleet) checkAbsences(p predicate, clears spans) {
 
 // checkFound holds P3, and returns the longest wait for a report.
 func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reported map[string]*verdict) (slowest int64) {
-	var clears, doubts spans
+	var clears, gaps, doubts spans
 	for _, v := range timeline {
-		if v.Status == "clear" {
+		switch {
+		case v.Status == "clear":
 			clears = append(clears, v)
-		}
-		// Both states of a true violation are known, so a gap does not excuse it.
-		if v.Status == "uncertain" && v.Reason != "gap" {
+		case v.Reason == "gap":
+			gaps = append(gaps, v)
+		case v.Status == "uncertain":
 			doubts = append(doubts, v)
 		}
 	}
@@ -381,6 +400,9 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 			}
 		case len(p.group) > 2:
 			// A wider rule owes only enough witnesses.
+		case gaps.touch(during) && f.givenUp(p.group, during.from):
+			// No other gap excuses it, since both its states are known.
+			count("true violations in the gap of a tower that was given up on", 1)
 		case !doubts.touch(span{during.from - epsilon, during.to + epsilon}):
 			fail("P3: a true violation was not reported", cites, during)
 		case f.badClocks(p.group) != nil:
@@ -390,6 +412,16 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 		}
 	})
 	return slowest
+}
+
+// givenUp reports whether one of the towers had lately come back from an absence that may have passed max_silence.
+func (f *fleet) givenUp(group []string, at int64) bool {
+	lately := func(left, back int64) bool { return back-left > int64(*silence/2) && back <= at && at < back+10e9 }
+	return slices.ContainsFunc(group, func(name string) bool {
+		t := f.byName[name]
+		return lately(began.UnixNano(), t.began) ||
+			slices.ContainsFunc(t.returnings(), func(n int) bool { return lately(t.events[n-1].truth, t.events[n].truth) })
+	})
 }
 
 // delays says how long after a violation each cited interval's opening was saved, and it was read.

@@ -32,6 +32,9 @@ var (
 	unlike   = flag.Bool("unlike", false, "give the nodes 1, 2 and 4 cores, which must change no verdict; one core needs a -rate of about 500")
 )
 
+// impatient reports whether the cluster will give up on towers.
+func impatient() bool { return *silence < 10*time.Second }
+
 var began = time.Now()
 
 // now is true time: the machine's monotonic clock, in Unix nanoseconds.

@@ -75,6 +75,9 @@ func (t *tower) number(incarnation, seq int) int {
 	return seq
 }
 
+// returnings lists the index of each later incarnation's first event.
+func (t *tower) returnings() []int { return t.ends[:max(len(t.ends)-1, 0)] }
+
 // unbounded reports whether the tower gives no bounds on its clock.
 func (t *tower) unbounded() bool { return t.http && t.index%2 == 1 }
 
@@ -229,7 +232,7 @@ func (s *httpSender) mayLeave(rng *rand.Rand) {
 	s.end()
 	away := []int64{1, epsilon, 2 * epsilon, 10 * epsilon, 200 * epsilon}
 	time.Sleep(time.Duration(rng.Int64N(away[rng.IntN(len(away))])))
-	if *silence < 10*time.Second && rng.IntN(30) == 0 {
+	if impatient() && rng.IntN(30) == 0 {
 		count("absences of about max_silence or more", 1)
 		time.Sleep(*silence + time.Duration(rng.Int64N(2e9)) - 300*time.Millisecond)
 	}
