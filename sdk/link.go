@@ -32,14 +32,19 @@ func (c *contact) after(m *wire.Reply, at int64, stretch time.Duration) *contact
 // interval is the time between flushes.
 func (c *contact) interval() time.Duration { return max(c.FlushEvery, c.stretch) }
 
-// untilFlush is the time from one flush to the next. Flushes fall on multiples of the node's
-// interval in wall time, so that neighbours' frames reach the detector together. On a
-// crowded network such a burst would fill the queues, so there they fall at random.
-func (c *contact) untilFlush(wall int64) time.Duration {
+// A long flush interval is divided into slots of this length.
+const flushSlot = 15 * time.Millisecond
+
+// untilFlush is the time from one flush to the next. Flushes fall together in wall time,
+// so that a node reads and commits many at once. A long interval's frames would take
+// most of it to judge, so links take its slots by their turn. On a crowded network any
+// burst would fill the queues, so there flushes fall at random.
+func (c *contact) untilFlush(wall int64, turn uint32) time.Duration {
 	if c.stretch > c.FlushEvery {
 		return c.stretch*7/8 + rand.N(c.stretch/4+1)
 	}
-	return c.FlushEvery - time.Duration(wall)%c.FlushEvery
+	slot := int64(turn) % max(int64(c.FlushEvery/flushSlot), 1)
+	return c.FlushEvery - time.Duration(wall+slot*int64(flushSlot))%c.FlushEvery
 }
 
 // caution is added to each wait of a search for a node. It is 0 on a good network.
@@ -64,6 +69,9 @@ type link struct {
 	// fallback are the client's first addresses, in case all of those are gone.
 	home             string
 	others, fallback []string
+
+	// turn tells the link from those made just before and after it.
+	turn uint32
 
 	contact atomic.Pointer[contact]
 	place   atomic.Pointer[place]
@@ -98,9 +106,9 @@ var turn atomic.Uint32
 var firstTurn = rand.Uint32N(1 << 16)
 
 func startLink(cfg *config, addrs, seeds []string, known *contact) *link {
-	l := &link{cfg: cfg, addrs: addrs, woken: make(chan struct{}, 1), failures: map[string]error{}}
+	l := &link{cfg: cfg, addrs: addrs, turn: firstTurn + turn.Add(1), woken: make(chan struct{}, 1), failures: map[string]error{}}
 	l.others = slices.Compact(slices.Sorted(slices.Values(addrs)))
-	i := int((firstTurn + turn.Add(1)) % uint32(len(l.others)))
+	i := int(l.turn % uint32(len(l.others)))
 	l.home = l.others[i]
 	l.others = slices.Delete(l.others, i, i+1)
 	rand.Shuffle(len(l.others), func(a, b int) { l.others[a], l.others[b] = l.others[b], l.others[a] })

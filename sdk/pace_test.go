@@ -157,11 +157,29 @@ func TestASlowNodeIsNotASlowNetwork(t *testing.T) {
 
 func TestOnlyACrowdedNetworkSlowsTheSearchForANode(t *testing.T) {
 	good := &contact{Settings: wire.Settings{FlushEvery: asked}, stretch: asked}
-	if good.caution() != 0 || good.longestRedial() != maxRedial || good.untilFlush(int64(time.Hour+time.Millisecond)) != asked-time.Millisecond {
+	if good.caution() != 0 || good.longestRedial() != maxRedial || good.untilFlush(int64(time.Hour+time.Millisecond), 0) != asked-time.Millisecond {
 		t.Errorf("a good network has a caution of %v, redials every %v, or flushes out of step", good.caution(), good.longestRedial())
 	}
 	crowded := &contact{Settings: good.Settings, stretch: 55 * time.Millisecond}
 	if crowded.caution() != 200*time.Millisecond || crowded.longestRedial() != 1800*time.Millisecond {
 		t.Errorf("a crowded network has a caution of %v, and redials every %v", crowded.caution(), crowded.longestRedial())
+	}
+}
+
+func TestLinksShareOutALongIntervalButNotAShortOne(t *testing.T) {
+	const ms = time.Millisecond
+	for every, want := range map[time.Duration][]time.Duration{20 * ms: {20 * ms}, 50 * ms: {20 * ms, 35 * ms, 50 * ms}} {
+		c := &contact{Settings: wire.Settings{FlushEvery: every}}
+		var waits []time.Duration
+		for turn := range uint32(12) {
+			wait := c.untilFlush(int64(time.Hour), turn)
+			if next := c.untilFlush(int64(time.Hour+wait), turn); next != every {
+				t.Errorf("link %d flushes again after %v, not %v", turn, next, every)
+			}
+			waits = append(waits, wait)
+		}
+		if slices.Sort(waits); !slices.Equal(slices.Compact(waits), want) {
+			t.Errorf("with %v between flushes, links first flush after %v, not %v", every, waits, want)
+		}
 	}
 }

@@ -209,7 +209,7 @@ func (s *session) write() error {
 		case <-s.link.woken:
 		case <-timer.C:
 			wall, now := arrival.Read()
-			if timer.Reset(known.untilFlush(wall)); s.holdsBack(now) {
+			if timer.Reset(known.untilFlush(wall, s.link.turn)); s.holdsBack(now) {
 				continue
 			}
 			if share = 1; s.link.cfg.heartbeat > every {
