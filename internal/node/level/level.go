@@ -36,9 +36,11 @@ const (
 	crowd = 8
 	// newsLasts is how long a peer's word counts.
 	newsLasts = int64(100 * time.Millisecond)
-	// window is the bytes that a node may have in the log's queue: some tens of
-	// milliseconds of the detector's work.
-	window = 384 << 10
+	// A node's window is the bytes that it may have in the log's queue: what was answered
+	// in the last windowSpan, or leastWindow. Less would leave a quick detector waiting
+	// for commits, and give it small entries, which cost more an event.
+	windowSpan  = int64(50 * time.Millisecond)
+	leastWindow = 384 << 10
 	// A replica with less than idleBelow to apply is about to run dry, as when the
 	// disk or the network is the limit. It gets idleStep more at each Step, whatever
 	// the window, up to idleLimit. A node that is ahead leaves that to the others for idleFor.
@@ -61,7 +63,8 @@ type Queue struct {
 	// holding says that frames is not empty, and pressed that prompt frames are held.
 	holding, pressed atomic.Bool
 	// unanswered counts the bytes that were held, and have been passed on since.
-	unanswered atomic.Int64
+	// answered counts those that have got their outcome since windowAt.
+	unanswered, answered atomic.Int64
 
 	mu      sync.Mutex
 	frames  frames
@@ -70,7 +73,8 @@ type Queue struct {
 	streams map[ingest.Receipt]*stream
 	peers   map[uint64]news
 	// busyAt is when the replica last had enough to apply.
-	busyAt int64
+	busyAt           int64
+	window, windowAt int64
 
 	// refused has a lock of its own, since outcomes may come while mu is held.
 	refusedMu sync.Mutex
@@ -89,7 +93,7 @@ type news struct{ oldest, until int64 }
 
 // New returns a queue that passes frames to submit, which must not call it.
 func New(submit func(*event.Frame, ingest.Receipt)) *Queue {
-	return &Queue{submit: submit, streams: map[ingest.Receipt]*stream{}, peers: map[uint64]news{}}
+	return &Queue{submit: submit, window: leastWindow, streams: map[ingest.Receipt]*stream{}, peers: map[uint64]news{}}
 }
 
 // Submit passes on, holds or refuses a frame whose last event is so old. It
@@ -141,13 +145,17 @@ func (q *Queue) Step(unapplied, now int64) (more bool) {
 	if unapplied >= idleBelow {
 		q.busyAt = now
 	}
+	if elapsed := now - q.windowAt; elapsed >= windowSpan {
+		recent := q.answered.Swap(0) * windowSpan / elapsed
+		q.window, q.windowAt = min(max((q.window+recent)/2, leastWindow), idleLimit), now
+	}
 	floor, peers := min(q.unanswered.Load()+idleStep, idleLimit), now
 	for _, p := range q.peers {
 		peers = min(peers, p.oldest)
 	}
 	for len(q.frames) > 0 {
 		ahead := q.frames[0].ended - peers
-		room := share(ahead, unapplied)
+		room := q.share(ahead, unapplied)
 		if idle := now - q.busyAt; idle > idleFor || idle > 0 && ahead <= spread {
 			room = max(room, floor)
 		}
@@ -162,14 +170,14 @@ func (q *Queue) Step(unapplied, now int64) (more bool) {
 // share is the window of a node that is so far ahead of the last of its peers.
 // That of the last node grows with its backlog, or a slow replica, whose answers
 // come later, would fall ever further behind.
-func share(ahead, unapplied int64) int64 {
+func (q *Queue) share(ahead, unapplied int64) int64 {
 	switch {
 	case ahead > spread:
 		return 0
 	case ahead < -spread:
-		return min(window+unapplied/2, idleLimit)
+		return min(q.window+unapplied/2, idleLimit)
 	default:
-		return window
+		return q.window
 	}
 }
 
@@ -273,6 +281,7 @@ func (*frame) Rationed() {}
 // Done implements ingest.Receipt.
 func (f *frame) Done(lastSeq uint64, o wire.Outcome) {
 	f.queue.unanswered.Add(-int64(f.size()))
+	f.queue.answered.Add(int64(f.size()))
 	if o.Code != wire.Saved {
 		f.queue.noteRefusal(f.receipt, o)
 	}

@@ -212,3 +212,15 @@ func TestAFullQueueTakesOnlyTheOldestFramesAndThenNone(t *testing.T) {
 		t.Errorf("%d of %d frames were passed on", len(w.log), old.sent-1)
 	}
 }
+
+func TestAQuickDetectorGetsAsMuchTimeInHandAsASlowOne(t *testing.T) {
+	for _, applied := range []int{10, 40} {
+		w := newWorld(t, 20_000*ms, 600)
+		for range 1000 {
+			w.step(applied)
+		}
+		if inHand := int64(len(w.log)/applied) * ms; inHand < windowSpan || inHand > 2*windowSpan {
+			t.Errorf("a log that applies %d frames a millisecond has %v of work", applied, time.Duration(inHand))
+		}
+	}
+}
