@@ -457,7 +457,11 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 		}
 	}
 	for cites, v := range reported {
-		if !cited[cites] {
+		switch {
+		case cited[cites]:
+		case len(v.Processes) > 2 && v.Certainty == "possible" && f.superseded(v):
+			count("witnesses that check leaves to a later incarnation", 1)
+		default:
 			fail("the cluster found a violation that check did not", v)
 		}
 	}
@@ -465,6 +469,17 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 		fail("check and the cluster found different skew", a, b)
 	}
 	return nil
+}
+
+// superseded reports whether a violation cites a tower that had begun its next incarnation by then.
+func (f *fleet) superseded(v *verdict) bool {
+	for _, in := range v.Intervals {
+		t := f.byName[in.Process]
+		if in.Incarnation < len(t.ends) && t.events[t.ends[in.Incarnation-1]].truth <= v.From.UnixNano()+epsilon/2 {
+			return true
+		}
+	}
+	return false
 }
 
 func skewTime(verdicts []*verdict) (total time.Duration) {
