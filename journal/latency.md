@@ -67,6 +67,35 @@ built: in traces the leader's notice came 0.1 to 0.2 ms after the acknowledgemen
 which this virtual machine must fetch from its host. `perf` showed up to 1.5 s of page faults a second in the load, and those runs had stalls of
 50 to 130 ms. With `--warmup 11s` the same load had a p99.9 of 22 ms, not 126.
 
+### What is left in the tail
+
+A log of every slow step showed that zeroing the log took 1.5 to 2 ms every 36 ms, inside a commit and on all replicas at once. That looked like the p99, so we took it out. It was a wrong guess.
+
+| Comparison | With zeroing | Without |
+|---|---|---|
+| Four alternate runs of 15 s, p99 ms | 13.3, 10.1, 11.0, 12.1 | 12.8, 12.1, 11.9, 13.5 |
+| Three of 20 s on a contended host | 36, 25, 25 | 31, 27, 32 |
+| Switched every second within one run, typical p99 | 10.7; 11.4 in steps of 128 KiB | 12.8 |
+
+It went back in. Zeroing the next file in the background was as quick in a small test of syncs alone (0.25 to 0.29 ms, against 0.40 with no zeroing), and was not built. That test also had syncs of 3 to 5 ms
+once in a thousand, whatever the method. A collection takes 5 to 13 ms every 3 s. Building entries in memory that is used again removed about a third of the garbage.
+
+A verdict now takes a 3 ms flush and a commit of 2.5 ms, so p99 cannot fall far below 7 ms. NATS had 22 ms on this machine, and a quarter of that is under those two means.
+
+## At peak load
+
+| Seen | Change | Measured |
+|---|---|---|
+| With senders 2 s behind, the detector worked only 70 to 90% of the time. A backlog's window of 384 KiB was 10 ms of work at this speed, which is less than a commit takes. | The window is what was answered in the last 50 ms. | At 9.4M/s, a fixed window four times the size had a p50 of 68 ms against 1,880, in one run each. Cold starts at that load differ as much by themselves. |
+| All connections flushed together, and judging that burst took two thirds of a 50 ms interval. | They take turns, in slots of 15 ms. | Below |
+
+| 7M/s, switched every second within one run | Together | Slots of 15 ms | Slots of 5 ms |
+|---|---|---|---|
+| Typical p99, ms | 86 | 76 | 68 |
+| The detector's share of the time | 0.62 | 0.66 | 0.72 |
+
+Both limit the highest load, so the middle one was kept.
+
 ## Left open
 
 - Losing the leader costs 0.6 to 1.7 s, and losing a follower 0.1 to 0.2 s, though the election takes under 0.2 s and both
