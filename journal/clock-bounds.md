@@ -164,3 +164,23 @@ which with real clocks is every second one, since a one-way delay puts the truth
 Go reads `CLOCK_REALTIME` and then `CLOCK_MONOTONIC` on Linux, as `arrival.Read` assumes, and documents that the second may stop during sleep, which bounds allow.
 chrony's `reference.c` grows the root dispersion by its skew and residual frequency. Just after a start those can far exceed the 50 ppm that the SDK allowed between
 readings, so both clients add them. No real chronyd was run.
+
+## Waiting for a fresh measurement on a slow network
+
+With bounds 4 ms wide, the `wait` stage was 34 ms beside a 15 ms flush. We took that for the cost of crossing shards, but one shard had the same. Every frame was coarse, so every
+frame waited for the one after its acknowledgement, in case its machine had frozen. That is the normal case on any network with a round trip over 2.5 ms.
+
+| Option | Outcome |
+|---|---|
+| Acknowledge coarse frames at once | Not built. By the timeline it saves one flush of three, and doubles the replies where packets are scarcest. |
+| Wait only for frames much wider than is usual for the process | Not built. A network that speeds up during a freeze would hide it, and jitter would still hold a tenth of the frames. |
+| **Do not wait for an answer that cannot matter** | A fresh coarse measurement changes a verdict only by showing a jump of over epsilon. The frame's own range holds the true offset, so it shows whether there can be one. |
+
+That applies only after a coarse frame's acknowledgement was followed by another coarse one. So a backlog from an outage still waits, as do carried frames. What is given up is the moment at which a slow
+network turns quick: the first fine measurement used to count for the last two or three frames, and no longer does. It never counted for those before them.
+
+| One run each, p50 and p99 in ms | Before | After |
+|---|---|---|
+| `scale`, 2.4M/s, `--delay 1.5ms`, one shard | 49, 73 | 22, 40 |
+| The same on three shards | 46, 88 | 22, 55 |
+| 100 towers, `--delay 10ms` | 77, 116 | 29, 49 |

@@ -1,6 +1,7 @@
 package track
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,9 +44,21 @@ type leap struct {
 // After a shorter one it costs little to wait until the clock has caught up.
 const rewindStep = int64(time.Second)
 
+// inDoubt reports whether a fresh measurement could say more about f's clock. On a network
+// that has proved slow it would be as coarse, and could show only a jump that this one allows.
+func (w *writer) inDoubt(clock *Clock, f *event.Frame, epsilon int64) bool {
+	if !clock.coarse(epsilon) {
+		w.coarseFrom = 0
+		return false
+	}
+	w.coarseFrom = cmp.Or(w.coarseFrom, f.Seq)
+	now, before := clock.Spread, w.anchor.Spread
+	return f.Measured.Acked < w.coarseFrom || clock.Carried || now.Lo < before.Lo-epsilon || now.Hi > before.Hi+epsilon
+}
+
 // confirm releases the held frames that f's clock bears on, and holds f itself
-// if that clock is coarse.
-func (t *Track) confirm(clock *Clock, jumped bool, f *event.Frame, epsilon int64) {
+// if that clock is doubtful.
+func (t *Track) confirm(clock *Clock, jumped, doubtful bool, f *event.Frame, epsilon int64) {
 	coarse := clock.coarse(epsilon)
 	if len(t.held) > 0 {
 		switch oldest := t.held[0]; {
@@ -59,7 +72,7 @@ func (t *Track) confirm(clock *Clock, jumped bool, f *event.Frame, epsilon int64
 			return jumped || !coarse || h.lastSeq <= f.Measured.Acked
 		})
 	}
-	if !coarse {
+	if !doubtful {
 		return
 	}
 	// A backlog acknowledged all at once needs only one entry.

@@ -32,6 +32,8 @@ type head struct {
 	shift             int64
 	// anchor is the last clock that was known well.
 	anchor Clock
+	// coarseFrom is the seq since which every frame has been measured coarsely, or 0.
+	coarseFrom uint64
 	// latest is the latest that any event so far can have happened, on ref.
 	latest int64
 	ref    uint64
@@ -60,8 +62,10 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 			if c.Outline.addClock(clock, i == 0); jumped {
 				p.Flags |= Stepped
 			}
-			if live && i == from {
-				t.confirm(clock, jumped, f, epsilon)
+			if i == from {
+				if doubtful := w.inDoubt(clock, f, epsilon); live {
+					t.confirm(clock, jumped, doubtful, f, epsilon)
+				}
 			}
 		}
 		p.clock = uint16(len(c.clocks) - 1)
