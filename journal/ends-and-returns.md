@@ -23,7 +23,7 @@ None needs a fault, only a quick restart or a late delivery.
 |---|---|
 | Never pass an end | Exact, but a true violation waits for `max_silence`. That breaks P3. It is what `check` now does, since a file ends. |
 | Wait 5 s, then pass it and ignore what a late return says of that time | Short, but it delays these verdicts and can still miss one. |
-| Pass it, and go back when the process returns | Chosen. The pair keeps where it stood and which openings it has judged; an `all` rule searches again and drops the witnesses that it has found before. |
+| Pass it, and go back when the process returns | Chosen. The pair keeps where it stood and which openings it has judged; an `all` rule searches again and drops the witnesses that it has published. |
 
 ## What it costs
 
@@ -32,6 +32,27 @@ None needs a fault, only a quick restart or a late delivery.
 - A process that returns on a bad clock casts doubt back to its end. A violation that was published before it returned stands, so that one case depends on the order of arrival.
 
 The new worlds passed 8,000 seeds each, and giving up passed 3,000. Four of the faults on the way took over 100 seeds to show, and one took 2,577.
+
+## A second reading
+
+The oracle had given up on a process at once or never. Giving up at a random later frame, on fresh seeds, found more:
+
+| Found | Cause |
+|---|---|
+| A pair repeated a violation | Giving up made it forget what it had judged ahead. |
+| An `all` rule left a hole | Its search had passed the end before the member was given up on, and the gap began only where the search stood. |
+| An `all` rule repeated witnesses, in three ways, and called a violation clear | It inferred what it had found from how far it had searched and who had returned since. Two returns in a row broke that. |
+| A pair called a violation clear | Its first moment lay past a process that was given up on, and was not part of the gap. |
+| A change of rules lost a violation (by reading) | An `all` rule passed an end, reached the time of the change and retired before the process returned. |
+
+We first patched the inference, and the next seeds broke it again. An `all` rule now keeps a hash of each witness that it publishes past an end, until
+it can no longer go back there, and it never goes back into time that was given up on. Some of these took 6,000 seeds to show, and `TestSeedsThatOnceFailed` keeps them.
+
+## A process that has never been seen
+
+After `max_silence` its predicates swept the other processes' events and muted that time. If it then began within that time, no verdict covered it. That
+needs only a rule that is an hour older than its processes. Nothing had been published, so nothing had to be muted: a pair now waits where it is and merely stops
+holding history. An `all` rule would have to sum up all members again, so it keeps 10 s of its sums. What is gone by then is a gap.
 
 ## A slow relay
 

@@ -21,6 +21,23 @@ that it can have ended is certain, and such lapses join exactly. So the sieve jo
 The second rule is dear by its nature: while it holds, every change of any tower begins another witness of 600 intervals. It needed the limit on a crowd's search to apply
 on good clocks too, and the end of a rule by which a costly step sat out later ones.
 
+We then timed the second rule alone, with `BenchmarkPausedCrowd`: six seconds to catch up on, with the history in memory.
+
+| | Before | After |
+|---|---|---|
+| Chunks read back | 14,272 | 6,945 |
+| Most in one step | 3,392 | 291 |
+| Longest step, on a shared machine | 170 ms | 33 ms |
+| Witnesses | 280 | 1,155 |
+| Time not searched | 280 ms | 60 ms |
+| Time taken | 1.7 s | 1.8 s |
+
+A member found its place by halving, which read up to five chunks to use one, and a step could not end until all 600 had. A member now guesses its place
+from its rate, and a step may end between members. An end that bounds did not put after every start was tested against all 600, and is now tested against
+only the starts that may follow it. That saving went into searching more, so catching up is no quicker: what is left is mostly short walks, a few thousand for each witness.
+
+Folding would end the uncertain time, and we did not build it. A fold must cite a proven violation if it holds one, which takes the same search.
+
 The sieve uses each process's own order, which test 4 does not: a start with loose bounds cannot come before an earlier start with tight ones. So it may drop a `possible`
 witness that provably never coexisted. The oracle found no such case in 400 seeds with the sieve forced on, but small groups do not need it, and keep the plain test.
 

@@ -42,6 +42,18 @@ frames in an entry: 600 seeds with 20 processes, 80 with 70, and 20 under `-race
 which every `pairs` rule is lazy, every `all` rule sifts, and the walk's floor counts from the first step. The mixed logs do not
 compare exactly with `neighbours`: when a silent process is sealed, and how much of a quick restart is a gap, depend on when a pair runs.
 
+## The later changes to the detector
+
+Reading them, and 1,500 fresh seeds of every world, found what [ends-and-returns.md](ends-and-returns.md) lists. There were three more faults:
+
+| Fault | How it showed | Cause | Remedy |
+|---|---|---|---|
+| A violation was missed after a restart in an outage | 1 seed | A restart was marked by an impossible reference, which a carried bound on reference 1 also gave. | The restart's own flag is used. |
+| An `all` rule was `proven` or `possible` by batching | 1 of 4.1 million violations in a black-box run | A close with carried bounds hid an earlier heartbeat's proof by epsilon. | Earlier events count for both kinds of proof. |
+| A silent group was sealed one member a second | The same run | Only the member that was waited for was given up on. | All that are as silent go with it. |
+
+The audit had allowed a raised `from` and a gap after a final end in any world with ends. It now allows them only where the detector cannot know that a process returns.
+
 ## Found in order
 
 - **Raft.** Votes and acknowledgements wait for the write before them, entries are applied only from the disk, and the term is saved
@@ -68,4 +80,5 @@ compare exactly with `neighbours`: when a silent process is sealed, and how much
 - A lazy pair learns of a change of rules at its next patrol, so its successor's first violation can be a second late.
 - A process that appears while a change to its own rule is pending is judged only from that change on.
 - With two changes pending, a predicate that waits for the earlier one counts as having decided up to it, so a third cannot apply sooner.
-- After 128 steps a walk trusts labels. Made to do so from the first step, it gave a false violation in two of the oracle's worlds of bad clocks.
+- After 128 steps under dragged HLCs, a walk trusts that the pair's own clocks agree: see [a slow relay](ends-and-returns.md#a-slow-relay). Made to do so from
+  the first step, it gave a false violation only in the oracle's world where one of them leaps with no bounds.

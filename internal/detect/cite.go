@@ -36,6 +36,10 @@ type cite struct {
 	target  track.At
 	// followsAll says the same of end and every start, where that was worked out.
 	followsAll proof
+	// In a crowd, latest is the latest that start can have been on its first reference, and
+	// rivals how many of hand.lateStarts the end may precede.
+	latest int64
+	rivals int
 }
 
 // startOf returns the start of the interval in force after e, where events

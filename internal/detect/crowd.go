@@ -1,7 +1,10 @@
 package detect
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
@@ -29,7 +32,8 @@ func sumStarts(cites []cite) starts {
 	for i := range cites {
 		p := cites[i].start.Point()
 		bound, ok := cites[i].start.Clock().Primary()
-		s.time, s.latest = max(s.time, p.Time), max(s.latest, p.Time-bound.Lo)
+		cites[i].latest = p.Time - bound.Lo
+		s.time, s.latest = max(s.time, p.Time), max(s.latest, cites[i].latest)
 		s.bounded, s.unbounded = s.bounded && ok && bound.Ref == s.ref, s.unbounded && !ok
 		if s.hlc.Less(p.HLC) {
 			s.hlc = p.HLC
@@ -38,13 +42,21 @@ func sumStarts(cites []cite) starts {
 	return s
 }
 
+// earliestEnd returns a time on the starts' reference. Against any start that is
+// certainly before it, the interval's end passes every test.
+func (s *starts) earliestEnd(c *cite, epsilon int64) int64 {
+	if bound, ok := c.end.Clock().Primary(); s.bounded && ok && bound.Ref == s.ref && s.time-c.peak <= epsilon {
+		return c.end.Point().Time - bound.Hi
+	}
+	return math.MinInt64
+}
+
 // passedBy says how an interval's end is known to follow all the starts, in a way
 // that leaves nothing to test.
 func (s *starts) passedBy(c *cite, epsilon int64) proof {
 	p := c.end.Point()
-	bound, ok := c.end.Clock().Primary()
 	switch {
-	case s.bounded && ok && bound.Ref == s.ref && p.Time-bound.Hi > s.latest && s.time-c.peak <= epsilon:
+	case s.earliestEnd(c, epsilon) > s.latest:
 		return byBounds
 	case s.unbounded && c.peak-s.time > epsilon && (p.HLC.IsZero() || !p.HLC.Less(s.hlc)):
 		return byDeclaration
@@ -54,7 +66,7 @@ func (s *starts) passedBy(c *cite, epsilon int64) proof {
 
 // thinCrowd marks the ends that follow every start, so that judge need not test
 // them. It returns an open interval that has yet to be so marked, or -1.
-func thinCrowd(cites []cite, r *rule) (growing int) {
+func (h *hand) thinCrowd(cites []cite, r *rule) (growing int) {
 	s := sumStarts(cites)
 	growing = -1
 	for i := range cites {
@@ -64,7 +76,46 @@ func thinCrowd(cites []cite, r *rule) (growing int) {
 			growing = i
 		}
 	}
+	if growing < 0 {
+		h.rankStarts(cites, &s, r.epsilon)
+	}
 	return growing
+}
+
+// inOrder lists the intervals of a group that is no crowd.
+var inOrder = func() (indexes [crowd]int) {
+	for i := range indexes {
+		indexes[i] = i
+	}
+	return indexes
+}()
+
+// rivals returns the intervals whose starts the end of number i must be tested against.
+func (h *hand) rivals(cites []cite, i int) []int {
+	if len(cites) <= crowd {
+		return inOrder[:len(cites)]
+	}
+	return h.lateStarts[:cites[i].rivals]
+}
+
+// rankStarts lists a crowd's intervals, the latest to start first, and counts for each
+// untested end those that bounds do not put before it.
+func (h *hand) rankStarts(cites []cite, s *starts, epsilon int64) {
+	earliest := int64(math.MaxInt64)
+	for i := range untested(cites) {
+		earliest = min(earliest, s.earliestEnd(&cites[i], epsilon))
+	}
+	h.lateStarts = h.lateStarts[:0]
+	for i := range cites {
+		if cites[i].latest >= earliest {
+			h.lateStarts = append(h.lateStarts, i)
+		}
+	}
+	slices.SortFunc(h.lateStarts, func(a, b int) int { return cmp.Or(cmp.Compare(cites[b].latest, cites[a].latest), a-b) })
+	for i := range untested(cites) {
+		end := s.earliestEnd(&cites[i], epsilon)
+		cites[i].rivals = sort.Search(len(h.lateStarts), func(k int) bool { return cites[h.lateStarts[k]].latest < end })
+	}
 }
 
 // allowance limits a crowd's search by the time that it covers. Where clocks are

@@ -54,15 +54,16 @@ func (f *finding) raise(o outcome, end, start int, via *event.Stamp) {
 func (h *hand) judge(r *rule, cites []cite) finding {
 	var f finding
 	if h.work += len(cites); len(cites) > crowd {
-		if i := thinCrowd(cites, r); i >= 0 {
+		if i := h.thinCrowd(cites, r); i >= 0 {
 			return finding{outcome: open, end: i, start: i}
 		}
 		f.declared = slices.ContainsFunc(cites, func(c cite) bool { return c.followsAll == byDeclaration })
 	}
 	settled := true
 	for i := range untested(cites) {
-		h.work += len(cites) / 2
-		for j := range cites {
+		rivals := h.rivals(cites, i)
+		h.work += len(rivals) / 2
+		for _, j := range rivals {
 			if i == j {
 				continue
 			}
@@ -125,7 +126,7 @@ func (h *hand) happenedBefore(e, f track.At) track.Cause {
 func (h *hand) testCausality(r *rule, cites []cite, f *finding) {
 	for i := range untested(cites) {
 		c := &cites[i]
-		for j := range cites {
+		for _, j := range h.rivals(cites, i) {
 			if _, how := r.byClocks(c, cites[j].start); i == j || how == byBounds {
 				continue
 			}
@@ -151,7 +152,7 @@ func (h *hand) seekProof(r *rule, cites []cite, f *finding) {
 	hopeless := len(cites) == 2 && r.beyondProof(&cites[1], cites[0].start)
 	for i := range untested(cites) {
 		c := &cites[i]
-		for j := range cites {
+		for _, j := range h.rivals(cites, i) {
 			start := cites[j].start
 			_, how := r.byClocks(c, start)
 			if i == j || how != unproven {
@@ -237,7 +238,7 @@ func (f *finding) condition() condition {
 // In a trace, predicates pass an end only if there is no return.
 func (h *hand) bridge(p *predicate, to int64) {
 	if !h.trace {
-		p.cover(h, new(uncertain(verdict.Gap)), false, to)
+		p.coverInDoubt(h, verdict.Gap, to)
 	}
 }
 

@@ -21,7 +21,9 @@ type member struct {
 	// hint is at or before the first event after the predicate's moment. Events
 	// before floor are on the far side of a skew window.
 	hint, floor uint64
-	lapse       lapse
+	// sought is the label for which hint was found.
+	sought int64
+	lapse  lapse
 	// ended is the position of the next incarnation, if the search may pass this
 	// one's end, or else 0.
 	ended uint64
@@ -167,18 +169,31 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	return len(w.members) > 1 && high+low > w.rule.epsilon, min(highUntil, lowUntil)
 }
 
+// A seek that passes over longJump events is likely to read a chunk from History.
+const longJump, jumpWork = event.KeyEvents / 2, quantum / 16
+
 // seek returns the member's last event at or before label t.
 func (m *member) seek(h *hand, t int64) track.At {
 	next := m.hint
-	if e := m.track.Ready(next); !e.OK() || e.Label() <= t {
+	if guess := m.guess(t); guess > next+longJump {
+		next = m.track.SeekNear(next, t, guess)
+	} else if e := m.track.Ready(next); !e.OK() || e.Label() <= t {
 		next = m.track.Seek(next, t)
 	}
-	// A long jump is likely to have read a chunk from History.
-	if h.work++; next-m.hint > event.KeyEvents/2 {
-		h.work += quantum / 16
+	if h.work++; next-m.hint > longJump {
+		h.work += jumpWork
 	}
-	m.hint = next
+	m.hint, m.sought = next, t
 	return m.track.At(next - 1)
+}
+
+// guess returns where label t would be if the member's events came at a steady rate.
+func (m *member) guess(t int64) uint64 {
+	if t <= m.sought || t >= m.label || m.absorbed <= m.hint {
+		return m.hint
+	}
+	from := max(m.sought, m.first)
+	return m.hint + uint64(float64(m.absorbed-m.hint)*float64(max(t-from, 0))/float64(max(m.label-from, 1)))
 }
 
 // wanted says which openings to look for: those that satisfy the rule, or any, and
@@ -215,7 +230,7 @@ func (m *member) nextOpening(h *hand, t, limit int64, want wanted) int64 {
 		}
 	}
 	// Go on from the next chunk, in another call.
-	h.work += quantum / 16
+	h.work += jumpWork
 	if e = (track.At{Chunk: e.Chunk, Index: len(points) - 1}).Next(); !e.OK() {
 		return limit
 	}

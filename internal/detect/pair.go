@@ -133,17 +133,15 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		}
 		p.task, p.current = none, condition{}
 	}
-	if covering {
-		if reason == verdict.None {
-			p.cover(h, &p.current, c.agreement == track.Confirmed, to)
-		} else {
-			doubt := uncertain(reason)
-			if !c.next[other].OK() && to < p.until {
-				// What a process that was given up on may later say of this moment is not heard.
-				to++
-			}
-			p.cover(h, &doubt, false, to)
-		}
+	switch {
+	case !covering:
+	case reason == verdict.None:
+		p.cover(h, &p.current, c.agreement == track.Confirmed, to)
+	case c.next[other].OK():
+		p.coverInDoubt(h, reason, to)
+	default:
+		// What a process that was given up on may later say of this moment is not heard.
+		p.coverInDoubt(h, reason, to+1)
 	}
 	if e.Label() >= p.until {
 		h.turn.retires = true
@@ -244,8 +242,8 @@ func (p *pair) watchWindow(h *hand, c *cursor, skewed, covering bool) {
 	}
 	if p.window, p.current = skewed, (condition{}); skewed {
 		// A step may take no label time at all, and must still be seen.
-		if doubt := uncertain(verdict.Skew); covering && p.at < p.until {
-			p.cover(h, &doubt, false, p.at+1)
+		if covering {
+			p.coverInDoubt(h, verdict.Skew, p.at+1)
 		}
 		return
 	}

@@ -44,12 +44,13 @@ type hand struct {
 	unitSteps int
 
 	// verdicts holds those of the whole wave, and intervals what they cite.
-	verdicts  []verdict.Verdict
-	intervals []verdict.Interval
-	verdict   verdict.Verdict
-	cites     []cite
-	walker    track.Walker
-	index     classIndex
+	verdicts   []verdict.Verdict
+	intervals  []verdict.Interval
+	verdict    verdict.Verdict
+	cites      []cite
+	lateStarts []int
+	walker     track.Walker
+	index      classIndex
 }
 
 // ended reports whether predicates may go on without a process's next incarnation.

@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/snap"
 	"github.com/skewmon/skewmon/internal/track"
+	"github.com/skewmon/skewmon/internal/verdict"
 )
 
 // relayPatience is how long after a pair was saved its verdict waits for a relay.
@@ -62,6 +63,11 @@ type relayWait struct {
 }
 
 func (p *predicate) waitsFor(t *track.Track) bool { return p.waits[0] == t || p.waits[1] == t }
+
+// coverInDoubt calls the time uncertain up to label to, or to the predicate's end.
+func (p *predicate) coverInDoubt(h *hand, reason verdict.Reason, to int64) {
+	p.cover(h, new(uncertain(reason)), false, min(to, p.until))
+}
 
 // awaited yields the processes that the predicate waits for.
 func (p *predicate) awaited(yield func(*track.Track) bool) {

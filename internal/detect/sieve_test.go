@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/topology"
@@ -86,9 +87,10 @@ func (h *countedHistory) Chunk(process uint32, pos uint64) ([]byte, []event.Fram
 	return h.History.Chunk(process, pos)
 }
 
-func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
-	const towers = 81
-	batches, _ := field{graph: topology.Hexagonal(towers), channels: 2, flush: 10 * ms}.frames(3000 * ms)
+// pausedCrowd plays a field under an `all` rule, with one tower's frames saved last. The
+// rule has yet to catch up.
+func pausedCrowd(t testing.TB, f field, length int64) (*rig, *countedHistory) {
+	batches, _ := f.frames(length)
 	var held []event.Frame
 	for i := 100; i < len(batches); i++ {
 		if j := slices.IndexFunc(batches[i], func(f event.Frame) bool { return f.Process == "tower-7" }); j >= 0 {
@@ -99,10 +101,58 @@ func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
 	history := &countedHistory{History: &r.history}
 	r.config.History = history
 	r.restore()
-	r.play(append(batches, held))
+	r.play(batches)
+	for _, frame := range held {
+		r.offer(frame)
+	}
+	return r, history
+}
+
+// catchUp steps until nothing is left, and returns the most chunks that one step read.
+func (r *rig) catchUp(history *countedHistory) (most int) {
+	for more := true; more; r.Tick(5 * time.Millisecond) {
+		before := history.reads
+		more, _ = r.Step()
+		most = max(most, history.reads-before)
+	}
+	return most
+}
+
+func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
+	r, history := pausedCrowd(t, field{graph: topology.Hexagonal(81), channels: 2, flush: 10 * ms}, 3000*ms)
 	r.finish()
 	if last := r.verdicts[len(r.verdicts)-1]; last.Status != verdict.Clear || last.To < t0+2990*ms || history.reads > 10 {
 		t.Fatalf("%d chunks were read, and the last verdict is %+v", history.reads, last)
+	}
+}
+
+func TestACrowdThatCatchesUpReadsFewerChunksInAStepThanItHasMembers(t *testing.T) {
+	const towers = 600
+	r, history := pausedCrowd(t, field{graph: topology.Hexagonal(towers), channels: 64, flush: 10 * ms}, 1500*ms)
+	if most := r.catchUp(history); most >= towers || history.reads < towers {
+		t.Fatalf("one step read %d of %d chunks", most, history.reads)
+	}
+}
+
+// BenchmarkPausedCrowd times catching up on six seconds, in which the rule holds about ten times.
+func BenchmarkPausedCrowd(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		r, history := pausedCrowd(b, field{graph: topology.Hexagonal(600), channels: 64, talk: 1, flush: 10 * ms}, 6000*ms)
+		b.StartTimer()
+		b.ReportMetric(float64(r.catchUp(history)), "most-reads/step")
+		var witnesses, uncertain int64
+		for _, v := range r.verdicts {
+			switch v.Status {
+			case verdict.Violated:
+				witnesses++
+			case verdict.Uncertain:
+				uncertain += v.To - v.From
+			}
+		}
+		b.ReportMetric(float64(history.reads), "reads")
+		b.ReportMetric(float64(witnesses), "witnesses")
+		b.ReportMetric(float64(uncertain)/float64(ms), "uncertain-ms")
 	}
 }
 

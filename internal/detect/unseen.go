@@ -32,7 +32,7 @@ func (p *pair) skipExpired(h *hand) {
 			if !p.begun {
 				p.begin(from)
 			}
-			p.cover(h, new(uncertain(verdict.Gap)), false, min(kept+1, p.until))
+			p.coverInDoubt(h, verdict.Gap, kept+1)
 			p.mute, p.redo = kept, afresh
 		}
 	}
@@ -49,5 +49,5 @@ func (w *wide) skipExpired(h *hand) {
 		}
 	}
 	w.moment = max(w.moment, w.waivedTo)
-	w.cover(h, new(uncertain(verdict.Gap)), false, min(w.moment, w.until))
+	w.coverInDoubt(h, verdict.Gap, w.moment)
 }

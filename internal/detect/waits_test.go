@@ -317,3 +317,15 @@ func TestAReturnFromBeforeAChangeOfRulesIsJudgedFromTheChange(t *testing.T) {
 		r.expect("clash clear 0-20", "clash uncertain gap 20-22", "clash proven 22 a/1 b/1", "clash proven 25 a/1 b/1")
 	}
 }
+
+func TestAStampThatContradictsItsEventIsUncertainAndRefusesNothing(t *testing.T) {
+	r := started(t, clash)
+	r.send("a", 10, ch(7))
+	misquoted := *r.send("c", 21, heard(r.send("a", 20, ch(1))))
+	misquoted.Time++
+	r.send("b", 22, ch(7), heard(&misquoted))
+	r.send("b", 40, ch(2))
+	r.beat(100, "a", "b")
+	r.finish()
+	r.expect("clash clear 0-22", "clash uncertain relay 22-22 a/2 b/2", "clash clear 22-100")
+}

@@ -206,7 +206,7 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 		}
 		if len(w.members) > crowd && (!measured || w.rule.fold) && !w.allowance.left(w.moment) {
 			w.moment, w.afresh = min(end, w.moment+w.rule.reach()), true
-			w.cover(h, new(uncertain(verdict.Skew)), false, min(w.moment, covered))
+			w.coverInDoubt(h, verdict.Skew, min(w.moment, covered))
 			continue
 		}
 		before := h.work
@@ -214,7 +214,9 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 		if !ok {
 			return false
 		}
-		w.allowance.spent += int64(h.work - before)
+		if w.allowance.spent += int64(h.work - before); next == w.moment {
+			break
+		}
 		if doubt.status == verdict.Uncertain {
 			w.current = condition{}
 		}

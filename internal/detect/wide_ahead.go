@@ -26,7 +26,7 @@ func (m *member) waive(h *hand, known, covered int64) {
 	w := m.wide
 	w.doubts.raise(m.label, known, doubtGap)
 	if w.waits[1], w.waivedTo = m.track, max(w.waivedTo, known); m.label < w.moment {
-		w.cover(h, new(uncertain(verdict.Gap)), false, min(w.moment, covered))
+		w.coverInDoubt(h, verdict.Gap, min(w.moment, covered))
 	}
 }
 
@@ -50,7 +50,7 @@ func (w *wide) comeBack(h *hand) {
 		return
 	}
 	if outlasts || back < floor {
-		w.cover(h, new(uncertain(verdict.Gap)), false, floor)
+		w.coverInDoubt(h, verdict.Gap, floor)
 	}
 	if back = max(back, floor); back < w.moment {
 		for i := range w.members {

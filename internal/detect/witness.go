@@ -7,7 +7,8 @@ import (
 )
 
 // examine looks for a witness whose latest start is the moment, and returns the
-// next moment worth a look, at most end. It reports false if it must wait.
+// next moment worth a look, at most end. That is the same moment if the quantum ran
+// out on the way to it. It reports false if it must wait.
 func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) {
 	t, n := w.moment, len(w.members)
 	slack := w.rule.reach()
@@ -25,7 +26,11 @@ func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) 
 			i = w.blocker
 		}
 		m := &w.members[i]
+		hint := m.hint
 		e := m.lastSatisfying(h, t, slack)
+		if m.hint-hint > longJump && h.work >= wideQuantum {
+			return t, true
+		}
 		if !e.OK() {
 			w.blocker = i
 			return m.nextOpening(h, t+1, end, wanted{satisfying: true}), true
@@ -72,15 +77,12 @@ func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
 		if e.Class(&r.matcher) == holds {
 			return e
 		}
-		if e.Pos() <= m.floor || e.Has(track.Stepped) || t-e.Label() > min(r.reach(), slack+m.wide.slackOf(e.Clock())+m.overhang(e)) {
+		if e.Pos() <= m.floor || e.Has(track.Stepped) || t-e.Label() > min(r.reach(), slack+m.wide.slackOf(e.Clock())+min(e.Overhang(), r.reach())) {
 			break
 		}
 	}
 	return track.At{}
 }
-
-// overhang allows for earlier events having had looser bounds than e.
-func (m *member) overhang(e track.At) int64 { return min(e.Overhang(), m.wide.rule.reach()) }
 
 // settle publishes the witness that the members' latest satisfying intervals lead
 // to, if there is one. It reports false if it must wait.

@@ -212,18 +212,26 @@ func (t *Track) Oldest() uint64 { return t.floor }
 // Seek returns the position of the first ready event from pos on whose label
 // exceeds label, or the number of ready events if there is none.
 func (t *Track) Seek(pos uint64, label int64) uint64 {
+	// The answer is usually near one of the ends.
+	return t.search(pos, label, t.ready, 0, 0, t.ready)
+}
+
+// SeekNear is Seek for an answer that is likely to be near position guess, since each
+// other place that is tried may have to be read from History.
+func (t *Track) SeekNear(pos uint64, label int64, guess uint64) uint64 {
+	return t.search(pos, label, guess, guess, guess)
+}
+
+// search tries the nearest chunk that is left to each guess, and then goes by halves.
+func (t *Track) search(pos uint64, label int64, guesses ...uint64) uint64 {
 	lo, hi := max(pos, t.floor), t.ready
 	if label == math.MinInt64 {
 		return lo
 	}
 	for probes := 0; lo < hi; probes++ {
-		// The answer is usually near one of the ends.
 		probe := lo + (hi-lo)/2
-		switch probes {
-		case 0, 3:
-			probe = hi - 1
-		case 1, 2:
-			probe = lo
+		if probes < len(guesses) {
+			probe = min(max(guesses[probes], lo), hi-1)
 		}
 		c := t.At(probe).Chunk
 		from, to := max(lo, c.base), min(hi, c.base+uint64(len(c.Points)))
