@@ -42,6 +42,7 @@ The oracle had given up on a process at once or never. Giving up at a random lat
 | A pair repeated a violation | Giving up made it forget what it had judged ahead. |
 | An `all` rule left a hole | Its search had passed the end before the member was given up on, and the gap began only where the search stood. |
 | An `all` rule repeated witnesses, in three ways, and called a violation clear | It inferred what it had found from how far it had searched and who had returned since. Two returns in a row broke that. |
+| An `all` rule repeated a witness before a skew window, or called one clear | It went back, but kept the window's state and the clipping from further on. |
 | A pair called a violation clear | Its first moment lay past a process that was given up on, and was not part of the gap. |
 | A change of rules lost a violation (by reading) | An `all` rule passed an end, reached the time of the change and retired before the process returned. |
 

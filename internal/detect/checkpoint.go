@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 8
+const checkpointVersion = 9
 
 // The kinds of slot in a checkpoint.
 const (
@@ -252,7 +252,7 @@ func (w *wide) visit(d *Detector, c *snap.Codec) {
 		m.wide = w
 		d.store.VisitTrack(c, &m.track)
 		c.Bools(&m.begun, &m.lapse.ongoing)
-		snap.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.lapse.ref, &m.ended, &m.waived)
+		snap.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.oldFloor, &m.lapse.ref, &m.ended, &m.waived)
 		snap.Ints(c, &m.label, &m.first, &m.sought, &m.lapse.since.at, &m.lapse.since.label)
 	})
 	w.sieve.visit(c)

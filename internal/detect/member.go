@@ -19,8 +19,8 @@ type member struct {
 	label, first int64
 	begun        bool
 	// hint is at or before the first event after the predicate's moment. Events
-	// before floor are on the far side of a skew window.
-	hint, floor uint64
+	// before floor are on the far side of a skew window, and oldFloor is for the window before.
+	hint, floor, oldFloor uint64
 	// sought is the label for which hint was found.
 	sought int64
 	lapse  lapse

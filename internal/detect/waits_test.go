@@ -329,3 +329,19 @@ func TestAStampThatContradictsItsEventIsUncertainAndRefusesNothing(t *testing.T)
 	r.finish()
 	r.expect("clash clear 0-22", "clash uncertain relay 22-22 a/2 b/2", "clash clear 22-100")
 }
+
+func TestAReturnFromBeforeASkewWindowIsJudgedOnUnclippedIntervals(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		good := measured(-50, 50)
+		r.send("a", 0, ch(7), good)
+		r.send("b", 0, ch(2), good)
+		r.send("b", 20, good, func(ev *event.Event) { ev.Last = true })
+		r.send("a", 24, good)
+		r.send("a", 25, good, func(ev *event.Event) { ev.Step = 6 * ms })
+		r.send("a", 60, ch(1), good)
+		r.send("b", 21, restarted, ch(7), good)
+		r.send("b", 60, ch(2), good)
+		r.finish()
+		r.expect("clash clear 0-20", "clash uncertain gap 20-21", "clash proven 21 a/1 b/1", "clash uncertain skew 24-25", "clash proven 25 a/1 b/1")
+	})
+}

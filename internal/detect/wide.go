@@ -269,7 +269,7 @@ func (w *wide) clip(h *hand) {
 	}
 	for i := range w.members {
 		if m := &w.members[i]; m.seek(h, w.moment).OK() {
-			m.floor = clip(m.seek(h, w.moment), recovered, m.floor, w.rule.epsilon)
+			m.oldFloor, m.floor = m.floor, clip(m.seek(h, w.moment), recovered, m.floor, w.rule.epsilon)
 		}
 	}
 }

@@ -53,8 +53,13 @@ func (w *wide) comeBack(h *hand) {
 		w.coverInDoubt(h, verdict.Gap, floor)
 	}
 	if back = max(back, floor); back < w.moment {
+		// A skew window that the search had come to now lies ahead again.
+		w.window, w.afresh = false, false
 		for i := range w.members {
-			w.members[i].hint = w.members[i].track.LastBy(back)
+			m := &w.members[i]
+			if m.hint, m.sought = m.track.LastBy(back), back; m.floor > m.hint {
+				m.floor = min(m.oldFloor, m.hint)
+			}
 		}
 	}
 	w.moment, w.current, w.resumed = back, condition{}, outlasts || w.resumed && back == w.moment
@@ -66,14 +71,14 @@ func (m *member) labelAt(pos uint64) int64 { return m.track.At(max(pos, m.track.
 // sighting is a witness that was published past a member's end, and may be found again.
 type sighting struct {
 	moment int64
-	// mark is a hash of the positions at which its intervals start.
+	// mark is a hash of the positions at which its intervals open.
 	mark uint64
 }
 
 func (w *wide) sightingOf(cites []cite) sighting {
 	s := sighting{moment: w.moment}
 	for i := range cites {
-		s.mark = (s.mark ^ s.mark>>32 + cites[i].start.Pos()) * 0x9e3779b97f4a7c15
+		s.mark = (s.mark ^ s.mark>>32 + cites[i].from.Opening().Pos()) * 0x9e3779b97f4a7c15
 	}
 	return s
 }

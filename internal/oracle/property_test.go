@@ -187,6 +187,7 @@ func TestGivingUpBeforeAProcessBeginsLosesNothing(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	worlds := slices.Concat(goodWorlds, badWorlds)
 	for _, c := range []struct {
 		world string
 		seed  uint64
@@ -197,9 +198,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"ends", 803083, agrees},
 		{"ends", 804562, survivesImpatience},
 		{"ends", 806926, survivesImpatience},
+		{"bad-ends", 1000031, agrees},
 		{"ends-measured", 804675, survivesImpatience},
 	} {
-		w := goodWorlds[slices.IndexFunc(goodWorlds, func(w world) bool { return w.name == c.world })]
+		w := worlds[slices.IndexFunc(worlds, func(w world) bool { return w.name == c.world })]
 		script, d := draw(c.seed, w.Features)
 		if findings, _ := c.holds(script.Run(), d); len(findings) > 0 {
 			t.Errorf("%s, seed %d: %v", c.world, c.seed, findings)
