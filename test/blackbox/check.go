@@ -51,7 +51,7 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 		if v.Status != "violated" {
 			continue
 		}
-		if reported[v.cites] != nil && f.badClocks(v.Processes) == nil {
+		if first := reported[v.cites]; first != nil && !f.mayRepeat(first, v, timelines[v.predicate]) {
 			fail("P4: a violation was reported twice", v)
 		}
 		reported[v.cites] = v
@@ -60,8 +60,12 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 	for _, timeline := range timelines {
 		checkOrder(timeline)
 	}
+	f.checkChanges(followed)
 	waits := convert(f.predicates, func(p predicate) int64 {
-		return f.checkFound(c, p, timelines[predicateName(p.name, p.group)], reported)
+		timeline := timelines[predicateName(p.name, p.group)]
+		f.checkCover(p, timeline)
+		f.checkExact(p, reported)
+		return f.checkFound(c, p, timeline, reported)
 	})
 	count("ms for the slowest report", int(slices.Max(waits)/1e6))
 	for name := range f.rules {
@@ -195,6 +199,42 @@ func checkOrder(timeline []*verdict) {
 	}
 }
 
+// mayRepeat reports whether a skew window or a change of its rule may lie between two reports.
+func (f *fleet) mayRepeat(first, again *verdict, timeline []*verdict) bool {
+	between := func(v *verdict) bool {
+		return v.Reason == "skew" && !v.From.Before(first.From) && !v.To.After(again.From)
+	}
+	return f.rules[again.rule()].changing && again.From.After(first.From) ||
+		f.badClocks(again.Processes) != nil && slices.ContainsFunc(timeline, between)
+}
+
+// checkCover requires verdicts from when all of a group have begun until one has made its final event.
+// A violation covers the time up to its earliest end, which only the record knows.
+func (f *fleet) checkCover(p predicate, timeline []*verdict) {
+	covered, final := int64(0), int64(math.MaxInt64)
+	for _, name := range p.group {
+		events := f.byName[name].events
+		covered, final = max(covered, events[0].truth), min(final, events[len(events)-1].truth)
+	}
+	for _, v := range timeline {
+		if v.From.UnixNano() > covered+epsilon/2 {
+			fail("no verdict covers the time before one", time.Unix(0, covered).UTC(), v)
+		}
+		end := v.To.UnixNano()
+		if v.Status == "violated" {
+			end = math.MaxInt64
+			for _, in := range v.Intervals {
+				t := f.byName[in.Process]
+				end = min(end, t.events[t.closing(in.Seq-1)].truth)
+			}
+		}
+		covered = max(covered, v.From.UnixNano(), end)
+	}
+	if covered+epsilon/2 < final {
+		fail("verdicts stop before the events do", p.name, p.group, time.Duration(final-covered))
+	}
+}
+
 // checkLength requires a span for each second, give or take the wait for the next event.
 // When a tower returns, all its absence is decided at once.
 func (f *fleet) checkLength(v *verdict) {
@@ -285,15 +325,19 @@ func (f *fleet) cutBySkew(v *verdict, timeline []*verdict, events []*record, i i
 	})
 }
 
-// longClears joins adjacent clear spans, and returns those that are longer than
-// the group's corrected times can be out.
-func (f *fleet) longClears(group []string, clears spans) (joined spans) {
+// sliver is how far a group's corrected times can be out.
+func (f *fleet) sliver(group []string) time.Duration {
 	sliver := 500 * time.Microsecond
 	for _, name := range group {
 		if t := f.byName[name]; t.unbounded() {
 			sliver += time.Duration(t.offset).Abs()
 		}
 	}
+	return sliver
+}
+
+// longClears joins adjacent clear spans, and returns those that are longer than a sliver.
+func longClears(clears spans, sliver time.Duration) (joined spans) {
 	for _, v := range clears {
 		if n := len(joined); n > 0 && joined[n-1].To.Equal(v.From) {
 			joined[n-1].To = v.To
@@ -374,7 +418,8 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 		}
 	}
 	f.checkAbsences(p, clears)
-	long := f.longClears(p.group, clears)
+	sliver := f.sliver(p.group)
+	long := longClears(clears, sliver)
 	// held is how long the rule has held without a break. Corrected times are
 	// inexact, so a sliver between two of its violations may be clear.
 	var held span
@@ -400,7 +445,7 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 			}
 		case len(p.group) > 2:
 			// A wider rule owes only enough witnesses.
-		case gaps.touch(during) && f.givenUp(p.group, during.from):
+		case gaps.touch(span{during.to - int64(sliver), during.to}) && f.givenUp(p.group, during.from):
 			// No other gap excuses it, since both its states are known.
 			count("true violations in the gap of a tower that was given up on", 1)
 		case !doubts.touch(span{during.from - epsilon, during.to + epsilon}):
@@ -408,7 +453,7 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 		case f.badClocks(p.group) != nil:
 			count("true violations left uncertain, with a bad clock", 1)
 		default:
-			count("true violations left uncertain, on good clocks", 1)
+			fail("P3: a true violation on good clocks was left uncertain", cites, during)
 		}
 	})
 	return slowest
@@ -416,11 +461,12 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 
 // givenUp reports whether one of the towers had lately come back from an absence that may have passed max_silence.
 func (f *fleet) givenUp(group []string, at int64) bool {
-	lately := func(left, back int64) bool { return back-left > int64(*silence/2) && back <= at && at < back+10e9 }
 	return slices.ContainsFunc(group, func(name string) bool {
 		t := f.byName[name]
-		return lately(began.UnixNano(), t.began) ||
-			slices.ContainsFunc(t.returnings(), func(n int) bool { return lately(t.events[n-1].truth, t.events[n].truth) })
+		return slices.ContainsFunc(t.returnings(), func(n int) bool {
+			left, back := t.events[n-1].truth, t.events[n].truth
+			return back-left > int64(*silence/2) && back <= at && at < back+10e9
+		})
 	})
 }
 
@@ -446,7 +492,7 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 	}
 	offline, cited := convert(linesOf(out), f.parseVerdict), map[string]bool{}
 	for _, v := range offline {
-		if v.Status != "violated" {
+		if v.Status != "violated" || f.rules[v.rule()].reshuffled() {
 			continue
 		}
 		cited[v.cites] = true
@@ -458,7 +504,7 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 	}
 	for cites, v := range reported {
 		switch {
-		case cited[cites]:
+		case cited[cites], f.rules[v.rule()].reshuffled():
 		case len(v.Processes) > 2 && v.Certainty == "possible" && f.superseded(v):
 			count("witnesses that check leaves to a later incarnation", 1)
 		default:

@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -28,7 +29,12 @@ type rule struct {
 	// listed is how the rules file names the group.
 	listed []string
 	holds  func(channels []int64) bool
+	// A changing rule is worded anew in each version of the rules.
+	changing bool
 }
+
+// reshuffled reports whether a change may alter which witnesses are cited.
+func (r *rule) reshuffled() bool { return r.changing && r.over == "all" }
 
 // predicate is a rule applied to a group.
 type predicate struct {
@@ -42,6 +48,7 @@ type fleet struct {
 	edges      [][]string
 	rules      map[string]*rule
 	predicates []predicate
+	changes    []change
 }
 
 func newFleet() *fleet {
@@ -63,9 +70,11 @@ func newFleet() *fleet {
 	late[0].skewed = func(at int64) bool { return at < late[0].began+6e9 }
 
 	f.addEdges(slices.Concat(early[:sdkTowers-1], posting, late[:2], back[:3]))
-	f.addPairs(slices.Concat(early[7:9], posting[4:], crowd[:13], back[1:]), late)
+	f.addPairs("twins", slices.Concat(early[7:9], posting[4:], crowd[:13], back[1:]), late)
+	f.addPairs("reworded", slices.Concat(early[9:11], posting[2:4], back[:1]), late).changing = true
 	f.addAll("low", "p.channel < 3", []*tower{early[2], early[4], early[6]}, func(c []int64) bool { return slices.Max(c) < 3 })
 	f.addAll("back", "p.channel != 0", []*tower{back[0], back[3], early[5]}, func(c []int64) bool { return !slices.Contains(c, 0) })
+	f.addAll("reworded-all", "p.channel > 1", []*tower{back[1], early[9], early[10]}, func(c []int64) bool { return slices.Min(c) > 1 }).changing = true
 	f.addAll("crowd", "p.channel != 0", crowd, func(c []int64) bool { return !slices.Contains(c, 0) })
 	return f
 }
@@ -105,8 +114,8 @@ func (f *fleet) addEdges(towers []*tower) {
 }
 
 // addPairs watches every two towers. Only a pattern names the late ones.
-func (f *fleet) addPairs(named, late []*tower) {
-	r := &rule{"twins", "pairs", "a.channel == b.channel", append(names(named), "l-*"), equal}
+func (f *fleet) addPairs(name string, named, late []*tower) *rule {
+	r := &rule{name: name, over: "pairs", when: "a.channel == b.channel", listed: append(names(named), "l-*"), holds: equal}
 	f.rules[r.name] = r
 	group := names(slices.Concat(named, late))
 	for i, a := range group {
@@ -114,18 +123,25 @@ func (f *fleet) addPairs(named, late []*tower) {
 			f.predicates = append(f.predicates, predicate{r, []string{b, a}})
 		}
 	}
+	return r
 }
 
-func (f *fleet) addAll(name, when string, towers []*tower, holds func([]int64) bool) {
-	r := &rule{name, "all", when, names(towers), holds}
+func (f *fleet) addAll(name, when string, towers []*tower, holds func([]int64) bool) *rule {
+	r := &rule{name: name, over: "all", when: when, listed: names(towers), holds: holds}
 	f.rules[name], f.predicates = r, append(f.predicates, predicate{r, r.listed})
+	return r
 }
 
-func (f *fleet) rulesFile() []byte {
+func (f *fleet) rulesFile(version int) []byte {
 	edges, _ := json.Marshal(f.edges)
 	text := fmt.Appendf(nil, "epsilon: 5ms\nmax_silence: %s\ntopology: %s\nrules:\n", *silence, edges)
-	for _, r := range f.rules {
-		text = fmt.Appendf(text, "  - name: %s\n    over: %s\n    when: %s\n", r.name, r.over, r.when)
+	for _, name := range slices.Sorted(maps.Keys(f.rules)) {
+		r := f.rules[name]
+		when := r.when
+		if r.changing {
+			when += fmt.Sprintf(" && %c.channel != %d", when[0], 100+version)
+		}
+		text = fmt.Appendf(text, "  - name: %s\n    over: %s\n    when: %s\n", r.name, r.over, when)
 		if r.listed != nil {
 			text = fmt.Appendf(text, "    processes: [%s]\n", strings.Join(r.listed, ", "))
 		}

@@ -87,7 +87,7 @@ func main() {
 
 func run(dir string) error {
 	f := newFleet()
-	c, err := newCluster(dir, f.rulesFile())
+	c, err := newCluster(dir, f.rulesFile(0))
 	if err != nil {
 		return err
 	}
@@ -109,6 +109,7 @@ func run(dir string) error {
 	for node := range c.addrs {
 		senders.Go(func() { probe(sending, c.addrs[node], f.byName["h-0"]) })
 	}
+	senders.Go(func() { f.keepChanging(sending, c) })
 	if err := c.torment(); err != nil {
 		return err
 	}

@@ -266,7 +266,7 @@ func (s *httpSender) emit(channel int64, key string, value any) {
 	event := map[string]any{"process": s.t.name, "seq": s.newest.Seq, "time": r.reading, "hlc": s.newest.HLC, "received": r.received, key: value}
 	event["incarnation"] = len(s.t.ends) + 1
 	if !s.t.unbounded() {
-		event["offset"] = []int64{s.t.offset - 2e5, s.t.offset + 3e5}
+		event["offset"] = []int64{s.t.offset - 2e5, s.t.offset - 2e5 + offsetWidth}
 	}
 	line, _ := json.Marshal(event)
 	s.lines <- append(line, '\n')
