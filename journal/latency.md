@@ -96,7 +96,9 @@ A verdict now takes a 3 ms flush and a commit of 2.5 ms, so p99 cannot fall far 
 
 Both limit the highest load, so the middle one was kept.
 
-## Left open
+## The gaps after the first round of tuning
+
+These were the gaps at 34a8dd6. They are followed in [node.md](node.md), [many-cores.md](many-cores.md) and [large-groups.md](large-groups.md).
 
 - Losing the leader costs 0.6 to 1.7 s, and losing a follower 0.1 to 0.2 s, though the election takes under 0.2 s and both
   move a third of the clients. Two untested guesses: frames that are proposed again are compared with history on disk, and

@@ -34,6 +34,27 @@ Tried and dropped:
 - Two hands for each replica in place of eight. A typical load machine saw 230 against 184 ms at 10M/s, in runs that a late generator spoiled.
 - A curve on one-core nodes. Three had a p99 of 150 ms at only 0.4M/s, and nine fell behind at 1.8M/s.
 
+## What limits three large nodes
+
+At 4.5M/s three nodes fell behind while using only half of their eight cores, so we looked for a serial part. The same program (6174536) ran at 4M/s on two sets of machines,
+with profiles, execution traces and socket statistics.
+
+| | First set | Second set |
+|---|---|---|
+| p99 | Over 10 s, in both runs | 80 ms; 66 ms at 3M/s |
+| Detecting, for each entry | 0.8 to 1.0 ms, which is a fifth of each shard's time | 0.4 ms |
+| Machines idle | About half | A quarter |
+| Queued for a peer | 2 to 16 MB, always on one machine's links | |
+| Width of the bounds between nodes | 2 to 8 ms to that machine, 0.7 to 1.1 ms between the others | |
+| One plain TCP stream between two machines | Not measured | 156 to 260 MB/s, and 47 to 192 MB/s while each sent to both others |
+
+Our first guess was the ticks: a predicate that is behind goes on once for each commit, which is slow on a slow network. But on the first set the two shards that one machine led
+had also applied only half as many entries as the others, and their proposals were being repeated. So that machine's tunnel was the likely limit. A leader of two shards sends about 60 MB/s at this load.
+Four streams to a peer carried only about 40% more than one, so more connections were not built.
+
+On the second set no single part stands out. The detector and decoding take about half of a node's CPU, system calls an eighth, and hands that wait for work a tenth. The kernel and the tunnels take another two cores.
+**The choice of machines moves the result more than any change that we tried.**
+
 ## The runs with 948 towers
 
 Both offered 1.21M intervals/s, and the towers made it.
