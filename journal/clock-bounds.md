@@ -184,3 +184,17 @@ network turns quick: the first fine measurement used to count for the last two o
 | `scale`, 2.4M/s, `--delay 1.5ms`, one shard | 49, 73 | 22, 40 |
 | The same on three shards | 46, 88 | 22, 55 |
 | 100 towers, `--delay 10ms` | 77, 116 | 29, 49 |
+
+### What a second reading found
+
+No world of the oracle had a frozen clock, or bounds that were always coarse, and its `coarse` worlds never asked whether a clear span was true. Five new worlds do.
+Each fault below decided time on a clock that was out by more than epsilon. None made a proof by bounds wrong.
+
+| Fault | Since | Remedy |
+|---|---|---|
+| One wide first frame, and the frame after a freeze, together proved the network slow. That first frame then stood as the usual range for good, and hid any freeze within it. | The change above | Eight fresh measurements prove it, and the narrowest is kept. |
+| A clock froze, and was set right before its next measurement. The waiting frames were released as good, on a quick network too. | Always | A step marks them as bad. |
+| A coarse measurement showed skew but no jump, which needs the width of two ranges more. The waiting frames were released as good. | Always | It counts for the frames that it releases. |
+| A step was undone in a frame with a wide range. The old correction fitted that range, and misplaced events by the size of the step. | Always | The correction moves with each recorded step. |
+
+The figures above were taken before these remedies. On a slow network, frames now wait for the first eight round trips, and after that whenever one is epsilon slower than the quickest.

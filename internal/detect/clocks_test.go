@@ -132,7 +132,9 @@ func TestStepOnASlowNetworkStaysInDoubtUntilItIsUndone(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		slow := measured(-50_000, 50_000)
 		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
-		r.send("a", 0, ch(1), slow)
+		for range slowRounds {
+			r.send("a", 0, ch(1), slow)
+		}
 		r.send("b", 0, ch(2), measured(-50, 50))
 		r.send("a", 100, slow)
 		r.send("a", 212, slow, step(12))

@@ -6,19 +6,26 @@ import (
 	"github.com/skewmon/skewmon/internal/event"
 )
 
-// acked follows measured, for an event made before the process heard of later ones.
-func acked(seq uint64) func(*event.Event) {
-	return func(ev *event.Event) { ev.Measured.Acked = seq }
-}
+// slowRounds is how many coarse measurements in a row prove a network slow.
+const slowRounds = 8
 
-// clashSlowly has a, on a network of 4 ms each way, join b on channel 7 for 200 ms.
-func clashSlowly(r *rig, saved uint64, lo, hi int64) {
+// slowly has a's clock measured on a network of 4 ms each way, up to 50 ms.
+func slowly(r *rig, rounds int) {
 	r.send("b", 0, ch(7), measured(-50, 50))
 	r.send("b", 400, measured(-50, 50))
-	r.send("a", 0, ch(1), measured(-4000, 4000))
-	r.send("a", 50, measured(-4000, 4000), acked(saved))
-	r.send("a", 100, ch(7), measured(lo, hi), acked(saved))
-	r.send("a", 300, ch(1), measured(lo, hi), acked(saved))
+	// A first frame that was held up says little about the network.
+	r.send("a", 0, ch(1), measured(-60_000, 4000))
+	for range rounds - 1 {
+		r.send("a", 50, measured(-4000, 4000))
+	}
+}
+
+// clashUnconfirmed has a join b on channel 7 for 200 ms, before it hears from a node again.
+func clashUnconfirmed(r *rig, lo, hi int64) {
+	saved := r.streams["a"].Seq
+	acked := func(ev *event.Event) { ev.Measured.Acked = saved }
+	r.send("a", 100, ch(7), measured(lo, hi), acked)
+	r.send("a", 300, ch(1), measured(lo, hi), acked)
 }
 
 func violations(r *rig) (n int) {
@@ -32,19 +39,20 @@ func violations(r *rig) (n int) {
 
 func TestANetworkThatHasProvedSlowIsNotWaitedFor(t *testing.T) {
 	for name, c := range map[string]struct {
-		saved  uint64
+		rounds int
 		lo, hi int64
 		want   int
 	}{
-		"as wide as before":            {1, -4000, 4000, 1},
-		"wider by no more than a jump": {1, -9000, 9000, 1},
-		"not yet known to be slow":     {0, -4000, 4000, 0},
-		"it may have jumped back":      {1, -9001, 4000, 0},
-		"it may have jumped forward":   {1, -4000, 9001, 0},
+		"as wide as before":            {slowRounds, -4000, 4000, 1},
+		"wider by no more than a jump": {slowRounds, -9000, 9000, 1},
+		"not yet known to be slow":     {slowRounds - 1, -4000, 4000, 0},
+		"it may have jumped back":      {slowRounds, -9001, 4000, 0},
+		"it may have jumped forward":   {slowRounds, -4000, 9001, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forBoth(t, func(r *rig) {
-				if clashSlowly(r, c.saved, c.lo, c.hi); violations(r) != c.want {
+				slowly(r, c.rounds)
+				if clashUnconfirmed(r, c.lo, c.hi); violations(r) != c.want {
 					r.Fatalf("before a fresh measurement, the verdicts are:\n%s", r.transcript())
 				}
 			})
@@ -53,12 +61,44 @@ func TestANetworkThatHasProvedSlowIsNotWaitedFor(t *testing.T) {
 }
 
 func TestFrozenClocksAreCaughtOnASlowNetworkToo(t *testing.T) {
+	// The shorter freeze shows as skew, but not as a jump.
+	for freeze, want := range map[int64]string{30_000: "clash uncertain skew 50-386", 12_000: "clash uncertain skew 50-368"} {
+		forBoth(t, func(r *rig) {
+			slowly(r, slowRounds)
+			clashUnconfirmed(r, -freeze-4000, 4000)
+			r.send("a", 350, measured(-freeze-4000, -freeze+4000))
+			r.send("a", 360, measured(-freeze-4000, -freeze+4000))
+			r.finish()
+			r.expect("clash clear 0-50", want)
+		})
+	}
+}
+
+func TestAFrozenClockThatIsSetRightBeforeItIsMeasuredIsCaught(t *testing.T) {
 	forBoth(t, func(r *rig) {
-		// a stood still for 30 ms, so its channel 7 is read on a bad clock.
-		clashSlowly(r, 1, -34_000, 4000)
-		r.send("a", 350, measured(-34_000, -26_000))
-		r.send("a", 360, measured(-34_000, -26_000))
+		good := measured(-50, 50)
+		r.send("b", 0, ch(7), good)
+		r.send("b", 400, good)
+		r.send("a", 0, ch(1), good)
+		r.send("a", 50, good)
+		clashUnconfirmed(r, -30_050, 50)
+		r.send("a", 340, good, func(ev *event.Event) { ev.Step = 30 * ms })
+		r.send("a", 400, good)
 		r.finish()
-		r.expect("clash clear 0-50", "clash uncertain skew 50-386")
+		r.expect("clash clear 0-50", "clash uncertain skew 50-340", "clash clear 340-400")
+	})
+}
+
+func TestAStepThatIsUndoneOnASlowNetworkLeavesNoCorrectionBehind(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
+		slowly(r, slowRounds)
+		r.send("a", 80, measured(-24_000, -16_000), step(-20))
+		r.send("a", 150, measured(-40_000, 4000), step(20))
+		r.send("a", 200, ch(7), measured(-40_000, 4000))
+		r.send("a", 300, ch(1), measured(-40_000, 4000))
+		r.send("a", 400, measured(-40_000, 4000))
+		r.finish()
+		r.expect("clash clear 0-50", "clash uncertain skew 50-150", "clash clear 150-200", "clash proven 200 a/11 b/1", "clash clear 300-400")
 	})
 }

@@ -245,6 +245,14 @@ func (a *audit) checkBadWindow() {
 		return
 	}
 	from, to := bad[0].True+Epsilon, bad[len(bad)-1].True-Epsilon
+	if events := a.saved(name(0)); a.Frozen {
+		if events[len(events)-1].Measured == bad[0].Measured {
+			// Nothing measured it after the pause.
+			return
+		}
+		// Its first readings after the pause point to the pause's beginning.
+		from = events[max(slices.Index(events, bad[0])-1, 0)].True + Epsilon
+	}
 	for _, status := range []verdict.Status{verdict.Clear, verdict.Violated} {
 		if v, ok := a.during(status, from, to); ok {
 			a.failf("decided under skew", "%s, but the clock is bad from %s to %s", Describe(v), show(from), show(to))

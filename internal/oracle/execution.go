@@ -55,6 +55,7 @@ type process struct {
 	skew     int64
 	offset   event.Range
 	measured event.Measurement
+	delayed  bool
 }
 
 func name(process int) string { return fmt.Sprint("p", process) }
@@ -145,9 +146,17 @@ func (e *Event) receive(sent *Event, full bool) {
 func (p *process) bound(e *Event, a action, kind Bounds) {
 	stale := e.Seq == 1 || a.rebound || a.skew < p.offset.Lo || a.skew > p.offset.Hi
 	if kind == Measured && e.Seq > 1 && a.skew != p.skew {
-		e.Step, stale = a.skew-p.skew, true
+		if stale = true; a.frozen {
+			// Until a reply comes, the time lost looks like a delay.
+			a.above += p.skew - a.skew
+		} else {
+			e.Step = a.skew - p.skew
+		}
 	}
 	if stale {
+		if p.delayed = !p.delayed && a.delay > 0; p.delayed {
+			a.below += a.delay
+		}
 		p.offset = event.Range{Lo: a.skew - a.below, Hi: a.skew + a.above}
 		p.measured = measure(p.offset, a.id, e.Seq-1)
 	}

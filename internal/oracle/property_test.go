@@ -46,6 +46,7 @@ var goodWorlds = []world{
 	{"wide-restarts", oracle.Features{Wide: true, Restarts: true}},
 	{"wide-measured", oracle.Features{Wide: true, Bounds: oracle.Measured}},
 	{"outage", oracle.Features{Wide: true, Bounds: oracle.Measured, Outage: true, Restarts: true}},
+	{"slow", oracle.Features{Wide: true, Bounds: oracle.Measured, Slow: true, Restarts: true}},
 	{"everything", oracle.Features{Wide: true, Bounds: oracle.Mixed, Unsteady: true, Restarts: true, Errors: true, Lost: true}},
 	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets}},
 	{"long-wide", oracle.Features{Actions: 2500, Processes: 4, Wide: true}},
@@ -58,6 +59,10 @@ var badWorlds = []world{
 	{"bad-outage", oracle.Features{BadClock: true, Bounds: oracle.Measured, Outage: true, Wide: true}},
 	{"bad-restarts", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Lost: true}},
 	{"bad-ends", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Ends: true, Wide: true}},
+	{"bad-slow", oracle.Features{BadClock: true, Slow: true, Bounds: oracle.Measured, Wide: true}},
+	{"bad-slow-outage", oracle.Features{BadClock: true, Slow: true, Bounds: oracle.Measured, Outage: true, Restarts: true, Wide: true}},
+	{"frozen", oracle.Features{BadClock: true, Frozen: true, Bounds: oracle.Measured, Wide: true}},
+	{"frozen-slow", oracle.Features{Processes: 3, Actions: 240, BadClock: true, Frozen: true, Slow: true, Bounds: oracle.Measured, Wide: true}},
 	{"coarse-offsets", oracle.Features{Coarse: true, Bounds: oracle.Offsets, Wide: true}},
 	{"coarse-measured", oracle.Features{Coarse: true, Bounds: oracle.Measured, Wide: true}},
 }

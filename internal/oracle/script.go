@@ -55,8 +55,11 @@ type Features struct {
 	Lost bool
 	// Coarse bounds are true, but often too wide to confirm epsilon.
 	Coarse bool
-	// BadClock puts the first process's clock beyond epsilon for a while.
-	BadClock bool
+	// Slow bounds are all too wide to confirm epsilon, and the first process's now and then far wider.
+	Slow bool
+	// BadClock puts the first process's clock beyond epsilon for a while. With Frozen,
+	// that begins with a pause in which its clocks stand still, and not with a step.
+	BadClock, Frozen bool
 	// Outage leaves measured clocks with open-ended and carried bounds for a while.
 	Outage   bool
 	NoRefute bool
@@ -74,11 +77,14 @@ type action struct {
 	id, process int
 	// at is the true time, and skew the clock's reading minus it.
 	at, skew int64
-	// below and above widen the skew into the bounds that are reported.
-	below, above          int64
+	// below and above widen the skew into the bounds that are reported. delay adds
+	// to below, unless the previous bounds had one.
+	below, above, delay   int64
 	channel               int
 	heard                 []message
 	restart, gap, rebound bool
+	// frozen says that the clock has lost time without a step.
+	frozen bool
 	// lost says that neither this event nor the rest of its incarnation is saved.
 	lost bool
 }
@@ -123,6 +129,9 @@ func Generate(seed uint64, f Features) Script {
 		if g.chance(0.01) {
 			at += g.Int64N(6 * Epsilon)
 		}
+		if f.Frozen && id == g.badFrom {
+			at -= g.badBy
+		}
 		g.actions = append(g.actions, g.act(id, at))
 	}
 	if f.Outage {
@@ -163,6 +172,13 @@ func (g *generator) choose() {
 		g.badFrom = g.Actions/5 + g.IntN(g.Actions/5)
 		g.badTo = g.badFrom + 1 + g.IntN(g.Actions/4)
 		g.badBy = pick[int64](g, -1, 1) * pick(g, 2*Epsilon+ms, 13*Epsilon, int64(time.Second), int64(8*time.Hour))
+	}
+	if g.BadClock && g.Slow || g.Frozen {
+		// Any less could hide in the bounds.
+		g.badBy = pick[int64](g, -1, 1) * pick(g, 4*Epsilon, 7*Epsilon, int64(time.Second))
+	}
+	if g.Frozen {
+		g.badBy = min(g.badBy, -g.badBy)
 	}
 }
 
@@ -206,8 +222,14 @@ func (g *generator) readClock(a *action) {
 		slack = pick(g, Epsilon/2, Epsilon, 10*Epsilon)
 	}
 	a.below, a.above = g.Int64N(slack), g.Int64N(slack)
+	if g.Slow {
+		a.below, a.above = 3*ms/2+g.Int64N(2*ms), 3*ms/2+g.Int64N(2*ms)
+		if a.rebound = g.chance(0.7); a.process == 0 && g.chance(0.2) {
+			a.delay = g.Int64N(10 * Epsilon)
+		}
+	}
 	if a.process == 0 && g.badFrom <= a.id && a.id < g.badTo {
-		a.skew += g.badBy
+		a.skew, a.frozen = a.skew+g.badBy, g.Frozen
 	}
 }
 

@@ -1,7 +1,6 @@
 package track
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -44,33 +43,43 @@ type leap struct {
 // After a shorter one it costs little to wait until the clock has caught up.
 const rewindStep = int64(time.Second)
 
+// slowRounds coarse measurements in a row, each made after the one before was acknowledged,
+// prove a network slow. Fewer may be a hiccup, and leave an anchor wide enough to hide a freeze.
+const slowRounds = 8
+
 // inDoubt reports whether a fresh measurement could say more about f's clock. On a network
 // that has proved slow it would be as coarse, and could show only a jump that this one allows.
-func (w *writer) inDoubt(clock *Clock, f *event.Frame, epsilon int64) bool {
-	if !clock.coarse(epsilon) {
-		w.coarseFrom = 0
+func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int64) bool {
+	switch now, before := clock.Spread, w.anchor.Spread; {
+	case !clock.coarse(epsilon):
+		w.coarseRounds, w.coarseFrom = 0, 0
 		return false
+	case stepped || clock.Carried:
+		w.coarseRounds, w.coarseFrom = 0, f.Seq
+	case w.coarseRounds == slowRounds:
+		return now.Lo < before.Lo-epsilon || now.Hi > before.Hi+epsilon
+	case f.Measured.Acked >= w.coarseFrom:
+		w.coarseRounds, w.coarseFrom = w.coarseRounds+1, f.Seq
 	}
-	w.coarseFrom = cmp.Or(w.coarseFrom, f.Seq)
-	now, before := clock.Spread, w.anchor.Spread
-	return f.Measured.Acked < w.coarseFrom || clock.Carried || now.Lo < before.Lo-epsilon || now.Hi > before.Hi+epsilon
+	return true
 }
 
 // confirm releases the held frames that f's clock bears on, and holds f itself
-// if that clock is doubtful.
-func (t *Track) confirm(clock *Clock, jumped, doubtful bool, f *event.Frame, epsilon int64) {
-	coarse := clock.coarse(epsilon)
+// if that clock is doubtful. After a step, nothing can show that they were good.
+func (t *Track) confirm(clock *Clock, stepped, doubtful bool, f *event.Frame, epsilon int64) {
 	if len(t.held) > 0 {
-		switch oldest := t.held[0]; {
-		case jumped:
-			t.amend(mark{from: oldest.from, to: t.count, bad: true})
-		case !coarse && max(clock.Shift-oldest.shift, oldest.shift-clock.Shift) > epsilon/10:
-			then := *clock
-			t.amend(mark{from: oldest.from, to: t.count, then: &then})
+		oldest, fine := t.held[0], !clock.coarse(epsilon)
+		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool { return stepped || fine || h.lastSeq <= f.Measured.Acked })
+		released := mark{from: oldest.from, to: t.count, bad: stepped}
+		if len(t.held) > 0 {
+			released.to = t.held[0].from
 		}
-		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool {
-			return jumped || !coarse || h.lastSeq <= f.Measured.Acked
-		})
+		if !stepped && abs(clock.Shift-oldest.shift) > epsilon/10 {
+			released.then = new(*clock)
+		}
+		if released.from < released.to && (stepped || released.then != nil) {
+			t.amend(released)
+		}
 	}
 	if !doubtful {
 		return
@@ -85,6 +94,8 @@ func (t *Track) confirm(clock *Clock, jumped, doubtful bool, f *event.Frame, eps
 }
 
 const maxHeld = 64
+
+func abs(n int64) int64 { return max(n, -n) }
 
 func (t *Track) noteLeap(l leap) {
 	t.leaps = slices.DeleteFunc(t.leaps, func(old leap) bool { return old.to-old.from <= l.to-l.from })
@@ -128,7 +139,8 @@ func (m *mark) apply(c *Chunk) {
 		if m.flat {
 			e.Point().Label = m.label
 		}
-		if m.then != nil {
+		// A carried clock may have been further out before the outage.
+		if old := e.Clock().then; m.then != nil && (old == nil || abs(m.then.Shift) > abs(old.Shift)) {
 			e.Clock().then, c.Outline.plain = m.then, false
 		}
 	}

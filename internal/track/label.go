@@ -30,10 +30,11 @@ type head struct {
 	reports           bool
 	offset            event.Range
 	shift             int64
-	// anchor is the last clock that was known well.
+	// anchor is the last clock that was known well, or else the best since the last jump.
 	anchor Clock
-	// coarseFrom is the seq since which every frame has been measured coarsely, or 0.
-	coarseFrom uint64
+	// coarseRounds counts the fresh measurements in a row that were coarse, up to slowRounds.
+	// The last of them came with seq coarseFrom.
+	coarseRounds, coarseFrom uint64
 	// latest is the latest that any event so far can have happened, on ref.
 	latest int64
 	ref    uint64
@@ -63,8 +64,9 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 				p.Flags |= Stepped
 			}
 			if i == from {
-				if doubtful := w.inDoubt(clock, f, epsilon); live {
-					t.confirm(clock, jumped, doubtful, f, epsilon)
+				stepped := p.Flags&Stepped != 0
+				if doubtful := w.inDoubt(clock, stepped, f, epsilon); live {
+					t.confirm(clock, stepped, doubtful, f, epsilon)
 				}
 			}
 		}
@@ -134,7 +136,7 @@ func (w *writer) readNote(p *Point, n *event.Note, epsilon int64) bool {
 		p.Flags |= Stepped
 	}
 	if n.Step != 0 {
-		w.stepped, w.steppedAt = w.stepped+n.Step, w.latestLabel
+		w.stepped, w.steppedAt, w.shift = w.stepped+n.Step, w.latestLabel, w.shift+n.Step
 	}
 	if n.HasOffset && (!w.reports || w.offset != n.Offset) {
 		w.reports, w.offset = true, n.Offset
@@ -184,7 +186,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
 	if clock.Carried {
 		// Nothing shows when the clock moved, so where it was before counts too.
-		if moved := clock.Shift - w.anchor.Shift; w.anchor.n > 0 && max(moved, -moved) > epsilon/10 {
+		if w.anchor.n > 0 && abs(clock.Shift-w.anchor.Shift) > epsilon/10 {
 			clock.then = new(w.anchor)
 		}
 		return false
@@ -195,7 +197,7 @@ func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
 			jumped = r.Lo > epsilon || r.Hi < -epsilon
 		}
 	}
-	if jumped || w.anchor.n == 0 || !clock.coarse(epsilon) {
+	if jumped || w.anchor.n == 0 || !clock.coarse(epsilon) || clock.Spread.Width() < w.anchor.Spread.Width() {
 		w.anchor = *clock
 	}
 	return jumped
@@ -252,7 +254,7 @@ func (w *writer) watchSteps(e At, epsilon int64) {
 		w.stepped = 0
 	}
 	was := w.suspect
-	if w.suspect = max(w.stepped, -w.stepped) > epsilon; was && !w.suspect {
+	if w.suspect = abs(w.stepped) > epsilon; was && !w.suspect {
 		e.Point().Flags |= Stepped
 	}
 }

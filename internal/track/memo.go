@@ -10,7 +10,7 @@ import (
 
 // A memo holds all that decoding a chunk needs from the chunks before it: the
 // writer's head, and the event that opened the interval in force.
-const memoVersion = 3
+const memoVersion = 4
 
 // begin prepares c to follow the event last, and returns c's memo.
 func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign []byte) ([]byte, error) {
@@ -66,7 +66,7 @@ func (w *writer) readMemo(c *Chunk, memo []byte) error {
 
 func (w *writer) visitMemo(c *snap.Codec, chunk *Chunk) {
 	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.suspect, &w.bounded)
-	snap.Ints(c, &chunk.base, &w.hlc.C, &w.ref, &w.coarseFrom)
+	snap.Ints(c, &chunk.base, &w.hlc.C, &w.ref, &w.coarseRounds, &w.coarseFrom)
 	snap.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
 	if w.stepped != 0 {
 		snap.Near(c, &w.steppedAt, w.high)
