@@ -187,8 +187,8 @@ network turns quick: the first fine measurement used to count for the last two o
 
 ### What a second reading found
 
-No world of the oracle had a frozen clock, or bounds that were always coarse, and its `coarse` worlds never asked whether a clear span was true. Five new worlds do.
-Each fault below decided time on a clock that was out by more than epsilon. None made a proof by bounds wrong.
+No world of the oracle had a frozen clock, or bounds that were always coarse, and its `coarse` worlds never asked whether a clear span was true. Six new worlds do, and so do the `coarse` ones.
+All but the last two of these faults decided time on a clock that was, or had just been, out by more than epsilon. None made a proof by bounds wrong.
 
 | Fault | Since | Remedy |
 |---|---|---|
@@ -196,5 +196,9 @@ Each fault below decided time on a clock that was out by more than epsilon. None
 | A clock froze, and was set right before its next measurement. The waiting frames were released as good, on a quick network too. | Always | A step marks them as bad. |
 | A coarse measurement showed skew but no jump, which needs the width of two ranges more. The waiting frames were released as good. | Always | It counts for the frames that it releases. |
 | A step was undone in a frame with a wide range. The old correction fitted that range, and misplaced events by the size of the step. | Always | The correction moves with each recorded step. |
+| The same, when the clock was put right across a restart | Always | A new incarnation starts with no correction. |
+| A clock stayed 20 ms fast, and one frame was held up for longer. Its range reached zero, so it passed on the declaration. | Always | The last good measurement counts for it, unless its range or a step shows a move. |
+| An `all` rule called a violation clear on good clocks. A lopsided range of under epsilon cut an interval, by the test for pairs, where the group's test opened no window. | Always | An interval is not cut at an event that the group's test has accepted. |
+| The same, where a wide reported offset held for no label time at all | Always | Every clock counts for at least 1 ns. |
 
 The figures above were taken before these remedies. On a slow network, frames now wait for the first eight round trips, and after that whenever one is epsilon slower than the quickest.

@@ -27,6 +27,8 @@ type cite struct {
 	// end is the closing event if closed, or else the newest. It is the last good
 	// event if the interval reaches into a skew window.
 	end track.At
+	// good is the position of an event whose clock the predicate has accepted, or 0.
+	good uint64
 	// peak is the greatest reading from start to end.
 	peak int64
 	// cut says that end is only as far as the interval was followed.
@@ -71,7 +73,7 @@ func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
 			c.closed = e.Track().Closed()
 			break
 		}
-		if c.closed = !continues(e, next, beside, epsilon); c.closed {
+		if c.closed = !c.continues(e, next, beside, epsilon); c.closed {
 			c.cut = driftedTogether(next, beside, epsilon)
 			break
 		}
@@ -99,14 +101,14 @@ func (c *cite) passedEarlier(start track.At, epsilon int64) proof {
 
 // continues reports whether next is a good reading within, or at the close of,
 // the interval that is in force after e.
-func continues(e, next, beside track.At, epsilon int64) bool {
+func (c *cite) continues(e, next, beside track.At, epsilon int64) bool {
 	if next.Has(track.Break | track.Bad | track.Stepped) {
 		return false
 	}
 	if arrivesEarly(next, beside.Track(), epsilon) {
 		return false
 	}
-	return next.Clock().Equal(e.Clock()) || track.Agree(next.Clock(), beside.Clock(), epsilon) != track.Skewed
+	return next.Clock().Equal(e.Clock()) || next.Pos() == c.good || track.Agree(next.Clock(), beside.Clock(), epsilon) != track.Skewed
 }
 
 // driftedTogether reports whether next seems bad only against the other's clock as

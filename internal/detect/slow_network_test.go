@@ -102,3 +102,40 @@ func TestAStepThatIsUndoneOnASlowNetworkLeavesNoCorrectionBehind(t *testing.T) {
 		r.expect("clash clear 0-50", "clash uncertain skew 50-150", "clash clear 150-200", "clash proven 200 a/11 b/1", "clash clear 300-400")
 	})
 }
+
+func TestABadClockStaysBadWhileItsFramesAreHeldUp(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("b", 0, ch(7), measured(-50, 50))
+		r.send("b", 400, measured(-50, 50))
+		r.send("a", 20, ch(1), measured(19_950, 20_050))
+		clashUnconfirmed(r, -30_000, 20_050)
+		r.send("a", 420, measured(19_950, 20_050))
+		r.finish()
+		r.expect("clash uncertain skew 0-400")
+	})
+}
+
+func TestARestartOnAClockThatWasPutRightLeavesNoCorrectionBehind(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("b", 0, ch(7), measured(-50, 50))
+		r.send("b", 400, measured(-50, 50))
+		r.send("a", -1000, ch(1), measured(-1_000_050, -999_950))
+		r.send("a", 50, restarted, ch(1), measured(-30_000, 50))
+		clashUnconfirmed(r, -30_000, 50)
+		r.send("a", 400, measured(-50, 50))
+		r.finish()
+		r.expect("clash uncertain skew 0-50", "clash clear 50-100", "clash proven 100 a/2 b/1", "clash clear 300-400")
+	})
+}
+
+func TestALopsidedRangeThatOpensNoWindowCutsNoIntervalOfAGroup(t *testing.T) {
+	r, lopsided := newRig(t, everyone), measured(-5400, -1400)
+	r.send("b", 2, ch(7), measured(1950, 2050))
+	r.send("a", 0, ch(1), lopsided)
+	r.send("a", 100, ch(7), lopsided)
+	r.send("a", 200, ch(1), lopsided)
+	r.send("b", 302, measured(1940, 2060))
+	r.send("a", 300, lopsided)
+	r.finish()
+	r.expect("clash clear 1-101", "clash proven 101 a/2 b/1", "clash clear 201-300")
+}

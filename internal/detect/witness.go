@@ -170,7 +170,9 @@ func (w *wide) judgeAround(h *hand, cites []cite, x int) finding {
 		if i == x {
 			target = cites[(x+1)%len(cites)].start
 		}
+		// The group's clocks agree at the moment, though a pair's own range might not say so.
 		c := &cites[i]
+		c.good = w.members[i].hint
 		c.extend(h, w.rule.epsilon, target, w.members[(i+1)%len(cites)].seek(h, w.moment))
 		if o, _ := w.rule.byClocks(c, latest); i != x && o == apart {
 			return finding{outcome: apart, end: i, start: x}

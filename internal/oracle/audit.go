@@ -196,6 +196,25 @@ func (a *audit) checkSafe(v verdict.Verdict) {
 // honest reports whether every clock is good or has bounds that say otherwise.
 func (a *audit) honest() bool { return !a.BadClock || a.Bounds == Offsets || a.Bounds == Measured }
 
+func (a *audit) badEvents() []*Event {
+	return slices.DeleteFunc(a.saved(name(0)), func(e *Event) bool { return max(e.Time-e.True, e.True-e.Time) < Epsilon })
+}
+
+// noticeable reports whether the saved events show when the clock is bad. They do not if
+// an incarnation's only measurement of its bad clock is one that was held up, with no step.
+func (a *audit) noticeable() bool {
+	events, bad := a.saved(name(0)), a.badEvents()
+	for i, e := range bad {
+		first := i == 0 || bad[i-1].Stream != e.Stream
+		if first && e.heldUp && e.Step == 0 && !slices.ContainsFunc(events, func(o *Event) bool {
+			return o.Stream == e.Stream && o.Seq > e.Seq && o.Measured != e.Measured
+		}) {
+			return false
+		}
+	}
+	return a.honest()
+}
+
 // during returns a verdict of the status that reaches into [from, to], if any.
 func (a *audit) during(status verdict.Status, from, to int64) (verdict.Verdict, bool) {
 	i := slices.IndexFunc(a.verdicts, func(v verdict.Verdict) bool {
@@ -218,7 +237,7 @@ func (a *audit) checkClearSpans(candidates []*candidate) {
 			notClear("violation in a clear span", Describe(v), v.From, v.From)
 		}
 	}
-	if a.skewed && (a.Coarse || !a.honest()) {
+	if a.skewed && !a.noticeable() {
 		return
 	}
 	for _, c := range candidates {
@@ -240,16 +259,12 @@ func (a *audit) checkClearSpans(candidates []*candidate) {
 
 // checkBadWindow requires that nothing is decided while the bad clock is bad.
 func (a *audit) checkBadWindow() {
-	bad := slices.DeleteFunc(a.saved(name(0)), func(e *Event) bool { return max(e.Time-e.True, e.True-e.Time) < Epsilon })
-	if len(bad) == 0 || a.Coarse || !a.honest() {
+	bad := a.badEvents()
+	if len(bad) == 0 || !a.noticeable() {
 		return
 	}
 	from, to := bad[0].True+Epsilon, bad[len(bad)-1].True-Epsilon
 	if events := a.saved(name(0)); a.Frozen {
-		if events[len(events)-1].Measured == bad[0].Measured {
-			// Nothing measured it after the pause.
-			return
-		}
 		// Its first readings after the pause point to the pause's beginning.
 		from = events[max(slices.Index(events, bad[0])-1, 0)].True + Epsilon
 	}

@@ -16,6 +16,8 @@ type Event struct {
 	// Saved says that the monitor gets the event.
 	Saved   bool
 	channel int
+	// heldUp says that its bounds were newly widened by a delay or a pause.
+	heldUp bool
 	// windows holds when the event can have happened, on each reference clock.
 	windows map[uint64]event.Range
 	// known counts the events of each stream that saved stamps put before this
@@ -148,14 +150,14 @@ func (p *process) bound(e *Event, a action, kind Bounds) {
 	if kind == Measured && e.Seq > 1 && a.skew != p.skew {
 		if stale = true; a.frozen {
 			// Until a reply comes, the time lost looks like a delay.
-			a.above += p.skew - a.skew
+			a.above, e.heldUp = a.above+p.skew-a.skew, true
 		} else {
 			e.Step = a.skew - p.skew
 		}
 	}
 	if stale {
 		if p.delayed = !p.delayed && a.delay > 0; p.delayed {
-			a.below += a.delay
+			a.below, e.heldUp = a.below+a.delay, true
 		}
 		p.offset = event.Range{Lo: a.skew - a.below, Hi: a.skew + a.above}
 		p.measured = measure(p.offset, a.id, e.Seq-1)

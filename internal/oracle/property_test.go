@@ -59,6 +59,7 @@ var badWorlds = []world{
 	{"bad-outage", oracle.Features{BadClock: true, Bounds: oracle.Measured, Outage: true, Wide: true}},
 	{"bad-restarts", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Lost: true}},
 	{"bad-ends", oracle.Features{BadClock: true, Bounds: oracle.Measured, Restarts: true, Ends: true, Wide: true}},
+	{"bad-delays", oracle.Features{Processes: 3, Actions: 240, BadClock: true, Delays: true, Bounds: oracle.Measured, Restarts: true, Wide: true}},
 	{"bad-slow", oracle.Features{BadClock: true, Slow: true, Bounds: oracle.Measured, Wide: true}},
 	{"bad-slow-outage", oracle.Features{BadClock: true, Slow: true, Bounds: oracle.Measured, Outage: true, Restarts: true, Wide: true}},
 	{"frozen", oracle.Features{BadClock: true, Frozen: true, Bounds: oracle.Measured, Wide: true}},
@@ -204,6 +205,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"ends", 804562, survivesImpatience},
 		{"ends", 806926, survivesImpatience},
 		{"bad-ends", 1000031, agrees},
+		{"bad-slow-outage", 1556, agrees},
+		{"bad-slow-outage", 2500, agrees},
+		{"bad-delays", 398, agrees},
+		{"coarse-offsets", 3468, agrees},
 		{"ends-measured", 804675, survivesImpatience},
 	} {
 		w := worlds[slices.IndexFunc(worlds, func(w world) bool { return w.name == c.world })]

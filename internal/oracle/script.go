@@ -55,8 +55,9 @@ type Features struct {
 	Lost bool
 	// Coarse bounds are true, but often too wide to confirm epsilon.
 	Coarse bool
-	// Slow bounds are all too wide to confirm epsilon, and the first process's now and then far wider.
-	Slow bool
+	// Slow bounds are all too wide to confirm epsilon. With Slow or Delays, the first
+	// process's are now and then far wider.
+	Slow, Delays bool
 	// BadClock puts the first process's clock beyond epsilon for a while. With Frozen,
 	// that begins with a pause in which its clocks stand still, and not with a step.
 	BadClock, Frozen bool
@@ -224,9 +225,10 @@ func (g *generator) readClock(a *action) {
 	a.below, a.above = g.Int64N(slack), g.Int64N(slack)
 	if g.Slow {
 		a.below, a.above = 3*ms/2+g.Int64N(2*ms), 3*ms/2+g.Int64N(2*ms)
-		if a.rebound = g.chance(0.7); a.process == 0 && g.chance(0.2) {
-			a.delay = g.Int64N(10 * Epsilon)
-		}
+		a.rebound = g.chance(0.7)
+	}
+	if (g.Slow || g.Delays) && a.process == 0 && g.chance(0.2) {
+		a.delay = g.Int64N(10 * Epsilon)
 	}
 	if a.process == 0 && g.badFrom <= a.id && a.id < g.badTo {
 		a.skew, a.frozen = a.skew+g.badBy, g.Frozen

@@ -11,8 +11,8 @@ type Clock struct {
 	// earlier is the latest that any event before this run can have happened,
 	// on the reference of bounds[0].
 	earlier int64
-	// then is the measurement that ended a stretch of coarse ones, or came before
-	// carried ones, if the clock moved meanwhile. Skew in it counts for the whole stretch.
+	// then is a measurement from before or after a stretch of coarse or carried ones,
+	// which may say more than they do. Skew in it counts for the whole stretch.
 	then *Clock
 	// bounds[:measured] came from the traffic. If the process reported an
 	// offset, it follows them, with reference trueTime.

@@ -85,11 +85,15 @@ func (t *Track) confirm(clock *Clock, stepped, doubtful bool, f *event.Frame, ep
 		return
 	}
 	// A backlog acknowledged all at once needs only one entry.
-	lastSeq := f.Seq + uint64(f.Count) - 1
+	held := heldFrame{t.count, f.Seq + uint64(f.Count) - 1, clock.Shift}
+	if clock.Carried {
+		// It may have no anchor to recall, so any offset that is found later is news.
+		held.shift = 0
+	}
 	if n := len(t.held); n >= maxHeld {
-		t.held[n-1].lastSeq = lastSeq
+		t.held[n-1].lastSeq = held.lastSeq
 	} else {
-		t.held = append(t.held, heldFrame{t.count, lastSeq, clock.Shift})
+		t.held = append(t.held, held)
 	}
 }
 

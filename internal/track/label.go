@@ -48,6 +48,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 	epsilon := t.epsilonAt(c.base + uint64(from))
 	c.Points = slices.Grow(c.Points, len(records))[:from+len(records)]
 	var clock *Clock
+	var doubtful bool
 	for i := from; i < len(c.Points); i++ {
 		rec, p := &records[i-from], &c.Points[i]
 		p.take(rec)
@@ -59,16 +60,18 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		}
 		if changed {
 			clock = w.appendClock(c, p, &f.Measured, epsilon)
-			jumped := w.moveAnchor(clock, epsilon)
-			if c.Outline.addClock(clock, i == 0); jumped {
+			if w.moveAnchor(clock, epsilon) {
 				p.Flags |= Stepped
 			}
-			if i == from {
-				stepped := p.Flags&Stepped != 0
-				if doubtful := w.inDoubt(clock, stepped, f, epsilon); live {
+			if stepped := p.Flags&Stepped != 0; i == from {
+				if doubtful = w.inDoubt(clock, stepped, f, epsilon); live {
 					t.confirm(clock, stepped, doubtful, f, epsilon)
 				}
 			}
+			if doubtful {
+				w.recallAnchor(clock, epsilon)
+			}
+			c.Outline.addClock(clock, i == 0)
 		}
 		p.clock = uint16(len(c.clocks) - 1)
 		w.placeInTime(At{c, i}, min(p.Time-clock.Shift, event.MaxTime), epsilon, live)
@@ -201,6 +204,16 @@ func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
 		w.anchor = *clock
 	}
 	return jumped
+}
+
+// recallAnchor keeps a clock that was far out from passing as good because a frame was held up.
+// Of two clocks that are skewed, one is out by more than half of epsilon.
+func (w *writer) recallAnchor(clock *Clock, epsilon int64) {
+	was := w.anchor.Spread
+	unmoved := was.Lo-epsilon/10 <= clock.Shift && clock.Shift <= was.Hi+epsilon/10
+	if unmoved && abs(w.anchor.Shift) > epsilon/2 && was.Width() < clock.Spread.Width() {
+		clock.then = new(w.anchor)
+	}
 }
 
 // placeInTime gives an event its label, and notices a clock that went back.

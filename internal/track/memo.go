@@ -31,7 +31,7 @@ func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign 
 func (w *writer) restartAt(c *Chunk, f *event.Frame, foreign []byte) error {
 	old := w.head
 	if foreign == nil || f.Seq == 1 {
-		w.head = head{shift: old.shift}
+		w.head = head{}
 	} else if err := w.readMemo(c, foreign); err != nil {
 		return err
 	}
