@@ -122,6 +122,17 @@ func TestALargeSlackExcusesSkewOnlyNearAnOutage(t *testing.T) {
 	}
 }
 
+func TestTheTimeBeforeAFirstStateIsUnknown(t *testing.T) {
+	r := newRecord([]string{"a", "b"}, nil)
+	for i, p := range r.processes {
+		r.add(p, &fact{incarnation: 1, seq: 1, reading: at(0), at: at(0), state: i == 1, exact: true}, nil)
+		r.add(p, &fact{incarnation: 1, seq: 2, reading: at(1), at: at(1), state: true, exact: true}, nil)
+	}
+	if a, b := r.processes[0].unknown, r.processes[1].unknown; !slices.Equal(a, []window{{at(0), at(1)}}) || b != nil {
+		t.Errorf("a was unknown for %v, and b for %v", a, b)
+	}
+}
+
 func TestRecordForgetsWhatIsSettled(t *testing.T) {
 	c := scene()
 	c.predicates[0].progress, c.predicates[0].swept = at(60_000), at(60_000)

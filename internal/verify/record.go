@@ -157,6 +157,10 @@ func (p *process) find(e eventID) *interval {
 
 // add takes a process's next event, and the messages that it had just received.
 func (r *record) add(p *process, f *fact, heard []towers.Heard) {
+	if len(p.streams) == 0 && !f.state {
+		// A message can make an event before the first state does.
+		p.unknown = append(p.unknown, window{f.earliest(), forever})
+	}
 	if len(p.streams) == 0 || p.streams[len(p.streams)-1].incarnation != f.incarnation {
 		p.streams = append(p.streams, stream{incarnation: f.incarnation})
 		p.loseTrack()
