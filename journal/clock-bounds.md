@@ -188,7 +188,7 @@ network turns quick: the first fine measurement used to count for the last two o
 ### What a second reading found
 
 No world of the oracle had a frozen clock, or bounds that were always coarse, and its `coarse` worlds never asked whether a clear span was true. Six new worlds do, and so do the `coarse` ones.
-All but the last two of these faults decided time on a clock that was, or had just been, out by more than epsilon. None made a proof by bounds wrong.
+Most of these faults decided time on a clock that was, or had just been, out by more than epsilon. None made a proof by bounds wrong.
 
 | Fault | Since | Remedy |
 |---|---|---|
@@ -200,5 +200,17 @@ All but the last two of these faults decided time on a clock that was, or had ju
 | A clock stayed 20 ms fast, and one frame was held up for longer. Its range reached zero, so it passed on the declaration. | Always | The last good measurement counts for it, unless its range or a step shows a move. |
 | An `all` rule called a violation clear on good clocks. A lopsided range of under epsilon cut an interval, by the test for pairs, where the group's test opened no window. | Always | An interval is not cut at an event that the group's test has accepted. |
 | The same, where a wide reported offset held for no label time at all | Always | Every clock counts for at least 1 ns. |
+| An `all` rule took a range of between half of epsilon and epsilon by its nearer end, where a pair takes its middle. | Always | The middle counts too, against the others' ends. Against their middles it would call a slow network skewed. |
 
 The figures above were taken before these remedies. On a slow network, frames now wait for the first eight round trips, and after that whenever one is epsilon slower than the quickest.
+
+### Which of the uncaught cases are inherent
+
+| Case in [clocks.md](../docs/clocks.md#what-cannot-be-caught) | Inherent? |
+|---|---|
+| A rate or a freeze within the bounds' width | Yes. The packets are those of another, lawful execution. |
+| Two VMs paused together | No. Every frame could wait for a probe, at 5 ms a verdict. |
+| A path that stays lopsided | Yes, as to which clock is right. Widening every range by the doubt would keep labels honest, and make all of a far-flung cluster's frames coarse. |
+| A clock that is bad only within an outage | Yes, short of calling every outage skew, which the contract forbids. |
+| A freeze just before an end | Yes, for the same reason. A short freeze on a slow network is a trade for delay. |
+| A slow start in an outage | No. The proof could count from the frame's arrival, which takes the wall time of a second reference in every measurement, and so a new frame format. |

@@ -54,6 +54,10 @@ Reading them, and 1,500 fresh seeds of every world, found what [ends-and-returns
 
 The audit had allowed a raised `from` and a gap after a final end in any world with ends. It now allows them only where the detector cannot know that a process returns.
 
+A third reading found the oracle no weaker for those changes. One test of a crowd had come to catch up only in `Finish`, and again does so live. The oracle's groups are too small to be crowds,
+so it was run on a build with a crowd of three, a guess at every seek and steps 64 times shorter: 400 seeds of each short world with a group agreed. The faults that it did find were in
+[coarse bounds](clock-bounds.md#what-a-second-reading-found), which no world had held to its clear spans.
+
 ## Found in order
 
 - **Raft.** Votes and acknowledgements wait for the write before them, entries are applied only from the disk, and the term is saved

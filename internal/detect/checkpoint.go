@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 9
+const checkpointVersion = 10
 
 // The kinds of slot in a checkpoint.
 const (
@@ -264,7 +264,7 @@ func (w *wide) visit(d *Detector, c *snap.Codec) {
 		snap.Ints(c, &s.mark)
 	})
 	snap.Slice(c, &w.messages, c.String)
-	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {
+	for _, s := range w.skylines() {
 		var last int64
 		snap.Slice(c, (*[]ledge)(s), func(l *ledge) {
 			snap.Near(c, &l.from, last)

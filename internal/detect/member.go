@@ -95,6 +95,10 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 	high, low := clock.Extent(w.rule.epsilon)
 	w.ahead.raise(from, to, high)
 	w.behind.raise(from, to, -low)
+	if mid, ok := clock.Middle(w.rule.epsilon); ok {
+		w.midAhead.raise(from, to, mid)
+		w.midBehind.raise(from, to, -mid)
+	}
 	if _, reported := clock.Reported(); clock.Bounded() {
 		w.reported, w.measuring = w.reported || reported && !clock.Measured(), w.measuring || !reported
 	}
@@ -167,7 +171,10 @@ func (w *wide) doubtAt(t, limit int64) (condition, int64) {
 func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	high, highUntil := w.ahead.at(t)
 	low, lowUntil := w.behind.at(t)
-	return len(w.members) > 1 && high+low > w.rule.epsilon, min(highUntil, lowUntil)
+	midHigh, midHighUntil := w.midAhead.at(t)
+	midLow, midLowUntil := w.midBehind.at(t)
+	apart := max(high+low, midHigh+low, high+midLow)
+	return len(w.members) > 1 && apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
 }
 
 // A seek that passes over longJump events is likely to read a chunk from History.

@@ -120,6 +120,7 @@ func (r *rig) catchUp(history *countedHistory) (most int) {
 
 func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
 	r, history := pausedCrowd(t, field{graph: topology.Hexagonal(81), channels: 2, flush: 10 * ms}, 3000*ms)
+	r.settle()
 	r.finish()
 	if last := r.verdicts[len(r.verdicts)-1]; last.Status != verdict.Clear || last.To < t0+2990*ms || history.reads > 10 {
 		t.Fatalf("%d chunks were read, and the last verdict is %+v", history.reads, last)

@@ -128,14 +128,31 @@ func TestARestartOnAClockThatWasPutRightLeavesNoCorrectionBehind(t *testing.T) {
 	})
 }
 
-func TestALopsidedRangeThatOpensNoWindowCutsNoIntervalOfAGroup(t *testing.T) {
-	r, lopsided := newRig(t, everyone), measured(-5400, -1400)
+// clashLopsidedly has b 2 ms fast, and a measured as given.
+func clashLopsidedly(r *rig, bounds func(*event.Event)) {
 	r.send("b", 2, ch(7), measured(1950, 2050))
-	r.send("a", 0, ch(1), lopsided)
-	r.send("a", 100, ch(7), lopsided)
-	r.send("a", 200, ch(1), lopsided)
+	r.send("a", 0, ch(1), bounds)
+	r.send("a", 100, ch(7), bounds)
+	r.send("a", 200, ch(1), bounds)
 	r.send("b", 302, measured(1940, 2060))
-	r.send("a", 300, lopsided)
+	r.send("a", 300, bounds)
 	r.finish()
+}
+
+func TestTheMiddleOfARangeNoWiderThanEpsilonIsTheMeasurement(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		clashLopsidedly(r, measured(-5400, -1400))
+		r.expect("clash uncertain skew 1-300")
+	})
+}
+
+func TestABoundThatOpensNoWindowCutsNoIntervalOfAGroup(t *testing.T) {
+	r := newRig(t, everyone)
+	clashLopsidedly(r, func(ev *event.Event) {
+		// A group is judged by the first bounds, and a pair by the narrowest that it shares.
+		measured(-5400, -1400)(ev)
+		ev.Measured.N, ev.Measured.Bounds[1] = 2, ev.Measured.Bounds[0]
+		ev.Measured.Bounds[0].Ref, ev.Measured.Bounds[0].Lo = 8, -9*ms
+	})
 	r.expect("clash clear 1-101", "clash proven 101 a/2 b/1", "clash clear 201-300")
 }

@@ -31,8 +31,11 @@ type wide struct {
 	// doubt, how far clocks are ahead and behind, and how far from its label an
 	// opening may have happened.
 	doubts, ahead, behind, slack skyline
-	messages                     []string
-	sieve                        sieve
+	// midAhead and midBehind are for the middles of coarse ranges, which count
+	// against ahead and behind but not against each other.
+	midAhead, midBehind skyline
+	messages            []string
+	sieve               sieve
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }
@@ -124,8 +127,12 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	return known, covered
 }
 
+func (w *wide) skylines() [6]*skyline {
+	return [...]*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind}
+}
+
 func (w *wide) forget(t int64) {
-	for _, s := range []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack} {
+	for _, s := range w.skylines() {
 		s.forget(t)
 	}
 	w.sieve.forget(t)

@@ -80,6 +80,12 @@ func (c *Clock) Extent(epsilon int64) (high, low int64) {
 	return high, low
 }
 
+// Middle returns the middle of a range that is coarse, but no wider than epsilon.
+// Against a fine clock it counts as the measurement.
+func (c *Clock) Middle(epsilon int64) (int64, bool) {
+	return c.Spread.Mid(), c.coarse(epsilon) && !c.Carried && narrow(c.Spread, epsilon)
+}
+
 func difference(a, b event.Range) event.Range { return event.Range{Lo: a.Lo - b.Hi, Hi: a.Hi - b.Lo} }
 
 // between returns the narrowest range for clock a minus clock b that one
