@@ -316,10 +316,13 @@ func (f *fleet) quoted(v *verdict, timeline []*verdict, t *tower, events []*reco
 	return first == 0 && (last == len(events)-1 || f.cutBySkew(v, timeline, events, last))
 }
 
-// cutBySkew reports whether a partner's clock was really ahead in the rest of an interval,
-// and the step from its event i to the next touches a published skew span.
+// cutBySkew reports whether a partner's clock was really ahead in the rest of an interval, or when it
+// sent what the next event received, and the step from event i to that one touches a published skew span.
 func (f *fleet) cutBySkew(v *verdict, timeline []*verdict, events []*record, i int) bool {
-	ahead := func(b *tower) bool { return b.skewedDuring(span{events[i].truth, events[len(events)-1].truth}) }
+	ahead := func(b *tower) bool {
+		sentAhead := func(s stamp) bool { return s.Process == b.name && b.events[s.Seq-1].ahead() }
+		return b.skewedDuring(span{events[i].truth, events[len(events)-1].truth}) || slices.ContainsFunc(events[i+1].received, sentAhead)
+	}
 	return slices.ContainsFunc(f.badClocks(v.Processes), ahead) && slices.ContainsFunc(timeline, func(v *verdict) bool {
 		return v.Reason == "skew" && v.From.UnixNano() <= events[i+1].truth && v.To.UnixNano() > events[i].truth
 	})

@@ -75,6 +75,7 @@ func newFleet() *fleet {
 	f.addAll("low", "p.channel < 3", []*tower{early[2], early[4], early[6]}, func(c []int64) bool { return slices.Max(c) < 3 })
 	f.addAll("back", "p.channel != 0", []*tower{back[0], back[3], early[5]}, func(c []int64) bool { return !slices.Contains(c, 0) })
 	f.addAll("reworded-all", "p.channel > 1", []*tower{back[1], early[9], early[10]}, func(c []int64) bool { return slices.Min(c) > 1 }).changing = true
+	f.addAll("fast", "p.channel < 4", []*tower{early[7], early[11], back[2]}, func(c []int64) bool { return slices.Max(c) < 4 })
 	f.addAll("crowd", "p.channel != 0", crowd, func(c []int64) bool { return !slices.Contains(c, 0) })
 	return f
 }
