@@ -65,6 +65,30 @@ leader proposes one at a time behind the frames. It changed nothing: after a 3 s
 A periodic tick was added every 50 ms, and each tick that was applied called for another, so the number under way only grew. With one under way, only the
 three stragglers were late.
 
+## Stragglers at thirty different times
+
+The closing check broke P3 at only 600,000 uneven changes a second. A hub's neighbour was cut off for 8 s while acknowledgements were lost for 3, and a few pairs were then 13 s late.
+
+We expected the limit to be one quantum for each tick, and meant to give stragglers more. Counting each second's work showed that a unit of it took 10 to 30 µs in place of 0.5.
+Hundreds of pairs had waited for the relay until different moments, so they stood in about 30 different laps. A walk through a hub reads a chunk of nearly every process, and
+30 laps of those do not fit in the cache. One node read about 70,000 chunks back, of some 10,000 that existed.
+
+| Option | Verdict |
+|---|---|
+| A larger cache | Not built. The spread grows with the outage, so any size only moves the cliff. |
+| Only the oldest laps go on | Not built. One process that returns after an hour would hold up every pair that is briefly behind. |
+| The four oldest and the four newest laps that are occupied | Chosen. It needs no state, and changes nothing while eight or fewer are occupied. |
+
+Four alternate runs each of that episode, with the nodes and the load on 12 cores:
+
+| | Slowest violation, s | CPU of the whole run, s |
+|---|---|---|
+| All go on | 19.7, 40.1, 9.4, 11.3 | 491, 1,428, 262, 319 |
+| Both ends | 9.0, 9.8, 7.9, 9.2 | 281, 273, 212, 270 |
+
+The first two runs of the old code also met a busier host. The margin is still thin. On cores that other work had oversubscribed, the new code fell 28 s behind and the old 13 and 16 s,
+but in that run the nodes were 2 s late before the fault began.
+
 ## Smaller things that a saturated node showed
 
 | Finding | Change | Before | After |

@@ -38,7 +38,7 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	if err == nil && len(d.rules) != len(config.Rules.Rules) {
 		err = errors.New("it was made under other rules")
 	}
-	if err == nil && slices.ContainsFunc(d.behind, func(slot int) bool { return slot < 0 || slot/64 >= len(d.runnable) }) {
+	if err == nil && slices.ContainsFunc(d.behind, func(slot int) bool { return slot < 0 || slot >= len(d.predicates) }) {
 		err = errors.New("a predicate is missing")
 	}
 	if err != nil {

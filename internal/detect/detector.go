@@ -41,11 +41,6 @@ type Config struct {
 // catching up does not delay the others. A unit is about one event judged.
 const quantum = 1024
 
-// lap returns the number of the stretch of time that holds a label. Predicates
-// that are behind go one lap in each Step, so that they read the same chunks at
-// the same time, and each is decoded once.
-func lap(label int64) int64 { return label >> 28 }
-
 // Detector judges the predicates of one set of rules. It is not safe for
 // concurrent use.
 type Detector struct {
@@ -168,21 +163,6 @@ func (d *Detector) Step() (more bool, err error) {
 	}
 	return len(d.behind) > 0 && d.Err() == nil, d.Err()
 }
-
-func (d *Detector) overloaded() bool { return len(d.behind) > max(32, len(d.predicates)/16) }
-
-// resume makes the predicates that are behind runnable.
-func (d *Detector) resume() {
-	for _, slot := range d.behind {
-		d.scheduleSlot(slot)
-	}
-	d.behind, d.resumed = d.behind[:0], d.resumed || len(d.behind) > 0
-}
-
-// catchUpPasses bounds a Step while many predicates are behind. The node is then
-// overloaded, and a longer Step holds back ingestion, so that senders are refused
-// and events do not pile up saved but unjudged.
-const catchUpPasses = 8
 
 // Trim frees the events that have not been read since the last Trim, and makes lazy
 // predicates catch up. Tick does that too, but also lets waits run out.
