@@ -74,6 +74,12 @@ often walks passed through it. A lease is now renewed by any walk, and has a fix
 Each join delays at least one alarm by two commits, so under 1% of alarms may need one. This was expected to help `scale`'s delay, and over loopback it did not:
 in one pair of runs the old leases gave 68 ms and 1.52, and a 2 s lease by use gave 87 ms and 1.67.
 
+### A relay that was not being copied
+
+A shard sealed any process that it waited for once that had been silent for `max_silence`. But a relay is silent in a shard for as long as nobody needs it. So if the patrol
+fell within the wait for its copies, a healthy relay was sealed at once, and the violation stayed `uncertain` for good. The outside checker lost 173 that way with a `max_silence`
+of 2 s; at the default it takes a relay that was not needed for an hour. Counting its silence from the start of the wait would have needed another clock for each process. The wait has its own deadline, so relays are simply no longer sealed.
+
 ### Hubs
 
 `uneven` fell behind on many shards. `bench --delay 1.5ms` shows the same over loopback. There were four causes, and only the last is in the nature of the load.

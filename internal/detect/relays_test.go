@@ -3,6 +3,7 @@ package detect_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/track"
@@ -29,4 +30,18 @@ func TestEveryAbsentRelayOfAWalkIsWantedAtOnce(t *testing.T) {
 	if wanted := r.Wanted(); len(wanted) != relays {
 		t.Errorf("wanted %v", wanted)
 	}
+}
+
+func TestARelayThatWasLongAbsentIsStillWaitedFor(t *testing.T) {
+	r := started(t, clash+"max_silence: 10s\n")
+	r.send("c", 0)
+	for at := range int64(3) {
+		r.pass(4 * time.Second)
+		r.beat(at, "a", "b")
+	}
+	unsaved := handover(r, 0, false)
+	r.pass(2 * time.Second)
+	r.save(unsaved[0])
+	r.finish()
+	r.expect("clash clear 0-22", "clash possible 22 a/5 b/5", "clash clear 22-100")
 }

@@ -127,8 +127,9 @@ func (d *Detector) Tick(elapsed time.Duration) {
 					d.schedule(p)
 					d.roused++
 				}
-				for t := range p.awaited {
-					if d.giveUp(t, d.maxSilence) {
+				// A relay is not given up on. It may be silent only because nobody copied it here.
+				for _, t := range p.waits {
+					if t != nil && d.giveUp(t, d.maxSilence) {
 						// It would come to wait for each of the others in turn.
 						for _, other := range p.body.tracks() {
 							d.giveUp(other, d.maxSilence)
