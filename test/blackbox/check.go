@@ -236,12 +236,27 @@ func (f *fleet) checkCover(p predicate, timeline []*verdict) {
 }
 
 // checkLength requires a span for each second, give or take the wait for the next event.
-// When a tower returns, all its absence is decided at once.
+// A tower that is away, or idle in an outage, makes none, and all that time is decided at once.
 func (f *fleet) checkLength(v *verdict) {
-	returns := func(name string) bool { return f.byName[name].returns }
-	if v.To.Sub(v.From) > 1500*time.Millisecond && !slices.ContainsFunc(v.Processes, returns) {
+	excess := v.To.Sub(v.From) - time.Second
+	paused := func(name string) bool {
+		return f.byName[name].longestPause(span{v.From.UnixNano(), v.To.UnixNano()}) >= int64(excess)
+	}
+	if v.Status != "violated" && excess > 500*time.Millisecond && !slices.ContainsFunc(v.Processes, paused) {
 		fail("a span hides much over a second of progress", v)
 	}
+}
+
+// longestPause returns the most time between two events, of those around a span.
+func (t *tower) longestPause(s span) (longest int64) {
+	i := sort.Search(len(t.events), func(i int) bool { return t.events[i].truth > s.from })
+	for i = max(i, 1); i < len(t.events) && t.events[i-1].truth < s.to; i++ {
+		longest = max(longest, t.events[i].truth-t.events[i-1].truth)
+	}
+	if t.events[len(t.events)-1].truth < s.to {
+		return math.MaxInt64
+	}
+	return longest
 }
 
 // checkClocks holds P5: a bad clock's predicates are uncertain while it is bad.
