@@ -236,11 +236,12 @@ func (f *fleet) checkCover(p predicate, timeline []*verdict) {
 }
 
 // checkLength requires a span for each second, give or take the wait for the next event.
-// A tower that is away, or idle in an outage, makes none, and all that time is decided at once.
+// When a tower returns, all its absence is decided at once.
 func (f *fleet) checkLength(v *verdict) {
 	excess := v.To.Sub(v.From) - time.Second
 	paused := func(name string) bool {
-		return f.byName[name].longestPause(span{v.From.UnixNano(), v.To.UnixNano()}) >= int64(excess)
+		t := f.byName[name]
+		return t.returns && t.longestPause(span{v.From.UnixNano(), v.To.UnixNano()}) >= int64(excess)
 	}
 	if v.Status != "violated" && excess > 500*time.Millisecond && !slices.ContainsFunc(v.Processes, paused) {
 		fail("a span hides much over a second of progress", v)
