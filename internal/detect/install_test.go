@@ -187,3 +187,25 @@ func TestAPendingChangeKeepsNoProcessFromARuleThatItDoesNotTouch(t *testing.T) {
 	r.beat(50, "a", "b")
 	r.expect("kept proven 10 a/1 b/1")
 }
+
+func TestARuleThatBeginsInASkewWindowMatchesAllThatFollowsIt(t *testing.T) {
+	const source = clash + "refute: false\n"
+	good, bad := measured(-50, 50), measured(19_950, 20_050)
+	for _, changed := range []string{source, strings.Replace(source, "a.ch == b.ch", "b.ch == a.ch", 1)} {
+		r := newRig(t, source)
+		r.send("a", 0, ch(1), good)
+		r.send("b", 0, ch(2), good)
+		r.send("a", 100, good)
+		r.apply(changed, 130)
+		r.send("a", 170, ch(7), bad)
+		r.send("b", 197, ch(7), good)
+		r.send("b", 199, ch(2), good)
+		r.send("a", 200, good)
+		r.send("a", 300, good)
+		r.send("b", 300, good)
+		r.finish()
+		if got := violationsOf(r); !slices.Equal(got, []string{"clash possible 200 a/3 b/2"}) {
+			t.Errorf("under\n%sfound %q", changed, got)
+		}
+	}
+}

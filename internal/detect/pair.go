@@ -252,7 +252,8 @@ func (p *pair) watchWindow(h *hand, c *cursor, skewed, covering bool) {
 			p.floor[s] = clip(e, c.prev[p.last], p.floor[s], p.rule.epsilon)
 		}
 	}
-	if p.redo != afresh {
+	// Near the start of judging, the partner's earlier intervals are not this pair's to judge.
+	if p.redo != afresh || p.at > p.mute+p.rule.reach() {
 		p.redo = afterWindow
 	}
 }
