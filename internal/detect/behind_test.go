@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/topology"
@@ -56,6 +57,25 @@ func TestPairsThatAreBehindGoOnFromBothEnds(t *testing.T) {
 	late.settle()
 	if got, want := violationsOf(late), violationsOf(prompt); !slices.Equal(got, want) || len(want) < 1000 {
 		t.Fatalf("found %d violations late, and %d promptly", len(got), len(want))
+	}
+}
+
+func TestABacklogIsPublishedInShortSpans(t *testing.T) {
+	f := field{graph: topology.Ring(20), channels: 1 << 14, flush: 50 * ms, everyPair: true, rate: func(int) float64 { return 1 }}
+	batches, _ := f.frames(4400 * ms)
+	r := newRig(t, f.rules())
+	r.play(batches[:2100])
+	for _, frame := range slices.Concat(batches[2100:]...) {
+		r.offer(frame)
+	}
+	r.pass(1100 * time.Millisecond)
+	for _, v := range r.verdicts {
+		if v.To-v.From > 1000*ms {
+			t.Fatalf("%v has a span of %d ms", v.Processes, (v.To-v.From)/ms)
+		}
+	}
+	if pairs := 20 * 19 / 2; len(r.verdicts) < 4*pairs {
+		t.Fatalf("only %d verdicts", len(r.verdicts))
 	}
 }
 

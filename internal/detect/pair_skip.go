@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 
+	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
@@ -99,7 +100,8 @@ func (p *pair) coverSwept(h *hand, a, b int64, agreement track.Agreement) {
 	if p.last = 1; a > b {
 		p.last = 0
 	}
-	if full := p.from + longestSpan; full < max(a, b) {
+	// Spans stay short, except across a long pause or a clock's leap.
+	for full, end := max(p.from+longestSpan, p.at), min(max(a, b), p.at+event.KeyTime); full < end; full += longestSpan {
 		p.cover(h, &p.current, agreement == track.Confirmed, full)
 	}
 	p.cover(h, &p.current, agreement == track.Confirmed, max(a, b))
