@@ -4,13 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/snap"
 	"github.com/skewmon/skewmon/internal/track"
 )
-
-// eraLength is how much label time passes before a new era begins. A pair is visited more often.
-const eraLength = 3 * longestSpan / 2
 
 // guest is one process in a registry. It files the process's intervals as they
 // arrive, and sums up all else that its pairs would read the events for.
@@ -28,29 +24,7 @@ type guest struct {
 	nextOpen *guest
 	// Up to label unsure, the registry may not show all that matters.
 	unsure int64
-	// eras sum up the clocks since two labels. The first is the earlier.
-	eras [2]era
-}
-
-// era sums up a process's clocks since a label.
-type era struct {
-	since int64
-	hull  track.Hull
-	// shift holds their readings minus their labels.
-	shift event.Range
-}
-
-func (e *era) include(at track.At) {
-	shift := at.Clock().Shift
-	e.hull.Include(at.Clock())
-	e.shift = event.Range{Lo: min(e.shift.Lo, shift), Hi: max(e.shift.Hi, shift)}
-}
-
-// agree is like Hull.Agree. It also requires that near readings have near labels, which
-// fails when the cluster's wall time steps, since processes learn of that one by one.
-func (e *era) agree(o *era, epsilon int64) (track.Agreement, bool) {
-	agreement, ok := e.hull.Agree(&o.hull, epsilon)
-	return agreement, ok && max(e.shift.Hi-o.shift.Lo, o.shift.Hi-e.shift.Lo) <= 2*epsilon
+	eras   eras
 }
 
 // guestOf returns a process's guest in a rule's registry, which it creates if need be.
@@ -106,15 +80,17 @@ func (g *guest) absorb(d *Detector) {
 		g.absorbed = max(g.track.Seek(0, math.MaxInt64), 1) - 1
 	}
 	// An interval is announced as late as possible, since its end spares most alerts.
-	fresh := false
-	g.warm()
+	fresh, warm := false, g.absorbed
 	for e := g.track.Ready(g.absorbed); e.OK(); prev, e = e, e.Next() {
+		if e.Pos() >= warm {
+			warm = g.warm(e)
+		}
 		class := e.Class(&g.rule.matcher)
 		if !prev.OK() || e.Odd() || prev.Odd() || class == wild || prev.Class(&g.rule.matcher) == wild {
 			g.doubt(max(g.label, e.Label()))
 		}
 		if !prev.OK() || e.Clock() != prev.Clock() {
-			g.noteClock(e, !prev.OK())
+			g.eras.note(e, !prev.OK())
 		}
 		if !prev.OK() || e.Has(track.Opens|track.Break) {
 			g.close(d, e, fresh)
@@ -144,36 +120,28 @@ func (g *guest) stir(d *Detector) {
 	}
 }
 
-func (g *guest) noteClock(e track.At, first bool) {
-	if first || e.Label()-g.eras[1].since > eraLength {
-		shift := e.Clock().Shift
-		now := era{e.Label(), track.HullOf(e.Clock()), event.Range{Lo: shift, Hi: shift}}
-		if g.eras = [2]era{g.eras[1], now}; first {
-			g.eras[0] = now
-		}
-	}
-	g.eras[0].include(e)
-	g.eras[1].include(e)
-}
-
-// warm fetches the shelves that the new events will need. See track.Warm.
-func (g *guest) warm() {
-	const most = 64
-	e, registry, sum := g.track.Ready(g.absorbed), g.rule.registry, int64(0)
-	if !e.OK() {
-		return
-	}
+// warm fetches what the events from e on will need of the shelves, and returns the position
+// up to which it did. It goes back along all their shelves at once. See track.Warm.
+func (g *guest) warm(e track.At) uint64 {
+	const batch = 32
+	registry, reach := g.rule.registry, g.rule.reach()
 	keys, _ := e.Chunk.Keys(&g.rule.matcher)
-	keys = keys[e.Index:min(e.Index+most, len(keys))]
+	keys = keys[e.Index:min(e.Index+batch, len(keys))]
+	links, first := make([]link, 0, 4*batch), e.Label()
 	for _, k := range keys {
-		sum += registry.shelf(k.Class()).closed.high
+		links = registry.heads(links, k.Class(), k.Label(first)-reach, k.Label(first)+reach)
 	}
-	for _, k := range keys {
-		if to := registry.shelf(k.Class()).closed; to.number >= registry.oldest && to.high >= e.Label()-g.rule.reach() {
-			sum += registry.at(to.number).before.high
+	for depth := 0; len(links) > 0 && depth < shelfRoom; depth++ {
+		n := 0
+		for _, to := range links {
+			if to.number >= registry.oldest && to.high >= first-reach {
+				links[n] = registry.at(to.number).before
+				n++
+			}
 		}
+		links = links[:n]
 	}
-	track.Keep(uint64(sum))
+	return e.Pos() + uint64(len(keys))
 }
 
 // close ends the open interval at e. It is on its shelf unless it is fresh.
@@ -186,7 +154,7 @@ func (g *guest) close(d *Detector, e track.At, fresh bool) {
 	} else {
 		g.unshelveOpen()
 	}
-	if !g.rule.registry.add(&g.open) {
+	if !g.rule.registry.add(g.rule, &g.open) {
 		g.doubt(g.open.end)
 	}
 	g.open = stay{class: never}
@@ -210,9 +178,5 @@ func (g *guest) visit(d *Detector, c *snap.Codec) {
 	snap.Ints(c, &g.absorbed)
 	g.open.visit(d, c, &stay{})
 	snap.Ints(c, &g.label, &g.unsure)
-	for i := range g.eras {
-		e := &g.eras[i]
-		snap.Ints(c, &e.since, &e.shift.Lo, &e.shift.Hi)
-		e.hull.Visit(c)
-	}
+	g.eras.visit(c)
 }

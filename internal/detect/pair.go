@@ -77,7 +77,7 @@ func (p *pair) run(h *hand) bool {
 		p.skipExpired(h)
 	}
 	if p.listing != nil {
-		p.leap(h)
+		p.leap(h, 0)
 	}
 	var c cursor
 	p.moveTo(&c, 0, p.next[0])
@@ -91,6 +91,7 @@ func (p *pair) run(h *hand) bool {
 			return false
 		}
 		if patience--; patience < 0 {
+			p.leapOn(h, &c)
 			patience = p.skip(h, &c)
 		}
 		if !p.step(h, &c) {

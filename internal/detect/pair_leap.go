@@ -42,18 +42,19 @@ func (d *Detector) introduce(p *pair) {
 }
 
 // leap passes, without reading them, over the events in which the registry and the
-// guests show that step would find nothing. It changes no verdict.
-func (p *pair) leap(h *hand) {
+// guests show that step would find nothing. It changes no verdict. It reports whether
+// it did, which it does only if that gains more than the given time.
+func (p *pair) leap(h *hand, least int64) bool {
 	l := p.listing
 	a, b := l.guests[0], l.guests[1]
 	to := min(a.label, b.label, l.from, p.until)
 	if !p.steady() || p.task != none || p.redo != none || p.current.status != verdict.Clear || p.fold != nil ||
-		to <= p.at || p.at <= max(a.unsure, b.unsure) || p.at-p.rule.reach() <= max(a.eras[0].since, b.eras[0].since) {
-		return
+		to <= p.at+least || p.at <= max(a.unsure, b.unsure) {
+		return false
 	}
-	agreement, ok := a.eras[0].agree(&b.eras[0], p.rule.epsilon)
-	if !ok {
-		return
+	to, agreement := agreeUntil(a.eras, b.eras, p.at-p.rule.reach(), to, p.rule.epsilon)
+	if to <= p.at+least {
+		return false
 	}
 	var last [2]int64
 	for s, t := range p.track {
@@ -61,6 +62,18 @@ func (p *pair) leap(h *hand) {
 		last[s] = t.At(p.next[s] - 1).Label()
 	}
 	p.coverSwept(h, last[0], last[1], agreement)
+	return true
+}
+
+// leapOn leaps again, once the pair has read its way past an alert or a poor clock.
+func (p *pair) leapOn(h *hand, c *cursor) {
+	if p.listing == nil || !p.steady() {
+		return
+	}
+	if p.rests(c); p.leap(h, p.rule.reach()) {
+		p.moveTo(c, 0, p.next[0])
+		p.moveTo(c, 1, p.next[1])
+	}
 }
 
 // rests reports whether the pair has swept all that the registry alerted it to, and

@@ -11,14 +11,17 @@ import (
 )
 
 const (
-	// A registry keeps closed intervals for shelfLife, but between fewestEach and mostEach
-	// for each guest. A look at one class goes back through at most shelfRoom of them.
+	// A registry keeps a closed interval until the running guests have passed it. It waits
+	// shelfLife for a few stragglers, and farAhead for many. It keeps between fewestEach and
+	// about mostEach for each guest. A look goes back through at most shelfRoom in one chain.
 	shelfLife            = longestSpan / 3
 	fewestEach, mostEach = 16, 4096
 	shelfRoom            = 256
 	// An interval that ends farAhead of nearly all guests is not kept. When it was
 	// dropped, they would all be in doubt until its time.
 	farAhead = 2 * longestSpan
+	// usualStayBytes is a little more than an interval takes in a checkpoint.
+	usualStayBytes = 24
 )
 
 // registry files the recent intervals of a `pairs` rule's processes by class. One
@@ -29,14 +32,18 @@ type registry struct {
 	// closed is a ring of the intervals numbered from oldest up to next, in order of arrival.
 	closed       []filed
 	oldest, next uint64
-	// dropped is the latest end of those that are gone, and front a label that several guests have reached.
-	dropped, front int64
+	// newest is the latest end of any, and dropped of those that are gone. front is a label
+	// that several guests have reached.
+	newest, dropped, front int64
+	// room is how many more are filed before the next clearing.
+	room int
 	// shelves is indexed by the two bytes of a class.
 	shelves [256]*[256]shelf
+	slices  *sliceTable
 }
 
 func newRegistry() *registry {
-	return &registry{oldest: 1, next: 1, dropped: math.MinInt64, front: math.MinInt64}
+	return &registry{oldest: 1, next: 1, newest: math.MinInt64, dropped: math.MinInt64, front: math.MinInt64}
 }
 
 // shelf holds the intervals of one class.
@@ -98,21 +105,42 @@ func (g *registry) shelf(class uint16) *shelf {
 func (g *registry) at(number uint64) *filed { return &g.closed[number&uint64(len(g.closed)-1)] }
 
 // add keeps a closed interval, and reports whether it could.
-func (g *registry) add(s *stay) bool {
+func (g *registry) add(r *rule, s *stay) bool {
+	if g.room <= 0 || s.end-farAhead > g.front {
+		g.clear(r)
+	}
 	if s.end-farAhead > g.front {
-		if g.findFront(); s.end-farAhead > g.front {
-			return false
+		return false
+	}
+	g.room--
+	g.shelve(s)
+	return true
+}
+
+// clear finds the front, and drops the intervals that are no longer worth keeping.
+func (g *registry) clear(r *rule) {
+	n := len(g.guests)
+	all, running := make([]int64, 0, n), make([]int64, 0, n+1)
+	for _, each := range g.guests {
+		if all = append(all, each.label); each.absorbed > 0 && !each.track.Closed() {
+			running = append(running, each.label)
 		}
 	}
-	for n := uint64(len(g.guests)); g.next-g.oldest > fewestEach*n; g.oldest++ {
+	slices.Sort(all)
+	g.front, g.room = all[max(n-2-n/16, 0)], fewestEach*n/2
+	running = append(running, g.front)
+	slices.Sort(running)
+	for ; g.next-g.oldest > uint64(fewestEach*n); g.oldest++ {
 		end := g.at(g.oldest).end
-		if end >= s.end-shelfLife && g.next-g.oldest <= mostEach*n {
+		if last := end + r.reach(); last >= running[0] && last+shelfLife >= running[len(running)/16] && last+farAhead >= g.front &&
+			g.next-g.oldest <= uint64(mostEach*n) {
 			break
 		}
 		g.dropped = max(g.dropped, end)
 	}
-	g.shelve(s)
-	return true
+	if g.slices == nil && g.next-g.oldest > sliceAbove {
+		g.slice()
+	}
 }
 
 func (g *registry) shelve(s *stay) {
@@ -123,42 +151,36 @@ func (g *registry) shelve(s *stay) {
 			g.closed = make([]filed, 1)
 		}
 	}
-	on, high := g.shelf(s.class), s.end
-	if on.closed.number != 0 {
-		high = max(high, on.closed.high)
-	}
-	*g.at(g.next), on.closed = filed{*s, on.closed}, link{g.next, high}
+	g.at(g.next).stay, g.newest = *s, max(g.newest, s.end)
+	g.chain(g.next)
 	g.next++
-}
-
-func (g *registry) findFront() {
-	labels := make([]int64, len(g.guests))
-	for i, each := range g.guests {
-		labels[i] = each.label
-	}
-	slices.Sort(labels)
-	g.front = labels[max(len(labels)-2-len(labels)/16, 0)]
 }
 
 // meet calls found for each interval that s may overlap. It returns the latest end
 // among those that it could not look at.
 func (g *registry) meet(r *rule, s *stay, found func(*stay)) (unseen int64) {
-	unseen, horizon := g.dropped, s.start-r.reach()
+	unseen, from, to := g.dropped, s.start-r.reach(), g.newest
+	if s.closed {
+		to = s.end + r.reach()
+	}
+	var room [1 + sliceCount]link
 	for aside := -int(r.near); aside <= int(r.near); aside++ {
-		on := g.shelf(uint16(rules.Class(s.class).Aside(aside)))
-		for each := on.open; each != nil; each = each.nextOpen {
+		class := uint16(rules.Class(s.class).Aside(aside))
+		for each := g.shelf(class).open; each != nil; each = each.nextOpen {
 			if !s.over(&each.open, r) {
 				found(&each.open)
 			}
 		}
-		for to, n := on.closed, 0; to.number >= g.oldest && to.high >= horizon; n++ {
-			if n == shelfRoom {
-				unseen = max(unseen, to.high)
-				break
-			}
-			other := g.at(to.number)
-			if to = other.before; !other.over(s, r) && !s.over(&other.stay, r) {
-				found(&other.stay)
+		for _, next := range g.heads(room[:0], class, from, to) {
+			for n := 0; next.number >= g.oldest && next.high >= from; n++ {
+				if n == shelfRoom {
+					unseen = max(unseen, next.high)
+					break
+				}
+				other := g.at(next.number)
+				if next = other.before; !other.over(s, r) && !s.over(&other.stay, r) {
+					found(&other.stay)
+				}
 			}
 		}
 	}
@@ -167,10 +189,14 @@ func (g *registry) meet(r *rule, s *stay, found func(*stay)) (unseen int64) {
 
 func (g *registry) visit(d *Detector, c *snap.Codec) {
 	snap.Slice(c, &g.guests, func(each **guest) { snap.Optional(c, each, func(each *guest) { each.visit(d, c) }) })
-	snap.Ints(c, &g.dropped, &g.front)
+	snap.Ints(c, &g.newest, &g.dropped, &g.front)
+	snap.Ints(c, &g.room)
+	snap.Optional(c, &g.slices, func(*sliceTable) {})
 	count, last := c.Len(int(g.next-g.oldest)), stay{}
 	if c.Reading() {
 		g.oldest, g.next = 1, 1
+	} else {
+		c.Grow(count * usualStayBytes)
 	}
 	for i := range uint64(count) {
 		var s stay

@@ -41,6 +41,9 @@ var mishaps = map[string]mishap{
 	"coarse":  func(p *peer, _ *event.Event) { p.slack = 8 * ms },
 	"carried": func(p *peer, _ *event.Event) { p.carried = true },
 	"wall":    func(p *peer, _ *event.Event) { p.wall = 60 * ms },
+	"blip":    func(p *peer, _ *event.Event) { p.skew += int64(p.IntN(5)/4) * (4*ms + ms/2) },
+	"loose":   func(p *peer, _ *event.Event) { p.slack += p.Int64N(3 * ms) },
+	"moved":   func(p *peer, _ *event.Event) { p.ref = uint64(p.IntN(3) / 2) },
 	"changes": func(*peer, *event.Event) {},
 }
 
@@ -58,13 +61,16 @@ type peer struct {
 // fate is how a mishap leaves a peer for one event.
 type fate struct {
 	skew, slack, wall     int64
+	ref                   uint64
 	late, paused, carried bool
 }
 
-// entry is one step of a log: frames, then perhaps new rules, then a tick.
+// entry is one step of a log: frames, then perhaps new rules, then a tick. With slice,
+// registries act from then on as if they had grown large.
 type entry struct {
 	frames []event.Frame
 	change *change
+	slice  bool
 }
 
 // change gives the rule to the processes from number first on.
@@ -93,7 +99,7 @@ func (p *peer) event(at int64, round int, bounds string, befall mishap, sender *
 	case "measured":
 		ev.Step, p.stepped = p.skew-p.own-p.stepped, p.skew-p.own
 		ev.Measured = event.Measurement{N: 1, Acked: ev.Seq - 1, Wall: p.wall}
-		if ev.Measured.Bounds[0] = (event.Bound{Ref: 7, Range: offset}); p.carried {
+		if ev.Measured.Bounds[0] = (event.Bound{Ref: 7 + p.ref, Range: offset}); p.carried {
 			ev.Measured.N, ev.Measured.Bounds[0].Ref = 2, event.CarriedRef
 			ev.Measured.Bounds[1] = event.Bound{Ref: 7, Range: event.Range{Lo: offset.Lo - 500*ms, Hi: event.MaxTime / 2}}
 		}
@@ -143,6 +149,7 @@ func groupLog(seed uint64, bounds, mishap string) []entry {
 			log[round].change = &change{rng.IntN(4), 5 + rng.IntN(6)/5, now + 10*ms + rng.Int64N(3000*ms)}
 		}
 	}
+	log[rng.IntN(groupRounds)].slice = true
 	return log
 }
 
@@ -181,6 +188,9 @@ func replay(t *testing.T, log []entry, form, when string, restless bool) *rig {
 		if e.change != nil {
 			r.config.Rules = parse(t, e.change.rules(form, when))
 			r.SetRules(r.config.Rules, e.change.from)
+		}
+		if e.slice {
+			r.SliceRegistries()
 		}
 		if restless && i%7 == 0 {
 			r.config.Cores = 3

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/pack"
 )
@@ -38,6 +39,9 @@ func (c *Codec) Reading() bool { return c.reading }
 
 // Bytes returns what was written.
 func (c *Codec) Bytes() []byte { return c.b }
+
+// Grow makes room to write n more bytes.
+func (c *Codec) Grow(n int) { c.b = slices.Grow(c.b, n) }
 
 // Fail stops reading.
 func (c *Codec) Fail(err error) {

@@ -24,10 +24,12 @@ func HullOf(c *Clock) Hull {
 }
 
 // Include makes h sum up another clock.
-func (h *Hull) Include(c *Clock) {
-	o := HullOf(c)
+func (h *Hull) Include(c *Clock) { h.Join(new(HullOf(c))) }
+
+// Join makes h sum up another hull's clocks.
+func (h *Hull) Join(o *Hull) {
 	h.Lo, h.Hi = min(h.Lo, o.Lo), max(h.Hi, o.Hi)
-	h.shared, h.plain, h.none = h.comparable(&o), h.plain && o.plain, h.none && o.none
+	h.shared, h.plain, h.none = h.comparable(o), h.plain && o.plain, h.none && o.none
 }
 
 // Visit saves or restores the hull.
