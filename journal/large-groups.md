@@ -63,8 +63,41 @@ made no difference: filing is one goroutine and a cache miss or more for each in
 
 Each class had its own list, in a map. All closed intervals now go in one ring, chained by class, and a table gives each class's latest end, so most looks read one line.
 At 1M changes a second the whole detector went from 1,685 to 714 ns an interval. We expected the cluster to hold that load now, and on a contended host it did not, in two runs.
-A frame that is a millisecond late spoils its guest's summary of clocks for up to 3 s. Its 499 pairs then read every event, which makes more frames late. The cure
-would be to doubt only that frame's time, and let pairs leap up to it and on from it. That is not built.
+We blamed frames that come a millisecond late, each of which spoiled its guest's summary of clocks for up to 3 s. That was [the least of three causes](#guests-that-are-far-apart).
 
 A process with no bounds whose clock leapt hours ahead used to leave its intervals on the shelves. Dropping them made all the others unsure until that time.
 An interval that ends 2 s ahead of nearly every guest is now not kept, and only its own process is unsure.
+
+### Guests that are far apart
+
+Counting why pairs did not leap showed that the collapse began before any clock was poor. Starting 124,750 pairs takes about a second. A node that is behind then gets
+frames of up to half a second each, so its guests are far apart in time. Three costs grew with that distance, and each put the node further behind.
+
+| Cause | Seen in a second | Cure |
+|---|---|---|
+| The ring kept a third of a second before the newest interval. A later guest was unsure, and woke all its pairs at each frame. | Up to 780,000 runs that could not leap | Keep an interval until the running guests have passed it, for up to 2 s. |
+| A look went back through all later intervals of its class, one cache miss after another. | 300 to 860 ms of filing, on the one goroutine that applies the log | Fetch 32 events' chains together. A large registry also chains by slices of 34 ms. |
+| One poor clock stopped its guest's leaps for up to 3 s. | 15,000 to 100,000 runs that could not leap | Sum up clocks by quarter seconds. A pair leaps up to a poor one, and on from it or from an alert. |
+
+Fetching together was not enough: with guests seconds apart, filing still took half of the applying goroutine. Sums of a sixteenth of a second made leaps dear, at 8% of the node's CPU.
+
+These runs alternated, on 12 cores of a host whose other 20 were overloaded. Delays are p50 / p99, in ms. From 500,000 changes a second on, the generator was itself 0.2 to 1.2 s late at p99.
+
+| | Before | After |
+|---|---|---|
+| `BenchmarkTowers/backlog` (frames of 330 ms), ns an interval | 4,178; 4,340; 4,521 | 821; 794; 877 |
+| `BenchmarkTowers/clique` (frames of 10 ms) | 954; 1,085; 991 | 1,261; 948; 1,193 |
+| 100,000 changes a second | 9 / 177; 17 / 216 | 11 / 57; 12 / 98 |
+| 500,000 | 13,066 / 15,409; 10,445 / 12,648; 15,180 / 24,609; 8,970 / 12,329 | 7,553 / 10,175; 34 / 572; 1,359 / 3,203; 44 / 585 |
+| Violations over 10 s late, in those runs | 169,237; 53,583; 298,809; 16,442 | 5; 0; 0; 0 |
+| 1M | 20,857 / 38,306; 15,753 / 37,650; 17,220 / 38,765 | 24,150 / 39,387; 15,155 / 34,341; 15,417 / 23,347 |
+| `tidewell`, which has no registry | 17 / 75; 14 / 61; 18 / 154 | 13 / 30; 13 / 35; 15 / 56 |
+
+Two earlier pairs of runs at 500,000 gave 43 / 770 and 10,052 / 18,235 before, and 41 / 1,778 and 256 / 1,608 after.
+
+So the cliff has moved, and is still there. On that host the applying goroutine was 82% busy at 500,000, and 1M was beyond it. We have no runs on a quiet host. What is left:
+
+- After a few seconds of backlog, bounds are milliseconds wide. More intervals then match, and walks of messages took up to 23% of the CPU.
+- Guests more than 2 s apart are unsure, as before.
+- A checkpoint holds the ring as well as the cursors. With prompt frames it fell from 13.4 to 8.8 MB. While a node is behind, the ring can hold 2M intervals, a
+  checkpoint took up to 300 ms, and the node used up to 370 MB more than before.
