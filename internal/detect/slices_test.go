@@ -19,6 +19,26 @@ func (d *Detector) SliceRegistries() {
 	}
 }
 
+// meetAll requires s to meet, without doubt, just those of its class's intervals that it may
+// overlap. It returns how many they are.
+func meetAll(t *testing.T, g *registry, r *rule, s *stay, class []stay) int {
+	var got, want []stay
+	if unseen := g.meet(r, s, func(o *stay) { got = append(got, *o) }); unseen >= s.start-r.reach() {
+		t.Fatalf("%+v is in doubt up to %d", s, unseen)
+	}
+	for _, o := range class {
+		if !o.over(s, r) && !s.over(&o, r) {
+			want = append(want, o)
+		}
+	}
+	byStart := func(a, b stay) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.track, b.track)) }
+	slices.SortFunc(got, byStart)
+	if slices.SortFunc(want, byStart); !slices.Equal(got, want) {
+		t.Fatalf("%+v met %+v, want %+v", s, got, want)
+	}
+	return len(got)
+}
+
 // Guests arrive in frames of up to 1.5 s, as at an overloaded node, and some have ended.
 func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 	const guests, ended, classes, ms = 150, 30, 30_000, int64(time.Millisecond)
@@ -29,7 +49,6 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 			g.guests[i].track.Close()
 		}
 	}
-	byStart := func(a, b stay) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.track, b.track)) }
 	history, met := map[uint16][]stay{}, 0
 	for g.front < 3200*ms {
 		each := slices.MinFunc(g.guests[:guests], func(a, b *guest) int { return cmp.Compare(a.label, b.label) })
@@ -38,18 +57,7 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 			if s.end = s.start + 1 + random.Int64N(ms/2); random.IntN(50) == 0 {
 				s.end += random.Int64N(3 * briefStay)
 			}
-			var got, want []stay
-			if unseen := g.meet(r, &s, func(o *stay) { got = append(got, *o) }); unseen >= s.start-r.reach() {
-				t.Fatalf("%+v is in doubt up to %d", s, unseen)
-			}
-			for _, o := range history[s.class] {
-				if !o.over(&s, r) && !s.over(&o, r) {
-					want = append(want, o)
-				}
-			}
-			if met += len(got); !slices.Equal(slices.SortedFunc(slices.Values(got), byStart), slices.SortedFunc(slices.Values(want), byStart)) {
-				t.Fatalf("%+v met %+v, want %+v", s, got, want)
-			}
+			met += meetAll(t, g, r, &s, history[s.class])
 			if s.closed, each.label = true, s.end; !g.add(r, &s) {
 				t.Fatalf("%+v was not kept", s)
 			}
