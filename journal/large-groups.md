@@ -102,5 +102,5 @@ So the cliff has moved, and is still there. On that host the applying goroutine 
 - A checkpoint holds the ring as well as the cursors. With prompt frames it fell from 13.4 to 8.8 MB. While a node is behind, the ring can hold 2M intervals, a
   checkpoint took up to 300 ms, and the node used up to 370 MB more than before.
 
-`TestARegistryChangesNoVerdict -seeds 40` fails on one log, `changes/reported/313`, and did so before this work. After fifteen changes of the rules, the last replaces a
-pair's predicate at 5,863 ms with a registry, and not by the log's end without one. In the pair that we read, both call the same time clear. We have not found the cause.
+`TestARegistryChangesNoVerdict -seeds 40` fails on one log of 1,880, `changes/reported/313`, and so does the code from before this work. Without a registry, `SetRules` puts off
+the last of fifteen changes from 5,863 ms to just after 6,367 ms, the time of an earlier change that is still pending. With one it does not, so a clear span is split. That is not fixed.
