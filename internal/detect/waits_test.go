@@ -345,3 +345,13 @@ func TestAReturnFromBeforeASkewWindowIsJudgedOnUnclippedIntervals(t *testing.T) 
 		r.expect("clash clear 0-20", "clash uncertain gap 20-21", "clash proven 21 a/1 b/1", "clash uncertain skew 24-25", "clash proven 25 a/1 b/1")
 	})
 }
+
+func TestTheLastSpanIsPublishedWhenAllEndTogether(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(2))
+		r.send("a", 20, func(ev *event.Event) { ev.Last = true })
+		r.send("b", 20, func(ev *event.Event) { ev.Last = true })
+		r.expect("clash clear 0-20")
+	})
+}

@@ -176,7 +176,7 @@ func (w *wide) run(h *hand) bool {
 	}
 	if w.waits = waits; min(w.moment, known) >= w.until {
 		h.turn.retires = true
-	} else if covered < known-1 {
+	} else if covered < known-1 || !slices.ContainsFunc(w.members, func(m member) bool { return !h.ended(m.track) }) {
 		w.publish(h)
 	}
 	return false
