@@ -214,3 +214,15 @@ The figures above were taken before these remedies. On a slow network, frames no
 | A clock that is bad only within an outage | Yes, short of calling every outage skew, which the contract forbids. |
 | A freeze just before an end | Yes, for the same reason. A short freeze on a slow network is a trade for delay. |
 | A slow start in an outage | No. The proof could count from the frame's arrival, which takes the wall time of a second reference in every measurement, and so a new frame format. |
+
+## A stepped clock beside a coarse one
+
+The closing check broke P5 for 4 to 45 ms, in 9 of 37 repeats. A clock had stepped by 12 ms while the senders' traffic was delayed. When the delay ended, that clock was
+measured finely a moment before its partner. That ended the doubt about its step, and the partner's range was still wide enough to allow agreement, so the pair was decided on the declaration.
+
+| Option | Verdict |
+|---|---|
+| Any fine clock over epsilon from the cluster's wall time is skewed against a coarse one | A fleet that agrees with itself but not with the nodes would be uncertain whenever a frame was slow. |
+| Keep a stepped clock bad until it is near the wall time | Clocks that step together would be uncertain for a minute, though bounds show that they agree. |
+| Always compare with the partner's last fine measurement | It has no age, and would cost a second comparison for most frames on a slow network. |
+| For a minute after a step that leaves it far from the wall time, only a fine partner can agree with it | Chosen |

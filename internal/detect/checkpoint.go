@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 11
+const checkpointVersion = 12
 
 // The kinds of slot in a checkpoint.
 const (

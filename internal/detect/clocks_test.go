@@ -339,3 +339,37 @@ func TestAWideProofByEpsilonDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T)
 		r.expect("clash proven 2 a/1 b/1 c/1", "clash clear 30-100")
 	}
 }
+
+func TestASteppedClockStaysBadWhileItsPartnerIsCoarse(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		good, out, slow := measured(-50, 50), measured(-12_050, -11_950), measured(-50_000, 50)
+		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
+		r.send("a", 0, ch(1), good)
+		for range slowRounds + 1 {
+			r.send("b", 0, ch(2), slow)
+		}
+		r.send("a", 100, good)
+		r.send("a", 188, out, step(-12))
+		r.send("a", 288, out)
+		r.send("a", 388, out)
+		r.send("a", 600, good, step(12))
+		r.send("a", 900, good)
+		r.send("b", 900, slow)
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-600", "clash clear 600-900")
+	})
+}
+
+func TestClocksThatStepTogetherAreJudgedAgain(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		good, out := measured(-50, 50), measured(11_950, 12_050)
+		for i, process := range []string{"a", "b"} {
+			r.send(process, 0, ch(int64(i)), good)
+			r.send(process, 100, good)
+			r.send(process, 212, out, func(ev *event.Event) { ev.Step = 12 * ms })
+			r.send(process, 912, out)
+		}
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-200", "clash clear 200-900")
+	})
+}

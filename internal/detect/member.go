@@ -99,6 +99,11 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 		w.midAhead.raise(from, to, mid)
 		w.midBehind.raise(from, to, -mid)
 	}
+	if clock.Astray {
+		w.astray.raise(from, to, 1)
+	} else if clock.Coarse(w.rule.epsilon) {
+		w.coarse.raise(from, to, 1)
+	}
 	if _, reported := clock.Reported(); clock.Bounded() {
 		w.reported, w.measuring = w.reported || reported && !clock.Measured(), w.measuring || !reported
 	}
@@ -174,7 +179,13 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	midHigh, midHighUntil := w.midAhead.at(t)
 	midLow, midLowUntil := w.midBehind.at(t)
 	apart := max(high+low, midHigh+low, high+midLow)
-	return len(w.members) > 1 && apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
+	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
+	astray, astrayUntil := w.astray.at(t)
+	if astray > 0 {
+		coarse, coarseUntil := w.coarse.at(t)
+		skewed, until = skewed || coarse > 0, min(until, coarseUntil)
+	}
+	return len(w.members) > 1 && skewed, min(until, astrayUntil)
 }
 
 // A seek that passes over longJump events is likely to read a chunk from History.

@@ -34,8 +34,10 @@ type wide struct {
 	// midAhead and midBehind are for the middles of coarse ranges, which count
 	// against ahead and behind but not against each other.
 	midAhead, midBehind skyline
-	messages            []string
-	sieve               sieve
+	// astray and coarse are 1 while some member's clock is that.
+	astray, coarse skyline
+	messages       []string
+	sieve          sieve
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }
@@ -127,8 +129,8 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	return known, covered
 }
 
-func (w *wide) skylines() [6]*skyline {
-	return [...]*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind}
+func (w *wide) skylines() [8]*skyline {
+	return [...]*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind, &w.astray, &w.coarse}
 }
 
 func (w *wide) forget(t int64) {

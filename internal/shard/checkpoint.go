@@ -14,7 +14,7 @@ import (
 )
 
 // stateVersion covers a checkpoint's state, and the files that it lists.
-const stateVersion = 4
+const stateVersion = 5
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20

@@ -19,7 +19,10 @@ type Clock struct {
 	measured, n uint8
 	// Carried says that Spread was measured later. See event.CarriedRef.
 	Carried bool
-	bounds  [event.MaxBounds + 1]event.Bound
+	// Astray says that it lately stepped, and is now measured over epsilon from label time.
+	// Only a clock that is measured as well can show that the two agree.
+	Astray bool
+	bounds [event.MaxBounds + 1]event.Bound
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 }
@@ -45,8 +48,8 @@ func (c *Clock) Measured() bool { return c.measured > 0 }
 // Reported reports whether the process gave its own offset, and returns it.
 func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Range, c.n > c.measured }
 
-// coarse reports whether the measurement is too wide to confirm epsilon.
-func (c *Clock) coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
+// Coarse reports whether the measurement is too wide to confirm epsilon.
+func (c *Clock) Coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
 
 // vouched reports whether bounds put the clock's labels within epsilon of the truth.
 func (c *Clock) vouched(epsilon int64) bool { return c.Bounded() && narrow(c.Spread, epsilon) }
@@ -67,7 +70,7 @@ func (c *Clock) Fine(epsilon int64) bool {
 // by more than epsilon.
 func (c *Clock) Extent(epsilon int64) (high, low int64) {
 	high, low = c.Shift, c.Shift
-	if c.Carried || c.coarse(epsilon) {
+	if c.Carried || c.Coarse(epsilon) {
 		high, low = c.Spread.Lo, c.Spread.Hi
 	}
 	if r, ok := c.Reported(); ok {
@@ -83,7 +86,7 @@ func (c *Clock) Extent(epsilon int64) (high, low int64) {
 // Middle returns the middle of a range that is coarse, but no wider than epsilon.
 // Against a fine clock it counts as the measurement.
 func (c *Clock) Middle(epsilon int64) (int64, bool) {
-	return c.Spread.Mid(), c.coarse(epsilon) && !c.Carried && narrow(c.Spread, epsilon)
+	return c.Spread.Mid(), c.Coarse(epsilon) && !c.Carried && narrow(c.Spread, epsilon)
 }
 
 func difference(a, b event.Range) event.Range { return event.Range{Lo: a.Lo - b.Hi, Hi: a.Hi - b.Lo} }
@@ -158,6 +161,8 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		return Skewed
 	case shared:
 		return Confirmed
+	case a.Astray && b.Coarse(epsilon) || b.Astray && a.Coarse(epsilon):
+		return Skewed
 	}
 	return Declared
 }

@@ -51,7 +51,7 @@ const slowRounds = 8
 // that has proved slow it would be as coarse, and could show only a jump that this one allows.
 func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int64) bool {
 	switch now, before := clock.Spread, w.anchor.Spread; {
-	case !clock.coarse(epsilon):
+	case !clock.Coarse(epsilon):
 		w.coarseRounds, w.coarseFrom = 0, 0
 		return false
 	case stepped || clock.Carried:
@@ -68,7 +68,7 @@ func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int
 // if that clock is doubtful. After a step, nothing can show that they were good.
 func (t *Track) confirm(clock *Clock, stepped, doubtful bool, f *event.Frame, epsilon int64) {
 	if len(t.held) > 0 {
-		oldest, fine := t.held[0], !clock.coarse(epsilon)
+		oldest, fine := t.held[0], !clock.Coarse(epsilon)
 		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool { return stepped || fine || h.lastSeq <= f.Measured.Acked })
 		released := mark{from: oldest.from, to: t.count, bad: stepped}
 		if len(t.held) > 0 {

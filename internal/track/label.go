@@ -17,7 +17,7 @@ type head struct {
 	open        uint16
 	// behind says that the clock went back and has not yet made up the time.
 	behind bool
-	// stepped sums the clock's steps since it was last measured finely, the last of
+	// stepped sums the clock's steps since it was last measured to be right, the last of
 	// them at label steppedAt. suspect says that they leave it in doubt.
 	stepped, steppedAt int64
 	suspect            bool
@@ -164,7 +164,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	if m.N > 0 {
 		clock.Spread = event.Range{Lo: clampOffset(m.Bounds[0].Lo - m.Wall), Hi: clampOffset(m.Bounds[0].Hi - m.Wall)}
 	}
-	if clock.Shift = clock.Spread.Mid(); clock.coarse(epsilon) {
+	if clock.Shift = clock.Spread.Mid(); clock.Coarse(epsilon) {
 		// The middle of a lopsided range says more about the network than the
 		// clock, so move no further than the range demands.
 		clock.Shift = min(max(w.shift, clock.Spread.Lo), clock.Spread.Hi)
@@ -200,7 +200,7 @@ func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
 			jumped = r.Lo > epsilon || r.Hi < -epsilon
 		}
 	}
-	if jumped || w.anchor.n == 0 || !clock.coarse(epsilon) || clock.Spread.Width() < w.anchor.Spread.Width() {
+	if jumped || w.anchor.n == 0 || !clock.Coarse(epsilon) || clock.Spread.Width() < w.anchor.Spread.Width() {
 		w.anchor = *clock
 	}
 	return jumped
@@ -263,11 +263,15 @@ const stepMemory = int64(time.Minute)
 // watchSteps keeps a clock that stepped in doubt while its bounds are too coarse
 // to show whether the step made it right or wrong.
 func (w *writer) watchSteps(e At, epsilon int64) {
-	if !e.Clock().coarse(epsilon) || w.latestLabel-w.steppedAt > stepMemory {
+	clock := e.Clock()
+	coarse := clock.Coarse(epsilon)
+	out := clock.Measured() && abs(clock.Shift) > epsilon && abs(w.stepped) > epsilon
+	if !coarse && !out || w.latestLabel-w.steppedAt > stepMemory {
 		w.stepped = 0
 	}
-	was := w.suspect
-	if w.suspect = abs(w.stepped) > epsilon; was && !w.suspect {
+	was, far := w.suspect, abs(w.stepped) > epsilon
+	clock.Astray = clock.Astray || far && !coarse
+	if w.suspect = far && coarse; was && !w.suspect {
 		e.Point().Flags |= Stepped
 	}
 }

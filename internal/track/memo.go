@@ -10,7 +10,7 @@ import (
 
 // A memo holds all that decoding a chunk needs from the chunks before it: the
 // writer's head, and the event that opened the interval in force.
-const memoVersion = 4
+const memoVersion = 5
 
 // begin prepares c to follow the event last, and returns c's memo.
 func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign []byte) ([]byte, error) {
@@ -100,7 +100,7 @@ func (c *Chunk) visitOpening(codec *snap.Codec, h *head) {
 // have been read near the given time.
 func (c *Clock) visit(codec *snap.Codec, like *Clock, time int64) {
 	snap.Ints(codec, &c.measured, &c.n)
-	codec.Bools(&c.Carried)
+	codec.Bools(&c.Carried, &c.Astray)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
