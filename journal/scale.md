@@ -55,6 +55,25 @@ Four streams to a peer carried only about 40% more than one, so more connections
 On the second set no single part stands out. The detector and decoding take about half of a node's CPU, system calls an eighth, and hands that wait for work a tenth. The kernel and the tunnels take another two cores.
 **The choice of machines moves the result more than any change that we tried.**
 
+## The curve, three times
+
+p99 in ms, from runs of 20 s, each column on its own machines. [The docs](../docs/scale.md) have the last in full.
+
+| Nodes | Intervals/s | About c944a36, bounds 2.5 to 4 ms | 4b37907, bounds 3 to 3.8 ms | 206c8ed, bounds 4 to 7 ms |
+|---|---|---|---|---|
+| 3 | 1.5M | 52, 64, 84 | 60 | 83 |
+| 3 | 3M | 143, 156, 170 | 144; 157 on two shards | 175 to 365, and one fell behind |
+| 9 | 4.5M | 130 | 57 to 64, by load machine | 103 |
+| 9 | 6M | 189 | 82 to 140 | 909 |
+| 9 | 9M | 218 | 126 to 147 | Fell behind |
+| 18 | 9M | 129 | | 120 |
+| 18 | 12M; 13.5M | 250 | | 373 with a crash |
+| 18 | 18M | Fell behind | | The nodes kept up; two load machines did not |
+
+The last column is worse on three and nine nodes, so we suspected the fixes to clock doubts that lie between. Alternate runs at 3M/s on one set of machines gave a p99 of 620, 196 and 175 ms
+at 6174536, and 270, 339 and 365 ms at 206c8ed. The medians were 85, 55 and 46 against 91, 75 and 86. So most of the loss is the network's, since 6174536 had 66 ms an hour earlier, and some is probably ours:
+more of the widest frames now wait for a second measurement. That was not traced, and the fixes stay because each removed a wrong answer.
+
 ## The runs with 948 towers
 
 Both offered 1.21M intervals/s, and the towers made it.
