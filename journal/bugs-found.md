@@ -31,6 +31,8 @@ Causes are as given by the commit that fixed each. Bugs that the simulation foun
 | P1, P8 | At 1.2M a second (seed 11, minute 4, at 64b5216), a node that had just restarted answered 200 without the last 55 acknowledged events. Nothing was lost. | Its replica was 2 s behind, so a peer served the first chunk. The replica itself served the second, and its end was taken for the stream's. The fix in c406434 had covered only the first chunk. | cceb8b5 |
 | P3 | At 1.2M a second (seed 12, minute 17, at ed7d8d2), one pair of an HTTP sender and a tower was 11.7 s late after lost acknowledgements. | Their clocks share no reference and the HLCs were dragged, so each walk took thousands of steps. A predicate that is behind got about one such walk for each tick. | 01a744d |
 | P5 | Healthy clocks were called skewed for 190 ms, once, in `TestDamagedDisksLoseNothing` on a starved machine. | Probably a restarted node's lopsided first probes, which moved its labels; see `clock-bounds.md`. | `TestLopsidedProbesDoNotMoveTheWallTime` |
+| P5 | A clock that had stepped by 12 ms was decided for up to 45 ms, as 50 ms of delay ended (seed 530702). | Its own fine bounds ended the doubt, while its partner's were still coarse. | 09dec6e |
+| P3 | Hubs' pairs, and those of an HTTP sender and a tower, are up to 40 s late after lost acknowledgements, a cut-off relay or an overload. | Their long walks read every process's chunks back; see `closing-check.md`. | Not fixed |
 
 One bug got past `verify`: a drifted clock was taken to be right while every node was down, which gave `proven` violations that never
 happened (fixed in 7a6d867). The checker then excused any verdict that rested on the declaration near a drift. It now excuses a false proof only if the clocks
@@ -57,6 +59,16 @@ All on one machine with three nodes, unless noted. Those that still describe the
 | 1,200,000 | Stopped after 6.5 min | 62 | | P1 and P8 broke once, by the short read above | 64b5216 |
 | 1,191,000, seed 11, on 16 cores | 30 min | 347 | 8.7 s | All held | cceb8b5 |
 | 1,218,000 | Stopped after 19 min | 177 | 11.7 s | P3 broke once, for one predicate | ed7d8d2 |
+| 1,200,000, uneven | 42 s | 2 | Over 10 s | P3 broke | c944a36 |
+| 1,221,000, seed 12 | 30 min | 386 | 8.9 s | All held | 5942c84 |
+| 50,000, uneven, nine nodes | 10 min | 131 | 7.6 s | All held | 5942c84 |
+| 600,000, on four VMs with nodes of 4 cores | 10 min | 166 | 8.8 s | All held | 5942c84 |
+| 300,000, uneven, on those VMs | 4 min | 66 | 5.4 s | All held | 5942c84 |
+| 900,000, on those VMs | Stopped after 6 min | 86 | 15.4 s | P3 broke | 5942c84 |
+| 1,200,000, on those VMs | 81 s | 6 | 20.8 s | P3 broke | 5942c84 |
+| 300,000, uneven, on 6 shared cores | 4 min | | 39.8 s | P3 broke | 6174536 |
+| 600,000, uneven | 3 min | 33 | 13.3 s | P3 broke | 9978acd |
+| 600,000, uneven, six kinds of fault | 3 min | 30 | 8.2 s | All held | 191dcce |
 
 The first run to pass 30 minutes, at cceb8b5, had a tracer and a CPU profiler compiled in. They showed one more fault, which broke no promise. Once the disk budget was reached,
 a single entry took 0.5 to 1.8 s on every replica, about every 20 s: expiry searched each process's history for what a lagging predicate still needed. It was fixed in a470f4b.
@@ -73,6 +85,7 @@ takes 3.6 to 4.9 s with that commit, and 7.7 s without. The same seed, 12, then 
 - **A late `RULE/via/C` that nothing had cited.** It showed only where P3 was already broken by over 30 s, and the checker had forgotten the citation by then.
 - **Skew with no clock fault, on separate machines.** The load machine's clock really was about 6 ms from the cluster's. In an outage some frames have no bounds,
   and the monitor then doubts a partner that is over epsilon from the cluster's time. With `--slack` above its default, the checker no longer treats that as a fault.
+- **A gap of 30 µs as a tower started.** Most likely a flush fell between its first `Receive` and its first `Set`, when it had no state. The record now counts such time as unknown.
 
 ## How the checker came to be as it is
 

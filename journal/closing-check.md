@@ -120,7 +120,7 @@ the certainty of 34 violations. Those looked at were `possible` in the cluster a
 
 ### Separate machines
 
-[The results](../docs/verify.md#on-separate-machines) are in the docs. A first run of 77 s at 900,000 changes a second held, with 5.8 s at worst, so that load was tried for longer.
+[The results](bugs-found.md#runs-on-the-way-to-12m-a-second) are with the other old runs. A first run of 77 s at 900,000 changes a second held, with 5.8 s at worst, so that load was tried for longer.
 In its fifth minute all nodes lost power, and none was ready for 8 s. Eleven seconds later, the 20 predicates that were logged had got through only 1 to 7 s of that outage, and the
 leader had just been cut off. The same faults were then run at 600,000.
 
@@ -135,10 +135,92 @@ scanned again from a cold disk. That was not profiled. Syncing each index would 
 | The oracle | Stricter: three more worlds and a second `pairs` rule. No property was weakened. |
 | `TestTurnsAndRegistriesFindWhatPromptPairsFind` | It compares both turns and the registry with prompt pairs, and coverage shows that both run. It no longer compares the order of a verdict's two intervals. |
 
+## The third check, at 206c8ed
+
+The table gained nine rows, and [the results](../docs/verify.md#results) are in the docs. No acknowledged event was lost, and no `proven` violation was false.
+P3's time limit is missed more often than the earlier runs showed, and P5 broke once.
+
+### The outside checker, extended again
+
+- It judges every matching pair of HTTP towers by all four tests, from the record. So it now checks `possible` violations, refutation and certainty, in both directions.
+- It rewords two rules every few seconds without changing their meaning, so that all its checks apply across changes of the rules.
+- It requires coverage from a predicate's first moment to its last, and after a violation too. One `all` rule has a bad clock.
+
+| Planted | Caught as |
+|---|---|
+| Test 4 is off | 1,919 reported pairs that fail a test |
+| A changed predicate ignores the intervals that are open | 25 violations in clear spans |
+| An opening is matched only with the partner's newest interval | 19,799 pairs that pass all tests, unreported |
+
+### Found
+
+| Seen by | Fault | Outcome |
+|---|---|---|
+| blackbox 510605 | A shard sealed another shard's healthy relay, since it had not copied it for `max_silence`. 173 true violations stayed `uncertain` for good. | Fixed in 191dcce |
+| blackbox 510605 | Shards gave up on live processes whose copies lagged by `max_silence`, here 2 s. 17,376 true violations lay in gaps. | Remains |
+| blackbox 510608 | A predicate that began in a skew window left out one `possible` pair at its end. | Fixed in 2c65566 |
+| blackbox 510609 | A large `pairs` rule covered a backlog in spans of up to 1.8 s. | Fixed in c9bb7a7 |
+| blackbox 510615, 530715 | A process that only a pattern names started in an outage, and its rule changed before its events arrived. It was judged only from the change: 2.7 ms late in one run, and 5.7 s, with 60 true violations, in the other. | Remains |
+| blackbox 530716 | Two processes that were both given up on had 0.3 s with no verdict between two gaps, probably at a change of their rule. | Remains; not traced |
+| Simulation, seed 8006385 | An `all` rule whose members ended at the same moment kept its last span for up to 2 s. | Fixed in 206c8ed |
+| verify 530702 | P5: a clock that had stepped by 12 ms was decided for up to 45 ms as a network delay ended. | Fixed in 09dec6e |
+| verify 520601 | P3: a few predicates catch up too slowly, below. | Remains |
+
+**P5.** The stepped clock got fine bounds a moment before its partner did. That ended its doubt, and the partner's coarse range allowed agreement.
+`verify` saw only the edge of it, since it lets a `declared` label be 250 ms out. Reading the history showed it in 9 of 37 repeats, and in none of 12 after the fix.
+
+**P3.** A hub's neighbour is cut off for 8 s while acknowledgements are lost. About five predicates of 1,100 are then late: the hub's, and those that join an HTTP sender to a tower.
+Their walks are long, and each is behind by a different amount. In a profile, 56% of a node's time went on reading chunks back for them.
+
+```sh
+echo '{"schedule":[{"rest":"4s","faults":[{"kind":"lose-acks","hold":"2.754s"},{"kind":"cut-off","process":189,"hold":"8.45s"}]}]}' > s.json
+skewmon verify --schedule s.json --seed 520601 --towers 300 --rate 2000 --keep-going --history-mb 0
+```
+
+| Commit | Slowest violation in each run, on 12 cores |
+|---|---|
+| 9978acd | 12.2, 11.5, 11.3 and 14.9 s |
+| 191dcce, just after an attempt to fix it (d69d0a6) | 9.9 s |
+| 206c8ed | 17.7, 40.2 and 12.7 s beside other work; 40.0 and 27.5 s without |
+
+The checker gives up at 40 s. The last two runs had the 14.9 s one between them, so the final code is worse here than before. That was not bisected.
+
+### Earlier findings
+
+| Finding | Now |
+|---|---|
+| An `all` rule's certainty depended on batching, where the proof rested on epsilon | Fixed in 94cfde1, and not seen again |
+| `check` lacks a `possible` witness when a member returns within epsilon | Documented. The checker counts them: up to 20 a run. |
+| A process that began after it was given up on was not covered | Fixed in 94cfde1. The checker's excuse for it is gone. |
+| An `all` rule's silent members were sealed one a second | Fixed in 94cfde1 |
+| The hole after a process ends | Fixed |
+
+### Changes to the checkers
+
+| Change | Reading |
+|---|---|
+| 81697ab, 9785266 | Stricter. The first dropped the demand that a cut interval's partner really was fast, and the second restored it. |
+| a626aed | Too lax in three ways, all now closed. Any gap that touched a violation excused it, so did a late first start, and any span of a returning tower could be long. |
+| 78bdaaf | A new excuse, but only for `possible` witnesses of `all` rules that cite a replaced incarnation |
+| Older excuses | A repeat near a bad clock now needs a skew span between the two. A true violation left uncertain on good clocks was only counted, and now fails. |
+| `TestALeaseFollowsHowOftenTheRelayIsNeeded` | Not as strict as it was. A rare relay could be copied for 0.2, then 0.6, then 3 s a join, and now 1.5 s. That follows the longer lease, and bounds only cost. |
+
+Three failures were the checkers' own, and each correction is narrow:
+
+- Two violations lay in a gap by their labels, and 40 µs past it by true time. Gaps now get the allowance that clear spans have (510601).
+- An interval was rightly cut by a message that left while its partner was fast, and arrived once that clock was right (510606).
+- `verify` did not know that a tower has no state between its first `Receive` and its first `Set` (520603).
+
+We also took 510609 for the checker's fault and excused it. The next run showed that it was the product's, and the excuse was taken out.
+In 530716, with a `max_silence` of 2 s on starved cores, HTTP towers were rightly sealed. The checker cannot go on from that, so most of that run says nothing.
+530717 is void: its data was deleted by mistake while it ran.
+
 ## Not checked
 
-- Loads between 600,000 and 900,000 changes a second on separate machines, uneven load above 300,000 there, and several shards there.
-- The outside checker at high load, or through partitions and power loss. It never met a 429, so P6 rests on `verify`.
-- Storm folding, TLS, alerts, the live lab, systemd and macOS, beyond the repository's own tests.
-- The outside checker asks that every true violation be reported. That every merely `possible` one is reported too rests on the oracle.
-- `pip install ./clients/python`, which could not fetch its build tools here.
+- At 09dec6e and later, anything on one machine but the P5 repeats. The long runs there are of 206c8ed.
+- The outside checker at high load, or through partitions, delay and power loss. It never met a 429, so P6 rests on `verify`.
+- `all` rules and large groups at high load under faults. `verify` has one `all` rule, over three HTTP senders.
+- Whether a `possible` violation between SDK processes could have been proven or refuted. That rests on the oracle.
+- Storm folding beyond what `verify` meets, TLS, alerts, the live lab, systemd and macOS, beyond the repository's own tests.
+- The figures in the README and the performance pages.
+- `pip install ./clients/python`.
