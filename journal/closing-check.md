@@ -137,7 +137,7 @@ scanned again from a cold disk. That was not profiled. Syncing each index would 
 
 ## The third check, at 206c8ed
 
-The table gained nine rows, and [the results](../docs/verify.md#results) are in the docs. No acknowledged event was lost, and no `proven` violation was false.
+The table gained ten rows, and [the results](../docs/verify.md#results) are in the docs. No acknowledged event was lost, and no `proven` violation was false.
 P3's time limit is missed more often than the earlier runs showed, and P5 broke once.
 
 ### The outside checker, extended again
@@ -185,6 +185,9 @@ skewmon verify --schedule s.json --seed 520601 --towers 300 --rate 2000 --keep-g
 
 The checker gives up at 40 s. The last two runs had the 14.9 s one between them, so the final code is worse here than before. That was not bisected.
 
+On separate machines the earlier result turned round: 900,000 changes a second held through 13 power cuts of all nodes, and 600,000 did not hold.
+So the draw of faults matters more than the rate. The slow predicates there were again those of an HTTP sender and a tower, after a step of 8 h.
+
 ### Earlier findings
 
 | Finding | Now |
@@ -217,7 +220,8 @@ In 530716, with a `max_silence` of 2 s on starved cores, HTTP towers were rightl
 
 ## Not checked
 
-- At 09dec6e and later, anything on one machine but the P5 repeats. The long runs there are of 206c8ed.
+- At 09dec6e, anything on one machine but the P5 repeats. The long runs there are of 206c8ed.
+- Over 900,000 changes a second, or more than three nodes, on separate machines. No run was longer than 20 minutes.
 - The outside checker at high load, or through partitions, delay and power loss. It never met a 429, so P6 rests on `verify`.
 - `all` rules and large groups at high load under faults. `verify` has one `all` rule, over three HTTP senders.
 - Whether a `possible` violation between SDK processes could have been proven or refuted. That rests on the oracle.
