@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `88b8e7a385f915adf8ff51d4cb10f686dd8cb2d9` (tag `baseline`) is the first that held `tidewell` for 60 s with every
+Commit `88b8e7a385f915adf8ff51d4cb10f686dd8cb2d9` is the first that held `tidewell` for 60 s with every
 answer right. Later versions are measured against it, with `skewmon bench --binary` or from their own checkouts.
 
 `taskset -c 14-31 skewmon bench --profile tidewell --json`, seed 34210831925957, on a 32-vCPU AMD EPYC virtual machine

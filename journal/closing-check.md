@@ -183,7 +183,7 @@ skewmon verify --schedule s.json --seed 520601 --towers 300 --rate 2000 --keep-g
 | 191dcce, just after an attempt to fix it (d69d0a6) | 9.9 s |
 | 206c8ed | 17.7, 40.2 and 12.7 s beside other work; 40.0 and 27.5 s without |
 
-The checker gives up at 40 s. The last two runs had the 14.9 s one between them, so the final code is worse here than before. That was not bisected.
+The checker gives up at 40 s. The last two runs had the 14.9 s one between them, so the final code is worse here than before. [A later comparison](many-cores.md#stragglers-at-thirty-different-times) points to the fixes to clock doubts, and to the host.
 
 On separate machines the earlier result turned round: 900,000 changes a second held through 13 power cuts of all nodes, and 600,000 did not hold.
 So the draw of faults matters more than the rate. The slow predicates there were again those of an HTTP sender and a tower, after a step of 8 h.
@@ -220,7 +220,7 @@ In 530716, with a `max_silence` of 2 s on starved cores, HTTP towers were rightl
 
 ## Not checked
 
-- At 09dec6e, anything on one machine but the P5 repeats. The long runs there are of 206c8ed.
+- At 09dec6e, anything on one machine but the P5 repeats and three `verify` runs of 150 s. The long runs there are of 206c8ed.
 - Over 900,000 changes a second, or more than three nodes, on separate machines. No run was longer than 20 minutes.
 - The outside checker at high load, or through partitions, delay and power loss. It never met a 429, so P6 rests on `verify`.
 - `all` rules and large groups at high load under faults. `verify` has one `all` rule, over three HTTP senders.

@@ -96,6 +96,22 @@ A verdict now takes a 3 ms flush and a commit of 2.5 ms, so p99 cannot fall far 
 
 Both limit the highest load, so the middle one was kept.
 
+## The same figures on other days
+
+The published figures are of the final code, on machines that happened to be slow. These are from the same kind of machine when its host was quiet.
+
+| | 5942c84, quiet | About 4b37907, fairly quiet | 09dec6e, usual; slow |
+|---|---|---|---|
+| `tidewell` p99, ms | 17 to 18 | 10 to 14 | 22 to 23; 53 to 62 |
+| Highest load on two cores | 6M/s at 73 ms | 7.5M/s at 84 to 165 ms, once 435 | 6M/s at 89 ms; under 6M/s |
+| 10M/s on four cores, p99 | 71 ms | | 2.3 s; fell behind |
+| `idle`, cores | 0.85 to 0.90 | | 1.1; 1.4 |
+| `Set`; `check`; HTTP | 99 ns; 1.8M/s; 977,000/s | | Slow only: 204 ns; 782,000/s; 392,000/s |
+| The COST 259 graph at 152,000/s, p99 | 97 ms | | Slow only: the generator fell behind |
+
+A `storm` run of 5 s looked like a regression from 167 ms, so it was run alternately with 5942c84 for 20 s. The old code had 280 and 319 ms and once did not finish on a starved
+machine; the new had 419, 299 and 311. So that one was the machine. The other rows were not compared in this way, and a regression in them is not ruled out.
+
 ## The gaps after the first round of tuning
 
 These were the gaps at 34a8dd6. They are followed in [node.md](node.md), [many-cores.md](many-cores.md) and [large-groups.md](large-groups.md).

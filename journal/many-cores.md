@@ -89,6 +89,16 @@ Four alternate runs each of that episode, with the nodes and the load on 12 core
 The first two runs of the old code also met a busier host. The margin is still thin. On cores that other work had oversubscribed, the new code fell 28 s behind and the old 13 and 16 s,
 but in that run the nodes were 2 s late before the fault began.
 
+The closing check then saw 13 to 40 s on 206c8ed, and suspected this change. Two runs each, two at a time on an otherwise idle machine:
+
+| 9978acd | d74db0c, with the fixes to clock doubts | 09dec6e with all laps going on | 09dec6e |
+|---|---|---|---|
+| 12.4, 13.3 s | 15.7, 16.0 s | 15.6, 14.4 s | 13.3, 12.0 s |
+
+So the order gains about what those fixes cost, and **the episode still breaks P3.** Last we tried our first idea, seven more turns at each tick for the eight oldest pairs
+([the patch](../experiments/detector/README.md)). It gave 17.2, 20.8, 12.1 and 25.4 s against 17.0, 15.1, 13.6 and 25.3, as the host slowed. On one machine the cores are the limit, so it was not kept.
+On separate machines a tick takes a longer commit, and it might help there. That was not tried.
+
 ## Smaller things that a saturated node showed
 
 | Finding | Change | Before | After |
