@@ -218,6 +218,11 @@ We also took 510609 for the checker's fault and excused it. The next run showed 
 In 530716, with a `max_silence` of 2 s on starved cores, HTTP towers were rightly sealed. The checker cannot go on from that, so most of that run says nothing.
 530717 is void: its data was deleted by mistake while it ran.
 
+### One failure on two cores
+
+At 09dec6e, `go test ./...` ran once on two cores, while the whole of CI used the machine's other cores and its disk. `TestOverloadIsRefusedAndPasses` failed: five pairs were decided only up to the
+start of the overload until 10.07 s after it ended. Alone on two cores, six runs of that test took 0.1 to 0.7 s. Starvation is the likely cause, but a stall of just 10 s may be a timeout. It was not traced, and the test is unchanged.
+
 ## Not checked
 
 - At 09dec6e, anything on one machine but the P5 repeats and three `verify` runs of 150 s. The long runs there are of 206c8ed.
