@@ -30,21 +30,34 @@ func (d *Detector) resume() {
 	}
 	slices.Sort(d.behind)
 	d.behind, d.resumed = slices.Compact(d.behind), true
+	from, to := d.middleLaps()
+	d.behind = slices.DeleteFunc(d.behind, func(slot int) bool {
+		if from < to {
+			if at, ok := d.lapOf(slot); ok && from <= at && at < to {
+				return false
+			}
+		}
+		d.scheduleSlot(slot)
+		return true
+	})
+}
+
+// middleLaps returns the range of laps whose predicates must wait, which is mostly empty.
+func (d *Detector) middleLaps() (from, to int64) {
+	if len(d.behind) <= 2*frontLaps {
+		return 0, 0
+	}
 	occupied := map[int64]bool{}
 	for _, slot := range d.behind {
 		if at, ok := d.lapOf(slot); ok {
 			occupied[at] = true
 		}
 	}
+	if len(occupied) <= 2*frontLaps {
+		return 0, 0
+	}
 	laps := slices.Sorted(maps.Keys(occupied))
-	d.behind = slices.DeleteFunc(d.behind, func(slot int) bool {
-		at, ok := d.lapOf(slot)
-		if ok && len(laps) > 2*frontLaps && at >= laps[frontLaps] && at < laps[len(laps)-frontLaps] {
-			return false
-		}
-		d.scheduleSlot(slot)
-		return true
-	})
+	return laps[frontLaps], laps[len(laps)-frontLaps]
 }
 
 // lapOf returns the lap that a predicate has reached, unless it has nothing to read.

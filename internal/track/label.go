@@ -263,13 +263,15 @@ const stepMemory = int64(time.Minute)
 // watchSteps keeps a clock that stepped in doubt while its bounds are too coarse
 // to show whether the step made it right or wrong.
 func (w *writer) watchSteps(e At, epsilon int64) {
-	clock := e.Clock()
-	coarse := clock.Coarse(epsilon)
-	out := clock.Measured() && abs(clock.Shift) > epsilon && abs(w.stepped) > epsilon
-	if !coarse && !out || w.latestLabel-w.steppedAt > stepMemory {
-		w.stepped = 0
+	if w.stepped == 0 && !w.suspect {
+		return
 	}
-	was, far := w.suspect, abs(w.stepped) > epsilon
+	clock := e.Clock()
+	was, coarse, far := w.suspect, clock.Coarse(epsilon), abs(w.stepped) > epsilon
+	out := far && clock.Measured() && abs(clock.Shift) > epsilon
+	if !coarse && !out || w.latestLabel-w.steppedAt > stepMemory {
+		w.stepped, far = 0, false
+	}
 	clock.Astray = clock.Astray || far && !coarse
 	if w.suspect = far && coarse; was && !w.suspect {
 		e.Point().Flags |= Stepped
