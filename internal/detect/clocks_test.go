@@ -28,7 +28,7 @@ func TestFrozenClocksAreCaughtBeforeAnyVerdictOnThatTime(t *testing.T) {
 		// a wakes two seconds later, and reads as if no time had passed.
 		r.send("a", 110, ch(7), measured(-2_000_000, 50))
 		r.send("a", 140, ch(1), measured(-2_000_050, -1_999_950))
-		r.send("a", 2300, measured(-50, 50), func(ev *event.Event) { ev.Step = 2000 * ms })
+		r.send("a", 2300, measured(-50, 50), stepped(2000))
 		r.send("a", 2500, good)
 		r.finish()
 		r.expect("clash clear 0-100", "clash uncertain skew 100-2300", "clash clear 2300-2500")
@@ -131,15 +131,14 @@ func TestLateMessageFromAClockSincePutRightDoesNotProlongTheWindow(t *testing.T)
 func TestStepOnASlowNetworkStaysInDoubtUntilItIsUndone(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		slow := measured(-50_000, 50_000)
-		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
 		for range slowRounds {
 			r.send("a", 0, ch(1), slow)
 		}
 		r.send("b", 0, ch(2), measured(-50, 50))
 		r.send("a", 100, slow)
-		r.send("a", 212, slow, step(12))
+		r.send("a", 212, slow, stepped(12))
 		r.send("a", 412, slow)
-		r.send("a", 600, slow, step(-12))
+		r.send("a", 600, slow, stepped(-12))
 		r.send("a", 900, slow)
 		r.send("b", 900, measured(-50, 50))
 		r.finish()
@@ -230,16 +229,15 @@ func TestAClockThatWasSlewedRightBeforeItsFirstMeasurementProvesNothing(t *testi
 func TestAStepWhileNothingMeasuresIsInDoubtUntilItIsUndone(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		good := measured(-50, 50)
-		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
 		r.send("a", 0, ch(1), good)
 		r.send("b", 0, ch(2), good)
 		r.send("a", 100, carried(0))
-		r.send("a", 150, carried(40), step(40))
+		r.send("a", 150, carried(40), stepped(40))
 		r.send("a", 240, ch(7), carried(40))
 		r.send("a", 270, ch(1), carried(40))
 		r.send("b", 240, ch(7), carried(0))
 		r.send("b", 270, ch(2), carried(0))
-		r.send("a", 290, carried(0), step(-40))
+		r.send("a", 290, carried(0), stepped(-40))
 		r.send("a", 500, good)
 		r.send("b", 500, good)
 		r.finish()
@@ -343,16 +341,15 @@ func TestAWideProofByEpsilonDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T)
 func TestASteppedClockStaysBadWhileItsPartnerIsCoarse(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		good, out, slow := measured(-50, 50), measured(-12_050, -11_950), measured(-50_000, 50)
-		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
 		r.send("a", 0, ch(1), good)
 		for range slowRounds + 1 {
 			r.send("b", 0, ch(2), slow)
 		}
 		r.send("a", 100, good)
-		r.send("a", 188, out, step(-12))
+		r.send("a", 188, out, stepped(-12))
 		r.send("a", 288, out)
 		r.send("a", 388, out)
-		r.send("a", 600, good, step(12))
+		r.send("a", 600, good, stepped(12))
 		r.send("a", 900, good)
 		r.send("b", 900, slow)
 		r.finish()
@@ -366,7 +363,7 @@ func TestClocksThatStepTogetherAreJudgedAgain(t *testing.T) {
 		for i, process := range []string{"a", "b"} {
 			r.send(process, 0, ch(int64(i)), good)
 			r.send(process, 100, good)
-			r.send(process, 212, out, func(ev *event.Event) { ev.Step = 12 * ms })
+			r.send(process, 212, out, stepped(12))
 			r.send(process, 912, out)
 		}
 		r.finish()

@@ -179,6 +179,13 @@ func heard(sent *event.Event) func(*event.Event) {
 
 func restarted(ev *event.Event) { ev.Incarnation, ev.Seq = ev.Incarnation+1, 1 }
 
+func ends(ev *event.Event) { ev.Last = true }
+
+// stepped reports a step of the clock, in milliseconds.
+func stepped(by int64) func(*event.Event) {
+	return func(ev *event.Event) { ev.Step = by * ms }
+}
+
 // measured gives bounds in microseconds, from a process that had all its earlier
 // events acknowledged.
 func measured(lo, hi int64) func(*event.Event) {

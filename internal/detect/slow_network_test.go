@@ -82,7 +82,7 @@ func TestAFrozenClockThatIsSetRightBeforeItIsMeasuredIsCaught(t *testing.T) {
 		r.send("a", 0, ch(1), good)
 		r.send("a", 50, good)
 		clashUnconfirmed(r, -30_050, 50)
-		r.send("a", 340, good, func(ev *event.Event) { ev.Step = 30 * ms })
+		r.send("a", 340, good, stepped(30))
 		r.send("a", 400, good)
 		r.finish()
 		r.expect("clash clear 0-50", "clash uncertain skew 50-340", "clash clear 340-400")
@@ -91,10 +91,9 @@ func TestAFrozenClockThatIsSetRightBeforeItIsMeasuredIsCaught(t *testing.T) {
 
 func TestAStepThatIsUndoneOnASlowNetworkLeavesNoCorrectionBehind(t *testing.T) {
 	forBoth(t, func(r *rig) {
-		step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
 		slowly(r, slowRounds)
-		r.send("a", 80, measured(-24_000, -16_000), step(-20))
-		r.send("a", 150, measured(-40_000, 4000), step(20))
+		r.send("a", 80, measured(-24_000, -16_000), stepped(-20))
+		r.send("a", 150, measured(-40_000, 4000), stepped(20))
 		r.send("a", 200, ch(7), measured(-40_000, 4000))
 		r.send("a", 300, ch(1), measured(-40_000, 4000))
 		r.send("a", 400, measured(-40_000, 4000))

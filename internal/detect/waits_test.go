@@ -182,7 +182,7 @@ func TestTheTimeBetweenAnEndAndALaterViolationIsAGap(t *testing.T) {
 			r.config.Trace = c.trace
 			r.send("a", 0, ch(1))
 			r.send("b", 0, ch(2))
-			r.send("a", 20, func(ev *event.Event) { ev.Last = true })
+			r.send("a", 20, ends)
 			r.send("b", 23, ch(1))
 			r.send("b", 60, ch(2))
 			want := []string{"clash clear 0-20", "clash uncertain gap 20-23", "clash possible 23 a/1 b/2"}
@@ -202,10 +202,13 @@ func TestTheTimeBetweenAnEndAndALaterViolationIsAGap(t *testing.T) {
 	}
 }
 
-func TestALongChainThroughASlowClockOrdersAPair(t *testing.T) {
+// orderThroughSlowRelay has b take channel 7 after a let go of it, which only a long
+// chain through c's slow clock shows. first gives further parts for c's first event.
+func orderThroughSlowRelay(t *testing.T, first func(*rig) []func(*event.Event)) {
 	r := started(t, clash)
 	r.send("a", 110, ch(7))
-	last := r.send("c", 20, heard(r.send("a", 120, ch(1))))
+	parts := []func(*event.Event){heard(r.send("a", 120, ch(1)))}
+	last := r.send("c", 20, append(parts, first(r)...)...)
 	for range 200 {
 		last = r.send("c", 21)
 	}
@@ -214,6 +217,10 @@ func TestALongChainThroughASlowClockOrdersAPair(t *testing.T) {
 	r.beat(200, "a", "b")
 	r.finish()
 	r.expect("clash clear 0-200")
+}
+
+func TestALongChainThroughASlowClockOrdersAPair(t *testing.T) {
+	orderThroughSlowRelay(t, func(*rig) []func(*event.Event) { return nil })
 }
 
 func TestAProcessThatReturnsFromSilenceInThePastIsJudgedFromThenOn(t *testing.T) {
@@ -239,29 +246,21 @@ func TestALongChainThroughASlowClockOrdersAPairWhileAFastOneDragsItsHLC(t *testi
 		"wide": func(ev *event.Event) { ev.HasOffset, ev.Offset = true, event.Range{Lo: -200 * ms, Hi: 200 * ms} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := started(t, clash)
-			r.send("a", 110, ch(7))
-			last := r.send("c", 20, bounds, heard(r.send("a", 120, ch(1))), heard(r.send("fast", 9000)))
-			for range 200 {
-				last = r.send("c", 21)
-			}
-			r.send("b", 122, ch(7), heard(last))
-			r.send("b", 140, ch(2))
-			r.beat(200, "a", "b")
-			r.finish()
-			r.expect("clash clear 0-200")
+			orderThroughSlowRelay(t, func(r *rig) []func(*event.Event) {
+				return []func(*event.Event){bounds, heard(r.send("fast", 9000))}
+			})
 		})
 	}
 }
 
 func TestAViolationPastAnEndIsNotRepeatedWhenTheReturnIsGivenUpOn(t *testing.T) {
-	r, last := newRig(t, clash), func(ev *event.Event) { ev.Last = true }
+	r := newRig(t, clash)
 	r.send("a", 0, ch(1))
 	r.send("b", 0, ch(2))
-	r.send("a", 20, last)
+	r.send("a", 20, ends)
 	r.send("b", 23, ch(1))
 	r.send("b", 60, ch(2))
-	r.offer(frameOf(r.draft("a", 21, restarted, ch(3), last)))
+	r.offer(frameOf(r.draft("a", 21, restarted, ch(3), ends)))
 	r.GiveUp("a", 0)
 	r.finish()
 	r.expect("clash clear 0-20", "clash uncertain gap 20-23", "clash possible 23 a/1 b/2", "clash uncertain gap 23-60")
@@ -289,7 +288,7 @@ func TestGivingUpOnAnEndThatWasPassedLeavesNoHole(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		r.send("a", 0, ch(7))
 		r.send("b", 0, ch(2))
-		r.send("a", 20, func(ev *event.Event) { ev.Last = true })
+		r.send("a", 20, ends)
 		r.send("b", 23, ch(7))
 		r.GiveUp("a", 0)
 		r.send("b", 60, ch(2))
@@ -305,7 +304,7 @@ func TestAReturnFromBeforeAChangeOfRulesIsJudgedFromTheChange(t *testing.T) {
 		r := newRig(t, strings.Replace(source, "5ms", "6ms", 1))
 		r.send("a", 0, ch(1))
 		r.send("b", 0, ch(7))
-		r.send("a", 20, func(ev *event.Event) { ev.Last = true })
+		r.send("a", 20, ends)
 		r.config.Rules = parse(t, source)
 		r.SetRules(r.config.Rules, t0+25*ms)
 		r.beat(30, "b")
@@ -335,9 +334,9 @@ func TestAReturnFromBeforeASkewWindowIsJudgedOnUnclippedIntervals(t *testing.T) 
 		good := measured(-50, 50)
 		r.send("a", 0, ch(7), good)
 		r.send("b", 0, ch(2), good)
-		r.send("b", 20, good, func(ev *event.Event) { ev.Last = true })
+		r.send("b", 20, good, ends)
 		r.send("a", 24, good)
-		r.send("a", 25, good, func(ev *event.Event) { ev.Step = 6 * ms })
+		r.send("a", 25, good, stepped(6))
 		r.send("a", 60, ch(1), good)
 		r.send("b", 21, restarted, ch(7), good)
 		r.send("b", 60, ch(2), good)
@@ -350,8 +349,8 @@ func TestTheLastSpanIsPublishedWhenAllEndTogether(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		r.send("a", 0, ch(1))
 		r.send("b", 0, ch(2))
-		r.send("a", 20, func(ev *event.Event) { ev.Last = true })
-		r.send("b", 20, func(ev *event.Event) { ev.Last = true })
+		r.send("a", 20, ends)
+		r.send("b", 20, ends)
 		r.expect("clash clear 0-20")
 	})
 }
