@@ -129,31 +129,41 @@ func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int)
 	}
 }
 
+// A short max_silence is in force only while nobody sends, so no pause can seal more.
 func TestACopyThatWasSealedForSilenceResumes(t *testing.T) {
 	t.Parallel()
-	const source = "epsilon: 5ms\nmax_silence: 1s\ntopology: [[a, b]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	const (
+		source = "epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+		end    = 3000
+	)
 	layout := placement.NewLayout(placement.NewPlan(parseRules(t, source), 2), parseRules(t, source))
 	copied, own := "a", "b"
 	if layout.Home(copied) == layout.Owner("shared", []string{"a", "b"}) {
 		copied, own = own, copied
 	}
-	m, seq := startAll(plan(t, 1, 2, source))[0], 2
-	m.send(lines(copied, 1, 2) + lines(own, 1, 2))
+	m := startAll(plan(t, 1, 2, source))[0]
+	saved := func() float64 { return m.metric("skewmon_shard_events_total") }
+	m.send(lines(copied, 1, 2) + lines(own, 1, 4))
+	await.Until(t, "the first copies", func() bool { return saved() == 2+4+2 })
+	m.applyRules(source + "\nmax_silence: 1ms")
 	await.Until(t, "the owner to give up", func() bool {
-		seq++
-		m.send(line(own, seq, seq))
 		gaps, _ := m.verdicts(client.Query{Status: "uncertain"})
 		return len(gaps) > 0
 	})
-	// Both go on together, since either is rightly sealed if it rests for a second.
-	m.send(lines(copied, 3, seq))
-	sent := seq
-	await.Until(t, "a later violation", func() bool {
-		if sent < seq+3000 {
-			m.send(lines(copied, sent+1, sent+100) + lines(own, sent+1, sent+100))
-			sent += 100
+	m.applyRules(source)
+
+	restarted := func(from, to int) (body string) {
+		for at := from; at <= to; at++ {
+			body += event(own, at-4, at*1e6, fmt.Sprintf(`"incarnation":2,"state":{"channel":%d}`, at))
 		}
+		return body
+	}
+	m.send(restarted(5, 5) + lines(copied, 3, end))
+	// Reading verdicts would fetch the copies, but the leader must do so unasked.
+	await.Until(t, "the copy to resume", func() bool { return saved() > end+5+2 })
+	m.send(restarted(6, end))
+	await.Until(t, "a later violation", func() bool {
 		found, _ := m.verdicts(client.Query{Status: "violated"})
-		return len(found) > 0 && found[len(found)-1].From > origin+int64(seq+2990)*1e9
+		return len(found) > 0 && found[len(found)-1].From > origin+(end-10)*1e9
 	})
 }

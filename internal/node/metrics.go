@@ -96,6 +96,7 @@ func (h *held) collect(s scrape) {
 	age, _ := h.late.Behind(arrival.Now())
 	put(s, "shard_ready", "1 while the replica has caught up and is in touch with a quorum.", oneIf(h.Ready()))
 	put(s, "shard_leader", "1 while the replica leads.", oneIf(h.Leads()))
+	put(s, "shard_rules_version", "Version of the rules that the replica has applied.", h.Machine.Rules().Version)
 	put(s, "shard_elections_total", "Leaders that the replica has seen.", raft.Elections)
 	put(s, "shard_repairs_total", "Times that the replica repaired damaged files.", raft.Repairs)
 	put(s, "shard_commit_index", "Newest entry known to be committed.", raft.Commit)

@@ -178,6 +178,18 @@ func (m *member) send(lines string) {
 	m.must(m.sending(lines))
 }
 
+// applyRules returns once every shard of a lone node has the rules.
+func (m *member) applyRules(source string) {
+	m.t.Helper()
+	m.must(func(ctx context.Context) error {
+		_, err := m.ApplyRules(ctx, []byte(source), 0, 0)
+		return err
+	})
+	await.Until(m.t, "the rules to spread", func() bool {
+		return m.metric("skewmon_shard_rules_version") == m.metric("skewmon_rules_version")*float64(m.config.Shards)
+	})
+}
+
 func (m *member) events(process string) (lines string) {
 	m.t.Helper()
 	m.must(func(ctx context.Context) error {
