@@ -26,7 +26,7 @@ const (
 	stepEvery = 25 * time.Millisecond
 	// tickEvery is how often the leader advances log time.
 	tickEvery = 50 * time.Millisecond
-	// longestTick stops a leader that was frozen from ending waits at a stroke.
+	// longestTick stops a leader that was starved from ending waits at a stroke.
 	longestTick = 4 * tickEvery
 	// stalledAfter is how long a replica that is in touch may apply nothing.
 	stalledAfter = 6 * tickEvery
@@ -116,7 +116,10 @@ func (g *Group) tick(now time.Duration) {
 		return
 	}
 	tick := g.cfg.Limits()
-	tick.Elapsed = min(now-t.last, longestTick)
+	// Nothing can be saved during a stall, so it is nobody's silence.
+	if g.applying() {
+		tick.Elapsed = min(now-t.last, longestTick)
+	}
 	t.builder.Start(entry.ID{Origin: t.origin, Number: t.newest.Add(1)})
 	t.builder.Tick(tick)
 	if g.Replica.Propose(t.builder.Bytes()) == nil {
