@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 12
+const checkpointVersion = 13
 
 // The kinds of slot in a checkpoint.
 const (
@@ -73,19 +73,21 @@ func (d *Detector) visit(c *snap.Codec) {
 	}
 	snap.Slice(c, &d.runnable, func(word *uint64) { snap.Ints(c, word) })
 
-	// Older versions of a rule live on in the predicates that are finishing.
-	all, index := slices.Clone(d.rules), map[*rule]int{}
-	for i, r := range all {
-		index[r] = i
-	}
-	for p := range d.live {
-		if _, ok := index[p.rule]; !ok {
-			index[p.rule], all = len(all), append(all, p.rule)
-		}
-	}
+	all, index := d.allRules()
 	snap.Slice(c, &all, func(r **rule) { snap.Optional(c, r, func(r *rule) { r.visit(d, c) }) })
 	visitRule := func(r **rule) { snap.Ref(c, r, all, func(r *rule) int { return index[r] }) }
 	snap.Slice(c, &d.rules, visitRule)
+	snap.Slice(c, &d.tenures, func(g *pastTenure) {
+		visitRule(&g.rule)
+		g.visit(d, c)
+		snap.Ints(c, &g.group.Over)
+		snap.Slice(c, &g.group.Patterns, c.String)
+	})
+	snap.Slice(c, &d.arrears, func(a *arrear) {
+		visitRule(&a.rule)
+		d.visitTracks(c, &a.tracks)
+		snap.Ints(c, &a.since, &a.until)
+	})
 
 	// Predicates refer to each other, so all exist before any is filled in.
 	snap.Slice(c, &d.predicates, func(p **predicate) { visitKind(c, p) })
@@ -99,6 +101,39 @@ func (d *Detector) visit(c *snap.Codec) {
 	for _, r := range d.rules {
 		d.visitPredicate(c, &r.whole)
 	}
+}
+
+// allRules numbers the rules in force, and the older versions that anything still refers to.
+func (d *Detector) allRules() (all []*rule, index map[*rule]int) {
+	index = map[*rule]int{}
+	add := func(r *rule) {
+		if _, ok := index[r]; !ok {
+			index[r], all = len(all), append(all, r)
+		}
+	}
+	for _, r := range d.rules {
+		add(r)
+	}
+	for p := range d.live {
+		add(p.rule)
+	}
+	for _, g := range d.tenures {
+		add(g.rule)
+	}
+	for _, a := range d.arrears {
+		add(a.rule)
+	}
+	return all, index
+}
+
+func (d *Detector) visitTracks(c *snap.Codec, tracks *[]*track.Track) {
+	snap.Slice(c, tracks, func(t **track.Track) { d.store.VisitTrack(c, t) })
+}
+
+func (g *tenure) visit(d *Detector, c *snap.Codec) {
+	d.visitTracks(c, &g.members)
+	snap.Ints(c, &g.since, &g.until)
+	c.Bools(&g.elsewhere)
 }
 
 func (d *Detector) visitPredicate(c *snap.Codec, p **predicate) {
@@ -137,9 +172,9 @@ func (r *rule) visit(d *Detector, c *snap.Codec) {
 	c.String(&r.name)
 	c.String(&r.when)
 	snap.Ints(c, &r.over)
-	snap.Ints(c, &r.epsilon, &r.since)
+	snap.Ints(c, &r.epsilon)
 	c.Bools(&r.refute, &r.fold)
-	snap.Slice(c, &r.members, func(t **track.Track) { d.store.VisitTrack(c, t) })
+	r.tenure.visit(d, c)
 	for i := range r.seconds {
 		snap.Ints(c, &r.seconds[i].second, &r.seconds[i].count)
 	}
@@ -165,6 +200,7 @@ func (p *predicate) visit(d *Detector, c *snap.Codec) {
 	snap.Near(c, &p.from, p.at)
 	snap.Near(c, &p.lastFrom, p.at)
 	snap.Near(c, &p.mute, -1<<63)
+	snap.Near(c, &p.since, p.mute)
 	snap.Near(c, &p.until, 1<<63-1)
 	p.span.visit(c)
 	p.current.visit(c)
@@ -278,7 +314,7 @@ func (v *via) visit(d *Detector, c *snap.Codec) {
 	snap.Ints(c, &v.parent)
 	c.String(&v.through)
 	snap.Ints(c, &v.proofDeadline)
-	snap.Slice(c, &v.of, func(t **track.Track) { d.store.VisitTrack(c, t) })
+	d.visitTracks(c, &v.of)
 	snap.Slice(c, &v.queue, func(item *postponed) {
 		for _, positions := range []*[]uint64{&item.from, &item.start} {
 			snap.Slice(c, positions, func(pos *uint64) { snap.Ints(c, pos) })

@@ -51,6 +51,9 @@ type Detector struct {
 	// from is when the rules apply from, and retiredAt the end of the time that
 	// retired predicates decided.
 	from, retiredAt int64
+	// tenures and arrears are what older rules leave for late processes, oldest first.
+	tenures []pastTenure
+	arrears []arrear
 	// predicates is indexed by slot. A retired predicate leaves a nil.
 	predicates []*predicate
 	nextID     uint32

@@ -19,7 +19,7 @@ import (
 func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 	from = max(from, d.retiredAt)
 	for p := range d.live {
-		if d.hasDecided(p) {
+		if p.hasDecided() {
 			from = max(from, p.at+1)
 		}
 	}
@@ -34,10 +34,8 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 }
 
 // hasDecided reports whether p has decided the time up to p.at, and does not merely
-// stand there waiting for the newest rules to apply.
-func (d *Detector) hasDecided(p *predicate) bool {
-	return p.begun && (p.advanced || p.at != d.from)
-}
+// stand there waiting for its rules to apply.
+func (p *predicate) hasDecided() bool { return p.begun && (p.advanced || p.at != p.since) }
 
 // withdraw removes the predicates that were to start after the given time, and ends
 // there those that were to make way for them.
@@ -69,6 +67,8 @@ func identify(rule string, processes []string) identity {
 	return identity{rule: rule, rest: strings.Join(slices.Sorted(slices.Values(processes)), "\x00")}
 }
 
+func (p *predicate) identity() identity { return identify(p.name.Rule, p.name.Processes) }
+
 // installation is one change of the rules under way.
 type installation struct {
 	*Detector
@@ -81,8 +81,8 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	d.store.Epsilon, d.maxSilence, d.from = int64(set.Epsilon), set.MaxSilence, from
 	in := installation{d, from, map[identity]*predicate{}}
 	for p := range d.live {
-		if _, late := p.body.(*via); !late {
-			in.old[identify(p.name.Rule, p.name.Processes)] = p
+		if _, late := p.body.(*via); !late && p.successor == nil {
+			in.old[p.identity()] = p
 		}
 	}
 	before, previous := slices.Clone(d.predicates), d.rules
@@ -93,19 +93,28 @@ func (d *Detector) install(set *rules.Set, from int64) {
 			r = previous[i]
 		} else {
 			r.compile()
-		}
-		if from < r.since || !slices.Equal(r.group.Processes, spec.Processes) || !slices.Equal(r.group.Patterns, spec.Patterns) {
 			r.since = from
 		}
-		r.group, r.members, r.whole = spec, nil, nil
+		since := r.since
+		if from < since || !slices.Equal(r.group.Processes, spec.Processes) || !slices.Equal(r.group.Patterns, spec.Patterns) {
+			d.closeTenure(r)
+			since = from
+		}
+		r.tenure, r.whole = tenure{group: spec, since: since, until: math.MaxInt64}, nil
 		d.rules = append(d.rules, r)
 		in.apply(r, set.Edges)
 	}
 	for _, p := range before {
-		if p != nil && in.old[identify(p.name.Rule, p.name.Processes)] == p {
+		if p != nil && in.old[p.identity()] == p {
 			d.end(p, from)
 		}
 	}
+	for _, r := range previous {
+		if !slices.Contains(d.rules, r) {
+			d.closeTenure(r)
+		}
+	}
+	d.endPast(from)
 }
 
 // apply creates or keeps each of a rule's predicates.
@@ -127,7 +136,7 @@ func (in *installation) apply(r *rule, edges [][2]string) {
 		}
 	}
 	if r.over == rules.All {
-		r.whole = in.claim(r, names(r.members))
+		r.whole, r.elsewhere = in.claim(r, names(r.members)), !in.owns(r.name, names(r.members))
 		return
 	}
 	if r.registry == nil && (len(r.members) > fewGuests || len(r.group.Patterns) > 0) {
@@ -148,10 +157,14 @@ func names(tracks []*track.Track) []string {
 	return names
 }
 
+func (d *Detector) owns(rule string, processes []string) bool {
+	return d.config.Owns == nil || d.config.Owns(rule, processes)
+}
+
 // claim returns the rule's predicate over the processes, which is nil if it
 // belongs to another detector.
 func (in *installation) claim(r *rule, processes []string) *predicate {
-	if len(processes) == 0 || in.config.Owns != nil && !in.config.Owns(r.name, processes) {
+	if len(processes) == 0 || !in.owns(r.name, processes) {
 		return nil
 	}
 	id := identify(r.name, processes)
@@ -161,23 +174,24 @@ func (in *installation) claim(r *rule, processes []string) *predicate {
 		return old
 	}
 	p := in.create(r, slices.Clone(processes), in.from)
-	if old == nil {
-		in.list(p)
-	} else {
-		old.successor, p.parked = p, true
-		in.end(old, in.from)
-	}
+	in.queue(old, p)
 	return p
+}
+
+// queue makes p take over from an earlier version, or run at once if there is none.
+func (d *Detector) queue(old, p *predicate) {
+	if old == nil {
+		d.list(p)
+		return
+	}
+	old.successor, p.parked = p, true
+	d.end(old, p.since)
 }
 
 // end makes a predicate stop at the given time.
 func (d *Detector) end(p *predicate, until int64) {
 	p.until = min(p.until, until)
-	absent := slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool {
-		_, begun := t.Info()
-		return !begun
-	})
-	if !p.parked && (absent || p.until <= p.mute) {
+	if !p.parked && (slices.ContainsFunc(p.body.tracks(), absent) || p.until <= p.mute) {
 		d.retire(p)
 	} else {
 		d.schedule(p)
@@ -185,7 +199,7 @@ func (d *Detector) end(p *predicate, until int64) {
 }
 
 func (d *Detector) name(p *predicate, b body, r *rule, name string, processes []string) {
-	p.body, p.rule, p.mute, p.until = b, r, math.MinInt64, math.MaxInt64
+	p.body, p.rule, p.since, p.mute, p.until = b, r, math.MinInt64, math.MinInt64, math.MaxInt64
 	p.name = &verdict.Predicate{ID: d.nextID, Rule: name, Processes: processes, Epsilon: time.Duration(r.epsilon)}
 	d.nextID++
 }
@@ -203,7 +217,7 @@ func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 		for i := range w.members {
 			w.members[i].absorb()
 		}
-		w.mute = from
+		w.since, w.mute = from, from
 		return &w.predicate
 	}
 	p := &pair{sweep: sweep{hold: math.MinInt64}}
@@ -212,7 +226,7 @@ func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 		p.track[s] = d.store.Track(name)
 		p.next[s] = p.track[s].Seek(0, from)
 	}
-	if p.mute = from; from != math.MinInt64 {
+	if p.since, p.mute = from, from; from != math.MinInt64 {
 		p.redo = afresh
 	}
 	p.lazy = len(r.members) > fewGuests
@@ -231,35 +245,4 @@ func (d *Detector) checkRoom(process string) error {
 		}
 	}
 	return nil
-}
-
-// admit adds a process that has just saved its first events to the groups whose
-// patterns match it.
-func (d *Detector) admit(t *track.Track) {
-	for _, r := range d.rules {
-		if len(r.group.Patterns) == 0 || !r.group.Includes(t.Name) || slices.Contains(r.members, t) {
-			continue
-		}
-		r.members = append(r.members, t)
-		in := installation{Detector: d, from: r.since}
-		if r.over == rules.Pairs {
-			for _, other := range r.members[:len(r.members)-1] {
-				in.claim(r, []string{min(other.Name, t.Name), max(other.Name, t.Name)})
-			}
-			continue
-		}
-		// The wider predicate takes over where the new process begins.
-		if old := r.whole; old != nil {
-			if in.from = max(old.mute, t.At(0).Label()); old.begun {
-				in.from = max(in.from, old.at)
-			}
-			until := in.from
-			if len(r.members) > crowd && !old.advanced && old.mute > until-longestSpan {
-				// A crowd that starts together would leave a predicate for each size.
-				until = old.mute
-			}
-			d.end(old, until)
-		}
-		r.whole = in.claim(r, names(r.members))
-	}
 }

@@ -36,6 +36,8 @@ type predicate struct {
 	// The predicate judges the time from mute to until.
 	mute, until int64
 	timeline
+	// since is what mute was at first.
+	since int64
 }
 
 // body is the part of a predicate that depends on its kind.
@@ -158,25 +160,37 @@ func (d *Detector) connect(p *predicate) {
 
 // retire removes a predicate that has nothing more to judge.
 func (d *Detector) retire(p *predicate) {
-	if d.publish(p); d.hasDecided(p) {
+	if d.publish(p); p.hasDecided() {
 		d.retiredAt = max(d.retiredAt, p.at)
 	}
 	d.predicates[p.slot], p.relay, p.waits = nil, nil, [2]*track.Track{}
-	p.rule.predicates--
 	for _, t := range p.body.tracks() {
 		w := d.watchersOf(t)
 		w.slots = slices.DeleteFunc(w.slots, func(slot int32) bool { return int(slot) == p.slot })
 		w.members = slices.DeleteFunc(w.members, func(m *member) bool { return &m.wide.predicate == p })
 		t.Unwatch(&p.rule.matcher)
 	}
-	if body, ok := p.body.(*pair); ok && body.listing != nil {
-		for s, g := range body.listing.guests {
-			d.part(g, body.track[1-s])
-		}
+	d.unlist(p)
+	if p.rule.predicates--; p.rule.predicates == 0 && p.rule.registry != nil {
+		// The rule may be kept for late processes, which need nothing that was filed.
+		p.rule.registry = newRegistry()
+	}
+	if slices.ContainsFunc(p.body.tracks(), absent) {
+		d.owe(arrear{p.rule, slices.Clone(p.body.tracks()), p.since, p.until})
 	}
 	if next := p.successor; next != nil {
 		next.parked = false
 		d.list(next)
 		d.schedule(next)
+	}
+}
+
+// unlist undoes list.
+func (d *Detector) unlist(p *predicate) {
+	if body, ok := p.body.(*pair); ok && body.listing != nil {
+		for s, g := range body.listing.guests {
+			d.part(g, body.track[1-s])
+		}
+		body.listing = nil
 	}
 }

@@ -26,11 +26,7 @@ type terms struct {
 // rule is one version of a rule, shared by its predicates.
 type rule struct {
 	terms
-	// group says which processes belong, and members lists those known so far.
-	group   rules.Rule
-	members []*track.Track
-	// since is when this group applies from, and so for a process that joins it.
-	since int64
+	tenure
 	// whole is the current predicate of an `all` rule.
 	whole *predicate
 	// registry belongs to a `pairs` rule whose group may be large.
