@@ -41,6 +41,8 @@ type Outcome struct {
 	// Frames have their streams filled in. Results has one for each.
 	Frames  []entry.Frame
 	Results []track.Result
+	// Steps is how many extra ones the detector was allowed.
+	Steps entry.Steps
 	// Early says that frames were ignored, and are not in Frames, because the
 	// shard had no rules yet.
 	Early bool
@@ -129,6 +131,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		switch item := item.(type) {
 		case *entry.Tick:
 			err = m.tick(item)
+		case entry.Steps:
+			out.Steps = item
 		case *entry.Rules:
 			out.Err = cmp.Or(out.Err, m.setRules(item))
 		case *entry.Put:
@@ -140,6 +144,9 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 	}
 	if out.Err = cmp.Or(out.Err, m.decoder.Err()); err == nil && m.detector != nil {
 		out.Backlog, err = m.detector.Step()
+		for left := out.Steps; left > 0 && out.Backlog; left-- {
+			out.Backlog, err = m.detector.Step()
+		}
 	}
 	m.showGauges()
 	return err

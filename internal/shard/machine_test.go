@@ -330,3 +330,27 @@ func TestReadersRunBesideExpiryAndRestarts(t *testing.T) {
 	close(stop)
 	readers.Wait()
 }
+
+func TestExtraStepsShortenABacklogAndChangeNoViolation(t *testing.T) {
+	catchUp := func(extra entry.Steps) (entries int, violations map[string]bool) {
+		m := newMember(t)
+		n := newNetwork(topology.Hexagonal(2), 4, m)
+		n.towers[0].paused = true
+		n.run(5*time.Second, m)
+		for behind := true; behind; entries++ {
+			behind = m.propose(func(b *entry.Builder) {
+				for _, f := range n.towers[0].unsent {
+					b.Frame(&f, 0, nil)
+				}
+				n.towers[0].unsent = nil
+				b.Steps(extra)
+			}).Backlog
+		}
+		return entries, m.violations()
+	}
+	slow, want := catchUp(0)
+	quick, got := catchUp(9)
+	if slow < 20 || quick != (slow+9)/10 || len(want) == 0 || !maps.Equal(got, want) {
+		t.Errorf("%d violations after %d entries, and %d after %d with extra steps", len(want), slow, len(got), quick)
+	}
+}

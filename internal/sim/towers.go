@@ -93,6 +93,7 @@ func (t *Towers) Offer(n *Node) {
 			b.Rules(entry.Rules{Version: 1, Source: t.execution.Rules()})
 		}
 		b.Tick(entry.Tick{Elapsed: every, Retain: t.retain})
+		b.Steps(entry.Steps(now / every % 3))
 		_ = n.Propose(b.Bytes()) // the next tick will do as well
 		m.tickAt = now + every
 	}

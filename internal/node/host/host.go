@@ -227,7 +227,7 @@ func (g *Group) applied(o *shard.Outcome) {
 	if mine && !o.Early {
 		g.answer(o)
 	}
-	if g.ticker.applied(o) {
+	if g.ticker.applied(o, g.now()-g.sampler.began) {
 		g.nudge()
 	}
 	g.sampler.applied(g, o)

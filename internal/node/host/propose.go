@@ -87,12 +87,14 @@ type ticker struct {
 	// under way, catching up would crowd out the frames.
 	backlog      atomic.Bool
 	newest, done atomic.Uint64
+	spare        spareTime
 }
 
 func (t *ticker) due() bool { return t.backlog.Load() && t.done.Load() == t.newest.Load() }
 
 // applied reports whether a tick is due.
-func (t *ticker) applied(o *shard.Outcome) bool {
+func (t *ticker) applied(o *shard.Outcome, took time.Duration) bool {
+	t.spare.applied(took, o.ID.Origin == t.origin, o.Steps, o.Backlog)
 	if o.ID.Origin == t.origin {
 		t.done.Store(o.ID.Number)
 	}
@@ -122,6 +124,9 @@ func (g *Group) tick(now time.Duration) {
 	}
 	t.builder.Start(entry.ID{Origin: t.origin, Number: t.newest.Add(1)})
 	t.builder.Tick(tick)
+	if extra := t.spare.grant(now - t.last); extra > 0 && tick.Elapsed > 0 {
+		t.builder.Steps(extra)
+	}
 	if g.Replica.Propose(t.builder.Bytes()) == nil {
 		t.last = now
 	}

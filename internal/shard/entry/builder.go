@@ -84,6 +84,9 @@ func (b *Builder) Tick(t Tick) {
 	b.b = pack.AppendUints(append(b.b, tagTick), uint64(t.Elapsed), uint64(t.Retain), t.Disk)
 }
 
+// Steps adds extra steps.
+func (b *Builder) Steps(n Steps) { b.b = pack.AppendUints(append(b.b, tagSteps), uint64(n)) }
+
 // Rules adds a version of the rules. Large ones are compressed, to fit in an entry.
 func (b *Builder) Rules(r Rules) {
 	if len(r.Source) < deflateFrom {

@@ -36,6 +36,7 @@ const (
 	tagRules
 	tagPut
 	tagDeflatedRules
+	tagSteps
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -73,6 +74,12 @@ type Tick struct {
 	Retain time.Duration
 	Disk   uint64
 }
+
+// Steps lets a detector that is behind take so many more steps at the end of the entry.
+type Steps uint64
+
+// MaxSteps is the most that count.
+const MaxSteps = 256
 
 // Rules is one version of the rules. It applies only if it is newer than the
 // shard's.
