@@ -29,6 +29,9 @@ type Config struct {
 	Emit func(*verdict.Verdict)
 	// Owns, if set, selects the predicates that this detector judges.
 	Owns func(rule string, processes []string) bool
+	// Copied, if set, selects the processes whose events are saved elsewhere first. Their
+	// silence here proves nothing, so only Seal and SealUnanswered give up on them.
+	Copied func(process string) bool
 	// Cores is how many goroutines may share a call's work. Above 1, History must be
 	// safe for concurrent use.
 	Cores int
@@ -51,6 +54,9 @@ type Detector struct {
 	// from is when the rules apply from, and retiredAt the end of the time that
 	// retired predicates decided.
 	from, retiredAt int64
+	// front is the furthest that the patrol has seen a predicate decide.
+	front   int64
+	queries map[*track.Track]query
 	// tenures and arrears are what older rules leave for late processes, oldest first.
 	tenures []pastTenure
 	arrears []arrear
@@ -93,6 +99,7 @@ func newDetector(config Config) *Detector {
 	hands := crew.New(config.Cores)
 	return &Detector{
 		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{}, retiredAt: math.MinInt64,
+		front: math.MinInt64, queries: map[*track.Track]query{},
 		store: track.NewStore(config.History, config.Rules.Epsilon),
 		crew:  hands, hands: make([]hand, hands.Size()),
 	}

@@ -193,9 +193,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		p.waits[1-s] = nil
 		return s, true
 	}
-	if p.publish(h); p.until != math.MaxInt64 && p.track[0].Silenced() && p.track[1].Silenced() {
-		h.turn.retires = true
-	}
+	p.publish(h)
 	return 0, false
 }
 

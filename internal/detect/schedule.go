@@ -127,35 +127,10 @@ func (d *Detector) Tick(elapsed time.Duration) {
 					d.schedule(p)
 					d.roused++
 				}
-				// A relay is not given up on. It may be silent only because nobody copied it here.
-				for _, t := range p.waits {
-					if t != nil && d.giveUp(t, d.maxSilence) {
-						// It would come to wait for each of the others in turn.
-						for _, other := range p.body.tracks() {
-							d.giveUp(other, d.maxSilence)
-						}
-					}
-				}
+				d.watchSilence(p)
 			}
 		}
 	})
-}
-
-// GiveUp seals a process and stops waiting for it, if it has saved nothing for
-// at least the given time.
-func (d *Detector) GiveUp(process string, silence time.Duration) {
-	if t := d.store.Lookup(process); t != nil {
-		_ = d.store.Guard(func() { d.giveUp(t, silence) })
-	}
-}
-
-func (d *Detector) giveUp(t *track.Track, silence time.Duration) bool {
-	if t.Silenced() || t.Silence() < silence {
-		return false
-	}
-	t.GiveUp()
-	d.wake(t, false)
-	return true
 }
 
 // Waking a predicate for every frame is prompt, but where each process is in

@@ -173,6 +173,7 @@ func (n *Node) handleCalls() {
 	countCall.handle(n, (*held).count)
 	fitCall.handle(n, (*held).fit)
 	copyCall.handle(n, (*held).export)
+	silenceCall.handle(n, (*held).answerSilence)
 }
 
 var copyCall = shardCall[ferry.Request, ferry.Reply]{"copy", slowWait}

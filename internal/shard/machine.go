@@ -26,12 +26,19 @@ import (
 
 // Config connects a machine to its node. Either field may be nil.
 type Config struct {
-	// Owns says which predicates belong to the shard under one version of the
-	// rules. It must be deterministic. By default all do.
-	Owns func(set *rules.Set, placement []byte) func(rule string, processes []string) bool
+	// Share says what belongs to the shard under one version of the rules. It must be
+	// deterministic. By default everything does.
+	Share func(set *rules.Set, placement []byte) Share
 	// Applied is called after every entry, on the applying goroutine. It may use
 	// the machine's readers. The outcome is valid only during the call.
 	Applied func(*Outcome)
+}
+
+// Share is a shard's part of a cluster. The zero value is the whole.
+type Share struct {
+	// Owns selects its predicates, and Copied the processes whose home is another shard.
+	Owns   func(rule string, processes []string) bool
+	Copied func(process string) bool
 }
 
 // Outcome is what became of an entry.
@@ -74,7 +81,7 @@ type Machine struct {
 type state struct {
 	// detector is nil while the machine is closed or has no rules.
 	detector    *detect.Detector
-	owns        func(rule string, processes []string) bool
+	share       Share
 	history     *history.Index
 	spools      [len(spoolNames)]*spool.Spool
 	storedRules *spool.Blob
@@ -137,6 +144,10 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			out.Err = cmp.Or(out.Err, m.setRules(item))
 		case *entry.Put:
 			out.Stale = !m.control.put(item) || out.Stale
+		case *entry.Silence:
+			if m.detector != nil {
+				m.detector.Seal(detect.Silence(*item))
+			}
 		}
 	}
 	if err == nil {
@@ -219,8 +230,8 @@ func (m *Machine) compile(source entry.Rules, processes []string) (Rules, error)
 	if err := set.CheckSize(processes); err != nil {
 		return Rules{}, err
 	}
-	if m.config.Owns != nil {
-		m.owns = m.config.Owns(set, source.Placement)
+	if m.config.Share != nil {
+		m.share = m.config.Share(set, source.Placement)
 	}
 	return Rules{source, set}, nil
 }
@@ -229,9 +240,12 @@ func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
 	return detect.Config{
 		Rules:   set,
 		History: detectorHistory{m},
-		Owns:    func(rule string, processes []string) bool { return m.owns == nil || m.owns(rule, processes) },
-		Emit:    m.verdicts.Append,
-		Cores:   crew.Cores(),
+		Owns: func(rule string, processes []string) bool {
+			return m.share.Owns == nil || m.share.Owns(rule, processes)
+		},
+		Copied: func(process string) bool { return m.share.Copied != nil && m.share.Copied(process) },
+		Emit:   m.verdicts.Append,
+		Cores:  crew.Cores(),
 	}
 }
 

@@ -123,7 +123,9 @@ func (m *Machine) expire(k mark) (done bool, err error) {
 				silence = min(silence, fullSilence)
 			}
 			for _, name := range m.detector.Laggards(0) {
-				m.detector.GiveUp(name, silence)
+				if m.detector.GiveUp(name, silence); m.filled(steps) {
+					m.detector.SealUnanswered(name, fullSilence)
+				}
 			}
 		}
 		// The budget may be used up before the next try.

@@ -15,6 +15,7 @@ import (
 	"github.com/skewmon/skewmon/internal/node/host"
 	"github.com/skewmon/skewmon/internal/placement"
 	"github.com/skewmon/skewmon/internal/shard"
+	"github.com/skewmon/skewmon/internal/shard/entry"
 	"github.com/skewmon/skewmon/internal/track"
 )
 
@@ -29,10 +30,11 @@ const (
 type Importer struct {
 	Shard int
 	Group *host.Group
-	// Layout returns the newest layout, with the version of its rules. Fetch asks a
-	// replica of a home shard.
+	// Layout returns the newest layout, with the version of its rules. Fetch and Ask
+	// call a replica of a home shard.
 	Layout func() (*placement.Layout, uint64)
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
+	Ask    func(ctx context.Context, home int, overdue []entry.Silence) (Standing, error)
 	Log    *slog.Logger
 
 	progress progress
@@ -46,6 +48,7 @@ type places = map[string]Place
 func (im *Importer) Run(ctx context.Context) {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
+	sessions.Go(func() { im.inquire(ctx) })
 	var seen *placement.Layout
 	relays := map[int]chan places{}
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
@@ -210,7 +213,7 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 			for process := range behind {
 				copied[process] = true
 			}
-			passes.Go(func() error { return im.copyOnce(passCtx, home, behind) })
+			passes.Go(func() error { return im.copyOnce(passCtx, home, behind, 0) })
 		}
 		if err := cmp.Or(passes.Wait(), im.Group.Drain(ctx)); err != nil {
 			return err
@@ -226,8 +229,8 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 	}
 }
 
-func (im *Importer) copyOnce(ctx context.Context, home int, behind places) error {
-	q := Request{For: im.Shard, Session: rand.Uint64(), Once: true, Behind: behind}
+func (im *Importer) copyOnce(ctx context.Context, home int, behind places, round uint64) error {
+	q := Request{For: im.Shard, Session: rand.Uint64(), Round: round, Once: true, Behind: behind}
 	for q.Round == 0 || len(q.Behind) > 0 {
 		if err := im.round(ctx, home, &q); err != nil {
 			return err

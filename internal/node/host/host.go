@@ -74,7 +74,7 @@ func Start(cfg Config) (*Group, error) {
 	}
 	g.ticker.origin = rand.Uint64()
 	g.awaited.Store(new(map[string]bool))
-	g.Machine = shard.New(shard.Config{Owns: g.owns, Applied: g.applied})
+	g.Machine = shard.New(shard.Config{Share: g.share, Applied: g.applied})
 	cfg.Replica.Machine, cfg.Replica.Notify = watchedMachine{g.Machine, g}, g.nudge
 	var err error
 	if g.Replica, err = replica.Start(cfg.Replica); err != nil {
@@ -168,14 +168,17 @@ func (g *Group) nudge() {
 	}
 }
 
-// owns tells the detector which predicates are this shard's.
-func (g *Group) owns(set *rules.Set, stored []byte) func(string, []string) bool {
+// share tells the detector which predicates and processes are this shard's.
+func (g *Group) share(set *rules.Set, stored []byte) shard.Share {
 	plan, err := placement.ParsePlan(stored)
 	if err != nil || plan.Shards == 1 {
-		return nil
+		return shard.Share{}
 	}
 	layout := placement.NewLayout(plan, set)
-	return func(rule string, processes []string) bool { return layout.Owner(rule, processes) == g.cfg.Shard }
+	return shard.Share{
+		Owns:   func(rule string, processes []string) bool { return layout.Owner(rule, processes) == g.cfg.Shard },
+		Copied: func(process string) bool { return plan.Home(process) != g.cfg.Shard },
+	}
 }
 
 // OverBudget refuses a frame for which no history can be expired.

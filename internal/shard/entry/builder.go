@@ -107,3 +107,8 @@ func (b *Builder) Put(p Put) {
 	b.b = pack.AppendBytes(append(b.b, tagPut), p.Key)
 	b.b = pack.AppendUints(pack.AppendBytes(b.b, p.Value), p.IfVersion)
 }
+
+// Silence adds a seal for silence.
+func (b *Builder) Silence(s Silence) {
+	b.b = pack.AppendUints(pack.AppendBytes(append(b.b, tagSilence), s.Process), s.Incarnation, s.NextSeq, uint64(s.For))
+}

@@ -37,6 +37,7 @@ const (
 	tagPut
 	tagDeflatedRules
 	tagSteps
+	tagSilence
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -99,4 +100,12 @@ type Put struct {
 	Key       string
 	Value     []byte
 	IfVersion uint64
+}
+
+// Silence gives up on a process, if its next event would still be the one named, and
+// it has saved nothing for at least the given time.
+type Silence struct {
+	Process              string
+	Incarnation, NextSeq uint64
+	For                  time.Duration
 }

@@ -103,7 +103,7 @@ func TestTypicalHeadersAreSmall(t *testing.T) {
 
 func sample() ([]byte, []any) {
 	tick, rules := Tick{time.Millisecond, time.Second, 300}, Rules{2, []byte("r"), -1, []byte("p")}
-	put := Put{"k", []byte("v"), 3}
+	put, silence := Put{"k", []byte("v"), 3}, Silence{"p", 1, 2, 3}
 	frame := Frame{Offset: 33, Size: 12, Handle: 5, Frame: event.Frame{Seq: 9, Count: 2, Key: true, Body: []byte("bod")}}
 	frame.Measured = event.Measurement{N: 1, Wall: 4, Acked: 6, Bounds: [4]event.Bound{{Ref: 8, Range: event.Range{Lo: -2, Hi: 3}}}}
 	var b Builder
@@ -112,7 +112,8 @@ func sample() ([]byte, []any) {
 	b.Rules(rules)
 	b.Put(put)
 	b.Frame(&frame.Frame, frame.Handle, nil)
-	return b.Bytes(), []any{&tick, &rules, &put, &frame}
+	b.Silence(silence)
+	return b.Bytes(), []any{&tick, &rules, &put, &frame, &silence}
 }
 
 func TestResiduesAreStable(t *testing.T) {
@@ -128,7 +129,7 @@ func TestResiduesAreStable(t *testing.T) {
 }
 
 func TestFormatIsStable(t *testing.T) {
-	const golden = "020102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64"
+	const golden = "020102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64" + "860170010203"
 	data, items := sample()
 	if got := hex.EncodeToString(data); got != golden {
 		t.Fatalf("the format changed, so Version must too:\n%s\n%s", got, golden)

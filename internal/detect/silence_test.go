@@ -1,0 +1,109 @@
+package detect_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/detect"
+)
+
+// copying has a's events come from another shard.
+func copying(t *testing.T, source string) *rig {
+	t.Helper()
+	r := started(t, source)
+	r.config.Copied = func(process string) bool { return process == "a" }
+	r.restore()
+	return r
+}
+
+func (r *rig) copySealed() bool {
+	info, _ := r.Process("a")
+	return info.Sealed
+}
+
+func TestACopiedProcessIsGivenUpOnOnlyWhereItsHomeSays(t *testing.T) {
+	r := copying(t, clash+"max_silence: 2s\n")
+	r.beat(500, "b")
+	r.pass(5 * time.Second)
+	asked := detect.Silence{Process: "a", Incarnation: 1, NextSeq: 2, For: 2 * time.Second}
+	if got := r.Overdue(); !slices.Equal(got, []detect.Silence{asked}) || r.copySealed() {
+		t.Fatalf("overdue: %+v", got)
+	}
+	r.beat(100, "a")
+	asked.For = 0
+	if r.Seal(asked); len(r.Overdue()) > 0 || r.copySealed() {
+		t.Fatal("an answer that was out of date counted")
+	}
+	asked.NextSeq++
+	r.Seal(asked)
+	r.settle()
+	r.expect("clash clear 0-100", "clash uncertain gap 100-500")
+}
+
+func TestAFullDiskSealsACopyOnlyIfAskingBringsNothing(t *testing.T) {
+	r := copying(t, clash)
+	press := func() {
+		r.GiveUp("a", 2*time.Second)
+		r.SealUnanswered("a", 5*time.Second)
+	}
+	for range 2 {
+		r.pass(time.Minute)
+		press()
+		r.pass(4 * time.Second)
+		if press(); r.copySealed() {
+			t.Fatal("it was sealed before its home could answer")
+		}
+		r.beat(0, "a")
+	}
+	for range 8 {
+		r.pass(time.Second)
+		press()
+	}
+	if !r.copySealed() {
+		t.Error("it is still waited for")
+	}
+}
+
+func TestAChangeLeavesNoHoleForTwoThatWereGivenUpOn(t *testing.T) {
+	const source = "epsilon: 5ms\ntopology: [[a, b], [c, d]]\nrules:\n  - {name: clash, over: neighbours, when: a.ch == b.ch}\n"
+	for _, othersGoOn := range []bool{false, true} {
+		r := started(t, source)
+		r.beat(100, "a", "b")
+		r.GiveUp("a", 0)
+		r.GiveUp("b", 0)
+		r.apply(strings.Replace(source, "5ms", "6ms", 1), 200)
+		r.apply(strings.Replace(source, "5ms", "7ms", 1), 300)
+		if othersGoOn {
+			r.send("c", 0, ch(1))
+			r.send("d", 0, ch(2))
+			r.beat(350, "c", "d")
+			r.pass(4 * time.Second)
+			if n := r.Report(0).Predicates; n != 2 || !strings.Contains(r.transcript(), "gap 200-300") {
+				t.Errorf("%d predicates are left, after:\n%s", n, r.transcript())
+			}
+		}
+		r.send("a", 400, restarted, ch(1))
+		r.send("b", 400, restarted, ch(2))
+		r.beat(500, "a", "b")
+		r.finish()
+		if got, want := r.transcripts()["clash[a b]"], "clash clear 0-100\nclash uncertain gap 100-200\n"+
+			"clash uncertain gap 200-300\nclash uncertain gap 300-400\nclash clear 400-500"; got != want {
+			t.Errorf("verdicts:\n%s\nwant:\n%s", got, want)
+		}
+	}
+}
+
+func TestTwoThatReturnWhileAChangeIsPendingAreJudgedMeanwhile(t *testing.T) {
+	r := started(t, clash)
+	r.beat(100, "a", "b")
+	r.GiveUp("a", 0)
+	r.GiveUp("b", 0)
+	r.apply(strings.Replace(clash, "5ms", "6ms", 1), 86_400_000)
+	r.pass(3 * time.Second)
+	r.send("a", 400, restarted, ch(1))
+	r.send("b", 400, restarted, ch(1))
+	r.beat(500, "a", "b")
+	r.expect("clash clear 0-100", "clash uncertain gap 100-400", "clash proven 400 a/1 b/1")
+}
