@@ -29,6 +29,9 @@ const (
 	tie = 4
 	// slack is how far a verdict's label may be from true time.
 	slack = int64(towers.Epsilon)
+	// The truth is judged in strides, and verdicts in batches, so that a referee which is
+	// late needs little more memory. Fresh memory is slow, and would make it later still.
+	stride, batch = int64(200 * time.Millisecond), 1 << 14
 )
 
 // Config says what the monitor was asked to watch.
@@ -63,13 +66,14 @@ type Referee struct {
 	wide        *wide
 	subscribers []*Subscriber
 	pauses      map[int]*pause
-	// oldest is the start of the oldest awaited violation, or forever.
+	// oldest is the start of the oldest violation that could yet be missed, or forever.
 	oldest int64
 	// through is the true time up to which the truth is known.
 	through int64
 	// finish ends the measured time.
 	finish int64
 	score  Score
+	lines  [batch]line
 }
 
 // New returns a referee that has seen nothing.
@@ -139,11 +143,19 @@ func (r *Referee) Resume(tower int, at int64) { r.pauses[tower].end = at }
 // Advance takes the towers' newest records, which no tower may share, and
 // judges the verdicts that they cover.
 func (r *Referee) Advance(records []*towers.Record) {
-	r.through = forever
+	known := int64(forever)
 	for _, record := range records {
-		r.through = min(r.through, record.Through)
+		known = min(known, record.Through)
 	}
 	inParallel(records, 1, func(record **towers.Record) { r.learn(*record) })
+	for r.through != 0 && r.through+stride < known {
+		r.judgeThrough(r.through + stride)
+	}
+	r.judgeThrough(known)
+}
+
+func (r *Referee) judgeThrough(through int64) {
+	r.through = through
 	inParallel(r.pairs, 128, func(p *predicate) {
 		if r.local(p.towers[0]) && r.local(p.towers[1]) {
 			p.sweep(r.histories, r.through, r.config.Reach)
@@ -155,10 +167,13 @@ func (r *Referee) Advance(records []*towers.Record) {
 	// A verdict waits until the sweep is past all that its label may cover.
 	heard := r.through - 2*slack
 	for _, s := range r.subscribers {
-		lines := s.arrivedBefore(heard)
-		inParallel(lines, 1024, (*line).parse)
-		for i := range lines {
-			r.judge(s, &lines[i])
+		for more := true; more; {
+			lines := s.arrivedBefore(heard, r.lines[:])
+			inParallel(lines, 512, (*line).parse)
+			for i := range lines {
+				r.judge(s, &lines[i])
+			}
+			more = len(lines) == batch
 		}
 	}
 	r.oldest = forever
@@ -186,7 +201,7 @@ func (r *Referee) learn(record *towers.Record) {
 // inParallel calls f on every item, with at least grain items to a goroutine.
 func inParallel[T any](items []T, grain int, f func(*T)) {
 	var parts sync.WaitGroup
-	for part := range slices.Chunk(items, max(grain, len(items)/runtime.GOMAXPROCS(0)*4)) {
+	for part := range slices.Chunk(items, max(grain, len(items)/runtime.GOMAXPROCS(0))) {
 		parts.Go(func() {
 			for i := range part {
 				f(&part[i])
@@ -196,29 +211,34 @@ func inParallel[T any](items []T, grain int, f func(*T)) {
 	parts.Wait()
 }
 
-// expire drops the oldest violations that are settled or overdue.
+// expire drops the violations that are settled or overdue. In a storm, one at a fold's
+// edge may wait out its deadline, and must not keep the millions after it.
 func (r *Referee) expire(p *predicate, now int64) {
-	done := 0
-	for ; done < len(p.awaited); done++ {
-		v := &p.awaited[done]
+	p.awaited = slices.DeleteFunc(p.awaited, func(v violation) bool {
 		since := v.begin
 		if p.pause != nil {
 			since = max(since, p.pause.end)
 		}
 		if !v.settled && now-since <= int64(Deadline) {
-			r.oldest = min(r.oldest, v.begin)
-			break
-		}
-		if r.score.Violations++; !v.settled && !v.excused && !r.tied(p, v) {
-			r.score.Missed++
-			r.time(p, v.due, now)
-			// A storm can miss millions a second, which is too many to put into words.
-			if r.score.Missed <= maxFaults {
-				r.score.fault("missed: %s, seqs %v, began %s", r.describe(p), v.seqs, time.Unix(0, v.begin).UTC().Format(time.RFC3339Nano))
+			if !v.excused {
+				r.oldest = min(r.oldest, v.begin)
 			}
+			return false
 		}
+		if r.score.Violations++; !v.settled && !v.excused && !r.tied(p, &v) {
+			r.miss(p, &v, now)
+		}
+		return true
+	})
+}
+
+func (r *Referee) miss(p *predicate, v *violation, now int64) {
+	r.score.Missed++
+	r.time(p, v.due, now)
+	// A storm can miss millions a second, which is too many to put into words.
+	if r.score.Missed <= maxFaults {
+		r.score.fault("missed: %s, seqs %v, began %s", r.describe(p), v.seqs, time.Unix(0, v.begin).UTC().Format(time.RFC3339Nano))
 	}
-	p.awaited = slices.Delete(p.awaited, 0, done)
 }
 
 // tied reports whether a pair's violation was too short to be sure of.

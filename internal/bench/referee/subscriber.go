@@ -52,10 +52,15 @@ func (n *number) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// line is a verdict with the true time at which it arrived.
-type line struct {
+// delivery is a verdict's text with the true time at which it arrived.
+type delivery struct {
 	arrived int64
 	text    []byte
+}
+
+// line is a delivery that has been parsed.
+type line struct {
+	delivery
 	verdict
 	err error
 }
@@ -67,8 +72,8 @@ type Subscriber struct {
 	towers []int32
 	alarms int64
 
-	mu    sync.Mutex
-	lines []line
+	mu      sync.Mutex
+	waiting ring[delivery]
 }
 
 // Take hands over a line and the true time at which it arrived. It is safe to
@@ -76,21 +81,20 @@ type Subscriber struct {
 func (s *Subscriber) Take(text []byte, arrived int64) {
 	text = bytes.Clone(text)
 	s.mu.Lock()
-	s.lines = append(s.lines, line{arrived: arrived, text: text})
+	s.waiting.push(delivery{arrived, text})
 	s.mu.Unlock()
 }
 
-// arrivedBefore removes and returns the lines that arrived before a true time.
-func (s *Subscriber) arrivedBefore(t int64) []line {
+// arrivedBefore moves the oldest lines that arrived before a true time into room, as far as they fit.
+func (s *Subscriber) arrivedBefore(t int64, room []line) []line {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := len(s.lines)
-	for n > 0 && s.lines[n-1].arrived >= t {
-		n--
+	n := 0
+	for q := &s.waiting; n < len(room) && q.first < q.end && q.at(q.first).arrived < t; q.first++ {
+		room[n], *q.at(q.first) = line{delivery: *q.at(q.first)}, delivery{}
+		n++
 	}
-	ready := s.lines[:n]
-	s.lines = append(make([]line, 0, len(s.lines)), s.lines[n:]...)
-	return ready
+	return room[:n]
 }
 
 func (l *line) parse() { l.err = json.Unmarshal(l.text, &l.verdict) }
