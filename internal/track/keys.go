@@ -46,11 +46,24 @@ func (by *Classifier) classOf(s event.State, turn int) rules.Class {
 	return class
 }
 
-// smallStates remembers the complement of the class of each state that has the
-// given shape and one or two bytes of values. 0 is not yet known.
+// smallStates remembers the classes of states that have the given shape and up to
+// smallBytes of values. An entry is a state's key, with its class in the low two bytes.
 type smallStates struct {
 	shape   string
-	classes [1 << 16]atomic.Uint32
+	entries [1 << 16]atomic.Uint64
+}
+
+const smallBytes = 5
+
+// find returns where a state belongs, and a key that no other has. Near numbers get
+// near entries, which share cache lines.
+func (s *smallStates) find(values []byte) (entry *atomic.Uint64, key uint64) {
+	var index uint16
+	key = 1
+	for _, b := range slices.Backward(values) {
+		key, index = key<<8|uint64(b), index*129+uint16(b)
+	}
+	return &s.entries[index], key << 16
 }
 
 // smallFor returns the memory for a chunk whose states all have one shape, if that
@@ -163,13 +176,14 @@ func (c *Chunk) extend(set *keys) {
 		p, class := &c.Points[i], rules.Never
 		size := p.values - start
 		switch start = p.values; {
-		case small != nil && size-1 < 2:
-			// Values give their own length, so the second byte may repeat the first.
-			known := &small.classes[uint16(values[start-size])|uint16(values[start-1])<<8]
-			if class = ^rules.Class(known.Load()); class == ^rules.Class(0) {
-				class = set.by.Class(c.state(i))
-				known.Store(uint32(^class))
+		case small != nil && size-1 < smallBytes:
+			entry, key := small.find(values[start-size : start])
+			known := entry.Load()
+			if known&^0xffff != key {
+				known = key | uint64(set.by.Class(c.state(i)))
+				entry.Store(known)
 			}
+			class = rules.Class(known)
 		case p.Flags&Opens != 0:
 			class = set.by.classOf(c.state(i), i)
 		case p.Flags&Unknown != 0:
