@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 14
+const checkpointVersion = 15
 
 // The kinds of slot in a checkpoint.
 const (
@@ -19,6 +19,7 @@ const (
 	kindPair
 	kindWide
 	kindVia
+	kindLate
 )
 
 // Checkpoint appends the detector's state, which holds cursors and no events.
@@ -46,6 +47,11 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	}
 	for i, r := range d.rules {
 		r.group = config.Rules.Rules[i]
+	}
+	for _, t := range d.store.Tracks {
+		if t.Silenced() {
+			d.givenUp[t] = true
+		}
 	}
 	for p := range d.live {
 		if d.connect(p); p.relay != nil {
@@ -151,6 +157,8 @@ func visitKind(c *snap.Codec, p **predicate) {
 			kind = kindWide
 		case *via:
 			kind = kindVia
+		case *late:
+			kind = kindLate
 		}
 	}
 	if snap.Ints(c, &kind); !c.Reading() {
@@ -165,6 +173,9 @@ func visitKind(c *snap.Codec, p **predicate) {
 		*p, b.body = &b.predicate, b
 	case kindVia:
 		b := &via{}
+		*p, b.body = &b.predicate, b
+	case kindLate:
+		b := &late{}
 		*p, b.body = &b.predicate, b
 	}
 }
@@ -215,15 +226,17 @@ func (p *predicate) visit(d *Detector, c *snap.Codec) {
 		snap.Ints(c, &w.deadline)
 	})
 	p.body.visit(d, c)
+	var suffix string
+	if !c.Reading() {
+		suffix = p.name.Rule[len(p.rule.name):]
+	}
+	c.String(&suffix)
 	if c.Reading() {
 		if p.rule == nil || slices.Contains(p.body.tracks(), nil) {
 			c.Fail(errors.New("a predicate is incomplete"))
 			return
 		}
-		p.name = &verdict.Predicate{Rule: p.rule.name, Processes: names(p.body.tracks()), Epsilon: time.Duration(p.rule.epsilon)}
-		if v, late := p.body.(*via); late {
-			p.name.Rule += "/via/" + v.through
-		}
+		p.name = &verdict.Predicate{Rule: p.rule.name + suffix, Processes: names(p.body.tracks()), Epsilon: time.Duration(p.rule.epsilon)}
 	}
 	// Readers of published verdicts share the name, so it is not written to.
 	id := p.name.ID

@@ -77,6 +77,7 @@ type Detector struct {
 	// wakeOn is indexed by slot. It spares rouse from reading the predicates.
 	wakeOn     [][2]int32
 	relayWaits []*predicate
+	givenUp    map[*track.Track]bool
 	vias       map[viaKey]*via
 
 	crew  *crew.Crew
@@ -99,7 +100,7 @@ func newDetector(config Config) *Detector {
 	hands := crew.New(config.Cores)
 	return &Detector{
 		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{}, retiredAt: math.MinInt64,
-		front: math.MinInt64, queries: map[*track.Track]query{},
+		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
 		store: track.NewStore(config.History, config.Rules.Epsilon),
 		crew:  hands, hands: make([]hand, hands.Size()),
 	}
@@ -125,7 +126,10 @@ func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
 	}
 	for i := range offers {
 		if o := &offers[i]; o.Track != nil {
-			_ = d.store.Guard(func() { d.watchersOf(o.Track).absorb(d) })
+			_ = d.store.Guard(func() {
+				d.watchersOf(o.Track).absorb(d)
+				d.welcome(o)
+			})
 		} else if !o.Done {
 			if d.add(o); o.Track != nil {
 				record(i)
@@ -142,7 +146,7 @@ func (d *Detector) add(o *track.Offer) {
 	if d.store.Add(o); o.Track != nil {
 		// A failure of History is kept, and Step reports it.
 		_ = d.store.Guard(func() {
-			if o.Pos == 0 {
+			if d.welcome(o); o.Pos == 0 {
 				d.admit(o.Track)
 			}
 			d.wake(o.Track, o.Track.Quiet(o.Pos))

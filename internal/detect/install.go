@@ -81,7 +81,7 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	d.store.Epsilon, d.maxSilence, d.from = int64(set.Epsilon), set.MaxSilence, from
 	in := installation{d, from, map[identity]*predicate{}}
 	for p := range d.live {
-		if _, late := p.body.(*via); !late && p.successor == nil {
+		if !p.belated() && p.successor == nil {
 			in.old[p.identity()] = p
 		}
 	}
@@ -220,18 +220,23 @@ func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 		w.since, w.mute = from, from
 		return &w.predicate
 	}
-	p := &pair{sweep: sweep{hold: math.MinInt64}}
+	p := &pair{}
 	d.name(&p.predicate, p, r, r.name, processes)
-	for s, name := range processes {
+	p.lazy = len(r.members) > fewGuests
+	p.start(d, from)
+	return &p.predicate
+}
+
+// start enlists a pair that has its name.
+func (p *pair) start(d *Detector, from int64) {
+	for s, name := range p.name.Processes {
 		p.track[s] = d.store.Track(name)
 		p.next[s] = p.track[s].Seek(0, from)
 	}
-	if p.since, p.mute = from, from; from != math.MinInt64 {
+	if p.since, p.mute, p.hold = from, from, math.MinInt64; from != math.MinInt64 {
 		p.redo = afresh
 	}
-	p.lazy = len(r.members) > fewGuests
 	d.enlist(&p.predicate)
-	return &p.predicate
 }
 
 // checkRoom refuses a new process that a pattern would add to a full group.

@@ -64,6 +64,9 @@ type relayWait struct {
 	others []event.Stamp
 }
 
+// belated reports whether p is a RULE/via/C, for time that another has left behind.
+func (p *predicate) belated() bool { return p.name.Rule != p.rule.name }
+
 func (p *predicate) waitsFor(t *track.Track) bool { return p.waits[0] == t || p.waits[1] == t }
 
 // coverInDoubt calls the time uncertain up to label to, or to the predicate's end.
@@ -175,7 +178,7 @@ func (d *Detector) retire(p *predicate) {
 		// The rule may be kept for late processes, which need nothing that was filed.
 		p.rule.registry = newRegistry()
 	}
-	if slices.ContainsFunc(p.body.tracks(), absent) {
+	if _, two := p.body.(*pair); slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool { return absent(t) || two && t.Silenced() }) {
 		d.owe(arrear{p.rule, slices.Clone(p.body.tracks()), p.since, p.until})
 	}
 	if next := p.successor; next != nil {

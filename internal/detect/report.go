@@ -65,7 +65,7 @@ func (d *Detector) Report(limit int) Report {
 				stalled = true
 			}
 		}
-		if _, late := p.body.(*via); late || p.parked {
+		if p.belated() || p.parked {
 			continue
 		}
 		if r.Predicates++; stalled {

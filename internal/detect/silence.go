@@ -48,8 +48,14 @@ func (d *Detector) watchSilence(p *predicate) {
 	if p.hasDecided() {
 		d.front = max(d.front, p.at)
 	}
-	if body, ok := p.body.(*pair); ok && p.until <= d.front && body.deserted() {
-		d.abandon(body)
+	switch body := p.body.(type) {
+	case *late:
+		// Its deadline may have passed.
+		d.schedule(p)
+	case *pair:
+		if p.until <= d.front && body.deserted() {
+			d.abandon(body)
+		}
 	}
 }
 
@@ -99,6 +105,7 @@ func (d *Detector) copied(t *track.Track) bool {
 func (d *Detector) seal(t *track.Track) {
 	delete(d.queries, t)
 	t.GiveUp()
+	d.givenUp[t] = true
 	d.wake(t, false)
 }
 

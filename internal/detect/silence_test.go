@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -106,4 +107,63 @@ func TestTwoThatReturnWhileAChangeIsPendingAreJudgedMeanwhile(t *testing.T) {
 	r.send("b", 400, restarted, ch(1))
 	r.beat(500, "a", "b")
 	r.expect("clash clear 0-100", "clash uncertain gap 100-400", "clash proven 400 a/1 b/1")
+}
+
+// comeBack has a return at a time, and hold channel 2 for 20 ms.
+func (r *rig) comeBack(at int64) {
+	r.send("a", at, restarted, ch(2))
+	r.send("a", at+20, ch(1))
+}
+
+func TestAViolationInTheGapOfAProcessThatReturnsIsReported(t *testing.T) {
+	r := started(t, clash)
+	r.beat(10, "a")
+	r.GiveUp("a", 0)
+	r.beat(200, "b")
+	r.comeBack(50)
+	r.GiveUp("a", 0)
+	r.comeBack(100)
+	r.send("a", 150, ch(2))
+	r.beat(300, "a", "b")
+	r.finish()
+	// The last violation outlasts the gap.
+	if got, want := r.transcripts(), (map[string]string{
+		"clash[a b]":       "clash clear 0-10\nclash uncertain gap 10-200\nclash proven 200 a/3 b/1",
+		"clash/via/a[a b]": "clash/via/a proven 50 a/1 b/1\nclash/via/a proven 100 a/1 b/1",
+	}); !maps.Equal(got, want) || r.Report(0).Predicates != 1 {
+		t.Errorf("verdicts: %q", got)
+	}
+}
+
+func TestAReturnIsJudgedByTheRulesOfItsTime(t *testing.T) {
+	forEachNaming(t, func(t *testing.T, version func(int) string) {
+		if strings.Contains(version(1), "over: all") {
+			t.Skip("an `all` rule owes no witness for time that is not clear")
+		}
+		r := newRig(t, version(1))
+		r.send("a", 0, ch(8))
+		r.GiveUp("a", 0)
+		r.apply(version(2), 200)
+		r.apply(version(3), 300)
+		r.tune("b", 9)
+		r.pass(4 * time.Second)
+		r.send("a", 0, restarted, ch(8))
+		r.tune("a", 8)
+		r.beat(500, "a", "b")
+		r.finish()
+		if got, want := r.transcripts()["clash/via/a[a b]"], "clash/via/a proven 110 a/3 b/2\n"+
+			"clash/via/a proven 210 a/5 b/4\nclash/via/a proven 310 a/7 b/6"; got != want {
+			t.Errorf("verdicts:\n%s", r.transcript())
+		}
+	})
+}
+
+func TestAReturnThatStaysWithinItsGapIsJudgedInSeconds(t *testing.T) {
+	r := started(t, clash)
+	r.GiveUp("a", 0)
+	r.beat(60_000, "b")
+	r.comeBack(50)
+	r.beat(100, "a")
+	r.pass(7 * time.Second)
+	r.expect("clash uncertain gap 0-60000", "clash/via/a proven 50 a/1 b/1")
 }

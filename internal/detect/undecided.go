@@ -8,8 +8,8 @@ import "math"
 func (d *Detector) Undecided() (from int64, sure bool) {
 	from, sure = d.Horizon(), true
 	for p := range d.live {
-		switch _, late := p.body.(*via); {
-		case late || p.parked:
+		switch _, referred := p.body.(*via); {
+		case referred || p.parked:
 		case !p.begun || p.awaitsRestart():
 			sure = false
 		default:

@@ -164,13 +164,18 @@ func TestLateRelaysLoseNothing(t *testing.T) {
 	})
 }
 
-// What a process did while it was given up on is published as a gap, and may be reported late.
+// leftToARelay reports whether a missed pair was published as uncertain, as it is if its relay was given up on.
+func leftToARelay(f oracle.Finding, verdicts []verdict.Verdict) bool {
+	return slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Reason == verdict.Relay && oracle.Cited(v) == f.Detail })
+}
+
+// What a process did while it was given up on is published as a gap, and reported late.
 func survivesImpatience(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 	d.live = true
 	for _, d.impatience = range []float64{1, 0.3, 0.03} {
 		findings, verdicts := agrees(x, d)
 		findings = slices.DeleteFunc(findings, func(f oracle.Finding) bool {
-			return f.Kind == "missed" || f.Kind == "proof missed" || f.Kind == "needless uncertainty" || f.Kind == "wrong from"
+			return f.Kind == "missed" && leftToARelay(f, verdicts) || f.Kind == "proof missed" || f.Kind == "needless uncertainty" || f.Kind == "wrong from"
 		})
 		if len(findings) > 0 {
 			return findings, verdicts
@@ -210,6 +215,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"bad-delays", 398, agrees},
 		{"coarse-offsets", 3468, agrees},
 		{"ends-measured", 804675, survivesImpatience},
+		{"ends", 243, survivesImpatience},
+		{"ends-measured", 212, survivesImpatience},
+		{"ends-measured", 238, survivesImpatience},
+		{"ends-measured", 718, survivesImpatience},
 	} {
 		w := worlds[slices.IndexFunc(worlds, func(w world) bool { return w.name == c.world })]
 		script, d := draw(c.seed, w.Features)
