@@ -1,69 +1,108 @@
 package detect
 
 import (
-	"maps"
+	"cmp"
+	"math"
 	"slices"
 )
 
+// A predicate that has used its quantum is behind. Those that are behind go on together,
+// oldest first, so that each chunk is read back once and walks find it in the caches.
 const (
-	// catchUpPasses bounds a Step while many predicates are behind. The node is then
-	// overloaded, and a longer Step holds back ingestion, so that senders are refused
-	// and events do not pile up saved but unjudged.
-	catchUpPasses = 8
-	// frontLaps is how many of the oldest laps are worked on at once, and how many of the newest.
-	frontLaps = 4
+	// At a Tick they get up to tickRounds turns each, until the Step has taken about
+	// tickWork on likelyCores. The real number of cores must not count.
+	tickRounds  = 32
+	tickWork    = 16 * quantum
+	likelyCores = 4
+	// While many are behind, every Step has overloadRounds. The node is then overloaded,
+	// and a longer Step holds back ingestion, so that senders are refused and events do
+	// not pile up saved but unjudged.
+	overloadRounds = 8
+	// Nobody waits for the oldest few, which may be too slow to keep up.
+	stragglers = 16
+	// A predicate with under freshLaps to go waits for no other. One with under recentLaps
+	// waits for none that has more, since that may take minutes.
+	freshLaps, recentLaps = 4, 256
 )
 
-// lap returns the number of the stretch of time that holds a label. Predicates
-// that are behind go one lap in each Step, so that they read the same chunks at
-// the same time, and each is decoded once.
-func lap(label int64) int64 { return label >> 28 }
+// lap returns the number of the 67 ms that hold a label.
+func lap(label int64) int64 { return label >> 26 }
+
+// goesOn reports whether a predicate that began its turn in a lap may judge at a label.
+func (h *hand) goesOn(began, label int64) bool {
+	return h.work < quantum && (h.work < quantum/16 || lap(label) == began)
+}
 
 func (d *Detector) overloaded() bool { return len(d.behind) > max(32, len(d.predicates)/16) }
 
-// resume makes predicates that are behind runnable. A walk may read the chunks of
-// every process, so only a few laps fit in memory. The oldest go on and gather the rest
-// on their way, and the newest go on so that a long backlog does not hold them up.
-func (d *Detector) resume() {
-	if len(d.behind) == 0 {
-		return
+// catchUp runs the predicates that are runnable, and as many rounds for those that are
+// behind as there is time for.
+func (d *Detector) catchUp(spare bool) {
+	d.worked = 0
+	for round := 0; ; round++ {
+		if spare && round < tickRounds && d.worked < tickWork && len(d.behind) > 0 || round < overloadRounds && d.overloaded() {
+			d.resume()
+		} else if round > 0 {
+			return
+		}
+		if d.pass(); d.Err() != nil {
+			return
+		}
 	}
+}
+
+// standing is where a predicate that is behind stands.
+type standing struct {
+	slot int
+	lap  int64
+}
+
+// resume makes the predicates runnable that are behind, and whose turn it is.
+func (d *Detector) resume() {
 	slices.Sort(d.behind)
 	d.behind, d.resumed = slices.Compact(d.behind), true
-	from, to := d.middleLaps()
-	d.behind = slices.DeleteFunc(d.behind, func(slot int) bool {
-		if from < to {
-			if at, ok := d.lapOf(slot); ok && from <= at && at < to {
-				return false
+	var recent, old []standing
+	_ = d.store.Guard(func() {
+		for _, slot := range d.behind {
+			switch at, left := d.lapsOf(slot); {
+			case left < freshLaps:
+				d.scheduleSlot(slot)
+			case left < recentLaps:
+				recent = append(recent, standing{slot, at})
+			default:
+				old = append(old, standing{slot, at})
 			}
 		}
-		d.scheduleSlot(slot)
-		return true
 	})
+	d.behind = d.behind[:0]
+	d.resumeOldest(recent)
+	d.resumeOldest(old)
 }
 
-// middleLaps returns the range of laps whose predicates must wait, which is mostly empty.
-func (d *Detector) middleLaps() (from, to int64) {
-	if len(d.behind) <= 2*frontLaps {
-		return 0, 0
-	}
-	occupied := map[int64]bool{}
-	for _, slot := range d.behind {
-		if at, ok := d.lapOf(slot); ok {
-			occupied[at] = true
+func (d *Detector) resumeOldest(group []standing) {
+	slices.SortFunc(group, func(a, b standing) int { return cmp.Compare(a.lap, b.lap) })
+	for i, s := range group {
+		if i <= stragglers || s.lap <= group[stragglers].lap+1 {
+			d.scheduleSlot(s.slot)
+		} else {
+			d.behind = append(d.behind, s.slot)
 		}
 	}
-	if len(occupied) <= 2*frontLaps {
-		return 0, 0
-	}
-	laps := slices.Sorted(maps.Keys(occupied))
-	return laps[frontLaps], laps[len(laps)-frontLaps]
 }
 
-// lapOf returns the lap that a predicate has reached, unless it has nothing to read.
-func (d *Detector) lapOf(slot int) (at int64, ok bool) {
-	if p := d.predicates[slot]; p != nil && p.body.backlog() > 0 {
-		return lap(p.body.unjudged()), true
+// lapsOf returns the lap that a predicate has reached, and how many more are saved.
+// Only two processes are looked at, since a wide rule may have thousands.
+func (d *Detector) lapsOf(slot int) (at, left int64) {
+	p := d.predicates[slot]
+	if p == nil || p.body.backlog() == 0 {
+		return 0, 0
 	}
-	return 0, false
+	at, left = lap(p.body.unjudged()), math.MaxInt64
+	tracks := p.body.tracks()
+	for _, t := range tracks[:min(len(tracks), 2)] {
+		if newest := t.At(t.After(0) - 1); newest.OK() {
+			left = min(left, lap(newest.Label())-at)
+		}
+	}
+	return at, left
 }

@@ -9,17 +9,18 @@ import (
 
 	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/topology"
+	"github.com/skewmon/skewmon/internal/track"
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-func TestPairsThatAreBehindGoOnFromBothEnds(t *testing.T) {
-	const pairs, apart = 12, 300
+func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {
+	const pairs, apart = 24, 300
 	var edges [][2]string
 	for i := range pairs {
 		edges = append(edges, [2]string{fmt.Sprint("late-", i), fmt.Sprint("prompt-", i)})
 	}
 	f := field{graph: topology.FromEdges(edges), channels: 8, flush: 10 * ms}
-	batches, _ := f.frames((pairs + 2) * apart * ms)
+	batches, _ := f.frames((pairs + 3) * apart * ms)
 	prompt, late := newRig(t, f.rules()), newRig(t, f.rules())
 	prompt.play(batches)
 	// Each pair falls behind at its own time, and all their frames then arrive at once.
@@ -34,9 +35,11 @@ func TestPairsThatAreBehindGoOnFromBothEnds(t *testing.T) {
 		}
 	}
 	late.settle()
-	for _, frame := range held {
-		late.offer(frame)
+	var offers []track.Offer
+	for i := range held {
+		offers = append(offers, track.Offer{Frame: &held[i]})
 	}
+	late.AddAll(offers, func(i int) { late.history.Record(held[i], offers[i].Result) })
 	step := func() (moved []int) {
 		before := len(late.verdicts)
 		if _, err := late.Step(); err != nil {
@@ -51,7 +54,7 @@ func TestPairsThatAreBehindGoOnFromBothEnds(t *testing.T) {
 	if moved := step(); len(moved) != pairs {
 		t.Fatalf("their frames woke pairs %v", moved)
 	}
-	if moved := step(); !slices.Equal(moved, []int{0, 1, 2, 3, 8, 9, 10, 11}) {
+	if moved := step(); len(moved) < 17 || len(moved) == pairs || moved[len(moved)-1] != len(moved)-1 {
 		t.Fatalf("pairs %v went on first", moved)
 	}
 	late.settle()

@@ -282,6 +282,7 @@ func (p *pair) visit(d *Detector, c *snap.Codec) {
 		d.store.VisitTrack(c, &p.track[s])
 	}
 	p.sweep.visit(c)
+	snap.Optional(c, &p.chains, func(known *chains) { known.visit(c) })
 	snap.Optional(c, &p.ahead, func(a *lookahead) { a.visit(c) })
 	snap.Optional(c, &p.listing, func(l *listing) {
 		snap.Near(c, &l.from, 1<<63-1)

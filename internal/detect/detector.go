@@ -85,6 +85,8 @@ type Detector struct {
 	wave  []turn
 	// resumed says that the next pass has predicates with much to do.
 	resumed bool
+	// worked is about how long the Step has taken, in units of work.
+	worked int
 	// roused counts its dozing ones. They have too little to do to be worth sharing.
 	roused int
 }
@@ -166,15 +168,8 @@ func (d *Detector) Err() error { return d.store.Err() }
 // make all the others late.
 func (d *Detector) Step() (more bool, err error) {
 	defer d.crew.Dismiss()
-	if !d.fed || d.overloaded() {
-		d.resume()
-	}
+	d.catchUp(!d.fed)
 	d.fed = false
-	d.pass()
-	for round := 1; round < catchUpPasses && d.overloaded(); round++ {
-		d.resume()
-		d.pass()
-	}
 	return len(d.behind) > 0 && d.Err() == nil, d.Err()
 }
 

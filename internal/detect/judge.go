@@ -118,7 +118,7 @@ func (r *rule) byClocks(c *cite, start track.At) (outcome, proof) {
 
 func (h *hand) happenedBefore(e, f track.At) track.Cause {
 	cause, steps := h.walker.HappenedBefore(e, f)
-	h.work += steps / h.unitSteps
+	h.work += steps / walkSteps
 	return cause
 }
 
@@ -135,7 +135,7 @@ func (h *hand) testCausality(r *rule, cites []cite, f *finding) {
 			case !c.closed:
 				f.raise(open, i, j, nil)
 			case cause.Answer == track.Yes:
-				f.raise(apart, i, j, nil)
+				f.raise(apart, i, j, &cause.Via)
 				return
 			case cause.Answer == track.Pending:
 				f.raise(relayPending, i, j, &cause.Via)

@@ -17,6 +17,8 @@ type pair struct {
 	ahead *lookahead
 	// listing is set if the rule has a registry.
 	listing *listing
+	// chains is nil until a walk has found one.
+	chains *chains
 }
 
 // sweep is how far a pair has come.
@@ -86,7 +88,7 @@ func (p *pair) run(h *hand) bool {
 	if h.dozes && p.backlog() < skipPatience {
 		patience = 2 * skipPatience
 	}
-	for first := lap(p.at); h.work < quantum && (h.work < quantum/16 || lap(p.at) == first); h.work++ {
+	for first := lap(p.at); h.goesOn(first, p.at); h.work++ {
 		if p.task != none && !p.match(h, &c) {
 			return false
 		}

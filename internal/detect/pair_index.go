@@ -22,7 +22,7 @@ func (x *classIndex) slot(k track.Key) *uint8 { return &x.first[k.Class()%uint16
 
 // firstMatch returns the label of the first new opening that has the class of an
 // interval which it may overlap, if there is one.
-func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found bool) {
+func (x *classIndex) firstMatch(sides *[2]stretch, p *pair) (stop int64, found bool) {
 	few, many, stop := &sides[0], &sides[1], int64(math.MaxInt64)
 	if few.end-few.start > many.end-many.start {
 		few, many = many, few
@@ -38,14 +38,14 @@ func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found b
 	// takes a pass for each class that can meet an event's own.
 	passed := many.keys[many.start:many.end]
 	x.hits = slices.Grow(x.hits[:0], len(passed))
-	for aside := -track.Key(r.near); aside != track.Key(r.near)+1; aside++ {
+	for aside := -track.Key(p.rule.near); aside != track.Key(p.rule.near)+1; aside++ {
 		hits, n := x.hits[:len(passed)], 0
 		for j, k := range passed {
 			hits[n] = uint16(j)
 			n += (int(*x.slot(k + aside)) + 255) >> 8
 		}
 		if n > 0 {
-			stop = x.nearest(few, many, hits[:n], aside, stop, r)
+			stop = x.nearest(few, many, hits[:n], aside, stop, p)
 		}
 	}
 	for _, k := range indexed {
@@ -57,8 +57,8 @@ func (x *classIndex) firstMatch(sides *[2]stretch, r *rule) (stop int64, found b
 // nearest lowers stop to the first of the hits, whose partners are in the class
 // aside from their own, that is also near in time. Each event stands
 // for the time until the next, and the newest for all that follows.
-func (x *classIndex) nearest(few, many *stretch, hits []uint16, aside track.Key, stop int64, r *rule) int64 {
-	a, b := few.keys[few.start:], many.keys[many.start:]
+func (x *classIndex) nearest(few, many *stretch, hits []uint16, aside track.Key, stop int64, p *pair) int64 {
+	r, a, b := p.rule, few.keys[few.start:], many.keys[many.start:]
 	for _, hit := range hits {
 		j := int(hit)
 		if many.label(many.start+j) >= stop {
@@ -80,7 +80,7 @@ func (x *classIndex) nearest(few, many *stretch, hits []uint16, aside track.Key,
 			if !r.meets(a[i].Class(), b[j].Class()) || few.start+i < few.next && many.start+j < many.next {
 				continue
 			}
-			if label, ok := meeting(few, few.start+i, many, many.start+j, r); ok {
+			if label, ok := p.meeting(few, few.start+i, many, many.start+j); ok {
 				stop = min(stop, label)
 			}
 		}
@@ -90,25 +90,11 @@ func (x *classIndex) nearest(few, many *stretch, hits []uint16, aside track.Key,
 
 // meeting returns the label of the later opening of the intervals in force after
 // two events, unless that is swept already or they are plainly apart.
-func meeting(a *stretch, i int, b *stretch, j int, r *rule) (label int64, ok bool) {
+func (p *pair) meeting(a *stretch, i int, b *stretch, j int) (label int64, ok bool) {
 	x, y := a.at(i).Opening(), b.at(j).Opening()
 	if (x.Chunk != a.chunk || x.Index < a.next) && (y.Chunk != b.chunk || y.Index < b.next) {
 		return 0, false
 	}
-	return max(x.Label(), y.Label()), !a.closesBefore(i, x, y, r) && !b.closesBefore(j, y, x, r)
-}
-
-// closesBefore reports whether the event after i closes the interval that began at
-// own, and bounds or a message plainly put it before the opening other.
-func (s *stretch) closesBefore(i int, own, other track.At, r *rule) bool {
-	end := s.at(i + 1)
-	if i+1 >= len(s.keys) || !end.Has(track.Opens) {
-		return false
-	}
-	if order := track.Compare(end, other); order == track.After || order == track.Before && r.refute {
-		return order == track.Before
-	}
-	// Fine clocks that fail the epsilon test may yet make the time uncertain.
-	gap := own.Point().Time - other.Point().Time
-	return (max(gap, -gap) <= r.epsilon || !own.Clock().Fine(r.epsilon) || !other.Clock().Fine(r.epsilon)) && track.Heard(end, other)
+	over := i+1 < len(a.keys) && p.plainlyBefore(a.side, x, a.at(i+1), y) || j+1 < len(b.keys) && p.plainlyBefore(b.side, y, b.at(j+1), x)
+	return max(x.Label(), y.Label()), !over
 }

@@ -30,7 +30,7 @@ func (p *pair) match(h *hand, c *cursor) bool {
 		y = track.At{}
 	}
 	for y.OK() {
-		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) && !p.judgedAhead(x, y) {
+		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) && !p.judgedAhead(x, y) && !p.settled(x, y) {
 			if p.partner = y.Pos(); !p.consider(h, c, y) {
 				return false
 			}
@@ -91,6 +91,9 @@ func (p *pair) consider(h *hand, c *cursor, y track.At) bool {
 		f := h.judge(r, cites[:])
 		if h.awaits(&p.predicate, &f, cites[:]) {
 			return false
+		}
+		if f.outcome == apart && f.via.Seq > 0 {
+			p.remember(&f, cites[:])
 		}
 		if found = f.condition(); f.outcome != apart && (p.task != quietly || found.status != verdict.Violated) {
 			measured := track.Agree(x.Clock(), c.prev[other].Clock(), r.epsilon) == track.Confirmed

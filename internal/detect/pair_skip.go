@@ -20,8 +20,8 @@ const (
 type stretch struct {
 	chunk *track.Chunk
 	// keys has one for each event that is ready.
-	keys                    []track.Key
-	plain, start, next, end int
+	keys                          []track.Key
+	side, plain, start, next, end int
 	// lead is the most by which a start on this side can follow an end on the other.
 	lead int64
 }
@@ -61,7 +61,7 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	found := false
 	if !blind {
 		var stop int64
-		if stop, found = h.index.firstMatch(&sides, p.rule); found {
+		if stop, found = h.index.firstMatch(&sides, p); found {
 			sides[0].cut(stop)
 			sides[1].cut(stop)
 		}
@@ -114,7 +114,7 @@ func (p *pair) frame(c *cursor, sides *[2]stretch) bool {
 		if !next.OK() || next.Chunk != c.prev[s].Chunk {
 			return false
 		}
-		side.chunk, side.next, side.end = next.Chunk, next.Index, next.Chunk.Ready()
+		side.side, side.chunk, side.next, side.end = s, next.Chunk, next.Index, next.Chunk.Ready()
 		side.keys, side.plain = next.Chunk.Keys(&p.rule.matcher)
 		if side.keys = side.keys[:side.end]; side.plain >= side.next {
 			return false

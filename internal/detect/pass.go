@@ -21,10 +21,8 @@ const (
 	// than leastShared or some are behind.
 	handful     = 8
 	leastShared = 64
-	// A unit of work is walkSteps of a walk, or smallWalkSteps in a wave of up to
-	// smallWave. One walk can take thousands of steps, and at one for each Tick
-	// a predicate might never catch up.
-	walkSteps, smallWalkSteps, smallWave = 2, 16, 32
+	// walkSteps of a walk are a unit of work.
+	walkSteps = 2
 )
 
 // hand is what one goroutine needs to run predicates.
@@ -40,8 +38,6 @@ type hand struct {
 	// citeWork is what a violation counts for, and stirred the wakings called for.
 	citeWork int
 	stirred  int64
-	// unitSteps is how many steps of a walk count for one unit.
-	unitSteps int
 
 	// verdicts holds those of the whole wave, and intervals what they cite.
 	verdicts   []verdict.Verdict
@@ -60,9 +56,9 @@ func (h *hand) emit(v *verdict.Verdict) { h.verdicts = append(h.verdicts, *v) }
 
 // turn is what one run of a predicate leaves for the detector to do.
 type turn struct {
-	slot      int
-	verdicts  []verdict.Verdict
-	referrals []referral
+	slot, work int
+	verdicts   []verdict.Verdict
+	referrals  []referral
 	// more says that it has work left, relays that it waits for a relay, and eager
 	// that it is lazy but must be woken.
 	more, relays, eager, retires bool
@@ -86,10 +82,7 @@ func (d *Detector) runWave() {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
-		h.citeWork, h.unitSteps = len(d.wave)*quantum/waveVerdicts, walkSteps
-		if len(d.wave) <= smallWave {
-			h.unitSteps = smallWalkSteps
-		}
+		h.citeWork = len(d.wave) * quantum / waveVerdicts
 	}
 	size := handful
 	if d.resumed {
@@ -107,11 +100,14 @@ func (d *Detector) runWave() {
 			}
 		})
 	})
+	total, longest := 0, 0
 	_ = d.store.Guard(func() {
 		for i := range d.wave {
 			d.carryOut(&d.wave[i])
+			total, longest = total+d.wave[i].work, max(longest, d.wave[i].work)
 		}
 	})
+	d.worked += max(total/likelyCores, longest)
 	d.store.Release()
 }
 
@@ -143,7 +139,7 @@ func (d *Detector) run(h *hand, t *turn) {
 	before := len(h.verdicts)
 	h.turn, h.work, p.waits, p.relay, p.dozing = t, 0, [2]*track.Track{}, nil, false
 	t.more = p.body.run(h)
-	t.verdicts, t.eager = h.verdicts[before:], p.lazy && !p.dozing
+	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
 	d.noteWaits(p)
 	for _, awaited := range p.waits {
 		if h.dozes && awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {

@@ -110,7 +110,7 @@ func (d *Detector) countStirs() {
 // Tick advances the time by which waits are measured.
 func (d *Detector) Tick(elapsed time.Duration) {
 	d.store.Tick(elapsed)
-	d.resume()
+	d.fed = false
 	d.endRelayWaits()
 	d.poll(elapsed)
 	_ = d.store.Guard(func() {

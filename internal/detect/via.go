@@ -82,11 +82,11 @@ func (v *via) backlog() (events uint64) {
 func (v *via) unjudged() int64 { return v.queue[0].label }
 
 func (v *via) run(h *hand) bool {
-	for ; len(v.queue) > 0; v.queue, v.proofDeadline = v.queue[1:], 0 {
-		if h.work >= quantum {
+	for all := v.queue; len(v.queue) > 0; v.queue, v.proofDeadline = v.queue[1:], 0 {
+		item := &v.queue[0]
+		if !h.goesOn(lap(all[0].label), item.label) {
 			return true
 		}
-		item := &v.queue[0]
 		cites, ok := v.recall(h, item)
 		if !ok {
 			continue

@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// A process keeps up to cachedChunks besides its newest, or up to hubChunks
-	// while there is room. A hub fills a chunk every few milliseconds.
-	cachedChunks = 16
-	hubChunks    = 128
+	// A process keeps up to hubChunks besides its newest. A hub fills one every few milliseconds.
+	hubChunks = 256
 	// A chunk is dropped once it has been unused for cacheTime. Reading manyLoads
 	// from History between two ticks shows that most predicates are behind. Each such
 	// tick lets the roomyChunks most recently used stay longerBy, up to behindTime. Reading
@@ -53,21 +51,37 @@ type cache struct {
 
 // inMemory yields the track's decoded chunks.
 func (t *Track) inMemory(yield func(*Chunk) bool) {
-	if tail := t.tail.Load(); tail == nil || yield(tail) {
-		slices.Values(t.cache)(yield)
+	if tail := t.tail.Load(); tail != nil && !yield(tail) {
+		return
 	}
+	for _, kept := range t.shelf.all() {
+		if !yield(kept.chunk) {
+			return
+		}
+	}
+}
+
+// peek returns the chunk that holds a saved position, if it is kept and in memory.
+func (t *Track) peek(pos uint64) *Chunk {
+	if pos < t.floor {
+		return nil
+	}
+	if tail := t.tail.Load(); tail != nil && pos >= tail.base {
+		return tail
+	}
+	return t.shelf.find(pos, t.store.now)
 }
 
 // chunk returns the chunk that holds pos. Until the next Release, every reader gets
 // the same one, so two Ats for one event are equal.
 func (t *Track) chunk(pos uint64) *Chunk {
+	if c := t.shelf.find(pos, t.store.now); c != nil {
+		return c
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, c := range slices.Backward(t.cache) {
-		if c.holds(pos) {
-			c.used = max(c.used, t.store.now)
-			return c
-		}
+	if c := t.shelf.find(pos, t.store.now); c != nil {
+		return c
 	}
 	if tail := t.tail.Load(); tail != nil && tail.holds(pos) {
 		return tail
@@ -118,30 +132,27 @@ func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
 
 // keep caches a chunk, which took the given number of reads of History.
 func (t *Track) keep(c *Chunk, loads int) {
-	s := t.store
-	if c.used, t.cache = s.now, append(t.cache, c); len(c.Points) <= fewEvents {
-		c.used += slowTime
+	s, used := t.store, t.store.now
+	if len(c.Points) <= fewEvents {
+		used += slowTime
 	}
+	kept := t.shelf.add(c, used)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.cached, s.loads = s.cached+1, s.loads+loads; len(t.cache) == 1 {
+	if s.cached, s.loads = s.cached+1, s.loads+loads; kept == 1 {
 		s.caching = append(s.caching, t)
 	}
-	if t.overfull() {
+	if kept > hubChunks {
 		s.crowded = append(s.crowded, t)
 	}
-}
-
-func (t *Track) overfull() bool {
-	return len(t.cache) > hubChunks || len(t.cache) > cachedChunks && t.store.cached > roomyChunks
 }
 
 // Trim drops what has not been used since the last Trim. It is for a user that
 // never calls Tick.
 func (s *Store) Trim() {
 	for _, t := range s.caching {
-		for _, c := range t.cache {
-			c.used -= cacheTime
+		for i := range t.shelf.all() {
+			t.shelf.all()[i].used -= int64(cacheTime)
 		}
 	}
 	s.evict()
@@ -158,18 +169,24 @@ func (s *Store) evict() {
 	}
 	oldest := s.now - cacheTime
 	if s.loads = 0; s.longer > 0 {
-		oldest = min(oldest, max(s.leastRecent(max(roomyChunks, roomEach*len(s.byID))), oldest-s.longer))
+		oldest = min(oldest, max(s.leastRecent(s.room()), oldest-s.longer))
 	}
+	s.dropUnusedSince(oldest)
+}
+
+func (s *Store) room() int { return max(roomyChunks, roomEach*len(s.byID)) }
+
+func (s *Store) dropUnusedSince(oldest time.Duration) {
 	s.cached = 0
 	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {
-		t.cache = slices.DeleteFunc(t.cache, func(c *Chunk) bool {
-			if c.used < oldest {
-				s.recycle(c)
+		left := t.shelf.drop(func(kept shelved) bool {
+			if kept.used < int64(oldest) {
+				s.recycle(kept.chunk)
 			}
-			return c.used < oldest
+			return kept.used < int64(oldest)
 		})
-		s.cached += len(t.cache)
-		return len(t.cache) == 0
+		s.cached += left
+		return left == 0
 	})
 }
 
@@ -180,26 +197,28 @@ func (s *Store) leastRecent(n int) time.Duration {
 	}
 	uses := make([]time.Duration, 0, s.cached)
 	for _, t := range s.caching {
-		for _, c := range t.cache {
-			uses = append(uses, c.used)
+		for _, kept := range t.shelf.all() {
+			uses = append(uses, time.Duration(kept.used))
 		}
 	}
 	slices.Sort(uses)
 	return uses[len(uses)-n-1] + 1
 }
 
-// Release declares that no At is held, so that a process with too many chunks can
-// give up those that have been unused the longest.
+// Release declares that no At is held, so that a process or a store with too many chunks
+// can give up those that have been unused the longest.
 func (s *Store) Release() {
 	for _, t := range s.crowded {
-		for t.overfull() {
-			oldest := slices.MinFunc(t.cache, func(a, b *Chunk) int { return cmp.Compare(a.used, b.used) })
-			t.cache = slices.DeleteFunc(t.cache, func(c *Chunk) bool { return c == oldest })
+		for len(t.shelf.all()) > hubChunks {
+			oldest := slices.MinFunc(t.shelf.all(), func(a, b shelved) int { return cmp.Compare(a.used, b.used) }).chunk
+			t.shelf.drop(func(kept shelved) bool { return kept.chunk == oldest })
 			s.cached--
 			s.recycle(oldest)
 		}
 	}
-	s.crowded = s.crowded[:0]
+	if s.crowded = s.crowded[:0]; s.cached > s.room()*3/2 {
+		s.dropUnusedSince(s.leastRecent(s.room()))
+	}
 }
 
 func (s *Store) recycle(c *Chunk) {

@@ -23,7 +23,8 @@ const (
 // Cause is the result of HappenedBefore.
 type Cause struct {
 	Answer Answer
-	// Via names the event that a Lost or Pending answer hinges on.
+	// Via names the event that a Lost or Pending answer hinges on, or with
+	// which the chain of a Yes begins.
 	Via event.Stamp
 }
 
@@ -43,8 +44,9 @@ type Walker struct {
 	serial  uint64
 	covered []coverage
 	queue   []stretch
-	// followed is indexed by the peers of the chunk that is being scanned.
-	followed []seqs
+	leads   []lead
+	// gathered is indexed by the peers of the chunk that is being scanned.
+	gathered []seqs
 
 	target At
 	hlc    event.HLC
@@ -56,7 +58,8 @@ type Walker struct {
 	// strange is a clock that cannot be compared with the target's.
 	strange *Clock
 	found   Cause
-	steps   int
+	// steps counts the events that the walk has scanned, and followed their stamps.
+	steps, followed int
 	// absent gathers stamps during a walk, and lacked holds those of the last that was Pending.
 	absent, lacked []event.Stamp
 }
@@ -66,9 +69,6 @@ type coverage struct {
 	serial, to uint64
 	stretch    int
 }
-
-// seqs is a range of one sender's events that more stamps could add nothing to.
-type seqs struct{ from, count uint64 }
 
 // stretch is a range of positions in one run that the walk has yet to scan.
 type stretch struct {
@@ -86,13 +86,13 @@ func MayPrecede(e, f At) bool {
 }
 
 // HappenedBefore reports whether a chain of messages leads from e to f, which
-// belong to different processes. It also returns how many events it visited.
+// belong to different processes. It also returns about how many events it read.
 func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	if !MayPrecede(e, f) {
 		return Cause{}, 0
 	}
 	t := f.Track()
-	w.absent = w.absent[:0]
+	w.absent, w.leads, w.followed = w.absent[:0], w.leads[:0], 0
 	w.serial, w.queue, w.strange, w.found, w.steps = w.serial+1, w.queue[:0], nil, Cause{}, 0
 	w.target, w.hlc, w.floor = e, e.Point().HLC, f.Clock().bounds[0]
 	if w.floor.Lo = e.Point().Time - t.store.Epsilon - w.floor.Hi; !f.Clock().Sure() || e.Has(Bad) || f.Has(Bad) {
@@ -105,14 +105,21 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 		w.lose(f.Track())
 	}
 	// Near processes go first. Each is then mostly reached at its latest event, once.
-	for i := 0; i < len(w.queue) && w.found.Answer != Yes; i++ {
-		w.queue[i].begun = true
-		w.scan(w.queue[i])
+	for i := 0; i < len(w.queue) && w.found.Answer != Yes; {
+		end := min(i+stretchesAtOnce, len(w.queue))
+		Keep(warmEnds(w.queue[i:end]))
+		for ; i < end && w.found.Answer != Yes; i++ {
+			w.queue[i].begun = true
+			w.scan(w.queue[i])
+		}
+		if w.found.Answer != Yes {
+			w.followLeads()
+		}
 	}
 	if w.found.Answer == Pending {
 		w.absent, w.lacked = w.lacked, w.absent
 	}
-	return w.found, w.steps
+	return w.found, w.steps + w.followed/2
 }
 
 // push schedules the events of a run up to pos, less those already scheduled.
@@ -148,13 +155,9 @@ func (w *Walker) scan(s stretch) {
 		}
 		if e.Chunk != c {
 			c = e.Chunk
-			w.followed = append(w.followed[:0], make([]seqs, len(c.table.Peers))...)
+			w.gathered = append(w.gathered[:0], make([]seqs, len(c.table.Peers))...)
 		}
-		for _, l := range c.linksOf(e.Index) {
-			if known := w.followed[l.Peer]; l.Seq-known.from >= known.count || l.Full > 0 {
-				w.follow(e, l)
-			}
-		}
+		w.gather(e)
 		if e.Pos() == s.from {
 			if s.open {
 				w.lose(s.track)
@@ -167,10 +170,10 @@ func (w *Walker) scan(s stretch) {
 // precedes reports whether e cannot have happened after the target. entry is e,
 // or a later event of its process that the walk has reached.
 func (w *Walker) precedes(e, entry At) bool {
-	p, clock := e.Point(), e.Clock()
-	if !p.HLC.IsZero() && !w.hlc.Less(p.HLC) {
+	if w.tooOld(e) {
 		return true
 	}
+	p, clock := e.Point(), e.Clock()
 	if clock != w.strange {
 		if order := Compare(e, w.target); order == Incomparable {
 			w.strange = clock
@@ -231,10 +234,9 @@ func (w *Walker) follow(e At, l event.Link) {
 	case l.Full > 0 && !believed && contradicts(c.table.Fulls[l.Full-1], t.At(pos)):
 		w.note(Cause{Lost, c.table.Stamp(l)})
 	case home:
-		w.found = Cause{Answer: Yes}
-	default:
+		w.found = Cause{Yes, c.table.Stamp(l)}
+	case l.Full > 0 || !w.tooOld(t.At(pos)):
 		w.push(t, r, pos)
-		w.followed[l.Peer] = seqs{r.seq, l.Seq - r.seq + 1}
 	}
 }
 

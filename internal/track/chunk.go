@@ -3,7 +3,6 @@ package track
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/event"
 )
@@ -77,7 +76,6 @@ type Chunk struct {
 	// carry holds the opening event of an interval from an earlier chunk.
 	carry  *Chunk
 	frames int
-	used   time.Duration
 }
 
 // sibling returns an empty chunk with room for a little more than c holds, if c is not nil.

@@ -29,16 +29,18 @@ type Track struct {
 	tail   atomic.Pointer[Chunk]
 	writer *writer
 
+	// A walk reads these at each visit.
+	shelf shelf
+	store *Store
+	runs  []run
+
 	Name    string
-	store   *Store
 	watches []watch
-	// mu guards cache and writer among readers, who may load a chunk.
-	mu    sync.Mutex
-	cache []*Chunk
+	// mu is held by a reader that loads a chunk.
+	mu sync.Mutex
 	// spoilt is the last round of AddKnown in which a frame was malformed.
 	spoilt uint64
 
-	runs     []run
 	heard    time.Duration
 	arrivals []arrival
 	epsilons []epsilonFrom
