@@ -336,7 +336,7 @@ func TestExtraStepsShortenABacklogAndChangeNoViolation(t *testing.T) {
 		m := newMember(t)
 		n := newNetwork(topology.Hexagonal(2), 4, m)
 		n.towers[0].paused = true
-		n.run(5*time.Second, m)
+		n.run(40*time.Second, m)
 		for behind := true; behind; entries++ {
 			behind = m.propose(func(b *entry.Builder) {
 				for _, f := range n.towers[0].unsent {
