@@ -157,11 +157,11 @@ P3's time limit is missed more often than the earlier runs showed, and P5 broke 
 | Seen by | Fault | Outcome |
 |---|---|---|
 | blackbox 510605 | A shard sealed another shard's healthy relay, since it had not copied it for `max_silence`. 173 true violations stayed `uncertain` for good. | Fixed in 191dcce |
-| blackbox 510605 | Shards gave up on live processes whose copies lagged by `max_silence`, here 2 s. 17,376 true violations lay in gaps. | Remains |
+| blackbox 510605 | Shards gave up on live processes whose copies lagged by `max_silence`, here 2 s. 17,376 true violations lay in gaps. | [Fixed later](late-arrivals.md) |
 | blackbox 510608 | A predicate that began in a skew window left out one `possible` pair at its end. | Fixed in 2c65566 |
 | blackbox 510609 | A large `pairs` rule covered a backlog in spans of up to 1.8 s. | Fixed in c9bb7a7 |
-| blackbox 510615, 530715 | A process that only a pattern names started in an outage, and its rule changed before its events arrived. It was judged only from the change: 2.7 ms late in one run, and 5.7 s, with 60 true violations, in the other. | Remains |
-| blackbox 530716 | Two processes that were both given up on had 0.3 s with no verdict between two gaps, probably at a change of their rule. | Remains; not traced |
+| blackbox 510615, 530715 | A process that only a pattern names started in an outage, and its rule changed before its events arrived. It was judged only from the change: 2.7 ms late in one run, and 5.7 s, with 60 true violations, in the other. | [Fixed later](late-arrivals.md) |
+| blackbox 530716 | Two processes that were both given up on had 0.3 s with no verdict between two gaps, probably at a change of their rule. | [Fixed later](late-arrivals.md) |
 | Simulation, seed 8006385 | An `all` rule whose members ended at the same moment kept its last span for up to 2 s. | Fixed in 206c8ed |
 | verify 530702 | P5: a clock that had stepped by 12 ms was decided for up to 45 ms as a network delay ended. | Fixed in 09dec6e |
 | verify 520601 | P3: a few predicates catch up too slowly, below. | Remains |

@@ -103,4 +103,4 @@ So the cliff has moved, and is still there. On that host the applying goroutine 
   checkpoint took up to 300 ms, and the node used up to 370 MB more than before.
 
 `TestARegistryChangesNoVerdict -seeds 40` fails on one log of 1,880, `changes/reported/313`, and so does the code from before this work. Without a registry, `SetRules` puts off
-the last of fifteen changes from 5,863 ms to just after 6,367 ms, the time of an earlier change that is still pending. With one it does not, so a clear span is split. That is not fixed.
+the last of fifteen changes from 5,863 ms to just after 6,367 ms, the time of an earlier change that is still pending. With one it does not, so a clear span is split. [That is now fixed](late-arrivals.md#a-change-that-was-put-off).
