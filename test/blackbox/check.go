@@ -425,14 +425,13 @@ func (f *fleet) checkAbsences(p predicate, clears spans) {
 
 // checkFound holds P3, and returns the longest wait for a report.
 func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reported map[string]*verdict) (slowest int64) {
-	var clears, gaps, doubts spans
+	var clears, doubts spans
 	for _, v := range timeline {
 		switch {
 		case v.Status == "clear":
 			clears = append(clears, v)
-		case v.Reason == "gap":
-			gaps = append(gaps, v)
-		case v.Status == "uncertain":
+		case v.Status == "uncertain" && v.Reason != "gap":
+			// A gap excuses nothing, since both states of a true violation are known.
 			doubts = append(doubts, v)
 		}
 	}
@@ -464,9 +463,6 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 			}
 		case len(p.group) > 2:
 			// A wider rule owes only enough witnesses.
-		case gaps.touch(span{during.to - int64(sliver), during.to}) && f.givenUp(p.group, during.from):
-			// No other gap excuses it, since both its states are known.
-			count("true violations in the gap of a tower that was given up on", 1)
 		case !doubts.touch(span{during.from - epsilon, during.to + epsilon}):
 			fail("P3: a true violation was not reported", cites, during)
 		case f.badClocks(p.group) != nil:
@@ -476,17 +472,6 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 		}
 	})
 	return slowest
-}
-
-// givenUp reports whether one of the towers had lately come back from an absence that may have passed max_silence.
-func (f *fleet) givenUp(group []string, at int64) bool {
-	return slices.ContainsFunc(group, func(name string) bool {
-		t := f.byName[name]
-		return slices.ContainsFunc(t.returnings(), func(n int) bool {
-			left, back := t.events[n-1].truth, t.events[n].truth
-			return back-left > int64(*silence/2) && back <= at && at < back+10e9
-		})
-	})
 }
 
 // delays says how long after a violation each cited interval's opening was saved, and it was read.

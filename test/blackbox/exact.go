@@ -51,7 +51,7 @@ func (a interval) provenAfter(b interval) bool {
 // in the record. Exactly the pairs that pass must be reported, with the right certainty.
 func (f *fleet) checkExact(p predicate, reported map[string]*verdict) {
 	x, y := f.byName[p.group[0]], f.byName[p.group[1]]
-	if len(p.group) > 2 || !x.http || !y.http || impatient() && (x.returns || y.returns) {
+	if len(p.group) > 2 || !x.http || !y.http {
 		return
 	}
 	others := y.intervals()
