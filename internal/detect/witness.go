@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/track"
@@ -119,6 +120,7 @@ const maxDetours = 64
 // another began, the first has no later one to offer, so the second must give way
 // to an earlier.
 func (w *wide) narrow(h *hand, cites []cite, detours *int) finding {
+	var moved suspects
 	for {
 		x := w.latest(cites)
 		latest := cites[x].start
@@ -128,7 +130,10 @@ func (w *wide) narrow(h *hand, cites []cite, detours *int) finding {
 		if len(cites) > crowd && h.work > mostOwed/4 {
 			return finding{outcome: nearMiss}
 		}
-		f := w.judgeAround(h, cites, x)
+		f := w.retest(h, cites, x, &moved)
+		if f.outcome != apart {
+			f = w.judgeAround(h, cites, x)
+		}
 		if f.outcome != apart {
 			return f
 		}
@@ -148,7 +153,41 @@ func (w *wide) narrow(h *hand, cites []cite, detours *int) finding {
 		if !w.giveWay(&cites[f.start], &w.members[f.start], latest, false) {
 			return f
 		}
+		if len(cites) <= crowd {
+			moved.ends |= 1<<f.end | 1<<f.start
+			moved.passed[f.start], moved.last = 0, f.start
+		}
 	}
+}
+
+// suspects marks the ends that may yet rule out a start, in a group that is no crowd.
+// Starts only move back, so an end need not be tested again against those that it has passed.
+type suspects struct {
+	ends uint64
+	// last is the interval that moved last. Its end is the likeliest to precede the latest start.
+	last int
+	// passed counts the starts, from the latest round the group.
+	passed [crowd]uint8
+}
+
+// retest looks among the suspects for an interval that closed before another began.
+// In a burst a search takes hundreds of steps back, too many to judge all pairs at each.
+func (w *wide) retest(h *hand, cites []cite, x int, s *suspects) finding {
+	for i := s.last; s.ends != 0; i = bits.TrailingZeros64(s.ends) {
+		c := w.extendAround(h, cites, i, x)
+		for ; c.closed && int(s.passed[i]) < len(cites); s.passed[i]++ {
+			j := (x + int(s.passed[i])) % len(cites)
+			if h.work++; i == j {
+				continue
+			}
+			o, how := w.rule.byClocks(c, cites[j].start)
+			if o == apart || o == proven && how != byBounds && h.happenedBefore(c.end, cites[j].start).Answer == track.Yes {
+				return finding{outcome: apart, end: i, start: j}
+			}
+		}
+		s.ends &^= 1 << i
+	}
+	return finding{}
 }
 
 func (w *wide) latest(cites []cite) int {
@@ -164,21 +203,25 @@ func (w *wide) latest(cites []cite) int {
 // judgeAround judges intervals of which number x starts last. Most are ruled out
 // by an end that comes before that start, so it tries those first.
 func (w *wide) judgeAround(h *hand, cites []cite, x int) finding {
-	latest := cites[x].start
 	for i := range cites {
-		target := latest
-		if i == x {
-			target = cites[(x+1)%len(cites)].start
-		}
-		// The group's clocks agree at the moment, though a pair's own range might not say so.
-		c := &cites[i]
-		c.good = w.members[i].hint
-		c.extend(h, w.rule.epsilon, target, w.members[(i+1)%len(cites)].seek(h, w.moment))
-		if o, _ := w.rule.byClocks(c, latest); i != x && o == apart {
+		if o, _ := w.rule.byClocks(w.extendAround(h, cites, i, x), cites[x].start); i != x && o == apart {
 			return finding{outcome: apart, end: i, start: x}
 		}
 	}
 	return h.judge(w.rule, cites)
+}
+
+// extendAround extends interval i as far as the latest start, that of x, requires.
+func (w *wide) extendAround(h *hand, cites []cite, i, x int) *cite {
+	target := cites[x].start
+	if i == x {
+		target = cites[(x+1)%len(cites)].start
+	}
+	// The group's clocks agree at the moment, though a pair's own range might not say so.
+	c := &cites[i]
+	c.good = w.members[i].hint
+	c.extend(h, w.rule.epsilon, target, w.members[(i+1)%len(cites)].seek(h, w.moment))
+	return c
 }
 
 // giveWay moves c to the member's previous satisfying interval, or with restart
