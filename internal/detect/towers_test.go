@@ -323,6 +323,7 @@ func BenchmarkTowers(b *testing.B) {
 		{"prompt", field{graph: grid, channels: 64, talk: 1, flush: 3 * ms}},
 		{"far", field{graph: topology.Hexagonal(1000), channels: 4096, talk: 0.1, slack: 3 * ms / 2, flush: 30 * ms}},
 		{"clique", field{graph: topology.Ring(500), channels: 16384, flush: 10 * ms, everyPair: true}},
+		{"busy", field{graph: topology.Ring(500), channels: 16384, talk: 1, flush: 50 * ms, everyPair: true}},
 		{"backlog", field{graph: topology.Ring(500), channels: 16384, flush: 330 * ms, everyPair: true}},
 		{"small", field{graph: topology.Hexagonal(49), channels: 64, talk: 1, flush: 10 * ms}},
 		{"behind", field{graph: grid, channels: 64, talk: 1, flush: 40 * ms}},
