@@ -58,8 +58,7 @@ func (p *pair) leap(h *hand, least int64) bool {
 	}
 	var last [2]int64
 	for s, t := range p.track {
-		p.next[s] = max(p.next[s], t.LastBy(to-1)+1)
-		last[s] = t.At(p.next[s] - 1).Label()
+		p.next[s], last[s] = t.PassSteady(p.next[s], to-1)
 	}
 	p.coverSwept(h, last[0], last[1], agreement)
 	return true

@@ -122,7 +122,9 @@ func (d *Detector) warm(turns []turn) (sum uint64) {
 	n := 0
 	for i := range turns {
 		if p := d.predicates[turns[i].slot]; p != nil {
-			if body, ok := p.body.(*pair); ok && !p.dozing {
+			if body, ok := p.body.(*pair); ok && body.listing != nil {
+				sum += uint64(body.listing.to) + body.next[0]
+			} else if ok && !p.dozing {
 				cursors[n], cursors[n+1] = track.Cursor{Track: body.track[0], Pos: body.next[0]}, track.Cursor{Track: body.track[1], Pos: body.next[1]}
 				n += 2
 			}
