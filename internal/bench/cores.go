@@ -53,7 +53,11 @@ func (p *plan) workers() (count int, spin bool) {
 		links += len(neighbours)
 	}
 	sixes := float64(links) / float64(6*len(p.load.Graph.Names))
-	count = max(1, int(math.Round(p.offered()*(1+p.load.Talk*sixes)/workerRate)))
+	cost := p.load.Talk * sixes
+	if p.load.Talk > 0 {
+		cost = max(cost, (sixes-1)/2) // A tower looks for mail from each neighbour, even if there is none.
+	}
+	count = max(1, int(math.Round(p.offered()*(1+cost)/workerRate)))
 	if len(p.Hosts) > 1 && p.offered() > workerRate/2 {
 		count++ // Sending to other machines takes a worker's time too.
 	}
