@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
@@ -18,8 +17,10 @@ const (
 	// and a longer Step holds back ingestion, so that senders are refused and events do
 	// not pile up saved but unjudged.
 	overloadRounds = 8
-	// Nobody waits for the oldest few, which may be too slow to keep up.
-	stragglers = 16
+	overloadWork   = 16 * tickWork
+	// A turn lasts until the end of a lap, or for lapWork. Nobody waits for a predicate
+	// that needs more.
+	lapWork = 16 * quantum
 	// A predicate with under freshLaps to go waits for no other. One with under recentLaps
 	// waits for none that has more, since that may take minutes.
 	freshLaps, recentLaps = 4, 256
@@ -30,7 +31,7 @@ func lap(label int64) int64 { return label >> 26 }
 
 // goesOn reports whether a predicate that began its turn in a lap may judge at a label.
 func (h *hand) goesOn(began, label int64) bool {
-	return h.work < quantum && (h.work < quantum/16 || lap(label) == began)
+	return h.work < h.share && (h.work < quantum/16 || lap(label) == began)
 }
 
 func (d *Detector) overloaded() bool { return len(d.behind) > max(32, len(d.predicates)/16) }
@@ -40,7 +41,8 @@ func (d *Detector) overloaded() bool { return len(d.behind) > max(32, len(d.pred
 func (d *Detector) catchUp(spare bool) {
 	d.worked = 0
 	for round := 0; ; round++ {
-		if spare && round < tickRounds && d.worked < tickWork && len(d.behind) > 0 || round < overloadRounds && d.overloaded() {
+		if spare && round < tickRounds && d.worked < tickWork && len(d.behind) > 0 ||
+			round < overloadRounds && d.worked < overloadWork && d.overloaded() {
 			d.resume()
 		} else if round > 0 {
 			return
@@ -65,7 +67,7 @@ func (d *Detector) resume() {
 	_ = d.store.Guard(func() {
 		for _, slot := range d.behind {
 			switch at, left := d.lapsOf(slot); {
-			case left < freshLaps:
+			case left < freshLaps || d.predicates[slot].slow:
 				d.scheduleSlot(slot)
 			case left < recentLaps:
 				recent = append(recent, standing{slot, at})
@@ -80,9 +82,12 @@ func (d *Detector) resume() {
 }
 
 func (d *Detector) resumeOldest(group []standing) {
-	slices.SortFunc(group, func(a, b standing) int { return cmp.Compare(a.lap, b.lap) })
-	for i, s := range group {
-		if i <= stragglers || s.lap <= group[stragglers].lap+1 {
+	oldest := int64(math.MaxInt64)
+	for _, s := range group {
+		oldest = min(oldest, s.lap)
+	}
+	for _, s := range group {
+		if s.lap <= oldest+1 {
 			d.scheduleSlot(s.slot)
 		} else {
 			d.behind = append(d.behind, s.slot)

@@ -54,7 +54,7 @@ func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {
 	if moved := step(); len(moved) != pairs {
 		t.Fatalf("their frames woke pairs %v", moved)
 	}
-	if moved := step(); len(moved) < 17 || len(moved) == pairs || moved[len(moved)-1] != len(moved)-1 {
+	if moved := step(); len(moved) == 0 || len(moved) > pairs/2 || moved[len(moved)-1] != len(moved)-1 {
 		t.Fatalf("pairs %v went on first", moved)
 	}
 	late.settle()

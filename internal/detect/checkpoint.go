@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 15
+const checkpointVersion = 16
 
 // The kinds of slot in a checkpoint.
 const (
@@ -207,7 +207,7 @@ func (r *rule) visit(d *Detector, c *snap.Codec) {
 }
 
 func (p *predicate) visit(d *Detector, c *snap.Codec) {
-	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy)
+	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy, &p.slow)
 	snap.Ints(c, &p.at, &p.tally.second, &p.tally.count)
 	snap.Near(c, &p.from, p.at)
 	snap.Near(c, &p.lastFrom, p.at)

@@ -22,7 +22,7 @@ const (
 	handful     = 8
 	leastShared = 64
 	// walkSteps of a walk are a unit of work.
-	walkSteps = 2
+	walkSteps = 4
 )
 
 // hand is what one goroutine needs to run predicates.
@@ -35,6 +35,8 @@ type hand struct {
 	// turn and work belong to the predicate that is running.
 	turn *turn
 	work int
+	// share is the work after which its turn ends.
+	share int
 	// citeWork is what a violation counts for, and stirred the wakings called for.
 	citeWork int
 	stirred  int64
@@ -78,11 +80,15 @@ func (d *Detector) pass() {
 }
 
 func (d *Detector) runWave() {
+	share := quantum
+	if d.resumed {
+		share = lapWork
+	}
 	for i := range d.hands {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
-		h.citeWork = len(d.wave) * quantum / waveVerdicts
+		h.share, h.citeWork = share, len(d.wave)*share/waveVerdicts
 	}
 	size := handful
 	if d.resumed {
@@ -141,6 +147,7 @@ func (d *Detector) run(h *hand, t *turn) {
 	before := len(h.verdicts)
 	h.turn, h.work, p.waits, p.relay, p.dozing = t, 0, [2]*track.Track{}, nil, false
 	t.more = p.body.run(h)
+	p.slow = t.more && h.work >= lapWork
 	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
 	d.noteWaits(p)
 	for _, awaited := range p.waits {

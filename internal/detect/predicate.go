@@ -27,6 +27,8 @@ type predicate struct {
 	// dozing says that it expects nothing of the events that it has yet to sweep, and
 	// leaves them for the next patrol. A lazy one is then woken only by its registry.
 	dozing, lazy bool
+	// slow says that its last turn was too short for a lap.
+	slow bool
 	// listed says that the predicate is in Detector.relayWaits.
 	listed bool
 	// parked says that an earlier version is still running. That one's successor

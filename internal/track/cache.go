@@ -16,7 +16,7 @@ const (
 	hubChunks = 256
 	// A chunk is dropped once it has been unused for cacheTime. Reading manyLoads
 	// from History between two ticks shows that most predicates are behind. Each such
-	// tick lets the roomyChunks most recently used stay longerBy, up to behindTime. Reading
+	// tick lets the roomyChunks most recently used stay longerBy or more, up to behindTime. Reading
 	// someLoads earns that once. A store of many processes has room for roomEach of each.
 	longerBy    = 200 * time.Millisecond
 	cacheTime   = 100 * time.Millisecond
@@ -46,7 +46,9 @@ type cache struct {
 	cached, loads    int
 	// Chunks stay for longer than usual until behindUntil.
 	longer, behindUntil, evicted time.Duration
-	spare                        [sizeClasses][]*Chunk
+	// lately is the time, and a nanosecond for each Release since. It orders uses between ticks.
+	lately time.Duration
+	spare  [sizeClasses][]*Chunk
 }
 
 // inMemory yields the track's decoded chunks.
@@ -69,18 +71,18 @@ func (t *Track) peek(pos uint64) *Chunk {
 	if tail := t.tail.Load(); tail != nil && pos >= tail.base {
 		return tail
 	}
-	return t.shelf.find(pos, t.store.now)
+	return t.shelf.find(pos, t.store.lately)
 }
 
 // chunk returns the chunk that holds pos. Until the next Release, every reader gets
 // the same one, so two Ats for one event are equal.
 func (t *Track) chunk(pos uint64) *Chunk {
-	if c := t.shelf.find(pos, t.store.now); c != nil {
+	if c := t.shelf.find(pos, t.store.lately); c != nil {
 		return c
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if c := t.shelf.find(pos, t.store.now); c != nil {
+	if c := t.shelf.find(pos, t.store.lately); c != nil {
 		return c
 	}
 	if tail := t.tail.Load(); tail != nil && tail.holds(pos) {
@@ -132,7 +134,7 @@ func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
 
 // keep caches a chunk, which took the given number of reads of History.
 func (t *Track) keep(c *Chunk, loads int) {
-	s, used := t.store, t.store.now
+	s, used := t.store, t.store.lately
 	if len(c.Points) <= fewEvents {
 		used += slowTime
 	}
@@ -161,7 +163,7 @@ func (s *Store) Trim() {
 func (s *Store) evict() {
 	switch {
 	case s.loads >= manyLoads:
-		s.longer, s.behindUntil = min(s.longer+longerBy, behindTime), s.now+behindTime
+		s.longer, s.behindUntil = min(s.longer+longerBy*time.Duration(1+s.loads/(8*manyLoads)), behindTime), s.now+behindTime
 	case s.loads >= someLoads && s.longer <= longerBy:
 		s.longer, s.behindUntil = longerBy, s.now+behindTime
 	case s.now >= s.behindUntil:
@@ -208,6 +210,9 @@ func (s *Store) leastRecent(n int) time.Duration {
 // Release declares that no At is held, so that a process or a store with too many chunks
 // can give up those that have been unused the longest.
 func (s *Store) Release() {
+	if s.cached > s.room()/2 {
+		s.lately++
+	}
 	for _, t := range s.crowded {
 		for len(t.shelf.all()) > hubChunks {
 			oldest := slices.MinFunc(t.shelf.all(), func(a, b shelved) int { return cmp.Compare(a.used, b.used) }).chunk

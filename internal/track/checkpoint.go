@@ -19,6 +19,7 @@ func (s *Store) Visit(c *snap.Codec) {
 		(*t).visit(c)
 	})
 	if c.Reading() {
+		s.lately = s.now
 		for i, t := range s.Tracks {
 			t.Index, s.byName[t.Name] = i, t
 		}

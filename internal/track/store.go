@@ -43,7 +43,8 @@ func (s *Store) Now() time.Duration { return s.now }
 // Tick advances the store's time, and drops what has not been used lately.
 func (s *Store) Tick(elapsed time.Duration) {
 	// Looking over very many chunks costs more than keeping some a little longer.
-	if s.now += elapsed; len(s.caching) <= roomyChunks || s.now-s.evicted >= slowTime/4 {
+	s.now += elapsed
+	if s.lately = max(s.lately, s.now); len(s.caching) <= roomyChunks || s.now-s.evicted >= slowTime/4 {
 		s.evicted = s.now
 		s.evict()
 	}
