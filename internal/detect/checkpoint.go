@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 16
+const checkpointVersion = 17
 
 // The kinds of slot in a checkpoint.
 const (
@@ -71,7 +71,7 @@ func (d *Detector) visit(c *snap.Codec) {
 	snap.Ints(c, &d.polling.since)
 	c.Bools(&d.polling.on, &d.fed)
 	snap.Slice(c, &d.behind, func(slot *int) { snap.Ints(c, slot) })
-	snap.Ints(c, &d.from, &d.retiredAt, &d.front)
+	snap.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {
 		if t != nil {

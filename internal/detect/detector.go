@@ -60,6 +60,8 @@ type Detector struct {
 	// tenures and arrears are what older rules leave for late processes, oldest first.
 	tenures []pastTenure
 	arrears []arrear
+	// owedUntil is past the end of every arrear. It spares most new processes a search.
+	owedUntil int64
 	// predicates is indexed by slot. A retired predicate leaves a nil.
 	predicates []*predicate
 	nextID     uint32

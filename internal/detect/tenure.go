@@ -75,7 +75,7 @@ func newest[T any](list []T, most int) []T { return list[max(len(list)-most, 0):
 
 func (d *Detector) owe(a arrear) {
 	if a.since < a.until && a.until != math.MaxInt64 {
-		d.arrears = newest(append(d.arrears, a), mostArrears)
+		d.arrears, d.owedUntil = newest(append(d.arrears, a), mostArrears), max(d.owedUntil, a.until)
 	}
 }
 
@@ -156,6 +156,9 @@ func (d *Detector) joinPast(g *pastTenure, t *track.Track) {
 // repay starts the arrears that lacked only t, which begins at label first. Each goes
 // ahead of the later versions of its predicate, which have not begun either.
 func (in *installation) repay(t *track.Track, first int64) {
+	if first >= in.owedUntil {
+		return
+	}
 	var due []arrear
 	in.arrears = slices.DeleteFunc(in.arrears, func(a arrear) bool {
 		settled := slices.Contains(a.tracks, t) && !slices.ContainsFunc(a.tracks, absent)
