@@ -19,7 +19,7 @@ const (
 	overloadRounds = 8
 	overloadWork   = 16 * tickWork
 	// A turn lasts until the end of a lap, or for lapWork. Nobody waits for a predicate
-	// that needs more.
+	// that needs half of that, since it may be too slow to keep up.
 	lapWork = 16 * quantum
 	// A predicate with under freshLaps to go waits for no other. One with under recentLaps
 	// waits for none that has more, since that may take minutes.

@@ -13,52 +13,82 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {
-	const pairs, apart = 24, 300
+// fallBehind plays separate pairs, of which each falls behind at its own millisecond. The
+// held frames then arrive at once and wake them. It returns the pairs that the next step
+// moves, and checks that all find what they would have found promptly.
+func fallBehind(t *testing.T, f field, length int64, from ...int) (moved []int) {
 	var edges [][2]string
-	for i := range pairs {
+	for i := range from {
 		edges = append(edges, [2]string{fmt.Sprint("late-", i), fmt.Sprint("prompt-", i)})
 	}
-	f := field{graph: topology.FromEdges(edges), channels: 8, flush: 10 * ms}
-	batches, _ := f.frames((pairs + 3) * apart * ms)
+	f.graph, f.flush = topology.FromEdges(edges), 10*ms
+	batches, _ := f.frames(length)
 	prompt, late := newRig(t, f.rules()), newRig(t, f.rules())
 	prompt.play(batches)
-	// Each pair falls behind at its own time, and all their frames then arrive at once.
-	var held []event.Frame
+	var held []track.Offer
 	for at, batch := range batches {
-		for _, frame := range batch {
-			if i := pairOf(frame.Process); frame.Process == edges[i][0] && at > (i+1)*apart {
-				held = append(held, frame)
+		for j, frame := range batch {
+			if i := pairOf(frame.Process); frame.Process == edges[i][0] && at > from[i] {
+				held = append(held, track.Offer{Frame: &batch[j]})
 			} else {
 				late.offer(frame)
 			}
 		}
 	}
 	late.settle()
-	var offers []track.Offer
-	for i := range held {
-		offers = append(offers, track.Offer{Frame: &held[i]})
-	}
-	late.AddAll(offers, func(i int) { late.history.Record(held[i], offers[i].Result) })
-	step := func() (moved []int) {
+	late.offerAll(held)
+	for range 2 {
 		before := len(late.verdicts)
 		if _, err := late.Step(); err != nil {
 			t.Fatal(err)
 		}
 		late.restore()
+		moved = moved[:0]
 		for _, v := range late.verdicts[before:] {
 			moved = append(moved, pairOf(v.Processes[0]))
 		}
-		return slices.Compact(slices.Sorted(slices.Values(moved)))
-	}
-	if moved := step(); len(moved) != pairs {
-		t.Fatalf("their frames woke pairs %v", moved)
-	}
-	if moved := step(); len(moved) == 0 || len(moved) > pairs/2 || moved[len(moved)-1] != len(moved)-1 {
-		t.Fatalf("pairs %v went on first", moved)
 	}
 	late.settle()
 	if got, want := violationsOf(late), violationsOf(prompt); !slices.Equal(got, want) || len(want) < 1000 {
+		t.Fatalf("found %d violations late, and %d promptly", len(got), len(want))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(moved)))
+}
+
+func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {
+	if moved := fallBehind(t, field{channels: 8}, 9000*ms, 7000, 100, 200, 6000); !slices.Equal(moved, []int{1, 2}) {
+		t.Fatalf("pairs %v went on first", moved)
+	}
+}
+
+func TestAPairThatIsFarBehindHoldsUpNoneThatIsNot(t *testing.T) {
+	if moved := fallBehind(t, field{channels: 8}, 25_000*ms, 100, 5000, 20_000); !slices.Equal(moved, []int{0, 2}) {
+		t.Fatalf("pairs %v went on first", moved)
+	}
+}
+
+// stepsToJudge returns how many steps it takes to judge frames that are all saved first.
+func stepsToJudge(r *rig, batches [][]event.Frame) (steps int) {
+	for _, frame := range slices.Concat(batches...) {
+		r.offer(frame)
+	}
+	for more := true; more; steps++ {
+		more, _ = r.Step()
+		r.restore()
+	}
+	return steps
+}
+
+func TestABurstOnCoarseBoundsIsNotWalkedPairByPair(t *testing.T) {
+	f := field{graph: topology.Hexagonal(2), channels: 32, talk: 1, slack: 3 * ms, flush: 3 * ms, rate: func(int) float64 { return 50_000 }}
+	batches, _ := f.frames(100 * ms)
+	source := f.rules() + "fold: false\n"
+	prompt, late := newRig(t, source), newRig(t, source)
+	prompt.play(batches)
+	if steps := stepsToJudge(late, batches); steps > 5 {
+		t.Errorf("it took %d steps", steps)
+	}
+	if got, want := violationsOf(late), violationsOf(prompt); !slices.Equal(got, want) || len(want) < 100 {
 		t.Fatalf("found %d violations late, and %d promptly", len(got), len(want))
 	}
 }

@@ -40,7 +40,7 @@ type Config struct {
 	Trace bool
 }
 
-// quantum bounds one predicate's work in one Step, so that a predicate which is
+// quantum bounds the work of a predicate that frames woke, so that one which is
 // catching up does not delay the others. A unit is about one event judged.
 const quantum = 1024
 

@@ -35,8 +35,9 @@ type hand struct {
 	// turn and work belong to the predicate that is running.
 	turn *turn
 	work int
-	// share is the work after which its turn ends.
-	share int
+	// share is the work after which its turn ends. Of the work so far, padding only
+	// serves to bound the wave's verdicts.
+	share, padding int
 	// citeWork is what a violation counts for, and stirred the wakings called for.
 	citeWork int
 	stirred  int64
@@ -53,6 +54,8 @@ type hand struct {
 
 // ended reports whether predicates may go on without a process's next incarnation.
 func (h *hand) ended(t *track.Track) bool { return t.Closed() && (!h.unfinished || t.Silenced()) }
+
+func (h *hand) chargeCite() { h.work, h.padding = h.work+1+h.citeWork, h.padding+h.citeWork }
 
 func (h *hand) emit(v *verdict.Verdict) { h.verdicts = append(h.verdicts, *v) }
 
@@ -146,9 +149,10 @@ func (d *Detector) run(h *hand, t *turn) {
 	}
 	before := len(h.verdicts)
 	h.turn, h.work, p.waits, p.relay, p.dozing = t, 0, [2]*track.Track{}, nil, false
+	h.padding = 0
 	t.more = p.body.run(h)
-	p.slow = t.more && h.work >= lapWork
-	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
+	t.work, t.verdicts, t.eager = h.work-h.padding, h.verdicts[before:], p.lazy && !p.dozing
+	p.slow = t.more && t.work >= lapWork/2
 	d.noteWaits(p)
 	for _, awaited := range p.waits {
 		if h.dozes && awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {

@@ -27,7 +27,7 @@ type predicate struct {
 	// dozing says that it expects nothing of the events that it has yet to sweep, and
 	// leaves them for the next patrol. A lazy one is then woken only by its registry.
 	dozing, lazy bool
-	// slow says that its last turn was too short for a lap.
+	// slow says that it is behind, and that its last turn was a long one.
 	slow bool
 	// listed says that the predicate is in Detector.relayWaits.
 	listed bool

@@ -111,7 +111,7 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 		return
 	}
 	t.publish(h)
-	h.work += h.citeWork
+	h.chargeCite()
 	v := t.draft(h, c, from)
 	v.Measured, v.Intervals = measured && violated, h.intervalsOf(cites)
 	t.at = max(t.at, v.From+1)
