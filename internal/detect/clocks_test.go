@@ -370,3 +370,36 @@ func TestClocksThatStepTogetherAreJudgedAgain(t *testing.T) {
 		r.expect("clash clear 0-100", "clash uncertain skew 100-200", "clash clear 200-900")
 	})
 }
+
+// A carried measurement counts by its end nearest zero, which here is within epsilon.
+func TestASteppedClockStaysBadWhileEitherMeasurementIsCarried(t *testing.T) {
+	carry := func(lo, hi int64) func(*event.Event) {
+		return func(ev *event.Event) {
+			measured(lo, hi)(ev)
+			ev.Measured.N, ev.Measured.Bounds[1], ev.Measured.Bounds[0].Ref = 2, ev.Measured.Bounds[0], event.CarriedRef
+		}
+	}
+	for _, c := range []struct{ out, partner func(*event.Event) }{
+		{measured(6950, 7050), carry(0, 2400)},
+		{carry(5800, 8200), measured(1150, 1250)},
+	} {
+		forBoth(t, func(r *rig) {
+			good, fine := measured(-50, 50), measured(1150, 1250)
+			step := func(by int64) func(*event.Event) { return func(ev *event.Event) { ev.Step = by * ms } }
+			r.send("a", 0, ch(1), good)
+			r.send("b", 0, ch(2), fine)
+			r.send("a", 100, good)
+			r.send("b", 100, fine)
+			r.send("a", 207, c.out, step(7))
+			r.send("a", 307, c.out)
+			r.send("a", 407, c.out)
+			r.send("b", 150, c.partner)
+			r.send("b", 500, c.partner)
+			r.send("a", 600, good, step(-7))
+			r.send("a", 900, good)
+			r.send("b", 901, fine)
+			r.finish()
+			r.expect("clash clear 0-100", "clash uncertain skew 100-600", "clash clear 600-899")
+		})
+	}
+}

@@ -101,7 +101,8 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 	}
 	if clock.Astray {
 		w.astray.raise(from, to, 1)
-	} else if clock.Coarse(w.rule.epsilon) {
+	}
+	if clock.Vague(w.rule.epsilon) {
 		w.coarse.raise(from, to, 1)
 	}
 	if _, reported := clock.Reported(); clock.Bounded() {

@@ -34,7 +34,7 @@ type wide struct {
 	// midAhead and midBehind are for the middles of coarse ranges, which count
 	// against ahead and behind but not against each other.
 	midAhead, midBehind skyline
-	// astray and coarse are 1 while some member's clock is that.
+	// astray and coarse are 1 while some member's clock is astray, or vague.
 	astray, coarse skyline
 	messages       []string
 	sieve          sieve

@@ -51,6 +51,9 @@ func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Ran
 // Coarse reports whether the measurement is too wide to confirm epsilon.
 func (c *Clock) Coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
 
+// Vague reports whether the measurement cannot show that the clock agrees with another.
+func (c *Clock) Vague(epsilon int64) bool { return c.Carried || c.Coarse(epsilon) }
+
 // vouched reports whether bounds put the clock's labels within epsilon of the truth.
 func (c *Clock) vouched(epsilon int64) bool { return c.Bounded() && narrow(c.Spread, epsilon) }
 
@@ -70,7 +73,7 @@ func (c *Clock) Fine(epsilon int64) bool {
 // by more than epsilon.
 func (c *Clock) Extent(epsilon int64) (high, low int64) {
 	high, low = c.Shift, c.Shift
-	if c.Carried || c.Coarse(epsilon) {
+	if c.Vague(epsilon) {
 		high, low = c.Spread.Lo, c.Spread.Hi
 	}
 	if r, ok := c.Reported(); ok {
@@ -161,7 +164,7 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		return Skewed
 	case shared:
 		return Confirmed
-	case a.Astray && b.Coarse(epsilon) || b.Astray && a.Coarse(epsilon):
+	case (a.Astray || b.Astray) && (a.Vague(epsilon) || b.Vague(epsilon)):
 		return Skewed
 	}
 	return Declared
