@@ -38,6 +38,25 @@ One bug got past `verify`: a drifted clock was taken to be right while every nod
 happened (fixed in 7a6d867). The checker then excused any verdict that rested on the declaration near a drift. It now excuses a false proof only if the clocks
 really were over epsilon apart, and counts it. That bug would show in the count, and not as a broken promise, since the checker cannot know which bounds the monitor had.
 
+## By running the tests on a bad host
+
+Two tests had each failed once on a busy machine. To find out why, the suite was run on two cores, several packages at a time, while each
+test process and its children were stopped for 1 to 2 s at random, on average every 6 s. Most failures were the product's.
+
+| What failed | Cause | Fix |
+|---|---|---|
+| A test of `max_silence` had its own sender sealed. | The test had to send once a second, so the seal was probably right. | Tests now apply a short `max_silence` only while nobody is meant to send. |
+| Found while reading that: a disk that stuck for 3 s counted as the silence of every process. | The leader went on proposing ticks, which were all applied before the senders got their answers. | Log time stands still once a leader has applied nothing for 0.3 s. |
+| The overload test missed P3. Two copies on two cores missed it in 10 runs of 13. | A predicate that was behind took one step a tick, and ticks came one a commit. Replayed, one log was at worst 4 s behind with commits of 5 ms, and 59 s with commits of 100 ms, on a core that was at most 5% busy. | A tick carries extra steps, as many as fit in the time that the leader was idle. That left 6 misses in 16, with the cores full. With cheaper walks and longer steps in the detector, there were none in 13. |
+| The benchmark's `paused` test missed violations of its `all` rule, in 5 runs of 10. | Each step back in the search for a witness tested every end against every start. In a burst a search takes up to 1,000 steps. | Only what moved is tested again. One log fell from 13.7 to 3.6 s of CPU, with the same counts of verdicts. Seven runs then passed. |
+| A clock stepped by 7 ms was `clear` for about 90 ms during a failover, and true violations were lost. One run in 48 showed it. | A carried measurement counts by its end nearest zero, here 4.9 ms. It did not keep a stepped clock in doubt, as a coarse one does. | It does now, on either side of the pair. |
+
+The overload test's 10.07 s had looked like a timeout. It was only the moment at which the checker ends a run.
+
+The bursts come from the towers, which make up for a stall of their host within a few milliseconds. A second of changes then lies within epsilon, and
+the work is quadratic. Limiting them to ten times their rate also made the overload and `paused` tests pass, in 18 and 6 runs. That was dropped, since it would
+have hidden the slow paths above.
+
 ## Runs on the way to 1.2M a second
 
 All on one machine with three nodes, unless noted. Those that still describe the product are in `docs/verify.md`.

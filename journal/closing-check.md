@@ -221,7 +221,7 @@ In 530716, with a `max_silence` of 2 s on starved cores, HTTP towers were rightl
 ### One failure on two cores
 
 At 09dec6e, `go test ./...` ran once on two cores, while the whole of CI used the machine's other cores and its disk. `TestOverloadIsRefusedAndPasses` failed: five pairs were decided only up to the
-start of the overload until 10.07 s after it ended. Alone on two cores, six runs of that test took 0.1 to 0.7 s. Starvation is the likely cause, but a stall of just 10 s may be a timeout. It was not traced, and the test is unchanged.
+start of the overload until 10.07 s after it ended. Alone on two cores, six runs of that test took 0.1 to 0.7 s. Starvation is the likely cause, but a stall of just 10 s may be a timeout. It was [traced later](bugs-found.md#by-running-the-tests-on-a-bad-host), and was no timeout.
 
 ## Not checked
 

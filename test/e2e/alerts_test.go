@@ -85,11 +85,12 @@ func serve(t *testing.T, programs []string, config string, args ...string) strin
 	if i < 0 {
 		t.Skipf("%s is not installed", programs[0])
 	}
-	addresses, err := local.FreeAddresses(1)
+	port, err := local.Reserve("")
 	must(t, err)
-	args = append(args, "--config.file="+writeFile(t, "config.yml", config), "--web.listen-address="+addresses[0])
+	t.Cleanup(port.Release)
+	args = append(args, "--config.file="+writeFile(t, "config.yml", config), "--web.listen-address="+port.Address)
 	launch(t, exec.CommandContext(t.Context(), programs[i], args...))
-	return addresses[0]
+	return port.Address
 }
 
 func alertmanager(t *testing.T, in *inbox) string {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -135,19 +136,29 @@ func expectCount(t *testing.T, c *client.Client, last int) (first event.Event) {
 	}
 }
 
+// The short max_silence is in force only while a is frozen, so no other pause can seal it.
 func TestPythonBeginsAgainAfterASealForSilence(t *testing.T) {
 	needs(t, "python3")
-	cluster := localtest.Start(t, local.Config{Rules: writeFile(t, "rules.yaml", clashRules("[[a, b]]")+"max_silence: 1s\n")})
+	cluster := localtest.Start(t, local.Config{Rules: writeFile(t, "rules.yaml", clashRules("[[a, b]]")), Args: []string{"--shards=1"}})
+	waitFor := func(silence string) {
+		run(t, command(t, cluster, "rules", "apply", writeFile(t, "rules.yaml", clashRules("[[a, b]]")+"max_silence: "+silence)), 0)
+	}
 	b, err := sdk.Connect(cluster.Addresses(), "b")
 	must(t, err)
 	defer b.Abandon()
-	must(t, b.Set(sdk.Int("channel", 1)))
+	must(t, errors.Join(b.Set(sdk.Int("channel", 1)), b.Flush(patiently(t))))
 
 	a := launch(t, python(t, cluster.Addresses(), "testdata/sleeper.py"))
 	a.prints(t, "saved")
 	must(t, a.Freeze())
-	await.Until(t, "the cluster gives up on a", func() bool { return len(verdicts(t, cluster.Client(), client.Query{Status: "uncertain"})) > 0 })
-	must(t, errors.Join(b.Set(sdk.Int("channel", 7)), a.Thaw(), a.Wait()))
+	waitFor("1s")
+	await.Until(t, "the cluster gives up on a", func() bool {
+		return slices.ContainsFunc(verdicts(t, cluster.Client(), client.Query{}), func(v *verdict.Verdict) bool { return v.Reason == verdict.Gap })
+	})
+	waitFor("1h")
+	// A pause may have sealed b too.
+	await.Until(t, "b takes the channel", func() bool { return b.Set(sdk.Int("channel", 7)) == nil && b.Flush(patiently(t)) == nil })
+	must(t, errors.Join(a.Thaw(), a.Wait()))
 
 	// Only the state that a's new incarnation began with can clash.
 	await.Until(t, "the state is judged again", func() bool { return len(verdicts(t, cluster.Client(), client.Query{Status: "violated"})) > 0 })
