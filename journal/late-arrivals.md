@@ -61,3 +61,17 @@ Both worlds with ends then passed seeds 700 to 3,699. An `all` rule is not swept
 
 Both differences come from the order of arrival, which an export does not hold. To match, the cluster would have to wait without limit for a restart or a relay, which breaks P3, or
 `check` would have to withhold a proof that it has. Both answers are true of the events, so they stay.
+
+## The outside checker
+
+It no longer excuses a violation for lying in a gap. The runs had four cores of a busy host, 30 or 40 s of faults, and a `-rate` of 300 or 500.
+
+| Seed | Shards | `max_silence` | Result |
+|---|---|---|---|
+| 510615, 620103 | 1 | 1 h | Held. A first run of 510615 was stopped by our own time limit, in its last comparison. |
+| 530715, 620104 | 4 | 1 h | Held |
+| 620101 | 1 | 3 s | Held |
+| 510605, 620102 | 4 | 2 s, 3 s | Held |
+| 620105 | 4 | 2 s | Failed. Two HTTP towers were sealed 2 s after the cluster came back from a kill of all nodes, and the checker cannot restart them. |
+
+In that run the two had saved nothing since the kill, so the seals were by the rule. Their requests probably timed out twice while nodes caught up, which was not traced.
