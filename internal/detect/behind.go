@@ -13,9 +13,7 @@ const (
 	tickRounds  = 32
 	tickWork    = 16 * quantum
 	likelyCores = 4
-	// While many are behind, every Step has overloadRounds. The node is then overloaded,
-	// and a longer Step holds back ingestion, so that senders are refused and events do
-	// not pile up saved but unjudged.
+	// While many are behind they get overloadRounds, at a Tick or under pressure.
 	overloadRounds = 8
 	overloadWork   = 16 * tickWork
 	// A turn lasts until the end of a lap, or for lapWork. Nobody waits for a predicate
@@ -34,7 +32,7 @@ func (h *hand) goesOn(began, label int64) bool {
 	return h.work < h.share && (h.work < quantum/16 || lap(label) == began)
 }
 
-func (d *Detector) overloaded() bool { return len(d.behind) > max(32, len(d.predicates)/16) }
+func (d *Detector) many() int { return max(32, len(d.predicates)/16) }
 
 // catchUp runs the predicates that are runnable, and as many rounds for those that are
 // behind as there is time for.
@@ -42,13 +40,16 @@ func (d *Detector) catchUp(spare bool) {
 	d.worked = 0
 	for round := 0; ; round++ {
 		if spare && round < tickRounds && d.worked < tickWork && len(d.behind) > 0 ||
-			round < overloadRounds && d.worked < overloadWork && d.overloaded() {
+			round < overloadRounds && d.worked < overloadWork && len(d.behind) > d.many() && (spare || d.pressure.on) {
 			d.resume()
 		} else if round > 0 {
 			return
 		}
 		if d.pass(); d.Err() != nil {
 			return
+		}
+		if len(d.behind) == 0 {
+			d.pressure = pressure{}
 		}
 	}
 }
@@ -64,9 +65,11 @@ func (d *Detector) resume() {
 	slices.Sort(d.behind)
 	d.behind, d.resumed = slices.Compact(d.behind), true
 	var recent, old []standing
+	lags := make([]int64, 0, len(d.behind))
 	_ = d.store.Guard(func() {
 		for _, slot := range d.behind {
-			switch at, left := d.lapsOf(slot); {
+			at, left := d.lapsOf(slot)
+			switch lags = append(lags, left); {
 			case left < freshLaps || d.predicates[slot].slow:
 				d.scheduleSlot(slot)
 			case left < recentLaps:
@@ -77,6 +80,7 @@ func (d *Detector) resume() {
 		}
 	})
 	d.behind = d.behind[:0]
+	d.pressure.update(lags, d.many())
 	d.resumeOldest(recent)
 	d.resumeOldest(old)
 }

@@ -122,3 +122,39 @@ func violationsOf(r *rig) []string {
 	r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status != verdict.Violated })
 	return slices.Sorted(strings.SplitSeq(r.transcript(), "\n"))
 }
+
+func TestIngestionIsHeldBackOnlyWhileManyPairsLoseGround(t *testing.T) {
+	f := field{graph: topology.Hexagonal(25), channels: 8, flush: 10 * ms}
+	batches, _ := f.frames(8000 * ms)
+	r, fed := newRig(t, f.rules()), 0
+	// feed saves the frames up to a millisecond, and returns the verdicts of that step.
+	feed := func(to int) int {
+		var offers []track.Offer
+		for frames := slices.Concat(batches[fed:to]...); len(frames) > 0; frames = frames[1:] {
+			offers = append(offers, track.Offer{Frame: &frames[0]})
+		}
+		fed, r.verdicts = to, nil
+		r.offerAll(offers)
+		if _, err := r.Step(); err != nil {
+			t.Fatal(err)
+		}
+		r.restore()
+		return len(r.verdicts)
+	}
+	tick := func() {
+		r.Tick(time.Millisecond)
+		if more, err := r.Step(); !more || err != nil {
+			t.Fatalf("no backlog is left, or: %v", err)
+		}
+	}
+	feed(4000)
+	tick()
+	if verdicts := feed(4010); verdicts > 0 {
+		t.Errorf("frames waited for %d verdicts of a backlog that shrinks", verdicts)
+	}
+	feed(7900)
+	tick()
+	if verdicts := feed(7910); verdicts == 0 {
+		t.Error("frames did not wait for a backlog that grows")
+	}
+}

@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/verdict"
 )
 
-const checkpointVersion = 17
+const checkpointVersion = 18
 
 // The kinds of slot in a checkpoint.
 const (
@@ -69,7 +69,8 @@ func (d *Detector) visit(c *snap.Codec) {
 	snap.Ints(c, &d.patrolled, &d.polling.next)
 	snap.Ints(c, &d.polling.stirred)
 	snap.Ints(c, &d.polling.since)
-	c.Bools(&d.polling.on, &d.fed)
+	c.Bools(&d.polling.on, &d.fed, &d.pressure.on)
+	snap.Ints(c, &d.pressure.allowed)
 	snap.Slice(c, &d.behind, func(slot *int) { snap.Ints(c, slot) })
 	snap.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
 	d.visitQueries(c)

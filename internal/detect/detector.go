@@ -68,8 +68,9 @@ type Detector struct {
 	// runnable has a bit for each slot.
 	runnable []uint64
 	// behind lists the slots with work left, and fed says that frames came since the last Step.
-	behind []int
-	fed    bool
+	behind   []int
+	fed      bool
+	pressure pressure
 	// patrolled is the slot that the next Tick looks at first.
 	patrolled int
 	polling   polling
