@@ -79,11 +79,12 @@ func (o *outbox) push(f event.Frame, e *refclock.Evidence) {
 	o.buffered += frameOverhead
 }
 
-func (o *outbox) takeSpare() (body []byte) {
+// takeSpare returns an empty body with room for size bytes.
+func (o *outbox) takeSpare(size int) (body []byte) {
 	if n := len(o.spare) - 1; n >= 0 {
 		body, o.spare = o.spare[n], o.spare[:n]
 	}
-	return body
+	return slices.Grow(body[:0], size)
 }
 
 // admits reports whether the window has room for a frame cut at an instant.

@@ -92,7 +92,7 @@ func (p *Process) beginFrame() {
 // cutFrame queues the open frame, if there is one.
 func (p *Process) cutFrame() {
 	if p.encoder.Len() > 0 {
-		p.push(p.encoder.Cut(p.takeSpare()), &p.evidence)
+		p.push(p.encoder.Cut(p.takeSpare(p.encoder.Size())), &p.evidence)
 	}
 }
 
