@@ -104,6 +104,8 @@ earlier frames are settled. Otherwise an overloaded client would resend those fo
 | `Field` in four words, so that it travels in registers | 147 to 167 |
 | The same binary, in a quieter minute | 120 to 127 |
 | No `defer`, and integers encoded in line (alternating with the row above) | 115 to 122 |
+| A slower machine, on which `time.Now` takes 76 ns | 144 to 172 |
+| A new frame's body starts as large as the last one (alternating with the row above) | 140 to 154 |
 
 A tower's whole change, with a `Stamp` and six `Receive`s, took 426 to 480 ns in the noisier period. Reading only one of the two
 clocks would save about 30 ns, but a step could then not be seen at the event itself.

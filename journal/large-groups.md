@@ -104,3 +104,16 @@ So the cliff has moved, and is still there. On that host the applying goroutine 
 
 `TestARegistryChangesNoVerdict -seeds 40` fails on one log of 1,880, `changes/reported/313`, and so does the code from before this work. Without a registry, `SetRules` puts off
 the last of fifteen changes from 5,863 ms to just after 6,367 ms, the time of an earlier change that is still pending. With one it does not, so a clear span is split. [That is now fixed](late-arrivals.md#a-change-that-was-put-off).
+
+### On a quiet machine
+
+Profiles showed no single cause, but 7% went on classifying states. The table of small states took two bytes, and channels above 8,191 need three. It now takes five.
+Its first index was a hash, which spread 4,096 channels over as many cache lines; the second keeps near numbers together.
+
+| Three alternate runs, p99 ms | Before | After |
+|---|---|---|
+| 500,000 changes a second | 323, 102, 94 | 127, 68, 181 |
+| 1M | Over 10,000; 2,695; 3,080 | 158; 1,297; 2,015 |
+
+A leap then searched keys in place of points, which took it from 10% of the detector to 6%. Letting a pair doze straight after a leap, without reading its last events, showed no gain and was dropped.
+What is left is about 200,000 runs of a pair each second at 3 µs, and filing, which is a third of the time and on one goroutine.

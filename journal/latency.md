@@ -33,7 +33,7 @@ detector 55%.
 | `GOGC=600` | p99 38 against 37 ms, and 80 MB more | No |
 | Two shards on 2 cores | At 3.6M/s, p99 68 against 73 ms, for 1.3 against 1.1 cores and 758 against 455 MB. 4.0M/s gave 80 ms, and 5.0M/s 258 ms. `idle` rose from 1.1 to 1.4 cores. `uneven` gave 196 ms once and collapsed once. | Not as the default |
 | Spare chunks pooled by size | In `uneven`, growing slices was 35% of the applying goroutine: one pool handed small chunks to hubs until all were a hub's size | Yes |
-| Profile-guided optimisation | Built, but not measured: it makes every fresh build recompile the standard library | No |
+| Profile-guided optimisation, from the nodes' own profiles | Four alternate runs each. `tidewell` p99 25.6, 21.3, 23.6, 18.2 ms against 19.6, 24.4, 19.1, 22.5. At 6M/s, an entry took 2.15 to 2.4 ms against 2.2 to 2.5. | No. About 3% is not worth a profile that goes stale, and recompiling the standard library. |
 
 With all that was kept, and the machine quiet at last, three 60 s runs gave a p99 of 21.7, 19.6 and 20.7 ms (34a8dd6).
 The flush interval was then half of the delay. Flushing every 7.5 ms on a busy machine gave a p99 of 33 and 29 ms against 44 and 24.
@@ -110,7 +110,22 @@ The published figures are of the final code, on machines that happened to be slo
 | The COST 259 graph at 152,000/s, p99 | 97 ms | | Slow only: the generator fell behind |
 
 A `storm` run of 5 s looked like a regression from 167 ms, so it was run alternately with 5942c84 for 20 s. The old code had 280 and 319 ms and once did not finish on a starved
-machine; the new had 419, 299 and 311. So that one was the machine. The other rows were not compared in this way, and a regression in them is not ruled out.
+machine; the new had 419, 299 and 311. So that one was the machine. So were the others, in three alternate runs each:
+
+| | Older code | Newer code |
+|---|---|---|
+| `tidewell` p99, ms (4b37907 and 38c8bb3) | 28.9, 24.3, 22.4 | 27.4, 19.5, 26.6 |
+| 6M/s on two cores | 3,889, 976, 103 | 634, 82, 81 |
+| 10M/s on four | 5,947, 737, 148 | 1,373, 89, 103 |
+| `idle`, busiest node's cores (5942c84 and 341b422) | 1.27, 1.15, 1.09 | 1.15, 1.06, 1.15 |
+| `check`, M events/s | 1.15, 1.17, 1.30 | 1.37, 1.32, 1.48 |
+| HTTP, thousands/s | 558, 604, 565 | 707, 716, 707 |
+| `Set`, ns | 164, 152, 157 | 192, 180, 160 |
+
+The host grew quieter during the first three rows' runs. `Set`'s code had not changed, and five more pairs of runs gave 160 to 167 ns against 160 to 169.
+
+`idle` is a million visits a second, each a few cache misses, and a sixth of it is the collector. Limiting the visits at each tick, so that a
+slow node would put them off, showed no gain in one pair of runs, and was dropped. Deriving `clear` spans on reading would remove them, and needs another cursor.
 
 ## The gaps after the first round of tuning
 
@@ -141,6 +156,10 @@ These were the gaps at 34a8dd6. They are followed in [node.md](node.md), [many-c
 - The hub of `uneven` polled 300 neighbours at each of its 50,000 changes a second, and in a burst fell 6 s behind. A late
   generator also changes the load: its towers then act in quick rounds, with more messages in flight, and true violations
   rose from 35,000 to over 50,000 a second.
+- Long `storm` runs failed with the generator seconds late, and we blamed slow machines. The load process had grown to 21 GB. A violation
+  at a fold's edge is neither settled nor missed, and waited out its 10 s. The referee kept all that followed it, and copied that at every round.
+  It now keeps only what is unsettled, and the same load takes 4 GB.
+- On the COST 259 graph the generator was late because it had too few workers: a tower looks for mail from 55 neighbours even if few send any.
 
 ## Choices in the benchmark
 
