@@ -74,4 +74,6 @@ It no longer excuses a violation for lying in a gap. The runs had four cores of 
 | 510605, 620102 | 4 | 2 s, 3 s | Held |
 | 620105 | 4 | 2 s | Failed. Two HTTP towers were sealed 2 s after the cluster came back from a kill of all nodes, and the checker cannot restart them. |
 
-In that run the two had saved nothing since the kill, so the seals were by the rule. Their requests probably timed out twice while nodes caught up, which was not traced.
+In that run the two had saved nothing since the kill, and we first took the seals to be by the rule. A trace of every request showed otherwise: the senders had one open all along.
+Leaders were elected 0.6 s after the restart and replayed their logs for 1.1 to 1.4 s more, in which nothing could be saved. Their ticks counted that time, because
+replaying looked like applying. Log time now runs only once the leader serves.

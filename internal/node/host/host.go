@@ -138,9 +138,9 @@ func (g *Group) Ready() bool { return g.ready.Load() }
 
 // Following reports whether the replica is serving and still applying entries,
 // however far behind a heavy load has put it. Ticks keep an idle one applying.
-func (g *Group) Following() bool { return g.Serving() && g.applying() }
-
-func (g *Group) applying() bool { return g.now()-time.Duration(g.appliedAt.Load()) < stalledAfter }
+func (g *Group) Following() bool {
+	return g.Serving() && g.now()-time.Duration(g.appliedAt.Load()) < stalledAfter
+}
 
 // Leads reports whether this replica is the leader.
 func (g *Group) Leads() bool {

@@ -118,8 +118,8 @@ func (g *Group) tick(now time.Duration) {
 		return
 	}
 	tick := g.cfg.Limits()
-	// Nothing can be saved during a stall, so it is nobody's silence.
-	if g.applying() {
+	// Nothing can be saved during a stall or a replay, so it is nobody's silence.
+	if g.Following() {
 		tick.Elapsed = min(now-t.last, longestTick)
 	}
 	t.builder.Start(entry.ID{Origin: t.origin, Number: t.newest.Add(1)})
