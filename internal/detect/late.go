@@ -108,7 +108,7 @@ func (l *late) run(h *hand) bool {
 		found[i].From = min(found[i].From, l.lastOfReturn())
 	}
 	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
-	h.turn.retires = h.turn.retires || l.deserted() || l.inTheWay()
+	h.turn.retires = h.turn.retires || l.deserted() || l.inTheWay() || l.spent()
 	return more
 }
 
@@ -120,6 +120,9 @@ func (l *late) inTheWay() bool {
 	running := func(t *track.Track) bool { return t != nil && !t.Closed() }
 	return l.limit[l.side()] != math.MaxUint64 && l.task == none && l.awaitsRestart() && !slices.ContainsFunc(l.waits[:], running)
 }
+
+// spent reports whether no event could give it more to judge, so that it need not wait for one.
+func (l *late) spent() bool { return l.mute >= l.until && l.task == none }
 
 // lastOfReturn returns the label of P's last event so far, before any further return.
 func (l *late) lastOfReturn() int64 {

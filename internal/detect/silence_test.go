@@ -167,3 +167,27 @@ func TestAReturnThatStaysWithinItsGapIsJudgedInSeconds(t *testing.T) {
 	r.pass(7 * time.Second)
 	r.expect("clash uncertain gap 0-60000", "clash/via/a proven 50 a/1 b/1")
 }
+
+func TestAReturnDoesNotQueueBehindOneThatHasNothingLeftToJudge(t *testing.T) {
+	r := started(t, clash)
+	r.GiveUp("a", 0)
+	r.beat(1000, "b")
+	for _, at := range []int64{50, 100} {
+		r.comeBack(at)
+		r.pass(7 * time.Second)
+		r.GiveUp("a", 0)
+		r.settle()
+	}
+	r.expect("clash uncertain gap 0-1000", "clash/via/a proven 50 a/1 b/1", "clash/via/a proven 100 a/1 b/1")
+}
+
+func TestACopiedProcessIsNotSealedByAMaxSilenceThatWasRaised(t *testing.T) {
+	r := copying(t, clash+"max_silence: 2s\n")
+	r.beat(500, "b")
+	r.pass(5 * time.Second)
+	r.apply(clash+"max_silence: 1h\n", 0)
+	r.pass(5 * time.Second)
+	if got := r.Overdue(); len(got) > 0 {
+		t.Errorf("its home is still told to seal it: %+v", got)
+	}
+}
