@@ -231,11 +231,18 @@ func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
 
 // start enlists a pair that has its name.
 func (p *pair) start(d *Detector, from int64) {
+	p.since, p.mute, p.hold = from, from, math.MinInt64
 	for s, name := range p.name.Processes {
 		p.track[s] = d.store.Track(name)
-		p.next[s] = p.track[s].Seek(0, from)
+		if p.next[s] = p.track[s].Seek(0, from); p.next[s] == p.track[s].Oldest() {
+			// An opening may have expired, so what is open must be matched where judging starts.
+			p.mute = max(p.mute, keptFrom(p.track[s]))
+		}
 	}
-	if p.since, p.mute, p.hold = from, from, math.MinInt64; from != math.MinInt64 {
+	for s := 0; s < len(p.track) && p.mute > from; s++ {
+		p.next[s] = p.track[s].Seek(0, p.mute)
+	}
+	if p.mute != math.MinInt64 {
 		p.redo = afresh
 	}
 	d.enlist(&p.predicate)

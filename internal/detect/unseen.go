@@ -15,6 +15,17 @@ const unseenGrace = int64(10 * time.Second)
 // predicates still wait for it, but let the other processes' history expire.
 func unseen(t *track.Track) bool { return t.Silenced() && t.After(0) == 0 }
 
+// keptFrom returns the label before which a process's history has expired. One that was
+// read on a clock that had leapt ahead says nothing.
+func keptFrom(t *track.Track) int64 {
+	if t.Oldest() > 0 {
+		if label := t.At(t.Oldest()).Label(); label <= t.At(t.After(0)-1).Label() {
+			return label
+		}
+	}
+	return math.MinInt64
+}
+
 // skipExpired moves one side past what expired while the other was unseen. As far as
 // the other had begun by then, that time is a gap.
 func (p *pair) skipExpired(h *hand) {
@@ -40,13 +51,8 @@ func (p *pair) skipExpired(h *hand) {
 
 // skipExpired makes a gap of the time that was let go while a member was unseen.
 func (w *wide) skipExpired(h *hand) {
-	if w.waivedTo == math.MinInt64 {
-		return
-	}
 	for i := range w.members {
-		if m := &w.members[i]; m.track.Oldest() > 0 {
-			w.waivedTo = max(w.waivedTo, m.labelAt(0))
-		}
+		w.waivedTo = max(w.waivedTo, keptFrom(w.members[i].track))
 	}
 	w.moment = max(w.moment, w.waivedTo)
 	w.coverInDoubt(h, verdict.Gap, w.moment)

@@ -18,6 +18,13 @@ func unseen(r *rig, until int64) {
 	}
 }
 
+// expire drops all the history that is not needed.
+func (r *rig) expire() {
+	for process, pos := range r.Needs(nothingIsEnough) {
+		r.Expire(process, pos)
+	}
+}
+
 func TestAProcessThatWasGivenUpOnUnseenIsJudgedFromItsBeginning(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		unseen(r, 200)
@@ -33,15 +40,38 @@ func TestAnUnseenProcessHoldsNoHistoryAndWhatExpiredIsAGap(t *testing.T) {
 		unseen(r, 20_000)
 		r.send("a", 20_100, ch(7))
 		r.beat(20_200, "a")
-		for process, pos := range r.Needs(nothingIsEnough) {
-			r.Expire(process, pos)
-		}
+		r.expire()
 		r.send("b", 10, ch(7))
 		r.beat(20_300, "b", "a")
 		r.beat(20_400, "b", "a")
 		r.finish()
 		r.expect("clash uncertain gap 10-20200", "clash proven 20200 a/203 b/1")
 	})
+}
+
+func TestALateProcessMeetsAnIntervalWhoseOpeningHasExpired(t *testing.T) {
+	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: clash, over: pairs, processes: ['?'], when: a.ch == b.ch}\n")
+	r.send("a", 0, ch(7))
+	r.beat(100, "a")
+	r.expire()
+	r.send("b", 10, ch(7))
+	r.beat(300, "a", "b")
+	r.finish()
+	r.expect("clash proven 100 a/1 b/1")
+}
+
+func TestWhatExpiredWhileOneWasUnseenAndAnotherHadNotBegunIsNotClear(t *testing.T) {
+	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: every, over: all, processes: [a, b, c], when: p.ch == 7}\n")
+	r.GiveUp("b", 0)
+	r.send("c", 0, ch(7))
+	r.send("c", 100, ch(1))
+	r.beat(200, "c")
+	r.expire()
+	r.send("b", 10, ch(7))
+	r.send("a", 10, ch(7))
+	r.beat(300, "a", "b", "c")
+	r.finish()
+	r.expect("every uncertain gap 10-200", "every clear 200-300")
 }
 
 func TestAGroupsSilencesDoNotAddUp(t *testing.T) {
