@@ -127,7 +127,7 @@ func (g *Group) tick(now time.Duration) {
 	if extra := t.spare.grant(now - t.last); extra > 0 && tick.Elapsed > 0 {
 		t.builder.Steps(extra)
 	}
-	if g.Replica.Propose(t.builder.Bytes()) == nil {
+	if g.Replica.Propose(t.builder.Bytes()) == nil || tick.Elapsed == 0 {
 		t.last = now
 	}
 }
