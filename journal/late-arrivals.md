@@ -57,6 +57,17 @@ The oracle used to excuse any violation missed after giving up. It now excuses o
 
 Both worlds with ends then passed seeds 700 to 3,699. An `all` rule is not swept again, since it owes witnesses only for time that it calls clear.
 
+## Changes, seals and expiry together
+
+The oracle's executions keep their rules and their history, so a review added random stories that mix all three. They found:
+
+| Found | Cause |
+|---|---|
+| A violation in a clear span, for a pair | It began at its partner's oldest kept event, a heartbeat, and never matched the interval that was open there. |
+| The same for an `all` rule | History expired while one member was unseen. The predicate noted that only if every other member had begun. |
+| A return was never judged in full | The repair for a second return dropped the first whenever the partner was between incarnations. It now does so only if the second begins near the partner's end. |
+| A second return was held up | The first had nothing left to judge, and waited for one more event of an idle partner. |
+
 ## `check` and the cluster
 
 Both differences come from the order of arrival, which an export does not hold. To match, the cluster would have to wait without limit for a restart or a relay, which breaks P3, or

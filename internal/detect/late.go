@@ -118,7 +118,13 @@ func (l *late) side() int { return slices.Index(l.first[:], max(l.first[0], l.fi
 // inTheWay reports whether it holds up a later return of P, only to wait for restarts.
 func (l *late) inTheWay() bool {
 	running := func(t *track.Track) bool { return t != nil && !t.Closed() }
-	return l.limit[l.side()] != math.MaxUint64 && l.task == none && l.awaitsRestart() && !slices.ContainsFunc(l.waits[:], running)
+	s := l.side()
+	if l.limit[s] == math.MaxUint64 || l.task != none || !l.awaitsRestart() || slices.ContainsFunc(l.waits[:], running) {
+		return false
+	}
+	// A return that is well past the partner's end must wait for its restart too.
+	t, partner := l.track[s], l.track[1-s]
+	return t.At(max(l.limit[s], t.Oldest())).Label() <= partner.At(partner.After(0)-1).Label()+l.rule.reach()
 }
 
 // spent reports whether no event could give it more to judge, so that it need not wait for one.

@@ -191,3 +191,26 @@ func TestACopiedProcessIsNotSealedByAMaxSilenceThatWasRaised(t *testing.T) {
 		t.Errorf("its home is still told to seal it: %+v", got)
 	}
 }
+
+func TestASecondReturnDoesNotEndTheFirstWhileThePartnerRestarts(t *testing.T) {
+	r := started(t, clash)
+	r.send("b", 10, ends)
+	r.GiveUp("a", 0)
+	r.GiveUp("b", 0)
+	r.apply(strings.Replace(clash, "5ms", "6ms", 1)+"  - {name: other, over: all, processes: [c], when: p.ch == 7}\n", 900)
+	r.send("c", 0, ch(1))
+	r.beat(1000, "c")
+	r.pass(3 * time.Second)
+	r.send("b", 20, restarted, ch(2))
+	r.send("b", 30, ends)
+	r.comeBack(100)
+	r.GiveUp("a", 0)
+	r.comeBack(500)
+	r.pass(2 * time.Second)
+	r.send("b", 50, restarted, ch(2))
+	r.beat(1000, "a", "b")
+	r.finish()
+	if got := r.transcripts()["clash/via/a[a b]"]; got != "clash/via/a proven 100 a/1 b/1\nclash/via/a proven 500 a/1 b/1" {
+		t.Errorf("verdicts:\n%s", r.transcript())
+	}
+}
