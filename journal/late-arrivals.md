@@ -87,4 +87,5 @@ It no longer excuses a violation for lying in a gap. The runs had four cores of 
 
 In that run the two had saved nothing since the kill, and we first took the seals to be by the rule. A trace of every request showed otherwise: the senders had one open all along.
 Leaders were elected 0.6 s after the restart and replayed their logs for 1.1 to 1.4 s more, in which nothing could be saved. Their ticks counted that time, because
-replaying looked like applying. Log time now runs only once the leader serves.
+replaying looked like applying. Log time now runs only once the leader serves. That was not enough on four shards: one served 2.5 s before another, and a node lets
+nobody in until all of its own do. So it also stands still while the leader's node replays another shard, unless frames show that some node is letting senders in.

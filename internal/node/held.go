@@ -65,7 +65,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		founders = slices.Sorted(slices.Values(seats.Holders))
 	}
 	h.Group, err = host.Start(host.Config{
-		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset,
+		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting,
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.foundOnDisk, Logger: h.log, Name: n.nameOf,
 			Transport: raftSender{n, pack.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk),

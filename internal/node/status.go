@@ -42,6 +42,11 @@ func (n *Node) inStep() error {
 	return nil
 }
 
+// starting reports whether the node is out of step because a replica is replaying its log.
+func (n *Node) starting() bool {
+	return slices.ContainsFunc(n.view.Load().held, func(h *held) bool { return h != nil && !h.joining && h.Replaying() })
+}
+
 // lag says why a node with this view is not in step, or nothing.
 func (v *view) lag(heard bool) (why string) {
 	if v.id == 0 {

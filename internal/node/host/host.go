@@ -33,6 +33,8 @@ type Config struct {
 	Applied func(*shard.Outcome)
 	// Withdrawn says that the entries which Applied sees next may not follow on.
 	Withdrawn func()
+	// Starting reports whether the node turns senders away while some replica catches up.
+	Starting func() bool
 }
 
 // Group is a running replica. It is safe for concurrent use.
@@ -48,8 +50,8 @@ type Group struct {
 	// while it is also in touch with a quorum.
 	serving, ready atomic.Bool
 	epoch          atomic.Uint64
-	// appliedAt is when the newest entry was applied.
-	appliedAt atomic.Int64
+	// appliedAt is when the newest entry was applied, and fedAt the newest with frames.
+	appliedAt, fedAt atomic.Int64
 	// commitTime is a running mean of how long the node's batches take.
 	commitTime atomic.Int64
 	// awaited holds the processes that are admitted first under overload.
@@ -138,9 +140,12 @@ func (g *Group) Ready() bool { return g.ready.Load() }
 
 // Following reports whether the replica is serving and still applying entries,
 // however far behind a heavy load has put it. Ticks keep an idle one applying.
-func (g *Group) Following() bool {
-	return g.Serving() && g.now()-time.Duration(g.appliedAt.Load()) < stalledAfter
-}
+func (g *Group) Following() bool { return g.Serving() && g.lately(&g.appliedAt) }
+
+// Replaying reports whether the replica is applying entries, but has yet to catch up.
+func (g *Group) Replaying() bool { return !g.Serving() && g.lately(&g.appliedAt) }
+
+func (g *Group) lately(at *atomic.Int64) bool { return g.now()-time.Duration(at.Load()) < stalledAfter }
 
 // Leads reports whether this replica is the leader.
 func (g *Group) Leads() bool {
@@ -219,7 +224,9 @@ func lastSeq(f *event.Frame) uint64 { return f.Seq + uint64(f.Count) - 1 }
 
 // applied passes an entry's outcome to whoever proposed it.
 func (g *Group) applied(o *shard.Outcome) {
-	g.appliedAt.Store(int64(g.now()))
+	if g.appliedAt.Store(int64(g.now())); len(o.Frames) > 0 {
+		g.fedAt.Store(int64(g.now()))
+	}
 	g.mu.Lock()
 	mine, commit := g.outbox.Awaits(o.ID), g.commits[o.ID]
 	if commit != nil {

@@ -119,7 +119,8 @@ func (g *Group) tick(now time.Duration) {
 	}
 	tick := g.cfg.Limits()
 	// Nothing can be saved during a stall or a replay, so it is nobody's silence.
-	if g.Following() {
+	// While this node starts, only frames show that another lets senders in.
+	if g.Following() && (g.lately(&g.fedAt) || !g.cfg.Starting()) {
 		tick.Elapsed = min(now-t.last, longestTick)
 	}
 	t.builder.Start(entry.ID{Origin: t.origin, Number: t.newest.Add(1)})
