@@ -37,7 +37,7 @@ func fallBehind(t *testing.T, f field, length int64, from ...int) (moved []int) 
 	}
 	late.settle()
 	late.offerAll(held)
-	for range 2 {
+	for step := range 2 {
 		before := len(late.verdicts)
 		if _, err := late.Step(); err != nil {
 			t.Fatal(err)
@@ -47,12 +47,15 @@ func fallBehind(t *testing.T, f field, length int64, from ...int) (moved []int) 
 		for _, v := range late.verdicts[before:] {
 			moved = append(moved, pairOf(v.Processes[0]))
 		}
+		if moved = slices.Compact(slices.Sorted(slices.Values(moved))); step == 0 && len(moved) != len(from) {
+			t.Fatalf("their frames woke pairs %v", moved)
+		}
 	}
 	late.settle()
 	if got, want := violationsOf(late), violationsOf(prompt); !slices.Equal(got, want) || len(want) < 1000 {
 		t.Fatalf("found %d violations late, and %d promptly", len(got), len(want))
 	}
-	return slices.Compact(slices.Sorted(slices.Values(moved)))
+	return moved
 }
 
 func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {

@@ -59,21 +59,27 @@ func checkLive(t *testing.T, config live.Config) {
 		wrong := slices.DeleteFunc(rows, wentToPlan)
 		if len(wrong) == 0 {
 			return
-		} else if stall <= harmless || try == tries {
-			t.Fatalf("with no stall over %v, got %v", stall, wrong)
+		} else if stall <= harmless || try == tries || slices.ContainsFunc(wrong, missesTheTruth) {
+			t.Fatalf("with a longest stall of %v, got %v", stall, wrong)
 		}
 		t.Logf("the host stalled for %v, and spoilt %v", stall, wrong)
 	}
 }
 
+func cell(row map[string]string, column string) float64 {
+	f, _ := strconv.ParseFloat(row[column], 64)
+	return f
+}
+
+// missesTheTruth reports a wrong measurement of a whole run, which no stall excuses.
+func missesTheTruth(row map[string]string) bool {
+	truth := cell(row, "true_ms")
+	return row["converged"] == "true" && row["faults_delivered"] == "3" && (truth < cell(row, "converged_min_ms") || truth > cell(row, "converged_max_ms"))
+}
+
 func wentToPlan(row map[string]string) bool {
-	number := func(column string) float64 {
-		f, _ := strconv.ParseFloat(row[column], 64)
-		return f
-	}
-	return row["converged"] == "true" && row["faults_delivered"] == "3" && number("steps") > 0 && number("true_ms") >= 200 &&
-		number("converged_min_ms") <= number("true_ms") && number("true_ms") <= number("converged_max_ms") &&
-		(row["mode"] == "locking") == (number("lock_messages") > 0)
+	return row["converged"] == "true" && row["faults_delivered"] == "3" && cell(row, "steps") > 0 && cell(row, "true_ms") >= 200 &&
+		!missesTheTruth(row) && (row["mode"] == "locking") == (cell(row, "lock_messages") > 0)
 }
 
 func TestLiveOnOneMachine(t *testing.T) { checkLive(t, live.Config{Binary: localtest.Binary(t)}) }

@@ -113,7 +113,8 @@ func sample() ([]byte, []any) {
 	b.Put(put)
 	b.Frame(&frame.Frame, frame.Handle, nil)
 	b.Silence(silence)
-	return b.Bytes(), []any{&tick, &rules, &put, &frame, &silence}
+	b.Steps(7)
+	return b.Bytes(), []any{&tick, &rules, &put, &frame, &silence, Steps(7)}
 }
 
 func TestResiduesAreStable(t *testing.T) {
@@ -129,7 +130,7 @@ func TestResiduesAreStable(t *testing.T) {
 }
 
 func TestFormatIsStable(t *testing.T) {
-	const golden = "020102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64" + "860170010203"
+	const golden = "020102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64" + "860170010203" + "8507"
 	data, items := sample()
 	if got := hex.EncodeToString(data); got != golden {
 		t.Fatalf("the format changed, so Version must too:\n%s\n%s", got, golden)
