@@ -64,9 +64,11 @@ Never holding would let an overload pile up saved but unjudged.
 | A step of 8 h, then a cut-off with the leader delayed by 40 ms, 600,000 a second | 13.7 s | 7.0 s |
 | Seed 530702 for 5 min, and for 150 s with only the six hardest kinds of fault | 40 s in 20 min | 6.7 s, 7.1 s. The first run's load reached only 212,000 a second. |
 | Seed 530703 for 5 min, and for 100 s of overloads, cut-offs and blackouts, on 4 cores | 20.9 s in 20 min on 6 | 6.1 s, 9.3 s |
+| Four episodes of the shortest case's faults, one with the leader isolated | 13.3 s | 7.6, 7.5, 3.1 and 7.5 s |
 | A cut-off at 1.2M a second on 12 cores, which that load alone filled | 16.9 s | 15.5 s, and 25 and 44 s in a longer run |
 
-The first three and the 5-minute runs came before the last change. `BenchmarkTowers` is unchanged within its noise, but `loose` and `unbounded` are about 40% quicker.
+The first three and the 5-minute runs came before the last change. `BenchmarkTowers` is unchanged within its noise, but `loose` and `unbounded` were about 40% quicker in one run.
+`skewmon bench` could not compare the two: on this host its generator ran up to 12 s late with either.
 
 ## What remains
 
