@@ -345,3 +345,24 @@ func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 		t.Errorf("measured %+v", m)
 	}
 }
+
+// A first probe that waited out a stall has its middle far from the truth.
+func TestAWrongNodeDoesNotTakeTheWallTimeFromAStalledProbe(t *testing.T) {
+	w := newWorld(1)
+	w.nodes[0].epoch -= int64(8 * time.Hour)
+	w.answer = func() int64 { return 600 * ms }
+	w.at(300*ms, func() { w.answer = w.loopback })
+	right := w.nodes[1]
+	for until := ms; until < 800*ms; until += ms {
+		w.run(until)
+		n := w.nodes[0]
+		wall, rivals := n.medianWall()
+		off := n.source.monotonic(n.read(w.now)) + wall - right.source.monotonic(right.read(w.now)) - right.epoch
+		if rivals == nil && max(off, -off) > ms {
+			t.Fatalf("at %v its wall time is out by %v", time.Duration(w.now), time.Duration(off))
+		}
+	}
+	if _, rivals := w.nodes[0].medianWall(); rivals != nil {
+		t.Error("it never settled on a wall time")
+	}
+}

@@ -59,6 +59,22 @@ type peer struct {
 	distance Distance
 	// It is not used until a probe that left after benchedUntil is answered.
 	benchedUntil, disagreedAt int64
+	// doubted counts the first probes that were set aside.
+	doubted int
+}
+
+// maxDoubted is how many first probes may be set aside. After those, the network is slow.
+const maxDoubted = 10
+
+// doubts sets aside a first probe that is wide, and rules out the guess at the offset.
+// Its middle would then set the wall time, though it may have waited out a stall.
+func (p *peer) doubts(x exchange, guess, fine int64) bool {
+	o := newOffset(x)
+	if p.doubted == maxDoubted || o.hi-o.lo <= fine || max(o.lo-guess, guess-o.hi) < (o.hi-o.lo)/2 {
+		return false
+	}
+	p.doubted++
+	return true
 }
 
 func (p *peer) usable() bool { return p.ref != 0 && p.heardAt >= p.benchedUntil }
@@ -183,7 +199,9 @@ func (c *Clock) heard(p *peer, distance Distance, ref uint64, epoch int64, x exc
 			// The guess is that its wall clock is where it was before, or else right.
 			wall := p.epoch + p.estimate
 			if p.ref == 0 {
-				wall, _ = c.medianWall()
+				if wall, _ = c.medianWall(); p.doubts(x, wall-epoch, c.epsilon/2) {
+					return
+				}
 			}
 			p.ref, p.offset, p.benchedUntil = ref, newOffset(x), c.wokeAt
 			p.estimate, p.life = wall-epoch, guessLife
