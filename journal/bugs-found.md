@@ -50,6 +50,8 @@ test process and its children were stopped for 1 to 2 s at random, on average ev
 | The overload test missed P3. Two copies on two cores missed it in 10 runs of 13. | A predicate that was behind took one step a tick, and ticks came one a commit. Replayed, one log was at worst 4 s behind with commits of 5 ms, and 59 s with commits of 100 ms, on a core that was at most 5% busy. | A tick carries extra steps, as many as fit in the time that the leader was idle. That left 6 misses in 16, with the cores full. With cheaper walks and longer steps in the detector, there were none in 13. |
 | The benchmark's `paused` test missed violations of its `all` rule, in 5 runs of 10. | Each step back in the search for a witness tested every end against every start. In a burst a search takes up to 1,000 steps. | Only what moved is tested again. One log fell from 13.7 to 3.6 s of CPU, with the same counts of verdicts. Seven runs then passed. |
 | A clock stepped by 7 ms was `clear` for about 90 ms during a failover, and true violations were lost. One run in 48 showed it. | A carried measurement counts by its end nearest zero, here 4.9 ms. It did not keep a stepped clock in doubt, as a coarse one does. | It does now, on either side of the pair. |
+| `verify` called violations of a run's first 30 ms never reported, with no fault. | The checker's own fault. It took all before its own start to be decided, and had started 50 ms after the towers. | A violation is owed only once a verdict has passed it. |
+| Healthy clocks were called skewed for 0.4 s, once, when a node came back 8 h wrong while one process was stopped. | Not certain, since the run's files were gone. In simulation, such a node took the wall time from the middle of a first probe that had waited out a stall, and was 300 ms out. | Up to ten wide first probes that contradict the node's own wall time are set aside. |
 | The lab's live tests did not converge. | Their plan is 1.5 s of real time, and a stall moved the crash past its end. The lab does not report that a fault came late. | The tests measure the host's stalls, and repeat an experiment only if it went wrong during one of over 0.4 s. |
 
 The overload test's 10.07 s had looked like a timeout. It was only the moment at which the checker ends a run.

@@ -161,3 +161,15 @@ func TestScheduleFollowsFromTheSeedAndHasEveryFault(t *testing.T) {
 		t.Error("two seeds gave one schedule")
 	}
 }
+
+func TestViolationsFromBeforeTheCheckerStartedAreOwedOnlyOnceDecided(t *testing.T) {
+	c := scene()
+	c.predicates[0].progress = at(900)
+	if c.round(nil, at(1000)); c.findings.anyBroken() {
+		t.Errorf("before any verdict it found %+v", c.findings.outcomes())
+	}
+	v := verdict.Verdict{Predicate: &verdict.Predicate{Rule: pairRule, Processes: []string{"a", "b"}}, Status: verdict.Clear, From: at(0), To: at(400)}
+	if c.round([]arrival{{line: jsonl.AppendVerdict(nil, &v, "0"), at: at(1100)}}, at(1100)); !c.findings.anyBroken() {
+		t.Error("a violation in a clear span went unnoticed")
+	}
+}

@@ -23,8 +23,9 @@ type predicate struct {
 	wide    bool
 	inbox   []*arrival
 
-	// from is the last verdict's, and progress the furthest that any has reached.
-	from, progress int64
+	// from is the last verdict's, and reached the furthest that any has reached.
+	// progress is the same, but no earlier than the start of the checker.
+	from, reached, progress int64
 	// spanEnd is where the last verdict ended, or 0 if it was a violation.
 	spanEnd, clearEnd int64
 	viaFrom           map[string]int64
@@ -68,7 +69,7 @@ func (p *predicate) round() {
 	clear(p.inbox)
 	p.inbox = p.inbox[:0]
 	p.sweep()
-	p.collect(p.progress - 2*p.slack)
+	p.collect(p.reached - 2*p.slack)
 	p.checkDeadline()
 	p.prune()
 }
@@ -101,7 +102,8 @@ func (p *predicate) take(a *arrival) {
 	case verdict.Clear:
 		p.takeClear(a)
 	}
-	p.progress = max(p.progress, min(max(a.From, a.To), a.at))
+	p.reached = max(p.reached, min(max(a.From, a.To), a.at))
+	p.progress = max(p.progress, p.reached)
 }
 
 func (p *predicate) checkOrder(a *arrival) {
