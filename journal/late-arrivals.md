@@ -65,7 +65,7 @@ The oracle's executions keep their rules and their history, so a review added ra
 |---|---|
 | A violation in a clear span, for a pair | It began at its partner's oldest kept event, a heartbeat, and never matched the interval that was open there. |
 | The same for an `all` rule | History expired while one member was unseen. The predicate noted that only if every other member had begun. |
-| A return was never judged in full | The repair for a second return dropped the first whenever the partner was between incarnations. It now does so only if the second begins near the partner's end. |
+| A return was never judged in full | The repair for a second return dropped the first whenever the partner was between incarnations. It now does so only if the second begins near the partner's end. That case remains, since otherwise the second would wait for a restart that may never come. |
 | A second return was held up | The first had nothing left to judge, and waited for one more event of an idle partner. |
 
 ## `check` and the cluster
@@ -89,3 +89,4 @@ In that run the two had saved nothing since the kill, and we first took the seal
 Leaders were elected 0.6 s after the restart and replayed their logs for 1.1 to 1.4 s more, in which nothing could be saved. Their ticks counted that time, because
 replaying looked like applying. Log time now runs only once the leader serves. That was not enough on four shards: one served 2.5 s before another, and a node lets
 nobody in until all of its own do. So it also stands still while the leader's node replays another shard, unless frames show that some node is letting senders in.
+Eight kills of all nodes in a row then sealed nobody who was sending, where the second or third had before. The seed held too, at a `-rate` of 400.
