@@ -54,6 +54,10 @@ test process and its children were stopped for 1 to 2 s at random, on average ev
 | Healthy clocks were called skewed for 0.4 s, once, when a node came back 8 h wrong while one process was stopped. | Not certain, since the run's files were gone. In simulation, such a node took the wall time from the middle of a first probe that had waited out a stall, and was 300 ms out. | Up to ten wide first probes that contradict the node's own wall time are set aside. |
 | The lab's live tests did not converge. | Their plan is 1.5 s of real time, and a stall moved the crash past its end. The lab does not report that a fault came late. | The tests measure the host's stalls, and repeat an experiment only if it went wrong during one of over 0.4 s. |
 
+One failure was not traced. With three clusters on two cores, and one process at a time stopped every 3 s, `TestShardsMoveWhileNodesFail` once left 41 of its 46 predicates
+undecided for its first 10 s, before any fault. Twenty-seven starts of one such cluster on two cores, each with two stops, did not repeat it. With twenty nodes on four cores,
+one start in twelve missed P3, amid constant elections.
+
 The overload test's 10.07 s had looked like a timeout. It was only the moment at which the checker ends a run.
 
 The bursts come from the towers, which make up for a stall of their host within a few milliseconds. A second of changes then lies within epsilon, and
