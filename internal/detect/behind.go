@@ -16,6 +16,8 @@ const (
 	// While many are behind they get overloadRounds, at a Tick or under pressure.
 	overloadRounds = 8
 	overloadWork   = 16 * tickWork
+	// extraWork bounds all the steps of one StepOn.
+	extraWork = 2 * overloadWork
 	// A turn lasts until the end of a lap, or for lapWork. Nobody waits for a predicate
 	// that needs half of that, since it may be too slow to keep up.
 	lapWork = 16 * quantum

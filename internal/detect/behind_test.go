@@ -2,6 +2,7 @@ package detect_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -159,5 +160,19 @@ func TestIngestionIsHeldBackOnlyWhileManyPairsLoseGround(t *testing.T) {
 	tick()
 	if verdicts := feed(7910); verdicts == 0 {
 		t.Error("frames did not wait for a backlog that grows")
+	}
+}
+
+func TestExtraStepsEndEarlyWhenTheyProveDear(t *testing.T) {
+	f := field{graph: topology.Hexagonal(25), channels: 4, flush: 10 * ms}
+	batches, _ := f.frames(8000 * ms)
+	r := newRig(t, f.rules()+"fold: false\n")
+	r.config.Emit = func(*verdict.Verdict) {}
+	r.restore()
+	for _, frame := range slices.Concat(batches...) {
+		r.offer(frame)
+	}
+	if more, err := r.StepOn(math.MaxInt); !more || err != nil {
+		t.Errorf("one call worked off the whole backlog, or: %v", err)
 	}
 }

@@ -176,6 +176,17 @@ func (d *Detector) Step() (more bool, err error) {
 	return len(d.behind) > 0 && d.Err() == nil, d.Err()
 }
 
+// StepOn is Step, and then up to extra more while a predicate is behind. It stops early
+// if they prove dear, since the caller chose the number from cheaper ones.
+func (d *Detector) StepOn(extra int) (more bool, err error) {
+	more, err = d.Step()
+	for worked := d.worked; more && extra > 0 && worked < extraWork; worked += d.worked {
+		more, err = d.Step()
+		extra--
+	}
+	return more, err
+}
+
 // Trim frees the events that have not been read since the last Trim, and makes lazy
 // predicates catch up. Tick does that too, but also lets waits run out.
 func (d *Detector) Trim() {

@@ -154,10 +154,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		err = m.addFrames()
 	}
 	if out.Err = cmp.Or(out.Err, m.decoder.Err()); err == nil && m.detector != nil {
-		out.Backlog, err = m.detector.Step()
-		for left := out.Steps; left > 0 && out.Backlog; left-- {
-			out.Backlog, err = m.detector.Step()
-		}
+		out.Backlog, err = m.detector.StepOn(int(out.Steps))
 	}
 	m.showGauges()
 	return err
