@@ -52,7 +52,7 @@ test process and its children were stopped for 1 to 2 s at random, on average ev
 | A clock stepped by 7 ms was `clear` for about 90 ms during a failover, and true violations were lost. One run in 48 showed it. | A carried measurement counts by its end nearest zero, here 4.9 ms. It did not keep a stepped clock in doubt, as a coarse one does. | It does now, on either side of the pair. |
 | `verify` called violations of a run's first 30 ms never reported, with no fault. | The checker's own fault. It took all before its own start to be decided, and had started 50 ms after the towers. | A violation is owed only once a verdict has passed it. |
 | Healthy clocks were called skewed for 0.4 s, once, when a node came back 8 h wrong while one process was stopped. | Not certain, since the run's files were gone. In simulation, such a node took the wall time from the middle of a first probe that had waited out a stall, and was 300 ms out. | Up to ten wide first probes that contradict the node's own wall time are set aside. |
-| The lab's live tests did not converge. | Their plan is 1.5 s of real time, and a stall moved the crash past its end. The lab does not report that a fault came late. | The tests measure the host's stalls, and repeat an experiment only if it went wrong during one of over 0.4 s. |
+| The lab's live tests did not converge. | Their plan is 1.5 s of real time, and a stall moved the crash past its end. The lab does not report that a fault came late. | None. Repeating an experiment that failed during a measured stall worked, but made the tests weaker, and was taken out again. They need a host that does not stall for over about 0.4 s. |
 
 One failure was not traced. With three clusters on two cores, and one process at a time stopped every 3 s, `TestShardsMoveWhileNodesFail` once left 41 of its 46 predicates
 undecided for its first 10 s, before any fault. Twenty-seven starts of one such cluster on two cores, each with two stops, did not repeat it. With twenty nodes on four cores,

@@ -21,23 +21,3 @@ func Until(tb testing.TB, what string, holds func() bool) {
 		}
 	}
 }
-
-// Stall calls do, and returns the longest that the host kept this program from running meanwhile.
-func Stall(do func()) time.Duration {
-	done, longest := make(chan struct{}), make(chan time.Duration, 1)
-	go func(last time.Time) {
-		var worst time.Duration
-		for running := true; running; {
-			select {
-			case <-done:
-				running = false
-			case <-time.After(poll):
-			}
-			now := time.Now()
-			worst, last = max(worst, now.Sub(last)), now
-		}
-		longest <- worst
-	}(time.Now())
-	func() { defer close(done); do() }()
-	return <-longest
-}

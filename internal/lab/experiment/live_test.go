@@ -9,14 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
-	"github.com/skewmon/skewmon/internal/await"
 	"github.com/skewmon/skewmon/internal/lab/labtest"
 	"github.com/skewmon/skewmon/internal/lab/live"
 	"github.com/skewmon/skewmon/internal/local"
@@ -42,44 +39,24 @@ faults:
   - {kind: partition, at: [0s], share: 0.5, for: 20ms}
 `
 
-// checkLive judges the first experiment that the host let run. Its plan is in real time,
-// so a stall is a fault that the scenario does not have.
 func checkLive(t *testing.T, config live.Config) {
 	t.Helper()
-	const tries, harmless = 10, 400 * time.Millisecond
 	s := labtest.Scenario(t, outages)
-	simulated, _ := run(t, &Experiment{Scenario: s, Seed: 3, Engine: Sim})
-	for try := 1; ; try++ {
-		var dir string
-		var rows []map[string]string
-		stall := await.Stall(func() { dir, rows = run(t, &Experiment{Scenario: s, Seed: 3, Engine: Live, Live: config}) })
-		if read(t, dir, ScheduleFile) != read(t, simulated, ScheduleFile) {
-			t.Error("the engines' schedules differ")
-		}
-		wrong := slices.DeleteFunc(rows, wentToPlan)
-		if len(wrong) == 0 {
-			return
-		} else if stall <= harmless || try == tries || slices.ContainsFunc(wrong, missesTheTruth) {
-			t.Fatalf("with a longest stall of %v, got %v", stall, wrong)
-		}
-		t.Logf("the host stalled for %v, and spoilt %v", stall, wrong)
+	dir, rows := run(t, &Experiment{Scenario: s, Seed: 3, Engine: Live, Live: config})
+	if simulated, _ := run(t, &Experiment{Scenario: s, Seed: 3, Engine: Sim}); read(t, dir, ScheduleFile) != read(t, simulated, ScheduleFile) {
+		t.Error("the engines' schedules differ")
 	}
-}
-
-func cell(row map[string]string, column string) float64 {
-	f, _ := strconv.ParseFloat(row[column], 64)
-	return f
-}
-
-// missesTheTruth reports a wrong measurement of a whole run, which no stall excuses.
-func missesTheTruth(row map[string]string) bool {
-	truth := cell(row, "true_ms")
-	return row["converged"] == "true" && row["faults_delivered"] == "3" && (truth < cell(row, "converged_min_ms") || truth > cell(row, "converged_max_ms"))
-}
-
-func wentToPlan(row map[string]string) bool {
-	return row["converged"] == "true" && row["faults_delivered"] == "3" && cell(row, "steps") > 0 && cell(row, "true_ms") >= 200 &&
-		!missesTheTruth(row) && (row["mode"] == "locking") == (cell(row, "lock_messages") > 0)
+	for _, row := range rows {
+		number := func(column string) float64 {
+			f, _ := strconv.ParseFloat(row[column], 64)
+			return f
+		}
+		if row["converged"] != "true" || row["faults_delivered"] != "3" || number("steps") == 0 || number("true_ms") < 200 ||
+			number("true_ms") < number("converged_min_ms") || number("true_ms") > number("converged_max_ms") ||
+			(row["mode"] == "locking") != (number("lock_messages") > 0) {
+			t.Errorf("got %v", row)
+		}
+	}
 }
 
 func TestLiveOnOneMachine(t *testing.T) { checkLive(t, live.Config{Binary: localtest.Binary(t)}) }
