@@ -214,3 +214,15 @@ func TestASecondReturnDoesNotEndTheFirstWhileThePartnerRestarts(t *testing.T) {
 		t.Errorf("verdicts:\n%s", r.transcript())
 	}
 }
+
+func TestARelayThatWasGivenUpOnUnseenIsStillWaitedFor(t *testing.T) {
+	r := started(t, strings.Replace(clash, "[a, b]", "[a, b], [c, d]", 1))
+	r.GiveUp("c", 0)
+	unsaved := handover(r, 0, false)
+	r.pass(time.Second)
+	r.save(unsaved[0])
+	r.finish()
+	if got := r.transcript(); !strings.Contains(got, "clash possible 22 a/2 b/2") || strings.Contains(got, "relay") {
+		t.Errorf("got %s", got)
+	}
+}

@@ -163,7 +163,7 @@ func (t *Track) Position(incarnation, seq uint64) (uint64, bool) {
 // Awaits reports whether the stamp names an event that can still be saved.
 func (t *Track) Awaits(s event.Stamp) bool {
 	info, _ := t.Info()
-	if t.store.finished || t.silenced {
+	if t.store.finished {
 		return false
 	}
 	return t.count == 0 || s.Incarnation > info.Incarnation ||
