@@ -329,7 +329,18 @@ func (f *fleet) quoted(v *verdict, timeline []*verdict, t *tower, events []*reco
 		// Two clocks that are both fast agree with each other.
 		return len(f.badClocks(v.Processes)) > 1 || !events[first].ahead() && (end.IsZero() || !events[last].ahead())
 	}
-	return first == 0 && (last == len(events)-1 || f.cutBySkew(v, timeline, events, last))
+	return (first == 0 || f.delayedBySkew(v, timeline, events, first)) && (last == len(events)-1 || f.cutBySkew(v, timeline, events, last))
+}
+
+// delayedBySkew reports whether an interval's events before i received a partner's stamp that was really
+// ahead, and later than all of them, and the step to event i touches a published skew span.
+func (f *fleet) delayedBySkew(v *verdict, timeline []*verdict, events []*record, i int) bool {
+	fromFuture := func(s stamp) bool {
+		sent := f.byName[s.Process].events[s.Seq-1]
+		return slices.Contains(v.Processes, s.Process) && sent.ahead() && sent.reading > events[i-1].reading
+	}
+	heard := func(r *record) bool { return slices.ContainsFunc(r.received, fromFuture) }
+	return slices.ContainsFunc(events[:i], heard) && touchesSkew(timeline, events[i-1], events[i])
 }
 
 // cutBySkew reports whether a partner's clock was really ahead in the rest of an interval, or when it
@@ -339,8 +350,12 @@ func (f *fleet) cutBySkew(v *verdict, timeline []*verdict, events []*record, i i
 		sentAhead := func(s stamp) bool { return s.Process == b.name && b.events[s.Seq-1].ahead() }
 		return b.skewedDuring(span{events[i].truth, events[len(events)-1].truth}) || slices.ContainsFunc(events[i+1].received, sentAhead)
 	}
-	return slices.ContainsFunc(f.badClocks(v.Processes), ahead) && slices.ContainsFunc(timeline, func(v *verdict) bool {
-		return v.Reason == "skew" && v.From.UnixNano() <= events[i+1].truth && v.To.UnixNano() > events[i].truth
+	return slices.ContainsFunc(f.badClocks(v.Processes), ahead) && touchesSkew(timeline, events[i], events[i+1])
+}
+
+func touchesSkew(timeline []*verdict, from, to *record) bool {
+	return slices.ContainsFunc(timeline, func(v *verdict) bool {
+		return v.Reason == "skew" && v.From.UnixNano() <= to.truth && v.To.UnixNano() > from.truth
 	})
 }
 
