@@ -137,8 +137,22 @@ scanned again from a cold disk. That was not profiled. Syncing each index would 
 
 ## The third check, at 206c8ed
 
-The table gained ten rows, and [the results](../docs/verify.md#results) are in the docs. No acknowledged event was lost, and no `proven` violation was false.
+The table gained ten rows. No acknowledged event was lost, and no `proven` violation was false.
 P3's time limit is missed more often than the earlier runs showed, and P5 broke once.
+
+### Results of the third check
+
+| Where | Commit | Changes a second | Length | Faults | Slowest | Result |
+|---|---|---|---|---|---|---|
+| 14 cores | 206c8ed | 1,213,000 | 20 min | 135 | 6.5 s | All held, over 114M violations. One node took 33 s to be ready. |
+| 14 cores, three seeds | 09dec6e | 1.2M | 150 s each | 89 | 5.8 s | All held |
+| 8 cores | 206c8ed | 298,000, uneven | 20 min | 211 | 40 s | P3 broke in 6 of 136 episodes, and P5 once |
+| 6 cores, nine nodes | 206c8ed | 30,000, uneven | 20 min | 229 | 20.9 s | P3 broke after two overloads |
+| Separate machines | 09dec6e | 600,000 | 8 min | 85 | 20.4 s | P3 broke for three predicates, after a step of 8 h |
+| Separate machines | 09dec6e | 900,000 | 8 min | 67 | 7.4 s | All held. It drew no such step. |
+| Separate machines, two shards | 09dec6e | 300,000, uneven | 5 min | 46 | 40.8 s | P3 broke in three episodes |
+
+At 206c8ed the simulation passed 10,000 new seeds of each workload, with 763,357 faults. The six planted bugs were caught, and a lab replay was identical.
 
 ### The outside checker, extended again
 
@@ -223,10 +237,50 @@ In 530716, with a `max_silence` of 2 s on starved cores, HTTP towers were rightl
 At 09dec6e, `go test ./...` ran once on two cores, while the whole of CI used the machine's other cores and its disk. `TestOverloadIsRefusedAndPasses` failed: five pairs were decided only up to the
 start of the overload until 10.07 s after it ended. Alone on two cores, six runs of that test took 0.1 to 0.7 s. Starvation is the likely cause, but a stall of just 10 s may be a timeout. It was [traced later](bugs-found.md#by-running-the-tests-on-a-bad-host), and was no timeout.
 
+## The fourth check, at 5b61089
+
+The table gained four rows, and [the results](../docs/verify.md#results) are in the docs. `verify` was built to describe 50,000 findings a promise, not 20, so that late violations
+could be told from missing ones. Nothing else in it differed.
+
+| Seen by | Fault | Outcome |
+|---|---|---|
+| blackbox 630801, at f0cb5b6 | A process that was given up on before its first event began, and a stamp of its was saved before its event. The pair was `uncertain` at once, and five true violations were never reported. | Fixed in 5b61089 |
+| The same run | The checker's own: a message from the future clipped a good clock's interval at its start, and it allowed that only at the end. | Corrected in 2c632ac |
+| verify 650802 | Two violations stayed `uncertain` with reason `relay`. The verdicts named towers whose events were saved, and the cluster had no `/via/` verdict for them. A search that reaches `maxWalk` would do this, but that was not reproduced. | Remains |
+| verify 650801, 650802 | A clock that was set right stayed in doubt for up to 40 s. | Remains |
+
+**The doubt** is the documented minute, and `verify` allows 15 s, so one of the two must change. Setting a frozen or drifted clock right is a step that nothing undoes, and wide bounds never show that it was
+a correction. In the third check, nodes came and went so often that this test was mostly off. This schedule gives 78 findings at both 09dec6e and 5b61089:
+
+```sh
+echo '{"schedule":[{"rest":"2s","faults":[{"kind":"clock-freeze","process":4,"hold":"2s"},{"kind":"slow-senders","by":"3ms","hold":"30s"}]}]}' > s.json
+skewmon verify --schedule s.json --seed 650901 --towers 12 --rate 100 --no-uneven --keep-going
+```
+
+**1.2M a second.** We first blamed steal, which was 25% or more whenever all three runs were going. But the run was overloaded alone too, with 2%.
+So we alternated it with 09dec6e, which had held before, on the same 14 cores. Each run had seed 650701 and `--duration 25s`, and was stopped at 70 s.
+
+| In order | Commit | From the start until the first fault was decided | Outcome |
+|---|---|---|---|
+| 1 | 09dec6e | 47 s | Overloaded, and stopped |
+| 2 | 5b61089 | 47 s | Overloaded, and stopped |
+| 3 | 09dec6e | 13 s | Kept up. It refused 0.25M changes, and all held. |
+| 4 | 5b61089 | 27 s | Fell behind. It refused 3.9M changes, and all held. |
+| 5 | 09dec6e | 48 s | Overloaded, and stopped. P3 broke. |
+
+So the host was slower than before, in a way that steal does not show, and it varied from minute to minute. These few runs do not rule out that the newer code is also slower.
+
+| Trials at f0cb5b6, with about 35% steal | Result |
+|---|---|
+| verify 630702, uneven, 160,000 a second made, 9 min | P3 broke after a blackout: 12.3 s |
+| verify 630703, nine nodes, 9 min | P3 broke after a blackout: 12.6 s |
+| blackbox 630803, one shard, `-silence 2s` | Held |
+| blackbox 630805, four shards, `-silence 2s` | Failed, as two HTTP towers were sealed and the checker cannot restart them. Tests were sharing its cores, so it says nothing. |
+
 ## Not checked
 
-- At 09dec6e, anything on one machine but the P5 repeats and three `verify` runs of 150 s. The long runs there are of 206c8ed.
-- Over 900,000 changes a second, or more than three nodes, on separate machines. No run was longer than 20 minutes.
+- At 5b61089: 1.2M changes a second with capacity to spare, the long simulation, the planted bugs and the lab's replay.
+- At 5b61089 on separate machines: over 600,000 changes a second. More than three nodes were never checked there, and no run was longer than 20 minutes.
 - The outside checker at high load, or through partitions, delay and power loss. It never met a 429, so P6 rests on `verify`.
 - `all` rules and large groups at high load under faults. `verify` has one `all` rule, over three HTTP senders.
 - Whether a `possible` violation between SDK processes could have been proven or refuted. That rests on the oracle.
