@@ -16,7 +16,7 @@ const (
 	hubChunks = 256
 	// A chunk is dropped once it has been unused for cacheTime. Reading manyLoads
 	// from History between two ticks shows that most predicates are behind. Each such
-	// tick lets the roomyChunks most recently used stay longerBy or more, up to behindTime. Reading
+	// tick lets the roomyChunks most recently used stay longerBy, up to behindTime. Reading
 	// someLoads earns that once. A store of many processes has room for roomEach of each.
 	longerBy    = 200 * time.Millisecond
 	cacheTime   = 100 * time.Millisecond
@@ -163,7 +163,7 @@ func (s *Store) Trim() {
 func (s *Store) evict() {
 	switch {
 	case s.loads >= manyLoads:
-		s.longer, s.behindUntil = min(s.longer+longerBy*time.Duration(1+s.loads/(8*manyLoads)), behindTime), s.now+behindTime
+		s.longer, s.behindUntil = min(s.longer+longerBy, behindTime), s.now+behindTime
 	case s.loads >= someLoads && s.longer <= longerBy:
 		s.longer, s.behindUntil = longerBy, s.now+behindTime
 	case s.now >= s.behindUntil:
