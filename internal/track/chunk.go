@@ -103,7 +103,7 @@ func (c *Chunk) makeRoom(frames []event.Frame) {
 func (c *Chunk) reset() {
 	c.table.Reset()
 	*c = Chunk{
-		Points: c.Points[:0], clocks: c.clocks[:0], keys: keys{of: c.keys.of[:0]},
+		Points: c.Points[:0], clocks: c.clocks[:0], keys: keys{of: c.keys.of[:0]}, moreKeys: c.moreKeys[:0],
 		table: c.table, senders: c.senders[:0], carry: c.carry,
 	}
 }

@@ -178,8 +178,11 @@ func (c *Chunk) keySet(by *Classifier) *keys {
 			return &c.moreKeys[i]
 		}
 	}
-	c.moreKeys = append(c.moreKeys, keys{by: by})
-	return &c.moreKeys[len(c.moreKeys)-1]
+	// A chunk that is used again still has room for these.
+	n := len(c.moreKeys)
+	c.moreKeys = slices.Grow(c.moreKeys, 1)[:n+1]
+	c.moreKeys[n] = keys{by: by, of: c.moreKeys[n].of[:0]}
+	return &c.moreKeys[n]
 }
 
 func (c *Chunk) extend(set *keys) {
