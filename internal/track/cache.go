@@ -15,9 +15,9 @@ const (
 	// A process keeps up to hubChunks besides its newest. A hub fills one every few milliseconds.
 	hubChunks = 256
 	// A chunk is dropped once it has been unused for cacheTime. Reading manyLoads
-	// from History between two ticks shows that most predicates are behind. Each such
-	// tick lets the roomyChunks most recently used stay longerBy, up to behindTime. Reading
-	// someLoads earns that once. A store of many processes has room for roomEach of each.
+	// from History between two ticks shows that most predicates are behind. The roomyChunks
+	// most recently used then stay longerBy, and longer as that lasts, up to behindTime. Reading
+	// someLoads earns only the first. A store of many processes has room for roomEach of each.
 	longerBy    = 200 * time.Millisecond
 	cacheTime   = 100 * time.Millisecond
 	behindTime  = 5 * time.Second
@@ -157,13 +157,13 @@ func (s *Store) Trim() {
 			t.shelf.all()[i].used -= int64(cacheTime)
 		}
 	}
-	s.evict()
+	s.evict(cacheTime)
 }
 
-func (s *Store) evict() {
+func (s *Store) evict(elapsed time.Duration) {
 	switch {
 	case s.loads >= manyLoads:
-		s.longer, s.behindUntil = min(s.longer+longerBy, behindTime), s.now+behindTime
+		s.longer, s.behindUntil = min(max(s.longer+2*elapsed, longerBy), behindTime), s.now+behindTime
 	case s.loads >= someLoads && s.longer <= longerBy:
 		s.longer, s.behindUntil = longerBy, s.now+behindTime
 	case s.now >= s.behindUntil:

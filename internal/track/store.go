@@ -45,8 +45,8 @@ func (s *Store) Tick(elapsed time.Duration) {
 	// Looking over very many chunks costs more than keeping some a little longer.
 	s.now += elapsed
 	if s.lately = max(s.lately, s.now); len(s.caching) <= roomyChunks || s.now-s.evicted >= slowTime/4 {
+		s.evict(s.now - s.evicted)
 		s.evicted = s.now
-		s.evict()
 	}
 }
 
