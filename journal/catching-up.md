@@ -44,6 +44,19 @@ CPU seconds are for 45 s of one log. Each row is a side-by-side run of its own.
 | While many pairs wait for a relay, hold 384 MB of the chunks that they will need ([patch](../experiments/detector/README.md)) | 20,021 to 26,324 | No. The postponed pairs held the oldest seconds, and the rest had less room. |
 | A turn lasts a whole lap, and only the oldest laps go on | 19,924 to 18,697 | Yes. It also keeps a pair with long walks in step. |
 
+Longer turns had a side effect, which `paused` showed. Each tick with many loads made the cache keep all chunks 200 ms longer, and in a catch-up ticks follow at once.
+So one tower's return made it keep five seconds of all 600.
+
+| Tried | MB more while catching up on a 30 s pause |
+|---|---|
+| Before the longer turns | 82, none, 45 |
+| With them | 432, 449, 412 |
+| First guess: too many chunks of each process. Keep four seconds of each. | 359, 95, 381 |
+| Second guess: the step was too large. Always 200 ms. | 424, 708, 447; the first two on a contended host |
+| The time grows with the time that the loads have lasted (kept) | 100, 192, 83 |
+
+The shortest case took 9.6, 8.3 and 7.8 s with the last, and 9.4 and 12.1 s with the one before.
+
 ## Sharing the node
 
 A tick now gives those that are behind about 16 quanta of time. Ingestion is held back only while their lag grows.

@@ -98,7 +98,7 @@ Both limit the highest load, so the middle one was kept.
 
 ## The same figures on other days
 
-The published figures are of the final code, on machines that happened to be slow. These are from the same kind of machine when its host was quiet.
+The same kind of machine gave very different figures as its host grew busy or quiet.
 
 | | 5942c84, quiet | About 4b37907, fairly quiet | 09dec6e, usual; slow |
 |---|---|---|---|
