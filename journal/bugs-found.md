@@ -54,6 +54,9 @@ test process and its children were stopped for 1 to 2 s at random, on average ev
 | Healthy clocks were called skewed for 0.4 s, once, when a node came back 8 h wrong while one process was stopped. | Not certain, since the run's files were gone. In simulation, such a node took the wall time from the middle of a first probe that had waited out a stall, and was 300 ms out. | Up to ten wide first probes that contradict the node's own wall time are set aside. |
 | The lab's live tests did not converge. | Their plan is 1.5 s of real time, and a stall moved the crash past its end. The lab does not report that a fault came late. | None. Repeating an experiment that failed during a measured stall worked, but made the tests weaker, and was taken out again. They need a host that does not stall for over about 0.4 s. |
 
+Stopping log time also stopped the 5 s wait for a relay. In a later run of all the tests at once, a paused relay's pairs took 10.7 s in place of 5.3. That run's logs were gone, so
+the cause is inferred. Stalled time is now an item of its own in the log, which counts towards waits and not towards silence.
+
 One failure was not traced. With three clusters on two cores, and one process at a time stopped every 3 s, `TestShardsMoveWhileNodesFail` once left 41 of its 46 predicates
 undecided for its first 10 s, before any fault. Twenty-seven starts of one such cluster on two cores, each with two stops, did not repeat it. With twenty nodes on four cores,
 one start in twelve missed P3, amid constant elections.

@@ -74,6 +74,16 @@ func (d *Detector) abandon(p *pair) {
 	d.retire(&p.predicate)
 }
 
+// Stall passes time in which nothing could be saved. It counts towards the wait for a
+// relay, which the next Tick may then end, and not towards any silence.
+func (d *Detector) Stall(elapsed time.Duration) {
+	d.store.Stall(elapsed)
+	for t, q := range d.queries {
+		q.asked += elapsed
+		d.queries[t] = q
+	}
+}
+
 // GiveUp seals a process and stops waiting for it, if it has saved nothing for
 // at least the given time. A copied process is only listed as Overdue.
 func (d *Detector) GiveUp(process string, silence time.Duration) {

@@ -226,3 +226,14 @@ func TestARelayThatWasGivenUpOnUnseenIsStillWaitedFor(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestAStallEndsTheWaitForARelayAndSealsNobody(t *testing.T) {
+	r := started(t, clash+"max_silence: 3s\n")
+	handover(r, 0, false)
+	r.Stall(6 * time.Second)
+	r.pass(2 * time.Second)
+	r.expect("clash clear 0-22", "clash uncertain relay 22-22 a/2 b/2", "clash clear 22-100")
+	if r.copySealed() {
+		t.Error("the stall counted as silence")
+	}
+}

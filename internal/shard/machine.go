@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/crew"
 	"github.com/skewmon/skewmon/internal/detect"
@@ -138,6 +139,10 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		switch item := item.(type) {
 		case *entry.Tick:
 			err = m.tick(item)
+		case entry.Stall:
+			if m.detector != nil {
+				m.detector.Stall(time.Duration(item))
+			}
 		case entry.Steps:
 			out.Steps = item
 		case *entry.Rules:

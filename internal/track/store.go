@@ -50,6 +50,14 @@ func (s *Store) Tick(elapsed time.Duration) {
 	}
 }
 
+// Stall advances the store's time, and lengthens no process's silence.
+func (s *Store) Stall(elapsed time.Duration) {
+	s.now += elapsed
+	for _, t := range s.Tracks {
+		t.heard += elapsed
+	}
+}
+
 // Finish says that no process will ever save another event.
 func (s *Store) Finish() {
 	s.finished = true

@@ -120,10 +120,12 @@ func (g *Group) tick(now time.Duration) {
 	tick := g.cfg.Limits()
 	// Nothing can be saved during a stall or a replay, so it is nobody's silence.
 	// While this node starts, only frames show that another lets senders in.
-	if g.Following() && (g.lately(&g.fedAt) || !g.cfg.Starting()) {
-		tick.Elapsed = min(now-t.last, longestTick)
-	}
 	t.builder.Start(entry.ID{Origin: t.origin, Number: t.newest.Add(1)})
+	if elapsed := min(now-t.last, longestTick); g.Following() && (g.lately(&g.fedAt) || !g.cfg.Starting()) {
+		tick.Elapsed = elapsed
+	} else {
+		t.builder.Stall(entry.Stall(elapsed))
+	}
 	t.builder.Tick(tick)
 	if extra := t.spare.grant(now - t.last); extra > 0 && tick.Elapsed > 0 {
 		t.builder.Steps(extra)

@@ -84,6 +84,9 @@ func (b *Builder) Tick(t Tick) {
 	b.b = pack.AppendUints(append(b.b, tagTick), uint64(t.Elapsed), uint64(t.Retain), t.Disk)
 }
 
+// Stall adds a stall.
+func (b *Builder) Stall(s Stall) { b.b = pack.AppendUints(append(b.b, tagStall), uint64(s)) }
+
 // Steps adds extra steps.
 func (b *Builder) Steps(n Steps) { b.b = pack.AppendUints(append(b.b, tagSteps), uint64(n)) }
 

@@ -34,7 +34,7 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Steps, *Rules, *Put or *Silence that is valid until the next
+// Next returns a *Frame, *Tick, Stall, Steps, *Rules, *Put or *Silence that is valid until the next
 // call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	for r := &d.r; item == nil && r.Len() > 0; {
@@ -46,6 +46,8 @@ func (d *Decoder) Next() (item any) {
 		case tagTick:
 			d.tick = Tick{time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint()}
 			item = &d.tick
+		case tagStall:
+			item = Stall(r.Uint())
 		case tagSteps:
 			item = Steps(min(r.Uint(), MaxSteps))
 		case tagRules:

@@ -38,6 +38,7 @@ const (
 	tagDeflatedRules
 	tagSteps
 	tagSilence
+	tagStall
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -75,6 +76,9 @@ type Tick struct {
 	Retain time.Duration
 	Disk   uint64
 }
+
+// Stall is time in which nothing could be saved. Waits run on, but it is nobody's silence.
+type Stall time.Duration
 
 // Steps lets a detector that is behind take so many more steps at the end of the entry.
 type Steps uint64
