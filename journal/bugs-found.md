@@ -57,7 +57,12 @@ test process and its children were stopped for 1 to 2 s at random, on average ev
 Stopping log time also stopped the 5 s wait for a relay. In a later run of all the tests at once, a paused relay's pairs took 10.7 s in place of 5.3. That run's logs were gone, so
 the cause is inferred. Stalled time is now an item of its own in the log, which counts towards waits and not towards silence.
 
-One failure was not traced. With three clusters on two cores, and one process at a time stopped every 3 s, `TestShardsMoveWhileNodesFail` once left 41 of its 46 predicates
+Setting first probes aside did not end the false skew. `TestWrongClockOnAMonitorNode` failed once more, with about 30% steal: one tower's pairs were `uncertain` on and off for 1.3 s after
+a node came back 8 h wrong. That is not fixed.
+
+With all packages running at once on that host, seven fault tests missed P3 together, most of them before their first fault. CI now runs four packages at a time.
+
+Another failure was not traced. With three clusters on two cores, and one process at a time stopped every 3 s, `TestShardsMoveWhileNodesFail` once left 41 of its 46 predicates
 undecided for its first 10 s, before any fault. Twenty-seven starts of one such cluster on two cores, each with two stops, did not repeat it. With twenty nodes on four cores,
 one start in twelve missed P3, amid constant elections.
 
