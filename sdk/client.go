@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // firstContactWait is how long Dial waits for a node. Events made before any

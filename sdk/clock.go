@@ -3,8 +3,8 @@ package sdk
 import (
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Clock reads a process's wall clock, in Unix nanoseconds, and its monotonic
@@ -12,7 +12,7 @@ import (
 type Clock func() (wall, monotonic int64)
 
 // SystemClock is the machine's own Clock.
-func SystemClock() (wall, monotonic int64) { return arrival.Read() }
+func SystemClock() (wall, monotonic int64) { return socktime.Read() }
 
 const (
 	// leastStep is the smallest move of wall against monotonic time that counts as a step.
@@ -57,11 +57,11 @@ func (w *watch) read() (step int64) {
 // glance returns the monotonic clock, and an instant just after it was read. It keeps
 // nothing, so it cannot hide a step from the next event.
 func (w *watch) glance() (mono, now int64) {
-	now = arrival.Now()
+	now = socktime.Now()
 	for range maxRereads {
 		before := now
 		_, mono = w.clock()
-		if now = arrival.Now(); near(now, before) {
+		if now = socktime.Now(); near(now, before) {
 			break
 		}
 	}

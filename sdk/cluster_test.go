@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest"
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
 
@@ -160,7 +160,7 @@ func (c *cluster) add() *node {
 	go n.server.Run(c.t.Context())
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			conn = arrival.Wrap(conn)
+			conn = socktime.Wrap(conn)
 			if n.conns.Store(conn, nil); n.down.Load() {
 				conn.Close()
 			}

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/secure"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
 

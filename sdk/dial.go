@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 // dialTimeout bounds one attempt to reach a node and find it ready.
@@ -46,11 +46,11 @@ func (c *config) secure(conn net.Conn, addr string) net.Conn {
 		settings = settings.Clone()
 		settings.ServerName, _, _ = net.SplitHostPort(addr)
 	}
-	return tls.Client(arrival.Wrap(conn), settings)
+	return tls.Client(socktime.Wrap(conn), settings)
 }
 
 func (s *session) greet(picky bool, notReady func()) error {
-	began := arrival.Now()
+	began := socktime.Now()
 	if _, err := s.conn.Write(wire.Hello{Token: s.link.cfg.token, Boot: refclock.Boot()}.Append(nil)); err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (s *session) greet(picky bool, notReady func()) error {
 		if err := s.in.Reply(&s.reply); err != nil {
 			return err
 		}
-		s.roundTrip.CompareAndSwap(0, arrival.Now()-began)
+		s.roundTrip.CompareAndSwap(0, socktime.Now()-began)
 		if s.reply.Ready && (!picky || !s.reply.Behind) {
 			return nil
 		}

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 const (
@@ -64,7 +64,7 @@ func (l *link) run(ctx context.Context) {
 		s.start()
 		next := l.watch(ctx, s, homing)
 		s.stop()
-		s.noteSilence(arrival.Now())
+		s.noteSilence(socktime.Now())
 		l.use("")
 		if s.addr == l.home {
 			if homing = min(2*homing, maxHoming); time.Since(began) > 2*stalledAfter {

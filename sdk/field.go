@@ -9,8 +9,8 @@ import (
 	"unicode/utf8"
 	"unsafe"
 
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Field is one named value of a state.
@@ -33,7 +33,9 @@ func Float(name string, v float64) Field {
 }
 
 // Bool returns a boolean field.
-func Bool(name string, v bool) Field { return Field{name, &kinds[event.Bool], uint64(pack.Bit(v, 1))} }
+func Bool(name string, v bool) Field {
+	return Field{name, &kinds[event.Bool], uint64(varint.Bit(v, 1))}
+}
 
 // String returns a text field. The value must be UTF-8.
 func String(name, v string) Field { return Field{name, unsafe.StringData(v), uint64(len(v))} }

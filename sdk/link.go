@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 // contact is what the newest reply said. It never changes.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // OffsetSource bounds the wall clock minus true time at the moment of the call.
@@ -56,7 +56,7 @@ func readOffsets(source OffsetSource) (*offsetReader, error) {
 func (r *offsetReader) read(ctx context.Context, source OffsetSource) error {
 	ctx, cancel := context.WithTimeout(ctx, readOffsetTimeout)
 	defer cancel()
-	at := arrival.Now()
+	at := socktime.Now()
 	lo, hi, err := source(ctx)
 	if err != nil || lo > hi {
 		lo, hi = math.MinInt64, math.MaxInt64
@@ -81,7 +81,7 @@ func (v *voucher) vouch(ev *event.Event, mono int64, offsets *offsetReader) {
 	if ev.HasOffset = ev.Seq == 1 || ev.Step != 0 || mono > v.until; !ev.HasOffset {
 		return
 	}
-	reading, now := offsets.newest.Load(), arrival.Now()
+	reading, now := offsets.newest.Load(), socktime.Now()
 	if reading.at > v.steppedAt {
 		v.stepped = 0
 	}

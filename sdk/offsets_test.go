@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
 

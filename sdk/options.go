@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Event is one entry of a process's stream, as WithObserver shows it.
@@ -38,7 +38,7 @@ type config struct {
 
 func defaults() config {
 	return config{
-		clock: arrival.Read, buffer: 16 << 20,
+		clock: socktime.Read, buffer: 16 << 20,
 		dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		},

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 const (
@@ -75,7 +75,7 @@ func (p *Process) outlook(patience int64) outlook {
 }
 
 func (o *outbox) push(f event.Frame, e *refclock.Evidence) {
-	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e, arrival.Now(), 0})
+	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e, socktime.Now(), 0})
 	o.buffered += frameOverhead
 }
 
@@ -225,7 +225,7 @@ func (p *Process) release(saved uint64) {
 	if n == 0 {
 		return
 	}
-	p.sent.adapt(arrival.Now()-p.queue[n-1].sentAt, p.sent.frames < len(p.queue))
+	p.sent.adapt(socktime.Now()-p.queue[n-1].sentAt, p.sent.frames < len(p.queue))
 	p.saved, p.sent.frames, p.refusal, p.backoff = p.queue[n-1].lastSeq(), p.sent.frames-n, nil, 0
 	p.capped = max(p.capped-n, 0)
 	if len(p.queue) <= 2*windowFrames {

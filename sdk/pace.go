@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 const (

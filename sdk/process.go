@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // closeTimeout is how long Close waits for the last events to be saved.

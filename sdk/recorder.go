@@ -3,10 +3,10 @@ package sdk
 import (
 	"unique"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/hlc"
-	"github.com/skewmon/skewmon/internal/refclock"
+	"github.com/skewmon/skewmon/internal/clock/hlc"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // recorder is the part of a Process that turns calls into events.
@@ -82,7 +82,7 @@ func (p *Process) record(withState bool) {
 
 // beginFrame must come before the clock is read for the frame's first event.
 func (p *Process) beginFrame() {
-	p.contact, p.begunAt = p.link.contact.Load(), arrival.Now()
+	p.contact, p.begunAt = p.link.contact.Load(), socktime.Now()
 	if p.evidence = p.contact.floors.Begin(p.begunAt, p.saved); p.cfg.unmeasured {
 		p.evidence.N, p.evidence.Declined = 0, true
 	}

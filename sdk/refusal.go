@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 const (
@@ -30,7 +30,7 @@ func (p *Process) refused(o *wire.Outcome) {
 	default:
 		p.refusals++
 		p.backoff = min(max(2*p.backoff, firstBackoff), maxBackoff)
-		p.refusal, p.retryAt = err, arrival.Now()+int64(p.backoff/2+rand.N(p.backoff))
+		p.refusal, p.retryAt = err, socktime.Now()+int64(p.backoff/2+rand.N(p.backoff))
 		p.schedule()
 	}
 }

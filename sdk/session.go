@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 const (
@@ -38,7 +38,7 @@ type session struct {
 
 	// These belong to the reading goroutine.
 	in      *wire.Reader
-	arrived arrival.Timer
+	arrived socktime.Timer
 	reply   wire.Reply
 	// turnedAway says that the last acknowledgements were all passing refusals.
 	turnedAway bool
@@ -64,7 +64,7 @@ type session struct {
 
 func newSession(l *link, addr string, raw net.Conn) *session {
 	s := &session{link: l, addr: addr, raw: raw, lanes: map[uint64]*Process{}}
-	s.conn, s.arrived = arrival.Watch(l.cfg.secure(raw, addr))
+	s.conn, s.arrived = socktime.Watch(l.cfg.secure(raw, addr))
 	s.in = wire.NewReader(s.conn)
 	s.life, s.end = context.WithCancelCause(context.Background())
 	return s
@@ -178,7 +178,7 @@ func (s *session) patience() time.Duration { return s.usualSilence() + s.link.co
 
 func remaining(from *atomic.Int64, limit time.Duration) time.Duration {
 	if at := from.Load(); at != 0 {
-		return limit - time.Duration(arrival.Now()-at)
+		return limit - time.Duration(socktime.Now()-at)
 	}
 	return limit
 }
@@ -200,7 +200,7 @@ func (s *session) write() error {
 	var errands []errand
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for tickAt := arrival.Now(); ; {
+	for tickAt := socktime.Now(); ; {
 		known := s.link.contact.Load()
 		every, share := known.interval(), 0.0
 		select {
@@ -208,7 +208,7 @@ func (s *session) write() error {
 			return nil
 		case <-s.link.woken:
 		case <-timer.C:
-			wall, now := arrival.Read()
+			wall, now := socktime.Read()
 			if timer.Reset(known.untilFlush(wall, s.link.turn)); s.holdsBack(now) {
 				continue
 			}
@@ -260,12 +260,12 @@ func (s *session) beginBatch() {
 		s.closed = s.closed[1:]
 	}
 	s.mu.Unlock()
-	s.batchAt, s.prompt = arrival.Now(), false
+	s.batchAt, s.prompt = socktime.Now(), false
 }
 
 func (s *session) sendBatch(prompt bool) error {
 	lead := s.link.contact.Load().lead
-	s.wroteAt = arrival.Now()
+	s.wroteAt = socktime.Now()
 	since(&s.silentSince, true, s.wroteAt)
 	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt, lead))
 	return err

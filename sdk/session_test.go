@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 func TestASlowGreetingDoesNotMakeASessionPatientForGood(t *testing.T) {
 	l := &link{cfg: new(defaults())}
 	l.contact.Store(noContact)
 	conn, _ := net.Pipe()
-	s, now := newSession(l, "node:1", conn), arrival.Now()
+	s, now := newSession(l, "node:1", conn), socktime.Now()
 	s.roundTrip.Store(int64(2 * time.Second))
 	s.reply.Echo, s.arrived = now, func() int64 { return now + int64(time.Millisecond) }
 	if s.hear(); s.patience() != doubtAfter+2*time.Millisecond {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"unique"
 
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/pack"
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 const stampVersion = 1
@@ -60,8 +60,8 @@ func (s Stamp) HLC() (l int64, c uint64) { return s.hlc.L, s.hlc.C }
 
 // AppendBinary implements encoding.BinaryAppender. It never fails.
 func (s Stamp) AppendBinary(b []byte) ([]byte, error) {
-	b = pack.AppendBytes(append(b, stampVersion, byte(s.outlook)), s.Process())
-	return pack.AppendInts(pack.AppendUints(b, s.Incarnation(), s.seq, s.hlc.C), s.time, s.hlc.L-s.time), nil
+	b = varint.AppendBytes(append(b, stampVersion, byte(s.outlook)), s.Process())
+	return varint.AppendInts(varint.AppendUints(b, s.Incarnation(), s.seq, s.hlc.C), s.time, s.hlc.L-s.time), nil
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler. It never fails.
@@ -70,7 +70,7 @@ func (s Stamp) MarshalBinary() ([]byte, error) { return s.AppendBinary(make([]by
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. It refuses any stamp
 // that would make the receiver's own events unacceptable.
 func (s *Stamp) UnmarshalBinary(b []byte) error {
-	r := pack.NewReader(b)
+	r := varint.NewReader(b)
 	if r.Byte() != stampVersion {
 		return errors.New("skewmon: not a stamp, or one of an unknown version")
 	}

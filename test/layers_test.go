@@ -12,13 +12,13 @@ const module = "github.com/skewmon/skewmon/"
 
 // layers is the table in docs/architecture.md.
 var layers = [][]string{
-	{"event", "verdict", "hlc", "pack", "snap", "secure", "arrival", "hugepage", "yamlfile", "topology", "await", "ctxtime", "crew"},
-	{"rules", "jsonl", "wire", "refclock", "cases"},
-	{"track", "detect", "check"},
-	{"vfs", "wal", "replica", "shard"},
-	{"api", "ingest", "transport", "placement", "explain", "alert", "web", "client"},
-	{"node"},
-	{"local", "towers", "demo", "bench", "verify", "oracle", "sim", "lab"},
+	{"base"},
+	{"model", "clock", "ingest/wire", "cluster/secure", "testbed/cases"},
+	{"judge"},
+	{"store"},
+	{"ingest", "serve", "cluster/transport", "cluster/placement", "cli/client"},
+	{"cluster/node"},
+	{"cluster/local", "cli/demo", "testbed", "lab"},
 	{"cli"},
 }
 
@@ -38,18 +38,22 @@ func list(t *testing.T, field, pattern string) map[string][]string {
 	return packages
 }
 
-// part returns the folder under internal that holds a package, or "".
-func part(path string) string {
-	inside, ok := strings.CutPrefix(path, module+"internal/")
-	if !ok {
-		return ""
-	}
-	name, _, _ := strings.Cut(inside, "/")
-	return name
+// within reports whether a package lies in a folder under internal.
+func within(path, folder string) bool {
+	return strings.HasPrefix(path+"/", module+"internal/"+folder+"/")
 }
 
+// layerOf returns the layer of the deepest listed folder that holds a package, or -1.
 func layerOf(path string) int {
-	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, part(path)) })
+	found, deepest := -1, ""
+	for i, layer := range layers {
+		for _, folder := range layer {
+			if within(path, folder) && len(folder) > len(deepest) {
+				found, deepest = i, folder
+			}
+		}
+	}
+	return found
 }
 
 func TestImportsGoOneWay(t *testing.T) {
@@ -78,9 +82,9 @@ func TestTheSDKNeedsOnlyTheStandardLibrary(t *testing.T) {
 func TestTheDetectorDoesNoIO(t *testing.T) {
 	pure := []string{"cmp", "errors", "fmt", "hash/maphash", "iter", "maps", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time"}
 	for _, name := range []string{"track", "detect"} {
-		for path, imports := range list(t, "Imports", "internal/"+name) {
+		for path, imports := range list(t, "Imports", "internal/judge/"+name) {
 			for _, imported := range imports {
-				if part(imported) == "" && !slices.Contains(pure, imported) {
+				if layerOf(imported) < 0 && !slices.Contains(pure, imported) {
 					t.Errorf("%s imports %s", path, imported)
 				}
 			}
@@ -90,8 +94,8 @@ func TestTheDetectorDoesNoIO(t *testing.T) {
 
 func TestCheckersShareNoCodeWithTheDetector(t *testing.T) {
 	for _, name := range []string{"oracle", "verify", "bench"} {
-		for path, deps := range list(t, "Deps", "internal/"+name+"/...") {
-			if i := slices.IndexFunc(deps, func(dep string) bool { return part(dep) == "track" || part(dep) == "detect" }); i >= 0 {
+		for path, deps := range list(t, "Deps", "internal/testbed/"+name+"/...") {
+			if i := slices.IndexFunc(deps, func(dep string) bool { return within(dep, "judge") }); i >= 0 {
 				t.Errorf("%s depends on %s", path, deps[i])
 			}
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"github.com/skewmon/skewmon/internal/local"
+	"github.com/skewmon/skewmon/internal/cluster/local"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"github.com/skewmon/skewmon/internal/bench/referee"
+	"github.com/skewmon/skewmon/internal/testbed/bench/referee"
 )
 
 // A message starts with the span of time that its records cover, in nanoseconds

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/bench"
-	"github.com/skewmon/skewmon/internal/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/testbed/bench"
 )
 
 // drainWithin is how long the consumer gets for the last records, as skewmon does.

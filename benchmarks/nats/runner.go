@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/bench"
+	"github.com/skewmon/skewmon/internal/testbed/bench"
 )
 
 // runner has what the runs of a comparison share.

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/local"
+	"github.com/skewmon/skewmon/internal/cluster/local"
 )
 
 // holdFor is how long a worker is left to use the lock.

@@ -28,12 +28,12 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/jsonl"
-	"github.com/skewmon/skewmon/internal/secure"
-	"github.com/skewmon/skewmon/internal/topology"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 const (

@@ -25,11 +25,11 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest"
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
 
@@ -171,7 +171,7 @@ func serve() {
 	go server.Run(context.Background())
 	go s.acknowledge()
 	go listen(probes[*node], clock.ServeProbes)
-	go listen(addresses(*port)[*node], func(conn net.Conn) { server.ServeConn(arrival.Wrap(conn)) })
+	go listen(addresses(*port)[*node], func(conn net.Conn) { server.ServeConn(socktime.Wrap(conn)) })
 	if *busy {
 		go func() {
 			for spin := new(atomic.Int64); ; {

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/pack"
-	"github.com/skewmon/skewmon/internal/replica"
-	"github.com/skewmon/skewmon/internal/vfs"
-	"github.com/skewmon/skewmon/internal/wal"
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
 // The first byte of a message.
@@ -23,10 +23,10 @@ const (
 // positions holds a batch number for each origin.
 type positions [nodes + 1]uint64
 
-func (p positions) encode() []byte { return pack.AppendUints(nil, p[:]...) }
+func (p positions) encode() []byte { return varint.AppendUints(nil, p[:]...) }
 
 func decodePositions(b []byte) (p positions) {
-	r := pack.NewReader(b)
+	r := varint.NewReader(b)
 	for i := range p {
 		p[i] = r.Uint()
 	}

@@ -6,8 +6,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/replica"
-	"github.com/skewmon/skewmon/internal/vfs"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // applier is a replica.Machine with no state.

@@ -1,9 +1,9 @@
 //go:build ignore
 
 // This compares the ways of placing processes that journal/placement.md lists.
-// Copy it into internal/placement without the line above, and run
+// Copy it into internal/cluster/placement without the line above, and run
 //
-//	go test ./internal/placement -run Compare -v [-topology FILE]
+//	go test ./internal/cluster/placement -run Compare -v [-topology FILE]
 
 package placement
 
@@ -14,8 +14,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/rules"
-	"github.com/skewmon/skewmon/internal/topology"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
 var topologyFile = flag.String("topology", "", "a further graph to place")

@@ -19,12 +19,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/hugepage"
-	"github.com/skewmon/skewmon/internal/replica"
-	"github.com/skewmon/skewmon/internal/shard"
-	"github.com/skewmon/skewmon/internal/shard/entry"
-	"github.com/skewmon/skewmon/internal/vfs"
-	"github.com/skewmon/skewmon/internal/wal"
+	"github.com/skewmon/skewmon/internal/base/hugepage"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
 const tickEvery = 50 * time.Millisecond

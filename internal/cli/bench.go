@@ -8,9 +8,9 @@ import (
 	"io"
 	"os"
 
-	"github.com/skewmon/skewmon/internal/bench"
-	"github.com/skewmon/skewmon/internal/hugepage"
-	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/base/hugepage"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/testbed/bench"
 )
 
 func init() {

@@ -7,12 +7,12 @@ import (
 	"net/url"
 	"os"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/check"
-	"github.com/skewmon/skewmon/internal/hugepage"
-	"github.com/skewmon/skewmon/internal/jsonl"
-	"github.com/skewmon/skewmon/internal/rules"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/base/hugepage"
+	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func init() {

@@ -11,9 +11,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/node"
-	"github.com/skewmon/skewmon/internal/placement"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func init() { register("cluster", "List, add, drain or replace a cluster's nodes.", &clusterCommand{}) }

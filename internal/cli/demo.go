@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/demo"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/towers"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cli/demo"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/testbed/towers"
 )
 
 func init() {

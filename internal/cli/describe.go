@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/jsonl"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // namesShown keeps a wide rule's verdict on one line.

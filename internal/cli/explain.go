@@ -12,8 +12,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/skewmon/skewmon/internal/explain"
-	"github.com/skewmon/skewmon/internal/jsonl"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/serve/explain"
 )
 
 func init() { register("explain", "Show why a verdict holds.", &explainCommand{}) }

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/lab/experiment"
 	"github.com/skewmon/skewmon/internal/lab/live"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
-	"github.com/skewmon/skewmon/internal/secure"
 )
 
 func init() {

@@ -13,13 +13,13 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/skewmon/skewmon/internal/alert"
-	"github.com/skewmon/skewmon/internal/crew"
-	"github.com/skewmon/skewmon/internal/hugepage"
-	"github.com/skewmon/skewmon/internal/node"
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/rules"
-	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/base/hugepage"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/serve/alert"
 )
 
 func init() { register("node", "Run one node of a cluster.", &nodeCommand{}) }
@@ -96,7 +96,7 @@ func (c *nodeCommand) serve(ctx context.Context, config node.Config) error {
 	}
 	defer unlock()
 	hugepage.Prefer(hugeHeap)
-	crew.OwnThreads()
+	workerpool.OwnThreads()
 	if os.Getenv("GOGC") == "" {
 		go node.PaceCollector(ctx)
 	}

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/check"
-	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func init() {

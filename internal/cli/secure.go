@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
 )
 
 func init() {

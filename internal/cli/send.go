@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func init() { register("send", "Send a file of events to a cluster.", &sendCommand{}) }

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/rules"
-	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 func init() { register("up", "Run a cluster on this machine until Ctrl-C.", &upCommand{}) }

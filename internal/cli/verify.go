@@ -10,11 +10,11 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/hugepage"
-	"github.com/skewmon/skewmon/internal/secure"
-	"github.com/skewmon/skewmon/internal/verify"
-	"github.com/skewmon/skewmon/internal/verify/faultydisk"
-	"github.com/skewmon/skewmon/internal/vfs"
+	"github.com/skewmon/skewmon/internal/base/hugepage"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/testbed/verify"
+	"github.com/skewmon/skewmon/internal/testbed/verify/faultydisk"
 )
 
 func init() {

@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/jsonl"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func init() { register("watch", "Follow a cluster's verdicts.", &watchCommand{}) }

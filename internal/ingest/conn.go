@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // maxLanes bounds the streams on one connection.
@@ -22,7 +22,7 @@ const maxLanes = 200_000
 type conn struct {
 	server   *Server
 	net      net.Conn
-	arrived  arrival.Timer
+	arrived  socktime.Timer
 	distance refclock.Distance
 	// phase spreads the connections' regular replies over time.
 	phase int64
@@ -48,7 +48,7 @@ type conn struct {
 
 	mu sync.Mutex
 	// socket is set once a reader has adopted the connection.
-	socket arrival.Socket
+	socket socktime.Socket
 	// submitted and settled count frames.
 	submitted, settled uint64
 	// A reply is due when settled reaches promptAt, and again at promptNext.
@@ -84,7 +84,7 @@ type lane struct {
 
 func newConn(s *Server, nc net.Conn) *conn {
 	c := &conn{server: s, lanes: map[uint64]*lane{}, phase: rand.Int64N(int64(time.Minute)), handed: make(chan error, 1)}
-	c.net, c.arrived = arrival.Watch(nc)
+	c.net, c.arrived = socktime.Watch(nc)
 	c.in = wire.NewReader(c.net)
 	return c
 }
@@ -112,7 +112,7 @@ func (c *conn) serve(nc net.Conn) error {
 			if errors.Is(err, errUnconfirmed) {
 				err = c.read(nil)
 			}
-			if !errors.Is(err, arrival.ErrDrained) {
+			if !errors.Is(err, socktime.ErrDrained) {
 				return err
 			}
 			c.away.Store(false)

@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/await"
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/secure"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // heldSink leaves every frame for the test to settle.
@@ -45,7 +45,7 @@ func newServer(t *testing.T) *Server {
 
 func newClient(t *testing.T) *client {
 	t.Helper()
-	return dial(t, newServer(t), arrival.Wrap)
+	return dial(t, newServer(t), socktime.Wrap)
 }
 
 func bare(c net.Conn) net.Conn { return c }
@@ -131,7 +131,7 @@ func (wakingSink) Status() Status { return Status{Ready: true, Lags: true} }
 func TestAWakingNodeDoesNotGreetClientsWithItsOldStatus(t *testing.T) {
 	s := New(Config{Sink: wakingSink{}, Clock: refclock.New(refclock.Config{})})
 	s.publish(Status{Ready: true}, newPacer(1, 0))
-	s.polledAt.Store(arrival.Now() - int64(time.Second))
+	s.polledAt.Store(socktime.Now() - int64(time.Second))
 	time.AfterFunc(3*pollEvery, func() { s.Run(t.Context()) })
 	if set := s.freshSettings(); !set.Behind {
 		t.Errorf("a client was told %+v", set.Settings)
@@ -249,7 +249,7 @@ func TestPacerAsksForLargerFramesWhileTheSinkIsBehind(t *testing.T) {
 }
 
 func TestClientThatLeavesBeforeItsReplyIsLetGo(t *testing.T) {
-	for _, wrap := range []func(net.Conn) net.Conn{arrival.Wrap, bare} {
+	for _, wrap := range []func(net.Conn) net.Conn{socktime.Wrap, bare} {
 		c := dial(t, newServer(t), wrap)
 		c.send(1, "a", 1)
 		receipt := <-c.sink
@@ -266,7 +266,7 @@ func TestClientThatLeavesBeforeItsReplyIsLetGo(t *testing.T) {
 
 func TestClientThatDoesNotReadHoldsUpNoOtherAndLosesNoReply(t *testing.T) {
 	server := newServer(t)
-	deaf, refusal := dial(t, server, arrival.Wrap), wire.Outcome{Code: wire.Conflict, Message: strings.Repeat("x", 200)}
+	deaf, refusal := dial(t, server, socktime.Wrap), wire.Outcome{Code: wire.Conflict, Message: strings.Repeat("x", 200)}
 	// The refusals come to more than any socket buffers.
 	const lanes = 50_000
 	go func() {
@@ -278,7 +278,7 @@ func TestClientThatDoesNotReadHoldsUpNoOtherAndLosesNoReply(t *testing.T) {
 		(<-deaf.sink).Done(1, refusal)
 	}
 	for range server.readers {
-		other := dial(t, server, arrival.Wrap)
+		other := dial(t, server, socktime.Wrap)
 		other.send(1, "b", 1)
 		(<-other.sink).Done(1, wire.Outcome{})
 		other.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 })
@@ -367,11 +367,11 @@ func TestBatchesThatWaitForAProbeAllArriveInOrder(t *testing.T) {
 	}})
 	clock.SetReferences([]string{"near", "far"})
 	go clock.Run(t.Context())
-	await.Until(t, "a probe", func() bool { return !clock.View().Suits(refclock.SameAddress, arrival.Now()) })
+	await.Until(t, "a probe", func() bool { return !clock.View().Suits(refclock.SameAddress, socktime.Now()) })
 	sink := &seqSink{}
 	server := New(Config{Sink: sink, Clock: clock})
 	go server.Run(t.Context())
-	c := dial(t, server, arrival.Wrap)
+	c := dial(t, server, socktime.Wrap)
 	var sent []uint64
 	for seq := uint64(1); seq <= 100; seq++ {
 		c.send(1, "a", seq)
@@ -405,7 +405,7 @@ func TestOneTLSConnectionOutlastsHalfReadRecords(t *testing.T) {
 	server := New(Config{Sink: sink, Clock: refclock.New(refclock.Config{})})
 	go server.Run(t.Context())
 	c := dialThrough(t, func(c net.Conn) net.Conn { return tls.Client(halting{c}, sender.TLS) },
-		server, func(c net.Conn) net.Conn { return tls.Server(arrival.Wrap(c), node.ServerTLS()) })
+		server, func(c net.Conn) net.Conn { return tls.Server(socktime.Wrap(c), node.ServerTLS()) })
 	var sent []uint64
 	for _, frames := range []int{1, 100, 1, 30_000, 1} {
 		from := len(sent)

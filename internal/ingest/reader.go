@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/crew"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 // reader reads many connections on one goroutine.
 type reader struct {
 	server *Server
-	poller arrival.Poller
+	poller socktime.Poller
 	// clients counts the connections that it has adopted and that are open.
 	clients atomic.Int64
 
@@ -36,8 +36,8 @@ type reader struct {
 
 // newReaders returns none on a system that has no poller.
 func newReaders(s *Server) (readers []*reader) {
-	for range (crew.Cores() + coresPerReader - 1) / coresPerReader {
-		if poller, err := arrival.NewPoller(); err == nil {
+	for range (workerpool.Cores() + coresPerReader - 1) / coresPerReader {
+		if poller, err := socktime.NewPoller(); err == nil {
 			readers = append(readers, &reader{server: s, poller: poller})
 		}
 	}
@@ -45,7 +45,7 @@ func newReaders(s *Server) (readers []*reader) {
 }
 
 // adopt gives c to a reader until release is called. socket is nil if c must read for itself.
-func (s *Server) adopt(c *conn, nc net.Conn) (socket arrival.Socket, release func()) {
+func (s *Server) adopt(c *conn, nc net.Conn) (socket socktime.Socket, release func()) {
 	if len(s.readers) == 0 {
 		return nil, nil
 	}
@@ -73,9 +73,9 @@ func (r *reader) readBurst() {
 		defer sink.Gather(false)
 	}
 	r.heard, r.paced = 0, false
-	for polled, end := arrival.Now(), arrival.Now()+int64(longestBurst); r.poller.Poll() > 0; polled = arrival.Now() {
+	for polled, end := socktime.Now(), socktime.Now()+int64(longestBurst); r.poller.Poll() > 0; polled = socktime.Now() {
 		r.reply()
-		now := arrival.Now()
+		now := socktime.Now()
 		if !r.paced || r.heard >= r.clients.Load() || now >= end {
 			return
 		}
@@ -105,7 +105,7 @@ func (r *reader) visit(c *conn) {
 	if c.stuck() {
 		r.owed = append(r.owed, c)
 	}
-	if err := c.read(r); !errors.Is(err, arrival.ErrDrained) {
+	if err := c.read(r); !errors.Is(err, socktime.ErrDrained) {
 		c.away.Store(true)
 		c.handed <- err
 	}

@@ -3,8 +3,8 @@ package ingest
 import (
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 const (
@@ -26,7 +26,7 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 		l.saved = max(l.saved, lastSeq)
 	} else {
 		if c.server.refusals.Add(1); o.Code.Passing() {
-			c.server.strainedAt.Store(arrival.Now())
+			c.server.strainedAt.Store(socktime.Now())
 		}
 		if l.refusal == nil || lastSeq < l.refusedSeq {
 			l.refusal, l.refusedSeq = new(o), lastSeq
@@ -97,7 +97,7 @@ func (c *conn) write() {
 	for c.gather() {
 		m := &c.reply
 		m.Settings, m.Clients = c.server.settings.Load().Settings, c.server.connections.Load()
-		m.Left = arrival.Now()
+		m.Left = socktime.Now()
 		m.Readings = c.server.cfg.Clock.View().AppendReadings(m.Readings[:0], c.echoArrived, m.Left)
 		c.out = m.Append(c.out[:0])
 		c.server.replies.Add(1)

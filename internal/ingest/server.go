@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/arrival"
-	"github.com/skewmon/skewmon/internal/crew"
-	"github.com/skewmon/skewmon/internal/ctxtime"
-	"github.com/skewmon/skewmon/internal/pack"
-	"github.com/skewmon/skewmon/internal/refclock"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 const (
@@ -104,11 +104,11 @@ func (s *Server) Run(ctx context.Context) {
 		reading.Go(r.run)
 		defer r.poller.Interrupt()
 	}
-	pace := newPacer(crew.Cores(), arrival.Now())
+	pace := newPacer(workerpool.Cores(), socktime.Now())
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for sum := (totals{}); ; {
-		now := arrival.Now()
+		now := socktime.Now()
 		status := s.cfg.Sink.Status()
 		// Reading settled first keeps it from passing frames.
 		sum.settled = s.settled.Load()
@@ -116,7 +116,7 @@ func (s *Server) Run(ctx context.Context) {
 		sum.busy, sum.commits, sum.polls = status.Busy, sum.commits+status.Commit, sum.polls+1
 		hastened := pace.hastened != 0
 		if pace.observe(sum, now); hastened != (pace.hastened != 0) {
-			crew.LeaveRoom(!hastened)
+			workerpool.LeaveRoom(!hastened)
 		}
 		if sink, ok := s.cfg.Sink.(Replicated); ok {
 			pace.others = sink.Wish(pace.haste.wish)
@@ -136,7 +136,7 @@ func (s *Server) publish(status Status, pace *pacer) {
 	ready := status.Ready && s.cfg.Clock.View().Informed()
 	next := wire.Settings{Ready: ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
 	strainedAt := s.strainedAt.Load()
-	next.Behind = status.Lags || pace.behind || strainedAt != 0 && arrival.Now()-strainedAt < int64(time.Second)
+	next.Behind = status.Lags || pace.behind || strainedAt != 0 && socktime.Now()-strainedAt < int64(time.Second)
 	eager := pace.eager && s.connections.Load() <= maxEager
 	if next == old.Settings && eager == old.eager {
 		return
@@ -149,7 +149,7 @@ func (s *Server) publish(status Status, pace *pacer) {
 // freshSettings waits out the moment after a pause. Clients that dialled a frozen
 // node are all greeted as it wakes, and must not be told that it is as it was.
 func (s *Server) freshSettings() *settings {
-	for s.settings.Load().Ready && arrival.Now()-s.polledAt.Load() > int64(staleAfter) {
+	for s.settings.Load().Ready && socktime.Now()-s.polledAt.Load() > int64(staleAfter) {
 		if !ctxtime.Sleep(s.life, pollEvery) {
 			break
 		}
@@ -168,7 +168,7 @@ func (s *Server) Stats() Stats {
 }
 
 // ServeConn serves a connection from its first byte until it ends, and closes it. One
-// from arrival.Wrap costs far less to read, and must not be closed from beneath that.
+// from socktime.Wrap costs far less to read, and must not be closed from beneath that.
 func (s *Server) ServeConn(nc net.Conn) {
 	defer nc.Close()
 	s.connections.Add(1)
@@ -180,7 +180,7 @@ func (s *Server) ServeConn(nc net.Conn) {
 	if err == nil {
 		err = c.serve(nc)
 	}
-	if errors.Is(err, pack.ErrMalformed) || errors.Is(err, wire.ErrForeign) {
+	if errors.Is(err, varint.ErrMalformed) || errors.Is(err, wire.ErrForeign) {
 		err = &wire.RejectionError{Reason: err.Error()}
 	}
 	if rejection, ok := errors.AsType[*wire.RejectionError](err); ok {

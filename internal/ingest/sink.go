@@ -5,8 +5,8 @@ package ingest
 import (
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/wire"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Sink saves frames. Its methods are called from many goroutines.

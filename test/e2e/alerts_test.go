@@ -14,12 +14,12 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/alert"
-	"github.com/skewmon/skewmon/internal/await"
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
-	"github.com/skewmon/skewmon/internal/secure"
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/alert"
 )
 
 // notice is an alert as Alertmanager passes it on.

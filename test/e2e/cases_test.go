@@ -4,11 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/await"
-	"github.com/skewmon/skewmon/internal/cases"
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
+	"github.com/skewmon/skewmon/internal/testbed/cases"
 )
 
 func TestKnownAnswers(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/await"
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/sdk"
 )
 

@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 // shell runs a script in which `skewmon` is the binary under test.

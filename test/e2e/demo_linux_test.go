@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/await"
+	"github.com/skewmon/skewmon/internal/base/await"
 )
 
 // processesWith counts the processes whose environment holds the entry.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 )
 
 func TestEtcdExampleProvesADoubleHolderOnlyAfterAFreeze(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/cli/client"
 )
 
 func TestExplainExportsATraceOnWhichCheckAgrees(t *testing.T) {

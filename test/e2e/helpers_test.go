@@ -16,14 +16,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/await"
+	"github.com/skewmon/skewmon/internal/base/await"
 	_ "github.com/skewmon/skewmon/internal/cli" // So that a change to the binary invalidates cached results.
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/jsonl"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

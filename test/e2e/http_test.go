@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/await"
-	"github.com/skewmon/skewmon/internal/client"
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 const postEvents = "POST /v1/events"

@@ -14,14 +14,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/await"
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/jsonl"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
-	"github.com/skewmon/skewmon/internal/secure"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/sdk"
 )
 

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/await"
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 )
 
 func folderSize(dir string) (size int64) {

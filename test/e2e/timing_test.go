@@ -18,13 +18,13 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/skewmon/skewmon/internal/api"
-	"github.com/skewmon/skewmon/internal/client"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
-	"github.com/skewmon/skewmon/internal/secure"
-	"github.com/skewmon/skewmon/internal/topology"
-	"github.com/skewmon/skewmon/internal/towers"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/testbed/towers"
 	"github.com/skewmon/skewmon/sdk"
 )
 

@@ -14,11 +14,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/lab/labtest"
 	"github.com/skewmon/skewmon/internal/lab/live"
-	"github.com/skewmon/skewmon/internal/local"
-	"github.com/skewmon/skewmon/internal/local/localtest"
-	"github.com/skewmon/skewmon/internal/secure"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

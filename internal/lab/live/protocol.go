@@ -10,10 +10,10 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/world"
-	"github.com/skewmon/skewmon/internal/pack"
 )
 
 // version is that of the calls below, and of the datagrams.
@@ -76,17 +76,19 @@ type note struct {
 // A datagram is the version, the run's origin, and any number of messages. A stamp
 // stays in its binary form, as a string, until a tower learns something from it.
 
-func appendHeader(b []byte, origin int64) []byte { return pack.AppendInts(append(b, version), origin) }
+func appendHeader(b []byte, origin int64) []byte {
+	return varint.AppendInts(append(b, version), origin)
+}
 
 func appendMessage(b []byte, m *world.Message) []byte {
-	b = pack.AppendUints(b, uint64(m.Kind), uint64(m.From), uint64(m.To))
-	b = pack.AppendUints(pack.AppendInts(b, m.Ticket, int64(m.Asked), int64(m.Sent)), uint64(len(m.News)))
+	b = varint.AppendUints(b, uint64(m.Kind), uint64(m.From), uint64(m.To))
+	b = varint.AppendUints(varint.AppendInts(b, m.Ticket, int64(m.Asked), int64(m.Sent)), uint64(len(m.News)))
 	for _, news := range m.News {
-		b = pack.AppendInts(b, int64(news.Tower), news.Version)
+		b = varint.AppendInts(b, int64(news.Tower), news.Version)
 		for _, v := range news.State {
-			b = pack.AppendInts(b, int64(v))
+			b = varint.AppendInts(b, int64(v))
 		}
-		b = pack.AppendBytes(b, news.Stamp.(string))
+		b = varint.AppendBytes(b, news.Stamp.(string))
 	}
 	return b
 }
@@ -94,7 +96,7 @@ func appendMessage(b []byte, m *world.Message) []byte {
 // readDatagram returns the messages of a datagram, or none if it is malformed or
 // is left over from another run.
 func readDatagram(b []byte, origin int64, towers int) (messages []*world.Message) {
-	r := pack.NewReader(b)
+	r := varint.NewReader(b)
 	if r.Byte() != version || r.Int() != origin {
 		return nil
 	}
@@ -117,7 +119,7 @@ func readDatagram(b []byte, origin int64, towers int) (messages []*world.Message
 	return messages
 }
 
-func readNews(r *pack.Reader) world.News {
+func readNews(r *varint.Reader) world.News {
 	news := world.News{Tower: int(r.Int()), Version: r.Int()}
 	for i := range news.State {
 		news.State[i] = int32(r.Int())

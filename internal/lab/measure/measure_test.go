@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/lab/labtest"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 func TestObserver(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/lab/scenario"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // Observer follows the verdicts on one run. It knows nothing else about it.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
-	"github.com/skewmon/skewmon/internal/rules"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/lab"
 )
 

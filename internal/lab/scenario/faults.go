@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/yamlfile"
+	"github.com/skewmon/skewmon/internal/base/yamlfile"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/yamlfile"
 	_ "github.com/skewmon/skewmon/internal/lab/programs" // registers them
-	"github.com/skewmon/skewmon/internal/rules"
-	"github.com/skewmon/skewmon/internal/topology"
-	"github.com/skewmon/skewmon/internal/yamlfile"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/lab"
 )
 

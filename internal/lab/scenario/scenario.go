@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/rules"
-	"github.com/skewmon/skewmon/internal/topology"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/lab"
 )
 

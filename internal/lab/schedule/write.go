@@ -3,8 +3,8 @@ package schedule
 import (
 	"fmt"
 
-	"github.com/skewmon/skewmon/internal/jsonl"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
 )
 
 // AppendLines appends the trial as JSON Lines: each tower's start, and then each

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/event"
-	"github.com/skewmon/skewmon/internal/hlc"
+	"github.com/skewmon/skewmon/internal/clock/hlc"
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/world"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/lab"
 )
 

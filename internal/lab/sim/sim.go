@@ -5,12 +5,12 @@ package sim
 import (
 	"time"
 
-	"github.com/skewmon/skewmon/internal/check"
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/judge/check"
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/schedule"
 	"github.com/skewmon/skewmon/internal/lab/world"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/lab"
 )
 

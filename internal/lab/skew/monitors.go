@@ -5,13 +5,13 @@ import (
 	"sort"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/check"
-	"github.com/skewmon/skewmon/internal/event"
+	"github.com/skewmon/skewmon/internal/judge/check"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/schedule"
 	"github.com/skewmon/skewmon/internal/lab/sim"
 	"github.com/skewmon/skewmon/internal/lab/world"
-	"github.com/skewmon/skewmon/internal/verdict"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // The monitors that are compared.

@@ -1,0 +1,149 @@
+// Package serial saves and restores plain values with one description of them:
+// a function visits each field, and the Codec either writes or reads it.
+package serial
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+)
+
+// Codec writes or reads a sequence of values. After bad input it reads zeros,
+// and Close reports the error.
+type Codec struct {
+	b       []byte
+	in      varint.Reader
+	reading bool
+	err     error
+}
+
+// Writer starts a sequence in the given format version, which it appends to b.
+func Writer(version byte, b []byte) *Codec { return &Codec{b: append(b, version)} }
+
+// Reader reads what a Writer of the same version wrote.
+func Reader(version byte, b []byte) *Codec {
+	c := &Codec{reading: true}
+	if len(b) == 0 || b[0] != version {
+		c.err = fmt.Errorf("not in format version %d", version)
+	} else {
+		c.in = varint.NewReader(b[1:])
+	}
+	return c
+}
+
+// Reading reports whether values are being read.
+func (c *Codec) Reading() bool { return c.reading }
+
+// Bytes returns what was written.
+func (c *Codec) Bytes() []byte { return c.b }
+
+// Grow makes room to write n more bytes.
+func (c *Codec) Grow(n int) { c.b = slices.Grow(c.b, n) }
+
+// Fail stops reading.
+func (c *Codec) Fail(err error) {
+	if c.in.Fail(); c.err == nil {
+		c.err = err
+	}
+}
+
+// Close reports whether the input was read whole.
+func (c *Codec) Close() error {
+	if c.in.Len() > 0 {
+		c.in.Fail()
+	}
+	return cmp.Or(c.err, c.in.Err())
+}
+
+type integer interface {
+	~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+// Ints visits integers.
+func Ints[T integer](c *Codec, values ...*T) {
+	for _, v := range values {
+		if c.reading {
+			*v = T(c.in.Int())
+		} else {
+			c.b = binary.AppendVarint(c.b, int64(*v))
+		}
+	}
+}
+
+// Near visits an integer that is usually close to base.
+func Near(c *Codec, v *int64, base int64) {
+	d := *v - base
+	Ints(c, &d)
+	*v = base + d
+}
+
+// Bools visits up to 64 flags.
+func (c *Codec) Bools(values ...*bool) {
+	var bits uint64
+	for i, v := range values {
+		if *v {
+			bits |= 1 << i
+		}
+	}
+	Ints(c, &bits)
+	for i, v := range values {
+		*v = bits>>i&1 != 0
+	}
+}
+
+// Len visits the length of something whose items take a byte or more each.
+func (c *Codec) Len(n int) int {
+	if Ints(c, &n); c.reading && (n < 0 || n > c.in.Len()) {
+		c.in.Fail()
+		return 0
+	}
+	return n
+}
+
+// String visits a string.
+func (c *Codec) String(s *string) {
+	if n := c.Len(len(*s)); c.reading {
+		*s = string(c.in.Take(uint64(n)))
+	} else {
+		c.b = append(c.b, *s...)
+	}
+}
+
+// Slice visits each item of a slice.
+func Slice[T any](c *Codec, s *[]T, visit func(*T)) {
+	if n := c.Len(len(*s)); c.reading {
+		*s = make([]T, n)
+	}
+	for i := range *s {
+		visit(&(*s)[i])
+	}
+}
+
+// Optional visits what p points to, if anything.
+func Optional[T any](c *Codec, p **T, visit func(*T)) {
+	present := *p != nil
+	if c.Bools(&present); !present {
+		return
+	}
+	if c.reading {
+		*p = new(T)
+	}
+	visit(*p)
+}
+
+// Ref visits a pointer, which may be nil, as its index in table.
+func Ref[T any](c *Codec, p **T, table []*T, index func(*T) int) {
+	i := -1
+	if !c.reading && *p != nil {
+		i = index(*p)
+	}
+	switch Ints(c, &i); {
+	case i >= len(table):
+		c.in.Fail()
+	case c.reading && i >= 0:
+		*p = table[i]
+	}
+}

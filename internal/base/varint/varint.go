@@ -1,0 +1,126 @@
+// Package varint reads and writes the varints and length-prefixed bytes of which
+// the disk and wire formats are made.
+package varint
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+)
+
+// ErrMalformed is what Reader.Err returns after a bad read.
+var ErrMalformed = errors.New("malformed data")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Sum extends a CRC-32C, which starts at 0, over b.
+func Sum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
+
+// AppendUints appends each number as a varint.
+func AppendUints(b []byte, xs ...uint64) []byte {
+	for _, x := range xs {
+		b = binary.AppendUvarint(b, x)
+	}
+	return b
+}
+
+// AppendInts appends each number as a signed varint.
+func AppendInts(b []byte, xs ...int64) []byte {
+	for _, x := range xs {
+		b = binary.AppendVarint(b, x)
+	}
+	return b
+}
+
+// AppendBytes appends the length of s, and s.
+func AppendBytes[T string | []byte](b []byte, s T) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
+}
+
+// Bit returns bit if on, and otherwise 0.
+func Bit(on bool, bit byte) byte {
+	if on {
+		return bit
+	}
+	return 0
+}
+
+// Reader consumes bytes. After a bad read it yields zeros, so that a decoder
+// need check Err only once.
+type Reader struct {
+	b   []byte
+	bad bool
+}
+
+// NewReader reads b, which it does not copy.
+func NewReader(b []byte) Reader { return Reader{b: b} }
+
+// Len is the number of bytes left.
+func (r *Reader) Len() int { return len(r.b) }
+
+// Fail marks the data as malformed.
+func (r *Reader) Fail() { r.b, r.bad = nil, true }
+
+// Err returns ErrMalformed if any read failed.
+func (r *Reader) Err() error {
+	if r.bad {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if len(r.b) == 0 {
+		r.bad = true
+		return 0
+	}
+	c := r.b[0]
+	r.b = r.b[1:]
+	return c
+}
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	x, n := binary.Uvarint(r.b)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.b = r.b[n:]
+	return x
+}
+
+// Int reads a signed varint.
+func (r *Reader) Int() int64 { return Unzigzag(r.Uint()) }
+
+// Unzigzag returns the signed number that a varint's bits stand for.
+func Unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
+
+// Count reads the length of a list whose items take at least a byte each, so
+// that bad data cannot cause a large allocation.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.b)) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Take reads n bytes. The result shares the reader's memory.
+func (r *Reader) Take(n uint64) []byte {
+	if n > uint64(len(r.b)) {
+		r.Fail()
+		return nil
+	}
+	s := r.b[:n:n]
+	r.b = r.b[n:]
+	return s
+}
+
+// Bytes reads what AppendBytes wrote. The result shares the reader's memory.
+func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
+
+// Text reads what AppendBytes wrote, as a string.
+func (r *Reader) Text() string { return string(r.Bytes()) }

@@ -1,0 +1,124 @@
+// Package workerpool shares short bursts of work among several cores.
+//
+// Waking a core takes about 100 µs, and reading what another core wrote about a
+// thousandth of that for each cache line. So workers stay awake from one burst to the
+// next, and each starts on the same part of every burst.
+package workerpool
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// patience is how often a worker looks for news before it gives up its core. That
+// takes some tens of microseconds.
+const patience = 100_000
+
+// working counts the workers of all crews that hold a core. A node has a pool for each
+// shard, and one that finds the cores taken does without help.
+var working atomic.Int64
+
+// Pool is a number of workers. One goroutine may call its methods at a time.
+type Pool struct {
+	// present says which workers have a goroutine.
+	present []atomic.Bool
+	burst   atomic.Pointer[burst]
+}
+
+// New returns a pool of at least one worker. It holds no goroutines while unused.
+func New(workers int) *Pool { return &Pool{present: make([]atomic.Bool, max(workers, 1))} }
+
+// Size is the number of workers.
+func (c *Pool) Size() int { return len(c.present) }
+
+type burst struct {
+	do    func(worker, task int)
+	parts []part
+	// left and done both count the unfinished tasks.
+	left atomic.Int64
+	done sync.WaitGroup
+}
+
+// part is one worker's run of tasks. It fills a cache line.
+type part struct {
+	next atomic.Int64
+	end  int64
+	_    [48]byte
+}
+
+// Each calls do once for each task below n, and returns when all are done. The
+// caller is worker 0. It never waits for a worker that has not begun, so on a busy
+// machine it loses little against working alone.
+func (c *Pool) Each(n int, do func(worker, task int)) {
+	workers := min(c.Size(), n)
+	if workers <= 1 {
+		for task := range n {
+			do(0, task)
+		}
+		return
+	}
+	b := &burst{do: do, parts: make([]part, workers)}
+	for i := range b.parts {
+		b.parts[i].next.Store(int64(i * n / workers))
+		b.parts[i].end = int64((i + 1) * n / workers)
+	}
+	b.left.Store(int64(n))
+	b.done.Add(n)
+	c.burst.Store(b)
+	working.Add(1)
+	defer working.Add(-1)
+	c.summon(workers)
+	b.work(0)
+	for i := 0; i < patience && b.left.Load() > 0; i++ { //nolint:revive // Sleeping would move the caller to another core.
+	}
+	b.done.Wait()
+}
+
+// Dismiss says that no burst follows soon.
+func (c *Pool) Dismiss() { c.burst.Store(nil) }
+
+func (c *Pool) summon(workers int) {
+	started := false
+	for worker := 1; worker < workers && working.Load() < int64(c.Size()); worker++ {
+		if c.present[worker].CompareAndSwap(false, true) {
+			started = true
+			working.Add(1)
+			go c.help(worker)
+		}
+	}
+	if started {
+		// The runtime keeps the newest goroutine from other cores for a while.
+		go func() {}()
+	}
+}
+
+func (c *Pool) help(worker int) {
+	defer c.present[worker].Store(false)
+	defer working.Add(-1)
+	var last *burst
+	for looks := 0; looks < patience; looks++ {
+		switch b := c.burst.Load(); {
+		case b == nil || worker >= len(b.parts):
+			return
+		case b != last:
+			b.work(worker)
+			last, looks = b, 0
+		}
+	}
+}
+
+// work does a worker's own part, and then what is left of the others'.
+func (b *burst) work(worker int) {
+	finished := 0
+	for i := range b.parts {
+		p := &b.parts[(worker+i)%len(b.parts)]
+		for task := p.next.Add(1) - 1; task < p.end; task = p.next.Add(1) - 1 {
+			b.do(worker, int(task))
+			finished++
+		}
+	}
+	if finished > 0 {
+		b.done.Add(-finished)
+		b.left.Add(int64(-finished))
+	}
+}

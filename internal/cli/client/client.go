@@ -1,0 +1,266 @@
+// Package client calls a cluster's HTTP interface, and moves to another node
+// when one fails.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// answerTimeout exceeds the time that a node waits for a quorum.
+	answerTimeout = api.QuorumTimeout + 3*time.Second
+	// healthTimeout is shorter, because health is wanted most when a node is frozen.
+	healthTimeout = 3 * time.Second
+	// slowestByte allows for a link of about 1 MB/s.
+	slowestByte   = time.Microsecond
+	firstPause    = 10 * time.Millisecond
+	longestPause  = time.Second
+	maxErrorBytes = 16 << 20
+)
+
+var (
+	errNoNodes = errors.New("no node address was given")
+	errSilent  = errors.New("the node went silent")
+)
+
+// Client is safe for concurrent use. A node's refusal is an *api.Error.
+type Client struct {
+	nodes []string
+	token string
+	http  *http.Client
+	// current indexes the node that is tried first.
+	current atomic.Int64
+}
+
+// New returns a client of the nodes at the given HOST:PORT addresses or URLs,
+// which it prefers in that order.
+func New(addresses []string, credentials secure.Client) *Client {
+	c := &Client{token: credentials.Token, http: &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     credentials.TLS,
+		TLSHandshakeTimeout: dialTimeout,
+		IdleConnTimeout:     time.Minute,
+		MaxIdleConnsPerHost: 16,
+		DisableCompression:  true,
+		ReadBufferSize:      64 << 10,
+	}}}
+	for _, address := range addresses {
+		c.nodes = append(c.nodes, URL(address, credentials))
+	}
+	return c
+}
+
+// URL returns the base URL of a node. With credentials it is always https, so
+// that a token never travels in the clear.
+func URL(address string, credentials secure.Client) string {
+	address = strings.TrimSuffix(strings.TrimSpace(address), "/")
+	scheme, rest, found := strings.Cut(address, "://")
+	if !found {
+		scheme, rest = "http", address
+	}
+	if credentials.TLS != nil {
+		scheme = "https"
+	}
+	return scheme + "://" + rest
+}
+
+// SetDialer replaces the way connections are opened. Call it before any request.
+func (c *Client) SetDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	c.http.Transport.(*http.Transport).DialContext = dial
+}
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// ask makes one request of one node. It returns the body of a 200 answer, which
+// must begin within the timeout.
+func (c *Client) ask(ctx context.Context, node, method, path string, body []byte, timeout time.Duration) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	// This also covers sending the body, which a frozen node never finishes taking.
+	alarm := time.AfterFunc(timeout+time.Duration(len(body))*slowestByte, func() { cancel(errSilent) })
+	defer alarm.Stop()
+	answer, err := c.exchange(ctx, node, method, path, body)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	return answerBody{answer, cancel}, nil
+}
+
+// answerBody ends its request's context when it is closed.
+type answerBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b answerBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
+
+func (c *Client) exchange(ctx context.Context, node, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, node+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, api.Errorf(api.CodeBadInput, "%q is not a node's address; write HOST:PORT", node)
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("no answer from %s: %w", node, errors.Unwrap(err))
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	refusal := new(api.Error)
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(refusal) != nil || refusal.Code == "" {
+		return nil, fmt.Errorf("%s answered %s; is it a skewmon node, and does it need credentials?", node, response.Status)
+	}
+	return nil, refusal
+}
+
+// Final reports whether err is a refusal that no node and no retry will change.
+func Final(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && !refusal.Code.Temporary() && refusal.Code != api.CodeInternal
+}
+
+// Open asks each node in turn until one answers 200 or refuses for good, and
+// returns the body of that answer. The path may carry a query.
+func (c *Client) Open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	return c.open(ctx, method, path, body, answerTimeout)
+}
+
+func (c *Client) open(ctx context.Context, method, path string, body []byte, timeout time.Duration) (io.ReadCloser, error) {
+	failure := errNoNodes
+	first, refused := int(c.current.Load()), false
+	for i := range c.nodes {
+		index := (first + i) % len(c.nodes)
+		answer, err := c.ask(ctx, c.nodes[index], method, path, body, timeout)
+		if err == nil || Final(err) {
+			c.current.Store(int64(index))
+			return answer, err
+		}
+		c.current.Store(int64((index + 1) % len(c.nodes)))
+		// A node's reason says more than another's silence.
+		if _, isRefusal := errors.AsType[*api.Error](err); isRefusal || !refused {
+			failure, refused = err, isRefusal
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, failure
+}
+
+// Call is Open for an answer in JSON, which it decodes into result unless that is nil.
+func (c *Client) Call(ctx context.Context, method, path string, body []byte, result any) error {
+	return c.call(ctx, method, path, body, result, answerTimeout)
+}
+
+func (c *Client) call(ctx context.Context, method, path string, body []byte, result any, timeout time.Duration) error {
+	answer, err := c.open(ctx, method, path, body, timeout)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	text, err := io.ReadAll(answer)
+	if err != nil || result == nil {
+		return err
+	}
+	return json.Unmarshal(text, result)
+}
+
+// Send saves a batch of events in JSON Lines, and returns how many it held. It
+// resends until they are saved or refused for good; if ctx ends first, it
+// returns the last failure.
+func (c *Client) Send(ctx context.Context, events []byte) (int, error) {
+	var last error
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		var saved api.Saved
+		err := c.Call(ctx, http.MethodPost, "/v1/events", events, &saved)
+		if err == nil || Final(err) {
+			return saved.Events, err
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if !ctxtime.Sleep(ctx, pause) {
+			return 0, last
+		}
+	}
+}
+
+// Events returns a process's saved events as JSON Lines.
+func (c *Client) Events(ctx context.Context, process string) (io.ReadCloser, error) {
+	return c.Open(ctx, http.MethodGet, "/v1/events?process="+url.QueryEscape(process), nil)
+}
+
+// Ready returns nil if some node is ready.
+func (c *Client) Ready(ctx context.Context) error {
+	return c.call(ctx, http.MethodGet, "/readyz", nil, nil, healthTimeout)
+}
+
+// Status returns the cluster's status, with lists of at most limit entries. It
+// prefers the word of a node that is ready, since any other's view may be old.
+func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
+	ask := func(of *Client) (status api.Status, err error) {
+		err = of.call(ctx, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status, healthTimeout)
+		return status, err
+	}
+	status, err := ask(c)
+	if err != nil || status.Ready {
+		return status, err
+	}
+	answered := int(c.current.Load())
+	for index := answered + 1; index < answered+len(c.nodes); index++ {
+		one := &Client{nodes: []string{c.nodes[index%len(c.nodes)]}, token: c.token, http: c.http}
+		if other, err := ask(one); err == nil && other.Ready {
+			c.current.Store(int64(index % len(c.nodes)))
+			return other, nil
+		}
+	}
+	return status, nil
+}
+
+// Rules returns the rules in force.
+func (c *Client) Rules(ctx context.Context) (api.Rules, error) {
+	var rules api.Rules
+	err := c.Call(ctx, http.MethodGet, "/v1/rules", nil, &rules)
+	return rules, err
+}
+
+// ApplyRules replaces the rules with source, whose topology must be inline.
+// The change applies from the given time, or if that is 0 as soon as it can.
+// If ifVersion is not 0, it must be the version in force.
+func (c *Client) ApplyRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64) (api.RulesVersion, error) {
+	query := url.Values{}
+	if from != 0 {
+		query.Set("from", from.String())
+	}
+	if ifVersion != 0 {
+		query.Set("if_version", strconv.FormatUint(ifVersion, 10))
+	}
+	var version api.RulesVersion
+	err := c.Call(ctx, http.MethodPut, "/v1/rules?"+query.Encode(), source, &version)
+	return version, err
+}

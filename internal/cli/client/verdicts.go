@@ -1,0 +1,199 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+const (
+	defaultPatience = 120 * time.Millisecond
+	longestPatience = 4 * time.Second
+	// progressLines is how many signs of life a node is asked for within one patience.
+	progressLines = 4
+	// A node that was followed for steadyFor patiences shows that the patience was enough.
+	steadyFor       = 16
+	maxVerdictBytes = 256 << 20
+)
+
+var (
+	progressPrefix = []byte(`{"cursor":"`)
+	errorPrefix    = []byte(`{"code":"`)
+	// cursorKey first occurs at the top level: in a text its quotes would be
+	// escaped, and cited states come after it.
+	cursorKey = []byte(`"cursor":"`)
+)
+
+// Query selects verdicts. The zero value is all violated and uncertain ones
+// decided so far.
+type Query struct {
+	// After is a cursor, or api.Now.
+	After string
+	// Follow waits for new verdicts until the context ends.
+	Follow           bool
+	Rules, Processes []string
+	// Status and Certainty are comma-separated lists, as in the HTTP parameters.
+	Status, Certainty string
+	// Patience is how long a followed node may say nothing before it is left.
+	// It defaults to 120 ms, and grows by itself while no node meets it.
+	Patience time.Duration
+	// Left, if set, is told each time a node is left, and why.
+	Left func(node string, err error)
+	// Idle, if set, is called before each wait for the network.
+	Idle func()
+}
+
+// Verdicts passes each selected verdict to handle as one line of JSON, without
+// its newline and valid only during the call. It resumes on another node when
+// one fails, with no gap or repeat. When following, it ends only with an error:
+// the context's, handle's, or a final refusal such as an expired cursor.
+func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte) error) error {
+	if len(c.nodes) == 0 {
+		return errNoNodes
+	}
+	s := subscriber{client: c, query: q, cursor: []byte(q.After), handle: handle}
+	patience := cmp.Or(q.Patience, defaultPatience)
+	if !q.Follow {
+		patience = answerTimeout
+	}
+	index, failures, setbacks := int(c.current.Load()), 0, 0
+	for ; ; index = (index + 1) % len(c.nodes) {
+		rounds, began := min(failures/len(c.nodes), 8), time.Now()
+		allowed := max(patience, min(patience<<min(max(rounds, setbacks-1), 8), longestPatience))
+		err := s.read(ctx, c.nodes[index], allowed)
+		switch {
+		case s.stopped != nil:
+			return s.stopped
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err == nil || Final(err):
+			return err
+		case s.heard:
+			failures = 0
+		}
+		// Nodes that fail a follower in quick succession may be on a crowded network, which more dials would keep so.
+		if time.Since(began) > steadyFor*allowed {
+			setbacks = 0
+		}
+		if s.heard || errors.Is(err, errSilent) {
+			setbacks++
+		}
+		if q.Left != nil {
+			q.Left(c.nodes[index], err)
+		}
+		if failures++; failures%len(c.nodes) != 0 {
+			continue
+		}
+		if !q.Follow && !s.heard {
+			return err
+		}
+		ctxtime.Sleep(ctx, min(firstPause<<rounds, longestPause/4))
+	}
+}
+
+// subscriber is one call of Verdicts.
+type subscriber struct {
+	client *Client
+	query  Query
+	handle func([]byte) error
+	cursor []byte
+	buffer []byte
+	// heard says that the last node sent something good; stopped is handle's error.
+	heard   bool
+	stopped error
+}
+
+func (s *subscriber) path(patience time.Duration) string {
+	q := url.Values{
+		"rule": s.query.Rules, "process": s.query.Processes, "after": {string(s.cursor)},
+		"status": {s.query.Status}, "certainty": {s.query.Certainty},
+		"progress": {(patience / progressLines).String()},
+	}
+	if s.query.Follow {
+		q.Set("follow", "true")
+	}
+	return "/v1/verdicts?" + q.Encode()
+}
+
+// read takes what one node has to give.
+func (s *subscriber) read(ctx context.Context, node string, patience time.Duration) error {
+	s.heard = false
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
+	defer alarm.Stop()
+	body, err := s.client.ask(ctx, node, http.MethodGet, s.path(patience), nil, patience)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if s.buffer == nil {
+		s.buffer = make([]byte, 128<<10)
+	}
+	lines := bufio.NewScanner(&watchedReader{body, alarm, patience, s.query.Idle})
+	lines.Buffer(s.buffer, maxVerdictBytes)
+	lines.Split(wholeLines)
+	for lines.Scan() {
+		if err := s.take(lines.Bytes()); err != nil {
+			return err
+		}
+	}
+	if lines.Err() == nil && s.query.Follow {
+		return errors.New("the node ended the stream")
+	}
+	return lines.Err()
+}
+
+func (s *subscriber) take(line []byte) error {
+	if bytes.HasPrefix(line, errorPrefix) {
+		refusal := new(api.Error)
+		return cmp.Or(json.Unmarshal(line, refusal), error(refusal))
+	}
+	_, rest, _ := bytes.Cut(line, cursorKey)
+	cursor, _, found := bytes.Cut(rest, []byte(`"`))
+	if !found {
+		return fmt.Errorf("the node sent a line with no cursor: %.80q", line)
+	}
+	s.cursor, s.heard = append(s.cursor[:0], cursor...), true
+	if !bytes.HasPrefix(line, progressPrefix) {
+		s.stopped = s.handle(line)
+	}
+	return s.stopped
+}
+
+// wholeLines splits at newlines, and drops the half line that a dying node leaves.
+func wholeLines(data []byte, _ bool) (int, []byte, error) {
+	if i := bytes.IndexByte(data, '\n'); i >= 0 {
+		return i + 1, data[:i], nil
+	}
+	return 0, nil, nil
+}
+
+// watchedReader runs the alarm only while it waits, so that a slow handler is
+// not taken for a silent node.
+type watchedReader struct {
+	io.Reader
+	alarm    *time.Timer
+	patience time.Duration
+	idle     func()
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	if r.idle != nil {
+		r.idle()
+	}
+	r.alarm.Reset(r.patience)
+	defer r.alarm.Stop()
+	return r.Reader.Read(p)
+}

@@ -1,0 +1,169 @@
+package refclock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+const (
+	// distrustFor is how long after a process's clock last ran too fast its
+	// bounds do without the drift limit.
+	distrustFor = int64(2 * time.Second)
+	// lateBy is the extra delay from which a frame's range is re-centred.
+	lateBy = int64(100 * time.Microsecond)
+	// usualFor is how long a delay lasts before it is the usual one.
+	usualFor = int64(time.Second)
+	// grain is the step to which bounds are rounded outward, so that they store compactly.
+	grain = 1024
+)
+
+// Gauge measures one stream's frames. The zero value is ready.
+//
+// It tracks the process's monotonic clock minus one reference. That offset
+// cannot rise faster than the drift limit, but may fall at any rate.
+type Gauge struct {
+	ref uint64
+	// ceiling bounded the offset when the process's monotonic clock read ceilingAt.
+	ceiling, ceilingAt int64
+	// usual is the best recent lower bound, at the node's time usualAt. It is
+	// only an estimate: it may widen a range, and never narrows one.
+	usual, usualAt int64
+	distrustUntil  int64
+}
+
+// bracket holds a frame between a floor and a ceiling of one reference.
+type bracket struct {
+	Floor
+	// The reference read at most ceiling when it had advanced by age since the first event.
+	ceiling, age int64
+	wall         int64
+}
+
+// Trip is a batch's way to the node: it left no earlier than the node's instant Left,
+// unless a clock stood still, and it arrived no later than Arrived.
+type Trip struct{ Left, Arrived int64 }
+
+// Measure bounds the clock of a frame. By the process's clock, its first event was
+// at least age old when it left.
+func (g *Gauge) Measure(v *View, e *Evidence, age int64, trip Trip) event.Measurement {
+	m, now := event.Measurement{Acked: e.Acked}, v.source.monotonic(trip.Arrived)
+	if e.Declined {
+		return m
+	}
+	var store [event.MaxBounds]bracket
+	brackets := v.brackets(store[:0], e, age, now)
+	if len(brackets) > 0 {
+		g.enclose(&m, v, e, brackets, now)
+	} else {
+		v.leaveOpen(&m, e, now)
+	}
+	// The batch's own trip may show much more than the frame's bounds do. It is timed by
+	// this node alone, so it is a last resort while some node's clock may have stood still.
+	left, width := min(v.source.monotonic(trip.Left), now), m.Bounds[0].Width()
+	if len(brackets) == 0 || width > v.epsilon/2+2*(now-left) && now > v.shakenUntil {
+		sent := e.Mono + age
+		carry(&m, e.onWall(event.Range{Lo: sent - now, Hi: sent - left}), v.wall)
+	}
+	if slices.ContainsFunc(m.Bounds[:m.N], func(b event.Bound) bool { return !b.Valid() }) {
+		return event.Measurement{Acked: e.Acked}
+	}
+	if v.rivals != nil {
+		m.Wall = v.breakTie(m.Wall, m.Bounds[0].Mid())
+	}
+	return m
+}
+
+// leaveOpen bounds a frame that has no floor on any live reference, as it began before
+// they were heard. Its arrival is all that is certain: nothing has checked the clock's rate.
+func (v *View) leaveOpen(m *event.Measurement, e *Evidence, now int64) {
+	for i := range v.refs {
+		if _, ceiling, ok := v.refs[i].at(now, v.drift); ok {
+			lo := e.onWall(event.Range{Lo: e.Mono - ceiling - tick}).Lo
+			m.Bounds[m.N] = event.Bound{Ref: v.refs[i].ref, Range: event.Range{Lo: lo, Hi: event.MaxTime / 2}}
+			m.N++
+		}
+	}
+}
+
+// carry puts the offset that the process had when it sent the frame before the frame's own bounds.
+func carry(m *event.Measurement, offset event.Range, wall int64) {
+	m.N = 1 + copy(m.Bounds[1:], m.Bounds[:m.N])
+	m.Bounds[0], m.Wall = event.Bound{Ref: event.CarriedRef, Range: offset}, wall
+}
+
+// onWall turns a range for the process's monotonic clock into one for its wall clock.
+func (e *Evidence) onWall(r event.Range) event.Range {
+	return event.Range{Lo: (r.Lo + e.Epoch.Lo) &^ (grain - 1), Hi: (r.Hi + e.Epoch.Hi + grain - 1) &^ (grain - 1)}
+}
+
+// enclose gives m a bound for each bracket.
+func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []bracket, now int64) {
+	span := v.drift.atLeast(e.Span)
+	tight := func(b bracket) event.Range {
+		return event.Range{Lo: e.Mono + b.age - b.ceiling, Hi: e.Mono + e.Span - span - b.Tight}
+	}
+	// excess is the time that the process counted and no reference can have.
+	var excess int64
+	for _, b := range brackets {
+		excess = max(excess, b.Tight+b.age-b.ceiling)
+	}
+	late, tooFast := g.track(brackets[0].Ref, tight(brackets[0]), e, now, v.drift)
+	if tooFast || excess > 0 {
+		g.distrustUntil = now + distrustFor
+	}
+	m.N, m.Wall = len(brackets), brackets[0].wall
+	for i, b := range brackets {
+		r := tight(b)
+		// A frame that was held up has a low Lo, which would drag the middle of
+		// its range down and look like skew. Raising Hi as much restores the middle.
+		// A range wider than epsilon is judged by its ends, which are better left tight.
+		if r.Width() <= v.epsilon {
+			r.Hi += late
+		}
+		if now < g.distrustUntil {
+			// The excess may also be time for which this node's clock stood still,
+			// while other nodes took it to be running. The range covers both.
+			r = event.Range{Lo: e.Mono - b.ceiling - 2*excess, Hi: e.Mono + e.Span - b.Loose}
+		}
+		m.Bounds[i] = event.Bound{Ref: b.Ref, Range: e.onWall(r)}
+	}
+}
+
+// breakTie lets the process's own clock choose among rival wall clocks, or stand in
+// if none is near it. A wrong choice would drag its verdicts' times by hours.
+// proposed is the Wall that v.wall gives, and own the one that corrects nothing.
+func (v *View) breakTie(proposed, own int64) int64 {
+	best, distance := own, int64(time.Second)
+	for _, rival := range v.rivals {
+		wall := proposed - v.wall + rival
+		if d := max(wall-own, own-wall); d < distance {
+			best, distance = wall, d
+		}
+	}
+	return best
+}
+
+// track compares a frame's range with earlier ones. It returns how much later
+// than usual the frame came, and whether the offset rose faster than it may.
+func (g *Gauge) track(ref uint64, r event.Range, e *Evidence, now int64, drift Drift) (late int64, tooFast bool) {
+	if ref != g.ref {
+		*g = Gauge{ref: ref, ceiling: r.Hi, ceilingAt: e.Mono + e.Span, usual: r.Lo, usualAt: now, distrustUntil: g.distrustUntil}
+		return 0, false
+	}
+	if e.Mono < g.ceilingAt {
+		return 0, false
+	}
+	tooFast = r.Lo > g.ceiling+drift.gain(e.Mono-g.ceilingAt)
+	if last := e.Mono + e.Span; tooFast || r.Hi <= g.ceiling+drift.gain(last-g.ceilingAt) {
+		g.ceiling, g.ceilingAt = r.Hi, last
+	}
+	usual := g.usual - drift.gain(now-g.usualAt)
+	if r.Lo >= usual || r.Hi < usual || now-g.usualAt > usualFor {
+		g.usual, g.usualAt = r.Lo, now
+	} else if usual-r.Lo > lateBy {
+		late = usual - r.Lo
+	}
+	return late, tooFast
+}

@@ -1,0 +1,117 @@
+package refclock
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+)
+
+const (
+	probeEvery   = 10 * time.Millisecond
+	probeTimeout = 2 * time.Second
+	redialAfter  = 25 * time.Millisecond
+	// probeVersion is the one byte of a probe, and so the version of its answer.
+	probeVersion = 2
+	// readAhead exceeds any message, as socktime.Watch needs.
+	readAhead = 64
+)
+
+// answer is the reply to a probe, written little-endian.
+type answer struct {
+	Ref, Boot                uint64
+	Epoch, Arrived, Answered int64
+}
+
+// Run probes the reference nodes until ctx ends. Probes have connections of
+// their own, so that they never queue behind log entries.
+func (c *Clock) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	probing := map[*peer]context.CancelFunc{}
+	ticker := time.NewTicker(probeEvery)
+	defer ticker.Stop()
+	for {
+		var peers []*peer
+		c.update(func() { c.epoch, peers = c.source.epoch(), c.peers })
+		for p, stop := range probing {
+			if !slices.Contains(peers, p) {
+				stop()
+				delete(probing, p)
+			}
+		}
+		for _, p := range peers {
+			if p.addr != c.cfg.Self && probing[p] == nil {
+				peerCtx, stop := context.WithCancel(ctx)
+				probing[p] = stop
+				wg.Go(func() { c.follow(peerCtx, p) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (c *Clock) follow(ctx context.Context, p *peer) {
+	for {
+		dialCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		conn, err := c.cfg.Dial(dialCtx, p.addr)
+		cancel()
+		if err == nil {
+			c.probe(ctx, conn, p)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(redialAfter):
+		}
+	}
+}
+
+// probe sends probes until the connection fails. The failure shows in Peers.
+func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
+	defer func() { _ = conn.Close() }()
+	conn, arrived := socktime.Watch(conn)
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	in := bufio.NewReaderSize(conn, readAhead)
+	for request := []byte{probeVersion}; ; time.Sleep(probeEvery) {
+		_ = conn.SetDeadline(time.Now().Add(probeTimeout))
+		left := socktime.Now()
+		var a answer
+		if _, err := conn.Write(request); err != nil || binary.Read(in, binary.LittleEndian, &a) != nil || a.Ref == 0 {
+			return
+		}
+		x := exchange{c.source.monotonic(left), a.Arrived, a.Answered, c.source.monotonic(arrived())}
+		c.heard(p, DistanceTo(conn, a.Boot), a.Ref, a.Epoch, x)
+	}
+}
+
+// ServeProbes answers another node's probes until conn fails, and closes it.
+func (c *Clock) ServeProbes(conn net.Conn) {
+	defer func() { _ = conn.Close() }()
+	conn, arrived := socktime.Watch(conn)
+	in, b := bufio.NewReaderSize(conn, readAhead), make([]byte, 0, binary.Size(answer{}))
+	for {
+		if version, err := in.ReadByte(); err != nil || version != probeVersion {
+			return
+		}
+		c.mu.Lock()
+		ref, epoch := c.ref, c.epoch
+		c.mu.Unlock()
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b[:0], ref), Boot())
+		for _, t := range [...]int64{epoch, c.source.monotonic(arrived()), c.source.monotonic(socktime.Now())} {
+			b = binary.LittleEndian.AppendUint64(b, uint64(t))
+		}
+		if _, err := conn.Write(b); err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package refclock
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+const (
+	us = int64(time.Microsecond)
+	ms = int64(time.Millisecond)
+)
+
+// machine is a monotonic clock that runs at a rate of true time, and may stop once.
+type machine struct {
+	rate           float64
+	stopAt, stopOf int64
+}
+
+func (m *machine) read(now int64) int64 {
+	running := now - max(min(now-m.stopAt, m.stopOf), 0)
+	return 1 + int64(float64(running)*m.rate)
+}
+
+// awake returns when the machine next runs.
+func (m *machine) awake(now int64) int64 {
+	if m.stopAt <= now && now < m.stopAt+m.stopOf {
+		return m.stopAt + m.stopOf
+	}
+	return now
+}
+
+type simNode struct {
+	machine
+	*Clock
+	dead bool
+	// host, if set, is the node in whose virtual machine this one runs.
+	host *simNode
+}
+
+func (n *simNode) distanceTo(o *simNode) Distance {
+	if n.host == o || o.host == n {
+		return SameBoot
+	}
+	return Elsewhere
+}
+
+type simProcess struct {
+	machine
+	// system times the process's traffic. It differs from machine if the clock is injected.
+	system *machine
+	// epoch is wall minus monotonic time.
+	epoch    int64
+	node     *simNode
+	floors   Floors
+	gauge    *Gauge
+	unsaved  []*simFrame
+	lastSent int64
+	// lead is the node's instant minus the process's, at least.
+	lead     int64
+	distance Distance
+}
+
+type simFrame struct {
+	evidence      Evidence
+	events        []sighting
+	cut           int64
+	saved, capped bool
+}
+
+// sighting is one event: when it truly happened, and what was said of it.
+type sighting struct {
+	process  *simProcess
+	at, wall int64
+	event.Measurement
+}
+
+// world runs nodes and processes against a true clock, with the real Clock, Floors and Gauge.
+type world struct {
+	*rand.Rand
+	now       int64
+	tasks     []task
+	nodes     []*simNode
+	processes []*simProcess
+	// up and down give the delays to and from a node.
+	up, down func() int64
+	// ask and answer give the two delays of a probe.
+	ask, answer func() int64
+	// resendAfter, if set, has each frame refused and sent again this much later.
+	resendAfter int64
+	// cut says that no process can reach its node.
+	cut  bool
+	seen []sighting
+}
+
+type task struct {
+	at int64
+	do func()
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 7))}
+	w.up, w.down, w.ask, w.answer = w.loopback, w.loopback, w.loopback, w.loopback
+	names := []string{"a", "b", "c"}
+	for _, name := range names {
+		n := &simNode{machine: machine{rate: 1 + (w.Float64()-0.5)*referenceDrift}, Clock: New(Config{Self: name})}
+		n.SetReferences(names)
+		n.SetLimits(5*time.Millisecond, defaultDrift)
+		w.nodes = append(w.nodes, n)
+	}
+	for i, n := range w.nodes {
+		for j, other := range w.nodes {
+			if i != j {
+				w.at(w.Int64N(ms), func() { w.probe(n, other, n.peers[j]) })
+			}
+		}
+		p := &simProcess{machine: machine{rate: 1 + (w.Float64()*2-1)*defaultDrift}, epoch: n.source.base + w.Int64N(4*ms), node: n, distance: Elsewhere, gauge: &Gauge{}}
+		p.system = &p.machine
+		w.processes = append(w.processes, p)
+		w.at(10*ms, func() { w.reply(p, n, 0) })
+		w.at(20*ms+w.Int64N(ms), func() { w.record(p, nil) })
+	}
+	return w
+}
+
+// loopback is mostly a few microseconds, and now and then a preemption.
+func (w *world) loopback() int64 {
+	if w.IntN(50) == 0 {
+		return w.Int64N(4 * ms)
+	}
+	return 1*us + w.Int64N(10*us)
+}
+
+func (w *world) at(when int64, do func()) {
+	i, _ := slices.BinarySearchFunc(w.tasks, when+1, func(t task, when int64) int { return cmp.Compare(t.at, when) })
+	w.tasks = slices.Insert(w.tasks, i, task{when, do})
+}
+
+// on runs do on a machine after a delay, or when the machine has woken.
+func (w *world) on(m *machine, delay int64, do func()) { w.at(m.awake(w.now+delay), do) }
+
+func (w *world) run(until int64) {
+	for w.tasks[0].at < until {
+		t := w.tasks[0]
+		w.now, w.tasks = t.at, w.tasks[1:]
+		t.do()
+	}
+	slices.SortFunc(w.seen, func(a, b sighting) int { return cmp.Compare(a.at, b.at) })
+}
+
+func (w *world) reads(n *simNode) int64 { return n.source.monotonic(n.read(w.now)) }
+
+func (w *world) probe(n, other *simNode, p *peer) {
+	x := exchange{left: w.reads(n)}
+	w.on(&other.machine, w.ask(), func() {
+		if n.dead || other.dead {
+			return
+		}
+		ref := other.ref
+		x.arrived, x.answered = w.reads(other), w.reads(other)
+		w.on(&n.machine, w.answer(), func() {
+			x.returned = w.reads(n)
+			n.heard(p, other.distanceTo(n), ref, other.epoch, x)
+			w.on(&n.machine, int64(probeEvery), func() { w.probe(n, other, p) })
+		})
+	})
+}
+
+func (w *world) reply(p *simProcess, n *simNode, echo int64) {
+	if w.cut {
+		return
+	}
+	left := n.read(w.now)
+	readings := n.View().AppendReadings(nil, left, left)
+	w.on(&p.machine, w.down(), func() {
+		p.lead = Lead(left, p.system.read(w.now))
+		p.floors = p.floors.Heard(readings, echo, p.system.read(w.now), n.View().Drift())
+		for _, f := range p.unsaved {
+			f.capped = f.capped || p.floors.Cap(&f.evidence, f.cut)
+		}
+	})
+}
+
+// record makes an event, and sends the frame after every twenty.
+func (w *world) record(p *simProcess, f *simFrame) {
+	mono := p.read(w.now)
+	if f == nil {
+		f = &simFrame{evidence: p.floors.Begin(p.system.read(w.now), 0)}
+	}
+	f.evidence.Add(p.epoch+mono, mono)
+	if f.events = append(f.events, sighting{process: p, at: w.now, wall: p.epoch + mono}); len(f.events) == 20 {
+		p.unsaved = append(slices.DeleteFunc(p.unsaved, func(f *simFrame) bool { return f.saved }), f)
+		f.cut = p.system.read(w.now)
+		w.send(p, f, w.resendAfter == 0)
+		f = nil
+	}
+	w.on(&p.machine, 1+w.Int64N(ms), func() { w.record(p, f) })
+}
+
+func (w *world) send(p *simProcess, f *simFrame, accept bool) {
+	if w.cut {
+		return
+	}
+	n, gauge, sent, evidence, age := p.node, p.gauge, p.system.read(w.now), f.evidence, f.evidence.Age(p.read(w.now))
+	p.lastSent = max(p.lastSent, w.now+w.up())
+	lead := p.lead
+	var arrived int64
+	var take func()
+	take = func() {
+		if arrived = cmp.Or(arrived, n.read(w.now)); n.dead {
+			return
+		}
+		if v := n.View(); p.distance < v.furthest && !v.confirms(arrived) {
+			w.on(&n.machine, 100*us, take)
+			return
+		}
+		if w.reply(p, n, sent); !accept {
+			w.on(&p.machine, w.resendAfter, func() { w.send(p, f, true) })
+			return
+		}
+		m := gauge.Measure(n.View(), &evidence, age, Trip{sent + lead, arrived})
+		for _, s := range f.events {
+			s.Measurement = m
+			w.seen = append(w.seen, s)
+		}
+		f.saved = true
+	}
+	w.on(&n.machine, p.lastSent-w.now, take)
+}
+
+// failOver moves p to another node, and resends what is unsaved.
+func (w *world) failOver(p *simProcess, n *simNode) {
+	p.node, p.gauge = n, &Gauge{}
+	w.reply(p, n, 0)
+	w.on(&p.machine, 5*ms, func() {
+		for _, f := range p.unsaved {
+			w.send(p, f, true)
+		}
+	})
+}
+
+// cutOff parts all processes from their nodes for a while.
+func (w *world) cutOff(from, to int64) {
+	w.at(from, func() { w.cut = true })
+	w.at(to, func() {
+		w.cut = false
+		for _, p := range w.processes {
+			w.failOver(p, p.node)
+		}
+	})
+}

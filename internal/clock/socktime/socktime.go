@@ -1,0 +1,53 @@
+// Package socktime tells when the bytes read from a connection reached this
+// machine. On Linux it asks the kernel, so that time spent waiting for a busy
+// reader does not widen a clock bound.
+package socktime
+
+import (
+	"net"
+	"time"
+)
+
+var origin = time.Now()
+
+// Now reads the system's monotonic clock, in nanoseconds since the program
+// began. It is always positive. Every instant in this package is on that clock.
+func Now() int64 { return instant(time.Since(origin)) }
+
+// Read returns the system's wall clock and then its monotonic clock.
+func Read() (wall, monotonic int64) {
+	now := time.Now()
+	return now.UnixNano(), instant(now.Sub(origin))
+}
+
+func instant(sinceOrigin time.Duration) int64 { return int64(sinceOrigin) + 1 }
+
+// Timer returns an instant no earlier than the arrival of the last byte read so
+// far. Only the goroutine that reads may call it.
+type Timer func() int64
+
+// Watch starts timing c, and returns the connection to use in its place. It
+// looks for a connection from Wrap beneath any wrappers that have a NetConn
+// method, as tls.Conn has. Without one, the timer gives the time of its call.
+//
+// Reads should offer more room than the bytes need: the kernel's stamps are
+// trusted only since a read that came up short, and so emptied the socket.
+func Watch(c net.Conn) (net.Conn, Timer) {
+	c = Wrap(c)
+	if inner, ok := beneath[interface{ watch() Timer }](c); ok {
+		return c, inner.watch()
+	}
+	return c, Now
+}
+
+// beneath finds a T among c and the connections that it wraps.
+func beneath[T any](c net.Conn) (T, bool) {
+	for {
+		found, ok := c.(T)
+		wrapper, wraps := c.(interface{ NetConn() net.Conn })
+		if ok || !wraps {
+			return found, ok
+		}
+		c = wrapper.NetConn()
+	}
+}

@@ -1,0 +1,74 @@
+// Package localtest gives tests the real skewmon binary, and clusters of it.
+package localtest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/cluster/local"
+)
+
+const startTimeout = time.Minute
+
+var (
+	// binaryDir is set by Main.
+	binaryDir string
+	build     = sync.OnceValues(func() (string, error) {
+		path := filepath.Join(binaryDir, "skewmon")
+		if out, err := exec.Command("go", "build", "-o", path, "github.com/skewmon/skewmon/cmd/skewmon").CombinedOutput(); err != nil {
+			return "", fmt.Errorf("building skewmon: %w\n%s", err, out)
+		}
+		return path, nil
+	})
+)
+
+// Main runs a package's tests and then deletes the binary. Call it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	if binaryDir, err = os.MkdirTemp("", "skewmon-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDir)
+	m.Run()
+}
+
+// Binary builds skewmon, once for the package, and returns its path.
+func Binary(tb testing.TB) string {
+	tb.Helper()
+	if binaryDir == "" {
+		tb.Fatal("call localtest.Main from TestMain")
+	}
+	path, err := build()
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return path
+}
+
+// Start runs a cluster until the test ends, and shows the nodes' logs if it
+// fails. It fills in the config's Binary and Dir.
+func Start(tb testing.TB, config local.Config) *local.Cluster {
+	tb.Helper()
+	config.Binary, config.Dir = Binary(tb), tb.TempDir()
+	ctx, cancel := context.WithTimeout(tb.Context(), startTimeout)
+	defer cancel()
+	cluster, err := local.Start(ctx, config)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(func() {
+		cluster.Close()
+		if tb.Failed() {
+			for _, n := range cluster.Nodes {
+				tb.Logf("log of %s:\n%s", n.Address, n.LogTail())
+			}
+		}
+	})
+	return cluster
+}

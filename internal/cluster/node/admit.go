@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/ingest"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+const (
+	// tellEvery is how often a replica that holds late frames says so to the others.
+	tellEvery = 20 * time.Millisecond
+	// A replica is outpaced if it has not applied what another had this long ago.
+	outpacedAfter = 300 * time.Millisecond
+)
+
+var notCaughtUp = wire.Outcome{Code: wire.Unavailable, Message: "the node has not caught up"}
+
+// behind is the age of the oldest frame that a node holds for a shard.
+type behind struct {
+	Shard int
+	Node  uint64
+	Age   time.Duration
+}
+
+var (
+	tellBehind  = transport.Method[behind, none]("behind")
+	appliedCall = shardCall[none, uint64]{"applied", outpacedAfter}
+)
+
+// offer takes a frame from the SDK.
+func (h *held) offer(f *event.Frame, age time.Duration, r ingest.Receipt) {
+	if h.late.Submit(f, age, r, socktime.Now) {
+		select {
+		case h.lateCame <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// passOn takes a frame whose turn has come.
+func (h *held) passOn(f *event.Frame, r ingest.Receipt) {
+	if h.Serving() {
+		h.Submit(f, r)
+	} else {
+		host.Refuse(f, r, notCaughtUp)
+	}
+}
+
+// admitLate feeds late frames to the log as fast as it is applied.
+func (h *held) admitLate(ctx context.Context) {
+	defer h.late.Flush()
+	for toldAt, checks := int64(0), time.Tick(tendEvery); ; {
+		select {
+		case <-h.lateCame:
+		case <-checks:
+		case <-ctx.Done():
+			return
+		}
+		for h.late.Step(h.Replica.Unapplied(), socktime.Now()) && ctxtime.Sleep(ctx, host.BatchEvery) {
+			if now := socktime.Now(); now-toldAt >= int64(tellEvery) && !h.outpaced.Load() {
+				h.tellPeers(ctx, now)
+				toldAt = now
+			}
+		}
+	}
+}
+
+func (h *held) tellPeers(ctx context.Context, now int64) {
+	age, crowded := h.late.Behind(now)
+	v := h.n.view.Load()
+	for _, id := range v.roster.Shards[h.shard].All() {
+		if p := v.peers[id]; crowded && p != nil && p.link.State().Lively {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, quickWait)
+				defer cancel()
+				_, _ = tellBehind.Call(ctx, h.n.calls, p.address, behind{h.shard, h.id, age}) // The next will do as well.
+			}()
+		}
+	}
+}
+
+func (n *Node) hearBehind(_ context.Context, b behind) (none, error) {
+	if h := n.view.Load().replica(b.Shard); h != nil {
+		h.late.Hear(b.Node, b.Age, socktime.Now())
+	}
+	return false, nil
+}
+
+// watchPace notes whether the replica is well behind another. It answers a frame
+// only once it has applied it, so its clients would fall behind too, and hold up
+// their neighbours' predicates. They are better off on the other, and its
+// subscribers are served from there.
+func (h *held) watchPace(ctx context.Context) {
+	for goal := uint64(0); ctxtime.Sleep(ctx, outpacedAfter); {
+		if h.outpaced.Store(h.Replica.Status().Applied < goal); h.outpaced.Load() {
+			h.outpacedAt.Store(socktime.Now())
+		}
+		if goal = 0; !h.Replica.Lags() {
+			continue
+		}
+		for _, p := range h.n.replicasOf(h.shard) {
+			if p != nil && p.link.State().Lively {
+				out, _ := appliedCall.askAt(ctx, h.n, p, addressed[none]{Shard: h.shard}) // No answer counts as 0.
+				goal = max(goal, out.Reply)
+			}
+		}
+	}
+}
+
+func (h *held) applied(context.Context, none) (uint64, error) {
+	if !h.Ready() {
+		return 0, errNotServing
+	}
+	return h.Replica.Status().Applied, nil
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard/history"
+)
+
+// maxSenders bounds the senders whose readings one export keeps at hand.
+const maxSenders = 512
+
+var chunkCall = shardCall[chunkQuery, chunkReply]{"chunk", slowWait}
+
+// chunkQuery asks for the chunk that holds an event: the one with Seq, if that is
+// set, and otherwise the one at Pos.
+type chunkQuery struct {
+	api.EventQuery
+	Pos uint64
+	// Applied is the entry that the replica must have reached. A reader's first query
+	// gives 0, which asks for all that was acknowledged before the call. Its later
+	// ones repeat the answer, since they may reach a replica that lags.
+	Applied uint64
+}
+
+// chunkReply has the event's position, and the end of the process's history.
+// Its chunk is empty if the event is not saved.
+type chunkReply struct {
+	Chunk             history.Chunk
+	Pos, End, Applied uint64
+}
+
+func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err error) {
+	if q.Applied == 0 {
+		if err := h.catchUp(ctx); err != nil {
+			return reply, err
+		}
+	}
+	applied := h.Replica.Status().Applied
+	if applied < q.Applied {
+		return reply, errNotServing
+	}
+	reply.Applied = cmp.Or(q.Applied, applied)
+	oldest, end := h.Machine.Extent(q.Process)
+	reply.Pos, reply.End = q.Pos, end
+	if q.Seq != 0 || q.Incarnation != 0 {
+		var saved bool
+		if reply.Pos, saved = h.Machine.Position(event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)); !saved {
+			return chunkReply{Applied: reply.Applied}, nil
+		}
+	}
+	if q.Retained {
+		reply.Pos = max(reply.Pos, oldest)
+	}
+	switch reply.Chunk, err = h.Machine.Chunk(q.Process, reply.Pos); {
+	case errors.Is(err, history.ErrExpired):
+		err = api.Errorf(api.CodeExpired, "the first %d events of process %q have expired", oldest, q.Process)
+	case errors.Is(err, io.EOF) && q.Pos == 0:
+		err = nil
+	}
+	return reply, err
+}
+
+// Events implements api.Backend. It needs only the shards of the process and of
+// those that it heard from, and no Sync.
+func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*event.Event) error) error {
+	v, err := n.routable(ctx)
+	if err != nil {
+		return err
+	}
+	stamps := stampFiller{n: n, view: v, senders: map[event.Stream]*readings{}, applied: map[int]uint64{}}
+	for q, end := (chunkQuery{EventQuery: query}), uint64(math.MaxUint64); q.Pos < end; {
+		reply, err := chunkCall.insist(ctx, n, v.layout.Home(q.Process), q)
+		if err != nil || len(reply.Chunk.Frames) == 0 {
+			return err
+		}
+		end = min(end, reply.End)
+		err = reply.Chunk.Events(reply.Pos, end, func(ev *event.Event) error {
+			if err := stamps.fill(ctx, ev); err != nil {
+				return err
+			}
+			return yield(ev)
+		})
+		if err != nil {
+			return err
+		}
+		q = chunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End, Applied: reply.Applied}
+	}
+	return nil
+}
+
+// stampFiller gives compact stamps the readings of the events that they name.
+type stampFiller struct {
+	n       *Node
+	view    *view
+	senders map[event.Stream]*readings
+	// applied holds each shard's chunkReply.Applied.
+	applied map[int]uint64
+}
+
+// readings are those of consecutive events of one sender.
+type readings struct {
+	seq  uint64
+	list []event.Reading
+	// unsaved is the lowest seq that was found not to be saved, or 0.
+	unsaved uint64
+}
+
+// fill leaves out a reading whose HLC is not below ev's, since no reader of the
+// export would accept it.
+func (f *stampFiller) fill(ctx context.Context, ev *event.Event) error {
+	for i := range ev.Received {
+		s := &ev.Received[i]
+		if s.Full {
+			continue
+		}
+		r := f.senders[s.Stream]
+		if r == nil || s.Seq-r.seq >= uint64(len(r.list)) && (r.unsaved == 0 || s.Seq < r.unsaved) {
+			var err error
+			if r, err = f.read(ctx, s); err != nil {
+				return err
+			}
+		}
+		if at := s.Seq - r.seq; at < uint64(len(r.list)) && r.list[at].HLC.Less(ev.HLC) {
+			s.Full, s.Time, s.HLC = true, r.list[at].Time, r.list[at].HLC
+		}
+	}
+	return nil
+}
+
+// read fetches the readings around the event that a stamp names.
+func (f *stampFiller) read(ctx context.Context, s *event.Stamp) (*readings, error) {
+	q := chunkQuery{EventQuery: api.EventQuery{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq}}
+	home := f.view.layout.Home(s.Process)
+	q.Applied = f.applied[home]
+	reply, err := chunkCall.insist(ctx, f.n, home, q)
+	f.applied[home] = max(q.Applied, reply.Applied)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
+		return &readings{}, nil
+	}
+	r := &readings{unsaved: s.Seq}
+	if chunk := reply.Chunk; len(chunk.Frames) > 0 {
+		r = &readings{seq: chunk.Frames[0].Seq}
+		err = chunk.Events(chunk.Pos, chunk.End, func(ev *event.Event) error {
+			r.list = append(r.list, event.Reading{Time: ev.Time, HLC: ev.HLC})
+			return nil
+		})
+	}
+	if len(f.senders) >= maxSenders {
+		clear(f.senders)
+	}
+	f.senders[s.Stream] = r
+	return r, err
+}

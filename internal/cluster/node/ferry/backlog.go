@@ -1,0 +1,126 @@
+package ferry
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+const (
+	// relayLookback is the fewest events before the wanted one that a relay is
+	// copied from, while the importer may have predicates that have yet to begin.
+	relayLookback = 1 << 13
+	// frameCost is about what a frame takes in an entry beside its body and name.
+	frameCost = 64
+)
+
+// sideBySide calls do for each item at once. Every look at a machine waits for the entry
+// that it is applying, and those that wait together are all let in before the next.
+func sideBySide[T any](items []T, do func(T)) {
+	var all sync.WaitGroup
+	for _, item := range items {
+		all.Go(func() { do(item) })
+	}
+	all.Wait()
+}
+
+// backlog reads one process's history.
+type backlog struct {
+	machine *shard.Machine
+	process string
+	pos     uint64
+	// jump says that the importer lacks the event before pos, so that it must
+	// join at the start of a chunk. resume says that it has that event, but takes
+	// no more until the next chunk.
+	jump, resume bool
+
+	// frames have been read, and are in no entry yet. more says that others follow.
+	frames []entry.Frame
+	more   bool
+	err    error
+}
+
+func (b *backlog) seek(from Place, undecided Undecided) {
+	oldest, end := b.machine.Extent(b.process)
+	// An event that this replica has not applied yet is beyond its end.
+	after := func(m Mark) uint64 {
+		if pos, saved := b.machine.Position(event.Stream{Process: b.process, Incarnation: m.Incarnation}, m.Seq); saved {
+			return pos + 1
+		}
+		return end
+	}
+	next := uint64(0)
+	if from.Last != (Mark{}) {
+		next = after(from.Last)
+	}
+	if b.pos = max(next, oldest); from.Relay {
+		b.pos = b.relayStart(after(from.Wanted), undecided)
+	}
+	b.jump, b.resume = b.pos > next, from.Sealed
+}
+
+// relayStart returns where to copy a relay from, which is not before pos. A copy
+// can only grow forwards, so it must start before all that a walk may come to need.
+func (b *backlog) relayStart(wanted uint64, undecided Undecided) uint64 {
+	lookback := uint64(relayLookback)
+	if undecided.Sure {
+		lookback = 1
+	}
+	if wanted <= b.pos+max(lookback, event.KeyEvents) {
+		return b.pos
+	}
+	place, err := b.machine.Place(b.process, undecided.From)
+	pos, saved := b.machine.Position(place.Stream, place.Seq)
+	if err != nil || !saved {
+		return b.pos
+	}
+	// A jump goes to the start of a chunk, so a shorter one would repeat events.
+	if pos = min(pos, wanted-lookback); pos < b.pos+event.KeyEvents {
+		return b.pos
+	}
+	return pos
+}
+
+// read takes chunks until history ends or they have the given size.
+func (b *backlog) read(limit int) {
+	for size := 0; !b.more; b.more = size >= limit {
+		chunk, err := b.machine.Chunk(b.process, b.pos)
+		if err != nil {
+			if !errors.Is(err, io.EOF) {
+				b.err = err
+			}
+			return
+		}
+		if b.resume && !b.jump && chunk.Pos < b.pos {
+			b.pos = chunk.End
+			continue
+		}
+		var memo []byte
+		if b.jump || b.resume || chunk.Pos > b.pos {
+			if b.pos, b.jump, b.resume = chunk.Pos, false, false; chunk.Pos > 0 {
+				memo = chunk.Memo
+			}
+		}
+		end := chunk.Pos
+		for _, f := range chunk.Frames {
+			if end += uint64(f.Count); end > b.pos {
+				b.frames, size = append(b.frames, entry.Frame{Frame: f, Memo: memo}), size+len(f.Body)+len(f.Process)+frameCost
+				b.pos, memo = end, nil
+			}
+		}
+	}
+}
+
+// pour adds what was read to an entry, until that has the given size. It returns
+// how many frames fitted.
+func (b *backlog) pour(into *entry.Builder, limit int) (poured int) {
+	for ; poured < len(b.frames) && into.Len() < limit; poured++ {
+		into.Frame(&b.frames[poured].Frame, 0, b.frames[poured].Memo)
+	}
+	b.frames, b.more = nil, b.more || poured < len(b.frames)
+	return poured
+}

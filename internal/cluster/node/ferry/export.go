@@ -1,0 +1,311 @@
+// Package ferry copies saved frames from a process's home shard into the logs of
+// other shards that need them: for predicates that span shards, and for relays.
+// Each shard thus stays a pure function of its own log.
+//
+// The importing leader pulls. It says how far it has each process, reads the rest
+// from the home shard's history, and is then sent frames as they are applied
+// there. All of that lives in memory: after any failure a new session starts
+// from what the importer's log holds.
+//
+// A relay is copied only while walks keep reaching it. When it is wanted again
+// its copy may skip ahead, but never past the time that is still undecided.
+package ferry
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+const (
+	// PollWait is the longest that a request waits for a frame.
+	PollWait = 100 * time.Millisecond
+	// historyBytes bounds what one reply reads from history. Rounds do not overlap,
+	// so it must cover what a home shard saves while a busy importer commits one.
+	historyBytes = 4 << 20
+	// sharedBelow is the size up to which new frames share their entry with history.
+	sharedBelow = historyBytes / 8
+	// readTogether is how many processes' histories are read at once.
+	readTogether = 128
+	// tapBytes bounds the frames that wait for a request. Beyond it the session ends.
+	tapBytes = 8 << 20
+	// tapIdle ends a session whose importer has gone.
+	tapIdle = 5 * time.Second
+)
+
+// ErrNoSession asks the importer to start again.
+var ErrNoSession = errors.New("the copying session has ended")
+
+// Request asks a home shard for frames.
+type Request struct {
+	// For is the importing shard. Session is drawn at random, and Round counts
+	// its requests from 0.
+	For            int
+	Session, Round uint64
+	// Once asks only for history, with no session to follow.
+	Once bool
+	// Behind lists the processes to read from history. The first round adds
+	// those that the importer's predicates need and that it has never seen.
+	Behind    map[string]Place
+	Undecided Undecided
+	// Stop lists the relays that are no longer wanted.
+	Stop []string
+}
+
+// Undecided is the earliest time at which the importer may need a relay's event.
+type Undecided struct {
+	From int64
+	// Sure says that no predicate can begin, later on, at an earlier time.
+	Sure bool
+}
+
+// Place says how far the importer has a process. The zero Place has nothing.
+type Place struct {
+	Last Mark
+	// Sealed says that the importer has ended Last's incarnation, perhaps only
+	// because the copies fell silent.
+	Sealed bool
+	// Relay says that no predicate of the newest rules names the process, so that
+	// the copy may skip ahead: to shortly before Wanted, or before the end.
+	Relay  bool
+	Wanted Mark
+}
+
+// Mark names one event of a process, or none.
+type Mark struct{ Incarnation, Seq uint64 }
+
+// Reply holds entries to commit in order, before the next request.
+type Reply struct {
+	Entries [][]byte
+	// Behind lists the processes that have more history.
+	Behind []string
+}
+
+// Exporter is the home shard's side. It is safe for concurrent use.
+type Exporter struct {
+	shard int
+
+	mu   sync.Mutex
+	taps map[uint64]*tap
+}
+
+// tap gathers one session's frames as they are applied.
+type tap struct {
+	importer int
+	layout   *placement.Layout
+	// live says whether each process's new frames are gathered.
+	live    map[string]bool
+	next    entry.ID
+	builder entry.Builder
+	frames  int
+	asked   time.Time
+	wake    chan struct{}
+}
+
+// NewExporter returns the exporter of one replica of a shard.
+func NewExporter(shard int) *Exporter { return &Exporter{shard: shard, taps: map[uint64]*tap{}} }
+
+// Applied must see every entry of the shard.
+func (e *Exporter) Applied(o *shard.Outcome) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for session, t := range e.taps {
+		for i := range o.Results {
+			if f := &o.Frames[i].Frame; o.Results[i].Status == track.Saved && e.gathers(t, f.Process, o.Results[i].Pos) {
+				t.builder.Frame(f, 0, nil)
+				t.frames++
+			}
+		}
+		if t.builder.Len() > tapBytes || time.Since(t.asked) > tapIdle {
+			delete(e.taps, session)
+		}
+		if t.frames > 0 {
+			select {
+			case t.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// Reset ends every session, for when the replica may have skipped entries.
+func (e *Exporter) Reset() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	clear(e.taps)
+}
+
+// Queued is the bytes that wait for importers.
+func (e *Exporter) Queued() (bytes int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, t := range e.taps {
+		bytes += t.builder.Len()
+	}
+	return bytes
+}
+
+func (e *Exporter) gathers(t *tap, process string, pos uint64) bool {
+	live, known := t.live[process]
+	if !known {
+		live = pos == 0 && e.owes(t.layout, t.importer, process)
+		t.live[process] = live
+	}
+	return live
+}
+
+func (e *Exporter) owes(layout *placement.Layout, importer int, process string) bool {
+	return layout.Home(process) == e.shard && layout.Copies(importer, process)
+}
+
+// Serve answers a request from the machine's history and the frames it applies.
+func (e *Exporter) Serve(ctx context.Context, m *shard.Machine, layout *placement.Layout, q Request) (Reply, error) {
+	t, err := e.find(layout, q)
+	if err != nil {
+		return Reply{}, err
+	}
+	behind := map[string]Place{}
+	if q.Round == 0 {
+		for _, process := range m.Processes() {
+			if e.owes(layout, q.For, process) {
+				behind[process] = Place{}
+			}
+		}
+	}
+	for process, place := range q.Behind {
+		place.Relay = place.Relay && !layout.Copies(q.For, process)
+		behind[process] = place
+	}
+	if len(behind) == 0 && q.Round > 0 && !q.Once {
+		select {
+		case <-t.wake:
+		case <-time.After(PollWait):
+		case <-ctx.Done():
+		}
+	}
+	return e.reply(m, t, q, behind)
+}
+
+// find returns the session's tap. One made for other rules is no longer good.
+func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	t := e.taps[q.Session]
+	if q.Round == 0 || q.Once {
+		t = &tap{importer: q.For, layout: layout, live: map[string]bool{}, wake: make(chan struct{}, 1)}
+		t.next = entry.ID{Origin: q.Session, Number: 2 * q.Round}
+		t.builder.Start(t.next)
+		if !q.Once {
+			e.taps[q.Session] = t
+		}
+	}
+	if t == nil || t.layout != layout || t.next.Number != 2*q.Round {
+		return nil, ErrNoSession
+	}
+	t.asked = time.Now()
+	return t, nil
+}
+
+// reply takes the tap's frames, and follows them with history. They share an entry
+// unless the first are many, since a second commit would hold up the next round.
+// Each round has two entry numbers.
+func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]Place) (reply Reply, err error) {
+	past := history{exporter: e, machine: m, tap: t}
+	e.mu.Lock()
+	if len(behind) > 0 && t.builder.Len() < sharedBelow {
+		past.Builder, past.frames, t.builder = t.builder, t.frames, entry.Builder{}
+	} else if past.Start(entry.ID{Origin: q.Session, Number: 2*q.Round + 1}); t.frames > 0 {
+		reply.Entries = append(reply.Entries, t.builder.Bytes())
+	}
+	for process := range behind {
+		t.live[process] = false
+	}
+	for _, process := range q.Stop {
+		t.live[process] = e.owes(t.layout, q.For, process) && t.live[process]
+	}
+	t.next.Number += 2
+	t.builder.Start(t.next)
+	t.frames = 0
+	select {
+	case <-t.wake:
+	default:
+	}
+	e.mu.Unlock()
+
+	for group := range slices.Chunk(slices.Sorted(maps.Keys(behind)), readTogether) {
+		if err := past.add(group, behind, q.Undecided); err != nil {
+			return Reply{}, err
+		}
+	}
+	if reply.Behind = past.behind; past.frames > 0 {
+		reply.Entries = append(reply.Entries, past.Bytes())
+	}
+	return reply, nil
+}
+
+// history builds the last entry of a reply.
+type history struct {
+	entry.Builder
+	exporter *Exporter
+	machine  *shard.Machine
+	tap      *tap
+	frames   int
+	// behind lists the processes that have more than fitted.
+	behind []string
+}
+
+// add copies what it has room for, and lets the processes that are complete go live.
+func (h *history) add(processes []string, from places, undecided Undecided) error {
+	room := historyBytes - h.Len()
+	if room <= 0 {
+		h.behind = append(h.behind, processes...)
+		return nil
+	}
+	var group []*backlog
+	for _, process := range processes {
+		group = append(group, &backlog{machine: h.machine, process: process})
+	}
+	sideBySide(group, func(b *backlog) {
+		b.seek(from[b.process], undecided)
+		b.read(room/len(processes) + 1)
+	})
+	group, err := h.take(group, historyBytes)
+	if err != nil {
+		return err
+	}
+	// Frames applied between the first read and going live would be missed.
+	h.exporter.mu.Lock()
+	for _, b := range group {
+		h.tap.live[b.process] = true
+	}
+	h.exporter.mu.Unlock()
+	sideBySide(group, func(b *backlog) { b.read(tapBytes) })
+	live, err := h.take(group, tapBytes)
+	if err == nil && len(live) < len(group) {
+		return ErrNoSession // New frames would overtake those that did not fit.
+	}
+	return err
+}
+
+// take adds what the group has read, and returns those of it that have no more.
+func (h *history) take(group []*backlog, limit int) (complete []*backlog, _ error) {
+	for _, b := range group {
+		if b.err != nil {
+			return nil, b.err
+		}
+		if h.frames += b.pour(&h.Builder, limit); b.more {
+			h.behind = append(h.behind, b.process)
+		} else {
+			complete = append(complete, b)
+		}
+	}
+	return complete, nil
+}

@@ -1,0 +1,240 @@
+package ferry
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+const (
+	// lookEvery is how often the importer looks for the relays that are wanted.
+	lookEvery = 5 * time.Millisecond
+	// restartPause follows a session that failed.
+	restartPause = 20 * time.Millisecond
+)
+
+// Importer is the side of the shard that needs the frames.
+type Importer struct {
+	Shard int
+	Group *host.Group
+	// Layout returns the newest layout, with the version of its rules. Fetch and Ask
+	// call a replica of a home shard.
+	Layout func() (*placement.Layout, uint64)
+	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
+	Ask    func(ctx context.Context, home int, overdue []entry.Silence) (Standing, error)
+	Log    *slog.Logger
+
+	progress progress
+}
+
+// places maps processes to where each should be copied from.
+type places = map[string]Place
+
+// Run keeps a session open with each shard that has something for this one, until
+// ctx ends. One replica of the shard is enough to run it.
+func (im *Importer) Run(ctx context.Context) {
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	sessions.Go(func() { im.inquire(ctx) })
+	var seen *placement.Layout
+	relays := map[int]chan places{}
+	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
+		layout, _ := im.Layout()
+		needs := im.wanted(layout)
+		if layout != seen {
+			needs, seen = im.needs(), layout
+			im.inherit(layout, needs)
+		}
+		for home, wanted := range needs {
+			if relays[home] == nil {
+				news := make(chan places, 1)
+				relays[home] = news
+				sessions.Go(func() { im.follow(ctx, home, news) })
+			}
+			select {
+			case unread := <-relays[home]:
+				maps.Copy(wanted, unread)
+			default:
+			}
+			relays[home] <- wanted
+		}
+	}
+}
+
+// inherit adds the relays that were lately copied. A new leader would otherwise have
+// to find them again, one ring after another.
+func (im *Importer) inherit(layout *placement.Layout, byHome map[int]places) {
+	processes := im.Group.Machine.Processes()
+	for i, present := range im.Group.Machine.Present(processes) {
+		process := processes[i]
+		home := layout.Home(process)
+		if _, listed := byHome[home][process]; present && !listed && home != im.Shard && !layout.Copies(im.Shard, process) {
+			of(byHome, home)[process] = Place{Relay: true}
+		}
+	}
+}
+
+// wanted lists, by home shard, the relays that predicates wait for.
+func (im *Importer) wanted(layout *placement.Layout) map[int]places {
+	byHome := map[int]places{}
+	for _, stamp := range im.Group.Machine.Wanted() {
+		if home := layout.Home(stamp.Process); home != im.Shard && !layout.Copies(im.Shard, stamp.Process) {
+			of(byHome, home)[stamp.Process] = Place{Relay: true, Wanted: Mark{stamp.Incarnation, stamp.Seq}}
+		}
+	}
+	return byHome
+}
+
+// needs lists every shard to copy from, with the processes that are known to be
+// needed. While older rules still apply, that is any that has been copied before.
+func (im *Importer) needs() map[int]places {
+	layout, _ := im.Layout()
+	byHome, older := im.wanted(layout), im.olderRulesApply()
+	for _, home := range layout.Sources(im.Shard) {
+		of(byHome, home)
+	}
+	for _, process := range im.Group.Machine.Processes() {
+		home, named := layout.Home(process), layout.Copies(im.Shard, process)
+		if _, listed := byHome[home][process]; home != im.Shard && !listed && (named || older) {
+			of(byHome, home)[process] = Place{Relay: !named}
+		}
+	}
+	return byHome
+}
+
+// olderRulesApply reports whether the shard has time left to decide from before
+// the newest rules, or has yet to take them.
+func (im *Importer) olderRulesApply() bool {
+	inForce := im.Group.Machine.Rules()
+	_, newest := im.Layout()
+	return inForce.Version != newest || inForce.Version > 1 && im.undecided().From <= inForce.From
+}
+
+func of(byHome map[int]places, home int) places {
+	if byHome[home] == nil {
+		byHome[home] = places{}
+	}
+	return byHome[home]
+}
+
+// follow copies from one home shard until ctx ends.
+func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) {
+	layout, _ := im.Layout()
+	held := newLeases(layout.Plan)
+	for ; ctx.Err() == nil; time.Sleep(restartPause) {
+		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: of(im.needs(), home)}
+		for process := range held.of {
+			if _, listed := q.Behind[process]; !listed {
+				q.Behind[process] = Place{Relay: true}
+			}
+		}
+		for held.renew(&q, q.Behind, time.Now()); ; {
+			began := time.Now()
+			if err := im.round(ctx, home, &q); err != nil {
+				im.Log.Debug("copying starts again", "from", home, "error", err)
+				break
+			}
+			time.Sleep(host.BatchEvery - time.Since(began))
+			select {
+			case relays := <-wanted:
+				held.renew(&q, relays, time.Now())
+			default:
+			}
+			held.expire(&q, time.Now(), im)
+		}
+	}
+}
+
+// round makes one request, commits the reply, and readies the next request.
+func (im *Importer) round(ctx context.Context, home int, q *Request) error {
+	im.locate(q)
+	reply, err := im.Fetch(ctx, home, *q)
+	if err != nil {
+		return err
+	}
+	behind := reply.Behind
+	for _, data := range reply.Entries {
+		err := im.Group.Commit(ctx, data, func(o *shard.Outcome) {
+			for i := range o.Results {
+				if status := o.Results[i].Status; status == track.Skipped || status == track.Sealed && !q.Once {
+					behind = append(behind, o.Frames[i].Process)
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	next := places{}
+	for _, process := range behind {
+		next[process] = q.Behind[process]
+	}
+	q.Behind, q.Stop = next, nil
+	q.Round++
+	return nil
+}
+
+// locate fills in how far the shard has each process that is behind.
+func (im *Importer) locate(q *Request) {
+	relays := false
+	processes := slices.Collect(maps.Keys(q.Behind))
+	for i, info := range im.Group.Machine.Describe(processes) {
+		process, place := processes[i], q.Behind[processes[i]]
+		if info.Events > 0 {
+			place.Last, place.Sealed = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed
+		}
+		q.Behind[process], relays = place, relays || place.Relay
+	}
+	if relays {
+		q.Undecided = im.undecided()
+	}
+}
+
+// CatchUp copies all that the other shards had saved when it was called, then the
+// relays that this brings to light, and lets the detector decide what it can.
+func (im *Importer) CatchUp(ctx context.Context) error {
+	layout, _ := im.Layout()
+	for needs, copied := im.needs(), map[string]bool{}; ; {
+		passes, passCtx := errgroup.WithContext(ctx)
+		for home, behind := range needs {
+			for process := range behind {
+				copied[process] = true
+			}
+			passes.Go(func() error { return im.copyOnce(passCtx, home, behind, 0) })
+		}
+		if err := cmp.Or(passes.Wait(), im.Group.Drain(ctx)); err != nil {
+			return err
+		}
+		needs = im.wanted(layout)
+		maps.DeleteFunc(needs, func(_ int, wanted places) bool {
+			maps.DeleteFunc(wanted, func(process string, _ Place) bool { return copied[process] })
+			return len(wanted) == 0
+		})
+		if len(needs) == 0 {
+			return im.Group.Drain(ctx)
+		}
+	}
+}
+
+func (im *Importer) copyOnce(ctx context.Context, home int, behind places, round uint64) error {
+	q := Request{For: im.Shard, Session: rand.Uint64(), Round: round, Once: true, Behind: behind}
+	for q.Round == 0 || len(q.Behind) > 0 {
+		if err := im.round(ctx, home, &q); err != nil {
+			return err
+		}
+	}
+	return nil
+}

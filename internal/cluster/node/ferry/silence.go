@@ -1,0 +1,101 @@
+package ferry
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// A process's silence in a shard that copies it may be only the copies' lag. So that
+// shard asks the home, and gives up only once the home has: no event is then saved
+// in one and refused in the other.
+
+const (
+	inquireEvery = 250 * time.Millisecond
+	// inquiryWait bounds one inquiry, with the copying that follows from it.
+	inquiryWait = 10 * time.Second
+)
+
+// Standing is a home shard's answer about processes that are overdue in another.
+type Standing struct {
+	// Newer lists those of which it has more, and Sealed those that will have no more
+	// until they restart.
+	Newer  []string
+	Sealed []entry.Silence
+}
+
+// Answer is the home shard's side. It first seals the processes that have been silent
+// there for as long as the importer will wait. The replica must be up to date.
+func Answer(ctx context.Context, home *host.Group, overdue []entry.Silence) (Standing, error) {
+	standing, due := compare(home.Machine, overdue)
+	if len(due) == 0 {
+		return standing, nil
+	}
+	err := seal(ctx, home, due)
+	standing, _ = compare(home.Machine, overdue)
+	return standing, err
+}
+
+func compare(home *shard.Machine, overdue []entry.Silence) (standing Standing, due []entry.Silence) {
+	for i, here := range home.Silences(overdue) {
+		switch there := overdue[i]; {
+		case here.Incarnation != there.Incarnation || here.NextSeq != there.NextSeq:
+			standing.Newer = append(standing.Newer, there.Process)
+		case !here.Awaited:
+			there.For = 0
+			standing.Sealed = append(standing.Sealed, there)
+		case here.For >= there.For:
+			due = append(due, there)
+		}
+	}
+	return standing, due
+}
+
+func seal(ctx context.Context, g *host.Group, silences []entry.Silence) error {
+	return g.Commit(ctx, g.Build(func(b *entry.Builder) {
+		for _, s := range silences {
+			b.Silence(s)
+		}
+	}), func(*shard.Outcome) {})
+}
+
+// inquire settles the overdue processes, until ctx ends.
+func (im *Importer) inquire(ctx context.Context) {
+	for ctxtime.Sleep(ctx, inquireEvery) {
+		layout, _ := im.Layout()
+		byHome := map[int][]entry.Silence{}
+		for _, s := range im.Group.Machine.Overdue() {
+			byHome[layout.Home(s.Process)] = append(byHome[layout.Home(s.Process)], s)
+		}
+		sideBySide(slices.Collect(maps.Keys(byHome)), func(home int) {
+			if err := im.settle(ctx, home, byHome[home]); err != nil {
+				im.Log.Debug("no answer about silent processes", "from", home, "error", err)
+			}
+		})
+	}
+}
+
+func (im *Importer) settle(ctx context.Context, home int, overdue []entry.Silence) error {
+	ctx, cancel := context.WithTimeout(ctx, inquiryWait)
+	defer cancel()
+	standing, err := im.Ask(ctx, home, overdue)
+	if err == nil && len(standing.Sealed) > 0 {
+		err = seal(ctx, im.Group, standing.Sealed)
+	}
+	if err != nil {
+		return err
+	}
+	layout, _ := im.Layout()
+	behind := places{}
+	for _, process := range standing.Newer {
+		behind[process] = Place{Relay: !layout.Copies(im.Shard, process)}
+	}
+	// A first round would add every other process that the home owes.
+	return im.copyOnce(ctx, home, behind, 1)
+}

@@ -1,0 +1,209 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/cluster/node/ferry"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/cluster/node/level"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+const (
+	// tendEvery is how often a replica sees to its duties.
+	tendEvery = 20 * time.Millisecond
+	// dutyWait bounds one attempt at a duty.
+	dutyWait = 5 * time.Second
+)
+
+// held is a replica that runs on this node, with its duties to the cluster.
+type held struct {
+	*host.Group
+	n        *Node
+	shard    int
+	id       uint64
+	dir      string
+	log      *slog.Logger
+	exporter *ferry.Exporter
+	importer *ferry.Importer
+	// late holds the SDK's frames during a backlog, and lateCame says that it has some.
+	late     *level.Queue
+	lateCame chan struct{}
+	// outpaced says that another replica is well ahead, and outpacedAt when one last was.
+	outpaced   atomic.Bool
+	outpacedAt atomic.Int64
+	// These are flush intervals. See ingest.Replicated.
+	ownWish, othersWish atomic.Int64
+	// joining says that the replica began as a newcomer to its shard.
+	joining bool
+	stop    context.CancelFunc
+}
+
+// hold starts the node's replica of a shard.
+func (n *Node) hold(v *view, shard int) (h *held, err error) {
+	seats := v.roster.Shards[shard]
+	h = &held{
+		n: n, shard: shard, id: v.id, dir: path.Join(n.cfg.Dir, fmt.Sprintf("shard-%d", shard)),
+		log: n.cfg.Log.With("shard", shard), exporter: ferry.NewExporter(shard), joining: slices.Contains(seats.Coming, v.id),
+	}
+	h.late, h.lateCame = level.New(h.passOn), make(chan struct{}, 1)
+	var founders []uint64
+	if !seats.Moved {
+		founders = slices.Sorted(slices.Values(seats.Holders))
+	}
+	h.Group, err = host.Start(host.Config{
+		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting,
+		Replica: replica.Config{
+			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.foundOnDisk, Logger: h.log, Name: n.nameOf,
+			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk),
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.importer = &ferry.Importer{
+		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies, Ask: n.askAboutSilence,
+		Layout: func() (*placement.Layout, uint64) {
+			v := n.view.Load()
+			return v.layout, v.rules.Version
+		},
+	}
+	ctx, stop := context.WithCancel(n.life)
+	h.stop = stop
+	n.tasks.Go(func() { h.tend(ctx) })
+	n.tasks.Go(func() { h.admitLate(ctx) })
+	n.tasks.Go(func() { h.watchPace(ctx) })
+	n.tasks.Go(func() { h.gatherWishes(ctx) })
+	if len(v.roster.Shards) > 1 {
+		n.tasks.Go(func() { h.whileLeading(ctx, h.importer.Run) })
+		n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
+	}
+	if shard == controlShard {
+		n.tasks.Go(func() { h.whileLeading(ctx, n.finishMoves) })
+	}
+	if shard == controlShard && n.cfg.Rebalance > 0 && len(v.roster.Shards) > 1 {
+		n.tasks.Go(func() { h.whileLeading(ctx, n.balance) })
+	}
+	return h, nil
+}
+
+func (h *held) close() error {
+	h.stop()
+	return h.Close()
+}
+
+// catchUp returns once the replica has all that was committed before the call. It
+// gives up in time for another replica to be asked.
+func (h *held) catchUp(ctx context.Context) error {
+	if h.outpaced.Load() {
+		return errNotServing
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	return h.Replica.Barrier(ctx)
+}
+
+// limits shares the node's disk budget among its replicas. A tenth is left for
+// checkpoints, and because the log frees only whole segments.
+func (n *Node) limits() entry.Tick {
+	v := n.view.Load()
+	return entry.Tick{Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, v.roster.Held(v.id)))}
+}
+
+// segmentBytes keeps the log's segments small beside a replica's budget.
+func segmentBytes(budget uint64) int64 {
+	if budget == 0 {
+		return 0
+	}
+	return int64(min(max(budget/32, 64<<10), 64<<20))
+}
+
+// whileLeading runs a task for each spell in which the replica leads.
+func (h *held) whileLeading(ctx context.Context, task func(context.Context)) {
+	for ctxtime.Sleep(ctx, tendEvery) {
+		if !h.Leads() || !h.Serving() || h.n.view.Load().layout == nil {
+			continue
+		}
+		spell, end := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() { task(spell) })
+		for leads := true; leads; {
+			leads = ctxtime.Sleep(ctx, tendEvery) && h.Leads()
+		}
+		end()
+		running.Wait()
+	}
+}
+
+// tend passes the rules and the roster between the shard's log and the node.
+func (h *held) tend(ctx context.Context) {
+	for rosterSeen := uint64(0); ctxtime.Sleep(ctx, tendEvery); {
+		if !h.Replica.Status().Ready {
+			continue
+		}
+		if _, version := h.Machine.Get(rosterKey); version != rosterSeen || h.Machine.Rules().Version > h.n.view.Load().rules.Version {
+			rosterSeen = version
+			h.report()
+		}
+		if next := h.nextRules(); next.Version > h.Machine.Rules().Version {
+			if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil && ctx.Err() == nil {
+				h.log.Warn("the rules are not yet saved", "version", next.Version, "error", err)
+			}
+		}
+	}
+}
+
+// report tells the node the rules and the roster that the shard holds.
+func (h *held) report() {
+	inForce := h.Machine.Rules()
+	fresh := news{Rules: inForce.Rules, parsed: inForce.Set}
+	if stored, version := h.Machine.Get(rosterKey); version > 0 {
+		var err error
+		if fresh.Roster, err = placement.ParseRoster(stored); err != nil {
+			h.log.Error("cannot read the roster", "error", err)
+		}
+	}
+	h.n.learn(fresh)
+}
+
+// nextRules returns the rules that this replica should see into its shard's log:
+// the cluster's if it leads, or the node's file if it founded the cluster.
+func (h *held) nextRules() entry.Rules {
+	v := h.n.view.Load()
+	switch {
+	case v.layout != nil && h.Leads():
+		return v.rules.Rules
+	case v.layout == nil && h.shard == controlShard && v.seed != nil && v.id == v.roster.Members[0].ID:
+		return firstRules(v.seed, len(v.held))
+	default:
+		return entry.Rules{}
+	}
+}
+
+// commitControl commits rules or a roster, and reports whether they took effect
+// or lost to another change.
+func (h *held) commitControl(ctx context.Context, add func(*entry.Builder)) (won bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, dutyWait)
+	defer cancel()
+	var refused error
+	if err = h.Commit(ctx, h.Build(add), func(o *shard.Outcome) { won, refused = !o.Stale, o.Err }); err == nil {
+		if refused != nil {
+			return false, api.Errorf(api.CodeBadInput, "%v", refused)
+		}
+		h.report()
+	}
+	return won, err
+}

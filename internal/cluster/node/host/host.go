@@ -1,0 +1,259 @@
+// Package host runs one replica of one shard: it feeds the Raft log with frames
+// and ticks, and tells each sender what became of its frames.
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/ingest"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// Config describes one replica.
+type Config struct {
+	Shard int
+	// Replica lacks its Machine and Notify, which Start supplies.
+	Replica replica.Config
+	// Limits returns the retention limits that this node proposes when it leads.
+	Limits func() entry.Tick
+	// Stages takes samples of the delay.
+	Stages *Stages
+	// Applied sees each entry's outcome, on the goroutine that applies them.
+	Applied func(*shard.Outcome)
+	// Withdrawn says that the entries which Applied sees next may not follow on.
+	Withdrawn func()
+	// Starting reports whether the node turns senders away while some replica catches up.
+	Starting func() bool
+}
+
+// Group is a running replica. It is safe for concurrent use.
+type Group struct {
+	Machine *shard.Machine
+	Replica *replica.Replica
+
+	cfg   Config
+	began time.Time
+	wake  chan struct{}
+	stop  func()
+	// serving is set once the replica has caught up and has rules, and ready
+	// while it is also in touch with a quorum.
+	serving, ready atomic.Bool
+	epoch          atomic.Uint64
+	// appliedAt is when the newest entry was applied, and fedAt the newest with frames.
+	appliedAt, fedAt atomic.Int64
+	// commitTime is a running mean of how long the node's batches take.
+	commitTime atomic.Int64
+	// awaited holds the processes that are admitted first under overload.
+	awaited atomic.Pointer[map[string]bool]
+	ticker  ticker
+	sampler sampler
+	// commitOrigin and commitCount name the entries that Commit builds.
+	commitOrigin uint64
+	commitCount  atomic.Uint64
+
+	mu                sync.Mutex
+	outbox            *outbox.Outbox
+	commits           map[entry.ID]func(*shard.Outcome)
+	gathering, closed bool
+}
+
+// Start opens the replica's folder and joins its Raft group.
+func Start(cfg Config) (*Group, error) {
+	g := &Group{
+		cfg: cfg, began: time.Now(), wake: make(chan struct{}, 1), commitOrigin: rand.Uint64(),
+		outbox: outbox.New(rand.Uint64()), commits: map[entry.ID]func(*shard.Outcome){},
+	}
+	g.ticker.origin = rand.Uint64()
+	g.awaited.Store(new(map[string]bool))
+	g.Machine = shard.New(shard.Config{Share: g.share, Applied: g.applied})
+	cfg.Replica.Machine, cfg.Replica.Notify = watchedMachine{g.Machine, g}, g.nudge
+	var err error
+	if g.Replica, err = replica.Start(cfg.Replica); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var loops sync.WaitGroup
+	loops.Go(func() { g.propose(ctx) })
+	loops.Go(func() { g.watchPressure(ctx) })
+	g.stop = func() { cancel(); loops.Wait() }
+	return g, nil
+}
+
+// watchedMachine lets the group see what the replica does to its machine.
+type watchedMachine struct {
+	*shard.Machine
+	g *Group
+}
+
+func (m watchedMachine) Apply(index uint64, data []byte) error {
+	m.g.sampler.began = m.g.now()
+	return m.Machine.Apply(index, data)
+}
+
+// Close may be followed by an Open at an older entry, as the replica repairs itself.
+func (m watchedMachine) Close() {
+	m.g.withdraw()
+	m.g.cfg.Withdrawn()
+	m.Machine.Close()
+}
+
+func (g *Group) withdraw() {
+	// Counting on both sides shows the change to whoever read either flag before it.
+	g.epoch.Add(1)
+	g.serving.Store(false)
+	g.ready.Store(false)
+	g.epoch.Add(1)
+}
+
+// Epoch changes whenever the replica stops serving. What was read from the
+// Machine during a change may be wrong.
+func (g *Group) Epoch() uint64 { return g.epoch.Load() }
+
+// Close stops the replica. Frames that are still waiting get no quorum.
+func (g *Group) Close() error {
+	g.stop()
+	g.withdraw()
+	g.mu.Lock()
+	g.closed = true
+	g.outbox.Fail(outbox.NoQuorum)
+	g.mu.Unlock()
+	return g.Replica.Close()
+}
+
+// Serving reports whether the replica has caught up since it started or was last
+// repaired. Until then its state may be old, so it must not answer.
+func (g *Group) Serving() bool { return g.serving.Load() }
+
+// Ready reports whether the replica is serving and in touch with a quorum.
+func (g *Group) Ready() bool { return g.ready.Load() }
+
+// Following reports whether the replica is serving and still applying entries,
+// however far behind a heavy load has put it. Ticks keep an idle one applying.
+func (g *Group) Following() bool { return g.Serving() && g.lately(&g.appliedAt) }
+
+// Replaying reports whether the replica is applying entries, but has yet to catch up.
+func (g *Group) Replaying() bool { return !g.Serving() && g.lately(&g.appliedAt) }
+
+func (g *Group) lately(at *atomic.Int64) bool { return g.now()-time.Duration(at.Load()) < stalledAfter }
+
+// Leads reports whether this replica is the leader.
+func (g *Group) Leads() bool {
+	leader, _ := g.Replica.Leader()
+	return leader == g.cfg.Replica.ID
+}
+
+// Queue returns the bytes that wait for an answer, and how often batches had to
+// be proposed again.
+func (g *Group) Queue() (bytes int, rewinds uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.outbox.Bytes(), g.outbox.Rewinds()
+}
+
+// CommitTime is a running mean of how long the node's batches take to be applied.
+func (g *Group) CommitTime() time.Duration { return time.Duration(g.commitTime.Load()) }
+
+func (g *Group) now() time.Duration { return time.Since(g.began) }
+
+func (g *Group) nudge() {
+	select {
+	case g.wake <- struct{}{}:
+	default:
+	}
+}
+
+// share tells the detector which predicates and processes are this shard's.
+func (g *Group) share(set *rules.Set, stored []byte) shard.Share {
+	plan, err := placement.ParsePlan(stored)
+	if err != nil || plan.Shards == 1 {
+		return shard.Share{}
+	}
+	layout := placement.NewLayout(plan, set)
+	return shard.Share{
+		Owns:   func(rule string, processes []string) bool { return layout.Owner(rule, processes) == g.cfg.Shard },
+		Copied: func(process string) bool { return plan.Home(process) != g.cfg.Shard },
+	}
+}
+
+// OverBudget refuses a frame for which no history can be expired.
+var OverBudget = wire.Outcome{Code: wire.Overloaded, Message: "the disk budget is used up, and no history can expire yet"}
+
+// Submit offers a frame, as ingest.Sink does.
+func (g *Group) Submit(f *event.Frame, r ingest.Receipt) {
+	if !g.Machine.Admits(f.Process) {
+		Refuse(f, r, OverBudget)
+		return
+	}
+	if f.Key {
+		g.cfg.Stages.sampleFlush(f)
+	}
+	handle, urgent := g.Machine.Handle(f.Stream), (*g.awaited.Load())[f.Process]
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed {
+		Refuse(f, r, outbox.NoQuorum)
+	} else if g.outbox.Add(f, handle, r, urgent, g.now) && !g.gathering {
+		g.nudge()
+	}
+}
+
+// Gather holds frames back for the length of a burst, as ingest.Gatherer does.
+func (g *Group) Gather(burst bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.gathering = burst; !burst && g.outbox.Gathered() {
+		g.nudge()
+	}
+}
+
+// Refuse answers a frame that goes no further.
+func Refuse(f *event.Frame, r ingest.Receipt, why wire.Outcome) { r.Done(lastSeq(f), why) }
+
+func lastSeq(f *event.Frame) uint64 { return f.Seq + uint64(f.Count) - 1 }
+
+// applied passes an entry's outcome to whoever proposed it.
+func (g *Group) applied(o *shard.Outcome) {
+	if g.appliedAt.Store(int64(g.now())); len(o.Frames) > 0 {
+		g.fedAt.Store(int64(g.now()))
+	}
+	g.mu.Lock()
+	mine, commit := g.outbox.Awaits(o.ID), g.commits[o.ID]
+	if commit != nil {
+		delete(g.commits, o.ID)
+		commit(o)
+	}
+	g.mu.Unlock()
+	if mine && !o.Early {
+		g.answer(o)
+	}
+	if g.ticker.applied(o, g.now()-g.sampler.began) {
+		g.nudge()
+	}
+	g.sampler.applied(g, o)
+	g.cfg.Applied(o)
+}
+
+func (g *Group) answer(o *shard.Outcome) {
+	refusals := g.judge(o)
+	g.mu.Lock()
+	took, due := g.outbox.Applied(o.ID, func(frame int) wire.Outcome { return refusals[frame] }, g.now())
+	g.mu.Unlock()
+	if due {
+		g.nudge()
+	}
+	if took > 0 {
+		g.commitTime.Add((int64(min(took, 4*slowestBatch)) - g.commitTime.Load()) / 8)
+		g.cfg.Stages.commit.Observe(took.Seconds())
+	}
+}

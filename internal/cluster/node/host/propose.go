@@ -1,0 +1,217 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+const (
+	// BatchEvery is the least mean time between a node's entries of frames. An entry
+	// costs every replica a write and some messages, whatever its size. Time that was
+	// not used counts for up to batchCredit, so that a burst's stragglers need not wait.
+	BatchEvery  = time.Millisecond
+	batchCredit = 2 * BatchEvery
+	// Once entries take longer than promptCommit to be applied, the time between them
+	// grows, up to slowestBatch. Larger ones cost less an event, and give the node's
+	// other cores more to share.
+	promptCommit = 5 * time.Millisecond
+	slowestBatch = 8 * time.Millisecond
+	// stepEvery is the longest that the outbox goes without a step.
+	stepEvery = 25 * time.Millisecond
+	// tickEvery is how often the leader advances log time.
+	tickEvery = 50 * time.Millisecond
+	// longestTick stops a leader that was starved from ending waits at a stroke.
+	longestTick = 4 * tickEvery
+	// stalledAfter is how long a replica that is in touch may apply nothing.
+	stalledAfter = 6 * tickEvery
+	// commitCheck is how often Commit looks for a new leader, and commitRetry
+	// how long it first waits for an entry that may be lost.
+	commitCheck = 5 * time.Millisecond
+	commitRetry = 200 * time.Millisecond
+	// pressureEvery is how often the processes to admit first are chosen, and
+	// maxAwaited how many they may be.
+	pressureEvery = 100 * time.Millisecond
+	maxAwaited    = 64
+)
+
+// propose keeps the log supplied with frames and ticks.
+func (g *Group) propose(ctx context.Context) {
+	steps := time.NewTicker(stepEvery)
+	defer steps.Stop()
+	for next := time.Duration(0); ; {
+		select {
+		case <-g.wake:
+		case <-steps.C:
+		case <-ctx.Done():
+			return
+		}
+		now := g.now()
+		g.mu.Lock()
+		batched := g.outbox.Step(g.Replica, now)
+		g.mu.Unlock()
+		g.tick(now)
+		g.noteReadiness()
+		if batched {
+			every := (g.CommitTime() - promptCommit) / 2
+			next = max(next, now-batchCredit) + min(max(every, BatchEvery), slowestBatch)
+			time.Sleep(next - g.now())
+		}
+	}
+}
+
+func (g *Group) noteReadiness() {
+	epoch := g.Epoch()
+	ready := g.Replica.Status().Ready && (g.Serving() || g.Machine.Rules().Set != nil)
+	if ready {
+		g.serving.Store(true)
+	}
+	if g.ready.Store(ready); g.Epoch() != epoch {
+		g.withdraw()
+	}
+}
+
+// ticker is the state of a leader's ticks. Ticks are never proposed again, so
+// log time may fall behind real time, but cannot run ahead of it.
+type ticker struct {
+	origin  uint64
+	builder entry.Builder
+	last    time.Duration
+	// backlog says that the detector has work left, which only entries drive.
+	// The next tick then follows as soon as the newest is applied. With several
+	// under way, catching up would crowd out the frames.
+	backlog      atomic.Bool
+	newest, done atomic.Uint64
+	spare        spareTime
+}
+
+func (t *ticker) due() bool { return t.backlog.Load() && t.done.Load() == t.newest.Load() }
+
+// applied reports whether a tick is due.
+func (t *ticker) applied(o *shard.Outcome, took time.Duration) bool {
+	t.spare.applied(took, o.ID.Origin == t.origin, o.Steps, o.Backlog)
+	if o.ID.Origin == t.origin {
+		t.done.Store(o.ID.Number)
+	}
+	t.backlog.Store(o.Backlog)
+	return t.due()
+}
+
+func (g *Group) tick(now time.Duration) {
+	t := &g.ticker
+	if !g.Leads() {
+		t.last = now
+		t.newest.Add(1)
+		return
+	}
+	every := tickEvery
+	if t.backlog.Load() {
+		every = longestTick
+	}
+	// Half a step of slack keeps ticks from slipping to the step after.
+	if now-t.last < every-stepEvery/2 && !t.due() {
+		return
+	}
+	tick := g.cfg.Limits()
+	// Nothing can be saved during a stall or a replay, so it is nobody's silence.
+	// While this node starts, only frames show that another lets senders in.
+	t.builder.Start(entry.ID{Origin: t.origin, Number: t.newest.Add(1)})
+	if elapsed := min(now-t.last, longestTick); g.Following() && (g.lately(&g.fedAt) || !g.cfg.Starting()) {
+		tick.Elapsed = elapsed
+	} else {
+		t.builder.Stall(entry.Stall(elapsed))
+	}
+	t.builder.Tick(tick)
+	if extra := t.spare.grant(now - t.last); extra > 0 && tick.Elapsed > 0 {
+		t.builder.Steps(extra)
+	}
+	if g.Replica.Propose(t.builder.Bytes()) == nil || tick.Elapsed == 0 {
+		t.last = now
+	}
+}
+
+// Build returns an entry for Commit, with the items that add gives it.
+func (g *Group) Build(add func(*entry.Builder)) []byte {
+	var b entry.Builder
+	b.Start(entry.ID{Origin: g.commitOrigin, Number: g.commitCount.Add(1)})
+	add(&b)
+	return b.Bytes()
+}
+
+// Commit proposes an entry until this replica applies it, and shows applied the
+// first outcome. The entry must have an ID of its own, and be safe to repeat.
+// applied must be quick, and must not call the Group.
+func (g *Group) Commit(ctx context.Context, data []byte, applied func(*shard.Outcome)) error {
+	var d entry.Decoder
+	if err := d.Open(data); err != nil {
+		return err
+	}
+	done := make(chan struct{})
+	g.mu.Lock()
+	g.commits[d.ID] = func(o *shard.Outcome) { applied(o); close(done) }
+	g.mu.Unlock()
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.commits, d.ID)
+	}()
+	checks := time.NewTicker(commitCheck)
+	defer checks.Stop()
+	for retry, retryAt, sentIn := commitRetry, time.Duration(0), uint64(0); ; {
+		if _, term := g.Replica.Leader(); term != sentIn || g.now() > retryAt {
+			switch err := g.Replica.Propose(data); {
+			case err == nil:
+				retry, retryAt, sentIn = 2*retry, g.now()+retry, term
+			case !errors.Is(err, replica.ErrNoLeader) && !errors.Is(err, replica.ErrOverloaded):
+				return err
+			}
+		}
+		select {
+		case <-done:
+			return nil
+		case <-checks.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// watchPressure picks, while the outbox is filling, the processes that have been
+// waited for longest. Refusing those would hold back everything else.
+func (g *Group) watchPressure(ctx context.Context) {
+	for checks := time.Tick(pressureEvery); ; {
+		select {
+		case <-checks:
+		case <-ctx.Done():
+			return
+		}
+		var awaited map[string]bool
+		g.mu.Lock()
+		pressed := g.outbox.Pressed()
+		g.mu.Unlock()
+		if pressed {
+			awaited = map[string]bool{}
+			for _, wait := range g.Machine.Report(maxAwaited).Waits {
+				awaited[wait.Process] = true
+			}
+		}
+		g.awaited.Store(&awaited)
+	}
+}
+
+// Drain returns once the detector has no work left.
+func (g *Group) Drain(ctx context.Context) error {
+	for g.Machine.Backlog() {
+		select {
+		case <-time.After(time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

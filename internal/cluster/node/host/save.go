@@ -1,0 +1,179 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// roundBytes is how much of one request is offered at a time, so that no request
+// is refused for its own size. frameBytes is what a frame counts for beside its body.
+const (
+	roundBytes = outbox.Limit / 8
+	frameBytes = 128
+)
+
+// Save saves the frames of one HTTP request, as api.Backend does. A refusal
+// stops only the process that it concerns.
+//
+// It works in rounds. A run's first frame goes alone: only once that is saved
+// exactly as given can the frames that continue it be decoded safely.
+func (g *Group) Save(ctx context.Context, frames []event.Frame) error {
+	var worst error
+	for senders := sortBySender(frames); len(senders) > 0; {
+		r := &round{left: 1, done: make(chan struct{})}
+		for i := 0; i < len(senders) && r.bytes < roundBytes; i++ {
+			senders[i].offer(g, r)
+		}
+		r.finishOne()
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		senders = slices.DeleteFunc(senders, func(s *sender) bool {
+			s.digest(g)
+			worst = Worse(worst, s.err)
+			return s.err != nil || len(s.runs) == 0
+		})
+	}
+	return worst
+}
+
+// Worse picks the error to answer a request with: the first, unless only the
+// second leaves the fate of some events unknown.
+func Worse(first, second error) error {
+	if first == nil || second != nil && definite(first) && !definite(second) {
+		return second
+	}
+	return first
+}
+
+func definite(err error) bool {
+	e, ok := errors.AsType[*api.Error](err)
+	return ok && e.Code != api.CodeNoQuorum && e.Outcome != api.Unknown
+}
+
+// round counts the frames that are not yet answered.
+type round struct {
+	bytes int
+	mu    sync.Mutex
+	left  int
+	done  chan struct{}
+}
+
+func (r *round) expect(f *event.Frame) {
+	r.bytes += len(f.Body) + frameBytes
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.left++
+}
+
+func (r *round) finishOne() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.left--; r.left == 0 {
+		close(r.done)
+	}
+}
+
+// sender is what a request still has to save for one process.
+type sender struct {
+	// runs hold consecutive frames. Of the first, those before saved are saved,
+	// and those before offered have been offered.
+	runs           [][]event.Frame
+	saved, offered int
+	err            error
+
+	round *round
+	// refusal is the round's earliest, and refusedAt its frame's last seq, or 0.
+	refusal   wire.Outcome
+	refusedAt uint64
+}
+
+func sortBySender(frames []event.Frame) (senders []*sender) {
+	byName := map[string]*sender{}
+	for _, f := range frames {
+		s := byName[f.Process]
+		if s == nil {
+			s = &sender{runs: make([][]event.Frame, 1)}
+			byName[f.Process], senders = s, append(senders, s)
+		} else if run := s.runs[len(s.runs)-1]; f.Stream != run[0].Stream || f.Seq != lastSeq(&run[len(run)-1])+1 {
+			s.runs = append(s.runs, nil)
+		}
+		s.runs[len(s.runs)-1] = append(s.runs[len(s.runs)-1], f)
+	}
+	return senders
+}
+
+func (s *sender) offer(g *Group, r *round) {
+	s.round = r
+	first := &s.runs[0][0]
+	if _, resent := g.Machine.Position(first.Stream, first.Seq); resent && s.saved == 0 {
+		s.trim(g)
+	}
+	for run := s.runs[0]; s.err == nil && s.offered < len(run); {
+		f := &run[s.offered]
+		s.offered++
+		r.expect(f)
+		g.Submit(f, s)
+		if s.saved == 0 || r.bytes >= roundBytes {
+			return
+		}
+	}
+}
+
+func (s *sender) trim(g *Group) {
+	s.runs[0], s.err = g.trim(s.runs[0])
+	s.saved, s.offered = 0, 0
+}
+
+// Done implements ingest.Receipt.
+func (s *sender) Done(lastSeq uint64, o wire.Outcome) {
+	if o.Code != wire.Saved {
+		s.round.mu.Lock()
+		if s.refusedAt == 0 || lastSeq < s.refusedAt {
+			s.refusal, s.refusedAt = o, lastSeq
+		}
+		s.round.mu.Unlock()
+	}
+	s.round.finishOne()
+}
+
+// digest acts on the answers of a round.
+func (s *sender) digest(g *Group) {
+	s.saved = s.offered
+	if run := s.runs[0]; s.refusedAt != 0 {
+		f := &run[slices.IndexFunc(run, func(f event.Frame) bool { return lastSeq(&f) == s.refusedAt })]
+		s.err, s.refusedAt = refusalError(s.refusal, f), 0
+		// Another request got there first, perhaps with the same events.
+		if _, kept := g.Machine.Position(f.Stream, f.Seq); kept && s.refusal.Code == wire.Conflict {
+			s.trim(g)
+		}
+	}
+	if s.err == nil && s.saved == len(s.runs[0]) {
+		s.runs, s.saved, s.offered = s.runs[1:], 0, 0
+	}
+}
+
+var errorCodes = map[wire.Code]api.Code{
+	wire.Overloaded: api.CodeOverloaded, wire.Unavailable: api.CodeNoQuorum, wire.Skipped: api.CodeSkipped,
+	wire.Sealed: api.CodeSealed, wire.Conflict: api.CodeConflict, wire.Malformed: api.CodeBadInput,
+}
+
+func refusalError(o wire.Outcome, f *event.Frame) *api.Error {
+	e := &api.Error{Code: errorCodes[o.Code], Message: o.Message}
+	if o.Message == outbox.DiskFull.Message || o.Message == OverBudget.Message {
+		e.Code = api.CodeDiskFull
+	}
+	if !e.Code.Temporary() {
+		e.At = api.EventID{Stream: f.Stream, Seq: f.Seq}
+	}
+	return e
+}

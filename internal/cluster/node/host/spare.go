@@ -1,0 +1,46 @@
+package host
+
+import (
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// longestCatchUp is the most time that a tick is given for extra steps.
+const longestCatchUp = 100 * time.Millisecond
+
+// spareTime turns the time in which the machine waits for entries into steps for a
+// detector that is behind. At one step a tick, it would catch up no faster than the
+// log commits, however idle the cores.
+type spareTime struct {
+	mu sync.Mutex
+	// busy is how long the machine has worked since the last grant.
+	busy time.Duration
+	// steps were taken by the last tick that left a backlog, in the time took.
+	steps entry.Steps
+	took  time.Duration
+}
+
+// applied notes an entry that took some time, and the extra steps that were in it.
+func (s *spareTime) applied(took time.Duration, tick bool, extra entry.Steps, backlog bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.busy += took; !backlog {
+		s.steps = 0
+	} else if tick {
+		s.steps, s.took = 1+extra, max(took, 1)
+	}
+}
+
+// grant returns the extra steps for a tick that follows the last after elapsed. They
+// grow gradually, since later steps may be dearer.
+func (s *spareTime) grant(elapsed time.Duration) entry.Steps {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	idle := min(elapsed-s.busy, longestCatchUp)
+	if s.busy = 0; idle <= 0 || s.steps == 0 {
+		return 0
+	}
+	return entry.Steps(min(idle*time.Duration(s.steps)/s.took, 4*time.Duration(s.steps), entry.MaxSteps))
+}

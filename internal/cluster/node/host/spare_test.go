@@ -1,0 +1,40 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+func TestIdleTimeGoesToCatchingUp(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		// Between two ticks, the machine is idle and applies frames.
+		idle, frames, step time.Duration
+		want               entry.Steps
+	}{
+		"slow commits":        {idle: 60 * ms, step: 2 * ms, want: 30},
+		"very slow commits":   {idle: 190 * ms, step: 2 * ms, want: 50},
+		"quick commits":       {idle: ms, step: 2 * ms, want: 0},
+		"busy with frames":    {frames: 60 * ms, step: 2 * ms, want: 0},
+		"steps that are dear": {idle: 190 * ms, step: 150 * ms, want: 0},
+		"steps that are free": {idle: 60 * ms, step: time.Microsecond, want: entry.MaxSteps},
+	} {
+		var s spareTime
+		var extra entry.Steps
+		for range 10 {
+			took := c.step * time.Duration(1+extra)
+			s.applied(took, true, extra, true)
+			s.applied(c.frames, false, 0, true)
+			extra = s.grant(took + c.frames + c.idle)
+		}
+		if extra != c.want {
+			t.Errorf("%s: %d extra steps, want %d", name, extra, c.want)
+		}
+		s.applied(c.step, true, extra, false)
+		if extra = s.grant(time.Second); extra != 0 {
+			t.Errorf("%s: %d extra steps with no backlog", name, extra)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+const oneEdge = "epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+
+// ends returns the ends of oneEdge, on two shards. Shard 1 copies one of them from shard 0.
+func ends(t *testing.T) (copied, own string) {
+	t.Helper()
+	if placement.NewPlan(parseRules(t, oneEdge), 2).Home("a") == 0 {
+		return "a", "b"
+	}
+	return "b", "a"
+}
+
+func stopAll(members []*member) {
+	for _, m := range members {
+		m.stop()
+	}
+}
+
+func (m *member) awaitEvents(count float64) {
+	m.t.Helper()
+	await.Until(m.t, "the copies", func() bool { return m.metric("skewmon_shard_events_total") == count })
+}
+
+func TestAProcessIsNotGivenUpOnBecauseItsCopiesLag(t *testing.T) {
+	t.Parallel()
+	copied, own := ends(t)
+	members := startAll(plan(t, 6, 2, oneEdge))
+	home, owner := holders(members, 0), holders(members, 1)
+	home[0].send(lines(copied, 1, 2) + lines(own, 1, 6))
+	owner[0].awaitEvents(2 + 6)
+	stopAll(owner[1:])
+	home[0].send(lines(copied, 3, 6))
+	home[0].must(func(ctx context.Context) error {
+		_, err := home[0].ApplyRules(ctx, []byte(oneEdge+"\nmax_silence: 1ms"), 0, 0)
+		return err
+	})
+	await.Until(t, "the rules to be known", func() bool { return owner[0].metric("skewmon_rules_version") == 2 })
+	stopAll(home)
+	owner[1].start()
+	owner[2].start()
+	await.Until(t, "the rules to apply", func() bool { return owner[0].metric("skewmon_shard_rules_version") == 2 })
+	// Each predicate is patrolled once a second.
+	var first time.Duration
+	await.Until(t, "a long wait", func() bool {
+		s, err := owner[0].Status(t.Context(), 1)
+		if err != nil || len(s.Waiting) == 0 {
+			return false
+		}
+		if first == 0 {
+			first = time.Duration(s.Waiting[0].For)
+		}
+		return time.Duration(s.Waiting[0].For) > first+2*time.Second
+	})
+
+	startAll(home)
+	await.Until(t, "the violations", func() bool {
+		found, _ := home[0].verdicts(client.Query{Status: "violated"})
+		return slices.ContainsFunc(found, func(v verdict.Verdict) bool { return v.Rule == "shared" && v.From == origin+4e9 })
+	})
+}
+
+// A short max_silence is in force only while nobody sends, so no pause can seal more.
+func TestAProcessThatAnotherShardGivesUpOnIsSealedAtHome(t *testing.T) {
+	t.Parallel()
+	copied, own := ends(t)
+	m := startAll(plan(t, 1, 2, oneEdge))[0]
+	m.send(lines(copied, 1, 2) + lines(own, 1, 4))
+	m.awaitEvents(2 + 4 + 2)
+	m.applyRules(oneEdge + "\nmax_silence: 1ms")
+	await.Until(t, "the owner to give up", func() bool {
+		gaps, _ := m.verdicts(client.Query{Status: "uncertain"})
+		return len(gaps) > 0
+	})
+	m.applyRules(oneEdge)
+	if err := m.settle(m.sending(lines(copied, 3, 3))); refusal(t, err).Code != api.CodeSealed {
+		t.Errorf("a late event gave %v", err)
+	}
+
+	for _, process := range []string{copied, own} {
+		for seq := 1; seq <= 2; seq++ {
+			m.send(event(process, seq, (4+seq)*1e6, `"incarnation":2,"state":{"channel":9}`))
+		}
+	}
+	await.Until(t, "a later violation", func() bool {
+		found, _ := m.verdicts(client.Query{Status: "violated"})
+		return slices.ContainsFunc(found, func(v verdict.Verdict) bool { return v.From == origin+5e9 })
+	})
+}
+
+func TestAFullShardGivesUpOnACopyWhoseHomeIsDownAndItResumes(t *testing.T) {
+	t.Parallel()
+	copied, own := ends(t)
+	members := plan(t, 6, 2, oneEdge)
+	for _, m := range members {
+		m.config.Disk = 1 << 20
+	}
+	home, owner := holders(startAll(members), 0), holders(members, 1)
+	home[0].send(lines(copied, 1, 2) + lines(own, 1, 2))
+	owner[0].awaitEvents(2 + 2)
+	stopAll(home)
+	// These are over the budget, so the last are accepted only once some have expired.
+	seq := 2
+	for ; seq < 150_000; seq += 2000 {
+		owner[0].send(lines(own, seq+1, seq+2000))
+	}
+
+	startAll(home)
+	// The copy resumes at the start of a chunk, and few events need to lie before that.
+	for from := 3; from < 2000; from += 100 {
+		var body string
+		for n := from; n < from+100; n++ {
+			body += event(copied, n, (seq+n)*1e6, fmt.Sprintf(`"state":{"channel":%d}`, seq+n))
+		}
+		home[0].send(body)
+	}
+	// Reading verdicts would fetch the copies, but the leader must do so unasked.
+	await.Until(t, "the copy to resume", func() bool { return owner[0].metric("skewmon_shard_events_total") > float64(seq+1000) })
+	owner[0].send(lines(own, seq+1, seq+2000))
+	await.Until(t, "a later violation", func() bool {
+		found, _ := owner[0].verdicts(client.Query{Status: "violated"})
+		return slices.ContainsFunc(found, func(v verdict.Verdict) bool { return v.From == origin+int64(seq+1990)*1e9 })
+	})
+}

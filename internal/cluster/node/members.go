@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+const (
+	// rosterKey names the roster in the control shard's store, from its second version on.
+	rosterKey = "roster"
+	// settleEvery is how often moving shards are asked whether they have arrived.
+	settleEvery = 100 * time.Millisecond
+)
+
+var (
+	membersCall = shardCall[Change, *placement.Roster]{"members", api.QuorumTimeout}
+	settledCall = shardCall[[]uint64, bool]{"settled", quickWait}
+)
+
+// ClusterPath answers GET with the roster. POST takes a Change, and answers with
+// the roster that begins it.
+const ClusterPath = "/v1/cluster"
+
+// Change adds a node, drains one, or replaces one by doing both.
+type Change struct {
+	Add   string `json:"add,omitempty"`
+	Drain string `json:"drain,omitempty"`
+}
+
+func (n *Node) clusterRoutes() []api.Route {
+	return []api.Route{
+		{Pattern: "GET " + ClusterPath, Role: secure.Read, Handle: func(w http.ResponseWriter, r *http.Request) error {
+			return n.answerChange(w, r, Change{})
+		}},
+		{Pattern: "POST " + ClusterPath, Role: secure.Admin, Handle: func(w http.ResponseWriter, r *http.Request) error {
+			var change Change
+			body := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4<<10))
+			body.DisallowUnknownFields()
+			if err := body.Decode(&change); err != nil {
+				return api.Errorf(api.CodeBadInput, `the body should be like {"add":"HOST:PORT","drain":"HOST:PORT"}: %v`, err)
+			}
+			return n.answerChange(w, r, change)
+		}},
+	}
+}
+
+func (n *Node) answerChange(w http.ResponseWriter, r *http.Request, change Change) error {
+	ctx, cancel := context.WithTimeout(r.Context(), api.QuorumTimeout)
+	defer cancel()
+	if change.Add != "" {
+		if _, err := n.fetchNews(ctx, change.Add); err != nil {
+			return api.Errorf(api.CodeConflict, "start the new node first, with this cluster among its --peers: %v", err)
+		}
+	}
+	roster, err := membersCall.insist(ctx, n, controlShard, change)
+	if err == nil {
+		n.learn(news{Roster: roster})
+		api.WriteJSON(w, roster)
+	}
+	return err
+}
+
+func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Roster, error) {
+	return h.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
+		next, err := current.Change(change.Add, change.Drain)
+		if err != nil {
+			return nil, api.Errorf(api.CodeConflict, "%v", err)
+		}
+		return next, nil
+	})
+}
+
+// changeRoster commits what change makes of the newest roster, unless that is the same.
+func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) (*placement.Roster, error)) (*placement.Roster, error) {
+	for {
+		if err := h.Replica.Barrier(ctx); err != nil {
+			return nil, err
+		}
+		h.report()
+		current := h.n.view.Load().roster
+		next, err := change(current)
+		if err != nil || next == current {
+			return next, err
+		}
+		// The first roster is not in the store, whose versions therefore lag by one.
+		put := entry.Put{Key: rosterKey, Value: next.Marshal(), IfVersion: current.Version - 1}
+		if won, err := h.commitControl(ctx, func(b *entry.Builder) { b.Put(put) }); won || err != nil {
+			return next, err
+		}
+	}
+}
+
+// finishMoves lets nodes delete the replicas that their shards no longer need.
+func (n *Node) finishMoves(ctx context.Context) {
+	for ctxtime.Sleep(ctx, settleEvery) {
+		v := n.view.Load()
+		var arrived []int
+		for shard, seats := range v.roster.Shards {
+			if !seats.Moving() {
+				continue
+			}
+			if done, _ := settledCall.ask(ctx, n, shard, seats.Holders); done {
+				arrived = append(arrived, shard)
+			}
+		}
+		if len(arrived) > 0 {
+			n.propose(ctx, v, v.roster.Settle(arrived))
+		}
+	}
+}
+
+// settled reports whether the shard's members are exactly the holders.
+func (h *held) settled(ctx context.Context, holders []uint64) (bool, error) {
+	if !slices.Contains(holders, h.id) {
+		return false, errNotServing
+	}
+	if err := h.Replica.Barrier(ctx); err != nil {
+		return false, err
+	}
+	status := h.Replica.Status()
+	return len(status.Learners) == 0 && slices.Equal(slices.Sorted(slices.Values(status.Voters)), slices.Sorted(slices.Values(holders))), nil
+}
+
+// propose commits the successor of a view's roster, unless that has one already.
+func (n *Node) propose(ctx context.Context, v *view, next *placement.Roster) {
+	control := v.replica(controlShard)
+	if control == nil {
+		return
+	}
+	_, err := control.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
+		if current.Version != v.roster.Version {
+			return current, nil
+		}
+		return next, nil
+	})
+	if err != nil {
+		n.cfg.Log.Debug("the next roster is not yet saved", "error", err)
+	}
+}

@@ -1,0 +1,250 @@
+// Package node is one member of a cluster. It finds its peers, runs the replicas
+// that the roster gives it, and answers the SDK and HTTP for the whole cluster,
+// asking other nodes about shards that it does not hold.
+//
+// Shard 0 is also the control group: the roster and the rules change by being
+// committed there. Nodes then learn each version from one another, and each
+// shard's leader copies the rules into its own log.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/ingest"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/serve/alert"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/serve/explain"
+	"github.com/skewmon/skewmon/internal/serve/web"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// The services that peers dial, beside calls.
+const (
+	raftService  = "raft"
+	probeService = "probe"
+)
+
+// minDisk is the smallest disk budget.
+const minDisk = 1 << 20
+
+// Config describes a node.
+type Config struct {
+	// Address is where peers and clients reach the node.
+	Address string
+	// Peers are the first members, this node included. A node that has been in
+	// a cluster goes by its roster, and a new one only asks these for it.
+	Peers []string
+	// FS defaults to the operating system's.
+	FS  vfs.FS
+	Dir string
+	// Rules seed a new cluster, and Shards is its shard count, or 0 to choose one.
+	Rules  *rules.Set
+	Shards int
+	// Retain and Disk bound the node's history. Zero means no limit.
+	Retain time.Duration
+	Disk   uint64
+	// Rebalance is how often shards may be moved to even out the load, or 0 for never.
+	Rebalance time.Duration
+	// TrustDisk takes part without hearing from the other replicas.
+	TrustDisk   bool
+	Credentials *secure.Node
+	// AnyHost accepts HTTP requests that name any host.
+	AnyHost bool
+	Alerts  alert.Config
+	// DialVia and Clock inject faults: proxies in front of peers, and a wrong clock.
+	DialVia map[string]string
+	Clock   *refclock.Source
+	Log     *slog.Logger
+}
+
+// Node implements api.Backend and ingest.Sink.
+type Node struct {
+	cfg    Config
+	port   *transport.Port
+	calls  *transport.Calls
+	clock  *refclock.Clock
+	stages *host.Stages
+	// filters are those of other nodes' subscribers.
+	filters filters
+
+	view atomic.Pointer[view]
+	// arranging is held while the next view is made.
+	arranging sync.Mutex
+	// life ends when the node stops, and tasks are what it then waits for.
+	life  context.Context
+	tasks sync.WaitGroup
+	// obstacle says what keeps the node from joining or running its replicas.
+	obstacle atomic.Pointer[string]
+	// heard is when a peer last answered, in socktime.Now time.
+	heard atomic.Int64
+	// stored is the version of the roster on disk, and foundOnDisk the one that
+	// the node started with. Only that one's replicas have a disk to trust.
+	stored, foundOnDisk uint64
+}
+
+// Run serves on the listener until ctx ends. It returns early only if the node
+// cannot start.
+func Run(ctx context.Context, listener net.Listener, cfg Config) error {
+	defer listener.Close()
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	cfg.FS = cmp.Or[vfs.FS](cfg.FS, vfs.OS{})
+	cfg.Peers = slices.Compact(slices.Sorted(slices.Values(cfg.Peers)))
+	if err := cmp.Or(cfg.Check(), cfg.FS.MkdirAll(cfg.Dir)); err != nil {
+		return err
+	}
+	roster, err := loadRoster(&cfg)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	n := newNode(ctx, listener, cfg)
+	if n.obstruct(slog.LevelDebug, "the node is starting"); roster != nil {
+		n.stored, n.foundOnDisk = roster.Version, roster.Version
+		n.port.SetCluster(roster.Cluster)
+	}
+	if err := n.serve(); err != nil {
+		return err
+	}
+	n.learn(news{Roster: roster})
+	if err = n.join(ctx); err == nil {
+		n.gossip(ctx)
+	}
+	stop()
+	n.arranging.Lock()
+	last := n.view.Load()
+	n.arranging.Unlock()
+	for _, h := range last.held {
+		if h != nil {
+			err = errors.Join(err, h.close())
+		}
+	}
+	n.tasks.Wait()
+	return err
+}
+
+// Check says what is wrong with the settings, if anything.
+func (c *Config) Check() error {
+	for _, address := range c.Peers {
+		if name, port, err := net.SplitHostPort(address); err != nil || name == "" || port == "0" || net.ParseIP(name).IsUnspecified() {
+			return fmt.Errorf("others cannot dial %q: a node's address is a host and a fixed port; see --advertise", address)
+		}
+	}
+	switch {
+	case !slices.Contains(c.Peers, c.Address):
+		return fmt.Errorf("the peers do not include this node's own address, %s; list it, or give the listed one with --advertise", c.Address)
+	case c.Shards < 0 || c.Shards > placement.MaxShards:
+		return fmt.Errorf("a cluster has from 1 to %d shards, not %d", placement.MaxShards, c.Shards)
+	case c.Disk != 0 && c.Disk < minDisk:
+		return fmt.Errorf("a disk budget of %d bytes is too small; give at least 1MiB, with its unit", c.Disk)
+	case c.Retain < 0:
+		return fmt.Errorf("history cannot be kept for %v", c.Retain)
+	}
+	return nil
+}
+
+func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
+	n := &Node{cfg: cfg, life: ctx}
+	n.view.Store(&view{seed: cfg.Rules})
+	n.cfg.Rules = nil
+	n.port = transport.NewPort(listener, transport.Config{
+		Self: cfg.Address, ServerTLS: cfg.Credentials.ServerTLS(), PeerTLS: cfg.Credentials.PeerTLS(), IsPeer: cfg.Credentials.IsPeer,
+		Via: cfg.DialVia, Wrap: socktime.Wrap, Log: cfg.Log,
+	})
+	n.calls = n.port.NewCalls()
+	n.clock = refclock.New(refclock.Config{
+		Self: cfg.Address, Source: cfg.Clock,
+		Dial: func(ctx context.Context, addr string) (net.Conn, error) { return n.port.Dial(ctx, addr, probeService) },
+	})
+	n.stages = host.NewStages(n.clock.Now)
+	n.handleCalls()
+	return n
+}
+
+// serve starts everything that answers on the port.
+func (n *Node) serve() error {
+	sdk := ingest.New(ingest.Config{Sink: sink{n}, Clock: n.clock, Log: n.cfg.Log, Authorize: func(token string) error {
+		if !n.cfg.Credentials.Allows(token, secure.Send) {
+			return errors.New("the token does not allow sending events")
+		}
+		return nil
+	}})
+	registry := n.metrics(sdk)
+	alerts, err := alert.New(n.cfg.Alerts, registry, n.cfg.Log)
+	if err != nil {
+		return err
+	}
+	n.tasks.Go(func() { alerts.Run(n.life, n) })
+	server := &http.Server{
+		Handler: n.handler(registry), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ErrorLog: slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelWarn),
+	}
+	context.AfterFunc(n.life, func() { _ = server.Close() })
+	n.tasks.Go(func() { _ = server.Serve(n.port.HTTP()) }) // It ends only by being closed.
+	n.accept(n.port.SDK(), sdk.ServeConn)
+	n.accept(n.port.Service(probeService), n.clock.ServeProbes)
+	n.accept(n.port.Service(raftService), func(conn net.Conn) {
+		_ = transport.Receive(conn, n.receive) // The sender logs a broken link.
+	})
+	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run} {
+		n.tasks.Go(func() { run(n.life) })
+	}
+	return nil
+}
+
+func (n *Node) accept(listener net.Listener, handle func(net.Conn)) {
+	n.tasks.Go(func() {
+		transport.Serve(n.life, listener, func(conn net.Conn) (keep bool) {
+			handle(conn)
+			return false
+		})
+	})
+}
+
+func (n *Node) handler(registry *prometheus.Registry) http.Handler {
+	return api.New(n, api.Options{
+		Credentials: n.cfg.Credentials, AnyHost: n.cfg.AnyHost, Registry: registry,
+		Routes: slices.Concat(web.Routes(n), n.clusterRoutes(), []api.Route{explain.Route(n)}),
+	})
+}
+
+// obstruct records what keeps the node from working, or that nothing does.
+func (n *Node) obstruct(level slog.Level, why string) {
+	if was := n.obstacle.Swap(&why); was != nil && *was != why && why != "" {
+		n.cfg.Log.Log(n.life, level, why)
+	}
+}
+
+// inParallel calls do for each index below count, and returns the results.
+func inParallel[T any](count int, do func(int) T) []T {
+	results := make([]T, count)
+	if count == 1 {
+		results[0] = do(0)
+		return results
+	}
+	var all sync.WaitGroup
+	for i := range results {
+		all.Go(func() { results[i] = do(i) })
+	}
+	all.Wait()
+	return results
+}

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
+)
+
+const (
+	// pageBytes is the size at which a page is full.
+	pageBytes = 128 << 10
+	// pageWait is the longest that a request waits for, or looks for, a verdict.
+	pageWait = 200 * time.Millisecond
+	// pageEvery is the least time between the pages of a reader that keeps up.
+	pageEvery = 4 * time.Millisecond
+)
+
+var pageCall = shardCall[pageQuery, page]{"page", slowWait}
+
+// pageQuery asks for a shard's verdicts on behalf of a node that does not hold it.
+type pageQuery struct {
+	After  int64
+	Filter portableFilter
+	// First asks for an answer at once, and Latest for one that is up to date.
+	First, Latest bool
+}
+
+// page holds the accepted verdicts up to After. Last is the newest decided.
+type page struct {
+	Batch       []byte
+	After, Last int64
+	// Forgotten says only that the query must be made again, with its whole filter.
+	Forgotten bool
+	err       error
+}
+
+func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
+	if !h.fresh() {
+		return page{}, errNotServing
+	}
+	filter, known := h.n.filters.recall(q.Filter, time.Now())
+	if !known {
+		return page{Forgotten: true}, nil
+	}
+	if q.Latest {
+		if err := h.catchUp(ctx); err != nil {
+			return page{}, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, pageWait)
+	defer cancel()
+	var batch verdictlog.Batch
+	log, wake, found := h.Machine.Verdicts(), make(chan struct{}, 1), q.First
+	reader := log.NewReader(uint64(resolve(log, q.After)), filter, wake)
+	defer reader.Close()
+	for len(batch.Bytes()) < pageBytes {
+		more, err := reader.Read(func(v *verdict.Verdict) {
+			batch.Add(reader.After(), v)
+			found = true
+		})
+		if errors.Is(err, verdictlog.ErrExpired) {
+			err = errVerdictsExpired
+		}
+		if err != nil {
+			return page{}, err
+		}
+		if !more && found {
+			return page{Batch: batch.Bytes(), After: int64(reader.After()), Last: int64(reader.After())}, nil
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if !more {
+			select {
+			case <-wake:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return page{Batch: batch.Bytes(), After: int64(reader.After()), Last: resolve(log, atNewest)}, nil
+}
+
+// puller fetches one shard's pages, at most two ahead of its reader.
+type puller struct {
+	pages chan page
+	stop  context.CancelFunc
+	// behind is the reader's: it says that decided verdicts are still to come.
+	behind bool
+}
+
+func (n *Node) pull(shard int, q pageQuery, wake chan<- struct{}) *puller {
+	ctx, stop := context.WithCancel(n.life)
+	p := &puller{pages: make(chan page, 1), stop: stop, behind: true}
+	go func() {
+		for whole := q.Filter; ; {
+			began := time.Now()
+			next, err := pageCall.insist(ctx, n, shard, q)
+			if next.Forgotten {
+				q.Filter = whole
+				continue
+			}
+			if next.err = err; err == nil {
+				q = pageQuery{After: next.After, Filter: whole.brief()}
+			}
+			select {
+			case p.pages <- next:
+			case <-ctx.Done():
+				return
+			}
+			select {
+			case wake <- struct{}{}:
+			default:
+			}
+			if next.After >= next.Last {
+				time.Sleep(pageEvery - time.Since(began))
+			}
+		}
+	}()
+	return p
+}

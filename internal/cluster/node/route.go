@@ -1,0 +1,199 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/node/ferry"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+const (
+	// suspectFor is how long a peer whose call failed is asked only after others.
+	suspectFor = 2 * time.Second
+	// quickWait is how long a lively peer may take over a call that needs neither
+	// a quorum nor its disk, and slowWait over one that may.
+	quickWait = 500 * time.Millisecond
+	slowWait  = 3 * time.Second
+	// electionWait is how long a request waits for a shard to have a quorum again.
+	electionWait = 2 * time.Second
+	// retryEvery is the pause before a shard's replicas are all asked again.
+	retryEvery = 20 * time.Millisecond
+)
+
+// shardCall is a request that any replica of a shard can answer once it is
+// serving. A handler's *api.Error is final; after any other, the next replica is asked.
+type shardCall[Request, Reply any] struct {
+	method transport.Method[addressed[Request], answered[Reply]]
+	// patience is how long a replica on another node may take.
+	patience time.Duration
+}
+
+type addressed[Request any] struct {
+	Shard   int
+	Request Request
+}
+
+type answered[Reply any] struct {
+	Reply   Reply
+	Refusal *api.Error
+}
+
+var errNotServing = errors.New("its replica there is not ready")
+
+func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Context, Request) (Reply, error)) {
+	c.method.Handle(n.calls, func(ctx context.Context, q addressed[Request]) (out answered[Reply], err error) {
+		h := n.view.Load().replica(q.Shard)
+		if h == nil {
+			return out, errNotServing
+		}
+		epoch := h.Epoch()
+		if !h.Serving() {
+			return out, errNotServing
+		}
+		if out.Reply, err = serve(h, ctx, q.Request); h.Epoch() != epoch {
+			return answered[Reply]{}, errNotServing
+		}
+		if refusal, ok := errors.AsType[*api.Error](err); ok {
+			out.Refusal, err = refusal, nil
+		}
+		return out, err
+	})
+}
+
+// ask tries each replica of the shard once, this node's first.
+func (c shardCall[Request, Reply]) ask(ctx context.Context, n *Node, shard int, request Request) (reply Reply, _ error) {
+	q, problem := addressed[Request]{shard, request}, errors.New("none is in touch")
+	for _, p := range n.replicasOf(shard) {
+		out, err := c.askAt(ctx, n, p, q)
+		switch {
+		case err == nil && out.Refusal != nil:
+			return reply, out.Refusal
+		case err == nil:
+			return out.Reply, nil
+		case ctx.Err() != nil:
+			return reply, ctx.Err()
+		}
+		problem = err
+	}
+	return reply, unavailableError{api.Errorf(api.CodeNoQuorum, "no replica of shard %d answers: %v", shard, problem)}
+}
+
+// unavailableError says that no replica gave a final answer.
+type unavailableError struct{ cause *api.Error }
+
+func (e unavailableError) Error() string { return e.cause.Error() }
+func (e unavailableError) Unwrap() error { return e.cause }
+
+// insist asks until a replica answers, which rides out an election or a move.
+func (c shardCall[Request, Reply]) insist(ctx context.Context, n *Node, shard int, request Request) (Reply, error) {
+	for began := time.Now(); ; {
+		reply, err := c.ask(ctx, n, shard, request)
+		if !errors.As(err, new(unavailableError)) || time.Since(began) > electionWait || !ctxtime.Sleep(ctx, retryEvery) {
+			return reply, err
+		}
+	}
+}
+
+// askAt asks a peer, or this node if there is none.
+func (c shardCall[Request, Reply]) askAt(ctx context.Context, n *Node, p *peer, q addressed[Request]) (answered[Reply], error) {
+	if p == nil {
+		return c.method.Call(ctx, n.calls, n.cfg.Address, q)
+	}
+	attempt, cancel := context.WithTimeout(ctx, c.patience)
+	defer cancel()
+	attempt, stop := p.link.WhileLively(attempt)
+	defer stop()
+	out, err := c.method.Call(attempt, n.calls, p.address, q)
+	if err != nil && ctx.Err() == nil && !errors.As(err, new(transport.RemoteError)) {
+		p.failed.Store(socktime.Now())
+	}
+	return out, err
+}
+
+// replicasOf lists whom to ask about a shard, best first. Nil is this node.
+func (n *Node) replicasOf(shard int) (trusted []*peer) {
+	v := n.view.Load()
+	if v.roster == nil {
+		return nil
+	}
+	if v.replica(shard) != nil {
+		trusted = append(trusted, nil)
+	}
+	var suspects []*peer
+	for _, id := range v.roster.Shards[shard].All() {
+		switch p := v.peers[id]; {
+		case p == nil || !p.link.State().Up:
+		case p.suspect() || !p.link.State().Lively:
+			suspects = append(suspects, p)
+		default:
+			trusted = append(trusted, p)
+		}
+	}
+	return append(trusted, suspects...)
+}
+
+func (p *peer) suspect() bool {
+	failed := p.failed.Load()
+	return failed != 0 && socktime.Now()-failed < int64(suspectFor)
+}
+
+// doubts reports whether a call about the shard may lately have gone unanswered.
+func (n *Node) doubts(shard int) bool {
+	v := n.view.Load()
+	return slices.ContainsFunc(v.roster.Shards[shard].All(), func(id uint64) bool { return v.peers[id] != nil && v.peers[id].suspect() })
+}
+
+// none is the request or reply of a call that needs none. gob refuses an empty struct.
+type none bool
+
+// handleCalls says what answers each call.
+func (n *Node) handleCalls() {
+	askNews.Handle(n.calls, n.tellNews)
+	askHealth.Handle(n.calls, n.tellHealth)
+	tellBehind.Handle(n.calls, n.hearBehind)
+	appliedCall.handle(n, (*held).applied)
+	wishCall.handle(n, (*held).wish)
+	saveCall.handle(n, (*held).save)
+	syncCall.handle(n, (*held).sync)
+	positionCall.handle(n, (*held).position)
+	chunkCall.handle(n, (*held).chunk)
+	placeCall.handle(n, (*held).place)
+	pageCall.handle(n, (*held).page)
+	summaryCall.handle(n, (*held).summary)
+	rulesCall.handle(n, (*held).changeRules)
+	spreadCall.handle(n, (*held).takeRules)
+	membersCall.handle(n, (*held).changeMembers)
+	settledCall.handle(n, (*held).settled)
+	countCall.handle(n, (*held).count)
+	fitCall.handle(n, (*held).fit)
+	copyCall.handle(n, (*held).export)
+	silenceCall.handle(n, (*held).answerSilence)
+}
+
+var copyCall = shardCall[ferry.Request, ferry.Reply]{"copy", slowWait}
+
+func (n *Node) fetchCopies(ctx context.Context, home int, q ferry.Request) (ferry.Reply, error) {
+	if q.Once {
+		return copyCall.insist(ctx, n, home, q)
+	}
+	return copyCall.ask(ctx, n, home, q)
+}
+
+func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error) {
+	layout := h.n.view.Load().layout
+	if !h.fresh() || layout == nil {
+		return ferry.Reply{}, errNotServing
+	}
+	if q.Once && q.Round == 0 {
+		if err := h.catchUp(ctx); err != nil {
+			return ferry.Reply{}, err
+		}
+	}
+	return h.exporter.Serve(ctx, h.Machine, layout, q)
+}

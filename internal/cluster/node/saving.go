@@ -1,0 +1,173 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/ingest"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// sink takes the SDK's frames.
+type sink struct{ n *Node }
+
+// Submit implements ingest.Sink. A client goes to a node that holds its shard,
+// so that frames cross the network no more often than replication needs.
+func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
+	v := s.n.view.Load()
+	if v.layout != nil {
+		home := v.layout.Home(f.Process)
+		holders := v.roster.Shards[home].Holders
+		if h := v.held[home]; h != nil && h.Serving() {
+			h.offer(f, age, r)
+			return
+		}
+		if !slices.Contains(holders, v.id) || v.held[home] != nil && v.held[home].joining {
+			others := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == v.id })
+			host.Refuse(f, r, wire.Outcome{Code: wire.Moved, Nodes: v.roster.Addresses(others)})
+			return
+		}
+	}
+	host.Refuse(f, r, notCaughtUp)
+}
+
+// Gather implements ingest.Gatherer.
+func (s sink) Gather(burst bool) {
+	for _, h := range s.n.view.Load().held {
+		if h != nil {
+			h.Gather(burst)
+		}
+	}
+}
+
+// Status implements ingest.Sink.
+func (s sink) Status() ingest.Status {
+	v := s.n.view.Load()
+	set := v.rules.Set
+	if set == nil {
+		return ingest.Status{}
+	}
+	status := ingest.Status{Ready: s.n.inStep() == nil, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
+	var replicas time.Duration
+	for _, h := range v.held {
+		if h != nil {
+			status.Ready = status.Ready && (!h.Serving() || !h.outpaced.Load())
+			status.Lags = status.Lags || h.Serving() && h.Replica.Lags()
+			status.Commit = max(status.Commit, h.CommitTime())
+			status.Busy, replicas = status.Busy+h.Replica.Busy(), replicas+1
+		}
+	}
+	status.Busy /= max(replicas, 1)
+	return status
+}
+
+var (
+	saveCall     = shardCall[[]event.Frame, none]{"save", api.QuorumTimeout}
+	syncCall     = shardCall[none, none]{"sync", api.QuorumTimeout}
+	positionCall = shardCall[string, api.Position]{"position", quickWait}
+)
+
+// backlogWait is how long a read waits for the detector. A long backlog is no lack
+// of quorum, so the read then gets what is decided so far.
+const backlogWait = 3 * time.Second
+
+// routable returns the view once it can say where each process lives.
+func (n *Node) routable(ctx context.Context) (*view, error) {
+	for began := time.Now(); ; {
+		if v := n.view.Load(); v.layout != nil {
+			return v, nil
+		}
+		if time.Since(began) > electionWait || !ctxtime.Sleep(ctx, retryEvery) {
+			return nil, cmp.Or(n.inStep(), errNotServing)
+		}
+	}
+}
+
+// Save implements api.Backend.
+func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
+	v, err := n.routable(ctx)
+	if err != nil {
+		return err
+	}
+	byHome := make([][]event.Frame, v.layout.Shards)
+	for _, f := range frames {
+		home := v.layout.Home(f.Process)
+		byHome[home] = append(byHome[home], f)
+	}
+	for _, err := range inParallel(len(byHome), func(home int) (err error) {
+		if len(byHome[home]) > 0 {
+			_, err = saveCall.insist(ctx, n, home, byHome[home])
+		}
+		// An attempt that went unanswered at another replica may still be saved.
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code.Temporary() && n.doubts(home) {
+			refusal.Outcome = api.Unknown
+		}
+		return err
+	}) {
+		worst = host.Worse(worst, err)
+	}
+	return worst
+}
+
+func (h *held) save(ctx context.Context, frames []event.Frame) (none, error) {
+	return false, h.Save(ctx, frames)
+}
+
+// Position implements api.Backend.
+func (n *Node) Position(process string) (api.Position, bool) {
+	layout := n.view.Load().layout
+	if layout == nil {
+		return api.Position{}, false
+	}
+	at, err := positionCall.ask(n.life, n, layout.Home(process), process)
+	return at, err == nil && at.NextSeq > 0
+}
+
+func (h *held) position(_ context.Context, process string) (api.Position, error) {
+	if info, ok := h.Machine.Process(process); ok {
+		return api.Position{Process: process, Incarnation: info.Incarnation, NextSeq: info.NextSeq, Sealed: info.Sealed}, nil
+	}
+	return api.Position{}, nil
+}
+
+// Sync implements api.Backend.
+func (n *Node) Sync(ctx context.Context) error {
+	v, err := n.routable(ctx)
+	if err != nil {
+		return err
+	}
+	err = cmp.Or(inParallel(v.layout.Shards, func(shard int) error {
+		_, err := syncCall.insist(ctx, n, shard, false)
+		return err
+	})...)
+	if err == nil && v.replica(controlShard) == nil {
+		n.refresh(ctx)
+	}
+	return err
+}
+
+func (h *held) sync(ctx context.Context, _ none) (none, error) {
+	if err := h.Replica.Barrier(ctx); err != nil {
+		return false, err
+	}
+	if h.shard == controlShard || h.n.view.Load().layout == nil {
+		h.report()
+	}
+	decide := h.Drain
+	if layout := h.n.view.Load().layout; layout != nil && layout.Shards > 1 {
+		decide = h.importer.CatchUp
+	}
+	deciding, cancel := context.WithTimeout(ctx, backlogWait)
+	defer cancel()
+	if err := decide(deciding); deciding.Err() == nil {
+		return false, err
+	}
+	return false, ctx.Err()
+}

@@ -1,0 +1,231 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// gossipLapse is how long a node that holds no shard trusts its last word from a peer.
+const gossipLapse = 5 * time.Second
+
+// Ready implements api.Backend.
+func (n *Node) Ready() error {
+	if err := n.inStep(); err != nil {
+		return err
+	}
+	for _, h := range n.view.Load().held {
+		if h != nil && h.Machine.Usage().Full {
+			return api.Errorf(api.CodeDiskFull, "%s", host.OverBudget.Message)
+		}
+	}
+	return nil
+}
+
+// inStep returns nil once the node has caught up, for as long as it is in touch.
+// One shard that loses its quorum does not take the node's others out of use.
+func (n *Node) inStep() error {
+	why := cmp.Or(*n.obstacle.Load(), n.view.Load().lag(socktime.Now()-n.heard.Load() < int64(gossipLapse)))
+	if why != "" {
+		return &api.Error{Code: api.CodeNoQuorum, Message: why}
+	}
+	return nil
+}
+
+// starting reports whether the node is out of step because a replica is replaying its log.
+func (n *Node) starting() bool {
+	return slices.ContainsFunc(n.view.Load().held, func(h *held) bool { return h != nil && !h.joining && h.Replaying() })
+}
+
+// lag says why a node with this view is not in step, or nothing.
+func (v *view) lag(heard bool) (why string) {
+	if v.id == 0 {
+		return "this node is not a member of the cluster; `skewmon cluster add` makes it one"
+	}
+	inTouch := false
+	for _, h := range v.held {
+		switch {
+		case h == nil || h.joining && !h.Serving():
+		case h.Ready():
+			inTouch = true
+		case h.Serving():
+			why = h.waiting()
+		default:
+			return h.waiting()
+		}
+	}
+	switch {
+	case v.layout == nil:
+		return "waiting for the cluster's first rules"
+	case inTouch:
+		return ""
+	case why == "" && !heard:
+		return "no other node answers"
+	}
+	return why
+}
+
+func (h *held) waiting() string {
+	why := cmp.Or(h.Replica.Status().Waiting, "waiting for the rules")
+	if len(h.n.view.Load().held) > 1 {
+		return fmt.Sprintf("shard %d: %s", h.shard, why)
+	}
+	return why
+}
+
+const askHealth = transport.Method[none, api.NodeStatus]("health")
+
+func (n *Node) tellHealth(context.Context, none) (api.NodeStatus, error) {
+	v, status := n.view.Load(), api.NodeStatus{Address: n.cfg.Address, Up: true}
+	for _, h := range v.held {
+		if h != nil && h.Leads() {
+			status.Leads++
+		}
+		if h != nil && !h.Ready() {
+			status.Detail = h.waiting()
+		}
+	}
+	if err := n.Ready(); err != nil {
+		status.Detail = err.Error()
+	}
+	return status, nil
+}
+
+// Status implements api.Backend.
+func (n *Node) Status(ctx context.Context, limit int) api.Status {
+	v, status := n.view.Load(), api.Status{Node: n.cfg.Address, Ready: true}
+	if err := n.Ready(); err != nil {
+		status.Ready, status.Reason = false, err.Error()
+	}
+	if v.roster == nil {
+		return status
+	}
+	members := make(chan []api.NodeStatus)
+	go func() { members <- n.members(ctx, v) }()
+	if status.Shards = len(v.held); v.layout != nil {
+		_, status.Rules = n.Rules()
+		status.Epsilon = api.Duration(v.rules.Set.Epsilon)
+		merge(&status, limit, inParallel(len(v.held), func(shard int) api.Status {
+			part, _ := summaryCall.ask(ctx, n, shard, limit) // The list of nodes shows what is wrong.
+			return part
+		}))
+	}
+	status.Nodes = <-members
+	return status
+}
+
+func (n *Node) members(ctx context.Context, v *view) []api.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	defer cancel()
+	return inParallel(len(v.roster.Members), func(i int) api.NodeStatus {
+		member := v.roster.Members[i]
+		status, _ := askHealth.Call(ctx, n.calls, member.Address, false) // It is then not Up.
+		if status.Address = member.Address; member.Draining {
+			status.Detail = fmt.Sprintf("draining: %d replicas left", v.roster.Held(member.ID))
+		}
+		return status
+	})
+}
+
+var summaryCall = shardCall[int, api.Status]{"summary", slowWait}
+
+// summary is one shard's part of the status. It leaves out the copies that the
+// shard holds of other shards' processes.
+func (h *held) summary(_ context.Context, limit int) (part api.Status, _ error) {
+	layout := h.n.view.Load().layout
+	if layout == nil {
+		return part, errNotServing
+	}
+	report := h.Machine.Report(limit)
+	part.Counts = api.Counts{
+		Processes: report.Processes, Predicates: report.Predicates, Events: h.Machine.Usage().Events,
+		Violated: report.Violated, Proven: report.Proven, Uncertain: report.Uncertain, Waiting: report.Stalled,
+	}
+	for _, process := range h.Machine.Processes() {
+		if layout.Home(process) != h.shard {
+			_, copied := h.Machine.Extent(process)
+			part.Counts.Processes--
+			part.Counts.Events -= min(copied, part.Counts.Events)
+		}
+	}
+	skewed := listTroubled(&part, report.Troubled)
+	for _, wait := range report.Waits {
+		part.Waiting = append(part.Waiting, api.Wait{
+			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen, Ended: wait.Closed,
+		})
+	}
+	epsilon := int64(h.n.view.Load().rules.Set.Epsilon)
+	for _, clock := range report.Clocks {
+		if layout.Home(clock.Process) == h.shard {
+			skew := api.Skew{Process: clock.Process, Lo: api.Duration(clock.Lo), Hi: api.Duration(clock.Hi)}
+			// Of two clocks that are epsilon apart, at least one is half that far out.
+			skew.Exceeded = furthest(skew) > epsilon/2 && (skewed[clock.Process] || max(clock.Lo, -clock.Hi) > epsilon)
+			part.Skew = append(part.Skew, skew)
+		}
+	}
+	part.Skew = worstClocks(part.Skew, limit)
+	return part, nil
+}
+
+// listTroubled also returns the processes of predicates that are uncertain for skew.
+func listTroubled(part *api.Status, troubled []detect.Standing) (skewed map[string]bool) {
+	skewed = map[string]bool{}
+	for _, p := range troubled {
+		listed := api.PredicateStatus{Rule: p.Rule, Processes: p.Processes, Reason: p.Reason.String()}
+		if p.Status == verdict.Violated {
+			listed.Certainty = jsonl.Certainty(p.Proven)
+			part.Violated = append(part.Violated, listed)
+			continue
+		}
+		part.Uncertain = append(part.Uncertain, listed)
+		for _, process := range p.Processes {
+			skewed[process] = skewed[process] || p.Reason == verdict.Skew
+		}
+	}
+	return skewed
+}
+
+func furthest(s api.Skew) int64 { return int64(max(-s.Lo, s.Hi)) }
+
+func worstClocks(clocks []api.Skew, limit int) []api.Skew {
+	slices.SortStableFunc(clocks, func(a, b api.Skew) int { return cmp.Compare(furthest(b), furthest(a)) })
+	return firstOf(clocks, limit)
+}
+
+func firstOf[T any](list []T, limit int) []T { return list[:min(len(list), limit)] }
+
+// merge adds the shards' parts to the status.
+func merge(status *api.Status, limit int, parts []api.Status) {
+	total, waitOf := &status.Counts, map[string]int{}
+	for _, part := range parts {
+		total.Processes += part.Counts.Processes
+		total.Predicates += part.Counts.Predicates
+		total.Violated += part.Counts.Violated
+		total.Proven += part.Counts.Proven
+		total.Uncertain += part.Counts.Uncertain
+		total.Waiting += part.Counts.Waiting
+		total.Events += part.Counts.Events
+		status.Violated = firstOf(append(status.Violated, part.Violated...), limit)
+		status.Uncertain = firstOf(append(status.Uncertain, part.Uncertain...), limit)
+		status.Skew = append(status.Skew, part.Skew...)
+		for _, wait := range part.Waiting {
+			if i, listed := waitOf[wait.Process]; listed {
+				status.Waiting[i].Predicates += wait.Predicates
+			} else {
+				waitOf[wait.Process], status.Waiting = len(status.Waiting), append(status.Waiting, wait)
+			}
+		}
+	}
+	slices.SortStableFunc(status.Waiting, func(a, b api.Wait) int { return cmp.Compare(b.For, a.For) })
+	status.Waiting, status.Skew = firstOf(status.Waiting, limit), worstClocks(status.Skew, limit)
+}

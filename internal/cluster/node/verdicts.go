@@ -1,0 +1,293 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
+)
+
+// A cursor is a tag of the cluster and then, for each shard, the ordinal of the
+// last verdict passed, all in base 36 with dots between. The shard whose verdict
+// the cursor came with has an underscore for its dot, unless that is shard 0.
+// Every replica numbers verdicts alike, so a cursor is good on any node. Until a
+// shard has answered, its ordinal is one of these.
+const (
+	atOldest = -1
+	atNewest = -2
+)
+
+// firstPageWait is how long Read waits for a page that is on its way.
+const firstPageWait = 5 * time.Millisecond
+
+// subscription merges the shards' verdicts. A predicate belongs to one shard, so
+// any interleaving keeps each predicate's order.
+type subscription struct {
+	n      *Node
+	tag    string
+	filter api.Filter
+	feeds  []feed
+	wake   chan struct{}
+	checks <-chan time.Time
+	// reading is the shard whose verdict is being emitted, or 0.
+	reading int
+	// bounded says that the reader wants only what was decided at Bound.
+	bounded bool
+}
+
+// feed reads one shard, from this node's replica or from another node.
+type feed struct {
+	shard int
+	after int64
+	// end is where a bounded reader stops.
+	end    int64
+	host   *held
+	local  *verdictlog.Reader
+	remote *puller
+}
+
+// Subscribe implements api.Backend.
+func (n *Node) Subscribe(after string, filter api.Filter) (api.Subscription, error) {
+	v := n.view.Load()
+	if v.roster == nil {
+		return nil, api.Errorf(api.CodeNoQuorum, "%s", *n.obstacle.Load())
+	}
+	s := &subscription{n: n, tag: v.tag(), filter: filter, wake: make(chan struct{}, 1), checks: time.Tick(gossipEvery)}
+	ordinals, err := parseCursor(after, s.tag, len(v.held))
+	for shard, ordinal := range ordinals {
+		s.feeds = append(s.feeds, feed{shard: shard, after: ordinal, end: math.MaxInt64})
+		s.attach(&s.feeds[shard])
+	}
+	return s, err
+}
+
+func parseCursor(cursor, tag string, shards int) (ordinals []int64, _ error) {
+	switch cursor {
+	case "":
+		return slices.Repeat([]int64{atOldest}, shards), nil
+	case api.Now:
+		return slices.Repeat([]int64{atNewest}, shards), nil
+	}
+	parts := strings.Split(strings.Replace(cursor, "_", ".", 1), ".")
+	for _, part := range parts[1:] {
+		if ordinal, err := strconv.ParseInt(part, 36, 64); err == nil && ordinal >= atNewest {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	if parts[0] != tag || len(parts) != 1+shards || len(ordinals) != shards {
+		return nil, api.Errorf(api.CodeBadInput, "%q is not a cursor of this cluster", cursor)
+	}
+	return ordinals, nil
+}
+
+// Cursor implements api.Subscription.
+func (s *subscription) Cursor() string {
+	cursor := append(make([]byte, 0, 64), s.tag...)
+	for i := range s.feeds {
+		separator := byte('.')
+		if i == s.reading && i > 0 {
+			separator = '_'
+		}
+		cursor = strconv.AppendInt(append(cursor, separator), s.feeds[i].after, 36)
+	}
+	return string(cursor)
+}
+
+// Verdict shows look the verdict that came with a cursor.
+func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error {
+	v, err := n.routable(ctx)
+	if err != nil {
+		return err
+	}
+	ordinals, err := parseCursor(cursor, v.tag(), len(v.held))
+	if err != nil {
+		return err
+	}
+	shard, found := 0, false
+	if before, _, marked := strings.Cut(cursor, "_"); marked {
+		shard = strings.Count(before, ".")
+	}
+	if want := ordinals[shard]; want > 0 {
+		p, err := pageCall.insist(ctx, n, shard, pageQuery{want - 1, portable(api.Filter{}), true, true})
+		if err == nil {
+			err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
+				if int64(ordinal) == want {
+					found = true
+					look(v)
+				}
+			})
+		}
+		if err != nil || found {
+			return err
+		}
+	}
+	return api.Errorf(api.CodeNotFound, "no verdict has the cursor %q", cursor)
+}
+
+// tag tells the cluster's cursors from another's.
+func (v *view) tag() string { return strconv.FormatUint(v.roster.Cluster>>44, 36) }
+
+// resolve turns a cursor's ordinal into the log's.
+func resolve(log *verdictlog.Log, after int64) int64 {
+	switch expired, last := log.Bounds(); after {
+	case atOldest:
+		return int64(expired)
+	case atNewest:
+		return int64(last)
+	default:
+		return after
+	}
+}
+
+// attach reads from this node's replica whenever that is serving and keeps up.
+func (s *subscription) attach(f *feed) {
+	h := s.n.view.Load().replica(f.shard)
+	switch serving := h != nil && h.Serving() && !h.outpaced.Load(); {
+	case s.bounded && f.remote != nil:
+	case serving && (f.local == nil || f.host != h):
+		f.detach()
+		f.after = resolve(h.Machine.Verdicts(), f.after)
+		f.host, f.local = h, h.Machine.Verdicts().NewReader(uint64(f.after), s.filter, s.wake)
+	case !serving && f.remote == nil:
+		s.pull(f)
+	}
+}
+
+func (s *subscription) pull(f *feed) {
+	f.detach()
+	f.remote = s.n.pull(f.shard, pageQuery{f.after, portable(s.filter), true, s.bounded}, s.wake)
+}
+
+func (f *feed) detach() {
+	if f.local != nil {
+		f.local.Close()
+	}
+	if f.remote != nil {
+		f.remote.stop()
+	}
+	f.local, f.remote = nil, nil
+}
+
+// Bound implements api.Subscription. The replica that is read must itself be up to
+// date, since another may have served the Sync. A remote one sees to that, and
+// gives its end, with its first page.
+func (s *subscription) Bound() {
+	s.bounded = true
+	inParallel(len(s.feeds), func(shard int) none {
+		f := &s.feeds[shard]
+		if f.local != nil {
+			epoch := f.host.Epoch()
+			err := f.host.catchUp(s.n.life)
+			if end := resolve(f.host.Machine.Verdicts(), atNewest); err == nil && f.host.Epoch() == epoch {
+				f.end = end
+				return false
+			}
+		}
+		s.pull(f)
+		return false
+	})
+}
+
+// Read implements api.Subscription.
+func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) {
+	coming := false
+	for i := range s.feeds {
+		f := &s.feeds[i]
+		if f.after >= f.end {
+			continue
+		}
+		var again bool
+		s.reading = i
+		if s.attach(f); f.local != nil {
+			again, err = f.readLocal(emit)
+		} else {
+			again, err = f.readRemote(s.bounded, emit)
+			coming = coming || f.remote.behind && f.after < f.end
+		}
+		switch {
+		case errors.Is(err, verdictlog.ErrClosed):
+			// The replica is repairing itself, and will go on from the same verdict.
+			coming = true
+		case errors.Is(err, verdictlog.ErrExpired):
+			return false, errVerdictsExpired
+		case err != nil:
+			return false, fmt.Errorf("shard %d: %w", f.shard, err)
+		}
+		more = more || again && f.after < f.end
+	}
+	if s.reading = 0; coming && !more {
+		select {
+		case <-s.wake:
+		case <-time.After(firstPageWait):
+		}
+	}
+	return more || coming, nil
+}
+
+var errVerdictsExpired = api.Errorf(api.CodeExpired, "verdicts after that cursor have expired")
+
+func (f *feed) readLocal(emit func(*verdict.Verdict)) (more bool, err error) {
+	first := true
+	more, err = f.local.Read(func(v *verdict.Verdict) {
+		if f.after = int64(f.local.After()); first && f.end == math.MaxInt64 {
+			f.host.Delivered(uint64(f.after))
+		}
+		first = false
+		emit(v)
+	})
+	f.after = int64(f.local.After())
+	return more, err
+}
+
+func (f *feed) readRemote(bounded bool, emit func(*verdict.Verdict)) (more bool, err error) {
+	var p page
+	select {
+	case p = <-f.remote.pages:
+	default:
+		return false, nil
+	}
+	if f.remote.behind = p.After < p.Last; p.err != nil {
+		// A shard that is out of reach holds back no other shard's followers.
+		if !bounded && errors.As(p.err, new(unavailableError)) {
+			return false, nil
+		}
+		return false, p.err
+	}
+	if bounded {
+		f.end = min(f.end, p.Last)
+	}
+	err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
+		f.after = int64(ordinal)
+		emit(v)
+	})
+	if err == nil {
+		f.after = p.After
+	}
+	return f.remote.behind && len(f.remote.pages) > 0, err
+}
+
+// Wait implements api.Subscription. It also returns now and then by itself, so
+// that Read notices a shard that has moved.
+func (s *subscription) Wait(ctx context.Context) error {
+	select {
+	case <-s.wake:
+	case <-s.checks:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// Close implements api.Subscription.
+func (s *subscription) Close() {
+	for i := range s.feeds {
+		s.feeds[i].detach()
+	}
+}

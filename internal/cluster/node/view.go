@@ -1,0 +1,218 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard"
+)
+
+// view is what a node knows and runs at one moment. It never changes.
+type view struct {
+	// roster is nil until the node has found its cluster, and id 0 unless the
+	// node is a member.
+	roster *placement.Roster
+	id     uint64
+	// layout is nil until the cluster has rules. The node's own, seed, are then
+	// let go, since they may be large.
+	seed   *rules.Set
+	rules  shard.Rules
+	layout *placement.Layout
+	// held has a place for each shard, which is nil unless a replica runs here.
+	held  []*held
+	peers map[uint64]*peer
+}
+
+// peer is another member.
+type peer struct {
+	address string
+	link    *transport.Link
+	stop    context.CancelFunc
+	// failed is when a call to it last failed, in arrival.Now time.
+	failed atomic.Int64
+}
+
+func (v *view) rosterVersion() uint64 {
+	if v.roster == nil {
+		return 0
+	}
+	return v.roster.Version
+}
+
+// replica returns the node's replica of a shard, or nil.
+func (v *view) replica(shard int) *held {
+	if shard < 0 || shard >= len(v.held) {
+		return nil
+	}
+	return v.held[shard]
+}
+
+// nameOf returns a member's address, or its number once it has left the roster.
+func (n *Node) nameOf(id uint64) string {
+	return cmp.Or(append(n.view.Load().roster.Addresses([]uint64{id}), fmt.Sprint("member ", id))...)
+}
+
+// learn acts on whatever is newer in the news, and tries again what failed before.
+func (n *Node) learn(fresh news) {
+	n.arranging.Lock()
+	defer n.arranging.Unlock()
+	if n.life.Err() != nil {
+		return
+	}
+	next := *n.view.Load()
+	if fresh.Roster != nil && next.roster != nil && fresh.Roster.Cluster != next.roster.Cluster {
+		return
+	}
+	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
+		next.roster, next.id = fresh.Roster, fresh.Roster.ID(n.cfg.Address)
+		n.cfg.Log.Info("roster", "version", next.roster.Version, "nodes", len(next.roster.Members), "shards", len(next.roster.Shards),
+			"replicas_here", next.roster.Held(next.id), "moving", next.roster.Moving())
+		n.port.SetCluster(next.roster.Cluster)
+		n.linkPeers(&next)
+		// Any two processes share a reference while at most one of these changes.
+		n.clock.SetReferences(next.roster.Addresses(slices.Sorted(slices.Values(next.roster.Shards[0].Holders))))
+	}
+	if next.roster == nil {
+		return
+	}
+	obstacle := ""
+	if fresh.Rules.Version > next.rules.Version {
+		if err := n.adoptRules(&next, shard.Rules{Rules: fresh.Rules, Set: fresh.parsed}); err != nil {
+			obstacle = err.Error()
+		}
+	}
+	if err := n.arrange(&next); err != nil {
+		obstacle = err.Error()
+	}
+	n.obstruct(slog.LevelError, obstacle)
+}
+
+func (n *Node) adoptRules(v *view, r shard.Rules) error {
+	plan, err := placement.ParsePlan(r.Placement)
+	if err == nil && r.Set == nil {
+		r.Set, err = rules.Parse(r.Source, "")
+	}
+	if err != nil {
+		return fmt.Errorf("this node cannot read version %d of the rules: %w", r.Version, err)
+	}
+	n.cfg.Log.Info("rules", "version", r.Version, "epsilon", r.Set.Epsilon, "rules", len(r.Set.Rules), "edges", len(r.Set.Edges))
+	if v.seed != nil && !bytes.Equal(v.seed.Marshal(), r.Source) {
+		n.cfg.Log.Warn("the rules file differs from the cluster's rules, which are used instead; change them with `skewmon rules apply`")
+	}
+	v.rules, v.layout, v.seed = r, placement.NewLayout(plan, r.Set), nil
+	return nil
+}
+
+// linkPeers keeps one link to each other member.
+func (n *Node) linkPeers(v *view) {
+	old := maps.Clone(v.peers)
+	v.peers = map[uint64]*peer{}
+	for _, member := range v.roster.Members {
+		if p := old[member.ID]; p != nil {
+			v.peers[member.ID] = p
+			delete(old, member.ID)
+		} else if member.ID != v.id {
+			v.peers[member.ID] = n.link(member)
+		}
+	}
+	for _, gone := range old {
+		gone.stop()
+	}
+}
+
+func (n *Node) link(member placement.Member) *peer {
+	ctx, stop := context.WithCancel(n.life)
+	p := &peer{address: member.Address, link: n.port.NewLink(member.Address, raftService), stop: stop}
+	n.tasks.Go(func() {
+		p.link.Run(ctx, func() {
+			for _, h := range n.view.Load().held {
+				if h != nil {
+					h.Replica.PeerDown(member.ID)
+				}
+			}
+		})
+	})
+	return p
+}
+
+// arrange runs exactly the replicas that the roster gives the node, and makes v
+// the node's view.
+func (n *Node) arrange(v *view) error {
+	was := *v
+	v.held = make([]*held, len(v.roster.Shards))
+	var wanted []int
+	for shard, seats := range v.roster.Shards {
+		h, seated := was.replica(shard), slices.Contains(seats.All(), v.id)
+		switch {
+		case h != nil && seated && h.id == v.id:
+			v.held[shard] = h
+			continue
+		case h != nil:
+			n.discard(h)
+		}
+		if seated {
+			wanted = append(wanted, shard)
+		}
+	}
+	// Deleting comes first: a crash must not leave a folder that no roster names.
+	if err := n.storeRoster(v.roster); err != nil {
+		n.cfg.Log.Debug("the roster is not yet on disk", "error", err)
+	}
+	n.view.Store(new(*v))
+	v.held = slices.Clone(v.held)
+	err := cmp.Or(inParallel(len(wanted), func(i int) (err error) {
+		if v.held[wanted[i]], err = n.hold(v, wanted[i]); err != nil {
+			return fmt.Errorf("shard %d cannot start: %w", wanted[i], err)
+		}
+		return nil
+	})...)
+	for shard, h := range v.held {
+		if h != nil {
+			h.Replica.SetMembers(v.roster.Shards[shard].Holders)
+		}
+	}
+	n.view.Store(v)
+	return err
+}
+
+// discard stops a replica whose shard has moved, and deletes it.
+func (n *Node) discard(h *held) {
+	n.cfg.Log.Info("a shard has moved away", "shard", h.shard)
+	_ = h.close() // Nothing of it is needed any more.
+	if err := os.RemoveAll(h.dir); err != nil {
+		n.cfg.Log.Warn("cannot delete a moved shard", "error", err)
+	}
+}
+
+// raftSender is one replica's end of the links. A message starts with its shard
+// and its sender.
+type raftSender struct {
+	n    *Node
+	head []byte
+}
+
+func (s raftSender) Send(to uint64, parts [][]byte) bool {
+	p := s.n.view.Load().peers[to]
+	return p != nil && p.link.Send(s.head, parts...)
+}
+
+func (n *Node) receive(message []byte) {
+	r := varint.NewReader(message)
+	shard, from := r.Uint(), r.Uint()
+	if h := n.view.Load().replica(int(shard)); h != nil && r.Err() == nil {
+		if err := h.Replica.Receive(from, message[len(message)-r.Len():]); err != nil {
+			h.log.Warn("a peer's message is malformed", "from", from, "error", err)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Layout is a plan applied to one version of the rules. A predicate's owner
+// depends only on the plan, so no rule change moves it.
+type Layout struct {
+	*Plan
+	set *rules.Set
+	// wide holds the owner of each `all` rule.
+	wide map[string]int
+	// acrossEdges lists the shards that own an edge of a process from elsewhere, or a pair of a hub.
+	acrossEdges map[string][]int
+	// groupHomes lists, for each rule with a group, the shards that may hold members.
+	groupHomes map[string][]int
+}
+
+// NewLayout works out who owns what under the rules.
+func NewLayout(plan *Plan, set *rules.Set) *Layout {
+	l := &Layout{plan, set, map[string]int{}, map[string][]int{}, map[string][]int{}}
+	if plan.Shards == 1 {
+		return l
+	}
+	for _, rule := range set.Rules {
+		if rule.Over == rules.All {
+			l.wide[rule.Name] = plan.find(plan.Wide, rule.Name)
+		}
+		if rule.Over != rules.Neighbours {
+			l.groupHomes[rule.Name] = plan.homesOf(&rule)
+		}
+		for hub := range plan.Hubs {
+			if rule.Over == rules.Pairs && rule.Includes(hub) {
+				l.copyTo(hub, l.groupHomes[rule.Name]...)
+			}
+		}
+	}
+	if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
+		for _, edge := range set.Edges {
+			owner := plan.edgeOwner(edge[0], edge[1])
+			l.copyTo(edge[0], owner)
+			l.copyTo(edge[1], owner)
+		}
+	}
+	return l
+}
+
+func (l *Layout) copyTo(process string, shards ...int) {
+	for _, shard := range shards {
+		if shard != l.Home(process) {
+			l.acrossEdges[process] = with(l.acrossEdges[process], shard)
+		}
+	}
+}
+
+func (p *Plan) homesOf(rule *rules.Rule) (homes []int) {
+	for _, process := range rule.Processes {
+		homes = with(homes, p.Home(process))
+	}
+	if len(rule.Patterns) > 0 {
+		for shard := range p.Shards {
+			homes = with(homes, shard)
+		}
+	}
+	return homes
+}
+
+func with(shards []int, shard int) []int {
+	if slices.Contains(shards, shard) {
+		return shards
+	}
+	return append(shards, shard)
+}
+
+// pairOwner gives all the pairs between two shards to one of them, so that
+// events cross each border one way. The parity shares the borders out evenly.
+func pairOwner(a, b int) int {
+	if (a+b)%2 == 0 {
+		return min(a, b)
+	}
+	return max(a, b)
+}
+
+// edgeOwner gives a hub's edges to its neighbours' shards. Each of those then copies
+// one process, and the hub's own shard neither copies nor judges hundreds.
+func (p *Plan) edgeOwner(a, b string) int {
+	switch {
+	case p.Hubs[a] == p.Hubs[b]:
+		return pairOwner(p.Home(a), p.Home(b))
+	case p.Hubs[a]:
+		return p.Home(b)
+	default:
+		return p.Home(a)
+	}
+}
+
+// Open reports whether a process that no rule names can bring new predicates.
+func (l *Layout) Open() bool {
+	return slices.ContainsFunc(l.set.Rules, func(r rules.Rule) bool { return len(r.Patterns) > 0 })
+}
+
+// Owner returns the shard that decides a predicate.
+func (l *Layout) Owner(rule string, processes []string) int {
+	if shard, ok := l.wide[rule]; ok || len(processes) != 2 {
+		return shard
+	}
+	return l.edgeOwner(processes[0], processes[1])
+}
+
+// Sources lists the other shards from which a shard may need copies.
+func (l *Layout) Sources(shard int) (sources []int) {
+	for process, owners := range l.acrossEdges {
+		if slices.Contains(owners, shard) {
+			sources = with(sources, l.Home(process))
+		}
+	}
+	for rule, homes := range l.groupHomes {
+		for _, home := range homes {
+			if home != shard && l.gathers(rule, shard, home) {
+				sources = with(sources, home)
+			}
+		}
+	}
+	return sources
+}
+
+// gathers reports whether a shard decides some of a group rule's predicates
+// over members that live in home.
+func (l *Layout) gathers(rule string, shard, home int) bool {
+	if owner, wide := l.wide[rule]; wide {
+		return owner == shard
+	}
+	return pairOwner(home, shard) == shard && slices.Contains(l.groupHomes[rule], shard)
+}
+
+// Copies reports whether a shard's predicates need a copy of the events of a
+// process whose home is elsewhere.
+func (l *Layout) Copies(shard int, process string) bool {
+	home := l.Home(process)
+	if home == shard {
+		return false
+	}
+	if slices.Contains(l.acrossEdges[process], shard) {
+		return true
+	}
+	for i := range l.set.Rules {
+		if rule := &l.set.Rules[i]; l.gathers(rule.Name, shard, home) && rule.Includes(process) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,108 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Replicas is the number of replicas of a shard, given that many nodes.
+const Replicas = 3
+
+const (
+	// A node gets a replica for every coresPerShard, up to mostPerNode.
+	coresPerShard = 2
+	mostPerNode   = 8
+	// processesPerShard is the fewest processes worth a shard of their own. A smaller
+	// shard spends most of its time on copies of its neighbours.
+	processesPerShard = 350
+	// A node of up to fewCores has none to spare for those copies, so it needs more.
+	fewCores, processesPerTightShard = 4, 1500
+)
+
+// DefaultShards picks the shard count of a new cluster. Every node gets a
+// replica. Part of a replica's work stays on one core, so larger nodes get several,
+// if there are enough processes to keep them busy. Every shard may come to copy the
+// processes around the hubs, so it needs more of its own than those.
+func DefaultShards(nodes, cores int, set *rules.Set) int {
+	trios, least := (nodes+Replicas-1)/Replicas, processesPerShard
+	if cores <= fewCores {
+		least = processesPerTightShard
+	}
+	least = max(least, newGraph(set.Edges).aroundHubs())
+	perNode := max(1, min(cores/coresPerShard, mostPerNode, countProcesses(set)/trios/least))
+	return min(trios*perNode, MaxShards)
+}
+
+func countProcesses(set *rules.Set) int {
+	named := map[string]bool{}
+	for _, edge := range set.Edges {
+		named[edge[0]], named[edge[1]] = true, true
+	}
+	for _, rule := range set.Rules {
+		for _, process := range rule.Processes {
+			named[process] = true
+		}
+	}
+	return len(named)
+}
+
+// Spread returns the nodes of each shard, with its preferred leader first. It
+// starts from the current sets, which may be nil, drops the nodes that are not
+// listed, and moves as few replicas as evens out the rest. Shard 0 of a new
+// cluster gets the first nodes.
+func Spread[Node comparable](current [][]Node, nodes []Node) [][]Node {
+	sets, held := make([][]Node, len(current)), map[Node]int{}
+	for shard, set := range current {
+		for _, node := range set {
+			if slices.Contains(nodes, node) {
+				sets[shard] = append(sets[shard], node)
+				held[node]++
+			}
+		}
+	}
+	for shard := range sets {
+		for len(sets[shard]) < min(Replicas, len(nodes)) {
+			node := least(outside(nodes, sets[shard]), held)
+			sets[shard] = append(sets[shard], node)
+			held[node]++
+		}
+	}
+	for moved := true; moved; {
+		moved = moveOne(sets, nodes, held)
+	}
+	leads := map[Node]int{}
+	for _, set := range sets {
+		i := slices.Index(set, least(set, leads))
+		set[0], set[i] = set[i], set[0]
+		leads[set[0]]++
+	}
+	return sets
+}
+
+// moveOne moves a replica from the fullest node to the emptiest, if that helps.
+func moveOne[Node comparable](sets [][]Node, nodes []Node, held map[Node]int) bool {
+	from := slices.MaxFunc(nodes, func(a, b Node) int { return cmp.Compare(held[a], held[b]) })
+	to := least(nodes, held)
+	if held[from]-held[to] < 2 {
+		return false
+	}
+	for _, set := range slices.Backward(sets) {
+		if i := slices.Index(set, from); i >= 0 && !slices.Contains(set, to) {
+			set[i] = to
+			held[from]--
+			held[to]++
+			return true
+		}
+	}
+	return false
+}
+
+func least[Node comparable](nodes []Node, count map[Node]int) Node {
+	return slices.MinFunc(nodes, func(a, b Node) int { return cmp.Compare(count[a], count[b]) })
+}
+
+func outside[Node comparable](nodes, set []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return slices.Contains(set, node) })
+}

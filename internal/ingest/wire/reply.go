@@ -1,0 +1,123 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+)
+
+// Ack reports on a lane.
+type Ack struct {
+	Lane uint64
+	// Saved is the highest seq known to be saved, or 0.
+	Saved uint64
+	// Outcome, unless its code is Saved, ends the lane.
+	Outcome
+}
+
+// Settings are what a node tells every client.
+type Settings struct {
+	// Ready says that the node can save frames.
+	Ready bool
+	// Behind says that it is lately refusing them, or slow to save them.
+	Behind bool
+	// Epsilon is 0 while it is unknown.
+	Epsilon time.Duration
+	Drift   refclock.Drift
+	// FlushEvery is how often the client should send. One that does so gets a reply to
+	// every second batch, or about every 20 ms if that is rarer. Each acknowledges
+	// all that was saved meanwhile.
+	FlushEvery time.Duration
+}
+
+// Reply is the one message of a node that accepts a connection.
+type Reply struct {
+	Settings
+	// Waiting says that some frames are not yet settled.
+	Waiting  bool
+	Acks     []Ack
+	Readings []refclock.Reading
+	// Echo is Batch.Sent of the batch that the readings' ceilings are for, or 0.
+	Echo int64
+	// Left is the node's instant at which the reply left, or an earlier one.
+	Left int64
+	// Clients is how many connections the node has. Few cannot be what fills a network.
+	Clients int64
+}
+
+const (
+	replyReady = 1 << iota
+	replyWaiting
+	replyBehind
+)
+
+// Append appends the message.
+func (m *Reply) Append(b []byte) []byte {
+	start := len(b)
+	b = append(begin(b, kindReply), varint.Bit(m.Ready, replyReady)|varint.Bit(m.Waiting, replyWaiting)|varint.Bit(m.Behind, replyBehind))
+	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
+	b = varint.AppendUints(varint.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left, m.Clients), uint64(len(m.Acks)))
+	for i := range m.Acks {
+		b = m.Acks[i].append(b)
+	}
+	for _, r := range m.Readings {
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, r.Ref), uint64(r.At))
+		b = varint.AppendInts(b, r.Ceiling-r.At)
+	}
+	return finish(b, start)
+}
+
+func (a *Ack) append(b []byte) []byte {
+	if b = append(varint.AppendUints(b, a.Lane, a.Saved), byte(a.Code)); a.Code == Saved {
+		return b
+	}
+	b = varint.AppendUints(varint.AppendBytes(b, a.Message), a.Incarnation, a.NextSeq, uint64(len(a.Nodes)))
+	for _, node := range a.Nodes {
+		b = varint.AppendBytes(b, node)
+	}
+	return b
+}
+
+func (a *Ack) read(r *varint.Reader) {
+	if a.Lane, a.Saved, a.Code = r.Uint(), r.Uint(), Code(r.Byte()); a.Code == Saved {
+		return
+	}
+	a.Message, a.Incarnation, a.NextSeq = r.Text(), r.Uint(), r.Uint()
+	for range r.Count() {
+		a.Nodes = append(a.Nodes, r.Text())
+	}
+}
+
+// Reply reads a reply into m, reusing its slices. A node's refusal is a *RejectionError.
+func (r *Reader) Reply(m *Reply) error {
+	kind, body, err := r.next(maxMessageBytes)
+	switch {
+	case err != nil:
+		return err
+	case kind == kindRejection:
+		return &RejectionError{body.Text()}
+	case kind != kindReply:
+		return ErrForeign
+	}
+	flags := body.Byte()
+	*m = Reply{Waiting: flags&replyWaiting != 0, Acks: m.Acks[:0], Readings: m.Readings[:0]}
+	m.Settings = Settings{
+		Ready: flags&replyReady != 0, Behind: flags&replyBehind != 0, Drift: refclock.Drift(math.Float64frombits(fixed(&body))),
+		Epsilon: time.Duration(body.Int()), FlushEvery: time.Duration(body.Int()),
+	}
+	if m.Echo, m.Left, m.Clients = body.Int(), body.Int(), body.Int(); m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
+		body.Fail()
+	}
+	for n := body.Count(); n > 0 && body.Err() == nil; n-- {
+		m.Acks = append(m.Acks, Ack{})
+		m.Acks[len(m.Acks)-1].read(&body)
+	}
+	for body.Len() > 0 {
+		ref, at := fixed(&body), int64(fixed(&body))
+		m.Readings = append(m.Readings, refclock.Reading{Ref: ref, At: at, Ceiling: at + body.Int()})
+	}
+	return body.Err()
+}

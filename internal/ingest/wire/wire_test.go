@@ -1,0 +1,124 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+var sampleItems = []Item{
+	{
+		Lane: 1, Opens: true, Origin: 9,
+		Frame: event.Frame{Stream: event.Stream{Process: "p", Incarnation: 2}, Seq: 3, Count: 4, Key: true, Body: []byte("body")},
+		Evidence: refclock.Evidence{
+			Declined: true, N: 1, Floors: [event.MaxBounds]refclock.Floor{{Ref: 7, Tight: 110, Loose: 100, Ceiling: 120}},
+			Mono: 20, Span: 5, Epoch: event.Range{Lo: 80, Hi: 81}, Acked: 2, CappedAge: 6,
+		},
+	},
+	{Lane: 1, Closes: true},
+}
+
+var sampleReply = Reply{
+	Settings: Settings{Ready: true, Epsilon: 5, Drift: 0.5, FlushEvery: time.Nanosecond}, Waiting: true,
+	Acks:     []Ack{{Lane: 1, Saved: 6}, {Lane: 2, Outcome: Outcome{Code: Moved, Incarnation: 3, NextSeq: 4, Nodes: []string{"n:1"}, Message: "m"}}},
+	Readings: []refclock.Reading{{Ref: 7, At: 8, Ceiling: 5}}, Echo: 9, Left: 10, Clients: 11,
+}
+
+func writeBatch(items []Item) []byte {
+	var w BatchWriter
+	w.Reset()
+	for i := range items {
+		w.Add(&items[i])
+	}
+	return w.Finish(true, 11, 12)
+}
+
+func readBatch(b []byte) (items []Item, err error) {
+	batch, err := NewReader(bytes.NewReader(b)).Batch()
+	for err == nil && batch.More() {
+		items = append(items, Item{})
+		err = batch.Next(&items[len(items)-1])
+	}
+	return items, err
+}
+
+func readReply(b []byte) (m Reply, err error) {
+	err = NewReader(bytes.NewReader(b)).Reply(&m)
+	return m, err
+}
+
+// A change to these bytes needs a new Version.
+func TestFormat(t *testing.T) {
+	for want, b := range map[string][]byte{
+		"f753444b600500000104050174" + strings.Repeat("00", 1371):                                                          Hello{"t", 5}.Append(nil),
+		"3400000002010b000000000000000c00000000000000010b01700203040104626f647912280aa001020c0107000000000000001414140104": writeBatch(sampleItems),
+		"300000000303000000000000e03f0a0212141602010600020007016d030401036e3a310700000000000000080000000000000005":         sampleReply.Append(nil),
+	} {
+		if got := hex.EncodeToString(b); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	if got, err := readBatch(writeBatch(sampleItems)); err != nil || !reflect.DeepEqual(got, sampleItems) {
+		t.Errorf("the batch came back as %+v, %v", got, err)
+	}
+	if got, err := readReply(sampleReply.Append(nil)); err != nil || !reflect.DeepEqual(got, sampleReply) {
+		t.Errorf("the reply came back as %+v, %v", got, err)
+	}
+}
+
+func TestBatchesReadTogetherShareTheLastDeparture(t *testing.T) {
+	var w BatchWriter
+	var b []byte
+	for sent := range int64(3) {
+		w.Reset()
+		w.Add(&sampleItems[0])
+		b = append(b, w.Finish(false, sent, 0)...)
+	}
+	if batch, err := NewReader(bytes.NewReader(b[:len(b)-1])).Batch(); err != nil || batch.Sent != 2 {
+		t.Errorf("got %+v, %v", batch, err)
+	}
+}
+
+func TestHello(t *testing.T) {
+	hello := func(b []byte) (Hello, error) { return NewReader(bytes.NewReader(b)).Hello() }
+	b := Hello{"secret", 5}.Append(nil)
+	if got, err := hello(b); got != (Hello{"secret", 5}) || err != nil {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	b[len(Magic)+lengthBytes+1]++
+	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 5") {
+		t.Errorf("another version gave %v", err)
+	}
+	for _, b := range [][]byte{[]byte("GET / HTTP/1.1"), Hello{Token: strings.Repeat("x", maxHelloBytes)}.Append(nil)} {
+		if _, err := hello(b); !errors.Is(err, ErrForeign) {
+			t.Errorf("%.14q gave %v", b, err)
+		}
+	}
+}
+
+// Whatever decodes must encode to something that decodes the same.
+func FuzzMessages(f *testing.F) {
+	f.Add(writeBatch(sampleItems))
+	f.Add(sampleReply.Append(nil))
+	f.Add(Hello{"t", 5}.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		_, _ = NewReader(bytes.NewReader(b)).Hello()
+		if items, err := readBatch(b); err == nil {
+			if again, err := readBatch(writeBatch(items)); err != nil || !reflect.DeepEqual(again, items) {
+				t.Fatalf("%+v came back as %+v, %v", items, again, err)
+			}
+		}
+		if m, err := readReply(b); err == nil {
+			if again, err := readReply(m.Append(nil)); err != nil || !reflect.DeepEqual(again, m) {
+				t.Fatalf("%+v came back as %+v, %v", m, again, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,324 @@
+package detect_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+var groupSeeds = flag.Uint64("seeds", 1, "logs to try for each mishap of a large group")
+
+const (
+	groupSize   = 18
+	groupRound  = 20 * ms
+	groupRounds = 300
+)
+
+// A mishap befalls one process of a large group for a while.
+type mishap func(p *peer, ev *event.Event)
+
+var mishaps = map[string]mishap{
+	"none":    func(*peer, *event.Event) {},
+	"late":    func(p *peer, _ *event.Event) { p.late = true },
+	"paused":  func(p *peer, _ *event.Event) { p.paused = true },
+	"restart": func(p *peer, ev *event.Event) { p.restarts = p.IntN(4) == 0; ev.Last = p.restarts && p.IntN(2) == 0 },
+	"gap":     func(p *peer, ev *event.Event) { ev.Gap = p.IntN(3) == 0 },
+	"error":   func(_ *peer, ev *event.Event) { ev.State, _ = event.NewState() },
+	"fast":    func(p *peer, _ *event.Event) { p.skew += 12 * ms },
+	"slow":    func(p *peer, _ *event.Event) { p.skew -= 12 * ms },
+	"future":  func(p *peer, _ *event.Event) { p.skew += int64(8 * time.Hour) },
+	"coarse":  func(p *peer, _ *event.Event) { p.slack = 8 * ms },
+	"carried": func(p *peer, _ *event.Event) { p.carried = true },
+	"wall":    func(p *peer, _ *event.Event) { p.wall = 60 * ms },
+	"blip":    func(p *peer, _ *event.Event) { p.skew += int64(p.IntN(5)/4) * (4*ms + ms/2) },
+	"loose":   func(p *peer, _ *event.Event) { p.slack += p.Int64N(3 * ms) },
+	"moved":   func(p *peer, _ *event.Event) { p.ref = uint64(p.IntN(3) / 2) },
+	"changes": func(*peer, *event.Event) {},
+}
+
+// peer makes the events of one process.
+type peer struct {
+	*rand.Rand
+	last               event.Stamp
+	own, stepped, next int64
+	from, to           int
+	restarts           bool
+	unsent             []event.Frame
+	fate
+}
+
+// fate is how a mishap leaves a peer for one event.
+type fate struct {
+	skew, slack, wall     int64
+	ref                   uint64
+	late, paused, carried bool
+}
+
+// entry is one step of a log: frames, then perhaps new rules, then a tick. With slice,
+// registries act from then on as if they had grown large.
+type entry struct {
+	frames []event.Frame
+	change *change
+	slice  bool
+}
+
+// change gives the rule to the processes from number first on.
+type change struct {
+	first, epsilon int
+	from           int64
+}
+
+func (p *peer) event(at int64, round int, bounds string, befall mishap, sender *peer) event.Frame {
+	ev := &event.Event{Stream: p.last.Stream, Seq: p.last.Seq + 1}
+	if p.restarts {
+		p.restarts = false
+		restarted(ev)
+	}
+	if ev.Seq == 1 || p.IntN(4) > 0 {
+		ch(p.Int64N(120))(ev)
+	}
+	if p.fate = (fate{skew: p.own, slack: 1 + p.Int64N(ms/2)}); p.from <= round && round < p.to {
+		befall(p, ev)
+	}
+	ev.Time = at + p.skew
+	offset := event.Range{Lo: p.skew - p.slack, Hi: p.skew + p.slack}
+	switch bounds {
+	case "reported":
+		ev.HasOffset, ev.Offset = true, offset
+	case "measured":
+		ev.Step, p.stepped = p.skew-p.own-p.stepped, p.skew-p.own
+		ev.Measured = event.Measurement{N: 1, Acked: ev.Seq - 1, Wall: p.wall}
+		if ev.Measured.Bounds[0] = (event.Bound{Ref: 7 + p.ref, Range: offset}); p.carried {
+			ev.Measured.N, ev.Measured.Bounds[0].Ref = 2, event.CarriedRef
+			ev.Measured.Bounds[1] = event.Bound{Ref: 7, Range: event.Range{Lo: offset.Lo - 500*ms, Hi: event.MaxTime / 2}}
+		}
+	}
+	if ev.HLC.L = ev.Time; sender != p && sender.last.Seq > 0 && p.IntN(4) == 0 {
+		ev.Received = []event.Stamp{sender.last}
+	}
+	for _, s := range append(slices.Clone(ev.Received), p.last) {
+		if !s.HLC.Less(ev.HLC) {
+			ev.HLC = event.HLC{L: s.HLC.L, C: s.HLC.C + 1}
+		}
+	}
+	if p.last = stampOf(ev); ev.Last {
+		// How much of a quicker return counts as a gap depends on when a pair runs.
+		p.next += 30 * ms
+	}
+	return frameOf(ev)
+}
+
+func groupLog(seed uint64, bounds, mishap string) []entry {
+	rng := rand.New(rand.NewPCG(seed, 9))
+	peers := make([]*peer, groupSize)
+	for i := range peers {
+		p := &peer{Rand: rng, own: rng.Int64N(2*ms) - ms, next: t0 + rng.Int64N(400*ms), from: rng.IntN(3 * groupRounds)}
+		p.last.Stream, p.to = event.Stream{Process: fmt.Sprintf("p%02d", i), Incarnation: 1}, min(p.from+1+rng.IntN(80), groupRounds-30)
+		peers[i] = p
+	}
+	log := make([]entry, groupRounds)
+	for round := range log {
+		now := t0 + int64(round+1)*groupRound
+		for {
+			p := slices.MinFunc(peers, func(a, b *peer) int { return int(a.next - b.next) })
+			if p.next >= now {
+				break
+			}
+			p.unsent = append(p.unsent, p.event(p.next, round, bounds, mishaps[mishap], peers[rng.IntN(groupSize)]))
+			if p.next += 1 + int64(rng.ExpFloat64()*float64(30*ms)); p.paused {
+				p.next += int64(p.to-round) * groupRound
+			}
+		}
+		for _, p := range peers {
+			if !p.late && rng.IntN(2) == 0 || round == groupRounds-1 {
+				log[round].frames, p.unsent = append(log[round].frames, p.unsent...), nil
+			}
+		}
+		if mishap == "changes" && rng.IntN(25) == 0 {
+			log[round].change = &change{rng.IntN(4), 5 + rng.IntN(6)/5, now + 10*ms + rng.Int64N(3000*ms)}
+		}
+	}
+	log[rng.IntN(groupRounds)].slice = true
+	return log
+}
+
+// rules writes the same predicates over pairs, over a pattern's pairs, or over neighbours.
+func (c change) rules(form, when string) string {
+	var names, edges []string
+	for i := c.first; i < groupSize; i++ {
+		for _, name := range names {
+			edges = append(edges, fmt.Sprintf("[%s, p%02d]", name, i))
+		}
+		names = append(names, fmt.Sprintf("p%02d", i))
+	}
+	if form == "pattern" {
+		names = append(names[:10-c.first], "'p1*'")
+	}
+	over := "pairs, processes: [" + strings.Join(names, ", ") + "]"
+	if form == "neighbours" {
+		over = form
+	}
+	return fmt.Sprintf("epsilon: %dms\ntopology: [%s]\nrules:\n  - {name: r, over: %s, when: '%s'}\n", c.epsilon, strings.Join(edges, ", "), over, when)
+}
+
+// replay applies a log. A restless replica has several cores, and often restarts.
+func replay(t *testing.T, log []entry, form, when string, restless bool) *rig {
+	t.Helper()
+	r := newRig(t, change{epsilon: 5}.rules(form, when))
+	for i, e := range log {
+		offers := make([]track.Offer, len(e.frames))
+		for j := range offers {
+			offers[j].Frame = &e.frames[j]
+		}
+		r.offerAll(offers)
+		if j := slices.IndexFunc(offers, func(o track.Offer) bool { return o.Status != track.Saved }); j >= 0 {
+			t.Fatalf("%+v", offers[j].Result)
+		}
+		if e.change != nil {
+			r.config.Rules = parse(t, e.change.rules(form, when))
+			r.SetRules(r.config.Rules, e.change.from)
+		}
+		if e.slice {
+			r.SliceRegistries()
+		}
+		if restless && i%7 == 0 {
+			r.config.Cores = 3
+			r.restore()
+		}
+		r.Tick(time.Duration(groupRound))
+		r.settle()
+	}
+	return r
+}
+
+// transcripts gives each pair's transcript.
+func (r *rig) transcripts() map[string]string {
+	pairs, texts := map[string][]*verdict.Verdict{}, map[string]string{}
+	for _, v := range r.verdicts {
+		name := fmt.Sprint(v.Rule, slices.Sorted(slices.Values(v.Processes)))
+		pairs[name] = append(pairs[name], v)
+	}
+	for name, verdicts := range pairs {
+		texts[name] = (&rig{verdicts: verdicts}).transcript()
+	}
+	return texts
+}
+
+// compareForms requires a rule over pairs to give the verdicts of one over neighbours,
+// on any replica.
+func compareForms(t *testing.T, log []entry, form, when string) {
+	t.Helper()
+	plain, filed, restless := replay(t, log, "neighbours", when, false), replay(t, log, form, when, false), replay(t, log, form, when, true)
+	if !reflect.DeepEqual(filed.verdicts, restless.verdicts) || !bytes.Equal(filed.Checkpoint(nil), restless.Checkpoint(nil)) {
+		t.Error("the replicas differ")
+	}
+	plain.finish()
+	filed.finish()
+	if want, got := plain.transcripts(), filed.transcripts(); !maps.Equal(want, got) {
+		for name := range want {
+			if want[name] != got[name] {
+				t.Fatalf("%s gives:\n%s\nwant:\n%s", name, got[name], want[name])
+			}
+		}
+		t.Fatalf("%d predicates, want %d", len(got), len(want))
+	}
+}
+
+func TestARegistryChangesNoVerdict(t *testing.T) {
+	var logs uint64
+	for _, mishap := range slices.Sorted(maps.Keys(mishaps)) {
+		for _, bounds := range []string{"none", "reported", "measured"} {
+			if mishap == "future" && bounds == "none" {
+				// The leap looks like idleness, so what is published depends on when a pair runs.
+				continue
+			}
+			for range *groupSeeds {
+				logs++
+				seed := logs
+				t.Run(fmt.Sprint(mishap, "/", bounds, "/", seed), func(t *testing.T) {
+					t.Parallel()
+					form, when := "pairs", "a.ch == b.ch"
+					if seed%2 == 1 && mishap != "changes" {
+						form = "pattern"
+					}
+					if seed%4 == 1 || seed%4 == 2 {
+						when = "a.ch - b.ch < 2 && b.ch - a.ch < 2"
+					}
+					compareForms(t, groupLog(seed, bounds, mishap), form, when)
+				})
+			}
+		}
+	}
+}
+
+// Each change leaves p00's pairs a parked successor under the same rule.
+func TestWithdrawnChangesLeaveTheRunningPairsListed(t *testing.T) {
+	log := groupLog(1, "measured", "none")
+	for i := range 4 {
+		log[50+i].change = &change{first: (i + 1) % 2, epsilon: 5, from: t0 + int64(10+i)*1000*ms}
+	}
+	log[60].change = &change{epsilon: 5, from: t0 + 5000*ms}
+	compareForms(t, log, "pairs", "a.ch == b.ch")
+}
+
+func TestAFailedReadWhileAPairTakesOverIsAnError(t *testing.T) {
+	const pattern = "epsilon: %dms\nrules:\n  - {name: r, over: pairs, processes: ['*'], when: a.ch == b.ch}\n"
+	for failAt := 1; ; failAt++ {
+		r := newRig(t, fmt.Sprintf(pattern, 5))
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(2))
+		r.config.Rules = parse(t, fmt.Sprintf(pattern, 6))
+		r.SetRules(r.config.Rules, t0+100*ms)
+		for at := int64(10); at < 5000; at += 10 {
+			r.offer(frameOf(r.draft("a", at)))
+			r.offer(frameOf(r.draft("b", at)))
+		}
+		history := &countedHistory{History: &r.history, failAt: failAt}
+		r.config.History = history
+		r.restore()
+		if _, err := r.Step(); (err != nil) != (history.reads >= failAt) {
+			t.Fatalf("read %d of %d failed, and the error is %v", failAt, history.reads, err)
+		} else if err == nil {
+			return
+		}
+	}
+}
+
+func TestALateGuestMeetsAnIntervalThatBeganAfterAllThatWasDropped(t *testing.T) {
+	var names []string
+	for i := range 17 {
+		names = append(names, fmt.Sprint("p", i))
+	}
+	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: clash, over: pairs, processes: ["+strings.Join(names, ", ")+"], when: a.ch == b.ch}\n")
+	for i, name := range names {
+		r.send(name, 0, ch(int64(i)))
+	}
+	r.beat(100, names...)
+	// The others fill the registry, so that it drops intervals which p0's next may overlap.
+	for at := int64(110); at < 2800; at += 100 {
+		for i, name := range names[1:] {
+			r.send(name, at, ch(1000+at*100+int64(i)))
+		}
+	}
+	r.send("p1", 2850, ch(77))
+	r.send("p1", 2860, ch(78))
+	r.beat(3000, names[1:]...)
+	r.send("p0", 200, ch(77))
+	r.beat(2000, "p0")
+	r.beat(3000, "p0")
+	r.finish()
+	if !strings.Contains(r.transcript(), "clash proven 2850 p0/3 p1/30") {
+		t.Error("the violation at 2850 is missing")
+	}
+}

@@ -1,0 +1,110 @@
+package detect
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// noticeableWait is the silence from which a wait is reported.
+const noticeableWait = 250 * time.Millisecond
+
+// Report is a snapshot of a detector for people to read.
+type Report struct {
+	// Violated counts the predicates that are violated now, of which Proven are
+	// proven, and Stalled those that wait for a process in Waits.
+	Predicates, Violated, Proven, Uncertain, Stalled int
+	// Troubled lists predicates that are violated or uncertain now.
+	Troubled []Standing
+	// Waits lists the processes that are waited for, longest first.
+	Waits []Wait
+	// Clocks lists the newest bounds of each process that has any.
+	Clocks    []ClockBounds
+	Processes int
+}
+
+// Standing is a predicate's condition at the end of its decided time.
+type Standing struct {
+	*verdict.Predicate
+	Status  verdict.Status
+	Reason  verdict.Reason
+	Proven  bool
+	Message string
+	At      int64
+}
+
+// Wait says that predicates need more events from a process.
+type Wait struct {
+	Process    string
+	Silence    time.Duration
+	Predicates int
+	// Unseen says that the process has never saved an event, and Closed that its
+	// last incarnation has ended.
+	Unseen, Closed bool
+}
+
+// ClockBounds limits a process's clock minus the time in which verdicts are given.
+type ClockBounds struct {
+	Process string
+	event.Range
+}
+
+// Report describes the detector, with at most limit entries in Troubled and in
+// Waits. Its cost grows with the number of predicates.
+func (d *Detector) Report(limit int) Report {
+	r := Report{Processes: len(d.store.Saving())}
+	waiting := make([]int, len(d.store.Tracks))
+	for p := range d.live {
+		stalled := false
+		for t := range p.awaited {
+			if !t.Silenced() && t.Silence() >= noticeableWait && (!p.dozing || t.Silence() >= 2*time.Second) {
+				waiting[t.Index]++
+				stalled = true
+			}
+		}
+		if p.belated() || p.parked {
+			continue
+		}
+		if r.Predicates++; stalled {
+			r.Stalled++
+		}
+		r.count(p, limit)
+	}
+	for i, t := range d.store.Tracks {
+		if _, begun := t.Info(); waiting[i] > 0 {
+			r.Waits = append(r.Waits, Wait{t.Name, t.Silence(), waiting[i], !begun, t.Closed()})
+		}
+		if bounds, ok := t.LatestBounds(); ok {
+			r.Clocks = append(r.Clocks, ClockBounds{t.Name, bounds})
+		}
+	}
+	slices.SortStableFunc(r.Waits, func(a, b Wait) int { return cmp.Compare(b.Silence, a.Silence) })
+	r.Waits = r.Waits[:min(len(r.Waits), limit)]
+	return r
+}
+
+func (r *Report) count(p *predicate, limit int) {
+	c := p.current
+	switch {
+	case p.fold != nil:
+		c = condition{status: verdict.Violated, proven: p.fold.Proven}
+	case c.status == verdict.Clear && p.span.status == verdict.Uncertain:
+		c = p.span
+	}
+	switch c.status {
+	case verdict.Clear:
+		return
+	case verdict.Uncertain:
+		r.Uncertain++
+	case verdict.Violated:
+		if r.Violated++; c.proven {
+			r.Proven++
+		}
+	}
+	if len(r.Troubled) < limit {
+		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, c.message, p.at})
+	}
+}

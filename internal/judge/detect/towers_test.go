@@ -1,0 +1,405 @@
+package detect_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// field is a made-up network of towers, whose frames are computed in advance.
+type field struct {
+	graph    topology.Graph
+	channels int
+	// talk is the share of changes that a neighbour hears of.
+	talk      float64
+	unbounded bool
+	// slack widens the bounds on each side, as after an outage.
+	slack int64
+	// rate gives a tower's changes a second; the default is 2,000.
+	rate func(tower int) float64
+	// wide adds an `all` rule with this condition.
+	wide string
+	// everyPair watches all pairs, and not only neighbours.
+	everyPair bool
+	// fast is how far ahead the first tower's clock is.
+	fast int64
+	// flush is the time between a tower's frames.
+	flush int64
+}
+
+func (f field) rules() string {
+	var edges []string
+	for _, e := range f.graph.Edges() {
+		edges = append(edges, "["+e[0]+", "+e[1]+"]")
+	}
+	source := strings.Replace(clash, "[a, b]", strings.Join(edges, ", "), 1)
+	if f.everyPair {
+		source = strings.Replace(clash, "over: neighbours", "over: pairs, processes: ['tower-*']", 1)
+	}
+	if f.wide != "" {
+		source += fmt.Sprintf("  - {name: every, over: all, processes: [%s], when: %s}\n", strings.Join(f.graph.Names, ", "), f.wide)
+	}
+	return source
+}
+
+type tower struct {
+	event.Event
+	encoder event.Encoder
+	offset  int64
+	inbox   []letter
+	knows   map[int]int
+}
+
+type letter struct {
+	due           int64
+	from, channel int
+	stamp         event.Stamp
+}
+
+type moment struct {
+	at    int64
+	tower int
+	flush bool
+}
+
+func (f field) moments(random *rand.Rand, length int64) (moments []moment) {
+	for i := range f.graph.Names {
+		rate := 2000.0
+		if f.rate != nil {
+			rate = f.rate(i)
+		}
+		for at := int64(0); at < length; at += 1 + int64(random.ExpFloat64()*1e9/rate) {
+			moments = append(moments, moment{at, i, false})
+		}
+		// Clients flush together, and each of three nodes proposes its share.
+		for at := int64(i%3)*ms + 1 + random.Int64N(ms); at < length+f.flush; at += f.flush {
+			moments = append(moments, moment{at, i, true})
+		}
+	}
+	slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(a.at, b.at) })
+	return moments
+}
+
+// frames returns the frames of each millisecond, and the number of intervals.
+func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	towers, states := make([]tower, len(f.graph.Names)), make([]func(*event.Event), f.channels)
+	for i := range towers {
+		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: uint64(i + 1)}
+		towers[i].offset, towers[i].knows = random.Int64N(4*ms)-2*ms, map[int]int{}
+	}
+	towers[0].offset += f.fast
+	for i := range states {
+		states[i] = ch(int64(i))
+	}
+	batches = make([][]event.Frame, (length+f.flush)/ms+1)
+	for _, m := range f.moments(random, length) {
+		t := &towers[m.tower]
+		t.advance(m.at)
+		if t.HasState = !m.flush; m.flush {
+			t.encoder.Add(&t.Event)
+			frame := t.encoder.Cut(nil)
+			for i := 0; i < 3 && !f.unbounded; i++ {
+				bounds := event.Range{Lo: t.offset - f.slack - 20_000 - random.Int64N(40_000), Hi: t.offset + f.slack + 20_000 + random.Int64N(40_000)}
+				frame.Measured.N, frame.Measured.Bounds[i] = i+1, event.Bound{Ref: uint64(i + 1), Range: bounds}
+			}
+			frame.Measured.Acked = frame.Seq - 1
+			batches[m.at/ms] = append(batches[m.at/ms], frame)
+			continue
+		}
+		channel := t.choose(random, f.channels)
+		states[channel](&t.Event)
+		t.encoder.Add(&t.Event)
+		intervals++
+		for _, n := range f.graph.Neighbours[m.tower] {
+			if random.Float64() < f.talk {
+				due := m.at + int64(random.ExpFloat64()*200_000)
+				towers[n].inbox = append(towers[n].inbox, letter{due, m.tower, channel, event.Stamp{Stream: t.Stream, Seq: t.Seq, HLC: t.HLC}})
+			}
+		}
+	}
+	return batches, intervals
+}
+
+// advance starts the tower's next event, with the stamps that are due by then.
+func (t *tower) advance(at int64) {
+	t.Seq, t.Time, t.Received = t.Seq+1, t0+at+t.offset, t.Received[:0]
+	newest := t.HLC
+	t.inbox = slices.DeleteFunc(t.inbox, func(l letter) bool {
+		if l.due >= at {
+			return false
+		}
+		if newest.Less(l.stamp.HLC) {
+			newest = l.stamp.HLC
+		}
+		t.knows[l.from] = l.channel
+		t.Received = slices.DeleteFunc(t.Received, func(s event.Stamp) bool { return s.Stream == l.stamp.Stream })
+		t.Received = append(t.Received, l.stamp)
+		return true
+	})
+	if t.HLC = (event.HLC{L: (t.Time/event.HLCGrain + 1) * event.HLCGrain}); !newest.Less(t.HLC) {
+		t.HLC = event.HLC{L: newest.L, C: newest.C + 1}
+	}
+}
+
+func (t *tower) choose(random *rand.Rand, channels int) int {
+	channel := random.IntN(channels)
+	for _, taken := range t.knows {
+		if taken == channel {
+			return random.IntN(channels)
+		}
+	}
+	return channel
+}
+
+func (r *rig) play(batches [][]event.Frame) {
+	var offers []track.Offer
+	for i, batch := range batches {
+		offers = offers[:0]
+		for j := range batch {
+			offers = append(offers, track.Offer{Frame: &batch[j]})
+		}
+		r.offerAll(offers)
+		if r.settle(); i%50 == 49 {
+			r.Tick(50 * time.Millisecond)
+		}
+	}
+}
+
+func TestStormFoldsOnlyAboveItsRateAndHidesNothing(t *testing.T) {
+	f := field{graph: topology.Hexagonal(49), channels: 1, flush: 10 * ms}
+	batches, _ := f.frames(600 * ms)
+	folding, plain := newRig(t, f.rules()), newRig(t, f.rules()+"fold: false\n")
+	folding.play(batches)
+	plain.play(batches)
+	folding.finish()
+	plain.finish()
+	single, folds := 0, map[uint32][]*verdict.Verdict{}
+	for _, v := range folding.verdicts {
+		switch {
+		case v.Folded && (v.To-v.From > 100*ms || single < 100_000):
+			t.Fatalf("after %d violations, a fold of %d ns", single, v.To-v.From)
+		case v.Folded:
+			folds[v.ID] = append(folds[v.ID], v)
+		case v.Status == verdict.Violated:
+			single++
+		}
+	}
+	unfolded := 0
+	for _, v := range plain.verdicts {
+		i := slices.IndexFunc(folds[v.ID], func(fold *verdict.Verdict) bool { return fold.From <= v.From && v.From < fold.To })
+		switch {
+		case v.Folded:
+			t.Fatal("folded under fold: false")
+		case v.Status != verdict.Violated:
+		case i < 0:
+			unfolded++
+		case v.Proven && !folds[v.ID][i].Proven:
+			t.Fatalf("a fold hides the proven violation %+v", v)
+		}
+	}
+	if len(folds) == 0 || unfolded > single || unfolded < single-len(folds) {
+		t.Fatalf("%d violations lie outside the folds of %d predicates, and %d were published", unfolded, len(folds), single)
+	}
+}
+
+func TestDistanceRuleFindsWhatItsUnindexedFormFinds(t *testing.T) {
+	f := field{graph: topology.Hexagonal(16), channels: 40, talk: 0.5, flush: 10 * ms}
+	batches, _ := f.frames(400 * ms)
+	var transcripts []string
+	for _, when := range []string{"a.ch - b.ch < 3 && b.ch - a.ch < 3", "a.ch < b.ch + 3 && b.ch < a.ch + 3"} {
+		r := newRig(t, strings.Replace(f.rules(), "a.ch == b.ch", when, 1))
+		r.play(batches)
+		r.finish()
+		r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
+		slices.SortStableFunc(r.verdicts, func(a, b *verdict.Verdict) int { return cmp.Compare(a.ID, b.ID) })
+		transcripts = append(transcripts, r.transcript())
+	}
+	if transcripts[0] != transcripts[1] || len(transcripts[0]) < 10_000 {
+		t.Fatalf("the transcripts have %d and %d bytes", len(transcripts[0]), len(transcripts[1]))
+	}
+}
+
+func TestTurnsAndRegistriesFindWhatPromptPairsFind(t *testing.T) {
+	const towers = 140
+	f := field{graph: topology.Ring(towers), channels: 2000, flush: 5 * ms, rate: func(int) float64 { return 400 }}
+	batches, _ := f.frames(700 * ms)
+	var edges [][2]string
+	for i, a := range f.graph.Names {
+		for _, b := range f.graph.Names[:i] {
+			edges = append(edges, [2]string{min(a, b), max(a, b)})
+		}
+	}
+	f.graph = topology.FromEdges(edges)
+	found := func(r *rig) []string {
+		r.finish()
+		r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
+		for _, v := range r.verdicts {
+			slices.SortFunc(v.Intervals, func(a, b verdict.Interval) int { return cmp.Compare(a.Process, b.Process) })
+		}
+		return slices.Sorted(strings.SplitSeq(r.transcript(), "\n"))
+	}
+	// A detector that is never told of time never counts wakings.
+	prompt := newRig(t, f.rules())
+	for i, frame := range slices.Concat(batches...) {
+		if prompt.offer(frame); i%(20*towers) == 0 {
+			prompt.settle()
+		}
+	}
+	want := found(prompt)
+	for name, source := range map[string]string{
+		"turns": f.rules(), "a registry": field{everyPair: true}.rules(),
+	} {
+		r := newRig(t, source)
+		r.play(batches[:400])
+		r.restore()
+		r.play(batches[400:])
+		early := len(slices.DeleteFunc(slices.Clone(r.verdicts), func(v *verdict.Verdict) bool { return v.Status == verdict.Clear }))
+		if got := found(r); !slices.Equal(got, want) || len(want) < 1000 {
+			t.Errorf("found %d violations with %s, and %d without", len(got), name, len(want))
+		}
+		if name == "a registry" && early < len(want)*98/100 {
+			t.Errorf("only %d of %d violations came before the end", early, len(want))
+		}
+	}
+}
+
+func TestBusyCrowdWithCoarseClocksIsUncertainWhereItIsNotSearched(t *testing.T) {
+	f := field{graph: topology.Hexagonal(100), channels: 64, slack: 4 * ms, flush: 10 * ms, wide: "p.ch >= 8"}
+	batches, _ := f.frames(200 * ms)
+	r := newRig(t, f.rules())
+	r.play(batches)
+	r.finish()
+	// There can be no witness until every tower has satisfied the rule once.
+	var earliest int64
+	decoders, satisfied := map[string]*event.Decoder{}, map[string]bool{}
+	for _, frame := range slices.Concat(batches...) {
+		d := cmp.Or(decoders[frame.Process], &event.Decoder{})
+		decoders[frame.Process] = d
+		for d.Open(&frame); d.Next(); {
+			if d.Head.HasState && !satisfied[frame.Process] && event.ReadValue(event.Int, d.Head.State.Values).Bits >= 8 {
+				satisfied[frame.Process], earliest = true, max(earliest, d.Head.Time)
+			}
+		}
+	}
+	var witnesses, passedOver, reached int64
+	for _, v := range r.verdicts {
+		switch {
+		case v.Rule != "every":
+		case v.Status == verdict.Violated:
+			witnesses++
+		case v.Status == verdict.Uncertain:
+			passedOver, reached = passedOver+v.To-v.From, v.To
+		case v.To > earliest && v.To-v.From > ms:
+			t.Fatalf("with bounds this wide, no millisecond is clear: %+v", v)
+		}
+	}
+	if witnesses == 0 || passedOver < 100*ms || reached < t0+180*ms {
+		t.Fatalf("%d witnesses, and %d ns uncertain up to %d", witnesses, passedOver, reached-t0)
+	}
+}
+
+func BenchmarkTowers(b *testing.B) {
+	grid, hubs := topology.Hexagonal(600), topology.Hexagonal(600).WithHubs(4, 300, 1)
+	zipf := func(tower int) float64 {
+		return min(50_000, 60_000*float64(len(hubs.Neighbours[tower]))/300/float64(1+tower%3))
+	}
+	for _, c := range []struct {
+		name string
+		field
+	}{
+		{"tidewell", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms}},
+		{"prompt", field{graph: grid, channels: 64, talk: 1, flush: 3 * ms}},
+		{"far", field{graph: topology.Hexagonal(1000), channels: 4096, talk: 0.1, slack: 3 * ms / 2, flush: 30 * ms}},
+		{"clique", field{graph: topology.Ring(500), channels: 16384, flush: 10 * ms, everyPair: true}},
+		{"busy", field{graph: topology.Ring(500), channels: 16384, talk: 1, flush: 50 * ms, everyPair: true}},
+		{"backlog", field{graph: topology.Ring(500), channels: 16384, flush: 330 * ms, everyPair: true}},
+		{"small", field{graph: topology.Hexagonal(49), channels: 64, talk: 1, flush: 10 * ms}},
+		{"behind", field{graph: grid, channels: 64, talk: 1, flush: 40 * ms}},
+		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1, flush: 40 * ms}},
+		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, flush: 10 * ms, rate: zipf}},
+		{"unbounded", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, unbounded: true}},
+		{"dragged", field{graph: grid, channels: 64, talk: 0.1, flush: 10 * ms, unbounded: true, fast: 60_000 * ms}},
+		{"loose", field{graph: grid, channels: 64, talk: 1, slack: ms, flush: 10 * ms}},
+		{"outage", field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms}},
+		{"wide", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch < 32"}},
+		{"nearly", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch != 0"}},
+		{"murky", field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms, wide: "p.ch >= 8"}},
+		{"storm", field{graph: grid, channels: 1, talk: 1, flush: 10 * ms}},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			batches, intervals := c.frames(2000 * ms)
+			source, violations := c.rules(), 0
+			for b.Loop() {
+				b.StopTimer()
+				r := newRig(b, source)
+				r.config.Emit = func(v *verdict.Verdict) { violations += int(v.Status & verdict.Violated) }
+				r.config.Cores = runtime.GOMAXPROCS(0)
+				r.restore()
+				// The first second fills the pools, and is not timed.
+				r.play(batches[:1000])
+				b.StartTimer()
+				r.play(batches[1000:])
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*intervals/2), "ns/interval")
+			b.ReportMetric(float64(violations)/float64(b.N)/2, "violations/s")
+		})
+	}
+}
+
+// BenchmarkIdle times one second of heartbeats under a million predicates.
+func BenchmarkIdle(b *testing.B) {
+	const processes, reach = 50_000, 20
+	r := newRig(b, clash)
+	r.config.Rules.Edges, r.config.Emit = nil, func(*verdict.Verdict) {}
+	towers := make([]tower, processes)
+	for i := range towers {
+		towers[i].Process = fmt.Sprint("p", i)
+		ch(int64(i))(&towers[i].Event)
+	}
+	for i := range processes * reach {
+		r.config.Rules.Edges = append(r.config.Rules.Edges, [2]string{towers[i/reach].Process, towers[(i/reach+1+i%reach)%processes].Process})
+	}
+	r.Detector = detect.New(r.config)
+	for second := int64(0); b.Loop(); second++ {
+		for n := range towers {
+			t := &towers[n*7919%processes]
+			t.advance(second*1000*ms + int64(n)*20_000)
+			t.encoder.Add(&t.Event)
+			frame := t.encoder.Cut(nil)
+			measured(-500, 500)(&t.Event)
+			frame.Measured, t.HasState = t.Measured, false
+			if r.offer(frame); n%100 == 0 {
+				r.settle()
+			}
+			if n%2500 == 0 {
+				r.Tick(50 * time.Millisecond)
+			}
+		}
+	}
+}
+
+func BenchmarkCheckpoint(b *testing.B) {
+	f := field{graph: topology.Ring(500), channels: 16384, flush: 10 * ms, everyPair: true, rate: func(int) float64 { return 200 }}
+	batches, _ := f.frames(1000 * ms)
+	r := newRig(b, f.rules())
+	r.config.Cores, r.config.Emit = runtime.GOMAXPROCS(0), func(*verdict.Verdict) {}
+	r.restore()
+	r.play(batches)
+	state := r.Checkpoint(nil)
+	for b.Loop() {
+		state = r.Checkpoint(state[:0])
+	}
+	b.ReportMetric(float64(len(state)), "B")
+}

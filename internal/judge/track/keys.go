@@ -1,0 +1,219 @@
+package track
+
+import (
+	"hash/maphash"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Classifier sorts states into classes. An unknown state is of class Never, and
+// class Wild needs a closer look, as odd events do. Its Matcher must be safe for
+// concurrent use.
+type Classifier struct {
+	rules.Matcher
+	small atomic.Pointer[smallStates]
+	// recent remembers larger states by their hash.
+	recent [1 << 12]atomic.Pointer[classified]
+}
+
+type classified struct {
+	state event.State
+	class rules.Class
+}
+
+var recentSeed = maphash.MakeSeed()
+
+// classOf is Class, but quicker for a state that it has seen before. turn should
+// differ from call to call.
+func (by *Classifier) classOf(s event.State, turn int) rules.Class {
+	const longest, replaceEvery = 128, 64
+	if len(s.Values) > longest {
+		return by.Class(s)
+	}
+	slot := &by.recent[maphash.Bytes(recentSeed, s.Values)%uint64(len(by.recent))]
+	known := slot.Load()
+	if known != nil && known.state.Equal(s) {
+		return known.class
+	}
+	class := by.Class(s)
+	// States that never repeat must not cost an allocation each.
+	if known == nil || turn%replaceEvery == 0 {
+		slot.Store(&classified{s.Clone(), class})
+	}
+	return class
+}
+
+// smallStates remembers the classes of states that have the given shape and up to
+// smallBytes of values. An entry is a state's key, with its class in the low two bytes.
+type smallStates struct {
+	shape   string
+	entries [1 << 16]atomic.Uint64
+}
+
+const smallBytes = 5
+
+// find returns where a state belongs, and a key that no other has. Near numbers get
+// near entries, which share cache lines.
+func (s *smallStates) find(values []byte) (entry *atomic.Uint64, key uint64) {
+	var index uint16
+	key = 1
+	for _, b := range slices.Backward(values) {
+		key, index = key<<8|uint64(b), index*129+uint16(b)
+	}
+	return &s.entries[index], key << 16
+}
+
+// smallFor returns the memory for a chunk whose states all have one shape, if that
+// is the first such shape.
+func (by *Classifier) smallFor(c *Chunk) *smallStates {
+	if len(c.table.Shapes) != 1 {
+		return nil
+	}
+	if by.small.Load() == nil {
+		by.small.CompareAndSwap(nil, &smallStates{shape: c.table.Shapes[0]})
+	}
+	if small := by.small.Load(); small.shape == c.table.Shapes[0] {
+		return small
+	}
+	return nil
+}
+
+// watch counts the users of one classifier on one track.
+type watch struct {
+	by    *Classifier
+	users int
+}
+
+// Watch keeps the keys of the process's events by a classifier, until Unwatch has
+// been called as often.
+func (t *Track) Watch(by *Classifier) {
+	if i := t.watchBy(by); i >= 0 {
+		t.watches[i].users++
+		return
+	}
+	t.watches = append(t.watches, watch{by, 1})
+	for c := range t.inMemory {
+		c.classify()
+	}
+}
+
+// Unwatch undoes one Watch.
+func (t *Track) Unwatch(by *Classifier) {
+	i := t.watchBy(by)
+	if t.watches[i].users--; t.watches[i].users == 0 {
+		t.watches = slices.Delete(t.watches, i, i+1)
+	}
+}
+
+func (t *Track) watchBy(by *Classifier) int {
+	return slices.IndexFunc(t.watches, func(w watch) bool { return w.by == by })
+}
+
+// Key packs an event's label with the class of the state in force after it, so
+// that a search for equal states at near times reads eight bytes an event.
+type Key uint64
+
+// keyRange is the greatest distance between two labels that keys can give.
+const keyRange = 1<<47 - 1
+
+// Class returns the class of the state.
+func (k Key) Class() uint16 { return uint16(k) }
+
+// Label returns the event's label, given any other that is within keyRange of it.
+func (k Key) Label(near int64) int64 { return near + k.Since(Key(near)<<16) }
+
+// Since returns how much later k's label is than o's.
+func (k Key) Since(o Key) int64 { return int64((k|0xffff)-o) >> 16 }
+
+type keys struct {
+	by    *Classifier
+	of    []Key
+	plain int
+}
+
+// Keys returns the key of each event, and the index from which no event is odd or
+// Wild. The classifier must watch the process.
+func (c *Chunk) Keys(by *Classifier) (of []Key, plain int) {
+	set := &c.keys
+	for i := 0; set.by != by; i++ {
+		set = &c.moreKeys[i]
+	}
+	return set.of, max(set.plain, c.plain)
+}
+
+// PassSteady returns the position after the last ready event up to a label, but at least
+// pos, and the label of the event before it. No label may fall from pos on. Where it can,
+// it reads only the newest chunk's keys, which lie closer together than its points.
+func (t *Track) PassSteady(pos uint64, label int64) (next uint64, last int64) {
+	if c := t.tail.Load(); c != nil && c.plain == 0 && c.keys.by != nil && c.Outline.Keyed(&c.Outline) {
+		first := c.Outline.Labels.Lo
+		keys := c.keys.of[:min(c.Ready(), len(c.keys.of))]
+		n := sort.Search(len(keys), func(i int) bool { return keys[i].Label(first) > label })
+		if next = c.base + uint64(n); n > 0 && next >= pos && len(keys) == c.Ready() {
+			return next, keys[n-1].Label(first)
+		}
+	}
+	next = max(pos, t.LastBy(label)+1)
+	return next, t.At(next - 1).Label()
+}
+
+// classify gives keys to the events that lack them.
+func (c *Chunk) classify() {
+	for _, w := range c.track.watches {
+		c.extend(c.keySet(w.by))
+	}
+}
+
+func (c *Chunk) keySet(by *Classifier) *keys {
+	if c.keys.by == nil || c.keys.by == by {
+		c.keys.by = by
+		return &c.keys
+	}
+	for i := range c.moreKeys {
+		if c.moreKeys[i].by == by {
+			return &c.moreKeys[i]
+		}
+	}
+	// A chunk that is used again still has room for these.
+	n := len(c.moreKeys)
+	c.moreKeys = slices.Grow(c.moreKeys, 1)[:n+1]
+	c.moreKeys[n] = keys{by: by, of: c.moreKeys[n].of[:0]}
+	return &c.moreKeys[n]
+}
+
+func (c *Chunk) extend(set *keys) {
+	from := len(set.of)
+	set.of = slices.Grow(set.of, len(c.Points)-from)[:len(c.Points)]
+	small, values, start := set.by.smallFor(c), c.table.Values, uint32(0)
+	if from > 0 {
+		start = c.Points[from-1].values
+	}
+	for i := from; i < len(c.Points); i++ {
+		p, class := &c.Points[i], rules.Never
+		size := p.values - start
+		switch start = p.values; {
+		case small != nil && size-1 < smallBytes:
+			entry, key := small.find(values[start-size : start])
+			known := entry.Load()
+			if known&^0xffff != key {
+				known = key | uint64(set.by.Class(c.state(i)))
+				entry.Store(known)
+			}
+			class = rules.Class(known)
+		case p.Flags&Opens != 0:
+			class = set.by.classOf(c.state(i), i)
+		case p.Flags&Unknown != 0:
+		case i == 0:
+			class = set.by.classOf(c.carry.state(0), i)
+		default:
+			class = rules.Class(set.of[i-1].Class())
+		}
+		if set.of[i] = Key(p.Label)<<16 | Key(class); class == rules.Wild {
+			set.plain = i + 1
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package event
+
+import (
+	"math/bits"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+)
+
+// reader reads the rare parts of a body, from positions that its caller keeps.
+type reader struct {
+	varint.Reader
+	body []byte
+}
+
+// from moves the reader to a position, and fails it if that is past the end.
+// A reader that has failed stays so.
+func (r *reader) from(at int) *reader {
+	if at > len(r.body) || r.Err() != nil {
+		r.Fail()
+	} else {
+		r.Reader = varint.NewReader(r.body[at:])
+	}
+	return r
+}
+
+func (r *reader) at() int { return len(r.body) - r.Len() }
+
+func (r *reader) text(limit int) []byte {
+	b := r.Bytes()
+	if len(b) > limit {
+		r.Fail()
+		return nil
+	}
+	return b
+}
+
+// skipValue moves past a state's value.
+func (r *reader) skipValue(k Kind) {
+	switch k {
+	case Int:
+		r.Uint()
+	case String:
+		r.text(MaxStateBytes)
+	case Bool:
+		r.Take(1)
+	case Float:
+		r.Take(8)
+	}
+}
+
+// shortUvarint decodes the varint that starts a little-endian word. A length over
+// four says that it does not end there. Lengths are random, so a loop over the
+// bytes would mispredict a branch for most numbers.
+func shortUvarint(word uint32) (x uint64, n int) {
+	ends := ^word & 0x80808080
+	word &= ends ^ (ends - 1)
+	return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)), bits.TrailingZeros32(ends)>>3 + 1
+}

@@ -1,0 +1,151 @@
+package event_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+func randomState(random *rand.Rand) event.State {
+	fields := []event.Field{
+		{Name: "n", Value: event.Value{Kind: event.Int, Bits: random.Uint64() >> random.IntN(64)}},
+		{Name: "text", Value: event.Value{Kind: event.String, Text: strings.Repeat("é", random.IntN(90))}},
+		{Name: "on", Value: event.Value{Kind: event.Bool, Bits: 1}},
+		{Name: "x", Value: event.Value{Kind: event.Float, Bits: random.Uint64()}},
+		{Name: "nothing"},
+	}
+	state, _ := event.NewState(fields[:1+random.IntN(len(fields))]...)
+	return state
+}
+
+// randomStream uses every field, with both the usual and the awkward values.
+func randomStream(seed uint64, n int) []event.Event {
+	random := rand.New(rand.NewPCG(seed, 0))
+	rarely := func() bool { return random.IntN(10) == 0 }
+	events, time, hlc := make([]event.Event, n), int64(1_790_000_000_000_000_000), event.HLC{L: 1 << 60}
+	for i := range events {
+		time += random.Int64N(2_000_000) - 500_000
+		switch hlc.C++; {
+		case rarely():
+			hlc = event.HLC{L: hlc.L + 1 + random.Int64N(1<<40), C: random.Uint64() >> 1}
+		case !rarely():
+			hlc = event.HLC{L: hlc.L + event.HLCGrain*(1+random.Int64N(200))}
+		}
+		ev := event.Event{Stream: event.Stream{Process: "p", Incarnation: seed}, Seq: uint64(i + 1), Time: time, Gap: rarely(), Last: i == n-1}
+		if ev.HasState = !rarely(); ev.HasState {
+			ev.State = randomState(random)
+		}
+		if ev.HasOffset = rarely(); ev.HasOffset {
+			ev.Offset, ev.Step = event.Range{Lo: -random.Int64N(1 << 50), Hi: 5}, random.Int64N(100)-50
+		}
+		if !rarely() {
+			ev.HLC = hlc
+			for range random.IntN(10) {
+				s := event.Stamp{Stream: event.Stream{Process: fmt.Sprint("q", random.IntN(40)), Incarnation: 1}, Seq: uint64(i + 1 + random.IntN(9))}
+				if s.Full = rarely(); s.Full {
+					s.Time, s.HLC = time+random.Int64N(1<<40), event.HLC{L: hlc.L - 1, C: random.Uint64()}
+				}
+				ev.Received = append(ev.Received, s)
+			}
+		}
+		events[i] = ev
+	}
+	return events
+}
+
+func encode(events []event.Event, size int) (frames []event.Frame) {
+	var e event.Encoder
+	for i := range events {
+		if e.Add(&events[i]); e.Len() == size || i == len(events)-1 {
+			frames = append(frames, e.Cut(nil))
+		}
+	}
+	return frames
+}
+
+func decode(frames []event.Frame) (events []event.Event, err error) {
+	var d event.Decoder
+	for i := range frames {
+		for d.Open(&frames[i]); d.Next(); {
+			events = append(events, d.Event().Clone())
+		}
+		if d.Err() != nil {
+			return nil, d.Err()
+		}
+	}
+	return events, nil
+}
+
+func TestFramesKeepEveryFact(t *testing.T) {
+	for seed := range uint64(30) {
+		want := randomStream(seed, 700)
+		got, err := decode(encode(want, 1+int(seed)))
+		if err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("seed %d: the events changed; error: %v", seed, err)
+		}
+	}
+}
+
+func TestDecodingCanStartAtAnyKeyFrame(t *testing.T) {
+	events := randomStream(1, 3000)
+	frames, keys := encode(events, 20), 0
+	for i, f := range frames {
+		got, err := decode(frames[i:])
+		if f.Key != (err == nil) || f.Key && !reflect.DeepEqual(got, events[f.Seq-1:]) {
+			t.Fatalf("from frame %d (key: %t): %v", i, f.Key, err)
+		}
+		if f.Key {
+			keys++
+		}
+	}
+	if keys < len(events)/(event.KeyEvents+20) {
+		t.Fatalf("only %d key frames", keys)
+	}
+}
+
+// Stored logs hold these bytes, so a change to them needs a new format version.
+func TestBodyFormat(t *testing.T) {
+	state, _ := event.NewState(event.Field{Name: "c", Value: event.Value{Kind: event.Int, Bits: 11}})
+	p, q := event.Stream{Process: "p", Incarnation: 1}, event.Stream{Process: "q", Incarnation: 2}
+	body := encode([]event.Event{
+		{Stream: p, Seq: 1, Time: 100, HLC: event.HLC{L: event.HLCGrain}, HasState: true, State: state, Received: []event.Stamp{{Stream: q, Seq: 9}}},
+		{Stream: p, Seq: 2, Time: 101, HLC: event.HLC{L: event.HLCGrain, C: 1}, HasState: true, State: state, Received: []event.Stamp{{Stream: q, Seq: 12}}},
+	}, 2)[0].Body
+	if got, want := fmt.Sprintf("% x", body), "07 01 c8 01 01 03 02 01 63 16 f9 01 71 02 12 25 02 00 16 03"; got != want {
+		t.Fatalf("got %s, want %s", got, want)
+	}
+}
+
+func TestEventsThatBreakTheRulesAreRefused(t *testing.T) {
+	p := event.Stream{Process: "p"}
+	first := event.Event{Stream: p, Seq: 1, HLC: event.HLC{L: 5}}
+	for cause, second := range map[string]event.Event{
+		"does not rise": {HLC: event.HLC{L: 5}},
+		"no hlc":        {Received: []event.Stamp{{Stream: p, Seq: 1}}},
+		"out of range":  {Time: -1},
+		"malformed":     {HLC: event.HLC{L: 6}, Received: []event.Stamp{{Stream: p, Seq: 1, Full: true, HLC: event.HLC{L: 6}}}},
+	} {
+		if _, err := decode(encode([]event.Event{first, second}, 2)); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("want an error with %q, got %v", cause, err)
+		}
+	}
+}
+
+func FuzzDecoder(f *testing.F) {
+	for seed := range uint64(5) {
+		f.Add(encode(randomStream(seed, 4), 4)[0].Body, 4)
+	}
+	f.Fuzz(func(t *testing.T, body []byte, count int) {
+		events, err := decode([]event.Frame{{Stream: event.Stream{Process: "p"}, Seq: 1, Count: count, Key: true, Body: body}})
+		if err != nil {
+			return
+		}
+		if again, err := decode(encode(events, count)); err != nil || !reflect.DeepEqual(again, events) {
+			t.Fatalf("accepted events do not survive encoding: %v", err)
+		}
+	})
+}

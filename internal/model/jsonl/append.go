@@ -1,0 +1,90 @@
+package jsonl
+
+import (
+	"strconv"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// maxExact is the greatest integer that survives a reader that uses doubles.
+const maxExact = 1<<53 - 1
+
+// AppendEvent appends ev as one line, with its newline. Times are RFC 3339, and
+// numbers that a double would round are decimal strings.
+func AppendEvent(b []byte, ev *event.Event) []byte {
+	b = appendTimeField(appendName(b, ev.Stream, ev.Seq), `,"time":"`, ev.Time)
+	if !ev.HLC.IsZero() {
+		b = appendHLC(b, ev.HLC)
+	}
+	if ev.HasState {
+		b = AppendState(append(b, `,"state":`...), ev.State)
+	}
+	if len(ev.Received) > 0 {
+		b = appendStamps(b, ev.Received)
+	}
+	if ev.HasOffset {
+		b = append(appendInt(appendInt(b, `,"offset":[`, ev.Offset.Lo), ",", ev.Offset.Hi), ']')
+	}
+	if ev.Gap {
+		b = append(b, `,"gap":true`...)
+	}
+	if ev.Last {
+		b = append(b, `,"last":true`...)
+	}
+	if ev.Step != 0 {
+		b = appendInt(b, `,"step":`, ev.Step)
+	}
+	if ev.Measured != (event.Measurement{}) {
+		b = appendMeasured(b, &ev.Measured)
+	}
+	return append(b, "}\n"...)
+}
+
+// appendName opens an object with the fields that name an event.
+func appendName(b []byte, s event.Stream, seq uint64) []byte {
+	b = AppendString(append(b, `{"process":`...), s.Process)
+	return appendUint(appendUint(b, `,"incarnation":`, s.Incarnation), `,"seq":`, seq)
+}
+
+func appendStamps(b []byte, stamps []event.Stamp) []byte {
+	b = append(b, `,"received":[`...)
+	for _, s := range stamps {
+		if b = appendName(comma(b), s.Stream, s.Seq); s.Full {
+			b = appendHLC(appendTimeField(b, `,"time":"`, s.Time), s.HLC)
+		}
+		b = append(b, '}')
+	}
+	return append(b, ']')
+}
+
+func appendMeasured(b []byte, m *event.Measurement) []byte {
+	b = appendUint(appendInt(b, `,"measured":{"wall":`, m.Wall), `,"acked":`, m.Acked)
+	b = append(b, `,"bounds":[`...)
+	for _, bound := range m.Bounds[:m.N] {
+		b = appendUint(comma(b), `{"ref":`, bound.Ref)
+		b = append(appendInt(appendInt(b, `,"lo":`, bound.Lo), `,"hi":`, bound.Hi), '}')
+	}
+	return append(b, "]}"...)
+}
+
+func appendHLC(b []byte, h event.HLC) []byte {
+	return append(appendUint(appendInt(b, `,"hlc":[`, h.L), ",", h.C), ']')
+}
+
+func appendTimeField(b []byte, prefix string, ns int64) []byte {
+	return append(AppendTime(append(b, prefix...), ns), '"')
+}
+
+func appendInt(b []byte, prefix string, n int64) []byte {
+	if b = append(b, prefix...); -maxExact <= n && n <= maxExact {
+		return strconv.AppendInt(b, n, 10)
+	}
+	return append(strconv.AppendInt(append(b, '"'), n, 10), '"')
+}
+
+func appendUint(b []byte, prefix string, n uint64) []byte {
+	if b = append(b, prefix...); n <= maxExact {
+		return strconv.AppendUint(b, n, 10)
+	}
+	return append(strconv.AppendUint(append(b, '"'), n, 10), '"')
+}

@@ -1,0 +1,89 @@
+package jsonl
+
+import (
+	"fmt"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Frame is a frame with the line that each of its events came from.
+type Frame struct {
+	event.Frame
+	Lines []int
+}
+
+// Framer groups events into frames, keeping each process's order. A resend, a
+// skipped seq or another incarnation starts a new frame, and is left for the
+// monitor to judge. Every frame is a key frame, because the one before it may
+// turn out to be saved already in another encoding. The zero value is ready.
+type Framer struct {
+	streams map[string]*framing
+	// open lists the streams that got an event since the last Flush.
+	open []*framing
+	done []Frame
+}
+
+type framing struct {
+	encoder  event.Encoder
+	stream   event.Stream
+	next     uint64
+	hlc      event.HLC
+	measured event.Measurement
+	lines    []int
+	listed   bool
+}
+
+// Add takes the event of the given line, and keeps no reference to it. It
+// refuses, with a *LineError, an HLC that does not rise.
+func (f *Framer) Add(ev *event.Event, line int) error {
+	s := f.streams[ev.Process]
+	if s == nil {
+		if f.streams == nil {
+			f.streams = map[string]*framing{}
+		}
+		s = &framing{}
+		f.streams[ev.Process] = s
+	}
+	switch {
+	case ev.Incarnation != s.stream.Incarnation || ev.Seq != s.next:
+		f.cut(s)
+		s.stream, s.hlc = ev.Stream, event.HLC{}
+	case !ev.HLC.IsZero() && !s.hlc.Less(ev.HLC):
+		return &LineError{line, fmt.Errorf("hlc [%d,%d] must exceed [%d,%d], the previous one of %q", ev.HLC.L, ev.HLC.C, s.hlc.L, s.hlc.C, ev.Process)}
+	case s.encoder.Full() || ev.Measured != s.measured:
+		f.cut(s)
+	}
+	s.encoder.Add(ev)
+	s.next, s.measured, s.lines = ev.Seq+1, ev.Measured, append(s.lines, line)
+	if !ev.HLC.IsZero() {
+		s.hlc = ev.HLC
+	}
+	if ev.Last {
+		s.next = 0
+	}
+	if !s.listed {
+		s.listed, f.open = true, append(f.open, s)
+	}
+	return nil
+}
+
+func (f *Framer) cut(s *framing) {
+	if s.encoder.Len() > 0 {
+		frame := Frame{s.encoder.Cut(nil), s.lines}
+		s.encoder.Rekey()
+		frame.Measured, s.lines = s.measured, nil
+		f.done = append(f.done, frame)
+	}
+}
+
+// Flush returns the frames of all events added since the last call, and gives
+// up their memory.
+func (f *Framer) Flush() []Frame {
+	for _, s := range f.open {
+		f.cut(s)
+		s.listed = false
+	}
+	frames := f.done
+	f.open, f.done = f.open[:0], nil
+	return frames
+}

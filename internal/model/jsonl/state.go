@@ -1,0 +1,169 @@
+package jsonl
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// state reads a flat object, and appends its values to values.
+func (p *parser) state(values []byte) event.State {
+	p.fields = p.fields[:0]
+	for name := range p.members("the state, which is a JSON object,") {
+		if len(p.fields) > event.MaxStateBytes/2 {
+			p.fail("the state has too many fields")
+		}
+		p.fields = append(p.fields, event.Field{Name: p.intern(name), Value: p.value(name)})
+	}
+	slices.SortFunc(p.fields, func(a, b event.Field) int { return strings.Compare(a.Name, b.Name) })
+	for i := range p.fields {
+		values = event.AppendValue(values, p.fields[i].Value)
+	}
+	sameShape := slices.EqualFunc(p.fields, p.columns, func(f event.Field, c event.Column) bool { return f.Name == c.Name && f.Kind == c.Kind })
+	if !sameShape || len(p.shape)+len(values) > event.MaxStateBytes {
+		s, err := event.NewState(p.fields...)
+		if err != nil {
+			p.fail("%w", err)
+		}
+		p.shape = s.Shape
+		p.columns, _ = event.Columns(s.Shape)
+	}
+	return event.State{Shape: p.shape, Values: values}
+}
+
+func (p *parser) value(name []byte) event.Value {
+	switch c := p.peek(); {
+	case c == '"':
+		return event.Value{Kind: event.String, Text: p.intern(p.text(""))}
+	case c == '{' || c == '[':
+		return p.nonFinite(name)
+	case c < 'f':
+		return p.numberValue(name)
+	case p.word("null"):
+		return event.Value{Kind: event.Null}
+	case p.bool():
+		return event.Value{Kind: event.Bool, Bits: 1}
+	default:
+		return event.Value{Kind: event.Bool}
+	}
+}
+
+func (p *parser) numberValue(name []byte) event.Value {
+	if n, ok := p.plain(0, math.MaxInt64); ok {
+		return event.Value{Kind: event.Int, Bits: n}
+	}
+	token, whole := p.number("a number, a string, true, false or null")
+	if whole {
+		n, ok := parseInt(token)
+		if !ok {
+			p.fail("state field %s is %s, which does not fit a signed 64-bit integer: send it as a string", excerpt(name), excerpt(token))
+		}
+		return event.Value{Kind: event.Int, Bits: uint64(n)}
+	}
+	f, err := strconv.ParseFloat(string(token), 64)
+	if err != nil {
+		p.fail("state field %s is %s, which does not fit a double", excerpt(name), excerpt(token))
+	}
+	return event.Value{Kind: event.Float, Bits: math.Float64bits(f)}
+}
+
+// nonFinite reads the one object that a state may hold. The SDK can set these
+// doubles, and JSON has no number for them.
+func (p *parser) nonFinite(name []byte) event.Value {
+	if p.take('{') && p.word(`"double"`) && p.take(':') {
+		for _, f := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
+			if p.word(fmt.Sprintf(`"%g"`, f)) && p.take('}') {
+				return event.Value{Kind: event.Float, Bits: math.Float64bits(f)}
+			}
+		}
+	}
+	p.fail("state field %s holds an object or a list, but a state must be flat", excerpt(name))
+	return event.Value{}
+}
+
+// ParseState reads a state on its own.
+func ParseState(text []byte) (s event.State, err error) {
+	err = parse(text, func(p *parser) { s = p.state(nil) })
+	return s, err
+}
+
+// shapeColumns is a shape with its columns.
+type shapeColumns struct {
+	shape   string
+	columns []event.Column
+}
+
+// lastShape saves parsing the shape, as most states share one.
+var lastShape atomic.Pointer[shapeColumns]
+
+// AppendState appends s as a JSON object.
+func AppendState(b []byte, s event.State) []byte {
+	known := lastShape.Load()
+	if known == nil || known.shape != s.Shape {
+		columns, _ := event.Columns(s.Shape) // a State is well formed
+		known = &shapeColumns{s.Shape, columns}
+		lastShape.Store(known)
+	}
+	b = append(b, '{')
+	values := s.Values
+	for _, c := range known.columns {
+		n := event.ValueSize(c.Kind, values)
+		b = append(AppendString(comma(b), c.Name), ':')
+		b, values = appendValue(b, event.ReadValue(c.Kind, values[:n])), values[n:]
+	}
+	return append(b, '}')
+}
+
+// comma separates the next item from the previous one, if there is one.
+func comma(b []byte) []byte {
+	if last := b[len(b)-1]; last == '{' || last == '[' {
+		return b
+	}
+	return append(b, ',')
+}
+
+func appendValue(b []byte, v event.Value) []byte {
+	switch v.Kind {
+	case event.Bool:
+		return strconv.AppendBool(b, v.Bits != 0)
+	case event.Int:
+		return strconv.AppendInt(b, int64(v.Bits), 10)
+	case event.Float:
+		return appendFloat(b, math.Float64frombits(v.Bits))
+	case event.String:
+		return AppendString(b, v.Text)
+	default:
+		return append(b, "null"...)
+	}
+}
+
+// appendFloat writes a double so that it is read back as one, not as an int.
+func appendFloat(b []byte, f float64) []byte {
+	if math.IsNaN(f) || math.IsInf(f, 0) {
+		return append(strconv.AppendFloat(append(b, `{"double":"`...), f, 'g', -1, 64), `"}`...)
+	}
+	start := len(b)
+	if b = strconv.AppendFloat(b, f, 'g', -1, 64); !bytes.ContainsAny(b[start:], ".e") {
+		b = append(b, ".0"...)
+	}
+	return b
+}
+
+// AppendString appends s as a JSON string.
+func AppendString(b []byte, s string) []byte {
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c == '"' || c == '\\' || c >= utf8.RuneSelf {
+			quoted, _ := json.Marshal(s) // a string always marshals
+			return append(b, quoted...)
+		}
+	}
+	return append(append(append(b, '"'), s...), '"')
+}

@@ -1,0 +1,186 @@
+package jsonl
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Certainty is "proven" or "possible".
+func Certainty(proven bool) string {
+	if proven {
+		return "proven"
+	}
+	return "possible"
+}
+
+// Basis is "measured" or "declared".
+func Basis(measured bool) string {
+	if measured {
+		return "measured"
+	}
+	return "declared"
+}
+
+// AppendVerdict appends v as one line, with its newline. An empty cursor is
+// left out.
+func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
+	b = append(AppendString(append(b, `{"rule":`...), v.Rule), `,"processes":[`...)
+	for _, name := range v.Processes {
+		b = AppendString(comma(b), name)
+	}
+	b = appendWord(b, `],"status":`, v.Status.String())
+	if v.Status == verdict.Violated {
+		b = appendWord(b, `,"certainty":`, Certainty(v.Proven))
+	}
+	if v.Status != verdict.Uncertain {
+		b = appendWord(b, `,"basis":`, Basis(v.Measured))
+	}
+	b = appendWord(appendWord(b, `,"reason":`, v.Reason.String()), `,"message":`, v.Message)
+	b = appendTimeField(b, `,"from":"`, v.From)
+	if v.Status != verdict.Violated || v.Folded {
+		b = appendTimeField(b, `,"to":"`, v.To)
+	}
+	if v.Folded {
+		b = append(b, `,"folded":true`...)
+	}
+	b = append(append(append(b, `,"epsilon":"`...), v.Epsilon.String()...), '"')
+	if b = appendWord(b, `,"cursor":`, cursor); len(v.Intervals) > 0 {
+		b = append(b, `,"intervals":[`...)
+		for i := range v.Intervals {
+			b = appendInterval(comma(b), &v.Intervals[i])
+		}
+		b = append(b, ']')
+	}
+	return append(b, "}\n"...)
+}
+
+// appendWord appends a string field unless it is empty.
+func appendWord(b []byte, prefix, word string) []byte {
+	if word == "" {
+		return b
+	}
+	return AppendString(append(b, prefix...), word)
+}
+
+func appendInterval(b []byte, in *verdict.Interval) []byte {
+	b = AppendString(append(b, `{"process":`...), in.Process)
+	b = strconv.AppendUint(append(b, `,"incarnation":`...), in.Incarnation, 10)
+	b = strconv.AppendUint(append(b, `,"seq":`...), in.Seq, 10)
+	if b = appendTimeField(b, `,"start":"`, in.Start); in.Open {
+		b = append(b, `,"end":null`...)
+	} else {
+		b = appendTimeField(b, `,"end":"`, in.End)
+	}
+	return append(AppendState(append(b, `,"state":`...), in.State), '}')
+}
+
+// ParseVerdict reads what AppendVerdict writes, but for the predicate's ID. It
+// passes over fields that a later version may add.
+func ParseVerdict(line []byte) (v *verdict.Verdict, cursor string, err error) {
+	v = &verdict.Verdict{Predicate: &verdict.Predicate{}}
+	err = parse(line, func(p *parser) {
+		for key := range p.members("a verdict") {
+			if string(key) == "cursor" {
+				cursor = string(p.text("a cursor"))
+			} else if !p.predicateField(key, v.Predicate) {
+				p.verdictField(key, v)
+			}
+		}
+		if v.Rule == "" {
+			p.fail("this is not a verdict: %s", excerpt(line))
+		}
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	return v, cursor, nil
+}
+
+func (p *parser) predicateField(key []byte, of *verdict.Predicate) bool {
+	switch string(key) {
+	case "rule":
+		of.Rule = p.intern(p.text("a rule's name"))
+	case "processes":
+		for range p.items("a list of processes") {
+			of.Processes = append(of.Processes, p.process())
+		}
+	case "epsilon":
+		var err error
+		if of.Epsilon, err = time.ParseDuration(p.intern(p.text("a duration"))); err != nil {
+			p.fail("epsilon: %w", err)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (p *parser) verdictField(key []byte, v *verdict.Verdict) {
+	switch string(key) {
+	case "status":
+		v.Status = named(p, "status", verdict.Uncertain)
+	case "reason":
+		v.Reason = named(p, "reason", verdict.Relay)
+	case "certainty":
+		v.Proven = string(p.text("a certainty")) == Certainty(true)
+	case "basis":
+		v.Measured = string(p.text("a basis")) == Basis(true)
+	case "message":
+		v.Message = string(p.text("a message"))
+	case "from":
+		v.From = p.time("from")
+	case "to":
+		v.To = p.time("to")
+	case "folded":
+		v.Folded = p.bool()
+	case "intervals":
+		for range p.items("a list of intervals") {
+			v.Intervals = append(v.Intervals, p.interval())
+		}
+	default:
+		p.skip()
+	}
+}
+
+// named reads the name of one of an enumeration's values.
+func named[T interface {
+	~uint8
+	fmt.Stringer
+}](p *parser, what string, last T) T {
+	text := p.text(what)
+	for value := range last + 1 {
+		if value.String() == string(text) {
+			return value
+		}
+	}
+	p.fail("unknown %s %s", what, excerpt(text))
+	return 0
+}
+
+func (p *parser) interval() (in verdict.Interval) {
+	for key := range p.members("an interval") {
+		switch string(key) {
+		case "process":
+			in.Process = p.process()
+		case "incarnation":
+			in.Incarnation = p.uint("incarnation", 0, math.MaxUint64)
+		case "seq":
+			in.Seq = p.uint("seq", 0, math.MaxUint64)
+		case "start":
+			in.Start = p.time("start")
+		case "end":
+			if in.Open = p.word("null"); !in.Open {
+				in.End = p.time("end")
+			}
+		case "state":
+			in.State = p.state(nil)
+		default:
+			p.skip()
+		}
+	}
+	return in
+}

@@ -1,0 +1,209 @@
+package rules
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/skewmon/skewmon/internal/base/yamlfile"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/topology"
+)
+
+// Limits on a rules file.
+const (
+	MaxFileBytes = 64 << 20
+	maxRules     = 1000
+	maxRuleName  = 128
+)
+
+// Load reads the rules file at path.
+func Load(path string) (*Set, error) {
+	src, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	set, err := Parse(src, filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return set, nil
+}
+
+// Parse reads a rules file. A topology file is looked for in dir. If dir is
+// empty no file is ever opened, as is right for rules that came over the network.
+// What is wrong with the file comes back as yamlfile.Mistakes.
+func Parse(src []byte, dir string) (*Set, error) {
+	if len(src) > MaxFileBytes {
+		return nil, fmt.Errorf("the rules take %d bytes; the limit is %d", len(src), MaxFileBytes)
+	}
+	root, err := yamlfile.Root(src)
+	if err != nil {
+		return nil, err
+	}
+	set := &Set{MaxDrift: 0.001, MaxSilence: time.Hour, Refute: true, Fold: true}
+	p := parser{set: set, dir: dir, names: map[string]int{}}
+	found := p.Mapping(root, "a rules file", yamlfile.Keys{
+		"epsilon":     p.Duration("epsilon", &set.Epsilon, time.Nanosecond, time.Hour),
+		"max_drift":   p.Float("max_drift", &set.MaxDrift, 0, 0.5),
+		"max_silence": p.Duration("max_silence", &set.MaxSilence, time.Millisecond, 365*24*time.Hour),
+		"refute":      p.Bool("refute", &set.Refute),
+		"fold":        p.Bool("fold", &set.Fold),
+		"topology":    p.topology,
+		"rules":       p.rules,
+	}, "epsilon", "rules")
+	if p.overNeighbours != nil && found["topology"] == nil {
+		p.Fail(p.overNeighbours, `a rule over neighbours needs a "topology" in the file`)
+	}
+	if err := p.Err(); err != nil {
+		return nil, err
+	}
+	if err := set.CheckSize(nil); err != nil {
+		return nil, err
+	}
+	return set, nil
+}
+
+type parser struct {
+	yamlfile.Reader
+	set *Set
+	dir string
+	// names holds the line of each rule's name.
+	names          map[string]int
+	overNeighbours *yamlfile.Node
+}
+
+func (p *parser) topology(n *yamlfile.Node) {
+	if yamlfile.IsList(n) {
+		p.edgeList(n)
+		return
+	}
+	var err error
+	switch text, ok := p.Text(n, "topology"); {
+	case !ok:
+	case strings.Contains(text, "\n"):
+		p.set.Edges, err = topology.Read(strings.NewReader(text))
+	case p.dir == "":
+		p.Fail(n, "topology names the file %q, which cannot be read here: list the edges inline, or use skewmon rules apply", text)
+	default:
+		p.set.Edges, err = topology.Load(yamlfile.Beside(p.dir, text))
+	}
+	if err != nil {
+		p.Fail(n, "topology: %v", err)
+	}
+}
+
+func (p *parser) edgeList(n *yamlfile.Node) {
+	var edges [][2]string
+	for _, item := range p.List(n, "topology") {
+		if !yamlfile.IsList(item) || len(p.List(item, "an edge")) != 2 {
+			p.Fail(item, "an edge must be a list of two process names, such as [a, b]")
+			continue
+		}
+		ends := p.List(item, "an edge")
+		edges = append(edges, [2]string{p.process(ends[0]), p.process(ends[1])})
+	}
+	p.set.Edges = append(p.set.Edges, topology.Distinct(edges)...)
+}
+
+func (p *parser) process(n *yamlfile.Node) string {
+	name, ok := p.Text(n, "a process name")
+	if err := event.CheckName(name); ok && err != nil {
+		p.Fail(n, "%v", err)
+	}
+	return name
+}
+
+func (p *parser) rules(n *yamlfile.Node) {
+	items := p.List(n, "rules")
+	if len(items) > maxRules {
+		p.Fail(n, "there are %d rules; the limit is %d", len(items), maxRules)
+		return
+	}
+	for _, item := range items {
+		p.set.Rules = append(p.set.Rules, p.rule(item))
+	}
+}
+
+func (p *parser) rule(n *yamlfile.Node) (r Rule) {
+	var over string
+	found := p.Mapping(n, "a rule", yamlfile.Keys{
+		"name":      func(n *yamlfile.Node) { r.Name = p.ruleName(n) },
+		"over":      func(n *yamlfile.Node) { over = p.scope(n) },
+		"when":      p.String("when", &r.When),
+		"processes": func(n *yamlfile.Node) { p.group(n, &r) },
+	}, "name", "over", "when")
+	if over == "" {
+		return r
+	}
+	r.Over = Scope(slices.Index(scopeNames, over))
+	p.checkGroup(&r, found["over"], found["processes"])
+	if r.When != "" {
+		for _, problem := range r.Problems() {
+			p.Fail(found["when"], "when: %s", problem)
+		}
+	}
+	return r
+}
+
+func (p *parser) scope(n *yamlfile.Node) (over string) {
+	if n.Value == "neighbors" {
+		return Neighbours.String()
+	}
+	p.Choice("over", &over, scopeNames...)(n)
+	return over
+}
+
+func (p *parser) ruleName(n *yamlfile.Node) string {
+	name, ok := p.Text(n, "name")
+	switch line, repeated := p.names[name]; {
+	case !ok:
+	case repeated:
+		p.Fail(n, "the rule name %q was already used on line %d", name, line)
+	case len(name) > maxRuleName:
+		p.Fail(n, "the rule name has %d bytes; the limit is %d", len(name), maxRuleName)
+	case strings.Contains(name, "/") || strings.ContainsFunc(name, unicode.IsControl):
+		// A slash would be mistaken for the one in RULE/via/PROCESS.
+		p.Fail(n, "the rule name %q may not hold a slash or a control character", name)
+	default:
+		p.names[name] = n.Line
+	}
+	return name
+}
+
+func (p *parser) group(n *yamlfile.Node, r *Rule) {
+	r.members = map[string]bool{}
+	for _, item := range p.List(n, "processes") {
+		switch name := p.process(item); {
+		case strings.ContainsAny(name, "*?"):
+			if _, err := matchGlob(name, ""); err != nil {
+				p.Fail(item, "the pattern %q is malformed", name)
+			}
+			r.Patterns = append(r.Patterns, name)
+		case r.members[name]:
+			p.Fail(item, "the process %q is listed twice", name)
+		default:
+			r.Processes, r.members[name] = append(r.Processes, name), true
+		}
+	}
+}
+
+func (p *parser) checkGroup(r *Rule, over, group *yamlfile.Node) {
+	least := map[Scope]int{Pairs: 2, All: 1}[r.Over]
+	switch {
+	case r.Over == Neighbours && group != nil:
+		p.Fail(group, `a rule over neighbours takes its processes from the topology: remove "processes", or use over: pairs`)
+	case r.Over == Neighbours:
+		p.overNeighbours = over
+	case group == nil:
+		p.Fail(over, `a rule over %s needs "processes"`, r.Over)
+	case yamlfile.IsList(group) && len(r.Patterns) == 0 && len(r.Processes) < least:
+		p.Fail(group, "a rule over %s needs a pattern, or %d or more processes", r.Over, least)
+	case r.Over == Pairs && len(r.Processes) > MaxPairGroup:
+		p.Fail(group, "a rule over pairs may list %d processes, and this one lists %d", MaxPairGroup, len(r.Processes))
+	}
+}

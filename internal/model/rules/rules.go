@@ -1,0 +1,102 @@
+// Package rules reads and compiles rules files.
+package rules
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Scope says which sets of processes a rule applies to.
+type Scope uint8
+
+// The scopes.
+const (
+	Neighbours Scope = iota
+	Pairs
+	All
+)
+
+var scopeNames = []string{"neighbours", "pairs", "all"}
+
+// String returns the scope as a rules file spells it.
+func (s Scope) String() string { return scopeNames[s] }
+
+// Set is one checked version of the rules. It never changes.
+type Set struct {
+	Epsilon    time.Duration
+	MaxDrift   float64
+	MaxSilence time.Duration
+	Refute     bool
+	Fold       bool
+	// Edges holds each edge of the topology once, with no self-loops.
+	Edges [][2]string
+	Rules []Rule
+}
+
+// Rule is one named condition.
+type Rule struct {
+	Name string
+	Over Scope
+	// When is the CEL source.
+	When string
+	// Processes are the group's literal names, and Patterns its globs.
+	Processes []string
+	Patterns  []string
+
+	// members indexes Processes, in a rule that was parsed.
+	members map[string]bool
+}
+
+// Includes reports whether the rule's group names the process or has a pattern
+// that matches it. A neighbours rule has no group, and leaves it to the topology.
+func (r *Rule) Includes(process string) bool {
+	if r.Over == Neighbours || r.members[process] || r.members == nil && slices.Contains(r.Processes, process) {
+		return true
+	}
+	return slices.ContainsFunc(r.Patterns, func(pattern string) bool {
+		matched, _ := matchGlob(pattern, process)
+		return matched
+	})
+}
+
+// matchGlob is path.Match, except that a slash is an ordinary character.
+func matchGlob(pattern, name string) (bool, error) {
+	return path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(name, "/", "\x00"))
+}
+
+// Class is what a state says about a rule on its own.
+type Class uint16
+
+// A pair matches, or fails to evaluate, only if its classes Meet. Besides Never and
+// Wild, a class is a hash of the compared fields.
+// For an `all` rule, Never means that the condition is false, Wild that it may
+// fail to evaluate or be false, and any other value that it is true.
+const (
+	Never Class = 0
+	Wild  Class = 1
+)
+
+// Aside returns the class that lies n from a hashed one.
+func (c Class) Aside(n int) Class { return hashClass(uint64(int(c) - firstHash + n + hashes)) }
+
+// Meet reports whether states of two classes may match, under a matcher's Reach.
+func Meet(x, y, reach Class) bool {
+	return x == Wild || y == Wild || (x-y+reach)%hashes <= 2*reach && x != Never && y != Never
+}
+
+// Matcher evaluates one rule. It is deterministic, also across processes.
+type Matcher interface {
+	// Class is called for every state, so it must be fast.
+	Class(s event.State) Class
+	// Reach is how far apart the classes of matching states can be.
+	Reach() Class
+	// Pair reports whether the condition holds either way round. It returns an
+	// error only if neither way is true.
+	Pair(a, b event.State) (bool, error)
+	// One evaluates the condition of an `all` rule.
+	One(p event.State) (bool, error)
+}

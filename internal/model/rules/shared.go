@@ -1,0 +1,45 @@
+package rules
+
+import (
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// NewSharedMatcher is like NewMatcher, but the result is safe for concurrent use.
+func (r *Rule) NewSharedMatcher() Matcher {
+	c, over := r.mustCompile(), r.Over
+	return &shared{sync.Pool{New: func() any { return newMatcher(c, over) }}}
+}
+
+// shared lends a matcher to each call.
+type shared struct{ idle sync.Pool }
+
+func (s *shared) borrow() Matcher {
+	m, _ := s.idle.Get().(Matcher)
+	return m
+}
+
+func (s *shared) Class(state event.State) Class {
+	m := s.borrow()
+	defer s.idle.Put(m)
+	return m.Class(state)
+}
+
+func (s *shared) Reach() Class {
+	m := s.borrow()
+	defer s.idle.Put(m)
+	return m.Reach()
+}
+
+func (s *shared) Pair(a, b event.State) (bool, error) {
+	m := s.borrow()
+	defer s.idle.Put(m)
+	return m.Pair(a, b)
+}
+
+func (s *shared) One(p event.State) (bool, error) {
+	m := s.borrow()
+	defer s.idle.Put(m)
+	return m.One(p)
+}

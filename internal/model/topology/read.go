@@ -1,0 +1,132 @@
+package topology
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// maxLines bounds the memory that one file can take.
+const maxLines = 5_000_000
+
+// line is a line that is neither blank nor a comment.
+type line struct {
+	number int
+	text   string
+}
+
+func (l line) errorf(format string, args ...any) error {
+	return fmt.Errorf("line %d: %w", l.number, fmt.Errorf(format, args...))
+}
+
+// Load reads the topology file at path.
+func Load(path string) ([][2]string, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }()
+	edges, err := Read(f)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return edges, nil
+}
+
+// Read reads an edge list, a CSV table or a DIMACS graph, telling them apart by
+// their content. It returns each edge once, without self-loops.
+func Read(r io.Reader) ([][2]string, error) {
+	lines, err := readLines(r)
+	if err != nil {
+		return nil, err
+	}
+	read := readTable
+	if isDIMACS(lines) {
+		read = readDIMACS
+	}
+	edges, err := read(lines)
+	if err != nil {
+		return nil, err
+	}
+	if edges = Distinct(edges); len(edges) == 0 {
+		return nil, errors.New(`it has no edges: write two process names on each line, such as "tower-1 tower-2"`)
+	}
+	return edges, nil
+}
+
+func readLines(r io.Reader) ([]line, error) {
+	var lines []line
+	scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	l := line{number: 1}
+	for ; scanner.Scan(); l.number++ {
+		l.text = strings.Trim(scanner.Text(), " \r\x1a")
+		switch start := strings.TrimSpace(l.text); {
+		case start == "" || start[0] == '#' && !errorCell.MatchString(start) || start[0] == '%' || strings.HasPrefix(start, "//"):
+		case !utf8.ValidString(l.text) || strings.ContainsRune(l.text, 0):
+			return nil, l.errorf("this is not UTF-8 text: save the file as UTF-8")
+		case strings.ContainsRune(l.text, '\r'):
+			return nil, l.errorf("lines end with a lone carriage return: save the file with LF or CRLF line ends")
+		case len(lines) == maxLines:
+			return nil, l.errorf("a topology may have at most %d lines", maxLines)
+		default:
+			lines = append(lines, l)
+		}
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, l.errorf("%w", err)
+	}
+	return lines, nil
+}
+
+var problemLine = regexp.MustCompile(`^p\s+(edges?|col)\s+\d+\s+\d+`)
+
+// isDIMACS looks for the problem line, which only comments may precede.
+func isDIMACS(lines []line) bool {
+	for _, l := range lines {
+		if l.text[0] != 'c' {
+			return problemLine.MatchString(l.text)
+		}
+	}
+	return false
+}
+
+func readDIMACS(lines []line) (edges [][2]string, err error) {
+	nodes := 0
+	for _, l := range lines {
+		switch f := strings.Fields(l.text); {
+		case l.text[0] == 'c' || f[0] == "n":
+		case problemLine.MatchString(l.text):
+			nodes, _ = strconv.Atoi(f[2]) // an absurd count fails at the first edge
+		case f[0] == "e" && len(f) >= 3:
+			for _, name := range f[1:3] {
+				if n, err := strconv.Atoi(name); err != nil || n < 0 || n > nodes {
+					return nil, l.errorf("%q is not one of the %d nodes that the p line declares", name, nodes)
+				}
+			}
+			edges = append(edges, [2]string{f[1], f[2]})
+		default:
+			return nil, l.errorf(`expected a DIMACS edge such as "e 1 2", but found %q`, l.text)
+		}
+	}
+	return edges, nil
+}
+
+func (l line) edge(a, b string) ([2]string, error) {
+	for _, name := range []string{a, b} {
+		if err := event.CheckName(name); err != nil {
+			return [2]string{}, l.errorf("%w", err)
+		}
+	}
+	return [2]string{a, b}, nil
+}

@@ -1,0 +1,75 @@
+// Package verdict defines what the monitor publishes.
+package verdict
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Status says what is known about a predicate over some time.
+type Status uint8
+
+// The statuses.
+const (
+	Clear Status = iota
+	Violated
+	Uncertain
+)
+
+func (s Status) String() string { return [...]string{"clear", "violated", "uncertain"}[s] }
+
+// Reason says why a span is uncertain.
+type Reason uint8
+
+// The reasons. None belongs to verdicts that are not uncertain.
+const (
+	None Reason = iota
+	Skew
+	Gap
+	Error
+	Relay
+)
+
+func (r Reason) String() string { return [...]string{"", "skew", "gap", "error", "relay"}[r] }
+
+// Predicate is a rule applied to a fixed set of processes. It never changes.
+type Predicate struct {
+	// ID is small and unique within one detector, across its checkpoints.
+	ID uint32
+	// Rule is the rule's name, or RULE/via/C for violations that waited for C.
+	Rule      string
+	Processes []string
+	Epsilon   time.Duration
+}
+
+// Interval cites one saved interval by its opening event.
+type Interval struct {
+	event.Stream
+	Seq uint64
+	// Start and End are the process's own readings. End is unset while Open.
+	Start, End int64
+	Open       bool
+	State      event.State
+}
+
+// Verdict is one statement about one predicate.
+type Verdict struct {
+	*Predicate
+	Status Status
+	// From and To bound a half-open span, in Unix nanoseconds. A violation has
+	// a To only if it is Folded.
+	From, To int64
+	// Proven says that a violation's states certainly coexisted.
+	Proven bool
+	// Measured says that clock bounds confirmed epsilon, so that a violation or
+	// a clear span does not rest on the declaration.
+	Measured bool
+	Folded   bool
+	Reason   Reason
+	// Message is the evaluation error, or the relay's name.
+	Message string
+	// Intervals follow the order of Processes. Violations have them, and so do
+	// spans that are uncertain because of a relay.
+	Intervals []Interval
+}

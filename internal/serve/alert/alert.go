@@ -1,0 +1,79 @@
+// Package alert groups verdicts into episodes, and delivers those to Alertmanager
+// and to webhooks.
+//
+// Every node runs it, and only the leader of the control group acts. It saves
+// each receiver's cursor and open episodes in the replicated store after they are
+// delivered, so after a failover a message may be repeated but is not lost.
+package alert
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// Config is a node's alerting flags.
+type Config struct {
+	Alertmanagers []string      `name:"alertmanager" env:"SKEWMON_ALERTMANAGER" placeholder:"URL" help:"Send alerts to this Alertmanager."`
+	Webhooks      []string      `name:"webhook" env:"SKEWMON_WEBHOOK" placeholder:"URL" help:"Post alerts to this URL. Use the variable if the URL holds a secret."`
+	Hold          time.Duration `name:"alert-hold" env:"SKEWMON_ALERT_HOLD" default:"45s" help:"Resolve an alert once it has cleared and had no news for this long."`
+	Repeat        time.Duration `name:"alert-repeat" env:"SKEWMON_ALERT_REPEAT" default:"1m" help:"Send open alerts again, with new counts, this often."`
+	UncertainFor  time.Duration `name:"alert-uncertain" env:"SKEWMON_ALERT_UNCERTAIN" default:"1m" help:"Alert on a predicate that is uncertain for this long."`
+	WaitFor       time.Duration `name:"alert-wait" env:"SKEWMON_ALERT_WAIT" default:"1m" help:"Alert on a process that is waited for this long."`
+	ProvenOnly    bool          `name:"alert-proven-only" env:"SKEWMON_ALERT_PROVEN_ONLY" help:"Do not alert on violations that are only possible."`
+}
+
+// Cluster is what alerting needs from a node. The first four methods are those
+// of api.Backend.
+type Cluster interface {
+	Sync(ctx context.Context) error
+	Subscribe(after string, filter api.Filter) (api.Subscription, error)
+	Status(ctx context.Context, limit int) api.Status
+	Rules() (*rules.Set, api.RulesVersion)
+	// LeadsControl reports whether this node leads the control group.
+	LeadsControl() bool
+	// Get and Put use the control group's replicated store. Put returns nil once
+	// the write is applied, and an error if the key's version was not ifVersion.
+	Get(key string) (value []byte, version uint64)
+	Put(ctx context.Context, key string, value []byte, ifVersion uint64) error
+}
+
+// Alerter delivers to each receiver on its own, so that one that is down or slow
+// does not hold up the others.
+type Alerter struct {
+	config    Config
+	receivers []receiver
+	log       *slog.Logger
+	messages  *prometheus.CounterVec
+}
+
+// New checks the configuration.
+func New(config Config, registry prometheus.Registerer, log *slog.Logger) (a *Alerter, err error) {
+	a = &Alerter{config: config, log: log, messages: prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "skewmon_alert_messages_total", Help: "Attempts to send alerts, by receiver and result.",
+	}, []string{"receiver", "result"})}
+	if a.receivers, err = a.config.receivers(); err != nil {
+		return nil, err
+	}
+	if len(a.receivers) > 0 && (min(config.Hold, config.UncertainFor, config.WaitFor) < 0 || config.Repeat < time.Second) {
+		return nil, errors.New("no alert duration may be negative, and --alert-repeat must be at least 1s")
+	}
+	return a, registry.Register(a.messages)
+}
+
+// Run returns when the context ends, or at once if there is no receiver.
+func (a *Alerter) Run(ctx context.Context, cluster Cluster) {
+	var couriers sync.WaitGroup
+	for _, r := range a.receivers {
+		c := &courier{Alerter: a, cluster: cluster, to: r, log: a.log.With("receiver", r.name)}
+		couriers.Go(func() { c.run(ctx) })
+	}
+	couriers.Wait()
+}

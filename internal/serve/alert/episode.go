@@ -1,0 +1,92 @@
+package alert
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// Kind says what an episode is about.
+type Kind string
+
+// The kinds.
+const (
+	Violated  Kind = "violated"
+	Uncertain Kind = "uncertain"
+	Waiting   Kind = "waiting"
+)
+
+// namesShown bounds the processes that an alert names.
+const namesShown = 10
+
+// Episode is one stretch of trouble, as a webhook receives it.
+type Episode struct {
+	// ID is the same in every message about the episode.
+	ID   string `json:"id"`
+	Kind Kind   `json:"kind"`
+	// Status is "firing" or "resolved".
+	Status  string `json:"status"`
+	Summary string `json:"summary"`
+	// Rule is empty for a wait. Processes are those of the first predicate.
+	Rule      string   `json:"rule,omitempty"`
+	Processes []string `json:"processes"`
+	// Storm says that the episode gathers all that did not get one of their own.
+	// Subjects counts its predicates, or its silent processes.
+	Storm    bool `json:"storm"`
+	Subjects int  `json:"subjects"`
+	// Proven and Possible count violation verdicts.
+	Proven   uint64 `json:"proven"`
+	Possible uint64 `json:"possible"`
+	// Reason is the newest reason for uncertainty.
+	Reason string   `json:"reason,omitempty"`
+	Since  api.Time `json:"since"`
+	// Cursor names the verdict that best shows the trouble, for `skewmon explain`.
+	Cursor string `json:"cursor,omitempty"`
+}
+
+const (
+	firing   = "firing"
+	resolved = "resolved"
+)
+
+// episode adds what deciding when to send needs.
+type episode struct {
+	Episode
+	// Announced says that the receiver has been told of it, and ToldProven that
+	// it has been told of a proven violation.
+	Announced, ToldProven bool
+
+	// members counts its subjects, and active those that have not cleared.
+	members, active int
+	// lively is when it last had news, or was announced.
+	lively time.Time
+}
+
+// over reports whether the episode may be resolved. One that the receiver has
+// not heard of may not, or an outage of the receiver would hide it.
+func (e *episode) over(now time.Time, hold time.Duration) bool {
+	return e.Announced && e.active == 0 && now.Sub(e.lively) >= hold
+}
+
+// urgent reports whether there is news that should not wait for the next repeat.
+func (e *episode) urgent() bool { return !e.Announced || e.Proven > 0 && !e.ToldProven }
+
+func (e *Episode) summarise() string {
+	who := strings.Join(e.Processes, ", ")
+	switch {
+	case e.Storm && e.Kind == Waiting:
+		who = fmt.Sprintf("%d more processes, such as %s", e.Subjects, who)
+	case e.Storm:
+		who = fmt.Sprintf("%d more sets of processes, such as %s", e.Subjects, who)
+	}
+	switch e.Kind {
+	case Violated:
+		return fmt.Sprintf("%s is violated by %s: %d proven, %d possible", e.Rule, who, e.Proven, e.Possible)
+	case Uncertain:
+		return fmt.Sprintf("%s is uncertain (%s) for %s", e.Rule, e.Reason, who)
+	default:
+		return "verdicts are waiting for events from " + who
+	}
+}

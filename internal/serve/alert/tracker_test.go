@@ -1,0 +1,161 @@
+package alert
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+var testConfig = Config{Hold: 45 * time.Second, Repeat: time.Hour, UncertainFor: time.Minute, WaitFor: time.Minute}
+
+func pair(rule string, status verdict.Status, n int) verdict.Verdict {
+	return verdict.Verdict{Predicate: &verdict.Predicate{Rule: rule, Processes: []string{fmt.Sprint("t", n), fmt.Sprint("t", n+1)}}, Status: status}
+}
+
+func proven(v verdict.Verdict) verdict.Verdict {
+	v.Proven = true
+	return v
+}
+
+// scene drives a tracker on a made-up clock.
+type scene struct {
+	*testing.T
+	*tracker
+	now time.Time
+}
+
+func newScene(t *testing.T) *scene {
+	t.Helper()
+	return &scene{t, newTracker(&testConfig), time.Unix(1e9, 0)}
+}
+
+func (s *scene) see(verdicts ...verdict.Verdict) {
+	for i := range verdicts {
+		s.observe(&verdicts[i], func() string { return "cursor" }, s.now)
+	}
+}
+
+// after lets time pass, and delivers what is due.
+func (s *scene) after(d time.Duration) (lines []string) {
+	s.now = s.now.Add(d)
+	due := s.due(s.now)
+	for _, e := range due {
+		lines = append(lines, e.Status+": "+e.Summary)
+	}
+	s.delivered(due, s.now)
+	return lines
+}
+
+func (s *scene) expect(d time.Duration, want ...string) {
+	s.Helper()
+	if got := s.after(d); !slices.Equal(got, want) {
+		s.Fatalf("sent %q, want %q", got, want)
+	}
+}
+
+func (s *scene) failover() {
+	state, err := s.save("here")
+	s.tracker = newTracker(&testConfig)
+	if cursor, restoreErr := s.restore(state, s.now); err != nil || restoreErr != nil || cursor != "here" || len(state) > 64<<10 {
+		s.Fatal(cursor, len(state), err, restoreErr)
+	}
+	s.sent = s.now
+}
+
+func TestAnEpisodeCountsByCertaintyAndResolvesOnlyOnClear(t *testing.T) {
+	s, violated := newScene(t), pair("r", verdict.Violated, 1)
+	s.see(violated)
+	s.expect(0, "firing: r is violated by t1, t2: 0 proven, 1 possible")
+	s.see(pair("r", verdict.Clear, 1), violated)
+	s.expect(time.Second)
+	s.see(proven(pair("r/via/c", verdict.Violated, 1)))
+	s.expect(time.Second, "firing: r is violated by t1, t2: 1 proven, 2 possible")
+	s.failover()
+	s.expect(10 * time.Minute)
+	s.expect(time.Hour, "firing: r is violated by t1, t2: 1 proven, 2 possible")
+	s.see(pair("r", verdict.Clear, 1))
+	s.expect(time.Second, "resolved: r is violated by t1, t2: 1 proven, 2 possible")
+	s.expect(2 * time.Hour)
+}
+
+func TestAnEpisodeOutlastsAnOutageOfTheReceiver(t *testing.T) {
+	s := newScene(t)
+	s.see(pair("r", verdict.Violated, 1), pair("r", verdict.Clear, 1))
+	s.expect(time.Hour, "firing: r is violated by t1, t2: 0 proven, 1 possible")
+	s.expect(44 * time.Second)
+	s.expect(time.Second, "resolved: r is violated by t1, t2: 0 proven, 1 possible")
+}
+
+func TestAStormGivesFewAlertsAndHidesNoOtherRule(t *testing.T) {
+	s, sent := newScene(t), 0
+	for range 30 {
+		for n := range 1800 {
+			s.see(proven(pair("r", verdict.Violated, n)))
+		}
+		sent += len(s.after(time.Second))
+	}
+	if sent != ownEpisodes+1 {
+		t.Errorf("%d alerts", sent)
+	}
+	s.see(pair("other", verdict.Violated, 5))
+	s.expect(0, "firing: other is violated by t5, t6: 0 proven, 1 possible")
+	s.failover()
+	s.expect(10 * time.Minute)
+	for n := range 1800 {
+		s.see(pair("r", verdict.Clear, n))
+	}
+	got := s.after(0)
+	if len(got) != ownEpisodes+1 || got[ownEpisodes] != "resolved: r is violated by 1790 more sets of processes, such as t10, t11: 53700 proven, 0 possible" {
+		t.Errorf("sent %q", got)
+	}
+}
+
+func TestOnlyLongUncertaintyAlerts(t *testing.T) {
+	s := newScene(t)
+	doubt := func(from, to time.Duration) {
+		v := pair("r", verdict.Uncertain, 1)
+		v.Reason, v.From, v.To = verdict.Skew, int64(from), int64(to)
+		s.see(v)
+	}
+	doubt(0, 50*time.Second)
+	s.see(pair("r", verdict.Clear, 1))
+	doubt(60*time.Second, 110*time.Second)
+	s.expect(0)
+	doubt(110*time.Second, 120*time.Second)
+	s.expect(0, "firing: r is uncertain (skew) for t1, t2")
+	s.see(pair("r", verdict.Clear, 1))
+	s.expect(time.Minute, "resolved: r is uncertain (skew) for t1, t2")
+}
+
+func TestOnlyLongWaitsAlert(t *testing.T) {
+	s := newScene(t)
+	s.setWaits([]api.Wait{{Process: "long", For: api.Duration(time.Hour)}, {Process: "short", For: api.Duration(time.Second)}}, s.now)
+	s.expect(0, "firing: verdicts are waiting for events from long")
+	s.expect(time.Minute)
+	s.setWaits(nil, s.now)
+	s.expect(0, "resolved: verdicts are waiting for events from long")
+}
+
+func TestRemovingAPredicateResolvesItsEpisode(t *testing.T) {
+	s := newScene(t)
+	s.see(pair("r", verdict.Violated, 1), pair("r", verdict.Violated, 2), pair("gone", verdict.Violated, 1))
+	s.after(0)
+	s.setRules(&rules.Set{Edges: [][2]string{{"t2", "t1"}}, Rules: []rules.Rule{{Name: "r"}}})
+	s.expect(time.Minute, "resolved: r is violated by t2, t3: 0 proven, 1 possible", "resolved: gone is violated by t1, t2: 0 proven, 1 possible")
+}
+
+func TestAlertmanagerIsToldThatAnAlertHasStarted(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	alerts := testConfig.alertmanagerBody([]Episode{{Status: firing}, {Status: resolved}}, now).([]postableAlert)
+	if a := alerts[0]; !a.StartsAt.Equal(now) || !a.EndsAt.After(now) {
+		t.Errorf("a firing alert lasts from %v to %v", a.StartsAt, a.EndsAt)
+	}
+	if a := alerts[1]; !a.StartsAt.Equal(now) || !a.EndsAt.Equal(now) {
+		t.Errorf("a resolved alert lasts from %v to %v", a.StartsAt, a.EndsAt)
+	}
+}

@@ -1,0 +1,87 @@
+// Package api serves the HTTP interface of a node, and defines the JSON forms
+// of its answers. It holds no cluster state: all of that is behind Backend.
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Backend is what the HTTP interface needs from a node. It is safe for
+// concurrent use. Errors that a client can act on are of type *Error.
+type Backend interface {
+	// Ready returns nil while the node has caught up, is in touch with a quorum
+	// and can save events, and otherwise says why not. It is called many times
+	// a second, so it must not block.
+	Ready() error
+
+	// Save returns nil once every frame is saved, or is an identical resend.
+	// Each stream's frames are in order and start with a key frame. Save owns
+	// the frames. An error about one event names it in Error.At.
+	Save(ctx context.Context, frames []event.Frame) error
+	// Position returns this node's view of a process's newest incarnation.
+	Position(process string) (Position, bool)
+
+	// Sync returns once this node has applied, and has decided what it can of,
+	// everything that any node acknowledged before the call. It does not wait
+	// out a long backlog of deciding.
+	Sync(ctx context.Context) error
+	// Events passes the process's saved events to yield, oldest first, with
+	// their stamps filled in. It needs no Sync, and waits only for the shards
+	// that it reads. An event is valid only during the call, and yield
+	// may block. An unknown process has no events. Expired events fail with
+	// CodeExpired, before any is yielded, unless the query skips them.
+	Events(ctx context.Context, q EventQuery, yield func(*event.Event) error) error
+	// Subscribe starts reading verdicts after a cursor, at the oldest one kept
+	// if it is empty, or at the end if it is Now. A cursor that this node has
+	// not reached yet is not an error. The filter is the subscription's own.
+	Subscribe(after string, filter Filter) (Subscription, error)
+
+	// Status answers also without a quorum. No list in it is longer than limit.
+	Status(ctx context.Context, limit int) Status
+
+	// Rules returns the rules in force, or nil before the cluster has formed.
+	Rules() (*rules.Set, RulesVersion)
+	// ApplyRules replaces the rules, if ifVersion is 0 or the version in force.
+	// The change applies from the given Unix nanoseconds, or as soon after as is
+	// later than everything published.
+	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64) (RulesVersion, error)
+}
+
+// QuorumTimeout is how long a request waits for the cluster before it is answered 503.
+const QuorumTimeout = 5 * time.Second
+
+// Now is the cursor that skips all verdicts decided so far.
+const Now = "now"
+
+// EventQuery selects one process's events.
+type EventQuery struct {
+	Process string
+	// Incarnation and Seq, if set, name the first event wanted.
+	Incarnation, Seq uint64
+	// Retained starts at the oldest event kept, where older ones have expired.
+	Retained bool
+}
+
+// Subscription is a position in the verdict log. It buffers nothing, so one
+// that is not read costs nothing. It is not safe for concurrent use.
+type Subscription interface {
+	// Read moves over a bounded batch of the verdicts decided so far, and passes
+	// to emit those that the filter accepts. It never waits for new ones; more
+	// says that others are decided already. emit does not block, and its verdict
+	// is valid only during the call.
+	Read(emit func(*verdict.Verdict)) (more bool, err error)
+	// Bound makes Read stop at the end of what is decided now, so that a reader
+	// slower than the detector comes to an end.
+	Bound()
+	// Cursor resumes after the verdict being emitted, or, outside emit, after
+	// all that Read has moved over.
+	Cursor() string
+	// Wait returns when Read may have something new, or with the context's error.
+	Wait(ctx context.Context) error
+	Close()
+}

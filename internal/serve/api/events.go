@@ -1,0 +1,196 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+)
+
+const (
+	// MaxBodyBytes is the largest request body.
+	MaxBodyBytes = 32 << 20
+	// uploadBudget bounds the bodies in progress. Each counts as at least
+	// leastUpload, for its buffers.
+	uploadBudget = 8 * MaxBodyBytes
+	leastUpload  = 128 << 10
+	// uploadTimeout is how long a body may take to arrive.
+	uploadTimeout = time.Minute
+)
+
+// upload gives use the request's body, within the limits on size and time. A
+// body of unknown length is charged to the budget as it arrives.
+func (s *server) upload(w http.ResponseWriter, r *http.Request, use func(io.Reader) error) error {
+	if r.ContentLength > MaxBodyBytes {
+		return &http.MaxBytesError{Limit: MaxBodyBytes}
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return Errorf(CodeBadInput, "the body is encoded as %q; send it uncompressed", encoding)
+	}
+	body := &meteredBody{server: s, body: http.MaxBytesReader(w, r.Body, MaxBodyBytes)}
+	defer body.release()
+	if err := body.charge(max(r.ContentLength, leastUpload)); err != nil {
+		return err
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout)) // Not every writer has deadlines.
+	return use(body)
+}
+
+// meteredBody holds a share of the upload budget for the bytes read through it.
+type meteredBody struct {
+	*server
+	body       io.Reader
+	read, held int64
+}
+
+func (b *meteredBody) charge(bytes int64) error {
+	if !b.uploads.TryAcquire(bytes) {
+		return Errorf(CodeOverloaded, "this node is receiving too much at once")
+	}
+	b.held += bytes
+	b.uploadBytes.Add(float64(bytes))
+	return nil
+}
+
+func (b *meteredBody) release() {
+	b.uploads.Release(b.held)
+	b.uploadBytes.Sub(float64(b.held))
+}
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	n, err := b.body.Read(p)
+	if b.read += int64(n); b.read > b.held {
+		if err := b.charge(b.read - b.held); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+// badBody turns a failure to read or parse a body into a refusal.
+func badBody(err error) error {
+	if bad, ok := errors.AsType[*jsonl.LineError](err); ok {
+		code := CodeBadInput
+		if errors.Is(err, jsonl.ErrTooLong) {
+			code = CodeTooLarge
+		}
+		return &Error{Code: code, Message: bad.Err.Error(), Line: bad.Line}
+	}
+	if e := classify(err); e.Code != CodeInternal {
+		return e
+	}
+	return Errorf(CodeBadInput, "the body did not arrive whole: %v", err)
+}
+
+// postEvents parses the whole body before it saves any of it, so that a request
+// with a bad line has no effect.
+func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
+	var frames []jsonl.Frame
+	count := 0
+	err := s.upload(w, r, func(body io.Reader) (err error) {
+		if frames, count, err = readFrames(body); err != nil {
+			return badBody(err)
+		}
+		return s.save(r.Context(), frames)
+	})
+	if err != nil {
+		return s.explainRefusal(classify(err), frames)
+	}
+	s.savedEvents.Add(float64(count))
+	WriteJSON(w, Saved{count})
+	return nil
+}
+
+// readFrames also returns, with an error, the frames of the lines before it.
+func readFrames(body io.Reader) (frames []jsonl.Frame, count int, err error) {
+	var framer jsonl.Framer
+	var ev event.Event
+	for lines := jsonl.NewReader(body); err == nil; count++ {
+		if err = lines.Next(&ev); errors.Is(err, io.EOF) {
+			return framer.Flush(), count, nil
+		} else if err == nil {
+			err = framer.Add(&ev, lines.Line())
+		}
+	}
+	return framer.Flush(), 0, err
+}
+
+func (s *server) save(ctx context.Context, parsed []jsonl.Frame) error {
+	if len(parsed) == 0 {
+		return nil
+	}
+	if err := s.awaitReadable(ctx); err != nil {
+		refusal := classify(err)
+		refusal.Outcome = Refused
+		return refusal
+	}
+	frames := make([]event.Frame, len(parsed))
+	for i := range parsed {
+		frames[i] = parsed[i].Frame
+	}
+	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
+	defer cancel()
+	return s.backend.Save(ctx, frames)
+}
+
+// explainRefusal adds what a sender needs to carry on: the line at fault, the
+// fate of its events, and where each of its processes continues.
+func (s *server) explainRefusal(e *Error, frames []jsonl.Frame) *Error {
+	if e.Outcome == "" {
+		e.Outcome = Refused
+		if e.Code == CodeNoQuorum || e.Code == CodeInternal {
+			e.Outcome = Unknown
+		}
+	}
+	positions := map[string]Position{}
+	for _, f := range frames {
+		// Of two lines with one seq, the later is the one that can conflict.
+		if index := e.At.Seq - f.Seq; f.Stream == e.At.Stream && index < uint64(len(f.Lines)) {
+			e.Line = f.Lines[index]
+		}
+		if _, done := positions[f.Process]; done {
+			continue
+		}
+		position, known := s.backend.Position(f.Process)
+		if !known {
+			position = Position{Incarnation: f.Incarnation, NextSeq: 1}
+		}
+		position.Process = f.Process
+		positions[f.Process] = position
+	}
+	for _, name := range slices.Sorted(maps.Keys(positions)) {
+		e.Processes = append(e.Processes, positions[name])
+	}
+	return e
+}
+
+func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
+	q := parseQuery(r, "process", "incarnation", "seq", "retained")
+	query := EventQuery{q.Get("process"), q.number("incarnation", 0), q.number("seq", 0), q.flag("retained")}
+	if len(q.Values["process"]) != 1 || query.Process == "" {
+		q.fail("name one process, as in /v1/events?process=NAME")
+	}
+	if query.Seq != 0 && query.Incarnation == 0 {
+		query.Incarnation = 1
+	}
+	if q.err != nil {
+		return q.err
+	}
+	return s.stream(w, func(out *lineStream) error {
+		if err := s.awaitReadable(r.Context()); err != nil {
+			return err
+		}
+		return s.backend.Events(r.Context(), query, func(ev *event.Event) error {
+			if out.pending = jsonl.AppendEvent(out.pending, ev); out.full() {
+				return out.flush()
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,51 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+func (s *server) getRules(w http.ResponseWriter, r *http.Request) error {
+	if err := s.sync(r.Context()); err != nil {
+		return err
+	}
+	set, version := s.backend.Rules()
+	if set == nil {
+		return Errorf(CodeNoQuorum, "the cluster has no rules yet")
+	}
+	WriteJSON(w, Rules{version, string(set.Marshal())})
+	return nil
+}
+
+func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
+	q := parseQuery(r, "from", "if_version")
+	ifVersion := q.number("if_version", 0)
+	from := parameter(q, "from", "an RFC 3339 time", 0, func(text string) (t Time, err error) {
+		err = t.UnmarshalText([]byte(text))
+		return t, err
+	})
+	if q.err != nil {
+		return q.err
+	}
+	return s.upload(w, r, func(body io.Reader) error {
+		source, err := io.ReadAll(body)
+		if err != nil {
+			return badBody(err)
+		}
+		// With no folder, a topology can only be inline: a request must not name the node's files.
+		set, err := rules.Parse(source, "")
+		if err != nil {
+			return Errorf(CodeBadInput, "%v", err)
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), QuorumTimeout)
+		defer cancel()
+		version, err := s.backend.ApplyRules(ctx, set, int64(from), ifVersion)
+		if err == nil {
+			WriteJSON(w, version)
+		}
+		return err
+	})
+}

@@ -1,0 +1,214 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+)
+
+const (
+	defaultStatusLimit = 100
+	maxStatusLimit     = 100_000
+	readyPoll          = 5 * time.Millisecond
+	// electionWait is how long a request waits for the node to become ready.
+	electionWait = 2 * time.Second
+	// discardWait is how long the body of a refused request is read.
+	discardWait = 5 * time.Second
+	// statusWait is how long a status waits for recent writes to be applied.
+	statusWait = 250 * time.Millisecond
+)
+
+// Options configure the handler. The zero value suits a loopback node.
+type Options struct {
+	// Credentials, if not nil, make every route demand a token for its role.
+	Credentials *secure.Node
+	// AnyHost accepts any Host header. Set it if the node listens beyond loopback.
+	AnyHost bool
+	// Registry is served at /metrics, and gains the handler's own metrics.
+	Registry *prometheus.Registry
+	// Routes are served beside the built-in ones, behind the same guards.
+	Routes []Route
+}
+
+// Route is one kind of request.
+type Route struct {
+	// Pattern is as for http.ServeMux, such as "GET /v1/explain".
+	Pattern string
+	Role    secure.Role
+	// Handle returns an error only if it has written nothing. The error is then
+	// answered as by WriteError.
+	Handle func(http.ResponseWriter, *http.Request) error
+}
+
+type server struct {
+	backend Backend
+	options Options
+	mux     *http.ServeMux
+	// uploads bounds the request bodies in progress, in bytes.
+	uploads *semaphore.Weighted
+	// streams counts the answers of events or verdicts in progress.
+	streams atomic.Int64
+
+	refusals                  *prometheus.CounterVec
+	savedEvents, sentVerdicts prometheus.Counter
+	uploadBytes               prometheus.Gauge
+}
+
+// New returns the handler of all HTTP requests.
+func New(backend Backend, options Options) http.Handler {
+	if options.Registry == nil {
+		options.Registry = prometheus.NewRegistry()
+	}
+	s := &server{backend: backend, options: options, mux: http.NewServeMux(), uploads: semaphore.NewWeighted(uploadBudget)}
+	s.registerMetrics(promauto.With(options.Registry))
+	metrics := promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{})
+	for _, route := range append([]Route{
+		{"POST /v1/events", secure.Send, s.postEvents},
+		{"GET /v1/events", secure.Read, s.getEvents},
+		{"GET /v1/verdicts", secure.Read, s.getVerdicts},
+		{"GET /v1/status", secure.Read, s.getStatus},
+		{"GET /v1/rules", secure.Read, s.getRules},
+		{"PUT /v1/rules", secure.Admin, s.putRules},
+		{"GET /readyz", secure.Public, s.getReady},
+		{"GET /metrics", secure.Read, func(w http.ResponseWriter, r *http.Request) error {
+			metrics.ServeHTTP(w, r)
+			return nil
+		}},
+		{"/", secure.Public, s.noRoute},
+	}, options.Routes...) {
+		s.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
+	}
+	return s.mux
+}
+
+func (s *server) registerMetrics(auto promauto.Factory) {
+	s.refusals = auto.NewCounterVec(prometheus.CounterOpts{Name: "skewmon_http_errors_total", Help: "HTTP requests answered with an error."}, []string{"code"})
+	s.savedEvents = auto.NewCounter(prometheus.CounterOpts{Name: "skewmon_http_events_total", Help: "Events acknowledged over HTTP."})
+	s.sentVerdicts = auto.NewCounter(prometheus.CounterOpts{Name: "skewmon_http_verdicts_total", Help: "Verdicts written to HTTP readers."})
+	s.uploadBytes = auto.NewGauge(prometheus.GaugeOpts{Name: "skewmon_http_upload_bytes", Help: "Bytes of request bodies in progress."})
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "skewmon_http_streams", Help: "Answers of events or verdicts in progress."},
+		func() float64 { return float64(s.streams.Load()) })
+}
+
+func (s *server) serve(route Route, w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	err := s.guard(route.Role, r)
+	if err == nil {
+		err = route.Handle(w, r)
+	}
+	if err != nil {
+		s.refusals.WithLabelValues(string(classify(err).Code)).Inc()
+		refuse(w, r, err)
+	}
+}
+
+// refuse answers at once, and then discards the rest of the body for a while.
+// Many clients read nothing until they have sent everything, and would otherwise
+// see a broken connection in place of the reason.
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	control := http.NewResponseController(w)
+	if r.ContentLength == 0 || control.EnableFullDuplex() != nil {
+		WriteError(w, err)
+		return
+	}
+	w.Header().Set("Connection", "close")
+	WriteError(w, err)
+	if errors.Join(control.Flush(), control.SetReadDeadline(time.Now().Add(discardWait))) == nil {
+		_, _ = io.Copy(io.Discard, r.Body)
+	}
+}
+
+// noRoute tells a wrong method from a wrong path, in JSON like every error.
+func (s *server) noRoute(w http.ResponseWriter, r *http.Request) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) == 0 {
+		return Errorf(CodeNotFound, "there is nothing at %q", r.URL.Path)
+	}
+	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	return Errorf(CodeBadMethod, "%q takes %s", r.URL.Path, strings.Join(allowed, " or "))
+}
+
+func (s *server) getReady(w http.ResponseWriter, _ *http.Request) error {
+	if err := s.backend.Ready(); err != nil {
+		// Probes know only 503, whatever the cause.
+		w.Header().Set("Retry-After", "1")
+		writeJSON(w, http.StatusServiceUnavailable, notReady(err))
+		return nil
+	}
+	_, _ = io.WriteString(w, "ready\n")
+	return nil
+}
+
+// notReady gives a code to a reason that has none.
+func notReady(reason error) *Error {
+	e := classify(reason)
+	if e.Code == CodeInternal {
+		e.Code = CodeNoQuorum
+	}
+	return e
+}
+
+// readable returns nil if the node is in step with the cluster, even if it
+// cannot save more.
+func (s *server) readable() error {
+	if err := s.backend.Ready(); err != nil && notReady(err).Code == CodeNoQuorum {
+		return notReady(err)
+	}
+	return nil
+}
+
+// awaitReadable rides out an election.
+func (s *server) awaitReadable(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	for {
+		if err := s.readable(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(readyPoll)
+	}
+}
+
+// sync makes a read see every write that was acknowledged before it.
+func (s *server) sync(ctx context.Context) error {
+	if err := s.awaitReadable(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
+	defer cancel()
+	return s.backend.Sync(ctx)
+}
+
+func (s *server) getStatus(w http.ResponseWriter, r *http.Request) error {
+	q := parseQuery(r, "limit")
+	limit := q.number("limit", defaultStatusLimit)
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), statusWait)
+	defer cancel()
+	if s.readable() == nil {
+		_ = s.backend.Sync(ctx) // A stale status is better than none.
+	}
+	ctx, cancel = context.WithTimeout(r.Context(), QuorumTimeout)
+	defer cancel()
+	WriteJSON(w, s.backend.Status(ctx, int(min(limit, maxStatusLimit))).WithEmptyLists())
+	return nil
+}

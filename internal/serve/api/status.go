@@ -1,0 +1,152 @@
+package api
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+)
+
+// Status is the answer to GET /v1/status. Counts are whole; lists are cut to
+// the request's limit, keeping the worst.
+type Status struct {
+	// Node is the address of the node that answered.
+	Node  string `json:"node"`
+	Ready bool   `json:"ready"`
+	// Reason says why the node is not ready.
+	Reason string       `json:"reason,omitempty"`
+	Nodes  []NodeStatus `json:"nodes"`
+	Shards int          `json:"shards"`
+
+	Epsilon Duration     `json:"epsilon"`
+	Rules   RulesVersion `json:"rules"`
+	Counts  Counts       `json:"counts"`
+
+	// Violated and Uncertain list the predicates that are so now.
+	Violated  []PredicateStatus `json:"violated"`
+	Uncertain []PredicateStatus `json:"uncertain"`
+	// Waiting lists the processes that hold predicates back, longest wait first.
+	Waiting []Wait `json:"waiting"`
+	// Skew lists measured clocks, furthest from the reference first.
+	Skew []Skew `json:"skew"`
+}
+
+// WithEmptyLists returns the status with no nil list, so that JSON has [] for null.
+func (s Status) WithEmptyLists() Status {
+	s.Nodes, s.Waiting, s.Skew = notNil(s.Nodes), notNil(s.Waiting), notNil(s.Skew)
+	s.Violated, s.Uncertain = notNil(s.Violated), notNil(s.Uncertain)
+	return s
+}
+
+func notNil[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}
+
+// NodeStatus is one member, as the answering node sees it.
+type NodeStatus struct {
+	Address string `json:"address"`
+	// Up says that the member is in touch.
+	Up bool `json:"up"`
+	// Leads is the number of shards that it leads.
+	Leads int `json:"leads"`
+	// Detail says anything unusual, such as that it is catching up.
+	Detail string `json:"detail,omitempty"`
+}
+
+// Counts are totals over the cluster.
+type Counts struct {
+	Processes  int `json:"processes"`
+	Predicates int `json:"predicates"`
+	// Violated, Uncertain and Waiting count predicates that are so now.
+	// Proven counts those of Violated whose violation is proven.
+	Violated  int `json:"violated"`
+	Proven    int `json:"proven"`
+	Uncertain int `json:"uncertain"`
+	Waiting   int `json:"waiting"`
+	// Events counts all events ever saved.
+	Events uint64 `json:"events"`
+}
+
+// PredicateStatus is a predicate that is violated or uncertain now.
+type PredicateStatus struct {
+	Rule      string   `json:"rule"`
+	Processes []string `json:"processes"`
+	// Certainty is "proven" or "possible" if violated; Reason is set if uncertain.
+	Certainty string `json:"certainty,omitempty"`
+	Reason    string `json:"reason,omitempty"`
+	Since     Time   `json:"since,omitempty"`
+}
+
+// Wait is a process that predicates are waiting for.
+type Wait struct {
+	Process string   `json:"process"`
+	For     Duration `json:"for"`
+	// Predicates is how many it holds back.
+	Predicates int `json:"predicates"`
+	// NeverSeen says that the process has saved no event at all.
+	NeverSeen bool `json:"never_seen,omitempty"`
+	// Ended says that its last incarnation is sealed, so only a new one can follow.
+	Ended bool `json:"ended,omitempty"`
+}
+
+// Skew bounds one process's clock minus the cluster's time.
+type Skew struct {
+	Process string   `json:"process"`
+	Lo      Duration `json:"lo"`
+	Hi      Duration `json:"hi"`
+	// Exceeded says that this clock is making predicates uncertain.
+	Exceeded bool `json:"exceeded,omitempty"`
+}
+
+// RulesVersion identifies one version of the rules.
+type RulesVersion struct {
+	// Version is 1 for the rules that seeded the cluster.
+	Version uint64 `json:"version"`
+	// From is when that version applies from, unless it is the first.
+	From Time `json:"from,omitempty"`
+}
+
+// Rules is the answer to GET /v1/rules.
+type Rules struct {
+	RulesVersion
+	// Source is a rules file with its topology inline.
+	Source string `json:"source"`
+}
+
+// Saved is the answer to a POST /v1/events that succeeded.
+type Saved struct {
+	// Events counts the request's events, resends included.
+	Events int `json:"saved"`
+}
+
+// Duration is written in JSON as text, such as "1.5s".
+type Duration time.Duration
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
+// Time is Unix nanoseconds, written in JSON as RFC 3339 with nine digits.
+type Time int64
+
+func (t Time) String() string { return jsonl.FormatTime(int64(t)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Time) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Time) UnmarshalText(text []byte) error {
+	parsed, err := time.Parse(time.RFC3339Nano, string(text))
+	*t = Time(parsed.UnixNano())
+	return err
+}

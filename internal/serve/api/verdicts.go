@@ -1,0 +1,209 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+const (
+	// A follower that has caught up owes a rest before its next write. The rest grows
+	// with the number of readers, which caps the writes that they cost together.
+	// Verdicts come in bursts, so it may fall behind with its rests by restCredit.
+	restCredit    = 6 * time.Millisecond
+	restPerStream = 150 * time.Microsecond
+	shortestRest  = time.Millisecond
+	longestRest   = 100 * time.Millisecond
+	// A write of busyWrite bytes is worth its cost, so no rest follows it.
+	busyWrite = 8 << 10
+
+	shortestProgress = 10 * time.Millisecond
+	// cutOffGrace is how long a node that is out of touch keeps followers that
+	// can move. It outlasts an election, during which no node is any better.
+	cutOffGrace = 300 * time.Millisecond
+	// A patient follower is kept for cutOffSigns of its signs of life. In an outage,
+	// a crowd that was sent from node to node would fill the network with dials.
+	cutOffSigns = 4
+)
+
+func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
+	q := parseQuery(r, "follow", "after", "rule", "process", "status", "certainty", "progress")
+	f := &follower{server: s, follow: q.flag("follow")}
+	if f.progress = parameter(q, "progress", "a duration such as 50ms", 0, time.ParseDuration); f.progress != 0 {
+		f.progress = max(f.progress, shortestProgress)
+	}
+	filter, err := ParseFilter(q.Values)
+	if err = cmp.Or(q.err, err); err != nil {
+		return err
+	}
+	return s.stream(w, func(out *lineStream) error {
+		if err := f.admit(r.Context(), q.Get("after")); err != nil {
+			return err
+		}
+		if f.subscription, err = s.backend.Subscribe(q.Get("after"), filter); err != nil {
+			return err
+		}
+		defer f.subscription.Close()
+		f.out = out
+		if !f.follow {
+			return f.copyDecided(r.Context())
+		}
+		return f.copyForever(r.Context())
+	})
+}
+
+// follower copies verdicts from a subscription to one reader.
+type follower struct {
+	*server
+	subscription Subscription
+	out          *lineStream
+	follow       bool
+	// progress, if not 0, is the longest that the reader wants to hear nothing.
+	progress time.Duration
+	// wrote is the time of the last write, and inTouch the last time that the
+	// node was seen to be in step with the cluster.
+	wrote, inTouch time.Time
+	// rested is when the rests so far are over.
+	rested time.Time
+	// due ends when a sign of life is due, or earlier.
+	due       context.Context
+	cancelDue context.CancelFunc
+}
+
+// admit waits until the node may answer.
+func (f *follower) admit(ctx context.Context, after string) error {
+	switch {
+	case !f.follow:
+		return f.sync(ctx)
+	case f.progress > 0 && after != "" && after != Now:
+		// This reader is failing over, most likely during an election. What
+		// follows a cursor is the same on every node, so it need not wait.
+		return nil
+	default:
+		return f.awaitReadable(ctx)
+	}
+}
+
+func (f *follower) copyDecided(ctx context.Context) error {
+	f.subscription.Bound()
+	f.wrote = time.Now()
+	if err := f.drain(ctx); err != nil {
+		return err
+	}
+	f.appendProgress()
+	return nil
+}
+
+func (f *follower) copyForever(ctx context.Context) error {
+	defer f.dropDue()
+	f.inTouch = time.Now()
+	for {
+		if err := f.drain(ctx); err != nil {
+			return err
+		}
+		busy := len(f.out.pending) >= busyWrite
+		if len(f.out.pending) > 0 || !f.out.started || f.progressDue() {
+			if err := f.write(); err != nil {
+				return err
+			}
+		}
+		if err := f.checkInTouch(); err != nil {
+			return err
+		}
+		if !busy {
+			f.rest()
+		}
+		if err := f.wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *follower) rest() {
+	if floor := time.Now().Add(-restCredit); f.rested.Before(floor) {
+		f.rested = floor
+	}
+	f.rested = f.rested.Add(min(max(time.Duration(f.streams.Load())*restPerStream, shortestRest), longestRest))
+	time.Sleep(time.Until(f.rested))
+}
+
+// drain reads all that is decided. It writes only when that is a lot, or takes long.
+func (f *follower) drain(ctx context.Context) error {
+	count := 0
+	emit := func(v *verdict.Verdict) {
+		f.out.pending = jsonl.AppendVerdict(f.out.pending, v, f.subscription.Cursor())
+		count++
+	}
+	for {
+		more, err := f.subscription.Read(emit)
+		f.sentVerdicts.Add(float64(count))
+		if count = 0; err != nil || !more {
+			return err
+		}
+		if f.out.full() || f.progressDue() {
+			err = f.write()
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *follower) progressDue() bool { return f.progress > 0 && time.Since(f.wrote) >= f.progress }
+
+// write sends the pending verdicts, or a sign of life if there are none.
+func (f *follower) write() error {
+	if len(f.out.pending) == 0 {
+		f.appendProgress()
+	}
+	f.wrote = time.Now()
+	return f.out.flush()
+}
+
+func (f *follower) appendProgress() {
+	if f.progress > 0 {
+		f.out.pending = append(append(append(f.out.pending, `{"cursor":"`...), f.subscription.Cursor()...), "\"}\n"...)
+	}
+}
+
+// checkInTouch sends away a reader that can fail over from a node that is cut
+// off. Any other reader stays, and sees verdicts again when the node does.
+func (f *follower) checkInTouch() error {
+	if f.progress == 0 {
+		return nil
+	}
+	err := f.readable()
+	if err == nil {
+		f.inTouch = time.Now()
+	}
+	if time.Since(f.inTouch) < max(cutOffGrace, cutOffSigns*f.progress) {
+		return nil
+	}
+	return err
+}
+
+// wait returns when there may be verdicts, or when a sign of life is due.
+func (f *follower) wait(ctx context.Context) error {
+	if f.progress == 0 {
+		return f.subscription.Wait(ctx)
+	}
+	// A busy follower waits a thousand times a second, so one deadline serves until it passes.
+	if f.due == nil || f.due.Err() != nil {
+		f.dropDue()
+		f.due, f.cancelDue = context.WithDeadline(ctx, f.wrote.Add(f.progress))
+	}
+	if err := f.subscription.Wait(f.due); f.due.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (f *follower) dropDue() {
+	if f.due != nil {
+		f.cancelDue()
+	}
+}

@@ -1,0 +1,104 @@
+package api_test
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/serve/api/apitest"
+)
+
+func TestFilters(t *testing.T) {
+	backend := new(apitest.Backend)
+	backend.Publish(apitest.Violation("r", "a", "b", 1, true), apitest.Violation("r/via/c", "a", "b,c", 2, false),
+		apitest.Violation("s", "b", "c", 3, true), apitest.Violation("s", "b", "c", 4, false), apitest.Violation("s", "b", "c", 5, false))
+	backend.Update(func(s *apitest.State) {
+		s.Verdicts[3].Status, s.Verdicts[3].Reason, s.Verdicts[4].Status = verdict.Uncertain, verdict.Gap, verdict.Clear
+	})
+	h := api.New(backend, api.Options{})
+	for query, want := range map[string]string{
+		"": "1234", "status=all": "12345", "status=clear,uncertain": "45", "status=violated&status=clear": "1235",
+		"certainty=proven": "13", "certainty=possible&status=all": "245", "rule=r": "12", "rule=r/via/c": "2",
+		"process=a&process=c&status=violated": "123", "process=b,c": "2", "rule=s&process=a": "", "after=2": "34", "after=now": "",
+	} {
+		got := ""
+		for line := range strings.Lines(ask(h, "GET /v1/verdicts?"+query, nil).Body.String()) {
+			_, cursor, err := jsonl.ParseVerdict([]byte(line))
+			if err != nil {
+				t.Fatal(err)
+			}
+			got += cursor
+		}
+		if got != want {
+			t.Errorf("%q gave verdicts %q, want %q", query, got, want)
+		}
+	}
+}
+
+// follow opens a stream from a real server, which the test's end closes.
+func follow(t *testing.T, backend api.Backend, query string) (*bufio.Reader, io.Closer) {
+	t.Helper()
+	server := httptest.NewServer(api.New(backend, api.Options{}))
+	t.Cleanup(server.Close)
+	response, err := http.Get(server.URL + "/v1/verdicts?follow=true" + query)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { response.Body.Close() })
+	return bufio.NewReader(response.Body), response.Body
+}
+
+func TestOnlyReadersWhoAskGetProgressLines(t *testing.T) {
+	backend := new(apitest.Backend)
+	plain, _ := follow(t, backend, "")
+	asking, _ := follow(t, backend, "&progress=10ms&rule=other")
+	expect := func(want string) {
+		await.Until(t, "progress is "+want, func() bool {
+			line, _ := asking.ReadString('\n')
+			return line == `{"cursor":"`+want+"\"}\n"
+		})
+	}
+	expect("0")
+	expect("0")
+	backend.Publish(apitest.Violation("r", "a", "b", 1, true))
+	expect("1")
+	if line, err := plain.ReadString('\n'); !strings.HasPrefix(line, `{"rule":"r"`) {
+		t.Errorf("the first line is %q, %v", line, err)
+	}
+}
+
+func TestStalledReaderIsNotBufferedForAndLearnsOfExpiry(t *testing.T) {
+	const total = 200_000
+	backend := new(apitest.Backend)
+	stalled, _ := follow(t, backend, "")
+	backend.Publish(slices.Repeat([]verdict.Verdict{apitest.Violation(strings.Repeat("r", 1000), "a", "b", 1, true)}, total)...)
+	if _, err := stalled.ReadString('\n'); err != nil {
+		t.Fatal(err)
+	}
+	backend.Update(func(s *apitest.State) { s.Expired = total })
+	rest, err := io.ReadAll(stalled)
+	if last := string(rest[max(0, len(rest)-80):]); err == nil || !strings.Contains(last, `{"code":"expired"`) {
+		t.Errorf("the stream ended with %q and error %v", last, err)
+	}
+	if read := backend.State().Read; read > total/2 {
+		t.Errorf("the node read %d verdicts for a reader that took one", read)
+	}
+}
+
+func TestReaderThatLeavesFreesItsSubscription(t *testing.T) {
+	backend := new(apitest.Backend)
+	_, body := follow(t, backend, "")
+	if open := backend.State().Open; open != 1 {
+		t.Fatalf("%d subscriptions are open", open)
+	}
+	body.Close()
+	await.Until(t, "the subscription is closed", func() bool { return backend.State().Open == 0 })
+}

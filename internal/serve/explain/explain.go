@@ -1,0 +1,196 @@
+// Package explain shows why a verdict holds.
+//
+// It reads a small excerpt of the saved events around the verdict, and runs the
+// real detector on it. If that does not give the verdict again, it reads more:
+// relays first, and then a longer time.
+package explain
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+const (
+	// atOnce keeps explanations from starving the node.
+	atOnce    = 2
+	maxCovers = 1000
+)
+
+// scopes are tried in order. foldScope has relays from the start, since without
+// them it would list pairs that a relay rules out.
+var (
+	scopes    = []scope{{3, 0, true}, {3, 0, false}, {3, 1, true}, {3, 3, false}, {100, 1, false}}
+	foldScope = scope{3, 3, false}
+)
+
+// Source is what explaining needs from a node. Events and Rules are those of
+// api.Backend.
+type Source interface {
+	// Verdict passes to look the verdict that a cursor was given with.
+	Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error
+	// Place finds a process's last event at or before a time, or else its oldest.
+	Place(ctx context.Context, process string, label int64) (detect.Place, error)
+	Events(ctx context.Context, q api.EventQuery, yield func(*event.Event) error) error
+	Rules() (*rules.Set, api.RulesVersion)
+}
+
+// Route serves GET /v1/explain?cursor=.
+func Route(source Source) api.Route {
+	running := semaphore.NewWeighted(atOnce)
+	return api.Route{Pattern: "GET /v1/explain", Role: secure.Read, Handle: func(w http.ResponseWriter, r *http.Request) error {
+		cursor := r.URL.Query().Get("cursor")
+		if cursor == "" {
+			return api.Errorf(api.CodeBadInput, "give the cursor of the verdict to explain")
+		}
+		if err := running.Acquire(r.Context(), 1); err != nil {
+			return err
+		}
+		e, err := Explain(r.Context(), source, cursor)
+		if running.Release(1); err == nil {
+			api.WriteJSON(w, e)
+		}
+		return err
+	}}
+}
+
+// Explain explains the verdict with that cursor.
+func Explain(ctx context.Context, source Source, cursor string) (*Explanation, error) {
+	var v verdict.Verdict
+	err := source.Verdict(ctx, cursor, func(found *verdict.Verdict) {
+		v = *found
+		v.Intervals = slices.Clone(v.Intervals)
+		for i := range v.Intervals {
+			v.Intervals[i].State = v.Intervals[i].State.Clone()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	e := &Explanation{Verdict: encode(&v, cursor), Epsilon: api.Duration(v.Epsilon), Notes: []string{}, Messages: []Message{}}
+	if v.To != 0 {
+		e.Until = Offset(v.To - v.From)
+	}
+	set := e.narrowRules(source, &v)
+	t, err := e.reproduce(ctx, source, &v, set)
+	if err != nil {
+		return nil, err
+	}
+	t.draw(e)
+	e.Why = t.why()
+	if e.annotate(t); set != nil && t.complete() {
+		e.Rules, e.Trace = string(set.Marshal()), string(t.text)
+		if v.Folded {
+			err = e.unfold(ctx, source, &v, set)
+		}
+	}
+	return e, err
+}
+
+func encode(v *verdict.Verdict, cursor string) json.RawMessage {
+	return bytes.TrimSpace(jsonl.AppendVerdict(nil, v, cursor))
+}
+
+func (e *Explanation) note(format string, args ...any) {
+	e.Notes = append(e.Notes, fmt.Sprintf(format, args...))
+}
+
+// narrowRules returns rules that have only the verdict's predicate, or nil.
+func (e *Explanation) narrowRules(source Source, v *verdict.Verdict) *rules.Set {
+	name, _, _ := strings.Cut(v.Rule, "/via/")
+	all, version := source.Rules()
+	i := slices.IndexFunc(all.Rules, func(r rules.Rule) bool { return r.Name == name })
+	if i < 0 || all.Rules[i].Over != rules.All && len(v.Processes) != 2 {
+		e.note("The rule has since been removed, so there is no trace to check.")
+		return nil
+	}
+	if version.Version > 1 && v.From < int64(version.From) {
+		e.note("The rules have changed since. The condition shown is that of version %d.", version.Version)
+	}
+	set, r := *all, rules.Rule{Name: name, Over: rules.All, When: all.Rules[i].When, Processes: v.Processes}
+	set.Epsilon, set.Fold, set.Edges = v.Epsilon, false, nil
+	if all.Rules[i].Over != rules.All {
+		r.Over, r.Processes, set.Edges = rules.Neighbours, nil, [][2]string{{v.Processes[0], v.Processes[1]}}
+	}
+	set.Rules, e.When = []rules.Rule{r}, r.When
+	return &set
+}
+
+// reproduce returns the smallest trace that gives the verdict, or else the first.
+func (e *Explanation) reproduce(ctx context.Context, source Source, v *verdict.Verdict, set *rules.Set) (first *trace, err error) {
+	for _, s := range scopes {
+		t, err := read(ctx, source, v, s)
+		if err != nil || set == nil || !t.complete() {
+			return t, err
+		}
+		err = t.replay(ctx, set, func(found *verdict.Verdict) { e.Reproduced = e.Reproduced || agrees(v, found) })
+		if err != nil || e.Reproduced {
+			return t, err
+		}
+		if first == nil {
+			first = t
+		}
+	}
+	return first, nil
+}
+
+func read(ctx context.Context, source Source, v *verdict.Verdict, s scope) (*trace, error) {
+	excerpts, err := gather(ctx, source, v, s)
+	if err != nil {
+		return nil, err
+	}
+	return newTrace(v, excerpts)
+}
+
+func (e *Explanation) annotate(t *trace) {
+	switch {
+	case !t.complete():
+		e.note("Some of the events have expired or were never saved, so there is no trace to check.")
+	case !e.Reproduced && e.When != "":
+		e.note("The trace does not give this verdict by itself: some of the evidence lies outside it.")
+	}
+	for _, x := range t.excerpts {
+		if x.restated {
+			e.note("The event that gave %s its state has expired. The trace restates it at seq %d.", x.process, x.events[0].Seq)
+		}
+	}
+	if slices.ContainsFunc(t.excerpts, func(x excerpt) bool { return len(x.events) > maxLaneEvents }) || len(t.excerpts) > maxLanes {
+		e.note("The timeline shows at most %d processes and %d events of each. The trace has more.", maxLanes, maxLaneEvents)
+	}
+}
+
+// unfold lists the violations that a folded verdict stands for.
+func (e *Explanation) unfold(ctx context.Context, source Source, v *verdict.Verdict, set *rules.Set) error {
+	t, err := read(ctx, source, v, foldScope)
+	if err != nil || !t.complete() {
+		return err
+	}
+	if slices.ContainsFunc(t.excerpts, func(x excerpt) bool { return x.cut }) {
+		e.note("The span has too many events to read at once, so it may cover more violations than are counted.")
+	}
+	if len(t.excerpts) >= len(v.Processes)+maxRelays {
+		e.note("Only %d relays were read, so a few of the covered violations may be ruled out by others.", maxRelays)
+	}
+	return t.replay(ctx, set, func(found *verdict.Verdict) {
+		if found.Status != verdict.Violated || found.From < v.From || found.From >= v.To {
+			return
+		}
+		if e.Covered++; e.Covered <= maxCovers {
+			e.Covers = append(e.Covers, encode(found, ""))
+		}
+	})
+}

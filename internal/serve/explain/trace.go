@@ -1,0 +1,142 @@
+package explain
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// trace is excerpts made into a trace that stands alone.
+type trace struct {
+	verdict  *verdict.Verdict
+	excerpts []excerpt
+	lanes    map[string]int
+	text     []byte
+	// store holds the trace as the detector sees it. An event's position there
+	// is its index in its excerpt.
+	store *track.Store
+}
+
+func newTrace(v *verdict.Verdict, excerpts []excerpt) (*trace, error) {
+	var history track.MemoryHistory
+	t := &trace{verdict: v, excerpts: excerpts, lanes: map[string]int{}, store: track.NewStore(&history, v.Epsilon)}
+	for lane, x := range excerpts {
+		t.lanes[x.process] = lane
+	}
+	var framer jsonl.Framer
+	for lane := range excerpts {
+		for i := range excerpts[lane].events {
+			ev := t.renumber(&excerpts[lane], i)
+			t.text = jsonl.AppendEvent(t.text, &ev)
+			if err := framer.Add(&ev, 0); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, f := range framer.Flush() {
+		r := track.Offer{Frame: &f.Frame}
+		t.store.Add(&r)
+		if history.Record(f.Frame, r.Result); r.Status != track.Saved {
+			return nil, fmt.Errorf("the excerpt of %q is %v at its event %d: %w", f.Process, r.Status, f.Seq, r.Err)
+		}
+	}
+	t.store.Finish()
+	return t, nil
+}
+
+// number is the seq that the event at an index has in the trace.
+func (x *excerpt) number(i int) uint64 { return uint64(i - x.start(x.events[i].Incarnation) + 1) }
+
+// renumber makes an event refer only to the trace. Its stamps can only lose
+// information, so the trace shows no order that the saved events do not.
+func (t *trace) renumber(x *excerpt, i int) event.Event {
+	ev := x.events[i]
+	acked, ok := x.find(ev.Incarnation, ev.Measured.Acked)
+	if ev.Seq, ev.Received, ev.Measured.Acked = x.number(i), nil, 0; ok {
+		ev.Measured.Acked = x.number(acked)
+	}
+	for _, s := range x.events[i].Received {
+		if from, ok := t.sender(s); ok {
+			sender := &t.excerpts[from.Lane]
+			if named := &sender.events[from.Event]; named.Seq != s.Seq {
+				s.Full, s.Time, s.HLC = !named.HLC.IsZero() && named.HLC.Less(ev.HLC), named.Time, named.HLC
+			}
+			s.Seq = sender.number(from.Event)
+		} else if t.verdict.Reason != verdict.Relay || s.Process != t.verdict.Message || slices.Contains(t.verdict.Processes, s.Process) {
+			continue
+		}
+		ev.Received = append(ev.Received, s)
+	}
+	return ev
+}
+
+// sender returns the last event of the trace at or after which a message left.
+func (t *trace) sender(s event.Stamp) (End, bool) {
+	lane, ok := t.lanes[s.Process]
+	if !ok {
+		return End{}, false
+	}
+	i, ok := t.excerpts[lane].find(s.Incarnation, s.Seq)
+	return End{lane, i}, ok
+}
+
+func (t *trace) at(lane, i int) track.At {
+	return t.store.Lookup(t.excerpts[lane].process).At(uint64(i))
+}
+
+// complete reports whether each of the predicate's processes has events, and
+// each cited interval its opening.
+func (t *trace) complete() bool {
+	for lane, x := range t.excerpts[:len(t.verdict.Processes)] {
+		if _, ok := t.opening(lane); len(x.events) == 0 || !ok && lane < len(t.verdict.Intervals) {
+			return false
+		}
+	}
+	return true
+}
+
+// opening returns the index at which a lane's cited interval opens.
+func (t *trace) opening(lane int) (int, bool) {
+	if lane >= len(t.verdict.Intervals) {
+		return 0, false
+	}
+	x, cited := &t.excerpts[lane], &t.verdict.Intervals[lane]
+	i, ok := x.find(cited.Incarnation, cited.Seq)
+	return i, x.restated || ok && x.events[i].Seq == cited.Seq
+}
+
+// replay runs `check` on the trace, and passes on its verdicts with the saved seqs.
+func (t *trace) replay(ctx context.Context, set *rules.Set, emit func(*verdict.Verdict)) error {
+	_, err := check.Run(ctx, set, bytes.NewReader(t.text), func(found *verdict.Verdict) {
+		v := *found
+		v.Intervals = slices.Clone(v.Intervals)
+		for k := range v.Intervals {
+			in, lane := &v.Intervals[k], t.lanes[v.Intervals[k].Process]
+			i := t.excerpts[lane].start(in.Incarnation) + int(in.Seq) - 1
+			if in.Seq = t.excerpts[lane].events[i].Seq; i == 0 && t.excerpts[lane].restated {
+				in.Seq = t.verdict.Intervals[lane].Seq
+			}
+		}
+		emit(&v)
+	})
+	return err
+}
+
+// agrees reports whether a replay has found what the verdict says.
+func agrees(v, found *verdict.Verdict) bool {
+	if found.Status != v.Status || found.Reason != v.Reason || found.Proven != v.Proven {
+		return false
+	}
+	if len(v.Intervals) == 0 {
+		return found.From < v.To && v.From < found.To
+	}
+	return slices.EqualFunc(v.Intervals, found.Intervals, func(a, b verdict.Interval) bool { return a.Stream == b.Stream && a.Seq == b.Seq })
+}

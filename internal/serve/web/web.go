@@ -1,0 +1,47 @@
+// Package web serves the live page.
+//
+// The browser never sees the verdict stream. While a page is open, the node
+// follows the stream itself and keeps a summary whose size depends on the
+// network and not on the load; the page polls that summary.
+package web
+
+import (
+	"embed"
+	"io/fs"
+	"net/http"
+
+	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+//go:embed assets
+var assets embed.FS
+
+// policy lets the page load only this node's files, and lets no site frame it.
+const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// Routes returns the page and the requests behind it. The page's files hold no
+// data and are public; it asks for a token when a request is refused.
+func Routes(backend api.Backend) []api.Route {
+	m := &monitor{backend: backend}
+	return []api.Route{
+		{Pattern: "GET /{$}", Role: secure.Public, Handle: serveAsset},
+		{Pattern: "GET /assets/{name}", Role: secure.Public, Handle: serveAsset},
+		{Pattern: "GET /page/view", Role: secure.Read, Handle: m.serveView},
+		{Pattern: "GET /page/network", Role: secure.Read, Handle: m.serveNetwork},
+		{Pattern: "GET /page/edge", Role: secure.Read, Handle: m.serveEdge},
+	}
+}
+
+func serveAsset(w http.ResponseWriter, r *http.Request) error {
+	path := "assets/index.html"
+	if name := r.PathValue("name"); name != "" {
+		path = "assets/" + name
+	}
+	if _, err := fs.Stat(assets, path); err != nil {
+		return api.Errorf(api.CodeNotFound, "there is nothing at %q", r.URL.Path)
+	}
+	w.Header().Set("Content-Security-Policy", policy)
+	http.ServeFileFS(w, r, assets, path)
+	return nil
+}

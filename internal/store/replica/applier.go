@@ -1,0 +1,227 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/store/wal"
+)
+
+const reopenAfter = second / 2
+
+// applier feeds the Machine from the log. What it has not reached waits on
+// disk, so a slow Machine costs neither memory nor Raft's attention.
+type applier struct {
+	open    bool
+	applied uint64
+	// saved is the checkpoint on disk, without its State.
+	saved manifest
+	// unsaved is a checkpoint that has been captured but is not yet on disk.
+	unsaved *manifest
+	// listed holds the files that any checkpoint has named, until they are deleted.
+	listed []string
+	// sinceBytes and sinceTick measure the way to the next checkpoint.
+	sinceBytes int64
+	sinceTick  ticks
+	// stateBytes is the size of the newest captured State.
+	stateBytes int64
+
+	mustClose, mustDiscard bool
+	// err is why the Machine last closed, until it applies again.
+	err    error
+	openAt ticks
+}
+
+func (c *Core) noteMachineFailed(err error) {
+	a := &c.applier
+	a.mustClose = true
+	var logDamage *wal.DamageError
+	switch {
+	case errors.As(err, &logDamage):
+		a.openAt = c.now + 1 // by when the repair has begun
+	case errors.Is(err, vfs.ErrDamaged):
+		c.cfg.Logger.Warn("the checkpoint is damaged and will be rebuilt", "error", err)
+		c.counts.Repairs++
+		c.discardMachine()
+	default:
+		if a.err == nil || a.err.Error() != err.Error() {
+			c.cfg.Logger.Warn("cannot apply the log; going back to the last checkpoint", "error", err)
+		}
+		a.err, a.openAt = err, c.now+reopenAfter
+	}
+}
+
+func (c *Core) discardMachine() { c.applier.mustClose, c.applier.mustDiscard = true, true }
+
+func (c *Core) nextMachineJob() *Job {
+	switch a := &c.applier; {
+	case !a.open:
+		return c.openJob()
+	case a.mustClose:
+		return &Job{
+			run:  func() error { c.cfg.Machine.Close(); return nil },
+			done: func(error) { a.open, a.applied = false, 0; c.barriers.forget() },
+		}
+	case a.applied < c.state.commit || c.checkpointDue():
+		return c.applyJob()
+	}
+	return nil
+}
+
+func (c *Core) checkpointDue() bool {
+	a := &c.applier
+	// A state that is larger than the log it would spare is saved less often.
+	rarer := 1 + a.stateBytes/c.cfg.CheckpointBytes
+	return a.unsaved == nil && a.applied > a.saved.Index &&
+		(a.sinceBytes >= rarer*c.cfg.CheckpointBytes || c.now-a.sinceTick >= toTicks(time.Duration(rarer)*c.cfg.CheckpointEvery))
+}
+
+// openJob opens the Machine once the log reaches its checkpoint.
+func (c *Core) openJob() *Job {
+	a, w := &c.applier, &c.writer
+	if c.now < a.openAt || a.unsaved != nil || a.mustDiscard || c.upkeep.onShelf || c.fetch.offer != nil ||
+		c.repair != (repair{}) || w.restarting() || c.lacksCheckpoint() {
+		return nil
+	}
+	if term, ok := c.log.Term(a.saved.Index); !ok || term != a.saved.term {
+		committed, _ := c.log.Term(c.state.commit)
+		if (c.state.commit >= a.saved.Index || committed > a.saved.term) && c.raft != nil {
+			c.discardMachine() // it belongs to another history
+		}
+		return nil
+	}
+	a.mustClose = false
+	s := c.shelf()
+	var m manifest
+	return &Job{
+		run: func() (err error) {
+			if m, err = s.read(); err != nil {
+				return err
+			}
+			if err := errors.Join(s.fs.SyncDir(s.dir), s.rewind(m.Files)); err != nil {
+				return err
+			}
+			return c.cfg.Machine.Open(Store{FS: s.fs, Dir: s.path(""), Log: c.log}, m.Checkpoint)
+		},
+		done: func(err error) {
+			if err != nil {
+				c.noteMachineFailed(err)
+				return
+			}
+			// A save that reported failure may have landed, so m can be news.
+			a.mustClose = a.mustClose || m.Index != a.saved.Index
+			a.open, a.applied, a.saved, a.listed = true, m.Index, m.withoutState(), fileNames(m.Files)
+			a.sinceBytes, a.sinceTick = 0, c.now
+		},
+	}
+}
+
+// lacksCheckpoint reports whether the Machine can only be had from a peer.
+func (c *Core) lacksCheckpoint() bool {
+	first, _ := c.log.Bounds()
+	return !c.applier.saved.suits(first)
+}
+
+// application is one run of entries through the Machine.
+type application struct {
+	applied, commit uint64
+	mayCheckpoint   bool
+	wantCheckpoint  bool
+	bytes           int64
+	captured        *manifest
+}
+
+func (c *Core) applyJob() *Job {
+	a := &c.applier
+	run := &application{applied: a.applied, commit: c.state.commit, mayCheckpoint: a.unsaved == nil, wantCheckpoint: c.checkpointDue()}
+	return &Job{
+		run: func() error {
+			if err := run.apply(c.cfg.Machine, c.log, c.batchBytes()/2); err != nil {
+				return err
+			}
+			return run.capture(c.cfg.Machine, c.log)
+		},
+		done: func(err error) {
+			if a.mustClose {
+				return
+			} else if err != nil {
+				c.noteMachineFailed(err)
+				return
+			}
+			a.applied, a.sinceBytes, a.err = run.applied, a.sinceBytes+run.bytes, nil
+			if run.captured != nil {
+				a.unsaved, a.sinceBytes, a.sinceTick = run.captured, 0, c.now
+				a.stateBytes = int64(len(run.captured.State))
+			}
+			c.passBarriers()
+		},
+	}
+}
+
+func (r *application) apply(machine Machine, log *wal.Log, limit int) error {
+	if r.applied >= r.commit {
+		return nil
+	}
+	entries, err := log.Entries(r.applied+1, r.commit+1, limit)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if pb.EntryType(e.Kind) == pb.EntryNormal && len(e.Data) > 0 {
+			if err := machine.Apply(e.Index, e.Data); err != nil {
+				return err
+			}
+		}
+		r.applied, r.bytes = e.Index, r.bytes+int64(len(e.Data))
+	}
+	return machine.Flush()
+}
+
+func (r *application) capture(machine Machine, log *wal.Log) error {
+	if urger, ok := machine.(Urger); !r.wantCheckpoint && (!r.mayCheckpoint || !ok || !urger.CheckpointDue()) {
+		return nil
+	}
+	cp, err := machine.Checkpoint()
+	cp.Index, cp.Oldest, cp.Files = r.applied, min(cp.Oldest, r.applied+1), slices.Clone(cp.Files)
+	term, _ := log.Term(r.applied)
+	r.captured = &manifest{cp, term}
+	return err
+}
+
+func (c *Core) saveCheckpointJob() *Job {
+	a := &c.applier
+	m, synced, obsolete := *a.unsaved, a.saved.Files, unlisted(a.listed, a.unsaved.Files)
+	lent := len(c.upkeep.loans) > 0
+	var trash vfs.Trash
+	return &Job{
+		run: func() (err error) {
+			if err := c.shelf().save(m, synced); err != nil {
+				return err
+			}
+			// Shredding would spoil the files for a peer that is copying them.
+			if trash, err = c.shelf().remove(obsolete); lent {
+				trash, err = nil, errors.Join(err, trash.Close())
+			}
+			return err
+		},
+		done: func(err error) {
+			c.upkeep.trash = append(c.upkeep.trash, trash...)
+			a.unsaved, a.listed = nil, fileNames(m.Files)
+			switch {
+			case err == nil:
+				// Saving the commit index too spares a restart from reading up to it.
+				a.saved, c.writer.next.saveState = m.withoutState(), true
+			case vfs.IsFull(err):
+				c.cfg.Logger.Warn("cannot save a checkpoint", "error", err)
+				a.listed = append(a.listed, obsolete...)
+			default:
+				// After a failed sync, what the Machine wrote may be gone for good.
+				c.noteMachineFailed(err)
+			}
+		},
+	}
+}

@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/store/wal"
+)
+
+const (
+	manifestVersion = 1
+	manifestName    = "checkpoint"
+	machineDir      = "machine"
+)
+
+// manifest is a Checkpoint as it is saved. The term shows whether a log leads up to it.
+type manifest struct {
+	Checkpoint
+	term uint64
+}
+
+// suits reports whether a log that starts at first has, or will have, all that m needs.
+func (m manifest) suits(first uint64) bool { return max(m.Oldest, 1) >= first }
+
+func (m manifest) withoutState() manifest {
+	m.State = nil
+	return m
+}
+
+func (m manifest) append(b []byte) []byte {
+	b = varint.AppendUints(b, manifestVersion, m.Index, m.term, m.Oldest, uint64(len(m.Files)))
+	for _, f := range m.Files {
+		b = varint.AppendInts(varint.AppendBytes(b, f.Name), f.Size)
+	}
+	return varint.AppendBytes(b, m.State)
+}
+
+func readManifest(r *varint.Reader) (m manifest, err error) {
+	if r.Uint() != manifestVersion {
+		r.Fail()
+		return m, wal.ErrVersion
+	}
+	m.Index, m.term, m.Oldest = r.Uint(), r.Uint(), r.Uint()
+	for range r.Count() {
+		f := File{r.Text(), r.Int()}
+		if f.Size < 0 || !fs.ValidPath(f.Name) || f.Name == "." || strings.ContainsAny(f.Name, `/\`) {
+			r.Fail()
+			break
+		}
+		m.Files = append(m.Files, f)
+	}
+	m.State = r.Bytes()
+	return m, r.Err()
+}
+
+// shelf is the saved checkpoint and the Machine's files.
+type shelf struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (c *Core) shelf() shelf            { return shelf{c.cfg.FS, c.cfg.Dir} }
+func (s shelf) manifestPath() string    { return path.Join(s.dir, manifestName) }
+func (s shelf) path(name string) string { return path.Join(s.dir, machineDir, name) }
+
+// read returns the saved manifest, which is zero if there is none.
+func (s shelf) read() (manifest, error) {
+	b, err := vfs.ReadSealed(s.fs, s.manifestPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return manifest{}, nil
+	} else if err != nil {
+		return manifest{}, err
+	}
+	r := varint.NewReader(b)
+	return readManifest(&r)
+}
+
+func (c *Core) loadCheckpoint() error {
+	s := c.shelf()
+	// A killed process may have left the manifest's name unsynced.
+	if err := errors.Join(s.fs.MkdirAll(s.path("")), s.fs.SyncDir(s.dir)); err != nil {
+		return err
+	}
+	m, err := s.read()
+	if errors.Is(err, vfs.ErrDamaged) {
+		c.noteMachineFailed(err)
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read %s: %w", s.manifestPath(), err)
+	}
+	c.applier.saved = m.withoutState()
+	return nil
+}
+
+// withFile runs use on one of the Machine's files, which must exist.
+func (s shelf) withFile(name string, use func(vfs.File) error) error {
+	f, err := s.open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(f), f.Close())
+}
+
+func (s shelf) open(name string) (vfs.File, error) {
+	f, err := s.fs.Open(s.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", vfs.ErrDamaged, err)
+	}
+	return f, err
+}
+
+// save makes m durable.
+func (s shelf) save(m manifest, synced []File) error {
+	done := make(map[File]bool, len(synced))
+	for _, f := range synced {
+		done[f] = true
+	}
+	for _, f := range m.Files {
+		if done[f] {
+			continue
+		}
+		if err := s.withFile(f.Name, vfs.File.Sync); err != nil {
+			return err
+		}
+	}
+	if err := s.fs.SyncDir(s.path("")); err != nil {
+		return err
+	}
+	return vfs.WriteFile(s.fs, s.manifestPath(), vfs.Seal(m.append(nil)))
+}
+
+func (s shelf) remove(names []string) (trash vfs.Trash, err error) {
+	for _, name := range names {
+		err = errors.Join(err, trash.Discard(s.fs, s.path(name)))
+	}
+	return trash, err
+}
+
+// rewind leaves the Machine's folder with exactly the given files.
+func (s shelf) rewind(files []File) error {
+	names, err := s.fs.List(s.path(""))
+	if err != nil {
+		return err
+	}
+	for _, want := range files {
+		err := s.withFile(want.Name, func(f vfs.File) error {
+			switch size, err := f.Size(); {
+			case err != nil || size == want.Size:
+				return err
+			case size < want.Size:
+				return fmt.Errorf("%s is cut short: %w", s.path(want.Name), vfs.ErrDamaged)
+			}
+			return f.Truncate(want.Size)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	trash, err := s.remove(unlisted(names, files))
+	return errors.Join(err, trash.Close())
+}
+
+// discard deletes the checkpoint and then its files.
+func (s shelf) discard() error {
+	if err := vfs.RemoveIfExists(s.fs, s.manifestPath()); err != nil {
+		return err
+	}
+	if err := s.fs.SyncDir(s.dir); err != nil {
+		return err
+	}
+	return s.rewind(nil)
+}
+
+func fileNames(files []File) []string {
+	names := make([]string, len(files))
+	for i, f := range files {
+		names[i] = f.Name
+	}
+	return names
+}
+
+// unlisted returns those of names that are not among files.
+func unlisted(names []string, files []File) []string {
+	listed := slices.Sorted(slices.Values(fileNames(files)))
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, found := slices.BinarySearch(listed, name)
+		return found
+	})
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// Sizes that callers and transports must respect.
+const (
+	MaxEntryBytes   = 16 << 20
+	MaxMessageBytes = MaxEntryBytes + 1<<20
+)
+
+// Refusals. After any of them the proposal is certainly not in the log.
+var (
+	ErrNoLeader   = errors.New("no leader")
+	ErrOverloaded = errors.New("too much is waiting to be saved or applied")
+	ErrDisk       = errors.New("the disk is full or failing")
+	ErrTooLarge   = errors.New("the entry is empty or too large")
+	ErrClosed     = errors.New("the replica is closed")
+)
+
+// Transport carries one group's messages. It may lose, repeat and reorder them.
+type Transport interface {
+	// Send queues one message, the concatenation of parts, for the member's
+	// Receive, and reports false if it had to drop it. It must not block or
+	// call the replica. It may keep the parts, but not change them.
+	Send(to uint64, parts [][]byte) bool
+}
+
+// Config describes one member of one group. Zero limits take their defaults.
+type Config struct {
+	// ID is the member's number, from 1.
+	ID uint64
+	// Members are the group's first voters, the same on each of them. A member
+	// that is added later gives the same list or none.
+	Members   []uint64
+	FS        vfs.FS
+	Dir       string
+	Machine   Machine
+	Transport Transport
+	// TrustDisk takes part at once, without hearing the other members. Saved
+	// entries can be lost if the disk is in fact old.
+	TrustDisk bool
+	// Notify, if set, is called when the leader, term, members or readiness
+	// change. It must not block or call the replica.
+	Notify func()
+	// Name, if set, says what people call a member. It must not call the replica.
+	Name   func(id uint64) string
+	Logger *slog.Logger
+
+	// ElectionTimeout is how long a leader may be silent. Default 120 ms.
+	ElectionTimeout time.Duration
+	// SegmentBytes is the size of a log file, the unit of dropping. Default 64 MiB.
+	SegmentBytes int64
+	// MaxBacklogBytes bounds the entries that are not yet applied, committed
+	// or not, beyond which proposals are refused. Default 32 MiB.
+	MaxBacklogBytes int64
+	// A checkpoint follows CheckpointBytes of entries (default 32 MiB), or
+	// CheckpointEvery if any were applied (default 10 s).
+	CheckpointBytes int64
+	CheckpointEvery time.Duration
+}
+
+func (c Config) withDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 120*time.Millisecond)
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
+	c.MaxBacklogBytes = cmp.Or(c.MaxBacklogBytes, 32<<20)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 32<<20)
+	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
+	if c.Notify == nil {
+		c.Notify = func() {}
+	}
+	if c.Name == nil {
+		c.Name = func(id uint64) string { return fmt.Sprint("member ", id) }
+	}
+	return c
+}

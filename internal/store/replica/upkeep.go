@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+const (
+	// Old entries are read back at this pace, so that damage is found while the
+	// other members still have good copies.
+	scrubEvery = second / 8
+	scrubRest  = 60 * second
+)
+
+// upkeep is the background lane's state.
+type upkeep struct {
+	// trash is shredded a little at each tick.
+	trash           vfs.Trash
+	dropAt, shredAt ticks
+	// onShelf says that a job is replacing the Machine's files.
+	onShelf bool
+	// loans are the checkpoints that peers are copying.
+	loans      map[uint64]*loan
+	scrubAt    ticks
+	scrubIndex uint64
+}
+
+func (c *Core) nextUpkeep() *Job {
+	a, u := &c.applier, &c.upkeep
+	switch {
+	case len(u.trash) > 0 && c.now >= u.shredAt:
+		return c.shredJob()
+	case a.unsaved != nil:
+		return c.saveCheckpointJob()
+	case a.mustDiscard && !a.open && !c.busy[MachineLane] && c.now >= a.openAt:
+		return c.discardJob()
+	case c.fetch.chunk != nil && !a.open && !a.mustDiscard && !c.busy[MachineLane]:
+		return c.storeChunkJob()
+	}
+	if len(u.loans) > 0 {
+		for _, id := range slices.Sorted(maps.Keys(u.loans)) {
+			if job := c.lendJob(id); job != nil {
+				return job
+			}
+		}
+	}
+	return c.scrubJob()
+}
+
+// shelfJob is a job that keeps the Machine from opening while it runs.
+func (c *Core) shelfJob(run func() error, done func(error)) *Job {
+	c.upkeep.onShelf = true
+	return &Job{run: run, done: func(err error) {
+		c.upkeep.onShelf = false
+		done(err)
+	}}
+}
+
+func (c *Core) discardJob() *Job {
+	a := &c.applier
+	return c.shelfJob(c.shelf().discard, func(err error) {
+		if err != nil {
+			a.err, a.openAt = err, c.now+reopenAfter
+			return
+		}
+		a.saved, a.mustDiscard = manifest{}, false
+	})
+}
+
+func (c *Core) shredJob() *Job {
+	u := &c.upkeep
+	trash := u.trash
+	u.trash = nil
+	return &Job{
+		run:  func() error { trash = trash.Shred(); return nil },
+		done: func(error) { u.trash, u.shredAt = append(trash, u.trash...), c.now+1 },
+	}
+}
+
+func (c *Core) scrubJob() *Job {
+	u := &c.upkeep
+	if c.now < u.scrubAt || c.raft == nil {
+		return nil
+	}
+	first, _ := c.log.Bounds()
+	from, to := max(u.scrubIndex, first), c.state.commit+1
+	if from+1 >= to || c.log.BytesFrom(from) < int64(c.batchBytes()) && u.scrubIndex > 0 {
+		u.scrubAt, u.scrubIndex = c.now+scrubRest, 0
+		return nil
+	}
+	var read int
+	return &Job{
+		run: func() error {
+			entries, err := c.log.Entries(from, to, c.batchBytes())
+			read = len(entries)
+			return err
+		},
+		// The log itself records damage, for the next tick to find.
+		done: func(error) { u.scrubAt, u.scrubIndex = c.now+scrubEvery, from+uint64(read) },
+	}
+}
+
+func (u *upkeep) close() error {
+	err := u.trash.Close()
+	for _, l := range u.loans {
+		err = errors.Join(err, l.close())
+	}
+	return err
+}

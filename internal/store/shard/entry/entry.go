@@ -1,0 +1,115 @@
+// Package entry is the format of a shard's log entries.
+//
+// An entry is a version byte, its proposal's origin and number, and a list of
+// items. An item's first byte is a frame's flags, or a tag. Frames that arrive
+// together were measured against the same references, so an entry states what
+// they share once, in a template, and each frame only how it differs.
+package entry
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Version is the first byte of every entry.
+const Version = 2
+
+// A frame's first byte has its top bit clear. Its parts follow in this order:
+// handle or stream, seq, count, measurement, memo, body.
+const (
+	flagKey = 1 << iota
+	flagNamed
+	flagMemo
+	flagMeasured
+	// flagCoarse says that the measurement's differences count grains.
+	flagCoarse
+	// flagResidue says that the other bounds differ from the template's.
+	flagResidue
+	// flagSlight says that they differ slightly, in one number each.
+	flagSlight
+)
+
+const (
+	tagTemplate = 0x80 + iota
+	tagTick
+	tagRules
+	tagPut
+	tagDeflatedRules
+	tagSteps
+	tagSilence
+	tagStall
+)
+
+// Grain is the step, in nanoseconds, to which bounds are best rounded. Others
+// are stored exactly too, and cost more.
+const Grain = 1 << 10
+
+// ID names a proposal, so that its proposer knows it when it is applied.
+type ID struct {
+	// Origin names one node in one boot, and Number is that node's own counter.
+	Origin, Number uint64
+}
+
+// Handle stands for a stream that the shard has saved a frame of. It is the
+// same on every replica, and is never reused. 0 is no handle.
+type Handle uint32
+
+// Frame is a frame in an entry.
+type Frame struct {
+	// Frame has no Stream if Handle is set.
+	event.Frame
+	Handle Handle
+	// Memo, if not nil, says that the frame starts a chunk in another shard,
+	// from which it is copied.
+	Memo []byte
+	// Offset and Size locate the item in its entry.
+	Offset, Size int
+}
+
+// Tick advances log time. It carries the leader's limits, so that every replica
+// expires the same history at the same place in the log.
+type Tick struct {
+	Elapsed time.Duration
+	// Retain is how long history is kept, and Disk the bytes that the shard may
+	// fill. Zero means no limit.
+	Retain time.Duration
+	Disk   uint64
+}
+
+// Stall is time in which nothing could be saved. Waits run on, but it is nobody's silence.
+type Stall time.Duration
+
+// Steps lets a detector that is behind take so many more steps at the end of the entry.
+type Steps uint64
+
+// MaxSteps is the most that count.
+const MaxSteps = 256
+
+// Rules is one version of the rules. It applies only if it is newer than the
+// shard's.
+type Rules struct {
+	Version uint64
+	// Source is what rules.Set.Marshal gave.
+	Source []byte
+	// From is the earliest time, in Unix nanoseconds, from which it may apply.
+	From int64
+	// Placement says, in the node's own form, which predicates the shard owns.
+	Placement []byte
+}
+
+// Put sets a key of the shard's small replicated store, if the key's version is
+// still IfVersion. A key that was never set has version 0.
+type Put struct {
+	Key       string
+	Value     []byte
+	IfVersion uint64
+}
+
+// Silence gives up on a process, if its next event would still be the one named, and
+// it has saved nothing for at least the given time.
+type Silence struct {
+	Process              string
+	Incarnation, NextSeq uint64
+	For                  time.Duration
+}

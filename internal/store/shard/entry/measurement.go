@@ -1,0 +1,137 @@
+package entry
+
+import (
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// MaxTemplateBytes bounds the size of a template item.
+const MaxTemplateBytes = 2 + 10*(1+3*event.MaxBounds)
+
+// Template is a measurement that later frames of an entry are coded against.
+type Template struct {
+	offset int
+	event.Measurement
+}
+
+// residue is what is left of a measurement after moving the template's bounds
+// by as much as the first one moved.
+type residue struct {
+	wall   int64
+	bounds [event.MaxBounds]event.Range
+}
+
+func (t *Template) sameRefs(m *event.Measurement) bool {
+	for i := range m.Bounds {
+		if t.Bounds[i].Ref != m.Bounds[i].Ref {
+			return false
+		}
+	}
+	return t.N == m.N
+}
+
+// diff splits m into the move of its first bound, and the residue.
+func (t *Template) diff(m *event.Measurement) (move event.Range, rest residue) {
+	move = event.Range{Lo: m.Bounds[0].Lo - t.Bounds[0].Lo, Hi: m.Bounds[0].Hi - t.Bounds[0].Hi}
+	rest.wall = m.Wall - t.Wall
+	for i := 1; i < t.N; i++ {
+		rest.bounds[i].Lo = m.Bounds[i].Lo - t.Bounds[i].Lo - move.Lo
+		rest.bounds[i].Hi = m.Bounds[i].Hi - t.Bounds[i].Hi - move.Hi
+	}
+	return move, rest
+}
+
+func (t *Template) append(b []byte) []byte {
+	b = varint.AppendInts(append(b, tagTemplate, byte(t.N)), t.Wall)
+	for _, bound := range t.Bounds[:t.N] {
+		b = varint.AppendInts(varint.AppendUints(b, bound.Ref), bound.Lo, bound.Width())
+	}
+	return b
+}
+
+// read reads a template after its tag.
+func (t *Template) read(r *varint.Reader) {
+	t.Measurement = event.Measurement{N: int(r.Byte()), Wall: r.Int()}
+	if t.N > event.MaxBounds {
+		t.N = 0
+		r.Fail()
+	}
+	for i := range t.N {
+		bound := &t.Bounds[i]
+		bound.Ref, bound.Lo = r.Uint(), r.Int()
+		bound.Hi = bound.Lo + r.Int()
+	}
+}
+
+// appendMeasurement returns the flags that readMeasurement needs.
+func (t *Template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
+	move, rest := t.diff(&f.Measured)
+	low := move.Lo | move.Hi
+	for _, r := range rest.bounds {
+		low |= r.Lo | r.Hi
+	}
+	flags := flagMeasured | varint.Bit(low%Grain == 0, flagCoarse)
+	unit := unitOf(flags)
+	if rest != (residue{}) {
+		slight := rest.slight(unit)
+		flags |= varint.Bit(slight, flagSlight) | varint.Bit(!slight, flagResidue)
+	}
+	b = varint.AppendUints(b, uint64(t.offset), f.Seq-f.Measured.Acked)
+	b = varint.AppendInts(b, move.Lo/unit, move.Hi/unit-move.Lo/unit)
+	if flags&flagResidue != 0 {
+		b = varint.AppendInts(b, rest.wall)
+		for i := 1; i < t.N; i++ {
+			b = varint.AppendInts(b, rest.bounds[i].Lo/unit, rest.bounds[i].Hi/unit)
+		}
+	}
+	for i := 1; i < t.N && flags&flagSlight != 0; i++ {
+		b = varint.AppendInts(b, rest.bounds[i].Hi/unit*slightLows+rest.bounds[i].Lo/unit+1)
+	}
+	return b, flags
+}
+
+// slightLows is the number of differences, from -1 units up, that rounding alone
+// gives a low end. High ends rest on what each process last heard, and vary more.
+const slightLows = 4
+
+func (r *residue) slight(unit int64) bool {
+	for _, b := range r.bounds {
+		if uint64(b.Lo/unit+1) >= slightLows || b.Hi != int64(int32(b.Hi)) {
+			return false
+		}
+	}
+	return r.wall == 0
+}
+
+// readMeasurement reads what follows the template's offset.
+func (t *Template) readMeasurement(r *varint.Reader, flags byte, f *event.Frame) {
+	m, unit := &f.Measured, unitOf(flags)
+	*m = t.Measurement
+	m.Acked = f.Seq - r.Uint()
+	lo := r.Int() * unit
+	hi := lo + r.Int()*unit
+	for i := range t.N {
+		m.Bounds[i].Lo += lo
+		m.Bounds[i].Hi += hi
+	}
+	if flags&flagResidue != 0 {
+		m.Wall += r.Int()
+		for i := 1; i < t.N; i++ {
+			m.Bounds[i].Lo += r.Int() * unit
+			m.Bounds[i].Hi += r.Int() * unit
+		}
+	}
+	for i := 1; i < t.N && flags&flagSlight != 0; i++ {
+		both := r.Int()
+		lo := both & (slightLows - 1)
+		m.Bounds[i].Lo += (lo - 1) * unit
+		m.Bounds[i].Hi += (both - lo) / slightLows * unit
+	}
+}
+
+func unitOf(flags byte) int64 {
+	if flags&flagCoarse != 0 {
+		return Grain
+	}
+	return 1
+}

@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/track"
+)
+
+// Reached returns, for each process, a number that changes whenever it is needed as a relay.
+func (m *Machine) Reached(processes []string) []uint64 {
+	return inspectEach(m, processes, (*detect.Detector).Reached)
+}
+
+// Present reports, for each process, whether it has saved events here lately.
+func (m *Machine) Present(processes []string) []bool {
+	return inspectEach(m, processes, (*detect.Detector).Present)
+}
+
+// Describe is Process for many. One that has saved nothing has no Events.
+func (m *Machine) Describe(processes []string) []track.Info {
+	return inspectEach(m, processes, func(d *detect.Detector, process string) track.Info {
+		info, _ := d.Process(process)
+		return info
+	})
+}
+
+// inspectEach looks at all the processes between the same two entries.
+func inspectEach[T any](m *Machine, processes []string, look func(*detect.Detector, string) T) []T {
+	seen := make([]T, len(processes))
+	if len(processes) > 0 {
+		m.inspect(func(d *detect.Detector) {
+			for i, process := range processes {
+				seen[i] = look(d, process)
+			}
+		})
+	}
+	return seen
+}

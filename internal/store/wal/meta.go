@@ -1,0 +1,78 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// The meta file has two slots that are overwritten in turn. Saving therefore
+// takes one sync and no new space, and a torn write leaves the other slot.
+const (
+	metaName  = "meta"
+	metaMagic = "SKM1"
+	slotBytes = 4096
+)
+
+// meta is the log's small mutable state.
+type meta struct {
+	file   vfs.File
+	serial uint64
+	// keep is where the oldest segment starts. If that segment exists, those
+	// before it are left-overs.
+	keep  uint64
+	state []byte
+}
+
+// openMeta reads the newest whole slot. found is false if there is none.
+func (d folder) openMeta() (m meta, found bool, err error) {
+	name := path.Join(d.dir, metaName)
+	b, err := vfs.ReadFile(d.fs, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = vfs.WriteFile(d.fs, name, make([]byte, 2*slotBytes))
+	}
+	if err != nil {
+		return m, false, err
+	}
+	m.keep = 1
+	for ; len(b) >= slotBytes; b = b[slotBytes:] {
+		slot, ok := vfs.Unseal(b[:slotBytes])
+		if !ok {
+			continue
+		}
+		if slot, ok = bytes.CutPrefix(slot, []byte(metaMagic)); !ok {
+			return m, false, fmt.Errorf("%s: %w", name, ErrVersion)
+		}
+		r := varint.NewReader(slot)
+		if read := (meta{serial: r.Uint(), keep: r.Uint(), state: r.Bytes()}); read.serial > m.serial {
+			m, found = read, true
+		}
+	}
+	if m.file, err = d.fs.Open(name); err != nil {
+		return m, false, err
+	}
+	// A killed process may have left what was just read unsynced.
+	return m, found, m.file.Sync()
+}
+
+func (m *meta) save(keep uint64, state []byte) error {
+	const room = slotBytes - 4
+	slot := varint.AppendBytes(varint.AppendUints([]byte(metaMagic), m.serial+1, keep), state)
+	if len(slot) > room {
+		return fmt.Errorf("the log's state has %d bytes; the limit is %d", len(slot), room)
+	}
+	slot = vfs.Seal(append(slot, make([]byte, room-len(slot))...))
+	if _, err := m.file.WriteAt(slot, int64(m.serial%2)*slotBytes); err != nil {
+		return err
+	}
+	if err := m.file.Sync(); err != nil {
+		return err
+	}
+	m.serial, m.keep, m.state = m.serial+1, keep, state
+	return nil
+}

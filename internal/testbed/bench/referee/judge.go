@@ -1,0 +1,331 @@
+package referee
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/testbed/towers"
+)
+
+// longestFold is the most time that one folded verdict may span.
+const longestFold = instant(100 * time.Millisecond)
+
+var errUnchecked = errors.New("the truth about it is not at hand")
+
+// interval is a citation beside the truth about it.
+type interval struct {
+	*citation
+	tower, channel int32
+	// truth is nil if the tower runs on another machine.
+	truth *change
+	index int
+	// ended is the true end, or forever.
+	ended int64
+	// clipped says that a cited endpoint lies inside the true interval.
+	clipped bool
+}
+
+func (r *Referee) judge(s *Subscriber, l *line) {
+	switch err := r.check(s, l); {
+	case errors.Is(err, errUnchecked):
+		r.score.Unchecked++
+	case err != nil:
+		r.score.Wrong++
+		r.score.fault("wrong: %v: %.1500s", err, l.text)
+	}
+}
+
+func (r *Referee) check(s *Subscriber, l *line) error {
+	if l.err != nil {
+		return l.err
+	}
+	rule, _, relayed := strings.Cut(l.Rule, "/via/")
+	p, err := r.predicate(rule, l.Processes)
+	switch {
+	case err != nil:
+		return err
+	case s.towers != nil:
+		r.checkNarrow(s, p, l)
+		return nil
+	case !relayed && int64(l.From) < p.from:
+		err = fmt.Errorf("it is %v earlier than the predicate's last verdict", time.Duration(p.from-int64(l.From)))
+	case !relayed:
+		p.from = int64(l.From)
+		r.noteCatchUp(p, l)
+	}
+	switch {
+	case l.Status == "uncertain":
+		r.noteUncertain(p, l)
+	case l.Status == "clear" && rule == r.config.WideRule:
+		// It only shows progress. A violation inside it has no witness, so is missed.
+	case l.Status != "violated":
+		err = fmt.Errorf("status %q was not asked for", l.Status)
+	case rule == r.config.WideRule:
+		err = cmp.Or(err, r.checkWide(l))
+	default:
+		err = cmp.Or(err, r.checkPair(p, l))
+	}
+	return err
+}
+
+func (r *Referee) predicate(rule string, processes []string) (*predicate, error) {
+	if rule == r.config.WideRule && len(processes) == len(r.histories) {
+		return &r.wide.predicate, nil
+	}
+	if rule == r.config.PairRule && len(processes) == 2 {
+		a, knownA := r.index[processes[0]]
+		b, knownB := r.index[processes[1]]
+		if p := r.byTowers[[2]int32{min(a, b), max(a, b)}]; p != nil && knownA && knownB {
+			return p, nil
+		}
+	}
+	return nil, errors.New("there is no such predicate")
+}
+
+// resolve finds the truth about each citation, and checks what it says.
+func (r *Referee) resolve(l *line) ([]interval, error) {
+	if len(l.Intervals) != len(l.Processes) {
+		return nil, errors.New("it does not cite one interval for each process")
+	}
+	intervals := make([]interval, len(l.Intervals))
+	for i := range intervals {
+		c := &l.Intervals[i]
+		channel, known := r.config.Channels[string(c.State)]
+		if !known || c.Process != l.Processes[i] {
+			return nil, fmt.Errorf("%s never had the cited state", l.Processes[i])
+		}
+		intervals[i] = interval{citation: c, tower: r.index[c.Process], channel: channel, ended: forever}
+		if r.local(intervals[i].tower) {
+			if err := intervals[i].lookUp(&r.histories[intervals[i].tower]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return intervals, nil
+}
+
+func (in *interval) lookUp(h *history) error {
+	var found bool
+	switch in.index, found = h.find(uint64(in.Seq)); {
+	case h.restarted || uint64(in.Incarnation) != h.incarnation || !found && h.forgotten(uint64(in.Seq)):
+		return errUnchecked
+	case !found:
+		return fmt.Errorf("event %d of %s opened no interval", in.Seq, in.Process)
+	}
+	in.truth, in.ended = h.changes.at(in.index), coming(&h.changes, in.index+1)
+	switch {
+	case in.channel != in.truth.channel:
+		return fmt.Errorf("%s really held channel %d", in.Process, in.truth.channel)
+	case h.faulty:
+		return nil
+	default:
+		return in.checkReadings(h)
+	}
+}
+
+// checkReadings allows an endpoint to be clipped inwards, as it is at the edge
+// of a skew window. Slow probes can make one even among healthy clocks.
+func (in *interval) checkReadings(h *history) error {
+	start, end := instant(in.truth.reading), instant(forever)
+	// After a refused change, the interval ends at an event that is not on record.
+	known := in.ended != forever && h.changes.at(in.index+1).channel != unsaved
+	if known {
+		end = instant(h.changes.at(in.index + 1).reading)
+	}
+	if in.Start < start || in.Start > end || in.End > end || in.End != 0 && in.End < start {
+		return fmt.Errorf("the interval of %s really ran from reading %d to %d", in.Process, start, end)
+	}
+	if in.End == 0 && known {
+		in.End = end // The epsilon test is then made on an end that was cited as open, too.
+	}
+	in.clipped = in.Start != start || in.End != 0 && in.End != end && (known || in.ended == forever)
+	return nil
+}
+
+// overlap gives, of the intervals whose truth is known, the one that started
+// last and the one that ended first. It fails if they could not be a violation.
+func (r *Referee) overlap(l *line, intervals []interval) (last, first *interval, err error) {
+	start, end := instant(0), instant(forever)
+	for i := range intervals {
+		in := &intervals[i]
+		if start = max(start, in.Start); in.End != 0 {
+			end = min(end, in.End)
+		}
+		if in.truth != nil && (last == nil || in.truth.at > last.truth.at) {
+			last = in
+		}
+		if in.truth != nil && (first == nil || in.ended < first.ended) {
+			first = in
+		}
+	}
+	gap := time.Duration(last.truth.at - first.ended)
+	switch {
+	case time.Duration(start-end) > towers.Epsilon:
+		err = fmt.Errorf("the intervals are %v apart, more than epsilon", time.Duration(start-end))
+	case l.Certainty != "proven" && l.Certainty != "possible":
+		err = errors.New("it has no certainty")
+	case gap > tie && l.Certainty == "proven":
+		err = fmt.Errorf("it is proven, but %s ended %v before %s began", first.Process, gap, last.Process)
+	case gap > 0:
+		err = r.consistent(first, last, first.ended)
+	}
+	return last, first, err
+}
+
+// consistent fails if messages sent since a true time lead from the end of one
+// interval to the start of another.
+func (r *Referee) consistent(earlier, later *interval, since int64) error {
+	c := chain{r.histories, earlier.tower, uint64(earlier.Seq), since - tie, map[int32]searched{}}
+	if c.reaches(later.tower, later.index) {
+		return fmt.Errorf("messages show that %s ended before %s began", earlier.Process, later.Process)
+	}
+	return nil
+}
+
+func (r *Referee) checkPair(p *predicate, l *line) error {
+	p.alarms++
+	if l.Folded {
+		r.cover(p, int64(l.From), int64(l.To), func(v *violation) { r.time(p, v.due, l.arrived) })
+	}
+	pair, err := r.resolve(l)
+	if err != nil {
+		return err
+	}
+	if pair[0].tower != p.towers[0] {
+		pair[0], pair[1] = pair[1], pair[0]
+	}
+	if p.clipped == nil && (pair[0].clipped || pair[1].clipped) {
+		p.clipped = l.text
+	}
+	seqs := [2]uint64{uint64(pair[0].Seq), uint64(pair[1].Seq)}
+	last, first, err := r.overlap(l, pair)
+	if pair[0].truth == nil || pair[1].truth == nil {
+		err = cmp.Or(err, r.checkHalf(p, l, pair))
+	} else {
+		r.countAlarm(l)
+		if r.score.Judged++; last.truth.at <= first.ended {
+			r.score.Real++
+			r.settle(p, seqs, last.truth.at, l.arrived)
+		}
+	}
+	switch {
+	case !conflict(pair[0].channel, pair[1].channel, r.config.Reach):
+		return errors.New("the states do not satisfy the rule")
+	case !p.cite(seqs):
+		return errors.New("the pair was reported before")
+	case l.Folded && l.To-l.From > longestFold:
+		return errors.New("it folds more than 100 ms")
+	}
+	return err
+}
+
+func (r *Referee) countAlarm(l *line) {
+	if r.score.Alarms++; l.Certainty == "proven" {
+		r.score.Proven++
+	}
+	if l.Folded {
+		r.score.Folded++
+	}
+}
+
+func (r *Referee) settle(p *predicate, seqs [2]uint64, begin, arrived int64) {
+	for candidates := p.between(begin, begin); len(candidates) > 0; candidates = candidates[1:] {
+		if v := &candidates[0]; v.seqs == seqs && !v.settled {
+			v.settled = true
+			r.time(p, v.due, arrived)
+		}
+	}
+}
+
+// checkHalf deals with a pair that spans machines. The machine whose interval
+// has the later reading counts and times the alarm, from that interval's start.
+// The other may really have started later, so the delay is an upper bound.
+func (r *Referee) checkHalf(p *predicate, l *line, pair []interval) error {
+	later, own, other := &pair[1], &pair[0], &pair[1]
+	if pair[0].Start > pair[1].Start {
+		later = &pair[0]
+	}
+	if own.truth == nil {
+		own, other = other, own
+	}
+	if own == later {
+		r.countAlarm(l)
+		r.time(p, own.truth.due(), l.arrived)
+	}
+	return r.consistent(other, own, own.truth.at-2*slack)
+}
+
+// checkWide accepts a witness for every true violation near it, since a rule
+// over all towers need not report each one.
+func (r *Referee) checkWide(l *line) error {
+	r.score.WideAlarms++
+	intervals, err := r.resolve(l)
+	if err != nil {
+		return err
+	}
+	for _, in := range intervals {
+		if in.channel < r.config.Reserved {
+			return fmt.Errorf("the state of %s does not satisfy the rule", in.Process)
+		}
+	}
+	last, first, err := r.overlap(l, intervals)
+	end := max(last.truth.at, min(first.ended, l.arrived), int64(l.To))
+	r.cover(&r.wide.predicate, last.truth.at-slack, end+slack, func(*violation) {})
+	return err
+}
+
+// cover settles the violations that began in a span, and excuses those near it.
+func (r *Referee) cover(p *predicate, from, to int64, settled func(*violation)) {
+	near := p.between(from-slack, to+slack)
+	for i := range near {
+		v := &near[i]
+		if v.excused = true; !v.settled && v.begin <= to && v.begin >= from {
+			v.settled = true
+			settled(v)
+		}
+	}
+}
+
+func (r *Referee) noteUncertain(p *predicate, l *line) {
+	p.skewed = p.skewed || l.Reason == "skew"
+	r.cover(p, int64(l.From), int64(l.To), func(*violation) { r.score.Uncertain++ })
+	if len(r.score.Phases) > 0 && len(l.Processes) == 2 {
+		if span := min(int64(l.To), r.finish) - max(int64(l.From), r.score.Phases[0].from); span > 0 {
+			r.score.UncertainTime[l.Reason] += time.Duration(span)
+		}
+	}
+}
+
+func (r *Referee) noteCatchUp(p *predicate, l *line) {
+	if p.pause == nil || p.caughtUp || int64(max(l.From, l.To)) < p.pause.end {
+		return
+	}
+	p.caughtUp = true
+	slowest := &r.score.PairsCaughtUp
+	if l.Rule == r.config.WideRule {
+		slowest = &r.score.WideCaughtUp
+	}
+	*slowest = max(*slowest, time.Duration(l.arrived-p.pause.end))
+}
+
+// checkNarrow counts and times a verdict. The subscriber to all judges it.
+func (r *Referee) checkNarrow(s *Subscriber, p *predicate, l *line) {
+	if l.Status != "violated" {
+		return
+	}
+	s.alarms++
+	pair, err := r.resolve(l)
+	if err != nil || pair[0].truth == nil || pair[1].truth == nil {
+		return
+	}
+	later := pair[0].truth
+	if pair[1].truth.at > later.at {
+		later = pair[1].truth
+	}
+	if later.at <= min(pair[0].ended, pair[1].ended) && r.phase(p, later.due()) != nil {
+		r.score.Narrow.Add(time.Duration(l.arrived - later.due()))
+	}
+}

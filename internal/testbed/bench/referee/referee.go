@@ -1,0 +1,320 @@
+// Package referee checks a monitor's verdicts against what the towers really
+// did, while they run, and times them. It reads the public JSON, and shares no
+// code with the detector.
+//
+// It finds every true violation by merging the towers' changes on the true
+// clock, and awaits a verdict for each. It checks every violated verdict's
+// citations, condition, epsilon test, causal consistency through any relays,
+// order and uniqueness, and that a proven one happened. It does not see the
+// measured clock bounds, so it cannot say that an alarm should have been refuted,
+// or should have been proven.
+//
+// Only the truth that a verdict may still cite is kept: a few seconds of it,
+// or back to the oldest violation that is still awaited.
+package referee
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/testbed/towers"
+)
+
+const (
+	// Deadline is how soon a true violation must be reported.
+	Deadline = 10 * time.Second
+	// tie is the error of a true time, which is worked out from a reading.
+	tie = 4
+	// slack is how far a verdict's label may be from true time.
+	slack = int64(towers.Epsilon)
+	// The truth is judged in strides, and verdicts in batches, so that a referee which is
+	// late needs little more memory. Fresh memory is slow, and would make it later still.
+	stride, batch = int64(200 * time.Millisecond), 1 << 14
+)
+
+// Config says what the monitor was asked to watch.
+type Config struct {
+	Names []string
+	// PairRule holds for each of Pairs whose channels are at most Reach apart.
+	PairRule string
+	Pairs    [][2]int32
+	Reach    int32
+	// WideRule, if not empty, holds while no tower is on a channel below Reserved.
+	WideRule string
+	Reserved int32
+	// Channels gives the channel for each state, as JSON.
+	Channels map[string]int32
+	// Towers from First up to End run here. Of a pair that spans machines, only
+	// this machine's side can be checked.
+	First, End int
+	// Keep is how much truth is kept before the oldest awaited violation.
+	Keep time.Duration
+}
+
+// pause is the time for which a tower's violations cannot be expected.
+type pause struct{ end int64 }
+
+// Referee judges one run. Only Subscriber.Take may be called concurrently.
+type Referee struct {
+	config      Config
+	index       map[string]int32
+	histories   []history
+	pairs       []predicate
+	byTowers    map[[2]int32]*predicate
+	wide        *wide
+	subscribers []*Subscriber
+	pauses      map[int]*pause
+	// oldest is the start of the oldest violation that could yet be missed, or forever.
+	oldest int64
+	// through is the true time up to which the truth is known.
+	through int64
+	// finish ends the measured time.
+	finish int64
+	score  Score
+	lines  [batch]line
+}
+
+// New returns a referee that has seen nothing.
+func New(config Config) *Referee {
+	r := &Referee{
+		config: config, index: map[string]int32{}, histories: make([]history, len(config.Names)),
+		byTowers: map[[2]int32]*predicate{}, pauses: map[int]*pause{}, finish: forever,
+		score: Score{Narrow: NewDelays(), UncertainTime: map[string]time.Duration{}, described: map[string]int{}},
+	}
+	for i, name := range config.Names {
+		r.index[name] = int32(i)
+	}
+	for _, pair := range config.Pairs {
+		if r.local(pair[0]) || r.local(pair[1]) {
+			r.pairs = append(r.pairs, predicate{towers: pair})
+		}
+	}
+	for i := range r.pairs {
+		r.byTowers[r.pairs[i].towers] = &r.pairs[i]
+	}
+	if r.score.Predicates = len(r.pairs); config.WideRule != "" {
+		r.wide = &wide{nexts: make([]int, len(config.Names))}
+	}
+	return r
+}
+
+func (r *Referee) local(tower int32) bool {
+	return r.config.First <= int(tower) && int(tower) < r.config.End
+}
+
+// Subscribe adds a stream of the pair rule's verdicts on the given towers. With
+// none it is a stream whose verdicts are judged, and must be the only one for its rule.
+func (r *Referee) Subscribe(towers ...int32) *Subscriber {
+	s := &Subscriber{towers: towers}
+	r.subscribers = append(r.subscribers, s)
+	return s
+}
+
+// Begin starts a phase of the measured time. Before the first, nothing is timed.
+func (r *Referee) Begin(phase string, at int64) {
+	r.score.Phases = append(r.score.Phases, &Phase{Name: phase, from: at, Delays: NewDelays()})
+}
+
+// Finish ends the measured time.
+func (r *Referee) Finish(at int64) { r.finish = at }
+
+// Disturb says that a tower's clock is about to be wrong.
+func (r *Referee) Disturb(tower int) { r.histories[tower].faulty = true }
+
+// Pause says that a tower is about to stop. Its predicates are no longer timed,
+// and their deadlines wait for Resume.
+func (r *Referee) Pause(tower int) {
+	r.pauses[tower] = &pause{end: forever - int64(Deadline)}
+	for i := range r.pairs {
+		if p := &r.pairs[i]; slices.Contains(p.towers[:], int32(tower)) {
+			p.pause = r.pauses[tower]
+		}
+	}
+	if r.wide != nil {
+		r.wide.pause = r.pauses[tower]
+	}
+}
+
+// Resume says when a paused tower went on.
+func (r *Referee) Resume(tower int, at int64) { r.pauses[tower].end = at }
+
+// Advance takes the towers' newest records, which no tower may share, and
+// judges the verdicts that they cover.
+func (r *Referee) Advance(records []*towers.Record) {
+	known := int64(forever)
+	for _, record := range records {
+		known = min(known, record.Through)
+	}
+	inParallel(records, 1, func(record **towers.Record) { r.learn(*record) })
+	for r.through != 0 && r.through+stride < known {
+		r.judgeThrough(r.through + stride)
+	}
+	r.judgeThrough(known)
+}
+
+func (r *Referee) judgeThrough(through int64) {
+	r.through = through
+	inParallel(r.pairs, 128, func(p *predicate) {
+		if r.local(p.towers[0]) && r.local(p.towers[1]) {
+			p.sweep(r.histories, r.through, r.config.Reach)
+		}
+	})
+	if r.wide != nil {
+		r.wide.sweep(r.histories, r.through, r.config.Reserved)
+	}
+	// A verdict waits until the sweep is past all that its label may cover.
+	heard := r.through - 2*slack
+	for _, s := range r.subscribers {
+		for more := true; more; {
+			lines := s.arrivedBefore(heard, r.lines[:])
+			inParallel(lines, 512, (*line).parse)
+			for i := range lines {
+				r.judge(s, &lines[i])
+			}
+			more = len(lines) == batch
+		}
+	}
+	r.oldest = forever
+	for i := range r.pairs {
+		r.expire(&r.pairs[i], heard)
+	}
+	if r.wide != nil {
+		r.expire(&r.wide.predicate, heard)
+	}
+	horizon := min(r.oldest, heard) - int64(r.config.Keep)
+	for i := r.config.First; i < r.config.End; i++ {
+		r.histories[i].forget(horizon, max(horizon, heard-int64(Deadline+r.config.Keep)))
+	}
+}
+
+func (r *Referee) learn(record *towers.Record) {
+	heard := record.Heard
+	for i := range record.Changes {
+		c := &record.Changes[i]
+		r.histories[c.Tower].add(c, heard[:c.Heard])
+		heard = heard[c.Heard:]
+	}
+}
+
+// inParallel calls f on every item, with at least grain items to a goroutine.
+func inParallel[T any](items []T, grain int, f func(*T)) {
+	var parts sync.WaitGroup
+	for part := range slices.Chunk(items, max(grain, len(items)/runtime.GOMAXPROCS(0))) {
+		parts.Go(func() {
+			for i := range part {
+				f(&part[i])
+			}
+		})
+	}
+	parts.Wait()
+}
+
+// expire drops the violations that are settled or overdue. In a storm, one at a fold's
+// edge may wait out its deadline, and must not keep the millions after it.
+func (r *Referee) expire(p *predicate, now int64) {
+	p.awaited = slices.DeleteFunc(p.awaited, func(v violation) bool {
+		since := v.begin
+		if p.pause != nil {
+			since = max(since, p.pause.end)
+		}
+		if !v.settled && now-since <= int64(Deadline) {
+			if !v.excused {
+				r.oldest = min(r.oldest, v.begin)
+			}
+			return false
+		}
+		if r.score.Violations++; !v.settled && !v.excused && !r.tied(p, &v) {
+			r.miss(p, &v, now)
+		}
+		return true
+	})
+}
+
+func (r *Referee) miss(p *predicate, v *violation, now int64) {
+	r.score.Missed++
+	r.time(p, v.due, now)
+	// A storm can miss millions a second, which is too many to put into words.
+	if r.score.Missed <= maxFaults {
+		r.score.fault("missed: %s, seqs %v, began %s", r.describe(p), v.seqs, time.Unix(0, v.begin).UTC().Format(time.RFC3339Nano))
+	}
+}
+
+// tied reports whether a pair's violation was too short to be sure of.
+func (r *Referee) tied(p *predicate, v *violation) bool {
+	for side, tower := range p.towers {
+		h := &r.histories[tower]
+		if i, found := h.find(v.seqs[side]); found && coming(&h.changes, i+1)-v.begin <= tie {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Referee) describe(p *predicate) string {
+	if r.wide != nil && p == &r.wide.predicate {
+		return r.config.WideRule
+	}
+	return r.config.Names[p.towers[0]] + " and " + r.config.Names[p.towers[1]]
+}
+
+// phase finds the phase in which a violation of p that was due then is timed, if any.
+func (r *Referee) phase(p *predicate, due int64) *Phase {
+	if p.pause != nil || due >= r.finish || r.wide != nil && p == &r.wide.predicate {
+		return nil
+	}
+	for _, phase := range slices.Backward(r.score.Phases) {
+		if due >= phase.from {
+			return phase
+		}
+	}
+	return nil
+}
+
+func (r *Referee) time(p *predicate, due, arrived int64) {
+	if phase := r.phase(p, due); phase != nil {
+		phase.Delays.Add(time.Duration(arrived - due))
+	}
+}
+
+// Behind is the age of the oldest true violation that has no verdict yet, or 0.
+func (r *Referee) Behind() time.Duration { return time.Duration(max(0, r.through-r.oldest)) }
+
+// Score gives what has been found so far.
+func (r *Referee) Score() *Score { return &r.score }
+
+// Conclude makes the checks that need every stream to have run dry. If verdicts
+// were missed the streams may still be flowing, so they are not compared.
+func (r *Referee) Conclude() {
+	for _, s := range r.subscribers {
+		if want := r.alarmsOn(s.towers); s.towers != nil && s.alarms != want && r.score.Missed == 0 {
+			r.score.Wrong++
+			r.score.fault("wrong: the subscriber to towers %v got %d violations, and the one to all got %d on them", s.towers, s.alarms, want)
+		}
+	}
+	for i := range r.pairs {
+		p := &r.pairs[i]
+		if p.pause != nil && !p.caughtUp {
+			r.score.PairsCaughtUp = 0
+		}
+		if p.clipped != nil && !p.skewed {
+			r.score.Wrong++
+			r.score.fault("wrong: an interval is clipped, but the pair was never uncertain for skew: %s", p.clipped)
+		}
+	}
+}
+
+// Agreed reports whether all subscribers have had the same verdicts so far.
+func (r *Referee) Agreed() bool {
+	return !slices.ContainsFunc(r.subscribers, func(s *Subscriber) bool { return s.towers != nil && s.alarms != r.alarmsOn(s.towers) })
+}
+
+func (r *Referee) alarmsOn(towers []int32) (alarms int64) {
+	for i := range r.pairs {
+		if p := &r.pairs[i]; p.alarms > 0 && (slices.Contains(towers, p.towers[0]) || slices.Contains(towers, p.towers[1])) {
+			alarms += p.alarms
+		}
+	}
+	return alarms
+}

@@ -1,0 +1,226 @@
+package referee
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/testbed/towers"
+)
+
+const (
+	origin = int64(1_790_000_000 * time.Second)
+	a      = 0
+	b      = 1
+	c      = 2
+)
+
+func micros(n int64) int64 { return origin + n*1000 }
+
+func stamp(at int64) string { return time.Unix(0, at).UTC().Format(time.RFC3339Nano) }
+
+// scene is three towers with perfect clocks, of which a and b are neighbours.
+type scene struct {
+	*Referee
+	all     *Subscriber
+	record  towers.Record
+	changes [3][]towers.Change
+}
+
+func newScene() *scene {
+	config := Config{
+		Names: []string{"a", "b", "c"}, PairRule: "pair", Pairs: [][2]int32{{a, b}}, End: 3,
+		WideRule: "wide", Reserved: 1, Channels: map[string]int32{}, Keep: time.Second,
+	}
+	for channel := range int32(10) {
+		config.Channels[fmt.Sprintf(`{"channel":%d}`, channel)] = channel
+	}
+	s := &scene{Referee: New(config)}
+	s.all = s.Subscribe()
+	s.Begin("all", origin)
+	return s
+}
+
+func (s *scene) take(tower, channel int32, at int64, heard ...towers.Heard) {
+	change := towers.Change{
+		Tower: tower, Channel: channel, Incarnation: 1, Seq: uint64(len(s.changes[tower]) + 1),
+		Reading: micros(at), At: micros(at), Due: micros(at), Heard: int32(len(heard)),
+	}
+	s.changes[tower] = append(s.changes[tower], change)
+	s.record.Changes, s.record.Heard = append(s.record.Changes, change), append(s.record.Heard, heard...)
+}
+
+// violated is the verdict that cites one seq for each of the first towers.
+func (s *scene) violated(rule, certainty string, seqs ...int) string {
+	var names, citations []string
+	var from int64
+	for tower, seq := range seqs {
+		change, name := s.changes[tower][seq-1], s.config.Names[tower]
+		from, names = max(from, change.At), append(names, `"`+name+`"`)
+		citations = append(citations, fmt.Sprintf(`{"process":%q,"incarnation":1,"seq":%d,"start":%q,"end":null,"state":{"channel":%d}}`,
+			name, seq, stamp(change.Reading), change.Channel))
+	}
+	return fmt.Sprintf(`{"rule":%q,"processes":[%s],"status":"violated","certainty":%q,"from":%q,"intervals":[%s]}`,
+		rule, strings.Join(names, ","), certainty, stamp(from), strings.Join(citations, ","))
+}
+
+func uncertain(from, to int64) string {
+	return fmt.Sprintf(`{"rule":"pair","processes":["a","b"],"status":"uncertain","reason":"skew","from":%q,"to":%q}`, stamp(micros(from)), stamp(micros(to)))
+}
+
+func (s *scene) advance(through int64) *Score {
+	s.record.Through = micros(through)
+	s.Advance([]*towers.Record{&s.record})
+	s.record = towers.Record{}
+	return s.Score()
+}
+
+// play has a and b collide on channel 1, just miss on 2, and miss on 3 with
+// messages through c to show it. On 4 they are further apart than epsilon.
+func play() *scene {
+	s := newScene()
+	s.take(c, 0, 0)
+	s.take(a, 1, 0)
+	s.take(b, 1, 100)
+	s.take(a, 2, 200)
+	s.take(a, 3, 300)
+	s.take(b, 2, 310)
+	s.take(a, 4, 400)
+	s.take(c, 0, 410, towers.Heard{From: a, Seq: 4})
+	s.take(b, 3, 420, towers.Heard{From: c, Seq: 2})
+	s.take(a, 5, 500)
+	s.take(b, 4, 5501)
+	return s
+}
+
+func TestEachKindOfBadAnswerIsCaught(t *testing.T) {
+	s := play()
+	right, near := s.violated("pair", "proven", 1, 1), s.violated("pair", "possible", 2, 2)
+	alter := func(old, replacement string) []string {
+		return []string{right, strings.Replace(near, old, replacement, 1)}
+	}
+	for name, test := range map[string]struct {
+		lines []string
+		fault string
+	}{
+		"all right":       {[]string{right, near}, ""},
+		"uncertain":       {[]string{uncertain(50, 150)}, ""},
+		"silent":          {nil, "missed: a and b"},
+		"span elsewhere":  {[]string{uncertain(6000, 7000)}, "missed: a and b"},
+		"falsely proven":  {alter("possible", "proven"), "it is proven, but a ended 10µs before b began"},
+		"through a relay": {[]string{right, s.violated("pair", "possible", 3, 3)}, "messages show"},
+		"past epsilon":    {[]string{right, s.violated("pair", "possible", 4, 4)}, "more than epsilon"},
+		"no match":        {[]string{right, s.violated("pair", "possible", 2, 1)}, "do not satisfy"},
+		"repeated":        {[]string{right, right}, "reported before"},
+		"out of order":    {[]string{near, right}, "earlier than"},
+		"other state":     {alter(`"channel":2`, `"channel":7`), "really held channel 2"},
+		"other start":     {alter(stamp(micros(200)), stamp(micros(199))), "really ran"},
+		"clipped":         {alter("null", `"`+stamp(micros(299))+`"`), "never uncertain for skew"},
+		"clipped by skew": {append(alter("null", `"`+stamp(micros(299))+`"`), uncertain(311, 400)), ""},
+		"other end":       {alter("null", `"`+stamp(micros(301))+`"`), "really ran"},
+		"no such event":   {alter(`"seq":2`, `"seq":9`), "opened no interval"},
+		"not neighbours":  {alter(`"b"`, `"c"`), "no such predicate"},
+		"not JSON":        {[]string{right, "{"}, "wrong"},
+		"bad witness":     {[]string{right, s.violated("wide", "proven", 1, 1, 1)}, "state of c does not satisfy"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := play()
+			for _, line := range test.lines {
+				s.all.Take([]byte(line), micros(8000))
+			}
+			score := s.advance(11_000_000)
+			s.Conclude()
+			want := min(1, len(test.fault))
+			if score.Wrong+score.Missed != int64(want) || !strings.Contains(strings.Join(score.Faults, "\n"), test.fault) {
+				t.Errorf("faults are %q; want %d with %q", score.Faults, want, test.fault)
+			}
+		})
+	}
+}
+
+func TestDelayCountsFromTheScheduledMoment(t *testing.T) {
+	s := play()
+	s.record.Changes[2].Due -= int64(100 * time.Microsecond)
+	s.all.Take([]byte(s.violated("pair", "proven", 1, 1)), micros(1500))
+	s.all.Take([]byte(s.violated("pair", "possible", 2, 2)), micros(9000))
+	score := s.advance(1_000_000)
+	if got := score.Delays(); got.TotalCount() != 1 || got.Millis(100) != 1.5 || score.Alarms != 2 || score.Real != 1 || score.Proven != 1 {
+		t.Errorf("%d delays up to %v ms, and %+v; want one of 1.5 ms, and one real of two alarms", got.TotalCount(), got.Millis(100), score.Counts)
+	}
+}
+
+func TestDeadlineWaitsForAPausedTower(t *testing.T) {
+	s := play()
+	s.Pause(b)
+	if score := s.advance(60_000_000); score.Missed != 0 {
+		t.Fatalf("during the pause: %q", score.Faults)
+	}
+	s.Resume(b, micros(60_000_000))
+	if score := s.advance(69_000_000); score.Missed != 0 {
+		t.Fatalf("9 s after the pause: %q", score.Faults)
+	}
+	if score := s.advance(71_000_000); score.Missed != 1 {
+		t.Errorf("11 s after the pause %d were missed; want 1", score.Missed)
+	}
+}
+
+func TestWideRuleNeedsAWitness(t *testing.T) {
+	for witnesses := range int64(2) {
+		s := newScene()
+		s.take(a, 1, 0)
+		s.take(b, 2, 0)
+		s.take(c, 0, 0)
+		s.take(c, 3, 100)
+		s.take(a, 0, 150)
+		if witnesses > 0 {
+			s.all.Take([]byte(s.violated("wide", "proven", 1, 1, 2)), micros(500))
+		}
+		if score := s.advance(11_000_000); score.Missed != 1-witnesses || score.Wrong != 0 {
+			t.Errorf("with %d witnesses: %q", witnesses, score.Faults)
+		}
+	}
+}
+
+func TestSubscribersMustAgree(t *testing.T) {
+	s := play()
+	s.Subscribe(b)
+	s.all.Take([]byte(s.violated("pair", "proven", 1, 1)), micros(500))
+	s.advance(1_000_000)
+	if s.Conclude(); s.Agreed() || s.Score().Wrong != 1 {
+		t.Errorf("a subscriber lost a verdict, and the faults are %q", s.Score().Faults)
+	}
+}
+
+// The sweep is compared with a search of all pairs, and must forget as it goes.
+func TestSweepFindsEveryOverlapInBoundedMemory(t *testing.T) {
+	s, random := newScene(), rand.New(rand.NewPCG(1, 2))
+	const changes, apart = 6000, 50_000
+	for i := range int64(changes) {
+		if s.take(random.Int32N(2), random.Int32N(4), i*apart); random.IntN(20) == 0 {
+			s.advance(i*apart + 1)
+		}
+	}
+	score := s.advance(changes*apart + 11_000_000)
+	end := func(tower, i int) int64 {
+		if i+1 == len(s.changes[tower]) {
+			return forever
+		}
+		return s.changes[tower][i+1].At
+	}
+	var want int64
+	for i, x := range s.changes[a] {
+		for j, y := range s.changes[b] {
+			if x.Channel == y.Channel && max(x.At, y.At) < min(end(a, i), end(b, j)) {
+				want++
+			}
+		}
+	}
+	if score.Missed != want || want == 0 {
+		t.Errorf("found %d violations; want %d", score.Missed, want)
+	}
+	if kept := len(s.histories[a].changes.items); kept > changes/10 {
+		t.Errorf("room for %d changes was kept, of %d", kept, len(s.changes[a]))
+	}
+}

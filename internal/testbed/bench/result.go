@@ -1,0 +1,216 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/skewmon/skewmon/internal/testbed/bench/referee"
+)
+
+const (
+	mostUncertain = 0.001
+	// The load counts as offered if this share of it was made, with at most this
+	// many milliseconds of lag at the 99th percentile.
+	leastMade = 0.98
+	mostLag   = 10
+)
+
+// Result is what one run measured. Delays run from the scheduled moment at which
+// a true violation began to its verdict at the subscriber to all towers.
+type Result struct {
+	Profile            string  `json:"profile"`
+	IntervalsPerSecond float64 `json:"intervals_per_second"`
+	P50                float64 `json:"p50_ms"`
+	P99                float64 `json:"p99_ms"`
+	P999               float64 `json:"p999_ms"`
+	Max                float64 `json:"max_ms"`
+	// NarrowP99 is at the subscribers to a few towers.
+	NarrowP99 float64 `json:"narrow_p99_ms"`
+	referee.Counts
+	Refused int64 `json:"refused"`
+	// Unsaved says that some machine's events were never saved.
+	Unsaved bool `json:"unsaved,omitempty"`
+	// The shares of alarms that truly happened, were proven and were only possible,
+	// and the share of the predicates' time that was uncertain.
+	RealShare      float64 `json:"real_share"`
+	ProvenShare    float64 `json:"proven_share"`
+	PossibleShare  float64 `json:"possible_share"`
+	UncertainShare float64 `json:"uncertain_share"`
+	// UncertainSeconds sums that time by reason, over Predicates.
+	UncertainSeconds map[string]float64 `json:"uncertain_seconds,omitempty"`
+	Predicates       int                `json:"predicates"`
+
+	// PeakRSS is the most that any node held, and NodeCores what each kept busy.
+	PeakRSS   float64   `json:"peak_rss_mb"`
+	NodeCores []float64 `json:"node_cpu_cores"`
+	// Applied is the events a second that the shards saved, with the copies that they
+	// took from one another. A shard counts once, whatever its replicas.
+	Applied float64 `json:"applied_per_second"`
+	// DiskBytes is the growth of one replica for each interval, verdicts included.
+	DiskBytes float64 `json:"disk_bytes_per_interval"`
+	BoundP50  int64   `json:"bound_width_p50_us"`
+	BoundP99  int64   `json:"bound_width_p99_us"`
+
+	Offered         float64 `json:"offered_per_second"`
+	StampsPerSecond float64 `json:"stamps_received_per_second"`
+	// LagP99 and LagMax are how late the towers made their changes, which is part
+	// of every delay. LoadCores is what the benchmark itself kept busy.
+	LagP99    float64 `json:"generator_lag_p99_ms"`
+	LagMax    float64 `json:"generator_lag_max_ms"`
+	LoadCores float64 `json:"generator_cpu_cores"`
+
+	Phases        []Phase `json:"phases,omitempty"`
+	PairsCaughtUp float64 `json:"pairs_caught_up_s,omitempty"`
+	WideCaughtUp  float64 `json:"wide_caught_up_s,omitempty"`
+	Stages        []Stage `json:"stages,omitempty"`
+	Trials        []Trial `json:"trials,omitempty"`
+
+	Seed         uint64  `json:"seed"`
+	Seconds      float64 `json:"seconds"`
+	Towers       int     `json:"towers"`
+	Rule         string  `json:"rule"`
+	Nodes        int     `json:"nodes"`
+	Shards       int     `json:"shards"`
+	CoresPerNode int     `json:"cores_per_node,omitempty"`
+	MachineCores int     `json:"machine_cores"`
+	CoresShared  bool    `json:"cores_shared"`
+	// Hosts is the number of machines with towers. If there are several,
+	// Histogram holds the delays, so that Merge can join the machines' results.
+	Hosts     int    `json:"hosts"`
+	Histogram string `json:"histogram,omitempty"`
+
+	// Failures say why the figures do not count, and Faults describe the first
+	// missed and wrong verdicts.
+	Failures []string `json:"failures,omitempty"`
+	Faults   []string `json:"faults,omitempty"`
+
+	// Spiked says that a clock was stepped on purpose, so some time should be uncertain.
+	Spiked bool `json:"spiked,omitempty"`
+}
+
+// Phase is one stretch of a run with faults.
+type Phase struct {
+	Name string  `json:"name"`
+	P99  float64 `json:"p99_ms"`
+	Max  float64 `json:"max_ms"`
+	RSS  float64 `json:"rss_mb"`
+}
+
+func (p *plan) newResult(cores *Cores) *Result {
+	r := &Result{
+		Profile: p.Profile, Seed: p.Seed, Towers: len(p.load.Graph.Names), Rule: p.Rule, Offered: p.offered(),
+		MachineCores: runtime.NumCPU(), CoresShared: cores.Shared, Hosts: max(1, len(p.Hosts)), Spiked: p.Spike,
+	}
+	if cores.Nodes != nil {
+		r.CoresPerNode = p.Cores
+	}
+	return r
+}
+
+func (r *Result) takeScore(s *referee.Score, phaseMemory []float64) {
+	r.Counts, r.Faults, r.Predicates, r.NarrowP99 = s.Counts, s.Faults, s.Predicates, s.Narrow.Millis(99)
+	r.PairsCaughtUp, r.WideCaughtUp = round(s.PairsCaughtUp.Seconds(), 2), round(s.WideCaughtUp.Seconds(), 2)
+	r.UncertainSeconds = map[string]float64{}
+	for reason, time := range s.UncertainTime {
+		r.UncertainSeconds[reason] = round(time.Seconds(), 4)
+	}
+	for i, phase := range s.Phases {
+		if len(s.Phases) > 1 {
+			r.Phases = append(r.Phases, Phase{phase.Name, phase.Delays.Millis(99), phase.Delays.Millis(100), phaseMemory[i]})
+		}
+	}
+	delays := s.Delays()
+	if r.takeDelays(delays); r.Hosts > 1 {
+		encoded, _ := delays.Encode(hdrhistogram.V2CompressedEncodingCookieBase) // It writes to memory.
+		r.Histogram = string(encoded)
+	}
+}
+
+func (r *Result) takeDelays(d referee.Delays) {
+	r.P50, r.P99, r.P999, r.Max = d.Millis(50), d.Millis(99), d.Millis(99.9), d.Millis(100)
+}
+
+// conclude works out the shares, and whether the run counts.
+func (r *Result) conclude() {
+	var uncertain float64
+	for _, seconds := range r.UncertainSeconds {
+		uncertain += seconds
+	}
+	r.RealShare = round(share(r.Real, r.Judged), 4)
+	r.ProvenShare, r.PossibleShare = round(share(r.Proven, r.Alarms), 4), round(share(r.Alarms-r.Proven, r.Alarms), 4)
+	r.UncertainShare = round(share(uncertain, float64(r.Predicates)*r.Seconds), 6)
+	r.Failures = nil
+	fail := func(when bool, format string, args ...any) {
+		if when {
+			r.Failures = append(r.Failures, fmt.Sprintf(format, args...))
+		}
+	}
+	fail(r.Wrong > 0, "%d verdicts were wrong", r.Wrong)
+	fail(r.Missed > 0, "%d true violations had no verdict within %v", r.Missed, referee.Deadline)
+	fail(r.Unsaved, "some events were not saved within %v of the end", referee.Deadline)
+	fail(r.Refused > 0, "%d changes were refused", r.Refused)
+	fail(r.UncertainShare > mostUncertain && !r.Spiked, "%.2f%% of the time was uncertain", 100*r.UncertainShare)
+	fail(r.Folded > 0 && r.Profile != "storm", "%d verdicts were folded", r.Folded)
+	// The count of a Poisson process strays by about its square root.
+	expected := r.Offered * r.Seconds
+	fail(r.LagP99 > mostLag && r.IntervalsPerSecond*r.Seconds+float64(r.Refused) < leastMade*expected-4*math.Sqrt(expected),
+		"the generator fell behind: it made %.0f of %.0f changes a second", r.IntervalsPerSecond, r.Offered)
+}
+
+// Merge joins the results of all the machines of one run.
+func Merge(results []*Result) (*Result, error) {
+	if len(results) == 0 || len(results) != results[0].Hosts || len(results) == 1 {
+		return nil, fmt.Errorf("there are %d results, and not one for each machine of a run with --hosts", len(results))
+	}
+	first := results[0]
+	sum := &Result{
+		Profile: first.Profile, Seed: first.Seed, Seconds: first.Seconds, Towers: first.Towers, Rule: first.Rule,
+		Nodes: first.Nodes, Shards: first.Shards, Hosts: first.Hosts, Spiked: first.Spiked, UncertainSeconds: map[string]float64{},
+	}
+	delays := referee.NewDelays()
+	for _, r := range results {
+		h, err := hdrhistogram.Decode([]byte(r.Histogram))
+		if err != nil || r.Seed != sum.Seed {
+			return nil, errors.Join(errors.New("the results are not all from one run"), err)
+		}
+		delays.Merge(h)
+		sum.add(r)
+	}
+	sum.takeDelays(delays)
+	sum.conclude()
+	return sum, nil
+}
+
+// add sums what adds up, and keeps the worst of the rest.
+func (r *Result) add(o *Result) {
+	r.Add(o.Counts)
+	r.Unsaved = r.Unsaved || o.Unsaved
+	r.IntervalsPerSecond, r.Offered = r.IntervalsPerSecond+o.IntervalsPerSecond, r.Offered+o.Offered
+	r.StampsPerSecond, r.Refused, r.Predicates = r.StampsPerSecond+o.StampsPerSecond, r.Refused+o.Refused, r.Predicates+o.Predicates
+	for reason, seconds := range o.UncertainSeconds {
+		r.UncertainSeconds[reason] += seconds
+	}
+	r.NarrowP99, r.PeakRSS, r.PairsCaughtUp = max(r.NarrowP99, o.NarrowP99), max(r.PeakRSS, o.PeakRSS), max(r.PairsCaughtUp, o.PairsCaughtUp)
+	r.LagP99, r.LagMax, r.LoadCores = max(r.LagP99, o.LagP99), max(r.LagMax, o.LagMax), max(r.LoadCores, o.LoadCores)
+	r.BoundP50, r.BoundP99 = max(r.BoundP50, o.BoundP50), max(r.BoundP99, o.BoundP99)
+	r.Applied += o.Applied
+	r.NodeCores, r.Stages = append(r.NodeCores, o.NodeCores...), append(r.Stages, o.Stages...)
+	if len(r.Faults) == 0 {
+		r.Faults = o.Faults
+	}
+}
+
+func share[T int64 | float64](part, whole T) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return float64(part) / float64(whole)
+}
+
+func round(x float64, places int) float64 {
+	return math.Round(x*math.Pow10(places)) / math.Pow10(places)
+}

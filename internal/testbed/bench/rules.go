@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/testbed/bench/referee"
+	"github.com/skewmon/skewmon/internal/testbed/towers"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+const (
+	pairRule = "shared-channel"
+	// wideRule holds while no tower is on one of the lowest channels.
+	wideRule = "reserve-unused"
+	// truthBudget is about how many changes the referee keeps when all is prompt.
+	truthBudget = 4e6
+)
+
+// rule is one way to write the towers' state, and to say that two collide.
+type rule struct {
+	when string
+	// fields gives a channel's state, in integers and strings.
+	fields func(channel int) map[string]any
+	// reach is how far apart two channels may be and still collide.
+	reach int32
+	// everyPair watches all pairs of towers, and not only neighbours.
+	everyPair        bool
+	towers, channels int
+}
+
+func plainChannel(channel int) map[string]any { return map[string]any{"channel": channel} }
+
+// ruleForms keep the violations near tidewell's number, so that only the cost
+// of the rule's form differs.
+var ruleForms = map[string]rule{
+	"channel": {when: "a.channel == b.channel", fields: plainChannel},
+	"string": {when: "a.channel == b.channel", fields: func(channel int) map[string]any {
+		return map[string]any{"channel": "arfcn-" + strconv.Itoa(channel)}
+	}},
+	"fields": {when: "a.active == 1 && b.active == 1 && a.band == b.band && a.slot == b.slot", fields: func(channel int) map[string]any {
+		return map[string]any{"active": 1, "band": "b" + strconv.Itoa(channel/8), "slot": channel % 8}
+	}},
+	"distance": {when: "a.channel - b.channel < 2 && b.channel - a.channel < 2", fields: plainChannel, reach: 1, channels: 512},
+	"pairs":    {when: "a.channel == b.channel", fields: plainChannel, everyPair: true, towers: 500, channels: 16384},
+}
+
+func (r rule) state(channel int) (state []sdk.Field) {
+	fields := r.fields(channel)
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		switch value := fields[name].(type) {
+		case int:
+			state = append(state, sdk.Int(name, int64(value)))
+		case string:
+			state = append(state, sdk.String(name, value))
+		}
+	}
+	return state
+}
+
+func (r rule) json(channel int) []byte {
+	state, _ := json.Marshal(r.fields(channel)) // Integers and strings always marshal.
+	return state
+}
+
+func (p *plan) writeRules(dir string) (string, error) {
+	everyone, err := json.Marshal(p.load.Graph.Names)
+	if err != nil {
+		return "", err
+	}
+	over := "neighbours"
+	if p.rule.everyPair {
+		over = "pairs, processes: " + string(everyone)
+	}
+	rules := []string{fmt.Sprintf("{name: %s, when: %q, over: %s}", pairRule, p.rule.when, over)}
+	if p.profile.wide {
+		rules = append(rules, fmt.Sprintf("{name: %s, when: p.channel >= %d, over: all, processes: %s}", wideRule, p.Reserved, everyone))
+	}
+	return towers.WriteRules(dir, p.load.Graph, rules...)
+}
+
+// refereeConfig states the rules again, in terms of channels and with no CEL.
+func (p *plan) refereeConfig() referee.Config {
+	graph := p.load.Graph
+	c := referee.Config{Names: graph.Names, PairRule: pairRule, Reach: p.rule.reach, Reserved: int32(p.Reserved), Channels: map[string]int32{}}
+	c.First, c.End = p.load.Split.Range(len(graph.Names))
+	c.Keep = time.Duration(min(max(1, truthBudget/p.offered()), referee.Deadline.Seconds()) * float64(time.Second))
+	if p.profile.wide {
+		c.WideRule = wideRule
+	}
+	for channel := range p.load.Channels {
+		c.Channels[string(p.rule.json(channel))] = int32(channel)
+	}
+	for a, neighbours := range graph.Neighbours {
+		if p.rule.everyPair {
+			for b := range a {
+				c.Pairs = append(c.Pairs, [2]int32{int32(b), int32(a)})
+			}
+			continue
+		}
+		for _, b := range neighbours {
+			if a < b {
+				c.Pairs = append(c.Pairs, [2]int32{int32(a), int32(b)})
+			}
+		}
+	}
+	return c
+}

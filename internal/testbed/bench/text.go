@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+)
+
+// Each HTTP sender posts a range of the towers, one request at a time.
+const (
+	httpSenders = 12
+	httpBody    = 512 << 10
+	// checkViolated is the exit status of a check that found violations.
+	checkViolated = 1
+)
+
+// measureHTTP posts a trace as fast as the cluster saves it.
+func measureHTTP(ctx context.Context, p *plan, dir string, cores *Cores, result *Result) error {
+	t, err := newTrace(p)
+	if err != nil {
+		return err
+	}
+	n, err := p.startNodes(ctx, dir, cores, result)
+	if err != nil {
+		return err
+	}
+	defer n.close()
+	m, began := startMeter(ctx, sampleEvery, n.probes()), time.Now()
+	err = t.post(ctx, n)
+	t.noteSpeed(result, time.Since(began))
+	if result.NodeCores, result.PeakRSS = m.Stop(ctx); err != nil {
+		return err
+	}
+	if err := ctxtime.Wait(ctx, linger); err != nil {
+		return err
+	}
+	c := n.client(0)
+	defer c.Close()
+	var verdicts bytes.Buffer
+	err = c.Verdicts(ctx, client.Query{}, func(line []byte) error {
+		verdicts.Write(line)
+		return verdicts.WriteByte('\n')
+	})
+	return errors.Join(err, t.judge(&verdicts, result))
+}
+
+func (t *trace) post(ctx context.Context, n *nodes) error {
+	all, ctx := errgroup.WithContext(ctx)
+	queues, bodies := make([]chan []byte, httpSenders), make([][]byte, httpSenders)
+	for i := range queues {
+		queues[i] = make(chan []byte, 2)
+		all.Go(func() error {
+			c := n.client(i)
+			defer c.Close()
+			for body := range queues[i] {
+				if _, err := c.Send(ctx, body); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	send := func(i int) error {
+		select {
+		case queues[i] <- bodies[i]:
+			bodies[i] = make([]byte, 0, httpBody+httpBody/8)
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	err := t.write(func(tower int, line []byte) error {
+		i := tower * httpSenders / len(t.towers)
+		if bodies[i] = append(bodies[i], line...); len(bodies[i]) < httpBody {
+			return nil
+		}
+		return send(i)
+	})
+	for i := range queues {
+		if err == nil && len(bodies[i]) > 0 {
+			err = send(i)
+		}
+		close(queues[i])
+	}
+	return cmp.Or(all.Wait(), err)
+}
+
+func (t *trace) noteSpeed(result *Result, elapsed time.Duration) {
+	result.Offered, result.Seconds = 0, round(elapsed.Seconds(), 1)
+	result.IntervalsPerSecond = round(float64(t.Events)/elapsed.Seconds(), 0)
+	result.StampsPerSecond = round(float64(len(t.truth.Heard))/elapsed.Seconds(), 0)
+}
+
+// measureCheck times `skewmon check` on a trace in a file.
+func measureCheck(ctx context.Context, p *plan, dir string, cores *Cores, result *Result) error {
+	t, err := newTrace(p)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, "trace.jsonl")
+	rules, err := p.writeRules(dir)
+	if err = errors.Join(err, t.save(path)); err != nil {
+		return err
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	var verdicts, complaint bytes.Buffer
+	command := exec.CommandContext(ctx, cmp.Or(p.Binary, self), "check", "--rules", rules, "--json", path)
+	command.Stdout, command.Stderr = &verdicts, &complaint
+	began := time.Now()
+	process, err := local.Spawn(command, slices.Concat(cores.Nodes...))
+	if err != nil {
+		return err
+	}
+	m := MeterProcesses(ctx, []*local.Process{process})
+	err = process.Wait()
+	t.noteSpeed(result, time.Since(began))
+	result.NodeCores, result.PeakRSS = m.Stop(ctx)
+	if err != nil && command.ProcessState.ExitCode() != checkViolated {
+		return fmt.Errorf("check failed: %w: %s", err, complaint.Bytes())
+	}
+	return t.judge(&verdicts, result)
+}
+
+func (t *trace) save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(file, httpBody)
+	err = t.write(func(_ int, line []byte) error {
+		_, err := w.Write(line)
+		return err
+	})
+	return errors.Join(err, w.Flush(), file.Close())
+}

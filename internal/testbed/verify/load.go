@@ -1,0 +1,165 @@
+package verify
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/testbed/towers"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+const (
+	// Every smallBufferEvery'th tower can hold only about a second of events, so
+	// that outages make the SDK refuse changes.
+	smallBufferEvery = 8
+	bytesPerChange   = 20
+	smallestBuffer   = 8 << 10
+	// spread is less than half of epsilon, so that no delay can make healthy
+	// clocks measure as skewed.
+	spread = 2 * time.Millisecond
+)
+
+// outbox gathers what one process sends and is acknowledged, between two rounds.
+type outbox struct {
+	mu    sync.Mutex
+	facts []fact
+	// heard holds an HTTP sender's messages, by the index of the fact.
+	heard [][]towers.Heard
+	acks  []ack
+}
+
+type ack struct{ incarnation, seq uint64 }
+
+func (o *outbox) observe(ev *sdk.Event) {
+	f := fact{incarnation: ev.Incarnation, seq: ev.Seq, reading: ev.Time, at: towers.Now(), state: ev.HasState, gap: ev.Gap, last: ev.Last}
+	if f.state {
+		f.channel = channelOf(ev.State)
+	}
+	o.mu.Lock()
+	o.facts = append(o.facts, f)
+	o.mu.Unlock()
+}
+
+func (o *outbox) acknowledge(incarnation, seq uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if n := len(o.acks); n > 0 && o.acks[n-1].incarnation == incarnation {
+		o.acks = o.acks[:n-1]
+	}
+	o.acks = append(o.acks, ack{incarnation, seq})
+}
+
+// load is the traffic: towers that use the SDK, and senders that use HTTP.
+type load struct {
+	fleet    *towers.Fleet
+	senders  *senders
+	outboxes []outbox
+	// pending holds each tower's events that are not in the record yet.
+	pending [][]fact
+}
+
+func (r *run) startLoad(ctx context.Context) (err error) {
+	c, l := &r.config, &load{outboxes: make([]outbox, len(r.workload.names)), pending: make([][]fact, r.config.Towers)}
+	config := towers.Tidewell(r.workload.graph)
+	config.Addrs, config.Seed, config.Record = r.addresses, c.Seed, true
+	config.Rate, config.Spread, config.PerConnection = c.Rate, spread, c.PerConnection
+	// Fewer channels keep violations frequent when changes are not.
+	config.Channels = min(max(int(c.Rate)/16, 8), config.Channels)
+	if c.Uneven {
+		config.TopRate, config.Bursts = c.Rate*min(float64(c.Towers)/4, 5), true
+	}
+	config.Options = func(tower int) []sdk.Option {
+		o := &l.outboxes[tower]
+		options := []sdk.Option{sdk.WithObserver(o.observe), sdk.WithOnSaved(o.acknowledge), sdk.WithDialer(r.network.clients[r.connectionOf(tower)].dial)}
+		if c.Credentials.TLS != nil {
+			options = append(options, sdk.WithTLS(c.Credentials.TLS), sdk.WithToken(c.Credentials.Token))
+		}
+		if tower%smallBufferEvery == smallBufferEvery-1 {
+			options = append(options, sdk.WithBuffer(max(int(c.Rate)*bytesPerChange, smallestBuffer)))
+		}
+		return options
+	}
+	if l.fleet, err = towers.Start(ctx, config); err != nil {
+		return err
+	}
+	l.senders, r.load = r.startSenders(ctx, l.outboxes[c.Towers:]), l
+	return nil
+}
+
+// connectionOf numbers the connections: the towers' first, then one for HTTP.
+func (r *run) connectionOf(process int) int {
+	if process >= r.config.Towers {
+		return len(r.network.clients) - 1
+	}
+	return process / r.config.PerConnection
+}
+
+// drain moves into the record at least all that happened before now. The SDK
+// tells which events it made, and the fleet when each change truly happened.
+func (l *load) drain(r *record, h *history, now int64) {
+	records := l.fleet.Drain()
+	acks := make([][]ack, len(l.outboxes))
+	add := func(process int, f *fact, heard []towers.Heard) {
+		r.add(r.processes[process], f, heard)
+		h.sent(r.processes, process, f, heard)
+	}
+	for i := range l.outboxes {
+		o := &l.outboxes[i]
+		o.mu.Lock()
+		if i < len(l.pending) {
+			l.pending[i] = append(l.pending[i], o.facts...)
+		} else {
+			for j := range o.facts {
+				add(i, &o.facts[j], o.heard[j])
+			}
+		}
+		acks[i], o.facts, o.heard, o.acks = o.acks, o.facts[:0], o.heard[:0], nil
+		o.mu.Unlock()
+	}
+	taken := make([]int, len(l.pending))
+	// advance records a tower's events for as long as they are wanted, and
+	// returns the next one.
+	advance := func(tower int, wanted func(*fact) bool) *fact {
+		for facts := l.pending[tower]; taken[tower] < len(facts); taken[tower]++ {
+			f := &facts[taken[tower]]
+			if !wanted(f) {
+				return f
+			}
+			add(tower, f, nil)
+		}
+		return nil
+	}
+	for _, group := range records {
+		heard := group.Heard
+		for i := range group.Changes {
+			c, tower := &group.Changes[i], int(group.Changes[i].Tower)
+			own := heard[:c.Heard]
+			heard = heard[c.Heard:]
+			if c.Refused {
+				advance(tower, func(f *fact) bool { return f.at <= c.At })
+				r.findings.checked(P6, 1)
+				r.processes[tower].refuse(c.Seq, c.At)
+				continue
+			}
+			f := advance(tower, func(f *fact) bool { return f.incarnation != c.Incarnation || f.seq != c.Seq })
+			if f == nil || !f.state || f.channel != int16(c.Channel) || f.reading != c.Reading {
+				r.findings.broken(P6, "%s was told that its change at %s was taken, but no event says so", r.processes[tower].name, clock(c.At))
+				continue
+			}
+			f.at, f.exact = c.At, true
+			add(tower, f, own)
+			taken[tower]++
+		}
+	}
+	for tower, facts := range l.pending {
+		advance(tower, func(f *fact) bool { return f.at <= now })
+		l.pending[tower] = facts[:copy(facts, facts[taken[tower]:])]
+	}
+	for i, p := range r.processes {
+		for _, a := range acks[i] {
+			p.acknowledge(a.incarnation, a.seq)
+			h.acknowledged(p, a)
+		}
+	}
+}
