@@ -265,20 +265,3 @@ func (m *member) opensAt(t int64) bool {
 	}
 	return false
 }
-
-// clip moves the floors of the members whose clocks were bad in the window that
-// ends at the moment.
-func (w *wide) clip(h *hand) {
-	var recovered track.At
-	for i := range w.members {
-		e := w.members[i].seek(h, w.moment)
-		if e.OK() && (!recovered.OK() || e.Label() > recovered.Label() || e.Label() == recovered.Label() && e.Has(track.Stepped)) {
-			recovered = e
-		}
-	}
-	for i := range w.members {
-		if m := &w.members[i]; m.seek(h, w.moment).OK() {
-			m.oldFloor, m.floor = m.floor, clip(m.seek(h, w.moment), recovered, m.floor, w.rule.epsilon)
-		}
-	}
-}

@@ -32,6 +32,9 @@ type Measurement struct {
 	// before the frame's first event. The bounds are then independent evidence
 	// about the clock after that event.
 	Acked uint64
+	// Arrived is the cluster's wall time when a node received the frame, or 0 if that
+	// is not known. It is given even if N is 0. No event of the frame happened later.
+	Arrived int64
 }
 
 // Carried reports whether the first bound is on CarriedRef.
