@@ -17,22 +17,26 @@ type Codec struct {
 	b       []byte
 	in      varint.Reader
 	reading bool
+	version byte
 	err     error
 }
 
 // Writer starts a sequence in the given format version, which it appends to b.
-func Writer(version byte, b []byte) *Codec { return &Codec{b: append(b, version)} }
+func Writer(version byte, b []byte) *Codec { return &Codec{b: append(b, version), version: version} }
 
-// Reader reads what a Writer of the same version wrote.
-func Reader(version byte, b []byte) *Codec {
+// Reader reads what a Writer of any version from oldest to newest wrote.
+func Reader(oldest, newest byte, b []byte) *Codec {
 	c := &Codec{reading: true}
-	if len(b) == 0 || b[0] != version {
-		c.err = fmt.Errorf("not in format version %d", version)
+	if len(b) == 0 || b[0] < oldest || b[0] > newest {
+		c.err = fmt.Errorf("not in a format from version %d to %d", oldest, newest)
 	} else {
-		c.in = varint.NewReader(b[1:])
+		c.in, c.version = varint.NewReader(b[1:]), b[0]
 	}
 	return c
 }
+
+// Since reports whether the sequence has what the given version added.
+func (c *Codec) Since(version byte) bool { return c.version >= version }
 
 // Reading reports whether values are being read.
 func (c *Codec) Reading() bool { return c.reading }

@@ -11,7 +11,8 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-const checkpointVersion = 18
+// A checkpoint is written in checkpointVersion, and read from releasedVersion on.
+const releasedVersion, checkpointVersion = 18, 19
 
 // The kinds of slot in a checkpoint.
 const (
@@ -33,7 +34,7 @@ func (d *Detector) Checkpoint(b []byte) []byte {
 // Restore returns the detector that wrote the checkpoint. History must hold what
 // it held then, and config.Rules must be the newest rules at that time.
 func Restore(config Config, checkpoint []byte) (*Detector, error) {
-	d, c := newDetector(config), serial.Reader(checkpointVersion, checkpoint)
+	d, c := newDetector(config), serial.Reader(releasedVersion, checkpointVersion, checkpoint)
 	d.visit(c)
 	err := c.Close()
 	if err == nil && len(d.rules) != len(config.Rules.Rules) {

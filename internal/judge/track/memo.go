@@ -10,7 +10,7 @@ import (
 
 // A memo holds all that decoding a chunk needs from the chunks before it: the
 // writer's head, and the event that opened the interval in force.
-const memoVersion = 5
+const releasedMemo, memoVersion = 5, 6
 
 // begin prepares c to follow the event last, and returns c's memo.
 func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign []byte) ([]byte, error) {
@@ -55,7 +55,7 @@ func (c *Chunk) copyOpening(e At) {
 }
 
 func (w *writer) readMemo(c *Chunk, memo []byte) error {
-	codec := serial.Reader(memoVersion, memo)
+	codec := serial.Reader(releasedMemo, memoVersion, memo)
 	w.visitMemo(codec, c)
 	w.open = carried
 	if err := codec.Close(); err != nil {
