@@ -43,11 +43,23 @@ var (
 )
 
 // lowering gives each field that a condition reads a slot.
-type lowering struct{ fields []string }
+type lowering struct {
+	fields []string
+	// terms counts what was lowered, and partial says that something could not be.
+	terms   int
+	partial bool
+}
+
+// leave stands for an expression that is left to CEL.
+func (l *lowering) leave() term {
+	l.partial = true
+	return constant(noValue)
+}
 
 func constant(v value) term { return func(_, _ []value) value { return v } }
 
 func (l *lowering) lower(e ast.Expr) term {
+	l.terms++
 	if side, slot, ok := l.field(e); ok {
 		return readField(side, slot, e.Kind() == ast.SelectKind && e.AsSelect().IsTestOnly())
 	}
@@ -57,7 +69,7 @@ func (l *lowering) lower(e ast.Expr) term {
 	case ast.CallKind:
 		return l.call(e.AsCall())
 	default:
-		return constant(noValue)
+		return l.leave()
 	}
 }
 
@@ -138,7 +150,7 @@ func (l *lowering) call(call ast.CallExpr) term {
 		f, x, y := binary[name], terms[0], terms[1]
 		return func(a, b []value) value { return f(x(a, b), y(a, b)) }
 	default:
-		return constant(noValue)
+		return l.leave()
 	}
 }
 

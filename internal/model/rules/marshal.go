@@ -22,6 +22,9 @@ func (s *Set) Marshal() []byte {
 		if r.Over != Neighbours {
 			b = appendList(append(b, "    processes: "...), slices.Concat(r.Processes, r.Patterns))
 		}
+		if r.Size > 0 {
+			b = fmt.Appendf(b, "    size: %d\n", r.Size)
+		}
 		b = fmt.Appendf(b, "    when: %q\n", r.When)
 	}
 	return s.appendTopology(b)

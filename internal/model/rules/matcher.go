@@ -28,6 +28,7 @@ type matcher struct {
 	*condition
 	over Scope
 	when term
+	cost int
 	a, b operand
 	// unknown stands for the state that Class does not have.
 	unknown []value
@@ -60,6 +61,9 @@ func (r *Rule) mustCompile() *condition {
 func newMatcher(c *condition, over Scope) Matcher {
 	var l lowering
 	m := &matcher{condition: c, over: over, when: l.lower(c.tree), answers: map[string]answer{}}
+	if m.cost = 4 * l.terms; l.partial {
+		m.cost = 5000
+	}
 	for _, part := range conjuncts(c.tree) {
 		if x, y := equality(part); x != nil {
 			m.keys = append(m.keys, [2]term{l.lower(x), l.lower(y)})
@@ -167,6 +171,17 @@ func (m *matcher) Pair(a, b event.State) (bool, error) {
 
 func (m *matcher) One(p event.State) (bool, error) {
 	return m.decide(m.when(m.load(&m.a, p), m.unknown), p, event.State{})
+}
+
+func (m *matcher) Cost() int { return m.cost }
+
+func (m *matcher) Evaluate(a, b event.State) (holds bool, cost int, err error) {
+	if m.over == All {
+		holds, err = m.One(a)
+	} else {
+		holds, err = m.Pair(a, b)
+	}
+	return holds, m.cost + (len(a.Values)+len(b.Values))/16, err
 }
 
 func (m *matcher) decide(lowered value, a, b event.State) (bool, error) {

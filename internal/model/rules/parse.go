@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -136,12 +137,14 @@ func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 		"over":      func(n *yamlfile.Node) { over = p.scope(n) },
 		"when":      p.String("when", &r.When),
 		"processes": func(n *yamlfile.Node) { p.group(n, &r) },
+		"size":      p.Int("size", &r.Size, 1, math.MaxInt32),
 	}, "name", "over", "when")
 	if over == "" {
 		return r
 	}
 	r.Over = Scope(slices.Index(scopeNames, over))
 	p.checkGroup(&r, found["over"], found["processes"])
+	p.checkGroupSize(&r, found["size"])
 	if r.When != "" {
 		for _, problem := range r.Problems() {
 			p.Fail(found["when"], "when: %s", problem)
@@ -205,5 +208,15 @@ func (p *parser) checkGroup(r *Rule, over, group *yamlfile.Node) {
 		p.Fail(group, "a rule over %s needs a pattern, or %d or more processes", r.Over, least)
 	case r.Over == Pairs && len(r.Processes) > MaxPairGroup:
 		p.Fail(group, "a rule over pairs may list %d processes, and this one lists %d", MaxPairGroup, len(r.Processes))
+	}
+}
+
+func (p *parser) checkGroupSize(r *Rule, size *yamlfile.Node) {
+	switch {
+	case r.Size == 0:
+	case r.Over != All || len(r.Patterns) == 0:
+		p.Fail(size, `"size" is only for a rule over all whose "processes" have a pattern`)
+	case r.Size < len(r.Processes):
+		p.Fail(size, "size is %d, but the rule lists %d processes by name", r.Size, len(r.Processes))
 	}
 }

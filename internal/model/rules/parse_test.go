@@ -22,6 +22,7 @@ rules:
   - name: down
     over: all
     processes: [web, db-*]
+    size: 3
     when: >
       !p.serving ||
       p.note == "\t"
@@ -34,7 +35,7 @@ func TestParse(t *testing.T) {
 			t.Fatal(err)
 		}
 		if s.Epsilon != 5*time.Millisecond || s.Refute || !s.Fold || s.MaxDrift != 0.001 || s.MaxSilence != time.Hour ||
-			!reflect.DeepEqual(s.Edges, [][2]string{{"a", "b"}, {"007", `x "y" é`}}) || len(s.Rules) != 2 || s.Rules[1].Over != All {
+			!reflect.DeepEqual(s.Edges, [][2]string{{"a", "b"}, {"007", `x "y" é`}}) || len(s.Rules) != 2 || s.Rules[1].Over != All || s.Rules[1].Size != 3 {
 			t.Errorf("got %+v", s)
 		}
 		for name, want := range map[string]bool{"web": true, "web-2": false, "db-1": true, "db-eu/1": true, "db": false} {
@@ -107,6 +108,10 @@ rules:
     over: all
     processes: ["*["] # malformed
     when: p.exists(key, key == "x") # over a list
+  - {name: seven, over: pairs, processes: [a*], size: 2, when: a.x} # only for a rule over all
+  - {name: eight, over: all, processes: [a, b], size: 2, when: p.x} # have a pattern
+  - {name: nine, over: all, processes: [a, b, c*], size: 1, when: p.x} # lists 2 processes
+  - {name: ten, over: all, processes: [a*], size: 0, when: p.x} # from 1 to
 `
 
 func TestTopologyFilesAreOnlyOpenedForLocalRules(t *testing.T) {

@@ -46,6 +46,9 @@ type Rule struct {
 	// Processes are the group's literal names, and Patterns its globs.
 	Processes []string
 	Patterns  []string
+	// Size is how many members the group of an `all` rule with patterns has when it
+	// is whole, listed names included. It is 0 if the rule does not say.
+	Size int
 
 	// members indexes Processes, in a rule that was parsed.
 	members map[string]bool
@@ -99,4 +102,10 @@ type Matcher interface {
 	Pair(a, b event.State) (bool, error)
 	// One evaluates the condition of an `all` rule.
 	One(p event.State) (bool, error)
+	// Cost estimates the nanoseconds that Pair or One takes on ordinary states.
+	Cost() int
+	// Evaluate is Pair, or One(a) for an `all` rule. It also estimates the nanoseconds
+	// taken, which grow with long text and costly patterns. The estimate depends
+	// only on the rule and the states.
+	Evaluate(a, b event.State) (holds bool, cost int, err error)
 }

@@ -43,3 +43,15 @@ func (s *shared) One(p event.State) (bool, error) {
 	defer s.idle.Put(m)
 	return m.One(p)
 }
+
+func (s *shared) Cost() int {
+	m := s.borrow()
+	defer s.idle.Put(m)
+	return m.Cost()
+}
+
+func (s *shared) Evaluate(a, b event.State) (holds bool, cost int, err error) {
+	m := s.borrow()
+	defer s.idle.Put(m)
+	return m.Evaluate(a, b)
+}
