@@ -341,7 +341,7 @@ func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1, 1), 0, 1, c.View().Drift())
 	e := floors.Begin(2, 0)
 	e.Add(math.MaxInt64, 5)
-	if m := new(Gauge).Measure(c.View(), &e, 0, Trip{900, 1000}); m != (event.Measurement{}) {
+	if m := new(Gauge).Measure(c.View(), &e, 0, Trip{900, 1000}); m.N != 0 {
 		t.Errorf("measured %+v", m)
 	}
 }

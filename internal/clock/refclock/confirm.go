@@ -51,11 +51,19 @@ func DistanceTo(conn net.Conn, boot uint64) Distance {
 // waits until one has answered a probe that left after the instant arrived. That
 // takes at most about one probe, unless they all fail.
 func (c *Clock) ConfirmedView(client Distance, arrived int64) *View {
+	return c.awaitView(peerLife, func(v *View) bool { return v.Suits(client, arrived) })
+}
+
+// InformedView waits until the view is Informed, which is soon after the node's start.
+func (c *Clock) InformedView() *View { return c.awaitView(informWithin, (*View).Informed) }
+
+// awaitView returns the first view that is good, or the newest after the limit.
+func (c *Clock) awaitView(limit int64, good func(*View) bool) *View {
 	v := c.View()
-	if v.Suits(client, arrived) {
+	if good(v) {
 		return v
 	}
-	for giveUp := time.After(time.Duration(peerLife)); !v.confirms(arrived); v = c.View() {
+	for giveUp := time.After(time.Duration(limit)); !good(v); v = c.View() {
 		select {
 		case <-v.replaced:
 		case <-giveUp:

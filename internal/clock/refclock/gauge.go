@@ -48,7 +48,8 @@ type Trip struct{ Left, Arrived int64 }
 // Measure bounds the clock of a frame. By the process's clock, its first event was
 // at least age old when it left.
 func (g *Gauge) Measure(v *View, e *Evidence, age int64, trip Trip) event.Measurement {
-	m, now := event.Measurement{Acked: e.Acked}, v.source.monotonic(trip.Arrived)
+	unmeasured := event.Measurement{Acked: e.Acked, Arrived: v.Arrival(trip.Arrived)}
+	m, now := unmeasured, v.source.monotonic(trip.Arrived)
 	if e.Declined {
 		return m
 	}
@@ -67,7 +68,7 @@ func (g *Gauge) Measure(v *View, e *Evidence, age int64, trip Trip) event.Measur
 		carry(&m, e.onWall(event.Range{Lo: sent - now, Hi: sent - left}), v.wall)
 	}
 	if slices.ContainsFunc(m.Bounds[:m.N], func(b event.Bound) bool { return !b.Valid() }) {
-		return event.Measurement{Acked: e.Acked}
+		return unmeasured
 	}
 	if v.rivals != nil {
 		m.Wall = v.breakTie(m.Wall, m.Bounds[0].Mid())

@@ -1,6 +1,11 @@
 package refclock
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // peerLife is how long a reference is used after its last answer.
 const peerLife = int64(250 * time.Millisecond)
@@ -50,6 +55,16 @@ func (r *reference) at(now int64, drift Drift) (floor, ceiling int64, ok bool) {
 // Informed reports whether the node is fit to measure clocks. Until it has heard a
 // second reference it may share none with other nodes, and cannot check its wall clock.
 func (v *View) Informed() bool { return v.informed }
+
+// Arrival returns the event.Measurement.Arrived of what came at the given instant. Among
+// rival wall clocks it takes the latest, so that a slow one makes no good clock seem ahead.
+func (v *View) Arrival(instant int64) int64 {
+	wall := v.wall
+	if v.rivals != nil {
+		wall = slices.Max(v.rivals)
+	}
+	return (v.source.monotonic(instant) + wall + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)
+}
 
 // Drift returns the limit that the view's bounds rest on.
 func (v *View) Drift() Drift { return v.drift }

@@ -112,21 +112,12 @@ func (h *history) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, erro
 
 // appendFrame leaves out Key, as a jsonl.Framer makes only key frames.
 func appendFrame(b []byte, f *event.Frame) []byte {
-	m := &f.Measured
-	b = varint.AppendUints(b, f.Incarnation, f.Seq, uint64(f.Count), uint64(m.N), m.Acked)
-	b = varint.AppendInts(b, m.Wall)
-	for _, bound := range m.Bounds[:m.N] {
-		b = varint.AppendInts(varint.AppendUints(b, bound.Ref), bound.Lo, bound.Hi)
-	}
-	return varint.AppendBytes(b, f.Body)
+	b = varint.AppendUints(b, f.Incarnation, f.Seq, uint64(f.Count))
+	return varint.AppendBytes(f.Measured.Append(b), f.Body)
 }
 
 func readFrame(r *varint.Reader, process string) event.Frame {
 	f := event.Frame{Stream: event.Stream{Process: process, Incarnation: r.Uint()}, Seq: r.Uint(), Count: int(r.Uint()), Key: true}
-	f.Measured = event.Measurement{N: int(r.Uint()), Acked: r.Uint(), Wall: r.Int()}
-	for i := range min(f.Measured.N, event.MaxBounds) {
-		f.Measured.Bounds[i] = event.Bound{Ref: r.Uint(), Range: event.Range{Lo: r.Int(), Hi: r.Int()}}
-	}
-	f.Body = r.Bytes()
+	f.Measured, f.Body = event.ReadMeasurement(r), r.Bytes()
 	return f
 }

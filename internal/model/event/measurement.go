@@ -1,5 +1,7 @@
 package event
 
+import "github.com/skewmon/skewmon/internal/base/varint"
+
 // MaxBounds is the most references that one measurement names: three reference
 // nodes, and the node that received the frame.
 const MaxBounds = 4
@@ -9,6 +11,10 @@ const MaxBounds = 4
 // coarse or open-ended. It labels them and can show skew, but it proves nothing:
 // the clock may have been slewed or stopped in between.
 const CarriedRef = 1 << 50
+
+// ArrivalGrain is the step, in nanoseconds, to which nodes round an arrival up, so
+// that it stores in one byte.
+const ArrivalGrain = 1 << 18
 
 // Bound limits a process's clock minus a reference clock.
 type Bound struct {
@@ -46,4 +52,23 @@ func (m *Measurement) Proper() []Bound {
 		return m.Bounds[1:m.N]
 	}
 	return m.Bounds[:m.N]
+}
+
+// Append appends the form that ReadMeasurement reads. It has no version, so it
+// suits only scratch files.
+func (m *Measurement) Append(b []byte) []byte {
+	b = varint.AppendInts(varint.AppendUints(b, uint64(m.N), m.Acked), m.Wall, m.Arrived)
+	for _, bound := range m.Bounds[:m.N] {
+		b = varint.AppendInts(varint.AppendUints(b, bound.Ref), bound.Lo, bound.Hi)
+	}
+	return b
+}
+
+// ReadMeasurement reads what Append wrote.
+func ReadMeasurement(r *varint.Reader) Measurement {
+	m := Measurement{N: int(min(r.Uint(), MaxBounds)), Acked: r.Uint(), Wall: r.Int(), Arrived: r.Int()}
+	for i := range m.N {
+		m.Bounds[i] = Bound{Ref: r.Uint(), Range: Range{Lo: r.Int(), Hi: r.Int()}}
+	}
+	return m
 }

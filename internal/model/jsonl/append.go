@@ -34,8 +34,11 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 	if ev.Step != 0 {
 		b = appendInt(b, `,"step":`, ev.Step)
 	}
-	if ev.Measured != (event.Measurement{}) {
-		b = appendMeasured(b, &ev.Measured)
+	if m := &ev.Measured; *m != (event.Measurement{Arrived: m.Arrived}) {
+		b = appendMeasured(b, m)
+	}
+	if ev.Measured.Arrived != 0 {
+		b = appendTimeField(b, `,"arrived":"`, ev.Measured.Arrived)
 	}
 	return append(b, "}\n"...)
 }

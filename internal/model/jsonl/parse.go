@@ -69,7 +69,7 @@ type object struct {
 }
 
 var (
-	eventKeys    = object{"an event", strings.Fields("process seq time hlc state received incarnation offset gap last step measured"), 3}
+	eventKeys    = object{"an event", strings.Fields("process seq time hlc state received incarnation offset gap last step measured arrived"), 3}
 	stampKeys    = object{"a stamp", strings.Fields("process seq time hlc incarnation"), 2}
 	measuredKeys = object{"measured", strings.Fields("wall acked bounds"), 0}
 	boundKeys    = object{"a bound", strings.Fields("ref lo hi"), 3}
@@ -153,6 +153,8 @@ func (p *parser) eventField(key string, ev *event.Event) {
 		ev.Step = p.int(key, -event.MaxTime, event.MaxTime)
 	case "measured":
 		p.measured(&ev.Measured)
+	case "arrived":
+		ev.Measured.Arrived = p.reading(key)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -23,6 +24,8 @@ type Backend interface {
 	// Each stream's frames are in order and start with a key frame. Save owns
 	// the frames. An error about one event names it in Error.At.
 	Save(ctx context.Context, frames []event.Frame) error
+	// Clock dates the events that arrive, and measures their senders' clocks.
+	Clock() *refclock.Clock
 	// Position returns this node's view of a process's newest incarnation.
 	Position(process string) (Position, bool)
 

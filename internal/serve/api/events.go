@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 )
@@ -125,14 +127,18 @@ func (s *server) save(ctx context.Context, parsed []jsonl.Frame) error {
 	if len(parsed) == 0 {
 		return nil
 	}
+	arrived := socktime.Now()
 	if err := s.awaitReadable(ctx); err != nil {
 		refusal := classify(err)
 		refusal.Outcome = Refused
 		return refusal
 	}
 	frames := make([]event.Frame, len(parsed))
+	arrival := s.backend.Clock().InformedView().Arrival(arrived)
 	for i := range parsed {
+		// An export keeps its earlier arrival. A later one could hide a clock's leap.
 		frames[i] = parsed[i].Frame
+		frames[i].Measured.Arrived = min(cmp.Or(frames[i].Measured.Arrived, arrival), arrival)
 	}
 	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()

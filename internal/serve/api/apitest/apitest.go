@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -37,6 +38,11 @@ type Backend struct {
 	state   State
 	changed chan struct{}
 }
+
+var clock = refclock.New(refclock.Config{})
+
+// Clock implements api.Backend. It is its own only reference.
+func (*Backend) Clock() *refclock.Clock { return clock }
 
 // Update changes the state, and wakes subscriptions.
 func (b *Backend) Update(change func(*State)) {

@@ -63,7 +63,7 @@ func (b *Builder) Frame(f *event.Frame, handle Handle, memo []byte) {
 func (b *Builder) template(m *event.Measurement) *Template {
 	recent := b.templates[max(0, len(b.templates)-searchTemplates):]
 	for i := range slices.Backward(recent) {
-		if t := &recent[i]; t.sameRefs(m) {
+		if t := &recent[i]; t.suits(m) {
 			_, rest := t.diff(m)
 			settled := rest != residue{} && rest == b.residue
 			if b.residue = rest; settled {

@@ -15,6 +15,7 @@ import (
 func typical(rng *rand.Rand) event.Frame {
 	seq := 1_000_000 + rng.Uint64N(1000)
 	f := event.Frame{Seq: seq, Count: 10, Body: make([]byte, 90), Measured: event.Measurement{N: 4, Wall: 1 << 60, Acked: seq - 20}}
+	f.Measured.Arrived = 1<<60 + rng.Int64N(20)*event.ArrivalGrain
 	lo := (1<<50 + rng.Int64N(4000)) * Grain
 	hi := lo + (50+rng.Int64N(200))*Grain
 	for i := range int64(4) {
@@ -38,7 +39,7 @@ func wild(rng *rand.Rand) event.Frame {
 		return []int64{0, -1, Grain, math.MinInt64, math.MaxInt64, int64(rng.Uint64())}[rng.IntN(6)]
 	}
 	f := event.Frame{Seq: uint64(number()), Count: int(number()), Key: rng.IntN(2) == 0, Body: make([]byte, rng.IntN(300))}
-	f.Measured = event.Measurement{N: rng.IntN(event.MaxBounds + 1), Wall: number(), Acked: uint64(number())}
+	f.Measured = event.Measurement{N: rng.IntN(event.MaxBounds + 1), Wall: number(), Acked: uint64(number()), Arrived: number()}
 	for i := range f.Measured.N {
 		f.Measured.Bounds[i] = event.Bound{Ref: rng.Uint64N(2), Range: event.Range{Lo: number(), Hi: number()}}
 	}

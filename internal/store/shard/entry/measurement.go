@@ -6,7 +6,14 @@ import (
 )
 
 // MaxTemplateBytes bounds the size of a template item.
-const MaxTemplateBytes = 2 + 10*(1+3*event.MaxBounds)
+const MaxTemplateBytes = 2 + 10*(2+3*event.MaxBounds)
+
+// A template's second byte is its number of bounds, and flags for the parts that
+// version 2 lacks. A frame has the same parts as its template.
+const (
+	templateBounds  = 0x0f
+	templateArrived = 0x10
+)
 
 // Template is a measurement that later frames of an entry are coded against.
 type Template struct {
@@ -21,13 +28,14 @@ type residue struct {
 	bounds [event.MaxBounds]event.Range
 }
 
-func (t *Template) sameRefs(m *event.Measurement) bool {
+// suits reports whether m can be coded against the template.
+func (t *Template) suits(m *event.Measurement) bool {
 	for i := range m.Bounds {
 		if t.Bounds[i].Ref != m.Bounds[i].Ref {
 			return false
 		}
 	}
-	return t.N == m.N
+	return t.N == m.N && (t.Arrived == 0) == (m.Arrived == 0) && (m.Arrived-t.Arrived)%event.ArrivalGrain == 0
 }
 
 // diff splits m into the move of its first bound, and the residue.
@@ -42,7 +50,10 @@ func (t *Template) diff(m *event.Measurement) (move event.Range, rest residue) {
 }
 
 func (t *Template) append(b []byte) []byte {
-	b = varint.AppendInts(append(b, tagTemplate, byte(t.N)), t.Wall)
+	b = varint.AppendInts(append(b, tagTemplate, byte(t.N)|varint.Bit(t.Arrived != 0, templateArrived)), t.Wall)
+	if t.Arrived != 0 {
+		b = varint.AppendInts(b, t.Arrived)
+	}
 	for _, bound := range t.Bounds[:t.N] {
 		b = varint.AppendInts(varint.AppendUints(b, bound.Ref), bound.Lo, bound.Width())
 	}
@@ -51,10 +62,14 @@ func (t *Template) append(b []byte) []byte {
 
 // read reads a template after its tag.
 func (t *Template) read(r *varint.Reader) {
-	t.Measurement = event.Measurement{N: int(r.Byte()), Wall: r.Int()}
-	if t.N > event.MaxBounds {
+	parts := r.Byte()
+	t.Measurement = event.Measurement{N: int(parts & templateBounds), Wall: r.Int()}
+	if t.N > event.MaxBounds || parts&^(templateBounds|templateArrived) != 0 {
 		t.N = 0
 		r.Fail()
+	}
+	if parts&templateArrived != 0 {
+		t.Arrived = r.Int()
 	}
 	for i := range t.N {
 		bound := &t.Bounds[i]
@@ -78,6 +93,9 @@ func (t *Template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
 	}
 	b = varint.AppendUints(b, uint64(t.offset), f.Seq-f.Measured.Acked)
 	b = varint.AppendInts(b, move.Lo/unit, move.Hi/unit-move.Lo/unit)
+	if t.Arrived != 0 {
+		b = varint.AppendInts(b, (f.Measured.Arrived-t.Arrived)/event.ArrivalGrain)
+	}
 	if flags&flagResidue != 0 {
 		b = varint.AppendInts(b, rest.wall)
 		for i := 1; i < t.N; i++ {
@@ -110,6 +128,9 @@ func (t *Template) readMeasurement(r *varint.Reader, flags byte, f *event.Frame)
 	m.Acked = f.Seq - r.Uint()
 	lo := r.Int() * unit
 	hi := lo + r.Int()*unit
+	if t.Arrived != 0 {
+		m.Arrived += r.Int() * event.ArrivalGrain
+	}
 	for i := range t.N {
 		m.Bounds[i].Lo += lo
 		m.Bounds[i].Hi += hi

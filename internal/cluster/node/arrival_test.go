@@ -1,0 +1,52 @@
+package node_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+func (m *member) firstArrival(process string) int64 {
+	m.t.Helper()
+	first, _, _ := strings.Cut(m.events(process), "\n")
+	var ev struct{ Arrived time.Time }
+	if err := json.Unmarshal([]byte(first), &ev); err != nil {
+		m.t.Fatal(err)
+	}
+	return ev.Arrived.UnixNano()
+}
+
+func TestEveryEventKeepsItsArrivalByTheClustersTime(t *testing.T) {
+	members := plan(t, 3, 1, ring(4))
+	m := members[0]
+	m.config.Clock = &refclock.Source{Offset: 8 * time.Hour}
+	startAll(members)
+
+	began := time.Now()
+	m.send(line("plain", 1, 1))
+	const dated = `{"process":%q,"seq":1,"time":%d,"arrived":%d}` + "\n"
+	nextYear := began.AddDate(1, 0, 0).UnixNano()
+	m.send(fmt.Sprintf(dated, "forged", nextYear, nextYear) + fmt.Sprintf(dated, "exported", origin, origin+7))
+	p, err := sdk.Connect([]string{m.config.Address}, "unmeasured", sdk.WithoutMeasurement())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := p.Close(); err != nil {
+		t.Fatal(err)
+	}
+
+	for _, name := range []string{"plain", "forged", "unmeasured"} {
+		if at := time.Unix(0, members[1].firstArrival(name)); at.Before(began.Add(-time.Second)) || time.Until(at) > time.Second {
+			t.Errorf("%s was sent at %v, and arrived at %v", name, began, at)
+		}
+		m.send(m.events(name))
+	}
+	if at := m.firstArrival("exported"); at != origin+7 {
+		t.Errorf("an export's arrival became %d", at)
+	}
+}
