@@ -90,6 +90,13 @@ func showBench(r *bench.Result) {
 	row("answers", "%d true violations, %d missed; %d wrong, %d unchecked", r.Violations, r.Missed, r.Wrong, r.Unchecked)
 	row("alarms", "%d: %.1f%% real, %.1f%% proven, %.1f%% possible; %.4f%% of the time uncertain",
 		r.Alarms, 100*r.RealShare, 100*r.ProvenShare, 100*r.PossibleShare, 100*r.UncertainShare)
+	if r.Likely > 0 {
+		row("likely", "%d: %.1f%% real, and %.1f%% of the true violations; overlaps out by %d µs at the median, %d µs at p99",
+			r.Likely, 100*r.LikelyRealShare, 100*r.LikelyFoundShare, r.OverlapErrorP50, r.OverlapErrorP99)
+	}
+	if r.NetworkLateP99 > 0 {
+		row("network", "simulated, and late by %.2f ms at p99", r.NetworkLateP99)
+	}
 	if r.BoundP50 > 0 {
 		row("bounds", "%d µs wide at the median, %d µs at p99", r.BoundP50, r.BoundP99)
 	}

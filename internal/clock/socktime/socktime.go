@@ -26,16 +26,22 @@ func instant(sinceOrigin time.Duration) int64 { return int64(sinceOrigin) + 1 }
 // far. Only the goroutine that reads may call it.
 type Timer func() int64
 
+// Timed is a connection that knows when its bytes arrived.
+type Timed interface {
+	// Arrivals starts the timing.
+	Arrivals() Timer
+}
+
 // Watch starts timing c, and returns the connection to use in its place. It
-// looks for a connection from Wrap beneath any wrappers that have a NetConn
+// looks for a Timed connection, as Wrap gives, beneath any wrappers that have a NetConn
 // method, as tls.Conn has. Without one, the timer gives the time of its call.
 //
 // Reads should offer more room than the bytes need: the kernel's stamps are
 // trusted only since a read that came up short, and so emptied the socket.
 func Watch(c net.Conn) (net.Conn, Timer) {
 	c = Wrap(c)
-	if inner, ok := beneath[interface{ watch() Timer }](c); ok {
-		return c, inner.watch()
+	if inner, ok := beneath[Timed](c); ok {
+		return c, inner.Arrivals()
 	}
 	return c, Now
 }

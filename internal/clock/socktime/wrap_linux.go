@@ -52,7 +52,8 @@ type conn struct {
 	errno syscall.Errno
 }
 
-func (c *conn) watch() Timer {
+// Arrivals implements Timed.
+func (c *conn) Arrivals() Timer {
 	raw, err := c.tcp.SyscallConn()
 	if err != nil {
 		return Now

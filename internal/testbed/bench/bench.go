@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/testbed/bench/network"
 )
 
 // Options choose and adjust a profile. A zero value leaves the profile's own.
@@ -32,7 +33,8 @@ type Options struct {
 	Topology      string         `group:"Load" type:"existingfile" placeholder:"FILE" help:"Take the towers and their neighbours from a topology file."`
 	Rule          string         `group:"Load" default:"channel" enum:"channel,string,fields,distance,pairs" help:"Form of the rule and the state: ${enum}."`
 	NoBounds      bool           `group:"Load" help:"Send no clock bounds."`
-	Delay         time.Duration  `group:"Load" help:"Hold up the towers' traffic with the nodes by this much each way, which widens clock bounds as a network does."`
+	Network       bool           `group:"Load" help:"Delay all traffic as a network between virtual machines does: round trips of 1.2 to 6 ms to the nodes, and about 1.3 ms between them."`
+	Delay         time.Duration  `group:"Load" help:"Hold up the towers' traffic with the nodes by this much each way, on top of any --network."`
 	PerConnection int            `group:"Load" help:"Towers that share one connection."`
 	Subscribers   int            `group:"Load" help:"Subscribers: one to all towers, and the rest to three each."`
 	Events        int            `group:"Load" default:"3000000" help:"Length of the trace in 'http' and 'check'."`
@@ -132,10 +134,13 @@ func (p *plan) measure(ctx context.Context, cores *Cores) (result *Result, err e
 			err = errors.Join(err, os.RemoveAll(dir))
 		}
 	}()
+	p.network = network.New(network.Config{Seed: p.Seed, Measured: p.Network, Extra: p.Delay, Connections: p.connections()})
+	defer p.network.Close()
 	result = p.newResult(cores)
 	if err = p.profile.measure(ctx, p, dir, cores, result); err != nil {
 		return nil, err
 	}
+	result.NetworkLateP99 = round(p.network.Lateness(99).Seconds()*1000, 3)
 	result.conclude()
 	return result, nil
 }

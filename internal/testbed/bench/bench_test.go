@@ -64,6 +64,18 @@ func TestADelayWidensTheBounds(t *testing.T) {
 	}
 }
 
+func TestTheNetworkWidensTheBoundsAndSlowsTheCommit(t *testing.T) {
+	t.Parallel()
+	o := small(t, "tidewell")
+	o.Network = true
+	r, err := Run(t.Context(), o)
+	wantRight(t, r, err)
+	// A verdict takes a trip to a node, one round between nodes, and a trip back.
+	if r.BoundP50 < 1200 || r.P50 < 2 {
+		t.Errorf("bounds were %d µs wide, and the median delay %v ms", r.BoundP50, r.P50)
+	}
+}
+
 func TestHostsShareOneRun(t *testing.T) {
 	t.Parallel()
 	o := small(t, "tidewell")
@@ -101,7 +113,7 @@ func TestHostsShareOneRun(t *testing.T) {
 
 func TestTheResultHasItsFixedFields(t *testing.T) {
 	line, err := json.Marshal(new(Result))
-	for name := range strings.FieldsSeq("intervals_per_second p50_ms p99_ms max_ms missed wrong refused real_share proven_share uncertain_share peak_rss_mb") {
+	for name := range strings.FieldsSeq("intervals_per_second p50_ms p99_ms max_ms missed wrong refused real_share proven_share uncertain_share peak_rss_mb likely_real_share likely_found_share") {
 		if !strings.Contains(string(line), `"`+name+`":0`) {
 			t.Errorf("%s is not in %s (%v)", name, line, err)
 		}

@@ -66,7 +66,29 @@ func (n *nodes) start(ctx context.Context, dir string, cores *Cores) error {
 			return err
 		}
 	}
+	if p.Network {
+		if err := n.separate(); err != nil {
+			return err
+		}
+	}
 	return n.own.Start(ctx)
+}
+
+// separate makes the nodes dial each other through the network.
+func (n *nodes) separate() error {
+	for a, from := range n.own.Nodes {
+		for b, to := range n.own.Nodes {
+			if a == b {
+				continue
+			}
+			via, err := n.plan.network.Between(a, b).Relay(to.Address)
+			if err != nil {
+				return err
+			}
+			from.Args = append(from.Args, "--dial-via", to.Address+"="+via)
+		}
+	}
+	return nil
 }
 
 // describe notes the cluster's size, and fails if it lacks the profile's rule.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/testbed/bench/network"
 	"github.com/skewmon/skewmon/internal/testbed/towers"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -77,6 +79,8 @@ type plan struct {
 	profile profile
 	rule    rule
 	load    towers.Config
+	// network carries the traffic of the run under way.
+	network *network.Network
 }
 
 func newPlan(o Options) (*plan, error) {
@@ -126,11 +130,16 @@ func (p *plan) configure(graph topology.Graph) towers.Config {
 	if p.NoBounds {
 		options = append(options, sdk.WithoutMeasurement())
 	}
-	if p.Delay > 0 {
-		options = append(options, delayed(p.Delay))
+	c.Options = func(tower int) []sdk.Option {
+		return append(slices.Clip(options), sdk.WithDialer(p.network.Client(tower).Dial))
 	}
-	c.Options = func(int) []sdk.Option { return options }
 	return c
+}
+
+// connections is how many this machine's towers open to one shard.
+func (p *plan) connections() int {
+	first, end := p.load.Split.Range(len(p.load.Graph.Names))
+	return (end - first + p.load.PerConnection - 1) / p.load.PerConnection
 }
 
 // offered is the changes a second that this machine's towers are scheduled to make.

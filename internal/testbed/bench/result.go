@@ -40,6 +40,14 @@ type Result struct {
 	ProvenShare    float64 `json:"proven_share"`
 	PossibleShare  float64 `json:"possible_share"`
 	UncertainShare float64 `json:"uncertain_share"`
+	// LikelyRealShare is the share of likely alarms that truly happened, and
+	// LikelyFoundShare that of the true violations that were marked likely.
+	LikelyRealShare  float64 `json:"likely_real_share"`
+	LikelyFoundShare float64 `json:"likely_found_share"`
+	// OverlapErrorP50 and OverlapErrorP99 are how far the verdicts' estimates of
+	// the overlap were from the truth.
+	OverlapErrorP50 int64 `json:"overlap_error_p50_us"`
+	OverlapErrorP99 int64 `json:"overlap_error_p99_us"`
 	// UncertainSeconds sums that time by reason, over Predicates.
 	UncertainSeconds map[string]float64 `json:"uncertain_seconds,omitempty"`
 	Predicates       int                `json:"predicates"`
@@ -62,6 +70,10 @@ type Result struct {
 	LagP99    float64 `json:"generator_lag_p99_ms"`
 	LagMax    float64 `json:"generator_lag_max_ms"`
 	LoadCores float64 `json:"generator_cpu_cores"`
+	// Network says that traffic was delayed as between machines, and NetworkLateP99
+	// how much later than drawn it was passed on.
+	Network        bool    `json:"network,omitempty"`
+	NetworkLateP99 float64 `json:"network_late_p99_ms,omitempty"`
 
 	Phases        []Phase `json:"phases,omitempty"`
 	PairsCaughtUp float64 `json:"pairs_caught_up_s,omitempty"`
@@ -103,7 +115,7 @@ type Phase struct {
 func (p *plan) newResult(cores *Cores) *Result {
 	r := &Result{
 		Profile: p.Profile, Seed: p.Seed, Towers: len(p.load.Graph.Names), Rule: p.Rule, Offered: p.offered(),
-		MachineCores: runtime.NumCPU(), CoresShared: cores.Shared, Hosts: max(1, len(p.Hosts)), Spiked: p.Spike,
+		MachineCores: runtime.NumCPU(), CoresShared: cores.Shared, Hosts: max(1, len(p.Hosts)), Spiked: p.Spike, Network: p.Network,
 	}
 	if cores.Nodes != nil {
 		r.CoresPerNode = p.Cores
@@ -114,6 +126,7 @@ func (p *plan) newResult(cores *Cores) *Result {
 func (r *Result) takeScore(s *referee.Score, phaseMemory []float64) {
 	r.Counts, r.Faults, r.Predicates, r.NarrowP99 = s.Counts, s.Faults, s.Predicates, s.Narrow.Millis(99)
 	r.PairsCaughtUp, r.WideCaughtUp = round(s.PairsCaughtUp.Seconds(), 2), round(s.WideCaughtUp.Seconds(), 2)
+	r.OverlapErrorP50, r.OverlapErrorP99 = s.OverlapError.ValueAtPercentile(50), s.OverlapError.ValueAtPercentile(99)
 	r.UncertainSeconds = map[string]float64{}
 	for reason, time := range s.UncertainTime {
 		r.UncertainSeconds[reason] = round(time.Seconds(), 4)
@@ -141,6 +154,7 @@ func (r *Result) conclude() {
 		uncertain += seconds
 	}
 	r.RealShare = round(share(r.Real, r.Judged), 4)
+	r.LikelyRealShare, r.LikelyFoundShare = round(share(r.LikelyReal, r.Likely), 4), round(share(r.LikelyReal, r.Violations), 4)
 	r.ProvenShare, r.PossibleShare = round(share(r.Proven, r.Alarms), 4), round(share(r.Alarms-r.Proven, r.Alarms), 4)
 	r.UncertainShare = round(share(uncertain, float64(r.Predicates)*r.Seconds), 6)
 	r.Failures = nil
@@ -197,6 +211,7 @@ func (r *Result) add(o *Result) {
 	r.NarrowP99, r.PeakRSS, r.PairsCaughtUp = max(r.NarrowP99, o.NarrowP99), max(r.PeakRSS, o.PeakRSS), max(r.PairsCaughtUp, o.PairsCaughtUp)
 	r.LagP99, r.LagMax, r.LoadCores = max(r.LagP99, o.LagP99), max(r.LagMax, o.LagMax), max(r.LoadCores, o.LoadCores)
 	r.BoundP50, r.BoundP99 = max(r.BoundP50, o.BoundP50), max(r.BoundP99, o.BoundP99)
+	r.OverlapErrorP50, r.OverlapErrorP99 = max(r.OverlapErrorP50, o.OverlapErrorP50), max(r.OverlapErrorP99, o.OverlapErrorP99)
 	r.Applied += o.Applied
 	r.NodeCores, r.Stages = append(r.NodeCores, o.NodeCores...), append(r.Stages, o.Stages...)
 	if len(r.Faults) == 0 {

@@ -164,8 +164,12 @@ func (r *run) subscribeAll(ctx context.Context) error {
 
 func (r *run) subscribe(ctx context.Context, node int, query client.Query, s *referee.Subscriber) (placed <-chan struct{}) {
 	answered, reads := make(chan struct{}), 0
+	// A verdict's last trip is added to its time of arrival, which costs nothing.
+	path := r.network.Client(len(r.load.Graph.Names) + node)
+	var trip, arrived int64
 	query.Follow, query.After = true, api.Now
 	query.Idle = func() {
+		trip = int64(path.Back.Draw())
 		// A second wait means that the first line, with its cursor, has come.
 		if reads++; reads == 2 {
 			close(answered)
@@ -175,7 +179,8 @@ func (r *run) subscribe(ctx context.Context, node int, query client.Query, s *re
 		c := r.nodes.client(node)
 		defer c.Close()
 		err := c.Verdicts(ctx, query, func(line []byte) error {
-			s.Take(line, towers.Now())
+			arrived = max(arrived, towers.Now()+trip)
+			s.Take(line, arrived)
 			return nil
 		})
 		r.fail(fmt.Errorf("a subscriber stopped: %w", err))

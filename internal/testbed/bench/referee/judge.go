@@ -10,9 +10,6 @@ import (
 	"github.com/skewmon/skewmon/internal/testbed/towers"
 )
 
-// longestFold is the most time that one folded verdict may span.
-const longestFold = instant(100 * time.Millisecond)
-
 var errUnchecked = errors.New("the truth about it is not at hand")
 
 // interval is a citation beside the truth about it.
@@ -210,16 +207,41 @@ func (r *Referee) checkPair(p *predicate, l *line) error {
 			r.score.Real++
 			r.settle(p, seqs, last.truth.at, l.arrived)
 		}
+		r.scoreEstimate(l, first.ended-last.truth.at)
 	}
 	switch {
 	case !conflict(pair[0].channel, pair[1].channel, r.config.Reach):
 		return errors.New("the states do not satisfy the rule")
 	case !p.cite(seqs):
 		return errors.New("the pair was reported before")
-	case l.Folded && l.To-l.From > longestFold:
-		return errors.New("it folds more than 100 ms")
+	case l.Folded && l.To-l.From > l.longestFold():
+		return fmt.Errorf("it folds more than %v", time.Duration(l.longestFold()))
+	case l.Likely != nil && *l.Likely != (l.Certainty == "proven" || l.Overlap != nil && *l.Overlap > 0):
+		return errors.New("whether it is likely does not follow from its certainty and overlap")
 	}
 	return err
+}
+
+// longestFold is the most time that the verdict may span, if it is folded.
+func (v *verdict) longestFold() instant {
+	if v.Likely != nil && !*v.Likely {
+		return instant(time.Second)
+	}
+	return instant(100 * time.Millisecond)
+}
+
+// scoreEstimate compares what an alarm says of its overlap with the true one.
+func (r *Referee) scoreEstimate(l *line, overlap int64) {
+	if l.Likely != nil && *l.Likely {
+		r.score.Likely++
+		if overlap >= 0 {
+			r.score.LikelyReal++
+		}
+	}
+	// The estimate for an open interval reaches only as far as was saved.
+	if l.Overlap != nil && !l.open {
+		r.score.OverlapError.Add(time.Duration(int64(*l.Overlap) - overlap).Abs())
+	}
 }
 
 func (r *Referee) countAlarm(l *line) {

@@ -81,7 +81,7 @@ func New(config Config) *Referee {
 	r := &Referee{
 		config: config, index: map[string]int32{}, histories: make([]history, len(config.Names)),
 		byTowers: map[[2]int32]*predicate{}, pauses: map[int]*pause{}, finish: forever,
-		score: Score{Narrow: NewDelays(), UncertainTime: map[string]time.Duration{}, described: map[string]int{}},
+		score: Score{Narrow: NewDelays(), OverlapError: NewDelays(), UncertainTime: map[string]time.Duration{}, described: map[string]int{}},
 	}
 	for i, name := range config.Names {
 		r.index[name] = int32(i)

@@ -24,6 +24,9 @@ type Counts struct {
 	Folded int64 `json:"folded"`
 	Judged int64 `json:"alarms_judged"`
 	Real   int64 `json:"real"`
+	// Likely of those judged were marked so, and LikelyReal of these truly happened.
+	Likely     int64 `json:"likely"`
+	LikelyReal int64 `json:"likely_real"`
 	// WideAlarms are the violated verdicts of the rule over all towers.
 	WideAlarms int64 `json:"wide_alarms,omitempty"`
 	// Uncertain violations truly happened, in spans published as uncertain.
@@ -37,7 +40,7 @@ func (c *Counts) Add(o Counts) {
 	*c = Counts{
 		c.Violations + o.Violations, c.Missed + o.Missed, c.Wrong + o.Wrong,
 		c.Alarms + o.Alarms, c.Proven + o.Proven, c.Folded + o.Folded, c.Judged + o.Judged, c.Real + o.Real,
-		c.WideAlarms + o.WideAlarms, c.Uncertain + o.Uncertain, c.Unchecked + o.Unchecked,
+		c.Likely + o.Likely, c.LikelyReal + o.LikelyReal, c.WideAlarms + o.WideAlarms, c.Uncertain + o.Uncertain, c.Unchecked + o.Unchecked,
 	}
 }
 
@@ -57,6 +60,8 @@ type Score struct {
 	// the others. Predicates that include a paused tower are left out of both.
 	Phases []*Phase
 	Narrow Delays
+	// OverlapError holds how far each estimate of an overlap was from the truth.
+	OverlapError Delays
 	// UncertainTime sums, by reason, the pair predicates' measured time that was uncertain.
 	UncertainTime map[string]time.Duration
 	// Predicates is the number of pairs in that sum.

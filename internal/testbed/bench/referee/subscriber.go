@@ -2,6 +2,7 @@ package referee
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ type verdict struct {
 	Certainty string     `json:"certainty"`
 	Reason    string     `json:"reason"`
 	Folded    bool       `json:"folded"`
+	Likely    *bool      `json:"likely"`
+	Overlap   *span      `json:"overlap_ns"`
 	From      instant    `json:"from"`
 	To        instant    `json:"to"`
 	Intervals []citation `json:"intervals"`
@@ -52,6 +55,15 @@ func (n *number) UnmarshalJSON(text []byte) error {
 	return err
 }
 
+// span is a number of nanoseconds that may be quoted.
+type span int64
+
+func (s *span) UnmarshalJSON(text []byte) error {
+	value, err := strconv.ParseInt(string(bytes.Trim(text, `"`)), 10, 64)
+	*s = span(value)
+	return err
+}
+
 // delivery is a verdict's text with the true time at which it arrived.
 type delivery struct {
 	arrived int64
@@ -63,6 +75,8 @@ type line struct {
 	delivery
 	verdict
 	err error
+	// open says that it cites an interval with no end.
+	open bool
 }
 
 // Subscriber collects one verdict stream. Lines are only copied as they come,
@@ -97,4 +111,7 @@ func (s *Subscriber) arrivedBefore(t int64, room []line) []line {
 	return room[:n]
 }
 
-func (l *line) parse() { l.err = json.Unmarshal(l.text, &l.verdict) }
+func (l *line) parse() {
+	l.err = json.Unmarshal(l.text, &l.verdict)
+	l.open = slices.ContainsFunc(l.Intervals, func(c citation) bool { return c.End == 0 })
+}
