@@ -58,6 +58,9 @@ func (s *session) greet(picky bool, notReady func()) error {
 		if err := s.in.Reply(&s.reply); err != nil {
 			return err
 		}
+		if err := s.link.cfg.cluster.Meet(s.reply.Cluster); err != nil {
+			return err
+		}
 		s.roundTrip.CompareAndSwap(0, socktime.Now()-began)
 		if s.reply.Ready && (!picky || !s.reply.Behind) {
 			return nil

@@ -20,7 +20,11 @@
 // it, and take a Stamp after the Set that the message tells of.
 package sdk
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/skewmon/skewmon/internal/model/clusterid"
+)
 
 var (
 	// ErrOverloaded means that the buffer of unsaved events is full. The monitor is
@@ -33,6 +37,10 @@ var (
 	ErrSealed = errors.New("skewmon: the incarnation was sealed before all its states were saved")
 	// ErrSuperseded means that another process has taken this one's name.
 	ErrSuperseded = errors.New("skewmon: another incarnation of the process has taken over")
+	// ErrOtherCluster is among the reasons that Flush and Status give when a node is not
+	// of the cluster that the client met first. Nothing is sent there, and the client
+	// waits for its own. To use a cluster that was replaced on purpose, dial again.
+	ErrOtherCluster = clusterid.ErrOther
 	// ErrClosed means that the process or its client was closed.
 	ErrClosed = errors.New("skewmon: closed")
 )

@@ -8,6 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -24,6 +25,8 @@ type config struct {
 	token     string
 	heartbeat time.Duration
 	offsets   OffsetSource
+	// cluster is shared by all of a client's connections.
+	cluster *clusterid.Pin
 
 	clock       Clock
 	unmeasured  bool
@@ -38,7 +41,7 @@ type config struct {
 
 func defaults() config {
 	return config{
-		clock: socktime.Read, buffer: 16 << 20,
+		clock: socktime.Read, buffer: 16 << 20, cluster: new(clusterid.Pin),
 		dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		},

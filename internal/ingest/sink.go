@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -44,6 +45,7 @@ type Receipt interface {
 
 // Status is what clients are told about the node.
 type Status struct {
+	Cluster clusterid.ID
 	// Ready says that the node has caught up and hears from a leader. Clients
 	// leave a node that is not ready as soon as they find one that is.
 	Ready bool

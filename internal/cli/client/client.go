@@ -1,5 +1,5 @@
 // Package client calls a cluster's HTTP interface, and moves to another node
-// when one fails.
+// when one fails. It stays with the cluster that it met first.
 package client
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -42,9 +43,10 @@ var (
 
 // Client is safe for concurrent use. A node's refusal is an *api.Error.
 type Client struct {
-	nodes []string
-	token string
-	http  *http.Client
+	nodes   []string
+	token   string
+	http    *http.Client
+	cluster *clusterid.Pin
 	// current indexes the node that is tried first.
 	current atomic.Int64
 }
@@ -52,7 +54,7 @@ type Client struct {
 // New returns a client of the nodes at the given HOST:PORT addresses or URLs,
 // which it prefers in that order.
 func New(addresses []string, credentials secure.Client) *Client {
-	c := &Client{token: credentials.Token, http: &http.Client{Transport: &http.Transport{
+	c := &Client{token: credentials.Token, cluster: new(clusterid.Pin), http: &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     credentials.TLS,
 		TLSHandshakeTimeout: dialTimeout,
@@ -123,9 +125,16 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
+	if id := c.cluster.ID(); id != 0 {
+		request.Header.Set(api.ClusterHeader, id.String())
+	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", node, errors.Unwrap(err))
+	}
+	if err := c.meet(response); err != nil {
+		response.Body.Close()
+		return nil, strangerError{node, api.Errorf(api.CodeWrongCluster, "%v", err)}
 	}
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
@@ -134,6 +143,9 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	refusal := new(api.Error)
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(refusal) != nil || refusal.Code == "" {
 		return nil, fmt.Errorf("%s answered %s; is it a skewmon node, and does it need credentials?", node, response.Status)
+	}
+	if refusal.Code == api.CodeWrongCluster {
+		return nil, strangerError{node, refusal}
 	}
 	return nil, refusal
 }
@@ -153,16 +165,18 @@ func (c *Client) Open(ctx context.Context, method, path string, body []byte) (io
 func (c *Client) open(ctx context.Context, method, path string, body []byte, timeout time.Duration) (io.ReadCloser, error) {
 	failure := errNoNodes
 	first, refused := int(c.current.Load()), false
+	others := strangers{nodes: len(c.nodes)}
 	for i := range c.nodes {
 		index := (first + i) % len(c.nodes)
 		answer, err := c.ask(ctx, c.nodes[index], method, path, body, timeout)
+		err = others.count(err)
 		if err == nil || Final(err) {
 			c.current.Store(int64(index))
 			return answer, err
 		}
 		c.current.Store(int64((index + 1) % len(c.nodes)))
 		// A node's reason says more than another's silence.
-		if _, isRefusal := errors.AsType[*api.Error](err); isRefusal || !refused {
+		if _, isRefusal := errors.AsType[*api.Error](err); isRefusal || !refused && (isStranger(err) || !isStranger(failure)) {
 			failure, refused = err, isRefusal
 		}
 		if ctx.Err() != nil {
@@ -233,7 +247,7 @@ func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
 	}
 	answered := int(c.current.Load())
 	for index := answered + 1; index < answered+len(c.nodes); index++ {
-		one := &Client{nodes: []string{c.nodes[index%len(c.nodes)]}, token: c.token, http: c.http}
+		one := &Client{nodes: []string{c.nodes[index%len(c.nodes)]}, token: c.token, http: c.http, cluster: c.cluster}
 		if other, err := ask(one); err == nil && other.Ready {
 			c.current.Store(int64(index % len(c.nodes)))
 			return other, nil

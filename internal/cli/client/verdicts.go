@@ -68,10 +68,11 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 		patience = answerTimeout
 	}
 	index, failures, setbacks := int(c.current.Load()), 0, 0
+	others := strangers{nodes: len(c.nodes)}
 	for ; ; index = (index + 1) % len(c.nodes) {
 		rounds, began := min(failures/len(c.nodes), 8), time.Now()
 		allowed := max(patience, min(patience<<min(max(rounds, setbacks-1), 8), longestPatience))
-		err := s.read(ctx, c.nodes[index], allowed)
+		err := others.count(s.read(ctx, c.nodes[index], allowed))
 		switch {
 		case s.stopped != nil:
 			return s.stopped

@@ -29,6 +29,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/ingest"
+	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/alert"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -223,7 +224,8 @@ func (n *Node) accept(listener net.Listener, handle func(net.Conn)) {
 func (n *Node) handler(registry *prometheus.Registry) http.Handler {
 	return api.New(n, api.Options{
 		Credentials: n.cfg.Credentials, AnyHost: n.cfg.AnyHost, Registry: registry,
-		Routes: slices.Concat(web.Routes(n), n.clusterRoutes(), []api.Route{explain.Route(n)}),
+		Cluster: func() clusterid.ID { return n.view.Load().cluster() },
+		Routes:  slices.Concat(web.Routes(n), n.clusterRoutes(), []api.Route{explain.Route(n)}),
 	})
 }
 

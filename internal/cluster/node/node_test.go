@@ -85,6 +85,7 @@ func TestAnotherClustersDataIsTurnedAway(t *testing.T) {
 	stranger.stop()
 	peers := stranger.config.Peers
 	stranger.config.FS, stranger.config.Peers = vfs.NewMem(2), peers[2:]
+	stranger.Client = client.New(peers[2:], secure.Client{})
 	startAll(members[2:])
 	stranger.send(lines("t0", 1, 9))
 	members[0].send(line("t0", 1, 7))

@@ -54,7 +54,7 @@ func (s sink) Status() ingest.Status {
 	if set == nil {
 		return ingest.Status{}
 	}
-	status := ingest.Status{Ready: s.n.inStep() == nil, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
+	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
 	var replicas time.Duration
 	for _, h := range v.held {
 		if h != nil {

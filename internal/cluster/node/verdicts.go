@@ -82,6 +82,9 @@ func parseCursor(cursor, tag string, shards int) (ordinals []int64, _ error) {
 			ordinals = append(ordinals, ordinal)
 		}
 	}
+	if parts[0] != tag && len(ordinals) > 0 && len(ordinals) == len(parts)-1 {
+		return nil, api.Errorf(api.CodeWrongCluster, "%q is a cursor of another cluster; if the cluster was replaced on purpose, start again without a cursor", cursor)
+	}
 	if parts[0] != tag || len(parts) != 1+shards || len(ordinals) != shards {
 		return nil, api.Errorf(api.CodeBadInput, "%q is not a cursor of this cluster", cursor)
 	}

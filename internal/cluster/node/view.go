@@ -14,6 +14,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard"
 )
@@ -48,6 +49,13 @@ func (v *view) rosterVersion() uint64 {
 		return 0
 	}
 	return v.roster.Version
+}
+
+func (v *view) cluster() clusterid.ID {
+	if v.roster == nil {
+		return 0
+	}
+	return clusterid.ID(v.roster.Cluster)
 }
 
 // replica returns the node's replica of a shard, or nil.

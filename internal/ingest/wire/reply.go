@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/model/clusterid"
 )
 
 // Ack reports on a lane.
@@ -20,6 +21,8 @@ type Ack struct {
 
 // Settings are what a node tells every client.
 type Settings struct {
+	// Cluster is known by the time that the node is first ready, and never changes.
+	Cluster clusterid.ID
 	// Ready says that the node can save frames.
 	Ready bool
 	// Behind says that it is lately refusing them, or slow to save them.
@@ -59,6 +62,7 @@ func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
 	b = append(begin(b, kindReply), varint.Bit(m.Ready, replyReady)|varint.Bit(m.Waiting, replyWaiting)|varint.Bit(m.Behind, replyBehind))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
+	b = binary.LittleEndian.AppendUint64(b, uint64(m.Cluster))
 	b = varint.AppendUints(varint.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left, m.Clients), uint64(len(m.Acks)))
 	for i := range m.Acks {
 		b = m.Acks[i].append(b)
@@ -106,7 +110,7 @@ func (r *Reader) Reply(m *Reply) error {
 	*m = Reply{Waiting: flags&replyWaiting != 0, Acks: m.Acks[:0], Readings: m.Readings[:0]}
 	m.Settings = Settings{
 		Ready: flags&replyReady != 0, Behind: flags&replyBehind != 0, Drift: refclock.Drift(math.Float64frombits(fixed(&body))),
-		Epsilon: time.Duration(body.Int()), FlushEvery: time.Duration(body.Int()),
+		Cluster: clusterid.ID(fixed(&body)), Epsilon: time.Duration(body.Int()), FlushEvery: time.Duration(body.Int()),
 	}
 	if m.Echo, m.Left, m.Clients = body.Int(), body.Int(), body.Int(); m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
 		body.Fail()

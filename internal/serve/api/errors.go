@@ -26,6 +26,7 @@ const (
 	CodeSealed       Code = "sealed"
 	CodeExpired      Code = "expired"
 	CodeTooLarge     Code = "too_large"
+	CodeWrongCluster Code = "wrong_cluster"
 	CodeOverloaded   Code = "overloaded"
 	CodeDiskFull     Code = "disk_full"
 	CodeNoQuorum     Code = "no_quorum"
@@ -51,6 +52,8 @@ func (c Code) HTTPStatus() int {
 		return http.StatusGone
 	case CodeTooLarge:
 		return http.StatusRequestEntityTooLarge
+	case CodeWrongCluster:
+		return http.StatusMisdirectedRequest
 	case CodeOverloaded, CodeDiskFull:
 		return http.StatusTooManyRequests
 	case CodeNoQuorum:

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/clusterid"
 )
 
 const (
@@ -35,6 +36,8 @@ type Options struct {
 	Credentials *secure.Node
 	// AnyHost accepts any Host header. Set it if the node listens beyond loopback.
 	AnyHost bool
+	// Cluster returns the node's cluster, or 0 while it has none.
+	Cluster func() clusterid.ID
 	// Registry is served at /metrics, and gains the handler's own metrics.
 	Registry *prometheus.Registry
 	// Routes are served beside the built-in ones, behind the same guards.
@@ -70,6 +73,9 @@ func New(backend Backend, options Options) http.Handler {
 	if options.Registry == nil {
 		options.Registry = prometheus.NewRegistry()
 	}
+	if options.Cluster == nil {
+		options.Cluster = func() clusterid.ID { return 0 }
+	}
 	s := &server{backend: backend, options: options, mux: http.NewServeMux(), uploads: semaphore.NewWeighted(uploadBudget)}
 	s.registerMetrics(promauto.With(options.Registry))
 	metrics := promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{})
@@ -104,7 +110,11 @@ func (s *server) registerMetrics(auto promauto.Factory) {
 func (s *server) serve(route Route, w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
+	own := s.nameCluster(w)
 	err := s.guard(route.Role, r)
+	if err == nil {
+		err = s.checkCluster(own, w, r)
+	}
 	if err == nil {
 		err = route.Handle(w, r)
 	}
