@@ -215,7 +215,7 @@ func (c *Core) saveCheckpointJob() *Job {
 			case err == nil:
 				// Saving the commit index too spares a restart from reading up to it.
 				a.saved, c.writer.next.saveState = m.withoutState(), true
-			case vfs.IsFull(err):
+			case vfs.IsFull(err) && !errors.Is(err, errUnsynced):
 				c.cfg.Logger.Warn("cannot save a checkpoint", "error", err)
 				a.listed = append(a.listed, obsolete...)
 			default:

@@ -19,6 +19,9 @@ const (
 	machineDir      = "machine"
 )
 
+// errUnsynced means that what the Machine wrote may never reach the disk, even if a later sync succeeds.
+var errUnsynced = errors.New("cannot sync the checkpoint's files")
+
 // manifest is a Checkpoint as it is saved. The term shows whether a log leads up to it.
 type manifest struct {
 	Checkpoint
@@ -126,7 +129,7 @@ func (s shelf) save(m manifest, synced []File) error {
 			continue
 		}
 		if err := s.withFile(f.Name, vfs.File.Sync); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", errUnsynced, err)
 		}
 	}
 	if err := s.fs.SyncDir(s.path("")); err != nil {

@@ -18,6 +18,8 @@ type inode struct {
 type edit struct {
 	off  int64
 	data []byte
+	// abandoned says that no sync will write the data.
+	abandoned bool
 }
 
 func (e edit) end() int64 { return e.off + int64(len(e.data)) }
@@ -93,20 +95,37 @@ func (f *memFile) WriteAt(p []byte, off int64) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
-	if err := f.do("write", func(*inode) error { return f.edit(edit{off, slices.Clone(p)}) }); err != nil {
+	if err := f.do("write", func(*inode) error { return f.edit(edit{off: off, data: slices.Clone(p)}) }); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
 func (f *memFile) Sync() error {
-	return f.do("sync", func(n *inode) error {
+	err := f.do("sync", func(n *inode) error {
 		for _, e := range n.unsynced {
+			if e.abandoned {
+				e = edit{off: e.end(), data: []byte{}}
+			}
 			n.durable = e.apply(n.durable)
 		}
 		n.unsynced = nil
 		return nil
 	})
+	if err != nil {
+		f.abandonWrites()
+	}
+	return err
+}
+
+// abandonWrites does what Linux does when a sync fails. The writes stay readable,
+// and the next sync succeeds without them.
+func (f *memFile) abandonWrites() {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	for i, e := range f.node.unsynced {
+		f.node.unsynced[i].abandoned = e.data != nil
+	}
 }
 
 func (f *memFile) Truncate(size int64) error {

@@ -33,7 +33,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Sync makes the contents and the size durable.
+	// Sync makes the contents and the size durable. If it fails, what was written
+	// since the last stays readable, but becomes durable only by being written again.
 	Sync() error
 	Size() (int64, error)
 	Truncate(size int64) error

@@ -89,6 +89,15 @@ func WriteFile(fsys FS, name string, data []byte) error {
 	return fsys.SyncDir(path.Dir(name))
 }
 
+// Resync makes durable the bytes from one offset to another, as they read now. Unlike
+// Sync it also holds for those that an earlier process wrote, and failed to sync.
+func Resync(f File, from, to int64) error {
+	if _, err := io.Copy(io.NewOffsetWriter(f, from), io.NewSectionReader(f, from, to-from)); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
 // RemoveIfExists deletes a file that may be missing.
 func RemoveIfExists(fsys FS, name string) error {
 	if err := fsys.Remove(name); !errors.Is(err, fs.ErrNotExist) {

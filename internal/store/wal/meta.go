@@ -56,9 +56,15 @@ func (d folder) openMeta() (m meta, found bool, err error) {
 	if m.file, err = d.fs.Open(name); err != nil {
 		return m, false, err
 	}
-	// A killed process may have left what was just read unsynced.
-	return m, found, m.file.Sync()
+	if !found {
+		return m, false, nil
+	}
+	// What was just read may be only in the page cache.
+	at := slotOffset(m.serial)
+	return m, true, vfs.Resync(m.file, at, at+slotBytes)
 }
+
+func slotOffset(serial uint64) int64 { return int64((serial-1)%2) * slotBytes }
 
 func (m *meta) save(keep uint64, state []byte) error {
 	const room = slotBytes - 4
@@ -67,7 +73,7 @@ func (m *meta) save(keep uint64, state []byte) error {
 		return fmt.Errorf("the log's state has %d bytes; the limit is %d", len(slot), room)
 	}
 	slot = vfs.Seal(append(slot, make([]byte, room-len(slot))...))
-	if _, err := m.file.WriteAt(slot, int64(m.serial%2)*slotBytes); err != nil {
+	if _, err := m.file.WriteAt(slot, slotOffset(m.serial+1)); err != nil {
 		return err
 	}
 	if err := m.file.Sync(); err != nil {

@@ -162,6 +162,21 @@ func (s *segment) scan() (damaged bool, err error) {
 	return false, nil
 }
 
+// resyncLastWrite makes durable the records that no later one vouches for.
+func (s *segment) resyncLastWrite() error {
+	from := s.end()
+	if records := len(s.offsets) - 1; records > 0 {
+		b, off := make([]byte, headerBytes), s.offsets[records-1]
+		if err := vfs.ReadFull(s.file, b, int64(off)); err != nil {
+			return err
+		}
+		if h, ok := parseHeader(b, s.first, off); ok {
+			from = h.synced
+		}
+	}
+	return vfs.Resync(s.file, int64(from), int64(s.end()))
+}
+
 // writeIndex saves a full segment's offsets and terms, so that a restart need
 // not scan it. The next segment's creation syncs its name.
 func (d folder) writeIndex(s *segment) error {

@@ -91,8 +91,8 @@ func (l *Log) load() (err error) {
 		l.segments, l.damage = []*segment{{first: 1, offsets: []uint32{0}, terms: []termRun{{}}}}, &DamageError{}
 		return nil
 	}
-	// What a killed process wrote but did not sync must not pass for durable.
-	return errors.Join(l.tail().file.Sync(), l.fs.SyncDir(l.dir))
+	// The last write may be only in the page cache, and must not pass for durable.
+	return errors.Join(l.tail().resyncLastWrite(), l.fs.SyncDir(l.dir))
 }
 
 // loadSegments loads consecutive segments, as far as they are whole.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -367,5 +368,35 @@ func TestRepeatingAResetDoesNotEndangerTheNewLog(t *testing.T) {
 	l = open(t, disk.Crash())
 	if first, last := l.Bounds(); first != 101 || last != 100 || l.Damage() != nil {
 		t.Errorf("the log holds %d to %d, and its damage is %v", first, last, l.Damage())
+	}
+}
+
+// The process dies before it can try again, and the next one finds the write in the page cache.
+func TestWhatAFailedSyncLeftIsDurableOnceItIsRead(t *testing.T) {
+	for failing, failed := 0, true; failed; failing++ {
+		disk := vfs.NewMem(uint64(failing))
+		l, syncs := open(t, disk), 0
+		disk.SetFault(func(op, _ string) error {
+			if op != "sync" {
+				return nil
+			}
+			syncs++
+			if syncs > failing {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, step := runSteps(l)
+		failed = step >= 0
+		disk.SetFault(nil)
+
+		restarted := open(t, disk)
+		read, err := readAll(restarted)
+		must(t, err)
+		after := open(t, disk.Crash())
+		kept, err := readAll(after)
+		if err != nil || !maps.Equal(kept, read) || !bytes.Equal(after.State(), restarted.State()) {
+			t.Errorf("sync %d failed: a power cut left %d of %d entries, and %q of %q: %v", failing, len(kept), len(read), after.State(), restarted.State(), err)
+		}
 	}
 }
