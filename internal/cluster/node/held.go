@@ -67,7 +67,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	h.Group, err = host.Start(host.Config{
 		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting,
 		Replica: replica.Config{
-			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.foundOnDisk, Logger: h.log, Name: n.nameOf,
+			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.first, Logger: h.log, Name: n.nameOf,
 			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk),
 		},
 	})

@@ -97,9 +97,9 @@ type Node struct {
 	obstacle atomic.Pointer[string]
 	// heard is when a peer last answered, in socktime.Now time.
 	heard atomic.Int64
-	// stored is the version of the roster on disk, and foundOnDisk the one that
-	// the node started with. Only that one's replicas have a disk to trust.
-	stored, foundOnDisk uint64
+	// stored is the version of the roster on disk, and first the one that the node
+	// started with, from its disk or from a peer. TrustDisk is for that one's replicas.
+	stored, first uint64
 }
 
 // Run serves on the listener until ctx ends. It returns early only if the node
@@ -120,7 +120,7 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer stop()
 	n := newNode(ctx, listener, cfg)
 	if n.obstruct(slog.LevelDebug, "the node is starting"); roster != nil {
-		n.stored, n.foundOnDisk = roster.Version, roster.Version
+		n.stored = roster.Version
 		n.port.SetCluster(roster.Cluster)
 	}
 	if err := n.serve(); err != nil {

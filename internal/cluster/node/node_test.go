@@ -238,3 +238,20 @@ func TestAnExportWithAFalseStampCanBeSentAgain(t *testing.T) {
 	m.send(event("late", 1, 9000, `"gap":false`) + event("early", 1, 1000, `"received":[{"process":"late","seq":1}]`))
 	m.send(m.events("early"))
 }
+
+func TestTrustingTheOneDiskThatIsLeftRecoversTheCluster(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 3, 2, ring(4)))
+	members[0].send(lines("t0", 1, 5) + lines("t2", 1, 5))
+	saved := members[0].events("t0") + members[0].events("t2")
+	for _, m := range members {
+		m.stop()
+		m.config.TrustDisk = true
+	}
+	members[1].config.FS, members[2].config.FS = vfs.NewMem(2), vfs.NewMem(3)
+	for _, m := range startAll(members) {
+		if got := m.events("t0") + m.events("t2"); got != saved {
+			t.Errorf("%s has\n%s\nof\n%s", m.config.Address, got, saved)
+		}
+	}
+}

@@ -84,6 +84,7 @@ func (n *Node) learn(fresh news) {
 	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
 		next.roster, next.id = fresh.Roster, fresh.Roster.ID(n.cfg.Address)
+		n.first = cmp.Or(n.first, next.roster.Version)
 		n.cfg.Log.Info("roster", "version", next.roster.Version, "nodes", len(next.roster.Members), "shards", len(next.roster.Shards),
 			"replicas_here", next.roster.Held(next.id), "moving", next.roster.Moving())
 		n.port.SetCluster(next.roster.Cluster)

@@ -209,11 +209,13 @@ func (c *Core) tryToJoin() {
 		r.reread = true
 	}
 	floor, why := c.safeFloor()
-	reports, _ := c.testimony()
+	reports, silent := c.testimony()
 	if why == "" && c.repair.damaged && longestLog(reports).before(floor) {
 		why = "the log is damaged, and no other member has all that it held; restore a disk, or give up the rest with --trust-disk"
 	}
-	trusted := r.trust && c.now-r.since >= trustAfter && len(c.state.members.voters) > 0
+	// Empty disks alone hold nothing to trust, and would outvote a silent member that has it all.
+	allEmpty := len(silent) > 0 && longestLog(reports) == position{}
+	trusted := r.trust && c.now-r.since >= trustAfter && len(c.state.members.voters) > 0 && !allEmpty
 	switch {
 	case why != "" && !trusted:
 		c.waitBecause(why)

@@ -222,6 +222,20 @@ func TestTwoEmptyDisksNeedAnOperator(t *testing.T) {
 	})
 }
 
+// Two that are empty would otherwise elect each other, and the third would discard all that is left.
+func TestTwoEmptyDisksAreNotTrustedOverASilentThird(t *testing.T) {
+	script(t, func(p play) {
+		p.a.Wipe()
+		p.b.Wipe()
+		p.c.Kill()
+		p.history.forced, p.a.TrustDisk, p.b.TrustDisk, p.c.TrustDisk = true, true, true, true
+		p.a.Start()
+		p.b.Start()
+		p.waits("waiting to hear from", p.a, p.b)
+		p.c.Start()
+	})
+}
+
 func TestANewGroupWaitsForAllItsFirstMembers(t *testing.T) {
 	w := NewWorld(1, NewLedger, tracer())
 	w.Node(1).Start()
