@@ -79,6 +79,9 @@ func describeExplanation(out io.Writer, e *explain.Explanation) error {
 		return err
 	}
 	fmt.Fprintf(out, "%s\n\n%s\n\n", describeVerdict(v), printable(e.Why))
+	if e.Course != nil {
+		fmt.Fprintf(out, "%s\n\n", printable(e.Course.Text))
+	}
 	if e.When != "" {
 		fmt.Fprintf(out, "The rule is `%s`, and epsilon is %v.\n", printable(e.When), e.Epsilon)
 	}

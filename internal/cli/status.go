@@ -18,7 +18,7 @@ func init() { register("status", "Show a cluster's health, and what holds now.",
 
 type statusCommand struct {
 	clusterFlags
-	Limit int  `default:"10" help:"The most entries to show in each list."`
+	Limit uint `default:"10" help:"The most entries to show in each list."`
 	JSON  bool `help:"Print JSON."`
 }
 
@@ -27,7 +27,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := cluster.Status(ctx, c.Limit)
+	limit := int(c.Limit)
+	if !c.JSON {
+		limit++ // One more shows whether a list that has no count goes on.
+	}
+	status, err := cluster.Status(ctx, limit)
 	if err != nil {
 		return c.advise(err)
 	}
@@ -36,7 +40,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	} else {
 		out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		describeCluster(out, &status)
-		describeFindings(out, &status)
+		describeFindings(out, &status, int(c.Limit))
 		err = out.Flush()
 	}
 	if err == nil && !status.Ready {
@@ -51,6 +55,9 @@ func describeCluster(out io.Writer, s *api.Status) {
 	} else {
 		fmt.Fprintf(out, "NOT READY, says %s: %s\n", printable(s.Node), printable(s.Reason))
 	}
+	if len(s.Stale) > 0 {
+		fmt.Fprintf(out, "OLD FIGURES: no replica is up to date for %d of %s.\n", len(s.Stale), counted(s.Shards, "shard"))
+	}
 	fmt.Fprintf(out, "%s, %s, %s saved. Rules version %d, epsilon %v.\n\nNodes:\n",
 		counted(s.Counts.Processes, "process"), counted(s.Counts.Predicates, "predicate"), counted(s.Counts.Events, "event"), s.Rules.Version, s.Epsilon)
 	for _, n := range s.Nodes {
@@ -61,6 +68,9 @@ func describeCluster(out io.Writer, s *api.Status) {
 		if n.Leads > 0 {
 			notes = append(notes, fmt.Sprintf("leads %d of %s", n.Leads, counted(s.Shards, "shard")))
 		}
+		if n.Version != "" {
+			notes = append(notes, "version "+printable(n.Version))
+		}
 		if n.Detail != "" {
 			notes = append(notes, printable(n.Detail))
 		}
@@ -68,22 +78,25 @@ func describeCluster(out io.Writer, s *api.Status) {
 	}
 }
 
-func describeFindings(out io.Writer, s *api.Status) {
+func describeFindings(out io.Writer, s *api.Status, limit int) {
 	n := s.Counts
 	fmt.Fprintf(out, "\nViolated now: %d (%d proven, %d possible)\n", n.Violated, n.Proven, n.Violated-n.Proven)
-	describePredicates(out, s.Violated, n.Violated)
+	describePredicates(out, s.Violated, n.Violated, limit)
 	fmt.Fprintf(out, "Uncertain now: %d\n", n.Uncertain)
-	describePredicates(out, s.Uncertain, n.Uncertain)
+	describePredicates(out, s.Uncertain, n.Uncertain, limit)
 	fmt.Fprintf(out, "Waiting: %s\n", counted(n.Waiting, "predicate"))
-	for _, wait := range s.Waiting {
+	for _, wait := range s.Waiting[:min(len(s.Waiting), limit)] {
 		fmt.Fprintf(out, "  %s\t%s\n", printable(wait.Process), describeWait(wait))
+	}
+	if len(s.Waiting) > limit {
+		fmt.Fprintln(out, "  and more; see --limit")
 	}
 	if len(s.Skew) == 0 {
 		fmt.Fprintln(out, "\nNo clock is measured, so verdicts rest on the declared epsilon.")
 		return
 	}
 	fmt.Fprintln(out, "\nClock offsets, furthest first:")
-	for _, skew := range s.Skew {
+	for _, skew := range s.Skew[:min(len(s.Skew), limit)] {
 		fault := ""
 		if skew.Exceeded {
 			fault = "  OUT OF BOUNDS"
@@ -93,14 +106,15 @@ func describeFindings(out io.Writer, s *api.Status) {
 	}
 }
 
-func describePredicates(out io.Writer, listed []api.PredicateStatus, total int) {
+func describePredicates(out io.Writer, listed []api.PredicateStatus, total, limit int) {
+	listed = listed[:min(len(listed), limit)]
 	for _, p := range listed {
 		subjects := describeSubjects(&verdict.Verdict{Predicate: &verdict.Predicate{Processes: p.Processes}})
 		since := ""
 		if p.Since != 0 {
 			since = "\tsince " + p.Since.String()
 		}
-		fmt.Fprintf(out, "  %s\t%s\t%s%s\n", cmp.Or(p.Certainty, p.Reason), printable(p.Rule), subjects, since)
+		fmt.Fprintf(out, "  %s\t%s\t%s%s\n", cmp.Or(p.Reason, p.Grade().String()), printable(p.Rule), subjects, since)
 	}
 	if more := total - len(listed); more > 0 {
 		fmt.Fprintf(out, "  and %d more; see --limit\n", more)

@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
-	"runtime/debug"
+
+	"github.com/skewmon/skewmon/internal/base/build"
 )
 
 func init() { register("version", "Print the version.", &versionCommand{}) }
@@ -14,10 +14,7 @@ type versionCommand struct {
 }
 
 func (c *versionCommand) Run() error {
-	version, platform := "unknown", runtime.GOOS+"/"+runtime.GOARCH
-	if build, ok := debug.ReadBuildInfo(); ok {
-		version = cmp.Or(build.Main.Version, version)
-	}
+	version, platform := build.Version(), runtime.GOOS+"/"+runtime.GOARCH
 	if c.JSON {
 		return printJSON(map[string]string{"version": version, "go": runtime.Version(), "platform": platform})
 	}

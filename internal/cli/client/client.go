@@ -142,6 +142,9 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	defer response.Body.Close()
 	refusal := new(api.Error)
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(refusal) != nil || refusal.Code == "" {
+		if response.StatusCode == http.StatusRequestEntityTooLarge {
+			return nil, api.Errorf(api.CodeTooLarge, "a proxy at %s refuses a request of %d bytes; raise its limit", node, len(body))
+		}
 		return nil, fmt.Errorf("%s answered %s; is it a skewmon node, and does it need credentials?", node, response.Status)
 	}
 	if refusal.Code == api.CodeWrongCluster {
@@ -254,27 +257,4 @@ func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
 		}
 	}
 	return status, nil
-}
-
-// Rules returns the rules in force.
-func (c *Client) Rules(ctx context.Context) (api.Rules, error) {
-	var rules api.Rules
-	err := c.Call(ctx, http.MethodGet, "/v1/rules", nil, &rules)
-	return rules, err
-}
-
-// ApplyRules replaces the rules with source, whose topology must be inline.
-// The change applies from the given time, or if that is 0 as soon as it can.
-// If ifVersion is not 0, it must be the version in force.
-func (c *Client) ApplyRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64) (api.RulesVersion, error) {
-	query := url.Values{}
-	if from != 0 {
-		query.Set("from", from.String())
-	}
-	if ifVersion != 0 {
-		query.Set("if_version", strconv.FormatUint(ifVersion, 10))
-	}
-	var version api.RulesVersion
-	err := c.Call(ctx, http.MethodPut, "/v1/rules?"+query.Encode(), source, &version)
-	return version, err
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-const batchBytes = 1 << 20
+// batchBytes keeps a request under the 1 MiB that nginx allows by default.
+const batchBytes = 512 << 10
 
 // Upload says how to send a trace.
 type Upload struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 var placeCall = shardCall[placeQuery, detect.Place]{"place", slowWait}
@@ -24,4 +25,24 @@ func (n *Node) Place(ctx context.Context, process string, label int64) (detect.P
 		return detect.Place{}, err
 	}
 	return placeCall.insist(ctx, n, v.layout.Home(process), placeQuery{process, label})
+}
+
+var endingCall = shardCall[endingQuery, detect.Ending]{"ending", slowWait}
+
+type endingQuery struct {
+	Stream event.Stream
+	Seq    uint64
+}
+
+func (h *held) ending(_ context.Context, q endingQuery) (detect.Ending, error) {
+	return h.Machine.Ending(q.Stream, q.Seq)
+}
+
+// Ending implements explain.Source.
+func (n *Node) Ending(ctx context.Context, stream event.Stream, seq uint64) (detect.Ending, error) {
+	v, err := n.routable(ctx)
+	if err != nil {
+		return detect.Ending{}, err
+	}
+	return endingCall.insist(ctx, n, v.layout.Home(stream.Process), endingQuery{stream, seq})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/skewmon/skewmon/internal/base/build"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
@@ -55,6 +56,7 @@ func oneIf(yes bool) int {
 func (r readouts) Collect(out chan<- prometheus.Metric) {
 	v, s := r.n.view.Load(), scrape{out: out}
 	put(s, "ready", "1 while the node has caught up and can save events.", oneIf(r.n.Ready() == nil))
+	put(scrape{out, prometheus.Labels{"version": build.Version()}}, "build_info", "Always 1. Its label is the program's version.", 1)
 	put(s, "rules_version", "Version of the rules in force.", v.rules.Version)
 	put(s, "roster_version", "Version of the list of members.", v.rosterVersion())
 	collectSDK(s, r.sdk.Stats())
@@ -114,11 +116,43 @@ func (h *held) collect(s scrape) {
 	put(s, "shard_budget_bytes", "The shard's disk budget.", usage.Budget)
 	put(s, "shard_history_seconds", "How far back the history reaches.", usage.Age.Seconds())
 	put(s, "shard_events_total", "Events saved, with those copied from other shards.", usage.Events)
-	for _, count := range h.Machine.Verdicts().Counts() {
-		labels := prometheus.Labels{"shard": s.labels["shard"], "rule": count.Rule, "status": count.Status.String(), "reason": count.Reason.String(), "certainty": ""}
-		if count.Status == verdict.Violated {
-			labels["certainty"] = jsonl.Certainty(count.Proven)
+	// A replica that is replaying counts from an old checkpoint, which would look like a reset.
+	if h.Serving() {
+		h.collectVerdicts(s)
+	}
+}
+
+// verdictSeries is the labels of one count of verdicts.
+type verdictSeries struct{ rule, status, certainty, reason string }
+
+// collectVerdicts starts every series of a rule at zero, since Prometheus sees no
+// increase in a series that first appears at one.
+func (h *held) collectVerdicts(s scrape) {
+	counts := map[verdictSeries]uint64{}
+	add := func(rule string, status verdict.Status, proven bool, reason verdict.Reason, n uint64) {
+		series := verdictSeries{rule: rule, status: status.String(), reason: reason.String()}
+		if status == verdict.Violated {
+			series.certainty = jsonl.Certainty(proven)
 		}
-		put(scrape{s.out, labels}, "verdicts_total", "Verdicts decided.", count.N)
+		counts[series] += n
+	}
+	if set := h.Machine.Rules().Set; set != nil {
+		for _, rule := range set.Rules {
+			add(rule.Name, verdict.Clear, false, verdict.None, 0)
+			add(rule.Name, verdict.Violated, false, verdict.None, 0)
+			add(rule.Name, verdict.Violated, true, verdict.None, 0)
+			for reason := verdict.Skew; reason <= verdict.Relay; reason++ {
+				add(rule.Name, verdict.Uncertain, false, reason, 0)
+			}
+		}
+	}
+	for _, count := range h.Machine.Verdicts().Counts() {
+		add(count.Rule, count.Status, count.Proven, count.Reason, count.N)
+	}
+	for series, n := range counts {
+		labels := prometheus.Labels{
+			"shard": s.labels["shard"], "rule": series.rule, "status": series.status, "certainty": series.certainty, "reason": series.reason,
+		}
+		put(scrape{s.out, labels}, "verdicts_total", "Verdicts decided.", n)
 	}
 }

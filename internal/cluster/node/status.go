@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/build"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
@@ -86,7 +87,7 @@ func (h *held) waiting() string {
 const askHealth = transport.Method[none, api.NodeStatus]("health")
 
 func (n *Node) tellHealth(context.Context, none) (api.NodeStatus, error) {
-	v, status := n.view.Load(), api.NodeStatus{Address: n.cfg.Address, Up: true}
+	v, status := n.view.Load(), api.NodeStatus{Address: n.cfg.Address, Up: true, Version: build.Version()}
 	for _, h := range v.held {
 		if h != nil && h.Leads() {
 			status.Leads++
@@ -115,13 +116,20 @@ func (n *Node) Status(ctx context.Context, limit int) api.Status {
 	if status.Shards = len(v.held); v.layout != nil {
 		_, status.Rules = n.Rules()
 		status.Epsilon = api.Duration(v.rules.Set.Epsilon)
-		merge(&status, limit, inParallel(len(v.held), func(shard int) api.Status {
-			part, _ := summaryCall.ask(ctx, n, shard, limit) // The list of nodes shows what is wrong.
-			return part
-		}))
+		merge(&status, limit, inParallel(len(v.held), func(shard int) api.Status { return n.summarise(ctx, shard, limit) }))
 	}
 	status.Nodes = <-members
 	return status
+}
+
+// summarise settles for an old part of the status, or none, only if no replica is up to date.
+func (n *Node) summarise(ctx context.Context, shard, limit int) api.Status {
+	part, err := summaryCall.ask(ctx, n, shard, summaryQuery{Limit: limit})
+	if err != nil {
+		part, _ = summaryCall.ask(ctx, n, shard, summaryQuery{Limit: limit, EvenStale: true})
+		part.Stale = []int{shard}
+	}
+	return part
 }
 
 func (n *Node) members(ctx context.Context, v *view) []api.NodeStatus {
@@ -129,6 +137,12 @@ func (n *Node) members(ctx context.Context, v *view) []api.NodeStatus {
 	defer cancel()
 	return inParallel(len(v.roster.Members), func(i int) api.NodeStatus {
 		member := v.roster.Members[i]
+		ctx := ctx
+		if p := v.peers[member.ID]; p != nil {
+			var stop context.CancelFunc
+			ctx, stop = p.link.WhileLively(ctx)
+			defer stop()
+		}
 		status, _ := askHealth.Call(ctx, n.calls, member.Address, false) // It is then not Up.
 		if status.Address = member.Address; member.Draining {
 			status.Detail = fmt.Sprintf("draining: %d replicas left", v.roster.Held(member.ID))
@@ -137,13 +151,18 @@ func (n *Node) members(ctx context.Context, v *view) []api.NodeStatus {
 	})
 }
 
-var summaryCall = shardCall[int, api.Status]{"summary", slowWait}
+var summaryCall = shardCall[summaryQuery, api.Status]{"summary", slowWait}
+
+type summaryQuery struct {
+	Limit     int
+	EvenStale bool
+}
 
 // summary is one shard's part of the status. It leaves out the copies that the
 // shard holds of other shards' processes.
-func (h *held) summary(_ context.Context, limit int) (part api.Status, _ error) {
-	layout := h.n.view.Load().layout
-	if layout == nil {
+func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ error) {
+	layout, limit := h.n.view.Load().layout, q.Limit
+	if layout == nil || !q.EvenStale && (!h.Ready() || h.outpaced.Load()) {
 		return part, errNotServing
 	}
 	report := h.Machine.Report(limit)
@@ -159,6 +178,7 @@ func (h *held) summary(_ context.Context, limit int) (part api.Status, _ error) 
 		}
 	}
 	skewed := listTroubled(&part, report.Troubled)
+	part.Violated, part.Uncertain = worstViolations(part.Violated, limit), firstOf(part.Uncertain, limit)
 	for _, wait := range report.Waits {
 		part.Waiting = append(part.Waiting, api.Wait{
 			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen, Ended: wait.Closed,
@@ -183,7 +203,7 @@ func listTroubled(part *api.Status, troubled []detect.Standing) (skewed map[stri
 	for _, p := range troubled {
 		listed := api.PredicateStatus{Rule: p.Rule, Processes: p.Processes, Reason: p.Reason.String()}
 		if p.Status == verdict.Violated {
-			listed.Certainty = jsonl.Certainty(p.Proven)
+			listed.Certainty, listed.Since = jsonl.Certainty(p.Proven), api.Time(p.Since)
 			part.Violated = append(part.Violated, listed)
 			continue
 		}
@@ -193,6 +213,14 @@ func listTroubled(part *api.Status, troubled []detect.Standing) (skewed map[stri
 		}
 	}
 	return skewed
+}
+
+// worstViolations keeps the surest, and among those the newest.
+func worstViolations(violated []api.PredicateStatus, limit int) []api.PredicateStatus {
+	slices.SortStableFunc(violated, func(a, b api.PredicateStatus) int {
+		return cmp.Or(cmp.Compare(b.Grade(), a.Grade()), cmp.Compare(b.Since, a.Since))
+	})
+	return firstOf(violated, limit)
 }
 
 func furthest(s api.Skew) int64 { return int64(max(-s.Lo, s.Hi)) }
@@ -215,7 +243,8 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		total.Uncertain += part.Counts.Uncertain
 		total.Waiting += part.Counts.Waiting
 		total.Events += part.Counts.Events
-		status.Violated = firstOf(append(status.Violated, part.Violated...), limit)
+		status.Stale = append(status.Stale, part.Stale...)
+		status.Violated = worstViolations(append(status.Violated, part.Violated...), limit)
 		status.Uncertain = firstOf(append(status.Uncertain, part.Uncertain...), limit)
 		status.Skew = append(status.Skew, part.Skew...)
 		for _, wait := range part.Waiting {

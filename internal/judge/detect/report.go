@@ -17,8 +17,10 @@ type Report struct {
 	// Violated counts the predicates that are violated now, of which Proven are
 	// proven, and Stalled those that wait for a process in Waits.
 	Predicates, Violated, Proven, Uncertain, Stalled int
-	// Troubled lists predicates that are violated or uncertain now.
+	// Troubled lists predicates that are violated or uncertain now. The limit holds
+	// for each status and certainty, so that many of one hide none of another.
 	Troubled []Standing
+	listed   map[condition]int
 	// Waits lists the processes that are waited for, longest first.
 	Waits []Wait
 	// Clocks lists the newest bounds of each process that has any.
@@ -33,7 +35,8 @@ type Standing struct {
 	Reason  verdict.Reason
 	Proven  bool
 	Message string
-	At      int64
+	// Since is when a violation began.
+	Since int64
 }
 
 // Wait says that predicates need more events from a process.
@@ -52,10 +55,10 @@ type ClockBounds struct {
 	event.Range
 }
 
-// Report describes the detector, with at most limit entries in Troubled and in
+// Report describes the detector, with a limit on Troubled and on
 // Waits. Its cost grows with the number of predicates.
 func (d *Detector) Report(limit int) Report {
-	r := Report{Processes: len(d.store.Saving())}
+	r := Report{Processes: len(d.store.Saving()), listed: map[condition]int{}}
 	waiting := make([]int, len(d.store.Tracks))
 	for p := range d.live {
 		stalled := false
@@ -104,7 +107,10 @@ func (r *Report) count(p *predicate, limit int) {
 			r.Proven++
 		}
 	}
-	if len(r.Troubled) < limit {
-		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, c.message, p.at})
+	kind := c
+	kind.reason, kind.message = verdict.None, ""
+	if r.listed[kind] < limit {
+		r.listed[kind]++
+		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, c.message, p.lastFrom})
 	}
 }

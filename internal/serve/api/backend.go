@@ -49,6 +49,8 @@ type Backend interface {
 
 	// Rules returns the rules in force, or nil before the cluster has formed.
 	Rules() (*rules.Set, RulesVersion)
+	// RuleNames lists the rules in force, and all former ones that had a verdict.
+	RuleNames(ctx context.Context) ([]string, error)
 	// ApplyRules replaces the rules, if ifVersion is 0 or the version in force.
 	// The change applies from the given Unix nanoseconds, or as soon after as is
 	// later than everything published.

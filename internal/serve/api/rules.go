@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -43,9 +45,44 @@ func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
 		ctx, cancel := context.WithTimeout(r.Context(), QuorumTimeout)
 		defer cancel()
 		version, err := s.backend.ApplyRules(ctx, set, int64(from), ifVersion)
-		if err == nil {
-			WriteJSON(w, version)
+		if err != nil {
+			return markUnknown(classify(err))
 		}
-		return err
+		WriteJSON(w, version)
+		return nil
 	})
+}
+
+// markUnknown says so if a failed change may have been committed all the same.
+func markUnknown(e *Error) *Error {
+	if e.Code == CodeNoQuorum || e.Code == CodeInternal {
+		e.Outcome, e.Message = Unknown, e.Message+"; the change may apply all the same"
+	}
+	return e
+}
+
+// checkRules refuses a name that no rule has had, whose lack of verdicts would
+// pass for good news.
+func (s *server) checkRules(ctx context.Context, names []string) error {
+	var inForce []string
+	if set, _ := s.backend.Rules(); set != nil {
+		for _, rule := range set.Rules {
+			inForce = append(inForce, rule.Name)
+		}
+	}
+	for _, name := range names {
+		name, _, _ = strings.Cut(name, "/via/")
+		if slices.Contains(inForce, name) {
+			continue
+		}
+		ever, err := s.backend.RuleNames(ctx)
+		switch {
+		case slices.Contains(ever, name):
+		case err != nil:
+			return err
+		default:
+			return Errorf(CodeBadInput, "there is no rule %q; the rules are %s", name, strings.Join(inForce, ", "))
+		}
+	}
+	return nil
 }

@@ -16,12 +16,15 @@ type Status struct {
 	Reason string       `json:"reason,omitempty"`
 	Nodes  []NodeStatus `json:"nodes"`
 	Shards int          `json:"shards"`
+	// Stale lists the shards of which no up-to-date replica answered. Their part of
+	// all that follows is old, or missing.
+	Stale []int `json:"stale_shards,omitempty"`
 
 	Epsilon Duration     `json:"epsilon"`
 	Rules   RulesVersion `json:"rules"`
 	Counts  Counts       `json:"counts"`
 
-	// Violated and Uncertain list the predicates that are so now.
+	// Violated and Uncertain list the predicates that are so now, proven ones first.
 	Violated  []PredicateStatus `json:"violated"`
 	Uncertain []PredicateStatus `json:"uncertain"`
 	// Waiting lists the processes that hold predicates back, longest wait first.
@@ -51,6 +54,8 @@ type NodeStatus struct {
 	Up bool `json:"up"`
 	// Leads is the number of shards that it leads.
 	Leads int `json:"leads"`
+	// Version is that of its program, if it is up.
+	Version string `json:"version,omitempty"`
 	// Detail says anything unusual, such as that it is catching up.
 	Detail string `json:"detail,omitempty"`
 }
@@ -76,7 +81,13 @@ type PredicateStatus struct {
 	// Certainty is "proven" or "possible" if violated; Reason is set if uncertain.
 	Certainty string `json:"certainty,omitempty"`
 	Reason    string `json:"reason,omitempty"`
-	Since     Time   `json:"since,omitempty"`
+	// Since is when the violation began.
+	Since Time `json:"since,omitempty"`
+}
+
+// Grade says how sure the violation is, or that there is only uncertainty.
+func (p PredicateStatus) Grade() Grade {
+	return gradeOf(p.Certainty != "", p.Certainty == jsonl.Certainty(true))
 }
 
 // Wait is a process that predicates are waiting for.

@@ -56,6 +56,8 @@ func (out *lineStream) flush() error {
 	if !out.started {
 		out.started = true
 		out.w.Header().Set("Content-Type", "application/x-ndjson")
+		// nginx would otherwise hold lines back until its buffer is full.
+		out.w.Header().Set("X-Accel-Buffering", "no")
 	}
 	_ = out.control.SetWriteDeadline(time.Now().Add(stallTimeout)) // Not every writer has deadlines.
 	_, err := out.w.Write(out.pending)

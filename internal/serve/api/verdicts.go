@@ -21,6 +21,9 @@ const (
 	// A write of busyWrite bytes is worth its cost, so no rest follows it.
 	busyWrite = 8 << 10
 
+	// keepAliveEvery is well within the minute after which proxies drop a quiet answer.
+	keepAliveEvery = 20 * time.Second
+
 	shortestProgress = 10 * time.Millisecond
 	// cutOffGrace is how long a node that is out of touch keeps followers that
 	// can move. It outlasts an election, during which no node is any better.
@@ -42,6 +45,9 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 	}
 	return s.stream(w, func(out *lineStream) error {
 		if err := f.admit(r.Context(), q.Get("after")); err != nil {
+			return err
+		}
+		if err := s.checkRules(r.Context(), filter.Rules); err != nil {
 			return err
 		}
 		if f.subscription, err = s.backend.Subscribe(q.Get("after"), filter); err != nil {
@@ -100,7 +106,7 @@ func (f *follower) copyDecided(ctx context.Context) error {
 
 func (f *follower) copyForever(ctx context.Context) error {
 	defer f.dropDue()
-	f.inTouch = time.Now()
+	f.inTouch, f.wrote = time.Now(), time.Now().Add(-f.progress)
 	for {
 		if err := f.drain(ctx); err != nil {
 			return err
@@ -153,12 +159,21 @@ func (f *follower) drain(ctx context.Context) error {
 	}
 }
 
-func (f *follower) progressDue() bool { return f.progress > 0 && time.Since(f.wrote) >= f.progress }
+// quietFor is the longest that the answer may be silent.
+func (f *follower) quietFor() time.Duration {
+	return min(cmp.Or(f.progress, keepAliveEvery), keepAliveEvery)
+}
+
+func (f *follower) progressDue() bool { return time.Since(f.wrote) >= f.quietFor() }
 
 // write sends the pending verdicts, or a sign of life if there are none.
 func (f *follower) write() error {
 	if len(f.out.pending) == 0 {
 		f.appendProgress()
+	}
+	if len(f.out.pending) == 0 && f.follow && f.out.started {
+		// This reader expects only verdicts. JSON allows a space before the next one.
+		f.out.pending = append(f.out.pending, ' ')
 	}
 	f.wrote = time.Now()
 	return f.out.flush()
@@ -188,13 +203,10 @@ func (f *follower) checkInTouch() error {
 
 // wait returns when there may be verdicts, or when a sign of life is due.
 func (f *follower) wait(ctx context.Context) error {
-	if f.progress == 0 {
-		return f.subscription.Wait(ctx)
-	}
 	// A busy follower waits a thousand times a second, so one deadline serves until it passes.
 	if f.due == nil || f.due.Err() != nil {
 		f.dropDue()
-		f.due, f.cancelDue = context.WithDeadline(ctx, f.wrote.Add(f.progress))
+		f.due, f.cancelDue = context.WithDeadline(ctx, f.wrote.Add(f.quietFor()))
 	}
 	if err := f.subscription.Wait(f.due); f.due.Err() == nil {
 		return err

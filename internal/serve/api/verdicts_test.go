@@ -11,6 +11,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/serve/api/apitest"
@@ -58,6 +59,7 @@ func follow(t *testing.T, backend api.Backend, query string) (*bufio.Reader, io.
 
 func TestOnlyReadersWhoAskGetProgressLines(t *testing.T) {
 	backend := new(apitest.Backend)
+	backend.Update(func(s *apitest.State) { s.Rules = &rules.Set{Rules: []rules.Rule{{Name: "other"}}} })
 	plain, _ := follow(t, backend, "")
 	asking, _ := follow(t, backend, "&progress=10ms&rule=other")
 	expect := func(want string) {

@@ -45,6 +45,8 @@ type Source interface {
 	Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error
 	// Place finds a process's last event at or before a time, or else its oldest.
 	Place(ctx context.Context, process string, label int64) (detect.Place, error)
+	// Ending finds the end of the interval that an event opened.
+	Ending(ctx context.Context, stream event.Stream, seq uint64) (detect.Ending, error)
 	Events(ctx context.Context, q api.EventQuery, yield func(*event.Event) error) error
 	Rules() (*rules.Set, api.RulesVersion)
 }
@@ -84,6 +86,9 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	e := &Explanation{Verdict: encode(&v, cursor), Epsilon: api.Duration(v.Epsilon), Notes: []string{}, Messages: []Message{}}
 	if v.To != 0 {
 		e.Until = Offset(v.To - v.From)
+	}
+	if err := e.follow(ctx, source, &v); err != nil {
+		return nil, err
 	}
 	set := e.narrowRules(source, &v)
 	t, err := e.reproduce(ctx, source, &v, set)

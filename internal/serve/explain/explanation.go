@@ -15,6 +15,9 @@ type Explanation struct {
 	Why     string       `json:"why"`
 	When    string       `json:"when,omitempty"`
 	Epsilon api.Duration `json:"epsilon"`
+	// Reaches has an entry for each cited interval, and Course is set for a violation.
+	Reaches []Reach `json:"reaches,omitempty"`
+	Course  *Course `json:"course,omitempty"`
 	// Notes say what limits the evidence.
 	Notes []string `json:"notes"`
 

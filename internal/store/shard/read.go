@@ -73,8 +73,8 @@ type sharedReport struct {
 	expires time.Time
 }
 
-// Report describes the predicates and clocks, in lists no longer than limit. With
-// many predicates it may be a few seconds old.
+// Report describes the predicates and clocks, with at most limit waits, and at least
+// that many troubled predicates of each kind. With many predicates it may be a few seconds old.
 func (m *Machine) Report(limit int) detect.Report {
 	s := &m.report
 	s.mu.Lock()
@@ -90,7 +90,7 @@ func (m *Machine) Report(limit int) detect.Report {
 		})
 	}
 	r := s.report
-	r.Troubled, r.Waits = slices.Clone(r.Troubled[:min(len(r.Troubled), limit)]), slices.Clone(r.Waits[:min(len(r.Waits), limit)])
+	r.Troubled, r.Waits = slices.Clone(r.Troubled), slices.Clone(r.Waits[:min(len(r.Waits), limit)])
 	r.Clocks = slices.Clone(r.Clocks)
 	return r
 }

@@ -127,8 +127,19 @@ func (b *Backend) Rules() (*rules.Set, api.RulesVersion) {
 	return s.Rules, api.RulesVersion{Version: s.Version}
 }
 
+// RuleNames implements api.Backend.
+func (b *Backend) RuleNames(context.Context) (names []string, _ error) {
+	for _, v := range b.State().Verdicts {
+		names = append(names, v.Rule)
+	}
+	return names, nil
+}
+
 // ApplyRules implements api.Backend.
-func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, _ uint64) (api.RulesVersion, error) {
+func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, ifVersion uint64) (api.RulesVersion, error) {
+	if inForce := b.State().Version; ifVersion != 0 && ifVersion != inForce {
+		return api.RulesVersion{}, api.Errorf(api.CodeConflict, "the rules are at version %d", inForce)
+	}
 	b.Update(func(s *State) { s.Rules, s.Version = set, s.Version+1 })
 	return api.RulesVersion{Version: b.State().Version, From: api.Time(from)}, nil
 }

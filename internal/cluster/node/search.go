@@ -1,0 +1,142 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
+)
+
+// searchFor is how long a shard looks back for verdicts.
+const searchFor = 300 * time.Millisecond
+
+var (
+	newestCall    = shardCall[newestQuery, newestReply]{"newest", slowWait}
+	ruleNamesCall = shardCall[none, []string]{"rule-names", slowWait}
+	runningCall   = shardCall[none, []string]{"running", slowWait}
+)
+
+type newestQuery struct {
+	Filter portableFilter
+	Among  []string
+	After  int64
+	Limit  int
+}
+
+type newestReply struct {
+	Found []verdictlog.Found
+	Last  int64
+	Cut   bool
+}
+
+// amongFilter also needs each of some processes to be in the predicate.
+type amongFilter struct {
+	portableFilter
+	among []string
+}
+
+func (f amongFilter) Predicate(p *verdict.Predicate) bool {
+	absent := func(name string) bool { return !slices.Contains(p.Processes, name) }
+	return f.portableFilter.Predicate(p) && !slices.ContainsFunc(f.among, absent)
+}
+
+func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, err error) {
+	log, filter := h.Machine.Verdicts(), amongFilter{q.Filter, q.Among}
+	_, upTo := log.Bounds()
+	reply.Last = max(int64(upTo), q.After)
+	if q.After == atOldest && len(q.Among) > 0 {
+		// A violation that still holds may lie hours back, with nothing of its predicate since.
+		upTo = min(upTo, h.Machine.LastVerdict(filter))
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchFor)
+	defer cancel()
+	reply.Found, reply.Cut, err = log.Newest(ctx, filter, uint64(resolve(log, q.After)), upTo, q.Limit)
+	return reply, err
+}
+
+// Newest searches the verdicts backwards. It passes over a shard that does not
+// answer, whose place in the cursor then stays as it was.
+func (n *Node) Newest(ctx context.Context, search api.Search) (found api.Found, _ error) {
+	v, err := n.routable(ctx)
+	if err != nil {
+		return found, err
+	}
+	after, err := parseCursor(search.After, v.tag(), len(v.held))
+	if err != nil {
+		return found, err
+	}
+	replies := inParallel(len(after), func(shard int) newestReply {
+		reply, err := newestCall.ask(ctx, n, shard, newestQuery{portable(search.Filter), search.Among, after[shard], search.Limit})
+		if err != nil {
+			return newestReply{Last: after[shard], Cut: after[shard] == atOldest}
+		}
+		return reply
+	})
+	at := subscription{tag: v.tag()}
+	for _, reply := range replies {
+		at.feeds = append(at.feeds, feed{after: reply.Last})
+	}
+	found.Cursor = at.Cursor()
+	for shard, reply := range replies {
+		at.reading, found.Cut = shard, found.Cut || reply.Cut
+		for _, f := range reply.Found {
+			at.feeds[shard].after = int64(f.Ordinal)
+			found.Verdicts = append(found.Verdicts, api.FoundVerdict{Verdict: f.Verdict, Cursor: at.Cursor()})
+		}
+		at.feeds[shard].after = reply.Last
+	}
+	slices.SortStableFunc(found.Verdicts, func(a, b api.FoundVerdict) int { return cmp.Compare(b.From, a.From) })
+	found.Verdicts = firstOf(found.Verdicts, search.Limit)
+	return found, nil
+}
+
+func (h *held) ruleNames(ctx context.Context, _ none) (names []string, _ error) {
+	if err := h.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	if set := h.Machine.Rules().Set; set != nil {
+		for _, rule := range set.Rules {
+			names = append(names, rule.Name)
+		}
+	}
+	for _, count := range h.Machine.Verdicts().Counts() {
+		names = append(names, count.Rule)
+	}
+	return names, nil
+}
+
+// RuleNames implements api.Backend.
+func (n *Node) RuleNames(ctx context.Context) ([]string, error) {
+	return n.gatherNames(ctx, ruleNamesCall)
+}
+
+func (h *held) running(context.Context, none) ([]string, error) {
+	layout := h.n.view.Load().layout
+	if layout == nil {
+		return nil, errNotServing
+	}
+	return slices.DeleteFunc(h.Machine.Running(), func(name string) bool { return layout.Home(name) != h.shard }), nil
+}
+
+// Running lists the processes that have saved events and have not ended.
+func (n *Node) Running(ctx context.Context) ([]string, error) { return n.gatherNames(ctx, runningCall) }
+
+// gatherNames returns the sorted union of every shard's answer.
+func (n *Node) gatherNames(ctx context.Context, call shardCall[none, []string]) ([]string, error) {
+	v, err := n.routable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	failures := make([]error, len(v.held))
+	names := slices.Concat(inParallel(len(v.held), func(shard int) (names []string) {
+		names, failures[shard] = call.ask(ctx, n, shard, false)
+		return names
+	})...)
+	slices.Sort(names)
+	return slices.Compact(names), errors.Join(failures...)
+}

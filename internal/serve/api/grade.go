@@ -1,0 +1,29 @@
+package api
+
+import "github.com/skewmon/skewmon/internal/model/verdict"
+
+// Grade orders the kinds of trouble that people are shown apart, mildest first.
+type Grade uint8
+
+// The grades.
+const (
+	GradeUncertain Grade = iota
+	GradePossible
+	GradeProven
+)
+
+func (g Grade) String() string { return [...]string{"uncertain", "possible", "proven"}[g] }
+
+// GradeOf grades a verdict that is not clear.
+func GradeOf(v *verdict.Verdict) Grade { return gradeOf(v.Status == verdict.Violated, v.Proven) }
+
+func gradeOf(violated, proven bool) Grade {
+	switch {
+	case !violated:
+		return GradeUncertain
+	case proven:
+		return GradeProven
+	default:
+		return GradePossible
+	}
+}

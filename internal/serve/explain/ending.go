@@ -1,0 +1,84 @@
+package explain
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// Reach is how far a cited interval is known to reach today. A verdict is
+// published as its violation begins, so it seldom has the end itself.
+type Reach struct {
+	Process string `json:"process"`
+	// Until is the process's own reading. It is absent if the events have expired.
+	Until *api.Time `json:"until,omitempty"`
+	// Open says that Until is only the process's newest event.
+	Open bool `json:"open,omitempty"`
+}
+
+// Course is what has become of a violation.
+type Course struct {
+	// Ended is the earliest end of its intervals on corrected clocks, once there is one.
+	Ended *api.Time `json:"ended,omitempty"`
+	// Lasted runs from the verdict's from. It is negative if the intervals missed each other.
+	Lasted api.Duration `json:"lasted"`
+	// AtLeast says that Lasted stops at the newest event of an interval that is still open.
+	AtLeast bool   `json:"at_least,omitempty"`
+	Text    string `json:"text"`
+}
+
+// follow looks up the end of each cited interval.
+func (e *Explanation) follow(ctx context.Context, source Source, v *verdict.Verdict) error {
+	ended, held, known := int64(math.MaxInt64), int64(math.MaxInt64), true
+	for _, cited := range v.Intervals {
+		end, err := source.Ending(ctx, cited.Stream, cited.Seq)
+		if err != nil {
+			return err
+		}
+		reach := Reach{Process: cited.Process, Open: end.Open}
+		switch {
+		case !cited.Open:
+			reach.Until, reach.Open = new(api.Time(cited.End)), false
+		case end.Known:
+			reach.Until = new(api.Time(end.Time))
+		}
+		e.Reaches = append(e.Reaches, reach)
+		known, held = known && end.Known, min(held, end.Label)
+		if !end.Open {
+			ended = min(ended, end.Label)
+		}
+	}
+	// A folded verdict's from is not that of the violation which it cites.
+	if known && v.Status == verdict.Violated && !v.Folded {
+		e.Course = newCourse(v.From, held, ended)
+	}
+	return nil
+}
+
+// newCourse takes the time up to which every interval is known to have held, and
+// the earliest end, which is MaxInt64 while all are open.
+func newCourse(from, held, ended int64) *Course {
+	c := &Course{Lasted: api.Duration(held - from), AtLeast: held < ended}
+	if ended < math.MaxInt64 {
+		c.Ended = new(api.Time(ended))
+	}
+	lasted := rounded(held - from)
+	if lasted > time.Second {
+		lasted = lasted.Round(time.Millisecond)
+	}
+	switch {
+	case c.Ended == nil:
+		c.Text = fmt.Sprintf("It has not been seen to end: the states still held at %v, after %v.", api.Time(held), max(lasted, 0))
+	case c.AtLeast:
+		c.Text = fmt.Sprintf("It ended by %v, after at least %v.", c.Ended, max(lasted, 0))
+	case lasted < 0:
+		c.Text = fmt.Sprintf("It is over: by the corrected clocks one state ended at %v, %v before another began.", c.Ended, -lasted)
+	default:
+		c.Text = fmt.Sprintf("It ended at %v, after %v.", c.Ended, lasted)
+	}
+	return c
+}

@@ -1,0 +1,32 @@
+package shard
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
+)
+
+// Ending finds the end of the interval that an event opened.
+func (m *Machine) Ending(stream event.Stream, seq uint64) (end detect.Ending, err error) {
+	m.inspect(func(d *detect.Detector) { end, err = d.Ending(stream, seq) })
+	return end, err
+}
+
+// LastVerdict returns the ordinal of the newest verdict whose predicate the filter accepts.
+func (m *Machine) LastVerdict(filter verdictlog.Filter) (ordinal uint64) {
+	m.inspect(func(*detect.Detector) { ordinal = m.verdicts.LastUse(filter) })
+	return ordinal
+}
+
+// Running lists the processes whose newest incarnation has not ended.
+func (m *Machine) Running() (names []string) {
+	all := m.Processes()
+	m.inspect(func(d *detect.Detector) {
+		for _, name := range all {
+			if info, ok := d.Process(name); ok && !info.Sealed {
+				names = append(names, name)
+			}
+		}
+	})
+	return names
+}
