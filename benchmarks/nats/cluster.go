@@ -25,12 +25,6 @@ const (
 	savedPrefix = "saved."
 )
 
-const serverConfig = `server_name: "%d"
-listen: %s
-jetstream { store_dir: %q, sync_interval: %s, max_buffered_msgs: 1000000, limits { batch { max_inflight_per_stream: 1000 } } }
-cluster { name: bench, listen: %s, routes: [%s], compression: off }
-`
-
 type cluster struct {
 	dir       string
 	urls      []string
@@ -40,30 +34,18 @@ type cluster struct {
 	leaders []int
 }
 
-// startCluster returns a cluster to close even when it fails.
+// startCluster starts the servers, unless the settings name some, and makes the
+// streams. It returns a cluster to close even when it fails.
 func startCluster(ctx context.Context, s settings, cores [][]int) (c *cluster, err error) {
 	c = new(cluster)
-	server, err := exec.CommandContext(ctx, "go", "tool", "-n", "nats-server").Output()
-	if err != nil {
-		return c, fmt.Errorf("building nats-server, which needs this folder's go.mod: %w", err)
-	}
-	if c.dir, err = os.MkdirTemp("", "nats-bench-"); err != nil {
-		return c, err
-	}
-	for range 2 * nodeCount {
-		port, err := local.Reserve("")
-		if err != nil {
+	addresses := s.Cluster
+	if len(addresses) == 0 {
+		if addresses, err = c.startServers(ctx, s, cores); err != nil {
 			return c, err
 		}
-		c.ports = append(c.ports, port)
 	}
-	if cores == nil {
-		cores = make([][]int, nodeCount)
-	}
-	for node := range nodeCount {
-		if err := c.startNode(ctx, strings.TrimSpace(string(server)), node, s, cores[node]); err != nil {
-			return c, err
-		}
+	for _, address := range addresses {
+		c.urls = append(c.urls, "nats://"+address)
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyWithin)
 	defer cancel()
@@ -75,23 +57,37 @@ func startCluster(ctx context.Context, s settings, cores [][]int) (c *cluster, e
 	return c, nil
 }
 
-func (c *cluster) startNode(ctx context.Context, server string, node int, s settings, cores []int) error {
-	var routes []string
-	for _, port := range c.ports[nodeCount:] {
-		routes = append(routes, `"nats://`+port.Address+`"`)
+// startServers returns their addresses for clients.
+func (c *cluster) startServers(ctx context.Context, s settings, cores [][]int) (addresses []string, _ error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
 	}
-	folder := filepath.Join(c.dir, strconv.Itoa(node))
-	config := fmt.Appendf(nil, serverConfig, node, c.ports[node].Address, folder, s.Sync, c.ports[nodeCount+node].Address, strings.Join(routes, ","))
-	if err := os.WriteFile(folder+".conf", config, 0o600); err != nil {
-		return err
+	if c.dir, err = os.MkdirTemp("", "nats-bench-"); err != nil {
+		return nil, err
 	}
-	command := exec.CommandContext(ctx, server, "-c", folder+".conf")
-	command.Env = append(os.Environ(), s.Env...)
-	process, err := local.Spawn(command, cores)
-	if err == nil {
-		c.processes, c.urls = append(c.processes, process), append(c.urls, "nats://"+c.ports[node].Address)
+	for range 2 * nodeCount {
+		port, err := local.Reserve("")
+		if err != nil {
+			return nil, err
+		}
+		c.ports, addresses = append(c.ports, port), append(addresses, port.Address)
 	}
-	return err
+	if cores == nil {
+		cores = make([][]int, nodeCount)
+	}
+	clients, routes := addresses[:nodeCount], addresses[nodeCount:]
+	for node := range nodeCount {
+		command := exec.CommandContext(ctx, self, "serve", "--cluster", strings.Join(clients, ","), "--routes", strings.Join(routes, ","),
+			"--node", strconv.Itoa(node), "--data", filepath.Join(c.dir, strconv.Itoa(node)), "--sync", s.Sync)
+		command.Env = append(os.Environ(), s.Env...)
+		process, err := local.Spawn(command, cores[node])
+		if err != nil {
+			return nil, err
+		}
+		c.processes = append(c.processes, process)
+	}
+	return clients, nil
 }
 
 func streamName(stream int) string { return "towers" + strconv.Itoa(stream) }
@@ -148,7 +144,27 @@ func retry(ctx context.Context, try func() error) error {
 	}
 }
 
+// deleteStreams leaves servers that are not the run's own as it found them.
+func (c *cluster) deleteStreams() error {
+	ctx, cancel := context.WithTimeout(context.Background(), drainWithin)
+	defer cancel()
+	conn, js, err := c.connect(0)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for stream := range c.leaders {
+		err = errors.Join(err, js.DeleteStream(ctx, streamName(stream)))
+	}
+	return err
+}
+
 func (c *cluster) close() {
+	if len(c.processes) == 0 && len(c.leaders) > 0 {
+		if err := c.deleteStreams(); err != nil {
+			fmt.Fprintln(os.Stderr, "The run's streams are still on the servers:", err)
+		}
+	}
 	for _, p := range c.processes {
 		p.Kill()
 	}

@@ -33,6 +33,7 @@ type settings struct {
 	Env           []string      `json:"env" default:"GOGC=400,GOMAXPROCS=4" help:"The servers' environment."`
 	Sync          string        `json:"sync" default:"always" help:"The servers' sync_interval."`
 	Kill          bool          `json:"kill" help:"Kill the first stream's leader a fifth of the way in, and time the stall."`
+	Cluster       []string      `json:"-" placeholder:"HOST:PORT" help:"Use these three servers, which 'serve' runs, and start none. --cores, --env and --sync then have no effect."`
 	Duration      time.Duration `json:"-" default:"60s" help:"The measured time."`
 	Warmup        time.Duration `json:"-" default:"3s" help:"Time under load before that."`
 }
@@ -72,7 +73,14 @@ func measure(ctx context.Context, s settings) (*result, error) {
 	if s.Kill && (s.Mode != "plain" || s.Window > 0) {
 		return nil, errors.New("--kill needs plain mode with no window, whose publishers never wait for a lost acknowledgement")
 	}
-	cores, err := bench.DivideCores(nodeCount, s.Cores)
+	own := nodeCount
+	if len(s.Cluster) > 0 {
+		if len(s.Cluster) != nodeCount || s.Kill {
+			return nil, errors.New("--cluster needs three addresses, and cannot --kill")
+		}
+		own, s.Cores, s.Env, s.Sync = 0, 0, nil, ""
+	}
+	cores, err := bench.DivideCores(own, s.Cores)
 	if err != nil {
 		return nil, err
 	}

@@ -106,6 +106,9 @@ func showBench(r *bench.Result) {
 	}
 	for _, p := range r.Phases {
 		row("phase", "%s: p99 %.1f ms, worst %.1f ms, %.0f MB", p.Name, p.P99, p.Max, p.RSS)
+		if r.AllowedLate > 0 {
+			row("", "at most %.1f s late after the fault's end, and current after %.1f s", p.Late, p.Current)
+		}
 	}
 	if r.PairsCaughtUp+r.WideCaughtUp > 0 {
 		row("catch-up", "pairs in %.2f s, the rule over all towers in %.2f s", r.PairsCaughtUp, r.WideCaughtUp)

@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
@@ -19,7 +21,7 @@ import (
 
 // Options choose and adjust a profile. A zero value leaves the profile's own.
 type Options struct {
-	Profile  string        `default:"tidewell" enum:"tidewell,no-messages,uneven,failover,paused,storm,peak,idle,scale,http,check" help:"What to measure: ${enum}."`
+	Profile  string        `default:"tidewell" enum:"tidewell,no-messages,uneven,failover,recovery,recovery-uneven,paused,storm,peak,idle,scale,http,check" help:"What to measure: ${enum}."`
 	Duration time.Duration `default:"60s" help:"The measured time. In 'paused', the length of the pause."`
 	Warmup   time.Duration `default:"3s" help:"Time under load before that, which is checked but not timed."`
 	Ramp     bool          `help:"Raise the load gradually over the first half of the warm-up."`
@@ -41,6 +43,8 @@ type Options struct {
 	Reserved      int            `group:"Load" help:"In 'paused', the rule over all towers holds while none is on a channel below this. The default is an eighth of them."`
 	Spike         bool           `group:"Load" help:"A third of the way in, step one tower's clock by 50 ms for 2 s."`
 	Pause         bool           `group:"Load" help:"Pause one tower for the middle third of the run."`
+	Faults        []string       `group:"Load" default:"down,relay,hub,clock,surge" enum:"down,relay,hub,clock,surge" help:"In 'recovery', the faults to inject in turn."`
+	Outage        time.Duration  `group:"Load" default:"30s" help:"In 'recovery', how long the nodes are down or a tower is cut off. A surge lasts a third of that, and a wrong clock a sixth."`
 
 	Nodes    int      `group:"Nodes" default:"3" help:"Nodes to start."`
 	Cores    int      `group:"Nodes" help:"Cores for each node: 2 by default, and 8 in 'scale' and 'check'."`
@@ -64,19 +68,25 @@ type Options struct {
 
 func (o *Options) logf(format string, args ...any) { fmt.Fprintf(o.Log, format+"\n", args...) }
 
+func (o *Options) killsNodes() bool {
+	return o.Profile == "failover" || o.recovers() && slices.Contains(o.Faults, "down")
+}
+
 func (o *Options) check() error {
 	switch split := len(o.Hosts) > 1; {
 	case o.Duration <= 0 || o.Warmup < 0 || o.Events < 1 || o.Nodes < 1:
 		return errors.New("--duration, --events and --nodes must be positive, and --warmup not negative")
 	case min(o.Towers, o.Channels, o.PerConnection, o.Subscribers, o.Cores, o.Shards) < 0 || o.Towers == 1:
 		return errors.New("a count must not be negative, and there must be at least two towers")
-	case o.Pprof != "" && o.Profile == "failover":
-		return errors.New("a killed node loses its profile, so 'failover' cannot use --pprof")
+	case o.Pprof != "" && o.killsNodes():
+		return fmt.Errorf("a killed node loses its profile, so %q cannot use --pprof", o.Profile)
+	case o.recovers() && (o.Outage <= 0 || split):
+		return fmt.Errorf("the %q profile needs a positive --outage, and all the towers on one machine", o.Profile)
 	case split && (len(o.Cluster) == 0 || o.Seed == 0):
 		return errors.New("--hosts needs --cluster, and the same --seed on every machine")
 	case split && (o.Profile == "paused" || o.Profile == "peak" && o.Towers == 0):
 		return errors.New("with --hosts, use --pause in place of the 'paused' profile, and give 'peak' its --towers")
-	case len(o.Cluster) > 0 && (o.Profile == "failover" || o.Profile == "check" || o.Profile == "peak" && o.Towers == 0):
+	case len(o.Cluster) > 0 && (o.killsNodes() || o.Profile == "check" || o.Profile == "peak" && o.Towers == 0):
 		return fmt.Errorf("the %q profile starts its own processes, so it cannot use --cluster", o.Profile)
 	}
 	return nil
@@ -121,6 +131,16 @@ func (p *plan) ownProcesses() int {
 	}
 }
 
+// timeLimit is far more than the run takes, unless something hangs.
+func (p *plan) timeLimit() time.Duration {
+	const spare, slowestEvent = 5 * time.Minute, 20 * time.Microsecond
+	limit := max(0, time.Until(p.StartAt)) + p.Warmup + p.Duration + time.Duration(p.Events)*slowestEvent + spare
+	if p.recovers() {
+		limit += time.Duration(len(p.Faults)) * (2*p.Outage + p.patience())
+	}
+	return limit
+}
+
 // measure makes one run in a folder of its own.
 func (p *plan) measure(ctx context.Context, cores *Cores) (result *Result, err error) {
 	dir, err := os.MkdirTemp(p.Data, "skewmon-bench-")
@@ -137,8 +157,11 @@ func (p *plan) measure(ctx context.Context, cores *Cores) (result *Result, err e
 	p.network = network.New(network.Config{Seed: p.Seed, Measured: p.Network, Extra: p.Delay, Connections: p.connections()})
 	defer p.network.Close()
 	result = p.newResult(cores)
+	limit := p.timeLimit()
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("the run had not ended after %v, so it does not count", limit.Round(time.Second)))
+	defer cancel()
 	if err = p.profile.measure(ctx, p, dir, cores, result); err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	result.NetworkLateP99 = round(p.network.Lateness(99).Seconds()*1000, 3)
 	result.conclude()
@@ -148,7 +171,7 @@ func (p *plan) measure(ctx context.Context, cores *Cores) (result *Result, err e
 // WriteRules writes the rules that a profile needs into dir, for a cluster that
 // is started by hand, and returns the path of the rules file.
 func WriteRules(o Options, dir string) (string, error) {
-	if o.Profile == "uneven" && o.Seed == 0 {
+	if strings.HasSuffix(o.Profile, "uneven") && o.Seed == 0 {
 		return "", errors.New("the seed places the hubs of 'uneven', so give the --seed that the run will use")
 	}
 	p, err := newPlan(o)

@@ -76,6 +76,19 @@ func TestTheNetworkWidensTheBoundsAndSlowsTheCommit(t *testing.T) {
 	}
 }
 
+func TestRecoveryTimesEveryFault(t *testing.T) {
+	t.Parallel()
+	o := small(t, "recovery-uneven")
+	o.Towers, o.Rate, o.Outage, o.Faults = 24, 200, 1500*time.Millisecond, []string{"down", "relay", "hub", "clock", "surge"}
+	r, err := Run(t.Context(), o)
+	if wantRight(t, r, err); len(r.Phases) != len(o.Faults) {
+		t.Fatalf("the phases are %+v", r.Phases)
+	}
+	if down := r.Phases[0]; down.Max < 1000 || down.Late <= 0 || down.Late*1000 > down.Max-1000 {
+		t.Errorf("the outage gave %+v; want verdicts that waited for it, timed from its end", down)
+	}
+}
+
 func TestHostsShareOneRun(t *testing.T) {
 	t.Parallel()
 	o := small(t, "tidewell")

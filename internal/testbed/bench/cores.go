@@ -57,7 +57,7 @@ func (p *plan) workers() (count int, spin bool) {
 	if p.load.Talk > 0 {
 		cost = max(cost, (sixes-1)/2) // A tower looks for mail from each neighbour, even if there is none.
 	}
-	count = max(1, int(math.Round(p.offered()*(1+cost)/workerRate)))
+	count = max(1, int(math.Round(p.busiest()*(1+cost)/workerRate)))
 	if len(p.Hosts) > 1 && p.offered() > workerRate/2 {
 		count++ // Sending to other machines takes a worker's time too.
 	}

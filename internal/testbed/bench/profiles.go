@@ -30,21 +30,19 @@ type profile struct {
 func profileNamed(name string) (profile, bool) {
 	aTenth := func(c *towers.Config) { c.Talk = 0.1 }
 	p, known := map[string]profile{
-		"tidewell":    {},
-		"no-messages": {channels: 128, adjust: func(c *towers.Config) { c.Talk = 0 }},
-		"uneven": {
-			channels: 4096,
-			graph:    func(n int, seed uint64) topology.Graph { return topology.Hexagonal(n).WithHubs(3, min(300, n/2), seed) },
-			adjust:   func(c *towers.Config) { c.TopRate, c.Bursts = 25*c.Rate, true },
-		},
-		"failover": {script: failNodes},
-		"paused":   {wide: true, script: pauseOne},
-		"storm":    {channels: 1},
-		"peak":     {channels: 4096, perConnection: 50, adjust: aTenth},
-		"scale":    {towers: 20_000, channels: 4096, perConnection: 50, cores: 8, adjust: aTenth},
-		"idle":     {towers: 50_000, channels: 4096, perConnection: 100, subscribers: 1, graph: lattice, adjust: idle},
-		"http":     {measure: measureHTTP},
-		"check":    {cores: 8, measure: measureCheck},
+		"tidewell":        {},
+		"no-messages":     {channels: 128, adjust: func(c *towers.Config) { c.Talk = 0 }},
+		"uneven":          {channels: 4096, graph: withHubs, adjust: uneven},
+		"recovery":        {script: recoverFromFaults},
+		"recovery-uneven": {channels: 4096, graph: withHubs, adjust: uneven, script: recoverFromFaults},
+		"failover":        {script: failNodes},
+		"paused":          {wide: true, script: pauseOne},
+		"storm":           {channels: 1},
+		"peak":            {channels: 4096, perConnection: 50, adjust: aTenth},
+		"scale":           {towers: 20_000, channels: 4096, perConnection: 50, cores: 8, adjust: aTenth},
+		"idle":            {towers: 50_000, channels: 4096, perConnection: 100, subscribers: 1, graph: lattice, adjust: idle},
+		"http":            {measure: measureHTTP},
+		"check":           {cores: 8, measure: measureCheck},
 	}[name]
 	if p.graph == nil {
 		p.graph = func(n int, _ uint64) topology.Graph { return topology.Hexagonal(n) }
@@ -57,6 +55,12 @@ func profileNamed(name string) (profile, bool) {
 	}
 	return p, known
 }
+
+func withHubs(n int, seed uint64) topology.Graph {
+	return topology.Hexagonal(n).WithHubs(3, min(300, n/2), seed)
+}
+
+func uneven(c *towers.Config) { c.TopRate, c.Bursts = 25*c.Rate, true }
 
 // lattice joins each tower to the 40 nearest on a circle.
 func lattice(n int, _ uint64) topology.Graph {
@@ -126,6 +130,9 @@ func (p *plan) configure(graph topology.Graph) towers.Config {
 	options := []sdk.Option{sdk.WithTLS(p.Credentials.TLS), sdk.WithToken(p.Credentials.Token)}
 	if c.Rate == 0 {
 		options = append(options, sdk.WithHeartbeat(idleHeartbeat))
+	}
+	if p.recovers() {
+		options = append(options, sdk.WithBuffer(recoveryBuffer))
 	}
 	if p.NoBounds {
 		options = append(options, sdk.WithoutMeasurement())

@@ -17,6 +17,8 @@ const (
 	// many milliseconds of lag at the 99th percentile.
 	leastMade = 0.98
 	mostLag   = 10
+	// Past these lags, in milliseconds, the load or the network is not the one described.
+	stalledLag, mostNetworkLag = 250, 2
 )
 
 // Result is what one run measured. Delays run from the scheduled moment at which
@@ -75,7 +77,9 @@ type Result struct {
 	Network        bool    `json:"network,omitempty"`
 	NetworkLateP99 float64 `json:"network_late_p99_ms,omitempty"`
 
-	Phases        []Phase `json:"phases,omitempty"`
+	Phases []Phase `json:"phases,omitempty"`
+	// AllowedLate is the most that a phase's Late may be. It is 0 outside recovery.
+	AllowedLate   float64 `json:"allowed_late_s,omitempty"`
 	PairsCaughtUp float64 `json:"pairs_caught_up_s,omitempty"`
 	WideCaughtUp  float64 `json:"wide_caught_up_s,omitempty"`
 	Stages        []Stage `json:"stages,omitempty"`
@@ -110,12 +114,19 @@ type Phase struct {
 	P99  float64 `json:"p99_ms"`
 	Max  float64 `json:"max_ms"`
 	RSS  float64 `json:"rss_mb"`
+	// In recovery, Late is the longest that a verdict took, not counting the time until
+	// the fault's end. Current is how long after that end verdicts took over a second.
+	Late    float64 `json:"late_s,omitempty"`
+	Current float64 `json:"current_s,omitempty"`
 }
 
 func (p *plan) newResult(cores *Cores) *Result {
 	r := &Result{
 		Profile: p.Profile, Seed: p.Seed, Towers: len(p.load.Graph.Names), Rule: p.Rule, Offered: p.offered(),
 		MachineCores: runtime.NumCPU(), CoresShared: cores.Shared, Hosts: max(1, len(p.Hosts)), Spiked: p.Spike, Network: p.Network,
+	}
+	if p.recovers() {
+		r.AllowedLate = p.allowedLate().Seconds()
 	}
 	if cores.Nodes != nil {
 		r.CoresPerNode = p.Cores
@@ -132,8 +143,11 @@ func (r *Result) takeScore(s *referee.Score, phaseMemory []float64) {
 		r.UncertainSeconds[reason] = round(time.Seconds(), 4)
 	}
 	for i, phase := range s.Phases {
-		if len(s.Phases) > 1 {
-			r.Phases = append(r.Phases, Phase{phase.Name, phase.Delays.Millis(99), phase.Delays.Millis(100), phaseMemory[i]})
+		if len(s.Phases) > 1 || r.AllowedLate > 0 {
+			r.Phases = append(r.Phases, Phase{
+				phase.Name, phase.Delays.Millis(99), phase.Delays.Millis(100), phaseMemory[i],
+				round(phase.Late.Seconds(), 2), round(phase.Current.Seconds(), 2),
+			})
 		}
 	}
 	delays := s.Delays()
@@ -164,15 +178,20 @@ func (r *Result) conclude() {
 		}
 	}
 	fail(r.Wrong > 0, "%d verdicts were wrong", r.Wrong)
-	fail(r.Missed > 0, "%d true violations had no verdict within %v", r.Missed, referee.Deadline)
+	fail(r.Missed > 0, "%d true violations had no verdict in time", r.Missed)
+	for _, p := range r.Phases {
+		fail(p.Late > r.AllowedLate, "after %s, a verdict came %.1f s late, where %g s is allowed", p.Name, p.Late, r.AllowedLate)
+	}
 	fail(r.Unsaved, "some events were not saved within %v of the end", referee.Deadline)
 	fail(r.Refused > 0, "%d changes were refused", r.Refused)
 	fail(r.UncertainShare > mostUncertain && !r.Spiked, "%.2f%% of the time was uncertain", 100*r.UncertainShare)
-	fail(r.Folded > 0 && r.Profile != "storm", "%d verdicts were folded", r.Folded)
+	fail(r.Folded > 0 && r.Profile != "storm" && r.AllowedLate == 0, "%d verdicts were folded", r.Folded)
 	// The count of a Poisson process strays by about its square root.
 	expected := r.Offered * r.Seconds
 	fail(r.LagP99 > mostLag && r.IntervalsPerSecond*r.Seconds+float64(r.Refused) < leastMade*expected-4*math.Sqrt(expected),
 		"the generator fell behind: it made %.0f of %.0f changes a second", r.IntervalsPerSecond, r.Offered)
+	fail(r.LagP99 > stalledLag && r.AllowedLate == 0, "the generator stalled: it ran %.0f ms late at p99, so the load came in lumps", r.LagP99)
+	fail(r.NetworkLateP99 > mostNetworkLag, "this machine is too busy to simulate the network: packets left %.1f ms late at p99", r.NetworkLateP99)
 }
 
 // Merge joins the results of all the machines of one run.

@@ -23,7 +23,11 @@ const (
 	// linger is how long the monitor gets, after the last change, to publish
 	// uncertain spans and alarms that nothing awaits.
 	linger = 1500 * time.Millisecond
+	// A referee that needs longestRound for one round will never catch up.
+	longestRound = 30 * time.Second
 )
+
+var errRefereeBehind = fmt.Errorf("the referee fell %v behind the verdicts, so the run does not count; the load needs more cores", longestRound)
 
 // run is one measurement with towers.
 type run struct {
@@ -60,14 +64,8 @@ func measureTowers(ctx context.Context, p *plan, dir string, cores *Cores, resul
 			_ = r.fleet.Close() // Whatever was not saved has been counted as missed.
 		}
 	}()
-	if err := r.start(ctx); err != nil {
-		return err
-	}
-	if err := r.measure(ctx, result); err != nil {
-		return err
-	}
-	if err := r.drain(ctx); err != nil {
-		return err
+	if err := r.play(ctx, result); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	r.judged(func(j *referee.Referee) {
 		j.Conclude()
@@ -77,6 +75,16 @@ func measureTowers(ctx context.Context, p *plan, dir string, cores *Cores, resul
 	result.Unsaved = result.Hosts > 1 && r.unsaved(ctx)
 	r.measureBounds(ctx, result)
 	return n.died()
+}
+
+func (r *run) play(ctx context.Context, result *Result) error {
+	if err := r.start(ctx); err != nil {
+		return err
+	}
+	if err := r.measure(ctx, result); err != nil {
+		return err
+	}
+	return r.drain(ctx)
 }
 
 // unsaved reports whether the machine's first tower has events that cannot be saved.
@@ -152,9 +160,12 @@ func (r *run) subscribeAll(ctx context.Context) error {
 		}
 		placed = append(placed, r.subscribe(ctx, i, query, r.referee.Subscribe(chosen...)))
 	}
+	overdue := time.After(readyWithin)
 	for _, p := range placed {
 		select {
 		case <-p:
+		case <-overdue:
+			return fmt.Errorf("no node took a subscriber within %v", readyWithin)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -195,7 +206,11 @@ func (r *run) rounds(ctx context.Context) {
 	for ctxtime.Sleep(ctx, roundEvery) {
 		records := r.fleet.Drain()
 		r.judged(func(j *referee.Referee) {
-			j.Advance(records)
+			round, cancel := context.WithTimeoutCause(ctx, longestRound, errRefereeBehind)
+			defer cancel()
+			if err := j.Advance(round, records); err != nil {
+				r.fail(err)
+			}
 			for _, record := range records {
 				changes += int64(len(record.Changes))
 				r.noteLags(record)

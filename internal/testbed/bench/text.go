@@ -55,7 +55,7 @@ func measureHTTP(ctx context.Context, p *plan, dir string, cores *Cores, result 
 		verdicts.Write(line)
 		return verdicts.WriteByte('\n')
 	})
-	return errors.Join(err, t.judge(&verdicts, result))
+	return errors.Join(err, t.judge(ctx, &verdicts, result))
 }
 
 func (t *trace) post(ctx context.Context, n *nodes) error {
@@ -135,7 +135,7 @@ func measureCheck(ctx context.Context, p *plan, dir string, cores *Cores, result
 	if err != nil && command.ProcessState.ExitCode() != checkViolated {
 		return fmt.Errorf("check failed: %w: %s", err, complaint.Bytes())
 	}
-	return t.judge(&verdicts, result)
+	return t.judge(ctx, &verdicts, result)
 }
 
 func (t *trace) save(path string) error {

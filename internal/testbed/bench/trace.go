@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -121,7 +122,7 @@ func (t *trace) listen(index int) event.HLC {
 }
 
 // judge scores all the verdicts on the trace.
-func (t *trace) judge(verdicts io.Reader, result *Result) error {
+func (t *trace) judge(ctx context.Context, verdicts io.Reader, result *Result) error {
 	j := referee.New(t.refereeConfig())
 	s := j.Subscribe()
 	lines := bufio.NewScanner(verdicts)
@@ -129,7 +130,9 @@ func (t *trace) judge(verdicts io.Reader, result *Result) error {
 		s.Take(lines.Bytes(), t.now)
 	}
 	t.truth.Through = t.now + int64(2*referee.Deadline)
-	j.Advance([]*towers.Record{&t.truth})
+	if err := j.Advance(ctx, []*towers.Record{&t.truth}); err != nil {
+		return err
+	}
 	j.Conclude()
 	result.takeScore(j.Score(), nil)
 	return lines.Err()

@@ -92,6 +92,9 @@ func (f *Fleet) build() {
 	}
 	f.local = f.towers[first:end]
 	f.deal(rates[first:end])
+	for _, t := range f.local {
+		t.outbox.private = !slices.ContainsFunc(t.neighbours, func(i int) bool { return f.towers[i] != nil && f.towers[i].worker != t.worker })
+	}
 }
 
 func (f *Fleet) newTower(index int, rates []float64, neighbours []int) *tower {

@@ -61,6 +61,8 @@ type outbox struct {
 	count atomic.Uint64
 	mu    sync.Mutex
 	ring  []message
+	// private says that one worker runs the tower and all its neighbours here, so it needs no lock.
+	private bool
 }
 
 // size makes room for the messages of ten mean delays.
@@ -71,9 +73,21 @@ func (o *outbox) size(rate float64) {
 }
 
 func (o *outbox) post(m *message) {
-	o.mu.Lock()
+	o.lock()
 	o.ring[(o.count.Add(1)-1)&uint64(len(o.ring)-1)] = *m
-	o.mu.Unlock()
+	o.unlock()
+}
+
+func (o *outbox) lock() {
+	if !o.private {
+		o.mu.Lock()
+	}
+}
+
+func (o *outbox) unlock() {
+	if !o.private {
+		o.mu.Unlock()
+	}
 }
 
 // link is a tower's view of one neighbour's outbox.
@@ -91,8 +105,17 @@ type link struct {
 // channel and their stamp.
 func (l *link) fetch(d *delays, now int64, m *message) (found bool) {
 	o := l.from
-	o.mu.Lock()
 	count, size := o.count.Load(), uint64(len(o.ring))
+	// Which messages are lost follows from their numbers, so those cost no look at the outbox.
+	l.settled = max(l.settled, count-min(count, size))
+	for !l.remote && l.settled < count && d.of(l.salt, l.settled+1) == lost {
+		l.settled++
+	}
+	if l.settled == count {
+		return false
+	}
+	o.lock()
+	count = o.count.Load()
 	oldest, settled := max(l.settled, count-min(count, size)), count
 	for i := count; i > oldest && !found; i-- {
 		delay, slot := d.of(l.salt, i), &o.ring[(i-1)&(size-1)]
@@ -104,7 +127,7 @@ func (l *link) fetch(d *delays, now int64, m *message) (found bool) {
 			*m, found = *slot, true
 		}
 	}
-	o.mu.Unlock()
+	o.unlock()
 	l.settled = settled
 	return found
 }

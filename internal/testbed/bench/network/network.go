@@ -49,11 +49,14 @@ type Network struct {
 	// The first courier serves the nodes, so that no burst of the clients' holds up a commit.
 	couriers []*courier
 	dealt    atomic.Uint32
+
+	mu      sync.Mutex
+	clients map[int]*client
 }
 
 // New starts a network, which runs until Close.
 func New(config Config) *Network {
-	n := &Network{config: config}
+	n := &Network{config: config, clients: map[int]*client{}}
 	n.life, n.end = context.WithCancel(context.Background())
 	if !config.Measured && config.Extra == 0 {
 		return n
@@ -74,7 +77,7 @@ func (n *Network) Close() {
 
 // Client gives the path from a client to the nodes. It follows from the seed and the number.
 func (n *Network) Client(number int) Path {
-	p := Path{network: n}
+	p := Path{network: n, client: n.client(number)}
 	if n.config.Measured {
 		random := rand.New(rand.NewPCG(n.config.Seed, uint64(number)))
 		least := nearestClient + time.Duration(random.Int64N(int64(farthestClient-nearestClient)))

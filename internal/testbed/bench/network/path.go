@@ -34,11 +34,12 @@ func (d Delay) Draw() time.Duration {
 type Path struct {
 	Out, Back Delay
 	network   *Network
+	client    *client
 }
 
-// Dial connects over the path.
+// Dial connects over a client's path.
 func (p Path) Dial(ctx context.Context, address string) (net.Conn, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := p.client.dial(ctx, address)
 	if err != nil || p.Out == (Delay{}) {
 		return raw, err
 	}

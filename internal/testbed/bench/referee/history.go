@@ -54,10 +54,13 @@ type change struct {
 // due is the moment for which the change was scheduled.
 func (c *change) due() int64 { return c.at - int64(c.lateMicros)*int64(time.Microsecond) }
 
-type message struct {
-	seq  uint64
-	from int32
-}
+// message packs its sender and the sender's seq, since a long outage keeps hundreds of millions.
+type message uint64
+
+const senderBits = 24
+
+func (m message) from() int32 { return int32(m & (1<<senderBits - 1)) }
+func (m message) seq() uint64 { return uint64(m >> senderBits) }
 
 // history is the recent truth about one tower.
 type history struct {
@@ -80,14 +83,27 @@ func (h *history) add(c *towers.Change, heard []towers.Heard) {
 	h.incarnation = c.Incarnation
 	h.changes.push(item)
 	for _, m := range heard {
-		h.heard.push(message{m.Seq, m.From})
+		h.heard.push(message(m.Seq<<senderBits) | message(m.From))
 	}
 }
 
 // find gives the index of the change that event seq made.
 func (h *history) find(seq uint64) (index int, found bool) {
-	index = h.changes.search(func(c *change) bool { return c.seq >= seq })
-	return index, index < h.changes.end && h.changes.at(index).seq == seq && h.changes.at(index).channel != unsaved
+	c := &h.changes
+	if c.end == c.first || c.at(c.end-1).seq < seq {
+		return c.end, false
+	}
+	// Few events are not changes, so the search begins close by, and not in the middle of seconds of them.
+	low := c.end - 1 - int(min(c.at(c.end-1).seq-seq, uint64(c.end-1-c.first)))
+	high := low
+	for low > c.first && c.at(low-1).seq >= seq {
+		low, high = max(c.first, 2*low-high-1), low
+	}
+	for c.at(high).seq < seq {
+		low, high = high, min(c.end-1, 3*high-2*low+1)
+	}
+	index = low + sort.Search(high-low, func(i int) bool { return c.at(low+i).seq >= seq })
+	return index, c.at(index).seq == seq && c.at(index).channel != unsaved
 }
 
 // forgotten reports whether event seq is older than all that is kept.
@@ -114,43 +130,4 @@ func (h *history) messages(index int) (first, end int) {
 		end = h.changes.at(index + 1).heardFrom
 	}
 	return max(h.heard.first, h.changes.at(index).heardFrom), end
-}
-
-// chain looks for messages that lead from a later interval of the target than
-// the one opened by seq, to some change. None can pass before the true time floor.
-type chain struct {
-	histories []history
-	target    int32
-	seq       uint64
-	floor     int64
-	searched  map[int32]searched
-}
-
-// searched is the newest change of a tower that was looked at: one more than its index, and its seq.
-type searched struct {
-	end int
-	seq uint64
-}
-
-func (c *chain) reaches(tower int32, index int) bool {
-	h := &c.histories[tower]
-	oldest := max(h.changes.first, c.searched[tower].end)
-	if index >= oldest {
-		c.searched[tower] = searched{index + 1, h.changes.at(index).seq}
-	}
-	for ; index >= oldest && h.changes.at(index).at >= c.floor; index-- {
-		for i, end := h.messages(index); i < end; i++ {
-			m := h.heard.at(i)
-			if m.from == c.target && m.seq > c.seq {
-				return true
-			}
-			if m.seq <= c.searched[m.from].seq {
-				continue
-			}
-			if sent, found := c.histories[m.from].find(m.seq); found && c.reaches(m.from, sent) {
-				return true
-			}
-		}
-	}
-	return false
 }

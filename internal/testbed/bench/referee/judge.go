@@ -175,8 +175,11 @@ func (r *Referee) overlap(l *line, intervals []interval) (last, first *interval,
 // consistent fails if messages sent since a true time lead from the end of one
 // interval to the start of another.
 func (r *Referee) consistent(earlier, later *interval, since int64) error {
-	c := chain{r.histories, earlier.tower, uint64(earlier.Seq), since - tie, map[int32]searched{}}
-	if c.reaches(later.tower, later.index) {
+	r.chain.begin(earlier.tower, uint64(earlier.Seq), since-tie)
+	if earlier.truth == nil {
+		r.chain.raiseFloor(r.listeners[earlier.tower], later.truth.at)
+	}
+	if r.chain.reaches(later.tower, later.index) {
 		return fmt.Errorf("messages show that %s ended before %s began", earlier.Process, later.Process)
 	}
 	return nil
@@ -222,9 +225,11 @@ func (r *Referee) checkPair(p *predicate, l *line) error {
 	return err
 }
 
+func (v *verdict) unlikely() bool { return v.Likely != nil && !*v.Likely }
+
 // longestFold is the most time that the verdict may span, if it is folded.
 func (v *verdict) longestFold() instant {
-	if v.Likely != nil && !*v.Likely {
+	if v.unlikely() {
 		return instant(time.Second)
 	}
 	return instant(100 * time.Millisecond)
@@ -248,7 +253,10 @@ func (r *Referee) countAlarm(l *line) {
 	if r.score.Alarms++; l.Certainty == "proven" {
 		r.score.Proven++
 	}
-	if l.Folded {
+	switch {
+	case l.Folded && l.unlikely():
+		r.score.FoldedUnlikely++
+	case l.Folded:
 		r.score.Folded++
 	}
 }
@@ -313,7 +321,9 @@ func (r *Referee) cover(p *predicate, from, to int64, settled func(*violation)) 
 
 func (r *Referee) noteUncertain(p *predicate, l *line) {
 	p.skewed = p.skewed || l.Reason == "skew"
-	r.cover(p, int64(l.From), int64(l.To), func(*violation) { r.score.Uncertain++ })
+	if l.Reason != "relay" || r.mended == 0 {
+		r.cover(p, int64(l.From), int64(l.To), func(*violation) { r.score.Uncertain++ })
+	}
 	if len(r.score.Phases) > 0 && len(l.Processes) == 2 {
 		if span := min(int64(l.To), r.finish) - max(int64(l.From), r.score.Phases[0].from); span > 0 {
 			r.score.UncertainTime[l.Reason] += time.Duration(span)

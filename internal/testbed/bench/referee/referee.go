@@ -14,6 +14,7 @@
 package referee
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"sync"
@@ -51,7 +52,12 @@ type Config struct {
 	First, End int
 	// Keep is how much truth is kept before the oldest awaited violation.
 	Keep time.Duration
+	// Patience is how long a verdict is awaited before it counts as missed.
+	Patience time.Duration
 }
+
+// unended is the end of a pause or fault that goes on. Any patience can be added to it.
+const unended = forever / 2
 
 // pause is the time for which a tower's violations cannot be expected.
 type pause struct{ end int64 }
@@ -66,6 +72,11 @@ type Referee struct {
 	wide        *wide
 	subscribers []*Subscriber
 	pauses      map[int]*pause
+	chain       chain
+	// listeners holds, for each of another machine's towers, its neighbours here.
+	listeners map[int32][]int32
+	// mended is when the newest fault ended, or 0.
+	mended int64
 	// oldest is the start of the oldest violation that could yet be missed, or forever.
 	oldest int64
 	// through is the true time up to which the truth is known.
@@ -80,7 +91,7 @@ type Referee struct {
 func New(config Config) *Referee {
 	r := &Referee{
 		config: config, index: map[string]int32{}, histories: make([]history, len(config.Names)),
-		byTowers: map[[2]int32]*predicate{}, pauses: map[int]*pause{}, finish: forever,
+		byTowers: map[[2]int32]*predicate{}, pauses: map[int]*pause{}, listeners: map[int32][]int32{}, finish: forever,
 		score: Score{Narrow: NewDelays(), OverlapError: NewDelays(), UncertainTime: map[string]time.Duration{}, described: map[string]int{}},
 	}
 	for i, name := range config.Names {
@@ -90,7 +101,13 @@ func New(config Config) *Referee {
 		if r.local(pair[0]) || r.local(pair[1]) {
 			r.pairs = append(r.pairs, predicate{towers: pair})
 		}
+		for side, tower := range pair {
+			if other := pair[1-side]; r.local(tower) && !r.local(other) {
+				r.listeners[other] = append(r.listeners[other], tower)
+			}
+		}
 	}
+	r.chain = chain{histories: r.histories, searched: make([]searched, len(r.histories))}
 	for i := range r.pairs {
 		r.byTowers[r.pairs[i].towers] = &r.pairs[i]
 	}
@@ -117,6 +134,19 @@ func (r *Referee) Begin(phase string, at int64) {
 	r.score.Phases = append(r.score.Phases, &Phase{Name: phase, from: at, Delays: NewDelays()})
 }
 
+// Break says that the phase has a fault, which is about to begin. All deadlines wait
+// for Mend, and a pair that is uncertain for want of a relay must be settled after it.
+func (r *Referee) Break() {
+	r.mended = unended
+	r.score.Phases[len(r.score.Phases)-1].mended = unended
+}
+
+// Mend says when the fault ended.
+func (r *Referee) Mend(at int64) {
+	r.mended = at
+	r.score.Phases[len(r.score.Phases)-1].mended = at
+}
+
 // Finish ends the measured time.
 func (r *Referee) Finish(at int64) { r.finish = at }
 
@@ -126,7 +156,7 @@ func (r *Referee) Disturb(tower int) { r.histories[tower].faulty = true }
 // Pause says that a tower is about to stop. Its predicates are no longer timed,
 // and their deadlines wait for Resume.
 func (r *Referee) Pause(tower int) {
-	r.pauses[tower] = &pause{end: forever - int64(Deadline)}
+	r.pauses[tower] = &pause{end: unended}
 	for i := range r.pairs {
 		if p := &r.pairs[i]; slices.Contains(p.towers[:], int32(tower)) {
 			p.pause = r.pauses[tower]
@@ -141,20 +171,21 @@ func (r *Referee) Pause(tower int) {
 func (r *Referee) Resume(tower int, at int64) { r.pauses[tower].end = at }
 
 // Advance takes the towers' newest records, which no tower may share, and
-// judges the verdicts that they cover.
-func (r *Referee) Advance(records []*towers.Record) {
+// judges the verdicts that they cover. If ctx ends first, the score is worthless.
+func (r *Referee) Advance(ctx context.Context, records []*towers.Record) error {
 	known := int64(forever)
 	for _, record := range records {
 		known = min(known, record.Through)
 	}
 	inParallel(records, 1, func(record **towers.Record) { r.learn(*record) })
-	for r.through != 0 && r.through+stride < known {
-		r.judgeThrough(r.through + stride)
+	for r.through != 0 && r.through+stride < known && ctx.Err() == nil {
+		r.judgeThrough(ctx, r.through+stride)
 	}
-	r.judgeThrough(known)
+	r.judgeThrough(ctx, known)
+	return context.Cause(ctx)
 }
 
-func (r *Referee) judgeThrough(through int64) {
+func (r *Referee) judgeThrough(ctx context.Context, through int64) {
 	r.through = through
 	inParallel(r.pairs, 128, func(p *predicate) {
 		if r.local(p.towers[0]) && r.local(p.towers[1]) {
@@ -167,7 +198,7 @@ func (r *Referee) judgeThrough(through int64) {
 	// A verdict waits until the sweep is past all that its label may cover.
 	heard := r.through - 2*slack
 	for _, s := range r.subscribers {
-		for more := true; more; {
+		for more := true; more && ctx.Err() == nil; {
 			lines := s.arrivedBefore(heard, r.lines[:])
 			inParallel(lines, 512, (*line).parse)
 			for i := range lines {
@@ -184,9 +215,8 @@ func (r *Referee) judgeThrough(through int64) {
 		r.expire(&r.wide.predicate, heard)
 	}
 	horizon := min(r.oldest, heard) - int64(r.config.Keep)
-	for i := r.config.First; i < r.config.End; i++ {
-		r.histories[i].forget(horizon, max(horizon, heard-int64(Deadline+r.config.Keep)))
-	}
+	heardHorizon := max(horizon, heard-int64(r.config.Patience+r.config.Keep))
+	inParallel(r.histories[r.config.First:r.config.End], 512, func(h *history) { h.forget(horizon, heardHorizon) })
 }
 
 func (r *Referee) learn(record *towers.Record) {
@@ -215,11 +245,11 @@ func inParallel[T any](items []T, grain int, f func(*T)) {
 // edge may wait out its deadline, and must not keep the millions after it.
 func (r *Referee) expire(p *predicate, now int64) {
 	p.awaited = slices.DeleteFunc(p.awaited, func(v violation) bool {
-		since := v.begin
+		since := max(v.begin, r.mended)
 		if p.pause != nil {
 			since = max(since, p.pause.end)
 		}
-		if !v.settled && now-since <= int64(Deadline) {
+		if !v.settled && now-since <= int64(r.config.Patience) {
 			if !v.excused {
 				r.oldest = min(r.oldest, v.begin)
 			}
@@ -274,12 +304,15 @@ func (r *Referee) phase(p *predicate, due int64) *Phase {
 
 func (r *Referee) time(p *predicate, due, arrived int64) {
 	if phase := r.phase(p, due); phase != nil {
-		phase.Delays.Add(time.Duration(arrived - due))
+		phase.add(due, arrived)
 	}
 }
 
 // Behind is the age of the oldest true violation that has no verdict yet, or 0.
 func (r *Referee) Behind() time.Duration { return time.Duration(max(0, r.through-r.oldest)) }
+
+// Through is the true time up to which the referee has judged.
+func (r *Referee) Through() int64 { return r.through }
 
 // Score gives what has been found so far.
 func (r *Referee) Score() *Score { return &r.score }

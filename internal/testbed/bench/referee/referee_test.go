@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -29,10 +30,13 @@ type scene struct {
 	changes [3][]towers.Change
 }
 
-func newScene() *scene {
+func newScene(adjust ...func(*Config)) *scene {
 	config := Config{
 		Names: []string{"a", "b", "c"}, PairRule: "pair", Pairs: [][2]int32{{a, b}}, End: 3,
-		WideRule: "wide", Reserved: 1, Channels: map[string]int32{}, Keep: time.Second,
+		WideRule: "wide", Reserved: 1, Channels: map[string]int32{}, Keep: time.Second, Patience: Deadline,
+	}
+	for _, f := range adjust {
+		f(&config)
 	}
 	for channel := range int32(10) {
 		config.Channels[fmt.Sprintf(`{"channel":%d}`, channel)] = channel
@@ -49,7 +53,9 @@ func (s *scene) take(tower, channel int32, at int64, heard ...towers.Heard) {
 		Reading: micros(at), At: micros(at), Due: micros(at), Heard: int32(len(heard)),
 	}
 	s.changes[tower] = append(s.changes[tower], change)
-	s.record.Changes, s.record.Heard = append(s.record.Changes, change), append(s.record.Heard, heard...)
+	if s.local(tower) {
+		s.record.Changes, s.record.Heard = append(s.record.Changes, change), append(s.record.Heard, heard...)
+	}
 }
 
 // violated is the verdict that cites one seq for each of the first towers.
@@ -72,15 +78,15 @@ func uncertain(from, to int64) string {
 
 func (s *scene) advance(through int64) *Score {
 	s.record.Through = micros(through)
-	s.Advance([]*towers.Record{&s.record})
+	_ = s.Advance(context.Background(), []*towers.Record{&s.record})
 	s.record = towers.Record{}
 	return s.Score()
 }
 
 // play has a and b collide on channel 1, just miss on 2, and miss on 3 with
 // messages through c to show it. On 4 they are further apart than epsilon.
-func play() *scene {
-	s := newScene()
+func play(adjust ...func(*Config)) *scene {
+	s := newScene(adjust...)
 	s.take(c, 0, 0)
 	s.take(a, 1, 0)
 	s.take(b, 1, 100)
@@ -122,6 +128,8 @@ func TestEachKindOfBadAnswerIsCaught(t *testing.T) {
 		"other end":       {alter("null", `"`+stamp(micros(301))+`"`), "really ran"},
 		"no such event":   {alter(`"seq":2`, `"seq":9`), "opened no interval"},
 		"not neighbours":  {alter(`"b"`, `"c"`), "no such predicate"},
+		"likely":          {alter(`"from"`, `"likely":true,"overlap_ns":5,"from"`), ""},
+		"likely of a gap": {alter(`"from"`, `"likely":true,"overlap_ns":-5,"from"`), "does not follow"},
 		"not JSON":        {[]string{right, "{"}, "wrong"},
 		"bad witness":     {[]string{right, s.violated("wide", "proven", 1, 1, 1)}, "state of c does not satisfy"},
 	} {
@@ -163,6 +171,59 @@ func TestDeadlineWaitsForAPausedTower(t *testing.T) {
 	}
 	if score := s.advance(71_000_000); score.Missed != 1 {
 		t.Errorf("11 s after the pause %d were missed; want 1", score.Missed)
+	}
+}
+
+func TestAChainFromAnotherMachineIsCaught(t *testing.T) {
+	s := play(func(config *Config) { config.First, config.WideRule, config.Pairs = b, "", [][2]int32{{a, b}, {a, c}} })
+	s.all.Take([]byte(s.violated("pair", "possible", 2, 2)), micros(8000))
+	s.all.Take([]byte(s.violated("pair", "possible", 3, 3)), micros(8000))
+	if score := s.advance(1_000_000); score.Wrong != 1 || !strings.Contains(score.Faults[0], `"seq":3`) {
+		t.Errorf("faults are %q; want one, for the pair that c relays between", score.Faults)
+	}
+}
+
+func TestLikelyAlarmsAreScored(t *testing.T) {
+	s := play()
+	likely := func(line string) []byte {
+		return []byte(strings.Replace(line, `"from"`, `"likely":true,"overlap_ns":90000,"from"`, 1))
+	}
+	s.all.Take(likely(s.violated("pair", "possible", 1, 1)), micros(8000))
+	s.all.Take(likely(s.violated("pair", "possible", 2, 2)), micros(8000))
+	if score := s.advance(1_000_000); score.Likely != 2 || score.LikelyReal != 1 || score.Wrong != 0 {
+		t.Errorf("got %+v; want one real of two likely alarms", score.Counts)
+	}
+}
+
+func TestRecoveryCountsFromTheFaultsEndAndAwaitsRelays(t *testing.T) {
+	s := play()
+	s.Break()
+	s.all.Take([]byte(strings.Replace(uncertain(50, 150), "skew", "relay", 1)), micros(5_000_000))
+	s.advance(29_000_000)
+	s.Mend(micros(30_000_000))
+	s.all.Take([]byte(s.violated("pair/via/c", "possible", 1, 1)), micros(37_000_000))
+	score := s.advance(38_000_000)
+	if p := score.Phases[0]; p.Late != 7*time.Second || p.Current != 7*time.Second || score.Missed+score.Wrong+score.Unchecked > 0 {
+		t.Errorf("the verdict was %v late, and current after %v, with %+v; want 7 s", p.Late, p.Current, score.Counts)
+	}
+}
+
+func TestEverySeqIsFoundAmongHeartbeatsAndRefusals(t *testing.T) {
+	var h history
+	random, want, seq := rand.New(rand.NewPCG(3, 4)), map[uint64]int{}, uint64(0)
+	for i := range 3000 {
+		refused := i > 0 && random.IntN(1+i/500) == 0
+		if !refused {
+			seq += 1 + uint64(random.IntN(3)*random.IntN(1+i/700))
+			want[seq] = i
+		}
+		h.add(&towers.Change{Seq: seq, Refused: refused}, nil)
+	}
+	for seq := range seq + 2 {
+		index, found := h.find(seq)
+		if at, made := want[seq]; found != made || found && index != at {
+			t.Fatalf("seq %d gave %d, %v; want %d, %v", seq, index, found, at, made)
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type Counts struct {
 	// Likely of those judged were marked so, and LikelyReal of these truly happened.
 	Likely     int64 `json:"likely"`
 	LikelyReal int64 `json:"likely_real"`
+	// FoldedUnlikely were folded and marked not likely. Folded leaves them out.
+	FoldedUnlikely int64 `json:"folded_unlikely,omitempty"`
 	// WideAlarms are the violated verdicts of the rule over all towers.
 	WideAlarms int64 `json:"wide_alarms,omitempty"`
 	// Uncertain violations truly happened, in spans published as uncertain.
@@ -40,7 +42,8 @@ func (c *Counts) Add(o Counts) {
 	*c = Counts{
 		c.Violations + o.Violations, c.Missed + o.Missed, c.Wrong + o.Wrong,
 		c.Alarms + o.Alarms, c.Proven + o.Proven, c.Folded + o.Folded, c.Judged + o.Judged, c.Real + o.Real,
-		c.Likely + o.Likely, c.LikelyReal + o.LikelyReal, c.WideAlarms + o.WideAlarms, c.Uncertain + o.Uncertain, c.Unchecked + o.Unchecked,
+		c.Likely + o.Likely, c.LikelyReal + o.LikelyReal, c.FoldedUnlikely + o.FoldedUnlikely,
+		c.WideAlarms + o.WideAlarms, c.Uncertain + o.Uncertain, c.Unchecked + o.Unchecked,
 	}
 }
 
@@ -49,6 +52,26 @@ type Phase struct {
 	Name   string
 	from   int64
 	Delays Delays
+	// mended is when the phase's fault ended, or 0 if it has none.
+	mended int64
+	// Late is the longest that a verdict took, not counting the time until then.
+	// Current is how long after it the last verdict came that took over Prompt.
+	Late, Current time.Duration
+}
+
+// Prompt is the delay under which a monitor counts as current.
+const Prompt = time.Second
+
+func (p *Phase) add(due, arrived int64) {
+	delay := time.Duration(arrived - due)
+	p.Delays.Add(delay)
+	if p.mended == 0 {
+		return
+	}
+	p.Late = max(p.Late, time.Duration(arrived-max(due, p.mended)))
+	if delay > Prompt {
+		p.Current = max(p.Current, time.Duration(arrived-p.mended))
+	}
 }
 
 // Score is what the referee found.
