@@ -19,7 +19,7 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has used up --disk, and refuses events."
       - alert: SkewmonAlertsUndelivered
-        expr: increase(skewmon_alert_messages_total{result="failed"}[1m]) > 0
+        expr: sum by (receiver) (skewmon_alert_failing) > 0
         for: 2m
         annotations:
           summary: "skewmon cannot deliver alerts to {{ $labels.receiver }}."

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -12,20 +14,28 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/alert"
+	"github.com/skewmon/skewmon/internal/serve/api/apitest"
 )
 
 // notice is an alert as Alertmanager passes it on.
 type notice struct {
-	Status              string
-	Labels, Annotations map[string]string
+	Status, GeneratorURL string
+	Labels, Annotations  map[string]string
 }
 
 // inbox is a webhook, for both Alertmanager's messages and skewmon's own.
@@ -112,6 +122,9 @@ func TestAlertmanagerHearsOfAnEpisodeThroughFailovers(t *testing.T) {
 	send(t, cluster.Client(), clashes(a, b, 0, 3), a.takes(300, 7), b.takes(300, 7), a.beats(400), b.beats(400))
 	firing := in.notified(t, "SkewmonViolated", "firing")
 	expectText(t, run(t, command(t, cluster, "explain", firing.Annotations["cursor"]), 0), "Proven")
+	if want := "/?process=a&verdict=" + firing.Annotations["cursor"]; !strings.HasSuffix(firing.GeneratorURL, want) || firing.Annotations["url"] != firing.GeneratorURL {
+		t.Errorf("the alert links to %q", firing.GeneratorURL)
+	}
 
 	for _, node := range cluster.Nodes {
 		must(t, node.Restart())
@@ -126,6 +139,69 @@ func TestAlertmanagerHearsOfAnEpisodeThroughFailovers(t *testing.T) {
 	last := receives(t, in, &in.episodes, "its end", func(e alert.Episode) bool { return e.Status == "resolved" })
 	if first.ID != last.ID || last.Proven != 5 || last.Possible != 0 {
 		t.Errorf("the webhook's episode went from %+v to %+v", first, last)
+	}
+}
+
+func TestOlderAlertsHideNoNewViolation(t *testing.T) {
+	t.Parallel()
+	var edges, events []string
+	for i := range 13 {
+		edges = append(edges, fmt.Sprintf("[a%d, b%d]", i, i))
+		a, b := &tower{name: fmt.Sprint("a", i)}, &tower{name: fmt.Sprint("b", i)}
+		events = append(events, a.takes(0, 7)+b.takes(0, 7)+a.beats(50)+b.beats(50))
+	}
+	in := newInbox(t)
+	cluster := alerting(t, "["+strings.Join(edges, ", ")+"]", "--alertmanager=http://"+alertmanager(t, in), "--alert-wait=1h")
+	send(t, cluster.Client(), events[:12]...)
+	receives(t, in, &in.notices, "a storm", func(n notice) bool { return n.Labels["storm"] == "true" })
+	send(t, cluster.Client(), events[12])
+	receives(t, in, &in.notices, "the new violation", func(n notice) bool { return strings.Contains(n.Annotations["summary"], "a12, b12") })
+}
+
+// loneLeader is a cluster that always leads, and saves nothing.
+type loneLeader struct{ apitest.Backend }
+
+func (*loneLeader) PageURL() string                                   { return "" }
+func (*loneLeader) LeadsControl() bool                                { return true }
+func (*loneLeader) Get(string) ([]byte, uint64)                       { return nil, 0 }
+func (*loneLeader) Put(context.Context, string, []byte, uint64) error { return nil }
+
+func TestAlertsFireAndResolveWhateverTheNodesClock(t *testing.T) {
+	t.Parallel()
+	address := alertmanager(t, newInbox(t))
+	direct := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	firing := func() int {
+		var alerts []any
+		response, err := direct.Get("http://" + address + "/api/v2/alerts")
+		if err != nil {
+			return -1
+		}
+		defer response.Body.Close()
+		if json.NewDecoder(response.Body).Decode(&alerts) != nil {
+			return -1
+		}
+		return len(alerts)
+	}
+	await.Until(t, "Alertmanager answers", func() bool { return firing() == 0 })
+	// The clock in a bubble starts in the year 2000.
+	for _, year := range []int{2000, 2100} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)))
+			cluster, violation := new(loneLeader), apitest.Violation("r", "a", "b", origin, true)
+			cluster.Update(func(s *apitest.State) {
+				s.Rules = &rules.Set{Edges: [][2]string{{"a", "b"}}, Rules: []rules.Rule{{Name: "r"}}}
+			})
+			alerter, err := alert.New(alert.Config{Alertmanagers: []string{"http://" + address}, Repeat: time.Minute}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
+			must(t, err)
+			go alerter.Run(t.Context(), cluster)
+			for i, v := range []verdict.Verdict{violation, {Predicate: violation.Predicate, Status: verdict.Clear}} {
+				cluster.Publish(v)
+				time.Sleep(5 * time.Second)
+				if got := firing(); got != 1-i {
+					t.Errorf("in %d, after a verdict that is %v, %d alerts fire", year, v.Status, got)
+				}
+			}
+		})
 	}
 }
 
@@ -154,30 +230,49 @@ func TestAStormGivesFewAlertsWithEveryViolationCounted(t *testing.T) {
 
 func TestPrometheusReportsAClusterThatCannotReportItself(t *testing.T) {
 	in := newInbox(t)
-	manager, cluster := alertmanager(t, in), start(t, "[[a, b]]")
-	rules, err := os.ReadFile("../../examples/prometheus/alerts.yml")
+	var broken atomic.Bool
+	webhook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if broken.Load() {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	defer webhook.Close()
+	manager, cluster := alertmanager(t, in), alerting(t, "[[a, b]]", "--webhook="+webhook.URL, "--alert-hold=1h")
+	example, err := os.ReadFile("../../examples/prometheus/alerts.yml")
 	must(t, err)
 	address := serve(t, []string{"prometheus"}, fmt.Sprintf(`
 global: {scrape_interval: 1s, evaluation_interval: 1s}
 rule_files: [%q]
 alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
 scrape_configs: [{job_name: skewmon, static_configs: [{targets: ["%s"]}]}]`,
-		writeFile(t, "alerts.yml", regexp.MustCompile(`for: \w+`).ReplaceAllString(string(rules), "for: 0s")),
+		writeFile(t, "alerts.yml", regexp.MustCompile(`for: \w+`).ReplaceAllString(string(example), "for: 0s")),
 		manager, strings.Join(cluster.Addresses(), `", "`)), "--storage.tsdb.path="+t.TempDir(), "--rules.alert.resend-delay=1s")
 
-	send(t, cluster.Client(), clashes(&tower{name: "a"}, &tower{name: "b"}, 0, 3))
-	prometheus := client.New([]string{address}, secure.Client{})
+	server := client.New([]string{address}, secure.Client{})
 	yields := func(query string) {
 		await.Until(t, "Prometheus answers "+query, func() bool {
 			var answer struct{ Data struct{ Result []any } }
-			err := prometheus.Call(t.Context(), http.MethodGet, "/api/v1/query?query="+url.QueryEscape(query), nil, &answer)
+			err := server.Call(t.Context(), http.MethodGet, "/api/v1/query?query="+url.QueryEscape(query), nil, &answer)
 			return err == nil && len(answer.Data.Result) > 0
 		})
 	}
+	yields(`count(skewmon_verdicts_total{certainty="proven"} == 0) == 3`)
+	send(t, cluster.Client(), clashes(&tower{name: "a"}, &tower{name: "b"}, 0, 3))
 	yields(`count(skewmon_verdicts_total{certainty="proven"} == 3) == 3 and absent(ALERTS)`)
+	yields(`increase(skewmon_verdicts_total{certainty="proven"}[5m]) > 0`)
+	broken.Store(true)
+	in.notified(t, "SkewmonAlertsUndelivered", "firing")
 	cluster.Nodes[0].Kill()
 	cluster.Nodes[1].Kill()
 	yields(`ALERTS{alertname="SkewmonNotReady"}`)
 	in.notified(t, "SkewmonNodeDown", "firing")
 	in.notified(t, "SkewmonNotReady", "firing")
+}
+
+func TestTheExampleRulesFireAtPrometheussDefaultIntervals(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not installed")
+	}
+	run(t, exec.CommandContext(patiently(t), "promtool", "test", "rules", "../../examples/prometheus/alerts_test.yml"), 0)
 }

@@ -46,3 +46,11 @@ func (n *Node) Ending(ctx context.Context, stream event.Stream, seq uint64) (det
 	}
 	return endingCall.insist(ctx, n, v.layout.Home(stream.Process), endingQuery{stream, seq})
 }
+
+// PageURL implements alert.Cluster.
+func (n *Node) PageURL() string {
+	if n.cfg.Credentials != nil {
+		return "https://" + n.cfg.Address
+	}
+	return "http://" + n.cfg.Address
+}

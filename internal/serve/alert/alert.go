@@ -28,6 +28,7 @@ type Config struct {
 	UncertainFor  time.Duration `name:"alert-uncertain" env:"SKEWMON_ALERT_UNCERTAIN" default:"1m" help:"Alert on a predicate that is uncertain for this long."`
 	WaitFor       time.Duration `name:"alert-wait" env:"SKEWMON_ALERT_WAIT" default:"1m" help:"Alert on a process that is waited for this long."`
 	ProvenOnly    bool          `name:"alert-proven-only" env:"SKEWMON_ALERT_PROVEN_ONLY" help:"Do not alert on violations that are only possible."`
+	PageURL       string        `name:"alert-page-url" env:"SKEWMON_ALERT_PAGE_URL" placeholder:"URL" help:"Where people reach the live page, for links in alerts. The default is the node that sends."`
 }
 
 // Cluster is what alerting needs from a node. The first four methods are those
@@ -37,6 +38,8 @@ type Cluster interface {
 	Subscribe(after string, filter api.Filter) (api.Subscription, error)
 	Status(ctx context.Context, limit int) api.Status
 	Rules() (*rules.Set, api.RulesVersion)
+	// PageURL is where this node serves the live page.
+	PageURL() string
 	// LeadsControl reports whether this node leads the control group.
 	LeadsControl() bool
 	// Get and Put use the control group's replicated store. Put returns nil once
@@ -52,20 +55,35 @@ type Alerter struct {
 	receivers []receiver
 	log       *slog.Logger
 	messages  *prometheus.CounterVec
+	// undelivered needs only one scrape to be seen, however seldom those are.
+	undelivered *prometheus.GaugeVec
 }
+
+// The results of an attempt to send.
+const delivered, failed = "delivered", "failed"
 
 // New checks the configuration.
 func New(config Config, registry prometheus.Registerer, log *slog.Logger) (a *Alerter, err error) {
 	a = &Alerter{config: config, log: log, messages: prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "skewmon_alert_messages_total", Help: "Attempts to send alerts, by receiver and result.",
-	}, []string{"receiver", "result"})}
+	}, []string{"receiver", "result"}), undelivered: prometheus.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "skewmon_alert_failing", Help: "Above 0 while this node has alerts that the receiver does not take.",
+	}, []string{"receiver"})}
 	if a.receivers, err = a.config.receivers(); err != nil {
 		return nil, err
 	}
 	if len(a.receivers) > 0 && (min(config.Hold, config.UncertainFor, config.WaitFor) < 0 || config.Repeat < time.Second) {
 		return nil, errors.New("no alert duration may be negative, and --alert-repeat must be at least 1s")
 	}
-	return a, registry.Register(a.messages)
+	if config.PageURL != "" && webHost(config.PageURL) == "" {
+		return nil, errors.New("--alert-page-url must be a URL that starts with http:// or https://")
+	}
+	for _, r := range a.receivers {
+		// Prometheus sees no increase in a series that first appears at one.
+		a.messages.WithLabelValues(r.name, delivered)
+		a.messages.WithLabelValues(r.name, failed)
+	}
+	return a, errors.Join(registry.Register(a.messages), registry.Register(a.undelivered))
 }
 
 // Run returns when the context ends, or at once if there is no receiver.

@@ -41,6 +41,7 @@ type node struct {
 	id int
 }
 
+func (node) PageURL() string                         { return "http://node" }
 func (node) Sync(context.Context) error              { return nil }
 func (node) Status(context.Context, int) api.Status  { return api.Status{} }
 func (n node) Rules() (*rules.Set, api.RulesVersion) { return n.rules, api.RulesVersion{} }
@@ -158,7 +159,7 @@ func TestErrorsDoNotShowAURLsSecret(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, badURL := (&Config{Webhooks: []string{"hooks/s3cret"}}).receivers()
-	for _, err := range []error{receivers[0].send(t.Context(), nil, time.Now()), badURL} {
+	for _, err := range []error{receivers[0].send(t.Context(), nil), badURL} {
 		if err == nil || strings.Contains(err.Error()+receivers[0].name+receivers[0].key(), "s3cret") {
 			t.Errorf("got %v from %s", err, receivers[0].name)
 		}

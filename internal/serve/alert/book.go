@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// ownEpisodes is how many subjects of a rule may have an episode each.
-	ownEpisodes = 10
+	// ownEpisodes is how many subjects of a rule get an episode each within one
+	// Config.Repeat, and maxOwnEpisodes how many such episodes it may have open.
+	ownEpisodes, maxOwnEpisodes = 10, 100
 	// savedMembers bounds the uncleared subjects of a book that outlive a failover.
 	savedMembers = 500
 )
@@ -38,31 +39,47 @@ func (s subject) appendKey(b []byte) []byte {
 type member struct {
 	subject
 	episode *episode
-	active  bool
+	// active says that it has not cleared, and gone that the rules no longer have it.
+	active, gone bool
+	// raised is when it was last in trouble.
+	raised time.Time
 }
 
 // book holds the open episodes of one kind.
+//
+// Trouble with a new subject always leads to an episode that the receiver has not
+// heard of: its own, or a storm that is yet to be sent. Only the rate of those is limited.
 type book struct {
 	kind     Kind
+	config   *Config
+	scope    *scope
 	episodes []*episode
 	members  map[string]*member
 }
 
-func newBook(kind Kind) *book { return &book{kind: kind, members: map[string]*member{}} }
+func newBook(kind Kind, config *Config) *book {
+	return &book{kind: kind, config: config, members: map[string]*member{}}
+}
 
-// raise notes trouble with a subject, and returns its episode.
-func (b *book) raise(key []byte, s subject, since int64, now time.Time) *episode {
+// raise notes trouble with a subject, and returns its episode. Trouble that is not
+// lasting keeps the episode open only for Config.Hold.
+func (b *book) raise(key []byte, s subject, since int64, lasting bool, now time.Time) *episode {
 	m := b.members[string(key)]
-	if m == nil {
-		m = b.join(s, b.episodeFor(s, since))
+	if m == nil || m.leftStorm(now, b.config.Hold) {
+		m = b.join(s, b.episodeFor(s, since, now))
 	}
-	m.set(true)
-	m.episode.lively = now
+	m.set(m.active || lasting && !m.gone)
+	m.raised, m.episode.lively = now, now
 	return m.episode
 }
 
+// leftStorm reports whether the subject's part in a storm is over, though others keep that open.
+func (m *member) leftStorm(now time.Time, hold time.Duration) bool {
+	return m.episode.Storm && m.episode.Announced && !m.active && now.Sub(m.raised) >= hold
+}
+
 func (b *book) join(s subject, e *episode) *member {
-	m := &member{subject: s, episode: e}
+	m := &member{subject: s, episode: e, gone: !b.scope.has(s)}
 	if s.Wide {
 		m.Processes = nil
 	}
@@ -72,25 +89,51 @@ func (b *book) join(s subject, e *episode) *member {
 	return m
 }
 
-// episodeFor opens an episode, unless the rule has a storm to join. Its ID rests
-// on the verdicts alone, so a new leader that reads them again finds the same.
-func (b *book) episodeFor(s subject, since int64) *episode {
-	open := 0
+// episodeFor opens an episode, unless the rule has opened too many lately and has a
+// storm that is still gathering. Its ID rests on the verdicts alone, so a new leader
+// that reads them again finds the same.
+func (b *book) episodeFor(s subject, since int64, now time.Time) *episode {
+	var gathering *episode
+	own, lately := 0, 0
 	for _, e := range b.episodes {
-		if e.Rule != s.Rule {
-			continue
-		}
-		if open++; e.Storm {
-			return e
+		switch {
+		case e.Rule != s.Rule:
+		case !e.Storm && now.Sub(e.opened) < b.config.Repeat:
+			own, lately = own+1, lately+1
+		case !e.Storm:
+			own++
+		case !e.Announced:
+			gathering = e
 		}
 	}
+	storm := lately >= ownEpisodes || own >= maxOwnEpisodes
+	if storm && gathering != nil {
+		return gathering
+	}
 	id := sha256.Sum256(s.appendKey(fmt.Append(nil, b.kind, since)))
-	e := &episode{Episode: Episode{
-		ID: fmt.Sprintf("%x", id[:8]), Kind: b.kind, Rule: s.Rule, Since: api.Time(since), Storm: open >= ownEpisodes,
+	e := &episode{opened: now, Episode: Episode{
+		ID: fmt.Sprintf("%x", id[:8]), Kind: b.kind, Rule: s.Rule, Since: api.Time(since), Storm: storm,
 		Processes: s.Processes[:min(len(s.Processes), namesShown)],
 	}}
 	b.episodes = append(b.episodes, e)
 	return e
+}
+
+// gathers reports whether a storm must wait, because its rule had one sent lately.
+func (b *book) gathers(storm *episode, now time.Time) bool {
+	return storm.Storm && !storm.Announced && slices.ContainsFunc(b.episodes, func(e *episode) bool {
+		return e.Storm && e.Rule == storm.Rule && now.Sub(e.announced) < b.config.Repeat
+	})
+}
+
+// setScope clears the subjects that the rules no longer have. Their predicates may
+// wait long for a process that has been switched off, and so say nothing more.
+func (b *book) setScope(s *scope) {
+	b.scope = s
+	for _, m := range b.members {
+		m.gone = !s.has(m.subject)
+		m.set(m.active && !m.gone)
+	}
 }
 
 func (m *member) set(active bool) {
@@ -110,10 +153,9 @@ func (b *book) clear(key []byte) {
 	}
 }
 
-// clearUnless clears every subject that keep rejects.
-func (b *book) clearUnless(keep func(subject) bool) {
+func (b *book) clearAll() {
 	for _, m := range b.members {
-		m.set(m.active && keep(m.subject))
+		m.set(false)
 	}
 }
 
@@ -153,7 +195,9 @@ func (b *book) restore(saved savedEpisode, now time.Time) {
 	e := saved.State
 	e.lively, b.episodes = now, append(b.episodes, e)
 	for _, s := range saved.Active {
-		b.join(s, e).set(true)
+		m := b.join(s, e)
+		m.set(true)
+		m.raised = now
 	}
 	for _, s := range saved.Cleared {
 		b.join(s, e)

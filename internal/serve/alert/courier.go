@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -48,6 +49,7 @@ func (c *courier) run(ctx context.Context) {
 	defer ticker.Stop()
 	for last := ""; next(ctx, ticker); {
 		if set, _ := c.cluster.Rules(); set == nil || !c.cluster.LeadsControl() {
+			c.setFailing(false)
 			continue
 		}
 		if err := c.lead(ctx, ticker); err != nil && ctx.Err() == nil && err.Error() != last {
@@ -55,6 +57,17 @@ func (c *courier) run(ctx context.Context) {
 			c.log.Warn("alerting starts again from its saved state", "error", err)
 		}
 	}
+}
+
+// setFailing adds to the gauge, which receivers on one host share.
+func (c *courier) setFailing(failing bool) {
+	switch gauge := c.undelivered.WithLabelValues(c.to.name); {
+	case failing && !c.failing:
+		gauge.Inc()
+	case !failing && c.failing:
+		gauge.Dec()
+	}
+	c.failing = failing
 }
 
 func next(ctx context.Context, ticker *time.Ticker) bool {
@@ -94,7 +107,9 @@ func (t *term) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if t.verdicts, err = t.cluster.Subscribe(cursor, api.Filter{}); expired(err) {
+	t.verdicts, err = t.cluster.Subscribe(cursor, api.Filter{})
+	if expired(err) {
+		t.tracker.lose()
 		t.verdicts, err = t.cluster.Subscribe("", api.Filter{})
 	}
 	return err
@@ -107,11 +122,12 @@ func expired(err error) bool {
 
 func (t *term) step(ctx context.Context) error {
 	now := time.Now()
-	if set, _ := t.cluster.Rules(); set != nil {
-		t.tracker.setRules(set)
+	if set, version := t.cluster.Rules(); set != nil {
+		t.tracker.setRules(set, int64(version.From) <= now.UnixNano())
 	}
 	if err := t.read(now); expired(err) {
 		// Saving no cursor makes the next term start at the oldest verdict.
+		t.tracker.lose()
 		return errors.Join(err, t.save(ctx, ""))
 	} else if err != nil {
 		return err
@@ -119,8 +135,9 @@ func (t *term) step(ctx context.Context) error {
 	if now.After(t.nextWaits) {
 		t.nextWaits = now.Add(min(max(t.config.WaitFor/4, minWaitsEvery), maxWaitsEvery))
 		limited, cancel := context.WithTimeout(ctx, clusterTimeout)
-		t.tracker.setWaits(t.cluster.Status(limited, waitsListed).Waiting, now)
+		status := t.cluster.Status(limited, waitsListed)
 		cancel()
+		t.tracker.setWaits(status.Waiting, len(status.Stale) == 0, now)
 	}
 	if sent := t.send(ctx, now); sent || now.After(t.nextSave) {
 		t.nextSave = now.Add(saveEvery)
@@ -147,18 +164,19 @@ func (t *term) send(ctx context.Context, now time.Time) bool {
 	episodes := make([]Episode, len(due))
 	for i, e := range due {
 		episodes[i] = e.Episode
+		episodes[i].URL = e.link(cmp.Or(t.config.PageURL, t.cluster.PageURL()))
 	}
-	err := t.to.send(ctx, episodes, now)
+	err := t.to.send(ctx, episodes)
 	t.nextSend = time.Now().Add(sendEvery)
-	result := "failed"
+	result := failed
 	switch {
 	case err == nil:
-		result = "delivered"
+		result = delivered
 		t.tracker.delivered(due, now)
 	case !t.failing && ctx.Err() == nil:
 		t.log.Warn("alerts cannot be delivered, and will be retried", "error", err)
 	}
-	t.failing = err != nil
+	t.setFailing(err != nil)
 	t.messages.WithLabelValues(t.to.name, result).Inc()
 	return err == nil
 }

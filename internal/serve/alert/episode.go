@@ -2,6 +2,7 @@ package alert
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 	"time"
 
@@ -44,6 +45,8 @@ type Episode struct {
 	Since  api.Time `json:"since"`
 	// Cursor names the verdict that best shows the trouble, for `skewmon explain`.
 	Cursor string `json:"cursor,omitempty"`
+	// URL opens the live page on that verdict's evidence.
+	URL string `json:"url"`
 }
 
 const (
@@ -61,7 +64,7 @@ type episode struct {
 	// members counts its subjects, and active those that have not cleared.
 	members, active int
 	// lively is when it last had news, or was announced.
-	lively time.Time
+	opened, announced, lively time.Time
 }
 
 // over reports whether the episode may be resolved. One that the receiver has
@@ -72,6 +75,18 @@ func (e *episode) over(now time.Time, hold time.Duration) bool {
 
 // urgent reports whether there is news that should not wait for the next repeat.
 func (e *episode) urgent() bool { return !e.Announced || e.Proven > 0 && !e.ToldProven }
+
+// link returns the address at which the page shows the episode.
+func (e *Episode) link(page string) string {
+	query := url.Values{}
+	if !e.Storm && len(e.Processes) > 0 {
+		query.Set("process", e.Processes[0])
+	}
+	if e.Cursor != "" {
+		query.Set("verdict", e.Cursor)
+	}
+	return strings.TrimSuffix(strings.TrimSuffix(page, "/")+"/?"+query.Encode(), "?")
+}
 
 func (e *Episode) summarise() string {
 	who := strings.Join(e.Processes, ", ")

@@ -25,6 +25,8 @@ const (
 
 // A redirect would turn the POST into a GET, whose success would mean nothing.
 var client = &http.Client{
+	// Messages are seldom close enough together for a connection to be worth keeping.
+	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
 	Timeout:       postTimeout,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
@@ -33,7 +35,9 @@ var client = &http.Client{
 type receiver struct {
 	// name leaves out the path and password, which may be secrets.
 	name, url string
-	body      func(episodes []Episode, now time.Time) any
+	// clockURL, if set, is asked for the receiver's time, which body is then given.
+	clockURL string
+	body     func(episodes []Episode, now time.Time) any
 }
 
 // Message is the body of a webhook's request.
@@ -46,28 +50,31 @@ func webhookBody(episodes []Episode, _ time.Time) any { return Message{1, episod
 
 // postableAlert is an item of Alertmanager's POST /api/v2/alerts.
 type postableAlert struct {
-	Labels      map[string]string `json:"labels"`
-	Annotations map[string]string `json:"annotations"`
-	StartsAt    time.Time         `json:"startsAt"`
-	EndsAt      time.Time         `json:"endsAt"`
+	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations"`
+	GeneratorURL string            `json:"generatorURL,omitempty"`
+	StartsAt     time.Time         `json:"startsAt"`
+	EndsAt       time.Time         `json:"endsAt"`
 }
 
 var alertNames = map[Kind]string{Violated: "SkewmonViolated", Uncertain: "SkewmonUncertain", Waiting: "SkewmonWaiting"}
 
 // alertmanagerBody keeps all that changes out of the labels, which identify an
-// alert. It starts now, since a process's clock may be hours off: Alertmanager keeps
-// the earliest start that it was given, and takes a missing one to equal the end.
+// alert. Alertmanager compares its times with its own clock, so now must be that clock's.
+// It keeps the earliest start that it was given, and takes a missing one to equal the end.
 func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 	alerts := make([]postableAlert, len(episodes))
 	for i, e := range episodes {
 		a := postableAlert{
-			Labels:      map[string]string{"alertname": alertNames[e.Kind], "rule": e.Rule, "processes": strings.Join(e.Processes, ",")},
-			Annotations: map[string]string{"summary": e.Summary, "since": e.Since.String(), "subjects": strconv.Itoa(e.Subjects)},
-			StartsAt:    now,
-			EndsAt:      now.Add(max(lapseRepeats*c.Repeat, minLapse)),
+			Labels:       map[string]string{"alertname": alertNames[e.Kind], "rule": e.Rule, "processes": strings.Join(e.Processes, ",")},
+			Annotations:  map[string]string{"summary": e.Summary, "since": e.Since.String(), "url": e.URL, "subjects": strconv.Itoa(e.Subjects)},
+			GeneratorURL: e.URL,
+			StartsAt:     now,
+			EndsAt:       now.Add(max(lapseRepeats*c.Repeat, minLapse)),
 		}
 		if e.Storm {
-			a.Labels["storm"], a.Labels["processes"] = "true", ""
+			// With the labels of an older storm, it would be no news.
+			a.Labels["storm"], a.Labels["episode"], a.Labels["processes"] = "true", e.ID, ""
 		}
 		if e.Kind == Violated {
 			a.Annotations["proven"], a.Annotations["possible"] = strconv.FormatUint(e.Proven, 10), strconv.FormatUint(e.Possible, 10)
@@ -86,15 +93,16 @@ func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 func (c *Config) receivers() ([]receiver, error) {
 	var list []receiver
 	for i, raw := range slices.Concat(c.Alertmanagers, c.Webhooks) {
-		r := receiver{"webhook", raw, webhookBody}
+		r := receiver{name: "webhook", url: raw, body: webhookBody}
 		if i < len(c.Alertmanagers) {
-			r = receiver{"alertmanager", strings.TrimSuffix(raw, "/") + "/api/v2/alerts", c.alertmanagerBody}
+			base := strings.TrimSuffix(raw, "/")
+			r = receiver{name: "alertmanager", url: base + "/api/v2/alerts", clockURL: base + "/-/healthy", body: c.alertmanagerBody}
 		}
-		u, err := url.Parse(raw)
-		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		host := webHost(raw)
+		if host == "" {
 			return nil, fmt.Errorf("each --%s must be a URL that starts with http:// or https://", r.name)
 		}
-		r.name += " " + u.Host
+		r.name += " " + host
 		list = append(list, r)
 	}
 	return list, nil
@@ -103,24 +111,54 @@ func (c *Config) receivers() ([]receiver, error) {
 // key is where the receiver's progress is kept in the replicated store.
 func (r *receiver) key() string { return fmt.Sprintf("alert/%.16x", sha256.Sum256([]byte(r.url))) }
 
-func (r *receiver) send(ctx context.Context, episodes []Episode, now time.Time) error {
+func (r *receiver) send(ctx context.Context, episodes []Episode) error {
+	now, err := r.now(ctx)
+	if err != nil {
+		return err
+	}
 	body, err := json.Marshal(r.body(episodes, now))
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(body))
+	status, _, err := exchange(ctx, http.MethodPost, r.url, body)
+	if err == nil && status/100 != 2 {
+		err = fmt.Errorf("it answered %d", status)
+	}
+	return err
+}
+
+// now reads the receiver's clock from the date that any HTTP answer has. That is
+// rounded down, so an alert which ends then has ended.
+func (r *receiver) now(ctx context.Context) (time.Time, error) {
+	if r.clockURL == "" {
+		return time.Now(), nil
+	}
+	_, header, err := exchange(ctx, http.MethodGet, r.clockURL, nil)
+	if date, dateErr := http.ParseTime(header.Get("Date")); dateErr == nil {
+		return date, nil
+	}
+	return time.Now(), err
+}
+
+func exchange(ctx context.Context, method, address string, body []byte) (status int, _ http.Header, _ error) {
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
-		return withoutURL(err)
+		return 0, nil, withoutURL(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := client.Do(request)
 	if err != nil {
-		return withoutURL(err)
+		return 0, nil, withoutURL(err)
 	}
-	if response.StatusCode/100 != 2 {
-		err = fmt.Errorf("it answered %d", response.StatusCode)
+	return response.StatusCode, response.Header, response.Body.Close()
+}
+
+// webHost returns the host of an http or https URL, and otherwise nothing.
+func webHost(raw string) string {
+	if u, err := url.Parse(raw); err == nil && (u.Scheme == "http" || u.Scheme == "https") {
+		return u.Host
 	}
-	return errors.Join(err, response.Body.Close())
+	return ""
 }
 
 func withoutURL(err error) error {

@@ -3,7 +3,6 @@ package alert
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,16 +21,18 @@ type tracker struct {
 	violated, uncertain, waiting *book
 	// doubtSince is when each predicate that is uncertain now became so.
 	doubtSince map[string]int64
-	rules      *rules.Set
-	wide       map[string]bool
-	sent       time.Time
-	key        []byte
+	// rules are the newest, which scope follows once they apply.
+	rules *rules.Set
+	scope *scope
+	wide  map[string]bool
+	sent  time.Time
+	key   []byte
 }
 
 func newTracker(config *Config) *tracker {
 	return &tracker{
 		config: config, doubtSince: map[string]int64{},
-		violated: newBook(Violated), uncertain: newBook(Uncertain), waiting: newBook(Waiting),
+		violated: newBook(Violated, config), uncertain: newBook(Uncertain, config), waiting: newBook(Waiting, config),
 	}
 }
 
@@ -44,7 +45,8 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	t.key = s.appendKey(t.key[:0])
 	switch {
 	case v.Status == verdict.Violated && (v.Proven || !t.config.ProvenOnly):
-		t.violated.raise(t.key, s, v.From, now).count(v.Proven, cursor)
+		// A late violation lies in time that the predicate has left behind, so no clear span need follow.
+		t.violated.raise(t.key, s, v.From, !late, now).count(v.Proven, cursor)
 	case v.Status == verdict.Clear:
 		t.violated.clear(t.key)
 	}
@@ -75,54 +77,50 @@ func (t *tracker) doubt(v *verdict.Verdict, s subject, cursor func() string, now
 	if !ok {
 		since, t.doubtSince[string(t.key)] = v.From, v.From
 	}
-	if time.Duration(v.To-since) >= t.config.UncertainFor {
-		e := t.uncertain.raise(t.key, s, since, now)
+	if time.Duration(v.To-since) >= t.config.UncertainFor && t.scope.has(s) {
+		e := t.uncertain.raise(t.key, s, since, true, now)
 		if reason := v.Reason.String(); e.Reason != reason && (!e.Storm || e.Cursor == "") {
 			e.Reason, e.Cursor = reason, cursor()
 		}
 	}
 }
 
-// setWaits takes the processes that are waited for now.
-func (t *tracker) setWaits(waits []api.Wait, now time.Time) {
-	t.waiting.clearUnless(func(subject) bool { return false })
+// setWaits takes the processes that are waited for now. Unless the list is whole,
+// a process that it lacks may still be waited for.
+func (t *tracker) setWaits(waits []api.Wait, whole bool, now time.Time) {
+	if whole {
+		t.waiting.clearAll()
+	}
 	for _, w := range waits {
-		if s := (subject{Processes: []string{w.Process}}); time.Duration(w.For) >= t.config.WaitFor {
-			t.waiting.raise(s.appendKey(nil), s, now.UnixNano()-int64(w.For), now)
+		s := subject{Processes: []string{w.Process}}
+		if time.Duration(w.For) >= t.config.WaitFor && t.scope.has(s) {
+			t.waiting.raise(s.appendKey(nil), s, now.UnixNano()-int64(w.For), true, now)
 		}
 	}
 }
 
-// setRules clears the predicates that the rules no longer have, since those will
-// get no clear verdict.
-func (t *tracker) setRules(set *rules.Set) {
-	if set == t.rules {
-		return
-	}
-	t.rules, t.wide = set, map[string]bool{}
-	for _, r := range set.Rules {
-		t.wide[r.Name] = r.Over == rules.All
-	}
-	if len(t.violated.members)+len(t.uncertain.members) == 0 {
-		return
-	}
-	edges := map[[2]string]bool{}
-	for _, e := range set.Edges {
-		edges[e] = true
-	}
-	exists := func(s subject) bool {
-		i := slices.IndexFunc(set.Rules, func(r rules.Rule) bool { return r.Name == s.Rule })
-		if i < 0 || s.Wide || t.wide[s.Rule] {
-			return s.Wide && t.wide[s.Rule]
+// setRules takes the newest rules, and whether they apply yet.
+func (t *tracker) setRules(set *rules.Set, apply bool) {
+	if set != t.rules {
+		t.rules, t.wide = set, map[string]bool{}
+		for _, r := range set.Rules {
+			t.wide[r.Name] = r.Over == rules.All
 		}
-		r, a, b := &set.Rules[i], s.Processes[0], s.Processes[len(s.Processes)-1]
-		if r.Over == rules.Neighbours {
-			return edges[[2]string{a, b}] || edges[[2]string{b, a}]
-		}
-		return r.Includes(a) && r.Includes(b)
 	}
-	t.violated.clearUnless(exists)
-	t.uncertain.clearUnless(exists)
+	if apply && (t.scope == nil || t.scope.set != set) {
+		t.scope = newScope(set)
+		for _, b := range t.books() {
+			b.setScope(t.scope)
+		}
+	}
+}
+
+// lose notes that verdicts expired unread. Those may have ended any episode, and
+// the verdicts that are kept will show which still hold.
+func (t *tracker) lose() {
+	for _, b := range t.books() {
+		b.clearAll()
+	}
 }
 
 // due returns what to send now, if anything: the news, or, at each repeat, every
@@ -132,10 +130,11 @@ func (t *tracker) due(now time.Time) (episodes []*episode) {
 	repeat := now.Sub(t.sent) >= t.config.Repeat
 	for _, b := range t.books() {
 		for _, e := range b.episodes {
-			if e.Status = firing; e.over(now, t.config.Hold) {
+			e.Status = firing
+			if e.over(now, t.config.Hold) {
 				e.Status = resolved
 			}
-			if repeat || e.urgent() || e.Status == resolved {
+			if (repeat || e.urgent() || e.Status == resolved) && !b.gathers(e, now) {
 				e.Summary, episodes = e.summarise(), append(episodes, e)
 			}
 		}
@@ -149,7 +148,7 @@ func (t *tracker) delivered(episodes []*episode, now time.Time) {
 	}
 	for _, e := range episodes {
 		if !e.Announced {
-			e.lively = now
+			e.lively, e.announced = now, now
 		}
 		e.Announced, e.ToldProven = true, e.Proven > 0
 	}

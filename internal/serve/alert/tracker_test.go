@@ -2,6 +2,8 @@ package alert
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -134,10 +136,12 @@ func TestOnlyLongUncertaintyAlerts(t *testing.T) {
 
 func TestOnlyLongWaitsAlert(t *testing.T) {
 	s := newScene(t)
-	s.setWaits([]api.Wait{{Process: "long", For: api.Duration(time.Hour)}, {Process: "short", For: api.Duration(time.Second)}}, s.now)
+	s.setWaits([]api.Wait{{Process: "long", For: api.Duration(time.Hour)}, {Process: "short", For: api.Duration(time.Second)}}, true, s.now)
 	s.expect(0, "firing: verdicts are waiting for events from long")
 	s.expect(time.Minute)
-	s.setWaits(nil, s.now)
+	s.setWaits(nil, false, s.now)
+	s.expect(0)
+	s.setWaits(nil, true, s.now)
 	s.expect(0, "resolved: verdicts are waiting for events from long")
 }
 
@@ -145,8 +149,84 @@ func TestRemovingAPredicateResolvesItsEpisode(t *testing.T) {
 	s := newScene(t)
 	s.see(pair("r", verdict.Violated, 1), pair("r", verdict.Violated, 2), pair("gone", verdict.Violated, 1))
 	s.after(0)
-	s.setRules(&rules.Set{Edges: [][2]string{{"t2", "t1"}}, Rules: []rules.Rule{{Name: "r"}}})
+	s.setRules(&rules.Set{Edges: [][2]string{{"t2", "t1"}}, Rules: []rules.Rule{{Name: "r"}}}, true)
 	s.expect(time.Minute, "resolved: r is violated by t2, t3: 0 proven, 1 possible", "resolved: gone is violated by t1, t2: 0 proven, 1 possible")
+}
+
+func TestARemovedProcessStopsAlertingWhateverItsOldPredicatesGoOnToSay(t *testing.T) {
+	s, without := newScene(t), &rules.Set{Edges: [][2]string{{"t1", "t2"}}, Rules: []rules.Rule{{Name: "r"}}}
+	doubt := pair("r", verdict.Uncertain, 2)
+	doubt.Reason, doubt.To = verdict.Gap, int64(time.Hour)
+	trouble := func() {
+		s.see(doubt)
+		s.setWaits([]api.Wait{{Process: "t3", For: api.Duration(time.Hour)}}, true, s.now)
+	}
+	s.setRules(without, false)
+	trouble()
+	s.expect(0, "firing: r is uncertain (gap) for t2, t3", "firing: verdicts are waiting for events from t3")
+	s.expect(time.Minute)
+	s.setRules(without, true)
+	trouble()
+	s.expect(0, "resolved: r is uncertain (gap) for t2, t3", "resolved: verdicts are waiting for events from t3")
+	s.see(pair("r", verdict.Violated, 2))
+	s.expect(0, "firing: r is violated by t2, t3: 0 proven, 1 possible")
+	trouble()
+	s.expect(time.Minute, "resolved: r is violated by t2, t3: 0 proven, 1 possible")
+}
+
+func TestALateViolationNeedsNoClearToResolve(t *testing.T) {
+	s := newScene(t)
+	s.see(pair("r/via/c", verdict.Violated, 1))
+	s.expect(0, "firing: r is violated by t1, t2: 0 proven, 1 possible")
+	s.expect(time.Minute, "resolved: r is violated by t1, t2: 0 proven, 1 possible")
+}
+
+// Whatever is open, each predicate that starts to be violated is in a new alert
+// within one repeat, and those stay few.
+func TestANewViolationAlwaysAlerts(t *testing.T) {
+	s, rng := newScene(t), rand.New(rand.NewPCG(1, 2))
+	s.tracker = newTracker(&Config{Hold: 45 * time.Second, Repeat: time.Minute})
+	firing, unalerted, wellSince, opened := map[string]bool{}, map[int]time.Time{}, map[int]time.Time{}, 0
+	for n := range 400 {
+		wellSince[n] = time.Time{}
+	}
+	const minutes = 30
+	for range minutes * 60 {
+		for range rng.IntN(3) {
+			n := rng.IntN(400)
+			if since, well := wellSince[n]; well && s.now.Sub(since) > 3*time.Minute {
+				unalerted[n] = s.now
+			}
+			s.see(pair("r", verdict.Violated, n))
+			// A tenth stay violated for good.
+			delete(wellSince, n)
+			if n%10 != 0 {
+				s.see(pair("r", verdict.Clear, n))
+				wellSince[n] = s.now
+			}
+		}
+		s.now = s.now.Add(time.Second)
+		due := s.due(s.now)
+		for _, e := range due {
+			labels := fmt.Sprint(s.config.alertmanagerBody([]Episode{e.Episode}, s.now).([]postableAlert)[0].Labels)
+			if !firing[labels] {
+				opened++
+				maps.DeleteFunc(unalerted, func(n int, _ time.Time) bool {
+					return s.violated.members[string(subject{Rule: "r", Processes: pair("r", 0, n).Processes}.appendKey(nil))].episode == e
+				})
+			}
+			firing[labels] = e.Status != resolved
+		}
+		s.delivered(due, s.now)
+		for n, since := range unalerted {
+			if s.now.Sub(since) > time.Minute {
+				t.Fatalf("predicate %d has had no alert", n)
+			}
+		}
+	}
+	if opened > minutes*16 {
+		t.Errorf("%d alerts in %d minutes", opened, minutes)
+	}
 }
 
 func TestAlertmanagerIsToldThatAnAlertHasStarted(t *testing.T) {
