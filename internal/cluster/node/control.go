@@ -81,7 +81,7 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 
 func (h *held) changeRules(ctx context.Context, change rulesChange) (entry.Rules, error) {
 	for {
-		if err := h.Replica.Barrier(ctx); err != nil {
+		if err := h.Barrier(ctx); err != nil {
 			return entry.Rules{}, err
 		}
 		current := h.Machine.Rules()

@@ -82,7 +82,7 @@ func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Ros
 // changeRoster commits what change makes of the newest roster, unless that is the same.
 func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) (*placement.Roster, error)) (*placement.Roster, error) {
 	for {
-		if err := h.Replica.Barrier(ctx); err != nil {
+		if err := h.Barrier(ctx); err != nil {
 			return nil, err
 		}
 		h.report()
@@ -123,7 +123,7 @@ func (h *held) settled(ctx context.Context, holders []uint64) (bool, error) {
 	if !slices.Contains(holders, h.id) {
 		return false, errNotServing
 	}
-	if err := h.Replica.Barrier(ctx); err != nil {
+	if err := h.Barrier(ctx); err != nil {
 		return false, err
 	}
 	status := h.Replica.Status()

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func newMember(t *testing.T, config node.Config) *member {
 
 func (m *member) start() {
 	m.t.Helper()
-	listener, err := net.Listen("tcp", m.config.Address)
+	listener, err := net.Listen("tcp", cmp.Or(m.config.DialVia[m.config.Address], m.config.Address))
 	if err != nil {
 		m.t.Fatal(err)
 	}

@@ -154,7 +154,7 @@ func (n *Node) Sync(ctx context.Context) error {
 }
 
 func (h *held) sync(ctx context.Context, _ none) (none, error) {
-	if err := h.Replica.Barrier(ctx); err != nil {
+	if err := h.Barrier(ctx); err != nil {
 		return false, err
 	}
 	if h.shard == controlShard || h.n.view.Load().layout == nil {

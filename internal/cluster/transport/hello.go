@@ -16,7 +16,7 @@ const (
 	// peerMark starts a peer's connection. A line of JSON follows each way.
 	peerMark = 0xE1
 	// version numbers everything that peers say to each other, the log's entries included.
-	version = 4
+	version = 5
 	// maxLine bounds a hello or a welcome.
 	maxLine = 1024
 	// maxUnchecked bounds the connections of a node that has no cluster yet.
@@ -132,7 +132,7 @@ func (p *Port) judge(conn net.Conn, h hello) string {
 	case isTLS && !p.cfg.IsPeer(new(secure.ConnectionState())):
 		return "the caller has no certificate of this cluster's nodes"
 	case h.Version != version:
-		return fmt.Sprintf("this node speaks peer protocol %d, not %d", version, h.Version)
+		return fmt.Sprintf("this node speaks peer protocol %d, not %d: all nodes of a cluster must run the same release, so stop them all to upgrade", version, h.Version)
 	case cluster != 0 && h.Cluster != 0 && cluster != h.Cluster:
 		return fmt.Sprintf("this node belongs to cluster %016x, and the caller's data to cluster %016x", cluster, h.Cluster)
 	case h.To != p.cfg.Self:

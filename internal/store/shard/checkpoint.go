@@ -9,12 +9,14 @@ import (
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
+	"github.com/skewmon/skewmon/internal/store/shard/released"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// stateVersion covers a checkpoint's state, and the files that it lists.
-const stateVersion = 5
+// stateVersion covers a checkpoint's state, and the files that it lists. Those
+// from released.StateVersion on are read.
+const stateVersion = 6
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20
@@ -33,6 +35,8 @@ var spoolNames = [...]string{"history", "verdicts", "predicates", "rules"}
 type savedState struct {
 	size               int
 	oldest, verdictEnd uint64
+	// outdated says that it is the first release's, from which a restart is slow.
+	outdated bool
 }
 
 // Checkpoint implements replica.Machine. It stalls the applying of entries, so
@@ -40,6 +44,9 @@ type savedState struct {
 func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.released != nil {
+		return m.released.Checkpoint()
+	}
 	b := append(make([]byte, 0, m.saved.size+m.saved.size/16+1), stateVersion)
 	b = m.streams.Append(m.control.appendValues(varint.AppendUints(b, m.events)))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
@@ -56,48 +63,61 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 }
 
 func (m *Machine) noteSaved(state []byte) {
-	m.saved = savedState{len(state), m.retention.expired.nextEntry, m.spools[verdictSpool].End()}
+	m.saved = savedState{size: len(state), oldest: m.retention.expired.nextEntry, verdictEnd: m.spools[verdictSpool].End()}
 }
 
 // CheckpointDue reports whether a checkpoint would free disk space, or spare a
 // restart much work. Only the applying goroutine may call it.
 func (m *Machine) CheckpointDue() bool {
-	return m.retention.expired.nextEntry > m.saved.oldest || m.spools[verdictSpool].End()-m.saved.verdictEnd > replayBytes+4*uint64(m.saved.size)
+	if m.released != nil {
+		return false
+	}
+	return m.saved.outdated || m.retention.expired.nextEntry > m.saved.oldest ||
+		m.spools[verdictSpool].End()-m.saved.verdictEnd > replayBytes+4*uint64(m.saved.size)
 }
 
 // Open implements replica.Machine.
-func (m *Machine) Open(store replica.Store, from replica.Checkpoint) (err error) {
+func (m *Machine) Open(store replica.Store, from replica.Checkpoint) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.store = store
+	if hasVersion(from.State, released.StateVersion) {
+		return m.openReleased(from)
+	}
+	return m.open(from)
+}
+
+func (m *Machine) open(from replica.Checkpoint) (err error) {
 	defer func() {
 		if err != nil {
 			m.close()
 		}
 	}()
 	for i, name := range spoolNames {
-		if m.spools[i], err = spool.Open(store, name, from.Files); err != nil {
+		if m.spools[i], err = spool.Open(m.store, name, from.Files); err != nil {
 			return err
 		}
 	}
-	if err := m.restore(store, from.State); err != nil {
+	if err := m.restore(from.State); err != nil {
 		return fmt.Errorf("reading the checkpoint at entry %d: %w", from.Index, err)
 	}
 	m.noteSaved(from.State)
 	m.showGauges()
+	m.upgrading.Store(false)
 	return nil
 }
 
 // restore relies on an empty state reading as zeros, which mean a new machine.
-func (m *Machine) restore(store replica.Store, state []byte) (err error) {
+func (m *Machine) restore(state []byte) (err error) {
 	r := varint.NewReader(state)
-	if version := r.Byte(); len(state) > 0 && version != stateVersion {
-		return fmt.Errorf("it has format %d, and this program reads format %d", version, stateVersion)
+	if version := r.Byte(); len(state) > 0 && (version < released.StateVersion || version > stateVersion) {
+		return fmt.Errorf("it has format %d, and this program reads formats %d to %d", version, released.StateVersion, stateVersion)
 	}
 	m.events = r.Uint()
 	m.control.readValues(&r)
 	m.streams.Load(&r)
 	m.retention.read(&r)
-	m.history = history.Open(history.Source{Log: store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
+	m.history = history.Open(history.Source{Log: m.store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
 	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
 		return err
 	}
@@ -130,6 +150,9 @@ func (m *Machine) Close() {
 }
 
 func (m *Machine) close() {
+	if m.released != nil {
+		m.released.Close()
+	}
 	m.verdicts.Close()
 	for _, s := range m.spools {
 		if s != nil {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -19,8 +20,10 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
+	"github.com/skewmon/skewmon/internal/store/shard/released"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
@@ -72,14 +75,19 @@ type Machine struct {
 	control  control
 	gauges   gauges
 	report   sharedReport
+	// upgrading is set while released is.
+	upgrading atomic.Bool
 
 	// mu is held for each entry. Readers take it only to look things up.
-	mu sync.Mutex
+	mu    sync.Mutex
+	store replica.Store
 	state
 }
 
 // state is what Open replaces.
 type state struct {
+	// released stands in for all the rest while it replays the first release's log.
+	released *released.Machine
 	// detector is nil while the machine is closed or has no rules.
 	detector    *detect.Detector
 	share       Share
@@ -100,8 +108,15 @@ func New(config Config) *Machine { return &Machine{config: config} }
 
 // Apply implements replica.Machine.
 func (m *Machine) Apply(index uint64, data []byte) error {
-	if err := m.apply(index, data); err != nil {
+	old, err := m.applyReleased(index, data)
+	if err == nil && !old {
+		err = m.apply(index, data)
+	}
+	if err != nil {
 		return fmt.Errorf("applying entry %d: %w", index, err)
+	}
+	if old {
+		return nil
 	}
 	m.verdicts.Publish()
 	if m.config.Applied != nil {
@@ -113,6 +128,9 @@ func (m *Machine) Apply(index uint64, data []byte) error {
 // Flush implements replica.Machine. It reports what has failed in the spools,
 // for the writer or for any reader.
 func (m *Machine) Flush() (err error) {
+	if m.released != nil {
+		return nil
+	}
 	for _, s := range m.spools {
 		err = cmp.Or(err, s.Err())
 	}
@@ -225,17 +243,30 @@ func (m *Machine) setRules(item *entry.Rules) error {
 // compile parses the rules, checks their size for the given processes, and makes
 // their placement the one in force.
 func (m *Machine) compile(source entry.Rules, processes []string) (Rules, error) {
-	set, err := rules.Parse(source.Source, "")
+	set, err := parseRules(source)
 	if err != nil {
-		return Rules{}, fmt.Errorf("this program cannot read version %d of the rules: %w", source.Version, err)
+		return Rules{}, err
 	}
 	if err := set.CheckSize(processes); err != nil {
 		return Rules{}, err
 	}
-	if m.config.Share != nil {
-		m.share = m.config.Share(set, source.Placement)
-	}
+	m.share = m.shareOf(set, source.Placement)
 	return Rules{source, set}, nil
+}
+
+func parseRules(stored entry.Rules) (*rules.Set, error) {
+	set, err := rules.Parse(stored.Source, "")
+	if err != nil {
+		return nil, fmt.Errorf("this program cannot read version %d of the rules: %w", stored.Version, err)
+	}
+	return set, nil
+}
+
+func (m *Machine) shareOf(set *rules.Set, placement []byte) Share {
+	if m.config.Share == nil {
+		return Share{}
+	}
+	return m.config.Share(set, placement)
 }
 
 func (m *Machine) detectorConfig(set *rules.Set) detect.Config {

@@ -98,7 +98,11 @@ type watchedMachine struct {
 
 func (m watchedMachine) Apply(index uint64, data []byte) error {
 	m.g.sampler.began = m.g.now()
-	return m.Machine.Apply(index, data)
+	err := m.Machine.Apply(index, data)
+	if err == nil {
+		m.g.appliedAt.Store(int64(m.g.now()))
+	}
+	return err
 }
 
 // Close may be followed by an Open at an older entry, as the replica repairs itself.
@@ -224,7 +228,7 @@ func lastSeq(f *event.Frame) uint64 { return f.Seq + uint64(f.Count) - 1 }
 
 // applied passes an entry's outcome to whoever proposed it.
 func (g *Group) applied(o *shard.Outcome) {
-	if g.appliedAt.Store(int64(g.now())); len(o.Frames) > 0 {
+	if len(o.Frames) > 0 {
 		g.fedAt.Store(int64(g.now()))
 	}
 	g.mu.Lock()

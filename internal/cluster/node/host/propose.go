@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -204,12 +205,21 @@ func (g *Group) watchPressure(ctx context.Context) {
 	}
 }
 
+// Barrier returns once the Machine shows all that was committed before the call.
+func (g *Group) Barrier(ctx context.Context) error {
+	if err := g.Replica.Barrier(ctx); err != nil {
+		return err
+	}
+	return outlast(ctx, g.Machine.Upgrading)
+}
+
 // Drain returns once the detector has no work left.
-func (g *Group) Drain(ctx context.Context) error {
-	for g.Machine.Backlog() {
-		select {
-		case <-time.After(time.Millisecond):
-		case <-ctx.Done():
+func (g *Group) Drain(ctx context.Context) error { return outlast(ctx, g.Machine.Backlog) }
+
+// outlast returns once a condition no longer holds.
+func outlast(ctx context.Context, holds func() bool) error {
+	for holds() {
+		if !ctxtime.Sleep(ctx, time.Millisecond) {
 			return ctx.Err()
 		}
 	}

@@ -24,8 +24,8 @@ type Decoder struct {
 // Open starts on an entry. The items share its memory.
 func (d *Decoder) Open(data []byte) error {
 	d.size, d.r, d.templates = len(data), varint.NewReader(data), d.templates[:0]
-	if version := d.r.Byte(); version != Version {
-		return fmt.Errorf("the entry has format %d, and this program reads format %d", version, Version)
+	if version := d.r.Byte(); version < oldestVersion || version > Version {
+		return fmt.Errorf("the entry has format %d, and this program reads formats %d to %d", version, oldestVersion, Version)
 	}
 	d.ID = ID{d.r.Uint(), d.r.Uint()}
 	return d.r.Err()

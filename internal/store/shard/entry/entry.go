@@ -12,8 +12,11 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Version is the first byte of every entry.
-const Version = 2
+// Version is the first byte of every new entry. Those from oldestVersion on are read.
+const (
+	Version       = 3
+	oldestVersion = 2
+)
 
 // A frame's first byte has its top bit clear. Its parts follow in this order:
 // handle or stream, seq, count, measurement, memo, body.

@@ -1,0 +1,267 @@
+package node_test
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// killedCluster is an archive of a cluster that was killed on the first release. The
+// script beside it says what it holds.
+type killedCluster struct {
+	t       *testing.T
+	archive fs.FS
+	members []*member
+}
+
+func openKilled(t *testing.T, name string) *killedCluster {
+	t.Helper()
+	archive, err := zip.OpenReader("../../store/shard/released/testdata/" + name + ".zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = archive.Close() })
+	c := &killedCluster{t: t, archive: archive}
+	// The nodes keep the addresses that name them, and are reached on free ports.
+	ports := map[string]string{}
+	for i := range 3 {
+		m, folder := newMember(t, node.Config{AnyHost: true, DialVia: ports}), fmt.Sprint("node-", i)
+		roster, err := vfs.ReadSealed(c.unpack(folder, m), path.Join(m.config.Dir, "roster"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		name, _, _ := strings.Cut(string(roster), "\n")
+		ports[name], m.config.Address, c.members = m.config.Address, name, append(c.members, m)
+	}
+	for _, m := range c.members {
+		m.config.Peers = addresses(c.members)
+	}
+	return c
+}
+
+func (c *killedCluster) file(name string) string {
+	c.t.Helper()
+	content, err := fs.ReadFile(c.archive, name)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return string(content)
+}
+
+func (c *killedCluster) unpack(folder string, m *member) vfs.FS {
+	c.t.Helper()
+	err := fs.WalkDir(c.archive, folder, func(name string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() {
+			return err
+		}
+		return vfs.WriteFile(m.config.FS, m.config.Dir+strings.TrimPrefix(name, folder), []byte(c.file(name)))
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return m.config.FS
+}
+
+// cutPower stops a member, and leaves it what a power cut would of its disk.
+func (m *member) cutPower() {
+	disk, _ := m.config.FS.(*vfs.Mem)
+	left := disk.Crash()
+	m.stop()
+	m.config.FS = left
+}
+
+// given is a verdict as the first release wrote it.
+type given struct {
+	Rule, Status, Certainty, Basis, Reason, From, To, Epsilon, Cursor string
+	Processes                                                         []string
+	Intervals                                                         []struct {
+		Process, Start, End string
+		Seq                 uint64
+		State               map[string]int
+	}
+}
+
+func parseGiven(t *testing.T, lines string) (all []given) {
+	t.Helper()
+	for line := range strings.Lines(lines) {
+		var v given
+		if err := json.Unmarshal([]byte(line), &v); err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, v)
+	}
+	return all
+}
+
+func (m *member) given(after string) []given {
+	m.t.Helper()
+	var lines strings.Builder
+	m.must(func(ctx context.Context) error {
+		lines.Reset()
+		return m.Verdicts(ctx, client.Query{After: after, Status: "all"}, func(line []byte) error {
+			_, err := fmt.Fprintln(&lines, strings.TrimSpace(string(line)))
+			return err
+		})
+	})
+	return parseGiven(m.t, lines.String())
+}
+
+// byPlace keys verdicts by their shard and ordinal. The rest of a cursor depends on
+// how the shards' verdicts were interleaved.
+func byPlace(verdicts []given) map[string]string {
+	places := map[string]string{}
+	for _, v := range verdicts {
+		shard := 0
+		if before, _, marked := strings.Cut(v.Cursor, "_"); marked {
+			shard = strings.Count(before, ".")
+		}
+		parts := strings.Split(strings.Replace(v.Cursor, "_", ".", 1), ".")
+		v.Cursor = ""
+		places[fmt.Sprint(parts[0], " shard ", shard, " verdict ", parts[1+shard])] = fmt.Sprint(v)
+	}
+	return places
+}
+
+// pairsViolated names the violations of the pair rules that were in force throughout.
+func pairsViolated(verdicts []given, skip string) (names []string) {
+	for _, v := range verdicts {
+		rule, _, _ := strings.Cut(v.Rule, "/via/")
+		if v.Status == "violated" && (rule == "shared" || rule == "zero") && !slices.Contains(v.Processes, skip) {
+			a, b := fmt.Sprint(v.Intervals[0].Process, "#", v.Intervals[0].Seq), fmt.Sprint(v.Intervals[1].Process, "#", v.Intervals[1].Seq)
+			names = append(names, rule+" "+min(a, b)+" "+max(a, b))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// checkKept compares what each node serves with what the release had served.
+func (c *killedCluster) checkKept(expiring bool) {
+	t := c.t
+	published := byPlace(parseGiven(t, c.file("published.jsonl")))
+	var want, got struct {
+		Version      int
+		From, Source string
+	}
+	for _, m := range c.members {
+		kept, same := byPlace(m.given("")), 0
+		for place, v := range published {
+			if kept[place] == v {
+				same++
+			} else if kept[place] != "" || !expiring {
+				t.Fatalf("%s was\n%s\nand is now\n%s", place, v, kept[place])
+			}
+		}
+		if same < 200 {
+			t.Fatalf("only %d of %d verdicts are kept", same, len(published))
+		}
+		body, err := m.Open(t.Context(), "GET", "/v1/rules", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = errors.Join(json.NewDecoder(body).Decode(&got), json.Unmarshal([]byte(c.file("rules.json")), &want), body.Close())
+		if err != nil || got != want {
+			t.Fatalf("the rules are %+v, %v; want %+v", got, err, want)
+		}
+	}
+	for _, process := range []string{"t0", "t3", "t5", "y"} {
+		if !expiring {
+			got, want := eventsOf(t, c.members[0].events(process), process), eventsOf(t, c.file("before.jsonl"), process)
+			if !slices.Equal(got, want) {
+				t.Fatalf("%s has the events\n%v\nwant\n%v", process, got, want)
+			}
+		}
+	}
+}
+
+func eventsOf(t *testing.T, lines, process string) (events []string) {
+	t.Helper()
+	for line := range strings.Lines(lines) {
+		var e struct {
+			Process  string
+			Seq      uint64
+			State    map[string]int
+			Received []struct{ Seq uint64 }
+		}
+		if err := json.Unmarshal([]byte(line), &e); err != nil {
+			t.Fatal(err)
+		}
+		if e.Process == process {
+			events = append(events, fmt.Sprint(e))
+		}
+	}
+	return events
+}
+
+// checkCarriesOn sends the remaining events. A subscriber that resumes from its last
+// cursor must end up with every violation once.
+func (c *killedCluster) checkCarriesOn(expiring bool) {
+	t, skip := c.t, ""
+	if expiring {
+		skip = "x" // One of its violations waits for a relay, and is past retention.
+	}
+	published := parseGiven(t, c.file("published.jsonl"))
+	want := pairsViolated(parseGiven(t, c.file("violations.jsonl")), skip)
+	c.members[1].send(c.file("after.jsonl"))
+	var got []string
+	defer func() {
+		if t.Failed() {
+			t.Logf("the violations are\n%v\nwant\n%v", got, want)
+		}
+	}()
+	await.Until(t, "every violation", func() bool {
+		got = pairsViolated(append(c.members[2].given(published[len(published)-1].Cursor), published...), skip)
+		return len(got) >= len(want)
+	})
+	if !slices.Equal(got, want) {
+		t.Fatal("violations were lost or repeated")
+	}
+	await.Until(t, "all nodes to give the same verdicts", func() bool {
+		first := byPlace(c.members[0].given(""))
+		return maps.Equal(first, byPlace(c.members[1].given(""))) && maps.Equal(first, byPlace(c.members[2].given("")))
+	})
+}
+
+func TestAClusterKilledOnTheFirstReleaseCarriesOn(t *testing.T) {
+	for _, name := range []string{"one-shard", "three-shards", "expiring"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := openKilled(t, name)
+			startAll(c.members)
+			c.checkKept(name == "expiring")
+			c.checkCarriesOn(name == "expiring")
+		})
+	}
+}
+
+func TestAnUpgradeSurvivesPowerCuts(t *testing.T) {
+	t.Parallel()
+	c := openKilled(t, "three-shards")
+	// The cuts fall during the replay, and on both sides of the handover.
+	for wait := time.Millisecond; wait < time.Second; wait *= 2 {
+		for _, m := range c.members {
+			m.start()
+		}
+		time.Sleep(wait)
+		for _, m := range c.members {
+			m.cutPower()
+		}
+	}
+	startAll(c.members)
+	c.checkKept(false)
+	c.checkCarriesOn(false)
+}

@@ -1,0 +1,81 @@
+package match
+
+import (
+	"math"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// band is the matcher of a rule that needs a number to be near on both sides. It
+// cuts the numbers into bands of that distance, so that only states in the same
+// band or the next can match.
+type band struct {
+	*matcher
+	slot int
+	// distance is the constant, whose kind the field is expected to share.
+	distance value
+}
+
+// findBand looks among a condition's parts for limits on both a.f - b.f and
+// b.f - a.f, or on math.abs of either.
+func findBand(l *lowering, parts []ast.Expr) (b band, found bool) {
+	limited := map[int]sides{}
+	limits := map[int]value{}
+	for _, part := range parts {
+		slot, minuends, limit := limitedDifference(l, part)
+		if minuends == 0 {
+			continue
+		}
+		if old, ok := limits[slot]; !ok || float(limit) > float(old) {
+			limits[slot] = limit
+		}
+		if limited[slot] |= minuends; limited[slot] == sideA|sideB {
+			return band{slot: slot, distance: limits[slot]}, true
+		}
+	}
+	return band{}, false
+}
+
+// limitedDifference recognises x.f - y.f < constant, and returns the side of x.
+// That is both sides under math.abs, and none if e is anything else.
+func limitedDifference(l *lowering, e ast.Expr) (slot int, minuends sides, limit value) {
+	args := arguments(e, operators.Less)
+	if args == nil {
+		args = arguments(e, operators.LessEquals)
+	}
+	if args == nil || !numeric(literal(args[1])) || !(float(literal(args[1])) > 0) {
+		return 0, 0, noValue
+	}
+	difference := args[0]
+	if inner := arguments(difference, "math.abs"); inner != nil {
+		difference, minuends = inner[0], sideA|sideB
+	}
+	terms := arguments(difference, operators.Subtract)
+	if terms == nil || !isField(terms[0]) || !isField(terms[1]) {
+		return 0, 0, noValue
+	}
+	x, slot, xOK := l.field(terms[0])
+	y, other, yOK := l.field(terms[1])
+	if !xOK || !yOK || x == y || slot != other {
+		return 0, 0, noValue
+	}
+	return slot, minuends | x, literal(args[1])
+}
+
+func (m *band) Reach() Class { return 1 }
+
+func (m *band) Class(s event.State) Class {
+	if m.matcher.Class(s) == Never {
+		return Never
+	}
+	v := m.load(&m.a, s)[m.slot]
+	// The margins keep rounding and overflow from parting two near numbers.
+	number := float(v) / (float(m.distance) * 1.001)
+	if v.Kind != m.distance.Kind || !(math.Abs(number) < 1<<30 && math.Abs(float(v)) < 1<<50) {
+		return Wild
+	}
+	return hashClass(uint64(int64(math.Floor(number))))
+}

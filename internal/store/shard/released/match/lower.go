@@ -1,0 +1,223 @@
+package match
+
+import (
+	"slices"
+	"strings"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/types"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// A term is an expression lowered to a closure. It reads the fields of a (or p)
+// and of b, by slot, and gives either CEL's own result or noValue. Because CEL's
+// && and || ignore an error when the other side decides, a term can be sure of
+// the whole while it is unsure of a part.
+type term func(a, b []value) value
+
+// sides is the set of states that an expression reads.
+type sides uint8
+
+const (
+	sideA sides = 1 << iota
+	sideB
+)
+
+var (
+	unary = map[string]func(value) value{
+		operators.LogicalNot: not, operators.Negate: negate, "math.abs": abs, "double": toDouble,
+	}
+	binary = map[string]func(x, y value) value{
+		operators.Equals: equal, operators.NotEquals: func(x, y value) value { return not(equal(x, y)) },
+		operators.Add: add, operators.Subtract: subtract, operators.Multiply: multiply,
+		operators.Divide: divide, operators.Modulo: remainder,
+		"startsWith": onText(strings.HasPrefix), "endsWith": onText(strings.HasSuffix), "contains": onText(strings.Contains),
+	}
+	// orderings holds each comparison's result for less, equal and greater.
+	orderings = map[string][3]bool{
+		operators.Less: {true, false, false}, operators.LessEquals: {true, true, false},
+		operators.Greater: {false, false, true}, operators.GreaterEquals: {false, true, true},
+	}
+)
+
+// lowering gives each field that a condition reads a slot.
+type lowering struct{ fields []string }
+
+func constant(v value) term { return func(_, _ []value) value { return v } }
+
+func (l *lowering) lower(e ast.Expr) term {
+	if side, slot, ok := l.field(e); ok {
+		return readField(side, slot, e.Kind() == ast.SelectKind && e.AsSelect().IsTestOnly())
+	}
+	switch e.Kind() {
+	case ast.LiteralKind:
+		return constant(literal(e))
+	case ast.CallKind:
+		return l.call(e.AsCall())
+	default:
+		return constant(noValue)
+	}
+}
+
+func literal(e ast.Expr) value {
+	switch v := e.AsLiteral().(type) {
+	case types.Bool:
+		return boolean(bool(v))
+	case types.Int:
+		return integer(int64(v))
+	case types.Double:
+		return double(float64(v))
+	case types.String:
+		return value{Kind: event.String, Text: string(v)}
+	case types.Null:
+		return value{Kind: event.Null}
+	default:
+		return noValue
+	}
+}
+
+// field recognises a.name, a["name"] and has(a.name).
+func (l *lowering) field(e ast.Expr) (side sides, slot int, ok bool) {
+	var state ast.Expr
+	var name string
+	switch args := arguments(e, operators.Index); {
+	case e.Kind() == ast.SelectKind:
+		state, name = e.AsSelect().Operand(), e.AsSelect().FieldName()
+	case args != nil && literal(args[1]).Kind == event.String:
+		state, name = args[0], literal(args[1]).Text
+	}
+	if state == nil || state.Kind() != ast.IdentKind || reads(state) == 0 {
+		return 0, 0, false
+	}
+	if slot = slices.Index(l.fields, name); slot < 0 {
+		slot, l.fields = len(l.fields), append(l.fields, name)
+	}
+	return reads(state), slot, true
+}
+
+func readField(side sides, slot int, presence bool) term {
+	read := term(func(a, _ []value) value { return a[slot] })
+	if side == sideB {
+		read = func(_, b []value) value { return b[slot] }
+	}
+	if !presence {
+		return read
+	}
+	return func(a, b []value) value {
+		if kind := read(a, b).Kind; kind != unsure {
+			return boolean(kind != absent)
+		}
+		return noValue
+	}
+}
+
+func (l *lowering) call(call ast.CallExpr) term {
+	name, args := call.FunctionName(), call.Args()
+	if call.IsMemberFunction() {
+		args = slices.Concat([]ast.Expr{call.Target()}, args)
+	}
+	terms := make([]term, len(args))
+	for i, arg := range args {
+		terms[i] = l.lower(arg)
+	}
+	switch results, ordering := orderings[name]; {
+	case name == operators.LogicalAnd || name == operators.LogicalOr:
+		return logical(terms[0], terms[1], name == operators.LogicalOr)
+	case name == operators.Conditional:
+		return conditional(terms[0], terms[1], terms[2])
+	case name == operators.In && args[1].Kind() == ast.ListKind:
+		return member(terms[0], args[1].AsList().Elements())
+	case ordering:
+		return compare(terms[0], terms[1], results)
+	case len(terms) == 1 && unary[name] != nil:
+		f, x := unary[name], terms[0]
+		return func(a, b []value) value { return f(x(a, b)) }
+	case len(terms) == 2 && binary[name] != nil:
+		f, x, y := binary[name], terms[0], terms[1]
+		return func(a, b []value) value { return f(x(a, b), y(a, b)) }
+	default:
+		return constant(noValue)
+	}
+}
+
+// logical is || if true decides the result, and && if false does.
+func logical(x, y term, decides bool) term {
+	return func(a, b []value) value {
+		left := x(a, b)
+		if is(left, decides) {
+			return left
+		}
+		if right := y(a, b); is(right, decides) || left.Kind == event.Bool && right.Kind == event.Bool {
+			return right
+		}
+		return noValue
+	}
+}
+
+func conditional(test, yes, no term) term {
+	return func(a, b []value) value {
+		result := noValue
+		if t := test(a, b); is(t, true) {
+			result = yes(a, b)
+		} else if is(t, false) {
+			result = no(a, b)
+		}
+		return result
+	}
+}
+
+func compare(x, y term, results [3]bool) term {
+	return func(a, b []value) value {
+		if sign, ok := order(x(a, b), y(a, b)); ok {
+			return boolean(results[sign+1])
+		}
+		return noValue
+	}
+}
+
+// member lowers `in` for a list of constants.
+func member(x term, list []ast.Expr) term {
+	items := make([]value, len(list))
+	for i, e := range list {
+		if items[i] = literal(e); items[i].Kind == unsure {
+			return constant(noValue)
+		}
+	}
+	return func(a, b []value) value {
+		v := x(a, b)
+		if v.Kind >= unsure {
+			return noValue
+		}
+		return boolean(slices.ContainsFunc(items, func(item value) bool { return is(equal(v, item), true) }))
+	}
+}
+
+// arguments returns those of e if it calls the function, or else nil.
+func arguments(e ast.Expr, function string) []ast.Expr {
+	if e.Kind() == ast.CallKind && e.AsCall().FunctionName() == function {
+		return e.AsCall().Args()
+	}
+	return nil
+}
+
+// conjuncts splits e at its outermost &&s.
+func conjuncts(e ast.Expr) []ast.Expr {
+	if args := arguments(e, operators.LogicalAnd); args != nil {
+		return append(conjuncts(args[0]), conjuncts(args[1])...)
+	}
+	return []ast.Expr{e}
+}
+
+func reads(e ast.Expr) (s sides) {
+	ast.PreOrderVisit(e, ast.NewExprVisitor(func(e ast.Expr) {
+		switch e.AsIdent() {
+		case "a", "p":
+			s |= sideA
+		case "b":
+			s |= sideB
+		}
+	}))
+	return s
+}
