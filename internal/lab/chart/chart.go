@@ -76,7 +76,7 @@ func Number(v float64) string {
 		return "∞"
 	case math.IsNaN(v):
 		return "–"
-	case v >= 100:
+	case math.Abs(v) >= 100:
 		return strconv.FormatFloat(v, 'f', 0, 64)
 	}
 	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(v, 'g', 3, 64), 64)

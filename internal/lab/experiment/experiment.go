@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -50,7 +51,8 @@ type Experiment struct {
 }
 
 // Run fills dir, and returns what it found.
-func (e *Experiment) Run(ctx context.Context, dir string) (*report.Report, error) {
+func (e *Experiment) Run(ctx context.Context, dir string) (_ *report.Report, err error) {
+	defer scenario.CatchProgram(&err)
 	if e.Scenario.Skew != nil && e.Engine == Live {
 		return nil, errors.New("a skew study needs the true time of every event, and so runs only on the sim engine")
 	}
@@ -98,6 +100,7 @@ func write(dir, name string, content func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
+	defer f.Close() // in case content panics
 	w := bufio.NewWriter(f)
 	return errors.Join(content(w), w.Flush(), f.Close())
 }
@@ -129,7 +132,8 @@ func (e *Experiment) find(ctx context.Context) (*report.Report, error) {
 // compare plays every trial at every rate in both modes.
 func (e *Experiment) compare(ctx context.Context, progress func(total int)) ([]measure.Result, error) {
 	s := e.Scenario
-	play := func(run *schedule.Trial, _ float64, mode world.Mode) (measure.Result, error) {
+	play := func(run *schedule.Trial, _ float64, mode world.Mode) (_ measure.Result, err error) {
+		defer scenario.CatchProgram(&err)
 		return sim.Run(run, mode)
 	}
 	runs, running := errgroup.WithContext(ctx)
@@ -145,15 +149,16 @@ func (e *Experiment) compare(ctx context.Context, progress func(total int)) ([]m
 			return engine.Run(ctx, run.Number, rate, mode)
 		}
 	}
+	defer func() { _ = runs.Wait() }() // drawing a schedule calls the program, which may panic
 	results := make([]measure.Result, s.Trials*len(s.Rates)*len(world.Modes))
-	next := results
+	failures, first := make([]error, len(results)), 0
 	for number := 1; number <= s.Trials && running.Err() == nil; number++ {
 		trial := schedule.New(s, e.Seed, number)
 		for _, rate := range s.Rates {
 			for i := range world.Modes {
 				// The modes take turns to go first, so that neither always meets a warmer machine.
 				mode := world.Modes[(i+number)%2]
-				r := &next[mode]
+				r, failure := &results[first+int(mode)], &failures[first+int(mode)]
 				runs.Go(func() (err error) {
 					if running.Err() != nil {
 						return nil // the cause is returned below
@@ -161,16 +166,20 @@ func (e *Experiment) compare(ctx context.Context, progress func(total int)) ([]m
 					defer progress(len(results))
 					run := trial.At(rate)
 					*r, err = play(run, rate, mode)
+					if err != nil {
+						*failure = fmt.Errorf("trial %d, %v: %w", number, mode, err)
+						return err
+					}
 					r.Trial, r.Rate, r.Mode, r.Planned = number, rate, mode, run.Planned()
 					if number > 1 {
-						r.Seen.Violated.Edges, r.Seen.Unclear.Edges, r.True.Violated.Edges = nil, nil, nil // only the first is drawn
+						r.DropTimelines() // only the first is drawn
 					}
-					return err
+					return nil
 				})
 			}
-			next = next[len(world.Modes):]
+			first += len(world.Modes)
 		}
 	}
-	err := runs.Wait()
-	return results, cmp.Or(ctx.Err(), err)
+	_ = runs.Wait() // the earliest trial's failure is shown, not the quickest
+	return results, cmp.Or(ctx.Err(), cmp.Or(failures...))
 }

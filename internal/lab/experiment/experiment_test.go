@@ -68,11 +68,14 @@ func TestReplayIsIdenticalOnAnyNumberOfCores(t *testing.T) {
 func TestAnswers(t *testing.T) {
 	const towers = "name: <script>x</script>\ntopology: {kind: hexagonal, towers: 49}\nduration: 100ms\n"
 	for text, want := range map[string]string{
-		"trials: 10\nnetwork: {delay: 1ms}\noptions: {channels: 20}":                 `lock-free converges [\d.]+ times sooner than locking`,
-		"trials: 20\nfaults: [{kind: stale-read, age: 10ms, rate: 500, sweep: [0]}]": `(?s)locking converges [\d.]+ times sooner.*break even at about`,
-		"trials: 2":                         "do not settle",
-		"trials: 2\noptions: {channels: 2}": `(?s)neither mode.*In 2 of 2 lock-free runs and 2 of 2 locking ones`,
-		"trials: 2\nhop_rate: 1000\noptions: {channels: 20}": "lock-free usually does not",
+		"trials: 10\nnetwork: {delay: 1ms}\noptions: {channels: 20}":                 `lock-free does better on time in violation and convergence`,
+		"trials: 20\nfaults: [{kind: stale-read, age: 10ms, rate: 500, sweep: [0]}]": `(?s)locking does better on .*recovery from stale reads.*cross over on time in violation: lock-free is ahead at 0 .* locking at 500`,
+		"trials: 2":                         "show no winner.*needs 6 trials",
+		"trials: 2\noptions: {channels: 2}": `(?s)no winner.*2 lock-free and 2 locking had not converged`,
+		"trials: 6\nhop_rate: 1000\noptions: {channels: 20}":       `Convergence: at least [\d.]+ ms lock-free, [\d.]+ ms locking. Locking is ahead by at least`,
+		"trials: 2\nclocks: {spread: 50ms}":                        "the monitor was uncertain",
+		"trials: 2\nfaults: [{kind: crash, at: [90ms], for: 1ms}]": "Recovery from crashes: not measured",
+		"trials: 2\nfaults: [{kind: perturb, rate: 100}]":          "another fault struck",
 	} {
 		s := labtest.Scenario(t, towers+text)
 		dir, rows := run(t, &Experiment{Scenario: s, Seed: 1, Engine: Sim})

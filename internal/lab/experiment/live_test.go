@@ -51,7 +51,9 @@ func checkLive(t *testing.T, config live.Config) {
 			f, _ := strconv.ParseFloat(row[column], 64)
 			return f
 		}
-		if row["converged"] != "true" || row["faults_delivered"] != "3" || number("steps") == 0 || number("true_ms") < 200 ||
+		if row["converged"] != "true" || row["faults_delivered"] != "3" || number("steps") == 0 || row["crash_timed"] != "1" || row["pause_timed"] != "1" ||
+			row["partition_timed"] != "1" || row["crash_censored"] != "0" || number("crash_recovery_true_ms") == 0 ||
+			number("crash_recovery_true_ms") < number("crash_recovery_min_ms") || number("crash_recovery_true_ms") > number("crash_recovery_max_ms") ||
 			number("true_ms") < number("converged_min_ms") || number("true_ms") > number("converged_max_ms") ||
 			(row["mode"] == "locking") != (number("lock_messages") > 0) {
 			t.Errorf("got %v", row)
@@ -120,7 +122,7 @@ func TestAProgramFromAnotherModule(t *testing.T) {
 	for _, args := range []string{"go build -o power .", "./power lab run scenario.yaml --seed 2 --out out", "./power lab replay out"} {
 		cmd := exec.CommandContext(t.Context(), strings.Fields(args)[0], strings.Fields(args)[1:]...)
 		cmd.Dir = dir
-		if out, err := cmd.CombinedOutput(); err != nil || strings.HasSuffix(args, " out") && !strings.Contains(string(out), "lock-free converges") {
+		if out, err := cmd.CombinedOutput(); err != nil || strings.HasSuffix(args, " out") && !strings.Contains(string(out), "Lock-free is ahead") {
 			t.Fatalf("%s: %v\n%s", args, err, out)
 		}
 	}

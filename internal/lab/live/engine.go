@@ -220,7 +220,7 @@ func (e *Engine) Run(ctx context.Context, trial int, rate float64, mode world.Mo
 	}
 	origin := time.Now().Add(lead).UnixNano()
 	e.monitor.watch(e.scenario, origin)
-	outcomes := make([]Outcome, len(e.hosts))
+	outcomes := make([]measure.Record, len(e.hosts))
 	var running errgroup.Group
 	for host := range e.hosts {
 		order := Order{Trial: trial, Rate: rate, Mode: mode, Origin: origin, Start: origin + int64(offsets[host]), Peers: e.peers}
@@ -229,11 +229,9 @@ func (e *Engine) Run(ctx context.Context, trial int, rate float64, mode world.Mo
 	if err := running.Wait(); err != nil {
 		return measure.Result{}, cmp.Or(ctx.Err(), err)
 	}
-	var all Outcome
+	var all measure.Record
 	for _, o := range outcomes {
-		all.add(o)
+		all.Add(o)
 	}
-	slices.SortStableFunc(all.Changes, func(a, b measure.Change) int { return cmp.Compare(a.At, b.At) })
-	seen, err := e.monitor.conclude(ctx, doubt)
-	return measure.Result{Tally: all.Tally, Seen: seen, True: measure.Truth(e.scenario, all.Changes)}, err
+	return e.monitor.conclude(ctx, all, doubt)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/schedule"
+	"github.com/skewmon/skewmon/internal/lab/world"
 )
 
 const (
@@ -140,13 +141,13 @@ func (h *Host) Open(session Session, sockets *[]netip.AddrPort) error {
 }
 
 // Run plays the host's part of one run.
-func (h *Host) Run(order Order, outcome *Outcome) error {
+func (h *Host) Run(order Order, outcome *measure.Record) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.scenario == nil || slices.Contains(h.workers, nil) || len(order.Peers) != h.scenario.Processes()+1 {
 		return errors.New("the host is not ready for this run")
 	}
-	outcomes := make([]Outcome, len(h.workers))
+	outcomes := make([]measure.Record, len(h.workers))
 	var running errgroup.Group
 	outages := sync.OnceValue(func() []schedule.Outage {
 		return schedule.New(h.scenario, h.session.Seed, order.Trial).At(order.Rate).Outages()
@@ -156,13 +157,13 @@ func (h *Host) Run(order Order, outcome *Outcome) error {
 	}
 	err := running.Wait()
 	for _, o := range outcomes {
-		outcome.add(o)
+		outcome.Add(o)
 	}
 	return err
 }
 
 // conduct takes one process through a run, with its kills and freezes.
-func (h *Host) conduct(i int, order Order, outages func() []schedule.Outage, outcome *Outcome) error {
+func (h *Host) conduct(i int, order Order, outages func() []schedule.Outage, outcome *measure.Record) error {
 	process, start := h.session.Processes[i], instant(order.Start)
 	deadline := start.Add(h.scenario.End() + patience)
 	h.workers[i].play(order, deadline)
@@ -178,12 +179,16 @@ func (h *Host) conduct(i int, order Order, outages func() []schedule.Outage, out
 		switch w := h.workers[i]; {
 		case o.Over:
 			err = w.Thaw()
+			outcome.FaultEnds = append(outcome.FaultEnds, measure.FaultEnd{FaultEnd: world.FaultEnd{Kind: o.Kind, At: o.At}, Over: time.Since(start)})
 		case o.Kind == scenario.Pause:
 			err = w.Freeze()
 		default:
 			w.Kill()
-			before := <-w.played // it ends in an error, of course
-			outcome.add(before.Outcome)
+			before := <-w.played
+			if errors.As(before.err, new(workerFailure)) {
+				return before.err // any other error is the kill's doing
+			}
+			outcome.Add(before.Record)
 			for tower, end := h.scenario.Towers(process); tower < end; tower++ {
 				outcome.Changes = append(outcome.Changes, measure.Change{At: time.Since(start), Tower: tower, Down: true})
 			}
@@ -200,7 +205,7 @@ func (h *Host) conduct(i int, order Order, outages func() []schedule.Outage, out
 		}
 	}
 	last := <-h.workers[i].played
-	outcome.add(last.Outcome)
+	outcome.Add(last.Record)
 	return last.err
 }
 
@@ -215,8 +220,13 @@ type child struct {
 	played  chan played
 }
 
+// workerFailure is what a worker itself gave as its reason to stop.
+type workerFailure string
+
+func (f workerFailure) Error() string { return string(f) }
+
 type played struct {
-	Outcome
+	measure.Record
 	err error
 }
 
@@ -254,7 +264,7 @@ func (c *child) read() (n note, err error) {
 	if err = c.notes.Decode(&n); errors.Is(err, io.EOF) {
 		err = errors.New("it ended")
 	} else if n.Failure != "" {
-		err = errors.New(n.Failure)
+		err = workerFailure(n.Failure)
 	}
 	if err != nil {
 		c.out.Close()
@@ -267,7 +277,7 @@ func (c *child) read() (n note, err error) {
 func (c *child) play(order Order, deadline time.Time) {
 	go func() {
 		p := played{err: errors.Join(c.out.SetDeadline(deadline), c.orders.Encode(order))}
-		for n := (note{}); p.err == nil && !n.Done; p.add(n.Outcome) {
+		for n := (note{}); p.err == nil && !n.Done; p.Add(n.Outcome) {
 			n, p.err = c.read()
 		}
 		c.played <- p

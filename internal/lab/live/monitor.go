@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,25 +62,26 @@ func (m *monitor) take(line []byte) error {
 	return nil
 }
 
-// conclude waits for the run's last verdicts. doubt is how far a host's idea of
-// the start may be out.
-func (m *monitor) conclude(ctx context.Context, doubt time.Duration) (seen measure.Seen, err error) {
+// conclude waits for the run's last verdicts, and measures it. doubt is how far a
+// host's idea of the start may be out.
+func (m *monitor) conclude(ctx context.Context, record measure.Record, doubt time.Duration) (measure.Result, error) {
 	select {
 	case err := <-m.failed:
-		return seen, fmt.Errorf("following the verdicts: %w", err)
+		return measure.Result{}, fmt.Errorf("following the verdicts: %w", err)
 	case <-time.After(patience):
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		return seen, fmt.Errorf("%v after a run, the cluster had still not judged %s", patience, m.observer.Laggard())
+		return measure.Result{}, fmt.Errorf("%v after a run, the cluster had still not judged %s", patience, m.observer.Laggard())
 	case observer := <-m.done:
 		known := map[string]time.Duration{}
-		seen = observer.Seen(func(tower string) time.Duration {
-			if _, ok := known[tower]; !ok && err == nil {
-				known[tower], err = m.labelError(ctx, tower)
+		var asking error
+		result, err := measure.Measure(observer, record, func(tower string) time.Duration {
+			if _, ok := known[tower]; !ok && asking == nil {
+				known[tower], asking = m.labelError(ctx, tower)
 			}
 			return known[tower] + doubt
 		})
-		return seen, err
+		return result, cmp.Or(err, asking)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // version is that of the calls below, and of the datagrams.
-const version = 1
+const version = 2
 
 // Session is what a host needs for a whole experiment.
 type Session struct {
@@ -45,17 +45,6 @@ type Order struct {
 	Resume time.Duration
 }
 
-// Outcome is what happened in some processes during some of a run.
-type Outcome struct {
-	Tally   world.Tally
-	Changes []measure.Change
-}
-
-func (o *Outcome) add(more Outcome) {
-	o.Tally.Add(more.Tally)
-	o.Changes = append(o.Changes, more.Changes...)
-}
-
 // assignment is the first thing that a worker reads. Orders follow.
 type assignment struct {
 	Session
@@ -68,7 +57,7 @@ type assignment struct {
 // run, a little at a time so that a kill loses none of it.
 type note struct {
 	Address netip.AddrPort
-	Outcome Outcome
+	Outcome measure.Record
 	Done    bool
 	Failure string
 }

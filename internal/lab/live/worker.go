@@ -70,10 +70,11 @@ func (w *worker) open() (err error) {
 type run struct {
 	*worker
 	Order
-	schedule  *schedule.Trial
-	world     *world.World
-	start     time.Time
-	changes   []measure.Change
+	schedule *schedule.Trial
+	world    *world.World
+	start    time.Time
+	// record holds what the next note will say.
+	record    measure.Record
 	noted     time.Duration
 	reporters []*reporter
 	failure   error
@@ -87,7 +88,8 @@ func instant(ns int64) time.Time {
 
 func (r *run) now() time.Duration { return time.Since(r.start) }
 
-func (w *worker) play(order Order) error {
+func (w *worker) play(order Order) (err error) {
+	defer scenario.CatchProgram(&err)
 	if w.trial == nil || w.trial.Number != order.Trial {
 		w.trial = schedule.New(w.scenario, w.Seed, order.Trial)
 	}
@@ -135,7 +137,7 @@ func (r *run) turn() {
 		r.world.Step(r.now())
 	}
 	r.socket.flush()
-	if len(r.changes) > 0 || r.now() > r.noted+noteEvery {
+	if len(r.record.Changes) > 0 || r.now() > r.noted+noteEvery {
 		r.failure = cmp.Or(r.failure, r.note(false))
 	}
 	patience := min(r.world.Due(), r.scenario.End()) - r.now()
@@ -151,9 +153,14 @@ func (r *run) turn() {
 }
 
 func (r *run) note(done bool) error {
-	err := r.notes.Encode(note{Outcome: Outcome{r.world.Tally, r.changes}, Done: done})
-	r.world.Tally, r.changes, r.noted = world.Tally{}, r.changes[:0], r.now()
+	r.record.Tally = r.world.Tally
+	err := r.notes.Encode(note{Outcome: r.record, Done: done})
+	r.world.Tally, r.record, r.noted = world.Tally{}, measure.Record{}, r.now()
 	return err
+}
+
+func (r *run) Ended(f world.FaultEnd) {
+	r.record.FaultEnds = append(r.record.FaultEnds, measure.FaultEnd{FaultEnd: f, Over: r.now()})
 }
 
 func (r *run) Carry(m *world.Message) {
@@ -193,13 +200,14 @@ func (r *reporter) Set(s lab.State) world.Stamp {
 		r.state = append(r.state, sdk.Int(name, int64(s[i])))
 	}
 	called := r.run.now()
-	err := r.process.Set(r.state...) // a refusal becomes a gap, which the verdicts show
+	// A refusal ends the run, as its gap would pass for a crash.
+	r.run.failure = cmp.Or(r.run.failure, r.process.Set(r.state...))
 	// The state began when the SDK read the clock, a little while ago.
 	began, now := time.Duration(r.process.Status().StateTime-r.run.Origin), r.run.now()
-	if clock := &r.run.schedule.Clocks[r.tower]; err == nil && clock.Stepped(now) == clock.Stepped(called) {
+	if clock := &r.run.schedule.Clocks[r.tower]; clock.Stepped(now) == clock.Stepped(called) {
 		now = max(called, now-(clock.Read(now)-began))
 	}
-	r.run.changes = append(r.run.changes, measure.Change{At: now, Tower: r.tower, State: s})
+	r.run.record.Changes = append(r.run.record.Changes, measure.Change{At: now, Tower: r.tower, State: s})
 	stamp, _ := r.process.Stamp().MarshalBinary() // it never fails
 	return string(stamp)
 }

@@ -2,70 +2,145 @@ package measure
 
 import (
 	"math"
-	"slices"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/world"
 )
 
-// Estimate is a median with its 95% confidence interval. Lo is 0, and Hi
-// infinite, where the runs set no such limit.
-type Estimate struct{ Lo, Mid, Hi float64 }
+// Figure reads one number off a run, if the run has it. Less is better.
+type Figure func(*Result) (reading Reading, ok bool)
 
-// Convergence is what one run says about its convergence time, in milliseconds.
-// A run that did not converge has no upper end, and ranks after all that did.
-func (r *Result) Convergence() Estimate {
-	lo, hi := Milliseconds(r.Seen.Earliest), Milliseconds(r.Seen.Latest)
-	if !r.Seen.Converged {
-		return Estimate{lo, math.Inf(1), math.Inf(1)}
-	}
-	return Estimate{lo, (lo + hi) / 2, hi}
+// Convergence is the time from the arbitrary start to the first legitimate state.
+func Convergence(r *Result) (Reading, bool) { return r.Convergence, true }
+
+// RecoveryFrom is the mean time from the end of a fault to the next legitimate state.
+func RecoveryFrom(kind scenario.Kind) Figure {
+	return func(r *Result) (Reading, bool) { return r.Recovery[kind].Mean, r.Recovery[kind].Timed > 0 }
 }
 
-// Milliseconds is the unit of all results.
-func Milliseconds(d time.Duration) float64 { return float64(d) / 1e6 }
-
-// Ratio is what two ranges say about x divided by y. Two runs that both never
-// converge, or both start converged, are a tie.
-func Ratio(x, y Estimate) Estimate {
-	divide := func(a, b, undefined float64) float64 {
-		if math.IsNaN(a / b) {
-			return undefined
+// ViolatedShare is the percentage of a run in which any edge was in violation.
+func ViolatedShare(duration time.Duration) Figure {
+	return func(r *Result) (share Reading, ok bool) {
+		for view, e := range r.Violated {
+			share[view].X = 100 * float64(e.Any) / float64(duration)
 		}
-		return a / b
+		return share, true
 	}
-	return Estimate{divide(x.Lo, y.Hi, 0), divide(x.Mid, y.Mid, 1), divide(x.Hi, y.Lo, math.Inf(1))}
 }
 
-// Median estimates the median of the distribution that the samples came from.
-// The interval is the sign test's, taken over the samples' lower ends on one side
-// and their upper ends on the other. It therefore assumes no shape, covers the
-// monitor's doubt as well as chance, and needs no value for a run that never
-// converged. It takes six samples to have any limits.
-func Median(samples []Estimate) Estimate {
-	n := len(samples)
-	sorted := func(part func(Estimate) float64) []float64 {
-		values := make([]float64, n)
-		for i, s := range samples {
-			values[i] = part(s)
+// Level holds the runs at one fault rate.
+type Level struct {
+	Rate float64
+	// Runs holds each mode's results, paired by trial.
+	Runs [len(world.Modes)][]Result
+}
+
+// Levels sorts results, which are in order of trial, by rate.
+func Levels(rates []float64, results []Result) []Level {
+	levels := make([]Level, len(rates))
+	for i, rate := range rates {
+		levels[i].Rate = rate
+		for _, r := range results {
+			if r.Rate == rate {
+				levels[i].Runs[r.Mode] = append(levels[i].Runs[r.Mode], r)
+			}
 		}
-		slices.Sort(values)
-		return values
 	}
-	mids := sorted(func(e Estimate) float64 { return e.Mid })
-	median := Estimate{0, (mids[(n-1)/2] + mids[n/2]) / 2, math.Inf(1)}
-	if k := outerRank(n); k > 0 {
-		median.Lo = sorted(func(e Estimate) float64 { return e.Lo })[k-1]
-		median.Hi = sorted(func(e Estimate) float64 { return e.Hi })[n-k]
-	}
-	return median
+	return levels
 }
 
-// outerRank is the greatest k for which fewer than k heads in n tosses of a fair
-// coin has a chance of at most 2.5%.
-func outerRank(n int) (k int) {
-	logChance := -float64(n) * math.Ln2
-	for tail := math.Exp(logChance); tail <= 0.025; tail += math.Exp(logChance) {
-		k++
-		logChance += math.Log(float64(n-k+1) / float64(k))
+// Comparison sets the modes side by side on one figure.
+type Comparison struct {
+	Rate float64
+	// Trials counts those in which both modes have the figure.
+	Trials int
+	Sides  [len(world.Modes)]Side
+	// Leader has the lower mean, and Lead is the other's mean less its own.
+	Leader world.Mode
+	Lead   Estimate
+}
+
+// Side is one mode's part in a comparison.
+type Side struct {
+	Mean Reading
+	// Interval is that of the mean by the likely violations.
+	Interval Estimate
+	// Censored counts its censored runs, and Wins the trials in which it was certainly ahead.
+	Censored, Wins int
+}
+
+// Compare compares the modes trial by trial, by the likely violations.
+func (l *Level) Compare(figure Figure) Comparison {
+	c := Comparison{Rate: l.Rate}
+	var readings [len(world.Modes)][]Reading
+	for trial := range l.Runs[0] {
+		free, hasFree := figure(&l.Runs[world.LockFree][trial])
+		locking, hasLocking := figure(&l.Runs[world.Locking][trial])
+		if hasFree && hasLocking {
+			readings[world.LockFree], readings[world.Locking] = append(readings[world.LockFree], free), append(readings[world.Locking], locking)
+			c.Trials++
+		}
 	}
-	return k
+	for _, mode := range world.Modes {
+		c.Sides[mode] = side(readings[mode], readings[mode.Other()])
+	}
+	if c.Sides[world.Locking].Interval.Mid < c.Sides[world.LockFree].Interval.Mid {
+		c.Leader = world.Locking
+	}
+	leads := make([]float64, c.Trials)
+	for trial, own := range readings[c.Leader] {
+		leads[trial] = readings[c.Leader.Other()][trial][Likely].X - own[Likely].X
+	}
+	// A censored run may have taken any time more, so it lifts one limit of the lead.
+	c.Lead = Mean(leads)
+	if c.Sides[c.Leader].Censored > 0 {
+		c.Lead.Lo = math.Inf(-1)
+	}
+	if c.Sides[c.Leader.Other()].Censored > 0 {
+		c.Lead.Hi = math.Inf(1)
+	}
+	return c
+}
+
+func side(own, other []Reading) (s Side) {
+	values := make([]float64, len(own))
+	for trial, r := range own {
+		for view, v := range r {
+			s.Mean[view] = s.Mean[view].plus(Value{v.X / float64(len(own)), v.Censored})
+		}
+		values[trial] = r[Likely].X
+		if r[Likely].Censored {
+			s.Censored++
+		} else if r[Likely].X < other[trial][Likely].X {
+			s.Wins++
+		}
+	}
+	s.Interval = Mean(values)
+	if s.Censored > 0 {
+		s.Interval.Hi = math.Inf(1)
+	}
+	return s
+}
+
+// Settled reports whether the interval supports calling the leader the winner.
+func (c *Comparison) Settled() bool { return c.Lead.Lo > 0 }
+
+// Crossover is a change of winner. It happens somewhere between the rates of two
+// settled comparisons: the trials say nothing of where.
+type Crossover struct{ Below, Above Comparison }
+
+// Crossovers finds them in comparisons at rising rates.
+func Crossovers(comparisons []Comparison) (found []Crossover) {
+	var last Comparison
+	for _, c := range comparisons {
+		if !c.Settled() {
+			continue
+		}
+		if last.Settled() && last.Leader != c.Leader {
+			found = append(found, Crossover{last, c})
+		}
+		last = c
+	}
+	return found
 }

@@ -1,18 +1,42 @@
-// Package measure turns a run into numbers: when the monitor's verdicts say that
-// it converged, when it truly did, and how sure a comparison of runs is.
+// Package measure turns a run into numbers: how long it took to converge and to
+// recover from each fault, and how much of it was spent in violation. It also says
+// how sure a comparison of runs is.
 package measure
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/world"
 )
 
-// Bins is the number of points in a timeline.
-const Bins = 2000
+// View is a choice of what counts as a violation.
+type View int
+
+// The views. The lab measures by Likely, and Proven and All give its range.
+const (
+	Proven View = iota
+	Likely
+	All
+	// True is what the true clock showed, which checks the monitor's views.
+	True
+	views
+)
+
+// Value is one measurement.
+type Value struct {
+	X float64
+	// Censored says that the run ended first, so the real value is X or more.
+	Censored bool
+}
+
+// Reading is one figure in every view.
+type Reading [views]Value
+
+// Holds reports whether the monitor's range holds the true value.
+func (r Reading) Holds() bool {
+	return (r[Proven].X <= r[True].X || r[True].Censored) && (r[True].X <= r[All].X || r[All].Censored)
+}
 
 // Result is the outcome of one run.
 type Result struct {
@@ -21,58 +45,66 @@ type Result struct {
 	Mode  world.Mode
 	world.Tally
 	Planned scenario.Counts
-	Seen    Seen
-	// True is what the true clock showed.
-	True True
+	// Convergence is the time from the arbitrary start to the first legitimate
+	// state, in milliseconds.
+	Convergence Reading
+	Recovery    [scenario.Kinds]Recovery
+	// Violated is the time in violation.
+	Violated [views]Exposure
+	// Unclear is all the time that was not clear, and Unjudged the part of it in
+	// which the monitor could not tell although the towers were up.
+	Unclear, Unjudged Exposure
+	// Reported counts the monitor's violations, each in the narrowest view that has it.
+	Reported [True]int
 }
 
-// Seen is what the monitor's verdicts show.
-type Seen struct {
-	// Earliest is the end of the last proven violation, and Latest the start of the
-	// final span in which every predicate is clear. Each is moved outwards by as
-	// much as the monitor's times may be wrong.
-	Earliest, Latest time.Duration
-	// Converged says that the final span lasted as long as the scenario asks.
-	Converged        bool
-	Proven, Possible int
-	// Violated is the time in proven violation, and Unclear all that was not clear.
-	Violated, Unclear Exposure
+// Record is what an engine saw of a run, by the true clock.
+type Record struct {
+	world.Tally
+	Changes   []Change
+	FaultEnds []FaultEnd
 }
 
-// True is what really happened.
-type True struct {
-	// Settled is when the last edge stopped being in conflict or having a tower down.
-	Settled  time.Duration
-	Violated Exposure
+// Add adds the record of other towers, or of a later part of the run.
+func (r *Record) Add(more Record) {
+	r.Tally.Add(more.Tally)
+	r.Changes, r.FaultEnds = append(r.Changes, more.Changes...), append(r.FaultEnds, more.FaultEnds...)
 }
 
-// Exposure sums up the spans in which edges were in some condition.
-type Exposure struct {
-	// Any is the time for which at least one edge was, and Total the sum over edges.
-	Any, Total time.Duration
-	// Edges is the mean number of them in each of Bins equal parts of the run.
-	Edges []float32
-}
+// Milliseconds is the unit of all times in results.
+func Milliseconds(d time.Duration) float64 { return float64(d) / 1e6 }
 
-type span struct{ from, to time.Duration }
-
-// expose sorts the spans, and sums up their parts that lie within the run.
-func expose(spans []span, duration time.Duration) Exposure {
-	// The order is total, so that the rounding of the sums is the same in every replay.
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
-	e := Exposure{Edges: make([]float32, Bins)}
-	width, reached := (duration+Bins-1)/Bins, time.Duration(0)
-	for _, s := range spans {
-		from, to := max(s.from, 0), min(s.to, duration)
-		if from >= to {
-			continue
-		}
-		e.Total += to - from
-		e.Any += max(to-max(from, reached), 0)
-		reached = max(reached, to)
-		for start := from.Truncate(width); start < to; start += width {
-			e.Edges[start/width] += float32(min(to, start+width)-max(from, start)) / float32(width)
+// Measure concludes a run whose verdicts are all in. errorOf bounds how far the
+// monitor's times for a tower may be from true time. It fails if the program's
+// Conflict could not be evaluated.
+func Measure(o *Observer, record Record, errorOf func(tower string) time.Duration) (Result, error) {
+	s := o.s
+	truth, err := trueSpans(s, record.Changes)
+	if err != nil {
+		return Result{}, err
+	}
+	seen, err := o.conclude()
+	if err != nil {
+		return Result{}, err
+	}
+	r := Result{
+		Tally: record.Tally, Reported: o.reported,
+		Unclear:  expose(seen, s.Duration, func(span) bool { return true }),
+		Unjudged: expose(seen, s.Duration, func(x span) bool { return x.standing == unjudged && !x.down }),
+	}
+	h := newHistory(s, record.FaultEnds)
+	for view := range True {
+		for _, x := range disorder(inView(seen, view, 0), s.Duration) {
+			// Asking is slow on the live engine, and the edge that ends a stretch matters most.
+			edge := s.Rules.Edges[x.closer]
+			h.margin = max(h.margin, errorOf(edge[0]), errorOf(edge[1]))
 		}
 	}
-	return e
+	// The range's ends are moved outwards by as much as the monitor's times may be wrong.
+	for view, spans := range [views][]span{inView(seen, Proven, -h.margin), inView(seen, Likely, 0), inView(seen, All, h.margin), truth} {
+		r.Violated[view] = expose(spans, s.Duration, func(x span) bool { return x.violates(View(view)) })
+		h.disorder[view] = disorder(spans, s.Duration)
+	}
+	r.Convergence, r.Recovery = h.settling(0), h.recoveries()
+	return r, nil
 }

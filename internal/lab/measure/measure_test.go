@@ -1,97 +1,112 @@
 package measure
 
 import (
-	"math"
-	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/lab/labtest"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/world"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-func TestObserver(t *testing.T) {
-	s := labtest.Scenario(t, "topology: {kind: ring, towers: 2}\nduration: 100ms\nhold: 30ms")
-	type v = verdict.Verdict
-	span := func(status verdict.Status, from, to int64) v {
-		return v{Status: status, From: from * 1e6, To: to * 1e6}
+const ms = time.Millisecond
+
+type verdicts = []verdict.Verdict
+
+func spanOf(status verdict.Status, reason verdict.Reason, from, to int64) verdict.Verdict {
+	return verdict.Verdict{Status: status, Reason: reason, From: from * 1e6, To: to * 1e6}
+}
+
+func fine(from, to int64) verdict.Verdict { return spanOf(verdict.Clear, verdict.None, from, to) }
+func skew(from, to int64) verdict.Verdict { return spanOf(verdict.Uncertain, verdict.Skew, from, to) }
+func gap(from, to int64) verdict.Verdict  { return spanOf(verdict.Uncertain, verdict.Gap, from, to) }
+func maybe(from int64) verdict.Verdict    { return spanOf(verdict.Violated, verdict.None, from, 0) }
+
+func sure(from int64) verdict.Verdict {
+	v := maybe(from)
+	v.Proven = true
+	return v
+}
+
+// observe measures one edge's verdicts, whose times may be 1 ms out, in a run of
+// 100 ms with a hold of 30 ms. Perturbations end at the times given.
+func observe(t *testing.T, list verdicts, faults ...time.Duration) (Result, error) {
+	t.Helper()
+	o := NewObserver(labtest.Scenario(t, "topology: {kind: ring, towers: 2}\nduration: 100ms\nhold: 30ms"), 0)
+	for _, v := range list {
+		v.Predicate = &verdict.Predicate{Rule: "conflict", Processes: []string{"tower-1", "tower-0"}}
+		o.Take(&v)
 	}
-	fine := func(from, to int64) v { return span(verdict.Clear, from, to) }
-	proven := func(from int64) v { return v{Status: verdict.Violated, Proven: true, From: from * 1e6} }
+	var record Record
+	for _, at := range faults {
+		record.FaultEnds = append(record.FaultEnds, FaultEnd{world.FaultEnd{Kind: scenario.Perturb, At: at, Changed: [2]int{0, 1}}, at})
+	}
+	return Measure(o, record, func(string) time.Duration { return ms })
+}
+
+func TestConvergence(t *testing.T) {
 	for name, c := range map[string]struct {
-		verdicts         []v
-		earliest, latest float64
-		converged        bool
+		verdicts             verdicts
+		faults               []time.Duration
+		proven, likely, all  float64
+		censored             bool
+		violatedMilliseconds time.Duration
 	}{
-		"clear all along":        {[]v{fine(-9, 50), fine(50, 110)}, 0, 0, true},
-		"proven":                 {[]v{proven(-9), fine(10, 110)}, 9, 11, true},
-		"proven, then possible":  {[]v{proven(0), fine(10, 20), span(verdict.Violated, 20, 0), fine(25, 110)}, 9, 26, true},
-		"uncertain is not clear": {[]v{proven(0), span(verdict.Uncertain, 10, 40), fine(40, 110)}, 9, 41, true},
-		"clear too briefly":      {[]v{proven(0), fine(80, 110)}, 79, 81, false},
-		"still open":             {[]v{fine(0, 5), proven(5)}, 4, 100, false},
-		"open at the end":        {[]v{fine(0, 5), proven(5), proven(105)}, 99, 100, false},
-		"silent":                 {[]v{proven(0), fine(10, 60)}, 9, 100, false},
-		"violated after the end": {[]v{fine(0, 102), proven(102)}, 0, 1, true},
+		"clear all along":          {verdicts{fine(-9, 50), fine(50, 110)}, nil, 0, 0, 0, false, 0},
+		"proven":                   {verdicts{sure(-9), fine(10, 110)}, nil, 9, 10, 11, false, 10},
+		"a lull is not enough":     {verdicts{sure(0), fine(10, 20), maybe(20), fine(25, 110)}, nil, 9, 25, 26, false, 15},
+		"unless a fault ends it":   {verdicts{sure(0), fine(10, 20), sure(20), fine(25, 110)}, []time.Duration{20 * ms}, 9, 10, 11, false, 15},
+		"uncertain is not clear":   {verdicts{sure(0), skew(10, 40), fine(40, 110)}, nil, 9, 40, 41, false, 10},
+		"a crash cures nothing":    {verdicts{sure(0), gap(10, 40), fine(40, 110)}, nil, 39, 40, 41, false, 10},
+		"a crash spoils nothing":   {verdicts{sure(0), fine(10, 13), gap(13, 60), fine(60, 110)}, nil, 9, 10, 11, false, 10},
+		"it may have come first":   {verdicts{sure(0), fine(10, 11), gap(11, 60), fine(60, 110)}, nil, 9, 10, 61, false, 10},
+		"clear too briefly":        {verdicts{sure(0), fine(80, 110)}, nil, 79, 80, 81, true, 80},
+		"still open":               {verdicts{fine(0, 5), sure(5)}, nil, 99, 100, 100, true, 95},
+		"open at the end":          {verdicts{fine(0, 5), sure(5), sure(105)}, nil, 100, 100, 100, true, 95},
+		"silent":                   {verdicts{sure(0), fine(10, 30)}, nil, 9, 100, 100, true, 10},
+		"violated after the end":   {verdicts{fine(0, 102), sure(102)}, nil, 0, 0, 1, false, 0},
+		"violated at the very end": {verdicts{sure(0), fine(10, 99), sure(99)}, []time.Duration{99 * ms}, 9, 10, 11, false, 11},
 	} {
-		o := NewObserver(s, 0)
-		for _, next := range c.verdicts {
-			next.Predicate = &verdict.Predicate{Rule: "conflict", Processes: []string{"tower-1", "tower-0"}}
-			o.Take(&next)
+		r, err := observe(t, c.verdicts, c.faults...)
+		got := r.Convergence
+		if err != nil || got[Proven].X != c.proven || got[Likely] != (Value{c.likely, c.censored}) || got[All].X != c.all || r.Violated[Likely].Any != c.violatedMilliseconds*ms {
+			t.Errorf("%s: got %v, %v in violation, %v", name, got, r.Violated[Likely].Any, err)
 		}
-		got := o.Seen(func(string) time.Duration { return time.Millisecond })
-		if Milliseconds(got.Earliest) != c.earliest || Milliseconds(got.Latest) != c.latest || got.Converged != c.converged {
-			t.Errorf("%s: got %v to %v, converged %t", name, got.Earliest, got.Latest, got.Converged)
-		}
+	}
+}
+
+func TestRecoveryIsTimedFromEachFault(t *testing.T) {
+	// The faults at 10 and 40 take 4 and 8 ms to repair, the one at 25 does no harm, and the one at 90 is too late to time.
+	list := verdicts{fine(-9, 10), sure(10), fine(14, 40), sure(40), fine(42, 45), sure(45), fine(48, 90), sure(90)}
+	r, _ := observe(t, list, 10*ms, 25*ms, 40*ms, 90*ms)
+	if got := r.Recovery[scenario.Perturb]; got.Timed != 3 || got.Harmful != 2 || got.Overlapped != 0 || got.Mean[Likely] != (Value{X: 4}) || got.Longest != (Value{X: 8}) {
+		t.Errorf("got %+v", got)
+	}
+	r, _ = observe(t, verdicts{fine(-9, 10), sure(10)}, 10*ms, 50*ms)
+	if got := r.Recovery[scenario.Perturb]; got.Censored != 2 || got.Overlapped != 1 || got.Mean[Likely] != (Value{70, true}) {
+		t.Errorf("with no recovery, got %+v", got)
+	}
+}
+
+func TestAnErrorVerdictFailsTheRun(t *testing.T) {
+	v := spanOf(verdict.Uncertain, verdict.Error, 0, 110)
+	v.Message = "division by zero"
+	if _, err := observe(t, verdicts{v}); err == nil || !strings.Contains(err.Error(), v.Message) {
+		t.Errorf("got %v", err)
 	}
 }
 
 func TestTruth(t *testing.T) {
 	s := labtest.Scenario(t, "topology: {kind: ring, towers: 3}\nduration: 100ms")
-	const ms = time.Millisecond
 	set := func(at, tower int, channel int32) Change {
 		return Change{At: time.Duration(at) * ms, Tower: tower, State: [4]int32{channel}}
 	}
-	got := Truth(s, []Change{
-		set(-5, 0, 1), set(-5, 1, 1), set(-5, 2, 1), set(10, 0, 0), set(20, 1, 2), {At: 30 * ms, Tower: 2, Down: true}, set(40, 2, 1), set(101, 2, 0),
-	})
-	if got.Settled != 40*ms || got.Violated.Any != 20*ms || got.Violated.Total != 40*ms || got.Violated.Edges[0] != 3 {
-		t.Errorf("settled at %v, after %v and %v in violation", got.Settled, got.Violated.Any, got.Violated.Total)
-	}
-}
-
-func TestMedianIntervalCoversAsOftenAsItSays(t *testing.T) {
-	for n, want := range map[int]int{1: 0, 5: 0, 6: 1, 20: 6, 100: 40, 5000: 2431} {
-		if got := outerRank(n); got != want {
-			t.Errorf("the rank for %d samples is %d, want %d", n, got, want)
-		}
-	}
-	random, covered := rand.New(rand.NewPCG(1, 1)), 0
-	for range 2000 {
-		samples := make([]Estimate, 20)
-		for i := range samples {
-			x := random.ExpFloat64()
-			if samples[i] = (Estimate{x, x, x}); x > 1.5 {
-				samples[i] = Estimate{1.5, math.Inf(1), math.Inf(1)} // it never converged
-			}
-		}
-		if m := Median(samples); m.Lo <= math.Ln2 && math.Ln2 <= m.Hi {
-			covered++
-		}
-	}
-	if covered < 1900 || covered > 1950 {
-		t.Errorf("the interval held the median %d times in 2000", covered)
-	}
-}
-
-func TestBreakEven(t *testing.T) {
-	levels := []Level{
-		{Rate: 0, SpeedUp: Estimate{3, 4, 5}}, {Rate: 10, SpeedUp: Estimate{0.9, 2, 3}},
-		{Rate: 20, SpeedUp: Estimate{0.4, 0.5, 1.1}}, {Rate: 30, SpeedUp: Estimate{0.1, 0.2, 0.3}},
-	}
-	if got, found := BreakEven(levels); !found || got != (Estimate{0, 15, 30}) {
-		t.Errorf("got %v, %t", got, found)
-	}
-	if got, found := BreakEven(levels[:2]); found {
-		t.Errorf("found %v where lock-free always leads", got)
+	r, err := Measure(NewObserver(s, 0), Record{Changes: []Change{
+		set(-5, 0, 1), set(-5, 1, 1), set(-5, 2, 1), set(10, 0, 0), {At: 20 * ms, Tower: 2, Down: true}, set(40, 2, 2), set(101, 2, 0),
+	}}, func(string) time.Duration { return 0 })
+	if got := r.Violated[True]; err != nil || r.Convergence[True] != (Value{X: 40}) || got.Any != 20*ms || got.Total != 40*ms || got.Edges[0] != 3 {
+		t.Errorf("converged at %v, after %v and %v in violation; %v", r.Convergence[True], got.Any, got.Total, err)
 	}
 }

@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -17,20 +18,22 @@ type Observer struct {
 	origin int64
 	edges  map[[2]string]*edge
 	// waiting counts the edges whose verdicts stop short of the run's end.
-	waiting           int
-	proven, possible  int
-	violated, unclear []span
+	waiting  int
+	reported [True]int
+	spans    []span
+	failure  error
 }
 
 // edge is the progress of one predicate.
 type edge struct {
+	number int
 	// reached is where the latest verdict ends, or starts if it is a violation.
 	reached time.Duration
-	// clear and proven say what that verdict was.
-	clear, proven bool
-	// clearFrom is the start of the latest clear run, and provenTo the end of the
-	// latest proven violation.
-	clearFrom, provenTo time.Duration
+	// last is how the edge stood by that verdict, and open says that it was a violation.
+	last standing
+	open bool
+	// clearFor is the length of its latest unbroken run of clear spans.
+	clearFor time.Duration
 }
 
 const never = time.Duration(math.MinInt64 / 2)
@@ -40,8 +43,8 @@ func key(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
 // NewObserver watches the run that starts at origin, in Unix nanoseconds.
 func NewObserver(s *scenario.Scenario, origin int64) *Observer {
 	o := &Observer{s: s, origin: origin, edges: map[[2]string]*edge{}, waiting: len(s.Rules.Edges)}
-	for _, e := range s.Rules.Edges {
-		o.edges[key(e[0], e[1])] = &edge{reached: never, provenTo: never}
+	for number, e := range s.Rules.Edges {
+		o.edges[key(e[0], e[1])] = &edge{number: number, reached: never}
 	}
 	return o
 }
@@ -69,70 +72,58 @@ func (o *Observer) Take(v *verdict.Verdict) {
 	if e == nil || e.reached >= o.s.Duration {
 		return
 	}
+	if v.Reason == verdict.Error {
+		o.failure = cmp.Or(o.failure, o.s.ConflictError(v.Processes[0], v.Processes[1], v.Message))
+	}
 	from, to := time.Duration(v.From-o.origin), time.Duration(v.To-o.origin)
-	if e.proven {
-		// Verdicts leave no time uncovered, so a violation lasts until the next one.
-		e.provenTo = from
-		o.violated = append(o.violated, span{e.reached, from})
-	}
-	if !e.clear || from > e.reached {
-		o.unclear = append(o.unclear, span{e.reached, from})
-	}
-	if from >= o.s.Duration {
-		e.clear = e.clear && from == e.reached
-		e.proven, e.reached, o.waiting = false, from, o.waiting-1
-		return
-	}
+	o.advance(e, from)
 	switch {
+	case from >= o.s.Duration:
 	case v.Status == verdict.Violated:
-		to = from
-		o.count(v)
-	case v.Status == verdict.Uncertain:
-		o.unclear = append(o.unclear, span{from, to})
-	case !e.clear || from > e.reached:
-		e.clearFrom = from
+		e.last, e.open = grade(v), true
+		o.reported[e.last.narrowest()]++
+	case v.Status == verdict.Clear:
+		if e.last != legitimate {
+			e.clearFor = 0
+		}
+		e.last, e.reached, e.clearFor = legitimate, to, e.clearFor+to-from
+	default:
+		// A tower's state is unknown only while it is down.
+		down := v.Reason == verdict.Gap
+		if !down {
+			e.last = unjudged
+		}
+		o.spans, e.reached = append(o.spans, span{from, to, e.number, e.last, down, e.clearFor}), to
 	}
-	e.clear, e.proven, e.reached = v.Status == verdict.Clear, v.Status == verdict.Violated && v.Proven, to
-	if to >= o.s.Duration {
+	if e.reached >= o.s.Duration {
 		o.waiting--
 	}
 }
 
-func (o *Observer) count(v *verdict.Verdict) {
+// grade counts a violation as likely unless the monitor says that it is not.
+func grade(v *verdict.Verdict) standing {
 	if v.Proven {
-		o.proven++
-	} else {
-		o.possible++
+		return proven
 	}
+	return likely
 }
 
-// Seen concludes. errorOf bounds how far the monitor's times for a tower may be
-// from true time. It is asked only about towers that were unclear near the end
-// of the disorder, as no others can move the range by more than epsilon.
-func (o *Observer) Seen(errorOf func(tower string) time.Duration) Seen {
-	duration := o.s.Duration
-	var provenTo, clearFrom time.Duration
+// advance accounts for the time up to an edge's next verdict. Verdicts leave no
+// time uncovered, so a violation lasts until then. Silence is never clear.
+func (o *Observer) advance(e *edge, to time.Duration) {
+	if e.open {
+		o.spans = append(o.spans, span{from: e.reached, to: to, edge: e.number, standing: e.last})
+	} else if to > e.reached {
+		o.spans = append(o.spans, span{from: e.reached, to: to, edge: e.number, standing: unjudged})
+	}
+	e.open, e.reached = false, to
+}
+
+// conclude returns the spans of the whole run, sorted.
+func (o *Observer) conclude() ([]span, error) {
 	for _, e := range o.edges {
-		if e.reached < o.s.Duration {
-			// Silence is not clear, and a violation that nothing ended is still open.
-			o.unclear = append(o.unclear, span{e.reached, duration})
-			if e.clear = false; e.proven {
-				o.violated, e.provenTo = append(o.violated, span{e.reached, duration}), e.reached
-			}
-		}
-		if !e.clear {
-			e.clearFrom = duration
-		}
-		provenTo, clearFrom = max(provenTo, e.provenTo), max(clearFrom, e.clearFrom)
+		o.advance(e, max(e.reached, o.s.Duration))
 	}
-	seen := Seen{Proven: o.proven, Possible: o.possible, Violated: expose(o.violated, duration), Unclear: expose(o.unclear, duration)}
-	for towers, e := range o.edges {
-		if near := o.s.Clocks.Epsilon; e.provenTo == provenTo || e.clearFrom >= clearFrom-near && e.clearFrom > -near && clearFrom < duration {
-			margin := max(errorOf(towers[0]), errorOf(towers[1]))
-			seen.Earliest, seen.Latest = max(seen.Earliest, min(e.provenTo, duration)-margin), max(seen.Latest, e.clearFrom+margin)
-		}
-	}
-	seen.Latest = min(max(seen.Latest, clearFrom), duration)
-	seen.Converged = seen.Latest+o.s.Hold <= duration
-	return seen
+	sortSpans(o.spans)
+	return o.spans, o.failure
 }

@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,85 +19,78 @@ type Change struct {
 	Down  bool
 }
 
-// condition is how an edge stands.
-type condition uint8
-
-const (
-	down condition = iota
-	conflict
-	legitimate
-)
-
 // judge follows every edge through a run's changes.
 type judge struct {
-	s        *scenario.Scenario
-	matcher  rules.Matcher
-	states   []*event.State
-	edges    [][]standing
-	settled  time.Duration
-	violated []span
+	s       *scenario.Scenario
+	matcher rules.Matcher
+	// states is nil where a tower is down.
+	states []*event.State
+	// current holds the span that each edge is in, under its lower tower.
+	current [][]span
+	spans   []span
 }
 
-type standing struct {
-	condition
-	since time.Duration
-}
-
-// Truth judges a run from its changes, which must be in order of time. A tower
-// is down until its first.
-func Truth(s *scenario.Scenario, changes []Change) True {
+// trueSpans judges a run from its changes, and returns sorted spans.
+func trueSpans(s *scenario.Scenario, changes []Change) ([]span, error) {
+	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.At, b.At) })
 	j := judge{s: s, matcher: s.Rules.Rules[0].NewMatcher(), states: make([]*event.State, len(s.Graph.Names))}
 	for _, neighbours := range s.Graph.Neighbours {
-		j.edges = append(j.edges, make([]standing, len(neighbours)))
+		j.current = append(j.current, slices.Repeat([]span{{from: never, standing: unjudged, down: true}}, len(neighbours)))
 	}
 	encode := s.Encoder()
 	for _, c := range changes {
 		if c.At >= s.Duration {
 			break
 		}
-		if j.states[c.Tower] = nil; !c.Down {
+		j.states[c.Tower] = nil
+		if !c.Down {
 			j.states[c.Tower] = new(encode(c.State))
 		}
 		for _, n := range s.Graph.Neighbours[c.Tower] {
-			a, b := min(c.Tower, n), max(c.Tower, n)
-			j.move(a, b, j.condition(a, b), c.At)
-		}
-	}
-	for a, neighbours := range s.Graph.Neighbours {
-		for _, b := range neighbours {
-			if a < b {
-				j.move(a, b, legitimate, s.Duration)
+			if err := j.update(min(c.Tower, n), max(c.Tower, n), c.At); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return True{j.settled, expose(j.violated, s.Duration)}
+	for a, neighbours := range s.Graph.Neighbours {
+		for i, b := range neighbours {
+			if a < b {
+				j.move(&j.current[a][i], span{from: s.Duration})
+			}
+		}
+	}
+	sortSpans(j.spans)
+	return j.spans, nil
 }
 
-func (j *judge) condition(a, b int) condition {
-	if j.states[a] == nil || j.states[b] == nil {
-		return down
-	}
-	switch holds, err := j.matcher.Pair(*j.states[a], *j.states[b]); {
-	case err != nil:
-		return down
-	case holds:
-		return conflict
-	default:
-		return legitimate
-	}
-}
-
-func (j *judge) move(a, b int, to condition, at time.Duration) {
+// update judges an edge again, after one of its towers has changed.
+func (j *judge) update(a, b int, at time.Duration) error {
 	i, _ := slices.BinarySearch(j.s.Graph.Neighbours[a], b)
-	e := &j.edges[a][i]
-	if e.condition == to {
+	current := &j.current[a][i]
+	if j.states[a] == nil || j.states[b] == nil {
+		j.move(current, span{from: at, standing: current.standing, down: true})
+		return nil
+	}
+	conflict, err := j.matcher.Pair(*j.states[a], *j.states[b])
+	if err != nil {
+		return j.s.ConflictError(j.s.Graph.Names[a], j.s.Graph.Names[b], err.Error())
+	}
+	next := span{from: at}
+	if conflict {
+		next.standing = proven
+	}
+	j.move(current, next)
+	return nil
+}
+
+// move ends an edge's span, unless the next is more of the same.
+func (j *judge) move(current *span, next span) {
+	if current.standing == next.standing && current.down == next.down {
 		return
 	}
-	if e.condition == conflict {
-		j.violated = append(j.violated, span{e.since, at})
+	if current.standing != legitimate {
+		current.to = next.from
+		j.spans = append(j.spans, *current)
 	}
-	if e.condition != legitimate {
-		j.settled = max(j.settled, at)
-	}
-	*e = standing{to, at}
+	*current = next
 }

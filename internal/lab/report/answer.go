@@ -2,21 +2,13 @@ package report
 
 import (
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/world"
 )
-
-// nouns holds the singular and the plural of each kind of fault.
-var nouns = map[scenario.Kind][2]string{
-	scenario.StaleRead: {"stale read", "stale reads"}, scenario.Perturb: {"perturbation", "perturbations"},
-	scenario.ClockStep: {"clock step", "clock steps"}, scenario.Crash: {"crash", "crashes"}, scenario.Pause: {"pause", "pauses"},
-	scenario.Delay: {"spell of delay", "spells of delay"}, scenario.Loss: {"spell of loss", "spells of loss"},
-	scenario.Partition: {"partition", "partitions"},
-}
 
 // unitOf is the unit that follows one value of the swept rate.
 func (c *comparison) unitOf(rate float64) string {
@@ -37,26 +29,132 @@ func (c *comparison) unitOf(rate float64) string {
 func (c *comparison) unit() string             { return c.unitOf(0) }
 func (c *comparison) rate(rate float64) string { return number(rate) + " " + c.unitOf(rate) }
 
+func capital(text string) string { return strings.ToUpper(text[:1]) + text[1:] }
+
+// series joins items as a sentence would.
+func series(items []string) string {
+	if last := len(items) - 1; last > 0 {
+		return strings.Join(items[:last], ", ") + " and " + items[last]
+	}
+	return strings.Join(items, "")
+}
+
 func (c *comparison) answer() []string {
-	l, opening := c.own, "In this scenario"
+	sentences := []string{c.headline()}
+	for _, f := range c.figures {
+		sentences = append(sentences, c.finding(f))
+	}
+	return slices.Concat(sentences, c.crossovers(), c.censored(), c.hops(), c.overlapped(), c.unjudged(), c.overload())
+}
+
+// headline names the winners, and only those that the intervals support.
+func (c *comparison) headline() string {
+	opening := "In this scenario"
 	if c.s.Swept >= 0 {
-		opening = fmt.Sprintf("At %s", c.rate(l.Rate))
+		opening = "At " + c.rate(c.own.Rate)
 	}
-	sentences := []string{opening + ", " + c.winner(l) + "."}
-	if failures := l.Failures; failures != [2]int{} {
-		sentences = append(sentences, fmt.Sprintf(
-			"In %d of %d lock-free runs and %d of %[2]d locking ones, the end was not clear for %[4]v. Lock-free was in proven violation for %s of the time, and locking for %s.",
-			failures[world.LockFree], c.s.Trials, failures[world.Locking], c.s.Hold,
-			percent(c.violatedShare(world.LockFree)), percent(c.violatedShare(world.Locking))))
+	var claims []string
+	for _, mode := range world.Modes {
+		var won, faults []string
+		for _, f := range c.figures {
+			switch fault, isRecovery := strings.CutPrefix(f.name, recoveryFrom); {
+			case !f.own.Settled() || f.own.Leader != mode:
+			case isRecovery:
+				faults = append(faults, fault)
+			default:
+				won = append(won, f.name)
+			}
+		}
+		if faults != nil {
+			won = append(won, recoveryFrom+series(faults))
+		}
+		if won != nil {
+			claims = append(claims, fmt.Sprintf("%v does better on %s", mode, series(won)))
+		}
 	}
-	if c.s.HopRate > 0 {
-		sentences = append(sentences, fmt.Sprintf("Of the %s hops a second that a tower wanted, it made %s lock-free and %s locking.",
-			number(c.s.HopRate), number(c.hopRate(world.LockFree)), number(c.hopRate(world.Locking))))
+	if claims == nil {
+		return opening + ", the trials show no winner."
 	}
-	if len(c.levels) > 1 {
-		sentences = append(sentences, c.breakEven())
+	return opening + ", " + strings.Join(claims, "; ") + "."
+}
+
+func (c *comparison) finding(f *figure) string {
+	if f.own.Trials == 0 {
+		return fmt.Sprintf("%s: not measured, as none ended by %v, a hold before the run does.", capital(f.name), c.s.Duration-c.s.Hold)
 	}
-	return append(sentences, c.overload()...)
+	return fmt.Sprintf("%s: %s lock-free, %s locking. %s.",
+		capital(f.name), f.mean(f.own, world.LockFree), f.mean(f.own, world.Locking), capital(f.outcome(f.own)))
+}
+
+func (c *comparison) crossovers() (sentences []string) {
+	if len(c.levels) == 1 {
+		return nil
+	}
+	for _, f := range c.figures {
+		for _, x := range measure.Crossovers(f.levels) {
+			sentences = append(sentences, fmt.Sprintf("The modes cross over on %s: %v is ahead at %s, and %v at %s.",
+				f.name, x.Below.Leader, c.rate(x.Below.Rate), x.Above.Leader, number(x.Above.Rate)))
+		}
+	}
+	if sentences == nil {
+		return []string{fmt.Sprintf("From %s to %s %s, the trials show no change of winner.", number(c.s.Rates[0]), number(slices.Max(c.s.Rates)), c.unit())}
+	}
+	return sentences
+}
+
+// censored explains an "at least" in the answer.
+func (c *comparison) censored() (sentences []string) {
+	var runs, faults [len(world.Modes)]int
+	for mode, results := range c.own.Runs {
+		runs[mode] = count(results, func(r *measure.Result) bool { return r.Convergence[measure.Likely].Censored })
+		for kind := range scenario.Kinds {
+			faults[mode] += measure.Total(results, kind).Censored
+		}
+	}
+	if runs != [2]int{} {
+		sentences = append(sentences, fmt.Sprintf("Of %d runs in each mode, %d lock-free and %d locking had not converged when they ended, after %v.",
+			c.s.Trials, runs[world.LockFree], runs[world.Locking], c.s.Duration))
+	}
+	if faults != [2]int{} {
+		sentences = append(sentences, fmt.Sprintf("Recoveries still unfinished when their runs ended: %d lock-free, %d locking.", faults[world.LockFree], faults[world.Locking]))
+	}
+	return sentences
+}
+
+func (c *comparison) hops() []string {
+	if c.s.HopRate == 0 {
+		return nil
+	}
+	made := func(mode world.Mode) string {
+		hops := mean(c.own.Runs[mode], func(r *measure.Result) float64 { return float64(r.Hops) })
+		return number(hops / c.s.Duration.Seconds() / float64(len(c.s.Graph.Names)))
+	}
+	return []string{fmt.Sprintf("Of the %s hops a second that a tower wanted, it made %s lock-free and %s locking.",
+		number(c.s.HopRate), made(world.LockFree), made(world.Locking))}
+}
+
+// overlapped warns of the recovery times that are not one fault's alone.
+func (c *comparison) overlapped() []string {
+	var crowded []string
+	for kind := range scenario.Kinds {
+		if total := measure.Total(slices.Concat(c.own.Runs[:]...), kind); 4*total.Overlapped > total.Harmful {
+			crowded = append(crowded, nouns[kind][1])
+		}
+	}
+	if crowded == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("Beware: another fault struck during over a quarter of the recoveries from %s, so those times are not one fault's alone.", series(crowded))}
+}
+
+// unjudged warns when the monitor was blind for long enough to shape the figures.
+func (c *comparison) unjudged() []string {
+	blind := mean(slices.Concat(c.own.Runs[:]...), func(r *measure.Result) float64 { return r.Unjudged.Any.Seconds() / c.s.Duration.Seconds() })
+	if blind < 0.01 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Beware: for %s of the time the monitor was uncertain of some edge, as it is when clocks differ by more than epsilon. "+
+		"That time is counted as not yet recovered, but not as violation.", percent(blind))}
 }
 
 // overload warns when messages were much slower than the scenario says, and no
@@ -69,56 +167,4 @@ func (c *comparison) overload() []string {
 	}
 	return []string{fmt.Sprintf("Beware: messages took %s ms where the scenario says %s ms, so this describes the machine's queues more than that network.",
 		number(took), number(planned))}
-}
-
-func (c *comparison) violatedShare(mode world.Mode) float64 {
-	return mean(c.own.Runs[mode], func(r *measure.Result) float64 { return r.Seen.Violated.Any.Seconds() }) / c.s.Duration.Seconds()
-}
-
-func (c *comparison) hopRate(mode world.Mode) float64 {
-	hops := mean(c.own.Runs[mode], func(r *measure.Result) float64 { return float64(r.Hops) })
-	return hops / c.s.Duration.Seconds() / float64(len(c.s.Graph.Names))
-}
-
-func (c *comparison) winner(l *measure.Level) string {
-	winner, loser, by := world.LockFree, world.Locking, l.SpeedUp
-	if by.Mid < 1 {
-		winner, loser, by = loser, winner, measure.Estimate{Lo: 1 / by.Hi, Mid: 1 / by.Mid, Hi: 1 / by.Lo}
-	}
-	times := fmt.Sprintf("a median of %s ms against %s ms", number(l.Time[winner].Mid), number(l.Time[loser].Mid))
-	interval := fmt.Sprintf("95%% interval %s to %s, from %d paired trials", number(by.Lo), number(by.Hi), c.s.Trials)
-	if by.Lo == 0 && math.IsInf(by.Hi, 0) {
-		interval = "too few paired trials converged for an interval"
-	}
-	switch never := func(m world.Mode) bool { return math.IsInf(l.Time[m].Mid, 0) }; {
-	case never(winner) && never(loser):
-		return fmt.Sprintf("neither mode usually converges within %v", c.s.Duration-c.s.Hold)
-	case never(winner) || never(loser):
-		if never(winner) {
-			winner, loser = loser, winner
-		}
-		return fmt.Sprintf("%v converges in a median of %s ms, and %v usually does not within %v",
-			winner, number(l.Time[winner].Mid), loser, c.s.Duration-c.s.Hold)
-	case by.Lo > 1:
-		return fmt.Sprintf("%v converges %s times sooner than %v (%s): %s", winner, number(by.Mid), loser, interval, times)
-	default:
-		return fmt.Sprintf("the trials do not settle which mode converges sooner: %v leads by a factor of %s (%s), with %s",
-			winner, number(by.Mid), interval, times)
-	}
-}
-
-func (c *comparison) breakEven() string {
-	rate, found := measure.BreakEven(c.levels)
-	if !found {
-		return fmt.Sprintf("There is no break-even point from %s to %s %s.", number(c.levels[0].Rate), number(c.levels[len(c.levels)-1].Rate), c.unit())
-	}
-	ahead := world.Locking
-	if c.levels[0].SpeedUp.Mid < 1 {
-		ahead = world.LockFree
-	}
-	bracket := fmt.Sprintf("The trials place that between %s and %s.", number(rate.Lo), number(rate.Hi))
-	if math.IsInf(rate.Hi, 0) {
-		bracket = "Its lead is not beyond doubt at any rate that was tried."
-	}
-	return fmt.Sprintf("The modes break even at about %s %s, past which %v is sooner. %s", number(rate.Mid), c.unit(), ahead, bracket)
 }

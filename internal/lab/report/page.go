@@ -21,11 +21,15 @@ type Report struct {
 	Title, Setting string
 	// Answer is a few sentences, the first of which stands alone.
 	Answer   []string
+	Terms    []Term
 	Sections []Section
 	Source   string
 	// rows are those of the CSV file, headings first. They hold no text of the user's.
 	rows [][]string
 }
+
+// Term explains a word of the answer.
+type Term struct{ Name, Meaning string }
 
 // Section is one part of the page. Its charts share the first one's legend, and
 // its table starts with the headings.
@@ -33,6 +37,8 @@ type Section struct {
 	Title, Note string
 	Charts      []chart.Chart
 	Table       [][]string
+	// Prose says that the table's last column holds phrases.
+	Prose bool
 }
 
 //go:embed page.html

@@ -174,8 +174,7 @@ func (p *parser) program(n, options, hopRate *node) {
 			given[key.Value], unused[key.Value] = v, key
 		})
 	}
-	var err error
-	p.Program, err = lab.New(p.ProgramName, lab.Setup{Towers: len(p.Graph.Names), MaxDegree: max(p.Graph.MaxDegree(), 1), Option: func(name string, fallback int) int {
+	program, conflict, err := newProgram(p.ProgramName, lab.Setup{Towers: len(p.Graph.Names), MaxDegree: max(p.Graph.MaxDegree(), 1), Option: func(name string, fallback int) int {
 		delete(unused, name)
 		if v, ok := given[name]; ok {
 			return v
@@ -186,10 +185,11 @@ func (p *parser) program(n, options, hopRate *node) {
 		p.Fail(n, "%v", err)
 		return
 	}
+	p.Program = program
 	for name, key := range unused {
 		p.Fail(key, "the program %q has no option %q", p.ProgramName, name)
 	}
-	if _, hops := p.Program.(lab.Hopper); p.HopRate > 0 && !hops {
+	if _, hops := program.inner.(lab.Hopper); p.HopRate > 0 && !hops {
 		p.Fail(hopRate, "the program %q does not hop", p.ProgramName)
 	}
 	if fields := p.Program.Fields(); len(fields) > len(lab.State{}) || len(slices.Compact(slices.Sorted(slices.Values(fields)))) < len(fields) {
@@ -197,7 +197,7 @@ func (p *parser) program(n, options, hopRate *node) {
 	}
 	p.Rules = &rules.Set{
 		Epsilon: p.Clocks.Epsilon, MaxDrift: max(0.001, 2*p.Clocks.Drift), MaxSilence: time.Hour, Refute: true,
-		Edges: p.Graph.Edges(), Rules: []rules.Rule{{Name: "conflict", When: p.Program.Conflict()}},
+		Edges: p.Graph.Edges(), Rules: []rules.Rule{{Name: "conflict", When: conflict}},
 	}
 	if problems := p.Rules.Rules[0].Problems(); problems != nil {
 		p.Fail(n, "the program's Conflict is wrong: %s", strings.Join(problems, "; "))

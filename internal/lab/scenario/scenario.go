@@ -27,14 +27,15 @@ type Scenario struct {
 	Source      Source
 	Name        string
 	ProgramName string
-	Program     lab.Program
+	Program     *Program
 	// Rules has the monitor watch for the program's conflict on every edge.
 	Rules *rules.Set
 	Graph topology.Graph
 	// PerProcess is how many towers share a process, and so crash and pause together.
 	PerProcess int
 	Trials     int
-	// Duration is the length of a run, and Hold how long its end must be clear.
+	// Duration is the length of a run, and Hold how long a legitimate state must
+	// last if no fault ends it.
 	Duration, Hold time.Duration
 	// Reaction is the mean time from being enabled to acting, or to asking for the
 	// lock. Refresh is how often a tower repeats its state to its neighbours.
@@ -92,8 +93,11 @@ var kindNames = [...]string{"stale-read", "perturb", "clock-step", "crash", "pau
 
 func (k Kind) String() string { return kindNames[k] }
 
+// Kinds is how many there are.
+const Kinds = Kind(len(kindNames))
+
 // Counts holds a number of faults for each kind.
-type Counts [len(kindNames)]int
+type Counts [Kinds]int
 
 // Target is what a fault strikes: a tower, a process or the network.
 func (k Kind) Target() string {

@@ -25,10 +25,18 @@ type reporter struct {
 	stepped time.Duration
 }
 
-// halfWidth is how far either way a tower's bounds reach. They are given once,
-// so they must allow for the whole run's drift.
+// halfWidth is how far either way a tower's bounds reach. Each heartbeat renews
+// them, so they must allow for the drift of the longest wait for one.
 func halfWidth(s *scenario.Scenario) time.Duration {
-	return s.Clocks.Bounds + time.Duration(s.Clocks.Drift*float64(s.End())) + 1
+	var pause time.Duration
+	for _, f := range s.Faults {
+		if f.Kind == scenario.Pause {
+			pause = max(pause, f.For)
+		}
+	}
+	// The first comes latest: a pause may hold up both the tower's start and that heartbeat.
+	wait := min(s.End()-s.Duration+s.Refresh+2*pause, s.End())
+	return s.Clocks.Bounds + time.Duration(s.Clocks.Drift*float64(wait)) + 1
 }
 
 // labelError is the most by which the monitor's times can be wrong.
@@ -36,7 +44,7 @@ func labelError(s *scenario.Scenario) time.Duration {
 	if s.Clocks.Bounds > 0 {
 		return halfWidth(s)
 	}
-	worst := halfWidth(s) + s.Clocks.Spread/2
+	worst := s.Clocks.Spread/2 + time.Duration(s.Clocks.Drift*float64(s.End())) + 1
 	for _, f := range s.Faults {
 		if f.Kind == scenario.ClockStep {
 			worst += min(f.By.Abs(), s.Clocks.Epsilon) // a greater one is uncertain
@@ -68,8 +76,8 @@ func (r *reporter) Beat() {
 	if ev.Seq > 1 {
 		ev.Step = int64(stepped - r.stepped)
 	}
-	if ev.HasOffset = s.Clocks.Bounds > 0 && (ev.Seq == 1 || ev.Step != 0); ev.HasOffset {
-		middle := clock.Offset + stepped + time.Duration(clock.Blur*float64(s.Clocks.Bounds))
+	if ev.HasOffset = s.Clocks.Bounds > 0 && (ev.Seq == 1 || ev.Step != 0 || !ev.HasState); ev.HasOffset {
+		middle := clock.Read(e.now) - e.now + time.Duration(clock.Blur*float64(s.Clocks.Bounds))
 		ev.Offset = event.Range{Lo: int64(middle - halfWidth(s)), Hi: int64(middle + halfWidth(s))}
 	}
 	if r.encoder.Full() {

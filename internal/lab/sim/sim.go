@@ -19,10 +19,9 @@ const Origin = 1_800_000_000 * int64(time.Second)
 
 // Recording is all that came of a run, before anything judges it.
 type Recording struct {
-	world.Tally
-	// Frames are the towers' events, and Changes their states by the true clock.
-	Frames  []event.Frame
-	Changes []measure.Change
+	measure.Record
+	// Frames are the towers' events.
+	Frames []event.Frame
 }
 
 // engine implements world.Engine.
@@ -43,10 +42,7 @@ func Run(trial *schedule.Trial, mode world.Mode) (measure.Result, error) {
 		return measure.Result{}, err
 	}
 	margin := labelError(s)
-	return measure.Result{
-		Tally: recording.Tally, True: measure.Truth(s, recording.Changes),
-		Seen: observer.Seen(func(string) time.Duration { return margin }),
-	}, nil
+	return measure.Measure(observer, recording.Record, func(string) time.Duration { return margin })
 }
 
 // Record plays a schedule at one rate.
@@ -67,7 +63,7 @@ func Record(trial *schedule.Trial, mode world.Mode) Recording {
 	for _, r := range e.reporters {
 		r.stop(true)
 	}
-	e.Add(e.world.Tally)
+	e.Tally.Add(e.world.Tally)
 	return e.Recording
 }
 
@@ -85,6 +81,7 @@ func (e *engine) apply(o schedule.Outage) {
 		e.world.Restart(e.now, o.Fault)
 	case o.Over:
 		e.Delivered[o.Kind]++
+		e.Ended(world.FaultEnd{Kind: o.Kind, At: e.now})
 	case o.Kind == scenario.Pause:
 		e.world.Pause(o.Target, o.End)
 	default:
@@ -98,6 +95,10 @@ func (e *engine) apply(o schedule.Outage) {
 }
 
 func (e *engine) Carry(m *world.Message) { e.world.Receive(e.now, m) }
+
+func (e *engine) Ended(f world.FaultEnd) {
+	e.FaultEnds = append(e.FaultEnds, measure.FaultEnd{FaultEnd: f, Over: e.now})
+}
 
 func (e *engine) Attach(tower int) world.Monitor {
 	stream := event.Stream{Process: e.trial.Scenario.Graph.Names[tower], Incarnation: 1}

@@ -2,9 +2,9 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/lab/labtest"
+	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/schedule"
 	"github.com/skewmon/skewmon/internal/lab/world"
@@ -23,13 +23,19 @@ func TestTheRangeHoldsTheTruth(t *testing.T) {
 			for _, mode := range world.Modes {
 				run := schedule.New(s, seed, 1).At(s.Rates[seed%3])
 				r, err := Run(run, mode)
-				if err != nil || !r.Holds() || !r.Seen.Converged || r.True.Settled < 100*time.Millisecond {
-					t.Fatalf("%s, %v, seed %d: %v to %v (converged %t), truly %v; %v", setting, mode, seed, r.Seen.Earliest, r.Seen.Latest, r.Seen.Converged, r.True.Settled, err)
+				if err != nil || !r.Convergence.Holds() || r.Convergence[measure.All].Censored {
+					t.Errorf("%s, %v, seed %d: converged in %v; %v", setting, mode, seed, r.Convergence, err)
+				}
+				if share, _ := measure.ViolatedShare(s.Duration)(&r); !share.Holds() {
+					t.Errorf("%s, %v, seed %d: in violation for %v percent", setting, mode, seed, share)
 				}
 				for kind, planned := range run.Planned() {
 					// A tower's faults are lost while it is down.
 					if got := r.Delivered[kind]; got > planned || got < planned/2 || got < planned && scenario.Kind(kind).Target() != "tower" {
 						t.Errorf("%s, %v, seed %d: %d of %d %v faults were delivered", setting, mode, seed, got, planned, scenario.Kind(kind))
+					}
+					if got := r.Recovery[kind]; got.Censored > 0 || !got.Mean.Holds() || got.Timed == 0 && planned > 0 {
+						t.Errorf("%s, %v, seed %d: recovery from %v: %+v", setting, mode, seed, scenario.Kind(kind), got)
 					}
 				}
 			}
@@ -41,12 +47,12 @@ func TestWhatNeverSettlesIsNotConverged(t *testing.T) {
 	for name, text := range map[string]string{
 		"too few channels":    "options: {channels: 2}",
 		"clocks past epsilon": "clocks: {spread: 50ms}",
-		"down at the end":     "faults: [{kind: crash, at: [150ms], for: 1s}]",
+		"down before it did":  "faults: [{kind: crash, at: [1us], for: 1s}]",
 	} {
 		s := labtest.Scenario(t, "topology: {kind: hexagonal, towers: 16}\n"+text)
 		for _, mode := range world.Modes {
-			if r, err := Run(schedule.New(s, 1, 1).At(0), mode); err != nil || r.Seen.Converged || !r.Holds() {
-				t.Errorf("%s, %v: %v to %v (converged %t), truly %v; %v", name, mode, r.Seen.Earliest, r.Seen.Latest, r.Seen.Converged, r.True.Settled, err)
+			if r, err := Run(schedule.New(s, 1, 1).At(0), mode); err != nil || !r.Convergence[measure.Likely].Censored || !r.Convergence.Holds() {
+				t.Errorf("%s, %v: converged in %v; %v", name, mode, r.Convergence, err)
 			}
 		}
 	}

@@ -83,7 +83,8 @@ func variant(s *scenario.Scenario, delay, epsilon time.Duration) *scenario.Scena
 }
 
 // compare runs the towers once, and scores every monitor on that run.
-func compare(base *scenario.Scenario, seed uint64, delay, epsilon time.Duration) (Network, error) {
+func compare(base *scenario.Scenario, seed uint64, delay, epsilon time.Duration) (_ Network, err error) {
+	defer scenario.CatchProgram(&err)
 	s := variant(base, delay, epsilon)
 	recording := sim.Record(schedule.New(s, seed, 1).At(0), world.LockFree)
 	n, intervals := Network{Delay: delay, Epsilon: epsilon}, intervalsOf(s, recording)
@@ -97,13 +98,17 @@ func compare(base *scenario.Scenario, seed uint64, delay, epsilon time.Duration)
 				others = others[1:]
 			}
 			for i := 0; i < len(others) && others[i].start.time <= a.end.time+reach; i++ {
-				if holds, _ := matcher.Pair(a.state, others[i].state); holds {
+				holds, err := matcher.Pair(a.state, others[i].state)
+				if err != nil {
+					return n, s.ConflictError(e[0], e[1], err.Error())
+				}
+				if holds {
 					n.judge(&a, &others[i])
 				}
 			}
 		}
 	}
-	err := n.detect(s, recording.Frames, intervals)
+	err = n.detect(s, recording.Frames, intervals)
 	return n, err
 }
 

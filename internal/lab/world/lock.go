@@ -69,7 +69,7 @@ func (t *tower) granted(m *Message) {
 		t.w.count(&t.w.Tally.Rereads)
 		t.askAfresh()
 	default:
-		t.spendStale()
+		t.spendStale(false)
 		t.step(&t.Tower)
 		t.lock.wanted, t.lock.reread = false, false
 		t.askAfresh()

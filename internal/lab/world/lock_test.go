@@ -34,6 +34,7 @@ func (w watcher) Set(s lab.State) Stamp {
 	return nil
 }
 
+func (r *rig) Ended(FaultEnd)           {}
 func (r *rig) Attach(tower int) Monitor { return watcher{r, tower} }
 
 func (r *rig) Carry(m *Message) {

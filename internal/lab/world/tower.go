@@ -131,13 +131,27 @@ func (t *tower) suffer(f *schedule.Fault) {
 	case scenario.Perturb:
 		t.w.Tally.Delivered[f.Kind]++
 		t.change(schedule.Arbitrary(t.w.Scenario, t.ID, f.Seed))
+		t.ended(f.Kind, true)
 	default:
-		// The engine's clock steps by itself. An event at each end shows when.
+		// The engine's clock steps by itself. An event at each end shows when. Only
+		// the monitor reads that clock, so the program is none the worse.
 		t.w.Tally.Delivered[f.Kind]++
 		t.monitor.Beat()
-		t.w.agenda.add(f.End, t, t.monitor.Beat)
+		t.w.agenda.add(f.End, t, func() {
+			t.monitor.Beat()
+			t.ended(f.Kind, false)
+		})
 	}
 	t.wake()
+}
+
+// ended reports the end of a fault on this tower, which did harm only if it changed its state.
+func (t *tower) ended(kind scenario.Kind, changed bool) {
+	f := FaultEnd{Kind: kind, At: t.w.now, Harmless: !changed}
+	if changed {
+		f.Changed = [2]int{t.ID, t.ID + 1}
+	}
+	t.w.engine.Ended(f)
 }
 
 // look returns the tower as its program would now see it: with the view that it
@@ -156,10 +170,12 @@ func (t *tower) look() *lab.Tower {
 	return &seen
 }
 
-// spendStale ends the stale reads, once a read has suffered them.
-func (t *tower) spendStale() {
+// spendStale ends the stale reads, once a read has suffered them. misled says
+// that the tower changed its state on a view that they had made older.
+func (t *tower) spendStale(misled bool) {
 	for range t.stale {
 		t.w.Tally.Delivered[scenario.StaleRead]++
+		t.ended(scenario.StaleRead, misled)
 	}
 	t.stale = t.stale[:0]
 }
@@ -189,12 +205,13 @@ func (t *tower) act() {
 	switch seen := t.look(); {
 	case t.lock.wanted:
 	case t.w.mode == LockFree:
-		t.spendStale()
+		before := t.State
 		t.step(seen)
+		t.spendStale(t.State != before && !slices.Equal(seen.View, t.View))
 	case t.hopping || t.w.Program.Enabled(seen):
 		t.acquire()
 	default:
-		t.spendStale()
+		t.spendStale(false)
 	}
 	t.wake()
 }
@@ -203,7 +220,7 @@ func (t *tower) act() {
 func (t *tower) step(seen *lab.Tower) {
 	next, counter := t.State, &t.w.Tally.Steps
 	if t.hopping {
-		next, counter, t.hopping = t.w.Program.(lab.Hopper).Hop(seen), &t.w.Tally.Hops, false
+		next, counter, t.hopping = t.w.Program.Hop(seen), &t.w.Tally.Hops, false
 	} else if t.w.Program.Enabled(seen) {
 		next = t.w.Program.Step(seen)
 	}

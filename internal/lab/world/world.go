@@ -30,6 +30,9 @@ var Modes = [2]Mode{LockFree, Locking}
 
 func (m Mode) String() string { return [...]string{"lock-free", "locking"}[m] }
 
+// Other is the mode that m is compared with.
+func (m Mode) Other() Mode { return 1 - m }
+
 // Stamp is an engine's stamp of one state, which travels with that state.
 type Stamp any
 
@@ -49,6 +52,19 @@ type Engine interface {
 	Attach(tower int) Monitor
 	// Carry takes a message whose delay is over to the Receive of its World.
 	Carry(*Message)
+	// Ended is told of a fault's end, once the towers have suffered all of it. The end
+	// of a pause is the engine's own to note.
+	Ended(FaultEnd)
+}
+
+// FaultEnd is the moment from which the recovery from a fault is timed.
+type FaultEnd struct {
+	Kind scenario.Kind
+	At   time.Duration
+	// Changed is the half-open range of the towers whose states it changed.
+	Changed [2]int
+	// Harmless says that it led no tower astray, and so needs no recovery.
+	Harmless bool
 }
 
 // Tally counts what happened in a run, up to its duration.
@@ -134,9 +150,11 @@ func (w *World) Restart(now time.Duration, crash schedule.Fault) {
 	for len(w.faults) > 0 && w.faults[0].Start < crash.End {
 		w.faults = w.faults[1:] // it was not there for them
 	}
-	for id, end := w.Towers(crash.Target); id < end; id++ {
+	first, end := w.Towers(crash.Target)
+	for id := first; id < end; id++ {
 		w.startTower(id, schedule.Arbitrary(w.Scenario, id, crash.Seed), crash.Seed).broadcast(Hello)
 	}
+	w.engine.Ended(FaultEnd{Kind: scenario.Crash, At: now, Changed: [2]int{first, end}})
 }
 
 // Pause holds back all that a process's towers would do before the given time.
@@ -180,6 +198,7 @@ func (w *World) strike(f *schedule.Fault) {
 	switch target := f.Kind.Target(); {
 	case target == "network" && w.service != nil:
 		w.Tally.Delivered[f.Kind]++ // every World obeys it, and one counts it
+		w.agenda.add(f.End, nil, func() { w.engine.Ended(FaultEnd{Kind: f.Kind, At: w.now}) })
 	case target == "tower" && w.towers[f.Target] != nil:
 		t := w.towers[f.Target]
 		t.run(func() { t.suffer(f) })
