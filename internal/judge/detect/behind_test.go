@@ -2,7 +2,6 @@ package detect_test
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,14 +14,15 @@ import (
 )
 
 // fallBehind plays separate pairs, of which each falls behind at its own millisecond. The
-// held frames then arrive at once and wake them. It returns the pairs that the next step
-// moves, and checks that all find what they would have found promptly.
-func fallBehind(t *testing.T, f field, length int64, from ...int) (moved []int) {
+// held frames then arrive at once, and pay for only some of the work. It returns the pairs
+// that a later step moves, and checks that all find what they would have found promptly.
+func fallBehind(t *testing.T, length int64, from ...int) (moved []int) {
 	var edges [][2]string
 	for i := range from {
 		edges = append(edges, [2]string{fmt.Sprint("late-", i), fmt.Sprint("prompt-", i)})
 	}
-	f.graph, f.flush = topology.FromEdges(edges), 10*ms
+	f := field{graph: topology.FromEdges(edges), channels: 1, flush: 100 * ms}
+	f.rate = func(tower int) float64 { return float64(20 + tower%2*2000) }
 	batches, _ := f.frames(length)
 	prompt, late := newRig(t, f.rules()), newRig(t, f.rules())
 	prompt.play(batches)
@@ -35,10 +35,10 @@ func fallBehind(t *testing.T, f field, length int64, from ...int) (moved []int) 
 				late.offer(frame)
 			}
 		}
+		late.settle()
 	}
-	late.settle()
 	late.offerAll(held)
-	for step := range 2 {
+	for range 2 {
 		before := len(late.verdicts)
 		if _, err := late.Step(); err != nil {
 			t.Fatal(err)
@@ -48,25 +48,22 @@ func fallBehind(t *testing.T, f field, length int64, from ...int) (moved []int) 
 		for _, v := range late.verdicts[before:] {
 			moved = append(moved, pairOf(v.Processes[0]))
 		}
-		if moved = slices.Compact(slices.Sorted(slices.Values(moved))); step == 0 && len(moved) != len(from) {
-			t.Fatalf("their frames woke pairs %v", moved)
-		}
 	}
 	late.settle()
 	if got, want := violationsOf(late), violationsOf(prompt); !slices.Equal(got, want) || len(want) < 1000 {
 		t.Fatalf("found %d violations late, and %d promptly", len(got), len(want))
 	}
-	return moved
+	return slices.Compact(slices.Sorted(slices.Values(moved)))
 }
 
 func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {
-	if moved := fallBehind(t, field{channels: 8}, 9000*ms, 7000, 100, 200, 6000); !slices.Equal(moved, []int{1, 2}) {
+	if moved := fallBehind(t, 30_000*ms, 29_000, 20_500, 20_501, 28_000); !slices.Equal(moved, []int{1, 2}) {
 		t.Fatalf("pairs %v went on first", moved)
 	}
 }
 
 func TestAPairThatIsFarBehindHoldsUpNoneThatIsNot(t *testing.T) {
-	if moved := fallBehind(t, field{channels: 8}, 25_000*ms, 100, 5000, 20_000); !slices.Equal(moved, []int{0, 2}) {
+	if moved := fallBehind(t, 60_000*ms, 100, 8000, 40_000); !slices.Equal(moved, []int{0, 2}) {
 		t.Fatalf("pairs %v went on first", moved)
 	}
 }
@@ -127,52 +124,58 @@ func violationsOf(r *rig) []string {
 	return slices.Sorted(strings.SplitSeq(r.transcript(), "\n"))
 }
 
-func TestIngestionIsHeldBackOnlyWhileManyPairsLoseGround(t *testing.T) {
-	f := field{graph: topology.Hexagonal(25), channels: 8, flush: 10 * ms}
-	batches, _ := f.frames(8000 * ms)
-	r, fed := newRig(t, f.rules()), 0
-	// feed saves the frames up to a millisecond, and returns the verdicts of that step.
-	feed := func(to int) int {
+// A node that is short of cores must slow its senders. It does so by judging, before it
+// takes more frames, all that the frames so far have paid for.
+func TestFramesAreJudgedBeforeMoreAreTaken(t *testing.T) {
+	f := field{graph: topology.Hexagonal(25), channels: 64, flush: 10 * ms}
+	batches, _ := f.frames(4000 * ms)
+	for _, changes := range []int64{0, 20} {
+		r := newRig(t, f.rules())
+		for i := range changes {
+			r.apply(strings.Replace(f.rules(), "5ms", []string{"6ms", "5ms"}[i%2], 1), i-1000)
+		}
+		r.play(batches[:10])
 		var offers []track.Offer
-		for frames := slices.Concat(batches[fed:to]...); len(frames) > 0; frames = frames[1:] {
+		for frames := slices.Concat(batches[10:]...); len(frames) > 0; frames = frames[1:] {
 			offers = append(offers, track.Offer{Frame: &frames[0]})
 		}
-		fed, r.verdicts = to, nil
 		r.offerAll(offers)
-		if _, err := r.Step(); err != nil {
-			t.Fatal(err)
+		if more, err := r.Step(); more || err != nil || r.verdicts[len(r.verdicts)-1].From < t0+3900*ms {
+			t.Errorf("after %d changes, work is left, or: %v", changes, err)
 		}
-		r.restore()
-		return len(r.verdicts)
-	}
-	tick := func() {
-		r.Tick(time.Millisecond)
-		if more, err := r.Step(); !more || err != nil {
-			t.Fatalf("no backlog is left, or: %v", err)
-		}
-	}
-	feed(4000)
-	tick()
-	if verdicts := feed(4010); verdicts > 0 {
-		t.Errorf("frames waited for %d verdicts of a backlog that shrinks", verdicts)
-	}
-	feed(7900)
-	tick()
-	if verdicts := feed(7910); verdicts == 0 {
-		t.Error("frames did not wait for a backlog that grows")
 	}
 }
 
-func TestExtraStepsEndEarlyWhenTheyProveDear(t *testing.T) {
-	f := field{graph: topology.Hexagonal(25), channels: 4, flush: 10 * ms}
-	batches, _ := f.frames(8000 * ms)
-	r := newRig(t, f.rules()+"fold: false\n")
-	r.config.Emit = func(*verdict.Verdict) {}
-	r.restore()
-	for _, frame := range slices.Concat(batches...) {
-		r.offer(frame)
+func TestACostlyRuleDelaysOnlyItselfAndIsNamed(t *testing.T) {
+	f := field{graph: topology.Ring(40), channels: 400, flush: 10 * ms, rate: func(int) float64 { return 100 }}
+	batches, _ := f.frames(2500 * ms)
+	const costly = "  - {name: costly, over: pairs, processes: ['tower-*'], when: '[a.ch, a.ch + 1000].exists(l, l * l == b.ch * b.ch)'}\n"
+	alone, beside := newRig(t, f.rules()), newRig(t, f.rules()+costly)
+	count := func(r *rig, rule string) int { return strings.Count(r.transcript(), rule+" p") }
+	for i, batch := range batches {
+		for _, r := range []*rig{alone, beside} {
+			for _, frame := range batch {
+				r.offer(frame)
+			}
+			if i%50 == 0 {
+				r.Tick(50 * time.Millisecond)
+			}
+			// There is no time to spare.
+			if len(batch) > 0 {
+				_, _ = r.Step()
+			}
+		}
 	}
-	if more, err := r.StepOn(math.MaxInt); !more || err != nil {
-		t.Errorf("one call worked off the whole backlog, or: %v", err)
+	if got, want := count(beside, "clash"), count(alone, "clash"); got != want || want < 20 {
+		t.Errorf("the cheap rule has %d violations, and alone %d", got, want)
+	}
+	beside.restore()
+	if slow := beside.Slow(); !slices.Equal(slow, []string{"costly"}) {
+		t.Errorf("the slow rules are %q", slow)
+	}
+	early := count(beside, "costly")
+	beside.settle()
+	if all := count(beside, "costly"); all < 4*early || all < 10*count(alone, "clash") || len(beside.Slow()) > 0 || strings.Contains(beside.transcript(), "uncertain") {
+		t.Errorf("the costly rule had %d violations at first, and then %d", early, all)
 	}
 }

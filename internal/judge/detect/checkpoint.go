@@ -26,7 +26,6 @@ const (
 // Checkpoint appends the detector's state, which holds cursors and no events.
 func (d *Detector) Checkpoint(b []byte) []byte {
 	c := serial.Writer(checkpointVersion, b)
-	d.countStirs()
 	d.visit(c)
 	return c.Bytes()
 }
@@ -40,9 +39,6 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	if err == nil && len(d.rules) != len(config.Rules.Rules) {
 		err = errors.New("it was made under other rules")
 	}
-	if err == nil && slices.ContainsFunc(d.behind, func(slot int) bool { return slot < 0 || slot >= len(d.predicates) }) {
-		err = errors.New("a predicate is missing")
-	}
 	if err != nil {
 		return nil, fmt.Errorf("detector checkpoint: %w", err)
 	}
@@ -54,6 +50,7 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 			d.givenUp[t] = true
 		}
 	}
+	d.woken.Store(true)
 	for p := range d.live {
 		if d.connect(p); p.relay != nil {
 			d.listRelayWait(p)
@@ -61,23 +58,27 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 			d.listWaits(p)
 		}
 	}
+	if !c.Since(19) {
+		d.adoptReleased()
+	}
 	return d, nil
 }
 
 func (d *Detector) visit(c *serial.Codec) {
 	d.store.Visit(c)
 	serial.Ints(c, &d.nextID)
-	serial.Ints(c, &d.patrolled, &d.polling.next)
-	serial.Ints(c, &d.polling.stirred)
-	serial.Ints(c, &d.polling.since)
-	c.Bools(&d.polling.on, &d.fed, &d.pressure.on)
-	serial.Ints(c, &d.pressure.allowed)
-	serial.Slice(c, &d.behind, func(slot *int) { serial.Ints(c, slot) })
+	serial.Ints(c, &d.patrolled)
+	if c.Since(19) {
+		c.Bools(&d.fed)
+		serial.Slice(c, &d.free, func(slot *int) { serial.Ints(c, slot) })
+	} else {
+		skipReleasedSchedulers(c)
+	}
 	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {
 		if t != nil {
-			d.watchersOf(t).found.visit(c)
+			d.watchersOf(t).visit(c)
 		}
 	}
 	serial.Slice(c, &d.runnable, func(word *uint64) { serial.Ints(c, word) })
@@ -86,6 +87,14 @@ func (d *Detector) visit(c *serial.Codec) {
 	serial.Slice(c, &all, func(r **rule) { serial.Optional(c, r, func(r *rule) { r.visit(d, c) }) })
 	visitRule := func(r **rule) { serial.Ref(c, r, all, func(r *rule) int { return index[r] }) }
 	serial.Slice(c, &d.rules, visitRule)
+	if c.Since(19) {
+		serial.Slice(c, &d.active, func(r **rule) {
+			if visitRule(r); *r != nil {
+				(*r).listed = true
+				(*r).account.visit(c)
+			}
+		})
+	}
 	serial.Slice(c, &d.tenures, func(g *pastTenure) {
 		visitRule(&g.rule)
 		g.visit(d, c)
@@ -123,8 +132,8 @@ func (d *Detector) allRules() (all []*rule, index map[*rule]int) {
 	for _, r := range d.rules {
 		add(r)
 	}
-	for p := range d.live {
-		add(p.rule)
+	for _, r := range d.active {
+		add(r)
 	}
 	for _, g := range d.tenures {
 		add(g.rule)
@@ -209,7 +218,7 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 }
 
 func (p *predicate) visit(d *Detector, c *serial.Codec) {
-	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy, &p.slow)
+	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy, &p.queued)
 	serial.Ints(c, &p.at, &p.tally.second, &p.tally.count)
 	serial.Near(c, &p.from, p.at)
 	serial.Near(c, &p.lastFrom, p.at)
@@ -264,6 +273,13 @@ func visitInterval(c *serial.Codec, i *verdict.Interval) {
 	i.State.Values = []byte(values)
 }
 
+func (w *watchers) visit(c *serial.Codec) {
+	w.found.visit(c)
+	if c.Since(19) {
+		serial.Ints(c, &w.publishedLate)
+	}
+}
+
 // An answer may be older than a new search would give, so it decides what expires.
 func (a *answer) visit(c *serial.Codec) {
 	serial.Ints(c, &a.to.position, &a.position)
@@ -310,7 +326,12 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	})
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
-	serial.Ints(c, &w.moment, &w.waivedTo, &w.allowance.spent, &w.allowance.at)
+	serial.Ints(c, &w.moment, &w.waivedTo)
+	if c.Since(19) {
+		serial.Slice(c, &w.deadEnds, func(mark *uint64) { serial.Ints(c, mark) })
+	} else {
+		serial.Ints(c, new(int64), new(int64))
+	}
 	serial.Ints(c, &w.blocker)
 	serial.Slice(c, &w.sightings, func(s *sighting) {
 		serial.Ints(c, &s.moment)
@@ -328,8 +349,10 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 }
 
 func (v *via) visit(d *Detector, c *serial.Codec) {
-	serial.Ints(c, &v.parent)
-	c.String(&v.through)
+	if !c.Since(19) {
+		serial.Ints(c, new(uint32))
+		c.String(new(string))
+	}
 	serial.Ints(c, &v.proofDeadline)
 	d.visitTracks(c, &v.of)
 	serial.Slice(c, &v.queue, func(item *postponed) {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -116,22 +115,4 @@ func (h *hand) rankStarts(cites []cite, s *starts, epsilon int64) {
 		end := s.earliestEnd(&cites[i], epsilon)
 		cites[i].rivals = sort.Search(len(h.lateStarts), func(k int) bool { return cites[h.lateStarts[k]].latest < end })
 	}
-}
-
-// allowance limits a crowd's search by the time that it covers. Where clocks are
-// coarse or the rule holds, nearly every opening of a busy crowd begins a witness,
-// each costing a look at all members, and the search would never catch up.
-type allowance struct{ spent, at int64 }
-
-const (
-	// A unit of work is earned for each workEvery of label time, which is about a
-	// fifth of a core, and up to mostOwed may be spent in advance.
-	workEvery = 500 * time.Nanosecond
-	mostOwed  = 2_000_000
-)
-
-// left reports whether there is any allowance at the given label.
-func (a *allowance) left(label int64) bool {
-	a.spent, a.at = min(max(a.spent-(label-a.at)/int64(workEvery), 0), 2*mostOwed), label
-	return a.spent < mostOwed
 }

@@ -12,6 +12,7 @@ package detect
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/workerpool"
@@ -40,10 +41,6 @@ type Config struct {
 	Trace bool
 }
 
-// quantum bounds the work of a predicate that frames woke, so that one which is
-// catching up does not delay the others. A unit is about one event judged.
-const quantum = 1024
-
 // Detector judges the predicates of one set of rules. It is not safe for
 // concurrent use.
 type Detector struct {
@@ -62,36 +59,34 @@ type Detector struct {
 	arrears []arrear
 	// owedUntil is past the end of every arrear. It spares most new processes a search.
 	owedUntil int64
-	// predicates is indexed by slot. A retired predicate leaves a nil.
+	// predicates is indexed by slot. A retired predicate leaves a nil, which free lists.
 	predicates []*predicate
+	free       []int
 	nextID     uint32
 	// runnable has a bit for each slot.
 	runnable []uint64
-	// behind lists the slots with work left, and fed says that frames came since the last Step.
-	behind   []int
-	fed      bool
-	pressure pressure
+	// active lists the rules, old versions too, that have predicates.
+	active []*rule
+	// fed says that frames came since the last Step.
+	fed bool
 	// patrolled is the slot that the next Tick looks at first.
 	patrolled int
-	polling   polling
 
 	// These follow from the above, and are rebuilt by Restore.
 	watchers []watchers
+	// woken says that runnable may have a bit set.
+	woken atomic.Bool
 	// wakeOn is indexed by slot. It spares rouse from reading the predicates.
 	wakeOn     [][2]int32
 	relayWaits []*predicate
 	givenUp    map[*track.Track]bool
-	vias       map[viaKey]*via
+	vias       map[identity]*via
 
 	crew  *workerpool.Pool
 	hands []hand
 	wave  []turn
-	// resumed says that the next pass has predicates with much to do.
-	resumed bool
-	// worked is about how long the Step has taken, in units of work.
-	worked int
-	// roused counts its dozing ones. They have too little to do to be worth sharing.
-	roused int
+	// likelyWork is a guess at the work of the wave.
+	likelyWork int
 }
 
 // New returns a detector that has seen no events.
@@ -104,7 +99,7 @@ func New(config Config) *Detector {
 func newDetector(config Config) *Detector {
 	hands := workerpool.New(config.Cores)
 	return &Detector{
-		config: config, maxSilence: config.Rules.MaxSilence, vias: map[viaKey]*via{}, retiredAt: math.MinInt64,
+		config: config, maxSilence: config.Rules.MaxSilence, vias: map[identity]*via{}, retiredAt: math.MinInt64,
 		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
 		store: track.NewStore(config.History, config.Rules.Epsilon),
 		crew:  hands, hands: make([]hand, hands.Size()),
@@ -122,8 +117,7 @@ func (d *Detector) Add(f *event.Frame) track.Result {
 // AddAll is Add for many frames, and fills in their results. It passes the index of
 // each that is saved to record, in order within a process, to be put in History.
 func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
-	d.fed = d.fed || len(offers) > 0
-	d.store.AddKnown(offers, d.crew, func(hand int, o *track.Offer) { d.rouse(&d.hands[hand], o.Track, o.Track.Quiet(o.Pos)) })
+	d.store.AddKnown(offers, d.crew, func(_ int, o *track.Offer) { d.rouse(o.Track, o.Track.Quiet(o.Pos)) })
 	for i := range offers {
 		if offers[i].Track != nil {
 			record(i)
@@ -134,6 +128,7 @@ func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
 			_ = d.store.Guard(func() {
 				d.watchersOf(o.Track).absorb(d)
 				d.welcome(o)
+				d.pay(o)
 			})
 		} else if !o.Done {
 			if d.add(o); o.Track != nil {
@@ -155,6 +150,7 @@ func (d *Detector) add(o *track.Offer) {
 				d.admit(o.Track)
 			}
 			d.wake(o.Track, o.Track.Quiet(o.Pos))
+			d.pay(o)
 		})
 	}
 }
@@ -162,29 +158,27 @@ func (d *Detector) add(o *track.Offer) {
 // Err returns the failure of History, if there was one.
 func (d *Detector) Err() error { return d.store.Err() }
 
-// Step does a bounded amount of work for each predicate that can advance, and
-// reports whether any has more to do. After an error from History the detector
-// is unusable.
+// Step does the work that the frames since the last Step have paid for, and reports
+// whether any is left. After an error from History the detector is unusable.
 //
-// A predicate that is behind waits for a Tick, or a Step that follows no frames. The
-// caller makes those when it has time to spare, so a few that are catching up cannot
-// make all the others late.
-func (d *Detector) Step() (more bool, err error) {
-	defer d.crew.Dismiss()
-	d.catchUp(!d.fed)
-	d.fed = false
-	return len(d.behind) > 0 && d.Err() == nil, d.Err()
-}
+// A Step that follows no frames does a fixed amount. The caller makes those when it has
+// time to spare, so that a backlog does not delay what is live.
+func (d *Detector) Step() (more bool, err error) { return d.StepOn(0) }
 
-// StepOn is Step, and then up to extra more while a predicate is behind. It stops early
-// if they prove dear, since the caller chose the number from cheaper ones.
+// StepOn is Step, with that fixed amount so many times more.
 func (d *Detector) StepOn(extra int) (more bool, err error) {
-	more, err = d.Step()
-	for worked := d.worked; more && extra > 0 && worked < extraWork; worked += d.worked {
-		more, err = d.Step()
-		extra--
+	defer d.crew.Dismiss()
+	if !d.fed {
+		extra++
 	}
-	return more, err
+	for _, r := range d.active {
+		r.credit += extra * spareWork
+	}
+	d.fed = false
+	for d.Err() == nil && d.gather() {
+		d.runWave()
+	}
+	return d.closeAccounts() && d.Err() == nil, d.Err()
 }
 
 // Trim frees the events that have not been read since the last Trim, and makes lazy
@@ -205,7 +199,6 @@ func (d *Detector) scheduleLazy() {
 // Finish ends a trace: it seals every stream, and decides all that is left.
 func (d *Detector) Finish() error {
 	d.store.Finish()
-	d.setPolling(false)
 	d.scheduleLazy()
 	err := d.store.Guard(func() {
 		for _, t := range d.store.Tracks {

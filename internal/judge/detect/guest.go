@@ -113,10 +113,8 @@ func (g *guest) doubt(label int64) { g.unsure = max(g.unsure, label+g.rule.reach
 
 // stir wakes all the guest's pairs, as a frame does where there is no registry.
 func (g *guest) stir(d *Detector) {
-	if d.hands[0].stirred += int64(len(g.pairs)); !d.polling.on {
-		for _, p := range g.pairs {
-			d.schedule(&p.predicate)
-		}
+	for _, p := range g.pairs {
+		d.schedule(&p.predicate)
 	}
 }
 

@@ -48,7 +48,7 @@ func (d *Detector) withdraw(from int64) {
 		}
 	}
 	for p := range d.live {
-		if next := p.successor; next != nil && d.predicates[next.slot] == nil {
+		if next := p.successor; next != nil && d.predicates[next.slot] != next {
 			p.successor = nil
 		}
 		if p.until != math.MaxInt64 {

@@ -30,6 +30,8 @@ type late struct {
 	lasting  [2]opened
 	passed   [2]bool
 	deadline time.Duration
+	// published is the newest from under its name, also of those that went before it.
+	published int64
 }
 
 type opened struct{ incarnation, seq uint64 }
@@ -52,7 +54,7 @@ func (d *Detector) welcome(o *track.Offer) {
 		}
 	}
 	judge := func(gap arrear) *late {
-		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
+		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}, published: d.watchersOf(t).publishedLate}
 		l.first[slices.Index(gap.tracks, t)] = o.Pos
 		d.name(&l.predicate, l, gap.rule, gap.rule.name+"/via/"+t.Name, names(gap.tracks))
 		l.start(d, max(gap.since, back-1))
@@ -105,11 +107,22 @@ func (l *late) run(h *hand) bool {
 	found := slices.DeleteFunc(h.verdicts[before:], func(v verdict.Verdict) bool { return !l.isNews(&v) })
 	for i := range found {
 		// The next return may begin just after this one's end, and its verdicts must not go back.
-		found[i].From = min(found[i].From, l.lastOfReturn())
+		l.published = max(l.published, min(found[i].From, l.lastOfReturn()))
+		found[i].From = l.published
 	}
 	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
 	h.turn.retires = h.turn.retires || l.deserted() || l.inTheWay() || l.spent()
 	return more
+}
+
+// handOver keeps later returns of P in order, even if this one was read on a clock that had leapt ahead.
+func (l *late) handOver(d *Detector) {
+	w := d.watchersOf(l.track[l.side()])
+	w.publishedLate = max(w.publishedLate, l.published)
+	if l.successor != nil {
+		next := l.successor.body.(*late)
+		next.published = max(next.published, l.published)
+	}
 }
 
 // side returns P's.
@@ -179,5 +192,8 @@ func (l *late) visit(d *Detector, c *serial.Codec) {
 		serial.Ints(c, &l.first[s], &l.limit[s], &l.unswept[s], &l.lasting[s].incarnation, &l.lasting[s].seq)
 	}
 	serial.Ints(c, &l.deadline)
+	if c.Since(19) {
+		serial.Ints(c, &l.published)
+	}
 	c.Bools(&l.resumes, &l.passed[0], &l.passed[1])
 }

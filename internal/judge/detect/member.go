@@ -77,7 +77,7 @@ func (m *member) absorb() {
 }
 
 // A seek that passes over longJump events is likely to read a chunk from History.
-const longJump, jumpWork = event.KeyEvents / 2, quantum / 16
+const longJump, jumpWork = event.KeyEvents / 2, 64
 
 // seek returns the member's last event at or before label t.
 func (m *member) seek(h *hand, t int64) track.At {

@@ -88,7 +88,7 @@ func (p *pair) run(h *hand) bool {
 	if h.dozes && p.backlog() < skipPatience {
 		patience = 2 * skipPatience
 	}
-	for first := lap(p.at); h.goesOn(first, p.at); h.work++ {
+	for first := bucketOf(p.at); h.goesOn(first, p.at); h.work++ {
 		if p.task != none && !p.match(h, &c) {
 			return false
 		}

@@ -20,7 +20,7 @@ const (
 	quietly
 )
 
-// match carries out p.task. It reports false if the pair must wait.
+// match carries out p.task. It reports false if the pair must wait, or has used its share.
 func (p *pair) match(h *hand, c *cursor) bool {
 	s, r := int(p.last), p.rule
 	other, x := 1-s, c.prev[s]
@@ -29,9 +29,10 @@ func (p *pair) match(h *hand, c *cursor) bool {
 	if class == never && x.Has(track.Unknown) {
 		y = track.At{}
 	}
-	for y.OK() {
+	for began := h.work; y.OK(); {
 		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) && !p.judgedAhead(x, y) && !p.settled(x, y) {
-			if p.partner = y.Pos(); !p.consider(h, c, y) {
+			p.partner, h.turn.more = y.Pos(), h.work > began && h.work >= h.share
+			if h.turn.more || !p.consider(h, c, y) {
 				return false
 			}
 		}
@@ -77,7 +78,9 @@ func (p *pair) consider(h *hand, c *cursor, y track.At) bool {
 		from = x.Label()
 	}
 	var found condition
-	switch ok, err := r.matcher.Pair(x.State(), y.State()); {
+	ok, cost, err := r.matcher.Evaluate(x.State(), y.State())
+	h.work += workFor(cost)
+	switch {
 	case err != nil:
 		found = condition{status: verdict.Uncertain, reason: verdict.Error, message: err.Error()}
 		p.cover(h, &found, false, from+1)

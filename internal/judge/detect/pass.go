@@ -15,14 +15,15 @@ import (
 const (
 	// waveSize bounds the chunks that are held in memory.
 	waveSize = 16384
-	// waveVerdicts is about the most violations that a wave cites.
-	waveVerdicts = 32768
-	// handful is how many predicates a hand takes at a time, unless there are fewer
-	// than leastShared or some are behind.
+	// handful is how many predicates a hand takes at a time, unless the wave
+	// is likely to take under leastShared work.
 	handful     = 8
-	leastShared = 64
+	leastTasks  = 32
+	leastShared = 512
 	// walkSteps of a walk are a unit of work.
 	walkSteps = 4
+	// citeWork is what publishing a violation counts for.
+	citeWork = 4
 )
 
 // hand is what one goroutine needs to run predicates.
@@ -35,12 +36,8 @@ type hand struct {
 	// turn and work belong to the predicate that is running.
 	turn *turn
 	work int
-	// share is the work after which its turn ends. Of the work so far, padding only
-	// serves to bound the wave's verdicts.
-	share, padding int
-	// citeWork is what a violation counts for, and stirred the wakings called for.
-	citeWork int
-	stirred  int64
+	// share is the work after which its turn ends.
+	share int
 
 	// verdicts holds those of the whole wave, and intervals what they cite.
 	verdicts   []verdict.Verdict
@@ -55,8 +52,6 @@ type hand struct {
 // ended reports whether predicates may go on without a process's next incarnation.
 func (h *hand) ended(t *track.Track) bool { return t.Closed() && (!h.unfinished || t.Silenced()) }
 
-func (h *hand) chargeCite() { h.work, h.padding = h.work+1+h.citeWork, h.padding+h.citeWork }
-
 func (h *hand) emit(v *verdict.Verdict) { h.verdicts = append(h.verdicts, *v) }
 
 // turn is what one run of a predicate leaves for the detector to do.
@@ -69,35 +64,63 @@ type turn struct {
 	more, relays, eager, retires bool
 }
 
-// pass runs each runnable predicate once.
-func (d *Detector) pass() {
-	for i := 0; i < len(d.runnable) && d.Err() == nil; {
-		for d.wave = d.wave[:0]; i < len(d.runnable) && len(d.wave) < waveSize; i++ {
-			for word := &d.runnable[i]; *word != 0; *word &= *word - 1 {
-				d.wave = append(d.wave, turn{slot: i*64 + bits.TrailingZeros64(*word)})
+// gather fills the wave with the predicates that were woken, or else with those that
+// are behind. It reports whether there may be more to do.
+func (d *Detector) gather() bool {
+	d.wave, d.likelyWork = d.wave[:0], 0
+	for _, r := range d.active {
+		r.turns = 0
+	}
+	if d.woken.Load() {
+		d.gatherWoken()
+		return true
+	}
+	moved := false
+	for _, r := range d.active {
+		if len(r.queue) > 0 && r.credit > 0 {
+			d.dequeue(r)
+			moved = true
+		}
+	}
+	d.likelyWork = len(d.wave) * leastShared
+	return moved
+}
+
+func (d *Detector) gatherWoken() {
+	for i := range d.runnable {
+		if len(d.wave) >= waveSize {
+			return
+		}
+		for word := &d.runnable[i]; *word != 0; *word &= *word - 1 {
+			switch p := d.predicates[i*64+bits.TrailingZeros64(*word)]; {
+			case p == nil || p.queued || p.parked:
+			case p.rule.affords(leastTurn):
+				d.addTurn(p)
+			default:
+				d.enqueue(p)
 			}
 		}
-		d.runWave()
 	}
-	d.resumed, d.roused = false, 0
+	d.woken.Store(false)
+}
+
+func (d *Detector) addTurn(p *predicate) {
+	d.wave = append(d.wave, turn{slot: p.slot})
+	p.rule.turns++
+	if !p.dozing {
+		d.likelyWork += 2 * p.rule.leastWork
+	}
 }
 
 func (d *Detector) runWave() {
-	share := quantum
-	if d.resumed {
-		share = lapWork
-	}
 	for i := range d.hands {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
-		h.share, h.citeWork = share, len(d.wave)*share/waveVerdicts
 	}
-	size := handful
-	if d.resumed {
-		size = 1
-	} else if len(d.wave)-d.roused < leastShared {
-		size = max(len(d.wave), 1)
+	size := max(len(d.wave), 1)
+	if d.likelyWork >= leastShared {
+		size = min(max(len(d.wave)/leastTasks, 1), handful)
 	}
 	d.crew.Each((len(d.wave)+size-1)/size, func(hand, task int) {
 		_ = d.store.Guard(func() {
@@ -109,14 +132,17 @@ func (d *Detector) runWave() {
 			}
 		})
 	})
-	total, longest := 0, 0
 	_ = d.store.Guard(func() {
+		var referrals []referral
 		for i := range d.wave {
 			d.carryOut(&d.wave[i])
-			total, longest = total+d.wave[i].work, max(longest, d.wave[i].work)
+			referrals = append(referrals, d.wave[i].referrals...)
+		}
+		// A predicate that retired in this wave must not be given more.
+		for _, r := range referrals {
+			d.refer(r)
 		}
 	})
-	d.worked += max(total/likelyCores, longest)
 	d.store.Release()
 }
 
@@ -144,15 +170,11 @@ func (d *Detector) warm(turns []turn) (sum uint64) {
 
 func (d *Detector) run(h *hand, t *turn) {
 	p := d.predicates[t.slot]
-	if p == nil || p.parked {
-		return
-	}
 	before := len(h.verdicts)
-	h.turn, h.work, p.waits, p.relay, p.dozing = t, 0, [2]*track.Track{}, nil, false
-	h.padding = 0
-	t.more = p.body.run(h)
-	t.work, t.verdicts, t.eager = h.work-h.padding, h.verdicts[before:], p.lazy && !p.dozing
-	p.slow = t.more && t.work >= lapWork/2
+	h.turn, h.work, h.share, p.dozing = t, 1, p.rule.share(), false
+	p.stopWaiting()
+	t.more = p.body.run(h) || t.more
+	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
 	d.noteWaits(p)
 	for _, awaited := range p.waits {
 		if h.dozes && awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {
@@ -163,20 +185,16 @@ func (d *Detector) run(h *hand, t *turn) {
 
 func (d *Detector) carryOut(t *turn) {
 	p := d.predicates[t.slot]
+	p.rule.credit -= t.work
 	d.emit(p, t.verdicts)
-	for _, r := range t.referrals {
-		d.refer(p, r)
-	}
 	switch {
 	case t.retires:
-		if d.retire(p); p.successor != nil {
-			d.behind = append(d.behind, p.successor.slot)
-		}
+		d.retire(p)
 	case t.relays:
 		p.relay.track = d.store.Track(p.relay.stamp.Process)
 		d.listRelayWait(p)
 	case t.more:
-		d.behind = append(d.behind, t.slot)
+		d.enqueue(p)
 	case t.eager:
 		d.listWaits(p)
 	}
@@ -192,11 +210,15 @@ func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
 }
 
 // publish emits p's fold or span, from outside its run.
-func (d *Detector) publish(p *predicate) {
+func (d *Detector) publish(p *predicate) { d.outOfTurn(p, p.publish) }
+
+// outOfTurn emits the verdicts that work makes for p, between waves.
+func (d *Detector) outOfTurn(p *predicate, work func(*hand)) {
 	h := &d.hands[0]
 	before := len(h.verdicts)
+	work(h)
 	// Other replicas would not agree with what follows a failed read.
-	if p.publish(h); d.Err() == nil {
+	if d.Err() == nil {
 		d.emit(p, h.verdicts[before:])
 	}
 	h.verdicts = slices.Delete(h.verdicts, before, len(h.verdicts))

@@ -27,8 +27,8 @@ type predicate struct {
 	// dozing says that it expects nothing of the events that it has yet to sweep, and
 	// leaves them for the next patrol. A lazy one is then woken only by its registry.
 	dozing, lazy bool
-	// slow says that it is behind, and that its last turn was a long one.
-	slow bool
+	// queued says that it waits for its rule's credit.
+	queued bool
 	// listed says that the predicate is in Detector.relayWaits.
 	listed bool
 	// parked says that an earlier version is still running. That one's successor
@@ -44,7 +44,7 @@ type predicate struct {
 
 // body is the part of a predicate that depends on its kind.
 type body interface {
-	// run advances until it must wait, or has used its quantum. It reports
+	// run advances until it must wait, or has used its share of work. It reports
 	// whether the latter.
 	run(h *hand) (more bool)
 	// tracks returns the predicate's processes.
@@ -68,6 +68,8 @@ type relayWait struct {
 
 // belated reports whether p is a RULE/via/C, for time that another has left behind.
 func (p *predicate) belated() bool { return p.name.Rule != p.rule.name }
+
+func (p *predicate) stopWaiting() { p.waits, p.relay = [2]*track.Track{}, nil }
 
 func (p *predicate) waitsFor(t *track.Track) bool { return p.waits[0] == t || p.waits[1] == t }
 
@@ -124,12 +126,18 @@ func (d *Detector) endRelayWaits() {
 	})
 }
 
-// enlist gives a new predicate the next slot.
+// enlist gives a new predicate the slot that was freed last.
 func (d *Detector) enlist(p *predicate) {
-	p.slot = len(d.predicates)
-	if d.predicates = append(d.predicates, p); p.slot/64 >= len(d.runnable) {
+	if len(d.free) == 0 {
+		d.free, d.predicates = append(d.free, len(d.predicates)), append(d.predicates, nil)
+	}
+	last := len(d.free) - 1
+	p.slot, d.free = d.free[last], d.free[:last]
+	d.predicates[p.slot] = p
+	if p.slot/64 >= len(d.runnable) {
 		d.runnable = append(d.runnable, 0)
 	}
+	d.openAccount(p.rule)
 	d.connect(p)
 	d.schedule(p)
 }
@@ -141,15 +149,17 @@ func (d *Detector) connect(p *predicate) {
 	}
 	d.noteWaits(p)
 	for _, t := range p.body.tracks() {
-		if w := d.watchersOf(t); !p.lazy {
+		w := d.watchersOf(t)
+		if !p.lazy {
 			w.slots = append(w.slots, int32(p.slot))
 		}
-		t.Watch(&p.rule.matcher)
+		w.countReader(t, p.rule, 1)
 	}
 	switch body := p.body.(type) {
 	case *via:
-		d.vias[body.viaKey] = body
-		return
+		if body.successor == nil {
+			d.vias[body.identity()] = body
+		}
 	case *pair:
 		if body.listing != nil {
 			d.introduce(body)
@@ -165,15 +175,30 @@ func (d *Detector) connect(p *predicate) {
 
 // retire removes a predicate that has nothing more to judge.
 func (d *Detector) retire(p *predicate) {
-	if d.publish(p); p.hasDecided() {
+	if p.successor == nil && p.advanced && !p.belated() {
+		d.outOfTurn(p, p.end)
+	} else {
+		d.publish(p)
+	}
+	if p.hasDecided() {
 		d.retiredAt = max(d.retiredAt, p.at)
 	}
-	d.predicates[p.slot], p.relay, p.waits = nil, nil, [2]*track.Track{}
+	p.stopWaiting()
+	d.noteWaits(p)
+	d.predicates[p.slot], d.free = nil, append(d.free, p.slot)
+	switch body := p.body.(type) {
+	case *via:
+		if p.successor == nil {
+			delete(d.vias, p.identity())
+		}
+	case *late:
+		body.handOver(d)
+	}
 	for _, t := range p.body.tracks() {
 		w := d.watchersOf(t)
 		w.slots = slices.DeleteFunc(w.slots, func(slot int32) bool { return int(slot) == p.slot })
 		w.members = slices.DeleteFunc(w.members, func(m *member) bool { return &m.wide.predicate == p })
-		t.Unwatch(&p.rule.matcher)
+		w.countReader(t, p.rule, -1)
 	}
 	d.unlist(p)
 	if p.rule.predicates--; p.rule.predicates == 0 && p.rule.registry != nil {

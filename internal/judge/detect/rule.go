@@ -38,6 +38,10 @@ type rule struct {
 	near       rules.Class
 	matcher    track.Classifier
 	predicates int
+	// leastWork is about what a short turn costs, and listed says that the rule is in Detector.active.
+	leastWork int
+	listed    bool
+	account
 }
 
 type tally struct{ second, count int64 }
@@ -56,6 +60,7 @@ func (t *tally) add(second int64) int64 {
 
 func (r *rule) compile() {
 	r.matcher.Matcher = (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewSharedMatcher()
+	r.leastWork = leastTurn * workFor(r.matcher.Cost())
 	if r.near = r.matcher.Reach(); r.over == rules.All {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}

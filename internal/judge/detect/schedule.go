@@ -12,6 +12,7 @@ import (
 type watchers struct {
 	// slots are those of the predicates that are not lazy.
 	slots   []int32
+	readers []reader
 	members []*member
 	guests  []*guest
 	// waiters includes the other predicates that wait for it, as a relay or because
@@ -20,6 +21,28 @@ type watchers struct {
 	// dozing says that no predicate is eager for the process's next heartbeat.
 	dozing atomic.Bool
 	found  answer
+	// publishedLate is the newest from under RULE/via/PROCESS, of predicates that have retired.
+	publishedLate int64
+}
+
+// reader is a rule, and how many of its predicates are over the process.
+type reader struct {
+	rule       *rule
+	predicates int
+}
+
+// countReader notes that a predicate over t has come or gone.
+func (w *watchers) countReader(t *track.Track, r *rule, change int) {
+	i := slices.IndexFunc(w.readers, func(each reader) bool { return each.rule == r })
+	if i < 0 {
+		i, w.readers = len(w.readers), append(w.readers, reader{rule: r})
+		t.Watch(&r.matcher)
+	}
+	w.readers[i].predicates += change
+	if w.readers[i].predicates == 0 {
+		w.readers = slices.Delete(w.readers, i, i+1)
+		t.Unwatch(&r.matcher)
+	}
 }
 
 func (d *Detector) watchersOf(t *track.Track) *watchers {
@@ -32,7 +55,7 @@ func (d *Detector) watchersOf(t *track.Track) *watchers {
 // wake tells what depends on t that it has changed, if quiet by mere heartbeats.
 func (d *Detector) wake(t *track.Track, quiet bool) {
 	d.watchersOf(t).absorb(d)
-	d.rouse(&d.hands[0], t, quiet)
+	d.rouse(t, quiet)
 }
 
 func (w *watchers) absorb(d *Detector) {
@@ -52,7 +75,7 @@ func (w *watchers) addWaiter(p *predicate) {
 
 // rouse schedules the predicates that wait for t. Hands may rouse for different
 // processes at once.
-func (d *Detector) rouse(h *hand, t *track.Track, quiet bool) {
+func (d *Detector) rouse(t *track.Track, quiet bool) {
 	w := &d.watchers[t.Index]
 	w.waiters = slices.DeleteFunc(w.waiters, func(p *predicate) bool {
 		relays, eager := p.relay != nil && p.relay.track == t, p.lazy && !p.dozing && p.waitsFor(t)
@@ -61,10 +84,7 @@ func (d *Detector) rouse(h *hand, t *track.Track, quiet bool) {
 		}
 		return !relays && !eager
 	})
-	if !quiet {
-		h.stirred += int64(len(w.slots))
-	}
-	if d.polling.on || quiet && w.dozing.Load() {
+	if quiet && w.dozing.Load() {
 		return
 	}
 	for _, slot := range w.slots {
@@ -77,7 +97,7 @@ func (d *Detector) rouse(h *hand, t *track.Track, quiet bool) {
 	}
 }
 
-func (d *Detector) dozes() bool { return len(d.predicates) > dozeAbove }
+func (d *Detector) dozes() bool { return len(d.predicates)-len(d.free) > dozeAbove }
 
 // These stand in Detector.wakeOn beside the indexes of tracks.
 const (
@@ -98,12 +118,10 @@ func (d *Detector) noteWaits(p *predicate) {
 
 func (d *Detector) schedule(p *predicate) { d.scheduleSlot(p.slot) }
 
-func (d *Detector) scheduleSlot(slot int) { atomic.OrUint64(&d.runnable[slot/64], 1<<(slot%64)) }
-
-// countStirs moves what the hands have counted into the detector's state.
-func (d *Detector) countStirs() {
-	for i := range d.hands {
-		d.polling.stirred, d.hands[i].stirred = d.polling.stirred+d.hands[i].stirred, 0
+func (d *Detector) scheduleSlot(slot int) {
+	atomic.OrUint64(&d.runnable[slot/64], 1<<(slot%64))
+	if !d.woken.Load() {
+		d.woken.Store(true)
 	}
 }
 
@@ -112,7 +130,6 @@ func (d *Detector) Tick(elapsed time.Duration) {
 	d.store.Tick(elapsed)
 	d.fed = false
 	d.endRelayWaits()
-	d.poll(elapsed)
 	_ = d.store.Guard(func() {
 		// Each predicate gets a look about once a second.
 		n := len(d.predicates)
@@ -125,57 +142,9 @@ func (d *Detector) Tick(elapsed time.Duration) {
 				}
 				if p.stalled = true; p.dozing {
 					d.schedule(p)
-					d.roused++
 				}
 				d.watchSilence(p)
 			}
 		}
 	})
-}
-
-// Waking a predicate for every frame is prompt, but where each process is in
-// hundreds of them it costs more than a core. Above pollAbove wakings a second,
-// predicates take turns instead, and each turn passes over many frames at once.
-const (
-	pollAbove = 1_500_000
-	pollRate  = 300_000
-	// pollWindow is the time over which wakings are counted.
-	pollWindow = 250 * time.Millisecond
-)
-
-type polling struct {
-	on bool
-	// next is the slot whose turn it is.
-	next int
-	// stirred counts the wakings that frames have called for since the given time.
-	stirred int64
-	since   time.Duration
-}
-
-func (d *Detector) poll(elapsed time.Duration) {
-	d.countStirs()
-	p := &d.polling
-	if window := d.store.Now() - p.since; window >= pollWindow {
-		rate := float64(p.stirred) / window.Seconds()
-		p.stirred, p.since = 0, d.store.Now()
-		d.setPolling(rate > pollAbove || p.on && rate > pollAbove/4)
-	}
-	if !p.on {
-		return
-	}
-	for range min(len(d.predicates), int(pollRate*elapsed.Seconds())) {
-		p.next = (p.next + 1) % len(d.predicates)
-		if turn := d.predicates[p.next]; turn != nil {
-			d.schedule(turn)
-		}
-	}
-}
-
-func (d *Detector) setPolling(on bool) {
-	if d.polling.on && !on {
-		for p := range d.live {
-			d.schedule(p)
-		}
-	}
-	d.polling.on = on
 }

@@ -88,6 +88,18 @@ func (t *timeline) publish(h *hand) {
 	t.from = t.at
 }
 
+// end publishes what is left, in a span that says that no more follows.
+func (t *timeline) end(h *hand) {
+	before := len(h.verdicts)
+	t.publish(h)
+	if last := len(h.verdicts) - 1; last < before || h.verdicts[last].Status == verdict.Violated {
+		v := t.draft(h, &condition{}, t.at)
+		v.To = v.From
+		h.emit(v)
+	}
+	h.verdicts[len(h.verdicts)-1].Ended = true
+}
+
 func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
 	t.lastFrom = max(t.lastFrom, from)
 	h.verdict = verdict.Verdict{
@@ -111,7 +123,7 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 		return
 	}
 	t.publish(h)
-	h.chargeCite()
+	h.work += citeWork
 	v := t.draft(h, c, from)
 	v.Measured, v.Intervals = measured && violated, h.intervalsOf(cites)
 	t.at = max(t.at, v.From+1)
@@ -119,13 +131,30 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case t.rule.storms(v.From, &t.tally):
+	case t.storms(v.From, len(cites)):
 		fold := *v
 		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)
 		t.fold = &fold
 		return
 	}
 	h.emit(v)
+}
+
+// storms counts a violation of so many intervals, and reports whether it begins a fold.
+//
+// A crowd's witnesses are too dear to count for a whole second. Their rate is taken over
+// crowdWindow, and a storm goes on if another comes in the window in which its fold ends.
+func (t *timeline) storms(from int64, intervals int) bool {
+	if intervals <= crowd {
+		return t.rule.storms(from, &t.tally)
+	}
+	const crowdWindow = int64(10 * time.Millisecond)
+	const most = stormRate * crowdWindow / int64(time.Second)
+	if t.tally.add(from/crowdWindow) <= most || !t.rule.fold {
+		return false
+	}
+	t.tally = tally{(from + longestFold) / crowdWindow, most}
+	return true
 }
 
 // saturated reports whether more violations could add nothing to the open fold.

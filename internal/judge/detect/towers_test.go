@@ -275,7 +275,7 @@ func TestTurnsAndRegistriesFindWhatPromptPairsFind(t *testing.T) {
 	}
 }
 
-func TestBusyCrowdWithCoarseClocksIsUncertainWhereItIsNotSearched(t *testing.T) {
+func TestABusyCrowdWithCoarseClocksIsAStorm(t *testing.T) {
 	f := field{graph: topology.Hexagonal(100), channels: 64, slack: 4 * ms, flush: 10 * ms, wide: "p.ch >= 8"}
 	batches, _ := f.frames(200 * ms)
 	r := newRig(t, f.rules())
@@ -293,20 +293,22 @@ func TestBusyCrowdWithCoarseClocksIsUncertainWhereItIsNotSearched(t *testing.T) 
 			}
 		}
 	}
-	var witnesses, passedOver, reached int64
+	var witnesses, folded, reached int64
 	for _, v := range r.verdicts {
 		switch {
 		case v.Rule != "every":
+		case v.Folded:
+			folded, reached = folded+v.To-v.From, v.To
 		case v.Status == verdict.Violated:
 			witnesses++
-		case v.Status == verdict.Uncertain:
-			passedOver, reached = passedOver+v.To-v.From, v.To
+		case v.Status == verdict.Uncertain && v.To-v.From > 1:
+			t.Fatalf("good clocks are in doubt: %+v", v)
 		case v.To > earliest && v.To-v.From > ms:
 			t.Fatalf("with bounds this wide, no millisecond is clear: %+v", v)
 		}
 	}
-	if witnesses == 0 || passedOver < 100*ms || reached < t0+180*ms {
-		t.Fatalf("%d witnesses, and %d ns uncertain up to %d", witnesses, passedOver, reached-t0)
+	if witnesses < 1000 || folded < 100*ms || reached < t0+180*ms {
+		t.Fatalf("%d witnesses, and %d ns folded up to %d", witnesses, folded, reached-t0)
 	}
 }
 

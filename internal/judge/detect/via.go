@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -12,16 +13,10 @@ import (
 // because C had not saved its events, to be judged again when it has.
 type via struct {
 	predicate
-	viaKey
 	of    []*track.Track
 	queue []postponed
 	// proofDeadline ends the wait of the first in the queue for a proof.
 	proofDeadline time.Duration
-}
-
-type viaKey struct {
-	parent  uint32
-	through string
 }
 
 // postponed locates the intervals of one pair.
@@ -34,7 +29,8 @@ type postponed struct {
 
 // referral asks for a pair to be judged again when a relay has saved its events.
 type referral struct {
-	relay string
+	parent *predicate
+	relay  string
 	postponed
 }
 
@@ -43,22 +39,25 @@ func (h *hand) postpone(parent *predicate, relay string, cites []cite, measured 
 	for i := range cites {
 		item.from, item.start = append(item.from, cites[i].from.Pos()), append(item.start, cites[i].start.Pos())
 	}
-	h.turn.referrals = append(h.turn.referrals, referral{relay, item})
+	h.turn.referrals = append(h.turn.referrals, referral{parent, relay, item})
 }
 
-func (d *Detector) refer(parent *predicate, r referral) {
-	key := viaKey{parent.name.ID, r.relay}
-	v := d.vias[key]
-	if v == nil {
-		v = &via{viaKey: key, of: parent.body.tracks()}
-		d.name(&v.predicate, v, parent.rule, parent.name.Rule+"/via/"+r.relay, parent.name.Processes)
+// refer queues a pair under RULE/via/C. After a change of rules, that waits for the
+// pairs of the version before, which keeps its verdicts in order.
+func (d *Detector) refer(r referral) {
+	parent, name := r.parent, r.parent.name.Rule+"/via/"+r.relay
+	v := d.vias[identify(name, parent.name.Processes)]
+	if before := v; before == nil || before.rule != parent.rule || !slices.Equal(before.name.Processes, parent.name.Processes) {
+		v = &via{of: parent.body.tracks()}
+		d.name(&v.predicate, v, parent.rule, name, parent.name.Processes)
 		v.begin(math.MinInt64)
+		if before != nil {
+			before.successor, v.parked = &v.predicate, true
+		}
 		d.enlist(&v.predicate)
 	}
 	r.deadline = d.store.Now() + d.maxSilence
-	if v.queue = append(v.queue, r.postponed); len(v.queue) == 1 {
-		d.behind = append(d.behind, v.slot)
-	}
+	v.queue = append(v.queue, r.postponed)
 }
 
 func (v *via) tracks() []*track.Track { return v.of }
@@ -79,12 +78,17 @@ func (v *via) backlog() (events uint64) {
 	return events
 }
 
-func (v *via) unjudged() int64 { return v.queue[0].label }
+func (v *via) unjudged() int64 {
+	if len(v.queue) == 0 {
+		return math.MaxInt64
+	}
+	return v.queue[0].label
+}
 
 func (v *via) run(h *hand) bool {
 	for all := v.queue; len(v.queue) > 0; v.queue, v.proofDeadline = v.queue[1:], 0 {
 		item := &v.queue[0]
-		if !h.goesOn(lap(all[0].label), item.label) {
+		if !h.goesOn(bucketOf(all[0].label), item.label) {
 			return true
 		}
 		cites, ok := v.recall(h, item)
@@ -101,6 +105,7 @@ func (v *via) run(h *hand) bool {
 			h.emit(found)
 		}
 	}
+	h.turn.retires = true
 	return false
 }
 

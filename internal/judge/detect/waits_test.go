@@ -354,3 +354,49 @@ func TestTheLastSpanIsPublishedWhenAllEndTogether(t *testing.T) {
 		r.expect("clash clear 0-20")
 	})
 }
+
+func TestLateViolationsStayInOrderAcrossAChangeOfRules(t *testing.T) {
+	const before = 40
+	r := started(t, clash)
+	var unsaved []*event.Event
+	for i := range int64(before) {
+		unsaved = append(unsaved, handover(r, 100*i, false)...)
+	}
+	r.pass(6 * time.Second)
+	r.apply(strings.Replace(clash, "5ms", "6ms", 1), 100*before+1)
+	unsaved = append(unsaved, handover(r, 100*before+100, false)...)
+	r.pass(6 * time.Second)
+	for _, ev := range unsaved {
+		r.offer(frameOf(ev))
+	}
+	r.pass(time.Second)
+	var froms []int64
+	for _, v := range r.verdicts {
+		if v.Rule == "clash/via/c" {
+			froms = append(froms, (v.From-t0)/ms)
+		}
+	}
+	if len(froms) != before+1 || !slices.IsSorted(froms) {
+		t.Errorf("late violations came from %v", froms)
+	}
+	if n := r.Report(0).Predicates; n != 1 {
+		t.Errorf("%d predicates are left", n)
+	}
+}
+
+func TestAWalkOfAnyLengthIsFinished(t *testing.T) {
+	r := started(t, strings.Replace(clash, "5ms", "500ms", 1))
+	r.send("a", 10, ch(7))
+	r.send("a", 20, ch(1))
+	var last *event.Event
+	for i := range int64(110_000) {
+		last = r.draft("c", 21, func(ev *event.Event) { ev.Time += i * 4000 })
+		r.offer(frameOf(last))
+	}
+	r.send("b", 480, ch(7), heard(last))
+	r.send("b", 490, ch(2))
+	r.beat(3000, "a", "b", "c")
+	if got := violationsOf(r); !slices.Equal(got, []string{"clash possible 480 a/2 b/2"}) {
+		t.Errorf("found %q", got)
+	}
+}

@@ -25,7 +25,8 @@ type wide struct {
 	// window says that the time before moment was skewed, and afresh that a
 	// witness at moment need not begin there. resumed says that of one which is still going on.
 	window, afresh, resumed bool
-	allowance               allowance
+	// deadEnds holds the hashes of the choices of intervals that led to no witness at the moment.
+	deadEnds []uint64
 
 	// These skylines sum up the members' events from moment on: what is in
 	// doubt, how far clocks are ahead and behind, and how far from its label an
@@ -153,9 +154,6 @@ func (w *wide) sifted() int64 {
 	return max(w.sieve.reach(w.moment-max(slack, 0)-w.rule.labelError())-w.rule.labelError(), w.moment)
 }
 
-// wideQuantum is a wide predicate's share of a Step, though one witness may cost more.
-const wideQuantum = 16 * quantum
-
 func (w *wide) run(h *hand) bool {
 	w.comeBack(h)
 	known, covered := w.horizons(h)
@@ -164,10 +162,10 @@ func (w *wide) run(h *hand) bool {
 	}
 	waits := w.waits
 	for w.moment < known {
-		if h.work++; h.work >= wideQuantum {
+		if h.work >= h.share {
 			return true
 		}
-		// Looking far ahead for a change of doubt would be wasted on one quantum.
+		// Looking far ahead for a change of doubt would be wasted on one turn.
 		// Up to the next change of any clock it is free, even if that is decades away.
 		_, steady := w.skewedAt(w.moment)
 		doubt, end := w.doubtAt(w.moment, min(known, max(steady, w.moment+longestFold)))
@@ -175,6 +173,7 @@ func (w *wide) run(h *hand) bool {
 			return false
 		}
 		w.forget(min(w.moment, covered))
+		h.work++
 	}
 	if w.waits = waits; min(w.moment, known) >= w.until {
 		h.turn.retires = true
@@ -185,7 +184,7 @@ func (w *wide) run(h *hand) bool {
 }
 
 // search judges the time from the moment up to end, over which doubt does not
-// change, or as much of it as the quantum allows. It reports false if the
+// change, or as much of it as the turn allows. It reports false if the
 // predicate must wait.
 func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 	background := &w.current
@@ -203,9 +202,14 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 		w.window, w.afresh = false, true
 		w.clip(h)
 	}
-	for w.moment < end && h.work < wideQuantum {
+	for w.moment < end && h.work < h.share {
 		if w.current.status != verdict.Clear {
 			w.outlast(h, end, covered, measured)
+			continue
+		}
+		if w.fold != nil && len(w.members) > crowd && w.moment < w.fold.To {
+			w.moment, w.afresh = min(end, w.fold.To), true
+			w.cover(h, background, measured, min(w.moment, covered))
 			continue
 		}
 		if next := min(w.sifted(), end); next > w.moment {
@@ -213,23 +217,17 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 			w.cover(h, background, measured, min(next, covered))
 			continue
 		}
-		if len(w.members) > crowd && (!measured || w.rule.fold) && !w.allowance.left(w.moment) {
-			w.moment, w.afresh = min(end, w.moment+w.rule.reach()), true
-			w.coverInDoubt(h, verdict.Skew, min(w.moment, covered))
-			continue
-		}
-		before := h.work
 		next, ok := w.examine(h, end, measured)
 		if !ok {
 			return false
 		}
-		if w.allowance.spent += int64(h.work - before); next == w.moment {
+		if next == w.moment {
 			break
 		}
 		if doubt.status == verdict.Uncertain {
 			w.current = condition{}
 		}
-		w.moment, w.afresh, w.resumed = next, false, false
+		w.moment, w.afresh, w.resumed, w.deadEnds = next, false, false, nil
 		w.cover(h, background, measured, min(next, covered))
 	}
 	return true

@@ -8,7 +8,7 @@ import (
 )
 
 // examine looks for a witness whose latest start is the moment, and returns the
-// next moment worth a look, at most end. That is the same moment if the quantum ran
+// next moment worth a look, at most end. That is the same moment if the turn ran
 // out on the way to it. It reports false if it must wait.
 func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) {
 	t, n := w.moment, len(w.members)
@@ -29,7 +29,7 @@ func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) 
 		m := &w.members[i]
 		hint := m.hint
 		e := m.lastSatisfying(h, t, slack)
-		if m.hint-hint > longJump && h.work >= wideQuantum {
+		if m.hint-hint > longJump && h.work >= h.share {
 			return t, true
 		}
 		if !e.OK() {
@@ -88,7 +88,10 @@ func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
 // settle publishes the witness that the members' latest satisfying intervals lead
 // to, if there is one. It reports false if it must wait.
 func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
-	f := w.narrow(h, cites, new(maxDetours))
+	f := w.narrow(h, cites)
+	if h.turn.more {
+		return false
+	}
 	if f.outcome == apart || w.foundBefore(cites) {
 		return true
 	}
@@ -112,23 +115,16 @@ func (w *wide) inForce(cites []cite) bool {
 	return true
 }
 
-// maxDetours bounds the tries of an earlier incarnation in one search, whose
-// number can double with each restart within epsilon. The moment is then uncertain.
-const maxDetours = 64
-
 // narrow replaces intervals until they are not apart. Where one ended before
 // another began, the first has no later one to offer, so the second must give way
 // to an earlier.
-func (w *wide) narrow(h *hand, cites []cite, detours *int) finding {
+func (w *wide) narrow(h *hand, cites []cite) finding {
 	var moved suspects
 	for {
 		x := w.latest(cites)
 		latest := cites[x].start
 		if latest.Label() != w.moment && !w.afresh && (!w.resumed || !w.inForce(cites)) {
 			return finding{outcome: apart}
-		}
-		if len(cites) > crowd && h.work > mostOwed/4 {
-			return finding{outcome: nearMiss}
 		}
 		f := w.retest(h, cites, x, &moved)
 		if f.outcome != apart {
@@ -140,12 +136,9 @@ func (w *wide) narrow(h *hand, cites []cite, detours *int) finding {
 		// Messages order nothing across a restart, so an earlier incarnation may
 		// succeed where this one failed.
 		if c := cites[f.end]; w.giveWay(&c, &w.members[f.end], latest, true) {
-			if *detours--; *detours < 0 {
-				return finding{outcome: nearMiss}
-			}
 			other := slices.Clone(cites)
 			other[f.end] = c
-			if f := w.narrow(h, other, detours); f.outcome != apart {
+			if f := w.detour(h, other); f.outcome != apart || h.turn.more {
 				copy(cites, other)
 				return f
 			}
@@ -158,6 +151,23 @@ func (w *wide) narrow(h *hand, cites []cite, detours *int) finding {
 			moved.passed[f.start], moved.last = 0, f.start
 		}
 	}
+}
+
+// detour is narrow for intervals of which one is from an earlier incarnation. The number of
+// such tries can double with each restart within epsilon. So those that fail are
+// remembered, and the search can stop after any of them and go on in the next turn.
+func (w *wide) detour(h *hand, cites []cite) finding {
+	mark := w.sightingOf(cites).mark ^ uint64(w.moment)
+	_, known := slices.BinarySearch(w.deadEnds, mark)
+	if known {
+		return finding{outcome: apart}
+	}
+	f := w.narrow(h, cites)
+	if f.outcome == apart && !h.turn.more {
+		i, _ := slices.BinarySearch(w.deadEnds, mark)
+		w.deadEnds, h.turn.more = slices.Insert(w.deadEnds, i, mark), h.work >= h.share
+	}
+	return f
 }
 
 // suspects marks the ends that may yet rule out a start, in a group that is no crowd.

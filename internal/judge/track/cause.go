@@ -28,14 +28,10 @@ type Cause struct {
 	Via event.Stamp
 }
 
-const (
-	// exactWalk is the length up to which a walk trusts only HLCs and bounds to
-	// tell it where to stop. A fast clock can drag the HLCs so far that they stop
-	// nothing, so a longer walk also trusts that the two ends' clocks agree.
-	exactWalk = 128
-	// maxWalk is the length at which the answer becomes Lost.
-	maxWalk = 100_000
-)
+// exactWalk is the length up to which a walk trusts only HLCs and bounds to
+// tell it where to stop. A fast clock can drag the HLCs so far that they stop
+// nothing, so a longer walk also trusts that the two ends' clocks agree.
+const exactWalk = 128
 
 // Walker follows received stamps backwards from one event in search of another.
 // It serves one store and one goroutine. The zero value is ready.
@@ -146,7 +142,8 @@ func (w *Walker) scan(s stretch) {
 	var c *Chunk
 	entry := s.track.At(s.to)
 	for e := entry; w.found.Answer != Yes; e = e.Prev() {
-		if w.steps++; !e.OK() || w.steps > maxWalk {
+		w.steps++
+		if !e.OK() {
 			w.lose(s.track)
 			return
 		}

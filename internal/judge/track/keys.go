@@ -82,35 +82,17 @@ func (by *Classifier) smallFor(c *Chunk) *smallStates {
 	return nil
 }
 
-// watch counts the users of one classifier on one track.
-type watch struct {
-	by    *Classifier
-	users int
-}
-
-// Watch keeps the keys of the process's events by a classifier, until Unwatch has
-// been called as often.
+// Watch keeps the keys of the process's events by a classifier, until Unwatch.
 func (t *Track) Watch(by *Classifier) {
-	if i := t.watchBy(by); i >= 0 {
-		t.watches[i].users++
-		return
-	}
-	t.watches = append(t.watches, watch{by, 1})
+	t.watches = append(t.watches, by)
 	for c := range t.inMemory {
 		c.classify()
 	}
 }
 
-// Unwatch undoes one Watch.
+// Unwatch undoes Watch.
 func (t *Track) Unwatch(by *Classifier) {
-	i := t.watchBy(by)
-	if t.watches[i].users--; t.watches[i].users == 0 {
-		t.watches = slices.Delete(t.watches, i, i+1)
-	}
-}
-
-func (t *Track) watchBy(by *Classifier) int {
-	return slices.IndexFunc(t.watches, func(w watch) bool { return w.by == by })
+	t.watches = slices.DeleteFunc(t.watches, func(each *Classifier) bool { return each == by })
 }
 
 // Key packs an event's label with the class of the state in force after it, so
@@ -163,8 +145,8 @@ func (t *Track) PassSteady(pos uint64, label int64) (next uint64, last int64) {
 
 // classify gives keys to the events that lack them.
 func (c *Chunk) classify() {
-	for _, w := range c.track.watches {
-		c.extend(c.keySet(w.by))
+	for _, by := range c.track.watches {
+		c.extend(c.keySet(by))
 	}
 }
 

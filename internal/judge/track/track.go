@@ -35,7 +35,7 @@ type Track struct {
 	runs  []run
 
 	Name    string
-	watches []watch
+	watches []*Classifier
 	// mu is held by a reader that loads a chunk.
 	mu sync.Mutex
 	// spoilt is the last round of AddKnown in which a frame was malformed.

@@ -54,7 +54,7 @@ func (s share) warm() (sum uint64) {
 	for _, o := range s {
 		t := o.to
 		if c, w := t.tail.Load(), t.writer; c != nil && w != nil && len(t.arrivals) > 0 && len(t.watches) > 0 {
-			sum += t.runs[len(t.runs)-1].pos + t.epsilons[0].pos + t.arrivals[len(t.arrivals)-1].pos + uint64(t.watches[0].users)
+			sum += t.runs[len(t.runs)-1].pos + t.epsilons[0].pos + t.arrivals[len(t.arrivals)-1].pos
 			sum += c.warm() + c.seq + uint64(len(c.table.Links)+len(c.table.Peers)+c.frames)
 			sum += uint64(w.keyEvents) + uint64(w.stepped+w.shift+w.anchor.warm()+w.latest)
 		}

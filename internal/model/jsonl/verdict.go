@@ -47,6 +47,9 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 	if v.Folded {
 		b = append(b, `,"folded":true`...)
 	}
+	if v.Ended {
+		b = append(b, `,"ended":true`...)
+	}
 	b = append(append(append(b, `,"epsilon":"`...), v.Epsilon.String()...), '"')
 	if b = appendWord(b, `,"cursor":`, cursor); len(v.Intervals) > 0 {
 		b = append(b, `,"intervals":[`...)
@@ -137,6 +140,8 @@ func (p *parser) verdictField(key []byte, v *verdict.Verdict) {
 		v.To = p.time("to")
 	case "folded":
 		v.Folded = p.bool()
+	case "ended":
+		v.Ended = p.bool()
 	case "intervals":
 		for range p.items("a list of intervals") {
 			v.Intervals = append(v.Intervals, p.interval())

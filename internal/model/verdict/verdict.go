@@ -66,7 +66,10 @@ type Verdict struct {
 	// a clear span does not rest on the declaration.
 	Measured bool
 	Folded   bool
-	Reason   Reason
+	// Ended marks the last span of a predicate that ends, and is not replaced by another
+	// version. That span may be empty.
+	Ended  bool
+	Reason Reason
 	// Message is the evaluation error, or the relay's name.
 	Message string
 	// Intervals follow the order of Processes. Violations have them, and so do

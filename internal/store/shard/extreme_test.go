@@ -131,7 +131,7 @@ func TestExtremeInputNeitherStopsNorPartsReplicas(t *testing.T) {
 			newest := map[string]int64{}
 			steady.read(func(v *verdict.Verdict) {
 				key := fmt.Sprint(v.Rule, slices.Sorted(slices.Values(v.Processes)))
-				if from, ok := newest[key]; ok && v.From < from || v.Status != verdict.Violated && v.To <= v.From {
+				if from, ok := newest[key]; ok && v.From < from || v.Status != verdict.Violated && (v.To < v.From || v.To == v.From && !v.Ended) {
 					t.Fatalf("%s %v is %v from %d to %d, after a verdict from %d", v.Rule, v.Processes, v.Status, v.From, v.To, from)
 				}
 				newest[key] = v.From

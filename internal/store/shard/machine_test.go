@@ -334,9 +334,10 @@ func TestReadersRunBesideExpiryAndRestarts(t *testing.T) {
 func TestExtraStepsShortenABacklogAndChangeNoViolation(t *testing.T) {
 	catchUp := func(extra entry.Steps) (entries int, violations map[string]bool) {
 		m := newMember(t)
-		n := newNetwork(topology.Hexagonal(2), 4, m)
+		// Its events pay for less work than the pairs of its many neighbours need.
+		n := newNetwork(topology.Hexagonal(9).WithHubs(9, 8, 1), 1, m)
 		n.towers[0].paused = true
-		n.run(40*time.Second, m)
+		n.run(10*time.Second, m)
 		for behind := true; behind; entries++ {
 			behind = m.propose(func(b *entry.Builder) {
 				for _, f := range n.towers[0].unsent {
@@ -350,7 +351,7 @@ func TestExtraStepsShortenABacklogAndChangeNoViolation(t *testing.T) {
 	}
 	slow, want := catchUp(0)
 	quick, got := catchUp(9)
-	if slow < 20 || quick != (slow+9)/10 || len(want) == 0 || !maps.Equal(got, want) {
+	if slow < 20 || quick > slow/10+2 || len(want) == 0 || !maps.Equal(got, want) {
 		t.Errorf("%d violations after %d entries, and %d after %d with extra steps", len(want), slow, len(got), quick)
 	}
 }

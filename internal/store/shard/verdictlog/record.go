@@ -44,9 +44,10 @@ func kindOf(v *verdict.Verdict) kind {
 const (
 	headKind     = 7
 	headMeasured = 1 << 3
-	headFolded   = 1 << 4
-	headTo       = 1 << 5
-	headMessage  = 1 << 6
+	// headFolded belongs to violations. On a span it says that the predicate ended.
+	headFolded  = 1 << 4
+	headTo      = 1 << 5
+	headMessage = 1 << 6
 )
 
 // These share a varint with the length of an interval's values.
@@ -83,7 +84,7 @@ func appendBody(b []byte, v *verdict.Verdict, s *slot, base int64) ([]byte, byte
 			b = varint.AppendBytes(b, in.State.Shape)
 		}
 	}
-	return b, byte(kindOf(v)) | varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded, headFolded) |
+	return b, byte(kindOf(v)) | varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
 		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "", headMessage)
 }
 
@@ -98,7 +99,10 @@ func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
 	r, k := varint.NewReader(rec.body), kinds[rec.head&headKind]
 	*v = verdict.Verdict{
 		Predicate: s.predicate, Status: k.status, Proven: k.proven, Reason: k.reason, From: base + r.Int(),
-		Measured: rec.head&headMeasured != 0, Folded: rec.head&headFolded != 0, Intervals: v.Intervals[:0],
+		Measured: rec.head&headMeasured != 0, Intervals: v.Intervals[:0],
+	}
+	if rec.head&headFolded != 0 {
+		v.Folded, v.Ended = k.status == verdict.Violated, k.status != verdict.Violated
 	}
 	if rec.head&headTo != 0 {
 		v.To = v.From + r.Int()
