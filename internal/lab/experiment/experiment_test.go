@@ -44,6 +44,13 @@ func run(t *testing.T, e *Experiment) (dir string, rows []map[string]string) {
 	return dir, rows
 }
 
+// answerOn returns the paragraphs that open a report.
+func answerOn(page string) string {
+	_, answer, _ := strings.Cut(page, `id="answer"`)
+	answer, _, _ = strings.Cut(answer, "</div>")
+	return strings.NewReplacer("<b>", "", "</b>", "").Replace(answer)
+}
+
 func TestReplayIsIdenticalOnAnyNumberOfCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	for _, text := range []string{
@@ -80,8 +87,7 @@ func TestAnswers(t *testing.T) {
 		s := labtest.Scenario(t, towers+text)
 		dir, rows := run(t, &Experiment{Scenario: s, Seed: 1, Engine: Sim})
 		page := read(t, dir, ReportFile)
-		_, answer, _ := strings.Cut(page, `id="answer"`)
-		if answer, _, _ = strings.Cut(answer, "</div>"); !regexp.MustCompile(want).MatchString(answer) || len(rows) != 2*s.Trials*len(s.Rates) {
+		if answer := answerOn(page); !regexp.MustCompile(want).MatchString(answer) || len(rows) != 2*s.Trials*len(s.Rates) {
 			t.Errorf("%s\ngave %d rows and %s", text, len(rows), answer)
 		}
 		if found := regexp.MustCompile(`<script|src=|href=|url\(|NaN|Inf\b|%!`).FindString(page); found != "" {

@@ -62,9 +62,7 @@ const menders = "topology: {kind: ring, towers: 8}\ntowers_per_process: 4\nreact
 func answer(t *testing.T, text string) (string, []map[string]string) {
 	t.Helper()
 	dir, rows := run(t, &Experiment{Scenario: labtest.Scenario(t, text), Seed: 1, Engine: Sim})
-	_, sentences, _ := strings.Cut(read(t, dir, ReportFile), `id="answer"`)
-	sentences, _, _ = strings.Cut(sentences, "</div>")
-	return sentences, rows
+	return answerOn(read(t, dir, ReportFile)), rows
 }
 
 // near checks the two means that the answer gives for a figure, and returns the rest of that paragraph.
@@ -142,7 +140,7 @@ func TestNoCrossoverWhereOneModeIsAlwaysQuicker(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := strings.Join(found.Answer, "\n"); !strings.Contains(got, "lock-free does better") || !strings.Contains(got, "no change of winner") || strings.Contains(got, "Locking is ahead") {
+		if got := strings.Join(found.Answer, "\n"); !strings.Contains(got, "lock-free does better") || !strings.Contains(got, "do not establish a crossover") || strings.Contains(got, "Locking is ahead") {
 			t.Errorf("seed %d: %s", seed, got)
 		}
 	}

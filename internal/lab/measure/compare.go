@@ -56,9 +56,11 @@ type Comparison struct {
 	// Trials counts those in which both modes have the figure.
 	Trials int
 	Sides  [len(world.Modes)]Side
-	// Leader has the lower mean, and Lead is the other's mean less its own.
+	// Leader has the lower mean, and Lead is the other's mean less its own, with a 95% interval.
 	Leader world.Mode
 	Lead   Estimate
+	// leads holds that difference for each trial.
+	leads []float64
 }
 
 // Side is one mode's part in a comparison.
@@ -88,19 +90,23 @@ func (l *Level) Compare(figure Figure) Comparison {
 	if c.Sides[world.Locking].Interval.Mid < c.Sides[world.LockFree].Interval.Mid {
 		c.Leader = world.Locking
 	}
-	leads := make([]float64, c.Trials)
 	for trial, own := range readings[c.Leader] {
-		leads[trial] = readings[c.Leader.Other()][trial][Likely].X - own[Likely].X
+		c.leads = append(c.leads, readings[c.Leader.Other()][trial][Likely].X-own[Likely].X)
 	}
+	c.Lead = c.lead(risk)
+	return c
+}
+
+func (c *Comparison) lead(risk float64) Estimate {
 	// A censored run may have taken any time more, so it lifts one limit of the lead.
-	c.Lead = Mean(leads)
+	lead := mean(c.leads, risk)
 	if c.Sides[c.Leader].Censored > 0 {
-		c.Lead.Lo = math.Inf(-1)
+		lead.Lo = math.Inf(-1)
 	}
 	if c.Sides[c.Leader.Other()].Censored > 0 {
-		c.Lead.Hi = math.Inf(1)
+		lead.Hi = math.Inf(1)
 	}
-	return c
+	return lead
 }
 
 func side(own, other []Reading) (s Side) {
@@ -116,7 +122,7 @@ func side(own, other []Reading) (s Side) {
 			s.Wins++
 		}
 	}
-	s.Interval = Mean(values)
+	s.Interval = mean(values, risk)
 	if s.Censored > 0 {
 		s.Interval.Hi = math.Inf(1)
 	}
@@ -130,17 +136,18 @@ func (c *Comparison) Settled() bool { return c.Lead.Lo > 0 }
 // settled comparisons: the trials say nothing of where.
 type Crossover struct{ Below, Above Comparison }
 
-// Crossovers finds them in comparisons at rising rates.
+// Crossovers finds them in comparisons at rising rates. A search of many rates would
+// often find a winner by chance, so they share the risk of one interval between them.
 func Crossovers(comparisons []Comparison) (found []Crossover) {
-	var last Comparison
+	var last *Comparison
 	for _, c := range comparisons {
-		if !c.Settled() {
+		if c.lead(risk/float64(len(comparisons))).Lo <= 0 {
 			continue
 		}
-		if last.Settled() && last.Leader != c.Leader {
-			found = append(found, Crossover{last, c})
+		if last != nil && last.Leader != c.Leader {
+			found = append(found, Crossover{*last, c})
 		}
-		last = c
+		last = &c
 	}
 	return found
 }

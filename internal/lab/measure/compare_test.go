@@ -21,9 +21,9 @@ func trials(n int, limit float64, draw func() (free, locking float64)) Compariso
 }
 
 func TestStudentT(t *testing.T) {
-	for freedom, want := range map[float64]float64{5: 2.5706, 9: 2.2622, 19: 2.0930, 1000: 1.9623} {
-		if got := studentT(freedom); math.Abs(got-want) > 0.001 {
-			t.Errorf("got %v for %v degrees of freedom, want %v", got, freedom, want)
+	for _, c := range [][3]float64{{5, 0.05, 2.5706}, {9, 0.05, 2.2622}, {19, 0.05, 2.0930}, {1000, 0.05, 1.9623}, {5, 0.002, 5.893}, {19, 0.01, 2.861}} {
+		if got := studentT(c[0], c[1]); math.Abs(got/c[2]-1) > 0.01 {
+			t.Errorf("got %v for %v degrees of freedom and a chance of %v, want %v", got, c[0], c[1], c[2])
 		}
 	}
 }
@@ -89,14 +89,26 @@ func TestACensoredModeNeverWins(t *testing.T) {
 }
 
 func TestACrossoverNeedsAWinnerOnEachSide(t *testing.T) {
-	at := func(rate float64, leader world.Mode, least float64) Comparison {
-		return Comparison{Rate: rate, Leader: leader, Lead: Estimate{least, 1, 2}}
+	random := rand.New(rand.NewPCG(3, 3))
+	// sweep makes up a comparison at each rate, in which lock-free leads by that much.
+	sweep := func(leads ...float64) []Crossover {
+		var levels []Comparison
+		for rate, lead := range leads {
+			levels = append(levels, trials(20, 1000, func() (float64, float64) { return 10, 10 + lead + random.NormFloat64() }))
+			levels[rate].Rate = float64(rate)
+		}
+		return Crossovers(levels)
 	}
-	levels := []Comparison{at(0, world.LockFree, 0.5), at(1, world.Locking, -0.1), at(2, world.LockFree, 0.1), at(3, world.Locking, -1), at(4, world.Locking, 0.2)}
-	if got := Crossovers(levels); len(got) != 1 || got[0].Below.Rate != 2 || got[0].Above.Rate != 4 {
+	if got := sweep(4, 2, 0, -2, -4); len(got) != 1 || got[0].Below.Rate != 1 || got[0].Above.Rate != 3 || got[0].Above.Leader != world.Locking {
 		t.Errorf("got %+v", got)
 	}
-	if got := Crossovers(levels[:4]); got != nil {
-		t.Errorf("locking never wins, yet got %+v", got)
+	claimed := 0
+	for range 500 {
+		if sweep(0, 0, 0, 0, 0, 0, 0, -4) != nil {
+			claimed++
+		}
+	}
+	if claimed > 25 {
+		t.Errorf("lock-free is never better, yet %d sweeps of 500 had a crossover", claimed)
 	}
 }

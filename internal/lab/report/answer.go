@@ -83,7 +83,7 @@ func (c *comparison) finding(f *figure) string {
 		return fmt.Sprintf("%s: not measured, as none ended by %v, a hold before the run does.", capital(f.name), c.s.Duration-c.s.Hold)
 	}
 	return fmt.Sprintf("%s: %s lock-free, %s locking. %s.",
-		capital(f.name), f.mean(f.own, world.LockFree), f.mean(f.own, world.Locking), capital(f.outcome(f.own)))
+		capital(f.name), f.mean(f.own, world.LockFree), f.mean(f.own, world.Locking), capital(f.outcome(f.own))) + f.aside
 }
 
 func (c *comparison) crossovers() (sentences []string) {
@@ -97,7 +97,7 @@ func (c *comparison) crossovers() (sentences []string) {
 		}
 	}
 	if sentences == nil {
-		return []string{fmt.Sprintf("From %s to %s %s, the trials show no change of winner.", number(c.s.Rates[0]), number(slices.Max(c.s.Rates)), c.unit())}
+		return []string{fmt.Sprintf("From %s to %s %s, the trials do not establish a crossover.", number(c.s.Rates[0]), number(slices.Max(c.s.Rates)), c.unit())}
 	}
 	return sentences
 }

@@ -63,6 +63,7 @@ func (c *comparison) at() string {
 
 func (c *comparison) terms() []Term {
 	return []Term{
+		{"A conflict", fmt.Sprintf("Each tower runs the program, and an edge joins two neighbours. They are in conflict while %s.", c.s.Rules.Rules[0].When)},
 		{"The modes", "Lock-free, a tower acts on whatever it last heard from its neighbours. Locking, it first gets a lock and their fresh states."},
 		{"A trial", fmt.Sprintf("One run in each mode, from the same arbitrary states and through the same faults. Figures are means over the %d trials, and less is better.", c.s.Trials)},
 		{"Time in violation", "The share of a run, its start included, in which any two neighbours were in conflict."},
@@ -79,7 +80,8 @@ func (c *comparison) sweep() []Section {
 	}
 	section := Section{
 		Title: "Cost against fault rate",
-		Note:  "The shading is each mean's 95% interval. Two modes can differ where their shading overlaps, because the table compares them trial by trial.",
+		Note: "The shading is each mean's 95% interval. Two modes can differ where their shading overlaps, because the table compares them trial by trial. " +
+			"A crossover is named only if both its winners hold up when the intervals are widened for the number of rates tried.",
 		Table: [][]string{{"figure", c.unit(), "lock-free", "locking", "trials won, lock-free : locking", "result"}}, Prose: true,
 	}
 	for _, f := range c.figures {

@@ -29,6 +29,8 @@ type figure struct {
 	name string
 	unit unit
 	read measure.Figure
+	// aside follows the figure in the answer.
+	aside string
 	// levels compares the modes at each rate, and own at the scenario's own.
 	levels []measure.Comparison
 	own    *measure.Comparison
@@ -46,20 +48,30 @@ func kinds(s *scenario.Scenario) (list []scenario.Kind) {
 }
 
 func figures(s *scenario.Scenario, levels []measure.Level) (list []*figure) {
-	add := func(name string, u unit, read measure.Figure) {
-		f := &figure{name: name, unit: u, read: read}
+	own := slices.Index(s.Rates, s.OwnRate())
+	add := func(name string, u unit, read measure.Figure, aside string) {
+		f := &figure{name: name, unit: u, read: read, aside: aside}
 		for _, l := range levels {
 			f.levels = append(f.levels, l.Compare(read))
 		}
-		f.own = &f.levels[slices.Index(s.Rates, s.OwnRate())]
+		f.own = &f.levels[own]
 		list = append(list, f)
 	}
 	for _, kind := range kinds(s) {
-		add(recoveryFrom+nouns[kind][1], milliseconds, measure.RecoveryFrom(kind))
+		add(recoveryFrom+nouns[kind][1], milliseconds, measure.RecoveryFrom(kind), mostlyHarmless(&levels[own], kind))
 	}
-	add("time in violation", share, measure.ViolatedShare(s.Duration))
-	add("convergence", milliseconds, measure.Convergence)
+	add("time in violation", share, measure.ViolatedShare(s.Duration), "")
+	add("convergence", milliseconds, measure.Convergence, "")
 	return list
+}
+
+// mostlyHarmless explains a mean recovery that is far shorter than any real one.
+func mostlyHarmless(l *measure.Level, kind scenario.Kind) string {
+	free, locking := measure.Total(l.Runs[world.LockFree], kind), measure.Total(l.Runs[world.Locking], kind)
+	if 2*(free.Harmful+locking.Harmful) >= free.Timed+locking.Timed {
+		return ""
+	}
+	return fmt.Sprintf(" Only %d of %d lock-free and %d of %d locking needed any recovery; the rest count as 0.", free.Harmful, free.Timed, locking.Harmful, locking.Timed)
 }
 
 func (u unit) of(v measure.Value) string {
@@ -96,6 +108,7 @@ func (f *figure) outcome(c *measure.Comparison) string {
 	case lead == measure.Estimate{}:
 		return "no difference"
 	default:
-		return fmt.Sprintf("no winner, as the difference may be chance (95%% interval %s to %s%s)", number(lead.Lo), number(lead.Hi), f.unit.difference)
+		return fmt.Sprintf("no winner, as %v's lead of %s%s may be chance (95%% interval %s to %s)",
+			c.Leader, number(lead.Mid), f.unit.difference, number(lead.Lo), number(lead.Hi))
 	}
 }

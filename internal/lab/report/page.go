@@ -9,6 +9,7 @@ import (
 	"html/template"
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/lab/chart"
 )
@@ -44,7 +45,10 @@ type Section struct {
 //go:embed page.html
 var pageSource string
 
-var page = template.Must(template.New("page").Parse(pageSource))
+var page = template.Must(template.New("page").Funcs(template.FuncMap{"labelled": labelled}).Parse(pageSource))
+
+// labelled splits off the words before a sentence's first colon, which the page sets in bold.
+func labelled(sentence string) []string { return strings.SplitAfterN(sentence, ": ", 2) }
 
 // WriteHTML writes the page.
 func (r *Report) WriteHTML(w io.Writer) error { return page.Execute(w, r) }
