@@ -2,7 +2,7 @@ package node_test
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -102,7 +103,7 @@ func TestAProcessThatAnotherShardGivesUpOnIsSealedAtHome(t *testing.T) {
 	})
 }
 
-func TestAFullShardGivesUpOnACopyWhoseHomeIsDownAndItResumes(t *testing.T) {
+func TestAFullShardKeepsWhatACopyNeedsUntilItsHomeIsBack(t *testing.T) {
 	t.Parallel()
 	copied, own := ends(t)
 	members := plan(t, 6, 2, oneEdge)
@@ -112,27 +113,42 @@ func TestAFullShardGivesUpOnACopyWhoseHomeIsDownAndItResumes(t *testing.T) {
 	home, owner := holders(startAll(members), 0), holders(members, 1)
 	home[0].send(lines(copied, 1, 2) + lines(own, 1, 2))
 	owner[0].awaitEvents(2 + 2)
+	// The home saves a clash at seq 5, and goes down before it is copied.
+	stopAll(owner[1:])
+	home[0].send(lines(copied, 3, 5) + line(copied, 6, 0))
 	stopAll(home)
-	// These are over the budget, so the last are accepted only once some have expired.
+	stopAll(owner[:1])
+	startAll(owner)
 	seq := 2
-	for ; seq < 150_000; seq += 2000 {
-		owner[0].send(lines(own, seq+1, seq+2000))
-	}
-
-	startAll(home)
-	// The copy resumes at the start of a chunk, and few events need to lie before that.
-	for from := 3; from < 2000; from += 100 {
-		var body string
-		for n := from; n < from+100; n++ {
-			body += event(copied, n, (seq+n)*1e6, fmt.Sprintf(`"state":{"channel":%d}`, seq+n))
+	await.Until(t, "the budget to be used up", func() bool {
+		err := owner[0].Call(t.Context(), "POST", "/v1/events", []byte(lines(own, seq+1, seq+2000)), nil)
+		if err == nil {
+			seq += 2000
 		}
-		home[0].send(body)
-	}
-	// Reading verdicts would fetch the copies, but the leader must do so unasked.
-	await.Until(t, "the copy to resume", func() bool { return owner[0].metric("skewmon_shard_events_total") > float64(seq+1000) })
-	owner[0].send(lines(own, seq+1, seq+2000))
-	await.Until(t, "a later violation", func() bool {
-		found, _ := owner[0].verdicts(client.Query{Status: "violated"})
-		return slices.ContainsFunc(found, func(v verdict.Verdict) bool { return v.From == origin+int64(seq+1990)*1e9 })
+		return err != nil && refusal(t, err).Code == api.CodeDiskFull
 	})
+	// That is longer than a process of its own would be waited for.
+	full := owner[0].metric("skewmon_shard_history_seconds")
+	await.Until(t, "a long wait", func() bool {
+		age := owner[0].metric("skewmon_shard_history_seconds")
+		return age < full || age > full+8
+	})
+
+	found := make(chan error, 1)
+	errFound := errors.New("found")
+	go func() {
+		found <- owner[0].Verdicts(t.Context(), client.Query{Status: "violated", Follow: true}, func(line []byte) error {
+			if v, _, _ := jsonl.ParseVerdict(line); v.From == origin+5e9 {
+				return errFound
+			}
+			return nil
+		})
+	}()
+	startAll(home)
+	// The copied process is silent, so its home now seals it, and history can expire.
+	owner[0].send(lines(own, seq+1, seq+2000))
+	await.Until(t, "the violation", func() bool { return len(found) > 0 })
+	if err := <-found; !errors.Is(err, errFound) {
+		t.Error(err)
+	}
 }

@@ -31,7 +31,7 @@ type Config struct {
 	// Owns, if set, selects the predicates that this detector judges.
 	Owns func(rule string, processes []string) bool
 	// Copied, if set, selects the processes whose events are saved elsewhere first. Their
-	// silence here proves nothing, so only Seal and SealUnanswered give up on them.
+	// silence here proves nothing, so only Seal gives up on them.
 	Copied func(process string) bool
 	// Cores is how many goroutines may share a call's work. Above 1, History must be
 	// safe for concurrent use.

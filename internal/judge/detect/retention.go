@@ -3,7 +3,6 @@ package detect
 import (
 	"iter"
 	"math"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
@@ -106,24 +105,29 @@ func (d *Detector) Expire(process uint32, before uint64) {
 	d.store.Saving()[process].Expire(before)
 }
 
-// Laggards lists the processes that keep history from expiring: those waited for
-// by a predicate which holds back more than backlog events of one process, or
-// which may need relays from well before the newest saved event.
-func (d *Detector) Laggards(backlog uint64) []string {
-	quiet := time.Duration(math.MaxInt64)
-	for _, t := range d.store.Saving() {
-		quiet = min(quiet, t.Silence())
-	}
-	var laggards []string
+// Laggards lists whom predicates wait for that have yet to judge the time of a process's
+// event, and so keep it from expiring. busy says that some such predicate waits for nobody.
+func (d *Detector) Laggards(process uint32, pos uint64) (laggards []string, busy bool) {
+	var label int64
+	// If History fails, Step reports it.
+	_ = d.store.Guard(func() {
+		t := d.store.Saving()[process]
+		label = t.At(min(pos, t.After(0)-1)).Label()
+	})
 	listed := map[*track.Track]bool{}
 	for p := range d.live {
+		if p.parked || p.relay == nil && p.body.backlog() == 0 || p.body.unjudged() > label+2*p.rule.reach() {
+			continue
+		}
+		busy = busy || p.relay == nil && p.waits == [2]*track.Track{}
 		for t := range p.awaited {
-			if !listed[t] && !t.Silenced() && (p.body.backlog() > backlog || t.Silence()-quiet > time.Second && p.holdsRelays()) {
+			// A relay that was given up on is still waited for if a stamp names its next incarnation.
+			if !listed[t] && (!t.Silenced() || p.relay != nil && p.relay.track == t) {
 				listed[t], laggards = true, append(laggards, t.Name)
 			}
 		}
 	}
-	return laggards
+	return laggards, busy
 }
 
 // Horizon returns the earliest time, as verdicts give it, at which an event of any

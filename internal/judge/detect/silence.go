@@ -91,7 +91,23 @@ func (d *Detector) GiveUp(process string, silence time.Duration) {
 		_ = d.store.Guard(func() {
 			d.giveUp(t, silence)
 			d.ask(t, silence)
+			if t.Silenced() {
+				d.abandonRelay(t)
+			}
 		})
+	}
+}
+
+// abandonRelay leaves uncertain the pairs that were postponed until t saves more. Sealing
+// t does not end their wait, if a stamp names an incarnation that has saved nothing.
+func (d *Detector) abandonRelay(t *track.Track) {
+	for _, p := range d.watchersOf(t).waiters {
+		if v, ok := p.body.(*via); ok && p.relay != nil && p.relay.track == t {
+			for i := range v.queue {
+				v.queue[i].deadline = d.store.Now()
+			}
+			d.schedule(p)
+		}
 	}
 }
 
@@ -164,14 +180,6 @@ func (d *Detector) Silence(process string) (s Silence, awaited bool) {
 func (d *Detector) Seal(s Silence) {
 	now, _ := d.Silence(s.Process)
 	if t := d.store.Lookup(s.Process); t != nil && !t.Silenced() && now.Incarnation == s.Incarnation && now.NextSeq == s.NextSeq && now.For >= s.For {
-		_ = d.store.Guard(func() { d.seal(t) })
-	}
-}
-
-// SealUnanswered gives up on a copied process that has been Overdue for the given time.
-func (d *Detector) SealUnanswered(process string, wait time.Duration) {
-	t := d.store.Lookup(process)
-	if q, open := d.queryOf(t); open && d.store.Now()-q.asked >= wait {
 		_ = d.store.Guard(func() { d.seal(t) })
 	}
 }

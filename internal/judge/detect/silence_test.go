@@ -43,27 +43,14 @@ func TestACopiedProcessIsGivenUpOnOnlyWhereItsHomeSays(t *testing.T) {
 	r.expect("clash clear 0-100", "clash uncertain gap 100-500")
 }
 
-func TestAFullDiskSealsACopyOnlyIfAskingBringsNothing(t *testing.T) {
+func TestAFullDiskOnlyAsksAboutACopy(t *testing.T) {
 	r := copying(t, clash)
-	press := func() {
-		r.GiveUp("a", 2*time.Second)
-		r.SealUnanswered("a", 5*time.Second)
-	}
-	for range 2 {
+	for range 3 {
 		r.pass(time.Minute)
-		press()
-		r.pass(4 * time.Second)
-		if press(); r.copySealed() {
-			t.Fatal("it was sealed before its home could answer")
-		}
-		r.beat(0, "a")
+		r.GiveUp("a", 2*time.Second)
 	}
-	for range 8 {
-		r.pass(time.Second)
-		press()
-	}
-	if !r.copySealed() {
-		t.Error("it is still waited for")
+	if overdue := r.Overdue(); r.copySealed() || len(overdue) != 1 || overdue[0].For != 2*time.Second {
+		t.Errorf("sealed: %t, overdue: %+v", r.copySealed(), overdue)
 	}
 }
 

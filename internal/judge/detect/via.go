@@ -117,7 +117,7 @@ func (v *via) mustWait(h *hand, f *finding, item *postponed, cites []cite) bool 
 		if v.proofDeadline == 0 {
 			v.proofDeadline = h.now + relayPatience
 		}
-		return h.awaitRelay(&v.predicate, f.via, v.proofDeadline)
+		return h.awaitRelay(&v.predicate, f.via, min(v.proofDeadline, item.deadline))
 	default:
 		return h.awaits(&v.predicate, f, cites)
 	}

@@ -19,8 +19,6 @@ const (
 	expireAt, sealAt = 13, 15
 	// maxMarks bounds the open files while nothing can expire.
 	maxMarks = 4 * steps
-	// farBehind is how many events a process must hold back to be admitted first.
-	farBehind = 512
 	// minSilence spares a process that merely lags, however small the budget.
 	minSilence = 2 * time.Second
 	// fullSilence is the longest that anyone is waited for while all are refused.
@@ -59,9 +57,16 @@ func (m *Machine) totalBytes() uint64 {
 
 func (m *Machine) keptBytes() uint64 { return m.totalBytes() - m.retention.expired.bytes() }
 
+// chargedBytes is what counts against the budget. Each process's last events are copied
+// forward for ever. No expiry frees those, so they must never be enough to fill it.
+func (m *Machine) chargedBytes() uint64 {
+	spooled := m.spools[historySpool].End() - m.retention.expired.historyEnd
+	return m.keptBytes() - spooled + min(spooled, m.retention.budget/2)
+}
+
 // filled reports whether so many steps of the disk budget are in use.
 func (m *Machine) filled(n uint64) bool {
-	return m.retention.budget > 0 && m.keptBytes() >= m.retention.budget/steps*n
+	return m.retention.budget > 0 && m.chargedBytes() >= m.retention.budget/steps*n
 }
 
 // retain runs at every tick.
@@ -107,7 +112,17 @@ func (m *Machine) mark() {
 // expire tries to drop everything before the oldest mark.
 func (m *Machine) expire(k mark) (done bool, err error) {
 	r := &m.retention
-	progress, moved, err := m.history.Expire(history.Expiry{Epoch: k.epoch, Gentle: !m.filled(expireAt), Needs: m.detector.Needs, Expired: m.detector.Expire})
+	var laggards []string
+	// To wait helps only if some predicate will get further.
+	yields := func(process uint32, pos uint64) (busy bool) {
+		if m.filled(expireAt) {
+			laggards, busy = m.detector.Laggards(process, pos)
+		}
+		return !m.filled(sealAt) || busy || len(laggards) > 0
+	}
+	progress, moved, err := m.history.Expire(history.Expiry{
+		Epoch: k.epoch, Gentle: !m.filled(expireAt), Yields: yields, Needs: m.detector.Needs, Expired: m.detector.Expire,
+	})
 	r.triedAt, r.rest = r.now, time.Duration(moved)*movedRest
 	switch progress {
 	case history.Done:
@@ -116,34 +131,27 @@ func (m *Machine) expire(k mark) (done bool, err error) {
 		m.spools[verdictSpool].Drop(k.verdictEnd)
 		r.expired, r.marks = k, r.marks[1:]
 	case history.Blocked:
-		// Processes that have held back others for long enough in silence are sealed.
-		if r.rest = blockedRest; m.filled(sealAt) {
-			silence := max((r.now-k.at)/2, minSilence)
-			if m.filled(steps) {
-				silence = min(silence, fullSilence)
-			}
-			for _, name := range m.detector.Laggards(0) {
-				if m.detector.GiveUp(name, silence); m.filled(steps) {
-					m.detector.SealUnanswered(name, fullSilence)
-				}
-			}
-		}
-		// The budget may be used up before the next try.
-		if m.filled(expireAt) {
-			m.favourLaggards()
-		}
+		r.rest = blockedRest
+		m.press(laggards, r.now-k.at)
 	}
 	return progress == history.Done, err
 }
 
-// favourLaggards notes the processes that are far behind but may catch up. Being
-// waited for is not enough for that: at any moment half of all processes are.
-func (m *Machine) favourLaggards() {
-	laggards := map[string]bool{}
-	for _, name := range m.detector.Laggards(farBehind) {
-		laggards[name] = true
+// press acts on the processes that keep history of the given age from expiring. They are
+// the last to be refused, since their events are the cure, and are sealed if they stay silent.
+func (m *Machine) press(laggards []string, age time.Duration) {
+	silence := max(age/2, minSilence)
+	if m.filled(steps) {
+		silence = min(silence, fullSilence)
 	}
-	m.gauges.laggards.Store(&laggards)
+	favoured := map[string]bool{}
+	for _, name := range laggards {
+		favoured[name] = true
+		if m.filled(sealAt) {
+			m.detector.GiveUp(name, silence)
+		}
+	}
+	m.gauges.laggards.Store(&favoured)
 }
 
 func (r *retention) append(b []byte) []byte {
@@ -180,7 +188,7 @@ type Usage struct {
 // gauges let the hot paths of the node read without waiting for an entry.
 type gauges struct {
 	bytes, budget, events, age atomic.Uint64
-	full, backlog              atomic.Bool
+	full, overdrawn, backlog   atomic.Bool
 	// laggards is kept up to date only while the budget is nearly used up.
 	laggards atomic.Pointer[map[string]bool]
 }
@@ -192,6 +200,7 @@ func (m *Machine) showGauges() {
 	g.events.Store(m.events)
 	g.age.Store(uint64(r.now - r.expired.at))
 	g.full.Store(m.filled(steps))
+	g.overdrawn.Store(m.filled(steps + 1))
 	g.backlog.Store(m.outcome.Backlog)
 }
 
@@ -211,6 +220,6 @@ func (m *Machine) Admits(process string) bool {
 	if !m.gauges.full.Load() {
 		return true
 	}
-	laggards, u := m.gauges.laggards.Load(), m.Usage()
-	return laggards != nil && (*laggards)[process] && u.Bytes-u.Budget < u.Budget/steps
+	laggards := m.gauges.laggards.Load()
+	return laggards != nil && (*laggards)[process] && !m.gauges.overdrawn.Load()
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -143,6 +144,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) 
 		}
 		for held.renew(&q, q.Behind, time.Now()); ; {
 			began := time.Now()
+			im.awaitRoom(ctx)
 			if err := im.round(ctx, home, &q); err != nil {
 				im.Log.Debug("copying starts again", "from", home, "error", err)
 				break
@@ -155,6 +157,14 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) 
 			}
 			held.expire(&q, time.Now(), im)
 		}
+	}
+}
+
+// awaitRoom holds copies back while the disk budget is used up, as the shard's own processes
+// are. Those that would let history expire become overdue, and inquire brings them.
+func (im *Importer) awaitRoom(ctx context.Context) {
+	for im.Group.Machine.Usage().Full && ctx.Err() == nil {
+		ctxtime.Sleep(ctx, restartPause)
 	}
 }
 
@@ -213,7 +223,10 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 			for process := range behind {
 				copied[process] = true
 			}
-			passes.Go(func() error { return im.copyOnce(passCtx, home, behind, 0) })
+			passes.Go(func() error {
+				im.awaitRoom(passCtx)
+				return im.copyOnce(passCtx, home, behind, 0)
+			})
 		}
 		if err := cmp.Or(passes.Wait(), im.Group.Drain(ctx)); err != nil {
 			return err

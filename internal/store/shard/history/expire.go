@@ -41,6 +41,9 @@ type Expiry struct {
 	// Gentle also keeps, where that is cheap, a chunk that was still open after the
 	// following epoch, since a slow process's chunk may hold recent events.
 	Gentle bool
+	// Yields is asked when much would have to be moved, because of a process's events
+	// before a position. It says whether to change nothing instead.
+	Yields func(id uint32, pos uint64) bool
 	// Needs gives the oldest position that each process must keep, unless it is past
 	// enough. Expired is told each process's new first position.
 	Needs   func(enough func(id uint32) uint64) iter.Seq2[uint32, uint64]
@@ -57,7 +60,7 @@ type tail struct {
 // When many processes have each gone on a little since an undecided time, to move
 // them would only double the log.
 func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
-	room := tailEvents + 2*uint64(len(x.processes))
+	room, insists := tailEvents+2*uint64(len(x.processes)), false
 	for id, need := range e.Needs(func(id uint32) uint64 { return x.processes[id].cut(e.Epoch) }) {
 		first, end := x.Extent(id)
 		if first == end {
@@ -65,11 +68,15 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 		}
 		p := &x.processes[id]
 		need, cut := min(max(need, first), end-1), p.cut(e.Epoch)
+		if need < cut && !insists && (end-need > tailEvents || end-cut > room) {
+			if e.Yields(id, cut) {
+				return nil, false
+			}
+			insists = true
+		}
 		switch {
-		case need < cut && (end-need > tailEvents || end-cut > room):
-			return nil, false
 		case need < cut:
-			tails, room = append(tails, tail{id, need}), room-(end-cut)
+			tails, room = append(tails, tail{id, need}), room-min(end-cut, room)
 		case e.Gentle && cut > first && cut == p.cut(e.Epoch+1) && end-cut < tailEvents:
 			tails = append(tails, tail{id, cut - 1})
 		}
