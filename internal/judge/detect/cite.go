@@ -146,7 +146,7 @@ func followsByClocks(order track.Order, time int64, start track.At, epsilon int6
 	switch {
 	case order == track.After:
 		return byBounds
-	case order == track.Incomparable && time-start.Point().Time > epsilon:
+	case order == track.Incomparable && time-start.Latest() > epsilon:
 		return byDeclaration
 	}
 	return unproven

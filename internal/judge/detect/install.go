@@ -78,7 +78,8 @@ type installation struct {
 }
 
 func (d *Detector) install(set *rules.Set, from int64) {
-	d.store.Epsilon, d.maxSilence, d.from = int64(set.Epsilon), set.MaxSilence, from
+	d.store.SetEpsilon(int64(set.Epsilon), from)
+	d.maxSilence, d.from = set.MaxSilence, from
 	// The patrol asks again about those that the new rules wait for.
 	clear(d.queries)
 	in := installation{d, from, map[identity]*predicate{}}

@@ -97,6 +97,7 @@ func TestAStepThatIsUndoneOnASlowNetworkLeavesNoCorrectionBehind(t *testing.T) {
 		r.send("a", 200, ch(7), measured(-40_000, 4000))
 		r.send("a", 300, ch(1), measured(-40_000, 4000))
 		r.send("a", 400, measured(-40_000, 4000))
+		r.send("a", 400, measured(-4000, 4000))
 		r.finish()
 		r.expect("clash clear 0-50", "clash uncertain skew 50-150", "clash clear 150-200", "clash proven 200 a/11 b/1", "clash clear 300-400")
 	})

@@ -31,7 +31,7 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 	if clock.Astray {
 		w.astray.raise(from, to, 1)
 	}
-	if clock.Vague(w.rule.epsilon) {
+	if !clock.Sharp() {
 		w.coarse.raise(from, to, 1)
 	}
 	if _, reported := clock.Reported(); clock.Bounded() {

@@ -195,10 +195,8 @@ func (t *Track) accept(c *Chunk, f *event.Frame, follows bool) {
 	}
 	if !follows {
 		t.runs = append(t.runs, run{incarnation: f.Incarnation, seq: f.Seq, pos: t.count, id: s.runs.Add(1)})
-		t.sealed, t.silenced, t.held = false, false, nil
-	}
-	if n := len(t.epsilons); n == 0 || t.epsilons[n-1].epsilon != s.Epsilon {
-		t.epsilons = append(t.epsilons, epsilonFrom{t.count, s.Epsilon})
+		t.sealed, t.silenced = false, false
+		t.release()
 	}
 	if old := t.tail.Load(); old != c {
 		if t.tail.Store(c); old != nil {

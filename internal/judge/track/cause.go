@@ -91,10 +91,10 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	w.absent, w.leads, w.followed = w.absent[:0], w.leads[:0], 0
 	w.serial, w.queue, w.strange, w.found, w.steps = w.serial+1, w.queue[:0], nil, Cause{}, 0
 	w.target, w.hlc, w.floor = e, e.Point().HLC, f.Clock().bounds[0]
-	if w.floor.Lo = e.Point().Time - t.store.Epsilon - w.floor.Hi; !f.Clock().Sure() || e.Has(Bad) || f.Has(Bad) {
+	if w.floor.Lo = e.Point().Time - max(e.Epsilon(), f.Epsilon()) - w.floor.Hi; !f.Clock().Sure() || e.Has(Bad) || f.Has(Bad) {
 		w.floor.Lo = math.MinInt64
 	}
-	w.span = f.Point().Time - e.Point().Time + 2*t.store.Epsilon
+	w.span = f.Point().Time - e.Point().Time + 2*max(e.Epsilon(), f.Epsilon())
 	if r, _ := t.locate(f.Chunk.incarnation, f.Seq()); r != nil {
 		w.push(t, r, f.Pos())
 	} else {
@@ -184,7 +184,7 @@ func (w *Walker) precedes(e, entry At) bool {
 	if bound, bounded := clock.Primary(); bounded && bound.Ref == w.floor.Ref && p.Time-bound.Lo < w.floor.Lo {
 		return true
 	}
-	epsilon := e.Track().store.Epsilon
+	epsilon := max(e.Epsilon(), w.target.Epsilon())
 	if !p.HLC.IsZero() && p.HLC.L-w.target.Point().Time <= 2*epsilon {
 		return false
 	}

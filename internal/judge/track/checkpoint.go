@@ -2,6 +2,7 @@ package track
 
 import (
 	"errors"
+	"math"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 )
@@ -10,7 +11,15 @@ import (
 // included: they are read from History when they are needed.
 func (s *Store) Visit(c *serial.Codec) {
 	serial.Ints(c, &s.now)
-	serial.Ints(c, &s.Epsilon)
+	if c.Since(19) {
+		serial.Slice(c, &s.epsilons, func(e *epsilonSince) { serial.Ints(c, &e.label, &e.epsilon) })
+	} else {
+		s.epsilons = []epsilonSince{{label: math.MinInt64}}
+		serial.Ints(c, &s.epsilons[0].epsilon)
+	}
+	if len(s.epsilons) == 0 {
+		c.Fail(errors.New("epsilon is missing"))
+	}
 	c.Bools(&s.finished)
 	serial.Slice(c, &s.Tracks, func(t **Track) {
 		if c.Reading() {
@@ -60,6 +69,9 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.held, func(h *heldFrame) {
 		serial.Ints(c, &h.from, &h.lastSeq)
 		serial.Ints(c, &h.shift)
+		if c.Since(19) {
+			c.Bools(&h.frozen)
+		}
 	})
 	serial.Slice(c, &t.leaps, func(l *leap) {
 		serial.Ints(c, &l.pos)

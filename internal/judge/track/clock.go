@@ -11,27 +11,38 @@ type Clock struct {
 	// earlier is the latest that any event before this run can have happened,
 	// on the reference of bounds[0].
 	earlier int64
-	// then is a measurement from before or after a stretch of coarse or carried ones,
-	// which may say more than they do. Skew in it counts for the whole stretch.
+	// then is the measurement that followed a stretch of coarse or carried ones, and
+	// may say more than they do. Skew in it counts for the whole stretch.
 	then *Clock
 	// bounds[:measured] came from the traffic. If the process reported an
 	// offset, it follows them, with reference trueTime.
 	measured, n uint8
 	// Carried says that Spread was measured later. See event.CarriedRef.
 	Carried bool
-	// Astray says that it lately stepped, and is now measured over epsilon from label time.
-	// Only a clock that is measured as well can show that the two agree.
-	Astray bool
-	bounds [event.MaxBounds + 1]event.Bound
+	// Astray says that it stepped by over epsilon, and has not been shown to be right since.
+	// It can then agree with another only if both are sharp, which says that it is well
+	// known where they stand.
+	Astray, sharp bool
+	// recalls says that earlier evidence tells more than the bounds, and puts it in known.
+	recalls bool
+	bounds  [event.MaxBounds + 1]event.Bound
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
+	known  event.Range
+	// arrived is when its frame reached a node, or 0, unless its own bounds say more.
+	arrived int64
 }
 
 // trueTime is the reference of a reported offset.
 const trueTime = 0
 
-// Equal reports whether two clocks have the same bounds.
-func (c *Clock) Equal(o *Clock) bool { return c == o || c.bounds == o.bounds && c.Spread == o.Spread }
+// Equal reports whether the same is known of two clocks.
+func (c *Clock) Equal(o *Clock) bool {
+	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray
+}
+
+// Sharp reports whether it is well enough known to agree with a clock that is Astray.
+func (c *Clock) Sharp() bool { return c.sharp }
 
 // Bounded reports whether the clock has bounds of any kind.
 func (c *Clock) Bounded() bool { return c.n > 0 }
@@ -72,16 +83,25 @@ func (c *Clock) Fine(epsilon int64) bool {
 // label time. A group of clocks is skewed when one's high exceeds another's low
 // by more than epsilon.
 func (c *Clock) Extent(epsilon int64) (high, low int64) {
-	high, low = c.Shift, c.Shift
-	if c.Vague(epsilon) {
-		high, low = c.Spread.Lo, c.Spread.Hi
-	}
+	high, low = c.believed(epsilon)
 	if r, ok := c.Reported(); ok {
 		high, low = max(high, r.Hi), min(low, r.Lo)
 	}
 	if c.then != nil {
 		thenHigh, thenLow := c.then.Extent(epsilon)
 		high, low = max(high, thenHigh), min(low, thenLow)
+	}
+	return high, low
+}
+
+// believed is Extent by the clock's Spread and by what it recalls.
+func (c *Clock) believed(epsilon int64) (high, low int64) {
+	high, low = c.Shift, c.Shift
+	if c.Vague(epsilon) {
+		high, low = c.Spread.Lo, c.Spread.Hi
+	}
+	if c.recalls {
+		high, low = max(high, c.known.Lo), min(low, c.known.Hi)
 	}
 	return high, low
 }
@@ -94,20 +114,45 @@ func (c *Clock) Middle(epsilon int64) (int64, bool) {
 
 func difference(a, b event.Range) event.Range { return event.Range{Lo: a.Lo - b.Hi, Hi: a.Hi - b.Lo} }
 
-// between returns the narrowest range for clock a minus clock b that one
-// reference gives. Without a shared reference it goes through label time.
-func between(a, b *Clock) (r event.Range, shared bool) {
-	for i := range a.bounds[:a.n] {
-		if j := b.find(a.bounds[i].Ref, i); j >= 0 {
-			if d := difference(a.bounds[i].Range, b.bounds[j].Range); !shared || uint64(d.Width()) < uint64(r.Width()) {
-				r, shared = d, true
-			}
+// between returns a range for clock a minus clock b, from the references on which both were
+// measured. It is the narrowest, unless another shows skew. Without one it goes through label time.
+func between(a, b *Clock, epsilon int64) (r event.Range, shared bool) {
+	for i := range a.bounds[:a.measured] {
+		j := b.find(a.bounds[i].Ref, i)
+		if j < 0 {
+			continue
+		}
+		d := difference(a.bounds[i].Range, b.bounds[j].Range)
+		if beyond(d, epsilon) {
+			return d, true
+		}
+		if !shared || uint64(d.Width()) < uint64(r.Width()) {
+			r, shared = d, true
 		}
 	}
 	if !shared {
 		r = difference(a.Spread, b.Spread)
 	}
 	return r, shared
+}
+
+// beyond reports whether all of a range is further than epsilon from zero.
+func beyond(r event.Range, epsilon int64) bool { return r.Lo > epsilon || r.Hi < -epsilon }
+
+// reportsHold reports whether both clocks have reported offsets, and no measurement
+// on a reference that they share contradicts those.
+func reportsHold(a, b *Clock) bool {
+	ra, aReports := a.Reported()
+	rb, bReports := b.Reported()
+	claimed := difference(ra, rb)
+	for i := 0; aReports && bReports && i < int(a.measured); i++ {
+		if j := b.find(a.bounds[i].Ref, i); j >= 0 {
+			if d := difference(a.bounds[i].Range, b.bounds[j].Range); d.Lo > claimed.Hi || d.Hi < claimed.Lo {
+				return false
+			}
+		}
+	}
+	return aReports && bReports
 }
 
 func narrow(r event.Range, epsilon int64) bool { return uint64(r.Width()) <= uint64(epsilon) }
@@ -146,28 +191,37 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	if aReports && (bReports || b.n == 0) || bReports && a.n == 0 {
 		if d := difference(ra, rb); d.Hi > epsilon || d.Lo < -epsilon {
 			return Skewed
-		} else if aReports && bReports && (a.measured == 0 || b.measured == 0) {
-			return Confirmed
 		}
 	}
-	r, shared := between(a, b)
-	switch {
-	case a.Carried || b.Carried:
-		r, shared = difference(a.Spread, b.Spread), false
-	case narrow(r, epsilon):
+	r, shared := between(a, b, epsilon)
+	tells := narrow(r, epsilon) && !a.Carried && !b.Carried
+	if tells && (shared || !aReports || !bReports) {
 		r.Lo, r.Hi = r.Mid(), r.Mid()
-	default:
-		shared = aReports && bReports
 	}
 	switch {
-	case r.Lo > epsilon || r.Hi < -epsilon:
+	case beyond(r, epsilon):
 		return Skewed
-	case shared:
+	case tells && shared:
 		return Confirmed
-	case (a.Astray || b.Astray) && (a.Vague(epsilon) || b.Vague(epsilon)):
+	case inDoubt(a, b, epsilon):
 		return Skewed
+	case reportsHold(a, b) && !a.Carried && !b.Carried:
+		return Confirmed
 	}
 	return Declared
+}
+
+// inDoubt reports whether two clocks must be taken as skewed until a measurement shows otherwise.
+func inDoubt(a, b *Clock, epsilon int64) bool {
+	if (a.Astray || b.Astray) && (!a.sharp || !b.sharp) {
+		return true
+	}
+	if !a.recalls && !b.recalls && !a.Carried && !b.Carried {
+		return false
+	}
+	aHigh, aLow := a.believed(epsilon)
+	bHigh, bLow := b.believed(epsilon)
+	return aHigh-bLow > epsilon || bHigh-aLow > epsilon
 }
 
 // AgreeAll returns the worst that Agree says of any two clocks, one from each list.
@@ -205,7 +259,7 @@ func Compare(x, y At) Order {
 	}
 	for i := range a.bounds[:a.n] {
 		j := b.find(a.bounds[i].Ref, i)
-		if j < 0 {
+		if j < 0 || i == int(a.measured) && i > 0 && !reportsHold(a, b) {
 			continue
 		}
 		switch d := difference(a.bounds[i].Range, b.bounds[j].Range); {
@@ -217,6 +271,15 @@ func Compare(x, y At) Order {
 		order = Unsure
 	}
 	return order
+}
+
+// Latest returns the latest reading that e may stand for, against a clock with no bounds. If
+// its bounds were carried, its clock may have been slow and have caught up since.
+func (e At) Latest() int64 {
+	if c := e.Clock(); c.Carried {
+		return max(e.Point().Time, c.arrived)
+	}
+	return e.Point().Time
 }
 
 func (c *Clock) find(ref uint64, likely int) int {

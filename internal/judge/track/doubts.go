@@ -22,6 +22,8 @@ type doubts struct {
 type heldFrame struct {
 	from, lastSeq uint64
 	shift         int64
+	// frozen says that its range allows for a freeze of more than epsilon.
+	frozen bool
 }
 
 // mark amends the events from one position up to another.
@@ -66,7 +68,7 @@ func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int
 
 // confirm releases the held frames that f's clock bears on, and holds f itself
 // if that clock is doubtful. After a step, nothing can show that they were good.
-func (t *Track) confirm(clock *Clock, stepped, doubtful bool, f *event.Frame, epsilon int64) {
+func (t *Track) confirm(clock *Clock, stepped, doubtful, frozen bool, f *event.Frame, epsilon int64) {
 	if len(t.held) > 0 {
 		oldest, fine := t.held[0], !clock.Coarse(epsilon)
 		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool { return stepped || fine || h.lastSeq <= f.Measured.Acked })
@@ -85,19 +87,34 @@ func (t *Track) confirm(clock *Clock, stepped, doubtful bool, f *event.Frame, ep
 		return
 	}
 	// A backlog acknowledged all at once needs only one entry.
-	held := heldFrame{t.count, f.Seq + uint64(f.Count) - 1, clock.Shift}
+	held := heldFrame{t.count, f.Seq + uint64(f.Count) - 1, clock.Shift, frozen}
 	if clock.Carried {
-		// It may have no anchor to recall, so any offset that is found later is news.
+		// Nothing may be known of it yet, so any offset that is found later is news.
 		held.shift = 0
 	}
 	if n := len(t.held); n >= maxHeld {
-		t.held[n-1].lastSeq = held.lastSeq
+		t.held[n-1].lastSeq, t.held[n-1].frozen = held.lastSeq, t.held[n-1].frozen || frozen
 	} else {
 		t.held = append(t.held, held)
 	}
 }
 
 const maxHeld = 64
+
+// mayHaveFrozen reports whether the clock's range reaches more than epsilon below where it was.
+func (w *writer) mayHaveFrozen(clock *Clock, epsilon int64) bool {
+	return clock.Spread.Lo < w.where.Lo-epsilon && !clock.Carried
+}
+
+// release gives up on a fresh measurement for the held frames. Nothing can then show
+// that those which look like a freeze were only delayed.
+func (t *Track) release() {
+	if i := slices.IndexFunc(t.held, func(h heldFrame) bool { return h.frozen }); i >= 0 {
+		t.amend(mark{from: t.held[i].from, to: t.count, bad: true})
+		t.quiet = t.count
+	}
+	t.held, t.ready = nil, t.count
+}
 
 func abs(n int64) int64 { return max(n, -n) }
 
@@ -110,11 +127,11 @@ func (t *Track) noteLeap(l leap) {
 // leap. The events between the two were then read on a fast clock, and must not
 // hold the process's labels in the future.
 func (t *Track) rewinds(pos uint64, back, raw int64, live bool) bool {
-	if !live {
-		return slices.ContainsFunc(t.marks, func(m mark) bool { return m.flat && m.to == pos })
+	if slices.ContainsFunc(t.marks, func(m mark) bool { return m.flat && m.to == pos }) {
+		return true
 	}
 	for i, l := range slices.Backward(t.leaps) {
-		if size := l.to - l.from; back > rewindStep && l.from <= raw && raw < l.to && back >= size/2 {
+		if size := l.to - l.from; live && back > rewindStep && l.from <= raw && raw < l.to && back >= size/2 {
 			t.amend(mark{from: l.pos, to: pos, bad: true, flat: true, label: l.from})
 			t.leaps = t.leaps[:i]
 			return true
@@ -143,8 +160,7 @@ func (m *mark) apply(c *Chunk) {
 		if m.flat {
 			e.Point().Label = m.label
 		}
-		// A carried clock may have been further out before the outage.
-		if old := e.Clock().then; m.then != nil && (old == nil || abs(m.then.Shift) > abs(old.Shift)) {
+		if m.then != nil {
 			e.Clock().then, c.Outline.plain = m.then, false
 		}
 	}

@@ -13,14 +13,17 @@ type Hull struct {
 	ref    uint64
 	shared bool
 	// plain says that they have only measured bounds, with no later one to count,
-	// and none that they have no bounds.
+	// and none that nothing is known of them.
 	plain, none bool
 }
 
 // HullOf sums up one clock.
 func HullOf(c *Clock) Hull {
 	first := &c.bounds[0]
-	return Hull{Range: first.Range, ref: first.Ref, shared: c.n > 0, plain: c.n == c.measured && c.then == nil, none: c.n == 0}
+	return Hull{
+		Range: first.Range, ref: first.Ref, shared: c.n > 0,
+		plain: c.n == c.measured && c.then == nil, none: c.n == 0 && !c.recalls && !c.Astray,
+	}
 }
 
 // Include makes h sum up another clock.

@@ -2,7 +2,6 @@ package track
 
 import (
 	"slices"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -16,21 +15,23 @@ type head struct {
 	known, torn bool
 	open        uint16
 	// behind says that the clock went back and has not yet made up the time.
-	behind bool
-	// stepped sums the clock's steps since it was last measured to be right, the last of
-	// them at label steppedAt. suspect says that they leave it in doubt.
-	stepped, steppedAt int64
-	suspect            bool
+	// lost says that it is astray, and nothing shows by how much.
+	behind, lost bool
 	// bounded says that some earlier event had clock bounds.
 	bounded bool
 	// latestLabel is the newest label, and high the greatest reading since the
 	// clock last jumped.
 	latestLabel, high int64
 	hlc               event.HLC
-	reports           bool
-	offset            event.Range
-	shift             int64
-	// anchor is the last clock that was known well, or else the best since the last jump.
+	// offset is the one reported, if reports. stale says that the clock has stepped
+	// since, and unvouched by how much it is known to have.
+	reports, stale bool
+	offset         event.Range
+	unvouched      int64
+	// shift is the newest correction of a reading.
+	shift int64
+	belief
+	// anchor shows jumps. It is the last clock that was known well, or else the best since the last jump.
 	anchor Clock
 	// coarseRounds counts the fresh measurements in a row that were coarse, up to slowRounds.
 	// The last of them came with seq coarseFrom.
@@ -45,61 +46,76 @@ type head struct {
 func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) {
 	t, from := c.track, len(c.Points)
 	records, notes := batch.Records, batch.Notes
-	epsilon := t.epsilonAt(c.base + uint64(from))
+	if live {
+		w.chooseEpsilons(t, &f.Measured, batch)
+	}
 	c.Points = slices.Grow(c.Points, len(records))[:from+len(records)]
+	// Bounds say more than the time of arrival does.
+	arrived := f.Measured.Arrived
+	if f.Measured.N > 0 {
+		arrived = 0
+	}
 	var clock *Clock
-	var doubtful bool
+	var epsilon int64
+	var epsilonUntil uint64
 	for i := from; i < len(c.Points); i++ {
-		rec, p := &records[i-from], &c.Points[i]
+		e, rec := At{c, i}, &records[i-from]
+		p, changed := e.Point(), e.Pos() >= epsilonUntil
+		if changed {
+			epsilon, epsilonUntil = t.epsilonAt(e.Pos())
+		}
 		p.take(rec)
 		w.flag(c, i, rec.Facts)
-		changed := i == from
+		var note event.Note
 		if rec.Facts&event.HasNote != 0 {
-			changed = w.readNote(p, &notes[0], epsilon) || changed
-			notes = notes[1:]
+			note, notes = notes[0], notes[1:]
 		}
+		changed = w.weigh(e, &note, arrived, epsilon, live) || changed
 		if changed {
 			clock = w.appendClock(c, p, &f.Measured, epsilon)
 			if w.moveAnchor(clock, epsilon) {
 				p.Flags |= Stepped
 			}
 			if stepped := p.Flags&Stepped != 0; i == from {
-				if doubtful = w.inDoubt(clock, stepped, f, epsilon); live {
-					t.confirm(clock, stepped, doubtful, f, epsilon)
+				if doubtful := w.inDoubt(clock, stepped, f, epsilon); live {
+					t.confirm(clock, stepped, doubtful, w.mayHaveFrozen(clock, epsilon), f, epsilon)
 				}
-			}
-			if doubtful {
-				w.recallAnchor(clock, epsilon)
 			}
 			c.Outline.addClock(clock, i == 0)
 		}
 		p.clock = uint16(len(c.clocks) - 1)
-		w.placeInTime(At{c, i}, min(p.Time-clock.Shift, event.MaxTime), epsilon, live)
+		if lost := clock.Astray && !clock.sharp; lost != w.lost {
+			w.lost, p.Flags = lost, p.Flags|Stepped
+		}
+		w.placeInTime(e, min(p.Time-clock.Shift, event.MaxTime), epsilon, live)
 		w.placeInInterval(p, i)
 		c.Outline.addPoint(p, clock)
 		if rec.Facts&event.HasFull != 0 {
-			At{c, i}.EarlyStamps(epsilon, func(*Track, event.Stamp) { p.Flags |= Early })
+			e.EarlyStamps(epsilon, func(*Track, event.Stamp) { p.Flags |= Early })
 		}
 		if p.Flags&odd != 0 {
 			c.plain = i + 1
 		}
 		w.latest = max(w.latest, p.Time-clock.bounds[0].Lo)
-		if !w.behind && !w.suspect {
-			i = w.labelUsual(c, i, records[i+1-from:], clock)
+		if !w.behind && !w.lost {
+			end := min(uint64(len(c.Points)), epsilonUntil-c.base)
+			i = w.labelUsual(c, i, records[i+1-from:int(end)-from], clock, w.arrivals.ceiling(arrived, epsilon))
 		}
 	}
+	w.arrivals.note(w.high-clock.Shift, arrived, clock.Astray, epsilon)
 }
 
-// labelUsual labels the events after index i for as long as each only opens an
-// interval a little later on the same clock. It returns the last index done.
-func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock) int {
+// labelUsual labels the events after index i for as long as each only opens an interval
+// a little later on the same clock, up to label ceiling. It returns the last index done.
+func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock, ceiling int64) int {
 	label, high, shift := w.latestLabel, w.high, clock.Shift
 	points, index := c.Points[i+1:], c.Points[i].clock
+	ceiling = min(ceiling, event.MaxTime)
 	n := 0
 	for ; n < len(records); n++ {
 		rec, p := &records[n], &points[n]
-		raw := min(rec.Time-shift, event.MaxTime)
-		if rec.Facts != event.HasState || rec.Time < high || uint64(raw-label) > uint64(rewindStep) {
+		raw := rec.Time - shift
+		if rec.Facts != event.HasState || rec.Time < high || raw > ceiling || uint64(raw-label) > uint64(rewindStep) {
 			break
 		}
 		label, high = raw, rec.Time
@@ -133,94 +149,15 @@ func (w *writer) flag(c *Chunk, i int, facts event.Facts) {
 	}
 }
 
-// readNote applies a reported step or offset, and says if the clock changed.
-func (w *writer) readNote(p *Point, n *event.Note, epsilon int64) bool {
-	if n.Step > epsilon || n.Step < -epsilon {
-		p.Flags |= Stepped
-	}
-	if n.Step != 0 {
-		w.stepped, w.steppedAt, w.shift = w.stepped+n.Step, w.latestLabel, w.shift+n.Step
-	}
-	if n.HasOffset && (!w.reports || w.offset != n.Offset) {
-		w.reports, w.offset = true, n.Offset
-		return true
-	}
-	return false
-}
-
-func clampOffset(offset int64) int64 { return min(max(offset, -event.MaxTime/2), event.MaxTime/2) }
-
-// appendClock starts a run of events, from p on, that share a clock.
-func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon int64) *Clock {
-	c.clocks = append(c.clocks, Clock{Carried: m.Carried()})
-	clock := &c.clocks[len(c.clocks)-1]
-	clock.measured = uint8(copy(clock.bounds[:], m.Proper()))
-	clock.n = clock.measured
-	if w.reports {
-		clock.bounds[clock.n] = event.Bound{Ref: trueTime, Range: w.offset}
-		clock.n++
-	}
-	clock.Spread = clock.bounds[0].Range
-	if m.N > 0 {
-		clock.Spread = event.Range{Lo: clampOffset(m.Bounds[0].Lo - m.Wall), Hi: clampOffset(m.Bounds[0].Hi - m.Wall)}
-	}
-	if clock.Shift = clock.Spread.Mid(); clock.Coarse(epsilon) {
-		// The middle of a lopsided range says more about the network than the
-		// clock, so move no further than the range demands.
-		clock.Shift = min(max(w.shift, clock.Spread.Lo), clock.Spread.Hi)
-	}
-	w.shift = clock.Shift
-
-	ref := clock.bounds[0].Ref
-	if clock.n == 0 || clock.Carried {
-		// Such loose bounds must not hold back the horizon of later events.
-		ref = ^ref
-	}
-	if ref != w.ref || w.restart {
-		// Earlier events have no bounds on this reference, so nothing can be said
-		// of them until they are more than epsilon away.
-		w.ref, w.latest = ref, p.Time-clock.bounds[0].Lo+3*epsilon
-	}
-	clock.earlier = w.latest
-	return clock
-}
-
-// moveAnchor reports whether bounds show that the clock jumped.
-func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
-	if clock.Carried {
-		// Nothing shows when the clock moved, so where it was before counts too.
-		if w.anchor.n > 0 && abs(clock.Shift-w.anchor.Shift) > epsilon/10 {
-			clock.then = new(w.anchor)
-		}
-		return false
-	}
-	if clock.n > 0 && w.anchor.n > 0 {
-		if a, b := clock.Spread, w.anchor.Spread; a.Lo-b.Hi > epsilon || b.Lo-a.Hi > epsilon {
-			r, _ := between(clock, &w.anchor)
-			jumped = r.Lo > epsilon || r.Hi < -epsilon
-		}
-	}
-	if jumped || w.anchor.n == 0 || !clock.Coarse(epsilon) || clock.Spread.Width() < w.anchor.Spread.Width() {
-		w.anchor = *clock
-	}
-	return jumped
-}
-
-// recallAnchor keeps a clock that was far out from passing as good because a frame was held up.
-// Of two clocks that are skewed, one is out by more than half of epsilon.
-func (w *writer) recallAnchor(clock *Clock, epsilon int64) {
-	was := w.anchor.Spread
-	unmoved := was.Lo-epsilon/10 <= clock.Shift && clock.Shift <= was.Hi+epsilon/10
-	if unmoved && abs(w.anchor.Shift) > epsilon/2 && was.Width() < clock.Spread.Width() {
-		clock.then = new(w.anchor)
-	}
-}
-
 // placeInTime gives an event its label, and notices a clock that went back.
 func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 	p, t := e.Point(), e.Track()
 	if !w.begun {
 		w.begun, w.latestLabel, w.high = true, raw, p.Time
+		if arrived := e.Clock().arrived; live && arrived != 0 && raw-arrived > rewindStep {
+			// If it is set back, that shows that it began on a fast clock.
+			t.noteLeap(leap{e.Pos(), arrived - rewindStep, raw})
+		}
 	}
 	if w.high-p.Time > epsilon {
 		p.Flags |= Stepped
@@ -242,10 +179,10 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 		w.latestLabel = min(raw, w.latestLabel)
 	case back > epsilon:
 		w.behind = true
-	case -back > rewindStep && live:
+	case -back > rewindStep && live && abs(raw-e.Clock().arrived) > rewindStep:
 		t.noteLeap(leap{e.Pos(), w.latestLabel, raw})
 	}
-	if w.watchSteps(e, epsilon); w.behind || w.suspect {
+	if w.behind || w.lost {
 		p.Flags |= Bad
 	}
 	if p.Flags&Stepped != 0 || p.Time >= w.high {
@@ -255,27 +192,6 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 	}
 	w.latestLabel = max(w.latestLabel, raw)
 	p.Label = w.latestLabel
-}
-
-// stepMemory is how long a step stays suspect on a network too slow to measure it.
-const stepMemory = int64(time.Minute)
-
-// watchSteps keeps a clock that stepped in doubt while its bounds are too coarse
-// to show whether the step made it right or wrong.
-func (w *writer) watchSteps(e At, epsilon int64) {
-	if w.stepped == 0 && !w.suspect {
-		return
-	}
-	clock := e.Clock()
-	was, coarse, far := w.suspect, clock.Coarse(epsilon), abs(w.stepped) > epsilon
-	out := far && clock.Measured() && abs(clock.Shift) > epsilon
-	if !coarse && !out || w.latestLabel-w.steppedAt > stepMemory {
-		w.stepped, far = 0, false
-	}
-	clock.Astray = clock.Astray || far && !coarse
-	if w.suspect = far && coarse; was && !w.suspect {
-		e.Point().Flags |= Stepped
-	}
 }
 
 // placeInInterval works out which interval is open after event i.

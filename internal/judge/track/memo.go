@@ -30,11 +30,18 @@ func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign 
 // restartAt prepares for a frame that does not follow the previous one.
 func (w *writer) restartAt(c *Chunk, f *event.Frame, foreign []byte) error {
 	old := w.head
-	if foreign == nil || f.Seq == 1 {
-		w.head = head{}
-	} else if err := w.readMemo(c, foreign); err != nil {
-		return err
+	if w.head = (head{}); len(foreign) > 0 {
+		if err := w.readMemo(c, foreign); err != nil {
+			return err
+		}
+		old.belief, old.lost = w.belief, w.lost
 	}
+	if f.Seq == 1 {
+		w.head = head{}
+		c.carry.reset()
+		c.carry.track = c.track
+	}
+	w.belief, w.lost = old.belief, old.lost
 	if old.begun {
 		w.begun, w.latestLabel, w.high, w.behind = true, old.latestLabel, old.high, old.behind
 		w.bounded = old.bounded
@@ -65,7 +72,7 @@ func (w *writer) readMemo(c *Chunk, memo []byte) error {
 }
 
 func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
-	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.suspect, &w.bounded)
+	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale)
 	serial.Ints(c, &chunk.base, &w.hlc.C, &w.ref, &w.coarseRounds, &w.coarseFrom)
 	serial.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
 	if w.stepped != 0 {
@@ -75,6 +82,12 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 		serial.Near(c, v, w.high)
 	}
 	w.anchor.visit(c, &Clock{bounds: [len(Clock{}.bounds)]event.Bound{{Ref: w.ref}}}, w.high)
+	if c.Since(6) {
+		serial.Ints(c, &w.unvouched)
+		w.belief.visit(c, w.anchor.Spread, w.high)
+	} else if w.anchor.n > 0 {
+		w.where, w.usual, w.knows = w.anchor.Spread, w.anchor.Spread, true
+	}
 	if w.known {
 		chunk.carry.visitOpening(c, &w.head)
 	}
@@ -100,7 +113,8 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 // have been read near the given time.
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
-	codec.Bools(&c.Carried, &c.Astray)
+	timed := c.Carried && c.arrived != 0
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -116,5 +130,11 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Near(codec, &c.Spread.Lo, c.Shift)
 	serial.Near(codec, &c.Spread.Hi, c.Shift)
 	serial.Near(codec, &c.earlier, time)
+	if c.recalls {
+		visitRange(codec, &c.known, c.Spread)
+	}
+	if timed {
+		serial.Near(codec, &c.arrived, time)
+	}
 	serial.Optional(codec, &c.then, func(then *Clock) { then.visit(codec, c, time) })
 }

@@ -1,6 +1,7 @@
 package track
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +16,9 @@ const maxChunkEvents = 2*event.KeyEvents + event.MaxFrameEvents
 type Store struct {
 	// Tracks includes processes that were named but have saved nothing.
 	Tracks []*Track
-	// Epsilon is the declared skew, by which new events are read.
-	Epsilon int64
 
+	// epsilons holds the declared skew of all times, oldest first.
+	epsilons []epsilonSince
 	history  History
 	byName   map[string]*Track
 	byID     []*Track
@@ -34,7 +35,7 @@ type Store struct {
 
 // NewStore returns an empty store.
 func NewStore(history History, epsilon time.Duration) *Store {
-	return &Store{Epsilon: int64(epsilon), history: history, byName: map[string]*Track{}}
+	return &Store{epsilons: []epsilonSince{{math.MinInt64, int64(epsilon)}}, history: history, byName: map[string]*Track{}}
 }
 
 // Now is the sum of the ticks so far.

@@ -66,12 +66,6 @@ const (
 	arrivalGrain  = 100 * time.Millisecond
 )
 
-// epsilonFrom is the epsilon under which events from a position on were read.
-type epsilonFrom struct {
-	pos     uint64
-	epsilon int64
-}
-
 // Info describes a process that has saved events.
 type Info struct {
 	ID                   uint32
@@ -107,7 +101,8 @@ func (t *Track) GiveUp() {
 
 // Close seals the newest incarnation at its last saved event.
 func (t *Track) Close() {
-	t.sealed, t.held, t.ready = true, nil, t.count
+	t.sealed = true
+	t.release()
 }
 
 // SavedAt returns a time no earlier than when the event at pos was saved, or 0
@@ -129,14 +124,6 @@ func (t *Track) noteArrival() {
 	}
 	t.arrivals = slices.DeleteFunc(t.arrivals, func(a arrival) bool { return now-a.at > ArrivalMemory })
 	t.arrivals = append(t.arrivals, arrival{t.count, now})
-}
-
-func (t *Track) epsilonAt(pos uint64) int64 {
-	i := len(t.epsilons) - 1
-	for i > 0 && t.epsilons[i].pos > pos {
-		i--
-	}
-	return t.epsilons[i].epsilon
 }
 
 // locate returns the last run of an incarnation that starts at or before seq,

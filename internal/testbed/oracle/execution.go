@@ -67,8 +67,12 @@ func (s Script) Run() *Execution {
 	x := &Execution{Features: s.Features, edges: s.edges}
 	processes := make([]process, s.Processes)
 	byID := map[int]*Event{}
-	for _, a := range s.actions {
+	for i, a := range s.actions {
 		p := &processes[a.process]
+		if !s.BadClock && a.delay > 0 && !s.measuredAgain(i) {
+			// It would look like a freeze for good.
+			a.delay = 0
+		}
 		if s.Ends && a.restart && p.last != nil {
 			p.last.Last = true
 		}
@@ -90,6 +94,16 @@ func (s Script) Run() *Execution {
 	}
 	x.predicates = x.listPredicates()
 	return x
+}
+
+// measuredAgain reports whether a saved measurement of the same incarnation follows action i.
+func (s Script) measuredAgain(i int) bool {
+	for _, a := range s.actions[i+1:] {
+		if a.process == s.actions[i].process && (a.restart || a.lost || a.rebound) {
+			return !a.restart && !a.lost
+		}
+	}
+	return false
 }
 
 func (p *process) next(a action) *Event {

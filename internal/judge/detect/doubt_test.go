@@ -1,0 +1,378 @@
+package detect_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+const (
+	day  = 86_400_000
+	year = 365 * day
+)
+
+// offset reports bounds in microseconds.
+func offset(lo, hi int64) func(*event.Event) {
+	return func(ev *event.Event) { ev.HasOffset, ev.Offset = true, event.Range{Lo: lo * 1000, Hi: hi * 1000} }
+}
+
+// around measures a clock that is so many milliseconds fast, to so many microseconds either way.
+func around(fast, by int64) func(*event.Event) { return measured(fast*1000-by, fast*1000+by) }
+
+// arrived says when the event reached a node, in milliseconds. It follows any measurement.
+func arrived(at int64) func(*event.Event) {
+	return func(ev *event.Event) { ev.Measured.Arrived = t0 + at*ms }
+}
+
+func TestEachEventIsJudgedByTheEpsilonOfItsOwnTime(t *testing.T) {
+	for name, s := range map[string]struct {
+		next string
+		play func(r *rig)
+	}{
+		"a step back, and a wider one tomorrow": {"1s", func(r *rig) {
+			r.send("a", 100, ch(7))
+			r.send("a", 300, ch(1))
+			r.send("b", 50)
+			r.send("b", 110, stepped(-300), ch(7))
+			r.send("b", 200, ch(2))
+		}},
+		"an early message, and a wider one tomorrow": {"1s", func(r *rig) { r.send("b", 60, heard(r.send("a", 150))) }},
+		"a dip, and a narrower one tomorrow": {"1ms", func(r *rig) {
+			r.send("a", 100, ch(7))
+			r.send("b", 101, ch(9))
+			r.send("b", 98, ch(7))
+			r.send("b", 99, ch(2))
+			r.send("a", 200, ch(1))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plain, pending := started(t, clash), started(t, clash)
+			pending.apply(strings.Replace(clash, "5ms", s.next, 1), day)
+			for _, r := range []*rig{plain, pending} {
+				s.play(r)
+				r.beat(600, "a", "b")
+				r.pass(3 * time.Second)
+			}
+			pending.expect(plain.transcript())
+		})
+	}
+}
+
+func TestANarrowerEpsilonAppliesFromItsTimeHoweverEventsArrive(t *testing.T) {
+	for _, order := range []string{"one frame across the change", "saved before the change"} {
+		r, wider := started(t, strings.Replace(clash, "5ms", "1s", 1)), order == "saved before the change"
+		if !wider {
+			r.apply(clash, 150)
+		}
+		var frame event.Encoder
+		for _, ev := range []*event.Event{r.draft("a", 100, ch(3)), r.draft("a", 200, ch(4)), r.draft("a", 400, stepped(50)), r.draft("a", 650)} {
+			frame.Add(ev)
+		}
+		if r.offer(frame.Cut(nil)); wider {
+			r.apply(clash, 150)
+		}
+		r.beat(600, "b")
+		r.finish()
+		r.expect("clash clear 0-150", "clash clear 150-200", "clash uncertain skew 200-600")
+	}
+}
+
+func TestAReportedStepOfAnUnmeasuredClockLastsUntilItIsUndone(t *testing.T) {
+	for _, by := range []int64{2000, 20} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(2))
+			r.send("a", 100)
+			r.send("a", 200+by, stepped(by))
+			for at := int64(1000); at < 200_000; at += 1000 {
+				r.send("a", at+by, ch(7))
+			}
+			r.send("b", 300, ch(7))
+			r.send("a", 200_000, stepped(-by))
+			r.beat(200_100, "a", "b")
+			r.finish()
+			r.expect("clash clear 0-100", "clash uncertain skew 100-200000", "clash proven 200000 a/202 b/2")
+		})
+	}
+}
+
+func TestSmallStepsAddUpUnlessDriftExplainsThem(t *testing.T) {
+	for every, want := range map[int64][]string{
+		100:    {"clash clear 0-104", "clash uncertain skew 104-400"},
+		60_000: {"clash clear 0-240000"},
+	} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(2))
+			for i := range int64(5) {
+				r.send("a", (i+1)*(every+4), stepped(4))
+			}
+			r.send("b", 4*every)
+			r.finish()
+			r.expect(want...)
+		})
+	}
+}
+
+func TestAnUnmeasuredClockThatWentBackIsNotTrustedOnceItHasMadeUpTheTime(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1), arrived(2))
+		r.send("b", 0, ch(2))
+		r.send("a", 400, arrived(402))
+		r.send("a", 200, arrived(502))
+		r.send("a", 600, ch(7), arrived(902))
+		r.send("a", 700, ch(1), arrived(1002))
+		r.send("b", 600, ch(7))
+		r.send("b", 700, ch(2))
+		// Only a clock that is right again can be this close to its arrival.
+		r.send("a", 1100, arrived(1103))
+		r.beat(1200, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-400", "clash uncertain skew 400-1100", "clash clear 1100-1200")
+	})
+}
+
+func TestAStepContradictsAnOffsetThatIgnoresIt(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1), offset(-1, 1))
+		r.send("b", 0, ch(7), offset(-1, 1))
+		r.send("a", 100)
+		r.send("a", 250, stepped(50), offset(-1, 1))
+		r.send("a", 350, ch(7))
+		r.send("a", 450, ch(1))
+		r.send("a", 500, offset(-2, 2))
+		r.beat(600, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-500", "clash clear 500-600")
+	})
+}
+
+func TestAnOffsetDoesNotOutweighAMeasurement(t *testing.T) {
+	for name, partner := range map[string]func(*event.Event){"measured": around(0, 20_000), "only reported": func(*event.Event) {}} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("a", 500, ch(1), offset(-1, 1), around(500, 20_000))
+				r.send("b", 0, ch(2), offset(-1, 1), partner)
+				r.send("a", 600, ch(7), around(500, 20_000))
+				r.send("a", 700, ch(1), around(500, 600_000))
+				r.send("b", 600, ch(7), partner)
+				r.send("b", 700, ch(2), partner)
+				r.send("a", 1500, around(500, 20_000))
+				r.send("b", 900, partner)
+				r.finish()
+				r.expect("clash uncertain skew 20-900")
+			})
+		})
+	}
+}
+
+func TestAnOffsetThatAMeasurementContradictsProvesNothing(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		// a is 3 ms fast, and its state ends within the measurements' error of b's start.
+		a, b := around(3, 1000), around(0, 1000)
+		r.send("a", 3, ch(7), offset(-1, 1), a)
+		r.send("b", 0, ch(2), offset(-1, 1), b)
+		r.send("a", 102, ch(1), a)
+		r.send("b", 100, ch(7), b)
+		r.send("a", 203, a)
+		r.send("b", 200, b)
+		r.finish()
+		r.expect("clash clear 0-100", "clash possible 100 a/1 b/2", "clash clear 100-200")
+	})
+}
+
+func TestABadClockStaysBadUntilItIsMeasuredGood(t *testing.T) {
+	unmeasured := func(*event.Event) {}
+	for name, poor := range map[string][2]func(*event.Event){
+		"both turn coarse":         {measured(0, 44_000), measured(-50, 40_000)},
+		"the partner turns coarse": {around(43, 50), measured(-50, 40_000)},
+		"bounds go missing":        {unmeasured, unmeasured},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("a", 43, ch(1), around(43, 50))
+				r.send("b", 0, ch(2), around(0, 50))
+				for at := int64(500); at < 100_000; at += 500 {
+					r.send("a", at+43, ch(7+at/500%2), poor[0])
+					r.send("b", at, ch(7), poor[1])
+				}
+				r.send("a", 100_000, ch(1), around(0, 50))
+				r.send("b", 99_900, around(0, 50))
+				r.send("a", 100_100, around(0, 50))
+				r.send("b", 100_100, around(0, 50))
+				r.finish()
+				r.expect("clash uncertain skew 0-100000", "clash clear 100000-100100")
+			})
+		})
+	}
+}
+
+func TestDoubtOutlastsTheProcess(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 43, ch(1), around(43, 50))
+		r.send("b", 0, ch(7), around(0, 50))
+		r.send("a", 143, restarted, ch(7), measured(0, 44_000))
+		r.send("a", 343, measured(0, 44_000))
+		r.send("b", 300, around(0, 50))
+		r.finish()
+		r.expect("clash uncertain skew 0-300")
+	})
+}
+
+func TestDoubtEndsAtOnceWhenAClockIsSetRight(t *testing.T) {
+	for _, slow := range []int64{20_000, 800} {
+		forBoth(t, func(r *rig) {
+			good, wide := offset(-100, 100), offset(-slow*1000-100, 100)
+			r.send("a", 0, ch(1), good)
+			r.send("b", 0, ch(7), good)
+			r.send("a", 100, wide)
+			r.send("a", 200-slow, offset(-slow*1000-100, -slow*1000+100))
+			r.send("a", 300-slow, wide)
+			r.send("a", 400, wide)
+			r.send("a", 500, good)
+			r.send("a", 600, ch(7))
+			r.send("a", 700, ch(1))
+			r.beat(800, "a", "b")
+			r.finish()
+			r.expect("clash uncertain skew 0-500", "clash clear 500-600", "clash proven 600 a/7 b/1", "clash clear 700-800")
+		})
+	}
+}
+
+func TestOnASlowNetworkMeasurementsAsGoodAsBeforeEndDoubt(t *testing.T) {
+	for name, c := range map[string]struct{ fast, away, back int64 }{
+		"it drifts and is stepped back":    {fast: 100, back: -100},
+		"it freezes and is stepped on":     {fast: -100, back: 100},
+		"it steps and is slewed back":      {fast: 100, away: 100},
+		"a step that the bounds allow for": {fast: 12, away: 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				slow := around(0, 10_000)
+				for range slowRounds + 1 {
+					r.send("a", 0, ch(1), slow)
+					r.send("b", 0, ch(7), slow)
+				}
+				r.send("a", 200+c.fast, around(c.fast, 10_000), stepped(c.away))
+				r.send("a", 90_000+c.fast, around(c.fast, 10_000))
+				r.send("a", 90_500, slow, stepped(c.back))
+				r.send("a", 90_600, ch(7), slow)
+				r.send("a", 90_700, ch(1), slow)
+				r.send("a", 90_800, slow)
+				r.send("b", 90_800, slow)
+				r.finish()
+				r.expect("clash uncertain skew 0-90500", "clash clear 90500-90600", "clash proven 90600 a/13 b/9", "clash clear 90700-90800")
+			})
+		})
+	}
+}
+
+func TestClocksThatLeapAheadOfTheirArrivalAreUncertainAndDateNothing(t *testing.T) {
+	for _, reported := range []int64{0, 1} {
+		forBoth(t, func(r *rig) {
+			both := func(at, fast, step int64, parts ...func(*event.Event)) {
+				for _, process := range []string{"a", "b"} {
+					r.send(process, at+fast, append(slices.Clone(parts), arrived(at+1), stepped(step*reported))...)
+				}
+			}
+			r.send("a", 0, ch(1), arrived(1))
+			r.send("b", 0, ch(2), arrived(1))
+			both(100, 0, 0)
+			both(200, year, year)
+			both(300, year, 0)
+			if from := r.SetRules(r.config.Rules, 0); from > t0+301*ms {
+				r.Fatalf("a change applies from %d ms", (from-t0)/ms)
+			}
+			both(400, 0, -year)
+			both(500, 0, 0, ch(7))
+			both(600, 0, 0)
+			r.finish()
+			r.expect("clash clear 0-100", "clash uncertain skew 100-400", "clash clear 400-500", "clash proven 500 a/6 b/6")
+		})
+	}
+}
+
+func TestALeapThatIsUndoneUnseenEndsOnceFramesArePunctual(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1), arrived(1))
+		r.send("b", 0, ch(2))
+		r.send("a", 2100, arrived(101))
+		// One frame that is as late as the clock is fast shows nothing.
+		r.send("a", 2200, arrived(2201))
+		r.send("a", 4300, arrived(2301))
+		r.send("a", 10_000, arrived(10_001))
+		r.send("a", 11_500, arrived(11_501))
+		r.beat(12_000, "a", "b")
+		r.finish()
+		r.expect("clash uncertain skew 0-11500", "clash clear 11500-12000")
+	})
+}
+
+func TestLateTracesAndAWrongNodeAreNotSkew(t *testing.T) {
+	const hours = 8 * 3_600_000
+	for name, arrival := range map[string]func(at int64) int64{
+		"an old trace, all at once":      func(int64) int64 { return 100 * day },
+		"the node is hours slow":         func(at int64) int64 { return at - hours },
+		"the node steps back, and again": func(at int64) int64 { return at - at/4000*hours },
+		"the node steps on, and returns": func(at int64) int64 { return at + at/4000%2*hours },
+		"a backlog at a slow node":       func(at int64) int64 { return max(at, min(at*4, 8000)) - hours },
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				for at := int64(0); at <= 12_000; at += 2000 {
+					r.send("a", at, ch(1), arrived(arrival(at)))
+					r.send("b", at, ch(2), arrived(arrival(at)))
+				}
+				r.finish()
+				r.expect("clash clear 0-12000")
+			})
+		})
+	}
+}
+
+func TestAProcessThatBeganAheadOfItsArrivalIsJudgedOnceItIsSetBack(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", year, ch(1), arrived(1))
+		r.send("b", 0, ch(7))
+		r.send("a", 200, ch(1), arrived(201))
+		r.send("a", 300, ch(7), arrived(301))
+		r.beat(400, "a", "b")
+		r.finish()
+		r.expect("clash uncertain skew 0-200", "clash clear 200-300", "clash proven 300 a/3 b/1")
+	})
+}
+
+func TestAProcessThatFreezesAndEndsBeforeAReplyIsUncertain(t *testing.T) {
+	for _, end := range []func(*event.Event){ends, func(*event.Event) {}} {
+		forBoth(t, func(r *rig) {
+			good, woken := measured(-50, 50), measured(-2_000_000, 50)
+			r.send("b", 0, ch(7), good)
+			r.send("b", 2500, good)
+			r.send("a", 0, ch(1), good)
+			r.send("a", 100, good)
+			r.send("a", 110, ch(7), woken)
+			r.send("a", 140, ch(1), woken, end, func(ev *event.Event) { ev.Measured.Acked = 2 })
+			r.finish()
+			r.expect("clash clear 0-100", "clash uncertain skew 100-140")
+		})
+	}
+}
+
+func TestAStartInAnOutageIsProvenOnlyByWhatOutlastsItsArrival(t *testing.T) {
+	for leaves, want := range map[int64]string{200: "clash possible 100 a/1 b/1", 400: "clash proven 100 a/1 b/1"} {
+		forBoth(t, func(r *rig) {
+			r.send("b", 0, ch(7))
+			r.send("a", 100, ch(7), carried(0), arrived(300))
+			r.send("b", leaves, ch(2))
+			r.send("a", 500, measured(-50, 50))
+			r.send("b", 500)
+			r.finish()
+			if got, _, _ := strings.Cut(r.transcript(), "\n"); got != want {
+				r.Fatalf("got %s, want %s", got, want)
+			}
+		})
+	}
+}

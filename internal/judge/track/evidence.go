@@ -1,0 +1,180 @@
+package track
+
+import "github.com/skewmon/skewmon/internal/model/event"
+
+// These steps of labelling pass an event's evidence to the belief, and make its Clock.
+
+// weigh takes in what an event says of its clock, and reports whether that changed.
+func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (changed bool) {
+	if w.restart {
+		w.belief.restart(epsilon)
+	}
+	p, wasStale := e.Point(), w.stale
+	if n.Step != 0 {
+		changed, w.unvouched = w.reports || w.astray(epsilon), clampOffset(w.unvouched+n.Step)
+		w.takeStep(p, n.Step, false, epsilon)
+		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
+	}
+	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
+	// An offset that ignores a step of its own event says nothing new.
+	if renewed := wasStale && !changed; n.HasOffset && (!w.reports || w.offset != n.Offset || renewed) {
+		w.reports, w.offset, w.stale, w.unvouched, changed = true, n.Offset, false, 0, true
+	}
+	return changed
+}
+
+func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
+	if abs(by) > epsilon {
+		// The jump is known, and a later measurement must not find it again.
+		p.Flags, w.anchor = p.Flags|Stepped, Clock{}
+	}
+	// Labels that are too early only wait. Those that are too late would hide what follows.
+	if !guessed || by > 0 {
+		w.shift = clampOffset(w.shift + by)
+	}
+	if w.stale = w.reports; w.step(by, w.latestLabel, guessed, epsilon) {
+		w.shift = 0
+	}
+}
+
+// inferStep looks for a step that was not reported, and for arrivals that show one to be
+// undone. It says if the clock changed.
+func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bool {
+	p := e.Point()
+	if !w.begun {
+		return false
+	}
+	gap, ahead := clampOffset(p.Time-w.high)-clampOffset(reported), w.stepped > epsilon
+	if back := gap < -epsilon; back || reported < -epsilon {
+		switch ceiling := w.arrivals.ceiling(arrived, epsilon); {
+		case ahead && (back || w.guessed) && arrived != 0 && p.Time <= ceiling,
+			!ahead && !w.knows && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, live):
+			// It undoes a leap whose size was never known.
+			w.forgetSteps()
+		case back && (ahead || !w.restart):
+			w.takeStep(p, gap, true, epsilon)
+		}
+		return true
+	}
+	if arrived == 0 {
+		return false
+	}
+	if by := w.arrivals.leap(p.Time-w.unmeasuredShift(epsilon), gap, arrived, epsilon); by != 0 {
+		w.takeStep(p, by, true, epsilon)
+		return true
+	}
+	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, epsilon) {
+		w.forgetSteps()
+		return true
+	}
+	return false
+}
+
+// forgetSteps takes the clock to be back where it was before it stepped.
+func (w *writer) forgetSteps() {
+	if w.knows {
+		w.where = moved(w.where, -w.stepped)
+	}
+	w.acquit()
+	w.shift, w.stale, w.unvouched = 0, false, 0
+}
+
+// reported returns the offset in force, widened by the steps that it does not allow for.
+func (w *writer) reported() (event.Range, bool) {
+	r, stepped := w.offset, moved(w.offset, w.unvouched)
+	widen(&r, stepped.Lo, stepped.Hi)
+	return r, w.reports
+}
+
+// unmeasuredShift is the correction of a reading that comes with no measurement.
+func (w *writer) unmeasuredShift(epsilon int64) int64 {
+	r, reports := w.reported()
+	switch {
+	case !reports && w.knows:
+		return w.shift
+	case w.astray(epsilon) && (!reports || w.stale):
+		return max(w.stepped, 0) + w.offset.Mid()
+	case !reports:
+		return 0
+	case narrow(r, epsilon):
+		return r.Mid()
+	}
+	// It may be where it was, or have been set right. The earlier label is the safe one.
+	return min(max(w.shift, 0, r.Lo), r.Hi)
+}
+
+func clampOffset(offset int64) int64 { return min(max(offset, -event.MaxTime/2), event.MaxTime/2) }
+
+// spreadOf returns a measured clock's reading minus label time.
+func spreadOf(m *event.Measurement) event.Range { return moved(m.Bounds[0].Range, -m.Wall) }
+
+// appendClock starts a run of events, from p on, that share a clock.
+func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon int64) *Clock {
+	c.clocks = append(c.clocks, Clock{Carried: m.Carried()})
+	clock := &c.clocks[len(c.clocks)-1]
+	clock.measured = uint8(copy(clock.bounds[:], m.Proper()))
+	clock.n = clock.measured
+	if offset, reports := w.reported(); reports {
+		clock.bounds[clock.n] = event.Bound{Ref: trueTime, Range: offset}
+		clock.n++
+	}
+	if m.N == 0 || clock.Carried {
+		clock.arrived = m.Arrived
+	}
+	if m.N > 0 {
+		w.takeMeasurement(clock, spreadOf(m), epsilon)
+	} else {
+		if clock.Spread = clock.bounds[0].Range; w.reports && !w.stale {
+			w.measure(clock.Spread, epsilon)
+		}
+		clock.Shift = w.unmeasuredShift(epsilon)
+	}
+	w.shift = clock.Shift
+	w.describe(clock, epsilon)
+
+	ref := clock.bounds[0].Ref
+	if clock.n == 0 || clock.Carried {
+		// Such loose bounds must not hold back the horizon of later events.
+		ref = ^ref
+	}
+	if ref != w.ref || w.restart {
+		// Earlier events have no bounds on this reference, so nothing can be said
+		// of them until they are more than epsilon away.
+		w.ref, w.latest = ref, p.Time-clock.bounds[0].Lo+3*epsilon
+	}
+	clock.earlier = w.latest
+	return clock
+}
+
+func (w *writer) takeMeasurement(clock *Clock, spread event.Range, epsilon int64) {
+	faulty := w.faulty(epsilon)
+	if clock.Carried {
+		w.suppose(spread, epsilon)
+	} else {
+		w.measure(spread, epsilon)
+	}
+	if faulty && !w.faulty(epsilon) {
+		w.shift = 0
+	}
+	if clock.Spread, clock.Shift = spread, spread.Mid(); clock.Coarse(epsilon) {
+		// The middle of a lopsided range says more about the network than the
+		// clock, so move no further than the range demands.
+		clock.Shift = min(max(w.shift, spread.Lo), spread.Hi)
+	}
+}
+
+// moveAnchor reports whether bounds show that the clock jumped.
+func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
+	if clock.Carried {
+		return false
+	}
+	if clock.n > 0 && w.anchor.n > 0 && beyond(difference(clock.Spread, w.anchor.Spread), epsilon) {
+		// If only the cluster's wall time moved, the references do not show it.
+		r, _ := between(clock, &w.anchor, epsilon)
+		jumped = beyond(r, epsilon)
+	}
+	if jumped || w.anchor.n == 0 || !clock.Coarse(epsilon) || clock.Spread.Width() < w.anchor.Spread.Width() {
+		w.anchor = *clock
+	}
+	return jumped
+}
