@@ -65,7 +65,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		founders = slices.Sorted(slices.Values(seats.Holders))
 	}
 	h.Group, err = host.Start(host.Config{
-		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting,
+		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting, Ask: h.askReplicas,
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.first, Logger: h.log, Name: n.nameOf,
 			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk),
@@ -113,7 +113,7 @@ func (h *held) catchUp(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
-	return h.Replica.Barrier(ctx)
+	return h.Barrier(ctx)
 }
 
 // limits shares the node's disk budget among its replicas. A tenth is left for

@@ -156,6 +156,7 @@ type none bool
 func (n *Node) handleCalls() {
 	askNews.Handle(n.calls, n.tellNews)
 	askHealth.Handle(n.calls, n.tellHealth)
+	askDigest.Handle(n.calls, n.tellDigest)
 	tellBehind.Handle(n.calls, n.hearBehind)
 	appliedCall.handle(n, (*held).applied)
 	wishCall.handle(n, (*held).wish)

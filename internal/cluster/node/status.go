@@ -77,7 +77,7 @@ func (v *view) lag(heard bool) (why string) {
 }
 
 func (h *held) waiting() string {
-	why := cmp.Or(h.Replica.Status().Waiting, "waiting for the rules")
+	why := cmp.Or(h.Dispute(), h.Replica.Status().Waiting, "waiting for the rules")
 	if len(h.n.view.Load().held) > 1 {
 		return fmt.Sprintf("shard %d: %s", h.shard, why)
 	}

@@ -48,8 +48,10 @@ type feed struct {
 	shard int
 	after int64
 	// end is where a bounded reader stops.
-	end    int64
-	host   *held
+	end  int64
+	host *held
+	// epoch is the host's when local was made. A repair may change what local points into.
+	epoch  uint64
 	local  *verdictlog.Reader
 	remote *puller
 }
@@ -155,8 +157,9 @@ func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
 	switch serving := h != nil && h.Serving() && !h.outpaced.Load(); {
 	case s.bounded && f.remote != nil:
-	case serving && (f.local == nil || f.host != h):
+	case serving && (f.local == nil || f.host != h || f.epoch != h.Epoch()):
 		f.detach()
+		f.epoch = h.Epoch()
 		f.after = resolve(h.Machine.Verdicts(), f.after)
 		f.host, f.local = h, h.Machine.Verdicts().NewReader(uint64(f.after), s.filter, s.wake)
 	case !serving && f.remote == nil:

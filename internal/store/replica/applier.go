@@ -31,6 +31,8 @@ type applier struct {
 	stateBytes int64
 
 	mustClose, mustDiscard bool
+	// mustCopy says that only a peer's checkpoint will do, even if the log is whole.
+	mustCopy bool
 	// err is why the Machine last closed, until it applies again.
 	err    error
 	openAt ticks
@@ -53,6 +55,15 @@ func (c *Core) noteMachineFailed(err error) {
 		}
 		a.err, a.openAt = err, c.now+reopenAfter
 	}
+}
+
+// Rebuild is Replica.Rebuild.
+func (c *Core) Rebuild() {
+	c.step(func() {
+		c.counts.Repairs++
+		c.applier.mustCopy = true
+		c.discardMachine()
+	})
 }
 
 func (c *Core) discardMachine() { c.applier.mustClose, c.applier.mustDiscard = true, true }
@@ -123,7 +134,7 @@ func (c *Core) openJob() *Job {
 // lacksCheckpoint reports whether the Machine can only be had from a peer.
 func (c *Core) lacksCheckpoint() bool {
 	first, _ := c.log.Bounds()
-	return !c.applier.saved.suits(first)
+	return c.applier.mustCopy || !c.applier.saved.suits(first)
 }
 
 // application is one run of entries through the Machine.

@@ -154,6 +154,7 @@ func (c *Core) storeChunkJob() *Job {
 				c.discardMachine()
 				c.endFetch(second)
 			case complete:
+				c.applier.mustCopy = false
 				c.applier.saved, c.fetch = offer.manifest, fetch{attempts: f.attempts % max(1, len(c.acquaintances()))}
 			case f.id == offer.id:
 				f.at, f.movedAt, f.storing = next, c.now, false

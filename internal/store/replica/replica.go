@@ -200,6 +200,9 @@ func (r *Replica) Lags() bool {
 // TransferLeader has a leader hand over to another voter, if that one is ready.
 func (r *Replica) TransferLeader(to uint64) { r.do(func(c *Core) { c.TransferLeader(to) }) }
 
+// Rebuild discards the Machine's state, and copies a peer's checkpoint in its place.
+func (r *Replica) Rebuild() { r.do((*Core).Rebuild) }
+
 // SetMembers names the voters that the group should have. Whenever this member
 // leads, it works towards them: it adds a learner, promotes it once it is
 // ready, and only then removes a voter. Call it on every member.

@@ -35,8 +35,6 @@ var spoolNames = [...]string{"history", "verdicts", "predicates", "rules"}
 type savedState struct {
 	size               int
 	oldest, verdictEnd uint64
-	// outdated says that it is the first release's, from which a restart is slow.
-	outdated bool
 }
 
 // Checkpoint implements replica.Machine. It stalls the applying of entries, so
@@ -47,6 +45,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	if m.released != nil {
 		return m.released.Checkpoint()
 	}
+	m.checkpointWanted.Store(false)
 	b := append(make([]byte, 0, m.saved.size+m.saved.size/16+1), stateVersion)
 	b = m.streams.Append(m.control.appendValues(varint.AppendUints(b, m.events)))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
@@ -63,16 +62,19 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 }
 
 func (m *Machine) noteSaved(state []byte) {
-	m.saved = savedState{size: len(state), oldest: m.retention.expired.nextEntry, verdictEnd: m.spools[verdictSpool].End()}
+	m.saved = savedState{len(state), m.retention.expired.nextEntry, m.spools[verdictSpool].End()}
 }
 
-// CheckpointDue reports whether a checkpoint would free disk space, or spare a
-// restart much work. Only the applying goroutine may call it.
+// RequestCheckpoint makes one due.
+func (m *Machine) RequestCheckpoint() { m.checkpointWanted.Store(true) }
+
+// CheckpointDue reports whether a checkpoint was requested, or would free disk
+// space, or spare a restart much work. Only the applying goroutine may call it.
 func (m *Machine) CheckpointDue() bool {
 	if m.released != nil {
 		return false
 	}
-	return m.saved.outdated || m.retention.expired.nextEntry > m.saved.oldest ||
+	return m.checkpointWanted.Load() || m.retention.expired.nextEntry > m.saved.oldest ||
 		m.spools[verdictSpool].End()-m.saved.verdictEnd > replayBytes+4*uint64(m.saved.size)
 }
 
@@ -103,6 +105,7 @@ func (m *Machine) open(from replica.Checkpoint) (err error) {
 	}
 	m.noteSaved(from.State)
 	m.showGauges()
+	m.noteDigest(from.Index)
 	m.upgrading.Store(false)
 	return nil
 }
@@ -153,6 +156,7 @@ func (m *Machine) close() {
 	if m.released != nil {
 		m.released.Close()
 	}
+	m.digests.forget()
 	m.verdicts.Close()
 	for _, s := range m.spools {
 		if s != nil {

@@ -76,7 +76,9 @@ type Machine struct {
 	gauges   gauges
 	report   sharedReport
 	// upgrading is set while released is.
-	upgrading atomic.Bool
+	upgrading        atomic.Bool
+	checkpointWanted atomic.Bool
+	digests          digests
 
 	// mu is held for each entry. Readers take it only to look things up.
 	mu    sync.Mutex
@@ -119,6 +121,7 @@ func (m *Machine) Apply(index uint64, data []byte) error {
 		return nil
 	}
 	m.verdicts.Publish()
+	m.noteDigest(index)
 	if m.config.Applied != nil {
 		m.config.Applied(&m.outcome)
 	}

@@ -65,6 +65,6 @@ func (m *Machine) takeOver() error {
 	if err != nil {
 		return fmt.Errorf("taking over the first release's data: %w", err)
 	}
-	m.saved.outdated = true
+	m.RequestCheckpoint()
 	return nil
 }

@@ -35,6 +35,8 @@ type Config struct {
 	Withdrawn func()
 	// Starting reports whether the node turns senders away while some replica catches up.
 	Starting func() bool
+	// Ask puts a question to the other replicas, and returns the answers by member.
+	Ask func(context.Context, Question) map[uint64]Answer
 }
 
 // Group is a running replica. It is safe for concurrent use.
@@ -50,6 +52,10 @@ type Group struct {
 	// while it is also in touch with a quorum.
 	serving, ready atomic.Bool
 	epoch          atomic.Uint64
+	// agreed is set once the replica has compared its state with the others', and
+	// dispute while it differs.
+	agreed  atomic.Bool
+	dispute atomic.Pointer[string]
 	// appliedAt is when the newest entry was applied, and fedAt the newest with frames.
 	appliedAt, fedAt atomic.Int64
 	// commitTime is a running mean of how long the node's batches take.
@@ -76,6 +82,7 @@ func Start(cfg Config) (*Group, error) {
 	}
 	g.ticker.origin = rand.Uint64()
 	g.awaited.Store(new(map[string]bool))
+	g.dispute.Store(new(""))
 	g.Machine = shard.New(shard.Config{Share: g.share, Applied: g.applied})
 	cfg.Replica.Machine, cfg.Replica.Notify = watchedMachine{g.Machine, g}, g.nudge
 	var err error
@@ -86,6 +93,7 @@ func Start(cfg Config) (*Group, error) {
 	var loops sync.WaitGroup
 	loops.Go(func() { g.propose(ctx) })
 	loops.Go(func() { g.watchPressure(ctx) })
+	loops.Go(func() { g.watchAgreement(ctx) })
 	g.stop = func() { cancel(); loops.Wait() }
 	return g, nil
 }
@@ -115,6 +123,7 @@ func (m watchedMachine) Close() {
 func (g *Group) withdraw() {
 	// Counting on both sides shows the change to whoever read either flag before it.
 	g.epoch.Add(1)
+	g.agreed.Store(false)
 	g.serving.Store(false)
 	g.ready.Store(false)
 	g.epoch.Add(1)
@@ -136,7 +145,7 @@ func (g *Group) Close() error {
 }
 
 // Serving reports whether the replica has caught up since it started or was last
-// repaired. Until then its state may be old, so it must not answer.
+// repaired, and agrees with the others. Otherwise its state may be old or wrong, so it must not answer.
 func (g *Group) Serving() bool { return g.serving.Load() }
 
 // Ready reports whether the replica is serving and in touch with a quorum.

@@ -68,7 +68,7 @@ func (g *Group) propose(ctx context.Context) {
 
 func (g *Group) noteReadiness() {
 	epoch := g.Epoch()
-	ready := g.Replica.Status().Ready && (g.Serving() || g.Machine.Rules().Set != nil)
+	ready := g.agreed.Load() && g.caughtUp()
 	if ready {
 		g.serving.Store(true)
 	}
@@ -76,6 +76,8 @@ func (g *Group) noteReadiness() {
 		g.withdraw()
 	}
 }
+
+func (g *Group) caughtUp() bool { return g.Replica.Status().Ready && g.Machine.Rules().Set != nil }
 
 // ticker is the state of a leader's ticks. Ticks are never proposed again, so
 // log time may fall behind real time, but cannot run ahead of it.

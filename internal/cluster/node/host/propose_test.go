@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ func startAlone(t *testing.T, disk vfs.FS, starting bool, applied func(*shard.Ou
 		Replica: replica.Config{ID: 1, Members: []uint64{1}, FS: disk, Dir: "shard", CheckpointEvery: time.Hour},
 		Limits:  func() entry.Tick { return entry.Tick{} }, Stages: NewStages(time.Now().UnixNano),
 		Applied: applied, Withdrawn: func() {}, Starting: func() bool { return starting },
+		Ask: func(context.Context, Question) map[uint64]Answer { return nil },
 	})
 	if err != nil {
 		t.Fatal(err)

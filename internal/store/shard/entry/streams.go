@@ -60,9 +60,11 @@ func (t *Streams) Append(b []byte) []byte {
 	return varint.AppendBytes(b, t.encoded)
 }
 
-// Load adds the streams of a checkpoint. Those that the table has already keep
-// their handles, since the log gives every replica the same ones.
+// Load replaces the streams with those of a checkpoint.
 func (t *Streams) Load(r *varint.Reader) {
+	t.mu.Lock()
+	t.list, t.handles, t.encoded = nil, nil, nil
+	t.mu.Unlock()
 	for list := varint.NewReader(r.Bytes()); list.Len() > 0; {
 		t.Add(event.Stream{Process: list.Text(), Incarnation: list.Uint()})
 	}

@@ -1,0 +1,72 @@
+package node_test
+
+import (
+	"bytes"
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// misjudge changes a rule in a stopped member's checkpoint, as a flipped bit in memory
+// would have. Every checksum on its disk still holds.
+func (m *member) misjudge() {
+	m.t.Helper()
+	name := path.Join(m.config.Dir, "shard-0", "checkpoint")
+	saved, err := vfs.ReadSealed(m.config.FS, name)
+	if err == nil {
+		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(bytes.ReplaceAll(saved, []byte("p.channel < 4"), []byte("p.channel < 5"))))
+	}
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *member) awaitLog(part string) {
+	m.t.Helper()
+	await.Until(m.t, "the log to say "+part, func() bool { return strings.Contains(m.log.String(), part) })
+}
+
+func TestAReplicaThatJudgesDifferentlyServesNothingWrongAndIsRepaired(t *testing.T) {
+	t.Parallel()
+	c := openKilled(t, "one-shard")
+	odd := c.members[0]
+	odd.misjudge()
+	for _, m := range c.members {
+		m.start()
+	}
+	odd.awaitLog("so it is copying theirs")
+	for _, m := range c.members {
+		m.awaitReady()
+	}
+	c.checkKept(false)
+	c.checkCarriesOn(false)
+	for _, m := range c.members {
+		if repairs := m.metric("skewmon_shard_repairs_total"); (repairs > 0) != (m == odd) {
+			t.Errorf("%s was repaired %v times", m.config.Address, repairs)
+		}
+	}
+}
+
+func TestTwoReplicasThatDifferWaitForTheThird(t *testing.T) {
+	t.Parallel()
+	c := openKilled(t, "one-shard")
+	odd, sound, third := c.members[1], c.members[0], c.members[2]
+	odd.misjudge()
+	for _, m := range []*member{odd, sound} {
+		m.config.TrustDisk = true
+		m.start()
+	}
+	for _, m := range []*member{odd, sound} {
+		m.awaitReason("verdicts differ from those of")
+		if status, err := m.Status(t.Context(), 1); err != nil || !strings.Contains(status.Reason, "verdicts differ") {
+			t.Errorf("the status gives the reason %q, %v", status.Reason, err)
+		}
+	}
+	startAll([]*member{third})
+	odd.awaitReady()
+	sound.awaitReady()
+	c.checkKept(false)
+}
