@@ -100,7 +100,7 @@ func (h *held) collect(s scrape) {
 	put(s, "shard_leader", "1 while the replica leads.", oneIf(h.Leads()))
 	put(s, "shard_rules_version", "Version of the rules that the replica has applied.", h.Machine.Rules().Version)
 	put(s, "shard_elections_total", "Leaders that the replica has seen.", raft.Elections)
-	put(s, "shard_repairs_total", "Times that the replica repaired damaged files.", raft.Repairs)
+	put(s, "shard_repairs_total", "Times that the replica repaired damaged files, or a state that differed from the others'.", raft.Repairs)
 	put(s, "shard_commit_index", "Newest entry known to be committed.", raft.Commit)
 	put(s, "shard_applied_index", "Newest entry applied.", raft.Applied)
 	put(s, "shard_late_bytes", "Bytes of late frames that wait for their turn.", h.late.Bytes())
