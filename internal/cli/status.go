@@ -91,6 +91,9 @@ func describeFindings(out io.Writer, s *api.Status, limit int) {
 	if len(s.Waiting) > limit {
 		fmt.Fprintln(out, "  and more; see --limit")
 	}
+	if len(s.Slow) > 0 {
+		fmt.Fprintf(out, "Late, because judging them lags: %s\n", printable(strings.Join(s.Slow, ", ")))
+	}
 	if len(s.Skew) == 0 {
 		fmt.Fprintln(out, "\nNo clock is measured, so verdicts rest on the declared epsilon.")
 		return

@@ -75,7 +75,7 @@ func printVerdicts(ctx context.Context, cluster *client.Client, asJSON bool, que
 }
 
 // warnOfTrouble says why verdicts may be missing, once for each episode: the
-// cluster is out of reach, or has waited long for a process.
+// cluster is out of reach, has waited long for a process, or lags on a rule.
 func warnOfTrouble(ctx context.Context, cluster *client.Client) {
 	var warned map[string]bool
 	down := false
@@ -92,25 +92,31 @@ func warnOfTrouble(ctx context.Context, cluster *client.Client) {
 		case err == nil && down:
 			fmt.Fprintln(os.Stderr, "The cluster answers again.")
 		case err == nil:
-			warned = warnOfWaits(status.Waiting, warned)
+			warned = warnOfDelays(&status, warned)
 		}
 		down = err != nil
 		<-tick
 	}
 }
 
-// warnOfWaits warns of long waits that are new, and returns all the long ones.
-func warnOfWaits(waits []api.Wait, warned map[string]bool) map[string]bool {
-	long := map[string]bool{}
-	for _, wait := range waits {
-		if time.Duration(wait.For) <= longWait {
-			continue
+// warnOfDelays warns of the long waits and slow rules that are new, and returns them all.
+func warnOfDelays(status *api.Status, warned map[string]bool) map[string]bool {
+	delays := map[string]bool{}
+	warn := func(what, detail string) {
+		if !warned[what] {
+			fmt.Fprintf(os.Stderr, "warning: %s: %s\n", what, detail)
 		}
-		if long[wait.Process] = true; !warned[wait.Process] {
-			fmt.Fprintf(os.Stderr, "warning: waiting for %s: %s\n", printable(wait.Process), describeWait(wait))
+		delays[what] = true
+	}
+	for _, wait := range status.Waiting {
+		if time.Duration(wait.For) > longWait {
+			warn("waiting for "+printable(wait.Process), describeWait(wait))
 		}
 	}
-	return long
+	for _, rule := range status.Slow {
+		warn("rule "+printable(rule)+" is late", "judging it lags behind the events")
+	}
+	return delays
 }
 
 func describeWait(wait api.Wait) string {

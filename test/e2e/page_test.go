@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/alert"
 )
 
 // tab is a tab of a real Chromium.
@@ -92,7 +94,7 @@ func TestPage(t *testing.T) {
 	page.shows("#waiting", "absent", "never seen")
 	page.shows("#chart-note", "1 proven")
 
-	page.eval(`document.querySelector("#verdicts button").click()`)
+	page.eval(`document.querySelector("#verdicts a").click()`)
 	page.shows("#evidence table", exactText, exactTime, "<img src=x>")
 	page.shows("#evidence svg", "ε")
 	if images := page.eval("document.images.length"); images != "1" {
@@ -107,12 +109,121 @@ func TestPage(t *testing.T) {
 	page.shows("#verdicts", "c – d")
 	page.do(chromedp.SendKeys(chromedp.CSS("#find"), "c"), chromedp.Click(chromedp.CSS("#network")))
 	page.shows("#evidence h2", "c – d")
-	page.do(chromedp.Click(chromedp.CSS("#explanation .close")))
+	page.shows("#summary", "build ")
+}
 
-	cluster.Nodes[2].Kill()
-	page.shows("#nodes", cluster.Nodes[2].Address+" · down")
-	cluster.Nodes[0].Kill()
-	page.shows("#trouble", "does not answer")
+// lacks waits until the element's text does not include the part.
+func (b tab) lacks(selector, part string) {
+	b.t.Helper()
+	b.comesTo(fmt.Sprintf("document.querySelector(%q).textContent.includes(%q)", selector, part), "false")
+}
+
+// comesTo waits until an expression has a value.
+func (b tab) comesTo(expression, want string) {
+	b.t.Helper()
+	await.Until(b.t, expression+" is "+want, func() bool { return b.eval(expression) == want })
+}
+
+const isStale = `document.body.classList.contains("stale")`
+
+func TestPageNeverShowsOldFiguresAsLive(t *testing.T) {
+	t.Parallel()
+	page, cluster := newTab(t), start(t, "[[a, b]]")
+	own, others := cluster.Nodes[0], cluster.Nodes[1:]
+	send(t, cluster.Client(), clashes(&tower{name: "x"}, &tower{name: "y"}, 0, 2000))
+	page.do(chromedp.Navigate(cluster.URL()))
+	page.comesTo(isStale, "false")
+	page.shows("#now", "Nothing.")
+	page.shows("#event-rate", "0")
+	page.eval(`new MutationObserver(() => { self.rates = (self.rates ?? new Set()).add(document.querySelector("#event-rate").textContent) })
+		.observe(document.querySelector("#event-rate"), {childList: true})`)
+
+	must(t, own.Freeze())
+	frozen := time.Now()
+	page.comesTo(isStale, "true")
+	if took := time.Since(frozen); took > 6*time.Second {
+		t.Errorf("a frozen node looked live for %v", took)
+	}
+	page.shows("#trouble", "does not answer", "is old")
+	page.shows("#nodes", own.Address+" · does not answer", others[0].Address+" · not known")
+	must(t, own.Thaw())
+	page.comesTo(isStale, "false")
+
+	must(t, others[0].Freeze())
+	page.shows("#nodes", others[0].Address+" · down")
+	others[1].Kill()
+	page.shows("#trouble", "not ready", "old or missing")
+	page.shows("#now", "Not known.")
+	page.shows("#now-proven", "–")
+	page.comesTo(isStale, "true")
+
+	own.Kill()
+	page.shows("#nodes", own.Address+" · does not answer")
+	must(t, own.Start())
+	page.shows("#trouble", "not ready", "old or missing")
+	must(t, others[0].Thaw())
+	must(t, others[1].Start())
+	page.comesTo(isStale, "false")
+	page.shows("#event-rate", "0")
+	if rates := page.eval(`[...rates].sort()`); rates != "0,–" {
+		t.Errorf("with no events, the rate read %s", rates)
+	}
+}
+
+func TestPageLeadsFromAnAlertToTheEvidence(t *testing.T) {
+	t.Parallel()
+	page, in := newTab(t), newInbox(t)
+	const edges = "[[a, b], [c, d], [e, f], [g, h]]"
+	cluster := alerting(t, edges, "--webhook="+in.url, "--shards=2")
+	a, b, c, d, e, f := &tower{name: "a"}, &tower{name: "b"}, &tower{name: "c"}, &tower{name: "d"}, &tower{name: "e"}, &tower{name: "f"}
+	g, h := &tower{name: "g"}, &tower{name: "h"}
+	send(t, cluster.Client(), a.takes(0, 7), b.takes(0, 7), a.beats(50), b.beats(50))
+	first := receives(t, in, &in.episodes, "an alert", func(alert.Episode) bool { return true })
+	// Others bury that violation, and then the rules change.
+	send(t, cluster.Client(), clashes(c, d, 0, 2000), clashes(g, h, 0, 2000), e.takes(0, 7), e.takes(1, 1), f.takes(2, 7), e.beats(3000), f.beats(3000))
+	run(t, command(t, cluster, "rules", "apply", writeFile(t, "rules.yaml", clashRules(strings.Replace(edges, "]]", "], [b, c]]", 1)))), 0)
+	send(t, cluster.Client(), a.beats(300_000), b.beats(300_000))
+
+	page.do(chromedp.Navigate(first.URL))
+	page.shows("#evidence", "clash: a – b", "has not been seen to end", "still held at 2026-09-21T14:18:20")
+	page.do(chromedp.Click(chromedp.CSS("#explanation .close")))
+	page.comesTo("location.search", "?process=a")
+	page.shows("#verdicts", "a – b")
+	page.lacks("#verdicts", "c – d")
+	page.shows("#now", "proven", "a – b")
+	page.do(chromedp.Click(chromedp.CSS("#now button")))
+	page.shows("#evidence", "proven", "clash: a – b")
+	page.eval("history.back()")
+	page.comesTo(`document.querySelector("#explanation").open`, "false")
+
+	// The filter has centred the map on a, so a click there picks its red line.
+	page.do(chromedp.Click(chromedp.CSS("#network")))
+	page.comesTo(`location.search.startsWith("?process=a&verdict=")`, "true")
+	send(t, cluster.Client(), a.takes(301_000, 1), b.beats(302_000))
+	page.do(chromedp.Reload())
+	page.shows("#evidence", "clash: a – b", "It ended at 2026-09-21T14:18:21.000000000Z")
+	page.lacks("#evidence table", "2026-09-21T14:18:20")
+
+	page.do(chromedp.Navigate(cluster.URL()), chromedp.Click(chromedp.CSS("#tabs [value=possible]")), chromedp.Reload())
+	page.shows("#tabs [aria-pressed=true]", "possible")
+	page.shows("#verdicts", "e – f")
+	page.lacks("#verdicts", "proven")
+}
+
+func TestLongNamesAreNeverCutAlike(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	page.do(chromedp.Navigate(start(t, "[[a, b]]").URL()))
+	for names, longest := range map[string]int{
+		"[1, 2, 10].map((i) => `payments-production-europe-west-replica-${i}`)":                              23,
+		"[1, 2, 10].map((i) => `payments-production-${i}.europe-west.cluster.internal`)":                     23,
+		`["eu", "us"].flatMap((at) => [1, 2].map((i) => "store-" + at + "-production-ledger-replica-" + i))`: 40,
+	} {
+		page.comesTo(fmt.Sprintf(`import("./assets/names.js").then(({shorten}) => {
+			const labels = shorten(%s);
+			return new Set(labels).size === labels.length && labels.every((label) => label.length <= %d);
+		})`, names, longest), "true")
+	}
 }
 
 func TestLayoutGivesEveryProcessItsOwnPlace(t *testing.T) {

@@ -247,6 +247,7 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		status.Violated = worstViolations(append(status.Violated, part.Violated...), limit)
 		status.Uncertain = firstOf(append(status.Uncertain, part.Uncertain...), limit)
 		status.Skew = append(status.Skew, part.Skew...)
+		status.Slow = slices.Compact(slices.Sorted(slices.Values(append(status.Slow, part.Slow...))))
 		for _, wait := range part.Waiting {
 			if i, listed := waitOf[wait.Process]; listed {
 				status.Waiting[i].Predicates += wait.Predicates

@@ -47,13 +47,13 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	case v.Status == verdict.Violated && (v.Proven || !t.config.ProvenOnly):
 		// A late violation lies in time that the predicate has left behind, so no clear span need follow.
 		t.violated.raise(t.key, s, v.From, !late, now).count(v.Proven, cursor)
-	case v.Status == verdict.Clear:
+	case v.Status == verdict.Clear || v.Ended && !late:
 		t.violated.clear(t.key)
 	}
 	switch {
 	case late:
 		// It is about a time that the predicate itself has left behind.
-	case v.Status == verdict.Uncertain:
+	case v.Status == verdict.Uncertain && !v.Ended:
 		t.doubt(v, s, cursor, now)
 	case len(t.doubtSince)+len(t.uncertain.members) > 0:
 		delete(t.doubtSince, string(t.key))

@@ -174,6 +174,17 @@ func TestARemovedProcessStopsAlertingWhateverItsOldPredicatesGoOnToSay(t *testin
 	s.expect(time.Minute, "resolved: r is violated by t2, t3: 0 proven, 1 possible")
 }
 
+func TestEpisodesResolveWhenTheirPredicateEnds(t *testing.T) {
+	s, doubt := newScene(t), pair("r", verdict.Uncertain, 1)
+	doubt.Reason, doubt.To = verdict.Gap, int64(time.Hour)
+	s.see(pair("r", verdict.Violated, 1), doubt)
+	s.expect(0, "firing: r is violated by t1, t2: 0 proven, 1 possible", "firing: r is uncertain (gap) for t1, t2")
+	s.expect(time.Minute)
+	doubt.Ended = true
+	s.see(doubt)
+	s.expect(0, "resolved: r is violated by t1, t2: 0 proven, 1 possible", "resolved: r is uncertain (gap) for t1, t2")
+}
+
 func TestALateViolationNeedsNoClearToResolve(t *testing.T) {
 	s := newScene(t)
 	s.see(pair("r/via/c", verdict.Violated, 1))

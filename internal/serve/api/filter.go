@@ -32,6 +32,7 @@ const (
 
 var (
 	statusKinds    = map[string]kind{"all": kindAll, "clear": kindClear, "uncertain": kindUncertain, "violated": kindProven | kindPossible}
+	gradeKinds     = [...]kind{GradeUncertain: kindUncertain, GradePossible: kindPossible, GradeProven: kindProven}
 	certaintyKinds = map[string]kind{"proven": kindProven, "possible": kindPossible}
 )
 
@@ -39,6 +40,16 @@ var (
 func (f Filter) WithoutClear() Filter {
 	f.hidden |= kindClear
 	return f
+}
+
+// OnlyGrades returns the filter less clear spans, and less the grades that are not wanted.
+func (f Filter) OnlyGrades(wanted func(Grade) bool) Filter {
+	for grade, k := range gradeKinds {
+		if !wanted(Grade(grade)) {
+			f.hidden |= k
+		}
+	}
+	return f.WithoutClear()
 }
 
 // Kind reports whether verdicts of this status and certainty are wanted.

@@ -10,6 +10,8 @@ const (
 	GradeUncertain Grade = iota
 	GradePossible
 	GradeProven
+	// Grades is how many there are.
+	Grades
 )
 
 func (g Grade) String() string { return [...]string{"uncertain", "possible", "proven"}[g] }

@@ -16,7 +16,7 @@ func (s *server) guard(role secure.Role, r *http.Request) error {
 	if credentials == nil && !s.options.AnyHost && r.Host != "" && !secure.IsLoopback(r.Host) {
 		return Errorf(CodeForbidden, "this node listens on loopback, and answers only to localhost or a loopback address, not %q", r.Host)
 	}
-	if crossOrigin(r) && (role != secure.Public || r.Header.Get("Sec-Fetch-Mode") != "navigate") {
+	if crossOrigin(r) && (role != secure.Public || !loadsPage(r)) {
 		return Errorf(CodeForbidden, "requests from another site's page are refused")
 	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
@@ -31,6 +31,14 @@ func (s *server) guard(role secure.Role, r *http.Request) error {
 	default:
 		return Errorf(CodeUnauthorized, "this request needs the %s token, as \"Authorization: Bearer TOKEN\"", role)
 	}
+}
+
+// loadsPage reports whether a browser may be following a link, or fetching the page's
+// scripts. Over plain HTTP it does not say which, and gives those scripts an Origin
+// that no longer matches once a proxy has rewritten Host.
+func loadsPage(r *http.Request) bool {
+	mode := r.Header.Get("Sec-Fetch-Mode")
+	return mode == "navigate" || mode == "" && r.Header.Get("Sec-Fetch-Site") == ""
 }
 
 // crossOrigin is stricter than http.CrossOriginProtection, which lets every GET through.

@@ -29,6 +29,8 @@ type Status struct {
 	Uncertain []PredicateStatus `json:"uncertain"`
 	// Waiting lists the processes that hold predicates back, longest wait first.
 	Waiting []Wait `json:"waiting"`
+	// Slow names the rules whose verdicts are late for want of time to judge them.
+	Slow []string `json:"slow_rules,omitempty"`
 	// Skew lists measured clocks, furthest from the reference first.
 	Skew []Skew `json:"skew"`
 }

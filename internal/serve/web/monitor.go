@@ -3,7 +3,6 @@ package web
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -30,44 +29,54 @@ const (
 	// statusLimit bounds the predicates that are painted as violated or uncertain now.
 	statusLimit = 5000
 	shownWait   = 2 * time.Second
-	listedWaits = 20
 	plottedSkew = 150
 )
 
 // monitor summarises the verdict stream while a page is open.
 type monitor struct {
-	backend api.Backend
+	backend Backend
 
 	// building lets one request at a time make a view. It is taken before mu.
 	building sync.Mutex
 	view     *view
 	expires  time.Time
+	plan     plan
 
 	mu           sync.Mutex
 	subscription api.Subscription
 	asked, faded time.Time
 	// skipped is when verdicts were last passed over, if ever.
 	skipped time.Time
-	rules   uint64
-	network *network
-	tally   tally
+	// caughtUp says that the verdicts now being read are new, and not history.
+	caughtUp bool
+	network  *network
+	tally    tally
 }
 
 // view is all that the page shows at one moment.
 type view struct {
 	Status api.Status `json:"status"`
-	// Taken is when the status was, in Unix milliseconds.
-	Taken int64 `json:"taken_ms"`
-	// Network changes when the graph does, and Edges paints it.
-	Network string `json:"network"`
-	Edges   []byte `json:"edges"`
-	Chart   chart  `json:"chart"`
-	Recent  []row  `json:"recent"`
+	// whole is Status before its lists were dropped, and taken is when it was asked for.
+	whole *api.Status
+	taken time.Time
+	// Network changes when the graph does. Edges paints it, and Awaited indexes its names.
+	Network string  `json:"network"`
+	Edges   []byte  `json:"edges"`
+	Chart   chart   `json:"chart"`
+	Awaited []int32 `json:"awaited"`
 	// CountedSince is set if the chart lacks verdicts published before it.
 	CountedSince api.Time `json:"counted_since,omitempty"`
 	Clocks       []clock  `json:"clocks"`
 	// EpsilonNanos is Status.Epsilon as a number.
 	EpsilonNanos int64 `json:"epsilon_ns"`
+}
+
+// chosenView adds what differs between the pages that share a view.
+type chosenView struct {
+	*view
+	Age   int64          `json:"age_ms"`
+	Now   list[row]      `json:"now"`
+	Waits list[api.Wait] `json:"waits"`
 }
 
 // clock is an api.Skew in nanoseconds.
@@ -79,7 +88,8 @@ type clock struct {
 }
 
 func (m *monitor) serveView(w http.ResponseWriter, r *http.Request) error {
-	api.WriteJSON(w, m.currentView(r.Context()))
+	v, chosen := m.currentView(r.Context()), readChoice(r)
+	api.WriteJSON(w, chosenView{v, time.Since(v.taken).Milliseconds(), chosen.now(v.whole), chosen.waits(v.whole)})
 	return nil
 }
 
@@ -93,22 +103,38 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	status := m.backend.Status(ctx, statusLimit)
+	m.plan = m.nextPlan(ctx)
 	m.expires = time.Now().Add(min(max(viewShare*time.Since(start), shortestViewUse), longestViewUse))
 	dropShortWaits(&status)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.wake()
-	v := &view{Edges: m.network.paint(&status), Chart: m.tally.chart(time.Now()), Recent: m.tally.rows(),
-		Clocks: sampleClocks(status.Skew), EpsilonNanos: int64(status.Epsilon), Taken: start.UnixMilli()}
+	m.network = m.network.following(m.plan)
+	v := &view{
+		Status: status, whole: &status, taken: start, Edges: m.network.paint(&status), Awaited: m.network.awaited(&status),
+		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), EpsilonNanos: int64(status.Epsilon),
+	}
 	if !m.skipped.IsZero() {
 		v.CountedSince = api.Time(m.skipped.UnixNano())
 	}
-	status.Violated, status.Uncertain, status.Skew = nil, nil, nil
-	status.Waiting = status.Waiting[:min(len(status.Waiting), listedWaits)]
-	v.Status, v.Network = status.WithEmptyLists(), m.networkVersion()
+	v.Status.Violated, v.Status.Uncertain, v.Status.Skew, v.Status.Waiting = nil, nil, nil, nil
+	v.Status, v.Network = v.Status.WithEmptyLists(), m.network.version()
 	m.view = v
 	return v
+}
+
+// nextPlan keeps the members that it knew while some shard cannot list its own.
+func (m *monitor) nextPlan(ctx context.Context) plan {
+	set, _ := m.backend.Rules()
+	if !hasPatterns(set) {
+		return plan{rules: set}
+	}
+	members, err := m.backend.Running(ctx)
+	if err != nil {
+		members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(members, m.plan.members))))
+	}
+	return plan{set, members}
 }
 
 // dropShortWaits keeps the gaps between heartbeats from colouring a whole network.
@@ -137,9 +163,8 @@ func sampleClocks(skews []api.Skew) []clock {
 	return clocks
 }
 
-func (m *monitor) networkVersion() string { return fmt.Sprintf("%d.%d", m.rules, len(m.network.edges)) }
-
-func (m *monitor) serveNetwork(w http.ResponseWriter, _ *http.Request) error {
+func (m *monitor) serveNetwork(w http.ResponseWriter, r *http.Request) error {
+	m.currentView(r.Context())
 	var answer struct {
 		Version string   `json:"version"`
 		Names   []string `json:"names"`
@@ -150,7 +175,7 @@ func (m *monitor) serveNetwork(w http.ResponseWriter, _ *http.Request) error {
 	m.mu.Lock()
 	m.wake()
 	n := m.network
-	answer.Version, answer.Names, answer.Truncated, answer.Ends = m.networkVersion(), n.names, n.truncated, make([]int32, 0, 2*len(n.edges))
+	answer.Version, answer.Names, answer.Truncated, answer.Ends = n.version(), n.names, n.truncated, make([]int32, 0, 2*len(n.edges))
 	for i := range n.edges {
 		answer.Ends = append(answer.Ends, n.edges[i].ends[:]...)
 	}
@@ -159,35 +184,14 @@ func (m *monitor) serveNetwork(w http.ResponseWriter, _ *http.Request) error {
 	return nil
 }
 
-// serveEdge gives the cursor of an edge's newest verdict.
-func (m *monitor) serveEdge(w http.ResponseWriter, r *http.Request) error {
-	a, b, cursor := r.FormValue("a"), r.FormValue("b"), ""
-	m.mu.Lock()
-	m.wake()
-	if e := m.network.find(a, b); e != nil {
-		cursor = e.cursor
-	}
-	m.mu.Unlock()
-	if cursor == "" {
-		return api.Errorf(api.CodeNotFound, "no violation or uncertainty between %s and %s has been seen since this page was opened", a, b)
-	}
-	api.WriteJSON(w, map[string]string{"cursor": cursor})
-	return nil
-}
-
 // wake makes sure that the summary is being kept. The caller holds mu.
 func (m *monitor) wake() {
 	m.asked = time.Now()
-	if set, version := m.backend.Rules(); m.network == nil || version.Version != m.rules {
-		if m.network == nil {
-			m.faded = m.asked
-			go m.follow()
-		}
-		m.network, m.rules = newNetwork(set), version.Version
+	if m.network == nil {
+		m.network, m.faded = newNetwork(plan{}), m.asked
+		go m.follow()
 	}
 	m.read()
-	m.network.fade(time.Since(m.faded))
-	m.faded = time.Now()
 }
 
 // follow reads verdicts until no page is open, and then frees the summary.
@@ -197,7 +201,7 @@ func (m *monitor) follow() {
 		m.mu.Lock()
 		if idle = time.Since(m.asked) > idleAfter; idle {
 			m.unsubscribe()
-			m.network, m.tally, m.skipped = nil, tally{}, time.Time{}
+			m.network, m.tally, m.skipped, m.caughtUp = nil, tally{}, time.Time{}, false
 		} else {
 			m.read()
 		}
@@ -208,6 +212,10 @@ func (m *monitor) follow() {
 // read takes in new verdicts. It starts with the oldest, so that a small history
 // is shown whole, and jumps to the end whenever it cannot keep up.
 func (m *monitor) read() {
+	if elapsed := time.Since(m.faded); elapsed >= shortestViewUse {
+		m.network.fade(elapsed)
+		m.faded = m.faded.Add(elapsed)
+	}
 	if m.subscription == nil && !m.subscribe() {
 		return
 	}
@@ -217,16 +225,16 @@ func (m *monitor) read() {
 			break
 		}
 		if !more {
+			m.caughtUp = true
 			return
 		}
 	}
 	if m.skipped.IsZero() {
 		// What was read is the oldest part of a long history, not the newest.
 		m.tally = tally{}
-		m.network.fade(time.Hour)
 	}
 	m.unsubscribe()
-	m.skipped = time.Now()
+	m.skipped, m.caughtUp = time.Now(), true
 	m.subscribe()
 }
 
@@ -248,11 +256,12 @@ func (m *monitor) unsubscribe() {
 	}
 }
 
+// add takes a new verdict to be news whatever time it is about, as in a replayed trace.
 func (m *monitor) add(v *verdict.Verdict) {
-	cursor, k := m.subscription.Cursor(), kindOf(v)
-	m.tally.add(v, cursor)
-	m.network.ring(v.Processes, func(e *edge) {
-		e.heat[k]++
-		e.cursor = cursor
-	})
+	var age time.Duration
+	if !m.caughtUp {
+		age = m.asked.Sub(time.Unix(0, max(v.From, v.To))).Abs()
+	}
+	m.tally.add(v)
+	m.network.warm(v, age)
 }

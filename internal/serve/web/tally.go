@@ -2,88 +2,41 @@ package web
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-const (
-	chartSeconds = 120
-	recentRows   = 25
-	rowProcesses = 3
-)
+const chartSeconds = 120
 
-// tally counts verdicts by the second of their `from`, and keeps the newest of
-// each kind apart, so that a flood of one kind does not hide the others.
+// tally counts verdicts by the second of their `from`.
 type tally struct {
-	seconds map[int64]*[kindCount]int
+	seconds map[int64]*[api.Grades]int
 	// last is the second of the verdict that arrived last.
-	last   int64
-	recent [kindCount]struct {
-		rows [recentRows]row
-		next int
-	}
-	count int
+	last int64
 }
 
-// row is one verdict in the page's list.
-type row struct {
-	Cursor    string   `json:"cursor"`
-	Kind      string   `json:"kind"`
-	Rule      string   `json:"rule"`
-	Processes []string `json:"processes"`
-	// Others counts the processes left out.
-	Others int      `json:"others"`
-	From   api.Time `json:"from"`
-	Note   string   `json:"note"`
-	order  int
-}
-
-// chart holds a count of each kind for each second from Start.
+// chart holds a count of each grade for each second from Start.
 type chart struct {
-	Start     api.Time `json:"start"`
-	Proven    []int    `json:"proven"`
-	Possible  []int    `json:"possible"`
-	Uncertain []int    `json:"uncertain"`
+	Start  api.Time         `json:"start"`
+	Counts map[string][]int `json:"counts"`
 }
 
-func (t *tally) add(v *verdict.Verdict, cursor string) {
-	k := kindOf(v)
-	t.second(v.From / int64(time.Second))[k]++
-	shown := min(len(v.Processes), rowProcesses)
-	recent := &t.recent[k]
-	t.count++
-	recent.rows[recent.next] = row{cursor, kindNames[k], v.Rule, v.Processes[:shown], len(v.Processes) - shown, api.Time(v.From), note(v), t.count}
-	recent.next = (recent.next + 1) % recentRows
-}
+func (t *tally) add(v *verdict.Verdict) { t.second(v.From / int64(time.Second))[api.GradeOf(v)]++ }
 
-func note(v *verdict.Verdict) string {
-	switch {
-	case v.Status == verdict.Uncertain:
-		return v.Reason.String()
-	case v.Folded:
-		return "folded"
-	case v.Measured:
-		return "measured"
-	default:
-		return "declared"
-	}
-}
-
-func (t *tally) second(second int64) *[kindCount]int {
+func (t *tally) second(second int64) *[api.Grades]int {
 	t.last = second
 	if counts := t.seconds[second]; counts != nil {
 		return counts
 	}
 	if t.seconds == nil {
-		t.seconds = map[int64]*[kindCount]int{}
+		t.seconds = map[int64]*[api.Grades]int{}
 	}
 	if len(t.seconds) > 8*chartSeconds {
-		maps.DeleteFunc(t.seconds, func(s int64, _ *[kindCount]int) bool { return max(s-second, second-s) > 2*chartSeconds })
+		maps.DeleteFunc(t.seconds, func(s int64, _ *[api.Grades]int) bool { return max(s-second, second-s) > 2*chartSeconds })
 	}
-	t.seconds[second] = new([kindCount]int)
+	t.seconds[second] = new([api.Grades]int)
 	return t.seconds[second]
 }
 
@@ -91,26 +44,19 @@ func (t *tally) second(second int64) *[kindCount]int {
 // those of a replayed trace are.
 func (t *tally) chart(now time.Time) chart {
 	end := now.Unix()
-	if t.count > 0 && max(end-t.last, t.last-end) > chartSeconds && t.seconds[end-1] == nil {
+	if t.seconds != nil && max(end-t.last, t.last-end) > chartSeconds && t.seconds[end-1] == nil {
 		end = t.last
 	}
 	start := end - chartSeconds + 1
-	c := chart{api.Time(start * int64(time.Second)), make([]int, chartSeconds), make([]int, chartSeconds), make([]int, chartSeconds)}
-	for i := range chartSeconds {
-		if counts := t.seconds[start+int64(i)]; counts != nil {
-			c.Proven[i], c.Possible[i], c.Uncertain[i] = counts[kindProven], counts[kindPossible], counts[kindUncertain]
+	c := chart{api.Time(start * int64(time.Second)), map[string][]int{}}
+	for grade := range api.Grades {
+		series := make([]int, chartSeconds)
+		for i := range series {
+			if counts := t.seconds[start+int64(i)]; counts != nil {
+				series[i] = counts[grade]
+			}
 		}
+		c.Counts[grade.String()] = series
 	}
 	return c
-}
-
-// rows lists the kept verdicts, newest first.
-func (t *tally) rows() []row {
-	rows := []row{}
-	for k := range t.recent {
-		rows = append(rows, t.recent[k].rows[:]...)
-	}
-	rows = slices.DeleteFunc(rows, func(r row) bool { return r.order == 0 })
-	slices.SortFunc(rows, func(a, b row) int { return b.order - a.order })
-	return rows
 }

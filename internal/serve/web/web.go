@@ -6,6 +6,7 @@
 package web
 
 import (
+	"context"
 	"embed"
 	"io/fs"
 	"net/http"
@@ -20,16 +21,26 @@ var assets embed.FS
 // policy lets the page load only this node's files, and lets no site frame it.
 const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
+// Backend is what the page needs from a node.
+type Backend interface {
+	api.Backend
+	// Newest searches the verdicts backwards, for a bounded time.
+	Newest(ctx context.Context, search api.Search) (api.Found, error)
+	// Running lists, in order, the processes that have saved events and have not ended.
+	Running(ctx context.Context) ([]string, error)
+}
+
 // Routes returns the page and the requests behind it. The page's files hold no
 // data and are public; it asks for a token when a request is refused.
-func Routes(backend api.Backend) []api.Route {
+func Routes(backend Backend) []api.Route {
 	m := &monitor{backend: backend}
 	return []api.Route{
 		{Pattern: "GET /{$}", Role: secure.Public, Handle: serveAsset},
 		{Pattern: "GET /assets/{name}", Role: secure.Public, Handle: serveAsset},
 		{Pattern: "GET /page/view", Role: secure.Read, Handle: m.serveView},
 		{Pattern: "GET /page/network", Role: secure.Read, Handle: m.serveNetwork},
-		{Pattern: "GET /page/edge", Role: secure.Read, Handle: m.serveEdge},
+		{Pattern: "GET /page/verdicts", Role: secure.Read, Handle: m.serveVerdicts},
+		{Pattern: "GET /page/evidence", Role: secure.Read, Handle: m.serveEvidence},
 	}
 }
 

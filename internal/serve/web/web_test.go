@@ -1,11 +1,14 @@
 package web
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,39 +29,97 @@ func get(t *testing.T, h http.Handler, path string, result any) int {
 	return w.Body.Len()
 }
 
-func TestPaint(t *testing.T) {
-	n := newNetwork(&rules.Set{
-		Edges: [][2]string{{"a", "b"}, {"b", "c"}, {"c", "d"}, {"d", "e"}, {"e", "f"}, {"a", "f"}},
-		Rules: []rules.Rule{{Over: rules.Pairs, Processes: []string{"w", "x", "y", "z"}}},
-	})
-	n.find("a", "f").heat[kindPossible] = 3
-	colours := n.paint(&api.Status{
-		Violated:  []api.PredicateStatus{{Processes: []string{"b", "a"}, Certainty: "proven"}, {Processes: []string{"a", "b"}, Certainty: "possible"}},
-		Uncertain: []api.PredicateStatus{{Processes: []string{"b", "c"}}, {Processes: []string{"new-1", "new-2"}}},
-		Waiting:   []api.Wait{{Process: "d"}, {Process: "stranger"}},
-	})
-	now := func(k kind) byte { return byte(k) | maxHeat<<heatShift }
-	lately := byte(kindPossible) | (maxHeat-1)<<heatShift
-	want := []byte{now(kindProven), now(kindUncertain), now(kindWaiting), now(kindWaiting), 0, lately, 0, 0, 0, 0, 0, 0, now(kindUncertain)}
-	if !slices.Equal(colours, want) {
-		t.Errorf("got  %v\nwant %v", colours, want)
+// node is a backend whose search of verdicts finds nothing.
+type node struct {
+	apitest.Backend
+	running atomic.Pointer[[]string]
+}
+
+func (*node) Newest(context.Context, api.Search) (api.Found, error) { return api.Found{}, nil }
+func (n *node) Running(context.Context) ([]string, error)           { return *n.running.Load(), nil }
+
+// drawn describes each edge that the page would draw, such as "a-b": "proven now".
+func drawn(t *testing.T, h http.Handler) map[string]string {
+	t.Helper()
+	var v struct{ Edges []byte }
+	var graph struct {
+		Names []string
+		Ends  []int
 	}
-	if n.fade(time.Minute); n.paint(&api.Status{})[5] != 0 {
-		t.Error("a verdict from a minute ago still colours its edge")
+	get(t, h, "/page/view", &v)
+	get(t, h, "/page/network", &graph)
+	edges := map[string]string{}
+	for i, colour := range v.Edges[:min(len(v.Edges), len(graph.Ends)/2)] {
+		name, when := graph.Names[graph.Ends[2*i]]+"-"+graph.Names[graph.Ends[2*i+1]], " lately"
+		if colour>>heatShift == maxHeat {
+			when = " now"
+		}
+		switch k := kind(colour % (1 << heatShift)); k {
+		case kindClear:
+			edges[name] = ""
+		case kindWaiting:
+			edges[name] = "waiting" + when
+		default:
+			edges[name] = api.Grade(k-firstGrade).String() + when
+		}
+	}
+	return edges
+}
+
+func TestTheMapIsATruePicture(t *testing.T) {
+	backend := new(node)
+	h := api.New(backend, api.Options{Routes: Routes(backend)})
+	backend.running.Store(&[]string{"other", "x1", "x2", "x3"})
+	backend.Update(func(s *apitest.State) {
+		s.Rules = &rules.Set{
+			Edges: [][2]string{{"a", "b"}, {"b", "c"}, {"c", "d"}, {"e", "f"}, {"f", "g"}},
+			Rules: []rules.Rule{{Over: rules.Neighbours}, {Over: rules.Pairs, Patterns: []string{"x*"}}},
+		}
+		s.Status = api.Status{
+			Violated:  []api.PredicateStatus{{Processes: []string{"b", "a"}, Certainty: "proven"}, {Processes: []string{"a", "b"}, Certainty: "possible"}},
+			Uncertain: []api.PredicateStatus{{Processes: []string{"c", "d"}}},
+			Waiting:   []api.Wait{{Process: "b", NeverSeen: true}, {Process: "stranger", NeverSeen: true}},
+		}
+	})
+	anHourAgo := time.Now().Add(-time.Hour).UnixNano()
+	backend.Publish(apitest.Violation("r", "e", "f", anHourAgo, true), apitest.Violation("r", "x0", "x1", anHourAgo, true),
+		apitest.Violation("r", "f", "g", time.Now().UnixNano(), false))
+	want := map[string]string{
+		"a-b": "proven now", "b-c": "waiting now", "c-d": "uncertain now", "e-f": "", "f-g": "possible lately", "x1-x2": "", "x2-x3": "", "x1-x3": "",
+	}
+	if got := drawn(t, h); !maps.Equal(got, want) {
+		t.Errorf("got  %v\nwant %v", got, want)
+	}
+
+	backend.running.Store(&[]string{"x1", "x4"})
+	backend.Publish(apitest.Violation("r", "e", "f", anHourAgo, true))
+	await.Until(t, "the map follows the members, and keeps what happened lately", func() bool {
+		got := drawn(t, h)
+		_, joined := got["x1-x4"]
+		return joined && len(got) == 6 && got["e-f"] == "proven lately"
+	})
+}
+
+func TestHeatFades(t *testing.T) {
+	n := newNetwork(plan{})
+	n.warm(new(apitest.Violation("r", "a", "b", 0, true)), 0)
+	n.fade(time.Minute)
+	if n.paint(&api.Status{})[0] != 0 || len(n.following(plan{}).names) > 0 {
+		t.Error("a verdict from a minute ago is still drawn")
 	}
 }
 
 func TestChartFollowsTheVerdictsButNotAStrayOne(t *testing.T) {
 	now := time.Unix(1790000000, 0)
 	var counts tally
-	add := func(at time.Time) { counts.add(new(apitest.Violation("r", "a", "b", at.UnixNano(), true)), "") }
+	add := func(at time.Time) { counts.add(new(apitest.Violation("r", "a", "b", at.UnixNano(), true))) }
 	add(now.Add(-time.Hour))
-	if c := counts.chart(now); c.Proven[chartSeconds-1] != 1 {
+	if c := counts.chart(now); c.Counts["proven"][chartSeconds-1] != 1 {
 		t.Errorf("a replayed trace is off the chart, which starts at %v", c.Start)
 	}
 	add(now.Add(-time.Second))
 	add(now.Add(8 * time.Hour))
-	if c := counts.chart(now); c.Proven[chartSeconds-2] != 1 {
+	if c := counts.chart(now); c.Counts["proven"][chartSeconds-2] != 1 {
 		t.Errorf("one verdict moved the chart to %v", c.Start)
 	}
 	for second := range 100 * chartSeconds {
@@ -69,31 +130,33 @@ func TestChartFollowsTheVerdictsButNotAStrayOne(t *testing.T) {
 	}
 }
 
-func TestViewStaysSmallAndAFloodHidesNoOtherKind(t *testing.T) {
-	backend := new(apitest.Backend)
+func TestViewStaysSmallAndSaysWhatItLeavesOut(t *testing.T) {
+	backend := new(node)
 	h := api.New(backend, api.Options{Routes: Routes(backend)})
 	backend.Update(func(s *apitest.State) {
 		s.Rules, s.Version = &rules.Set{Edges: [][2]string{{"a", "b"}, {"b", "c"}}}, 1
-		for i := range 5000 {
-			s.Status.Skew = append(s.Status.Skew, api.Skew{Process: fmt.Sprint(i), Lo: api.Duration(i), Hi: api.Duration(i), Exceeded: true})
+		for i := range 4000 {
+			name := fmt.Sprint(i)
+			s.Status.Skew = append(s.Status.Skew, api.Skew{Process: name, Lo: api.Duration(i), Hi: api.Duration(i), Exceeded: true})
+			s.Status.Waiting = append(s.Status.Waiting, api.Wait{Process: name, NeverSeen: true})
+			s.Status.Violated = append(s.Status.Violated, api.PredicateStatus{Rule: name, Processes: []string{"a", "b"}, Certainty: "proven"})
 		}
+		s.Status.Uncertain = []api.PredicateStatus{{Rule: "r", Processes: []string{"b", "3999"}, Reason: "gap"}}
 	})
-	doubt := apitest.Violation("r", "b", "c", 0, false)
-	doubt.Status, doubt.Reason = verdict.Uncertain, verdict.Gap
-	backend.Publish(doubt)
-	var v view
+	v := chosenView{view: new(view)}
 	size := get(t, h, "/page/view", &v)
 	await.Until(t, "the view has counted a flood", func() bool {
 		backend.Publish(slices.Repeat([]verdict.Verdict{apitest.Violation("r", "a", "b", 0, true)}, 100)...)
 		size = get(t, h, "/page/view", &v)
-		return v.Chart.Proven[chartSeconds-1] >= 1000
+		return v.Chart.Counts["proven"][chartSeconds-1] >= 1000
 	})
-	if last := v.Recent[len(v.Recent)-1]; size > 32<<10 || last.Kind != "uncertain" || last.Note != "gap" || v.Clocks[len(v.Clocks)-1].Hi != 4999 {
-		t.Errorf("the view takes %d bytes, and ends with %+v and %+v", size, last, v.Clocks[len(v.Clocks)-1])
+	if size > 32<<10 || v.Clocks[len(v.Clocks)-1].Hi != 3999 || len(v.Waits.Items)+v.Waits.More != 4000 || len(v.Now.Items)+v.Now.More != 4001 {
+		t.Errorf("the view takes %d bytes, and leaves out %d waits and %d predicates", size, v.Waits.More, v.Now.More)
 	}
-	var edge struct{ Cursor string }
-	if get(t, h, "/page/edge?a=c&b=b", &edge); edge.Cursor != "1" {
-		t.Errorf("the edge's newest verdict is %q", edge.Cursor)
+	for _, query := range []string{"certainty=uncertain", "process=3999"} {
+		if get(t, h, "/page/view?"+query, &v); len(v.Now.Items) != 1 || v.Now.Items[0].Note != "gap" {
+			t.Errorf("%s lists %+v", query, v.Now)
+		}
 	}
 }
 

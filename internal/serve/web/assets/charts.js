@@ -1,8 +1,8 @@
 // The two small charts: verdicts over time, and clocks against epsilon.
 
-import { count, duration, roundUp, svg } from "./dom.js";
+import { count, duration, grades, roundUp, svg } from "./dom.js";
 
-/** @typedef {{start: string, proven: number[], possible: number[], uncertain: number[]}} Chart */
+/** @typedef {{start: string, counts: Record<string, number[]>}} Chart */
 /** @typedef {{process: string, lo: number | string, hi: number | string, exceeded: boolean}} Clock */
 
 const left = 52;
@@ -29,13 +29,13 @@ function gridLine(y, width, label) {
  */
 export function drawVerdicts(target, chart) {
   const { width, height } = target.getBoundingClientRect();
-  const kinds = /** @type {const} */ (["proven", "possible", "uncertain"]);
-  const stacked = chart.proven.map(() => 0);
-  const most = 2 * roundUp(Math.max(...stacked.map((_, i) => chart.proven[i] + chart.possible[i] + chart.uncertain[i])) / 2);
+  const kinds = [...grades].reverse();
+  const stacked = chart.counts.proven.map(() => 0);
+  const most = 2 * roundUp(Math.max(...stacked.map((_, i) => kinds.reduce((sum, kind) => sum + chart.counts[kind][i], 0))) / 2);
   const step = (width - left) / stacked.length;
   const y = (/** @type {number} */ n) => height - bottom - (n / most) * (height - bottom - top);
   const bars = kinds.map((kind) => {
-    const outlines = chart[kind].map((n, i) => {
+    const outlines = chart.counts[kind].map((n, i) => {
       const base = y(stacked[i]);
       stacked[i] += n;
       return n === 0 ? "" : `M${left + i * step},${base}V${Math.min(y(stacked[i]), base - 1)}h${step * 0.8}V${base}z`;
@@ -49,7 +49,7 @@ export function drawVerdicts(target, chart) {
     return svg("text", { x: left + i * step, y: height - 3, "text-anchor": "middle" }, at.toISOString().slice(11, 19));
   });
   target.replaceChildren(...[0, most / 2, most].flatMap((n) => gridLine(y(n), width, count(n))), ...bars, ...times);
-  return kinds.map((kind) => `${count(chart[kind].reduce((a, b) => a + b))} ${kind}`).join(" · ");
+  return kinds.map((kind) => `${count(chart.counts[kind].reduce((a, b) => a + b))} ${kind}`).join(" · ");
 }
 
 /**
@@ -62,7 +62,7 @@ export function drawVerdicts(target, chart) {
 export function drawClocks(target, clocks, epsilon) {
   const { width, height } = target.getBoundingClientRect();
   if (clocks.length === 0) {
-    target.replaceChildren(svg("text", { x: 0, y: 16 }, "No clock is measured, so verdicts rest on the declared epsilon."));
+    target.replaceChildren(svg("text", { x: 0, y: 16 }, "No clock is measured."), svg("text", { x: 0, y: 32 }, "Verdicts rest on the declared epsilon."));
     return "";
   }
   const middle = (/** @type {Clock} */ c) => (Number(c.lo) + Number(c.hi)) / 2;
@@ -83,7 +83,7 @@ export function drawClocks(target, clocks, epsilon) {
   target.replaceChildren(
     svg("rect", { class: "band good", x: left, width: width - left, y: y(ceiling), height: y(floor) - y(ceiling) }),
     ...gridLine(y(ceiling), width, "+ε/2"), ...gridLine(y(floor), width, "−ε/2"), ...marks,
-    svg("text", { x: left, y: height - 3 }, faulty.length > 0 ? `Out of bounds: ${faulty.slice(0, 3).join(", ")}` : "Slowest clock to fastest. All should fit the band."),
+    svg("text", { x: left, y: height - 3 }, faulty.length > 0 ? `Out of bounds: ${faulty.slice(0, 3).join(", ")}` : "Slowest to fastest. All should fit."),
   );
   return `${duration(middle(clocks[clocks.length - 1]) - middle(clocks[0]))} apart · ε ${duration(epsilon)}`;
 }

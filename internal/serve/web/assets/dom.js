@@ -1,5 +1,8 @@
 // Small helpers for building the page. Text only ever enters it as text nodes.
 
+/** The kinds of trouble, mildest first, as the node numbers them. */
+export const grades = ["uncertain", "possible", "proven"];
+
 /**
  * Returns the element with this id, checked against its class.
  * @template {Element} T
@@ -37,6 +40,17 @@ export function svg(tag, attributes, ...children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
   element.append(...children);
   return element;
+}
+
+/**
+ * Replaces a list's items, unless they are the same or one is being clicked.
+ * @param {string} id
+ * @param {HTMLElement[]} items
+ */
+export function fill(id, items) {
+  const list = byId(id, HTMLElement);
+  const same = items.length === list.children.length && items.every((item, i) => item.isEqualNode(list.children[i]));
+  if (!same && !list.matches(":active")) list.replaceChildren(...items);
 }
 
 /** @param {number} n */

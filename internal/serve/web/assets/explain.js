@@ -1,5 +1,6 @@
 // The dialog that shows why a verdict holds.
 
+import { address, follow, go, linkTo } from "./address.js";
 import { byId, count, html } from "./dom.js";
 import { get, reason } from "./request.js";
 import { describeState, drawTimeline } from "./timeline.js";
@@ -12,6 +13,8 @@ import { describeState, drawTimeline } from "./timeline.js";
  * @property {string} why
  * @property {string} [when]
  * @property {string} epsilon
+ * @property {{until?: string, open?: boolean}[]} [reaches]
+ * @property {{text: string}} [course]
  * @property {string[] | null} notes
  * @property {number} [covered]
  * @property {Verdict[]} [covers]
@@ -23,20 +26,37 @@ import { describeState, drawTimeline } from "./timeline.js";
 const shownNames = 4;
 const shownRows = 20;
 const dialog = byId("explanation", HTMLDialogElement);
+const evidence = byId("evidence", HTMLElement);
 
 /** Counts requests, so that a slow answer never replaces a later one. */
 let asked = 0;
 
-/** @param {Promise<string>} cursor */
-export async function explain(cursor) {
-  const evidence = byId("evidence", HTMLElement);
+/**
+ * Opens the dialog on what an answer shows, once it comes.
+ * @template T
+ * @param {Promise<T>} answer
+ * @param {(answer: T) => void} use
+ */
+async function awaitInDialog(answer, use) {
   const turn = ++asked;
   evidence.replaceChildren(html("p", "quiet", "Reading the evidence…"));
   dialog.showModal();
-  const parts = await cursor.then((c) => get("v1/explain", { cursor: c })).then(
-    (answer) => render(/** @type {Explanation} */ (answer)),
-    (error) => [html("p", "", reason(error))]);
-  if (turn === asked) evidence.replaceChildren(...parts);
+  try {
+    const value = await answer;
+    if (turn === asked) use(value);
+  } catch (error) {
+    if (turn === asked) evidence.replaceChildren(html("p", "", reason(error)));
+  }
+}
+
+/**
+ * Shows the verdict behind what holds among some processes, or else their newest.
+ * @param {string[]} processes
+ * @param {string} [rule]
+ */
+export function explainAmong(processes, rule) {
+  const query = [...processes.map((name) => ["process", name]), ...(rule ? [["rule", rule]] : [])];
+  return awaitInDialog(get("page/evidence", query), (answer) => go({ verdict: /** @type {{cursor: string}} */ (answer).cursor }));
 }
 
 /** @param {Explanation} e */
@@ -47,21 +67,27 @@ function render(e) {
   const parts = [
     html("h2", kind, html("span", "badge", kind), `${verdict.rule}: ${verdict.processes.slice(0, shownNames).join(" – ")}${more > 0 ? ` and ${count(more)} more` : ""}`),
     html("p", "quiet", html("code", "", e.when ?? ""), ` · from ${verdict.from}${verdict.to ? ` to ${verdict.to}` : ""}`),
+    ...(e.course ? [html("p", "course", e.course.text)] : []),
     html("p", "", e.why),
     ...(e.lanes?.length ? timeline(e, kind) : []),
     ...(e.notes ?? []).map((note) => html("p", "quiet", note)),
   ];
   if (verdict.intervals) {
     parts.push(table(["Process", "Incarnation / seq", "Start, by its own clock", "End", "State"],
-      verdict.intervals.map((i) => [i.process, `${i.incarnation} / ${i.seq}`, i.start, i.end ?? "still open", describeState(i.state)])));
+      verdict.intervals.map((i, n) => [i.process, `${i.incarnation} / ${i.seq}`, i.start, describeReach(e.reaches?.[n] ?? {}), describeState(i.state)])));
   }
   if (e.covers) {
     parts.push(html("p", "", `This verdict is folded, and stands for ${count(e.covered ?? 0)} violations. The first are:`),
       table(["From", "Certainty", "Intervals"], e.covers.map((v) => [v.from, v.certainty ?? "", (v.intervals ?? []).map((i) => `${i.process} #${i.seq}`).join(", ")])));
   }
   const files = e.trace && e.rules ? [download("trace.jsonl", e.trace), download("rules.yaml", e.rules)] : [];
-  return [...parts, html("p", "actions", ...files, html("code", "quiet", `skewmon explain ${verdict.cursor}`))];
+  const link = html("a", "", "Link to this evidence");
+  link.href = linkTo({ verdict: verdict.cursor });
+  return [...parts, html("p", "actions", ...files, link, html("code", "quiet", `skewmon explain ${verdict.cursor}`))];
 }
+
+/** @param {{until?: string, open?: boolean}} reach */
+const describeReach = ({ until, open }) => (until === undefined ? "expired" : open ? `still held at ${until}` : until);
 
 /**
  * Reads a duration as Go writes it, in nanoseconds.
@@ -126,4 +152,15 @@ dialog.addEventListener("click", (event) => {
   const { left, right, top, bottom } = dialog.getBoundingClientRect();
   const outside = event.clientX < left || event.clientX > right || event.clientY < top || event.clientY > bottom;
   if (event.target === dialog && outside) dialog.close();
+});
+
+dialog.addEventListener("close", () => {
+  if (dialog.open) return;
+  asked++;
+  if (address().verdict !== "") go({ verdict: "" });
+});
+
+follow("verdict", (cursor) => {
+  if (cursor === "") dialog.close();
+  else awaitInDialog(get("v1/explain", { cursor }), (answer) => evidence.replaceChildren(...render(/** @type {Explanation} */ (answer))));
 });

@@ -1,151 +1,198 @@
 // Polls the node's summary and keeps the page in step with it.
 
+import { address, follow, go } from "./address.js";
 import { drawClocks, drawVerdicts } from "./charts.js";
-import { byId, count, duration, html, plural } from "./dom.js";
-import { explain } from "./explain.js";
+import { byId, count, duration, fill, html, plural } from "./dom.js";
+import { explainAmong } from "./explain.js";
+import { choice, showStanding, updateVerdicts } from "./lists.js";
 import { NetworkMap } from "./network.js";
 import { get, reason } from "./request.js";
 
-/** @typedef {{cursor: string, kind: string, rule: string, processes: string[], others: number, from: string, note: string}} Row */
-/** @typedef {{address: string, up: boolean, leads: number, detail?: string}} Member */
-/** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean, ended?: boolean}} Wait */
+/** @typedef {{address: string, up: boolean, leads: number, version?: string, detail?: string}} Member */
 /** @typedef {{processes: number, predicates: number, violated: number, proven: number, uncertain: number, waiting: number, events: number}} Counts */
-/** @typedef {{ready: boolean, reason?: string, nodes: Member[], shards: number, rules: {version: number}, counts: Counts, waiting: Wait[]}} Status */
+/** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], rules: {version: number}, counts: Counts}} Status */
 /**
  * @typedef {object} View
  * @property {Status} status
- * @property {number} taken_ms
+ * @property {number} age_ms
  * @property {string} network
  * @property {string} edges
+ * @property {number[]} awaited
  * @property {import("./charts.js").Chart} chart
- * @property {Row[]} recent
+ * @property {import("./lists.js").List<import("./lists.js").Row>} now
+ * @property {import("./lists.js").List<import("./lists.js").Wait>} waits
  * @property {string} [counted_since]
  * @property {import("./charts.js").Clock[]} clocks
  * @property {number} epsilon_ns
  */
 
 const pollMilliseconds = 500;
-const listedRows = 25;
+/** A view is old once this long has passed since it was asked for. A frozen node gives no other sign. */
+const liveMilliseconds = 2500;
 const rateSamples = 8;
+const suggestedNames = 20;
 
 const element = (/** @type {string} */ id) => byId(id, HTMLElement);
+const search = byId("find", HTMLInputElement);
+const map = new NetworkMap(byId("network", HTMLCanvasElement), element("hover"), (a, b) => explainAmong([a, b]));
 
-const map = new NetworkMap(byId("network", HTMLCanvasElement), element("hover"), (a, b) =>
-  explain(get("page/edge", { a, b }).then((answer) => /** @type {{cursor: string}} */ (answer).cursor)));
-
-/** @type {Row[]} */
-let rows = [];
-let skippedOlder = false;
-let chosenKind = "";
+/** @type {View | undefined} */
+let view;
+/** When the view was asked for, and why the request after it failed, if it did. */
+let askedAt = 0;
+let failure = "";
 /** @type {{at: number, events: number}[]} */
 let samples = [];
 
-function showRows() {
-  const items = rows.filter((row) => chosenKind === "" || row.kind === chosenKind).slice(0, listedRows).map((row) => {
-    const time = html("time", "", row.from.slice(11, -1));
-    time.title = row.from;
-    const button = html("button", row.kind,
-      html("span", "badge", row.kind),
-      html("span", "name", row.processes.join(" – ") + (row.others > 0 ? ` and ${count(row.others)} more` : "")),
-      time,
-      html("span", "name quiet", `${row.rule} · ${row.note}`));
-    button.onclick = () => explain(Promise.resolve(row.cursor));
-    return html("li", "", button);
-  });
-  element("verdicts").replaceChildren(...(items.length > 0 ? items : [html("li", "quiet", skippedOlder ? "None lately. For older ones, use skewmon watch." : "None yet.")]));
+const answers = () => failure === "" && Date.now() - askedAt < liveMilliseconds;
+
+/** @param {Status} status */
+const upToDate = (status) => status.rules.version > 0 && !status.stale_shards;
+
+/** Says why the page cannot be taken at its word, if it cannot. */
+function trouble() {
+  if (!answers()) {
+    const since = view ? ` All that is shown is old: it dates from ${timeOfDay(askedAt - view.age_ms)}. Every node serves this page.` : "";
+    return `This node does not answer${failure && ` (${failure})`}.${since}`;
+  }
+  if (!view) return "";
+  const { ready, reason, shards, stale_shards: stale, slow_rules: slow } = view.status;
+  const figures = stale && stale.length < shards ? `The figures of ${stale.length} of ${shards} shards` : "The figures";
+  return [
+    ready ? "" : `This node is not ready: ${reason}.`,
+    upToDate(view.status) ? "" : `${figures} are old or missing.`,
+    slow ? `Judging lags behind the events, so what is shown for these rules is old: ${slow.join(", ")}.` : "",
+  ].filter(Boolean).join(" ");
+}
+
+/** @param {number} milliseconds */
+const timeOfDay = (milliseconds) => `${new Date(milliseconds).toISOString().slice(11, 19)} UTC`;
+
+/** The rate of events, from counts that were all up to date. */
+function eventRate() {
+  const [first, last] = [samples[0], samples[samples.length - 1]];
+  return samples.length < 2 ? undefined : Math.max(0, ((last.events - first.events) * 1000) / (last.at - first.at));
 }
 
 /**
  * @param {Counts} counts
- * @param {number} at When they were taken, in milliseconds.
+ * @param {boolean} live
  */
-function showTiles(counts, at) {
-  if (at !== samples.at(-1)?.at) samples = [...samples.slice(-rateSamples), { at, events: counts.events }];
-  const rate = Math.max(0, ((counts.events - samples[0].events) * 1000) / (at - samples[0].at || 1));
+function showTiles(counts, live) {
   const tiles = {
     "now-proven": counts.proven, "now-possible": counts.violated - counts.proven,
-    "now-uncertain": counts.uncertain, "now-waiting": counts.waiting, "event-rate": rate,
+    "now-uncertain": counts.uncertain, "now-waiting": counts.waiting, "event-rate": eventRate(),
   };
   for (const [id, value] of Object.entries(tiles)) {
-    element(id).textContent = count(value);
-    element(id).classList.toggle("zero", value === 0);
+    // An old zero would pass for good news.
+    element(id).textContent = value === undefined || (value === 0 && !live) ? "–" : count(value);
+    element(id).classList.toggle("zero", !value);
   }
 }
 
-/** @param {Member} member */
-function memberItem({ address, up, leads, detail }) {
-  const notes = [up ? "" : "down", leads > 0 ? `leads ${leads}` : "", detail ?? ""].filter(Boolean);
-  return html("li", !up ? "proven" : detail ? "possible" : "good", [address, ...notes].join(" · "));
+/** @param {Status} status */
+function showNodes({ node, nodes }) {
+  const items = nodes.map(({ address, up, leads, version, detail }) => {
+    let [kind, notes] = [!up ? "proven" : detail ? "likely" : "good", [up ? "" : "down", leads > 0 ? `leads ${leads}` : "", detail]];
+    if (!answers()) [kind, notes] = address === node ? ["proven", ["does not answer"]] : ["unknown", ["not known"]];
+    const link = html("a", "", [address, ...notes].filter(Boolean).join(" · "));
+    link.href = `//${address}/${location.search}`;
+    link.title = version ? `skewmon ${version}` : "";
+    return html("li", kind, link);
+  });
+  fill("nodes", items);
 }
 
-/** @param {Wait} wait */
-function waitItem(wait) {
-  const length = wait.for.replace(/(\.\d)\d+/, "$1");
-  const since = wait.never_seen ? "never seen" : wait.ended ? `ended ${length} ago` : `silent for ${length}`;
-  return html("li", "", html("span", "name", wait.process), html("span", "quiet", `${since} · holds back ${plural(wait.predicates, "predicate")}`));
+/** Shows the parts that change when a view grows old. */
+function showState() {
+  const live = view !== undefined && answers() && upToDate(view.status);
+  if (!live) samples = [];
+  const text = view || failure ? trouble() : "";
+  if (element("trouble").textContent !== text) element("trouble").textContent = text;
+  element("trouble").hidden = text === "";
+  document.body.classList.toggle("stale", !live);
+  map.live = live;
+  if (!view) return;
+  showNodes(view.status);
+  showTiles(view.status.counts, live);
+  showStanding(view.now, view.waits, live);
 }
 
 /** @param {View} view */
 function show(view) {
   const { status } = view;
+  const version = status.nodes.find((member) => member.address === status.node)?.version;
   element("summary").textContent = [
     plural(status.counts.processes, "process", "processes"), plural(status.counts.predicates, "predicate"),
-    `epsilon ${duration(view.epsilon_ns)}`, `rules version ${status.rules.version}`, plural(status.shards, "shard"),
+    `epsilon ${duration(view.epsilon_ns)}`, `rules version ${status.rules.version}`, plural(status.shards, "shard"), ...(version ? [`build ${version}`] : []),
   ].join(" · ");
-  element("nodes").replaceChildren(...status.nodes.map(memberItem));
-  element("waiting").replaceChildren(...(status.waiting.length > 0 ? status.waiting.map(waitItem) : [html("li", "quiet", "Nobody. Every predicate is advancing.")]));
-  showTiles(status.counts, view.taken_ms);
-  if (view.network === map.network.version) map.setColours(view.edges);
+  if (view.network === map.network.version) map.setColours(view.edges, view.awaited);
   const since = view.counted_since && view.counted_since > view.chart.start ? ` · partial before ${view.counted_since.slice(11, 19)}` : "";
   element("chart-note").textContent = drawVerdicts(byId("chart", SVGSVGElement), view.chart) + since;
   element("skew-note").textContent = drawClocks(byId("skew", SVGSVGElement), view.clocks, view.epsilon_ns);
-  rows = view.recent;
-  skippedOlder = view.counted_since !== undefined;
-  if (!element("verdicts").matches(":hover, :has(:focus-visible)")) showRows();
 }
 
 async function loadNetwork() {
   const network = /** @type {import("./network.js").Network} */ (await get("page/network"));
   map.setNetwork(network);
+  showSearch();
   element("network-note").textContent = (network.truncated ? `Only the first ${count(network.ends.length / 2)} edges are drawn. ` : "") +
     (map.places.wraps ? "Lines at the rim wrap round. " : "") +
-    "Thick lines hold now, and thin ones happened lately. Click one for its newest verdict; drag and scroll to move.";
+    "Thick lines hold now, and thin ones happened lately. Click one for its evidence; drag and scroll to move.";
+}
+
+function showSearch() {
+  const { process } = address();
+  const { names, version } = map.network;
+  element("names").replaceChildren(...names.filter((name) => name.includes(process)).slice(0, suggestedNames).map((name) => new Option(name)));
+  element("find-note").hidden = process === "" || version === "" || names.includes(process);
 }
 
 /**
- * @param {string} text
- * @param {boolean} stale Whether what the page shows is out of date.
+ * Notes the count of events, once for each view that the node has made.
+ * @param {View} view
  */
-function showTrouble(text, stale) {
-  element("trouble").textContent = text;
-  element("trouble").hidden = text === "";
-  document.body.classList.toggle("stale", stale);
+function sample({ status, age_ms: age }) {
+  const at = Date.now() - age;
+  if (at - (samples.at(-1)?.at ?? 0) > pollMilliseconds / 2) samples = [...samples.slice(-rateSamples), { at, events: status.counts.events }];
 }
 
-async function poll() {
+async function updateView() {
+  const began = Date.now();
   try {
-    const view = /** @type {View} */ (await get("page/view"));
-    if (view.network !== map.network.version) await loadNetwork();
-    showTrouble(view.status.ready ? "" : `This node is not ready: ${view.status.reason}`, false);
-    show(view);
+    const next = /** @type {View} */ (await get("page/view", choice()));
+    [view, askedAt, failure] = [next, began, ""];
+    sample(next);
+    showState();
+    if (next.network !== map.network.version) await loadNetwork();
+    show(next);
   } catch (error) {
-    showTrouble(`This node does not answer (${reason(error)}). Every node serves this page.`, true);
+    failure = reason(error);
+    showState();
   }
 }
 
-for (const tab of element("tabs").querySelectorAll("button")) {
-  tab.onclick = () => {
-    chosenKind = tab.value;
-    for (const other of element("tabs").children) other.setAttribute("aria-pressed", String(other === tab));
-    showRows();
-  };
+/** @param {() => Promise<void>} update */
+async function poll(update) {
+  for (;;) {
+    await update();
+    await new Promise((resolve) => setTimeout(resolve, pollMilliseconds));
+    // A hidden tab gets no frames, so it stops polling and the node can rest.
+    await new Promise(requestAnimationFrame);
+  }
 }
-const search = byId("find", HTMLInputElement);
-search.oninput = () => map.find(search.value);
 
-for (;;) {
-  await poll();
-  await new Promise((resolve) => setTimeout(resolve, pollMilliseconds));
-  // A hidden tab gets no frames, so it stops polling and the node can rest.
-  await new Promise(requestAnimationFrame);
-}
+const tabs = element("tabs").querySelectorAll("button");
+for (const tab of tabs) tab.onclick = () => go({ certainty: tab.value });
+search.oninput = () => go({ process: search.value });
+follow("certainty", (certainty) => {
+  for (const tab of tabs) tab.setAttribute("aria-pressed", String(tab.value === certainty));
+});
+follow("process", (process) => {
+  search.value = process;
+  map.find(process);
+  showSearch();
+});
+setInterval(showState, pollMilliseconds / 2);
+document.addEventListener("visibilitychange", showState);
+await Promise.all([poll(updateView), poll(updateVerdicts)]);

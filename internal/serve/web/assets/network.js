@@ -1,16 +1,22 @@
 // Draws the network on a canvas, and lets the user pan, zoom and pick an edge.
 
+import { grades } from "./dom.js";
 import { extent, layOut } from "./layout.js";
+import { shorten } from "./names.js";
 
 /** @typedef {{version: string, names: string[], ends: number[], truncated: boolean}} Network */
 
 /** An edge's byte holds its index in kinds, and above that its strength. */
-const kinds = ["clear", "waiting", "uncertain", "possible", "proven"];
+const kinds = ["clear", "waiting", ...grades];
 const kindMask = 7;
 const heatShift = 3;
 const maxHeat = 31;
-/** Names are drawn once an edge is this many pixels long. */
-const labelScale = 44;
+/** Once an edge is this many pixels long, every name that has room is drawn. Until then, only those in trouble are. */
+const labelScale = 20;
+const foundScale = 70;
+/** Names take up whole cells of this many pixels, and no cell has two. */
+const labelCell = 4;
+const labelHeight = 11;
 const pickPixels = 8;
 /** Short paths are much cheaper to stroke than one long one. */
 const pathEdges = 256;
@@ -22,6 +28,12 @@ export class NetworkMap {
   colours = new Uint8Array();
   /** The view: a place p is drawn at p * scale + shift. */
   view = { scale: 1, x: 0, y: 0, moved: false };
+  /** @type {string[]} */
+  labels = [];
+  /** @type {Set<number>} */
+  awaited = new Set();
+  live = false;
+  sought = "";
   found = -1;
   frame = 0;
 
@@ -42,12 +54,19 @@ export class NetworkMap {
   setNetwork(network) {
     this.network = network;
     this.places = layOut(network.names.length, network.ends);
-    this.found = -1;
-    this.fit();
+    this.labels = shorten(network.names);
+    this.colours = new Uint8Array();
+    this.awaited.clear();
+    if (this.view.moved && this.sought === "") this.redraw();
+    else this.find(this.sought);
   }
 
-  /** @param {string} base64 A byte for each edge. */
-  setColours(base64) {
+  /**
+   * @param {string} base64 A byte for each edge.
+   * @param {number[]} awaited The processes that are waited for.
+   */
+  setColours(base64, awaited) {
+    this.awaited = new Set(awaited);
     this.colours = Uint8Array.from(atob(base64), (c) => c.charCodeAt(0));
     this.redraw();
   }
@@ -58,17 +77,22 @@ export class NetworkMap {
    */
   find(text) {
     const { names } = this.network;
+    this.sought = text;
     this.found = names.indexOf(text);
     if (this.found < 0 && text !== "") this.found = names.findIndex((name) => name.includes(text));
     if (this.found < 0) this.fit();
-    else this.centre(this.places.x[this.found], this.places.y[this.found], Math.max(this.view.scale, labelScale), true);
+    else this.centre(this.places.x[this.found], this.places.y[this.found], Math.max(this.view.moved ? this.view.scale : this.fitScale(), foundScale), true);
+  }
+
+  fitScale() {
+    const [[left, right], [top, bottom]] = [extent(this.places.x), extent(this.places.y)];
+    const { clientWidth, clientHeight } = this.canvas;
+    return Math.min(Math.abs(Math.min((clientWidth - 16) / (right - left + 1), (clientHeight - 16) / (bottom - top + 1))), 220);
   }
 
   fit() {
     const [[left, right], [top, bottom]] = [extent(this.places.x), extent(this.places.y)];
-    const { clientWidth, clientHeight } = this.canvas;
-    const scale = Math.min((clientWidth - 16) / (right - left + 1), (clientHeight - 16) / (bottom - top + 1));
-    this.centre((left + right) / 2, (top + bottom) / 2, Math.min(Math.abs(scale), 220), false);
+    this.centre((left + right) / 2, (top + bottom) / 2, this.fitScale(), false);
   }
 
   /**
@@ -125,7 +149,7 @@ export class NetworkMap {
     this.canvas.style.cursor = edge < 0 ? "" : "pointer";
     if (edge < 0) return;
     const colour = this.colours[edge] ?? 0;
-    const when = colour >> heatShift === maxHeat ? "now" : "lately";
+    const when = !this.live ? "when last known" : colour >> heatShift === maxHeat ? "now" : "lately";
     this.tip.textContent = `${this.endNames(edge).join(" – ")}: ${colour ? `${kinds[colour & kindMask]} ${when}` : "nothing lately"}`;
   }
 
@@ -217,24 +241,65 @@ export class NetworkMap {
     const y = this.places.y.map((value) => value * this.view.scale + this.view.y);
     const { clientWidth, clientHeight } = this.canvas;
     const radius = Math.min(this.view.scale / 11, 6);
-    pen.font = `11px ${style.fontFamily}`;
-    pen.textAlign = "center";
+    const [plain, bright, waiting] = ["--quiet", "--text", "--waiting"].map((name) => style.getPropertyValue(name));
+    const inView = [...x.keys()].filter((i) => x[i] >= 0 && y[i] >= 0 && x[i] <= clientWidth && y[i] <= clientHeight);
+    for (const i of inView) {
+      const size = i === this.found ? 8 : this.awaited.has(i) ? Math.max(radius, 5) : radius;
+      if (size < 1) continue;
+      pen.fillStyle = this.awaited.has(i) ? waiting : i === this.found ? bright : plain;
+      pen.beginPath();
+      pen.arc(x[i], y[i], size, 0, 2 * Math.PI);
+      pen.fill();
+    }
+    pen.font = `${labelHeight}px ${style.fontFamily}`;
     pen.strokeStyle = style.getPropertyValue("--panel");
-    pen.lineWidth = 4;
+    pen.lineWidth = 3;
     pen.lineJoin = "round";
     pen.setLineDash([]);
-    const [plain, bright] = [style.getPropertyValue("--quiet"), style.getPropertyValue("--text")];
-    this.network.names.forEach((name, i) => {
-      const found = i === this.found;
-      if ((radius < 1 && !found) || x[i] < 0 || y[i] < 0 || x[i] > clientWidth || y[i] > clientHeight) return;
-      pen.fillStyle = found ? bright : plain;
-      pen.beginPath();
-      pen.arc(x[i], y[i], found ? 8 : radius, 0, 2 * Math.PI);
-      pen.fill();
-      if (this.view.scale < labelScale && !found) return;
-      const label = name.length > 20 ? name.slice(0, 19) + "…" : name;
-      pen.strokeText(label, x[i], y[i] + 20);
-      pen.fillText(label, x[i], y[i] + 20);
-    });
+    const urgency = this.urgencies();
+    const named = inView.filter((i) => urgency[i] > 0 || this.view.scale >= labelScale).sort((a, b) => urgency[b] - urgency[a]);
+    const taken = new Set();
+    for (const i of named) {
+      const label = i === this.found ? this.network.names[i] : this.labels[i];
+      const { width } = pen.measureText(label);
+      const left = Math.max(Math.min(x[i] - width / 2, clientWidth - width), 0);
+      const gap = i === this.found ? 8 : radius;
+      const top = [y[i] + gap + 1, y[i] - gap - labelHeight - 3].find((top) => reserve(taken, left, top, width));
+      if (top === undefined) continue;
+      pen.fillStyle = urgency[i] > 0 ? bright : plain;
+      pen.strokeText(label, left, top + labelHeight);
+      pen.fillText(label, left, top + labelHeight);
+    }
   }
+
+  /** Ranks the processes for their names to be drawn: the one sought, and then by what holds now. */
+  urgencies() {
+    const { names, ends } = this.network;
+    const urgency = Uint8Array.from(names, (_, i) => (i === this.found ? kinds.length : Number(this.awaited.has(i))));
+    ends.forEach((end, i) => {
+      const colour = this.colours[i >> 1] ?? 0;
+      if (colour >> heatShift === maxHeat && kinds[colour & kindMask] !== "waiting") urgency[end] = Math.max(urgency[end], colour & kindMask);
+    });
+    return urgency;
+  }
+}
+
+/**
+ * Takes the cells under a name, unless any is taken already.
+ * @param {Set<number>} taken
+ * @param {number} left
+ * @param {number} top
+ * @param {number} width
+ */
+function reserve(taken, left, top, width) {
+  const cells = [];
+  for (let row = Math.round(top / labelCell); row < Math.round((top + labelHeight) / labelCell); row++) {
+    for (let column = Math.floor(left / labelCell); column <= (left + width) / labelCell; column++) {
+      const cell = row * 1e5 + column;
+      if (taken.has(cell)) return false;
+      cells.push(cell);
+    }
+  }
+  for (const cell of cells) taken.add(cell);
+  return true;
 }

@@ -2,6 +2,8 @@
 
 import { byId } from "./dom.js";
 
+/** @typedef {Record<string, string> | string[][]} Query */
+
 const timeout = 10_000;
 
 /**
@@ -35,7 +37,7 @@ function askForToken() {
 /**
  * Returns an answer's text, or throws the node's reason.
  * @param {string} path
- * @param {Record<string, string>} [query]
+ * @param {Query} [query]
  * @returns {Promise<string>}
  */
 async function getText(path, query = {}) {
@@ -48,13 +50,17 @@ async function getText(path, query = {}) {
     await askForToken();
     return getText(path, query);
   }
-  if (!response.ok) throw new Error((await response.json()).message);
+  if (!response.ok) {
+    // A proxy's own errors are not JSON.
+    const refusal = await response.json().catch(() => ({ message: `${response.status} ${response.statusText}` }));
+    throw new Error(refusal.message);
+  }
   return response.text();
 }
 
 /**
  * @param {string} path
- * @param {Record<string, string>} [query]
+ * @param {Query} [query]
  */
 export const get = async (path, query) => parseExactly(await getText(path, query));
 

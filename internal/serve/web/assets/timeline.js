@@ -122,9 +122,11 @@ function drawLane(lane, y, x) {
       svg("text", { class: bar.cited ? "on-mark" : "", x: start + 6, y: y + 4 }, fit(state, end - start - 8)),
     ];
   });
+  const name = lane.process + (lane.relay ? " (relay)" : "");
   const ends = new Set(lane.intervals.filter((bar) => bar.cited).flatMap((bar) => [bar.start, bar.end]));
   return [
-    svg("text", { class: "lane", x: 0, y: y + 4 }, fit(lane.process + (lane.relay ? " (relay)" : ""), left - 14), svg("title", {}, lane.process)),
+    // A long name goes above its lane, since two that were cut could look alike.
+    svg("text", { class: "lane", x: 0, y: name === fit(name, left - 14) ? y + 4 : y - barHeight / 2 - 5 }, name),
     svg("line", { class: "grid", x1: left, x2: right, y1: y, y2: y }),
     ...bars,
     ...lane.events.flatMap((point, i) => drawPoint(point, y + barHeight / 2, x, ends.size === 0 || ends.has(i))),

@@ -1,0 +1,51 @@
+// The page's address holds its filter and its open evidence, so that a link, a
+// reload or the back button shows the same.
+
+/** @typedef {{process: string, certainty: string, verdict: string}} Address */
+
+const changes = new EventTarget();
+
+/** @returns {Address} */
+export function address() {
+  const query = new URLSearchParams(location.search);
+  return { process: query.get("process") ?? "", certainty: query.get("certainty") ?? "", verdict: query.get("verdict") ?? "" };
+}
+
+/**
+ * Returns the page's address with some parts changed.
+ * @param {Partial<Address>} change
+ */
+export function linkTo(change) {
+  const url = new URL(location.href);
+  url.search = String(new URLSearchParams(Object.entries({ ...address(), ...change }).filter(([, value]) => value !== "")));
+  return url.href;
+}
+
+/**
+ * Changes the address. Only opening and closing evidence are steps in the history.
+ * @param {Partial<Address>} change
+ */
+export function go(change) {
+  const link = linkTo(change);
+  if (link === location.href) return;
+  if ("verdict" in change) history.pushState(null, "", link);
+  else history.replaceState(null, "", link);
+  changes.dispatchEvent(new Event("change"));
+}
+
+/**
+ * Calls the listener now, and whenever that part of the address changes.
+ * @param {keyof Address} part
+ * @param {(value: string) => void} listener
+ */
+export function follow(part, listener) {
+  let last = address()[part];
+  const check = () => {
+    if (address()[part] === last) return;
+    last = address()[part];
+    listener(last);
+  };
+  changes.addEventListener("change", check);
+  addEventListener("popstate", check);
+  listener(last);
+}

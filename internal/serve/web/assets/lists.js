@@ -1,0 +1,123 @@
+// The lists: what holds now, the newest verdicts, and who is waited for.
+
+import { address, go, linkTo } from "./address.js";
+import { byId, count, fill, html, plural } from "./dom.js";
+import { explainAmong } from "./explain.js";
+import { get, reason } from "./request.js";
+
+/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, from?: string, note: string}} Row */
+/** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean, ended?: boolean}} Wait */
+/**
+ * @template T
+ * @typedef {{items: T[], more: number, partial: boolean}} List
+ */
+
+const listedVerdicts = 25;
+
+/** The part of the address that narrows the lists. */
+export const choice = () => ({ process: address().process, certainty: address().certainty });
+
+/** @param {string} text */
+const remark = (text) => html("li", "quiet", text);
+
+/**
+ * Gives the time of day, or the date too for another day.
+ * @param {string} time
+ */
+const clockTime = (time) => (time.startsWith(new Date().toISOString().slice(0, 10)) ? "" : `${time.slice(0, 10)} `) + time.slice(11, -1);
+
+/**
+ * @param {Row} row
+ * @param {HTMLElement} control
+ * @param {string} when
+ */
+function rowItem(row, control, when) {
+  control.className = `row ${row.kind}`;
+  control.append(
+    html("span", "badge", row.kind),
+    html("span", "name", row.processes.join(" – ") + (row.others > 0 ? ` and ${count(row.others)} more` : "")),
+    html("span", "detail quiet", html("span", "name", [row.rule, row.note].filter(Boolean).join(" · ")), html("time", "", when)));
+  return html("li", "", control);
+}
+
+/** @param {Row} row */
+function nowItem(row) {
+  const button = html("button", "");
+  button.onclick = () => explainAmong(row.processes, row.rule);
+  return rowItem(row, button, row.from ? `since ${clockTime(row.from).slice(0, -6)}` : "");
+}
+
+/** @param {Row} row */
+function verdictItem(row) {
+  const link = html("a", "");
+  link.href = linkTo({ verdict: row.cursor });
+  link.onclick = (event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    go({ verdict: row.cursor });
+  };
+  return rowItem(row, link, clockTime(row.from ?? ""));
+}
+
+/** @param {Wait} wait */
+function waitItem(wait) {
+  const length = wait.for.replace(/(\.\d)\d+/, "$1");
+  const since = wait.never_seen ? "never seen" : wait.ended ? `ended ${length} ago` : `silent for ${length}`;
+  return html("li", "", html("span", "name", wait.process), html("span", "quiet", `${since} · holds back ${plural(wait.predicates, "predicate")}`));
+}
+
+/**
+ * Shows a list, and says what it leaves out.
+ * @template T
+ * @param {string} id
+ * @param {List<T>} list
+ * @param {(item: T) => HTMLElement} draw
+ * @param {string} none What an empty list means.
+ */
+function showList(id, { items, more, partial }, draw, none) {
+  byId(`${id}-note`, HTMLElement).textContent = more > 0 ? `first ${items.length} of ${partial ? "over " : ""}${count(items.length + more)}` : "";
+  const rest = more > 0 ? `and ${partial ? "over " : ""}${count(more)} more` : partial ? "There may be more: too many to search." : items.length > 0 ? "" : none;
+  fill(id, [...items.map(draw), ...(rest === "" ? [] : [remark(rest)])]);
+}
+
+/**
+ * @param {List<Row>} now
+ * @param {List<Wait>} waits
+ * @param {boolean} live Only then is an empty list good news.
+ */
+export function showStanding(now, waits, live) {
+  const { process, certainty } = choice();
+  showList("now", now, nowItem, !live ? "Not known." : process || certainty ? "None that matches the filter." : "Nothing.");
+  showList("waiting", waits, waitItem, !live ? "Not known." : process ? `Not for ${process}.` : "Nobody.");
+}
+
+/** The newest verdicts for one choice, and the cursor up to which they were sought. */
+let newest = { choice: "", rows: /** @type {Row[]} */ ([]), cursor: "", cut: false };
+
+/** Fetches the verdicts that are new, or all again if the choice has changed. */
+export async function updateVerdicts() {
+  const chosen = JSON.stringify(choice());
+  if (chosen !== newest.choice) {
+    newest = { choice: chosen, rows: [], cursor: "", cut: false };
+    fill("verdicts", [remark("Searching…")]);
+  }
+  const known = newest;
+  const note = byId("verdicts-note", HTMLElement);
+  try {
+    const found = /** @type {{rows: Row[], cursor: string, cut: boolean}} */ (await get("page/verdicts", { ...choice(), after: known.cursor }));
+    if (known !== newest) return;
+    // After a search that was cut short, the older rows would seem to follow on.
+    const rows = [...found.rows, ...(found.cut ? [] : known.rows)].slice(0, listedVerdicts);
+    newest = { choice: chosen, rows, cursor: found.cursor, cut: found.cut || known.cut };
+  } catch (error) {
+    // The cursor may be that of a cluster which has since been replaced.
+    newest = { ...newest, rows: [], cursor: "" };
+    note.textContent = `not up to date: ${reason(error)}`;
+    return;
+  }
+  const held = known.rows.length > 0 && byId("verdicts", HTMLElement).matches(":hover, :has(:focus-visible)");
+  note.textContent = held ? "held while you point at it" : "times are UTC";
+  if (held) return;
+  const rest = newest.rows.length === listedVerdicts ? [] : newest.cut ? ["For older ones, use skewmon watch."] : newest.rows.length === 0 ? ["None."] : [];
+  fill("verdicts", [...newest.rows.map(verdictItem), ...rest.map(remark)]);
+}

@@ -1,0 +1,145 @@
+package web
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+const (
+	listedNow, listedWaits, listedVerdicts = 50, 50, 25
+	rowProcesses                           = 3
+)
+
+// row is one predicate or verdict in a list.
+type row struct {
+	Cursor    string   `json:"cursor,omitempty"`
+	Kind      string   `json:"kind"`
+	Rule      string   `json:"rule"`
+	Processes []string `json:"processes"`
+	// Others counts the processes left out.
+	Others int      `json:"others"`
+	From   api.Time `json:"from,omitempty"`
+	Note   string   `json:"note"`
+}
+
+func newRow(grade api.Grade, rule string, processes []string) row {
+	shown := min(len(processes), rowProcesses)
+	return row{Kind: grade.String(), Rule: rule, Processes: processes[:shown], Others: len(processes) - shown}
+}
+
+// list is the start of a longer one.
+type list[T any] struct {
+	Items []T `json:"items"`
+	More  int `json:"more"`
+	// Partial says that it was drawn from a list that was itself cut short.
+	Partial bool `json:"partial"`
+}
+
+func firstOf[T any](all []T, limit int, partial bool) list[T] {
+	shown := min(len(all), limit)
+	return list[T]{append([]T{}, all[:shown]...), len(all) - shown, partial}
+}
+
+// choice is what a page has been asked to show. Empty fields choose all.
+type choice struct{ process, certainty string }
+
+func readChoice(r *http.Request) choice {
+	return choice{r.FormValue("process"), r.FormValue("certainty")}
+}
+
+func (c choice) includes(processes ...string) bool {
+	return c.process == "" || slices.Contains(processes, c.process)
+}
+
+func (c choice) shows(grade api.Grade) bool {
+	return c.certainty == "" || c.certainty == grade.String()
+}
+
+func (c choice) filter() api.Filter {
+	filter := api.Filter{}.OnlyGrades(c.shows)
+	if c.process != "" {
+		filter.Processes = []string{c.process}
+	}
+	return filter
+}
+
+// troubled lists the predicates that are violated or uncertain now, worst first.
+func troubled(status *api.Status) []api.PredicateStatus {
+	return slices.Concat(status.Violated, status.Uncertain)
+}
+
+func (c choice) now(status *api.Status) list[row] {
+	var rows []row
+	all := troubled(status)
+	for _, p := range all {
+		if c.includes(p.Processes...) && c.shows(p.Grade()) {
+			r := newRow(p.Grade(), p.Rule, p.Processes)
+			r.From, r.Note = p.Since, p.Reason
+			rows = append(rows, r)
+		}
+	}
+	return firstOf(rows, listedNow, len(all) < status.Counts.Violated+status.Counts.Uncertain)
+}
+
+func (c choice) waits(status *api.Status) list[api.Wait] {
+	waits := slices.DeleteFunc(slices.Clone(status.Waiting), func(w api.Wait) bool { return !c.includes(w.Process) })
+	return firstOf(waits, listedWaits, len(status.Waiting) == statusLimit)
+}
+
+// serveVerdicts gives the newest chosen verdicts since the page last asked. They come
+// from the log, so a flood of other verdicts cannot push them out.
+func (m *monitor) serveVerdicts(w http.ResponseWriter, r *http.Request) error {
+	found, err := m.backend.Newest(r.Context(), api.Search{Filter: readChoice(r).filter(), After: r.FormValue("after"), Limit: listedVerdicts})
+	if err != nil {
+		return err
+	}
+	rows := make([]row, len(found.Verdicts))
+	for i, v := range found.Verdicts {
+		rows[i] = newRow(api.GradeOf(&v.Verdict), v.Rule, v.Processes)
+		rows[i].Cursor, rows[i].From, rows[i].Note = v.Cursor, api.Time(v.From), note(&v.Verdict)
+	}
+	api.WriteJSON(w, map[string]any{"rows": rows, "cursor": found.Cursor, "cut": found.Cut})
+	return nil
+}
+
+func note(v *verdict.Verdict) string {
+	switch {
+	case v.Status == verdict.Uncertain:
+		return v.Reason.String()
+	case v.Folded:
+		return "folded"
+	default:
+		return jsonl.Basis(v.Measured)
+	}
+}
+
+// serveEvidence gives the cursor of the verdict behind the worst that holds now among
+// some processes, under one rule if that is given. If all is well there, it gives their newest trouble.
+func (m *monitor) serveEvidence(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	search := api.Search{Filter: api.Filter{Rules: query["rule"]}.WithoutClear(), Among: query["process"], Limit: 1}
+	for _, p := range troubled(m.currentView(r.Context()).whole) {
+		absent := func(name string) bool { return !slices.Contains(p.Processes, name) }
+		if search.Filter.Predicate(&verdict.Predicate{Rule: p.Rule}) && !slices.ContainsFunc(search.Among, absent) {
+			violated := p.Grade() != api.GradeUncertain
+			search.Filter = api.Filter{Rules: []string{p.Rule}}.OnlyGrades(func(g api.Grade) bool { return (g != api.GradeUncertain) == violated })
+			break
+		}
+	}
+	found, err := m.backend.Newest(r.Context(), search)
+	switch {
+	case err != nil:
+		return err
+	case len(found.Verdicts) > 0:
+		api.WriteJSON(w, map[string]string{"cursor": found.Verdicts[0].Cursor})
+		return nil
+	case found.Cut:
+		return api.Errorf(api.CodeNotFound, "These processes have no recent violation or uncertainty. For older ones, use skewmon watch --process.")
+	default:
+		return api.Errorf(api.CodeNotFound, "No violation or uncertainty of these processes is in the history that is kept.")
+	}
+}
