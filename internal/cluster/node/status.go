@@ -177,6 +177,7 @@ func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ er
 			part.Counts.Events -= min(copied, part.Counts.Events)
 		}
 	}
+	part.Slow = h.Machine.Slow()
 	skewed := listTroubled(&part, report.Troubled)
 	part.Violated, part.Uncertain = worstViolations(part.Violated, limit), firstOf(part.Uncertain, limit)
 	for _, wait := range report.Waits {

@@ -30,3 +30,9 @@ func (m *Machine) Running() (names []string) {
 	})
 	return names
 }
+
+// Slow names the rules whose verdicts are late for want of time to judge them.
+func (m *Machine) Slow() (names []string) {
+	m.inspect(func(d *detect.Detector) { names = d.Slow() })
+	return names
+}
