@@ -226,6 +226,27 @@ func TestFollowsARedirect(t *testing.T) {
 	eventually(t, "the first connection to close", func() bool { return c.nodes[0].server.Stats().Connections == 0 })
 }
 
+// In an outage of its shard the client asks its first nodes where the shard is. Its own
+// node then stays unready, as one does that is being refilled.
+func TestLeavesANodeThatOnlyRedirectsForAnyOfItsShard(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	p, first := c.connect("a"), c.nodes[0]
+	holders := []*node{c.add(), c.add(), c.add()}
+	first.refuseWith(func(*event.Frame) wire.Outcome { return wire.Outcome{Code: wire.Moved, Nodes: c.addrs[1:]} })
+	save(t, p, 1)
+	own := c.nodeOf(p)
+	for _, n := range holders {
+		n.unready.Store(true)
+	}
+	eventually(t, "the first node to be asked", func() bool { return p.Status().Node == first.addr })
+	for _, n := range holders {
+		n.unready.Store(n == own)
+	}
+	save(t, p, 2)
+	c.wantStates("a", 1, 2)
+}
+
 func TestCarriesOnInANewIncarnation(t *testing.T) {
 	for name, fault := range map[string]func(map[string]*history){
 		"sealed":    func(all map[string]*history) { all["a"].sealed = true },

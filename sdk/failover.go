@@ -105,6 +105,12 @@ func (l *link) watch(ctx context.Context, s *session, homing time.Duration) *ses
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
 	ailing := func() bool { return s.untilAiling() <= 0 }
+	// glance looks for a while, unless s comes to need a successor first.
+	glance := func(look search) *session {
+		giveUp := time.Now().Add(time.Second)
+		look.wanted = func() bool { return !ailing() && time.Now().Before(giveUp) }
+		return l.find(ctx, look)
+	}
 	for homeAt := time.Now().Add(homing + rand.N(homing)); sleep(ctx, max(s.untilAiling(), time.Millisecond)); {
 		switch {
 		case ailing():
@@ -123,10 +129,13 @@ func (l *link) watch(ctx context.Context, s *session, homing time.Duration) *ses
 				return next
 			}
 			next.stop()
+		case !slices.Contains(l.addrs, s.addr):
+			// A fallback node only says where the shard is. Any of the shard's own is better.
+			if next := glance(search{addrs: append([]string{l.home}, l.others...), stagger: l.rescue(s).stagger}); next != nil {
+				return next
+			}
 		case s.addr != l.home && time.Now().After(homeAt):
-			giveUp := time.Now().Add(time.Second)
-			wanted := func() bool { return !ailing() && time.Now().Before(giveUp) }
-			if next := l.find(ctx, search{addrs: []string{l.home}, picky: true, wanted: wanted}); next != nil {
+			if next := glance(search{addrs: []string{l.home}, picky: true}); next != nil {
 				return next
 			}
 			homeAt = time.Now().Add(homing + rand.N(homing))
