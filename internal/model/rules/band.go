@@ -68,8 +68,8 @@ func limitedDifference(l *lowering, e ast.Expr) (slot int, minuends sides, limit
 func (m *band) Reach() Class { return 1 }
 
 func (m *band) Class(s event.State) Class {
-	if m.matcher.Class(s) == Never {
-		return Never
+	if class := m.matcher.Class(s); class == Never || class == Wild {
+		return class
 	}
 	v := m.load(&m.a, s)[m.slot]
 	// The margins keep rounding and overflow from parting two near numbers.

@@ -11,16 +11,11 @@ import (
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/ext"
-	"cel.dev/cel-go/interpreter"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Limits on one condition. Cost is in CEL's own units, about one an operation.
-const (
-	maxWhenRunes = 4096
-	maxCost      = 100_000
-)
+const maxWhenRunes = 4096
 
 var pairEnv, oneEnv = environment("a", "b"), environment("p")
 
@@ -28,7 +23,6 @@ func environment(variables ...string) func() (*cel.Env, error) {
 	return sync.OnceValues(func() (*cel.Env, error) {
 		options := []cel.EnvOption{
 			cel.ParserExpressionSizeLimit(maxWhenRunes), cel.CrossTypeNumericComparisons(true), ext.Math(),
-			cel.ASTValidators(cel.ValidateRegexLiterals()),
 		}
 		for _, name := range variables {
 			options = append(options, cel.Variable(name, cel.MapType(cel.StringType, cel.DynType)))
@@ -41,6 +35,7 @@ func environment(variables ...string) func() (*cel.Env, error) {
 type condition struct {
 	tree    ast.Expr
 	program cel.Program
+	bound   costBound
 }
 
 // Problems lists what is wrong with the rule's condition, if anything.
@@ -51,16 +46,42 @@ func (r *Rule) Problems() []string {
 
 // compile checks when, and returns either its condition or what is wrong.
 func compile(when string, over Scope) (*condition, []string) {
-	newEnv, hint := pairEnv, "a.FIELD and b.FIELD"
+	newEnv := pairEnv
 	if over == All {
-		newEnv, hint = oneEnv, "p.FIELD"
+		newEnv = oneEnv
 	}
 	env, err := newEnv()
 	if err != nil {
 		return nil, []string{err.Error()}
 	}
-	checked, issues := env.Compile(when)
-	var problems []string
+	parsed, issues := env.Parse(when)
+	if issues.Err() != nil {
+		return nil, describe(issues, over)
+	}
+	undo := untype(parsed.NativeRep())
+	checked, issues := env.Check(parsed)
+	if issues.Err() != nil {
+		return nil, describe(issues, over)
+	}
+	c := &condition{tree: checked.NativeRep().Expr()}
+	if c.program, err = env.Program(checked, cel.CustomDecoratorV2(replaceFunctions())); err != nil {
+		return nil, []string{err.Error()}
+	}
+	undo()
+	if err := vet(checked); err != nil {
+		return nil, []string{err.Error()}
+	}
+	if c.bound, err = boundCost(c.tree); err != nil {
+		return nil, []string{err.Error()}
+	}
+	return c, nil
+}
+
+func describe(issues *cel.Issues, over Scope) (problems []string) {
+	hint := "a.FIELD and b.FIELD"
+	if over == All {
+		hint = "p.FIELD"
+	}
 	for _, issue := range issues.Errors() {
 		message := strings.TrimSuffix(issue.Message, " (in container '')")
 		if strings.HasPrefix(message, "undeclared reference") {
@@ -68,34 +89,22 @@ func compile(when string, over Scope) (*condition, []string) {
 		}
 		problems = append(problems, fmt.Sprintf("column %d: %s", max(issue.Location.Column(), 0)+1, message))
 	}
-	if problems != nil {
-		return nil, problems
-	}
-	c, err := plan(env, checked)
-	if err != nil {
-		return nil, []string{err.Error()}
-	}
-	return c, nil
+	return problems
 }
 
-func plan(env *cel.Env, checked *cel.Ast) (*condition, error) {
-	if t := checked.OutputType(); t.Kind() != types.BoolKind && t.Kind() != types.DynKind {
-		return nil, fmt.Errorf("the condition must be true or false, but it is of type %s", t)
-	}
+// vet refuses what CEL allows and a cluster cannot.
+func vet(checked *cel.Ast) error {
 	tree := ast.NavigateAST(checked.NativeRep())
-	if slices.ContainsFunc(ast.MatchDescendants(tree, ast.KindMatcher(ast.CallKind)), readsZoneFiles) {
-		return nil, errors.New(`a time zone must be "UTC" or an offset such as "+02:00", since nodes may differ on what a name means`)
+	all := func(kind ast.ExprKind) []ast.NavigableExpr { return ast.MatchDescendants(tree, ast.KindMatcher(kind)) }
+	switch t := checked.OutputType(); {
+	case t.Kind() != types.BoolKind && t.Kind() != types.DynKind:
+		return fmt.Errorf("the condition must be true or false, but it is of type %s", t)
+	case slices.ContainsFunc(all(ast.CallKind), readsZoneFiles):
+		return errors.New(`a time zone must be "UTC" or an offset such as "+02:00", since nodes may differ on what a name means`)
+	case len(all(ast.StructKind)) > 0:
+		return errors.New("a condition may not build a protobuf message")
 	}
-	options := []cel.ProgramOption{cel.OptimizeRegex(interpreter.MatchesRegexOptimization)}
-	for _, loop := range ast.MatchDescendants(tree, ast.KindMatcher(ast.ComprehensionKind)) {
-		if checked.NativeRep().GetType(loop.AsComprehension().IterRange().ID()).Kind() != types.ListKind {
-			return nil, errors.New("a loop must be over a list, since replicas would visit a map in different orders")
-		}
-		// Counting slows evaluation, and without a loop the size limits bound the cost.
-		options = append(options[:1], cel.CostLimit(maxCost))
-	}
-	program, err := env.Program(checked, options...)
-	return &condition{checked.NativeRep().Expr(), program}, err
+	return nil
 }
 
 // readsZoneFiles reports whether e is a call such as t.getHours("Local"), for which
@@ -110,9 +119,9 @@ func readsZoneFiles(e ast.NavigableExpr) bool {
 }
 
 // eval runs CEL itself. The variable p is the same as a.
-func (c *condition) eval(a, b event.State) (bool, error) {
+func (c *condition) eval(a, b event.State, patterns *budget) (bool, error) {
 	first := object(a)
-	result, _, err := c.program.Eval(map[string]any{"a": first, "p": first, "b": object(b)})
+	result, _, err := c.program.Eval(map[string]any{"a": first, "p": first, "b": object(b), budgetName: patterns})
 	if err != nil {
 		return false, err
 	}

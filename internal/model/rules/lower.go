@@ -44,9 +44,9 @@ var (
 
 // lowering gives each field that a condition reads a slot.
 type lowering struct {
-	fields []string
-	// terms counts what was lowered, and partial says that something could not be.
-	terms   int
+	fields    []string
+	variables scope[*value]
+	// partial says that something is always left to CEL.
 	partial bool
 }
 
@@ -59,7 +59,9 @@ func (l *lowering) leave() term {
 func constant(v value) term { return func(_, _ []value) value { return v } }
 
 func (l *lowering) lower(e ast.Expr) term {
-	l.terms++
+	if variable, ok := l.variables.find(e.AsIdent()); ok {
+		return func(_, _ []value) value { return *variable }
+	}
 	if side, slot, ok := l.field(e); ok {
 		return readField(side, slot, e.Kind() == ast.SelectKind && e.AsSelect().IsTestOnly())
 	}
@@ -68,6 +70,8 @@ func (l *lowering) lower(e ast.Expr) term {
 		return constant(literal(e))
 	case ast.CallKind:
 		return l.call(e.AsCall())
+	case ast.ComprehensionKind:
+		return l.loop(e.AsComprehension())
 	default:
 		return l.leave()
 	}
@@ -103,6 +107,9 @@ func (l *lowering) field(e ast.Expr) (side sides, slot int, ok bool) {
 	if state == nil || state.Kind() != ast.IdentKind || reads(state) == 0 {
 		return 0, 0, false
 	}
+	if _, hidden := l.variables.find(state.AsIdent()); hidden {
+		return 0, 0, false
+	}
 	if slot = slices.Index(l.fields, name); slot < 0 {
 		slot, l.fields = len(l.fields), append(l.fields, name)
 	}
@@ -125,10 +132,18 @@ func readField(side sides, slot int, presence bool) term {
 	}
 }
 
-func (l *lowering) call(call ast.CallExpr) term {
-	name, args := call.FunctionName(), call.Args()
+// operands lists a call's arguments, after its receiver if it has one.
+func operands(call ast.CallExpr) []ast.Expr {
 	if call.IsMemberFunction() {
-		args = slices.Concat([]ast.Expr{call.Target()}, args)
+		return slices.Concat([]ast.Expr{call.Target()}, call.Args())
+	}
+	return call.Args()
+}
+
+func (l *lowering) call(call ast.CallExpr) term {
+	name, args := call.FunctionName(), operands(call)
+	if name == operators.In && args[1].Kind() == ast.ListKind {
+		return member(l.lower(args[0]), l.list(args[1]))
 	}
 	terms := make([]term, len(args))
 	for i, arg := range args {
@@ -139,8 +154,6 @@ func (l *lowering) call(call ast.CallExpr) term {
 		return logical(terms[0], terms[1], name == operators.LogicalOr)
 	case name == operators.Conditional:
 		return conditional(terms[0], terms[1], terms[2])
-	case name == operators.In && args[1].Kind() == ast.ListKind:
-		return member(terms[0], args[1].AsList().Elements())
 	case ordering:
 		return compare(terms[0], terms[1], results)
 	case len(terms) == 1 && unary[name] != nil:
@@ -189,29 +202,26 @@ func compare(x, y term, results [3]bool) term {
 	}
 }
 
-// member lowers `in` for a list of constants.
-func member(x term, list []ast.Expr) term {
-	items := make([]value, len(list))
-	for i, e := range list {
-		if items[i] = literal(e); items[i].Kind == unsure {
-			return constant(noValue)
-		}
-	}
-	return func(a, b []value) value {
-		v := x(a, b)
-		if v.Kind >= unsure {
-			return noValue
-		}
-		return boolean(slices.ContainsFunc(items, func(item value) bool { return is(equal(v, item), true) }))
-	}
-}
-
 // arguments returns those of e if it calls the function, or else nil.
 func arguments(e ast.Expr, function string) []ast.Expr {
 	if e.Kind() == ast.CallKind && e.AsCall().FunctionName() == function {
 		return e.AsCall().Args()
 	}
 	return nil
+}
+
+// readsWhole gives a slot to every field that e names, and reports whether it also
+// uses a state in some other way.
+func (l *lowering) readsWhole(e ast.Expr) bool {
+	otherUses := 0
+	ast.PreOrderVisit(e, ast.NewExprVisitor(func(e ast.Expr) {
+		if _, _, ok := l.field(e); ok {
+			otherUses--
+		} else if e.Kind() == ast.IdentKind && reads(e) != 0 {
+			otherUses++
+		}
+	}))
+	return otherUses > 0
 }
 
 // conjuncts splits e at its outermost &&s.
@@ -224,7 +234,7 @@ func conjuncts(e ast.Expr) []ast.Expr {
 
 func reads(e ast.Expr) (s sides) {
 	ast.PreOrderVisit(e, ast.NewExprVisitor(func(e ast.Expr) {
-		switch e.AsIdent() {
+		switch strings.TrimPrefix(e.AsIdent(), ".") { // a dot reaches past a loop's variable
 		case "a", "p":
 			s |= sideA
 		case "b":

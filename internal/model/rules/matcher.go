@@ -28,8 +28,14 @@ type matcher struct {
 	*condition
 	over Scope
 	when term
-	cost int
-	a, b operand
+	// partial says that CEL is asked about ordinary states too, and whole that the
+	// condition reads a state otherwise than by naming its fields.
+	partial, whole bool
+	// longest is the most text that the condition can afford to read.
+	longest int
+	// spent is what CEL has cost since Evaluate began.
+	spent int
+	a, b  operand
 	// unknown stands for the state that Class does not have.
 	unknown []value
 	// keys are the two sides of each equality that a match needs.
@@ -43,27 +49,29 @@ type matcher struct {
 
 type answer struct {
 	holds bool
+	cost  int
 	err   error
 }
 
-// NewMatcher returns an evaluator of the rule, which must be a valid one, as
-// those from Parse are. It is not safe for concurrent use.
-func (r *Rule) NewMatcher() Matcher { return newMatcher(r.mustCompile(), r.Over) }
+// NewMatcher returns an evaluator of the rule, which is not safe for concurrent use.
+// If the rule has Problems, every evaluation fails with them.
+func (r *Rule) NewMatcher() Matcher { return r.matcherMaker()() }
 
-func (r *Rule) mustCompile() *condition {
+// matcherMaker compiles the condition once, for any number of matchers.
+func (r *Rule) matcherMaker() func() Matcher {
 	c, problems := compile(r.When, r.Over)
 	if c == nil {
-		panic(errors.New("rules: invalid rule " + r.Name + ": " + strings.Join(problems, "; ")))
+		err := errors.New(strings.Join(problems, "; "))
+		return func() Matcher { return failing{err} }
 	}
-	return c
+	over := r.Over
+	return func() Matcher { return newMatcher(c, over) }
 }
 
 func newMatcher(c *condition, over Scope) Matcher {
 	var l lowering
-	m := &matcher{condition: c, over: over, when: l.lower(c.tree), answers: map[string]answer{}}
-	if m.cost = 4 * l.terms; l.partial {
-		m.cost = 5000
-	}
+	m := &matcher{condition: c, over: over, when: l.lower(c.tree), longest: c.bound.longestText(), answers: map[string]answer{}}
+	m.partial, m.whole = l.partial, l.readsWhole(c.tree)
 	for _, part := range conjuncts(c.tree) {
 		if x, y := equality(part); x != nil {
 			m.keys = append(m.keys, [2]term{l.lower(x), l.lower(y)})
@@ -112,6 +120,9 @@ func (m *matcher) Class(s event.State) Class {
 	if m.over == All {
 		return m.classOfOne(s)
 	}
+	if m.tooLong(s) {
+		return Wild
+	}
 	if len(m.keys)+len(m.guards[0])+len(m.guards[1]) == 0 {
 		return firstHash
 	}
@@ -157,6 +168,9 @@ func (m *matcher) classOfOne(s event.State) Class {
 }
 
 func (m *matcher) Pair(a, b event.State) (bool, error) {
+	if m.tooLong(a) || m.tooLong(b) {
+		return false, errCostlyText
+	}
 	x, y := m.load(&m.a, a), m.load(&m.b, b)
 	holds, err := m.decide(m.when(x, y), a, b)
 	if holds {
@@ -170,26 +184,76 @@ func (m *matcher) Pair(a, b event.State) (bool, error) {
 }
 
 func (m *matcher) One(p event.State) (bool, error) {
+	if m.tooLong(p) {
+		return false, errCostlyText
+	}
 	return m.decide(m.when(m.load(&m.a, p), m.unknown), p, event.State{})
 }
 
-func (m *matcher) Cost() int { return m.cost }
+func stateBytes(s event.State) int { return len(s.Shape) + len(s.Values) }
+
+func (m *matcher) tooLong(s event.State) bool {
+	return stateBytes(s) > m.longest && m.text(s, m.load(&m.a, s)) > m.longest
+}
+
+// text is the length of the longest text that the condition may read of a state,
+// whose fields are given.
+func (m *matcher) text(s event.State, fields []value) (longest int) {
+	if m.whole {
+		return stateBytes(s)
+	}
+	for i := range fields {
+		longest = max(longest, len(fields[i].Text))
+	}
+	return longest
+}
+
+// ways is how many times a condition is evaluated at most, for one answer.
+func (m *matcher) ways() int {
+	if m.over == All {
+		return 1
+	}
+	return 2
+}
+
+func (m *matcher) loweredCost(text int) int {
+	return m.ways() * (m.bound.fixed/loweredGain + m.bound.perByte*text)
+}
+
+func (m *matcher) Cost() int {
+	if m.partial {
+		return m.loweredCost(ordinaryText) + m.ways()*(startCost+m.bound.at(ordinaryText))
+	}
+	return m.loweredCost(0)
+}
 
 func (m *matcher) Evaluate(a, b event.State) (holds bool, cost int, err error) {
+	m.spent = 0
+	text := 0
 	if m.over == All {
 		holds, err = m.One(a)
 	} else {
 		holds, err = m.Pair(a, b)
+		text = m.text(b, m.b.slots)
 	}
-	return holds, m.cost + (len(a.Values)+len(b.Values))/16, err
+	if errors.Is(err, errCostlyText) {
+		return false, m.loweredCost(0), err // the slots may be those of earlier states
+	}
+	return holds, m.loweredCost(max(text, m.text(a, m.a.slots))) + m.spent, err
 }
 
 func (m *matcher) decide(lowered value, a, b event.State) (bool, error) {
 	if lowered.Kind == event.Bool {
 		return lowered.Bits != 0, nil
 	}
-	if len(a.Shape)+len(a.Values)+len(b.Shape)+len(b.Values) > maxAnswerKey {
-		return m.eval(a, b)
+	known := m.recall(a, b)
+	m.spent += known.cost
+	return known.holds, known.err
+}
+
+func (m *matcher) recall(a, b event.State) answer {
+	if stateBytes(a)+stateBytes(b) > maxAnswerKey {
+		return m.ask(a, b)
 	}
 	m.key = varint.AppendBytes(varint.AppendBytes(m.key[:0], a.Shape), a.Values)
 	m.key = varint.AppendBytes(varint.AppendBytes(m.key, b.Shape), b.Values)
@@ -198,8 +262,17 @@ func (m *matcher) decide(lowered value, a, b event.State) (bool, error) {
 		if len(m.answers) == maxAnswers {
 			clear(m.answers)
 		}
-		known.holds, known.err = m.eval(a, b)
+		known = m.ask(a, b)
 		m.answers[string(m.key)] = known
 	}
-	return known.holds, known.err
+	return known
+}
+
+// ask runs CEL on the two states that are loaded, in either order.
+func (m *matcher) ask(a, b event.State) answer {
+	text := max(m.text(a, m.a.slots), m.text(b, m.b.slots))
+	patterns := &budget{maxCost - m.bound.at(text)}
+	holds, err := m.eval(a, b, patterns)
+	setup := startCost + stateByteCost*(len(a.Shape)+len(b.Shape)) + len(a.Values) + len(b.Values)
+	return answer{holds, setup + maxCost - patterns.left, err}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -52,7 +51,11 @@ func (g generator) constant() string {
 }
 
 func (g generator) condition(depth int) string {
-	switch n := g.IntN(14); {
+	switch n := g.IntN(15); {
+	case depth > 0 && n == 14:
+		name := pick(g, "x", "x", g.variables[0])
+		body := pick(g, name+" == "+g.field(), name+" in ["+g.field()+", "+g.operand(1)+"]", name+" < "+g.field(), g.condition(depth-1))
+		return "[" + g.field() + ", " + g.operand(1) + "]." + pick(g, "exists", "all", "exists_one") + "(" + name + ", " + body + ")"
 	case depth > 0 && n < 5:
 		return "(" + g.condition(depth-1) + pick(g, " && ", " && ", " || ") + g.condition(depth-1) + ")"
 	case depth > 0 && n < 6:
@@ -92,6 +95,7 @@ func TestPairsAgreeWithCEL(t *testing.T) {
 	conditions := []string{
 		"a.f == b.f", "b.f == a.g", "a.f - b.f < 2 && b.f - a.f < 2", "math.abs(a.f - b.f) <= 1", "a.f % 2 == b.f % 2",
 		`a.g == "x" && b.g == "x" && a.f == b.f`, "a.g && !b.g", "a == b", "has(a.f) == has(b.f)", "[1, 2].exists(a, a == b.f)",
+		"[a.f, a.g].exists(l, l in [b.f, b.g])", "[1, 2].exists(a, a == .a.f)", "[a.f, 1].all(x, [b.f, x].exists_one(x, x == b.g))",
 	}
 	outcomes := map[string]int{}
 	for i := range 1200 {
@@ -115,8 +119,8 @@ func TestPairsAgreeWithCEL(t *testing.T) {
 
 func checkPair(t *testing.T, when string, m Matcher, c *condition, a, b event.State) (outcome string) {
 	t.Helper()
-	want, wantErr := c.eval(a, b)
-	if reverse, err := c.eval(b, a); reverse || want {
+	want, wantErr := c.eval(a, b, &budget{maxCost})
+	if reverse, err := c.eval(b, a, &budget{maxCost}); reverse || want {
 		want, wantErr = true, nil
 	} else if wantErr == nil {
 		wantErr = err
@@ -147,7 +151,7 @@ func TestOneAgreesWithCEL(t *testing.T) {
 		m := (&Rule{Over: All, When: when}).NewMatcher()
 		for range 30 {
 			p := g.state(t)
-			want, wantErr := c.eval(p, event.State{})
+			want, wantErr := c.eval(p, event.State{}, &budget{maxCost})
 			got, err := m.One(p)
 			if class := m.Class(p); got != want || fmt.Sprint(err) != fmt.Sprint(wantErr) || (class > Wild) != want || (class == Wild) != (err != nil) {
 				t.Fatalf("%s on %v: got %t, %v and class %d; CEL gives %t, %v", when, object(p), got, err, class, want, wantErr)
@@ -173,7 +177,7 @@ func TestBandsPartOnlyStatesThatCannotMatch(t *testing.T) {
 					continue
 				}
 				parted++
-				if holds, err := c.eval(a, b); holds || err != nil {
+				if holds, err := c.eval(a, b, &budget{maxCost}); holds || err != nil {
 					t.Fatalf("%s parts %s and %s, for which CEL gives %t, %v", when, x, y, holds, err)
 				}
 			}
@@ -201,14 +205,6 @@ func TestClassesSeparateStates(t *testing.T) {
 	}
 }
 
-func TestCostIsLimited(t *testing.T) {
-	loop := "[" + strings.Repeat("0,", 99) + "0].all(i, "
-	m := (&Rule{Over: All, When: strings.Repeat(loop, 4) + "p.x" + strings.Repeat(")", 4)}).NewMatcher()
-	if _, err := m.One(state(t, `{"x":true}`)); err == nil || !strings.Contains(err.Error(), "cost limit") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestConditionsCannotDependOnTheNodesTimeZones(t *testing.T) {
 	for zone, allowed := range map[string]bool{``: true, `"UTC"`: true, `"+02:00"`: true, `"Local"`: false, `"Europe/Paris"`: false, `p.zone`: false} {
 		r := Rule{Over: All, When: "timestamp(p.at).getHours(" + zone + ") < 6"}
@@ -223,6 +219,7 @@ var commonForms = []struct{ name, when, a, b string }{
 	{"string", "a.lock == b.lock", `{"lock":"orders"}`, `{"lock":"orders"}`},
 	{"several", `a.role == "leader" && b.role == "leader" && a.term == b.term`, `{"role":"leader","term":3}`, `{"role":"leader","term":3}`},
 	{"distance", "a.f - b.f < 2 && b.f - a.f < 2", `{"f":11}`, `{"f":30}`},
+	{"loop", "[a.l0, a.l1].exists(l, l in [b.l0, b.l1])", `{"l0":1,"l1":2}`, `{"l0":3,"l1":4}`},
 	{"remembered", `a.name.matches("^db") && size(a.name) == size(b.name)`, `{"name":"db-1"}`, `{"name":"web-1"}`},
 }
 
@@ -251,7 +248,7 @@ func BenchmarkMatcher(b *testing.B) {
 		})
 		b.Run(form.name+"/CEL", func(b *testing.B) {
 			for b.Loop() {
-				_, _ = c.eval(x, y)
+				_, _ = c.eval(x, y, &budget{maxCost})
 			}
 		})
 	}

@@ -38,7 +38,14 @@ func Load(path string) (*Set, error) {
 // Parse reads a rules file. A topology file is looked for in dir. If dir is
 // empty no file is ever opened, as is right for rules that came over the network.
 // What is wrong with the file comes back as yamlfile.Mistakes.
-func Parse(src []byte, dir string) (*Set, error) {
+func Parse(src []byte, dir string) (*Set, error) { return parse(src, parser{dir: dir}) }
+
+// ParseSaved reads rules that a cluster has already accepted. It takes any
+// condition, since an earlier version's limits may have been looser and the node
+// must still start. One that has Problems fails each time it is evaluated.
+func ParseSaved(src []byte) (*Set, error) { return parse(src, parser{saved: true}) }
+
+func parse(src []byte, p parser) (*Set, error) {
 	if len(src) > MaxFileBytes {
 		return nil, fmt.Errorf("the rules take %d bytes; the limit is %d", len(src), MaxFileBytes)
 	}
@@ -47,7 +54,7 @@ func Parse(src []byte, dir string) (*Set, error) {
 		return nil, err
 	}
 	set := &Set{MaxDrift: 0.001, MaxSilence: time.Hour, Refute: true, Fold: true}
-	p := parser{set: set, dir: dir, names: map[string]int{}}
+	p.set, p.names = set, map[string]int{}
 	found := p.Mapping(root, "a rules file", yamlfile.Keys{
 		"epsilon":     p.Duration("epsilon", &set.Epsilon, time.Nanosecond, time.Hour),
 		"max_drift":   p.Float("max_drift", &set.MaxDrift, 0, 0.5),
@@ -73,6 +80,8 @@ type parser struct {
 	yamlfile.Reader
 	set *Set
 	dir string
+	// saved says that conditions are not checked.
+	saved bool
 	// names holds the line of each rule's name.
 	names          map[string]int
 	overNeighbours *yamlfile.Node
@@ -145,7 +154,7 @@ func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 	r.Over = Scope(slices.Index(scopeNames, over))
 	p.checkGroup(&r, found["over"], found["processes"])
 	p.checkGroupSize(&r, found["size"])
-	if r.When != "" {
+	if r.When != "" && !p.saved {
 		for _, problem := range r.Problems() {
 			p.Fail(found["when"], "when: %s", problem)
 		}

@@ -8,8 +8,8 @@ import (
 
 // NewSharedMatcher is like NewMatcher, but the result is safe for concurrent use.
 func (r *Rule) NewSharedMatcher() Matcher {
-	c, over := r.mustCompile(), r.Over
-	return &shared{sync.Pool{New: func() any { return newMatcher(c, over) }}}
+	newMatcher := r.matcherMaker()
+	return &shared{sync.Pool{New: func() any { return newMatcher() }}}
 }
 
 // shared lends a matcher to each call.

@@ -38,12 +38,17 @@ func is(v value, b bool) bool { return v.Kind == event.Bool && (v.Bits != 0) == 
 
 func numeric(v value) bool { return v.Kind == event.Int || v.Kind == event.Float }
 
-// float widens a number as CEL does to compare an int with a double.
+// float widens a number, which may round an int.
 func float(v value) float64 {
 	if v.Kind == event.Int {
 		return float64(int64(v.Bits))
 	}
 	return math.Float64frombits(v.Bits)
+}
+
+// falseTie reports whether rounding may be all that makes an int equal a double.
+func falseTie(x, y value) bool {
+	return x.Kind != y.Kind && float(x) == float(y) && math.Abs(float(x)) >= 1<<53
 }
 
 func equal(x, y value) value {
@@ -52,6 +57,8 @@ func equal(x, y value) value {
 		return noValue
 	case x.Kind == y.Kind && x.Kind != event.Float:
 		return boolean(x.Bits == y.Bits && x.Text == y.Text)
+	case falseTie(x, y):
+		return noValue
 	default:
 		return boolean(numeric(x) && numeric(y) && float(x) == float(y))
 	}
@@ -70,7 +77,7 @@ func order(x, y value) (sign int, ok bool) {
 	case x.Kind == event.Int && y.Kind == event.Int:
 		return cmp.Compare(int64(x.Bits), int64(y.Bits)), true
 	case numeric(x) && numeric(y):
-		return cmp.Compare(float(x), float(y)), !math.IsNaN(float(x)) && !math.IsNaN(float(y))
+		return cmp.Compare(float(x), float(y)), !math.IsNaN(float(x)) && !math.IsNaN(float(y)) && !falseTie(x, y)
 	default:
 		return strings.Compare(x.Text, y.Text), x.Kind == event.String && y.Kind == event.String
 	}
