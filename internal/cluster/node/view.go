@@ -110,7 +110,7 @@ func (n *Node) learn(fresh news) {
 func (n *Node) adoptRules(v *view, r shard.Rules) error {
 	plan, err := placement.ParsePlan(r.Placement)
 	if err == nil && r.Set == nil {
-		r.Set, err = rules.Parse(r.Source, "")
+		r.Set, err = rules.ParseSaved(r.Source)
 	}
 	if err != nil {
 		return fmt.Errorf("this node cannot read version %d of the rules: %w", r.Version, err)

@@ -258,7 +258,7 @@ func (m *Machine) compile(source entry.Rules, processes []string) (Rules, error)
 }
 
 func parseRules(stored entry.Rules) (*rules.Set, error) {
-	set, err := rules.Parse(stored.Source, "")
+	set, err := rules.ParseSaved(stored.Source)
 	if err != nil {
 		return nil, fmt.Errorf("this program cannot read version %d of the rules: %w", stored.Version, err)
 	}
