@@ -6,9 +6,9 @@ options: {channels: 7}        # one more than a tower has neighbours, the fewest
 topology: {kind: hexagonal, towers: 600}
 towers_per_process: 50
 
-trials: 20
+trials: 50
 duration: 200ms
-hold: 80ms                    # how long the end of a run must be clear
+hold: 80ms                    # how long a legitimate state must last, unless a fault ends it
 reaction: 500us               # mean time from seeing a conflict to acting on it
 
 network: {delay: 200us, slow_share: 0.01, slow_delay: 5ms}
@@ -18,4 +18,4 @@ faults:
   - kind: stale-read
     age: 5ms
     rate: 10                  # a second per tower: the rate that the answer is about
-    sweep: [0, 1, 3, 30, 100] # and others, to find the break-even point
+    sweep: [0, 1, 3, 30, 100] # and others, to look for a crossover
