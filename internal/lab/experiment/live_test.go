@@ -107,6 +107,18 @@ func TestLiveOnSecuredHosts(t *testing.T) {
 	checkLive(t, config)
 }
 
+// slip is one more file for the example, with a program that panics.
+const slip = `package main
+
+import "github.com/skewmon/skewmon/lab"
+
+type slip struct{ power }
+
+func (slip) Step(*lab.Tower) lab.State { panic("a slip") }
+
+func init() { lab.Register("slip", func(lab.Setup) (lab.Program, error) { return slip{power{100}}, nil }) }
+`
+
 func TestAProgramFromAnotherModule(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds another binary")
@@ -116,6 +128,8 @@ func TestAProgramFromAnotherModule(t *testing.T) {
 	module := strings.Replace(read(t, root, "go.mod"), "module github.com/skewmon/skewmon", "module example.com/power", 1) +
 		"\nrequire github.com/skewmon/skewmon v0.0.0\nreplace github.com/skewmon/skewmon => " + strconv.Quote(root) + "\n"
 	if err := errors.Join(os.CopyFS(dir, os.DirFS(filepath.Join(root, "examples/lab/ownprogram"))),
+		os.WriteFile(filepath.Join(dir, "slip.go"), []byte(slip), 0o600),
+		os.WriteFile(filepath.Join(dir, "slip.yaml"), []byte("program: slip\ntopology: {kind: ring, towers: 8}"), 0o600),
 		os.WriteFile(filepath.Join(dir, "go.mod"), []byte(module), 0o600), os.WriteFile(filepath.Join(dir, "go.sum"), []byte(read(t, root, "go.sum")), 0o600)); err != nil {
 		t.Fatal(err)
 	}
@@ -125,5 +139,10 @@ func TestAProgramFromAnotherModule(t *testing.T) {
 		if out, err := cmd.CombinedOutput(); err != nil || strings.HasSuffix(args, " out") && !strings.Contains(string(out), "Lock-free is ahead") {
 			t.Fatalf("%s: %v\n%s", args, err, out)
 		}
+	}
+	cmd := exec.CommandContext(t.Context(), "./power", strings.Fields("lab run slip.yaml --engine live --out slip")...)
+	cmd.Dir = dir
+	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 2 || !strings.Contains(string(out), `the program "slip" panicked in Step`) {
+		t.Errorf("a live program that panics gave status %d and\n%s", cmd.ProcessState.ExitCode(), out)
 	}
 }

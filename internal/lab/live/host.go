@@ -201,7 +201,7 @@ func (h *Host) conduct(i int, order Order, outages func() []schedule.Outage, out
 			return err
 		}
 		if !o.Over {
-			outcome.Tally.Delivered[o.Kind]++
+			outcome.Delivered[o.Kind]++
 		}
 	}
 	last := <-h.workers[i].played

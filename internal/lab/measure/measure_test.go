@@ -48,11 +48,11 @@ func observe(t *testing.T, list verdicts, faults ...time.Duration) (Result, erro
 
 func TestConvergence(t *testing.T) {
 	for name, c := range map[string]struct {
-		verdicts             verdicts
-		faults               []time.Duration
-		proven, likely, all  float64
-		censored             bool
-		violatedMilliseconds time.Duration
+		verdicts            verdicts
+		faults              []time.Duration
+		proven, likely, all float64
+		censored            bool
+		violated            float64
 	}{
 		"clear all along":          {verdicts{fine(-9, 50), fine(50, 110)}, nil, 0, 0, 0, false, 0},
 		"proven":                   {verdicts{sure(-9), fine(10, 110)}, nil, 9, 10, 11, false, 10},
@@ -71,7 +71,7 @@ func TestConvergence(t *testing.T) {
 	} {
 		r, err := observe(t, c.verdicts, c.faults...)
 		got := r.Convergence
-		if err != nil || got[Proven].X != c.proven || got[Likely] != (Value{c.likely, c.censored}) || got[All].X != c.all || r.Violated[Likely].Any != c.violatedMilliseconds*ms {
+		if err != nil || got[Proven].X != c.proven || got[Likely] != (Value{c.likely, c.censored}) || got[All].X != c.all || Milliseconds(r.Violated[Likely].Any) != c.violated {
 			t.Errorf("%s: got %v, %v in violation, %v", name, got, r.Violated[Likely].Any, err)
 		}
 	}

@@ -19,7 +19,7 @@ type Program struct {
 // programPanic sets a program's panic apart from one of the lab's own.
 type programPanic struct{ error }
 
-// CatchProgram, when deferred, stores a program's panic in err.
+// CatchProgram stores a program's panic in err. It must be deferred.
 func CatchProgram(err *error) {
 	switch cause := recover().(type) {
 	case nil:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/lab/labtest"
@@ -21,24 +22,28 @@ func TestTheRangeHoldsTheTruth(t *testing.T) {
 		s := labtest.Scenario(t, setting+labtest.Storm)
 		for seed := range seeds {
 			for _, mode := range world.Modes {
-				run := schedule.New(s, seed, 1).At(s.Rates[seed%3])
-				r, err := Run(run, mode)
-				if err != nil || !r.Convergence.Holds() || r.Convergence[measure.All].Censored {
-					t.Errorf("%s, %v, seed %d: converged in %v; %v", setting, mode, seed, r.Convergence, err)
-				}
-				if share, _ := measure.ViolatedShare(s.Duration)(&r); !share.Holds() {
-					t.Errorf("%s, %v, seed %d: in violation for %v percent", setting, mode, seed, share)
-				}
-				for kind, planned := range run.Planned() {
-					// A tower's faults are lost while it is down.
-					if got := r.Delivered[kind]; got > planned || got < planned/2 || got < planned && scenario.Kind(kind).Target() != "tower" {
-						t.Errorf("%s, %v, seed %d: %d of %d %v faults were delivered", setting, mode, seed, got, planned, scenario.Kind(kind))
-					}
-					if got := r.Recovery[kind]; got.Censored > 0 || !got.Mean.Holds() || got.Timed == 0 && planned > 0 {
-						t.Errorf("%s, %v, seed %d: recovery from %v: %+v", setting, mode, seed, scenario.Kind(kind), got)
-					}
-				}
+				t.Run(fmt.Sprintf("%s/%v/seed %d", setting, mode, seed), func(t *testing.T) { checkStorm(t, schedule.New(s, seed, 1).At(s.Rates[seed%3]), mode) })
 			}
+		}
+	}
+}
+
+func checkStorm(t *testing.T, run *schedule.Trial, mode world.Mode) {
+	t.Helper()
+	r, err := Run(run, mode)
+	if err != nil || !r.Convergence.Holds() || r.Convergence[measure.All].Censored {
+		t.Errorf("converged in %v; %v", r.Convergence, err)
+	}
+	if share, _ := measure.ViolatedShare(run.Scenario.Duration)(&r); !share.Holds() {
+		t.Errorf("in violation for %v percent", share)
+	}
+	for kind, planned := range run.Planned() {
+		// A tower's faults are lost while it is down.
+		if got := r.Delivered[kind]; got > planned || got < planned/2 || got < planned && scenario.Kind(kind).Target() != "tower" {
+			t.Errorf("%d of %d %v faults were delivered", got, planned, scenario.Kind(kind))
+		}
+		if got := r.Recovery[kind]; got.Censored > 0 || !got.Mean.Holds() || got.Timed == 0 && planned > 0 {
+			t.Errorf("recovery from %v: %+v", scenario.Kind(kind), got)
 		}
 	}
 }
