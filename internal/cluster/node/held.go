@@ -75,7 +75,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		return nil, err
 	}
 	h.importer = &ferry.Importer{
-		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies, Ask: n.askAboutSilence,
+		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies, Ask: n.askAboutSilence, Search: n.searchHome,
 		Layout: func() (*placement.Layout, uint64) {
 			v := n.view.Load()
 			return v.layout, v.rules.Version

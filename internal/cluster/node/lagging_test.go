@@ -17,6 +17,27 @@ import (
 
 const oneEdge = "epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
 
+// expectViolation follows the verdicts, which unlike a read makes no shard fetch anything. It
+// returns a function that waits for two processes' violation at the event with the given seq.
+func (m *member) expectViolation(seq int64) (wait func()) {
+	errFound, ended := errors.New("found"), make(chan error, 1)
+	go func() {
+		ended <- m.Verdicts(m.t.Context(), client.Query{Status: "violated", Follow: true}, func(line []byte) error {
+			if v, _, err := jsonl.ParseVerdict(line); err != nil || v.From != origin+seq*1e9 || len(v.Intervals) != 2 {
+				return err
+			}
+			return errFound
+		})
+	}()
+	return func() {
+		m.t.Helper()
+		await.Until(m.t, "the violation", func() bool { return len(ended) > 0 })
+		if err := <-ended; !errors.Is(err, errFound) {
+			m.t.Error(err)
+		}
+	}
+}
+
 // ends returns the ends of oneEdge, on two shards. Shard 1 copies one of them from shard 0.
 func ends(t *testing.T) (copied, own string) {
 	t.Helper()
@@ -134,21 +155,36 @@ func TestAFullShardKeepsWhatACopyNeedsUntilItsHomeIsBack(t *testing.T) {
 		return age < full || age > full+8
 	})
 
-	found := make(chan error, 1)
-	errFound := errors.New("found")
-	go func() {
-		found <- owner[0].Verdicts(t.Context(), client.Query{Status: "violated", Follow: true}, func(line []byte) error {
-			if v, _, _ := jsonl.ParseVerdict(line); v.From == origin+5e9 {
-				return errFound
-			}
-			return nil
-		})
-	}()
+	awaitViolation := owner[0].expectViolation(5)
 	startAll(home)
 	// The copied process is silent, so its home now seals it, and history can expire.
 	owner[0].send(lines(own, seq+1, seq+2000))
-	await.Until(t, "the violation", func() bool { return len(found) > 0 })
-	if err := <-found; !errors.Is(err, errFound) {
-		t.Error(err)
+	awaitViolation()
+}
+
+// The copied process begins under the first rules, and is saved only once they have changed.
+func TestAProcessThatOnlyOlderRulesNeedIsCopied(t *testing.T) {
+	t.Parallel()
+	const later = "epsilon: 5ms\ntopology: [[y, z]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	for name, rule := range map[string]string{
+		"neighbours":      "over: neighbours, when: a.channel == b.channel",
+		"pairs by name":   "over: pairs, processes: [a, b], when: a.channel == b.channel",
+		"pairs, matching": "over: pairs, processes: ['[ab]*'], when: a.channel == b.channel",
+		"all, matching":   "over: all, processes: ['[ab]*'], when: p.channel == 2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := "epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: shared, " + rule + "}]"
+			if homes := placement.NewPlan(parseRules(t, source), 2); homes.Home("a") == homes.Home("b") {
+				t.Fatal("both have one home")
+			}
+			m := startAll(plan(t, 1, 2, source))[0]
+			m.must(func(ctx context.Context) error {
+				_, err := m.ApplyRules(ctx, []byte(later), origin+4e9, 0)
+				return err
+			})
+			m.send(lines("a", 1, 20) + lines("b", 1, 20))
+			m.expectViolation(2)()
+		})
 	}
 }

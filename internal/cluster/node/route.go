@@ -179,6 +179,7 @@ func (n *Node) handleCalls() {
 	fitCall.handle(n, (*held).fit)
 	copyCall.handle(n, (*held).export)
 	silenceCall.handle(n, (*held).answerSilence)
+	searchCall.handle(n, (*held).find)
 }
 
 var copyCall = shardCall[ferry.Request, ferry.Reply]{"copy", slowWait}
@@ -201,4 +202,21 @@ func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error)
 		}
 	}
 	return h.exporter.Serve(ctx, h.Machine, layout, q)
+}
+
+var searchCall = shardCall[ferry.Search, ferry.Found]{"search", slowWait}
+
+func (n *Node) searchHome(ctx context.Context, home int, q ferry.Search) (ferry.Found, error) {
+	return searchCall.insist(ctx, n, home, q)
+}
+
+func (h *held) find(ctx context.Context, q ferry.Search) (ferry.Found, error) {
+	layout := h.n.view.Load().layout
+	if layout == nil {
+		return ferry.Found{}, errNotServing
+	}
+	if err := h.catchUp(ctx); err != nil {
+		return ferry.Found{}, err
+	}
+	return ferry.Find(h.Machine, h.shard, layout, q), nil
 }

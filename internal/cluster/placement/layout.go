@@ -97,6 +97,11 @@ func (p *Plan) edgeOwner(a, b string) int {
 	}
 }
 
+// MayPair reports whether a shard would own any pair of one of its own processes with one from elsewhere.
+func (p *Plan) MayPair(shard int, process string) bool {
+	return p.Hubs[process] || pairOwner(p.Home(process), shard) == shard
+}
+
 // Open reports whether a process that no rule names can bring new predicates.
 func (l *Layout) Open() bool {
 	return slices.ContainsFunc(l.set.Rules, func(r rules.Rule) bool { return len(r.Patterns) > 0 })

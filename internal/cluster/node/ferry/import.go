@@ -31,14 +31,16 @@ const (
 type Importer struct {
 	Shard int
 	Group *host.Group
-	// Layout returns the newest layout, with the version of its rules. Fetch and Ask
-	// call a replica of a home shard.
+	// Layout returns the newest layout, with the version of its rules. Fetch, Ask and
+	// Search call a replica of a home shard.
 	Layout func() (*placement.Layout, uint64)
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Ask    func(ctx context.Context, home int, overdue []entry.Silence) (Standing, error)
+	Search func(ctx context.Context, home int, q Search) (Found, error)
 	Log    *slog.Logger
 
 	progress progress
+	searched bookmarks
 }
 
 // places maps processes to where each should be copied from.
@@ -50,6 +52,7 @@ func (im *Importer) Run(ctx context.Context) {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	sessions.Go(func() { im.inquire(ctx) })
+	sessions.Go(func() { im.keepSearching(ctx) })
 	var seen *placement.Layout
 	relays := map[int]chan places{}
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
@@ -216,6 +219,9 @@ func (im *Importer) locate(q *Request) {
 // CatchUp copies all that the other shards had saved when it was called, then the
 // relays that this brings to light, and lets the detector decide what it can.
 func (im *Importer) CatchUp(ctx context.Context) error {
+	if err := im.copyOwed(ctx); err != nil {
+		return err
+	}
 	layout, _ := im.Layout()
 	for needs, copied := im.needs(), map[string]bool{}; ; {
 		passes, passCtx := errgroup.WithContext(ctx)

@@ -1,0 +1,148 @@
+package ferry
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard"
+)
+
+// Sessions bring the processes that the newest rules need. One that only older rules
+// need may be saved at any later time, so the importer keeps asking the homes for such.
+// Once it is copied, its predicates make it overdue whenever they lack more.
+
+const searchEvery = time.Second
+
+// Search asks a home shard for the processes that older rules need.
+type Search struct {
+	For int
+	detect.Owed
+	// After is where the last search with these patterns ended.
+	After Bookmark
+}
+
+// Bookmark is a place in a shard's list of processes: how many come before it, and the last of them.
+type Bookmark struct {
+	Count int
+	Last  string
+}
+
+// Found answers a Search.
+type Found struct {
+	Processes []string
+	End       Bookmark
+}
+
+// Find is the home shard's side. The replica must be up to date.
+func Find(home *shard.Machine, homeShard int, layout *placement.Layout, q Search) (found Found) {
+	all := home.Processes()
+	if len(all) > 0 {
+		found.End = Bookmark{len(all), all[len(all)-1]}
+	}
+	if n := q.After.Count; n > 0 && n <= len(all) && all[n-1] == q.After.Last {
+		all = all[n:]
+	}
+	times := map[string]int64{}
+	maps.Copy(times, q.Names)
+	match := func(process string, patterns map[string]int64) {
+		for pattern, until := range patterns {
+			group := rules.Rule{Over: rules.All, Patterns: []string{pattern}}
+			if before, listed := times[process]; (!listed || before < until) && group.Includes(process) {
+				times[process] = until
+			}
+		}
+	}
+	for _, process := range all {
+		if layout.Home(process) != homeShard {
+			continue
+		}
+		match(process, q.All)
+		if layout.MayPair(q.For, process) {
+			match(process, q.Pairs)
+		}
+	}
+	found.Processes = home.BeganBefore(times)
+	return found
+}
+
+// bookmarks remembers how far each home was searched under one version of the rules.
+type bookmarks struct {
+	mu      sync.Mutex
+	version uint64
+	of      map[int]Bookmark
+}
+
+func (b *bookmarks) get(version uint64, home int) Bookmark {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.version != version {
+		return Bookmark{}
+	}
+	return b.of[home]
+}
+
+func (b *bookmarks) set(version uint64, home int, at Bookmark) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.version != version || b.of == nil {
+		b.version, b.of = version, map[int]Bookmark{}
+	}
+	b.of[home] = at
+}
+
+// keepSearching copies what older rules need, until ctx ends.
+func (im *Importer) keepSearching(ctx context.Context) {
+	for ctxtime.Sleep(ctx, searchEvery) {
+		if err := im.copyOwed(ctx); err != nil {
+			im.Log.Debug("no answer about the processes of older rules", "error", err)
+		}
+	}
+}
+
+// copyOwed copies the processes that older rules need, and that the shard has never seen.
+func (im *Importer) copyOwed(ctx context.Context) error {
+	layout, _ := im.Layout()
+	version := im.Group.Machine.Rules().Version
+	owed := im.Group.Machine.Owed()
+	failures := make([]error, layout.Shards)
+	var searches sync.WaitGroup
+	for home := range layout.Shards {
+		q := Search{im.Shard, owed, im.searched.get(version, home)}
+		q.Names = maps.Clone(owed.Names)
+		maps.DeleteFunc(q.Names, func(process string, _ int64) bool { return layout.Home(process) != home })
+		if home != im.Shard && len(q.Names)+len(q.Pairs)+len(q.All) > 0 {
+			searches.Go(func() { failures[home] = im.search(ctx, version, home, q) })
+		}
+	}
+	searches.Wait()
+	return errors.Join(failures...)
+}
+
+func (im *Importer) search(ctx context.Context, version uint64, home int, q Search) error {
+	found, err := im.Search(ctx, home, q)
+	if err != nil {
+		return err
+	}
+	unseen := places{}
+	for i, info := range im.Group.Machine.Describe(found.Processes) {
+		if info.Events == 0 {
+			unseen[found.Processes[i]] = Place{}
+		}
+	}
+	if len(unseen) > 0 {
+		im.awaitRoom(ctx)
+	}
+	// A first round would add every other process that the home owes.
+	if err := im.copyOnce(ctx, home, unseen, 1); err != nil {
+		return err
+	}
+	im.searched.set(version, home, found.End)
+	return nil
+}
