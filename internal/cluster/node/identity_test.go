@@ -32,6 +32,7 @@ func TestTheSDKSendsNothingToAnotherClusterAtItsAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer p.Abandon()
+	await.Until(t, "the client to meet its cluster", func() bool { return p.Status().Node != "" })
 	other := usurp(m)
 	if err := p.Set(sdk.Int("channel", 11)); err != nil {
 		t.Fatal(err)

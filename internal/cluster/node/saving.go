@@ -52,7 +52,7 @@ func (s sink) Status() ingest.Status {
 	v := s.n.view.Load()
 	set := v.rules.Set
 	if set == nil {
-		return ingest.Status{}
+		return ingest.Status{Cluster: v.cluster()}
 	}
 	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
 	var replicas time.Duration
