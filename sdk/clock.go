@@ -3,16 +3,23 @@ package sdk
 import (
 	"time"
 
+	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Clock reads a process's wall clock, in Unix nanoseconds, and its monotonic
-// clock, in nanoseconds from any origin.
+// clock, in nanoseconds from any origin. The two are slewed together, so a move of
+// one against the other is a step. No bound rests on the rate of either.
 type Clock func() (wall, monotonic int64)
 
 // SystemClock is the machine's own Clock.
-func SystemClock() (wall, monotonic int64) { return socktime.Read() }
+func SystemClock() (wall, monotonic int64) {
+	now := time.Now()
+	return now.UnixNano(), int64(now.Sub(started)) + 1
+}
+
+var started = time.Now()
 
 const (
 	// leastStep is the smallest move of wall against monotonic time that counts as a step.
@@ -54,18 +61,19 @@ func (w *watch) read() (step int64) {
 	}
 }
 
-// glance returns the monotonic clock, and an instant just after it was read. It keeps
-// nothing, so it cannot hide a step from the next event.
-func (w *watch) glance() (mono, now int64) {
-	now = socktime.Now()
+// glance reads the monotonic clock against the steady one. It keeps nothing, so it
+// cannot hide a step from the next event.
+func (w *watch) glance() (g refclock.Glance) {
+	g.After = socktime.Now()
 	for range maxRereads {
-		before := now
-		_, mono = w.clock()
-		if now = socktime.Now(); near(now, before) {
+		g.Before = g.After
+		_, mono := w.clock()
+		g.Reading = max(mono, w.mono)
+		if g.After = socktime.Now(); near(g.After, g.Before) {
 			break
 		}
 	}
-	return mono, now
+	return g
 }
 
 func near(a, b int64) bool { return a-b < leastStep && b-a < leastStep }

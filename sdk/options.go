@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -41,7 +40,7 @@ type config struct {
 
 func defaults() config {
 	return config{
-		clock: socktime.Read, buffer: 16 << 20, cluster: new(clusterid.Pin),
+		clock: SystemClock, buffer: 16 << 20, cluster: new(clusterid.Pin),
 		dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		},

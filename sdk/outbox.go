@@ -27,8 +27,8 @@ type frame struct {
 	key      bool
 	body     []byte
 	evidence refclock.Evidence
-	// cutAt is an instant after its last event.
-	cutAt, sentAt int64
+	// mono is the monotonic time at which it began, and sentAt the instant of its last batch.
+	mono, sentAt int64
 }
 
 func (f *frame) lastSeq() uint64 { return f.seq + uint64(f.count) - 1 }
@@ -74,8 +74,8 @@ func (p *Process) outlook(patience int64) outlook {
 	}
 }
 
-func (o *outbox) push(f event.Frame, e *refclock.Evidence) {
-	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e, socktime.Now(), 0})
+func (o *outbox) push(f event.Frame, e *refclock.Evidence, mono int64) {
+	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e, mono, 0})
 	o.buffered += frameOverhead
 }
 
@@ -89,12 +89,12 @@ func (o *outbox) takeSpare(size int) (body []byte) {
 
 // admits reports whether the window has room for a frame cut at an instant.
 func (o *outbox) admits(cutAt int64) bool {
-	return len(o.queue) == 0 || o.sent.admits(cutAt-o.queue[0].cutAt)
+	return len(o.queue) == 0 || o.sent.admits(cutAt-o.queue[0].evidence.Last())
 }
 
 // sendable reports whether a queued frame may go out.
 func (o *outbox) sendable() bool {
-	return o.sent.frames < len(o.queue) && o.admits(o.queue[o.sent.frames].cutAt)
+	return o.sent.frames < len(o.queue) && o.admits(o.queue[o.sent.frames].evidence.Last())
 }
 
 func (p *Process) schedule() {
@@ -107,7 +107,7 @@ func (p *Process) schedule() {
 // capFrames tightens the newest frames' evidence by the newest reply.
 func (o *outbox) capFrames(floors *refclock.Floors) {
 	for i := o.capped; i < len(o.queue); i++ {
-		if f := &o.queue[i]; floors.Cap(&f.evidence, f.cutAt) {
+		if floors.Cap(&o.queue[i].evidence) {
 			o.capped = i + 1
 		}
 	}
@@ -142,7 +142,7 @@ func (p *Process) collect(s *session, v visit) (again bool) {
 	mayRetry := p.retryAt <= s.batchAt
 	if mayRetry && p.sent.frames == len(p.queue) && p.admits(s.batchAt) {
 		p.endFrame(v.beat)
-	} else if s.batchAt-p.begunAt > heldFrame {
+	} else if s.batchAt-p.tally.evidence.First > heldFrame {
 		p.endFrame(false)
 	}
 	if mayRetry && p.send(s) {
@@ -173,14 +173,13 @@ func (p *Process) send(s *session) (again bool) {
 	if !p.sendable() {
 		return false
 	}
-	mono, now := p.watch.glance()
 	for ; p.sendable(); p.sent.frames++ {
 		if s.batch.Full() {
 			return true
 		}
 		f := &p.queue[p.sent.frames]
 		item := wire.Item{
-			Opens: p.session == nil, Evidence: f.evidence, Origin: now - f.evidence.Age(mono),
+			Opens: p.session == nil, Evidence: f.evidence,
 			Frame: event.Frame{Stream: p.ev.Stream, Seq: f.seq, Count: f.count, Key: f.key, Body: f.body},
 		}
 		if item.Opens {
@@ -188,7 +187,7 @@ func (p *Process) send(s *session) (again bool) {
 		}
 		item.Lane = p.lane
 		s.batch.Add(&item)
-		f.sentAt = now
+		f.sentAt = s.batchAt
 		p.sent.bytes += len(f.body)
 		s.prompt = s.prompt || p.urgent > p.saved
 	}
@@ -235,8 +234,8 @@ func (p *Process) release(saved uint64) {
 		clear(p.queue[:n])
 		p.queue = p.queue[n:]
 	}
-	if p.oldest = p.evidence.Mono; len(p.queue) > 0 {
-		p.oldest = p.queue[0].evidence.Mono
+	if p.oldest = p.tally.began; len(p.queue) > 0 {
+		p.oldest = p.queue[0].mono
 	}
 	if p.gap || p.urgent > p.ev.Seq {
 		p.schedule()

@@ -4,8 +4,6 @@ import (
 	"unique"
 
 	"github.com/skewmon/skewmon/internal/clock/hlc"
-	"github.com/skewmon/skewmon/internal/clock/refclock"
-	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -26,10 +24,9 @@ type recorder struct {
 	voucher   voucher
 
 	// The open frame, and what was known of the cluster when it began.
-	encoder  event.Encoder
-	evidence refclock.Evidence
-	contact  *contact
-	begunAt  int64
+	encoder event.Encoder
+	tally   tally
+	contact *contact
 }
 
 func (r *recorder) rename(stream event.Stream) {
@@ -42,10 +39,18 @@ func (r *recorder) owesEvent() bool { return r.gap || len(r.inbox.stamps) > 0 }
 // record appends an event to the open frame.
 func (p *Process) record(withState bool) {
 	ev := &p.ev
+	if p.encoder.Full() {
+		p.cutFrame()
+	}
 	if p.encoder.Len() == 0 {
 		p.beginFrame()
 	}
-	if ev.Step = p.watch.read(); ev.Step != 0 && p.encoder.Len() > 0 {
+	ev.Step = p.watch.read()
+	if p.tally.needsGlance(p.watch.mono) {
+		p.tally.glance(p.watch.glance())
+		ev.Step += p.watch.read()
+	}
+	if ev.Step != 0 && p.encoder.Len() > 0 {
 		// One frame has one measurement, which cannot fit both sides of a step.
 		p.cutFrame()
 		p.beginFrame()
@@ -68,23 +73,21 @@ func (p *Process) record(withState bool) {
 		// nothing. So a receiver counts itself held up before its senders do.
 		ev.Received = p.inbox.drain(ev.Received, p.contact.fullAfter(ev.Time), p.outlook(p.contact.heldUpAfter()/2))
 	}
-	p.evidence.Add(ev.Time, p.watch.mono)
+	p.tally.add(ev.Time, p.watch.mono)
 	before := p.encoder.Size()
 	p.encoder.Add(ev)
 	p.buffered += p.encoder.Size() - before
 	if p.cfg.observe != nil {
 		p.cfg.observe(ev)
 	}
-	if p.encoder.Full() {
-		p.cutFrame()
-	}
 }
 
 // beginFrame must come before the clock is read for the frame's first event.
 func (p *Process) beginFrame() {
-	p.contact, p.begunAt = p.link.contact.Load(), socktime.Now()
-	if p.evidence = p.contact.floors.Begin(p.begunAt, p.saved); p.cfg.unmeasured {
-		p.evidence.N, p.evidence.Declined = 0, true
+	p.contact = p.link.contact.Load()
+	p.tally.begin(&p.contact.floors, p.watch.glance(), p.saved)
+	if p.cfg.unmeasured {
+		p.tally.evidence.N, p.tally.evidence.Declined = 0, true
 	}
 	p.schedule()
 }
@@ -92,7 +95,7 @@ func (p *Process) beginFrame() {
 // cutFrame queues the open frame, if there is one.
 func (p *Process) cutFrame() {
 	if p.encoder.Len() > 0 {
-		p.push(p.encoder.Cut(p.takeSpare(p.encoder.Size())), &p.evidence)
+		p.push(p.encoder.Cut(p.takeSpare(p.encoder.Size())), p.tally.end(p.watch.glance()), p.tally.began)
 	}
 }
 

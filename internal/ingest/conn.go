@@ -35,6 +35,7 @@ type conn struct {
 	in    *wire.Reader
 	lanes map[uint64]*lane
 	item  wire.Item
+	path  refclock.Path
 	// recent spares most frames the map.
 	recent *lane
 	// batch has been read and not yet taken, if held is set.
@@ -171,6 +172,7 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 	batch.Prompt = batch.Prompt || set.eager
 	prompt := batch.Prompt
 	s.batches.Add(1)
+	c.path.Note(view, batch.Sent, batch.Lead, arrived)
 	for batch.More() {
 		if err := batch.Next(it); err != nil {
 			return false, err
@@ -183,10 +185,10 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 			continue
 		}
 		f := &it.Frame
-		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, batch.Sent-it.Origin, refclock.Trip{Left: batch.Sent + batch.Lead, Arrived: arrived})
+		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, &c.path)
 		// The detector holds a coarse frame until the process has seen it acknowledged.
 		prompt = s.count(f, set) || prompt
-		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Origin-it.Evidence.Span, 0)), l)
+		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Evidence.Last(), 0)), l)
 	}
 	return c.schedule(prompt, trip{batch.Sent, arrived}) || ping, nil
 }

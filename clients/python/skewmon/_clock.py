@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import functools
 import logging
+import sys
 import threading
 import time
 from typing import Callable, NamedTuple, Optional
@@ -24,13 +26,23 @@ _READ_OFFSET_EVERY = 1.0
 
 _log = logging.getLogger("skewmon")
 
+steady_ns: Callable[[], int] = time.perf_counter_ns
+"""Reads a monotonic clock whose rate no time daemon changes."""
+if sys.platform == "linux":
+    steady_ns = functools.partial(time.clock_gettime_ns, time.CLOCK_MONOTONIC_RAW)
+
 
 class Reading(NamedTuple):
-    """A wall time, read between two monotonic times."""
+    """A wall time, read between two monotonic times and two steady ones.
+
+    The monotonic clock is slewed with the wall clock, and so shows its steps.
+    The cluster measures it by the steady one.
+    """
 
     wall: int
     before: int
     after: int
+    steady: tuple[int, int] = (0, 0)
 
     def step_since(self, earlier: Reading) -> int:
         """The least that the wall clock must have jumped. Preemption only hides it."""
@@ -43,13 +55,15 @@ class Reading(NamedTuple):
 class Clock(NamedTuple):
     wall: Callable[[], int] = time.time_ns
     monotonic: Callable[[], int] = time.monotonic_ns
+    steady: Callable[[], int] = steady_ns
 
     def read(self) -> Reading:
         for _ in range(_REREADS):
-            before, wall, after = self.monotonic(), self.wall(), self.monotonic()
-            if after - before < LEAST_STEP:
+            first, before, wall = self.steady(), self.monotonic(), self.wall()
+            after, last = self.monotonic(), self.steady()
+            if last - first < LEAST_STEP:
                 break
-        return Reading(min(max(wall, 0), MAX_TIME), before, after)
+        return Reading(min(max(wall, 0), MAX_TIME), before, after, (first, last))
 
 
 class Offsets:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import json
 import random
@@ -9,7 +10,11 @@ import socket
 import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass
+from http import HTTPStatus
 from pathlib import Path
+from typing import cast
+
+from ._clock import steady_ns
 
 # Every node's certificate has this name, whatever its address.
 _NODE_NAME = "node.skewmon.internal"
@@ -17,7 +22,8 @@ _NODE_NAME = "node.skewmon.internal"
 _FIRST_TIMEOUT, _MAX_TIMEOUT = 1.0, 8.0
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.02, 1.0
 _MAX_RETRY_AFTER = 10
-_MAX_ANSWER_BYTES = 1 << 20
+_MAX_ANSWER_BYTES = _MAX_REQUEST_BYTES = 1 << 20
+_CLUSTER, _CLOCK = "Skewmon-Cluster", "Skewmon-Clock"
 
 
 @dataclass(frozen=True)
@@ -31,7 +37,19 @@ class Failure:
     retry_after: float = 0
 
 
+class _Response(http.client.HTTPResponse):
+    received = 0
+    """The steady clock once the first byte had come. Parsing takes far longer."""
+
+    def begin(self) -> None:
+        self.fp.peek(1)
+        self.received = steady_ns()
+        super().begin()
+
+
 class _Connection(http.client.HTTPConnection):
+    response_class = _Response
+
     def __init__(self, address: str, tls: ssl.SSLContext | None) -> None:
         host, _, port = address.rpartition(":")
         if not host or "/" in host or not port.isdigit() or int(port) > 0xFFFF:
@@ -66,6 +84,11 @@ class Link:
         self._index = random.randrange(len(self._nodes))
         self._timeout = _FIRST_TIMEOUT
         self._failures = 0
+        self.limit = _MAX_REQUEST_BYTES
+        """The bytes that a request should hold at most."""
+        # The newest ticket for measuring the clock, and when it came.
+        self._ticket: tuple[str, int] | None = None
+        self._greeted = False
 
     @property
     def node(self) -> str:
@@ -76,9 +99,17 @@ class Link:
         """True once in an outage, when every node has failed twice."""
         return self._failures == 2 * len(self._nodes)
 
-    def post(self, body: bytes) -> Failure | None:
+    def greet(self) -> Failure | None:
+        """Gets a fresh ticket from the node in use, by a request without events."""
+        failure = None if self._greeted else self._exchange([])
+        self._greeted = failure is None
+        if failure:
+            self.close()
+        return failure
+
+    def post(self, lines: list[bytes]) -> Failure | None:
         """Returns None only if every event is saved."""
-        failure = self._exchange(body)
+        failure = self.greet() or self._exchange(lines)
         if failure is None:
             self._failures = 0
             self._timeout = max(0.9 * self._timeout, _FIRST_TIMEOUT)
@@ -98,27 +129,55 @@ class Link:
 
     def close(self) -> None:
         self._nodes[self._index].close()
+        self._greeted = False
 
-    def _exchange(self, body: bytes) -> Failure | None:
-        connection = self._nodes[self._index]
-        connection.timeout = self._timeout
+    def _exchange(self, lines: list[bytes]) -> Failure | None:
         try:
-            if connection.sock:
-                connection.sock.settimeout(self._timeout)
-            connection.request("POST", "/v1/events", body, self._headers)
-            response = connection.getresponse()
-            return self._judge(body, response, response.read(_MAX_ANSWER_BYTES))
+            response = self._request(b"".join(lines))
+            failure = self._judge(lines, response, response.read(_MAX_ANSWER_BYTES))
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, socket.timeout):
                 self._timeout = min(2 * self._timeout, _MAX_TIMEOUT)
             return Failure(f"{self.node}: {error}")
+        if failure is None:
+            self._remember(response)
+        return failure
+
+    def _request(self, body: bytes) -> _Response:
+        connection = self._nodes[self._index]
+        connection.timeout = self._timeout
+        if connection.sock:
+            connection.sock.settimeout(self._timeout)
+        else:
+            connection.connect()
+        connection.putrequest("POST", "/v1/events")
+        for name, value in {**self._headers, "Content-Length": len(body)}.items():
+            connection.putheader(name, str(value))
+        if self._ticket:
+            connection.putheader(_CLOCK, "{} {} {}".format(*self._ticket, steady_ns()))
+        # A proxy may refuse a large body, and hang up before it is all sent.
+        with contextlib.suppress(
+            BrokenPipeError, ConnectionResetError, ssl.SSLEOFError
+        ):
+            connection.endheaders(body)
+        return cast(_Response, connection.getresponse())
+
+    def _remember(self, response: _Response) -> None:
+        """Stays with the first cluster, since another would acknowledge events too."""
+        cluster, ticket = response.getheader(_CLUSTER), response.getheader(_CLOCK)
+        if cluster:
+            self._headers.setdefault(_CLUSTER, cluster)
+        if ticket:
+            self._ticket = ticket, response.received
 
     def _judge(
-        self, body: bytes, response: http.client.HTTPResponse, text: bytes
+        self, lines: list[bytes], response: _Response, text: bytes
     ) -> Failure | None:
+        if response.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE and lines:
+            return self._shrink(lines)
         try:
             answer = json.loads(text)
-            if response.status == 200 and answer["saved"] == body.count(b"\n"):
+            if response.status == 200 and answer["saved"] == len(lines):
                 return None
             position = (answer.get("processes") or [{}])[0]
             # Overload is the whole cluster's, so another node would do no better.
@@ -132,3 +191,11 @@ class Link:
             )
         except (ValueError, LookupError, TypeError, AttributeError):
             return Failure(f"{self.node} answered {response.status}: {text[:200]!r}")
+
+    def _shrink(self, lines: list[bytes]) -> Failure:
+        size = sum(map(len, lines))
+        message = f"{self.node} refused a request of {size} bytes as too large"
+        if len(lines) == 1:
+            return Failure(message, "too_large")
+        self.limit = size // 2
+        return Failure(message)

@@ -89,15 +89,15 @@ class Process:
         if bounds:
             _background(lambda: bounds.refresh_until(self._stopped))
 
-    def set(self, state: Mapping[str, Value] | None = None, /, **fields: Value) -> None:
-        """Reports the whole state, which ends the previous one.
+    def set(self, /, *state: Mapping[str, Value] | None, **fields: Value) -> None:
+        """Reports the whole state, as a mapping or fields, which ends the previous one.
 
         If this raises, the previous state has ended all the same: the monitor is
         told that the state is unknown, so that it does not judge a stale one.
         """
         with self._lock():
             self._check_open()
-            self._events.set({**(state or {}), **fields})
+            self._events.set(*state, **fields)
 
     def stamp(self) -> Stamp:
         """Returns the stamp for a message that is about to be sent."""
@@ -185,6 +185,8 @@ class Process:
         _log.warning("skewmon: %r: %s", self._events.name, what)
 
     def _deliver(self) -> None:
+        # Events from before the first answer cannot be measured, so ask at once.
+        self._link.greet()
         self._hurry.wait(self._heartbeat)
         while not self._stopped.is_set():
             self._hurry.clear()
@@ -203,11 +205,11 @@ class Process:
             idle = events.buffered == 0
             if not self._closed and events.has_room and (idle or not self._trouble):
                 events.beat()
-            batch = events.oldest()
+            batch = events.oldest(self._link.limit)
             more = events.saved + len(batch) < events.seq or not events.has_room
         if not batch:
             return None, False
-        failure = self._link.post(events.lines(batch))
+        failure = self._link.post(batch)
         with self._changed:
             more = more or self._trouble is not None
             if failure:
@@ -227,7 +229,7 @@ class Process:
         forgotten = code == "skipped_seq" and 0 < failure.next_seq <= events.saved
         if code in ("sealed", "conflict") or forgotten:
             return self._replace(failure)
-        if code == "bad_input":
+        if code in ("bad_input", "too_large"):
             self._stop(Error(f"an event was refused: {failure.message}"))
             return str(self._closed)
         return f"retrying: {failure.message}" if self._link.just_lost else None

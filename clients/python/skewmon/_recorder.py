@@ -11,7 +11,6 @@ from ._stamp import Stamp
 from ._state import Value, encode_state, to_json
 
 MAX_SENDERS = 1024
-_BATCH_BYTES = 1 << 20
 
 
 class Recorder:
@@ -48,14 +47,16 @@ class Recorder:
         """Whether something was reported that no event holds yet."""
         return self._gap or bool(self._inbox)
 
-    def set(self, state: Mapping[str, Value]) -> None:
+    def set(self, /, *mappings: Mapping[str, Value] | None, **fields: Value) -> None:
         # The old state is over even if the new one cannot be recorded.
         gap, self._gap, self._state = self._gap, True, None
-        self._state = encode_state(state)
+        if len(mappings) > 1:
+            raise TypeError("set takes one mapping at most")
+        state = mappings[0] if mappings and mappings[0] is not None else {}
+        self._state = encode_state({**state, **fields})
         if not self.has_room:
             raise OverloadedError(f"{self.buffered} bytes of events are not saved")
-        self._gap = gap
-        self._record(self._state)
+        self._record(self._state, gap)
 
     def stamp(self) -> Stamp:
         # A relay may use a reserve beyond the buffer. Past that, the stamp names
@@ -78,22 +79,23 @@ class Recorder:
 
     def beat(self) -> None:
         """Records that the state still holds, or after a gap what it has become."""
-        self._record(self._state if self._gap else None)
+        self._record(self._state if self._gap else None, self._gap)
 
     def seal(self) -> None:
-        self._record(None, last=True)
+        self._record(None, self._gap, last=True)
 
-    def _record(self, state: bytes | None, last: bool = False) -> None:
+    def _record(self, state: bytes | None, gap: bool, last: bool = False) -> None:
         now = self._clock.read()
         stamps = self._inbox.values()
         greatest, count = max([self._hlc, *(s.hlc for s in stamps)])
         hlc = (now.wall, 0) if now.wall > greatest else (greatest, count + 1)
         fields = {
+            "steady": now.steady,
             "hlc": hlc,
             "received": [vars(s) for s in stamps],
             "offset": self._offsets and self._offsets.at(now),
             "step": now.step_since(self._reading),
-            "gap": self._gap,
+            "gap": gap,
             "last": last,
         }
         text = to_json({"time": now.wall, **{k: v for k, v in fields.items() if v}})
@@ -105,22 +107,17 @@ class Recorder:
         if state:
             self.state_seq = self.seq
 
-    def oldest(self) -> list[bytes]:
-        """The unsaved events that fit one request."""
-        events: list[bytes] = []
-        size = 0
-        for event in self._queue:
-            size += len(event)
-            if events and size > _BATCH_BYTES:
-                break
-            events.append(event)
-        return events
-
-    def lines(self, events: list[bytes]) -> bytes:
-        """Writes what oldest returned as JSON Lines."""
+    def oldest(self, limit: int = 1 << 20) -> list[bytes]:
+        """The oldest unsaved events as JSON Lines: one, and more within limit bytes."""
         head = to_json({"process": self.name, "incarnation": self.incarnation})[:-1]
-        numbered = enumerate(events, self.saved + 1)
-        return b"".join(b'%b,"seq":%d,%b}\n' % (head, *item) for item in numbered)
+        lines: list[bytes] = []
+        for seq, event in enumerate(self._queue, self.saved + 1):
+            line = b'%b,"seq":%d,%b}\n' % (head, seq, event)
+            limit -= len(line)
+            if lines and limit < 0:
+                break
+            lines.append(line)
+        return lines
 
     def acknowledge(self, count: int) -> None:
         for _ in range(count):
@@ -130,6 +127,6 @@ class Recorder:
     def restart(self, incarnation: int) -> None:
         """Drops the unsaved events, and begins again with the current state."""
         self._queue.clear()
-        self.incarnation, self._gap = incarnation, False
+        self.incarnation = incarnation
         self.saved = self.state_seq = self.buffered = 0
-        self._record(self._state)
+        self._record(self._state, gap=False)

@@ -34,7 +34,9 @@ class HandClock:
         self.elapsed = 0
         self.stepped = 0
         self.clock = Clock(
-            lambda: START + self.elapsed + self.stepped, lambda: self.elapsed
+            lambda: START + self.elapsed + self.stepped,
+            lambda: self.elapsed,
+            lambda: self.elapsed,
         )
 
 
@@ -45,16 +47,30 @@ class Node:
         self.requests: list[list[Event]] = []
         self.saved: list[Event] = []
         self.refuse: Callable[[Event], tuple[int, object] | None] = lambda _: None
+        self.cluster = "1"
+        # As a proxy would, it refuses a larger body unread.
+        self.limit = 1 << 30
         node = self
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                body = self.rfile.read(int(self.headers["Content-Length"]))
-                status, answer = node._answer(parse(body))
+                size = int(self.headers["Content-Length"])
+                if size > node.limit:
+                    self.send_error(413)
+                    return
+                events = parse(self.rfile.read(size))
+                if self.headers.get("Skewmon-Cluster", node.cluster) == node.cluster:
+                    status, answer = node._answer(events)
+                else:
+                    status, answer = refusal(421, "wrong_cluster")
                 self.send_response_only(status)
+                self.send_header("Skewmon-Cluster", node.cluster)
                 self.send_header("Retry-After", "0")
                 self.end_headers()
                 self.wfile.write(json.dumps(answer).encode())
+
+            def log_message(self, *_: object) -> None:
+                pass
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         self.address = f"127.0.0.1:{server.server_port}"
@@ -63,6 +79,8 @@ class Node:
         test.addCleanup(server.shutdown)
 
     def _answer(self, events: list[Event]) -> tuple[int, object]:
+        if not events:
+            return 200, {"saved": 0}
         self.requests.append(events)
         refusal = self.refuse(events[0])
         if refusal:

@@ -65,7 +65,7 @@ class OffsetsTest(unittest.TestCase):
     def reported(self) -> object:
         recorder = Recorder("a", 1000, self.time.clock, self.offsets)
         recorder.beat()
-        return parse(recorder.lines(recorder.oldest()))[0]["offset"]
+        return parse(recorder.oldest()[0])[0]["offset"]
 
     def test_bounds_widen_with_age_and_steps_until_read_again(self) -> None:
         self.time.elapsed, self.time.stepped = 20_000 * MS, -7 * MS

@@ -21,7 +21,7 @@ class RecorderTest(unittest.TestCase):
 
     def save(self) -> list[Event]:
         batch = self.recorder.oldest()
-        events = parse(self.recorder.lines(batch))
+        events = parse(b"".join(batch))
         self.recorder.acknowledge(len(batch))
         return events
 
@@ -34,7 +34,7 @@ class RecorderTest(unittest.TestCase):
         state: Any = {"s": 'é"\n', "i": -(1 << 63), "f": 1.0, "b": True, "z": None}
         self.recorder.set(state)
         want = {"process": "a", "incarnation": START // 1000 + 1, "seq": 1}
-        want |= {"time": START, "hlc": [START, 0], "state": state}
+        want |= {"time": START, "steady": [0, 0], "hlc": [START, 0], "state": state}
         self.assertEqual(self.save(), [want])
 
     def test_an_empty_state_is_not_a_heartbeat(self) -> None:

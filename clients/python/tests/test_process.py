@@ -5,6 +5,7 @@ import socket
 import threading
 import unittest
 from collections.abc import Sequence
+from typing import Any
 from unittest import mock
 
 from support import Node, refusal, until
@@ -128,6 +129,43 @@ class ProcessTest(unittest.TestCase):
         until(lambda: p.status().trouble)
         with self.assertRaises(skewmon.SupersededError):
             p.set(n=2)
+
+    def test_any_set_that_raises_ends_the_old_state(self) -> None:
+        wrong: list[Any] = [[object()], [0], [{}, {}], [{"n": []}]]
+        for arguments in wrong:
+            p, _ = self.started()
+            with self.assertRaises(TypeError):
+                p.set(*arguments)
+            p.close()
+        gaps = [e.get("state") for e in self.node.saved if "gap" in e]
+        self.assertEqual(gaps, [None] * len(wrong))
+
+    def test_a_batch_that_a_proxy_refuses_is_split(self) -> None:
+        self.node.limit = 5000
+        self.node.refuse = lambda _: refusal(503, "no_quorum")
+        p = self.start()
+        for n in range(300):
+            p.set(n=n, text="x" * 1000)
+        self.node.refuse = lambda _: None
+        p.flush()
+        self.assertEqual(len(self.node.states()), 300)
+
+        p.set(text="x" * 5000)
+        with self.assertRaisesRegex(skewmon.Error, "too large"):
+            p.flush()
+        with self.assertRaisesRegex(skewmon.Error, "too large"):
+            p.set(n=1)
+
+    def test_it_stays_with_the_cluster_that_it_first_met(self) -> None:
+        p, _ = self.started()
+        self.node.cluster = "2"
+        until(lambda: p.status().trouble)
+        p.set(n=2)
+        with self.assertRaisesRegex(skewmon.NotSavedError, "wrong_cluster"):
+            p.flush(0.1)
+        self.node.cluster = "1"
+        p.flush()
+        self.assertEqual(self.node.states(), [{"n": 1}, {"n": 2}])
 
     def test_a_forked_child_is_told_to_make_its_own(self) -> None:
         p = self.start()

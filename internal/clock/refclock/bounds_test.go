@@ -186,9 +186,7 @@ func TestDeadReferenceIsDropped(t *testing.T) {
 func TestTooFastProcess(t *testing.T) {
 	for seed := range *seeds {
 		w := newWorld(seed)
-		if w.processes[0].rate = 1.0015 + 0.02*math.Pow(w.Float64(), 4); seed%2 == 0 {
-			w.processes[0].system = &machine{rate: 1}
-		}
+		w.processes[0].rate = 1.0015 + 0.02*math.Pow(w.Float64(), 4)
 		w.run(3000 * ms)
 		checkOffsets(t, seed, w, after(w.seen, 500*ms))
 	}
@@ -339,9 +337,10 @@ func TestFarNodesComeToOutvoteASlightlyWrongWallClock(t *testing.T) {
 func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 	c := New(Config{})
 	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1, 1), 0, 1, c.View().Drift())
-	e := floors.Begin(2, 0)
-	e.Add(math.MaxInt64, 5)
-	if m := new(Gauge).Measure(c.View(), &e, 0, Trip{900, 1000}); m.N != 0 {
+	e := floors.Begin(Glance{2, math.MaxInt64, 5}, 0)
+	var path Path
+	path.Note(c.View(), 10, 890, 1000)
+	if m := new(Gauge).Measure(c.View(), &e, &path); m.N != 0 {
 		t.Errorf("measured %+v", m)
 	}
 }
@@ -356,13 +355,26 @@ func TestAWrongNodeDoesNotTakeTheWallTimeFromAStalledProbe(t *testing.T) {
 	for until := ms; until < 800*ms; until += ms {
 		w.run(until)
 		n := w.nodes[0]
-		wall, rivals := n.medianWall()
-		off := n.source.monotonic(n.read(w.now)) + wall - right.source.monotonic(right.read(w.now)) - right.epoch
-		if rivals == nil && max(off, -off) > ms {
+		v := n.medianWall()
+		off := n.source.monotonic(n.read(w.now)) + v.wall - right.source.monotonic(right.read(w.now)) - right.epoch
+		if v.rivals == nil && abs(off) > v.doubt+ms {
 			t.Fatalf("at %v its wall time is out by %v", time.Duration(w.now), time.Duration(off))
 		}
 	}
-	if _, rivals := w.nodes[0].medianWall(); rivals != nil {
+	if v := w.nodes[0].medianWall(); v.rivals != nil || v.doubt > 0 {
 		t.Error("it never settled on a wall time")
+	}
+}
+
+// A node that starts on a starved host with a wrong wall clock cannot tell the cluster's
+// time yet. Its own clients have narrow bounds on its clock, and must not be placed by a guess.
+func TestAStarvedWrongNodePlacesNoEventByAGuess(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(seed)
+		w.nodes[0].epoch += int64(8 * time.Hour)
+		w.answer = func() int64 { return 10*ms + w.Int64N(40*ms) }
+		w.at(1500*ms, func() { w.answer = w.loopback })
+		w.run(2000 * ms)
+		checkLabels(t, w, after(w.seen, 60*ms))
 	}
 }

@@ -47,37 +47,11 @@ type Clock struct {
 	// epoch is the node's wall clock minus its reference clock.
 	epoch  int64
 	wokeAt int64
+	// probedAt is when the probe left that was answered last.
+	probedAt int64
 	// peers are the reference nodes, this one too if it is among them.
 	peers []*peer
 }
-
-// peer is what is known of one reference node. Its ref is 0 until it answers.
-type peer struct {
-	addr string
-	reference
-	epoch    int64
-	distance Distance
-	// It is not used until a probe that left after benchedUntil is answered.
-	benchedUntil, disagreedAt int64
-	// doubted counts the first probes that were set aside.
-	doubted int
-}
-
-// maxDoubted is how many first probes may be set aside. After those, the network is slow.
-const maxDoubted = 10
-
-// doubts sets aside a first probe that is wide, and rules out the guess at the offset.
-// Its middle would then set the wall time, though it may have waited out a stall.
-func (p *peer) doubts(x exchange, guess, fine int64) bool {
-	o := newOffset(x)
-	if p.doubted == maxDoubted || o.hi-o.lo <= fine || max(o.lo-guess, guess-o.hi) < (o.hi-o.lo)/2 {
-		return false
-	}
-	p.doubted++
-	return true
-}
-
-func (p *peer) usable() bool { return p.ref != 0 && p.heardAt >= p.benchedUntil }
 
 // New returns a clock that knows no reference but itself.
 func New(cfg Config) *Clock {
@@ -126,14 +100,15 @@ func (c *Clock) update(change func()) {
 	defer c.mu.Unlock()
 	change()
 	v := &View{source: &c.source, drift: c.drift, epsilon: c.epsilon, replaced: make(chan struct{})}
-	v.wall, v.rivals = c.medianWall()
+	v.wallTime = c.medianWall()
 	v.informed, v.furthest = c.survey()
-	self := reference{ref: c.ref, own: true}
+	self, sights := reference{ref: c.ref, own: true}, c.sights()
 	for _, p := range c.peers {
 		v.shakenUntil = max(v.shakenUntil, p.disagreedAt+benchFor)
 		if p.own {
 			v.refs = append(v.refs, self)
 		} else if p.usable() {
+			p.estimate = clamp(p.corrected(sights), p.bounds(p.heardAt, c.drift))
 			v.refs = append(v.refs, p.reference)
 		}
 		if p.distance == v.furthest && !p.own && (p.usable() || p.benchedUntil <= c.wokeAt) {
@@ -161,62 +136,43 @@ func (c *Clock) survey() (informed bool, furthest Distance) {
 	return heard >= min(len(c.peers), 2) || socktime.Now()-c.startedAt > informWithin, furthest
 }
 
-// medianWall counts a dead reference at its last known offset, so that it still
-// outvotes a wrong clock. Until all three have been heard, the first one decides,
-// and unless another agrees with it, all that were heard are returned as rivals.
-func (c *Clock) medianWall() (wall int64, rivals []int64) {
-	walls := make([]int64, 0, MaxReferences)
-	for _, p := range c.peers {
-		if p.own {
-			walls = append(walls, c.epoch)
-		} else if p.ref != 0 {
-			walls = append(walls, p.epoch+p.estimate)
-		}
-	}
-	switch {
-	case len(walls) == 0:
-		walls = append(walls, c.epoch)
-	case len(walls) == MaxReferences:
-		slices.Sort(walls)
-		return walls[1], nil
-	}
-	if len(c.peers) <= 1 || len(walls) == 2 && max(walls[0]-walls[1], walls[1]-walls[0]) <= wallsAgree {
-		return walls[0], nil
-	}
-	return walls[0], walls
-}
-
-// wallsAgree is how near two wall clocks must be to vouch for each other.
-const wallsAgree = int64(50 * time.Millisecond)
-
-// heard takes in a probe of p, which names its clock ref.
-func (c *Clock) heard(p *peer, distance Distance, ref uint64, epoch int64, x exchange) {
+// heard takes in a probe of p, and its answer.
+func (c *Clock) heard(p *peer, distance Distance, a *answer, x exchange) {
 	c.update(func() {
 		who := neitherLags
-		if p.ref == ref {
+		if p.ref == a.Ref {
 			who = p.add(x, c.drift)
 		} else {
-			// The guess is that its wall clock is where it was before, or else right.
-			wall := p.epoch + p.estimate
 			if p.ref == 0 {
-				if wall, _ = c.medianWall(); p.doubts(x, wall-epoch, c.epsilon/2) {
-					return
-				}
+				p.wall = c.medianWall().wall
 			}
-			p.ref, p.offset, p.benchedUntil = ref, newOffset(x), c.wokeAt
-			p.estimate, p.life = wall-epoch, guessLife
+			p.ref, p.offset, p.benchedUntil = a.Ref, newOffset(x), c.wokeAt
+			p.trend, p.probes = trend{}, 0
 		}
-		p.distance, p.epoch = distance, epoch
-		if p.reckon(p.bounds(x.returned, c.drift), c.epsilon/2); who == neitherLags {
-			return
+		if who != neitherLags {
+			p.trend, p.probes = trend{}, 0
+			if who == selfLags && x.left-p.disagreedAt > benchFor {
+				c.woke(x.returned)
+			} else {
+				p.benchedUntil = x.returned + benchFor
+			}
+			p.disagreedAt = x.returned
 		}
-		if who == selfLags && x.left-p.disagreedAt > benchFor {
-			c.woke(x.returned)
-		} else {
-			p.benchedUntil = x.returned + benchFor
-		}
-		p.disagreedAt = x.returned
+		p.distance, c.probedAt = distance, x.left
+		p.reckon(a, x, c.drift, c.epsilon/2)
 	})
+}
+
+// sights returns the node's settled estimates of the live references.
+func (c *Clock) sights() (sights [MaxReferences]sight) {
+	for i, p := range c.peers {
+		if p.own {
+			sights[i].Ref = c.ref
+		} else if p.usable() && p.settled() && c.probedAt-p.heardAt < peerLife {
+			sights[i] = sight{p.ref, p.direct}
+		}
+	}
+	return sights
 }
 
 // woke deals with this node's clock having stood still. Other nodes took it to be
@@ -245,7 +201,7 @@ func (c *Clock) Peers() []PeerStatus {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.source.monotonic(socktime.Now())
-	wall, _ := c.medianWall()
+	wall := c.medianWall().wall
 	list := make([]PeerStatus, len(c.peers))
 	for i, p := range c.peers {
 		list[i].Address = p.addr
@@ -253,7 +209,7 @@ func (c *Clock) Peers() []PeerStatus {
 			list[i].Usable, list[i].WallOffset = true, time.Duration(c.epoch-wall)
 		} else if p.ref != 0 {
 			floor, ceiling, ok := p.at(now, c.drift)
-			list[i] = PeerStatus{p.addr, ok && p.usable(), time.Duration(ceiling - floor), time.Duration(p.epoch + p.estimate - wall)}
+			list[i] = PeerStatus{p.addr, ok && p.usable(), time.Duration(ceiling - floor), time.Duration(p.wall - wall)}
 		}
 	}
 	return list

@@ -1,16 +1,18 @@
-// Package refclock bounds a process's clock against the monotonic clocks of
+// Package refclock bounds a process's clock against the steady clocks of
 // reference nodes, using only the traffic that flows anyway.
 //
 // An event happened after the newest reply left the node, and before the frame
 // that holds it arrived there. The process keeps the first fact in Floors and
 // sends it as Evidence; the node adds the second in a Gauge. Both ends are then
-// tightened by monotonic time that is known to have passed, less the drift that
+// tightened by steady time that is known to have passed, less the drift that
 // the rules allow. A clock that runs slow or stops only loosens such a bound.
+//
+// Beside the bounds, a Path estimates the clock from the quickest trips each way.
 //
 // A Clock is the node's side. It probes the reference nodes, so that the node
 // can say what each of their clocks reads at least and at most.
 //
-// Instants are readings of arrival.Now, and are passed in wherever the result
+// Instants are readings of socktime.Now, and are passed in wherever the result
 // depends on them.
 package refclock
 

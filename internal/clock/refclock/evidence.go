@@ -53,8 +53,8 @@ func (f *Floors) Heard(readings []Reading, echo, at int64, drift Drift) Floors {
 }
 
 // Lead is the least by which a node's instants are ahead of this client's, given a reply that
-// left the node at one and arrived at the other. It also makes up for the ticks that Age gives away.
-func Lead(left, arrived int64) int64 { return left - arrived - 3*tick }
+// left the node at one and arrived at the other.
+func Lead(left, arrived int64) int64 { return left - arrived - tick }
 
 // Floor is the least that a reference read at a frame's first event.
 type Floor struct {
@@ -72,22 +72,29 @@ type Evidence struct {
 	Declined bool
 	N        int
 	Floors   [event.MaxBounds]Floor
-	// Mono is the process's monotonic clock at the first event, and Span how far
-	// it had advanced at the last.
-	Mono, Span int64
-	// Epoch covers wall minus monotonic time at every event.
+	// First is an instant no later than the first event, and the last was within Span of it.
+	First, Span int64
+	// Epoch covers wall minus steady time at every event.
 	Epoch event.Range
 	// Acked becomes event.Measurement.Acked.
 	Acked uint64
 	// CappedAge is 0 until Cap has given ceilings.
 	CappedAge int64
-	started   bool
 }
 
-// Begin starts the evidence for a frame. The instant now must be read before
-// the process's clock is read for the first event.
-func (f *Floors) Begin(now int64, acked uint64) Evidence {
-	e := Evidence{N: f.n, Acked: acked}
+// Glance is a reading of a process's clock, taken between two instants.
+type Glance struct{ Before, Reading, After int64 }
+
+// epoch bounds the clock minus steady time.
+func (g Glance) epoch() event.Range {
+	return event.Range{Lo: g.Reading - g.After, Hi: g.Reading - g.Before}
+}
+
+// Begin starts the evidence for a frame, by a glance at or before its first event.
+// The floors must have been heard before that glance.
+func (f *Floors) Begin(first Glance, acked uint64) Evidence {
+	now := first.Before
+	e := Evidence{N: f.n, Acked: acked, First: now, Span: first.After - now, Epoch: first.epoch()}
 	for i, h := range f.refs[:f.n] {
 		e.Floors[i] = Floor{Ref: h.ref, Tight: max(h.best+f.drift.atLeast(now-h.bestAt), h.newest) - tick, Loose: h.newest - tick}
 	}
@@ -96,14 +103,15 @@ func (f *Floors) Begin(now int64, acked uint64) Evidence {
 
 // Cap gives a finished frame the ceilings of a batch that left after it was cut,
 // unless it has better ones. They keep its bounds tight however long it then waits
-// to be sent or resent. Its last event was no later than the instant cut.
+// to be sent or resent.
 //
 // Any one batch may have been held up, so Cap should see each reply until it reports done.
-func (f *Floors) Cap(e *Evidence, cut int64) (done bool) {
+func (f *Floors) Cap(e *Evidence) (done bool) {
+	cut := e.Last()
 	if f.echo <= cut {
 		return false
 	}
-	age := max(e.Span+f.echo-cut-tick, 1)
+	age := max(f.echo-e.First-tick, 1)
 	if f.improves(e, age) {
 		e.CappedAge = age
 		for i := range e.Floors[:e.N] {
@@ -135,15 +143,12 @@ func (f *Floors) ceiling(ref uint64) int64 {
 	return 0
 }
 
-// Add covers one more event. Monotonic readings must not decrease.
-func (e *Evidence) Add(wall, mono int64) {
-	epoch := wall - mono
-	if !e.started {
-		e.Mono, e.Epoch, e.started = mono, event.Range{Lo: epoch, Hi: epoch}, true
-	}
-	e.Span = mono - e.Mono
-	e.Epoch = event.Range{Lo: min(e.Epoch.Lo, epoch), Hi: max(e.Epoch.Hi, epoch)}
+// Add extends the frame to a later glance.
+func (e *Evidence) Add(g Glance) {
+	epoch := g.epoch()
+	e.Span = max(e.Span, g.After-e.First)
+	e.Epoch = event.Range{Lo: min(e.Epoch.Lo, epoch.Lo), Hi: max(e.Epoch.Hi, epoch.Hi)}
 }
 
-// Age is how long before the monotonic reading mono the first event happened.
-func (e *Evidence) Age(mono int64) int64 { return mono - e.Mono - tick }
+// Last is an instant no earlier than the last event.
+func (e *Evidence) Last() int64 { return e.First + e.Span }

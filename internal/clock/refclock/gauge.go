@@ -21,16 +21,17 @@ const (
 
 // Gauge measures one stream's frames. The zero value is ready.
 //
-// It tracks the process's monotonic clock minus one reference. That offset
+// It tracks the process's steady clock minus one reference. That offset
 // cannot rise faster than the drift limit, but may fall at any rate.
 type Gauge struct {
 	ref uint64
-	// ceiling bounded the offset when the process's monotonic clock read ceilingAt.
+	// ceiling bounded the offset when the process's steady clock read ceilingAt.
 	ceiling, ceilingAt int64
-	// usual is the best recent lower bound, at the node's time usualAt. It is
+	// usual is the best recent lower bound, at the instant usualAt. It is
 	// only an estimate: it may widen a range, and never narrows one.
 	usual, usualAt int64
-	distrustUntil  int64
+	// distrustUntil is 0 if the clock never ran too fast.
+	distrustUntil int64
 }
 
 // bracket holds a frame between a floor and a ceiling of one reference.
@@ -38,40 +39,35 @@ type bracket struct {
 	Floor
 	// The reference read at most ceiling when it had advanced by age since the first event.
 	ceiling, age int64
-	wall         int64
+	// estimate is the reference minus the node's own clock.
+	estimate int64
 }
 
-// Trip is a batch's way to the node: it left no earlier than the node's instant Left,
-// unless a clock stood still, and it arrived no later than Arrived.
-type Trip struct{ Left, Arrived int64 }
-
-// Measure bounds the clock of a frame. By the process's clock, its first event was
-// at least age old when it left.
-func (g *Gauge) Measure(v *View, e *Evidence, age int64, trip Trip) event.Measurement {
-	unmeasured := event.Measurement{Acked: e.Acked, Arrived: v.Arrival(trip.Arrived)}
-	m, now := unmeasured, v.source.monotonic(trip.Arrived)
+// Measure bounds and estimates the clock of a frame in the path's newest batch.
+func (g *Gauge) Measure(v *View, e *Evidence, path *Path) event.Measurement {
+	unmeasured := event.Measurement{Acked: e.Acked, Arrived: path.arrival}
+	m, now := unmeasured, path.arrived
 	if e.Declined {
 		return m
 	}
 	var store [event.MaxBounds]bracket
-	brackets := v.brackets(store[:0], e, age, now)
+	brackets := v.brackets(store[:0], e, path.sent-e.First-tick, now)
 	if len(brackets) > 0 {
-		g.enclose(&m, v, e, brackets, now)
+		g.enclose(&m, v, e, brackets, path.sent)
 	} else {
 		v.leaveOpen(&m, e, now)
 	}
 	// The batch's own trip may show much more than the frame's bounds do. It is timed by
 	// this node alone, so it is a last resort while some node's clock may have stood still.
-	left, width := min(v.source.monotonic(trip.Left), now), m.Bounds[0].Width()
-	if len(brackets) == 0 || width > v.epsilon/2+2*(now-left) && now > v.shakenUntil {
-		sent := e.Mono + age
-		carry(&m, e.onWall(event.Range{Lo: sent - now, Hi: sent - left}), v.wall)
+	if len(brackets) == 0 || m.Bounds[0].Width() > v.epsilon/2+2*(now-path.left) && now > v.shakenUntil {
+		carry(&m, e.onWall(event.Range{Lo: path.sent - now - tick, Hi: path.sent - path.left}), v.wall)
+	} else if path.trend.reaches(e.First) {
+		estimate := e.Epoch.Mid() - path.trend.at(e.First+e.Span/2) + path.shift - brackets[0].estimate
+		m.Estimate, m.Estimated = clamp((estimate+grain/2)&^(grain-1), m.Bounds[0].Range), true
 	}
+	v.place(&m)
 	if slices.ContainsFunc(m.Bounds[:m.N], func(b event.Bound) bool { return !b.Valid() }) {
 		return unmeasured
-	}
-	if v.rivals != nil {
-		m.Wall = v.breakTie(m.Wall, m.Bounds[0].Mid())
 	}
 	return m
 }
@@ -81,7 +77,7 @@ func (g *Gauge) Measure(v *View, e *Evidence, age int64, trip Trip) event.Measur
 func (v *View) leaveOpen(m *event.Measurement, e *Evidence, now int64) {
 	for i := range v.refs {
 		if _, ceiling, ok := v.refs[i].at(now, v.drift); ok {
-			lo := e.onWall(event.Range{Lo: e.Mono - ceiling - tick}).Lo
+			lo := e.onWall(event.Range{Lo: e.First - ceiling - tick}).Lo
 			m.Bounds[m.N] = event.Bound{Ref: v.refs[i].ref, Range: event.Range{Lo: lo, Hi: event.MaxTime / 2}}
 			m.N++
 		}
@@ -94,16 +90,16 @@ func carry(m *event.Measurement, offset event.Range, wall int64) {
 	m.Bounds[0], m.Wall = event.Bound{Ref: event.CarriedRef, Range: offset}, wall
 }
 
-// onWall turns a range for the process's monotonic clock into one for its wall clock.
+// onWall turns a range for the process's steady clock into one for its wall clock.
 func (e *Evidence) onWall(r event.Range) event.Range {
 	return event.Range{Lo: (r.Lo + e.Epoch.Lo) &^ (grain - 1), Hi: (r.Hi + e.Epoch.Hi + grain - 1) &^ (grain - 1)}
 }
 
-// enclose gives m a bound for each bracket.
+// enclose gives m a bound for each bracket. now is the process's instant at which the frame left.
 func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []bracket, now int64) {
 	span := v.drift.atLeast(e.Span)
 	tight := func(b bracket) event.Range {
-		return event.Range{Lo: e.Mono + b.age - b.ceiling, Hi: e.Mono + e.Span - span - b.Tight}
+		return event.Range{Lo: e.First + b.age - b.ceiling, Hi: e.First + e.Span - span - b.Tight}
 	}
 	// excess is the time that the process counted and no reference can have.
 	var excess int64
@@ -114,7 +110,7 @@ func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []b
 	if tooFast || excess > 0 {
 		g.distrustUntil = now + distrustFor
 	}
-	m.N, m.Wall = len(brackets), brackets[0].wall
+	m.N, m.Wall = len(brackets), v.wall-brackets[0].estimate
 	for i, b := range brackets {
 		r := tight(b)
 		// A frame that was held up has a low Lo, which would drag the middle of
@@ -123,41 +119,27 @@ func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []b
 		if r.Width() <= v.epsilon {
 			r.Hi += late
 		}
-		if now < g.distrustUntil {
+		if g.distrustUntil != 0 && now < g.distrustUntil {
 			// The excess may also be time for which this node's clock stood still,
 			// while other nodes took it to be running. The range covers both.
-			r = event.Range{Lo: e.Mono - b.ceiling - 2*excess, Hi: e.Mono + e.Span - b.Loose}
+			r = event.Range{Lo: e.First - b.ceiling - 2*excess, Hi: e.First + e.Span - b.Loose}
 		}
 		m.Bounds[i] = event.Bound{Ref: b.Ref, Range: e.onWall(r)}
 	}
-}
-
-// breakTie lets the process's own clock choose among rival wall clocks, or stand in
-// if none is near it. A wrong choice would drag its verdicts' times by hours.
-// proposed is the Wall that v.wall gives, and own the one that corrects nothing.
-func (v *View) breakTie(proposed, own int64) int64 {
-	best, distance := own, int64(time.Second)
-	for _, rival := range v.rivals {
-		wall := proposed - v.wall + rival
-		if d := max(wall-own, own-wall); d < distance {
-			best, distance = wall, d
-		}
-	}
-	return best
 }
 
 // track compares a frame's range with earlier ones. It returns how much later
 // than usual the frame came, and whether the offset rose faster than it may.
 func (g *Gauge) track(ref uint64, r event.Range, e *Evidence, now int64, drift Drift) (late int64, tooFast bool) {
 	if ref != g.ref {
-		*g = Gauge{ref: ref, ceiling: r.Hi, ceilingAt: e.Mono + e.Span, usual: r.Lo, usualAt: now, distrustUntil: g.distrustUntil}
+		*g = Gauge{ref: ref, ceiling: r.Hi, ceilingAt: e.First + e.Span, usual: r.Lo, usualAt: now, distrustUntil: g.distrustUntil}
 		return 0, false
 	}
-	if e.Mono < g.ceilingAt {
+	if e.First < g.ceilingAt {
 		return 0, false
 	}
-	tooFast = r.Lo > g.ceiling+drift.gain(e.Mono-g.ceilingAt)
-	if last := e.Mono + e.Span; tooFast || r.Hi <= g.ceiling+drift.gain(last-g.ceilingAt) {
+	tooFast = r.Lo > g.ceiling+drift.gain(e.First-g.ceilingAt)
+	if last := e.First + e.Span; tooFast || r.Hi <= g.ceiling+drift.gain(last-g.ceilingAt) {
 		g.ceiling, g.ceilingAt = r.Hi, last
 	}
 	usual := g.usual - drift.gain(now-g.usualAt)

@@ -17,15 +17,23 @@ const (
 	probeTimeout = 2 * time.Second
 	redialAfter  = 25 * time.Millisecond
 	// probeVersion is the one byte of a probe, and so the version of its answer.
-	probeVersion = 2
+	probeVersion = 3
 	// readAhead exceeds any message, as socktime.Watch needs.
-	readAhead = 64
+	readAhead = 128
 )
 
 // answer is the reply to a probe, written little-endian.
 type answer struct {
 	Ref, Boot                uint64
+	Sights                   [MaxReferences]sight
 	Epoch, Arrived, Answered int64
+}
+
+// answer leaves the times of the exchange to its caller.
+func (c *Clock) answer() answer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return answer{Ref: c.ref, Boot: Boot(), Sights: c.sights(), Epoch: c.epoch}
 }
 
 // Run probes the reference nodes until ctx ends. Probes have connections of
@@ -38,7 +46,10 @@ func (c *Clock) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		var peers []*peer
-		c.update(func() { c.epoch, peers = c.source.epoch(), c.peers })
+		c.update(func() {
+			c.readEpoch(c.source.epoch(), c.source.monotonic(socktime.Now()))
+			peers = c.peers
+		})
 		for p, stop := range probing {
 			if !slices.Contains(peers, p) {
 				stop()
@@ -90,7 +101,7 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 			return
 		}
 		x := exchange{c.source.monotonic(left), a.Arrived, a.Answered, c.source.monotonic(arrived())}
-		c.heard(p, DistanceTo(conn, a.Boot), a.Ref, a.Epoch, x)
+		c.heard(p, DistanceTo(conn, a.Boot), &a, x)
 	}
 }
 
@@ -103,13 +114,11 @@ func (c *Clock) ServeProbes(conn net.Conn) {
 		if version, err := in.ReadByte(); err != nil || version != probeVersion {
 			return
 		}
-		c.mu.Lock()
-		ref, epoch := c.ref, c.epoch
-		c.mu.Unlock()
-		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b[:0], ref), Boot())
-		for _, t := range [...]int64{epoch, c.source.monotonic(arrived()), c.source.monotonic(socktime.Now())} {
-			b = binary.LittleEndian.AppendUint64(b, uint64(t))
-		}
+		a := c.answer()
+		a.Arrived = c.source.monotonic(arrived())
+		b, _ = binary.Append(b[:0], binary.LittleEndian, &a) // Its size is fixed.
+		// The last field is filled in at the last moment.
+		binary.LittleEndian.PutUint64(b[len(b)-8:], uint64(c.source.monotonic(socktime.Now())))
 		if _, err := conn.Write(b); err != nil {
 			return
 		}

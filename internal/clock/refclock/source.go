@@ -21,7 +21,7 @@ type Source struct {
 	// Freeze is how long both clocks stand still from FreezeAt on.
 	Freeze, FreezeAt time.Duration
 
-	// base makes the monotonic clock read like wall time, so that offsets from it are small.
+	// base makes the reference clock read like wall time, so that offsets from it are small.
 	base int64
 }
 

@@ -18,10 +18,7 @@ type View struct {
 	// refs are the usable references in their configured order. The node's own
 	// clock is always among them.
 	refs []reference
-	// wall is the cluster's wall time minus the node's own reference clock.
-	wall int64
-	// rivals lists the candidates for wall, while no majority stands behind it.
-	rivals []int64
+	wallTime
 	// informed says that most references have answered, or that it is no use waiting.
 	informed bool
 	// furthest is the greatest distance of any reference.
@@ -40,6 +37,8 @@ type reference struct {
 	ref uint64
 	own bool
 	offset
+	// estimate is the likeliest value within those bounds.
+	estimate int64
 }
 
 // at returns the least and most that the reference can read when the node's
@@ -52,18 +51,18 @@ func (r *reference) at(now int64, drift Drift) (floor, ceiling int64, ok bool) {
 	return now + bounds.Lo, now + bounds.Hi, now-r.heardAt < peerLife
 }
 
+// first returns the first reference that still answers.
+func (v *View) first(now int64) *reference {
+	return &v.refs[slices.IndexFunc(v.refs, func(r reference) bool { return r.own || now-r.heardAt < peerLife })]
+}
+
 // Informed reports whether the node is fit to measure clocks. Until it has heard a
 // second reference it may share none with other nodes, and cannot check its wall clock.
 func (v *View) Informed() bool { return v.informed }
 
-// Arrival returns the event.Measurement.Arrived of what came at the given instant. Among
-// rival wall clocks it takes the latest, so that a slow one makes no good clock seem ahead.
+// Arrival returns the event.Measurement.Arrived of what came at the given instant.
 func (v *View) Arrival(instant int64) int64 {
-	wall := v.wall
-	if v.rivals != nil {
-		wall = slices.Max(v.rivals)
-	}
-	return (v.source.monotonic(instant) + wall + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)
+	return (v.source.monotonic(instant) + v.latest() + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)
 }
 
 // Drift returns the limit that the view's bounds rest on.
@@ -93,7 +92,7 @@ func (v *View) brackets(brackets []bracket, e *Evidence, age, now int64) []brack
 			if !ok || floor.Ref != r.ref {
 				continue
 			}
-			b := bracket{floor, ceiling + tick, v.drift.atLeast(age), v.wall - r.estimate}
+			b := bracket{floor, ceiling + tick, v.drift.atLeast(age), r.estimate}
 			if capped := v.drift.atLeast(e.CappedAge); floor.Ceiling != 0 && floor.Ceiling-capped < b.ceiling-b.age {
 				b.ceiling, b.age = floor.Ceiling, capped
 			}

@@ -50,13 +50,12 @@ func (n *simNode) distanceTo(o *simNode) Distance {
 
 type simProcess struct {
 	machine
-	// system times the process's traffic. It differs from machine if the clock is injected.
-	system *machine
-	// epoch is wall minus monotonic time.
+	// epoch is wall minus steady time.
 	epoch    int64
 	node     *simNode
 	floors   Floors
 	gauge    *Gauge
+	path     *Path
 	unsaved  []*simFrame
 	lastSent int64
 	// lead is the node's instant minus the process's, at least.
@@ -67,7 +66,6 @@ type simProcess struct {
 type simFrame struct {
 	evidence      Evidence
 	events        []sighting
-	cut           int64
 	saved, capped bool
 }
 
@@ -117,8 +115,7 @@ func newWorld(seed uint64) *world {
 				w.at(w.Int64N(ms), func() { w.probe(n, other, n.peers[j]) })
 			}
 		}
-		p := &simProcess{machine: machine{rate: 1 + (w.Float64()*2-1)*defaultDrift}, epoch: n.source.base + w.Int64N(4*ms), node: n, distance: Elsewhere, gauge: &Gauge{}}
-		p.system = &p.machine
+		p := &simProcess{machine: machine{rate: 1 + (w.Float64()*2-1)*defaultDrift}, epoch: n.source.base + w.Int64N(4*ms), node: n, distance: Elsewhere, gauge: &Gauge{}, path: &Path{}}
 		w.processes = append(w.processes, p)
 		w.at(10*ms, func() { w.reply(p, n, 0) })
 		w.at(20*ms+w.Int64N(ms), func() { w.record(p, nil) })
@@ -159,11 +156,11 @@ func (w *world) probe(n, other *simNode, p *peer) {
 		if n.dead || other.dead {
 			return
 		}
-		ref := other.ref
+		a := other.answer()
 		x.arrived, x.answered = w.reads(other), w.reads(other)
 		w.on(&n.machine, w.answer(), func() {
 			x.returned = w.reads(n)
-			n.heard(p, other.distanceTo(n), ref, other.epoch, x)
+			n.heard(p, other.distanceTo(n), &a, x)
 			w.on(&n.machine, int64(probeEvery), func() { w.probe(n, other, p) })
 		})
 	})
@@ -176,10 +173,10 @@ func (w *world) reply(p *simProcess, n *simNode, echo int64) {
 	left := n.read(w.now)
 	readings := n.View().AppendReadings(nil, left, left)
 	w.on(&p.machine, w.down(), func() {
-		p.lead = Lead(left, p.system.read(w.now))
-		p.floors = p.floors.Heard(readings, echo, p.system.read(w.now), n.View().Drift())
+		p.lead = Lead(left, p.read(w.now))
+		p.floors = p.floors.Heard(readings, echo, p.read(w.now), n.View().Drift())
 		for _, f := range p.unsaved {
-			f.capped = f.capped || p.floors.Cap(&f.evidence, f.cut)
+			f.capped = f.capped || p.floors.Cap(&f.evidence)
 		}
 	})
 }
@@ -187,13 +184,13 @@ func (w *world) reply(p *simProcess, n *simNode, echo int64) {
 // record makes an event, and sends the frame after every twenty.
 func (w *world) record(p *simProcess, f *simFrame) {
 	mono := p.read(w.now)
+	glance := Glance{mono, p.epoch + mono, mono}
 	if f == nil {
-		f = &simFrame{evidence: p.floors.Begin(p.system.read(w.now), 0)}
+		f = &simFrame{evidence: p.floors.Begin(glance, 0)}
 	}
-	f.evidence.Add(p.epoch+mono, mono)
+	f.evidence.Add(glance)
 	if f.events = append(f.events, sighting{process: p, at: w.now, wall: p.epoch + mono}); len(f.events) == 20 {
 		p.unsaved = append(slices.DeleteFunc(p.unsaved, func(f *simFrame) bool { return f.saved }), f)
-		f.cut = p.system.read(w.now)
 		w.send(p, f, w.resendAfter == 0)
 		f = nil
 	}
@@ -204,7 +201,7 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 	if w.cut {
 		return
 	}
-	n, gauge, sent, evidence, age := p.node, p.gauge, p.system.read(w.now), f.evidence, f.evidence.Age(p.read(w.now))
+	n, gauge, path, sent, evidence := p.node, p.gauge, p.path, p.read(w.now), f.evidence
 	p.lastSent = max(p.lastSent, w.now+w.up())
 	lead := p.lead
 	var arrived int64
@@ -217,11 +214,12 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 			w.on(&n.machine, 100*us, take)
 			return
 		}
+		path.Note(n.View(), sent, lead, arrived)
 		if w.reply(p, n, sent); !accept {
 			w.on(&p.machine, w.resendAfter, func() { w.send(p, f, true) })
 			return
 		}
-		m := gauge.Measure(n.View(), &evidence, age, Trip{sent + lead, arrived})
+		m := gauge.Measure(n.View(), &evidence, path)
 		for _, s := range f.events {
 			s.Measurement = m
 			w.seen = append(w.seen, s)
@@ -233,7 +231,7 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 
 // failOver moves p to another node, and resends what is unsaved.
 func (w *world) failOver(p *simProcess, n *simNode) {
-	p.node, p.gauge = n, &Gauge{}
+	p.node, p.gauge, p.path = n, &Gauge{}, &Path{}
 	w.reply(p, n, 0)
 	w.on(&p.machine, 5*ms, func() {
 		for _, f := range p.unsaved {

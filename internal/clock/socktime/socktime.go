@@ -8,19 +8,18 @@ import (
 	"time"
 )
 
-var origin = time.Now()
+var (
+	started = time.Now()
+	origin  = steady()
+)
 
-// Now reads the system's monotonic clock, in nanoseconds since the program
-// began. It is always positive. Every instant in this package is on that clock.
-func Now() int64 { return instant(time.Since(origin)) }
+// Now reads the system's steady clock, in nanoseconds since the program began. That is a
+// monotonic clock whose rate no time daemon changes. It is always positive. Every instant
+// in this package is on that clock.
+func Now() int64 { return steady() - origin + 1 }
 
-// Read returns the system's wall clock and then its monotonic clock.
-func Read() (wall, monotonic int64) {
-	now := time.Now()
-	return now.UnixNano(), instant(now.Sub(origin))
-}
-
-func instant(sinceOrigin time.Duration) int64 { return int64(sinceOrigin) + 1 }
+// Read returns the system's wall clock and then its steady clock.
+func Read() (wall, instant int64) { return time.Now().UnixNano(), Now() }
 
 // Timer returns an instant no earlier than the arrival of the last byte read so
 // far. Only the goroutine that reads may call it.

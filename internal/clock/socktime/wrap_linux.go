@@ -11,9 +11,9 @@ import (
 	"unsafe"
 )
 
-// steadyWithin is how far wall minus monotonic time may seem to move between
-// two reads before the wall clock counts as stepped.
-const steadyWithin = 1000
+// Between two reads, wall minus steady time may move by steadyWithin, and by one part in
+// mostSlew of the time. More is a step or a fast slew, which may have turned meanwhile.
+const steadyWithin, mostSlew = 5000, 2000
 
 // Wrap prepares a TCP connection for Watch, and returns any other unchanged.
 // It belongs beneath TLS, and costs nothing until Watch is called.
@@ -37,7 +37,7 @@ type conn struct {
 	// latest is the answer of the timer.
 	latest int64
 	// drainedAt is when a read last emptied the socket, and epoch was wall minus
-	// monotonic time then. The kernel stamps with the wall clock, which may step.
+	// steady time then. The kernel stamps with the wall clock, which may step.
 	drainedAt, epoch int64
 
 	// The arguments and results of receive live here so that Read does not allocate.
@@ -133,7 +133,7 @@ func (c *conn) noteArrival(drained bool) {
 	wall, now := Read()
 	epoch, arrived := wall-now, now
 	stamped := c.control.Level == syscall.SOL_SOCKET && c.control.Type == syscall.SCM_TIMESTAMPNS
-	if moved := epoch - c.epoch; stamped && max(moved, -moved) <= steadyWithin {
+	if moved := epoch - c.epoch; stamped && max(moved, -moved) <= steadyWithin+(now-c.drainedAt)/mostSlew {
 		arrived = min(max(c.control.stamp.Nano()-min(epoch, c.epoch), c.drainedAt), now)
 	}
 	c.latest = max(c.latest, arrived)

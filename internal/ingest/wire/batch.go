@@ -39,9 +39,6 @@ type Item struct {
 	// Frame has no measurement yet.
 	Frame    event.Frame
 	Evidence refclock.Evidence
-	// Origin is an instant, on the clock that times the client's batches, by
-	// which the frame's first event had happened.
-	Origin int64
 }
 
 // BatchWriter builds one batch at a time.
@@ -71,9 +68,9 @@ func (w *BatchWriter) Add(it *Item) {
 		b = varint.AppendUints(varint.AppendBytes(b, f.Process), f.Incarnation)
 	}
 	b = varint.AppendBytes(varint.AppendUints(b, f.Seq, uint64(f.Count), f.Seq-e.Acked), f.Body)
-	b = append(varint.AppendInts(b, it.Origin, e.Mono, e.Span, e.Epoch.Lo, e.Epoch.Width(), e.CappedAge), byte(e.N))
+	b = append(varint.AppendInts(b, e.First, e.Span, e.Epoch.Lo, e.Epoch.Width(), e.CappedAge), byte(e.N))
 	for _, floor := range e.Floors[:e.N] {
-		b = varint.AppendInts(binary.LittleEndian.AppendUint64(b, floor.Ref), floor.Tight-e.Mono-e.Epoch.Lo, floor.Tight-floor.Loose)
+		b = varint.AppendInts(binary.LittleEndian.AppendUint64(b, floor.Ref), floor.Tight-e.First-e.Epoch.Lo, floor.Tight-floor.Loose)
 		if e.CappedAge != 0 {
 			b = varint.AppendInts(b, floor.Ceiling-floor.Tight)
 		}
@@ -135,14 +132,14 @@ func (b *Batch) Next(it *Item) error {
 	seq, count, unacked := r.Uint(), r.Uint(), r.Uint()
 	f.Seq, f.Count, f.Key, f.Body, e.Acked = seq, int(count), flags&itemKey != 0, r.Bytes(), seq-unacked
 	e.Declined = flags&itemDeclined != 0
-	it.Origin, e.Mono, e.Span, e.Epoch.Lo = r.Int(), r.Int(), r.Int(), r.Int()
+	e.First, e.Span, e.Epoch.Lo = r.Int(), r.Int(), r.Int()
 	e.Epoch.Hi, e.CappedAge, e.N = e.Epoch.Lo+r.Int(), r.Int(), int(r.Byte())
 	if seq > event.MaxTime || unacked-1 >= seq || count-1 >= event.MaxFrameEvents || len(f.Body) > event.MaxFrameBytes || e.N > event.MaxBounds {
 		return varint.ErrMalformed
 	}
 	for i := range e.N {
 		floor := &e.Floors[i]
-		floor.Ref, floor.Tight = fixed(r), r.Int()+e.Mono+e.Epoch.Lo
+		floor.Ref, floor.Tight = fixed(r), r.Int()+e.First+e.Epoch.Lo
 		floor.Loose = floor.Tight - r.Int()
 		if e.CappedAge != 0 {
 			floor.Ceiling = floor.Tight + r.Int()

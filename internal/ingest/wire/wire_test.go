@@ -15,11 +15,11 @@ import (
 
 var sampleItems = []Item{
 	{
-		Lane: 1, Opens: true, Origin: 9,
+		Lane: 1, Opens: true,
 		Frame: event.Frame{Stream: event.Stream{Process: "p", Incarnation: 2}, Seq: 3, Count: 4, Key: true, Body: []byte("body")},
 		Evidence: refclock.Evidence{
 			Declined: true, N: 1, Floors: [event.MaxBounds]refclock.Floor{{Ref: 7, Tight: 110, Loose: 100, Ceiling: 120}},
-			Mono: 20, Span: 5, Epoch: event.Range{Lo: 80, Hi: 81}, Acked: 2, CappedAge: 6,
+			First: 20, Span: 5, Epoch: event.Range{Lo: 80, Hi: 81}, Acked: 2, CappedAge: 6,
 		},
 	},
 	{Lane: 1, Closes: true},
@@ -58,7 +58,7 @@ func readReply(b []byte) (m Reply, err error) {
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
 		"f753444b600500000105050174" + strings.Repeat("00", 1371):                                                                  Hello{"t", 5}.Append(nil),
-		"3400000002010b000000000000000c00000000000000010b01700203040104626f647912280aa001020c0107000000000000001414140104":         writeBatch(sampleItems),
+		"3300000002010b000000000000000c00000000000000010b01700203040104626f6479280aa001020c0107000000000000001414140104":           writeBatch(sampleItems),
 		"380000000303000000000000e03f09000000000000000a0212141602010600020007016d030401036e3a310700000000000000080000000000000005": sampleReply.Append(nil),
 	} {
 		if got := hex.EncodeToString(b); got != want {

@@ -86,6 +86,10 @@ type Event struct {
 	// Step is how far the wall clock moved against the monotonic clock since
 	// the previous event, or 0 if it did not.
 	Step int64
+	// HasSteady says that Steady holds the sender's steady clock just before and after
+	// Time was read. A node measures an HTTP sender's clock by it, and does not save it.
+	HasSteady bool
+	Steady    Range
 	// Measured holds the bounds that the cluster measured for this event.
 	Measured Measurement
 }

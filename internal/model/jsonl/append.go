@@ -62,6 +62,9 @@ func appendStamps(b []byte, stamps []event.Stamp) []byte {
 
 func appendMeasured(b []byte, m *event.Measurement) []byte {
 	b = appendUint(appendInt(b, `,"measured":{"wall":`, m.Wall), `,"acked":`, m.Acked)
+	if m.Estimated {
+		b = appendInt(b, `,"estimate":`, m.Estimate)
+	}
 	b = append(b, `,"bounds":[`...)
 	for _, bound := range m.Bounds[:m.N] {
 		b = appendUint(comma(b), `{"ref":`, bound.Ref)

@@ -67,6 +67,13 @@ func (f *Framer) Add(ev *event.Event, line int) error {
 	return nil
 }
 
+// Cut ends the process's open frame, if it has one.
+func (f *Framer) Cut(process string) {
+	if s := f.streams[process]; s != nil {
+		f.cut(s)
+	}
+}
+
 func (f *Framer) cut(s *framing) {
 	if s.encoder.Len() > 0 {
 		frame := Frame{s.encoder.Cut(nil), s.lines}

@@ -69,9 +69,9 @@ type object struct {
 }
 
 var (
-	eventKeys    = object{"an event", strings.Fields("process seq time hlc state received incarnation offset gap last step measured arrived"), 3}
+	eventKeys    = object{"an event", strings.Fields("process seq time hlc state received incarnation offset gap last step measured arrived steady"), 3}
 	stampKeys    = object{"a stamp", strings.Fields("process seq time hlc incarnation"), 2}
-	measuredKeys = object{"measured", strings.Fields("wall acked bounds"), 0}
+	measuredKeys = object{"measured", strings.Fields("wall acked bounds estimate"), 0}
 	boundKeys    = object{"a bound", strings.Fields("ref lo hi"), 3}
 )
 
@@ -153,6 +153,8 @@ func (p *parser) eventField(key string, ev *event.Event) {
 		ev.Step = p.int(key, -event.MaxTime, event.MaxTime)
 	case "measured":
 		p.measured(&ev.Measured)
+	case "steady":
+		ev.HasSteady, ev.Steady = true, p.steady()
 	case "arrived":
 		ev.Measured.Arrived = p.reading(key)
 	}
@@ -183,6 +185,18 @@ func (p *parser) offset() (r event.Range) {
 	p.expect(']', "the end of [lo, hi]")
 	if r.Lo > r.Hi {
 		p.fail("the offset is [%d, %d], but lo may not exceed hi", r.Lo, r.Hi)
+	}
+	return r
+}
+
+func (p *parser) steady() (r event.Range) {
+	p.expect('[', "steady, written [before, after],")
+	r.Lo = p.bound("steady's first reading, in nanoseconds,")
+	p.expect(',', "the second half of [before, after]")
+	r.Hi = p.bound("steady's second reading, in nanoseconds,")
+	p.expect(']', "the end of [before, after]")
+	if r.Lo > r.Hi {
+		p.fail("steady is [%d, %d], but that clock never goes back", r.Lo, r.Hi)
 	}
 	return r
 }
@@ -229,6 +243,8 @@ func (p *parser) measured(m *event.Measurement) {
 		switch key := p.key(&measuredKeys, text, &seen); key {
 		case "wall":
 			m.Wall = p.int(key, -event.MaxTime, event.MaxTime)
+		case "estimate":
+			m.Estimated, m.Estimate = true, p.int(key, -event.MaxTime, event.MaxTime)
 		case "acked":
 			m.Acked = p.uint(key, 0, event.MaxTime)
 		case "bounds":

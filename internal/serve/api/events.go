@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -93,53 +92,66 @@ func badBody(err error) error {
 // postEvents parses the whole body before it saves any of it, so that a request
 // with a bad line has no effect.
 func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
+	meter, err := newMeter(s.backend.Clock(), r.Header)
+	if err != nil {
+		return s.explainRefusal(classify(err), nil)
+	}
 	var frames []jsonl.Frame
 	count := 0
-	err := s.upload(w, r, func(body io.Reader) (err error) {
-		if frames, count, err = readFrames(body); err != nil {
+	err = s.upload(w, r, func(body io.Reader) (err error) {
+		if frames, count, err = readFrames(body, meter); err != nil {
 			return badBody(err)
 		}
-		return s.save(r.Context(), frames)
+		return s.save(r.Context(), frames, meter)
 	})
 	if err != nil {
 		return s.explainRefusal(classify(err), frames)
 	}
 	s.savedEvents.Add(float64(count))
+	meter.answer(w.Header())
 	WriteJSON(w, Saved{count})
 	return nil
 }
 
 // readFrames also returns, with an error, the frames of the lines before it.
-func readFrames(body io.Reader) (frames []jsonl.Frame, count int, err error) {
+func readFrames(body io.Reader, meter *meter) ([]jsonl.Frame, int, error) {
 	var framer jsonl.Framer
 	var ev event.Event
-	for lines := jsonl.NewReader(body); err == nil; count++ {
-		if err = lines.Next(&ev); errors.Is(err, io.EOF) {
+	lines := jsonl.NewReader(body)
+	next := func() error {
+		if err := lines.Next(&ev); err != nil {
+			return err
+		}
+		cut, err := meter.add(&ev, lines.Line())
+		if err != nil {
+			return err
+		}
+		if cut {
+			framer.Cut(ev.Process)
+		}
+		return framer.Add(&ev, lines.Line())
+	}
+	for count := 0; ; count++ {
+		if err := next(); errors.Is(err, io.EOF) {
 			return framer.Flush(), count, nil
-		} else if err == nil {
-			err = framer.Add(&ev, lines.Line())
+		} else if err != nil {
+			return framer.Flush(), 0, err
 		}
 	}
-	return framer.Flush(), 0, err
 }
 
-func (s *server) save(ctx context.Context, parsed []jsonl.Frame) error {
+func (s *server) save(ctx context.Context, parsed []jsonl.Frame, meter *meter) error {
+	arrived := socktime.Now()
 	if len(parsed) == 0 {
+		meter.measure(nil, arrived) // The round trip still counts.
 		return nil
 	}
-	arrived := socktime.Now()
 	if err := s.awaitReadable(ctx); err != nil {
 		refusal := classify(err)
 		refusal.Outcome = Refused
 		return refusal
 	}
-	frames := make([]event.Frame, len(parsed))
-	arrival := s.backend.Clock().InformedView().Arrival(arrived)
-	for i := range parsed {
-		// An export keeps its earlier arrival. A later one could hide a clock's leap.
-		frames[i] = parsed[i].Frame
-		frames[i].Measured.Arrived = min(cmp.Or(frames[i].Measured.Arrived, arrival), arrival)
-	}
+	frames := meter.measure(parsed, arrived)
 	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
 	return s.backend.Save(ctx, frames)

@@ -21,6 +21,7 @@ func typical(rng *rand.Rand) event.Frame {
 	for i := range int64(4) {
 		f.Measured.Bounds[i] = event.Bound{Ref: uint64(i+1) << 60, Range: event.Range{Lo: lo + i<<40, Hi: hi + i<<40 + i*Grain}}
 	}
+	f.Measured.Estimate, f.Measured.Estimated = lo+rng.Int64N(50)*Grain, true
 	return f
 }
 
@@ -42,6 +43,9 @@ func wild(rng *rand.Rand) event.Frame {
 	f.Measured = event.Measurement{N: rng.IntN(event.MaxBounds + 1), Wall: number(), Acked: uint64(number()), Arrived: number()}
 	for i := range f.Measured.N {
 		f.Measured.Bounds[i] = event.Bound{Ref: rng.Uint64N(2), Range: event.Range{Lo: number(), Hi: number()}}
+	}
+	if f.Measured.N > 0 && rng.IntN(2) == 0 {
+		f.Measured.Estimate, f.Measured.Estimated = number(), true
 	}
 	return f
 }
@@ -97,8 +101,8 @@ func TestTypicalHeadersAreSmall(t *testing.T) {
 		b.Frame(new(typical(rng)), Handle(7*i+1), nil)
 	}
 	each := float64(b.Len())/frames - 90
-	if t.Logf("%.1f bytes a header", each); each > 16 {
-		t.Error("that is over 16")
+	if t.Logf("%.1f bytes a header", each); each > 17 {
+		t.Error("that is over 17")
 	}
 }
 

@@ -11,8 +11,9 @@ const MaxTemplateBytes = 2 + 10*(2+3*event.MaxBounds)
 // A template's second byte is its number of bounds, and flags for the parts that
 // version 2 lacks. A frame has the same parts as its template.
 const (
-	templateBounds  = 0x0f
-	templateArrived = 0x10
+	templateBounds    = 0x0f
+	templateArrived   = 0x10
+	templateEstimated = 0x20
 )
 
 // Template is a measurement that later frames of an entry are coded against.
@@ -35,7 +36,8 @@ func (t *Template) suits(m *event.Measurement) bool {
 			return false
 		}
 	}
-	return t.N == m.N && (t.Arrived == 0) == (m.Arrived == 0) && (m.Arrived-t.Arrived)%event.ArrivalGrain == 0
+	return t.N == m.N && t.Estimated == m.Estimated &&
+		(t.Arrived == 0) == (m.Arrived == 0) && (m.Arrived-t.Arrived)%event.ArrivalGrain == 0
 }
 
 // diff splits m into the move of its first bound, and the residue.
@@ -50,7 +52,8 @@ func (t *Template) diff(m *event.Measurement) (move event.Range, rest residue) {
 }
 
 func (t *Template) append(b []byte) []byte {
-	b = varint.AppendInts(append(b, tagTemplate, byte(t.N)|varint.Bit(t.Arrived != 0, templateArrived)), t.Wall)
+	parts := byte(t.N) | varint.Bit(t.Arrived != 0, templateArrived) | varint.Bit(t.Estimated, templateEstimated)
+	b = varint.AppendInts(append(b, tagTemplate, parts), t.Wall)
 	if t.Arrived != 0 {
 		b = varint.AppendInts(b, t.Arrived)
 	}
@@ -63,8 +66,8 @@ func (t *Template) append(b []byte) []byte {
 // read reads a template after its tag.
 func (t *Template) read(r *varint.Reader) {
 	parts := r.Byte()
-	t.Measurement = event.Measurement{N: int(parts & templateBounds), Wall: r.Int()}
-	if t.N > event.MaxBounds || parts&^(templateBounds|templateArrived) != 0 {
+	t.Measurement = event.Measurement{N: int(parts & templateBounds), Wall: r.Int(), Estimated: parts&templateEstimated != 0}
+	if t.N > event.MaxBounds || parts&^(templateBounds|templateArrived|templateEstimated) != 0 {
 		t.N = 0
 		r.Fail()
 	}
@@ -81,7 +84,10 @@ func (t *Template) read(r *varint.Reader) {
 // appendMeasurement returns the flags that readMeasurement needs.
 func (t *Template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
 	move, rest := t.diff(&f.Measured)
-	low := move.Lo | move.Hi
+	low, lean := move.Lo|move.Hi, f.Measured.Estimate-middle(f.Measured.Bounds[0].Range)
+	if t.Estimated {
+		low |= lean
+	}
 	for _, r := range rest.bounds {
 		low |= r.Lo | r.Hi
 	}
@@ -95,6 +101,9 @@ func (t *Template) appendMeasurement(b []byte, f *event.Frame) ([]byte, byte) {
 	b = varint.AppendInts(b, move.Lo/unit, move.Hi/unit-move.Lo/unit)
 	if t.Arrived != 0 {
 		b = varint.AppendInts(b, (f.Measured.Arrived-t.Arrived)/event.ArrivalGrain)
+	}
+	if t.Estimated {
+		b = varint.AppendInts(b, lean/unit)
 	}
 	if flags&flagResidue != 0 {
 		b = varint.AppendInts(b, rest.wall)
@@ -135,6 +144,9 @@ func (t *Template) readMeasurement(r *varint.Reader, flags byte, f *event.Frame)
 		m.Bounds[i].Lo += lo
 		m.Bounds[i].Hi += hi
 	}
+	if t.Estimated {
+		m.Estimate = middle(m.Bounds[0].Range) + r.Int()*unit
+	}
 	if flags&flagResidue != 0 {
 		m.Wall += r.Int()
 		for i := 1; i < t.N; i++ {
@@ -149,6 +161,9 @@ func (t *Template) readMeasurement(r *varint.Reader, flags byte, f *event.Frame)
 		m.Bounds[i].Hi += (both - lo) / slightLows * unit
 	}
 }
+
+// middle is what an estimate is coded against.
+func middle(r event.Range) int64 { return r.Mid() &^ (Grain - 1) }
 
 func unitOf(flags byte) int64 {
 	if flags&flagCoarse != 0 {

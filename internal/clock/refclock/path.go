@@ -1,0 +1,32 @@
+package refclock
+
+// Path is a node's knowledge of the way to one client, whose processes share a steady clock.
+// The zero value knows nothing.
+type Path struct {
+	// The newest batch left at the client's instant sent. By the node's reference clock that
+	// was no earlier than left, unless a clock stood still, and it arrived no later than arrived.
+	sent, left, arrived int64
+	// arrival is its event.Measurement.Arrived.
+	arrival int64
+	// back is the newest reply's trip, which had the given Lead.
+	back sample
+	lead int64
+	// trend follows a clock that is shift ahead of the node's own, minus the client's.
+	trend trend
+	shift int64
+}
+
+// Note takes in a batch that left at the client's instant sent, and arrived no later than
+// the node's instant arrived. lead is that of the newest reply that the client had.
+func (p *Path) Note(v *View, sent, lead, arrived int64) {
+	p.note(v, sent, v.source.monotonic(sent+lead), arrived)
+	if lead != p.lead {
+		p.lead, p.back = lead, sample{sent, p.left - sent}
+	}
+	p.trend.add(trips{sample{sent, p.arrived - sent}, p.back}, v.drift)
+}
+
+func (p *Path) note(v *View, sent, left, arrived int64) {
+	p.sent, p.arrived, p.arrival = sent, v.source.monotonic(arrived), v.Arrival(arrived)
+	p.left = min(left, p.arrived)
+}

@@ -1,0 +1,104 @@
+package refclock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// wallsAgree is how near two wall clocks must be to vouch for each other.
+const wallsAgree = int64(50 * time.Millisecond)
+
+// wallTime is the cluster's wall time minus a node's own reference clock.
+type wallTime struct {
+	wall int64
+	// doubt is how far out wall may be, while some reference's estimate has not settled.
+	doubt int64
+	// rivals lists the candidates for wall, while no majority stands behind it.
+	rivals []int64
+}
+
+// medianWall counts a dead reference at its last known offset, so that it still
+// outvotes a wrong clock. Until all three have been heard, the first one decides,
+// and unless another agrees with it, all that were heard are returned as rivals.
+func (c *Clock) medianWall() (w wallTime) {
+	var walls, lows, highs []int64
+	add := func(wall int64, r event.Range) {
+		walls, lows, highs = append(walls, wall), append(lows, r.Lo), append(highs, r.Hi)
+		w.doubt = max(w.doubt, r.Width())
+	}
+	for _, p := range c.peers {
+		if p.own {
+			add(c.epoch, event.Range{Lo: c.epoch, Hi: c.epoch})
+		} else if p.ref != 0 {
+			add(p.wall, p.walls)
+		}
+	}
+	switch len(walls) {
+	case 0:
+		walls = append(walls, c.epoch)
+	case MaxReferences:
+		wall := median(walls)
+		return wallTime{wall: wall, doubt: max(wall-median(lows), median(highs)-wall)}
+	}
+	w.wall = walls[0]
+	if len(c.peers) > 1 && (len(walls) == 1 || abs(walls[0]-walls[1]) > wallsAgree) {
+		w.rivals = walls
+	}
+	return w
+}
+
+func median(values []int64) int64 {
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// readEpoch follows the node's own wall clock. Reference clocks drift against wall
+// time, so a silent reference's wall clock is taken to be slewed as this one is.
+func (c *Clock) readEpoch(epoch, now int64) {
+	slewed := epoch - c.epoch
+	c.epoch = epoch
+	if abs(slewed) > int64(probeEvery/8) {
+		return // That is a step.
+	}
+	for _, p := range c.peers {
+		if now-p.heardAt > peerLife {
+			p.wall, p.walls = p.wall+slewed, event.Range{Lo: p.walls.Lo + slewed, Hi: p.walls.Hi + slewed}
+		}
+	}
+}
+
+// latest is the most that the wall time may be. Among rivals that is
+// the latest, so that a slow one makes no good clock seem ahead.
+func (w *wallTime) latest() int64 {
+	if w.rivals != nil {
+		return slices.Max(w.rivals) + w.doubt
+	}
+	return w.wall + w.doubt
+}
+
+// place finishes a measurement's Wall. Its first bound places its events in
+// wall time, and so takes in all doubt about that time.
+func (w *wallTime) place(m *event.Measurement) {
+	first := &m.Bounds[0]
+	if w.rivals != nil {
+		m.Wall = w.breakTie(m.Wall, first.Mid())
+	}
+	doubt := (w.doubt + grain - 1) &^ (grain - 1)
+	first.Lo, first.Hi = first.Lo-doubt, first.Hi+doubt
+}
+
+// breakTie lets the process's own clock choose among rival wall clocks, or stand in
+// if none is near it. A wrong choice would drag its verdicts' times by hours.
+// proposed is the Wall that w.wall gives, and own the one that corrects nothing.
+func (w *wallTime) breakTie(proposed, own int64) int64 {
+	best, distance := own, int64(time.Second)
+	for _, rival := range w.rivals {
+		wall := proposed - w.wall + rival
+		if d := abs(wall - own); d < distance {
+			best, distance = wall, d
+		}
+	}
+	return best
+}

@@ -1,0 +1,103 @@
+package api
+
+import (
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+)
+
+// ClockHeader holds a ticket in an answer to POST /v1/events. A sender that wants its clock
+// measured repeats it, followed by its steady clock when that answer came and as it sends.
+const ClockHeader = "Skewmon-Clock"
+
+// meter dates the events of one request, and measures their clock if the sender asks.
+type meter struct {
+	clock   *refclock.Clock
+	request *refclock.Request
+	// asked says that there was a ClockHeader, which left at the sender's instant sent
+	// and arrived by the node's instant arrived.
+	asked         bool
+	sent, arrived int64
+	streams       map[event.Stream]*meteredStream
+	// runs has the run of each line.
+	runs map[int]*refclock.Run
+}
+
+type meteredStream struct {
+	// acked is the seq before its first in the request.
+	acked uint64
+	run   *refclock.Run
+}
+
+func newMeter(clock *refclock.Clock, header http.Header) (*meter, error) {
+	m := &meter{clock: clock, request: &refclock.Request{}, arrived: socktime.Now()}
+	text := header.Get(ClockHeader)
+	if text == "" {
+		return m, nil
+	}
+	var encoded string
+	var received int64
+	_, unscanned := fmt.Sscanf(text, "%s %d %d", &encoded, &received, &m.sent)
+	ticket, undecoded := base64.RawURLEncoding.DecodeString(encoded)
+	if unscanned != nil || undecoded != nil || !(event.Range{Lo: received, Hi: m.sent}).Valid() {
+		return nil, Errorf(CodeBadInput, "%s should be an earlier answer's, then the steady clock's nanoseconds when that came and now, with spaces between", ClockHeader)
+	}
+	m.request = refclock.NewRequest(ticket, received, m.sent, clock.View().Drift())
+	m.asked, m.streams, m.runs = true, map[event.Stream]*meteredStream{}, map[int]*refclock.Run{}
+	return m, nil
+}
+
+// add takes in the event of a line, and reports whether it needs a new frame.
+func (m *meter) add(ev *event.Event, line int) (cut bool, err error) {
+	if !m.asked {
+		return false, nil
+	}
+	s := m.streams[ev.Stream]
+	if s == nil {
+		s = &meteredStream{acked: ev.Seq - 1}
+		m.streams[ev.Stream] = s
+	}
+	before := s.run
+	var run *refclock.Run
+	if ev.HasSteady {
+		if ev.Steady.Hi > m.sent {
+			return false, &jsonl.LineError{Line: line, Err: errors.New(`"steady" is later than the time of sending in ` + ClockHeader)}
+		}
+		run = m.request.Add(before, refclock.Glance{Before: ev.Steady.Lo, Reading: ev.Time, After: ev.Steady.Hi}, s.acked)
+	}
+	s.run, m.runs[line] = run, run
+	return run != before, nil
+}
+
+// measure returns the frames with their measurements. They had all arrived by the given instant.
+func (m *meter) measure(parsed []jsonl.Frame, arrived int64) []event.Frame {
+	view := m.clock.InformedView()
+	if m.asked && len(parsed) > 0 {
+		// Nothing shows whether the sender shares this node's machine, and was paused with it.
+		view = m.clock.ConfirmedView(refclock.SameAddress, m.arrived)
+	}
+	measurable, arrival := m.request.Arrive(view, m.arrived), view.Arrival(arrived)
+	frames := make([]event.Frame, len(parsed))
+	for i := range parsed {
+		f := &frames[i]
+		*f = parsed[i].Frame
+		if run := m.runs[parsed[i].Lines[0]]; run != nil && measurable {
+			f.Measured = m.request.Measure(view, run)
+		}
+		// An export keeps its earlier arrival. A later one could hide a clock's leap.
+		f.Measured.Arrived = min(cmp.Or(f.Measured.Arrived, arrival), arrival)
+	}
+	return frames
+}
+
+// answer gives the sender its next ticket.
+func (m *meter) answer(header http.Header) {
+	header.Set(ClockHeader, base64.RawURLEncoding.EncodeToString(m.request.Ticket(m.clock.View(), socktime.Now())))
+}

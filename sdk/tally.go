@@ -1,0 +1,66 @@
+package sdk
+
+import (
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+const (
+	// glanceEvery is the most that an event may follow the newest glance.
+	glanceEvery = int64(10 * time.Millisecond)
+	// No time daemon begins a fast slew and turns it round within shortestSlew.
+	shortestSlew = int64(250 * time.Millisecond)
+	// Linux slews a clock by under one part in fastestSlew.
+	fastestSlew = 8
+)
+
+// tally gathers the evidence of the open frame.
+//
+// Bounds rest on the steady clock, which is too dear to read for every event. So glances
+// read it against the monotonic clock, and each event's offset lies between those of the
+// two around it. That fails where a slew turns round, so during a fast one every event has a glance.
+type tally struct {
+	// evidence is for the monotonic clock, and epoch covers wall minus monotonic time.
+	evidence refclock.Evidence
+	epoch    event.Range
+	// began and latest are the monotonic times of the first glance and the newest event.
+	began, latest int64
+	// newest is the newest glance, and slewing says that it showed a fast slew.
+	newest  refclock.Glance
+	slewing bool
+}
+
+// needsGlance reports whether an event at this monotonic time must come with a glance.
+func (t *tally) needsGlance(mono int64) bool { return t.slewing || mono-t.newest.Reading > glanceEvery }
+
+func (t *tally) begin(floors *refclock.Floors, first refclock.Glance, acked uint64) {
+	t.evidence, t.epoch = floors.Begin(first, acked), event.Range{Lo: math.MaxInt64, Hi: math.MinInt64}
+	t.began, t.latest, t.newest = first.Reading, first.Reading, first
+}
+
+func (t *tally) glance(g refclock.Glance) {
+	e, before := &t.evidence, t.newest
+	e.Add(g)
+	if g.After-before.Before > shortestSlew {
+		// A whole slew may have come and gone, and the newest events may have seen its start.
+		slewed := max(t.latest-before.Reading, 0) / fastestSlew
+		e.Add(refclock.Glance{Before: before.Before - slewed, Reading: before.Reading, After: before.After + slewed})
+	}
+	t.newest, t.slewing = g, !near(g.Reading-g.After, before.Reading-before.After)
+}
+
+// add covers an event.
+func (t *tally) add(wall, mono int64) {
+	t.epoch, t.latest = event.Range{Lo: min(t.epoch.Lo, wall-mono), Hi: max(t.epoch.Hi, wall-mono)}, mono
+}
+
+// end returns the evidence for the wall clock.
+func (t *tally) end(last refclock.Glance) *refclock.Evidence {
+	t.glance(last)
+	e := &t.evidence
+	e.Epoch = event.Range{Lo: e.Epoch.Lo + t.epoch.Lo, Hi: e.Epoch.Hi + t.epoch.Hi}
+	return e
+}

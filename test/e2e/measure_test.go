@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+// slowUplink delays what is written.
+type slowUplink struct{ net.Conn }
+
+func (c slowUplink) Write(b []byte) (int, error) {
+	time.Sleep(5 * time.Millisecond)
+	return c.Conn.Write(b)
+}
+
+// A time daemon slews the wall and monotonic clocks together. Behind a slow
+// uplink, the time that they gain contradicts nothing that the node sees.
+func TestASlewedClockProvesNoOverlapThatDidNotHappen(t *testing.T) {
+	t.Parallel()
+	const rounds, gain = 8, 4 * time.Millisecond
+	cluster := start(t, "[[slewed, steady]]")
+	type slew struct{ from, lasts, base, sign int64 }
+	var current atomic.Pointer[slew]
+	current.Store(&slew{lasts: 1})
+	slewed, err := sdk.Connect(cluster.Addresses(), "slewed", sdk.WithClock(func() (int64, int64) {
+		s := current.Load()
+		wall, mono := sdk.SystemClock()
+		ahead := s.base + s.sign*int64(gain)*min(mono-s.from, s.lasts)/s.lasts
+		return wall + ahead, mono + ahead
+	}), sdk.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return slowUplink{conn}, err
+	}))
+	must(t, err)
+	defer slewed.Abandon()
+	steady, err := sdk.Connect(cluster.Addresses(), "steady")
+	must(t, err)
+	defer steady.Abandon()
+	set := func(p *sdk.Process, channel int64) { must(t, p.Set(sdk.Int("channel", channel))) }
+	slewBy := func(base, sign int64, lasts time.Duration) {
+		_, now := sdk.SystemClock()
+		current.Store(&slew{now, int64(lasts), base, sign})
+		time.Sleep(lasts)
+	}
+
+	for round := range rounds {
+		set(steady, 2)
+		set(slewed, 7)
+		slewBy(0, 1, []time.Duration{50 * time.Millisecond, 200 * time.Millisecond}[round%2])
+		set(slewed, 1)
+		time.Sleep(time.Millisecond)
+		set(steady, 7)
+		slewBy(int64(gain), -1, 50*time.Millisecond)
+	}
+	must(t, slewed.Close())
+	must(t, steady.Close())
+	for _, line := range lines(t, cluster.Client(), client.Query{Certainty: "proven"}) {
+		t.Errorf("this did not happen: %s", line)
+	}
+}
+
+// The first process steps ahead. Its reading then overlaps the second's state, which
+// came later. Once it has stepped back, a true overlap is proven.
+func TestPythonIsMeasured(t *testing.T) {
+	needs(t, "python3")
+	t.Parallel()
+	cluster := start(t, "[[a, b]]")
+	run(t, python(t, cluster.Addresses(), "testdata/stepper.py"), 0)
+
+	c := cluster.Client()
+	awaitProven(t, c)
+	var all []*verdict.Verdict
+	await.Until(t, "the step is in doubt", func() bool {
+		all = verdicts(t, c, client.Query{})
+		return slices.ContainsFunc(all, func(v *verdict.Verdict) bool { return v.Reason == verdict.Skew })
+	})
+	if !slices.ContainsFunc(verdicts(t, c, client.Query{Status: "all"}), func(v *verdict.Verdict) bool { return v.Measured }) {
+		t.Error("no verdict rests on a measurement")
+	}
+	for _, v := range all {
+		if v.Status != verdict.Violated {
+			continue
+		}
+		for field := range v.Intervals[0].State.Fields() {
+			if channel := fmt.Sprint(field.Any()); channel != "9" {
+				t.Errorf("channel %s is called violated", channel)
+			}
+		}
+	}
+}
+
+func TestPythonSendsABacklogThroughNginx(t *testing.T) {
+	needs(t, "python3")
+	t.Parallel()
+	address := nginx(t, "/", start(t, "[[a, b]]").Nodes[0])
+	run(t, python(t, []string{address}, "-c", `import skewmon
+p = skewmon.Process("a", heartbeat=60)
+for n in range(15_000):
+    p.set(n=n)
+p.close(30)`), 0)
+}
