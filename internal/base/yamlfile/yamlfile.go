@@ -6,8 +6,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,14 +70,21 @@ func Root(src []byte) (*Node, error) {
 func syntaxMistake(src []byte, err error) error {
 	if load, ok := errors.AsType[*yaml.LoadError](err); ok {
 		line := max(load.Mark.Line, 1)
-		return Mistakes{{line, "this is not valid YAML: " + load.Message + invisibleCause(src, line)}}
+		return Mistakes{{line, "this is not valid YAML: " + load.Message + likelyCause(src, line)}}
 	}
 	return fmt.Errorf("this is not valid YAML: %w", err)
 }
 
-// invisibleCause names a likely cause that an editor does not show. The parser
-// may stumble only at the line after it.
-func invisibleCause(src []byte, line int) string {
+var (
+	// reservedStart finds a value that starts with a character that means something to YAML.
+	reservedStart = regexp.MustCompile(`^[\s-]*[\w-]+:\s+([!&*@%\x60])|[{,]\s*[\w-]+:\s+(!)`)
+	// misreadValue finds a value that goes on after a closing bracket or quote, or holds ": ".
+	misreadValue = regexp.MustCompile(`^[\s-]*[\w-]+:\s+(\[.*\]\s*[.=!<>+]|"[^"]*"\s+[^\s#]|[^\s"'\[{#][^#]*:\s)`)
+)
+
+// likelyCause names what the parser's message does not. The parser may stumble
+// only at the line after it.
+func likelyCause(src []byte, line int) string {
 	for i, text := range strings.Split(string(src), "\n") {
 		switch number := i + 1; {
 		case number != line && number != line-1:
@@ -83,6 +92,11 @@ func invisibleCause(src []byte, line int) string {
 			return fmt.Sprintf("; line %d is indented with a tab, where YAML needs spaces", number)
 		case strings.ContainsRune(text, '\u00a0'):
 			return fmt.Sprintf("; line %d has a no-break space, where YAML needs an ordinary one", number)
+		case reservedStart.MatchString(text):
+			start := strings.Join(reservedStart.FindStringSubmatch(text)[1:], "")
+			return fmt.Sprintf("; a value on line %d starts with %s, which means something else to YAML: put the value in single quotes", number, start)
+		case number == line && misreadValue.MatchString(text):
+			return fmt.Sprintf("; if the value on line %d is meant as one text, put it in single quotes", number)
 		}
 	}
 	return ""
@@ -144,22 +158,55 @@ func (r *Reader) Mapping(n *Node, what string, keys Keys, required ...string) ma
 }
 
 // Entries visits a mapping with any keys, and reports whether n is a mapping.
+// It follows the merge key, <<, whose entries come last and override none.
 func (r *Reader) Entries(n *Node, what string, visit func(key, value *Node)) bool {
-	if n = resolve(n); n.Kind != yaml.MappingNode {
-		r.Fail(n, "%s must be a mapping, written as key: value", what)
-		return false
-	}
-	seen := map[string]int{}
-	for pair := range slices.Chunk(n.Content, 2) {
-		key := pair[0]
-		if line, repeated := seen[key.Value]; repeated {
-			r.Fail(key, "%q was already given on line %d", key.Value, line)
-			continue
+	visited, merged := map[string]bool{}, map[*Node]bool{}
+	var read func(*Node) bool
+	read = func(n *Node) bool {
+		if n = resolve(n); n.Kind != yaml.MappingNode {
+			r.Fail(n, "%s must be a mapping, written as key: value", what)
+			return false
 		}
-		seen[key.Value] = key.Line
-		visit(key, resolve(pair[1]))
+		if merged[n] {
+			return true
+		}
+		merged[n] = true
+		var sources []*Node
+		for key, value := range r.distinct(n) {
+			switch {
+			case key.ShortTag() == "!!merge" && IsList(value):
+				sources = value.Content
+			case key.ShortTag() == "!!merge":
+				sources = []*Node{value}
+			case !visited[key.Value]:
+				visited[key.Value] = true
+				visit(key, value)
+			}
+		}
+		for _, source := range sources {
+			read(source)
+		}
+		return true
 	}
-	return true
+	return read(n)
+}
+
+// distinct yields a mapping's own entries, and refuses a key that is repeated.
+func (r *Reader) distinct(n *Node) iter.Seq2[*Node, *Node] {
+	return func(yield func(key, value *Node) bool) {
+		seen := map[string]int{}
+		for pair := range slices.Chunk(n.Content, 2) {
+			key := resolve(pair[0])
+			if line, repeated := seen[key.Value]; repeated {
+				r.Fail(key, "%q was already given on line %d", key.Value, line)
+				continue
+			}
+			seen[key.Value] = key.Line
+			if !yield(key, resolve(pair[1])) {
+				return
+			}
+		}
+	}
 }
 
 // List returns the items of n.
@@ -174,7 +221,7 @@ func (r *Reader) List(n *Node, what string) []*Node {
 // Text returns a single value as it is written, so that 007 stays 007.
 func (r *Reader) Text(n *Node, what string) (text string, ok bool) {
 	switch v := resolve(n); {
-	case v.Kind == yaml.ScalarNode && strings.HasPrefix(v.Tag, "!") && !strings.HasPrefix(v.Tag, "!!"):
+	case v.Kind == yaml.ScalarNode && v.Tag != "!!str" && (v.Style&yaml.TaggedStyle != 0 || v.Tag == "!"):
 		r.Fail(n, "%s starts with !, which YAML takes for a tag: put the value in quotes", what)
 	case v.Kind != yaml.ScalarNode:
 		r.Fail(n, "%s must be a single value", what)

@@ -2,7 +2,9 @@ package jsonl
 
 import (
 	"bytes"
+	"cmp"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -49,22 +51,43 @@ func (s *scanner) time(what string) int64 {
 		return int64(ns)
 	}
 	token := s.digits()
-	var t time.Time
 	if !bytes.Contains(token, []byte(":")) {
 		if ns, ok := parseInt(token); ok {
 			return ns
 		}
-	} else if t.UnmarshalText(token) == nil || t.UnmarshalText(bytes.ToUpper(bytes.Replace(token, []byte(" "), []byte("T"), 1))) == nil {
+	} else if t, ok := parseDate(token); ok {
 		if ns := t.UnixNano(); time.Unix(0, ns).Equal(t) {
 			return ns
 		}
 		return math.MaxInt64
 	}
-	if f, err := strconv.ParseFloat(string(token), 64); err == nil && unitOf(f) != "" {
-		s.wrongUnit(what, string(token), unitOf(f))
+	if f, err := strconv.ParseFloat(string(token), 64); err == nil && dateUnit(f) != "" {
+		s.wrongUnit(what, string(token), dateUnit(f))
 	}
 	s.fail("%s is %s, but must be whole Unix nanoseconds, or RFC 3339 with a zone such as 2026-09-21T14:13:20.0011Z", what, excerpt(token))
 	return 0
+}
+
+// looseDate matches what loggers and databases write for RFC 3339: a date, a time up to
+// its seconds, those, their fraction, and a zone, which Go follows with its name.
+var looseDate = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d:)(\d\d)([.,]\d+)? ?(?:Z|UTC|([+-]\d\d):?(\d\d)?(?: [A-Z]{3,5})?)$`)
+
+func parseDate(text []byte) (t time.Time, ok bool) {
+	if t.UnmarshalText(text) == nil {
+		return t, true
+	}
+	m := looseDate.FindStringSubmatch(strings.ToUpper(string(text)))
+	if m == nil {
+		return t, false
+	}
+	// Unix time has no leap second, and counts it as the second after.
+	var leap time.Duration
+	if m[3] == "60" {
+		m[3], leap = "59", time.Second
+	}
+	t, err := time.Parse(time.RFC3339, m[1]+"T"+m[2]+m[3]+m[4]+cmp.Or(m[5], "+00")+":"+cmp.Or(m[6], "00"))
+	t = t.Add(leap)
+	return t, err == nil && (leap == 0 || t.Unix()%(24*3600) == 0)
 }
 
 // reading reads a time that a clock may show.
@@ -74,22 +97,4 @@ func (s *scanner) reading(what string) int64 {
 		s.fail("%s must lie between the years 1970 and 2116", what)
 	}
 	return ns
-}
-
-func (s *scanner) wrongUnit(what, value, unit string) {
-	s.fail("%s is %s, which looks like Unix %s: give whole nanoseconds, or RFC 3339", what, value, unit)
-}
-
-// unitOf names the coarser unit in which t would be a date from 2020 to a year
-// from now. The window is narrow so that hand-written times such as 0, 1000 or
-// 2000000000 stay legal.
-func unitOf(t float64) string {
-	const year2020 = 1577836800
-	for unit := range strings.FieldsSeq("seconds milliseconds microseconds") {
-		if t >= year2020 && t < 10*year2020 && t <= float64(time.Now().AddDate(1, 0, 0).Unix()) {
-			return unit
-		}
-		t /= 1000
-	}
-	return ""
 }

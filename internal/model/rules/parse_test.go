@@ -63,14 +63,30 @@ func TestEveryMistakeIsListed(t *testing.T) {
 	}
 }
 
-func TestInvisibleSyntaxErrorsAreNamed(t *testing.T) {
+func TestTheCausesOfSyntaxErrorsAreNamed(t *testing.T) {
 	for src, want := range map[string]string{
-		"rules:\n\t- name: x\n":          "line 2 is indented with a tab",
-		"epsilon:\u00a05ms\nrules: []\n": "line 1 has a no-break space",
+		"rules:\n\t- name: x\n":                                   "line 2 is indented with a tab",
+		"epsilon:\u00a05ms\nrules: []\n":                          "line 1 has a no-break space",
+		"when: !a.up && !b.up\n":                                  "line 1 starts with !",
+		"rules:\n  - when: !(a.up || b.up) && a.x\n":              "starts with !",
+		"rules: [{when: ! a.up, name: r, over: pairs}]\n":         "starts with !",
+		"rules: [{when: !!a.up || b.up, name: r, over: pairs}]\n": "starts with !",
+		"rules:\n  - when: [a.x].all(x, x)\n":                     "in single quotes",
+		"rules:\n  - when: \"x\" in a\n":                          "in single quotes",
+		"rules:\n  - when: a.x ? a.y : b.y\n":                     "in single quotes",
 	} {
 		if _, err := Parse([]byte(src), ""); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", src, err, want)
 		}
+	}
+}
+
+func TestMergeKeys(t *testing.T) {
+	const head = "epsilon: 1ms\nrules:\n- &base {name: r, over: pairs, processes: [a, b], when: a.x}\n"
+	got, err := Parse([]byte(head+"- &other {<<: *base, name: q, when: a.y}\n- &self {name: s, <<: [*other, *base, *self]}\n"), "")
+	want, _ := Parse([]byte(head+"- {name: q, over: pairs, processes: [a, b], when: a.y}\n- {name: s, over: pairs, processes: [a, b], when: a.y}\n"), "")
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -69,24 +70,53 @@ func readLines(r io.Reader) ([]line, error) {
 	var lines []line
 	scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 	l := line{number: 1}
+	// A quoted cell may go on over several lines, which open gathers.
+	var open []string
+	inQuotes := false
 	for ; scanner.Scan(); l.number++ {
-		l.text = strings.Trim(scanner.Text(), " \r\x1a")
+		// Joining Windows files leaves a byte order mark in the middle.
+		l.text = strings.Trim(scanner.Text(), " \r\x1a\ufeff")
 		switch start := strings.TrimSpace(l.text); {
-		case start == "" || start[0] == '#' && !errorCell.MatchString(start) || start[0] == '%' || strings.HasPrefix(start, "//"):
+		case start == "" || !inQuotes && isComment(start):
 		case !utf8.ValidString(l.text) || strings.ContainsRune(l.text, 0):
 			return nil, l.errorf("this is not UTF-8 text: save the file as UTF-8")
 		case strings.ContainsRune(l.text, '\r'):
 			return nil, l.errorf("lines end with a lone carriage return: save the file with LF or CRLF line ends")
+		case inQuotes:
+			open = append(open, l.text)
+			if inQuotes = strings.Count(l.text, `"`)%2 == 0; !inQuotes {
+				lines[len(lines)-1].text = strings.Join(open, "\n")
+			}
 		case len(lines) == maxLines:
 			return nil, l.errorf("a topology may have at most %d lines", maxLines)
 		default:
 			lines = append(lines, l)
+			if inQuotes = opensCell(l.text); inQuotes {
+				open = []string{l.text}
+			}
 		}
 	}
 	if err := scanner.Err(); err != nil {
 		return nil, l.errorf("%w", err)
 	}
+	if inQuotes {
+		return nil, lines[len(lines)-1].errorf("the quotes in %q do not match", open[0])
+	}
 	return lines, nil
+}
+
+func isComment(text string) bool {
+	return text[0] == '#' && !errorCell.MatchString(text) || text[0] == '%' || strings.HasPrefix(text, "//")
+}
+
+var (
+	unclosedCell  = regexp.MustCompile(`(^|[,;|\t]) *"([^"]|"")*$`)
+	dimacsComment = regexp.MustCompile(`^c [^"]`)
+)
+
+// opensCell reports whether a line ends inside a quoted cell of a table.
+func opensCell(text string) bool {
+	return strings.Count(text, `"`)%2 == 1 && unclosedCell.MatchString(text) && !dimacsComment.MatchString(text)
 }
 
 var problemLine = regexp.MustCompile(`^p\s+(edges?|col)\s+\d+\s+\d+`)
@@ -102,12 +132,16 @@ func isDIMACS(lines []line) bool {
 }
 
 func readDIMACS(lines []line) (edges [][2]string, err error) {
-	nodes := 0
+	var problem line
+	nodes, declared := 0, 0
 	for _, l := range lines {
 		switch f := strings.Fields(l.text); {
 		case l.text[0] == 'c' || f[0] == "n":
-		case problemLine.MatchString(l.text):
-			nodes, _ = strconv.Atoi(f[2]) // an absurd count fails at the first edge
+		case problemLine.MatchString(l.text) && problem.number == 0:
+			// Absurd counts fail further on.
+			nodes, _ = strconv.Atoi(f[2])
+			declared, _ = strconv.Atoi(f[3])
+			problem = l
 		case f[0] == "e" && len(f) >= 3:
 			for _, name := range f[1:3] {
 				if n, err := strconv.Atoi(name); err != nil || n < 0 || n > nodes {
@@ -119,6 +153,10 @@ func readDIMACS(lines []line) (edges [][2]string, err error) {
 			return nil, l.errorf(`expected a DIMACS edge such as "e 1 2", but found %q`, l.text)
 		}
 	}
+	// Files that list each edge both ways round count either the lines or the edges.
+	if len(edges) != declared && (len(Distinct(slices.Clone(edges))) != declared || len(edges) != 2*declared) {
+		return nil, problem.errorf("the p line declares %d edges, but the file has %d: it may be cut short; if not, correct the count", declared, len(edges))
+	}
 	return edges, nil
 }
 
@@ -126,6 +164,9 @@ func (l line) edge(a, b string) ([2]string, error) {
 	for _, name := range []string{a, b} {
 		if err := event.CheckName(name); err != nil {
 			return [2]string{}, l.errorf("%w", err)
+		}
+		if strings.Contains(name, "\n") {
+			return [2]string{}, l.errorf("the name %q goes on over several lines: a closing quote may be missing", name)
 		}
 	}
 	return [2]string{a, b}, nil

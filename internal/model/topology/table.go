@@ -21,6 +21,7 @@ var (
 	heading = regexp.MustCompile(`(?i)^(?:(?:source|src|from|target|dst|dest|destination|to|left|right|first|second|` +
 		`node|vertex|tower|cell|site|host|process|neighbou?r|peer|endpoint|name)(?:[ _.-]?(?:[ab12]|id|name))?[ _.-]?){1,2}$`)
 	trailingComment = regexp.MustCompile(`\s#(\s.*)?$`)
+	coordinate      = regexp.MustCompile(`^[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]+)?$`)
 	weight          = regexp.MustCompile(`^([-+]?[0-9][0-9.,]*([eE][-+]?[0-9]+)?|\{\})$`)
 )
 
@@ -138,6 +139,25 @@ func namesProcesses(a, b string, rest []row) bool {
 	})
 }
 
+// holdsPositions reports whether the second column has only numbers, some with a
+// fraction, while it names nothing of the first: as in "name x y", or "x y".
+func holdsPositions(rows []row) bool {
+	first, fractions := map[string]bool{}, false
+	for _, r := range rows {
+		if len(r.cells) < 2 || !coordinate.MatchString(r.cells[1]) {
+			return false
+		}
+		first[r.cells[0]], fractions = true, fractions || strings.ContainsAny(r.cells[1], ".,") && !wholeWithPoint(r.cells[1])
+	}
+	shared := 0
+	for _, r := range rows {
+		if first[r.cells[1]] {
+			shared++
+		}
+	}
+	return fractions && 10*shared < len(rows)
+}
+
 // checkHeadless refuses the tables whose meaning would be a guess.
 func checkHeadless(rows []row) error {
 	weighted := !slices.ContainsFunc(rows, func(r row) bool { return len(r.cells) != 3 || !weight.MatchString(r.cells[2]) })
@@ -147,6 +167,10 @@ func checkHeadless(rows []row) error {
 			return !numbered(r) || slices.Contains(r.cells, first.cells[0]) || slices.Contains(r.cells, first.cells[1])
 		}) {
 		return first.errorf("%q may be a header or an edge: put # before a header, or move an edge further down", first.text)
+	}
+	if holdsPositions(rows) {
+		return rows[0].errorf("%q looks like a position, and not an edge between two processes: a topology lists who is whose neighbour; "+
+			`if these are the names, head them with a row such as "source,target"`, rows[0].text)
 	}
 	for _, r := range rows {
 		if len(r.cells) > 2 && !weighted {

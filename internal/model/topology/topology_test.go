@@ -15,18 +15,22 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, text := range map[string]string{
-		"plain":                "1 2\n2 3",
-		"Windows":              "\ufeff1 2\r\n\r\n2   3 \r\n",
-		"Excel's Unicode":      utf16,
-		"comments":             "# towers, by id\n1 2 # north, mostly\n// next\n% more\n2\t3\n",
-		"repeats and loops":    "1 2\n2 1\n3 3\n2 3\n1 2\n",
-		"weights":              "1 2 0.5\n2 3 7\n",
-		"CSV":                  "source,target\n1,2\n\"2\", 3\n,\n",
-		"semicolons":           "sep=;\nTower A;Tower B;Signal\n1;2;0,5\n2;3;\n",
-		"titles":               "Neighbour list,\nExported 2026-01-05,\n,\ncell,neighbor\n1,2\n2,3\n",
-		"an index column":      ",node1,node2\n0,1,2\n1,2,3\n",
-		"DIMACS":               "c a graph\nc\np edge 3 4 9\ne 1 2\ne 2 1\ne 2 2\nn 1 5\ne 2 3\n",
-		"a header with blanks": "from to\n1 2\n2 3\n",
+		"plain":                  "1 2\n2 3",
+		"Windows":                "\ufeff1 2\r\n\r\n2   3 \r\n",
+		"Excel's Unicode":        utf16,
+		"comments":               "# towers, by id\n1 2 # north, mostly\n// next\n% more\n2\t3\n",
+		"repeats and loops":      "1 2\n2 1\n3 3\n2 3\n1 2\n",
+		"weights":                "1 2 0.5\n2 3 7\n",
+		"CSV":                    "source,target\n1,2\n\"2\", 3\n,\n",
+		"semicolons":             "sep=;\nTower A;Tower B;Signal\n1;2;0,5\n2;3;\n",
+		"titles":                 "Neighbour list,\nExported 2026-01-05,\n,\ncell,neighbor\n1,2\n2,3\n",
+		"notes of two lines":     "source,target,note\n1,2,\"a \"\"first\"\" line\n\n# and, then\n3,4\"\n2,3,\"x\r\ny\"\n",
+		"a heading of two lines": "source;target;\"length\nin km\"\n1;2;3\n2;3;4\n",
+		"DIMACS both ways":       "c an inch, \" is\np edge 3 2\ne 1 2\ne 2 1\ne 2 3\ne 3 2\n",
+		"joined files":           "\ufeff1 2\n\ufeff2 3\n",
+		"an index column":        ",node1,node2\n0,1,2\n1,2,3\n",
+		"DIMACS":                 "c a graph\nc\np edge 3 4 9\ne 1 2\ne 2 1\ne 2 2\nn 1 5\ne 2 3\n",
+		"a header with blanks":   "from to\n1 2\n2 3\n",
 	} {
 		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[1 2] [2 3]]" {
 			t.Errorf("%s: got %q, %v", name, edges, err)
@@ -35,7 +39,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 }
 
 func TestEdgesAreNotTakenForHeaders(t *testing.T) {
-	for _, text := range []string{"a b\nc d", "c d\ne f", "node1 node2\nnode3 node4", "tower-a tower-b\ntower-c tower-d", "left right\nright up", "\"a b\" c\nd e"} {
+	for _, text := range []string{"a b\nc d", "c d\ne f", "node1 node2\nnode3 node4", "tower-a tower-b\ntower-c tower-d", "left right\nright up", "\"a b\" c\nd e", "1.1 1.2\n1.2 1.3"} {
 		if edges, err := Read(strings.NewReader(text)); err != nil || len(edges) != 2 {
 			t.Errorf("%q: got %q, %v", text, edges, err)
 		}
@@ -44,21 +48,27 @@ func TestEdgesAreNotTakenForHeaders(t *testing.T) {
 
 func TestDoubtfulFilesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                          "no edges",
-		"source,target\n":           "no edges",
-		"a b\nc\n":                  "line 2: expected two",
-		"1 2 3\n2 3\n":              "line 1: expected two",
-		"a,b\n,c\n":                 "line 2: the process name is empty",
-		"von,nach\nt1,t2\nt2,t3\n":  "line 1: \"von,nach\" may be a header",
-		"from,to\na,b\nc,d,e\n":     "line 3: there are 3 values",
-		"a b\ncaf\xe9 b\n":          "line 2: this is not UTF-8",
-		"a,b\n\"c,d\n":              "line 2: the quotes",
-		"from,to\n#N/A,2\n2,3\n":    "line 2: \"#N/A\" is a spreadsheet's error",
-		"1,2\n2,1.2E+11\n":          "line 2: \"1.2E+11\" looks like a number",
-		"1,2\n2,\"1,004\"\n":        "line 2: \"1,004\" looks like a number",
-		"1,2.0\n2,3.0\n":            "line 1: \"2.0\" and all names below",
-		"p edge 2 1\ne 1 3\n":       "line 2: \"3\" is not one of the 2 nodes",
-		"p edge 2 1\ne 1 2\nwhat\n": "line 3: expected a DIMACS edge",
+		"":                           "no edges",
+		"source,target\n":            "no edges",
+		"a b\nc\n":                   "line 2: expected two",
+		"1 2 3\n2 3\n":               "line 1: expected two",
+		"a,b\n,c\n":                  "line 2: the process name is empty",
+		"von,nach\nt1,t2\nt2,t3\n":   "line 1: \"von,nach\" may be a header",
+		"from,to\na,b\nc,d,e\n":      "line 3: there are 3 values",
+		"a b\ncaf\xe9 b\n":           "line 2: this is not UTF-8",
+		"a,b\n\"c,d\n":               "line 2: the quotes",
+		"from,to\n#N/A,2\n2,3\n":     "line 2: \"#N/A\" is a spreadsheet's error",
+		"1,2\n2,1.2E+11\n":           "line 2: \"1.2E+11\" looks like a number",
+		"1,2\n2,\"1,004\"\n":         "line 2: \"1,004\" looks like a number",
+		"1,2.0\n2,3.0\n":             "line 1: \"2.0\" and all names below",
+		"p edge 3 3\ne 1 2\ne 2 3\n": "line 1: the p line declares 3 edges, but the file has 2",
+		"p edge 3 1\ne 1 2\ne 2 3\n": "line 1: the p line declares 1 edges",
+		"a,b\n\"c,d\ne\",f\n":        "line 2: the name",
+		"#id,x,y\n7,26.72,58.38\n8,26.73,58.37\n": "line 2: \"7,26.72,58.38\" looks like a position",
+		"t1;-3,5;4,25\nt2;2;1,5\n":                "looks like a position",
+		"26.72 58.38\n26.73 58.37\n":              "looks like a position",
+		"p edge 2 1\ne 1 3\n":                     "line 2: \"3\" is not one of the 2 nodes",
+		"p edge 2 1\ne 1 2\nwhat\n":               "line 3: expected a DIMACS edge",
 	} {
 		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
