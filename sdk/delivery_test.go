@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,6 +129,54 @@ func TestFullBufferLeavesAGap(t *testing.T) {
 	c.nodes[0].refuse.Store(nil)
 	must(t, flush(p))
 	c.wantStates("a", append(upTo(accepted), -1, 777_777)...)
+}
+
+// Heartbeats, relays and acknowledgements race with changes that a tiny buffer keeps refusing.
+func TestNoEventVouchesForAStateAfterItsEndWasRefused(t *testing.T) {
+	c := newCluster(t, 1)
+	p, peer := c.connect("a", sdk.WithBuffer(1<<10)), c.connect("peer")
+	var relaying sync.WaitGroup
+	var done atomic.Bool
+	relaying.Go(func() {
+		for ; !done.Load(); time.Sleep(time.Millisecond) {
+			p.Receive(peer.Stamp())
+			p.Stamp()
+		}
+	})
+	// State n began between the two readings at index n.
+	var calls [][2]int64
+	for overloads, wasRefused := 0, false; overloads < 50; {
+		before := time.Now().UnixNano()
+		refused := errors.Is(p.Set(sdk.Int("n", int64(len(calls)))), sdk.ErrOverloaded)
+		calls = append(calls, [2]int64{before, time.Now().UnixNano()})
+		if refused && !wasRefused {
+			overloads++
+		}
+		if wasRefused = refused; refused {
+			time.Sleep(20 * time.Microsecond)
+		}
+	}
+	done.Store(true)
+	relaying.Wait()
+	must(t, flush(p))
+
+	held, gaps := -1, 0
+	for _, ev := range c.events("a") {
+		if ev.Gap {
+			held, gaps = -1, gaps+1
+		}
+		if held >= 0 && held+1 < len(calls) && ev.Time > calls[held+1][1] {
+			t.Fatalf("event %d extends state %d by %v past its end", ev.Seq, held, time.Duration(ev.Time-calls[held+1][1]))
+		}
+		for f := range ev.State.Fields() {
+			if held = int(f.Bits); ev.Time < calls[held][0] {
+				t.Fatalf("event %d begins state %d early", ev.Seq, held)
+			}
+		}
+	}
+	if gaps == 0 {
+		t.Error("there was no gap")
+	}
 }
 
 // A frame's ceiling is timed from its cut, so idle time before that would widen its bounds.

@@ -57,10 +57,13 @@ type load struct {
 	outboxes []outbox
 	// pending holds each tower's events that are not in the record yet.
 	pending [][]fact
+	// newest holds the seq of each tower's newest state, as its last change saw it.
+	newest []uint64
 }
 
 func (r *run) startLoad(ctx context.Context) (err error) {
 	c, l := &r.config, &load{outboxes: make([]outbox, len(r.workload.names)), pending: make([][]fact, r.config.Towers)}
+	l.newest = make([]uint64, c.Towers)
 	config := towers.Tidewell(r.workload.graph)
 	config.Addrs, config.Seed, config.Record = r.addresses, c.Seed, true
 	config.Rate, config.Spread, config.PerConnection = c.Rate, spread, c.PerConnection
@@ -136,10 +139,14 @@ func (l *load) drain(r *record, h *history, now int64) {
 			c, tower := &group.Changes[i], int(group.Changes[i].Tower)
 			own := heard[:c.Heard]
 			heard = heard[c.Heard:]
+			// A refused change's own Seq and At are read after the call. By then the SDK
+			// may have found room, and made an event of that very change.
+			ended := l.newest[tower]
+			l.newest[tower] = c.Seq
 			if c.Refused {
 				advance(tower, func(f *fact) bool { return f.at <= c.At })
 				r.findings.checked(P6, 1)
-				r.processes[tower].refuse(c.Seq, c.At)
+				r.processes[tower].refuse(ended, c.At)
 				continue
 			}
 			f := advance(tower, func(f *fact) bool { return f.incarnation != c.Incarnation || f.seq != c.Seq })
