@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"runtime"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
@@ -15,16 +16,24 @@ import (
 // some hundreds of interleaved processes a frame of a useful length.
 const blockBytes = 4 << 20
 
+// frame is a frame with the time of its first event.
+type frame struct {
+	jsonl.Frame
+	time int64
+}
+
 // block is a run of lines on its way to being frames.
 type block struct {
 	text []byte
 	// ends and numbers hold each line's end in text, and its number in the file.
 	ends, numbers []int
+	// times holds the time of each line's event.
+	times []int64
 
 	// parsed is signalled once frames and err are set. The frames are those of
 	// the lines before the error.
 	parsed chan struct{}
-	frames []jsonl.Frame
+	frames []frame
 	err    error
 }
 
@@ -49,6 +58,7 @@ func (b *block) parse() {
 	var framer jsonl.Framer
 	var ev event.Event
 	start := 0
+	b.times = b.times[:0]
 	for i, end := range b.ends {
 		if err := jsonl.ParseEvent(b.text[start:end], &ev); err != nil {
 			b.err = &jsonl.LineError{Line: b.numbers[i], Err: err}
@@ -58,9 +68,13 @@ func (b *block) parse() {
 			b.err = err
 			break
 		}
-		start = end
+		start, b.times = end, append(b.times, ev.Time)
 	}
-	b.frames = framer.Flush()
+	b.frames = b.frames[:0]
+	for _, f := range framer.Flush() {
+		i, _ := slices.BinarySearch(b.numbers, f.Lines[0])
+		b.frames = append(b.frames, frame{f, b.times[i]})
+	}
 	b.parsed <- struct{}{}
 }
 
@@ -69,8 +83,8 @@ func usefulCores() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // blocks parses a trace on several cores, and yields its frames in order, a
 // block at a time. The blocks depend only on the text, and so do the verdicts.
-func blocks(ctx context.Context, trace io.Reader) iter.Seq2[[]jsonl.Frame, error] {
-	return func(yield func([]jsonl.Frame, error) bool) {
+func blocks(ctx context.Context, trace io.Reader) iter.Seq2[[]frame, error] {
+	return func(yield func([]frame, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		inFlight := usefulCores() + 1

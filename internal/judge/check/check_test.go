@@ -53,10 +53,11 @@ func TestBadTracesNameTheirLine(t *testing.T) {
 	for rest, want := range map[string]string{
 		``:                                 `no events in the trace: ["b"]`,
 		`{"process":"a","seq":4,"time":3}`: `line 4: process "a": seq is 4, but 3 comes next`,
-		`{"process":"b","seq":2,"time":3}`: `line 4: process "b": seq is 2, but 1 comes next`,
-		`{"process":"a","seq":2,"time":3}`: `line 4: process "a": seq 2 was given before`,
-		`{"process":"a","seq":3,"time":3,"hlc":[2,0]}`: "line 4: hlc [2,0] must exceed",
-		`{"process":"a","seq":3`:                       "line 4: the line ends",
+		`{"process":"b","seq":2,"time":3}` + "\n" + `{"process":"b","seq":1,"time":2}`:                 `line 5: process "b": seq is 1, but its stream began further on`,
+		`{"process":"b","seq":2,"time":1470150004000000}`:                                              `line 4: process "b": time is 1470150004000000, which looks like Unix microseconds`,
+		`{"process":"a","seq":2,"time":3}`:                                                             `line 4: process "a": seq 2 was given before`,
+		`{"process":"a","seq":3,"time":3,"hlc":[2,0]}`:                                                 "line 4: hlc [2,0] must exceed",
+		`{"process":"a","seq":3`:                                                                       "line 4: the line ends",
 		`{"process":"a","incarnation":2,"seq":1,"time":3}` + "\n" + `{"process":"a","seq":3,"time":3}`: `line 5: process "a": incarnation 1 has ended`,
 	} {
 		if _, err := Run(t.Context(), set, strings.NewReader(start+rest), func(*verdict.Verdict) {}); err == nil || !strings.Contains(err.Error(), want) {

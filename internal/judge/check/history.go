@@ -1,8 +1,6 @@
 package check
 
 import (
-	"fmt"
-	"os"
 	"sort"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -10,19 +8,11 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// spillBytes is how much history is gathered before it goes to the file. A
-// trace smaller than this needs no file.
-const spillBytes = 4 << 20
-
 // history is a track.History that keeps each process's newest chunk in memory,
-// and the rest in a temporary file. No other run reads that file, so its format
-// has no version.
+// and the rest in a temporary file.
 type history struct {
 	processes []*chunks
-	file      *os.File
-	// pending is what follows the written bytes of the file.
-	pending []byte
-	written int64
+	store     scratch
 }
 
 // chunks is one process's history. All but the last of its extents are filled in.
@@ -34,56 +24,25 @@ type chunks struct {
 
 // extent is where the chunk that starts at position pos is stored.
 type extent struct {
-	pos          uint64
-	offset, size int64
+	pos uint64
+	place
 }
 
 // record stores a frame that was saved.
-func (h *history) record(f *event.Frame, r track.Result) error {
+func (h *history) record(f *event.Frame, r track.Result) (err error) {
 	if int(r.Process) == len(h.processes) {
 		h.processes = append(h.processes, &chunks{name: f.Process})
 	}
 	c := h.processes[r.Process]
 	if r.Memo != nil {
 		if n := len(c.extents); n > 0 {
-			c.extents[n-1].offset, c.extents[n-1].size = h.written+int64(len(h.pending)), int64(len(c.open))
-			h.pending = append(h.pending, c.open...)
+			c.extents[n-1].place, err = h.store.put(c.open)
 		}
 		c.extents = append(c.extents, extent{pos: r.Pos})
 		c.open = varint.AppendBytes(c.open[:0], r.Memo)
 	}
 	c.open = appendFrame(c.open, f)
-	if len(h.pending) < spillBytes {
-		return nil
-	}
-	return h.spill()
-}
-
-// scratchFile returns a temporary file with no name, so that even a kill leaves
-// nothing behind.
-func scratchFile() (*os.File, error) {
-	f, err := os.CreateTemp("", "skewmon-check-")
-	if err != nil {
-		return nil, fmt.Errorf("a long trace needs a temporary file (TMPDIR says where): %w", err)
-	}
-	return f, os.Remove(f.Name())
-}
-
-func (h *history) spill() (err error) {
-	if h.file == nil {
-		if h.file, err = scratchFile(); err != nil {
-			return err
-		}
-	}
-	n, err := h.file.Write(h.pending)
-	h.written, h.pending = h.written+int64(n), h.pending[:0]
 	return err
-}
-
-func (h *history) close() {
-	if h.file != nil {
-		h.file.Close()
-	}
 }
 
 // Chunk implements track.History.
@@ -91,13 +50,9 @@ func (h *history) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, erro
 	c := h.processes[process]
 	i := sort.Search(len(c.extents), func(i int) bool { return c.extents[i].pos > pos }) - 1
 	stored := c.open
-	switch e := c.extents[i]; {
-	case i == len(c.extents)-1:
-	case e.offset >= h.written:
-		stored = h.pending[e.offset-h.written:][:e.size]
-	default:
-		stored = make([]byte, e.size)
-		if _, err := h.file.ReadAt(stored, e.offset); err != nil {
+	if i < len(c.extents)-1 {
+		var err error
+		if stored, err = h.store.get(c.extents[i].place); err != nil {
 			return nil, nil, err
 		}
 	}

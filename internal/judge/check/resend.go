@@ -11,28 +11,29 @@ import (
 
 // resend handles a frame whose first event is already saved. Those that are must
 // say the same as before, and the others are added.
-func (c *checker) resend(f *jsonl.Frame, r track.Result) error {
+func (c *checker) resend(f *frame, r track.Result) error {
 	var d event.Decoder
 	var rest jsonl.Framer
-	d.Open(&f.Frame)
+	d.Open(&f.Frame.Frame)
 	for i := 0; d.Next(); i++ {
 		ev := d.Event()
 		saved, err := c.savedEvent(r.Process, &ev)
 		switch {
 		case err != nil:
 			return err
+		case saved == nil && ev.Seq < r.NextSeq && ev.Incarnation == r.Incarnation:
+			err = lineError(f, i, fmt.Errorf("seq is %d, but its stream began further on: %s", ev.Seq, inOrder))
 		case saved == nil:
 			err = rest.Add(&ev, f.Lines[i])
 		case !sameContent(saved, &ev):
-			err = &jsonl.LineError{Line: f.Lines[i], Err: fmt.Errorf(
-				`process %q: seq %d was given before with other content; a process that restarts needs a higher "incarnation"`, ev.Process, ev.Seq)}
+			err = lineError(f, i, fmt.Errorf(`seq %d was given before with other content; a process that restarts needs a higher "incarnation"`, ev.Seq))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	for _, frame := range rest.Flush() {
-		if err := c.add(&frame); err != nil {
+	for _, unsaved := range rest.Flush() {
+		if err := c.add(&frame{unsaved, f.time}); err != nil {
 			return err
 		}
 	}

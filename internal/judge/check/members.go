@@ -1,0 +1,100 @@
+package check
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// life is when a process had events, in the time of verdicts.
+type life struct {
+	name        string
+	first, last int64
+	// ended says that its final event has `last`.
+	ended bool
+}
+
+// member is a process in one rule's group.
+type member struct {
+	*life
+	// leaves says that it was a member only while it lived: it ended, and only a pattern names it.
+	leaves bool
+	// rank is its place among the names that the rule lists, or after them all.
+	rank int
+}
+
+// names lists members as the rule does.
+func names(members []member) (list []string) {
+	for _, m := range slices.SortedStableFunc(slices.Values(members), func(a, b member) int { return a.rank - b.rank }) {
+		list = append(list, m.name)
+	}
+	return list
+}
+
+// lives describes the processes. It must precede Finish, which ends them all.
+func (c *checker) lives() (map[string]*life, error) {
+	lives := map[string]*life{}
+	for _, p := range c.history.processes {
+		info, _ := c.detector.Process(p.name)
+		first, last, err := c.detector.Extent(p.name)
+		if err != nil {
+			return nil, err
+		}
+		lives[p.name] = &life{p.name, first, last, info.Sealed}
+	}
+	return lives, nil
+}
+
+// group lists the members of a rule over pairs or all, in the order that they began.
+func group(r *rules.Rule, lives map[string]*life) (members []member) {
+	ranks := map[string]int{}
+	for i, name := range r.Processes {
+		ranks[name] = i
+	}
+	for name, l := range lives {
+		if rank, listed := ranks[name]; listed {
+			members = append(members, member{life: l, rank: rank})
+		} else if r.Includes(name) {
+			members = append(members, member{life: l, leaves: l.ended, rank: len(ranks)})
+		}
+	}
+	slices.SortFunc(members, func(a, b member) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.name, b.name)) })
+	return members
+}
+
+// predicates yields the members of each of a rule's predicates. An `all` rule's group
+// may change, and is yielded once, with all who were ever in it.
+func predicates(set *rules.Set, r *rules.Rule, lives map[string]*life) iter.Seq[[]member] {
+	return func(yield func([]member) bool) {
+		switch r.Over {
+		case rules.Neighbours:
+			for _, e := range set.Edges {
+				if !yield([]member{{life: lives[e[0]]}, {life: lives[e[1]]}}) {
+					return
+				}
+			}
+		case rules.Pairs:
+			pairs(group(r, lives), yield)
+		case rules.All:
+			if members := group(r, lives); len(members) > 0 {
+				yield(members)
+			}
+		}
+	}
+}
+
+func pairs(members []member, yield func([]member) bool) {
+	pair := make([]member, 2)
+	for i, a := range members {
+		for _, b := range members[i+1:] {
+			if a.leaves && b.first >= a.last {
+				break
+			}
+			if pair[0], pair[1] = a, b; !yield(pair) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package check
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+)
+
+const (
+	// disorder is how far a file may go back in time and still be judged as it is read.
+	disorder = int64(time.Second)
+	// batchEvents is about as many as a block of text holds.
+	batchEvents = 1 << 15
+)
+
+// inTimeOrder passes batches on while they move forward in time. Once one goes back,
+// as when files of single processes were joined, it sorts the rest on disk. The verdicts
+// are the same, but the detector need not read all history again for each process.
+func inTimeOrder(batches iter.Seq2[[]frame, error]) iter.Seq2[[]frame, error] {
+	return func(yield func([]frame, error) bool) {
+		s := sorter{latest: map[string]int64{}}
+		defer s.store.close()
+		front := int64(0)
+		for frames, err := range batches {
+			if len(s.pieces) == 0 && !slices.ContainsFunc(frames, func(f frame) bool { return f.time < front-disorder }) {
+				for i := range frames {
+					front = max(front, frames[i].time)
+				}
+				if !yield(frames, err) {
+					return
+				}
+			} else if err := cmp.Or(err, s.put(frames)); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+		s.drain(yield)
+	}
+}
+
+// sorter orders frames by time, and keeps the order of each process's own.
+type sorter struct {
+	store  scratch
+	pieces []piece
+	// latest holds the time of each process's newest piece.
+	latest map[string]int64
+}
+
+// piece is some consecutive frames of one process.
+type piece struct {
+	time int64
+	place
+}
+
+func (s *sorter) put(frames []frame) error {
+	slices.SortStableFunc(frames, func(a, b frame) int { return cmp.Compare(a.Process, b.Process) })
+	var b []byte
+	for len(frames) > 0 {
+		first := frames[0]
+		b = varint.AppendBytes(b[:0], first.Process)
+		for events := 0; len(frames) > 0 && frames[0].Process == first.Process && events < event.KeyEvents; frames = frames[1:] {
+			events += frames[0].Count
+			b = appendLined(b, &frames[0])
+		}
+		at, err := s.store.put(b)
+		if err != nil {
+			return err
+		}
+		s.latest[first.Process] = max(s.latest[first.Process], first.time)
+		s.pieces = append(s.pieces, piece{s.latest[first.Process], at})
+	}
+	return nil
+}
+
+func (s *sorter) drain(yield func([]frame, error) bool) {
+	slices.SortStableFunc(s.pieces, func(a, b piece) int { return cmp.Compare(a.time, b.time) })
+	var batch []frame
+	events, size := 0, 0
+	for i, p := range s.pieces {
+		b, err := s.store.get(p.place)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		r := varint.NewReader(b)
+		for process := string(r.Bytes()); r.Len() > 0; events += batch[len(batch)-1].Count {
+			batch = append(batch, readLined(&r, process))
+		}
+		if size += len(b); events >= batchEvents || size >= blockBytes || i == len(s.pieces)-1 {
+			if !yield(batch, nil) {
+				return
+			}
+			batch, events, size = batch[:0], 0, 0
+		}
+	}
+}
+
+func appendLined(b []byte, f *frame) []byte {
+	b = varint.AppendInts(appendFrame(b, &f.Frame.Frame), f.time)
+	previous := 0
+	for _, line := range f.Lines {
+		b, previous = varint.AppendUints(b, uint64(line-previous)), line
+	}
+	return b
+}
+
+func readLined(r *varint.Reader, process string) frame {
+	f := frame{jsonl.Frame{Frame: readFrame(r, process)}, r.Int()}
+	f.Lines = make([]int, f.Count)
+	line := 0
+	for i := range f.Lines {
+		line += int(r.Uint())
+		f.Lines[i] = line
+	}
+	return f
+}
