@@ -24,15 +24,20 @@ func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)
 var commands []kong.Option
 
 // register adds a command: a pointer to a struct of flags with a method
-// Run(context.Context) error. The context ends on Ctrl-C or SIGTERM.
+// Run(context.Context) error. The context ends on Ctrl-C or SIGTERM. A command with
+// nothing to clean up takes no context, and those signals then end it at once.
 func register(name, help string, command any, tags ...string) {
 	commands = append(commands, kong.DynamicCommand(name, help, "", command, tags...))
 }
 
 // Main runs the command that args name and returns the exit status.
 func Main(args []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+	stop := func() {}
+	defer func() { stop() }()
+	interruptible := func() (ctx context.Context, err error) {
+		ctx, stop = signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+		return ctx, nil
+	}
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
@@ -40,7 +45,7 @@ func Main(args []string) int {
 		kong.Name("skewmon"),
 		kong.Description("Tells when a condition spanning many processes truly held at one moment."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)))...)
+		kong.BindSingletonProvider(interruptible))...)
 	command, err := parser.Parse(args)
 	if err == nil {
 		err = command.Run()
