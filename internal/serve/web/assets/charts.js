@@ -45,7 +45,7 @@ export function drawVerdicts(target, chart) {
   const start = Date.parse(chart.start.slice(0, 19) + "Z");
   const times = stacked.flatMap((_, i) => {
     const at = new Date(start + i * 1000);
-    if (at.getUTCSeconds() % 30 !== 0 || i > stacked.length - 8) return [];
+    if (at.getUTCSeconds() % 30 !== 0 || left + i * step > width - 28) return [];
     return svg("text", { x: left + i * step, y: height - 3, "text-anchor": "middle" }, at.toISOString().slice(11, 19));
   });
   target.replaceChildren(...[0, most / 2, most].flatMap((n) => gridLine(y(n), width, count(n))), ...bars, ...times);

@@ -111,7 +111,7 @@ function timeline(e, kind) {
   };
   zoomBy(1);
   return [figure, html("p", "actions", button("Zoom in", () => zoomBy(2.5)), button("Zoom out", () => zoomBy(0.4)),
-    html("span", "quiet", "Coloured bars are the cited intervals. Dots are events, brackets their clock bounds, and arrows messages."))];
+    html("span", "quiet", "Coloured bars are the cited intervals, pointed if they go on. Dots are events, brackets their clock bounds, and arrows messages."))];
 }
 
 /**

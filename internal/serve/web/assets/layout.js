@@ -82,6 +82,8 @@ function search(neighbours, start, hops) {
  * @returns {Part}
  */
 function circle(members) {
+  // A ring is numbered in order, and is then drawn with no crossing.
+  members.sort((a, b) => a - b);
   const radius = Math.max(0.5, members.length / 6);
   const angle = (2 * Math.PI) / members.length;
   return {
