@@ -263,7 +263,8 @@ export class NetworkMap {
       const label = i === this.found ? this.network.names[i] : this.labels[i];
       const { width } = pen.measureText(label);
       const left = Math.max(Math.min(x[i] - width / 2, clientWidth - width), 0);
-      const gap = i === this.found ? 8 : radius;
+      // Where edges are shorter than names, a name keeps clear of its own.
+      const gap = i === this.found ? 8 : this.view.scale < labelScale ? this.view.scale / 2 : radius;
       const top = [y[i] + gap + 1, y[i] - gap - labelHeight - 3].find((top) => reserve(taken, left, top, width));
       if (top === undefined) continue;
       pen.fillStyle = urgency[i] > 0 ? bright : plain;
