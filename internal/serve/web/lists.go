@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 const (
 	listedNow, listedWaits, listedVerdicts = 50, 50, 25
 	rowProcesses                           = 3
+	// searchesAtOnce keeps many open pages from starving the node.
+	searchesAtOnce = 2
 )
 
 // row is one predicate or verdict in a list.
@@ -90,10 +93,18 @@ func (c choice) waits(status *api.Status) list[api.Wait] {
 	return firstOf(waits, listedWaits, len(status.Waiting) == statusLimit)
 }
 
+func (m *monitor) search(ctx context.Context, search api.Search) (api.Found, error) {
+	if err := m.searching.Acquire(ctx, 1); err != nil {
+		return api.Found{}, err
+	}
+	defer m.searching.Release(1)
+	return m.backend.Newest(ctx, search)
+}
+
 // serveVerdicts gives the newest chosen verdicts since the page last asked. They come
 // from the log, so a flood of other verdicts cannot push them out.
 func (m *monitor) serveVerdicts(w http.ResponseWriter, r *http.Request) error {
-	found, err := m.backend.Newest(r.Context(), api.Search{Filter: readChoice(r).filter(), After: r.FormValue("after"), Limit: listedVerdicts})
+	found, err := m.search(r.Context(), api.Search{Filter: readChoice(r).filter(), After: r.FormValue("after"), Limit: listedVerdicts})
 	if err != nil {
 		return err
 	}
@@ -130,7 +141,7 @@ func (m *monitor) serveEvidence(w http.ResponseWriter, r *http.Request) error {
 			break
 		}
 	}
-	found, err := m.backend.Newest(r.Context(), search)
+	found, err := m.search(r.Context(), search)
 	switch {
 	case err != nil:
 		return err

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -34,7 +36,8 @@ const (
 
 // monitor summarises the verdict stream while a page is open.
 type monitor struct {
-	backend Backend
+	backend   Backend
+	searching *semaphore.Weighted
 
 	// building lets one request at a time make a view. It is taken before mu.
 	building sync.Mutex

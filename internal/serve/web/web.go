@@ -11,6 +11,8 @@ import (
 	"io/fs"
 	"net/http"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -33,7 +35,7 @@ type Backend interface {
 // Routes returns the page and the requests behind it. The page's files hold no
 // data and are public; it asks for a token when a request is refused.
 func Routes(backend Backend) []api.Route {
-	m := &monitor{backend: backend}
+	m := &monitor{backend: backend, searching: semaphore.NewWeighted(searchesAtOnce)}
 	return []api.Route{
 		{Pattern: "GET /{$}", Role: secure.Public, Handle: serveAsset},
 		{Pattern: "GET /assets/{name}", Role: secure.Public, Handle: serveAsset},

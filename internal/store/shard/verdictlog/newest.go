@@ -38,8 +38,10 @@ func (l *Log) Newest(ctx context.Context, filter Filter, after, upTo uint64, lim
 		if upTo <= floor {
 			break
 		}
-		if ctx.Err() != nil {
+		select {
+		case <-ctx.Done():
 			return found, true, nil
+		default:
 		}
 		from := upTo - min(stretch, upTo-floor)
 		some, err := l.lastOf(filter, from, upTo, limit-len(found))
