@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"strconv"
 
 	"github.com/skewmon/skewmon/internal/base/hugepage"
 	"github.com/skewmon/skewmon/internal/judge/check"
@@ -31,13 +32,16 @@ type checkCommand struct {
 	JSON      bool     `help:"Print verdicts as JSON Lines, and no summary."`
 	Status    []string `placeholder:"STATUS" help:"Show these: violated, uncertain, clear or all. The default is violated,uncertain."`
 	Certainty []string `placeholder:"WORD" help:"Show only proven, or only possible, violations."`
+	Likely    bool     `help:"Do not show the violations that the estimate of the clocks makes unlikely."`
 	Rule      []string `sep:"none" placeholder:"NAME" help:"Show only this rule's verdicts. May be repeated."`
 	Process   []string `sep:"none" placeholder:"NAME" help:"Show only verdicts that involve this process. May be repeated."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
 	defer c.Trace.Close()
-	filter, err := api.ParseFilter(url.Values{"status": c.Status, "certainty": c.Certainty, "rule": c.Rule, "process": c.Process})
+	filter, err := api.ParseFilter(url.Values{
+		"status": c.Status, "certainty": c.Certainty, "likely": {strconv.FormatBool(c.Likely)}, "rule": c.Rule, "process": c.Process,
+	})
 	if err != nil {
 		return err
 	}
@@ -48,7 +52,9 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	hugepage.Prefer(hugeHeap)
 	out := bufio.NewWriterSize(os.Stdout, 1<<16)
 	defer out.Flush()
+	var possible likelihoods
 	found, err := check.Run(ctx, set, c.Trace, func(v *verdict.Verdict) {
+		possible.count(v)
 		switch {
 		case !filter.Accepts(v):
 		case c.JSON:
@@ -61,8 +67,8 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.Trace.Name(), err)
 	}
 	if !c.JSON {
-		fmt.Fprintf(out, "%s of %s: %s (%d proven, %d possible), %s.\n", counted(found.Events, "event"), counted(found.Processes, "process"),
-			counted(found.Proven+found.Possible, "violation"), found.Proven, found.Possible, counted(found.Uncertain, "uncertain span"))
+		fmt.Fprintf(out, "%s of %s: %s (%d proven, %d possible%s), %s.\n", counted(found.Events, "event"), counted(found.Processes, "process"),
+			counted(found.Proven+found.Possible, "violation"), found.Proven, found.Possible, possible, counted(found.Uncertain, "uncertain span"))
 	}
 	switch err := out.Flush(); {
 	case err != nil:

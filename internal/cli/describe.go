@@ -43,17 +43,46 @@ func describeVerdict(v *verdict.Verdict) string {
 	case v.Status == verdict.Violated && v.Proven:
 		status += " (proven, " + jsonl.Basis(v.Measured) + ")"
 	case v.Status == verdict.Violated:
-		status += " (possible)"
+		status += " (possible" + [...]string{verdict.Unlikely: ", unlikely", verdict.Likely: ", likely"}[v.Likelihood()] + ")"
 	}
 	if v.Folded {
-		detail = " and others" + detail
+		detail = describeOverlap(v) + " and others" + detail
 	} else if v.Status == verdict.Violated {
-		detail = ""
+		detail = describeOverlap(v)
 	}
 	if v.Message != "" {
 		detail += ": " + printable(v.Message)
 	}
-	return fmt.Sprintf("%s  %-27s  %s  %s%s", jsonl.FormatTime(v.From), status, printable(v.Rule), describeSubjects(v), detail)
+	return fmt.Sprintf("%s  %-29s  %s  %s%s", jsonl.FormatTime(v.From), status, printable(v.Rule), describeSubjects(v), detail)
+}
+
+// describeOverlap gives the estimate of a violation that is not proven.
+func describeOverlap(v *verdict.Verdict) string {
+	overlap := time.Duration(v.Overlap).Round(time.Microsecond)
+	switch {
+	case v.Proven || !v.Estimated:
+		return ""
+	case v.Overlap > 0:
+		return fmt.Sprintf(" (together for about %v)", overlap)
+	}
+	return fmt.Sprintf(" (about %v apart)", -overlap)
+}
+
+// likelihoods counts the violations that are not proven, by likelihood.
+type likelihoods [verdict.Likely + 1]int
+
+func (l *likelihoods) count(v *verdict.Verdict) {
+	if v.Status == verdict.Violated && !v.Proven {
+		l[v.Likelihood()]++
+	}
+}
+
+// String follows the total, and is empty if none has an estimate.
+func (l likelihoods) String() string {
+	if l[verdict.Likely]+l[verdict.Unlikely] == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", of which %d likely and %d unlikely", l[verdict.Likely], l[verdict.Unlikely])
 }
 
 // describeSubjects lists the cited intervals, or else the processes.

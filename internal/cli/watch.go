@@ -29,6 +29,7 @@ type watchCommand struct {
 	Process   []string `sep:"none" placeholder:"NAME" help:"Only verdicts about this process. May be repeated."`
 	Status    string   `placeholder:"LIST" help:"Any of violated, uncertain and clear, or all. The default is violated,uncertain."`
 	Certainty string   `placeholder:"WORD" help:"Only violations that are proven, or only those that are possible."`
+	Likely    bool     `help:"Leave out the violations that the estimate of the clocks makes unlikely."`
 	JSON      bool     `help:"Print JSON Lines."`
 }
 
@@ -44,7 +45,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.advise(printVerdicts(ctx, cluster, c.JSON, client.Query{
-		After: c.After, Follow: c.Follow, Rules: c.Rule, Processes: c.Process, Status: c.Status, Certainty: c.Certainty,
+		After: c.After, Follow: c.Follow, Rules: c.Rule, Processes: c.Process, Status: c.Status, Certainty: c.Certainty, Likely: c.Likely,
 	}))
 }
 

@@ -45,6 +45,8 @@ type Query struct {
 	Rules, Processes []string
 	// Status and Certainty are comma-separated lists, as in the HTTP parameters.
 	Status, Certainty string
+	// Likely leaves out the violations that are marked unlikely.
+	Likely bool
 	// Patience is how long a followed node may say nothing before it is left.
 	// It defaults to 120 ms, and grows by itself while no node meets it.
 	Patience time.Duration
@@ -120,6 +122,9 @@ func (s *subscriber) path(patience time.Duration) string {
 		"rule": s.query.Rules, "process": s.query.Processes, "after": {string(s.cursor)},
 		"status": {s.query.Status}, "certainty": {s.query.Certainty},
 		"progress": {(patience / progressLines).String()},
+	}
+	if s.query.Likely {
+		q.Set("likely", "true")
 	}
 	if s.query.Follow {
 		q.Set("follow", "true")

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -17,11 +16,9 @@ const (
 	keepFilter = 2 * time.Second
 )
 
-// portableFilter is an api.Filter that survives encoding.
+// portableFilter is an api.Filter as it is sent to another node.
 type portableFilter struct {
 	api.Filter
-	// Kinds has an answer for each status, possible and then proven.
-	Kinds [verdict.Uncertain + 1][2]bool
 	// Key names a long filter. Brief says that all else is left out.
 	Key   uint64
 	Brief bool
@@ -29,20 +26,10 @@ type portableFilter struct {
 
 func portable(filter api.Filter) portableFilter {
 	p := portableFilter{Filter: filter}
-	for status := range p.Kinds {
-		p.Kinds[status] = [2]bool{filter.Kind(verdict.Status(status), false), filter.Kind(verdict.Status(status), true)}
-	}
 	if len(filter.Processes) > longFilter {
 		p.Key = rand.Uint64() | 1
 	}
 	return p
-}
-
-func (p portableFilter) Kind(status verdict.Status, proven bool) bool {
-	if proven {
-		return p.Kinds[status][1]
-	}
-	return p.Kinds[status][0]
 }
 
 // brief returns what to send to a node that has been sent p.

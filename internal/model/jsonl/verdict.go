@@ -36,6 +36,10 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 	if v.Status == verdict.Violated {
 		b = appendWord(b, `,"certainty":`, Certainty(v.Proven))
 	}
+	if v.Estimated {
+		b = strconv.AppendBool(append(b, `,"likely":`...), v.Likelihood() == verdict.Likely)
+		b = appendInt(b, `,"overlap_ns":`, v.Overlap)
+	}
 	if v.Status != verdict.Uncertain {
 		b = appendWord(b, `,"basis":`, Basis(v.Measured))
 	}
@@ -130,6 +134,8 @@ func (p *parser) verdictField(key []byte, v *verdict.Verdict) {
 		v.Reason = named(p, "reason", verdict.Relay)
 	case "certainty":
 		v.Proven = string(p.text("a certainty")) == Certainty(true)
+	case "overlap_ns":
+		v.Estimated, v.Overlap = true, p.int("overlap_ns", math.MinInt64, math.MaxInt64)
 	case "basis":
 		v.Measured = string(p.text("a basis")) == Basis(true)
 	case "message":

@@ -65,7 +65,11 @@ type Verdict struct {
 	// Measured says that clock bounds confirmed epsilon, so that a violation or
 	// a clear span does not rest on the declaration.
 	Measured bool
-	Folded   bool
+	// Overlap, if Estimated, is the best estimate of how long a violation's states coexisted,
+	// in nanoseconds. It is negative for a gap, and counts an open interval as far as it was saved.
+	Overlap   int64
+	Estimated bool
+	Folded    bool
 	// Ended marks the last span of a predicate that ends, and is not replaced by another
 	// version. That span may be empty.
 	Ended  bool
@@ -75,4 +79,25 @@ type Verdict struct {
 	// Intervals follow the order of Processes. Violations have them, and so do
 	// spans that are uncertain because of a relay.
 	Intervals []Interval
+}
+
+// Likelihood says whether a violation's states seem to have coexisted.
+type Likelihood uint8
+
+// The likelihoods. Unrated is that of a span, and of a violation with neither a proof nor an estimate.
+const (
+	Unrated Likelihood = iota
+	Unlikely
+	Likely
+)
+
+// Likelihood is Likely for a violation that is proven, or whose estimated overlap is positive.
+func (v *Verdict) Likelihood() Likelihood {
+	switch {
+	case v.Proven || v.Estimated && v.Overlap > 0:
+		return Likely
+	case v.Estimated:
+		return Unlikely
+	}
+	return Unrated
 }

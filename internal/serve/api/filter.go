@@ -15,19 +15,22 @@ import (
 type Filter struct {
 	// Rules and Processes, if not empty, each need one match. Both are sorted.
 	Rules, Processes []string
-	// hidden is a set of kinds.
-	hidden kind
+	// Hidden is a set of kinds.
+	Hidden kind
 }
 
-// kind is a bit for each status, with violations split by certainty.
+// kind is a bit for each status, with violations split by certainty and likelihood.
 type kind uint8
 
 const (
 	kindClear kind = 1 << iota
 	kindUncertain
 	kindProven
-	kindPossible
-	kindAll = kindClear | kindUncertain | kindProven | kindPossible
+	kindLikely
+	kindUnrated
+	kindUnlikely
+	kindPossible = kindLikely | kindUnrated | kindUnlikely
+	kindAll      = kindClear | kindUncertain | kindProven | kindPossible
 )
 
 var (
@@ -38,7 +41,7 @@ var (
 
 // WithoutClear returns the filter less all clear spans.
 func (f Filter) WithoutClear() Filter {
-	f.hidden |= kindClear
+	f.Hidden |= kindClear
 	return f
 }
 
@@ -46,15 +49,15 @@ func (f Filter) WithoutClear() Filter {
 func (f Filter) OnlyGrades(wanted func(Grade) bool) Filter {
 	for grade, k := range gradeKinds {
 		if !wanted(Grade(grade)) {
-			f.hidden |= k
+			f.Hidden |= k
 		}
 	}
 	return f.WithoutClear()
 }
 
-// Kind reports whether verdicts of this status and certainty are wanted.
-func (f Filter) Kind(status verdict.Status, proven bool) bool {
-	k := kindPossible
+// Kind reports whether verdicts of this status, certainty and likelihood are wanted.
+func (f Filter) Kind(status verdict.Status, proven bool, likelihood verdict.Likelihood) bool {
+	k := [...]kind{verdict.Unrated: kindUnrated, verdict.Unlikely: kindUnlikely, verdict.Likely: kindLikely}[likelihood]
 	switch {
 	case status == verdict.Clear:
 		k = kindClear
@@ -63,7 +66,7 @@ func (f Filter) Kind(status verdict.Status, proven bool) bool {
 	case proven:
 		k = kindProven
 	}
-	return f.hidden&k == 0
+	return f.Hidden&k == 0
 }
 
 // Predicate reports whether this predicate's verdicts are wanted.
@@ -83,10 +86,10 @@ func lists(sorted []string, name string) bool {
 
 // Accepts applies both tests.
 func (f Filter) Accepts(v *verdict.Verdict) bool {
-	return f.Kind(v.Status, v.Proven) && f.Predicate(v.Predicate)
+	return f.Kind(v.Status, v.Proven, v.Likelihood()) && f.Predicate(v.Predicate)
 }
 
-// ParseFilter reads the parameters rule, process, status and certainty.
+// ParseFilter reads the parameters rule, process, status, certainty and likely.
 // Only violations have a certainty, so asking for one hides other verdicts
 // unless status names them.
 func ParseFilter(q url.Values) (Filter, error) {
@@ -106,7 +109,11 @@ func ParseFilter(q url.Values) (Filter, error) {
 	case certainties != 0:
 		statuses &= certainties | kindClear | kindUncertain
 	}
-	return Filter{Rules: names(q["rule"]), Processes: names(q["process"]), hidden: kindAll &^ statuses}, nil
+	options := query{Values: q}
+	if options.flag("likely") {
+		statuses &^= kindUnlikely
+	}
+	return Filter{Rules: names(q["rule"]), Processes: names(q["process"]), Hidden: kindAll &^ statuses}, options.err
 }
 
 func parseKinds(q url.Values, key string, known map[string]kind, choices string) (kind, error) {

@@ -34,7 +34,7 @@ const (
 )
 
 func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "follow", "after", "rule", "process", "status", "certainty", "progress")
+	q := parseQuery(r, "follow", "after", "rule", "process", "status", "certainty", "likely", "progress")
 	f := &follower{server: s, follow: q.flag("follow")}
 	if f.progress = parameter(q, "progress", "a duration such as 50ms", 0, time.ParseDuration); f.progress != 0 {
 		f.progress = max(f.progress, shortestProgress)

@@ -23,11 +23,14 @@ func TestFilters(t *testing.T) {
 		apitest.Violation("s", "b", "c", 3, true), apitest.Violation("s", "b", "c", 4, false), apitest.Violation("s", "b", "c", 5, false))
 	backend.Update(func(s *apitest.State) {
 		s.Verdicts[3].Status, s.Verdicts[3].Reason, s.Verdicts[4].Status = verdict.Uncertain, verdict.Gap, verdict.Clear
+		// A proof outweighs an estimate.
+		s.Verdicts[0].Estimated, s.Verdicts[0].Overlap, s.Verdicts[1].Estimated, s.Verdicts[1].Overlap = true, -5, true, -5
 	})
 	h := api.New(backend, api.Options{})
 	for query, want := range map[string]string{
 		"": "1234", "status=all": "12345", "status=clear,uncertain": "45", "status=violated&status=clear": "1235",
 		"certainty=proven": "13", "certainty=possible&status=all": "245", "rule=r": "12", "rule=r/via/c": "2",
+		"likely=true": "134", "likely=false": "1234", "likely&certainty=possible": "",
 		"process=a&process=c&status=violated": "123", "process=b,c": "2", "rule=s&process=a": "", "after=2": "34", "after=now": "",
 	} {
 		got := ""

@@ -18,7 +18,8 @@ func (t *trace) why() string {
 	case v.Status == verdict.Violated && v.Proven:
 		return "Proven: the states certainly coexisted, because " + t.whyProven() + "."
 	case v.Status == verdict.Violated:
-		return fmt.Sprintf("Possible: the states lie within epsilon (%v) and nothing puts one before another, but %s.", v.Epsilon, t.whyUnproven())
+		return fmt.Sprintf("Possible: the states lie within epsilon (%v) and nothing puts one before another, but %s%s.",
+			v.Epsilon, t.whyUnproven(), whyLikely(v))
 	case v.Reason == verdict.Skew:
 		return fmt.Sprintf("Uncertain: the clocks cannot be trusted to agree within epsilon (%v), because %s.", v.Epsilon, t.whySkew())
 	case v.Reason == verdict.Gap:
@@ -32,6 +33,18 @@ func (t *trace) why() string {
 		return "Clear: no states that satisfy the rule can have coexisted, and clock bounds confirmed epsilon."
 	default:
 		return fmt.Sprintf("Clear: no states that satisfy the rule can have coexisted, if the clocks are within the declared epsilon (%v).", v.Epsilon)
+	}
+}
+
+// whyLikely ends the sentence for a possible violation.
+func whyLikely(v *verdict.Verdict) string {
+	switch v.Likelihood() {
+	case verdict.Likely:
+		return fmt.Sprintf("; it is likely, as the best estimate of the clocks has them together for %v", rounded(v.Overlap))
+	case verdict.Unlikely:
+		return fmt.Sprintf("; it is unlikely, as the best estimate of the clocks has them %v apart", rounded(-v.Overlap))
+	default:
+		return ""
 	}
 }
 

@@ -114,7 +114,9 @@ func (s *sampler) applied(g *Group, o *shard.Outcome) {
 }
 
 // Kind implements verdictlog.Filter.
-func (s *sampler) Kind(status verdict.Status, _ bool) bool { return status == verdict.Violated }
+func (s *sampler) Kind(status verdict.Status, _ bool, _ verdict.Likelihood) bool {
+	return status == verdict.Violated
+}
 
 // Predicate implements verdictlog.Filter.
 func (s *sampler) Predicate(p *verdict.Predicate) bool {

@@ -14,11 +14,12 @@ import (
 // Count is how many verdicts of one kind a rule has ever had. Those of
 // RULE/via/C count towards RULE.
 type Count struct {
-	Rule   string
-	Status verdict.Status
-	Proven bool
-	Reason verdict.Reason
-	N      uint64
+	Rule       string
+	Status     verdict.Status
+	Proven     bool
+	Reason     verdict.Reason
+	Likelihood verdict.Likelihood
+	N          uint64
 }
 
 type tally [len(kinds)]atomic.Uint64
@@ -50,10 +51,11 @@ func (c *counters) each(visit func(rule string, k kind, n uint64)) {
 	}
 }
 
-// Counts lists the counts that are not zero, by rule. Expiry does not lower them.
+// Counts lists the counts that are not zero, by rule. Two may differ only in N.
+// Expiry does not lower them.
 func (l *Log) Counts() (counts []Count) {
 	l.table.each(func(rule string, k kind, n uint64) {
-		counts = append(counts, Count{rule, kinds[k].status, kinds[k].proven, kinds[k].reason, n})
+		counts = append(counts, Count{rule, kinds[k].status, kinds[k].proven, kinds[k].reason, kinds[k].likelihood, n})
 	})
 	return counts
 }
@@ -71,6 +73,6 @@ func (c *counters) read(r *varint.Reader) {
 	c.rules = map[string]*tally{}
 	c.mu.Unlock()
 	for list := varint.NewReader(r.Bytes()); list.Len() > 0; {
-		c.tally(list.Text())[list.Uint()&headKind].Store(list.Uint())
+		c.tally(list.Text())[list.Uint()%uint64(len(kinds))].Store(list.Uint())
 	}
 }

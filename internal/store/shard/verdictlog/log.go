@@ -126,7 +126,7 @@ func (l *Log) Append(v *verdict.Verdict) {
 	rec := record{slot: uint64(number)}
 	rec.body, rec.head = appendBody(l.body[:0], v, l.table.slots[number], l.base)
 	l.body, l.open.data = rec.body, rec.append(l.open.data)
-	l.fresh = append(l.fresh, label{uint32(number), kind(rec.head & headKind), uint32(len(l.open.data))})
+	l.fresh = append(l.fresh, label{uint32(number), rec.kind(), uint32(len(l.open.data))})
 	if len(l.open.data) >= blockBytes {
 		l.seal()
 	}
@@ -144,7 +144,7 @@ func (l *Log) Publish() {
 	l.sum = varint.Sum(l.sum, l.open.data[before.offset:])
 	l.open.labels = append(l.open.labels, l.fresh...)
 	l.tail[len(l.tail)-1], l.slots = l.open, l.table.slots
-	var kinds byte
+	var kinds kindSet
 	for _, v := range l.fresh {
 		kinds |= 1 << v.kind
 	}

@@ -37,6 +37,9 @@ func generate(n int) []verdict.Verdict {
 		if v.Folded = v.Status == verdict.Violated && i%5 == 0; v.Folded || v.Status != verdict.Violated {
 			v.To = from + rng.Int64N(1e8)
 		}
+		if v.Estimated = v.Status == verdict.Violated && i%4 != 0; v.Estimated {
+			v.Overlap = rng.Int64N(2e6) - 1e6
+		}
 		if v.Reason >= verdict.Error {
 			v.Message = "no such field"
 		}
@@ -84,8 +87,11 @@ func appendAll(l *Log, list []verdict.Verdict, publishEvery int) {
 // only accepts the violations of one predicate.
 type only uint32
 
-func (o only) Kind(status verdict.Status, _ bool) bool { return status == verdict.Violated }
-func (o only) Predicate(p *verdict.Predicate) bool     { return p.ID == uint32(o) }
+func (o only) Kind(status verdict.Status, _ bool, _ verdict.Likelihood) bool {
+	return status == verdict.Violated
+}
+
+func (o only) Predicate(p *verdict.Predicate) bool { return p.ID == uint32(o) }
 
 // drain reads to the end, checks each verdict, and returns their ordinals.
 func drain(t *testing.T, r *Reader, want []verdict.Verdict) (ordinals []uint64) {
@@ -137,7 +143,7 @@ func TestFollowersGetExactlyWhatTheyAskFor(t *testing.T) {
 		var want, got []uint64
 		after, wake := uint64(id)*500, make(chan struct{}, 1)
 		for i := after; i < uint64(len(list)); i++ {
-			if id.Kind(list[i].Status, false) && id.Predicate(list[i].Predicate) {
+			if id.Kind(list[i].Status, false, verdict.Unrated) && id.Predicate(list[i].Predicate) {
 				want = append(want, i+1)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 // Filter selects verdicts. Its answers are remembered, and it may be called on
 // the writer's goroutine, so it must be pure and quick.
 type Filter interface {
-	Kind(status verdict.Status, proven bool) bool
+	Kind(status verdict.Status, proven bool, likelihood verdict.Likelihood) bool
 	Predicate(*verdict.Predicate) bool
 }
 
@@ -27,8 +27,8 @@ type Reader struct {
 	log    *Log
 	wake   chan<- struct{}
 	filter Filter
-	// kinds has a bit for each kind that the filter accepts.
-	kinds   byte
+	// kinds are those that the filter accepts.
+	kinds   kindSet
 	at      position
 	verdict verdict.Verdict
 
@@ -46,7 +46,9 @@ type Reader struct {
 func (l *Log) NewReader(after uint64, filter Filter, wake chan<- struct{}) *Reader {
 	r := &Reader{log: l, wake: wake, filter: filter, at: position{ordinal: after}}
 	for i, k := range kinds {
-		r.kinds |= varint.Bit(filter == nil || filter.Kind(k.status, k.proven), 1<<i)
+		if filter == nil || filter.Kind(k.status, k.proven, k.likelihood) {
+			r.kinds |= 1 << i
+		}
 	}
 	return r
 }
@@ -134,7 +136,7 @@ func (r *Reader) scan(b block, slots []*slot, emit func(*verdict.Verdict)) error
 		if in.Err() != nil || rec.slot >= uint64(len(slots)) || slots[rec.slot] == nil {
 			return varint.ErrMalformed
 		}
-		if !r.wants(label{slot: uint32(rec.slot), kind: kind(rec.head & headKind)}, slots) {
+		if !r.wants(label{slot: uint32(rec.slot), kind: rec.kind()}, slots) {
 			continue
 		}
 		if err := rec.decode(&r.verdict, slots[rec.slot], base); err != nil {
@@ -185,7 +187,7 @@ func (r *Reader) wants(v label, slots []*slot) bool {
 // offer shows a sleeping reader the verdicts just published after an ordinal,
 // which are of those kinds, and reports whether it woke. Most followers want few
 // verdicts, and testing their filters here costs far less than waking them would.
-func (r *Reader) offer(after uint64, fresh []label, kinds byte) bool {
+func (r *Reader) offer(after uint64, fresh []label, kinds kindSet) bool {
 	l := r.log
 	if r.skipped.ordinal >= l.head.ordinal {
 		return false

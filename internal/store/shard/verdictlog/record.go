@@ -8,33 +8,45 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// kind indexes kinds: it is a status, with its certainty or reason.
+// kind indexes kinds: it is a status, with its certainty and estimate, or its reason.
 type kind uint8
 
 var kinds = [...]struct {
 	status verdict.Status
 	proven bool
 	reason verdict.Reason
+	// likelihood is what follows from the rest, and from the sign of the estimate if there is one.
+	likelihood verdict.Likelihood
 }{
 	{status: verdict.Clear},
 	{status: verdict.Violated},
-	{status: verdict.Violated, proven: true},
+	{status: verdict.Violated, proven: true, likelihood: verdict.Likely},
 	{status: verdict.Uncertain},
 	{status: verdict.Uncertain, reason: verdict.Skew},
 	{status: verdict.Uncertain, reason: verdict.Gap},
 	{status: verdict.Uncertain, reason: verdict.Error},
 	{status: verdict.Uncertain, reason: verdict.Relay},
+	firstEstimated: {status: verdict.Violated, likelihood: verdict.Unlikely},
+	{status: verdict.Violated, likelihood: verdict.Likely},
+	{status: verdict.Violated, proven: true, likelihood: verdict.Likely},
 }
 
+// The kinds from firstEstimated on have an estimate.
+const firstEstimated = 8
+
+// kindSet has a bit for each kind.
+type kindSet uint16
+
 func kindOf(v *verdict.Verdict) kind {
-	switch v.Status {
-	case verdict.Violated:
-		return 1 + kind(varint.Bit(v.Proven, 1))
-	case verdict.Uncertain:
-		return 3 + kind(v.Reason)
-	default:
+	switch {
+	case v.Status == verdict.Clear:
 		return 0
+	case v.Status == verdict.Uncertain:
+		return 3 + kind(v.Reason)
+	case v.Estimated:
+		return firstEstimated + kind(varint.Bit(v.Likelihood() == verdict.Likely, 1)+varint.Bit(v.Proven, 1))
 	}
+	return 1 + kind(varint.Bit(v.Proven, 1))
 }
 
 // A record is a head byte, the slot's number, and a body with its length, so
@@ -48,6 +60,8 @@ const (
 	headFolded  = 1 << 4
 	headTo      = 1 << 5
 	headMessage = 1 << 6
+	// headEstimated adds firstEstimated to the kind.
+	headEstimated = 1 << 7
 )
 
 // These share a varint with the length of an interval's values.
@@ -63,6 +77,11 @@ type record struct {
 	body []byte
 }
 
+// kind may be past the end of kinds, if the record is malformed.
+func (rec record) kind() kind {
+	return kind(rec.head&headKind | varint.Bit(rec.head&headEstimated != 0, firstEstimated))
+}
+
 // appendBody returns the record's head too.
 func appendBody(b []byte, v *verdict.Verdict, s *slot, base int64) ([]byte, byte) {
 	b = binary.AppendVarint(b, v.From-base)
@@ -71,6 +90,10 @@ func appendBody(b []byte, v *verdict.Verdict, s *slot, base int64) ([]byte, byte
 	}
 	if v.Message != "" {
 		b = varint.AppendBytes(b, v.Message)
+	}
+	k := kindOf(v)
+	if k >= firstEstimated {
+		b = binary.AppendVarint(b, v.Overlap)
 	}
 	for i := range v.Intervals {
 		in := &v.Intervals[i]
@@ -84,7 +107,8 @@ func appendBody(b []byte, v *verdict.Verdict, s *slot, base int64) ([]byte, byte
 			b = varint.AppendBytes(b, in.State.Shape)
 		}
 	}
-	return b, byte(kindOf(v)) | varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
+	return b, byte(k&headKind) | varint.Bit(k >= firstEstimated, headEstimated) |
+		varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
 		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "", headMessage)
 }
 
@@ -96,7 +120,10 @@ func readRecord(r *varint.Reader) record { return record{r.Byte(), r.Uint(), r.B
 
 // decode fills v, reusing its intervals. The states share the record's memory.
 func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
-	r, k := varint.NewReader(rec.body), kinds[rec.head&headKind]
+	if int(rec.kind()) >= len(kinds) {
+		return varint.ErrMalformed
+	}
+	r, k := varint.NewReader(rec.body), kinds[rec.kind()]
 	*v = verdict.Verdict{
 		Predicate: s.predicate, Status: k.status, Proven: k.proven, Reason: k.reason, From: base + r.Int(),
 		Measured: rec.head&headMeasured != 0, Intervals: v.Intervals[:0],
@@ -109,6 +136,9 @@ func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
 	}
 	if rec.head&headMessage != 0 {
 		v.Message = r.Text()
+	}
+	if rec.head&headEstimated != 0 {
+		v.Estimated, v.Overlap = true, r.Int()
 	}
 	for i := 0; r.Len() > 0; i++ {
 		if i >= len(s.parties) || i >= len(v.Processes) {
