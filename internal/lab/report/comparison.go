@@ -65,10 +65,12 @@ func (c *comparison) terms() []Term {
 	return []Term{
 		{"A conflict", fmt.Sprintf("Each tower runs the program, and an edge joins two neighbours. They are in conflict while %s.", c.s.Rules.Rules[0].When)},
 		{"The modes", "Lock-free, a tower acts on whatever it last heard from its neighbours. Locking, it first gets a lock and their fresh states."},
-		{"A trial", fmt.Sprintf("One run in each mode, from the same arbitrary states and through the same faults. Figures are means over the %d trials, and less is better.", c.s.Trials)},
+		{"A trial", "One run in each mode, from the same arbitrary states and through the same faults. Figures are means over the trials that have them, and less is better."},
 		{"Time in violation", "The share of a run, its start included, in which any two neighbours were in conflict."},
 		{"Convergence", fmt.Sprintf("The time from the start to the first legitimate state: one with no conflict, which lasts for %v or until the next fault.", c.s.Hold)},
 		{"Recovery", "The time from the end of a fault to the next legitimate state. It is 0 for a fault that did no harm."},
+		{"Faults", "A stale read has a tower act on an old view of its neighbours, and a perturbation throws it into an arbitrary state. " +
+			"A crash or a pause stops a whole process of towers, and those that crashed come back in arbitrary states."},
 		{"Ahead", "The difference of the two means. A mode is called ahead only if the 95% interval of that difference lies above 0."},
 		{"At least", "Some runs ended before they reached a legitimate state, so the real mean is higher. Such a mode is never called ahead."},
 	}
@@ -81,7 +83,7 @@ func (c *comparison) sweep() []Section {
 	section := Section{
 		Title: "Cost against fault rate",
 		Note: "The shading is each mean's 95% interval. Two modes can differ where their shading overlaps, because the table compares them trial by trial. " +
-			"A crossover is named only if both its winners hold up when the intervals are widened for the number of rates tried.",
+			"A crossover, or change of winner, is named only if both its winners hold up when the intervals are widened for the number of rates tried.",
 		Table: [][]string{{"figure", c.unit(), "lock-free", "locking", "trials won, lock-free : locking", "result"}}, Prose: true,
 	}
 	for _, f := range c.figures {
