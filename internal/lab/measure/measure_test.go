@@ -24,6 +24,12 @@ func skew(from, to int64) verdict.Verdict { return spanOf(verdict.Uncertain, ver
 func gap(from, to int64) verdict.Verdict  { return spanOf(verdict.Uncertain, verdict.Gap, from, to) }
 func maybe(from int64) verdict.Verdict    { return spanOf(verdict.Violated, verdict.None, from, 0) }
 
+func estimated(from int64, overlap time.Duration) verdict.Verdict {
+	v := maybe(from)
+	v.Overlap, v.Estimated = int64(overlap), true
+	return v
+}
+
 func sure(from int64) verdict.Verdict {
 	v := maybe(from)
 	v.Proven = true
@@ -57,7 +63,9 @@ func TestConvergence(t *testing.T) {
 		"clear all along":          {verdicts{fine(-9, 50), fine(50, 110)}, nil, 0, 0, 0, false, 0},
 		"proven":                   {verdicts{sure(-9), fine(10, 110)}, nil, 9, 10, 11, false, 10},
 		"a lull is not enough":     {verdicts{sure(0), fine(10, 20), maybe(20), fine(25, 110)}, nil, 9, 25, 26, false, 15},
-		"unless a fault ends it":   {verdicts{sure(0), fine(10, 20), sure(20), fine(25, 110)}, []time.Duration{20 * ms}, 9, 10, 11, false, 15},
+		"a likely one counts":      {verdicts{sure(0), fine(10, 20), estimated(20, ms), fine(21, 110)}, nil, 9, 21, 22, false, 11},
+		"an unlikely one does not": {verdicts{sure(0), fine(10, 20), estimated(20, -ms), fine(21, 110)}, nil, 9, 10, 22, false, 10},
+		"a fault may end a lull":   {verdicts{sure(0), fine(10, 20), sure(20), fine(25, 110)}, []time.Duration{20 * ms}, 9, 10, 11, false, 15},
 		"uncertain is not clear":   {verdicts{sure(0), skew(10, 40), fine(40, 110)}, nil, 9, 40, 41, false, 10},
 		"a crash cures nothing":    {verdicts{sure(0), gap(10, 40), fine(40, 110)}, nil, 39, 40, 41, false, 10},
 		"a crash spoils nothing":   {verdicts{sure(0), fine(10, 13), gap(13, 60), fine(60, 110)}, nil, 9, 10, 11, false, 10},

@@ -102,10 +102,14 @@ func (o *Observer) Take(v *verdict.Verdict) {
 
 // grade counts a violation as likely unless the monitor says that it is not.
 func grade(v *verdict.Verdict) standing {
-	if v.Proven {
+	switch {
+	case v.Proven:
 		return proven
+	case v.Likelihood() == verdict.Unlikely:
+		return unlikely
+	default:
+		return likely
 	}
-	return likely
 }
 
 // advance accounts for the time up to an edge's next verdict. Verdicts leave no
