@@ -241,6 +241,7 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		total.Predicates += part.Counts.Predicates
 		total.Violated += part.Counts.Violated
 		total.Proven += part.Counts.Proven
+		total.Likely += part.Counts.Likely
 		total.Uncertain += part.Counts.Uncertain
 		total.Waiting += part.Counts.Waiting
 		total.Events += part.Counts.Events

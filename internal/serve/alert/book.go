@@ -50,7 +50,9 @@ type member struct {
 // Trouble with a new subject always leads to an episode that the receiver has not
 // heard of: its own, or a storm that is yet to be sent. Only the rate of those is limited.
 type book struct {
-	kind     Kind
+	kind Kind
+	// unlikely says that its violations are, and that each rule is one subject.
+	unlikely bool
 	config   *Config
 	scope    *scope
 	episodes []*episode
@@ -115,6 +117,9 @@ func (b *book) episodeFor(s subject, since int64, now time.Time) *episode {
 		ID: fmt.Sprintf("%x", id[:8]), Kind: b.kind, Rule: s.Rule, Since: api.Time(since), Storm: storm,
 		Processes: s.Processes[:min(len(s.Processes), namesShown)],
 	}}
+	if b.unlikely {
+		e.ID, e.Likely = fmt.Sprintf("%x", id[8:16]), new(false)
+	}
 	b.episodes = append(b.episodes, e)
 	return e
 }

@@ -37,6 +37,9 @@ type Episode struct {
 	// Subjects counts its predicates, or its silent processes.
 	Storm    bool `json:"storm"`
 	Subjects int  `json:"subjects"`
+	// Likely is false on the one episode that sums up a rule's unlikely violations, and
+	// absent on all others.
+	Likely *bool `json:"likely,omitempty"`
 	// Proven and Possible count violation verdicts.
 	Proven   uint64 `json:"proven"`
 	Possible uint64 `json:"possible"`
@@ -76,10 +79,13 @@ func (e *episode) over(now time.Time, hold time.Duration) bool {
 // urgent reports whether there is news that should not wait for the next repeat.
 func (e *episode) urgent() bool { return !e.Announced || e.Proven > 0 && !e.ToldProven }
 
+// aboutOne reports whether the episode has a single subject, which Processes names.
+func (e *Episode) aboutOne() bool { return !e.Storm && e.Likely == nil }
+
 // link returns the address at which the page shows the episode.
 func (e *Episode) link(page string) string {
 	query := url.Values{}
-	if !e.Storm && len(e.Processes) > 0 {
+	if e.aboutOne() && len(e.Processes) > 0 {
 		query.Set("process", e.Processes[0])
 	}
 	if e.Cursor != "" {
@@ -91,6 +97,8 @@ func (e *Episode) link(page string) string {
 func (e *Episode) summarise() string {
 	who := strings.Join(e.Processes, ", ")
 	switch {
+	case e.Likely != nil:
+		return fmt.Sprintf("%s has violations that are possible but unlikely, such as by %s: %d so far", e.Rule, who, e.Possible)
 	case e.Storm && e.Kind == Waiting:
 		who = fmt.Sprintf("%d more processes, such as %s", e.Subjects, who)
 	case e.Storm:

@@ -72,9 +72,15 @@ func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 			StartsAt:     now,
 			EndsAt:       now.Add(max(lapseRepeats*c.Repeat, minLapse)),
 		}
+		if !e.aboutOne() {
+			delete(a.Labels, "processes")
+		}
+		if e.Likely != nil {
+			a.Labels["likely"] = strconv.FormatBool(*e.Likely)
+		}
 		if e.Storm {
 			// With the labels of an older storm, it would be no news.
-			a.Labels["storm"], a.Labels["episode"], a.Labels["processes"] = "true", e.ID, ""
+			a.Labels["storm"], a.Labels["episode"] = "true", e.ID
 		}
 		if e.Kind == Violated {
 			a.Annotations["proven"], a.Annotations["possible"] = strconv.FormatUint(e.Proven, 10), strconv.FormatUint(e.Possible, 10)

@@ -17,26 +17,28 @@ const stateVersion = 1
 // tracker turns verdicts and waits into episodes. It does no I/O, and is told
 // the time.
 type tracker struct {
-	config                       *Config
-	violated, uncertain, waiting *book
+	config                                 *Config
+	violated, unlikely, uncertain, waiting *book
 	// doubtSince is when each predicate that is uncertain now became so.
 	doubtSince map[string]int64
 	// rules are the newest, which scope follows once they apply.
-	rules *rules.Set
-	scope *scope
-	wide  map[string]bool
-	sent  time.Time
-	key   []byte
+	rules           *rules.Set
+	scope           *scope
+	wide            map[string]bool
+	sent            time.Time
+	key, summaryKey []byte
 }
 
 func newTracker(config *Config) *tracker {
+	unlikely := newBook(Violated, config)
+	unlikely.unlikely = true
 	return &tracker{
-		config: config, doubtSince: map[string]int64{},
+		config: config, doubtSince: map[string]int64{}, unlikely: unlikely,
 		violated: newBook(Violated, config), uncertain: newBook(Uncertain, config), waiting: newBook(Waiting, config),
 	}
 }
 
-func (t *tracker) books() []*book { return []*book{t.violated, t.uncertain, t.waiting} }
+func (t *tracker) books() []*book { return []*book{t.violated, t.unlikely, t.uncertain, t.waiting} }
 
 // observe takes the next verdict. It calls cursor only for one that it keeps.
 func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Time) {
@@ -44,7 +46,13 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	s := subject{rule, v.Processes, t.wide[rule]}
 	t.key = s.appendKey(t.key[:0])
 	switch {
-	case v.Status == verdict.Violated && (v.Proven || !t.config.ProvenOnly):
+	case v.Status == verdict.Violated && !v.Proven && t.config.ProvenOnly:
+	case v.Likelihood() == verdict.Unlikely:
+		// By the estimate it never began, so there is no end to wait for.
+		summary := subject{rule, v.Processes, true}
+		t.summaryKey = summary.appendKey(t.summaryKey[:0])
+		t.unlikely.raise(t.summaryKey, summary, v.From, false, now).count(false, cursor)
+	case v.Status == verdict.Violated:
 		// A late violation lies in time that the predicate has left behind, so no clear span need follow.
 		t.violated.raise(t.key, s, v.From, !late, now).count(v.Proven, cursor)
 	case v.Status == verdict.Clear || v.Ended && !late:
@@ -183,7 +191,7 @@ func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error)
 	}
 	for _, b := range t.books() {
 		for _, e := range state.Episodes {
-			if e.State.Kind == b.kind {
+			if e.State.Kind == b.kind && (e.State.Likely != nil) == b.unlikely {
 				b.restore(e, now)
 			}
 		}

@@ -185,6 +185,26 @@ func TestEpisodesResolveWhenTheirPredicateEnds(t *testing.T) {
 	s.expect(0, "resolved: r is violated by t1, t2: 0 proven, 1 possible", "resolved: r is uncertain (gap) for t1, t2")
 }
 
+func TestUnlikelyViolationsShareOneSummaryAndHideNoLikelyOne(t *testing.T) {
+	s := newScene(t)
+	estimated := func(rule string, n int, overlap int64) verdict.Verdict {
+		v := pair(rule, verdict.Violated, n)
+		v.Estimated, v.Overlap = true, overlap
+		return v
+	}
+	for n := range 100 {
+		s.see(estimated("r", n, -5))
+	}
+	s.see(estimated("other", 1, 0))
+	s.expect(0, "firing: r has violations that are possible but unlikely, such as by t0, t1: 100 so far",
+		"firing: other has violations that are possible but unlikely, such as by t1, t2: 1 so far")
+	s.failover()
+	s.see(estimated("r", 0, 5), estimated("r/via/c", 7, -5))
+	s.expect(time.Second, "firing: r is violated by t0, t1: 0 proven, 1 possible")
+	s.expect(time.Minute, "resolved: r has violations that are possible but unlikely, such as by t0, t1: 101 so far",
+		"resolved: other has violations that are possible but unlikely, such as by t1, t2: 1 so far")
+}
+
 func TestALateViolationNeedsNoClearToResolve(t *testing.T) {
 	s := newScene(t)
 	s.see(pair("r/via/c", verdict.Violated, 1))

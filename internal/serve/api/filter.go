@@ -35,7 +35,7 @@ const (
 
 var (
 	statusKinds    = map[string]kind{"all": kindAll, "clear": kindClear, "uncertain": kindUncertain, "violated": kindProven | kindPossible}
-	gradeKinds     = [...]kind{GradeUncertain: kindUncertain, GradePossible: kindPossible, GradeProven: kindProven}
+	gradeKinds     = [...]kind{GradeUncertain: kindUncertain, GradePossible: kindUnrated | kindUnlikely, GradeLikely: kindLikely, GradeProven: kindProven}
 	certaintyKinds = map[string]kind{"proven": kindProven, "possible": kindPossible}
 )
 

@@ -24,7 +24,7 @@ type Status struct {
 	Rules   RulesVersion `json:"rules"`
 	Counts  Counts       `json:"counts"`
 
-	// Violated and Uncertain list the predicates that are so now, proven ones first.
+	// Violated and Uncertain list the predicates that are so now, surest first.
 	Violated  []PredicateStatus `json:"violated"`
 	Uncertain []PredicateStatus `json:"uncertain"`
 	// Waiting lists the processes that hold predicates back, longest wait first.
@@ -67,9 +67,11 @@ type Counts struct {
 	Processes  int `json:"processes"`
 	Predicates int `json:"predicates"`
 	// Violated, Uncertain and Waiting count predicates that are so now.
-	// Proven counts those of Violated whose violation is proven.
+	// Proven counts those of Violated whose violation is proven, and Likely the
+	// others whose violation is likely.
 	Violated  int `json:"violated"`
 	Proven    int `json:"proven"`
+	Likely    int `json:"likely"`
 	Uncertain int `json:"uncertain"`
 	Waiting   int `json:"waiting"`
 	// Events counts all events ever saved.
@@ -83,13 +85,15 @@ type PredicateStatus struct {
 	// Certainty is "proven" or "possible" if violated; Reason is set if uncertain.
 	Certainty string `json:"certainty,omitempty"`
 	Reason    string `json:"reason,omitempty"`
+	// Likely is as in a verdict.
+	Likely *bool `json:"likely,omitempty"`
 	// Since is when the violation began.
 	Since Time `json:"since,omitempty"`
 }
 
 // Grade says how sure the violation is, or that there is only uncertainty.
 func (p PredicateStatus) Grade() Grade {
-	return gradeOf(p.Certainty != "", p.Certainty == jsonl.Certainty(true))
+	return gradeOf(p.Certainty != "", p.Certainty == jsonl.Certainty(true), p.Likely != nil && *p.Likely)
 }
 
 // Wait is a process that predicates are waiting for.

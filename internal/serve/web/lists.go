@@ -123,6 +123,8 @@ func note(v *verdict.Verdict) string {
 		return v.Reason.String()
 	case v.Folded:
 		return "folded"
+	case v.Likelihood() == verdict.Unlikely:
+		return "unlikely"
 	default:
 		return jsonl.Basis(v.Measured)
 	}

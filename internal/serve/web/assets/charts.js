@@ -49,7 +49,8 @@ export function drawVerdicts(target, chart) {
     return svg("text", { x: left + i * step, y: height - 3, "text-anchor": "middle" }, at.toISOString().slice(11, 19));
   });
   target.replaceChildren(...[0, most / 2, most].flatMap((n) => gridLine(y(n), width, count(n))), ...bars, ...times);
-  return kinds.map((kind) => `${count(chart.counts[kind].reduce((a, b) => a + b))} ${kind}`).join(" · ");
+  const totals = kinds.map((kind) => ({ kind, total: chart.counts[kind].reduce((a, b) => a + b) }));
+  return totals.filter(({ total }) => total > 0).map(({ kind, total }) => `${count(total)} ${kind}`).join(" · ");
 }
 
 /**

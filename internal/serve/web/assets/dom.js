@@ -1,7 +1,7 @@
 // Small helpers for building the page. Text only ever enters it as text nodes.
 
 /** The kinds of trouble, mildest first, as the node numbers them. */
-export const grades = ["uncertain", "possible", "proven"];
+export const grades = ["uncertain", "possible", "likely", "proven"];
 
 /**
  * Returns the element with this id, checked against its class.

@@ -6,7 +6,7 @@ import { get, reason } from "./request.js";
 import { describeState, drawTimeline } from "./timeline.js";
 
 /** @typedef {{process: string, incarnation: number | string, seq: number | string, start: string, end: string | null, state: Record<string, unknown>}} Interval */
-/** @typedef {{rule: string, processes: string[], status: string, certainty?: string, from: string, to?: string, cursor?: string, intervals?: Interval[]}} Verdict */
+/** @typedef {{rule: string, processes: string[], status: string, certainty?: string, likely?: boolean, from: string, to?: string, cursor?: string, intervals?: Interval[]}} Verdict */
 /**
  * @typedef {object} Prose
  * @property {Verdict} verdict
@@ -59,10 +59,13 @@ export function explainAmong(processes, rule) {
   return awaitInDialog(get("page/evidence", query), (answer) => go({ verdict: /** @type {{cursor: string}} */ (answer).cursor }));
 }
 
+/** @param {Verdict} verdict */
+const gradeOf = ({ status, certainty, likely }) => (certainty === "possible" && likely ? "likely" : (certainty ?? status));
+
 /** @param {Explanation} e */
 function render(e) {
   const { verdict } = e;
-  const kind = verdict.certainty ?? verdict.status;
+  const kind = gradeOf(verdict);
   const more = verdict.processes.length - shownNames;
   const parts = [
     html("h2", kind, html("span", "badge", kind), `${verdict.rule}: ${verdict.processes.slice(0, shownNames).join(" – ")}${more > 0 ? ` and ${count(more)} more` : ""}`),
@@ -78,7 +81,7 @@ function render(e) {
   }
   if (e.covers) {
     parts.push(html("p", "", `This verdict is folded, and stands for ${count(e.covered ?? 0)} violations. The first are:`),
-      table(["From", "Certainty", "Intervals"], e.covers.map((v) => [v.from, v.certainty ?? "", (v.intervals ?? []).map((i) => `${i.process} #${i.seq}`).join(", ")])));
+      table(["From", "Certainty", "Intervals"], e.covers.map((v) => [v.from, gradeOf(v), (v.intervals ?? []).map((i) => `${i.process} #${i.seq}`).join(", ")])));
   }
   const files = e.trace && e.rules ? [download("trace.jsonl", e.trace), download("rules.yaml", e.rules)] : [];
   const link = html("a", "", "Link to this evidence");

@@ -9,7 +9,7 @@ import { NetworkMap } from "./network.js";
 import { get, reason } from "./request.js";
 
 /** @typedef {{address: string, up: boolean, leads: number, version?: string, detail?: string}} Member */
-/** @typedef {{processes: number, predicates: number, violated: number, proven: number, uncertain: number, waiting: number, events: number}} Counts */
+/** @typedef {{processes: number, predicates: number, violated: number, proven: number, likely: number, uncertain: number, waiting: number, events: number}} Counts */
 /** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], rules: {version: number}, counts: Counts}} Status */
 /**
  * @typedef {object} View
@@ -80,7 +80,7 @@ function eventRate() {
  */
 function showTiles(counts, live) {
   const tiles = {
-    "now-proven": counts.proven, "now-possible": counts.violated - counts.proven,
+    "now-proven": counts.proven, "now-likely": counts.likely, "now-possible": counts.violated - counts.proven - counts.likely,
     "now-uncertain": counts.uncertain, "now-waiting": counts.waiting, "event-rate": eventRate(),
   };
   for (const [id, value] of Object.entries(tiles)) {
