@@ -80,7 +80,11 @@ func describeCluster(out io.Writer, s *api.Status) {
 
 func describeFindings(out io.Writer, s *api.Status, limit int) {
 	n := s.Counts
-	fmt.Fprintf(out, "\nViolated now: %d (%d proven, %d likely, %d only possible)\n", n.Violated, n.Proven, n.Likely, n.Violated-n.Proven-n.Likely)
+	likely := ""
+	if n.Likely > 0 {
+		likely = fmt.Sprintf(", of which %d likely", n.Likely)
+	}
+	fmt.Fprintf(out, "\nViolated now: %d (%d proven, %d possible%s)\n", n.Violated, n.Proven, n.Violated-n.Proven, likely)
 	describePredicates(out, s.Violated, n.Violated, limit)
 	fmt.Fprintf(out, "Uncertain now: %d\n", n.Uncertain)
 	describePredicates(out, s.Uncertain, n.Uncertain, limit)
