@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -69,19 +70,18 @@ func Read(r io.Reader) ([][2]string, error) {
 func readLines(r io.Reader) ([]line, error) {
 	var lines []line
 	scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	scanner.Split(scanLines)
 	l := line{number: 1}
 	// A quoted cell may go on over several lines, which open gathers.
 	var open []string
 	inQuotes := false
 	for ; scanner.Scan(); l.number++ {
 		// Joining Windows files leaves a byte order mark in the middle.
-		l.text = strings.Trim(scanner.Text(), " \r\x1a\ufeff")
+		l.text = strings.Trim(scanner.Text(), " \x1a\ufeff")
 		switch start := strings.TrimSpace(l.text); {
 		case start == "" || !inQuotes && isComment(start):
 		case !utf8.ValidString(l.text) || strings.ContainsRune(l.text, 0):
 			return nil, l.errorf("this is not UTF-8 text: save the file as UTF-8")
-		case strings.ContainsRune(l.text, '\r'):
-			return nil, l.errorf("lines end with a lone carriage return: save the file with LF or CRLF line ends")
 		case inQuotes:
 			open = append(open, l.text)
 			if inQuotes = strings.Count(l.text, `"`)%2 == 0; !inQuotes {
@@ -103,6 +103,14 @@ func readLines(r io.Reader) ([]line, error) {
 		return nil, lines[len(lines)-1].errorf("the quotes in %q do not match", open[0])
 	}
 	return lines, nil
+}
+
+// scanLines is bufio.ScanLines, except that a lone CR ends a line too, as in Excel's Macintosh CSV.
+func scanLines(data []byte, atEOF bool) (advance int, token []byte, err error) {
+	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && i+1 < len(data) && data[i] == '\r' && data[i+1] != '\n' {
+		return i + 1, data[:i], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 func isComment(text string) bool {
@@ -167,6 +175,9 @@ func (l line) edge(a, b string) ([2]string, error) {
 		}
 		if strings.Contains(name, "\n") {
 			return [2]string{}, l.errorf("the name %q goes on over several lines: a closing quote may be missing", name)
+		}
+		if strings.ContainsRune(name, '\x1b') {
+			return [2]string{}, l.errorf("the name %q holds a terminal's colour codes: write the file without colours", name)
 		}
 	}
 	return [2]string{a, b}, nil
