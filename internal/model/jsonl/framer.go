@@ -2,6 +2,8 @@ package jsonl
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -24,14 +26,23 @@ type Framer struct {
 }
 
 type framing struct {
-	encoder  event.Encoder
+	// draft is nil while no frame is open.
+	*draft
 	stream   event.Stream
 	next     uint64
 	hlc      event.HLC
 	measured event.Measurement
-	lines    []int
 	listed   bool
 }
+
+// draft is an open frame. Drafts are used again, since growing one costs more than filling it.
+type draft struct {
+	encoder event.Encoder
+	lines   []int
+	spare   []byte
+}
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
 
 // Add takes the event of the given line, and keeps no reference to it. It
 // refuses, with a *LineError, an HLC that does not rise.
@@ -50,11 +61,15 @@ func (f *Framer) Add(ev *event.Event, line int) error {
 		s.stream, s.hlc = ev.Stream, event.HLC{}
 	case !ev.HLC.IsZero() && !s.hlc.Less(ev.HLC):
 		return &LineError{line, fmt.Errorf("hlc [%d,%d] must exceed [%d,%d], the previous one of %q", ev.HLC.L, ev.HLC.C, s.hlc.L, s.hlc.C, ev.Process)}
-	case s.encoder.Full() || ev.Measured != s.measured:
+	case s.draft != nil && (s.encoder.Full() || ev.Measured != s.measured):
 		f.cut(s)
 	}
+	if s.draft == nil {
+		s.draft, _ = drafts.Get().(*draft)
+		s.measured = ev.Measured
+	}
 	s.encoder.Add(ev)
-	s.next, s.measured, s.lines = ev.Seq+1, ev.Measured, append(s.lines, line)
+	s.next, s.lines = ev.Seq+1, append(s.lines, line)
 	if !ev.HLC.IsZero() {
 		s.hlc = ev.HLC
 	}
@@ -75,12 +90,16 @@ func (f *Framer) Cut(process string) {
 }
 
 func (f *Framer) cut(s *framing) {
-	if s.encoder.Len() > 0 {
-		frame := Frame{s.encoder.Cut(nil), s.lines}
-		s.encoder.Rekey()
-		frame.Measured, s.lines = s.measured, nil
-		f.done = append(f.done, frame)
+	if s.draft == nil {
+		return
 	}
+	frame := Frame{s.encoder.Cut(s.spare), slices.Clone(s.lines)}
+	s.encoder.Rekey()
+	s.spare, s.lines = frame.Body, s.lines[:0]
+	frame.Body, frame.Measured = slices.Clone(frame.Body), s.measured
+	f.done = append(f.done, frame)
+	drafts.Put(s.draft)
+	s.draft = nil
 }
 
 // Flush returns the frames of all events added since the last call, and gives

@@ -5,8 +5,6 @@ package jsonl
 import (
 	"hash/maphash"
 	"math"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -16,8 +14,8 @@ import (
 // allocating.
 type parser struct {
 	scanner
-	// names is a direct-mapped cache of strings that were seen lately.
-	names [4096]string
+	// names is a cache of strings that were seen lately, two for each hash.
+	names [4096][2]string
 	// fields is the state being read, and columns and shape are the last one's.
 	fields  []event.Field
 	columns []event.Column
@@ -44,11 +42,14 @@ func (p *parser) intern(b []byte) string {
 	if len(b) > event.MaxNameBytes {
 		return string(b)
 	}
-	name := &p.names[maphash.Bytes(nameSeed, b)%uint64(len(p.names))]
-	if *name != string(b) {
-		*name = string(b)
+	names := &p.names[maphash.Bytes(nameSeed, b)%uint64(len(p.names))]
+	if names[1] == string(b) {
+		return names[1]
 	}
-	return *name
+	if names[0] != string(b) {
+		names[0], names[1] = string(b), names[0]
+	}
+	return names[0]
 }
 
 // ParseEvent reads one event, and checks all that can be checked without its
@@ -60,61 +61,20 @@ func ParseEvent(line []byte, ev *event.Event) error {
 	return parse(line, func(p *parser) { p.event(ev) })
 }
 
-// object describes the keys of one kind of JSON object.
-type object struct {
-	name string
-	// keys starts with those that are required.
-	keys     []string
-	required int
-}
-
 var (
-	eventKeys    = object{"an event", strings.Fields("process seq time hlc state received incarnation offset gap last step measured arrived steady"), 3}
-	stampKeys    = object{"a stamp", strings.Fields("process seq time hlc incarnation"), 2}
-	measuredKeys = object{"measured", strings.Fields("wall acked bounds estimate"), 0}
-	boundKeys    = object{"a bound", strings.Fields("ref lo hi"), 3}
+	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived steady", 3)
+	stampKeys    = newObject("a stamp", "process seq time hlc incarnation", 2)
+	measuredKeys = newObject("measured", "wall acked bounds estimate", 0)
+	boundKeys    = newObject("a bound", "ref lo hi", 3)
 )
 
-// given is a set of an object's keys, by index.
-type given uint16
-
-// key returns the known key that text spells, or "" if its value needs no
-// reading: it is null, which is the same as absent, or is refused.
-func (p *parser) key(o *object, text []byte, seen *given) string {
-	for i, key := range o.keys {
-		if key != string(text) {
-			continue
-		}
-		if *seen&(1<<i) != 0 {
-			p.fail("%q is given twice in %s", key, o.name)
-		}
-		if p.word("null") {
-			return ""
-		}
-		*seen |= 1 << i
-		return key
-	}
-	p.fail("%s has no field %s; its fields are %s", o.name, excerpt(text), strings.Join(o.keys, ", "))
-	return ""
-}
-
-func (p *parser) require(o *object, seen given) {
-	for i, key := range o.keys[:o.required] {
-		if seen&(1<<i) == 0 {
-			p.fail("%s needs %q", o.name, key)
-		}
-	}
-}
-
 func (p *parser) event(ev *event.Event) {
-	var seen given
-	for text := range p.members("an event, which is a JSON object,") {
-		p.eventField(p.key(&eventKeys, text, &seen), ev)
+	for e := (entries{object: eventKeys}); p.next(&e); {
+		p.eventField(e.key, ev)
 	}
-	p.require(&eventKeys, seen)
 	if ev.Seq == 1 {
-		if unit := unitOf(float64(ev.Time)); unit != "" {
-			p.wrongUnit("time", strconv.FormatInt(ev.Time, 10), unit)
+		if err := CheckFirstTime(ev.Time, false); err != nil {
+			p.fail("%w", err)
 		}
 	}
 	if len(ev.Received) > 0 && ev.HLC.IsZero() {
@@ -215,10 +175,9 @@ func (p *parser) stamps(stamps []event.Stamp) []event.Stamp {
 }
 
 func (p *parser) stamp(s *event.Stamp) {
-	var seen given
 	hasHLC := false
-	for text := range p.members("a stamp, which is a JSON object,") {
-		switch p.key(&stampKeys, text, &seen) {
+	for e := (entries{object: stampKeys}); p.next(&e); {
+		switch e.key {
 		case "process":
 			s.Process = p.process()
 		case "incarnation":
@@ -231,16 +190,14 @@ func (p *parser) stamp(s *event.Stamp) {
 			hasHLC, s.HLC = true, p.hlc()
 		}
 	}
-	p.require(&stampKeys, seen)
 	if s.Full != hasHLC {
 		p.fail(`a stamp needs both "time" and "hlc", or neither`)
 	}
 }
 
 func (p *parser) measured(m *event.Measurement) {
-	var seen given
-	for text := range p.members("measured, which is a JSON object,") {
-		switch key := p.key(&measuredKeys, text, &seen); key {
+	for e := (entries{object: measuredKeys}); p.next(&e); {
+		switch key := e.key; key {
 		case "wall":
 			m.Wall = p.int(key, -event.MaxTime, event.MaxTime)
 		case "estimate":
@@ -261,9 +218,8 @@ func (p *parser) measured(m *event.Measurement) {
 }
 
 func (p *parser) measuredBound() (b event.Bound) {
-	var seen given
-	for text := range p.members("a bound, which is a JSON object,") {
-		switch key := p.key(&boundKeys, text, &seen); key {
+	for e := (entries{object: boundKeys}); p.next(&e); {
+		switch key := e.key; key {
 		case "ref":
 			b.Ref = p.uint(key, 1, math.MaxUint64)
 		case "lo":
@@ -272,7 +228,6 @@ func (p *parser) measuredBound() (b event.Bound) {
 			b.Hi = p.int(key, -event.MaxTime, event.MaxTime)
 		}
 	}
-	p.require(&boundKeys, seen)
 	if b.Lo > b.Hi {
 		p.fail("a bound's lo may not exceed its hi")
 	}

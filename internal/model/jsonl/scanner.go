@@ -207,6 +207,21 @@ func (s *scanner) plain(least, most uint64) (n uint64, ok bool) {
 	return n, true
 }
 
+// plainInt is plain for a range that holds 0.
+func (s *scanner) plainInt(least, most int64) (int64, bool) {
+	if s.peek() != '-' {
+		n, ok := s.plain(0, uint64(most))
+		return int64(n), ok
+	}
+	if s.at++; s.at < len(s.b) && s.b[s.at] > ' ' {
+		if n, ok := s.plain(1, uint64(-least)); ok {
+			return -int64(n), true
+		}
+	}
+	s.at--
+	return 0, false
+}
+
 func (s *scanner) uint(what string, least, most uint64) uint64 {
 	if n, ok := s.plain(least, most); ok {
 		return n
@@ -220,6 +235,9 @@ func (s *scanner) uint(what string, least, most uint64) uint64 {
 }
 
 func (s *scanner) int(what string, least, most int64) int64 {
+	if n, ok := s.plainInt(least, most); ok {
+		return n
+	}
 	token := s.digits()
 	n, ok := parseInt(token)
 	if !ok || n < least || n > most {

@@ -57,8 +57,8 @@ func (p *parser) value(name []byte) event.Value {
 }
 
 func (p *parser) numberValue(name []byte) event.Value {
-	if n, ok := p.plain(0, math.MaxInt64); ok {
-		return event.Value{Kind: event.Int, Bits: n}
+	if n, ok := p.plainInt(-math.MaxInt64, math.MaxInt64); ok {
+		return event.Value{Kind: event.Int, Bits: uint64(n)}
 	}
 	token, whole := p.number("a number, a string, true, false or null")
 	if whole {

@@ -62,7 +62,7 @@ func (s *scanner) time(what string) int64 {
 		return math.MaxInt64
 	}
 	if f, err := strconv.ParseFloat(string(token), 64); err == nil && dateUnit(f) != "" {
-		s.wrongUnit(what, string(token), dateUnit(f))
+		s.fail("%w", unitError(what, string(token), dateUnit(f)))
 	}
 	s.fail("%s is %s, but must be whole Unix nanoseconds, or RFC 3339 with a zone such as 2026-09-21T14:13:20.0011Z", what, excerpt(token))
 	return 0

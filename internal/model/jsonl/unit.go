@@ -9,16 +9,6 @@ import (
 
 const year1995, year2020 = 788918400, 1577836800
 
-// unitOf names the coarser unit in which a stream's first time seems to be, if any.
-// Made-up times often start near one second, which is also a date before 2020 in
-// seconds, so those pass.
-func unitOf(t float64) string {
-	if t < year2020 {
-		return ""
-	}
-	return dateUnit(t)
-}
-
 // dateUnit names the unit in which t would be a date from 1995 to a year from now.
 // A round number before 2020, such as 1e12, is taken to be made up.
 func dateUnit(t float64) string {
@@ -36,16 +26,12 @@ func unitError(what, value, unit string) error {
 	return fmt.Errorf("%s is %s, which looks like Unix %s: give whole nanoseconds, or RFC 3339", what, value, unit)
 }
 
-func (s *scanner) wrongUnit(what, value, unit string) { s.fail("%w", unitError(what, value, unit)) }
-
 // CheckFirstTime refuses a stream's first time if it seems not to be in nanoseconds.
-// It is stricter for a trace that is brief: too short to be of use, if it is.
+// Made-up times often start near one second, which is also a date before 2020 in seconds.
+// So those pass, unless the trace is brief: too short to be of use, if it is in nanoseconds.
 func CheckFirstTime(t int64, brief bool) error {
-	unit := unitOf(float64(t))
-	if brief {
-		unit = dateUnit(float64(t))
-	}
-	if unit == "" {
+	unit := dateUnit(float64(t))
+	if unit == "" || t < year2020 && !brief {
 		return nil
 	}
 	return unitError("time", strconv.FormatInt(t, 10), unit)
