@@ -38,6 +38,11 @@ type checkCommand struct {
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
+	// Loading rules and judging can go long without looking at ctx, and leave nothing to clean up.
+	defer context.AfterFunc(ctx, func() {
+		fmt.Fprintln(os.Stderr, "skewmon: interrupted")
+		os.Exit(exitError)
+	})()
 	defer c.Trace.Close()
 	filter, err := api.ParseFilter(url.Values{
 		"status": c.Status, "certainty": c.Certainty, "likely": {strconv.FormatBool(c.Likely)}, "rule": c.Rule, "process": c.Process,
@@ -53,7 +58,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	out := bufio.NewWriterSize(os.Stdout, 1<<16)
 	defer out.Flush()
 	var possible likelihoods
-	found, err := check.Run(ctx, set, c.Trace, func(v *verdict.Verdict) {
+	found, err := check.Run(context.WithoutCancel(ctx), set, c.Trace, func(v *verdict.Verdict) {
 		possible.count(v)
 		switch {
 		case !filter.Accepts(v):
