@@ -32,10 +32,12 @@ func judge(t *testing.T, rule, trace string) string {
 		}
 		reached[name] = max(v.From, v.To)
 		from := time.Duration(v.From).Round(time.Millisecond)
-		if v.Status == verdict.Violated {
+		switch v.Status {
+		case verdict.Violated:
 			found = append(found, fmt.Sprint(name, " violated at ", from))
-		} else if v.Status == verdict.Uncertain {
+		case verdict.Uncertain:
 			found = append(found, fmt.Sprint(name, " ", v.Reason, " from ", from, " to ", time.Duration(v.To).Round(time.Millisecond)))
+		case verdict.Clear:
 		}
 	})
 	if err != nil {

@@ -123,13 +123,22 @@ func (c *condition) eval(a, b event.State, patterns *budget) (bool, error) {
 	first := object(a)
 	result, _, err := c.program.Eval(map[string]any{"a": first, "p": first, "b": object(b), budgetName: patterns})
 	if err != nil {
-		return false, err
+		return false, shorten(err)
 	}
 	holds, ok := result.(types.Bool)
 	if !ok {
 		return false, fmt.Errorf("the condition gave a value of type %s, not true or false", result.Type().TypeName())
 	}
 	return bool(holds), nil
+}
+
+// shorten cuts a message that quotes a long value. Errors are remembered, and saved in verdicts.
+func shorten(err error) error {
+	const most = 300
+	if text := err.Error(); len(text) > most {
+		return fmt.Errorf("%.*s...", most, text)
+	}
+	return err
 }
 
 func object(s event.State) map[string]any {

@@ -120,6 +120,13 @@ func TestCostlyStatesAreErrors(t *testing.T) {
 	}
 }
 
+func TestErrorsAreShort(t *testing.T) {
+	m, s := (&Rule{When: "a[[a.s]" + strings.Repeat(".map(x, x+x)", 10) + "[0]]"}).NewMatcher(), texts(t, "leader", "")
+	if _, err := m.Pair(s, s); err == nil || !strings.HasPrefix(err.Error(), "no such key: leader") || len(err.Error()) > 1000 {
+		t.Errorf("got %.2000v", err)
+	}
+}
+
 func TestAnchoredPatternsCompileQuickly(t *testing.T) {
 	pattern := "^"
 	for i := range rune(450) {
