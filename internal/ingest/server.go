@@ -107,16 +107,20 @@ func (s *Server) Run(ctx context.Context) {
 	pace := newPacer(workerpool.Cores(), socktime.Now())
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
-	for sum := (totals{}); ; {
+	var sum totals
+	for backlogPolls, roomy := 0, false; ; {
 		now := socktime.Now()
 		status := s.cfg.Sink.Status()
 		// Reading settled first keeps it from passing frames.
 		sum.settled = s.settled.Load()
 		sum.frames, sum.batches, sum.overruns = s.frames.Load(), s.batches.Load(), s.overruns.Load()
 		sum.busy, sum.commits, sum.polls = status.Busy, sum.commits+status.Commit, sum.polls+1
-		hastened := pace.hastened != 0
-		if pace.observe(sum, now); hastened != (pace.hastened != 0) {
-			workerpool.LeaveRoom(!hastened)
+		pace.observe(sum, now)
+		// A lasting backlog keeps the judge on every core, and saving must not wait for one.
+		backlogPolls = streak(backlogPolls, status.Backlog)
+		if room := pace.hastened != 0 || backlogPolls > int(time.Second/pollEvery); room != roomy {
+			roomy = room
+			workerpool.LeaveRoom(room)
 		}
 		if sink, ok := s.cfg.Sink.(Replicated); ok {
 			pace.others = sink.Wish(pace.haste.wish)

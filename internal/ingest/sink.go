@@ -51,6 +51,8 @@ type Status struct {
 	Ready bool
 	// Lags says that it has a backlog to apply. Clients come to it only for lack of a better one.
 	Lags bool
+	// Backlog says that a detector has work left over, which takes all spare time.
+	Backlog bool
 	// Busy is how long the node's detectors have worked, on average.
 	Busy time.Duration
 	// Commit is how long frames have lately taken to be settled, in the slowest shard. 0 means unknown.

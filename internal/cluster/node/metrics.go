@@ -109,6 +109,7 @@ func (h *held) collect(s scrape) {
 	put(s, "shard_outbox_rewinds_total", "Times that unanswered frames were proposed again.", rewinds)
 	put(s, "shard_backlog_bytes", "Bytes of entries that are not yet applied.", raft.BacklogBytes)
 	put(s, "shard_refused_entries_total", "Entries that the log refused for lack of room.", raft.Refused)
+	put(s, "shard_judge_lag_seconds", "How long the oldest saved entry has waited for the judge.", h.JudgeLag().Seconds())
 	put(s, "shard_detector_backlog", "1 while the detector has work left over.", oneIf(h.Machine.Backlog()))
 	put(s, "shard_export_queue_bytes", "Bytes of frames that wait to be copied to other shards.", h.exporter.Queued())
 	put(s, "shard_log_bytes", "Size of the write-ahead log on disk.", raft.LogBytes)

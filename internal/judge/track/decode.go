@@ -27,22 +27,35 @@ func borrowBatch() *event.Batch {
 
 // decode unpacks a frame into the batch and c's table.
 func (w *writer) decode(c *Chunk, f *event.Frame, batch *event.Batch) error {
-	switch {
-	case f.Key:
-		w.keyEvents, w.keyFrames = 0, 0
-	case len(c.Points) == 0 || w.keyEvents >= event.KeyEvents || w.keyFrames >= event.KeyFrames:
-		return errors.New("a key frame was due")
-	}
 	if len(c.Points) == 0 {
+		if !f.Key {
+			return errKeyDue
+		}
 		c.seq, c.incarnation, c.carry.incarnation = f.Seq, f.Incarnation, f.Incarnation
 	}
-	w.keyEvents, w.keyFrames = w.keyEvents+f.Count, w.keyFrames+1
 	c.frames++
-	if err := w.unpacker.Unpack(f, &c.table, batch); err != nil {
+	if err := w.unpack(f, &c.table, batch); err != nil {
 		return err
 	}
 	for len(c.senders) < len(c.table.Peers) {
 		c.senders = append(c.senders, atomic.Pointer[Track]{})
+	}
+	return nil
+}
+
+var errKeyDue = errors.New("a key frame was due")
+
+// unpack holds every check of a frame's body, since Form promises what it finds.
+func (w *writer) unpack(f *event.Frame, table *event.Table, batch *event.Batch) error {
+	switch {
+	case f.Key:
+		w.keyEvents, w.keyFrames = 0, 0
+	case w.keyEvents >= event.KeyEvents || w.keyFrames >= event.KeyFrames:
+		return errKeyDue
+	}
+	w.keyEvents, w.keyFrames = w.keyEvents+f.Count, w.keyFrames+1
+	if err := w.unpacker.Unpack(f, table, batch); err != nil {
+		return err
 	}
 	return w.followHLC(f, batch.Records)
 }

@@ -50,6 +50,9 @@ type Config struct {
 	// Notify, if set, is called when the leader, term, members or readiness
 	// change. It must not block or call the replica.
 	Notify func()
+	// Committed, if set, sees each entry once it is committed and on this disk, before the
+	// Machine does. Raft's own have no data. It must not block or call the replica.
+	Committed func(index uint64, data []byte)
 	// Name, if set, says what people call a member. It must not call the replica.
 	Name   func(id uint64) string
 	Logger *slog.Logger
@@ -76,6 +79,9 @@ func (c Config) withDefaults() Config {
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
 	if c.Notify == nil {
 		c.Notify = func() {}
+	}
+	if c.Committed == nil {
+		c.Committed = func(uint64, []byte) {}
 	}
 	if c.Name == nil {
 		c.Name = func(id uint64) string { return fmt.Sprint("member ", id) }

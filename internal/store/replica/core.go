@@ -233,6 +233,9 @@ func (c *Core) noteCommitted(m *pb.Message) {
 			c.applyMemberChange(e)
 		}
 		c.state.commit = e.GetIndex()
+		if e.GetType() == pb.EntryNormal {
+			c.cfg.Committed(e.GetIndex(), e.GetData())
+		}
 	}
 	for _, r := range m.GetResponses() {
 		c.route(r)

@@ -23,7 +23,7 @@ import (
 // Config describes one replica.
 type Config struct {
 	Shard int
-	// Replica lacks its Machine and Notify, which Start supplies.
+	// Replica lacks its Machine, Notify and Committed, which Start supplies.
 	Replica replica.Config
 	// Limits returns the retention limits that this node proposes when it leads.
 	Limits func() entry.Tick
@@ -61,9 +61,15 @@ type Group struct {
 	// commitTime is a running mean of how long the node's batches take.
 	commitTime atomic.Int64
 	// awaited holds the processes that are admitted first under overload.
-	awaited atomic.Pointer[map[string]bool]
-	ticker  ticker
-	sampler sampler
+	awaited  atomic.Pointer[map[string]bool]
+	ticker   ticker
+	sampler  sampler
+	unjudged unjudged
+	// ledgerMu is taken before mu.
+	ledgerMu sync.Mutex
+	ledger   *shard.Ledger
+	// origin names the outbox's entries.
+	origin uint64
 	// commitOrigin and commitCount name the entries that Commit builds.
 	commitOrigin uint64
 	commitCount  atomic.Uint64
@@ -78,13 +84,14 @@ type Group struct {
 func Start(cfg Config) (*Group, error) {
 	g := &Group{
 		cfg: cfg, began: time.Now(), wake: make(chan struct{}, 1), commitOrigin: rand.Uint64(),
-		outbox: outbox.New(rand.Uint64()), commits: map[entry.ID]func(*shard.Outcome){},
+		origin: rand.Uint64(), commits: map[entry.ID]func(*shard.Outcome){},
 	}
 	g.ticker.origin = rand.Uint64()
 	g.awaited.Store(new(map[string]bool))
 	g.dispute.Store(new(""))
 	g.Machine = shard.New(shard.Config{Share: g.share, Applied: g.applied})
-	cfg.Replica.Machine, cfg.Replica.Notify = watchedMachine{g.Machine, g}, g.nudge
+	g.outbox, g.ledger, g.unjudged.wake = outbox.New(g.origin), shard.NewLedger(g.Machine, g.origin), make(chan struct{}, 1)
+	cfg.Replica.Machine, cfg.Replica.Notify, cfg.Replica.Committed = watchedMachine{g.Machine, g}, g.nudge, g.committed
 	var err error
 	if g.Replica, err = replica.Start(cfg.Replica); err != nil {
 		return nil, err
@@ -92,6 +99,7 @@ func Start(cfg Config) (*Group, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
 	loops.Go(func() { g.propose(ctx) })
+	loops.Go(func() { g.acknowledge(ctx) })
 	loops.Go(func() { g.watchPressure(ctx) })
 	loops.Go(func() { g.watchAgreement(ctx) })
 	g.stop = func() { cancel(); loops.Wait() }
@@ -208,6 +216,10 @@ func (g *Group) Submit(f *event.Frame, r ingest.Receipt) {
 		Refuse(f, r, OverBudget)
 		return
 	}
+	if _, rationed := r.(outbox.Rationed); !rationed && g.JudgeLag() > maxJudgeLag {
+		Refuse(f, r, judgeBehind)
+		return
+	}
 	if f.Key {
 		g.cfg.Stages.sampleFlush(f)
 	}
@@ -240,6 +252,7 @@ func (g *Group) applied(o *shard.Outcome) {
 	if len(o.Frames) > 0 {
 		g.fedAt.Store(int64(g.now()))
 	}
+	g.confirm(o)
 	g.mu.Lock()
 	mine, commit := g.outbox.Awaits(o.ID), g.commits[o.ID]
 	if commit != nil {

@@ -115,7 +115,7 @@ func sortBySender(frames []event.Frame) (senders []*sender) {
 func (s *sender) offer(g *Group, r *round) {
 	s.round = r
 	first := &s.runs[0][0]
-	if _, resent := g.Machine.Position(first.Stream, first.Seq); resent && s.saved == 0 {
+	if s.saved == 0 && g.resent(first.Stream, first.Seq) {
 		s.trim(g)
 	}
 	for run := s.runs[0]; s.err == nil && s.offered < len(run); {

@@ -260,6 +260,20 @@ func (o *Outbox) find(id entry.ID) int {
 	return slices.IndexFunc(o.closed, func(b *batch) bool { return b.number == id.Number })
 }
 
+// Committed acknowledges the frames of an entry that are certain to be saved. Its batch
+// counts towards the limit until it is applied. Rationed frames wait for that too, since
+// their sender paces itself by the answers.
+func (o *Outbox) Committed(id entry.ID, certain []bool) {
+	i := o.find(id)
+	for frame := 0; i >= 0 && frame < len(certain); frame++ {
+		s := &o.closed[i].slots[frame]
+		if _, rationed := s.receipt.(Rationed); certain[frame] && s.receipt != nil && !rationed {
+			s.receipt.Done(s.lastSeq, wire.Outcome{Code: wire.Saved})
+			s.receipt = nil
+		}
+	}
+}
+
 // Applied takes the outcome of each frame of an entry. It returns how long the
 // batch took if that completed it, and whether Step is due.
 func (o *Outbox) Applied(id entry.ID, outcome func(frame int) wire.Outcome, now time.Duration) (took time.Duration, due bool) {
