@@ -37,15 +37,16 @@ func (p *sloppy) resume(m *member) {
 }
 
 func (p *sloppy) frame(rng *rand.Rand) event.Frame {
-	odd := func() bool { return rng.IntN(150) == 0 }
-	switch {
-	case odd() && len(p.sent) > 0:
+	const rarely = 150
+	odd := func() bool { return rng.IntN(rarely) == 0 }
+	switch dice := rng.IntN(rarely); {
+	case dice == 0 && len(p.sent) > 0:
 		return p.sent[rng.IntN(len(p.sent))]
-	case odd():
+	case dice == 1:
 		p.restart()
-	case odd():
+	case dice == 2:
 		p.last.Seq, p.encoder = p.last.Seq-min(p.last.Seq, 3)+rng.Uint64N(5), event.Encoder{}
-	case rng.IntN(4) == 0:
+	case dice < rarely/4:
 		p.encoder.Rekey()
 	}
 	if rng.IntN(12) == 0 {
@@ -63,10 +64,10 @@ func (p *sloppy) frame(rng *rand.Rand) event.Frame {
 		p.encoder.Add(&p.last)
 	}
 	f := p.encoder.Cut(nil)
-	switch {
-	case odd():
+	switch rng.IntN(rarely) {
+	case 0:
 		f.Body[rng.IntN(len(f.Body))] ^= 1 << rng.IntN(8)
-	case odd():
+	case 1:
 		f.Measured = event.Measurement{N: 1, Bounds: [event.MaxBounds]event.Bound{{Ref: 1, Range: event.Range{Lo: 2, Hi: 1}}}}
 	}
 	p.sent = append(p.sent, f)
