@@ -3,6 +3,7 @@ package shard
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -19,7 +20,7 @@ func TestASavedConditionThatIsTooCostlyIsUncertainAcrossRestarts(t *testing.T) {
 	m.checkpoint()
 	m.restart()
 	restarted := n.now
-	n.run(100*round, m)
+	n.run(2*time.Second, m) // A span is published once a second.
 	latest := int64(0)
 	m.read(func(v *verdict.Verdict) {
 		if v.Rule != "shared-2" {
