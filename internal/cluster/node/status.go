@@ -78,7 +78,14 @@ func (v *view) lag(heard bool) (why string) {
 
 func (h *held) waiting() string {
 	why := cmp.Or(h.Dispute(), h.Replica.Status().Waiting, "waiting for the rules")
-	if len(h.n.view.Load().held) > 1 {
+	v := h.n.view.Load()
+	for _, id := range v.roster.Shards[h.shard].All() {
+		if p := v.peers[id]; p != nil && p.link.State().Refusal != "" {
+			why = p.link.State().Refusal + "; " + why
+			break
+		}
+	}
+	if len(v.held) > 1 {
 		return fmt.Sprintf("shard %d: %s", h.shard, why)
 	}
 	return why

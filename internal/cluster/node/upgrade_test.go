@@ -2,12 +2,14 @@ package node_test
 
 import (
 	"archive/zip"
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"path"
 	"slices"
 	"strings"
@@ -264,4 +266,34 @@ func TestAnUpgradeSurvivesPowerCuts(t *testing.T) {
 	startAll(c.members)
 	c.checkKept(false)
 	c.checkCarriesOn(false)
+}
+
+func TestNodesOfDifferentReleasesSayWhyTheyRefuseEachOther(t *testing.T) {
+	t.Parallel()
+	c := openKilled(t, "one-shard")
+	upgraded, ports := c.members[0], c.members[0].config.DialVia
+	old, err := net.Listen("tcp", ports[c.members[1].config.Address])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer old.Close()
+	go func() {
+		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
+			_, _ = bufio.NewReader(conn).ReadString('\n')
+			_, _ = fmt.Fprintln(conn, `{"refusal":"this node speaks peer protocol 4, not 5"}`)
+			_ = conn.Close()
+		}
+	}()
+	upgraded.start()
+	upgraded.awaitReason("speaks peer protocol 4")
+
+	conn, err := net.Dial("tcp", ports[upgraded.config.Address])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = fmt.Fprintf(conn, "\xe1"+`{"version":4,"to":%q,"service":"raft"}`+"\n", upgraded.config.Address)
+	if answer, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(answer, "must run the same release") {
+		t.Errorf("the first release's greeting gets %q, %v", answer, err)
+	}
 }

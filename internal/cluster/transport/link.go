@@ -40,6 +40,7 @@ type Link struct {
 	up      bool
 	dropped uint64
 	pulsed  time.Time
+	refusal string
 }
 
 // NewLink prepares a link to a service of the peer at addr.
@@ -78,13 +79,15 @@ type LinkState struct {
 	// Queued counts bytes, and Dropped messages.
 	Queued  int
 	Dropped uint64
+	// Refusal is why the peer turned the last dial away, if it did.
+	Refusal string
 }
 
 // State returns the link's health.
 func (l *Link) State() LinkState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return LinkState{l.up, l.up && time.Since(l.pulsed) < quietAfter, len(l.queue), l.dropped}
+	return LinkState{l.up, l.up && time.Since(l.pulsed) < quietAfter, len(l.queue), l.dropped, l.refusal}
 }
 
 // WhileLively returns a context that also ends if the peer falls quiet, so that a
@@ -111,6 +114,7 @@ func (l *Link) Run(ctx context.Context, broken func()) {
 	pause, refusal := firstRedial, ""
 	for ctx.Err() == nil {
 		conn, err := l.port.Dial(ctx, l.addr, l.service)
+		l.noteDial(err)
 		if err == nil {
 			pause, refusal = firstRedial, ""
 			began := time.Now()
@@ -130,6 +134,15 @@ func (l *Link) Run(ctx context.Context, broken func()) {
 			pause = min(2*pause, lastRedial)
 		case <-ctx.Done():
 		}
+	}
+}
+
+func (l *Link) noteDial(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refusal = ""
+	if errors.Is(err, ErrRefused) {
+		l.refusal = err.Error()
 	}
 }
 
