@@ -34,7 +34,7 @@ KILL_ROUND, ROUNDS = 76, 85
 # Restarts put the nodes' checkpoints, which come every 10 s, at different entries. The
 # last node has none.
 RESTARTS = {12: 1, 35: 2}
-CHANGE_ROUND = 66
+CHANGE_ROUND, LEAVE_ROUND = 66, 70
 # A relay stays silent about the messages that it passes on in these rounds. The first
 # wait for it has run out by the kill, and the second has not.
 RELAY_ROUNDS = (20, KILL_ROUND - 2)
@@ -45,6 +45,7 @@ rules:
   - {name: shared, over: neighbours, when: a.channel == b.channel}
   - {name: zero, over: pairs, processes: ["t*"], when: a.channel == 0 && b.channel == 0}
   - {name: low, over: all, processes: [t0, t2, t4], when: p.channel < 4}
+  - {name: idle, over: all, processes: ["w*"], when: p.channel == 200}
 """
 ADDED = '  - {name: near, over: pairs, processes: [t1, t4], when: "math.abs(a.channel - b.channel) < 1"}\n'
 
@@ -95,6 +96,13 @@ class World:
             yield self.event("x", start + 50 * MS, 101)
             yield self.event("relay", start + 51 * MS, None)
             yield self.event("y", start + 52 * MS, 100, "relay")
+        # Later releases judge these otherwise: one member of a pattern ends, and the other goes on.
+        yield self.event("w0", start + 60 * MS, 200 + number % 2)
+        if number <= LEAVE_ROUND:
+            yield {
+                **self.event("w1", start + 61 * MS, 200),
+                "last": number == LEAVE_ROUND,
+            }
         yield self.event("x", start + 100 * MS, 101)
         yield self.event("y", start + 101 * MS, 102)
 
@@ -143,7 +151,7 @@ def make(binary: str, work: Path, name: str, flags: list[str]) -> None:
     after = [e for events in rounds for e in events if e not in before]
     after += [
         {**world.event(p, ORIGIN + ROUNDS * ROUND, None), "last": True}
-        for p in list(world.last)
+        for p in [*TOWERS, "x", "y", "w0", "relay"]
     ]
     rules.write_text(RULES)
     addresses = sorted(free_address() for _ in range(3))
