@@ -378,3 +378,31 @@ func TestAStarvedWrongNodePlacesNoEventByAGuess(t *testing.T) {
 		checkLabels(t, w, after(w.seen, 60*ms))
 	}
 }
+
+// A frame that waited has narrow bounds from the node that it first met. The node that
+// takes it may know that reference far less well, and must not place it by a guess.
+func TestAFrameResentFromAStarvedNodeIsNotPlacedByAGuess(t *testing.T) {
+	w := newWorld(1)
+	w.resendAfter = 300 * ms
+	for _, other := range w.nodes[1:] {
+		w.least[[2]*machine{&w.nodes[0].machine, &other.machine}] = 30 * ms
+	}
+	w.at(500*ms, func() { w.failOver(w.processes[0], w.nodes[1]) })
+	w.run(1000 * ms)
+	checkLabels(t, w, after(w.seen, 100*ms))
+}
+
+// On a starved host quick probes are rare, and the rest are slow by any amount. Neither
+// the rate nor the offset that they suggest may be believed, however long that lasts.
+func TestLongStarvationDoesNotMoveTheWallTime(t *testing.T) {
+	for seed := range *seeds / 2 {
+		w := newWorld(seed)
+		w.nodes[0].epoch += int64(8 * time.Hour)
+		starved := func(mean int64) func() int64 {
+			return func() int64 { return int64(float64(mean) * (w.ExpFloat64() + w.ExpFloat64())) }
+		}
+		w.at(500*ms, func() { w.ask, w.answer = starved(20*ms), starved(100*ms) })
+		w.run(45_000 * ms)
+		checkLabels(t, w, after(w.seen, 100*ms))
+	}
+}

@@ -108,7 +108,7 @@ func (c *Clock) update(change func()) {
 		if p.own {
 			v.refs = append(v.refs, self)
 		} else if p.usable() {
-			p.estimate = clamp(p.corrected(sights), p.bounds(p.heardAt, c.drift))
+			p.estimate, p.doubt = clamp(p.corrected(sights), p.bounds(p.heardAt, c.drift)), p.walls.Width()
 			v.refs = append(v.refs, p.reference)
 		}
 		if p.distance == v.furthest && !p.own && (p.usable() || p.benchedUntil <= c.wokeAt) {
@@ -159,7 +159,7 @@ func (c *Clock) heard(p *peer, distance Distance, a *answer, x exchange) {
 			p.disagreedAt = x.returned
 		}
 		p.distance, c.probedAt = distance, x.left
-		p.reckon(a, x, c.drift, c.epsilon/2)
+		p.reckon(a, x, c.drift, c.epsilon/4)
 	})
 }
 

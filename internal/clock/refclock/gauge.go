@@ -11,8 +11,9 @@ const (
 	// distrustFor is how long after a process's clock last ran too fast its
 	// bounds do without the drift limit.
 	distrustFor = int64(2 * time.Second)
-	// lateBy is the extra delay from which a frame's range is re-centred.
-	lateBy = int64(100 * time.Microsecond)
+	// A frame's range is re-centred for any extra delay over lateBy, and over one part in
+	// lateShare of its usual width. Less is ordinary jitter, and is not worth a wider range.
+	lateBy, lateShare = int64(100 * time.Microsecond), 4
 	// usualFor is how long a delay lasts before it is the usual one.
 	usualFor = int64(time.Second)
 	// grain is the step to which bounds are rounded outward, so that they store compactly.
@@ -39,8 +40,7 @@ type bracket struct {
 	Floor
 	// The reference read at most ceiling when it had advanced by age since the first event.
 	ceiling, age int64
-	// estimate is the reference minus the node's own clock.
-	estimate int64
+	on           *reference
 }
 
 // Measure bounds and estimates the clock of a frame in the path's newest batch.
@@ -61,11 +61,11 @@ func (g *Gauge) Measure(v *View, e *Evidence, path *Path) event.Measurement {
 	// this node alone, so it is a last resort while some node's clock may have stood still.
 	if len(brackets) == 0 || m.Bounds[0].Width() > v.epsilon/2+2*(now-path.left) && now > v.shakenUntil {
 		carry(&m, e.onWall(event.Range{Lo: path.sent - now - tick, Hi: path.sent - path.left}), v.wall)
-	} else if path.trend.reaches(e.First) {
-		estimate := e.Epoch.Mid() - path.trend.at(e.First+e.Span/2) + path.shift - brackets[0].estimate
-		m.Estimate, m.Estimated = clamp((estimate+grain/2)&^(grain-1), m.Bounds[0].Range), true
+		v.place(&m, 0)
+	} else {
+		path.estimate(&m, e, brackets[0].on)
+		v.place(&m, brackets[0].on.doubt)
 	}
-	v.place(&m)
 	if slices.ContainsFunc(m.Bounds[:m.N], func(b event.Bound) bool { return !b.Valid() }) {
 		return unmeasured
 	}
@@ -110,7 +110,7 @@ func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []b
 	if tooFast || excess > 0 {
 		g.distrustUntil = now + distrustFor
 	}
-	m.N, m.Wall = len(brackets), v.wall-brackets[0].estimate
+	m.N, m.Wall = len(brackets), v.wall-brackets[0].on.estimate
 	for i, b := range brackets {
 		r := tight(b)
 		// A frame that was held up has a low Lo, which would drag the middle of
@@ -129,7 +129,7 @@ func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []b
 }
 
 // track compares a frame's range with earlier ones. It returns how much later
-// than usual the frame came, and whether the offset rose faster than it may.
+// than jitter explains the frame came, and whether the offset rose faster than it may.
 func (g *Gauge) track(ref uint64, r event.Range, e *Evidence, now int64, drift Drift) (late int64, tooFast bool) {
 	if ref != g.ref {
 		*g = Gauge{ref: ref, ceiling: r.Hi, ceilingAt: e.First + e.Span, usual: r.Lo, usualAt: now, distrustUntil: g.distrustUntil}
@@ -145,8 +145,8 @@ func (g *Gauge) track(ref uint64, r event.Range, e *Evidence, now int64, drift D
 	usual := g.usual - drift.gain(now-g.usualAt)
 	if r.Lo >= usual || r.Hi < usual || now-g.usualAt > usualFor {
 		g.usual, g.usualAt = r.Lo, now
-	} else if usual-r.Lo > lateBy {
-		late = usual - r.Lo
+	} else {
+		late = max(usual-r.Lo-max(lateBy, (r.Hi-usual)/lateShare), 0)
 	}
 	return late, tooFast
 }

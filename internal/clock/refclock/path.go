@@ -1,5 +1,7 @@
 package refclock
 
+import "github.com/skewmon/skewmon/internal/model/event"
+
 // Path is a node's knowledge of the way to one client, whose processes share a steady clock.
 // The zero value knows nothing.
 type Path struct {
@@ -29,4 +31,12 @@ func (p *Path) Note(v *View, sent, lead, arrived int64) {
 func (p *Path) note(v *View, sent, left, arrived int64) {
 	p.sent, p.arrived, p.arrival = sent, v.source.monotonic(arrived), v.Arrival(arrived)
 	p.left = min(left, p.arrived)
+}
+
+// estimate gives m the likeliest value within its first bound, which is on the reference first.
+func (p *Path) estimate(m *event.Measurement, e *Evidence, first *reference) {
+	if p.trend.reaches(e.First) {
+		offset := e.Epoch.Mid() - p.trend.at(e.First+e.Span/2) + p.shift - first.estimate
+		m.Estimate, m.Estimated = clamp((offset+grain/2)&^(grain-1), m.Bounds[0].Range), true
+	}
 }

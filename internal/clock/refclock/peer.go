@@ -2,8 +2,8 @@ package refclock
 
 import "github.com/skewmon/skewmon/internal/model/event"
 
-// settleAfter is the number of probes after which wide bounds are put down to a slow
-// network. Until then they may come from a stall in one direction, as on a starved host.
+// settleAfter is the number of probes after which steadily slow trips are put down to a
+// slow network. Until then they may come from a stall in one direction.
 const settleAfter = 100
 
 // peer is what is known of one reference node. Its ref is 0 until it answers.
@@ -36,15 +36,14 @@ func (p *peer) usable() bool { return p.ref != 0 && p.heardAt >= p.benchedUntil 
 
 func (p *peer) settled() bool { return p.walls.Width() == 0 }
 
-// reckon takes a probe into the estimates, after the bounds. Those up to the width fine settle them.
+// reckon takes a probe into the estimates, after the bounds. They are settled if the bounds
+// are no wider than fine, or the quickest trips vary by no more, unlike a starved host's.
 func (p *peer) reckon(a *answer, x exchange, drift Drift, fine int64) {
 	p.trend.add(trips{sample{x.left, x.arrived - x.left}, sample{x.returned, x.answered - x.returned}}, drift)
 	bounds := p.bounds(x.returned, drift)
 	p.direct, p.sights = clamp(p.trend.at(x.returned), bounds), a.Sights
-	if p.probes++; bounds.Width() <= fine {
-		p.probes = settleAfter
-	}
-	if p.probes >= settleAfter {
+	p.probes++
+	if bounds.Width() <= fine || p.probes >= settleAfter && p.trend.noise <= fine {
 		p.wall = a.Epoch + p.direct
 		p.walls = event.Range{Lo: p.wall, Hi: p.wall}
 		return

@@ -1,6 +1,7 @@
 package refclock
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	firstPeriod, longestPeriod = int64(125 * time.Millisecond), int64(2 * time.Second)
 	// rateSteps of bisection find a rate to under 0.01 ppm.
 	rateSteps = 18
+	// usualRate is about the most by which two machines' steady clocks differ.
+	usualRate = 50e-6
 	// trendReach is how long before its first trips a trend still holds.
 	trendReach = int64(time.Second)
 )
@@ -36,6 +39,8 @@ type trend struct {
 	band   event.Range
 	origin int64
 	rate   float64
+	// noise is how much slower the quickest trips of most periods are than the best period's.
+	noise int64
 }
 
 // level is a sample's offset, moved to the origin at the given rate.
@@ -132,5 +137,21 @@ func (t *trend) fit(drift Drift) {
 			t.rate -= step
 		}
 	}
+	// Two lucky trips among slow ones would allow any rate. Where noise
+	// hides the rates that clocks usually have, only a far greater one counts.
+	t.noise = t.spread()
+	hidden := float64(t.noise) / float64(t.origin-t.periods[0].out.at+1)
+	if hidden > usualRate && math.Abs(t.rate) < 2*hidden {
+		t.rate = 0
+	}
 	_, t.band = t.quickest(t.rate)
+}
+
+func (t *trend) spread() int64 {
+	var store [maxPeriods]int64
+	roundTrips := store[:len(t.periods)]
+	for i, p := range t.periods {
+		roundTrips[i] = t.level(p.out, t.rate) - t.level(p.back, t.rate)
+	}
+	return median(roundTrips) - slices.Min(roundTrips)
 }

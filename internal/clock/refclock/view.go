@@ -37,8 +37,8 @@ type reference struct {
 	ref uint64
 	own bool
 	offset
-	// estimate is the likeliest value within those bounds.
-	estimate int64
+	// estimate is the likeliest value within those bounds. Until it has settled, it may be out by doubt.
+	estimate, doubt int64
 }
 
 // at returns the least and most that the reference can read when the node's
@@ -92,7 +92,7 @@ func (v *View) brackets(brackets []bracket, e *Evidence, age, now int64) []brack
 			if !ok || floor.Ref != r.ref {
 				continue
 			}
-			b := bracket{floor, ceiling + tick, v.drift.atLeast(age), r.estimate}
+			b := bracket{floor, ceiling + tick, v.drift.atLeast(age), r}
 			if capped := v.drift.atLeast(e.CappedAge); floor.Ceiling != 0 && floor.Ceiling-capped < b.ceiling-b.age {
 				b.ceiling, b.age = floor.Ceiling, capped
 			}

@@ -79,13 +79,13 @@ func (w *wallTime) latest() int64 {
 }
 
 // place finishes a measurement's Wall. Its first bound places its events in
-// wall time, and so takes in all doubt about that time.
-func (w *wallTime) place(m *event.Measurement) {
+// wall time, and so takes in all doubt about that time, and about where its reference stands.
+func (w *wallTime) place(m *event.Measurement, doubt int64) {
 	first := &m.Bounds[0]
 	if w.rivals != nil {
 		m.Wall = w.breakTie(m.Wall, first.Mid())
 	}
-	doubt := (w.doubt + grain - 1) &^ (grain - 1)
+	doubt = (doubt + w.doubt + grain - 1) &^ (grain - 1)
 	first.Lo, first.Hi = first.Lo-doubt, first.Hi+doubt
 }
 

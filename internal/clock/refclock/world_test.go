@@ -87,6 +87,8 @@ type world struct {
 	up, down func() int64
 	// ask and answer give the two delays of a probe.
 	ask, answer func() int64
+	// least is added to each delay from one machine to another.
+	least map[[2]*machine]int64
 	// resendAfter, if set, has each frame refused and sent again this much later.
 	resendAfter int64
 	// cut says that no process can reach its node.
@@ -100,7 +102,7 @@ type task struct {
 }
 
 func newWorld(seed uint64) *world {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 7))}
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 7)), least: map[[2]*machine]int64{}}
 	w.up, w.down, w.ask, w.answer = w.loopback, w.loopback, w.loopback, w.loopback
 	names := []string{"a", "b", "c"}
 	for _, name := range names {
@@ -152,13 +154,13 @@ func (w *world) reads(n *simNode) int64 { return n.source.monotonic(n.read(w.now
 
 func (w *world) probe(n, other *simNode, p *peer) {
 	x := exchange{left: w.reads(n)}
-	w.on(&other.machine, w.ask(), func() {
+	w.on(&other.machine, w.least[[2]*machine{&n.machine, &other.machine}]+w.ask(), func() {
 		if n.dead || other.dead {
 			return
 		}
 		a := other.answer()
 		x.arrived, x.answered = w.reads(other), w.reads(other)
-		w.on(&n.machine, w.answer(), func() {
+		w.on(&n.machine, w.least[[2]*machine{&other.machine, &n.machine}]+w.answer(), func() {
 			x.returned = w.reads(n)
 			n.heard(p, other.distanceTo(n), &a, x)
 			w.on(&n.machine, int64(probeEvery), func() { w.probe(n, other, p) })
@@ -172,7 +174,7 @@ func (w *world) reply(p *simProcess, n *simNode, echo int64) {
 	}
 	left := n.read(w.now)
 	readings := n.View().AppendReadings(nil, left, left)
-	w.on(&p.machine, w.down(), func() {
+	w.on(&p.machine, w.least[[2]*machine{&n.machine, &p.machine}]+w.down(), func() {
 		p.lead = Lead(left, p.read(w.now))
 		p.floors = p.floors.Heard(readings, echo, p.read(w.now), n.View().Drift())
 		for _, f := range p.unsaved {
@@ -202,7 +204,7 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 		return
 	}
 	n, gauge, path, sent, evidence := p.node, p.gauge, p.path, p.read(w.now), f.evidence
-	p.lastSent = max(p.lastSent, w.now+w.up())
+	p.lastSent = max(p.lastSent, w.now+w.least[[2]*machine{&p.machine, &n.machine}]+w.up())
 	lead := p.lead
 	var arrived int64
 	var take func()
