@@ -58,7 +58,7 @@ Stopping log time also stopped the 5 s wait for a relay. In a later run of all t
 the cause is inferred. Stalled time is now an item of its own in the log, which counts towards waits and not towards silence.
 
 Setting first probes aside did not end the false skew. `TestWrongClockOnAMonitorNode` failed once more, with about 30% steal: one tower's pairs were `uncertain` on and off for 1.3 s after
-a node came back 8 h wrong. That is not fixed.
+a node came back 8 h wrong. [clock-bounds.md](clock-bounds.md#the-clusters-wall-time-on-a-starved-host) has what was found later.
 
 With all packages running at once on that host, seven fault tests missed P3 together, most of them before their first fault. CI now runs four packages at a time.
 

@@ -226,3 +226,84 @@ measured finely a moment before its partner. That ended the doubt about its step
 | Keep a stepped clock bad until it is near the wall time | Clocks that step together would be uncertain for a minute, though bounds show that they agree. |
 | Always compare with the partner's last fine measurement | It has no age, and would cost a second comparison for most frames on a slow network. |
 | For a minute after a step that leaves it far from the wall time, only a fine partner can agree with it | Chosen |
+
+## Slewing
+
+Linux slews the monotonic clock with the wall clock, and chrony's default allows 8%. Bounds rested on that clock. Behind a 5 ms uplink, a gain of 4 ms contradicted
+nothing, and states 1 to 2 ms apart were `proven`. The docs had said to lower `maxslewrate`.
+
+| Option | Verdict |
+|---|---|
+| Read `CLOCK_MONOTONIC_RAW` for each event | Go reaches it only by a system call, and `Set` was already at its budget of 150 ns. |
+| Call the vDSO from assembly | Needs the runtime's private stack switching, in a library that other people link. |
+| Allow 10% of drift | Makes every bound milliseconds wide. |
+| **Read it against the monotonic clock at the two ends of a frame** | Four calls a frame, where there had been four cheaper ones. `BenchmarkSet` gave 140 to 151 ns, and 146 before, on a loaded machine. |
+
+Steps are still found against the monotonic clock, since a slew would look like a stream of them against the raw one. A frame's evidence is now all in the machine's raw time, which removed
+a field from the protocol. An injected clock's drift or freeze is now simply measured, so only the simulation still tests a raw clock that stops.
+
+The first version assumed that a slew does not turn round within a frame. The new test then failed once under load, on the first frame of a run, which can stay open for as long as no node is ready. That
+run's events were not kept, so the cause is inferred. An event more than 10 ms after the last reading now takes its own, and a gap of over 250 ms between readings widens the frame by what a slew could hide.
+
+The same test passed on the old code, because an injected clock did not slew the instants that timed the replies. With those slewed too, as Linux does, it gave a false proof in most rounds.
+
+Raw clocks drift apart where slewed ones did not. A dead reference's wall clock, kept as an offset from the node's raw clock, would have wandered by 100 ms an hour. It now moves with the node's own slew.
+
+## HTTP senders
+
+A Python process that stepped by 2 s was trusted again at once, since nothing could measure it.
+
+| Option | Verdict |
+|---|---|
+| The sender works out its own bounds | Each language would need the floors, the drift checks and the estimator. |
+| The node remembers each sender | Needs expiry, and is lost behind a load balancer. |
+| **A ticket that the sender hands back** | It holds the floors, the gauge and the estimator, in about 1 KB. The sender adds two readings to it and two to each event, and the SDK's own code does the rest. |
+
+An event made while a request is under way is older than that request's answer. A floor from later cannot be carried back, since the clock may have stood still between. So a ticket holds two generations of floors.
+The estimator in it follows the first reference and not the answering node, so that it survives a change of node.
+
+## The cluster's wall time on a starved host
+
+Setting first probes aside had not ended the false skew. The rule had grown three special cases, each of which chose a better *guess*. But a node's own clients have narrow bounds on its clock, so
+whatever it guessed about the wall time was saved as if measured. In simulation, a node 8 h wrong whose probes took 10 to 50 ms placed events 21 ms out.
+
+Now the doubt is saved too: the first bound is widened by it. The objection had been that this makes every frame coarse where nodes are far apart. So it ends after 100 probes whose quickest trips are steady.
+
+That was not enough. One run in ten on two starved cores still called a tower skewed. We logged every frame whose range excluded its tower's true offset, with two clusters on two cores of a busy machine:
+
+| Seen | Cause | Remedy |
+|---|---|---|
+| Frames 3 to 8 ms out, on nodes whose wall time was right | A resent frame has narrow bounds from its first node, and the second knew that reference only roughly. | Its doubt about the reference counts too. |
+| Nodes 10 to 23 ms out, with no doubt | An estimate that had settled stayed so, though all the quick probes had aged out. | It is settled only while the bounds are narrow, or the quickest trips steady. |
+| That error moving at hundreds of ppm | A rate fitted to noise | See [likely.md](likely.md#the-fit). |
+
+Each has a simulation that fails without its remedy, the last two together.
+
+## Two VMs paused together
+
+This stays open for the SDK. To place an event against the node that ran on takes an answer from that node, asked for after the event. Probing on demand would cut the wait from 5 ms to one round trip, but not to nothing.
+The commit is such a round trip only if the running node is in its quorum, and a follower cannot tell a stale claim from a late one. HTTP senders, whose verdicts wait 50 ms anyway, now always wait for a probe.
+
+## Bounds near the limit
+
+The aim was a pair's uncertainty within 1.25 times its least round trips. Simulated, with the delays of `skewmon bench --network` and each process of a pair on its own node:
+
+| Variant | Times the least round trips: median | p99 |
+|---|---|---|
+| As it was | 1.42 | 2.25 |
+| **Ordinary jitter is not re-centred** | **1.33** | **2.21** |
+| The same, waiting 20 ms for a quicker trip | 1.23 | 1.37 |
+| Waiting 40 ms | 1.21 | 1.31 |
+| Waiting 100 ms | 1.20 | 1.28 |
+
+Re-centring had charged every frame for its own jitter twice. It now starts at a quarter of the usual width. What is left is mostly the frame's own trip, which no earlier packet can stand in for. The 1.20 is
+`max_drift` times the age of the best trips, and the rarity of a trip near the least.
+
+Waiting was also built, in `experiments/quicker-trip`. Two runs each of `no-messages --network` with 60 towers, on a busy machine:
+
+| | Widest bound, median | Real alarms | Verdict's delay, median |
+|---|---|---|---|
+| **Judge at once** | 3.6, 3.9 ms | 14.2, 11.8% | 25, 38 ms |
+| Wait 20 ms | 3.5, 3.5 ms | 14.4, 15.0% | 60, 60 ms |
+
+It would spend 20 ms or more of a budget of 50 to gain a point or two, where [an estimate](likely.md) gains eighty for nothing. So the aim of 1.25 is missed, on purpose.

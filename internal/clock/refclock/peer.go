@@ -59,7 +59,7 @@ func (p *peer) reckon(a *answer, x exchange, drift Drift, fine int64) {
 
 // corrected estimates p's clock minus this node's, which has the given sights. Each reference
 // that both see gives one path between them. Their mean is the least-squares fit of the
-// triangle, so a lopsided path errs a third as much, and all nodes' estimates agree.
+// triangle, so a lopsided path's error is shared out, and all nodes' estimates agree.
 func (p *peer) corrected(sights [MaxReferences]sight) int64 {
 	var excess, paths int64
 	for _, ours := range sights {

@@ -85,8 +85,10 @@ func TestWrongClockFields(t *testing.T) {
 		t.Error("an event from after its request was taken")
 	}
 	// A ticket from another version costs one measurement, and no event.
-	if s.seq = 0; s.post(s.event(0)) != http.StatusOK || s.post(s.event(0)) != http.StatusOK {
-		t.Fatal("an unknown ticket was refused")
+	for s.seq = 0; s.seq < 2; {
+		if status := s.post(s.event(0)); status != http.StatusOK {
+			t.Fatal(status)
+		}
 	}
 	if events := backend.State().Events; events[0].Measured.N != 0 || events[1].Measured.N == 0 {
 		t.Errorf("the events are %+v", events)
