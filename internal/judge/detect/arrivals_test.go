@@ -242,7 +242,12 @@ func (s *story) audit() {
 }
 
 func TestChangesSealsAndExpiryTogetherHideNoViolation(t *testing.T) {
+	// These once failed.
+	seeds := []uint64{176, 1787, 3230, 4982, 4994, 5678, 5870, 5948, 23160}
 	for seed := range 60 * *groupSeeds {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := tell(t, seed, false)

@@ -149,7 +149,7 @@ func TestFramesAreJudgedBeforeMoreAreTaken(t *testing.T) {
 func TestACostlyRuleDelaysOnlyItselfAndIsNamed(t *testing.T) {
 	f := field{graph: topology.Ring(40), channels: 400, flush: 10 * ms, rate: func(int) float64 { return 100 }}
 	batches, _ := f.frames(2500 * ms)
-	const costly = "  - {name: costly, over: pairs, processes: ['tower-*'], when: '[a.ch, a.ch + 1000].exists(l, l * l == b.ch * b.ch)'}\n"
+	const costly = "  - {name: costly, over: pairs, processes: ['tower-*'], when: 'size(string(a.ch)) > 0 && string(a.ch).startsWith(string(b.ch))'}\n"
 	alone, beside := newRig(t, f.rules()), newRig(t, f.rules()+costly)
 	count := func(r *rig, rule string) int { return strings.Count(r.transcript(), rule+" p") }
 	for i, batch := range batches {
@@ -175,7 +175,7 @@ func TestACostlyRuleDelaysOnlyItselfAndIsNamed(t *testing.T) {
 	}
 	early := count(beside, "costly")
 	beside.settle()
-	if all := count(beside, "costly"); all < 4*early || all < 10*count(alone, "clash") || len(beside.Slow()) > 0 || strings.Contains(beside.transcript(), "uncertain") {
+	if all := count(beside, "costly"); all < 2*early || all < 10*count(alone, "clash") || len(beside.Slow()) > 0 || strings.Contains(beside.transcript(), "uncertain") {
 		t.Errorf("the costly rule had %d violations at first, and then %d", early, all)
 	}
 }

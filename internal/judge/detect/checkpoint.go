@@ -59,9 +59,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 		}
 	}
 	if !c.Since(19) {
-		d.adoptReleased()
+		err = d.store.Guard(d.adoptReleased)
 	}
-	return d, nil
+	return d, err
 }
 
 func (d *Detector) visit(c *serial.Codec) {
@@ -78,7 +78,7 @@ func (d *Detector) visit(c *serial.Codec) {
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {
 		if t != nil {
-			d.watchersOf(t).visit(c)
+			d.watchersOf(t).visit(d, c)
 		}
 	}
 	serial.Slice(c, &d.runnable, func(word *uint64) { serial.Ints(c, word) })
@@ -100,6 +100,10 @@ func (d *Detector) visit(c *serial.Codec) {
 		g.visit(d, c)
 		serial.Ints(c, &g.group.Over)
 		serial.Slice(c, &g.group.Patterns, c.String)
+		if c.Since(19) {
+			serial.Slice(c, &g.group.Processes, c.String)
+			serial.Ints(c, &g.group.Size)
+		}
 	})
 	serial.Slice(c, &d.arrears, func(a *arrear) {
 		visitRule(&a.rule)
@@ -118,6 +122,17 @@ func (d *Detector) visit(c *serial.Codec) {
 	}
 	for _, r := range d.rules {
 		d.visitPredicate(c, &r.whole)
+	}
+	if c.Since(19) {
+		for i := range d.tenures {
+			d.visitPredicate(c, &d.tenures[i].whole)
+		}
+		d.endings.visit(c)
+		serial.Slice(c, &d.departures, func(gone *departure) {
+			d.store.VisitTrack(c, &gone.track)
+			serial.Ints(c, &gone.until)
+			serial.Near(c, &gone.latest, gone.until)
+		})
 	}
 }
 
@@ -152,6 +167,9 @@ func (g *tenure) visit(d *Detector, c *serial.Codec) {
 	d.visitTracks(c, &g.members)
 	serial.Ints(c, &g.since, &g.until)
 	c.Bools(&g.elsewhere)
+	if c.Since(19) {
+		serial.Ints(c, &g.decided)
+	}
 }
 
 func (d *Detector) visitPredicate(c *serial.Codec, p **predicate) {
@@ -227,6 +245,12 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	serial.Near(c, &p.until, 1<<63-1)
 	p.span.visit(c)
 	p.current.visit(c)
+	if c.Since(19) {
+		serial.Optional(c, &p.contested, func(k *contest) {
+			serial.Ints(c, &k.from, &k.to)
+			c.String(&k.process)
+		})
+	}
 	d.store.VisitTrack(c, &p.waits[0])
 	d.store.VisitTrack(c, &p.waits[1])
 	d.visitPredicate(c, &p.successor)
@@ -273,10 +297,11 @@ func visitInterval(c *serial.Codec, i *verdict.Interval) {
 	i.State.Values = []byte(values)
 }
 
-func (w *watchers) visit(c *serial.Codec) {
+func (w *watchers) visit(d *Detector, c *serial.Codec) {
 	w.found.visit(c)
 	if c.Since(19) {
-		serial.Ints(c, &w.publishedLate)
+		serial.Ints(c, &w.contestedUntil)
+		w.presence.visit(d, c)
 	}
 }
 
@@ -299,6 +324,9 @@ func (p *pair) visit(d *Detector, c *serial.Codec) {
 	for s := range p.track {
 		d.store.VisitTrack(c, &p.track[s])
 	}
+	if c.Since(19) {
+		c.Bools(&p.optional[0], &p.optional[1])
+	}
 	p.sweep.visit(c)
 	serial.Optional(c, &p.chains, func(known *chains) { known.visit(c) })
 	serial.Optional(c, &p.ahead, func(a *lookahead) { a.visit(c) })
@@ -317,13 +345,20 @@ func (s *sweep) visit(c *serial.Codec) {
 }
 
 func (w *wide) visit(d *Detector, c *serial.Codec) {
-	serial.Slice(c, &w.members, func(m *member) {
-		m.wide = w
-		d.store.VisitTrack(c, &m.track)
-		c.Bools(&m.begun, &m.lapse.ongoing)
-		serial.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.oldFloor, &m.lapse.ref, &m.ended, &m.waived)
-		serial.Ints(c, &m.label, &m.first, &m.sought, &m.lapse.since.at, &m.lapse.since.label)
-	})
+	visitMember := func(m **member) {
+		if c.Reading() {
+			*m = &member{wide: w, stint: unending}
+		}
+		(*m).visit(d, c)
+	}
+	serial.Slice(c, &w.members, visitMember)
+	if c.Since(19) {
+		serial.Optional(c, &w.roster, func(r *roster) {
+			serial.Slice(c, &r.waiting, visitMember)
+			serial.Ints(c, &r.size)
+			serial.Ints(c, &r.began)
+		})
+	}
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
 	serial.Ints(c, &w.moment, &w.waivedTo)
@@ -348,6 +383,16 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	}
 }
 
+func (m *member) visit(d *Detector, c *serial.Codec) {
+	d.store.VisitTrack(c, &m.track)
+	c.Bools(&m.begun, &m.lapse.ongoing, &m.optional)
+	serial.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.oldFloor, &m.lapse.ref, &m.ended, &m.waived)
+	serial.Ints(c, &m.label, &m.began, &m.sought, &m.lapse.since.at, &m.lapse.since.label)
+	if m.optional {
+		m.stint.visit(c)
+	}
+}
+
 func (v *via) visit(d *Detector, c *serial.Codec) {
 	if !c.Since(19) {
 		serial.Ints(c, new(uint32))
@@ -359,7 +404,7 @@ func (v *via) visit(d *Detector, c *serial.Codec) {
 		for _, positions := range []*[]uint64{&item.from, &item.start} {
 			serial.Slice(c, positions, func(pos *uint64) { serial.Ints(c, pos) })
 		}
-		c.Bools(&item.measured)
+		c.Bools(&item.measured, &item.partial)
 		serial.Ints(c, &item.label)
 		serial.Ints(c, &item.deadline)
 	})

@@ -55,8 +55,10 @@ type Detector struct {
 	front   int64
 	queries map[*track.Track]query
 	// tenures and arrears are what older rules leave for late processes, oldest first.
-	tenures []pastTenure
-	arrears []arrear
+	tenures    []pastTenure
+	arrears    []arrear
+	departures []departure
+	endings    endings
 	// owedUntil is past the end of every arrear. It spares most new processes a search.
 	owedUntil int64
 	// predicates is indexed by slot. A retired predicate leaves a nil, which free lists.
@@ -101,8 +103,9 @@ func newDetector(config Config) *Detector {
 	return &Detector{
 		config: config, maxSilence: config.Rules.MaxSilence, vias: map[identity]*via{}, retiredAt: math.MinInt64,
 		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
-		store: track.NewStore(config.History, config.Rules.Epsilon),
-		crew:  hands, hands: make([]hand, hands.Size()),
+		store:   track.NewStore(config.History, config.Rules.Epsilon),
+		endings: endings{reached: map[uint64]int64{}},
+		crew:    hands, hands: make([]hand, hands.Size()),
 	}
 }
 
@@ -123,14 +126,21 @@ func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
 			record(i)
 		}
 	}
+	// A failure of History is kept, and Step reports it.
+	_ = d.store.Guard(func() {
+		for i := range offers {
+			if offers[i].Track != nil {
+				d.noteSaved(&offers[i])
+			}
+		}
+		for i := range offers {
+			if t := offers[i].Track; t != nil {
+				d.watchersOf(t).absorb(d)
+			}
+		}
+	})
 	for i := range offers {
-		if o := &offers[i]; o.Track != nil {
-			_ = d.store.Guard(func() {
-				d.watchersOf(o.Track).absorb(d)
-				d.welcome(o)
-				d.pay(o)
-			})
-		} else if !o.Done {
+		if o := &offers[i]; !o.Done {
 			if d.add(o); o.Track != nil {
 				record(i)
 			}
@@ -144,15 +154,17 @@ func (d *Detector) add(o *track.Offer) {
 		return
 	}
 	if d.store.Add(o); o.Track != nil {
-		// A failure of History is kept, and Step reports it.
 		_ = d.store.Guard(func() {
-			if d.welcome(o); o.Pos == 0 {
-				d.admit(o.Track)
-			}
+			d.noteSaved(o)
 			d.wake(o.Track, o.Track.Quiet(o.Pos))
-			d.pay(o)
 		})
 	}
+}
+
+func (d *Detector) noteSaved(o *track.Offer) {
+	d.welcome(o)
+	d.noteMembership(o)
+	d.pay(o)
 }
 
 // Err returns the failure of History, if there was one.

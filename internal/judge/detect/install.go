@@ -25,9 +25,7 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 	}
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() {
-		if from < d.from {
-			d.withdraw(from)
-		}
+		d.withdraw(from)
 		d.install(set, from)
 	})
 	return from
@@ -37,21 +35,29 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 // stand there waiting for its rules to apply.
 func (p *predicate) hasDecided() bool { return p.begun && (p.advanced || p.at != p.since) }
 
+// decidedTo returns the label up to which p has decided anything.
+func (p *predicate) decidedTo() int64 {
+	if p.hasDecided() {
+		return p.at
+	}
+	return math.MinInt64
+}
+
 // withdraw removes the predicates that were to start after the given time, and ends
 // there those that were to make way for them.
 func (d *Detector) withdraw(from int64) {
 	for p := range d.live {
-		if p.mute > from {
-			// Its successor goes too, and must not take the place of a version that still runs.
+		if next := p.successor; next != nil && next.since > from {
 			p.successor = nil
+		}
+	}
+	for p := range d.live {
+		if p.since > from {
 			d.retire(p)
 		}
 	}
 	for p := range d.live {
-		if next := p.successor; next != nil && d.predicates[next.slot] != next {
-			p.successor = nil
-		}
-		if p.until != math.MaxInt64 {
+		if p.until != forever {
 			d.end(p, from)
 		}
 	}
@@ -67,7 +73,13 @@ func identify(rule string, processes []string) identity {
 	return identity{rule: rule, rest: strings.Join(slices.Sorted(slices.Values(processes)), "\x00")}
 }
 
-func (p *predicate) identity() identity { return identify(p.name.Rule, p.name.Processes) }
+// identity leaves out the processes if they come and go.
+func (p *predicate) identity() identity {
+	if p.open() {
+		return identity{rule: p.name.Rule}
+	}
+	return identify(p.name.Rule, p.name.Processes)
+}
 
 // installation is one change of the rules under way.
 type installation struct {
@@ -90,6 +102,8 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	}
 	before, previous := slices.Clone(d.predicates), d.rules
 	d.rules = nil
+	// The predicates of a pattern that stays as it is end only when their processes leave.
+	spared := map[*rule]bool{}
 	for _, spec := range set.Rules {
 		r := &rule{terms: terms{spec.Name, spec.When, spec.Over, int64(set.Epsilon), set.Refute, set.Fold}}
 		if i := slices.IndexFunc(previous, func(old *rule) bool { return old.terms == r.terms }); i >= 0 {
@@ -98,17 +112,18 @@ func (d *Detector) install(set *rules.Set, from int64) {
 			r.compile()
 			r.since = from
 		}
-		since := r.since
-		if from < since || !slices.Equal(r.group.Processes, spec.Processes) || !slices.Equal(r.group.Patterns, spec.Patterns) {
+		if from < r.since || !slices.Equal(r.group.Processes, spec.Processes) || !slices.Equal(r.group.Patterns, spec.Patterns) || r.group.Size != spec.Size {
 			d.closeTenure(r)
-			since = from
+			r.since, r.decided = from, math.MinInt64
+		} else if len(spec.Patterns) > 0 {
+			spared[r] = true
 		}
-		r.tenure, r.whole = tenure{group: spec, since: since, until: math.MaxInt64}, nil
+		r.group, r.members, r.until = spec, nil, forever
 		d.rules = append(d.rules, r)
-		in.apply(r, set.Edges)
+		in.apply(r, set.Edges, spared[r])
 	}
 	for _, p := range before {
-		if p != nil && in.old[p.identity()] == p {
+		if p != nil && in.old[p.identity()] == p && !(spared[p.rule] && p.since >= p.rule.since) {
 			d.end(p, from)
 		}
 	}
@@ -121,7 +136,7 @@ func (d *Detector) install(set *rules.Set, from int64) {
 }
 
 // apply creates or keeps each of a rule's predicates.
-func (in *installation) apply(r *rule, edges [][2]string) {
+func (in *installation) apply(r *rule, edges [][2]string, spared bool) {
 	if r.over == rules.Neighbours {
 		for _, edge := range edges {
 			in.claim(r, edge[:])
@@ -131,23 +146,28 @@ func (in *installation) apply(r *rule, edges [][2]string) {
 	for _, name := range r.group.Processes {
 		r.members = append(r.members, in.store.Track(name))
 	}
-	if len(r.group.Patterns) > 0 {
-		for _, t := range in.store.Saving() {
-			if r.group.Includes(t.Name) && !slices.Contains(r.group.Processes, t.Name) {
-				r.members = append(r.members, t)
-			}
+	for _, t := range in.store.Saving() {
+		if r.matches(t) && !in.watchersOf(t).left() {
+			r.members = append(r.members, t)
 		}
 	}
-	if r.over == rules.All {
-		r.whole, r.elsewhere = in.claim(r, names(r.members)), !in.owns(r.name, names(r.members))
-		return
-	}
-	if r.registry == nil && (len(r.members) > fewGuests || len(r.group.Patterns) > 0) {
-		r.registry = newRegistry()
-	}
-	for i, a := range r.members {
-		for _, b := range r.members[i+1:] {
-			in.claim(r, []string{a.Name, b.Name})
+	switch everyone := slices.Concat(r.members, in.departedSince(&r.tenure, in.from)); {
+	case r.over == rules.All && len(r.group.Patterns) > 0:
+		r.elsewhere = !in.owns(r.name, names(r.members))
+		if !spared && !r.elsewhere && len(everyone) > 0 {
+			r.whole = in.createOpen(r, &r.tenure, in.from)
+			in.queue(in.take(r, names(r.members)), r.whole)
+		}
+	case r.over == rules.All:
+		in.claim(r, names(r.members))
+	default:
+		if r.registry == nil && (len(r.members) > fewGuests || len(r.group.Patterns) > 0) {
+			r.registry = newRegistry()
+		}
+		for i, a := range everyone {
+			for _, b := range everyone[i+1:] {
+				in.claim(r, []string{a.Name, b.Name})
+			}
 		}
 	}
 }
@@ -164,21 +184,28 @@ func (d *Detector) owns(rule string, processes []string) bool {
 	return d.config.Owns == nil || d.config.Owns(rule, processes)
 }
 
-// claim returns the rule's predicate over the processes, which is nil if it
-// belongs to another detector.
-func (in *installation) claim(r *rule, processes []string) *predicate {
-	if len(processes) == 0 || !in.owns(r.name, processes) {
-		return nil
+// take returns the newest version of a rule's predicate that is not yet claimed, if any.
+func (in *installation) take(r *rule, processes []string) *predicate {
+	for _, id := range [...]identity{identify(r.name, processes), {rule: r.name}} {
+		if old := in.old[id]; old != nil {
+			delete(in.old, id)
+			return old
+		}
 	}
-	id := identify(r.name, processes)
-	old := in.old[id]
-	delete(in.old, id)
-	if old != nil && old.rule == r && old.until == math.MaxInt64 {
-		return old
+	return nil
+}
+
+// claim creates or keeps the rule's predicate over the processes, unless it belongs to another detector.
+func (in *installation) claim(r *rule, processes []string) {
+	if !in.owns(r.name, processes) {
+		return
 	}
-	p := in.create(r, slices.Clone(processes), in.from)
-	in.queue(old, p)
-	return p
+	old := in.take(r, processes)
+	if old == nil || old.rule != r || old.until != forever || old.open() {
+		in.queue(old, in.create(r, &r.tenure, slices.Clone(processes), in.from))
+	} else if body, two := old.body.(*pair); two {
+		body.optional = r.optional(body.track)
+	}
 }
 
 // queue makes p take over from an earlier version, or run at once if there is none.
@@ -202,32 +229,43 @@ func (d *Detector) end(p *predicate, until int64) {
 }
 
 func (d *Detector) name(p *predicate, b body, r *rule, name string, processes []string) {
-	p.body, p.rule, p.since, p.mute, p.until = b, r, math.MinInt64, math.MinInt64, math.MaxInt64
-	p.name = &verdict.Predicate{ID: d.nextID, Rule: name, Processes: processes, Epsilon: time.Duration(r.epsilon)}
-	d.nextID++
+	p.body, p.rule, p.name = b, r, d.newName(r, name, processes)
+	p.since, p.mute, p.lastFrom, p.until = math.MinInt64, math.MinInt64, math.MinInt64, forever
+	d.endings.recall(p)
 }
 
-// create starts a predicate that judges the time from the given label on.
-func (d *Detector) create(r *rule, processes []string, from int64) *predicate {
+func (d *Detector) newName(r *rule, name string, processes []string) *verdict.Predicate {
+	d.nextID++
+	return &verdict.Predicate{ID: d.nextID - 1, Rule: name, Processes: processes, Epsilon: time.Duration(r.epsilon)}
+}
+
+// create starts a predicate of a group, which judges the time from the given label on.
+func (d *Detector) create(r *rule, g *tenure, processes []string, from int64) *predicate {
 	if r.over == rules.All {
-		w := &wide{members: make([]member, len(processes)), waivedTo: math.MinInt64}
-		d.name(&w.predicate, w, r, r.name, processes)
-		for i, name := range processes {
-			t := d.store.Track(name)
-			w.members[i] = member{wide: w, track: t, absorbed: t.Seek(0, from)}
-		}
-		d.enlist(&w.predicate)
-		for i := range w.members {
-			w.members[i].absorb()
-		}
-		w.since, w.mute = from, from
-		return &w.predicate
+		return &d.createWide(r, processes, from).predicate
 	}
+	return &d.createPair(r, g, processes, from).predicate
+}
+
+func (d *Detector) createWide(r *rule, processes []string, from int64) *wide {
+	w := &wide{waivedTo: math.MinInt64}
+	d.name(&w.predicate, w, r, r.name, processes)
+	w.since, w.mute = from, from
+	d.enlist(&w.predicate)
+	for _, name := range processes {
+		w.members = append(w.members, d.newMember(w, d.store.Track(name), unending))
+	}
+	return w
+}
+
+func (d *Detector) createPair(r *rule, g *tenure, processes []string, from int64) *pair {
 	p := &pair{}
 	d.name(&p.predicate, p, r, r.name, processes)
-	p.lazy = len(r.members) > fewGuests
+	p.lazy = len(g.members) > fewGuests
 	p.start(d, from)
-	return &p.predicate
+	p.optional = g.optional(p.track)
+	p.until = min(d.silentFrom(g, p.track[0]), d.silentFrom(g, p.track[1]))
+	return p
 }
 
 // start enlists a pair that has its name.

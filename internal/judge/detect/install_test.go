@@ -54,7 +54,8 @@ func TestPatternsPickUpNewProcesses(t *testing.T) {
 	r.send("db-2", 100, ch(1))
 	r.send("db-1", 150, ch(1))
 	r.beat(200, "db-1", "db-2")
-	r.expect("every clear 0-100", "two clear 100-150", "two proven 150 db-1/3 db-2/1", "every clear 100-150", "every proven 150 db-1/3 db-2/1")
+	r.pass(7 * time.Second)
+	r.expect("two clear 100-150", "two proven 150 db-1/3 db-2/1", "every clear 0-100", "every clear 100-150", "every possible 150 db-1/3 db-2/1")
 }
 
 func TestIdlePredicatesOfALargeGroupWakeAtOnceForAChange(t *testing.T) {
@@ -171,7 +172,7 @@ func TestCrowdThatJoinsAWideRuleLeavesFewPredicates(t *testing.T) {
 	for i := range processes {
 		r.offer(frameOf(r.draft(fmt.Sprint("v", i), 1000)))
 	}
-	r.settle()
+	r.pass(7 * time.Second)
 	if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return len(v.Intervals) == processes }) {
 		t.Error("the whole group's violation is missing")
 	}

@@ -38,6 +38,8 @@ type finding struct {
 	via        event.Stamp
 	// declared says that the proof rests on epsilon.
 	declared bool
+	// partial says that the group may have a member that has yet to report, so nothing is proven of it.
+	partial bool
 }
 
 func (f *finding) raise(o outcome, end, start int, via *event.Stamp) {
@@ -223,7 +225,7 @@ func (h *hand) awaits(p *predicate, f *finding, cites []cite) bool {
 func (f *finding) condition() condition {
 	switch f.outcome {
 	case proven, proofPending, possible:
-		return condition{status: verdict.Violated, proven: f.outcome == proven}
+		return condition{status: verdict.Violated, proven: f.outcome == proven && !f.partial}
 	case relayLost, relayPending:
 		return condition{status: verdict.Uncertain, reason: verdict.Relay, message: f.via.Process}
 	case nearMiss:
@@ -251,7 +253,7 @@ func (h *hand) conclude(p *predicate, f *finding, cites []cite, measured bool, f
 	default:
 		p.cite(h, &c, measured && !f.declared, from, cites)
 		if f.outcome == relayPending {
-			h.postpone(p, f.via.Process, cites, measured)
+			h.postpone(p, f, cites, measured)
 		}
 	}
 	return c

@@ -54,7 +54,7 @@ func (d *Detector) welcome(o *track.Offer) {
 		}
 	}
 	judge := func(gap arrear) *late {
-		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}, published: d.watchersOf(t).publishedLate}
+		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}, published: math.MinInt64}
 		l.first[slices.Index(gap.tracks, t)] = o.Pos
 		d.name(&l.predicate, l, gap.rule, gap.rule.name+"/via/"+t.Name, names(gap.tracks))
 		l.start(d, max(gap.since, back-1))
@@ -113,16 +113,6 @@ func (l *late) run(h *hand) bool {
 	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
 	h.turn.retires = h.turn.retires || l.deserted() || l.inTheWay() || l.spent()
 	return more
-}
-
-// handOver keeps later returns of P in order, even if this one was read on a clock that had leapt ahead.
-func (l *late) handOver(d *Detector) {
-	w := d.watchersOf(l.track[l.side()])
-	w.publishedLate = max(w.publishedLate, l.published)
-	if l.successor != nil {
-		next := l.successor.body.(*late)
-		next.published = max(next.published, l.published)
-	}
 }
 
 // side returns P's.

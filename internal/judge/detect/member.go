@@ -10,9 +10,9 @@ type member struct {
 	wide  *wide
 	track *track.Track
 	// absorbed is the position up to which events are summed up in the skylines,
-	// and label that of the last of them. first is the label where it began.
+	// and label that of the last of them. began is the label where it began.
 	absorbed     uint64
-	label, first int64
+	label, began int64
 	begun        bool
 	// hint is at or before the first event after the predicate's moment. Events
 	// before floor are on the far side of a skew window, and oldFloor is for the window before.
@@ -25,27 +25,37 @@ type member struct {
 	ended uint64
 	// waived is like ended, for a member that was given up on. The search then never goes back.
 	waived uint64
+	// An optional one is only named by a pattern, and is a member for one stint.
+	optional bool
+	stint
 }
 
 // absorb sums up the member's new events as soon as they are saved. The search
 // for witnesses can then pass over most events without reading them again.
 func (m *member) absorb() {
 	w := m.wide
+	if m.optional && !m.begun && m.first < m.track.Oldest() {
+		w.doubts.raise(m.since, min(keptFrom(m.track), m.until), doubtGap)
+	}
+	if m.stop <= max(m.track.Oldest(), m.absorbed) {
+		m.begun = true
+		return
+	}
 	prev, e := m.track.At(m.absorbed-1), m.track.Ready(m.absorbed)
 	if !m.begun {
-		if !prev.OK() {
+		if !prev.OK() || m.optional && m.absorbed == m.first {
 			prev = e
 		}
 		if !prev.OK() {
 			return
 		}
-		m.begun, m.first = true, prev.Label()
+		m.begun, m.began = true, prev.Label()
 	}
-	if m.first = min(m.first, prev.Label()); prev.Label() < m.label && m.absorbed > 0 {
+	if m.began = min(m.began, prev.Label()); prev.Label() < m.label && m.absorbed > 0 {
 		// The clock had leapt ahead, and so had the end of any bar that was read on it.
-		w.sieve = nil
+		w.sieve, m.since = nil, min(m.since, m.began)
 	}
-	for ; e.OK(); e = prev.Next() {
+	for ; e.OK() && e.Pos() < m.stop; e = prev.Next() {
 		// Take the run of events that share a clock.
 		from, clock := prev.Label(), e.Clock()
 		w.noteClock(prev, from, e.Label())
@@ -99,7 +109,7 @@ func (m *member) guess(t int64) uint64 {
 	if t <= m.sought || t >= m.label || m.absorbed <= m.hint {
 		return m.hint
 	}
-	from := max(m.sought, m.first)
+	from := max(m.sought, m.began)
 	return m.hint + uint64(float64(m.absorbed-m.hint)*float64(max(t-from, 0))/float64(max(m.label-from, 1)))
 }
 

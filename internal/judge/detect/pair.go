@@ -13,6 +13,8 @@ import (
 type pair struct {
 	predicate
 	track [2]*track.Track
+	// optional says which sides only a pattern names.
+	optional [2]bool
 	sweep
 	ahead *lookahead
 	// listing is set if the rule has a registry.
@@ -53,7 +55,7 @@ func (p *pair) needs(n *needs) {
 		return
 	}
 	for s, t := range p.track {
-		if p.parked {
+		if p.parked && p.next[s] >= t.Oldest() {
 			// It may wait for days, and will not judge what comes meanwhile.
 			p.next[s] = t.Seek(p.next[s], p.mute)
 		}
@@ -116,15 +118,19 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	e, other := c.next[s], 1-s
 	if !p.begun && c.prev[0].OK() && c.prev[1].OK() {
 		p.begin(max(c.prev[0].Label(), c.prev[1].Label(), p.mute))
-	} else if !p.begun && c.prev[other].OK() && !c.next[other].OK() && p.track[other].Silenced() {
+	} else if !p.begun && c.prev[other].OK() && !c.next[other].OK() && p.waived(h.watchers, other) {
 		// The pair's first moment is already part of a gap.
 		p.begin(max(e.Label(), p.mute))
 	}
 	to := min(e.Label(), p.until)
 	// After a clean end, the other side is swept only for the violations that it
 	// may still form. The rest of the time is not judged until the process returns.
-	covering := p.begun && (c.next[other].OK() || p.track[other].Silenced())
+	covering := p.begun && (c.next[other].OK() || p.waived(h.watchers, other))
 	reason := p.doubt(c)
+	if reason != verdict.None && covering && p.away(h) {
+		p.pause(h, to)
+		covering = false
+	}
 	p.watchWindow(h, c, reason == verdict.Skew, covering)
 	if p.fold != nil && to >= p.fold.To && reason == verdict.None && covering {
 		p.cover(h, &p.current, false, p.fold.To)
@@ -150,7 +156,7 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		h.turn.retires = true
 		return false
 	}
-	p.pass(c, s)
+	p.pass(h, c, s)
 	return true
 }
 
@@ -169,7 +175,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 	}
 	running := false
 	for s, t := range p.track {
-		if !c.next[s].OK() {
+		if !c.next[s].OK() && !p.gone(h.watchers, s) {
 			p.waits[s], running = t, running || !h.ended(t) || unseen(t)
 		}
 	}
@@ -185,7 +191,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		switch end := c.prev[1-s]; {
 		case !e.OK():
 			continue
-		case p.track[1-s].Silenced():
+		case p.waived(h.watchers, 1-s):
 			p.letGo()
 		case end.OK() && e.Label() <= end.Label()+p.rule.reach() && e.Label() < p.until:
 			p.passEnd(1 - s)
@@ -195,13 +201,15 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		p.waits[1-s] = nil
 		return s, true
 	}
-	p.publish(h)
+	if h.turn.retires = p.over(h, c); !h.turn.retires {
+		p.publish(h)
+	}
 	return 0, false
 }
 
 // pass moves past side s's next event, and starts matching it if it opens an
 // interval.
-func (p *pair) pass(c *cursor, s int) {
+func (p *pair) pass(h *hand, c *cursor, s int) {
 	e, other := c.next[s], 1-s
 	c.prev[s], c.next[s] = e, e.Next()
 	p.next[s]++
@@ -217,7 +225,7 @@ func (p *pair) pass(c *cursor, s int) {
 	if e.Has(track.Early) {
 		p.holdForSender(e, c.prev[other], p.track[other])
 	}
-	if !c.next[other].OK() && p.track[other].Silenced() {
+	if !c.next[other].OK() && p.waived(h.watchers, other) {
 		// This time is published, whatever a later incarnation says of it.
 		p.mute, p.redo = max(p.mute, e.Label()), afresh
 	}

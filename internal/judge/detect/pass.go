@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -32,7 +33,9 @@ type hand struct {
 	now   time.Duration
 	dozes bool
 	// trace is Config.Trace, and unfinished says that the trace has yet to end.
-	trace, unfinished bool
+	trace, unfinished, finished bool
+	// watchers is the detector's, to be read only.
+	watchers []watchers
 	// turn and work belong to the predicate that is running.
 	turn *turn
 	work int
@@ -62,6 +65,8 @@ type turn struct {
 	// more says that it has work left, relays that it waits for a relay, and eager
 	// that it is lazy but must be woken.
 	more, relays, eager, retires bool
+	// regroups says that it has come to a change of its members.
+	regroups bool
 }
 
 // gather fills the wave with the predicates that were woken, or else with those that
@@ -116,6 +121,7 @@ func (d *Detector) runWave() {
 	for i := range d.hands {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
+		h.watchers, h.finished = d.watchers, d.store.Finished()
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 	}
 	size := max(len(d.wave), 1)
@@ -190,6 +196,8 @@ func (d *Detector) carryOut(t *turn) {
 	switch {
 	case t.retires:
 		d.retire(p)
+	case t.regroups:
+		d.regroup(p.body.(*wide))
 	case t.relays:
 		p.relay.track = d.store.Track(p.relay.stamp.Process)
 		d.listRelayWait(p)
@@ -202,10 +210,14 @@ func (d *Detector) carryOut(t *turn) {
 
 func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
 	for i := range verdicts {
-		if v := &verdicts[i]; v.Status == verdict.Violated && !v.Folded {
+		v := &verdicts[i]
+		if p.rule.over == rules.All && !d.endings.keepInOrder(v) {
+			continue
+		}
+		if v.Status == verdict.Violated && !v.Folded {
 			p.rule.count(v.From)
 		}
-		d.config.Emit(&verdicts[i])
+		d.config.Emit(v)
 	}
 }
 

@@ -148,12 +148,14 @@ func (d *Detector) connect(p *predicate) {
 		d.wakeOn = append(d.wakeOn, [2]int32{})
 	}
 	d.noteWaits(p)
-	for _, t := range p.body.tracks() {
-		w := d.watchersOf(t)
-		if !p.lazy {
-			w.slots = append(w.slots, int32(p.slot))
+	if w, ok := p.body.(*wide); ok {
+		for m := range w.everyone {
+			d.seatMember(m)
 		}
-		w.countReader(t, p.rule, 1)
+	} else {
+		for _, t := range p.body.tracks() {
+			d.watch(p, t)
+		}
 	}
 	switch body := p.body.(type) {
 	case *via:
@@ -164,18 +166,35 @@ func (d *Detector) connect(p *predicate) {
 		if body.listing != nil {
 			d.introduce(body)
 		}
-	case *wide:
-		for i := range body.members {
-			w := d.watchersOf(body.members[i].track)
-			w.members = append(w.members, &body.members[i])
-		}
 	}
 	p.rule.predicates++
 }
 
+func (d *Detector) watch(p *predicate, t *track.Track) {
+	w := d.watchersOf(t)
+	if !p.lazy {
+		w.slots = append(w.slots, int32(p.slot))
+	}
+	w.countReader(t, p.rule, 1)
+}
+
+func (d *Detector) unwatch(p *predicate, t *track.Track) {
+	w := d.watchersOf(t)
+	if i := slices.Index(w.slots, int32(p.slot)); i >= 0 {
+		w.slots = slices.Delete(w.slots, i, i+1)
+	}
+	w.countReader(t, p.rule, -1)
+}
+
+// open reports whether p is an `all` rule's over a pattern.
+func (p *predicate) open() bool {
+	w, ok := p.body.(*wide)
+	return ok && w.roster != nil
+}
+
 // retire removes a predicate that has nothing more to judge.
 func (d *Detector) retire(p *predicate) {
-	if p.successor == nil && p.advanced && !p.belated() {
+	if (p.successor == nil || p.open()) && p.advanced && !p.belated() {
 		d.outOfTurn(p, p.end)
 	} else {
 		d.publish(p)
@@ -191,27 +210,40 @@ func (d *Detector) retire(p *predicate) {
 		if p.successor == nil {
 			delete(d.vias, p.identity())
 		}
-	case *late:
-		body.handOver(d)
+	case *pair:
+		d.noteGaps(body)
 	}
-	for _, t := range p.body.tracks() {
-		w := d.watchersOf(t)
-		w.slots = slices.DeleteFunc(w.slots, func(slot int32) bool { return int(slot) == p.slot })
-		w.members = slices.DeleteFunc(w.members, func(m *member) bool { return &m.wide.predicate == p })
-		w.countReader(t, p.rule, -1)
+	if w, ok := p.body.(*wide); ok {
+		d.disband(w)
+	} else {
+		for _, t := range p.body.tracks() {
+			d.unwatch(p, t)
+		}
 	}
 	d.unlist(p)
 	if p.rule.predicates--; p.rule.predicates == 0 && p.rule.registry != nil {
 		// The rule may be kept for late processes, which need nothing that was filed.
 		p.rule.registry = newRegistry()
 	}
-	if _, two := p.body.(*pair); slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool { return absent(t) || two && t.Silenced() }) {
+	body, two := p.body.(*pair)
+	if !p.open() && slices.ContainsFunc(p.body.tracks(), absent) || two && (body.leavesGap(d.watchers, 0) || body.leavesGap(d.watchers, 1)) {
 		d.owe(arrear{p.rule, slices.Clone(p.body.tracks()), p.since, p.until})
 	}
-	if next := p.successor; next != nil {
+	next := p.successor
+	if next != nil && !p.open() && !next.open() {
+		next.startAfter(p.reached())
+	} else {
+		d.endings.note(p)
+	}
+	if next != nil {
+		d.endings.recall(next)
 		next.parked = false
 		d.list(next)
-		d.schedule(next)
+		if next.until <= next.since {
+			d.retire(next)
+		} else {
+			d.schedule(next)
+		}
 	}
 }
 

@@ -225,6 +225,12 @@ func compareForms(t *testing.T, log []entry, form, when string) {
 	}
 	plain.finish()
 	filed.finish()
+	if form == "pattern" {
+		// A member that has left is not waited for, so its absence is no gap.
+		for _, r := range []*rig{plain, filed} {
+			r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Reason == verdict.Gap || v.Ended && v.From == v.To })
+		}
+	}
 	if want, got := plain.transcripts(), filed.transcripts(); !maps.Equal(want, got) {
 		for name := range want {
 			if want[name] != got[name] {

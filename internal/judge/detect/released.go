@@ -1,6 +1,10 @@
 package detect
 
-import "github.com/skewmon/skewmon/internal/base/serial"
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+)
 
 // This file reads what a checkpoint of releasedVersion has in place of today's state.
 
@@ -22,5 +26,38 @@ func (d *Detector) adoptReleased() {
 		p.queued = false
 		d.openAccount(p.rule)
 		d.schedule(p)
+	}
+	d.adoptGroups()
+}
+
+// adoptGroups works out who has left the groups that patterns name.
+func (d *Detector) adoptGroups() {
+	for i := range d.tenures {
+		d.tenures[i].decided = d.tenures[i].until
+	}
+	for _, r := range d.rules {
+		r.decided = math.MinInt64
+		if len(r.group.Patterns) == 0 {
+			r.whole = nil
+		} else if r.whole != nil {
+			w := r.whole.body.(*wide)
+			w.roster = &roster{size: r.group.Size}
+			for _, m := range w.members {
+				m.optional, m.since = r.matches(m.track), math.MinInt64
+			}
+		}
+	}
+	for p := range d.live {
+		if body, two := p.body.(*pair); two {
+			body.optional = p.rule.optional(body.track)
+		}
+	}
+	for _, t := range d.store.Saving() {
+		d.watchersOf(t).since = math.MinInt64
+		if t.Silenced() {
+			d.leaveSilent(t)
+		} else if t.Closed() {
+			d.leave(t, t.After(0), t.At(t.After(0)-1).Label()+1, false)
+		}
 	}
 }

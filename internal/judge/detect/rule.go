@@ -27,8 +27,6 @@ type terms struct {
 type rule struct {
 	terms
 	tenure
-	// whole is the current predicate of an `all` rule.
-	whole *predicate
 	// registry belongs to a `pairs` rule whose group may be large.
 	registry *registry
 	// seconds counts the violations in the latest seconds of label time.

@@ -21,8 +21,9 @@ type watchers struct {
 	// dozing says that no predicate is eager for the process's next heartbeat.
 	dozing atomic.Bool
 	found  answer
-	// publishedLate is the newest from under RULE/via/PROCESS, of predicates that have retired.
-	publishedLate int64
+	presence
+	// contestedUntil is how long two processes are taken to hold the name.
+	contestedUntil time.Duration
 }
 
 // reader is a rule, and how many of its predicates are over the process.
@@ -47,7 +48,7 @@ func (w *watchers) countReader(t *track.Track, r *rule, change int) {
 
 func (d *Detector) watchersOf(t *track.Track) *watchers {
 	for t.Index >= len(d.watchers) {
-		d.watchers = append(d.watchers, watchers{})
+		d.watchers = append(d.watchers, watchers{presence: presence{stint: unending}})
 	}
 	return &d.watchers[t.Index]
 }
@@ -136,7 +137,7 @@ func (d *Detector) Tick(elapsed time.Duration) {
 		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
 			d.patrolled = (d.patrolled + 1) % n
 			if p := d.predicates[d.patrolled]; p != nil {
-				if p.stalled {
+				if p.stalled && !p.parked {
 					// Let readers see what is decided while the predicate waits.
 					d.publish(p)
 				}

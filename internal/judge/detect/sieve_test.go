@@ -47,14 +47,14 @@ func certainMoments(frames []event.Frame, towers int) (moments []int64) {
 	return moments
 }
 
-func crowdRules(when string) string {
-	return "epsilon: 5ms\nrules:\n  - {name: every, over: all, processes: ['tower-*'], when: " + when + "}\n"
+func crowdRules(towers int, when string) string {
+	return fmt.Sprintf("epsilon: 5ms\nrules:\n  - {name: every, over: all, processes: ['tower-*'], size: %d, when: %s}\n", towers, when)
 }
 
 func TestACrowdsWitnessesSurviveTheSieve(t *testing.T) {
 	const towers = 81
 	batches, _ := field{graph: topology.Hexagonal(towers), channels: 16, flush: 10 * ms}.frames(1500 * ms)
-	r := newRig(t, crowdRules("p.ch != 0"))
+	r := newRig(t, crowdRules(towers, "p.ch != 0"))
 	for part := range slices.Chunk(batches, 500) {
 		r.play(part)
 		r.restore()
@@ -97,7 +97,7 @@ func pausedCrowd(t testing.TB, f field, length int64) (*rig, *countedHistory) {
 			held, batches[i] = append(held, batches[i][j]), slices.Delete(batches[i], j, j+1)
 		}
 	}
-	r := newRig(t, crowdRules("p.ch != 0"))
+	r := newRig(t, crowdRules(len(f.graph.Names), "p.ch != 0"))
 	history := &countedHistory{History: &r.history}
 	r.config.History = history
 	r.restore()
@@ -159,7 +159,7 @@ func BenchmarkPausedCrowd(b *testing.B) {
 
 func TestALapseReadOnAClockThatLeaptHidesNoLaterWitness(t *testing.T) {
 	const hour = 3_600_000
-	r := newRig(t, crowdRules("p.ch != 0"))
+	r := newRig(t, crowdRules(65, "p.ch != 0"))
 	save := func(tower int, at int64, parts ...func(*event.Event)) {
 		ev := r.draft(fmt.Sprint("tower-", tower), at, parts...)
 		ev.HasOffset, ev.Offset = true, event.Range{Lo: -1000, Hi: 1000}

@@ -26,7 +26,7 @@ type Silence struct {
 type query struct {
 	events uint64
 	// patience is the silence after which its home should seal it.
-	patience, asked time.Duration
+	patience time.Duration
 }
 
 // watchSilence is a predicate's share of the patrol. It may retire the predicate.
@@ -44,6 +44,9 @@ func (d *Detector) watchSilence(p *predicate) {
 			// The newest rules may give no reason to copy it.
 			d.ask(t, d.maxSilence)
 		}
+	}
+	if d.predicates[p.slot] != p {
+		return
 	}
 	if p.hasDecided() {
 		d.front = max(d.front, p.at)
@@ -70,7 +73,7 @@ func (d *Detector) abandon(p *pair) {
 	if d.publish(&p.predicate); !p.begun {
 		p.begin(max(p.mute, p.track[0].At(p.next[0]-1).Label(), p.track[1].At(p.next[1]-1).Label()))
 	}
-	p.span, p.at, p.advanced = uncertain(verdict.Gap), max(p.at, p.until), true
+	p.span, p.at, p.advanced = uncertain(verdict.Gap), max(p.at, p.until), p.advanced || p.at < p.until
 	d.retire(&p.predicate)
 }
 
@@ -78,10 +81,6 @@ func (d *Detector) abandon(p *pair) {
 // relay, which the next Tick may then end, and not towards any silence.
 func (d *Detector) Stall(elapsed time.Duration) {
 	d.store.Stall(elapsed)
-	for t, q := range d.queries {
-		q.asked += elapsed
-		d.queries[t] = q
-	}
 }
 
 // GiveUp seals a process and stops waiting for it, if it has saved nothing for
@@ -132,6 +131,7 @@ func (d *Detector) seal(t *track.Track) {
 	delete(d.queries, t)
 	t.GiveUp()
 	d.givenUp[t] = true
+	d.leaveSilent(t)
 	d.wake(t, false)
 }
 
@@ -142,7 +142,7 @@ func (d *Detector) ask(t *track.Track, patience time.Duration) {
 	}
 	q, open := d.queryOf(t)
 	if !open {
-		q = query{t.After(0), patience, d.store.Now()}
+		q = query{t.After(0), patience}
 	}
 	q.patience = min(q.patience, patience)
 	d.queries[t] = q
@@ -190,7 +190,10 @@ func (d *Detector) visitQueries(c *serial.Codec) {
 	for _, t := range asked {
 		q := d.queries[t]
 		serial.Ints(c, &q.events)
-		serial.Ints(c, &q.patience, &q.asked)
+		serial.Ints(c, &q.patience)
+		if !c.Since(19) {
+			serial.Ints(c, new(int64))
+		}
 		d.queries[t] = q
 	}
 }

@@ -129,6 +129,7 @@ func TestAReturnIsJudgedByTheRulesOfItsTime(t *testing.T) {
 		}
 		r := newRig(t, version(1))
 		r.send("a", 0, ch(8))
+		r.pass(time.Second)
 		r.GiveUp("a", 0)
 		r.apply(version(2), 200)
 		r.apply(version(3), 300)

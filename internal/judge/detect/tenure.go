@@ -1,8 +1,6 @@
 package detect
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -18,27 +16,50 @@ const (
 
 // tenure is a rule's group, and the time for which it applies.
 type tenure struct {
-	// group says which processes belong, and members lists those known so far.
+	// group says which processes belong. members lists those that it names, and then
+	// those of its patterns that are present.
 	group        rules.Rule
 	members      []*track.Track
 	since, until int64
+	// whole is the predicate of an `all` rule over a pattern, while it has members. The
+	// ones before it have decided the time up to label decided.
+	whole   *predicate
+	decided int64
 	// elsewhere says that it is an `all` rule's, and another detector judges it.
 	elsewhere bool
 }
 
-// join adds a process that only a pattern names, and reports whether t is one.
-func (g *tenure) join(t *track.Track) bool {
-	if len(g.group.Patterns) == 0 || !g.group.Includes(t.Name) || slices.Contains(g.members, t) {
-		return false
+// matches reports whether only a pattern names the process.
+func (g *tenure) matches(t *track.Track) bool {
+	return len(g.group.Patterns) > 0 && g.group.Includes(t.Name) && !slices.Contains(g.group.Processes, t.Name)
+}
+
+// optional says which of two members only a pattern names.
+func (g *tenure) optional(pair [2]*track.Track) (optional [2]bool) {
+	for s, t := range pair {
+		optional[s] = len(g.group.Patterns) > 0 && !slices.Contains(g.group.Processes, t.Name)
 	}
-	g.members = append(g.members, t)
-	return true
+	return optional
 }
 
 // pastTenure is one that has been given an end, and whose patterns may yet match a process.
 type pastTenure struct {
 	rule *rule
 	tenure
+}
+
+// openTenures yields the groups that have patterns, oldest first, with their rules.
+func (d *Detector) openTenures(yield func(*rule, *tenure) bool) {
+	for i := range d.tenures {
+		if !yield(d.tenures[i].rule, &d.tenures[i].tenure) {
+			return
+		}
+	}
+	for _, r := range d.rules {
+		if len(r.group.Patterns) > 0 && !r.elsewhere && !yield(r, &r.tenure) {
+			return
+		}
+	}
 }
 
 // arrear is a predicate that ended while one of its processes had yet to begin, or was given up on.
@@ -53,10 +74,9 @@ func absent(t *track.Track) bool { return t.After(0) == 0 }
 // closeTenure keeps the rule's group for processes that prove to have belonged to it.
 func (d *Detector) closeTenure(r *rule) {
 	if len(r.group.Patterns) > 0 && !r.elsewhere {
-		past := pastTenure{r, r.tenure}
-		past.group = rules.Rule{Over: r.over, Patterns: r.group.Patterns}
-		d.tenures = append(d.tenures, past)
+		d.tenures = append(d.tenures, pastTenure{r, r.tenure})
 	}
+	r.whole, r.members = nil, nil
 }
 
 // endPast lets nothing that older rules left behind reach beyond a change.
@@ -74,120 +94,156 @@ func (d *Detector) endPast(until int64) {
 func newest[T any](list []T, most int) []T { return list[max(len(list)-most, 0):] }
 
 func (d *Detector) owe(a arrear) {
-	if a.since < a.until && a.until != math.MaxInt64 {
+	if a.since < a.until && a.until != forever {
 		d.arrears, d.owedUntil = newest(append(d.arrears, a), mostArrears), max(d.owedUntil, a.until)
 	}
 }
 
-// admit starts the predicates of a process that has just saved its first events,
-// beginning with those of older rules.
-func (d *Detector) admit(t *track.Track) {
-	first := t.At(0).Label()
-	for i := range d.tenures {
-		if g := &d.tenures[i]; first < g.until && g.join(t) {
-			d.joinPast(g, t)
-		}
-	}
-	in := installation{Detector: d}
-	in.repay(t, first)
-	for _, r := range d.rules {
-		if !r.join(t) {
-			continue
-		}
-		if in.from = r.since; r.over == rules.Pairs {
-			for _, other := range r.members[:len(r.members)-1] {
-				in.claim(r, names(byName(t, other)))
-			}
-			continue
-		}
-		if r.whole != nil {
-			in.from = d.makeWay(r.whole, first, len(r.members))
-		}
-		r.whole = in.claim(r, names(r.members))
-	}
+// admission starts the predicates of a process that has begun or returned.
+type admission struct {
+	*Detector
+	track *track.Track
+	presence
+	// heads holds the earliest live version of each predicate over it.
+	heads    map[identity]*predicate
+	gapsWith map[*track.Track][]gap
 }
 
-func byName(a, b *track.Track) []*track.Track {
-	if b.Name < a.Name {
-		a, b = b, a
+// join starts a process's predicates under all the rules that were in force since it began.
+func (d *Detector) join(t *track.Track) {
+	a := admission{Detector: d, track: t, presence: d.watchersOf(t).presence, gapsWith: map[*track.Track][]gap{}}
+	for _, each := range a.gaps {
+		a.gapsWith[each.partner] = append(a.gapsWith[each.partner], each)
 	}
-	return []*track.Track{a, b}
-}
-
-// makeWay ends an `all` rule's predicate for a wider one, whose newest member begins at
-// label first. It returns when that one takes over.
-func (d *Detector) makeWay(old *predicate, first int64, size int) (from int64) {
-	if from = max(old.mute, first); old.begun {
-		from = max(from, old.at)
+	if a.first == 0 && a.since < d.owedUntil {
+		a.repay()
 	}
-	until := from
-	if size > crowd && !old.advanced && old.mute > until-longestSpan {
-		// A crowd that starts together would leave a predicate for each size.
-		until = old.mute
-	}
-	d.end(old, until)
-	return from
-}
-
-// joinPast notes the predicates that a past group's newest member should have had.
-func (d *Detector) joinPast(g *pastTenure, t *track.Track) {
-	if g.rule.over == rules.Pairs {
-		for _, other := range g.members[:len(g.members)-1] {
-			if pair := byName(t, other); d.owns(g.rule.name, names(pair)) {
-				d.owe(arrear{g.rule, pair, g.since, g.until})
+	for r, g := range d.openTenures {
+		matches := g.matches(t)
+		if matches {
+			g.members = append(g.members, t)
+		}
+		switch {
+		case a.since >= g.until:
+		case r.over == rules.All && g.whole == nil && g.group.Includes(t.Name):
+			g.whole = a.insert(identity{rule: r.name}, max(g.since, g.decided), g.until, func(from int64) *predicate { return d.createOpen(r, g, from) })
+		case matches && r.over == rules.All:
+			d.enrol(g.whole.body.(*wide), t, a.stint)
+		case matches:
+			for _, other := range slices.Concat(g.members[:len(g.members)-1], d.departedSince(g, a.since-r.reach())) {
+				a.pairWith(r, g, other)
 			}
 		}
-		return
 	}
-	first, from := t.At(0).Label(), g.since
-	for _, m := range slices.Clone(d.watchersOf(g.members[0]).members) {
-		if old := &m.wide.predicate; old.rule == g.rule && old.until == g.until {
-			from = d.makeWay(old, first, len(g.members))
-		}
-	}
-	for i := range d.arrears {
-		if a := &d.arrears[i]; a.rule == g.rule && a.until == g.until {
-			a.until = first
-		}
-	}
-	d.owe(arrear{g.rule, slices.Clone(g.members), from, g.until})
 }
 
-// repay starts the arrears that lacked only t, which begins at label first. Each goes
-// ahead of the later versions of its predicate, which have not begun either.
-func (in *installation) repay(t *track.Track, first int64) {
-	if first >= in.owedUntil {
+func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {
+	processes := []string{min(a.track.Name, other.Name), max(a.track.Name, other.Name)}
+	if !a.owns(r.name, processes) {
 		return
 	}
+	from := g.since
+	if a.first > 0 {
+		from = max(from, a.since)
+	}
+	for _, gap := range a.gapsWith[other] {
+		if gap.rule == r.name {
+			from = max(from, gap.until)
+		}
+	}
+	a.insert(identify(r.name, processes), from, min(g.until, a.silentFrom(g, other)), func(from int64) *predicate {
+		p := a.createPair(r, g, processes, from)
+		if a.first > 0 {
+			p.resume(a.track, a.first)
+		}
+		return &p.predicate
+	})
+}
+
+// resume makes a new pair start with a process's return at a position, if that is its time.
+// An earlier pair has judged what came before.
+func (p *pair) resume(t *track.Track, pos uint64) {
+	s := slices.Index(p.track[:], t)
+	p.floor[s] = pos
+	if t.At(pos).Label() == p.mute {
+		p.next[s], p.next[1-s] = pos, p.track[1-s].Seek(0, p.mute-1)
+	}
+}
+
+// repay starts the arrears that lacked only the new process.
+func (a *admission) repay() {
 	var due []arrear
-	in.arrears = slices.DeleteFunc(in.arrears, func(a arrear) bool {
-		settled := slices.Contains(a.tracks, t) && !slices.ContainsFunc(a.tracks, absent)
-		if settled && max(a.since, first) < a.until {
-			due = append(due, a)
+	a.arrears = slices.DeleteFunc(a.arrears, func(owed arrear) bool {
+		settled := slices.Contains(owed.tracks, a.track) && !slices.ContainsFunc(owed.tracks, absent)
+		if settled && max(owed.since, a.since) < owed.until {
+			due = append(due, owed)
 		}
 		return settled
 	})
-	if len(due) == 0 {
+	for _, owed := range due {
+		processes := names(owed.tracks)
+		a.insert(identify(owed.rule.name, processes), owed.since, owed.until, func(from int64) *predicate {
+			return a.create(owed.rule, a.tenureAt(owed.rule, owed.since), processes, from)
+		})
+	}
+}
+
+// tenureAt returns the group that a rule had at a label, as far as it has patterns.
+func (d *Detector) tenureAt(of *rule, label int64) *tenure {
+	for r, g := range d.openTenures {
+		if r == of && g.since <= label && label < g.until {
+			return g
+		}
+	}
+	return &tenure{}
+}
+
+// insert creates versions of a predicate for as much of the time from since up to until
+// as the live ones leave. It returns the last.
+func (a *admission) insert(id identity, since, until int64, create func(since int64) *predicate) *predicate {
+	if a.heads == nil {
+		a.heads = map[identity]*predicate{}
+		for _, p := range a.running(a.track) {
+			a.heads[p.identity()] = p
+		}
+		for _, g := range a.openTenures {
+			if g.whole != nil && !g.whole.parked {
+				a.heads[g.whole.identity()] = g.whole
+			}
+		}
+	}
+	var before, newest *predicate
+	for after := a.heads[id]; since < until; before, after = after, after.successor {
+		if after == nil || since < after.since {
+			newest = create(since)
+			newest.until = min(newest.until, until)
+			a.link(before, newest, after)
+		}
+		if after == nil {
+			break
+		}
+		since = max(since, after.since, after.until)
+	}
+	return newest
+}
+
+// link puts a new version of a predicate between two others, either of which may be nil.
+func (a *admission) link(before, p, after *predicate) {
+	if after != nil {
+		p.successor, p.until = after, min(p.until, after.since)
+		a.endings.note(after)
+		a.endings.recall(p)
+	}
+	if before != nil {
+		before.successor, p.parked = p, true
 		return
 	}
-	next := map[identity]*predicate{}
-	for _, p := range in.running(t) {
-		next[p.identity()] = p
+	if after != nil {
+		a.unlist(after)
+		after.parked = true
 	}
-	in.old = map[identity]*predicate{}
-	slices.SortStableFunc(due, func(a, b arrear) int { return cmp.Compare(b.since, a.since) })
-	for _, a := range due {
-		p := in.create(a.rule, names(a.tracks), a.since)
-		p.until = a.until
-		if later := next[p.identity()]; later != nil {
-			in.unlist(later)
-			p.successor, p.until, later.parked = later, min(p.until, later.since), true
-		} else {
-			in.old[p.identity()] = p
-		}
-		next[p.identity()] = p
-		in.list(p)
-	}
+	a.heads[p.identity()] = p
+	a.list(p)
 }
 
 // running lists the predicates over t that are not parked.

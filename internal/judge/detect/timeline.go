@@ -39,18 +39,53 @@ type timeline struct {
 	// advanced says that there was any progress, and stalled that there was none
 	// since the last patrol.
 	advanced, stalled bool
-	// lastFrom is the from of the newest verdict.
+	// lastFrom is the from of the newest verdict under its name.
 	lastFrom int64
 	// current is the condition of the intervals that are open at time at.
-	current condition
-	fold    *verdict.Verdict
-	tally   tally
+	current   condition
+	contested *contest
+	fold      *verdict.Verdict
+	tally     tally
 }
 
-func (t *timeline) begin(at int64) { t.begun, t.from, t.at, t.lastFrom = true, at, at, at }
+func (t *timeline) begin(at int64) {
+	t.begun, t.from, t.at = true, at, at
+}
+
+// pause passes over the time up to a label, in which the predicate does not exist.
+func (t *timeline) pause(h *hand, to int64) {
+	t.publish(h)
+	t.at = max(t.at, to)
+	t.from = t.at
+}
+
+// contest is a time in which two live processes held one name.
+type contest struct {
+	from, to int64
+	process  string
+}
+
+// contest keeps the time between two labels from being called clear.
+func (t *timeline) contest(process string, from, to int64) {
+	if old := t.contested; old != nil && (!t.begun || old.to > t.at) {
+		from, to = min(from, old.from), max(to, old.to)
+	}
+	t.contested = &contest{from, to, process}
+}
 
 // cover decides the time up to label to.
 func (t *timeline) cover(h *hand, c *condition, measured bool, to int64) {
+	if k := t.contested; k != nil && c.status == verdict.Clear {
+		t.extend(h, c, measured, min(to, k.from))
+		t.extend(h, &condition{status: verdict.Uncertain, reason: verdict.Gap, message: "two live processes are named " + k.process}, false, min(to, k.to))
+		if to >= k.to {
+			t.contested = nil
+		}
+	}
+	t.extend(h, c, measured, to)
+}
+
+func (t *timeline) extend(h *hand, c *condition, measured bool, to int64) {
 	if to <= t.at {
 		return
 	}
@@ -80,7 +115,7 @@ func (t *timeline) publish(h *hand) {
 		fold.To, t.fold = t.at, nil
 		h.emit(fold)
 	}
-	if t.from < t.at && t.span.status != verdict.Violated {
+	if max(t.from, t.lastFrom) < t.at && t.span.status != verdict.Violated {
 		v := t.draft(h, &t.span, t.from)
 		v.To, v.Measured = t.at, t.measured && t.span.status == verdict.Clear
 		h.emit(v)
@@ -93,7 +128,12 @@ func (t *timeline) end(h *hand) {
 	before := len(h.verdicts)
 	t.publish(h)
 	if last := len(h.verdicts) - 1; last < before || h.verdicts[last].Status == verdict.Violated {
-		v := t.draft(h, &condition{}, t.at)
+		// An empty span says nothing new, so doubt stays doubt.
+		stays := condition{}
+		if t.span.status == verdict.Uncertain {
+			stays = t.span
+		}
+		v := t.draft(h, &stays, t.at)
 		v.To = v.From
 		h.emit(v)
 	}

@@ -21,35 +21,37 @@ type via struct {
 
 // postponed locates the intervals of one pair.
 type postponed struct {
-	from, start []uint64
-	label       int64
-	measured    bool
-	deadline    time.Duration
+	from, start       []uint64
+	label             int64
+	measured, partial bool
+	deadline          time.Duration
 }
 
 // referral asks for a pair to be judged again when a relay has saved its events.
 type referral struct {
-	parent *predicate
+	rule   *rule
+	parent *verdict.Predicate
+	tracks []*track.Track
 	relay  string
 	postponed
 }
 
-func (h *hand) postpone(parent *predicate, relay string, cites []cite, measured bool) {
-	item := postponed{label: parent.lastFrom, measured: measured}
+func (h *hand) postpone(parent *predicate, f *finding, cites []cite, measured bool) {
+	item := postponed{label: parent.lastFrom, measured: measured, partial: f.partial}
 	for i := range cites {
 		item.from, item.start = append(item.from, cites[i].from.Pos()), append(item.start, cites[i].start.Pos())
 	}
-	h.turn.referrals = append(h.turn.referrals, referral{parent, relay, item})
+	h.turn.referrals = append(h.turn.referrals, referral{parent.rule, parent.name, parent.body.tracks(), f.via.Process, item})
 }
 
 // refer queues a pair under RULE/via/C. After a change of rules, that waits for the
 // pairs of the version before, which keeps its verdicts in order.
 func (d *Detector) refer(r referral) {
-	parent, name := r.parent, r.parent.name.Rule+"/via/"+r.relay
-	v := d.vias[identify(name, parent.name.Processes)]
-	if before := v; before == nil || before.rule != parent.rule || !slices.Equal(before.name.Processes, parent.name.Processes) {
-		v = &via{of: parent.body.tracks()}
-		d.name(&v.predicate, v, parent.rule, name, parent.name.Processes)
+	parent, name := r.parent, r.parent.Rule+"/via/"+r.relay
+	v := d.vias[identify(name, parent.Processes)]
+	if before := v; before == nil || before.rule != r.rule || !slices.Equal(before.name.Processes, parent.Processes) {
+		v = &via{of: r.tracks}
+		d.name(&v.predicate, v, r.rule, name, parent.Processes)
 		v.begin(math.MinInt64)
 		if before != nil {
 			before.successor, v.parked = &v.predicate, true
@@ -96,6 +98,7 @@ func (v *via) run(h *hand) bool {
 			continue
 		}
 		f := h.judge(v.rule, cites)
+		f.partial = item.partial
 		if v.mustWait(h, &f, item, cites) {
 			return false
 		}

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,7 +14,9 @@ import (
 // process, and reads few of the events.
 type wide struct {
 	predicate
-	members []member
+	members []*member
+	// roster is set if the group has patterns.
+	roster *roster
 	// moment is the earliest label not yet searched for a witness.
 	moment int64
 	// sightings keep a search that goes back for a member from repeating itself.
@@ -52,14 +55,13 @@ func (w *wide) tracks() []*track.Track {
 }
 
 func (w *wide) needs(n *needs) {
-	idle := slices.ContainsFunc(w.members, func(m member) bool { return unseen(m.track) })
-	for i := range w.members {
-		m := &w.members[i]
+	idle := slices.ContainsFunc(w.members, func(m *member) bool { return unseen(m.track) })
+	for m := range w.everyone {
 		if n.position(m.track, max(m.absorbed, 1)-1, 0); w.begun {
 			// The search may go back by one reach, and look back by another.
 			n.label(m.track, w.moment-2*w.rule.reach())
 		} else if m.begun && !idle {
-			n.label(m.track, max(m.first, max(w.mute, math.MinInt64/2)-w.rule.reach()))
+			n.label(m.track, max(m.began, max(w.mute, math.MinInt64/2)-w.rule.reach()))
 		}
 	}
 }
@@ -69,7 +71,7 @@ func (w *wide) backlog() (events uint64) {
 		events = max(events, w.members[i].track.After(w.members[i].hint))
 	}
 	// A hint may be stale, so also require that someone is well ahead.
-	if w.begun && !slices.ContainsFunc(w.members, func(m member) bool { return m.label > w.moment+longestSpan }) {
+	if w.begun && !slices.ContainsFunc(w.members, func(m *member) bool { return m.label > w.moment+longestSpan }) {
 		return 0
 	}
 	return events
@@ -81,13 +83,19 @@ func (w *wide) unjudged() int64 { return w.moment }
 // the label up to which time is to be covered, which is less after a clean end.
 // It also makes the predicate wait for the member that sets the first.
 func (w *wide) horizons(h *hand) (known, covered int64) {
-	known, covered = w.until, w.until
+	known = w.nextChange()
+	covered = known
 	first, furthest := w.mute, int64(math.MinInt64)
-	for i := range w.members {
-		m := &w.members[i]
+	if w.roster != nil {
+		first = w.moment
+	}
+	for _, m := range w.members {
 		label := m.label
-		first, furthest = max(first, m.first), max(furthest, label)
+		first, furthest = max(first, m.began), max(furthest, label)
 		switch {
+		case m.left():
+			furthest = max(furthest, m.until)
+			continue
 		case !m.begun && m.track.Silenced():
 			w.waits[1] = m.track
 			continue
@@ -107,6 +115,11 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		}
 	}
 	known = min(known, furthest+1)
+	if w.awaitsUnknown(h) {
+		// Only time can end this wait, so the patrol must come by.
+		settled := h.settledTo(slices.MinFunc(w.members, func(a, b *member) int { return cmp.Compare(a.label, b.label) }).track)
+		known, w.dozing = min(known, settled), settled < known
+	}
 	if w.waits[1] != nil {
 		w.waivedTo = max(w.waivedTo, known-unseenGrace)
 		w.forget(w.waivedTo)
@@ -119,12 +132,17 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	if !w.begun {
 		w.begin(first)
 		w.moment, w.afresh = first, true
+		if w.roster != nil {
+			w.roster.began = w.at
+		}
 		w.skipExpired(h)
 	}
 	covered = min(covered, known, furthest)
 	for i := range w.members {
-		if m := &w.members[i]; m.track.Silenced() {
+		if m := w.members[i]; m.track.Silenced() && !m.optional {
 			m.waive(h, known, covered)
+		} else if m.silent {
+			w.doubts.raise(m.label, known, doubtGap)
 		}
 	}
 	return known, covered
@@ -155,6 +173,15 @@ func (w *wide) sifted() int64 {
 }
 
 func (w *wide) run(h *hand) bool {
+	for m := range w.everyone {
+		if !m.begun {
+			m.absorb()
+		}
+	}
+	if w.roster != nil && !w.begun && w.gather() {
+		h.turn.regroups = true
+		return false
+	}
 	w.comeBack(h)
 	known, covered := w.horizons(h)
 	if !w.begun {
@@ -177,7 +204,9 @@ func (w *wide) run(h *hand) bool {
 	}
 	if w.waits = waits; min(w.moment, known) >= w.until {
 		h.turn.retires = true
-	} else if covered < known-1 || !slices.ContainsFunc(w.members, func(m member) bool { return !h.ended(m.track) }) {
+	} else if change := w.nextChange(); change < w.until && change <= w.moment {
+		w.part(h)
+	} else if covered < known-1 || !slices.ContainsFunc(w.members, func(m *member) bool { return !h.ended(m.track) }) {
 		w.publish(h)
 	}
 	return false
@@ -191,6 +220,8 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 	if doubt.status == verdict.Uncertain {
 		background, w.current = doubt, condition{}
 	}
+	// A gap of a member that has left ends with no opening, and a witness may outlast it.
+	defer func() { w.resumed = w.resumed || w.roster != nil && doubt.reason == verdict.Gap && w.moment == end }()
 	slack := w.slack.highest(w.moment, end)
 	measured := slack <= w.rule.epsilon/2
 	if doubt.reason == verdict.Skew {
@@ -244,7 +275,7 @@ func (w *wide) outlast(h *hand, end, covered int64, measured bool) {
 		return
 	}
 	for i := range w.members {
-		if m := &w.members[i]; m.seek(h, next-1).OK() && m.opensAt(next) {
+		if m := w.members[i]; m.seek(h, next-1).OK() && m.opensAt(next) {
 			w.current = condition{}
 			return
 		}

@@ -34,8 +34,7 @@ func (m *member) waive(h *hand, known, covered int64) {
 // member was given up on stays a gap, and only a witness that outlasts it counts.
 func (w *wide) comeBack(h *hand) {
 	back, floor, outlasts := w.moment, max(w.mute, w.waivedTo), false
-	for i := range w.members {
-		m := &w.members[i]
+	for _, m := range w.members {
 		if m.ended != 0 && m.absorbed > m.ended {
 			if end := m.labelAt(m.ended - 1); end < w.moment {
 				back, outlasts = min(back, end), outlasts || m.labelAt(m.ended) < floor
@@ -55,8 +54,7 @@ func (w *wide) comeBack(h *hand) {
 	if back = max(back, floor); back < w.moment {
 		// A skew window that the search had come to now lies ahead again.
 		w.window, w.afresh = false, false
-		for i := range w.members {
-			m := &w.members[i]
+		for _, m := range w.members {
 			if m.hint, m.sought = m.track.LastBy(back), back; m.floor > m.hint {
 				m.floor = min(m.oldFloor, m.hint)
 			}
@@ -90,7 +88,7 @@ func (w *wide) foundBefore(cites []cite) bool {
 
 // noteAhead is called before a witness is published, in case it lies past a member's end.
 func (w *wide) noteAhead(h *hand, cites []cite) {
-	if slices.ContainsFunc(w.members, func(m member) bool { return m.ended != 0 && m.label <= w.moment }) {
+	if slices.ContainsFunc(w.members, func(m *member) bool { return m.ended != 0 && m.label <= w.moment }) {
 		h.bridge(&w.predicate, w.moment)
 		w.sightings = append(w.sightings, w.sightingOf(cites))
 	}

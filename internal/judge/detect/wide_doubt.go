@@ -52,7 +52,7 @@ func (w *wide) noteDoubts(prev, e track.At) {
 	from, to := prev.Label(), e.Label()
 	if e.Has(track.Early) {
 		e.EarlyStamps(w.rule.epsilon, func(sender *track.Track, s event.Stamp) {
-			if slices.ContainsFunc(w.members, func(m member) bool { return m.track == sender }) {
+			if slices.ContainsFunc(w.members, func(m *member) bool { return m.track == sender }) {
 				w.doubts.raise(from, to+min(s.Time-e.Point().Time, int64(time.Second)), doubtSkew)
 			}
 		})
@@ -129,7 +129,7 @@ func (w *wide) clip(h *hand) {
 		}
 	}
 	for i := range w.members {
-		if m := &w.members[i]; m.seek(h, w.moment).OK() {
+		if m := w.members[i]; m.seek(h, w.moment).OK() {
 			m.oldFloor, m.floor = m.floor, clip(m.seek(h, w.moment), recovered, m.floor, w.rule.epsilon)
 		}
 	}

@@ -26,7 +26,7 @@ func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) 
 		if k < 0 {
 			i = w.blocker
 		}
-		m := &w.members[i]
+		m := w.members[i]
 		hint := m.hint
 		e := m.lastSatisfying(h, t, slack)
 		if m.hint-hint > longJump && h.work >= h.share {
@@ -53,7 +53,7 @@ func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) 
 func (w *wide) nextCandidate(h *hand, end int64) int64 {
 	var stop track.At
 	for i := range w.members {
-		m := &w.members[i]
+		m := w.members[i]
 		e := m.track.At(m.hint - 1)
 		if e.Has(track.Unknown) || e.Class(&w.rule.matcher) == holds {
 			continue
@@ -95,6 +95,10 @@ func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
 	if f.outcome == apart || w.foundBefore(cites) {
 		return true
 	}
+	f.partial = !w.complete(h)
+	if f.partial && f.outcome == proofPending {
+		f.outcome = possible
+	}
 	if w.waits = [2]*track.Track{}; h.awaits(&w.predicate, &f, cites) {
 		return false
 	}
@@ -135,7 +139,7 @@ func (w *wide) narrow(h *hand, cites []cite) finding {
 		}
 		// Messages order nothing across a restart, so an earlier incarnation may
 		// succeed where this one failed.
-		if c := cites[f.end]; w.giveWay(&c, &w.members[f.end], latest, true) {
+		if c := cites[f.end]; w.giveWay(&c, w.members[f.end], latest, true) {
 			other := slices.Clone(cites)
 			other[f.end] = c
 			if f := w.detour(h, other); f.outcome != apart || h.turn.more {
@@ -143,7 +147,7 @@ func (w *wide) narrow(h *hand, cites []cite) finding {
 				return f
 			}
 		}
-		if !w.giveWay(&cites[f.start], &w.members[f.start], latest, false) {
+		if !w.giveWay(&cites[f.start], w.members[f.start], latest, false) {
 			return f
 		}
 		if len(cites) <= crowd {

@@ -16,8 +16,9 @@ type Offer struct {
 	// store's view.
 	Foreign []byte
 	// Done says that there is a Result. Track is set if the frame was saved.
-	Done  bool
-	Track *Track
+	// Last says that it ended its incarnation.
+	Done, Last bool
+	Track      *Track
 	Result
 }
 
@@ -105,7 +106,7 @@ func (t *Track) add(o *Offer) {
 	info, _ := t.Info()
 	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq
 	if o.Done, o.Result = true, r; r.Status == Saved {
-		o.Track = t
+		o.Track, o.Last = t, t.sealed
 	}
 }
 

@@ -228,7 +228,11 @@ func (m *Machine) setRules(item *entry.Rules) error {
 		m.outcome.Stale = true
 		return nil
 	}
-	next, err := m.compile(*item, m.streams.Processes())
+	var members []string
+	if m.detector != nil {
+		members = m.detector.Members()
+	}
+	next, err := m.compile(*item, members)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,203 @@
+package detect_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+const (
+	// Nobody serves while all are on channel 1.
+	outage   = "epsilon: 5ms\nmax_silence: 10s\nrules:\n  - {name: outage, over: all, processes: ['web-*'], when: p.ch == 1%s}\n"
+	anyPairs = "epsilon: 5ms\nmax_silence: 10s\nrules:\n  - {name: clash, over: pairs, processes: ['db-*'], when: a.ch == b.ch}\n"
+)
+
+// story lists each predicate's joined verdicts, with the predicates in order of their names.
+func (r *rig) story(lines ...string) {
+	r.Helper()
+	var got []string
+	all := r.transcripts()
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		got = append(got, name[strings.Index(name, "["):]+" "+strings.ReplaceAll(all[name], "\n", "; "))
+	}
+	if !slices.Equal(got, lines) {
+		r.Fatalf("verdicts:\n%s\nwant:\n%s", strings.Join(got, "\n"), strings.Join(lines, "\n"))
+	}
+}
+
+func (r *rig) ended() (names []string) {
+	for _, v := range r.verdicts {
+		if v.Ended {
+			names = append(names, fmt.Sprint(v.Processes))
+		}
+	}
+	return names
+}
+
+func TestAnAllRuleWaitsForAMemberThatReportsLate(t *testing.T) {
+	r := newRig(t, fmt.Sprintf(outage, ""))
+	r.send("web-2", 50, ch(1))
+	r.beat(200, "web-2")
+	r.pass(4 * time.Second)
+	r.send("web-1", 0, ch(0))
+	r.beat(200, "web-1")
+	r.pass(8 * time.Second)
+	r.story("[web-1 web-2] outage clear 50-200", "[web-1] outage clear 0-50")
+}
+
+func TestAnAllRuleProvesOnlyWithItsSizePresent(t *testing.T) {
+	for size, want := range map[string]string{"": "possible", ", size: 3": "possible", ", size: 2": "proven"} {
+		r := newRig(t, fmt.Sprintf(outage, size))
+		r.send("web-1", 0, ch(0))
+		r.send("web-2", 0, ch(1))
+		r.pass(6 * time.Second)
+		r.send("web-1", 100, ch(1))
+		r.beat(200, "web-1", "web-2")
+		if prompt := strings.Contains(r.transcript(), want); prompt != (want == "proven") {
+			t.Errorf("with %q, these came at once:\n%s", size, r.transcript())
+		}
+		r.pass(7 * time.Second)
+		r.story("[web-1 web-2] outage clear 0-100; outage " + want + " 100 web-1/2 web-2/1")
+	}
+}
+
+func TestAnAllRuleGoesOnWithoutAMemberThatLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		leave func(*rig)
+		first string
+		from  int
+	}{
+		"last":    {func(r *rig) { r.send("web-0", 100, ends) }, "outage clear 0-100", 100},
+		"retired": {func(r *rig) { r.pass(2 * time.Second); r.Retire("web-0") }, "outage clear 0-100; outage uncertain gap 100-2100", 2100},
+		"silent": {func(r *rig) {
+			for range 4 {
+				r.pass(3 * time.Second)
+				r.beat(100, "web-1", "web-2")
+			}
+			r.beat(200, "web-1", "web-2")
+			r.pass(2 * time.Second)
+		}, "outage clear 0-100; outage uncertain gap 100-10100", 10_100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, fmt.Sprintf(outage, ""))
+			for _, process := range []string{"web-0", "web-1", "web-2"} {
+				r.send(process, 0, ch(0))
+				r.beat(100, process)
+			}
+			c.leave(r)
+			r.send("web-1", 20_000, ch(1))
+			r.send("web-2", 20_000, ch(1))
+			r.beat(21_000, "web-1", "web-2")
+			r.pass(7 * time.Second)
+			r.story("[web-0 web-1 web-2] "+c.first, fmt.Sprintf("[web-1 web-2] outage clear %d-20000; outage possible 20000 web-1/%d web-2/%[2]d", c.from, r.streams["web-1"].Seq-1))
+			if got := r.ended(); !slices.Equal(got, []string{"[web-0 web-1 web-2]"}) {
+				t.Errorf("these ended: %v", got)
+			}
+		})
+	}
+}
+
+func TestAMemberThatReturnsCountsAgain(t *testing.T) {
+	r := newRig(t, fmt.Sprintf(outage, ""))
+	r.send("web-0", 0, ch(0))
+	r.send("web-1", 0, ch(1))
+	r.send("web-0", 100, ends)
+	r.send("web-0", 300, restarted, ch(0))
+	r.beat(400, "web-0", "web-1")
+	r.pass(8 * time.Second)
+	r.story("[web-0 web-1] outage clear 0-100; outage clear 300-400", "[web-1] outage possible 100 web-1/1; outage clear 300-300")
+}
+
+func TestAPairEndsWhenAMemberLeavesAndBeginsWhenItReturns(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		r := newRig(t, anyPairs)
+		r.send("db-1", 0, ch(1))
+		r.send("db-2", 0, ch(2))
+		r.send("db-1", 100, ends)
+		if late {
+			r.send("db-2", 200, ch(3))
+			r.send("db-2", 298, ch(4))
+			if n := r.Report(0).Predicates; n != 0 || len(r.ended()) != 1 {
+				t.Errorf("%d predicates are left, and %v ended", n, r.ended())
+			}
+		}
+		r.send("db-1", 300, restarted, ch(3))
+		if !late {
+			r.send("db-2", 200, ch(3))
+			r.send("db-2", 298, ch(4))
+		}
+		r.beat(400, "db-1", "db-2")
+		r.pass(2 * time.Second)
+		r.story("[db-1 db-2] clash clear 0-100; clash possible 300 db-1/1 db-2/2; clash clear 300-400")
+	}
+}
+
+func TestALateMemberMeetsOneThatHasLeft(t *testing.T) {
+	r := newRig(t, anyPairs)
+	r.send("db-1", 0, ch(1))
+	r.send("db-1", 100, ends)
+	r.pass(time.Minute)
+	r.send("db-2", 50, ch(1))
+	r.beat(200, "db-2")
+	r.story("[db-1 db-2] clash proven 50 db-1/1 db-2/1; clash clear 100-100")
+}
+
+func TestOnlyPresentMembersFillAGroup(t *testing.T) {
+	r := newRig(t, anyPairs)
+	r.send("db-stays", 0, ch(1))
+	for i := range int64(rules.MaxPairGroup + 100) {
+		name := fmt.Sprint("db-", i)
+		for _, ev := range []*event.Event{r.draft(name, 100*i, ch(1)), r.draft(name, 100*i+50, ends), r.draft("db-stays", 100*i+99)} {
+			if got := r.offer(frameOf(ev)); got.Status != track.Saved {
+				t.Fatalf("%s is %v: %v", name, got.Status, got.Err)
+			}
+		}
+		r.settle()
+	}
+	if found, left := strings.Count(r.transcript(), "proven"), r.Report(0).Predicates; found != rules.MaxPairGroup+100 || left > 0 {
+		t.Errorf("%d violations, and %d predicates are left", found, left)
+	}
+}
+
+func TestASilentMemberLeavesItsPairsAndWhatItLaterSaysIsJudged(t *testing.T) {
+	r := newRig(t, anyPairs)
+	r.send("db-1", 0, ch(1))
+	r.send("db-2", 0, ch(2))
+	for at := int64(1000); at <= 13_000; at += 1000 {
+		r.beat(at, "db-2")
+		r.pass(time.Second)
+	}
+	if n := r.Report(0).Predicates; n != 0 || len(r.ended()) != 1 {
+		t.Errorf("%d predicates are left, and %v ended", n, r.ended())
+	}
+	r.send("db-1", 5000, restarted, ch(2))
+	r.send("db-1", 6000, ch(1))
+	r.send("db-1", 12_000, ch(2))
+	r.beat(14_000, "db-1", "db-2")
+	r.pass(2 * time.Second)
+	r.story("[db-1 db-2] clash/via/db-1 proven 5000 db-1/1 db-2/1", "[db-1 db-2] clash uncertain gap 0-10000; clash clear 10000-12000; clash proven 12000 db-1/3 db-2/1")
+}
+
+func TestNothingIsClearWhileTwoProcessesHoldOneName(t *testing.T) {
+	r := started(t, clash)
+	r.beat(100, "a", "b")
+	r.Contest("a", time.Second)
+	r.send("b", 500, ch(1))
+	r.send("b", 600, ch(2))
+	r.beat(2000, "a", "b")
+	if got := r.Contested(); !slices.Equal(got, []string{"a"}) {
+		t.Errorf("contested: %q", got)
+	}
+	r.pass(2 * time.Second)
+	r.expect("clash clear 0-100", "clash uncertain gap 100-500", "clash proven 500 a/1 b/3", "clash uncertain gap 600-1100", "clash clear 1100-2000")
+	if got := r.Contested(); len(got) > 0 {
+		t.Errorf("still contested: %q", got)
+	}
+}
