@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -54,14 +53,6 @@ type checker struct {
 // verdict to emit, which must not keep it. Nothing is folded. Bad input gives a
 // *jsonl.LineError.
 func Run(ctx context.Context, set *rules.Set, trace io.Reader, emit func(*verdict.Verdict)) (Summary, error) {
-	if slices.ContainsFunc(set.Rules, needsNames) {
-		names, again, err := readNames(ctx, trace)
-		if err != nil {
-			return Summary{}, err
-		}
-		defer again.Close()
-		set, trace = withNames(set, names), again
-	}
 	c := newChecker(set, usefulCores(), emit)
 	defer c.history.store.close()
 	for frames, parseErr := range inTimeOrder(blocks(ctx, trace)) {
@@ -93,11 +84,11 @@ func (c *checker) finish(set *rules.Set) error {
 // Frames checks key frames that are already in memory, as Run does a file, except
 // that a process may have no events. It uses one core.
 func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) error {
-	lined, lines, names := make([]frame, len(frames)), make([]int, event.MaxFrameEvents), map[string]bool{}
+	lined, lines := make([]frame, len(frames)), make([]int, event.MaxFrameEvents)
 	for i, f := range frames {
-		lined[i].Frame, names[f.Process] = jsonl.Frame{Frame: f, Lines: lines}, true
+		lined[i].Frame = jsonl.Frame{Frame: f, Lines: lines}
 	}
-	c := newChecker(withNames(set, names), 1, emit)
+	c := newChecker(set, 1, emit)
 	defer c.history.store.close()
 	if err := c.take(lined); err != nil {
 		return err

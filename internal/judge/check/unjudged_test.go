@@ -71,6 +71,9 @@ func TestWhatIsNotJudgedIsUncertain(t *testing.T) {
 		{"and the order is the rule's", allListed, stream("a", 0, 100, true, true) + long + stream("c", 200, 300, true, true), "[c b a] gap from 100ms to 1m0s"},
 		{"only epsilon is shared", listed, stream("a", 0, 100, true, false) + stream("b", 102, 300, true, false),
 			"[a b] violated at 102ms; [a b] gap from 102ms to 300ms"},
+		{"an outage after a member has left", everyone, stream("a", 0, 1000, false, true) + stream("b", 0, 60_000, true, false), "[b] violated at 1s"},
+		{"an outage before one joins", everyone, stream("a", 0, 60_000, true, false) + stream("b", 9000, 60_000, false, false), "[a] violated at 0s"},
+		{"silence after one has left", everyone, stream("a", 0, 1000, false, true) + long + stream("c", 0, 5000, false, false), "[b c] gap from 5s to 1m0s"},
 		{"members follow one another", anyTwo, stream("a", 0, 1000, true, true) + long + stream("c", 5000, 60_000, true, false), ""},
 	} {
 		if got := judge(t, c.rule, c.trace); got != c.want {
