@@ -136,7 +136,7 @@ func (c *condition) eval(a, b event.State, patterns *budget) (bool, error) {
 func shorten(err error) error {
 	const most = 300
 	if text := err.Error(); len(text) > most {
-		return fmt.Errorf("%.*s...", most, text)
+		return fmt.Errorf("%.*s (cut short)", most, text)
 	}
 	return err
 }
