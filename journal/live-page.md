@@ -59,3 +59,8 @@ Topologies have no coordinates.
 | Unfolding a triangular grid | Exact and flat, with the wrapping edges cut at the rim: 0.43 s at 20,000 towers. Tried first, and abandoned if two towers land on one point. |
 
 The charts are a few dozen lines of SVG, which was less than wiring in and embedding a plotting library.
+
+## A change of rules that timed out
+
+A rule over 1,900 names takes a node on one core longer to install than a request waits, so `rules apply` failed after 5 s for a change that applied. A longer wait would only move the limit.
+Ignoring a change to identical rules was the other option, but it would hide a stale `if_version`. The client now names the version that it replaces, which makes a repeat safe, and reads back what is in force.

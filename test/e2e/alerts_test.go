@@ -158,6 +158,36 @@ func TestOlderAlertsHideNoNewViolation(t *testing.T) {
 	receives(t, in, &in.notices, "the new violation", func(n notice) bool { return strings.Contains(n.Annotations["summary"], "a12, b12") })
 }
 
+func TestAlertsResolveWhenAProcessLeavesOrIsRemoved(t *testing.T) {
+	t.Parallel()
+	const pods = "  - {name: pods, over: pairs, processes: [pod-*], when: a.channel == b.channel}\n"
+	in := newInbox(t)
+	cluster := localtest.Start(t, local.Config{
+		Rules: writeFile(t, "rules.yaml", clashRules("[[a, b], [c, d]]")+pods),
+		Args:  []string{"--alertmanager=http://" + alertmanager(t, in), "--alert-repeat=1s", "--alert-hold=1s", "--alert-wait=1s"},
+	})
+	hears := func(status, name, processes string) {
+		t.Helper()
+		receives(t, in, &in.notices, fmt.Sprint(name, " of ", processes, " is ", status), func(n notice) bool {
+			return n.Status == status && n.Labels["alertname"] == name && n.Labels["processes"] == processes
+		})
+	}
+	a, b, stays, leaves := &tower{name: "a"}, &tower{name: "b"}, &tower{name: "pod-1"}, &tower{name: "pod-2"}
+	for _, w := range []*tower{a, b, stays, leaves} {
+		send(t, cluster.Client(), w.takes(0, 7), w.beats(50))
+	}
+	hears("firing", "SkewmonViolated", "pod-1,pod-2")
+	hears("firing", "SkewmonViolated", "a,b")
+	send(t, cluster.Client(), a.beats(3000))
+	hears("firing", "SkewmonWaiting", "b")
+
+	send(t, cluster.Client(), leaves.event(60, `,"last":true`), stays.beats(3000))
+	hears("resolved", "SkewmonViolated", "pod-1,pod-2")
+	run(t, command(t, cluster, "rules", "apply", writeFile(t, "rules.yaml", clashRules("[[c, d]]")+pods)), 0)
+	hears("resolved", "SkewmonViolated", "a,b")
+	hears("resolved", "SkewmonWaiting", "b")
+}
+
 // loneLeader is a cluster that always leads, and saves nothing.
 type loneLeader struct{ apitest.Backend }
 

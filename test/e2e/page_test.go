@@ -210,6 +210,22 @@ func TestPageLeadsFromAnAlertToTheEvidence(t *testing.T) {
 	page.lacks("#verdicts", "proven")
 }
 
+func TestPageDrawsAPatternsPresentMembers(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	const rules = "{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [pod-*], when: a.channel == b.channel}]}"
+	cluster := localtest.Start(t, local.Config{Rules: writeFile(t, "rules.yaml", rules)})
+	pods := []*tower{{name: "pod-1"}, {name: "pod-2"}, {name: "pod-3"}, {name: "other"}}
+	for i, pod := range pods {
+		send(t, cluster.Client(), pod.takes(0, i))
+	}
+	page.do(chromedp.Navigate(cluster.URL()))
+	const drawn = `[...document.querySelector("#names").options].map((option) => option.value)`
+	page.comesTo(drawn, "pod-1,pod-2,pod-3")
+	send(t, cluster.Client(), pods[1].event(50, `,"last":true`), pods[0].beats(3000), pods[2].beats(3000))
+	page.comesTo(drawn, "pod-1,pod-3")
+}
+
 func TestLongNamesAreNeverCutAlike(t *testing.T) {
 	t.Parallel()
 	page := newTab(t)

@@ -123,7 +123,7 @@ func (h *held) running(context.Context, none) ([]string, error) {
 	return slices.DeleteFunc(h.Machine.Running(), func(name string) bool { return layout.Home(name) != h.shard }), nil
 }
 
-// Running lists the processes that have saved events and have not ended.
+// Running lists the processes that have saved events and have not left.
 func (n *Node) Running(ctx context.Context) ([]string, error) { return n.gatherNames(ctx, runningCall) }
 
 // gatherNames returns the sorted union of every shard's answer.

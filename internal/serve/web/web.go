@@ -28,7 +28,7 @@ type Backend interface {
 	api.Backend
 	// Newest searches the verdicts backwards, for a bounded time.
 	Newest(ctx context.Context, search api.Search) (api.Found, error)
-	// Running lists, in order, the processes that have saved events and have not ended.
+	// Running lists, in order, the processes that have saved events and have not left.
 	Running(ctx context.Context) ([]string, error)
 }
 

@@ -18,16 +18,9 @@ func (m *Machine) LastVerdict(filter verdictlog.Filter) (ordinal uint64) {
 	return ordinal
 }
 
-// Running lists the processes whose newest incarnation has not ended.
+// Running lists the processes that have saved events and have not left.
 func (m *Machine) Running() (names []string) {
-	all := m.Processes()
-	m.inspect(func(d *detect.Detector) {
-		for _, name := range all {
-			if info, ok := d.Process(name); ok && !info.Sealed {
-				names = append(names, name)
-			}
-		}
-	})
+	m.inspect(func(d *detect.Detector) { names = d.Members() })
 	return names
 }
 
