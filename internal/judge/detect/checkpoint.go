@@ -341,7 +341,7 @@ func (s *sweep) visit(c *serial.Codec) {
 	c.Bools(&s.window)
 	serial.Ints(c, &s.last)
 	serial.Ints(c, &s.task, &s.redo)
-	serial.Near(c, &s.hold, -1<<63)
+	s.hearsay.visit(c)
 }
 
 func (w *wide) visit(d *Detector, c *serial.Codec) {

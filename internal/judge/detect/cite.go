@@ -122,22 +122,12 @@ func driftedTogether(next, beside track.At, epsilon int64) bool {
 	return then.Pos()+1 == t.After(0) || track.Agree(next.Clock(), then.Clock(), epsilon) != track.Skewed
 }
 
+// arrivesEarly reports whether e received a message from sender more than epsilon before it was sent.
 func arrivesEarly(e track.At, sender *track.Track, epsilon int64) (early bool) {
 	if e.Has(track.Early) {
-		_, early = earlyFrom(e, sender, epsilon)
+		e.EarlyStamps(epsilon, func(s event.Stamp) { early = early || s.Process == sender.Name })
 	}
 	return early
-}
-
-// earlyFrom reports whether e received a message from sender more than epsilon
-// before it was sent, and returns its stamp if so.
-func earlyFrom(e track.At, sender *track.Track, epsilon int64) (sent event.Stamp, early bool) {
-	e.EarlyStamps(epsilon, func(from *track.Track, s event.Stamp) {
-		if from == sender && s.Time > sent.Time {
-			sent, early = s, true
-		}
-	})
-	return sent, early
 }
 
 // followsByClocks says whether an event, read at time and in the given order to

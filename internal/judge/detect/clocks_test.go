@@ -91,9 +91,10 @@ func TestMessageThatArrivesBeforeItWasSent(t *testing.T) {
 		r.send("b", 0, ch(2))
 		r.send("b", 90)
 		r.send("b", 100, heard(r.send("a", 165)))
+		r.send("b", 200, heard(r.send("a", 199)))
 		r.beat(300, "a", "b")
 		r.finish()
-		r.expect("clash clear 0-90", "clash uncertain skew 90-165", "clash clear 165-300")
+		r.expect("clash clear 0-90", "clash uncertain skew 90-200", "clash clear 200-300")
 	})
 }
 

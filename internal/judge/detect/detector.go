@@ -162,6 +162,7 @@ func (d *Detector) add(o *track.Offer) {
 }
 
 func (d *Detector) noteSaved(o *track.Offer) {
+	d.checkOffsets(o.Track)
 	d.welcome(o)
 	d.noteMembership(o)
 	d.pay(o)

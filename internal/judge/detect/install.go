@@ -270,7 +270,7 @@ func (d *Detector) createPair(r *rule, g *tenure, processes []string, from int64
 
 // start enlists a pair that has its name.
 func (p *pair) start(d *Detector, from int64) {
-	p.since, p.mute, p.hold = from, from, math.MinInt64
+	p.since, p.mute = from, from
 	for s, name := range p.name.Processes {
 		p.track[s] = d.store.Track(name)
 		if p.next[s] = p.track[s].Seek(0, from); p.next[s] == p.track[s].Oldest() {

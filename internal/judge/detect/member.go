@@ -20,6 +20,7 @@ type member struct {
 	// sought is the label for which hint was found.
 	sought int64
 	lapse  lapse
+	ear    ear
 	// ended is the position of the next incarnation, if the search may pass this
 	// one's end, or else 0.
 	ended uint64

@@ -1,8 +1,6 @@
 package detect
 
 import (
-	"math"
-
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -30,10 +28,9 @@ type sweep struct {
 	next, floor [2]uint64
 	// last is the side whose event was swept last.
 	last uint8
-	// window says that the latest cell was skewed. A message that arrived early
-	// keeps it so until label hold.
+	// window says that the latest cell was skewed.
 	window bool
-	hold   int64
+	hearsay
 	// task is the matching under way, which has reached position partner of the
 	// other side. redo is a matching to do before the next good cell.
 	task, redo task
@@ -131,7 +128,7 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		p.pause(h, to)
 		covering = false
 	}
-	p.watchWindow(h, c, reason == verdict.Skew, covering)
+	p.watchWindow(h, c, reason == verdict.Skew, covering && to >= p.since)
 	if p.fold != nil && to >= p.fold.To && reason == verdict.None && covering {
 		p.cover(h, &p.current, false, p.fold.To)
 	}
@@ -170,6 +167,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		if start := c.next[1-s].Label() - p.rule.reach(); !c.prev[1-s].OK() && c.next[s].Label() < start {
 			// Nothing long before the other process began can matter.
 			p.moveTo(c, s, p.track[s].Seek(p.next[s], start)-1)
+			p.recalled = false
 		}
 		return s, true
 	}
@@ -214,17 +212,12 @@ func (p *pair) pass(h *hand, c *cursor, s int) {
 	c.prev[s], c.next[s] = e, e.Next()
 	p.next[s]++
 	p.last = uint8(s)
-	if e.Has(track.Stepped) {
-		p.hold = math.MinInt64
-	}
 	if e.Has(track.Stepped) && p.begun && e.Label() < p.at-1 {
 		// The clock had leapt ahead, which looked like idleness. What was published
 		// meanwhile stands.
 		p.mute, p.redo = max(p.mute, p.at), afresh
 	}
-	if e.Has(track.Early) {
-		p.holdForSender(e, c.prev[other], p.track[other])
-	}
+	p.hear(c, s)
 	if !c.next[other].OK() && p.waived(h.watchers, other) {
 		// This time is published, whatever a later incarnation says of it.
 		p.mute, p.redo = max(p.mute, e.Label()), afresh

@@ -1,12 +1,17 @@
 package detect
 
 import (
+	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // doubt says why the next cell cannot be judged, if it cannot.
 func (p *pair) doubt(c *cursor) verdict.Reason {
+	if !p.recalled {
+		p.recallDisputes(c)
+	}
 	var clocks [4]*track.Clock
 	var before, after track.Flags
 	for s := range 2 {
@@ -34,7 +39,7 @@ func (p *pair) doubt(c *cursor) verdict.Reason {
 		}
 	}
 	switch {
-	case c.agreement == track.Skewed || before&track.Bad != 0 || after&(track.Bad|track.Stepped) != 0 || p.begun && p.at < p.hold:
+	case c.agreement == track.Skewed || before&track.Bad != 0 || after&(track.Bad|track.Stepped) != 0 || p.disputes != nil:
 		return verdict.Skew
 	case before&track.Unknown != 0 || after&track.Break != 0:
 		return verdict.Gap
@@ -65,18 +70,81 @@ func (p *pair) watchWindow(h *hand, c *cursor, skewed, covering bool) {
 	}
 }
 
-// holdForSender keeps the window open until the sweep reaches the sending of a
-// message that e received early. swept is the sender's last swept event.
-func (p *pair) holdForSender(e, swept track.At, sender *track.Track) {
-	sent, early := earlyFrom(e, sender, p.rule.epsilon)
-	if swept.OK() {
-		// If the sending is behind us, its clock may since have been put right.
-		pos, saved := sender.Position(sent.Incarnation, sent.Seq)
-		stream, _ := swept.Name()
-		early = early && (!saved || pos > swept.Pos()) && sent.Incarnation >= stream.Incarnation
-		sent.Time -= swept.Clock().Shift
+// hearsay is what a pair's messages have shown of its clocks.
+type hearsay struct {
+	// disputes holds each side's as a receiver, or is nil if neither has one. Copies of
+	// a sweep share it, so it is replaced and never changed.
+	disputes *[2]track.Dispute
+	// recalled says that those among the events that were passed over are included.
+	recalled bool
+}
+
+func (y *hearsay) dispute(s int) (d track.Dispute) {
+	if y.disputes != nil {
+		d = y.disputes[s]
 	}
-	if early {
-		p.hold = max(p.hold, sent.Time)
+	return d
+}
+
+func (y *hearsay) setDispute(s int, d track.Dispute) {
+	switch other := y.dispute(1 - s); {
+	case d == y.dispute(s):
+	case !d.Open() && !other.Open():
+		y.disputes = nil
+	default:
+		y.disputes = new([2]track.Dispute)
+		y.disputes[s], y.disputes[1-s] = d, other
 	}
+}
+
+func (y *hearsay) visit(c *serial.Codec) {
+	if !c.Since(19) {
+		// This was the time for which an early message was remembered.
+		serial.Ints(c, new(int64))
+		return
+	}
+	c.Bools(&y.recalled)
+	serial.Optional(c, &y.disputes, func(d *[2]track.Dispute) {
+		d[0].Visit(c)
+		d[1].Visit(c)
+	})
+}
+
+// recallDisputes takes up those among the events that the pair passed over before it began.
+func (p *pair) recallDisputes(c *cursor) {
+	p.recalled = true
+	for s, t := range p.track {
+		t.Disputes(p.next[s], func(d track.Dispute) {
+			if known := p.dispute(s); d.Sent.Process == p.track[1-s].Name && !known.Open() {
+				p.setDispute(s, d)
+			}
+		})
+		if c.prev[s].OK() {
+			p.hear(c, s)
+		}
+	}
+}
+
+// hear takes in the messages of side s's last swept event.
+func (p *pair) hear(c *cursor, s int) {
+	if e := c.prev[s]; p.disputes != nil || e.Has(track.Early) {
+		p.setDispute(s, followDispute(p.dispute(s), e, p.track[1-s], c.prev[1-s], p.rule.epsilon))
+	}
+}
+
+// followDispute returns what is left of a dispute with a sender, or newly begun, after the
+// receiver's event e. last is the sender's last event by then.
+func followDispute(d track.Dispute, e track.At, sender *track.Track, last track.At, epsilon int64) track.Dispute {
+	if d.Open() && d.SettledBy(e, last, epsilon) {
+		d = track.Dispute{}
+	}
+	e.EarlyStamps(epsilon, func(s event.Stamp) {
+		if s.Process != sender.Name || d.Open() && !d.Before(s) {
+			return
+		}
+		if next := track.DisputeOf(e, s); !next.SettledBy(e, last, epsilon) {
+			d = next
+		}
+	})
+	return d
 }

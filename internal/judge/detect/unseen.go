@@ -38,7 +38,7 @@ func (p *pair) skipExpired(h *hand) {
 		if !first.OK() {
 			continue
 		}
-		p.next[s] = t.Oldest() + 1
+		p.next[s], p.recalled = t.Oldest()+1, false
 		if from, kept := max(first.Label(), p.mute), t.At(t.Oldest()).Label(); from < kept {
 			if !p.begun {
 				p.begin(from)

@@ -187,6 +187,7 @@ func (w *wide) run(h *hand) bool {
 	if !w.begun {
 		return false
 	}
+	known = w.listen(h, known)
 	waits := w.waits
 	for w.moment < known {
 		if h.work >= h.share {

@@ -2,10 +2,8 @@ package detect
 
 import (
 	"slices"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -50,13 +48,6 @@ func (w *wide) slackOf(c *track.Clock) int64 {
 // noteDoubts records what is wrong with the time between two events.
 func (w *wide) noteDoubts(prev, e track.At) {
 	from, to := prev.Label(), e.Label()
-	if e.Has(track.Early) {
-		e.EarlyStamps(w.rule.epsilon, func(sender *track.Track, s event.Stamp) {
-			if slices.ContainsFunc(w.members, func(m *member) bool { return m.track == sender }) {
-				w.doubts.raise(from, to+min(s.Time-e.Point().Time, int64(time.Second)), doubtSkew)
-			}
-		})
-	}
 	switch {
 	case prev.Has(track.Bad) || e.Has(track.Bad|track.Stepped):
 		w.doubts.raise(from, max(to, from+1), doubtSkew)

@@ -34,6 +34,10 @@ func (a *arrivals) ceiling(arrived, epsilon int64) int64 {
 // leap returns how far the clock has leapt, or 0. gap is the time since its previous reading.
 func (a *arrivals) leap(reading, gap, arrived, epsilon int64) int64 {
 	ceiling, least := a.ceiling(arrived, epsilon), leastLeap(epsilon)
+	if a.last == 0 && gap > least && reading-gap <= arrived+least && reading > arrived+least {
+		// The first frame itself leaps past its arrival.
+		return gap
+	}
 	if reading <= ceiling {
 		return 0
 	}

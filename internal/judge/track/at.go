@@ -96,11 +96,11 @@ func (e At) Peak(start uint64) int64 {
 
 // EarlyStamps calls visit for each stamp that e received more than epsilon
 // before it was sent.
-func (e At) EarlyStamps(epsilon int64, visit func(sender *Track, s event.Stamp)) {
+func (e At) EarlyStamps(epsilon int64, visit func(event.Stamp)) {
 	c := e.Chunk
 	for _, l := range c.linksOf(e.Index) {
 		if l.Full > 0 && c.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon {
-			visit(c.sender(l), c.table.Stamp(l))
+			visit(c.table.Stamp(l))
 		}
 	}
 }

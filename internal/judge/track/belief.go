@@ -73,7 +73,7 @@ func (b *belief) measure(r event.Range, epsilon int64) {
 	fine := width <= epsilon/2
 	asUsual := width <= max(epsilon, b.usual.Width()+max(epsilon/2, b.usual.Width()/4))
 	switch {
-	case fine && abs(r.Mid()) <= epsilon:
+	case fine && abs(r.Mid()) <= epsilon, narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2:
 		b.acquit()
 	case fine:
 		b.guessed = false

@@ -80,7 +80,19 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.marks, func(m *mark) {
 		serial.Ints(c, &m.from, &m.to)
 		serial.Ints(c, &m.label)
-		c.Bools(&m.bad, &m.flat)
+		c.Bools(&m.bad, &m.flat, &m.belied)
 		serial.Optional(c, &m.then, func(then *Clock) { then.visit(c, &Clock{}, 0) })
+	})
+	if !c.Since(19) {
+		t.checked = t.count
+		return
+	}
+	serial.Ints(c, &t.calm, &t.checked)
+	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })
+	serial.Slice(c, &t.unchecked, func(u *unchecked) {
+		c.String(&u.sender)
+		if serial.Ints(c, &u.pos); c.Reading() {
+			t.store.listAwaited(u.sender, t)
+		}
 	})
 }

@@ -27,6 +27,8 @@ const (
 	Dips
 	// Early says that a message arrived more than epsilon before it was sent.
 	Early
+	// Belied says that a message has contradicted the process's reported offsets.
+	Belied
 
 	// odd events need a closer look than their time and state.
 	odd = Break | Unknown | Bad | Stepped | Dips | Early

@@ -25,7 +25,9 @@ type Clock struct {
 	Astray, sharp bool
 	// recalls says that earlier evidence tells more than the bounds, and puts it in known.
 	recalls bool
-	bounds  [event.MaxBounds + 1]event.Bound
+	// belied says that some of its events are Belied.
+	belied bool
+	bounds [event.MaxBounds + 1]event.Bound
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range
@@ -48,10 +50,13 @@ func (c *Clock) Sharp() bool { return c.sharp }
 func (c *Clock) Bounded() bool { return c.n > 0 }
 
 // Sure reports whether the clock has a primary bound that certainly holds.
-func (c *Clock) Sure() bool { return c.Bounded() && !c.Carried }
+func (c *Clock) Sure() bool { return c.trusted() && !c.Carried }
+
+// trusted reports whether the clock has a primary bound that nothing contradicts.
+func (c *Clock) trusted() bool { return c.measured > 0 || c.n > 0 && !c.belied }
 
 // Primary returns the bound that other clocks are most likely to share, if any.
-func (c *Clock) Primary() (event.Bound, bool) { return c.bounds[0], c.n > 0 }
+func (c *Clock) Primary() (event.Bound, bool) { return c.bounds[0], c.trusted() }
 
 // Measured reports whether the clock has bounds from the traffic.
 func (c *Clock) Measured() bool { return c.measured > 0 }
@@ -66,7 +71,7 @@ func (c *Clock) Coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.W
 func (c *Clock) Vague(epsilon int64) bool { return c.Carried || c.Coarse(epsilon) }
 
 // vouched reports whether bounds put the clock's labels within epsilon of the truth.
-func (c *Clock) vouched(epsilon int64) bool { return c.Bounded() && narrow(c.Spread, epsilon) }
+func (c *Clock) vouched(epsilon int64) bool { return c.trusted() && narrow(c.Spread, epsilon) }
 
 // Fine reports whether some measurement is narrow enough to confirm epsilon. Only
 // then can a pair that fails the epsilon test leave its time in doubt.
@@ -157,6 +162,16 @@ func reportsHold(a, b *Clock) bool {
 
 func narrow(r event.Range, epsilon int64) bool { return uint64(r.Width()) <= uint64(epsilon) }
 
+// hedged reports whether the clock has only a useless offset.
+func (c *Clock) hedged(epsilon int64) bool {
+	return c.measured == 0 && c.n > 0 && useless(c.bounds[0].Range, epsilon)
+}
+
+// useless reports whether a reported offset cannot put its clock within epsilon of any other.
+func useless(r event.Range, epsilon int64) bool {
+	return !narrow(r, epsilon) && (r.Hi > epsilon || r.Lo < -epsilon)
+}
+
 // confirms reports whether a range for two clocks' difference rules out skew.
 func confirms(r event.Range, epsilon int64) bool {
 	return -epsilon <= r.Lo && r.Hi <= epsilon && narrow(r, epsilon)
@@ -193,6 +208,9 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 			return Skewed
 		}
 	}
+	if a.hedged(epsilon) || b.hedged(epsilon) {
+		return Skewed
+	}
 	r, shared := between(a, b, epsilon)
 	tells := narrow(r, epsilon) && !a.Carried && !b.Carried
 	if tells && (shared || !aReports || !bReports) {
@@ -205,7 +223,7 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		return Confirmed
 	case inDoubt(a, b, epsilon):
 		return Skewed
-	case reportsHold(a, b) && !a.Carried && !b.Carried:
+	case reportsHold(a, b) && !a.Carried && !b.Carried && !a.belied && !b.belied:
 		return Confirmed
 	}
 	return Declared
@@ -259,7 +277,7 @@ func Compare(x, y At) Order {
 	}
 	for i := range a.bounds[:a.n] {
 		j := b.find(a.bounds[i].Ref, i)
-		if j < 0 || i == int(a.measured) && i > 0 && !reportsHold(a, b) {
+		if j < 0 || i == int(a.measured) && (x.Has(Belied) || y.Has(Belied) || i > 0 && !reportsHold(a, b)) {
 			continue
 		}
 		switch d := difference(a.bounds[i].Range, b.bounds[j].Range); {

@@ -17,6 +17,12 @@ type doubts struct {
 	// leaps are the long forward jumps between events, each shorter than the
 	// one before.
 	leaps []leap
+	// feuds sum up the messages that arrived early, of which none did from position calm on.
+	feuds []feud
+	calm  uint64
+	// Messages have been checked against reported offsets up to position checked, but for unchecked.
+	checked   uint64
+	unchecked []unchecked
 }
 
 type heldFrame struct {
@@ -28,8 +34,8 @@ type heldFrame struct {
 
 // mark amends the events from one position up to another.
 type mark struct {
-	from, to uint64
-	bad      bool
+	from, to    uint64
+	bad, belied bool
 	// flat says that their labels were in the future, and are all now label.
 	flat  bool
 	label int64
@@ -157,11 +163,31 @@ func (m *mark) apply(c *Chunk) {
 			e.Point().Flags |= Bad
 			c.plain = max(c.plain, e.Index+1)
 		}
+		if m.belied {
+			e.Point().Flags |= Belied
+			e.Clock().belied, c.Outline.shared = true, c.Outline.shared && e.Clock().Measured()
+		}
 		if m.flat {
 			e.Point().Label = m.label
 		}
 		if m.then != nil {
 			e.Clock().then, c.Outline.plain = m.then, false
 		}
+	}
+}
+
+// expireDoubts forgets what concerns only events that have expired.
+func (t *Track) expireDoubts() {
+	t.marks = slices.DeleteFunc(t.marks, func(m mark) bool { return m.to < t.floor && t.floor-m.to > 2*maxChunkEvents })
+	t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return f.answered < t.floor })
+	t.expireUnchecked()
+}
+
+// follow takes in a chunk's new events, from index from on, once they are labelled.
+func (t *Track) follow(c *Chunk, from int, reports, restarts bool) {
+	t.followFeuds(c, from)
+	t.extendMarks(c, restarts)
+	if !reports && t.checked == t.count {
+		t.checked = c.base + uint64(len(c.Points))
 	}
 }

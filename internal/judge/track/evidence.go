@@ -59,7 +59,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	if arrived == 0 {
 		return false
 	}
-	if by := w.arrivals.leap(p.Time-w.unmeasuredShift(epsilon), gap, arrived, epsilon); by != 0 {
+	if by := w.arrivals.leap(p.Time-w.unmeasuredShift(p.Time, epsilon), gap, arrived, epsilon); by != 0 {
 		w.takeStep(p, by, true, epsilon)
 		return true
 	}
@@ -87,8 +87,9 @@ func (w *writer) reported() (event.Range, bool) {
 }
 
 // unmeasuredShift is the correction of a reading that comes with no measurement.
-func (w *writer) unmeasuredShift(epsilon int64) int64 {
+func (w *writer) unmeasuredShift(reading, epsilon int64) int64 {
 	r, reports := w.reported()
+	gap := clampOffset(reading - w.high)
 	switch {
 	case !reports && w.knows:
 		return w.shift
@@ -99,8 +100,12 @@ func (w *writer) unmeasuredShift(epsilon int64) int64 {
 	case narrow(r, epsilon):
 		return r.Mid()
 	}
-	// It may be where it was, or have been set right. The earlier label is the safe one.
-	return min(max(w.shift, 0, r.Lo), r.Hi)
+	// It may be where it was, have been set right, or have leapt. The earlier label is the safe one.
+	shift := min(max(w.shift, 0, r.Lo), r.Hi)
+	if leap := w.shift + gap; w.begun && useless(r, epsilon) && gap >= (r.Hi-w.shift)/2 {
+		shift = min(max(shift, leap), r.Hi)
+	}
+	return shift
 }
 
 func clampOffset(offset int64) int64 { return min(max(offset, -event.MaxTime/2), event.MaxTime/2) }
@@ -127,7 +132,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 		if clock.Spread = clock.bounds[0].Range; w.reports && !w.stale {
 			w.measure(clock.Spread, epsilon)
 		}
-		clock.Shift = w.unmeasuredShift(epsilon)
+		clock.Shift = w.unmeasuredShift(p.Time, epsilon)
 	}
 	w.shift = clock.Shift
 	w.describe(clock, epsilon)
@@ -173,7 +178,7 @@ func (w *writer) moveAnchor(clock *Clock, epsilon int64) (jumped bool) {
 		r, _ := between(clock, &w.anchor, epsilon)
 		jumped = beyond(r, epsilon)
 	}
-	if jumped || w.anchor.n == 0 || !clock.Coarse(epsilon) || clock.Spread.Width() < w.anchor.Spread.Width() {
+	if jumped || w.anchor.n == 0 || !clock.Coarse(epsilon) || !clock.recalls || clock.Spread.Width() < w.anchor.Spread.Width() {
 		w.anchor = *clock
 	}
 	return jumped

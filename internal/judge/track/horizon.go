@@ -12,7 +12,7 @@ type Horizon struct {
 // HorizonOf returns the horizon of one event. Its bounds count only if refute.
 func HorizonOf(x At, epsilon int64, refute bool) Horizon {
 	c, t := x.Clock(), x.Point().Time
-	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.n > 0, c.Fine(epsilon), epsilon}
+	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.trusted(), c.Fine(epsilon), epsilon}
 }
 
 // Past reports whether e and every earlier event of its process are too early
@@ -26,7 +26,7 @@ func (h *Horizon) Past(e At) bool {
 		return true
 	}
 	c := e.Clock()
-	return h.refutes && c.n > 0 && c.bounds[0].Ref == h.ref && max(p.Time-c.bounds[0].Lo, c.earlier) < h.earliest
+	return h.refutes && c.trusted() && c.bounds[0].Ref == h.ref && max(p.Time-c.bounds[0].Lo, c.earlier) < h.earliest
 }
 
 // Overhang is how much later than e, at its latest, an earlier event of its

@@ -21,7 +21,7 @@ type Hull struct {
 func HullOf(c *Clock) Hull {
 	first := &c.bounds[0]
 	return Hull{
-		Range: first.Range, ref: first.Ref, shared: c.n > 0,
+		Range: first.Range, ref: first.Ref, shared: c.trusted(),
 		plain: c.n == c.measured && c.then == nil, none: c.n == 0 && !c.recalls && !c.Astray,
 	}
 }

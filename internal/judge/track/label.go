@@ -71,7 +71,8 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 			note, notes = notes[0], notes[1:]
 		}
 		changed = w.weigh(e, &note, arrived, epsilon, live) || changed
-		if changed {
+		// Under a hedge, any reading may be a leap.
+		if changed || clock.hedged(epsilon) {
 			clock = w.appendClock(c, p, &f.Measured, epsilon)
 			if w.moveAnchor(clock, epsilon) {
 				p.Flags |= Stepped
@@ -91,13 +92,13 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		w.placeInInterval(p, i)
 		c.Outline.addPoint(p, clock)
 		if rec.Facts&event.HasFull != 0 {
-			e.EarlyStamps(epsilon, func(*Track, event.Stamp) { p.Flags |= Early })
+			e.EarlyStamps(epsilon, func(event.Stamp) { p.Flags |= Early })
 		}
 		if p.Flags&odd != 0 {
 			c.plain = i + 1
 		}
 		w.latest = max(w.latest, p.Time-clock.bounds[0].Lo)
-		if !w.behind && !w.lost {
+		if !w.behind && !w.lost && !clock.hedged(epsilon) {
 			end := min(uint64(len(c.Points)), epsilonUntil-c.base)
 			i = w.labelUsual(c, i, records[i+1-from:int(end)-from], clock, w.arrivals.ceiling(arrived, epsilon))
 		}

@@ -22,6 +22,8 @@ type Store struct {
 	history  History
 	byName   map[string]*Track
 	byID     []*Track
+	// awaited lists, by a sender's name, the tracks that have unchecked messages of it.
+	awaited  map[string][]*Track
 	now      time.Duration
 	finished bool
 	failure  atomic.Pointer[historyError]

@@ -264,7 +264,7 @@ func firstAfter(points []Point, label int64) int {
 // Expire forgets the events before pos, which must not include the newest.
 func (t *Track) Expire(pos uint64) {
 	t.floor = max(t.floor, pos)
-	t.marks = slices.DeleteFunc(t.marks, func(m mark) bool { return m.to+2*maxChunkEvents < t.floor })
+	t.expireDoubts()
 	for len(t.runs) > 1 && t.runs[1].pos <= t.floor {
 		t.runs = t.runs[1:]
 	}

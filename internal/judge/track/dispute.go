@@ -1,0 +1,151 @@
+package track
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Dispute is a message that arrived more than epsilon before it was sent. It shows that one
+// of two clocks is wrong, and not which, so it concerns only the predicates that have both.
+type Dispute struct {
+	// Sent is the stamp, and received the position of the event that has it.
+	Sent     event.Stamp
+	received uint64
+	// lead is how early it was.
+	lead int64
+}
+
+// DisputeOf returns the dispute that e begins with one of its EarlyStamps.
+func DisputeOf(e At, early event.Stamp) Dispute { return Dispute{early, e.Pos(), early.Time - e.Point().Time} }
+
+// Open reports whether d is a dispute, and not the zero value.
+func (d *Dispute) Open() bool { return d.Sent.Full }
+
+// Before reports whether the disputed message was sent before another of the same process.
+func (d *Dispute) Before(s event.Stamp) bool {
+	return d.Sent.Incarnation < s.Incarnation || d.Sent.Incarnation == s.Incarnation && d.Sent.Seq < s.Seq
+}
+
+// answeredBy reports whether e received a later message from the same process, and not early.
+// The SDK leaves the time out of a stamp only if it is not.
+func (d *Dispute) answeredBy(e At, epsilon int64) bool {
+	c := e.Chunk
+	for _, l := range c.linksOf(e.Index) {
+		if c.table.Peers[l.Peer].Process != d.Sent.Process {
+			continue
+		}
+		if s := c.table.Stamp(l); d.Before(s) && (!s.Full || s.Time-e.Point().Time <= epsilon) {
+			return true
+		}
+	}
+	return false
+}
+
+// SettledBy reports whether the dispute ends with the receiver's event e. sender is
+// the other process's last event by then, if it has one.
+func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
+	// A clock that was known to be wrong explains the message, and stays in doubt by itself.
+	received := e.Track().At(d.received)
+	if d.answeredBy(e, epsilon) || received.OK() && received.Has(Bad) {
+		return true
+	}
+	if !sender.OK() {
+		return false
+	}
+	if e.Pos() > d.received && d.measuredAway(e.Clock(), sender.Clock(), epsilon) {
+		return true
+	}
+	pos, saved := sender.Track().Position(d.Sent.Incarnation, d.Sent.Seq)
+	if !saved || pos > sender.Pos() {
+		return false
+	}
+	// Offsets count only from here on, when those that the message contradicts are Belied.
+	confirmed := !e.Has(Belied) && !sender.Has(Belied) && Agree(e.Clock(), sender.Clock(), epsilon) == Confirmed
+	sent := sender.Track().At(pos)
+	if confirmed && e.Pos() > d.received {
+		return true
+	}
+	return sent.OK() && received.OK() && (sent.Has(Bad) || Agree(sent.Clock(), received.Clock(), epsilon) == Skewed ||
+		contradicts(event.Reading{Time: d.Sent.Time, HLC: d.Sent.HLC}, sent))
+}
+
+// measuredAway reports whether measurements confirm epsilon or, on a slow network, rule
+// out even half of the skew that the message showed.
+func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
+	r, shared := between(a, b, epsilon)
+	if !shared || a.Carried || b.Carried {
+		return false
+	}
+	return narrow(r, epsilon) && abs(r.Mid()) <= epsilon || max(-r.Lo, r.Hi) < d.lead/2
+}
+
+// Visit saves or restores the dispute.
+func (d *Dispute) Visit(c *serial.Codec) {
+	if c.Bools(&d.Sent.Full); d.Sent.Full {
+		c.String(&d.Sent.Process)
+		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received)
+		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
+	}
+}
+
+// feud sums up a process's disputes with one sender, for a predicate that starts among them.
+type feud struct {
+	// newest begins the latest run of early messages, which a message at position answered ended.
+	oldest, newest Dispute
+	answered       uint64
+}
+
+const unanswered = math.MaxUint64
+
+// followFeuds takes in the new events of a chunk, from index from on.
+func (t *Track) followFeuds(c *Chunk, from int) {
+	if c.plain <= from && !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.answered == unanswered }) {
+		return
+	}
+	for e := (At{c, from}); e.Index < len(c.Points); e.Index++ {
+		epsilon := e.Epsilon()
+		for i := range t.feuds {
+			if f := &t.feuds[i]; f.answered == unanswered && f.newest.answeredBy(e, epsilon) {
+				f.answered = e.Pos()
+			}
+		}
+		if e.Has(Early) {
+			t.calm = e.Pos() + 1
+			e.EarlyStamps(epsilon, func(s event.Stamp) { t.noteDispute(DisputeOf(e, s)) })
+		}
+	}
+}
+
+func (t *Track) noteDispute(d Dispute) {
+	i := slices.IndexFunc(t.feuds, func(f feud) bool { return f.oldest.Sent.Process == d.Sent.Process })
+	if i < 0 {
+		t.feuds = append(t.feuds, feud{d, d, unanswered})
+	} else if f := &t.feuds[i]; f.answered != unanswered {
+		f.newest, f.answered = d, unanswered
+	}
+}
+
+// Disputes yields those that no message is known to have ended before a position.
+func (t *Track) Disputes(pos uint64, yield func(Dispute)) {
+	for i := range t.feuds {
+		switch f := &t.feuds[i]; {
+		case f.answered < pos:
+		case f.newest.received < pos:
+			yield(f.newest)
+		case f.oldest.received < pos:
+			yield(f.oldest)
+		}
+	}
+}
+
+// Calm reports whether no message has arrived early from a position on.
+func (t *Track) Calm(pos uint64) bool { return pos >= t.calm }
+
+func (f *feud) visit(c *serial.Codec) {
+	f.oldest.Visit(c)
+	f.newest.Visit(c)
+	serial.Ints(c, &f.answered)
+}

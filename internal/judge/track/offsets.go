@@ -1,0 +1,154 @@
+package track
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// A reported offset is only a claim, so messages are checked against it. If two processes'
+// offsets have a message arrive before it left, both are Belied for the rest of their
+// incarnations. No later message can clear them, since it may only have been slow.
+
+// unchecked says that a process's messages from one sender wait, from a position on, for
+// the sender's events to be saved.
+type unchecked struct {
+	sender string
+	pos    uint64
+}
+
+// A stamp that comes without its time is checked at every checkEvery events. The SDK
+// sends millions of those, and a false offset lasts.
+const checkEvery = 16
+
+// CheckOffsets checks the messages that a process's new events have received or sent.
+// It calls belied for each process whose offsets it newly finds contradicted.
+func (s *Store) CheckOffsets(t *Track, belied func(from At)) {
+	if t.checked < t.count {
+		from := t.checked
+		t.checked = t.count
+		t.checkMessages(from, "", belied)
+	}
+	if len(s.awaited) == 0 {
+		return
+	}
+	receivers := s.awaited[t.Name]
+	delete(s.awaited, t.Name)
+	for _, r := range receivers {
+		if i := r.uncheckedOf(t.Name); i >= 0 {
+			from := r.unchecked[i].pos
+			r.unchecked = slices.Delete(r.unchecked, i, i+1)
+			r.checkMessages(from, t.Name, belied)
+		}
+	}
+}
+
+func (t *Track) uncheckedOf(sender string) int {
+	return slices.IndexFunc(t.unchecked, func(u unchecked) bool { return u.sender == sender })
+}
+
+// checkMessages checks those received from a position on, from one sender or from all.
+func (t *Track) checkMessages(from uint64, only string, belied func(At)) {
+	for pos := max(from, t.floor); pos < t.checked; pos++ {
+		e := t.At(pos)
+		if _, reports := e.Clock().Reported(); !reports {
+			continue
+		}
+		for _, l := range e.Chunk.linksOf(e.Index) {
+			name := e.Chunk.table.Peers[l.Peer].Process
+			if l.Full == 0 && e.Seq()%checkEvery != 0 || only != "" && name != only || t.uncheckedOf(name) >= 0 {
+				continue
+			}
+			if !e.checkMessage(l, belied) {
+				t.await(unchecked{name, pos})
+				if only != "" {
+					return
+				}
+			}
+		}
+	}
+}
+
+// checkMessage reports false if the sending may yet be saved.
+func (e At) checkMessage(l event.Link, belied func(At)) bool {
+	sender, stamp := e.Chunk.sender(l), e.Chunk.table.Stamp(l)
+	if sender == nil {
+		return false
+	}
+	pos, saved := sender.Position(stamp.Incarnation, stamp.Seq)
+	if !saved {
+		return !sender.Awaits(stamp)
+	}
+	sent := sender.At(pos)
+	if !sent.OK() {
+		return true
+	}
+	theirs, _ := sent.Clock().Reported()
+	own, _ := e.Clock().Reported()
+	if sent.Point().Time-e.Point().Time <= theirs.Hi-own.Lo || !reportsHold(sent.Clock(), e.Clock()) {
+		return true
+	}
+	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.
+	if !sent.Has(Bad) && !e.Has(Bad) && Agree(sent.Clock(), e.Clock(), e.Epsilon()) != Skewed {
+		sent.belie(belied)
+		e.belie(belied)
+	}
+	return true
+}
+
+func (t *Track) await(u unchecked) {
+	t.unchecked = append(t.unchecked, u)
+	t.store.listAwaited(u.sender, t)
+}
+
+// listAwaited keeps receivers in order, so that a store that was restored checks them alike.
+func (s *Store) listAwaited(sender string, receiver *Track) {
+	if s.awaited == nil {
+		s.awaited = map[string][]*Track{}
+	}
+	i, _ := slices.BinarySearchFunc(s.awaited[sender], receiver, func(a, b *Track) int { return strings.Compare(a.Name, b.Name) })
+	s.awaited[sender] = slices.Insert(s.awaited[sender], i, receiver)
+}
+
+// expireUnchecked stops waiting to check messages that have expired.
+func (t *Track) expireUnchecked() {
+	t.unchecked = slices.DeleteFunc(t.unchecked, func(u unchecked) bool {
+		if u.pos >= t.floor {
+			return false
+		}
+		awaited := t.store.awaited
+		if awaited[u.sender] = slices.DeleteFunc(awaited[u.sender], func(r *Track) bool { return r == t }); len(awaited[u.sender]) == 0 {
+			delete(awaited, u.sender)
+		}
+		return true
+	})
+}
+
+const toTheEnd = math.MaxUint64
+
+func (e At) belie(belied func(At)) {
+	if e.Has(Belied) {
+		return
+	}
+	t := e.Track()
+	m := mark{from: e.Pos(), to: toTheEnd, belied: true}
+	if i := slices.IndexFunc(t.runs, func(r run) bool { return r.incarnation > e.Chunk.incarnation }); i >= 0 {
+		m.to = t.runs[i].pos
+	}
+	t.amend(m)
+	belied(e)
+}
+
+// extendMarks applies the marks that have no end yet to a chunk's new events, or ends
+// them if these begin another incarnation.
+func (t *Track) extendMarks(c *Chunk, restarts bool) {
+	for i := range t.marks {
+		if m := &t.marks[i]; m.to == toTheEnd && restarts {
+			m.to = c.base
+		} else if m.to == toTheEnd {
+			m.apply(c)
+		}
+	}
+}
