@@ -28,11 +28,33 @@ type audit struct {
 	skewed bool
 	// slack is how far a label may lie from the reading that it stands for.
 	slack int64
+	// since and until limit the time that has this epsilon.
+	since, until int64
 }
 
 // Audit lists what is wrong with the verdicts published for the whole
 // execution. With late set, relays may have been saved after the wait for them.
 func (x *Execution) Audit(verdicts []verdict.Verdict, late bool) []Finding {
+	var findings []Finding
+	for i, era := range x.Eras {
+		since, until := int64(math.MinInt64), int64(math.MaxInt64)
+		if i > 0 {
+			since = era.Since
+		}
+		if i+1 < len(x.Eras) {
+			until = x.Eras[i+1].Since
+		}
+		own := slices.DeleteFunc(slices.Clone(verdicts), func(v verdict.Verdict) bool { return v.From < since || v.From >= until })
+		judged := *x
+		judged.epsilon = era.Epsilon
+		if len(own) > 0 || since < x.Events[len(x.Events)-1].True {
+			findings = append(findings, judged.auditEra(own, late, since, until)...)
+		}
+	}
+	return findings
+}
+
+func (x *Execution) auditEra(verdicts []verdict.Verdict, late bool, since, until int64) []Finding {
 	byPredicate := map[string][]verdict.Verdict{}
 	for _, v := range verdicts {
 		key := predicateKey(v.Rule, v.Processes)
@@ -40,10 +62,10 @@ func (x *Execution) Audit(verdicts []verdict.Verdict, late bool) []Finding {
 	}
 	var findings []Finding
 	for _, p := range x.predicates {
-		a := audit{Execution: x, predicate: p, verdicts: byPredicate[p.key()], late: late}
+		a := audit{Execution: x, predicate: p, verdicts: byPredicate[p.key()], late: late, since: since, until: until}
 		a.skewed = x.Coarse || x.BadClock && slices.Contains(p.processes, name(0))
-		if x.Bounds != NoBounds || x.Unsteady {
-			a.slack = Epsilon
+		if x.Bounds != NoBounds || x.Unsteady || x.Change == Midway {
+			a.slack = x.epsilon
 		}
 		a.run()
 		findings = append(findings, a.findings...)
@@ -62,14 +84,24 @@ func (a *audit) failf(kind, format string, args ...any) {
 func (a *audit) run() {
 	a.checkOrder()
 	candidates := a.candidates(a.predicate)
+	if a.Fault == Boasts {
+		// Until a message shows it, a false offset has its way, and honest partners then lose theirs.
+		a.checkBoasts(candidates)
+		return
+	}
 	reported := a.checkReports(candidates)
 	a.checkClearSpans(candidates)
 	if a.skewed {
 		a.checkBadWindow()
+		a.checkRecovery()
+		if a.Fault == Offside {
+			a.checkDisputes()
+		}
 		return
 	}
 	for _, c := range candidates {
-		if c.violation == yes && !a.wide() && !reported[c.key()] {
+		inEra := c.latestStart < a.until && max(c.latestStart, c.earliestEnd) > a.since
+		if c.violation == yes && inEra && !a.wide() && !reported[c.key()] {
 			a.failf("missed", "%s", c.key())
 		}
 	}
@@ -84,7 +116,7 @@ func (a *audit) checkOrder() {
 			a.failf("order", "%s follows from=%s", Describe(v), show(latest[v.Rule]))
 		}
 		latest[v.Rule] = v.From
-		if v.Status != verdict.Violated && v.To < v.From || v.Folded || int64(v.Epsilon) != Epsilon {
+		if v.Status != verdict.Violated && v.To < v.From || v.Folded || int64(v.Epsilon) != a.epsilon || v.To > a.until {
 			a.failf("malformed", "%s", Describe(v))
 		}
 	}
@@ -154,7 +186,9 @@ func (a *audit) checkCertainty(v verdict.Verdict, c *candidate) {
 func (a *audit) checkCitation(v verdict.Verdict, c *candidate) {
 	for i, cited := range v.Intervals {
 		own := c.intervals[slices.Index(a.processes, cited.Process)]
-		if cited.Process != v.Processes[i] || cited.Start != own.start() || !cited.Open && cited.End != own.end() || !cited.State.Equal(own.open().State) {
+		// Readings from the time of a wider epsilon may be bad ones by this.
+		whole, clipped := !cited.Open && own.end() < a.until, own.start() < cited.Start && cited.Start < a.since
+		if cited.Process != v.Processes[i] || cited.Start != own.start() && !clipped || whole && cited.End != own.end() || !cited.State.Equal(own.open().State) {
 			a.failf("misquoted", "%s gives %s as %s to %s", Describe(v), cited.Process, show(cited.Start), show(cited.End))
 		}
 	}
@@ -162,7 +196,7 @@ func (a *audit) checkCitation(v verdict.Verdict, c *candidate) {
 	raised := a.Ends && a.Sealed && v.From <= c.latestStart+Epsilon && slices.ContainsFunc(a.verdicts, func(o verdict.Verdict) bool {
 		return o.From == v.From && Cited(o) != Cited(v)
 	})
-	if v.From < c.latestStart-a.slack || v.From > c.latestStart+a.slack && !raised {
+	if v.From < c.latestStart-a.slack || v.From > max(c.latestStart+a.slack, a.since) && !raised {
 		a.failf("wrong from", "%s, but the latest start is %s", Describe(v), show(c.latestStart))
 	}
 }
@@ -191,28 +225,6 @@ func (a *audit) checkSafe(v verdict.Verdict) {
 	if v.Proven && !a.judge(intervals).happened() && (v.Measured || a.honest()) {
 		a.failf("proven but did not happen", "%s", Describe(v))
 	}
-}
-
-// honest reports whether every clock is good or has bounds that say otherwise.
-func (a *audit) honest() bool { return !a.BadClock || a.Bounds == Offsets || a.Bounds == Measured }
-
-func (a *audit) badEvents() []*Event {
-	return slices.DeleteFunc(a.saved(name(0)), func(e *Event) bool { return max(e.Time-e.True, e.True-e.Time) < Epsilon })
-}
-
-// noticeable reports whether the saved events show when the clock is bad. They do not if
-// an incarnation's only measurement of its bad clock is one that was held up, with no step.
-func (a *audit) noticeable() bool {
-	events, bad := a.saved(name(0)), a.badEvents()
-	for i, e := range bad {
-		first := i == 0 || bad[i-1].Stream != e.Stream
-		if first && e.heldUp && e.Step == 0 && !slices.ContainsFunc(events, func(o *Event) bool {
-			return o.Stream == e.Stream && o.Seq > e.Seq && o.Measured != e.Measured
-		}) {
-			return false
-		}
-	}
-	return a.honest()
 }
 
 // during returns a verdict of the status that reaches into [from, to], if any.
@@ -257,30 +269,6 @@ func (a *audit) checkClearSpans(candidates []*candidate) {
 	}
 }
 
-// checkBadWindow requires that nothing is decided while the bad clock is bad.
-func (a *audit) checkBadWindow() {
-	bad := a.badEvents()
-	if len(bad) == 0 || !a.noticeable() {
-		return
-	}
-	from, to := bad[0].True+Epsilon, bad[len(bad)-1].True-Epsilon
-	if events := a.saved(name(0)); a.Frozen {
-		// Its first readings after the pause point to the pause's beginning.
-		from = events[max(slices.Index(events, bad[0])-1, 0)].True + Epsilon
-	}
-	for _, status := range []verdict.Status{verdict.Clear, verdict.Violated} {
-		if v, ok := a.during(status, from, to); ok {
-			a.failf("decided under skew", "%s, but the clock is bad from %s to %s", Describe(v), show(from), show(to))
-		}
-	}
-	first, last := a.Events[0].True-Epsilon, a.Events[len(a.Events)-1].True+Epsilon
-	for _, v := range a.verdicts {
-		if v.From < first || max(v.From, v.To) > last {
-			a.failf("label dragged away", "%s", Describe(v))
-		}
-	}
-}
-
 // checkReasons requires a cause for every uncertain span.
 func (a *audit) checkReasons() {
 	for _, v := range a.verdicts {
@@ -320,7 +308,7 @@ func (a *audit) checkCoverage(candidates []*candidate) {
 	cited := map[string]bool{}
 	for _, v := range a.verdicts {
 		if v.Status == verdict.Violated {
-			if cited[Cited(v)] = true; a.Ends && a.Sealed {
+			if cited[Cited(v)] = true; a.Ends && a.Sealed || v.From == a.since {
 				// Its from may have been raised past its intervals.
 				covered = append(covered, event.Range{Lo: v.From, Hi: v.From + 1})
 			}
@@ -336,13 +324,13 @@ func (a *audit) checkCoverage(candidates []*candidate) {
 			covered = append(covered, event.Range{Lo: c.latestStart - a.slack, Hi: max(c.latestStart+1, c.earliestEnd) + a.slack})
 		}
 	}
-	reached := begin + a.slack
+	reached := max(begin+a.slack, a.since)
 	for _, r := range union(covered, 0) {
 		if r.Lo <= reached {
 			reached = max(reached, r.Hi)
 		}
 	}
-	if reached < end-a.slack {
+	if reached < min(end-a.slack, a.until) {
 		a.failf("hole", "nothing covers %s; all run from %s to %s", show(reached), show(begin), show(end))
 	}
 }

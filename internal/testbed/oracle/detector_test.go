@@ -118,6 +118,12 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 		verdicts = append(verdicts, kept)
 	}}
 	detector := detect.New(config)
+	for _, era := range x.Eras[1:] {
+		if config.Rules, err = rules.Parse(x.RulesOf(era), ""); err != nil {
+			return nil, err
+		}
+		detector.SetRules(config.Rules, era.Since)
+	}
 	rng, mood := rand.New(rand.NewPCG(d.seed, 3)), rand.New(rand.NewPCG(d.seed, 5))
 	for i := 0; d.unexpected && i < x.Processes; i++ {
 		detector.GiveUp(x.Events[i].Process, 0)

@@ -18,6 +18,9 @@ type Event struct {
 	channel int
 	// heldUp says that its bounds were newly widened by a delay or a pause.
 	heldUp bool
+	// bounds hold its skew, and heard the events that its stamps name.
+	bounds event.Range
+	heard []*Event
 	// windows holds when the event can have happened, on each reference clock.
 	windows map[uint64]event.Range
 	// known counts the events of each stream that saved stamps put before this
@@ -45,8 +48,12 @@ func (v vector) includes(e *Event) bool { return v[e.Stream] >= e.Seq }
 type Execution struct {
 	Features
 	// Sealed says that a cluster is told of each process's end, and cannot know that it is final.
-	Sealed     bool
-	Events     []*Event
+	Sealed bool
+	Events []*Event
+	// Eras lists the epsilons, of which the first applies from the start.
+	Eras []Era
+	// epsilon is the one that is being audited.
+	epsilon    int64
 	edges      [][2]int
 	predicates []predicate
 }
@@ -64,7 +71,7 @@ func name(process int) string { return fmt.Sprint("p", process) }
 
 // Run plays the script.
 func (s Script) Run() *Execution {
-	x := &Execution{Features: s.Features, edges: s.edges}
+	x := &Execution{Features: s.Features, Eras: s.eras, edges: s.edges}
 	processes := make([]process, s.Processes)
 	byID := map[int]*Event{}
 	for i, a := range s.actions {
@@ -86,6 +93,7 @@ func (s Script) Run() *Execution {
 			e.HLC = event.HLC{}
 		}
 		p.bound(e, a, s.bounds[a.process])
+		p.claim(e, a, s.Fault)
 		if e.Measured.N > 0 && s.outage.Lo <= a.at && a.at < s.outage.Hi {
 			e.carry(s.outage.Hi)
 		}
@@ -144,7 +152,7 @@ func (e *Event) receive(sent *Event, full bool) {
 	if full {
 		stamp.Time, stamp.HLC, ceiling = sent.Time, sent.HLC, sent.HLC
 	}
-	e.Received = append(e.Received, stamp)
+	e.Received, e.heard = append(e.Received, stamp), append(e.heard, sent)
 	e.whole.merge(sent.whole)
 	unsaved := map[event.Stream]event.HLC{sent.Stream: ceiling}
 	if sent.Saved {
@@ -165,7 +173,7 @@ func (p *process) bound(e *Event, a action, kind Bounds) {
 		if stale = true; a.frozen {
 			// Until a reply comes, the time lost looks like a delay.
 			a.above, e.heldUp = a.above+p.skew-a.skew, true
-		} else {
+		} else if !a.slewed {
 			e.Step = a.skew - p.skew
 		}
 	}
@@ -176,7 +184,7 @@ func (p *process) bound(e *Event, a action, kind Bounds) {
 		p.offset = event.Range{Lo: a.skew - a.below, Hi: a.skew + a.above}
 		p.measured = measure(p.offset, a.id, e.Seq-1)
 	}
-	e.windows = map[uint64]event.Range{}
+	e.windows, e.bounds = map[uint64]event.Range{}, p.offset
 	switch kind {
 	case Offsets:
 		if e.HasOffset = stale; stale {
@@ -233,6 +241,7 @@ func (x *Execution) String() string {
 		add(e.Gap, " gap")
 		add(e.Last, " last")
 		add(e.Step != 0, " step=%d", e.Step)
+		add(e.Measured.Arrived != 0, " arrived=%s", show(e.Measured.Arrived))
 		add(e.HasOffset, " offset=%v", e.Offset)
 		first := e.Measured.Bounds[0]
 		add(e.Measured.N > 0, " measured={%d %d} ref=%d n=%d acked=%d",

@@ -108,7 +108,7 @@ func (x *Execution) candidates(p predicate) []*candidate {
 			return
 		}
 		for _, v := range columns[len(chosen)] {
-			if from, to := max(latestStart, v.start()), min(earliestEnd, v.end()); from-to <= Epsilon {
+			if from, to := max(latestStart, v.start()), min(earliestEnd, v.end()); from-to <= x.epsilon {
 				extend(append(chosen, v), append(channels, v.open().channel), from, to)
 			}
 		}
@@ -126,7 +126,7 @@ func (x *Execution) judge(intervals []interval) *candidate {
 			if i == j {
 				continue
 			}
-			follows := endFollowsStart(a, b.open())
+			follows := x.endFollowsStart(a, b.open())
 			c.proven = min(c.proven, follows)
 			if b.open().whole.includes(a.close()) {
 				c.violation = no
@@ -165,7 +165,7 @@ func endedBefore(v interval, start *Event) answer {
 }
 
 // endFollowsStart says whether the evidence guarantees that v lasted until start.
-func endFollowsStart(v interval, start *Event) answer {
+func (x *Execution) endFollowsStart(v interval, start *Event) answer {
 	must, may := v.close().known.includes(start), v.close().whole.includes(start)
 	bounded := false
 	for ref, begin := range start.windows {
@@ -178,7 +178,7 @@ func endFollowsStart(v interval, start *Event) answer {
 			may = may || ok && window.Lo >= begin.Hi
 		}
 	}
-	declared := v.end()-start.Time > Epsilon
+	declared := v.end()-start.Time > x.epsilon
 	return answerOf(must || declared && !bounded, may || declared)
 }
 

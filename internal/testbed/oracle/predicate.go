@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // predicate is a rule applied to processes, with the condition written in Go.
@@ -34,19 +35,22 @@ func (x *Execution) group() []string {
 	return names
 }
 
-// Rules returns the execution's rules file.
-func (x *Execution) Rules() []byte {
+// Rules returns the rules file that applies from the start.
+func (x *Execution) Rules() []byte { return x.RulesOf(x.Eras[0]) }
+
+// RulesOf returns the rules file of an era.
+func (x *Execution) RulesOf(era Era) []byte {
 	var edges []string
 	for _, e := range x.edges {
 		edges = append(edges, fmt.Sprintf("[%s, %s]", name(e[0]), name(e[1])))
 	}
-	text := fmt.Appendf(nil, `epsilon: 5ms
+	text := fmt.Appendf(nil, `epsilon: %v
 fold: false
 refute: %t
 topology: [%s]
 rules:
   - {name: same, over: neighbours, when: a.channel == b.channel}
-`, !x.NoRefute, strings.Join(edges, ", "))
+`, time.Duration(era.Epsilon), !x.NoRefute, strings.Join(edges, ", "))
 	if x.Wide {
 		// The pattern keeps a detector from knowing that the twins are few.
 		text = fmt.Appendf(text, `  - {name: next, over: pairs, processes: [%[1]s], when: a.channel == 2 * b.channel}

@@ -48,6 +48,9 @@ var goodWorlds = []world{
 	{"outage", oracle.Features{Wide: true, Bounds: oracle.Measured, Outage: true, Restarts: true}},
 	{"slow", oracle.Features{Wide: true, Bounds: oracle.Measured, Slow: true, Restarts: true}},
 	{"everything", oracle.Features{Wide: true, Bounds: oracle.Mixed, Unsteady: true, Restarts: true, Errors: true, Lost: true}},
+	{"change-tomorrow", oracle.Features{Change: oracle.Tomorrow, Unsteady: true, Wide: true, Bounds: oracle.Mixed}},
+	{"change-midway", oracle.Features{Change: oracle.Midway, Wide: true}},
+	{"change-midway-measured", oracle.Features{Change: oracle.Midway, Wide: true, Bounds: oracle.Measured}},
 	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets}},
 	{"long-wide", oracle.Features{Actions: 2500, Processes: 4, Wide: true}},
 	{"long-wide-measured", oracle.Features{Actions: 2500, Processes: 4, Wide: true, Bounds: oracle.Measured, Restarts: true}},
@@ -64,13 +67,25 @@ var badWorlds = []world{
 	{"bad-slow-outage", oracle.Features{BadClock: true, Slow: true, Bounds: oracle.Measured, Outage: true, Restarts: true, Wide: true}},
 	{"frozen", oracle.Features{BadClock: true, Frozen: true, Bounds: oracle.Measured, Wide: true}},
 	{"frozen-slow", oracle.Features{Processes: 3, Actions: 240, BadClock: true, Frozen: true, Slow: true, Bounds: oracle.Measured, Wide: true}},
+	{"slews", oracle.Features{Processes: 3, Actions: 300, BadClock: true, Fault: oracle.Slews, Bounds: oracle.Measured, Wide: true}},
+	{"slews-slow", oracle.Features{Processes: 3, Actions: 300, BadClock: true, Fault: oracle.Slews, Slow: true, Bounds: oracle.Measured, Wide: true}},
+	{"reported-step", oracle.Features{BadClock: true, Fault: oracle.Reports, Wide: true}},
+	{"reported-step-change", oracle.Features{BadClock: true, Fault: oracle.Reports, Change: oracle.Tomorrow, Wide: true}},
+	{"leaps", oracle.Features{BadClock: true, Fault: oracle.Leaps, Wide: true}},
+	{"hedges", oracle.Features{BadClock: true, Fault: oracle.Hedges, Bounds: oracle.Offsets, Wide: true}},
+	{"denies", oracle.Features{BadClock: true, Fault: oracle.Denies, Slow: true, Bounds: oracle.Measured, Wide: true}},
+	{"offside", oracle.Features{BadClock: true, Fault: oracle.Offside, Wide: true}},
 	{"coarse-offsets", oracle.Features{Coarse: true, Bounds: oracle.Offsets, Wide: true}},
 	{"coarse-measured", oracle.Features{Coarse: true, Bounds: oracle.Measured, Wide: true}},
 }
 
 // Without bounds, a forward step looks like idleness until the clock comes back,
-// so what is published by then depends on the order of arrival.
-var unboundedBadWorlds = []world{{"bad-declared", oracle.Features{BadClock: true}}}
+// and a false offset counts until the message that contradicts it is saved. So what
+// is published by then depends on the order of arrival.
+var unboundedBadWorlds = []world{
+	{"bad-declared", oracle.Features{BadClock: true}},
+	{"boasts", oracle.Features{Fault: oracle.Boasts, Bounds: oracle.Offsets, Wide: true}},
+}
 
 // property returns what is wrong, and the verdicts that show it.
 type property func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict)
@@ -91,8 +106,8 @@ func forAll(t *testing.T, worlds []world, holds property) {
 			for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 				script, d := draw(seed, w.Features)
 				if findings, _ := holds(script.Run(), d); len(findings) > 0 {
-					t.Fatalf("replay with: go test ./internal/testbed/oracle -run '%s$' -seed %d -seeds 1\n%s",
-						t.Name(), seed, explain(script, d, holds, findings[0].Kind))
+					t.Fatalf("replay with: go test ./internal/testbed/oracle -run '%s$' -seed %d -seeds 1\n%v\nwhich shrinks to %s",
+						t.Name(), seed, findings[0], explain(script, d, holds, findings[0].Kind))
 				}
 			}
 		})

@@ -61,6 +61,8 @@ type Features struct {
 	// BadClock puts the first process's clock beyond epsilon for a while. With Frozen,
 	// that begins with a pause in which its clocks stand still, and not with a step.
 	BadClock, Frozen bool
+	Fault            Fault
+	Change           Change
 	// Outage leaves measured clocks with open-ended and carried bounds for a while.
 	Outage   bool
 	NoRefute bool
@@ -85,7 +87,9 @@ type action struct {
 	heard                 []message
 	restart, gap, rebound bool
 	// frozen says that the clock has lost time without a step.
-	frozen bool
+	// slewed says the same of one that has moved a little. denied is the fault's share of skew.
+	frozen, slewed bool
+	denied         int64
 	// lost says that neither this event nor the rest of its incarnation is saved.
 	lost bool
 }
@@ -104,6 +108,7 @@ type Script struct {
 	actions []action
 	// outage is the true time for which no node is up.
 	outage event.Range
+	eras   []Era
 }
 
 // generator holds the choices that vary from seed to seed.
@@ -118,6 +123,7 @@ type generator struct {
 	started        []bool
 	badFrom, badTo int
 	badBy          int64
+	ramp           ramp
 }
 
 // Generate makes the script that a seed stands for.
@@ -132,6 +138,9 @@ func Generate(seed uint64, f Features) Script {
 		}
 		if f.Frozen && id == g.badFrom {
 			at -= g.badBy
+		}
+		if _, change, _ := g.around(); f.Change == Midway && id == change {
+			g.eras[1].Since, at = at+3*Epsilon, at+6*Epsilon
 		}
 		g.actions = append(g.actions, g.act(id, at))
 	}
@@ -181,6 +190,8 @@ func (g *generator) choose() {
 	if g.Frozen {
 		g.badBy = min(g.badBy, -g.badBy)
 	}
+	g.chooseFault()
+	g.chooseEras()
 }
 
 // goodSkew leaves room for rounding and bounds within half of epsilon.
@@ -190,6 +201,8 @@ func (g *generator) act(id int, at int64) action {
 	p := g.IntN(g.Processes)
 	if id < g.Processes {
 		p = id
+	} else if first, _, end := g.around(); g.Change == Midway && first <= id && id < end {
+		p = id % g.Processes
 	} else if g.Hub && g.chance(0.3) {
 		p = 0
 	}
@@ -217,7 +230,7 @@ func (g *generator) readClock(a *action) {
 	if g.Unsteady && g.chance(0.15) {
 		g.skews[a.process] = g.goodSkew()
 	}
-	a.skew = (a.at+g.skews[a.process])/g.grain*g.grain - a.at
+	a.skew = (a.at+g.skews[a.process]*g.spread(a.id))/g.grain*g.grain - a.at
 	slack := pick(g, 1, ms/20, ms/2)
 	if g.Coarse && g.chance(0.3) {
 		slack = pick(g, Epsilon/2, Epsilon, 10*Epsilon)
@@ -230,9 +243,7 @@ func (g *generator) readClock(a *action) {
 	if (g.Slow || g.Delays) && a.process == 0 && g.chance(0.2) {
 		a.delay = g.Int64N(10 * Epsilon)
 	}
-	if a.process == 0 && g.badFrom <= a.id && a.id < g.badTo {
-		a.skew, a.frozen = a.skew+g.badBy, g.Frozen
-	}
+	g.spoil(a)
 }
 
 // exchange delivers some waiting messages, in any order, and sends new ones.

@@ -1,0 +1,170 @@
+package oracle
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// honest reports whether every clock is good, or something shows at once that it is not.
+func (a *audit) honest() bool {
+	return !a.BadClock || a.Bounds == Offsets || a.Bounds == Measured || a.Fault == Reports || a.Fault == Leaps
+}
+
+// badEvents lists those whose clock is too far out to be within epsilon of any good one.
+func (a *audit) badEvents() []*Event {
+	least := a.epsilon
+	if a.Fault == Slews || a.Change == Midway {
+		least += 2 * Epsilon
+	}
+	return slices.DeleteFunc(a.saved(name(0)), func(e *Event) bool { return max(e.Time-e.True, e.True-e.Time) < least })
+}
+
+// noticeable reports whether the saved events show when the clock is bad. They do not if
+// an incarnation's only measurement of its bad clock is one that was held up, with no step.
+func (a *audit) noticeable() bool {
+	events, bad := a.saved(name(0)), a.badEvents()
+	for i, e := range bad {
+		first := i == 0 || bad[i-1].Stream != e.Stream
+		if first && e.heldUp && e.Step == 0 && !slices.ContainsFunc(events, func(o *Event) bool {
+			return o.Stream == e.Stream && o.Seq > e.Seq && o.Measured != e.Measured
+		}) {
+			return false
+		}
+	}
+	return a.honest()
+}
+
+// undecided requires that nothing is decided between two times.
+func (a *audit) undecided(from, to int64, why string) {
+	for _, status := range []verdict.Status{verdict.Clear, verdict.Violated} {
+		if v, ok := a.during(status, from, to); ok {
+			a.failf("decided under skew", "%s, but %s from %s to %s", Describe(v), why, show(from), show(to))
+		}
+	}
+}
+
+// checkBadWindow requires that nothing is decided while the bad clock is bad.
+func (a *audit) checkBadWindow() {
+	bad := a.badEvents()
+	if len(bad) == 0 || !a.noticeable() {
+		return
+	}
+	from := bad[0].True + Epsilon
+	if events := a.saved(name(0)); a.Frozen {
+		// Its first readings after the pause point to the pause's beginning.
+		from = events[max(slices.Index(events, bad[0])-1, 0)].True + Epsilon
+	}
+	a.undecided(from, bad[len(bad)-1].True-Epsilon, "the clock is bad")
+	first, last := a.Events[0].True-2*a.epsilon+Epsilon, a.Events[len(a.Events)-1].True+2*a.epsilon-Epsilon
+	for _, v := range a.verdicts {
+		if v.From < first || max(v.From, v.To) > last {
+			a.failf("label dragged away", "%s", Describe(v))
+		}
+	}
+}
+
+// checkRecovery requires that doubt ends as soon as all the clocks are shown to be good again.
+func (a *audit) checkRecovery() {
+	if a.Fault == Steps || a.Fault == Offside {
+		return
+	}
+	var shown int64
+	for _, process := range a.processes {
+		good := int64(0)
+		for _, e := range a.saved(process) {
+			switch skew := max(e.Time-e.True, e.True-e.Time); {
+			case skew > 2*ms || a.Fault == Denies && e.Step != 0 || e.bounds.Width() > 3*Epsilon/2:
+				good = math.MaxInt64
+			case e.bounds.Width() <= Epsilon && max(e.bounds.Mid(), -e.bounds.Mid()) <= Epsilon/2:
+				good = min(good, e.True)
+			}
+		}
+		shown = max(shown, good)
+	}
+	a.eachMessage(func(sent, received *Event, _ event.Stamp) {
+		switch lead := sent.Time - received.Time; {
+		case lead <= Epsilon:
+		case a.Slow && lead <= 4*Epsilon:
+			// The bounds may be too wide to show that so little skew has gone.
+			shown = math.MaxInt64
+		default:
+			// It is explained at the receiver's first event that is dated after the sending.
+			events := a.saved(received.Process)
+			if i := slices.IndexFunc(events, func(e *Event) bool { return e.True >= received.True && e.True > sent.True+2*Epsilon }); i >= 0 {
+				shown = max(shown, events[i].True)
+			} else {
+				shown = math.MaxInt64
+			}
+		}
+	})
+	for _, v := range a.verdicts {
+		// A span of a nanosecond is a near miss.
+		if v.Reason == verdict.Skew && v.To-v.From > 1 && v.To-2*Epsilon > shown {
+			a.failf("doubt outlasts its cause", "%s, but the clocks are shown to be good at %s", Describe(v), show(shown))
+		}
+	}
+}
+
+// eachMessage visits the messages from one of the predicate's processes to another, in order of receipt.
+func (a *audit) eachMessage(visit func(sent, received *Event, stamp event.Stamp)) {
+	for _, e := range a.Events {
+		for i, s := range e.Received {
+			if slices.Contains(a.processes, e.Process) && slices.Contains(a.processes, s.Process) {
+				visit(e.heard[i], e, s)
+			}
+		}
+	}
+}
+
+// checkDisputes requires that nothing is decided from a message that arrives early, until one
+// that was sent later the same way does not.
+func (a *audit) checkDisputes() {
+	type way struct{ from, to string }
+	type dispute struct {
+		sent  *Event
+		since int64
+	}
+	open := map[way]dispute{}
+	a.eachMessage(func(sent, received *Event, stamp event.Stamp) {
+		w := way{sent.Process, received.Process}
+		d, disputed := open[w]
+		switch early := stamp.Full && sent.Time-received.Time > a.epsilon; {
+		case early && !disputed:
+			open[w] = dispute{sent, received.Time}
+		case !disputed || sent.Seq <= d.sent.Seq:
+		case early:
+			open[w] = dispute{sent, d.since}
+		default:
+			a.undecided(d.since, received.Time-1, "a message has shown skew")
+			delete(open, w)
+		}
+	})
+	for _, d := range open {
+		a.undecided(d.since, math.MaxInt64, "a message has shown skew")
+	}
+}
+
+// checkBoasts requires that offsets neither prove nor refute, once a message has contradicted them.
+func (a *audit) checkBoasts(candidates []*candidate) {
+	since := int64(math.MaxInt64)
+	a.eachMessage(func(sent, received *Event, stamp event.Stamp) {
+		if stamp.Full && sent.windows[trueTime].Lo > received.windows[trueTime].Hi {
+			since = min(since, received.True)
+		}
+	})
+	for _, c := range candidates {
+		if slices.ContainsFunc(c.intervals, func(v interval) bool { return v.open().True < since }) {
+			continue
+		}
+		i := slices.IndexFunc(a.verdicts, func(v verdict.Verdict) bool { return v.Status == verdict.Violated && Cited(v) == c.key() })
+		switch {
+		case i >= 0 && a.verdicts[i].Proven && !c.happened():
+			a.failf("proven but did not happen", "%s", Describe(a.verdicts[i]))
+		case i < 0 && c.happened() && !a.wide():
+			a.failf("missed", "%s", c.key())
+		}
+	}
+}
