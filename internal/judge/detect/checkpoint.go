@@ -374,13 +374,9 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	})
 	serial.Slice(c, &w.messages, c.String)
 	for _, s := range w.skylines() {
-		var last int64
-		serial.Slice(c, (*[]ledge)(s), func(l *ledge) {
-			serial.Near(c, &l.from, last)
-			serial.Ints(c, &l.height)
-			last = l.from
-		})
+		s.visit(c)
 	}
+	w.references.visit(c)
 }
 
 func (m *member) visit(d *Detector, c *serial.Codec) {

@@ -169,6 +169,24 @@ func TestAnOffsetDoesNotOutweighAMeasurement(t *testing.T) {
 	}
 }
 
+func TestAnyReferenceThatShowsSkewCounts(t *testing.T) {
+	// The first reference is far away, and the second is near.
+	near := func(fast int64) func(*event.Event) {
+		return func(ev *event.Event) {
+			around(fast, 20_000)(ev)
+			ev.Measured.N, ev.Measured.Bounds[1] = 2, event.Bound{Ref: 8, Range: event.Range{Lo: fast*ms - 50_000, Hi: fast*ms + 50_000}}
+		}
+	}
+	forBoth(t, func(r *rig) {
+		for at := int64(0); at <= 300; at += 100 {
+			r.send("a", at, ch(1), near(12))
+			r.send("b", at, ch(2), near(0))
+		}
+		r.finish()
+		r.expect("clash uncertain skew 0-300")
+	})
+}
+
 func TestAnOffsetThatAMeasurementContradictsProvesNothing(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		// a is 3 ms fast, and its state ends within the measurements' error of b's start.

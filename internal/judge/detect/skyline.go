@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
 )
 
 // ground is a skyline's height where nothing was raised. It leaves room to add
@@ -86,3 +88,12 @@ func (s *skyline) raise(from, to, height int64) {
 
 // forget drops what concerns only the time before t.
 func (s *skyline) forget(t int64) { *s = (*s)[max(s.find(t), 1)-1:] }
+
+func (s *skyline) visit(c *serial.Codec) {
+	var last int64
+	serial.Slice(c, (*[]ledge)(s), func(l *ledge) {
+		serial.Near(c, &l.from, last)
+		serial.Ints(c, &l.height)
+		last = l.from
+	})
+}

@@ -38,8 +38,9 @@ type wide struct {
 	// midAhead and midBehind are for the middles of coarse ranges, which count
 	// against ahead and behind but not against each other.
 	midAhead, midBehind skyline
-	// astray and coarse are 1 while some member's clock is astray, or vague.
+	// astray and coarse are 1 while some member's clock is astray, or not sharp.
 	astray, coarse skyline
+	references     references
 	messages       []string
 	sieve          sieve
 	// reported and measuring say that some member has only that kind of bounds.
@@ -156,6 +157,7 @@ func (w *wide) forget(t int64) {
 	for _, s := range w.skylines() {
 		s.forget(t)
 	}
+	w.references.forget(t)
 	w.sieve.forget(t)
 	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.moment < t })
 }

@@ -26,6 +26,7 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 		w.midAhead.raise(from, to, mid)
 		w.midBehind.raise(from, to, -mid)
 	}
+	w.references.note(clock, from, to, w.rule.epsilon)
 	if clock.Astray {
 		w.astray.raise(from, to, 1)
 	}
@@ -101,6 +102,8 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	midLow, midLowUntil := w.midBehind.at(t)
 	apart := max(high+low, midHigh+low, high+midLow)
 	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
+	shown, shownUntil := w.references.skewedAt(t, w.rule.epsilon)
+	skewed, until = skewed || shown, min(until, shownUntil)
 	astray, astrayUntil := w.astray.at(t)
 	if astray > 0 {
 		coarse, coarseUntil := w.coarse.at(t)

@@ -61,6 +61,9 @@ func (c *Clock) Primary() (event.Bound, bool) { return c.bounds[0], c.trusted() 
 // Measured reports whether the clock has bounds from the traffic.
 func (c *Clock) Measured() bool { return c.measured > 0 }
 
+// Measurements returns the bounds from the traffic.
+func (c *Clock) Measurements() []event.Bound { return c.bounds[:c.measured] }
+
 // Reported reports whether the process gave its own offset, and returns it.
 func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Range, c.n > c.measured }
 
