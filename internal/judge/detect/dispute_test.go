@@ -55,6 +55,20 @@ func TestADisputeOutlastsAChangeOfRulesAndHoldsForNewOnes(t *testing.T) {
 	}
 }
 
+func TestAMessageThatIsSavedBeforeAChangeIsJudgedByTheNewEpsilon(t *testing.T) {
+	for _, source := range []string{clash, everyone} {
+		r := started(t, strings.Replace(source, "5ms", "1s", 1))
+		sent := r.draft("a", 300)
+		r.send("b", 200)
+		r.send("b", 250, heard(sent))
+		r.apply(source, 150)
+		r.save(sent)
+		r.beat(400, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-150", "clash clear 150-200", "clash uncertain skew 200-400")
+	}
+}
+
 func TestAMeasurementEndsADisputeAndTheOffsetsThatItContradictsDoNot(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after func(*event.Event)

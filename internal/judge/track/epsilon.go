@@ -39,11 +39,14 @@ func (t *Track) readAgain(epsilon, from int64) {
 		return
 	}
 	c := last.Chunk
-	pos := c.base + uint64(firstAfter(c.Points, max(from, math.MinInt64+1)-1))
+	pos := max(c.base+uint64(firstAfter(c.Points, max(from, math.MinInt64+1)-1)), t.floor)
 	t.epsilons = slices.DeleteFunc(t.epsilons, func(e epsilonFrom) bool { return e.pos >= pos })
 	t.readUnder(epsilon, pos)
 	t.writer = nil
 	t.tail.Store(nil)
+	c = t.At(pos).Chunk
+	t.followFeuds(c, int(pos-c.base))
+	t.quiet = t.count
 }
 
 func (s *Store) epsilonAt(label int64) int64 {
