@@ -387,6 +387,7 @@ func (m *member) visit(d *Detector, c *serial.Codec) {
 	if m.optional {
 		m.stint.visit(c)
 	}
+	m.ear.visit(c)
 }
 
 func (v *via) visit(d *Detector, c *serial.Codec) {

@@ -40,6 +40,17 @@ func TestAReceiptFromBeforeItsSendersFirstEventCounts(t *testing.T) {
 	})
 }
 
+func TestADisputeWithAMemberThatJoinsLaterCounts(t *testing.T) {
+	r := newRig(t, strings.Replace(everyone, "[a, b]", "['*']", 1))
+	sent := r.draft("a", 100, ch(7))
+	r.send("b", 0, ch(2))
+	r.send("b", 36, heard(sent))
+	r.save(sent)
+	r.beat(300, "a", "b")
+	r.finish()
+	r.expect("clash clear 0-100", "clash uncertain skew 100-300")
+}
+
 func TestADisputeOutlastsAChangeOfRulesAndHoldsForNewOnes(t *testing.T) {
 	for _, source := range []string{clash, everyone} {
 		r := started(t, source)

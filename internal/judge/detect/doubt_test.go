@@ -80,6 +80,20 @@ func TestANarrowerEpsilonAppliesFromItsTimeHoweverEventsArrive(t *testing.T) {
 	}
 }
 
+func TestANarrowerEpsilonProvesNothingOfStatesThatEndedBeforeIt(t *testing.T) {
+	for _, source := range []string{clash, everyone} {
+		r := started(t, strings.Replace(source, "5ms", "20ms", 1))
+		r.apply(source, 118)
+		r.send("a", 100, ch(7))
+		r.send("b", 100, ch(7))
+		r.send("a", 110, ch(1))
+		r.send("b", 110, ch(2))
+		r.beat(200, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-100", "clash possible 100 a/2 b/2", "clash clear 110-118", "clash clear 118-200")
+	}
+}
+
 func TestAReportedStepOfAnUnmeasuredClockLastsUntilItIsUndone(t *testing.T) {
 	for _, by := range []int64{2000, 20} {
 		forBoth(t, func(r *rig) {

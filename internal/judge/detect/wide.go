@@ -132,7 +132,8 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	}
 	if !w.begun {
 		w.begin(first)
-		w.moment, w.afresh = first, true
+		// What ended before the rule applied is not its to judge, least of all by a narrower epsilon.
+		w.moment, w.afresh, w.resumed = first, first > w.since, first <= w.since
 		if w.roster != nil {
 			w.roster.began = w.at
 		}

@@ -14,7 +14,7 @@ type ear struct {
 	// next is the position of the first event that it has not taken in, if begun.
 	// It began at label since, and begins again when the members change.
 	next     uint64
-	since int64
+	since    int64
 	begun    bool
 	disputes []memberDispute
 }

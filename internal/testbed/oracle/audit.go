@@ -187,7 +187,7 @@ func (a *audit) checkCitation(v verdict.Verdict, c *candidate) {
 	for i, cited := range v.Intervals {
 		own := c.intervals[slices.Index(a.processes, cited.Process)]
 		// Readings from the time of a wider epsilon may be bad ones by this.
-		whole, clipped := !cited.Open && own.end() < a.until, own.start() < cited.Start && cited.Start < a.since
+		whole, clipped := !cited.Open && own.end() < a.until, max(own.start(), cited.Start) < a.since
 		if cited.Process != v.Processes[i] || cited.Start != own.start() && !clipped || whole && cited.End != own.end() || !cited.State.Equal(own.open().State) {
 			a.failf("misquoted", "%s gives %s as %s to %s", Describe(v), cited.Process, show(cited.Start), show(cited.End))
 		}
