@@ -48,10 +48,8 @@ type feed struct {
 	shard int
 	after int64
 	// end is where a bounded reader stops.
-	end  int64
-	host *held
-	// epoch is the host's when local was made. A repair may change what local points into.
-	epoch  uint64
+	end    int64
+	host   *held
 	local  *verdictlog.Reader
 	remote *puller
 }
@@ -157,9 +155,8 @@ func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
 	switch serving := h != nil && h.Serving() && !h.outpaced.Load(); {
 	case s.bounded && f.remote != nil:
-	case serving && (f.local == nil || f.host != h || f.epoch != h.Epoch()):
+	case serving && (f.local == nil || f.host != h):
 		f.detach()
-		f.epoch = h.Epoch()
 		f.after = resolve(h.Machine.Verdicts(), f.after)
 		f.host, f.local = h, h.Machine.Verdicts().NewReader(uint64(f.after), s.filter, s.wake)
 	case !serving && f.remote == nil:

@@ -72,6 +72,8 @@ type Log struct {
 	expired  uint64
 	sum      uint32
 	sleepers []*Reader
+	// opens counts the calls of Open.
+	opens uint64
 }
 
 // label is all of a verdict that a filter sees.
@@ -96,6 +98,7 @@ func (l *Log) Open(blocks, predicates *spool.Spool, r *varint.Reader) error {
 	}
 	l.spool, l.tail, l.slots, l.fresh = blocks, []block{l.open}, l.table.slots, nil
 	l.head = position{last, l.open.first, len(l.open.data)}
+	l.opens++
 	l.wakeAll()
 	return nil
 }

@@ -279,3 +279,20 @@ func BenchmarkAppend(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(list)), "ns/verdict")
 	b.ReportMetric(float64(s.End())/float64(b.N*len(list)), "B/verdict")
 }
+
+func TestAReaderGoesOnFromItsOrdinalWhenARepairReplacesTheVerdicts(t *testing.T) {
+	var l Log
+	all := generate(300)
+	wrong, right := all[:100], all[100:]
+	open(t, &l, vfs.NewMem(1), nil, nil)
+	appendAll(&l, wrong, 1)
+	r := l.NewReader(0, nil, nil)
+	drain(t, r, wrong)
+
+	l.Close()
+	open(t, &l, vfs.NewMem(1), nil, nil)
+	appendAll(&l, right, 1)
+	if got := drain(t, r, right); len(got) != 100 || got[0] != 101 {
+		t.Errorf("it read the ordinals %v", got)
+	}
+}

@@ -31,6 +31,8 @@ type Reader struct {
 	kinds   kindSet
 	at      position
 	verdict verdict.Verdict
+	// opens is the log's count when at and answers were worked out.
+	opens uint64
 
 	// While the reader is asleep, the writer uses these, under the log's lock.
 	asleep  bool
@@ -78,7 +80,7 @@ func (r *Reader) Read(emit func(*verdict.Verdict)) (more bool, err error) {
 	l := r.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	more = r.at.ordinal < l.head.ordinal || l.spool == nil
+	more = r.at.ordinal < l.head.ordinal || l.spool == nil || r.opens != l.opens
 	if !more && r.wake != nil {
 		r.asleep, r.skipped, l.sleepers = true, r.at, append(l.sleepers, r)
 	}
@@ -90,6 +92,10 @@ func (r *Reader) fetch() (b block, slots []*slot, err error) {
 	l := r.log
 	l.mu.Lock()
 	r.rise()
+	if r.opens != l.opens {
+		// A repair may have put other verdicts under the same ordinals.
+		r.opens, r.at, r.answers = l.opens, position{ordinal: r.at.ordinal}, nil
+	}
 	slots, next := l.slots, r.at.ordinal+1
 	switch {
 	case l.spool == nil:
