@@ -218,6 +218,7 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	r.tenure.visit(d, c)
 	for i := range r.seconds {
 		serial.Ints(c, &r.seconds[i].second, &r.seconds[i].count)
+		r.likelySeconds[i].visitLike(c, r.seconds[i])
 	}
 	if c.Reading() && r.when != "" {
 		r.compile()
@@ -238,6 +239,7 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy, &p.queued)
 	serial.Ints(c, &p.at, &p.tally.second, &p.tally.count)
+	p.likelyTally.visitLike(c, p.tally)
 	serial.Near(c, &p.from, p.at)
 	serial.Near(c, &p.lastFrom, p.at)
 	serial.Near(c, &p.mute, -1<<63)
@@ -281,9 +283,22 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	serial.Optional(c, &p.fold, func(v *verdict.Verdict) {
 		v.Predicate, v.Status, v.Folded = p.name, verdict.Violated, true
 		serial.Ints(c, &v.From, &v.To)
-		c.Bools(&v.Proven, &v.Measured)
+		c.Bools(&v.Proven, &v.Measured, &v.Estimated)
+		if v.Estimated {
+			serial.Ints(c, &v.Overlap)
+		}
 		serial.Slice(c, &v.Intervals, func(i *verdict.Interval) { visitInterval(c, i) })
 	})
+}
+
+// visitLike visits a tally of violations that are not unlikely. Before estimates, that was all of them.
+func (t *tally) visitLike(c *serial.Codec, all tally) {
+	if !c.Since(19) {
+		*t = all
+		return
+	}
+	serial.Near(c, &t.second, all.second)
+	serial.Ints(c, &t.count)
 }
 
 func visitInterval(c *serial.Codec, i *verdict.Interval) {
@@ -315,7 +330,10 @@ func (k *condition) visit(c *serial.Codec) {
 	serial.Ints(c, &k.status)
 	if k.status != verdict.Clear {
 		serial.Ints(c, &k.reason)
-		c.Bools(&k.proven)
+		c.Bools(&k.proven, &k.estimated)
+		if k.estimated {
+			serial.Ints(c, &k.overlap)
+		}
 		c.String(&k.message)
 	}
 }

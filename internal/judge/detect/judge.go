@@ -40,6 +40,7 @@ type finding struct {
 	declared bool
 	// partial says that the group may have a member that has yet to report, so nothing is proven of it.
 	partial bool
+	estimate
 }
 
 func (f *finding) raise(o outcome, end, start int, via *event.Stamp) {
@@ -81,6 +82,9 @@ func (h *hand) judge(r *rule, cites []cite) finding {
 	}
 	if !settled && f.outcome == proven {
 		h.seekProof(r, cites, &f)
+	}
+	if f.outcome <= possible {
+		f.estimate = estimateOverlap(cites)
 	}
 	return f
 }
@@ -225,7 +229,7 @@ func (h *hand) awaits(p *predicate, f *finding, cites []cite) bool {
 func (f *finding) condition() condition {
 	switch f.outcome {
 	case proven, proofPending, possible:
-		return condition{status: verdict.Violated, proven: f.outcome == proven && !f.partial}
+		return condition{status: verdict.Violated, proven: f.outcome == proven && !f.partial, estimate: f.estimate}
 	case relayLost, relayPending:
 		return condition{status: verdict.Uncertain, reason: verdict.Relay, message: f.via.Process}
 	case nearMiss:

@@ -215,7 +215,7 @@ func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
 			continue
 		}
 		if v.Status == verdict.Violated && !v.Folded {
-			p.rule.count(v.From)
+			p.rule.count(v)
 		}
 		d.config.Emit(v)
 	}

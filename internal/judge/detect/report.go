@@ -17,10 +17,12 @@ type Report struct {
 	// Violated counts the predicates that are violated now, of which Proven are
 	// proven, and Stalled those that wait for a process in Waits.
 	Predicates, Violated, Proven, Uncertain, Stalled int
+	// Likely counts the violated ones that are likely and not proven.
+	Likely int
 	// Troubled lists predicates that are violated or uncertain now. The limit holds
-	// for each status and certainty, so that many of one hide none of another.
+	// for each status, certainty and likelihood, so that many of one hide none of another.
 	Troubled []Standing
-	listed   map[condition]int
+	listed   map[Standing]int
 	// Waits lists the processes that are waited for, longest first.
 	Waits []Wait
 	// Clocks lists the newest bounds of each process that has any.
@@ -31,10 +33,11 @@ type Report struct {
 // Standing is a predicate's condition at the end of its decided time.
 type Standing struct {
 	*verdict.Predicate
-	Status  verdict.Status
-	Reason  verdict.Reason
-	Proven  bool
-	Message string
+	Status     verdict.Status
+	Reason     verdict.Reason
+	Proven     bool
+	Likelihood verdict.Likelihood
+	Message    string
 	// Since is when a violation began.
 	Since int64
 }
@@ -58,7 +61,7 @@ type ClockBounds struct {
 // Report describes the detector, with a limit on Troubled and on
 // Waits. Its cost grows with the number of predicates.
 func (d *Detector) Report(limit int) Report {
-	r := Report{Processes: len(d.store.Saving()), listed: map[condition]int{}}
+	r := Report{Processes: len(d.store.Saving()), listed: map[Standing]int{}}
 	waiting := make([]int, len(d.store.Tracks))
 	for p := range d.live {
 		stalled := false
@@ -92,8 +95,8 @@ func (d *Detector) Report(limit int) Report {
 func (r *Report) count(p *predicate, limit int) {
 	c := p.current
 	switch {
-	case p.fold != nil:
-		c = condition{status: verdict.Violated, proven: p.fold.Proven}
+	case p.fold != nil && (p.fold.Likelihood() != verdict.Unlikely || c.status != verdict.Violated):
+		c = condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{p.fold.Overlap, p.fold.Estimated}}
 	case c.status == verdict.Clear && p.span.status == verdict.Uncertain:
 		c = p.span
 	}
@@ -105,12 +108,13 @@ func (r *Report) count(p *predicate, limit int) {
 	case verdict.Violated:
 		if r.Violated++; c.proven {
 			r.Proven++
+		} else if c.likelihood() == verdict.Likely {
+			r.Likely++
 		}
 	}
-	kind := c
-	kind.reason, kind.message = verdict.None, ""
+	kind := Standing{Status: c.status, Proven: c.proven, Likelihood: c.likelihood()}
 	if r.listed[kind] < limit {
 		r.listed[kind]++
-		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, c.message, p.lastFrom})
+		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, kind.Likelihood, c.message, p.lastFrom})
 	}
 }

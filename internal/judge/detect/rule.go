@@ -6,6 +6,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 const (
@@ -29,8 +30,8 @@ type rule struct {
 	tenure
 	// registry belongs to a `pairs` rule whose group may be large.
 	registry *registry
-	// seconds counts the violations in the latest seconds of label time.
-	seconds [4]tally
+	// seconds counts the violations, and likelySeconds those that are not unlikely.
+	seconds, likelySeconds seconds
 
 	// near is the matcher's Reach.
 	near       rules.Class
@@ -94,16 +95,22 @@ func (r *rule) labelError() int64 { return r.epsilon / 8 }
 // stormRate is the number of violations in one second above which a rule folds.
 const stormRate = 100_000
 
-// count adds a published violation to the rule's tally.
-func (r *rule) count(from int64) {
-	second := from / int64(time.Second)
+// seconds counts something in the latest seconds of label time.
+type seconds [4]tally
+
+// count adds a published violation to the rule's tallies.
+func (r *rule) count(v *verdict.Verdict) {
+	second := v.From / int64(time.Second)
 	r.seconds[second&3].add(second)
+	if v.Likelihood() != verdict.Unlikely {
+		r.likelySeconds[second&3].add(second)
+	}
 }
 
 // storms counts a violation at label from for one of the rule's predicates, and
 // reports whether that predicate should fold it.
-func (r *rule) storms(from int64, own *tally) bool {
+func (r *rule) storms(all *seconds, from int64, own *tally) bool {
 	second := from / int64(time.Second)
-	total, mine := r.seconds[second&3], own.add(second)
+	total, mine := all[second&3], own.add(second)
 	return r.fold && total.second == second && total.count >= stormRate && mine*2*int64(r.predicates) >= stormRate && mine > 8
 }

@@ -10,15 +10,17 @@ import (
 const (
 	// longestSpan is the most progress that a span hides before it is published.
 	longestSpan = int64(time.Second)
-	longestFold = int64(100 * time.Millisecond)
+	// A fold spans up to longestFold, or longestUnlikelyFold if it has only unlikely violations.
+	longestFold, longestUnlikelyFold = int64(100 * time.Millisecond), int64(time.Second)
 )
 
 // condition is what holds for a predicate over some time.
 type condition struct {
 	status verdict.Status
 	reason verdict.Reason
-	// proven belongs to violations, and message to errors and relays.
-	proven  bool
+	// proven and estimate belong to violations, and message to errors and relays.
+	proven bool
+	estimate
 	message string
 }
 
@@ -45,7 +47,8 @@ type timeline struct {
 	current   condition
 	contested *contest
 	fold      *verdict.Verdict
-	tally     tally
+	// tally counts violations, and likelyTally those that are not unlikely.
+	tally, likelyTally tally
 }
 
 func (t *timeline) begin(at int64) {
@@ -144,7 +147,7 @@ func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
 	t.lastFrom = max(t.lastFrom, from)
 	h.verdict = verdict.Verdict{
 		Predicate: t.name, Status: c.status, Reason: c.reason, Proven: c.proven, Message: c.message,
-		From: t.lastFrom,
+		From: t.lastFrom, Overlap: c.overlap, Estimated: c.estimated,
 	}
 	return &h.verdict
 }
@@ -152,10 +155,11 @@ func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
 // cite publishes a violation, or a pair that a relay leaves in doubt, at label
 // from. The moment itself is then never part of a clear span.
 func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites []cite) {
-	violated := c.status == verdict.Violated
-	if t.fold != nil && violated && from < t.fold.To {
+	violated, unlikely := c.status == verdict.Violated, c.likelihood() == verdict.Unlikely
+	// A fold of unlikely violations must hide no other from those who leave them out.
+	if t.fold != nil && violated && from < t.fold.To && (unlikely || t.fold.Likelihood() != verdict.Unlikely) {
 		if c.proven && !t.fold.Proven {
-			t.fold.Proven, t.fold.Measured = true, measured
+			t.fold.Proven, t.fold.Measured, t.fold.Overlap, t.fold.Estimated = true, measured, c.overlap, c.estimated
 			t.fold.Intervals = detach(h.intervalsOf(cites))
 		}
 		t.at = max(t.at, from+1)
@@ -171,9 +175,15 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case t.storms(v.From, len(cites)):
+	case t.storms(v.From, len(cites), unlikely):
 		fold := *v
 		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)
+		if unlikely && len(cites) > crowd {
+			// A crowd's other witnesses are not looked at, so nothing can be said of them.
+			fold.Overlap, fold.Estimated = 0, false
+		} else if unlikely {
+			fold.To = v.From + longestUnlikelyFold
+		}
 		t.fold = &fold
 		return
 	}
@@ -181,12 +191,17 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 }
 
 // storms counts a violation of so many intervals, and reports whether it begins a fold.
+// Unlikely ones fold first: the others fold only if they pass the rate by themselves.
 //
 // A crowd's witnesses are too dear to count for a whole second. Their rate is taken over
 // crowdWindow, and a storm goes on if another comes in the window in which its fold ends.
-func (t *timeline) storms(from int64, intervals int) bool {
+func (t *timeline) storms(from int64, intervals int, unlikely bool) bool {
 	if intervals <= crowd {
-		return t.rule.storms(from, &t.tally)
+		storm := t.rule.storms(&t.rule.seconds, from, &t.tally)
+		if unlikely {
+			return storm
+		}
+		return t.rule.storms(&t.rule.likelySeconds, from, &t.likelyTally)
 	}
 	const crowdWindow = int64(10 * time.Millisecond)
 	const most = stormRate * crowdWindow / int64(time.Second)

@@ -185,33 +185,74 @@ func TestStormFoldsOnlyAboveItsRateAndHidesNothing(t *testing.T) {
 	plain.play(batches)
 	folding.finish()
 	plain.finish()
-	single, folds := 0, map[uint32][]*verdict.Verdict{}
-	for _, v := range folding.verdicts {
+	single, folds := sortStorm(t, folding.verdicts)
+	if folded := expectCovered(t, plain.verdicts, single, folds); folded[verdict.Likely] == 0 {
+		t.Fatal("no likely violation was folded")
+	}
+}
+
+// citation names a pair's violation.
+type citation struct {
+	predicate uint32
+	a, b      uint64
+}
+
+func citationOf(v *verdict.Verdict) citation {
+	return citation{v.ID, v.Intervals[0].Seq, v.Intervals[1].Seq}
+}
+
+// sortStorm returns the violations that were published singly, and each predicate's folds.
+func sortStorm(t *testing.T, verdicts []*verdict.Verdict) (single map[citation]bool, folds map[uint32][]*verdict.Verdict) {
+	t.Helper()
+	single, folds = map[citation]bool{}, map[uint32][]*verdict.Verdict{}
+	rest := 0
+	for _, v := range verdicts {
+		passed, longest := rest, 100*ms
+		if v.Likelihood() == verdict.Unlikely {
+			passed, longest = len(single), 1000*ms
+		}
 		switch {
-		case v.Folded && (v.To-v.From > 100*ms || single < 100_000):
-			t.Fatalf("after %d violations, a fold of %d ns", single, v.To-v.From)
+		case v.Folded && (v.To-v.From > longest || passed < 100_000):
+			t.Fatalf("after %d violations, a fold of %d ns", passed, v.To-v.From)
 		case v.Folded:
 			folds[v.ID] = append(folds[v.ID], v)
+		case v.Status == verdict.Violated && single[citationOf(v)]:
+			t.Fatalf("published twice: %+v", v)
 		case v.Status == verdict.Violated:
-			single++
+			if single[citationOf(v)] = true; v.Likelihood() != verdict.Unlikely {
+				rest++
+			}
 		}
 	}
-	unfolded := 0
-	for _, v := range plain.verdicts {
-		i := slices.IndexFunc(folds[v.ID], func(fold *verdict.Verdict) bool { return fold.From <= v.From && v.From < fold.To })
+	return single, folds
+}
+
+// expectCovered checks that each violation was published singly, or lies in a fold
+// that is as sure as it is. It counts those that were folded.
+func expectCovered(t *testing.T, plain []*verdict.Verdict, single map[citation]bool, folds map[uint32][]*verdict.Verdict) map[verdict.Likelihood]int {
+	t.Helper()
+	folded, found := map[verdict.Likelihood]int{}, 0
+	for _, v := range plain {
+		covers := func(fold *verdict.Verdict) bool {
+			return fold.From <= v.From && v.From < fold.To && (fold.Proven || !v.Proven) &&
+				(fold.Likelihood() != verdict.Unlikely || v.Likelihood() == verdict.Unlikely)
+		}
 		switch {
 		case v.Folded:
 			t.Fatal("folded under fold: false")
 		case v.Status != verdict.Violated:
-		case i < 0:
-			unfolded++
-		case v.Proven && !folds[v.ID][i].Proven:
-			t.Fatalf("a fold hides the proven violation %+v", v)
+		case single[citationOf(v)]:
+			found++
+		case slices.ContainsFunc(folds[v.ID], covers):
+			folded[v.Likelihood()]++
+		default:
+			t.Fatalf("the storm hides %+v", v)
 		}
 	}
-	if len(folds) == 0 || unfolded > single || unfolded < single-len(folds) {
-		t.Fatalf("%d violations lie outside the folds of %d predicates, and %d were published", unfolded, len(folds), single)
+	if found != len(single) {
+		t.Fatalf("%d violations were published singly, of which %d exist", len(single), found)
 	}
+	return folded
 }
 
 func TestDistanceRuleFindsWhatItsUnindexedFormFinds(t *testing.T) {

@@ -28,6 +28,9 @@ type Clock struct {
 	// belied says that some of its events are Belied.
 	belied bool
 	bounds [event.MaxBounds + 1]event.Bound
+	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
+	estimated bool
+	lean      int64
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range

@@ -19,7 +19,9 @@ type Dispute struct {
 }
 
 // DisputeOf returns the dispute that e begins with one of its EarlyStamps.
-func DisputeOf(e At, early event.Stamp) Dispute { return Dispute{early, e.Pos(), early.Time - e.Point().Time} }
+func DisputeOf(e At, early event.Stamp) Dispute {
+	return Dispute{early, e.Pos(), early.Time - e.Point().Time}
+}
 
 // Open reports whether d is a dispute, and not the zero value.
 func (d *Dispute) Open() bool { return d.Sent.Full }

@@ -136,6 +136,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	}
 	w.shift = clock.Shift
 	w.describe(clock, epsilon)
+	clock.estimate(m, epsilon)
 
 	ref := clock.bounds[0].Ref
 	if clock.n == 0 || clock.Carried {

@@ -114,7 +114,7 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
 	timed := c.Carried && c.arrived != 0
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed)
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -135,6 +135,9 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	}
 	if timed {
 		serial.Near(codec, &c.arrived, time)
+	}
+	if c.estimated {
+		serial.Ints(codec, &c.lean)
 	}
 	serial.Optional(codec, &c.then, func(then *Clock) { then.visit(codec, c, time) })
 }

@@ -92,11 +92,14 @@ const (
 )
 
 // Likelihood is Likely for a violation that is proven, or whose estimated overlap is positive.
-func (v *Verdict) Likelihood() Likelihood {
+func (v *Verdict) Likelihood() Likelihood { return LikelihoodOf(v.Proven, v.Estimated, v.Overlap) }
+
+// LikelihoodOf is the Likelihood of a verdict with these fields.
+func LikelihoodOf(proven, estimated bool, overlap int64) Likelihood {
 	switch {
-	case v.Proven || v.Estimated && v.Overlap > 0:
+	case proven || estimated && overlap > 0:
 		return Likely
-	case v.Estimated:
+	case estimated:
 		return Unlikely
 	}
 	return Unrated
