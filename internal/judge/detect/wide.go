@@ -228,7 +228,8 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 	defer func() { w.resumed = w.resumed || w.roster != nil && doubt.reason == verdict.Gap && w.moment == end }()
 	slack := w.slack.highest(w.moment, end)
 	measured := slack <= w.rule.epsilon/2
-	if doubt.reason == verdict.Skew {
+	// Past a member's end no doubt is published, so a witness after it would only be repeated.
+	if doubt.reason == verdict.Skew || w.window && w.moment > covered {
 		w.window, w.moment = true, end
 		w.cover(h, background, false, min(end, covered))
 		return true

@@ -73,16 +73,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		changed = w.weigh(e, &note, arrived, epsilon, live) || changed
 		// Under a hedge, any reading may be a leap.
 		if changed || clock.hedged(epsilon) {
-			clock = w.appendClock(c, p, &f.Measured, epsilon)
-			if w.moveAnchor(clock, epsilon) {
-				p.Flags |= Stepped
-			}
-			if stepped := p.Flags&Stepped != 0; i == from {
-				if doubtful := w.inDoubt(clock, stepped, f, epsilon); live {
-					t.confirm(clock, stepped, doubtful, w.mayHaveFrozen(clock, epsilon), f, epsilon)
-				}
-			}
-			c.Outline.addClock(clock, i == 0)
+			clock = w.changeClock(e, f, i == from, epsilon, live)
 		}
 		p.clock = uint16(len(c.clocks) - 1)
 		if lost := clock.Astray && !clock.sharp; lost != w.lost {
@@ -104,6 +95,24 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		}
 	}
 	w.arrivals.note(w.high-clock.Shift, arrived, clock.Astray, epsilon)
+}
+
+// changeClock gives e a new clock. The first of a frame also settles those that are held.
+func (w *writer) changeClock(e At, f *event.Frame, first bool, epsilon int64, live bool) *Clock {
+	c, p := e.Chunk, e.Point()
+	clock := w.appendClock(c, p, &f.Measured, epsilon)
+	if w.moveAnchor(clock, epsilon) {
+		p.Flags |= Stepped
+	}
+	if first {
+		stepped := p.Flags&Stepped != 0
+		doubtful := w.inDoubt(clock, stepped, f, epsilon)
+		if live {
+			c.track.confirm(clock, stepped, doubtful, w.mayHaveFrozen(clock, epsilon), f, epsilon)
+		}
+	}
+	c.Outline.addClock(clock, e.Index == 0)
+	return clock
 }
 
 // labelUsual labels the events after index i for as long as each only opens an interval

@@ -20,7 +20,7 @@ type Event struct {
 	heldUp bool
 	// bounds hold its skew, and heard the events that its stamps name.
 	bounds event.Range
-	heard []*Event
+	heard  []*Event
 	// windows holds when the event can have happened, on each reference clock.
 	windows map[uint64]event.Range
 	// known counts the events of each stream that saved stamps put before this
