@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
@@ -37,6 +38,12 @@ type page struct {
 	err       error
 }
 
+var errCursorAhead = api.Errorf(api.CodeConflict,
+	"that cursor is beyond the cluster's newest verdict; if the cluster was restored from a backup, start again without a cursor")
+
+// reached reports whether the replica has decided the verdict with an ordinal.
+func (h *held) reached(ordinal int64) bool { return ordinal <= resolve(h.Machine.Verdicts(), atNewest) }
+
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 	if !h.fresh() {
 		return page{}, errNotServing
@@ -45,10 +52,13 @@ func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 	if !known {
 		return page{Forgotten: true}, nil
 	}
-	if q.Latest {
+	if q.Latest || !h.reached(q.After) {
 		if err := h.catchUp(ctx); err != nil {
 			return page{}, err
 		}
+	}
+	if !h.reached(q.After) {
+		return page{}, errCursorAhead
 	}
 	ctx, cancel := context.WithTimeout(ctx, pageWait)
 	defer cancel()

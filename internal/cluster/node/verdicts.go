@@ -150,10 +150,11 @@ func resolve(log *verdictlog.Log, after int64) int64 {
 	}
 }
 
-// attach reads from this node's replica whenever that is serving and keeps up.
+// attach reads from this node's replica whenever that is serving and keeps up. A cursor that it
+// has not reached is left to a page, which finds out whether the replica lags or the cursor is ahead.
 func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
-	switch serving := h != nil && h.Serving() && !h.outpaced.Load(); {
+	switch serving := h != nil && h.Serving() && !h.outpaced.Load() && h.reached(f.after); {
 	case s.bounded && f.remote != nil:
 	case serving && (f.local == nil || f.host != h):
 		f.detach()

@@ -40,8 +40,8 @@ type Backend interface {
 	// CodeExpired, before any is yielded, unless the query skips them.
 	Events(ctx context.Context, q EventQuery, yield func(*event.Event) error) error
 	// Subscribe starts reading verdicts after a cursor, at the oldest one kept
-	// if it is empty, or at the end if it is Now. A cursor that this node has
-	// not reached yet is not an error. The filter is the subscription's own.
+	// if it is empty, or at the end if it is Now. Read fails if the cursor is
+	// beyond the whole cluster's newest verdict. The filter is the subscription's own.
 	Subscribe(after string, filter Filter) (Subscription, error)
 
 	// Status answers also without a quorum. No list in it is longer than limit.
