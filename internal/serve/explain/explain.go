@@ -90,13 +90,13 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	if err := e.follow(ctx, source, &v); err != nil {
 		return nil, err
 	}
-	set := e.narrowRules(source, &v)
-	t, err := e.reproduce(ctx, source, &v, set)
+	set, partial := e.narrowRules(source, &v)
+	t, err := e.reproduce(ctx, source, &v, set, partial)
 	if err != nil {
 		return nil, err
 	}
 	t.draw(e)
-	e.Why = t.why()
+	e.Why = t.why(partial)
 	if e.annotate(t); set != nil && t.complete() {
 		e.Rules, e.Trace = string(set.Marshal()), string(t.text)
 		if v.Folded {
@@ -114,14 +114,15 @@ func (e *Explanation) note(format string, args ...any) {
 	e.Notes = append(e.Notes, fmt.Sprintf(format, args...))
 }
 
-// narrowRules returns rules that have only the verdict's predicate, or nil.
-func (e *Explanation) narrowRules(source Source, v *verdict.Verdict) *rules.Set {
+// narrowRules returns rules that have only the verdict's predicate, or nil. partial says
+// that the group may have had members that had yet to report, which no trace shows.
+func (e *Explanation) narrowRules(source Source, v *verdict.Verdict) (_ *rules.Set, partial bool) {
 	name, _, _ := strings.Cut(v.Rule, "/via/")
 	all, version := source.Rules()
 	i := slices.IndexFunc(all.Rules, func(r rules.Rule) bool { return r.Name == name })
 	if i < 0 || all.Rules[i].Over != rules.All && len(v.Processes) != 2 {
 		e.note("The rule has since been removed, so there is no trace to check.")
-		return nil
+		return nil, false
 	}
 	if version.Version > 1 && v.From < int64(version.From) {
 		e.note("The rules have changed since. The condition shown is that of version %d.", version.Version)
@@ -132,17 +133,21 @@ func (e *Explanation) narrowRules(source Source, v *verdict.Verdict) *rules.Set 
 		r.Over, r.Processes, set.Edges = rules.Neighbours, nil, [][2]string{{v.Processes[0], v.Processes[1]}}
 	}
 	set.Rules, e.When = []rules.Rule{r}, r.When
-	return &set
+	original := &all.Rules[i]
+	return &set, original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
 }
 
 // reproduce returns the smallest trace that gives the verdict, or else the first.
-func (e *Explanation) reproduce(ctx context.Context, source Source, v *verdict.Verdict, set *rules.Set) (first *trace, err error) {
+func (e *Explanation) reproduce(ctx context.Context, source Source, v *verdict.Verdict, set *rules.Set, partial bool) (first *trace, err error) {
 	for _, s := range scopes {
 		t, err := read(ctx, source, v, s)
 		if err != nil || set == nil || !t.complete() {
 			return t, err
 		}
-		err = t.replay(ctx, set, func(found *verdict.Verdict) { e.Reproduced = e.Reproduced || agrees(v, found) })
+		err = t.replay(ctx, set, func(found *verdict.Verdict) {
+			found.Proven = found.Proven && (v.Proven || !partial)
+			e.Reproduced = e.Reproduced || agrees(v, found)
+		})
 		if err != nil || e.Reproduced {
 			return t, err
 		}

@@ -12,16 +12,21 @@ import (
 
 // why is the sentence for a verdict. It takes its particulars from the trace,
 // where that has them.
-func (t *trace) why() string {
+func (t *trace) why(partial bool) string {
 	v := t.verdict
 	switch {
 	case v.Status == verdict.Violated && v.Proven:
 		return "Proven: the states certainly coexisted, because " + t.whyProven() + "."
+	case v.Status == verdict.Violated && partial:
+		return "Possible: the rule holds for these members, but its pattern may name others that had yet to report. " +
+			"It is proven only while as many are present as its size says."
 	case v.Status == verdict.Violated:
 		return fmt.Sprintf("Possible: the states lie within epsilon (%v) and nothing puts one before another, but %s%s.",
 			v.Epsilon, t.whyUnproven(), whyLikely(v))
 	case v.Reason == verdict.Skew:
 		return fmt.Sprintf("Uncertain: the clocks cannot be trusted to agree within epsilon (%v), because %s.", v.Epsilon, t.whySkew())
+	case v.Reason == verdict.Gap && v.Message != "":
+		return "Uncertain: a state is unknown, because " + v.Message + "."
 	case v.Reason == verdict.Gap:
 		return "Uncertain: a state is unknown, because " + t.whyGap() + "."
 	case v.Reason == verdict.Error:
