@@ -94,6 +94,12 @@ func (c *Client) Process(name string, options ...Option) (*Process, error) {
 	if err := event.CheckName(name); err != nil {
 		return nil, fmt.Errorf("skewmon: %w", err)
 	}
+	c.mu.Lock()
+	old := c.processes[name]
+	c.mu.Unlock()
+	if old != nil {
+		old.dismiss()
+	}
 	p := newProcess(c, name, c.cfg.with(options))
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -117,6 +123,7 @@ func (c *Client) Close() error {
 	processes := slices.Collect(maps.Values(c.processes))
 	c.mu.Unlock()
 
+	processes = slices.DeleteFunc(processes, (*Process).dismiss)
 	for _, p := range processes {
 		p.seal()
 	}

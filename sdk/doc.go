@@ -36,6 +36,7 @@ var (
 	// new incarnation with its current state.
 	ErrSealed = errors.New("skewmon: the incarnation was sealed before all its states were saved")
 	// ErrSuperseded means that another process has taken this one's name.
+	// Until this one is closed, nothing about the name is called clear.
 	ErrSuperseded = errors.New("skewmon: another incarnation of the process has taken over")
 	// ErrOtherCluster is among the reasons that Flush and Status give when a node is not
 	// of the cluster that the client met first. Nothing is sent there, and the client

@@ -132,6 +132,9 @@ type visit struct {
 func (p *Process) collect(s *session, v visit) (again bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.link == s.link && p.superseded {
+		return p.remind(s, v)
+	}
 	if p.link != s.link || p.stopped {
 		return false
 	}

@@ -27,8 +27,9 @@ type Process struct {
 	link   *link
 	// slot is the process's place in link.members, and is guarded by link.mu.
 	slot int
-	// stopped says that the process has left its link for good.
-	stopped bool
+	// stopped says that the process saves nothing more. It has then left its link for
+	// good, unless it is superseded.
+	stopped, superseded bool
 	// lost is the ErrSealed that the next Flush returns.
 	lost error
 	// changed, if not nil, is closed when a Flush should look again.
@@ -164,13 +165,21 @@ func (p *Process) Abandon() {
 }
 
 func (p *Process) stop(why error) {
+	if p.stopped && !p.superseded {
+		return
+	}
+	p.halt(why)
+	p.superseded = false
+	p.client.leave(p)
+}
+
+func (p *Process) halt(why error) {
 	if p.stopped {
 		return
 	}
 	p.stopped, p.closed = true, why
 	p.rewind()
 	p.queue, p.spare = nil, nil
-	p.client.leave(p)
 	p.notify()
 }
 

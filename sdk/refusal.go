@@ -47,7 +47,7 @@ func (p *Process) replace(o *wire.Outcome, cause error) {
 		p.schedule()
 	case o.Incarnation > p.ev.Incarnation || o.Code == wire.Conflict:
 		// Taking the name back would make two live processes seal each other for ever.
-		p.stop(fmt.Errorf("%w: %w", ErrSuperseded, cause))
+		p.giveWay(fmt.Errorf("%w: %w", ErrSuperseded, cause))
 	case p.closed != nil:
 		p.stop(ErrSealed)
 	default:

@@ -98,6 +98,9 @@ func describeFindings(out io.Writer, s *api.Status, limit int) {
 	if len(s.Slow) > 0 {
 		fmt.Fprintf(out, "Late, because judging them lags: %s\n", printable(strings.Join(s.Slow, ", ")))
 	}
+	for _, name := range s.Contested[:min(len(s.Contested), limit)] {
+		fmt.Fprintf(out, "TWO LIVE PROCESSES are named %s. Nothing about it is clear until one stops.\n", printable(name))
+	}
 	if len(s.Skew) == 0 {
 		fmt.Fprintln(out, "\nNo clock is measured, so verdicts rest on the declared epsilon.")
 		return

@@ -100,7 +100,7 @@ func warnOfTrouble(ctx context.Context, cluster *client.Client) {
 	}
 }
 
-// warnOfDelays warns of the long waits and slow rules that are new, and returns them all.
+// warnOfDelays warns of the long waits, slow rules and contested names that are new, and returns them all.
 func warnOfDelays(status *api.Status, warned map[string]bool) map[string]bool {
 	delays := map[string]bool{}
 	warn := func(what, detail string) {
@@ -116,6 +116,9 @@ func warnOfDelays(status *api.Status, warned map[string]bool) map[string]bool {
 	}
 	for _, rule := range status.Slow {
 		warn("rule "+printable(rule)+" is late", "judging it lags behind the events")
+	}
+	for _, name := range status.Contested {
+		warn("two live processes are named "+printable(name), "nothing about it is clear until one stops")
 	}
 	return delays
 }

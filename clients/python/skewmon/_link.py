@@ -114,10 +114,20 @@ class Link:
             self._failures = 0
             self._timeout = max(0.9 * self._timeout, _FIRST_TIMEOUT)
         else:
-            self.close()
             self._failures += 1
-            self._index = (self._index + 1) % len(self._nodes)
+            self._move_on()
         return failure
+
+    def remind(self, process: str) -> None:
+        """Tells some node that a process which has lost its name lives on."""
+        body = json.dumps({"process": process}).encode()
+        for _ in self._nodes:
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                response = self._request(body, "/v1/superseded")
+                response.read(_MAX_ANSWER_BYTES)
+                if response.status == HTTPStatus.OK:
+                    return
+            self._move_on()
 
     def pause(self, failure: Failure) -> float:
         """Seconds to wait after a failure. The next node is tried at once."""
@@ -131,6 +141,10 @@ class Link:
         self._nodes[self._index].close()
         self._greeted = False
 
+    def _move_on(self) -> None:
+        self.close()
+        self._index = (self._index + 1) % len(self._nodes)
+
     def _exchange(self, lines: list[bytes]) -> Failure | None:
         try:
             response = self._request(b"".join(lines))
@@ -143,14 +157,14 @@ class Link:
             self._remember(response)
         return failure
 
-    def _request(self, body: bytes) -> _Response:
+    def _request(self, body: bytes, path: str = "/v1/events") -> _Response:
         connection = self._nodes[self._index]
         connection.timeout = self._timeout
         if connection.sock:
             connection.sock.settimeout(self._timeout)
         else:
             connection.connect()
-        connection.putrequest("POST", "/v1/events")
+        connection.putrequest("POST", path)
         for name, value in {**self._headers, "Content-Length": len(body)}.items():
             connection.putheader(name, str(value))
         if self._ticket:

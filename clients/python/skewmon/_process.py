@@ -19,6 +19,8 @@ from ._state import Value, check_name
 
 _LOCAL_CLUSTER = "127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413"
 
+_REMIND_EVERY = 0.25
+
 _log = logging.getLogger("skewmon")
 
 
@@ -81,6 +83,7 @@ class Process:
         self._heartbeat, self._pid = heartbeat, os.getpid()
         self._changed = threading.Condition(threading.Lock())
         self._hurry, self._stopped = threading.Event(), threading.Event()
+        self._released = threading.Event()
         # Why no more events are taken, and what the next flush must report.
         self._closed: Error | None = None
         self._lost: SealedError | None = None
@@ -139,6 +142,7 @@ class Process:
     def close(self, timeout: float | None = 5) -> None:
         """Ends the last state, seals the stream, and waits until that is saved."""
         with self._lock():
+            self._released.set()
             if self._closed:
                 return
             self._closed = ClosedError("the process is closed")
@@ -195,6 +199,10 @@ class Process:
                 self._stopped.wait(self._link.pause(failure))
             elif not more:
                 self._hurry.wait(self._heartbeat)
+        # The program may go on acting under a name that it has lost.
+        while isinstance(self._closed, SupersededError) and not self._released.is_set():
+            self._link.remind(self._events.name)
+            self._released.wait(_REMIND_EVERY)
         self._link.close()
 
     def _send(self) -> tuple[Failure | None, bool]:

@@ -43,14 +43,24 @@ func (n *Node) clusterRoutes() []api.Route {
 		}},
 		{Pattern: "POST " + ClusterPath, Role: secure.Admin, Handle: func(w http.ResponseWriter, r *http.Request) error {
 			var change Change
-			body := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4<<10))
-			body.DisallowUnknownFields()
-			if err := body.Decode(&change); err != nil {
-				return api.Errorf(api.CodeBadInput, `the body should be like {"add":"HOST:PORT","drain":"HOST:PORT"}: %v`, err)
+			if err := readJSON(w, r, &change, `{"add":"HOST:PORT","drain":"HOST:PORT"}`); err != nil {
+				return err
 			}
 			return n.answerChange(w, r, change)
 		}},
+		{Pattern: "POST " + RetirePath, Role: secure.Admin, Handle: n.postRetire},
+		{Pattern: "POST /v1/superseded", Role: secure.Send, Handle: n.postSuperseded},
 	}
+}
+
+// readJSON decodes a small body, which should be like the example.
+func readJSON(w http.ResponseWriter, r *http.Request, into any, example string) error {
+	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4<<10))
+	body.DisallowUnknownFields()
+	if err := body.Decode(into); err != nil {
+		return api.Errorf(api.CodeBadInput, "the body should be like %s: %v", example, err)
+	}
+	return nil
 }
 
 func (n *Node) answerChange(w http.ResponseWriter, r *http.Request, change Change) error {

@@ -86,6 +86,7 @@ type Node struct {
 	stages *host.Stages
 	// filters are those of other nodes' subscribers.
 	filters filters
+	rivals  *rivals
 
 	view atomic.Pointer[view]
 	// arranging is held while the next view is made.
@@ -164,7 +165,7 @@ func (c *Config) Check() error {
 }
 
 func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
-	n := &Node{cfg: cfg, life: ctx}
+	n := &Node{cfg: cfg, life: ctx, rivals: newRivals()}
 	n.view.Store(&view{seed: cfg.Rules})
 	n.cfg.Rules = nil
 	n.port = transport.NewPort(listener, transport.Config{
@@ -206,7 +207,7 @@ func (n *Node) serve() error {
 	n.accept(n.port.Service(raftService), func(conn net.Conn) {
 		_ = transport.Receive(conn, n.receive) // The sender logs a broken link.
 	})
-	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run} {
+	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run, n.spreadContests} {
 		n.tasks.Go(func() { run(n.life) })
 	}
 	return nil

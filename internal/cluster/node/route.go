@@ -180,6 +180,9 @@ func (n *Node) handleCalls() {
 	copyCall.handle(n, (*held).export)
 	silenceCall.handle(n, (*held).answerSilence)
 	searchCall.handle(n, (*held).find)
+	locateCall.handle(n, (*held).locate)
+	retireCall.handle(n, (*held).retire)
+	contestCall.handle(n, (*held).contest)
 }
 
 var copyCall = shardCall[ferry.Request, ferry.Reply]{"copy", slowWait}

@@ -184,7 +184,7 @@ func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ er
 			part.Counts.Events -= min(copied, part.Counts.Events)
 		}
 	}
-	part.Slow = h.Machine.Slow()
+	part.Slow, part.Contested = h.Machine.Slow(), firstOf(h.Machine.Contested(), limit)
 	skewed := listTroubled(&part, report.Troubled)
 	part.Violated, part.Uncertain = worstViolations(part.Violated, limit), firstOf(part.Uncertain, limit)
 	for _, wait := range report.Waits {
@@ -240,6 +240,10 @@ func worstClocks(clocks []api.Skew, limit int) []api.Skew {
 
 func firstOf[T any](list []T, limit int) []T { return list[:min(len(list), limit)] }
 
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
 // merge adds the shards' parts to the status.
 func merge(status *api.Status, limit int, parts []api.Status) {
 	total, waitOf := &status.Counts, map[string]int{}
@@ -256,7 +260,7 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		status.Violated = worstViolations(append(status.Violated, part.Violated...), limit)
 		status.Uncertain = firstOf(append(status.Uncertain, part.Uncertain...), limit)
 		status.Skew = append(status.Skew, part.Skew...)
-		status.Slow = slices.Compact(slices.Sorted(slices.Values(append(status.Slow, part.Slow...))))
+		status.Slow, status.Contested = union(status.Slow, part.Slow), firstOf(union(status.Contested, part.Contested), limit)
 		for _, wait := range part.Waiting {
 			if i, listed := waitOf[wait.Process]; listed {
 				status.Waiting[i].Predicates += wait.Predicates

@@ -22,9 +22,10 @@ const (
 	itemOpens
 	itemCloses
 	itemDeclined
+	itemSuperseded
 )
 
-// Item is a frame, or the end of a lane.
+// Item is a frame, the end of a lane, or a superseded process's sign of life.
 //
 // A lane is one attempt to send one stream, named by a number that the client
 // never reuses on the connection. A refusal ends the lane, so frames already
@@ -36,6 +37,8 @@ type Item struct {
 	Opens bool
 	// Closes says that the lane is no longer needed. There is no frame.
 	Closes bool
+	// Superseded says that the Stream has lost its name and lives on. There is no lane or frame.
+	Superseded bool
 	// Frame has no measurement yet.
 	Frame    event.Frame
 	Evidence refclock.Evidence
@@ -58,6 +61,10 @@ func (w *BatchWriter) Full() bool { return len(w.b) >= fullBatchBytes }
 // Add appends an item.
 func (w *BatchWriter) Add(it *Item) {
 	f, e := &it.Frame, &it.Evidence
+	if it.Superseded {
+		w.b = appendStream(append(varint.AppendUints(w.b, it.Lane), itemSuperseded), f.Stream)
+		return
+	}
 	flags := varint.Bit(f.Key, itemKey) | varint.Bit(it.Opens, itemOpens) | varint.Bit(it.Closes, itemCloses) | varint.Bit(e.Declined, itemDeclined)
 	b := append(varint.AppendUints(w.b, it.Lane), flags)
 	if it.Closes {
@@ -65,7 +72,7 @@ func (w *BatchWriter) Add(it *Item) {
 		return
 	}
 	if it.Opens {
-		b = varint.AppendUints(varint.AppendBytes(b, f.Process), f.Incarnation)
+		b = appendStream(b, f.Stream)
 	}
 	b = varint.AppendBytes(varint.AppendUints(b, f.Seq, uint64(f.Count), f.Seq-e.Acked), f.Body)
 	b = append(varint.AppendInts(b, e.First, e.Span, e.Epoch.Lo, e.Epoch.Width(), e.CappedAge), byte(e.N))
@@ -76,6 +83,10 @@ func (w *BatchWriter) Add(it *Item) {
 		}
 	}
 	w.b = b
+}
+
+func appendStream(b []byte, s event.Stream) []byte {
+	return varint.AppendUints(varint.AppendBytes(b, s.Process), s.Incarnation)
 }
 
 // Finish returns the message. prompt asks for a reply as soon as its frames are settled.
@@ -126,8 +137,13 @@ func (b *Batch) Next(it *Item) error {
 	if it.Closes = flags&itemCloses != 0; it.Closes {
 		return r.Err()
 	}
-	if it.Opens = flags&itemOpens != 0; it.Opens {
+	it.Superseded = flags&itemSuperseded != 0
+	it.Opens = flags&itemOpens != 0 && !it.Superseded
+	if it.Opens || it.Superseded {
 		f.Stream = event.Stream{Process: r.Text(), Incarnation: r.Uint()}
+	}
+	if it.Superseded {
+		return r.Err()
 	}
 	seq, count, unacked := r.Uint(), r.Uint(), r.Uint()
 	f.Seq, f.Count, f.Key, f.Body, e.Acked = seq, int(count), flags&itemKey != 0, r.Bytes(), seq-unacked

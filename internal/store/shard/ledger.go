@@ -81,7 +81,9 @@ func (l *Ledger) Read(index uint64, data []byte) (_ entry.ID, certain []bool) {
 			l.tick(item.Elapsed)
 		case *entry.Silence:
 			delete(l.runs, item.Process)
-		case entry.Stall, entry.Steps, *entry.Put:
+		case *entry.Retire:
+			delete(l.runs, item.Process)
+		case entry.Stall, entry.Steps, *entry.Put, *entry.Contest:
 		default:
 			// New rules may be less patient. Any kind of item is safe here.
 			l.Forget()

@@ -91,6 +91,10 @@ func sloppyEntry(rng *rand.Rand, processes []sloppy, ahead *member) []byte {
 		b.Tick(entry.Tick{Elapsed: time.Duration(rng.IntN(3000)) * time.Millisecond, Disk: 4 << 10 * rng.Uint64N(2)})
 	case dice < 60:
 		b.Tick(entry.Tick{Elapsed: time.Duration(rng.IntN(25)) * time.Millisecond})
+	case dice < 62:
+		b.Retire(entry.Retire{Process: victim, Incarnation: info.Incarnation})
+	case dice < 66:
+		b.Contest(entry.Contest{Process: victim, For: time.Second})
 	}
 	for i := range processes {
 		if rng.IntN(4) > 0 {

@@ -174,6 +174,10 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			if m.detector != nil {
 				m.detector.Seal(detect.Silence(*item))
 			}
+		case *entry.Retire:
+			m.retire(item)
+		case *entry.Contest:
+			m.contest(item)
 		}
 	}
 	if err == nil {

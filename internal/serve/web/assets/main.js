@@ -10,7 +10,7 @@ import { get, reason } from "./request.js";
 
 /** @typedef {{address: string, up: boolean, leads: number, version?: string, detail?: string}} Member */
 /** @typedef {{processes: number, predicates: number, violated: number, proven: number, likely: number, uncertain: number, waiting: number, events: number}} Counts */
-/** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], rules: {version: number}, counts: Counts}} Status */
+/** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], contested?: string[], rules: {version: number}, counts: Counts}} Status */
 /**
  * @typedef {object} View
  * @property {Status} status
@@ -56,12 +56,13 @@ function trouble() {
     return `This node does not answer${failure && ` (${failure})`}.${since}`;
   }
   if (!view) return "";
-  const { ready, reason, shards, stale_shards: stale, slow_rules: slow } = view.status;
+  const { ready, reason, shards, stale_shards: stale, slow_rules: slow, contested } = view.status;
   const figures = stale && stale.length < shards ? `The figures of ${stale.length} of ${shards} shards` : "The figures";
   return [
     ready ? "" : `This node is not ready: ${reason}.`,
     upToDate(view.status) ? "" : `${figures} are old or missing.`,
     slow ? `Judging lags behind the events, so what is shown for these rules is old: ${slow.join(", ")}.` : "",
+    contested ? `Two live processes hold each of these names, so nothing about them is clear: ${contested.join(", ")}.` : "",
   ].filter(Boolean).join(" ");
 }
 

@@ -115,3 +115,13 @@ func (b *Builder) Put(p Put) {
 func (b *Builder) Silence(s Silence) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagSilence), s.Process), s.Incarnation, s.NextSeq, uint64(s.For))
 }
+
+// Retire adds an operator's word that a process is gone.
+func (b *Builder) Retire(r Retire) {
+	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagRetire), r.Process), r.Incarnation)
+}
+
+// Contest adds a contest for a name.
+func (b *Builder) Contest(c Contest) {
+	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagContest), c.Process), uint64(c.For))
+}

@@ -34,8 +34,8 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Stall, Steps, *Rules, *Put or *Silence that is valid until the next
-// call, or nil at the end.
+// Next returns a *Frame, *Tick, Stall, Steps, *Rules, *Put, *Silence, *Retire or *Contest
+// that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	for r := &d.r; item == nil && r.Len() > 0; {
 		offset := d.size - r.Len()
@@ -58,6 +58,10 @@ func (d *Decoder) Next() (item any) {
 			item = &Put{r.Text(), r.Bytes(), r.Uint()}
 		case tagSilence:
 			item = &Silence{r.Text(), r.Uint(), r.Uint(), time.Duration(r.Uint())}
+		case tagRetire:
+			item = &Retire{r.Text(), r.Uint()}
+		case tagContest:
+			item = &Contest{r.Text(), time.Duration(r.Uint())}
 		default:
 			d.frame.read(r, lead, d.findTemplate)
 			d.frame.Offset, d.frame.Size = offset, d.size-r.Len()-offset

@@ -42,6 +42,8 @@ const (
 	tagSteps
 	tagSilence
 	tagStall
+	tagRetire
+	tagContest
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -115,4 +117,16 @@ type Silence struct {
 	Process              string
 	Incarnation, NextSeq uint64
 	For                  time.Duration
+}
+
+// Retire gives up on a process at once, unless it has begun a later incarnation.
+type Retire struct {
+	Process     string
+	Incarnation uint64
+}
+
+// Contest says that two live processes hold a name, for the given time from now.
+type Contest struct {
+	Process string
+	For     time.Duration
 }

@@ -119,7 +119,10 @@ func sample() ([]byte, []any) {
 	b.Frame(&frame.Frame, frame.Handle, nil)
 	b.Silence(silence)
 	b.Steps(7)
-	return b.Bytes(), []any{&tick, &rules, &put, &frame, &silence, Steps(7)}
+	retire, contest := Retire{"a", 3}, Contest{"b", time.Second}
+	b.Retire(retire)
+	b.Contest(contest)
+	return b.Bytes(), []any{&tick, &rules, &put, &frame, &silence, Steps(7), &retire, &contest}
 }
 
 func TestResiduesAreStable(t *testing.T) {
