@@ -138,7 +138,7 @@ func TestResiduesAreStable(t *testing.T) {
 }
 
 func TestFormatIsStable(t *testing.T) {
-	const golden = "030102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64" + "860170010203" + "8507"
+	const golden = "030102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64" + "860170010203" + "8507" + "88016103" + "8901628094ebdc03"
 	data, items := sample()
 	if got := hex.EncodeToString(data); got != golden {
 		t.Fatalf("the format changed, so Version must too:\n%s\n%s", got, golden)
