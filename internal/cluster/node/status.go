@@ -175,7 +175,7 @@ func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ er
 	report := h.Machine.Report(limit)
 	part.Counts = api.Counts{
 		Processes: report.Processes, Predicates: report.Predicates, Events: h.Machine.Usage().Events,
-		Violated: report.Violated, Proven: report.Proven, Uncertain: report.Uncertain, Waiting: report.Stalled,
+		Violated: report.Violated, Proven: report.Proven, Likely: report.Likely, Uncertain: report.Uncertain, Waiting: report.Stalled,
 	}
 	for _, process := range h.Machine.Processes() {
 		if layout.Home(process) != h.shard {
@@ -212,6 +212,9 @@ func listTroubled(part *api.Status, troubled []detect.Standing) (skewed map[stri
 		listed := api.PredicateStatus{Rule: p.Rule, Processes: p.Processes, Reason: p.Reason.String()}
 		if p.Status == verdict.Violated {
 			listed.Certainty, listed.Since = jsonl.Certainty(p.Proven), api.Time(p.Since)
+			if p.Likelihood != verdict.Unrated {
+				listed.Likely = new(p.Likelihood == verdict.Likely)
+			}
 			part.Violated = append(part.Violated, listed)
 			continue
 		}
