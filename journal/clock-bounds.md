@@ -277,7 +277,8 @@ That was not enough. One run in ten on two starved cores still called a tower sk
 | Nodes 10 to 23 ms out, with no doubt | An estimate that had settled stayed so, though all the quick probes had aged out. | It is settled only while the bounds are narrow, or the quickest trips steady. |
 | That error moving at hundreds of ppm | A rate fitted to noise | See [likely.md](likely.md#the-fit). |
 
-Each has a simulation that fails without its remedy, the last two together.
+Each has a simulation that fails without its remedy, the last two together. Twenty more runs, three at a time on two cores beside two busy loops, logged no such frame and no false skew.
+Nineteen of them missed P3 on that host, and in one no node answered a read of events. That was not traced.
 
 ## Two VMs paused together
 

@@ -395,6 +395,7 @@ func TestAFrameResentFromAStarvedNodeIsNotPlacedByAGuess(t *testing.T) {
 // On a starved host quick probes are rare, and the rest are slow by any amount. Neither
 // the rate nor the offset that they suggest may be believed, however long that lasts.
 func TestLongStarvationDoesNotMoveTheWallTime(t *testing.T) {
+	skipIfShort(t)
 	for seed := range *seeds / 2 {
 		w := newWorld(seed)
 		w.nodes[0].epoch += int64(8 * time.Hour)

@@ -7,6 +7,13 @@ import (
 	"time"
 )
 
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("simulates for seconds, on one goroutine")
+	}
+}
+
 // newNetwork is a world of virtual machines, with round trips of 1.2 to 2.2 ms to the nodes and
 // 0.8 ms between them. The directions of a path differ by up to lopsided, and rates by up to 60 ppm.
 func newNetwork(seed uint64, lopsided int64) *world {
@@ -80,6 +87,7 @@ func realShare(errors []int64) (share float64) {
 
 // With -v -seeds 600 this prints the table of docs/likely.md.
 func TestEstimatesAreAsGoodAsThePathsAreEven(t *testing.T) {
+	skipIfShort(t)
 	for _, want := range []struct {
 		lopsided int64
 		real     float64
@@ -123,6 +131,7 @@ func TestLoopsBetweenNodesCorrectALopsidedPath(t *testing.T) {
 
 // With -v this also prints what waiting for a quicker trip would gain. See experiments/quicker-trip.
 func TestAPairsUncertaintyIsNearItsQuickestTrips(t *testing.T) {
+	skipIfShort(t)
 	for _, wait := range []int64{0, 20 * ms, 40 * ms, 100 * ms} {
 		var ratios []int64
 		for seed := range *seeds / 3 {

@@ -199,6 +199,10 @@ func (e *Explanation) unfold(ctx context.Context, source Source, v *verdict.Verd
 		if found.Status != verdict.Violated || found.From < v.From || found.From >= v.To {
 			return
 		}
+		// Those that share a moment with a fold of unlikely ones were published alone.
+		if v.Likelihood() == verdict.Unlikely && found.Likelihood() != verdict.Unlikely {
+			return
+		}
 		if e.Covered++; e.Covered <= maxCovers {
 			e.Covers = append(e.Covers, encode(found, ""))
 		}
