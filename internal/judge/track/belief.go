@@ -138,7 +138,7 @@ func (b *belief) restart(epsilon int64) {
 	}
 }
 
-func (b *belief) visit(c *serial.Codec, like event.Range, time int64) {
+func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	c.Bools(&b.knows, &b.guessed)
 	if b.knows {
 		visitRange(c, &b.where, like)

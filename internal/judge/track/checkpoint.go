@@ -80,7 +80,7 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.marks, func(m *mark) {
 		serial.Ints(c, &m.from, &m.to)
 		serial.Ints(c, &m.label)
-		c.Bools(&m.bad, &m.flat, &m.belied)
+		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes)
 		serial.Optional(c, &m.then, func(then *Clock) { then.visit(c, &Clock{}, 0) })
 	})
 	if !c.Since(19) {

@@ -37,9 +37,10 @@ type mark struct {
 	from, to    uint64
 	bad, belied bool
 	// flat says that their labels were in the future, and are all now label.
-	flat  bool
-	label int64
-	then  *Clock
+	// undoes says that the reading at position to undid the leap that put them there.
+	flat, undoes bool
+	label        int64
+	then         *Clock
 }
 
 type leap struct {
@@ -131,14 +132,14 @@ func (t *Track) noteLeap(l leap) {
 
 // rewinds reports whether the step back at pos, to label raw, undoes an earlier
 // leap. The events between the two were then read on a fast clock, and must not
-// hold the process's labels in the future.
-func (t *Track) rewinds(pos uint64, back, raw int64, live bool) bool {
-	if slices.ContainsFunc(t.marks, func(m mark) bool { return m.flat && m.to == pos }) {
+// hold the process's labels in the future. With undoes, the reading itself goes back.
+func (t *Track) rewinds(pos uint64, back, raw int64, undoes, live bool) bool {
+	if slices.ContainsFunc(t.marks, func(m mark) bool { return m.flat && m.to == pos && (m.undoes || !undoes) }) {
 		return true
 	}
 	for i, l := range slices.Backward(t.leaps) {
 		if size := l.to - l.from; live && back > rewindStep && l.from <= raw && raw < l.to && back >= size/2 {
-			t.amend(mark{from: l.pos, to: pos, bad: true, flat: true, label: l.from})
+			t.amend(mark{from: l.pos, to: pos, bad: true, flat: true, undoes: undoes, label: l.from})
 			t.leaps = t.leaps[:i]
 			return true
 		}

@@ -48,7 +48,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	if back := gap < -epsilon; back || reported < -epsilon {
 		switch ceiling := w.arrivals.ceiling(arrived, epsilon); {
 		case ahead && (back || w.guessed) && arrived != 0 && p.Time <= ceiling,
-			!ahead && !w.knows && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, live):
+			!ahead && !w.knows && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
 			// It undoes a leap whose size was never known.
 			w.forgetSteps()
 		case back && (ahead || !w.restart):

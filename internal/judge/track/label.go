@@ -184,7 +184,7 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 		if w.behind = back > 0; !w.behind {
 			p.Flags |= Stepped
 		}
-	case back > epsilon && t.rewinds(e.Pos(), back, raw, live):
+	case back > epsilon && t.rewinds(e.Pos(), back, raw, false, live):
 		p.Flags |= Stepped
 		w.latestLabel = min(raw, w.latestLabel)
 	case back > epsilon:

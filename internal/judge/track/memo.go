@@ -58,6 +58,7 @@ func (c *Chunk) copyOpening(e At) {
 	state := e.State()
 	c.table.Shapes, c.table.Values = append(c.table.Shapes, state.Shape), append(c.table.Values, state.Values...)
 	c.clocks = append(c.clocks, *e.Clock())
+	c.clocks[0].belied = e.Has(Belied)
 	c.Points = append(c.Points, Point{Time: p.Time, Label: p.Label, HLC: p.HLC, Flags: p.Flags, values: uint32(len(c.table.Values))})
 }
 
@@ -84,7 +85,7 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 	w.anchor.visit(c, &Clock{bounds: [len(Clock{}.bounds)]event.Bound{{Ref: w.ref}}}, w.high)
 	if c.Since(6) {
 		serial.Ints(c, &w.unvouched)
-		w.belief.visit(c, w.anchor.Spread, w.high)
+		w.visitBelief(c, w.anchor.Spread, w.high)
 	} else if w.anchor.n > 0 {
 		w.where, w.usual, w.knows = w.anchor.Spread, w.anchor.Spread, true
 	}
@@ -107,6 +108,7 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 	codec.String(&values)
 	c.table.Values, p.values = append(c.table.Values[:0], values...), uint32(len(values))
 	c.clocks[0].visit(codec, &h.anchor, h.high)
+	c.clocks[0].belied = p.Flags&Belied != 0
 }
 
 // visit saves or restores a clock, which is likely to resemble another, and to

@@ -119,7 +119,12 @@ func (u *unruly) frame(m *member, measured bool) *event.Frame {
 
 // A committed entry that panics, or never finishes, would stop every replica for good.
 func TestExtremeInputNeitherStopsNorPartsReplicas(t *testing.T) {
-	for seed := range uint64(*extremeSeeds) {
+	// In this one, a step back was taken to undo a leap only when its chunk was read again.
+	const onceFailed = 370
+	for seed := range max(uint64(*extremeSeeds), onceFailed+1) {
+		if seed >= uint64(*extremeSeeds) && seed != onceFailed {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			steady, flaky := newMember(t), newMember(t)
