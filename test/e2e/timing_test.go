@@ -89,7 +89,7 @@ func BenchmarkEverydayUse(b *testing.B) {
 			}
 			page.shows("#verdicts", "shared-channel")
 			b.ReportMetric(milliseconds(func() {
-				page.eval(`document.querySelector("#verdicts button").click()`)
+				page.eval(`document.querySelector("#verdicts a").click()`)
 				page.shows("#evidence svg", "ε")
 			}), "timeline-ms")
 			explain := command(b, cluster, strings.Fields(page.eval(`document.querySelector("#evidence .actions code").textContent`))[1:]...)
