@@ -128,7 +128,8 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 				}
 			})
 		}
-		if err != nil || found {
+		refusal, refused := errors.AsType[*api.Error](err)
+		if ahead := refused && refusal.Code == errCursorAhead.Code; found || err != nil && !ahead {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -88,6 +89,9 @@ func (*subscription) Close()           {}
 func (s *subscription) Read(emit func(*verdict.Verdict)) (bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.at > len(s.verdicts) {
+		return false, api.Errorf(api.CodeConflict, "the cursor is ahead")
+	}
 	for s.at < len(s.verdicts) {
 		s.at++
 		emit(&s.verdicts[s.at-1])
@@ -149,6 +153,20 @@ func TestDeliveryContinuesAcrossFailoverAndAnOutage(t *testing.T) {
 	if first.ID != second.ID || first.ID != last.ID || last.Proven != 1 || last.Possible != 1 || last.Cursor != "1" {
 		t.Errorf("the episode went from %+v through %+v to %+v", first, second, last)
 	}
+}
+
+func TestAlertingGoesOnFromACursorThatIsAhead(t *testing.T) {
+	var heard atomic.Bool
+	webhook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { heard.Store(true) }))
+	defer webhook.Close()
+	a, err := New(Config{Webhooks: []string{webhook.URL}, Repeat: time.Hour}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &cluster{values: map[string][][]byte{a.receivers[0].key(): {[]byte(`{"Version":1,"Cursor":"1000"}`)}}, rules: new(rules.Set)}
+	c.change(0, pair("r", verdict.Violated, 1))
+	go a.Run(t.Context(), node{c, 0})
+	await.Until(t, "the violation alerts", heard.Load)
 }
 
 func TestErrorsDoNotShowAURLsSecret(t *testing.T) {

@@ -108,16 +108,17 @@ func (t *term) resume(ctx context.Context) error {
 		return err
 	}
 	t.verdicts, err = t.cluster.Subscribe(cursor, api.Filter{})
-	if expired(err) {
+	if cursorLost(err) {
 		t.tracker.lose()
 		t.verdicts, err = t.cluster.Subscribe("", api.Filter{})
 	}
 	return err
 }
 
-func expired(err error) bool {
+// cursorLost reports whether the cursor has expired, or is ahead of a shard that was restored.
+func cursorLost(err error) bool {
 	e, ok := errors.AsType[*api.Error](err)
-	return ok && e.Code == api.CodeExpired
+	return ok && (e.Code == api.CodeExpired || e.Code == api.CodeConflict)
 }
 
 func (t *term) step(ctx context.Context) error {
@@ -125,7 +126,7 @@ func (t *term) step(ctx context.Context) error {
 	if set, version := t.cluster.Rules(); set != nil {
 		t.tracker.setRules(set, int64(version.From) <= now.UnixNano())
 	}
-	if err := t.read(now); expired(err) {
+	if err := t.read(now); cursorLost(err) {
 		// Saving no cursor makes the next term start at the oldest verdict.
 		t.tracker.lose()
 		return errors.Join(err, t.save(ctx, ""))
