@@ -48,6 +48,7 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
 		f.checkClocks(v)
 		f.checkLength(v)
+		f.checkEnded(v)
 		if v.Status != "violated" {
 			continue
 		}
@@ -232,6 +233,21 @@ func (f *fleet) checkCover(p predicate, timeline []*verdict) {
 	}
 	if covered+epsilon/2 < final {
 		fail("verdicts stop before the events do", p.name, p.group, time.Duration(final-covered))
+	}
+}
+
+// checkEnded lets a predicate end only in a span, and only with the last event of a member that a pattern names.
+func (f *fleet) checkEnded(v *verdict) {
+	if !v.Ended {
+		return
+	}
+	count("predicates that ended", 1)
+	left := func(name string) bool {
+		t := f.byName[name]
+		return !slices.Contains(f.rules[v.rule()].listed, name) && t.late && t.events[len(t.events)-1].truth <= v.To.UnixNano()+epsilon
+	}
+	if v.Status == "violated" || f.rules[v.rule()].listed == nil || !slices.ContainsFunc(v.Processes, left) {
+		fail("a predicate ended though no member had left", v)
 	}
 }
 

@@ -24,6 +24,7 @@ type verdict struct {
 
 	Processes []string
 	From, To  time.Time
+	Ended     bool
 	Intervals []struct {
 		Process     string
 		Incarnation int

@@ -108,6 +108,8 @@ func (p *predicate) take(a *arrival) {
 
 func (p *predicate) checkOrder(a *arrival) {
 	switch {
+	case a.Ended:
+		p.findings.broken(P4, "ended, though the rules list its processes: %s", a.line)
 	case a.From < p.from:
 		p.findings.broken(P4, "out of order, after one from %s: %s", clock(p.from), a.line)
 	case a.From < p.clearEnd:
