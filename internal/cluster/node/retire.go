@@ -78,7 +78,12 @@ func (n *Node) postRetire(w http.ResponseWriter, r *http.Request) error {
 // retire returns once the shard has given up on the process. Where that is copied, the item
 // only starts an inquiry at its home, which lapses if more copies come. So it is repeated.
 func (h *held) retire(ctx context.Context, r entry.Retire) (none, error) {
-	if err := h.catchUp(ctx); err != nil {
+	err := h.catchUp(ctx)
+	if layout := h.n.view.Load().layout; err == nil && layout != nil && layout.Home(r.Process) != h.shard {
+		// Copies that are still to come would start a new wait.
+		_, err = h.sync(ctx, false)
+	}
+	if err != nil {
 		return false, err
 	}
 	for !h.Machine.Retired(r) {
