@@ -60,6 +60,32 @@ func TestANetworkThatHasProvedSlowIsNotWaitedFor(t *testing.T) {
 	}
 }
 
+func TestANetworkThatIsSometimesQuickStaysProvedSlow(t *testing.T) {
+	for fine, want := range map[int]int{1: 1, 511: 1, 512: 0} {
+		forBoth(t, func(r *rig) {
+			slowly(r, slowRounds)
+			for range fine {
+				r.send("a", 50, measured(-1200, 1200))
+			}
+			if clashUnconfirmed(r, -4000, 4000); violations(r) != want {
+				r.Fatalf("after %d fine measurements, the verdicts are:\n%s", fine, r.transcript())
+			}
+		})
+	}
+}
+
+func TestAFrameThatWasHeldUpIsReleasedByAUsualOne(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		slowly(r, slowRounds)
+		saved := r.streams["a"].Seq
+		clashUnconfirmed(r, -12_000, 4000)
+		r.send("a", 350, measured(-4000, 4000), func(ev *event.Event) { ev.Measured.Acked = saved })
+		if violations(r) != 1 {
+			r.Fatalf("before any acknowledgement, the verdicts are:\n%s", r.transcript())
+		}
+	})
+}
+
 func TestFrozenClocksAreCaughtOnASlowNetworkToo(t *testing.T) {
 	// The shorter freeze shows as skew, but not as a jump.
 	for freeze, want := range map[int64]string{30_000: "clash uncertain skew 50-386", 12_000: "clash uncertain skew 50-368"} {

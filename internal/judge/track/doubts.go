@@ -52,19 +52,27 @@ type leap struct {
 // After a shorter one it costs little to wait until the clock has caught up.
 const rewindStep = int64(time.Second)
 
-// slowRounds coarse measurements in a row, each made after the one before was acknowledged,
-// prove a network slow. Fewer may be a hiccup, and leave an anchor wide enough to hide a freeze.
-const slowRounds = 8
+// slowRounds coarse measurements, each made after the one before was acknowledged, prove a network
+// slow. Fewer may be a hiccup, and leave an anchor wide enough to hide a freeze. Only quickFrames
+// fine ones in a row undo that, since a round trip near half of epsilon gives some of each.
+const slowRounds, quickFrames = 8, 512
 
 // inDoubt reports whether a fresh measurement could say more about f's clock. On a network
 // that has proved slow it would be as coarse, and could show only a jump that this one allows.
 func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int64) bool {
-	switch now, before := clock.Spread, w.anchor.Spread; {
-	case !clock.Coarse(epsilon):
-		w.coarseRounds, w.coarseFrom = 0, 0
+	if !clock.Coarse(epsilon) {
+		w.fineFrames = min(w.fineFrames+1, quickFrames)
+		if stepped || w.fineFrames == quickFrames {
+			w.coarseRounds, w.coarseFrom = 0, 0
+		}
 		return false
-	case stepped || clock.Carried:
+	}
+	w.fineFrames = 0
+	switch now, before := clock.Spread, w.anchor.Spread; {
+	case stepped:
 		w.coarseRounds, w.coarseFrom = 0, f.Seq
+	case clock.Carried:
+		// It says nothing of the network, which keeps whatever it has proved.
 	case w.coarseRounds == slowRounds:
 		return now.Lo < before.Lo-epsilon || now.Hi > before.Hi+epsilon
 	case f.Measured.Acked >= w.coarseFrom:
@@ -73,12 +81,17 @@ func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int
 	return true
 }
 
+// vouches reports whether f, which is in no doubt itself, shows that the frames before it were only delayed.
+func (w *writer) vouches(clock *Clock, f *event.Frame, epsilon int64) bool {
+	return !clock.Coarse(epsilon) || f.Measured.Acked >= w.coarseFrom
+}
+
 // confirm releases the held frames that f's clock bears on, and holds f itself
 // if that clock is doubtful. After a step, nothing can show that they were good.
 func (t *Track) confirm(clock *Clock, stepped, doubtful, frozen bool, f *event.Frame, epsilon int64) {
 	if len(t.held) > 0 {
-		oldest, fine := t.held[0], !clock.Coarse(epsilon)
-		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool { return stepped || fine || h.lastSeq <= f.Measured.Acked })
+		oldest, cleared := t.held[0], !doubtful && t.writer.vouches(clock, f, epsilon)
+		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool { return stepped || cleared || h.lastSeq <= f.Measured.Acked })
 		released := mark{from: oldest.from, to: t.count, bad: stepped}
 		if len(t.held) > 0 {
 			released.to = t.held[0].from

@@ -33,9 +33,9 @@ type head struct {
 	belief
 	// anchor shows jumps. It is the last clock that was known well, or else the best since the last jump.
 	anchor Clock
-	// coarseRounds counts the fresh measurements in a row that were coarse, up to slowRounds.
-	// The last of them came with seq coarseFrom.
-	coarseRounds, coarseFrom uint64
+	// coarseRounds counts the fresh measurements that were coarse, up to slowRounds. The last
+	// of them came with seq coarseFrom. fineFrames counts the fine ones since any coarse one.
+	coarseRounds, coarseFrom, fineFrames uint64
 	// latest is the latest that any event so far can have happened, on ref.
 	latest int64
 	ref    uint64

@@ -85,6 +85,7 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 	w.anchor.visit(c, &Clock{bounds: [len(Clock{}.bounds)]event.Bound{{Ref: w.ref}}}, w.high)
 	if c.Since(6) {
 		serial.Ints(c, &w.unvouched)
+		serial.Ints(c, &w.fineFrames)
 		w.visitBelief(c, w.anchor.Spread, w.high)
 	} else if w.anchor.n > 0 {
 		w.where, w.usual, w.knows = w.anchor.Spread, w.anchor.Spread, true
