@@ -46,12 +46,14 @@ func (c *Core) propose(data []byte) error {
 	return err
 }
 
-// startRound gives Raft the held proposals, once all before them are committed.
-// A round costs a sync and two packets at each member whatever its size, so
-// rounds should grow as the group slows down. A long round is not waited for.
+// startRound gives Raft the held proposals, once all before them are committed or on
+// this disk. A round costs a sync and two packets at each member whatever its size, so
+// rounds should grow as the disks slow down, but need not wait for the network. A long
+// round is not waited for.
 func (c *Core) startRound() bool {
 	a := &c.admission
-	if len(a.held) == 0 || c.commit < c.end.index && a.heldBytes < int64(c.batchBytes()) && c.now-a.heldAt < 2 {
+	underWay := c.commit < c.end.index && c.writer.unsavedBytes() > 0
+	if len(a.held) == 0 || underWay && a.heldBytes < int64(c.batchBytes()) && c.now-a.heldAt < 2 {
 		return false
 	}
 	if c.leads() {
