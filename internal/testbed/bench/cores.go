@@ -12,6 +12,10 @@ import (
 // announced to six neighbours. That is well under what it can do, so that it soon makes up a delay.
 const workerRate = 600_000
 
+// cachedTowers is about how many towers one core's cache holds. With four times as
+// many, a change cost three times as much on a virtual machine.
+const cachedTowers = 150
+
 const leastLoadCores = 2
 
 // Cores is a division of the machine between the nodes and the load.
@@ -65,6 +69,10 @@ func (p *plan) workers() (count int, spin bool) {
 		count += count / 2 // The busiest towers need a worker each.
 	}
 	available := runtime.GOMAXPROCS(0)
+	if p.offered() > workerRate/10 {
+		first, end := p.load.Split.Range(len(p.load.Graph.Names))
+		count = max(count, min((end-first)/cachedTowers, 2*count))
+	}
 	if count*3/2+3 <= available {
 		return count, true
 	}

@@ -77,6 +77,9 @@ func (w *worker) do(f func()) {
 }
 
 func (w *worker) run() {
+	// The kernel wakes a thread where it last ran, and so where its towers are in the cache.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	for !w.fleet.closed.Load() {
 		for w.waiting.Load() > 0 {
 			runtime.Gosched()
