@@ -83,8 +83,12 @@ type share struct {
 	processes, clients int
 }
 
-// queued takes a wait in the network's queues.
+// queued takes a wait in the network's queues. One shorter than the flush interval is
+// the clients' own burst, which is gone before the next, and which the node sees too.
 func (p *pace) queued(wait time.Duration, s share) {
+	if wait < s.asked {
+		return
+	}
 	p.raise(min(queueShare*wait, time.Duration(s.clients)*surelyCarried), max(p.stretch, s.asked)*3/2, s)
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/least"
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
@@ -36,6 +37,7 @@ type conn struct {
 	lanes map[uint64]*lane
 	item  wire.Item
 	path  refclock.Path
+	trips least.Delay
 	// recent spares most frames the map.
 	recent *lane
 	// batch has been read and not yet taken, if held is set.
@@ -73,6 +75,8 @@ type lane struct {
 	id     uint64
 	stream event.Stream
 	gauge  refclock.Gauge
+	// usualWidth follows the narrowest of the recent bounds.
+	usualWidth int64
 
 	// These are guarded by conn.mu.
 	unsettled int
@@ -171,6 +175,8 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 	ping := !batch.More()
 	batch.Prompt = batch.Prompt || set.eager
 	prompt := batch.Prompt
+	// One client's bad line should not set the pace of all.
+	s.waited.Add(int64(min(c.trips.Excess(time.Duration(arrived-batch.Sent-batch.Lead), arrived), 2*set.FlushEvery)))
 	s.batches.Add(1)
 	c.path.Note(view, batch.Sent, batch.Lead, arrived)
 	for batch.More() {
@@ -186,8 +192,9 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 		}
 		f := &it.Frame
 		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, &c.path)
-		// The detector holds a coarse frame until the process has seen it acknowledged.
-		prompt = s.count(f, set) || prompt
+		coarse, unusual := s.count(f, set), l.noteWidth(&f.Measured, set.Epsilon)
+		// The detector holds such a frame until the process has seen it acknowledged.
+		prompt = prompt || coarse && unusual
 		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Evidence.Last(), 0)), l)
 	}
 	return c.schedule(prompt, trip{batch.Sent, arrived}) || ping, nil
@@ -203,6 +210,16 @@ func (s *Server) count(f *event.Frame, set *settings) (coarse bool) {
 		s.coarse.Add(1)
 	}
 	return coarse
+}
+
+// noteWidth reports whether a frame's bounds are much wider than the lane's have lately been.
+// On a slow network all are coarse, and a reply for each would double the packets for nothing.
+func (l *lane) noteWidth(m *event.Measurement, epsilon time.Duration) (unusual bool) {
+	const memory = 16
+	width := m.Bounds[0].Width()
+	unusual = width > l.usualWidth+int64(epsilon)
+	l.usualWidth = min(width, l.usualWidth+min(width-l.usualWidth, memory*int64(epsilon))/memory)
+	return unusual
 }
 
 // laneOf returns the lane of the item's frame, or nil if there is nothing to save.
@@ -232,9 +249,7 @@ func (l *lane) admit() bool {
 	if l.refusal != nil {
 		return false
 	}
-	if l.unsettled++; l.unsettled > 1 {
-		l.conn.server.overruns.Add(1)
-	}
+	l.unsettled++
 	l.conn.submitted++
 	return true
 }

@@ -1,178 +1,201 @@
 package ingest
 
 import (
-	"cmp"
+	"slices"
 	"time"
 )
 
-const (
-	// workPerCore is the batches a second that a core can take in, and still have
-	// most of its time left. A frame counts as frameWork batches, since every
-	// replica's log and detector handle it.
-	workPerCore = 48_000
-	frameWork   = 3
-	paceWindow  = int64(100 * time.Millisecond)
-	// A sink that takes longer than behindAfter to settle a frame is behind. It
-	// gets larger frames to catch up on, at intervals up to that of catchUpStep.
-	behindAfter = 200 * time.Millisecond
-	catchUpStep = 5
-	// An interval is shunned after this many episodes of being behind in a row,
-	// with between leastCalm and relapseWithin from one to the next.
-	shunAfter     = 3
-	leastCalm     = int64(500 * time.Millisecond)
-	relapseWithin = int64(5 * time.Second)
-	shunFor       = int64(30 * time.Second)
-	// A queue forms long before the sink is behind. If most frames find their
-	// process's previous one unsettled for overrunAfter windows in a row, the
-	// interval is left for a while. Under overrunLoad of the budget the cause is
-	// rather the disk or the network, which larger frames would not help.
-	overrunAfter = 3
-	overrunLoad  = 0.3
-	overrunFor   = int64(2 * time.Second)
-	// More cores read more sockets, but a detector can be the limit however many
-	// there are. One that works over tooBusy of the time counts as overrun, and the
-	// interval is shortened only while it works under roomyBelow.
-	tooBusy, roomyBelow = 0.85, 0.6
-)
-
 // flushSteps are the intervals that clients are asked to keep. They are few, so
-// that nodes with like loads agree and their clients flush together.
-var flushSteps = [...]time.Duration{
-	5 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond,
-	30 * time.Millisecond, 40 * time.Millisecond, 50 * time.Millisecond, 60 * time.Millisecond,
-	100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second,
+// that nodes agree and neighbours' frames arrive together.
+var flushSteps = []time.Duration{
+	3 * time.Millisecond, 4 * time.Millisecond, idleFlush, 7 * time.Millisecond, 10 * time.Millisecond,
+	15 * time.Millisecond, 20 * time.Millisecond, 30 * time.Millisecond, fullFlush, 50 * time.Millisecond,
+	60 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second,
 }
+
+const (
+	// A node that is nearly idle mostly saves heartbeats, which a flush below idleFlush would only multiply.
+	idleFlush = 5 * time.Millisecond
+	// Past fullFlush, larger frames save little on each event. Only their number can call for more.
+	fullFlush = 40 * time.Millisecond
+
+	// A core takes in easyWork batches a second with most of its time left, and mostWork
+	// at best. A frame counts as frameWork batches, since every replica handles it.
+	idleWork, easyWork, mostWork = easyWork / 4, 48_000, easyWork * 7 / 2
+	frameWork                    = 3
+	// The detectors should work under tooBusy of the time.
+	tooBusy = 0.85
+	// A shorter interval is tried if the strain there should be under roomy.
+	roomy = 0.7
+
+	paceWindow = int64(100 * time.Millisecond)
+	// An interval is left after retreatAfter strained windows in a row.
+	retreatAfter = 2
+	// A shorter one is tried after leastProof roomy windows in a row. One that then fails within
+	// forgiveAfter windows needs twice as many the next time, which halves after as many again.
+	leastProof, mostProof = 2, 128
+	forgiveAfter          = 50
+
+	// A sink that takes longer than behindAfter to settle a frame is behind.
+	behindAfter = 200 * time.Millisecond
+)
 
 // totals count from the server's start.
 type totals struct {
-	batches, frames, settled, overruns uint64
-	busy                               time.Duration
-	// commits sums the sink's commit time over so many polls.
-	commits time.Duration
-	polls   uint64
+	batches, frames, settled uint64
+	// busy is how long the detectors have worked.
+	busy time.Duration
 }
 
-// pacer chooses the shortest flush interval that the node can afford.
-// A frame costs about the same whether it holds one event or a hundred.
+// window is what was measured at one interval.
+type window struct {
+	interval time.Duration
+	// queued is how long a frame usually waited, in the network and in the sink.
+	queued time.Duration
+	// busy is the share of the time that the detectors worked, and work what a core took in a second.
+	busy, work float64
+}
+
+// strain is over 1 if an interval is too short. A flush should be through before the
+// next one comes, whether the limit is the cores, the disk or the network. Time on the
+// wire or in a sync does not count, since flushes can overlap there.
+func (w *window) strain(at time.Duration) float64 {
+	strain := float64(w.queued) / float64(at)
+	if at < fullFlush {
+		strain = max(strain, w.busy/tooBusy)
+	}
+	return strain
+}
+
+// affording gives the shortest interval at which a core has at most so much work.
+func (w *window) affording(work float64) time.Duration {
+	return stepFrom(time.Duration(float64(w.interval) * w.work / work))
+}
+
+// stepFrom gives the first step that is no shorter than d, or else the last.
+func stepFrom(d time.Duration) time.Duration {
+	i, _ := slices.BinarySearch(flushSteps, d)
+	return flushSteps[min(i, len(flushSteps)-1)]
+}
+
+func stepBelow(d time.Duration) time.Duration {
+	i, _ := slices.BinarySearch(flushSteps, d)
+	return flushSteps[max(i-1, 0)]
+}
+
+// pacer chooses the shortest flush interval that the cluster carries without strain.
 type pacer struct {
-	budget float64
-	step   int
-	haste  haste
-	// others is the longest wish among the nodes that apply this one's frames.
-	// hastened, unless it is 0, is an interval below the step's that all can hold.
-	others, hastened time.Duration
-	// eager says that the node is nearly idle.
-	eager, behind bool
-	behindAt      int64
-	episodes      int
-	// overrunning counts the windows in a row in which most frames overran.
-	overrunning int
-	// No step below least is used until the instant leastUntil.
-	least      int
-	leastUntil int64
-	// before holds the totals at the instant since.
-	before totals
+	cores float64
+	// wish is the shortest interval that this node is willing to have, and others the
+	// longest wish among the nodes that apply its frames.
+	wish, others time.Duration
+	// idle says that the node has next to nothing to do, and behind that the sink has a backlog.
+	idle, behind bool
+
+	// The window began at the instant since, with these totals and at this interval.
 	since  int64
+	before totals
+	began  time.Duration
+	queued []time.Duration
 	// settling skips the window after a change, which mixes two intervals.
 	settling bool
+
+	// These count windows: those in a row that were strained or roomy, and those since proof last changed.
+	strained, roomy, held int
+	// Intervals up to failed need proof roomy windows before they are tried.
+	failed time.Duration
+	proof  int
+	// trying says that the last change was to a shorter interval.
+	trying bool
 }
 
 func newPacer(cores int, now int64) *pacer {
-	return &pacer{budget: float64(cores * workPerCore), since: now, eager: true}
+	return &pacer{cores: float64(cores), since: now, wish: idleFlush, began: idleFlush, idle: true, proof: leastProof}
 }
 
-func (p *pacer) interval() time.Duration { return cmp.Or(p.hastened, flushSteps[p.step]) }
+func (p *pacer) interval() time.Duration { return max(p.wish, min(p.others, fullFlush)) }
 
-// observe takes the totals at the instant now.
-func (p *pacer) observe(t totals, now int64) {
-	elapsed := now - p.since
-	if elapsed < max(paceWindow, 4*int64(p.interval())) {
+// shared is the wish that the other nodes must respect, or 0.
+func (p *pacer) shared() time.Duration {
+	if p.idle {
+		return 0
+	}
+	return p.wish
+}
+
+// observe takes the totals at the instant now, and how long frames are waiting then.
+func (p *pacer) observe(t totals, queued time.Duration, now int64) {
+	p.queued = append(p.queued, queued)
+	elapsed := time.Duration(now - p.since)
+	if elapsed < max(time.Duration(paceWindow), 4*p.began) {
 		return
 	}
-	seconds, before := time.Duration(elapsed).Seconds(), p.before
-	p.before, p.since = t, now
+	// The median passes over a stall, which no other interval would have spared.
+	slices.Sort(p.queued)
+	w := window{
+		interval: p.began, queued: p.queued[len(p.queued)/2], busy: float64(t.busy-p.before.busy) / float64(elapsed),
+		work: float64(t.batches-p.before.batches+frameWork*(t.frames-p.before.frames)) / elapsed.Seconds() / p.cores,
+	}
 	// Frames that were already waiting a window ago, and still are, show a backlog;
 	// its length in time is its size over the rate at which frames are settled.
-	backlog := float64(t.frames-t.settled) * seconds / float64(t.settled-before.settled)
-	p.noteBehind(t.settled < before.frames && backlog > behindAfter.Seconds(), now)
+	backlog := float64(t.frames-t.settled) * elapsed.Seconds() / float64(t.settled-p.before.settled)
+	p.behind = t.settled < p.before.frames && backlog > behindAfter.Seconds()
+	if p.behind {
+		w.queued = max(w.queued, behindAfter)
+	}
+	if !p.settling && p.interval() == w.interval {
+		p.choose(&w)
+	}
+	p.since, p.before, p.began, p.queued = now, t, p.interval(), p.queued[:0]
+	p.settling = p.began != w.interval
 	if p.settling {
-		p.settling = false
-		return
-	}
-	frames := t.frames - before.frames
-	w := window{
-		interval: p.interval(),
-		load:     float64(t.batches-before.batches+frameWork*frames) / seconds / p.budget,
-		busy:     (t.busy - before.busy).Seconds() / seconds,
-		overrun:  2*(t.overruns-before.overruns) > frames,
-		commit:   (t.commits - before.commits) / time.Duration(max(t.polls-before.polls, 1)),
-	}
-	p.noteOverruns(p.hastened == 0 && (w.overrun && w.load > overrunLoad || w.busy > tooBusy), now)
-	p.choose(w)
-	p.hasten(w)
-	if p.settling = p.interval() != w.interval; p.settling {
-		p.haste.roomy, p.haste.overrun = 0, 0
+		p.strained, p.roomy, p.trying = 0, 0, p.began < w.interval
 	}
 }
 
-func (p *pacer) hasten(w window) {
-	switch safe := flushSteps[p.step]; {
-	case p.eager:
-		// The node mostly saves heartbeats, which haste would only multiply.
-		p.haste.wish, p.hastened = 0, 0
-	case p.behind || p.least > 0 || safe > hasteFrom || p.hastened == 0 && safe != w.interval:
-		p.haste.wish, p.hastened = safe, 0
-	default:
-		p.haste.observe(w, p.hastened != 0)
-		if p.hastened = max(p.haste.wish, p.others); p.hastened >= safe {
-			p.hastened = 0
-		}
+func (p *pacer) choose(w *window) {
+	shorter := stepBelow(w.interval)
+	p.strained = streak(p.strained, w.strain(w.interval) > 1)
+	p.roomy = streak(p.roomy, w.strain(shorter) < roomy && w.affording(mostWork*0.9) <= shorter)
+	p.held++
+	if p.held >= forgiveAfter {
+		p.held, p.proof, p.trying = 0, max(p.proof/2, leastProof), false
 	}
+	wish := w.interval
+	switch {
+	case p.strained >= retreatAfter && p.trying && !p.behind:
+		wish = stepFrom(w.interval + 1)
+		p.failed, p.proof, p.held, p.trying = w.interval, min(2*p.proof, mostProof), 0, false
+	case p.strained >= retreatAfter || p.behind:
+		wish = stepFrom(max(w.interval+1, min(w.queued, 2*w.interval)))
+	case p.roomy >= p.proof || p.roomy >= leastProof && shorter > p.failed:
+		wish = w.leap(shorter, p.failed)
+	}
+	least := w.affording(mostWork)
+	light := w.affording(idleWork) <= idleFlush
+	if light {
+		least = idleFlush
+	}
+	// A burst of resent frames must not slow everyone for long.
+	longest := max(min(w.affording(easyWork), stepFrom(2*w.interval)), fullFlush)
+	p.wish = min(max(wish, least), longest)
+	p.idle = light && p.wish == idleFlush
 }
 
-func (p *pacer) noteOverruns(overran bool, now int64) {
-	p.overrunning = streak(p.overrunning, overran)
-	if p.overrunning >= overrunAfter && p.step < catchUpStep {
-		p.least, p.leastUntil, p.overrunning = p.step+1, max(p.leastUntil, now+overrunFor), 0
+// leap goes on from a step to shorter ones, as far as would be roomy even if all the work were by the frame.
+func (w *window) leap(to, failed time.Duration) time.Duration {
+	for next := stepBelow(to); failed < next && next < to; next = stepBelow(to) {
+		if w.strain(next)*float64(w.interval) > roomy*float64(next) {
+			break
+		}
+		to = next
 	}
+	return to
 }
 
-// noteBehind rules out, for a while, an interval at which the sink keeps falling behind.
-func (p *pacer) noteBehind(behind bool, now int64) {
-	if calm := now - p.behindAt; behind && !p.behind && calm > leastCalm {
-		if p.episodes++; calm > relapseWithin {
-			p.episodes = 1
-		}
-		if p.episodes >= shunAfter && p.step < catchUpStep {
-			p.least, p.leastUntil, p.episodes = p.step+1, now+shunFor, 0
-		}
+func streak(count int, goesOn bool) int {
+	if goesOn {
+		return count + 1
 	}
-	if now > p.leastUntil {
-		p.least = 0
-	}
-	if p.behind = behind; behind {
-		p.behindAt = now
-	}
-}
-
-// choose sets the step.
-func (p *pacer) choose(w window) {
-	was, busy := p.step, w.busy
-	loadAt := func(step int) float64 { return w.load * float64(w.interval) / float64(flushSteps[step]) }
-	// A burst of resent frames must not slow everyone for long, so past catchUpStep
-	// it climbs by at most two steps.
-	for p.step < min(max(was+2, catchUpStep), len(flushSteps)-1) && loadAt(p.step) > 1 {
-		p.step++
-	}
-	p.step = max(p.step, p.least)
-	if p.behind && p.step == was && p.step < catchUpStep {
-		p.step++
-	}
-	for !p.behind && p.step > p.least && loadAt(p.step-1) < 0.9 && (p.step > catchUpStep || busy < roomyBelow) {
-		// Among the short intervals, each step down adds to the detectors' work.
-		if p.step--; p.step < catchUpStep {
-			busy *= 1.25
-		}
-	}
-	p.eager = p.step == 0 && loadAt(0) < 0.25
+	return 0
 }

@@ -13,11 +13,13 @@ import (
 
 const (
 	// coresPerReader leaves most cores to the detector.
-	coresPerReader = 3
-	// Clients flush together. Their burst is over when all have been heard, or nothing
-	// has come for burstGap. No frame waits longer than longestBurst for that.
-	burstGap     = 100 * time.Microsecond
-	longestBurst = time.Millisecond
+	coresPerReader = 4
+	// Clients flush together, and their burst should make one entry. It is over when all have
+	// been heard, when nothing has come for a quietShare of the flush interval, or at the latest
+	// after a burstShare of it or longestBurst. Meanwhile the sockets are read every readEvery.
+	quietShare, burstShare = 8, 2
+	longestBurst           = 5 * time.Millisecond
+	readEvery              = 100 * time.Microsecond
 )
 
 // reader reads many connections on one goroutine.
@@ -73,13 +75,21 @@ func (r *reader) readBurst() {
 		defer sink.Gather(false)
 	}
 	r.heard, r.paced = 0, false
-	for polled, end := socktime.Now(), socktime.Now()+int64(longestBurst); r.poller.Poll() > 0; polled = socktime.Now() {
+	every := r.server.settings.Load().FlushEvery
+	longest := min(every/burstShare, longestBurst)
+	quiet := min(every/quietShare, longest/2)
+	began := socktime.Now()
+	for heardAt, polled := began, began; ; polled = socktime.Now() {
+		news := r.poller.Poll() > 0
 		r.reply()
 		now := socktime.Now()
-		if !r.paced || r.heard >= r.clients.Load() || now >= end {
+		if news {
+			heardAt = now
+		}
+		if !r.paced || r.heard >= r.clients.Load() || now-began >= int64(longest) || now-heardAt >= int64(quiet) {
 			return
 		}
-		r.poller.Nap(burstGap - time.Duration(now-polled))
+		r.poller.Nap(readEvery - time.Duration(now-polled))
 	}
 }
 

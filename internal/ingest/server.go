@@ -26,6 +26,8 @@ const (
 	maxConnections = 30_000
 	// maxEager is the most connections that get a reply to every batch.
 	maxEager = 32
+	// From a flush interval of unhurried, the detector needs the cores more than messages do.
+	unhurried = 20 * time.Millisecond
 )
 
 // Config describes a Server.
@@ -67,8 +69,8 @@ type Server struct {
 	batches, frames, events, replies atomic.Uint64
 	refusals, rejections             atomic.Uint64
 	unmeasured, coarse, settled      atomic.Uint64
-	// overruns counts frames that came while an earlier one of their stream was unsettled.
-	overruns atomic.Uint64
+	// waited sums the time that the batches since the last poll spent in the network's queues.
+	waited atomic.Int64
 	// strainedAt is the instant of the last passing refusal.
 	strainedAt atomic.Int64
 	// polledAt is the instant at which the sink was last asked for its status.
@@ -91,7 +93,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg}
 	s.readers = newReaders(s)
 	s.life, s.stop = context.WithCancel(context.Background())
-	s.settings.Store(&settings{Settings: wire.Settings{Drift: refclock.NewDrift(0), FlushEvery: flushSteps[0]}, changed: make(chan struct{})})
+	s.settings.Store(&settings{Settings: wire.Settings{Drift: refclock.NewDrift(0), FlushEvery: idleFlush}, changed: make(chan struct{})})
 	return s
 }
 
@@ -108,22 +110,23 @@ func (s *Server) Run(ctx context.Context) {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	var sum totals
-	for backlogPolls, roomy := 0, false; ; {
+	for backlogPolls, roomLeft := 0, false; ; {
 		now := socktime.Now()
 		status := s.cfg.Sink.Status()
 		// Reading settled first keeps it from passing frames.
 		sum.settled = s.settled.Load()
-		sum.frames, sum.batches, sum.overruns = s.frames.Load(), s.batches.Load(), s.overruns.Load()
-		sum.busy, sum.commits, sum.polls = status.Busy, sum.commits+status.Commit, sum.polls+1
-		pace.observe(sum, now)
+		waited, batches := time.Duration(s.waited.Swap(0)), s.batches.Load()
+		waited /= time.Duration(max(batches-sum.batches, 1))
+		sum.frames, sum.batches, sum.busy = s.frames.Load(), batches, status.Busy
+		pace.observe(sum, waited+status.Queued, now)
 		// A lasting backlog keeps the judge on every core, and saving must not wait for one.
 		backlogPolls = streak(backlogPolls, status.Backlog)
-		if room := pace.hastened != 0 || backlogPolls > int(time.Second/pollEvery); room != roomy {
-			roomy = room
+		if room := !pace.idle && pace.interval() < unhurried || backlogPolls > int(time.Second/pollEvery); room != roomLeft {
+			roomLeft = room
 			workerpool.LeaveRoom(room)
 		}
 		if sink, ok := s.cfg.Sink.(Replicated); ok {
-			pace.others = sink.Wish(pace.haste.wish)
+			pace.others = sink.Wish(pace.shared())
 		}
 		s.publish(status, pace)
 		s.polledAt.Store(now)
@@ -141,7 +144,7 @@ func (s *Server) publish(status Status, pace *pacer) {
 	next := wire.Settings{Cluster: status.Cluster, Ready: ready, Epsilon: status.Epsilon, Drift: refclock.NewDrift(status.MaxDrift), FlushEvery: pace.interval()}
 	strainedAt := s.strainedAt.Load()
 	next.Behind = status.Lags || pace.behind || strainedAt != 0 && socktime.Now()-strainedAt < int64(time.Second)
-	eager := pace.eager && s.connections.Load() <= maxEager
+	eager := pace.idle && s.connections.Load() <= maxEager
 	if next == old.Settings && eager == old.eager {
 		return
 	}

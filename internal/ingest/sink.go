@@ -24,12 +24,12 @@ type Sink interface {
 // Gatherer is a Sink that saves frames more cheaply together.
 type Gatherer interface {
 	// Gather(true) says that a burst of frames is being read, and that Gather(false)
-	// will mark its end within about a millisecond. Bursts may overlap.
+	// will mark its end within a few milliseconds. Bursts may overlap.
 	Gather(burst bool)
 }
 
 // Replicated is a Sink whose frames other nodes apply too. Short flushes cost them as
-// much, so no node hastens its clients further than all of them wish.
+// much, so no node asks for a shorter interval than all of them wish.
 type Replicated interface {
 	// Wish takes the shortest flush interval that this node is willing to have, and
 	// returns the longest of the others'. 0 is no wish. It never blocks.
@@ -55,8 +55,8 @@ type Status struct {
 	Backlog bool
 	// Busy is how long the node's detectors have worked, on average.
 	Busy time.Duration
-	// Commit is how long frames have lately taken to be settled, in the slowest shard. 0 means unknown.
-	Commit time.Duration
+	// Queued is how much longer than the least frames have lately taken to be settled, in the slowest shard.
+	Queued time.Duration
 	// Epsilon and MaxDrift come from the rules. They are 0 until those are known.
 	Epsilon  time.Duration
 	MaxDrift float64

@@ -61,7 +61,7 @@ func (s sink) Status() ingest.Status {
 			status.Ready = status.Ready && (!h.Serving() || !h.outpaced.Load())
 			status.Lags = status.Lags || h.Serving() && h.Replica.Lags()
 			status.Backlog = status.Backlog || h.Machine.Backlog()
-			status.Commit = max(status.Commit, h.CommitTime())
+			status.Queued = max(status.Queued, h.Queued())
 			status.Busy, replicas = status.Busy+h.Replica.Busy(), replicas+1
 		}
 	}

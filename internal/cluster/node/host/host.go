@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/least"
 	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/ingest"
@@ -58,8 +59,10 @@ type Group struct {
 	dispute atomic.Pointer[string]
 	// appliedAt is when the newest entry was applied, and fedAt the newest with frames.
 	appliedAt, fedAt atomic.Int64
-	// commitTime is a running mean of how long the node's batches take.
-	commitTime atomic.Int64
+	// queued is a running mean of how much longer than the least the node's batches
+	// take, as of the time queuedAt. commitTimes belongs to the goroutine that applies.
+	queued, queuedAt atomic.Int64
+	commitTimes      least.Delay
 	// awaited holds the processes that are admitted first under overload.
 	awaited  atomic.Pointer[map[string]bool]
 	ticker   ticker
@@ -182,8 +185,13 @@ func (g *Group) Queue() (bytes int, rewinds uint64) {
 	return g.outbox.Bytes(), g.outbox.Rewinds()
 }
 
-// CommitTime is a running mean of how long the node's batches take to be applied.
-func (g *Group) CommitTime() time.Duration { return time.Duration(g.commitTime.Load()) }
+// Queued is how long the node's batches have lately waited on their way to being applied.
+func (g *Group) Queued() time.Duration {
+	if !g.lately(&g.queuedAt) {
+		return 0
+	}
+	return time.Duration(g.queued.Load())
+}
 
 func (g *Group) now() time.Duration { return time.Since(g.began) }
 
@@ -279,7 +287,9 @@ func (g *Group) answer(o *shard.Outcome) {
 		g.nudge()
 	}
 	if took > 0 {
-		g.commitTime.Add((int64(min(took, 4*slowestBatch)) - g.commitTime.Load()) / 8)
+		now := int64(g.now())
+		g.queued.Add((int64(min(g.commitTimes.Excess(took, now), stalledAfter)) - g.queued.Load()) / 8)
+		g.queuedAt.Store(now)
 		g.cfg.Stages.commit.Observe(took.Seconds())
 	}
 }

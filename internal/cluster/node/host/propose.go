@@ -18,11 +18,6 @@ const (
 	// not used counts for up to batchCredit, so that a burst's stragglers need not wait.
 	BatchEvery  = time.Millisecond
 	batchCredit = 2 * BatchEvery
-	// Once entries take longer than promptCommit to be applied, the time between them
-	// grows, up to slowestBatch. Larger ones cost less an event, and give the node's
-	// other cores more to share.
-	promptCommit = 5 * time.Millisecond
-	slowestBatch = 8 * time.Millisecond
 	// stepEvery is the longest that the outbox goes without a step.
 	stepEvery = 25 * time.Millisecond
 	// tickEvery is how often the leader advances log time.
@@ -59,8 +54,7 @@ func (g *Group) propose(ctx context.Context) {
 		g.tick(now)
 		g.noteReadiness()
 		if batched {
-			every := (g.CommitTime() - promptCommit) / 2
-			next = max(next, now-batchCredit) + min(max(every, BatchEvery), slowestBatch)
+			next = max(next, now-batchCredit) + BatchEvery
 			time.Sleep(next - g.now())
 		}
 	}

@@ -1,0 +1,123 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// cluster is a model of what a pacer's node and its clients do at some interval.
+type cluster struct {
+	clients float64
+	others  time.Duration
+	// queued gives the wait at an interval and a time, and busy the detectors' share of the time.
+	queued func(interval, at time.Duration) time.Duration
+	busy   func(interval time.Duration) float64
+	stuck  bool
+}
+
+// paced is a pacer on two cores, on a clock of its own.
+type paced struct {
+	*pacer
+	now    time.Duration
+	frames float64
+	sum    totals
+}
+
+func newPaced() *paced { return &paced{pacer: newPacer(2, 0)} }
+
+// run returns the share of the time that was spent at each interval.
+func (p *paced) run(c cluster, length time.Duration) map[time.Duration]float64 {
+	spent := map[time.Duration]float64{}
+	p.others = c.others
+	for at := time.Duration(0); at < length; at += pollEvery {
+		interval, queued := p.interval(), time.Duration(0)
+		p.now, p.frames = p.now+pollEvery, p.frames+c.clients*float64(pollEvery)/float64(interval)
+		p.sum.batches, p.sum.frames = uint64(p.frames), uint64(p.frames)
+		if !c.stuck {
+			p.sum.settled = p.sum.frames
+		}
+		if c.queued != nil {
+			queued = c.queued(interval, at)
+		}
+		if c.busy != nil {
+			p.sum.busy += time.Duration(c.busy(interval) * float64(pollEvery))
+		}
+		p.observe(p.sum, queued, int64(p.now))
+		spent[interval] += float64(pollEvery) / float64(length)
+	}
+	return spent
+}
+
+func always(wait time.Duration) func(_, _ time.Duration) time.Duration {
+	return func(_, _ time.Duration) time.Duration { return wait }
+}
+
+func TestPacerSettlesOnTheShortestIntervalWithoutStrain(t *testing.T) {
+	saturated := func(interval time.Duration) float64 { return min(1, 0.4+float64(3*ms)/float64(interval)) }
+	for name, test := range map[string]struct {
+		cluster
+		want time.Duration
+	}{
+		"nearly idle":             {cluster{clients: 3}, 5 * ms},
+		"quick":                   {cluster{clients: 200, queued: always(ms)}, 3 * ms},
+		"some queueing":           {cluster{clients: 200, queued: always(8 * ms)}, 10 * ms},
+		"a slower replica":        {cluster{clients: 200, others: 7 * ms}, 7 * ms},
+		"a crowded replica":       {cluster{clients: 200, others: time.Second}, 40 * ms},
+		"a busy detector":         {cluster{clients: 200, busy: saturated}, 7 * ms},
+		"always busy":             {cluster{clients: 2500, busy: func(time.Duration) float64 { return 1 }}, 40 * ms},
+		"too many frames":         {cluster{clients: 17_000}, 500 * ms},
+		"a wait that never ends":  {cluster{clients: 200, queued: always(time.Second)}, 40 * ms},
+		"the same, with a crowd":  {cluster{clients: 2000, queued: always(time.Second)}, 100 * ms},
+		"a sink that never saves": {cluster{clients: 3, stuck: true}, 40 * ms},
+	} {
+		p := newPaced()
+		p.run(test.cluster, 8*time.Second)
+		if spent := p.run(test.cluster, time.Minute); len(spent) != 1 || spent[test.want] == 0 || p.behind != test.stuck || p.idle != (name == "nearly idle") {
+			t.Errorf("%s: the time was spent at %v, want %v; behind is %v, and idle %v", name, spent, test.want, p.behind, p.idle)
+		}
+		if p.run(cluster{clients: 3}, 8*time.Second); p.interval() != idleFlush || !p.idle || p.behind || p.shared() != 0 {
+			t.Errorf("%s: once the load had gone, the interval was still %v", name, p.interval())
+		}
+	}
+}
+
+func TestPacerMeetsASuddenLoadAtOnce(t *testing.T) {
+	p := newPaced()
+	if p.run(cluster{clients: 3000}, 100*ms); p.interval() != 40*ms {
+		t.Errorf("3,000 new clients were paced at %v", p.interval())
+	}
+	p = newPaced()
+	if p.run(cluster{clients: 200, stuck: true}, 900*ms); p.interval() != 40*ms {
+		t.Errorf("a sink that had saved nothing for 0.9 s was paced at %v", p.interval())
+	}
+}
+
+func TestPacerSeldomRetriesAnIntervalThatOverloadsTheCluster(t *testing.T) {
+	spent := newPaced().run(cluster{clients: 200, queued: func(interval, _ time.Duration) time.Duration {
+		if interval < 4*ms {
+			return 5 * ms
+		}
+		return ms
+	}}, 5*time.Minute)
+	if spent[4*ms] < 0.93 {
+		t.Errorf("the time was spent at %v", spent)
+	}
+}
+
+func TestPacerPassesOverStallsAndComesBackAfterAHiccup(t *testing.T) {
+	for length, least := range map[time.Duration]float64{40 * ms: 0.999, 400 * ms: 0.85} {
+		p := newPaced()
+		p.run(cluster{clients: 200}, 2*time.Second)
+		spent := p.run(cluster{clients: 200, queued: func(_, at time.Duration) time.Duration {
+			if at%(20*time.Second) < length {
+				return 30 * ms
+			}
+			return ms
+		}}, time.Minute)
+		if spent[3*ms] < least {
+			t.Errorf("with hiccups of %v, the time was spent at %v", length, spent)
+		}
+	}
+}
