@@ -23,6 +23,8 @@ const (
 	// at best. A frame counts as frameWork batches, since every replica handles it.
 	idleWork, easyWork, mostWork = easyWork / 4, 48_000, easyWork * 7 / 2
 	frameWork                    = 3
+	// Verdicts came soonest while frames queued for under mostQueued intervals: see journal/real-network.md.
+	mostQueued = 1.5
 	// The detectors should work under tooBusy of the time.
 	tooBusy = 0.85
 	// A shorter interval is tried if the strain there should be under roomy.
@@ -56,11 +58,10 @@ type window struct {
 	busy, work float64
 }
 
-// strain is over 1 if an interval is too short. A flush should be through before the
-// next one comes, whether the limit is the cores, the disk or the network. Time on the
-// wire or in a sync does not count, since flushes can overlap there.
+// strain is over 1 if an interval is too short, whether the limit is the cores, the disk
+// or the network. Time on the wire or in a sync does not count, since flushes overlap there.
 func (w *window) strain(at time.Duration) float64 {
-	strain := float64(w.queued) / float64(at)
+	strain := float64(w.queued) / (mostQueued * float64(at))
 	if at < fullFlush {
 		strain = max(strain, w.busy/tooBusy)
 	}
@@ -167,7 +168,7 @@ func (p *pacer) choose(w *window) {
 		wish = stepFrom(w.interval + 1)
 		p.failed, p.proof, p.held, p.trying = w.interval, min(2*p.proof, mostProof), 0, false
 	case p.strained >= retreatAfter || p.behind:
-		wish = stepFrom(max(w.interval+1, min(w.queued, 2*w.interval)))
+		wish = stepFrom(max(w.interval+1, min(time.Duration(float64(w.queued)/mostQueued), 2*w.interval)))
 	case p.roomy >= p.proof || p.roomy >= leastProof && shorter > p.failed:
 		wish = w.leap(shorter, p.failed)
 	}

@@ -62,7 +62,7 @@ func TestPacerSettlesOnTheShortestIntervalWithoutStrain(t *testing.T) {
 	}{
 		"nearly idle":             {cluster{clients: 3}, 5 * ms},
 		"quick":                   {cluster{clients: 200, queued: always(ms)}, 3 * ms},
-		"some queueing":           {cluster{clients: 200, queued: always(8 * ms)}, 10 * ms},
+		"some queueing":           {cluster{clients: 200, queued: always(12 * ms)}, 10 * ms},
 		"a slower replica":        {cluster{clients: 200, others: 7 * ms}, 7 * ms},
 		"a crowded replica":       {cluster{clients: 200, others: time.Second}, 40 * ms},
 		"a busy detector":         {cluster{clients: 200, busy: saturated}, 7 * ms},
@@ -97,7 +97,7 @@ func TestPacerMeetsASuddenLoadAtOnce(t *testing.T) {
 func TestPacerSeldomRetriesAnIntervalThatOverloadsTheCluster(t *testing.T) {
 	spent := newPaced().run(cluster{clients: 200, queued: func(interval, _ time.Duration) time.Duration {
 		if interval < 4*ms {
-			return 5 * ms
+			return 10 * ms
 		}
 		return ms
 	}}, 5*time.Minute)
