@@ -92,7 +92,7 @@ type node struct {
 	gate             sync.RWMutex
 	unready, stalled atomic.Bool
 	down             atomic.Bool
-	polls            atomic.Int64
+	polls, reminders atomic.Int64
 	// refuse, if set, may answer a frame in the store's place.
 	refuse atomic.Pointer[func(*event.Frame) wire.Outcome]
 	conns  sync.Map
@@ -117,6 +117,8 @@ func (n *node) Submit(f *event.Frame, _ time.Duration, r ingest.Receipt) {
 		r.Done(f.Seq+uint64(f.Count)-1, o)
 	}
 }
+
+func (n *node) Superseded(event.Stream) { n.reminders.Add(1) }
 
 func (n *node) refuseWith(refuse func(*event.Frame) wire.Outcome) { n.refuse.Store(&refuse) }
 

@@ -333,6 +333,38 @@ func TestRestartWithAnEarlierClock(t *testing.T) {
 	eventually(t, "the first run to give up the name", func() bool { return errors.Is(ahead.Status().Err, sdk.ErrSuperseded) })
 }
 
+func TestASupersededProcessSaysThatItLivesUntilItIsLetGo(t *testing.T) {
+	for how, letGo := range map[string]func(*sdk.Client, *sdk.Process) error{
+		"abandoned":     func(_ *sdk.Client, p *sdk.Process) error { p.Abandon(); return nil },
+		"client closed": func(c *sdk.Client, _ *sdk.Process) error { return c.Close() },
+		"opened again":  func(c *sdk.Client, _ *sdk.Process) error { _, err := c.Process("a"); return err },
+	} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1)
+			client, err := sdk.Dial(c.addrs)
+			must(t, err)
+			defer client.Close()
+			old, err := client.Process("a")
+			must(t, err)
+			save(t, old, 1)
+			save(t, c.connect("a"), 2)
+			reminders := &c.nodes[0].reminders
+			eventually(t, "it to say more than once that it lives", func() bool { return reminders.Load() > 1 })
+			if err := old.Set(); !errors.Is(err, sdk.ErrSuperseded) {
+				t.Errorf("Set returned %v", err)
+			}
+			must(t, letGo(client, old))
+			before := reminders.Load()
+			time.Sleep(800 * time.Millisecond)
+			// One may have been on its way.
+			if more := reminders.Load() - before; more > 1 {
+				t.Errorf("it said so %d more times", more)
+			}
+		})
+	}
+}
+
 func TestReusedIncarnationIsAnError(t *testing.T) {
 	c := newCluster(t, 1)
 	first := c.connect("a", sdk.WithIncarnation(1))

@@ -183,6 +183,10 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 		if err := batch.Next(it); err != nil {
 			return false, err
 		}
+		if it.Superseded {
+			s.superseded(it.Frame.Stream)
+			continue
+		}
 		l, err := c.laneOf(it)
 		if err != nil {
 			return false, err
@@ -198,6 +202,12 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Evidence.Last(), 0)), l)
 	}
 	return c.schedule(prompt, trip{batch.Sent, arrived}) || ping, nil
+}
+
+func (s *Server) superseded(stream event.Stream) {
+	if arbiter, ok := s.cfg.Sink.(Arbiter); ok && event.CheckName(stream.Process) == nil {
+		arbiter.Superseded(stream)
+	}
 }
 
 // count adds a frame to the statistics, and reports whether its bounds are coarse.

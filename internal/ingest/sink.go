@@ -36,6 +36,12 @@ type Replicated interface {
 	Wish(own time.Duration) (others time.Duration)
 }
 
+// Arbiter is a Sink that wants to know of two live holders of one name.
+type Arbiter interface {
+	// Superseded says that a stream which has lost its name lives on. It never blocks.
+	Superseded(s event.Stream)
+}
+
 // Receipt takes the outcomes of one stream's frames.
 type Receipt interface {
 	// Done reports on the frame whose last event is lastSeq. It never blocks,

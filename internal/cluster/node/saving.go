@@ -118,7 +118,7 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 }
 
 func (h *held) save(ctx context.Context, frames []event.Frame) (none, error) {
-	return false, h.Save(ctx, frames)
+	return false, h.Save(ctx, frames, func(s event.Stream) { h.n.hearRival(s, false) })
 }
 
 // Position implements api.Backend.

@@ -22,9 +22,11 @@ const (
 // Save saves the frames of one HTTP request, as api.Backend does. A refusal
 // stops only the process that it concerns.
 //
+// superseded is told of each stream that is refused because a later incarnation has begun.
+//
 // It works in rounds. A run's first frame goes alone: only once that is saved
 // exactly as given can the frames that continue it be decoded safely.
-func (g *Group) Save(ctx context.Context, frames []event.Frame) error {
+func (g *Group) Save(ctx context.Context, frames []event.Frame, superseded func(event.Stream)) error {
 	var worst error
 	for senders := sortBySender(frames); len(senders) > 0; {
 		r := &round{left: 1, done: make(chan struct{})}
@@ -38,6 +40,9 @@ func (g *Group) Save(ctx context.Context, frames []event.Frame) error {
 			return ctx.Err()
 		}
 		senders = slices.DeleteFunc(senders, func(s *sender) bool {
+			if s.superseded() {
+				superseded(s.runs[0][0].Stream)
+			}
 			s.digest(g)
 			worst = Worse(worst, s.err)
 			return s.err != nil || len(s.runs) == 0
@@ -144,6 +149,11 @@ func (s *sender) Done(lastSeq uint64, o wire.Outcome) {
 		s.round.mu.Unlock()
 	}
 	s.round.finishOne()
+}
+
+// superseded reports whether the round's refusal is for a later incarnation's sake.
+func (s *sender) superseded() bool {
+	return s.refusedAt != 0 && s.refusal.Code == wire.Sealed && s.refusal.Incarnation > s.runs[0][0].Incarnation
 }
 
 // digest acts on the answers of a round.
