@@ -125,7 +125,9 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 	if c.recalls = b.knows && (c.n == 0 || b.where != c.Spread); !c.recalls {
 		return
 	}
-	if c.known = b.where; out(b.where, epsilon) && narrow(b.where, epsilon) {
+	// A narrow measurement counts by its middle, but a step may have undone a drift since.
+	c.known = b.where
+	if b.stepped == 0 && out(b.where, epsilon) && narrow(b.where, epsilon) {
 		c.known = event.Range{Lo: b.where.Mid(), Hi: b.where.Mid()}
 	}
 }

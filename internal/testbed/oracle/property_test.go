@@ -232,6 +232,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"change-midway", 756, agrees},
 		{"leaps", 1507, agrees},
 		{"slews-slow", 368, agrees},
+		{"slews-slow", 3115, agrees},
 		{"ends-measured", 804675, survivesImpatience},
 		{"ends", 243, survivesImpatience},
 		{"ends-measured", 212, survivesImpatience},
