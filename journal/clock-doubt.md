@@ -57,8 +57,16 @@ which the scenario tests had missed:
 | `slews-slow`, 2 | A clock that drifted by 5.6 ms, within its bounds, and was stepped right stayed astray. | A range no wider than epsilon acquits by its middle. |
 | `slews-slow`, 368 | A gradual return was later taken for a jump, against an old narrow measurement. | Jumps are measured from the belief's source. |
 | `offside`, 251 | Recalling disputes at each step before a pair began overrode what it had just read. | It recalls only after passing over events. |
+| `slews-slow`, 3115 and 9649 | A step of 3 ms that undid an unseen drift moved the belief off a good clock. | A small step widens the belief, and does not move it. |
+| `leaps`, 1507 | An `all` rule repeated a witness after a skew window past a member's end, where no doubt is published. | The search stops there. |
 
-The audit for doubt that *outlasts* its cause found three of the seven. The old worlds asked only for safety under a bad clock, which uncertainty for ever satisfies.
+One finding was no fault. In `slews-slow`, seed 1838, a clock on its way back was 8 ms out under bounds of ±3 ms, and a violation was missed. Its measurements were as good as
+before, and allowed agreement. The audit now excuses such intervals on slow networks, and the docs list the case.
+
+The shard's test with extreme input found that replicas could differ: a step back undid a leap only when its chunk was read again. Any decision that depends on
+live state must be recorded with its reason, not inferred from its effect.
+
+The audit for doubt that *outlasts* its cause found four of the nine. The old worlds asked only for safety under a bad clock, which uncertainty for ever satisfies.
 
 ## Cost
 

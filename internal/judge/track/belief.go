@@ -55,8 +55,13 @@ func (b *belief) step(by, label int64, guessed bool, epsilon int64) (corrected b
 		b.stepped, b.guessed = b.stepped-min(max(b.stepped, -drift), drift), false
 	}
 	b.stepped, b.steppedAt, b.guessed = clampOffset(b.stepped+by), label, b.guessed || guessed
-	if b.knows {
-		b.where = moved(b.where, by)
+	switch to := moved(b.where, by); {
+	case !b.knows:
+	case wasAstray || b.astray(epsilon):
+		b.where = to
+	default:
+		// A small step may only have undone a drift that no measurement was narrow enough to show.
+		widen(&b.where, to.Lo, to.Hi)
 	}
 	if corrected = wasOut && !wasAstray && !guessed && !out(b.where, epsilon); corrected {
 		b.acquit()

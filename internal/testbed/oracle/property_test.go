@@ -233,6 +233,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"leaps", 1507, agrees},
 		{"slews-slow", 368, agrees},
 		{"slews-slow", 3115, agrees},
+		{"slews-slow", 9649, agrees},
 		{"ends-measured", 804675, survivesImpatience},
 		{"ends", 243, survivesImpatience},
 		{"ends-measured", 212, survivesImpatience},
