@@ -45,7 +45,7 @@ Only the chosen ones were built. The rest fell to a counterexample on paper.
 
 ## What the oracle found
 
-Seven faults and two kinds of change of epsilon became 12 worlds. Each fails on the first release within 14 seeds. They also found these in the new code,
+Seven faults and two kinds of change of epsilon became 12 worlds. Each fails on the first release within 14 seeds, and now holds on 10,000. They also found these in the new code,
 which the scenario tests had missed:
 
 | World, seed | Fault | Fix |
