@@ -36,6 +36,10 @@ type cite struct {
 	// follows says how some event of the interval was shown to follow target.
 	follows proof
 	target  track.At
+	// tested is the start that end was last tested against by clocks, with that outcome and proof.
+	tested  track.At
+	outcome outcome
+	how     proof
 	// followsAll says the same of end and every start, where that was worked out.
 	followsAll proof
 	// In a crowd, latest is the latest that start can have been on its first reference, and
@@ -57,6 +61,7 @@ func startOf(e track.At, floor uint64) track.At {
 // follow, and beside is the other process's event at the moment in question.
 func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
 	c.target, c.follows, c.followsAll, c.closed, c.cut = target, unproven, unproven, false, false
+	c.tested = track.At{}
 	e, spare := c.from, lookAhead
 	for {
 		if c.follows == unproven {

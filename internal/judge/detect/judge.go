@@ -77,7 +77,8 @@ func (h *hand) judge(r *rule, cites []cite) finding {
 			settled = settled && how == byBounds
 		}
 	}
-	if !settled && f.outcome == proven {
+	// Messages may show that a near miss was no overlap.
+	if !settled && (f.outcome == proven || f.outcome == nearMiss) {
 		h.testCausality(r, cites, &f)
 	}
 	if !settled && f.outcome == proven {
@@ -103,6 +104,14 @@ func untested(cites []cite) iter.Seq[int] {
 // byClocks tests one interval's end against another's start, by epsilon and by
 // clock bounds. The outcome is proven if nothing is wrong.
 func (r *rule) byClocks(c *cite, start track.At) (outcome, proof) {
+	if c.tested != start {
+		c.tested = start
+		c.outcome, c.how = r.compareClocks(c, start)
+	}
+	return c.outcome, c.how
+}
+
+func (r *rule) compareClocks(c *cite, start track.At) (outcome, proof) {
 	order := track.Compare(c.end, start)
 	how := followsByClocks(order, c.peak, start, r.epsilon)
 	if start == c.target {

@@ -43,6 +43,8 @@ type cursor struct {
 	// agreement is how the clocks in agreed stand against epsilon.
 	agreed    [4]*track.Clock
 	agreement track.Agreement
+	// inSlab says that the hand's slab is this pair's.
+	inSlab bool
 }
 
 func (p *pair) tracks() []*track.Track { return p.track[:] }
@@ -123,7 +125,12 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	// After a clean end, the other side is swept only for the violations that it
 	// may still form. The rest of the time is not judged until the process returns.
 	covering := p.begun && (c.next[other].OK() || p.waived(h.watchers, other))
-	reason := p.doubt(c)
+	reason := verdict.None
+	if c.inSlab && p.steady() && h.slab.holds(p) {
+		c.agreed, c.agreement = [4]*track.Clock{}, h.slab.agreement
+	} else {
+		reason = p.doubt(c)
+	}
 	if reason != verdict.None && covering && p.away(h) {
 		p.pause(h, to)
 		covering = false

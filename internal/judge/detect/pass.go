@@ -50,6 +50,7 @@ type hand struct {
 	lateStarts []int
 	walker     track.Walker
 	index      classIndex
+	slab       slab
 }
 
 // ended reports whether predicates may go on without a process's next incarnation.

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -113,4 +114,10 @@ func (r *rule) storms(all *seconds, from int64, own *tally) bool {
 	second := from / int64(time.Second)
 	total, mine := all[second&3], own.add(second)
 	return r.fold && total.second == second && total.count >= stormRate && mine*2*int64(r.predicates) >= stormRate && mine > 8
+}
+
+// stormy reports whether the rule is in a storm at a label, or was in the second before.
+func (r *rule) stormy(label int64) bool {
+	second := label / int64(time.Second)
+	return r.fold && slices.ContainsFunc(r.seconds[:], func(t tally) bool { return t.second >= second-1 && t.count >= stormRate })
 }

@@ -363,6 +363,8 @@ func BenchmarkTowers(b *testing.B) {
 		field
 	}{
 		{"tidewell", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms}},
+		{"network", field{graph: grid, channels: 64, talk: 1, slack: 2 * ms, flush: 10 * ms}},
+		{"silent", field{graph: grid, channels: 128, slack: 2 * ms, flush: 10 * ms}},
 		{"prompt", field{graph: grid, channels: 64, talk: 1, flush: 3 * ms}},
 		{"far", field{graph: topology.Hexagonal(1000), channels: 4096, talk: 0.1, slack: 3 * ms / 2, flush: 30 * ms}},
 		{"clique", field{graph: topology.Ring(500), channels: 16384, flush: 10 * ms, everyPair: true}},

@@ -74,11 +74,18 @@ type stretch struct {
 	open, begun bool
 }
 
-// MayPrecede reports whether HLCs and clock bounds allow a chain of messages from e to f.
+// MayPrecede reports whether it takes a walk to rule out a chain of messages from e to f.
 func MayPrecede(e, f At) bool {
 	hlc, later := e.Point().HLC, f.Point().HLC
 	// A process that gives no HLC exchanges no stamps.
-	return !hlc.IsZero() && (later.IsZero() || hlc.Less(later)) && Compare(f, e) != Before
+	if hlc.IsZero() || !later.IsZero() && !hlc.Less(later) {
+		return false
+	}
+	// Nothing reached f's process since an event that cannot follow e.
+	if first := f.Chunk.Points[0].HLC; f.Point().links == 0 && !first.IsZero() && !hlc.Less(first) {
+		return false
+	}
+	return Compare(f, e) != Before
 }
 
 // HappenedBefore reports whether a chain of messages leads from e to f, which
@@ -103,7 +110,9 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	// Near processes go first. Each is then mostly reached at its latest event, once.
 	for i := 0; i < len(w.queue) && w.found.Answer != Yes; {
 		end := min(i+stretchesAtOnce, len(w.queue))
-		Keep(warmEnds(w.queue[i:end]))
+		if end > i+1 {
+			Keep(warmEnds(w.queue[i:end]))
+		}
 		for ; i < end && w.found.Answer != Yes; i++ {
 			w.queue[i].begun = true
 			w.scan(w.queue[i])
@@ -279,26 +288,4 @@ func (w *Walker) note(c Cause) {
 	if c.Answer > w.found.Answer {
 		w.found = c
 	}
-}
-
-// Heard reports whether f's process had, shortly before f, received a stamp of e
-// or of a later event in e's chunk. It reads no other chunk, and is a quick way to
-// the most common Yes of HappenedBefore.
-func Heard(e, f At) bool {
-	const recent = 8
-	c, from := f.Chunk, e.Chunk
-	if !e.Point().HLC.Less(f.Point().HLC) || e.Point().HLC.IsZero() {
-		return false
-	}
-	for i := f.Index; i >= max(f.Index-recent, 0); i-- {
-		for _, l := range c.linksOf(i) {
-			if c.sender(l) != from.track || c.table.Peers[l.Peer].Incarnation != from.incarnation {
-				continue
-			}
-			index := l.Seq - from.seq
-			return l.Seq >= e.Seq() && index < uint64(len(from.Points)) &&
-				(l.Full == 0 || !contradicts(c.table.Fulls[l.Full-1], At{from, int(index)}))
-		}
-	}
-	return false
 }

@@ -95,27 +95,38 @@ func (t *Track) Unwatch(by *Classifier) {
 	t.watches = slices.DeleteFunc(t.watches, func(each *Classifier) bool { return each == by })
 }
 
-// Key packs an event's label with the class of the state in force after it, so
-// that a search for equal states at near times reads eight bytes an event.
+// Key packs an event's label, whether it opens an interval, and the class of the state
+// in force after it, so that a search for equal states at near times reads eight bytes an event.
 type Key uint64
 
 // keyRange is the greatest distance between two labels that keys can give.
-const keyRange = 1<<47 - 1
+const keyRange = 1<<(63-labelShift) - 1
+
+const (
+	keyOpens = 1 << 16
+	labelShift = 17
+)
 
 // Class returns the class of the state.
 func (k Key) Class() uint16 { return uint16(k) }
 
+// Opens reports whether the event gives a state.
+func (k Key) Opens() bool { return k&keyOpens != 0 }
+
 // Label returns the event's label, given any other that is within keyRange of it.
-func (k Key) Label(near int64) int64 { return near + k.Since(Key(near)<<16) }
+func (k Key) Label(near int64) int64 { return near + k.Since(Key(near)<<labelShift) }
 
 // Since returns how much later k's label is than o's.
-func (k Key) Since(o Key) int64 { return int64((k|0xffff)-o) >> 16 }
+func (k Key) Since(o Key) int64 { return int64((k|(1<<labelShift-1))-o) >> labelShift }
 
 type keys struct {
 	by    *Classifier
 	of    []Key
 	plain int
 }
+
+// Base is the position of the chunk's first event.
+func (c *Chunk) Base() uint64 { return c.base }
 
 // Keys returns the key of each event, and the index from which no event is odd or
 // Wild. The classifier must watch the process.
@@ -194,7 +205,7 @@ func (c *Chunk) extend(set *keys) {
 		default:
 			class = rules.Class(set.of[i-1].Class())
 		}
-		if set.of[i] = Key(p.Label)<<16 | Key(class); class == rules.Wild {
+		if set.of[i] = Key(p.Label)<<labelShift | Key(p.Flags&Opens)*keyOpens | Key(class); class == rules.Wild {
 			set.plain = i + 1
 		}
 	}

@@ -20,6 +20,7 @@ type Outline struct {
 	before int64
 	// narrowest is the least width of any measurement.
 	narrowest uint64
+	middles   middles
 }
 
 func widen(r *event.Range, lo, hi int64) { r.Lo, r.Hi = min(r.Lo, lo), max(r.Hi, hi) }
@@ -29,8 +30,11 @@ func (o *Outline) addClock(c *Clock, first bool) {
 	if first {
 		empty := event.Range{Lo: math.MaxInt64, Hi: math.MinInt64}
 		*o = Outline{Hull: HullOf(c), Labels: empty, shift: empty, slack: empty, before: c.earlier, narrowest: math.MaxUint64}
+		o.middles = middlesOf(c)
+	} else {
+		o.Include(c)
+		o.middles.join(new(middlesOf(c)))
 	}
-	o.Include(c)
 	o.addShift(c, c.Shift)
 	for i := range c.bounds[:c.measured] {
 		o.narrowest = min(o.narrowest, uint64(c.bounds[i].Width()))
@@ -47,6 +51,28 @@ func (o *Outline) addPoint(p *Point, c *Clock) {
 	o.addShift(c, p.Time-p.Label)
 	widen(&o.Labels, p.Label, p.Label)
 }
+
+// Prepend makes the outline sum up the chunk before too.
+func (o *Outline) Prepend(earlier *Outline) {
+	o.Join(&earlier.Hull)
+	o.middles.join(&earlier.middles)
+	widen(&o.Labels, earlier.Labels.Lo, earlier.Labels.Hi)
+	widen(&o.shift, earlier.shift.Lo, earlier.shift.Hi)
+	widen(&o.slack, earlier.slack.Lo, earlier.slack.Hi)
+	o.before, o.narrowest = earlier.before, min(o.narrowest, earlier.narrowest)
+}
+
+// Agree is like Hull.Agree, but may say Declared of clocks that some reference confirms.
+func (o *Outline) Agree(other *Outline, epsilon int64) (Agreement, bool) {
+	if agreement, ok := o.Hull.Agree(&other.Hull, epsilon); ok || !o.plain || !other.plain {
+		return agreement, ok
+	}
+	return o.middles.agree(&other.middles, epsilon)
+}
+
+// Measured reports whether all the clocks have bounds from the traffic, and no others. Their
+// events then come from a client whose stamps and bounds cannot contradict each other.
+func (o *Outline) Measured() bool { return o.plain && o.shared }
 
 // Keyed reports whether the keys of two chunks give the distances between their events.
 func (o *Outline) Keyed(other *Outline) bool {
