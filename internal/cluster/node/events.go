@@ -46,6 +46,9 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 		return reply, errNotServing
 	}
 	reply.Applied = cmp.Or(q.Applied, applied)
+	if h.forgot(q.EventQuery) {
+		return reply, api.Errorf(api.CodeExpired, "process %q has left, and all its events have expired", q.Process)
+	}
 	oldest, end := h.Machine.Extent(q.Process)
 	reply.Pos, reply.End = q.Pos, end
 	if q.Seq != 0 || q.Incarnation != 0 {
@@ -64,6 +67,12 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 		err = nil
 	}
 	return reply, err
+}
+
+// forgot reports whether the query insists on events of a process that is known to be forgotten.
+func (h *held) forgot(q api.EventQuery) bool {
+	last, kept := h.Machine.Process(q.Process)
+	return !kept && last.Sealed && !q.Retained && q.Incarnation <= last.Incarnation
 }
 
 // Events implements api.Backend. It needs only the shards of the process and of

@@ -132,7 +132,7 @@ func (n *Node) Position(process string) (api.Position, bool) {
 }
 
 func (h *held) position(_ context.Context, process string) (api.Position, error) {
-	if info, ok := h.Machine.Process(process); ok {
+	if info, kept := h.Machine.Process(process); kept || info.Sealed {
 		return api.Position{Process: process, Incarnation: info.Incarnation, NextSeq: info.NextSeq, Sealed: info.Sealed}, nil
 	}
 	return api.Position{}, nil

@@ -177,13 +177,9 @@ func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ er
 		Processes: report.Processes, Predicates: report.Predicates, Events: h.Machine.Usage().Events,
 		Violated: report.Violated, Proven: report.Proven, Likely: report.Likely, Uncertain: report.Uncertain, Waiting: report.Stalled,
 	}
-	for _, process := range h.Machine.Processes() {
-		if layout.Home(process) != h.shard {
-			_, copied := h.Machine.Extent(process)
-			part.Counts.Processes--
-			part.Counts.Events -= min(copied, part.Counts.Events)
-		}
-	}
+	copies, copiedEvents := h.Machine.Copies()
+	part.Counts.Processes -= min(copies, part.Counts.Processes)
+	part.Counts.Events -= min(copiedEvents, part.Counts.Events)
 	part.Slow, part.Contested = h.Machine.Slow(), firstOf(h.Machine.Contested(), limit)
 	skewed := listTroubled(&part, report.Troubled)
 	part.Violated, part.Uncertain = worstViolations(part.Violated, limit), firstOf(part.Uncertain, limit)

@@ -53,6 +53,7 @@ type story struct {
 	editions []edition
 	stays    map[string][]stay
 	unsent   map[string][]*event.Event
+	firsts   map[string]*event.Event
 }
 
 func (s *story) wide() bool { return strings.HasPrefix(s.naming, "all") }
@@ -124,6 +125,15 @@ func (s *story) deliver(process string, most int) {
 	}
 }
 
+// forgetAndResend forgets all that it can, and offers the first events of those again.
+func (s *story) forgetAndResend() {
+	for _, process := range s.forget(0) {
+		if result := s.offer(frameOf(s.firsts[process])); result.Status != track.Sealed {
+			s.Fatalf("a resend of forgotten %s is %v", process, result.Status)
+		}
+	}
+}
+
 func (s *story) changeRules() {
 	e, source := s.drawEdition()
 	s.config.Rules = parse(s, source)
@@ -131,15 +141,18 @@ func (s *story) changeRules() {
 	s.editions = append(slices.DeleteFunc(s.editions, func(old edition) bool { return old.from >= e.from }), e)
 }
 
-func tell(t *testing.T, seed uint64, restless bool) *story {
+// tell plays a story. One that forgets names always lets history expire.
+func tell(t *testing.T, seed uint64, restless, forgets bool) *story {
 	t.Helper()
 	rng := rand.New(rand.NewPCG(seed, 77))
-	s := &story{rng: rng, naming: namings[seed%6], expires: rng.IntN(2) == 0, stays: map[string][]stay{}, unsent: map[string][]*event.Event{}}
+	s := &story{rng: rng, naming: namings[seed%6], expires: rng.IntN(2) == 0 || forgets, stays: map[string][]stay{}, unsent: map[string][]*event.Event{}}
 	first, source := s.drawEdition()
 	s.rig, s.editions = newRig(t, source), []edition{first}
 	pace, bounded, changes := []int64{8, 30, 100}[rng.IntN(3)], rng.IntN(2) == 0, rng.IntN(6)
+	s.firsts = map[string]*event.Event{}
 	for _, process := range cast {
 		s.live(process, pace, bounded)
+		s.firsts[process] = s.unsent[process][0]
 	}
 	for slices.ContainsFunc(cast, func(process string) bool { return len(s.unsent[process]) > 0 }) {
 		switch n, process := rng.IntN(20), cast[rng.IntN(len(cast))]; {
@@ -155,6 +168,9 @@ func tell(t *testing.T, seed uint64, restless bool) *story {
 		}
 		if s.expires && rng.IntN(3) == 0 {
 			s.expire()
+		}
+		if forgets {
+			s.forgetAndResend()
 		}
 		if s.settle(); restless {
 			s.restore()
@@ -250,12 +266,14 @@ func TestChangesSealsAndExpiryTogetherHideNoViolation(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := tell(t, seed, false)
-			if s.audit(); seed%5 > 0 {
-				return
-			}
-			if restless := tell(t, seed, true); !reflect.DeepEqual(s.verdicts, restless.verdicts) || !bytes.Equal(s.Checkpoint(nil), restless.Checkpoint(nil)) {
-				t.Error("the replicas differ")
+			for _, forgets := range []bool{false, true} {
+				s := tell(t, seed, false, forgets)
+				if s.audit(); seed%5 > 0 {
+					continue
+				}
+				if restless := tell(t, seed, true, forgets); !reflect.DeepEqual(s.verdicts, restless.verdicts) || !bytes.Equal(s.Checkpoint(nil), restless.Checkpoint(nil)) {
+					t.Error("the replicas differ")
+				}
 			}
 		})
 	}

@@ -42,6 +42,7 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	if err != nil {
 		return nil, fmt.Errorf("detector checkpoint: %w", err)
 	}
+	d.listed = listedBy(config.Rules)
 	for i, r := range d.rules {
 		r.group = config.Rules.Rules[i]
 	}
@@ -128,6 +129,7 @@ func (d *Detector) visit(c *serial.Codec) {
 			d.visitPredicate(c, &d.tenures[i].whole)
 		}
 		d.endings.visit(c)
+		d.tombstones.visit(c)
 		serial.Slice(c, &d.departures, func(gone *departure) {
 			d.store.VisitTrack(c, &gone.track)
 			serial.Ints(c, &gone.until)
@@ -315,7 +317,7 @@ func visitInterval(c *serial.Codec, i *verdict.Interval) {
 func (w *watchers) visit(d *Detector, c *serial.Codec) {
 	w.found.visit(c)
 	if c.Since(19) {
-		serial.Ints(c, &w.contestedUntil)
+		serial.Ints(c, &w.contestedUntil, &w.waited)
 		w.presence.visit(d, c)
 	}
 }

@@ -59,6 +59,7 @@ type Detector struct {
 	arrears    []arrear
 	departures []departure
 	endings    endings
+	tombstones tombstones
 	// owedUntil is past the end of every arrear. It spares most new processes a search.
 	owedUntil int64
 	// predicates is indexed by slot. A retired predicate leaves a nil, which free lists.
@@ -76,6 +77,8 @@ type Detector struct {
 
 	// These follow from the above, and are rebuilt by Restore.
 	watchers []watchers
+	// listed holds the names that the newest rules spell out.
+	listed map[string]bool
 	// woken says that runnable may have a bit set.
 	woken atomic.Bool
 	// wakeOn is indexed by slot. It spares rouse from reading the predicates.
@@ -104,8 +107,8 @@ func newDetector(config Config) *Detector {
 		config: config, maxSilence: config.Rules.MaxSilence, vias: map[identity]*via{}, retiredAt: math.MinInt64,
 		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
 		store:   track.NewStore(config.History, config.Rules.Epsilon),
-		endings: endings{reached: map[uint64]int64{}},
-		crew:    hands, hands: make([]hand, hands.Size()),
+		endings: endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),
+		crew: hands, hands: make([]hand, hands.Size()),
 	}
 }
 
@@ -149,6 +152,10 @@ func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
 }
 
 func (d *Detector) add(o *track.Offer) {
+	if result, refused := d.refuseForgotten(o.Frame); refused {
+		o.Result = result
+		return
+	}
 	if err := d.checkRoom(o.Frame.Process); err != nil {
 		o.Result = track.Result{Status: track.Malformed, Err: err, NextSeq: 1}
 		return
@@ -239,12 +246,14 @@ func (d *Detector) live(yield func(*predicate) bool) {
 	}
 }
 
-// Process describes a process, if it has saved any event.
+// Process describes a process, and reports whether any of its events are kept. One that
+// was forgotten lately is Sealed, with no Events.
 func (d *Detector) Process(name string) (track.Info, bool) {
-	if t := d.store.Lookup(name); t != nil {
+	if t := d.store.Lookup(name); t != nil && !absent(t) {
 		return t.Info()
 	}
-	return track.Info{NextSeq: 1}, false
+	stone, buried := d.tombstones.find(name)
+	return track.Info{Incarnation: stone.incarnation, NextSeq: max(stone.nextSeq, 1), Sealed: buried}, false
 }
 
 // Position returns where in its process's history an event is, if it was saved.

@@ -91,7 +91,7 @@ type installation struct {
 
 func (d *Detector) install(set *rules.Set, from int64) {
 	d.store.SetEpsilon(int64(set.Epsilon), from)
-	d.maxSilence, d.from = set.MaxSilence, from
+	d.maxSilence, d.from, d.listed = set.MaxSilence, from, listedBy(set)
 	// The patrol asks again about those that the new rules wait for.
 	clear(d.queries)
 	in := installation{d, from, map[identity]*predicate{}}

@@ -125,7 +125,8 @@ func (d *Detector) silentFrom(g *tenure, t *track.Track) int64 {
 // leave ends a process's presence before the event at position end, and at a label.
 func (d *Detector) leave(t *track.Track, end uint64, until int64, silent bool) {
 	w := d.watchersOf(t)
-	w.stop, w.until, w.silent = end, until, silent
+	w.stop, w.until, w.silent, w.waited = end, until, silent, t.Silence()
+	d.store.Rest(t)
 	latest := until
 	if n := len(d.departures); n > 0 {
 		latest = max(latest, d.departures[n-1].latest)

@@ -63,7 +63,7 @@ type stay struct {
 	// start and end are labels. If bounded, the interval lies from earliest to latest on reference ref.
 	start, end, earliest, latest int64
 	ref                          uint64
-	// track is the index of its process.
+	// track is the index of its process, or nobody if that is forgotten.
 	track           int32
 	class           uint16
 	closed, bounded bool
@@ -223,7 +223,7 @@ func (s *stay) visit(d *Detector, c *serial.Codec, like *stay) {
 		serial.Near(c, &s.end, s.start)
 		serial.Near(c, &s.latest, s.earliest+s.end-s.start)
 	}
-	if s.track < 0 || int(s.track) >= len(d.store.Tracks) {
+	if s.track < nobody || int(s.track) >= len(d.store.Tracks) {
 		c.Fail(errors.New("a process is missing"))
 	}
 }

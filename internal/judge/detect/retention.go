@@ -41,8 +41,10 @@ func (d *Detector) Needs(enough func(process uint32) uint64) iter.Seq2[uint32, u
 	return func(yield func(uint32, uint64) bool) {
 		for id, t := range d.store.Saving() {
 			// If History fails, all is needed, and Step reports the failure.
-			pos := t.Oldest()
-			_ = d.store.Guard(func() { pos = n[t.Index].oldest(t, enough(uint32(id)), &d.watchersOf(t).found) })
+			pos, wanted := t.Oldest(), enough(uint32(id))
+			if wanted > pos {
+				_ = d.store.Guard(func() { pos = n[t.Index].oldest(t, wanted, &d.watchersOf(t).found) })
+			}
 			if d.store.Release(); !yield(uint32(id), pos) {
 				return
 			}

@@ -22,6 +22,8 @@ type watchers struct {
 	dozing atomic.Bool
 	found  answer
 	presence
+	// waited is how long the process had been silent when it left.
+	waited time.Duration
 	// contestedUntil is how long two processes are taken to hold the name.
 	contestedUntil time.Duration
 }

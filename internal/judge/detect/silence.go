@@ -70,6 +70,11 @@ func (p *pair) deserted() bool {
 // abandon ends a deserted pair with a gap. That waits until others have passed its end,
 // which may be days away, so that no verdict is ahead of its time.
 func (d *Detector) abandon(p *pair) {
+	if slices.ContainsFunc(p.tracks(), absent) {
+		// It has no time of its own yet.
+		d.retire(&p.predicate)
+		return
+	}
 	if d.publish(&p.predicate); !p.begun {
 		p.begin(max(p.mute, p.track[0].At(p.next[0]-1).Label(), p.track[1].At(p.next[1]-1).Label()))
 	}
@@ -158,7 +163,7 @@ func (d *Detector) queryOf(t *track.Track) (q query, open bool) {
 func (d *Detector) Overdue() (overdue []Silence) {
 	for t := range d.queries {
 		if q, open := d.queryOf(t); open {
-			info, _ := t.Info()
+			info, _ := d.Process(t.Name)
 			overdue = append(overdue, Silence{t.Name, info.Incarnation, info.NextSeq, q.patience})
 		}
 	}
@@ -166,13 +171,13 @@ func (d *Detector) Overdue() (overdue []Silence) {
 }
 
 // Silence describes a process, and reports whether it is still waited for, which one
-// that has saved nothing is not.
+// that has saved nothing, or is forgotten, is not.
 func (d *Detector) Silence(process string) (s Silence, awaited bool) {
-	t := d.store.Lookup(process)
-	if t == nil || absent(t) {
-		return Silence{Process: process, NextSeq: 1}, false
+	info, kept := d.Process(process)
+	if !kept {
+		return Silence{process, info.Incarnation, info.NextSeq, 0}, false
 	}
-	info, _ := t.Info()
+	t := d.store.Lookup(process)
 	return Silence{process, info.Incarnation, info.NextSeq, t.Silence()}, !t.Silenced()
 }
 

@@ -104,6 +104,8 @@ type admission struct {
 	*Detector
 	track *track.Track
 	presence
+	// judged is how far a forgotten process of the same name may have had verdicts.
+	judged int64
 	// heads holds the earliest live version of each predicate over it.
 	heads    map[identity]*predicate
 	gapsWith map[*track.Track][]gap
@@ -114,6 +116,9 @@ func (d *Detector) join(t *track.Track) {
 	a := admission{Detector: d, track: t, presence: d.watchersOf(t).presence, gapsWith: map[*track.Track][]gap{}}
 	for _, each := range a.gaps {
 		a.gapsWith[each.partner] = append(a.gapsWith[each.partner], each)
+	}
+	if a.first == 0 {
+		a.judged = d.judgedUntil(t.Name)
 	}
 	if a.first == 0 && a.since < d.owedUntil {
 		a.repay()
@@ -145,6 +150,8 @@ func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {
 	from := g.since
 	if a.first > 0 {
 		from = max(from, a.since)
+	} else if a.since < a.judged {
+		from = max(from, a.judged)
 	}
 	for _, gap := range a.gapsWith[other] {
 		if gap.rule == r.name {

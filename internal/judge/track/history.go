@@ -74,10 +74,12 @@ const (
 	// Failed says that History could not be read, so the frame was not judged.
 	// The store is then unusable.
 	Failed
+	// Stale says that the frame named its stream in a way that has since lapsed. It may be offered again.
+	Stale
 )
 
 func (s Status) String() string {
-	return [...]string{"saved", "duplicate", "skipped", "sealed", "malformed", "failed"}[s]
+	return [...]string{"saved", "duplicate", "skipped", "sealed", "malformed", "failed", "stale"}[s]
 }
 
 // Result describes the fate of a frame.
@@ -87,7 +89,7 @@ type Result struct {
 	Err error
 	// Incarnation and NextSeq are those of the process's newest incarnation.
 	Incarnation, NextSeq uint64
-	// Process is a stable number, given out from 0 as processes first save.
+	// Process is a number given out from 0 as processes first save. Only Forget changes it.
 	Process uint32
 	// Pos is the position of the frame's first event, if Saved or Duplicate.
 	// Positions count a process's events from 0, across its incarnations.
@@ -123,6 +125,13 @@ func (h *MemoryHistory) Record(f event.Frame, r Result) {
 	last := &chunks[len(chunks)-1]
 	last.frames = append(last.frames, f)
 	h.processes[r.Process] = chunks
+}
+
+// Forget removes processes, given in rising order, and renumbers the rest.
+func (h *MemoryHistory) Forget(processes []uint32) {
+	for _, id := range slices.Backward(processes) {
+		h.processes = slices.Delete(h.processes, int(id), int(id)+1)
+	}
 }
 
 // Chunk implements History.

@@ -23,7 +23,9 @@ type Store struct {
 	byName   map[string]*Track
 	byID     []*Track
 	// awaited lists, by a sender's name, the tracks that have unchecked messages of it.
-	awaited  map[string][]*Track
+	awaited map[string][]*Track
+	// resting lists the tracks whose newest chunks are to be dropped, oldest first.
+	resting  []resting
 	now      time.Duration
 	finished bool
 	failure  atomic.Pointer[historyError]
@@ -45,8 +47,9 @@ func (s *Store) Now() time.Duration { return s.now }
 
 // Tick advances the store's time, and drops what has not been used lately.
 func (s *Store) Tick(elapsed time.Duration) {
-	// Looking over very many chunks costs more than keeping some a little longer.
 	s.now += elapsed
+	s.dropRested()
+	// Looking over very many chunks costs more than keeping some a little longer.
 	if s.lately = max(s.lately, s.now); len(s.caching) <= roomyChunks || s.now-s.evicted >= slowTime/4 {
 		s.evict(s.now - s.evicted)
 		s.evicted = s.now

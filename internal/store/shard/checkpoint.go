@@ -47,7 +47,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	}
 	m.checkpointWanted.Store(false)
 	b := append(make([]byte, 0, m.saved.size+m.saved.size/16+1), stateVersion)
-	b = m.streams.Append(m.control.appendValues(varint.AppendUints(b, m.events)))
+	b = m.streams.Append(m.control.appendValues(varint.AppendUints(b, m.events, m.forgottenCopies)))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
 	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
 		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
@@ -113,10 +113,14 @@ func (m *Machine) open(from replica.Checkpoint) (err error) {
 // restore relies on an empty state reading as zeros, which mean a new machine.
 func (m *Machine) restore(state []byte) (err error) {
 	r := varint.NewReader(state)
-	if version := r.Byte(); len(state) > 0 && (version < released.StateVersion || version > stateVersion) {
+	version := r.Byte()
+	if len(state) > 0 && (version < released.StateVersion || version > stateVersion) {
 		return fmt.Errorf("it has format %d, and this program reads formats %d to %d", version, released.StateVersion, stateVersion)
 	}
 	m.events = r.Uint()
+	if version > released.StateVersion {
+		m.forgottenCopies = r.Uint()
+	}
 	m.control.readValues(&r)
 	m.streams.Load(&r)
 	m.retention.read(&r)

@@ -25,6 +25,8 @@ type unruly struct {
 	last     [4]event.Event
 	encoders [4]event.Encoder
 	version  uint64
+	// churns says that processes often end, and come back under any of a few names for each.
+	churns bool
 }
 
 func oneOf[T any](u *unruly, options ...T) T { return options[u.IntN(len(options))] }
@@ -99,11 +101,13 @@ func (u *unruly) frame(m *member, measured bool) *event.Frame {
 	ev, e := &u.last[i], &u.encoders[i]
 	if info, _ := m.Process(ev.Process); info.Sealed || info.NextSeq != ev.Seq+1 || u.rarely() {
 		*ev = event.Event{Stream: event.Stream{Process: fmt.Sprint("p", i), Incarnation: ev.Incarnation + 1}}
-		e.Rekey()
+		if e.Rekey(); u.churns {
+			ev.Process = fmt.Sprint("p", i, oneOf(u, "", "a", "b", "c", "d", "e"))
+		}
 	}
 	for left := oneOf(u, 1, 1, 2, 5, 5, 60); left > 0; left-- {
 		u.next(ev)
-		ev.Last = left == 1 && u.rarely()
+		ev.Last = left == 1 && (u.rarely() || u.churns && u.IntN(3) == 0)
 		e.Add(ev)
 	}
 	f := e.Cut(nil)
@@ -128,36 +132,55 @@ func TestExtremeInputNeitherStopsNorPartsReplicas(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			steady, flaky := newMember(t), newMember(t)
-			applyExtremes(seed, steady, flaky)
-			last, sum := steady.Verdicts().Digest()
-			if flakyLast, flakySum := flaky.Verdicts().Digest(); last != flakyLast || sum != flakySum {
-				t.Errorf("one member is at verdict %d with sum %x, and the other at %d with %x", last, sum, flakyLast, flakySum)
-			}
-			newest := map[string]int64{}
-			steady.read(func(v *verdict.Verdict) {
-				key := fmt.Sprint(v.Rule, slices.Sorted(slices.Values(v.Processes)))
-				if from, ok := newest[key]; ok && v.From < from || v.Status != verdict.Violated && (v.To < v.From || v.To == v.From && !v.Ended) {
-					t.Fatalf("%s %v is %v from %d to %d, after a verdict from %d", v.Rule, v.Processes, v.Status, v.From, v.To, from)
-				}
-				newest[key] = v.From
-			})
+			applyExtremes(seed, false, steady, flaky)
+			checkReplicas(t, steady, flaky)
+		})
+		t.Run(fmt.Sprint(seed, " with churn"), func(t *testing.T) {
+			t.Parallel()
+			steady, flaky := newMember(t), newMember(t)
+			applyExtremes(seed, true, steady, flaky)
+			checkReplicas(t, steady, flaky)
 		})
 	}
 }
 
-func applyExtremes(seed uint64, steady, flaky *member) {
-	u := &unruly{Rand: rand.New(rand.NewPCG(seed, 1)), now: 1_790_000_000e9}
+func checkReplicas(t *testing.T, steady, flaky *member) {
+	t.Helper()
+	last, sum := steady.Verdicts().Digest()
+	if flakyLast, flakySum := flaky.Verdicts().Digest(); last != flakyLast || sum != flakySum {
+		t.Errorf("one member is at verdict %d with sum %x, and the other at %d with %x", last, sum, flakyLast, flakySum)
+	}
+	newest := map[string]int64{}
+	steady.read(func(v *verdict.Verdict) {
+		key := fmt.Sprint(v.Rule, slices.Sorted(slices.Values(v.Processes)))
+		if from, ok := newest[key]; ok && v.From < from || v.Status != verdict.Violated && (v.To < v.From || v.To == v.From && !v.Ended) {
+			t.Fatalf("%s %v is %v from %d to %d, after a verdict from %d", v.Rule, v.Processes, v.Status, v.From, v.To, from)
+		}
+		newest[key] = v.From
+	})
+}
+
+func applyExtremes(seed uint64, churns bool, steady, flaky *member) {
+	u := &unruly{Rand: rand.New(rand.NewPCG(seed, 1)), now: 1_790_000_000e9, churns: churns}
 	u.rarity = oneOf(u, 4, 20, 100, 500)
 	for i := range u.last {
 		u.last[i].Stream = event.Stream{Process: fmt.Sprint("p", i), Incarnation: 1}
 	}
 	measured, limits := u.IntN(2) == 0, oneOf(u, entry.Tick{}, entry.Tick{Retain: time.Second}, entry.Tick{Disk: 16 << 10})
+	if churns && limits == (entry.Tick{}) {
+		limits.Disk = 4 << 10
+	}
 	var b entry.Builder
 	for step := range 300 {
 		if b.Start(entry.ID{}); step == 0 || u.IntN(50) == 0 {
 			b.Rules(u.rules())
 		}
-		b.Frame(u.frame(steady, measured), 0, nil)
+		f := u.frame(steady, measured)
+		if churns {
+			b.Frame(f, steady.Handle(f.Stream), nil)
+		} else {
+			b.Frame(f, 0, nil)
+		}
 		limits.Elapsed = oneOf(u, 0, 0, 50*time.Millisecond, 300*time.Millisecond)
 		b.Tick(limits)
 		steady.take(b.Bytes())

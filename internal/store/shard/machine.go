@@ -62,6 +62,8 @@ type Outcome struct {
 	// Err says that some of the entry made no sense, and that every replica
 	// passed over it.
 	Err error
+	// Forgotten lists the processes that the shard has forgotten with this entry.
+	Forgotten []string
 	// Backlog says that the detector has work left, and does some at each entry.
 	Backlog bool
 }
@@ -97,7 +99,8 @@ type state struct {
 	spools      [len(spoolNames)]*spool.Spool
 	storedRules *spool.Blob
 	retention   retention
-	events      uint64
+	// events counts all that were saved, and forgottenCopies those of other shards' forgotten processes.
+	events, forgottenCopies uint64
 
 	decoder entry.Decoder
 	outcome Outcome
@@ -106,7 +109,9 @@ type state struct {
 }
 
 // New returns a closed machine.
-func New(config Config) *Machine { return &Machine{config: config} }
+func New(config Config) *Machine {
+	return &Machine{config: config, verdicts: verdictlog.Log{Recycles: true}}
+}
 
 // Apply implements replica.Machine.
 func (m *Machine) Apply(index uint64, data []byte) error {
@@ -201,14 +206,22 @@ func (m *Machine) addFrames() error {
 	m.offers = m.offers[:0]
 	for i := range frames {
 		f := &frames[i]
-		if m.offers = append(m.offers, track.Offer{Frame: &f.Frame, Foreign: f.Memo}); !m.streams.Resolve(f) {
-			m.offers[i].Done, m.offers[i].Status, m.offers[i].Err = true, track.Malformed, errors.New("the frame's handle names no stream")
+		o := track.Offer{Frame: &f.Frame, Foreign: f.Memo}
+		switch {
+		case m.streams.Resolve(f):
+		case m.streams.Issued(f.Handle):
+			// The stream expired while the entry was under way.
+			o.Done, o.Status = true, track.Stale
+		default:
+			o.Done, o.Status, o.Err = true, track.Malformed, errors.New("the frame's handle names no stream")
 		}
+		m.offers = append(m.offers, o)
 	}
 	m.detector.AddAll(m.offers, func(i int) {
 		f, r := &frames[i], &m.offers[i].Result
-		if f.Handle == 0 {
+		if f.Handle == 0 && m.streams.Handle(f.Stream) == 0 {
 			m.streams.Add(f.Stream)
+			m.retention.logged += streamOverhead
 		}
 		m.history.Record(r.Process, r.Pos, r.Memo, out.Index, f)
 		m.events += uint64(f.Count)

@@ -30,13 +30,14 @@ func (m *Machine) inspect(look func(*detect.Detector)) {
 	}
 }
 
-// Process describes a process, if it has saved anything here.
+// Process describes a process, and reports whether any of its events are kept here.
+// One that was forgotten lately is Sealed all the same.
 func (m *Machine) Process(name string) (info track.Info, ok bool) {
 	m.inspect(func(d *detect.Detector) { info, ok = d.Process(name) })
 	return info, ok
 }
 
-// Processes lists those that have saved anything here, oldest first.
+// Processes lists those that have saved anything here and are not forgotten, oldest first.
 func (m *Machine) Processes() []string { return m.streams.Processes() }
 
 // Position returns where an event is among its process's, if it was saved.

@@ -12,6 +12,9 @@ import (
 const (
 	// entryOverhead is what the write-ahead log adds to each entry.
 	entryOverhead = 32
+	// streamOverhead is about what a stream adds to the checkpoints, of which there are two while one
+	// is written. It is charged to the stream's first entry, or a budget would hold names without end.
+	streamOverhead = 300
 	// History expires in steps of this fraction of either limit.
 	steps = 16
 	// Expiry starts at expireAt steps of the disk budget. If a silent process is
@@ -57,7 +60,7 @@ func (m *Machine) totalBytes() uint64 {
 
 func (m *Machine) keptBytes() uint64 { return m.totalBytes() - m.retention.expired.bytes() }
 
-// chargedBytes is what counts against the budget. Each process's last events are copied
+// chargedBytes is what counts against the budget. A present process's last events are copied
 // forward for ever. No expiry frees those, so they must never be enough to fill it.
 func (m *Machine) chargedBytes() uint64 {
 	spooled := m.spools[historySpool].End() - m.retention.expired.historyEnd
@@ -112,6 +115,7 @@ func (m *Machine) mark() {
 // expire tries to drop everything before the oldest mark.
 func (m *Machine) expire(k mark) (done bool, err error) {
 	r := &m.retention
+	m.forget(r.now - k.at)
 	var laggards []string
 	// To wait helps only if some predicate will get further.
 	yields := func(process uint32, pos uint64) (busy bool) {
@@ -126,6 +130,7 @@ func (m *Machine) expire(k mark) (done bool, err error) {
 	r.triedAt, r.rest = r.now, time.Duration(moved)*movedRest
 	switch progress {
 	case history.Done:
+		m.streams.Keep(m.detector.Keeps)
 		m.verdicts.Expire(k.verdict)
 		m.spools[historySpool].Drop(k.historyEnd)
 		m.spools[verdictSpool].Drop(k.verdictEnd)

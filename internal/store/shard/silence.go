@@ -19,8 +19,9 @@ func (m *Machine) Overdue() (overdue []entry.Silence) {
 // Silence is a process's silence so far.
 type Silence struct {
 	detect.Silence
-	// Awaited says that it has saved events, and has not been given up on.
-	Awaited bool
+	// Kept says that it has saved events and is not forgotten, and Awaited that it
+	// has not been given up on either.
+	Kept, Awaited bool
 }
 
 // Silences describes the same processes as they are in this shard.
@@ -28,7 +29,8 @@ func (m *Machine) Silences(of []entry.Silence) (here []Silence) {
 	m.inspect(func(d *detect.Detector) {
 		for _, asked := range of {
 			s, awaited := d.Silence(asked.Process)
-			here = append(here, Silence{s, awaited})
+			_, kept := d.Process(asked.Process)
+			here = append(here, Silence{s, kept, awaited})
 		}
 	})
 	return here

@@ -54,13 +54,21 @@ func (b *backlog) seek(from Place, undecided Undecided) {
 		return end
 	}
 	next := uint64(0)
-	if from.Last != (Mark{}) {
+	if from.Last != (Mark{}) && !b.outlived(from.Last) {
 		next = after(from.Last)
 	}
 	if b.pos = max(next, oldest); from.Relay {
 		b.pos = b.relayStart(after(from.Wanted), undecided)
 	}
 	b.jump, b.resume = b.pos > next, from.Sealed
+}
+
+// outlived reports whether an event has expired or is forgotten here, and a later incarnation has begun.
+func (b *backlog) outlived(m Mark) bool {
+	// In this order, since an event may be applied between the two looks.
+	info, kept := b.machine.Process(b.process)
+	_, saved := b.machine.Position(event.Stream{Process: b.process, Incarnation: m.Incarnation}, m.Seq)
+	return kept && info.Incarnation > m.Incarnation && !saved
 }
 
 // relayStart returns where to copy a relay from, which is not before pos. A copy

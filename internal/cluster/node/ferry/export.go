@@ -124,6 +124,12 @@ func (e *Exporter) Applied(o *shard.Outcome) {
 				t.frames++
 			}
 		}
+		for _, process := range o.Forgotten {
+			// A relay stays until its importer stops it, since it may restart meanwhile.
+			if !t.live[process] || e.owes(t.layout, t.importer, process) {
+				delete(t.live, process)
+			}
+		}
 		if t.builder.Len() > tapBytes || time.Since(t.asked) > tapIdle {
 			delete(e.taps, session)
 		}
@@ -155,9 +161,8 @@ func (e *Exporter) Queued() (bytes int) {
 
 func (e *Exporter) gathers(t *tap, process string, pos uint64) bool {
 	live, known := t.live[process]
-	if !known {
-		live = pos == 0 && e.owes(t.layout, t.importer, process)
-		t.live[process] = live
+	if !known && pos == 0 && e.owes(t.layout, t.importer, process) {
+		live, t.live[process] = true, true
 	}
 	return live
 }
@@ -229,7 +234,9 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 		t.live[process] = false
 	}
 	for _, process := range q.Stop {
-		t.live[process] = e.owes(t.layout, q.For, process) && t.live[process]
+		if !e.owes(t.layout, q.For, process) {
+			delete(t.live, process)
+		}
 	}
 	t.next.Number += 2
 	t.builder.Start(t.next)

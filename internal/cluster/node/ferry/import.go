@@ -206,7 +206,7 @@ func (im *Importer) locate(q *Request) {
 	processes := slices.Collect(maps.Keys(q.Behind))
 	for i, info := range im.Group.Machine.Describe(processes) {
 		process, place := processes[i], q.Behind[processes[i]]
-		if info.Events > 0 {
+		if info.Events > 0 || info.Sealed {
 			place.Last, place.Sealed = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed
 		}
 		q.Behind[process], relays = place, relays || place.Relay

@@ -45,7 +45,7 @@ func Answer(ctx context.Context, home *host.Group, overdue []entry.Silence) (Sta
 func compare(home *shard.Machine, overdue []entry.Silence) (standing Standing, due []entry.Silence) {
 	for i, here := range home.Silences(overdue) {
 		switch there := overdue[i]; {
-		case here.Incarnation != there.Incarnation || here.NextSeq != there.NextSeq:
+		case here.Kept && (here.Incarnation != there.Incarnation || here.NextSeq != there.NextSeq):
 			standing.Newer = append(standing.Newer, there.Process)
 		case !here.Awaited:
 			there.For = 0

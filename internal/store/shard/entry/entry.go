@@ -57,8 +57,8 @@ type ID struct {
 }
 
 // Handle stands for a stream that the shard has saved a frame of. It is the
-// same on every replica, and is never reused. 0 is no handle.
-type Handle uint32
+// same on every replica, and is never reused, even once its stream is forgotten. 0 is no handle.
+type Handle uint64
 
 // Frame is a frame in an entry.
 type Frame struct {

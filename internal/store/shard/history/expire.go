@@ -86,7 +86,7 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 
 // Expire drops the chunks that were started in an epoch or before it.
 //
-// An idle or closed process always needs its last few events. They are copied to
+// A process that is not forgotten always needs its last few events. They are copied to
 // the spool, so that they do not hold everyone's history in the log. It
 // returns how many frames it moved.
 func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
@@ -114,6 +114,22 @@ func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 		}
 	}
 	return Done, moved, nil
+}
+
+// Forget drops processes, given in rising order. The later ones' IDs close the holes.
+func (x *Index) Forget(ids []uint32) {
+	if len(ids) == 0 {
+		return
+	}
+	kept := make([]process, 0, len(x.processes)-len(ids))
+	for id := range x.processes {
+		if len(ids) > 0 && ids[0] == uint32(id) {
+			ids = ids[1:]
+		} else {
+			kept = append(kept, x.processes[id])
+		}
+	}
+	x.processes = kept
 }
 
 // cut is the position of the first chunk started after the epoch.

@@ -54,6 +54,10 @@ type position struct {
 // NewReader. It outlives Close and Open, and so do its readers. The zero value
 // is closed.
 type Log struct {
+	// Recycles lets new slots take the numbers of expired ones, so that the table follows
+	// the kept verdicts. It changes the bytes, and is off only to replay the first release's log.
+	Recycles bool
+
 	// Only the writer uses these.
 	table table
 	open  block
@@ -72,8 +76,8 @@ type Log struct {
 	expired  uint64
 	sum      uint32
 	sleepers []*Reader
-	// opens counts the calls of Open.
-	opens uint64
+	// opens counts the calls of Open, and expiries those of Expire.
+	opens, expiries uint64
 }
 
 // label is all of a verdict that a filter sees.
@@ -93,6 +97,7 @@ func (l *Log) Open(blocks, predicates *spool.Spool, r *varint.Reader) error {
 	l.expired, l.sum, l.index = r.Uint(), uint32(r.Uint()), spool.ReadIndex(r)
 	l.open = block{first: last + 1 - r.Uint(), data: slices.Clone(r.Bytes()), labelled: last + 1}
 	l.base, _ = binary.Varint(l.open.data)
+	l.table.recycles = l.Recycles
 	if err := l.table.read(predicates, r, last); err != nil {
 		return err
 	}
@@ -178,10 +183,12 @@ func (l *Log) Mark() uint64 {
 
 // Expire forgets the verdicts up to an ordinal that Mark gave.
 func (l *Log) Expire(ordinal uint64) {
+	l.Publish()
 	l.table.expire(ordinal)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.expired, l.slots = ordinal, l.table.slots
+	l.expiries++
 }
 
 // Bounds returns the ordinals of the newest expired verdict and of the newest

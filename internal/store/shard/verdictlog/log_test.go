@@ -296,3 +296,28 @@ func TestAReaderGoesOnFromItsOrdinalWhenARepairReplacesTheVerdicts(t *testing.T)
 		t.Errorf("it read the ordinals %v", got)
 	}
 }
+
+func TestSlotsOfExpiredPredicatesAreUsedAgainAndFiltersFollow(t *testing.T) {
+	l := Log{Recycles: true}
+	open(t, &l, vfs.NewMem(1), nil, nil)
+	const wanted = 77
+	wake := make(chan struct{}, 1)
+	follower := l.NewReader(0, only(wanted), wake)
+	var list []verdict.Verdict
+	var got []uint64
+	all := predicates(1000)
+	drain(t, follower, list)
+	for i, p := range all[1:] {
+		// The first predicate lasts, and each of the others has one verdict.
+		expiring := l.Mark()
+		list = append(list, verdict.Verdict{Predicate: p, Status: verdict.Violated}, verdict.Verdict{Predicate: all[0], Status: verdict.Violated})
+		appendAll(&l, list[2*i:], 1)
+		if l.Expire(expiring); len(wake) > 0 {
+			<-wake
+			got = append(got, drain(t, follower, list)...)
+		}
+	}
+	if size := len(l.Checkpoint(nil)); size > 2000 || len(l.slots) > 3 || !slices.Equal(got, []uint64{2*wanted - 1}) {
+		t.Errorf("%d slots in a checkpoint of %d bytes, and the follower got %v", len(l.slots), size, got)
+	}
+}

@@ -35,8 +35,10 @@ type Reader struct {
 	opens uint64
 
 	// While the reader is asleep, the writer uses these, under the log's lock.
-	asleep  bool
-	answers []uint8
+	asleep bool
+	// answers is by slot. It holds while the log has had this many expiries, which free slots for other use.
+	answers  []uint8
+	expiries uint64
 	// skipped is where the writer has moved the reader, over unwanted verdicts.
 	skipped position
 }
@@ -96,6 +98,7 @@ func (r *Reader) fetch() (b block, slots []*slot, err error) {
 		// A repair may have put other verdicts under the same ordinals.
 		r.opens, r.at, r.answers = l.opens, position{ordinal: r.at.ordinal}, nil
 	}
+	r.checkAnswers()
 	slots, next := l.slots, r.at.ordinal+1
 	switch {
 	case l.spool == nil:
@@ -199,6 +202,7 @@ func (r *Reader) offer(after uint64, fresh []label, kinds kindSet) bool {
 		return false
 	}
 	if r.kinds&kinds != 0 {
+		r.checkAnswers()
 		for _, v := range fresh[r.skipped.ordinal-after:] {
 			if !r.rejects(v) && r.wants(v, l.slots) {
 				r.wakeUp()
@@ -208,6 +212,13 @@ func (r *Reader) offer(after uint64, fresh []label, kinds kindSet) bool {
 	}
 	r.skipped = l.head
 	return false
+}
+
+// checkAnswers needs the log's lock.
+func (r *Reader) checkAnswers() {
+	if r.expiries != r.log.expiries {
+		r.expiries, r.answers = r.log.expiries, nil
+	}
 }
 
 func (r *Reader) wakeUp() {

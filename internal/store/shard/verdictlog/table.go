@@ -75,15 +75,18 @@ func readSlot(r *varint.Reader) *slot {
 	return s
 }
 
-// table numbers the slots of a log. Numbers are never reused, so readers may
-// keep an old slice of slots, and remember their filter's answer by number.
+// table numbers the slots of a log. Only expiry frees a number, and makes a new slice
+// of slots. So a reader may keep the slice that it got with a block.
 type table struct {
 	// slots has nil for those that no kept verdict uses.
 	slots []*slot
 	// lastUsed is the ordinal of each slot's newest verdict.
 	lastUsed []uint64
-	// current is indexed by predicate ID.
-	current []usage
+	// free lists the numbers of the nil slots in rising order, if the table recycles them.
+	free     []int
+	recycles bool
+	// current is by predicate ID.
+	current map[uint32]*usage
 	// stored holds the number and form of every slot.
 	stored  *spool.Blob
 	encoded []byte
@@ -100,11 +103,11 @@ type usage struct {
 
 // use finds or makes the slot for a verdict, and counts the verdict.
 func (t *table) use(v *verdict.Verdict, ordinal uint64) (number int) {
-	u := t.usage(v.ID)
-	if u.predicate == nil || !samePredicate(u.predicate, v.Predicate) ||
+	u := t.current[v.ID]
+	if u == nil || !samePredicate(u.predicate, v.Predicate) ||
 		len(v.Intervals) > 0 && !t.slots[u.number].cites(v.Intervals) {
-		t.slots, t.lastUsed = append(t.slots, nil), append(t.lastUsed, 0)
-		t.add(len(t.slots)-1, newSlot(v))
+		t.add(t.takeNumber(), newSlot(v))
+		u = t.current[v.ID]
 	}
 	if t.lastUsed[u.number] = ordinal; u.predicate != v.Predicate {
 		u.predicate = v.Predicate
@@ -113,11 +116,30 @@ func (t *table) use(v *verdict.Verdict, ordinal uint64) (number int) {
 	return u.number
 }
 
-func (t *table) usage(id uint32) *usage {
-	if missing := int(id) + 1 - len(t.current); missing > 0 {
-		t.current = append(t.current, make([]usage, missing)...)
+func (t *table) takeNumber() (number int) {
+	if len(t.free) > 0 {
+		number, t.free = t.free[0], t.free[1:]
+		return number
 	}
-	return &t.current[id]
+	t.slots, t.lastUsed = append(t.slots, nil), append(t.lastUsed, 0)
+	return len(t.slots) - 1
+}
+
+// findFree cuts the nil slots off the end, and lists the others.
+func (t *table) findFree() {
+	if !t.recycles {
+		return
+	}
+	n := len(t.slots)
+	for n > 0 && t.slots[n-1] == nil {
+		n--
+	}
+	t.slots, t.lastUsed, t.free = append([]*slot(nil), t.slots[:n]...), append([]uint64(nil), t.lastUsed[:n]...), nil
+	for number, s := range t.slots {
+		if s == nil {
+			t.free = append(t.free, number)
+		}
+	}
 }
 
 func (t *table) add(number int, s *slot) {
@@ -127,7 +149,7 @@ func (t *table) add(number int, s *slot) {
 }
 
 func (t *table) set(number int, s *slot) {
-	t.slots[number], *t.usage(s.predicate.ID) = s, usage{s.predicate, t.tally(s.predicate.Rule), number}
+	t.slots[number], t.current[s.predicate.ID] = s, &usage{s.predicate, t.tally(s.predicate.Rule), number}
 }
 
 // expire drops the slots that only verdicts up to that ordinal use.
@@ -139,14 +161,14 @@ func (t *table) expire(ordinal uint64) {
 	if !dead {
 		return
 	}
-	t.slots = make([]*slot, len(old))
+	t.slots, t.current = make([]*slot, len(old)), map[uint32]*usage{}
 	t.stored.Reset()
-	clear(t.current)
 	for number, s := range old {
 		if s != nil && t.lastUsed[number] > ordinal {
 			t.add(number, s)
 		}
 	}
+	t.findFree()
 }
 
 func (t *table) append(b []byte, last uint64) []byte {
@@ -159,7 +181,7 @@ func (t *table) append(b []byte, last uint64) []byte {
 
 func (t *table) read(s *spool.Spool, r *varint.Reader, last uint64) (err error) {
 	n := r.Count()
-	t.slots, t.lastUsed, t.current = make([]*slot, n), make([]uint64, n), nil
+	t.slots, t.lastUsed, t.current = make([]*slot, n), make([]uint64, n), map[uint32]*usage{}
 	for i := range n {
 		t.lastUsed[i] = last - r.Uint()
 	}
@@ -173,5 +195,6 @@ func (t *table) read(s *spool.Spool, r *varint.Reader, last uint64) (err error) 
 		}
 		t.set(int(number), s)
 	}
+	t.findFree()
 	return err
 }
