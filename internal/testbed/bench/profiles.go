@@ -113,7 +113,10 @@ func newPlan(o Options) (*plan, error) {
 
 func (p *plan) configure(graph topology.Graph) towers.Config {
 	c := towers.Tidewell(graph)
-	c.Seed, c.Record, c.State = p.Seed, true, p.rule.state
+	c.Seed, c.Record = p.Seed, true
+	if p.rule.fields != nil {
+		c.State = p.rule.state
+	}
 	c.Rate = cmp.Or(p.Rate, c.Rate)
 	c.Channels = cmp.Or(p.Channels, p.rule.channels, p.profile.channels, c.Channels)
 	c.PerConnection = cmp.Or(p.PerConnection, p.profile.perConnection, 1)

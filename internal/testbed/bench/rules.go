@@ -24,7 +24,7 @@ const (
 // rule is one way to write the towers' state, and to say that two collide.
 type rule struct {
 	when string
-	// fields gives a channel's state, in integers and strings.
+	// fields gives a channel's state, in integers and strings. Nil gives one integer, named channel.
 	fields func(channel int) map[string]any
 	// reach is how far apart two channels may be and still collide.
 	reach int32
@@ -33,20 +33,18 @@ type rule struct {
 	towers, channels int
 }
 
-func plainChannel(channel int) map[string]any { return map[string]any{"channel": channel} }
-
 // ruleForms keep the violations near tidewell's number, so that only the cost
 // of the rule's form differs.
 var ruleForms = map[string]rule{
-	"channel": {when: "a.channel == b.channel", fields: plainChannel},
+	"channel": {when: "a.channel == b.channel"},
 	"string": {when: "a.channel == b.channel", fields: func(channel int) map[string]any {
 		return map[string]any{"channel": "arfcn-" + strconv.Itoa(channel)}
 	}},
 	"fields": {when: "a.active == 1 && b.active == 1 && a.band == b.band && a.slot == b.slot", fields: func(channel int) map[string]any {
 		return map[string]any{"active": 1, "band": "b" + strconv.Itoa(channel/8), "slot": channel % 8}
 	}},
-	"distance": {when: "a.channel - b.channel < 2 && b.channel - a.channel < 2", fields: plainChannel, reach: 1, channels: 512},
-	"pairs":    {when: "a.channel == b.channel", fields: plainChannel, everyPair: true, towers: 500, channels: 16384},
+	"distance": {when: "a.channel - b.channel < 2 && b.channel - a.channel < 2", reach: 1, channels: 512},
+	"pairs":    {when: "a.channel == b.channel", everyPair: true, towers: 500, channels: 16384},
 }
 
 func (r rule) state(channel int) (state []sdk.Field) {
@@ -63,6 +61,9 @@ func (r rule) state(channel int) (state []sdk.Field) {
 }
 
 func (r rule) json(channel int) []byte {
+	if r.fields == nil {
+		return fmt.Appendf(nil, `{"channel":%d}`, channel)
+	}
 	state, _ := json.Marshal(r.fields(channel)) // Integers and strings always marshal.
 	return state
 }

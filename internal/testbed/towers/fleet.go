@@ -26,6 +26,7 @@ const workerRate = 400_000
 // and those that name a tower need one that this machine runs.
 type Fleet struct {
 	config Config
+	// states is nil if a state is only its channel. A table of thousands would miss the cache at every change.
 	states [][]sdk.Field
 	delays *delays
 	// towers and outboxes are indexed by tower. Another machine's tower is nil,
@@ -76,12 +77,8 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 
 func (f *Fleet) build() {
 	c := &f.config
-	for channel := range c.Channels {
-		state := []sdk.Field{sdk.Int("channel", int64(channel))}
-		if c.State != nil {
-			state = c.State(channel)
-		}
-		f.states = append(f.states, state)
+	for channel := 0; c.State != nil && channel < c.Channels; channel++ {
+		f.states = append(f.states, c.State(channel))
 	}
 	n := len(c.Graph.Names)
 	f.towers, f.outboxes = make([]*tower, n), make([]outbox, n)

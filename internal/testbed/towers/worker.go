@@ -161,8 +161,15 @@ func Pick(random *rand.Rand, channels int, believed []int32) (channel int32) {
 	return channel
 }
 
+func (f *Fleet) set(p *sdk.Process, channel int32) error {
+	if f.states == nil {
+		return p.Set(sdk.Int("channel", int64(channel)))
+	}
+	return p.Set(f.states[channel]...)
+}
+
 func (w *worker) take(t *tower, channel int32, due int64, heard int32) Change {
-	err := t.process.Set(w.fleet.states[channel]...)
+	err := w.fleet.set(t.process, channel)
 	status := t.process.Status()
 	c := Change{
 		Tower: t.index, Channel: channel, Due: due, Heard: heard, Refused: err != nil,
