@@ -23,12 +23,11 @@ const (
 	// at best. A frame counts as frameWork batches, since every replica handles it.
 	idleWork, easyWork, mostWork = easyWork / 4, 48_000, easyWork * 7 / 2
 	frameWork                    = 3
-	// Verdicts came soonest while frames queued for under mostQueued intervals: see journal/real-network.md.
-	mostQueued = 1.5
+	// Verdicts came soonest while frames queued for under mostQueued percent of the interval, and
+	// a shorter one paid if they queued for under roomyQueued percent of that. See journal/real-network.md.
+	mostQueued, roomyQueued = 150, 105
 	// The detectors should work under tooBusy of the time.
 	tooBusy = 0.85
-	// A shorter interval is tried if the strain there should be under roomy.
-	roomy = 0.7
 
 	paceWindow = int64(100 * time.Millisecond)
 	// An interval is left after retreatAfter strained windows in a row.
@@ -58,14 +57,16 @@ type window struct {
 	busy, work float64
 }
 
-// strain is over 1 if an interval is too short, whether the limit is the cores, the disk
-// or the network. Time on the wire or in a sync does not count, since flushes overlap there.
-func (w *window) strain(at time.Duration) float64 {
-	strain := float64(w.queued) / (mostQueued * float64(at))
-	if at < fullFlush {
-		strain = max(strain, w.busy/tooBusy)
-	}
-	return strain
+// strained reports whether the interval is too short, be the limit the cores, the disk or
+// the network. Time on the wire or in a sync does not count, since flushes overlap there.
+func (w *window) strained() bool {
+	return w.queued > w.interval*mostQueued/100 || w.interval < fullFlush && w.busy > tooBusy
+}
+
+// allows reports whether a shorter interval should do, if this share of the cost is by the frame.
+func (w *window) allows(shorter time.Duration, byFrame float64) bool {
+	busy := w.busy * (1 - byFrame + byFrame*float64(w.interval)/float64(shorter))
+	return w.queued < shorter*roomyQueued/100 && (shorter >= fullFlush || busy < tooBusy) && w.affording(0.9*mostWork) <= shorter
 }
 
 // affording gives the shortest interval at which a core has at most so much work.
@@ -156,8 +157,8 @@ func (p *pacer) observe(t totals, queued time.Duration, now int64) {
 
 func (p *pacer) choose(w *window) {
 	shorter := stepBelow(w.interval)
-	p.strained = streak(p.strained, w.strain(w.interval) > 1)
-	p.roomy = streak(p.roomy, w.strain(shorter) < roomy && w.affording(mostWork*0.9) <= shorter)
+	p.strained = streak(p.strained, w.strained())
+	p.roomy = streak(p.roomy, w.allows(shorter, 0.5))
 	p.held++
 	if p.held >= forgiveAfter {
 		p.held, p.proof, p.trying = 0, max(p.proof/2, leastProof), false
@@ -168,7 +169,7 @@ func (p *pacer) choose(w *window) {
 		wish = stepFrom(w.interval + 1)
 		p.failed, p.proof, p.held, p.trying = w.interval, min(2*p.proof, mostProof), 0, false
 	case p.strained >= retreatAfter || p.behind:
-		wish = stepFrom(max(w.interval+1, min(time.Duration(float64(w.queued)/mostQueued), 2*w.interval)))
+		wish = stepFrom(max(w.interval+1, min(w.queued*100/mostQueued, 2*w.interval)))
 	case p.roomy >= p.proof || p.roomy >= leastProof && shorter > p.failed:
 		wish = w.leap(shorter, p.failed)
 	}
@@ -183,12 +184,9 @@ func (p *pacer) choose(w *window) {
 	p.idle = light && p.wish == idleFlush
 }
 
-// leap goes on from a step to shorter ones, as far as would be roomy even if all the work were by the frame.
+// leap goes on from a step to shorter ones, as far as they should do even if all the cost is by the frame.
 func (w *window) leap(to, failed time.Duration) time.Duration {
-	for next := stepBelow(to); failed < next && next < to; next = stepBelow(to) {
-		if w.strain(next)*float64(w.interval) > roomy*float64(next) {
-			break
-		}
+	for next := stepBelow(to); failed < next && next < to && w.allows(next, 1); next = stepBelow(to) {
 		to = next
 	}
 	return to
