@@ -150,10 +150,19 @@ func followsByClocks(order track.Order, time int64, start track.At, epsilon int6
 // clip returns the floor for a process whose event at the end of a skew window
 // is e. recovered is the event that ended the window.
 func clip(e, recovered track.At, floor uint64, epsilon int64) uint64 {
-	if e == recovered || e.Has(track.Torn|track.Unknown) {
+	if e == recovered || e.Has(track.Unknown) {
 		return e.Pos()
 	}
-	if start := startOf(e, floor); start.Has(track.Bad) || track.Agree(start.Clock(), recovered.Clock(), epsilon) == track.Skewed {
+	return trustedFrom(e, recovered, floor, epsilon)
+}
+
+// trustedFrom moves a floor up to e if the start of e's interval was read on a clock that
+// cannot be compared with the one at beside.
+func trustedFrom(e, beside track.At, floor uint64, epsilon int64) uint64 {
+	if !e.OK() || !beside.OK() || e.Has(track.Unknown) || e.Pos() < floor {
+		return floor
+	}
+	if start := startOf(e, floor); e.Has(track.Torn) || start.Has(track.Bad) || track.Agree(start.Clock(), beside.Clock(), epsilon) == track.Skewed {
 		return e.Pos()
 	}
 	return floor

@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"cmp"
+
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -10,7 +12,7 @@ import (
 // doubt says why the next cell cannot be judged, if it cannot.
 func (p *pair) doubt(c *cursor) verdict.Reason {
 	if !p.recalled {
-		p.recallDisputes(c)
+		p.recall(c)
 	}
 	var clocks [4]*track.Clock
 	var before, after track.Flags
@@ -110,10 +112,12 @@ func (y *hearsay) visit(c *serial.Codec) {
 	})
 }
 
-// recallDisputes takes up those among the events that the pair passed over before it began.
-func (p *pair) recallDisputes(c *cursor) {
+// recall takes up what the events that the pair passed over have left: open disputes, and
+// intervals that opened on a bad clock.
+func (p *pair) recall(c *cursor) {
 	p.recalled = true
 	for s, t := range p.track {
+		p.floor[s] = trustedFrom(c.prev[s], cmp.Or(c.prev[1-s], c.next[1-s]), p.floor[s], p.rule.epsilon)
 		t.Disputes(p.next[s], func(d track.Dispute) {
 			if known := p.dispute(s); d.Sent.Process == p.track[1-s].Name && !known.Open() {
 				p.setDispute(s, d)

@@ -237,6 +237,8 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 	if w.window {
 		w.window, w.afresh = false, true
 		w.clip(h)
+	} else if w.afresh || w.resumed {
+		w.recall(h)
 	}
 	for w.moment < end && h.work < h.share {
 		if w.current.status != verdict.Clear {

@@ -128,3 +128,14 @@ func (w *wide) clip(h *hand) {
 		}
 	}
 }
+
+// recall moves the floors past the skew windows that the search has not seen, because
+// they came before it began or before it had these members.
+func (w *wide) recall(h *hand) {
+	for i, m := range w.members {
+		beside := w.members[(i+1)%len(w.members)].seek(h, w.moment)
+		if floor := trustedFrom(m.seek(h, w.moment), beside, m.floor, w.rule.epsilon); floor != m.floor {
+			m.oldFloor, m.floor = m.floor, floor
+		}
+	}
+}
