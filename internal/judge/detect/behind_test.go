@@ -179,3 +179,26 @@ func TestACostlyRuleDelaysOnlyItselfAndIsNamed(t *testing.T) {
 		t.Errorf("the costly rule had %d violations at first, and then %d", early, all)
 	}
 }
+
+func TestAStepDoesOnlyWhatIsPaidFor(t *testing.T) {
+	f := field{graph: topology.Hexagonal(9), channels: 1, flush: 100 * ms}
+	batches, _ := f.frames(4000 * ms)
+	r := newRig(t, f.rules()+"fold: false\n")
+	found := 0
+	r.config.Emit = func(*verdict.Verdict) { found++ }
+	r.restore()
+	for _, frame := range slices.Concat(batches...) {
+		r.offer(frame)
+	}
+	var each []int
+	for _, extra := range []int{0, 0, 0, 7} {
+		found = 0
+		if more, err := r.StepOn(extra); !more || err != nil {
+			t.Fatalf("the backlog is gone, or: %v", err)
+		}
+		each = append(each, found)
+	}
+	if paid, plain, longer := each[0], each[2], each[3]; plain == 0 || paid < 10*plain || longer < 6*plain || longer > 10*plain {
+		t.Errorf("the steps found %v violations", each)
+	}
+}

@@ -179,6 +179,9 @@ func (h *hand) seekProof(r *rule, cites []cite, f *finding) {
 			if hopeless && !refutable {
 				continue
 			}
+			if track.Heard(start, c.end) {
+				continue
+			}
 			switch cause := h.happenedBefore(start, c.end); {
 			case cause.Answer == track.Yes:
 			case refutable:

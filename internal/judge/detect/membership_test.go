@@ -25,7 +25,8 @@ func (r *rig) story(lines ...string) {
 	var got []string
 	all := r.transcripts()
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		got = append(got, name[strings.Index(name, "["):]+" "+strings.ReplaceAll(all[name], "\n", "; "))
+		_, processes, _ := strings.Cut(name, "[")
+		got = append(got, "["+processes+" "+strings.ReplaceAll(all[name], "\n", "; "))
 	}
 	if !slices.Equal(got, lines) {
 		r.Fatalf("verdicts:\n%s\nwant:\n%s", strings.Join(got, "\n"), strings.Join(lines, "\n"))

@@ -40,12 +40,8 @@ type stretch struct {
 	side, plain, start, next, end int
 	// lead is the most by which a start on this side can follow an end on the other.
 	lead int64
-	// heard is a seq of the other side that this one had received by the event at heardAt.
-	heard   uint64
-	heardAt int
-	// peer is the other side among the senders of chunk peerIn.
-	peer   track.Peer
-	peerIn *track.Chunk
+	// heard has, for each event from start to end, the index of the other side's newest that it had a stamp of.
+	heard []int32
 	// room and merged hold the keys and outline of several chunks.
 	room   []track.Key
 	merged track.Outline
@@ -77,28 +73,34 @@ func (s *stretch) seek(i int, label int64) int {
 func (s *stretch) open(side int, next track.At, by *track.Classifier) {
 	c := next.Chunk
 	s.chunks, s.outline, s.base = append(s.chunks[:0], c), &c.Outline, c.Base()
-	s.side, s.next, s.end, s.heard, s.peerIn = side, next.Index, c.Ready(), 0, nil
+	s.side, s.next, s.end = side, next.Index, c.Ready()
 	s.keys, s.plain = c.Keys(by)
 	s.keys, s.seq = s.keys[:s.end], next.Seq()-uint64(next.Index)
 }
 
-// reachBack adds the chunk before, and reports whether it continues plainly into the stretch.
+// reachBack adds some events from before the first chunk, and reports whether they continue
+// plainly into the stretch.
 func (s *stretch) reachBack(by *track.Classifier) bool {
-	const mostChunks = 8
+	const least, mostChunks = 32, 8
 	last := s.at(0).Prev()
 	if s.plain > 0 || !last.OK() || len(s.chunks) == mostChunks {
 		return false
 	}
-	keys, plain := last.Chunk.Keys(by)
 	if len(s.chunks) == 1 {
 		s.room, s.merged, s.outline = append(s.room[:0], s.keys...), *s.outline, &s.merged
 	}
-	s.room = slices.Insert(s.room, 0, keys...)
-	s.chunks, s.keys, s.base = append(s.chunks, last.Chunk), s.room, last.Chunk.Base()
-	s.plain = max(plain, int(max(last.Track().Oldest(), s.base)-s.base))
-	s.seq, s.next, s.end = s.seq-uint64(len(keys)), s.next+len(keys), s.end+len(keys)
-	s.outline.Prepend(&last.Chunk.Outline)
-	return s.plain < len(keys)
+	if last.Chunk != s.chunks[len(s.chunks)-1] {
+		s.chunks = append(s.chunks, last.Chunk)
+		s.outline.Prepend(&last.Chunk.Outline)
+	}
+	keys, plain := last.Chunk.Keys(by)
+	from := max(last.Index+1-max(2*s.next, least), 0)
+	added := last.Index + 1 - from
+	s.room = slices.Insert(s.room, 0, keys[from:from+added]...)
+	s.keys, s.base, s.seq = s.room, s.base-uint64(added), s.seq-uint64(added)
+	s.plain = max(plain-from, int(max(last.Track().Oldest(), s.base)-s.base))
+	s.next, s.end = s.next+added, s.end+added
+	return s.plain < added
 }
 
 // skip sweeps, in bulk, the events that step would find nothing in, up to the next opening
@@ -176,21 +178,6 @@ func (s *slab) follow(p *pair) bool {
 		side.next, left = next, left+side.end-next
 	}
 	return left > 0
-}
-
-// warm fetches the slab's events at once, if so many hits will read most of them. See track.Warm.
-func (s *slab) warm(hits int) {
-	a, b := &s.sides[0], &s.sides[1]
-	// Only a part of the hits are near in time: those within the lead of the other side.
-	const worthwhile = 2
-	span := a.label(a.end-1) - a.label(a.start) + 1
-	if float64(hits)*float64(a.lead+b.lead) < worthwhile*float64(span) || a.end-a.start+b.end-b.start > 4*slabEvents {
-		return
-	}
-	for _, side := range [...]*stretch{a, b} {
-		last := side.at(side.end - 1)
-		track.Keep(last.WarmUpTo(last.Index - (side.end - side.start)))
-	}
 }
 
 // holds reports whether the pair's next cell lies in the slab.

@@ -2,9 +2,11 @@ package detect_test
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -215,6 +217,37 @@ func (r *rig) transcripts() map[string]string {
 	return texts
 }
 
+// absences holds, for each process, the times from a last event to the next one.
+type absences map[string][]event.Range
+
+func absencesIn(log []entry) absences {
+	all, decoders := absences{}, map[string]*event.Decoder{}
+	for _, e := range log {
+		for _, f := range e.frames {
+			d := cmp.Or(decoders[f.Process], &event.Decoder{})
+			decoders[f.Process] = d
+			for d.Open(&f); d.Next(); {
+				if own := all[f.Process]; len(own) > 0 && own[len(own)-1].Hi == math.MaxInt64 {
+					own[len(own)-1].Hi = d.Head.Time + 5*ms
+				}
+				if d.Head.Last {
+					all[f.Process] = append(all[f.Process], event.Range{Lo: d.Head.Time - 5*ms, Hi: math.MaxInt64})
+				}
+			}
+		}
+	}
+	return all
+}
+
+// leaveOut drops the empty spans that end predicates, and the gaps that touch an absence.
+func (a absences) leaveOut(verdicts []*verdict.Verdict) []*verdict.Verdict {
+	return slices.DeleteFunc(verdicts, func(v *verdict.Verdict) bool {
+		touches := func(r event.Range) bool { return r.Lo <= v.To && v.From <= r.Hi }
+		return v.Ended && v.From == v.To ||
+			v.Reason == verdict.Gap && (slices.ContainsFunc(a[v.Processes[0]], touches) || slices.ContainsFunc(a[v.Processes[1]], touches))
+	})
+}
+
 // compareForms requires a rule over pairs to give the verdicts of one over neighbours,
 // on any replica.
 func compareForms(t *testing.T, log []entry, form, when string) {
@@ -227,8 +260,9 @@ func compareForms(t *testing.T, log []entry, form, when string) {
 	filed.finish()
 	if form == "pattern" {
 		// A member that has left is not waited for, so its absence is no gap.
+		absences := absencesIn(log)
 		for _, r := range []*rig{plain, filed} {
-			r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Reason == verdict.Gap || v.Ended && v.From == v.To })
+			r.verdicts = absences.leaveOut(r.verdicts)
 		}
 	}
 	if want, got := plain.transcripts(), filed.transcripts(); !maps.Equal(want, got) {
