@@ -23,7 +23,7 @@ const (
 	spareWork = 32 << 10
 	// A turn may use from leastTurn to longestTurn, by how many share the rule's credit.
 	leastTurn, longestTurn = 4, 16 << 10
-	// overdraft multiplies each turn's even share, since most turns need far less.
+	// overdraft multiplies the even share of a predicate that frames woke, since most need far less.
 	overdraft = 4
 	// Time is cut into buckets of 1<<bucketBits ns. Predicates that are behind take one
 	// bucket at a time, oldest first, so that they share the chunks that are read back.
@@ -56,7 +56,13 @@ type bucket struct {
 func (r *rule) affords(work int) bool { return r.turns*max(work, r.leastWork) < r.credit }
 
 // share is the work after which a turn in the wave ends.
-func (a *account) share() int { return min(max(overdraft*a.credit/a.turns, leastTurn), longestTurn) }
+func (a *account) share(woken bool) int {
+	share := a.credit / a.turns
+	if woken {
+		share *= overdraft
+	}
+	return min(max(share, leastTurn), longestTurn)
+}
 
 // openAccount makes a rule active, unless it is.
 func (d *Detector) openAccount(r *rule) {
@@ -104,7 +110,7 @@ func (d *Detector) dequeue(r *rule) {
 			// A slot may have passed to another predicate since.
 			if p := d.predicates[b.slots[0]]; p != nil && p.queued && p.rule == r {
 				p.queued = false
-				d.addTurn(p)
+				d.addTurn(p, false)
 			}
 			b.slots = b.slots[1:]
 		}

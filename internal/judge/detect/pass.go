@@ -61,8 +61,10 @@ func (h *hand) emit(v *verdict.Verdict) { h.verdicts = append(h.verdicts, *v) }
 // turn is what one run of a predicate leaves for the detector to do.
 type turn struct {
 	slot, work int
-	verdicts   []verdict.Verdict
-	referrals  []referral
+	// woken says that it did not come from the queue.
+	woken     bool
+	verdicts  []verdict.Verdict
+	referrals []referral
 	// more says that it has work left, relays that it waits for a relay, and eager
 	// that it is lazy but must be woken.
 	more, relays, eager, retires bool
@@ -101,7 +103,7 @@ func (d *Detector) gatherWoken() {
 			switch p := d.predicates[i*64+bits.TrailingZeros64(*word)]; {
 			case p == nil || p.queued || p.parked:
 			case p.rule.affords(leastTurn):
-				d.addTurn(p)
+				d.addTurn(p, true)
 			default:
 				d.enqueue(p)
 			}
@@ -110,8 +112,8 @@ func (d *Detector) gatherWoken() {
 	d.woken.Store(false)
 }
 
-func (d *Detector) addTurn(p *predicate) {
-	d.wave = append(d.wave, turn{slot: p.slot})
+func (d *Detector) addTurn(p *predicate, woken bool) {
+	d.wave = append(d.wave, turn{slot: p.slot, woken: woken})
 	p.rule.turns++
 	if !p.dozing {
 		d.likelyWork += 2 * p.rule.leastWork
@@ -178,7 +180,7 @@ func (d *Detector) warm(turns []turn) (sum uint64) {
 func (d *Detector) run(h *hand, t *turn) {
 	p := d.predicates[t.slot]
 	before := len(h.verdicts)
-	h.turn, h.work, h.share, p.dozing = t, 1, p.rule.share(), false
+	h.turn, h.work, h.share, p.dozing = t, 1, p.rule.share(t.woken), false
 	p.stopWaiting()
 	t.more = p.body.run(h) || t.more
 	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
