@@ -88,7 +88,7 @@ func (p *plan) writeRules(dir string) (string, error) {
 func (p *plan) refereeConfig() referee.Config {
 	graph := p.load.Graph
 	c := referee.Config{Names: graph.Names, PairRule: pairRule, Reach: p.rule.reach, Reserved: int32(p.Reserved), Channels: map[string]int32{}}
-	c.Patience = p.patience()
+	c.Patience, c.Remote = p.patience(), len(p.Cluster) > 0
 	c.First, c.End = p.load.Split.Range(len(graph.Names))
 	c.Keep = time.Duration(min(max(1, truthBudget/p.offered()), referee.Deadline.Seconds()) * float64(time.Second))
 	if p.profile.wide {

@@ -188,7 +188,8 @@ func (r *Referee) consistent(earlier, later *interval, since int64) error {
 func (r *Referee) checkPair(p *predicate, l *line) error {
 	p.alarms++
 	if l.Folded {
-		r.cover(p, int64(l.From), int64(l.To), func(v *violation) { r.time(p, v.due, l.arrived) })
+		from, to := r.labels.span(&l.verdict)
+		r.cover(p, from, to, func(v *violation) { r.time(p, v.due, l.arrived) })
 	}
 	pair, err := r.resolve(l)
 	if err != nil {
@@ -211,6 +212,9 @@ func (r *Referee) checkPair(p *predicate, l *line) error {
 			r.settle(p, seqs, last.truth.at, l.arrived)
 		}
 		r.scoreEstimate(l, first.ended-last.truth.at)
+		if r.config.Remote && !r.histories[last.tower].faulty && !last.clipped {
+			r.labels.note(l.From, last.truth.at)
+		}
 	}
 	switch {
 	case !conflict(pair[0].channel, pair[1].channel, r.config.Reach):
@@ -302,7 +306,7 @@ func (r *Referee) checkWide(l *line) error {
 		}
 	}
 	last, first, err := r.overlap(l, intervals)
-	end := max(last.truth.at, min(first.ended, l.arrived), int64(l.To))
+	end := max(last.truth.at, min(first.ended, l.arrived), int64(l.To)-r.labels.ahead)
 	r.cover(&r.wide.predicate, last.truth.at-slack, end+slack, func(*violation) {})
 	return err
 }
@@ -321,18 +325,19 @@ func (r *Referee) cover(p *predicate, from, to int64, settled func(*violation)) 
 
 func (r *Referee) noteUncertain(p *predicate, l *line) {
 	p.skewed = p.skewed || l.Reason == "skew"
+	from, to := r.labels.span(&l.verdict)
 	if l.Reason != "relay" || r.mended == 0 {
-		r.cover(p, int64(l.From), int64(l.To), func(*violation) { r.score.Uncertain++ })
+		r.cover(p, from, to, func(*violation) { r.score.Uncertain++ })
 	}
 	if len(r.score.Phases) > 0 && len(l.Processes) == 2 {
-		if span := min(int64(l.To), r.finish) - max(int64(l.From), r.score.Phases[0].from); span > 0 {
+		if span := min(to, r.finish) - max(from, r.score.Phases[0].from); span > 0 {
 			r.score.UncertainTime[l.Reason] += time.Duration(span)
 		}
 	}
 }
 
 func (r *Referee) noteCatchUp(p *predicate, l *line) {
-	if p.pause == nil || p.caughtUp || int64(max(l.From, l.To)) < p.pause.end {
+	if _, to := r.labels.span(&l.verdict); p.pause == nil || p.caughtUp || to < p.pause.end {
 		return
 	}
 	p.caughtUp = true

@@ -52,6 +52,8 @@ type Config struct {
 	First, End int
 	// Keep is how much truth is kept before the oldest awaited violation.
 	Keep time.Duration
+	// Remote says that the nodes run on other machines, whose wall time is not the true clock's.
+	Remote bool
 	// Patience is how long a verdict is awaited before it counts as missed.
 	Patience time.Duration
 }
@@ -73,6 +75,7 @@ type Referee struct {
 	subscribers []*Subscriber
 	pauses      map[int]*pause
 	chain       chain
+	labels      labels
 	// listeners holds, for each of another machine's towers, its neighbours here.
 	listeners map[int32][]int32
 	// mended is when the newest fault ended, or 0.

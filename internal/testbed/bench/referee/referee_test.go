@@ -183,6 +183,20 @@ func TestAChainFromAnotherMachineIsCaught(t *testing.T) {
 	}
 }
 
+func TestSpansAreReadOnARemoteClustersOwnTime(t *testing.T) {
+	const ahead = 22_000
+	for spanAt, missed := range map[int64]int64{100_000 + ahead: 0, 100_000: 1} {
+		s := play(func(config *Config) { config.Remote = true })
+		s.take(b, 5, 100_000)
+		first := strings.Replace(s.violated("pair", "proven", 1, 1), `"from":"`+stamp(micros(100)), `"from":"`+stamp(micros(100+ahead)), 1)
+		s.all.Take([]byte(first), micros(8000))
+		s.all.Take([]byte(uncertain(spanAt-50, spanAt+50)), micros(200_000))
+		if score := s.advance(11_000_000); score.Missed != missed || score.Wrong != 0 {
+			t.Errorf("with a span at %d µs, the faults are %q; want %d missed", spanAt, score.Faults, missed)
+		}
+	}
+}
+
 func TestLikelyAlarmsAreScored(t *testing.T) {
 	s := play()
 	likely := func(line string) []byte {
