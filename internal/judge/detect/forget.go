@@ -119,7 +119,7 @@ func (d *Detector) remove(chosen []bool) {
 		// A group that is judged elsewhere takes no note of who leaves.
 		r.members = without(r.members, gone)
 	}
-	kept, indexes := []watchers(nil), make([]int32, len(chosen))
+	kept, indexes := make([]watchers, 0, len(chosen)), make([]int32, len(chosen))
 	for i, t := range d.store.Tracks {
 		if chosen[i] {
 			indexes[i] = nobody

@@ -81,7 +81,9 @@ func (s *tombstones) visit(c *serial.Codec) {
 		stone := s.byName[*hash]
 		serial.Ints(c, &stone.incarnation, &stone.nextSeq)
 		serial.Near(c, &stone.until, s.floor)
-		s.byName[*hash] = stone
+		if c.Reading() {
+			s.byName[*hash] = stone
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package track
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,23 +11,24 @@ import (
 // Forget removes tracks as if they had never been named. The others keep their order, and
 // get new indexes and IDs with no holes. Walkers must be Reset.
 func (s *Store) Forget(forgotten func(*Track) bool) {
-	tracks, saving := s.Tracks, s.byID
-	// New containers, since neither a map nor a slice gives memory back.
-	s.Tracks, s.byID, s.byName = nil, nil, map[string]*Track{}
+	s.resting = slices.DeleteFunc(s.resting, func(r resting) bool { return forgotten(r.track) })
+	s.byID = slices.DeleteFunc(s.byID, forgotten)
 	gone := map[string]bool{}
-	for _, t := range tracks {
+	for _, t := range s.Tracks {
 		if forgotten(t) {
 			gone[t.Name], t.floor = true, t.count
+			delete(s.byName, t.Name)
 			t.expireUnchecked()
 			t.dropTail()
-		} else {
-			s.Tracks, s.byName[t.Name] = append(s.Tracks, t), t
 		}
 	}
-	for _, t := range saving {
-		if !gone[t.Name] {
-			t.id, s.byID = uint32(len(s.byID)), append(s.byID, t)
-		}
+	s.Tracks = slices.DeleteFunc(s.Tracks, forgotten)
+	if len(s.Tracks) < cap(s.Tracks)/4 {
+		// Neither a slice nor a map gives memory back.
+		s.Tracks, s.byID, s.byName = slices.Clone(s.Tracks), slices.Clone(s.byID), maps.Collect(maps.All(s.byName))
+	}
+	for id, t := range s.byID {
+		t.id = uint32(id)
 	}
 	s.runs.Store(0)
 	for i, t := range s.Tracks {
@@ -39,7 +41,6 @@ func (s *Store) Forget(forgotten func(*Track) bool) {
 			clear(c.senders)
 		}
 	}
-	s.resting = slices.DeleteFunc(s.resting, func(r resting) bool { return gone[r.track.Name] })
 }
 
 // Reset makes the walker forget the tracks that it has visited.

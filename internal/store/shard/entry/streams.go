@@ -1,7 +1,6 @@
 package entry
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -12,14 +11,21 @@ import (
 // them. It is safe for concurrent use. The zero value is empty.
 type Streams struct {
 	mu sync.RWMutex
-	streamTable
-}
-
-type streamTable struct {
-	// list is in order of handles. Readers may keep it, so it only grows.
-	list    []event.Stream
+	streamList
 	handles map[event.Stream]Handle
 	streams map[Handle]event.Stream
+	// most is how many streams the maps have held.
+	most int
+}
+
+type numbered struct {
+	event.Stream
+	handle Handle
+}
+
+type streamList struct {
+	// list is in order of handles. Readers may keep it, so it only grows.
+	list []numbered
 	// last is the newest handle, which may be forgotten.
 	last Handle
 	// encoded is the list, ready for a checkpoint. A stream with no process stands
@@ -56,52 +62,67 @@ func (t *Streams) Issued(h Handle) bool {
 func (t *Streams) Add(s event.Stream) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.handles[s] == 0 {
-		t.add(s)
+	if t.handles[s] != 0 {
+		return
 	}
+	if t.handles == nil {
+		t.index()
+	}
+	t.append(s)
+	t.handles[s], t.streams[t.last] = t.last, s
 }
 
-func (t *streamTable) add(s event.Stream) {
-	if t.handles == nil {
-		t.handles, t.streams = map[event.Stream]Handle{}, map[Handle]event.Stream{}
-	}
+func (t *streamList) append(s event.Stream) {
 	t.last++
-	t.list, t.handles[s], t.streams[t.last] = append(t.list, s), t.last, s
+	t.list = append(t.list, numbered{s, t.last})
 	t.encode(s)
 }
 
 // skipTo passes over the handles up to the given one.
-func (t *streamTable) skipTo(last Handle) {
+func (t *streamList) skipTo(last Handle) {
 	if last > t.last {
 		t.encode(event.Stream{Incarnation: uint64(last - t.last)})
 		t.last = last
 	}
 }
 
-func (t *streamTable) encode(s event.Stream) {
+func (t *streamList) encode(s event.Stream) {
 	t.encoded = varint.AppendUints(varint.AppendBytes(t.encoded, s.Process), s.Incarnation)
 }
 
 // Keep forgets all other streams than those wanted. It must not run at the same time as Add or Load.
 func (t *Streams) Keep(wanted func(event.Stream) bool) {
-	if !slices.ContainsFunc(t.list, func(s event.Stream) bool { return !wanted(s) }) {
-		return
-	}
-	var kept streamTable
+	kept := streamList{list: make([]numbered, 0, len(t.list)), encoded: make([]byte, 0, len(t.encoded))}
+	var gone []numbered
 	for _, s := range t.list {
-		if wanted(s) {
-			kept.skipTo(t.handles[s] - 1)
-			kept.add(s)
+		if wanted(s.Stream) {
+			kept.skipTo(s.handle - 1)
+			kept.append(s.Stream)
+		} else {
+			gone = append(gone, s)
 		}
 	}
 	kept.skipTo(t.last)
-	t.replace(kept)
-}
-
-func (t *Streams) replace(table streamTable) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.streamTable = table
+	t.streamList, t.most = kept, max(t.most, len(t.list))
+	if len(kept.list) < t.most/2 {
+		t.index()
+		return
+	}
+	for _, s := range gone {
+		delete(t.handles, s.Stream)
+		delete(t.streams, s.handle)
+	}
+}
+
+// index makes new maps, since a map never gives memory back.
+func (t *Streams) index() {
+	t.most = len(t.list)
+	t.handles, t.streams = make(map[event.Stream]Handle, t.most), make(map[Handle]event.Stream, t.most)
+	for _, s := range t.list {
+		t.handles[s.Stream], t.streams[s.handle] = s.handle, s.Stream
+	}
 }
 
 // Append appends the form that Load reads.
@@ -113,15 +134,18 @@ func (t *Streams) Append(b []byte) []byte {
 
 // Load replaces the streams with those of a checkpoint.
 func (t *Streams) Load(r *varint.Reader) {
-	var loaded streamTable
+	var loaded streamList
 	for list := varint.NewReader(r.Bytes()); list.Len() > 0; {
 		if s := (event.Stream{Process: list.Text(), Incarnation: list.Uint()}); s.Process == "" {
 			loaded.skipTo(loaded.last + Handle(s.Incarnation))
 		} else {
-			loaded.add(s)
+			loaded.append(s)
 		}
 	}
-	t.replace(loaded)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.streamList = loaded
+	t.index()
 }
 
 // Processes lists the streams' processes, each once, oldest first.
