@@ -151,10 +151,11 @@ func (d *Detector) departedSince(g *tenure, label int64) (tracks []*track.Track)
 		if gone.latest < label {
 			break
 		}
-		if gone.until >= label && gone.until == d.watchersOf(gone.track).until && g.matches(gone.track) && !slices.Contains(tracks, gone.track) {
+		if gone.until >= label && gone.until == d.watchersOf(gone.track).until && g.matches(gone.track) {
 			tracks = append(tracks, gone.track)
 		}
 	}
+	tracks = withoutRepeats(tracks)
 	slices.Reverse(tracks)
 	return tracks
 }

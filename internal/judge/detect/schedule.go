@@ -70,10 +70,28 @@ func (w *watchers) absorb(d *Detector) {
 	}
 }
 
+// addWaiter may list p twice, which does no harm. To search a large group's list for each
+// of its pairs would take cubic time, so repeats go only when the list is out of room.
 func (w *watchers) addWaiter(p *predicate) {
-	if !slices.Contains(w.waiters, p) {
-		w.waiters = append(w.waiters, p)
+	const few = 64
+	if len(w.waiters) <= few && slices.Contains(w.waiters, p) {
+		return
 	}
+	if len(w.waiters) > few && len(w.waiters) == cap(w.waiters) {
+		w.waiters = withoutRepeats(w.waiters)
+		w.waiters = slices.Grow(w.waiters, len(w.waiters)/2)
+	}
+	w.waiters = append(w.waiters, p)
+}
+
+// withoutRepeats keeps the first of each item, in place.
+func withoutRepeats[T comparable](list []T) []T {
+	seen := make(map[T]bool, len(list))
+	return slices.DeleteFunc(list, func(item T) bool {
+		repeated := seen[item]
+		seen[item] = true
+		return repeated
+	})
 }
 
 // rouse schedules the predicates that wait for t. Hands may rouse for different

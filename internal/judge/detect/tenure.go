@@ -249,7 +249,10 @@ func (a *admission) link(before, p, after *predicate) {
 		a.unlist(after)
 		after.parked = true
 	}
-	a.heads[p.identity()] = p
+	if p.until != forever {
+		// Only then can later rules add a version.
+		a.heads[p.identity()] = p
+	}
 	a.list(p)
 }
 
