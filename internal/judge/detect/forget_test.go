@@ -192,3 +192,15 @@ func TestForgettingChangesNoVerdictOfTheOthers(t *testing.T) {
 		t.Errorf("%d verdicts after forgetting %d names, and %d without", len(got), forgotten, len(want))
 	}
 }
+
+func TestAPairOfOneThatLeftSilentAndOneNeverSeenEnds(t *testing.T) {
+	r := newRig(t, anyPairs)
+	r.send("db-1", 0, ch(1))
+	r.pass(time.Second)
+	r.Retire("db-1")
+	r.config.Rules = parse(t, strings.Replace(anyPairs, "['db-*']", "[spare, 'db-*']", 1))
+	r.SetRules(r.config.Rules, t0)
+	r.pass(15 * time.Second)
+	r.expect()
+	r.expectForgotten(0, "db-1")
+}

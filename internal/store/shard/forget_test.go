@@ -24,6 +24,15 @@ func pod(s event.Stream, at, x int, last bool) *event.Frame {
 	return new(e.Cut(nil))
 }
 
+func (m *member) violationsEver() (n uint64) {
+	for _, count := range m.Verdicts().Counts() {
+		if count.Status == verdict.Violated {
+			n += count.N
+		}
+	}
+	return n
+}
+
 func TestNamesThatLeftCostNothingOnceTheirHistoryExpires(t *testing.T) {
 	for name, limits := range map[string]entry.Tick{"retain": {Retain: time.Second}, "disk": {Disk: 64 << 10}} {
 		t.Run(name, func(t *testing.T) {
@@ -60,13 +69,7 @@ func TestNamesThatLeftCostNothingOnceTheirHistoryExpires(t *testing.T) {
 			if grown := len(steady.saved.State) - halfway; most > steps*each/4 || grown > steps*each/2*traceBytes {
 				t.Errorf("up to %d names were kept, and the checkpoint grew by %d bytes", most, grown)
 			}
-			var violations uint64
-			for _, count := range steady.Verdicts().Counts() {
-				if count.Status == verdict.Violated {
-					violations += count.N
-				}
-			}
-			if violations != steps || !bytes.Equal(steady.saved.State, flaky.saved.State) {
+			if violations := steady.violationsEver(); violations != steps || !bytes.Equal(steady.saved.State, flaky.saved.State) {
 				t.Errorf("%d violations, and checkpoints of %d and %d bytes", violations, len(steady.saved.State), len(flaky.saved.State))
 			}
 		})
