@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -113,22 +114,136 @@ func TestAReportedStepOfAnUnmeasuredClockLastsUntilItIsUndone(t *testing.T) {
 	}
 }
 
-func TestSmallStepsAddUpUnlessDriftExplainsThem(t *testing.T) {
-	for every, want := range map[int64][]string{
-		100:    {"clash clear 0-104", "clash uncertain skew 104-400"},
-		60_000: {"clash clear 0-240000"},
-	} {
+func TestSmallStepsAddUpHoweverSlowly(t *testing.T) {
+	for _, every := range []int64{100, 60_000} {
 		forBoth(t, func(r *rig) {
-			r.send("a", 0, ch(1))
+			r.send("a", 0, ch(1), arrived(1))
 			r.send("b", 0, ch(2))
-			for i := range int64(5) {
-				r.send("a", (i+1)*(every+4), stepped(4))
+			for i := int64(1); i <= 5; i++ {
+				r.send("a", i*(every+4), stepped(4), arrived(i*every+1))
 			}
 			r.send("b", 4*every)
 			r.finish()
-			r.expect(want...)
+			r.expect(fmt.Sprint("clash clear 0-", every+4), fmt.Sprint("clash uncertain skew ", every+4, "-", 4*every))
 		})
 	}
+}
+
+func TestSmallStepsThatOnlyUndoDriftAreExcusedByEvidence(t *testing.T) {
+	for name, c := range map[string]struct {
+		evidence func(at int64) func(*event.Event)
+		want     []string
+	}{
+		"measured": {func(int64) func(*event.Event) { return around(0, 50) }, []string{"clash clear 0-24000"}},
+		"as prompt as before": {
+			func(at int64) func(*event.Event) { return arrived(at + 1) },
+			[]string{"clash clear 0-19500", "clash uncertain skew 19500-21500", "clash clear 21500-24000"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("a", 0, ch(1), c.evidence(0))
+				r.send("b", 0, ch(2))
+				for at := int64(500); at <= 24_000; at += 500 {
+					r.send("a", at, c.evidence(at), stepped(map[int64]int64{10_000: 4, 20_000: 4}[at]))
+				}
+				r.send("b", 24_000)
+				r.finish()
+				r.expect(c.want...)
+			})
+		})
+	}
+}
+
+func TestAClockThatWentBackAcrossARestartIsInDoubtUntilItsFramesArePrompt(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1), arrived(1))
+		r.send("b", 0, ch(2))
+		r.send("a", 1000, arrived(1001))
+		r.send("a", 600, restarted, ch(1), arrived(1101))
+		r.send("a", 3000, ch(7), arrived(3501))
+		r.send("a", 3300, ch(1), arrived(3801))
+		r.send("b", 3000, ch(7))
+		r.send("b", 3300, ch(2))
+		r.send("a", 4000, arrived(4001))
+		r.beat(4100, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-1000", "clash uncertain skew 1000-4000", "clash clear 4000-4100")
+	})
+}
+
+func TestAClockThatCreepsAheadOfItsArrivalIsInDoubtUntilItIsRight(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1), arrived(0))
+		r.send("b", 0, ch(2))
+		// It gains 4 s, and loses them again, and no two readings are a second apart.
+		for at := int64(500); at <= 16_000; at += 500 {
+			r.send("a", at+max(min(at*4/5, (15_000-at)*2/5), 0), arrived(at))
+		}
+		r.send("a", 16_500, arrived(16_500))
+		r.beat(17_000, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-1800", "clash uncertain skew 1800-16500", "clash clear 16500-17000")
+	})
+}
+
+func TestClocksFarAheadOfTheirArrivalDateNothingWhateverTheyClaim(t *testing.T) {
+	for _, claims := range []func(at int64) func(*event.Event){
+		func(int64) func(*event.Event) { return func(*event.Event) {} },
+		func(int64) func(*event.Event) { return offset(-1, 1) },
+		func(at int64) func(*event.Event) { return offset(-1-at/100, 1+at/100) },
+	} {
+		for _, fromTheStart := range []int64{0, 1} {
+			forBoth(t, func(r *rig) {
+				both := func(at, fast int64, parts ...func(*event.Event)) {
+					for _, process := range []string{"a", "b"} {
+						r.send(process, at+fast, append(slices.Clone(parts), arrived(at), claims(at))...)
+					}
+				}
+				r.send("a", fromTheStart*year, ch(1), arrived(0), claims(0))
+				r.send("b", fromTheStart*year, ch(2), arrived(0), claims(0))
+				both(100, year)
+				both(200, year)
+				both(300, year)
+				if from := r.SetRules(r.config.Rules, 0); from > t0+301*ms {
+					r.Fatalf("a change applies from %d ms", (from-t0)/ms)
+				}
+				both(400, 0)
+				both(500, 0, ch(7))
+				both(600, 0)
+				r.finish()
+				r.expect("clash uncertain skew 0-400", "clash clear 400-500", "clash proven 500 a/6 b/6")
+			})
+		}
+	}
+}
+
+func TestAMeasurementOverrulesWhatArrivalsAtAWrongNodeSuggested(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		const hours = 8 * 3_600_000
+		r.send("a", hours, ch(1), arrived(0))
+		r.send("b", hours, ch(2), arrived(0))
+		for at := int64(100); at <= 2000; at += 100 {
+			r.send("a", hours+at, around(hours, 10_000))
+			r.send("b", hours+at, around(hours, 10_000))
+		}
+		r.finish()
+		r.expect("clash uncertain skew 0-100", "clash clear 100-2000")
+	})
+}
+
+func TestAnOffsetCannotDateAnEventAfterItsArrival(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		slow := offset(-year*1000, -year*1000)
+		r.send("a", 0, ch(1), arrived(0))
+		r.send("b", 0, ch(2), arrived(0))
+		for at := int64(100); at <= 300; at += 100 {
+			r.send("a", at, arrived(at), slow)
+			r.send("b", at, arrived(at), slow)
+		}
+		r.finish()
+		r.expect("clash uncertain skew 0-300")
+	})
 }
 
 func TestAnUnmeasuredClockThatWentBackIsNotTrustedOnceItHasMadeUpTheTime(t *testing.T) {
@@ -347,10 +462,10 @@ func TestLateTracesAndAWrongNodeAreNotSkew(t *testing.T) {
 	const hours = 8 * 3_600_000
 	for name, arrival := range map[string]func(at int64) int64{
 		"an old trace, all at once":      func(int64) int64 { return 100 * day },
-		"the node is hours slow":         func(at int64) int64 { return at - hours },
+		"the node is a little slow":      func(at int64) int64 { return at - 900 },
 		"the node steps back, and again": func(at int64) int64 { return at - at/4000*hours },
 		"the node steps on, and returns": func(at int64) int64 { return at + at/4000%2*hours },
-		"a backlog at a slow node":       func(at int64) int64 { return max(at, min(at*4, 8000)) - hours },
+		"a backlog at a slow node":       func(at int64) int64 { return max(at, min(at*4, 8000)) - 900 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			forBoth(t, func(r *rig) {
@@ -367,7 +482,7 @@ func TestLateTracesAndAWrongNodeAreNotSkew(t *testing.T) {
 
 func TestAProcessThatBeganAheadOfItsArrivalIsJudgedOnceItIsSetBack(t *testing.T) {
 	forBoth(t, func(r *rig) {
-		r.send("a", year, ch(1), arrived(1))
+		r.send("a", year, ch(1), arrived(0))
 		r.send("b", 0, ch(7))
 		r.send("a", 200, ch(1), arrived(201))
 		r.send("a", 300, ch(7), arrived(301))

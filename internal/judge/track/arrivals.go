@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // arrivals compares a clock that nothing measures with the times at which its frames reached
 // a node. The reading less that time is the clock's lead. A delay lowers it by any amount, and
-// the cluster's own clock may be wrong, so a lead says little: only a rise counts.
+// the cluster's own clock may be a little wrong, so only a lead of over leastLeap accuses a clock.
 type arrivals struct {
 	// last is when the newest frame arrived, or 0.
 	last int64
@@ -23,28 +24,33 @@ type arrivals struct {
 // wall time, nor to a change in which of them gives it.
 func leastLeap(epsilon int64) int64 { return max(int64(time.Second), min(2*epsilon, math.MaxInt64/8)) }
 
-// ceiling returns the latest reading that a frame can have without a leap.
+// ceiling returns the latest label that an event can have without a leap. It allows for a
+// lead only if the cluster's time was seen to go back, so a clock cannot raise it bit by bit.
 func (a *arrivals) ceiling(arrived, epsilon int64) int64 {
-	if arrived == 0 || a.last == 0 {
+	if arrived == 0 {
 		return math.MaxInt64
 	}
-	return min(arrived+max(a.lead, 0), math.MaxInt64/2) + leastLeap(epsilon)
+	least := leastLeap(epsilon)
+	if a.lead > least {
+		arrived += a.lead
+	}
+	return min(arrived, math.MaxInt64/2) + least
 }
 
 // leap returns how far the clock has leapt, or 0. gap is the time since its previous reading.
 func (a *arrivals) leap(reading, gap, arrived, epsilon int64) int64 {
 	ceiling, least := a.ceiling(arrived, epsilon), leastLeap(epsilon)
-	if a.last == 0 && gap > least && reading-gap <= arrived+least && reading > arrived+least {
-		// The first frame itself leaps past its arrival.
-		return gap
-	}
 	if reading <= ceiling {
 		return 0
 	}
 	rise := reading - ceiling + least
-	// If the cluster's time went back, or never agreed with this clock, the readings must show the leap.
-	if suspect := a.last-arrived > least/2 || a.lead > least; suspect && gap <= max(least, rise-least) {
-		return 0
+	if gap <= max(least, rise-least) {
+		// The readings show no such leap. Either the cluster's time went back, or
+		// the clock has crept ahead, and its earlier leads were part of that.
+		if a.last-arrived > least/2 || a.lead > least {
+			return 0
+		}
+		a.lead = min(a.lead, 0)
 	}
 	// All of the gap is put down to the leap, so that no label is too late.
 	return max(gap, rise)
@@ -60,13 +66,23 @@ func (a *arrivals) mended(reading, arrived, stepped, epsilon int64) bool {
 		// It is back where it was, or the step put a fast clock right.
 		return a.lead >= -least && lead >= a.lead-epsilon || abs(lead) <= max(epsilon, min(a.lead/2, least))
 	}
-	// A delay can hide a fast clock, but not by the same amount for long.
-	if stepped <= least || lead > max(a.lead, 0)+epsilon || lead < max(a.lead, 0)-least {
+	// A delay can hide a fast clock, but not by the same amount for long. A small step is
+	// within the usual delays, so frames must also be as prompt as they ever were.
+	prompt := event.Range{Lo: max(a.lead, 0) - least, Hi: max(a.lead, 0) + epsilon}
+	late := lead < prompt.Lo
+	if stepped <= least {
+		prompt = event.Range{Lo: a.lead - epsilon/2, Hi: a.lead + epsilon/2}
+	}
+	switch {
+	case late || lead > prompt.Hi:
 		a.punctual = 0
-	} else if a.punctual == 0 {
+		return false
+	case lead < prompt.Lo:
+		return false
+	case a.punctual == 0:
 		a.punctual = arrived
 	}
-	return a.punctual != 0 && arrived-a.punctual > least
+	return arrived-a.punctual > least
 }
 
 // note takes in the last reading of a frame.

@@ -18,19 +18,15 @@ type belief struct {
 	// the measurements in a row that were not as good.
 	usual event.Range
 	worse uint64
-	// stepped sums the steps since the clock was last shown to be right, the last of them
-	// at label steppedAt. guessed says that one was not reported, so that its size is rough.
-	stepped, steppedAt int64
-	guessed            bool
-	arrivals           arrivals
+	// stepped sums the steps since the clock was last shown to be right. guessed says
+	// that one was not reported, so that its size is rough.
+	stepped  int64
+	guessed  bool
+	arrivals arrivals
 }
 
-const (
-	// Small steps that add up to under a thousandth of the time are a daemon undoing drift.
-	driftPer = 1000
-	// After slowerRounds poor measurements of a good clock, the network has become slower.
-	slowerRounds = 64
-)
+// After slowerRounds poor measurements of a good clock, the network has become slower.
+const slowerRounds = 64
 
 // out reports whether a range puts a clock over half of epsilon from label time.
 // Of two clocks that are skewed, one is.
@@ -46,15 +42,11 @@ func (b *belief) astray(epsilon int64) bool { return abs(b.stepped) > epsilon }
 // faulty reports whether there is evidence against the clock.
 func (b *belief) faulty(epsilon int64) bool { return b.astray(epsilon) || out(b.where, epsilon) }
 
-// step takes in a step at the given label. It reports whether that corrected
+// step takes in a step. It reports whether that corrected
 // a clock which had drifted or frozen.
-func (b *belief) step(by, label int64, guessed bool, epsilon int64) (corrected bool) {
+func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 	wasAstray, wasOut := b.astray(epsilon), out(b.where, epsilon)
-	if !wasAstray {
-		drift := min(max(label-b.steppedAt, 0)/driftPer, abs(b.stepped))
-		b.stepped, b.guessed = b.stepped-min(max(b.stepped, -drift), drift), false
-	}
-	b.stepped, b.steppedAt, b.guessed = clampOffset(b.stepped+by), label, b.guessed || guessed
+	b.stepped, b.guessed = clampOffset(b.stepped+by), wasAstray && b.guessed || guessed
 	switch to := moved(b.where, by); {
 	case !b.knows:
 	case wasAstray || b.astray(epsilon):
@@ -78,7 +70,7 @@ func (b *belief) measure(r event.Range, epsilon int64) {
 	fine := width <= epsilon/2
 	asUsual := width <= max(epsilon, b.usual.Width()+max(epsilon/2, b.usual.Width()/4))
 	switch {
-	case fine && abs(r.Mid()) <= epsilon, narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2:
+	case fine && (abs(r.Mid()) <= epsilon || !b.astray(epsilon)), narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2:
 		b.acquit()
 	case fine:
 		b.guessed = false
@@ -138,10 +130,10 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 }
 
 // restart prepares for another incarnation. Its clock is most likely the same one, so
-// doubt carries over. It may be another, so credit does not.
+// doubt carries over, as do steps that a narrower epsilon would count. It may be another, so credit does not.
 func (b *belief) restart(epsilon int64) {
 	if !b.faulty(epsilon) {
-		*b = belief{arrivals: b.arrivals}
+		*b = belief{stepped: b.stepped, arrivals: b.arrivals}
 	}
 }
 

@@ -17,8 +17,13 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 	}
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
 	// An offset that ignores a step of its own event says nothing new.
-	if renewed := wasStale && !changed; n.HasOffset && (!w.reports || w.offset != n.Offset || renewed) {
+	news := n.HasOffset && (!w.reports || w.offset != n.Offset || wasStale && !changed)
+	// Nor can one acquit a clock if it has the event happen after its arrival.
+	if news && (!w.astray(epsilon) || p.Time-n.Offset.Hi <= w.arrivals.ceiling(arrived, epsilon)) {
 		w.reports, w.offset, w.stale, w.unvouched, changed = true, n.Offset, false, 0, true
+	}
+	if news || !w.begun || w.restart {
+		changed = w.inferLeap(p, 0, arrived, epsilon) || changed
 	}
 	return changed
 }
@@ -32,7 +37,7 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 	if !guessed || by > 0 {
 		w.shift = clampOffset(w.shift + by)
 	}
-	if w.stale = w.reports; w.step(by, w.latestLabel, guessed, epsilon) {
+	if w.stale = w.reports; w.step(by, guessed, epsilon) {
 		w.shift = 0
 	}
 }
@@ -51,7 +56,8 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 			!ahead && !w.knows && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
 			// It undoes a leap whose size was never known.
 			w.forgetSteps()
-		case back && (ahead || !w.restart):
+		case back && (ahead || !w.restart || arrived != 0 && w.arrivals.last != 0):
+			// Incarnations may overlap, so a new one counts as going back only if arrivals can acquit it.
 			w.takeStep(p, gap, true, epsilon)
 		}
 		return true
@@ -59,8 +65,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	if arrived == 0 {
 		return false
 	}
-	if by := w.arrivals.leap(p.Time-w.unmeasuredShift(p.Time, epsilon), gap, arrived, epsilon); by != 0 {
-		w.takeStep(p, by, true, epsilon)
+	if w.inferLeap(p, gap, arrived, epsilon) {
 		return true
 	}
 	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, epsilon) {
@@ -68,6 +73,15 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		return true
 	}
 	return false
+}
+
+// inferLeap takes an event that would be dated after its arrival as a step, and reports whether it did.
+func (w *writer) inferLeap(p *Point, gap, arrived, epsilon int64) bool {
+	by := w.arrivals.leap(p.Time-w.unmeasuredShift(p.Time, epsilon), gap, arrived, epsilon)
+	if by != 0 {
+		w.takeStep(p, by, true, epsilon)
+	}
+	return by != 0
 }
 
 // forgetSteps takes the clock to be back where it was before it stepped.
@@ -154,6 +168,10 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 
 func (w *writer) takeMeasurement(clock *Clock, spread event.Range, epsilon int64) {
 	faulty := w.faulty(epsilon)
+	if !w.knows && w.guessed && w.stepped > 0 && out(spread, epsilon) {
+		// Arrivals showed only that it is ahead of the cluster's time, which may be the wrong one.
+		w.acquit()
+	}
 	if clock.Carried {
 		w.suppose(spread, epsilon)
 	} else {

@@ -94,7 +94,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 			i = w.labelUsual(c, i, records[i+1-from:int(end)-from], clock, w.arrivals.ceiling(arrived, epsilon))
 		}
 	}
-	w.arrivals.note(w.high-clock.Shift, arrived, clock.Astray, epsilon)
+	w.arrivals.note(w.high-clock.Shift-max(w.stepped, 0), arrived, clock.Astray, epsilon)
 }
 
 // changeClock gives e a new clock. The first of a frame also settles those that are held.
@@ -164,10 +164,6 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 	p, t := e.Point(), e.Track()
 	if !w.begun {
 		w.begun, w.latestLabel, w.high = true, raw, p.Time
-		if arrived := e.Clock().arrived; live && arrived != 0 && raw-arrived > rewindStep {
-			// If it is set back, that shows that it began on a fast clock.
-			t.noteLeap(leap{e.Pos(), arrived - rewindStep, raw})
-		}
 	}
 	if w.high-p.Time > epsilon {
 		p.Flags |= Stepped

@@ -76,8 +76,9 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale)
 	serial.Ints(c, &chunk.base, &w.hlc.C, &w.ref, &w.coarseRounds, &w.coarseFrom)
 	serial.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
-	if w.stepped != 0 {
-		serial.Near(c, &w.steppedAt, w.high)
+	if w.stepped != 0 && !c.Since(6) {
+		// This was the time of the last step.
+		serial.Near(c, new(int64), w.high)
 	}
 	for _, v := range []*int64{&w.latestLabel, &w.hlc.L, &w.latest} {
 		serial.Near(c, v, w.high)
