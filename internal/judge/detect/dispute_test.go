@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -163,4 +164,95 @@ func TestOffsetsDoNotOutweighTheMessageThatHandsOver(t *testing.T) {
 		r.finish()
 		r.expect("clash clear 0-300")
 	})
+}
+
+func TestSkewThatAChainOfMessagesShowedLastsUntilALaterOneTheSameWay(t *testing.T) {
+	for name, c := range map[string]struct{ relay, receipt int64 }{
+		"the receiver is slow": {301, 237},
+		"the sender is fast":   {236, 237},
+		"no one hop is early":  {296, 292},
+	} {
+		for _, relayFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, relayFirst), func(t *testing.T) {
+				forBoth(t, func(r *rig) {
+					chain := func(sent, relayed, received int64) {
+						events := []*event.Event{r.draft("c", relayed, heard(r.send("a", sent))), r.draft("c", relayed)}
+						events = append(events, r.draft("b", received, heard(events[1])))
+						if !relayFirst {
+							events = append(events[2:], events[:2]...)
+						}
+						for _, ev := range events {
+							r.save(ev)
+						}
+					}
+					r.send("a", 0, ch(1))
+					r.send("b", 0, ch(2))
+					r.beat(200, "a", "b")
+					chain(300, c.relay, c.receipt)
+					r.send("a", 7000, ch(7))
+					r.send("a", 7040, ch(1))
+					r.send("b", 7005, ch(7))
+					r.send("b", 7035, ch(2))
+					chain(8000, 8001, 8002)
+					r.beat(8100, "a", "b")
+					r.finish()
+					r.expect("clash clear 0-200", "clash uncertain skew 200-8002", "clash clear 8002-8100")
+				})
+			})
+		}
+	}
+}
+
+func TestSkewThatAChainShowedHoldsForANewRule(t *testing.T) {
+	for _, source := range []string{clash, everyone} {
+		r := started(t, source)
+		r.send("b", 37, heard(r.send("c", 101, heard(r.send("a", 100)))))
+		r.beat(200, "a", "b")
+		r.beat(250, "a", "b")
+		r.apply(strings.Replace(source, "name: clash", "name: other", 1), 300)
+		r.beat(400, "a", "b")
+		r.finish()
+		r.expect("clash uncertain skew 0-300", "other uncertain skew 300-400")
+	}
+}
+
+func TestSkewThatAWideEpsilonAllowedCountsUnderANarrowerOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		play func(r *rig)
+		want string
+	}{
+		"a message": {func(r *rig) { r.send("b", 35, heard(r.send("a", 100))) }, "uncertain skew"},
+		"a message, and a later one in time": {func(r *rig) {
+			r.send("b", 35, heard(r.send("a", 100)))
+			r.send("b", 149, heard(r.send("a", 150)))
+		}, "clear"},
+		"a step": {func(r *rig) { r.send("b", 100, stepped(65)) }, "uncertain skew"},
+		"a reading that goes back": {func(r *rig) {
+			r.send("b", 100, arrived(101))
+			r.send("b", 40, arrived(106))
+		}, "uncertain skew"},
+		"a reading that goes back, and prompt frames": {func(r *rig) {
+			r.send("b", 100, arrived(101))
+			r.send("b", 40, arrived(106))
+			r.send("b", 150, arrived(151))
+		}, "clear"},
+	} {
+		for _, source := range []string{clash, everyone} {
+			// A new rule reads the events before its time, and a changed one passes over them.
+			for _, rule := range []string{"clash", "other"} {
+				t.Run(name, func(t *testing.T) {
+					r := started(t, strings.Replace(source, "5ms", "100ms", 1))
+					r.apply(strings.Replace(source, "name: clash", "name: "+rule, 1), 300)
+					c.play(r)
+					for at := int64(200); at <= 1000; at += 80 {
+						r.beat(at, "a", "b")
+					}
+					r.finish()
+					if want := rule + " " + c.want + " 300-"; !strings.HasPrefix(r.transcript()[strings.LastIndex(r.transcript(), "\n")+1:], want) {
+						t.Errorf("verdicts:\n%s\nwant them to end with %s", r.transcript(), want)
+					}
+				})
+			}
+		}
+	}
 }

@@ -115,6 +115,9 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		return false
 	}
 	e, other := c.next[s], 1-s
+	if (p.disputes != nil || e.Has(track.Dragged)) && !p.hearRelayed(h, c, s) {
+		return false
+	}
 	if !p.begun && c.prev[0].OK() && c.prev[1].OK() {
 		p.begin(max(c.prev[0].Label(), c.prev[1].Label(), p.mute))
 	} else if !p.begun && c.prev[other].OK() && !c.next[other].OK() && p.waived(h.watchers, other) {
@@ -225,6 +228,8 @@ func (p *pair) pass(h *hand, c *cursor, s int) {
 		p.mute, p.redo = max(p.mute, p.at), afresh
 	}
 	p.hear(c, s)
+	// Events from before its time were read by a wider epsilon, and may not show what it must doubt.
+	p.recalled = p.recalled && (e.Label() > p.since || e.Epsilon() <= p.rule.epsilon)
 	if !c.next[other].OK() && p.waived(h.watchers, other) {
 		// This time is published, whatever a later incarnation says of it.
 		p.mute, p.redo = max(p.mute, e.Label()), afresh

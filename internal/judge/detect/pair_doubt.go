@@ -118,11 +118,14 @@ func (p *pair) recall(c *cursor) {
 	p.recalled = true
 	for s, t := range p.track {
 		p.floor[s] = trustedFrom(c.prev[s], cmp.Or(c.prev[1-s], c.next[1-s]), p.floor[s], p.rule.epsilon)
-		t.Disputes(p.next[s], func(d track.Dispute) {
+		t.Disputes(p.next[s], p.rule.epsilon, func(d track.Dispute) {
 			if known := p.dispute(s); d.Sent.Process == p.track[1-s].Name && !known.Open() {
 				p.setDispute(s, d)
 			}
 		})
+		if e := t.LastDragged(p.next[s]); e.OK() {
+			p.takeHearsay(s, e, e.Hearsay(hearsaySince(e, p.dispute(s), p.rule.epsilon)))
+		}
 		if c.prev[s].OK() {
 			p.hear(c, s)
 		}

@@ -48,9 +48,12 @@ func (m *member) listen(h *hand, known int64) int64 {
 	if m.ear.since != w.mute {
 		m.ear = ear{since: w.mute}
 	}
-	if !m.ear.begun && !t.Calm(0) {
+	if !m.ear.begun && !t.Undisputed() {
 		m.ear.next = t.Seek(0, w.mute)
-		t.Disputes(m.ear.next, func(d track.Dispute) { m.ear.disputes = append(m.ear.disputes, memberDispute{Dispute: d}) })
+		t.Disputes(m.ear.next, w.rule.epsilon, func(d track.Dispute) { m.ear.disputes = append(m.ear.disputes, memberDispute{Dispute: d}) })
+		if e := t.LastDragged(m.ear.next); e.OK() {
+			m.takeHearsay(e, e.Hearsay(hearsaySince(e, track.Dispute{}, w.rule.epsilon)))
+		}
 		if prev := t.At(m.ear.next - 1); prev.OK() {
 			m.hear(prev)
 		}
@@ -60,6 +63,9 @@ func (m *member) listen(h *hand, known int64) int64 {
 		m.ear.next = max(m.ear.next, t.Oldest())
 		from, e := m.labelAt(max(m.ear.next, 1)-1), t.Ready(m.ear.next)
 		if from > w.moment && h.work-began > h.share {
+			return min(known, from)
+		}
+		if e.OK() && !m.hearRelayed(h, e) {
 			return min(known, from)
 		}
 		to, disputed := known, len(m.ear.disputes) > 0

@@ -20,8 +20,10 @@ type belief struct {
 	worse uint64
 	// stepped sums the steps since the clock was last shown to be right. guessed says
 	// that one was not reported, so that its size is rough.
-	stepped  int64
-	guessed  bool
+	stepped int64
+	guessed bool
+	// dipped is how far the readings have gone back, by too little to count under the epsilon of the time.
+	dipped   int64
 	arrivals arrivals
 }
 
@@ -67,6 +69,7 @@ func (b *belief) acquit() { b.stepped, b.guessed = 0, false }
 // measure takes in a range that certainly holds the clock.
 func (b *belief) measure(r event.Range, epsilon int64) {
 	width, faulty := r.Width(), b.faulty(epsilon)
+	b.dipped = 0
 	fine := width <= epsilon/2
 	asUsual := width <= max(epsilon, b.usual.Width()+max(epsilon/2, b.usual.Width()/4))
 	switch {
@@ -133,12 +136,15 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 // doubt carries over, as do steps that a narrower epsilon would count. It may be another, so credit does not.
 func (b *belief) restart(epsilon int64) {
 	if !b.faulty(epsilon) {
-		*b = belief{stepped: b.stepped, arrivals: b.arrivals}
+		*b = belief{stepped: b.stepped, dipped: b.dipped, arrivals: b.arrivals}
 	}
 }
 
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
-	c.Bools(&b.knows, &b.guessed)
+	dips := b.dipped != 0
+	if c.Bools(&b.knows, &b.guessed, &dips); dips {
+		serial.Ints(c, &b.dipped)
+	}
 	if b.knows {
 		visitRange(c, &b.where, like)
 		visitRange(c, &b.usual, b.where)

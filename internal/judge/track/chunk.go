@@ -29,9 +29,11 @@ const (
 	Early
 	// Belied says that a message has contradicted the process's reported offsets.
 	Belied
+	// Dragged says that a message brought an HLC more than epsilon ahead of the reading.
+	Dragged
 
 	// odd events need a closer look than their time and state.
-	odd = Break | Unknown | Bad | Stepped | Dips | Early
+	odd = Break | Unknown | Bad | Stepped | Dips | Early | Dragged
 )
 
 // Point is one event.

@@ -16,19 +16,25 @@ type Dispute struct {
 	received uint64
 	// lead is how early it was.
 	lead int64
+	// relayed says that it came through other processes. If ends is not 0, a later
+	// one that was not early reached the event at that position.
+	relayed bool
+	ends    uint64
 }
 
 // DisputeOf returns the dispute that e begins with one of its EarlyStamps.
 func DisputeOf(e At, early event.Stamp) Dispute {
-	return Dispute{early, e.Pos(), early.Time - e.Point().Time}
+	return Dispute{Sent: early, received: e.Pos(), lead: early.Time - e.Point().Time}
 }
 
 // Open reports whether d is a dispute, and not the zero value.
 func (d *Dispute) Open() bool { return d.Sent.Full }
 
 // Before reports whether the disputed message was sent before another of the same process.
-func (d *Dispute) Before(s event.Stamp) bool {
-	return d.Sent.Incarnation < s.Incarnation || d.Sent.Incarnation == s.Incarnation && d.Sent.Seq < s.Seq
+func (d *Dispute) Before(s event.Stamp) bool { return earlierStamp(d.Sent, s) }
+
+func earlierStamp(a, b event.Stamp) bool {
+	return a.Incarnation < b.Incarnation || a.Incarnation == b.Incarnation && a.Seq < b.Seq
 }
 
 // answeredBy reports whether e received a later message from the same process, and not early.
@@ -51,7 +57,7 @@ func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	// A clock that was known to be wrong explains the message, and stays in doubt by itself.
 	received := e.Track().At(d.received)
-	if d.answeredBy(e, epsilon) || received.OK() && received.Has(Bad) {
+	if d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon) || received.OK() && received.Has(Bad) {
 		return true
 	}
 	if !sender.OK() {
@@ -86,9 +92,9 @@ func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
 
 // Visit saves or restores the dispute.
 func (d *Dispute) Visit(c *serial.Codec) {
-	if c.Bools(&d.Sent.Full); d.Sent.Full {
+	if c.Bools(&d.Sent.Full, &d.relayed); d.Sent.Full {
 		c.String(&d.Sent.Process)
-		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received)
+		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
 		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
 	}
 }
@@ -104,11 +110,12 @@ const unanswered = math.MaxUint64
 
 // followFeuds takes in the new events of a chunk, from index from on.
 func (t *Track) followFeuds(c *Chunk, from int) {
-	if c.plain <= from && !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.answered == unanswered }) {
+	if len(c.table.Fulls)+len(t.latent) == 0 && !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.answered == unanswered }) {
 		return
 	}
 	for e := (At{c, from}); e.Index < len(c.Points); e.Index++ {
 		epsilon := e.Epsilon()
+		t.wakeLatent(e.Pos(), epsilon)
 		for i := range t.feuds {
 			if f := &t.feuds[i]; f.answered == unanswered && f.newest.answeredBy(e, epsilon) {
 				f.answered = e.Pos()
@@ -117,6 +124,40 @@ func (t *Track) followFeuds(c *Chunk, from int) {
 		if e.Has(Early) {
 			t.calm = e.Pos() + 1
 			e.EarlyStamps(epsilon, func(s event.Stamp) { t.noteDispute(DisputeOf(e, s)) })
+		}
+		if e.Has(Dragged) {
+			t.calm, t.dragged = e.Pos()+1, e.Pos()+1
+		}
+		t.noteLatent(e, epsilon)
+	}
+}
+
+// wakeLatent makes disputes of the messages that are early by a narrower epsilon, which applies from a position on.
+func (t *Track) wakeLatent(pos uint64, epsilon int64) {
+	t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool {
+		if d.lead > epsilon {
+			t.calm = max(t.calm, pos)
+			t.noteDispute(d)
+		}
+		return d.lead > epsilon
+	})
+}
+
+func (t *Track) noteLatent(e At, epsilon int64) {
+	for _, l := range e.Chunk.linksOf(e.Index) {
+		if l.Full == 0 && len(t.latent) == 0 {
+			continue
+		}
+		s := e.Chunk.table.Stamp(l)
+		i := slices.IndexFunc(t.latent, func(d Dispute) bool { return d.Sent.Process == s.Process })
+		if i >= 0 && !t.latent[i].Before(s) {
+			continue
+		}
+		if i >= 0 {
+			t.latent = slices.Delete(t.latent, i, i+1)
+		}
+		if d := DisputeOf(e, s); s.Full && 0 < d.lead && d.lead <= epsilon {
+			t.latent = append(t.latent, d)
 		}
 	}
 }
@@ -131,7 +172,12 @@ func (t *Track) noteDispute(d Dispute) {
 }
 
 // Disputes yields those that no message is known to have ended before a position.
-func (t *Track) Disputes(pos uint64, yield func(Dispute)) {
+func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
+	for _, d := range t.latent {
+		if d.lead > epsilon && d.received < pos {
+			yield(d)
+		}
+	}
 	for i := range t.feuds {
 		switch f := &t.feuds[i]; {
 		case f.answered < pos:
@@ -142,6 +188,9 @@ func (t *Track) Disputes(pos uint64, yield func(Dispute)) {
 		}
 	}
 }
+
+// Undisputed reports whether Disputes and LastDragged have nothing to give.
+func (t *Track) Undisputed() bool { return t.calm == 0 && len(t.latent) == 0 }
 
 // Calm reports whether no message has arrived early from a position on.
 func (t *Track) Calm(pos uint64) bool { return pos >= t.calm }

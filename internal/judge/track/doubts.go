@@ -20,6 +20,10 @@ type doubts struct {
 	// feuds sum up the messages that arrived early, of which none did from position calm on.
 	feuds []feud
 	calm  uint64
+	// latent holds each sender's latest message, if it was early by less than the epsilon of its time.
+	latent []Dispute
+	// dragged is the position after the newest event that is Dragged, or 0.
+	dragged uint64
 	// Messages have been checked against reported offsets up to position checked, but for unchecked.
 	checked   uint64
 	unchecked []unchecked

@@ -45,7 +45,9 @@ func (t *Track) readAgain(epsilon, from int64) {
 	t.writer = nil
 	t.tail.Store(nil)
 	c = t.At(pos).Chunk
-	t.followFeuds(c, int(pos-c.base))
+	// Messages after the change must not hide those that were the latest before it.
+	t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool { return d.received >= c.base })
+	t.followFeuds(c, 0)
 	t.quiet = t.count
 }
 

@@ -62,6 +62,15 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		}
 		return true
 	}
+	if w.dipped > epsilon {
+		// Epsilon has become narrower.
+		w.takeStep(p, -w.dipped, true, epsilon)
+		w.dipped = 0
+		return true
+	}
+	if gap < 0 && w.stepped == 0 && reported == 0 && !w.knows && !w.restart {
+		w.dipped = max(w.dipped, -gap)
+	}
 	if arrived == 0 {
 		return false
 	}

@@ -37,6 +37,7 @@ func (s *Store) Forget(forgotten func(*Track) bool) {
 			t.runs[j].id = s.runs.Add(1)
 		}
 		t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return gone[f.oldest.Sent.Process] })
+		t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool { return gone[d.Sent.Process] })
 		for c := range t.inMemory {
 			clear(c.senders)
 		}

@@ -84,6 +84,9 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		c.Outline.addPoint(p, clock)
 		if rec.Facts&event.HasFull != 0 {
 			e.EarlyStamps(epsilon, func(event.Stamp) { p.Flags |= Early })
+			if p.HLC.L-p.Time > epsilon {
+				p.Flags |= Dragged
+			}
 		}
 		if p.Flags&odd != 0 {
 			c.plain = i + 1
@@ -93,6 +96,9 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 			end := min(uint64(len(c.Points)), epsilonUntil-c.base)
 			i = w.labelUsual(c, i, records[i+1-from:int(end)-from], clock, w.arrivals.ceiling(arrived, epsilon))
 		}
+	}
+	if w.dipped != 0 && w.arrivals.mended(c.Points[len(c.Points)-1].Time, arrived, -w.dipped, w.dipped/2) {
+		w.dipped = 0
 	}
 	w.arrivals.note(w.high-clock.Shift-max(w.stepped, 0), arrived, clock.Astray, epsilon)
 }
