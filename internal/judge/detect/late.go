@@ -122,7 +122,7 @@ func (l *late) side() int { return slices.Index(l.first[:], max(l.first[0], l.fi
 func (l *late) inTheWay() bool {
 	running := func(t *track.Track) bool { return t != nil && !t.Closed() }
 	s := l.side()
-	if l.limit[s] == math.MaxUint64 || l.task != none || !l.awaitsRestart() || slices.ContainsFunc(l.waits[:], running) {
+	if l.limit[s] == math.MaxUint64 || l.task != none || l.relay != nil || !l.awaitsRestart() || slices.ContainsFunc(l.waits[:], running) {
 		return false
 	}
 	// A return that is well past the partner's end must wait for its restart too.

@@ -124,7 +124,7 @@ func (p *pair) recall(c *cursor) {
 			}
 		})
 		if e := t.LastDragged(p.next[s]); e.OK() {
-			p.takeHearsay(s, e, e.Hearsay(hearsaySince(e, p.dispute(s), p.rule.epsilon)))
+			p.takeHearsay(c, s, e, e.Hearsay(hearsaySince(e, p.dispute(s), p.rule.epsilon)))
 		}
 		if c.prev[s].OK() {
 			p.hear(c, s)
@@ -146,7 +146,7 @@ func followDispute(d track.Dispute, e track.At, sender *track.Track, last track.
 		d = track.Dispute{}
 	}
 	e.EarlyStamps(epsilon, func(s event.Stamp) {
-		if s.Process != sender.Name || d.Open() && !d.Before(s) {
+		if s.Process != sender.Name || d.Open() && !d.Relayed() && !d.Before(s) {
 			return
 		}
 		if next := track.DisputeOf(e, s); !next.SettledBy(e, last, epsilon) {

@@ -27,18 +27,17 @@ func hearsaySince(e track.At, d track.Dispute, epsilon int64) int64 {
 // hearsayAge is how old a relayed reading may be, and still end a dispute.
 const hearsayAge = longestSpan
 
-// gatherHearsay reports false if p must wait for a relay's events.
-func (h *hand) gatherHearsay(p *predicate, e track.At, since int64) (y track.Hearsay, ok bool) {
+// gatherHearsay returns a wait instead, if a relay's events may yet come.
+func (h *hand) gatherHearsay(e track.At, since int64) (y track.Hearsay, wait *relayWait) {
 	if since == math.MaxInt64 {
-		return y, true
+		return y, nil
 	}
 	y = e.Hearsay(since)
 	h.work += y.Steps / walkSteps
 	if deadline := e.Track().SavedAt(e.Pos()) + relayPatience; y.Pending && h.now < deadline {
-		p.relay, h.turn.relays = &relayWait{stamp: y.Missing, deadline: deadline}, true
-		return y, false
+		return track.Hearsay{}, &relayWait{stamp: y.Missing, deadline: deadline}
 	}
-	return y, true
+	return y, nil
 }
 
 // hearRelayed takes in what has reached side s's next event through others. It reports
@@ -49,23 +48,22 @@ func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
 		// It could add nothing to what is known.
 		return true
 	}
-	y, ok := h.gatherHearsay(&p.predicate, e, hearsaySince(e, d, p.rule.epsilon))
-	if ok {
-		p.takeHearsay(s, e, y)
-	}
-	return ok
+	y, wait := h.gatherHearsay(e, hearsaySince(e, d, p.rule.epsilon))
+	p.takeHearsay(c, s, e, y)
+	p.relay, h.turn.relays = wait, wait != nil
+	return wait == nil
 }
 
-func (p *pair) takeHearsay(s int, e track.At, y track.Hearsay) {
+func (p *pair) takeHearsay(c *cursor, s int, e track.At, y track.Hearsay) {
 	for _, stamp := range y.Stamps {
 		if stamp.Process == p.track[1-s].Name {
-			p.setDispute(s, p.dispute(s).HearOf(e, stamp, p.rule.epsilon))
+			p.setDispute(s, p.dispute(s).HearOf(e, stamp, c.prev[1-s], p.rule.epsilon))
 		}
 	}
 }
 
 // hearRelayed does the same for a member's next event.
-func (m *member) hearRelayed(h *hand, e track.At) bool {
+func (m *member) hearRelayed(h *hand, e track.At) *relayWait {
 	w, since := m.wide, int64(math.MaxInt64)
 	if coarse, _ := w.coarse.at(e.Label()); coarse > 0 && !e.Has(track.Bad) {
 		since = hearsaySince(e, track.Dispute{}, w.rule.epsilon)
@@ -75,22 +73,22 @@ func (m *member) hearRelayed(h *hand, e track.At) bool {
 			since = min(since, hearsaySince(e, d.Dispute, w.rule.epsilon))
 		}
 	}
-	y, ok := h.gatherHearsay(&w.predicate, e, since)
-	if ok {
-		m.takeHearsay(e, y)
-	}
-	return ok
+	y, wait := h.gatherHearsay(e, since)
+	m.takeHearsay(e, y)
+	return wait
 }
 
 func (m *member) takeHearsay(e track.At, y track.Hearsay) {
 	for _, stamp := range y.Stamps {
-		if sender := m.wide.memberNamed(stamp.Process); sender == nil || sender == m {
+		sender := m.wide.memberNamed(stamp.Process)
+		if sender == nil || sender == m {
 			continue
 		}
+		last := sender.track.At(sender.track.SeekNear(0, e.Label(), sender.hint) - 1)
 		i := slices.IndexFunc(m.ear.disputes, func(d memberDispute) bool { return d.Sent.Process == stamp.Process })
 		if i >= 0 {
-			m.ear.disputes[i].Dispute = m.ear.disputes[i].HearOf(e, stamp, m.wide.rule.epsilon)
-		} else if d := (track.Dispute{}).HearOf(e, stamp, m.wide.rule.epsilon); d.Open() {
+			m.ear.disputes[i].Dispute = m.ear.disputes[i].HearOf(e, stamp, last, m.wide.rule.epsilon)
+		} else if d := (track.Dispute{}).HearOf(e, stamp, last, m.wide.rule.epsilon); d.Open() {
 			m.ear.disputes = append(m.ear.disputes, memberDispute{Dispute: d})
 		}
 	}

@@ -190,7 +190,7 @@ func (w *wide) run(h *hand) bool {
 	if !w.begun {
 		return false
 	}
-	known = w.listen(h, known)
+	known, relay := w.listen(h, known)
 	waits := w.waits
 	for w.moment < known {
 		if h.work >= h.share {
@@ -210,6 +210,8 @@ func (w *wide) run(h *hand) bool {
 		h.turn.retires = true
 	} else if change := w.nextChange(); change < w.until && change <= w.moment {
 		w.part(h)
+	} else if relay != nil {
+		w.relay, h.turn.relays = relay, true
 	} else if covered < known-1 || !slices.ContainsFunc(w.members, func(m *member) bool { return !h.ended(m.track) }) {
 		w.publish(h)
 	}

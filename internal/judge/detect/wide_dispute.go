@@ -35,15 +35,17 @@ func (w *wide) memberNamed(process string) *member {
 }
 
 // listen records the doubt that disputes cast on the time before label known. It
-// returns how far it came in this turn.
-func (w *wide) listen(h *hand, known int64) int64 {
+// returns how far it came in this turn, and the relay that stopped it there, if one did.
+func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
 	for _, m := range w.members {
-		known = m.listen(h, known)
+		if reached, relay := m.listen(h, known); reached < known {
+			known, wait = reached, relay
+		}
 	}
-	return known
+	return known, wait
 }
 
-func (m *member) listen(h *hand, known int64) int64 {
+func (m *member) listen(h *hand, known int64) (int64, *relayWait) {
 	w, t := m.wide, m.track
 	if m.ear.since != w.mute {
 		m.ear = ear{since: w.mute}
@@ -63,10 +65,12 @@ func (m *member) listen(h *hand, known int64) int64 {
 		m.ear.next = max(m.ear.next, t.Oldest())
 		from, e := m.labelAt(max(m.ear.next, 1)-1), t.Ready(m.ear.next)
 		if from > w.moment && h.work-began > h.share {
-			return min(known, from)
+			return min(known, from), nil
 		}
-		if e.OK() && !m.hearRelayed(h, e) {
-			return min(known, from)
+		if e.OK() {
+			if wait := m.hearRelayed(h, e); wait != nil {
+				return min(known, from), wait
+			}
 		}
 		to, disputed := known, len(m.ear.disputes) > 0
 		if e.OK() {
@@ -77,13 +81,13 @@ func (m *member) listen(h *hand, known int64) int64 {
 			w.doubts.raise(from, to, doubtSkew)
 		}
 		if !e.OK() || e.Label() >= known {
-			return known
+			return known, nil
 		}
 		m.hear(e)
 		m.ear.next++
 	}
 	m.ear.next = max(m.ear.next, m.absorbed)
-	return known
+	return known, nil
 }
 
 // hear takes in the member's next event.

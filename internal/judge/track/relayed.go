@@ -100,12 +100,15 @@ func (e At) fullStamp(l event.Link) event.Stamp {
 
 // HearOf returns d as it stands after a stamp of its sender has reached e through others. An
 // early one begins a dispute. One that is not early ends only a dispute that began in that way.
-func (d Dispute) HearOf(e At, s event.Stamp, epsilon int64) Dispute {
+// sender is the other process's last event by then, if it has one.
+func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 	switch early := s.Time-e.Point().Time > epsilon; {
 	case d.Open() && (!d.relayed || !d.Before(s)):
 	case early:
-		d = DisputeOf(e, s)
-		d.relayed = true
+		if next := DisputeOf(e, s); !next.SettledBy(e, sender, epsilon) {
+			d = next
+			d.relayed = true
+		}
 	case d.Open():
 		d.ends = e.Pos()
 	}

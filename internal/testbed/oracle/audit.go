@@ -63,7 +63,7 @@ func (x *Execution) auditEra(verdicts []verdict.Verdict, late bool, since, until
 	var findings []Finding
 	for _, p := range x.predicates {
 		a := audit{Execution: x, predicate: p, verdicts: byPredicate[p.key()], late: late, since: since, until: until}
-		a.skewed = x.Coarse || x.BadClock && slices.Contains(p.processes, name(0))
+		a.skewed = x.Coarse || x.BadClock && slices.Contains(p.processes, name(0)) || a.inherits()
 		if x.Bounds != NoBounds || x.Unsteady || x.Change == Midway {
 			a.slack = x.epsilon
 		}

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -95,7 +96,7 @@ func (a *audit) checkRecovery() {
 		}
 		shown = max(shown, good)
 	}
-	a.eachMessage(func(sent, received *Event, _ event.Stamp) {
+	a.eachChain(func(sent, received *Event, _ bool, _ event.Stamp) {
 		switch lead := sent.Time - received.Time; {
 		case lead <= Epsilon:
 		case a.Slow && lead <= 4*Epsilon:
@@ -130,31 +131,71 @@ func (a *audit) eachMessage(visit func(sent, received *Event, stamp event.Stamp)
 	}
 }
 
-// checkDisputes requires that nothing is decided from a message that arrives early, until one
-// that was sent later the same way does not.
-func (a *audit) checkDisputes() {
+// eachChain is like eachMessage, but also visits the newest event of each other process that a
+// receipt follows through third ones. The stamp of such a chain is not full.
+func (a *audit) eachChain(visit func(sent, received *Event, relayed bool, stamp event.Stamp)) {
+	for _, e := range a.Events {
+		if !slices.Contains(a.processes, e.Process) {
+			continue
+		}
+		for _, other := range a.processes {
+			for _, sent := range slices.Backward(a.saved(other)) {
+				if other != e.Process && slices.ContainsFunc(e.heard, func(relay *Event) bool { return relay.Process != other && relay.known.includes(sent) }) {
+					visit(sent, e, true, event.Stamp{})
+					break
+				}
+			}
+		}
+		for i, s := range e.Received {
+			if slices.Contains(a.processes, s.Process) {
+				visit(e.heard[i], e, false, s)
+			}
+		}
+	}
+}
+
+// disputes returns the times from a message that arrives early, until one that was sent later the same
+// way does not. A chain of messages counts too, but it ends only the doubt that a chain began.
+func (a *audit) disputes() (times []event.Range) {
 	type way struct{ from, to string }
 	type dispute struct {
-		sent  *Event
-		since int64
+		sent    *Event
+		since   int64
+		relayed bool
 	}
 	open := map[way]dispute{}
-	a.eachMessage(func(sent, received *Event, stamp event.Stamp) {
+	a.eachChain(func(sent, received *Event, relayed bool, stamp event.Stamp) {
 		w := way{sent.Process, received.Process}
 		d, disputed := open[w]
-		switch early := stamp.Full && sent.Time-received.Time > a.epsilon; {
+		switch early := (stamp.Full || relayed) && sent.Time-received.Time > a.epsilon; {
 		case early && !disputed:
-			open[w] = dispute{sent, received.Time}
-		case !disputed || sent.Seq <= d.sent.Seq:
+			open[w] = dispute{sent, received.Time, relayed}
+		case early && d.relayed && !relayed:
+			open[w] = dispute{sent, d.since, false}
+		case !disputed || sent.Seq <= d.sent.Seq || relayed && !d.relayed:
 		case early:
-			open[w] = dispute{sent, d.since}
+			open[w] = dispute{sent, d.since, relayed}
 		default:
-			a.undecided(d.since, received.Time-1, "a message has shown skew")
+			times = append(times, event.Range{Lo: d.since, Hi: received.Time - 1})
 			delete(open, w)
 		}
 	})
 	for _, d := range open {
-		a.undecided(d.since, math.MaxInt64, "a message has shown skew")
+		times = append(times, event.Range{Lo: d.since, Hi: math.MaxInt64})
+	}
+	slices.SortFunc(times, func(x, y event.Range) int { return cmp.Compare(x.Lo, y.Lo) })
+	return times
+}
+
+// inherits reports whether messages from the time of a wider epsilon leave this one in doubt.
+func (a *audit) inherits() bool {
+	return a.Change == Midway && slices.ContainsFunc(a.disputes(), func(r event.Range) bool { return r.Hi >= a.since-Epsilon && r.Lo < a.until })
+}
+
+// checkDisputes requires that nothing is decided during one.
+func (a *audit) checkDisputes() {
+	for _, r := range a.disputes() {
+		a.undecided(r.Lo, r.Hi, "a message has shown skew")
 	}
 }
 
