@@ -89,6 +89,7 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (entry.Rules
 			return entry.Rules{}, api.Errorf(api.CodeConflict, "the rules are at version %d, not %d", current.Version, change.IfVersion)
 		}
 		next := entry.Rules{Version: current.Version + 1, Source: change.Source, From: change.From, Placement: current.Placement}
+		next.Outgoing = h.n.clockLimits(current)
 		won, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) })
 		if now := h.Machine.Rules(); now.Version == next.Version && bytes.Equal(now.Source, next.Source) {
 			return now.Rules, nil

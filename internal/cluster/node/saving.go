@@ -50,11 +50,11 @@ func (s sink) Gather(burst bool) {
 // Status implements ingest.Sink.
 func (s sink) Status() ingest.Status {
 	v := s.n.view.Load()
-	set := v.rules.Set
-	if set == nil {
+	if v.rules.Set == nil {
 		return ingest.Status{Cluster: v.cluster()}
 	}
-	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: set.Epsilon, MaxDrift: set.MaxDrift}
+	limits := s.n.clockLimits(v.rules)
+	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
 	var replicas time.Duration
 	for _, h := range v.held {
 		if h != nil {

@@ -140,7 +140,7 @@ func (m *Machine) restore(state []byte) (err error) {
 		m.control.setRules(Rules{})
 		return nil
 	}
-	inForce, err := m.compile(entry.ReadRules(new(varint.NewReader(stored))), nil)
+	inForce, err := m.compile(entry.ReadWholeRules(new(varint.NewReader(stored))), nil)
 	if err != nil {
 		return err
 	}

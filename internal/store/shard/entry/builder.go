@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -91,18 +92,23 @@ func (b *Builder) Stall(s Stall) { b.b = varint.AppendUints(append(b.b, tagStall
 func (b *Builder) Steps(n Steps) { b.b = varint.AppendUints(append(b.b, tagSteps), uint64(n)) }
 
 // Rules adds a version of the rules. Large ones are compressed, to fit in an entry.
+// Only that form has an end of its own, and so has room for Outgoing.
 func (b *Builder) Rules(r Rules) {
-	if len(r.Source) < deflateFrom {
+	if len(r.Source) < deflateFrom && r.Outgoing == (Limits{}) {
 		b.b = r.Append(append(b.b, tagRules))
 	} else {
 		b.b = varint.AppendBytes(append(b.b, tagDeflatedRules), deflate(r.Append(nil)))
 	}
 }
 
-// Append appends the form that ReadRules reads.
+// Append appends the form that ReadWholeRules reads.
 func (r *Rules) Append(b []byte) []byte {
 	b = varint.AppendInts(varint.AppendUints(b, r.Version), r.From)
-	return varint.AppendBytes(varint.AppendBytes(b, r.Source), r.Placement)
+	b = varint.AppendBytes(varint.AppendBytes(b, r.Source), r.Placement)
+	if r.Outgoing != (Limits{}) {
+		b = varint.AppendUints(b, uint64(r.Outgoing.Epsilon), math.Float64bits(r.Outgoing.MaxDrift))
+	}
+	return b
 }
 
 // Put adds a write to the replicated store.

@@ -3,6 +3,7 @@ package entry
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -85,9 +86,18 @@ func (d *Decoder) findTemplate(offset int) *Template {
 	return &d.templates[i]
 }
 
-// ReadRules reads what Rules.Append wrote.
+// ReadRules reads what Rules.Append wrote, up to Outgoing.
 func ReadRules(r *varint.Reader) Rules {
 	return Rules{Version: r.Uint(), From: r.Int(), Source: r.Bytes(), Placement: r.Bytes()}
+}
+
+// ReadWholeRules reads what Rules.Append wrote, which must be all that is left.
+func ReadWholeRules(r *varint.Reader) Rules {
+	rules := ReadRules(r)
+	if r.Len() > 0 {
+		rules.Outgoing = Limits{time.Duration(r.Uint()), math.Float64frombits(r.Uint())}
+	}
+	return rules
 }
 
 // ReadTemplate decodes the template with which b starts, or returns nil.

@@ -28,7 +28,7 @@ func deflate(b []byte) []byte {
 func readDeflatedRules(r *varint.Reader) *Rules {
 	b, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(r.Bytes())), maxRulesBytes))
 	inflated := varint.NewReader(b)
-	rules := ReadRules(&inflated)
+	rules := ReadWholeRules(&inflated)
 	if err != nil || inflated.Err() != nil {
 		r.Fail()
 	}

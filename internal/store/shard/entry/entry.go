@@ -101,6 +101,14 @@ type Rules struct {
 	From int64
 	// Placement says, in the node's own form, which predicates the shard owns.
 	Placement []byte
+	// Outgoing holds the strictest limits of the earlier versions that apply until From, or is zero.
+	Outgoing Limits
+}
+
+// Limits is what a version of the rules declares of clocks.
+type Limits struct {
+	Epsilon  time.Duration
+	MaxDrift float64
 }
 
 // Put sets a key of the shard's small replicated store, if the key's version is
