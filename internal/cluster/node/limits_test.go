@@ -2,10 +2,13 @@ package node_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -23,26 +26,31 @@ func TestTheSDKKeepsToTodaysEpsilonWhileAWiderOneIsPending(t *testing.T) {
 	m.awaitReady()
 
 	connect := func(name string, fast time.Duration) *sdk.Process {
-		p, err := sdk.Connect([]string{m.config.Address}, name, sdk.WithClock(func() (wall, monotonic int64) {
+		p, err := sdk.Connect([]string{m.config.Address}, name, sdk.WithoutMeasurement(), sdk.WithClock(func() (wall, monotonic int64) {
 			wall, monotonic = sdk.SystemClock()
 			return wall + int64(fast), monotonic
 		}))
 		if err != nil {
 			t.Fatal(err)
 		}
-		p.Stamp()
+		if err := p.Set(sdk.String("channel", name)); err != nil {
+			t.Fatal(err)
+		}
 		m.must(p.Flush)
 		return p
 	}
-	sender, receiver := connect("t0", 2*time.Second), connect("t1", 0)
+	sender, receiver := connect("t0", time.Second/2), connect("t1", 0)
 	receiver.Receive(sender.Stamp())
+	m.must(receiver.Flush)
+	// The receiver's clock must reach the sender's first event.
+	time.Sleep(time.Second)
 	for _, p := range []*sdk.Process{sender, receiver} {
 		if err := p.Close(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	_, stamp, _ := strings.Cut(m.events("t1"), `"received":[`)
-	if stamp, _, _ = strings.Cut(stamp, "}"); !strings.Contains(stamp, `"time"`) {
-		t.Errorf("a stamp that came 2 s early was saved without its time: %s", stamp)
+	verdicts, _ := m.verdicts(client.Query{Status: "all"})
+	if !slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Reason == verdict.Skew }) {
+		t.Errorf("a message came half a second early, and the verdicts are %v", verdicts)
 	}
 }
