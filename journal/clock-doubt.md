@@ -40,7 +40,7 @@ Only the chosen ones were built. The rest fell to a counterexample on paper.
 | List every run of early messages | With skew just over epsilon, runs begin and end with the jitter, at nearly the rate of messages. |
 | Make contradicted offsets `uncertain` | Safe, but hides an overlap of a second for an error of 2 ms. They fall back to the declaration. |
 | Call a leap any lead over two epsilons | The median wall time moves by more when a node dies, and within a heartbeat that cannot be told from a step. The limit is 1 s, and only a *rise* counts. |
-| Distrust a clock that is ahead from its first frame | One node with a wrong clock would make every sender uncertain. This stays a documented limit. |
+| Distrust a clock that is ahead from its first frame | One node with a wrong clock would make every sender uncertain. It was chosen after all: see below. |
 | Let a later message acquit a clock that went back | The sender may be on the same machine, and have gone back too. |
 
 ## What the oracle found
@@ -68,6 +68,39 @@ live state must be recorded with its reason, not inferred from its effect.
 
 The audit for doubt that *outlasts* its cause found four of the nine. The old worlds asked only for safety under a bad clock, which uncertainty for ever satisfies.
 
+## The second check
+
+Someone who had not written the code then found eight more wrong verdicts on the real program. The oracle had missed them because its worlds had one fault each, one
+lifetime of rules, and an audit that shared the code's idea of evidence: a direct message.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| With measured clocks, a double leader of 1 s was `clear` after a change of epsilon or a join | Only a skew window that a predicate had swept itself moved an interval's start off a bad reading. The first guess, a seek by raw readings, was wrong. | A predicate that passes over events applies the same test to the open intervals. |
+| Clocks that claimed ±1 µs leapt a year, and took the verdicts with them | The leap was seen, and the same offset on the next event acquitted it. | An offset counts only if its event can precede its arrival. |
+| Clocks that began a year ahead, or crept 4 s ahead, did the same | The ceiling on labels was the greatest lead so far plus 1 s, so the clock under test set it. | It is arrival plus 1 s, and rises only when arrivals are seen to go back. |
+| Steps of 4 ms every 5 s were forgotten | The sum leaked at 1 ms a second to allow for drift. That was a timer. | No leak. Measurements or prompt frames excuse the steps. |
+| A clock that went back across a restart was trusted | Incarnations may overlap, so it was not counted. | It counts if there are arrival times, which acquit an overlap at the next frame. |
+| A message 65 ms early under 100 ms was lost at 5 ms | Evidence was kept only as a verdict on it. | A track keeps each sender's latest message if it was early at all, and its deepest dip. |
+| Skew shown by a → c → b was ignored | Only the last hop was a dispute. | A receipt with a dragged HLC is followed back through its relays. |
+
+These options were also settled on paper.
+
+| Option | Why not |
+|---|---|
+| Keep judging clocks that began ahead, with labels shifted by their lead in whole seconds | It would keep a cluster with a slow clock useful. But the shift must then enter beliefs, offsets and hulls, needs its own way to end, and calls time clear on clocks that may be a year out. The price of `uncertain` is that one case, which a measurement ends. |
+| Find a chain's origin from the HLC alone | The HLC is the greatest reading on the way. In the reported case that was the relay's, 1 ms after the origin's. |
+| Ask the existing walk whether a's first late event precedes the receipt | It needs a's event saved, a walk for each member of an `all` rule, and its pruning assumes that the two clocks agree. One bounded search gives every process's newest stamp. |
+| Follow chains when events are saved | A relay in another shard is fetched only for a predicate that waits, and verdicts would depend on the order of arrival. |
+| Doubt all of a receiver's predicates after an early message | One fast clock would make all its neighbours' neighbours uncertain. |
+
+The oracle now audits chains, and has a world in which offsets deny a leap. On the first version of the chains it found that a later chain ended a direct message's dispute,
+and that a chain from a clock already known to be bad prolonged doubt. The shard's test with extreme input found a crash in a late pair that waited for a relay.
+
+The first test of a pending epsilon passed without the fix, since an export fills in the times of stamps. It now looks at verdicts.
+
+The Python client's live test failed 1 run in 6 with six busy loops on its two cores. A fifth to a third of its frames were then 4 to 18 ms wide, and the rest under 3 ms. One such frame makes a span
+`declared`, and the run has only three clear spans, so the monitor was right. The test now asks for bounds that can confirm epsilon, not for a lucky span.
+
 ## Cost
 
 Timings on a shared machine varied by a factor of two, so these are shares of one profile: 600 towers with an `all` rule, `BenchmarkTowers/wide`.
@@ -81,5 +114,7 @@ Timings on a shared machine varied by a factor of two, so these are shares of on
 ## Left open
 
 - Events that were saved before a change of epsilon was asked for, and lie after its time, are read again only in the newest chunk. Older memos are final.
-- Nodes tell the SDK the newest rules' epsilon, even while it is pending. Under a wider one it leaves the time out of stamps that are early by today's.
+- A chain's dispute lives in its predicate. A later predicate finds it again only at the receiver's last dragged event, and not if that has expired or was allowed by a wider epsilon.
+- Under a wide epsilon the SDK leaves the time out of stamps that a later, narrower one would call early.
+- While one clock drags the HLCs, pairs of unmeasured clocks read each receipt singly. That cost has not been measured.
 - Whether a third process's verdict used an offset that was later contradicted depends on the order of arrival.

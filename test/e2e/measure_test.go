@@ -2,7 +2,10 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -11,6 +14,8 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -69,6 +74,24 @@ func TestASlewedClockProvesNoOverlapThatDidNotHappen(t *testing.T) {
 	}
 }
 
+func narrowestBounds(t *testing.T, c *client.Client, process string) time.Duration {
+	t.Helper()
+	body, err := c.Events(t.Context(), process)
+	must(t, err)
+	defer body.Close()
+	narrowest := int64(math.MaxInt64)
+	for reader := jsonl.NewReader(body); ; {
+		var ev event.Event
+		if err = reader.Next(&ev); errors.Is(err, io.EOF) {
+			return time.Duration(narrowest)
+		}
+		must(t, err)
+		for _, bound := range ev.Measured.Proper() {
+			narrowest = min(narrowest, bound.Width())
+		}
+	}
+}
+
 // The first process steps ahead. Its reading then overlaps the second's state, which
 // came later. Once it has stepped back, a true overlap is proven.
 func TestPythonIsMeasured(t *testing.T) {
@@ -84,8 +107,11 @@ func TestPythonIsMeasured(t *testing.T) {
 		all = verdicts(t, c, client.Query{})
 		return slices.ContainsFunc(all, func(v *verdict.Verdict) bool { return v.Reason == verdict.Skew })
 	})
-	if !slices.ContainsFunc(verdicts(t, c, client.Query{Status: "all"}), func(v *verdict.Verdict) bool { return v.Measured }) {
-		t.Error("no verdict rests on a measurement")
+	// A verdict's basis would depend on the scheduler, since one frame that is held up makes its span declared.
+	for _, process := range []string{"a", "b"} {
+		if width := narrowestBounds(t, c, process); width > 5*time.Millisecond/2 {
+			t.Errorf("no bounds on %s can confirm epsilon: the narrowest are %v wide", process, width)
+		}
 	}
 	for _, v := range all {
 		if v.Status != verdict.Violated {

@@ -27,6 +27,8 @@ const (
 	Offside
 	// Boasts is a clock within epsilon that reports being exact, which only messages contradict.
 	Boasts
+	// Feigns is a leap that arrival times show, while its reported offsets say that all is well.
+	Feigns
 )
 
 // Change says whether another epsilon is declared, at the start, for some other time.
@@ -60,7 +62,7 @@ func (g *generator) chooseFault() {
 	case Slews:
 		g.badBy = pick[int64](g, -1, 1) * pick(g, 4*Epsilon, 8*Epsilon)
 		g.ramp.blurs, g.ramp.gently = g.chance(0.7), g.chance(0.3)
-	case Leaps:
+	case Leaps, Feigns:
 		g.badBy = int64(pick(g, 2*time.Second, 8*time.Hour, 365*24*time.Hour))
 	case Offside:
 		// Only the SDK leaves the time out of a stamp, and not if it is early.
@@ -148,12 +150,13 @@ func (g *generator) spread(id int) int64 {
 
 // claim gives e what its fault has it report besides its true bounds.
 func (p *process) claim(e *Event, a action, fault Fault) {
+	if fault == Leaps || fault == Feigns {
+		e.Measured.Arrived = (e.True/(4*ms) + 1) * 4 * ms
+	}
 	switch exact := (event.Range{Lo: -ms / 1000, Hi: ms / 1000}); {
 	case fault == Reports && e.Seq > 1:
 		e.Step = a.skew - p.skew
-	case fault == Leaps:
-		e.Measured.Arrived = (e.True/(4*ms) + 1) * 4 * ms
-	case fault == Denies:
+	case fault == Denies || fault == Feigns:
 		e.HasOffset, e.Offset = true, event.Range{Lo: a.skew - a.denied + exact.Lo, Hi: a.skew - a.denied + exact.Hi}
 		e.windows[trueTime] = event.Range{Lo: e.Time - e.Offset.Hi, Hi: e.Time - e.Offset.Lo}
 	case fault == Boasts && a.process == 0:

@@ -72,6 +72,7 @@ var badWorlds = []world{
 	{"reported-step", oracle.Features{BadClock: true, Fault: oracle.Reports, Wide: true}},
 	{"reported-step-change", oracle.Features{BadClock: true, Fault: oracle.Reports, Change: oracle.Tomorrow, Wide: true}},
 	{"leaps", oracle.Features{BadClock: true, Fault: oracle.Leaps, Wide: true}},
+	{"feigns", oracle.Features{BadClock: true, Fault: oracle.Feigns, Bounds: oracle.Offsets, Wide: true}},
 	{"hedges", oracle.Features{BadClock: true, Fault: oracle.Hedges, Bounds: oracle.Offsets, Wide: true}},
 	{"denies", oracle.Features{BadClock: true, Fault: oracle.Denies, Slow: true, Bounds: oracle.Measured, Wide: true}},
 	{"offside", oracle.Features{BadClock: true, Fault: oracle.Offside, Wide: true}},
