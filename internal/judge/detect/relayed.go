@@ -18,14 +18,11 @@ func hearsaySince(e track.At, d track.Dispute, epsilon int64) int64 {
 		since = e.Point().Time + epsilon + 1
 	}
 	if d.Relayed() {
-		// The sender's clock may have been set back since.
-		since = min(since, d.Sent.HLC.L, e.Point().Time-hearsayAge)
+		// Later readings of the sender are greater, or recent if its clock was set right since.
+		since = min(since, d.Sent.HLC.L, e.Point().Time-longestSpan)
 	}
 	return since
 }
-
-// hearsayAge is how old a relayed reading may be, and still end a dispute.
-const hearsayAge = longestSpan
 
 // gatherHearsay returns a wait instead, if a relay's events may yet come.
 func (h *hand) gatherHearsay(e track.At, since int64) (y track.Hearsay, wait *relayWait) {
