@@ -123,7 +123,7 @@ func (d *Detector) install(set *rules.Set, from int64) {
 		in.apply(r, set.Edges, spared[r])
 	}
 	for _, p := range before {
-		if p != nil && in.old[p.identity()] == p && !(spared[p.rule] && p.since >= p.rule.since) {
+		if p != nil && in.old[p.identity()] == p && (!spared[p.rule] || p.since < p.rule.since) {
 			d.end(p, from)
 		}
 	}

@@ -141,7 +141,7 @@ func (x *classIndex) fileTimes(b *block) (shift int, last int64) {
 
 // fileMessages fills informed, and reports whether it is known what the two sides had heard of each other.
 func (x *classIndex) fileMessages(b *block, many *stretch) bool {
-	if len(many.heard) == 0 && !(many.listen(b.stretch) && b.listen(many)) {
+	if len(many.heard) == 0 && (!many.listen(b.stretch) || !b.listen(many)) {
 		many.heard = many.heard[:0]
 		return false
 	}

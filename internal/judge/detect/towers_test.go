@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/hugepage"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -354,6 +355,8 @@ func TestABusyCrowdWithCoarseClocksIsAStorm(t *testing.T) {
 }
 
 func BenchmarkTowers(b *testing.B) {
+	// A node does this too, and the judge is bound by memory.
+	hugepage.Prefer(8 << 30)
 	grid, hubs := topology.Hexagonal(600), topology.Hexagonal(600).WithHubs(4, 300, 1)
 	zipf := func(tower int) float64 {
 		return min(50_000, 60_000*float64(len(hubs.Neighbours[tower]))/300/float64(1+tower%3))
