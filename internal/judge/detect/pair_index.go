@@ -2,43 +2,23 @@ package detect
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
-	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
-// classIndex joins two stretches. It takes the shorter a block at a time, with a bit for each
-// event, and passes over the longer, so that a hub costs each neighbour a nanosecond an event.
-//
-// Which events share a class, are near in time or were ordered by a message all comes at
-// random. So each is a set of bits, and only what is left of them takes a branch.
+// classIndex joins two stretches by class. It indexes the shorter and passes
+// over the longer, so that a hub costs each neighbour a nanosecond an event.
 type classIndex struct {
-	byClass [1 << 10]uint64
-	// hits are the indexes in the longer stretch whose class is in the block.
+	// first and next chain a class's events in time order. Each holds one more
+	// than an offset in the stretch, or 0.
+	first [1 << 12]uint16
+	next  []uint16
+	// hits are the offsets in the longer stretch whose class is in the index.
 	hits []uint16
-	// begun holds the events that began before each bucket of time.
-	begun [4*blockEvents + 2]uint64
-	// informed holds the openings that had heard of each event of the longer stretch, or a later one.
-	informed []uint64
 }
 
-const (
-	blockEvents = 64
-	// fewHits are not worth the tables of time and messages.
-	fewHits = 3
-)
-
-// block is the events of the shorter stretch from first up to end.
-type block struct {
-	*stretch
-	first, end int
-	// opens has a bit for each that opens an interval, and closed for each that the next event closes.
-	opens, closed uint64
-}
-
-func (x *classIndex) slot(k track.Key) *uint64 { return &x.byClass[k.Class()%uint16(len(x.byClass))] }
+func (x *classIndex) slot(k track.Key) *uint16 { return &x.first[k.Class()%uint16(len(x.first))] }
 
 // join finds the slab's stops: the new openings that have the class of an interval
 // which they may overlap.
@@ -47,126 +27,85 @@ func (x *classIndex) join(h *hand, p *pair, s *slab) {
 	if few.end-few.start > many.end-many.start {
 		few, many = many, few
 	}
+	indexed, passed := few.keys[few.start:few.end], many.keys[many.start:many.end]
+	x.next, x.hits = slices.Grow(x.next[:0], len(indexed))[:len(indexed)], slices.Grow(x.hits[:0], len(passed))
+	for i, k := range slices.Backward(indexed) {
+		slot := x.slot(k)
+		x.next[i], *slot = *slot, uint16(i+1)
+	}
+	if x.first[never] != 0 {
+		x.dropNever(indexed)
+	}
 	s.joined, s.stops, s.unlikely = true, s.stops[:0], s.unlikely[:0]
 	s.stormy = p.fold != nil || p.rule.stormy(p.at)
-	few.heard, many.heard = few.heard[:0], many.heard[:0]
-	for first := few.start; first < few.end; first += blockEvents {
-		b := block{stretch: few, first: first, end: min(first+blockEvents, few.end)}
-		x.file(&b, p.rule.near)
-		if hits := x.probe(many); len(hits) > 0 {
-			h.work += len(hits)/16 + x.meet(p, s, &b, many, hits)/4
+	// Hits come at random, so they are gathered without a branch. A rule on distance
+	// takes a pass for each class that can meet an event's own.
+	for aside := -track.Key(p.rule.near); aside != track.Key(p.rule.near)+1; aside++ {
+		hits, n := x.hits[:len(passed)], 0
+		for j, k := range passed {
+			hits[n] = uint16(j)
+			n += (int(*x.slot(k + aside)) + math.MaxUint16) >> 16
 		}
-		x.unfile(&b, p.rule.near)
+		if n > 0 {
+			s.warm(n)
+			h.work += x.meet(p, s, few, many, hits[:n], aside) / 4
+		}
+	}
+	for _, k := range indexed {
+		*x.slot(k) = 0
 	}
 	s.stops.sort()
 	s.unlikely.sort()
 }
 
-// file indexes the block under each class that its events can meet.
-func (x *classIndex) file(b *block, near rules.Class) {
-	keys := b.keys[b.first:b.end]
-	for aside := -track.Key(near); aside != track.Key(near)+1; aside++ {
-		for i, k := range keys {
-			// An event of class never gets no bit.
-			*x.slot(k + aside) |= uint64(min(k.Class(), 1)) << (i & 63)
+// dropNever takes out of the index the events whose states can match nothing.
+func (x *classIndex) dropNever(indexed []track.Key) {
+	for link := &x.first[never]; *link != 0; {
+		if next := &x.next[*link-1]; indexed[*link-1].Class() == never {
+			*link = *next
+		} else {
+			link = next
 		}
 	}
 }
 
-func (x *classIndex) unfile(b *block, near rules.Class) {
-	for aside := -track.Key(near); aside != track.Key(near)+1; aside++ {
-		for _, k := range b.keys[b.first:b.end] {
-			*x.slot(k + aside) = 0
-		}
-	}
-}
-
-func (x *classIndex) probe(many *stretch) []uint16 {
-	x.hits = slices.Grow(x.hits[:0], many.end-many.start)
-	hits, n := x.hits[:many.end-many.start], 0
-	for j, k := range many.keys[many.start:many.end] {
-		found := *x.slot(k)
-		hits[n] = uint16(many.start + j)
-		n += int((found | -found) >> 63)
-	}
-	return hits[:n]
-}
-
-// meet sifts the pairs of a hit and an event of the block that may overlap, and returns how
-// many there were. Each event stands for the time until the next, and the newest for all that follows.
-func (x *classIndex) meet(p *pair, s *slab, b *block, many *stretch, hits []uint16) (met int) {
-	if len(hits) <= fewHits {
-		for _, j := range hits {
-			met += p.siftAll(s, b, *x.slot(many.keys[j]), many, int(j))
-		}
-		return met
-	}
-	origin := b.keys[b.first]
-	shift, last := x.fileTimes(b)
-	talks := x.fileMessages(b, many)
+// meet sifts each of the hits that is also near in time to a partner, in the class
+// aside from its own. Each event stands for the time until the next, and the newest for all
+// that follows. It returns how many it looked at closely.
+func (x *classIndex) meet(p *pair, s *slab, few, many *stretch, hits []uint16, aside track.Key) (near int) {
+	r, a, b := p.rule, few.keys[few.start:], many.keys[many.start:]
 	for _, hit := range hits {
 		j := int(hit)
-		k, end := many.keys[j], int64(math.MaxInt64)
-		if j+1 < len(many.keys) {
-			end = many.keys[j+1].Since(origin) + b.lead
-		}
-		over := x.begun[min(max(k.Since(origin)-many.lead, 0)>>shift, last+1)] >> 1
-		left := *x.slot(k) & x.begun[min(max(end, 0)>>shift, last)+1] &^ over
-		if talks {
-			left &^= x.ordered(b, many, j)
-		}
-		if left != 0 {
-			met += p.siftAll(s, b, left, many, j)
+		slot := x.slot(b[j] + aside)
+		for link := *slot; link != 0; link = x.next[link-1] {
+			i := int(link - 1)
+			if i+1 < len(a) && b[j].Since(a[i+1]) > many.lead {
+				// It is over for all later hits too, unless another pass follows.
+				if r.near == 0 {
+					*slot = x.next[i]
+				}
+				continue
+			}
+			if j+1 < len(b) && a[i].Since(b[j+1]) > few.lead {
+				break
+			}
+			if !r.meets(a[i].Class(), b[j].Class()) {
+				continue
+			}
+			near++
+			earlier, y, later, opening := few, few.start+i, many, many.start+j
+			if !earlier.sweptBefore(y, later, opening) {
+				earlier, y, later, opening = later, opening, earlier, y
+			}
+			if opening >= later.next && later.keys[opening].Opens() {
+				p.sift(s, earlier, y, later, opening)
+			}
 		}
 	}
-	return met
+	return near
 }
 
-// fileTimes fills begun, whose buckets are 1<<shift ns long, up to the one after the last.
-func (x *classIndex) fileTimes(b *block) (shift int, last int64) {
-	keys := b.keys[b.first:b.end]
-	span := keys[len(keys)-1].Since(keys[0])
-	shift = bits.Len64(uint64(span) / uint64(2*len(keys)))
-	last = span >> shift
-	begun := x.begun[:last+2]
-	clear(begun)
-	for i, k := range keys {
-		begun[k.Since(keys[0])>>shift+1] |= 1 << (i & 63)
-	}
-	for i := range last + 1 {
-		begun[i+1] |= begun[i]
-	}
-	return shift, last
-}
-
-// fileMessages fills informed, and reports whether it is known what the two sides had heard of each other.
-func (x *classIndex) fileMessages(b *block, many *stretch) bool {
-	if len(many.heard) == 0 && (!many.listen(b.stretch) || !b.listen(many)) {
-		many.heard = many.heard[:0]
-		return false
-	}
-	x.informed = append(x.informed[:0], make([]uint64, many.end-many.start+2)...)
-	for i := b.first; i < b.end; i++ {
-		bit := uint64(1) << ((i - b.first) & 63)
-		x.informed[min(max(int(b.heard[i-b.start])-many.start, 0), len(x.informed)-1)] |= bit
-		b.opens |= bit & b.keys[i].OpensMask()
-	}
-	if b.closed = b.opens >> 1; b.stretch.opens(b.end) {
-		b.closed |= 1 << ((b.end - 1 - b.first) & 63)
-	}
-	for j := len(x.informed) - 1; j > 0; j-- {
-		x.informed[j-1] |= x.informed[j]
-	}
-	return true
-}
-
-// ordered returns the block's events whose intervals a direct message puts before or after event j's.
-// That holds whatever the clocks say.
-func (x *classIndex) ordered(b *block, many *stretch, j int) uint64 {
-	heard := min(max(int(many.heard[j-many.start])-b.first, 0), blockEvents)
-	before := (uint64(1)<<heard - 1) & b.closed & many.keys[j].OpensMask()
-	if j+1 == len(many.keys) {
-		return before
-	}
-	return before | x.informed[j+1-many.start]&b.opens&many.keys[j+1].OpensMask()
+// sweptBefore reports whether the sweep passes event i before the other side's event j.
+func (s *stretch) sweptBefore(i int, other *stretch, j int) bool {
+	return s.keys[i].Since(other.keys[j]) < int64(1-s.side)
 }

@@ -16,8 +16,9 @@ func (c *chains) visit(codec *serial.Codec) {
 }
 
 // plainlyBefore reports whether end, of side s, closes an interval, and it takes no
-// walk to see that it came before the other side's opening.
-func (p *pair) plainlyBefore(s int, end, opening track.At) bool {
+// walk to see that it came before the other side's opening. With direct it also looks
+// for a message straight from the one to the other.
+func (p *pair) plainlyBefore(s int, end, opening track.At, direct bool) bool {
 	if !end.Has(track.Opens) {
 		return false
 	}
@@ -25,7 +26,7 @@ func (p *pair) plainlyBefore(s int, end, opening track.At) bool {
 	if order := track.Compare(end, opening); order == track.After || order == track.Before && r.refute {
 		return order == track.Before
 	}
-	return p.chains != nil && p.chains[s].Orders(end, opening) || track.Heard(end, opening)
+	return p.chains != nil && p.chains[s].Orders(end, opening) || direct && track.Heard(end, opening)
 }
 
 // settled reports whether y's interval is plainly over before x opens, so that the
@@ -36,7 +37,7 @@ func (p *pair) settled(x, y track.At) bool {
 	}
 	other, matcher, end := 1-int(p.last), &p.rule.matcher, y.Next()
 	return end.OK() && !end.Odd() && x.Class(matcher) != wild && y.Class(matcher) != wild &&
-		y.Opening().Pos() >= p.floor[other] && p.plainlyBefore(other, end, x)
+		y.Opening().Pos() >= p.floor[other] && p.plainlyBefore(other, end, x, true)
 }
 
 // remember keeps the chain that set two intervals apart.

@@ -1,50 +1,30 @@
 package detect
 
-import (
-	"math/bits"
-	"slices"
-
-	"github.com/skewmon/skewmon/internal/judge/track"
-)
-
-// siftAll sifts event j of the longer stretch with each of a set of the block's, and returns how many were near.
-func (p *pair) siftAll(s *slab, b *block, set uint64, many *stretch, j int) (near int) {
-	for ; set != 0; set &= set - 1 {
-		earlier, y, later, opening := b.stretch, b.first+bits.TrailingZeros64(set), many, j
-		if !earlier.sweptBefore(y, later, opening) {
-			earlier, y, later, opening = later, opening, earlier, y
-		}
-		k := later.keys[opening]
-		if opening < later.next || !k.Opens() || !p.rule.meets(k.Class(), earlier.keys[y].Class()) ||
-			y+1 < len(earlier.keys) && k.Since(earlier.keys[y+1]) > later.lead {
-			continue
-		}
-		near++
-		p.sift(s, earlier, y, later, opening)
-	}
-	return near
-}
-
-// sweptBefore reports whether the sweep passes event i before the other side's event j.
-func (s *stretch) sweptBefore(i int, other *stretch, j int) bool {
-	return s.keys[i].Since(other.keys[j]) < int64(1-s.side)
-}
+import "github.com/skewmon/skewmon/internal/judge/track"
 
 // sift adds a stop to the slab, unless it takes no walk to see that the interval in force
-// after event y was over before the other side's opening.
+// after event y did not overlap the one that opens later.
 func (p *pair) sift(s *slab, earlier *stretch, y int, later *stretch, opening int) {
+	measured := earlier.outline.Measured() && later.outline.Measured()
 	switch end := y + 1; {
 	case earlier.opens(end):
+		if measured && later.hasHeard(opening, earlier, end) {
+			return
+		}
 		e, x := earlier.at(end), later.at(opening)
 		if s.stormy && unlikelyToMeet(e, x) {
 			s.unlikely = append(s.unlikely, later.label(opening))
 			return
 		}
-		if p.plainlyBefore(earlier.side, e, x) {
+		if p.plainlyBefore(earlier.side, e, x, !measured) {
 			return
 		}
 	case end < earlier.end && earlier.sweptBefore(end, later, opening):
 		// A later event of the same interval stands for it.
+		return
+	}
+	// Labels are only as good as the bounds, so the later one may really have come first.
+	if end := opening + 1; measured && later.opens(end) && earlier.opens(y) && earlier.hasHeard(y, later, end) {
 		return
 	}
 	s.stops = append(s.stops, later.label(opening))
@@ -52,21 +32,19 @@ func (p *pair) sift(s *slab, earlier *stretch, y int, later *stretch, opening in
 
 func (s *stretch) opens(i int) bool { return i < len(s.keys) && s.keys[i].Opens() }
 
-// listen fills heard, and reports whether the side's chunks keep what it takes.
-func (s *stretch) listen(other *stretch) bool {
-	if !s.outline.Measured() {
-		return false
+// hasHeard reports whether a message from the other side's event j, or after it, came straight
+// to this side by its event i. That orders them whatever the clocks say.
+func (s *stretch) hasHeard(i int, other *stretch, j int) bool {
+	seq := other.seq + uint64(j)
+	if s.heard >= seq && s.heardAt <= i {
+		return true
 	}
-	s.heard = slices.Grow(s.heard[:0], s.end-s.start)[:s.end-s.start]
-	for i := s.start; i < s.end; {
-		e := s.at(i)
-		n := min(s.end-i, len(e.Chunk.Points)-e.Index)
-		if !e.ListHeard(s.heard[i-s.start:][:n], other.chunks[0], other.seq, len(other.keys)) {
-			return false
-		}
-		i += n
+	e := s.at(i)
+	if s.peerIn != e.Chunk {
+		s.peer, s.peerIn = e.Chunk.PeerOf(other.chunks[0]), e.Chunk
 	}
-	return true
+	s.heard, s.heardAt = e.NewestHeard(s.peer, other.seq+uint64(len(other.keys))), i
+	return s.heard >= seq
 }
 
 // unlikelyToMeet reports whether an interval that closes at end can be at most an unlikely

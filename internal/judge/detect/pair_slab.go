@@ -40,8 +40,12 @@ type stretch struct {
 	side, plain, start, next, end int
 	// lead is the most by which a start on this side can follow an end on the other.
 	lead int64
-	// heard has, for each event from start to end, the index of the other side's newest that it had a stamp of.
-	heard []int32
+	// heard is a seq of the other side that this one had received by the event at heardAt.
+	heard   uint64
+	heardAt int
+	// peer is the other side among the senders of chunk peerIn.
+	peer   track.Peer
+	peerIn *track.Chunk
 	// room and merged hold the keys and outline of several chunks.
 	room   []track.Key
 	merged track.Outline
@@ -73,7 +77,7 @@ func (s *stretch) seek(i int, label int64) int {
 func (s *stretch) open(side int, next track.At, by *track.Classifier) {
 	c := next.Chunk
 	s.chunks, s.outline, s.base = append(s.chunks[:0], c), &c.Outline, c.Base()
-	s.side, s.next, s.end = side, next.Index, c.Ready()
+	s.side, s.next, s.end, s.heard, s.peerIn = side, next.Index, c.Ready(), 0, nil
 	s.keys, s.plain = c.Keys(by)
 	s.keys, s.seq = s.keys[:s.end], next.Seq()-uint64(next.Index)
 }
@@ -178,6 +182,21 @@ func (s *slab) follow(p *pair) bool {
 		side.next, left = next, left+side.end-next
 	}
 	return left > 0
+}
+
+// warm fetches the slab's events at once, if so many hits will read most of them. See track.Warm.
+func (s *slab) warm(hits int) {
+	a, b := &s.sides[0], &s.sides[1]
+	// Only a part of the hits are near in time: those within the lead of the other side.
+	const worthwhile = 2
+	span := a.label(a.end-1) - a.label(a.start) + 1
+	if float64(hits)*float64(a.lead+b.lead) < worthwhile*float64(span) || a.end-a.start+b.end-b.start > 4*slabEvents {
+		return
+	}
+	for _, side := range [...]*stretch{a, b} {
+		last := side.at(side.end - 1)
+		track.Keep(last.WarmUpTo(last.Index - (side.end - side.start)))
+	}
 }
 
 // holds reports whether the pair's next cell lies in the slab.

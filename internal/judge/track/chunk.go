@@ -75,7 +75,6 @@ type Chunk struct {
 	// the stream was joined in the middle of an interval.
 	inherited uint64
 	table     event.Table
-	heard     heardTable
 	// senders caches the track of each peer in the table.
 	senders []atomic.Pointer[Track]
 	// carry holds the opening event of an interval from an earlier chunk.
@@ -109,7 +108,7 @@ func (c *Chunk) reset() {
 	c.table.Reset()
 	*c = Chunk{
 		Points: c.Points[:0], clocks: c.clocks[:0], keys: keys{of: c.keys.of[:0]}, moreKeys: c.moreKeys[:0],
-		table: c.table, heard: heardTable{rows: c.heard.rows[:0]}, senders: c.senders[:0], carry: c.carry,
+		table: c.table, senders: c.senders[:0], carry: c.carry,
 	}
 }
 

@@ -103,7 +103,7 @@ type Key uint64
 const keyRange = 1<<(63-labelShift) - 1
 
 const (
-	keyOpens   = 1 << 16
+	keyOpens = 1 << 16
 	labelShift = 17
 )
 
@@ -112,9 +112,6 @@ func (k Key) Class() uint16 { return uint16(k) }
 
 // Opens reports whether the event gives a state.
 func (k Key) Opens() bool { return k&keyOpens != 0 }
-
-// OpensMask has all bits set if the event gives a state, and else none.
-func (k Key) OpensMask() uint64 { return -uint64(k & keyOpens / keyOpens) }
 
 // Label returns the event's label, given any other that is within keyRange of it.
 func (k Key) Label(near int64) int64 { return near + k.Since(Key(near)<<labelShift) }
@@ -157,9 +154,8 @@ func (t *Track) PassSteady(pos uint64, label int64) (next uint64, last int64) {
 	return next, t.At(next - 1).Label()
 }
 
-// classify gives keys, and rows of what was heard, to the events that lack them.
+// classify gives keys to the events that lack them.
 func (c *Chunk) classify() {
-	c.tabulate()
 	for _, by := range c.track.watches {
 		c.extend(c.keySet(by))
 	}
