@@ -103,7 +103,7 @@ type Key uint64
 const keyRange = 1<<(63-labelShift) - 1
 
 const (
-	keyOpens = 1 << 16
+	keyOpens   = 1 << 16
 	labelShift = 17
 )
 
