@@ -137,24 +137,39 @@ func (p *parser) hlc() (h event.HLC) {
 	return h
 }
 
-func (p *parser) offset() (r event.Range) {
-	p.expect('[', "the offset, written [lo, hi],")
-	r.Lo = p.bound("the offset's lo, in nanoseconds,")
-	p.expect(',', "the second half of [lo, hi]")
-	r.Hi = p.bound("the offset's hi, in nanoseconds,")
-	p.expect(']', "the end of [lo, hi]")
+// rangeWords name the parts of a range in error messages.
+type rangeWords struct{ open, lo, comma, hi, close string }
+
+var (
+	offsetWords = rangeWords{
+		"the offset, written [lo, hi],", "the offset's lo, in nanoseconds,", "the second half of [lo, hi]",
+		"the offset's hi, in nanoseconds,", "the end of [lo, hi]",
+	}
+	steadyWords = rangeWords{
+		"steady, written [before, after],", "steady's first reading, in nanoseconds,", "the second half of [before, after]",
+		"steady's second reading, in nanoseconds,", "the end of [before, after]",
+	}
+)
+
+func (p *parser) bounds(words *rangeWords) (r event.Range) {
+	p.expect('[', words.open)
+	r.Lo = p.bound(words.lo)
+	p.expect(',', words.comma)
+	r.Hi = p.bound(words.hi)
+	p.expect(']', words.close)
+	return r
+}
+
+func (p *parser) offset() event.Range {
+	r := p.bounds(&offsetWords)
 	if r.Lo > r.Hi {
 		p.fail("the offset is [%d, %d], but lo may not exceed hi", r.Lo, r.Hi)
 	}
 	return r
 }
 
-func (p *parser) steady() (r event.Range) {
-	p.expect('[', "steady, written [before, after],")
-	r.Lo = p.bound("steady's first reading, in nanoseconds,")
-	p.expect(',', "the second half of [before, after]")
-	r.Hi = p.bound("steady's second reading, in nanoseconds,")
-	p.expect(']', "the end of [before, after]")
+func (p *parser) steady() event.Range {
+	r := p.bounds(&steadyWords)
 	if r.Lo > r.Hi {
 		p.fail("steady is [%d, %d], but that clock never goes back", r.Lo, r.Hi)
 	}
