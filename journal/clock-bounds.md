@@ -66,7 +66,7 @@ real 12 ms step behind a slow network. It now applies only to ranges no wider th
 
 ## Clocks that break the assumptions
 
-`internal/refclock` runs the real code against a true clock, with frozen, slow and fast machines, lopsided delay, a dead
+`internal/clock/refclock` runs the real code against a true clock, with frozen, slow and fast machines, lopsided delay, a dead
 node and late resends. It checks that each bound holds the true offset and, where a reference itself stops, that bounds
 never put two events in the wrong order. It passed with `-seeds 200`.
 

@@ -22,7 +22,7 @@ A cursor is a vector of ordinals, one for each shard. A total order would need a
 
 ## Is it exact?
 
-`go test ./internal/node -run ShardCount -seeds 200` plays the oracle's executions through real nodes with 1, 3 and 16 shards. All 231,729
+`go test ./internal/cluster/node -run ShardCount -seeds 200` plays the oracle's executions through real nodes with 1, 3 and 16 shards. All 231,729
 violations of pair predicates, and their certainty, were the same, and the oracle accepted every run. An `all` rule's witnesses may differ, so those are only audited.
 On its first run, two seeds failed the audit on one shard as well. That was a fault of `all` rules in the detector, since fixed.
 

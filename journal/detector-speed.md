@@ -1,6 +1,6 @@
 # Making the detector fast enough to run on every replica
 
-Figures are nanoseconds an interval from `go test ./internal/detect -run '^$' -bench Towers`, on a shared 32-core EPYC virtual
+Figures are nanoseconds an interval from `go test ./internal/judge/detect -run '^$' -bench Towers`, on a shared 32-core EPYC virtual
 machine. It was busy, and the same binary varied by up to a factor of two between minutes. So variants ran side by side, and each cell
 lists every run.
 

@@ -151,3 +151,12 @@ To see whether the simulation can fail, ten bugs were planted, one at a time:
 | Acknowledging before the write | 0 | 0, now 1 |
 
 The last three need several events within a millisecond or two, which random faults seldom give. Each now has a script.
+
+## How long a restart takes
+
+| After | From the start of the process to `/readyz` | Commit |
+|---|---|---|
+| An hour of 150,000 changes a second on a lone node with 2 cores: 632M events in 6.9 GiB | 0.40 s with its files out of the page cache, and then 0.34 and 0.16 s after kills | 64b5216 |
+| Up to 4 s away from three nodes at 215,000 uneven changes a second, in a 20-minute `verify` run | 25 s at worst, on busy cores. It must also catch up while the load goes on. On cores that were overloaded at 1.2M a second, a wiped node was not ready after 3 minutes. | 5b61089 |
+
+The first is `skewmon bench --nodes 1 --rate 250 --per-connection 100 --subscribers 1 --channels 256 --duration 60m --keep-data`, and then `skewmon node` on that folder, with no load.

@@ -57,7 +57,7 @@ On the second set no single part stands out. The detector and decoding take abou
 
 ## The curve, three times
 
-p99 in ms, from runs of 20 s, each column on its own machines. [The docs](../docs/scale.md) have the last in full.
+p99 in ms, from runs of 20 s, each column on its own machines. The last is [below](#the-last-curve-in-full) in full.
 
 | Nodes | Intervals/s | About c944a36, bounds 2.5 to 4 ms | 4b37907, bounds 3 to 3.8 ms | 206c8ed, bounds 4 to 7 ms |
 |---|---|---|---|---|
@@ -73,6 +73,47 @@ p99 in ms, from runs of 20 s, each column on its own machines. [The docs](../doc
 The last column is worse on three and nine nodes, so we suspected the fixes to clock doubts that lie between. Alternate runs at 3M/s on one set of machines gave a p99 of 620, 196 and 175 ms
 at 6174536, and 270, 339 and 365 ms at 206c8ed. The medians were 85, 55 and 46 against 91, 75 and 86. So most of the loss is the network's, since 6174536 had 66 ms an hour earlier, and some is probably ours:
 more of the widest frames now wait for a second measurement. That was not traced, and the fixes stay because each removed a wrong answer.
+
+## The last curve in full
+
+Eighteen nodes of eight cores held **9M intervals/s with a p99 of 120 ms**, and 13.5M/s through a node's crash with 373 ms. The aim, 40M/s from 20,000 processes
+with a p99 of 100 ms, is **not met**. No run in this section reported a wrong verdict. [Towers](../docs/towers.md) has the runs with one machine for each tower.
+
+The machines are AMD EPYC virtual machines whose speeds differ by up to two times. Their traffic passes through tunnels that use their own cores, and a
+round trip takes 2 to 3 ms. Clock bounds were 4 to 7 ms wide there, against 0.07 ms over loopback, so **under 1% of alarms were proven and a fifth were real**
+at 2,000 changes a second. The detector then has far more messages to follow. A better network should do better; none was tried.
+
+`skewmon bench --profile scale --towers N --spread 3ms --subscribers 4 --ramp --warmup 10s --duration 20s --seed 7`, with 2,000 changes a second at each tower, on up to eight load
+machines. Nodes have default settings and `--disk 7GiB`. The code is 206c8ed. Each figure is one run. Unless a row says so, nothing was missed or refused, and under 0.01% of the time was uncertain.
+
+| Nodes | Intervals/s | Shards | p50 ms | p99 ms | Worst ms | Events applied for each one sent | Cores a node |
+|---|---|---|---|---|---|---|---|
+| 3 | 1.5M | 2 | 25 | 83 | 150 | 1.6 | 2.9–3.0 |
+| 3 | 3.0M | 4 | 69, 75, 86, 91 | 175, 339, 365, 270 | 1,485 | 1.9 | 3.9–4.7 |
+| 3 | 3.0M, on a third set of machines | 4 | | **Fell over 10 s behind** | | | |
+| 3 | 4.0M | 4 | 138, 2,265 | 1,410, 4,989 | 6,463 | 1.8 | 3.8–4.8 |
+| 9 | 4.5M | 6 | 34 | 103 | 389 | 1.9 | 2.0–3.8 |
+| 9 | 6.0M | 6 | 49 | 909 | 4,547 | 1.8 | 3.0–3.8 |
+| 9 | 9.0M and 11M | | | **Fell over 10 s behind** | | | |
+| 18 | 9.0M | 12 | 44 | 120 | 379 | 1.9 | 2.4–3.7 |
+| 18 | 13.5M | 18 | 59 | 1,359; 127 to 201* | 1,818 | 1.9 | 3.5–4.2 |
+| 18 | 18M† | 24 | 82 | 3,537; 223 to 368* | 4,522 | 1.9 | 3.7–4.5 |
+
+\* One to three load machines made their changes 0.4 to 3.9 s late, and that counts as delay. The range is what each of the others saw.
+† A load machine could not make all its load, so the benchmark does not count the run.
+
+At 0.5M/s a node, capacity is linear, while p99 rises from 83 to 120 ms. By the highest load that counts, against the 3M/s of three nodes, nine held 67% of linear and eighteen 75%.
+**The machines matter as much as the load:** on a set with bounds of 3 ms, three nodes held 4M/s at 80 ms (6174536). The limits are the slowest machine's links, and the copies along shards'
+borders, which nearly double the work when bounds are wide.
+
+On 18 nodes:
+
+| Load | Intervals/s | p50 ms | p99 ms | Worst ms | Applied for each sent |
+|---|---|---|---|---|---|
+| 6,750 towers, with a leader that is also a clock reference killed for 3 s | 13.5M | 61 | 373 | 1,520 | 1.8 |
+| 6,000 towers with the rates and bursts of `uneven`, and no hubs | 9.0M | 42 | 101 | 365 | 1.5 |
+| 20,000 towers at 500 a second† | 9.8M | 59 | 3,095; 131 to 152* | 3,983 | 1.3 |
+| 20,000 towers at 800 a second† | 15.9M | 73 | 2,830; 162 to 197* | 3,635 | 1.3 |
 
 ## The runs with 948 towers
 

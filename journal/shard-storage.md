@@ -75,3 +75,9 @@ A checkpoint is taken between two entries. For 600 towers it is 0.6 to 0.8 MB an
 985,000 predicates in one shard it was 135 MB. The rules and the verdict log's predicate table hardly change, so they moved to append-only files, which left
 68 MB, 54 of them the detector's. That still stalls the shard for 0.3 to 0.7 s, nearly all in the detector, and opening it takes 2.5 to 3.2 s, most of it
 to parse the topology. More shards divide the stall. A copy-on-write detector would remove it, and has not been tried.
+
+## A long pause
+
+This run of `skewmon verify` was made before the first release. With 600 towers at 100 changes a second each, one was paused for 60 s, another cut off for 60 s, and the first then paused for 10 minutes.
+Every promise held, and no violation took over 5.4 s from when its processes were reachable. The largest node held 376 MB before the long pause,
+435 MB at its end, and 470 MB while catching up.

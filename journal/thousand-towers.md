@@ -69,3 +69,36 @@ whether a tunnel with 997 peers leaves enough room for replication once the cloc
 
 Before the run, each machine opened a connection to each of its peers every 12 s, because that network delays the first packet to a peer after half a
 minute of quiet.
+
+## The runs in full
+
+Each tower has a drifting clock, a connection and a subscriber, and tells its neighbours by UDP. The three nodes have eight cores. During the run one
+tower pauses for a third of it, one clock steps by 50 ms for 2 s, and one node is killed for 3 s. Each column is one run.
+
+| | 50 towers | 300 towers | 997 towers |
+|---|---|---|---|
+| Tower machines | 50 of one core | 300 of one core | 24 of two cores |
+| Load | 0.1M/s on 64 channels, for 30 s | 1.21M/s on 4,096 channels, for 30 s | 1.21M/s on 4,096 channels, for 40 s |
+| Nodes | One shard; a follower was killed | One shard; the leader was killed | Default settings, so two shards; a leader was killed |
+| Flush interval | The node's choice | Fixed at 60 ms | The SDK's choice: 25 to 40 ms on average |
+| Alarms | 1,194,451 | 603,580 | 126,855 |
+| Proven | 1.2% | 0.24% | 8.5% |
+| Wrong, or missed outside an uncertain span | 0 | 0 | 0 |
+| Uncertain, summed over the pairs | 12 s | 18 s | 12 s |
+| Width of the bounds, p50 and p99 | 2.7 and 5.6 ms | 4.0 and 9.5 ms | 5.3–5.5 and 14–17 ms |
+| Delay, apart from the paused tower's pairs: p50, p99, worst | 20, 52, 137 ms | 180, 241, 349 ms | 187, 553, 2,875 ms |
+
+The first two runs were made before the SDK [paced itself](../docs/sdk.md#a-crowded-network), and the third at bf1997a. In the third, towers that share
+a machine hear each other sooner, so more of its alarms are real. Its ranges are over the three parts of the audit.
+
+With one tower on each of 997 one-core machines, the same code and flags **failed**. The towers made 1.21M intervals/s, but the nodes fell
+behind during the warm-up, before any fault. Frames then waited 15 s on average to be sent, and the record was not audited.
+
+| Until the nodes fell behind | |
+|---|---|
+| Proven | 1.5% of the 15,117 alarms that reached their towers in time |
+| Width of the bounds in the first seconds | 12 ms at the median, and 5 to 45 ms by tower, among the 243 that could read theirs back |
+| Uncertain | 8% of the time, for skew, in about 55,000 spans a second |
+
+The likely cause is that the benchmark had set many towers' clocks wrong by more than epsilon. It now sets them in turns, but the run has
+not been repeated.
