@@ -43,7 +43,7 @@ Each row undoes one change in the final code. Half the rate, 600 connections, th
 | A burst ends after 0.1 ms of quiet, or 1 ms | 23.5 | 44.5 | 40.0 |
 
 Starting a round when the leader has synced had [shown nothing](latency.md#below-a-10-ms-flush) over loopback, where a commit is no slower than a sync.
-Longer bursts made a third as many entries with 600 connections, and gave a p99 of 59 against 69 ms.
+Longer bursts made a third to a half as many entries with 600 connections, and gave a p99 of 59 against 69 ms.
 
 The first change has a price. A freeze of between half of epsilon and epsilon is let pass on a network that has proved slow. That now includes one that is only often slow:
 eight coarse measurements with fewer than 512 fine ones between any two.
@@ -69,7 +69,9 @@ between machines. Now the node has one signal, the time that frames *queue*: the
 | Flushes spread over the interval, in slots of 3 ms. Bounds narrowed from 5.6 to 4.4 ms. | 55 and 53 |
 | A reply every 60 ms, not every 30 | 107 and 94, before the holds were mended |
 | Starting every round at once | 44 and 39 |
-| Two of four cores for the judge; no spare threads; reading sockets every 0.4 ms | 45, 39 and 39; 97 and 94 |
+| Two of four cores for the judge | 45 and 39 |
+| No spare threads | 39 and 39 |
+| Reading the sockets every 0.4 ms, not 0.1 | 97 and 94, before the holds were mended |
 | Spacing entries by the time that they take, as before | 39 and 37, so it was removed |
 | The data on the machine's own disk, not a loop device. A sync took 0.6 ms, not 0.9. | p99 81 and 77, in single runs |
 
@@ -82,6 +84,19 @@ Encoding takes 0.4 µs when warm. Sharing would pay only with many subscribers t
 
 **A node killed or frozen,** at a quarter of the rate: the worst verdict took 155, 93 and 94 ms after each node's kill, and 236, 214 and 162 ms after its freeze. Nothing was changed for that.
 
+## On one machine
+
+These are runs of 8 or 9 s at the full load, on three 2-core nodes of a quiet 32-vCPU machine, with the judge's slab join. **Neither target was met.**
+
+| | Target | p99, ms | Interval chosen | Cores a node |
+|---|---|---|---|---|
+| Loopback | 15 | 26, 29, 39, 44 | 10 to 15 ms | 1.4 to 1.6 |
+| The same, with rounds that wait for the commit | | 28, 30, 31 | 10 ms | 1.5 to 1.6 |
+| `--network` | 30 | 71 | About 20 ms | 1.6 |
+
+The cores are the limit. Of a node's CPU over loopback, applying and its helpers took 59%, reading and answering the SDK 20%, followers 10%, and the log and peers 5%.
+At 4 or 5 ms flushes the nodes fell behind. Under `--network` with an eighth of the violations, 10 and 15 ms flushes both gave about 44 ms, and neither the longer bursts nor the earlier rounds showed a gain.
+
 ## The benchmark
 
 **`--network` works in the benchmark's own process,** since netem needs privileges and some kernels lack it. The old `--delay` slept in each write, which held up the SDK's next flush.
@@ -93,3 +108,7 @@ Jitter is the sum of three waits. With one, the best trip of 3 s would be within
 | With `--hosts`, the towers stalled for seconds and runs never ended | For a pair that spans machines, the referee searched 10 ms of every tower's messages. It fell behind for good, and the towers stopped when their records were full. We found this by reading, and had first suspected the UDP sends. | The search starts when a neighbour first heard the news. Two machines then made the full load, 3 to 10 ms late at p99. |
 | One worker ran 50 ms to 2 s late at only 300,000 changes a second | A change cost 3.5 µs, nearly all in cache misses, with 600 towers on one core | More workers for many towers, each on its own thread: 2 to 8 ms. Pinning or spinning them was no better. |
 | Thousands of violations were missed, only between machines | We suspected the change to held frames. The verdicts showed the nodes' wall time 22 ms from the load machine's, so folds and uncertain spans seemed to lie elsewhere. | The referee learns that offset from the violations, if the nodes are remote. |
+
+With no monitor to hold it back (`BenchmarkGenerator`), the generator made 15.0M changes a second on 23.5 of 26 cores, 10 ms late at p99. It has no room beyond that: a change takes
+about 1.5 µs in all, mostly in locks and cache misses, of which half is inside the SDK. One 8-core machine made and checked the full load with 600 connections on 4 cores, 2 to 9 ms late,
+while the nodes kept up. When they were seconds behind, it twice stalled for 0.3 to 0.6 s, and once for 0.2 s when they were not. That was not traced, and such a run says that it does not count if the lag passes 0.25 s.
