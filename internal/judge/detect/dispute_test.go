@@ -203,6 +203,19 @@ func TestSkewThatAChainOfMessagesShowedLastsUntilALaterOneTheSameWay(t *testing.
 	}
 }
 
+func TestAChainCountsAgainstClocksThatClaimToBeExact(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		exact := offset(-1, 1)
+		r.send("a", 0, ch(1), exact)
+		r.send("b", 0, ch(2), exact)
+		r.send("b", 37, heard(r.send("c", 101, exact, heard(r.send("a", 100)))))
+		r.beat(200, "a", "b")
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect("clash uncertain skew 0-300")
+	})
+}
+
 func TestSkewThatAChainShowedHoldsForANewRule(t *testing.T) {
 	for _, source := range []string{clash, everyone} {
 		r := started(t, source)

@@ -232,6 +232,22 @@ func TestAMeasurementOverrulesWhatArrivalsAtAWrongNodeSuggested(t *testing.T) {
 	})
 }
 
+func TestALeapThatIsOnlyRoughlyUndoneStaysInDoubt(t *testing.T) {
+	for _, left := range []int64{200, -200} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1), arrived(1))
+			r.send("b", 0, ch(2))
+			r.send("a", 5000, arrived(1001))
+			for at := int64(2000); at <= 6000; at += 500 {
+				r.send("a", at+left, arrived(at+1))
+			}
+			r.send("b", 5000)
+			r.finish()
+			r.expect("clash uncertain skew 0-5000")
+		})
+	}
+}
+
 func TestAnOffsetCannotDateAnEventAfterItsArrival(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		slow := offset(-year*1000, -year*1000)

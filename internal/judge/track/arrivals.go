@@ -56,6 +56,15 @@ func (a *arrivals) leap(reading, gap, arrived, epsilon int64) int64 {
 	return max(gap, rise)
 }
 
+// left returns what remains of a leap after a step back, if the lead is not what it was before.
+// A clock that began ahead has no earlier lead, and so cannot be shown to have gone too far.
+func (a *arrivals) left(reading, arrived, epsilon int64) int64 {
+	if lead := reading - arrived; lead > max(a.lead, 0)+epsilon || a.lead != 0 && lead < a.lead-epsilon {
+		return clampOffset(lead - a.lead)
+	}
+	return 0
+}
+
 // mended reports whether a frame's last reading shows that a clock which stepped is right again.
 func (a *arrivals) mended(reading, arrived, stepped, epsilon int64) bool {
 	lead, least := reading-arrived, leastLeap(epsilon)

@@ -56,6 +56,9 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 			!ahead && !w.knows && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
 			// It undoes a leap whose size was never known.
 			w.forgetSteps()
+			if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && ahead && !w.knows {
+				w.takeStep(p, left, true, epsilon)
+			}
 		case back && (ahead || !w.restart || arrived != 0 && w.arrivals.last != 0):
 			// Incarnations may overlap, so a new one counts as going back only if arrivals can acquit it.
 			w.takeStep(p, gap, true, epsilon)
