@@ -113,8 +113,8 @@ Timings on a shared machine varied by a factor of two, so these are shares of on
 
 ## Left open
 
-- A third check found that any step back was taken to undo a leap, and that an `all` rule ignored chains between clocks with offsets. Both are fixed. These of its findings are not:
-  an offset that is repeated across a step or a restart acquits the clock; a chain whose relay is over 5 s late is never used; readings that go back by under epsilon do not add up;
+- A third check found that any step back was taken to undo a leap, that repeating an offset undid a step, and that an `all` rule ignored chains between clocks with offsets. Those are fixed. These of its findings are not:
+  a contradicted offset counts again after a restart, or when a member leaves and returns; a chain whose relay is over 5 s late is never used; readings that go back by under epsilon do not add up;
   a change of delay can pass for the undoing of a step; and a good unmeasured clock stays in doubt, after an overlapping restart or steps that undo drift, if its path has become slower for good.
 - Events that were saved before a change of epsilon was asked for, and lie after its time, are read again only in the newest chunk. Older memos are final.
 - A chain's dispute lives in its predicate. A later predicate finds it again only at the receiver's last dragged event, and not if that has expired or was allowed by a wider epsilon.

@@ -248,6 +248,22 @@ func TestALeapThatIsOnlyRoughlyUndoneStaysInDoubt(t *testing.T) {
 	}
 }
 
+func TestRepeatingAnOffsetThatAStepContradictedAcquitsNothing(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		exact := offset(-1, 1)
+		r.send("a", 0, ch(1), exact)
+		r.send("b", 0, ch(7), exact)
+		r.send("a", 300, stepped(200), exact)
+		r.send("a", 400, ch(7), exact)
+		r.send("a", 500, ch(1), exact)
+		r.send("a", 400, stepped(-200), exact)
+		r.send("a", 450, exact)
+		r.beat(600, "a", "b")
+		r.finish()
+		r.expect("clash uncertain skew 0-400", "clash clear 400-600")
+	})
+}
+
 func TestAnOffsetCannotDateAnEventAfterItsArrival(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		slow := offset(-year*1000, -year*1000)

@@ -16,8 +16,8 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
 	}
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
-	// An offset that ignores a step of its own event says nothing new.
-	news := n.HasOffset && (!w.reports || w.offset != n.Offset || wasStale && !changed)
+	// The same offset says nothing new at a step, or after steps that it cannot hold on both sides of.
+	news := n.HasOffset && (!w.reports || w.offset != n.Offset || wasStale && !changed && !w.astray(epsilon))
 	// Nor can one acquit a clock if it has the event happen after its arrival.
 	if news && (!w.astray(epsilon) || p.Time-n.Offset.Hi <= w.arrivals.ceiling(arrived, epsilon)) {
 		w.reports, w.offset, w.stale, w.unvouched, changed = true, n.Offset, false, 0, true
@@ -51,9 +51,10 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	}
 	gap, ahead := clampOffset(p.Time-w.high)-clampOffset(reported), w.stepped > epsilon
 	if back := gap < -epsilon; back || reported < -epsilon {
+		unmeasured := !w.knows || w.reports && !w.anchor.Measured()
 		switch ceiling := w.arrivals.ceiling(arrived, epsilon); {
 		case ahead && (back || w.guessed) && arrived != 0 && p.Time <= ceiling,
-			!ahead && !w.knows && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
+			!ahead && unmeasured && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
 			// It undoes a leap whose size was never known.
 			w.forgetSteps()
 			if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && ahead && !w.knows {
