@@ -40,7 +40,7 @@ type peer struct {
 	address string
 	link    *transport.Link
 	stop    context.CancelFunc
-	// failed is when a call to it last failed, in arrival.Now time.
+	// failed is when a call to it last failed, in socktime.Now time.
 	failed atomic.Int64
 }
 

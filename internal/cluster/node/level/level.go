@@ -8,7 +8,7 @@
 // shard's nodes tell one another how far behind they are, and the one that is
 // furthest behind gets most of the log.
 //
-// A Queue has no goroutines and reads no clock. Times are instants of arrival.Now.
+// A Queue has no goroutines and reads no clock. Times are instants of socktime.Now.
 package level
 
 import (
