@@ -10,10 +10,6 @@ import (
 	"sync/atomic"
 )
 
-// patience is how often a worker looks for news before it gives up its core. That
-// takes some tens of microseconds.
-const patience = 100_000
-
 // working counts the workers of all crews that hold a core. A node has a pool for each
 // shard, and one that finds the cores taken does without help.
 var working atomic.Int64

@@ -57,12 +57,14 @@ func fallBehind(t *testing.T, length int64, from ...int) (moved []int) {
 }
 
 func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {
+	t.Parallel()
 	if moved := fallBehind(t, 30_000*ms, 29_000, 20_500, 20_501, 28_000); !slices.Equal(moved, []int{1, 2}) {
 		t.Fatalf("pairs %v went on first", moved)
 	}
 }
 
 func TestAPairThatIsFarBehindHoldsUpNoneThatIsNot(t *testing.T) {
+	t.Parallel()
 	if moved := fallBehind(t, 60_000*ms, 100, 8000, 40_000); !slices.Equal(moved, []int{0, 2}) {
 		t.Fatalf("pairs %v went on first", moved)
 	}
@@ -127,6 +129,7 @@ func violationsOf(r *rig) []string {
 // A node that is short of cores must slow its senders. It does so by judging, before it
 // takes more frames, all that the frames so far have paid for.
 func TestFramesAreJudgedBeforeMoreAreTaken(t *testing.T) {
+	t.Parallel()
 	f := field{graph: topology.Hexagonal(25), channels: 64, flush: 10 * ms}
 	batches, _ := f.frames(4000 * ms)
 	for _, changes := range []int64{0, 20} {
@@ -147,6 +150,7 @@ func TestFramesAreJudgedBeforeMoreAreTaken(t *testing.T) {
 }
 
 func TestACostlyRuleDelaysOnlyItselfAndIsNamed(t *testing.T) {
+	t.Parallel()
 	f := field{graph: topology.Ring(40), channels: 400, flush: 10 * ms, rate: func(int) float64 { return 100 }}
 	batches, _ := f.frames(2500 * ms)
 	const costly = "  - {name: costly, over: pairs, processes: ['tower-*'], when: 'size(string(a.ch)) > 0 && string(a.ch).startsWith(string(b.ch))'}\n"

@@ -32,6 +32,7 @@ func straggle(batches [][]event.Frame) (late [][]event.Frame) {
 }
 
 func TestAnyNumberOfCoresGivesTheSameVerdictsAndState(t *testing.T) {
+	t.Parallel()
 	grid := topology.Hexagonal(64)
 	for name, f := range map[string]field{
 		"tight": {graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch >= 6"},

@@ -167,6 +167,7 @@ func TestOffsetsDoNotOutweighTheMessageThatHandsOver(t *testing.T) {
 }
 
 func TestSkewThatAChainOfMessagesShowedLastsUntilALaterOneTheSameWay(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ relay, receipt int64 }{
 		"the receiver is slow": {301, 237},
 		"the sender is fast":   {236, 237},
@@ -230,6 +231,7 @@ func TestSkewThatAChainShowedHoldsForANewRule(t *testing.T) {
 }
 
 func TestSkewThatAWideEpsilonAllowedCountsUnderANarrowerOne(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		play func(r *rig)
 		want string

@@ -96,6 +96,7 @@ func TestANarrowerEpsilonProvesNothingOfStatesThatEndedBeforeIt(t *testing.T) {
 }
 
 func TestAReportedStepOfAnUnmeasuredClockLastsUntilItIsUndone(t *testing.T) {
+	t.Parallel()
 	for _, by := range []int64{2000, 20} {
 		forBoth(t, func(r *rig) {
 			r.send("a", 0, ch(1))
@@ -188,6 +189,7 @@ func TestAClockThatCreepsAheadOfItsArrivalIsInDoubtUntilItIsRight(t *testing.T) 
 }
 
 func TestClocksFarAheadOfTheirArrivalDateNothingWhateverTheyClaim(t *testing.T) {
+	t.Parallel()
 	for _, claims := range []func(at int64) func(*event.Event){
 		func(int64) func(*event.Event) { return func(*event.Event) {} },
 		func(int64) func(*event.Event) { return offset(-1, 1) },
@@ -364,6 +366,7 @@ func TestAnOffsetThatAMeasurementContradictsProvesNothing(t *testing.T) {
 }
 
 func TestABadClockStaysBadUntilItIsMeasuredGood(t *testing.T) {
+	t.Parallel()
 	unmeasured := func(*event.Event) {}
 	for name, poor := range map[string][2]func(*event.Event){
 		"both turn coarse":         {measured(0, 44_000), measured(-50, 40_000)},
@@ -422,6 +425,7 @@ func TestDoubtEndsAtOnceWhenAClockIsSetRight(t *testing.T) {
 }
 
 func TestOnASlowNetworkMeasurementsAsGoodAsBeforeEndDoubt(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ fast, away, back int64 }{
 		"it drifts and is stepped back":    {fast: 100, back: -100},
 		"it freezes and is stepped on":     {fast: -100, back: 100},
@@ -491,6 +495,7 @@ func TestALeapThatIsUndoneUnseenEndsOnceFramesArePunctual(t *testing.T) {
 }
 
 func TestLateTracesAndAWrongNodeAreNotSkew(t *testing.T) {
+	t.Parallel()
 	const hours = 8 * 3_600_000
 	for name, arrival := range map[string]func(at int64) int64{
 		"an old trace, all at once":      func(int64) int64 { return 100 * day },

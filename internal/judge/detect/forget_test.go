@@ -137,6 +137,7 @@ func crowdOut(r *rig, at int64) {
 }
 
 func TestAProcessThatIsLongForgottenIsKnownByItsTime(t *testing.T) {
+	t.Parallel()
 	for _, copied := range []bool{false, true} {
 		r := newRig(t, anyPairs)
 		r.config.Copied = func(string) bool { return copied }
@@ -166,6 +167,7 @@ func TestAProcessThatIsLongForgottenIsKnownByItsTime(t *testing.T) {
 
 // Forgetting renumbers the processes that stay, which a large group's registry goes by.
 func TestForgettingChangesNoVerdictOfTheOthers(t *testing.T) {
+	t.Parallel()
 	play := func(forgets bool) (verdicts []*verdict.Verdict, forgotten int) {
 		r := newRig(t, anyPairs)
 		const present = 24

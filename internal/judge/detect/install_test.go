@@ -59,6 +59,7 @@ func TestPatternsPickUpNewProcesses(t *testing.T) {
 }
 
 func TestIdlePredicatesOfALargeGroupWakeAtOnceForAChange(t *testing.T) {
+	t.Parallel()
 	names := []string{"a", "b"}
 	for i := range 210 {
 		names = append(names, fmt.Sprint("absent-", i))
@@ -74,6 +75,7 @@ func TestIdlePredicatesOfALargeGroupWakeAtOnceForAChange(t *testing.T) {
 }
 
 func TestWideRuleOverThousandsTestsFewPairs(t *testing.T) {
+	t.Parallel()
 	for name, bounds := range map[string]func(*event.Event){"measured": measured(-50, 50), "declared": func(*event.Event) {}} {
 		t.Run(name, func(t *testing.T) {
 			names := make([]string, 5000)
@@ -105,6 +107,7 @@ func TestWideRuleOverThousandsTestsFewPairs(t *testing.T) {
 }
 
 func TestPatternCannotOverfillAPairsRule(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [v*], when: a.ch == b.ch}]}")
 	r.config.Owns = func(string, []string) bool { return false }
 	r.Detector = detect.New(r.config)
@@ -134,6 +137,7 @@ func TestChangeReplacesOneThatHasYetToApply(t *testing.T) {
 }
 
 func TestChangeThatHasYetToApplyHoldsNothingBack(t *testing.T) {
+	t.Parallel()
 	const both = clash + "  - {name: every, over: all, processes: [a, b], when: p.ch == 1}\n"
 	r := started(t, both)
 	r.apply(strings.Replace(both, "5ms", "2ms", 1), 100_000)

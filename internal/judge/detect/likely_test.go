@@ -28,6 +28,7 @@ func reports(lo, hi int64) func(*event.Event) {
 
 // By their readings, a holds a channel from 10 to 20 ms, and b from 21 to 30.
 func TestAViolationCarriesItsEstimatedOverlap(t *testing.T) {
+	t.Parallel()
 	nothing := func(*event.Event) {}
 	for name, c := range map[string]struct {
 		a, b func(*event.Event)
@@ -86,6 +87,7 @@ func estimateAll(batches [][]event.Frame, right bool) {
 }
 
 func TestEstimatesChangeNoVerdict(t *testing.T) {
+	t.Parallel()
 	f := field{graph: topology.Hexagonal(16), channels: 16, talk: 0.3, slack: ms, flush: 10 * ms, wide: "p.ch >= 2"}
 	batches, _ := f.frames(200 * ms)
 	var transcripts, overlaps []string
@@ -107,6 +109,7 @@ func TestEstimatesChangeNoVerdict(t *testing.T) {
 
 // The towers' alarms pass the rate of a storm, and their likely ones do not.
 func TestUnlikelyViolationsFoldFirstAndHideNoOther(t *testing.T) {
+	t.Parallel()
 	f := field{graph: topology.Hexagonal(49), channels: 8, slack: 2 * ms, flush: 10 * ms}
 	batches, _ := f.frames(600 * ms)
 	estimateAll(batches, true)
@@ -124,6 +127,7 @@ func TestUnlikelyViolationsFoldFirstAndHideNoOther(t *testing.T) {
 }
 
 func TestAFoldOfUnlikelyViolationsSpansUpToASecond(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, clash)
 	// The towers take one channel by turns, with a gap between, in steps of 25 µs.
 	const step, perFrame = 25_000, 100

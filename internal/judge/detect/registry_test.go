@@ -304,6 +304,7 @@ func TestARegistryChangesNoVerdict(t *testing.T) {
 
 // Each change leaves p00's pairs a parked successor under the same rule.
 func TestWithdrawnChangesLeaveTheRunningPairsListed(t *testing.T) {
+	t.Parallel()
 	log := groupLog(1, "measured", "none")
 	for i := range 4 {
 		log[50+i].change = &change{first: (i + 1) % 2, epsilon: 5, from: t0 + int64(10+i)*1000*ms}
@@ -336,6 +337,7 @@ func TestAFailedReadWhileAPairTakesOverIsAnError(t *testing.T) {
 }
 
 func TestALateGuestMeetsAnIntervalThatBeganAfterAllThatWasDropped(t *testing.T) {
+	t.Parallel()
 	var names []string
 	for i := range 17 {
 		names = append(names, fmt.Sprint("p", i))

@@ -52,6 +52,7 @@ func crowdRules(towers int, when string) string {
 }
 
 func TestACrowdsWitnessesSurviveTheSieve(t *testing.T) {
+	t.Parallel()
 	const towers = 81
 	batches, _ := field{graph: topology.Hexagonal(towers), channels: 16, flush: 10 * ms}.frames(1500 * ms)
 	r := newRig(t, crowdRules(towers, "p.ch != 0"))
@@ -119,6 +120,7 @@ func (r *rig) catchUp(history *countedHistory) (most int) {
 }
 
 func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
+	t.Parallel()
 	r, history := pausedCrowd(t, field{graph: topology.Hexagonal(81), channels: 2, flush: 10 * ms}, 3000*ms)
 	r.settle()
 	r.finish()
@@ -128,6 +130,7 @@ func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
 }
 
 func TestACrowdThatCatchesUpReadsFewerChunksInAStepThanItHasMembers(t *testing.T) {
+	t.Parallel()
 	const towers = 600
 	r, history := pausedCrowd(t, field{graph: topology.Hexagonal(towers), channels: 64, flush: 10 * ms}, 1500*ms)
 	if most := r.catchUp(history); most >= towers || history.reads < towers {

@@ -41,6 +41,7 @@ func meetAll(t *testing.T, g *registry, r *rule, s *stay, class []stay) int {
 
 // Guests arrive in frames of up to 1.5 s, as at an overloaded node, and some have ended.
 func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
+	t.Parallel()
 	const guests, ended, classes, ms = 150, 30, 30_000, int64(time.Millisecond)
 	random, r, g := rand.New(rand.NewPCG(1, 2)), &rule{terms: terms{epsilon: 5 * ms}}, newRegistry()
 	for i := range guests + ended {

@@ -116,6 +116,7 @@ func TestOlderRulesAreNotKeptForEver(t *testing.T) {
 
 // The changes are all made before any event, so when each takes effect is the same in both logs.
 func TestWhenAProcessArrivesChangesNoVerdictAcrossChangesOfRules(t *testing.T) {
+	t.Parallel()
 	for seed := range 3 * *groupSeeds {
 		form, rng := []string{"pairs", "pattern", "neighbours"}[seed%3], rand.New(rand.NewPCG(seed, 1))
 		prompt := groupLog(seed, "measured", "none")
@@ -156,5 +157,6 @@ func violationsByPair(r *rig) map[string]bool {
 // A pair begins as soon as both its processes have passed the start of its rule, even
 // if it cannot decide anything yet.
 func TestAChangeIsNotPutOffByAPairThatHasDecidedNothing(t *testing.T) {
+	t.Parallel()
 	compareForms(t, groupLog(313, "reported", "changes"), "pairs", "a.ch - b.ch < 2 && b.ch - a.ch < 2")
 }

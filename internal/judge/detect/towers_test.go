@@ -179,6 +179,7 @@ func (r *rig) play(batches [][]event.Frame) {
 }
 
 func TestStormFoldsOnlyAboveItsRateAndHidesNothing(t *testing.T) {
+	t.Parallel()
 	f := field{graph: topology.Hexagonal(49), channels: 1, flush: 10 * ms}
 	batches, _ := f.frames(600 * ms)
 	folding, plain := newRig(t, f.rules()), newRig(t, f.rules()+"fold: false\n")
@@ -274,6 +275,7 @@ func TestDistanceRuleFindsWhatItsUnindexedFormFinds(t *testing.T) {
 }
 
 func TestTurnsAndRegistriesFindWhatPromptPairsFind(t *testing.T) {
+	t.Parallel()
 	const towers = 140
 	f := field{graph: topology.Ring(towers), channels: 2000, flush: 5 * ms, rate: func(int) float64 { return 400 }}
 	batches, _ := f.frames(700 * ms)
@@ -318,6 +320,7 @@ func TestTurnsAndRegistriesFindWhatPromptPairsFind(t *testing.T) {
 }
 
 func TestABusyCrowdWithCoarseClocksIsAStorm(t *testing.T) {
+	t.Parallel()
 	f := field{graph: topology.Hexagonal(100), channels: 64, slack: 4 * ms, flush: 10 * ms, wide: "p.ch >= 8"}
 	batches, _ := f.frames(200 * ms)
 	r := newRig(t, f.rules())

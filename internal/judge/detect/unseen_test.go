@@ -36,6 +36,7 @@ func TestAProcessThatWasGivenUpOnUnseenIsJudgedFromItsBeginning(t *testing.T) {
 }
 
 func TestAnUnseenProcessHoldsNoHistoryAndWhatExpiredIsAGap(t *testing.T) {
+	t.Parallel()
 	forBoth(t, func(r *rig) {
 		unseen(r, 20_000)
 		r.send("a", 20_100, ch(7))

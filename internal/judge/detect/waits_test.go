@@ -118,6 +118,7 @@ func TestRefusedFramesChangeNothing(t *testing.T) {
 }
 
 func TestExpiryKeepsWhatPredicatesNeed(t *testing.T) {
+	t.Parallel()
 	r := started(t, clash)
 	for at := int64(10); at <= 2000; at += 10 {
 		r.beat(at, "a", "b")

@@ -123,6 +123,7 @@ func (u *unruly) frame(m *member, measured bool) *event.Frame {
 
 // A committed entry that panics, or never finishes, would stop every replica for good.
 func TestExtremeInputNeitherStopsNorPartsReplicas(t *testing.T) {
+	t.Parallel()
 	// In this one, a step back was taken to undo a leap only when its chunk was read again.
 	const onceFailed = 370
 	for seed := range max(uint64(*extremeSeeds), onceFailed+1) {

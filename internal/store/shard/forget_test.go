@@ -34,6 +34,7 @@ func (m *member) violationsEver() (n uint64) {
 }
 
 func TestNamesThatLeftCostNothingOnceTheirHistoryExpires(t *testing.T) {
+	t.Parallel()
 	for name, limits := range map[string]entry.Tick{"retain": {Retain: time.Second}, "disk": {Disk: 64 << 10}} {
 		t.Run(name, func(t *testing.T) {
 			steady, flaky := newMember(t), newMember(t)

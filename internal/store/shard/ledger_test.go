@@ -106,6 +106,7 @@ func sloppyEntry(rng *rand.Rand, processes []sloppy, ahead *member) []byte {
 }
 
 func TestAFrameThatTheLedgerIsCertainOfIsSaved(t *testing.T) {
+	t.Parallel()
 	saved, certain := 0, 0
 	for seed := range uint64(40) {
 		rng, ahead, behind := rand.New(rand.NewPCG(seed, 1)), newMember(t), newMember(t)

@@ -56,6 +56,7 @@ func (m *member) violations() map[string]bool {
 }
 
 func TestRestartsLeaveNoTrace(t *testing.T) {
+	t.Parallel()
 	steady, flaky := newMember(t), newMember(t)
 	n := newNetwork(topology.Ring(5), 16, steady, flaky)
 	n.limits = entry.Tick{Disk: 1 << 20}
@@ -87,6 +88,7 @@ func TestRestartsLeaveNoTrace(t *testing.T) {
 }
 
 func TestAPausedProcessIsJudgedFromHistory(t *testing.T) {
+	t.Parallel()
 	var found [2]map[string]bool
 	for i, pause := range []bool{false, true} {
 		m := newMember(t)
@@ -108,6 +110,7 @@ func TestAPausedProcessIsJudgedFromHistory(t *testing.T) {
 }
 
 func TestIdleProcessesDoNotHoldBackExpiry(t *testing.T) {
+	t.Parallel()
 	const visitors = 200
 	for name, limits := range map[string]entry.Tick{"disk": {Disk: 1 << 20}, "retain": {Retain: 3 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
@@ -199,6 +202,7 @@ func TestASilentProcessIsSealedBeforeAnyoneIsRefused(t *testing.T) {
 }
 
 func TestASilentProcessWithASlowNeighbourIsSealedToo(t *testing.T) {
+	t.Parallel()
 	m := newMember(t)
 	n := newNetwork(topology.FromEdges([][2]string{{"busy", "eager"}, {"silent", "slow"}}), 16, m)
 	n.limits.Disk = 1 << 20
@@ -332,6 +336,7 @@ func TestReadersRunBesideExpiryAndRestarts(t *testing.T) {
 }
 
 func TestExtraStepsShortenABacklogAndChangeNoViolation(t *testing.T) {
+	t.Parallel()
 	catchUp := func(extra entry.Steps) (entries int, violations map[string]bool) {
 		m := newMember(t)
 		// Its events pay for less work than the pairs of its many neighbours need.

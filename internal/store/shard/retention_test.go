@@ -109,6 +109,7 @@ func TestAFullShardStopsWaitingForARelayThatItHasSealed(t *testing.T) {
 }
 
 func TestAFullShardClearsWhenItWaitsForNobody(t *testing.T) {
+	t.Parallel()
 	t.Run("a burst ends a stream", func(t *testing.T) {
 		m := newMember(t)
 		n := newNetwork(topology.FromEdges([][2]string{{"a", "b"}, {"busy", "eager"}}), 16, m)
