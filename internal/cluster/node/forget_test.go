@@ -71,13 +71,21 @@ func TestNamesAreForgottenInEveryShardAndMayRestart(t *testing.T) {
 	startAll([]*member{m})
 	for incarnation := 1; incarnation <= 2; incarnation++ {
 		m.send(life(incarnation))
-		if verdicts, _ := m.verdicts(client.Query{}); len(violations(verdicts)) != pods*(pods-1)/2 {
-			t.Fatalf("incarnation %d gave %+v", incarnation, verdicts)
+		verdicts, _ := m.verdicts(client.Query{})
+		for _, v := range verdicts {
+			if len(v.Intervals) > 0 && v.Intervals[0].Incarnation != uint64(incarnation) {
+				t.Fatalf("incarnation %d gave %+v", incarnation, v)
+			}
 		}
 		await.Until(t, "the names to be forgotten", func() bool {
 			s, err := m.Status(t.Context(), 1)
 			return err == nil && s.Counts.Processes == 0 && s.Counts.Events == uint64(2*pods*incarnation)
 		})
+		// One shard's verdicts may expire while a read waits for another's, so they are counted as published.
+		all, proven := m.metric(`skewmon_verdicts_total{certainty="p`), m.metric(`skewmon_verdicts_total{certainty="proven"`)
+		if want := float64(incarnation * pods * (pods - 1) / 2); all != want || proven != want {
+			t.Fatalf("%d lives gave %v violations, of which %v are proven", incarnation, all, proven)
+		}
 		err := m.settle(m.sending(life(incarnation)))
 		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeSealed || !strings.Contains(refusal.Message, "start one higher") {
 			t.Errorf("a resend gave %v", err)
