@@ -17,7 +17,7 @@ const noPeer = Peer(math.MaxUint32)
 
 // PeerOf finds the incarnation of another chunk among this one's senders.
 func (c *Chunk) PeerOf(from *Chunk) Peer {
-	for i := range slices.Backward(c.senders) {
+	for i := len(c.senders) - 1; i >= 0; i-- { //nolint:modernize // slices.Backward would copy the atomics, which other hands set.
 		if c.sender(event.Link{Peer: uint32(i)}) == from.track && c.table.Peers[i].Incarnation == from.incarnation {
 			return Peer(i)
 		}
