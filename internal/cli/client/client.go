@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
@@ -128,6 +130,7 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	if id := c.cluster.ID(); id != 0 {
 		request.Header.Set(api.ClusterHeader, id.String())
 	}
+	request.Header.Set("Accept-Encoding", api.Compression)
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", node, errors.Unwrap(err))
@@ -137,7 +140,7 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 		return nil, strangerError{node, api.Errorf(api.CodeWrongCluster, "%v", err)}
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return decompress(response)
 	}
 	defer response.Body.Close()
 	refusal := new(api.Error)
@@ -151,6 +154,18 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 		return nil, strangerError{node, refusal}
 	}
 	return nil, refusal
+}
+
+func decompress(response *http.Response) (io.ReadCloser, error) {
+	if response.Header.Get("Content-Encoding") != api.Compression {
+		return response.Body, nil
+	}
+	// With a concurrency of 1 it starts no goroutine, and needs no closing.
+	text, err := zstd.NewReader(response.Body, zstd.WithDecoderConcurrency(1))
+	return struct {
+		io.Reader
+		io.Closer
+	}{text, response.Body}, err
 }
 
 // Final reports whether err is a refusal that no node and no retry will change.

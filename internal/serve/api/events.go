@@ -200,7 +200,7 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
-	return s.stream(w, func(out *lineStream) error {
+	return s.stream(w, r, func(out *lineStream) error {
 		if err := s.awaitReadable(r.Context()); err != nil {
 			return err
 		}

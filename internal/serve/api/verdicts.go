@@ -43,7 +43,7 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(q.err, err); err != nil {
 		return err
 	}
-	return s.stream(w, func(out *lineStream) error {
+	return s.stream(w, r, func(out *lineStream) error {
 		if err := f.admit(r.Context(), q.Get("after")); err != nil {
 			return err
 		}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -44,6 +46,31 @@ func TestFilters(t *testing.T) {
 		if got != want {
 			t.Errorf("%q gave verdicts %q, want %q", query, got, want)
 		}
+	}
+}
+
+func TestOnlyReadersWhoAskForZstdAloneGetIt(t *testing.T) {
+	backend := new(apitest.Backend)
+	for i := range 1000 {
+		backend.Publish(apitest.Violation("r", "a", "b", int64(i), true))
+	}
+	read := func(accepted string) *httptest.ResponseRecorder {
+		request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://127.0.0.1/v1/verdicts", nil), httptest.NewRecorder()
+		request.Header.Set("Accept-Encoding", accepted)
+		api.New(backend, api.Options{}).ServeHTTP(answer, request)
+		return answer
+	}
+	plain, packed := read("gzip, zstd"), read("zstd")
+	if lines := strings.Count(plain.Body.String(), "\n"); lines != 1000 || plain.Header().Get("Content-Encoding") != "" {
+		t.Fatalf("a reader that lists several encodings got %d lines, with %v", lines, plain.Header())
+	}
+	if packed.Header().Get("Content-Encoding") != "zstd" || packed.Body.Len() > plain.Body.Len()/5 {
+		t.Fatalf("%d bytes became %d, with %v", plain.Body.Len(), packed.Body.Len(), packed.Header())
+	}
+	decoder, _ := zstd.NewReader(packed.Body)
+	defer decoder.Close()
+	if text, err := io.ReadAll(decoder); err != nil || string(text) != plain.Body.String() {
+		t.Errorf("the compressed answer differs from the plain one: %v", err)
 	}
 }
 
