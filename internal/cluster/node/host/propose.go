@@ -18,6 +18,9 @@ const (
 	// not used counts for up to batchCredit, so that a burst's stragglers need not wait.
 	BatchEvery  = time.Millisecond
 	batchCredit = 2 * BatchEvery
+	// A judge that lags gets fewer entries, of up to longestBatch. It does less for each event
+	// when neighbours' frames come together, since no search must wait and be made again.
+	longestBatch = 40 * time.Millisecond
 	// stepEvery is the longest that the outbox goes without a step.
 	stepEvery = 25 * time.Millisecond
 	// tickEvery is how often the leader advances log time.
@@ -54,7 +57,7 @@ func (g *Group) propose(ctx context.Context) {
 		g.tick(now)
 		g.noteReadiness()
 		if batched {
-			next = max(next, now-batchCredit) + BatchEvery
+			next = max(next, now-batchCredit) + min(max(2*g.JudgeLag(), BatchEvery), longestBatch)
 			time.Sleep(next - g.now())
 		}
 	}
