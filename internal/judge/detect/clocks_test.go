@@ -358,6 +358,29 @@ func TestASteppedClockStaysBadWhileItsPartnerIsCoarse(t *testing.T) {
 	})
 }
 
+// The ranges, as on a starved machine, would allow the clocks to be within epsilon. They do not show it.
+func TestAStepJustOverEpsilonStaysInDoubtWhileRangesAllowForIt(t *testing.T) {
+	for _, c := range []struct{ before, out, partner func(*event.Event) }{
+		{measured(-1200, 1200), measured(3900, 10_100), measured(-2400, 2600)},
+		{measured(-100, 100), measured(5000, 7100), measured(-100, 2400)},
+	} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1), c.before)
+			r.send("b", 0, ch(2), measured(-1200, 1200))
+			r.send("a", 100, c.before)
+			r.send("a", 207, c.out, stepped(7))
+			for at := int64(300); at <= 900; at += 50 {
+				r.send("a", at+7, c.out)
+				r.send("b", at, c.partner)
+			}
+			r.finish()
+			if lines := strings.Split(strings.TrimSpace(r.transcript()), "\n"); len(lines) != 2 || !strings.HasPrefix(lines[1], "clash uncertain skew 100-") {
+				t.Errorf("got %q", lines)
+			}
+		})
+	}
+}
+
 func TestClocksThatStepTogetherAreJudgedAgain(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		good, out := measured(-50, 50), measured(11_950, 12_050)

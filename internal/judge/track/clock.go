@@ -114,7 +114,19 @@ func (c *Clock) believed(epsilon int64) (high, low int64) {
 	if c.recalls {
 		high, low = max(high, c.known.Lo), min(low, c.known.Hi)
 	}
+	if c.Astray && c.sharp {
+		// Its step took away the benefit of the doubt.
+		high, low = max(high, c.place().Hi), min(low, c.place().Lo)
+	}
 	return high, low
+}
+
+// place returns the best range that is known for the clock less label time.
+func (c *Clock) place() event.Range {
+	if c.recalls {
+		return c.known
+	}
+	return c.Spread
 }
 
 // Middle returns the middle of a range that is coarse, but no wider than epsilon.
@@ -219,13 +231,15 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	}
 	r, shared := between(a, b, epsilon)
 	tells := narrow(r, epsilon) && !a.Carried && !b.Carried
+	// After a step, a range that still allows skew does not count by its middle.
+	settles := !a.Astray && !b.Astray || confirms(r, epsilon)
 	if tells && (shared || !aReports || !bReports) {
 		r.Lo, r.Hi = r.Mid(), r.Mid()
 	}
 	switch {
 	case beyond(r, epsilon):
 		return Skewed
-	case tells && shared:
+	case tells && shared && settles:
 		return Confirmed
 	case inDoubt(a, b, epsilon):
 		return Skewed
@@ -237,8 +251,11 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 
 // inDoubt reports whether two clocks must be taken as skewed until a measurement shows otherwise.
 func inDoubt(a, b *Clock, epsilon int64) bool {
-	if (a.Astray || b.Astray) && (!a.sharp || !b.sharp) {
-		return true
+	if a.Astray || b.Astray {
+		d := difference(a.place(), b.place())
+		if !a.sharp || !b.sharp || d.Hi > epsilon || d.Lo < -epsilon {
+			return true
+		}
 	}
 	if !a.recalls && !b.recalls && !a.Carried && !b.Carried {
 		return false
