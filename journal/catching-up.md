@@ -94,3 +94,10 @@ They take 10 to 18 s of a core on each node, and the load alone uses four fifths
 | The same by guessing that the relay stays away, and going back if it comes | The last 5 s are then always judged twice. |
 | Search forwards from the earlier event, or skip processes that never exchanged a stamp | Neither sees an unsaved relay, which may have heard anyone. |
 | Stop a walk at the first unsaved stamp | A pair that saved events already prove would wait. |
+
+## Misses in the first release
+
+| When | What happens | Seen |
+|---|---|---|
+| A relay near a hub is cut off for over 5 s while acknowledgements are lost | Nearly all pairs wait for it, and their backlog comes due at once. | 9.0 to 14.2 s at 480,000 changes a second, uneven, on 12 busy cores |
+| All nodes were down, or the load leaves little [spare capacity](../docs/failures.md#working-off-a-backlog) | Most verdicts are late. | 11.4 s at 30,000 on nine nodes that share 6 cores; 32 s at 600,000 on separate machines, after a clock stepped 8 h ahead; over 40 s at 1.2M on 14 cores |

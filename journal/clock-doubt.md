@@ -101,6 +101,15 @@ The first test of a pending epsilon passed without the fix, since an export fill
 The Python client's live test failed 1 run in 6 with six busy loops on its two cores. A fifth to a third of its frames were then 4 to 18 ms wide, and the rest under 3 ms. One such frame makes a span
 `declared`, and the run has only three clear spans, so the monitor was right. The test now asks for bounds that can confirm epsilon, not for a lucky span.
 
+## A step just over epsilon
+
+`TestCrashDuringSkewSpike` failed once on two starved cores: a tower that had stepped 7 ms, against an epsilon of 5, had true violations inside `clear` spans. Its schedule,
+three at a time beside four busy loops on two cores, broke a promise in 5 runs of 36, once with a false `proven`.
+
+The first guess was that a lopsided measurement had acquitted the clock. It had not. Two clocks count as *sharp* when each is known to within half of epsilon, so that clocks which step together
+are judged again. Such a pair was then called skewed only if its ranges *proved* skew, and 7 ms less two widths of 1.2 ms does not. The burden of proof was on the wrong side.
+After a step, the ranges must now rule skew out. The same schedule then held in 45 runs of 45, and all seven missed violations lay in `uncertain` spans when their events were checked again.
+
 ## Cost
 
 Timings on a shared machine varied by a factor of two, so these are shares of one profile: 600 towers with an `all` rule, `BenchmarkTowers/wide`.
@@ -121,3 +130,4 @@ Timings on a shared machine varied by a factor of two, so these are shares of on
 - Under a wide epsilon the SDK leaves the time out of stamps that a later, narrower one would call early.
 - While one clock drags the HLCs, pairs of unmeasured clocks read each receipt singly. That cost has not been measured.
 - Whether a third process's verdict used an offset that was later contradicted depends on the order of arrival.
+- After a step, an `all` rule counts that clock by its worst end, but the others still by their best. It can miss skew that exceeds epsilon by less than another member's range is wide, which is at most half of epsilon.
