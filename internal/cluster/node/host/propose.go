@@ -20,7 +20,7 @@ const (
 	batchCredit = 2 * BatchEvery
 	// A judge that lags gets fewer entries, of up to longestBatch. It does less for each event
 	// when neighbours' frames come together, since no search must wait and be made again.
-	longestBatch = 40 * time.Millisecond
+	longestBatch = 100 * time.Millisecond
 	// stepEvery is the longest that the outbox goes without a step.
 	stepEvery = 25 * time.Millisecond
 	// tickEvery is how often the leader advances log time.
