@@ -170,6 +170,7 @@ func (d *Detector) add(o *track.Offer) {
 
 func (d *Detector) noteSaved(o *track.Offer) {
 	d.checkOffsets(o.Track)
+	d.store.FollowChains(o)
 	d.welcome(o)
 	d.noteMembership(o)
 	d.pay(o)

@@ -123,9 +123,7 @@ func (p *pair) recall(c *cursor) {
 				p.setDispute(s, d)
 			}
 		})
-		if e := t.LastDragged(p.next[s]); e.OK() {
-			p.takeHearsay(c, s, e, e.Hearsay(hearsaySince(e, p.dispute(s), p.rule.epsilon)))
-		}
+		p.suspect(s, c.prev[s])
 		if c.prev[s].OK() {
 			p.hear(c, s)
 		}
@@ -142,6 +140,7 @@ func (p *pair) hear(c *cursor, s int) {
 // followDispute returns what is left of a dispute with a sender, or newly begun, after the
 // receiver's event e. last is the sender's last event by then.
 func followDispute(d track.Dispute, e track.At, sender *track.Track, last track.At, epsilon int64) track.Dispute {
+	d = d.Review(e, epsilon)
 	if d.Open() && d.SettledBy(e, last, epsilon) {
 		d = track.Dispute{}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // A chain of messages that ends before it began shows skew between its two ends, as one
@@ -18,8 +19,7 @@ func hearsaySince(e track.At, d track.Dispute, epsilon int64) int64 {
 		since = e.Point().Time + epsilon + 1
 	}
 	if d.Relayed() {
-		// Later readings of the sender are greater, or recent if its clock was set right since.
-		since = min(since, d.Sent.HLC.L, e.Point().Time-longestSpan)
+		since = min(since, d.AnswersSince(e))
 	}
 	return since
 }
@@ -37,18 +37,44 @@ func (h *hand) gatherHearsay(e track.At, since int64) (y track.Hearsay, wait *re
 	return y, nil
 }
 
+// awaitUnheard returns a wait, if chains that ended before a position lack a relay that is not yet overdue.
+func (h *hand) awaitUnheard(t *track.Track, pos uint64, epsilon int64) *relayWait {
+	missing, from, ok := t.Unheard(pos, epsilon)
+	if deadline := t.SavedAt(from) + relayPatience; ok && h.now < deadline {
+		return &relayWait{stamp: missing, deadline: deadline}
+	}
+	return nil
+}
+
 // hearRelayed takes in what has reached side s's next event through others. It reports
 // false if the pair must wait.
 func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
+	for side := 0; side < 2 && !p.recalled; side++ {
+		wait := h.awaitUnheard(p.track[side], p.next[side], p.rule.epsilon)
+		if e, beside := c.prev[side], cmp.Or(c.prev[1-side], c.next[1-side]); wait != nil && e.OK() && beside.OK() && track.Disputable(e, beside, p.rule.epsilon) {
+			p.relay, h.turn.relays = wait, true
+			return false
+		}
+	}
 	e, d, beside := c.next[s], p.dispute(s), cmp.Or(c.prev[1-s], c.next[1-s])
-	if !d.Relayed() && (d.Open() || !beside.OK() || e.Has(track.Bad) || track.Agree(e.Clock(), beside.Clock(), p.rule.epsilon) != track.Declared) {
+	if !d.Relayed() && (d.Open() || !beside.OK() || !track.Disputable(e, beside, p.rule.epsilon)) {
 		// It could add nothing to what is known.
 		return true
 	}
 	y, wait := h.gatherHearsay(e, hearsaySince(e, d, p.rule.epsilon))
 	p.takeHearsay(c, s, e, y)
+	if y.Pending && e.Has(track.Dragged) {
+		p.suspect(s, e)
+	}
 	p.relay, h.turn.relays = wait, wait != nil
 	return wait == nil
+}
+
+// suspect doubts the clocks if a chain that reached side s by e may have been early, and its relay is overdue.
+func (p *pair) suspect(s int, e track.At) {
+	if d := p.dispute(s); !d.Open() {
+		p.setDispute(s, track.Suspect(e, p.track[1-s], p.rule.epsilon))
+	}
 }
 
 func (p *pair) takeHearsay(c *cursor, s int, e track.At, y track.Hearsay) {
@@ -72,7 +98,44 @@ func (m *member) hearRelayed(h *hand, e track.At) *relayWait {
 	}
 	y, wait := h.gatherHearsay(e, since)
 	m.takeHearsay(e, y)
+	if y.Pending && e.Has(track.Dragged) {
+		m.suspect(e)
+	}
 	return wait
+}
+
+func (m *member) suspect(e track.At) {
+	for _, sender := range m.wide.members {
+		if sender != m {
+			m.ear.add(track.Suspect(e, sender.track, m.wide.rule.epsilon))
+		}
+	}
+}
+
+// overdueRelays yields the missing events on which predicates' doubts hinge.
+func (d *Detector) overdueRelays(yield func(event.Stamp)) {
+	if !d.store.AwaitsRelays() {
+		return
+	}
+	for p := range d.live {
+		want := func(t *track.Track, dispute track.Dispute) {
+			if missing, _, ok := t.Unheard(math.MaxUint64, p.rule.epsilon); ok && dispute.Suspected() {
+				yield(missing)
+			}
+		}
+		switch body := p.body.(type) {
+		case *pair:
+			for s := 0; s < 2 && body.disputes != nil; s++ {
+				want(body.track[s], body.disputes[s])
+			}
+		case *wide:
+			for _, m := range body.members {
+				for _, dispute := range m.ear.disputes {
+					want(m.track, dispute.Dispute)
+				}
+			}
+		}
+	}
 }
 
 func (m *member) takeHearsay(e track.At, y track.Hearsay) {

@@ -24,6 +24,7 @@ func (d *Detector) Wanted() (wanted []event.Stamp) {
 		}
 		p.relay.others = nil
 	}
+	d.overdueRelays(func(s event.Stamp) { want(&s) })
 	return wanted
 }
 

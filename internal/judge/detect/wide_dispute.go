@@ -25,6 +25,13 @@ type memberDispute struct {
 	hint uint64
 }
 
+// add takes up a dispute, unless it is none or there is one with the same sender.
+func (a *ear) add(d track.Dispute) {
+	if d.Open() && !slices.ContainsFunc(a.disputes, func(o memberDispute) bool { return o.Sent.Process == d.Sent.Process }) {
+		a.disputes = append(a.disputes, memberDispute{Dispute: d})
+	}
+}
+
 func (w *wide) memberNamed(process string) *member {
 	for _, m := range w.members {
 		if m.track.Name == process {
@@ -52,10 +59,11 @@ func (m *member) listen(h *hand, known int64) (int64, *relayWait) {
 	}
 	if !m.ear.begun && !t.Undisputed() {
 		m.ear.next = t.Seek(0, w.mute)
-		t.Disputes(m.ear.next, w.rule.epsilon, func(d track.Dispute) { m.ear.disputes = append(m.ear.disputes, memberDispute{Dispute: d}) })
-		if e := t.LastDragged(m.ear.next); e.OK() {
-			m.takeHearsay(e, e.Hearsay(hearsaySince(e, track.Dispute{}, w.rule.epsilon)))
+		if wait := h.awaitUnheard(t, m.ear.next, w.rule.epsilon); wait != nil {
+			return min(known, w.mute), wait
 		}
+		t.Disputes(m.ear.next, w.rule.epsilon, m.ear.add)
+		m.suspect(t.At(m.ear.next - 1))
 		if prev := t.At(m.ear.next - 1); prev.OK() {
 			m.hear(prev)
 		}

@@ -87,7 +87,8 @@ func (t *Track) visit(c *serial.Codec) {
 		t.checked = t.count
 		return
 	}
-	serial.Ints(c, &t.calm, &t.checked, &t.dragged)
+	serial.Ints(c, &t.calm, &t.checked)
+	t.visitChains(c)
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })
 	serial.Slice(c, &t.unchecked, func(u *unchecked) {

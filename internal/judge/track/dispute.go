@@ -20,6 +20,8 @@ type Dispute struct {
 	// one that was not early reached the event at that position.
 	relayed bool
 	ends    uint64
+	// suspected says that the chain lacks a relay's events. Sent is then the latest that it may have begun with.
+	suspected bool
 }
 
 // DisputeOf returns the dispute that e begins with one of its EarlyStamps.
@@ -92,7 +94,7 @@ func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
 
 // Visit saves or restores the dispute.
 func (d *Dispute) Visit(c *serial.Codec) {
-	if c.Bools(&d.Sent.Full, &d.relayed); d.Sent.Full {
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected); d.Sent.Full {
 		c.String(&d.Sent.Process)
 		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
 		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
@@ -126,7 +128,10 @@ func (t *Track) followFeuds(c *Chunk, from int) {
 			e.EarlyStamps(epsilon, func(s event.Stamp) { t.noteDispute(DisputeOf(e, s)) })
 		}
 		if e.Has(Dragged) {
-			t.calm, t.dragged = e.Pos()+1, e.Pos()+1
+			t.calm = e.Pos() + 1
+		}
+		if e.hlcAhead() {
+			t.ahead = e.Pos() + 1
 		}
 		t.noteLatent(e, epsilon)
 	}
@@ -187,10 +192,17 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 			yield(f.oldest)
 		}
 	}
+	for _, d := range slices.Backward(t.chains) {
+		if d.holds(pos, epsilon) {
+			yield(d)
+		}
+	}
 }
 
-// Undisputed reports whether Disputes and LastDragged have nothing to give.
-func (t *Track) Undisputed() bool { return t.calm == 0 && len(t.latent) == 0 }
+// Undisputed reports whether Disputes and Unheard have nothing to give.
+func (t *Track) Undisputed() bool {
+	return t.calm == 0 && len(t.latent)+len(t.chains)+len(t.unheard) == 0
+}
 
 // Calm reports whether no message has arrived early from a position on.
 func (t *Track) Calm(pos uint64) bool { return pos >= t.calm }

@@ -19,6 +19,7 @@ func (s *Store) Forget(forgotten func(*Track) bool) {
 			gone[t.Name], t.floor = true, t.count
 			delete(s.byName, t.Name)
 			t.expireUnchecked()
+			t.dropUnheard(func(unheard) bool { return true })
 			t.dropTail()
 		}
 	}
@@ -38,6 +39,8 @@ func (s *Store) Forget(forgotten func(*Track) bool) {
 		}
 		t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return gone[f.oldest.Sent.Process] })
 		t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool { return gone[d.Sent.Process] })
+		t.chains = slices.DeleteFunc(t.chains, func(d Dispute) bool { return gone[d.Sent.Process] })
+		t.dropUnheard(func(u unheard) bool { return gone[u.missing.Process] })
 		for c := range t.inMemory {
 			clear(c.senders)
 		}

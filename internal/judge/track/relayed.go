@@ -1,7 +1,9 @@
 package track
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -9,6 +11,9 @@ import (
 // hearsayReach is how many events and stamps are read to find what reached one event through
 // others. A fast clock drags the HLCs, which then say nothing of where to stop.
 const hearsayReach = 256
+
+// noSearch is a reading since which nothing can have been sent.
+const noSearch = int64(math.MaxInt64)
 
 // Hearsay is what reached an event through other processes.
 type Hearsay struct {
@@ -24,20 +29,33 @@ type Hearsay struct {
 // Hearsay follows e's messages back through their senders, for the stamps that those had
 // received. It leaves out the readings before a given one.
 func (e At) Hearsay(since int64) (y Hearsay) {
-	// Each relay is read backwards from the newest of its events that has reached e.
-	queue := y.follow(nil, e, e, since)
+	y.search(y.follow(nil, e, e.Track(), since), e.Track(), since)
+	return y
+}
+
+// hearsayThrough is Hearsay for a receipt that has expired, by the stamp of one of its relays.
+func (t *Track) hearsayThrough(s event.Stamp, since int64) (y Hearsay) {
+	if relay := t.store.Lookup(s.Process); relay != nil {
+		if pos, saved := relay.Position(s.Incarnation, s.Seq); saved && relay.At(pos).OK() {
+			y.search([]At{relay.At(pos)}, t, since)
+		}
+	}
+	return y
+}
+
+// search reads each relay backwards from the newest of its events that has reached the receiver.
+func (y *Hearsay) search(queue []At, receiver *Track, since int64) {
 	for i := 0; i < len(queue) && y.Steps < hearsayReach; i++ {
 		at := queue[i]
 		y.Steps++
 		for _, l := range at.Chunk.linksOf(at.Index) {
 			y.note(at.fullStamp(l), since)
 		}
-		queue = y.follow(queue, at, e, since)
+		queue = y.follow(queue, at, receiver, since)
 		if prev := at.Prev(); prev.OK() && at.Seq() > 1 {
 			queue = enqueue(queue, prev, since)
 		}
 	}
-	return y
 }
 
 func enqueue(queue []At, e At, since int64) []At {
@@ -48,21 +66,29 @@ func enqueue(queue []At, e At, since int64) []At {
 	return append(queue, e)
 }
 
-// follow queues the sendings of the messages that at received from others than end's process.
-func (y *Hearsay) follow(queue []At, at, end At, since int64) []At {
+// follow queues the sendings of the messages that at received from others than the receiver.
+func (y *Hearsay) follow(queue []At, at At, receiver *Track, since int64) []At {
 	for _, l := range at.Chunk.linksOf(at.Index) {
 		y.Steps++
 		s, sender := at.Chunk.table.Stamp(l), at.Chunk.sender(l)
-		if sender == end.Track() || s.Full && s.HLC.L < since {
+		if sender == receiver || s.Full && s.HLC.L < since {
 			continue
 		}
 		if sent := at.sending(l); sent.OK() {
 			queue = enqueue(queue, sent, since)
-		} else if !y.Pending && (sender == nil && !at.Track().store.finished || sender != nil && sender.Awaits(s)) {
+		} else if (!y.Pending || y.Missing.HLC.Less(s.HLC)) && receiver.store.awaits(s) {
 			y.Missing, y.Pending = s, true
 		}
 	}
 	return queue
+}
+
+// awaits reports whether the stamp names an event that can still be saved.
+func (s *Store) awaits(stamp event.Stamp) bool {
+	if t := s.byName[stamp.Process]; t != nil {
+		return t.Awaits(stamp)
+	}
+	return !s.finished
 }
 
 func (y *Hearsay) note(s event.Stamp, since int64) {
@@ -103,7 +129,7 @@ func (e At) fullStamp(l event.Link) event.Stamp {
 // sender is the other process's last event by then, if it has one.
 func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 	switch early := s.Time-e.Point().Time > epsilon; {
-	case d.Open() && (!d.relayed || !d.Before(s)):
+	case d.Open() && (!d.relayed || !d.Before(s) && (!d.suspected || !early)):
 	case early:
 		if next := DisputeOf(e, s); !next.SettledBy(e, sender, epsilon) {
 			d = next
@@ -118,10 +144,44 @@ func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 // Relayed reports whether the message came through other processes.
 func (d *Dispute) Relayed() bool { return d.relayed }
 
-// LastDragged returns the newest event that is Dragged, if it is before a position.
-func (t *Track) LastDragged(pos uint64) At {
-	if t.dragged > pos {
-		return At{}
+// AnswersSince returns the earliest reading of the sender that would end d if it had reached e.
+// Its later readings are greater, or recent if its clock was set right since.
+func (d *Dispute) AnswersSince(e At) int64 {
+	const recent = int64(time.Second)
+	return min(d.Sent.HLC.L, e.Point().Time-recent)
+}
+
+// Disputable reports whether a chain from beside's process to e could add to what is known of the two clocks.
+func Disputable(e, beside At, epsilon int64) bool {
+	return !e.Has(Bad) && Agree(e.Clock(), beside.Clock(), epsilon) == Declared
+}
+
+// Suspect returns the dispute that a chain from sender would be, if it had come to e's process, by e,
+// through a relay whose events are missing. It returns none if no such chain could be early.
+func Suspect(e At, sender *Track, epsilon int64) Dispute {
+	if !e.OK() {
+		return Dispute{}
 	}
-	return t.At(t.dragged - 1)
+	u := e.Track().firstUnheard(e.Pos()+1, epsilon)
+	if u == nil || u.missing.Process == sender.Name {
+		return Dispute{}
+	}
+	sent := sender.At(sender.LastBy(e.Label() + min(u.lead, event.MaxTime-e.Label())))
+	if !sent.OK() || !Disputable(e, sent, epsilon) {
+		return Dispute{}
+	}
+	stream := event.Stream{Process: sender.Name, Incarnation: sent.Chunk.incarnation}
+	stamp := event.Stamp{Stream: stream, Seq: sent.Seq(), Full: true, Time: sent.Point().Time, HLC: sent.Point().HLC}
+	return Dispute{Sent: stamp, received: e.Pos(), lead: u.lead, relayed: true, suspected: true}
+}
+
+// Suspected reports whether d waits for a relay's events.
+func (d *Dispute) Suspected() bool { return d.suspected }
+
+// Review returns d, or, if the relays that it waited for have come, what they showed by the receiver's event e.
+func (d Dispute) Review(e At, epsilon int64) Dispute {
+	if !d.suspected || e.Track().firstUnheard(e.Pos()+1, epsilon) != nil {
+		return d
+	}
+	return e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
 }

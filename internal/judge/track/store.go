@@ -24,6 +24,8 @@ type Store struct {
 	byID     []*Track
 	// awaited lists, by a sender's name, the tracks that have unchecked messages of it.
 	awaited map[string][]*Track
+	// relayed lists, by a relay's name, the tracks whose chains wait for it.
+	relayed map[string][]*Track
 	// resting lists the tracks whose newest chunks are to be dropped, oldest first.
 	resting  []resting
 	now      time.Duration

@@ -45,6 +45,7 @@ type Track struct {
 	arrivals []arrival
 	epsilons []epsilonFrom
 	doubts
+	chained
 }
 
 // run is a stretch of consecutive seqs of one incarnation.
@@ -265,6 +266,7 @@ func firstAfter(points []Point, label int64) int {
 func (t *Track) Expire(pos uint64) {
 	t.floor = max(t.floor, pos)
 	t.expireDoubts()
+	t.expireChains()
 	for len(t.runs) > 1 && t.runs[1].pos <= t.floor {
 		t.runs = t.runs[1:]
 	}

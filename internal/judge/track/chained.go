@@ -1,0 +1,276 @@
+package track
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// chained sums up what chains of messages have shown of a receiver's clock. A predicate follows the
+// chains that it sweeps. This is for those that it cannot: they ended before it began, under
+// another epsilon or in events that have expired, or their relays were saved after it had passed.
+type chained struct {
+	// chains holds, for each origin, its latest chain if that was early at all, and its disputes that have ended.
+	chains  []Dispute
+	unheard []unheard
+	// ahead is the position after the newest event that is hlcAhead, or 0.
+	ahead uint64
+	// debt is the steps of searches that new events have not yet paid for.
+	debt int
+}
+
+// unheard says that receipts wait for a relay's events, from a position on.
+type unheard struct {
+	missing event.Stamp
+	pos     uint64
+	// time is the reading there, and lead the most by which a chain through the relay may be early.
+	time, lead int64
+}
+
+const (
+	// A fast clock drags every HLC, and a search at each receipt would then slow saving.
+	stepsPerEvent = 4
+	mostDebt      = 64 * hearsayReach
+	// lateSteps is what one frame of a relay may cost each process that has waited for it.
+	lateSteps   = 256 * hearsayReach
+	mostUnheard = 64
+)
+
+// hlcAhead reports whether a message brought e an HLC ahead of its reading.
+func (e At) hlcAhead() bool {
+	return slices.ContainsFunc(e.Chunk.linksOf(e.Index), func(l event.Link) bool {
+		return l.Full > 0 && e.Chunk.table.Fulls[l.Full-1].HLC.L > e.Point().Time
+	})
+}
+
+// FollowChains follows the chains that end in a frame that was just saved, and those that waited for it.
+func (s *Store) FollowChains(o *Offer) {
+	t := o.Track
+	if o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
+		t.resumeChains()
+		t.debt = max(t.debt-stepsPerEvent*o.Frame.Count, 0)
+		for pos := o.Pos; pos < o.Pos+uint64(o.Frame.Count); pos++ {
+			t.debt += t.followChains(t.At(pos), mostDebt-t.debt)
+		}
+	}
+	if len(s.relayed) > 0 {
+		for _, receiver := range slices.Clone(s.relayed[t.Name]) {
+			receiver.resumeChains()
+		}
+	}
+}
+
+// followChains takes in one event, and returns the steps that it took. Where few are left
+// they go to chains that may be early, and not to those that may end a dispute.
+func (t *Track) followChains(e At, steps int) int {
+	if len(e.Chunk.linksOf(e.Index)) == 0 {
+		return 0
+	}
+	since := noSearch
+	if e.hlcAhead() {
+		since = e.Point().Time + 1
+	}
+	for _, d := range slices.Clone(t.chains) {
+		switch {
+		case d.ends != 0 || d.received >= e.Pos():
+		case d.answeredBy(e, e.Epsilon()):
+			t.endChain(d.Sent.Process, e.Pos(), e.Epsilon())
+		case steps > mostDebt/2:
+			since = min(since, d.AnswersSince(e))
+		}
+	}
+	if since == noSearch {
+		return 0
+	}
+	var y Hearsay
+	if steps > 0 {
+		y = e.Hearsay(since)
+	} else {
+		y.follow(nil, e, t, since)
+	}
+	t.noteHearsay(y, e.Pos(), e.Point().Time, e.Point().HLC.L-e.Point().Time)
+	return min(y.Steps, max(steps, 0))
+}
+
+// noteHearsay takes in what reached the event at a position, whose HLC was ahead of its reading by lead.
+func (t *Track) noteHearsay(y Hearsay, pos uint64, time, lead int64) {
+	for _, s := range y.Stamps {
+		if s.Process != t.Name {
+			t.noteChain(Dispute{Sent: s, received: pos, lead: s.Time - time, relayed: true})
+		}
+	}
+	if y.Pending && y.Missing.Full {
+		lead = min(lead, y.Missing.HLC.L-time)
+	}
+	if y.Pending {
+		t.awaitRelay(unheard{y.Missing, pos, time, lead})
+	}
+}
+
+// noteChain takes in a chain, early or not. Relays are saved in any order, so it may be an old one.
+func (t *Track) noteChain(d Dispute) {
+	epsilon, _ := t.epsilonAt(d.received)
+	for _, known := range t.chains {
+		switch {
+		case known.Sent.Process != d.Sent.Process:
+		case !known.Before(d.Sent) || d.received <= max(known.received, known.ends):
+			return
+		case known.ends == 0 && min(known.lead, d.lead) > epsilon:
+			return
+		}
+	}
+	t.endChain(d.Sent.Process, d.received, epsilon)
+	if d.lead > 0 && !t.explained(d, epsilon) {
+		t.chains = append(t.chains, d)
+	}
+}
+
+// explained reports whether the clocks' own evidence already says all that a chain does.
+func (t *Track) explained(d Dispute, epsilon int64) bool {
+	sender, received := t.store.Lookup(d.Sent.Process), t.At(d.received)
+	if sender == nil || !received.OK() {
+		return false
+	}
+	pos, saved := sender.Position(d.Sent.Incarnation, d.Sent.Seq)
+	return saved && sender.At(pos).OK() && !Disputable(received, sender.At(pos), epsilon)
+}
+
+// endChain ends an origin's open chain. One entry stands for all of its disputes that have ended.
+func (t *Track) endChain(origin string, pos uint64, epsilon int64) {
+	i := slices.IndexFunc(t.chains, func(d Dispute) bool { return d.Sent.Process == origin && d.ends == 0 })
+	if i < 0 {
+		return
+	}
+	first := slices.IndexFunc(t.chains, func(d Dispute) bool { return d.Sent.Process == origin })
+	disputed := t.chains[i].lead > epsilon
+	if disputed {
+		t.chains[first].ends = pos
+	}
+	if first != i || !disputed {
+		t.chains = slices.Delete(t.chains, i, i+1)
+	}
+}
+
+func (t *Track) awaitRelay(u unheard) {
+	u.missing = event.Stamp{Stream: u.missing.Stream, Seq: u.missing.Seq}
+	if i := t.unheardOf(u.missing.Process); i >= 0 {
+		known := &t.unheard[i]
+		lead := max(known.lead, u.lead)
+		if u.pos < known.pos {
+			*known = u
+		}
+		known.lead = lead
+		return
+	}
+	if len(t.unheard) == mostUnheard {
+		least := slices.MinFunc(t.unheard, func(a, b unheard) int { return cmp.Compare(a.lead, b.lead) })
+		t.dropUnheard(func(o unheard) bool { return o == least })
+	}
+	t.unheard = append(t.unheard, u)
+	t.store.listRelayed(u.missing.Process, t)
+}
+
+func (t *Track) unheardOf(relay string) int {
+	return slices.IndexFunc(t.unheard, func(u unheard) bool { return u.missing.Process == relay })
+}
+
+// listRelayed needs no order, since each receiver changes only itself.
+func (s *Store) listRelayed(relay string, receiver *Track) {
+	if s.relayed == nil {
+		s.relayed = map[string][]*Track{}
+	}
+	s.relayed[relay] = append(s.relayed[relay], receiver)
+}
+
+func (t *Track) dropUnheard(drop func(unheard) bool) {
+	t.unheard = slices.DeleteFunc(t.unheard, func(u unheard) bool {
+		if !drop(u) {
+			return false
+		}
+		relayed, relay := t.store.relayed, u.missing.Process
+		relayed[relay] = slices.DeleteFunc(relayed[relay], func(r *Track) bool { return r == t })
+		if len(relayed[relay]) == 0 {
+			delete(relayed, relay)
+		}
+		return true
+	})
+}
+
+// resumeChains goes back to the receipts whose relays have since been saved, or never can be.
+func (t *Track) resumeChains() {
+	for {
+		i := slices.IndexFunc(t.unheard, func(u unheard) bool { return !t.store.awaits(u.missing) })
+		if i < 0 {
+			return
+		}
+		u := t.unheard[i]
+		t.dropUnheard(func(o unheard) bool { return o == u })
+		if u.pos < t.floor {
+			t.noteHearsay(t.hearsayThrough(u.missing, u.time+1), u.pos, u.time, u.lead)
+		}
+		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && steps > 0; pos++ {
+			steps -= 1 + t.followChains(t.At(pos), steps)
+			if i := t.unheardOf(u.missing.Process); i >= 0 {
+				// The rest waits for more of the same relay.
+				t.unheard[i].lead = max(t.unheard[i].lead, u.lead)
+				break
+			}
+		}
+	}
+}
+
+// Unheard names the missing event of a relay through which a chain may have come early to
+// an event before a position, and gives the position of the first such event.
+func (t *Track) Unheard(pos uint64, epsilon int64) (missing event.Stamp, from uint64, ok bool) {
+	if u := t.firstUnheard(pos, epsilon); u != nil {
+		return u.missing, u.pos, true
+	}
+	return missing, 0, false
+}
+
+func (t *Track) firstUnheard(pos uint64, epsilon int64) *unheard {
+	for i := range t.unheard {
+		if u := &t.unheard[i]; u.pos < pos && u.lead > epsilon && t.store.awaits(u.missing) {
+			return u
+		}
+	}
+	return nil
+}
+
+// AwaitsRelays reports whether any chain is known to lack a relay's events.
+func (s *Store) AwaitsRelays() bool { return len(s.relayed) > 0 }
+
+// chainDispute returns the one that chains from an origin have left open before a position.
+func (t *Track) chainDispute(origin string, pos uint64, epsilon int64) Dispute {
+	for _, d := range slices.Backward(t.chains) {
+		if d.Sent.Process == origin && d.holds(pos, epsilon) {
+			return d
+		}
+	}
+	return Dispute{}
+}
+
+func (d *Dispute) holds(pos uint64, epsilon int64) bool {
+	return d.lead > epsilon && d.received < pos && (d.ends == 0 || d.ends >= pos)
+}
+
+func (t *Track) expireChains() {
+	t.chains = slices.DeleteFunc(t.chains, func(d Dispute) bool { return d.ends != 0 && d.ends < t.floor })
+	t.dropUnheard(func(u unheard) bool { return u.pos < t.floor && u.lead <= 0 })
+}
+
+func (t *Track) visitChains(c *serial.Codec) {
+	serial.Ints(c, &t.ahead)
+	serial.Ints(c, &t.debt)
+	serial.Slice(c, &t.chains, func(d *Dispute) { d.Visit(c) })
+	serial.Slice(c, &t.unheard, func(u *unheard) {
+		c.String(&u.missing.Process)
+		serial.Ints(c, &u.missing.Incarnation, &u.missing.Seq, &u.pos)
+		serial.Ints(c, &u.time, &u.lead)
+		if c.Reading() {
+			t.store.listRelayed(u.missing.Process, t)
+		}
+	})
+}
