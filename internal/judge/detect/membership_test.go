@@ -186,6 +186,24 @@ func TestASilentMemberLeavesItsPairsAndWhatItLaterSaysIsJudged(t *testing.T) {
 	r.story("[db-1 db-2] clash/via/db-1 proven 5000 db-1/1 db-2/1", "[db-1 db-2] clash uncertain gap 0-10000; clash clear 10000-12000; clash proven 12000 db-1/3 db-2/1")
 }
 
+func TestTheTimeJustAfterAnEndIsAGapThoughThePartnerLeavesInIt(t *testing.T) {
+	for _, leaves := range []int64{1011, 1200} {
+		r := newRig(t, strings.Replace(anyPairs, "['db-*']", "[a, 'db-*']", 1))
+		r.send("a", 0, ch(0))
+		r.send("db-1", 0, ch(1))
+		r.send("a", 1000, ends)
+		r.send("db-1", 1001, ch(2))
+		r.send("db-1", leaves, ends)
+		r.pass(12 * time.Second)
+		own := fmt.Sprint("[a db-1] clash clear 0-1000; clash uncertain gap 1000-", leaves)
+		r.story(own)
+		r.send("a", 1002, restarted, ch(2))
+		r.beat(6000, "a")
+		r.pass(7 * time.Second)
+		r.story("[a db-1] clash/via/a proven 1002 a/1 db-1/2", own)
+	}
+}
+
 func TestNothingIsClearWhileTwoProcessesHoldOneName(t *testing.T) {
 	r := started(t, clash)
 	r.beat(100, "a", "b")

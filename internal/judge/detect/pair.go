@@ -108,7 +108,7 @@ func (p *pair) run(h *hand) bool {
 // matching must come first. It reports false if the pair must wait.
 func (p *pair) step(h *hand, c *cursor) bool {
 	if p.ahead != nil {
-		p.comeBack(c)
+		p.comeBack(h, c)
 	}
 	s, ok := p.earlierSide(h, c)
 	if !ok {
@@ -200,7 +200,6 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		case !e.OK():
 			continue
 		case p.waived(h.watchers, 1-s):
-			p.letGo()
 		case end.OK() && e.Label() <= end.Label()+p.rule.reach() && e.Label() < p.until:
 			p.passEnd(1 - s)
 		default:

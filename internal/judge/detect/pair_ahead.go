@@ -9,7 +9,7 @@ import (
 
 // lookahead lets a pair go on past the end of one process, for the violations that
 // its last intervals may still form. Its next incarnation may prove to begin among
-// the events swept meanwhile, so they are swept again when it returns.
+// the events swept meanwhile, so they are swept again when it returns, or as a gap if it does not.
 type lookahead struct {
 	// from is where the pair stood when it last passed the end of side ended, or
 	// nil if it is back in order.
@@ -37,19 +37,11 @@ func (p *pair) passEnd(ended int) {
 	}
 }
 
-// letGo is called before sweeping past a side that was given up on, to which the
-// pair never goes back. It may still have to pass openings that it has judged.
-func (p *pair) letGo() {
-	if p.ahead != nil {
-		p.ahead.from = nil
-	}
-}
-
-// comeBack goes back to the end of a process that has returned, and forgets what
-// the sweep has passed again. No matching may be under way.
-func (p *pair) comeBack(c *cursor) {
+// comeBack goes back to the end of a process that has returned or was given up on, and
+// forgets what the sweep has passed again. No matching may be under way.
+func (p *pair) comeBack(h *hand, c *cursor) {
 	a := p.ahead
-	if a.from != nil && c.next[a.ended].OK() {
+	if a.from != nil && (c.next[a.ended].OK() || p.waived(h.watchers, int(a.ended))) {
 		other := 1 - a.ended
 		a.judged = append(a.judged, judged{other, p.next[other], p.next[a.ended]})
 		p.sweep, a.from = *a.from, nil
