@@ -110,6 +110,33 @@ The first guess was that a lopsided measurement had acquitted the clock. It had 
 are judged again. Such a pair was then called skewed only if its ranges *proved* skew, and 7 ms less two widths of 1.2 ms does not. The burden of proof was on the wrong side.
 After a step, the ranges must now rule skew out. The same schedule then held in 45 runs of 45, and all seven missed violations lay in `uncertain` spans when their events were checked again.
 
+## Chains outlive their predicates
+
+A third check found three faults with one cause: a chain was evidence only for the predicate that swept it, and only within 5 s.
+
+| Fault | Seen as |
+|---|---|
+| The relay's events came 6.5 s late | The wait ran out, and 200 ms of skew gave false `proven` and `clear` for good. |
+| Epsilon was lowered, or the events expired before a rule began | The same. A later predicate searched again from the receiver's last dragged event, which was not flagged, or gone. |
+| A later chain had ended the dispute | That search found the early chain and not its answer, so good clocks were in doubt for good. |
+
+Each receiver now follows chains as they are saved, and keeps the outcome for each origin, as it does for direct messages. We had rejected that above, as a replacement
+for the predicates' own search. As a summary beside it, the objections fall: a predicate still waits for relays and has them fetched, so the order of arrival matters only after 5 s.
+A receipt whose relay is missing is listed under the relay's name, and searched again when that saves. Until then an overdue relay is a *suspected* dispute, which ends as any other does.
+
+These options were settled on paper.
+
+| Option | Why not |
+|---|---|
+| Wait for the relay without limit | A sender that stamps messages and never reports would stop all verdicts, and retention with them. |
+| Stay `clear`, and doubt from the relay's arrival on | It repairs the future, but publishes false verdicts meanwhile, on the strength of a timer. |
+| Let predicates write their findings to the track | Hands run at once, and in the reported case no predicate existed yet. |
+| Sum chains up just before they expire | The relay's events may expire first, and it does nothing for a lower epsilon. |
+| Search at every receipt | One clock a year ahead drags every HLC, and each search then takes its full 256 steps. Searches are paid for by events, four steps each, with 64 searches of credit. |
+
+The first version ended a suspicion when the relay could save no more. Giving up on a silent relay is such a case, and is only a longer timer, so those now stay.
+Frames without a stamp whose HLC is ahead, which is all that the SDK sends on good clocks, pay two comparisons.
+
 ## Cost
 
 Timings on a shared machine varied by a factor of two, so these are shares of one profile: 600 towers with an `all` rule, `BenchmarkTowers/wide`.
@@ -123,10 +150,11 @@ Timings on a shared machine varied by a factor of two, so these are shares of on
 ## Left open
 
 - A third check found that any step back was taken to undo a leap, that repeating an offset undid a step, and that an `all` rule ignored chains between clocks with offsets. Those are fixed. These of its findings are not:
-  a contradicted offset counts again after a restart, or when a member leaves and returns; a chain whose relay is over 5 s late is never used; readings that go back by under epsilon do not add up;
+  a contradicted offset counts again after a restart, or when a member leaves and returns; readings that go back by under epsilon do not add up;
   a change of delay can pass for the undoing of a step; and a good unmeasured clock stays in doubt, after an overlapping restart or steps that undo drift, if its path has become slower for good.
 - Events that were saved before a change of epsilon was asked for, and lie after its time, are read again only in the newest chunk. Older memos are final.
-- A chain's dispute lives in its predicate. A later predicate finds it again only at the receiver's last dragged event, and not if that has expired or was allowed by a wider epsilon.
+- A fast sender that never reports leaves its receivers' unmeasured pairs in doubt until a message passes between the two. A later predicate suspects them again, until the next one.
+- A relay that crashes and restarts within `max_silence` loses its unsaved events, and any chain through them, without leaving a doubt.
 - Under a wide epsilon the SDK leaves the time out of stamps that a later, narrower one would call early.
 - While one clock drags the HLCs, pairs of unmeasured clocks read each receipt singly. That cost has not been measured.
 - Whether a third process's verdict used an offset that was later contradicted depends on the order of arrival.

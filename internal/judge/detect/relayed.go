@@ -31,7 +31,7 @@ func (h *hand) gatherHearsay(e track.At, since int64) (y track.Hearsay, wait *re
 	}
 	y = e.Hearsay(since)
 	h.work += y.Steps / walkSteps
-	if deadline := e.Track().SavedAt(e.Pos()) + relayPatience; y.Pending && h.now < deadline {
+	if deadline := e.Track().SavedAt(e.Pos()) + relayPatience; y.Pending && !y.Lost && h.now < deadline {
 		return track.Hearsay{}, &relayWait{stamp: y.Missing, deadline: deadline}
 	}
 	return y, nil

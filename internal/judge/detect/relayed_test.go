@@ -147,3 +147,31 @@ func TestALaterRuleKnowsWhatChainsShowed(t *testing.T) {
 		}
 	}
 }
+
+func TestGivingUpOnARelayEndsNoDoubt(t *testing.T) {
+	t.Parallel()
+	for _, silentFirst := range []bool{false, true} {
+		for _, source := range []string{clash, everyone} {
+			r := started(t, source)
+			r.send("c", 0)
+			r.beat(200, "a", "b")
+			giveUp := func() {
+				silence, _ := r.Silence("c")
+				r.Seal(silence)
+			}
+			if silentFirst {
+				giveUp()
+			}
+			r.send("b", 237, heard(r.draft("c", 301, heard(r.send("a", 300)))))
+			r.idle(1000)
+			giveUp()
+			r.beat(9000, "a", "b")
+			r.send("c", 9000, restarted)
+			r.beat(9500, "a", "b")
+			r.chain(10_000, 10_002)
+			r.beat(10_100, "a", "b")
+			r.finish()
+			r.expect("clash clear 0-200", "clash uncertain skew 200-10002", "clash clear 10002-10100")
+		}
+	}
+}

@@ -27,6 +27,8 @@ type unheard struct {
 	pos     uint64
 	// time is the reading there, and lead the most by which a chain through the relay may be early.
 	time, lead int64
+	// lost says that the relay was given up on. That is a matter of time, and ends no doubt.
+	lost bool
 }
 
 const (
@@ -105,7 +107,7 @@ func (t *Track) noteHearsay(y Hearsay, pos uint64, time, lead int64) {
 		lead = min(lead, y.Missing.HLC.L-time)
 	}
 	if y.Pending {
-		t.awaitRelay(unheard{y.Missing, pos, time, lead})
+		t.awaitRelay(unheard{y.Missing, pos, time, lead, y.Lost})
 	}
 }
 
@@ -129,12 +131,8 @@ func (t *Track) noteChain(d Dispute) {
 
 // explained reports whether the clocks' own evidence already says all that a chain does.
 func (t *Track) explained(d Dispute, epsilon int64) bool {
-	sender, received := t.store.Lookup(d.Sent.Process), t.At(d.received)
-	if sender == nil || !received.OK() {
-		return false
-	}
-	pos, saved := sender.Position(d.Sent.Incarnation, d.Sent.Seq)
-	return saved && sender.At(pos).OK() && !Disputable(received, sender.At(pos), epsilon)
+	sent, received := t.store.saved(d.Sent), t.At(d.received)
+	return sent.OK() && received.OK() && !Disputable(received, sent, epsilon)
 }
 
 // endChain ends an origin's open chain. One entry stands for all of its disputes that have ended.
@@ -155,7 +153,10 @@ func (t *Track) endChain(origin string, pos uint64, epsilon int64) {
 
 func (t *Track) awaitRelay(u unheard) {
 	u.missing = event.Stamp{Stream: u.missing.Stream, Seq: u.missing.Seq}
-	if i := t.unheardOf(u.missing.Process); i >= 0 {
+	if epsilon, _ := t.epsilonAt(u.pos); u.lost && u.lead <= epsilon {
+		return
+	}
+	if i := t.unheardOf(u.missing.Process, u.lost); i >= 0 {
 		known := &t.unheard[i]
 		lead := max(known.lead, u.lead)
 		if u.pos < known.pos {
@@ -172,8 +173,27 @@ func (t *Track) awaitRelay(u unheard) {
 	t.store.listRelayed(u.missing.Process, t)
 }
 
-func (t *Track) unheardOf(relay string) int {
-	return slices.IndexFunc(t.unheard, func(u unheard) bool { return u.missing.Process == relay })
+func (t *Track) unheardOf(relay string, lost bool) int {
+	return slices.IndexFunc(t.unheard, func(u unheard) bool { return u.missing.Process == relay && u.lost == lost })
+}
+
+// abandonChains keeps the doubt of the receivers that wait for a relay which is given up on.
+func (s *Store) abandonChains(relay *Track) {
+	for _, t := range slices.Clone(s.relayed[relay.Name]) {
+		if i := t.unheardOf(relay.Name, false); i >= 0 && s.lost(t.unheard[i].missing) {
+			u := t.unheard[i]
+			u.lost = true
+			t.awaitRelay(u)
+		}
+	}
+}
+
+// over reports whether there is nothing left to wait for.
+func (u *unheard) over(s *Store) bool {
+	if u.lost {
+		return s.saved(u.missing).OK()
+	}
+	return !s.awaits(u.missing)
 }
 
 // listRelayed needs no order, since each receiver changes only itself.
@@ -190,7 +210,8 @@ func (t *Track) dropUnheard(drop func(unheard) bool) {
 			return false
 		}
 		relayed, relay := t.store.relayed, u.missing.Process
-		relayed[relay] = slices.DeleteFunc(relayed[relay], func(r *Track) bool { return r == t })
+		i := slices.Index(relayed[relay], t)
+		relayed[relay] = slices.Delete(relayed[relay], i, i+1)
 		if len(relayed[relay]) == 0 {
 			delete(relayed, relay)
 		}
@@ -201,7 +222,7 @@ func (t *Track) dropUnheard(drop func(unheard) bool) {
 // resumeChains goes back to the receipts whose relays have since been saved, or never can be.
 func (t *Track) resumeChains() {
 	for {
-		i := slices.IndexFunc(t.unheard, func(u unheard) bool { return !t.store.awaits(u.missing) })
+		i := slices.IndexFunc(t.unheard, func(u unheard) bool { return u.over(t.store) })
 		if i < 0 {
 			return
 		}
@@ -212,7 +233,7 @@ func (t *Track) resumeChains() {
 		}
 		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && steps > 0; pos++ {
 			steps -= 1 + t.followChains(t.At(pos), steps)
-			if i := t.unheardOf(u.missing.Process); i >= 0 {
+			if i := t.unheardOf(u.missing.Process, false); i >= 0 {
 				// The rest waits for more of the same relay.
 				t.unheard[i].lead = max(t.unheard[i].lead, u.lead)
 				break
@@ -224,19 +245,28 @@ func (t *Track) resumeChains() {
 // Unheard names the missing event of a relay through which a chain may have come early to
 // an event before a position, and gives the position of the first such event.
 func (t *Track) Unheard(pos uint64, epsilon int64) (missing event.Stamp, from uint64, ok bool) {
-	if u := t.firstUnheard(pos, epsilon); u != nil {
-		return u.missing, u.pos, true
+	for _, u := range t.unheard {
+		if !u.lost && u.casts(t.store, pos, epsilon) {
+			return u.missing, u.pos, true
+		}
 	}
 	return missing, 0, false
 }
 
-func (t *Track) firstUnheard(pos uint64, epsilon int64) *unheard {
-	for i := range t.unheard {
-		if u := &t.unheard[i]; u.pos < pos && u.lead > epsilon && t.store.awaits(u.missing) {
-			return u
+// casts reports whether it casts doubt on the events from a position on.
+func (u *unheard) casts(s *Store, pos uint64, epsilon int64) bool {
+	return u.pos < pos && u.lead > epsilon && !u.over(s)
+}
+
+// unheardLead returns the most by which a chain from origin may have come early before a
+// position, through a relay whose events are missing. It is 0 if that is within epsilon.
+func (t *Track) unheardLead(origin string, pos uint64, epsilon int64) (lead int64) {
+	for _, u := range t.unheard {
+		if u.missing.Process != origin && u.casts(t.store, pos, epsilon) {
+			lead = max(lead, u.lead)
 		}
 	}
-	return nil
+	return lead
 }
 
 // AwaitsRelays reports whether any chain is known to lack a relay's events.
@@ -269,6 +299,7 @@ func (t *Track) visitChains(c *serial.Codec) {
 		c.String(&u.missing.Process)
 		serial.Ints(c, &u.missing.Incarnation, &u.missing.Seq, &u.pos)
 		serial.Ints(c, &u.time, &u.lead)
+		c.Bools(&u.lost)
 		if c.Reading() {
 			t.store.listRelayed(u.missing.Process, t)
 		}

@@ -19,9 +19,9 @@ const noSearch = int64(math.MaxInt64)
 type Hearsay struct {
 	// Stamps holds the newest of each process.
 	Stamps []event.Stamp
-	// Missing names a relay's event that may yet be saved, if Pending.
-	Missing event.Stamp
-	Pending bool
+	// Missing names a relay's event that is not saved, if Pending. It may yet be, unless Lost.
+	Missing       event.Stamp
+	Pending, Lost bool
 	// Steps counts what was read.
 	Steps int
 }
@@ -35,10 +35,8 @@ func (e At) Hearsay(since int64) (y Hearsay) {
 
 // hearsayThrough is Hearsay for a receipt that has expired, by the stamp of one of its relays.
 func (t *Track) hearsayThrough(s event.Stamp, since int64) (y Hearsay) {
-	if relay := t.store.Lookup(s.Process); relay != nil {
-		if pos, saved := relay.Position(s.Incarnation, s.Seq); saved && relay.At(pos).OK() {
-			y.search([]At{relay.At(pos)}, t, since)
-		}
+	if sent := t.store.saved(s); sent.OK() {
+		y.search([]At{sent}, t, since)
 	}
 	return y
 }
@@ -76,11 +74,38 @@ func (y *Hearsay) follow(queue []At, at At, receiver *Track, since int64) []At {
 		}
 		if sent := at.sending(l); sent.OK() {
 			queue = enqueue(queue, sent, since)
-		} else if (!y.Pending || y.Missing.HLC.Less(s.HLC)) && receiver.store.awaits(s) {
-			y.Missing, y.Pending = s, true
+		} else {
+			y.lack(s, receiver.store)
 		}
 	}
 	return queue
+}
+
+// lack keeps, of the events that are missing, the one that may hide the earliest chain.
+func (y *Hearsay) lack(s event.Stamp, store *Store) {
+	if lost := store.lost(s); (lost || store.awaits(s)) && (!y.Pending || y.Missing.HLC.Less(s.HLC)) {
+		y.Missing, y.Pending, y.Lost = s, true, lost
+	}
+}
+
+// saved returns the event that a stamp names, if it is kept.
+func (s *Store) saved(stamp event.Stamp) At {
+	if t := s.byName[stamp.Process]; t != nil {
+		if pos, saved := t.Position(stamp.Incarnation, stamp.Seq); saved {
+			return t.At(pos)
+		}
+	}
+	return At{}
+}
+
+// lost reports whether the stamp names an event that its process had not saved when it was given up on.
+func (s *Store) lost(stamp event.Stamp) bool {
+	t := s.byName[stamp.Process]
+	if t == nil || !t.silenced {
+		return false
+	}
+	info, _ := t.Info()
+	return stamp.Incarnation == info.Incarnation && stamp.Seq >= info.NextSeq
 }
 
 // awaits reports whether the stamp names an event that can still be saved.
@@ -162,17 +187,17 @@ func Suspect(e At, sender *Track, epsilon int64) Dispute {
 	if !e.OK() {
 		return Dispute{}
 	}
-	u := e.Track().firstUnheard(e.Pos()+1, epsilon)
-	if u == nil || u.missing.Process == sender.Name {
+	lead := e.Track().unheardLead(sender.Name, e.Pos()+1, epsilon)
+	if lead == 0 {
 		return Dispute{}
 	}
-	sent := sender.At(sender.LastBy(e.Label() + min(u.lead, event.MaxTime-e.Label())))
+	sent := sender.At(sender.LastBy(e.Label() + min(lead, event.MaxTime-e.Label())))
 	if !sent.OK() || !Disputable(e, sent, epsilon) {
 		return Dispute{}
 	}
 	stream := event.Stream{Process: sender.Name, Incarnation: sent.Chunk.incarnation}
 	stamp := event.Stamp{Stream: stream, Seq: sent.Seq(), Full: true, Time: sent.Point().Time, HLC: sent.Point().HLC}
-	return Dispute{Sent: stamp, received: e.Pos(), lead: u.lead, relayed: true, suspected: true}
+	return Dispute{Sent: stamp, received: e.Pos(), lead: lead, relayed: true, suspected: true}
 }
 
 // Suspected reports whether d waits for a relay's events.
@@ -180,7 +205,7 @@ func (d *Dispute) Suspected() bool { return d.suspected }
 
 // Review returns d, or, if the relays that it waited for have come, what they showed by the receiver's event e.
 func (d Dispute) Review(e At, epsilon int64) Dispute {
-	if !d.suspected || e.Track().firstUnheard(e.Pos()+1, epsilon) != nil {
+	if !d.suspected || e.Track().unheardLead(d.Sent.Process, e.Pos()+1, epsilon) > 0 {
 		return d
 	}
 	return e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)

@@ -98,6 +98,7 @@ func (t *Track) Silence() time.Duration { return t.store.now - t.heard }
 func (t *Track) GiveUp() {
 	t.Close()
 	t.silenced = true
+	t.store.abandonChains(t)
 }
 
 // Close seals the newest incarnation at its last saved event.
