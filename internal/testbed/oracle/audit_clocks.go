@@ -156,7 +156,8 @@ func (a *audit) eachChain(visit func(sent, received *Event, relayed bool, stamp 
 
 // disputes returns the times from a message that arrives early, until one that was sent later the same
 // way does not. A chain of messages counts too, but it ends only the doubt that a chain began.
-func (a *audit) disputes() (times []event.Range) {
+// Without direct, early messages are left out. One whose stamp has no time can end their doubt, while a chain shows that it was early too.
+func (a *audit) disputes(direct bool) (times []event.Range) {
 	type way struct{ from, to string }
 	type dispute struct {
 		sent    *Event
@@ -168,6 +169,7 @@ func (a *audit) disputes() (times []event.Range) {
 		w := way{sent.Process, received.Process}
 		d, disputed := open[w]
 		switch early := (stamp.Full || relayed) && sent.Time-received.Time > a.epsilon; {
+		case early && !relayed && !direct:
 		case early && !disputed:
 			open[w] = dispute{sent, received.Time, relayed}
 		case early && d.relayed && !relayed:
@@ -189,12 +191,13 @@ func (a *audit) disputes() (times []event.Range) {
 
 // inherits reports whether messages from the time of a wider epsilon leave this one in doubt.
 func (a *audit) inherits() bool {
-	return a.Change == Midway && slices.ContainsFunc(a.disputes(), func(r event.Range) bool { return r.Hi >= a.since-Epsilon && r.Lo < a.until })
+	lasts := func(r event.Range) bool { return r.Hi >= a.since-Epsilon && r.Lo < a.until }
+	return a.Change == Midway && (slices.ContainsFunc(a.disputes(true), lasts) || slices.ContainsFunc(a.disputes(false), lasts))
 }
 
 // checkDisputes requires that nothing is decided during one.
 func (a *audit) checkDisputes() {
-	for _, r := range a.disputes() {
+	for _, r := range a.disputes(true) {
 		a.undecided(r.Lo, r.Hi, "a message has shown skew")
 	}
 }
