@@ -135,6 +135,7 @@ These options were settled on paper.
 | Search at every receipt | One clock a year ahead drags every HLC, and each search then takes its full 256 steps. Searches are paid for by events, four steps each, with 64 searches of credit. |
 
 The first version ended a suspicion when the relay could save no more. Giving up on a silent relay is such a case, and is only a longer timer, so those now stay.
+A chain between two clocks that claimed offsets was never searched for, unless its relay claimed one too. The summary now checks it against the offsets, as a message is.
 Frames without a stamp whose HLC is ahead, which is all that the SDK sends on good clocks, pay two comparisons.
 
 ## Cost

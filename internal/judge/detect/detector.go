@@ -169,8 +169,8 @@ func (d *Detector) add(o *track.Offer) {
 }
 
 func (d *Detector) noteSaved(o *track.Offer) {
-	d.checkOffsets(o.Track)
-	d.store.FollowChains(o)
+	d.store.CheckOffsets(o.Track, d.distrustOffsets)
+	d.store.FollowChains(o, d.distrustOffsets)
 	d.welcome(o)
 	d.noteMembership(o)
 	d.pay(o)

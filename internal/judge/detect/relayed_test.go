@@ -175,3 +175,31 @@ func TestGivingUpOnARelayEndsNoDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainContradictsOffsetsThoughItsRelayClaimsNone(t *testing.T) {
+	t.Parallel()
+	for _, relay := range []string{"prompt", "second", "late"} {
+		t.Run(relay, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("a", 0, ch(1), offset(-1, 1))
+				r.send("b", 0, ch(2), offset(-1, 1))
+				relayed := r.draft("c", 101, heard(r.send("a", 100)))
+				saveIf := func(when string) {
+					if relay == when {
+						r.save(relayed)
+					}
+				}
+				saveIf("prompt")
+				r.send("b", 37, heard(relayed))
+				r.beat(200, "a", "b")
+				saveIf("second")
+				r.idle(1000)
+				saveIf("late")
+				r.beat(9000, "a", "b")
+				r.beat(9100, "a", "b")
+				r.finish()
+				r.expect("clash uncertain skew 0-9100")
+			})
+		})
+	}
+}

@@ -132,13 +132,11 @@ func (a *ear) visit(c *serial.Codec) {
 	})
 }
 
-// checkOffsets checks a process's new messages against reported offsets. Groups that have
-// summed up events by offsets which prove false forget what they ruled out by them.
-func (d *Detector) checkOffsets(t *track.Track) {
-	d.store.CheckOffsets(t, func(from track.At) {
-		for _, m := range d.watchersOf(from.Track()).members {
-			m.wide.sieve, m.lapse = nil, lapse{}
-			m.wide.slack.raise(from.Label(), m.label+1, m.wide.rule.reach())
-		}
-	})
+// distrustOffsets makes the groups that have summed up events by offsets which
+// prove false forget what they ruled out by them.
+func (d *Detector) distrustOffsets(from track.At) {
+	for _, m := range d.watchersOf(from.Track()).members {
+		m.wide.sieve, m.lapse = nil, lapse{}
+		m.wide.slack.raise(from.Label(), m.label+1, m.wide.rule.reach())
+	}
 }

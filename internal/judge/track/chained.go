@@ -31,6 +31,9 @@ type unheard struct {
 	lost bool
 }
 
+// chainEnds is a chain that has yet to be checked against reported offsets.
+type chainEnds struct{ sent, received At }
+
 const (
 	// A fast clock drags every HLC, and a search at each receipt would then slow saving.
 	stepsPerEvent = 4
@@ -48,7 +51,8 @@ func (e At) hlcAhead() bool {
 }
 
 // FollowChains follows the chains that end in a frame that was just saved, and those that waited for it.
-func (s *Store) FollowChains(o *Offer) {
+// It calls belied as CheckOffsets does.
+func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 	t := o.Track
 	if o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
 		t.resumeChains()
@@ -62,6 +66,10 @@ func (s *Store) FollowChains(o *Offer) {
 			receiver.resumeChains()
 		}
 	}
+	for _, chain := range s.chainEnds {
+		chain.received.checkAgainst(chain.sent, belied)
+	}
+	s.chainEnds = nil
 }
 
 // followChains takes in one event, and returns the steps that it took. Where few are left
@@ -124,15 +132,16 @@ func (t *Track) noteChain(d Dispute) {
 		}
 	}
 	t.endChain(d.Sent.Process, d.received, epsilon)
-	if d.lead > 0 && !t.explained(d, epsilon) {
+	sent, received := t.store.saved(d.Sent), t.At(d.received)
+	if sent.OK() && received.OK() {
+		if !Disputable(received, sent, epsilon) {
+			return
+		}
+		t.store.chainEnds = append(t.store.chainEnds, chainEnds{sent, received})
+	}
+	if d.lead > 0 {
 		t.chains = append(t.chains, d)
 	}
-}
-
-// explained reports whether the clocks' own evidence already says all that a chain does.
-func (t *Track) explained(d Dispute, epsilon int64) bool {
-	sent, received := t.store.saved(d.Sent), t.At(d.received)
-	return sent.OK() && received.OK() && !Disputable(received, sent, epsilon)
 }
 
 // endChain ends an origin's open chain. One entry stands for all of its disputes that have ended.
@@ -196,12 +205,13 @@ func (u *unheard) over(s *Store) bool {
 	return !s.awaits(u.missing)
 }
 
-// listRelayed needs no order, since each receiver changes only itself.
 func (s *Store) listRelayed(relay string, receiver *Track) {
 	if s.relayed == nil {
 		s.relayed = map[string][]*Track{}
 	}
-	s.relayed[relay] = append(s.relayed[relay], receiver)
+	// In order, so that a store that was restored checks them alike.
+	i, _ := slices.BinarySearchFunc(s.relayed[relay], receiver, func(a, b *Track) int { return cmp.Compare(a.Name, b.Name) })
+	s.relayed[relay] = slices.Insert(s.relayed[relay], i, receiver)
 }
 
 func (t *Track) dropUnheard(drop func(unheard) bool) {

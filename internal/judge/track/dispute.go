@@ -75,7 +75,7 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	// Offsets count only from here on, when those that the message contradicts are Belied.
 	confirmed := !e.Has(Belied) && !sender.Has(Belied) && Agree(e.Clock(), sender.Clock(), epsilon) == Confirmed
 	sent := sender.Track().At(pos)
-	if confirmed && e.Pos() > d.received {
+	if confirmed && !d.suspected && e.Pos() > d.received {
 		return true
 	}
 	return sent.OK() && received.OK() && (sent.Has(Bad) || Agree(sent.Clock(), received.Clock(), epsilon) == Skewed ||

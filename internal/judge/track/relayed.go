@@ -178,7 +178,13 @@ func (d *Dispute) AnswersSince(e At) int64 {
 
 // Disputable reports whether a chain from beside's process to e could add to what is known of the two clocks.
 func Disputable(e, beside At, epsilon int64) bool {
-	return !e.Has(Bad) && Agree(e.Clock(), beside.Clock(), epsilon) == Declared
+	agreement := Agree(e.Clock(), beside.Clock(), epsilon)
+	if e.Has(Bad) || agreement == Skewed {
+		return false
+	}
+	// Offsets are only claims.
+	r, shared := between(e.Clock(), beside.Clock(), epsilon)
+	return agreement == Declared || !shared || !narrow(r, epsilon)
 }
 
 // Suspect returns the dispute that a chain from sender would be, if it had come to e's process, by e,
@@ -209,4 +215,18 @@ func (d Dispute) Review(e At, epsilon int64) Dispute {
 		return d
 	}
 	return e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
+}
+
+// checkAgainst belies both ends' offsets if they have what sent began reach e before it left.
+func (e At) checkAgainst(sent At, belied func(At)) {
+	theirs, _ := sent.Clock().Reported()
+	own, _ := e.Clock().Reported()
+	if sent.Point().Time-e.Point().Time <= theirs.Hi-own.Lo || !reportsHold(sent.Clock(), e.Clock()) {
+		return
+	}
+	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.
+	if !sent.Has(Bad) && !e.Has(Bad) && Agree(sent.Clock(), e.Clock(), e.Epsilon()) != Skewed {
+		sent.belie(belied)
+		e.belie(belied)
+	}
 }

@@ -26,6 +26,8 @@ type Store struct {
 	awaited map[string][]*Track
 	// relayed lists, by a relay's name, the tracks whose chains wait for it.
 	relayed map[string][]*Track
+	// chainEnds is empty between calls of FollowChains.
+	chainEnds []chainEnds
 	// resting lists the tracks whose newest chunks are to be dropped, oldest first.
 	resting  []resting
 	now      time.Duration
