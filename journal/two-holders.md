@@ -23,6 +23,9 @@ Only the chosen ones were built. The rest were set aside on the reasons given.
 A sign lasts 2 s and is renewed through the log every half second, so a process that exits needs to say nothing. A plain sender's sign lasts twice the time
 between its requests, since it may send only now and then. At first all signs did, which would have made a second takeover 20 s after the first cost 40 s of doubt.
 
+The 2 s were first counted only in the events' time. With all nodes down for 2 s, they ran out inside the backlog, and 1 s was `clear` over a real double leader.
+They now also count in the shard's own time, which stops in an outage, and every frame that is saved meanwhile is covered.
+
 ## What is left
 
 The old process learns of the takeover only from a refusal. With Python's 50 ms heartbeat, on a loaded machine, 63 ms after the takeover were still `clear` in one run.

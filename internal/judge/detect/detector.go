@@ -173,6 +173,7 @@ func (d *Detector) noteSaved(o *track.Offer) {
 	d.store.FollowChains(o, d.distrustOffsets)
 	d.welcome(o)
 	d.noteMembership(o)
+	d.prolongContest(o)
 	d.pay(o)
 }
 

@@ -221,7 +221,8 @@ func (d *Detector) noteGaps(p *pair) {
 func (d *Detector) Retire(process string) { d.GiveUp(process, 0) }
 
 // Contest says that an older incarnation of a process lives on beside the newest. What it does
-// is unknown, so for the given time from the process's newest event nothing is clear.
+// is unknown, so nothing is clear for the given time from the process's newest event,
+// nor up to any event that it saves within that time.
 func (d *Detector) Contest(process string, lasting time.Duration) {
 	t := d.store.Lookup(process)
 	if t == nil || absent(t) {
@@ -230,12 +231,24 @@ func (d *Detector) Contest(process string, lasting time.Duration) {
 	d.watchersOf(t).contestedUntil = d.store.Now() + lasting
 	_ = d.store.Guard(func() {
 		from := t.At(t.After(0) - 1).Label()
-		for _, p := range d.running(t) {
-			for ; p != nil; p = p.successor {
-				p.contest(process, from, from+int64(lasting))
-			}
-		}
+		d.contest(t, from, from+int64(lasting))
 	})
+}
+
+// prolongContest covers a frame that is saved while the name is contested. A backlog
+// may span any time, in which nobody could have heard the older incarnation.
+func (d *Detector) prolongContest(o *track.Offer) {
+	if t := o.Track; d.watchersOf(t).contestedUntil > d.store.Now() {
+		d.contest(t, t.At(max(o.Pos, t.Oldest()+1)-1).Label(), t.At(t.After(0)-1).Label())
+	}
+}
+
+func (d *Detector) contest(t *track.Track, from, to int64) {
+	for _, p := range d.running(t) {
+		for ; p != nil; p = p.successor {
+			p.contest(t.Name, from, to)
+		}
+	}
 }
 
 // Contested lists the names that two live processes hold.

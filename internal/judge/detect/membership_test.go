@@ -210,13 +210,29 @@ func TestNothingIsClearWhileTwoProcessesHoldOneName(t *testing.T) {
 	r.Contest("a", time.Second)
 	r.send("b", 500, ch(1))
 	r.send("b", 600, ch(2))
-	r.beat(2000, "a", "b")
 	if got := r.Contested(); !slices.Equal(got, []string{"a"}) {
 		t.Errorf("contested: %q", got)
 	}
+	r.pass(time.Second)
+	r.beat(2000, "a", "b")
 	r.pass(2 * time.Second)
 	r.expect("clash clear 0-100", "clash uncertain gap 100-500", "clash proven 500 a/1 b/3", "clash uncertain gap 600-1100", "clash clear 1100-2000")
 	if got := r.Contested(); len(got) > 0 {
 		t.Errorf("still contested: %q", got)
+	}
+}
+
+func TestAnOutageEndsNoContest(t *testing.T) {
+	for _, source := range []string{clash, everyone} {
+		r := started(t, source)
+		r.beat(100, "a", "b")
+		r.Contest("a", time.Second)
+		r.Stall(5 * time.Second)
+		r.beat(3000, "a", "b")
+		r.beat(5000, "a", "b")
+		r.pass(time.Second)
+		r.beat(6000, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain gap 100-5000", "clash clear 5000-6000")
 	}
 }

@@ -85,6 +85,12 @@ func (d *Detector) abandon(p *pair) {
 // Stall passes time in which nothing could be saved. It counts towards the wait for a
 // relay, which the next Tick may then end, and not towards any silence.
 func (d *Detector) Stall(elapsed time.Duration) {
+	for i := range d.watchers {
+		// Nor could the other holder of a name be heard.
+		if w := &d.watchers[i]; w.contestedUntil > d.store.Now() {
+			w.contestedUntil += elapsed
+		}
+	}
 	d.store.Stall(elapsed)
 }
 
