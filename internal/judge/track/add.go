@@ -170,7 +170,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	}
 	t.accept(c, f, follows)
 	w.label(c, f, batch, true)
-	t.follow(c, from, w.reports, f.Incarnation != info.Incarnation)
+	t.follow(c, from, w.reports)
 	c.classify()
 	t.count += uint64(f.Count)
 	if slices.ContainsFunc(c.Points[from:], func(p Point) bool { return p.Flags&(Opens|odd) != 0 }) {

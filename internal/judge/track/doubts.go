@@ -202,9 +202,9 @@ func (t *Track) expireDoubts() {
 }
 
 // follow takes in a chunk's new events, from index from on, once they are labelled.
-func (t *Track) follow(c *Chunk, from int, reports, restarts bool) {
+func (t *Track) follow(c *Chunk, from int, reports bool) {
 	t.followFeuds(c, from)
-	t.extendMarks(c, restarts)
+	t.extendMarks(c)
 	if !reports && t.checked == t.count {
 		t.checked = c.base + uint64(len(c.Points))
 	}

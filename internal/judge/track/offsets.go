@@ -9,8 +9,8 @@ import (
 )
 
 // A reported offset is only a claim, so messages are checked against it. If two processes'
-// offsets have a message arrive before it left, both are Belied for the rest of their
-// incarnations. No later message can clear them, since it may only have been slow.
+// offsets have a message arrive before it left, both are Belied from then on. No later message
+// can clear them, since it may only have been slow, and nor can a restart, which shows nothing.
 
 // unchecked says that a process's messages from one sender wait, from a position on, for
 // the sender's events to be saved.
@@ -132,22 +132,14 @@ func (e At) belie(belied func(At)) {
 	if e.Has(Belied) {
 		return
 	}
-	t := e.Track()
-	m := mark{from: e.Pos(), to: toTheEnd, belied: true}
-	if i := slices.IndexFunc(t.runs, func(r run) bool { return r.incarnation > e.Chunk.incarnation }); i >= 0 {
-		m.to = t.runs[i].pos
-	}
-	t.amend(m)
+	e.Track().amend(mark{from: e.Pos(), to: toTheEnd, belied: true})
 	belied(e)
 }
 
-// extendMarks applies the marks that have no end yet to a chunk's new events, or ends
-// them if these begin another incarnation.
-func (t *Track) extendMarks(c *Chunk, restarts bool) {
+// extendMarks applies the marks that have no end to a chunk's new events.
+func (t *Track) extendMarks(c *Chunk) {
 	for i := range t.marks {
-		if m := &t.marks[i]; m.to == toTheEnd && restarts {
-			m.to = c.base
-		} else if m.to == toTheEnd {
+		if m := &t.marks[i]; m.to == toTheEnd {
 			m.apply(c)
 		}
 	}
