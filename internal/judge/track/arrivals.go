@@ -18,6 +18,10 @@ type arrivals struct {
 	lead int64
 	// punctual is since when the frames of a clock that is astray have shown no more, or 0.
 	punctual int64
+	// supposed is when the clock was taken to have gone back, on evidence that has an innocent
+	// explanation too, or 0.
+	supposed int64
+	path     path
 }
 
 // leastLeap is the rise that can be put down neither to nodes' disagreeing on the cluster's
@@ -66,24 +70,40 @@ func (a *arrivals) left(reading, arrived, epsilon int64) int64 {
 }
 
 // mended reports whether a frame's last reading shows that a clock which stepped is right again.
-func (a *arrivals) mended(reading, arrived, stepped, epsilon int64) bool {
-	lead, least := reading-arrived, leastLeap(epsilon)
+// guessed says that the steps were not all reported.
+func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon int64) bool {
+	lead, least := clampOffset(reading-arrived), leastLeap(epsilon)
 	if arrived == 0 || a.last == 0 {
 		return false
 	}
-	if stepped < 0 {
-		// It is back where it was, or the step put a fast clock right.
-		return a.lead >= -least && lead >= a.lead-epsilon || abs(lead) <= max(epsilon, min(a.lead/2, least))
+	level, followed := a.lead, !guessed && abs(stepped) <= least
+	if followed {
+		// The best lead is the surer yardstick, unless the delay has clearly changed in a way that could hide the step.
+		if now := a.path.expected(lead, arrived, epsilon); now < a.lead-epsilon || stepped < 0 && now > a.lead+epsilon {
+			level = now
+		}
 	}
-	// A delay can hide a fast clock, but not by the same amount for long. A small step is
-	// within the usual delays, so frames must also be as prompt as they ever were.
-	prompt := event.Range{Lo: max(a.lead, 0) - least, Hi: max(a.lead, 0) + epsilon}
-	late := lead < prompt.Lo
-	if stepped <= least {
-		prompt = event.Range{Lo: a.lead - epsilon/2, Hi: a.lead + epsilon/2}
+	if stepped < 0 {
+		// A delay only lowers the lead, so a high one proves that the step no longer stands. One
+		// that is merely as good as before does not, since the frames before may have been late.
+		disproved := lead > stepped/2
+		return abs(lead) <= epsilon ||
+			(disproved || a.supposed != 0) && a.caughtUp(lead, epsilon) ||
+			disproved && a.supposed != 0 && arrived-a.supposed <= least ||
+			followed && a.lead >= -least && lead >= level-epsilon
+	}
+	// A delay can hide a fast clock, but hardly by just the size of the step, and for long.
+	prompt := event.Range{Lo: level - epsilon/2, Hi: level + epsilon/2}
+	switch {
+	case stepped <= least:
+	case a.lead == 0:
+		// It began or crept ahead, so its usual delay is not known.
+		prompt = event.Range{Lo: -least, Hi: epsilon}
+	default:
+		prompt = event.Range{Lo: level - epsilon, Hi: max(level, 0) + epsilon}
 	}
 	switch {
-	case late || lead > prompt.Hi:
+	case lead < max(a.lead, 0)-least || lead > prompt.Hi:
 		a.punctual = 0
 		return false
 	case lead < prompt.Lo:
@@ -94,25 +114,35 @@ func (a *arrivals) mended(reading, arrived, stepped, epsilon int64) bool {
 	return arrived-a.punctual > least
 }
 
-// note takes in the last reading of a frame.
+// caughtUp reports whether a lead is nearly the best so far, or shows that a fast clock was put right.
+func (a *arrivals) caughtUp(lead, within int64) bool {
+	least := leastLeap(within)
+	return a.lead >= -least && lead >= a.lead-within || abs(lead) <= max(within, min(a.lead/2, least))
+}
+
+// note takes in the last reading of a frame, less the steps forward that are known.
 func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
-	if arrived == 0 {
-		return
-	}
 	lead, least := reading-arrived, leastLeap(epsilon)
 	if !astray {
 		if a.last == 0 || lead > a.lead || a.lead > least && abs(lead) <= least {
 			a.lead = lead
 		}
-		a.punctual = 0
+		a.punctual, a.supposed = 0, 0
 	}
 	a.last = arrived
+}
+
+// forgetPath takes the delay to be the least so far, for a clock whose moves are not all known.
+func (a *arrivals) forgetPath() {
+	lead := clampOffset(a.lead)
+	a.path = path{level: lead, recent: lead, low: lead, top: lead, best: [3]int64{lead, lead, lead}, opened: a.last - pathWindow}
 }
 
 func (a *arrivals) visit(c *serial.Codec, time int64) {
 	timed := a.last != 0
 	if c.Bools(&timed); timed {
 		serial.Near(c, &a.last, time)
-		serial.Ints(c, &a.lead, &a.punctual)
+		serial.Ints(c, &a.lead, &a.punctual, &a.supposed)
+		a.path.visit(c, a.lead, a.last)
 	}
 }

@@ -23,7 +23,9 @@ type belief struct {
 	stepped int64
 	guessed bool
 	// dipped is how far the readings have gone back, by too little to count under the epsilon of the time.
+	// trough spans the latest dip, from its lowest reading to the greatest before it.
 	dipped   int64
+	trough   event.Range
 	arrivals arrivals
 }
 
@@ -136,14 +138,15 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 // doubt carries over, as do steps that a narrower epsilon would count. It may be another, so credit does not.
 func (b *belief) restart(epsilon int64) {
 	if !b.faulty(epsilon) {
-		*b = belief{stepped: b.stepped, dipped: b.dipped, arrivals: b.arrivals}
+		*b = belief{stepped: b.stepped, dipped: b.dipped, trough: b.trough, arrivals: b.arrivals}
 	}
 }
 
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
-	dips := b.dipped != 0
+	dips := b.dipped != 0 || b.trough != event.Range{}
 	if c.Bools(&b.knows, &b.guessed, &dips); dips {
 		serial.Ints(c, &b.dipped)
+		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
 	if b.knows {
 		visitRange(c, &b.where, like)

@@ -15,6 +15,8 @@ type writer struct {
 	// keyEvents and keyFrames count from the last key frame.
 	keyEvents, keyFrames int
 	unpacker             event.Unpacker
+	// frameDips sums the dips of the frame that is being labelled.
+	frameDips int64
 	head
 }
 

@@ -13,6 +13,7 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 	if n.Step != 0 {
 		changed, w.unvouched = w.reports || w.astray(epsilon), clampOffset(w.unvouched+n.Step)
 		w.takeStep(p, n.Step, false, epsilon)
+		w.arrivals.path.step(clampOffset(n.Step))
 		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
 	}
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
@@ -33,6 +34,7 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 		// The jump is known, and a later measurement must not find it again.
 		p.Flags, w.anchor = p.Flags|Stepped, Clock{}
 	}
+	w.arrivals.supposed = 0
 	// Labels that are too early only wait. Those that are too late would hide what follows.
 	if !guessed || by > 0 {
 		w.shift = clampOffset(w.shift + by)
@@ -57,23 +59,27 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 			!ahead && unmeasured && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
 			// It undoes a leap whose size was never known.
 			w.forgetSteps()
+			w.arrivals.forgetPath()
 			if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && ahead && !w.knows {
 				w.takeStep(p, left, true, epsilon)
 			}
 		case back && (ahead || !w.restart || arrived != 0 && w.arrivals.last != 0):
 			// Incarnations may overlap, so a new one counts as going back only if arrivals can acquit it.
-			w.takeStep(p, gap, true, epsilon)
+			overlaps := w.restart && (!w.astray(epsilon) || w.arrivals.supposed != 0)
+			if w.takeStep(p, gap, true, epsilon); overlaps {
+				w.arrivals.supposed = arrived
+			}
 		}
 		return true
 	}
 	if w.dipped > epsilon {
-		// Epsilon has become narrower.
+		// The dips have added up, or epsilon has become narrower.
 		w.takeStep(p, -w.dipped, true, epsilon)
-		w.dipped = 0
+		w.dipped, w.arrivals.supposed = 0, arrived
 		return true
 	}
-	if gap < 0 && w.stepped == 0 && reported == 0 && !w.knows && !w.restart {
-		w.dipped = max(w.dipped, -gap)
+	if gap < 0 && !w.astray(epsilon) && reported == 0 && !w.knows && !w.restart {
+		w.noteDip(-gap, arrived)
 	}
 	if arrived == 0 {
 		return false
@@ -81,11 +87,46 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	if w.inferLeap(p, gap, arrived, epsilon) {
 		return true
 	}
-	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, epsilon) {
+	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, w.guessed, epsilon) {
+		w.arrivals.path.excuse(w.stepped)
 		w.forgetSteps()
 		return true
 	}
 	return false
+}
+
+// noteDip takes in a reading that is a little below the greatest so far. Threads that race to
+// report cause those too, so they add up only where arrivals can excuse them.
+func (w *writer) noteDip(depth, arrived int64) {
+	if arrived == 0 {
+		w.dipped = max(w.dipped, depth)
+		return
+	}
+	if w.trough.Hi != w.high {
+		w.trough = event.Range{Lo: w.high, Hi: w.high}
+	}
+	deeper := max(depth-w.trough.Width(), 0)
+	w.trough.Lo, w.frameDips = w.trough.Lo-deeper, clampOffset(w.frameDips+deeper)
+}
+
+// weighArrival takes in when a frame without bounds arrived, and its last reading.
+func (w *writer) weighArrival(reading, arrived int64, clock *Clock, epsilon int64) {
+	a, lead, first := &w.arrivals, clampOffset(reading-arrived), w.arrivals.last == 0
+	excused := a.path.note(lead, arrived, epsilon)
+	a.path.dips[0] = clampOffset(a.path.dips[0] + w.frameDips)
+	w.dipped, w.frameDips = clampOffset(max(w.dipped-excused, 0)+w.frameDips), 0
+	if w.dipped != 0 && !first && a.caughtUp(lead, w.dipped/2) {
+		w.dipped, a.path.dips = 0, [2]int64{}
+	}
+	if w.trough.Hi != w.high {
+		w.trough = event.Range{}
+	}
+	a.note(w.high-clock.Shift-max(w.stepped, 0), arrived, clock.Astray, epsilon)
+	if first || clock.Astray && (w.guessed || abs(w.stepped) > leastLeap(epsilon)) {
+		a.forgetPath()
+	} else if !clock.Astray {
+		a.path.level = min(a.path.level, a.lead)
+	}
 }
 
 // inferLeap takes an event that would be dated after its arrival as a step, and reports whether it did.

@@ -97,10 +97,9 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 			i = w.labelUsual(c, i, records[i+1-from:int(end)-from], clock, w.arrivals.ceiling(arrived, epsilon))
 		}
 	}
-	if w.dipped != 0 && w.arrivals.mended(c.Points[len(c.Points)-1].Time, arrived, -w.dipped, w.dipped/2) {
-		w.dipped = 0
+	if arrived != 0 {
+		w.weighArrival(c.Points[len(c.Points)-1].Time, arrived, clock, epsilon)
 	}
-	w.arrivals.note(w.high-clock.Shift-max(w.stepped, 0), arrived, clock.Astray, epsilon)
 }
 
 // changeClock gives e a new clock. The first of a frame also settles those that are held.

@@ -1,0 +1,125 @@
+package detect_test
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// sender scripts a clock that nothing measures. Its functions take the true time, and all is in milliseconds.
+type sender struct {
+	fast, delay func(at int64) int64
+	// reports says that it reports moves of over 1 ms as steps. It restarts at restart, if that is not 0.
+	reports bool
+	restart int64
+	// settled is from when the verdict must be want.
+	settled int64
+	want    string
+}
+
+func from(start, size int64) func(int64) int64 {
+	return func(at int64) int64 { return size * min(at/start, 1) }
+}
+
+var never = from(1, 0)
+
+// sawtooth drifts by so much in each second, and is set right at the end of it.
+func sawtooth(drift int64) func(int64) int64 {
+	return func(at int64) int64 { return at % 1000 * (drift + drift/3) / 1000 * (1 - min(at/4000, 1)) }
+}
+
+func (s sender) play(t *testing.T) {
+	t.Helper()
+	t.Parallel()
+	const every, end = 20, 7000
+	forBoth(t, func(r *rig) {
+		r.send("b", 0, ch(2))
+		r.send("a", 0, ch(1), arrived(1+s.delay(0)))
+		for at := int64(every); at <= end+500; at += every {
+			parts := []func(*event.Event){arrived(at + 1 + s.delay(at))}
+			if move := s.fast(at) - s.fast(at-every); s.reports && max(move, -move) > 1 {
+				parts = append(parts, stepped(move))
+			}
+			if at == s.restart {
+				parts = append(parts, restarted, ch(1))
+			}
+			// Restoring after every event would take seconds.
+			if ev := r.draft("a", at+s.fast(at), parts...); at%500 == 0 {
+				r.save(ev)
+			} else if result := r.offer(frameOf(ev)); result.Status != track.Saved {
+				r.Fatal(result)
+			}
+		}
+		r.send("b", end)
+		r.finish()
+		for _, v := range r.verdicts {
+			if v.To > t0+s.settled*ms && v.From < t0+end*ms && v.Status.String() != s.want {
+				r.Fatalf("verdicts:\n%s\nwant %s from %d on", r.transcript(), s.want, s.settled)
+			}
+		}
+		if last := r.verdicts[len(r.verdicts)-1]; last.To < t0+end*ms {
+			r.Fatalf("verdicts end early:\n%s", r.transcript())
+		}
+	})
+}
+
+func TestReadingsThatGoBackALittleAddUp(t *testing.T) {
+	// Each is 4 ms below the one before.
+	for name, s := range map[string]sender{
+		"a clock that is set back": {
+			fast:  func(at int64) int64 { return -24 * min(at/500, 10) },
+			delay: never, settled: 1100, want: "uncertain",
+		},
+		"late reports": {
+			fast:  func(at int64) int64 { return -24 * (at % 200 / 180) },
+			delay: never, want: "clear",
+		},
+		"late reports, on a path that becomes slower": {
+			fast:  func(at int64) int64 { return -24 * (at % 1000 / 980) },
+			delay: from(1500, 30), want: "clear",
+		},
+	} {
+		t.Run(name, s.play)
+	}
+}
+
+func TestAChangeOfDelayUndoesNoStep(t *testing.T) {
+	backlog := func(until int64) func(int64) int64 {
+		return func(at int64) int64 { return 200 - from(until, 200)(at) }
+	}
+	for name, s := range map[string]sender{
+		"a leap, and a longer lag":       {fast: from(1000, 1500), delay: from(3000, 1700)},
+		"a step, and then as much delay": {fast: from(1000, 30), delay: from(2000, 30), reports: true},
+		"a step with as much delay":      {fast: from(1000, 30), delay: from(1000, 30), reports: true},
+		"small steps on a slower path": {
+			fast:  func(at int64) int64 { return 4 * min(at/500, 5) },
+			delay: from(300, 20), reports: true,
+		},
+		"a step back as a backlog ends":     {fast: from(1000, -200), delay: backlog(1000), reports: true},
+		"a step back before a backlog ends": {fast: from(1000, -200), delay: backlog(2000), reports: true},
+		"the same, unreported":              {fast: from(1000, -200), delay: backlog(2000)},
+		"going back in a restart after a lag": {
+			fast:  from(2000, -200),
+			delay: func(at int64) int64 { return from(1000, 200)(at) - from(2000, 200)(at) }, restart: 2000,
+		},
+	} {
+		s.settled, s.want = max(s.restart, 1000)+50, "uncertain"
+		t.Run(name, s.play)
+	}
+}
+
+func TestASlowerPathKeepsNoGoodClockInDoubt(t *testing.T) {
+	for name, s := range map[string]sender{
+		"steps forward that undo drift": {fast: sawtooth(-3), delay: from(1500, 20), reports: true},
+		"steps back that undo drift":    {fast: sawtooth(3), delay: from(1500, 20), reports: true},
+		"a path that was always slow":   {fast: sawtooth(3), delay: func(int64) int64 { return 20 }, reports: true},
+		"a restart that overlaps": {
+			fast:  func(at int64) int64 { return from(2000, -300)(at) + from(2020, 300)(at) },
+			delay: from(2000, 30), restart: 2000,
+		},
+	} {
+		s.settled, s.want = 5500, "clear"
+		t.Run(name, s.play)
+	}
+}
