@@ -22,8 +22,6 @@ type doubts struct {
 	calm  uint64
 	// latent holds each sender's latest message, if it was early by less than the epsilon of its time.
 	latent []Dispute
-	// dragged is the position after the newest event that is Dragged, or 0.
-	dragged uint64
 	// Messages have been checked against reported offsets up to position checked, but for unchecked.
 	checked   uint64
 	unchecked []unchecked
