@@ -95,6 +95,9 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 	// A delay can hide a fast clock, but hardly by just the size of the step, and for long.
 	prompt := event.Range{Lo: level - epsilon/2, Hi: level + epsilon/2}
 	switch {
+	case level != a.lead:
+		// Drift around the change of delay was taken for part of it.
+		prompt.Hi = max(prompt.Hi, level+min(stepped/3, epsilon))
 	case stepped <= least:
 	case a.lead == 0:
 		// It began or crept ahead, so its usual delay is not known.

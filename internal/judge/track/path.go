@@ -72,9 +72,9 @@ func (p *path) settle(epsilon int64) {
 		if p.low = max(p.low, best); !p.sudden(p.fall, epsilon) {
 			p.fall, p.trial = 0, 0
 		} else if p.trial == 0 {
-			p.level, p.top, p.fall = clampOffset(p.level-p.fall), clampOffset(p.top-p.fall), 0
+			p.level, p.top, p.fall = clampOffset(p.level-p.fall), max(p.top-p.fall, p.low), 0
 		}
-	case p.sudden(p.recent - best, epsilon):
+	case p.sudden(p.recent-best, epsilon):
 		p.fall, p.trial, p.recent, p.low = p.recent-best, trialWindows, best, best
 		return
 	}
@@ -82,7 +82,7 @@ func (p *path) settle(epsilon int64) {
 	if rise := best - p.top; rise > 0 && (!p.gains || p.sudden(rise, epsilon)) {
 		p.level = clampOffset(p.level + rise)
 	}
-	if p.top = max(p.top, best); !p.sudden(p.recent - best, epsilon) {
+	if p.top = max(p.top, best); !p.sudden(p.recent-best, epsilon) {
 		p.recent = max(best, p.best[1])
 	}
 }
