@@ -148,11 +148,41 @@ Timings on a shared machine varied by a factor of two, so these are shares of on
 | An `all` rule's skylines for every reference | 2.4% |
 | Disputes and checks of offsets | Not seen. Without early stamps or offsets they are a comparison a frame. |
 
+## Delay or drift
+
+The third check also found that any step back was taken to undo a leap, that repeating an offset undid a step, and these:
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Two clocks 200 ms apart claimed ±1 µs, a message showed it, and a restart made them `measured` again | The flag on contradicted offsets ended with the incarnation. | It has no end. We considered letting a different claim end it, but one that differs by a microsecond is the same lie. |
+| Readings went back 4 ms twenty times, unnoticed | Only the deepest dip was kept. | Dips add up. Threads that race to report cause dips too, so each is refunded unless frames arrive that much later half a second on. |
+| A step of 30 ms was forgotten once posts took 30 ms longer, and one of −200 ms when a backlog ended | Arrivals were compared with one number, the best lead ever. | `path` follows the delay. |
+| A good clock stayed in doubt for good once its posts took 20 ms longer | The same | The same, for steps that undo drift. After a restart, only where the new frames rule out half of the overlap. |
+
+The last two pull against each other: with one yardstick, any tolerance that frees the good clock also frees the bad one. What separates them is *how* the lead moved. Drift is gradual and comes before the step.
+A delay can be sudden, and can come after. Arrivals are also one-sided: a high lead proves that a clock is not behind, and a low one proves nothing.
+
+The first version added every sudden move of a window's best lead to the yardstick. It passed every scripted test, and failed the first live run. A simulation with jitter showed why.
+The figures are runs of 20 that ended `clear`, at an epsilon of 5 ms with a frame every 20 ms. Jitter is exponential. Hiccups add 15 ms for 0.6 s, about every 2 s.
+
+| Clock and path | Wanted | Best lead only | Every sudden move | Chosen |
+|---|---|---|---|---|
+| Steps undo drift; jitter 6 ms and hiccups | 20 | 20 | 16 | 20 |
+| The same, and 20 ms slower; jitter 2 ms | 20 | 0 | 20 | 20 |
+| The same; jitter 6 ms and hiccups | 20 | 0 | 1 | 14 |
+| Three real steps of 4 ms, and 20 ms slower; jitter 2 ms | 0 | 0 | 0 | 0 |
+| The same; jitter 6 ms and hiccups | 0 | 0 | 16 | 4 |
+| Two real steps of 4 ms; jitter 6 ms and hiccups | 0 | 0 | 3 | 0 |
+
+Each hiccup left a little error behind, and the yardstick wandered. Now a fall is on trial for eight windows and leaves no trace if it ends, and the best lead is used unless the path has moved by over epsilon.
+The best lead alone looks safe here only because 12 ms is not 20: it freed a bad clock every time that the two were equal. With two frames a second and 4 ms of jitter, the chosen way is still wrong in up to 5 runs of 20
+for such bad clocks on a slower path. It is also worse than the best lead for a good clock that drifts by 3 ms a second, which it frees in 12 runs against 19.
+
 ## Left open
 
-- A third check found that any step back was taken to undo a leap, that repeating an offset undid a step, and that an `all` rule ignored chains between clocks with offsets. Those are fixed. These of its findings are not:
-  a contradicted offset counts again after a restart, or when a member leaves and returns; readings that go back by under epsilon do not add up;
-  a change of delay can pass for the undoing of a step; and a good unmeasured clock stays in doubt, after an overlapping restart or steps that undo drift, if its path has become slower for good.
+- A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.
+- With jitter near epsilon, a change of delay is measured roughly. The table under "Delay or drift" has the errors both ways.
+- A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.
 - Events that were saved before a change of epsilon was asked for, and lie after its time, are read again only in the newest chunk. Older memos are final.
 - A fast sender that never reports leaves its receivers' unmeasured pairs in doubt until a message passes between the two. A later predicate suspects them again, until the next one.
 - A relay that crashes and restarts within `max_silence` loses its unsaved events, and any chain through them, without leaving a doubt.

@@ -92,6 +92,10 @@ func TestAChangeOfDelayUndoesNoStep(t *testing.T) {
 		"a leap, and a longer lag":       {fast: from(1000, 1500), delay: from(3000, 1700)},
 		"a step, and then as much delay": {fast: from(1000, 30), delay: from(2000, 30), reports: true},
 		"a step with as much delay":      {fast: from(1000, 30), delay: from(1000, 30), reports: true},
+		"a step, and a growing backlog": {
+			fast:  from(1000, 30),
+			delay: func(at int64) int64 { return min(max(at-1000, 0)/100, 30) }, reports: true,
+		},
 		"small steps on a slower path": {
 			fast:  func(at int64) int64 { return 4 * min(at/500, 5) },
 			delay: from(300, 20), reports: true,

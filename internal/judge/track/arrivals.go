@@ -21,7 +21,9 @@ type arrivals struct {
 	// supposed is when the clock was taken to have gone back, on evidence that has an innocent
 	// explanation too, or 0.
 	supposed int64
-	path     path
+	// shown says that the lead rose with the reported steps, so that they undid no drift.
+	shown bool
+	path  path
 }
 
 // leastLeap is the rise that can be put down neither to nodes' disagreeing on the cluster's
@@ -92,6 +94,10 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 			disproved && a.supposed != 0 && arrived-a.supposed <= least ||
 			followed && a.lead >= -least && lead >= level-epsilon
 	}
+	// Once a step has shown, a lead that falls again may only be a growing backlog.
+	if a.shown = followed && (a.shown || lead > level+epsilon); a.shown {
+		return false
+	}
 	// A delay can hide a fast clock, but hardly by just the size of the step, and for long.
 	prompt := event.Range{Lo: level - epsilon/2, Hi: level + epsilon/2}
 	switch {
@@ -130,7 +136,7 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 		if a.last == 0 || lead > a.lead || a.lead > least && abs(lead) <= least {
 			a.lead = lead
 		}
-		a.punctual, a.supposed = 0, 0
+		a.punctual, a.supposed, a.shown = 0, 0, false
 	}
 	a.last = arrived
 }
@@ -143,7 +149,7 @@ func (a *arrivals) forgetPath() {
 
 func (a *arrivals) visit(c *serial.Codec, time int64) {
 	timed := a.last != 0
-	if c.Bools(&timed); timed {
+	if c.Bools(&timed, &a.shown); timed {
 		serial.Near(c, &a.last, time)
 		serial.Ints(c, &a.lead, &a.punctual, &a.supposed)
 		a.path.visit(c, a.lead, a.last)

@@ -36,9 +36,11 @@ const (
 
 // step allows for a reported step, which moves the lead and not the delay.
 func (p *path) step(by int64) {
-	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top, &p.low} {
+	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top} {
 		*lead = clampOffset(*lead + by)
 	}
+	// After a step back, a rise to where the lead was is the drift that the step undid.
+	p.low = clampOffset(p.low + max(by, 0))
 	p.gains = by < 0
 }
 
@@ -65,10 +67,7 @@ func (p *path) settle(epsilon int64) {
 	best := p.best[0]
 	switch {
 	case p.trial > 0:
-		p.trial--
-		if rise := best - p.low; rise > 0 && (!p.gains || p.sudden(rise, epsilon) || p.trial == trialWindows-1) {
-			p.fall -= rise
-		}
+		p.trial, p.fall = p.trial-1, p.fall-max(best-p.low, 0)
 		if p.low = max(p.low, best); !p.sudden(p.fall, epsilon) {
 			p.fall, p.trial = 0, 0
 		} else if p.trial == 0 {
