@@ -21,7 +21,7 @@ type arrivals struct {
 	// supposed is when the clock was taken to have gone back, on evidence that has an innocent
 	// explanation too, or 0.
 	supposed int64
-	// shown says that the lead rose with the reported steps, so that they undid no drift.
+	// shown says that reported steps took the lead past its best, so that they undid no drift.
 	shown bool
 	path  path
 }
@@ -95,7 +95,7 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 			followed && a.lead >= -least && lead >= level-epsilon
 	}
 	// Once a step has shown, a lead that falls again may only be a growing backlog.
-	if a.shown = followed && (a.shown || lead > level+epsilon); a.shown {
+	if a.shown = followed && (a.shown || lead > a.lead+epsilon); a.shown {
 		return false
 	}
 	// A delay can hide a fast clock, but hardly by just the size of the step, and for long.
