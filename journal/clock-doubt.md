@@ -177,6 +177,8 @@ The figures are runs of 20 that ended `clear`, at an epsilon of 5 ms with a fram
 Each hiccup left a little error behind, and the yardstick wandered. Now a fall is on trial for eight windows and leaves no trace if it ends, and the best lead is used unless the path has moved by over epsilon.
 The best lead alone looks safe here only because 12 ms is not 20: it freed a bad clock every time that the two were equal. With two frames a second and 4 ms of jitter, the chosen way is still wrong in up to 5 runs of 20
 for such bad clocks on a slower path. It is also worse than the best lead for a good clock that drifts by 3 ms a second, which it frees in 12 runs against 19.
+On an overloaded machine, the real program freed that clock promptly in 11 runs of 16 after its path had slowed by 20 ms. In the two failures that we read, the delay had also fallen
+by a few milliseconds during the first steps, so the lead rose as it does with real ones.
 
 ## Left open
 
