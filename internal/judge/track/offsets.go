@@ -81,21 +81,24 @@ func (e At) checkMessage(l event.Link, belied func(At)) bool {
 	if !saved {
 		return !sender.Awaits(stamp)
 	}
-	sent := sender.At(pos)
-	if !sent.OK() {
-		return true
+	if sent := sender.At(pos); sent.OK() {
+		e.checkAgainst(sent, belied)
 	}
+	return true
+}
+
+// checkAgainst belies both ends' offsets if, by them, a message or a chain from sent reached e before it left.
+func (e At) checkAgainst(sent At, belied func(At)) {
 	theirs, _ := sent.Clock().Reported()
 	own, _ := e.Clock().Reported()
 	if sent.Point().Time-e.Point().Time <= theirs.Hi-own.Lo || !reportsHold(sent.Clock(), e.Clock()) {
-		return true
+		return
 	}
 	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.
 	if !sent.Has(Bad) && !e.Has(Bad) && Agree(sent.Clock(), e.Clock(), e.Epsilon()) != Skewed {
 		sent.belie(belied)
 		e.belie(belied)
 	}
-	return true
 }
 
 func (t *Track) await(u unchecked) {

@@ -216,17 +216,3 @@ func (d Dispute) Review(e At, epsilon int64) Dispute {
 	}
 	return e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
 }
-
-// checkAgainst belies both ends' offsets if they have what sent began reach e before it left.
-func (e At) checkAgainst(sent At, belied func(At)) {
-	theirs, _ := sent.Clock().Reported()
-	own, _ := e.Clock().Reported()
-	if sent.Point().Time-e.Point().Time <= theirs.Hi-own.Lo || !reportsHold(sent.Clock(), e.Clock()) {
-		return
-	}
-	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.
-	if !sent.Has(Bad) && !e.Has(Bad) && Agree(sent.Clock(), e.Clock(), e.Epsilon()) != Skewed {
-		sent.belie(belied)
-		e.belie(belied)
-	}
-}
