@@ -43,8 +43,12 @@ const (
 	mostUnheard = 64
 )
 
-// hlcAhead reports whether a message brought e an HLC ahead of its reading.
+// hlcAhead reports whether a message brought e an HLC ahead of its reading. Among healthy clocks most
+// messages do. A lead within epsilon matters only if that is lowered, and a measured clock then has its bounds.
 func (e At) hlcAhead() bool {
+	if e.Clock().Measured() && !e.Has(Dragged) {
+		return false
+	}
 	return slices.ContainsFunc(e.Chunk.linksOf(e.Index), func(l event.Link) bool {
 		return l.Full > 0 && e.Chunk.table.Fulls[l.Full-1].HLC.L > e.Point().Time
 	})
@@ -242,7 +246,8 @@ func (t *Track) resumeChains() {
 			t.noteHearsay(t.hearsayThrough(u.missing, u.time+1), u.pos, u.time, u.lead)
 		}
 		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && steps > 0; pos++ {
-			steps -= 1 + t.followChains(t.At(pos), steps)
+			spent := t.followChains(t.At(pos), mostDebt-t.debt)
+			t.debt, steps = t.debt+spent, steps-1-spent
 			if i := t.unheardOf(u.missing.Process, false); i >= 0 {
 				// The rest waits for more of the same relay.
 				t.unheard[i].lead = max(t.unheard[i].lead, u.lead)
