@@ -136,7 +136,10 @@ These options were settled on paper.
 
 The first version ended a suspicion when the relay could save no more. Giving up on a silent relay is such a case, and is only a longer timer, so those now stay.
 A chain between two clocks that claimed offsets was never searched for, unless its relay claimed one too. The summary now checks it against the offsets, as a message is.
-Frames without a stamp whose HLC is ahead, which is all that the SDK sends on good clocks, pay two comparisons.
+
+We had also assumed that the SDK gives no stamp its time on good clocks, so that they would never start a search. It does when a sender is held up, which is just when relays are late,
+and the searches that a late relay resumed were not paid for. Under the storm load they took 84% of a node, on one core. Every test passed, and only the live benchmark showed it.
+A measured receiver now searches only if an HLC is more than epsilon ahead, and resumed searches are paid for like the rest.
 
 ## Cost
 
@@ -187,6 +190,8 @@ by a few milliseconds during the first steps, so the lead rose as it does with r
 - A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.
 - Events that were saved before a change of epsilon was asked for, and lie after its time, are read again only in the newest chunk. Older memos are final.
 - A fast sender that never reports leaves its receivers' unmeasured pairs in doubt until a message passes between the two. A later predicate suspects them again, until the next one.
+- A chain that a wide epsilon allowed is not kept if its receiver is measured, even if its origin is not.
+- Following chains among unmeasured senders at high rates, with late relays, has not been measured.
 - A relay that crashes and restarts within `max_silence` loses its unsaved events, and any chain through them, without leaving a doubt.
 - Under a wide epsilon the SDK leaves the time out of stamps that a later, narrower one would call early.
 - While one clock drags the HLCs, pairs of unmeasured clocks read each receipt singly. That cost has not been measured.
