@@ -42,7 +42,9 @@ type tracedTower struct {
 }
 
 func newTrace(p *plan) (*trace, error) {
-	t := &trace{plan: p, random: rand.New(rand.NewPCG(p.Seed, 0)), now: towers.Now()}
+	// It is posted faster than it happened, and a cluster doubts events from the future. So it lies wholly in the past.
+	length := int64(float64(p.Events) / p.offered() * float64(time.Second))
+	t := &trace{plan: p, random: rand.New(rand.NewPCG(p.Seed, 0)), now: towers.Now() - 2*length}
 	for channel := range p.load.Channels {
 		state, err := jsonl.ParseState(p.rule.json(channel))
 		if err != nil {
