@@ -37,7 +37,7 @@ func (x *classIndex) join(h *hand, p *pair, s *slab) {
 		x.dropNever(indexed)
 	}
 	s.joined, s.stops, s.unlikely = true, s.stops[:0], s.unlikely[:0]
-	s.stormy = p.fold != nil || p.rule.stormy(p.at)
+	s.horizon, s.stormy = forever, p.fold != nil || p.rule.stormy(p.at)
 	// Hits come at random, so they are gathered without a branch. A rule on distance
 	// takes a pass for each class that can meet an event's own.
 	for aside := -track.Key(p.rule.near); aside != track.Key(p.rule.near)+1; aside++ {
@@ -54,6 +54,8 @@ func (x *classIndex) join(h *hand, p *pair, s *slab) {
 	for _, k := range indexed {
 		*x.slot(k) = 0
 	}
+	few.cut(s.horizon)
+	many.cut(s.horizon)
 	s.stops.sort()
 	s.unlikely.sort()
 }
@@ -76,6 +78,9 @@ func (x *classIndex) meet(p *pair, s *slab, few, many *stretch, hits []uint16, a
 	r, a, b := p.rule, few.keys[few.start:], many.keys[many.start:]
 	for _, hit := range hits {
 		j := int(hit)
+		if len(s.stops) >= slabStops && s.endsAt(many.label(many.start+j)) {
+			break
+		}
 		slot := x.slot(b[j] + aside)
 		for link := *slot; link != 0; link = x.next[link-1] {
 			i := int(link - 1)

@@ -14,6 +14,8 @@ import (
 const (
 	// slabEvents is how far ahead the slower side is joined at once.
 	slabEvents = 128
+	// A slab ends early after slabStops. In a storm the first few begin a fold, and the rest are not needed.
+	slabStops = 64
 	// skipPatience is how many steps go by after a skip that gained little.
 	skipPatience = 4
 )
@@ -26,6 +28,18 @@ type slab struct {
 	// those that can only be unlikely violations are listed apart.
 	joined, stormy  bool
 	stops, unlikely stops
+	// horizon is the label before which the join has found them all.
+	horizon int64
+}
+
+// endsAt moves the horizon back to a label, and reports whether that leaves each side something to sweep.
+func (s *slab) endsAt(label int64) bool {
+	a, b := &s.sides[0], &s.sides[1]
+	if label <= max(a.label(a.next), b.label(b.next)) {
+		return false
+	}
+	s.horizon = min(s.horizon, label)
+	return true
 }
 
 // stretch is the part of one side that a slab looks at. The events from start to next
