@@ -92,6 +92,8 @@ func TestRecoveryTimesEveryFault(t *testing.T) {
 func TestHostsShareOneRun(t *testing.T) {
 	t.Parallel()
 	o := small(t, "tidewell")
+	// With every message sent, the few towers at the border may not clash at all in a second.
+	o.Talk = new(0.5)
 	rules, err := WriteRules(o, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
