@@ -183,6 +183,14 @@ for such bad clocks on a slower path. It is also worse than the best lead for a 
 On an overloaded machine, the real program freed that clock promptly in 11 runs of 16 after its path had slowed by 20 ms. In the two failures that we read, the delay had also fallen
 by a few milliseconds during the first steps, so the lead rose as it does with real ones.
 
+## When the cluster's own time is off
+
+Under `verify` between machines, towers whose clocks had frozen and been set right stayed `uncertain` for over a minute, until the run ended. No test on one machine showed it.
+The verdicts' `from` lay 50 ms before the readings that they cited: the nodes' wall time was that far from the towers'. On a slow network, doubt ended only with a measurement
+that put the clock back where it was *and* near the cluster's time, which no tower was. Over loopback, narrow measurements end it in another way.
+
+Being back where it was is now enough. That place must then be from before the step, so a first measurement that follows a step gives only its width.
+
 ## Left open
 
 - A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.

@@ -183,3 +183,24 @@ func TestABoundThatOpensNoWindowCutsNoIntervalOfAGroup(t *testing.T) {
 	})
 	r.expect("clash clear 1-101", "clash proven 101 a/2 b/1", "clash clear 201-300")
 }
+
+// Only the clocks of processes need agree. Here all are 50 ms ahead of the cluster's time.
+func TestAClockThatIsSetRightIsTrustedAgainThoughTheClustersTimeIsOff(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		usual, stale := measured(47_000, 53_000), measured(-953_000, -947_000)
+		for range slowRounds {
+			r.send("a", 0, ch(1), usual)
+			r.send("b", 0, ch(2), usual)
+		}
+		r.send("a", 100, usual)
+		r.send("b", 100, usual)
+		r.send("a", 110, stale)
+		r.send("a", 1200, usual, stepped(1000))
+		for at := int64(1300); at <= 2000; at += 100 {
+			r.send("a", at, usual)
+			r.send("b", at, usual)
+		}
+		r.finish()
+		r.expect("clash clear -47-53", "clash uncertain skew 53-1147", "clash clear 1147-1947")
+	})
+}

@@ -79,8 +79,9 @@ func (b *belief) measure(r event.Range, epsilon int64) {
 		b.acquit()
 	case fine:
 		b.guessed = false
-	case asUsual && !out(r, epsilon) && (abs(r.Mid()-b.usual.Mid()) <= epsilon/2 || abs(b.stepped) > width+epsilon):
+	case asUsual && b.knows && abs(r.Mid()-b.usual.Mid()) <= epsilon/2, asUsual && !out(r, epsilon) && abs(b.stepped) > width+epsilon:
 		// On a slow network, it is back where it was, or a step this large would show.
+		// Where it was need not be the cluster's time, which may be wrong.
 		b.acquit()
 	}
 
@@ -88,13 +89,20 @@ func (b *belief) measure(r event.Range, epsilon int64) {
 		b.worse = 0
 	}
 	if !b.knows || !b.astray(epsilon) && (fine || width < b.usual.Width() || b.worse > slowerRounds) {
-		b.usual = r
+		b.takeAsUsual(r, epsilon)
 	}
 
 	if !b.knows || fine || width <= b.where.Width() || faulty && asUsual {
 		b.where, b.knows = r, true
 	} else {
 		b.yield(r, epsilon)
+	}
+}
+
+// takeAsUsual keeps only the width of a first measurement that follows a step, which is not where the clock was.
+func (b *belief) takeAsUsual(r event.Range, epsilon int64) {
+	if b.usual = r; b.astray(epsilon) {
+		b.usual = moved(r, -r.Mid())
 	}
 }
 
@@ -114,7 +122,7 @@ func (b *belief) yield(r event.Range, epsilon int64) {
 func (b *belief) suppose(r event.Range, epsilon int64) {
 	if out(r, epsilon) && !out(b.where, epsilon) {
 		if !b.knows {
-			b.usual = r
+			b.takeAsUsual(r, epsilon)
 		}
 		b.where, b.knows = r, true
 	}
