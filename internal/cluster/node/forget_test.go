@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -71,11 +73,18 @@ func TestNamesAreForgottenInEveryShardAndMayRestart(t *testing.T) {
 	startAll([]*member{m})
 	for incarnation := 1; incarnation <= 2; incarnation++ {
 		m.send(life(incarnation))
-		verdicts, _ := m.verdicts(client.Query{})
-		for _, v := range verdicts {
-			if len(v.Intervals) > 0 && v.Intervals[0].Incarnation != uint64(incarnation) {
-				t.Fatalf("incarnation %d gave %+v", incarnation, v)
-			}
+		err := m.settle(func(ctx context.Context) error {
+			return m.Verdicts(ctx, client.Query{}, func(line []byte) error {
+				v, _, err := jsonl.ParseVerdict(line)
+				if err == nil && len(v.Intervals) > 0 && v.Intervals[0].Incarnation != uint64(incarnation) {
+					t.Errorf("incarnation %d gave %s", incarnation, line)
+				}
+				return err
+			})
+		})
+		// Retention may overtake the read, which must then say so.
+		if refusal, ok := errors.AsType[*api.Error](err); err != nil && (!ok || refusal.Code != api.CodeExpired) {
+			t.Fatal(err)
 		}
 		await.Until(t, "the names to be forgotten", func() bool {
 			s, err := m.Status(t.Context(), 1)
@@ -86,7 +95,7 @@ func TestNamesAreForgottenInEveryShardAndMayRestart(t *testing.T) {
 		if want := float64(incarnation * pods * (pods - 1) / 2); all != want || proven != want {
 			t.Fatalf("%d lives gave %v violations, of which %v are proven", incarnation, all, proven)
 		}
-		err := m.settle(m.sending(life(incarnation)))
+		err = m.settle(m.sending(life(incarnation)))
 		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeSealed || !strings.Contains(refusal.Message, "start one higher") {
 			t.Errorf("a resend gave %v", err)
 		}
