@@ -84,6 +84,46 @@ Encoding takes 0.4 µs when warm. Sharing would pay only with many subscribers t
 
 **A node killed or frozen,** at a quarter of the rate: the worst verdict took 155, 93 and 94 ms after each node's kill, and 236, 214 and 162 ms after its freeze. Nothing was changed for that.
 
+## At the full rate
+
+With the detector's [slabs](slabs.md), three new sets of machines still fell seconds behind in most runs. There were two causes.
+
+**The verdicts filled the link.** On two sets the subscriber got a steady 50,000 verdicts a second from the first second on, while the nodes kept up. We suspected the pages that a node
+fetches when its own replica lags. `ss` showed instead a delivery rate of 310 Mbit/s, and a verdict is 600 to 700 bytes of JSON.
+
+| Ratio and MB/s, for a write of | 1.4 KB | 8 KB | 64 KB |
+|---|---|---|---|
+| **zstd, fastest** (kept) | 3.6; 156 | 8.1; 419 | 10.5; 630 |
+| The same without entropy coding | 2.7; 303 | 5.8; 522 | 7.4; 700 |
+| S2 | 2.5; 1,157 | 4.5; 1,345 | 5.7; 1,454 |
+
+zstd is a standard content coding, so curl reads it. Each write is a frame of its own, so a node keeps no state for 2,048 readers. Only a reader that asks for zstd alone gets it:
+browsers and libraries list it among others, and not all of them read several frames. It costs 0.1 core at the model load. In a storm it is a fifth of the serving node's work, and over
+loopback it buys nothing. It did not lower the p99 by itself, since the detector was the next limit.
+
+**The detector does more for each event when it gets many small entries.** A pair runs as soon as both its frames are in. Its walk then meets a relay whose frame is in the next entry, and is made
+again. Such walks were 30% of all steps. A node now spaces its entries by twice the detector's lag, which is nothing while it keeps up.
+
+| p99 in ms, runs of 12 s by turns | First set | Second | Third |
+|---|---|---|---|
+| An entry for each burst | 2,632, 1,036 | No result, 4,248 | No result, twice |
+| Spaced by twice the lag, up to 40 ms | 938, 146, and later 1,067 | 123, 124, and later 663 | No result twice, and later 1,303 |
+| By six times the lag | 671 | 3,344 | No result |
+| By three times, up to 120 ms | 498 | 228 | No result |
+| Always 12 ms; always 30 ms | 95; 1,466 | No result; 3,609 | 1,878; 132 |
+
+We kept twice the lag, up to 100 ms. These runs are noisy, and the choice between the spaced variants rests on little. "No result" means that the run was seconds behind when its time ran out.
+
+The first release had 3,942 and 866 ms on the first two sets, and over 10 s on the third, and missed violations by lateness on each. It also folded some, which today's code does later.
+
+## Two regressions under load
+
+- Following chains of messages, to find skew, began at any stamp that carries its time. We had assumed that only early stamps do. The SDK also sends the time when a sender is held up, so an overloaded
+  cluster spent 70 to 85% of a node on it. No test showed that; `storm` did. Healthy measured clocks now start no search.
+- **`storm` is still not held, where the first release had a p99 of 243 ms.** The join listed every match of a slab, though the first few begin a fold; it now stops at 64. What is left is that unlikely violations fold apart.
+  130,000 to 180,000 verdicts a second are then judged, encoded and compressed singly, against about 100,000 before. Folding the likely ones once they had come at twice the rate
+  was tried, and dropped: it folds before 100,000 of them have been seen, and did not rescue the run.
+
 ## On one machine
 
 These are runs of 8 or 9 s at the full load, on three 2-core nodes of a quiet 32-vCPU machine, with the judge's slab join. **Neither target was met.**

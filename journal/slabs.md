@@ -35,6 +35,7 @@ On a simulated network, with 3 × 2 cores for 12 s, the p99 went from 274, 79 an
 ## Wrong guesses
 
 - **That the join's branches were the cost.** [Sets of bits](../experiments/bit-join) have almost none, and gained nothing. The profile only moved to the next line that read a stamp.
+- **That a slab should always be joined whole.** In a storm that is [wasted](real-network.md#two-regressions-under-load).
 - **That the order of the two walks for a proof matters.** Beginning with the one that leaves messages less time saved 2% of their steps. The test by HLCs already spares nearly all long ones.
 - **That the detector was the only limit between machines.** [The verdicts also filled the link](real-network.md).
 
