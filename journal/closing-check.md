@@ -239,7 +239,7 @@ start of the overload until 10.07 s after it ended. Alone on two cores, six runs
 
 ## The fourth check, at 5b61089
 
-The table gained four rows, and [the results](../docs/verify.md#results) are in the docs. `verify` was built to describe 50,000 findings a promise, not 20, so that late violations
+The table gained four rows, and [the results](#the-long-runs-on-one-machine) are below. `verify` was built to describe 50,000 findings a promise, not 20, so that late violations
 could be told from missing ones. Nothing else in it differed.
 
 | Seen by | Fault | Outcome |
@@ -277,7 +277,146 @@ So the host was slower than before, in a way that steal does not show, and it va
 | blackbox 630803, one shard, `-silence 2s` | Held |
 | blackbox 630805, four shards, `-silence 2s` | Failed, as two HTTP towers were sealed and the checker cannot restart them. Tests were sharing its cores, so it says nothing. |
 
-## Not checked
+### The long runs on one machine
+
+```sh
+skewmon verify --seed 650701 --duration 20m --keep-going --towers 600 --rate 2030 --no-uneven --history-mb 0 --node-arg=--disk=3GiB
+skewmon verify --seed 650702 --duration 20m --keep-going --towers 200 --rate 1500 --history-mb 0 --node-arg=--disk=2GiB
+skewmon verify --seed 650703 --duration 20m --keep-going --nodes 9 --towers 100 --rate 300 --history-mb 0 --node-arg=--disk=1GiB
+```
+
+These ran side by side on an AMD EPYC virtual machine of 32 cores and one disk. Each run's nodes, load and checker shared its cores.
+"Steal" is the share of those cores' time that the host kept. It was 23 to 32% in the first five minutes.
+
+| Changes a second, asked and made | Cores | Steal | Length | Faults | Violations checked | Slowest | Result |
+|---|---|---|---|---|---|---|---|
+| 1,218,000 and 899,000 | 14 | 22% | Ended after 5 min | 9 | 3.3M | 40.6 s | Overloaded. **P3, P6 and `alive` broke.** |
+| The same, alone | 14 | 2% | Stopped after 2 min | 5 | | 14.0 s | Overloaded. **P3 broke.** |
+| 300,000 and 215,000, uneven | 8 | 13% | 20 min | 184 | 25M | 6.2 s | All held |
+| 30,000, uneven, on 9 nodes with 7 drains and adds | 6 | 9% | 20 min | 147 | 14M | 11.4 s | **P3 broke** in 1 of 101 episodes |
+
+- **The promises are not confirmed at 1.2M a second.** In the first run the cluster saved 600,000 to 750,000 a second, and senders fell over two minutes behind.
+  A wiped node was not ready after 3 minutes. The P6 finding is that backlog: it was still being saved, in order, when the checker's 90 s ran out.
+  Older code that [held at this load](#the-fourth-check-at-5b61089) before was overloaded in two of three short runs on this host, so its speed is one cause. The code may be another.
+- The nine nodes were late after a blackout, from which they took 9.4 s to be ready. Eight violations were still waiting for a relay at the limit. Their verdicts
+  expired before anyone looked, so whether they came later is not known.
+
+| Other checks | Result |
+|---|---|
+| [A hub's neighbour is cut off](catching-up.md) while acknowledgements are lost, three times. 600,000 a second were asked and 480,000 made, on 12 cores with 2 to 5% steal. | 9.0, 10.4 and 14.2 s. **P3 broke** twice. The violations were late, and none was lost. |
+| The first command for 90 s on all 32 cores, at 7b016af and 471fed8, which change only the detector's use of memory | At 7b016af all held, and the slowest took 9.2 s. At 471fed8 **P3 broke**, with 16.0 s. |
+| The outside checker, seven seeds, on 1 and 4 shards, two of them with a `max_silence` of 2 s | All held. The slowest took 1.6 s. |
+
+### The long runs on separate machines
+
+```sh
+skewmon verify --cluster a:7411,b:7411,c:7411 --replace-rules --slack 100ms --seed 650801 --duration 8m --keep-going \
+  --towers 300 --rate 2000 --no-uneven --per-connection 10 --history-mb 0
+```
+
+The second run had `--seed 650802 --towers 150`, without `--no-uneven`. Three AMD EPYC virtual machines of 4 cores each ran a node with `--disk 4GiB`, and one of 8 cores
+ran `verify`. Their traffic went through tunnels on their own cores, and such machines vary in speed by up to a factor of two. Steal was 2 to 8% in the first run.
+
+| Changes a second | Shards | Length | Faults, and those from outside | Violations checked | Slowest | Result |
+|---|---|---|---|---|---|---|
+| 598,000 | 1 | 8 min | 35, 25 | 19.5M | 32.4 s | **P3 broke** in 6 of 28 episodes, by lateness. **P5 and P2 broke**, by needless doubt. |
+| 293,000, uneven | 2 | 8 min | 65, 23 | 12.3M | 8.4 s | **P3 broke**: two violations were never reported. **P5 broke**, by needless doubt. |
+
+- The outside faults were 17 power cuts that dropped unsynced writes, 11 of them on all nodes at once; 15 partitions, 8 of them one-way; 9 freezes; and 7 spells of 20 ms
+  delay with 2% loss. Each lasted 3 or 4 s.
+- At 598,000, the six late episodes were the next six after a tower's clock had stepped 8 h ahead. Four power cuts of all nodes and a storm fell in them, and every predicate was late.
+- The two unreported violations each join an HTTP sender to a tower. They happened in a power cut, just after another tower's clock had stepped 1 s ahead, and are `uncertain` with reason `relay`.
+- **Needless doubt.** Bounds there were about 1 to 12 ms wide. After a clock was set right, its pairs stayed `uncertain` for up to 40 s. Such doubt [now ends](../docs/clocks.md#doubt) with the first usual measurement.
+  `verify` allows 15 s. The 109 findings against P2 are intervals that those windows clipped: each lies within the real interval, and those that were `proven` did happen.
+
+## The fifth check, at a14b42e
+
+A first checker had found eight wrong answers about clocks. This check repeated those after their fixes, and tried new variants of each kind.
+The right answers are model-labelled, from the specification. The machine's 32 cores were shared, at a load average of 40 to 250, so its delays are upper limits.
+
+### Method
+
+| Check | What it does |
+|---|---|
+| `verify` | 200 towers, 300,000 uneven changes a second, new seeds |
+| The outside checker | As above, at light load |
+| Scripted clocks | Two plain HTTP senders on three nodes. A script gives each a clock, a delay, restarts, offsets and messages. Every verdict is compared with true time, and the nodes with each other. Of 75 scripts, 21 have good clocks and must stay decided. |
+| The same in other settings | Three shards, 32 or 72 members, `all` rules, a join, a return, a lower epsilon, a new rule, expiry, a wipe, and a kill of all nodes |
+| Measured clocks | Go, Python and HTTP senders whose clocks step, leap, freeze, drift and lie, while nodes fail and epsilon changes |
+| Membership | Good clocks. Processes end, crash, are retired and return, and post up to 3.5 s late with a `max_silence` of 2 s. |
+| The known faults | Their 20 files, 9 live scripts, 4 tests and 4 lab scenarios; 37 new files for `check`; and an upgrade from 7f3e259 after `kill -9` |
+
+The scripts are not kept.
+
+### Every run
+
+| Check | Commit | Result |
+|---|---|---|
+| `verify` 152201 | 3fbb418 | Held: 269,000 a second, 34 faults, 7.8M violations, slowest 6.4 s |
+| `verify` 153802, three shards | f6dbc3b | **P3 broke** in 3 of 13 episodes: 12.5 s. All else held. The load average was 190, and only 105,000 a second were made. It was not repeated on three shards. |
+| `verify` 160503 | 0e41380 | Held: 290,000 a second, 30 faults, 4.4M violations, slowest 6.0 s |
+| `verify` 161205 | a14b42e | **P3 broke** in 1 of 15 episodes: 21.7 s, after a clock stepped 1 s ahead. All else held: 289,000 a second, 24 faults, 3.9M violations. |
+| Outside checker 77102, `-shards 3 -silence 6s` | 3fbb418 | **Broke**: 15 predicates ended early, below |
+| The same, after the fix | 0e41380 | Held: 1.05M events, 1.28M true violations, slowest 1.4 s |
+| Outside checker 160504, `-rate 500` | 0e41380 | No result. Its faults ended, and our time limit stopped it before it had checked the record. |
+| Scripted clocks | 3fbb418, f6dbc3b, 866e4e5, 0e41380, a14b42e | 14 of 65 failed, then 11 of 65, 7 of 63, 8 of 75 and 9 of 75 |
+| Other settings | 3fbb418, 0e41380 | 16 of 163 failed, and one gave no result. Then 3 of 74: each is a hole where a slow clock's leaving is dated early, and no false verdict. |
+| Measured clocks | 3fbb418 | Six runs, 17,648 true violations, and no false proof or lost one. With one node down and another's clock wrong, times were 23 ms out, and four violations were needlessly uncertain. |
+| Measured clocks | 0e41380 | Three runs, 8,578 true violations, and nothing wrong |
+| Membership | f6dbc3b, 0e41380 | 16 runs, 18,900 true violations, none lost. Two first failed on our own test, which denied a proof to a state known for one instant. |
+| The first checker's eight | 3fbb418, 0e41380 | All right |
+| The known faults | 3fbb418 | All right but `pairs-2000-cost` |
+| Upgrade | 3fbb418 | Three runs were whole, with 79,440 violations. Two more reached our time limit before they compared anything. |
+| Costly rules | f6dbc3b | The cheap rule took up to 0.8 s beside one set, and 5.4 s beside another. Each run met one 429. The load average was about 200. |
+
+### Found and fixed
+
+All but the last two gave false `proven` and false `clear` on clocks that nothing measures.
+
+| Fault |
+|---|
+| Any step back undid a leap, even one that missed by 200 ms. |
+| An unchanged `offset` acquitted a step that contradicted it. A restart cleared offsets that a message had contradicted. |
+| Skew that a chain of messages showed was ignored by `all` rules with offsets, and lost to a late relay, a lower epsilon or expiry. A dispute that had ended came back in a later predicate. |
+| Small backward readings did not add up. A change of delay was taken for the undoing of a step. |
+| With two live holders of a name, an outage of over 2 s ended the doubt, and a real double hold was `clear`. |
+| A pair whose member left within about 20 ms of its listed partner's end had no `gap` for that time. A violation there was never reported. |
+
+The last was first put down to the outside checker's `checkEnded`. But a listed process is always waited for, and a ten-line case lost a true violation. The checker was right, and is unchanged.
+
+### Still wrong
+
+| Case | Effect |
+|---|---|
+| One measured clock steps 1 s ahead, at 300,000 changes a second | **Other predicates are late**, below |
+| A sender reports a 200 ms step, and then an `offset` near zero that differs slightly from the last, or the same one after a restart | **False `proven` and `clear`**, with `"basis":"measured"` |
+| An unmeasured clock creeps ahead | False `clear` until it is 1 s ahead of its arrival |
+| An unmeasured clock leaps and returns exactly, or one reading goes back 20 ms, even across a restart, or small steps undo its drift, and its posts have become 20 to 30 ms slower | Good clocks stay `uncertain` until the posts are as quick as before |
+| An unmeasured clock's readings often go back by 3 ms | They add up, and it is often `uncertain` |
+| All nodes' clocks freeze for 2 s | Unmeasured clocks stay `uncertain`, as documented |
+| `check` on 2,000 processes under a `pairs` rule, with 4,000 events | 27 s of CPU and 2.3 GB at 3fbb418, against 24 s and 1.5 GB at 7f3e259 |
+
+**The fast clock is a regression of the fixes above.** We ran that fault alone, once on each of two commits. At 3fbb418 the slowest violation took 0.1 s. At 3278120 it took 6.2 s, and
+the run had not ended after 55 s. The likely cause is the search for chains, since a fast clock drags every HLC. That was not profiled.
+
+```sh
+echo '{"schedule":[{"rest":"3s","faults":[{"kind":"clock-step","process":91,"by":"1s","hold":"3.8s"}]}]}' > s.json
+skewmon verify --schedule s.json --seed 161205 --towers 200 --rate 1500 --keep-going --history-mb 0
+```
+
+### Changes to tests
+
+| Test | Reading |
+|---|---|
+| `TestARegistryChangesNoVerdict` | Unchanged for listed groups. For patterns it ignores each gap that touches an absence, which membership requires. It still sees a wrong `clear` or violation, but not a missing gap there. |
+| `TestAStepDoesOnlyWhatIsPaidFor` | Stricter on how work follows what is paid. It does not test that one call stops early whatever it is granted. Only the host's cap on a grant now ensures that. |
+| `TestSmallStepsAddUpHoweverSlowly` | Stricter. The old one required a timer to end doubt. |
+| `TestLateTracesAndAWrongNodeAreNotSkew` | **Weaker**: a node that is 8 h slow became one that is 0.9 s slow. That follows a change in the product, which now doubts every unmeasured clock in that case. |
+| The oracle | Stricter, since it follows chains. Its one new excuse is a dispute inherited from a wider epsilon. |
+
+Not checked this time: 1.2M changes a second, separate machines, more than three nodes, P7, and any run of over five minutes.
+
+## Not checked before the fifth
 
 - At 5b61089: 1.2M changes a second with capacity to spare, the long simulation, the planted bugs and the lab's replay.
 - At 5b61089 on separate machines: over 600,000 changes a second. More than three nodes were never checked there, and no run was longer than 20 minutes.
