@@ -359,7 +359,7 @@ The scripts are not kept.
 | Outside checker 77102, `-shards 3 -silence 6s` | 3fbb418 | **Broke**: 15 predicates ended early, below |
 | The same, after the fix | 0e41380 | Held: 1.05M events, 1.28M true violations, slowest 1.4 s |
 | Outside checker 160504, `-rate 500` | 0e41380 | No result. Its faults ended, and our time limit stopped it before it had checked the record. |
-| Scripted clocks | 3fbb418, f6dbc3b, 866e4e5, 0e41380, a14b42e | 14 of 65 failed, then 11 of 65, 7 of 63, 8 of 75 and 9 of 75 |
+| Scripted clocks | 3fbb418, f6dbc3b, 866e4e5, 0e41380, a14b42e, 3278120 | 14 of 65 failed, then 11 of 65, 7 of 63, 8 of 75, 9 of 75 and 7 of 75 |
 | Other settings | 3fbb418, 0e41380 | 16 of 163 failed, and one gave no result. Then 3 of 74: each is a hole where a slow clock's leaving is dated early, and no false verdict. |
 | Measured clocks | 3fbb418 | Six runs, 17,648 true violations, and no false proof or lost one. With one node down and another's clock wrong, times were 23 ms out, and four violations were needlessly uncertain. |
 | Measured clocks | 0e41380 | Three runs, 8,578 true violations, and nothing wrong |
@@ -396,8 +396,8 @@ The last was first put down to the outside checker's `checkEnded`. But a listed 
 | All nodes' clocks freeze for 2 s | Unmeasured clocks stay `uncertain`, as documented |
 | `check` on 2,000 processes under a `pairs` rule, with 4,000 events | 27 s of CPU and 2.3 GB at 3fbb418, against 24 s and 1.5 GB at 7f3e259 |
 
-**The fast clock is a regression of the fixes above.** We ran that fault alone, once on each of two commits. At 3fbb418 the slowest violation took 0.1 s. At 3278120 it took 6.2 s, and
-the run had not ended after 55 s. The likely cause is the search for chains, since a fast clock drags every HLC. That was not profiled.
+**The fast clock is a regression of the fixes above.** We ran that fault alone, once on each of two commits. At 3fbb418 the slowest violation took 0.1 s. At 3278120 it took 6.2 s at first. Then
+the cluster fell behind again, **P3 broke**, and the run had not ended after 55 s. The likely cause is the search for chains, since a fast clock drags every HLC. That was not profiled.
 
 ```sh
 echo '{"schedule":[{"rest":"3s","faults":[{"kind":"clock-step","process":91,"by":"1s","hold":"3.8s"}]}]}' > s.json
