@@ -426,3 +426,16 @@ Not checked this time: 1.2M changes a second, separate machines, more than three
 - Storm folding beyond what `verify` meets, TLS, alerts, the live lab, systemd and macOS, beyond the repository's own tests.
 - The figures in the README and the performance pages.
 - `pip install ./clients/python`.
+
+## Between machines, with power cuts
+
+Three sets of machines ran `verify` at once, twice, with the faults that [the docs](../docs/verify.md#on-separate-machines) list. The second runs are the ones published there.
+
+| First runs, at 1a59573 | Changes a second | Slowest | Broken |
+|---|---|---|---|
+| 160600 | 593,000 | 12.8 s | P3 3,059 times, by lateness in those that were read; P5 346 times |
+| 160604 | About 300,000, uneven | 26.4 s | P2, P3 and P5. Nodes kept leaving and rejoining service, and the run ended with no summary. We did not find out why. |
+| 160608 | 97,000, uneven, two shards | 5.1 s | P2 3 times, by intervals cut short; P5 602 times |
+
+Doubt that [never ended](clock-doubt.md#when-the-clusters-own-time-is-off) was mended between the two. The second runs, at 3278120, had new seeds and did not break P3, which that change does not explain; the hosts were faster by then.
+They still have short spells of doubt over clocks that had once been wrong. That is not traced. The belief about such a clock is replaced by each usual measurement while it looks out of line with the cluster's time, which may be why.
