@@ -438,4 +438,4 @@ Three sets of machines ran `verify` at once, twice, with the faults that [the do
 | 160608 | 97,000, uneven, two shards | 5.1 s | P2 3 times, by intervals cut short; P5 602 times |
 
 Doubt that [never ended](clock-doubt.md#when-the-clusters-own-time-is-off) was mended between the two. The second runs, at 3278120, had new seeds and did not break P3, which that change does not explain; the hosts were faster by then.
-They still have short spells of doubt over clocks that had once been wrong. That is not traced. The belief about such a clock is replaced by each usual measurement while it looks out of line with the cluster's time, which may be why.
+They still have short spells of doubt over clocks that had once been wrong. That is not traced.
