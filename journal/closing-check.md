@@ -439,3 +439,8 @@ Three sets of machines ran `verify` at once, twice, with the faults that [the do
 
 Doubt that [never ended](clock-doubt.md#when-the-clusters-own-time-is-off) was mended between the two. The second runs, at 3278120, had new seeds and did not break P3, which that change does not explain; the hosts were faster by then.
 They still have short spells of doubt over clocks that had once been wrong. That is not traced.
+
+## The last two runs
+
+On a quiet machine, at 09b9dab, the model load held every promise for three minutes (seed 162602). The uneven load, at a quarter of that rate, broke P3 again (162601): 15.3 s, after a node was muted for 2 s, 17 s after any clock's fault.
+So a fast clock is not the only way into that stall. Every run that broke P3 on one machine had the uneven load, with its hubs.
