@@ -218,10 +218,7 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &r.epsilon)
 	c.Bools(&r.refute, &r.fold)
 	r.tenure.visit(d, c)
-	for i := range r.seconds {
-		serial.Ints(c, &r.seconds[i].second, &r.seconds[i].count)
-		r.likelySeconds[i].visitLike(c, r.seconds[i])
-	}
+	r.meter.visit(c)
 	if c.Reading() && r.when != "" {
 		r.compile()
 	}
@@ -240,8 +237,10 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 
 func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy, &p.queued)
-	serial.Ints(c, &p.at, &p.tally.second, &p.tally.count)
-	p.likelyTally.visitLike(c, p.tally)
+	serial.Ints(c, &p.at, &p.witnesses.window, &p.witnesses.count)
+	if c.Since(19) {
+		serial.Ints(c, &p.recent, &p.recentLikely)
+	}
 	serial.Near(c, &p.from, p.at)
 	serial.Near(c, &p.lastFrom, p.at)
 	serial.Near(c, &p.mute, -1<<63)
@@ -291,16 +290,6 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 		}
 		serial.Slice(c, &v.Intervals, func(i *verdict.Interval) { visitInterval(c, i) })
 	})
-}
-
-// visitLike visits a tally of violations that are not unlikely. Before estimates, that was all of them.
-func (t *tally) visitLike(c *serial.Codec, all tally) {
-	if !c.Since(19) {
-		*t = all
-		return
-	}
-	serial.Near(c, &t.second, all.second)
-	serial.Ints(c, &t.count)
 }
 
 func visitInterval(c *serial.Codec, i *verdict.Interval) {

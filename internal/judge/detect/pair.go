@@ -243,7 +243,7 @@ func (p *pair) pass(h *hand, c *cursor, s int) {
 	if !p.begun {
 		p.begin(max(e.Label(), c.prev[other].Label()))
 	}
-	if p.saturated() {
+	if p.saturated(h) {
 		p.redo = quietly
 		return
 	}

@@ -37,7 +37,7 @@ func (x *classIndex) join(h *hand, p *pair, s *slab) {
 		x.dropNever(indexed)
 	}
 	s.joined, s.stops, s.unlikely = true, s.stops[:0], s.unlikely[:0]
-	s.horizon, s.stormy = forever, p.fold != nil || p.rule.stormy(p.at)
+	s.horizon, s.stormy = forever, p.fold != nil || p.rule.stormy(occurrence{p.at, true})
 	// Hits come at random, so they are gathered without a branch. A rule on distance
 	// takes a pass for each class that can meet an event's own.
 	for aside := -track.Key(p.rule.near); aside != track.Key(p.rule.near)+1; aside++ {

@@ -77,6 +77,10 @@ func (p *pair) consider(h *hand, c *cursor, y track.At) bool {
 	if p.task == opening {
 		from = x.Label()
 	}
+	if p.absorbs(h, x, y) {
+		p.foldUpTo(from)
+		return true
+	}
 	var found condition
 	ok, cost, err := r.matcher.Evaluate(x.State(), y.State())
 	h.work += workFor(cost)

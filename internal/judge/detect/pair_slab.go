@@ -125,7 +125,7 @@ func (s *stretch) reachBack(by *track.Classifier) bool {
 // that may match. It changes no verdict. It returns how many steps should go by before it is
 // tried again.
 func (p *pair) skip(h *hand, c *cursor) int {
-	blind := p.saturated()
+	blind := p.saturated(h)
 	if !p.steady() || !blind && (p.redo != none || p.current.status != verdict.Clear) {
 		return 0
 	}
@@ -146,7 +146,7 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	if !blind {
 		from := min(a.label(a.next), b.label(b.next))
 		limit = min(limit, s.stops.next(from))
-		if p.fold == nil || p.fold.Likelihood() != verdict.Unlikely {
+		if !p.ignoresUnlikely(h) {
 			limit = min(limit, s.unlikely.next(from))
 		}
 	}

@@ -46,6 +46,7 @@ type hand struct {
 	verdicts   []verdict.Verdict
 	intervals  []verdict.Interval
 	verdict    verdict.Verdict
+	folded     []occurrence
 	cites      []cite
 	lateStarts []int
 	walker     track.Walker
@@ -65,6 +66,8 @@ type turn struct {
 	woken     bool
 	verdicts  []verdict.Verdict
 	referrals []referral
+	// folded are the violations that it found inside folds.
+	folded []occurrence
 	// more says that it has work left, relays that it waits for a relay, and eager
 	// that it is lazy but must be woken.
 	more, relays, eager, retires bool
@@ -124,7 +127,7 @@ func (d *Detector) runWave() {
 	for i := range d.hands {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
-		h.watchers, h.finished = d.watchers, d.store.Finished()
+		h.watchers, h.finished, h.folded = d.watchers, d.store.Finished(), h.folded[:0]
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 	}
 	size := max(len(d.wave), 1)
@@ -160,7 +163,7 @@ func (d *Detector) warm(turns []turn) (sum uint64) {
 	var cursors [2 * track.WarmAtOnce]track.Cursor
 	for i := range turns {
 		if p := d.predicates[turns[i].slot]; p != nil {
-			sum += uint64(int64(p.slot) + p.until + p.at + p.lastFrom + p.tally.count)
+			sum += uint64(int64(p.slot) + p.until + p.at + p.lastFrom + int64(p.recent))
 		}
 	}
 	n := 0
@@ -196,6 +199,10 @@ func (d *Detector) carryOut(t *turn) {
 	p := d.predicates[t.slot]
 	p.rule.credit -= t.work
 	d.emit(p, t.verdicts)
+	// Time that is judged again must not count twice.
+	for i := 0; i < len(t.folded) && !p.belated(); i++ {
+		p.rule.meter.add(t.folded[i])
+	}
 	switch {
 	case t.retires:
 		d.retire(p)
@@ -218,7 +225,7 @@ func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
 			continue
 		}
 		if v.Status == verdict.Violated && !v.Folded {
-			p.rule.count(v)
+			p.rule.meter.add(occurrence{v.From, v.Likelihood() == verdict.Unlikely})
 		}
 		d.config.Emit(v)
 	}

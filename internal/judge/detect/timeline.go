@@ -47,8 +47,9 @@ type timeline struct {
 	current   condition
 	contested *contest
 	fold      *verdict.Verdict
-	// tally counts violations, and likelyTally those that are not unlikely.
-	tally, likelyTally tally
+	// recent has its violations, and recentLikely those that are not unlikely. A crowd counts witnesses.
+	recent, recentLikely leakyBucket
+	witnesses            tally
 }
 
 func (t *timeline) begin(at int64) {
@@ -162,8 +163,9 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 			t.fold.Proven, t.fold.Measured, t.fold.Overlap, t.fold.Estimated = true, measured, c.overlap, c.estimated
 			t.fold.Intervals = detach(h.intervalsOf(cites))
 		}
-		t.at = max(t.at, from+1)
-		t.from = t.at
+		t.busy(occurrence{from, unlikely})
+		h.noteFolded(occurrence{from, unlikely})
+		t.foldUpTo(from)
 		return
 	}
 	t.publish(h)
@@ -175,7 +177,8 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case t.storms(v.From, len(cites), unlikely):
+	case t.storms(occurrence{v.From, unlikely}, len(cites)):
+		h.noteFolded(occurrence{v.From, unlikely})
 		fold := *v
 		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)
 		if unlikely && len(cites) > crowd {
@@ -190,30 +193,11 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 	h.emit(v)
 }
 
-// storms counts a violation of so many intervals, and reports whether it begins a fold.
-// Unlikely ones fold first: the others fold only if they pass the rate by themselves.
-//
-// A crowd's witnesses are too dear to count for a whole second. Their rate is taken over
-// crowdWindow, and a storm goes on if another comes in the window in which its fold ends.
-func (t *timeline) storms(from int64, intervals int, unlikely bool) bool {
-	if intervals <= crowd {
-		storm := t.rule.storms(&t.rule.seconds, from, &t.tally)
-		if unlikely {
-			return storm
-		}
-		return t.rule.storms(&t.rule.likelySeconds, from, &t.likelyTally)
-	}
-	const crowdWindow = int64(10 * time.Millisecond)
-	const most = stormRate * crowdWindow / int64(time.Second)
-	if t.tally.add(from/crowdWindow) <= most || !t.rule.fold {
-		return false
-	}
-	t.tally = tally{(from + longestFold) / crowdWindow, most}
-	return true
+// foldUpTo makes the open fold span the moment from, however soon it is published.
+func (t *timeline) foldUpTo(from int64) {
+	t.at = max(t.at, from+1)
+	t.from = t.at
 }
-
-// saturated reports whether more violations could add nothing to the open fold.
-func (t *timeline) saturated() bool { return t.fold != nil && t.fold.Proven }
 
 // intervalsOf describes cites in a buffer that lasts until the verdicts are out.
 func (h *hand) intervalsOf(cites []cite) []verdict.Interval {

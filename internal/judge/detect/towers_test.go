@@ -27,6 +27,10 @@ type field struct {
 	unbounded bool
 	// slack widens the bounds on each side, as after an outage.
 	slack int64
+	// estimated gives each frame its clock's true offset as the estimate.
+	estimated bool
+	// calmFrom, if not 0, is the time from which the towers have 64 channels.
+	calmFrom int64
 	// rate gives a tower's changes a second; the default is 2,000.
 	rate func(tower int) float64
 	// wide adds an `all` rule with this condition.
@@ -95,7 +99,7 @@ func (f field) moments(random *rand.Rand, length int64) (moments []moment) {
 // frames returns the frames of each millisecond, and the number of intervals.
 func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 	random := rand.New(rand.NewPCG(1, 2))
-	towers, states := make([]tower, len(f.graph.Names)), make([]func(*event.Event), f.channels)
+	towers, states := make([]tower, len(f.graph.Names)), make([]func(*event.Event), max(f.channels, 64))
 	for i := range towers {
 		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: uint64(i + 1)}
 		towers[i].offset, towers[i].knows = random.Int64N(4*ms)-2*ms, map[int]int{}
@@ -116,8 +120,14 @@ func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 				frame.Measured.N, frame.Measured.Bounds[i] = i+1, event.Bound{Ref: uint64(i + 1), Range: bounds}
 			}
 			frame.Measured.Acked = frame.Seq - 1
+			if f.estimated {
+				frame.Measured.Estimated, frame.Measured.Estimate = true, t.offset
+			}
 			batches[m.at/ms] = append(batches[m.at/ms], frame)
 			continue
+		}
+		if f.calmFrom > 0 && m.at >= f.calmFrom {
+			f.channels = 64
 		}
 		channel := t.choose(random, f.channels)
 		states[channel](&t.Event)
@@ -190,6 +200,35 @@ func TestStormFoldsOnlyAboveItsRateAndHidesNothing(t *testing.T) {
 	single, folds := sortStorm(t, folding.verdicts)
 	if folded := expectCovered(t, plain.verdicts, single, folds); folded[verdict.Likely] == 0 {
 		t.Fatal("no likely violation was folded")
+	}
+}
+
+// A storm that goes on needs no second burst of single verdicts, and folding ends with it.
+func TestAStormStaysFoldedForAsLongAsItLasts(t *testing.T) {
+	t.Parallel()
+	const calm = 1500 * ms
+	f := field{graph: topology.Hexagonal(25), channels: 1, flush: 10 * ms, calmFrom: calm}
+	batches, _ := f.frames(calm + 1400*ms)
+	r := newRig(t, f.rules())
+	r.play(batches[:1200])
+	r.restore()
+	r.play(batches[1200:])
+	r.finish()
+	var singleInStorm, singleAfter int
+	for _, v := range r.verdicts {
+		switch at := v.From - t0; {
+		case v.Status != verdict.Violated:
+		case v.Folded && at > calm+1010*ms:
+			t.Fatalf("a fold begins %v after the storm", time.Duration(at-calm))
+		case v.Folded:
+		case at > calm:
+			singleAfter++
+		case at > 500*ms:
+			singleInStorm++
+		}
+	}
+	if singleInStorm > 0 || singleAfter == 0 {
+		t.Errorf("%d violations were published singly well into the storm, and %d after it", singleInStorm, singleAfter)
 	}
 }
 
@@ -388,6 +427,8 @@ func BenchmarkTowers(b *testing.B) {
 		{"nearly", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, wide: "p.ch != 0"}},
 		{"murky", field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms, wide: "p.ch >= 8"}},
 		{"storm", field{graph: grid, channels: 1, talk: 1, flush: 10 * ms}},
+		{"farstorm", field{graph: grid, channels: 1, talk: 1, slack: 2 * ms, flush: 10 * ms, estimated: true}},
+		{"farsilent", field{graph: grid, channels: 128, slack: 2 * ms, flush: 10 * ms, estimated: true}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			batches, intervals := c.frames(2000 * ms)
