@@ -61,7 +61,11 @@ func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
 		// It could add nothing to what is known.
 		return true
 	}
-	y, wait := h.gatherHearsay(e, hearsaySince(e, d, p.rule.epsilon))
+	since := hearsaySince(e, d, p.rule.epsilon)
+	if !d.Relayed() && track.TooLateFor(e, beside, since) {
+		return true
+	}
+	y, wait := h.gatherHearsay(e, since)
 	p.takeHearsay(c, s, e, y)
 	if y.Pending && e.Has(track.Dragged) {
 		p.suspect(s, e)

@@ -39,6 +39,9 @@ type field struct {
 	everyPair bool
 	// fast is how far ahead the first tower's clock is.
 	fast int64
+	// dragged is how far ahead all HLCs begin, and timed selects the towers whose stamps keep their times.
+	dragged int64
+	timed   func(tower int) bool
 	// flush is the time between a tower's frames.
 	flush int64
 }
@@ -103,6 +106,9 @@ func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 	for i := range towers {
 		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: uint64(i + 1)}
 		towers[i].offset, towers[i].knows = random.Int64N(4*ms)-2*ms, map[int]int{}
+		if f.dragged > 0 {
+			towers[i].HLC.L = (t0 + f.dragged) / event.HLCGrain * event.HLCGrain
+		}
 	}
 	towers[0].offset += f.fast
 	for i := range states {
@@ -136,7 +142,8 @@ func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 		for _, n := range f.graph.Neighbours[m.tower] {
 			if random.Float64() < f.talk {
 				due := m.at + int64(random.ExpFloat64()*200_000)
-				towers[n].inbox = append(towers[n].inbox, letter{due, m.tower, channel, event.Stamp{Stream: t.Stream, Seq: t.Seq, HLC: t.HLC}})
+				stamp := event.Stamp{Stream: t.Stream, Seq: t.Seq, Full: f.timed != nil && f.timed(m.tower), Time: t.Time, HLC: t.HLC}
+				towers[n].inbox = append(towers[n].inbox, letter{due, m.tower, channel, stamp})
 			}
 		}
 	}

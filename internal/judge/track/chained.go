@@ -43,6 +43,11 @@ const (
 	mostUnheard = 64
 )
 
+// omitsTimes reports whether the receiver leaves out the times of stamps that are not early, as the
+// SDK does. Those that it gives all the same, because their senders were held up, start no search for a
+// chain. Or else, once a clock had dragged the HLCs, any lag would cause searches, and they more lag.
+func (c *Chunk) omitsTimes() bool { return len(c.table.Fulls) < len(c.table.Links) }
+
 // hlcAhead reports whether a message brought e an HLC ahead of its reading. Among healthy clocks most
 // messages do. A lead within epsilon matters only if that is lowered, and a measured clock then has its bounds.
 func (e At) hlcAhead() bool {
@@ -83,7 +88,7 @@ func (t *Track) followChains(e At, steps int) int {
 		return 0
 	}
 	since := noSearch
-	if e.hlcAhead() {
+	if e.hlcAhead() && !e.Has(Bad) {
 		since = e.Point().Time + 1
 	}
 	for _, d := range slices.Clone(t.chains) {
@@ -105,7 +110,10 @@ func (t *Track) followChains(e At, steps int) int {
 		y.follow(nil, e, t, since)
 	}
 	t.noteHearsay(y, e.Pos(), e.Point().Time, e.Point().HLC.L-e.Point().Time)
-	return min(y.Steps, max(steps, 0))
+	if steps <= 0 {
+		return 0
+	}
+	return y.Steps
 }
 
 // noteHearsay takes in what reached the event at a position, whose HLC was ahead of its reading by lead.

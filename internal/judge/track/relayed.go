@@ -33,6 +33,19 @@ func (e At) Hearsay(since int64) (y Hearsay) {
 	return y
 }
 
+// TooLateFor reports whether it takes no search to see that no reading from since on has reached e
+// from the process of a nearby event. That is so if its HLC had passed e's before any such reading,
+// which holds however far the HLCs were dragged.
+func TooLateFor(e, near At, since int64) bool {
+	for steps := 0; steps < hearsayReach && near.OK() && near.Point().Time < since && !near.Has(Dips|Stepped|Break); steps++ {
+		if !near.Point().HLC.Less(e.Point().HLC) {
+			return true
+		}
+		near = near.Next()
+	}
+	return false
+}
+
 // hearsayThrough is Hearsay for a receipt that has expired, by the stamp of one of its relays.
 func (t *Track) hearsayThrough(s event.Stamp, since int64) (y Hearsay) {
 	if sent := t.store.saved(s); sent.OK() {
