@@ -11,7 +11,11 @@ import (
 	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
-const reopenAfter = second / 2
+const (
+	reopenAfter = second / 2
+	// workPerStateByte keeps the cost of capturing a large state to a few percent of the Machine's work.
+	workPerStateByte = 200 * time.Nanosecond
+)
 
 // applier feeds the Machine from the log. What it has not reached waits on
 // disk, so a slow Machine costs neither memory nor Raft's attention.
@@ -24,8 +28,9 @@ type applier struct {
 	unsaved *manifest
 	// listed holds the files that any checkpoint has named, until they are deleted.
 	listed []string
-	// sinceBytes and sinceTick measure the way to the next checkpoint.
+	// sinceBytes, sinceWork and sinceTick measure the way to the next checkpoint.
 	sinceBytes int64
+	sinceWork  time.Duration
 	sinceTick  ticks
 	// stateBytes is the size of the newest captured State.
 	stateBytes int64
@@ -87,8 +92,10 @@ func (c *Core) checkpointDue() bool {
 	a := &c.applier
 	// A state that is larger than the log it would spare is saved less often.
 	rarer := 1 + a.stateBytes/c.cfg.CheckpointBytes
+	// A restart does the work again before it serves, and entries differ tenfold in what they cost.
+	worked := a.sinceWork >= c.cfg.CheckpointEvery/10+time.Duration(a.stateBytes)*workPerStateByte
 	return a.unsaved == nil && a.applied > a.saved.Index &&
-		(a.sinceBytes >= rarer*c.cfg.CheckpointBytes || c.now-a.sinceTick >= toTicks(time.Duration(rarer)*c.cfg.CheckpointEvery))
+		(worked || a.sinceBytes >= rarer*c.cfg.CheckpointBytes || c.now-a.sinceTick >= toTicks(time.Duration(rarer)*c.cfg.CheckpointEvery))
 }
 
 // openJob opens the Machine once the log reaches its checkpoint.
@@ -126,7 +133,7 @@ func (c *Core) openJob() *Job {
 			// A save that reported failure may have landed, so m can be news.
 			a.mustClose = a.mustClose || m.Index != a.saved.Index
 			a.open, a.applied, a.saved, a.listed = true, m.Index, m.withoutState(), fileNames(m.Files)
-			a.sinceBytes, a.sinceTick = 0, c.now
+			a.sinceBytes, a.sinceWork, a.sinceTick = 0, 0, c.now
 		},
 	}
 }
@@ -165,7 +172,7 @@ func (c *Core) applyJob() *Job {
 			}
 			a.applied, a.sinceBytes, a.err = run.applied, a.sinceBytes+run.bytes, nil
 			if run.captured != nil {
-				a.unsaved, a.sinceBytes, a.sinceTick = run.captured, 0, c.now
+				a.unsaved, a.sinceBytes, a.sinceWork, a.sinceTick = run.captured, 0, 0, c.now
 				a.stateBytes = int64(len(run.captured.State))
 			}
 			c.passBarriers()

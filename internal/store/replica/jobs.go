@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // Lane is a kind of slow work. A lane has at most one job out at a time.
 type Lane int
 
@@ -18,6 +20,8 @@ type Job struct {
 	run  func() error
 	done func(error)
 	err  error
+	// took is how long it ran, if the caller has a clock.
+	took time.Duration
 }
 
 // Run does the work. It may be called from any goroutine, once.
@@ -47,6 +51,9 @@ func (c *Core) Next(lane Lane) *Job {
 func (c *Core) Finish(job *Job) {
 	c.step(func() {
 		c.busy[job.lane] = false
+		if job.lane == MachineLane {
+			c.applier.sinceWork += job.took
+		}
 		job.done(job.err)
 	})
 }

@@ -74,8 +74,10 @@ func (r *Replica) work(lane Lane) {
 		// The messages of the step that gave out the job would otherwise wait behind it.
 		runtime.Gosched()
 		began := time.Now()
-		if job.Run(); lane == MachineLane {
-			r.busy.Add(int64(time.Since(began)))
+		job.Run()
+		job.took = time.Since(began)
+		if lane == MachineLane {
+			r.busy.Add(int64(job.took))
 		}
 		r.mu.Lock()
 		r.core.Finish(job)
