@@ -168,7 +168,7 @@ func (d *Detector) visitTracks(c *serial.Codec, tracks *[]*track.Track) {
 func (g *tenure) visit(d *Detector, c *serial.Codec) {
 	d.visitTracks(c, &g.members)
 	serial.Ints(c, &g.since, &g.until)
-	c.Bools(&g.elsewhere)
+	c.Bools(&g.elsewhere, &g.vacant)
 	if c.Since(19) {
 		serial.Ints(c, &g.decided)
 	}

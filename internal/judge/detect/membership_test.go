@@ -3,6 +3,7 @@ package detect_test
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -51,6 +52,30 @@ func TestAnAllRuleWaitsForAMemberThatReportsLate(t *testing.T) {
 	r.beat(200, "web-1")
 	r.pass(8 * time.Second)
 	r.story("[web-1 web-2] outage clear 50-200", "[web-1] outage clear 0-50")
+}
+
+func TestAnAllRuleJudgesAMemberThatIsLateToAnEmptyGroup(t *testing.T) {
+	r := newRig(t, fmt.Sprintf(outage, ""))
+	live := func(process string, channel, from, to int64) {
+		r.send(process, from, ch(channel))
+		r.send(process, to, ends)
+		r.pass(8 * time.Second)
+	}
+	live("web-1", 0, 1000, 2000)
+	live("web-2", 0, 5000, 6000)
+	// Before the first, between two, over another's time, and in what those leave.
+	live("web-3", 1, 200, 400)
+	live("web-4", 1, 3000, 3500)
+	live("web-5", 1, 4500, 7000)
+	live("web-6", 1, 2500, 2600)
+	live("web-7", 0, 4000, 4100)
+	r.story(
+		"[web-3] outage/via/web-3 possible 200 web-3/1", "[web-4] outage/via/web-4 possible 3000 web-4/1",
+		"[web-5] outage/via/web-5 possible 4500 web-5/1", "[web-6] outage/via/web-6 possible 2500 web-6/1",
+		"[web-1] outage clear 1000-2000", "[web-2] outage clear 5000-6000", "[web-5] outage possible 6000 web-5/1; outage clear 7000-7000")
+	if from, _ := r.Undecided(); from != math.MaxInt64 {
+		t.Errorf("the time from %d is still undecided", from)
+	}
 }
 
 func TestAnAllRuleProvesOnlyWithItsSizePresent(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -73,6 +74,8 @@ type turn struct {
 	more, relays, eager, retires bool
 	// regroups says that it has come to a change of its members.
 	regroups bool
+	// vacancy is a time that it passed over, since its group had no members.
+	vacancy event.Range
 }
 
 // gather fills the wave with the predicates that were woken, or else with those that
@@ -203,6 +206,9 @@ func (d *Detector) carryOut(t *turn) {
 	for i := 0; i < len(t.folded) && !p.belated(); i++ {
 		p.rule.meter.add(t.folded[i])
 	}
+	if t.vacancy.Lo < t.vacancy.Hi {
+		d.noteVacancy(p.rule, t.vacancy)
+	}
 	switch {
 	case t.retires:
 		d.retire(p)
@@ -221,6 +227,10 @@ func (d *Detector) carryOut(t *turn) {
 func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
 	for i := range verdicts {
 		v := &verdicts[i]
+		if p.open() && p.belated() && v.Status == verdict.Clear {
+			// It would end an alert that a later violation has raised.
+			continue
+		}
 		if p.rule.over == rules.All && !d.endings.keepInOrder(v) {
 			continue
 		}

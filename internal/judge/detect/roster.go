@@ -106,6 +106,10 @@ func (w *wide) gather() (changed bool) {
 		}
 	}
 	w.moment = max(start, w.mute)
+	if len(w.members) == 0 {
+		w.moment = min(w.moment, w.until-1)
+		return true
+	}
 	return slices.ContainsFunc(w.members, func(m *member) bool { return m.optional && m.since > w.moment }) || w.nextChange() <= min(w.moment, w.until-1)
 }
 
@@ -136,13 +140,13 @@ func (d *Detector) regroup(w *wide) {
 	if w.begun {
 		d.retiredAt, w.mute = max(d.retiredAt, w.at), w.at
 	}
-	w.name = d.newName(w.rule, w.rule.name, names(w.tracks()))
+	w.name = d.newName(w.rule, w.name.Rule, names(w.tracks()))
 	w.lastFrom, w.advanced = math.MinInt64, false
 	w.roster.began, w.blocker, w.afresh, w.current, w.deadEnds = w.at, 0, true, condition{}, nil
 	if len(w.members) == 0 {
 		w.begun = false
 	}
-	if len(w.members)+len(w.roster.waiting) == 0 {
+	if len(w.members) == 0 && !slices.ContainsFunc(w.roster.waiting, func(m *member) bool { return m.since < w.until }) {
 		d.retire(&w.predicate)
 	} else {
 		d.schedule(&w.predicate)

@@ -27,6 +27,8 @@ type tenure struct {
 	decided int64
 	// elsewhere says that it is an `all` rule's, and another detector judges it.
 	elsewhere bool
+	// vacant says that it is a part of another, which that one's search passed over for want of members.
+	vacant bool
 }
 
 // matches reports whether only a pattern names the process.
@@ -123,6 +125,7 @@ func (d *Detector) join(t *track.Track) {
 	if a.first == 0 && a.since < d.owedUntil {
 		a.repay()
 	}
+	var vacancies []*predicate
 	for r, g := range d.openTenures {
 		matches := g.matches(t)
 		if matches {
@@ -130,6 +133,8 @@ func (d *Detector) join(t *track.Track) {
 		}
 		switch {
 		case a.since >= g.until:
+		case matches && g.vacant && g.whole == nil:
+			vacancies = append(vacancies, a.fill(r, g))
 		case r.over == rules.All && g.whole == nil && g.group.Includes(t.Name):
 			g.whole = a.insert(identity{rule: r.name}, max(g.since, g.decided), g.until, func(from int64) *predicate { return d.createOpen(r, g, from) })
 		case matches && r.over == rules.All:
@@ -140,6 +145,7 @@ func (d *Detector) join(t *track.Track) {
 			}
 		}
 	}
+	inTurn(vacancies)
 }
 
 func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -135,7 +136,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		// What ended before the rule applied is not its to judge, least of all by a narrower epsilon.
 		w.moment, w.afresh, w.resumed = first, first > w.since, first <= w.since
 		if w.roster != nil {
-			w.roster.began = w.at
+			w.roster.began, h.turn.vacancy = w.at, event.Range{Lo: w.mute, Hi: first}
 		}
 		w.skipExpired(h)
 	}
