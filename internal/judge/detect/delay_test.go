@@ -13,6 +13,8 @@ type sender struct {
 	// reports says that it reports moves of over 1 ms as steps. It restarts at restart, if that is not 0.
 	reports bool
 	restart int64
+	// claims, if set, gives the offset that it reports, in microseconds.
+	claims func(at int64) int64
 	// settled is from when the verdict must be want.
 	settled int64
 	want    string
@@ -29,15 +31,22 @@ func sawtooth(drift int64) func(int64) int64 {
 	return func(at int64) int64 { return at % 1000 * (drift + drift/3) / 1000 * (1 - min(at/4000, 1)) }
 }
 
+func (s sender) claim(at int64) func(*event.Event) {
+	if s.claims == nil {
+		return func(*event.Event) {}
+	}
+	return offset(s.claims(at)-1, s.claims(at)+1)
+}
+
 func (s sender) play(t *testing.T) {
 	t.Helper()
 	t.Parallel()
 	const every, end = 20, 7000
 	forBoth(t, func(r *rig) {
 		r.send("b", 0, ch(2))
-		r.send("a", 0, ch(1), arrived(1+s.delay(0)))
+		r.send("a", 0, ch(1), arrived(1+s.delay(0)), s.claim(0))
 		for at := int64(every); at <= end+500; at += every {
-			parts := []func(*event.Event){arrived(at + 1 + s.delay(at))}
+			parts := []func(*event.Event){arrived(at + 1 + s.delay(at)), s.claim(at)}
 			if move := s.fast(at) - s.fast(at-every); s.reports && max(move, -move) > 1 {
 				parts = append(parts, stepped(move))
 			}
@@ -125,5 +134,40 @@ func TestASlowerPathKeepsNoGoodClockInDoubt(t *testing.T) {
 	} {
 		s.settled, s.want = 5500, "clear"
 		t.Run(name, s.play)
+	}
+}
+
+func TestOffsetsThatDenyAStepDoNotExcuseIt(t *testing.T) {
+	varying := func(at int64) int64 { return at / 500 % 2 * 1000 }
+	for name, s := range map[string]sender{
+		"they vary a little":     {fast: from(1000, 200), claims: varying},
+		"after a step back":      {fast: from(1000, -200), claims: varying},
+		"after a restart":        {fast: from(1000, 200), claims: never, restart: 2000},
+		"after many small steps": {fast: func(at int64) int64 { return 4 * min(at/200, 20) }, claims: varying},
+	} {
+		s.delay, s.reports, s.settled, s.want = never, true, 1000, "uncertain"
+		t.Run(name, s.play)
+	}
+}
+
+func TestOffsetsCountAgainOnceArrivalsBearThemOut(t *testing.T) {
+	for name, fast := range map[string]func(int64) int64{
+		"the step set it right": never,
+		"it is slewed back":     func(at int64) int64 { return from(1000, max(40-(at-1000)/40, 0))(at) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("b", 0, ch(2))
+				r.send("a", 0, ch(1), arrived(1), offset(-1, 1))
+				for at := int64(100); at <= 5000; at += 100 {
+					r.send("a", at+fast(at), arrived(at+1), offset(-1, 1), stepped(map[int64]int64{1000: 40}[at]))
+				}
+				r.send("b", 5000)
+				r.finish()
+				if v := r.verdicts[len(r.verdicts)-1]; v.Status.String() != "clear" || v.To < t0+5000*ms {
+					r.Fatalf("verdicts:\n%s", r.transcript())
+				}
+			})
+		})
 	}
 }

@@ -307,9 +307,12 @@ func TestAStepContradictsAnOffsetThatIgnoresIt(t *testing.T) {
 		r.send("a", 350, ch(7))
 		r.send("a", 450, ch(1))
 		r.send("a", 500, offset(-2, 2))
-		r.beat(600, "a", "b")
+		// It owns up, and is slewed back.
+		r.send("a", 640, offset(39_999, 40_001))
+		r.send("a", 1100, offset(-1, 1))
+		r.beat(1200, "a", "b")
 		r.finish()
-		r.expect("clash clear 0-100", "clash uncertain skew 100-500", "clash clear 500-600")
+		r.expect("clash clear 0-100", "clash uncertain skew 100-1100", "clash clear 1100-1200")
 	})
 }
 

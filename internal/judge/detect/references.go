@@ -19,9 +19,11 @@ type reference struct {
 	ahead, behind skyline
 }
 
+// grainOf returns a mask for rounding outwards, which keeps the skylines of steady clocks flat.
+func grainOf(epsilon int64) int64 { return int64(1)<<bits.Len64(uint64(epsilon/32)) - 1 }
+
 func (rs *references) note(c *track.Clock, from, to, epsilon int64) {
-	// Rounding outwards keeps the skylines of steady clocks flat.
-	grain := int64(1)<<bits.Len64(uint64(epsilon/32)) - 1
+	grain := grainOf(epsilon)
 	for _, b := range c.Measurements() {
 		i := slices.IndexFunc(*rs, func(r reference) bool { return r.id == b.Ref })
 		if i < 0 {

@@ -92,7 +92,7 @@ func (p *pair) takeHearsay(c *cursor, s int, e track.At, y track.Hearsay) {
 // hearRelayed does the same for a member's next event.
 func (m *member) hearRelayed(h *hand, e track.At) *relayWait {
 	w, since := m.wide, int64(math.MaxInt64)
-	if coarse, _ := w.coarse.at(e.Label()); (coarse > 0 || w.reported) && !e.Has(track.Bad) {
+	if blur, _ := w.blur.at(e.Label()); (blur > w.rule.epsilon/2 || w.reported) && !e.Has(track.Bad) {
 		since = hearsaySince(e, track.Dispute{}, w.rule.epsilon)
 	}
 	for _, d := range m.ear.disputes {

@@ -39,11 +39,11 @@ type wide struct {
 	// midAhead and midBehind are for the middles of coarse ranges, which count
 	// against ahead and behind but not against each other.
 	midAhead, midBehind skyline
-	// astray and coarse are 1 while some member's clock is astray, or not sharp.
-	astray, coarse skyline
-	references     references
-	messages       []string
-	sieve          sieve
+	// blur is the greatest of any member's clock, and intolerance negates the least that any tolerates.
+	intolerance, blur skyline
+	references        references
+	messages          []string
+	sieve             sieve
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }
@@ -152,7 +152,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 }
 
 func (w *wide) skylines() [8]*skyline {
-	return [...]*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind, &w.astray, &w.coarse}
+	return [...]*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind, &w.intolerance, &w.blur}
 }
 
 func (w *wide) forget(t int64) {

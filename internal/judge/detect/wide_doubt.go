@@ -27,11 +27,14 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 		w.midBehind.raise(from, to, -mid)
 	}
 	w.references.note(clock, from, to, w.rule.epsilon)
-	if clock.Astray {
-		w.astray.raise(from, to, 1)
+	if most, limited := clock.Tolerates(w.rule.epsilon); limited {
+		w.intolerance.raise(from, to, -most)
 	}
-	if !clock.Sharp() {
-		w.coarse.raise(from, to, 1)
+	// A clock that is astray and sharp already counts by its worst ends.
+	if blur := clock.Blur(w.rule.epsilon); blur > w.rule.epsilon/2 {
+		w.blur.raise(from, to, blur|grainOf(w.rule.epsilon))
+	} else if !clock.Astray {
+		w.blur.raise(from, to, min(blur|grainOf(w.rule.epsilon), w.rule.epsilon/2))
 	}
 	if _, reported := clock.Reported(); clock.Bounded() {
 		w.reported, w.measuring = w.reported || reported && !clock.Measured(), w.measuring || !reported
@@ -104,12 +107,14 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
 	shown, shownUntil := w.references.skewedAt(t, w.rule.epsilon)
 	skewed, until = skewed || shown, min(until, shownUntil)
-	astray, astrayUntil := w.astray.at(t)
-	if astray > 0 {
-		coarse, coarseUntil := w.coarse.at(t)
-		skewed, until = skewed || coarse > 0, min(until, coarseUntil)
+	intolerance, intolerantUntil := w.intolerance.at(t)
+	if intolerance != ground {
+		blur, blurUntil := w.blur.at(t)
+		// While one is astray, ranges must rule skew out.
+		astray := -intolerance <= w.rule.epsilon/2
+		skewed, until = skewed || blur > -intolerance || astray && apart+blur > w.rule.epsilon, min(until, blurUntil)
 	}
-	return len(w.members) > 1 && skewed, min(until, astrayUntil)
+	return len(w.members) > 1 && skewed, min(until, intolerantUntil)
 }
 
 // clip moves the floors of the members whose clocks were bad in the window that

@@ -27,10 +27,12 @@ type Clock struct {
 	recalls bool
 	// belied says that some of its events are Belied.
 	belied bool
-	bounds [event.MaxBounds + 1]event.Bound
 	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
 	estimated bool
+	bounds    [event.MaxBounds + 1]event.Bound
 	lean      int64
+	// shows is belief.shows.
+	shows int64
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range
@@ -43,11 +45,33 @@ const trueTime = 0
 
 // Equal reports whether the same is known of two clocks.
 func (c *Clock) Equal(o *Clock) bool {
-	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray
+	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray && c.shows == o.shows
 }
 
-// Sharp reports whether it is well enough known to agree with a clock that is Astray.
-func (c *Clock) Sharp() bool { return c.sharp }
+// Blur returns how roughly the clock's place is known. It is at most half of epsilon if the clock is sharp.
+func (c *Clock) Blur(epsilon int64) int64 {
+	switch {
+	case c.sharp:
+		return min(c.place().Width(), epsilon/2)
+	case c.Astray || c.n == 0 && !c.recalls:
+		return event.MaxTime
+	}
+	return max(c.place().Width(), epsilon/2+1)
+}
+
+// Tolerates returns the greatest Blur with which a clock can agree with this one, if its steps set a limit.
+func (c *Clock) Tolerates(epsilon int64) (blur int64, limited bool) {
+	if c.Astray {
+		return epsilon / 2, true
+	}
+	return c.shows, c.shows != 0
+}
+
+// needsBetter reports whether another clock is known too roughly to show where c's steps have put it.
+func (c *Clock) needsBetter(other *Clock, epsilon int64) bool {
+	most, limited := c.Tolerates(epsilon)
+	return limited && max(c.Blur(epsilon), other.Blur(epsilon)) > most
+}
 
 // Bounded reports whether the clock has bounds of any kind.
 func (c *Clock) Bounded() bool { return c.n > 0 }
@@ -251,11 +275,11 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 
 // inDoubt reports whether two clocks must be taken as skewed until a measurement shows otherwise.
 func inDoubt(a, b *Clock, epsilon int64) bool {
-	if a.Astray || b.Astray {
-		d := difference(a.place(), b.place())
-		if !a.sharp || !b.sharp || d.Hi > epsilon || d.Lo < -epsilon {
-			return true
-		}
+	if a.needsBetter(b, epsilon) || b.needsBetter(a, epsilon) {
+		return true
+	}
+	if d := difference(a.place(), b.place()); (a.Astray || b.Astray) && (d.Hi > epsilon || d.Lo < -epsilon) {
+		return true
 	}
 	if !a.recalls && !b.recalls && !a.Carried && !b.Carried {
 		return false

@@ -9,24 +9,39 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 	if w.restart {
 		w.belief.restart(epsilon)
 	}
-	p, wasStale := e.Point(), w.stale
+	p := e.Point()
 	if n.Step != 0 {
-		changed, w.unvouched = w.reports || w.astray(epsilon), clampOffset(w.unvouched+n.Step)
+		changed = w.reports || w.astray(epsilon)
 		w.takeStep(p, n.Step, false, epsilon)
 		w.arrivals.path.step(clampOffset(n.Step))
 		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
 	}
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
-	// The same offset says nothing new at a step, or after steps that it cannot hold on both sides of.
-	news := n.HasOffset && (!w.reports || w.offset != n.Offset || wasStale && !changed && !w.astray(epsilon))
-	// Nor can one acquit a clock if it has the event happen after its arrival.
-	if news && (!w.astray(epsilon) || p.Time-n.Offset.Hi <= w.arrivals.ceiling(arrived, epsilon)) {
+	news := n.HasOffset && (!w.reports || w.offset != n.Offset || w.stale)
+	if news && w.credits(n.Offset, p.Time, arrived, epsilon) {
 		w.reports, w.offset, w.stale, w.unvouched, changed = true, n.Offset, false, 0, true
 	}
 	if news || !w.begun || w.restart {
 		changed = w.inferLeap(p, 0, arrived, epsilon) || changed
 	}
 	return changed
+}
+
+// credits reports whether a reported offset counts. One that denies the steps since the last does not, until
+// something else excuses them, since either it or the last is false. Nor can one acquit a clock if it
+// has the event happen after its arrival.
+func (w *writer) credits(offset event.Range, reading, arrived, epsilon int64) bool {
+	expected := moved(w.offset, w.unvouched)
+	allows := overlap(offset, expected) || abs(offset.Mid()-expected.Mid()) <= abs(offset.Mid()-w.offset.Mid())
+	if w.stale && w.stepped != 0 && w.arrivals.supposed == 0 && !allows {
+		if w.stepped > 0 {
+			// Frames that become as prompt as ever bear it out, and are not put down to a longer delay.
+			w.arrivals.shown = false
+			w.arrivals.forgetPath()
+		}
+		return false
+	}
+	return !w.astray(epsilon) || reading-offset.Hi <= w.arrivals.ceiling(arrived, epsilon)
 }
 
 func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
@@ -39,7 +54,11 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 	if !guessed || by > 0 {
 		w.shift = clampOffset(w.shift + by)
 	}
-	if w.stale = w.reports; w.step(by, guessed, epsilon) {
+	if w.stale = w.stale || w.reports; w.stale {
+		w.unvouched = clampOffset(w.unvouched + by)
+	}
+	corrected := w.step(by, guessed, epsilon)
+	if corrected && !out(w.where, epsilon) {
 		w.shift = 0
 	}
 }
@@ -195,10 +214,10 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 		clock.arrived = m.Arrived
 	}
 	if m.N > 0 {
-		w.takeMeasurement(clock, spreadOf(m), epsilon)
+		w.takeMeasurement(clock, m, p.Time, epsilon)
 	} else {
 		if clock.Spread = clock.bounds[0].Range; w.reports && !w.stale {
-			w.measure(clock.Spread, epsilon)
+			w.measure(clock.Spread, p.Time, epsilon)
 		}
 		clock.Shift = w.unmeasuredShift(p.Time, epsilon)
 	}
@@ -220,8 +239,12 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	return clock
 }
 
-func (w *writer) takeMeasurement(clock *Clock, spread event.Range, epsilon int64) {
-	faulty := w.faulty(epsilon)
+func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, epsilon int64) {
+	spread, faulty := spreadOf(m), w.faulty(epsilon)
+	if jump := m.Wall - w.wall; w.knows && w.ref == m.Bounds[0].Ref && abs(jump) > epsilon/4 {
+		w.relabel(jump, spread)
+	}
+	w.wall = m.Wall
 	if !w.knows && w.guessed && w.stepped > 0 && out(spread, epsilon) {
 		// Arrivals showed only that it is ahead of the cluster's time, which may be the wrong one.
 		w.acquit()
@@ -229,7 +252,7 @@ func (w *writer) takeMeasurement(clock *Clock, spread event.Range, epsilon int64
 	if clock.Carried {
 		w.suppose(spread, epsilon)
 	} else {
-		w.measure(spread, epsilon)
+		w.measure(spread, reading, epsilon)
 	}
 	if faulty && !w.faulty(epsilon) {
 		w.shift = 0

@@ -23,11 +23,8 @@ type head struct {
 	// clock last jumped.
 	latestLabel, high int64
 	hlc               event.HLC
-	// offset is the one reported, if reports. stale says that the clock has stepped
-	// since, and unvouched by how much it is known to have.
-	reports, stale bool
-	offset         event.Range
-	unvouched      int64
+	// reports says that the belief's offset is in force.
+	reports bool
 	// shift is the newest correction of a reading.
 	shift int64
 	belief

@@ -89,7 +89,7 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 		serial.Ints(c, &w.fineFrames)
 		w.visitBelief(c, w.anchor.Spread, w.high)
 	} else if w.anchor.n > 0 {
-		w.where, w.usual, w.knows = w.anchor.Spread, w.anchor.Spread, true
+		w.where, w.home, w.usual, w.knows = w.anchor.Spread, w.anchor.Spread, w.anchor.Spread.Width(), true
 	}
 	if w.known {
 		chunk.carry.visitOpening(c, &w.head)
@@ -117,8 +117,8 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 // have been read near the given time.
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
-	timed := c.Carried && c.arrived != 0
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated)
+	timed, shows := c.Carried && c.arrived != 0, c.shows != 0
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -139,6 +139,9 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	}
 	if timed {
 		serial.Near(codec, &c.arrived, time)
+	}
+	if shows {
+		serial.Ints(codec, &c.shows)
 	}
 	if c.estimated {
 		serial.Ints(codec, &c.lean)

@@ -18,7 +18,7 @@ type middles struct {
 }
 
 func middlesOf(c *Clock) middles {
-	m := middles{steady: c.measured > 0 && !c.Carried && !c.Astray, n: c.measured, believed: event.Range{Lo: c.Shift, Hi: c.Shift}}
+	m := middles{steady: c.measured > 0 && !c.Carried && !c.Astray && c.shows == 0, n: c.measured, believed: event.Range{Lo: c.Shift, Hi: c.Shift}}
 	if c.recalls {
 		widen(&m.believed, c.known.Hi, c.known.Lo)
 	}
