@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
@@ -49,6 +49,8 @@ type Client struct {
 	token   string
 	http    *http.Client
 	cluster *clusterid.Pin
+	// remote asks for compression over loopback too, where it gains nothing.
+	remote bool
 	// current indexes the node that is tried first.
 	current atomic.Int64
 }
@@ -90,6 +92,9 @@ func (c *Client) SetDialer(dial func(ctx context.Context, network, address strin
 	c.http.Transport.(*http.Transport).DialContext = dial
 }
 
+// ActRemote makes it behave as on another machine than the nodes'. Call it before any request.
+func (c *Client) ActRemote() { c.remote = true }
+
 // Close drops idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
@@ -130,7 +135,9 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	if id := c.cluster.ID(); id != 0 {
 		request.Header.Set(api.ClusterHeader, id.String())
 	}
-	request.Header.Set("Accept-Encoding", api.Compression)
+	if c.remote || !secure.IsLoopback(request.URL.Host) {
+		request.Header.Set("Accept-Encoding", api.Snappy)
+	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", node, errors.Unwrap(err))
@@ -140,7 +147,7 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 		return nil, strangerError{node, api.Errorf(api.CodeWrongCluster, "%v", err)}
 	}
 	if response.StatusCode == http.StatusOK {
-		return decompress(response)
+		return decompress(response), nil
 	}
 	defer response.Body.Close()
 	refusal := new(api.Error)
@@ -156,16 +163,15 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	return nil, refusal
 }
 
-func decompress(response *http.Response) (io.ReadCloser, error) {
-	if response.Header.Get("Content-Encoding") != api.Compression {
-		return response.Body, nil
+func decompress(response *http.Response) io.ReadCloser {
+	if response.Header.Get("Content-Encoding") != api.Snappy {
+		return response.Body
 	}
-	// With a concurrency of 1 it starts no goroutine, and needs no closing.
-	text, err := zstd.NewReader(response.Body, zstd.WithDecoderConcurrency(1))
+	const snappyBlock = 64 << 10
 	return struct {
 		io.Reader
 		io.Closer
-	}{text, response.Body}, err
+	}{s2.NewReader(response.Body, s2.ReaderMaxBlockSize(snappyBlock)), response.Body}
 }
 
 // Final reports whether err is a refusal that no node and no retry will change.

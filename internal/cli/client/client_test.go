@@ -83,6 +83,29 @@ func TestFollowingSurvivesANodeWithNoGapOrRepeat(t *testing.T) {
 	}
 }
 
+func TestVerdictsAreCompressedOnlyBetweenMachines(t *testing.T) {
+	node := api.New(withVerdicts(500), api.Options{})
+	for _, remote := range []bool{false, true} {
+		var compressed atomic.Bool
+		c := connect(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			node.ServeHTTP(w, r)
+			compressed.Store(w.Header().Get("Content-Encoding") != "")
+		}))
+		if remote {
+			c.ActRemote()
+		}
+		count := 0
+		err := c.Verdicts(t.Context(), client.Query{}, func(line []byte) error {
+			count++
+			_, _, err := jsonl.ParseVerdict(line)
+			return err
+		})
+		if err != nil || count != 500 || compressed.Load() != remote {
+			t.Errorf("remote %t: %d verdicts, compressed %t, %v", remote, count, compressed.Load(), err)
+		}
+	}
+}
+
 func TestExpiredCursorIsFinal(t *testing.T) {
 	backend := withVerdicts(10)
 	backend.Update(func(s *apitest.State) { s.Expired = 5 })

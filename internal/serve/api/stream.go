@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 )
 
 const (
@@ -17,14 +15,6 @@ const (
 	stallTimeout = 5 * time.Minute
 )
 
-// Compression is the Accept-Encoding with which a reader gets its lines compressed. Verdicts
-// repeat most of their text, and in the plain they fill a network before they tire a node.
-const Compression = "zstd"
-
-// compressor makes a frame of each write, so that it keeps nothing for any reader.
-var compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-	zstd.WithWindowSize(2*writeSize), zstd.WithLowerEncoderMem(true))
-
 // lineStream writes an answer in JSON Lines. A reader that stops holds one
 // buffer and one goroutine.
 type lineStream struct {
@@ -33,9 +23,9 @@ type lineStream struct {
 	// pending holds whole lines that are not written yet.
 	pending []byte
 	started bool
-	// frame is the last write as it was sent, if the answer is compressed.
-	frame      []byte
-	compressed bool
+	// coding is the answer's Content-Encoding, if it has one, and frame the last write as it was sent.
+	coding string
+	frame  []byte
 }
 
 // stream answers with the lines that produce writes. An error after the first
@@ -46,7 +36,10 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request, produce func(*li
 	if s.streams.Add(1) > maxStreams {
 		return Errorf(CodeOverloaded, "this node is serving %d readers, which is its limit", maxStreams)
 	}
-	out := &lineStream{w: w, control: http.NewResponseController(w), compressed: r.Header.Get("Accept-Encoding") == Compression}
+	out := &lineStream{w: w, control: http.NewResponseController(w)}
+	if asked := r.Header.Get("Accept-Encoding"); compressors[asked] != nil {
+		out.coding = asked
+	}
 	err := produce(out)
 	if err == nil {
 		_ = out.flush() // It fails only if the reader has gone.
@@ -71,13 +64,13 @@ func (out *lineStream) flush() error {
 		out.w.Header().Set("Content-Type", "application/x-ndjson")
 		// nginx would otherwise hold lines back until its buffer is full.
 		out.w.Header().Set("X-Accel-Buffering", "no")
-		if out.compressed {
-			out.w.Header().Set("Content-Encoding", Compression)
+		if out.coding != "" {
+			out.w.Header().Set("Content-Encoding", out.coding)
 		}
 	}
 	data := out.pending
-	if out.compressed {
-		out.frame = compressor.EncodeAll(data, out.frame[:0])
+	if out.coding != "" {
+		out.frame = compressors[out.coding](data, out.frame[:0])
 		data = out.frame
 	}
 	_ = out.control.SetWriteDeadline(time.Now().Add(stallTimeout)) // Not every writer has deadlines.

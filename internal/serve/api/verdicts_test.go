@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/skewmon/skewmon/internal/base/await"
@@ -49,7 +50,7 @@ func TestFilters(t *testing.T) {
 	}
 }
 
-func TestOnlyReadersWhoAskForZstdAloneGetIt(t *testing.T) {
+func TestOnlyReadersWhoAskForOneCodingAloneGetIt(t *testing.T) {
 	backend := new(apitest.Backend)
 	for i := range 1000 {
 		backend.Publish(apitest.Violation("r", "a", "b", int64(i), true))
@@ -60,17 +61,24 @@ func TestOnlyReadersWhoAskForZstdAloneGetIt(t *testing.T) {
 		api.New(backend, api.Options{}).ServeHTTP(answer, request)
 		return answer
 	}
-	plain, packed := read("gzip, zstd"), read("zstd")
+	plain := read("gzip, zstd")
 	if lines := strings.Count(plain.Body.String(), "\n"); lines != 1000 || plain.Header().Get("Content-Encoding") != "" {
 		t.Fatalf("a reader that lists several encodings got %d lines, with %v", lines, plain.Header())
 	}
-	if packed.Header().Get("Content-Encoding") != "zstd" || packed.Body.Len() > plain.Body.Len()/5 {
-		t.Fatalf("%d bytes became %d, with %v", plain.Body.Len(), packed.Body.Len(), packed.Header())
-	}
-	decoder, _ := zstd.NewReader(packed.Body)
-	defer decoder.Close()
-	if text, err := io.ReadAll(decoder); err != nil || string(text) != plain.Body.String() {
-		t.Errorf("the compressed answer differs from the plain one: %v", err)
+	for coding, decoder := range map[string]func(io.Reader) io.Reader{
+		api.Snappy: func(r io.Reader) io.Reader { return snappy.NewReader(r) },
+		"zstd": func(r io.Reader) io.Reader {
+			d, _ := zstd.NewReader(r, zstd.WithDecoderConcurrency(1))
+			return d
+		},
+	} {
+		packed := read(coding)
+		if packed.Header().Get("Content-Encoding") != coding || packed.Body.Len() > plain.Body.Len()/5 {
+			t.Fatalf("%d bytes became %d, with %v", plain.Body.Len(), packed.Body.Len(), packed.Header())
+		}
+		if text, err := io.ReadAll(decoder(packed.Body)); err != nil || string(text) != plain.Body.String() {
+			t.Errorf("the answer in %s differs from the plain one: %v", coding, err)
+		}
 	}
 }
 

@@ -118,7 +118,11 @@ func (n *nodes) describe(ctx context.Context, result *Result) error {
 // client prefers the node at that place, counting round.
 func (n *nodes) client(place int) *client.Client {
 	place %= len(n.addresses)
-	return client.New(slices.Concat(n.addresses[place:], n.addresses[:place]), n.plan.Credentials)
+	c := client.New(slices.Concat(n.addresses[place:], n.addresses[:place]), n.plan.Credentials)
+	if n.plan.Network {
+		c.ActRemote()
+	}
+	return c
 }
 
 // died returns the log of a node that has ended by itself.
