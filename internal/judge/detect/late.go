@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ type late struct {
 	deadline time.Duration
 	// published is the newest from under its name, also of those that went before it.
 	published int64
+	// yields says that it is retiring because it is inTheWay.
+	yields bool
 }
 
 type opened struct{ incarnation, seq uint64 }
@@ -46,22 +49,14 @@ func (d *Detector) welcome(o *track.Offer) {
 		return
 	}
 	back := t.At(o.Pos).Label()
-	running, newest := d.running(t), map[identity]*predicate{}
-	for _, p := range running {
-		for _, again := p.body.(*late); again && p != nil; p = p.successor {
-			newest[p.identity()] = p
-			p.body.(*late).stopAt(t, o.Pos, back)
-		}
+	running := d.running(t)
+	for l := range latesAmong(running) {
+		l.stopAt(t, o.Pos, back)
 	}
 	judge := func(gap arrear) *late {
-		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}, published: math.MinInt64}
-		l.first[slices.Index(gap.tracks, t)] = o.Pos
-		d.name(&l.predicate, l, gap.rule, gap.rule.name+"/via/"+t.Name, names(gap.tracks))
-		l.start(d, max(gap.since, back-1))
-		if before := newest[l.identity()]; before != nil {
-			before.successor, l.parked = &l.predicate, true
-		}
-		l.until, newest[l.identity()] = gap.until, &l.predicate
+		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
+		l.first[slices.Index(gap.tracks, t)], gap.since = o.Pos, max(gap.since, back-1)
+		running = d.judgeLate(l, t, gap, running)
 		return l
 	}
 	for _, gap := range d.gapsOfRetired(t, back) {
@@ -73,6 +68,48 @@ func (d *Detector) welcome(o *track.Offer) {
 			l.resumes, l.unswept, l.deadline = true, body.next, d.store.Now()+relayPatience
 		}
 	}
+}
+
+// latesAmong yields the late predicates that are running, each followed by those that wait for it.
+func latesAmong(running []*predicate) iter.Seq[*late] {
+	return func(yield func(*late) bool) {
+		for _, p := range running {
+			for _, again := p.body.(*late); again && p != nil; p = p.successor {
+				if !yield(p.body.(*late)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// judgeLate starts l on a gap as RULE/via/T, after any that has that name. It keeps the list of T's running predicates.
+func (d *Detector) judgeLate(l *late, t *track.Track, gap arrear, running []*predicate) []*predicate {
+	l.published = math.MinInt64
+	d.name(&l.predicate, l, gap.rule, gap.rule.name+"/via/"+t.Name, names(gap.tracks))
+	l.start(d, gap.since)
+	l.until = gap.until
+	for before := range latesAmong(running) {
+		if before.successor == nil && before.identity() == l.identity() {
+			before.successor, l.parked = &l.predicate, true
+			return running
+		}
+	}
+	return append(running, &l.predicate)
+}
+
+// handOver keeps what a predicate that yields was waiting for. That hinges on the partner's
+// restart, so it goes on under the partner's name, where it holds up no return of P.
+func (d *Detector) handOver(l *late) {
+	s := 1 - l.side()
+	partner := l.track[s]
+	if !l.yields || partner.After(0) >= l.limit[s] {
+		return
+	}
+	rest := &late{first: l.first, limit: l.limit, resumes: l.resumes, unswept: l.unswept, lasting: l.lasting, passed: l.passed, deadline: l.deadline}
+	rest.first[s] = partner.After(0)
+	end := partner.At(partner.After(0) - 1).Label()
+	d.judgeLate(rest, partner, arrear{l.rule, l.tracks(), max(l.since, end-1), l.until}, d.running(partner))
 }
 
 // gapsOfRetired lists the pairs that ended without t after a label, oldest first.
@@ -111,12 +148,16 @@ func (l *late) run(h *hand) bool {
 		found[i].From = l.published
 	}
 	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
-	h.turn.retires = h.turn.retires || l.deserted() || l.inTheWay() || l.spent()
+	done := h.turn.retires || l.deserted() || l.spent()
+	l.yields = !done && l.inTheWay()
+	h.turn.retires = done || l.yields
 	return more
 }
 
 // side returns P's.
-func (l *late) side() int { return slices.Index(l.first[:], max(l.first[0], l.first[1])) }
+func (l *late) side() int {
+	return slices.Index(l.name.Processes, l.name.Rule[len(l.rule.name+"/via/"):])
+}
 
 // inTheWay reports whether it holds up a later return of P, only to wait for restarts.
 func (l *late) inTheWay() bool {

@@ -245,6 +245,9 @@ func (d *Detector) retire(p *predicate) {
 			d.schedule(next)
 		}
 	}
+	if l, ok := p.body.(*late); ok {
+		d.handOver(l)
+	}
 }
 
 // unlist undoes list.

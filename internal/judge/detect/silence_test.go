@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -223,5 +224,39 @@ func TestAStallEndsTheWaitForARelayAndSealsNobody(t *testing.T) {
 	r.expect("clash clear 0-22", "clash uncertain relay 22-22 a/2 b/2", "clash clear 22-100")
 	if r.copySealed() {
 		t.Error("the stall counted as silence")
+	}
+}
+
+func TestAReturnMeetsAPartnerThatRestartsAfterASecondReturn(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []int64{30, 31, 33, 35} {
+		r := started(t, clash)
+		r.send("b", 10, ends)
+		r.GiveUp("a", 0)
+		r.GiveUp("b", 0)
+		r.apply(strings.Replace(clash, "5ms", "6ms", 1)+"  - {name: other, over: all, processes: [c], when: p.ch == 7}\n", 900)
+		r.send("c", 0, ch(1))
+		r.beat(1000, "c")
+		r.pass(3 * time.Second)
+		r.send("b", 20, restarted, ch(3))
+		r.send("b", 30, ends)
+		r.send("a", 28, restarted, ch(2))
+		r.beat(32, "a")
+		r.GiveUp("a", 0)
+		r.send("a", 34, restarted, ch(3))
+		r.send("a", 100, ch(2))
+		r.pass(2 * time.Second)
+		// The second return's violation does not wait for a restart that may never come.
+		second := "clash/via/a possible 34 a/1 b/1"
+		if got := r.transcripts()["clash/via/a[a b]"]; got != second {
+			t.Fatalf("before the restart:\n%s", r.transcript())
+		}
+		r.send("b", restart, restarted, ch(2))
+		r.beat(1000, "a", "b")
+		r.finish()
+		got := r.transcripts()
+		if got["clash/via/b[a b]"] != fmt.Sprintf("clash/via/b possible %d a/1 b/1", restart) || got["clash/via/a[a b]"] != second+"\nclash/via/a proven 100 a/2 b/1" {
+			t.Errorf("after a restart at %d:\n%s", restart, r.transcript())
+		}
 	}
 }
