@@ -29,11 +29,11 @@ var (
 
 func parse(line []byte, read func(*parser)) error {
 	p := parsers.Get().(*parser)
-	p.scanner = scanner{b: line}
+	p.b, p.at = line, 0
 	read(p)
 	p.end()
 	err := p.err
-	p.scanner = scanner{}
+	p.b, p.err = nil, nil
 	parsers.Put(p)
 	return err
 }

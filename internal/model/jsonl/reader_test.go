@@ -43,7 +43,7 @@ func TestUnusualSpellingsAreReadAlike(t *testing.T) {
 	if err := errors.Join(ParseEvent([]byte(usual), &want), ParseEvent([]byte(unusual), &got)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	for _, number := range []string{"- 7", "-", "-07", "--7"} {
+	for _, number := range []string{"- 7", "-", "-07", "--7", `-"7"`} {
 		if err := ParseEvent(fmt.Appendf(nil, `{"process":"a","seq":1,"time":5,"state":{"x":%s}}`, number), &got); err == nil {
 			t.Errorf("%s was accepted", number)
 		}

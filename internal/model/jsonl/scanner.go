@@ -16,6 +16,8 @@ type scanner struct {
 	b   []byte
 	at  int
 	err error
+	// day is that of a recent time, and outlasts the line.
+	day day
 }
 
 func (s *scanner) fail(format string, args ...any) {
@@ -118,13 +120,14 @@ func (s *scanner) items(want string) func(func() bool) {
 func (s *scanner) text(want string) []byte {
 	s.expect('"', want)
 	for i, c := range s.b[s.at:] {
-		if c == '"' {
-			s.at += i + 1
-			return s.b[s.at-i-1 : s.at-1]
+		if !unusual[c] {
+			continue
 		}
-		if c == '\\' || c < ' ' || c >= utf8.RuneSelf {
+		if c != '"' {
 			return s.unusualText()
 		}
+		s.at += i + 1
+		return s.b[s.at-i-1 : s.at-1]
 	}
 	s.at = len(s.b)
 	s.unexpected("a closing quote")
@@ -183,27 +186,42 @@ func parseInt(b []byte) (int64, bool) {
 	return n, err == nil
 }
 
-// plain reads the usual number, a bare one of up to 19 digits, in one pass and
-// eight digits at a time. It reads nothing unless that is from least to most.
+// allDigits reports whether each byte is below 10.
+func allDigits(x uint64) bool { return (x|(x+0x0606060606060606))&0xf0f0f0f0f0f0f0f0 == 0 }
+
+// readEight reads the first eight bytes as a number, if they are digits.
+func readEight(b []byte) (n uint64, ok bool) {
+	x := binary.LittleEndian.Uint64(b) ^ zeros
+	n = (x*10 + x>>8) & 0x00ff00ff00ff00ff
+	n = (n*100 + n>>16) & 0x0000ffff0000ffff
+	return (n*10000 + n>>32) & 0xffffffff, allDigits(x)
+}
+
+// plain reads the usual number, one of up to 19 digits that may be in quotes, in one
+// pass and eight digits at a time. It reads nothing unless that is from least to most.
 func (s *scanner) plain(least, most uint64) (n uint64, ok bool) {
-	s.peek()
-	b, i := s.b[s.at:], 0
+	quotes := 0
+	if s.peek() == '"' {
+		quotes = 1
+	}
+	b, i := s.b[s.at+quotes:], 0
 	for ; i < 16 && i+8 <= len(b); i += 8 {
-		x := binary.LittleEndian.Uint64(b[i:]) ^ 0x3030303030303030
-		if (x|(x+0x0606060606060606))&0xf0f0f0f0f0f0f0f0 != 0 {
+		eight, ok := readEight(b[i:])
+		if !ok {
 			break
 		}
-		x = (x*10 + x>>8) & 0x00ff00ff00ff00ff
-		x = (x*100 + x>>16) & 0x0000ffff0000ffff
-		n = n*1e8 + (x*10000+x>>32)&0xffffffff
+		n = n*1e8 + eight
 	}
 	for ; i < len(b) && b[i]-'0' <= 9; i++ {
 		n = n*10 + uint64(b[i]-'0')
 	}
-	if i == 0 || i > 19 || i > 1 && b[0] == '0' || i == len(b) || b[i] == '.' || b[i]|' ' == 'e' || n < least || n > most {
+	if i == 0 || i > 19 || i > 1 && b[0] == '0' || i == len(b) || n < least || n > most {
 		return 0, false
 	}
-	s.at += i
+	if next := b[i]; next == '.' || next|' ' == 'e' || quotes == 1 && next != '"' {
+		return 0, false
+	}
+	s.at += i + 2*quotes
 	return n, true
 }
 
@@ -213,7 +231,7 @@ func (s *scanner) plainInt(least, most int64) (int64, bool) {
 		n, ok := s.plain(0, uint64(most))
 		return int64(n), ok
 	}
-	if s.at++; s.at < len(s.b) && s.b[s.at] > ' ' {
+	if s.at++; s.at < len(s.b) && s.b[s.at] > '"' {
 		if n, ok := s.plain(1, uint64(-least)); ok {
 			return -int64(n), true
 		}

@@ -157,11 +157,20 @@ func appendFloat(b []byte, f float64) []byte {
 	return b
 }
 
+// unusual marks the bytes that a JSON string does not simply hold as they are.
+var unusual = func() (marked [256]bool) {
+	for c := range marked {
+		marked[c] = c < ' ' || c == '"' || c == '\\' || c >= utf8.RuneSelf
+	}
+	return marked
+}()
+
 // AppendString appends s as a JSON string.
 func AppendString(b []byte, s string) []byte {
 	for i := range len(s) {
-		if c := s[i]; c < ' ' || c == '"' || c == '\\' || c >= utf8.RuneSelf {
-			quoted, _ := json.Marshal(s) // a string always marshals
+		if unusual[s[i]] {
+			// The copy lets the usual s stay on its caller's stack.
+			quoted, _ := json.Marshal(strings.Clone(s)) // a string always marshals
 			return append(b, quoted...)
 		}
 	}

@@ -3,8 +3,10 @@ package jsonl
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -13,10 +15,25 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
+// The product writes every time in one form, of a fixed length.
+const (
+	dateLayout = "2006-01-02T"
+	timeLength = len(dateLayout + "15:04:05.000000000Z")
+	// zeros is eight of them as text.
+	zeros = 0x3030303030303030
+)
+
 // day is a date, with the text that starts its times.
 type day struct {
 	start int64
-	text  string
+	text  [len(dateLayout)]byte
+}
+
+func dayOf(ns int64) (d day) {
+	t := time.Unix(0, ns).UTC().Truncate(24 * time.Hour)
+	d.start = t.UnixNano()
+	t.AppendFormat(d.text[:0], dateLayout)
+	return d
 }
 
 // lastDay saves formatting the date, five times for each violation.
@@ -24,22 +41,33 @@ var lastDay atomic.Pointer[day]
 
 // AppendTime appends Unix nanoseconds as RFC 3339 in UTC, with nine digits.
 func AppendTime(b []byte, ns int64) []byte {
-	const length = 24 * time.Hour
 	d := lastDay.Load()
-	if d == nil || uint64(ns-d.start) >= uint64(length) {
-		t := time.Unix(0, ns).UTC().Truncate(length)
-		d = &day{t.UnixNano(), t.Format("2006-01-02T")}
+	if d == nil || uint64(ns-d.start) >= uint64(24*time.Hour) {
+		d = new(dayOf(ns))
 		lastDay.Store(d)
 	}
-	b, ns = append(b, d.text...), ns-d.start
-	for _, n := range [...]int64{ns / 3600e9, ns / 60e9 % 60, ns / 1e9 % 60} {
-		b = append(b, byte('0'+n/10), byte('0'+n%10), ':')
-	}
-	// A leading 1 keeps the zeros, and then makes way for the point.
-	point := len(b) - 1
-	b = strconv.AppendInt(b[:point], 1e9+ns%1e9, 10)
-	b[point] = '.'
-	return append(b, 'Z')
+	b = slices.Grow(b, timeLength)[:len(b)+timeLength]
+	text := (*[timeLength]byte)(b[len(b)-timeLength:])
+	seconds, nanos := uint32(uint64(ns-d.start)/1e9), uint32(uint64(ns-d.start)%1e9)
+	*(*[len(dateLayout)]byte)(text[:]) = d.text
+	clock := uint64(seconds/3600) | uint64(seconds/60%60)<<24 | uint64(seconds%60)<<48
+	binary.LittleEndian.PutUint64(text[11:], splitTens(clock, 0x000f00000f00000f)|0x30303a30303a3030)
+	text[19], text[20], text[29] = '.', byte('0'+nanos/1e8), 'Z'
+	binary.LittleEndian.PutUint64(text[21:], eightDigits(nanos%1e8))
+	return b
+}
+
+// splitTens turns each number below 100, in the bytes that lanes marks, into two digits.
+func splitTens(numbers, lanes uint64) uint64 {
+	tens := numbers * 103 >> 10 & lanes
+	return tens | (numbers-tens*10)<<8
+}
+
+// eightDigits writes a number with leading zeros, and its first digit in the lowest byte.
+func eightDigits(n uint32) uint64 {
+	halves := uint64(n/1e4) | uint64(n%1e4)<<32
+	hundreds := halves * 10486 >> 20 & 0x0000007f0000007f
+	return splitTens(hundreds|(halves-hundreds*100)<<16, 0x000f000f000f000f) | zeros
 }
 
 // FormatTime is AppendTime as a string.
@@ -50,6 +78,9 @@ func (s *scanner) time(what string) int64 {
 	if ns, ok := s.plain(0, math.MaxInt64); ok {
 		return int64(ns)
 	}
+	if ns, ok := s.timeToday(); ok {
+		return ns
+	}
 	token := s.digits()
 	if !bytes.Contains(token, []byte(":")) {
 		if ns, ok := parseInt(token); ok {
@@ -57,6 +88,7 @@ func (s *scanner) time(what string) int64 {
 		}
 	} else if t, ok := parseDate(token); ok {
 		if ns := t.UnixNano(); time.Unix(0, ns).Equal(t) {
+			s.noteDay(ns)
 			return ns
 		}
 		return math.MaxInt64
@@ -66,6 +98,36 @@ func (s *scanner) time(what string) int64 {
 	}
 	s.fail("%s is %s, but must be whole Unix nanoseconds, or RFC 3339 with a zone such as 2026-09-21T14:13:20.0011Z", what, excerpt(token))
 	return 0
+}
+
+// noteDay lets timeToday read the times of that day, if they are all in range.
+func (s *scanner) noteDay(ns int64) {
+	if uint64(ns-s.day.start) >= uint64(24*time.Hour) && ns > 0 && ns < event.MaxTime {
+		s.day = dayOf(ns)
+	}
+}
+
+// timeToday reads a time as AppendTime writes it, in quotes, if it is on the day of the one before.
+// It reads nothing otherwise.
+func (s *scanner) timeToday() (ns int64, ok bool) {
+	if len(s.b)-s.at < timeLength+2 || s.b[s.at] != '"' || s.day.text[0] == 0 {
+		return 0, false
+	}
+	text := (*[timeLength + 1]byte)(s.b[s.at+1:])
+	// With the colons made zeros, all of it is digits.
+	clock := binary.LittleEndian.Uint64(text[11:]) ^ 0x30303a30303a3030
+	nanos, isNumber := readEight(text[21:])
+	if [len(dateLayout)]byte(text[:]) != s.day.text || text[19] != '.' || text[20]-'0' > 9 || string(text[29:]) != `Z"` ||
+		!isNumber || !allDigits(clock) || clock&0x0000ff0000ff0000 != 0 {
+		return 0, false
+	}
+	clock = clock*10 + clock>>8
+	hour, minute, second := clock&0xff, clock>>24&0xff, clock>>48&0xff
+	if hour > 23 || minute > 59 || second > 59 {
+		return 0, false
+	}
+	s.at += timeLength + 2
+	return s.day.start + int64((hour*3600+minute*60+second)*1e9+uint64(text[20]-'0')*1e8+nanos), true
 }
 
 // looseDate matches what loggers and databases write for RFC 3339: a date, a time up to

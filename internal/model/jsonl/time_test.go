@@ -2,8 +2,11 @@ package jsonl
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -38,6 +41,29 @@ func TestDoubtfulTimesAreRefused(t *testing.T) {
 	} {
 		if _, err := parseTime(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+// Times in the product's own form take a short cut each way, which must agree with the time package.
+func TestTimesAreWrittenAndReadAsTheTimePackageDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	s, ns := scanner{}, int64(0)
+	for i := range 50_000 {
+		if ns += random.Int64N(1e9 << random.IntN(12)); i%100 == 0 {
+			ns = random.Int64N(event.MaxTime)
+		}
+		text := AppendTime(nil, ns)
+		if want := time.Unix(0, ns).UTC().Format("2006-01-02T15:04:05.000000000Z"); string(text) != want {
+			t.Fatalf("%s was written as %s", want, text)
+		}
+		if i%2 == 0 {
+			text[random.IntN(len(text))] = "0169:;./Zx"[random.IntN(10)]
+		}
+		want, valid := parseDate(text)
+		s.b, s.at, s.err = fmt.Appendf(nil, "%q", text), 0, nil
+		if got := s.time("time"); valid != (s.err == nil) || valid && got != want.UnixNano() && got != math.MaxInt64 {
+			t.Fatalf("%s was read as %d, %v", text, got, s.err)
 		}
 	}
 }

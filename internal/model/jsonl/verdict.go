@@ -32,16 +32,16 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 	for _, name := range v.Processes {
 		b = AppendString(comma(b), name)
 	}
-	b = appendWord(b, `],"status":`, v.Status.String())
+	b = appendKnown(b, `],"status":"`, v.Status.String())
 	if v.Status == verdict.Violated {
-		b = appendWord(b, `,"certainty":`, Certainty(v.Proven))
+		b = appendKnown(b, `,"certainty":"`, Certainty(v.Proven))
 	}
 	if v.Estimated {
 		b = strconv.AppendBool(append(b, `,"likely":`...), v.Likelihood() == verdict.Likely)
 		b = appendInt(b, `,"overlap_ns":`, v.Overlap)
 	}
 	if v.Status != verdict.Uncertain {
-		b = appendWord(b, `,"basis":`, Basis(v.Measured))
+		b = appendKnown(b, `,"basis":"`, Basis(v.Measured))
 	}
 	b = appendWord(appendWord(b, `,"reason":`, v.Reason.String()), `,"message":`, v.Message)
 	b = appendTimeField(b, `,"from":"`, v.From)
@@ -54,7 +54,7 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 	if v.Ended {
 		b = append(b, `,"ended":true`...)
 	}
-	b = append(append(append(b, `,"epsilon":"`...), v.Epsilon.String()...), '"')
+	b = appendKnown(b, `,"epsilon":"`, v.Epsilon.String())
 	if b = appendWord(b, `,"cursor":`, cursor); len(v.Intervals) > 0 {
 		b = append(b, `,"intervals":[`...)
 		for i := range v.Intervals {
@@ -63,6 +63,11 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 		b = append(b, ']')
 	}
 	return append(b, "}\n"...)
+}
+
+// appendKnown appends a string that needs no escapes. The prefix has its opening quote.
+func appendKnown(b []byte, prefix, word string) []byte {
+	return append(append(append(b, prefix...), word...), '"')
 }
 
 // appendWord appends a string field unless it is empty.
@@ -134,6 +139,8 @@ func (p *parser) verdictField(key []byte, v *verdict.Verdict) {
 		v.Reason = named(p, "reason", verdict.Relay)
 	case "certainty":
 		v.Proven = string(p.text("a certainty")) == Certainty(true)
+	case "likely":
+		p.bool() // It follows from the certainty and the overlap.
 	case "overlap_ns":
 		v.Estimated, v.Overlap = true, p.int("overlap_ns", math.MinInt64, math.MaxInt64)
 	case "basis":
