@@ -24,11 +24,11 @@ type frame struct {
 
 // block is a run of lines on its way to being frames.
 type block struct {
-	text []byte
-	// ends and numbers hold each line's end in text, and its number in the file.
-	ends, numbers []int
-	// times holds the time of each line's event.
-	times []int64
+	room  []byte
+	lines *jsonl.Reader
+	// numbers and times hold each event's line in the file, and its time.
+	numbers []int
+	times   []int64
 
 	// parsed is signalled once frames and err are set. The frames are those of
 	// the lines before the error.
@@ -37,38 +37,18 @@ type block struct {
 	err    error
 }
 
-// fill reads lines until the block is full, and reports whether more may follow.
-func (b *block) fill(r *jsonl.Reader) bool {
-	b.text, b.ends, b.numbers = b.text[:0], b.ends[:0], b.numbers[:0]
-	for len(b.text) < blockBytes {
-		line, err := r.Bytes()
-		if err != nil {
-			if !errors.Is(err, io.EOF) {
-				b.err = err
-			}
-			return false
-		}
-		b.text = append(b.text, line...)
-		b.ends, b.numbers = append(b.ends, len(b.text)), append(b.numbers, r.Line())
-	}
-	return true
-}
-
 func (b *block) parse() {
 	var framer jsonl.Framer
 	var ev event.Event
-	start := 0
-	b.times = b.times[:0]
-	for i, end := range b.ends {
-		if err := jsonl.ParseEvent(b.text[start:end], &ev); err != nil {
-			b.err = &jsonl.LineError{Line: b.numbers[i], Err: err}
+	b.numbers, b.times = b.numbers[:0], b.times[:0]
+	for b.err = b.lines.Next(&ev); b.err == nil; b.err = b.lines.Next(&ev) {
+		if b.err = framer.Add(&ev, b.lines.Line()); b.err != nil {
 			break
 		}
-		if err := framer.Add(&ev, b.numbers[i]); err != nil {
-			b.err = err
-			break
-		}
-		start, b.times = end, append(b.times, ev.Time)
+		b.numbers, b.times = append(b.numbers, b.lines.Line()), append(b.times, ev.Time)
+	}
+	if errors.Is(b.err, io.EOF) {
+		b.err = nil
 	}
 	b.frames = b.frames[:0]
 	for _, f := range framer.Flush() {
@@ -115,7 +95,8 @@ func split(ctx context.Context, r *jsonl.Reader, free <-chan *block, ordered cha
 	for more := true; more; {
 		select {
 		case b := <-free:
-			more = b.fill(r)
+			b.room = slices.Grow(b.room, blockBytes)
+			b.lines, more = r.Split(b.room[:blockBytes])
 			go b.parse()
 			ordered <- b
 		case <-ctx.Done():

@@ -20,6 +20,7 @@ type parser struct {
 	fields  []event.Field
 	columns []event.Column
 	shape   string
+	orders  struct{ event, stamp, measured, bound keyOrder }
 }
 
 var (
@@ -69,7 +70,7 @@ var (
 )
 
 func (p *parser) event(ev *event.Event) {
-	for e := (entries{object: eventKeys}); p.next(&e); {
+	for e := (entries{object: eventKeys, order: &p.orders.event}); p.next(&e); {
 		p.eventField(e.key, ev)
 	}
 	if ev.Seq == 1 {
@@ -191,7 +192,7 @@ func (p *parser) stamps(stamps []event.Stamp) []event.Stamp {
 
 func (p *parser) stamp(s *event.Stamp) {
 	hasHLC := false
-	for e := (entries{object: stampKeys}); p.next(&e); {
+	for e := (entries{object: stampKeys, order: &p.orders.stamp}); p.next(&e); {
 		switch e.key {
 		case "process":
 			s.Process = p.process()
@@ -211,7 +212,7 @@ func (p *parser) stamp(s *event.Stamp) {
 }
 
 func (p *parser) measured(m *event.Measurement) {
-	for e := (entries{object: measuredKeys}); p.next(&e); {
+	for e := (entries{object: measuredKeys, order: &p.orders.measured}); p.next(&e); {
 		switch key := e.key; key {
 		case "wall":
 			m.Wall = p.int(key, -event.MaxTime, event.MaxTime)
@@ -233,7 +234,7 @@ func (p *parser) measured(m *event.Measurement) {
 }
 
 func (p *parser) measuredBound() (b event.Bound) {
-	for e := (entries{object: boundKeys}); p.next(&e); {
+	for e := (entries{object: boundKeys, order: &p.orders.bound}); p.next(&e); {
 		switch key := e.key; key {
 		case "ref":
 			b.Ref = p.uint(key, 1, math.MaxUint64)

@@ -3,9 +3,11 @@ package jsonl
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -31,16 +33,36 @@ func (e *LineError) Unwrap() error { return e.Err }
 // Reader reads JSON Lines. It honours a byte order mark, takes LF and CRLF, and
 // passes over blank lines and comments that start with # or //.
 type Reader struct {
-	lines *bufio.Scanner
-	line  int
+	source io.Reader
+	// text is what has been read into buffer and is not yet used. err is what follows it.
+	buffer, text []byte
+	err          error
+	line         int
 }
 
 // NewReader starts at line 1 of r.
 func NewReader(r io.Reader) *Reader {
-	const buffer = 32 << 10
-	lines := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(r, buffer), unicode.BOMOverride(transform.Nop)))
-	lines.Buffer(make([]byte, buffer), MaxLineBytes)
-	return &Reader{lines: lines}
+	return &Reader{source: &utf8Reader{source: bufio.NewReaderSize(r, 16)}}
+}
+
+// utf8Reader converts UTF-16 that starts with a byte order mark, and passes other text on uncopied.
+type utf8Reader struct {
+	source    *bufio.Reader
+	converted io.Reader
+}
+
+func (r *utf8Reader) Read(p []byte) (int, error) {
+	if r.converted == nil {
+		start, err := r.source.Peek(2)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		r.converted = r.source
+		if string(start) == "\xff\xfe" || string(start) == "\xfe\xff" {
+			r.converted = transform.NewReader(r.source, unicode.BOMOverride(transform.Nop))
+		}
+	}
+	return r.converted.Read(p)
 }
 
 // Line is the number of the line that was read last.
@@ -48,22 +70,53 @@ func (r *Reader) Line() int { return r.line }
 
 // Bytes returns the next line, valid until the next call, or io.EOF.
 func (r *Reader) Bytes() ([]byte, error) {
-	for r.lines.Scan() {
-		r.line++
+	for {
+		line, rest, whole := bytes.Cut(r.text, newline)
+		switch {
+		case len(line) >= MaxLineBytes:
+			return nil, &LineError{r.line + 1, ErrTooLong}
+		case !whole && r.err == nil:
+			r.fill()
+			continue
+		case !whole && (len(line) == 0 || !errors.Is(r.err, io.EOF)):
+			return nil, r.err
+		}
+		r.text, r.line = rest, r.line+1
 		// Joining Windows files leaves a byte order mark in the middle.
-		line := bytes.TrimPrefix(r.lines.Bytes(), []byte("\ufeff"))
+		line = bytes.TrimSuffix(bytes.TrimPrefix(line, []byte("\ufeff")), []byte("\r"))
 		if start := bytes.TrimSpace(line); len(start) > 0 && start[0] != '#' && !bytes.HasPrefix(start, []byte("//")) {
 			return line, nil
 		}
 	}
-	switch err := r.lines.Err(); {
-	case err == nil:
-		return nil, io.EOF
-	case errors.Is(err, bufio.ErrTooLong):
-		return nil, &LineError{r.line + 1, ErrTooLong}
-	default:
-		return nil, err
+}
+
+var newline = []byte("\n")
+
+// fill reads more text, as much as has arrived.
+func (r *Reader) fill() {
+	const least = 32 << 10
+	r.buffer = slices.Grow(append(r.buffer[:0], r.text...), least)
+	n, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
+	r.text, r.err = r.buffer[:len(r.buffer)+n], err
+}
+
+// Split moves the next lines into room, as many as fit, and returns a reader of just those, which
+// another goroutine may use. It reports whether more may follow. Room must exceed MaxLineBytes.
+func (r *Reader) Split(room []byte) (part *Reader, more bool) {
+	n := copy(room, r.text)
+	for n < len(room) && r.err == nil {
+		var read int
+		read, r.err = r.source.Read(room[n:])
+		n += read
 	}
+	part = &Reader{text: room[:n], err: cmp.Or(r.err, io.EOF), line: r.line}
+	end := bytes.LastIndexByte(part.text, '\n') + 1
+	if r.err != nil || end == 0 {
+		return part, false
+	}
+	part.text, r.text = room[:end], append(r.text[:0], room[end:n]...)
+	r.line += bytes.Count(part.text, newline)
+	return part, true
 }
 
 // Next reads the next event as ParseEvent does. It returns io.EOF at the end, a
@@ -74,9 +127,6 @@ func (r *Reader) Next(ev *event.Event) error {
 		return err
 	}
 	if err := ParseEvent(line, ev); err != nil {
-		if cut := r.lines.Err(); cut != nil {
-			return cut // the line is only the part that arrived
-		}
 		return &LineError{r.line, err}
 	}
 	return nil

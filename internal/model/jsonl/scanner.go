@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math/bits"
 	"strconv"
 	"unicode/utf8"
 )
@@ -186,15 +187,33 @@ func parseInt(b []byte) (int64, bool) {
 	return n, err == nil
 }
 
-// allDigits reports whether each byte is below 10.
-func allDigits(x uint64) bool { return (x|(x+0x0606060606060606))&0xf0f0f0f0f0f0f0f0 == 0 }
+// nonDigits marks the bytes that are not below 10. It is exact up to the first of them.
+func nonDigits(x uint64) uint64 { return (x | (x + 0x0606060606060606)) & 0xf0f0f0f0f0f0f0f0 }
 
-// readEight reads the first eight bytes as a number, if they are digits.
-func readEight(b []byte) (n uint64, ok bool) {
-	x := binary.LittleEndian.Uint64(b) ^ zeros
-	n = (x*10 + x>>8) & 0x00ff00ff00ff00ff
-	n = (n*100 + n>>16) & 0x0000ffff0000ffff
-	return (n*10000 + n>>32) & 0xffffffff, allDigits(x)
+// joinDigits returns the number whose eight digits are the bytes of x, from the lowest.
+func joinDigits(x uint64) uint64 {
+	x = (x*10 + x>>8) & 0x00ff00ff00ff00ff
+	x = (x*100 + x>>16) & 0x0000ffff0000ffff
+	return (x*10000 + x>>32) & 0xffffffff
+}
+
+var powersOfTen = [...]uint64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8}
+
+// leadingNumber reads the digits that b starts with, and counts them. Over 19 may overflow.
+func leadingNumber(b []byte) (n uint64, digits int) {
+	for digits+8 <= len(b) {
+		x := binary.LittleEndian.Uint64(b[digits:]) ^ zeros
+		count := bits.TrailingZeros64(nonDigits(x)) / 8
+		n = n*powersOfTen[count] + joinDigits(x<<(64-8*uint(count)))
+		if count < 8 {
+			return n, digits + count
+		}
+		digits += 8
+	}
+	for ; digits < len(b) && b[digits]-'0' <= 9; digits++ {
+		n = n*10 + uint64(b[digits]-'0')
+	}
+	return n, digits
 }
 
 // plain reads the usual number, one of up to 19 digits that may be in quotes, in one
@@ -204,17 +223,8 @@ func (s *scanner) plain(least, most uint64) (n uint64, ok bool) {
 	if s.peek() == '"' {
 		quotes = 1
 	}
-	b, i := s.b[s.at+quotes:], 0
-	for ; i < 16 && i+8 <= len(b); i += 8 {
-		eight, ok := readEight(b[i:])
-		if !ok {
-			break
-		}
-		n = n*1e8 + eight
-	}
-	for ; i < len(b) && b[i]-'0' <= 9; i++ {
-		n = n*10 + uint64(b[i]-'0')
-	}
+	b := s.b[s.at+quotes:]
+	n, i := leadingNumber(b)
 	if i == 0 || i > 19 || i > 1 && b[0] == '0' || i == len(b) || n < least || n > most {
 		return 0, false
 	}

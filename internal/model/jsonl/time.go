@@ -19,8 +19,8 @@ import (
 const (
 	dateLayout = "2006-01-02T"
 	timeLength = len(dateLayout + "15:04:05.000000000Z")
-	// zeros is eight of them as text.
-	zeros = 0x3030303030303030
+	// These are the texts 00000000 and 00:00:00.
+	zeros, zeroClock = 0x3030303030303030, 0x30303a30303a3030
 )
 
 // day is a date, with the text that starts its times.
@@ -51,7 +51,7 @@ func AppendTime(b []byte, ns int64) []byte {
 	seconds, nanos := uint32(uint64(ns-d.start)/1e9), uint32(uint64(ns-d.start)%1e9)
 	*(*[len(dateLayout)]byte)(text[:]) = d.text
 	clock := uint64(seconds/3600) | uint64(seconds/60%60)<<24 | uint64(seconds%60)<<48
-	binary.LittleEndian.PutUint64(text[11:], splitTens(clock, 0x000f00000f00000f)|0x30303a30303a3030)
+	binary.LittleEndian.PutUint64(text[11:], splitTens(clock, 0x000f00000f00000f)|zeroClock)
 	text[19], text[20], text[29] = '.', byte('0'+nanos/1e8), 'Z'
 	binary.LittleEndian.PutUint64(text[21:], eightDigits(nanos%1e8))
 	return b
@@ -75,11 +75,13 @@ func FormatTime(ns int64) string { return string(AppendTime(nil, ns)) }
 
 // time reads Unix nanoseconds or RFC 3339.
 func (s *scanner) time(what string) int64 {
+	if s.isToday() {
+		if ns, ok := s.timeToday(); ok {
+			return ns
+		}
+	}
 	if ns, ok := s.plain(0, math.MaxInt64); ok {
 		return int64(ns)
-	}
-	if ns, ok := s.timeToday(); ok {
-		return ns
 	}
 	token := s.digits()
 	if !bytes.Contains(token, []byte(":")) {
@@ -107,18 +109,18 @@ func (s *scanner) noteDay(ns int64) {
 	}
 }
 
-// timeToday reads a time as AppendTime writes it, in quotes, if it is on the day of the one before.
-// It reads nothing otherwise.
+// isToday reports whether a string follows that starts with the date of a recent time.
+func (s *scanner) isToday() bool {
+	rest := s.b[s.at:]
+	return len(rest) >= timeLength+2 && rest[0] == '"' && rest[5] == '-' && [len(dateLayout)]byte(rest[1:]) == s.day.text
+}
+
+// timeToday reads such a time if it is as AppendTime writes it, and otherwise nothing.
 func (s *scanner) timeToday() (ns int64, ok bool) {
-	if len(s.b)-s.at < timeLength+2 || s.b[s.at] != '"' || s.day.text[0] == 0 {
-		return 0, false
-	}
 	text := (*[timeLength + 1]byte)(s.b[s.at+1:])
 	// With the colons made zeros, all of it is digits.
-	clock := binary.LittleEndian.Uint64(text[11:]) ^ 0x30303a30303a3030
-	nanos, isNumber := readEight(text[21:])
-	if [len(dateLayout)]byte(text[:]) != s.day.text || text[19] != '.' || text[20]-'0' > 9 || string(text[29:]) != `Z"` ||
-		!isNumber || !allDigits(clock) || clock&0x0000ff0000ff0000 != 0 {
+	clock, nanos := binary.LittleEndian.Uint64(text[11:])^zeroClock, binary.LittleEndian.Uint64(text[21:])^zeros
+	if text[19] != '.' || text[20]-'0' > 9 || string(text[29:]) != `Z"` || nonDigits(clock)|nonDigits(nanos)|clock&0x0000ff0000ff0000 != 0 {
 		return 0, false
 	}
 	clock = clock*10 + clock>>8
@@ -127,7 +129,7 @@ func (s *scanner) timeToday() (ns int64, ok bool) {
 		return 0, false
 	}
 	s.at += timeLength + 2
-	return s.day.start + int64((hour*3600+minute*60+second)*1e9+uint64(text[20]-'0')*1e8+nanos), true
+	return s.day.start + int64((hour*3600+minute*60+second)*1e9+uint64(text[20]-'0')*1e8+joinDigits(nanos)), true
 }
 
 // looseDate matches what loggers and databases write for RFC 3339: a date, a time up to
