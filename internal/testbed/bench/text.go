@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,18 +35,29 @@ func measureHTTP(ctx context.Context, p *plan, dir string, cores *Cores, result 
 	if err != nil {
 		return err
 	}
+	file, err := os.Create(filepath.Join(dir, "bodies.jsonl"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// One core makes the text no faster than a cluster takes it, so that is done first.
+	bodies, err := t.saveBodies(file)
+	if err != nil {
+		return err
+	}
 	n, err := p.startNodes(ctx, dir, cores, result)
 	if err != nil {
 		return err
 	}
 	defer n.close()
 	m, began := startMeter(ctx, sampleEvery, n.probes()), time.Now()
-	err = t.post(ctx, n)
+	profiled := n.profileCPU(ctx)
+	err = post(ctx, n, bodies)
 	t.noteSpeed(result, time.Since(began))
 	if result.NodeCores, result.PeakRSS = m.Stop(ctx); err != nil {
 		return err
 	}
-	if err := ctxtime.Wait(ctx, linger); err != nil {
+	if err := cmp.Or(profiled(), ctxtime.Wait(ctx, linger)); err != nil {
 		return err
 	}
 	c := n.client(0)
@@ -58,45 +70,68 @@ func measureHTTP(ctx context.Context, p *plan, dir string, cores *Cores, result 
 	return errors.Join(err, t.judge(ctx, &verdicts, result))
 }
 
-func (t *trace) post(ctx context.Context, n *nodes) error {
+// body is one request of one sender.
+type body struct {
+	sender int
+	*io.SectionReader
+}
+
+// saveBodies writes the trace as requests, and lists them in order of time.
+func (t *trace) saveBodies(file *os.File) (bodies []body, err error) {
+	var written int64
+	texts := make([][]byte, httpSenders)
+	save := func(sender int) error {
+		n, err := file.Write(texts[sender])
+		bodies = append(bodies, body{sender, io.NewSectionReader(file, written, int64(n))})
+		written, texts[sender] = written+int64(n), texts[sender][:0]
+		return err
+	}
+	err = t.write(func(tower int, line []byte) error {
+		sender := tower * httpSenders / len(t.towers)
+		if texts[sender] = append(texts[sender], line...); len(texts[sender]) < httpBody {
+			return nil
+		}
+		return save(sender)
+	})
+	for sender := range texts {
+		err = cmp.Or(err, save(sender))
+	}
+	// Otherwise the nodes' syncs would wait for it.
+	return bodies, cmp.Or(err, file.Sync())
+}
+
+// post keeps the senders within a few requests of each other.
+func post(ctx context.Context, n *nodes, bodies []body) error {
 	all, ctx := errgroup.WithContext(ctx)
-	queues, bodies := make([]chan []byte, httpSenders), make([][]byte, httpSenders)
+	queues := make([]chan body, httpSenders)
 	for i := range queues {
-		queues[i] = make(chan []byte, 2)
+		queues[i] = make(chan body, 2)
 		all.Go(func() error {
 			c := n.client(i)
 			defer c.Close()
-			for body := range queues[i] {
-				if _, err := c.Send(ctx, body); err != nil {
+			var text bytes.Buffer
+			for b := range queues[i] {
+				text.Reset()
+				if _, err := text.ReadFrom(b); err != nil {
+					return err
+				}
+				if _, err := c.Send(ctx, text.Bytes()); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	send := func(i int) error {
+	for _, b := range bodies {
 		select {
-		case queues[i] <- bodies[i]:
-			bodies[i] = make([]byte, 0, httpBody+httpBody/8)
-			return nil
+		case queues[b.sender] <- b:
 		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
-	err := t.write(func(tower int, line []byte) error {
-		i := tower * httpSenders / len(t.towers)
-		if bodies[i] = append(bodies[i], line...); len(bodies[i]) < httpBody {
-			return nil
-		}
-		return send(i)
-	})
-	for i := range queues {
-		if err == nil && len(bodies[i]) > 0 {
-			err = send(i)
-		}
-		close(queues[i])
+	for _, queue := range queues {
+		close(queue)
 	}
-	return cmp.Or(all.Wait(), err)
+	return all.Wait()
 }
 
 func (t *trace) noteSpeed(result *Result, elapsed time.Duration) {
