@@ -93,6 +93,10 @@ func (c *Core) noteBarrier(rs raft.ReadState) {
 		return
 	}
 	b.answered = answer
+	// A deposed leader may have named entries that were never committed.
+	for i := range b.waiting {
+		b.waiting[i].index = min(b.waiting[i].index, answer.index)
+	}
 	b.waiting = append(b.waiting[:min(len(b.waiting), maxBarriers-1)], answer)
 	c.passBarriers()
 	if b.wanted > b.asked {

@@ -65,6 +65,7 @@ type Core struct {
 	election  election
 	admission admission
 	writer    writer
+	early     earlyCommit
 	applier   applier
 	barriers  barriers
 	fetch     fetch
@@ -204,12 +205,16 @@ func (c *Core) handleReady(rd raft.Ready) {
 		case pb.MsgVote:
 			// A voter that loses its disk learns of this term from the candidate's.
 			votes = append(votes, m)
+		case pb.MsgReadIndexResp:
+			m.Index = new(c.readIndex(m.GetIndex()))
+			c.route(m)
 		default:
 			c.route(m)
 		}
 	}
 	c.afterWrite(votes)
 	for _, rs := range rd.ReadStates {
+		rs.Index = c.readIndex(rs.Index)
 		c.noteBarrier(rs)
 	}
 }

@@ -24,6 +24,7 @@ const (
 	kindCopyRequest
 	kindCopyOffer
 	kindCopyChunk
+	kindLeaderSaved
 )
 
 type message interface {
@@ -66,6 +67,8 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 		m = offer
 	case kindCopyChunk:
 		m = &copyChunk{r.Uint(), cursor{r.Uint(), r.Uint()}, r.Bytes()}
+	case kindLeaderSaved:
+		m = leaderSaved(readPosition(&r))
 	default:
 		r.Fail()
 	}
@@ -77,6 +80,10 @@ func (q query) encode(b []byte) [][]byte { return [][]byte{varint.AppendUints(b,
 func (r *report) encode(b []byte) [][]byte {
 	b = r.lost.append(r.end.append(varint.AppendUints(b, kindReport, r.boot, r.term)))
 	return [][]byte{append(r.members.append(b), varint.Bit(r.fit, 1))}
+}
+
+func (s leaderSaved) encode(b []byte) [][]byte {
+	return [][]byte{position(s).append(append(b, kindLeaderSaved))}
 }
 
 func (r refusal) encode(b []byte) [][]byte {

@@ -77,6 +77,9 @@ func (c *Core) queueWrite(m *pb.Message) {
 		b.entries = append(b.entries, wal.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Kind: uint8(e.GetType()), Data: e.GetData()})
 		b.bytes += int64(len(e.GetData()))
 		c.end = position{e.GetTerm(), e.GetIndex()}
+		if e.GetType() == pb.EntryConfChange {
+			c.early.lastChange = e.GetIndex()
+		}
 	}
 	c.earnRefill(2 * b.bytes)
 	c.writer.next.add(b)
@@ -170,6 +173,10 @@ func (c *Core) noteSaved(b batch) {
 	c.checkWhole()
 	for _, m := range b.then {
 		c.route(m)
+	}
+	if n := len(b.entries); n > 0 {
+		c.announceSaved(position{b.entries[n-1].Term, b.entries[n-1].Index})
+		c.inferCommit()
 	}
 }
 
