@@ -20,31 +20,37 @@ type contact struct {
 	lead int64
 	// stretch is that of the link's pace.
 	stretch time.Duration
+	// offset is about the cluster's time minus the system's wall clock. It only times flushes.
+	offset int64
 }
 
 var noContact = &contact{}
 
 // after returns the contact after a reply that arrived no later than the instant at.
-func (c *contact) after(m *wire.Reply, at int64, stretch time.Duration) *contact {
-	return &contact{m.Settings, c.floors.Heard(m.Readings, m.Echo, at, m.Drift), refclock.Lead(m.Left, at), stretch}
+// The wall clock then read wall.
+func (c *contact) after(m *wire.Reply, at, wall int64, stretch time.Duration) *contact {
+	offset := c.offset
+	// The offset moves only as far as a reply demands, so slow trips add no jitter.
+	if trip := networkTime(m, at); trip > 0 {
+		offset = min(max(offset, m.Wall-wall), m.Wall-wall+int64(trip))
+	}
+	return &contact{m.Settings, c.floors.Heard(m.Readings, m.Echo, at, m.Drift), refclock.Lead(m.Left, at), stretch, offset}
 }
 
 // interval is the time between flushes.
 func (c *contact) interval() time.Duration { return max(c.FlushEvery, c.stretch) }
 
-// A long flush interval is divided into slots of this length.
-const flushSlot = 15 * time.Millisecond
-
-// untilFlush is the time from one flush to the next. Flushes fall together in wall time,
-// so that a node reads and commits many at once. A long interval's frames would take
-// most of it to judge, so links take its slots by their turn. On a crowded network any
-// burst would fill the queues, so there flushes fall at random.
-func (c *contact) untilFlush(wall int64, turn uint32) time.Duration {
+// nextFlush returns the time from wall to the next flush, and its wire.Batch.Flush. All senders flush at
+// the same instants of the cluster's time, so that no frame waits for a neighbour's. On a crowded
+// network any burst would fill the queues, so there flushes fall at random.
+func (c *contact) nextFlush(wall int64) (wait time.Duration, flush uint32) {
 	if c.stretch > c.FlushEvery {
-		return c.stretch*7/8 + rand.N(c.stretch/4+1)
+		return c.stretch*7/8 + rand.N(c.stretch/4+1), 0
 	}
-	slot := int64(turn) % max(int64(c.FlushEvery/flushSlot), 1)
-	return c.FlushEvery - time.Duration(wall+slot*int64(flushSlot))%c.FlushEvery
+	now, every := wall+c.offset, int64(c.FlushEvery)
+	// The offset may have moved back since this flush was timed, and must not repeat it.
+	next := (now+every/16)/every + 1
+	return time.Duration(next*every - now), uint32(next)
 }
 
 // caution is added to each wait of a search for a node. It is 0 on a good network.
@@ -69,9 +75,6 @@ type link struct {
 	// fallback are the client's first addresses, in case all of those are gone.
 	home             string
 	others, fallback []string
-
-	// turn tells the link from those made just before and after it.
-	turn uint32
 
 	contact atomic.Pointer[contact]
 	place   atomic.Pointer[place]
@@ -106,9 +109,9 @@ var turn atomic.Uint32
 var firstTurn = rand.Uint32N(1 << 16)
 
 func startLink(cfg *config, addrs, seeds []string, known *contact) *link {
-	l := &link{cfg: cfg, addrs: addrs, turn: firstTurn + turn.Add(1), woken: make(chan struct{}, 1), failures: map[string]error{}}
+	l := &link{cfg: cfg, addrs: addrs, woken: make(chan struct{}, 1), failures: map[string]error{}}
 	l.others = slices.Compact(slices.Sorted(slices.Values(addrs)))
-	i := int(l.turn % uint32(len(l.others)))
+	i := int((firstTurn + turn.Add(1)) % uint32(len(l.others)))
 	l.home = l.others[i]
 	l.others = slices.Delete(l.others, i, i+1)
 	rand.Shuffle(len(l.others), func(a, b int) { l.others[a], l.others[b] = l.others[b], l.others[a] })

@@ -75,6 +75,15 @@ func (p *pace) ease(now int64) {
 	p.at = now
 }
 
+// inForce is the stretch that the link keeps to. A slight one comes of a single hiccup. It would
+// put the link out of step with the others for seconds, and spare the network little.
+func (p *pace) inForce(asked time.Duration) time.Duration {
+	if p.stretch > 2*asked {
+		return p.stretch
+	}
+	return 0
+}
+
 // share is a connection's part in its node's load.
 type share struct {
 	// asked is the node's flush interval.

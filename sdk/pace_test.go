@@ -57,7 +57,7 @@ func (c *crowd) run(length time.Duration) (passed, lost float64, median time.Dur
 			c.idle, waits = c.now+int64(wait+c.cost), append(waits, wait)
 			m.answered(quickest+wait, c.now, len(c.clients))
 		}
-		every := max(m.pace.stretch, asked)
+		every := max(m.pace.inForce(asked), asked)
 		m.next += int64(every*7/8) + c.random.Int64N(int64(every/4))
 		i, _ := slices.BinarySearchFunc(c.clients[1:], m.next, func(o *member, at int64) int { return cmp.Compare(o.next, at) })
 		copy(c.clients, c.clients[1:i+1])
@@ -157,7 +157,8 @@ func TestASlowNodeIsNotASlowNetwork(t *testing.T) {
 
 func TestOnlyACrowdedNetworkSlowsTheSearchForANode(t *testing.T) {
 	good := &contact{Settings: wire.Settings{FlushEvery: asked}, stretch: asked}
-	if good.caution() != 0 || good.longestRedial() != maxRedial || good.untilFlush(int64(time.Hour+time.Millisecond), 0) != asked-time.Millisecond {
+	wait, _ := good.nextFlush(int64(time.Hour + time.Millisecond))
+	if good.caution() != 0 || good.longestRedial() != maxRedial || wait != asked-time.Millisecond {
 		t.Errorf("a good network has a caution of %v, redials every %v, or flushes out of step", good.caution(), good.longestRedial())
 	}
 	crowded := &contact{Settings: good.Settings, stretch: 55 * time.Millisecond}
@@ -166,20 +167,32 @@ func TestOnlyACrowdedNetworkSlowsTheSearchForANode(t *testing.T) {
 	}
 }
 
-func TestLinksShareOutALongIntervalButNotAShortOne(t *testing.T) {
-	const ms = time.Millisecond
-	for every, want := range map[time.Duration][]time.Duration{20 * ms: {20 * ms}, 50 * ms: {20 * ms, 35 * ms, 50 * ms}} {
-		c := &contact{Settings: wire.Settings{FlushEvery: every}}
-		var waits []time.Duration
-		for turn := range uint32(12) {
-			wait := c.untilFlush(int64(time.Hour), turn)
-			if next := c.untilFlush(int64(time.Hour+wait), turn); next != every {
-				t.Errorf("link %d flushes again after %v, not %v", turn, next, every)
-			}
-			waits = append(waits, wait)
+func TestOneHiccupLeavesALinkInStep(t *testing.T) {
+	var m member
+	for i, trip := range []time.Duration{quickest, quickest, 30 * time.Millisecond, 20 * time.Millisecond, quickest} {
+		m.answered(trip, int64(time.Hour+time.Duration(i)*20*time.Millisecond), 200)
+		if stretch := m.pace.inForce(asked); stretch != 0 {
+			t.Fatalf("after reply %d the link flushes every %v", i, stretch)
 		}
-		if slices.Sort(waits); !slices.Equal(slices.Compact(waits), want) {
-			t.Errorf("with %v between flushes, links first flush after %v, not %v", every, waits, want)
+	}
+}
+
+func TestWrongClocksFlushAtTheSameInstants(t *testing.T) {
+	const every, trip = 10 * time.Millisecond, int64(quickest)
+	for _, ahead := range []time.Duration{0, 3 * time.Millisecond, -4 * time.Millisecond, 8*time.Hour + 7*time.Millisecond} {
+		c, now := noContact, int64(1000*time.Hour)
+		for _, queued := range []int64{5e6, 0, 9e6} {
+			// The node answers at once, and its reply then waits in a queue.
+			now += int64(2 * every)
+			m := &wire.Reply{Echo: now - trip/2, Wall: now, Readings: []refclock.Reading{{}}}
+			m.FlushEvery = every
+			at := now + trip/2 + queued
+			c = c.after(m, at, at+int64(ahead), 0)
+		}
+		now += int64(every / 2)
+		wait, flush := c.nextFlush(now + int64(ahead))
+		if miss := (wait - every/2).Abs(); miss > quickest/2 || flush != uint32(now/int64(every)+1) {
+			t.Errorf("a clock %v ahead makes flush %d, %v out of step", ahead, flush, miss)
 		}
 	}
 }

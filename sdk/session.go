@@ -50,6 +50,8 @@ type session struct {
 	batch            wire.BatchWriter
 	batchAt, wroteAt int64
 	prompt           bool
+	// flushing is the wire.Batch.Flush of the flush under way.
+	flushing uint32
 
 	// These are the instants since which the node has not answered, has not been
 	// ready, and has saved nothing of what it was sent. 0 means that all is well.
@@ -121,7 +123,8 @@ func (s *session) read() error {
 // hear takes in all of s.reply but its acknowledgements.
 func (s *session) hear() {
 	m, at := &s.reply, s.arrived()
-	s.link.contact.Store(s.link.contact.Load().after(m, at, s.steer(at)))
+	wall, now := socktime.Read()
+	s.link.contact.Store(s.link.contact.Load().after(m, at, wall-(now-at), s.steer(at)))
 	if m.Echo != 0 {
 		s.roundTrip.Store(min(s.roundTrip.Load(), at-m.Echo))
 	}
@@ -145,7 +148,7 @@ func (s *session) steer(at int64) time.Duration {
 			p.queued(wait, s.share())
 		}
 	}
-	return p.stretch
+	return p.inForce(m.FlushEvery)
 }
 
 func (s *session) share() share {
@@ -200,6 +203,7 @@ func (s *session) write() error {
 	var errands []errand
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var next uint32
 	for tickAt := socktime.Now(); ; {
 		known := s.link.contact.Load()
 		every, share := known.interval(), 0.0
@@ -207,9 +211,13 @@ func (s *session) write() error {
 		case <-s.life.Done():
 			return nil
 		case <-s.link.woken:
+			s.flushing = 0
 		case <-timer.C:
 			wall, now := socktime.Read()
-			if timer.Reset(known.untilFlush(wall, s.link.turn)); s.holdsBack(now) {
+			wait, flush := s.link.contact.Load().nextFlush(wall)
+			s.flushing, next = next, flush
+			timer.Reset(wait)
+			if s.holdsBack(now) {
 				continue
 			}
 			if share = 1; s.link.cfg.heartbeat > every {
@@ -267,6 +275,6 @@ func (s *session) sendBatch(prompt bool) error {
 	lead := s.link.contact.Load().lead
 	s.wroteAt = socktime.Now()
 	since(&s.silentSince, true, s.wroteAt)
-	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt, lead))
+	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt, lead, s.flushing))
 	return err
 }

@@ -173,8 +173,8 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 	s, it := c.server, &c.item
 	set := s.settings.Load()
 	ping := !batch.More()
-	batch.Prompt = batch.Prompt || set.eager
-	prompt := batch.Prompt
+	prompt := batch.Prompt || set.eager
+	batch.Prompt = prompt || ping
 	// One client's bad line should not set the pace of all.
 	s.waited.Add(int64(min(c.trips.Excess(time.Duration(arrived-batch.Sent-batch.Lead), arrived), 2*set.FlushEvery)))
 	s.batches.Add(1)

@@ -18,8 +18,11 @@ const (
 	// been heard, when nothing has come for a quietShare of the flush interval, or at the latest
 	// after a burstShare of it or longestBurst. Meanwhile the sockets are read every readEvery.
 	quietShare, burstShare = 8, 2
-	longestBurst           = 5 * time.Millisecond
+	longestBurst           = 10 * time.Millisecond
 	readEvery              = 100 * time.Microsecond
+	// Replies that nobody waits for go out after this percentage of the flush interval. Sooner, they would
+	// hold up the burst and its commit, on the cores and on the wire, and acknowledge less.
+	replyAfter = 70
 )
 
 // reader reads many connections on one goroutine.
@@ -29,11 +32,13 @@ type reader struct {
 	// clients counts the connections that it has adopted and that are open.
 	clients atomic.Int64
 
-	// heard counts the burst's batches, and paced says that one's sender is in no hurry.
+	// flush is that of the newest batch which was sent in step, and heard counts its batches.
+	flush uint32
 	heard int64
+	// paced says that some sender in the burst is in no hurry.
 	paced bool
-	// owed lists the connections that are due a reply.
-	owed []*conn
+	// owed lists the connections that are due a reply now, and owedLater after the burst.
+	owed, owedLater []*conn
 }
 
 // newReaders returns none on a system that has no poller.
@@ -70,18 +75,37 @@ func (r *reader) run() {
 }
 
 func (r *reader) readBurst() {
-	if sink, ok := r.server.cfg.Sink.(Gatherer); ok {
-		sink.Gather(true)
-		defer sink.Gather(false)
+	sink, gathers := r.server.cfg.Sink.(Gatherer)
+	if gathers {
+		sink.Gather()
 	}
-	r.heard, r.paced = 0, false
-	every := r.server.settings.Load().FlushEvery
+	every, began := r.server.settings.Load().FlushEvery, socktime.Now()
+	r.pollUntilQuiet(every, began)
+	if gathers && r.paced {
+		sink.Gathered(r.flush)
+	} else if gathers {
+		sink.Gathered(0)
+	}
+	if owed := r.owedLater; len(owed) > 0 {
+		r.owedLater = make([]*conn, 0, len(owed))
+		time.AfterFunc(every*replyAfter/100-time.Duration(socktime.Now()-began), func() { replyToAll(owed) })
+	}
+}
+
+func (r *reader) pollUntilQuiet(every time.Duration, began int64) {
+	if r.paced = false; r.heard >= r.clients.Load() {
+		r.heard = 0
+	}
 	longest := min(every/burstShare, longestBurst)
-	quiet := min(every/quietShare, longest/2)
-	began := socktime.Now()
+	quiet := min(every/quietShare, longest/4)
 	for heardAt, polled := began, began; ; polled = socktime.Now() {
 		news := r.poller.Poll() > 0
-		r.reply()
+		if owed := r.owed; len(owed) > 0 {
+			r.owed = nil
+			go replyToAll(owed)
+			// The runtime keeps the newest goroutine from other cores for a while.
+			go func() {}()
+		}
 		now := socktime.Now()
 		if news {
 			heardAt = now
@@ -93,18 +117,9 @@ func (r *reader) readBurst() {
 	}
 }
 
-// reply sends what is owed from another core. While a burst is being read,
-// that core has nothing to commit or apply.
-func (r *reader) reply() {
-	if owed := r.owed; len(owed) > 0 {
-		r.owed = make([]*conn, 0, len(owed))
-		go func() {
-			for _, c := range owed {
-				c.replyNow()
-			}
-		}()
-		// The runtime keeps the newest goroutine from other cores for a while.
-		go func() {}()
+func replyToAll(owed []*conn) {
+	for _, c := range owed {
+		c.replyNow()
 	}
 }
 
@@ -123,8 +138,18 @@ func (r *reader) visit(c *conn) {
 
 // took notes that c's batch was taken, and whether a reply is due.
 func (r *reader) took(c *conn, reply bool) {
+	b, owed := &c.batch, &r.owed
+	if b.Flush != 0 && b.Flush != r.flush {
+		r.flush, r.heard = b.Flush, 0
+	}
 	r.heard++
-	if r.paced = r.paced || !c.batch.Prompt; reply && (len(r.owed) == 0 || r.owed[len(r.owed)-1] != c) {
-		r.owed = append(r.owed, c)
+	if !b.Prompt {
+		r.paced = true
+	}
+	if !b.Prompt && b.Flush != 0 {
+		owed = &r.owedLater
+	}
+	if reply && (len(*owed) == 0 || (*owed)[len(*owed)-1] != c) {
+		*owed = append(*owed, c)
 	}
 }

@@ -51,7 +51,7 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 // that they were saved.
 func (l *lane) ended() bool { return l.refusal != nil && l.unsettled == 0 }
 
-// schedule notes that a batch was read, and reports whether to reply at once.
+// schedule notes that a batch was read, and reports whether a reply is due.
 func (c *conn) schedule(prompt bool, batch trip) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -98,7 +98,8 @@ func (c *conn) write() {
 		m := &c.reply
 		m.Settings, m.Clients = c.server.settings.Load().Settings, c.server.connections.Load()
 		m.Left = socktime.Now()
-		m.Readings = c.server.cfg.Clock.View().AppendReadings(m.Readings[:0], c.echoArrived, m.Left)
+		view := c.server.cfg.Clock.View()
+		m.Wall, m.Readings = view.Wall(m.Left), view.AppendReadings(m.Readings[:0], c.echoArrived, m.Left)
 		c.out = m.Append(c.out[:0])
 		c.server.replies.Add(1)
 		if _, err := c.net.Write(c.out); err != nil {

@@ -23,9 +23,11 @@ type Sink interface {
 
 // Gatherer is a Sink that saves frames more cheaply together.
 type Gatherer interface {
-	// Gather(true) says that a burst of frames is being read, and that Gather(false)
-	// will mark its end within a few milliseconds. Bursts may overlap.
-	Gather(burst bool)
+	// Gather says that a burst of frames is being read, and that Gathered will
+	// mark its end within a few milliseconds. Bursts may overlap.
+	Gather()
+	// Gathered is given the burst's newest wire.Batch.Flush, or 0.
+	Gathered(flush uint32)
 }
 
 // Replicated is a Sink whose frames other nodes apply too. Short flushes cost them as

@@ -60,6 +60,9 @@ func (v *View) first(now int64) *reference {
 // second reference it may share none with other nodes, and cannot check its wall clock.
 func (v *View) Informed() bool { return v.informed }
 
+// Wall returns the cluster's time at an instant.
+func (v *View) Wall(instant int64) int64 { return v.source.monotonic(instant) + v.wall }
+
 // Arrival returns the event.Measurement.Arrived of what came at the given instant.
 func (v *View) Arrival(instant int64) int64 {
 	return (v.source.monotonic(instant) + v.latest() + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)

@@ -39,10 +39,19 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 }
 
 // Gather implements ingest.Gatherer.
-func (s sink) Gather(burst bool) {
+func (s sink) Gather() {
 	for _, h := range s.n.view.Load().held {
 		if h != nil {
-			h.Gather(burst)
+			h.Gather()
+		}
+	}
+}
+
+// Gathered implements ingest.Gatherer.
+func (s sink) Gathered(flush uint32) {
+	for _, h := range s.n.view.Load().held {
+		if h != nil {
+			h.Gathered(flush)
 		}
 	}
 }

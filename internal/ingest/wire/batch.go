@@ -8,13 +8,14 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// A batch is a prompt byte, Sent and Lead in eight bytes each, and items. The first three
+// A batch is a prompt byte, Sent and Lead in eight bytes each, Flush in four, and items. The first four
 // have fixed places, so that they can be filled in at the last moment.
 const (
 	promptAt       = lengthBytes + 1
 	sentAt         = promptAt + 1
 	leadAt         = sentAt + 8
-	batchHeadBytes = leadAt + 8
+	flushAt        = leadAt + 8
+	batchHeadBytes = flushAt + 4
 )
 
 const (
@@ -90,10 +91,11 @@ func appendStream(b []byte, s event.Stream) []byte {
 }
 
 // Finish returns the message. prompt asks for a reply as soon as its frames are settled.
-func (w *BatchWriter) Finish(prompt bool, now, lead int64) []byte {
+func (w *BatchWriter) Finish(prompt bool, now, lead int64, flush uint32) []byte {
 	w.b[promptAt] = varint.Bit(prompt, 1)
 	binary.LittleEndian.PutUint64(w.b[sentAt:], uint64(now))
 	binary.LittleEndian.PutUint64(w.b[leadAt:], uint64(lead))
+	binary.LittleEndian.PutUint32(w.b[flushAt:], flush)
 	return finish(w.b, 0)
 }
 
@@ -106,7 +108,10 @@ type Batch struct {
 	Sent int64
 	// Lead is the refclock.Lead of the newest reply that the client had.
 	Lead int64
-	r    varint.Reader
+	// Flush counts the flush intervals of the cluster's time up to the batch, and wraps.
+	// It is 0 for a batch that was not sent at the end of one.
+	Flush uint32
+	r     varint.Reader
 }
 
 // Batch reads the head of the next batch.
@@ -119,11 +124,13 @@ func (r *Reader) Batch() (Batch, error) {
 		return Batch{}, ErrForeign
 	}
 	prompt, sent, lead := body.Byte() != 0, int64(fixed(&body)), int64(fixed(&body))
+	var flush [4]byte
+	copy(flush[:], body.Take(4))
 	for ahead := r.buffer[r.at:]; len(ahead) >= batchHeadBytes; {
 		sent = int64(binary.LittleEndian.Uint64(ahead[sentAt:]))
 		ahead = ahead[min(lengthBytes+uint64(binary.LittleEndian.Uint32(ahead)), uint64(len(ahead))):]
 	}
-	return Batch{prompt, sent, lead, body}, body.Err()
+	return Batch{prompt, sent, lead, binary.LittleEndian.Uint32(flush[:]), body}, body.Err()
 }
 
 // More reports whether an item is left.

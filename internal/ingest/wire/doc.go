@@ -10,4 +10,4 @@ package wire
 const Magic = "\xf7SDK"
 
 // Version numbers the protocol. A node refuses a Hello with any other.
-const Version = 5
+const Version = 6

@@ -47,6 +47,8 @@ type Reply struct {
 	Echo int64
 	// Left is the node's instant at which the reply left, or an earlier one.
 	Left int64
+	// Wall is the cluster's time then. Flushes fall on its multiples of FlushEvery.
+	Wall int64
 	// Clients is how many connections the node has. Few cannot be what fills a network.
 	Clients int64
 }
@@ -63,7 +65,7 @@ func (m *Reply) Append(b []byte) []byte {
 	b = append(begin(b, kindReply), varint.Bit(m.Ready, replyReady)|varint.Bit(m.Waiting, replyWaiting)|varint.Bit(m.Behind, replyBehind))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
 	b = binary.LittleEndian.AppendUint64(b, uint64(m.Cluster))
-	b = varint.AppendUints(varint.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left, m.Clients), uint64(len(m.Acks)))
+	b = varint.AppendUints(varint.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left, m.Wall, m.Clients), uint64(len(m.Acks)))
 	for i := range m.Acks {
 		b = m.Acks[i].append(b)
 	}
@@ -112,7 +114,7 @@ func (r *Reader) Reply(m *Reply) error {
 		Ready: flags&replyReady != 0, Behind: flags&replyBehind != 0, Drift: refclock.Drift(math.Float64frombits(fixed(&body))),
 		Cluster: clusterid.ID(fixed(&body)), Epsilon: time.Duration(body.Int()), FlushEvery: time.Duration(body.Int()),
 	}
-	if m.Echo, m.Left, m.Clients = body.Int(), body.Int(), body.Int(); m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
+	if m.Echo, m.Left, m.Wall, m.Clients = body.Int(), body.Int(), body.Int(), body.Int(); m.FlushEvery <= 0 || !(m.Drift > 0 && m.Drift <= 1) {
 		body.Fail()
 	}
 	for n := body.Count(); n > 0 && body.Err() == nil; n-- {

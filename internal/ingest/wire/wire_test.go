@@ -28,7 +28,7 @@ var sampleItems = []Item{
 var sampleReply = Reply{
 	Settings: Settings{Cluster: 9, Ready: true, Epsilon: 5, Drift: 0.5, FlushEvery: time.Nanosecond}, Waiting: true,
 	Acks:     []Ack{{Lane: 1, Saved: 6}, {Lane: 2, Outcome: Outcome{Code: Moved, Incarnation: 3, NextSeq: 4, Nodes: []string{"n:1"}, Message: "m"}}},
-	Readings: []refclock.Reading{{Ref: 7, At: 8, Ceiling: 5}}, Echo: 9, Left: 10, Clients: 11,
+	Readings: []refclock.Reading{{Ref: 7, At: 8, Ceiling: 5}}, Echo: 9, Left: 10, Wall: 12, Clients: 11,
 }
 
 func writeBatch(items []Item) []byte {
@@ -37,7 +37,7 @@ func writeBatch(items []Item) []byte {
 	for i := range items {
 		w.Add(&items[i])
 	}
-	return w.Finish(true, 11, 12)
+	return w.Finish(true, 11, 12, 13)
 }
 
 func readBatch(b []byte) (items []Item, err error) {
@@ -57,9 +57,9 @@ func readReply(b []byte) (m Reply, err error) {
 // A change to these bytes needs a new Version.
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
-		"f753444b600500000105050174" + strings.Repeat("00", 1371):                                                                  Hello{"t", 5}.Append(nil),
-		"3300000002010b000000000000000c00000000000000010b01700203040104626f6479280aa001020c0107000000000000001414140104":           writeBatch(sampleItems),
-		"380000000303000000000000e03f09000000000000000a0212141602010600020007016d030401036e3a310700000000000000080000000000000005": sampleReply.Append(nil),
+		"f753444b600500000106050174" + strings.Repeat("00", 1371):                                                                    Hello{"t", 5}.Append(nil),
+		"3700000002010b000000000000000c000000000000000d000000010b01700203040104626f6479280aa001020c0107000000000000001414140104":     writeBatch(sampleItems),
+		"390000000303000000000000e03f09000000000000000a021214181602010600020007016d030401036e3a310700000000000000080000000000000005": sampleReply.Append(nil),
 	} {
 		if got := hex.EncodeToString(b); got != want {
 			t.Errorf("got %s, want %s", got, want)
@@ -79,7 +79,7 @@ func TestBatchesReadTogetherShareTheLastDeparture(t *testing.T) {
 	for sent := range int64(3) {
 		w.Reset()
 		w.Add(&sampleItems[0])
-		b = append(b, w.Finish(false, sent, 0)...)
+		b = append(b, w.Finish(false, sent, 0, 0)...)
 	}
 	if batch, err := NewReader(bytes.NewReader(b[:len(b)-1])).Batch(); err != nil || batch.Sent != 2 {
 		t.Errorf("got %+v, %v", batch, err)
@@ -93,7 +93,7 @@ func TestHello(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	b[len(Magic)+lengthBytes+1]++
-	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 6") {
+	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 7") {
 		t.Errorf("another version gave %v", err)
 	}
 	for _, b := range [][]byte{[]byte("GET / HTTP/1.1"), Hello{Token: strings.Repeat("x", maxHelloBytes)}.Append(nil)} {

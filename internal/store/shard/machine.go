@@ -80,6 +80,7 @@ type Machine struct {
 	// upgrading is set while released is.
 	upgrading        atomic.Bool
 	checkpointWanted atomic.Bool
+	awaitsShare      atomic.Bool
 	digests          digests
 
 	// mu is held for each entry. Readers take it only to look things up.
@@ -99,6 +100,7 @@ type state struct {
 	spools      [len(spoolNames)]*spool.Spool
 	storedRules *spool.Blob
 	retention   retention
+	feeders     feeders
 	// events counts all that were saved, and forgottenCopies those of other shards' forgotten processes.
 	events, forgottenCopies uint64
 
@@ -154,6 +156,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 	out := &m.outcome
 	*out = Outcome{Index: index, ID: m.decoder.ID, Frames: out.Frames[:0], Results: out.Results[:0]}
 	m.retention.logged += uint64(len(data)) + entryOverhead
+	awaitsShare := false
 	for item := m.decoder.Next(); item != nil && err == nil; item = m.decoder.Next() {
 		if f, ok := item.(*entry.Frame); ok {
 			out.Frames = append(out.Frames, *f)
@@ -169,6 +172,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			if m.detector != nil {
 				m.detector.Stall(time.Duration(item))
 			}
+		case entry.Flush:
+			awaitsShare = m.feeders.add(out.ID.Origin, item)
 		case entry.Steps:
 			out.Steps = item
 		case *entry.Rules:
@@ -188,10 +193,14 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 	if err == nil {
 		err = m.addFrames()
 	}
-	if out.Err = cmp.Or(out.Err, m.decoder.Err()); err == nil && m.detector != nil {
+	out.Err = cmp.Or(out.Err, m.decoder.Err())
+	if awaitsShare {
+		out.Backlog = m.Backlog()
+	} else if err == nil && m.detector != nil {
 		out.Backlog, err = m.detector.StepOn(int(out.Steps))
 	}
 	m.showGauges()
+	m.awaitsShare.Store(awaitsShare)
 	return err
 }
 

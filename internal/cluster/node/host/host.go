@@ -81,6 +81,7 @@ type Group struct {
 	outbox            *outbox.Outbox
 	commits           map[entry.ID]func(*shard.Outcome)
 	gathering, closed bool
+	steppedAt         time.Duration
 }
 
 // Start opens the replica's folder and joins its Raft group.
@@ -242,10 +243,18 @@ func (g *Group) Submit(f *event.Frame, r ingest.Receipt) {
 }
 
 // Gather holds frames back for the length of a burst, as ingest.Gatherer does.
-func (g *Group) Gather(burst bool) {
+func (g *Group) Gather() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.gathering = burst; !burst && g.outbox.Gathered() {
+	g.gathering = true
+}
+
+// Gathered ends a burst, as ingest.Gatherer does.
+func (g *Group) Gathered(flush uint32) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.gathering = false
+	if g.outbox.EndShare(entry.Flush(flush)) {
 		g.nudge()
 	}
 }

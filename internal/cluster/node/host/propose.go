@@ -21,7 +21,7 @@ const (
 	// A judge that lags gets fewer entries, of up to longestBatch. It does less for each event
 	// when neighbours' frames come together, since no search must wait and be made again.
 	longestBatch = 100 * time.Millisecond
-	// stepEvery is the longest that the outbox goes without a step.
+	// stepEvery is how often the outbox gets a step when no frames come.
 	stepEvery = 25 * time.Millisecond
 	// tickEvery is how often the leader advances log time.
 	tickEvery = 50 * time.Millisecond
@@ -43,24 +43,36 @@ const (
 func (g *Group) propose(ctx context.Context) {
 	steps := time.NewTicker(stepEvery)
 	defer steps.Stop()
-	for next := time.Duration(0); ; {
+	pause := time.NewTimer(0)
+	defer pause.Stop()
+	for nextBatch := time.Duration(0); ; {
 		select {
 		case <-g.wake:
 		case <-steps.C:
+		case <-pause.C:
 		case <-ctx.Done():
 			return
 		}
 		now := g.now()
-		g.mu.Lock()
-		batched := g.outbox.Step(g.Replica, now)
-		g.mu.Unlock()
+		if now < nextBatch {
+			pause.Reset(nextBatch - now)
+		} else if g.stepOutbox(now) {
+			nextBatch = max(nextBatch, now-batchCredit) + min(max(2*g.JudgeLag(), BatchEvery), longestBatch)
+		}
 		g.tick(now)
 		g.noteReadiness()
-		if batched {
-			next = max(next, now-batchCredit) + min(max(2*g.JudgeLag(), BatchEvery), longestBatch)
-			time.Sleep(next - g.now())
-		}
 	}
+}
+
+// stepOutbox reports whether it proposed anything. It leaves a burst to end, unless that is overdue.
+func (g *Group) stepOutbox(now time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.gathering && now-g.steppedAt < 2*stepEvery {
+		return false
+	}
+	g.steppedAt = now
+	return g.outbox.Step(g.Replica, now)
 }
 
 func (g *Group) noteReadiness() {
@@ -213,7 +225,7 @@ func (g *Group) Barrier(ctx context.Context) error {
 }
 
 // Drain returns once the detector has no work left.
-func (g *Group) Drain(ctx context.Context) error { return outlast(ctx, g.Machine.Backlog) }
+func (g *Group) Drain(ctx context.Context) error { return outlast(ctx, g.Machine.Judging) }
 
 // outlast returns once a condition no longer holds.
 func outlast(ctx context.Context, holds func() bool) error {

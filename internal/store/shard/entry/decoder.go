@@ -35,7 +35,7 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Stall, Steps, *Rules, *Put, *Silence, *Retire or *Contest
+// Next returns a *Frame, *Tick, Stall, Flush, Steps, *Rules, *Put, *Silence, *Retire or *Contest
 // that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	for r := &d.r; item == nil && r.Len() > 0; {
@@ -49,6 +49,8 @@ func (d *Decoder) Next() (item any) {
 			item = &d.tick
 		case tagStall:
 			item = Stall(r.Uint())
+		case tagFlush:
+			item = Flush(r.Uint())
 		case tagSteps:
 			item = Steps(min(r.Uint(), MaxSteps))
 		case tagRules:
