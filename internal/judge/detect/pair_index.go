@@ -2,115 +2,94 @@ package detect
 
 import (
 	"math"
-	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
-// classIndex joins two stretches by class. It indexes the shorter and passes
-// over the longer, so that a hub costs each neighbour a nanosecond an event.
+const (
+	// A tile has up to tileSide events of each side, so that a byte is an index that needs no check.
+	tileSide = 64
+	// tileProbes is less, as the pairs in a tile grow with its square.
+	tileProbes = 32
+)
+
+// classIndex finds the events of equal class and near time in a tile: a few of each side.
+// Which those are comes at random, so each stage lists what is left without a branch.
 type classIndex struct {
-	// first and next chain a class's events in time order. Each holds one more
-	// than an offset in the stretch, or 0.
-	first [1 << 12]uint16
-	next  []uint16
-	// hits are the offsets in the longer stretch whose class is in the index.
-	hits []uint16
+	// filed and probes are the tile's keys. Each ends with one more, which is when the last is over.
+	filed, probes [1 << 8]track.Key
+	// last and before chain a class's filed events, newest first. A link is an index plus
+	// base. Lower ones are left from earlier tiles, which spares clearing them.
+	last   [1 << 12]uint16
+	before [1 << 8]uint16
+	base   uint16
+	hits   [2 * tileSide * tileProbes]candidate
+	near   [2 * tileSide * tileProbes]candidate
 }
 
-func (x *classIndex) slot(k track.Key) *uint16 { return &x.first[k.Class()%uint16(len(x.first))] }
+// candidate is a link to a filed event, above the index of a probe.
+type candidate uint32
 
-// join finds the slab's stops: the new openings that have the class of an interval
-// which they may overlap.
-func (x *classIndex) join(h *hand, p *pair, s *slab) {
-	few, many := &s.sides[0], &s.sides[1]
-	if few.end-few.start > many.end-many.start {
-		few, many = many, few
-	}
-	indexed, passed := few.keys[few.start:few.end], many.keys[many.start:many.end]
-	x.next, x.hits = slices.Grow(x.next[:0], len(indexed))[:len(indexed)], slices.Grow(x.hits[:0], len(passed))
-	for i, k := range slices.Backward(indexed) {
-		slot := x.slot(k)
-		x.next[i], *slot = *slot, uint16(i+1)
-	}
-	if x.first[never] != 0 {
-		x.dropNever(indexed)
-	}
-	s.joined, s.stops, s.unlikely = true, s.stops[:0], s.unlikely[:0]
-	s.horizon, s.stormy = forever, p.fold != nil || p.rule.stormy(occurrence{p.at, true})
-	// Hits come at random, so they are gathered without a branch. A rule on distance
-	// takes a pass for each class that can meet an event's own.
-	for aside := -track.Key(p.rule.near); aside != track.Key(p.rule.near)+1; aside++ {
-		hits, n := x.hits[:len(passed)], 0
-		for j, k := range passed {
-			hits[n] = uint16(j)
-			n += (int(*x.slot(k + aside)) + math.MaxUint16) >> 16
-		}
-		if n > 0 {
-			s.warm(n)
-			h.work += x.meet(p, s, few, many, hits[:n], aside) / 4
-		}
-	}
-	for _, k := range indexed {
-		*x.slot(k) = 0
-	}
-	few.cut(s.horizon)
-	many.cut(s.horizon)
-	s.stops.sort()
-	s.unlikely.sort()
+func (c candidate) filed() uint8 { return uint8(c >> 8) }
+func (c candidate) probe() uint8 { return uint8(c) }
+
+// load copies n keys from index i on, and the one at which the last of them is over.
+// A side's newest event stands for all that follows, and no other in a slab is later.
+func load(to *[1 << 8]track.Key, keys []track.Key, i, n int) {
+	copy(to[:n], keys[i:])
+	to[uint8(n)] = keys[min(i+n, len(keys)-1)]
 }
 
-// dropNever takes out of the index the events whose states can match nothing.
-func (x *classIndex) dropNever(indexed []track.Key) {
-	for link := &x.first[never]; *link != 0; {
-		if next := &x.next[*link-1]; indexed[*link-1].Class() == never {
-			*link = *next
+func (x *classIndex) slot(k track.Key) *uint16 { return &x.last[k.Class()%uint16(len(x.last))] }
+
+// file indexes the first n of x.filed.
+func (x *classIndex) file(n uint8) {
+	const step = 1 << 8
+	if x.base > math.MaxUint16-2*step {
+		x.last, x.base = [len(x.last)]uint16{}, 0
+	}
+	x.base += step
+	base := x.base
+	for i := range n {
+		slot := x.slot(x.filed[i])
+		x.before[i] = *slot
+		*slot = base | uint16(i)
+	}
+	// The states of class never can match nothing.
+	for link := &x.last[never]; *link >= base; {
+		if i := uint8(*link); x.filed[i].Class() == never {
+			*link = x.before[i]
 		} else {
-			link = next
+			link = &x.before[i]
 		}
 	}
 }
 
-// meet sifts each of the hits that is also near in time to a partner, in the class
-// aside from its own. Each event stands for the time until the next, and the newest for all
-// that follows. It returns how many it looked at closely.
-func (x *classIndex) meet(p *pair, s *slab, few, many *stretch, hits []uint16, aside track.Key) (near int) {
-	r, a, b := p.rule, few.keys[few.start:], many.keys[many.start:]
-	for _, hit := range hits {
-		j := int(hit)
-		if len(s.stops) >= slabStops && s.endsAt(many.label(many.start+j)) {
-			break
-		}
-		slot := x.slot(b[j] + aside)
-		for link := *slot; link != 0; link = x.next[link-1] {
-			i := int(link - 1)
-			if i+1 < len(a) && b[j].Since(a[i+1]) > many.lead {
-				// It is over for all later hits too, unless another pass follows.
-				if r.near == 0 {
-					*slot = x.next[i]
-				}
-				continue
-			}
-			if j+1 < len(b) && a[i].Since(b[j+1]) > few.lead {
-				break
-			}
-			if !r.meets(a[i].Class(), b[j].Class()) {
-				continue
-			}
-			near++
-			earlier, y, later, opening := few, few.start+i, many, many.start+j
-			if !earlier.sweptBefore(y, later, opening) {
-				earlier, y, later, opening = later, opening, earlier, y
-			}
-			if opening >= later.next && later.keys[opening].Opens() {
-				p.sift(s, earlier, y, later, opening)
-			}
-		}
+// probe lists those of the first n probes for which an event is filed in the class aside from their own.
+func (x *classIndex) probe(n uint8, aside track.Key) (hits uint64) {
+	below := uint64(x.base) - 1
+	for j := range n {
+		link := uint64(*x.slot(x.probes[j] + aside))
+		x.hits[uint8(hits)] = candidate(link<<8) | candidate(j)
+		hits += (below - link) >> 63
 	}
-	return near
+	return hits
 }
 
-// sweptBefore reports whether the sweep passes event i before the other side's event j.
-func (s *stretch) sweptBefore(i int, other *stretch, j int) bool {
-	return s.keys[i].Since(other.keys[j]) < int64(1-s.side)
+// narrow follows the hits' chains, and returns the pairs in which neither event begins more than its lead
+// after the other is over.
+func (x *classIndex) narrow(hits uint64, filedLead, probeLead int64) []candidate {
+	const room = uint64(len(x.hits))
+	var near uint64
+	below, a, b := uint64(x.base)-1, track.KeyAt(filedLead+1), track.KeyAt(probeLead+1)
+	for k := uint64(0); k < hits; k++ {
+		c := x.hits[k%room]
+		i, j := c.filed(), c.probe()
+		link := uint64(x.before[i])
+		x.hits[hits%room] = candidate(link<<8) | candidate(j)
+		hits += (below - link) >> 63
+		x.near[near%room] = c
+		near += uint64((x.filed[i]-x.probes[j+1]-a)&(x.probes[j]-x.filed[i+1]-b)) >> 63
+	}
+	return x.near[:near]
 }

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -16,6 +17,8 @@ const (
 	slabEvents = 128
 	// A slab ends early after slabStops. In a storm the first few begin a fold, and the rest are not needed.
 	slabStops = 64
+	// longCut is how many events are quicker to search by halves.
+	longCut = 16
 	// skipPatience is how many steps go by after a skip that gained little.
 	skipPatience = 4
 )
@@ -26,19 +29,20 @@ type slab struct {
 	agreement track.Agreement
 	// Once it is joined, stops lists the labels of the openings that may match. In a storm,
 	// those that can only be unlikely violations are listed apart.
-	joined, stormy  bool
+	joined          bool
 	stops, unlikely stops
-	// horizon is the label before which the join has found them all.
-	horizon int64
+	// opened says that the sides' inboxes are, and measured that both come from the SDK.
+	opened, measured bool
 }
 
-// endsAt moves the horizon back to a label, and reports whether that leaves each side something to sweep.
-func (s *slab) endsAt(label int64) bool {
+// endAt ends the slab before a label, if that leaves each side something to sweep.
+func (s *slab) endAt(label int64) bool {
 	a, b := &s.sides[0], &s.sides[1]
 	if label <= max(a.label(a.next), b.label(b.next)) {
 		return false
 	}
-	s.horizon = min(s.horizon, label)
+	a.cut(label)
+	b.cut(label)
 	return true
 }
 
@@ -54,12 +58,8 @@ type stretch struct {
 	side, plain, start, next, end int
 	// lead is the most by which a start on this side can follow an end on the other.
 	lead int64
-	// heard is a seq of the other side that this one had received by the event at heardAt.
-	heard   uint64
-	heardAt int
-	// peer is the other side among the senders of chunk peerIn.
-	peer   track.Peer
-	peerIn *track.Chunk
+	// inbox has the other side's stamps.
+	inbox track.Inbox
 	// room and merged hold the keys and outline of several chunks.
 	room   []track.Key
 	merged track.Outline
@@ -75,13 +75,13 @@ func (s *stretch) at(i int) track.At {
 
 func (s *stretch) label(i int) int64 { return s.keys[i].Label(s.outline.Labels.Lo) }
 
-// seek returns the first index from i up to end whose label is not below the given one.
-func (s *stretch) seek(i int, label int64) int {
-	const stride = 8
-	for i+stride < s.end && s.label(i+stride) < label {
-		i += stride
+// seek returns the index of the first new event whose label is not below the given one, or end.
+func (s *stretch) seek(label int64) int {
+	if s.end == s.next || label > s.label(s.end-1) {
+		return s.end
 	}
-	for i < s.end && s.label(i) < label {
+	keys, at, i := s.keys[:s.end], track.KeyAt(max(label, s.label(s.next))), s.next
+	for keys[i].Before(at) {
 		i++
 	}
 	return i
@@ -91,7 +91,7 @@ func (s *stretch) seek(i int, label int64) int {
 func (s *stretch) open(side int, next track.At, by *track.Classifier) {
 	c := next.Chunk
 	s.chunks, s.outline, s.base = append(s.chunks[:0], c), &c.Outline, c.Base()
-	s.side, s.next, s.end, s.heard, s.peerIn = side, next.Index, c.Ready(), 0, nil
+	s.side, s.next, s.end = side, next.Index, c.Ready()
 	s.keys, s.plain = c.Keys(by)
 	s.keys, s.seq = s.keys[:s.end], next.Seq()-uint64(next.Index)
 }
@@ -136,7 +136,7 @@ func (p *pair) skip(h *hand, c *cursor) int {
 		}
 	}
 	if !blind && !s.joined {
-		h.index.join(h, p, s)
+		p.join(h, s)
 	}
 	a, b := &s.sides[0], &s.sides[1]
 	limit := p.from + longestSpan
@@ -150,7 +150,7 @@ func (p *pair) skip(h *hand, c *cursor) int {
 			limit = min(limit, s.unlikely.next(from))
 		}
 	}
-	i, j := a.seek(a.next, limit), b.seek(b.next, limit)
+	i, j := a.seek(limit), b.seek(limit)
 	if i == a.next && j == b.next {
 		return 0
 	}
@@ -196,21 +196,6 @@ func (s *slab) follow(p *pair) bool {
 		side.next, left = next, left+side.end-next
 	}
 	return left > 0
-}
-
-// warm fetches the slab's events at once, if so many hits will read most of them. See track.Warm.
-func (s *slab) warm(hits int) {
-	a, b := &s.sides[0], &s.sides[1]
-	// Only a part of the hits are near in time: those within the lead of the other side.
-	const worthwhile = 2
-	span := a.label(a.end-1) - a.label(a.start) + 1
-	if float64(hits)*float64(a.lead+b.lead) < worthwhile*float64(span) || a.end-a.start+b.end-b.start > 4*slabEvents {
-		return
-	}
-	for _, side := range [...]*stretch{a, b} {
-		last := side.at(side.end - 1)
-		track.Keep(last.WarmUpTo(last.Index - (side.end - side.start)))
-	}
 }
 
 // holds reports whether the pair's next cell lies in the slab.
@@ -263,10 +248,13 @@ func (p *pair) frame(h *hand, c *cursor, s *slab) bool {
 	if a.next+slabEvents < a.end && b.next+slabEvents < b.end {
 		horizon = min(horizon, max(a.label(a.next+slabEvents), b.label(b.next+slabEvents)))
 	}
+	if horizon <= min(a.label(a.next), b.label(b.next)) {
+		return false
+	}
 	a.cut(horizon)
 	b.cut(horizon)
 	events := a.end - a.next + b.end - b.next
-	if events == 0 || !p.lookBack(a, b) {
+	if !p.lookBack(a, b) {
 		return false
 	}
 	h.work += events / 16
@@ -276,13 +264,14 @@ func (p *pair) frame(h *hand, c *cursor, s *slab) bool {
 
 // cut moves end back to the first new event whose label is not below the given one.
 func (s *stretch) cut(label int64) {
-	const stride = 8
-	for s.end-stride >= s.next && s.label(s.end-stride) >= label {
-		s.end -= stride
+	keys, at, next, end := s.keys, track.KeyAt(label), s.next, s.end
+	if end > next+longCut && !keys[end-longCut].Before(at) {
+		end = next + sort.Search(end-next, func(i int) bool { return !keys[next+i].Before(at) })
 	}
-	for s.end > s.next && s.label(s.end-1) >= label {
-		s.end--
+	for end > next && !keys[end-1].Before(at) {
+		end--
 	}
+	s.end = end
 }
 
 // lookBack widens each stretch to the swept events that the other's new ones may
@@ -304,13 +293,16 @@ func (p *pair) lookBack(a, b *stretch) bool {
 func (p *pair) widen(s, other *stretch) bool {
 	from := other.label(other.next)
 	other.lead = other.outline.Lead(s.outline, from, p.rule.epsilon, p.rule.refute)
+	other.lead = min(other.lead, max(other.outline.Labels.Hi-s.outline.Labels.Lo, 0))
 	// Going back too far costs less than testing every event on the way.
-	for s.start = s.next - 1; from-s.label(s.start) <= other.lead; {
-		if s.start == s.plain {
+	keys, at, start := s.keys, track.KeyAt(from-min(other.lead, from-s.outline.Labels.Lo)), s.next-1
+	for !keys[start].Before(at) {
+		if start == s.plain {
 			return false
 		}
-		s.start = max(s.start-(s.next-s.start+1)/2, s.plain)
+		start = max(start-(s.next-start+3)/4, s.plain)
 	}
+	s.start = start
 	return true
 }
 

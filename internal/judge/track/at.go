@@ -98,12 +98,18 @@ func (e At) Peak(start uint64) int64 {
 // before it was sent.
 func (e At) EarlyStamps(epsilon int64, visit func(event.Stamp)) {
 	c := e.Chunk
-	for _, l := range c.linksOf(e.Index) {
+	for l := range c.table.LinksOf(e.Index) {
 		if l.Full > 0 && c.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon {
 			visit(c.table.Stamp(l))
 		}
 	}
 }
+
+// linksEnd counts the stamps of e and the earlier events of its chunk.
+func (e At) linksEnd() uint32 { return e.Chunk.table.Ends[e.Index].Links }
+
+// receives reports whether e has any stamps.
+func (e At) receives() bool { return e.linksEnd() > e.Chunk.table.Start(e.Index).Links }
 
 // sender returns the track that a link names, or nil if there is none yet.
 func (c *Chunk) sender(l event.Link) *Track {

@@ -82,7 +82,7 @@ func MayPrecede(e, f At) bool {
 		return false
 	}
 	// Nothing reached f's process since an event that cannot follow e.
-	if first := f.Chunk.Points[0].HLC; f.Point().links == 0 && !first.IsZero() && !hlc.Less(first) {
+	if first := f.Chunk.Points[0].HLC; f.linksEnd() == 0 && !first.IsZero() && !hlc.Less(first) {
 		return false
 	}
 	return Compare(f, e) != Before

@@ -54,9 +54,12 @@ func (e At) hlcAhead() bool {
 	if e.Clock().Measured() && !e.Has(Dragged) {
 		return false
 	}
-	return slices.ContainsFunc(e.Chunk.linksOf(e.Index), func(l event.Link) bool {
-		return l.Full > 0 && e.Chunk.table.Fulls[l.Full-1].HLC.L > e.Point().Time
-	})
+	for l := range e.Chunk.table.LinksOf(e.Index) {
+		if l.Full > 0 && e.Chunk.table.Fulls[l.Full-1].HLC.L > e.Point().Time {
+			return true
+		}
+	}
+	return false
 }
 
 // FollowChains follows the chains that end in a frame that was just saved, and those that waited for it.
@@ -84,7 +87,7 @@ func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 // followChains takes in one event, and returns the steps that it took. Where few are left
 // they go to chains that may be early, and not to those that may end a dispute.
 func (t *Track) followChains(e At, steps int) int {
-	if len(e.Chunk.linksOf(e.Index)) == 0 {
+	if !e.receives() {
 		return 0
 	}
 	since := noSearch

@@ -44,8 +44,6 @@ type Point struct {
 	// along a process, and is the time in which verdicts are given.
 	Label int64
 	HLC   event.HLC
-	// links and values are where the event's share of the chunk's table ends.
-	links, values uint32
 	// open is the index of the event that opened the interval, or carried.
 	open         uint16
 	clock, shape uint16
@@ -89,7 +87,8 @@ func (c *Chunk) sibling() *Chunk {
 	if c != nil {
 		room := len(c.Points) + len(c.Points)/16*2
 		s.Points, s.keys.of = make([]Point, 0, room), make([]Key, 0, room)
-		s.clocks, s.table.Links = make([]Clock, 0, len(c.clocks)), make([]event.Link, 0, len(c.table.Links)*5/4)
+		s.clocks, s.table.Links = make([]Clock, 0, len(c.clocks)), make([]event.PackedLink, 0, len(c.table.Links)*5/4)
+		s.table.Ends = make([]event.Ends, 0, room)
 	}
 	return s
 }
@@ -101,7 +100,7 @@ func (c *Chunk) makeRoom(frames []event.Frame) {
 		events, links = events+frames[i].Count, links+frames[i].Stamps()
 	}
 	c.Points, c.clocks = slices.Grow(c.Points, events), slices.Grow(c.clocks, len(frames))
-	c.table.Links = slices.Grow(c.table.Links, links)
+	c.table.Links, c.table.Ends = slices.Grow(c.table.Links, links), slices.Grow(c.table.Ends, events)
 }
 
 func (c *Chunk) reset() {
@@ -128,19 +127,8 @@ func (c *Chunk) Ready() int {
 }
 
 func (c *Chunk) state(i int) event.State {
-	var from uint32
-	if i > 0 {
-		from = c.Points[i-1].values
-	} else if c.inherited != 0 {
+	if i == 0 && c.inherited != 0 {
 		return c.carry.state(0)
 	}
-	p := &c.Points[i]
-	return event.State{Shape: c.table.Shapes[p.shape], Values: c.table.Values[from:p.values]}
-}
-
-func (c *Chunk) linksOf(i int) []event.Link {
-	if i == 0 {
-		return c.table.Links[:c.Points[0].links]
-	}
-	return c.table.Links[c.Points[i-1].links:c.Points[i].links]
+	return event.State{Shape: c.table.Shapes[c.Points[i].shape], Values: c.table.ValuesOf(i)}
 }

@@ -300,44 +300,6 @@ func AgreeAll(a, b []Clock, epsilon int64) Agreement {
 	return agreement
 }
 
-// Order is what clock bounds show about two events.
-type Order uint8
-
-const (
-	// Incomparable says that the clocks share no reference.
-	Incomparable Order = iota
-	// Unsure says that the bounds allow either order.
-	Unsure
-	// Before says that the first event certainly came first.
-	Before
-	// After says that it certainly came second.
-	After
-)
-
-// Compare orders two events by the worst case of their clock bounds.
-func Compare(x, y At) Order {
-	a, b, gap := x.Clock(), y.Clock(), x.Point().Time-y.Point().Time
-	order := Incomparable
-	if a.Carried {
-		// It may have been fast and slewed back since, so epsilon must not prove x late.
-		order = Unsure
-	}
-	for i := range a.bounds[:a.n] {
-		j := b.find(a.bounds[i].Ref, i)
-		if j < 0 || i == int(a.measured) && (x.Has(Belied) || y.Has(Belied) || i > 0 && !reportsHold(a, b)) {
-			continue
-		}
-		switch d := difference(a.bounds[i].Range, b.bounds[j].Range); {
-		case gap < d.Lo:
-			return Before
-		case gap > d.Hi:
-			return After
-		}
-		order = Unsure
-	}
-	return order
-}
-
 // Latest returns the latest reading that e may stand for, against a clock with no bounds. If
 // its bounds were carried, its clock may have been slow and have caught up since.
 func (e At) Latest() int64 {

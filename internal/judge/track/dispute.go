@@ -43,7 +43,7 @@ func earlierStamp(a, b event.Stamp) bool {
 // The SDK leaves the time out of a stamp only if it is not.
 func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 	c := e.Chunk
-	for _, l := range c.linksOf(e.Index) {
+	for l := range c.table.LinksOf(e.Index) {
 		if c.table.Peers[l.Peer].Process != d.Sent.Process {
 			continue
 		}
@@ -149,7 +149,7 @@ func (t *Track) wakeLatent(pos uint64, epsilon int64) {
 }
 
 func (t *Track) noteLatent(e At, epsilon int64) {
-	for _, l := range e.Chunk.linksOf(e.Index) {
+	for l := range e.Chunk.table.LinksOf(e.Index) {
 		if l.Full == 0 && len(t.latent) == 0 {
 			continue
 		}

@@ -1,50 +1,73 @@
 package track
 
 import (
-	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // recentLinks is how many of the stamps that a process received last are looked at for a direct message.
-const recentLinks = 24
+const recentLinks = 32
 
-// Peer is a sender's place in one chunk's table of peers.
-type Peer uint32
-
-const noPeer = Peer(math.MaxUint32)
-
-// PeerOf finds the incarnation of another chunk among this one's senders.
-func (c *Chunk) PeerOf(from *Chunk) Peer {
-	for i := len(c.senders) - 1; i >= 0; i-- { //nolint:modernize // slices.Backward would copy the atomics, which other hands set.
-		if c.sender(event.Link{Peer: uint32(i)}) == from.track && c.table.Peers[i].Incarnation == from.incarnation {
-			return Peer(i)
-		}
-	}
-	return noPeer
+// Inbox tells quickly what the events of one chunk had received from one sender. It takes stamps
+// on trust. The zero value has none.
+type Inbox struct {
+	links []event.PackedLink
+	ends  []event.Ends
+	// skipped is the index that the caller has for the chunk's first event.
+	skipped int
+	// zero would be the link to the sender's seq 0. Its saved events with links are those from first up to end.
+	zero, first, end uint64
 }
 
-func (e At) recentLinks() []event.Link {
-	end := e.Point().links
-	return e.Chunk.table.Links[end-min(end, recentLinks) : end]
+// Open makes the inbox c's, for the stamps of the other chunk's incarnation up to its end.
+// Events are then indexed from position base.
+func (in *Inbox) Open(c, from *Chunk, base uint64) {
+	in.links, in.ends, in.skipped, in.end = c.table.Links, c.table.Ends, int(c.base-base), 0
+	peer, found := c.peerOf(from)
+	if !found {
+		return
+	}
+	last := from.seq + uint64(len(from.Points)) - 1
+	if l := c.table.Pack(peer, last); l.Packed() {
+		in.zero, in.first, in.end = uint64(l)-last, c.table.Peers[peer].Base, last+1
+	}
 }
 
-// NewestHeard returns the highest seq below a limit that e's process had lately received from a
-// peer of e's chunk, or 0. The stamps are taken on trust.
-func (e At) NewestHeard(from Peer, limit uint64) (seq uint64) {
-	// Which stamp it is comes at random, so all are looked at without a branch.
-	for _, l := range e.recentLinks() {
-		candidate := l.Seq
-		if l.Peer != uint32(from) {
-			candidate = 0
+// peerOf finds the incarnation of another chunk among this one's senders.
+func (c *Chunk) peerOf(from *Chunk) (peer uint32, found bool) {
+	senders := c.senders
+	for i := len(senders) - 1; i >= 0; i-- { //nolint:modernize // slices.Backward would copy the atomics, which other hands set.
+		t := senders[i].Load()
+		if t == nil {
+			t = c.sender(event.Link{Peer: uint32(i)})
 		}
-		seq = max(seq, candidate)
+		if t == from.track && c.table.Peers[i].Incarnation == from.incarnation {
+			return uint32(i), true
+		}
 	}
-	if seq >= limit {
-		return 0
+	return 0, false
+}
+
+// Has reports whether the stamp of a seq, or a later one, had lately been received by event i.
+func (in *Inbox) Has(i int, seq uint64) bool {
+	const block = recentLinks / 2
+	if seq, i = max(seq, in.first), i-in.skipped; seq >= in.end || uint(i) >= uint(len(in.ends)) {
+		return false
 	}
-	return seq
+	want, span := event.PackedLink(in.zero+seq), event.PackedLink(in.end-seq)
+	links := in.links[:in.ends[i].Links]
+	if len(links) < recentLinks {
+		return slices.ContainsFunc(links, func(l event.PackedLink) bool { return l-want < span })
+	}
+	last := (*[recentLinks]event.PackedLink)(links[len(links)-recentLinks:])
+	return nearest((*[block]event.PackedLink)(last[block:]), want) < span || nearest((*[block]event.PackedLink)(last[:]), want) < span
+}
+
+// nearest returns the least by which a link exceeds w. Which it is comes at random, so all are looked at without a branch.
+func nearest(l *[recentLinks / 2]event.PackedLink, w event.PackedLink) event.PackedLink {
+	return min(min(l[0]-w, l[1]-w, l[2]-w, l[3]-w), min(l[4]-w, l[5]-w, l[6]-w, l[7]-w),
+		min(l[8]-w, l[9]-w, l[10]-w, l[11]-w), min(l[12]-w, l[13]-w, l[14]-w, l[15]-w))
 }
 
 // Heard reports whether f's process had, shortly before f, received a stamp of e or of a later
@@ -53,9 +76,9 @@ func Heard(e, f At) bool {
 	if !e.Point().HLC.Less(f.Point().HLC) || e.Point().HLC.IsZero() {
 		return false
 	}
-	c, from := f.Chunk, e.Chunk
-	for _, l := range slices.Backward(f.recentLinks()) {
-		if c.sender(l) == from.track && c.table.Peers[l.Peer].Incarnation == from.incarnation {
+	c, from, end := f.Chunk, e.Chunk, f.linksEnd()
+	for n := end; n > end-min(end, recentLinks); n-- {
+		if l := c.table.Link(n - 1); c.sender(l) == from.track && c.table.Peers[l.Peer].Incarnation == from.incarnation {
 			index := l.Seq - from.seq
 			return l.Seq >= e.Seq() && index < uint64(len(from.Points)) && (l.Full == 0 || !contradicts(c.table.Fulls[l.Full-1], At{from, int(index)}))
 		}

@@ -2,6 +2,7 @@ package track
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -56,15 +57,12 @@ type smallStates struct {
 
 const smallBytes = 5
 
-// find returns where a state belongs, and a key that no other has. Near numbers get
-// near entries, which share cache lines.
-func (s *smallStates) find(values []byte) (entry *atomic.Uint64, key uint64) {
-	var index uint16
-	key = 1
-	for _, b := range slices.Backward(values) {
-		key, index = key<<8|uint64(b), index*129+uint16(b)
-	}
-	return &s.entries[index], key << 16
+// find returns where a state belongs, given the word that begins with its values, and a key that no
+// other has. Near numbers get near entries, which share cache lines.
+func (s *smallStates) find(word uint64, size uint32) (entry *atomic.Uint64, key uint64) {
+	end := uint64(1) << (8 * size % 64)
+	word &= end - 1
+	return &s.entries[uint16(word&0x7f|word>>1&0x7f80)^uint16(word>>16*0x9e3779b1>>16)], (word | end) << 16
 }
 
 // smallFor returns the memory for a chunk whose states all have one shape, if that
@@ -99,8 +97,8 @@ func (t *Track) Unwatch(by *Classifier) {
 // in force after it, so that a search for equal states at near times reads eight bytes an event.
 type Key uint64
 
-// keyRange is the greatest distance between two labels that keys can give.
-const keyRange = 1<<(63-labelShift) - 1
+// keyRange is the greatest distance between two labels that keys are used for. Keys can tell four times that.
+const keyRange = 1<<(61-labelShift) - 1
 
 const (
 	keyOpens   = 1 << 16
@@ -114,7 +112,16 @@ func (k Key) Class() uint16 { return uint16(k) }
 func (k Key) Opens() bool { return k&keyOpens != 0 }
 
 // Label returns the event's label, given any other that is within keyRange of it.
-func (k Key) Label(near int64) int64 { return near + k.Since(Key(near)<<labelShift) }
+func (k Key) Label(near int64) int64 { return near + k.Since(KeyAt(near)) }
+
+// KeyAt returns the least key of a label.
+func KeyAt(label int64) Key { return Key(label) << labelShift }
+
+// Floor returns the least key of k's label.
+func (k Key) Floor() Key { return k &^ (1<<labelShift - 1) }
+
+// Before reports whether k's label is below that of a KeyAt within keyRange.
+func (k Key) Before(at Key) bool { return int64(k-at) < 0 }
 
 // Since returns how much later k's label is than o's.
 func (k Key) Since(o Key) int64 { return int64((k|(1<<labelShift-1))-o) >> labelShift }
@@ -179,24 +186,21 @@ func (c *Chunk) keySet(by *Classifier) *keys {
 }
 
 func (c *Chunk) extend(set *keys) {
-	from := len(set.of)
-	set.of = slices.Grow(set.of, len(c.Points)-from)[:len(c.Points)]
-	small, values, start := set.by.smallFor(c), c.table.Values, uint32(0)
-	if from > 0 {
-		start = c.Points[from-1].values
-	}
-	for i := from; i < len(c.Points); i++ {
+	i, small := len(set.of), set.by.smallFor(c)
+	set.of = slices.Grow(set.of, len(c.Points)-i)[:len(c.Points)]
+	for ; ; i++ {
+		if small != nil {
+			i = small.recall(c, set, i)
+		}
+		if i == len(c.Points) {
+			return
+		}
 		p, class := &c.Points[i], rules.Never
-		size := p.values - start
-		switch start = p.values; {
-		case small != nil && size-1 < smallBytes:
-			entry, key := small.find(values[start-size : start])
-			known := entry.Load()
-			if known&^0xffff != key {
-				known = key | uint64(set.by.Class(c.state(i)))
-				entry.Store(known)
-			}
-			class = rules.Class(known)
+		switch values := c.table.ValuesOf(i); {
+		case small != nil && len(values) > 0 && len(values) <= smallBytes:
+			class = set.by.Class(c.state(i))
+			entry, key := small.find(c.table.Word(c.table.Start(i).Values), uint32(len(values)))
+			entry.Store(key | uint64(class))
 		case p.Flags&Opens != 0:
 			class = set.by.classOf(c.state(i), i)
 		case p.Flags&Unknown != 0:
@@ -205,8 +209,33 @@ func (c *Chunk) extend(set *keys) {
 		default:
 			class = rules.Class(set.of[i-1].Class())
 		}
-		if set.of[i] = Key(p.Label)<<labelShift | Key(p.Flags&Opens)*keyOpens | Key(class); class == rules.Wild {
+		if set.of[i] = keyOf(p, class); class == rules.Wild {
 			set.plain = i + 1
 		}
 	}
+}
+
+// recall gives keys to the events from i on for as long as it remembers their states, and returns where it stopped.
+func (s *smallStates) recall(c *Chunk, set *keys, i int) int {
+	keys := set.of
+	points, ends, start := c.Points[:len(keys)], c.table.Ends[:len(keys)], c.table.Start(i).Values
+	for ; i >= 0 && i < len(keys); i++ {
+		size := ends[i].Values - start
+		if size-1 >= smallBytes {
+			break
+		}
+		entry, key := s.find(c.table.Word(start), size)
+		class := entry.Load() ^ key
+		if class > math.MaxUint16 {
+			break
+		}
+		if keys[i], start = keyOf(&points[i], rules.Class(class)), start+size; class == uint64(rules.Wild) {
+			set.plain = i + 1
+		}
+	}
+	return i
+}
+
+func keyOf(p *Point, class rules.Class) Key {
+	return KeyAt(p.Label) | Key(p.Flags&Opens)*keyOpens | Key(class)
 }

@@ -117,26 +117,33 @@ func (w *writer) changeClock(e At, f *event.Frame, first bool, epsilon int64, li
 	return clock
 }
 
-// labelUsual labels the events after index i for as long as each only opens an interval
-// a little later on the same clock, up to label ceiling. It returns the last index done.
+// labelUsual labels the events after index i for as long as each only opens or continues a known
+// interval a little later on the same clock, up to label ceiling. It returns the last index done.
 func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock, ceiling int64) int {
-	label, high, shift := w.latestLabel, w.high, clock.Shift
-	points, index := c.Points[i+1:], c.Points[i].clock
-	ceiling = min(ceiling, event.MaxTime)
-	n := 0
+	shift, index, open := clock.Shift, c.Points[i].clock, w.open
+	points := c.Points[i+1:][:len(records)]
+	// These are readings.
+	high, label, ceiling := w.high, w.latestLabel+shift, min(ceiling, event.MaxTime)+shift
+	// A heartbeat without bounds may show that a step is undone.
+	usual, n := event.HasState, 0
+	if w.known && !w.torn && clock.Measured() {
+		usual = 0
+	}
 	for ; n < len(records); n++ {
 		rec, p := &records[n], &points[n]
-		raw := rec.Time - shift
-		if rec.Facts != event.HasState || rec.Time < high || raw > ceiling || uint64(raw-label) > uint64(rewindStep) {
+		if rec.Facts-usual > event.HasState-usual || rec.Time < high || rec.Time > ceiling || uint64(rec.Time-label) > uint64(rewindStep) {
 			break
 		}
-		label, high = raw, rec.Time
+		if rec.Facts != 0 {
+			open = uint16(i + 1 + n)
+		}
+		label, high = rec.Time, rec.Time
 		p.take(rec)
-		p.Label, p.open, p.clock, p.Flags = label, uint16(i+1+n), index, Opens
+		p.Label, p.open, p.clock, p.Flags = label-shift, open, index, Flags(rec.Facts)*Opens
 	}
 	if n > 0 {
-		w.latestLabel, w.high, w.latest = label, high, max(w.latest, high-clock.bounds[0].Lo)
-		w.open, w.known, w.torn = uint16(i+n), true, false
+		w.latestLabel, w.high, w.latest = label-shift, high, max(w.latest, high-clock.bounds[0].Lo)
+		w.open, w.known, w.torn = open, true, false
 		c.Outline.addPoint(&points[n-1], clock)
 	}
 	return i + n
@@ -145,7 +152,7 @@ func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Cloc
 // take copies a record field by field, which is much faster than building a Point.
 func (p *Point) take(r *event.Record) {
 	p.Time, p.HLC.L, p.HLC.C = r.Time, r.HLC.L, r.HLC.C
-	p.links, p.values, p.shape = r.Links, r.Values, r.Shape
+	p.shape = r.Shape
 }
 
 // flag gives event i the flags that it states itself.

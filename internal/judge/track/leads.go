@@ -26,7 +26,7 @@ type seqs struct{ from, count uint64 }
 // the walk, and is followed at once.
 func (w *Walker) gather(e At) {
 	c := e.Chunk
-	for _, l := range c.linksOf(e.Index) {
+	for l := range c.table.LinksOf(e.Index) {
 		known := &w.gathered[l.Peer]
 		if l.Seq-known.from < known.count && l.Full == 0 {
 			continue
@@ -80,13 +80,13 @@ func warmEnds(stretches []stretch) (sum uint64) {
 		s := &stretches[i]
 		if c := s.track.peek(s.to); c != nil {
 			ends[i] = At{c, int(s.to - c.base)}
-			sum += uint64(len(c.clocks)+len(c.table.Links)+len(c.table.Peers)+len(c.senders)) + uint64(c.Points[max(ends[i].Index-1, 0)].links)
+			sum += uint64(len(c.clocks)+len(c.table.Links)+len(c.table.Peers)+len(c.senders)) + uint64(ends[i].linksEnd()) + uint64(c.Points[max(ends[i].Index-1, 0)].Flags)
 		}
 	}
 	for _, e := range ends[:len(stretches)] {
-		if e.OK() && e.Point().links > 0 {
+		if e.OK() && e.linksEnd() > 0 {
 			table := &e.Chunk.table
-			sum += uint64(e.Clock().warm()) + table.Links[e.Point().links-1].Seq + table.Peers[0].Incarnation
+			sum += uint64(e.Clock().warm()) + uint64(table.Links[e.linksEnd()-1]) + table.Peers[0].Incarnation
 			if e.Chunk.senders[0].Load() == nil {
 				sum++
 			}

@@ -59,7 +59,8 @@ func (c *Chunk) copyOpening(e At) {
 	c.table.Shapes, c.table.Values = append(c.table.Shapes, state.Shape), append(c.table.Values, state.Values...)
 	c.clocks = append(c.clocks, *e.Clock())
 	c.clocks[0].belied = e.Has(Belied)
-	c.Points = append(c.Points, Point{Time: p.Time, Label: p.Label, HLC: p.HLC, Flags: p.Flags, values: uint32(len(c.table.Values))})
+	c.Points = append(c.Points, Point{Time: p.Time, Label: p.Label, HLC: p.HLC, Flags: p.Flags})
+	c.table.Ends = append(c.table.Ends, event.Ends{Values: uint32(len(c.table.Values))})
 }
 
 func (w *writer) readMemo(c *Chunk, memo []byte) error {
@@ -108,7 +109,7 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 	}
 	codec.String(&c.table.Shapes[0])
 	codec.String(&values)
-	c.table.Values, p.values = append(c.table.Values[:0], values...), uint32(len(values))
+	c.table.Values, c.table.Ends = append(c.table.Values[:0], values...), append(c.table.Ends[:0], event.Ends{Values: uint32(len(values))})
 	c.clocks[0].visit(codec, &h.anchor, h.high)
 	c.clocks[0].belied = p.Flags&Belied != 0
 }

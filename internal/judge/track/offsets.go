@@ -56,7 +56,7 @@ func (t *Track) checkMessages(from uint64, only string, belied func(At)) {
 		if _, reports := e.Clock().Reported(); !reports {
 			continue
 		}
-		for _, l := range e.Chunk.linksOf(e.Index) {
+		for l := range e.Chunk.table.LinksOf(e.Index) {
 			name := e.Chunk.table.Peers[l.Peer].Process
 			if l.Full == 0 && e.Seq()%checkEvery != 0 || only != "" && name != only || t.uncheckedOf(name) >= 0 {
 				continue

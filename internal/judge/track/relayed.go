@@ -59,7 +59,7 @@ func (y *Hearsay) search(queue []At, receiver *Track, since int64) {
 	for i := 0; i < len(queue) && y.Steps < hearsayReach; i++ {
 		at := queue[i]
 		y.Steps++
-		for _, l := range at.Chunk.linksOf(at.Index) {
+		for l := range at.Chunk.table.LinksOf(at.Index) {
 			y.note(at.fullStamp(l), since)
 		}
 		queue = y.follow(queue, at, receiver, since)
@@ -79,7 +79,7 @@ func enqueue(queue []At, e At, since int64) []At {
 
 // follow queues the sendings of the messages that at received from others than the receiver.
 func (y *Hearsay) follow(queue []At, at At, receiver *Track, since int64) []At {
-	for _, l := range at.Chunk.linksOf(at.Index) {
+	for l := range at.Chunk.table.LinksOf(at.Index) {
 		y.Steps++
 		s, sender := at.Chunk.table.Stamp(l), at.Chunk.sender(l)
 		if sender == receiver || s.Full && s.HLC.L < since {

@@ -41,24 +41,6 @@ func Warm(cursors []Cursor) (sum uint64) {
 	return sum
 }
 
-// WarmUpTo fetches the events from index i of e's chunk up to e, with their stamps.
-func (e At) WarmUpTo(i int) (sum uint64) {
-	const linksInLine = 4
-	c := e.Chunk
-	points := c.Points[min(max(i, 0), e.Index) : e.Index+1]
-	for j := range points {
-		sum += uint64(points[j].links)
-	}
-	links := c.table.Links[points[0].links:e.Point().links]
-	for j := 0; j < len(links); j += linksInLine {
-		sum += links[j].Seq
-	}
-	if len(c.senders) > 0 && c.senders[0].Load() != nil {
-		sum += c.table.Peers[0].Incarnation
-	}
-	return sum + uint64(e.Clock().warm())
-}
-
 func (c *Chunk) warm() uint64 {
 	return c.base + uint64(len(c.keys.of)) + uint64(c.Outline.Labels.Lo) + c.Outline.narrowest
 }

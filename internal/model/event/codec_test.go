@@ -57,6 +57,36 @@ func randomStream(seed uint64, n int) []event.Event {
 	return events
 }
 
+// busyStream is like an SDK's, but now and then a sender's seq leaps, or falls, or is near the limit.
+func busyStream(seed uint64, n int) []event.Event {
+	random := rand.New(rand.NewPCG(seed, 0))
+	events, time, hlc := make([]event.Event, n), int64(1_790_000_000_000_000_000), event.HLC{L: 1 << 60}
+	seqs := make([]uint64, []int{6, 40, 9000}[seed%3])
+	for i := range events {
+		time += random.Int64N(1 << random.IntN(30))
+		if hlc.C++; random.IntN(3) == 0 {
+			hlc = event.HLC{L: hlc.L + event.HLCGrain*(1+random.Int64N(130))}
+		}
+		ev := event.Event{Stream: event.Stream{Process: "p", Incarnation: 1}, Seq: uint64(i + 1), Time: time, HLC: hlc}
+		if ev.HasState = random.IntN(8) > 0; ev.HasState && seed%2 == 0 {
+			ev.State, _ = event.NewState(event.Field{Name: "n", Value: event.Value{Kind: event.Int, Bits: random.Uint64N(1 << random.IntN(34))}})
+		} else if ev.HasState {
+			ev.State, _ = event.NewState(event.Field{Name: "s", Value: event.Value{Kind: event.String, Text: strings.Repeat("x", random.IntN(9))}})
+		}
+		for range random.IntN(8 + len(seqs)/200) {
+			peer := random.IntN(len(seqs))
+			seq := seqs[peer] + random.Uint64N(8)
+			if random.IntN(200) == 0 {
+				seq = []uint64{seq + 1<<19 - random.Uint64N(2000), seq / 2, event.MaxTime - 20}[random.IntN(3)]
+			}
+			seqs[peer] = min(max(seq, 1), event.MaxTime)
+			ev.Received = append(ev.Received, event.Stamp{Stream: event.Stream{Process: fmt.Sprint("q", peer), Incarnation: 1}, Seq: seqs[peer]})
+		}
+		events[i] = ev
+	}
+	return events
+}
+
 func encode(events []event.Event, size int) (frames []event.Frame) {
 	var e event.Encoder
 	for i := range events {
@@ -86,6 +116,15 @@ func TestFramesKeepEveryFact(t *testing.T) {
 		got, err := decode(encode(want, 1+int(seed)))
 		if err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d: the events changed; error: %v", seed, err)
+		}
+	}
+}
+
+func TestBusyFramesKeepEveryStamp(t *testing.T) {
+	for seed := range uint64(12) {
+		events := busyStream(seed, 1500)
+		if got, err := decode(encode(events, 1+int(seed)*20)); err != nil || !reflect.DeepEqual(got, events) {
+			t.Fatalf("seed %d: the events differ, or %v", seed, err)
 		}
 	}
 }
@@ -138,6 +177,7 @@ func TestEventsThatBreakTheRulesAreRefused(t *testing.T) {
 func FuzzDecoder(f *testing.F) {
 	for seed := range uint64(5) {
 		f.Add(encode(randomStream(seed, 4), 4)[0].Body, 4)
+		f.Add(encode(busyStream(seed, 20), 20)[0].Body, 20)
 	}
 	f.Fuzz(func(t *testing.T, body []byte, count int) {
 		events, err := decode([]event.Frame{{Stream: event.Stream{Process: "p"}, Seq: 1, Count: count, Key: true, Body: body}})

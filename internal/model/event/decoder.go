@@ -17,9 +17,7 @@ type Decoder struct {
 	err      error
 	// read and noted count the batch's records and notes that are used up.
 	read, noted int
-	// links and values are where the current event's parts start and end.
-	links, values [2]uint32
-	stamps        []Stamp
+	stamps      []Stamp
 }
 
 // Open starts on f, which must be a key frame or follow the previous frame.
@@ -28,10 +26,11 @@ func (d *Decoder) Open(f *Frame) {
 	if f.Key {
 		t.Reset()
 	}
-	t.Links, t.Fulls, t.Values = t.Links[:0], t.Fulls[:0], make([]byte, 0, min(len(f.Body), MaxFrameBytes))
+	t.DropEvents()
+	t.Values = nil
 	d.err = d.unpacker.Unpack(f, t, &d.batch)
 	d.Head, d.measured = Event{Stream: f.Stream, Seq: f.Seq - 1}, f.Measured
-	d.read, d.noted, d.links, d.values = 0, 0, [2]uint32{}, [2]uint32{}
+	d.read, d.noted = 0, 0
 }
 
 // Err returns what stopped Next, or nil at the end of a good frame.
@@ -44,12 +43,11 @@ func (d *Decoder) Next() bool {
 	}
 	rec, ev := &d.batch.Records[d.read], &d.Head
 	d.read++
-	d.links, d.values = [2]uint32{d.links[1], rec.Links}, [2]uint32{d.values[1], rec.Values}
 	ev.Seq++
 	ev.Time, ev.HLC, ev.State = rec.Time, rec.HLC, State{}
 	ev.HasState, ev.Gap, ev.Last = rec.Facts&HasState != 0, rec.Facts&HasGap != 0, rec.Facts&IsLast != 0
 	if ev.HasState {
-		ev.State = State{d.table.Shapes[rec.Shape], d.table.Values[d.values[0]:rec.Values:rec.Values]}
+		ev.State = State{d.table.Shapes[rec.Shape], d.table.ValuesOf(d.read - 1)}
 	}
 	var note Note
 	if rec.Facts&HasNote != 0 {
@@ -64,7 +62,7 @@ func (d *Decoder) Next() bool {
 func (d *Decoder) Event() Event {
 	ev := d.Head
 	ev.Measured, d.stamps = d.measured, d.stamps[:0]
-	for _, l := range d.table.Links[d.links[0]:d.links[1]] {
+	for l := range d.table.LinksOf(d.read - 1) {
 		d.stamps = append(d.stamps, d.table.Stamp(l))
 		ev.Received = d.stamps
 	}

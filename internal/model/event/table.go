@@ -1,21 +1,116 @@
 package event
 
+import (
+	"encoding/binary"
+	"iter"
+)
+
 // Table holds the parts of decoded events that vary in size.
 type Table struct {
-	Links  []Link
+	// Ends says, for each event, where its share of Links and Values ends.
+	Ends   []Ends
+	Links  []PackedLink
 	Values []byte
 	Shapes []string
 	// Fulls are the readings of full stamps, and Peers the senders.
 	Fulls []Reading
-	Peers []Stream
+	Peers []Peer
+	// exact runs beside the first of Links, and holds those that four bytes cannot tell in full.
+	exact []Link
 }
+
+// Ends are indexes into a table's columns.
+type Ends struct{ Links, Values uint32 }
 
 // Reset empties the table and keeps its memory.
 func (t *Table) Reset() {
-	*t = Table{t.Links[:0], t.Values[:0], t.Shapes[:0], t.Fulls[:0], t.Peers[:0]}
+	t.DropEvents()
+	t.Shapes, t.Peers = t.Shapes[:0], t.Peers[:0]
 }
 
-// Link is a received stamp in compact form.
+// DropEvents keeps only what a frame that continues the stream refers to.
+func (t *Table) DropEvents() {
+	t.Ends, t.Links, t.Values, t.Fulls, t.exact = t.Ends[:0], t.Links[:0], t.Values[:0], t.Fulls[:0], t.exact[:0]
+}
+
+// Start returns where event i's share of the columns begins.
+func (t *Table) Start(i int) Ends {
+	if i == 0 {
+		return Ends{}
+	}
+	return t.Ends[i-1]
+}
+
+// ValuesOf returns the values of event i's state.
+func (t *Table) ValuesOf(i int) []byte {
+	end := t.Ends[i].Values
+	return t.Values[t.Start(i).Values:end:end]
+}
+
+// Word returns the eight bytes of Values from an offset on. Those past the end mean nothing.
+func (t *Table) Word(offset uint32) uint64 {
+	return binary.LittleEndian.Uint64(t.Values[offset : int(offset)+wordBytes])
+}
+
+// LinksOf yields the stamps that event i received.
+func (t *Table) LinksOf(i int) iter.Seq[Link] {
+	return func(yield func(Link) bool) {
+		for n := t.Start(i).Links; n < t.Ends[i].Links; n++ {
+			if !yield(t.Link(n)) {
+				return
+			}
+		}
+	}
+}
+
+// Link unpacks Links[n].
+func (t *Table) Link(n uint32) Link {
+	if int(n) < len(t.exact) && t.exact[n].Seq != 0 {
+		return t.exact[n]
+	}
+	l := t.Links[n]
+	return Link{Seq: t.Peers[l.Peer()].Base + l.rise(), Peer: l.Peer()}
+}
+
+// Peer is a sender. Base is a seq a little before the first of its stamps.
+type Peer struct {
+	Stream
+	Base uint64
+}
+
+// PackedLink is a stamp in four bytes: the sender's index in Table.Peers, and how far its
+// seq lies above that one's Base. So a sender's stamps compare as their seqs do.
+type PackedLink uint32
+
+const (
+	riseBits = 19
+	// unpackable is set in a link whose sender or seq does not fit.
+	unpackable  = PackedLink(1 << riseBits)
+	peerShift   = riseBits + 1
+	packedPeers = 1 << (32 - peerShift)
+	// baseRoom allows for stamps that arrive out of order.
+	baseRoom = 1 << 10
+)
+
+// Packed reports whether the link tells its sender and seq.
+func (l PackedLink) Packed() bool { return l&unpackable == 0 }
+
+// Peer is the sender's index, if the link is Packed.
+func (l PackedLink) Peer() uint32 { return uint32(l >> peerShift) }
+
+func (l PackedLink) rise() uint64 { return uint64(l % unpackable) }
+
+// Pack returns the link to a peer's event.
+func (t *Table) Pack(peer uint32, seq uint64) PackedLink { return pack(peer, seq-t.Peers[peer].Base) }
+
+func pack(peer uint32, rise uint64) PackedLink {
+	if peer >= packedPeers || rise >= uint64(unpackable) {
+		return unpackable
+	}
+	return PackedLink(peer<<peerShift) | PackedLink(rise)
+}
+
+// Link is a received stamp, by its place in a table.
 type Link struct {
 	Seq uint64
 	// Peer indexes Table.Peers.
@@ -32,7 +127,7 @@ type Reading struct {
 
 // Stamp returns the stamp that a link stands for.
 func (t *Table) Stamp(l Link) Stamp {
-	s := Stamp{Stream: t.Peers[l.Peer], Seq: l.Seq, Full: l.Full > 0}
+	s := Stamp{Stream: t.Peers[l.Peer].Stream, Seq: l.Seq, Full: l.Full > 0}
 	if s.Full {
 		s.Time, s.HLC = t.Fulls[l.Full-1].Time, t.Fulls[l.Full-1].HLC
 	}
@@ -43,8 +138,6 @@ func (t *Table) Stamp(l Link) Stamp {
 type Record struct {
 	Time int64
 	HLC  HLC
-	// Links and Values are where the event's share of the table's slices ends.
-	Links, Values uint32
 	// Shape indexes Table.Shapes, if the event has a state.
 	Shape uint16
 	Facts Facts
@@ -73,5 +166,6 @@ type Note struct {
 type Batch struct {
 	Records []Record
 	Notes   []Note
-	padded  []byte
+	// padded is a copy of the body, and leads holds one-byte stamps that are yet to be unpacked.
+	padded, leads []byte
 }

@@ -98,7 +98,7 @@ func (e At) Peak(start uint64) int64 {
 // before it was sent.
 func (e At) EarlyStamps(epsilon int64, visit func(sender *Track, s event.Stamp)) {
 	c := e.Chunk
-	for _, l := range c.linksOf(e.Index) {
+	for l := range c.table.LinksOf(e.Index) {
 		if l.Full > 0 && c.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon {
 			visit(c.sender(l), c.table.Stamp(l))
 		}

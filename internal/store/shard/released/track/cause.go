@@ -287,7 +287,7 @@ func Heard(e, f At) bool {
 		return false
 	}
 	for i := f.Index; i >= max(f.Index-recent, 0); i-- {
-		for _, l := range c.linksOf(i) {
+		for l := range c.table.LinksOf(i) {
 			if c.sender(l) != from.track || c.table.Peers[l.Peer].Incarnation != from.incarnation {
 				continue
 			}

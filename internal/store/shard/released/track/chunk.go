@@ -37,8 +37,6 @@ type Point struct {
 	// along a process, and is the time in which verdicts are given.
 	Label int64
 	HLC   event.HLC
-	// links and values are where the event's share of the chunk's table ends.
-	links, values uint32
 	// open is the index of the event that opened the interval, or carried.
 	open         uint16
 	clock, shape uint16
@@ -89,19 +87,8 @@ func (c *Chunk) Ready() int {
 }
 
 func (c *Chunk) state(i int) event.State {
-	var from uint32
-	if i > 0 {
-		from = c.Points[i-1].values
-	} else if c.inherited != 0 {
+	if i == 0 && c.inherited != 0 {
 		return c.carry.state(0)
 	}
-	p := &c.Points[i]
-	return event.State{Shape: c.table.Shapes[p.shape], Values: c.table.Values[from:p.values]}
-}
-
-func (c *Chunk) linksOf(i int) []event.Link {
-	if i == 0 {
-		return c.table.Links[:c.Points[0].links]
-	}
-	return c.table.Links[c.Points[i-1].links:c.Points[i].links]
+	return event.State{Shape: c.table.Shapes[c.Points[i].shape], Values: c.table.ValuesOf(i)}
 }

@@ -117,7 +117,7 @@ func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Cloc
 // take copies a record field by field, which is much faster than building a Point.
 func (p *Point) take(r *event.Record) {
 	p.Time, p.HLC.L, p.HLC.C = r.Time, r.HLC.L, r.HLC.C
-	p.links, p.values, p.shape = r.Links, r.Values, r.Shape
+	p.shape = r.Shape
 }
 
 // flag gives event i the flags that it states itself.

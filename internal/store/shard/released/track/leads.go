@@ -18,7 +18,7 @@ type seqs struct{ from, count uint64 }
 // the walk, and is followed at once.
 func (w *Walker) gather(e At) {
 	c := e.Chunk
-	for _, l := range c.linksOf(e.Index) {
+	for l := range c.table.LinksOf(e.Index) {
 		known := &w.gathered[l.Peer]
 		if l.Seq-known.from < known.count && l.Full == 0 {
 			continue
