@@ -383,7 +383,9 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	})
 	serial.Slice(c, &w.messages, c.String)
 	for _, s := range w.skylines() {
-		s.visit(c)
+		if c.Since(19) || s != &w.leading && s != &w.trailing {
+			s.visit(c)
+		}
 	}
 	w.references.visit(c)
 }

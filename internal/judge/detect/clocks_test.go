@@ -381,6 +381,22 @@ func TestAStepJustOverEpsilonStaysInDoubtWhileRangesAllowForIt(t *testing.T) {
 	}
 }
 
+// a and b are 5.5 ms apart, though b's range has its middle within epsilon of all of a's.
+func TestAfterAStepThePartnersRangeMustRuleOutSkewToo(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		partner := measured(-100, 2300)
+		r.send("a", 0, ch(1), measured(-600, -400))
+		r.send("b", 0, ch(2), partner)
+		r.send("a", 100, measured(-600, -400))
+		for at := int64(200); at <= 500; at += 100 {
+			r.send("a", at+6, measured(5400, 5600), stepped(map[int64]int64{200: 6}[at]))
+			r.send("b", at, partner)
+		}
+		r.finish()
+		r.expect("clash clear 0-100", "clash uncertain skew 100-498")
+	})
+}
+
 func TestClocksThatStepTogetherAreJudgedAgain(t *testing.T) {
 	forBoth(t, func(r *rig) {
 		good, out := measured(-50, 50), measured(11_950, 12_050)

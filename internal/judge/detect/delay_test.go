@@ -24,6 +24,11 @@ func from(start, size int64) func(int64) int64 {
 	return func(at int64) int64 { return size * min(at/start, 1) }
 }
 
+// between is size from one time up to another, and otherwise 0.
+func between(start, end, size int64) func(int64) int64 {
+	return func(at int64) int64 { return from(start, size)(at) - from(end, size)(at) }
+}
+
 var never = from(1, 0)
 
 // sawtooth drifts by so much in each second, and is set right at the end of it.
@@ -44,7 +49,7 @@ func (s sender) play(t *testing.T) {
 	const every, end = 20, 7000
 	forBoth(t, func(r *rig) {
 		r.send("b", 0, ch(2))
-		r.send("a", 0, ch(1), arrived(1+s.delay(0)), s.claim(0))
+		r.send("a", s.fast(0), ch(1), arrived(1+s.delay(0)), s.claim(0))
 		for at := int64(every); at <= end+500; at += every {
 			parts := []func(*event.Event){arrived(at + 1 + s.delay(at)), s.claim(at)}
 			if move := s.fast(at) - s.fast(at-every); s.reports && max(move, -move) > 1 {
@@ -84,6 +89,10 @@ func TestReadingsThatGoBackALittleAddUp(t *testing.T) {
 			fast:  func(at int64) int64 { return -24 * (at % 200 / 180) },
 			delay: never, want: "clear",
 		},
+		"many late reports, on a path that varies and becomes slower": {
+			fast:  func(at int64) int64 { return -23 * (at % 60 / 40) },
+			delay: func(at int64) int64 { return at/20%7/2*min(at/100, 1) + from(1500, 30)(at) }, want: "clear",
+		},
 		"late reports, on a path that becomes slower": {
 			fast:  func(at int64) int64 { return -24 * (at % 1000 / 980) },
 			delay: from(1500, 30), want: "clear",
@@ -109,9 +118,14 @@ func TestAChangeOfDelayUndoesNoStep(t *testing.T) {
 			fast:  func(at int64) int64 { return 4 * min(at/500, 5) },
 			delay: from(300, 20), reports: true,
 		},
-		"a step back as a backlog ends":     {fast: from(1000, -200), delay: backlog(1000), reports: true},
-		"a step back before a backlog ends": {fast: from(1000, -200), delay: backlog(2000), reports: true},
-		"the same, unreported":              {fast: from(1000, -200), delay: backlog(2000)},
+		"a leap that is overdone on a slower path": {
+			fast:  func(at int64) int64 { return between(1000, 2000, 4000)(at) + from(2000, -20)(at) },
+			delay: from(1500, 20),
+		},
+		"a short step back on a slower path": {fast: from(1000, -30), delay: from(300, 30)},
+		"a step back as a backlog ends":      {fast: from(1000, -200), delay: backlog(1000), reports: true},
+		"a step back before a backlog ends":  {fast: from(1000, -200), delay: backlog(2000), reports: true},
+		"the same, unreported":               {fast: from(1000, -200), delay: backlog(2000)},
 		"going back in a restart after a lag": {
 			fast:  from(2000, -200),
 			delay: func(at int64) int64 { return from(1000, 200)(at) - from(2000, 200)(at) }, restart: 2000,
@@ -127,6 +141,10 @@ func TestASlowerPathKeepsNoGoodClockInDoubt(t *testing.T) {
 		"steps forward that undo drift": {fast: sawtooth(-3), delay: from(1500, 20), reports: true},
 		"steps back that undo drift":    {fast: sawtooth(3), delay: from(1500, 20), reports: true},
 		"a path that was always slow":   {fast: sawtooth(3), delay: func(int64) int64 { return 20 }, reports: true},
+		"a leap that is undone":         {fast: between(1000, 2000, 4000), delay: from(1500, 20)},
+		"one late report":               {fast: between(2000, 2020, -40), delay: from(1500, 20)},
+		"the same, on a slow path":      {fast: between(2000, 2020, -40), delay: func(int64) int64 { return 50 }},
+		"a step back that is undone":    {fast: between(2000, 3000, -200), delay: from(1500, 20)},
 		"a restart that overlaps": {
 			fast:  func(at int64) int64 { return from(2000, -300)(at) + from(2020, 300)(at) },
 			delay: from(2000, 30), restart: 2000,
@@ -169,5 +187,18 @@ func TestOffsetsCountAgainOnceArrivalsBearThemOut(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestAClockThatAloneIsAheadOfItsArrivalIsInDoubt(t *testing.T) {
+	for name, s := range map[string]sender{
+		"it began there":       {fast: func(int64) int64 { return 200 }, want: "uncertain"},
+		"it steps unreported":  {fast: from(1000, 20), settled: 1000, want: "uncertain"},
+		"it creeps":            {fast: func(at int64) int64 { return at / 100 }, settled: 800, want: "uncertain"},
+		"it is slewed back":    {fast: func(at int64) int64 { return max(200-at/10, 0) }, settled: 3000, want: "clear"},
+		"it is within epsilon": {fast: from(1000, 5), want: "clear"},
+	} {
+		s.delay = never
+		t.Run(name, s.play)
 	}
 }

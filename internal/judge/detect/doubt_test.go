@@ -184,7 +184,7 @@ func TestAClockThatCreepsAheadOfItsArrivalIsInDoubtUntilItIsRight(t *testing.T) 
 		r.send("a", 16_500, arrived(16_500))
 		r.beat(17_000, "a", "b")
 		r.finish()
-		r.expect("clash clear 0-1800", "clash uncertain skew 1800-16500", "clash clear 16500-17000")
+		r.expect("clash uncertain skew 0-16500", "clash clear 16500-17000")
 	})
 }
 
@@ -497,24 +497,53 @@ func TestALeapThatIsUndoneUnseenEndsOnceFramesArePunctual(t *testing.T) {
 	})
 }
 
+// playBesideAWrongNode has two good clocks clash once. b's frames take 3 ms longer than a's.
+func playBesideAWrongNode(r *rig, arrival func(at int64) int64, bounds func(*event.Event)) {
+	for at := int64(0); at <= 12_000; at += 2000 {
+		clashing := map[int64]int64{6000: 7}[at]
+		r.send("a", at, ch(max(clashing, 1)), bounds, arrived(arrival(at)))
+		r.send("b", at, ch(max(clashing, 2)), bounds, arrived(arrival(at)+3))
+	}
+	r.finish()
+}
+
 func TestLateTracesAndAWrongNodeAreNotSkew(t *testing.T) {
 	t.Parallel()
 	const hours = 8 * 3_600_000
-	for name, arrival := range map[string]func(at int64) int64{
-		"an old trace, all at once":      func(int64) int64 { return 100 * day },
-		"the node is a little slow":      func(at int64) int64 { return at - 900 },
-		"the node steps back, and again": func(at int64) int64 { return at - at/4000*hours },
-		"the node steps on, and returns": func(at int64) int64 { return at + at/4000%2*hours },
-		"a backlog at a slow node":       func(at int64) int64 { return max(at, min(at*4, 8000)) - 900 },
+	for name, c := range map[string]struct {
+		arrival func(at int64) int64
+		// Clocks that nothing measures leave the same evidence as clocks that are all hours ahead.
+		needsBounds bool
+	}{
+		"an old trace, all at once":      {arrival: func(int64) int64 { return 100 * day }},
+		"the node is a little slow":      {arrival: func(at int64) int64 { return at - 900 }},
+		"the node is hours fast":         {arrival: func(at int64) int64 { return at + hours }},
+		"the node steps back, and again": {arrival: func(at int64) int64 { return at - at/4000*hours }},
+		"the node steps on, and returns": {arrival: func(at int64) int64 { return at + at/4000%2*hours }},
+		"a backlog at a slow node":       {arrival: func(at int64) int64 { return max(at, min(at*4, 8000)) - 900 }},
+		"the node is hours slow":         {func(at int64) int64 { return at - hours }, true},
+		"a backlog at a node hours slow": {func(at int64) int64 { return max(at, min(at*4, 8000)) - hours }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			want := []string{"clash clear 0-6000", "clash proven 6000 a/4 b/4", "clash clear 8000-12000"}
 			forBoth(t, func(r *rig) {
-				for at := int64(0); at <= 12_000; at += 2000 {
-					r.send("a", at, ch(1), arrived(arrival(at)))
-					r.send("b", at, ch(2), arrived(arrival(at)))
+				playBesideAWrongNode(r, c.arrival, func(ev *event.Event) {
+					around(0, 50)(ev)
+					ev.Measured.Wall = c.arrival(0) * ms
+				})
+				// The cluster's time dates the verdicts.
+				for _, v := range r.verdicts {
+					v.From, v.To = v.From-c.arrival(0)*ms, v.To-c.arrival(0)*ms
 				}
-				r.finish()
-				r.expect("clash clear 0-12000")
+				r.expect(want...)
+			})
+			forBoth(t, func(r *rig) {
+				playBesideAWrongNode(r, c.arrival, func(*event.Event) {})
+				if !c.needsBounds {
+					r.expect(want...)
+				} else if strings.Contains(r.transcript(), "clear") || violations(r) > 0 {
+					r.Fatalf("verdicts:\n%s", r.transcript())
+				}
 			})
 		})
 	}

@@ -99,6 +99,30 @@ func TestDoubtEndsWithTheFaultWhateverTheClustersTime(t *testing.T) {
 	}
 }
 
+// Nothing but its partner shows that the step set this clock right.
+func TestAClockThatBeganWrongIsTrustedOnceItIsSetRightThoughTheClustersTimeIsOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		partner func(*event.Event)
+		want    []string
+	}{
+		"the step would show":      {around(50, 3000), []string{"clash uncertain skew -47-153", "clash clear 153-953"}},
+		"the partner is too vague": {around(50, 200_000), []string{"clash uncertain skew 0-953"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("a", 300, ch(1), around(350, 3000))
+				r.send("b", 0, ch(2), c.partner)
+				for at := int64(200); at <= 1000; at += 50 {
+					r.send("a", at, around(50, 3000), stepped(map[int64]int64{200: -300}[at]))
+					r.send("b", at, c.partner)
+				}
+				r.finish()
+				r.expect(c.want...)
+			})
+		})
+	}
+}
+
 func checkDoubtIsTheFaults(r *rig, fault clockFault, clusterFast int64) {
 	var doubted int64
 	for _, v := range r.verdicts {

@@ -41,6 +41,8 @@ type wide struct {
 	midAhead, midBehind skyline
 	// blur is the greatest of any member's clock, and intolerance negates the least that any tolerates.
 	intolerance, blur skyline
+	// leading is the greatest lead over the cluster's time that arrivals show, and trailing negates the least allowed.
+	leading, trailing skyline
 	references        references
 	messages          []string
 	sieve             sieve
@@ -151,8 +153,8 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	return known, covered
 }
 
-func (w *wide) skylines() [8]*skyline {
-	return [...]*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind, &w.intolerance, &w.blur}
+func (w *wide) skylines() []*skyline {
+	return []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind, &w.intolerance, &w.blur, &w.leading, &w.trailing}
 }
 
 func (w *wide) forget(t int64) {

@@ -27,6 +27,11 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 		w.midBehind.raise(from, to, -mid)
 	}
 	w.references.note(clock, from, to, w.rule.epsilon)
+	lead := clock.Lead()
+	if lead.Shown() != 0 {
+		w.leading.raise(from, to, lead.Shown())
+	}
+	w.trailing.raise(from, to, -lead.Allowed())
 	if most, limited := clock.Tolerates(w.rule.epsilon); limited {
 		w.intolerance.raise(from, to, -most)
 	}
@@ -107,6 +112,11 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
 	shown, shownUntil := w.references.skewedAt(t, w.rule.epsilon)
 	skewed, until = skewed || shown, min(until, shownUntil)
+	leading, leadingUntil := w.leading.at(t)
+	if until = min(until, leadingUntil); leading != ground {
+		trailing, trailingUntil := w.trailing.at(t)
+		skewed, until = skewed || leading+trailing > w.rule.epsilon, min(until, trailingUntil)
+	}
 	intolerance, intolerantUntil := w.intolerance.at(t)
 	if intolerance != ground {
 		blur, blurUntil := w.blur.at(t)

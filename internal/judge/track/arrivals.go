@@ -10,7 +10,7 @@ import (
 
 // arrivals compares a clock that nothing measures with the times at which its frames reached
 // a node. The reading less that time is the clock's lead. A delay lowers it by any amount, and
-// the cluster's own clock may be a little wrong, so only a lead of over leastLeap accuses a clock.
+// the cluster's own clock may be a little wrong, so only a lead of over leastLeap accuses a clock by itself.
 type arrivals struct {
 	// last is when the newest frame arrived, or 0.
 	last int64
@@ -23,7 +23,49 @@ type arrivals struct {
 	supposed int64
 	// shown says that reported steps took the lead past its best, so that they undid no drift.
 	shown bool
-	path  path
+	// brief says that the clock's last unreported jump may well have left it right, and slowed
+	// how much longer than ever frames had come to take before that jump.
+	brief  bool
+	slowed int64
+	path   path
+}
+
+// Lead says how clocks stand against the cluster's time, in units of event.ArrivalGrain. A frame that
+// arrives before its last reading proves that its clock is ahead. So may all be, if that time is
+// slow. But then the others' frames show it too, unless their delay hides more than half of it.
+type Lead struct {
+	// shown is how far some clock has lately proved to be ahead, if that is over epsilon.
+	// allowed is how far every clock may be ahead.
+	shown, allowed int32
+}
+
+func grains(ns int64) int32 {
+	return int32(min(max(ns/event.ArrivalGrain, -math.MaxInt32), math.MaxInt32))
+}
+
+// Shown returns how far a clock has proved to be ahead, or 0.
+func (l Lead) Shown() int64 { return int64(l.shown) * event.ArrivalGrain }
+
+// Allowed returns how far the clocks may be ahead.
+func (l Lead) Allowed() int64 { return (int64(l.allowed) + 1) * event.ArrivalGrain }
+
+func (l Lead) join(o Lead) Lead { return Lead{max(l.shown, o.shown), min(l.allowed, o.allowed)} }
+
+// outruns reports whether a clock of l is more than epsilon ahead of one of o.
+func (l Lead) outruns(o Lead, epsilon int64) bool {
+	return l.shown != 0 && l.Shown()-o.Allowed() > epsilon
+}
+
+func (l *Lead) visit(c *serial.Codec) { serial.Ints(c, &l.shown, &l.allowed) }
+
+// leadWith returns the Lead of a frame that has not been noted yet. A greater one than leastLeap is
+// either a leap, or shows that the cluster's time went back.
+func (a *arrivals) leadWith(lead int64, accuses bool, epsilon int64) Lead {
+	l := Lead{allowed: grains(2 * max(lead, clampOffset(a.lead), 0))}
+	if recent := max(lead, a.path.best[0], a.path.best[1], a.path.best[2]); accuses && recent > epsilon && recent <= leastLeap(epsilon) {
+		l.shown = grains(recent)
+	}
+	return l
 }
 
 // leastLeap is the rise that can be put down neither to nodes' disagreeing on the cluster's
@@ -90,15 +132,15 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 		// that is merely as good as before does not, since the frames before may have been late.
 		disproved := lead > stepped/2
 		return abs(lead) <= epsilon ||
-			(disproved || a.supposed != 0) && a.caughtUp(lead, epsilon) ||
+			(disproved || a.supposed != 0 || a.brief) && a.caughtUp(lead, epsilon) ||
 			disproved && a.supposed != 0 && arrived-a.supposed <= least ||
-			followed && a.lead >= -least && lead >= level-epsilon
+			followed && a.lead >= -least && lead >= level-epsilon ||
+			guessed && (disproved || a.brief) && a.slowed != 0 && a.stays(lead, arrived, event.Range{Lo: a.lead - a.slowed - epsilon/2, Hi: a.lead - a.slowed + epsilon}, epsilon)
 	}
 	// Once a step has shown, a lead that falls again may only be a growing backlog.
 	if a.shown = followed && (a.shown || lead > a.lead+epsilon); a.shown {
 		return false
 	}
-	// A delay can hide a fast clock, but hardly by just the size of the step, and for long.
 	prompt := event.Range{Lo: level - epsilon/2, Hi: level + epsilon/2}
 	switch {
 	case level != a.lead:
@@ -111,6 +153,13 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 	default:
 		prompt = event.Range{Lo: level - epsilon, Hi: max(level, 0) + epsilon}
 	}
+	return a.stays(lead, arrived, prompt, epsilon)
+}
+
+// stays reports whether the best leads have been prompt for long. A change of delay can hide a
+// step, but hardly by just its size.
+func (a *arrivals) stays(lead, arrived int64, prompt event.Range, epsilon int64) bool {
+	least := leastLeap(epsilon)
 	switch {
 	case lead < max(a.lead, 0)-least || lead > prompt.Hi:
 		a.punctual = 0
@@ -121,6 +170,14 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 		a.punctual = arrived
 	}
 	return arrived-a.punctual > least
+}
+
+// noteSlowing is called before an unreported jump is taken in.
+func (a *arrivals) noteSlowing(epsilon int64) {
+	a.punctual, a.slowed = 0, clampOffset(a.lead-a.path.expected(a.path.best[0], a.path.opened, epsilon))
+	if a.slowed <= epsilon {
+		a.slowed = 0
+	}
 }
 
 // caughtUp reports whether a lead is nearly the best so far, or shows that a fast clock was put right.
@@ -136,7 +193,7 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 		if a.last == 0 || lead > a.lead || a.lead > least && abs(lead) <= least {
 			a.lead = lead
 		}
-		a.punctual, a.supposed, a.shown = 0, 0, false
+		a.punctual, a.supposed, a.slowed, a.shown, a.brief = 0, 0, 0, false, false
 	}
 	a.last = arrived
 }
@@ -144,14 +201,14 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 // forgetPath takes the delay to be the least so far, for a clock whose moves are not all known.
 func (a *arrivals) forgetPath() {
 	lead := clampOffset(a.lead)
-	a.path = path{level: lead, recent: lead, low: lead, top: lead, best: [3]int64{lead, lead, lead}, opened: a.last - pathWindow}
+	a.path = path{level: lead, recent: lead, low: lead, top: lead, best: [3]int64{lead, lead, lead}, last: lead, opened: a.last - pathWindow}
 }
 
 func (a *arrivals) visit(c *serial.Codec, time int64) {
 	timed := a.last != 0
-	if c.Bools(&timed, &a.shown); timed {
+	if c.Bools(&timed, &a.shown, &a.brief); timed {
 		serial.Near(c, &a.last, time)
-		serial.Ints(c, &a.lead, &a.punctual, &a.supposed)
+		serial.Ints(c, &a.lead, &a.punctual, &a.supposed, &a.slowed)
 		a.path.visit(c, a.lead, a.last)
 	}
 }

@@ -33,6 +33,8 @@ type Clock struct {
 	lean      int64
 	// shows is belief.shows.
 	shows int64
+	// lead is kept only if the clock is not measured.
+	lead Lead
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range
@@ -45,7 +47,15 @@ const trueTime = 0
 
 // Equal reports whether the same is known of two clocks.
 func (c *Clock) Equal(o *Clock) bool {
-	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray && c.shows == o.shows
+	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray && c.shows == o.shows && c.lead == o.lead
+}
+
+// Lead returns how the clock stands against the cluster's time.
+func (c *Clock) Lead() Lead {
+	if c.measured > 0 || c.recalls && c.n == 0 {
+		return Lead{allowed: grains(c.place().Hi)}
+	}
+	return c.lead
 }
 
 // Blur returns how roughly the clock's place is known. It is at most half of epsilon if the clock is sharp.
@@ -251,6 +261,9 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		}
 	}
 	if a.hedged(epsilon) || b.hedged(epsilon) {
+		return Skewed
+	}
+	if a.lead.shown|b.lead.shown != 0 && (a.Lead().outruns(b.Lead(), epsilon) || b.Lead().outruns(a.Lead(), epsilon)) {
 		return Skewed
 	}
 	r, shared := between(a, b, epsilon)

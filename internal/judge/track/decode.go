@@ -15,8 +15,10 @@ type writer struct {
 	// keyEvents and keyFrames count from the last key frame.
 	keyEvents, keyFrames int
 	unpacker             event.Unpacker
-	// frameDips sums the dips of the frame that is being labelled.
-	frameDips int64
+	// These describe the frame that is being labelled, if it has only a time of arrival: the sum of
+	// its dips, its last reading less that time, and whether it has an unreported step.
+	frameDips, frameLead int64
+	jumped               bool
 	head
 }
 

@@ -52,6 +52,9 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 	if f.Measured.N > 0 {
 		arrived = 0
 	}
+	if arrived != 0 || w.arrivals.path.dip != 0 {
+		w.expectArrival(records[len(records)-1].Time, arrived)
+	}
 	var clock *Clock
 	var epsilon int64
 	var epsilonUntil uint64
@@ -95,7 +98,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		}
 	}
 	if arrived != 0 {
-		w.weighArrival(c.Points[len(c.Points)-1].Time, arrived, clock, epsilon)
+		w.weighArrival(arrived, clock, epsilon)
 	}
 }
 

@@ -118,8 +118,8 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 // have been read near the given time.
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
-	timed, shows := c.Carried && c.arrived != 0, c.shows != 0
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows)
+	timed, shows, leads := c.Carried && c.arrived != 0, c.shows != 0, c.lead != Lead{}
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -143,6 +143,9 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	}
 	if shows {
 		serial.Ints(codec, &c.shows)
+	}
+	if leads {
+		c.lead.visit(codec)
 	}
 	if c.estimated {
 		serial.Ints(codec, &c.lean)

@@ -25,6 +25,8 @@ type path struct {
 	gains bool
 	// dips sums how far readings went back, in the open window and in the one before.
 	dips [2]int64
+	// last is the newest frame's lead, and before the one before. dip is how far that frame's readings went back.
+	last, before, dip int64
 }
 
 const (
@@ -36,12 +38,22 @@ const (
 
 // step allows for a reported step, which moves the lead and not the delay.
 func (p *path) step(by int64) {
-	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top} {
+	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top, &p.last, &p.before} {
 		*lead = clampOffset(*lead + by)
 	}
 	// After a step back, a rise to where the lead was is the drift that the step undid.
 	p.low = clampOffset(p.low + max(by, 0))
 	p.gains = by < 0
+}
+
+// bearOut returns how much of the last frame's dips the next frame's lead bears out. A clock
+// that is set back loses that much lead at once and for good, and a late report loses none.
+func (p *path) bearOut(lead int64) (dip int64) {
+	if fall := p.before - max(p.last, lead); fall >= p.dip/2 {
+		dip = min(p.dip, fall)
+	}
+	p.dip, p.dips[0] = 0, clampOffset(p.dips[0]+dip)
+	return dip
 }
 
 // note takes in a frame's lead. It returns how much of the earlier dips the leads have not borne out.
@@ -102,9 +114,9 @@ func (p *path) expected(lead, arrived, epsilon int64) int64 {
 
 func (p *path) visit(c *serial.Codec, lead, last int64) {
 	c.Bools(&p.gains)
-	for _, v := range []*int64{&p.level, &p.recent, &p.top, &p.low, &p.best[0], &p.best[1], &p.best[2]} {
+	for _, v := range []*int64{&p.level, &p.recent, &p.top, &p.low, &p.best[0], &p.best[1], &p.best[2], &p.last, &p.before} {
 		serial.Near(c, v, lead)
 	}
 	serial.Near(c, &p.opened, last)
-	serial.Ints(c, &p.fall, &p.trial, &p.length, &p.dips[0], &p.dips[1])
+	serial.Ints(c, &p.fall, &p.trial, &p.length, &p.dips[0], &p.dips[1], &p.dip)
 }
