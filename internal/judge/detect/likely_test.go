@@ -128,15 +128,30 @@ func TestUnlikelyViolationsFoldFirstAndHideNoOther(t *testing.T) {
 
 func TestAFoldOfUnlikelyViolationsSpansUpToASecond(t *testing.T) {
 	t.Parallel()
+	if longest := longestFoldByTurns(t, 6); longest != time.Second {
+		t.Errorf("the longest fold spans %v", longest)
+	}
+}
+
+func TestNearMissesDoNotWaitASecondInAFold(t *testing.T) {
+	t.Parallel()
+	if longest := longestFoldByTurns(t, 1); longest == 0 || longest > 25*time.Millisecond {
+		t.Errorf("the longest fold spans %v", longest)
+	}
+}
+
+// longestFoldByTurns has two towers take one channel by turns, each four times in
+// a row. It counts in steps of 25 µs, of which gap lie between two turns.
+func longestFoldByTurns(t *testing.T, gap int64) time.Duration {
+	t.Helper()
 	r := newRig(t, clash)
-	// The towers take one channel by turns, with a gap between, in steps of 25 µs.
-	const step, perFrame = 25_000, 100
+	const step, perFrame, turn = 25_000, 100, 4
 	for i, process := range []string{"a", "b"} {
 		var encoder event.Encoder
 		ev, idle, busy := event.Event{Stream: event.Stream{Process: process, Incarnation: 1}}, ch(int64(i)), ch(7)
 		for at := int64(0); at < 1500*ms; at += step {
 			ev.Seq, ev.Time = ev.Seq+1, t0+at
-			if idle(&ev); at/step%4 == int64(2*i) {
+			if idle(&ev); (at/step+int64(i)*(turn+gap))%(2*(turn+gap)) < turn {
 				busy(&ev)
 			}
 			if encoder.Add(&ev); encoder.Len() == perFrame {
@@ -155,9 +170,7 @@ func TestAFoldOfUnlikelyViolationsSpansUpToASecond(t *testing.T) {
 			longest = max(longest, v.To-v.From)
 		}
 	}
-	if longest != 1000*ms {
-		t.Errorf("the longest of %d verdicts' folds spans %v", len(r.verdicts), time.Duration(longest))
-	}
+	return time.Duration(longest)
 }
 
 // Only the opening of b's state is saved when the pair is published.

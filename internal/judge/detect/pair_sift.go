@@ -68,11 +68,3 @@ func (s *slab) openInboxes() {
 func (s *stretch) hasHeard(i int, other *stretch, j int) bool {
 	return other.opens(j) && s.inbox.Has(i, other.seq+uint64(j))
 }
-
-// unlikelyToMeet reports whether an interval that closes at end can be at most an unlikely
-// violation with one that has the given opening.
-func unlikelyToMeet(end, opening track.At) bool {
-	last, known := end.Estimate()
-	first, alsoKnown := opening.Estimate()
-	return known && alsoKnown && last.Ref == first.Ref && last.OnRef < first.OnRef && !track.MayPrecede(opening, end)
-}

@@ -166,6 +166,7 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 		t.busy(occurrence{from, unlikely})
 		h.noteFolded(occurrence{from, unlikely})
 		t.foldUpTo(from)
+		t.hasten(c, from, cites)
 		return
 	}
 	t.publish(h)
@@ -188,6 +189,7 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites 
 			fold.To = v.From + longestUnlikelyFold
 		}
 		t.fold = &fold
+		t.hasten(c, from, cites)
 		return
 	}
 	h.emit(v)
