@@ -3,6 +3,7 @@ package track
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -19,6 +20,8 @@ type chained struct {
 	ahead uint64
 	// debt is the steps of searches that new events have not yet paid for.
 	debt int
+	// latentPaid is the log's time at which the searches for chains within epsilon will have been paid for.
+	latentPaid time.Duration
 }
 
 // unheard says that receipts wait for a relay's events, from a position on.
@@ -41,7 +44,27 @@ const (
 	// lateSteps is what one frame of a relay may cost each process that has waited for it.
 	lateSteps   = 256 * hearsayReach
 	mostUnheard = 64
+	// Among healthy clocks most receipts may end a chain that is early by less than epsilon. The processes
+	// share latentSteps a second to search for those, and each gets a step more for latentEvents.
+	latentSteps, latentEvents = 50_000, 64
 )
+
+// latentStep is how long the process takes to earn a step.
+func (t *Track) latentStep() time.Duration {
+	return time.Duration(len(t.store.Tracks)) * time.Second / latentSteps
+}
+
+// seeksLatent reports whether the process can afford to follow chains within epsilon. It may be a second in debt.
+func (t *Track) seeksLatent() bool { return t.latentPaid < t.store.Now()+time.Second }
+
+// seeksChains reports whether the events from a position on may begin or end a chain that is to be followed.
+func (t *Track) seeksChains(pos uint64) bool {
+	if t.seeksLatent() {
+		return pos < t.ahead || len(t.chains) > 0
+	}
+	epsilon, _ := t.epsilonAt(t.count - 1)
+	return pos < t.calm || slices.ContainsFunc(t.chains, func(d Dispute) bool { return d.ends == 0 && d.lead > epsilon })
+}
 
 // omitsTimes reports whether the receiver leaves out the times of stamps that are not early, as the
 // SDK does. Those that it gives all the same, because their senders were held up, start no search for a
@@ -69,7 +92,8 @@ func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 	if o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
 		t.resumeChains()
 		t.debt = max(t.debt-stepsPerEvent*o.Frame.Count, 0)
-		for pos := o.Pos; pos < o.Pos+uint64(o.Frame.Count); pos++ {
+		t.latentPaid -= t.latentStep() * time.Duration(o.Frame.Count) / latentEvents
+		for pos := o.Pos; pos < o.Pos+uint64(o.Frame.Count) && t.seeksChains(pos); pos++ {
 			t.debt += t.followChains(t.At(pos), mostDebt-t.debt)
 		}
 	}
@@ -90,17 +114,17 @@ func (t *Track) followChains(e At, steps int) int {
 	if !e.receives() {
 		return 0
 	}
-	since := noSearch
-	if e.hlcAhead() && !e.Has(Bad) {
+	since, latent, urgent := noSearch, t.seeksLatent(), e.Has(Dragged)
+	if (urgent || latent) && e.hlcAhead() && !e.Has(Bad) {
 		since = e.Point().Time + 1
 	}
 	for _, d := range slices.Clone(t.chains) {
 		switch {
-		case d.ends != 0 || d.received >= e.Pos():
+		case d.ends != 0 || d.received >= e.Pos() || !latent && d.lead <= e.Epsilon():
 		case d.answeredBy(e, e.Epsilon()):
 			t.endChain(d.Sent.Process, e.Pos(), e.Epsilon())
 		case steps > mostDebt/2:
-			since = min(since, d.AnswersSince(e))
+			since, urgent = min(since, d.AnswersSince(e)), urgent || d.lead > e.Epsilon()
 		}
 	}
 	if since == noSearch {
@@ -113,6 +137,9 @@ func (t *Track) followChains(e At, steps int) int {
 		y.follow(nil, e, t, since)
 	}
 	t.noteHearsay(y, e.Pos(), e.Point().Time, e.Point().HLC.L-e.Point().Time)
+	if !urgent {
+		t.latentPaid = max(t.latentPaid, t.store.Now()) + time.Duration(y.Steps)*t.latentStep()
+	}
 	if steps <= 0 {
 		return 0
 	}
@@ -256,7 +283,7 @@ func (t *Track) resumeChains() {
 		if u.pos < t.floor {
 			t.noteHearsay(t.hearsayThrough(u.missing, u.time+1), u.pos, u.time, u.lead)
 		}
-		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && steps > 0; pos++ {
+		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && steps > 0 && t.seeksChains(pos); pos++ {
 			spent := t.followChains(t.At(pos), mostDebt-t.debt)
 			t.debt, steps = t.debt+spent, steps-1-spent
 			if i := t.unheardOf(u.missing.Process, false); i >= 0 {
@@ -320,6 +347,7 @@ func (t *Track) expireChains() {
 func (t *Track) visitChains(c *serial.Codec) {
 	serial.Ints(c, &t.ahead)
 	serial.Ints(c, &t.debt)
+	serial.Ints(c, &t.latentPaid)
 	serial.Slice(c, &t.chains, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.unheard, func(u *unheard) {
 		c.String(&u.missing.Process)

@@ -84,10 +84,12 @@ func (t *Track) visit(c *serial.Codec) {
 		serial.Optional(c, &m.then, func(then *Clock) { then.visit(c, &Clock{}, 0) })
 	})
 	if !c.Since(19) {
-		t.checked = t.count
+		t.checked, t.hasReported, t.leastHi = t.count, true, math.MinInt64/2
 		return
 	}
 	serial.Ints(c, &t.calm, &t.checked)
+	serial.Ints(c, &t.leastHi)
+	c.Bools(&t.hasReported)
 	t.visitChains(c)
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })

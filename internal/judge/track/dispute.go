@@ -115,9 +115,12 @@ func (t *Track) followFeuds(c *Chunk, from int) {
 	if len(c.table.Fulls)+len(t.latent) == 0 && !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.answered == unanswered }) {
 		return
 	}
+	epsilon := int64(-1)
 	for e := (At{c, from}); e.Index < len(c.Points); e.Index++ {
-		epsilon := e.Epsilon()
-		t.wakeLatent(e.Pos(), epsilon)
+		if now := e.Epsilon(); now != epsilon {
+			epsilon = now
+			t.wakeLatent(e.Pos(), epsilon)
+		}
 		for i := range t.feuds {
 			if f := &t.feuds[i]; f.answered == unanswered && f.newest.answeredBy(e, epsilon) {
 				f.answered = e.Pos()
@@ -149,22 +152,33 @@ func (t *Track) wakeLatent(pos uint64, epsilon int64) {
 }
 
 func (t *Track) noteLatent(e At, epsilon int64) {
-	for l := range e.Chunk.table.LinksOf(e.Index) {
-		if l.Full == 0 && len(t.latent) == 0 {
-			continue
+	table := &e.Chunk.table
+	for l := range table.LinksOf(e.Index) {
+		var lead int64
+		if l.Full > 0 {
+			lead = table.Fulls[l.Full-1].Time - e.Point().Time
 		}
-		s := e.Chunk.table.Stamp(l)
-		i := slices.IndexFunc(t.latent, func(d Dispute) bool { return d.Sent.Process == s.Process })
-		if i >= 0 && !t.latent[i].Before(s) {
-			continue
-		}
-		if i >= 0 {
+		sender, early := &table.Peers[l.Peer], 0 < lead && lead <= epsilon
+		switch i := t.latentOf(sender.Process); {
+		case i < 0 && early:
+			t.latent = append(t.latent, DisputeOf(e, table.Stamp(l)))
+		case i < 0 || !t.latent[i].Before(event.Stamp{Stream: sender.Stream, Seq: l.Seq}):
+		case early:
+			t.latent[i] = DisputeOf(e, table.Stamp(l))
+		default:
 			t.latent = slices.Delete(t.latent, i, i+1)
 		}
-		if d := DisputeOf(e, s); s.Full && 0 < d.lead && d.lead <= epsilon {
-			t.latent = append(t.latent, d)
+	}
+}
+
+// latentOf is slices.IndexFunc, which would copy each dispute for each stamp.
+func (t *Track) latentOf(sender string) int {
+	for i := range t.latent {
+		if t.latent[i].Sent.Process == sender {
+			return i
 		}
 	}
+	return -1
 }
 
 func (t *Track) noteDispute(d Dispute) {

@@ -25,6 +25,9 @@ type doubts struct {
 	// Messages have been checked against reported offsets up to position checked, but for unchecked.
 	checked   uint64
 	unchecked []unchecked
+	// leastHi is the lowest upper bound of any offset that it has reported, if hasReported.
+	leastHi     int64
+	hasReported bool
 }
 
 type heldFrame struct {
@@ -203,7 +206,9 @@ func (t *Track) expireDoubts() {
 func (t *Track) follow(c *Chunk, from int, reports bool) {
 	t.followFeuds(c, from)
 	t.extendMarks(c)
-	if !reports && t.checked == t.count {
+	if reports {
+		t.noteReports(c.Clocks(from, len(c.Points)-1))
+	} else if t.checked == t.count {
 		t.checked = c.base + uint64(len(c.Points))
 	}
 }

@@ -45,6 +45,14 @@ func (s *Store) CheckOffsets(t *Track, belied func(from At)) {
 	}
 }
 
+func (t *Track) noteReports(clocks []Clock) {
+	for i := range clocks {
+		if offset, ok := clocks[i].Reported(); ok && (!t.hasReported || offset.Hi < t.leastHi) {
+			t.hasReported, t.leastHi = true, offset.Hi
+		}
+	}
+}
+
 func (t *Track) uncheckedOf(sender string) int {
 	return slices.IndexFunc(t.unchecked, func(u unchecked) bool { return u.sender == sender })
 }
@@ -53,7 +61,8 @@ func (t *Track) uncheckedOf(sender string) int {
 func (t *Track) checkMessages(from uint64, only string, belied func(At)) {
 	for pos := max(from, t.floor); pos < t.checked; pos++ {
 		e := t.At(pos)
-		if _, reports := e.Clock().Reported(); !reports {
+		own, reports := e.Clock().Reported()
+		if !reports {
 			continue
 		}
 		for l := range e.Chunk.table.LinksOf(e.Index) {
@@ -61,7 +70,7 @@ func (t *Track) checkMessages(from uint64, only string, belied func(At)) {
 			if l.Full == 0 && e.Seq()%checkEvery != 0 || only != "" && name != only || t.uncheckedOf(name) >= 0 {
 				continue
 			}
-			if !e.checkMessage(l, belied) {
+			if !e.checkMessage(l, own, belied) {
 				t.await(unchecked{name, pos})
 				if only != "" {
 					return
@@ -71,15 +80,19 @@ func (t *Track) checkMessages(from uint64, only string, belied func(At)) {
 	}
 }
 
-// checkMessage reports false if the sending may yet be saved.
-func (e At) checkMessage(l event.Link, belied func(At)) bool {
-	sender, stamp := e.Chunk.sender(l), e.Chunk.table.Stamp(l)
+// checkMessage reports false if the sending may yet be saved. own is e's offset.
+func (e At) checkMessage(l event.Link, own event.Range, belied func(At)) bool {
+	sender, table := e.Chunk.sender(l), &e.Chunk.table
 	if sender == nil {
 		return false
 	}
-	pos, saved := sender.Position(stamp.Incarnation, stamp.Seq)
+	pos, saved := sender.Position(table.Peers[l.Peer].Incarnation, l.Seq)
 	if !saved {
-		return !sender.Awaits(stamp)
+		return !sender.Awaits(table.Stamp(l))
+	}
+	// Most messages are sound by every offset of their senders, and the sending need not be read.
+	if l.Full > 0 && sender.hasReported && table.Fulls[l.Full-1].Time-e.Point().Time <= sender.leastHi-own.Lo {
+		return true
 	}
 	if sent := sender.At(pos); sent.OK() {
 		e.checkAgainst(sent, belied)
