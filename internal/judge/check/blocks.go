@@ -13,8 +13,8 @@ import (
 )
 
 // blockBytes is how much text one goroutine parses at a time. It gives each of
-// some hundreds of interleaved processes a frame of a useful length.
-const blockBytes = 4 << 20
+// some hundreds of interleaved processes a frame of some dozens of events.
+const blockBytes = 16 << 20
 
 // frame is a frame with the time of its first event.
 type frame struct {

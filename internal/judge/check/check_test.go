@@ -87,7 +87,7 @@ func hopping(towers, events int, note string) (*rules.Set, []string) {
 // TestLongTraces spans several blocks, and reads history back from the file.
 func TestLongTraces(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
-	set, lines := hopping(9, 30_000, `,"note":"`+strings.Repeat("x", 200)+`"`)
+	set, lines := hopping(9, 30_000, `,"note":"`+strings.Repeat("x", 1400)+`"`)
 	violations := func(lines []string) (found []string) {
 		_, err := Run(t.Context(), set, strings.NewReader(strings.Join(lines, "")), func(v *verdict.Verdict) {
 			if v.Status == verdict.Violated {
@@ -117,7 +117,7 @@ func TestAPatternMeansEveryProcessOfTheFile(t *testing.T) {
 	var trace strings.Builder
 	for process, up := range []bool{false, true} {
 		for seq := 1; seq <= 5000; seq++ {
-			fmt.Fprintf(&trace, `{"process":"web-%d","seq":%d,"time":%d,"state":{"up":%t}}%1000s`+"\n", process, seq, seq*1e6, up, "")
+			fmt.Fprintf(&trace, `{"process":"web-%d","seq":%d,"time":%d,"state":{"up":%t}}%4000s`+"\n", process, seq, seq*1e6, up, "")
 		}
 	}
 	found, err := Run(t.Context(), set, strings.NewReader(trace.String()), func(*verdict.Verdict) {})

@@ -35,16 +35,17 @@ func names(members []member) (list []string) {
 
 // lives describes the processes. It must precede Finish, which ends them all.
 func (c *checker) lives() (map[string]*life, error) {
-	lives := map[string]*life{}
+	var names []string
 	for _, p := range c.history.processes {
-		info, _ := c.detector.Process(p.name)
-		first, last, err := c.detector.Extent(p.name)
-		if err != nil {
-			return nil, err
-		}
-		lives[p.name] = &life{p.name, first, last, info.Sealed}
+		names = append(names, p.name)
 	}
-	return lives, nil
+	extents, err := c.detector.Extents(names)
+	lives := map[string]*life{}
+	for i, name := range names {
+		info, _ := c.detector.Process(name)
+		lives[name] = &life{name, extents[i].Lo, extents[i].Hi, info.Sealed}
+	}
+	return lives, err
 }
 
 // group lists the members of a rule over pairs or all, in the order that they began.
