@@ -194,6 +194,7 @@ func TestAClockThatAloneIsAheadOfItsArrivalIsInDoubt(t *testing.T) {
 	for name, s := range map[string]sender{
 		"it began there":       {fast: func(int64) int64 { return 200 }, want: "uncertain"},
 		"it steps unreported":  {fast: from(1000, 20), settled: 1000, want: "uncertain"},
+		"whatever it claims":   {fast: from(1000, 20), claims: never, settled: 1000, want: "uncertain"},
 		"it creeps":            {fast: func(at int64) int64 { return at / 100 }, settled: 800, want: "uncertain"},
 		"it is slewed back":    {fast: func(at int64) int64 { return max(200-at/10, 0) }, settled: 3000, want: "clear"},
 		"it is within epsilon": {fast: from(1000, 5), want: "clear"},

@@ -23,11 +23,10 @@ type arrivals struct {
 	supposed int64
 	// shown says that reported steps took the lead past its best, so that they undid no drift.
 	shown bool
-	// brief says that the clock's last unreported jump may well have left it right, and slowed
-	// how much longer than ever frames had come to take before that jump.
-	brief  bool
-	slowed int64
-	path   path
+	// brief is when the clock made an unreported jump that may well have left it right, or 0.
+	// slowed is how much longer than ever frames had come to take by then.
+	brief, slowed int64
+	path          path
 }
 
 // Lead says how clocks stand against the cluster's time, in units of event.ArrivalGrain. A frame that
@@ -60,9 +59,9 @@ func (l *Lead) visit(c *serial.Codec) { serial.Ints(c, &l.shown, &l.allowed) }
 
 // leadWith returns the Lead of a frame that has not been noted yet. A greater one than leastLeap is
 // either a leap, or shows that the cluster's time went back.
-func (a *arrivals) leadWith(lead int64, accuses bool, epsilon int64) Lead {
+func (a *arrivals) leadWith(lead, epsilon int64) Lead {
 	l := Lead{allowed: grains(2 * max(lead, clampOffset(a.lead), 0))}
-	if recent := max(lead, a.path.best[0], a.path.best[1], a.path.best[2]); accuses && recent > epsilon && recent <= leastLeap(epsilon) {
+	if recent := max(lead, a.path.best[0], a.path.best[1], a.path.best[2]); recent > epsilon && recent <= leastLeap(epsilon) {
 		l.shown = grains(recent)
 	}
 	return l
@@ -132,10 +131,10 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 		// that is merely as good as before does not, since the frames before may have been late.
 		disproved := lead > stepped/2
 		return abs(lead) <= epsilon ||
-			(disproved || a.supposed != 0 || a.brief) && a.caughtUp(lead, epsilon) ||
+			(disproved || a.supposed != 0 || a.brief != 0) && a.caughtUp(lead, epsilon) ||
 			disproved && a.supposed != 0 && arrived-a.supposed <= least ||
 			followed && a.lead >= -least && lead >= level-epsilon ||
-			guessed && (disproved || a.brief) && a.slowed != 0 && a.stays(lead, arrived, event.Range{Lo: a.lead - a.slowed - epsilon/2, Hi: a.lead - a.slowed + epsilon}, epsilon)
+			guessed && (disproved || a.brief != 0) && a.resumes(lead, arrived, disproved, epsilon)
 	}
 	// Once a step has shown, a lead that falls again may only be a growing backlog.
 	if a.shown = followed && (a.shown || lead > a.lead+epsilon); a.shown {
@@ -156,6 +155,15 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 	return a.stays(lead, arrived, prompt, epsilon)
 }
 
+// resumes reports whether the lead is what it was before the clock's jumps, on a path that had slowed.
+// Unless the step is disproved, it must be so at once: a later rise may be the end of a backlog.
+func (a *arrivals) resumes(lead, arrived int64, disproved bool, epsilon int64) bool {
+	if level := a.lead - a.slowed; a.slowed > epsilon && (disproved || a.punctual != 0 || arrived-a.brief < pathWindow) {
+		return a.stays(lead, arrived, event.Range{Lo: level - epsilon/2, Hi: level + epsilon}, epsilon)
+	}
+	return false
+}
+
 // stays reports whether the best leads have been prompt for long. A change of delay can hide a
 // step, but hardly by just its size.
 func (a *arrivals) stays(lead, arrived int64, prompt event.Range, epsilon int64) bool {
@@ -172,12 +180,10 @@ func (a *arrivals) stays(lead, arrived int64, prompt event.Range, epsilon int64)
 	return arrived-a.punctual > least
 }
 
-// noteSlowing is called before an unreported jump is taken in.
-func (a *arrivals) noteSlowing(epsilon int64) {
-	a.punctual, a.slowed = 0, clampOffset(a.lead-a.path.expected(a.path.best[0], a.path.opened, epsilon))
-	if a.slowed <= epsilon {
-		a.slowed = 0
-	}
+// noteSlowing is called at an unreported jump, with the best lead since the last. Leads are not compared
+// across a jump, at which the delay is taken not to change.
+func (a *arrivals) noteSlowing(best int64) {
+	a.punctual, a.slowed = 0, clampOffset(a.slowed+max(clampOffset(best)-max(a.path.best[0], a.path.best[1]), 0))
 }
 
 // caughtUp reports whether a lead is nearly the best so far, or shows that a fast clock was put right.
@@ -193,22 +199,19 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 		if a.last == 0 || lead > a.lead || a.lead > least && abs(lead) <= least {
 			a.lead = lead
 		}
-		a.punctual, a.supposed, a.slowed, a.shown, a.brief = 0, 0, 0, false, false
+		a.punctual, a.supposed, a.brief, a.slowed, a.shown = 0, 0, 0, 0, false
 	}
 	a.last = arrived
 }
 
 // forgetPath takes the delay to be the least so far, for a clock whose moves are not all known.
-func (a *arrivals) forgetPath() {
-	lead := clampOffset(a.lead)
-	a.path = path{level: lead, recent: lead, low: lead, top: lead, best: [3]int64{lead, lead, lead}, last: lead, opened: a.last - pathWindow}
-}
+func (a *arrivals) forgetPath() { a.path.restart(clampOffset(a.lead), a.last-pathWindow) }
 
 func (a *arrivals) visit(c *serial.Codec, time int64) {
 	timed := a.last != 0
-	if c.Bools(&timed, &a.shown, &a.brief); timed {
+	if c.Bools(&timed, &a.shown); timed {
 		serial.Near(c, &a.last, time)
-		serial.Ints(c, &a.lead, &a.punctual, &a.supposed, &a.slowed)
+		serial.Ints(c, &a.lead, &a.punctual, &a.supposed, &a.brief, &a.slowed)
 		a.path.visit(c, a.lead, a.last)
 	}
 }

@@ -1,8 +1,6 @@
 package track
 
 import (
-	"time"
-
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -53,7 +51,7 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 		// The jump is known, and a later measurement must not find it again.
 		p.Flags, w.anchor = p.Flags|Stepped, Clock{}
 	}
-	w.arrivals.supposed, w.arrivals.brief, w.jumped = 0, false, w.jumped || guessed
+	w.arrivals.supposed, w.arrivals.brief = 0, 0
 	// Labels that are too early only wait. Those that are too late would hide what follows.
 	if !guessed || by > 0 {
 		w.shift = clampOffset(w.shift + by)
@@ -81,17 +79,17 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		case ahead && (back || w.guessed) && arrived != 0 && p.Time <= ceiling,
 			!ahead && unmeasured && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
 			// It undoes a leap whose size was never known.
-			w.arrivals.noteSlowing(epsilon)
+			w.arrivals.noteSlowing(w.arrivals.path.top)
 			w.forgetSteps()
 			if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && ahead && !w.knows {
 				w.takeStep(p, left, true, epsilon)
-				w.arrivals.brief = true
+				w.arrivals.brief = arrived
 			}
 		case back && (ahead || !w.restart || arrived != 0 && w.arrivals.last != 0):
 			// Incarnations may overlap, so a new one counts as going back only if arrivals can acquit it.
 			overlaps := w.restart && (!w.astray(epsilon) || w.arrivals.supposed != 0)
 			if !w.astray(epsilon) && arrived != 0 {
-				w.arrivals.noteSlowing(epsilon)
+				w.arrivals.noteSlowing(w.arrivals.lead)
 				w.trough = event.Range{Lo: p.Time, Hi: w.high}
 			}
 			if w.takeStep(p, gap, true, epsilon); overlaps {
@@ -102,7 +100,10 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	}
 	if w.trough.Width() > epsilon && w.trough.Lo == w.high {
 		// A reading that the very next one makes up for may only have been reported late.
-		w.arrivals.brief, w.trough = p.Time > w.trough.Hi, event.Range{}
+		if p.Time > w.trough.Hi {
+			w.arrivals.brief = arrived
+		}
+		w.trough = event.Range{}
 	}
 	if w.dipped > epsilon {
 		// The dips have added up, or epsilon has become narrower.
@@ -141,45 +142,48 @@ func (w *writer) noteDip(depth, arrived int64) {
 	w.trough.Lo, w.frameDips = w.trough.Lo-deeper, clampOffset(w.frameDips+deeper)
 }
 
-// expectArrival takes in a frame's last reading before its events are weighed.
-func (w *writer) expectArrival(reading, arrived int64) {
-	if w.frameLead = -event.MaxTime / 2; arrived != 0 {
-		w.frameLead = clampOffset(reading - arrived)
-	}
-	w.dipped = clampOffset(w.dipped + w.arrivals.path.bearOut(w.frameLead))
-}
-
 // weighArrival takes in when a frame without bounds arrived, after its events.
 func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 	a, lead, first := &w.arrivals, w.frameLead, w.arrivals.last == 0
-	if w.jumped {
-		// The delay is taken not to have changed at the very same time.
-		a.path.step(clampOffset(lead - max(a.path.best[0], a.path.best[1])))
+	if w.frameLeaps {
+		a.path.restart(lead, arrived)
 	}
+	dipped := w.dipped
 	w.dipped = max(w.dipped-a.path.note(lead, arrived, epsilon), 0)
-	a.path.before, a.path.last, a.path.dip = a.path.last, lead, w.frameDips
+	a.path.dips[0] = clampOffset(a.path.dips[0] + w.frameDips)
+	if a.path.habit >= habitual {
+		w.dipped = max(w.dipped, min(w.frameDips, epsilon))
+	} else {
+		w.dipped = clampOffset(w.dipped + w.frameDips)
+	}
 	if w.dipped != 0 && !first && a.caughtUp(lead, w.dipped/2) {
 		w.dipped, a.path.dips = 0, [2]int64{}
+	}
+	if w.dipped < dipped+w.frameDips && w.dipped <= w.frameDips {
+		a.path.habit = min(a.path.habit+1, 4*habitual)
 	}
 	if w.trough.Hi != w.high && w.trough.Lo != w.high {
 		w.trough = event.Range{}
 	}
 	a.note(w.high-clock.Shift-max(w.stepped, 0), arrived, clock.Astray, epsilon)
 	if first {
-		// Nothing shows what the lead was before.
-		w.dipped = clampOffset(w.dipped + w.frameDips)
 		a.forgetPath()
 	} else if !clock.Astray {
 		a.path.level = min(a.path.level, a.lead)
 	}
-	w.frameDips, w.jumped = 0, false
+	w.frameDips, w.frameLeaps = 0, false
 }
 
 // inferLeap takes an event that would be dated after its arrival as a step, and reports whether it did.
 func (w *writer) inferLeap(p *Point, gap, arrived, epsilon int64) bool {
 	by := w.arrivals.leap(p.Time-w.unmeasuredShift(p.Time, epsilon), gap, arrived, epsilon)
 	if by != 0 {
+		w.arrivals.slowed = 0
+		if !w.astray(epsilon) {
+			w.arrivals.noteSlowing(w.arrivals.lead)
+		}
 		w.takeStep(p, by, true, epsilon)
+		w.frameLeaps = arrived != 0
 	}
 	return by != 0
 }
@@ -189,7 +193,7 @@ func (w *writer) forgetSteps() {
 	if w.knows {
 		w.where = moved(w.where, -w.stepped)
 	}
-	if w.guessed || abs(w.stepped) > int64(time.Second) {
+	if w.guessed || abs(w.stepped) > leastLeap(0) {
 		w.arrivals.forgetPath()
 	}
 	w.acquit()
@@ -250,7 +254,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 			w.measure(clock.Spread, p.Time, epsilon)
 		}
 		if clock.Shift = w.unmeasuredShift(p.Time, epsilon); m.Arrived != 0 {
-			clock.lead = w.arrivals.leadWith(w.frameLead, clock.n == 0, epsilon)
+			clock.lead = w.arrivals.leadWith(w.frameLead, epsilon)
 		}
 	}
 	w.shift = clock.Shift

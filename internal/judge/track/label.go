@@ -52,8 +52,8 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 	if f.Measured.N > 0 {
 		arrived = 0
 	}
-	if arrived != 0 || w.arrivals.path.dip != 0 {
-		w.expectArrival(records[len(records)-1].Time, arrived)
+	if arrived != 0 {
+		w.frameLead = clampOffset(records[len(records)-1].Time - arrived)
 	}
 	var clock *Clock
 	var epsilon int64

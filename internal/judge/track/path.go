@@ -25,20 +25,22 @@ type path struct {
 	gains bool
 	// dips sums how far readings went back, in the open window and in the one before.
 	dips [2]int64
-	// last is the newest frame's lead, and before the one before. dip is how far that frame's readings went back.
-	last, before, dip int64
+	// habit rises when dips prove to be late reports, and falls with each window that has none.
+	habit int64
 }
 
 const (
 	pathWindow   = int64(250 * time.Millisecond)
 	trialWindows = 8
+	// The dips of a sender whose reports are habitually late say nothing of its clock.
+	habitual = 3
 	// A clock is taken to drift by at most one part in driftParts.
 	driftParts = 1000
 )
 
 // step allows for a reported step, which moves the lead and not the delay.
 func (p *path) step(by int64) {
-	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top, &p.last, &p.before} {
+	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top} {
 		*lead = clampOffset(*lead + by)
 	}
 	// After a step back, a rise to where the lead was is the drift that the step undid.
@@ -46,14 +48,9 @@ func (p *path) step(by int64) {
 	p.gains = by < 0
 }
 
-// bearOut returns how much of the last frame's dips the next frame's lead bears out. A clock
-// that is set back loses that much lead at once and for good, and a late report loses none.
-func (p *path) bearOut(lead int64) (dip int64) {
-	if fall := p.before - max(p.last, lead); fall >= p.dip/2 {
-		dip = min(p.dip, fall)
-	}
-	p.dip, p.dips[0] = 0, clampOffset(p.dips[0]+dip)
-	return dip
+// restart begins again from a lead.
+func (p *path) restart(lead, opened int64) {
+	*p = path{level: lead, recent: lead, low: lead, top: lead, best: [3]int64{lead, lead, lead}, opened: opened, habit: p.habit}
 }
 
 // note takes in a frame's lead. It returns how much of the earlier dips the leads have not borne out.
@@ -64,6 +61,8 @@ func (p *path) note(lead, arrived, epsilon int64) (excused int64) {
 	}
 	if p.dips[1] > 0 {
 		excused = max(p.dips[1]-(p.best[2]-p.best[0]), 0)
+	} else if p.dips[0] == 0 {
+		p.habit = max(p.habit-1, 0)
 	}
 	p.settle(epsilon)
 	p.best, p.dips = [3]int64{lead, p.best[0], p.best[1]}, [2]int64{0, p.dips[0]}
@@ -114,9 +113,9 @@ func (p *path) expected(lead, arrived, epsilon int64) int64 {
 
 func (p *path) visit(c *serial.Codec, lead, last int64) {
 	c.Bools(&p.gains)
-	for _, v := range []*int64{&p.level, &p.recent, &p.top, &p.low, &p.best[0], &p.best[1], &p.best[2], &p.last, &p.before} {
+	for _, v := range []*int64{&p.level, &p.recent, &p.top, &p.low, &p.best[0], &p.best[1], &p.best[2]} {
 		serial.Near(c, v, lead)
 	}
 	serial.Near(c, &p.opened, last)
-	serial.Ints(c, &p.fall, &p.trial, &p.length, &p.dips[0], &p.dips[1], &p.dip)
+	serial.Ints(c, &p.fall, &p.trial, &p.length, &p.dips[0], &p.dips[1], &p.habit)
 }
