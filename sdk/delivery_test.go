@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -88,9 +89,18 @@ func TestStaysThroughAnElection(t *testing.T) {
 func TestReturnsToItsHomeNode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	p := c.connect("a")
+	// It dials its home first, but on a busy machine another may answer sooner.
+	dialled := make(chan string, 1)
+	p := c.connect("a", sdk.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		select {
+		case dialled <- addr:
+		default:
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}))
+	home := c.nodes[slices.Index(c.addrs, <-dialled)]
 	save(t, p, 1)
-	home := c.nodeOf(p)
+	eventually(t, "its home", func() bool { return c.nodeOf(p) == home })
 	home.kill()
 	save(t, p, 2)
 	home.down.Store(false)
