@@ -142,11 +142,25 @@ const slowAfter = 2 * time.Second
 // Slow names the rules whose work has been waiting for a while.
 func (d *Detector) Slow() (names []string) {
 	for _, r := range d.active {
-		if len(r.queue) > 0 && d.store.Now()-r.behindSince >= slowAfter && !slices.Contains(names, r.name) {
+		if d.isSlow(r) && !slices.Contains(names, r.name) {
 			names = append(names, r.name)
 		}
 	}
 	return names
+}
+
+func (d *Detector) isSlow(r *rule) bool {
+	return len(r.queue) > 0 && d.store.Now()-r.behindSince >= slowAfter
+}
+
+// Deciding reports whether there is work left that a reader should wait for. A slow rule's is
+// left out, or that rule would delay the verdicts of the others.
+func (d *Detector) Deciding() bool {
+	others := slices.DeleteFunc(slices.Clone(d.active), d.isSlow)
+	if len(others) == 0 {
+		return len(d.active) > 0
+	}
+	return slices.ContainsFunc(others, func(r *rule) bool { return len(r.queue) > 0 })
 }
 
 // goesOn reports whether a predicate that began its turn in one bucket may judge at a label.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -44,5 +45,11 @@ func (f *feeders) read(r *varint.Reader) {
 	}
 }
 
-// Judging reports whether the detector has yet to finish with the entries that were applied.
-func (m *Machine) Judging() bool { return m.awaitsShare.Load() || m.Backlog() }
+// Judging reports whether a read should wait for the detector to finish with the entries that were applied.
+func (m *Machine) Judging() bool {
+	judging := m.awaitsShare.Load()
+	if !judging && m.Backlog() {
+		m.inspect(func(d *detect.Detector) { judging = d.Deciding() })
+	}
+	return judging
+}
