@@ -14,7 +14,7 @@ import (
 
 // blockBytes is how much text one goroutine parses at a time. It gives each of
 // some hundreds of interleaved processes a frame of some dozens of events.
-const blockBytes = 16 << 20
+var blockBytes = 16 << 20
 
 // frame is a frame with the time of its first event.
 type frame struct {

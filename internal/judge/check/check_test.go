@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -17,6 +18,15 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/cases"
 )
+
+// Smaller blocks let a short trace span several.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if flag.Lookup("test.bench").Value.String() == "" {
+		blockBytes = 2 * jsonl.MaxLineBytes
+	}
+	m.Run()
+}
 
 // byProcess groups the lines, which all start with the process's name.
 func byProcess(lines []string) []string {
@@ -87,7 +97,7 @@ func hopping(towers, events int, note string) (*rules.Set, []string) {
 // TestLongTraces spans several blocks, and reads history back from the file.
 func TestLongTraces(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
-	set, lines := hopping(9, 30_000, `,"note":"`+strings.Repeat("x", 1400)+`"`)
+	set, lines := hopping(9, 30_000, `,"note":"`+strings.Repeat("x", 200)+`"`)
 	violations := func(lines []string) (found []string) {
 		_, err := Run(t.Context(), set, strings.NewReader(strings.Join(lines, "")), func(v *verdict.Verdict) {
 			if v.Status == verdict.Violated {
@@ -117,7 +127,7 @@ func TestAPatternMeansEveryProcessOfTheFile(t *testing.T) {
 	var trace strings.Builder
 	for process, up := range []bool{false, true} {
 		for seq := 1; seq <= 5000; seq++ {
-			fmt.Fprintf(&trace, `{"process":"web-%d","seq":%d,"time":%d,"state":{"up":%t}}%4000s`+"\n", process, seq, seq*1e6, up, "")
+			fmt.Fprintf(&trace, `{"process":"web-%d","seq":%d,"time":%d,"state":{"up":%t}}%1000s`+"\n", process, seq, seq*1e6, up, "")
 		}
 	}
 	found, err := Run(t.Context(), set, strings.NewReader(trace.String()), func(*verdict.Verdict) {})
