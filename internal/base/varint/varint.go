@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/bits"
 )
 
 // ErrMalformed is what Reader.Err returns after a bad read.
@@ -82,6 +83,17 @@ func (r *Reader) Byte() byte {
 
 // Uint reads a varint.
 func (r *Reader) Uint() uint64 {
+	// Lengths vary at random, so a loop over the bytes would mostly end on a mispredicted branch.
+	if len(r.b) >= 8 {
+		word := binary.LittleEndian.Uint64(r.b)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			r.b = r.b[bits.TrailingZeros64(ends)/8+1:]
+			x := word & (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
+			x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+			x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+			return x&0x000000000fffffff | x&0x0fffffff00000000>>4
+		}
+	}
 	x, n := binary.Uvarint(r.b)
 	if n <= 0 {
 		r.Fail()

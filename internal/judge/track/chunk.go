@@ -89,6 +89,7 @@ func (c *Chunk) sibling() *Chunk {
 		s.Points, s.keys.of = make([]Point, 0, room), make([]Key, 0, room)
 		s.clocks, s.table.Links = make([]Clock, 0, len(c.clocks)), make([]event.PackedLink, 0, len(c.table.Links)*5/4)
 		s.table.Ends = make([]event.Ends, 0, room)
+		s.table.MakeRoomLike(&c.table)
 	}
 	return s
 }

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-
-	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // A reported offset is only a claim, so messages are checked against it. If two processes'
@@ -29,7 +27,7 @@ func (s *Store) CheckOffsets(t *Track, belied func(from At)) {
 	if t.checked < t.count {
 		from := t.checked
 		t.checked = t.count
-		t.checkMessages(from, "", belied)
+		t.checkMessages(from, nil, belied)
 	}
 	if len(s.awaited) == 0 {
 		return
@@ -40,7 +38,7 @@ func (s *Store) CheckOffsets(t *Track, belied func(from At)) {
 		if i := r.uncheckedOf(t.Name); i >= 0 {
 			from := r.unchecked[i].pos
 			r.unchecked = slices.Delete(r.unchecked, i, i+1)
-			r.checkMessages(from, t.Name, belied)
+			r.checkMessages(from, t, belied)
 		}
 	}
 }
@@ -58,46 +56,44 @@ func (t *Track) uncheckedOf(sender string) int {
 }
 
 // checkMessages checks those received from a position on, from one sender or from all.
-func (t *Track) checkMessages(from uint64, only string, belied func(At)) {
-	for pos := max(from, t.floor); pos < t.checked; pos++ {
+func (t *Track) checkMessages(from uint64, only *Track, belied func(At)) {
+	for pos := max(from, t.floor); pos < t.checked; {
 		e := t.At(pos)
-		own, reports := e.Clock().Reported()
-		if !reports {
-			continue
-		}
-		for l := range e.Chunk.table.LinksOf(e.Index) {
-			name := e.Chunk.table.Peers[l.Peer].Process
-			if l.Full == 0 && e.Seq()%checkEvery != 0 || only != "" && name != only || t.uncheckedOf(name) >= 0 {
-				continue
-			}
-			if !e.checkMessage(l, own, belied) {
-				t.await(unchecked{name, pos})
-				if only != "" {
-					return
-				}
+		for c := e.Chunk; e.Index < len(c.Points) && pos < t.checked; e.Index, pos = e.Index+1, pos+1 {
+			if !e.checkMessages(only, belied) && only != nil {
+				return
 			}
 		}
 	}
 }
 
-// checkMessage reports false if the sending may yet be saved. own is e's offset.
-func (e At) checkMessage(l event.Link, own event.Range, belied func(At)) bool {
-	sender, table := e.Chunk.sender(l), &e.Chunk.table
-	if sender == nil {
-		return false
+// checkMessages checks one event's, and reports false if any must wait for its sender.
+func (e At) checkMessages(only *Track, belied func(At)) (done bool) {
+	c, done := e.Chunk, true
+	own, reports := e.Clock().Reported()
+	for n := c.table.Start(e.Index).Links; reports && n < c.table.Ends[e.Index].Links; n++ {
+		l := c.table.Link(n)
+		sender, peer := c.sender(l), &c.table.Peers[l.Peer]
+		if l.Full == 0 && e.Seq()%checkEvery != 0 || only != nil && sender != only {
+			continue
+		}
+		pos, saved := uint64(0), false
+		if sender != nil {
+			pos, saved = sender.Position(peer.Incarnation, l.Seq)
+		}
+		switch {
+		case !saved:
+			if c.track.uncheckedOf(peer.Process) < 0 && (sender == nil || sender.Awaits(c.table.Stamp(l))) {
+				c.track.await(unchecked{peer.Process, e.Pos()})
+				done = false
+			}
+		case l.Full > 0 && sender.hasReported && c.table.Fulls[l.Full-1].Time-e.Point().Time <= sender.leastHi-own.Lo:
+			// Most messages are sound by every offset of their senders, and the sending need not be read.
+		case sender.At(pos).OK():
+			e.checkAgainst(sender.At(pos), belied)
+		}
 	}
-	pos, saved := sender.Position(table.Peers[l.Peer].Incarnation, l.Seq)
-	if !saved {
-		return !sender.Awaits(table.Stamp(l))
-	}
-	// Most messages are sound by every offset of their senders, and the sending need not be read.
-	if l.Full > 0 && sender.hasReported && table.Fulls[l.Full-1].Time-e.Point().Time <= sender.leastHi-own.Lo {
-		return true
-	}
-	if sent := sender.At(pos); sent.OK() {
-		e.checkAgainst(sent, belied)
-	}
-	return true
+	return done
 }
 
 // checkAgainst belies both ends' offsets if, by them, a message or a chain from sent reached e before it left.

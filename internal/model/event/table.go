@@ -33,6 +33,11 @@ func (t *Table) DropEvents() {
 	t.Ends, t.Links, t.Values, t.Fulls, t.exact = t.Ends[:0], t.Links[:0], t.Values[:0], t.Fulls[:0], t.exact[:0]
 }
 
+// MakeRoomLike gives an empty table room for a few more full stamps than another has.
+func (t *Table) MakeRoomLike(other *Table) {
+	t.Fulls, t.exact = make([]Reading, 0, len(other.Fulls)*5/4), make([]Link, 0, len(other.exact)*5/4)
+}
+
 // Start returns where event i's share of the columns begins.
 func (t *Table) Start(i int) Ends {
 	if i == 0 {
