@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -23,7 +24,7 @@ const movePoll = 200 * time.Millisecond
 
 type clusterCommand struct {
 	List    clusterList    `cmd:"" help:"Show the nodes and the shards that each holds."`
-	Add     clusterAdd     `cmd:"" help:"Add a running node, and move a share of the replicas to it."`
+	Add     clusterAdd     `cmd:"" help:"Add running nodes, split shards for them, and move a share of the replicas to them."`
 	Drain   clusterDrain   `cmd:"" help:"Move every replica off a node, and remove it."`
 	Replace clusterReplace `cmd:"" help:"Move a node's replicas to a new node, and remove the old one, which may be dead."`
 }
@@ -39,10 +40,12 @@ func (c *clusterList) Run(ctx context.Context) error { return c.change(ctx, node
 
 type clusterAdd struct {
 	rosterFlags
-	Node string `arg:"" help:"The new node's address."`
+	Nodes []string `arg:"" help:"The new nodes' addresses."`
 }
 
-func (c *clusterAdd) Run(ctx context.Context) error { return c.change(ctx, node.Change{Add: c.Node}) }
+func (c *clusterAdd) Run(ctx context.Context) error {
+	return c.change(ctx, node.Change{Add: strings.Join(c.Nodes, ",")})
+}
 
 type clusterDrain struct {
 	rosterFlags

@@ -27,7 +27,7 @@ func (h *held) askReplicas(ctx context.Context, q host.Question) map[uint64]host
 		if p := v.peers[ids[i]]; p != nil && p.link.State().Lively {
 			lively, stop := p.link.WhileLively(ctx)
 			defer stop()
-			a, _ = askDigest.Call(lively, h.n.calls, p.address, addressed[host.Question]{h.shard, q}) // It then has no index.
+			a, _ = askDigest.Call(lively, h.n.calls, p.address, addressed[host.Question]{Shard: h.shard, Request: q}) // It then has no index.
 		}
 		return a
 	}) {

@@ -26,11 +26,11 @@ var (
 	spreadCall = shardCall[entry.Rules, int64]{"spread", spreadWait}
 )
 
-// refresh takes the newest roster and rules from a node of the control shard.
+// refresh takes the newest roster and rules from another node of the control shard.
 func (n *Node) refresh(ctx context.Context) {
 	for _, p := range n.replicasOf(controlShard) {
 		if p == nil {
-			return
+			continue
 		}
 		if fresh, err := n.fetchNews(ctx, p.address); err == nil {
 			n.learn(fresh)

@@ -26,6 +26,7 @@ type chunkQuery struct {
 	// gives 0, which asks for all that was acknowledged before the call. Its later
 	// ones repeat the answer, since they may reach a replica that lags.
 	Applied uint64
+	Shard   int
 }
 
 // chunkReply has the event's position, and the end of the process's history.
@@ -33,10 +34,13 @@ type chunkQuery struct {
 type chunkReply struct {
 	Chunk             history.Chunk
 	Pos, End, Applied uint64
+	// Shard is the one whose log Applied counts in.
+	Shard int
 }
 
 func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err error) {
-	if q.Applied == 0 {
+	if reply.Shard = h.shard; q.Applied == 0 || q.Shard != h.shard {
+		q.Applied = 0
 		if err := h.catchUp(ctx); err != nil {
 			return reply, err
 		}
@@ -54,7 +58,7 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 	if q.Seq != 0 || q.Incarnation != 0 {
 		var saved bool
 		if reply.Pos, saved = h.Machine.Position(event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)); !saved {
-			return chunkReply{Applied: reply.Applied}, nil
+			return chunkReply{Applied: reply.Applied, Shard: h.shard}, nil
 		}
 	}
 	if q.Retained {
@@ -78,13 +82,9 @@ func (h *held) forgot(q api.EventQuery) bool {
 // Events implements api.Backend. It needs only the shards of the process and of
 // those that it heard from, and no Sync.
 func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*event.Event) error) error {
-	v, err := n.routable(ctx)
-	if err != nil {
-		return err
-	}
-	stamps := stampFiller{n: n, view: v, senders: map[event.Stream]*readings{}, applied: map[int]uint64{}}
+	stamps := stampFiller{n: n, senders: map[event.Stream]*readings{}, applied: map[int]uint64{}}
 	for q, end := (chunkQuery{EventQuery: query}), uint64(math.MaxUint64); q.Pos < end; {
-		reply, err := chunkCall.insist(ctx, n, v.layout.Home(q.Process), q)
+		reply, err := chunkCall.insistHome(ctx, n, q.Process, q)
 		if err != nil || len(reply.Chunk.Frames) == 0 {
 			return err
 		}
@@ -98,7 +98,7 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 		if err != nil {
 			return err
 		}
-		q = chunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End, Applied: reply.Applied}
+		q = chunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End, Applied: reply.Applied, Shard: reply.Shard}
 	}
 	return nil
 }
@@ -106,7 +106,6 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 // stampFiller gives compact stamps the readings of the events that they name.
 type stampFiller struct {
 	n       *Node
-	view    *view
 	senders map[event.Stream]*readings
 	// applied holds each shard's chunkReply.Applied.
 	applied map[int]uint64
@@ -145,10 +144,12 @@ func (f *stampFiller) fill(ctx context.Context, ev *event.Event) error {
 // read fetches the readings around the event that a stamp names.
 func (f *stampFiller) read(ctx context.Context, s *event.Stamp) (*readings, error) {
 	q := chunkQuery{EventQuery: api.EventQuery{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq}}
-	home := f.view.layout.Home(s.Process)
-	q.Applied = f.applied[home]
-	reply, err := chunkCall.insist(ctx, f.n, home, q)
-	f.applied[home] = max(q.Applied, reply.Applied)
+	home := f.n.view.Load().layout.Home(s.Process)
+	q.Applied, q.Shard = f.applied[home], home
+	reply, err := chunkCall.insistHome(ctx, f.n, s.Process, q)
+	if reply.Shard == home {
+		f.applied[home] = max(q.Applied, reply.Applied)
+	}
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
 		return &readings{}, nil
 	}

@@ -20,11 +20,7 @@ func (h *held) place(_ context.Context, q placeQuery) (detect.Place, error) {
 
 // Place implements explain.Source.
 func (n *Node) Place(ctx context.Context, process string, label int64) (detect.Place, error) {
-	v, err := n.routable(ctx)
-	if err != nil {
-		return detect.Place{}, err
-	}
-	return placeCall.insist(ctx, n, v.layout.Home(process), placeQuery{process, label})
+	return placeCall.insistHome(ctx, n, process, placeQuery{process, label})
 }
 
 var endingCall = shardCall[endingQuery, detect.Ending]{"ending", slowWait}
@@ -40,11 +36,7 @@ func (h *held) ending(_ context.Context, q endingQuery) (detect.Ending, error) {
 
 // Ending implements explain.Source.
 func (n *Node) Ending(ctx context.Context, stream event.Stream, seq uint64) (detect.Ending, error) {
-	v, err := n.routable(ctx)
-	if err != nil {
-		return detect.Ending{}, err
-	}
-	return endingCall.insist(ctx, n, v.layout.Home(stream.Process), endingQuery{stream, seq})
+	return endingCall.insistHome(ctx, n, stream.Process, endingQuery{stream, seq})
 }
 
 // PageURL implements alert.Cluster.

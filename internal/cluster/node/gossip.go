@@ -71,6 +71,25 @@ func (n *Node) fetchNews(ctx context.Context, address string) (news, error) {
 	return askNews.Call(ctx, n.calls, address, versions{v.rosterVersion(), v.rules.Version})
 }
 
+const tellRoster = transport.Method[*placement.Roster, none]("roster")
+
+// announce sends the roster to every member, when verdicts would wait for gossip.
+func (n *Node) announce() {
+	v := n.view.Load()
+	for _, p := range v.peers {
+		n.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(n.life, newsWait)
+			defer cancel()
+			_, _ = tellRoster.Call(ctx, n.calls, p.address, v.roster) // Gossip makes up for a failure.
+		})
+	}
+}
+
+func (n *Node) hearRoster(_ context.Context, roster *placement.Roster) (none, error) {
+	n.learn(news{Roster: roster})
+	return false, nil
+}
+
 // join returns once the node has a roster, or ctx ends.
 func (n *Node) join(ctx context.Context) error {
 	for n.view.Load().roster == nil {
@@ -161,6 +180,7 @@ func (n *Node) found() error {
 		return errRulesTooLarge
 	}
 	roster := placement.Found(rand.Uint64()|1, n.cfg.Peers, shards)
+	roster.Fixed = n.cfg.Shards != 0
 	n.arranging.Lock()
 	err := n.storeRoster(roster)
 	n.arranging.Unlock()

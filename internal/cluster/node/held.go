@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,30 +50,39 @@ type held struct {
 	stop    context.CancelFunc
 }
 
-// hold starts the node's replica of a shard.
+// hold starts the node's replica of a shard, or returns nil if it is too early.
 func (n *Node) hold(v *view, shard int) (h *held, err error) {
+	may, fresh, err := n.mayStart(v, shard)
+	if !may {
+		return nil, err
+	}
 	seats := v.roster.Shards[shard]
 	h = &held{
-		n: n, shard: shard, id: v.id, dir: path.Join(n.cfg.Dir, fmt.Sprintf("shard-%d", shard)),
+		n: n, shard: shard, id: v.id, dir: n.shardDir(shard),
 		log: n.cfg.Log.With("shard", shard), exporter: ferry.NewExporter(shard), joining: slices.Contains(seats.Coming, v.id),
 	}
 	h.late, h.lateCame = level.New(h.passOn), make(chan struct{}, 1)
 	var founders []uint64
-	if !seats.Moved {
+	if !seats.Moved && seats.Split == nil {
 		founders = slices.Sorted(slices.Values(seats.Holders))
 	}
+	started := make(chan struct{})
+	forked := func(seed replica.Seed) error {
+		<-started
+		return h.forked(seed)
+	}
 	h.Group, err = host.Start(host.Config{
-		Shard: shard, Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting, Ask: h.askReplicas,
+		Lineage: v.roster.Lineage(shard), Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting, Ask: h.askReplicas,
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.first, Logger: h.log, Name: n.nameOf,
-			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk),
+			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk), Fresh: fresh, Forked: forked,
 		},
 	})
-	if err != nil {
+	if close(started); err != nil {
 		return nil, err
 	}
 	h.importer = &ferry.Importer{
-		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies, Ask: n.askAboutSilence, Search: n.searchHome,
+		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies, Ask: n.askAboutSilence, Search: n.searchHome, Twin: h.twin,
 		Layout: func() (*placement.Layout, uint64) {
 			v := n.view.Load()
 			return v.layout, v.rules.Version
@@ -87,14 +94,16 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })
 	n.tasks.Go(func() { h.gatherWishes(ctx) })
-	if len(v.roster.Shards) > 1 {
-		n.tasks.Go(func() { h.whileLeading(ctx, h.importer.Run) })
+	n.tasks.Go(func() {
+		for len(n.view.Load().roster.Shards) == 1 && ctxtime.Sleep(ctx, tendEvery) {
+		}
 		n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
-	}
+		h.whileLeading(ctx, h.importer.Run)
+	})
 	if shard == controlShard {
 		n.tasks.Go(func() { h.whileLeading(ctx, n.finishMoves) })
 	}
-	if shard == controlShard && n.cfg.Rebalance > 0 && len(v.roster.Shards) > 1 {
+	if shard == controlShard && n.cfg.Rebalance > 0 {
 		n.tasks.Go(func() { h.whileLeading(ctx, n.balance) })
 	}
 	return h, nil
@@ -120,7 +129,7 @@ func (h *held) catchUp(ctx context.Context) error {
 // checkpoints, and because the log frees only whole segments.
 func (n *Node) limits() entry.Tick {
 	v := n.view.Load()
-	return entry.Tick{Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, v.roster.Held(v.id)))}
+	return entry.Tick{Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, v.roster.Stored(v.id)))}
 }
 
 // segmentBytes keeps the log's segments small beside a replica's budget.
@@ -163,6 +172,11 @@ func (h *held) tend(ctx context.Context) {
 				h.log.Warn("the rules are not yet saved", "version", next.Version, "error", err)
 			}
 		}
+		if split := h.dueSplit(); split != nil {
+			if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Split(*split) }); err != nil && ctx.Err() == nil {
+				h.log.Warn("the split is not yet saved", "child", split.Child, "error", err)
+			}
+		}
 	}
 }
 
@@ -170,7 +184,7 @@ func (h *held) tend(ctx context.Context) {
 func (h *held) report() {
 	inForce := h.Machine.Rules()
 	fresh := news{Rules: inForce.Rules, parsed: inForce.Set}
-	if stored, version := h.Machine.Get(rosterKey); version > 0 {
+	if stored, version := h.Machine.Get(rosterKey); version >= h.n.view.Load().rosterVersion() && version > 0 {
 		var err error
 		if fresh.Roster, err = placement.ParseRoster(stored); err != nil {
 			h.log.Error("cannot read the roster", "error", err)
@@ -193,7 +207,7 @@ func (h *held) nextRules() entry.Rules {
 	}
 }
 
-// commitControl commits rules or a roster, and reports whether they took effect
+// commitControl commits rules, a roster or a split, and reports whether they took effect
 // or lost to another change.
 func (h *held) commitControl(ctx context.Context, add func(*entry.Builder)) (won bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dutyWait)

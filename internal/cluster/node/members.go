@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -30,7 +32,7 @@ var (
 // the roster that begins it.
 const ClusterPath = "/v1/cluster"
 
-// Change adds a node, drains one, or replaces one by doing both.
+// Change adds nodes, with commas between, drains one, or replaces one by doing both.
 type Change struct {
 	Add   string `json:"add,omitempty"`
 	Drain string `json:"drain,omitempty"`
@@ -66,15 +68,26 @@ func readJSON(w http.ResponseWriter, r *http.Request, into any, example string) 
 func (n *Node) answerChange(w http.ResponseWriter, r *http.Request, change Change) error {
 	ctx, cancel := context.WithTimeout(r.Context(), api.QuorumTimeout)
 	defer cancel()
-	if change.Add != "" {
-		if _, err := n.fetchNews(ctx, change.Add); err != nil {
+	for address := range strings.FieldsFuncSeq(change.Add, func(c rune) bool { return c == ',' }) {
+		if _, err := n.fetchNews(ctx, address); err != nil {
 			return api.Errorf(api.CodeConflict, "start the new node first, with this cluster among its --peers: %v", err)
 		}
 	}
 	roster, err := membersCall.insist(ctx, n, controlShard, change)
 	if err == nil {
 		n.learn(news{Roster: roster})
-		api.WriteJSON(w, roster)
+		api.WriteJSON(w, roster.Brief())
+	}
+	return err
+}
+
+// learnRoster returns once the node has the roster that was newest at the call.
+func (n *Node) learnRoster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, api.QuorumTimeout)
+	defer cancel()
+	roster, err := membersCall.insist(ctx, n, controlShard, Change{})
+	if err == nil {
+		n.learn(news{Roster: roster})
 	}
 	return err
 }
@@ -84,6 +97,11 @@ func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Ros
 		next, err := current.Change(change.Add, change.Drain)
 		if err != nil {
 			return nil, api.Errorf(api.CodeConflict, "%v", err)
+		}
+		if set := h.Machine.Rules().Set; next.Nodes() > current.Nodes() && !next.Fixed {
+			next.Wanted = max(next.Wanted, placement.DefaultShards(next.Nodes(), workerpool.Cores(), set))
+		} else if next.Nodes() < current.Nodes() {
+			next.Wanted = 0
 		}
 		return next, nil
 	})
@@ -109,7 +127,7 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 	}
 }
 
-// finishMoves lets nodes delete the replicas that their shards no longer need.
+// finishMoves lets nodes delete the replicas that their shards no longer need, and sees to splits.
 func (n *Node) finishMoves(ctx context.Context) {
 	for ctxtime.Sleep(ctx, settleEvery) {
 		v := n.view.Load()
@@ -124,6 +142,8 @@ func (n *Node) finishMoves(ctx context.Context) {
 		}
 		if len(arrived) > 0 {
 			n.propose(ctx, v, v.roster.Settle(arrived))
+		} else {
+			n.grow(ctx, v)
 		}
 	}
 }
@@ -154,5 +174,7 @@ func (n *Node) propose(ctx context.Context, v *view, next *placement.Roster) {
 	})
 	if err != nil {
 		n.cfg.Log.Debug("the next roster is not yet saved", "error", err)
+	} else if next.Born() != v.roster.Born() || len(next.Shards) != len(v.roster.Shards) {
+		n.announce()
 	}
 }

@@ -57,7 +57,7 @@ type Config struct {
 	// FS defaults to the operating system's.
 	FS  vfs.FS
 	Dir string
-	// Rules seed a new cluster, and Shards is its shard count, or 0 to choose one.
+	// Rules seed a new cluster, and Shards is its shard count for good, or 0 to let that follow its size.
 	Rules  *rules.Set
 	Shards int
 	// Retain and Disk bound the node's history. Zero means no limit.
@@ -87,6 +87,7 @@ type Node struct {
 	// filters are those of other nodes' subscribers.
 	filters filters
 	rivals  *rivals
+	nursery nursery
 
 	view atomic.Pointer[view]
 	// arranging is held while the next view is made.
@@ -165,7 +166,7 @@ func (c *Config) Check() error {
 }
 
 func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
-	n := &Node{cfg: cfg, life: ctx, rivals: newRivals()}
+	n := &Node{cfg: cfg, life: ctx, rivals: newRivals(), nursery: nursery{fresh: map[int]bool{}, started: map[int]bool{}}}
 	n.view.Store(&view{seed: cfg.Rules})
 	n.cfg.Rules = nil
 	n.port = transport.NewPort(listener, transport.Config{

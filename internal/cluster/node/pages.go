@@ -41,11 +41,14 @@ type page struct {
 var errCursorAhead = api.Errorf(api.CodeConflict,
 	"that cursor is beyond the cluster's newest verdict; if the cluster was restored from a backup, start again without a cursor")
 
-// reached reports whether the replica has decided the verdict with an ordinal.
-func (h *held) reached(ordinal int64) bool { return ordinal <= resolve(h.Machine.Verdicts(), atNewest) }
+// reached reports whether the replica has decided the verdict with an ordinal. Its newest
+// must not be from before a split, or a reader would get it after the child's later ones.
+func (h *held) reached(ordinal int64) bool {
+	return ordinal <= resolve(h.Machine.Verdicts(), atNewest) && h.Machine.Descent().Shard == h.shard && (ordinal != atNewest || h.hasSplit())
+}
 
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
-	if !h.fresh() {
+	if !h.fresh() || h.Machine.Descent().Shard != h.shard {
 		return page{}, errNotServing
 	}
 	filter, known := h.n.filters.recall(q.Filter, time.Now())

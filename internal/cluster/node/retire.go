@@ -34,16 +34,14 @@ func (n *Node) locate(ctx context.Context, w http.ResponseWriter, r *http.Reques
 	if err := readJSON(w, r, &named, `{"process":"NAME"}`); err != nil {
 		return at, 0, err
 	}
-	v, err := n.routable(ctx)
+	at, err := locateCall.insistHome(ctx, n, named.Process, named.Process)
 	if err != nil {
 		return at, 0, err
 	}
-	home = v.layout.Home(named.Process)
-	at, err = locateCall.insist(ctx, n, home, named.Process)
-	if err == nil && at.NextSeq == 0 {
+	if at.NextSeq == 0 {
 		err = api.Errorf(api.CodeNotFound, "no process named %q has saved an event", named.Process)
 	}
-	return at, home, err
+	return at, n.view.Load().layout.Home(named.Process), err
 }
 
 func (h *held) locate(ctx context.Context, process string) (api.Position, error) {
@@ -81,7 +79,7 @@ func (h *held) retire(ctx context.Context, r entry.Retire) (none, error) {
 	err := h.catchUp(ctx)
 	if layout := h.n.view.Load().layout; err == nil && layout != nil && layout.Home(r.Process) != h.shard {
 		// Copies that are still to come would start a new wait.
-		_, err = h.sync(ctx, false)
+		err = h.decide(ctx)
 	}
 	if err != nil {
 		return false, err

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type shardCall[Request, Reply any] struct {
 type addressed[Request any] struct {
 	Shard   int
 	Request Request
+	// Process, if set, must have its home in the shard.
+	Process string
 }
 
 type answered[Reply any] struct {
@@ -56,7 +59,7 @@ func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Con
 		if !h.Serving() {
 			return out, errNotServing
 		}
-		if out.Reply, err = serve(h, ctx, q.Request); h.Epoch() != epoch {
+		if out.Reply, err = serve(h, ctx, q.Request); h.Epoch() != epoch || q.Process != "" && !h.homes(q.Process) {
 			return answered[Reply]{}, errNotServing
 		}
 		if refusal, ok := errors.AsType[*api.Error](err); ok {
@@ -67,9 +70,18 @@ func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Con
 }
 
 // ask tries each replica of the shard once, this node's first.
-func (c shardCall[Request, Reply]) ask(ctx context.Context, n *Node, shard int, request Request) (reply Reply, _ error) {
-	q, problem := addressed[Request]{shard, request}, errors.New("none is in touch")
-	for _, p := range n.replicasOf(shard) {
+func (c shardCall[Request, Reply]) ask(ctx context.Context, n *Node, shard int, request Request) (Reply, error) {
+	return c.try(ctx, n, addressed[Request]{Shard: shard, Request: request})
+}
+
+// askHome is ask for a process's home shard. The node must be routable.
+func (c shardCall[Request, Reply]) askHome(ctx context.Context, n *Node, process string, request Request) (Reply, error) {
+	return c.try(ctx, n, addressed[Request]{n.view.Load().layout.Home(process), request, process})
+}
+
+func (c shardCall[Request, Reply]) try(ctx context.Context, n *Node, q addressed[Request]) (reply Reply, _ error) {
+	problem := errors.New("none is in touch")
+	for _, p := range n.replicasOf(q.Shard) {
 		out, err := c.askAt(ctx, n, p, q)
 		switch {
 		case err == nil && out.Refusal != nil:
@@ -81,7 +93,7 @@ func (c shardCall[Request, Reply]) ask(ctx context.Context, n *Node, shard int, 
 		}
 		problem = err
 	}
-	return reply, unavailableError{api.Errorf(api.CodeNoQuorum, "no replica of shard %d answers: %v", shard, problem)}
+	return reply, unavailableError{api.Errorf(api.CodeNoQuorum, "no replica of shard %d answers: %v", q.Shard, problem)}
 }
 
 // unavailableError says that no replica gave a final answer.
@@ -92,8 +104,20 @@ func (e unavailableError) Unwrap() error { return e.cause }
 
 // insist asks until a replica answers, which rides out an election or a move.
 func (c shardCall[Request, Reply]) insist(ctx context.Context, n *Node, shard int, request Request) (Reply, error) {
+	return persist(ctx, func() (Reply, error) { return c.ask(ctx, n, shard, request) })
+}
+
+// insistHome is insist for a process's home shard, and also rides out a split.
+func (c shardCall[Request, Reply]) insistHome(ctx context.Context, n *Node, process string, request Request) (Reply, error) {
+	if _, err := n.routable(ctx); err != nil {
+		return *new(Reply), err
+	}
+	return persist(ctx, func() (Reply, error) { return c.askHome(ctx, n, process, request) })
+}
+
+func persist[Reply any](ctx context.Context, ask func() (Reply, error)) (Reply, error) {
 	for began := time.Now(); ; {
-		reply, err := c.ask(ctx, n, shard, request)
+		reply, err := ask()
 		if !errors.As(err, new(unavailableError)) || time.Since(began) > electionWait || !ctxtime.Sleep(ctx, retryEvery) {
 			return reply, err
 		}
@@ -155,6 +179,7 @@ type none bool
 // handleCalls says what answers each call.
 func (n *Node) handleCalls() {
 	askNews.Handle(n.calls, n.tellNews)
+	tellRoster.Handle(n.calls, n.hearRoster)
 	askHealth.Handle(n.calls, n.tellHealth)
 	askDigest.Handle(n.calls, n.tellDigest)
 	tellBehind.Handle(n.calls, n.hearBehind)
@@ -175,6 +200,7 @@ func (n *Node) handleCalls() {
 	spreadCall.handle(n, (*held).takeRules)
 	membersCall.handle(n, (*held).changeMembers)
 	settledCall.handle(n, (*held).settled)
+	birthCall.handle(n, (*held).birth)
 	countCall.handle(n, (*held).count)
 	fitCall.handle(n, (*held).fit)
 	copyCall.handle(n, (*held).export)
@@ -196,7 +222,7 @@ func (n *Node) fetchCopies(ctx context.Context, home int, q ferry.Request) (ferr
 
 func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error) {
 	layout := h.n.view.Load().layout
-	if !h.fresh() || layout == nil {
+	if !h.fresh() || layout == nil || layout.Shards != q.Shards {
 		return ferry.Reply{}, errNotServing
 	}
 	if q.Once && q.Round == 0 {
@@ -204,7 +230,11 @@ func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error)
 			return ferry.Reply{}, err
 		}
 	}
-	return h.exporter.Serve(ctx, h.Machine, layout, q)
+	reply, err := h.exporter.Serve(ctx, h.Machine, layout, q)
+	if !h.homes(slices.Collect(maps.Keys(q.Behind))...) || h.Machine.Descent().Shards > layout.Shards {
+		return ferry.Reply{}, errNotServing
+	}
+	return reply, err
 }
 
 var searchCall = shardCall[ferry.Search, ferry.Found]{"search", slowWait}

@@ -80,7 +80,7 @@ func (s sink) Status() ingest.Status {
 
 var (
 	saveCall     = shardCall[[]event.Frame, none]{"save", api.QuorumTimeout}
-	syncCall     = shardCall[none, none]{"sync", api.QuorumTimeout}
+	syncCall     = shardCall[none, int]{"sync", api.QuorumTimeout}
 	positionCall = shardCall[string, api.Position]{"position", quickWait}
 )
 
@@ -132,11 +132,10 @@ func (h *held) save(ctx context.Context, frames []event.Frame) (none, error) {
 
 // Position implements api.Backend.
 func (n *Node) Position(process string) (api.Position, bool) {
-	layout := n.view.Load().layout
-	if layout == nil {
+	if n.view.Load().layout == nil {
 		return api.Position{}, false
 	}
-	at, err := positionCall.ask(n.life, n, layout.Home(process), process)
+	at, err := positionCall.askHome(n.life, n, process, process)
 	return at, err == nil && at.NextSeq > 0
 }
 
@@ -147,25 +146,44 @@ func (h *held) position(_ context.Context, process string) (api.Position, error)
 	return api.Position{}, nil
 }
 
-// Sync implements api.Backend.
+// Sync implements api.Backend. It starts again if any shard has split meanwhile.
 func (n *Node) Sync(ctx context.Context) error {
-	v, err := n.routable(ctx)
-	if err != nil {
-		return err
+	for {
+		v, err := n.routable(ctx)
+		if err != nil {
+			return err
+		}
+		known := make([]int, v.layout.Shards)
+		err = cmp.Or(inParallel(len(known), func(shard int) (err error) {
+			known[shard], err = syncCall.insist(ctx, n, shard, false)
+			return err
+		})...)
+		if err != nil {
+			return err
+		}
+		settled := slices.Max(known) <= v.roster.Born()
+		if v.replica(controlShard) == nil || !settled {
+			n.refresh(ctx)
+		}
+		if settled {
+			return nil
+		}
+		if !ctxtime.Sleep(ctx, retryEvery) {
+			return api.Errorf(api.CodeNoQuorum, "a shard is being split")
+		}
 	}
-	err = cmp.Or(inParallel(v.layout.Shards, func(shard int) error {
-		_, err := syncCall.insist(ctx, n, shard, false)
-		return err
-	})...)
-	if err == nil && v.replica(controlShard) == nil {
-		n.refresh(ctx)
-	}
-	return err
 }
 
-func (h *held) sync(ctx context.Context, _ none) (none, error) {
+// sync returns how many shards the replica then knows of.
+func (h *held) sync(ctx context.Context, _ none) (shards int, _ error) {
+	err := h.decide(ctx)
+	return max(h.Machine.Descent().Shards, len(h.n.view.Load().roster.Shards)), err
+}
+
+// decide returns once the replica has decided all that was saved before the call, or has tried for long.
+func (h *held) decide(ctx context.Context) error {
 	if err := h.Barrier(ctx); err != nil {
-		return false, err
+		return err
 	}
 	if h.shard == controlShard || h.n.view.Load().layout == nil {
 		h.report()
@@ -177,7 +195,7 @@ func (h *held) sync(ctx context.Context, _ none) (none, error) {
 	deciding, cancel := context.WithTimeout(ctx, backlogWait)
 	defer cancel()
 	if err := decide(deciding); deciding.Err() == nil {
-		return false, err
+		return err
 	}
-	return false, ctx.Err()
+	return ctx.Err()
 }

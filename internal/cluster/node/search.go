@@ -66,7 +66,7 @@ func (n *Node) Newest(ctx context.Context, search api.Search) (found api.Found, 
 	if err != nil {
 		return found, err
 	}
-	after, err := parseCursor(search.After, v.tag(), len(v.held))
+	after, err := n.parseCursor(ctx, search.After)
 	if err != nil {
 		return found, err
 	}

@@ -17,5 +17,16 @@ func (h *held) answerSilence(ctx context.Context, overdue []entry.Silence) (ferr
 	if err := h.catchUp(ctx); err != nil {
 		return ferry.Standing{}, err
 	}
-	return ferry.Answer(ctx, h.Group, overdue)
+	processes := make([]string, len(overdue))
+	for i, s := range overdue {
+		processes[i] = s.Process
+	}
+	if !h.homes(processes...) {
+		return ferry.Standing{}, errNotServing
+	}
+	standing, err := ferry.Answer(ctx, h.Group, overdue)
+	if !h.homes(processes...) {
+		return ferry.Standing{}, errNotServing
+	}
+	return standing, err
 }

@@ -54,8 +54,11 @@ func (v *view) lag(heard bool) (why string) {
 		return "this node is not a member of the cluster; `skewmon cluster add` makes it one"
 	}
 	inTouch := false
-	for _, h := range v.held {
-		switch {
+	for shard, h := range v.held {
+		switch seats := v.roster.Shards[shard]; {
+		case seats.Young:
+		case h == nil && seats.Split != nil && slices.Contains(seats.Holders, v.id) && !slices.Contains(seats.Coming, v.id):
+			return fmt.Sprintf("shard %d: waiting to be split from shard %d", shard, seats.Split.Parent)
 		case h == nil || h.joining && !h.Serving():
 		case h.Ready():
 			inTouch = true

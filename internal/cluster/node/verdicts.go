@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
@@ -28,8 +29,8 @@ const (
 // firstPageWait is how long Read waits for a page that is on its way.
 const firstPageWait = 5 * time.Millisecond
 
-// subscription merges the shards' verdicts. A predicate belongs to one shard, so
-// any interleaving keeps each predicate's order.
+// subscription merges the shards' verdicts. A predicate belongs to one shard at a time, so
+// any interleaving keeps its order, if a shard is read only once its parent has been up to their split.
 type subscription struct {
 	n      *Node
 	tag    string
@@ -48,7 +49,9 @@ type feed struct {
 	shard int
 	after int64
 	// end is where a bounded reader stops.
-	end    int64
+	end int64
+	// open says that all which its predicates published in other shards has been read.
+	open   bool
 	host   *held
 	local  *verdictlog.Reader
 	remote *puller
@@ -61,15 +64,51 @@ func (n *Node) Subscribe(after string, filter api.Filter) (api.Subscription, err
 		return nil, api.Errorf(api.CodeNoQuorum, "%s", *n.obstacle.Load())
 	}
 	s := &subscription{n: n, tag: v.tag(), filter: filter, wake: make(chan struct{}, 1), checks: time.Tick(gossipEvery)}
-	ordinals, err := parseCursor(after, s.tag, len(v.held))
-	for shard, ordinal := range ordinals {
-		s.feeds = append(s.feeds, feed{shard: shard, after: ordinal, end: math.MaxInt64})
-		s.attach(&s.feeds[shard])
+	ordinals, err := n.parseCursor(n.life, after)
+	for _, ordinal := range ordinals {
+		s.add(ordinal)
 	}
 	return s, err
 }
 
-func parseCursor(cursor, tag string, shards int) (ordinals []int64, _ error) {
+func (s *subscription) add(after int64) {
+	s.feeds = append(s.feeds, feed{shard: len(s.feeds), after: after, end: math.MaxInt64})
+	s.attach(&s.feeds[len(s.feeds)-1])
+}
+
+// follow adds the shards that have been split off since the subscription began.
+func (s *subscription) follow(roster *placement.Roster) {
+	for _, seats := range roster.Shards[len(s.feeds):roster.Born()] {
+		s.add(heirOf(s.feeds[seats.Split.Parent].after, seats))
+	}
+}
+
+// heirOf returns a reader's place in a shard that is new to it, given its place in the parent.
+func heirOf(parent int64, child placement.Seats) int64 {
+	if parent < 0 {
+		return parent
+	}
+	return int64(child.After)
+}
+
+// opens reports whether a feed may be read.
+func (s *subscription) opens(f *feed, seats placement.Seats) bool {
+	if f.open || seats.Split == nil {
+		return true
+	}
+	parent := &s.feeds[seats.Split.Parent]
+	return parent.open && (parent.after == atNewest || parent.after >= int64(seats.After))
+}
+
+// parseCursor returns an ordinal for each shard that may be read, also if the cursor is older than some.
+func (n *Node) parseCursor(ctx context.Context, cursor string) (ordinals []int64, _ error) {
+	if strings.Count(strings.Replace(cursor, "_", ".", 1), ".") > n.view.Load().roster.Born() {
+		if err := n.learnRoster(ctx); err != nil {
+			return nil, err
+		}
+	}
+	v := n.view.Load()
+	tag, shards := v.tag(), v.roster.Born()
 	switch cursor {
 	case "":
 		return slices.Repeat([]int64{atOldest}, shards), nil
@@ -85,8 +124,12 @@ func parseCursor(cursor, tag string, shards int) (ordinals []int64, _ error) {
 	if parts[0] != tag && len(ordinals) > 0 && len(ordinals) == len(parts)-1 {
 		return nil, api.Errorf(api.CodeWrongCluster, "%q is a cursor of another cluster; if the cluster was replaced on purpose, start again without a cursor", cursor)
 	}
-	if parts[0] != tag || len(parts) != 1+shards || len(ordinals) != shards {
+	founders := len(v.roster.Shards) - len(v.roster.Splits())
+	if parts[0] != tag || len(parts) != 1+len(ordinals) || len(ordinals) < founders || len(ordinals) > shards {
 		return nil, api.Errorf(api.CodeBadInput, "%q is not a cursor of this cluster", cursor)
+	}
+	for _, seats := range v.roster.Shards[len(ordinals):shards] {
+		ordinals = append(ordinals, heirOf(ordinals[seats.Split.Parent], seats))
 	}
 	return ordinals, nil
 }
@@ -106,11 +149,10 @@ func (s *subscription) Cursor() string {
 
 // Verdict shows look the verdict that came with a cursor.
 func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error {
-	v, err := n.routable(ctx)
-	if err != nil {
+	if _, err := n.routable(ctx); err != nil {
 		return err
 	}
-	ordinals, err := parseCursor(cursor, v.tag(), len(v.held))
+	ordinals, err := n.parseCursor(ctx, cursor)
 	if err != nil {
 		return err
 	}
@@ -185,6 +227,7 @@ func (f *feed) detach() {
 // date, since another may have served the Sync. A remote one sees to that, and
 // gives its end, with its first page.
 func (s *subscription) Bound() {
+	s.follow(s.n.view.Load().roster)
 	s.bounded = true
 	inParallel(len(s.feeds), func(shard int) none {
 		f := &s.feeds[shard]
@@ -203,10 +246,13 @@ func (s *subscription) Bound() {
 
 // Read implements api.Subscription.
 func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) {
-	coming := false
+	coming, roster := false, s.n.view.Load().roster
+	if !s.bounded {
+		s.follow(roster)
+	}
 	for i := range s.feeds {
 		f := &s.feeds[i]
-		if f.after >= f.end {
+		if f.open = s.opens(f, roster.Shards[i]); !f.open || f.after >= f.end {
 			continue
 		}
 		var again bool

@@ -101,6 +101,9 @@ func (n *Node) learn(fresh news) {
 			obstacle = err.Error()
 		}
 	}
+	if next.layout != nil && next.layout.Shards != len(next.roster.Shards) {
+		next.layout = placement.NewLayout(next.layout.With(next.roster.Splits()), next.rules.Set)
+	}
 	if err := n.arrange(&next); err != nil {
 		obstacle = err.Error()
 	}
@@ -119,7 +122,7 @@ func (n *Node) adoptRules(v *view, r shard.Rules) error {
 	if v.seed != nil && !bytes.Equal(v.seed.Marshal(), r.Source) {
 		n.cfg.Log.Warn("the rules file differs from the cluster's rules, which are used instead; change them with `skewmon rules apply`")
 	}
-	v.rules, v.layout, v.seed = r, placement.NewLayout(plan, r.Set), nil
+	v.rules, v.layout, v.seed = r, placement.NewLayout(plan.With(v.roster.Splits()), r.Set), nil
 	return nil
 }
 
@@ -169,6 +172,9 @@ func (n *Node) arrange(v *view) error {
 			continue
 		case h != nil:
 			n.discard(h)
+		case !seated && seats.Split != nil && v.roster.Version != n.stored:
+			// A parent may have forked it here before the node heard that it had moved.
+			_ = os.RemoveAll(n.shardDir(shard))
 		}
 		if seated {
 			wanted = append(wanted, shard)
@@ -178,10 +184,11 @@ func (n *Node) arrange(v *view) error {
 	if err := n.storeRoster(v.roster); err != nil {
 		n.cfg.Log.Debug("the roster is not yet on disk", "error", err)
 	}
-	n.view.Store(new(*v))
+	running := *v
+	n.view.Store(&running)
 	v.held = slices.Clone(v.held)
 	err := cmp.Or(inParallel(len(wanted), func(i int) (err error) {
-		if v.held[wanted[i]], err = n.hold(v, wanted[i]); err != nil {
+		if v.held[wanted[i]], err = n.hold(&running, wanted[i]); err != nil {
 			return fmt.Errorf("shard %d cannot start: %w", wanted[i], err)
 		}
 		return nil

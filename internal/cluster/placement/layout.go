@@ -7,7 +7,7 @@ import (
 )
 
 // Layout is a plan applied to one version of the rules. A predicate's owner
-// depends only on the plan, so no rule change moves it.
+// depends only on the plan, so no rule change moves it. A split moves only the parent's.
 type Layout struct {
 	*Plan
 	set *rules.Set
@@ -84,12 +84,32 @@ func pairOwner(a, b int) int {
 	return max(a, b)
 }
 
+// borderOwner is pairOwner as of when the two shards parted, so that a later split of
+// either leaves its pairs with the halves of their owner.
+func (p *Plan) borderOwner(a, b int) int {
+	if a == b {
+		return a
+	}
+	x, y := a, b
+	for max(x, y) >= p.founders() && p.parent(max(x, y)) != min(x, y) {
+		if x > y {
+			x = p.parent(x)
+		} else {
+			y = p.parent(y)
+		}
+	}
+	if pairOwner(x, y) == x {
+		return a
+	}
+	return b
+}
+
 // edgeOwner gives a hub's edges to its neighbours' shards. Each of those then copies
 // one process, and the hub's own shard neither copies nor judges hundreds.
 func (p *Plan) edgeOwner(a, b string) int {
 	switch {
 	case p.Hubs[a] == p.Hubs[b]:
-		return pairOwner(p.Home(a), p.Home(b))
+		return p.borderOwner(p.Home(a), p.Home(b))
 	case p.Hubs[a]:
 		return p.Home(b)
 	default:
@@ -99,7 +119,7 @@ func (p *Plan) edgeOwner(a, b string) int {
 
 // MayPair reports whether a shard would own any pair of one of its own processes with one from elsewhere.
 func (p *Plan) MayPair(shard int, process string) bool {
-	return p.Hubs[process] || pairOwner(p.Home(process), shard) == shard
+	return p.Hubs[process] || p.borderOwner(p.Home(process), shard) == shard
 }
 
 // Open reports whether a process that no rule names can bring new predicates.
@@ -138,7 +158,7 @@ func (l *Layout) gathers(rule string, shard, home int) bool {
 	if owner, wide := l.wide[rule]; wide {
 		return owner == shard
 	}
-	return pairOwner(home, shard) == shard && slices.Contains(l.groupHomes[rule], shard)
+	return l.borderOwner(home, shard) == shard && slices.Contains(l.groupHomes[rule], shard)
 }
 
 // Copies reports whether a shard's predicates need a copy of the events of a

@@ -59,19 +59,25 @@ func (g *graph) bisect(vertices []int, first, parts int) {
 	if parts == 1 {
 		return
 	}
-	line, total := g.lineUp(vertices), 0
-	for _, v := range line {
-		total += g.weight(v)
-	}
-	left, cut := parts/2, 0
-	for share := total * left / parts; cut < len(line) && share > g.weight(line[cut])/2; cut++ {
-		share -= g.weight(line[cut])
-	}
+	left := parts / 2
+	line, cut := g.divide(vertices, float64(left)/float64(parts))
 	for _, v := range line[cut:] {
 		g.part[v] = first + left
 	}
 	g.bisect(line[:cut], first, left)
 	g.bisect(line[cut:], first+left, parts-left)
+}
+
+// divide orders the vertices, and says how many of the first have the given share of their weight.
+func (g *graph) divide(vertices []int, share float64) (line []int, cut int) {
+	line, total := g.lineUp(vertices), 0
+	for _, v := range line {
+		total += g.weight(v)
+	}
+	for left := int(float64(total) * share); cut < len(line) && left > g.weight(line[cut])/2; cut++ {
+		left -= g.weight(line[cut])
+	}
+	return line, cut
 }
 
 // lineUp orders each connected piece from one of its far ends to the other, so

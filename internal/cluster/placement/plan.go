@@ -15,10 +15,11 @@ import (
 // MaxShards is the most shards that a cluster may have.
 const MaxShards = 256
 
-const planVersion = 2
+// A plan with splits has splitVersion, so that no program which lacks them misreads it.
+const planVersion, splitVersion = 2, 3
 
 // Plan gives every process its home shard, which saves its events. It is made
-// once, with the cluster: a stream's history never changes shards.
+// with the cluster, and changes only by splits.
 type Plan struct {
 	Version int `json:"version"`
 	Shards  int `json:"shards"`
@@ -28,6 +29,8 @@ type Plan struct {
 	Wide  map[string]int `json:"wide,omitempty"`
 	// Hubs are the processes of the first rules with far more neighbours than most.
 	Hubs map[string]bool `json:"hubs,omitempty"`
+	// Splits made the last of the shards, one each.
+	Splits []*Split `json:"splits,omitempty"`
 }
 
 // NewPlan spreads the rules' processes evenly, and keeps together those that
@@ -67,16 +70,25 @@ func (p *Plan) lists(process string) bool {
 }
 
 // Home returns the shard that saves the process's events.
-func (p *Plan) Home(process string) int { return p.find(p.Homes, process) }
+func (p *Plan) Home(process string) int {
+	home := p.find(p.Homes, process)
+	for i, s := range p.Splits {
+		if child := p.founders() + i; s.Parent == home && s.moves(process, child) {
+			home = child
+		}
+	}
+	return home
+}
 
+// find returns where a name was placed when the cluster was founded.
 func (p *Plan) find(listed map[string]int, name string) int {
-	if p.Shards == 1 {
+	if p.founders() == 1 {
 		return 0
 	}
 	if shard, ok := listed[name]; ok {
 		return shard
 	}
-	return int(crc32.ChecksumIEEE([]byte(name)) % uint32(p.Shards))
+	return int(crc32.ChecksumIEEE([]byte(name)) % uint32(p.founders()))
 }
 
 // Marshal returns the plan's stored form.
@@ -91,7 +103,7 @@ func ParsePlan(b []byte) (*Plan, error) {
 	if err := json.Unmarshal(b, p); err != nil {
 		return nil, fmt.Errorf("placement: %w", err)
 	}
-	if p.Version != planVersion || p.Shards < 1 || p.Shards > MaxShards {
+	if p.Version < planVersion || p.Version > splitVersion || p.founders() < 1 || p.Shards > MaxShards {
 		return nil, fmt.Errorf("placement has version %d and %d shards, which this build cannot use", p.Version, p.Shards)
 	}
 	return p, nil

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 )
 
-const rosterFormat = 1
+// Format 1 had no splits.
+const rosterFormat = 2
 
 // Roster says which nodes make up a cluster, and which hold each shard. It is
 // never changed in place: each change returns the next version.
@@ -19,6 +21,9 @@ type Roster struct {
 	Shards  []Seats  `json:"shards"`
 	// LastID is the highest ID ever given, so that none is given twice.
 	LastID uint64 `json:"last_id"`
+	// Wanted is the count that shards are being split towards. Fixed says that they never are.
+	Wanted int  `json:"wanted,omitempty"`
+	Fixed  bool `json:"fixed,omitempty"`
 }
 
 // Member is one node.
@@ -39,6 +44,11 @@ type Seats struct {
 	Leaving []uint64 `json:"leaving,omitempty"`
 	// Moved says that the holders are no longer the shard's founders.
 	Moved bool `json:"moved,omitempty"`
+	// Split is where the shard came from, unless it was founded with the cluster. It is Young
+	// until it is known to run. After is then the parent's last verdict before the split.
+	Split *Split `json:"split,omitempty"`
+	Young bool   `json:"young,omitempty"`
+	After uint64 `json:"after,omitempty"`
 }
 
 // All lists the nodes that run a replica, holders first.
@@ -50,7 +60,8 @@ func (s Seats) Moving() bool { return len(s.Coming)+len(s.Leaving) > 0 }
 // give returns the seats as they start to move to the given holders.
 func (s Seats) give(holders []uint64) Seats {
 	coming := outside(holders, outside(s.Holders, s.Coming))
-	return Seats{holders, coming, outside(s.All(), holders), s.Moved || len(coming) > 0}
+	s.Holders, s.Coming, s.Leaving, s.Moved = holders, coming, outside(s.All(), holders), s.Moved || len(coming) > 0
+	return s
 }
 
 // Found returns the first roster of a cluster.
@@ -102,10 +113,12 @@ func (r *Roster) Held(id uint64) (count int) {
 	return count
 }
 
-// Moving counts the shards that are on their way to other nodes.
-func (r *Roster) Moving() (count int) {
+// Moving counts the shards that are on their way to other nodes, or have yet to be split off.
+func (r *Roster) Moving() int { return r.underWay() + max(r.Wanted-len(r.Shards), 0) }
+
+func (r *Roster) underWay() (count int) {
 	for _, seats := range r.Shards {
-		if seats.Moving() {
+		if seats.Moving() || seats.Young {
 			count++
 		}
 	}
@@ -131,19 +144,21 @@ func (r *Roster) spread() [][]uint64 {
 
 func (r *Roster) next() *Roster {
 	next := *r
-	next.Version++
+	next.Version, next.Format = r.Version+1, rosterFormat
 	next.Members, next.Shards = slices.Clone(r.Members), slices.Clone(r.Shards)
 	return &next
 }
 
-// Change adds one address and drains another, either of which may be empty, and
-// evens out the shards. Asking for what is already under way changes nothing.
+// Change adds a list of addresses, with commas between, and drains one. Either may be empty.
+// It evens out the shards. Asking for what is already under way changes nothing.
 func (r *Roster) Change(add, drain string) (*Roster, error) {
 	next := r.next()
-	if i := next.index(add); i >= 0 {
-		next.Members[i].Draining = false
-	} else if add != "" {
-		next.admit(add)
+	for address := range strings.SplitSeq(add, ",") {
+		if i := next.index(address); i >= 0 {
+			next.Members[i].Draining = false
+		} else if address != "" {
+			next.admit(address)
+		}
 	}
 	if i := next.index(drain); i >= 0 {
 		next.Members[i].Draining = true
@@ -156,11 +171,19 @@ func (r *Roster) Change(add, drain string) (*Roster, error) {
 	if left := len(next.staying()); left < min(Replicas, len(r.staying())) {
 		return nil, fmt.Errorf("that would leave %d nodes, and a shard needs %d; add or replace a node instead", left, Replicas)
 	}
-	for shard, holders := range next.spread() {
-		next.Shards[shard] = r.Shards[shard].give(holders)
-	}
-	next.dismiss()
+	next.even()
 	return next, nil
+}
+
+// even spreads the replicas. The halves of a split that is under way must stay together.
+func (r *Roster) even() {
+	youngest := r.Shards[len(r.Shards)-1]
+	for shard, holders := range r.spread() {
+		if seats := r.Shards[shard]; !youngest.Young || !seats.Young && shard != youngest.Split.Parent {
+			r.Shards[shard] = seats.give(holders)
+		}
+	}
+	r.dismiss()
 }
 
 // Settle records that the given shards' voters are now exactly their holders.
@@ -189,7 +212,7 @@ func ParseRoster(b []byte) (*Roster, error) {
 	if err := json.Unmarshal(b, r); err != nil {
 		return nil, fmt.Errorf("roster: %w", err)
 	}
-	if r.Format != rosterFormat || len(r.Shards) == 0 {
+	if r.Format < 1 || r.Format > rosterFormat || len(r.Shards) == 0 {
 		return nil, fmt.Errorf("the roster has format %d and %d shards, which this build cannot use", r.Format, len(r.Shards))
 	}
 	return r, nil

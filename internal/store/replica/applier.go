@@ -151,11 +151,12 @@ type application struct {
 	wantCheckpoint  bool
 	bytes           int64
 	captured        *manifest
+	fork            func(wal.Entry) error
 }
 
 func (c *Core) applyJob() *Job {
 	a := &c.applier
-	run := &application{applied: a.applied, commit: c.state.commit, mayCheckpoint: a.unsaved == nil, wantCheckpoint: c.checkpointDue()}
+	run := &application{applied: a.applied, commit: c.state.commit, mayCheckpoint: a.unsaved == nil, wantCheckpoint: c.checkpointDue(), fork: c.forker()}
 	return &Job{
 		run: func() error {
 			if err := run.apply(c.cfg.Machine, c.log, c.batchBytes()/2); err != nil {
@@ -191,6 +192,9 @@ func (r *application) apply(machine Machine, log *wal.Log, limit int) error {
 	for _, e := range entries {
 		if pb.EntryType(e.Kind) == pb.EntryNormal && len(e.Data) > 0 {
 			if err := machine.Apply(e.Index, e.Data); err != nil {
+				return err
+			}
+			if err := r.fork(e); err != nil {
 				return err
 			}
 		}

@@ -17,6 +17,7 @@ const (
 	manifestVersion = 1
 	manifestName    = "checkpoint"
 	machineDir      = "machine"
+	logDir          = "log"
 )
 
 // errUnsynced means that what the Machine wrote may never reach the disk, even if a later sync succeeds.

@@ -47,6 +47,11 @@ type Config struct {
 	// TrustDisk takes part at once, without hearing the other members. Saved
 	// entries can be lost if the disk is in fact old.
 	TrustDisk bool
+	// Fresh takes part at once, which is safe only the first time that the folder of a fresh Seed is opened.
+	Fresh bool
+	// Forked, if set, is called on the Machine's goroutine when an entry founds a group, and
+	// again if that is replayed. An error closes the Machine.
+	Forked func(Seed) error
 	// Notify, if set, is called when the leader, term, members or readiness
 	// change. It must not block or call the replica.
 	Notify func()

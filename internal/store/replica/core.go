@@ -91,7 +91,7 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 	c := &Core{cfg: cfg.withDefaults(), rand: rand.New(rand.NewPCG(seed, cfg.ID))}
 	var err error
 	opts := wal.Options{SegmentBytes: c.cfg.SegmentBytes, CacheBytes: int(c.cfg.MaxBacklogBytes / 4)}
-	if c.log, err = wal.Open(cfg.FS, path.Join(cfg.Dir, "log"), opts); err != nil {
+	if c.log, err = wal.Open(cfg.FS, path.Join(cfg.Dir, logDir), opts); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(c.loadState(), c.loadCheckpoint()); err != nil {
@@ -99,6 +99,9 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 	}
 	c.recovery.trust = cfg.TrustDisk
 	c.leave()
+	if cfg.Fresh && !c.repair.damaged {
+		c.join(c.end, nil)
+	}
 	return c, nil
 }
 

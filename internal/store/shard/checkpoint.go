@@ -47,7 +47,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	}
 	m.checkpointWanted.Store(false)
 	b := append(make([]byte, 0, m.saved.size+m.saved.size/16+1), stateVersion)
-	b = m.streams.Append(m.control.appendValues(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies))))
+	b = m.streams.Append(m.control.appendValues(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies)))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
 	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
 		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
@@ -121,6 +121,7 @@ func (m *Machine) restore(state []byte) (err error) {
 	if version > released.StateVersion {
 		m.forgottenCopies = r.Uint()
 		m.feeders.read(&r)
+		m.lineage.read(&r)
 	}
 	m.control.readValues(&r)
 	m.streams.Load(&r)

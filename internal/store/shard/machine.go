@@ -40,6 +40,8 @@ type Config struct {
 
 // Share is a shard's part of a cluster. The zero value is the whole.
 type Share struct {
+	// Shard is its number, and Shards how many the placement has.
+	Shard, Shards int
 	// Owns selects its predicates, and Copied the processes whose home is another shard.
 	Owns   func(rule string, processes []string) bool
 	Copied func(process string) bool
@@ -101,6 +103,7 @@ type state struct {
 	storedRules *spool.Blob
 	retention   retention
 	feeders     feeders
+	lineage     lineage
 	// events counts all that were saved, and forgottenCopies those of other shards' forgotten processes.
 	events, forgottenCopies uint64
 
@@ -108,6 +111,8 @@ type state struct {
 	outcome Outcome
 	offers  []track.Offer
 	saved   savedState
+	// fork is set by an entry that splits the shard, until the next.
+	fork *replica.Fork
 }
 
 // New returns a closed machine.
@@ -157,6 +162,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 	*out = Outcome{Index: index, ID: m.decoder.ID, Frames: out.Frames[:0], Results: out.Results[:0]}
 	m.retention.logged += uint64(len(data)) + entryOverhead
 	awaitsShare := false
+	m.part()
 	for item := m.decoder.Next(); item != nil && err == nil; item = m.decoder.Next() {
 		if f, ok := item.(*entry.Frame); ok {
 			out.Frames = append(out.Frames, *f)
@@ -188,6 +194,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			m.retire(item)
 		case *entry.Contest:
 			m.contest(item)
+		case *entry.Split:
+			m.split(item)
 		}
 	}
 	if err == nil {
@@ -218,6 +226,9 @@ func (m *Machine) addFrames() error {
 		o := track.Offer{Frame: &f.Frame, Foreign: f.Memo}
 		switch {
 		case m.streams.Resolve(f):
+			if m.strays(f) {
+				o.Done, o.Status = true, track.Stale
+			}
 		case m.streams.Issued(f.Handle):
 			// The stream expired while the entry was under way.
 			o.Done, o.Status = true, track.Stale
@@ -256,7 +267,8 @@ func (m *Machine) setRules(item *entry.Rules) error {
 	}
 	var members []string
 	if m.detector != nil {
-		members = m.detector.Members()
+		// Only a split changes the placement.
+		members, item.Placement = m.detector.Members(), m.Rules().Placement
 	}
 	next, err := m.compile(*item, members)
 	if err != nil {
@@ -267,10 +279,14 @@ func (m *Machine) setRules(item *entry.Rules) error {
 	} else {
 		next.From = m.detector.SetRules(next.Set, next.From)
 	}
+	m.storeRules(next)
+	return nil
+}
+
+func (m *Machine) storeRules(next Rules) {
 	m.storedRules.Reset()
 	m.storedRules.Add(next.Append(nil))
 	m.control.setRules(next)
-	return nil
 }
 
 // compile parses the rules, checks their size for the given processes, and makes

@@ -131,7 +131,7 @@ func (m *Machine) expire(k mark) (done bool, err error) {
 	switch progress {
 	case history.Done:
 		m.streams.Keep(m.detector.Keeps)
-		m.verdicts.Expire(k.verdict)
+		m.verdicts.Expire(max(k.verdict, m.lineage.inherited))
 		m.spools[historySpool].Drop(k.historyEnd)
 		m.spools[verdictSpool].Drop(k.verdictEnd)
 		r.expired, r.marks = k, r.marks[1:]
@@ -196,6 +196,7 @@ type gauges struct {
 	full, overdrawn, backlog   atomic.Bool
 	// laggards is kept up to date only while the budget is nearly used up.
 	laggards atomic.Pointer[map[string]bool]
+	descent  atomic.Pointer[Descent]
 }
 
 func (m *Machine) showGauges() {
@@ -207,6 +208,7 @@ func (m *Machine) showGauges() {
 	g.full.Store(m.filled(steps))
 	g.overdrawn.Store(m.filled(steps + 1))
 	g.backlog.Store(m.outcome.Backlog)
+	m.showDescent()
 }
 
 // Usage returns how much the shard holds.

@@ -50,6 +50,8 @@ type Request struct {
 	// its requests from 0.
 	For            int
 	Session, Round uint64
+	// Shards is how many the importer knows of. The two must agree on who lives where.
+	Shards int
 	// Once asks only for history, with no session to follow.
 	Once bool
 	// Behind lists the processes to read from history. The first round adds
@@ -207,7 +209,7 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 	if q.Round == 0 || q.Once {
 		t = &tap{importer: q.For, layout: layout, live: map[string]bool{}, wake: make(chan struct{}, 1)}
 		t.next = entry.ID{Origin: q.Session, Number: 2 * q.Round}
-		t.builder.Start(t.next)
+		t.builder.StartCopies(t.next)
 		if !q.Once {
 			e.taps[q.Session] = t
 		}
@@ -227,7 +229,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	e.mu.Lock()
 	if len(behind) > 0 && t.builder.Len() < sharedBelow {
 		past.Builder, past.frames, t.builder = t.builder, t.frames, entry.Builder{}
-	} else if past.Start(entry.ID{Origin: q.Session, Number: 2*q.Round + 1}); t.frames > 0 {
+	} else if past.StartCopies(entry.ID{Origin: q.Session, Number: 2*q.Round + 1}); t.frames > 0 {
 		reply.Entries = append(reply.Entries, t.builder.Bytes())
 	}
 	for process := range behind {
@@ -239,7 +241,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 		}
 	}
 	t.next.Number += 2
-	t.builder.Start(t.next)
+	t.builder.StartCopies(t.next)
 	t.frames = 0
 	select {
 	case <-t.wake:

@@ -37,7 +37,9 @@ type Importer struct {
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Ask    func(ctx context.Context, home int, overdue []entry.Silence) (Standing, error)
 	Search func(ctx context.Context, home int, q Search) (Found, error)
-	Log    *slog.Logger
+	// Twin returns the other half of a split of this shard that is under way, or -1.
+	Twin func() int
+	Log  *slog.Logger
 
 	progress progress
 	searched bookmarks
@@ -49,14 +51,25 @@ type places = map[string]Place
 // Run keeps a session open with each shard that has something for this one, until
 // ctx ends. One replica of the shard is enough to run it.
 func (im *Importer) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		im.runUntilSplit(ctx)
+	}
+}
+
+func (im *Importer) runUntilSplit(ctx context.Context) {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	sessions.Go(func() { im.inquire(ctx) })
 	sessions.Go(func() { im.keepSearching(ctx) })
 	var seen *placement.Layout
 	relays := map[int]chan places{}
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
 		layout, _ := im.Layout()
+		if seen != nil && layout.Shards != seen.Shards {
+			return
+		}
 		needs := im.wanted(layout)
 		if layout != seen {
 			needs, seen = im.needs(), layout
@@ -79,13 +92,13 @@ func (im *Importer) Run(ctx context.Context) {
 }
 
 // inherit adds the relays that were lately copied. A new leader would otherwise have
-// to find them again, one ring after another.
+// to find them again, one ring after another. Those that a split has just moved were no relays.
 func (im *Importer) inherit(layout *placement.Layout, byHome map[int]places) {
-	processes := im.Group.Machine.Processes()
+	processes, twin := im.Group.Machine.Processes(), im.Twin()
 	for i, present := range im.Group.Machine.Present(processes) {
 		process := processes[i]
 		home := layout.Home(process)
-		if _, listed := byHome[home][process]; present && !listed && home != im.Shard && !layout.Copies(im.Shard, process) {
+		if _, listed := byHome[home][process]; present && !listed && home != im.Shard && home != twin && !layout.Copies(im.Shard, process) {
 			of(byHome, home)[process] = Place{Relay: true}
 		}
 	}
@@ -173,6 +186,8 @@ func (im *Importer) awaitRoom(ctx context.Context) {
 
 // round makes one request, commits the reply, and readies the next request.
 func (im *Importer) round(ctx context.Context, home int, q *Request) error {
+	layout, _ := im.Layout()
+	q.Shards = layout.Shards
 	im.locate(q)
 	reply, err := im.Fetch(ctx, home, *q)
 	if err != nil {

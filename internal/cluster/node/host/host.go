@@ -5,6 +5,7 @@ package host
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,8 @@ import (
 
 // Config describes one replica.
 type Config struct {
-	Shard int
+	// Lineage is the shard, and then those that it was split from, whose entries its log begins with.
+	Lineage []int
 	// Replica lacks its Machine, Notify and Committed, which Start supplies.
 	Replica replica.Config
 	// Limits returns the retention limits that this node proposes when it leads.
@@ -207,12 +209,14 @@ func (g *Group) nudge() {
 func (g *Group) share(set *rules.Set, stored []byte) shard.Share {
 	plan, err := placement.ParsePlan(stored)
 	if err != nil || plan.Shards == 1 {
-		return shard.Share{}
+		return shard.Share{Shards: 1}
 	}
 	layout := placement.NewLayout(plan, set)
+	self := g.cfg.Lineage[slices.IndexFunc(g.cfg.Lineage, func(shard int) bool { return shard < plan.Shards })]
 	return shard.Share{
-		Owns:   func(rule string, processes []string) bool { return layout.Owner(rule, processes) == g.cfg.Shard },
-		Copied: func(process string) bool { return plan.Home(process) != g.cfg.Shard },
+		Shard: self, Shards: plan.Shards,
+		Owns:   func(rule string, processes []string) bool { return layout.Owner(rule, processes) == self },
+		Copied: func(process string) bool { return plan.Home(process) != self },
 	}
 }
 

@@ -24,6 +24,12 @@ func (b *Builder) Start(id ID) {
 	*b = Builder{b: varint.AppendUints(append(b.b[:0], Version), id.Origin, id.Number), templates: b.templates[:0]}
 }
 
+// StartCopies begins an entry of frames that another shard has saved.
+func (b *Builder) StartCopies(id ID) {
+	b.Start(id)
+	b.b = append(b.b, tagCopies)
+}
+
 // Bytes returns the entry so far in new memory, since the log keeps it.
 func (b *Builder) Bytes() []byte { return slices.Clone(b.b) }
 
@@ -128,6 +134,12 @@ func (b *Builder) Silence(s Silence) {
 // Retire adds an operator's word that a process is gone.
 func (b *Builder) Retire(r Retire) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagRetire), r.Process), r.Incarnation)
+}
+
+// Split adds a split, which must be the entry's only item.
+func (b *Builder) Split(s Split) {
+	b.b = varint.AppendUints(varint.AppendUints(append(b.b, tagSplit), uint64(s.Child), uint64(len(s.Voters))), s.Voters...)
+	b.b = varint.AppendBytes(b.b, deflate(s.Placement))
 }
 
 // Contest adds a contest for a name.

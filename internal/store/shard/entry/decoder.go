@@ -14,6 +14,8 @@ import (
 // Decoder reads an entry's items. The zero value is ready for Open.
 type Decoder struct {
 	ID ID
+	// Copies says that the frames which Next has given were saved in another shard first.
+	Copies bool
 
 	size      int
 	r         varint.Reader
@@ -24,7 +26,7 @@ type Decoder struct {
 
 // Open starts on an entry. The items share its memory.
 func (d *Decoder) Open(data []byte) error {
-	d.size, d.r, d.templates = len(data), varint.NewReader(data), d.templates[:0]
+	d.size, d.r, d.templates, d.Copies = len(data), varint.NewReader(data), d.templates[:0], false
 	if version := d.r.Byte(); version < oldestVersion || version > Version {
 		return fmt.Errorf("the entry has format %d, and this program reads formats %d to %d", version, oldestVersion, Version)
 	}
@@ -35,7 +37,7 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Stall, Flush, Steps, *Rules, *Put, *Silence, *Retire or *Contest
+// Next returns a *Frame, *Tick, Stall, Flush, Steps, *Rules, *Put, *Silence, *Retire, *Contest or *Split
 // that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	for r := &d.r; item == nil && r.Len() > 0; {
@@ -65,6 +67,10 @@ func (d *Decoder) Next() (item any) {
 			item = &Retire{r.Text(), r.Uint()}
 		case tagContest:
 			item = &Contest{r.Text(), time.Duration(r.Uint())}
+		case tagCopies:
+			d.Copies = true
+		case tagSplit:
+			item = readSplit(r)
 		default:
 			d.frame.read(r, lead, d.findTemplate)
 			d.frame.Offset, d.frame.Size = offset, d.size-r.Len()-offset

@@ -25,11 +25,27 @@ func deflate(b []byte) []byte {
 	return out.Bytes()
 }
 
-func readDeflatedRules(r *varint.Reader) *Rules {
+func readDeflated(r *varint.Reader) []byte {
 	b, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(r.Bytes())), maxRulesBytes))
-	inflated := varint.NewReader(b)
+	if err != nil {
+		r.Fail()
+	}
+	return b
+}
+
+func readSplit(r *varint.Reader) *Split {
+	s := &Split{Child: int(r.Uint())}
+	for range r.Count() {
+		s.Voters = append(s.Voters, r.Uint())
+	}
+	s.Placement = readDeflated(r)
+	return s
+}
+
+func readDeflatedRules(r *varint.Reader) *Rules {
+	inflated := varint.NewReader(readDeflated(r))
 	rules := ReadWholeRules(&inflated)
-	if err != nil || inflated.Err() != nil {
+	if inflated.Err() != nil {
 		r.Fail()
 	}
 	return &rules

@@ -45,6 +45,8 @@ const (
 	tagRetire
 	tagContest
 	tagFlush
+	tagCopies
+	tagSplit
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -135,6 +137,14 @@ type Silence struct {
 type Retire struct {
 	Process     string
 	Incarnation uint64
+}
+
+// Split founds another shard with a copy of this one's state. It applies only once.
+type Split struct {
+	Child  int
+	Voters []uint64
+	// Placement takes the place of the rules' own.
+	Placement []byte
 }
 
 // Contest says that two live processes hold a name, for the given time from now.

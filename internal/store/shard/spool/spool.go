@@ -131,6 +131,9 @@ func (s *Spool) Roll() uint64 {
 	return start
 }
 
+// Newest names the only file that is still appended to. Only the writer may call it.
+func (s *Spool) Newest() string { return s.name(s.segments[len(s.segments)-1].start) }
+
 // Drop forgets the files before an address that Roll gave. The replica deletes
 // them once it has saved a checkpoint without them.
 func (s *Spool) Drop(before uint64) {

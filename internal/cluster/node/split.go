@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// A split begins in the roster, which gives the new shard its processes and its parent's nodes.
+// The parent's leader then commits it, and each replica forks when it applies that. Once
+// the new shard runs, the roster records where its verdicts begin, and moves it to other nodes.
+
+var birthCall = shardCall[none, uint64]{"birth", quickWait}
+
+// nursery keeps a node from both forking a shard's folder and starting on it.
+type nursery struct {
+	mu sync.Mutex
+	// fresh holds the shards that may take part at once, and started those that have run.
+	fresh, started map[int]bool
+}
+
+func (n *Node) shardDir(shard int) string {
+	return path.Join(n.cfg.Dir, fmt.Sprintf("shard-%d", shard))
+}
+
+// forked makes the folder of the replica's new child, unless it is replaying an old split.
+func (h *held) forked(seed replica.Seed) error {
+	n, v := h.n, h.n.view.Load()
+	seated := seed.Group >= len(v.roster.Shards) || slices.Contains(v.roster.Shards[seed.Group].All(), h.id)
+	if h.Machine.Descent().Shard != h.shard || !seated || !slices.Contains(seed.Voters, h.id) {
+		return nil
+	}
+	n.nursery.mu.Lock()
+	defer n.nursery.mu.Unlock()
+	if n.nursery.started[seed.Group] {
+		return nil
+	}
+	dir := n.shardDir(seed.Group)
+	if planted, err := replica.Planted(n.cfg.FS, dir); planted || err != nil {
+		return err
+	}
+	if err := seed.Write(dir); err != nil {
+		return fmt.Errorf("splitting off shard %d: %w", seed.Group, err)
+	}
+	n.nursery.fresh[seed.Group] = seed.Fresh
+	h.log.Info("the shard has split", "child", seed.Group)
+	n.tasks.Go(func() { n.catchUpWithRoster(n.life, seed.Group+1) })
+	return nil
+}
+
+// mayStart reports whether a shard's replica need not wait for its parent's to fork.
+func (n *Node) mayStart(v *view, shard int) (may, fresh bool, _ error) {
+	seats := v.roster.Shards[shard]
+	if seats.Split == nil {
+		return true, false, nil
+	}
+	parent := v.replica(seats.Split.Parent)
+	missed := slices.Contains(seats.Coming, v.id) || !slices.Contains(v.roster.Shards[seats.Split.Parent].All(), v.id) ||
+		parent != nil && parent.Machine.Descent().Parted > shard
+	n.nursery.mu.Lock()
+	defer n.nursery.mu.Unlock()
+	planted, err := replica.Planted(n.cfg.FS, n.shardDir(shard))
+	if err != nil || !planted && !missed {
+		return false, false, err
+	}
+	fresh = n.nursery.fresh[shard] && !n.nursery.started[shard]
+	n.nursery.started[shard] = true
+	return true, fresh, nil
+}
+
+// catchUpWithRoster starts what waited for a fork. If the node knows of fewer than the given
+// number of shards, it first asks the control shard.
+func (n *Node) catchUpWithRoster(ctx context.Context, shards int) {
+	if len(n.view.Load().roster.Shards) < shards {
+		n.refresh(ctx)
+	}
+	n.learn(news{})
+}
+
+// dueSplit returns the split that the replica should see into its shard's log, or nil.
+func (h *held) dueSplit() *entry.Split {
+	v := h.n.view.Load()
+	child := v.roster.Born()
+	if child == len(v.roster.Shards) || v.roster.Shards[child].Split.Parent != h.shard || v.layout == nil {
+		return nil
+	}
+	if known := h.Machine.Descent().Shards; !h.Leads() || known == 0 || known > child {
+		return nil
+	}
+	return &entry.Split{Child: child, Voters: v.roster.Shards[child].Holders, Placement: v.layout.Marshal()}
+}
+
+func (h *held) twin() int {
+	roster := h.n.view.Load().roster
+	switch child := len(roster.Shards) - 1; {
+	case roster.Shards[child].Split == nil || !roster.Shards[child].Young && !roster.Shards[child].Moving():
+		return -1
+	case child == h.shard:
+		return roster.Shards[child].Split.Parent
+	case roster.Shards[child].Split.Parent == h.shard:
+		return child
+	}
+	return -1
+}
+
+// birth returns the last verdict that the shard has from its parent.
+func (h *held) birth(context.Context, none) (uint64, error) {
+	if descent := h.Machine.Descent(); descent.Shard == h.shard {
+		return descent.Inherited, nil
+	}
+	return 0, errNotServing
+}
+
+// grow takes the next step towards the wanted number of shards.
+func (n *Node) grow(ctx context.Context, v *view) {
+	switch r := v.roster; {
+	case r.Born() < len(r.Shards):
+		if after, err := birthCall.ask(ctx, n, r.Born(), false); err == nil {
+			n.propose(ctx, v, r.Bear(after))
+		}
+	case r.Wanted > len(r.Shards) && r.MaySplit():
+		n.propose(ctx, v, r.Divide(v.layout.NextSplit(r.Wanted)))
+	}
+}
+
+// homes reports whether the replica is still the processes' home. Ask after reading about
+// them, since what it has of those that have moved away is only a copy.
+func (h *held) homes(processes ...string) bool {
+	layout := h.n.view.Load().layout
+	return layout != nil && layout.Shards >= h.Machine.Descent().Shards &&
+		!slices.ContainsFunc(processes, func(process string) bool { return layout.Home(process) != h.shard })
+}
+
+// hasSplit reports whether the replica has applied each split of its shard that the node knows to be done.
+func (h *held) hasSplit() bool {
+	roster := h.n.view.Load().roster
+	for _, seats := range roster.Shards[min(h.Machine.Descent().Shards, roster.Born()):roster.Born()] {
+		if seats.Split != nil && seats.Split.Parent == h.shard {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,180 @@
+package placement
+
+import (
+	"hash/fnv"
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Split moves some of a shard's processes to a new shard.
+type Split struct {
+	Parent int `json:"parent"`
+	// Share is the part that moves. A hash picks which names do, but for those in Except, which
+	// keeps neighbours together.
+	Share  float64         `json:"share"`
+	Except map[string]bool `json:"except,omitempty"`
+	// Hubs is set when a lone shard splits, since its plan had no need of them.
+	Hubs map[string]bool `json:"hubs,omitempty"`
+}
+
+func (s *Split) moves(process string, child int) bool {
+	return s.picks(process, child) != s.Except[process]
+}
+
+func (s *Split) picks(process string, child int) bool {
+	h := fnv.New64a()
+	_, _ = h.Write([]byte(process)) // It takes any write.
+	x := (h.Sum64() + uint64(child)) * 0x9e3779b97f4a7c15
+	x = (x ^ x>>32) * 0xd6e8feb86659fd93
+	return float64(x>>32) < s.Share*(1<<32)
+}
+
+func (p *Plan) founders() int { return p.Shards - len(p.Splits) }
+
+// parent takes a shard that the plan has yet to hear of for a child of shard 0.
+func (p *Plan) parent(child int) int {
+	if child >= p.Shards {
+		return 0
+	}
+	return p.Splits[child-p.founders()].Parent
+}
+
+// With returns the plan that has exactly the given splits.
+func (p *Plan) With(splits []*Split) *Plan {
+	next := *p
+	next.Shards, next.Splits = p.founders()+len(splits), splits
+	if len(splits) > 0 {
+		next.Version = splitVersion
+	}
+	if len(splits) > 0 && p.founders() == 1 {
+		next.Hubs = splits[0].Hubs
+	}
+	return &next
+}
+
+// NextSplit takes the largest shard a step towards a plan with the given number of equal ones.
+func (l *Layout) NextSplit(wanted int) *Split {
+	sizes := slices.Repeat([]float64{1 / float64(l.founders())}, l.founders())
+	for _, s := range l.Splits {
+		sizes = append(sizes, sizes[s.Parent]*s.Share)
+		sizes[s.Parent] *= 1 - s.Share
+	}
+	// Of equals it takes the last, which spares the control shard.
+	parent := 0
+	for shard, size := range sizes {
+		if size > sizes[parent]*0.999 {
+			parent = shard
+		}
+	}
+	parts := max(2, math.Round(sizes[parent]*float64(wanted)))
+	return l.Cut(parent, math.Floor(parts/2)/parts)
+}
+
+// Cut divides a shard's processes along a short border.
+func (l *Layout) Cut(parent int, share float64) *Split {
+	s, hubs := &Split{Parent: parent, Share: share, Except: map[string]bool{}}, l.Hubs
+	if l.Shards == 1 {
+		_, s.Hubs = partitionAroundHubs(l.set.Edges, 1)
+		hubs = s.Hubs
+	}
+	g := newGraph(slices.DeleteFunc(ties(l.set), func(e [2]string) bool {
+		return hubs[e[0]] || hubs[e[1]] || l.Home(e[0]) != parent || l.Home(e[1]) != parent
+	}))
+	line, cut := g.divide(g.vertices(), 1-share)
+	for i, v := range line {
+		if name := g.names[v]; s.picks(name, l.Shards) != (i >= cut) {
+			s.Except[name] = true
+		}
+	}
+	return s
+}
+
+// ties lists the edges, and a chain through each group's members that have none.
+func ties(set *rules.Set) [][2]string {
+	edges, placed := slices.Clone(set.Edges), map[string]bool{}
+	for _, edge := range edges {
+		placed[edge[0]], placed[edge[1]] = true, true
+	}
+	for _, rule := range set.Rules {
+		for i, process := range rule.Processes {
+			if i > 0 && !placed[process] {
+				edges = append(edges, [2]string{rule.Processes[i-1], process})
+			}
+			placed[process] = true
+		}
+	}
+	return edges
+}
+
+// Splits lists those that have made shards, oldest first.
+func (r *Roster) Splits() (splits []*Split) {
+	for _, seats := range r.Shards {
+		if seats.Split != nil {
+			splits = append(splits, seats.Split)
+		}
+	}
+	return splits
+}
+
+// Lineage lists a shard and then those that it came from.
+func (r *Roster) Lineage(shard int) []int {
+	if s := r.Shards[shard].Split; s != nil {
+		return append([]int{shard}, r.Lineage(s.Parent)...)
+	}
+	return []int{shard}
+}
+
+// Born counts the shards that are not young. Only the last can be.
+func (r *Roster) Born() int {
+	if r.Shards[len(r.Shards)-1].Young {
+		return len(r.Shards) - 1
+	}
+	return len(r.Shards)
+}
+
+// Stored counts the replicas that take room on a member's disk. One that is only passing
+// through after a split shares its files with its parent.
+func (r *Roster) Stored(id uint64) int {
+	last := r.Shards[len(r.Shards)-1]
+	passing := last.Young && slices.Contains(last.Holders, id) || last.Split != nil && slices.Contains(last.Leaving, id)
+	if passing && slices.Contains(r.Shards[last.Split.Parent].All(), id) {
+		return r.Held(id) - 1
+	}
+	return r.Held(id)
+}
+
+// Nodes counts the members that are not draining.
+func (r *Roster) Nodes() int { return len(r.staying()) }
+
+// MaySplit reports whether a split may begin. Shards split one at a time, while none moves.
+func (r *Roster) MaySplit() bool { return !r.Fixed && r.underWay() == 0 && len(r.Shards) < MaxShards }
+
+// Divide begins a split. The new shard starts on its parent's nodes.
+func (r *Roster) Divide(s *Split) *Roster {
+	next := r.next()
+	next.Shards = append(next.Shards, Seats{Holders: r.Shards[s.Parent].Holders, Split: s, Young: true})
+	return next
+}
+
+// Bear ends a split, given the parent's last verdict before it, and evens out the shards.
+func (r *Roster) Bear(after uint64) *Roster {
+	next := r.next()
+	child := &next.Shards[r.Born()]
+	child.Young, child.After = false, after
+	next.even()
+	return next
+}
+
+// Brief returns the roster without its lists of processes.
+func (r *Roster) Brief() *Roster {
+	brief := *r
+	brief.Shards = slices.Clone(r.Shards)
+	for shard, seats := range r.Shards {
+		if s := seats.Split; s != nil {
+			brief.Shards[shard].Split = &Split{Parent: s.Parent, Share: s.Share}
+		}
+	}
+	return &brief
+}

@@ -1,0 +1,54 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+)
+
+// linker is an FS that can give a file a second name. Truncating it under one name
+// leaves the other's contents alone.
+type linker interface {
+	Link(from, to string) error
+}
+
+// Share gives a second name to the first size bytes of a file that is complete. Where the
+// system allows, they take no more space. The new name is durable after SyncDir.
+func Share(fsys FS, from, to string, size int64) error {
+	if links, able := fsys.(linker); able && links.Link(from, to) == nil {
+		return nil
+	}
+	return Copy(fsys, from, to, size)
+}
+
+// Copy makes a synced file of another's first size bytes. Its name is durable after SyncDir.
+func Copy(fsys FS, from, to string, size int64) error {
+	source, err := fsys.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	f, err := fsys.Create(to)
+	if err != nil {
+		return err
+	}
+	copied, err := io.CopyBuffer(io.NewOffsetWriter(f, 0), io.NewSectionReader(source, 0, size), make([]byte, 1<<20))
+	if err == nil && copied < size {
+		err = ErrDamaged
+	}
+	if err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
+// Empty deletes the files in a folder, which it creates if need be.
+func Empty(fsys FS, dir string) error {
+	if err := fsys.MkdirAll(dir); err != nil {
+		return err
+	}
+	names, err := fsys.List(dir)
+	for _, name := range names {
+		err = errors.Join(err, fsys.Remove(dir+"/"+name))
+	}
+	return errors.Join(err, fsys.SyncDir(dir))
+}

@@ -1,0 +1,55 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+var errNameless = errors.New("the file lives on under another name")
+
+// Link implements linker.
+func (OS) Link(from, to string) error { return os.Link(from, to) }
+
+// Truncate first takes a copy of a file that has another name too.
+func (f osFile) Truncate(size int64) error {
+	open, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(f.Name())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	switch links, mine := open.Sys().(*syscall.Stat_t).Nlink, err == nil && os.SameFile(open, named); {
+	case mine && links > 1:
+		if err := f.unshare(min(size, open.Size())); err != nil {
+			return err
+		}
+	case !mine && links > 0:
+		return errNameless
+	}
+	return f.File.Truncate(size)
+}
+
+// unshare puts a copy of the first bytes in the file's place, under its name and its descriptor.
+func (f osFile) unshare(size int64) error {
+	temp := f.Name() + ".tmp"
+	if err := Copy(OS{}, f.Name(), temp, size); err != nil {
+		return errors.Join(err, RemoveIfExists(OS{}, temp))
+	}
+	own, err := os.OpenFile(temp, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer own.Close()
+	if err := os.Rename(temp, f.Name()); err != nil {
+		return err
+	}
+	err = f.control("dup3", func(fd int) error { return unix.Dup3(int(own.Fd()), fd, unix.O_CLOEXEC) })
+	return errors.Join(err, OS{}.SyncDir(filepath.Dir(f.Name())))
+}
