@@ -38,6 +38,8 @@ type Config struct {
 	Rules string
 	// Nodes is the size of a new cluster. It defaults to 3.
 	Nodes int
+	// Founders, if not 0, is how many of them found it. Start leaves the rest for the caller to start and add.
+	Founders int
 	// Port, if not 0, is the first of the consecutive ports that a new cluster
 	// prefers. A node whose port is taken gets a free one.
 	Port int
@@ -168,14 +170,16 @@ func (c *Cluster) addNode(address string) error {
 	return nil
 }
 
-// Start runs every node that is not running, and returns once all are ready.
+func (c *Cluster) founders() []*Node { return c.Nodes[:cmp.Or(c.config.Founders, len(c.Nodes))] }
+
+// Start runs every founder that is not running, and returns once all are ready.
 func (c *Cluster) Start(ctx context.Context) error {
-	for _, n := range c.Nodes {
+	for _, n := range c.founders() {
 		if err := n.Start(); err != nil {
 			return err
 		}
 	}
-	return c.WaitReady(ctx)
+	return waitReady(ctx, c.founders())
 }
 
 // WaitReady returns once every node is ready, or with the log of one that has ended.

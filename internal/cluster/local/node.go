@@ -75,8 +75,12 @@ func Settings() []string {
 // CommandLine is the command that runs the node.
 func (n *Node) CommandLine() []string {
 	config := &n.cluster.config
+	peers := n.cluster.Addresses()[:len(n.cluster.founders())]
+	if !slices.Contains(peers, n.Address) {
+		peers = append(peers, n.Address)
+	}
 	words := []string{config.Binary, cmp.Or(config.Command, "node"),
-		"--listen", n.Address, "--peers", strings.Join(n.cluster.Addresses(), ","), "--data", n.Dir}
+		"--listen", n.Address, "--peers", strings.Join(peers, ","), "--data", n.Dir}
 	if config.Rules != "" {
 		words = append(words, "--rules", config.Rules)
 	}

@@ -53,11 +53,11 @@ func (r *run) replaceRules(ctx context.Context) error {
 
 func (r *run) startNodes(ctx context.Context, rulesPath string) (err error) {
 	c := &r.config
-	r.cluster, err = local.New(local.Config{Binary: c.Binary, Command: NodeCommand, Dir: filepath.Join(c.Dir, "nodes"), Rules: rulesPath, Nodes: c.Nodes, Args: c.NodeArgs})
+	r.cluster, err = local.New(local.Config{Binary: c.Binary, Command: NodeCommand, Dir: filepath.Join(c.Dir, "nodes"), Rules: rulesPath, Nodes: c.Nodes, Founders: c.Founders, Args: c.NodeArgs})
 	if err != nil {
 		return err
 	}
-	r.addresses = r.cluster.Addresses()
+	r.addresses, r.members = r.cluster.Addresses(), c.Founders
 	for _, n := range r.cluster.Nodes {
 		address, err := r.network.reserve()
 		if err != nil {
@@ -91,7 +91,7 @@ func (r *run) closeCluster() {
 // awaitNodes reports whether every node becomes ready. One that has ended by
 // itself is a finding, and is started once more.
 func (r *run) awaitNodes(ctx context.Context) bool {
-	for i, n := range r.cluster.Nodes {
+	for i, n := range r.cluster.Nodes[:r.members] {
 		r.findings.checked(Alive, 1)
 		ready, restarted := false, false
 		inTime := waitFor(ctx, recoveryLimit, func() bool {
@@ -135,7 +135,9 @@ func (r *run) watchMemory(ctx context.Context) {
 		}
 		peak := &result.NodeMB[len(result.NodeMB)-1]
 		for _, n := range r.cluster.Nodes {
-			*peak = max(*peak, residentMB(n.Process().PID()))
+			if process := n.Process(); process != nil {
+				*peak = max(*peak, residentMB(process.PID()))
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
@@ -30,34 +31,34 @@ func (in *injection) killWhileMoving() (string, error) {
 
 func (in *injection) drainAndAdd(meanwhile func(other int) error) (string, error) {
 	node := in.victim()
-	left, err := in.changeMembers("drain", node, func() error { return meanwhile(node + 1) })
+	left, err := in.changeMembers("drain", in.addresses[node], node+3, func() error { return meanwhile(node + 1) })
 	if err != nil {
 		return "", err
 	}
 	if err := errors.Join(in.node(node).Wipe(), in.revive(node)); err != nil {
 		return "", err
 	}
-	joined, err := in.changeMembers("add", node, func() error { return meanwhile(node + 2) })
+	joined, err := in.changeMembers("add", in.addresses[node], node+3, func() error { return meanwhile(node + 2) })
 	if err == nil && left+joined == 0 {
 		err = errors.New("no shard moved")
 	}
 	return fmt.Sprintf("%d shards moved off node %d, and %d moved when it was added again", left, node, joined), err
 }
 
-// changeMembers adds or drains a node, and returns how many shards have moved for it.
-func (in *injection) changeMembers(verb string, node int, meanwhile func() error) (moved int, err error) {
-	address, c := in.addresses[node], in.client(node+3)
+// changeMembers adds or drains nodes by way of another, and returns how many shards have moved for that.
+func (in *injection) changeMembers(verb, address string, via int, meanwhile func() error) (moved int, err error) {
+	c := in.client(via)
 	defer c.Close()
 	request, _ := json.Marshal(map[string]string{verb: address}) // Strings always encode.
 	var roster placement.Roster
 	ask := func(method string, body []byte) bool {
 		roster = placement.Roster{}
 		err = c.Call(in.ctx, method, clusterPath, body, &roster)
-		listed := slices.ContainsFunc(roster.Members, func(m placement.Member) bool { return m.Address == address })
+		listed := slices.ContainsFunc(roster.Members, func(m placement.Member) bool { return slices.Contains(strings.Split(address, ","), m.Address) })
 		return err == nil && (method == http.MethodPost || listed == (verb == "add") && roster.Moving() == 0)
 	}
 	if !waitFor(in.ctx, confirmLimit, func() bool { return ask(http.MethodPost, request) }) {
-		return 0, fmt.Errorf("the cluster would not %s node %d: %w", verb, node, err)
+		return 0, fmt.Errorf("the cluster would not %s %s: %w", verb, address, err)
 	}
 	moved = roster.Moving()
 	if err := meanwhile(); err != nil {
@@ -65,7 +66,7 @@ func (in *injection) changeMembers(verb string, node int, meanwhile func() error
 	}
 	if !waitFor(in.ctx, recoveryLimit, func() bool { return ask(http.MethodGet, nil) }) {
 		if in.ctx.Err() == nil {
-			in.findings.broken(Alive, "%v after the request to %s node %d, %d shards are still moving (%v)", recoveryLimit, verb, node, roster.Moving(), err)
+			in.findings.broken(Alive, "%v after the request to %s %s, %d shards are still moving (%v)", recoveryLimit, verb, address, roster.Moving(), err)
 		}
 		return 0, errors.New("the moves did not finish")
 	}

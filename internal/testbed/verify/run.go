@@ -36,6 +36,8 @@ type run struct {
 	addresses   []string
 	nodeClients []*client.Client
 	diskPorts   []string
+	// members is how many of the nodes have been started.
+	members int
 
 	feed      feed
 	followers []*follower

@@ -90,6 +90,7 @@ var kinds = map[string]kind{
 	"overload":          {inject: (*injection).overload},
 	"move-shards":       {inject: (*injection).moveShards, spareNode: true},
 	"kill-while-moving": {inject: (*injection).killWhileMoving, spareNode: true},
+	growKind:            {inject: (*injection).grow, spareNode: true},
 	"pause":             {target: onTower, inject: (*injection).pause},
 	"cut-off":           {target: onTower, inject: (*injection).cutOff},
 	"sender-crash":      {target: onTower, inject: (*injection).senderCrash},
@@ -114,6 +115,8 @@ func (c *Config) usable(name string) error {
 		return fmt.Errorf("there is no fault %q; the faults are %s", name, strings.Join(Kinds(), ", "))
 	case k.target == onNodes && len(c.Cluster) > 0:
 		return fmt.Errorf("the fault %q needs nodes that this command started", name)
+	case name == growKind && !c.grows():
+		return fmt.Errorf("the fault %q needs fewer founders than nodes", name)
 	case k.threeNodes && c.Nodes != 3:
 		return fmt.Errorf("the fault %q needs a cluster of three nodes", name)
 	case k.spareNode && c.Nodes == 3:
@@ -121,6 +124,8 @@ func (c *Config) usable(name string) error {
 	}
 	return nil
 }
+
+func (c *Config) grows() bool { return c.Founders > 0 && c.Founders < c.Nodes }
 
 // deck deals kinds in a shuffled order, and shuffles again when it runs out, so
 // that even a short run has as many different ones as it can.
@@ -145,13 +150,19 @@ func (c *Config) plan() []Episode {
 		names = slices.DeleteFunc(Kinds(), func(name string) bool { return c.usable(name) != nil })
 	}
 	for _, name := range names {
+		if name == growKind {
+			continue
+		}
 		if main.all = append(main.all, name); kinds[name].target != onNodes {
 			extra.all = append(extra.all, name)
 		}
 	}
 	random := rand.New(rand.NewPCG(c.Seed, 6))
 	var episodes []Episode
-	for spent := time.Duration(0); spent < c.Duration; {
+	if c.grows() {
+		episodes = append(episodes, Episode{Rest: api.Duration(3 * time.Second), Faults: []Fault{{Kind: growKind}}})
+	}
+	for spent := time.Duration(0); spent < c.Duration && len(main.all) > 0; {
 		e := Episode{Rest: api.Duration(time.Duration(500+random.IntN(1500)) * ms), Faults: []Fault{c.draw(random, main.deal(random))}}
 		for len(extra.all) > 0 && random.IntN(2) == 0 {
 			name := extra.deal(random)

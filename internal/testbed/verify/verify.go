@@ -50,6 +50,8 @@ type Config struct {
 	Binary   string   `json:"-"`
 	Nodes    int      `json:"nodes"`
 	NodeArgs []string `json:"node_args,omitempty"`
+	// Founders is how many of the nodes the cluster starts with. The first episode adds the rest.
+	Founders int `json:"founders,omitempty"`
 	// Cluster, if set, lists the nodes of a running cluster to check in place of
 	// a new one. Its rules are replaced. Faults of its nodes must come from outside.
 	Cluster     []string      `json:"cluster,omitempty"`
@@ -111,13 +113,15 @@ const (
 // complete fills in defaults, and says what is wrong with the rest.
 func (c *Config) complete() error {
 	c.Nodes, c.PerConnection, c.Slack = cmp.Or(len(c.Cluster), c.Nodes, 3), cmp.Or(c.PerConnection, 1), cmp.Or(c.Slack, defaultSlack)
-	c.Progress = cmp.Or(c.Progress, io.Discard)
+	c.Progress, c.Founders = cmp.Or(c.Progress, io.Discard), cmp.Or(len(c.Cluster), c.Founders, c.Nodes)
 	switch {
 	case c.Towers < fewestTowers || c.Towers > mostTowers:
 		return fmt.Errorf("the number of towers must be from %d to %d", fewestTowers, mostTowers)
 	case !(c.Rate >= 10 && c.Rate <= 1e6):
 		return errors.New("the rate must be from 10 to 1,000,000 changes a second at each tower")
-	case c.Nodes < 3 || c.PerConnection < 1 || c.Slack < 0 || c.Duration < 0:
+	case c.Founders > c.Nodes:
+		return errors.New("a run cannot have more founders than nodes")
+	case c.Founders < 3 || c.PerConnection < 1 || c.Slack < 0 || c.Duration < 0:
 		return errors.New("a run needs at least three nodes, and no count or time may be negative")
 	}
 	names := slices.Clone(c.Kinds)

@@ -110,6 +110,18 @@ func (d *Disk) Rename(from, to string) error {
 	})
 }
 
+// Link gives a file a second name, if the filesystem can.
+func (d *Disk) Link(from, to string) error {
+	links, able := d.FS.(interface{ Link(from, to string) error })
+	if !able {
+		return errors.ErrUnsupported
+	}
+	return d.changeNames(func() error {
+		d.files[to] = d.files[from]
+		return links.Link(from, to)
+	})
+}
+
 type file struct {
 	vfs.File
 	disk     *Disk
