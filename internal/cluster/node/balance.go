@@ -15,9 +15,14 @@ const (
 	busyRate = 1000
 	// recountEvery is the longest pause after a count that failed.
 	recountEvery = time.Second
+	// A shard is strained if it is applying entries for this share of strainSample.
+	strainedFrom, strainSample = 0.5, time.Second
 )
 
-var countCall = shardCall[none, uint64]{"count", quickWait}
+var (
+	countCall  = shardCall[none, uint64]{"count", quickWait}
+	strainCall = shardCall[none, strain]{"strain", slowWait}
+)
 
 func (h *held) count(context.Context, none) (uint64, error) { return h.Machine.Usage().Events, nil }
 
@@ -35,20 +40,50 @@ func (t tally) ratesSince(earlier tally) (rates []float64) {
 }
 
 // balance measures each shard's rate of events, and parts busy shards that share
-// a node. It moves nothing while any member or shard is out of touch.
+// a node, or splits one. It moves nothing while any member or shard is out of touch.
 func (n *Node) balance(ctx context.Context) {
 	for before, ok := n.awaitTally(ctx); ok && ctxtime.Sleep(ctx, n.cfg.Rebalance); {
 		now, counted := n.awaitTally(ctx)
 		if !counted {
 			return
 		}
-		v, rates := n.view.Load(), now.ratesSince(before)
+		v := n.view.Load()
+		if len(before.events) != len(v.roster.Shards) {
+			before = now
+			continue
+		}
+		rates := now.ratesSince(before)
 		if next := v.roster.Balance(rates); next != v.roster && slices.Max(rates) >= busyRate {
 			n.cfg.Log.Info("moving replicas to even out the load", "events_per_second", rates)
 			n.propose(ctx, v, next)
+		} else if shard, found := v.roster.TooLarge(rates); found && n.strains(ctx, v, shard) {
+			n.cfg.Log.Info("splitting a busy shard", "shard", shard, "events_per_second", rates)
+			n.propose(ctx, v, v.roster.Divide(v.layout.Cut(shard, 0.5)))
 		}
 		before = now
 	}
+}
+
+// strains reports whether a shard is both large and busy enough to be split.
+func (n *Node) strains(ctx context.Context, v *view, shard int) bool {
+	s, err := strainCall.ask(ctx, n, shard, false)
+	return err == nil && s.Busy >= strainedFrom && v.layout.WorthSplitting(s.Processes)
+}
+
+// strain is the share of the time in which a replica applies entries, and how many processes live in it.
+type strain struct {
+	Busy      float64
+	Processes int
+}
+
+func (h *held) strain(ctx context.Context, _ none) (strain, error) {
+	began, before := time.Now(), h.Replica.Busy()
+	if err := ctxtime.Wait(ctx, strainSample); err != nil {
+		return strain{}, err
+	}
+	busy := float64(h.Replica.Busy()-before) / float64(time.Since(began))
+	own, err := h.running(ctx, false)
+	return strain{busy, len(own)}, err
 }
 
 // awaitTally counts as soon as all is well. It reports false if ctx ends first.

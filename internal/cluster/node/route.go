@@ -201,6 +201,7 @@ func (n *Node) handleCalls() {
 	membersCall.handle(n, (*held).changeMembers)
 	settledCall.handle(n, (*held).settled)
 	birthCall.handle(n, (*held).birth)
+	strainCall.handle(n, (*held).strain)
 	countCall.handle(n, (*held).count)
 	fitCall.handle(n, (*held).fit)
 	copyCall.handle(n, (*held).export)

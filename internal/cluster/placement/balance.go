@@ -16,15 +16,8 @@ const (
 // given each shard's load. It returns r itself if the nodes are even enough, if
 // no swap is worth its cost, or while shards are moving.
 func (r *Roster) Balance(load []float64) *Roster {
-	borne, total, nodes := map[uint64]float64{}, 0.0, r.staying()
-	for shard, seats := range r.Shards {
-		for _, id := range seats.Holders {
-			borne[id] += load[shard]
-			total += load[shard]
-		}
-	}
-	busiest := slices.MaxFunc(nodes, func(a, b uint64) int { return cmp.Compare(borne[a], borne[b]) })
-	if r.Moving() > 0 || borne[busiest] <= tooBusy*total/float64(len(nodes)) {
+	borne, busiest := r.overloaded(load)
+	if busiest == 0 {
 		return r
 	}
 	best, peak := r, worthwhile*borne[busiest]
@@ -43,6 +36,42 @@ func (r *Roster) Balance(load []float64) *Roster {
 		}
 	}
 	return best
+}
+
+// overloaded returns each node's load, and the one that is too busy, or 0. None is while shards are moving.
+func (r *Roster) overloaded(load []float64) (borne map[uint64]float64, busiest uint64) {
+	borne, total, nodes := map[uint64]float64{}, 0.0, r.staying()
+	for shard, seats := range r.Shards {
+		for _, id := range seats.Holders {
+			borne[id] += load[shard]
+			total += load[shard]
+		}
+	}
+	busiest = slices.MaxFunc(nodes, func(a, b uint64) int { return cmp.Compare(borne[a], borne[b]) })
+	if r.Moving() > 0 || borne[busiest] <= tooBusy*total/float64(len(nodes)) {
+		return borne, 0
+	}
+	return borne, busiest
+}
+
+// TooLarge returns the heaviest shard of a node that is too busy, for when no swap would help.
+// A split cannot be undone, so it also needs room for another shard.
+func (r *Roster) TooLarge(load []float64) (shard int, found bool) {
+	_, busiest := r.overloaded(load)
+	if busiest == 0 || !r.MaySplit() || len(r.Shards)*Replicas >= r.Nodes()*mostPerNode {
+		return 0, false
+	}
+	for each, seats := range r.Shards {
+		if slices.Contains(seats.Holders, busiest) && (!found || load[each] > load[shard]) {
+			shard, found = each, true
+		}
+	}
+	return shard, found
+}
+
+// WorthSplitting reports whether a shard with so many processes would make two that do more than copy each other.
+func (l *Layout) WorthSplitting(processes int) bool {
+	return processes >= 2*max(processesPerShard, newGraph(l.set.Edges).aroundHubs())
 }
 
 func (s Seats) exchange(leaving, coming uint64) Seats {

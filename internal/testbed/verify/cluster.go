@@ -27,7 +27,7 @@ func (r *run) openCluster(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	r.addresses = r.config.Cluster
+	r.addresses, r.members = r.config.Cluster, r.config.Founders
 	var err error
 	if len(r.addresses) > 0 {
 		err = r.replaceRules(ctx)
@@ -57,7 +57,7 @@ func (r *run) startNodes(ctx context.Context, rulesPath string) (err error) {
 	if err != nil {
 		return err
 	}
-	r.addresses, r.members = r.cluster.Addresses(), c.Founders
+	r.addresses = r.cluster.Addresses()
 	for _, n := range r.cluster.Nodes {
 		address, err := r.network.reserve()
 		if err != nil {

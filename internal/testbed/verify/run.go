@@ -128,7 +128,7 @@ func (r *run) runSchedule(ctx context.Context, began time.Time) {
 	// Every process has made an event by the time that anything is decided.
 	r.settle(ctx, towers.Now()+int64(roundEvery))
 	for _, e := range r.config.Schedule {
-		over := r.timed && time.Since(began) > r.config.Duration
+		over := r.timed && time.Since(began) > r.config.Duration && r.members == r.config.Nodes
 		if over || r.givenUp() || !ctxtime.Sleep(ctx, time.Duration(e.Rest)) {
 			return
 		}
