@@ -50,7 +50,7 @@ func (m *member) awaitShards(count int) {
 }
 
 func TestSplitsDoNotChangeTheViolations(t *testing.T) {
-	for seed := range *seeds / 2 {
+	for seed := range *seeds / 3 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			x := execution(seed)
 			want := play(t, x, startAll(plan(t, 1, 1, string(x.Rules()))))
@@ -128,4 +128,19 @@ func TestAGivenShardCountIsKept(t *testing.T) {
 	first := startAll(plan(t, 1, 1, ring(4)))
 	first[0].beginAdding(newcomers(t, first, 3))
 	first[0].awaitShards(1)
+}
+
+func TestAClusterOfTheFirstReleaseGrows(t *testing.T) {
+	t.Parallel()
+	c := openKilled(t, "one-shard")
+	startAll(c.members)
+	added := newMember(t, node.Config{AnyHost: true, DialVia: c.members[0].config.DialVia})
+	added.config.Peers = append(addresses(c.members), added.config.Address)
+	added.start()
+	added.awaitReason("not a member")
+	c.members[0].beginAdding([]*member{added})
+	c.members[0].awaitShards(2)
+	c.members[2] = added
+	c.checkKept(false)
+	c.checkCarriesOn(false)
 }

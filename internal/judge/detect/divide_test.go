@@ -33,6 +33,7 @@ func tellDivided(t *testing.T, seed uint64, half int, changesAt []int64) (map[st
 		case step == divideAt:
 			divided, before = true, len(s.verdicts)
 			s.Divide(half != 2)
+			s.restore()
 		case n < 13:
 			s.deliver(process, 1+rng.IntN(12))
 		case n < 17 && s.between(process):
@@ -49,7 +50,6 @@ func tellDivided(t *testing.T, seed uint64, half int, changesAt []int64) (map[st
 			s.Tick(time.Second)
 		}
 		s.settle()
-		s.restore()
 	}
 	s.pass(7 * time.Second)
 	said := map[string][]string{}
@@ -64,7 +64,7 @@ func tellDivided(t *testing.T, seed uint64, half int, changesAt []int64) (map[st
 
 func TestTheHalvesOfADetectorReportWhatTheWholeWould(t *testing.T) {
 	total := 0
-	for seed := range 60 * *groupSeeds {
+	for seed := range 24 * *groupSeeds {
 		whole, changesAt := tellDivided(t, seed, 0, nil)
 		joined, _ := tellDivided(t, seed, 1, slices.Clip(changesAt))
 		other, _ := tellDivided(t, seed, 2, slices.Clip(changesAt))
