@@ -39,6 +39,8 @@ type Clock struct {
 	source    Source
 	startedAt int64
 	view      atomic.Pointer[View]
+	// awaitedAt is when someone last had to wait for a better view.
+	nodes, awaitedAt atomic.Int64
 
 	mu      sync.Mutex
 	ref     uint64

@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 )
 
 // Distance says how likely the other end of a connection is to be paused with this one.
@@ -63,6 +65,7 @@ func (c *Clock) awaitView(limit int64, good func(*View) bool) *View {
 	if good(v) {
 		return v
 	}
+	c.awaitedAt.Store(socktime.Now())
 	for giveUp := time.After(time.Duration(limit)); !good(v); v = c.View() {
 		select {
 		case <-v.replaced:

@@ -15,7 +15,10 @@ import (
 const (
 	probeEvery   = 10 * time.Millisecond
 	probeTimeout = 2 * time.Second
-	redialAfter  = 25 * time.Millisecond
+	// In a large cluster, nodes probe less often, so that a reference answers about
+	// probesAnswered a second. That is never so seldom that it could be taken for dead.
+	probesAnswered, seldomestProbe = 2000, time.Duration(peerLife / 5)
+	redialAfter                    = 25 * time.Millisecond
 	// probeVersion is the one byte of a probe, and so the version of its answer.
 	probeVersion = 3
 	// readAhead exceeds any message, as socktime.Watch needs.
@@ -93,7 +96,7 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 	conn, arrived := socktime.Watch(conn)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	in := bufio.NewReaderSize(conn, readAhead)
-	for request := []byte{probeVersion}; ; time.Sleep(probeEvery) {
+	for request := []byte{probeVersion}; ; time.Sleep(c.probePause()) {
 		_ = conn.SetDeadline(time.Now().Add(probeTimeout))
 		left := socktime.Now()
 		var a answer
@@ -103,6 +106,17 @@ func (c *Clock) probe(ctx context.Context, conn net.Conn, p *peer) {
 		x := exchange{c.source.monotonic(left), a.Arrived, a.Answered, c.source.monotonic(arrived())}
 		c.heard(p, DistanceTo(conn, a.Boot), &a, x)
 	}
+}
+
+// SetNodes says how many nodes probe the references.
+func (c *Clock) SetNodes(nodes int) { c.nodes.Store(int64(nodes)) }
+
+// probePause stays short while clients are waiting for probes to confirm the node's clock.
+func (c *Clock) probePause() time.Duration {
+	if socktime.Now()-c.awaitedAt.Load() < int64(time.Second) {
+		return probeEvery
+	}
+	return min(max(time.Duration(c.nodes.Load())*time.Second/probesAnswered, probeEvery), seldomestProbe)
 }
 
 // ServeProbes answers another node's probes until conn fails, and closes it.

@@ -89,6 +89,7 @@ func (n *Node) learn(fresh news) {
 			"replicas_here", next.roster.Held(next.id), "moving", next.roster.Moving())
 		n.port.SetCluster(next.roster.Cluster)
 		n.linkPeers(&next)
+		n.clock.SetNodes(len(next.roster.Members))
 		// Any two processes share a reference while at most one of these changes.
 		n.clock.SetReferences(next.roster.Addresses(slices.Sorted(slices.Values(next.roster.Shards[0].Holders))))
 	}

@@ -23,6 +23,9 @@ const (
 	pulseTimeout = 2 * time.Second
 	// quietAfter is the lack of pulses that suggests a frozen or cut-off peer.
 	quietAfter = 4 * pulse
+	// Most links of a large cluster carry nothing. One that has had no message for busyFor
+	// gets a pulse only every idlePulse. Its sender relies on quick ones for half that time.
+	busyFor, idlePulse = time.Second, 800 * time.Millisecond
 	// The pause between dials doubles from the first value to the second.
 	firstRedial = 10 * time.Millisecond
 	lastRedial  = 160 * time.Millisecond
@@ -39,8 +42,10 @@ type Link struct {
 	queue   []byte
 	up      bool
 	dropped uint64
-	pulsed  time.Time
-	refusal string
+	// pulsed is when the peer was last heard. sent is when the newest message was queued,
+	// and busy when the first was since the link was idle.
+	pulsed, sent, busy time.Time
+	refusal            string
 }
 
 // NewLink prepares a link to a service of the peer at addr.
@@ -61,6 +66,11 @@ func (l *Link) Send(head []byte, parts ...[]byte) bool {
 		l.dropped++
 		return false
 	}
+	now := time.Now()
+	if now.Sub(l.sent) > busyFor/2 {
+		l.busy = now
+	}
+	l.sent = now
 	l.queue = append(binary.BigEndian.AppendUint32(l.queue, uint32(size)), head...)
 	for _, part := range parts {
 		l.queue = append(l.queue, part...)
@@ -87,15 +97,35 @@ type LinkState struct {
 func (l *Link) State() LinkState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return LinkState{l.up, l.up && time.Since(l.pulsed) < quietAfter, len(l.queue), l.dropped, l.refusal}
+	return LinkState{l.up, l.up && l.lively(time.Now()), len(l.queue), l.dropped, l.refusal}
+}
+
+func (l *Link) lively(now time.Time) bool {
+	quiet, allowed := now.Sub(l.pulsed), idlePulse+quietAfter
+	if l.pulsed.Sub(l.sent) < busyFor/2 && now.Sub(l.busy) > quietAfter {
+		allowed = quietAfter
+	}
+	return quiet < allowed
+}
+
+// rouse makes the pulses quick, with an empty message if need be.
+func (l *Link) rouse() {
+	l.mu.Lock()
+	due := l.up && time.Since(l.sent) > busyFor/4
+	l.mu.Unlock()
+	if due {
+		l.Send(nil)
+	}
 }
 
 // WhileLively returns a context that also ends if the peer falls quiet, so that a
 // call need not wait out its whole time on a frozen peer.
 func (l *Link) WhileLively(ctx context.Context) (context.Context, context.CancelFunc) {
+	l.rouse()
 	ctx, cancel := context.WithCancelCause(ctx)
 	watch := time.AfterFunc(pulse, func() {
 		for ; ctx.Err() == nil; time.Sleep(pulse / 2) {
+			l.rouse()
 			if !l.State().Lively {
 				cancel(errors.New("it has fallen quiet"))
 			}
@@ -201,14 +231,35 @@ func (l *Link) awaitSilence(conn net.Conn) error {
 // Receive reads the far end of a Link until it fails. Each message is in new
 // memory, which deliver may keep. The caller closes conn.
 func Receive(conn net.Conn, deliver func(message []byte)) error {
-	go func() {
-		for range time.Tick(pulse) {
-			if _, err := conn.Write([]byte{0}); err != nil {
-				return
-			}
+	heard := make(chan struct{}, 1)
+	go sendPulses(conn, heard)
+	return readMessages(bufio.NewReaderSize(conn, 256<<10), func(message []byte) {
+		select {
+		case heard <- struct{}{}:
+		default:
 		}
-	}()
-	return readMessages(bufio.NewReaderSize(conn, 256<<10), deliver)
+		if len(message) > 0 {
+			deliver(message)
+		}
+	})
+}
+
+// sendPulses returns once conn fails.
+func sendPulses(conn net.Conn, heard <-chan struct{}) {
+	for busyUntil := time.Now().Add(busyFor); ; {
+		if _, err := conn.Write([]byte{0}); err != nil {
+			return
+		}
+		time.Sleep(pulse)
+		if len(heard) == 0 && time.Now().Before(busyUntil) {
+			continue
+		}
+		select {
+		case <-heard:
+			busyUntil = time.Now().Add(busyFor)
+		case <-time.After(idlePulse - pulse):
+		}
+	}
 }
 
 func readMessages(r io.Reader, deliver func(message []byte)) error {
