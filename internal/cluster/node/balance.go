@@ -48,7 +48,7 @@ func (n *Node) balance(ctx context.Context) {
 			return
 		}
 		v := n.view.Load()
-		if len(before.events) != len(v.roster.Shards) {
+		if len(before.events) != len(v.roster.Shards) || v.roster.Moving() > 0 {
 			before = now
 			continue
 		}

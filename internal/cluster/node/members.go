@@ -98,8 +98,8 @@ func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Ros
 		if err != nil {
 			return nil, api.Errorf(api.CodeConflict, "%v", err)
 		}
-		if set := h.Machine.Rules().Set; next.Nodes() > current.Nodes() && !next.Fixed {
-			next.Wanted = max(next.Wanted, placement.DefaultShards(next.Nodes(), workerpool.Cores(), set))
+		if next.Nodes() > current.Nodes() {
+			next.Wanted = max(next.Wanted, next.Target(placement.DefaultShards(next.Nodes(), workerpool.Cores(), h.Machine.Rules().Set)))
 		} else if next.Nodes() < current.Nodes() {
 			next.Wanted = 0
 		}

@@ -118,13 +118,14 @@ func (h *held) birth(context.Context, none) (uint64, error) {
 
 // grow takes the next step towards the wanted number of shards.
 func (n *Node) grow(ctx context.Context, v *view) {
-	switch r := v.roster; {
-	case r.Born() < len(r.Shards):
+	r, next := v.roster, v.roster.Grow(v.layout)
+	if r.Born() < len(r.Shards) {
 		if after, err := birthCall.ask(ctx, n, r.Born(), false); err == nil {
-			n.propose(ctx, v, r.Bear(after))
+			next = r.Bear(after)
 		}
-	case r.Wanted > len(r.Shards) && r.MaySplit():
-		n.propose(ctx, v, r.Divide(v.layout.NextSplit(r.Wanted)))
+	}
+	if next != r {
+		n.propose(ctx, v, next)
 	}
 }
 

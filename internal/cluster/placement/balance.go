@@ -48,7 +48,7 @@ func (r *Roster) overloaded(load []float64) (borne map[uint64]float64, busiest u
 		}
 	}
 	busiest = slices.MaxFunc(nodes, func(a, b uint64) int { return cmp.Compare(borne[a], borne[b]) })
-	if r.Moving() > 0 || borne[busiest] <= tooBusy*total/float64(len(nodes)) {
+	if r.underWay() > 0 || borne[busiest] <= tooBusy*total/float64(len(nodes)) {
 		return borne, 0
 	}
 	return borne, busiest
@@ -58,7 +58,7 @@ func (r *Roster) overloaded(load []float64) (borne map[uint64]float64, busiest u
 // A split cannot be undone, so it also needs room for another shard.
 func (r *Roster) TooLarge(load []float64) (shard int, found bool) {
 	_, busiest := r.overloaded(load)
-	if busiest == 0 || !r.MaySplit() || len(r.Shards)*Replicas >= r.Nodes()*mostPerNode {
+	if busiest == 0 || r.Fixed || len(r.Shards) >= min(r.Nodes()*mostPerNode/Replicas, MaxShards) {
 		return 0, false
 	}
 	for each, seats := range r.Shards {

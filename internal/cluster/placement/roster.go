@@ -21,7 +21,7 @@ type Roster struct {
 	Shards  []Seats  `json:"shards"`
 	// LastID is the highest ID ever given, so that none is given twice.
 	LastID uint64 `json:"last_id"`
-	// Wanted is the count that shards are being split towards. Fixed says that they never are.
+	// Wanted is the count that shards are being split towards, or 0. Fixed says that they never are.
 	Wanted int  `json:"wanted,omitempty"`
 	Fixed  bool `json:"fixed,omitempty"`
 }
@@ -114,7 +114,13 @@ func (r *Roster) Held(id uint64) (count int) {
 }
 
 // Moving counts the shards that are on their way to other nodes, or have yet to be split off.
-func (r *Roster) Moving() int { return r.underWay() + max(r.Wanted-len(r.Shards), 0) }
+// It is not 0 while the cluster grows.
+func (r *Roster) Moving() int {
+	if r.Wanted == 0 {
+		return r.underWay()
+	}
+	return max(r.underWay()+r.Wanted-len(r.Shards), 1)
+}
 
 func (r *Roster) underWay() (count int) {
 	for _, seats := range r.Shards {

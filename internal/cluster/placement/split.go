@@ -54,15 +54,51 @@ func (p *Plan) With(splits []*Split) *Plan {
 	return &next
 }
 
-// NextSplit takes the largest shard a step towards a plan with the given number of equal ones.
-func (l *Layout) NextSplit(wanted int) *Split {
-	sizes := slices.Repeat([]float64{1 / float64(l.founders())}, l.founders())
-	for _, s := range l.Splits {
+// Sizes returns each shard's share of the processes.
+func (p *Plan) Sizes() []float64 {
+	sizes := slices.Repeat([]float64{1 / float64(p.founders())}, p.founders())
+	for _, s := range p.Splits {
 		sizes = append(sizes, sizes[s.Parent]*s.Share)
 		sizes[s.Parent] *= 1 - s.Share
 	}
+	return sizes
+}
+
+// Target returns the count to split towards so as to have at least the given one, or 0 if there is no
+// need. Splits give equal shards only for a multiple of today's, which is worth up to twice as many.
+func (r *Roster) Target(least int) int {
+	if r.Fixed || least <= len(r.Shards) {
+		return 0
+	}
+	for count := least; count <= min(2*least, MaxShards); count += least {
+		if count%len(r.Shards) == 0 {
+			return count
+		}
+	}
+	return least
+}
+
+// Grow returns the next step towards the wanted number of shards, or r if none is due. Shards
+// that come out unequal are then dealt so that no node has only large ones.
+func (r *Roster) Grow(l *Layout) *Roster {
+	if r.Wanted == 0 || r.underWay() > 0 {
+		return r
+	}
+	if r.Wanted > len(r.Shards) {
+		return r.Divide(l.NextSplit(r.Wanted))
+	}
+	if next := r.Balance(l.Sizes()); next != r {
+		return next
+	}
+	next := r.next()
+	next.Wanted = 0
+	return next
+}
+
+// NextSplit takes the largest shard a step towards a plan with the given number of equal ones.
+func (l *Layout) NextSplit(wanted int) *Split {
 	// Of equals it takes the last, which spares the control shard.
-	parent := 0
+	sizes, parent := l.Sizes(), 0
 	for shard, size := range sizes {
 		if size > sizes[parent]*0.999 {
 			parent = shard
@@ -148,10 +184,8 @@ func (r *Roster) Stored(id uint64) int {
 // Nodes counts the members that are not draining.
 func (r *Roster) Nodes() int { return len(r.staying()) }
 
-// MaySplit reports whether a split may begin. Shards split one at a time, while none moves.
-func (r *Roster) MaySplit() bool { return !r.Fixed && r.underWay() == 0 && len(r.Shards) < MaxShards }
-
-// Divide begins a split. The new shard starts on its parent's nodes.
+// Divide begins a split, which it may only while no shard is moving or young. The new
+// shard starts on its parent's nodes.
 func (r *Roster) Divide(s *Split) *Roster {
 	next := r.next()
 	next.Shards = append(next.Shards, Seats{Holders: r.Shards[s.Parent].Holders, Split: s, Young: true})

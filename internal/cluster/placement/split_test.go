@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -68,5 +69,50 @@ func TestSplitsTowardsACountGiveEqualShardsWithShortBorders(t *testing.T) {
 		if slices.Max(sizes)*10 > slices.Min(sizes)*11 || len(l.acrossEdges)*10 > len(founded.acrossEdges)*13 {
 			t.Errorf("the shards have %v processes, and %d are copied, against %d if founded so", sizes, len(l.acrossEdges), len(founded.acrossEdges))
 		}
+	}
+}
+
+func settle(r *Roster) *Roster {
+	if r.Born() < len(r.Shards) {
+		r = r.Bear(0)
+	}
+	all := make([]int, len(r.Shards))
+	for shard := range all {
+		all[shard] = shard
+	}
+	return r.Settle(all)
+}
+
+func heaviest(r *Roster, plan *Plan) float64 {
+	borne, _ := r.overloaded(plan.With(r.Splits()).Sizes())
+	return slices.Max(slices.Collect(maps.Values(borne)))
+}
+
+func TestThreeTimesTheNodesEachBearAboutAThird(t *testing.T) {
+	set := gridRules(topology.Hexagonal(600))
+	for _, shards := range [][2]int{{1, 3}, {2, 3}, {4, 6}, {5, 6}, {4, 12}} {
+		plan := NewPlan(set, shards[0])
+		r, _ := Found(7, []string{"a", "b", "c"}, shards[0]).Change("d,e,f,g,h,i", "")
+		for r.Wanted = r.Target(shards[1]); r.Moving() > 0; {
+			r = settle(r)
+			r = r.Grow(NewLayout(plan.With(r.Splits()), set))
+		}
+		if most := heaviest(r, plan); most > 0.42 {
+			t.Errorf("from %d shards towards %d, a node has %.2f of the processes", shards[0], shards[1], most)
+		}
+	}
+}
+
+func TestAShardThatNoSwapRelievesIsSplit(t *testing.T) {
+	r := Found(7, []string{"a", "b", "c", "d", "e", "f"}, 2)
+	if _, found := r.TooLarge([]float64{10, 11}); found {
+		t.Error("an even load splits a shard")
+	}
+	if shard, found := r.TooLarge([]float64{10, 100}); !found || shard != 1 || r.Balance([]float64{10, 100}) != r {
+		t.Errorf("got shard %d, %v", shard, found)
+	}
+	r.Fixed = true
+	if _, found := r.TooLarge([]float64{10, 100}); found {
+		t.Error("a fixed count of shards grows")
 	}
 }
