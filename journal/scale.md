@@ -151,7 +151,7 @@ times the messages that it uses. The sender now draws, and a worker sends at mos
 ## Checking a record with no true clock
 
 With one tower to a machine, every pair spans two machines. The benchmark's referee then cannot see a missed violation, a chain through a third tower,
-or a false `proven`. So `experiments/audit` reads the saved events back, applies the four tests to every two matching intervals, and compares.
+or a false `proven`. So an audit, now `skewmon verify --audit`, reads the saved events back, applies the four tests to every two matching intervals, and compares.
 
 To see that it can fail, a copy of it falsified some verdicts of a 12-tower run as it read them: it dropped some, promoted some to `proven`, and invented
 some. It then reported 683 missed, 51 proven without evidence, and failures of each of tests 2, 3 and 4. On the untouched record it agreed with all 5,474 alarms.

@@ -52,6 +52,8 @@ type verifyCommand struct {
 	ReplaceRules bool          `group:"An existing cluster" and:"existing" help:"Agree that the cluster's rules are replaced, and are not put back."`
 	Keys         string        `group:"An existing cluster" name:"credentials" placeholder:"DIR" help:"The admin folder from 'skewmon secure'."`
 	Slack        time.Duration `group:"An existing cluster" default:"10ms" help:"How far the nodes' clocks may lie from this machine's."`
+
+	auditFlags `group:"An audit"`
 }
 
 func (c *verifyCommand) config() (config verify.Config, err error) {
@@ -79,6 +81,9 @@ func (c *verifyCommand) config() (config verify.Config, err error) {
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
+	if c.Audit != "" {
+		return c.audit(ctx)
+	}
 	config, err := c.config()
 	if err != nil {
 		return err
