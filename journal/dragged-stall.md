@@ -50,4 +50,15 @@ A second cause showed after a power cut. Checkpoints followed bytes and time, so
 
 What is slowest now is the 5 s for which a cut-off relay is waited for. The first three changes were measured only together on the log.
 
+## A harder case
+
+We then wrote a schedule to hurt: the hub's own clock steps 8 h ahead while all nodes lose power for 4 s. That was **38 s late**, with healthy clocks called skewed 239 times.
+The hub's stamps really are early, so its 100 neighbours still searched. Each of their receipts lacked some relay, since senders return at different times, and each relay's frame
+made them read their whole backlog again: 40% of all CPU, on the goroutine that applies. Senders then fell over 5 s apart, so their pairs were suspected, and a suspected pair searches at every event.
+
+The SDK sees only the chains whose last message is itself early, and otherwise relies on its measurements. Between two measured processes it now always does. Its pairs still follow a chain
+from a partner that nothing measures, but that is not kept for later predicates, and a missing relay casts no doubt there. The same schedule then held, and that episode took 4.5 s.
+
+A hub with a fast neighbour still costs about three times as much while that lasts, since an early stamp takes all the hub's pairs off the slab's path.
+
 A node that cannot apply a barrier within 3 s stops being ready, so this stall would also make nodes leave and rejoin service, as one run between machines saw. That run's log was not kept.

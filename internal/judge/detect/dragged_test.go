@@ -51,3 +51,35 @@ func TestARelayThatIsHeldUpCastsNoDoubtOnAnSDKsPairs(t *testing.T) {
 		r.expect("clash clear 0-8000")
 	})
 }
+
+// In an outage bounds are coarse, and senders come back at different times.
+func TestAFastHubCastsNoDoubtOnItsNeighboursOtherPairs(t *testing.T) {
+	t.Parallel()
+	r, coarse := newRig(t, clash), measured(-3000, 3000)
+	r.send("a", 0, ch(1), coarse)
+	r.send("b", 0, ch(2), coarse)
+	r.send("b", 100, coarse, heard(r.send("a", 99, coarse)), func(ev *event.Event) { ev.Received[0].Full = false })
+	r.send("b", 200, coarse, heard(r.draft("hub", 1199)))
+	for at := int64(1000); at <= 8000; at += 1000 {
+		r.send("a", at, coarse)
+		r.send("b", at, coarse)
+		r.pass(time.Second)
+	}
+	r.finish()
+	r.expect("clash clear 0-8000")
+}
+
+func TestAnSDKStillFollowsAChainFromAClockThatNothingMeasures(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		good := measured(-50, 50)
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(2), good)
+		r.send("b", 100, good, heard(r.send("d", 99)), func(ev *event.Event) { ev.Received[0].Full = false })
+		r.send("b", 237, good, heard(r.send("c", 301, heard(r.send("a", 300)))))
+		r.send("a", 1000)
+		r.send("b", 1000, good)
+		r.finish()
+		r.expectLast("clash uncertain skew 100-1000")
+	})
+}

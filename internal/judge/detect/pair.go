@@ -115,7 +115,7 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		return false
 	}
 	e, other := c.next[s], 1-s
-	if (p.disputes != nil || !p.recalled || e.Has(track.Dragged)) && !p.hearRelayed(h, c, s) {
+	if (p.disputes != nil || !p.recalled || e.Has(track.Dragged|track.Early)) && !p.hearRelayed(h, c, s) {
 		return false
 	}
 	if !p.begun && c.prev[0].OK() && c.prev[1].OK() {

@@ -15,7 +15,7 @@ import (
 // hearsaySince returns the earliest reading that would begin a dispute if it had reached e, or end d.
 func hearsaySince(e track.At, d track.Dispute, epsilon int64) int64 {
 	since := int64(math.MaxInt64)
-	if e.Has(track.Dragged) {
+	if e.Has(track.Dragged | track.Early) {
 		since = e.Point().Time + epsilon + 1
 	}
 	if d.Relayed() {
@@ -59,6 +59,10 @@ func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
 	e, d, beside := c.next[s], p.dispute(s), cmp.Or(c.prev[1-s], c.next[1-s])
 	if !d.Relayed() && (d.Open() || !beside.OK() || !track.Disputable(e, beside, p.rule.epsilon)) {
 		// It could add nothing to what is known.
+		return true
+	}
+	if !d.Relayed() && !e.Has(track.Dragged) && beside.Clock().Measured() {
+		// Two SDKs rely on their measurements. In an outage, one fast hub would have every pair search at each of its messages.
 		return true
 	}
 	since := hearsaySince(e, d, p.rule.epsilon)

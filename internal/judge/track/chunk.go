@@ -29,7 +29,8 @@ const (
 	Early
 	// Belied says that a message has contradicted the process's reported offsets.
 	Belied
-	// Dragged says that a message brought an HLC more than epsilon ahead of the reading.
+	// Dragged says that a message brought an HLC more than epsilon ahead of the reading, which
+	// may end an early chain. A measured SDK is left out: see omitsTimes.
 	Dragged
 
 	// odd events need a closer look than their time and state.

@@ -84,7 +84,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		c.Outline.addPoint(p, clock)
 		if rec.Facts&event.HasFull != 0 {
 			e.EarlyStamps(epsilon, func(event.Stamp) { p.Flags |= Early })
-			if p.HLC.L-p.Time > epsilon && (p.Flags&Early != 0 || !c.omitsTimes()) {
+			if p.HLC.L-p.Time > epsilon && (!c.omitsTimes() || p.Flags&Early != 0 && !clock.Measured()) {
 				p.Flags |= Dragged
 			}
 		}
