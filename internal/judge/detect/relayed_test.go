@@ -2,6 +2,7 @@ package detect_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -199,6 +200,60 @@ func TestAChainContradictsOffsetsThoughItsRelayClaimsNone(t *testing.T) {
 				r.beat(9100, "a", "b")
 				r.finish()
 				r.expect("clash uncertain skew 0-9100")
+			})
+		})
+	}
+}
+
+func TestARelayThatRestartsWithEventsUnsavedLeavesItsChainInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, restartsFirst := range []bool{false, true} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(2))
+			r.send("c", 0)
+			r.beat(200, "a", "b")
+			receipt := r.draft("b", 237, heard(r.draft("c", 301, heard(r.send("a", 300)))))
+			events := []*event.Event{receipt, r.draft("c", 400, restarted)}
+			if restartsFirst {
+				slices.Reverse(events)
+			}
+			r.save(events[0])
+			r.save(events[1])
+			r.beat(1000, "a", "b")
+			r.chain(2000, 2002)
+			r.beat(2100, "a", "b")
+			r.finish()
+			r.expect("clash clear 0-200", "clash uncertain skew 200-2002", "clash clear 2002-2100")
+		})
+	}
+}
+
+func TestASlowClockAtTheEndOfALongChainIsInDoubt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		// Only the clocks of b and c may be wrong.
+		b, c int64
+		want []string
+	}{
+		"the receiver is slow":   {b: -500, want: []string{"clash clear 0-100", "clash uncertain skew 100-2000"}},
+		"only the relay is fast": {c: 500, want: []string{"clash clear 0-2000"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("a", 0, ch(1), arrived(1))
+				r.send("b", 0, ch(2), arrived(1-c.b))
+				r.send("b", 100, arrived(101-c.b))
+				relayed := r.send("c", 1001+c.c, heard(r.send("a", 1000, arrived(1001))))
+				for range 2000 {
+					relayed = r.draft("c", 1002+c.c)
+					r.offer(frameOf(relayed))
+				}
+				r.send("b", 1003+c.b, heard(relayed), arrived(1004))
+				r.send("a", 2000, arrived(2001))
+				r.send("b", 2000, arrived(2001-c.b))
+				r.finish()
+				r.expect(c.want...)
 			})
 		})
 	}

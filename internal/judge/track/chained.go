@@ -30,7 +30,7 @@ type unheard struct {
 	pos     uint64
 	// time is the reading there, and lead the most by which a chain through the relay may be early.
 	time, lead int64
-	// lost says that the relay was given up on. That is a matter of time, and ends no doubt.
+	// lost says that they will never be read, which ends no doubt.
 	lost bool
 }
 
@@ -135,6 +135,7 @@ func (t *Track) followChains(e At, steps int) int {
 		y = e.Hearsay(since)
 	} else {
 		y.follow(nil, e, t, since)
+		y.giveUp(e)
 	}
 	t.noteHearsay(y, e.Pos(), e.Point().Time, e.Point().HLC.L-e.Point().Time)
 	if !urgent {
@@ -280,6 +281,9 @@ func (t *Track) resumeChains() {
 		}
 		u := t.unheard[i]
 		t.dropUnheard(func(o unheard) bool { return o == u })
+		if !u.lost && t.store.lost(u.missing) {
+			t.awaitRelay(unheard{u.missing, u.pos, u.time, u.lead, true})
+		}
 		if u.pos < t.floor {
 			t.noteHearsay(t.hearsayThrough(u.missing, u.time+1), u.pos, u.time, u.lead)
 		}
@@ -299,7 +303,7 @@ func (t *Track) resumeChains() {
 // an event before a position, and gives the position of the first such event.
 func (t *Track) Unheard(pos uint64, epsilon int64) (missing event.Stamp, from uint64, ok bool) {
 	for _, u := range t.unheard {
-		if !u.lost && u.casts(t.store, pos, epsilon) {
+		if !u.lost && !u.over(t.store) && u.casts(t.store, pos, epsilon) {
 			return u.missing, u.pos, true
 		}
 	}
@@ -308,7 +312,7 @@ func (t *Track) Unheard(pos uint64, epsilon int64) (missing event.Stamp, from ui
 
 // casts reports whether it casts doubt on the events from a position on.
 func (u *unheard) casts(s *Store, pos uint64, epsilon int64) bool {
-	return u.pos < pos && u.lead > epsilon && !u.over(s)
+	return u.pos < pos && u.lead > epsilon && (!u.over(s) || s.lost(u.missing))
 }
 
 // unheardLead returns the most by which a chain from origin may have come early before a

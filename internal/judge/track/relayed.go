@@ -3,6 +3,7 @@ package track
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -29,8 +30,24 @@ type Hearsay struct {
 // Hearsay follows e's messages back through their senders, for the stamps that those had
 // received. It leaves out the readings before a given one.
 func (e At) Hearsay(since int64) (y Hearsay) {
-	y.search(y.follow(nil, e, e.Track(), since), e.Track(), since)
+	if complete := y.search(y.follow(nil, e, e.Track(), since), e.Track(), since); !complete {
+		y.giveUp(e)
+	}
 	return y
+}
+
+// giveUp counts the relays that were not read as lost, if it is e's own clock that is behind. It is not
+// if e's frame came too promptly for that: then a fast clock has dragged the HLC, as it does everybody's.
+func (y *Hearsay) giveUp(e At) {
+	clock, p := e.Clock(), e.Point()
+	if y.Pending || !e.Has(Dragged) || clock.Measured() || clock.arrived == 0 {
+		return
+	}
+	later := e.Chunk.Points[e.Index:]
+	last := later[sort.Search(len(later), func(i int) bool { return later[i].clock != p.clock })-1]
+	if behind := clock.arrived-last.Time >= p.HLC.L-p.Time-e.Epsilon(); behind {
+		y.Pending, y.Lost = true, true
+	}
 }
 
 // TooLateFor reports whether it takes no search to see that no reading from since on has reached e
@@ -55,8 +72,12 @@ func (t *Track) hearsayThrough(s event.Stamp, since int64) (y Hearsay) {
 }
 
 // search reads each relay backwards from the newest of its events that has reached the receiver.
-func (y *Hearsay) search(queue []At, receiver *Track, since int64) {
-	for i := 0; i < len(queue) && y.Steps < hearsayReach; i++ {
+// It reports whether it read all.
+func (y *Hearsay) search(queue []At, receiver *Track, since int64) bool {
+	for i := 0; i < len(queue); i++ {
+		if y.Steps >= hearsayReach {
+			return false
+		}
 		at := queue[i]
 		y.Steps++
 		for l := range at.Chunk.table.LinksOf(at.Index) {
@@ -67,6 +88,7 @@ func (y *Hearsay) search(queue []At, receiver *Track, since int64) {
 			queue = enqueue(queue, prev, since)
 		}
 	}
+	return true
 }
 
 func enqueue(queue []At, e At, since int64) []At {
@@ -111,14 +133,16 @@ func (s *Store) saved(stamp event.Stamp) At {
 	return At{}
 }
 
-// lost reports whether the stamp names an event that its process had not saved when it was given up on.
+// lost reports whether the stamp names an event that was never saved, and no longer can be: its
+// process has ended, restarted or been given up on. One from before the oldest that is known may have expired.
 func (s *Store) lost(stamp event.Stamp) bool {
 	t := s.byName[stamp.Process]
-	if t == nil || !t.silenced {
+	if t == nil || t.count == 0 || t.Awaits(stamp) {
 		return false
 	}
-	info, _ := t.Info()
-	return stamp.Incarnation == info.Incarnation && stamp.Seq >= info.NextSeq
+	_, saved := t.Position(stamp.Incarnation, stamp.Seq)
+	oldest := event.Stamp{Stream: event.Stream{Incarnation: t.runs[0].incarnation}, Seq: t.runs[0].seq}
+	return !saved && earlierStamp(oldest, stamp)
 }
 
 // awaits reports whether the stamp names an event that can still be saved.
