@@ -93,6 +93,10 @@ func TestReadingsThatGoBackALittleAddUp(t *testing.T) {
 			fast:  func(at int64) int64 { return -23 * (at % 60 / 40) },
 			delay: func(at int64) int64 { return at/20%7/2*min(at/100, 1) + from(1500, 30)(at) }, want: "clear",
 		},
+		"late reports in an old trace, posted all at once": {
+			fast:  func(at int64) int64 { return -23 * (at % 60 / 40) },
+			delay: func(at int64) int64 { return day - at }, want: "clear",
+		},
 		"late reports, on a path that becomes slower": {
 			fast:  func(at int64) int64 { return -24 * (at % 1000 / 980) },
 			delay: from(1500, 30), want: "clear",

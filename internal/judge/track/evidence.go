@@ -112,7 +112,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		return true
 	}
 	if gap < 0 && !w.astray(epsilon) && reported == 0 && !w.knows && !w.restart {
-		w.noteDip(-gap, arrived)
+		w.noteDip(-gap, arrived, epsilon)
 	}
 	if arrived == 0 {
 		return false
@@ -129,9 +129,9 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 }
 
 // noteDip takes in a reading that is a little below the greatest so far. Threads that race to
-// report cause those too, so they add up only where arrivals can excuse them.
-func (w *writer) noteDip(depth, arrived int64) {
-	if arrived == 0 {
+// report cause those too, so they add up only where arrivals can excuse them, which a backlog's cannot.
+func (w *writer) noteDip(depth, arrived, epsilon int64) {
+	if arrived == 0 || w.frameLead < -leastLeap(epsilon) {
 		w.dipped = max(w.dipped, depth)
 		return
 	}
