@@ -191,17 +191,82 @@ that put the clock back where it was *and* near the cluster's time, which no tow
 
 Being back where it was is now enough. That place must then be from before the step, so a first measurement that follows a step gives only its width.
 
+### The usual place
+
+That mended one use of the cluster's time, and `verify` between machines still broke P5 and P2 in every run. We reproduced it on one machine with the nodes' clocks 50 ms off and
+2 ms of delay: 32 findings against P5 and 14 against P2 in 33 s, and none afterwards. In a simulation with bounds about as wide as epsilon, a clock that had drifted or frozen was doubted for all but 0.3 s of the 7.8 s that followed.
+
+The "place from before the step" was the last narrow measurement, so it had followed the clock into its drift. The step that set the clock right then took it *away* from that place. It stayed astray for good,
+and was judged only in the moments when both ranges were sharp. Those were the short spells of doubt.
+
+| Option | Outcome |
+|---|---|
+| **A home for each clock, which follows it at 100 ppm** | Chosen. It needs nothing from other processes, so a chunk still decodes alike anywhere. |
+| The median of all processes' places | The most general, but it depends on the order of arrival and on the shard, must be recorded for each decision, and is undefined for two processes. |
+| Compare with the partner in each cell, and keep nothing | The clock would stay under the stricter test for good, and flap with the noise. |
+| Acquit any step so large that it would show | Against a partner whose bounds are wider than the step it would not show. So the step leaves a *tolerance*: the widest partner that it would show against. This covers a clock that began wrong, and so has the wrong home. |
+
+The simulation then found a second fault, with no bad clock at all. When the cluster's time jumped by 6 ms while one process's frames were held up, its belief stayed in the old time and its partner's moved: 0.7 s of doubt.
+A jump of `wall` on the same reference now moves the belief too. It may be only one node's guess, so the old place stays possible while the measurement allows it.
+That may be what failed `TestWrongClockOnAMonitorNode` on busy hosts. We could not show it: 32 runs of its schedule beside busy loops, or with processes paused at random, gave no false skew before the change either.
+
+## Offsets that deny a step
+
+An offset that merely *differed* from the last counted as news, and a restart forgot the last. So a lie that varied by a microsecond excused a step of 200 ms. If a step lies between two offsets
+that do not differ by it, one of them is false. The later one now counts only if it has moved by half of the step, which leaves room for a clock that is already being slewed back.
+Letting it count once enough time had passed for a slew was rejected, as a timer. Arrivals that are as prompt as ever for a second do bear it out.
+
+## Ahead by under a second
+
+One clock's lead over its arrival accuses it only beyond 1 s, because the cluster's time may be slow. But then every clock has that lead, less its delay. So leads are now compared between partners.
+A partner is allowed twice its own best lead. Allowing only once would call two good clocks skewed at a slow cluster whenever their paths differ by epsilon. Allowing any lead at all to excuse any other would
+trust a clock 900 ms ahead beside one that is 3 ms ahead. What remains needless takes a cluster that is slow by over epsilon, and a path that hides more than half of that.
+
+## Jumps on a path that has slowed
+
+A leap that was undone, or one late report, was acquitted only by a frame as prompt as the best ever. The figures are runs of 20 with any wrong time, at an epsilon of 5 ms with an event every 10 ms.
+Jitter is exponential, with a mean of 0.5, 2, 6 and 20 ms. The last two also have hiccups of 15 ms. "Slower" adds 20 ms from 1.5 s on.
+
+| Clock and path | Before | By single frames | Chosen: by windows |
+|---|---|---|---|
+| Good: one late report, slower | 20, 20, 20, 20 | 0, 0, 7, 11 | 0, 0, 6, 3 |
+| Good: a leap that is undone, slower | 20, 20, 20, 20 | 0, 8, 14, 19 | 0, 0, 5, 8 |
+| Good: every fifth report is late | 0, 20, 20, 20 | 0, 7, 20, 20 | 0, 0, 11, 20 |
+| The same, slower | 20, 20, 20, 20 | 15, 20, 20, 20 | 0, 0, 11, 20 |
+| Bad: ten small steps back | 0, 0, 0, 0 | 0, 0, 0, 11 | 0, 0, 0, 0 |
+| Bad: 18 ms back | 0, 0, 0, 0 | 0, 0, 1, 3 | 0, 0, 0, 0 |
+| Bad: a leap that is undone 12 ms too far, slower | 0, 0, 0, 0 | 0, 0, 2, 3 | 0, 0, 1, 1 |
+| Bad: the same, 12 ms too little | 0, 0, 0, 0 | 0, 0, 7, 5 | 0, 0, 0, 1 |
+
+The first version sized each jump, and checked each dip, by the frames on its two sides. It passed every scripted test, and only this table showed that jitter then excused real steps.
+The chosen one never compares leads across a jump: it adds up how far the best lead fell *between* jumps. Dips are counted as before, until a sender has been excused three times in quick succession.
+The price is in the last two rows, where a hiccup at the moment of the return is about the size of the miss.
+
+A restart that overlaps just as the path slows stays in doubt. Its twin is a clock that went back in the restart and whose first frame was slow, and first frames usually are.
+
+## Long chains
+
+We looked for a way to follow every chain to its end, and found none that one fast clock does not make ruinous.
+
+| Option | Why not |
+|---|---|
+| No limit | Once a clock 8 h ahead has dragged the HLCs, each receipt reads all history since. |
+| Stop at the origin's own HLC | Exact, and used to skip searches. It bounds nothing if the origin is not dragged, or the drag is under a second old. |
+| Remember how far each relay was read, for each receiver | Exact, and linear for one receiver. But all are dragged, so it is a vector clock: processes times events, for as long as the drag lasts. |
+| A second HLC that leaves out clocks known to be fast | The likeliest real fix. It must be computed in causal order, across shards, for every event. |
+| Doubt whenever a search is cut short | One fast clock would make all unmeasured pairs uncertain. |
+
+Arrivals do tell a slow receiver from a fast third clock: only the first has frames that seem late by the HLC's lead. So a search that is cut short there leaves doubt, as a lost relay does.
+A fast origin is mostly shown by its own arrivals. The docs list what is left.
+
 ## Left open
 
 - A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.
-- With jitter near epsilon, a change of delay is measured roughly. The table under "Delay or drift" has the errors both ways.
 - A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.
+- An offset that denies a step of under epsilon stays widened by it until a measurement comes, or the steps add up to epsilon and arrivals excuse them.
+- A clock that began wrong at a cluster whose time is off keeps the wrong home. A later fault of under about three epsilons then needs sharp bounds to be judged again.
+- When the cluster's time goes back by under 1 s, unmeasured pairs are in doubt until both have sent a frame.
 - Events that were saved before a change of epsilon was asked for, and lie after its time, are read again only in the newest chunk. Older memos are final.
 - A fast sender that never reports leaves its receivers' unmeasured pairs in doubt until a message passes between the two. A later predicate suspects them again, until the next one.
-- A chain that a wide epsilon allowed is not kept if its receiver is measured, even if its origin is not.
-- Following chains among unmeasured senders at high rates, with late relays, has not been measured.
-- A relay that crashes and restarts within `max_silence` loses its unsaved events, and any chain through them, without leaving a doubt.
 - Under a wide epsilon the SDK leaves the time out of stamps that a later, narrower one would call early.
-- While one clock drags the HLCs, pairs of unmeasured clocks read each receipt singly. That cost has not been measured.
 - Whether a third process's verdict used an offset that was later contradicted depends on the order of arrival.
-- After a step, an `all` rule counts that clock by its worst end, but the others still by their best. It can miss skew that exceeds epsilon by less than another member's range is wide, which is at most half of epsilon.

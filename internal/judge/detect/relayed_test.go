@@ -258,3 +258,32 @@ func TestASlowClockAtTheEndOfALongChainIsInDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestAMeasuredReceiverKeepsAChainThatAWideEpsilonAllowed(t *testing.T) {
+	for _, source := range []string{clash, everyone} {
+		r, good := started(t, strings.Replace(source, "5ms", "100ms", 1)), measured(-50, 50)
+		r.send("b", 37, good, heard(r.send("c", 101, heard(r.send("a", 100)))))
+		r.apply(source, 500)
+		for at := int64(200); at <= 1000; at += 200 {
+			r.send("a", at)
+			r.send("b", at, good)
+		}
+		r.finish()
+		r.expectLast("clash uncertain skew 500-1000")
+	}
+}
+
+func TestALostRelayCastsNoDoubtByAnHLCThatWasDraggedLongBefore(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(2))
+		fast := r.send("d", day)
+		r.send("b", 100, heard(fast))
+		r.send("c", 100, heard(fast))
+		r.send("b", 302, heard(r.draft("c", 301)))
+		r.send("c", 400, restarted)
+		r.beat(1000, "a", "b")
+		r.finish()
+		r.expect("clash clear 0-1000")
+	})
+}

@@ -72,9 +72,9 @@ func (t *Track) seeksChains(pos uint64) bool {
 func (c *Chunk) omitsTimes() bool { return len(c.table.Fulls) < len(c.table.Links) }
 
 // hlcAhead reports whether a message brought e an HLC ahead of its reading. Among healthy clocks most
-// messages do. A lead within epsilon matters only if that is lowered, and a measured clock then has its bounds.
+// messages do. A lead within epsilon matters only if that is lowered, and the SDK then has its bounds.
 func (e At) hlcAhead() bool {
-	if e.Clock().Measured() && !e.Has(Dragged) {
+	if !e.Has(Dragged) && e.Clock().Measured() && e.Chunk.omitsTimes() {
 		return false
 	}
 	for l := range e.Chunk.table.LinksOf(e.Index) {
@@ -137,7 +137,12 @@ func (t *Track) followChains(e At, steps int) int {
 		y.follow(nil, e, t, since)
 		y.giveUp(e)
 	}
-	t.noteHearsay(y, e.Pos(), e.Point().Time, e.Point().HLC.L-e.Point().Time)
+	lead := e.Point().HLC.L - e.Point().Time
+	if prev := e.Prev(); y.Pending && prev.OK() && prev.Point().HLC.L == cmp.Or(y.Missing.HLC.L, e.Point().HLC.L) {
+		// A clock that was once far ahead leaves all HLCs at one value, which says nothing of this message.
+		lead = 0
+	}
+	t.noteHearsay(y, e.Pos(), e.Point().Time, lead)
 	if !urgent {
 		t.latentPaid = max(t.latentPaid, t.store.Now()) + time.Duration(y.Steps)*t.latentStep()
 	}

@@ -27,7 +27,6 @@ type head struct {
 	reports bool
 	// shift is the newest correction of a reading.
 	shift int64
-	belief
 	// anchor shows jumps. It is the last clock that was known well, or else the best since the last jump.
 	anchor Clock
 	// coarseRounds counts the fresh measurements that were coarse, up to slowRounds. The last
@@ -36,6 +35,8 @@ type head struct {
 	// latest is the latest that any event so far can have happened, on ref.
 	latest int64
 	ref    uint64
+	// The belief ends with what a measured clock never reads.
+	belief
 }
 
 // label appends the decoded frame's events to c, with their clocks, labels and
