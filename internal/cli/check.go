@@ -58,7 +58,8 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	out := bufio.NewWriterSize(os.Stdout, 1<<16)
 	defer out.Flush()
 	var possible likelihoods
-	found, err := check.Run(context.WithoutCancel(ctx), set, c.Trace, func(v *verdict.Verdict) {
+	quiet := func(p *verdict.Predicate) bool { return filter.Accepts(&verdict.Verdict{Predicate: p}) }
+	found, err := check.RunShowing(context.WithoutCancel(ctx), set, c.Trace, quiet, func(v *verdict.Verdict) {
 		possible.count(v)
 		switch {
 		case !filter.Accepts(v):

@@ -136,7 +136,7 @@ func TestOnlyPresentMembersCountAgainstAGroupsLimit(t *testing.T) {
 	var events []string
 	for i := range rules.MaxPairGroup + 10 {
 		w := &tower{name: fmt.Sprint("db-", i)}
-		if events = append(events, w.takes(1000*i, 7), w.ends(1000*i+100)); i%100 == 9 {
+		if events = append(events, w.takes(50*i, 7), w.ends(50*i+10)); i%2000 == 9 {
 			send(t, c, events...)
 			events = nil
 		}

@@ -225,7 +225,7 @@ func TestRulesThatAShardRefusesAreReportedAndNotSpread(t *testing.T) {
 		_, err := m.ApplyRules(ctx, []byte("{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [v*], when: a.x == b.x}]}"), 0, 0)
 		return err
 	})
-	if e := refusal(t, err); e.Code != api.CodeBadInput || !strings.Contains(e.Message, "would have 2001") {
+	if e := refusal(t, err); e.Code != api.CodeBadInput || !strings.Contains(e.Message, fmt.Sprint("would have ", rules.MaxPairGroup+1)) {
 		t.Errorf("got %v", e)
 	}
 	if got, err := m.Rules(t.Context()); err != nil || got.Version != 1 {

@@ -44,6 +44,7 @@ type checker struct {
 	recalled decoded
 	covered  covered
 	emit     func(*verdict.Verdict)
+	quiet    func(*verdict.Predicate) bool
 	// next holds where each process goes on.
 	next   map[string]*position
 	offers []track.Offer
@@ -53,7 +54,16 @@ type checker struct {
 // verdict to emit, which must not keep it. Nothing is folded. Bad input gives a
 // *jsonl.LineError.
 func Run(ctx context.Context, set *rules.Set, trace io.Reader, emit func(*verdict.Verdict)) (Summary, error) {
+	return RunShowing(ctx, set, trace, anyPair, emit)
+}
+
+func anyPair(*verdict.Predicate) bool { return true }
+
+// RunShowing is Run, except that the clear spans of a large group's quiet pairs are worked
+// out only for those that a filter accepts. See verdict.GroupClear.
+func RunShowing(ctx context.Context, set *rules.Set, trace io.Reader, quiet func(*verdict.Predicate) bool, emit func(*verdict.Verdict)) (Summary, error) {
 	c := newChecker(set, usefulCores(), emit)
+	c.quiet = quiet
 	defer c.history.store.close()
 	for frames, parseErr := range inTimeOrder(blocks(ctx, trace)) {
 		if err := cmp.Or(ctx.Err(), c.take(frames), parseErr); err != nil {
@@ -97,9 +107,9 @@ func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) e
 }
 
 func newChecker(set *rules.Set, cores int, emit func(*verdict.Verdict)) *checker {
-	c, unfolded := &checker{emit: emit, next: map[string]*position{}}, *set
+	c, unfolded := &checker{emit: emit, quiet: anyPair, next: map[string]*position{}}, *set
 	unfolded.Fold = false
-	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Cores: cores, Trace: true, Emit: c.publish})
+	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Cores: cores, Trace: true, Emit: c.publish, EmitGroup: c.publishGroup})
 	return c
 }
 
@@ -107,6 +117,14 @@ func (c *checker) publish(v *verdict.Verdict) {
 	c.count(v)
 	c.covered.note(v)
 	c.emit(v)
+}
+
+// publishGroup need not note how far its spans reach, which is never past the end of a stream.
+func (c *checker) publishGroup(g *verdict.GroupClear) {
+	g.Each(c.quiet, func(v *verdict.Verdict) {
+		c.count(v)
+		c.emit(v)
+	})
 }
 
 // take saves the frames, and decides all that they allow. Time never passes in

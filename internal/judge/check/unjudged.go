@@ -1,9 +1,9 @@
 package check
 
 import (
-	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -34,10 +34,19 @@ func unjudged(members []member) (gap verdict.Verdict, found bool) {
 	return gap, began >= stop || silent < end-raggedEnd
 }
 
+// together reports whether a group's streams leave nothing unknown to any two of them, without going through the pairs.
+func together(members []member) bool {
+	_, found := unjudged(members)
+	return !found
+}
+
 // reportUnjudged follows the detector's last verdicts.
 func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life) {
 	for i := range set.Rules {
 		r := &set.Rules[i]
+		if r.Over == rules.Pairs && together(group(r, lives)) {
+			continue
+		}
 		for members := range predicates(set, r, lives) {
 			gap, found := unjudged(members)
 			if !found {
@@ -49,15 +58,17 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life) {
 			before := c.covered.find(r.Name, names(members), set.Epsilon)
 			gap.Predicate, gap.From = before.predicate, max(gap.From, before.until)
 			gap.To = max(gap.To, gap.From+1)
-			c.publish(&gap)
+			c.count(&gap)
+			c.emit(&gap)
 		}
 	}
 }
 
 // covered keeps how far each predicate's verdicts reach, so that a gap can follow them in order.
 type covered struct {
-	byID []reach
-	// byName is made from byID when it is first needed, which for most traces is never.
+	// byID is moved to byName when that is first needed, which for most traces is never.
+	// The pairs of a large group, whose IDs are not small, go there at once.
+	byID   []reach
 	byName map[string]reach
 }
 
@@ -66,28 +77,41 @@ type reach struct {
 	until     int64
 }
 
+func nameOf(rule string, processes []string) string {
+	return rule + "\x00" + strings.Join(slices.Sorted(slices.Values(processes)), "\x00")
+}
+
 func (c *covered) note(v *verdict.Verdict) {
+	if v.ID >= verdict.SharedIDs {
+		c.raise(reach{v.Predicate, max(v.From, v.To)})
+		return
+	}
 	for int(v.ID) >= len(c.byID) {
 		c.byID = append(c.byID, reach{until: math.MinInt64})
 	}
 	c.byID[v.ID] = reach{v.Predicate, max(c.byID[v.ID].until, v.From, v.To)}
 }
 
-// find returns the reach of a predicate, which is made if it has had no verdict.
-func (c *covered) find(rule string, processes []string, epsilon time.Duration) reach {
-	name := func(rule string, processes []string) string {
-		return fmt.Sprintf("%q%q", rule, slices.Sorted(slices.Values(processes)))
-	}
+func (c *covered) raise(r reach) {
 	if c.byName == nil {
 		c.byName = map[string]reach{}
-		for _, r := range c.byID {
-			if r.predicate != nil {
-				c.byName[name(r.predicate.Rule, r.predicate.Processes)] = r
-			}
+	}
+	name := nameOf(r.predicate.Rule, r.predicate.Processes)
+	if known, ok := c.byName[name]; !ok || known.until <= r.until {
+		c.byName[name] = r
+	}
+}
+
+// find returns the reach of a predicate, which is made if it has had no verdict.
+func (c *covered) find(rule string, processes []string, epsilon time.Duration) reach {
+	for _, r := range c.byID {
+		if r.predicate != nil {
+			c.raise(r)
 		}
 	}
-	if known, ok := c.byName[name(rule, processes)]; ok {
+	c.byID = c.byID[:0]
+	if known, ok := c.byName[nameOf(rule, processes)]; ok {
 		return known
 	}
-	return reach{&verdict.Predicate{ID: uint32(len(c.byID)), Rule: rule, Processes: processes, Epsilon: epsilon}, math.MinInt64}
+	return reach{&verdict.Predicate{ID: verdict.SharedIDs, Rule: rule, Processes: processes, Epsilon: epsilon}, math.MinInt64}
 }

@@ -122,6 +122,7 @@ func (d *Detector) dequeue(r *rule) {
 func (d *Detector) closeAccounts() (behind bool) {
 	d.active = slices.DeleteFunc(d.active, func(r *rule) bool {
 		if r.predicates == 0 {
+			d.vacate(r)
 			r.account, r.listed = account{}, false
 		}
 		return !r.listed

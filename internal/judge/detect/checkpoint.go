@@ -46,6 +46,7 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	for i, r := range d.rules {
 		r.group = config.Rules.Rules[i]
 	}
+	d.restoreJoins(config.Rules)
 	for _, t := range d.store.Tracks {
 		if t.Silenced() {
 			d.givenUp[t] = true
@@ -89,6 +90,14 @@ func (d *Detector) visit(c *serial.Codec) {
 	visitRule := func(r **rule) { serial.Ref(c, r, all, func(r *rule) int { return index[r] }) }
 	serial.Slice(c, &d.rules, visitRule)
 	if c.Since(19) {
+		serial.Slice(c, &d.closing, func(r **rule) {
+			if visitRule(r); *r == nil || (*r).join == nil {
+				c.Fail(errors.New("a rule is missing"))
+				return
+			}
+			serial.Slice(c, &(*r).group.Patterns, c.String)
+			serial.Slice(c, &(*r).group.Processes, c.String)
+		})
 		serial.Slice(c, &d.active, func(r **rule) {
 			if visitRule(r); *r != nil {
 				(*r).listed = true
@@ -149,7 +158,7 @@ func (d *Detector) allRules() (all []*rule, index map[*rule]int) {
 	for _, r := range d.rules {
 		add(r)
 	}
-	for _, r := range d.active {
+	for _, r := range slices.Concat(d.active, d.closing) {
 		add(r)
 	}
 	for _, g := range d.tenures {
@@ -222,15 +231,71 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	if c.Reading() && r.when != "" {
 		r.compile()
 	}
-	serial.Optional(c, &r.registry, func(registry *registry) {
-		registry.visit(d, c)
-		for i := 0; c.Reading() && i < len(registry.guests); i++ {
-			if g := registry.guests[i]; g == nil || g.track == nil {
-				c.Fail(errors.New("a process is missing"))
-			} else {
-				g.rule, r.registry = r, registry
-				d.seat(g)
+	serial.Optional(c, &r.join, func(j *join) {
+		// The first release's joins are numbered in the order of the checkpoint.
+		if !c.Since(19) {
+			j.number = d.nextID
+			d.nextID++
+		} else {
+			serial.Ints(c, &j.number)
+		}
+		if c.Reading() {
+			*j, r.join = *newJoin(r, j.number), j
+		}
+		j.visit(d, c)
+	})
+}
+
+func (j *join) visit(d *Detector, c *serial.Codec) {
+	serial.Slice(c, &j.guests, func(g **guest) {
+		serial.Optional(c, g, func(g *guest) {
+			if c.Reading() {
+				*g = *newGuest(j.rule)
 			}
+			g.visit(d, c)
+		})
+	})
+	if c.Reading() && slices.ContainsFunc(j.guests, func(g *guest) bool { return g == nil || g.track == nil }) {
+		c.Fail(errors.New("a process is missing"))
+		return
+	}
+	if j.registry != nil {
+		j.registry.visit(d, c)
+	}
+	for i, g := range j.guests {
+		if g.index = int32(i); c.Reading() {
+			g.Name = g.track.Name
+			d.seat(g)
+		}
+	}
+	if c.Since(19) {
+		serial.Slice(c, &j.places, c.String)
+		serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten)
+		serial.Ints(c, &j.due)
+		j.clocks.visit(c, 0)
+		serial.Slice(c, &j.irregular, func(g **guest) { serial.Ref(c, g, j.guests, func(g *guest) int { return int(g.index) }) })
+		j.visitEnded(c)
+	}
+}
+
+// visitEnded visits the pairs that are neither quiet nor running. Those that run introduce themselves.
+func (j *join) visitEnded(c *serial.Codec) {
+	var ended [][2]int32
+	for _, g := range j.guests {
+		for other, p := range g.pairs {
+			if p == nil && g.index < other.index {
+				ended = append(ended, [2]int32{g.index, other.index})
+			}
+		}
+	}
+	slices.SortFunc(ended, verdict.ComparePairs)
+	serial.Slice(c, &ended, func(two *[2]int32) {
+		serial.Ints(c, &two[0], &two[1])
+		switch {
+		case two[0] < 0 || two[1] <= two[0] || int(two[1]) >= len(j.guests):
+			c.Fail(errors.New("a process is missing"))
+		case c.Reading():
+			setPair(j.guests[two[0]], j.guests[two[1]], nil)
 		}
 	})
 }
@@ -339,10 +404,13 @@ func (p *pair) visit(d *Detector, c *serial.Codec) {
 	p.sweep.visit(c)
 	serial.Optional(c, &p.chains, func(known *chains) { known.visit(c) })
 	serial.Optional(c, &p.ahead, func(a *lookahead) { a.visit(c) })
-	serial.Optional(c, &p.listing, func(l *listing) {
-		serial.Near(c, &l.from, 1<<63-1)
-		serial.Near(c, &l.to, -1<<63)
-	})
+	if !c.Since(19) {
+		p.adoptListing(c)
+		return
+	}
+	if c.Bools(&p.known); p.known {
+		serial.Near(c, &p.alerted, -1<<63)
+	}
 }
 
 func (s *sweep) visit(c *serial.Codec) {

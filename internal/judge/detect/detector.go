@@ -28,8 +28,12 @@ type Config struct {
 	History track.History
 	// Emit receives each verdict, which is valid only during the call.
 	Emit func(*verdict.Verdict)
+	// EmitGroup, if set, receives the clear spans of quiet pairs in bulk. Otherwise Emit gets each.
+	EmitGroup func(*verdict.GroupClear)
 	// Owns, if set, selects the predicates that this detector judges.
 	Owns func(rule string, processes []string) bool
+	// Place must be set with Owns, unless that depends on no process. Owns treats alike the processes of one place.
+	Place func(process string) int
 	// Copied, if set, selects the processes whose events are saved elsewhere first. Their
 	// silence here proves nothing, so only Seal gives up on them.
 	Copied func(process string) bool
@@ -48,6 +52,8 @@ type Detector struct {
 	store      *track.Store
 	maxSilence time.Duration
 	rules      []*rule
+	// closing lists the older rules whose joins may still have quiet pairs, oldest first.
+	closing []*rule
 	// from is when the rules apply from, and retiredAt the end of the time that
 	// retired predicates decided.
 	from, retiredAt int64
@@ -79,6 +85,8 @@ type Detector struct {
 	watchers []watchers
 	// listed holds the names that the newest rules spell out.
 	listed map[string]bool
+	// edges is their topology.
+	edges [][2]string
 	// woken says that runnable may have a bit set.
 	woken atomic.Bool
 	// wakeOn is indexed by slot. It spares rouse from reading the predicates.
@@ -206,6 +214,8 @@ func (d *Detector) StepOn(extra int) (more bool, err error) {
 // Trim frees the events that have not been read since the last Trim, and makes lazy
 // predicates catch up. Tick does that too, but also lets waits run out.
 func (d *Detector) Trim() {
+	// A failure of History is kept, and Step reports it.
+	_ = d.store.Guard(func() { d.holdRounds(true) })
 	d.store.Trim()
 	d.scheduleLazy()
 }
@@ -226,6 +236,7 @@ func (d *Detector) Finish() error {
 		for _, t := range d.store.Tracks {
 			d.wake(t, false)
 		}
+		d.holdRounds(true)
 	})
 	for more := true; more && err == nil; {
 		more, err = d.Step()

@@ -38,6 +38,12 @@ func (d *Detector) Divide(keepsWide bool) {
 		}
 	})
 	d.config.Emit = emit
+	all, _ := d.allRules()
+	for _, r := range all {
+		if r.join != nil {
+			d.divideJoin(r.join)
+		}
+	}
 	d.arrears = slices.DeleteFunc(d.arrears, func(a arrear) bool { return leaves(a.rule, a.tracks) })
 	if keepsWide {
 		return
@@ -45,5 +51,26 @@ func (d *Detector) Divide(keepsWide bool) {
 	d.tenures = slices.DeleteFunc(d.tenures, func(g pastTenure) bool { return g.rule.over == rules.All })
 	for _, r := range d.rules {
 		r.elsewhere = r.over == rules.All && len(r.group.Patterns) > 0
+	}
+}
+
+// divideJoin drops the quiet pairs that have gone to the other half.
+func (d *Detector) divideJoin(j *join) {
+	j.places = nil
+	for _, g := range j.guests {
+		g.Place = d.placeOf(j, g.Name)
+	}
+	if j.graph != nil && slices.Contains(d.rules, j.rule) {
+		d.connectEdges(j, d.edges)
+	}
+	for _, g := range j.guests {
+		for other := range g.pairs {
+			if !j.owns(g, other) {
+				g.dropPair(other)
+			}
+		}
+		if !g.loose && !j.paired(g) {
+			g.abandon()
+		}
 	}
 }

@@ -23,6 +23,7 @@ func tellDivided(t *testing.T, seed uint64, half int, changesAt []int64) (map[st
 	s.config.Owns = func(_ string, processes []string) bool {
 		return !divided || half == 0 || (s.wide() || slices.Contains(processes, "a")) == (half == 1)
 	}
+	s.config.Place = func(process string) int { return strings.Count(process, "a") }
 	s.restore()
 	for _, process := range cast {
 		s.live(process, 30, true)

@@ -63,15 +63,17 @@ func (d *Detector) chooseForgotten(age time.Duration) []bool {
 	for i, t := range d.store.Tracks {
 		w := d.watchersOf(t)
 		switch {
-		case pinned[i] || len(w.readers) > 0 || d.listed[t.Name]:
+		case pinned[i] || d.listed[t.Name] || w.paired():
+		case len(w.readers) > 0 && w.left():
+			// Its guests go with the next round.
 		case absent(t):
-			chosen[i] = true
+			chosen[i] = len(w.readers) == 0
 		case w.left():
 			chosen[i] = t.Silence()-w.waited > age && w.until < horizon
 		case t.Silence() <= age:
 		case d.copied(t) && !d.grouped(t):
 			// It was copied as a relay, and can be again.
-			chosen[i] = t.At(t.After(0)-1).Label() < horizon
+			chosen[i] = len(w.readers) == 0 && t.At(t.After(0)-1).Label() < horizon
 		default:
 			d.giveUp(t, d.maxSilence)
 		}
@@ -141,8 +143,8 @@ func (d *Detector) remove(chosen []bool) {
 	}
 	all, _ := d.allRules()
 	for _, r := range all {
-		if r.registry != nil {
-			r.registry.renumber(indexes)
+		if r.join != nil {
+			r.join.renumber(indexes)
 		}
 	}
 }
@@ -152,22 +154,18 @@ func without[T any](list []T, unwanted func(T) bool) []T {
 	return append([]T(nil), slices.DeleteFunc(list, unwanted)...)
 }
 
-// renumber gives the registry the tracks' new indexes.
-func (g *registry) renumber(indexes []int32) {
-	for number := g.oldest; number < g.next; number++ {
-		if s := g.at(number); s.track != nobody {
+// renumber gives the intervals that a join keeps their tracks' new indexes.
+func (j *join) renumber(indexes []int32) {
+	for _, each := range j.guests {
+		each.open.track = int32(each.track.Index)
+	}
+	if j.registry == nil {
+		return
+	}
+	for number := j.registry.oldest; number < j.registry.next; number++ {
+		if s := j.registry.at(number); s.track != nobody {
 			s.track = indexes[s.track]
 		}
-	}
-	for _, each := range g.guests {
-		if each.open.class != never {
-			each.open.track = int32(each.track.Index)
-		}
-		pairs := make(map[int32]*pair, len(each.pairs))
-		for other, p := range each.pairs {
-			pairs[indexes[other]] = p
-		}
-		each.pairs = pairs
 	}
 }
 

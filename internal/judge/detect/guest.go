@@ -1,60 +1,123 @@
 package detect
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// guest is one process in a registry. It files the process's intervals as they
+// guest is one process in a join. It announces the process's intervals as they
 // arrive, and sums up all else that its pairs would read the events for.
 type guest struct {
 	rule  *rule
 	track *track.Track
-	// pairs holds its running predicates, by the other process's index.
-	pairs map[int32]*pair
-	// absorbed is the position of the first event not yet seen, and label that of the last.
+	// pairs holds its pairs that are not quiet, by partner. One that has ended, or waits its turn, is nil.
+	pairs map[*guest]*pair
+	// absorbed is the position of the first event not yet seen, and label that of the last, once begun.
 	absorbed uint64
 	label    int64
+	begun    bool
+	// loose says that none of its pairs is quiet. pending says that it is to be loosened when
+	// there is room, and is not published meanwhile.
+	loose, pending bool
+	// irregular says that it is in join.irregular.
+	irregular bool
+	// index is its place in the round's GroupClear.
+	index int32
 	// open is its open interval, unless the class is never. Between frames, it is on its
-	// shelf, which it shares with nextOpen.
+	// shelf, which it shares with nextOpen. closed is the end of the one before.
 	open     stay
 	nextOpen *guest
-	// Up to label unsure, the registry may not show all that matters.
+	closed   int64
+	// Up to label unsure, the join may not show all that matters.
 	unsure int64
-	eras   eras
+	clocks envelopes
+	// Its quiet pairs judge the time from label mute on, and its events from position first.
+	mute  int64
+	first uint64
+	verdict.Member
+	// neighbours lists its edges in the join's graph.
+	neighbours []int32
 }
 
-// guestOf returns a process's guest in a rule's registry, which it creates if need be.
-func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
-	w := d.watchersOf(t)
+func (w *watchers) guestIn(r *rule) *guest {
 	if i := slices.IndexFunc(w.guests, func(g *guest) bool { return g.rule == r }); i >= 0 {
 		return w.guests[i]
 	}
-	g := &guest{rule: r, track: t, label: math.MinInt64, unsure: math.MinInt64, open: stay{class: never}}
-	r.registry.guests = append(r.registry.guests, g)
+	return nil
+}
+
+// guestOf returns a process's guest in a rule's join. If need be it creates one, which is loose.
+func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
+	if g := d.watchersOf(t).guestIn(r); g != nil {
+		return g
+	}
+	g := newGuest(r)
+	g.track, g.Name, g.Place, g.Rank = t, t.Name, d.placeOf(r.join, t.Name), r.ranks[t.Name]
+	r.join.guests = append(r.join.guests, g)
+	r.join.noteIrregular(g)
 	d.seat(g)
 	return g
 }
 
+func newGuest(r *rule) *guest {
+	const early = math.MinInt64
+	return &guest{
+		rule: r, loose: true, label: early, closed: early, unsure: early, mute: early, open: stay{class: never},
+		Member: verdict.Member{Since: early, From: early, To: early, End: forever, Settled: forever, MeasuredFrom: forever},
+	}
+}
+
+// startQuiet makes the pairs of a new guest quiet, from a label and a position on.
+func (g *guest) startQuiet(from int64, first uint64) {
+	g.loose, g.mute, g.first = false, from, first
+	g.Since, g.From, g.To = from, from, from
+	if g.absorbed = first; from != math.MinInt64 && !absent(g.track) {
+		g.absorbed = max(g.track.LastBy(from-g.rule.reach()), first)
+	}
+	if j := g.rule.join; first == 0 && g.irregular && j.irregular[len(j.irregular)-1] == g {
+		g.irregular, j.irregular = false, j.irregular[:len(j.irregular)-1]
+	}
+}
+
 func (d *Detector) seat(g *guest) {
 	w := d.watchersOf(g.track)
-	w.guests, g.pairs = append(w.guests, g), map[int32]*pair{}
+	w.guests = append(w.guests, g)
+	slices.SortFunc(w.guests, func(a, b *guest) int { return cmp.Compare(a.rule.join.number, b.rule.join.number) })
+	w.countReader(g.track, g.rule, 1)
 	g.shelveOpen()
 }
 
+func (d *Detector) unseatGuest(g *guest) {
+	w := d.watchersOf(g.track)
+	w.guests = slices.DeleteFunc(w.guests, func(each *guest) bool { return each == g })
+	w.countReader(g.track, g.rule, -1)
+	g.unshelveOpen()
+	for other := range g.pairs {
+		other.dropPair(g)
+	}
+}
+
+func (g *guest) dropPair(other *guest) {
+	if delete(g.pairs, other); len(g.pairs) == 0 {
+		g.pairs = nil
+	}
+}
+
 func (g *guest) shelveOpen() {
-	if g.open.class != never {
-		on := g.rule.registry.shelf(g.open.class)
+	if g.open.class != never && g.rule.join.registry != nil {
+		on := g.rule.join.registry.shelf(g.open.class)
 		g.nextOpen, on.open = on.open, g
 	}
 }
 
 func (g *guest) unshelveOpen() {
-	if g.open.class != never {
-		at := &g.rule.registry.shelf(g.open.class).open
+	if g.open.class != never && g.rule.join.registry != nil {
+		at := &g.rule.join.registry.shelf(g.open.class).open
 		for *at != g {
 			at = &(*at).nextOpen
 		}
@@ -62,59 +125,148 @@ func (g *guest) unshelveOpen() {
 	}
 }
 
-// part takes a retired pair from a guest, who leaves with its last.
-func (d *Detector) part(g *guest, other *track.Track) {
-	if delete(g.pairs, int32(other.Index)); len(g.pairs) > 0 {
-		return
+// begin makes a loose guest see the events from a position on.
+func (g *guest) begin(pos uint64) {
+	if e := g.track.Ready(pos); e.OK() {
+		g.absorbed, g.begun, g.label, g.closed, g.open = pos, true, math.MinInt64, e.Label(), stay{class: never}
+		g.MeasuredFrom = forever
+		g.doubt(e.Label())
 	}
-	same := func(each *guest) bool { return each == g }
-	w, registry := d.watchersOf(g.track), g.rule.registry
-	w.guests, registry.guests = slices.DeleteFunc(w.guests, same), slices.DeleteFunc(registry.guests, same)
-	g.unshelveOpen()
 }
 
-// absorb takes in the process's new events. A new guest begins at the newest.
+// absorb takes in the process's new events.
 func (g *guest) absorb(d *Detector) {
-	prev, before := g.track.At(g.absorbed-1), g.label
-	if g.absorbed == 0 {
-		g.absorbed = max(g.track.Seek(0, math.MaxInt64), 1) - 1
+	j := g.rule.join
+	if g.loose && !g.begun && j.registry != nil {
+		g.begin(max(g.track.Seek(0, forever), 1) - 1)
 	}
-	// An interval is announced as late as possible, since its end spares most alerts.
-	fresh, warm := false, g.absorbed
+	if g.loose && !g.begun {
+		return
+	}
+	before, fresh := g.label, g.read(d)
+	if is := &d.watchersOf(g.track).stint; g.Rank == 0 && j.registry != nil && !g.loose && g.End == forever && g.begun && g.absorbed == is.stop && !is.silent {
+		g.close(d, g.track.At(is.stop-1), fresh)
+		g.End, g.Settled, fresh = g.label, g.label+g.rule.reach()+1, false
+	}
+	if fresh {
+		g.announce(d)
+		g.shelveOpen()
+	}
+	if g.pending && !j.full() {
+		d.loosen(g)
+	}
+	if g.loose && j.graph != nil && g.closed > before && before != math.MinInt64 {
+		// It is busy. See review.
+		g.begun = false
+	}
+	if before <= g.unsure && before != g.label && j.registry != nil {
+		g.stir(d)
+	}
+}
+
+// read goes through the new events, and reports whether the open interval has yet to be announced.
+// That is done as late as possible, since its end spares most alerts.
+func (g *guest) read(d *Detector) (fresh bool) {
+	var prev track.At
+	if g.label != math.MinInt64 {
+		prev = g.track.At(g.absorbed - 1)
+	}
+	matcher, warm := &g.rule.matcher, g.absorbed
 	for e := g.track.Ready(g.absorbed); e.OK(); prev, e = e, e.Next() {
-		if e.Pos() >= warm {
+		if e.Pos() >= warm && g.rule.join.registry != nil {
 			warm = g.warm(e)
 		}
-		class := e.Class(&g.rule.matcher)
-		if !prev.OK() || e.Odd() || prev.Odd() || class == wild || prev.Class(&g.rule.matcher) == wild {
+		if !g.begun {
+			g.arrive(e)
+		}
+		if g.label <= g.mute && e.Pos() > g.first && g.inherits(e) {
+			g.doubt(e.Label())
+		}
+		class, first := e.Class(matcher), e.Pos() == g.first && !g.loose
+		if class == wild || e.Odd() && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(oddAtFirst) || prev.Class(matcher) == wild) {
 			g.doubt(max(g.label, e.Label()))
 		}
-		if !prev.OK() || e.Clock() != prev.Clock() {
-			g.eras.note(e, !prev.OK())
+		if !g.clocks.open && prev.OK() {
+			g.noteClock(prev)
+		}
+		if !g.clocks.open || !prev.OK() || e.Clock() != prev.Clock() {
+			g.noteClock(e)
 		}
 		if !prev.OK() || e.Has(track.Opens|track.Break) {
-			g.close(d, e, fresh)
+			if g.close(d, e, fresh); prev.OK() {
+				g.closed = e.Label()
+			}
 			if fresh = class != never && class != wild; fresh {
 				g.open = stayFrom(e, class)
 			}
 		}
 		g.absorbed, g.label = e.Pos()+1, e.Label()
 	}
-	if fresh {
-		g.announce(d)
-		g.shelveOpen()
+	if prev.OK() && g.clocks.open {
+		own := g.clocks.current()
+		if own.To = max(own.To, g.label); !g.loose {
+			g.rule.join.clocks.current().Join(own)
+		}
 	}
-	if before <= g.unsure && before != g.label {
-		g.stir(d)
+	return fresh
+}
+
+// oddAtFirst is what is odd even about a member's first event, before which nothing is judged.
+const oddAtFirst = track.Odd &^ track.Break
+
+// arrive notes the first event that a quiet guest sees.
+func (g *guest) arrive(e track.At) {
+	g.begun, g.Since = true, max(e.Label(), g.mute)
+	g.From, g.To = g.Since, g.Since
+	if g.Since < g.rule.join.forgotten {
+		g.doubt(g.Since)
 	}
 }
 
-func (g *guest) doubt(label int64) { g.unsure = max(g.unsure, label+g.rule.reach()) }
+// inherits reports whether the events before e, which the rule may not have read or not by its
+// own epsilon, leave disputedthing that the guest's pairs must recall.
+func (g *guest) inherits(e track.At) (disputed bool) {
+	g.track.Disputes(e.Pos(), g.rule.epsilon, func(track.Dispute) { disputed = true })
+	_, _, unheard := g.track.Unheard(e.Pos(), g.rule.epsilon)
+	return disputed || unheard || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad)
+}
 
-// stir wakes all the guest's pairs, as a frame does where there is no registry.
+func (g *guest) noteClock(e track.At) {
+	if !g.clocks.current().Include(e.Clock(), e.Label(), g.rule.epsilon) {
+		g.doubt(e.Label())
+	}
+	switch ref, ok := e.Clock().Basis(g.rule.epsilon); {
+	case !ok:
+		g.MeasuredFrom = forever
+	case ref != g.Reference || g.MeasuredFrom == forever:
+		g.Reference, g.MeasuredFrom = ref, e.Label()
+	}
+}
+
+// clashes reports whether two guests' clocks may be skewed at a label or later.
+func (g *guest) clashes(other *guest, label int64) bool {
+	return g.clocks.clash(&other.clocks, label, g.rule.epsilon)
+}
+
+// reached returns how far the guest's pairs can be published.
+func (g *guest) reached() int64 {
+	if g.End != forever {
+		return forever
+	}
+	return max(g.To, g.label)
+}
+
+// doubt says that the guest's pairs must read the events around a label themselves.
+func (g *guest) doubt(label int64) {
+	g.unsure, g.pending = max(g.unsure, label+g.rule.reach()), !g.loose
+}
+
+// stir wakes all the guest's pairs, as a frame does where there is no join.
 func (g *guest) stir(d *Detector) {
 	for _, p := range g.pairs {
-		d.schedule(&p.predicate)
+		if p != nil {
+			d.schedule(&p.predicate)
+		}
 	}
 }
 
@@ -122,7 +274,7 @@ func (g *guest) stir(d *Detector) {
 // up to which it did. It goes back along all their shelves at once. See track.Warm.
 func (g *guest) warm(e track.At) uint64 {
 	const batch = 32
-	registry, reach := g.rule.registry, g.rule.reach()
+	registry, reach := g.rule.join.registry, g.rule.reach()
 	keys, _ := e.Chunk.Keys(&g.rule.matcher)
 	keys = keys[e.Index:min(e.Index+batch, len(keys))]
 	links, first := make([]link, 0, 4*batch), e.Label()
@@ -152,7 +304,7 @@ func (g *guest) close(d *Detector, e track.At, fresh bool) {
 	} else {
 		g.unshelveOpen()
 	}
-	if !g.rule.registry.add(g.rule, &g.open) {
+	if j := g.rule.join; j.registry != nil && !j.registry.add(j, &g.open) {
 		g.doubt(g.open.end)
 	}
 	g.open = stay{class: never}
@@ -160,12 +312,25 @@ func (g *guest) close(d *Detector, e track.At, fresh bool) {
 
 // announce alerts the pairs that the guest's newest interval concerns.
 func (g *guest) announce(d *Detector) {
-	unseen := g.rule.registry.meet(g.rule, &g.open, func(other *stay) {
-		if p := g.pairs[other.track]; p != nil {
-			p.listing.alert(max(g.open.start, other.start))
-			d.schedule(&p.predicate)
+	j := g.rule.join
+	if j.graph != nil {
+		g.tellNeighbours(d)
+		return
+	}
+	met := j.met[:0]
+	unseen := j.registry.meet(g.rule, &g.open, func(found *stay) {
+		if found.track != nobody && found.track != g.open.track {
+			met = append(met, found)
 		}
 	})
+	// The order on a shelf is not the same after a restart.
+	slices.SortStableFunc(met, func(a, b *stay) int { return cmp.Compare(a.track, b.track) })
+	j.met = met
+	for _, found := range met {
+		if other := d.watchers[found.track].guestIn(g.rule); other != nil {
+			d.alert(g, other, max(g.open.start, found.start), g.open.start)
+		}
+	}
 	if unseen >= g.open.start-g.rule.reach() {
 		g.doubt(unseen)
 	}
@@ -176,5 +341,15 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &g.absorbed)
 	g.open.visit(d, c, &stay{})
 	serial.Ints(c, &g.label, &g.unsure)
-	g.eras.visit(c)
+	if !c.Since(19) {
+		g.adoptReleased(c)
+		return
+	}
+	c.Bools(&g.begun, &g.loose, &g.pending, &g.irregular)
+	serial.Ints(c, &g.first, &g.Reference)
+	serial.Ints(c, &g.Rank, &g.Place)
+	for _, label := range [...]*int64{&g.closed, &g.mute, &g.Since, &g.To, &g.End, &g.Settled, &g.MeasuredFrom} {
+		serial.Near(c, label, g.label)
+	}
+	g.clocks.visit(c, g.label)
 }

@@ -23,8 +23,12 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 			from = max(from, p.at+1)
 		}
 	}
+	for j := range d.joins {
+		from = max(from, j.decided+1)
+	}
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() {
+		d.prepareJoins(set, from)
 		d.withdraw(from)
 		d.install(set, from)
 	})
@@ -87,6 +91,10 @@ type installation struct {
 	from int64
 	// old holds the newest version of each predicate that is not yet claimed.
 	old map[identity]*predicate
+	// kept holds the rules whose joins the change does not touch.
+	kept map[*rule]bool
+	// wideNet says that the rules over neighbours have so many edges that they need joins.
+	wideNet bool
 }
 
 func (d *Detector) install(set *rules.Set, from int64) {
@@ -94,25 +102,31 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	d.maxSilence, d.from, d.listed = set.MaxSilence, from, listedBy(set)
 	// The patrol asks again about those that the new rules wait for.
 	clear(d.queries)
-	in := installation{d, from, map[identity]*predicate{}}
+	in := d.plan(set, from)
 	for p := range d.live {
-		if !p.belated() && p.successor == nil {
+		if !p.belated() && p.successor == nil && !in.kept[p.rule] {
 			in.old[p.identity()] = p
 		}
 	}
 	before, previous := slices.Clone(d.predicates), d.rules
+	reused := slices.DeleteFunc(slices.Clone(previous), func(r *rule) bool { return !d.carriesOn(r, set, from) })
 	d.rules = nil
 	// The predicates of a pattern that stays as it is end only when their processes leave.
 	spared := map[*rule]bool{}
 	for _, spec := range set.Rules {
-		r := &rule{terms: terms{spec.Name, spec.When, spec.Over, int64(set.Epsilon), set.Refute, set.Fold}}
-		if i := slices.IndexFunc(previous, func(old *rule) bool { return old.terms == r.terms }); i >= 0 {
-			r = previous[i]
+		r := &rule{terms: termsOf(set, &spec)}
+		i := slices.IndexFunc(reused, func(old *rule) bool { return old.terms == r.terms })
+		if i >= 0 {
+			r = reused[i]
 		} else {
 			r.compile()
 			r.since = from
 		}
-		if from < r.since || !slices.Equal(r.group.Processes, spec.Processes) || !slices.Equal(r.group.Patterns, spec.Patterns) || r.group.Size != spec.Size {
+		if in.kept[r] {
+			r.group, d.rules = spec, append(d.rules, r)
+			continue
+		}
+		if from < r.since || !r.sameGroup(&spec) {
 			d.closeTenure(r)
 			r.since, r.decided = from, math.MinInt64
 		} else if len(spec.Patterns) > 0 {
@@ -120,7 +134,7 @@ func (d *Detector) install(set *rules.Set, from int64) {
 		}
 		r.group, r.members, r.until = spec, nil, forever
 		d.rules = append(d.rules, r)
-		in.apply(r, set.Edges, spared[r])
+		in.apply(r, set.Edges, spared[r], i < 0)
 	}
 	for _, p := range before {
 		if p != nil && in.old[p.identity()] == p && (!spared[p.rule] || p.since < p.rule.since) {
@@ -130,14 +144,19 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	for _, r := range previous {
 		if !slices.Contains(d.rules, r) {
 			d.closeTenure(r)
+			d.vacate(r)
 		}
 	}
+	d.edges = set.Edges
 	d.endPast(from)
 }
 
 // apply creates or keeps each of a rule's predicates.
-func (in *installation) apply(r *rule, edges [][2]string, spared bool) {
+func (in *installation) apply(r *rule, edges [][2]string, spared, fresh bool) {
 	if r.over == rules.Neighbours {
+		if in.joinEdges(r, edges, fresh) {
+			return
+		}
 		for _, edge := range edges {
 			in.claim(r, edge[:])
 		}
@@ -161,12 +180,12 @@ func (in *installation) apply(r *rule, edges [][2]string, spared bool) {
 	case r.over == rules.All:
 		in.claim(r, names(r.members))
 	default:
-		if r.registry == nil && (len(r.members) > fewGuests || len(r.group.Patterns) > 0) {
-			r.registry = newRegistry()
+		if in.joinGroup(r, everyone, fresh) {
+			return
 		}
 		for i, a := range everyone {
 			for _, b := range everyone[i+1:] {
-				in.claim(r, []string{a.Name, b.Name})
+				in.claim(r, r.inOrder(a.Name, b.Name))
 			}
 		}
 	}
@@ -200,6 +219,7 @@ func (in *installation) claim(r *rule, processes []string) {
 	if !in.owns(r.name, processes) {
 		return
 	}
+	in.raiseOlder(r.name, processes)
 	old := in.take(r, processes)
 	if old == nil || old.rule != r || old.until != forever || old.open() {
 		in.queue(old, in.create(r, &r.tenure, slices.Clone(processes), in.from))
@@ -236,7 +256,7 @@ func (d *Detector) name(p *predicate, b body, r *rule, name string, processes []
 
 func (d *Detector) newName(r *rule, name string, processes []string) *verdict.Predicate {
 	d.nextID++
-	return &verdict.Predicate{ID: d.nextID - 1, Rule: name, Processes: processes, Epsilon: time.Duration(r.epsilon)}
+	return &verdict.Predicate{ID: (d.nextID - 1) % verdict.SharedIDs, Rule: name, Processes: processes, Epsilon: time.Duration(r.epsilon)}
 }
 
 // create starts a predicate of a group, which judges the time from the given label on.
@@ -259,13 +279,28 @@ func (d *Detector) createWide(r *rule, processes []string, from int64) *wide {
 }
 
 func (d *Detector) createPair(r *rule, g *tenure, processes []string, from int64) *pair {
+	p := d.newPair(r, g, processes)
+	p.start(d, from)
+	d.fit(p, g)
+	return p
+}
+
+func (d *Detector) newPair(r *rule, g *tenure, processes []string) *pair {
 	p := &pair{}
 	d.name(&p.predicate, p, r, r.name, processes)
-	p.lazy = len(g.members) > fewGuests
-	p.start(d, from)
+	if p.lazy = r.join != nil && len(g.members) > fewGuests; p.lazy || r.join != nil && r.join.graph != nil {
+		p.name.ID = sharedID(r, p.name)
+	}
+	return p
+}
+
+// fit gives a pair that has started its place in a group.
+func (d *Detector) fit(p *pair, g *tenure) {
 	p.optional = g.optional(p.track)
 	p.until = min(d.silentFrom(g, p.track[0]), d.silentFrom(g, p.track[1]))
-	return p
+	if p.rule.join != nil {
+		d.introduce(p)
+	}
 }
 
 // start enlists a pair that has its name.
@@ -287,15 +322,20 @@ func (p *pair) start(d *Detector, from int64) {
 	d.enlist(&p.predicate)
 }
 
-// checkRoom refuses a new process that a pattern would add to a full group.
+// checkRoom refuses a process that a pattern would add to a full group.
 func (d *Detector) checkRoom(process string) error {
-	for _, r := range d.rules {
-		if r.over != rules.Pairs || len(r.members) < rules.MaxPairGroup || !r.group.Includes(process) {
+	for j := range d.joins {
+		r := j.rule
+		if j.until != forever || len(r.members) < rules.MaxPairGroup && !j.full() || !r.group.Includes(process) || r.ranks[process] > 0 {
 			continue
 		}
-		if _, begun := d.Process(process); !begun && !slices.Contains(r.group.Processes, process) {
-			return fmt.Errorf("rule %q already has %d processes, the most for a rule over pairs", r.name, len(r.members))
+		if _, begun := d.Process(process); begun {
+			continue
 		}
+		if j.full() {
+			return fmt.Errorf("rule %q has %d pairs that match or are in doubt, and no room for another process", r.name, r.predicates)
+		}
+		return fmt.Errorf("rule %q already has %d processes, the most for a rule over pairs", r.name, len(r.members))
 	}
 	return nil
 }

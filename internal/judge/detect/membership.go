@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // A process that only a pattern names is a member of the group from its first event until it
@@ -56,6 +57,9 @@ func (d *Detector) noteMembership(o *track.Offer) {
 	t, is := o.Track, &d.watchersOf(o.Track).presence
 	if o.Pos == 0 || is.left() {
 		since := t.At(o.Pos).Label()
+		if o.Pos > 0 {
+			d.loosenProcess(t)
+		}
 		if is.silent {
 			d.shortenSilence(t, since)
 		}
@@ -64,7 +68,7 @@ func (d *Detector) noteMembership(o *track.Offer) {
 		}
 		is.stint = unending
 		is.first, is.since = o.Pos, since
-		d.join(t)
+		d.admit(t)
 		is = &d.watchersOf(t).presence
 		is.gaps = slices.DeleteFunc(is.gaps, func(g gap) bool { return g.until <= since })
 	}
@@ -132,9 +136,14 @@ func (d *Detector) leave(t *track.Track, end uint64, until int64, silent bool) {
 		latest = max(latest, d.departures[n-1].latest)
 	}
 	d.departures = newest(append(d.departures, departure{t, until, latest}), mostDepartures)
-	for _, g := range d.openTenures {
-		if g.matches(t) {
-			g.members = slices.DeleteFunc(g.members, func(each *track.Track) bool { return each == t })
+	for r, g := range d.openTenures {
+		switch i, last := slices.Index(g.members, t), len(g.members)-1; {
+		case i < 0 || !g.matches(t):
+		case r.over == rules.All:
+			g.members = slices.Delete(g.members, i, i+1)
+		default:
+			// Pairs have no order, and there may be very many to move up.
+			g.members[i], g.members = g.members[last], g.members[:last]
 		}
 	}
 	for _, m := range w.members {
@@ -244,6 +253,7 @@ func (d *Detector) prolongContest(o *track.Offer) {
 }
 
 func (d *Detector) contest(t *track.Track, from, to int64) {
+	d.loosenProcess(t)
 	for _, p := range d.running(t) {
 		for ; p != nil; p = p.successor {
 			p.contest(t.Name, from, to)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 const (
@@ -176,9 +175,10 @@ func TestALateMemberMeetsOneThatHasLeft(t *testing.T) {
 }
 
 func TestOnlyPresentMembersFillAGroup(t *testing.T) {
+	const lives = 2100
 	r := newRig(t, anyPairs)
 	r.send("db-stays", 0, ch(1))
-	for i := range int64(rules.MaxPairGroup + 100) {
+	for i := range int64(lives) {
 		name := fmt.Sprint("db-", i)
 		for _, ev := range []*event.Event{r.draft(name, 100*i, ch(1)), r.draft(name, 100*i+50, ends), r.draft("db-stays", 100*i+99)} {
 			if got := r.offer(frameOf(ev)); got.Status != track.Saved {
@@ -187,7 +187,7 @@ func TestOnlyPresentMembersFillAGroup(t *testing.T) {
 		}
 		r.settle()
 	}
-	if found, left := strings.Count(r.transcript(), "proven"), r.Report(0).Predicates; found != rules.MaxPairGroup+100 || left > 0 {
+	if found, left := strings.Count(r.transcript(), "proven"), r.Report(0).Predicates; found != lives || left > 0 {
 		t.Errorf("%d violations, and %d predicates are left", found, left)
 	}
 }

@@ -15,8 +15,9 @@ type pair struct {
 	optional [2]bool
 	sweep
 	ahead *lookahead
-	// listing is set if the rule has a registry.
-	listing *listing
+	// known says that its rule's join alerts it. Intervals that may match open up to label alerted.
+	known   bool
+	alerted int64
 	// chains is nil until a walk has found one.
 	chains *chains
 }
@@ -79,9 +80,6 @@ func (p *pair) run(h *hand) bool {
 	if !p.begun {
 		p.skipExpired(h)
 	}
-	if p.listing != nil {
-		p.leap(h, 0)
-	}
 	var c cursor
 	p.moveTo(&c, 0, p.next[0])
 	p.moveTo(&c, 1, p.next[1])
@@ -94,7 +92,6 @@ func (p *pair) run(h *hand) bool {
 			return false
 		}
 		if patience--; patience < 0 {
-			p.leapOn(h, &c)
 			patience = p.skip(h, &c)
 		}
 		if !p.step(h, &c) {
@@ -188,8 +185,8 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		}
 	}
 	if running {
-		if p.listing != nil {
-			p.dozing = p.rests(c) && p.lazy
+		if rests := p.known && p.rests(c); p.lazy {
+			p.dozing = rests
 		} else {
 			p.dozing = h.dozes && p.track[0].Quiet(p.next[0]) && p.track[1].Quiet(p.next[1])
 		}

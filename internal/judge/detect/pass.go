@@ -172,9 +172,7 @@ func (d *Detector) warm(turns []turn) (sum uint64) {
 	n := 0
 	for i := range turns {
 		if p := d.predicates[turns[i].slot]; p != nil {
-			if body, ok := p.body.(*pair); ok && body.listing != nil {
-				sum += uint64(body.listing.to) + body.next[0]
-			} else if ok && !p.dozing {
+			if body, ok := p.body.(*pair); ok && !p.dozing {
 				cursors[n], cursors[n+1] = track.Cursor{Track: body.track[0], Pos: body.next[0]}, track.Cursor{Track: body.track[1], Pos: body.next[1]}
 				n += 2
 			}
@@ -192,7 +190,7 @@ func (d *Detector) run(h *hand, t *turn) {
 	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
 	d.noteWaits(p)
 	for _, awaited := range p.waits {
-		if h.dozes && awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {
+		if awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {
 			d.watchers[awaited.Index].dozing.Store(false)
 		}
 	}

@@ -25,7 +25,7 @@ type predicate struct {
 	body  body
 	relay *relayWait
 	// dozing says that it expects nothing of the events that it has yet to sweep, and
-	// leaves them for the next patrol. A lazy one is then woken only by its registry.
+	// leaves them for the next patrol. A lazy one is then woken only by its join.
 	dozing, lazy bool
 	// queued says that it waits for its rule's credit.
 	queued bool
@@ -163,7 +163,7 @@ func (d *Detector) connect(p *predicate) {
 			d.vias[body.identity()] = body
 		}
 	case *pair:
-		if body.listing != nil {
+		if body.known {
 			d.introduce(body)
 		}
 	}
@@ -194,7 +194,7 @@ func (p *predicate) open() bool {
 
 // retire removes a predicate that has nothing more to judge.
 func (d *Detector) retire(p *predicate) {
-	if (p.successor == nil || p.open()) && p.advanced && !p.belated() {
+	if (p.successor == nil || p.open() || p.successor.since > p.until) && p.advanced && !p.belated() {
 		d.outOfTurn(p, p.end)
 	} else {
 		d.publish(p)
@@ -202,9 +202,8 @@ func (d *Detector) retire(p *predicate) {
 	if p.hasDecided() {
 		d.retiredAt = max(d.retiredAt, p.at)
 	}
-	p.stopWaiting()
-	d.noteWaits(p)
-	d.predicates[p.slot], d.free = nil, append(d.free, p.slot)
+	d.unlist(p)
+	d.release(p)
 	switch body := p.body.(type) {
 	case *via:
 		if p.successor == nil {
@@ -212,18 +211,6 @@ func (d *Detector) retire(p *predicate) {
 		}
 	case *pair:
 		d.noteGaps(body)
-	}
-	if w, ok := p.body.(*wide); ok {
-		d.disband(w)
-	} else {
-		for _, t := range p.body.tracks() {
-			d.unwatch(p, t)
-		}
-	}
-	d.unlist(p)
-	if p.rule.predicates--; p.rule.predicates == 0 && p.rule.registry != nil {
-		// The rule may be kept for late processes, which need nothing that was filed.
-		p.rule.registry = newRegistry()
 	}
 	body, two := p.body.(*pair)
 	if !p.open() && slices.ContainsFunc(p.body.tracks(), absent) || two && (body.leavesGap(d.watchers, 0) || body.leavesGap(d.watchers, 1)) {
@@ -250,12 +237,17 @@ func (d *Detector) retire(p *predicate) {
 	}
 }
 
-// unlist undoes list.
-func (d *Detector) unlist(p *predicate) {
-	if body, ok := p.body.(*pair); ok && body.listing != nil {
-		for s, g := range body.listing.guests {
-			d.part(g, body.track[1-s])
+// release undoes enlist.
+func (d *Detector) release(p *predicate) {
+	p.stopWaiting()
+	d.noteWaits(p)
+	d.predicates[p.slot], d.free = nil, append(d.free, p.slot)
+	if w, ok := p.body.(*wide); ok {
+		d.disband(w)
+	} else {
+		for _, t := range p.body.tracks() {
+			d.unwatch(p, t)
 		}
-		body.listing = nil
 	}
+	p.rule.predicates--
 }

@@ -28,7 +28,6 @@ const (
 // look then shows which of a process's hundreds of pairs an interval concerns, and
 // the others need not read it.
 type registry struct {
-	guests []*guest
 	// closed is a ring of the intervals numbered from oldest up to next, in order of arrival.
 	closed       []filed
 	oldest, next uint64
@@ -105,9 +104,9 @@ func (g *registry) shelf(class uint16) *shelf {
 func (g *registry) at(number uint64) *filed { return &g.closed[number&uint64(len(g.closed)-1)] }
 
 // add keeps a closed interval, and reports whether it could.
-func (g *registry) add(r *rule, s *stay) bool {
+func (g *registry) add(j *join, s *stay) bool {
 	if g.room <= 0 || s.end-farAhead > g.front {
-		g.clear(r)
+		g.clear(j)
 	}
 	if s.end-farAhead > g.front {
 		return false
@@ -118,11 +117,11 @@ func (g *registry) add(r *rule, s *stay) bool {
 }
 
 // clear finds the front, and drops the intervals that are no longer worth keeping.
-func (g *registry) clear(r *rule) {
-	n := len(g.guests)
+func (g *registry) clear(j *join) {
+	n, r := len(j.guests), j.rule
 	all, running := make([]int64, 0, n), make([]int64, 0, n+1)
-	for _, each := range g.guests {
-		if all = append(all, each.label); each.absorbed > 0 && !each.track.Closed() {
+	for _, each := range j.guests {
+		if all = append(all, each.label); each.begun && !each.track.Closed() {
 			running = append(running, each.label)
 		}
 	}
@@ -188,7 +187,6 @@ func (g *registry) meet(r *rule, s *stay, found func(*stay)) (unseen int64) {
 }
 
 func (g *registry) visit(d *Detector, c *serial.Codec) {
-	serial.Slice(c, &g.guests, func(each **guest) { serial.Optional(c, each, func(each *guest) { each.visit(d, c) }) })
 	serial.Ints(c, &g.newest, &g.dropped, &g.front)
 	serial.Ints(c, &g.room)
 	serial.Optional(c, &g.slices, func(*sliceTable) {})

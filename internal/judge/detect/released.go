@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // This file reads what a checkpoint of releasedVersion has in place of today's state.
@@ -28,6 +30,12 @@ func (d *Detector) adoptReleased() {
 		d.schedule(p)
 	}
 	d.adoptGroups()
+	in := d.plan(d.config.Rules, d.from)
+	for _, r := range d.rules {
+		if r.over == rules.Neighbours {
+			in.joinEdges(r, d.edges, false)
+		}
+	}
 }
 
 // adoptGroups works out who has left the groups that patterns name.
@@ -50,6 +58,19 @@ func (d *Detector) adoptGroups() {
 	for p := range d.live {
 		if body, two := p.body.(*pair); two {
 			body.optional = p.rule.optional(body.track)
+			if p.rule.join != nil {
+				d.introduce(body)
+			}
+		}
+	}
+	for j := range d.joins {
+		j.changed = max(j.rule.since, d.from)
+		for _, t := range j.rule.members {
+			d.guestOf(j.rule, t)
+		}
+		for _, g := range j.guests {
+			g.Place, g.Rank = d.placeOf(j, g.Name), j.rule.ranks[g.Name]
+			j.noteIrregular(g)
 		}
 	}
 	for _, t := range d.store.Saving() {
@@ -60,4 +81,25 @@ func (d *Detector) adoptGroups() {
 			d.leave(t, t.After(0), t.At(t.After(0)-1).Label()+1, false)
 		}
 	}
+}
+
+// adoptReleased reads past a guest's summary of clocks. It stays loose until it has made another.
+func (g *guest) adoptReleased(c *serial.Codec) {
+	for range c.Len(0) {
+		serial.Ints(c, new(int64), new(int64), new(int64))
+		new(track.Hull).Visit(c)
+	}
+	g.begun = g.absorbed > 0
+	if g.begun {
+		g.doubt(g.label)
+	}
+}
+
+func (p *pair) adoptListing(c *serial.Codec) {
+	var listed *struct{}
+	serial.Optional(c, &listed, func(*struct{}) {
+		serial.Near(c, new(int64), math.MaxInt64)
+		serial.Near(c, &p.alerted, math.MinInt64)
+	})
+	p.known = listed != nil
 }

@@ -10,7 +10,8 @@ import (
 )
 
 // noticeableWait is the silence from which a wait is reported.
-const noticeableWait = 250 * time.Millisecond
+// Where little happens, heartbeats may be slow, and quietWait counts instead.
+const noticeableWait, quietWait = 250 * time.Millisecond, 2 * time.Second
 
 // Report is a snapshot of a detector for people to read.
 type Report struct {
@@ -66,7 +67,7 @@ func (d *Detector) Report(limit int) Report {
 	for p := range d.live {
 		stalled := false
 		for t := range p.awaited {
-			if !t.Silenced() && t.Silence() >= noticeableWait && (!p.dozing || t.Silence() >= 2*time.Second) {
+			if !t.Silenced() && t.Silence() >= noticeableWait && (!p.dozing || t.Silence() >= quietWait) {
 				waiting[t.Index]++
 				stalled = true
 			}
@@ -78,6 +79,11 @@ func (d *Detector) Report(limit int) Report {
 			r.Stalled++
 		}
 		r.count(p, limit)
+	}
+	for j := range d.joins {
+		if j.until == forever || !slices.ContainsFunc(d.rules, func(later *rule) bool { return later.name == j.rule.name }) {
+			j.report(&r, waiting)
+		}
 	}
 	for i, t := range d.store.Tracks {
 		if _, begun := t.Info(); waiting[i] > 0 {

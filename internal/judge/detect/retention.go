@@ -38,6 +38,9 @@ func (d *Detector) Needs(enough func(process uint32) uint64) iter.Seq2[uint32, u
 	for p := range d.live {
 		p.body.needs(&n)
 	}
+	for j := range d.joins {
+		j.needs(&n)
+	}
 	return func(yield func(uint32, uint64) bool) {
 		for id, t := range d.store.Saving() {
 			// If History fails, all is needed, and Step reports the failure.
@@ -129,6 +132,17 @@ func (d *Detector) Laggards(process uint32, pos uint64) (laggards []string, busy
 			}
 		}
 	}
+	for j := range d.joins {
+		for _, g := range j.guests {
+			switch {
+			case g.loose || g.To > label+2*j.rule.reach():
+			case g.label > g.To:
+				busy = true
+			case !listed[g.track] && g.To < j.decided:
+				listed[g.track], laggards = true, append(laggards, g.Name)
+			}
+		}
+	}
 	return laggards, busy
 }
 
@@ -140,6 +154,10 @@ func (d *Detector) Horizon() int64 {
 		if p.holdsRelays() {
 			horizon = min(horizon, p.body.unjudged()-p.rule.reach())
 		}
+	}
+	for j := range d.joins {
+		from, _ := j.undecided()
+		horizon = min(horizon, from)
 	}
 	return horizon
 }

@@ -195,11 +195,19 @@ func measured(lo, hi int64) func(*event.Event) {
 	}
 }
 
+// samePredicate goes by names where a pair of a large group has no ID of its own.
+func samePredicate(a, b *verdict.Predicate) bool {
+	if a.Quiet || b.Quiet {
+		return a.Rule == b.Rule && a.Epsilon == b.Epsilon && slices.Equal(a.Processes, b.Processes)
+	}
+	return a.ID == b.ID
+}
+
 // transcript renders the verdicts in milliseconds, joining spans that touch.
 func (r *rig) transcript() string {
 	var joined []verdict.Verdict
 	for _, v := range r.verdicts {
-		if n := len(joined) - 1; n >= 0 && v.Status != verdict.Violated && joined[n].ID == v.ID &&
+		if n := len(joined) - 1; n >= 0 && v.Status != verdict.Violated && samePredicate(joined[n].Predicate, v.Predicate) &&
 			joined[n].Status == v.Status && joined[n].Reason == v.Reason && joined[n].To == v.From {
 			joined[n].To = v.To
 		} else {

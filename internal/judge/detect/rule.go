@@ -25,9 +25,10 @@ type terms struct {
 type rule struct {
 	terms
 	tenure
-	// registry belongs to a `pairs` rule whose group may be large.
-	registry *registry
-	meter    rateMeter
+	// join is set if the rule's pairs may be many. ranks is as in verdict.Member.
+	join  *join
+	ranks map[string]int32
+	meter rateMeter
 
 	// near is the matcher's Reach.
 	near       rules.Class

@@ -48,6 +48,22 @@ func (w *watchers) countReader(t *track.Track, r *rule, change int) {
 	}
 }
 
+// predicatesOf counts the rule's predicates over the process, and its guest.
+func (w *watchers) predicatesOf(r *rule) int {
+	if i := slices.IndexFunc(w.readers, func(each reader) bool { return each.rule == r }); i >= 0 {
+		return w.readers[i].predicates
+	}
+	return 0
+}
+
+// paired reports whether any predicate is over the process, or may be.
+func (w *watchers) paired() bool {
+	return slices.ContainsFunc(w.readers, func(each reader) bool {
+		g := w.guestIn(each.rule)
+		return g == nil || !g.loose || each.predicates > 1
+	})
+}
+
 func (d *Detector) watchersOf(t *track.Track) *watchers {
 	for t.Index >= len(d.watchers) {
 		d.watchers = append(d.watchers, watchers{presence: presence{stint: unending}})
@@ -152,6 +168,7 @@ func (d *Detector) Tick(elapsed time.Duration) {
 	d.fed = false
 	d.endRelayWaits()
 	_ = d.store.Guard(func() {
+		d.holdRounds(false)
 		// Each predicate gets a look about once a second.
 		n := len(d.predicates)
 		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
@@ -161,7 +178,7 @@ func (d *Detector) Tick(elapsed time.Duration) {
 					// Let readers see what is decided while the predicate waits.
 					d.publish(p)
 				}
-				if p.stalled = true; p.dozing {
+				if p.stalled = true; p.dozing && (!p.lazy || !slices.Contains(d.rules, p.rule)) {
 					d.schedule(p)
 				}
 				d.watchSilence(p)

@@ -139,6 +139,7 @@ func (d *Detector) copied(t *track.Track) bool {
 }
 
 func (d *Detector) seal(t *track.Track) {
+	d.loosenProcess(t)
 	delete(d.queries, t)
 	t.GiveUp()
 	d.givenUp[t] = true

@@ -13,8 +13,8 @@ import (
 // SliceRegistries does what growing large would.
 func (d *Detector) SliceRegistries() {
 	for _, r := range d.rules {
-		if r.registry != nil {
-			r.registry.slice()
+		if r.join != nil && r.join.registry != nil {
+			r.join.registry.slice()
 		}
 	}
 }
@@ -44,22 +44,23 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 	t.Parallel()
 	const guests, ended, classes, ms = 150, 30, 30_000, int64(time.Millisecond)
 	random, r, g := rand.New(rand.NewPCG(1, 2)), &rule{terms: terms{epsilon: 5 * ms}}, newRegistry()
+	j := &join{rule: r}
 	for i := range guests + ended {
-		g.guests = append(g.guests, &guest{track: &track.Track{}, absorbed: 1})
+		j.guests = append(j.guests, &guest{track: &track.Track{}, begun: true})
 		if i >= guests {
-			g.guests[i].track.Close()
+			j.guests[i].track.Close()
 		}
 	}
 	history, met := map[uint16][]stay{}, 0
 	for g.front < 3200*ms {
-		each := slices.MinFunc(g.guests[:guests], func(a, b *guest) int { return cmp.Compare(a.label, b.label) })
+		each := slices.MinFunc(j.guests[:guests], func(a, b *guest) int { return cmp.Compare(a.label, b.label) })
 		for to := each.label + random.Int64N(1500*ms); each.label < to; {
 			s := stay{start: each.label, track: int32(g.next), class: holds + uint16(random.IntN(classes)), closed: random.IntN(20) > 0}
 			if s.end = s.start + 1 + random.Int64N(ms/2); random.IntN(50) == 0 {
 				s.end += random.Int64N(3 * briefStay)
 			}
 			met += meetAll(t, g, r, &s, history[s.class])
-			if s.closed, each.label = true, s.end; !g.add(r, &s) {
+			if s.closed, each.label = true, s.end; !g.add(j, &s) {
 				t.Fatalf("%+v was not kept", s)
 			}
 			history[s.class] = append(history[s.class], s)
@@ -68,7 +69,7 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 			t.Fatalf("at %d, the guests that ended hold all since %d", g.front, g.dropped)
 		}
 	}
-	if g.add(r, &stay{end: g.front + 2*farAhead, class: holds, closed: true}) {
+	if g.add(j, &stay{end: g.front + 2*farAhead, class: holds, closed: true}) {
 		t.Error("an interval far ahead of all guests was kept")
 	}
 	if g.slices == nil || met < 10_000 {

@@ -113,8 +113,8 @@ type admission struct {
 	gapsWith map[*track.Track][]gap
 }
 
-// join starts a process's predicates under all the rules that were in force since it began.
-func (d *Detector) join(t *track.Track) {
+// admit starts a process's predicates under all the rules that were in force since it began.
+func (d *Detector) admit(t *track.Track) {
 	a := admission{Detector: d, track: t, presence: d.watchersOf(t).presence, gapsWith: map[*track.Track][]gap{}}
 	for _, each := range a.gaps {
 		a.gapsWith[each.partner] = append(a.gapsWith[each.partner], each)
@@ -139,7 +139,11 @@ func (d *Detector) join(t *track.Track) {
 			g.whole = a.insert(identity{rule: r.name}, max(g.since, g.decided), g.until, func(from int64) *predicate { return d.createOpen(r, g, from) })
 		case matches && r.over == rules.All:
 			d.enrol(g.whole.body.(*wide), t, a.stint)
+		case matches && a.joinsQuietly(r, g):
 		case matches:
+			if a.loosenNamed(r.name); d.joinOf(r, g) {
+				d.guestOf(r, t)
+			}
 			for _, other := range slices.Concat(g.members[:len(g.members)-1], d.departedSince(g, a.since-r.reach())) {
 				a.pairWith(r, g, other)
 			}
@@ -166,8 +170,10 @@ func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {
 	}
 	a.insert(identify(r.name, processes), from, min(g.until, a.silentFrom(g, other)), func(from int64) *predicate {
 		p := a.createPair(r, g, processes, from)
-		if a.first > 0 {
-			p.resume(a.track, a.first)
+		p.resume(a.track, a.first)
+		if n := len(a.earlier); n > 0 && p.lazy && !a.earlier[n-1].silent {
+			// It may have been quiet until then, and so have left no note of its order.
+			p.startAfter(a.earlier[n-1].until - 1)
 		}
 		return &p.predicate
 	})
@@ -178,7 +184,7 @@ func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {
 func (p *pair) resume(t *track.Track, pos uint64) {
 	s := slices.Index(p.track[:], t)
 	p.floor[s] = pos
-	if t.At(pos).Label() == p.mute {
+	if pos > 0 && t.At(pos).OK() && t.At(pos).Label() == p.mute {
 		p.next[s], p.next[1-s] = pos, p.track[1-s].Seek(0, p.mute-1)
 	}
 }
@@ -195,6 +201,7 @@ func (a *admission) repay() {
 	})
 	for _, owed := range due {
 		processes := names(owed.tracks)
+		a.loosenNamed(owed.rule.name)
 		a.insert(identify(owed.rule.name, processes), owed.since, owed.until, func(from int64) *predicate {
 			return a.create(owed.rule, a.tenureAt(owed.rule, owed.since), processes, from)
 		})
@@ -272,7 +279,9 @@ func (d *Detector) running(t *track.Track) (list []*predicate) {
 	}
 	for _, g := range w.guests {
 		for _, p := range g.pairs {
-			list = append(list, &p.predicate)
+			if p != nil {
+				list = append(list, &p.predicate)
+			}
 		}
 	}
 	slices.SortFunc(list, func(a, b *predicate) int { return a.slot - b.slot })

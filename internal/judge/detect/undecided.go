@@ -16,5 +16,9 @@ func (d *Detector) Undecided() (from int64, sure bool) {
 			from = min(from, max(p.body.unjudged(), math.MinInt64/2)-p.rule.reach())
 		}
 	}
+	for j := range d.joins {
+		_, running := j.undecided()
+		sure = sure && running
+	}
 	return from, sure
 }

@@ -173,7 +173,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	t.follow(c, from, w.reports)
 	c.classify()
 	t.count += uint64(f.Count)
-	if slices.ContainsFunc(c.Points[from:], func(p Point) bool { return p.Flags&(Opens|odd) != 0 }) {
+	if slices.ContainsFunc(c.Points[from:], func(p Point) bool { return p.Flags&(Opens|Odd) != 0 }) {
 		t.quiet = t.count
 	}
 	if t.ready = t.count; len(t.held) > 0 {

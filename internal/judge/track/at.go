@@ -19,7 +19,7 @@ func (e At) Point() *Point { return &e.Chunk.Points[e.Index] }
 func (e At) Has(f Flags) bool { return e.Point().Flags&f != 0 }
 
 // Odd reports whether the event needs a closer look than its time and state.
-func (e At) Odd() bool { return e.Has(odd) }
+func (e At) Odd() bool { return e.Has(Odd) }
 
 // Label is the event's corrected time.
 func (e At) Label() int64 { return e.Point().Label }

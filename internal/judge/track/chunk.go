@@ -33,8 +33,8 @@ const (
 	// may end an early chain. A measured SDK is left out: see omitsTimes.
 	Dragged
 
-	// odd events need a closer look than their time and state.
-	odd = Break | Unknown | Bad | Stepped | Dips | Early | Dragged
+	// Odd events need a closer look than their time and state.
+	Odd = Break | Unknown | Bad | Stepped | Dips | Early | Dragged
 )
 
 // Point is one event.

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"math"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -143,22 +142,6 @@ func (c *Chunk) Keys(by *Classifier) (of []Key, plain int) {
 		set = &c.moreKeys[i]
 	}
 	return set.of, max(set.plain, c.plain)
-}
-
-// PassSteady returns the position after the last ready event up to a label, but at least
-// pos, and the label of the event before it. No label may fall from pos on. Where it can,
-// it reads only the newest chunk's keys, which lie closer together than its points.
-func (t *Track) PassSteady(pos uint64, label int64) (next uint64, last int64) {
-	if c := t.tail.Load(); c != nil && c.plain == 0 && c.keys.by != nil && c.Outline.Keyed(&c.Outline) {
-		first := c.Outline.Labels.Lo
-		keys := c.keys.of[:min(c.Ready(), len(c.keys.of))]
-		n := sort.Search(len(keys), func(i int) bool { return keys[i].Label(first) > label })
-		if next = c.base + uint64(n); n > 0 && next >= pos && len(keys) == c.Ready() {
-			return next, keys[n-1].Label(first)
-		}
-	}
-	next = max(pos, t.LastBy(label)+1)
-	return next, t.At(next - 1).Label()
 }
 
 // classify gives keys to the events that lack them.

@@ -89,7 +89,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 				p.Flags |= Dragged
 			}
 		}
-		if p.Flags&odd != 0 {
+		if p.Flags&Odd != 0 {
 			c.plain = i + 1
 		}
 		w.latest = max(w.latest, p.Time-clock.bounds[0].Lo)

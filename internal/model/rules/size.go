@@ -5,9 +5,10 @@ import "fmt"
 // Every replica holds every predicate of its shard in memory. Rules that exhausted
 // it would do so again at each restart, so their size is limited.
 const (
-	// MaxPairGroup keeps one pairs rule to two million predicates.
-	MaxPairGroup  = 2000
-	maxPredicates = 8_000_000
+	// MaxPairGroup is the most members of a rule over pairs. Only those of its pairs that match or
+	// are in doubt take memory, and MaxRaisedPairs of them may at once.
+	MaxPairGroup, MaxRaisedPairs = 50_000, 2_000_000
+	maxPredicates                = 8_000_000
 )
 
 // CheckSize says whether the rules make too many predicates, when their patterns
@@ -19,11 +20,11 @@ func (s *Set) CheckSize(processes []string) error {
 		case Neighbours:
 			total += len(s.Edges)
 		case Pairs:
-			n := r.groupSize(processes)
+			n := r.GroupSize(processes)
 			if n > MaxPairGroup {
 				return fmt.Errorf("a rule over pairs may have %d processes, and %q would have %d", MaxPairGroup, r.Name, n)
 			}
-			total += n * (n - 1) / 2
+			total += min(n*(n-1)/2, MaxRaisedPairs)
 		case All:
 			total++
 		}
@@ -34,7 +35,8 @@ func (s *Set) CheckSize(processes []string) error {
 	return nil
 }
 
-func (r *Rule) groupSize(processes []string) int {
+// GroupSize counts the names that the rule lists, and those of the processes that only its patterns match.
+func (r *Rule) GroupSize(processes []string) int {
 	n := len(r.Processes)
 	for i := 0; i < len(processes) && len(r.Patterns) > 0; i++ {
 		if !r.members[processes[i]] && r.Includes(processes[i]) {

@@ -18,7 +18,7 @@ func TestRulesThatMakeTooManyPredicatesAreRefused(t *testing.T) {
 		}
 		return []byte(text)
 	}
-	if _, err := Parse(source(5, names[1:]...), ""); err == nil || !strings.Contains(err.Error(), "9995000 predicates") {
+	if _, err := Parse(source(5, names[1:]...), ""); err == nil || !strings.Contains(err.Error(), "10000000 predicates") {
 		t.Errorf("five full groups: %v", err)
 	}
 	set, err := Parse(source(1, "db-1", "db-*"), "")

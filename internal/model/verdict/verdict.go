@@ -33,14 +33,21 @@ const (
 
 func (r Reason) String() string { return [...]string{"", "skew", "gap", "error", "relay"}[r] }
 
+// SharedIDs is the least ID that follows from a pair's name. A pair that has a predicate
+// again and again then takes one place in the table of a verdict log.
+const SharedIDs = 1 << 31
+
 // Predicate is a rule applied to a fixed set of processes. It never changes.
 type Predicate struct {
-	// ID is small and unique within one detector, across its checkpoints.
+	// ID is small and unique within one detector, across its checkpoints. Only a pair of a
+	// large group has one of SharedIDs or more, which follows from its name and may by chance be another's.
 	ID uint32
 	// Rule is the rule's name, or RULE/via/C for violations that waited for C.
 	Rule      string
 	Processes []string
 	Epsilon   time.Duration
+	// Quiet says that it comes from a GroupClear, and has no ID. Such a span follows only a clear one.
+	Quiet bool
 }
 
 // Interval cites one saved interval by its opening event.

@@ -107,10 +107,10 @@ func (t *term) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.verdicts, err = t.cluster.Subscribe(cursor, api.Filter{})
+	t.verdicts, err = t.cluster.Subscribe(cursor, api.Filter{}.WithoutQuiet())
 	if cursorLost(err) {
 		t.tracker.lose()
-		t.verdicts, err = t.cluster.Subscribe("", api.Filter{})
+		t.verdicts, err = t.cluster.Subscribe("", api.Filter{}.WithoutQuiet())
 	}
 	return err
 }

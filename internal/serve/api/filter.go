@@ -29,6 +29,8 @@ const (
 	kindLikely
 	kindUnrated
 	kindUnlikely
+	// kindQuiet is the clear spans of a large group's quiet pairs. They are of kindClear too.
+	kindQuiet
 	kindPossible = kindLikely | kindUnrated | kindUnlikely
 	kindAll      = kindClear | kindUncertain | kindProven | kindPossible
 )
@@ -42,6 +44,13 @@ var (
 // WithoutClear returns the filter less all clear spans.
 func (f Filter) WithoutClear() Filter {
 	f.Hidden |= kindClear
+	return f
+}
+
+// WithoutQuiet returns the filter less the clear spans of a large group's quiet pairs, which
+// may be millions a second. None of them is the first clear span after another status.
+func (f Filter) WithoutQuiet() Filter {
+	f.Hidden |= kindQuiet
 	return f
 }
 
@@ -73,7 +82,7 @@ func (f Filter) Kind(status verdict.Status, proven bool, likelihood verdict.Like
 // A rule's name also selects RULE/via/C.
 func (f Filter) Predicate(p *verdict.Predicate) bool {
 	rule, _, _ := strings.Cut(p.Rule, "/via/")
-	if len(f.Rules) > 0 && !lists(f.Rules, rule) && !lists(f.Rules, p.Rule) {
+	if p.Quiet && f.Hidden&kindQuiet != 0 || len(f.Rules) > 0 && !lists(f.Rules, rule) && !lists(f.Rules, p.Rule) {
 		return false
 	}
 	return len(f.Processes) == 0 || slices.ContainsFunc(p.Processes, func(name string) bool { return lists(f.Processes, name) })

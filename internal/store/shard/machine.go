@@ -45,6 +45,8 @@ type Share struct {
 	// Owns selects its predicates, and Copied the processes whose home is another shard.
 	Owns   func(rule string, processes []string) bool
 	Copied func(process string) bool
+	// Place sorts the processes into those that Owns treats alike.
+	Place func(process string) int
 }
 
 // Outcome is what became of an entry.
@@ -326,8 +328,15 @@ func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
 			return m.share.Owns == nil || m.share.Owns(rule, processes)
 		},
 		Copied: func(process string) bool { return m.share.Copied != nil && m.share.Copied(process) },
-		Emit:   m.verdicts.Append,
-		Cores:  workerpool.Cores(),
+		Place: func(process string) int {
+			if m.share.Place == nil {
+				return 0
+			}
+			return m.share.Place(process)
+		},
+		Emit:      m.verdicts.Append,
+		EmitGroup: m.verdicts.AppendGroup,
+		Cores:     workerpool.Cores(),
 	}
 }
 

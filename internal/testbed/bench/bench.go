@@ -21,14 +21,14 @@ import (
 
 // Options choose and adjust a profile. A zero value leaves the profile's own.
 type Options struct {
-	Profile  string        `default:"tidewell" enum:"tidewell,no-messages,uneven,failover,recovery,recovery-uneven,paused,storm,peak,idle,scale,http,check" help:"What to measure: ${enum}."`
+	Profile  string        `default:"tidewell" enum:"tidewell,no-messages,uneven,failover,recovery,recovery-uneven,paused,storm,peak,idle,churn,scale,http,check" help:"What to measure: ${enum}."`
 	Duration time.Duration `default:"60s" help:"The measured time. In 'paused', the length of the pause."`
 	Warmup   time.Duration `default:"3s" help:"Time under load before that, which is checked but not timed."`
 	Ramp     bool          `help:"Raise the load gradually over the first half of the warm-up."`
 	Seed     uint64        `help:"Seed of the load. The default is a fresh one."`
 
 	Towers        int            `group:"Load" help:"Number of towers. In 'peak', try only this load."`
-	Rate          float64        `group:"Load" help:"Mean changes a second at each tower."`
+	Rate          float64        `group:"Load" help:"Mean changes a second at each tower. In 'churn', members that join a second."`
 	Channels      int            `group:"Load" help:"Number of channels."`
 	Talk          *float64       `group:"Load" help:"Share of the towers' messages that are sent, from 0 to 1."`
 	Spread        *time.Duration `group:"Load" help:"The most that two towers' clocks differ. The default is 4ms."`
@@ -82,6 +82,8 @@ func (o *Options) check() error {
 		return fmt.Errorf("a killed node loses its profile, so %q cannot use --pprof", o.Profile)
 	case o.recovers() && (o.Outage <= 0 || split):
 		return fmt.Errorf("the %q profile needs a positive --outage, and all the towers on one machine", o.Profile)
+	case o.Profile == "churn" && (split || o.Rule != "channel"):
+		return errors.New("the 'churn' profile has its own rule, and needs all its members on one machine")
 	case split && (len(o.Cluster) == 0 || o.Seed == 0):
 		return errors.New("--hosts needs --cluster, and the same --seed on every machine")
 	case split && (o.Profile == "paused" || o.Profile == "peak" && o.Towers == 0):

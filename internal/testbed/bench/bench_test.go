@@ -43,6 +43,14 @@ func TestProfilesGiveRightAnswers(t *testing.T) {
 	}
 }
 
+func TestChurnGivesRightAnswers(t *testing.T) {
+	t.Parallel()
+	o := small(t, "churn")
+	o.Towers, o.Channels, o.Rate, o.Shards = 60, 100, 60, 2
+	r, err := Run(t.Context(), o)
+	wantRight(t, r, err)
+}
+
 func TestEveryRuleFormMeansWhatTheRefereeThinks(t *testing.T) {
 	for name := range ruleForms {
 		t.Run(name, func(t *testing.T) {

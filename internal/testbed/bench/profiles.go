@@ -41,6 +41,7 @@ func profileNamed(name string) (profile, bool) {
 		"peak":            {channels: 4096, perConnection: 50, adjust: aTenth},
 		"scale":           {towers: 20_000, channels: 4096, perConnection: 50, cores: 8, adjust: aTenth},
 		"idle":            {towers: 50_000, channels: 4096, perConnection: 100, subscribers: 1, graph: lattice, adjust: idle},
+		"churn":           {towers: 20_000, perConnection: 100, graph: ring, adjust: idle, measure: measureChurn},
 		"http":            {measure: measureHTTP},
 		"check":           {cores: 8, measure: measureCheck},
 	}[name]
@@ -74,6 +75,8 @@ func lattice(n int, _ uint64) topology.Graph {
 	}
 	return topology.FromEdges(edges)
 }
+
+func ring(n int, _ uint64) topology.Graph { return topology.Ring(n) }
 
 func idle(c *towers.Config) { c.Rate, c.Talk = 0, 0 }
 

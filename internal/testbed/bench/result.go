@@ -82,8 +82,10 @@ type Result struct {
 	AllowedLate   float64 `json:"allowed_late_s,omitempty"`
 	PairsCaughtUp float64 `json:"pairs_caught_up_s,omitempty"`
 	WideCaughtUp  float64 `json:"wide_caught_up_s,omitempty"`
-	Stages        []Stage `json:"stages,omitempty"`
-	Trials        []Trial `json:"trials,omitempty"`
+	// MemoryByThirds is the peak in each third of a run of churn, which should be flat.
+	MemoryByThirds []float64 `json:"rss_by_thirds_mb,omitempty"`
+	Stages         []Stage   `json:"stages,omitempty"`
+	Trials         []Trial   `json:"trials,omitempty"`
 
 	Seed         uint64  `json:"seed"`
 	Seconds      float64 `json:"seconds"`

@@ -69,6 +69,9 @@ func (r rule) json(channel int) []byte {
 }
 
 func (p *plan) writeRules(dir string) (string, error) {
+	if p.Profile == "churn" {
+		return p.writeChurnRules(dir)
+	}
 	everyone, err := json.Marshal(p.load.Graph.Names)
 	if err != nil {
 		return "", err

@@ -216,6 +216,7 @@ func (g *Group) share(set *rules.Set, stored []byte) shard.Share {
 	return shard.Share{
 		Shard: self, Shards: plan.Shards,
 		Owns:   func(rule string, processes []string) bool { return layout.Owner(rule, processes) == self },
+		Place:  layout.Place,
 		Copied: func(process string) bool { return plan.Home(process) != self },
 	}
 }

@@ -169,6 +169,11 @@ func (l *Log) seal() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.index.Add(l.spool, l.open.first, ref)
+	l.startBlock()
+}
+
+// startBlock needs the lock.
+func (l *Log) startBlock() {
 	l.open = block{first: l.head.ordinal + 1, labelled: l.head.ordinal + 1, labels: make([]label, 0, len(l.open.labels)*9/8)}
 	l.head.block, l.head.offset = l.open.first, 0
 	l.tail = append(slices.Delete(l.tail, 0, max(0, len(l.tail)-tailBlocks)), l.open)

@@ -30,7 +30,7 @@ func (l *Log) LastUse(filter Filter) (ordinal uint64) {
 
 // Newest returns up to limit of the verdicts that the filter accepts, newest first,
 // from those after one ordinal and up to another. When ctx ends it returns what it
-// has, and says that the search was cut short.
+// has, and says that the search was cut short. It leaves out the spans of quiet pairs.
 func (l *Log) Newest(ctx context.Context, filter Filter, after, upTo uint64, limit int) (found []Found, cut bool, err error) {
 	for stretch := uint64(shortestStretch); len(found) < limit; stretch = min(2*stretch, longestStretch) {
 		expired, _ := l.Bounds()
@@ -44,7 +44,7 @@ func (l *Log) Newest(ctx context.Context, filter Filter, after, upTo uint64, lim
 		default:
 		}
 		from := upTo - min(stretch, upTo-floor)
-		some, err := l.lastOf(filter, from, upTo, limit-len(found))
+		some, from, err := l.lastOf(filter, from, upTo, limit-len(found))
 		if errors.Is(err, ErrExpired) {
 			continue
 		} else if err != nil {
@@ -56,9 +56,11 @@ func (l *Log) Newest(ctx context.Context, filter Filter, after, upTo uint64, lim
 	return found, false, nil
 }
 
-// lastOf reads one stretch, and keeps its last verdicts.
-func (l *Log) lastOf(filter Filter, after, upTo uint64, limit int) (found []Found, err error) {
+// lastOf reads one stretch, and keeps its last verdicts. The stretch reaches back to
+// ordinal from, which is further than asked if it began among quiet pairs.
+func (l *Log) lastOf(filter Filter, after, upTo uint64, limit int) (found []Found, from uint64, err error) {
 	r := l.NewReader(after, filter, nil)
+	r.skipsGroups = true
 	defer r.Close()
 	keep := func(v *verdict.Verdict) {
 		if r.After() <= upTo {
@@ -69,5 +71,8 @@ func (l *Log) lastOf(filter Filter, after, upTo uint64, limit int) (found []Foun
 	for more := true; more && err == nil && r.After() < upTo; {
 		more, err = r.Read(keep)
 	}
-	return found, err
+	if r.passedGroup != 0 {
+		after = min(after, r.passedGroup-1)
+	}
+	return found, after, err
 }

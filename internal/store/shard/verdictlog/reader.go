@@ -1,6 +1,7 @@
 package verdictlog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -9,7 +10,8 @@ import (
 )
 
 // Filter selects verdicts. Its answers are remembered, and it may be called on
-// the writer's goroutine, so it must be pure and quick.
+// the writer's goroutine, so it must be pure and quick. If it accepts a Quiet pair,
+// it must accept one of the two processes by itself.
 type Filter interface {
 	Kind(status verdict.Status, proven bool, likelihood verdict.Likelihood) bool
 	Predicate(*verdict.Predicate) bool
@@ -33,6 +35,11 @@ type Reader struct {
 	verdict verdict.Verdict
 	// opens is the log's count when at and answers were worked out.
 	opens uint64
+	// group is set while it is among the spans of quiet pairs, unless it skips those.
+	// passedGroup is the ordinal at which the first such block that it came to begins.
+	group       *openGroup
+	skipsGroups bool
+	passedGroup uint64
 
 	// While the reader is asleep, the writer uses these, under the log's lock.
 	asleep bool
@@ -96,7 +103,7 @@ func (r *Reader) fetch() (b block, slots []*slot, err error) {
 	r.rise()
 	if r.opens != l.opens {
 		// A repair may have put other verdicts under the same ordinals.
-		r.opens, r.at, r.answers = l.opens, position{ordinal: r.at.ordinal}, nil
+		r.opens, r.at, r.answers, r.group = l.opens, position{ordinal: r.at.ordinal}, nil, nil
 	}
 	r.checkAnswers()
 	slots, next := l.slots, r.at.ordinal+1
@@ -106,6 +113,8 @@ func (r *Reader) fetch() (b block, slots []*slot, err error) {
 	case r.at.ordinal < l.expired:
 		err = ErrExpired
 	case r.at.ordinal >= l.head.ordinal:
+	case r.group != nil:
+		b = r.group.block
 	case next < l.tail[0].first:
 		path := l.index.Locate(l.spool, next)
 		l.mu.Unlock()
@@ -125,6 +134,9 @@ func (r *Reader) fetch() (b block, slots []*slot, err error) {
 func (r *Reader) scan(b block, slots []*slot, emit func(*verdict.Verdict)) error {
 	if len(b.data) == 0 {
 		return nil
+	}
+	if bytes.HasPrefix(b.data, groupMark) {
+		return r.scanGroup(b, emit)
 	}
 	in := varint.NewReader(b.data)
 	base := in.Int()

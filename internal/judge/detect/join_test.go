@@ -22,9 +22,11 @@ import (
 var groupSeeds = flag.Uint64("seeds", 1, "logs to try for each mishap of a large group")
 
 const (
-	groupSize   = 18
+	groupSize   = 22
 	groupRound  = 20 * ms
 	groupRounds = 300
+	// A pattern names the processes from this one on.
+	firstOfPattern = "p10"
 )
 
 // A mishap befalls one process of a large group for a while.
@@ -46,6 +48,8 @@ var mishaps = map[string]mishap{
 	"blip":    func(p *peer, _ *event.Event) { p.skew += int64(p.IntN(5)/4) * (4*ms + ms/2) },
 	"loose":   func(p *peer, _ *event.Event) { p.slack += p.Int64N(3 * ms) },
 	"moved":   func(p *peer, _ *event.Event) { p.ref = uint64(p.IntN(3) / 2) },
+	"leaves":  func(p *peer, ev *event.Event) { ev.Last, p.restarts, p.away = true, true, p.Int64N(8000*ms) },
+	"edits":   func(*peer, *event.Event) {},
 	"changes": func(*peer, *event.Event) {},
 }
 
@@ -55,16 +59,19 @@ type peer struct {
 	last               event.Stamp
 	own, stepped, next int64
 	from, to           int
-	restarts           bool
-	unsent             []event.Frame
+	// Three events in calm take one of so many channels.
+	calm     int
+	channels int64
+	restarts bool
+	unsent   []event.Frame
 	fate
 }
 
 // fate is how a mishap leaves a peer for one event.
 type fate struct {
-	skew, slack, wall     int64
-	ref                   uint64
-	late, paused, carried bool
+	skew, slack, wall, away int64
+	ref                     uint64
+	late, paused, carried   bool
 }
 
 // entry is one step of a log: frames, then perhaps new rules, then a tick. With slice,
@@ -87,8 +94,8 @@ func (p *peer) event(at int64, round int, bounds string, befall mishap, sender *
 		p.restarts = false
 		restarted(ev)
 	}
-	if ev.Seq == 1 || p.IntN(4) > 0 {
-		ch(p.Int64N(120))(ev)
+	if ev.Seq == 1 || p.IntN(p.calm) < 3 {
+		ch(p.Int64N(p.channels))(ev)
 	}
 	if p.fate = (fate{skew: p.own, slack: 1 + p.Int64N(ms/2)}); p.from <= round && round < p.to {
 		befall(p, ev)
@@ -116,20 +123,23 @@ func (p *peer) event(at int64, round int, bounds string, befall mishap, sender *
 	}
 	if p.last = stampOf(ev); ev.Last {
 		// How much of a quicker return counts as a gap depends on when a pair runs.
-		p.next += 30 * ms
+		p.next += 30*ms + p.away
 	}
 	return frameOf(ev)
 }
 
 func groupLog(seed uint64, bounds, mishap string) []entry {
 	rng := rand.New(rand.NewPCG(seed, 9))
-	peers := make([]*peer, groupSize)
+	peers, calm, channels := make([]*peer, groupSize), []int{4, 4, 200}[rng.IntN(3)], []int64{120, 1000}[rng.IntN(2)]
+	if mishap == "none" {
+		calm, channels = 4, 120
+	}
 	for i := range peers {
-		p := &peer{Rand: rng, own: rng.Int64N(2*ms) - ms, next: t0 + rng.Int64N(400*ms), from: rng.IntN(3 * groupRounds)}
+		p := &peer{Rand: rng, calm: calm, channels: channels, own: rng.Int64N(2*ms) - ms, next: t0 + rng.Int64N(400*ms), from: rng.IntN(3 * groupRounds)}
 		p.last.Stream, p.to = event.Stream{Process: fmt.Sprintf("p%02d", i), Incarnation: 1}, min(p.from+1+rng.IntN(80), groupRounds-30)
 		peers[i] = p
 	}
-	log := make([]entry, groupRounds)
+	log, epsilon := make([]entry, groupRounds), 5
 	for round := range log {
 		now := t0 + int64(round+1)*groupRound
 		for {
@@ -147,15 +157,20 @@ func groupLog(seed uint64, bounds, mishap string) []entry {
 				log[round].frames, p.unsent = append(log[round].frames, p.unsent...), nil
 			}
 		}
-		if mishap == "changes" && rng.IntN(25) == 0 {
-			log[round].change = &change{rng.IntN(4), 5 + rng.IntN(6)/5, now + 10*ms + rng.Int64N(3000*ms)}
+		switch from := now + 10*ms + rng.Int64N(3000*ms); {
+		case mishap == "changes" && rng.IntN(25) == 0:
+			log[round].change = &change{rng.IntN(4), 5 + rng.IntN(6)/5, from}
+		case mishap == "edits" && rng.IntN(50) == 0:
+			epsilon++
+			log[round].change = &change{rng.IntN(4) / 3, epsilon, from - rng.Int64N(2)*(from-now-10*ms)}
 		}
 	}
 	log[rng.IntN(groupRounds)].slice = true
 	return log
 }
 
-// rules writes the same predicates over pairs, over a pattern's pairs, or over neighbours.
+// rules writes the same predicates over pairs, over a pattern's pairs, or over the neighbours of a
+// small or a large topology.
 func (c change) rules(form, when string) string {
 	var names, edges []string
 	for i := c.first; i < groupSize; i++ {
@@ -165,11 +180,17 @@ func (c change) rules(form, when string) string {
 		names = append(names, fmt.Sprintf("p%02d", i))
 	}
 	if form == "pattern" {
-		names = append(names[:10-c.first], "'p1*'")
+		names = append(names[:10-c.first], "'p[12]*'")
 	}
 	over := "pairs, processes: [" + strings.Join(names, ", ") + "]"
-	if form == "neighbours" {
-		over = form
+	if form == "neighbours" || form == "network" {
+		over = "neighbours"
+	}
+	// Processes that never begin make the topology large enough for a join.
+	for i := 0; i <= 100 && form == "network"; i++ {
+		for j := range i {
+			edges = append(edges, fmt.Sprintf("[x%d, x%d]", j, i))
+		}
 	}
 	return fmt.Sprintf("epsilon: %dms\ntopology: [%s]\nrules:\n  - {name: r, over: %s, when: '%s'}\n", c.epsilon, strings.Join(edges, ", "), over, when)
 }
@@ -178,6 +199,12 @@ func (c change) rules(form, when string) string {
 func replay(t *testing.T, log []entry, form, when string, restless bool) *rig {
 	t.Helper()
 	r := newRig(t, change{epsilon: 5}.rules(form, when))
+	r.replay(log, form, when, restless)
+	return r
+}
+
+func (r *rig) replay(log []entry, form, when string, restless bool) {
+	r.Helper()
 	for i, e := range log {
 		offers := make([]track.Offer, len(e.frames))
 		for j := range offers {
@@ -185,10 +212,10 @@ func replay(t *testing.T, log []entry, form, when string, restless bool) *rig {
 		}
 		r.offerAll(offers)
 		if j := slices.IndexFunc(offers, func(o track.Offer) bool { return o.Status != track.Saved }); j >= 0 {
-			t.Fatalf("%+v", offers[j].Result)
+			r.Fatalf("%+v", offers[j].Result)
 		}
 		if e.change != nil {
-			r.config.Rules = parse(t, e.change.rules(form, when))
+			r.config.Rules = parse(r, e.change.rules(form, when))
 			r.SetRules(r.config.Rules, e.change.from)
 		}
 		if e.slice {
@@ -201,7 +228,14 @@ func replay(t *testing.T, log []entry, form, when string, restless bool) *rig {
 		r.Tick(time.Duration(groupRound))
 		r.settle()
 	}
-	return r
+}
+
+// finishByName forgets the predicates' IDs. Readers cannot tell the versions of a pair apart, unless by their epsilon.
+func (r *rig) finishByName() {
+	r.finish()
+	for _, v := range r.verdicts {
+		v.Predicate = &verdict.Predicate{ID: uint32(v.Epsilon), Rule: v.Rule, Processes: v.Processes}
+	}
 }
 
 // transcripts gives each pair's transcript.
@@ -217,6 +251,9 @@ func (r *rig) transcripts() map[string]string {
 	return texts
 }
 
+// absenceBlur is the most by which a label in these logs differs from its reading, near an absence.
+const absenceBlur = 2 * ms
+
 // absences holds, for each process, the times from a last event to the next one.
 type absences map[string][]event.Range
 
@@ -224,14 +261,18 @@ func absencesIn(log []entry) absences {
 	all, decoders := absences{}, map[string]*event.Decoder{}
 	for _, e := range log {
 		for _, f := range e.frames {
+			if f.Process < firstOfPattern {
+				// The rule lists it, so it is waited for.
+				continue
+			}
 			d := cmp.Or(decoders[f.Process], &event.Decoder{})
 			decoders[f.Process] = d
 			for d.Open(&f); d.Next(); {
 				if own := all[f.Process]; len(own) > 0 && own[len(own)-1].Hi == math.MaxInt64 {
-					own[len(own)-1].Hi = d.Head.Time + 5*ms
+					own[len(own)-1].Hi = d.Head.Time + absenceBlur
 				}
 				if d.Head.Last {
-					all[f.Process] = append(all[f.Process], event.Range{Lo: d.Head.Time - 5*ms, Hi: math.MaxInt64})
+					all[f.Process] = append(all[f.Process], event.Range{Lo: d.Head.Time - absenceBlur, Hi: math.MaxInt64})
 				}
 			}
 		}
@@ -239,13 +280,53 @@ func absencesIn(log []entry) absences {
 	return all
 }
 
-// leaveOut drops the empty spans that end predicates, and the gaps that touch an absence.
-func (a absences) leaveOut(verdicts []*verdict.Verdict) []*verdict.Verdict {
-	return slices.DeleteFunc(verdicts, func(v *verdict.Verdict) bool {
-		touches := func(r event.Range) bool { return r.Lo <= v.To && v.From <= r.Hi }
-		return v.Ended && v.From == v.To ||
-			v.Reason == verdict.Gap && (slices.ContainsFunc(a[v.Processes[0]], touches) || slices.ContainsFunc(a[v.Processes[1]], touches))
-	})
+// outside returns the verdicts without the empty spans that end predicates, and with their gaps cut
+// down to the time in which both processes were present.
+func (a absences) outside(verdicts []*verdict.Verdict) (kept []*verdict.Verdict) {
+	for _, v := range verdicts {
+		if v.Reason != verdict.Gap {
+			if !v.Ended || v.From < v.To {
+				kept = append(kept, v)
+			}
+			continue
+		}
+		away := slices.Concat(a[v.Processes[0]], a[v.Processes[1]], []event.Range{{Lo: v.To, Hi: v.To}})
+		slices.SortFunc(away, func(x, y event.Range) int { return cmp.Compare(x.Lo, y.Lo) })
+		from := v.From
+		for _, r := range away {
+			if part := *v; from < min(r.Lo, v.To) {
+				part.From, part.To = from, min(r.Lo, v.To)
+				kept = append(kept, &part)
+			}
+			from = max(from, r.Hi)
+		}
+	}
+	return kept
+}
+
+// check requires that no span lies in an absence, except a gap that leads up to a violation just
+// past its start, and that a pair whose member never returns says that it has ended.
+func (a absences) check(t *testing.T, verdicts []*verdict.Verdict) {
+	t.Helper()
+	last := map[string]*verdict.Verdict{}
+	for i, v := range verdicts {
+		last[fmt.Sprint(v.Processes)] = v
+		bridges := func() bool {
+			next := slices.IndexFunc(verdicts[i+1:], func(w *verdict.Verdict) bool { return slices.Equal(w.Processes, v.Processes) })
+			return v.Reason == verdict.Gap && next >= 0 && verdicts[i+1+next].Status == verdict.Violated && verdicts[i+1+next].From == v.To
+		}
+		for _, r := range slices.Concat(a[v.Processes[0]], a[v.Processes[1]]) {
+			if from, to := max(v.From, r.Lo+2*absenceBlur), min(v.To, r.Hi-2*absenceBlur); from < to && !bridges() {
+				t.Fatalf("%v is %v from %d to %d, while one was away", v.Processes, v.Status, (from-t0)/ms, (to-t0)/ms)
+			}
+		}
+	}
+	for _, v := range last {
+		away := slices.Concat(a[v.Processes[0]], a[v.Processes[1]])
+		if !v.Ended && v.Processes[0] >= firstOfPattern && slices.ContainsFunc(away, func(r event.Range) bool { return r.Hi == math.MaxInt64 && r.Lo < t0+(groupRounds-30)*groupRound }) {
+			t.Fatalf("%v never ends", v.Processes)
+		}
+	}
 }
 
 // compareForms requires a rule over pairs to give the verdicts of one over neighbours,
@@ -256,16 +337,22 @@ func compareForms(t *testing.T, log []entry, form, when string) {
 	if !reflect.DeepEqual(filed.verdicts, restless.verdicts) || !bytes.Equal(filed.Checkpoint(nil), restless.Checkpoint(nil)) {
 		t.Error("the replicas differ")
 	}
-	plain.finish()
-	filed.finish()
+	plain.finishByName()
+	filed.finishByName()
 	if form == "pattern" {
 		// A member that has left is not waited for, so its absence is no gap.
 		absences := absencesIn(log)
+		absences.check(t, filed.verdicts)
 		for _, r := range []*rig{plain, filed} {
-			r.verdicts = absences.leaveOut(r.verdicts)
+			r.verdicts = absences.outside(r.verdicts)
 		}
 	}
-	if want, got := plain.transcripts(), filed.transcripts(); !maps.Equal(want, got) {
+	expectSame(t, filed.transcripts(), plain.transcripts())
+}
+
+func expectSame(t *testing.T, got, want map[string]string) {
+	t.Helper()
+	if !maps.Equal(want, got) {
 		for name := range want {
 			if want[name] != got[name] {
 				t.Fatalf("%s gives:\n%s\nwant:\n%s", name, got[name], want[name])
@@ -275,7 +362,7 @@ func compareForms(t *testing.T, log []entry, form, when string) {
 	}
 }
 
-func TestARegistryChangesNoVerdict(t *testing.T) {
+func TestAJoinChangesNoVerdict(t *testing.T) {
 	var logs uint64
 	for _, mishap := range slices.Sorted(maps.Keys(mishaps)) {
 		for _, bounds := range []string{"none", "reported", "measured"} {
@@ -288,9 +375,9 @@ func TestARegistryChangesNoVerdict(t *testing.T) {
 				seed := logs
 				t.Run(fmt.Sprint(mishap, "/", bounds, "/", seed), func(t *testing.T) {
 					t.Parallel()
-					form, when := "pairs", "a.ch == b.ch"
-					if seed%2 == 1 && mishap != "changes" {
-						form = "pattern"
+					form, when := []string{"pairs", "pattern", "network"}[(seed+seed/3)%3], "a.ch == b.ch"
+					if mishap == "changes" && form == "pattern" {
+						form = "pairs"
 					}
 					if seed%4 == 1 || seed%4 == 2 {
 						when = "a.ch - b.ch < 2 && b.ch - a.ch < 2"

@@ -1,0 +1,179 @@
+package detect_test
+
+import (
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// throngSize members make 12 million pairs, of which the tests read only db-0's clear spans.
+const throngSize = 5000
+
+type throng struct{ *rig }
+
+func newThrong(t *testing.T) throng {
+	r := newRig(t, anyPairs)
+	r.config.EmitGroup = func(g *verdict.GroupClear) {
+		g.Each(func(p *verdict.Predicate) bool { return slices.Contains(p.Processes, "db-0") }, r.config.Emit)
+	}
+	r.Detector = detect.New(r.config)
+	c := throng{r}
+	c.each(0, func(i int64) func(*event.Event) { return ch(i) })
+	c.beatEach(1000, 2000, 3000)
+	return c
+}
+
+func (c throng) each(at int64, part func(int64) func(*event.Event)) {
+	for i := range int64(throngSize) {
+		if name := fmt.Sprint("db-", i); c.streams[name].Time != -1 {
+			c.offer(frameOf(c.draft(name, at, part(i))))
+		}
+	}
+	c.Tick(time.Second)
+	c.settle()
+}
+
+func (c throng) beatEach(times ...int64) {
+	for _, at := range times {
+		c.each(at, func(int64) func(*event.Event) { return func(*event.Event) {} })
+	}
+}
+
+// last saves a member's event, after which it sends no more.
+func (c throng) last(process string, at int64, parts ...func(*event.Event)) {
+	c.offer(frameOf(c.draft(process, at, parts...)))
+	c.streams[process] = event.Stamp{Time: -1}
+}
+
+func (c throng) expectPair(partner string, lines ...string) {
+	c.Helper()
+	own := slices.DeleteFunc(slices.Clone(c.verdicts), func(v *verdict.Verdict) bool { return !slices.Equal(v.Processes, []string{"db-0", partner}) })
+	(&rig{TB: c.TB, verdicts: own}).expect(lines...)
+}
+
+// expectCheap requires less memory than a tenth of the pairs would take as predicates.
+func expectCheap(t *testing.T, work func()) {
+	t.Helper()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	if used := (after.TotalAlloc - before.TotalAlloc) >> 20; used > 600 {
+		t.Errorf("it allocated %d MB", used)
+	}
+}
+
+func TestAGroupCostsByItsMembersAndNotByItsPairs(t *testing.T) {
+	expectCheap(t, func() {
+		c := newThrong(t)
+		if n := c.Report(0).Predicates; n != throngSize*(throngSize-1)/2 {
+			t.Errorf("%d predicates are reported", n)
+		}
+		c.offer(frameOf(c.draft("db-100", 3100, ch(0))))
+		c.offer(frameOf(c.draft("db-100", 3200, ch(100))))
+		c.last("db-200", 3300, ends)
+		c.last("db-300", 3400)
+		c.offer(frameOf(c.draft("db-400", 3500, func(ev *event.Event) { ev.Gap = true }, ch(400))))
+		c.beatEach(4000, 5000)
+		c.restore()
+		c.beatEach(6000, 7000)
+		c.expectPair("db-99", "clash clear 0-7000")
+		c.expectPair("db-100", "clash clear 0-3100", "clash proven 3100 db-0/1 db-100/5", "clash clear 3200-7000")
+		c.expectPair("db-200", "clash clear 0-3300")
+		c.expectPair("db-300", "clash clear 0-3400")
+		c.expectPair("db-400", "clash clear 0-3000", "clash uncertain gap 3000-3500", "clash clear 3500-7000")
+		if got := c.ended(); !slices.Contains(got, "[db-0 db-200]") || slices.ContainsFunc(got, func(pair string) bool { return !strings.Contains(pair, "db-200") }) {
+			t.Errorf("these ended: %v", got)
+		}
+		if waits := c.Report(5).Waits; len(waits) != 1 || waits[0].Process != "db-300" || waits[0].Predicates != throngSize-2 {
+			t.Errorf("the waits are %+v", waits)
+		}
+	})
+}
+
+func TestALargeGroupsRuleChangesAndEndsWithoutListingItsPairs(t *testing.T) {
+	expectCheap(t, func() {
+		c := newThrong(t)
+		change := func(source string, from int64) {
+			c.config.Rules = parse(t, source)
+			c.SetRules(c.config.Rules, t0+from*ms)
+		}
+		change(strings.Replace(anyPairs, "a.ch == b.ch", "a.ch % 4900 == b.ch % 4900", 1), 3500)
+		c.beatEach(4000)
+		c.restore()
+		c.beatEach(5000)
+		change(strings.NewReplacer("a.ch == b.ch", "a.ch % 4900 == b.ch % 4900", "db-*", "db-[0-8]*").Replace(anyPairs), 5500)
+		c.beatEach(6000)
+		change(unrelated, 6500)
+		c.beatEach(7000, 8000)
+		c.expectPair("db-50", "clash clear 0-6500")
+		c.expectPair("db-90", "clash clear 0-5500")
+		c.expectPair("db-4900", "clash clear 0-3500", "clash proven 3500 db-0/1 db-4900/1", "clash proven 5500 db-0/1 db-4900/1", "clash clear 6500-6500")
+		ended := slices.DeleteFunc(c.ended(), func(name string) bool { return !strings.HasPrefix(name, "[db-0 ") })
+		if slices.Sort(ended); len(ended) != throngSize-1 || len(slices.Compact(ended)) != throngSize-1 {
+			t.Errorf("%d of db-0's pairs ended", len(ended))
+		}
+	})
+}
+
+// One clock is fast, and only the pairs that it is too far from are in doubt.
+func TestOnlyThePairsWhoseClocksDifferAreInDoubt(t *testing.T) {
+	expectCheap(t, func() {
+		r := newRig(t, anyPairs)
+		r.config.EmitGroup = func(*verdict.GroupClear) {}
+		r.Detector = detect.New(r.config)
+		for _, at := range []int64{0, 1000, 2000, 3000} {
+			throng{r}.each(at, func(i int64) func(*event.Event) {
+				offset := map[int64]int64{1000: 4000, 2000: -1500, 3000: -1500}[i]
+				return func(ev *event.Event) { ch(i)(ev); measured(offset-100, offset+100)(ev) }
+			})
+		}
+		doubted := map[string]bool{}
+		for _, v := range r.verdicts {
+			if v.Status != verdict.Clear {
+				doubted[fmt.Sprint(v.Processes, v.Reason)] = true
+			}
+		}
+		if got := slices.Sorted(maps.Keys(doubted)); !slices.Equal(got, []string{"[db-1000 db-2000] skew", "[db-1000 db-3000] skew"}) {
+			t.Errorf("in doubt: %q", got)
+		}
+	})
+}
+
+func TestShardsShareAGroupsPairsOutBetweenThem(t *testing.T) {
+	t.Parallel()
+	place := func(process string) int { return int(crc32.ChecksumIEEE([]byte(process)) % 3) }
+	log := groupLog(3, "measured", "leaves")
+	for _, form := range []string{"pattern", "network"} {
+		// Shard 2 is split off shard 1 half way.
+		halves := &rig{}
+		for shard := range 3 {
+			r, shards := newRig(t, change{epsilon: 5}.rules(form, "a.ch == b.ch")), 2
+			r.config.Place = func(process string) int { return min(place(process), shards-1) }
+			r.config.Owns = func(_ string, two []string) bool {
+				return max(r.config.Place(two[0]), r.config.Place(two[1])) == min(shard, shards-1)
+			}
+			r.Detector = detect.New(r.config)
+			r.replay(log[:groupRounds/2], form, "a.ch == b.ch", true)
+			if shards = 3; shard == 2 {
+				r.verdicts = nil
+			}
+			r.Divide(true)
+			r.replay(log[groupRounds/2:], form, "a.ch == b.ch", true)
+			r.finishByName()
+			halves.verdicts = append(halves.verdicts, r.verdicts...)
+		}
+		whole := replay(t, log, form, "a.ch == b.ch", false)
+		whole.finishByName()
+		expectSame(t, halves.transcripts(), whole.transcripts())
+	}
+}

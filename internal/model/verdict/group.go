@@ -1,0 +1,176 @@
+package verdict
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+)
+
+// GroupClear stands for the clear spans of all the quiet pairs of one rule. A pair's span
+// follows from its two members, so the size of this follows the members and not the pairs.
+type GroupClear struct {
+	Rule    string
+	Epsilon time.Duration
+	Members []Member
+	// Pairs holds indexes of members. Unless AllBut, they are the pairs that it stands for.
+	// Otherwise it stands for all but those, which are then sorted, the lower index first.
+	Pairs  [][2]int32
+	AllBut bool
+	// Owned says whether two places' members make a pair here, by one's place times Places plus the other's.
+	Owned  []bool
+	Places int
+}
+
+// Member is how far one process of a group has come.
+type Member struct {
+	Name string
+	// Rank is its place among the names that the rule lists, from 1, or 0.
+	Rank, Place int32
+	// Its pairs last from Since to End at most. They were published as far as their slower
+	// member's From, and now are to its To. From Settled on, nothing can add to them.
+	Since, End, Settled, From, To int64
+	// GoesOn says that End is that of the rule's version, and that it is a member in a later one.
+	GoesOn bool
+	// Its bounds on Reference have confirmed epsilon since MeasuredFrom.
+	Reference    uint64
+	MeasuredFrom int64
+}
+
+// Precedes reports whether the member comes first in the name of its pair with another.
+func (m *Member) Precedes(o *Member) bool {
+	if m.Rank > 0 && o.Rank > 0 {
+		return m.Rank < o.Rank
+	}
+	return m.Name < o.Name
+}
+
+// MeasuredWith reports whether bounds have confirmed epsilon between two members since a time.
+func (m *Member) MeasuredWith(o *Member, time int64) bool {
+	return m.Reference == o.Reference && max(m.MeasuredFrom, o.MeasuredFrom) <= time
+}
+
+// A pair's time is cut into spans of up to a second, unless that would make over mostPieces.
+const mostPieces = 16
+
+func piecesOf(from, to int64) int64 {
+	return min(max(to-from-1, 0)/int64(time.Second)+1, mostPieces)
+}
+
+// pieces is how many numbers each pair takes.
+func (g *GroupClear) pieces() uint64 {
+	most := int64(1)
+	for i := range g.Members {
+		m := &g.Members[i]
+		most = max(most, piecesOf(m.From, min(m.To, m.End)))
+	}
+	return uint64(most)
+}
+
+// Len is how many numbers the spans take. Not every number has a span.
+func (g *GroupClear) Len() uint64 {
+	if g.AllBut {
+		return uint64(len(g.Members)) * uint64(len(g.Members)) * g.pieces()
+	}
+	return uint64(len(g.Pairs)) * g.pieces()
+}
+
+// span returns two members' time as one verdict, if they have any.
+func (g *GroupClear) span(a, b *Member) (v Verdict, ok bool) {
+	since, end, settled := max(a.Since, b.Since), min(a.End, b.End), min(a.Settled, b.Settled)
+	before, now := min(a.From, b.From), min(a.To, b.To)
+	v.From, v.To, v.Ended = min(max(since, before), end), min(now, end), before < settled && settled <= now && (!a.GoesOn || !b.GoesOn)
+	v.Measured = a.MeasuredWith(b, v.From)
+	if v.From >= v.To && (!v.Ended || since >= end) || !g.Owned[int(a.Place)*g.Places+int(b.Place)] {
+		return v, false
+	}
+	if g.AllBut && b.Precedes(a) {
+		a, b = b, a
+	}
+	v.Predicate = &Predicate{Rule: g.Rule, Processes: []string{a.Name, b.Name}, Epsilon: g.Epsilon, Quiet: true}
+	return v, true
+}
+
+// Spans yields, with its number, each span from a number on that has one of the wanted
+// members. Those are given by their indexes, in rising order.
+func (g *GroupClear) Spans(from uint64, wanted []int32) iter.Seq2[uint64, *Verdict] {
+	return func(yield func(uint64, *Verdict) bool) {
+		each := g.pieces()
+		var piece Verdict
+		for index, two := range g.pairs(from/each, wanted) {
+			whole, ok := g.span(&g.Members[two[0]], &g.Members[two[1]])
+			n, length := piecesOf(whole.From, whole.To), whole.To-whole.From
+			for k := int64(0); ok && k < n; k++ {
+				piece = whole
+				piece.From = whole.From + length/n*k + min(k, length%n)
+				piece.To, piece.Ended = whole.From+length/n*(k+1)+min(k+1, length%n), whole.Ended && k == n-1
+				if number := index*each + uint64(k); number >= from && !yield(number, &piece) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// pairs yields, from an index on, those that have a wanted member.
+func (g *GroupClear) pairs(from uint64, wanted []int32) iter.Seq2[uint64, [2]int32] {
+	wants := make([]bool, len(g.Members))
+	for _, i := range wanted {
+		wants[i] = true
+	}
+	listed := func(yield func(uint64, [2]int32) bool) {
+		for index := from; index < uint64(len(g.Pairs)); index++ {
+			if two := g.Pairs[index]; (wants[two[0]] || wants[two[1]]) && !yield(index, two) {
+				return
+			}
+		}
+	}
+	allBut := func(yield func(uint64, [2]int32) bool) {
+		n := uint64(len(g.Members))
+		for row := from / max(n, 1); row < n; row++ {
+			next := func(j uint64) uint64 {
+				if wants[row] {
+					return j
+				}
+				if k, _ := slices.BinarySearch(wanted, int32(j)); k < len(wanted) {
+					return uint64(wanted[k])
+				}
+				return n
+			}
+			for j := next(max(row*n+row+1, from) - row*n); j < n; j = next(j + 1) {
+				two := [2]int32{int32(row), int32(j)}
+				if _, left := slices.BinarySearchFunc(g.Pairs, two, ComparePairs); !left && !yield(row*n+j, two) {
+					return
+				}
+			}
+		}
+	}
+	if g.AllBut {
+		return allBut
+	}
+	return listed
+}
+
+// Each passes to emit every span that a filter accepts. If it accepts a pair, it must accept
+// one of the two members as a predicate by itself.
+func (g *GroupClear) Each(accepts func(*Predicate) bool, emit func(*Verdict)) {
+	for _, v := range g.Spans(0, g.Wanted(accepts)) {
+		if accepts(v.Predicate) {
+			emit(v)
+		}
+	}
+}
+
+// Wanted lists the members that a filter accepts, each as if it were a predicate by itself.
+func (g *GroupClear) Wanted(accepts func(*Predicate) bool) (wanted []int32) {
+	alone := Predicate{Rule: g.Rule, Processes: make([]string, 1), Epsilon: g.Epsilon, Quiet: true}
+	for i := range g.Members {
+		if alone.Processes[0] = g.Members[i].Name; accepts(&alone) {
+			wanted = append(wanted, int32(i))
+		}
+	}
+	return wanted
+}
+
+// ComparePairs gives the order of GroupClear.Pairs.
+func ComparePairs(a, b [2]int32) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) }
