@@ -444,3 +444,4 @@ They still have short spells of doubt over clocks that had once been wrong. That
 
 On a quiet machine, at 09b9dab, the model load held every promise for three minutes (seed 162602). The uneven load, at a quarter of that rate, broke P3 again (162601): 15.3 s, after a node was muted for 2 s, 17 s after any clock's fault.
 So a fast clock is not the only way into that stall. Every run that broke P3 on one machine had the uneven load, with its hubs.
+That guess was wrong: [the cause](dragged-stall.md) was the earlier fast clock after all.
