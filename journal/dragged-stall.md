@@ -59,6 +59,9 @@ made them read their whole backlog again: 40% of all CPU, on the goroutine that 
 The SDK sees only the chains whose last message is itself early, and otherwise relies on its measurements. Between two measured processes it now always does. Its pairs still follow a chain
 from a partner that nothing measures, but that is not kept for later predicates, and a missing relay casts no doubt there. The same schedule then held, and that episode took 4.5 s.
 
+Senders whose stamps all have times, as over HTTP, still pay for a drag when half of them come back late: 7.6 µs to save each event, against 1.0. Capping what a receiver in debt reads
+again halved that. We did not keep it, since it would also forget relays that are missing.
+
 A hub with a fast neighbour still costs about three times as much while that lasts, since an early stamp takes all the hub's pairs off the slab's path.
 
 A node that cannot apply a barrier within 3 s stops being ready, so this stall would also make nodes leave and rejoin service, as one run between machines saw. That run's log was not kept.
