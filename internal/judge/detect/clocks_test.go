@@ -443,3 +443,19 @@ func TestASteppedClockStaysBadWhileEitherMeasurementIsCarried(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadingThatRepeatsInALaterFrameHidesNoViolation(t *testing.T) {
+	r := newRig(t, clash)
+	for at := int64(0); at < 100; at += 10 {
+		r.offer(frameOf(r.draft("a", at, ch(1))))
+		r.offer(frameOf(r.draft("b", at+1, ch(2))))
+	}
+	for _, ev := range []*event.Event{r.draft("a", 100), r.draft("b", 100, ch(7)), r.draft("b", 200), r.draft("b", 300)} {
+		r.offer(frameOf(ev))
+	}
+	r.settle()
+	r.offer(frameOf(r.draft("a", 100, ch(7))))
+	r.offer(frameOf(r.draft("a", 250)))
+	r.finish()
+	r.expect("clash clear 1-100", "clash proven 100 a/12 b/11")
+}

@@ -253,6 +253,10 @@ func (p *pair) frame(h *hand, c *cursor, s *slab) bool {
 	}
 	a.cut(horizon)
 	b.cut(horizon)
+	if b.end > b.next && b.label(b.end-1) == endA {
+		// The first side wins ties, and may have more events of that label to come.
+		b.cut(endA)
+	}
 	events := a.end - a.next + b.end - b.next
 	if !p.lookBack(a, b) {
 		return false

@@ -287,3 +287,16 @@ func TestALostRelayCastsNoDoubtByAnHLCThatWasDraggedLongBefore(t *testing.T) {
 		r.expect("clash clear 0-1000")
 	})
 }
+
+func TestAnOlderMessageDoesNotAnswerALaterChain(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(2))
+		r.send("b", 37, heard(r.send("a", 100)))
+		slow := r.send("a", 110)
+		r.send("b", 237, heard(r.send("c", 301, heard(r.send("a", 300)))), heard(slow))
+		r.beat(1000, "a", "b")
+		r.finish()
+		r.expect("clash uncertain skew 0-1000")
+	})
+}

@@ -187,7 +187,7 @@ func (t *Track) noteChain(d Dispute) {
 		}
 		t.store.chainEnds = append(t.store.chainEnds, chainEnds{sent, received})
 	}
-	if d.lead > 0 {
+	if d.lead > 0 && (!received.OK() || !d.answeredBy(received, epsilon)) {
 		t.chains = append(t.chains, d)
 	}
 }

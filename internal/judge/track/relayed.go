@@ -253,3 +253,13 @@ func (d Dispute) Review(e At, epsilon int64) Dispute {
 	}
 	return e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
 }
+
+// Successor returns the dispute that is left once the receiver's event e has settled d. No chains are
+// followed during a message's dispute, and one may have begun later than the message that answered it.
+func (d Dispute) Successor(e, sender At, epsilon int64) Dispute {
+	next := e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
+	if d.relayed || !next.Open() || !d.Before(next.Sent) || next.SettledBy(e, sender, epsilon) {
+		return Dispute{}
+	}
+	return next
+}
