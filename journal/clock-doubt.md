@@ -259,8 +259,20 @@ We looked for a way to follow every chain to its end, and found none that one fa
 Arrivals do tell a slow receiver from a fast third clock: only the first has frames that seem late by the HLC's lead. So a search that is cut short there leaves doubt, as a lost relay does.
 A fast origin is mostly shown by its own arrivals. The docs list what is left.
 
+## Beyond the usual seeds
+
+The oracle on 4,000 seeds, in place of 60, found four faults that were older than these changes.
+
+| World, seed | Fault | Fix |
+|---|---|---|
+| `unsteady`, 709 | **A lost violation under `clear`, on good clocks.** A slab swept the second side's events of one label, and the first side's next frame repeated that reading. | Those events wait for the first side's next. |
+| `offside`, 746 | No chain was followed during a message's dispute, so one was lost when an *older* message ended that. | They are followed then too. Taking the chain from the receiver's summary made verdicts depend on the order of arrival. |
+| `offside`, 1947 | The summary dropped an early chain whose relay came after that of a later one. | It goes back to the earlier. |
+| `change-midway`, 902 | The summary kept a chain that a later message to the same event had answered. | It checks that, as a predicate does. |
+
 ## Left open
 
+- A pair that begins under a lower epsilon can take up a chain whose answer lacks a relay that is not yet saved. It is then in doubt until the next message (`change-midway`, seed 2535).
 - A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.
 - A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.
 - An offset that denies a step of under epsilon stays widened by it until a measurement comes, or the steps add up to epsilon and arrivals excuse them.

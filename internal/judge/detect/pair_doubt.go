@@ -142,7 +142,7 @@ func (p *pair) hear(c *cursor, s int) {
 func followDispute(d track.Dispute, e track.At, sender *track.Track, last track.At, epsilon int64) track.Dispute {
 	d = d.Review(e, epsilon)
 	if d.Open() && d.SettledBy(e, last, epsilon) {
-		d = d.Successor(e, last, epsilon)
+		d = track.Dispute{}
 	}
 	e.EarlyStamps(epsilon, func(s event.Stamp) {
 		if s.Process != sender.Name || d.Open() && !d.Relayed() && !d.Before(s) {

@@ -57,7 +57,7 @@ func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
 		}
 	}
 	e, d, beside := c.next[s], p.dispute(s), cmp.Or(c.prev[1-s], c.next[1-s])
-	if !d.Relayed() && (d.Open() || !beside.OK() || !track.Disputable(e, beside, p.rule.epsilon)) {
+	if !d.Relayed() && (!beside.OK() || !track.Disputable(e, beside, p.rule.epsilon)) {
 		// It could add nothing to what is known.
 		return true
 	}

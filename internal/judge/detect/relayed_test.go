@@ -300,3 +300,21 @@ func TestAnOlderMessageDoesNotAnswerALaterChain(t *testing.T) {
 		r.expect("clash uncertain skew 0-1000")
 	})
 }
+
+func TestARuleThatBeginsBetweenTwoChainsKnowsTheFirstThoughItsRelayCameLast(t *testing.T) {
+	for _, source := range []string{clash, everyone} {
+		r := started(t, strings.Replace(source, "5ms", "4ms", 1))
+		r.apply(strings.Replace(source, "name: clash", "name: other", 1), 500)
+		late := r.draft("c", 101, heard(r.send("a", 100)))
+		r.send("b", 37, heard(late))
+		r.beat(400, "a", "b")
+		r.beat(600, "a", "b")
+		r.send("b", 898, heard(r.send("d", 901, heard(r.send("a", 900)))))
+		r.save(late)
+		r.beat(1000, "a", "b")
+		r.finish()
+		if got := r.transcript(); !strings.Contains(got, "other uncertain skew 500-898") {
+			t.Fatal(got)
+		}
+	}
+}

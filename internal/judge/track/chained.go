@@ -170,6 +170,12 @@ func (t *Track) noteHearsay(y Hearsay, pos uint64, time, lead int64) {
 // noteChain takes in a chain, early or not. Relays are saved in any order, so it may be an old one.
 func (t *Track) noteChain(d Dispute) {
 	epsilon, _ := t.epsilonAt(d.received)
+	if d.lead > epsilon {
+		// The receipts after an old one are followed again.
+		t.chains = slices.DeleteFunc(t.chains, func(known Dispute) bool {
+			return known.Sent.Process == d.Sent.Process && known.ends == 0 && known.received > d.received
+		})
+	}
 	for _, known := range t.chains {
 		switch {
 		case known.Sent.Process != d.Sent.Process:

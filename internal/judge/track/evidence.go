@@ -72,30 +72,9 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	if !w.begun {
 		return false
 	}
-	gap, ahead := clampOffset(p.Time-w.high)-clampOffset(reported), w.stepped > epsilon
-	if back := gap < -epsilon; back || reported < -epsilon {
-		unmeasured := !w.knows || w.reports && !w.anchor.Measured()
-		switch ceiling := w.arrivals.ceiling(arrived, epsilon); {
-		case ahead && (back || w.guessed) && arrived != 0 && p.Time <= ceiling,
-			!ahead && unmeasured && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
-			// It undoes a leap whose size was never known.
-			w.arrivals.noteSlowing(w.arrivals.path.top)
-			w.forgetSteps()
-			if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && ahead && !w.knows {
-				w.takeStep(p, left, true, epsilon)
-				w.arrivals.brief = arrived
-			}
-		case back && (ahead || !w.restart || arrived != 0 && w.arrivals.last != 0):
-			// Incarnations may overlap, so a new one counts as going back only if arrivals can acquit it.
-			overlaps := w.restart && (!w.astray(epsilon) || w.arrivals.supposed != 0)
-			if !w.astray(epsilon) && arrived != 0 {
-				w.arrivals.noteSlowing(w.arrivals.lead)
-				w.trough = event.Range{Lo: p.Time, Hi: w.high}
-			}
-			if w.takeStep(p, gap, true, epsilon); overlaps {
-				w.arrivals.supposed = arrived
-			}
-		}
+	gap := clampOffset(p.Time-w.high) - clampOffset(reported)
+	if gap < -epsilon || reported < -epsilon {
+		w.goBack(e, gap, arrived, epsilon, live)
 		return true
 	}
 	if w.trough.Width() > epsilon && w.trough.Lo == w.high {
@@ -126,6 +105,33 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		return true
 	}
 	return false
+}
+
+// goBack takes in a reading that went back by over epsilon. gap is the part of that which was not reported.
+func (w *writer) goBack(e At, gap, arrived, epsilon int64, live bool) {
+	p, back, ahead := e.Point(), gap < -epsilon, w.stepped > epsilon
+	unmeasured := !w.knows || w.reports && !w.anchor.Measured()
+	switch ceiling := w.arrivals.ceiling(arrived, epsilon); {
+	case ahead && (back || w.guessed) && arrived != 0 && p.Time <= ceiling,
+		!ahead && unmeasured && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
+		// It undoes a leap whose size was never known.
+		w.arrivals.noteSlowing(w.arrivals.path.top)
+		w.forgetSteps()
+		if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && ahead && !w.knows {
+			w.takeStep(p, left, true, epsilon)
+			w.arrivals.brief = arrived
+		}
+	case back && (ahead || !w.restart || arrived != 0 && w.arrivals.last != 0):
+		// Incarnations may overlap, so a new one counts as going back only if arrivals can acquit it.
+		overlaps := w.restart && (!w.astray(epsilon) || w.arrivals.supposed != 0)
+		if !w.astray(epsilon) && arrived != 0 {
+			w.arrivals.noteSlowing(w.arrivals.lead)
+			w.trough = event.Range{Lo: p.Time, Hi: w.high}
+		}
+		if w.takeStep(p, gap, true, epsilon); overlaps {
+			w.arrivals.supposed = arrived
+		}
+	}
 }
 
 // noteDip takes in a reading that is a little below the greatest so far. Threads that race to

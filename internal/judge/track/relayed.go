@@ -191,6 +191,9 @@ func (e At) fullStamp(l event.Link) event.Stamp {
 // sender is the other process's last event by then, if it has one.
 func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 	switch early := s.Time-e.Point().Time > epsilon; {
+	case d.Open() && !d.relayed && early && d.Before(s):
+		// Only a message that is later than this answers it.
+		d.Sent = s
 	case d.Open() && (!d.relayed || !d.Before(s) && (!d.suspected || !early)):
 	case early:
 		if next := DisputeOf(e, s); !next.SettledBy(e, sender, epsilon) {
@@ -252,14 +255,4 @@ func (d Dispute) Review(e At, epsilon int64) Dispute {
 		return d
 	}
 	return e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
-}
-
-// Successor returns the dispute that is left once the receiver's event e has settled d. No chains are
-// followed during a message's dispute, and one may have begun later than the message that answered it.
-func (d Dispute) Successor(e, sender At, epsilon int64) Dispute {
-	next := e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
-	if d.relayed || !next.Open() || !d.Before(next.Sent) || next.SettledBy(e, sender, epsilon) {
-		return Dispute{}
-	}
-	return next
 }
