@@ -33,8 +33,9 @@ type cite struct {
 	peak int64
 	// cut says that end is only as far as the interval was followed.
 	closed, cut bool
-	// follows says how some event of the interval was shown to follow target.
+	// follows says how some event of the interval was shown to follow target, and order is that of end and target.
 	follows proof
+	order   track.Order
 	target  track.At
 	// tested is the start that end was last tested against by clocks, with that outcome and proof.
 	tested  track.At
@@ -62,10 +63,15 @@ func startOf(e track.At, floor uint64) track.At {
 func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
 	c.target, c.follows, c.followsAll, c.closed, c.cut = target, unproven, unproven, false, false
 	c.tested = track.At{}
-	e, spare := c.from, lookAhead
+	e, spare, ordered := c.from, lookAhead, track.At{}
+	if next := e.Next(); next.OK() && next.Point().Flags == track.Opens && next.Clock() == e.Clock() {
+		// It is plainly later on the same clock, and so follows whatever e does.
+		e = next
+	}
 	for {
 		if c.follows == unproven {
-			c.follows = followsByClocks(track.Compare(e, target), e.Point().Time, target, epsilon)
+			c.order, ordered = track.Compare(e, target), e
+			c.follows = followsByClocks(c.order, e.Point().Time, target, epsilon)
 		} else if spare--; spare == 0 {
 			c.closed, c.cut = true, true
 			break
@@ -83,6 +89,9 @@ func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
 			break
 		}
 		e = next
+	}
+	if ordered != e {
+		c.order = track.Compare(e, target)
 	}
 	c.end, c.peak = e, e.Peak(c.start.Pos())
 	h.work += 1 + int(e.Pos()-c.from.Pos())/8

@@ -271,7 +271,7 @@ func (g *guest) stir(d *Detector) {
 }
 
 // warm fetches what the events from e on will need of the shelves, and returns the position
-// up to which it did. It goes back along all their shelves at once. See track.Warm.
+// up to which it did. It goes back along all their shelves at once.
 func (g *guest) warm(e track.At) uint64 {
 	const batch = 32
 	registry, reach := g.rule.join.registry, g.rule.reach()

@@ -112,7 +112,10 @@ func (r *rule) byClocks(c *cite, start track.At) (outcome, proof) {
 }
 
 func (r *rule) compareClocks(c *cite, start track.At) (outcome, proof) {
-	order := track.Compare(c.end, start)
+	order := c.order
+	if start != c.target {
+		order = track.Compare(c.end, start)
+	}
 	how := followsByClocks(order, c.peak, start, r.epsilon)
 	if start == c.target {
 		how = max(how, c.follows)
@@ -142,7 +145,10 @@ func (h *hand) testCausality(r *rule, cites []cite, f *finding) {
 	for i := range untested(cites) {
 		c := &cites[i]
 		for _, j := range h.rivals(cites, i) {
-			if _, how := r.byClocks(c, cites[j].start); i == j || how == byBounds {
+			if i == j {
+				continue
+			}
+			if _, how := r.byClocks(c, cites[j].start); how == byBounds {
 				continue
 			}
 			switch cause := h.happenedBefore(c.end, cites[j].start); {
@@ -168,10 +174,12 @@ func (h *hand) seekProof(r *rule, cites []cite, f *finding) {
 	for i := range untested(cites) {
 		c := &cites[i]
 		for _, j := range h.rivals(cites, i) {
+			if i == j {
+				continue
+			}
 			start := cites[j].start
-			_, how := r.byClocks(c, start)
-			if i == j || how != unproven {
-				f.declared = f.declared || i != j && how == byDeclaration
+			if _, how := r.byClocks(c, start); how != unproven {
+				f.declared = f.declared || how == byDeclaration
 				continue
 			}
 			// The closing event may yet bring tighter bounds that refute it.

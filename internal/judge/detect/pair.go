@@ -40,12 +40,16 @@ type sweep struct {
 
 // cursor caches the events around a pair's position during one run.
 type cursor struct {
+	// prev and next are found when they are first needed, which placed says.
 	prev, next [2]track.At
+	placed     bool
 	// agreement is how the clocks in agreed stand against epsilon.
 	agreed    [4]*track.Clock
 	agreement track.Agreement
 	// inSlab says that the hand's slab is this pair's.
 	inSlab bool
+	// oldest is the position before which the slab has ruled out every partner of the matching under way.
+	oldest uint64
 }
 
 func (p *pair) tracks() []*track.Track { return p.track[:] }
@@ -76,25 +80,34 @@ func (p *pair) moveTo(c *cursor, s int, next uint64) {
 	c.prev[s], c.next[s] = p.track[s].At(next-1), p.track[s].Ready(next)
 }
 
+func (p *pair) place(c *cursor) *cursor {
+	if !c.placed {
+		c.placed = true
+		p.moveTo(c, 0, p.next[0])
+		p.moveTo(c, 1, p.next[1])
+	}
+	return c
+}
+
 func (p *pair) run(h *hand) bool {
 	if !p.begun {
 		p.skipExpired(h)
 	}
 	var c cursor
-	p.moveTo(&c, 0, p.next[0])
-	p.moveTo(&c, 1, p.next[1])
 	patience := 0
 	if h.dozes && p.backlog() < skipPatience {
 		patience = 2 * skipPatience
 	}
 	for first := bucketOf(p.at); h.goesOn(first, p.at); h.work++ {
-		if p.task != none && !p.match(h, &c) {
+		if p.task != none && !p.match(h, p.place(&c)) {
 			return false
 		}
 		if patience--; patience < 0 {
-			patience = p.skip(h, &c)
+			if patience = p.skip(h, &c); !c.placed && p.ahead == nil && p.waitsForMore(h, &c) {
+				return false
+			}
 		}
-		if !p.step(h, &c) {
+		if !p.step(h, p.place(&c)) {
 			return false
 		}
 	}
@@ -178,18 +191,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		}
 		return s, true
 	}
-	running := false
-	for s, t := range p.track {
-		if !c.next[s].OK() && !p.gone(h.watchers, s) {
-			p.waits[s], running = t, running || !h.ended(t) || unseen(t)
-		}
-	}
-	if running {
-		if rests := p.known && p.rests(c); p.lazy {
-			p.dozing = rests
-		} else {
-			p.dozing = h.dozes && p.track[0].Quiet(p.next[0]) && p.track[1].Quiet(p.next[1])
-		}
+	if p.waitsForMore(h, c) {
 		return 0, false
 	}
 	for s, e := range c.next {
@@ -209,6 +211,24 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		p.publish(h)
 	}
 	return 0, false
+}
+
+// waitsForMore makes the pair wait for each side that has no next event, and reports whether one of those is running.
+func (p *pair) waitsForMore(h *hand, c *cursor) (running bool) {
+	for s, t := range &p.track {
+		if !t.IsReady(p.next[s]) && !p.gone(h.watchers, s) {
+			p.waits[s], running = t, running || !h.ended(t) || unseen(t)
+		}
+	}
+	if !running {
+		return false
+	}
+	if rests := p.known && p.rests(p.place(c)); p.lazy {
+		p.dozing = rests
+	} else {
+		p.dozing = h.dozes && p.track[0].Quiet(p.next[0]) && p.track[1].Quiet(p.next[1])
+	}
+	return true
 }
 
 // pass moves past side s's next event, and starts matching it if it opens an
@@ -246,5 +266,12 @@ func (p *pair) pass(h *hand, c *cursor, s int) {
 	}
 	if p.task, p.partner = opening, p.next[other]-1; c.next[other].OK() {
 		p.redo = none
+	}
+	if c.inSlab && h.slab.joined && h.slab.sides[s].has(e.Pos()) {
+		if oldest, newest := h.slab.partners(s, e.Label()); oldest > newest {
+			p.task = none
+		} else {
+			c.oldest = oldest
+		}
 	}
 }

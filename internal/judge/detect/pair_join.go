@@ -11,39 +11,46 @@ func (p *pair) join(h *hand, s *slab) {
 		few, many = many, few
 	}
 	s.joined, s.opened, s.stops, s.unlikely = true, false, s.stops[:0], s.unlikely[:0]
-	from, to := few.start, few.end
-	for j := many.start; j < many.end; j += tileProbes {
+	// The pairs in a tile grow with its square, so it is long only if few are filed.
+	const handful = tilePairs / tileProbes
+	from, to, width := few.start, few.end, tilePairs/tileFiled
+	if to-from <= handful {
+		width = tileProbes
+	} else if many.end-many.start > width {
+		to = from
+	}
+	for j := many.start; j < many.end; j += width {
 		if len(s.stops) >= slabStops && s.endAt(many.label(j)) {
 			break
 		}
-		n := min(many.end-j, tileProbes)
-		load(&h.index.probes, many.keys, j, n)
-		if n < many.end-many.start {
-			from, to = few.within(from, h.index.probes[0]-track.KeyAt(many.lead+1), h.index.probes[n]+track.KeyAt(few.lead+1))
+		n := min(many.end-j, width)
+		if n < many.end-many.start && width < tileProbes {
+			from, to = few.within(from, to, many.keys[j]-track.KeyAt(many.lead+1), many.keys[min(j+n, len(many.keys)-1)]+track.KeyAt(few.lead+1))
 		}
 		i := from
 		if j+n <= many.next {
 			// Swept events have met before.
 			i = max(i, few.next)
 		}
-		for ; i < to; i += tileSide {
-			p.joinTile(h, tile{[2]*stretch{few, many}, [2]int{i, j}}, min(to-i, tileSide), n)
+		for ; i < to; i += tileFiled {
+			p.joinTile(h, &tile{[2]*stretch{few, many}, [2]int{i, j}}, min(to-i, tileFiled), n)
 		}
 	}
 	s.stops.sort()
 	s.unlikely.sort()
 }
 
-// within returns the events from index i on that last until one key, and begin before another.
-func (s *stretch) within(i int, first, last track.Key) (from, to int) {
+// within moves a range of events on, to those that last until one key and begin before another.
+func (s *stretch) within(from, to int, first, last track.Key) (int, int) {
+	const stride = 4
 	keys := s.keys[:s.end]
-	for i+1 < len(keys) && keys[i+1].Before(first) {
-		i++
+	for from+stride < len(keys) && keys[from+stride].Before(first) {
+		from += stride
 	}
-	for to = i; to < len(keys) && keys[to].Before(last); {
-		to++
+	for to < len(keys) && keys[to].Before(last) {
+		to += stride
 	}
-	return i, to
+	return from, min(to, len(keys))
 }
 
 // tile says where the filed events and the probes begin.
@@ -52,15 +59,14 @@ type tile struct {
 	first [2]int
 }
 
-func (p *pair) joinTile(h *hand, t tile, filed, probes int) {
-	x := &h.index
-	load(&x.filed, t.sides[0].keys, t.first[0], filed)
-	x.file(uint8(filed))
+func (p *pair) joinTile(h *hand, t *tile, filed, probes int) {
+	x, few, many := &h.index, t.sides[0], t.sides[1]
+	x.file(few.keys[t.first[0]:], filed)
+	keys := many.keys[t.first[1]:]
 	// A rule on distance takes a pass for each class that can meet an event's own.
-	for aside := -track.Key(p.rule.near); aside != track.Key(p.rule.near)+1; aside++ {
-		if near := x.narrow(x.probe(uint8(probes), aside), t.sides[0].lead, t.sides[1].lead); len(near) > 0 {
-			h.work += len(near) / 4
-			p.siftAll(h, &t, near)
+	for aside, last := -track.Key(p.rule.near), track.Key(p.rule.near); aside != last+1; aside++ {
+		if hits := x.probe(keys[:probes], aside); hits > 0 {
+			p.siftAll(h, t, x.narrow(hits, keys, few.lead, many.lead))
 		}
 	}
 }

@@ -36,14 +36,14 @@ func (p *pair) match(h *hand, c *cursor) bool {
 				return false
 			}
 		}
-		if p.task >= afresh {
+		if p.task >= afresh || y.Pos() <= c.oldest {
 			break
 		}
 		if y = r.passOver(y, x, class); y.OK() {
 			y = earlier(y, p.floor[other], new(track.HorizonOf(x, r.epsilon, r.refute)))
 		}
 	}
-	p.task = none
+	p.task, c.oldest = none, 0
 	return true
 }
 

@@ -4,14 +4,15 @@ import "github.com/skewmon/skewmon/internal/judge/track"
 
 // siftAll sifts a tile's candidates. Where bounds are wide, a direct message settles nine in ten.
 func (p *pair) siftAll(h *hand, t *tile, near []candidate) {
-	s, x := &h.slab, &h.index
-	if !s.opened {
+	s := &h.slab
+	if h.work += len(near) / 4; len(near) > 0 && !s.opened {
 		s.openInboxes()
+		s.stormy = p.fold != nil || h.stormAt(p.rule, p.at)
 	}
 	for _, c := range near {
 		at := [2]int{t.first[0] + int(c.filed()), t.first[1] + int(c.probe())}
 		// Which side comes first is random, and an index costs less than a branch.
-		first := uint64(int64(t.sides[1].side)-1+x.probes[c.probe()].Since(x.filed[c.filed()])) >> 63
+		first := uint64(int64(t.sides[1].side)-1+t.sides[1].keys[at[1]].Since(h.index.filed[c.filed()])) >> 63
 		earlier, y, later, opening := t.sides[first], at[first], t.sides[first^1], at[first^1]
 		if opening >= later.next && !later.hasHeard(opening, earlier, y+1) {
 			p.sift(s, earlier, y, later, opening)
@@ -31,8 +32,8 @@ func (p *pair) sift(s *slab, earlier *stretch, y int, later *stretch, opening in
 		if p.plainlyBefore(earlier.side, e, x, !s.measured) {
 			return
 		}
-		if (p.fold != nil || p.rule.stormy(occurrence{p.at, true})) && unlikelyToMeet(e, x) {
-			s.unlikely = append(s.unlikely, later.label(opening))
+		if s.stormy && unlikelyToMeet(e, x) {
+			s.unlikely = append(s.unlikely, stopAt(later, opening, earlier, y))
 			return
 		}
 	case end < earlier.end && earlier.sweptBefore(end, later, opening):
@@ -41,7 +42,7 @@ func (p *pair) sift(s *slab, earlier *stretch, y int, later *stretch, opening in
 	}
 	// Labels are only as good as the bounds, so the later one may really have come first.
 	if !earlier.opens(y) || !earlier.hasHeard(y, later, opening+1) {
-		s.stops = append(s.stops, later.label(opening))
+		s.stops = append(s.stops, stopAt(later, opening, earlier, y))
 	}
 }
 
@@ -56,8 +57,8 @@ func (s *stretch) opens(i int) bool { return i < len(s.keys) && s.keys[i].Opens(
 func (s *slab) openInboxes() {
 	a, b := &s.sides[0], &s.sides[1]
 	if s.opened, s.measured = true, a.outline.Measured() && b.outline.Measured(); s.measured {
-		a.inbox.Open(a.chunks[0], b.chunks[0], a.base)
-		b.inbox.Open(b.chunks[0], a.chunks[0], b.base)
+		a.inbox.Open(a.newest, b.newest, a.base)
+		b.inbox.Open(b.newest, a.newest, b.base)
 	} else {
 		a.inbox, b.inbox = track.Inbox{}, track.Inbox{}
 	}

@@ -1,9 +1,6 @@
 package detect
 
 import (
-	"slices"
-	"sort"
-
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -17,8 +14,6 @@ const (
 	slabEvents = 128
 	// A slab ends early after slabStops. In a storm the first few begin a fold, and the rest are not needed.
 	slabStops = 64
-	// longCut is how many events are quicker to search by halves.
-	longCut = 16
 	// skipPatience is how many steps go by after a skip that gained little.
 	skipPatience = 4
 )
@@ -27,12 +22,14 @@ const (
 type slab struct {
 	sides     [2]stretch
 	agreement track.Agreement
-	// Once it is joined, stops lists the labels of the openings that may match. In a storm,
+	// Its new events are those before label horizon.
+	horizon int64
+	// Once it is joined, stops lists the openings that may match. In a storm,
 	// those that can only be unlikely violations are listed apart.
 	joined          bool
 	stops, unlikely stops
-	// opened says that the sides' inboxes are, and measured that both come from the SDK.
-	opened, measured bool
+	// opened says that the sides' inboxes are, measured that both come from the SDK, and stormy that the rule may fold.
+	opened, measured, stormy bool
 }
 
 // endAt ends the slab before a label, if that leaves each side something to sweep.
@@ -41,84 +38,14 @@ func (s *slab) endAt(label int64) bool {
 	if label <= max(a.label(a.next), b.label(b.next)) {
 		return false
 	}
-	a.cut(label)
-	b.cut(label)
+	s.cut(label)
 	return true
 }
 
-// stretch is the part of one side that a slab looks at. The events from start to next
-// are swept, but may overlap new ones. Those up to end are new.
-type stretch struct {
-	// chunks holds the events, newest first, and keys has one for each that is ready.
-	chunks  []*track.Chunk
-	keys    []track.Key
-	outline *track.Outline
-	// base and seq are the position and number of the first key, and plain the index from which no event is odd.
-	base, seq                     uint64
-	side, plain, start, next, end int
-	// lead is the most by which a start on this side can follow an end on the other.
-	lead int64
-	// inbox has the other side's stamps.
-	inbox track.Inbox
-	// room and merged hold the keys and outline of several chunks.
-	room   []track.Key
-	merged track.Outline
-}
-
-func (s *stretch) at(i int) track.At {
-	pos, c := s.base+uint64(i), s.chunks[0]
-	for n := 1; pos < c.Base(); n++ {
-		c = s.chunks[n]
-	}
-	return track.At{Chunk: c, Index: int(pos - c.Base())}
-}
-
-func (s *stretch) label(i int) int64 { return s.keys[i].Label(s.outline.Labels.Lo) }
-
-// seek returns the index of the first new event whose label is not below the given one, or end.
-func (s *stretch) seek(label int64) int {
-	if s.end == s.next || label > s.label(s.end-1) {
-		return s.end
-	}
-	keys, at, i := s.keys[:s.end], track.KeyAt(max(label, s.label(s.next))), s.next
-	for keys[i].Before(at) {
-		i++
-	}
-	return i
-}
-
-// open makes the stretch the chunk of a side's next event.
-func (s *stretch) open(side int, next track.At, by *track.Classifier) {
-	c := next.Chunk
-	s.chunks, s.outline, s.base = append(s.chunks[:0], c), &c.Outline, c.Base()
-	s.side, s.next, s.end = side, next.Index, c.Ready()
-	s.keys, s.plain = c.Keys(by)
-	s.keys, s.seq = s.keys[:s.end], next.Seq()-uint64(next.Index)
-}
-
-// reachBack adds some events from before the first chunk, and reports whether they continue
-// plainly into the stretch.
-func (s *stretch) reachBack(by *track.Classifier) bool {
-	const least, mostChunks = 32, 8
-	last := s.at(0).Prev()
-	if s.plain > 0 || !last.OK() || len(s.chunks) == mostChunks {
-		return false
-	}
-	if len(s.chunks) == 1 {
-		s.room, s.merged, s.outline = append(s.room[:0], s.keys...), *s.outline, &s.merged
-	}
-	if last.Chunk != s.chunks[len(s.chunks)-1] {
-		s.chunks = append(s.chunks, last.Chunk)
-		s.outline.Prepend(&last.Chunk.Outline)
-	}
-	keys, plain := last.Chunk.Keys(by)
-	from := max(last.Index+1-max(2*s.next, least), 0)
-	added := last.Index + 1 - from
-	s.room = slices.Insert(s.room, 0, keys[from:from+added]...)
-	s.keys, s.base, s.seq = s.room, s.base-uint64(added), s.seq-uint64(added)
-	s.plain = max(plain-from, int(max(last.Track().Oldest(), s.base)-s.base))
-	s.next, s.end = s.next+added, s.end+added
-	return s.plain < added
+func (s *slab) cut(label int64) {
+	s.horizon = label
+	s.sides[0].cut(label)
+	s.sides[1].cut(label)
 }
 
 // skip sweeps, in bulk, the events that step would find nothing in, up to the next opening
@@ -131,7 +58,7 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	}
 	s := &h.slab
 	if !c.inSlab || !s.follow(p) {
-		if c.inSlab = p.frame(h, c, s); !c.inSlab {
+		if c.inSlab = p.frame(h, s); !c.inSlab {
 			return 1
 		}
 	}
@@ -143,22 +70,20 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	if p.fold != nil {
 		limit = min(limit, p.fold.To)
 	}
-	if !blind {
+	if !blind && len(s.stops)+len(s.unlikely) > 0 {
 		from := min(a.label(a.next), b.label(b.next))
 		limit = min(limit, s.stops.next(from))
 		if !p.ignoresUnlikely(h) {
 			limit = min(limit, s.unlikely.next(from))
 		}
 	}
-	i, j := a.seek(limit), b.seek(limit)
-	if i == a.next && j == b.next {
-		return 0
+	i, j := a.end, b.end
+	if limit < s.horizon {
+		if i, j = a.seek(limit), b.seek(limit); i == a.next && j == b.next {
+			return 0
+		}
 	}
-	for side, next := range [...]int{i, j} {
-		p.next[side] = s.sides[side].base + uint64(next)
-		c.prev[side] = s.sides[side].at(next - 1)
-		c.next[side] = c.prev[side].Next()
-	}
+	p.next, c.placed = [2]uint64{a.base + uint64(i), b.base + uint64(j)}, false
 	if blind {
 		p.redo, p.current = quietly, condition{}
 	}
@@ -205,109 +130,43 @@ func (s *slab) holds(p *pair) bool {
 	return a.next <= i && i <= min(a.end, len(a.keys)-1) && b.next <= j && j <= min(b.end, len(b.keys)-1)
 }
 
-// stops are labels, latest first.
-type stops []int64
-
-func (s stops) sort() {
-	if len(s) > 1 {
-		slices.Sort(s)
-		slices.Reverse(s)
-	}
-}
-
-// next drops the stops before a label, and returns the first that is left.
-func (s *stops) next(label int64) int64 {
-	for n := len(*s); n > 0; n-- {
-		if *s = (*s)[:n]; (*s)[n-1] >= label {
-			return (*s)[n-1]
-		}
-	}
-	return forever
-}
-
 // frame picks the next slab, and reports whether there is one.
-func (p *pair) frame(h *hand, c *cursor, s *slab) bool {
-	by := &p.rule.matcher
-	for i := range s.sides {
-		side := &s.sides[i]
-		if !c.next[i].OK() {
-			return false
-		}
-		side.open(i, c.next[i], by)
-		if side.next == 0 && !side.reachBack(by) || side.plain >= side.next {
-			return false
-		}
-	}
-	a, b := &s.sides[0], &s.sides[1]
-	if !a.outline.Keyed(b.outline) {
+func (p *pair) frame(h *hand, s *slab) bool {
+	a, b, by := &s.sides[0], &s.sides[1], &p.rule.matcher
+	a.side, b.side = 0, 1
+	if !a.open(p.track[0].Ready(p.next[0]), by) || !b.open(p.track[1].Ready(p.next[1]), by) || !a.outline.Keyed(b.outline) {
 		return false
 	}
 	// The side that ends first is swept to its end, if the other has an event after that.
-	endA, endB := a.label(a.end-1), b.label(b.end-1)
+	fromA, fromB, endA, endB := a.label(a.next), b.label(b.next), a.label(a.end-1), b.label(b.end-1)
 	horizon := min(min(endA, endB)+1, max(endA, endB), p.until)
 	if a.next+slabEvents < a.end && b.next+slabEvents < b.end {
 		horizon = min(horizon, max(a.label(a.next+slabEvents), b.label(b.next+slabEvents)))
 	}
-	if horizon <= min(a.label(a.next), b.label(b.next)) {
+	if horizon <= min(fromA, fromB) {
 		return false
 	}
-	a.cut(horizon)
-	b.cut(horizon)
-	if b.end > b.next && b.label(b.end-1) == endA {
+	if s.cut(horizon); horizon > endA {
 		// The first side wins ties, and may have more events of that label to come.
 		b.cut(endA)
 	}
-	events := a.end - a.next + b.end - b.next
-	if !p.lookBack(a, b) {
-		return false
-	}
-	h.work += events / 16
-	s.joined, s.agreement = false, agree(a, b, p.rule.epsilon)
-	return s.agreement != track.Skewed
-}
-
-// cut moves end back to the first new event whose label is not below the given one.
-func (s *stretch) cut(label int64) {
-	keys, at, next, end := s.keys, track.KeyAt(label), s.next, s.end
-	if end > next+longCut && !keys[end-longCut].Before(at) {
-		end = next + sort.Search(end-next, func(i int) bool { return !keys[next+i].Before(at) })
-	}
-	for end > next && !keys[end-1].Before(at) {
-		end--
-	}
-	s.end = end
-}
-
-// lookBack widens each stretch to the swept events that the other's new ones may
-// overlap. It reports whether all of those are plain.
-func (p *pair) lookBack(a, b *stretch) bool {
+	h.work += (a.end - a.next + b.end - b.next) / 16
+	// Each stretch is widened to the swept events that the other's new ones may overlap.
 	for {
+		a.lead = a.outline.Lead(b.outline, fromA, p.rule.epsilon, p.rule.refute)
+		b.lead = b.outline.Lead(a.outline, fromB, p.rule.epsilon, p.rule.refute)
 		short := a
-		if p.widen(a, b) {
-			if short = b; p.widen(b, a) {
-				return true
+		if a.widen(fromB - b.lead) {
+			if short = b; b.widen(fromA - a.lead) {
+				break
 			}
 		}
-		if !short.reachBack(&p.rule.matcher) || !a.outline.Keyed(b.outline) {
+		if !short.reachBack(by) || !a.outline.Keyed(b.outline) {
 			return false
 		}
 	}
-}
-
-func (p *pair) widen(s, other *stretch) bool {
-	from := other.label(other.next)
-	other.lead = other.outline.Lead(s.outline, from, p.rule.epsilon, p.rule.refute)
-	other.lead = min(other.lead, max(other.outline.Labels.Hi-s.outline.Labels.Lo, 0))
-	// Going back too far costs less than testing every event on the way.
-	keys, at, start := s.keys, track.KeyAt(from-min(other.lead, from-s.outline.Labels.Lo)), s.next-1
-	for !keys[start].Before(at) {
-		if start == s.plain {
-			return false
-		}
-		start = max(start-(s.next-start+3)/4, s.plain)
-	}
-	s.start = start
-	return true
+	s.joined, s.agreement = false, agree(a, b, p.rule.epsilon)
+	return s.agreement != track.Skewed
 }
 
 // agree judges every clock of one stretch against every clock of the other.
@@ -323,14 +182,4 @@ func agree(a, b *stretch, epsilon int64) track.Agreement {
 		}
 	}
 	return agreement
-}
-
-// clocks returns those from the last swept event to the first that stays unswept.
-func (s *stretch) clocks() (clocks [2][]track.Clock) {
-	first, last := s.at(s.next-1), s.at(min(s.end, len(s.keys)-1))
-	if first.Chunk != last.Chunk {
-		clocks[1], first = first.Chunk.Clocks(first.Index, first.Index), track.At{Chunk: last.Chunk}
-	}
-	clocks[0] = last.Chunk.Clocks(first.Index, last.Index)
-	return clocks
 }

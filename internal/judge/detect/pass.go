@@ -4,7 +4,9 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+	"unsafe"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -19,7 +21,7 @@ const (
 	waveSize = 16384
 	// handful is how many predicates a hand takes at a time, unless the wave
 	// is likely to take under leastShared work.
-	handful     = 8
+	handful     = 64
 	leastTasks  = 32
 	leastShared = 512
 	// walkSteps of a walk are a unit of work.
@@ -53,6 +55,7 @@ type hand struct {
 	walker     track.Walker
 	index      classIndex
 	slab       slab
+	weather    weather
 }
 
 // ended reports whether predicates may go on without a process's next incarnation.
@@ -131,6 +134,7 @@ func (d *Detector) runWave() {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.watchers, h.finished, h.folded = d.watchers, d.store.Finished(), h.folded[:0]
+		h.weather = weather{}
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 	}
 	size := max(len(d.wave), 1)
@@ -139,11 +143,10 @@ func (d *Detector) runWave() {
 	}
 	d.crew.Each((len(d.wave)+size-1)/size, func(hand, task int) {
 		_ = d.store.Guard(func() {
-			for turns := range slices.Chunk(d.wave[task*size:min((task+1)*size, len(d.wave))], track.WarmAtOnce) {
-				track.Keep(d.warm(turns))
-				for i := range turns {
-					d.run(&d.hands[hand], &turns[i])
-				}
+			turns := d.wave[task*size : min((task+1)*size, len(d.wave))]
+			for i := range turns {
+				d.prefetch(turns[i:])
+				d.run(&d.hands[hand], &turns[i])
 			}
 		})
 	})
@@ -161,24 +164,20 @@ func (d *Detector) runWave() {
 	d.store.Release()
 }
 
-// warm fetches what the turns' pairs will read. See track.Warm.
-func (d *Detector) warm(turns []turn) (sum uint64) {
-	var cursors [2 * track.WarmAtOnce]track.Cursor
-	for i := range turns {
-		if p := d.predicates[turns[i].slot]; p != nil {
-			sum += uint64(int64(p.slot) + p.until + p.at + p.lastFrom + int64(p.recent))
-		}
+// prefetch fetches what the coming turns will read, a level of pointers at a time. Most are those of
+// pairs, whose first process the turn before had too.
+func (d *Detector) prefetch(turns []turn) {
+	const apart = 2
+	if len(turns) <= 3*apart {
+		return
 	}
-	n := 0
-	for i := range turns {
-		if p := d.predicates[turns[i].slot]; p != nil {
-			if body, ok := p.body.(*pair); ok && !p.dozing {
-				cursors[n], cursors[n+1] = track.Cursor{Track: body.track[0], Pos: body.next[0]}, track.Cursor{Track: body.track[1], Pos: body.next[1]}
-				n += 2
-			}
-		}
+	prefetch.Bytes(d.predicates[turns[3*apart].slot], unsafe.Sizeof(pair{}))
+	if p, ok := d.predicates[turns[2*apart].slot].body.(*pair); ok && !p.dozing {
+		p.track[1].PrefetchTail()
 	}
-	return sum + track.Warm(cursors[:n])
+	if p, ok := d.predicates[turns[apart].slot].body.(*pair); ok && !p.dozing {
+		p.track[1].PrefetchKeys(p.next[1])
+	}
 }
 
 func (d *Detector) run(h *hand, t *turn) {

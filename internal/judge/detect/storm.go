@@ -75,6 +75,21 @@ func (r *rule) stormy(o occurrence) bool {
 	return r.fold && found >= stormRate
 }
 
+// weather remembers whether a rule is in a storm in one tick, until the wave ends.
+type weather struct {
+	rule   *rule
+	tick   int64
+	stormy bool
+}
+
+// stormAt reports whether unlikely violations at a label may fold.
+func (h *hand) stormAt(r *rule, label int64) bool {
+	if w := &h.weather; w.rule != r || w.tick != label/stormTick {
+		*w = weather{r, label / stormTick, r.stormy(occurrence{label, true})}
+	}
+	return h.weather.stormy
+}
+
 func (m *rateMeter) visit(c *serial.Codec) {
 	if !c.Since(19) {
 		// The first release counted four whole seconds. A storm is simply measured afresh.

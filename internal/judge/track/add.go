@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -35,7 +36,7 @@ const (
 	// A share is about shareEvents of work for one hand. A frame costs as much as
 	// frameEvents besides its own. Under leastShared, waking a core takes longer.
 	leastShared = 2048
-	shareEvents = 512
+	shareEvents = 1024
 	frameEvents = 16
 	maxShares   = 128
 )
@@ -54,19 +55,18 @@ func (s *Store) AddKnown(offers []Offer, hands *workerpool.Pool, saved func(hand
 	s.rounds++
 	shares := s.divide(offers)
 	hands.Each(len(shares), func(hand, i int) {
-		for j, o := range shares[i] {
-			if j%WarmAtOnce == 0 {
-				Keep(shares[i][j:min(j+WarmAtOnce, len(shares[i]))].warm())
-			}
+		share := shares[i]
+		prefetch.Pipeline(len(share), addLevels, 1, func(j, depth int) { share[j].to.prefetchAdd(share[j].Offer, depth) }, func(j int) {
+			o := share[j]
 			if o.to.count == 0 || o.to.spoilt == s.rounds {
-				continue
+				return
 			}
 			if o.to.add(o.Offer); o.Status == Saved {
 				saved(hand, o.Offer)
 			} else if o.Status == Malformed {
 				o.to.spoilt = s.rounds
 			}
-		}
+		})
 	})
 }
 

@@ -41,8 +41,8 @@ type Walker struct {
 	covered []coverage
 	queue   []stretch
 	leads   []lead
-	// gathered is indexed by the peers of the chunk that is being scanned.
-	gathered []seqs
+	// gathered is indexed by the peers of the chunk that is being scanned. Links below it add nothing.
+	gathered []event.PackedLink
 
 	target At
 	hlc    event.HLC
@@ -111,7 +111,7 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	for i := 0; i < len(w.queue) && w.found.Answer != Yes; {
 		end := min(i+stretchesAtOnce, len(w.queue))
 		if end > i+1 {
-			Keep(warmEnds(w.queue[i:end]))
+			prefetchEnds(w.queue[i:end])
 		}
 		for ; i < end && w.found.Answer != Yes; i++ {
 			w.queue[i].begun = true
@@ -161,7 +161,7 @@ func (w *Walker) scan(s stretch) {
 		}
 		if e.Chunk != c {
 			c = e.Chunk
-			w.gathered = append(w.gathered[:0], make([]seqs, len(c.table.Peers))...)
+			w.gathered = append(w.gathered[:0], make([]event.PackedLink, len(c.table.Peers))...)
 		}
 		w.gather(e)
 		if e.Pos() == s.from {
@@ -176,7 +176,7 @@ func (w *Walker) scan(s stretch) {
 // precedes reports whether e cannot have happened after the target. entry is e,
 // or a later event of its process that the walk has reached.
 func (w *Walker) precedes(e, entry At) bool {
-	if w.tooOld(e) {
+	if w.tooOld(e.Point()) {
 		return true
 	}
 	p, clock := e.Point(), e.Clock()
@@ -212,7 +212,7 @@ func (w *Walker) follow(e At, l event.Link) {
 	// The SDK copies a stamp from the event itself, so it is believed without
 	// reading that event, which may be on disk.
 	believed := l.Full > 0 && e.Clock().Measured()
-	if believed && c.table.Fulls[l.Full-1].HLC.Less(w.hlc) {
+	if w.followed++; believed && c.table.Fulls[l.Full-1].HLC.Less(w.hlc) {
 		return
 	}
 	t, incarnation := c.sender(l), c.table.Peers[l.Peer].Incarnation
@@ -241,7 +241,7 @@ func (w *Walker) follow(e At, l event.Link) {
 		w.note(Cause{Lost, c.table.Stamp(l)})
 	case home:
 		w.found = Cause{Yes, c.table.Stamp(l)}
-	case l.Full > 0 || !w.tooOld(t.At(pos)):
+	default:
 		w.push(t, r, pos)
 	}
 }

@@ -60,8 +60,8 @@ const smallBytes = 5
 // other has. Near numbers get near entries, which share cache lines.
 func (s *smallStates) find(word uint64, size uint32) (entry *atomic.Uint64, key uint64) {
 	end := uint64(1) << (8 * size % 64)
-	word &= end - 1
-	return &s.entries[uint16(word&0x7f|word>>1&0x7f80)^uint16(word>>16*0x9e3779b1>>16)], (word | end) << 16
+	word = word&(end-1) | end
+	return &s.entries[uint16(word^word>>16^word>>24)], word << 16
 }
 
 // smallFor returns the memory for a chunk whose states all have one shape, if that
@@ -192,7 +192,7 @@ func (c *Chunk) extend(set *keys) {
 		default:
 			class = rules.Class(set.of[i-1].Class())
 		}
-		if set.of[i] = keyOf(p, class); class == rules.Wild {
+		if set.of[i] = KeyAt(p.Label) | Key(p.Flags&Opens)*keyOpens | Key(class); class == rules.Wild {
 			set.plain = i + 1
 		}
 	}
@@ -200,25 +200,29 @@ func (c *Chunk) extend(set *keys) {
 
 // recall gives keys to the events from i on for as long as it remembers their states, and returns where it stopped.
 func (s *smallStates) recall(c *Chunk, set *keys, i int) int {
-	keys := set.of
-	points, ends, start := c.Points[:len(keys)], c.table.Ends[:len(keys)], c.table.Start(i).Values
-	for ; i >= 0 && i < len(keys); i++ {
-		size := ends[i].Values - start
-		if size-1 >= smallBytes {
-			break
+	keys := set.of[i:]
+	keys = keys[:s.recallClasses(keys, &c.table, i)]
+	points := c.Points[i:][:len(keys)]
+	for n := range keys {
+		if keys[n] == Key(rules.Wild) {
+			set.plain = i + n + 1
 		}
-		entry, key := s.find(c.table.Word(start), size)
-		class := entry.Load() ^ key
-		if class > math.MaxUint16 {
-			break
-		}
-		if keys[i], start = keyOf(&points[i], rules.Class(class)), start+size; class == uint64(rules.Wild) {
-			set.plain = i + 1
-		}
+		keys[n] |= KeyAt(points[n].Label) | keyOpens
 	}
-	return i
+	return i + len(keys)
 }
 
-func keyOf(p *Point, class rules.Class) Key {
-	return KeyAt(p.Label) | Key(p.Flags&Opens)*keyOpens | Key(class)
+func (s *smallStates) recallClasses(classes []Key, table *event.Table, i int) int {
+	start, ends := table.Start(i).Values, table.Ends[i:][:len(classes)]
+	for n := range classes {
+		size := ends[n].Values - start
+		entry, key := s.find(table.Word(start), size)
+		class := entry.Load() ^ key
+		if size-1 >= smallBytes || class > math.MaxUint16 {
+			return n
+		}
+		classes[n] = Key(class)
+		start += size
+	}
+	return len(classes)
 }

@@ -124,38 +124,63 @@ func (w *writer) changeClock(e At, f *event.Frame, first bool, epsilon int64, li
 // labelUsual labels the events after index i for as long as each only opens or continues a known
 // interval a little later on the same clock, up to label ceiling. It returns the last index done.
 func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock, ceiling int64) int {
-	shift, index, open := clock.Shift, c.Points[i].clock, w.open
-	points := c.Points[i+1:][:len(records)]
-	// These are readings.
-	high, label, ceiling := w.high, w.latestLabel+shift, min(ceiling, event.MaxTime)+shift
 	// A heartbeat without bounds may show that a step is undone.
-	usual, n := event.HasState, 0
+	var optional event.Facts
 	if w.known && !w.torn && clock.Measured() {
-		usual = 0
+		optional = event.HasState
 	}
-	for ; n < len(records); n++ {
+	shift := clock.Shift
+	if len(records) == 0 || records[0].Time < w.high {
+		return i
+	}
+	records = records[:countUsual(records, optional, w.latestLabel+shift, min(ceiling, event.MaxTime)+shift)]
+	if len(records) == 0 {
+		return i
+	}
+	fillUsual(c.Points[i:], uint16(i), records, shift)
+	last := &c.Points[i+len(records)]
+	w.latestLabel, w.high, w.latest = last.Label, last.Time, max(w.latest, last.Time-clock.bounds[0].Lo)
+	w.open, w.known, w.torn = last.open, true, false
+	c.Outline.addPoint(last, clock)
+	return i + len(records)
+}
+
+// countUsual counts the first records that have only a state, which may be optional, and whose readings
+// rise a little from one time up to another.
+func countUsual(records []event.Record, optional event.Facts, from, to int64) int {
+	for n := range records {
+		time := records[n].Time
+		if records[n].Facts|optional != event.HasState || time > to || uint64(time-from) > uint64(rewindStep) {
+			return n
+		}
+		from = time
+	}
+	return len(records)
+}
+
+// fillUsual makes the records follow the first of the points, which has the given index.
+//
+//go:noinline
+func fillUsual(points []Point, index uint16, records []event.Record, shift int64) {
+	open, clock := points[0].open, points[0].clock
+	points = points[1:][:len(records)]
+	for n := range records {
 		rec, p := &records[n], &points[n]
-		if rec.Facts-usual > event.HasState-usual || rec.Time < high || rec.Time > ceiling || uint64(rec.Time-label) > uint64(rewindStep) {
-			break
+		if index++; rec.Facts != 0 {
+			open = index
 		}
-		if rec.Facts != 0 {
-			open = uint16(i + 1 + n)
-		}
-		label, high = rec.Time, rec.Time
 		p.take(rec)
-		p.Label, p.open, p.clock, p.Flags = label-shift, open, index, Flags(rec.Facts)*Opens
+		p.Label = rec.Time - shift
+		p.open = open
+		p.clock = clock
+		p.Flags = Flags(rec.Facts) * Opens
 	}
-	if n > 0 {
-		w.latestLabel, w.high, w.latest = label-shift, high, max(w.latest, high-clock.bounds[0].Lo)
-		w.open, w.known, w.torn = open, true, false
-		c.Outline.addPoint(&points[n-1], clock)
-	}
-	return i + n
 }
 
 // take copies a record field by field, which is much faster than building a Point.
 func (p *Point) take(r *event.Record) {
-	p.Time, p.HLC.L, p.HLC.C = r.Time, r.HLC.L, r.HLC.C
+	p.Time = r.Time
+	p.HLC = r.HLC
 	p.shape = r.Shape
 }
 

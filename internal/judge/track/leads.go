@@ -1,96 +1,92 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"github.com/skewmon/skewmon/internal/base/prefetch"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // Most stamps that a walk meets name an event too old to matter, which it must still read
 // to know that. Each lies in memory that no cache holds. So a walk gathers the stamps of
-// several stretches, and reads their events together. See Warm.
+// several stretches, and fetches their events together.
 
 // stretchesAtOnce is how many stretches are scanned before their stamps are followed.
 const stretchesAtOnce = 16
 
-// lead is a stamp that the walk has yet to follow.
+// lead is a saved event, of its process's newest run, that a stamp without a time names.
 type lead struct {
-	receiver At
-	link     event.Link
-	// sent is where its event is saved, if that alone decides where it leads.
-	// in is the chunk there, if that is in memory.
-	sent Cursor
-	in   *Chunk
+	track *Track
+	pos   uint64
+	// point is the event, if that is in memory.
+	point *Point
 }
 
-// seqs is a range of one sender's events that more stamps could add nothing to.
-type seqs struct{ from, count uint64 }
-
-// gather lists the stamps that e received. One from the target's process may end
-// the walk, and is followed at once.
+// gather lists the stamps that e received. One that takes more than a look at its event
+// is followed at once, as is one from the target's process, which may end the walk.
 func (w *Walker) gather(e At) {
-	c := e.Chunk
-	for l := range c.table.LinksOf(e.Index) {
-		known := &w.gathered[l.Peer]
-		if l.Seq-known.from < known.count && l.Full == 0 {
-			continue
+	table := &e.Chunk.table
+	for n, end := table.Start(e.Index).Links, e.linksEnd(); n < end; n++ {
+		switch l := table.Links[n]; {
+		case !table.Plain(n):
+			w.follow(e, table.Link(n))
+		case l < w.gathered[l.Peer()]:
+		case w.addLead(e.Chunk, l.Peer(), table.Seq(l)):
+			w.gathered[l.Peer()] = l + 1
+		default:
+			w.follow(e, table.Link(n))
 		}
-		t, next := c.sender(l), lead{receiver: e, link: l}
-		if t == w.target.Track() {
-			w.follow(e, l)
-			continue
-		}
-		if t != nil && l.Full == 0 {
-			if r, end := t.locate(c.table.Peers[l.Peer].Incarnation, l.Seq); r != nil && l.Seq-r.seq < end-r.pos {
-				*known, next.sent = seqs{r.seq, l.Seq - r.seq + 1}, Cursor{t, r.pos + l.Seq - r.seq}
-			}
-		}
-		w.leads = append(w.leads, next)
 	}
+}
+
+// addLead reports whether it has dealt with a stamp, and with all lower ones of that peer.
+func (w *Walker) addLead(c *Chunk, peer uint32, seq uint64) bool {
+	t, from := c.sender(event.Link{Peer: peer}), &c.table.Peers[peer]
+	if t == nil || t == w.target.Track() || len(t.runs) == 0 {
+		return false
+	}
+	r := &t.runs[len(t.runs)-1]
+	pos := r.pos + seq - r.seq
+	if r.incarnation != from.Incarnation || r.seq > max(from.Base, 1) || pos >= t.count {
+		return false
+	}
+	if int(r.id) < len(w.covered) && w.covered[r.id].serial == w.serial && pos <= w.covered[r.id].to {
+		return true
+	}
+	var point *Point
+	if in := t.peek(pos); in != nil {
+		point = &in.Points[pos-in.base]
+		prefetch.Object(&point.HLC)
+	}
+	w.leads = append(w.leads, lead{t, pos, point})
+	return true
 }
 
 // followLeads does the same whichever chunks are in memory, but sooner if they are.
 func (w *Walker) followLeads() {
-	leads, sum := w.leads, uint64(0)
-	for i := range leads {
-		if l := &leads[i]; l.sent.Track != nil {
-			l.in = l.sent.Track.peek(l.sent.Pos)
-		}
-	}
-	for i := range leads {
-		if l := &leads[i]; l.in != nil {
-			hlc := &l.in.Points[l.sent.Pos-l.in.base].HLC
-			sum += uint64(hlc.L) + hlc.C
-		}
-	}
-	Keep(sum)
-	for i := range leads {
-		if l := &leads[i]; l.in == nil || !w.tooOld(At{l.in, int(l.sent.Pos - l.in.base)}) {
-			w.follow(l.receiver, l.link)
-		}
-	}
-	w.followed, w.leads = w.followed+len(leads), leads[:0]
-}
-
-// tooOld reports whether e's HLC shows that it does not follow the target.
-func (w *Walker) tooOld(e At) bool {
-	return e.OK() && !e.Point().HLC.IsZero() && !w.hlc.Less(e.Point().HLC)
-}
-
-// warmEnds fetches what it takes to begin scanning the stretches.
-func warmEnds(stretches []stretch) (sum uint64) {
-	var ends [stretchesAtOnce]At
-	for i := range stretches {
-		s := &stretches[i]
-		if c := s.track.peek(s.to); c != nil {
-			ends[i] = At{c, int(s.to - c.base)}
-			sum += uint64(len(c.clocks)+len(c.table.Links)+len(c.table.Peers)+len(c.senders)) + uint64(ends[i].linksEnd()) + uint64(c.Points[max(ends[i].Index-1, 0)].Flags)
-		}
-	}
-	for _, e := range ends[:len(stretches)] {
-		if e.OK() && e.linksEnd() > 0 {
-			table := &e.Chunk.table
-			sum += uint64(e.Clock().warm()) + uint64(table.Links[e.linksEnd()-1]) + table.Peers[0].Incarnation
-			if e.Chunk.senders[0].Load() == nil {
-				sum++
+	for _, l := range w.leads {
+		if l.point == nil {
+			if e := l.track.At(l.pos); e.OK() {
+				l.point = e.Point()
 			}
 		}
+		if l.point == nil || !w.tooOld(l.point) {
+			w.push(l.track, &l.track.runs[len(l.track.runs)-1], l.pos)
+		}
 	}
-	return sum
+	w.followed, w.leads = w.followed+len(w.leads), w.leads[:0]
+}
+
+// tooOld reports whether an event's HLC shows that it does not follow the target.
+func (w *Walker) tooOld(p *Point) bool { return !p.HLC.IsZero() && !w.hlc.Less(p.HLC) }
+
+// prefetchEnds fetches what it takes to begin scanning the stretches.
+func prefetchEnds(stretches []stretch) {
+	for i := range stretches {
+		if c := stretches[i].track.peek(stretches[i].to); c != nil {
+			e := At{c, int(stretches[i].to - c.base)}
+			prefetch.Object(e.Clock())
+			prefetch.Object(&c.table.Ends[e.Index])
+			prefetch.Slice(c.senders)
+			prefetch.Slice(c.table.Peers)
+		}
+	}
 }

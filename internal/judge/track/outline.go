@@ -87,5 +87,5 @@ func (o *Outline) Lead(other *Outline, from, epsilon int64, refute bool) int64 {
 	if refute && o.comparable(&other.Hull) && other.before < from-o.slack.Hi {
 		lead = min(lead, o.slack.Hi-other.slack.Lo)
 	}
-	return max(lead, 0)
+	return max(min(lead, keyRange), 0)
 }

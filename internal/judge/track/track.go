@@ -179,6 +179,9 @@ func (t *Track) Ready(pos uint64) At {
 	return t.At(pos)
 }
 
+// IsReady reports whether Ready would return an event.
+func (t *Track) IsReady(pos uint64) bool { return t.floor <= pos && pos < t.ready }
+
 // LatestBounds returns how far the process's clock was from label time at its
 // newest event, if that is in memory and has bounds.
 func (t *Track) LatestBounds() (event.Range, bool) {

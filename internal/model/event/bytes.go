@@ -51,8 +51,8 @@ func (r *reader) skipValue(k Kind) {
 // shortUvarint decodes the varint that starts a little-endian word. A length over
 // four says that it does not end there. Lengths are random, so a loop over the
 // bytes would mispredict a branch for most numbers.
-func shortUvarint(word uint32) (x uint64, n int) {
+func shortUvarint(word uint32) (x uint64, n uintptr) {
 	ends := ^word & 0x80808080
 	word &= ends ^ (ends - 1)
-	return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)), bits.TrailingZeros32(ends)>>3 + 1
+	return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)), uintptr(bits.TrailingZeros32(ends))>>3 + 1
 }

@@ -1,6 +1,9 @@
 package event
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // senders is what an Unpacker remembers of the stamps since the key frame, by the senders' slots.
 type senders struct {
@@ -12,24 +15,29 @@ type senders struct {
 	first uint32
 }
 
-// unpackLeads appends one-byte stamps to the table, and reports whether all were good.
+// unpackLeads appends plain stamps to the table, and reports whether all were good.
 func (s *senders) unpackLeads(t *Table, leads []byte) bool {
-	for len(leads) > 0 {
+	t.Links = slices.Grow(t.Links, len(leads))
+	for {
 		from := len(t.Links)
-		t.Links = slices.Grow(t.Links, len(leads))
-		n := unpackNear(t.Links[from:from+len(leads)], leads, s.newest)
-		if t.Links = t.Links[:from+n]; n == len(leads) {
-			break
+		n := unpackNear(t.Links[from:from+len(leads)], leads, s.newest[:min(len(s.newest), stampSpill)])
+		if t.Links, leads = t.Links[:from+n], leads[n:]; len(leads) == 0 {
+			return true
 		}
-		if !s.add(t, uint64(leads[n]>>3), uint64(leads[n]&stampMaxRise), 0) {
+		slot, rise, size := uint64(leads[0]>>3), int64(leads[0]&stampMaxRise), 1
+		if slot == stampSpill {
+			rise, size = binary.Varint(leads[2:])
+			slot, size = uint64(leads[1]), size+2
+		}
+		if leads = leads[size:]; !s.add(t, slot, uint64(rise), 0) {
 			return false
 		}
-		leads = leads[n+1:]
 	}
-	return true
 }
 
 // unpackNear is add for as many of the stamps as fit, which it counts.
+//
+//go:noinline
 func unpackNear(links []PackedLink, leads []byte, newest []PackedLink) int {
 	links = links[:len(leads)]
 	for i, lead := range leads {

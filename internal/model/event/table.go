@@ -1,8 +1,8 @@
 package event
 
 import (
-	"encoding/binary"
 	"iter"
+	"unsafe"
 )
 
 // Table holds the parts of decoded events that vary in size.
@@ -54,7 +54,10 @@ func (t *Table) ValuesOf(i int) []byte {
 
 // Word returns the eight bytes of Values from an offset on. Those past the end mean nothing.
 func (t *Table) Word(offset uint32) uint64 {
-	return binary.LittleEndian.Uint64(t.Values[offset : int(offset)+wordBytes])
+	if int(offset) > len(t.Values) || cap(t.Values)-len(t.Values) < 8 {
+		panic("no such word")
+	}
+	return wordAt(unsafe.Pointer(unsafe.SliceData(t.Values)), uintptr(offset))
 }
 
 // LinksOf yields the stamps that event i received.
@@ -70,12 +73,17 @@ func (t *Table) LinksOf(i int) iter.Seq[Link] {
 
 // Link unpacks Links[n].
 func (t *Table) Link(n uint32) Link {
-	if int(n) < len(t.exact) && t.exact[n].Seq != 0 {
+	if !t.Plain(n) {
 		return t.exact[n]
 	}
-	l := t.Links[n]
-	return Link{Seq: t.Peers[l.Peer()].Base + l.rise(), Peer: l.Peer()}
+	return Link{Seq: t.Seq(t.Links[n]), Peer: t.Links[n].Peer()}
 }
+
+// Plain reports whether Links[n] tells all of its stamp.
+func (t *Table) Plain(n uint32) bool { return int(n) >= len(t.exact) || t.exact[n].Seq == 0 }
+
+// Seq returns the seq of a link that is Packed.
+func (t *Table) Seq(l PackedLink) uint64 { return t.Peers[l.Peer()].Base + l.rise() }
 
 // Peer is a sender. Base is a seq a little before the first of its stamps.
 type Peer struct {
@@ -171,6 +179,6 @@ type Note struct {
 type Batch struct {
 	Records []Record
 	Notes   []Note
-	// padded is a copy of the body, and leads holds one-byte stamps that are yet to be unpacked.
+	// padded is a copy of the body, and leads holds plain stamps that are yet to be unpacked.
 	padded, leads []byte
 }

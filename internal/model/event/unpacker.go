@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"unique"
+
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 )
 
 // Unpacker decodes one stream's frames in order, a whole frame at a time, and
@@ -18,17 +20,11 @@ type Unpacker struct {
 	senders
 	// shapeIndex is one more than the shape's index in the table, or 0.
 	shapeIndex int
-	// intBytes is 4 if the table has the shape and it is a single int, and otherwise 0.
-	intBytes int
-	shape    unique.Handle[string]
-	columns  []Column
+	// kinds is the shape's usualKinds, once the table has it.
+	kinds   uint64
+	shape   unique.Handle[string]
+	columns []Column
 }
-
-// padding lets one event's usual parts be read with no test for the body's end.
-const padding = 64
-
-// A table's Values have room for wordBytes after their end, so that each can be read as a word.
-const wordBytes = 8
 
 var (
 	errMalformed = errors.New("is malformed")
@@ -59,7 +55,7 @@ func (u *Unpacker) Unpack(f *Frame, t *Table, b *Batch) error {
 	b.Records = slices.Grow(b.Records, f.Count)[:f.Count]
 	b.leads = slices.Grow(b.leads[:0], len(b.padded))
 	first := len(t.Ends)
-	t.Ends, t.Values = slices.Grow(t.Ends, f.Count)[:first+f.Count], slices.Grow(t.Values, len(f.Body)+wordBytes)
+	t.Ends, t.Values = slices.Grow(t.Ends, f.Count)[:first+f.Count], slices.Grow(t.Values, len(f.Body)+padding)
 	good, end, err := u.readEvents(t, b)
 	switch b.Records, t.Ends = b.Records[:good], t.Ends[:first+good]; {
 	case err != nil:
@@ -149,7 +145,7 @@ func (u *Unpacker) readUnusual(r *reader, rec *Record, batch *Batch, counter uin
 	if rare&rareShape != 0 {
 		// Equal shapes then share their bytes, and compare at once.
 		var err error
-		u.shape, u.shapeIndex, u.intBytes = unique.Make(string(r.text(MaxStateBytes))), 0, 0
+		u.shape, u.shapeIndex, u.kinds = unique.Make(string(r.text(MaxStateBytes))), 0, 0
 		if u.columns, err = Columns(u.shape.Value()); err != nil {
 			r.Fail()
 		}
@@ -180,9 +176,7 @@ func (u *Unpacker) readValues(r *reader, t *Table) {
 			t.Shapes = append(t.Shapes, u.shape.Value())
 		}
 		u.shapeIndex = len(t.Shapes)
-		if len(u.columns) == 1 && u.columns[0].Kind == Int {
-			u.intBytes = 4
-		}
+		u.kinds = usualKinds(u.columns)
 	}
 	from := r.at()
 	for i := range u.columns {
@@ -195,18 +189,11 @@ func (u *Unpacker) readValues(r *reader, t *Table) {
 	t.Values = append(t.Values, r.body[from:r.at()]...)
 }
 
-// Warm reads the memory that Unpack will soon need for f, and returns a meaningless sum.
-func (u *Unpacker) Warm(f *Frame, t *Table) (sum uint64) {
-	const linksInLine, most = 16, 128
-	links := t.Links[:min(len(t.Links)+min(f.Stamps(), most), cap(t.Links))]
-	for i := len(t.Links); i < len(links); i += linksInLine {
-		sum += uint64(links[i])
-	}
-	if len(u.newest) > 0 {
-		sum += uint64(u.newest[0])
-	}
-	if n := len(t.Values); n > 0 && len(f.Body) > 0 {
-		sum += uint64(t.Values[n-1]+f.Body[0]) + uint64(len(t.Shapes[0]))
-	}
-	return sum
+// Prefetch fetches the memory that Unpack will need for f.
+func (u *Unpacker) Prefetch(f *Frame, t *Table) {
+	prefetch.Room(t.Links, f.Stamps())
+	prefetch.Room(t.Ends, f.Count)
+	prefetch.Room(t.Values, f.Count)
+	prefetch.Slice(t.Shapes)
+	prefetch.Slice(u.newest)
 }

@@ -1,0 +1,47 @@
+package track
+
+import (
+	"unsafe"
+
+	"github.com/skewmon/skewmon/internal/base/prefetch"
+)
+
+// addLevels counts the pointers from an offer to what its frame writes.
+const addLevels = 3
+
+// prefetchAdd fetches one level of what it takes to add a frame.
+func (t *Track) prefetchAdd(o *Offer, depth int) {
+	if depth == 0 {
+		prefetch.Object(t)
+		prefetch.Object(o.Frame)
+		return
+	}
+	c, w, f := t.tail.Load(), t.writer, o.Frame
+	switch {
+	case c == nil || w == nil:
+	case depth == 1:
+		prefetch.Object(c)
+		prefetch.Object(w)
+		prefetch.Slice(f.Body)
+		prefetch.Room(t.runs, 0)
+		prefetch.Room(t.epsilons, 0)
+		prefetch.Room(t.arrivals, 0)
+		prefetch.Slice(t.watches)
+	default:
+		w.unpacker.Prefetch(f, &c.table)
+		prefetch.Room(c.Points, f.Count)
+		prefetch.Room(c.keys.of, f.Count)
+		prefetch.Slice(c.clocks[len(c.clocks):min(len(c.clocks)+1, cap(c.clocks))])
+	}
+}
+
+// PrefetchTail fetches the head of the newest chunk.
+func (t *Track) PrefetchTail() { prefetch.Bytes(t.tail.Load(), unsafe.Offsetof(Chunk{}.table)) }
+
+// PrefetchKeys fetches the newest chunk's keys from a little before a position.
+func (t *Track) PrefetchKeys(pos uint64) {
+	const behind = 8
+	if c := t.tail.Load(); c != nil && pos-c.base < uint64(len(c.keys.of)) {
+		prefetch.Slice(c.keys.of[max(pos-c.base, behind)-behind:])
+	}
+}
