@@ -18,7 +18,10 @@ We expected history to be read back, and relays to be behind. Neither happens: s
 |---|---|---|
 | Step the detector only after 150,000, 600,000 or 1.2M events, so that neighbours are judged together | 13.5, 14.2 and 12.1 s of CPU, against 14.6 | No. It is within the noise, and single entries took up to 670 ms. |
 | Four times the window of late frames, and three times the spread that counts as level | The judge was busy about 95% of the time, against 82% | No. Senders drift 2 s apart, and prompt frames wait 300 ms. |
-| While late frames flow, pause between entries for half of the judge's lag, and not twice | 2.1 to 2.5M a second against 1.6 to 1.9M, in three pairs of runs | The pause has since gone altogether. |
+| While late frames flow, pause between entries for half of the judge's lag, and not twice | 2.1 to 2.5M a second against 1.6 to 1.9M, in three pairs of runs | No, since the pause itself was being removed for its delay. |
+| With no pause, twice the window of late frames | 4.4 and 4.0 s behind at the same moment, against 3.8 and 5.2 | No |
+
+With the pause, a full outage of 30 s left verdicts 19.9 s late, and the cluster was current after 56 s.
 
 ## A hub cut off
 
