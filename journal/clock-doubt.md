@@ -267,11 +267,13 @@ The oracle on 4,000 seeds, in place of 60, found four faults that were older tha
 |---|---|---|
 | `unsteady`, 709 | **A lost violation under `clear`, on good clocks.** A slab swept the second side's events of one label, and the first side's next frame repeated that reading. | Those events wait for the first side's next. |
 | `offside`, 746 | No chain was followed during a message's dispute, so one was lost when an *older* message ended that. | They are followed then too. Taking the chain from the receiver's summary made verdicts depend on the order of arrival. |
-| `offside`, 1947 | The summary dropped an early chain whose relay came after that of a later one. | It goes back to the earlier. |
+| `offside`, 1947 | The summary kept only a run's first early chain, so a later one's message ended it on coming again by a slower way. It also dropped a chain whose relay came after a later one's. | It keeps the latest sending, and goes back to the earlier receipt. |
 | `change-midway`, 902 | The summary kept a chain that a later message to the same event had answered. | It checks that, as a predicate does. |
 
 ## Left open
 
+- **A pair that begins after an early chain can still miss it**, and give a false verdict (`offside`, seed 2583, the first to fail). Each such seed so far came from relays that were saved out of order, but this one is not traced.
+  Under a change of epsilon, the order of arrival can also change a violation (`change-midway`, seed 1408).
 - A pair that begins under a lower epsilon can take up a chain whose answer lacks a relay that is not yet saved. It is then in doubt until the next message (`change-midway`, seed 2535).
 - A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.
 - A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.

@@ -119,10 +119,16 @@ func TestALaterRuleKnowsWhatChainsShowed(t *testing.T) {
 		play func(r *rig)
 		want string
 	}{
-		"an early chain":                    {func(r *rig) { r.chain(100, 37) }, "uncertain skew"},
-		"and a later one in time":           {func(r *rig) { r.chain(100, 37); r.chain(150, 152) }, "clear"},
-		"and a message in time":             {func(r *rig) { r.chain(100, 37); r.send("b", 151, heard(r.send("a", 150))) }, "clear"},
-		"and another that is early again":   {func(r *rig) { r.chain(100, 37); r.chain(110, 112); r.chain(180, 117) }, "uncertain skew"},
+		"an early chain":                  {func(r *rig) { r.chain(100, 37) }, "uncertain skew"},
+		"and a later one in time":         {func(r *rig) { r.chain(100, 37); r.chain(150, 152) }, "clear"},
+		"and a message in time":           {func(r *rig) { r.chain(100, 37); r.send("b", 151, heard(r.send("a", 150))) }, "clear"},
+		"and another that is early again": {func(r *rig) { r.chain(100, 37); r.chain(110, 112); r.chain(180, 117) }, "uncertain skew"},
+		"and another, which comes again slowly": {func(r *rig) {
+			r.chain(100, 37)
+			sent := r.send("a", 110)
+			r.send("b", 47, heard(r.send("c", 111, heard(sent))))
+			r.send("b", 150, heard(r.send("d", 149, heard(sent))))
+		}, "uncertain skew"},
 		"and a message from a fast process": {func(r *rig) { r.chain(100, 37); r.send("b", 150, heard(r.send("d", 190))) }, "uncertain skew"},
 		"a relay that is missing":           {func(r *rig) { r.send("b", 37, heard(r.draft("c", 101))) }, "uncertain skew"},
 		"a relay that is fast":              {func(r *rig) { r.send("b", 37, heard(r.send("c", 101, heard(r.send("a", 36))))) }, "clear"},

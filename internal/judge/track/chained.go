@@ -173,15 +173,17 @@ func (t *Track) noteChain(d Dispute) {
 	if d.lead > epsilon {
 		// The receipts after an old one are followed again.
 		t.chains = slices.DeleteFunc(t.chains, func(known Dispute) bool {
-			return known.Sent.Process == d.Sent.Process && known.ends == 0 && known.received > d.received
+			return known.Sent.Process == d.Sent.Process && known.received > d.received
 		})
 	}
-	for _, known := range t.chains {
+	for i, known := range t.chains {
 		switch {
 		case known.Sent.Process != d.Sent.Process:
-		case !known.Before(d.Sent) || d.received <= max(known.received, known.ends):
+		case !known.Before(d.Sent) || d.received <= known.received || d.received <= known.ends && d.lead <= epsilon:
 			return
 		case known.ends == 0 && min(known.lead, d.lead) > epsilon:
+			// Only what was sent after the latest early chain answers it.
+			t.chains[i].Sent = d.Sent
 			return
 		}
 	}
