@@ -17,6 +17,9 @@ const (
 	streamOverhead = 300
 	// History expires in steps of this fraction of either limit.
 	steps = 16
+	// Each step, and the checkpoint after it, goes over every process, and nothing is judged meanwhile.
+	// A short --retain therefore takes longer steps where there are many, but none longer than itself.
+	stepPerProcess = 250 * time.Microsecond
 	// Expiry starts at expireAt steps of the disk budget. If a silent process is
 	// in its way, that one is sealed at sealAt steps, before anyone is refused.
 	expireAt, sealAt = 13, 15
@@ -81,7 +84,7 @@ func (m *Machine) retain(t *entry.Tick) error {
 		newest = r.marks[len(r.marks)-1]
 	}
 	grown := t.Disk > 0 && m.totalBytes()-newest.bytes() >= t.Disk/steps
-	aged := t.Retain > 0 && r.now-newest.at >= max(t.Retain/steps, time.Second)
+	aged := t.Retain > 0 && r.now-newest.at >= max(t.Retain/steps, time.Second, min(time.Duration(m.history.Processes())*stepPerProcess, t.Retain))
 	if (grown || aged) && len(r.marks) < maxMarks {
 		m.mark()
 	}

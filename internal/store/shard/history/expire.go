@@ -164,3 +164,6 @@ func (x *Index) move(id uint32, pos uint64) (frames int, _ error) {
 	x.processes[id] = moved
 	return frames, nil
 }
+
+// Processes counts those that are not forgotten.
+func (x *Index) Processes() int { return len(x.processes) }
