@@ -272,6 +272,7 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 		serial.Slice(c, &j.places, c.String)
 		serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten)
 		serial.Ints(c, &j.due)
+		serial.Ints(c, &j.loosened)
 		j.clocks.visit(c, 0)
 		serial.Slice(c, &j.irregular, func(g **guest) { serial.Ref(c, g, j.guests, func(g *guest) int { return int(g.index) }) })
 		j.visitEnded(c)

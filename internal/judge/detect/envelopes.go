@@ -96,7 +96,7 @@ func (t *envelopeTree) build() {
 		}
 	}
 	// Old envelopes are wide, since clocks drift. Side by side they are passed over by their time.
-	slices.SortStableFunc(t.leaves, func(a, b guestEnvelope) int { return cmp.Compare(a.To, b.To) })
+	slices.SortFunc(t.leaves, func(a, b guestEnvelope) int { return cmp.Compare(a.To, b.To) })
 	t.nodes = slices.Grow(t.nodes[:0], len(t.leaves))[:len(t.leaves)]
 	for i := len(t.leaves) - 1; i > 0; i-- {
 		t.nodes[i].Empty()

@@ -152,7 +152,7 @@ func (g *guest) absorb(d *Detector) {
 		g.announce(d)
 		g.shelveOpen()
 	}
-	if g.pending && !j.full() {
+	if g.pending && (j.affords() || d.store.Finished()) {
 		d.loosen(g)
 	}
 	if g.loose && j.graph != nil && g.closed > before && before != math.MinInt64 {

@@ -19,6 +19,9 @@ import (
 // fewGuests is the size of group up to which every pair may as well be a predicate.
 const fewGuests = 16
 
+// mostLoosened is how many pairs a round may raise for their guests' sake.
+const mostLoosened = 1 << 15
+
 // join holds the quiet pairs of one version of a rule.
 type join struct {
 	rule   *rule
@@ -40,6 +43,8 @@ type join struct {
 	clocks envelopes
 	// due is the time of the next round.
 	due time.Duration
+	// loosened counts the pairs that loosening has raised in this round.
+	loosened int
 
 	// irregular lists the guests that are loose or lately were.
 	irregular []*guest
@@ -148,6 +153,12 @@ func (j *join) name(a, b *guest) []string {
 // full reports whether the rule has as many predicates as it may. What needs more must wait.
 func (j *join) full() bool { return j.graph == nil && j.rule.predicates >= rules.MaxRaisedPairs }
 
+// affords reports whether a guest may be loosened now. In a very large group that takes long
+// enough to delay all else, and a delay puts more clocks in doubt. So each round has room for few.
+func (j *join) affords() bool {
+	return j.graph != nil || !j.full() && j.loosened < mostLoosened
+}
+
 // quiet reports whether two partners' pair has no predicate, and has not ended.
 func quiet(a, b *guest) bool {
 	_, raised := a.pairs[b]
@@ -240,7 +251,7 @@ func (d *Detector) alert(g, other *guest, label, calm int64) {
 	case p != nil:
 	case !quiet(g, other) || !j.owns(g, other):
 		return
-	case j.full():
+	case j.full() && !d.store.Finished():
 		g.doubt(label)
 		return
 	default:
@@ -268,6 +279,7 @@ func (d *Detector) loosen(g *guest) {
 		g.rule.join.partners(g, func(other *guest) {
 			if quiet(g, other) {
 				d.raise(g, other, math.MinInt64)
+				g.rule.join.loosened++
 			}
 		})
 	}

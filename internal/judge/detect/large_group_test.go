@@ -125,6 +125,35 @@ func TestALargeGroupsRuleChangesAndEndsWithoutListingItsPairs(t *testing.T) {
 	})
 }
 
+// A member's gap is a verdict for each of its pairs. Many at once must take turns, and hold up no violation.
+func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
+	const doubted = 20
+	c := newThrong(t)
+	for i := range int64(doubted) {
+		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true }, ch(100+i))))
+	}
+	c.offer(frameOf(c.draft("db-119", 3200, ch(0))))
+	c.offer(frameOf(c.draft("db-119", 3300, ch(119))))
+	c.offer(frameOf(c.draft("db-0", 3400)))
+	c.settle()
+	gaps := func() (n int) {
+		for _, v := range c.verdicts {
+			if v.Reason == verdict.Gap {
+				n++
+			}
+		}
+		return n
+	}
+	c.expectPair("db-119", "clash clear 0-3000", "clash uncertain gap 3000-3100", "clash clear 3100-3200", "clash proven 3200 db-0/1 db-119/6")
+	if c.beatEach(4000); gaps() > 15*throngSize {
+		t.Errorf("%d gaps were judged at once", gaps())
+	}
+	c.beatEach(5000, 6000, 7000)
+	if want := doubted*(throngSize-doubted) + doubted*(doubted-1)/2; gaps() != want {
+		t.Errorf("%d gaps, want %d", gaps(), want)
+	}
+}
+
 // One clock is fast, and only the pairs that it is too far from are in doubt.
 func TestOnlyThePairsWhoseClocksDifferAreInDoubt(t *testing.T) {
 	expectCheap(t, func() {

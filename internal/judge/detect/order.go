@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"fmt"
 	"hash/fnv"
 	"math"
 
@@ -24,7 +23,7 @@ type endings struct {
 
 func hashOf(name *verdict.Predicate) uint64 {
 	id, h := identify(name.Rule, name.Processes), fnv.New64a()
-	fmt.Fprint(h, id.rule, "\x00", id.first, "\x00", id.rest)
+	h.Write([]byte(id.rule + "\x00" + id.first + "\x00" + id.rest))
 	return h.Sum64()
 }
 

@@ -28,6 +28,7 @@ func (d *Detector) holdRounds(all bool) {
 
 // round publishes a join's quiet pairs as far as its guests have come, and dissolves those that have become quiet.
 func (d *Detector) round(j *join) {
+	j.loosened = 0
 	for _, g := range j.guests {
 		d.review(g)
 	}
@@ -55,7 +56,7 @@ func (d *Detector) round(j *join) {
 func (d *Detector) review(g *guest) {
 	j, t := g.rule.join, g.track
 	switch {
-	case j.full():
+	case !j.affords() && !d.store.Finished():
 	case g.pending:
 		d.loosen(g)
 	case !g.loose && !g.clocks.open && g.End == forever && g.To < j.until:
