@@ -79,17 +79,9 @@ home took an unknown event for one that it had yet to apply. Without those two m
 - What was known of a forgotten process's clock goes with it.
 - The table of predicates keeps the size of its peak, at some tens of bytes each.
 
-## Large groups are still lists of pairs
+## Large groups were still lists of pairs
 
 2,000 processes of two events each make two million pairs. Checking them took 19.6 s, of which 9 went on searching a process's list of waiting pairs before each addition.
 That search, and a like one among those who left, are gone, and it takes 11.6 s. The rest is spread evenly at about 5 µs and 1 KB a pair, so tuning will not change its order.
 
-The registry already is the join: it finds the matches without reading the pairs. The pairs exist for their clear spans. To do without them would need:
-
-1. **A pair made at its first alert,** and dropped when it is quiet again. All others share one timeline for the group, with each member's own gaps and skew beside it.
-2. **Clear spans stored for the group:** a time, and its members less the exceptions. A reader would expand one into pairs as it sends it, and a filter on a process only that row.
-3. **Cursors into an expansion.** A cursor is an ordinal today. A group's span would have to take a range of ordinals, so that a stream resumes in the middle of one, the same on every replica.
-4. **Order for each pair** across the two kinds of record. The group's span must be cut where a pair is made, and the pair's last span must end where the group's takes over.
-5. **Agreement of clocks without pairs.** One hull for the group shows that all agree. A member outside it, or a message that came early, needs its own pairs for that time.
-
-Anyone who asks for all clear spans still gets two million a second. Only those who do not would be spared.
+The registry already was the join, and the pairs existed only for their clear spans. [They are gone now](groups-as-joins.md).

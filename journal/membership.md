@@ -19,6 +19,14 @@ A pattern took in each process for good, from whenever its first frame happened 
 The wait is by the slowest member's own arrivals: time is judged once that member's events from then have been saved for 5 s. It is lifted when `size` members are known.
 At first I lifted it only while `size` were members at the moment being judged. The first milliseconds of a group are always short of members, so every start then waited 5 s.
 
+### A member that is late to an empty group
+
+A member over 5 s late joins where the search stands. Where others were members, that loses nothing: a violation of them all is one of the others too.
+But the search passes over time with no members, and a late member's violation there went unreported. That time is now kept as a past tenure, and searched when one turns up.
+
+At first I published it under the rule's own name. If the member also outlived the vacancy, its later verdicts came first, and order raised a violation at 4.5 s to 7 s.
+So it goes under `RULE/via/MEMBER`, without clear spans, which would resolve a later alert.
+
 ## Pairs
 
 A pair ends when a side has sent its last event and the other has passed it by the rule's reach. A return starts a new pair. If the return is saved first, the old pair passes
