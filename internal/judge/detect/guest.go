@@ -176,22 +176,8 @@ func (g *guest) read(d *Detector) (fresh bool) {
 		if e.Pos() >= warm && g.rule.join.registry != nil {
 			warm = g.warm(e)
 		}
-		if !g.begun {
-			g.arrive(e)
-		}
-		if g.label <= g.mute && e.Pos() > g.first && g.inherits(e) {
-			g.doubt(e.Label())
-		}
-		class, first := e.Class(matcher), e.Pos() == g.first && !g.loose
-		if class == wild || e.Odd() && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(oddAtFirst) || prev.Class(matcher) == wild) {
-			g.doubt(max(g.label, e.Label()))
-		}
-		if !g.clocks.open && prev.OK() {
-			g.noteClock(prev)
-		}
-		if !g.clocks.open || !prev.OK() || e.Clock() != prev.Clock() {
-			g.noteClock(e)
-		}
+		class := e.Class(matcher)
+		g.inspect(prev, e, class)
 		if !prev.OK() || e.Has(track.Opens|track.Break) {
 			if g.close(d, e, fresh); prev.OK() {
 				g.closed = e.Label()
@@ -209,6 +195,26 @@ func (g *guest) read(d *Detector) (fresh bool) {
 		}
 	}
 	return fresh
+}
+
+// inspect sums up an event's clock, and doubts whatever about it the join cannot judge.
+func (g *guest) inspect(prev, e track.At, class uint16) {
+	if !g.begun {
+		g.arrive(e)
+	}
+	if g.label <= g.mute && e.Pos() > g.first && g.inherits(e) {
+		g.doubt(e.Label())
+	}
+	first := e.Pos() == g.first && !g.loose
+	if class == wild || e.Odd() && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(oddAtFirst) || prev.Class(&g.rule.matcher) == wild) {
+		g.doubt(max(g.label, e.Label()))
+	}
+	if !g.clocks.open && prev.OK() {
+		g.noteClock(prev)
+	}
+	if !prev.OK() || e.Clock() != prev.Clock() {
+		g.noteClock(e)
+	}
 }
 
 // oddAtFirst is what is odd even about a member's first event, before which nothing is judged.

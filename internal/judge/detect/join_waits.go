@@ -47,58 +47,70 @@ func (j *join) undecided() (from int64, running bool) {
 
 // report adds the quiet pairs, and by each track's index how many wait for it.
 func (j *join) report(r *Report, waiting []int) {
-	stalls := func(g *guest) bool { return g.track.Silence() >= quietWait }
 	if j.graph != nil {
-		for _, edge := range j.graph.edges {
-			a, b := j.graph.guests[edge[0]], j.graph.guests[edge[1]]
-			if !quiet(a, b) {
-				continue
-			}
-			if r.Predicates++; b.label < a.label {
-				a = b
-			}
-			if stalls(a) {
-				waiting[a.track.Index]++
-				r.Stalled++
-			}
-		}
+		j.graph.report(r, waiting)
 		return
 	}
-	present := func(g *guest) bool { return !g.loose && g.End == forever && g.To < j.until }
 	all, stalled := make([]int, len(j.places)), make([]int, len(j.places))
 	for _, g := range j.guests {
-		if present(g) {
-			if all[g.Place]++; stalls(g) {
-				stalled[g.Place]++
-			}
+		if g.present() {
+			all[g.Place]++
+		}
+		if g.present() && g.stalls() {
+			stalled[g.Place]++
 		}
 	}
 	// Each pair is met from both its sides.
 	twice, twiceStalled := 0, 0
 	for _, g := range j.guests {
-		if !present(g) {
+		if !g.present() {
 			continue
 		}
-		pairs, both := 0, 0
-		for place, owned := range j.owned[int(g.Place)*len(j.places):][:len(j.places)] {
-			if owned {
-				pairs, both = pairs+all[place], both+stalled[place]
-			}
-		}
-		if j.owns(g, g) {
-			pairs, both = pairs-1, both-1
-		}
-		for other := range g.pairs {
-			if present(other) {
-				if pairs--; stalls(other) {
-					both--
-				}
-			}
-		}
-		if twice += pairs; stalls(g) {
+		pairs := j.countQuiet(g, all, (*guest).present)
+		twice += pairs
+		if g.stalls() {
 			waiting[g.track.Index] += pairs
-			twiceStalled += 2*pairs - both
+			twiceStalled += 2*pairs - j.countQuiet(g, stalled, func(other *guest) bool { return other.present() && other.stalls() })
 		}
 	}
 	r.Predicates, r.Stalled = r.Predicates+twice/2, r.Stalled+twiceStalled/2
+}
+
+func (g *guest) present() bool { return !g.loose && g.End == forever && g.To < g.rule.join.until }
+
+func (g *guest) stalls() bool { return g.track.Silence() >= quietWait }
+
+// countQuiet counts a guest's quiet pairs with those of its own kind, given how many each place has.
+func (j *join) countQuiet(g *guest, byPlace []int, ofKind func(*guest) bool) (n int) {
+	for place, owned := range j.owned[int(g.Place)*len(j.places):][:len(j.places)] {
+		if owned {
+			n += byPlace[place]
+		}
+	}
+	if j.owns(g, g) {
+		n--
+	}
+	for other := range g.pairs {
+		if ofKind(other) {
+			n--
+		}
+	}
+	return n
+}
+
+func (net *graph) report(r *Report, waiting []int) {
+	for _, edge := range net.edges {
+		slower, other := net.guests[edge[0]], net.guests[edge[1]]
+		if !quiet(slower, other) {
+			continue
+		}
+		r.Predicates++
+		if other.label < slower.label {
+			slower = other
+		}
+		if slower.stalls() {
+			waiting[slower.track.Index]++
+			r.Stalled++
+		}
+	}
 }

@@ -27,7 +27,7 @@ func newThrong(t *testing.T) throng {
 	}
 	r.Detector = detect.New(r.config)
 	c := throng{r}
-	c.each(0, func(i int64) func(*event.Event) { return ch(i) })
+	c.each(0, ch)
 	c.beatEach(1000, 2000, 3000)
 	return c
 }

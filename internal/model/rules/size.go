@@ -5,10 +5,11 @@ import "fmt"
 // Every replica holds every predicate of its shard in memory. Rules that exhausted
 // it would do so again at each restart, so their size is limited.
 const (
-	// MaxPairGroup is the most members of a rule over pairs. Only those of its pairs that match or
-	// are in doubt take memory, and MaxRaisedPairs of them may at once.
-	MaxPairGroup, MaxRaisedPairs = 50_000, 2_000_000
-	maxPredicates                = 8_000_000
+	// MaxPairGroup is the most members of a rule over pairs.
+	MaxPairGroup = 50_000
+	// MaxRaisedPairs is how many of its pairs may match or be in doubt at once. Only those take memory.
+	MaxRaisedPairs = 2_000_000
+	maxPredicates  = 8_000_000
 )
 
 // CheckSize says whether the rules make too many predicates, when their patterns

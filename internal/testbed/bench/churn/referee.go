@@ -25,7 +25,7 @@ type Referee struct {
 	Uncertain   map[string]float64
 	Faults      []string
 
-	reported map[[2]*member]bool
+	reported, doubted map[[2]*member]bool
 	// timelines holds the newest verdict on each pair of member 0, by its partner.
 	timelines map[*member]line
 }
@@ -34,7 +34,7 @@ type Referee struct {
 func NewReferee(g *Group) *Referee {
 	return &Referee{
 		Group: g, Delays: referee.NewDelays(), MeasureFrom: forever, Uncertain: map[string]float64{},
-		reported: map[[2]*member]bool{}, timelines: map[*member]line{},
+		reported: map[[2]*member]bool{}, doubted: map[[2]*member]bool{}, timelines: map[*member]line{},
 	}
 }
 
@@ -87,6 +87,9 @@ func (r *Referee) Alarm(text []byte, arrived int64) {
 		return
 	}
 	if v.Status != "violated" {
+		if pair[0].channel == pair[1].channel {
+			r.doubted[pair] = true
+		}
 		r.Uncertain[v.Reason] += v.To.Sub(v.From).Seconds()
 		return
 	}
@@ -95,6 +98,8 @@ func (r *Referee) Alarm(text []byte, arrived int64) {
 	switch from := v.From.UnixNano(); {
 	case earlier.channel != later.channel || apart > 2*slack || proven && apart > 0:
 		r.wrong("it did not happen", text)
+	case r.doubted[pair]:
+		// One that outlasts a doubt is reported at its end, also for a second time.
 	case r.reported[pair] || v.Folded:
 		r.wrong("it is repeated or folded", text)
 	case from < later.beginsFrom-slack || from > later.beginsBy+slack:
@@ -127,16 +132,16 @@ func (r *Referee) Span(text []byte) {
 	}
 	partner, from, to := pair[1], v.From.UnixNano(), v.To.UnixNano()
 	last, begun := r.timelines[partner]
-	switch clear := v.Status == "clear"; {
+	switch isClear := v.Status == "clear"; {
 	case pair[0].number != 0 || last.Ended:
 		r.wrong("it was not asked for, or follows the end", text)
 	case !begun && (from < partner.beginsFrom-slack || from > partner.beginsBy+slack):
 		r.wrong("it does not begin with its member", text)
 	case begun && (v.From.Before(last.From) || pair[0].channel != partner.channel && !v.From.Equal(last.To)):
 		r.wrong("it does not follow on", text)
-	case clear && to-slack > partner.endsBy.Load() || v.Ended && to+slack < partner.endsFrom.Load():
+	case isClear && to-slack > partner.endsBy.Load() || v.Ended && to+slack < partner.endsFrom.Load():
 		r.wrong("it does not end with its member", text)
-	case clear && pair[0].channel == partner.channel && to-from > 2*slack:
+	case isClear && pair[0].channel == partner.channel && to-from > 2*slack:
 		r.wrong("it hides a violation", text)
 	}
 	r.timelines[partner] = v
