@@ -47,14 +47,24 @@ Only the chosen ones were built.
 
 The machine was shared, at a load average of 25 to 75, so these only compare. Each is one run.
 
-RESULTS
+| Load | Before | After | Target |
+|---|---|---|---|
+| `check` on 2,000 processes | 27 CPU-seconds, 2.3 GB | 0.7 CPU-seconds, 120 MB | |
+| `idle`, beside the first release in one session | 1.1 cores, 1,590 MB (first release) | 0.8 core, 1,420 MB | 0.5 core, 1 GB |
+| `churn`, 42 s | Refused | p50 38 ms, p99 780 ms, 970 MB, every answer right | 100 ms, 1 GB |
+| `--rule pairs`, 500,000 changes a second, p99 | 10 s | 190 ms, and 5 s in another run | |
+| `--rule pairs`, 1M changes a second | Falls behind | Falls behind | |
+
+`churn` is not steady on that machine. Of the seven runs before the last change to the taking of turns, five collapsed as told below, with seconds of delay, refusals and verdicts missed.
+The rules on `string`, `fields` and `distance` had a p99 of 110, 151 and 251 ms where `channel` had 108, at the same CPU, so none falls off a cliff.
 
 ## What went wrong
 
 - **Replicas differed after a restart,** twice. Alerts used to set bits, so their order never mattered. Now they take slots, and both the order on a shelf and that of a process's guests depended on history.
 - **An old fault became likely.** A process's "nobody is waiting for its heartbeat" flag was cleared only while there were over 5,000 predicates. That count used not to fall.
 - **A message that is early only by a later, narrower epsilon** was missed by a guest that began before the change. Running every test with the join forced on for groups of two found that, and no other wrong verdict. The oracle passed so too.
-- **Doubt feeds on delay.** In `churn`, a stall of over a second left 21 clocks in doubt. Raising their 420,000 pairs took 4 s, which did it again. Members now take turns, by 32,768 pairs a round. Their matches do not wait.
+- **Doubt feeds on delay.** In `churn`, a member that closes during a stall sends its last frame with coarse bounds, which nothing can then confirm. Once 21 did. Raising their 420,000 pairs took 4 s, which did it again.
+  Members of a group over 2,000 now take turns, and their matches do not wait. At 32,768 pairs a round it still collapsed, so it is 8,192.
 - I expected the join to be `churn`'s bottleneck. It was first `slices.Delete` on the list of members, at 9% of the node, and then expiry and the checkpoint, which each go over every process.
   Under `--retain 10s` they ran each second, for 300 to 600 ms together. Steps are now longer where there are many processes, which makes the stalls rarer and no shorter.
 

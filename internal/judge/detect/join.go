@@ -19,8 +19,8 @@ import (
 // fewGuests is the size of group up to which every pair may as well be a predicate.
 const fewGuests = 16
 
-// mostLoosened is how many pairs a round may raise for their guests' sake.
-const mostLoosened = 1 << 15
+// loosenedEach is how many pairs a round may raise, on average, for the guests of a very large group.
+const loosenedEach = 1 << 13
 
 // join holds the quiet pairs of one version of a rule.
 type join struct {
@@ -43,7 +43,7 @@ type join struct {
 	clocks envelopes
 	// due is the time of the next round.
 	due time.Duration
-	// loosened counts the pairs that loosening has raised in this round.
+	// loosened counts the pairs that loosening has raised, less what the rounds have paid for.
 	loosened int
 
 	// irregular lists the guests that are loose or lately were.
@@ -156,13 +156,14 @@ func (j *join) full() bool { return j.graph == nil && j.rule.predicates >= rules
 // affords reports whether a guest may be loosened now. In a very large group that takes long
 // enough to delay all else, and a delay puts more clocks in doubt. So each round has room for few.
 func (j *join) affords() bool {
-	return j.graph != nil || !j.full() && j.loosened < mostLoosened
+	n := len(j.guests)
+	return j.graph != nil || !j.full() && (j.loosened < loosenedEach || n*(n-1)/2 <= rules.MaxRaisedPairs)
 }
 
 // quiet reports whether two partners' pair has no predicate, and has not ended.
 func quiet(a, b *guest) bool {
 	_, raised := a.pairs[b]
-	return !raised && !a.loose && !b.loose && min(a.To, b.To) < min(a.Settled, b.Settled, a.rule.join.until)
+	return !raised && !a.loose && !b.loose && max(min(a.To, b.To), a.Since, b.Since) < min(a.Settled, b.Settled, a.rule.join.until)
 }
 
 // raise makes a predicate of a quiet pair, in each version of its rule, so that they run

@@ -145,10 +145,12 @@ func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
 		return n
 	}
 	c.expectPair("db-119", "clash clear 0-3000", "clash uncertain gap 3000-3100", "clash clear 3100-3200", "clash proven 3200 db-0/1 db-119/6")
-	if c.beatEach(4000); gaps() > 15*throngSize {
+	if c.beatEach(4000); gaps() > 5*throngSize {
 		t.Errorf("%d gaps were judged at once", gaps())
 	}
-	c.beatEach(5000, 6000, 7000)
+	for at := int64(5000); at <= 19_000; at += 1000 {
+		c.beatEach(at)
+	}
 	if want := doubted*(throngSize-doubted) + doubted*(doubted-1)/2; gaps() != want {
 		t.Errorf("%d gaps, want %d", gaps(), want)
 	}

@@ -28,7 +28,7 @@ func (d *Detector) holdRounds(all bool) {
 
 // round publishes a join's quiet pairs as far as its guests have come, and dissolves those that have become quiet.
 func (d *Detector) round(j *join) {
-	j.loosened = 0
+	j.loosened = min(max(j.loosened-loosenedEach, 0), len(j.guests))
 	for _, g := range j.guests {
 		d.review(g)
 	}
