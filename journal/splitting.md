@@ -41,9 +41,19 @@ What took thought:
 |---|---|
 | The oracle's executions through real nodes, with two splits in the middle, against one shard; 71 seeds | The same violations in 69. The other two have unsteady clocks, and fail the oracle's audit on one shard as well. |
 | Stories of restarts, seals and changes of rules, with the detector divided at a random step; 60 seeds | The halves reported exactly what the whole did. |
-VERIFYROWS
+| `verify --nodes 9 --founders 3` for 20 minutes at 30,000 changes a second, seed 1700 | Every promise held, through 282 faults. Its two splits came in the first episode. |
+| About 75 shorter runs that grew to 9, 12 or 15 nodes, while 2 to 8 nodes lost power or their disks | Every promise held in each whose nodes had their ports. |
 
 One run seemed to show checkpoints that no replica could read. The program had been replaced under it, and a restarted node read a newer format. Others failed because two runs on one machine took each other's ports.
+
+## Large clusters
+
+With 100 node processes and 34 shards on 12 cores, an idle node made 2,300 writes a second, and a reference node 5,000. Most were pulses and probes. A link that has carried nothing for
+a second now gets a pulse every 800 ms, and a node probes less often as the cluster grows, down to every 50 ms. That gave 670 and 3,000; a node among nine makes 875.
+Both runs used all 12 cores, since an idle node's timers cost up to 0.2 core on that machine, so the figures only compare. Under 6,800 intervals/s nothing was missed or wrong, with a p99 of 460 ms and a late generator.
+Pulses still grow with the square, at a sixteenth of the rate.
+
+The cursor is not mended. One of fixed size needs a total order of the shards' verdicts, and then one slow shard would delay every reader.
 
 ## Left open
 

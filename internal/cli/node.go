@@ -37,6 +37,7 @@ type nodeCommand struct {
 	Retain      time.Duration `default:"24h" help:"How long history is kept; 0 for no limit."`
 	Disk        string        `default:"10GiB" help:"How much disk this node's history may take; 0 for no limit."`
 	Rebalance   time.Duration `default:"2m" help:"How often replicas may move to even out the nodes' load; 0 for never."`
+	AskRelays   bool          `help:"Ask other shards about relays, and seldom copy them. Only for processes that exchange few messages."`
 	TrustDisk   bool          `help:"Take part without hearing from the other replicas. Saved events are lost if this disk is old."`
 	Credentials string        `env:"SKEWMON_CREDENTIALS" placeholder:"DIR" help:"The node folder from 'skewmon secure'."`
 	Insecure    bool          `help:"Listen beyond loopback without credentials."`
@@ -62,7 +63,7 @@ func (c *nodeCommand) config() (config node.Config, err error) {
 		level = slog.LevelDebug
 	}
 	config = node.Config{
-		Address: cmp.Or(c.Advertise, c.Listen), Peers: c.Peers, Dir: c.Data, Shards: c.Shards, Retain: c.Retain, TrustDisk: c.TrustDisk,
+		Address: cmp.Or(c.Advertise, c.Listen), Peers: c.Peers, Dir: c.Data, Shards: c.Shards, Retain: c.Retain, TrustDisk: c.TrustDisk, AskRelays: c.AskRelays,
 		Rebalance: c.Rebalance, AnyHost: !secure.IsLoopback(c.Listen), Alerts: c.Alerts, DialVia: c.DialVia,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}

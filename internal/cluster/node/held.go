@@ -82,7 +82,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		return nil, err
 	}
 	h.importer = &ferry.Importer{
-		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies, Ask: n.askAboutSilence, Search: n.searchHome, Twin: h.twin,
+		Shard: shard, Group: h.Group, Log: h.log, Fetch: n.fetchCopies, Ask: n.askAboutSilence, Search: n.searchHome, Twin: h.twin, Trace: n.traceIn, Asks: n.cfg.AskRelays,
 		Layout: func() (*placement.Layout, uint64) {
 			v := n.view.Load()
 			return v.layout, v.rules.Version
@@ -94,12 +94,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })
 	n.tasks.Go(func() { h.gatherWishes(ctx) })
-	n.tasks.Go(func() {
-		for len(n.view.Load().roster.Shards) == 1 && ctxtime.Sleep(ctx, tendEvery) {
-		}
-		n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
-		h.whileLeading(ctx, h.importer.Run)
-	})
+	n.tasks.Go(func() { h.cooperate(ctx) })
 	if shard == controlShard {
 		n.tasks.Go(func() { h.whileLeading(ctx, n.finishMoves) })
 	}
@@ -107,6 +102,17 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		n.tasks.Go(func() { h.whileLeading(ctx, n.balance) })
 	}
 	return h, nil
+}
+
+// cooperate sees to the duties that a shard has once there are others.
+func (h *held) cooperate(ctx context.Context) {
+	for len(h.n.view.Load().roster.Shards) == 1 {
+		if !ctxtime.Sleep(ctx, tendEvery) {
+			return
+		}
+	}
+	h.n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
+	h.whileLeading(ctx, h.importer.Run)
 }
 
 func (h *held) close() error {

@@ -65,6 +65,8 @@ type Config struct {
 	Disk   uint64
 	// Rebalance is how often shards may be moved to even out the load, or 0 for never.
 	Rebalance time.Duration
+	// AskRelays is ferry.Importer's Asks.
+	AskRelays bool
 	// TrustDisk takes part without hearing from the other replicas.
 	TrustDisk   bool
 	Credentials *secure.Node

@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/ferry"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -205,6 +206,7 @@ func (n *Node) handleCalls() {
 	countCall.handle(n, (*held).count)
 	fitCall.handle(n, (*held).fit)
 	copyCall.handle(n, (*held).export)
+	traceCall.handle(n, (*held).trace)
 	silenceCall.handle(n, (*held).answerSilence)
 	searchCall.handle(n, (*held).find)
 	locateCall.handle(n, (*held).locate)
@@ -236,6 +238,23 @@ func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error)
 		return ferry.Reply{}, errNotServing
 	}
 	return reply, err
+}
+
+var traceCall = shardCall[[]track.Leg, []track.Trail]{"trace", quickWait}
+
+func (n *Node) traceIn(ctx context.Context, shard int, legs []track.Leg) ([]track.Trail, error) {
+	return traceCall.ask(ctx, n, shard, legs)
+}
+
+func (h *held) trace(_ context.Context, legs []track.Leg) ([]track.Trail, error) {
+	if !h.fresh() {
+		return nil, errNotServing
+	}
+	trails := h.Machine.Trace(legs)
+	if trails == nil {
+		return nil, errNotServing
+	}
+	return trails, nil
 }
 
 var searchCall = shardCall[ferry.Search, ferry.Found]{"search", slowWait}

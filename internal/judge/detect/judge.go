@@ -56,6 +56,7 @@ func (f *finding) raise(o outcome, end, start int, via *event.Stamp) {
 // first, and then looks for a proof.
 func (h *hand) judge(r *rule, cites []cite) finding {
 	var f finding
+	h.questions = h.questions[:0]
 	if h.work += len(cites); len(cites) > crowd {
 		if i := h.thinCrowd(cites, r); i >= 0 {
 			return finding{outcome: open, end: i, start: i}
@@ -136,7 +137,9 @@ func (r *rule) compareClocks(c *cite, start track.At) (outcome, proof) {
 
 func (h *hand) happenedBefore(e, f track.At) track.Cause {
 	cause, steps := h.walker.HappenedBefore(e, f)
-	h.work += steps / walkSteps
+	if h.work += steps / walkSteps; cause.Answer == track.Pending {
+		return h.consult(e, f, cause)
+	}
 	return cause
 }
 
@@ -239,7 +242,11 @@ func (h *hand) awaits(p *predicate, f *finding, cites []cite) bool {
 		}
 		return true
 	case relayPending, proofPending:
-		return h.awaitRelay(p, f.via, savedAt(cites)+relayPatience)
+		waits := h.awaitRelay(p, f.via, savedAt(cites)+relayPatience)
+		if waits && len(cites) == 2 {
+			p.relay.questions = slices.Clone(h.questions)
+		}
+		return waits
 	default:
 		return false
 	}

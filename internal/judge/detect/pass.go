@@ -39,6 +39,8 @@ type hand struct {
 	trace, unfinished, finished bool
 	// watchers is the detector's, to be read only.
 	watchers []watchers
+	// questions lists the walks that are pending for the intervals that were judged last.
+	questions []track.Question
 	// turn and work belong to the predicate that is running.
 	turn *turn
 	work int

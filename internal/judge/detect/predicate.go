@@ -64,6 +64,8 @@ type relayWait struct {
 	deadline time.Duration
 	// others are further events that the walk lacked. They are only a hint, and not saved.
 	others []event.Stamp
+	// questions are the walks that wait, and are only a hint too.
+	questions []track.Question
 }
 
 // belated reports whether p is a RULE/via/C, for time that another has left behind.

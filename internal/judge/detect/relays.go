@@ -1,31 +1,31 @@
 package detect
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"time"
 
-// Wanted lists unsaved relay events that predicates wait for, in no order. It has
-// the earliest of each process. Beside the one event that a predicate waits for, it
-// lists those that its walk lacked too, but only once.
-func (d *Detector) Wanted() (wanted []event.Stamp) {
-	seen := map[string]int{}
-	want := func(s *event.Stamp) {
-		if i, ok := seen[s.Process]; !ok {
-			seen[s.Process], wanted = len(wanted), append(wanted, *s)
-		} else if s.Seq < wanted[i].Seq {
-			wanted[i] = *s
-		}
-	}
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Lack is what a predicate lacks to go on.
+type Lack struct {
+	// Stamps name unsaved events of relays: the one that it waits for, and others that its walk lacked too.
+	Stamps []event.Stamp
+	// Questions, if there are any, would do as well to have answered.
+	Questions []track.Question
+	// Late is how long ago the events that it is judging were saved, if there are questions.
+	Late time.Duration
+}
+
+// Lacks lists those of the predicates that wait for relays, in no order.
+func (d *Detector) Lacks() (lacks []Lack) {
 	for _, p := range d.relayWaits {
-		if p.relay == nil {
-			continue
+		if p.relay != nil {
+			lacks = append(lacks, Lack{append([]event.Stamp{p.relay.stamp}, p.relay.others...), p.relay.questions, d.store.Now() + relayPatience - p.relay.deadline})
 		}
-		want(&p.relay.stamp)
-		for i := range p.relay.others {
-			want(&p.relay.others[i])
-		}
-		p.relay.others = nil
 	}
-	d.overdueRelays(func(s event.Stamp) { want(&s) })
-	return wanted
+	d.overdueRelays(func(s event.Stamp) { lacks = append(lacks, Lack{Stamps: []event.Stamp{s}}) })
+	return lacks
 }
 
 // Present reports whether the process has saved events lately.

@@ -13,6 +13,7 @@ func (s *Store) Visit(c *serial.Codec) {
 	serial.Ints(c, &s.now)
 	if c.Since(19) {
 		serial.Slice(c, &s.epsilons, func(e *epsilonSince) { serial.Ints(c, &e.label, &e.epsilon) })
+		s.replies.visit(c)
 	} else {
 		s.epsilons = []epsilonSince{{label: math.MinInt64}}
 		serial.Ints(c, &s.epsilons[0].epsilon)

@@ -22,6 +22,7 @@ type Store struct {
 	history  History
 	byName   map[string]*Track
 	byID     []*Track
+	replies  replies
 	// awaited lists, by a sender's name, the tracks that have unchecked messages of it.
 	awaited map[string][]*Track
 	// relayed lists, by a relay's name, the tracks whose chains wait for it.
@@ -53,6 +54,7 @@ func (s *Store) Now() time.Duration { return s.now }
 func (s *Store) Tick(elapsed time.Duration) {
 	s.now += elapsed
 	s.dropRested()
+	s.replies.expire(s.now)
 	// Looking over very many chunks costs more than keeping some a little longer.
 	if s.lately = max(s.lately, s.now); len(s.caching) <= roomyChunks || s.now-s.evicted >= slowTime/4 {
 		s.evict(s.now - s.evicted)

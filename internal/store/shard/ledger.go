@@ -83,7 +83,7 @@ func (l *Ledger) Read(index uint64, data []byte) (_ entry.ID, certain []bool) {
 			delete(l.runs, item.Process)
 		case *entry.Retire:
 			delete(l.runs, item.Process)
-		case entry.Flush, entry.Stall, entry.Steps, *entry.Put, *entry.Contest:
+		case entry.Flush, entry.Stall, entry.Steps, *entry.Put, *entry.Contest, *entry.Answer:
 		default:
 			// New rules may be less patient. Any kind of item is safe here.
 			l.Forget()

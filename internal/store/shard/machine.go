@@ -198,6 +198,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			m.contest(item)
 		case *entry.Split:
 			m.split(item)
+		case *entry.Answer:
+			m.answer(item)
 		}
 	}
 	if err == nil {

@@ -46,12 +46,6 @@ func (m *Machine) Position(s event.Stream, seq uint64) (pos uint64, ok bool) {
 	return pos, ok
 }
 
-// Wanted lists the unsaved relay events that predicates wait for.
-func (m *Machine) Wanted() (stamps []event.Stamp) {
-	m.inspect(func(d *detect.Detector) { stamps = d.Wanted() })
-	return stamps
-}
-
 // Undecided is the earliest time at which an event of any process may still matter.
 // It is not sure while a predicate has yet to begin.
 func (m *Machine) Undecided() (from int64, sure bool) {

@@ -3,11 +3,30 @@ package shard
 import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // Reached returns, for each process, a number that changes whenever it is needed as a relay.
 func (m *Machine) Reached(processes []string) []uint64 {
 	return inspectEach(m, processes, (*detect.Detector).Reached)
+}
+
+// Lacks lists what the predicates that wait for relays lack.
+func (m *Machine) Lacks() (lacks []detect.Lack) {
+	m.inspect(func(d *detect.Detector) { lacks = d.Lacks() })
+	return lacks
+}
+
+// Trace follows chains of messages through the events that are saved here. It is nil while the machine is closed.
+func (m *Machine) Trace(legs []track.Leg) (trails []track.Trail) {
+	m.inspect(func(d *detect.Detector) { trails = d.Trace(legs) })
+	return trails
+}
+
+func (m *Machine) answer(a *entry.Answer) {
+	if m.detector != nil {
+		m.detector.Answer(track.Reply{From: track.EventID{Stream: a.From, Seq: a.FromSeq}, To: track.EventID{Stream: a.To, Seq: a.ToSeq}, Via: a.Via})
+	}
 }
 
 // Present reports, for each process, whether it has saved events here lately.

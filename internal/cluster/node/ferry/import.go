@@ -16,6 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -37,6 +38,12 @@ type Importer struct {
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Ask    func(ctx context.Context, home int, overdue []entry.Silence) (Standing, error)
 	Search func(ctx context.Context, home int, q Search) (Found, error)
+	// Trace calls a replica of any shard, and has a trail for each leg.
+	Trace func(ctx context.Context, shard int, legs []track.Leg) ([]track.Trail, error)
+	// Asks puts questions in place of most copies of relays. Where messages are sparse, that saves 1.1
+	// events for each one sent, not 1.8. It is off by default because where they are dense, pairs
+	// fall behind their answers and do not catch up. See journal/questions.md.
+	Asks bool
 	// Twin returns the other half of a split of this shard that is under way, or -1.
 	Twin func() int
 	Log  *slog.Logger
@@ -64,13 +71,16 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 	sessions.Go(func() { im.inquire(ctx) })
 	sessions.Go(func() { im.keepSearching(ctx) })
 	var seen *placement.Layout
-	relays := map[int]chan places{}
+	relays, asked := map[int]chan places{}, newQuestions()
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
 		layout, _ := im.Layout()
 		if seen != nil && layout.Shards != seen.Shards {
 			return
 		}
-		needs := im.wanted(layout)
+		needs, batch := im.sortLacks(layout, asked)
+		if len(batch) > 0 {
+			sessions.Go(func() { im.answer(ctx, layout.Plan, asked, batch) })
+		}
 		if layout != seen {
 			needs, seen = im.needs(), layout
 			im.inherit(layout, needs)
@@ -79,7 +89,7 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 			if relays[home] == nil {
 				news := make(chan places, 1)
 				relays[home] = news
-				sessions.Go(func() { im.follow(ctx, home, news) })
+				sessions.Go(func() { im.follow(ctx, home, news, asked) })
 			}
 			select {
 			case unread := <-relays[home]:
@@ -107,12 +117,41 @@ func (im *Importer) inherit(layout *placement.Layout, byHome map[int]places) {
 // wanted lists, by home shard, the relays that predicates wait for.
 func (im *Importer) wanted(layout *placement.Layout) map[int]places {
 	byHome := map[int]places{}
-	for _, stamp := range im.Group.Machine.Wanted() {
-		if home := layout.Home(stamp.Process); home != im.Shard && !layout.Copies(im.Shard, stamp.Process) {
-			of(byHome, home)[stamp.Process] = Place{Relay: true, Wanted: Mark{stamp.Incarnation, stamp.Seq}}
-		}
+	for _, lack := range im.Group.Machine.Lacks() {
+		want(byHome, layout, im.relaysAmong(layout, lack.Stamps))
 	}
 	return byHome
+}
+
+// sortLacks is wanted, but returns questions in place of the relays that need not be copied.
+func (im *Importer) sortLacks(layout *placement.Layout, asked *questions) (byHome map[int]places, batch []track.Question) {
+	if !im.Asks {
+		return im.wanted(layout), nil
+	}
+	byHome = map[int]places{}
+	for _, lack := range im.Group.Machine.Lacks() {
+		ask, copied := asked.sort(lack, im.relaysAmong(layout, lack.Stamps), time.Now())
+		want(byHome, layout, copied)
+		batch = append(batch, ask...)
+	}
+	return byHome, batch
+}
+
+// relaysAmong keeps the stamps of processes that are not saved or copied here anyway.
+func (im *Importer) relaysAmong(layout *placement.Layout, stamps []event.Stamp) []event.Stamp {
+	return slices.DeleteFunc(stamps, func(s event.Stamp) bool {
+		return layout.Home(s.Process) == im.Shard || layout.Copies(im.Shard, s.Process)
+	})
+}
+
+// want lists each relay from its earliest stamp.
+func want(byHome map[int]places, layout *placement.Layout, stamps []event.Stamp) {
+	for _, s := range stamps {
+		wanted := of(byHome, layout.Home(s.Process))
+		if before, listed := wanted[s.Process]; !listed || s.Seq < before.Wanted.Seq {
+			wanted[s.Process] = Place{Relay: true, Wanted: Mark{s.Incarnation, s.Seq}}
+		}
+	}
 }
 
 // needs lists every shard to copy from, with the processes that are known to be
@@ -148,9 +187,12 @@ func of(byHome map[int]places, home int) places {
 }
 
 // follow copies from one home shard until ctx ends.
-func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) {
+func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, asked *questions) {
 	layout, _ := im.Layout()
 	held := newLeases(layout.Plan)
+	if im.Asks {
+		held.length = shortLease
+	}
 	for ; ctx.Err() == nil; time.Sleep(restartPause) {
 		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: of(im.needs(), home)}
 		for process := range held.of {
@@ -160,6 +202,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) 
 		}
 		for held.renew(&q, q.Behind, time.Now()); ; {
 			began := time.Now()
+			asked.note(&q)
 			im.awaitRoom(ctx)
 			if err := im.round(ctx, home, &q); err != nil {
 				im.Log.Debug("copying starts again", "from", home, "error", err)

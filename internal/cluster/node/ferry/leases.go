@@ -15,7 +15,8 @@ import (
 const (
 	plainLease = time.Second
 	hubLease   = 16 * time.Second
-	checkEvery = plainLease / 4
+	// shortLease is for a shard that asks questions, where a relay that is not copied costs little.
+	shortLease = plainLease / 4
 )
 
 func newLeases(plan *placement.Plan) leases {
@@ -62,7 +63,7 @@ func (l *leases) renew(q *Request, wanted places, now time.Time) {
 // expire stops the relays that have not been needed lately, if the shard is advancing.
 // Otherwise all that they skipped would have to be copied later.
 func (l *leases) expire(q *Request, now time.Time, shard walks) {
-	if len(l.of) == 0 || now.Sub(l.checked) < checkEvery {
+	if len(l.of) == 0 || now.Sub(l.checked) < min(l.length, plainLease)/4 {
 		return
 	}
 	if l.checked = now; !shard.advancing() {

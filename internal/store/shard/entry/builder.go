@@ -142,6 +142,12 @@ func (b *Builder) Split(s Split) {
 	b.b = varint.AppendBytes(b.b, deflate(s.Placement))
 }
 
+// Answer adds what other shards know of a chain of messages.
+func (b *Builder) Answer(a Answer) {
+	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagAnswer), a.From.Process), a.From.Incarnation)
+	b.b = varint.AppendUints(varint.AppendBytes(b.b, a.To.Process), a.To.Incarnation, a.FromSeq, a.ToSeq, a.Via)
+}
+
 // Contest adds a contest for a name.
 func (b *Builder) Contest(c Contest) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagContest), c.Process), uint64(c.For))

@@ -37,7 +37,7 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Stall, Flush, Steps, *Rules, *Put, *Silence, *Retire, *Contest or *Split
+// Next returns a *Frame, *Tick, Stall, Flush, Steps, *Rules, *Put, *Silence, *Retire, *Contest, *Split or *Answer
 // that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	for r := &d.r; item == nil && r.Len() > 0; {
@@ -69,6 +69,9 @@ func (d *Decoder) Next() (item any) {
 			item = &Contest{r.Text(), time.Duration(r.Uint())}
 		case tagCopies:
 			d.Copies = true
+		case tagAnswer:
+			from, to := event.Stream{Process: r.Text(), Incarnation: r.Uint()}, event.Stream{Process: r.Text(), Incarnation: r.Uint()}
+			item = &Answer{from, to, r.Uint(), r.Uint(), r.Uint()}
 		case tagSplit:
 			item = readSplit(r)
 		default:

@@ -47,6 +47,7 @@ const (
 	tagFlush
 	tagCopies
 	tagSplit
+	tagAnswer
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -145,6 +146,13 @@ type Split struct {
 	Voters []uint64
 	// Placement takes the place of the rules' own.
 	Placement []byte
+}
+
+// Answer says whether a chain of messages leads from one event to another. Via is the seq
+// with which it leaves the first one's process, or 0 if there is none.
+type Answer struct {
+	From, To            event.Stream
+	FromSeq, ToSeq, Via uint64
 }
 
 // Contest says that two live processes hold a name, for the given time from now.
