@@ -37,6 +37,8 @@ each shard copy nearly everything ([cross-shard.md](cross-shard.md#hubs)), so by
 
 ## Homes never change
 
+This held until shards learnt to [split](splitting.md), which is now the one way in which they do.
+
 Moving a process means moving its history, and fencing its stream between two logs while it keeps sending. Even placing a *new* name
 beside its neighbours has a race: its first frame can reach the hashed shard just before the new rules do. So the plan is made once, later
 names are hashed, and a predicate's owner is a function of the homes alone. No rule change can then move a predicate, so its verdicts stay

@@ -28,7 +28,7 @@ through the events that it has, and returns the stamps that it cannot follow. On
 A leg stops only at HLCs, so it sees all that the walk would see. It gives up at a false stamp, an expired event or 4,096 events, and the relays are then copied as before.
 At 9M/s a shard asked up to 870 questions a second. They took 4 to 6 ms, and 2.3 legs each.
 
-I expected questions to cost delay, and nearly did not build them. They saved some: an answer takes one commit however deep the walk, where copies take one for each ring.
+I expected questions to cost delay, and nearly did not build them. In the first runs they saved some, though [not in the last](scale.md#the-curve-with-splits-and-questions): an answer takes one commit however deep the walk, where copies take one for each ring.
 
 ## Why it is off by default
 

@@ -115,6 +115,31 @@ On 18 nodes:
 | 20,000 towers at 500 a second† | 9.8M | 59 | 3,095; 131 to 152* | 3,983 | 1.3 |
 | 20,000 towers at 800 a second† | 15.9M | 73 | 2,830; 162 to 197* | 3,635 | 1.3 |
 
+## The curve, with splits and questions
+
+The aim, 40M/s with a p99 of 100 ms, is **not met**, and was not tried: the load machines could make only 22M/s. All runs are of 10 to 15 s on one set of machines, with [questions](questions.md).
+Each figure is the p99 in ms of the worst load machine. The builds differ by others' changes to the judge too, among them the join for large topologies, which came after the first column.
+
+| Nodes | Intervals/s | First build with questions | With the join, and copies for late pairs | The last build, which docs/scale.md gives |
+|---|---|---|---|---|
+| 3 | 3M | 56 | | 74 |
+| 3 | 4M; 4.5M | 82 | | 2,103 |
+| 3 | 5M | 106 | | |
+| 9 | 9M | 80 | 117 | 219 |
+| 9 | 12M | 150; 111 on six shards | | Fell behind |
+| 9 | 15M | 885 | | |
+| 18 | 18M | | | 293; 2,314 |
+
+The later columns are worse. Whether the machines or the code are to blame was not found, since the builds were not run in turn. One suspect is the rule that copies for a late pair: near
+the limit it turns a hiccup into more work, and the slow runs saved 1.5 to 1.6 events for each one sent.
+
+| Three nodes grown to nine, with 6,000 towers | Before | While growing | After |
+|---|---|---|---|
+| First build with questions | 5M/s at 190 ms; a run at 4M/s fell behind from its start | 41 s at 3.6M/s; 509 verdicts over 10 s late | 9.6M/s at 215 ms; 12M/s at 210 ms |
+| Last build, copies only | 3.6M/s at 1,095 ms | 38 s at 2.4M/s; 34 verdicts over 10 s late | Fell behind at 8.6M/s |
+
+A split itself took about 0.2 s. The time goes to moves, in which a new replica replays its ancestors' log on a node that is judging other shards. It should copy a checkpoint.
+
 ## The runs with 948 towers
 
 Both offered 1.21M intervals/s, and the towers made it.
