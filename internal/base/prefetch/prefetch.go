@@ -7,13 +7,16 @@ package prefetch
 import "unsafe"
 
 // most bounds one request. The processor follows a longer run by itself.
-const most = 1 << 10
+const most = 6 << 10
 
 // Object fetches all of *p, which may be nil.
 func Object[T any](p *T) { lines(unsafe.Pointer(p), min(unsafe.Sizeof(*p), most)) }
 
-// Bytes fetches so many from where *p begins.
-func Bytes[T any](p *T, n uintptr) { lines(unsafe.Pointer(p), n) }
+// Within fetches the Whole that *p may be the first part of.
+func Within[Whole, Part any](p *Part) {
+	var whole Whole
+	lines(unsafe.Pointer(p), unsafe.Sizeof(whole))
+}
 
 // Slice fetches the first of the items.
 func Slice[T any](items []T) {

@@ -11,6 +11,12 @@ func (p *pair) join(h *hand, s *slab) {
 		few, many = many, few
 	}
 	s.joined, s.opened, s.stops, s.unlikely = true, false, s.stops[:0], s.unlikely[:0]
+	// A backlog has left the caches since it was decoded, and wide bounds make candidates all over it.
+	const long, wide = 32, 3
+	if few.end-few.next >= long && few.next-few.start >= wide && many.end-many.next <= 2*slabEvents {
+		few.prefetch()
+		many.prefetch()
+	}
 	// The pairs in a tile grow with its square, so it is long only if few are filed.
 	const handful = tilePairs / tileProbes
 	from, to, width := few.start, few.end, tilePairs/tileFiled

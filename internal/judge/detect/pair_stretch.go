@@ -130,3 +130,9 @@ func (s *stretch) clocks() (clocks [2][]track.Clock) {
 	clocks[0] = last.Chunk.Clocks(first.Index, last.Index)
 	return clocks
 }
+
+func (s *stretch) prefetch() {
+	if s.end > s.first {
+		s.newest.Prefetch(max(s.start-s.first, 0), s.end-s.first)
+	}
+}

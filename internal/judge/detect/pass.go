@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -173,7 +172,7 @@ func (d *Detector) prefetch(turns []turn) {
 	if len(turns) <= 3*apart {
 		return
 	}
-	prefetch.Bytes(d.predicates[turns[3*apart].slot], unsafe.Sizeof(pair{}))
+	prefetch.Within[pair](d.predicates[turns[3*apart].slot])
 	if p, ok := d.predicates[turns[2*apart].slot].body.(*pair); ok && !p.dozing {
 		p.track[1].PrefetchTail()
 	}

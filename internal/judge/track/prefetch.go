@@ -1,10 +1,6 @@
 package track
 
-import (
-	"unsafe"
-
-	"github.com/skewmon/skewmon/internal/base/prefetch"
-)
+import "github.com/skewmon/skewmon/internal/base/prefetch"
 
 // addLevels counts the pointers from an offer to what its frame writes.
 const addLevels = 3
@@ -35,8 +31,8 @@ func (t *Track) prefetchAdd(o *Offer, depth int) {
 	}
 }
 
-// PrefetchTail fetches the head of the newest chunk.
-func (t *Track) PrefetchTail() { prefetch.Bytes(t.tail.Load(), unsafe.Offsetof(Chunk{}.table)) }
+// PrefetchTail fetches the newest chunk, without its events.
+func (t *Track) PrefetchTail() { prefetch.Object(t.tail.Load()) }
 
 // PrefetchKeys fetches the newest chunk's keys from a little before a position.
 func (t *Track) PrefetchKeys(pos uint64) {
@@ -44,4 +40,13 @@ func (t *Track) PrefetchKeys(pos uint64) {
 	if c := t.tail.Load(); c != nil && pos-c.base < uint64(len(c.keys.of)) {
 		prefetch.Slice(c.keys.of[max(pos-c.base, behind)-behind:])
 	}
+}
+
+// Prefetch fetches the events from index i up to j, with their stamps.
+func (c *Chunk) Prefetch(i, j int) {
+	prefetch.Slice(c.table.Ends[i:j])
+	prefetch.Slice(c.Points[i:j])
+	prefetch.Slice(c.senders)
+	prefetch.Slice(c.table.Peers)
+	prefetch.Slice(c.table.Links[c.table.Start(i).Links:c.table.Start(j).Links])
 }

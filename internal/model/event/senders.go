@@ -65,12 +65,14 @@ func (s *senders) add(t *Table, slot, rise uint64, full uint32) bool {
 		return false
 	}
 	l := pack(peer, seq-s.bases[slot])
+	extra := full
 	// Near the limit of seqs, each must be checked.
 	if !l.Packed() || !last.Packed() || seq > MaxTime/2 {
-		l, s.bases[slot] = unpackable, seq
+		t.unpacked = append(t.unpacked, Link{seq, peer, full})
+		l, s.bases[slot], extra = unpackable, seq, uint32(len(t.unpacked))
 	}
-	if !l.Packed() || full > 0 {
-		t.exact = append(append(t.exact, make([]Link, len(t.Links)-len(t.exact))...), Link{seq, peer, full})
+	if extra > 0 {
+		t.extra = append(append(t.extra, make([]uint32, len(t.Links)-len(t.extra))...), extra)
 	}
 	t.Links, s.newest[slot] = append(t.Links, l), l
 	return true

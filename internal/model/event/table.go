@@ -15,8 +15,10 @@ type Table struct {
 	// Fulls are the readings of full stamps, and Peers the senders.
 	Fulls []Reading
 	Peers []Peer
-	// exact runs beside the first of Links, and holds those that four bytes cannot tell in full.
-	exact []Link
+	// extra runs beside the first of Links. For one that is Packed it holds its Link.Full, and for
+	// any other one more than its index in unpacked.
+	extra    []uint32
+	unpacked []Link
 }
 
 // Ends are indexes into a table's columns.
@@ -30,12 +32,13 @@ func (t *Table) Reset() {
 
 // DropEvents keeps only what a frame that continues the stream refers to.
 func (t *Table) DropEvents() {
-	t.Ends, t.Links, t.Values, t.Fulls, t.exact = t.Ends[:0], t.Links[:0], t.Values[:0], t.Fulls[:0], t.exact[:0]
+	t.Ends, t.Links, t.Values, t.Fulls = t.Ends[:0], t.Links[:0], t.Values[:0], t.Fulls[:0]
+	t.extra, t.unpacked = t.extra[:0], t.unpacked[:0]
 }
 
 // MakeRoomLike gives an empty table room for a few more full stamps than another has.
 func (t *Table) MakeRoomLike(other *Table) {
-	t.Fulls, t.exact = make([]Reading, 0, len(other.Fulls)*5/4), make([]Link, 0, len(other.exact)*5/4)
+	t.Fulls, t.extra = make([]Reading, 0, len(other.Fulls)*5/4), make([]uint32, 0, len(other.extra)*5/4)
 }
 
 // Start returns where event i's share of the columns begins.
@@ -73,14 +76,18 @@ func (t *Table) LinksOf(i int) iter.Seq[Link] {
 
 // Link unpacks Links[n].
 func (t *Table) Link(n uint32) Link {
-	if !t.Plain(n) {
-		return t.exact[n]
+	l, extra := t.Links[n], uint32(0)
+	if int(n) < len(t.extra) {
+		extra = t.extra[n]
 	}
-	return Link{Seq: t.Seq(t.Links[n]), Peer: t.Links[n].Peer()}
+	if !l.Packed() {
+		return t.unpacked[extra-1]
+	}
+	return Link{Seq: t.Seq(l), Peer: l.Peer(), Full: extra}
 }
 
 // Plain reports whether Links[n] tells all of its stamp.
-func (t *Table) Plain(n uint32) bool { return int(n) >= len(t.exact) || t.exact[n].Seq == 0 }
+func (t *Table) Plain(n uint32) bool { return int(n) >= len(t.extra) || t.extra[n] == 0 }
 
 // Seq returns the seq of a link that is Packed.
 func (t *Table) Seq(l PackedLink) uint64 { return t.Peers[l.Peer()].Base + l.rise() }
