@@ -37,7 +37,7 @@ func (in *Inbox) Open(c, from *Chunk, base uint64) {
 // peerOf finds the incarnation of another chunk among this one's senders.
 func (c *Chunk) peerOf(from *Chunk) (peer uint32, found bool) {
 	senders := c.senders
-	for i := len(senders) - 1; i >= 0; i-- { //nolint:modernize // slices.Backward would copy the atomics, which other hands set.
+	for i := len(senders) - 1; i >= 0; i-- {
 		t := senders[i].Load()
 		if t == nil {
 			t = c.sender(event.Link{Peer: uint32(i)})
