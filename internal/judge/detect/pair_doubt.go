@@ -119,8 +119,8 @@ func (p *pair) recall(c *cursor) {
 	for s, t := range p.track {
 		p.floor[s] = trustedFrom(c.prev[s], cmp.Or(c.prev[1-s], c.next[1-s]), p.floor[s], p.rule.epsilon)
 		t.Disputes(p.next[s], p.rule.epsilon, func(d track.Dispute) {
-			if known := p.dispute(s); d.Sent.Process == p.track[1-s].Name && !known.Open() {
-				p.setDispute(s, d)
+			if d.Sent.Process == p.track[1-s].Name {
+				p.setDispute(s, p.dispute(s).With(d))
 			}
 		})
 		p.suspect(s, c.prev[s])

@@ -32,6 +32,17 @@ func DisputeOf(e At, early event.Stamp) Dispute {
 // Open reports whether d is a dispute, and not the zero value.
 func (d *Dispute) Open() bool { return d.Sent.Full }
 
+// With returns the one of two disputes with a sender that takes more to end. No chain ends that of a direct message.
+func (d Dispute) With(other Dispute) Dispute {
+	if d.Open() && (!d.relayed || other.relayed) {
+		return d
+	}
+	if d.Open() && !d.suspected && other.Before(d.Sent) {
+		other.Sent = d.Sent
+	}
+	return other
+}
+
 // Before reports whether the disputed message was sent before another of the same process.
 func (d *Dispute) Before(s event.Stamp) bool { return earlierStamp(d.Sent, s) }
 

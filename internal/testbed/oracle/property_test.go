@@ -232,6 +232,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"coarse-offsets", 3468, agrees},
 		{"change-midway", 756, agrees},
 		{"leaps", 1507, agrees},
+		{"offside", 2583, agrees},
 		{"slews-slow", 368, agrees},
 		{"slews-slow", 3115, agrees},
 		{"slews-slow", 9649, agrees},
