@@ -272,8 +272,7 @@ The oracle on 4,000 seeds, in place of 60, found four faults that were older tha
 
 ## Left open
 
-- **A pair that begins after an early chain can still miss it**, and give a false verdict (`offside`, seed 2583, the first to fail). Each such seed so far came from relays that were saved out of order, but this one is not traced.
-  Under a change of epsilon, the order of arrival can also change a violation (`change-midway`, seed 1408).
+- Under a change of epsilon, the order of arrival can change a violation (`change-midway`, seeds 1408 and 2609).
 - A pair that begins under a lower epsilon can take up a chain whose answer lacks a relay that is not yet saved. It is then in doubt until the next message (`change-midway`, seed 2535).
 - A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.
 - A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.

@@ -5,7 +5,7 @@
 Between machines, clock bounds are 4 to 5 ms wide. An opening then matches every interval of its class in that time, and the detector cost three times what it does on loopback.
 Three nodes of four cores fell seconds behind the model load. The aim was 12M events a second on a core, and 6M with wide bounds, which a prototype over plain columns had reached.
 
-**That aim was missed by a factor of four or more.** The detector makes about 2.5M and 1.4M.
+**That aim was missed by a factor of three or more.** This entry has the first attempt, and [counting instructions](instructions.md) the second.
 
 ## What was tried
 
@@ -39,7 +39,7 @@ On a simulated network, with 3 × 2 cores for 12 s, the p99 went from 274, 79 an
 - **That the order of the two walks for a proof matters.** Beginning with the one that leaves messages less time saved 2% of their steps. The test by HLCs already spares nearly all long ones.
 - **That the detector was the only limit between machines.** [The verdicts also filled the link](real-network.md).
 
-## What the limit is
+## What the limit seemed to be
 
 For each event on `network` there are 0.83 candidates, 0.064 that are judged, and 0.2 walks, most of which end at once. That is little work, but nearly every read misses the cache.
 A decoded event takes about 150 bytes with its stamps, and each tower's flush touches about 3.5 KB of bookkeeping. Between two flushes of one tower, 599 others pass through.
@@ -47,3 +47,5 @@ Fetching several at once helped, and is now a quarter of the join.
 
 The prototype kept a label and a class for each event, and nothing else. To get near it, frames must be columns on the wire and on disk, with stamps decoded only for the events that
 a walk reaches. That changes the SDK, the log's format and all of `track`, and was not built.
+
+Counts later showed that misses are [the smaller part](instructions.md).
