@@ -120,9 +120,9 @@ The first release had 3,942 and 866 ms on the first two sets, and over 10 s on t
 
 - Following chains of messages, to find skew, began at any stamp that carries its time. We had assumed that only early stamps do. The SDK also sends the time when a sender is held up, so an overloaded
   cluster spent 70 to 85% of a node on it. No test showed that; `storm` did. Healthy measured clocks now start no search.
-- **`storm` is still not held, where the first release had a p99 of 243 ms.** The join listed every match of a slab, though the first few begin a fold; it now stops at 64. What is left is that unlikely violations fold apart.
+- **`storm` was not held, where the first release had a p99 of 243 ms.** The join listed every match of a slab, though the first few begin a fold; it now stops at 64. What is left is that unlikely violations fold apart.
   130,000 to 180,000 verdicts a second are then judged, encoded and compressed singly, against about 100,000 before. Folding the likely ones once they had come at twice the rate
-  was tried, and dropped: it folds before 100,000 of them have been seen, and did not rescue the run.
+  was tried, and dropped: it folds before 100,000 of them have been seen, and did not rescue the run. [Counting inside folds](verdict-path.md#storms) did.
 
 ## On one machine
 

@@ -212,7 +212,8 @@ func (r *Referee) checkPair(p *predicate, l *line) error {
 			r.settle(p, seqs, last.truth.at, l.arrived)
 		}
 		r.scoreEstimate(l, first.ended-last.truth.at)
-		if r.config.Remote && !r.histories[last.tower].faulty && !last.clipped {
+		// A fold's from is not that of the violation which it cites.
+		if r.config.Remote && !l.Folded && !r.histories[last.tower].faulty && !last.clipped {
 			r.labels.note(l.From, last.truth.at)
 		}
 	}

@@ -197,6 +197,19 @@ func TestSpansAreReadOnARemoteClustersOwnTime(t *testing.T) {
 	}
 }
 
+func TestAFoldThatCitesALaterViolationDoesNotShiftARemoteClustersTime(t *testing.T) {
+	s := play(func(config *Config) { config.Remote = true })
+	s.take(b, 5, 100_000)
+	s.take(a, 6, 150_000)
+	s.take(b, 6, 200_000)
+	span := `"folded":true,"from":"` + stamp(micros(50)) + `","to":"` + stamp(micros(100_040))
+	s.all.Take([]byte(strings.Replace(s.violated("pair", "proven", 5, 5), `"from":"`+stamp(micros(100_000)), span, 1)), micros(110_000))
+	s.all.Take([]byte(uncertain(199_950, 200_050)), micros(300_000))
+	if score := s.advance(11_000_000); score.Missed+score.Wrong > 0 {
+		t.Errorf("the faults are %q", score.Faults)
+	}
+}
+
 func TestLikelyAlarmsAreScored(t *testing.T) {
 	s := play()
 	likely := func(line string) []byte {
