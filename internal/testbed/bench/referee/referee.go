@@ -231,10 +231,11 @@ func (r *Referee) learn(record *towers.Record) {
 	}
 }
 
-// inParallel calls f on every item, with at least grain items to a goroutine.
+// inParallel calls f on every item, with at least grain items to a goroutine. It leaves most
+// cores to the towers and subscribers, which would otherwise be late at every round.
 func inParallel[T any](items []T, grain int, f func(*T)) {
 	var parts sync.WaitGroup
-	for part := range slices.Chunk(items, max(grain, len(items)/runtime.GOMAXPROCS(0))) {
+	for part := range slices.Chunk(items, max(grain, 1+len(items)/max(runtime.GOMAXPROCS(0)/4, 2))) {
 		parts.Go(func() {
 			for i := range part {
 				f(&part[i])
