@@ -23,19 +23,20 @@ const (
 	// at best. A frame counts as frameWork batches, since every replica handles it.
 	idleWork, easyWork, mostWork = easyWork / 4, 48_000, easyWork * 7 / 2
 	frameWork                    = 3
-	// Verdicts came soonest while frames queued for under mostQueued percent of the interval, and
-	// a shorter one paid if they queued for under roomyQueued percent of that. See journal/real-network.md.
-	mostQueued, roomyQueued = 150, 105
-	// The detectors should work under tooBusy of the time.
-	tooBusy = 0.85
+	// An interval is left when its strain passes 1, and taken up if that should stay under roomyStrain.
+	// The gap is wide because p99 follows the longest interval in use. See journal/flushing-in-step.md.
+	roomyStrain = 0.6
+	// At a strain of 1, frames queue for mostQueued intervals. A burst waits behind itself at each stage.
+	mostQueued = 2
+	// usualStall is what the detectors often lose to other work, and must make up between flushes.
+	usualStall = 1600 * time.Microsecond
 
 	paceWindow = int64(100 * time.Millisecond)
-	// An interval is left after retreatAfter strained windows in a row.
-	retreatAfter = 2
-	// A shorter one is tried after leastProof roomy windows in a row. One that then fails within
-	// forgiveAfter windows needs twice as many the next time, which halves after as many again.
-	leastProof, mostProof = 2, 128
-	forgiveAfter          = 50
+	// These many windows, all but one of them, must call for a longer interval, for a
+	// much shorter one, or for the next shorter one.
+	retreatAfter, leapAfter, advanceAfter = 6, 4, 20
+	// An interval that fails within onTrial of being taken up is barred for barredFor.
+	onTrial, barredFor = int64(10 * time.Second), int64(time.Minute)
 
 	// A sink that takes longer than behindAfter to settle a frame is behind.
 	behindAfter = 200 * time.Millisecond
@@ -57,20 +58,23 @@ type window struct {
 	busy, work float64
 }
 
-// strained reports whether the interval is too short, be the limit the cores, the disk or
-// the network. Time on the wire or in a sync does not count, since flushes overlap there.
-func (w *window) strained() bool {
-	return w.queued > w.interval*mostQueued/100 || w.interval < fullFlush && w.busy > tooBusy
-}
-
-// allows reports whether a shorter interval should do, if this share of the cost is by the frame.
-func (w *window) allows(shorter time.Duration, byFrame float64) bool {
-	busy := w.busy * (1 - byFrame + byFrame*float64(w.interval)/float64(shorter))
-	return w.queued < shorter*roomyQueued/100 && (shorter >= fullFlush || busy < tooBusy) && w.affording(0.9*mostWork) <= shorter
+// strain is the one signal of overload, be the limit the cores, the disk or the network: how long frames
+// queue, against the interval. Time on the wire or in a sync does not count, since flushes overlap there.
+// It foresees the strain at any interval, if this share of the work is by the frame.
+func (w window) strain(interval time.Duration, byFrame float64) float64 {
+	// flush is the work of one, against the present.
+	flush := byFrame + (1-byFrame)*float64(interval)/float64(w.interval)
+	queued := float64(w.queued) * flush
+	if interval < fullFlush {
+		busy := min(w.busy*flush*float64(w.interval)/float64(interval), 0.99)
+		// A stall's backlog lasts longer, and meets more stalls, the less time there is to spare.
+		queued = max(queued, float64(usualStall)*busy/(1-busy)/(1-busy))
+	}
+	return queued / float64(interval) / mostQueued
 }
 
 // affording gives the shortest interval at which a core has at most so much work.
-func (w *window) affording(work float64) time.Duration {
+func (w window) affording(work float64) time.Duration {
 	return stepFrom(time.Duration(float64(w.interval) * w.work / work))
 }
 
@@ -99,20 +103,16 @@ type pacer struct {
 	before totals
 	began  time.Duration
 	queued []time.Duration
-	// settling skips the window after a change, which mixes two intervals.
-	settling bool
 
-	// These count windows: those in a row that were strained or roomy, and those since proof last changed.
-	strained, roomy, held int
-	// Intervals up to failed need proof roomy windows before they are tried.
-	failed time.Duration
-	proof  int
-	// trying says that the last change was to a shorter interval.
-	trying bool
+	// recent holds the newest windows at the present interval.
+	recent []window
+	// The present interval is on trial until trialUntil. Those up to barred are out until barredUntil.
+	trialUntil, barredUntil int64
+	barred                  time.Duration
 }
 
 func newPacer(cores int, now int64) *pacer {
-	return &pacer{cores: float64(cores), since: now, wish: idleFlush, began: idleFlush, idle: true, proof: leastProof}
+	return &pacer{cores: float64(cores), since: now, wish: idleFlush, began: idleFlush, idle: true}
 }
 
 func (p *pacer) interval() time.Duration { return max(p.wish, min(p.others, fullFlush)) }
@@ -142,39 +142,36 @@ func (p *pacer) observe(t totals, queued time.Duration, now int64) {
 	// its length in time is its size over the rate at which frames are settled.
 	backlog := float64(t.frames-t.settled) * elapsed.Seconds() / float64(t.settled-p.before.settled)
 	p.behind = t.settled < p.before.frames && backlog > behindAfter.Seconds()
-	if p.behind {
-		w.queued = max(w.queued, behindAfter)
-	}
-	if !p.settling && p.interval() == w.interval {
-		p.choose(&w)
+	if p.interval() == w.interval {
+		p.recent = append(p.recent[max(len(p.recent)+1-advanceAfter, 0):], w)
+		p.choose(w, now)
 	}
 	p.since, p.before, p.began, p.queued = now, t, p.interval(), p.queued[:0]
-	p.settling = p.began != w.interval
-	if p.settling {
-		p.strained, p.roomy, p.trying = 0, 0, p.began < w.interval
+	if p.began != w.interval {
+		p.recent, p.trialUntil = nil, 0
+	}
+	if p.began < w.interval {
+		p.trialUntil = now + onTrial
 	}
 }
 
-func (p *pacer) choose(w *window) {
-	shorter := stepBelow(w.interval)
-	p.strained = streak(p.strained, w.strained())
-	p.roomy = streak(p.roomy, w.allows(shorter, 0.5))
-	p.held++
-	if p.held >= forgiveAfter {
-		p.held, p.proof, p.trying = 0, max(p.proof/2, leastProof), false
-	}
-	wish := w.interval
-	switch {
-	case p.strained >= retreatAfter && p.trying && !p.behind:
-		wish = stepFrom(w.interval + 1)
-		p.failed, p.proof, p.held, p.trying = w.interval, min(2*p.proof, mostProof), 0, false
-	case p.strained >= retreatAfter || p.behind:
-		wish = stepFrom(max(w.interval+1, min(w.queued*100/mostQueued, 2*w.interval)))
-	case p.roomy >= p.proof || p.roomy >= leastProof && shorter > p.failed:
-		wish = w.leap(shorter, p.failed)
-	}
-	least := w.affording(mostWork)
+func (p *pacer) choose(w window, now int64) {
+	wish, least := w.interval, w.affording(mostWork)
 	light := w.affording(idleWork) <= idleFlush
+	if light || now > p.barredUntil {
+		p.barred = 0
+	}
+	switch {
+	case p.behind:
+		wish = stepFrom(2 * w.interval)
+	case p.lately(retreatAfter, func(w window) bool { return w.strain(w.interval, 0) > 1 }):
+		wish = stepFrom(w.interval + 1)
+		if now < p.trialUntil {
+			p.barred, p.barredUntil = w.interval, now+barredFor
+		}
+	default:
+		wish = p.shortest(w.interval)
+	}
 	if light {
 		least = idleFlush
 	}
@@ -184,12 +181,38 @@ func (p *pacer) choose(w *window) {
 	p.idle = light && p.wish == idleFlush
 }
 
-// leap goes on from a step to shorter ones, as far as they should do even if all the cost is by the frame.
-func (w *window) leap(to, failed time.Duration) time.Duration {
-	for next := stepBelow(to); failed < next && next < to && w.allows(next, 1); next = stepBelow(to) {
-		to = next
+// shortest gives the shortest interval that should leave room, or else the present one.
+// A little evidence will do for one that has room even if all the work is by the frame.
+func (p *pacer) shortest(present time.Duration) time.Duration {
+	roomy := func(interval time.Duration, windows int, byFrame float64) bool {
+		return interval > p.barred && p.lately(windows, func(w window) bool {
+			return w.strain(interval, byFrame) < roomyStrain && w.affording(0.9*mostWork) <= interval
+		})
 	}
-	return to
+	next := stepBelow(present)
+	for _, interval := range flushSteps {
+		if interval < next && roomy(interval, leapAfter, 1) {
+			return interval
+		}
+	}
+	if roomy(next, advanceAfter, 0.5) {
+		return next
+	}
+	return present
+}
+
+// lately reports whether something holds in all but one of the newest windows.
+func (p *pacer) lately(windows int, holds func(window) bool) bool {
+	if len(p.recent) < windows {
+		return false
+	}
+	exceptions := 0
+	for _, w := range p.recent[len(p.recent)-windows:] {
+		if !holds(w) {
+			exceptions++
+		}
+	}
+	return exceptions <= 1
 }
 
 func streak(count int, goesOn bool) int {

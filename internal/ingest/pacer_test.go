@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -65,7 +66,7 @@ func TestPacerSettlesOnTheShortestIntervalWithoutStrain(t *testing.T) {
 		"some queueing":           {cluster{clients: 200, queued: always(12 * ms)}, 10 * ms},
 		"a slower replica":        {cluster{clients: 200, others: 7 * ms}, 7 * ms},
 		"a crowded replica":       {cluster{clients: 200, others: time.Second}, 40 * ms},
-		"a busy detector":         {cluster{clients: 200, busy: saturated}, 7 * ms},
+		"a busy detector":         {cluster{clients: 200, busy: saturated}, 10 * ms},
 		"always busy":             {cluster{clients: 2500, busy: func(time.Duration) float64 { return 1 }}, 40 * ms},
 		"too many frames":         {cluster{clients: 17_000}, 500 * ms},
 		"a wait that never ends":  {cluster{clients: 200, queued: always(time.Second)}, 40 * ms},
@@ -119,5 +120,26 @@ func TestPacerPassesOverStallsAndComesBackAfterAHiccup(t *testing.T) {
 		if spent[3*ms] < least {
 			t.Errorf("with hiccups of %v, the time was spent at %v", length, spent)
 		}
+	}
+}
+
+// p99 follows the longest interval in use, so a pacer that hunts is worse than one that is a step too long.
+func TestPacerHoldsStillOnANoisyMachine(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	slowness := 1.0
+	noisy := cluster{
+		clients: 200,
+		queued: func(_, at time.Duration) time.Duration {
+			if at%(200*ms) == 0 {
+				slowness = 0.75 + random.Float64()/2
+			}
+			return time.Duration(slowness * float64(6*ms))
+		},
+		busy: func(interval time.Duration) float64 { return slowness * (0.35 + float64(3*ms)/float64(interval)) },
+	}
+	p := newPaced()
+	p.run(noisy, 10*time.Second)
+	if spent := p.run(noisy, 5*time.Minute); max(spent[10*ms], spent[15*ms]) < 0.99 {
+		t.Errorf("the time was spent at %v", spent)
 	}
 }

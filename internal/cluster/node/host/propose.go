@@ -18,9 +18,6 @@ const (
 	// not used counts for up to batchCredit, so that a burst's stragglers need not wait.
 	BatchEvery  = time.Millisecond
 	batchCredit = 2 * BatchEvery
-	// A judge that lags gets fewer entries, of up to longestBatch. It does less for each event
-	// when neighbours' frames come together, since no search must wait and be made again.
-	longestBatch = 100 * time.Millisecond
 	// stepEvery is how often the outbox gets a step when no frames come.
 	stepEvery = 25 * time.Millisecond
 	// tickEvery is how often the leader advances log time.
@@ -57,7 +54,7 @@ func (g *Group) propose(ctx context.Context) {
 		if now < nextBatch {
 			pause.Reset(nextBatch - now)
 		} else if g.stepOutbox(now) {
-			nextBatch = max(nextBatch, now-batchCredit) + min(max(2*g.JudgeLag(), BatchEvery), longestBatch)
+			nextBatch = max(nextBatch, now-batchCredit) + BatchEvery
 		}
 		g.tick(now)
 		g.noteReadiness()
