@@ -77,3 +77,8 @@ The rules on `string`, `fields` and `distance` had a p99 of 110, 151 and 251 ms 
 - Clocks in doubt all over a very large group, or a condition that nearly all states may meet, reach the limit of two million raised pairs. The rule is then late, and `status` does not say why.
 - A member that restarts within a round or two is loosened, though its absence needs no verdict.
 - Filing is still one goroutine, so 500 members at 1M changes a second still fall behind.
+
+## A sparse topology is better without
+
+At first every topology of over 5,000 edges had a join. `peak` with 2,500 towers has 7,300, and fell 6 to 10 s behind at 5M intervals a second, with cores idle.
+A join files each interval on one core, where the pairs of a grid run on all. So a topology now has a join only if it is dense, or so large that memory decides.

@@ -20,8 +20,21 @@ func (d *Detector) plan(set *rules.Set, from int64) installation {
 			edges += len(set.Edges)
 		}
 	}
-	in.wideNet = edges > dozeAbove
+	in.wideNet = edges > mostEdges || edges > dozeAbove && dense(set.Edges)
 	return in
+}
+
+// A join saves memory and idle time, but costs more for each event than a few pairs do. So a
+// sparse topology has one only if its pairs would take over about 100 MB.
+const mostEdges = 200_000
+
+// dense reports whether the processes have more neighbours, on average, than those of a group that needs no join.
+func dense(edges [][2]string) bool {
+	names := map[string]bool{}
+	for _, e := range edges {
+		names[e[0]], names[e[1]] = true, true
+	}
+	return 2*len(edges) > fewGuests*len(names)
 }
 
 // joinEdges gives a rule over neighbours a join, if it needs one. It reports whether

@@ -26,8 +26,8 @@ type feeder struct {
 // add notes a share, and reports whether a node that took part in the flush before has yet to bring its own.
 // One that never does is waited for only until the next flush or tick.
 func (f *feeders) add(origin uint64, flush entry.Flush) (awaited bool) {
-	others := slices.DeleteFunc(*f, func(old feeder) bool { return old.origin == origin })
-	*f = append(others[max(len(others)+1-maxFeeders, 0):], feeder{origin, flush})
+	*f = append(slices.DeleteFunc(*f, func(old feeder) bool { return old.origin == origin }), feeder{origin, flush})
+	*f = (*f)[max(len(*f)-maxFeeders, 0):]
 	return slices.ContainsFunc(*f, func(other feeder) bool { return other.flush+1 == flush })
 }
 
