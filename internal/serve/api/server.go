@@ -62,6 +62,7 @@ type server struct {
 	uploads *semaphore.Weighted
 	// streams counts the answers of events or verdicts in progress.
 	streams atomic.Int64
+	feeds   feeds
 
 	refusals                  *prometheus.CounterVec
 	savedEvents, sentVerdicts prometheus.Counter
@@ -77,6 +78,7 @@ func New(backend Backend, options Options) http.Handler {
 		options.Cluster = func() clusterid.ID { return 0 }
 	}
 	s := &server{backend: backend, options: options, mux: http.NewServeMux(), uploads: semaphore.NewWeighted(uploadBudget)}
+	s.feeds.backend, s.feeds.caughtUp = backend, map[place]*feed{}
 	s.registerMetrics(promauto.With(options.Registry))
 	metrics := promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{})
 	for _, route := range append([]Route{

@@ -58,7 +58,22 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request, produce func(*li
 // full reports whether enough is pending to be worth a write.
 func (out *lineStream) full() bool { return len(out.pending) >= writeSize }
 
+// flush sends the pending lines, and all that was written.
 func (out *lineStream) flush() error {
+	data := out.pending
+	if out.coding != "" {
+		out.frame = compressors[out.coding](data, out.frame[:0])
+		data = out.frame
+	}
+	err := out.write(data)
+	if out.pending = out.pending[:0]; err != nil {
+		return err
+	}
+	return out.control.Flush()
+}
+
+// write takes whole lines that are in the answer's coding already.
+func (out *lineStream) write(data []byte) error {
 	if !out.started {
 		out.started = true
 		out.w.Header().Set("Content-Type", "application/x-ndjson")
@@ -68,15 +83,7 @@ func (out *lineStream) flush() error {
 			out.w.Header().Set("Content-Encoding", out.coding)
 		}
 	}
-	data := out.pending
-	if out.coding != "" {
-		out.frame = compressors[out.coding](data, out.frame[:0])
-		data = out.frame
-	}
 	_ = out.control.SetWriteDeadline(time.Now().Add(stallTimeout)) // Not every writer has deadlines.
 	_, err := out.w.Write(data)
-	if out.pending = out.pending[:0]; err != nil {
-		return err
-	}
-	return out.control.Flush()
+	return err
 }

@@ -5,9 +5,6 @@ import (
 	"context"
 	"net/http"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/model/jsonl"
-	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 const (
@@ -50,10 +47,11 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 		if err := s.checkRules(r.Context(), filter.Rules); err != nil {
 			return err
 		}
-		if f.subscription, err = s.backend.Subscribe(q.Get("after"), filter); err != nil {
+		if f.ticket, err = s.feeds.open(q.Get("after"), selection{filter, out.coding}); err != nil {
 			return err
 		}
-		defer f.subscription.Close()
+		defer f.ticket.close()
+		defer f.dropDue()
 		f.out = out
 		if !f.follow {
 			return f.copyDecided(r.Context())
@@ -62,20 +60,20 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// follower copies verdicts from a subscription to one reader.
+// follower copies verdicts from a feed to one reader.
 type follower struct {
 	*server
-	subscription Subscription
-	out          *lineStream
-	follow       bool
+	ticket  *ticket
+	batches []*batch
+	out     *lineStream
+	follow  bool
 	// progress, if not 0, is the longest that the reader wants to hear nothing.
 	progress time.Duration
 	// wrote is the time of the last write, and inTouch the last time that the
 	// node was seen to be in step with the cluster.
 	wrote, inTouch time.Time
 	// rested is when the rests so far are over.
-	rested time.Time
-	// due ends when a sign of life is due, or earlier.
+	rested    time.Time
 	due       context.Context
 	cancelDue context.CancelFunc
 }
@@ -95,36 +93,27 @@ func (f *follower) admit(ctx context.Context, after string) error {
 }
 
 func (f *follower) copyDecided(ctx context.Context) error {
-	f.subscription.Bound()
+	f.ticket.feed.subscription.Bound()
 	f.wrote = time.Now()
-	if err := f.drain(ctx); err != nil {
-		return err
+	for !f.ticket.finished() {
+		if _, err := f.copyNext(ctx); err != nil {
+			return err
+		}
 	}
 	f.appendProgress()
 	return nil
 }
 
 func (f *follower) copyForever(ctx context.Context) error {
-	defer f.dropDue()
 	f.inTouch, f.wrote = time.Now(), time.Now().Add(-f.progress)
 	for {
-		if err := f.drain(ctx); err != nil {
+		busy, err := f.copyNext(ctx)
+		if err = cmp.Or(err, f.checkInTouch()); err != nil {
 			return err
 		}
-		busy := len(f.out.pending) >= busyWrite
-		if len(f.out.pending) > 0 || !f.out.started || f.progressDue() {
-			if err := f.write(); err != nil {
-				return err
-			}
-		}
-		if err := f.checkInTouch(); err != nil {
-			return err
-		}
+		f.ticket.share()
 		if !busy {
 			f.rest()
-		}
-		if err := f.wait(ctx); err != nil {
-			return err
 		}
 	}
 }
@@ -137,26 +126,30 @@ func (f *follower) rest() {
 	time.Sleep(time.Until(f.rested))
 }
 
-// drain reads all that is decided. It writes only when that is a lot, or takes long.
-func (f *follower) drain(ctx context.Context) error {
-	count := 0
-	emit := func(v *verdict.Verdict) {
-		f.out.pending = jsonl.AppendVerdict(f.out.pending, v, f.subscription.Cursor())
-		count++
+// copyNext writes the next verdicts, or a sign of life once that is due. It reports whether they were many.
+func (f *follower) copyNext(ctx context.Context) (busy bool, err error) {
+	f.batches, err = f.ticket.take(f.dueIn(ctx), f.batches[:0])
+	if err != nil && !f.out.started {
+		return false, err
 	}
-	for {
-		more, err := f.subscription.Read(emit)
-		f.sentVerdicts.Add(float64(count))
-		if count = 0; err != nil || !more {
-			return err
-		}
-		if f.out.full() || f.progressDue() {
-			err = f.write()
-		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
+	verdicts := 0
+	for _, b := range f.batches {
+		verdicts, busy = verdicts+b.verdicts, busy || !b.slight
+		if b.verdicts > 0 {
+			err = cmp.Or(f.out.write(b.data), err)
 		}
 	}
+	f.ticket.written(f.batches)
+	clear(f.batches)
+	f.sentVerdicts.Add(float64(verdicts))
+	switch {
+	case err != nil:
+	case verdicts > 0:
+		f.wrote, err = time.Now(), f.out.control.Flush()
+	case f.progressDue() || f.follow && !f.out.started:
+		err = f.showLife()
+	}
+	return busy, cmp.Or(err, ctx.Err())
 }
 
 // quietFor is the longest that the answer may be silent.
@@ -166,11 +159,8 @@ func (f *follower) quietFor() time.Duration {
 
 func (f *follower) progressDue() bool { return time.Since(f.wrote) >= f.quietFor() }
 
-// write sends the pending verdicts, or a sign of life if there are none.
-func (f *follower) write() error {
-	if len(f.out.pending) == 0 {
-		f.appendProgress()
-	}
+func (f *follower) showLife() error {
+	f.appendProgress()
 	if len(f.out.pending) == 0 && f.follow && f.out.started {
 		// This reader expects only verdicts. JSON allows a space before the next one.
 		f.out.pending = append(f.out.pending, ' ')
@@ -181,7 +171,7 @@ func (f *follower) write() error {
 
 func (f *follower) appendProgress() {
 	if f.progress > 0 {
-		f.out.pending = append(append(append(f.out.pending, `{"cursor":"`...), f.subscription.Cursor()...), "\"}\n"...)
+		f.out.pending = append(append(append(f.out.pending, `{"cursor":"`...), f.ticket.cursor...), "\"}\n"...)
 	}
 }
 
@@ -201,17 +191,14 @@ func (f *follower) checkInTouch() error {
 	return err
 }
 
-// wait returns when there may be verdicts, or when a sign of life is due.
-func (f *follower) wait(ctx context.Context) error {
+// dueIn returns a context that ends when a sign of life is due, or earlier.
+func (f *follower) dueIn(ctx context.Context) context.Context {
 	// A busy follower waits a thousand times a second, so one deadline serves until it passes.
 	if f.due == nil || f.due.Err() != nil {
 		f.dropDue()
 		f.due, f.cancelDue = context.WithDeadline(ctx, f.wrote.Add(f.quietFor()))
 	}
-	if err := f.subscription.Wait(f.due); f.due.Err() == nil {
-		return err
-	}
-	return ctx.Err()
+	return f.due
 }
 
 func (f *follower) dropDue() {

@@ -1,0 +1,284 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Readers that ask for the same verdicts, and have come to the same cursor, share a feed. So
+// a verdict is decoded, written as JSON and compressed once for them all. A feed has no
+// goroutine: whichever reader is free makes the next batch, and one that stalls holds up none.
+
+// A feed keeps up to these for its slower readers. One that is further behind starts a feed of its own.
+const keptBytes, keptBatches = 4 << 20, 256
+
+// selection is what a reader asks for.
+type selection struct {
+	filter Filter
+	coding string
+}
+
+// place is where a feed stands. Feeds in the same place will make the same bytes.
+type place struct {
+	selection [sha256.Size]byte
+	cursor    string
+}
+
+// feeds lets readers find each other. Its lock also guards all feeds' and tickets' lists and counts.
+type feeds struct {
+	backend  Backend
+	mu       sync.Mutex
+	caughtUp map[place]*feed
+}
+
+type feed struct {
+	// The reader that has put a token in turn may use subscription and text.
+	turn         chan struct{}
+	subscription Subscription
+	text         []byte
+
+	// place follows the newest batch. more says that other verdicts are decided, and err that none will come.
+	place
+	more bool
+	err  error
+	// batches are those that some reader has yet to write, and first is the number of the oldest.
+	batches     []*batch
+	first, size int
+	// grown is closed at the next batch.
+	grown   chan struct{}
+	readers int
+	spare   []byte
+}
+
+// batch is some verdicts as they are sent, which may be none, and the cursor after them.
+type batch struct {
+	data      []byte
+	cursor    string
+	verdicts  int
+	unwritten int
+	// slight says that it is not worth a write by itself.
+	slight bool
+}
+
+// ticket is one reader's position in a feed.
+type ticket struct {
+	*feeds
+	selection
+	feed *feed
+	// next is the number of the first batch that it has not written, and cursor follows the one before.
+	next   int
+	cursor string
+}
+
+func (fs *feeds) open(after string, s selection) (*ticket, error) {
+	t := &ticket{feeds: fs, selection: s, cursor: after}
+	return t, t.startFeed()
+}
+
+func (t *ticket) startFeed() error {
+	subscription, err := t.backend.Subscribe(t.cursor, t.filter)
+	if err != nil {
+		return err
+	}
+	t.cursor = subscription.Cursor()
+	at := place{sha256.Sum256(fmt.Appendf(nil, "%#v", t.selection)), t.cursor}
+	t.moveTo(&feed{turn: make(chan struct{}, 1), subscription: subscription, place: at, more: true, grown: make(chan struct{})})
+	return nil
+}
+
+// moveTo joins a feed after its newest batch.
+func (t *ticket) moveTo(f *feed) {
+	t.mu.Lock()
+	deserted := t.switchTo(f)
+	t.mu.Unlock()
+	deserted.close()
+}
+
+func (t *ticket) close() { t.moveTo(nil) }
+
+// switchTo needs the lock. It returns the old feed if that has no reader left.
+func (t *ticket) switchTo(f *feed) (deserted *feed) {
+	if old := t.feed; old != nil {
+		t.passTo(old.first + len(old.batches))
+		if old.readers--; old.readers == 0 {
+			t.unlist(old)
+			deserted = old
+		}
+	}
+	if t.feed = f; f != nil {
+		t.next = f.first + len(f.batches)
+		f.readers++
+	}
+	return deserted
+}
+
+func (f *feed) close() {
+	if f != nil {
+		f.subscription.Close()
+	}
+}
+
+func (fs *feeds) unlist(f *feed) {
+	if fs.caughtUp[f.place] == f {
+		delete(fs.caughtUp, f.place)
+	}
+}
+
+// passTo needs the lock. It gives up the batches before a number, and frees those that nobody needs.
+func (t *ticket) passTo(next int) {
+	f := t.feed
+	for n := max(t.next, f.first); n < next; n++ {
+		f.batches[n-f.first].unwritten--
+	}
+	for t.next = next; len(f.batches) > 0 && f.batches[0].unwritten == 0; f.dropOldest() {
+		if data := f.batches[0].data; cap(data) > cap(f.spare) {
+			f.spare = data
+		}
+	}
+}
+
+func (f *feed) dropOldest() {
+	f.first, f.size = f.first+1, f.size-len(f.batches[0].data)
+	f.batches = slices.Delete(f.batches, 0, 1)
+}
+
+// written moves past the batches that take returned, whose memory may then be used again.
+func (t *ticket) written(batches []*batch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(batches) > 0 {
+		t.cursor = batches[len(batches)-1].cursor
+		t.passTo(t.next + len(batches))
+	}
+}
+
+// share lets other readers join this one, or joins them, if it has written all that is decided.
+func (t *ticket) share() {
+	var deserted *feed
+	t.mu.Lock()
+	switch f, other := t.feed, t.caughtUp[t.feed.place]; {
+	case !t.atEnd() || other == f:
+	case other == nil:
+		t.caughtUp[f.place] = f
+	default:
+		deserted = t.switchTo(other)
+	}
+	t.mu.Unlock()
+	deserted.close()
+}
+
+// atEnd needs the lock.
+func (t *ticket) atEnd() bool {
+	f := t.feed
+	return !f.more && f.err == nil && t.next == f.first+len(f.batches)
+}
+
+// finished reports whether it has written all that was decided when its feed last looked.
+func (t *ticket) finished() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.atEnd()
+}
+
+// take appends the next batches to room, and waits for one until due ends. An error follows those batches.
+func (t *ticket) take(due context.Context, room []*batch) ([]*batch, error) {
+	for {
+		f := t.feed
+		t.mu.Lock()
+		dropped, grown, err := t.next < f.first, f.grown, f.err
+		// A reader that stalls keeps what it has taken, so that is no more than a write.
+		for i, size := t.next-f.first, 0; !dropped && i < len(f.batches); i++ {
+			if size >= writeSize {
+				err = nil
+				break
+			}
+			room, size = append(room, f.batches[i]), size+len(f.batches[i].data)
+		}
+		t.mu.Unlock()
+		if dropped {
+			if err := t.startFeed(); err != nil {
+				return room, err
+			}
+			continue
+		}
+		if len(room) > 0 || err != nil {
+			return room, err
+		}
+		if !t.await(due, grown) {
+			return room, nil
+		}
+	}
+}
+
+// await makes the next batch, or waits while another reader does. It reports false if due ends first.
+func (t *ticket) await(due context.Context, grown <-chan struct{}) bool {
+	select {
+	case t.feed.turn <- struct{}{}:
+	default:
+		select {
+		case t.feed.turn <- struct{}{}:
+		case <-grown:
+			return true
+		case <-due.Done():
+			return false
+		}
+	}
+	select {
+	case <-grown:
+	default:
+		t.extend(due)
+	}
+	<-t.feed.turn
+	return true
+}
+
+// extend makes a batch of what is decided, up to the size of a write. It needs the turn.
+func (t *ticket) extend(due context.Context) {
+	f, b := t.feed, &batch{}
+	if !f.more {
+		_ = f.subscription.Wait(due) // Once that has ended, the reader needs a fresh cursor.
+	}
+	emit := func(v *verdict.Verdict) {
+		f.text = jsonl.AppendVerdict(f.text, v, f.subscription.Cursor())
+		b.verdicts++
+	}
+	more, err := f.subscription.Read(emit)
+	for more && err == nil && len(f.text) < writeSize && due.Err() == nil {
+		more, err = f.subscription.Read(emit)
+	}
+	b.cursor, b.slight = f.subscription.Cursor(), len(f.text) < busyWrite && !more
+	if b.verdicts > 0 {
+		b.data = t.encode()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unlist(f)
+	f.cursor, f.more, f.err = b.cursor, more, err
+	b.unwritten, f.batches, f.size = f.readers, append(f.batches, b), f.size+len(b.data)
+	for len(f.batches) > keptBatches || len(f.batches) > 1 && f.size > keptBytes {
+		f.dropOldest()
+	}
+	close(f.grown)
+	f.grown = make(chan struct{})
+}
+
+// encode takes the feed's text, and returns it as it is sent.
+func (t *ticket) encode() (data []byte) {
+	f := t.feed
+	t.mu.Lock()
+	spare := f.spare[:0]
+	f.spare = nil
+	t.mu.Unlock()
+	if t.coding == "" {
+		data, f.text = f.text, spare
+	} else {
+		data, f.text = compressors[t.coding](f.text, spare), f.text[:0]
+	}
+	return data
+}
