@@ -61,6 +61,10 @@ expand, would cost the node about 0.2 µs. It was not built: it needs a table of
 Logging is still serial, at about 0.3 µs a record. A `clear` record is about 12 bytes, and finds its predicate's slot for the violation that follows, so merging the two was not built.
 Passing over a verdict costs a narrow subscriber 4.5 ns.
 
+**Encoding once.** Followers with the same filter and coding share a feed once they reach the same cursor, so decoding, JSON and compression are all done once. A cache of single lines
+was not built, since JSON is under a third of a follower's cost. At about 64,000 verdicts a second, a node with one follower took 2.3 cores either way.
+With ten more it took 3.36 and 3.25 before, and 2.66 and 2.79 after. With several shards, cursors may seldom coincide; that was not measured.
+
 ## `check` and HTTP
 
 Both had fallen to about 120,000 events a second. Text senders give every stamp its time, and between healthy clocks most receipts bring an HLC that is a little ahead.
