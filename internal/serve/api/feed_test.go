@@ -36,7 +36,7 @@ func newAudience(t *testing.T) *audience {
 func (a *audience) join(t *testing.T, query, coding string) io.Reader {
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, a.server.URL+"/v1/verdicts?follow=true"+query, nil)
 	request.Header.Set("Accept-Encoding", coding)
-	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The test's end does.
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		t.Fatal(err)
 	}
