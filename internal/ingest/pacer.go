@@ -156,7 +156,8 @@ func (p *pacer) observe(t totals, queued time.Duration, now int64) {
 }
 
 func (p *pacer) choose(w window, now int64) {
-	wish, least := w.interval, w.affording(mostWork)
+	var wish time.Duration
+	least := w.affording(mostWork)
 	light := w.affording(idleWork) <= idleFlush
 	if light || now > p.barredUntil {
 		p.barred = 0

@@ -63,7 +63,8 @@ func TestPacerSettlesOnTheShortestIntervalWithoutStrain(t *testing.T) {
 	}{
 		"nearly idle":             {cluster{clients: 3}, 5 * ms},
 		"quick":                   {cluster{clients: 200, queued: always(ms)}, 3 * ms},
-		"some queueing":           {cluster{clients: 200, queued: always(12 * ms)}, 10 * ms},
+		"some queueing":           {cluster{clients: 200, queued: always(12 * ms)}, 7 * ms},
+		"more queueing":           {cluster{clients: 200, queued: always(15 * ms)}, 10 * ms},
 		"a slower replica":        {cluster{clients: 200, others: 7 * ms}, 7 * ms},
 		"a crowded replica":       {cluster{clients: 200, others: time.Second}, 40 * ms},
 		"a busy detector":         {cluster{clients: 200, busy: saturated}, 10 * ms},
