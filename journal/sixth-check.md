@@ -1,6 +1,6 @@
 # A sixth check
 
-A short check of 16c659a by someone who wrote none of its code. It took about ten minutes on a shared 32-core machine, whose load average went from 1 to 110,
+A short check of 16c659a by someone who wrote none of its code. It took about fifteen minutes on a shared 32-core machine, whose load average went from 1 to 110,
 so its timings are only rough. The right answers are model-labelled, from what the senders truly did.
 
 ## Large groups, growth and upgrades
@@ -23,10 +23,14 @@ Five earlier tries do not count, since the script started the new nodes wrongly 
 
 ## Clocks
 
-The 75 scripted clocks of the last check ran again, on a pair of HTTP senders. None gave a false `proven` or `clear`. Three did before: a clock that creeps ahead under a false offset,
+The 75 scripted clocks of the last check ran again, on a pair of HTTP senders. In the first pass none gave a false `proven` or `clear`. Three did before: a clock that creeps ahead under a false offset,
 and a false offset that denies a step by varying or after a restart.
 
-Three still leave good clocks `uncertain` until the run ends:
+**A second pass gave a false `clear`.** The clock that creeps 4 s ahead, under an offset of ±1 µs, was in doubt from 0.49 s, and then decided from 2.44 to 2.66 s.
+Two true violations lay in `clear` time. That was one run in six, beside eleven other clusters on seven cores. The cause was not found. A guess is that a stall made its frames look punctual, which ended the doubt.
+In that pass two more good clocks had needless doubt: one with a single old reading, and one whose readings often swap.
+
+In the first pass, three left good clocks `uncertain` until the run ends:
 
 | Case | In [the docs' table](../docs/clocks.md#arrival-times)? |
 |---|---|
