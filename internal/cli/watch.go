@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -115,7 +116,11 @@ func warnOfDelays(status *api.Status, warned map[string]bool) map[string]bool {
 		}
 	}
 	for _, rule := range status.Slow {
-		warn("rule "+printable(rule)+" is late", "judging it lags behind the events")
+		why := "judging it lags behind the events"
+		if slices.Contains(status.Full, rule) {
+			why = whyFull
+		}
+		warn("rule "+printable(rule)+" is late", why)
 	}
 	for _, name := range status.Contested {
 		warn("two live processes are named "+printable(name), "nothing about it is clear until one stops")

@@ -183,7 +183,7 @@ func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ er
 	copies, copiedEvents := h.Machine.Copies()
 	part.Counts.Processes -= min(copies, part.Counts.Processes)
 	part.Counts.Events -= min(copiedEvents, part.Counts.Events)
-	part.Slow, part.Contested = h.Machine.Slow(), firstOf(h.Machine.Contested(), limit)
+	part.Slow, part.Full, part.Contested = h.Machine.Slow(), h.Machine.Full(), firstOf(h.Machine.Contested(), limit)
 	skewed := listTroubled(&part, report.Troubled)
 	part.Violated, part.Uncertain = worstViolations(part.Violated, limit), firstOf(part.Uncertain, limit)
 	for _, wait := range report.Waits {
@@ -262,7 +262,8 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		status.Violated = worstViolations(append(status.Violated, part.Violated...), limit)
 		status.Uncertain = firstOf(append(status.Uncertain, part.Uncertain...), limit)
 		status.Skew = append(status.Skew, part.Skew...)
-		status.Slow, status.Contested = union(status.Slow, part.Slow), firstOf(union(status.Contested, part.Contested), limit)
+		status.Slow, status.Full = union(status.Slow, part.Slow), union(status.Full, part.Full)
+		status.Contested = firstOf(union(status.Contested, part.Contested), limit)
 		for _, wait := range part.Waiting {
 			if i, listed := waitOf[wait.Process]; listed {
 				status.Waiting[i].Predicates += wait.Predicates

@@ -121,7 +121,7 @@ func (d *Detector) dequeue(r *rule) {
 // closeAccounts ends a Step, and reports whether any rule is behind.
 func (d *Detector) closeAccounts() (behind bool) {
 	d.active = slices.DeleteFunc(d.active, func(r *rule) bool {
-		if r.predicates == 0 {
+		if r.predicates == 0 && !r.join.loosening() {
 			d.vacate(r)
 			r.account, r.listed = account{}, false
 		}
@@ -129,13 +129,16 @@ func (d *Detector) closeAccounts() (behind bool) {
 	})
 	for _, r := range d.active {
 		r.credit = min(r.credit, spareWork)
-		if len(r.queue) == 0 {
+		if !r.behind() {
 			r.behindSince = d.store.Now()
 		}
-		behind = behind || len(r.queue) > 0
+		behind = behind || r.behind()
 	}
 	return behind
 }
+
+// behind reports whether the rule has work that waits for credit.
+func (r *rule) behind() bool { return len(r.queue) > 0 || r.join.loosening() }
 
 // slowAfter is how long a rule must have been behind to be named.
 const slowAfter = 2 * time.Second
@@ -143,15 +146,25 @@ const slowAfter = 2 * time.Second
 // Slow names the rules whose work has been waiting for a while.
 func (d *Detector) Slow() (names []string) {
 	for _, r := range d.active {
-		if d.isSlow(r) && !slices.Contains(names, r.name) {
+		if (d.isSlow(r) || r.join != nil && r.join.full()) && !slices.Contains(names, r.name) {
 			names = append(names, r.name)
 		}
 	}
 	return names
 }
 
+// Full names the slow rules that have no room for more pairs that match or are in doubt.
+func (d *Detector) Full() (names []string) {
+	for j := range d.joins {
+		if j.full() && !slices.Contains(names, j.rule.name) {
+			names = append(names, j.rule.name)
+		}
+	}
+	return names
+}
+
 func (d *Detector) isSlow(r *rule) bool {
-	return len(r.queue) > 0 && d.store.Now()-r.behindSince >= slowAfter
+	return r.behind() && d.store.Now()-r.behindSince >= slowAfter
 }
 
 // Deciding reports whether there is work left that a reader should wait for. A slow rule's is
@@ -161,7 +174,7 @@ func (d *Detector) Deciding() bool {
 	if len(others) == 0 {
 		return len(d.active) > 0
 	}
-	return slices.ContainsFunc(others, func(r *rule) bool { return len(r.queue) > 0 })
+	return slices.ContainsFunc(others, (*rule).behind)
 }
 
 // goesOn reports whether a predicate that began its turn in one bucket may judge at a label.

@@ -272,9 +272,14 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 		serial.Slice(c, &j.places, c.String)
 		serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten)
 		serial.Ints(c, &j.due)
-		serial.Ints(c, &j.loosened)
+		serial.Ints(c, &j.swept)
 		j.clocks.visit(c, 0)
-		serial.Slice(c, &j.irregular, func(g **guest) { serial.Ref(c, g, j.guests, func(g *guest) int { return int(g.index) }) })
+		for _, list := range [...]*[]*guest{&j.irregular, &j.waiting} {
+			serial.Slice(c, list, func(g **guest) { serial.Ref(c, g, j.guests, func(g *guest) int { return int(g.index) }) })
+		}
+		if j.swept < 0 || j.swept > len(j.guests) || slices.Contains(j.waiting, nil) {
+			c.Fail(errors.New("a process is missing"))
+		}
 		j.visitEnded(c)
 	}
 }

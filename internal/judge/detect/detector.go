@@ -201,10 +201,17 @@ func (d *Detector) StepOn(extra int) (more bool, err error) {
 	if !d.fed {
 		extra++
 	}
+	for j := range d.joins {
+		if j.holdsBack() {
+			d.openAccount(j.rule)
+		}
+	}
 	for _, r := range d.active {
 		r.credit += extra * spareWork
 	}
 	d.fed = false
+	// A failure of History is kept, and reported below.
+	_ = d.store.Guard(d.loosenWaiting)
 	for d.Err() == nil && d.gather() {
 		d.runWave()
 	}

@@ -21,8 +21,8 @@ type guest struct {
 	absorbed uint64
 	label    int64
 	begun    bool
-	// loose says that none of its pairs is quiet. pending says that it is to be loosened when
-	// there is room, and is not published meanwhile.
+	// loose says that none of its pairs is quiet. pending says that it is to be loosened in
+	// its turn, and is not published meanwhile.
 	loose, pending bool
 	// irregular says that it is in join.irregular.
 	irregular bool
@@ -97,6 +97,7 @@ func (d *Detector) unseatGuest(g *guest) {
 	w.guests = slices.DeleteFunc(w.guests, func(each *guest) bool { return each == g })
 	w.countReader(g.track, g.rule, -1)
 	g.unshelveOpen()
+	g.pending = false
 	for other := range g.pairs {
 		other.dropPair(g)
 	}
@@ -152,7 +153,7 @@ func (g *guest) absorb(d *Detector) {
 		g.announce(d)
 		g.shelveOpen()
 	}
-	if g.pending && (j.affords() || d.store.Finished()) {
+	if g.pending && d.loosensNow(j) {
 		d.loosen(g)
 	}
 	if g.loose && j.graph != nil && g.closed > before && before != math.MinInt64 {
@@ -260,11 +261,6 @@ func (g *guest) reached() int64 {
 		return forever
 	}
 	return max(g.To, g.label)
-}
-
-// doubt says that the guest's pairs must read the events around a label themselves.
-func (g *guest) doubt(label int64) {
-	g.unsure, g.pending = max(g.unsure, label+g.rule.reach()), !g.loose
 }
 
 // stir wakes all the guest's pairs, as a frame does where there is no join.

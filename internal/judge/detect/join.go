@@ -19,9 +19,6 @@ import (
 // fewGuests is the size of group up to which every pair may as well be a predicate.
 const fewGuests = 16
 
-// loosenedEach is how many pairs a round may raise, on average, for the guests of a very large group.
-const loosenedEach = 1 << 13
-
 // join holds the quiet pairs of one version of a rule.
 type join struct {
 	rule   *rule
@@ -41,10 +38,14 @@ type join struct {
 	decided, forgotten int64
 	// clocks sums up those of all the guests that are not loose.
 	clocks envelopes
+	// room is how many predicates the rule may have.
+	room int
 	// due is the time of the next round.
 	due time.Duration
-	// loosened counts the pairs that loosening has raised, less what the rounds have paid for.
-	loosened int
+	// waiting lists the pending guests, oldest first, among some that no longer are. The
+	// first has had its pairs raised with the guests before index swept.
+	waiting []*guest
+	swept   int
 
 	// irregular lists the guests that are loose or lately were.
 	irregular []*guest
@@ -55,7 +56,7 @@ type join struct {
 }
 
 func newJoin(r *rule, number uint32) *join {
-	j := &join{rule: r, number: number, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64}
+	j := &join{rule: r, number: number, room: rules.MaxRaisedPairs, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64}
 	if r.over == rules.Pairs {
 		j.registry = newRegistry()
 	} else {
@@ -151,14 +152,7 @@ func (j *join) name(a, b *guest) []string {
 }
 
 // full reports whether the rule has as many predicates as it may. What needs more must wait.
-func (j *join) full() bool { return j.graph == nil && j.rule.predicates >= rules.MaxRaisedPairs }
-
-// affords reports whether a guest may be loosened now. In a very large group that takes long
-// enough to delay all else, and a delay puts more clocks in doubt. So each round has room for few.
-func (j *join) affords() bool {
-	n := len(j.guests)
-	return j.graph != nil || !j.full() && (j.loosened < loosenedEach || n*(n-1)/2 <= rules.MaxRaisedPairs)
-}
+func (j *join) full() bool { return j.graph == nil && j.rule.predicates >= j.room }
 
 // quiet reports whether two partners' pair has no predicate, and has not ended.
 func quiet(a, b *guest) bool {
@@ -267,38 +261,6 @@ func (d *Detector) alert(g, other *guest, label, calm int64) {
 	p.alerted = max(p.alerted, label)
 	if p.lazy {
 		d.schedule(&p.predicate)
-	}
-}
-
-// loosen raises all of a guest's pairs.
-func (d *Detector) loosen(g *guest) {
-	if g.loose {
-		return
-	}
-	all := d.versions(g)
-	for _, g := range all {
-		g.rule.join.partners(g, func(other *guest) {
-			if quiet(g, other) {
-				d.raise(g, other, math.MinInt64)
-				g.rule.join.loosened++
-			}
-		})
-	}
-	for _, g := range all {
-		g.abandon()
-	}
-}
-
-// abandon makes a guest loose that has no quiet pairs to raise.
-func (g *guest) abandon() {
-	g.loose, g.pending, g.unsure = true, false, max(g.unsure, g.label)
-	g.rule.join.noteIrregular(g)
-}
-
-// loosenProcess comes before anything that must find all of a process's pairs.
-func (d *Detector) loosenProcess(t *track.Track) {
-	for _, g := range d.watchersOf(t).guests {
-		d.loosen(g)
 	}
 }
 

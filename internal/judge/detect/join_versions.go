@@ -72,6 +72,7 @@ func (d *Detector) abandonJoin(j *join) {
 	for _, g := range j.guests {
 		g.abandon()
 	}
+	j.tidyWaiting()
 }
 
 // closeJoins lets go of the older versions that have published all their quiet pairs. Each

@@ -135,7 +135,9 @@ func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
 	c.offer(frameOf(c.draft("db-119", 3200, ch(0))))
 	c.offer(frameOf(c.draft("db-119", 3300, ch(119))))
 	c.offer(frameOf(c.draft("db-0", 3400)))
-	c.settle()
+	if more, err := c.Step(); !more || err != nil {
+		t.Fatalf("one step did all the work, or failed: %v", err)
+	}
 	gaps := func() (n int) {
 		for _, v := range c.verdicts {
 			if v.Reason == verdict.Gap {
@@ -145,15 +147,49 @@ func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
 		return n
 	}
 	c.expectPair("db-119", "clash clear 0-3000", "clash uncertain gap 3000-3100", "clash clear 3100-3200", "clash proven 3200 db-0/1 db-119/6")
-	if c.beatEach(4000); gaps() > 5*throngSize {
-		t.Errorf("%d gaps were judged at once", gaps())
+	c.restore()
+	for i := range throngSize {
+		c.offer(frameOf(c.draft(fmt.Sprint("db-", i), 4000)))
 	}
-	for at := int64(5000); at <= 19_000; at += 1000 {
-		c.beatEach(at)
+	for more := true; more; {
+		before := len(c.verdicts)
+		if more, _ = c.Step(); len(c.verdicts)-before > 5*throngSize {
+			t.Fatalf("%d verdicts were judged at once", len(c.verdicts)-before)
+		}
 	}
 	if want := doubted*(throngSize-doubted) + doubted*(doubted-1)/2; gaps() != want {
 		t.Errorf("%d gaps, want %d", gaps(), want)
 	}
+}
+
+func TestManyMembersThatLeaveInDoubtEndAllTheirPairsPromptly(t *testing.T) {
+	const doubted = 20
+	c := newThrong(t)
+	for i := range doubted {
+		c.last(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true }, ends)
+	}
+	c.beatEach(4000)
+	if got, want := len(c.ended()), doubted*(throngSize-doubted)+doubted*(doubted-1)/2; got != want {
+		t.Errorf("%d pairs have ended, want %d", got, want)
+	}
+}
+
+func TestARuleWithNoRoomForMoreDoubtIsNamedUntilThatEnds(t *testing.T) {
+	c := newThrong(t)
+	c.LimitRaisedPairs(3 * throngSize / 2)
+	for i := range int64(3) {
+		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true })))
+	}
+	if c.beatEach(4000, 5000); !slices.Equal(c.Full(), []string{"clash"}) || !slices.Equal(c.Slow(), c.Full()) {
+		t.Errorf("%v are full, and %v are slow", c.Full(), c.Slow())
+	}
+	for i := range int64(3) {
+		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 5100, ch(100+i))))
+	}
+	if c.beatEach(6000, 7000, 8000, 9000, 10_000, 11_000, 12_000); len(c.Full())+len(c.Slow()) > 0 {
+		t.Errorf("%v are still full, and %v slow", c.Full(), c.Slow())
+	}
+	c.expectPair("db-102", "clash clear 0-3000", "clash uncertain gap 3000-5100", "clash clear 5100-12000")
 }
 
 // One clock is fast, and only the pairs that it is too far from are in doubt.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 const (
@@ -175,7 +176,7 @@ func TestALateMemberMeetsOneThatHasLeft(t *testing.T) {
 }
 
 func TestOnlyPresentMembersFillAGroup(t *testing.T) {
-	const lives = 2100
+	const lives = rules.MaxPairGroup + 100
 	r := newRig(t, anyPairs)
 	r.send("db-stays", 0, ch(1))
 	for i := range int64(lives) {
@@ -185,6 +186,7 @@ func TestOnlyPresentMembersFillAGroup(t *testing.T) {
 				t.Fatalf("%s is %v: %v", name, got.Status, got.Err)
 			}
 		}
+		r.Tick(100 * time.Millisecond)
 		r.settle()
 	}
 	if found, left := strings.Count(r.transcript(), "proven"), r.Report(0).Predicates; found != lives || left > 0 {

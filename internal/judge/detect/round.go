@@ -28,9 +28,9 @@ func (d *Detector) holdRounds(all bool) {
 
 // round publishes a join's quiet pairs as far as its guests have come, and dissolves those that have become quiet.
 func (d *Detector) round(j *join) {
-	j.loosened = min(max(j.loosened-loosenedEach, 0), len(j.guests))
+	before := j.rule.predicates
 	for _, g := range j.guests {
-		d.review(g)
+		d.review(g, j.maySeal(j.rule.predicates-before))
 	}
 	d.compareClocks(j)
 	moved := false
@@ -53,13 +53,12 @@ func (d *Detector) round(j *join) {
 }
 
 // review does for a guest what waits for time or room.
-func (d *Detector) review(g *guest) {
+func (d *Detector) review(g *guest, maySeal bool) {
 	j, t := g.rule.join, g.track
 	switch {
-	case !j.affords() && !d.store.Finished():
-	case g.pending:
+	case g.pending && d.loosensNow(j):
 		d.loosen(g)
-	case !g.loose && !g.clocks.open && g.End == forever && g.To < j.until:
+	case maySeal && !g.pending && !g.loose && !g.clocks.open && g.End == forever && g.To < j.until:
 		d.giveUp(t, d.maxSilence)
 	}
 	if !g.loose || !j.admits(g) || t.Closed() || d.watchersOf(t).contestedUntil > d.store.Now() {
@@ -226,6 +225,7 @@ func (d *Detector) tidy(j *join) {
 		}
 		return false
 	})
+	j.tidyWaiting()
 }
 
 // spent reports whether a guest has no pair left, and will get none unless it returns.

@@ -19,6 +19,13 @@ func (d *Detector) SliceRegistries() {
 	}
 }
 
+// LimitRaisedPairs stands in for rules.MaxRaisedPairs, until the next Restore.
+func (d *Detector) LimitRaisedPairs(most int) {
+	for j := range d.joins {
+		j.room = most
+	}
+}
+
 // meetAll requires s to meet, without doubt, just those of its class's intervals that it may
 // overlap. It returns how many they are.
 func meetAll(t *testing.T, g *registry, r *rule, s *stay, class []stay) int {

@@ -24,6 +24,12 @@ func (m *Machine) Running() (names []string) {
 	return names
 }
 
+// Full names the rules that have no room for more pairs.
+func (m *Machine) Full() (names []string) {
+	m.inspect(func(d *detect.Detector) { names = d.Full() })
+	return names
+}
+
 // Slow names the rules whose verdicts are late for want of time to judge them.
 func (m *Machine) Slow() (names []string) {
 	m.inspect(func(d *detect.Detector) { names = d.Slow() })
