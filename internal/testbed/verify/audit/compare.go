@@ -10,7 +10,7 @@ const farthest = int64(time.Second)
 
 // compare counts the findings about one pair.
 func compare(a, b *tower, published verdicts, epsilon int64) map[string]int {
-	counts := map[string]int{"WRONG: reported twice": published.repeats}
+	counts := map[string]int{"WRONG: reported twice": published.repeats, "alarms marked likely": published.likely}
 	byState := map[string][]interval{}
 	for _, y := range b.intervals {
 		byState[string(y.state)] = append(byState[string(y.state)], y)

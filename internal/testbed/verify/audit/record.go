@@ -79,6 +79,7 @@ func read(ctx context.Context, c *client.Client, process string, towers map[stri
 type verdicts struct {
 	alarms    map[[2]int]bool
 	repeats   int
+	likely    int
 	uncertain []event.Range
 }
 
@@ -104,7 +105,9 @@ func readVerdicts(ctx context.Context, c *client.Client, processes []string) (ma
 			if _, seen := of.alarms[opens]; seen {
 				of.repeats++
 			}
-			of.alarms[opens] = v.Proven
+			if of.alarms[opens] = v.Proven; v.Likelihood() == verdict.Likely {
+				of.likely++
+			}
 		}
 		all[edge] = of
 		return nil
