@@ -26,9 +26,6 @@ func (p *pair) doubt(c *cursor) verdict.Reason {
 			continue
 		}
 		after, clocks[2*s+1] = after|next.Point().Flags, next.Clock()
-		if arrivesEarly(next, p.track[1-s], p.rule.epsilon) {
-			after |= track.Bad
-		}
 	}
 	if clocks != c.agreed {
 		c.agreed, c.agreement = clocks, track.Confirmed
@@ -43,10 +40,16 @@ func (p *pair) doubt(c *cursor) verdict.Reason {
 	switch {
 	case c.agreement == track.Skewed || before&track.Bad != 0 || after&(track.Bad|track.Stepped) != 0 || p.disputes != nil:
 		return verdict.Skew
+	case after&track.Early != 0 && (p.arrivesEarly(c, 0) || p.arrivesEarly(c, 1)):
+		return verdict.Skew
 	case before&track.Unknown != 0 || after&track.Break != 0:
 		return verdict.Gap
 	}
 	return verdict.None
+}
+
+func (p *pair) arrivesEarly(c *cursor, s int) bool {
+	return c.next[s].OK() && arrivesEarly(c.next[s], p.track[1-s], p.rule.epsilon)
 }
 
 // watchWindow handles the two ends of a skew window.

@@ -134,7 +134,8 @@ func (s *slab) holds(p *pair) bool {
 func (p *pair) frame(h *hand, s *slab) bool {
 	a, b, by := &s.sides[0], &s.sides[1], &p.rule.matcher
 	a.side, b.side = 0, 1
-	if !a.open(p.track[0].Ready(p.next[0]), by) || !b.open(p.track[1].Ready(p.next[1]), by) || !a.outline.Keyed(b.outline) {
+	x, y := p.track[0].Ready(p.next[0]), p.track[1].Ready(p.next[1])
+	if !a.open(x, y, by) || !b.open(y, x, by) || !a.outline.Keyed(b.outline) {
 		return false
 	}
 	// The side that ends first is swept to its end, if the other has an event after that.

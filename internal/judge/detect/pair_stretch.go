@@ -14,6 +14,8 @@ type stretch struct {
 	keys    []track.Key
 	newest  *track.Chunk
 	outline *track.Outline
+	// beside is the other side's newest chunk.
+	beside *track.Chunk
 	// near is any label of theirs.
 	near int64
 	// base and seq are the position and number of the first key, and plain the index from which no event is odd.
@@ -46,14 +48,14 @@ func (s *stretch) has(pos uint64) bool {
 }
 
 // open makes the stretch the chunk of a side's next event, and reports whether that follows a plain one.
-func (s *stretch) open(next track.At, by *track.Classifier) bool {
+func (s *stretch) open(next, other track.At, by *track.Classifier) bool {
 	c := next.Chunk
-	if c == nil {
+	if c == nil || !other.OK() {
 		return false
 	}
-	keys, plain := c.Keys(by)
+	keys, plain := c.KeysBeside(by, other.Chunk)
 	s.keys = keys[:c.Ready()]
-	s.newest = c
+	s.newest, s.beside = c, other.Chunk
 	s.outline = &c.Outline
 	s.near, s.base, s.seq = c.Outline.Labels.Lo, c.Base(), next.Seq()-uint64(next.Index)
 	s.plain, s.first, s.next, s.end = plain, 0, next.Index, len(s.keys)
@@ -75,7 +77,7 @@ func (s *stretch) reachBack(by *track.Classifier) bool {
 		s.older = append(s.older, last.Chunk)
 		s.outline.Prepend(&last.Chunk.Outline)
 	}
-	keys, plain := last.Chunk.Keys(by)
+	keys, plain := last.Chunk.KeysBeside(by, s.beside)
 	from := max(last.Index+1-max(2*s.next, least), 0)
 	added := last.Index + 1 - from
 	s.room = slices.Insert(s.room, 0, keys[from:from+added]...)

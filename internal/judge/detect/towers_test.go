@@ -39,6 +39,8 @@ type field struct {
 	everyPair bool
 	// fast is how far ahead the first tower's clock is.
 	fast int64
+	// scatter widens the spread of all clocks. A stamp that arrives early then keeps its time, as the SDK's does.
+	scatter int64
 	// dragged is how far ahead all HLCs begin, and timed selects the towers whose stamps keep their times.
 	dragged int64
 	timed   func(tower int) bool
@@ -105,7 +107,7 @@ func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 	towers, states := make([]tower, len(f.graph.Names)), make([]func(*event.Event), max(f.channels, 64))
 	for i := range towers {
 		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: uint64(i + 1)}
-		towers[i].offset, towers[i].knows = random.Int64N(4*ms)-2*ms, map[int]int{}
+		towers[i].offset, towers[i].knows = random.Int64N(4*ms+f.scatter)-2*ms-f.scatter/2, map[int]int{}
 		if f.dragged > 0 {
 			towers[i].HLC.L = (t0 + f.dragged) / event.HLCGrain * event.HLCGrain
 		}
@@ -118,6 +120,10 @@ func (f field) frames(length int64) (batches [][]event.Frame, intervals int) {
 	for _, m := range f.moments(random, length) {
 		t := &towers[m.tower]
 		t.advance(m.at)
+		for i := range t.Received {
+			s := &t.Received[i]
+			s.Full = s.Full || f.scatter > 0 && s.Time > t.Time+5*ms
+		}
 		if t.HasState = !m.flush; m.flush {
 			t.encoder.Add(&t.Event)
 			frame := t.encoder.Cut(nil)
@@ -417,6 +423,7 @@ func BenchmarkTowers(b *testing.B) {
 		{"tidewell", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms}},
 		{"network", field{graph: grid, channels: 64, talk: 1, slack: 2 * ms, flush: 10 * ms}},
 		{"silent", field{graph: grid, channels: 128, slack: 2 * ms, flush: 10 * ms}},
+		{"skewed", field{graph: grid, channels: 4096, talk: 1, scatter: 10 * ms, slack: 2 * ms, flush: 25 * ms}},
 		{"prompt", field{graph: grid, channels: 64, talk: 1, flush: 3 * ms}},
 		{"far", field{graph: topology.Hexagonal(1000), channels: 4096, talk: 0.1, slack: 3 * ms / 2, flush: 30 * ms}},
 		{"clique", field{graph: topology.Ring(500), channels: 16384, flush: 10 * ms, everyPair: true}},

@@ -62,6 +62,7 @@ type Chunk struct {
 	base uint64
 	// plain is the index from which no event is odd.
 	plain int
+	odd   oddities
 	// keys serves the first classifier, which is most often the only one.
 	keys     keys
 	Outline  Outline
@@ -109,7 +110,7 @@ func (c *Chunk) reset() {
 	c.table.Reset()
 	*c = Chunk{
 		Points: c.Points[:0], clocks: c.clocks[:0], keys: keys{of: c.keys.of[:0]}, moreKeys: c.moreKeys[:0],
-		table: c.table, senders: c.senders[:0], carry: c.carry,
+		table: c.table, senders: c.senders[:0], odd: oddities{timely: c.odd.timely[:0]}, carry: c.carry,
 	}
 }
 

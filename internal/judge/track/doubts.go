@@ -180,7 +180,7 @@ func (m *mark) apply(c *Chunk) {
 		e := At{c, int(pos - c.base)}
 		if m.bad {
 			e.Point().Flags |= Bad
-			c.plain = max(c.plain, e.Index+1)
+			c.plain, c.odd.sound = max(c.plain, e.Index+1), max(c.odd.sound, e.Index+1)
 		}
 		if m.belied {
 			e.Point().Flags |= Belied

@@ -137,15 +137,31 @@ func (c *Chunk) Base() uint64 { return c.base }
 // Keys returns the key of each event, and the index from which no event is odd or
 // Wild. The classifier must watch the process.
 func (c *Chunk) Keys(by *Classifier) (of []Key, plain int) {
+	set := c.keysBy(by)
+	return set.of, max(set.plain, c.plain)
+}
+
+// KeysBeside is Keys for a pair with the process of another chunk. If that one's clocks are measured, a third
+// process's early message says nothing of the pair, so it makes no event odd.
+func (c *Chunk) KeysBeside(by *Classifier, other *Chunk) (of []Key, plain int) {
+	if c.odd.sound == c.plain || !other.Outline.Measured() {
+		return c.Keys(by)
+	}
+	set := c.keysBy(by)
+	return set.of, max(set.plain, c.plainBeside(other.track.Name))
+}
+
+func (c *Chunk) keysBy(by *Classifier) *keys {
 	set := &c.keys
 	for i := 0; set.by != by; i++ {
 		set = &c.moreKeys[i]
 	}
-	return set.of, max(set.plain, c.plain)
+	return set
 }
 
 // classify gives keys to the events that lack them.
 func (c *Chunk) classify() {
+	c.sortOddities()
 	for _, by := range c.track.watches {
 		c.extend(c.keySet(by))
 	}
