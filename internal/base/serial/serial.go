@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -72,9 +73,26 @@ func Ints[T integer](c *Codec, values ...*T) {
 		if c.reading {
 			*v = T(c.in.Int())
 		} else {
-			c.b = binary.AppendVarint(c.b, int64(*v))
+			c.put(int64(*v))
 		}
 	}
+}
+
+// put is binary.AppendVarint. Nothing is judged while a checkpoint's millions of integers
+// are written, so it does not branch on their lengths, or store a pointer for the collector to note.
+func (c *Codec) put(v int64) {
+	if cap(c.b)-len(c.b) < binary.MaxVarintLen64 {
+		c.Grow(binary.MaxVarintLen64)
+	}
+	u, n := uint64(v<<1^v>>63), len(c.b)
+	room, size := c.b[n:n+binary.MaxVarintLen64], (bits.Len64(u|1)+6)/7
+	// Each seven of the low 56 bits get a byte.
+	low := u&0xfffffff | (u>>28&0xfffffff)<<32
+	low = low&0x00003fff00003fff | (low&0x0fffc0000fffc000)<<2
+	low = low&0x007f007f007f007f | (low&0x3f803f803f803f80)<<1
+	binary.LittleEndian.PutUint64(room, low|0x8080808080808080&(1<<(8*(size-1))-1))
+	room[8], room[9] = byte(u>>56), 1
+	c.b = c.b[:n+size]
 }
 
 // Near visits an integer that is usually close to base.
@@ -86,15 +104,15 @@ func Near(c *Codec, v *int64, base int64) {
 
 // Bools visits up to 64 flags.
 func (c *Codec) Bools(values ...*bool) {
-	var bits uint64
+	var set uint64
 	for i, v := range values {
 		if *v {
-			bits |= 1 << i
+			set |= 1 << i
 		}
 	}
-	Ints(c, &bits)
+	Ints(c, &set)
 	for i, v := range values {
-		*v = bits>>i&1 != 0
+		*v = set>>i&1 != 0
 	}
 }
 

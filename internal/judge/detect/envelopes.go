@@ -62,14 +62,17 @@ func (s *envelopes) clash(o *envelopes, label, epsilon int64) bool {
 
 func (s *envelopes) visit(c *serial.Codec, near int64) {
 	c.Bools(&s.open)
-	serial.Slice(c, &s.list, func(v *track.Envelope) { v.Visit(c, near) })
+	like := &track.Envelope{}
+	serial.Slice(c, &s.list, func(v *track.Envelope) {
+		v.Visit(c, near, like)
+		like = v
+	})
 	s.open = s.open && len(s.list) > 0
 }
 
 // envelopeTree finds the guests whose clocks clash with an envelope, in time that follows
 // how many they are. It is built only in a round that needs it.
 type envelopeTree struct {
-	guests []*guest
 	leaves []guestEnvelope
 	// Node i sums up nodes 2i and 2i+1. The nodes from len(leaves) on are the leaves.
 	nodes []track.Envelope
@@ -80,8 +83,6 @@ type guestEnvelope struct {
 	guest *guest
 }
 
-func (t *envelopeTree) reset(guests []*guest) { t.guests, t.leaves = guests, t.leaves[:0] }
-
 func (t *envelopeTree) node(i int) *track.Envelope {
 	if i >= len(t.leaves) {
 		return t.leaves[i-len(t.leaves)].Envelope
@@ -89,17 +90,19 @@ func (t *envelopeTree) node(i int) *track.Envelope {
 	return &t.nodes[i]
 }
 
-func (t *envelopeTree) build() {
-	for _, g := range t.guests {
+// build takes in the envelopes that clash with the sum of those that will be searched for.
+func (t *envelopeTree) build(guests []*guest, sum *track.Envelope, epsilon int64) {
+	for _, g := range guests {
 		for i := 0; i < len(g.clocks.list) && !g.loose; i++ {
-			t.leaves = append(t.leaves, guestEnvelope{&g.clocks.list[i], g})
+			if own := &g.clocks.list[i]; own.Clashes(sum, epsilon) {
+				t.leaves = append(t.leaves, guestEnvelope{own, g})
+			}
 		}
 	}
 	// Old envelopes are wide, since clocks drift. Side by side they are passed over by their time.
 	slices.SortFunc(t.leaves, func(a, b guestEnvelope) int { return cmp.Compare(a.To, b.To) })
-	t.nodes = slices.Grow(t.nodes[:0], len(t.leaves))[:len(t.leaves)]
+	t.nodes = make([]track.Envelope, len(t.leaves))
 	for i := len(t.leaves) - 1; i > 0; i-- {
-		t.nodes[i].Empty()
 		t.nodes[i].Join(t.node(2 * i))
 		t.nodes[i].Join(t.node(2*i + 1))
 	}
@@ -108,7 +111,7 @@ func (t *envelopeTree) build() {
 // search calls found for each guest's envelope that clashes with v.
 func (t *envelopeTree) search(v *track.Envelope, epsilon int64, found func(*guest)) {
 	if len(t.leaves) == 0 {
-		t.build()
+		return
 	}
 	var descend func(i int)
 	descend = func(i int) {

@@ -51,6 +51,9 @@ func (w *watchers) guestIn(r *rule) *guest {
 	return nil
 }
 
+// onlyGuests reports whether no predicate reads the process.
+func (w *watchers) onlyGuests() bool { return len(w.slots)+len(w.members) == 0 }
+
 // guestOf returns a process's guest in a rule's join. If need be it creates one, which is loose.
 func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
 	if g := d.watchersOf(t).guestIn(r); g != nil {
@@ -159,6 +162,9 @@ func (g *guest) absorb(d *Detector) {
 	if g.loose && j.graph != nil && g.closed > before && before != math.MinInt64 {
 		// It is busy. See review.
 		g.begun = false
+	}
+	if j.graph != nil && !g.loose && g.pairs == nil && d.watchersOf(g.track).onlyGuests() {
+		g.track.Shed()
 	}
 	if before <= g.unsure && before != g.label && j.registry != nil {
 		g.stir(d)

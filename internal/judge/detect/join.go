@@ -47,11 +47,14 @@ type join struct {
 	waiting []*guest
 	swept   int
 
+	// slots has a bit for each running pair, and for some that no longer are.
+	slots []uint64
+	// departed is the latest label at which a member left that may have no guest.
+	departed int64
 	// irregular lists the guests that are loose or lately were.
 	irregular []*guest
 	// These are kept from round to round only to spare the collector.
 	clear verdict.GroupClear
-	tree  envelopeTree
 	met   []*stay
 }
 
@@ -331,8 +334,10 @@ func (d *Detector) list(p *predicate) {
 // introduce tells a pair's guests that it is not quiet, and lets them alert it if it runs.
 func (d *Detector) introduce(p *pair) [2]*guest {
 	a, b := d.guestOf(p.rule, p.track[0]), d.guestOf(p.rule, p.track[1])
-	if p.known {
+	if j := p.rule.join; p.known {
 		setPair(a, b, p)
+		j.slots = append(j.slots, make([]uint64, max(p.slot/64+1-len(j.slots), 0))...)
+		j.slots[p.slot/64] |= 1 << (p.slot % 64)
 	} else if _, raised := a.pairs[b]; !raised {
 		setPair(a, b, nil)
 	}

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -57,6 +58,7 @@ func (in *installation) joinGroup(r *rule, everyone []*track.Track, fresh bool) 
 	for _, t := range everyone {
 		in.guestOf(r, t)
 	}
+	r.join.departed = in.from
 	return fresh && len(r.members) > fewGuests && in.startQuiet(r)
 }
 
@@ -146,7 +148,12 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 		return true
 	}
 	own.startQuiet(from, a.first)
-	for _, t := range a.departedSince(g, a.since-r.reach()) {
+	last := j.departed
+	if j.until != forever {
+		// One that began after the end has no guest here.
+		last = forever
+	}
+	for _, t := range a.departedBetween(g, a.since-r.reach(), last) {
 		a.guestOf(r, t)
 	}
 	for _, other := range j.irregular {
@@ -198,5 +205,8 @@ func (d *Detector) restoreJoins(set *rules.Set) {
 			r.rank()
 		}
 		d.findOwned(r.join)
+		if r.join.departed = math.MinInt64; len(d.departures) > 0 {
+			r.join.departed = d.departures[len(d.departures)-1].latest
+		}
 	}
 }

@@ -155,12 +155,17 @@ func (d *Detector) leave(t *track.Track, end uint64, until int64, silent bool) {
 }
 
 // departedSince lists, oldest first, the processes of a group that left at a label or later.
-func (d *Detector) departedSince(g *tenure, label int64) (tracks []*track.Track) {
+func (d *Detector) departedSince(g *tenure, label int64) []*track.Track {
+	return d.departedBetween(g, label, forever)
+}
+
+// departedBetween is departedSince, up to and including a second label.
+func (d *Detector) departedBetween(g *tenure, label, last int64) (tracks []*track.Track) {
 	for _, gone := range slices.Backward(d.departures) {
 		if gone.latest < label {
 			break
 		}
-		if gone.until >= label && gone.until == d.watchersOf(gone.track).until && g.matches(gone.track) {
+		if gone.until >= label && gone.until <= last && gone.until == d.watchersOf(gone.track).until && g.matches(gone.track) {
 			tracks = append(tracks, gone.track)
 		}
 	}

@@ -46,7 +46,7 @@ func (d *Detector) Needs(enough func(process uint32) uint64) iter.Seq2[uint32, u
 			// If History fails, all is needed, and Step reports the failure.
 			pos, wanted := t.Oldest(), enough(uint32(id))
 			if wanted > pos {
-				_ = d.store.Guard(func() { pos = n[t.Index].oldest(t, wanted, &d.watchersOf(t).found) })
+				_ = d.store.Guard(func() { pos = n[t.Index].oldest(t, wanted, d.watchersOf(t)) })
 			}
 			if d.store.Release(); !yield(uint32(id), pos) {
 				return
@@ -80,8 +80,12 @@ type answer struct {
 	position uint64
 }
 
-func (n need) oldest(t *track.Track, enough uint64, found *answer) uint64 {
-	last := t.After(0) - 1
+func (n need) oldest(t *track.Track, enough uint64, w *watchers) uint64 {
+	last, found := t.After(0)-1, &w.found
+	if n.position == math.MaxUint64 && w.left() && w.stop > last && w.until <= n.label {
+		// Its events are no longer in memory.
+		return last
+	}
 	n.position = max(min(n.position, last), t.Oldest())
 	if n.label != math.MaxInt64 && n.label == found.to.label && n.reach == found.to.reach && n.position >= found.to.position {
 		return max(found.position, t.Oldest())
@@ -89,7 +93,7 @@ func (n need) oldest(t *track.Track, enough uint64, found *answer) uint64 {
 	e := t.At(n.position)
 	// One event can show that enough is not needed, where a search would read many
 	// from History. One that is near the newest is likely to be in memory.
-	for _, pos := range []uint64{last - min(last, nearNewest), enough} {
+	for _, pos := range [...]uint64{last - min(last, 2), last - min(last, 4), last - min(last, nearNewest), enough} {
 		if enough <= pos && t.Oldest() <= pos && pos <= n.position && t.At(pos).Label() <= min(n.label, e.Label()-n.reach) {
 			return enough
 		}

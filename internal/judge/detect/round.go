@@ -2,9 +2,11 @@ package detect
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -44,12 +46,25 @@ func (d *Detector) round(j *join) {
 		d.emitGroup(d.describe(j))
 		d.front = max(d.front, j.decided)
 	}
-	for _, p := range j.raised() {
-		if !d.dissolve(p) && p.lazy && p.dozing {
-			d.schedule(&p.predicate)
+	d.dissolveAll(j)
+	d.tidy(j)
+}
+
+// dissolveAll looks at each running pair, in the order of their slots.
+func (d *Detector) dissolveAll(j *join) {
+	for i := range j.slots {
+		for word := j.slots[i]; word != 0; word &= word - 1 {
+			var p *pair
+			if found := d.predicates[i*64+bits.TrailingZeros64(word)]; found != nil && found.rule == j.rule {
+				p, _ = found.body.(*pair)
+			}
+			if p == nil || !p.known {
+				j.slots[i] &^= word & -word
+			} else if !d.dissolve(p) && p.lazy && p.dozing {
+				d.schedule(&p.predicate)
+			}
 		}
 	}
-	d.tidy(j)
 }
 
 // review does for a guest what waits for time or room.
@@ -89,23 +104,31 @@ func (d *Detector) compareClocks(j *join) {
 	if !j.clocks.open || !j.clocks.clashWith(j.clocks.current(), j.rule.epsilon) {
 		return
 	}
-	j.tree.reset(j.guests)
+	var suspects []*guest
+	var sum track.Envelope
+	epsilon := j.rule.epsilon
 	for _, g := range j.guests {
-		if g.loose || g.pending || !g.clocks.open {
-			continue
+		if !g.loose && !g.pending && g.clocks.open && j.clocks.clashWith(g.clocks.current(), epsilon) {
+			suspects = append(suspects, g)
+			sum.Join(g.clocks.current())
 		}
-		own, epsilon := g.clocks.current(), j.rule.epsilon
+	}
+	var tree envelopeTree
+	if j.graph == nil && len(suspects) > 0 {
+		tree.build(j.guests, &sum, epsilon)
+	}
+	for _, g := range suspects {
 		suspect := func(other *guest) {
 			if other != g && quiet(g, other) && g.clashes(other, min(g.To, other.To)) {
 				d.alert(g, other, min(g.label, other.label), math.MinInt64)
 			}
 		}
 		switch {
-		case !j.clocks.clashWith(own, epsilon):
+		case g.loose || g.pending:
 		case j.graph != nil:
 			j.partners(g, suspect)
 		default:
-			j.tree.search(own, epsilon, suspect)
+			tree.search(g.clocks.current(), epsilon, suspect)
 		}
 	}
 }
@@ -151,8 +174,11 @@ func (d *Detector) describe(j *join) *verdict.GroupClear {
 		return c
 	}
 	for _, g := range j.guests {
+		if g.index == nobody {
+			continue
+		}
 		for other := range g.pairs {
-			if g.index != nobody && g.index < other.index {
+			if g.index < other.index {
 				c.Pairs = append(c.Pairs, [2]int32{g.index, other.index})
 			}
 		}
@@ -169,22 +195,6 @@ func (d *Detector) emitGroup(c *verdict.GroupClear) {
 	default:
 		c.Each(func(*verdict.Predicate) bool { return true }, d.config.Emit)
 	}
-}
-
-// raised lists the running pairs that a round must look at, in a fixed order.
-func (j *join) raised() (list []*pair) {
-	for _, g := range j.guests {
-		if g.pairs == nil || g.loose && j.graph != nil {
-			continue
-		}
-		for other, p := range g.pairs {
-			if p != nil && g.track.Index < other.track.Index {
-				list = append(list, p)
-			}
-		}
-	}
-	slices.SortFunc(list, func(a, b *pair) int { return a.slot - b.slot })
-	return list
 }
 
 // slowest returns the label from which quiet pairs have yet to be published.
@@ -216,6 +226,9 @@ func (d *Detector) tidy(j *join) {
 	j.irregular = j.irregular[:0]
 	j.guests = slices.DeleteFunc(j.guests, func(g *guest) bool {
 		if d.spent(g, slowest) {
+			if w := d.watchersOf(g.track); w.left() {
+				j.departed = max(j.departed, w.until)
+			}
 			d.unseatGuest(g)
 			return true
 		}

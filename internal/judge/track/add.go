@@ -159,6 +159,10 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 		memo, err = w.begin(c, last, f, follows, foreign)
 	}
 	from := len(c.Points)
+	if n := len(c.clocks); n == cap(c.clocks) {
+		// Its clocks are most of what a slow process costs, so they do not double.
+		c.clocks = append(make([]Clock, 0, n+max(n/4, 2)), c.clocks...)
+	}
 	if err == nil {
 		err = w.decode(c, f, batch)
 	}

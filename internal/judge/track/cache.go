@@ -149,6 +149,14 @@ func (t *Track) keep(c *Chunk, loads int) {
 	}
 }
 
+// Shed says that the process's earlier chunks are unlikely to be read again, so that they go at the next chance.
+func (t *Track) Shed() {
+	list := t.shelf.all()
+	for i := range list {
+		list[i].used = min(list[i].used, int64(t.store.lately-cacheTime))
+	}
+}
+
 // Trim drops what has not been used since the last Trim. It is for a user that
 // never calls Tick.
 func (s *Store) Trim() {

@@ -100,17 +100,24 @@ func (v *Envelope) Clashes(o *Envelope, epsilon int64) bool {
 	return v.believed.apart(o.believed, epsilon) || v.shift.apart(o.shift, 2*epsilon) || v.lead.outruns(o.lead, epsilon) || o.lead.outruns(v.lead, epsilon)
 }
 
-// Visit saves or restores the envelope, which is likely to lie near a label.
-func (v *Envelope) Visit(c *serial.Codec, near int64) {
+// Visit saves or restores the envelope, which is likely to lie near a label and to resemble another.
+func (v *Envelope) Visit(c *serial.Codec, near int64, like *Envelope) {
 	c.Bools(&v.filled)
 	serial.Near(c, &v.From, near)
 	serial.Near(c, &v.To, v.From)
 	serial.Ints(c, &v.believed.high, &v.believed.low, &v.shift.high, &v.shift.low)
 	v.lead.visit(c)
+	others := like.on
 	serial.Slice(c, &v.on, func(x *extentOn) {
-		serial.Ints(c, &x.ref)
-		serial.Ints(c, &x.high)
+		var other extentOn
+		if len(others) > 0 {
+			other, others = others[0], others[1:]
+		}
+		ref := int64(x.ref)
+		serial.Near(c, &ref, int64(other.ref))
+		serial.Near(c, &x.high, other.high)
 		serial.Near(c, &x.low, x.high)
+		x.ref = uint64(ref)
 	})
 }
 

@@ -244,11 +244,12 @@ func (t *Track) search(pos uint64, label int64, guesses ...uint64) uint64 {
 
 // LastBy returns the position of the last ready event whose label does not exceed
 // label, or else that of the oldest.
-// It looks back from the newest, since old events are dear to read.
+// It looks back from the newest chunk, since old events are dear to read.
 func (t *Track) LastBy(label int64) uint64 {
 	from := t.ready
-	for step := uint64(16); from > t.floor; step *= 2 {
-		if from -= min(step, from-t.floor); t.At(from).Label() <= label {
+	for skip := uint64(0); from > t.floor; {
+		c := t.At(from - min(skip+1, from-t.floor)).Chunk
+		if skip, from = t.ready-from, max(c.base, t.floor); t.At(from).Label() <= label {
 			break
 		}
 	}

@@ -26,6 +26,8 @@ type applier struct {
 	saved manifest
 	// unsaved is a checkpoint that has been captured but is not yet on disk.
 	unsaved *manifest
+	// spent is the State that was saved last, until the Machine has it back.
+	spent []byte
 	// listed holds the files that any checkpoint has named, until they are deleted.
 	listed []string
 	// sinceBytes, sinceWork and sinceTick measure the way to the next checkpoint.
@@ -157,8 +159,13 @@ type application struct {
 func (c *Core) applyJob() *Job {
 	a := &c.applier
 	run := &application{applied: a.applied, commit: c.state.commit, mayCheckpoint: a.unsaved == nil, wantCheckpoint: c.checkpointDue(), fork: c.forker()}
+	spent := a.spent
+	a.spent = nil
 	return &Job{
 		run: func() error {
+			if recycler, ok := c.cfg.Machine.(Recycler); ok && spent != nil {
+				recycler.Recycle(spent)
+			}
 			if err := run.apply(c.cfg.Machine, c.log, c.batchBytes()/2); err != nil {
 				return err
 			}
@@ -232,7 +239,7 @@ func (c *Core) saveCheckpointJob() *Job {
 		},
 		done: func(err error) {
 			c.upkeep.trash = append(c.upkeep.trash, trash...)
-			a.unsaved, a.listed = nil, fileNames(m.Files)
+			a.unsaved, a.spent, a.listed = nil, m.State, fileNames(m.Files)
 			switch {
 			case err == nil:
 				// Saving the commit index too spares a restart from reading up to it.

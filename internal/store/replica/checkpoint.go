@@ -42,7 +42,9 @@ func (m manifest) append(b []byte) []byte {
 	for _, f := range m.Files {
 		b = varint.AppendInts(varint.AppendBytes(b, f.Name), f.Size)
 	}
-	return varint.AppendBytes(b, m.State)
+	// A large state is not copied once more for its checksum.
+	const room = 32
+	return varint.AppendBytes(slices.Grow(b, len(m.State)+room), m.State)
 }
 
 func readManifest(r *varint.Reader) (m manifest, err error) {

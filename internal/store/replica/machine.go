@@ -31,6 +31,13 @@ type Urger interface {
 	CheckpointDue() bool
 }
 
+// Recycler is a Machine that can write a checkpoint's State over an earlier one. To fill
+// fresh memory takes several times as long, and nothing is applied meanwhile.
+type Recycler interface {
+	// Recycle hands back a State that the replica is done with.
+	Recycle(state []byte)
+}
+
 // Store is where a Machine keeps its files and finds old entries.
 type Store struct {
 	FS  vfs.FS

@@ -46,7 +46,11 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 		return m.released.Checkpoint()
 	}
 	m.checkpointWanted.Store(false)
-	b := append(make([]byte, 0, m.saved.size+m.saved.size/16+1), stateVersion)
+	b := m.spent[:0]
+	if m.spent = nil; cap(b) < m.saved.size+m.saved.size/16 || cap(b) > 4*m.saved.size {
+		b = make([]byte, 0, m.saved.size+m.saved.size/2)
+	}
+	b = append(b, stateVersion)
 	b = m.streams.Append(m.control.appendValues(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies)))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
 	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
@@ -60,6 +64,9 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	c.Oldest = m.saved.oldest
 	return c, err
 }
+
+// Recycle implements replica.Recycler.
+func (m *Machine) Recycle(state []byte) { m.spent = state }
 
 func (m *Machine) noteSaved(state []byte) {
 	m.saved = savedState{len(state), m.retention.expired.nextEntry, m.spools[verdictSpool].End()}

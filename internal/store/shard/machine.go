@@ -113,6 +113,8 @@ type state struct {
 	outcome Outcome
 	offers  []track.Offer
 	saved   savedState
+	// spent is memory for the next checkpoint.
+	spent []byte
 	// fork is set by an entry that splits the shard, until the next.
 	fork *replica.Fork
 }

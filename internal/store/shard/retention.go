@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	steps = 16
 	// Each step, and the checkpoint after it, goes over every process, and nothing is judged meanwhile.
 	// A short --retain therefore takes longer steps where there are many, but none longer than itself.
-	stepPerProcess = 250 * time.Microsecond
+	stepPerProcess = 500 * time.Microsecond
 	// Expiry starts at expireAt steps of the disk budget. If a silent process is
 	// in its way, that one is sealed at sealAt steps, before anyone is refused.
 	expireAt, sealAt = 13, 15
@@ -89,7 +90,7 @@ func (m *Machine) retain(t *entry.Tick) error {
 		m.mark()
 	}
 	for m.expiryDue(t.Retain) {
-		if done, err := m.expire(r.marks[0]); !done {
+		if done, err := m.expire(r.marks[0], t.Retain); !done {
 			return err
 		}
 	}
@@ -116,9 +117,10 @@ func (m *Machine) mark() {
 }
 
 // expire tries to drop everything before the oldest mark.
-func (m *Machine) expire(k mark) (done bool, err error) {
+func (m *Machine) expire(k mark, retain time.Duration) (done bool, err error) {
 	r := &m.retention
-	m.forget(r.now - k.at)
+	// The last events of one that left after the mark would have to be moved, though they are too old to keep.
+	m.forget(min(r.now-k.at, cmp.Or(retain, r.now)))
 	var laggards []string
 	// To wait helps only if some predicate will get further.
 	yields := func(process uint32, pos uint64) (busy bool) {

@@ -95,8 +95,8 @@ func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 		return Blocked, 0, nil
 	}
 	for _, t := range tails {
-		// Each call asks every process for its needs, so it may read as many frames.
-		if moved >= max(minFramesMoved, len(x.processes)) {
+		// Each call asks every process for its needs, which takes about as long as to read a frame for every fourth.
+		if moved >= max(minFramesMoved, len(x.processes)/4) {
 			return Partial, moved, nil
 		}
 		frames, err := x.move(t.id, t.from)

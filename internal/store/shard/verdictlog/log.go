@@ -22,6 +22,7 @@ const (
 	blockBytes = 64 << 10
 	// tailBlocks is how many full blocks stay in memory: a second of heavy load.
 	tailBlocks = 32
+	tailBytes  = 2 * tailBlocks * blockBytes
 )
 
 // The errors of Reader.Read.
@@ -176,7 +177,12 @@ func (l *Log) seal() {
 func (l *Log) startBlock() {
 	l.open = block{first: l.head.ordinal + 1, labelled: l.head.ordinal + 1, labels: make([]label, 0, len(l.open.labels)*9/8)}
 	l.head.block, l.head.offset = l.open.first, 0
-	l.tail = append(slices.Delete(l.tail, 0, max(0, len(l.tail)-tailBlocks)), l.open)
+	// A group's block may be of any size.
+	first := len(l.tail)
+	for size := 0; first > 0 && size < tailBytes && len(l.tail)-first < tailBlocks; size += len(l.tail[first].data) {
+		first--
+	}
+	l.tail = append(slices.Delete(l.tail, 0, first), l.open)
 }
 
 // Mark moves all verdicts so far to the spool, so that they can expire together,
