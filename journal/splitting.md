@@ -53,7 +53,7 @@ a second now gets a pulse every 800 ms, and a node probes less often as the clus
 Both runs used all 12 cores, since an idle node's timers cost up to 0.2 core on that machine, so the figures only compare. Under 6,800 intervals/s nothing was missed or wrong, with a p99 of 460 ms and a late generator.
 Pulses still grow with the square, at a sixteenth of the rate.
 
-The cursor is not mended. One of fixed size needs a total order of the shards' verdicts, and then one slow shard would delay every reader.
+[The cursor](cursor.md) still grows with the shards.
 
 ## Left open
 

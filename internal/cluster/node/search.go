@@ -83,12 +83,10 @@ func (n *Node) Newest(ctx context.Context, search api.Search) (found api.Found, 
 	}
 	found.Cursor = at.Cursor()
 	for shard, reply := range replies {
-		at.reading, found.Cut = shard, found.Cut || reply.Cut
+		found.Cut = found.Cut || reply.Cut
 		for _, f := range reply.Found {
-			at.feeds[shard].after = int64(f.Ordinal)
-			found.Verdicts = append(found.Verdicts, api.FoundVerdict{Verdict: f.Verdict, Cursor: at.Cursor()})
+			found.Verdicts = append(found.Verdicts, api.FoundVerdict{Verdict: f.Verdict, Cursor: at.frameOf(shard).around(int64(f.Ordinal))})
 		}
-		at.feeds[shard].after = reply.Last
 	}
 	slices.SortStableFunc(found.Verdicts, func(a, b api.FoundVerdict) int { return cmp.Compare(b.From, a.From) })
 	found.Verdicts = firstOf(found.Verdicts, search.Limit)

@@ -38,8 +38,9 @@ type subscription struct {
 	feeds  []feed
 	wake   chan struct{}
 	checks <-chan time.Time
-	// reading is the shard whose verdict is being emitted, or 0.
-	reading int
+	// reading is the feed whose verdicts are being emitted, if any. frame is made at the first of them.
+	reading *feed
+	frame   frame
 	// bounded says that the reader wants only what was decided at Bound.
 	bounded bool
 }
@@ -134,17 +135,37 @@ func (n *Node) parseCursor(ctx context.Context, cursor string) (ordinals []int64
 	return ordinals, nil
 }
 
+// frame is a cursor without one shard's ordinal. A run of verdicts from that shard shares it, so
+// that the work for each does not grow with the number of shards.
+type frame struct{ head, tail string }
+
+func (f frame) around(ordinal int64) string { return f.head + strconv.FormatInt(ordinal, 36) + f.tail }
+
+func (s *subscription) frameOf(shard int) frame {
+	head, tail := []byte(s.tag), []byte(nil)
+	for i := range s.feeds {
+		switch after := s.feeds[i].after; {
+		case i < shard:
+			head = strconv.AppendInt(append(head, '.'), after, 36)
+		case i > shard:
+			tail = strconv.AppendInt(append(tail, '.'), after, 36)
+		}
+	}
+	if shard == 0 {
+		return frame{string(head) + ".", string(tail)}
+	}
+	return frame{string(head) + "_", string(tail)}
+}
+
 // Cursor implements api.Subscription.
 func (s *subscription) Cursor() string {
-	cursor := append(make([]byte, 0, 64), s.tag...)
-	for i := range s.feeds {
-		separator := byte('.')
-		if i == s.reading && i > 0 {
-			separator = '_'
-		}
-		cursor = strconv.AppendInt(append(cursor, separator), s.feeds[i].after, 36)
+	if s.reading == nil {
+		return s.frameOf(0).around(s.feeds[0].after)
 	}
-	return string(cursor)
+	if s.frame.head == "" {
+		s.frame = s.frameOf(s.reading.shard)
+	}
+	return s.frame.around(s.reading.after)
 }
 
 // Verdict shows look the verdict that came with a cursor.
@@ -256,14 +277,14 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 			continue
 		}
 		var again bool
-		s.reading = i
+		s.reading, s.frame = f, frame{}
 		if s.attach(f); f.local != nil {
 			again, err = f.readLocal(emit)
 		} else {
 			again, err = f.readRemote(s.bounded, emit)
 			coming = coming || f.remote.behind && f.after < f.end
 		}
-		switch {
+		switch s.reading = nil; {
 		case errors.Is(err, verdictlog.ErrClosed):
 			// The replica is repairing itself, and will go on from the same verdict.
 			coming = true
@@ -274,7 +295,7 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 		}
 		more = more || again && f.after < f.end
 	}
-	if s.reading = 0; coming && !more {
+	if coming && !more {
 		select {
 		case <-s.wake:
 		case <-time.After(firstPageWait):
