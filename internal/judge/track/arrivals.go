@@ -16,8 +16,9 @@ type arrivals struct {
 	last int64
 	// lead is the greatest that the clock had while it was not astray.
 	lead int64
-	// punctual is since when the frames of a clock that is astray have shown no more, or 0.
-	punctual int64
+	// punctual holds the frames of a clock that is astray, since they have shown no more.
+	punctual pace
+	ahead    ahead
 	// supposed is when the clock was taken to have gone back, on evidence that has an innocent
 	// explanation too, or 0.
 	supposed int64
@@ -33,7 +34,7 @@ type arrivals struct {
 // arrives before its last reading proves that its clock is ahead. So may all be, if that time is
 // slow. But then the others' frames show it too, unless their delay hides more than half of it.
 type Lead struct {
-	// shown is how far some clock has lately proved to be ahead, if that is over epsilon.
+	// shown is how far some clock has proved to be ahead, if that is over epsilon.
 	// allowed is how far every clock may be ahead.
 	shown, allowed int32
 }
@@ -57,14 +58,23 @@ func (l Lead) outruns(o Lead, epsilon int64) bool {
 
 func (l *Lead) visit(c *serial.Codec) { serial.Ints(c, &l.shown, &l.allowed) }
 
-// leadWith returns the Lead of a frame that has not been noted yet. A greater one than leastLeap is
-// either a leap, or shows that the cluster's time went back.
-func (a *arrivals) leadWith(lead, epsilon int64) Lead {
-	l := Lead{allowed: grains(2 * max(lead, clampOffset(a.lead), 0))}
-	if recent := max(lead, a.path.best[0], a.path.best[1], a.path.best[2]); recent > epsilon && recent <= leastLeap(epsilon) {
-		l.shown = grains(recent)
+// leadWith returns the Lead of a frame that has not been noted yet.
+func (a *arrivals) leadWith(lead, arrived, epsilon int64) Lead {
+	next := *a
+	next.prove(lead, arrived, epsilon)
+	return Lead{shown: grains(next.ahead.during(lead, epsilon)), allowed: grains(2 * max(lead, clampOffset(a.lead), 0))}
+}
+
+// prove takes a lead as proof that the clock is ahead, unless it may be all the cluster's doing.
+func (a *arrivals) prove(lead, arrived, epsilon int64) {
+	if lead <= leastLeap(epsilon) || !a.wentBack(arrived, epsilon) {
+		a.ahead.prove(lead, a.lead, epsilon)
 	}
-	return l
+}
+
+// wentBack reports whether the cluster's time has been seen to go back by about leastLeap or more.
+func (a *arrivals) wentBack(arrived, epsilon int64) bool {
+	return a.last-arrived > leastLeap(epsilon)/2 || a.lead > leastLeap(epsilon)
 }
 
 // leastLeap is the rise that can be put down neither to nodes' disagreeing on the cluster's
@@ -94,7 +104,7 @@ func (a *arrivals) leap(reading, gap, arrived, epsilon int64) int64 {
 	if gap <= max(least, rise-least) {
 		// The readings show no such leap. Either the cluster's time went back, or
 		// the clock has crept ahead, and its earlier leads were part of that.
-		if a.last-arrived > least/2 || a.lead > least {
+		if a.wentBack(arrived, epsilon) {
 			return 0
 		}
 		a.lead = min(a.lead, 0)
@@ -104,9 +114,9 @@ func (a *arrivals) leap(reading, gap, arrived, epsilon int64) int64 {
 }
 
 // left returns what remains of a leap after a step back, if the lead is not what it was before.
-// A clock that began ahead has no earlier lead, and so cannot be shown to have gone too far.
+// A clock that began ahead has no earlier lead, and is left to the proof that it is ahead.
 func (a *arrivals) left(reading, arrived, epsilon int64) int64 {
-	if lead := reading - arrived; lead > max(a.lead, 0)+epsilon || a.lead != 0 && lead < a.lead-epsilon {
+	if lead := reading - arrived; a.lead != 0 && (lead > max(a.lead, 0)+epsilon || lead < a.lead-epsilon) {
 		return clampOffset(lead - a.lead)
 	}
 	return 0
@@ -130,14 +140,15 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 		// A delay only lowers the lead, so a high one proves that the step no longer stands. One
 		// that is merely as good as before does not, since the frames before may have been late.
 		disproved := lead > stepped/2
-		return abs(lead) <= epsilon ||
-			(disproved || a.supposed != 0 || a.brief != 0) && a.caughtUp(lead, epsilon) ||
+		return abs(lead) <= epsilon && a.putRight(lead, -stepped, epsilon) ||
+			(disproved || a.supposed != 0 || a.brief != 0) && a.caughtUp(lead, -stepped, epsilon) ||
 			disproved && a.supposed != 0 && arrived-a.supposed <= least ||
-			followed && a.lead >= -least && lead >= level-epsilon ||
+			followed && a.lead >= -least && a.regains(lead, arrived, level, epsilon) ||
 			guessed && (disproved || a.brief != 0) && a.resumes(lead, arrived, disproved, epsilon)
 	}
 	// Once a step has shown, a lead that falls again may only be a growing backlog.
 	if a.shown = followed && (a.shown || lead > a.lead+epsilon); a.shown {
+		a.punctual = pace{}
 		return false
 	}
 	prompt := event.Range{Lo: level - epsilon/2, Hi: level + epsilon/2}
@@ -145,20 +156,37 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 	case level != a.lead:
 		// Drift around the change of delay was taken for part of it.
 		prompt.Hi = max(prompt.Hi, level+min(stepped/3, epsilon))
-	case stepped <= least:
-	case a.lead == 0:
-		// It began or crept ahead, so its usual delay is not known.
-		prompt = event.Range{Lo: -least, Hi: epsilon}
-	default:
-		prompt = event.Range{Lo: level - epsilon, Hi: max(level, 0) + epsilon}
+	case stepped > least:
+		// A lead that remains is no leap, and still counts against partners.
+		prompt = event.Range{Lo: min(level-epsilon, a.ahead.floor(epsilon)), Hi: max(level+epsilon, least)}
 	}
 	return a.stays(lead, arrived, prompt, epsilon)
+}
+
+// acquit allows for steps that a frame with the given lead has shown to be mended.
+func (a *arrivals) acquit(lead, stepped, epsilon int64) {
+	if a.path.excuse(stepped); a.punctual.lasted() > leastLeap(epsilon) {
+		a.ahead.lower(a.punctual.top, epsilon)
+	}
+	if stepped < 0 && a.lead > max(lead, 0)+epsilon {
+		// Its best lead was its own error, and says nothing of the cluster's time.
+		a.lead = lead
+	}
+}
+
+// regains reports whether the lead is back at a level. One that is below the best so far
+// may be a stall's, which passes, so frames must keep to it.
+func (a *arrivals) regains(lead, arrived, level, epsilon int64) bool {
+	if level >= a.lead {
+		return lead >= level-epsilon
+	}
+	return a.stays(lead, arrived, event.Range{Lo: level - epsilon, Hi: level + epsilon}, epsilon)
 }
 
 // resumes reports whether the lead is what it was before the clock's jumps, on a path that had slowed.
 // Unless the step is disproved, it must be so at once: a later rise may be the end of a backlog.
 func (a *arrivals) resumes(lead, arrived int64, disproved bool, epsilon int64) bool {
-	if level := a.lead - a.slowed; a.slowed > epsilon && (disproved || a.punctual != 0 || arrived-a.brief < pathWindow) {
+	if level := a.lead - a.slowed; a.slowed > epsilon && (disproved || a.punctual.frames != 0 || arrived-a.brief < pathWindow) {
 		return a.stays(lead, arrived, event.Range{Lo: level - epsilon/2, Hi: level + epsilon}, epsilon)
 	}
 	return false
@@ -167,29 +195,29 @@ func (a *arrivals) resumes(lead, arrived int64, disproved bool, epsilon int64) b
 // stays reports whether the best leads have been prompt for long. A change of delay can hide a
 // step, but hardly by just its size.
 func (a *arrivals) stays(lead, arrived int64, prompt event.Range, epsilon int64) bool {
-	least := leastLeap(epsilon)
-	switch {
-	case lead < max(a.lead, 0)-least || lead > prompt.Hi:
-		a.punctual = 0
-		return false
-	case lead < prompt.Lo:
-		return false
-	case a.punctual == 0:
-		a.punctual = arrived
-	}
-	return arrived-a.punctual > least
+	prompt.Lo = max(prompt.Lo, max(a.lead, 0)-leastLeap(epsilon))
+	return a.punctual.keeps(lead, arrived, prompt, epsilon) && a.punctual.lasted() > leastLeap(epsilon)
 }
 
 // noteSlowing is called at an unreported jump, with the best lead since the last. Leads are not compared
 // across a jump, at which the delay is taken not to change.
 func (a *arrivals) noteSlowing(best int64) {
-	a.punctual, a.slowed = 0, clampOffset(a.slowed+max(clampOffset(best)-max(a.path.best[0], a.path.best[1]), 0))
+	a.punctual, a.slowed = pace{}, clampOffset(a.slowed+max(clampOffset(best)-max(a.path.best[0], a.path.best[1]), 0))
 }
 
 // caughtUp reports whether a lead is nearly the best so far, or shows that a fast clock was put right.
-func (a *arrivals) caughtUp(lead, within int64) bool {
-	least := leastLeap(within)
-	return a.lead >= -least && lead >= a.lead-within || abs(lead) <= max(within, min(a.lead/2, least))
+func (a *arrivals) caughtUp(lead, back, within int64) bool {
+	return a.lead >= -leastLeap(within) && lead >= a.lead-within || a.putRight(lead, back, within)
+}
+
+// putRight reports whether a lead is about nothing, and the steps back account for most of any that was proved.
+// What is left may be the cluster's error, which only a partner can tell.
+func (a *arrivals) putRight(lead, back, within int64) bool {
+	floor := -within
+	if a.lead > within {
+		floor = a.ahead.floor(within)
+	}
+	return lead >= floor && max(lead, a.ahead.during(lead, within)) <= max(within, min(max(a.lead, back)/4, leastLeap(within)))
 }
 
 // note takes in the last reading of a frame, less the steps forward that are known.
@@ -199,7 +227,7 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 		if a.last == 0 || lead > a.lead || a.lead > least && abs(lead) <= least {
 			a.lead = lead
 		}
-		a.punctual, a.supposed, a.brief, a.slowed, a.shown = 0, 0, 0, 0, false
+		a.punctual, a.supposed, a.brief, a.slowed, a.shown = pace{}, 0, 0, 0, false
 	}
 	a.last = arrived
 }
@@ -211,7 +239,9 @@ func (a *arrivals) visit(c *serial.Codec, time int64) {
 	timed := a.last != 0
 	if c.Bools(&timed, &a.shown); timed {
 		serial.Near(c, &a.last, time)
-		serial.Ints(c, &a.lead, &a.punctual, &a.supposed, &a.brief, &a.slowed)
+		serial.Ints(c, &a.lead, &a.supposed, &a.brief, &a.slowed)
+		a.punctual.visit(c, a.last)
+		a.ahead.visit(c, a.last)
 		a.path.visit(c, a.lead, a.last)
 	}
 }

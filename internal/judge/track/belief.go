@@ -37,6 +37,8 @@ type belief struct {
 	stale     bool
 	offset    event.Range
 	unvouched int64
+	// refuted says that the last measurement contradicted it, and that no offset has agreed with that since.
+	refuted bool
 	// dipped is how far the readings have gone back, by too little to count under the epsilon of the time.
 	// trough spans the latest dip, from its lowest reading to the greatest before it.
 	dipped   int64
@@ -130,6 +132,12 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	}
 }
 
+// refutes reports whether an offset still denies what was measured, and so cannot take its place.
+func (b *belief) refutes(offset event.Range, epsilon int64) bool {
+	b.refuted = b.refuted && b.knows && beyond(difference(b.where, offset), epsilon/2)
+	return b.refuted
+}
+
 // relabel allows for a jump of label time against the reference, before a measurement. That may
 // be the cluster's time or only one node's guess at it, so what r allows for stays possible.
 func (b *belief) relabel(jump int64, r event.Range) {
@@ -217,7 +225,7 @@ func (b *belief) restart(epsilon int64) {
 
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
-	if c.Bools(&b.knows, &b.guessed, &dips); dips {
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}

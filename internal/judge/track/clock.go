@@ -52,8 +52,11 @@ func (c *Clock) Equal(o *Clock) bool {
 
 // Lead returns how the clock stands against the cluster's time.
 func (c *Clock) Lead() Lead {
-	if c.measured > 0 || c.recalls && c.n == 0 {
+	switch {
+	case c.measured > 0:
 		return Lead{allowed: grains(c.place().Hi)}
+	case c.recalls && c.n == 0:
+		return Lead{shown: c.lead.shown, allowed: max(grains(c.place().Hi), c.lead.allowed)}
 	}
 	return c.lead
 }

@@ -16,9 +16,9 @@ type writer struct {
 	keyEvents, keyFrames int
 	unpacker             event.Unpacker
 	// These describe the frame that is being labelled, if it has only a time of arrival: the sum of
-	// its dips, its last reading less that time, and whether it has an unreported leap.
-	frameDips, frameLead int64
-	frameLeaps           bool
+	// its dips, its last reading less that time, the same before any leap, and whether it has an unreported leap.
+	frameDips, frameLead, leadBeforeLeap int64
+	frameLeaps                           bool
 	head
 }
 

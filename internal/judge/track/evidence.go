@@ -1,6 +1,8 @@
 package track
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -16,11 +18,16 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 		changed = w.reports || w.astray(epsilon)
 		w.takeStep(p, n.Step, false, epsilon)
 		w.arrivals.path.step(clampOffset(n.Step))
+		w.arrivals.ahead.step(clampOffset(n.Step), false, epsilon)
 		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
 	}
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
 	news := n.HasOffset && (!w.reports || w.offset != n.Offset || w.stale)
 	if news && w.credits(n.Offset, p.Time, arrived, epsilon) {
+		if ahead := &w.arrivals.ahead; w.reports && w.offset.Hi >= ahead.by-epsilon/2 && n.Offset.Hi < ahead.by {
+			// Its offsets owned up to the lead, and now show less.
+			ahead.lower(n.Offset.Hi, epsilon)
+		}
 		w.reports, w.offset, w.stale, w.unvouched, changed = true, n.Offset, false, 0, true
 	}
 	if news || !w.begun || w.restart {
@@ -100,7 +107,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		return true
 	}
 	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, w.guessed, epsilon) {
-		w.arrivals.path.excuse(w.stepped)
+		w.arrivals.acquit(w.frameLead, w.stepped, epsilon)
 		w.forgetSteps()
 		return true
 	}
@@ -110,6 +117,9 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 // goBack takes in a reading that went back by over epsilon. gap is the part of that which was not reported.
 func (w *writer) goBack(e At, gap, arrived, epsilon int64, live bool) {
 	p, back, ahead := e.Point(), gap < -epsilon, w.stepped > epsilon
+	if back {
+		w.arrivals.ahead.step(gap, true, epsilon)
+	}
 	unmeasured := !w.knows || w.reports && !w.anchor.Measured()
 	switch ceiling := w.arrivals.ceiling(arrived, epsilon); {
 	case ahead && (back || w.guessed) && arrived != 0 && p.Time <= ceiling,
@@ -117,7 +127,7 @@ func (w *writer) goBack(e At, gap, arrived, epsilon int64, live bool) {
 		// It undoes a leap whose size was never known.
 		w.arrivals.noteSlowing(w.arrivals.path.top)
 		w.forgetSteps()
-		if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && ahead && !w.knows {
+		if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && arrived != 0 && (ahead || w.arrivals.lead >= -leastLeap(epsilon)) {
 			w.takeStep(p, left, true, epsilon)
 			w.arrivals.brief = arrived
 		}
@@ -148,12 +158,24 @@ func (w *writer) noteDip(depth, arrived, epsilon int64) {
 	w.trough.Lo, w.frameDips = w.trough.Lo-deeper, clampOffset(w.frameDips+deeper)
 }
 
+// noteLeads takes in a frame without bounds, before its events.
+func (w *writer) noteLeads(records []event.Record, arrived int64) {
+	w.frameLead = clampOffset(records[len(records)-1].Time - arrived)
+	w.leadBeforeLeap = w.frameLead
+	if ceiling := w.arrivals.ceiling(arrived, 0); w.frameLead > ceiling-arrived {
+		leap := slices.IndexFunc(records, func(r event.Record) bool { return r.Time > ceiling })
+		w.leadBeforeLeap = clampOffset(records[max(leap-1, 0)].Time - arrived)
+	}
+}
+
 // weighArrival takes in when a frame without bounds arrived, after its events.
 func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 	a, lead, first := &w.arrivals, w.frameLead, w.arrivals.last == 0
 	if w.frameLeaps {
 		a.path.restart(lead, arrived)
 	}
+	a.prove(lead, arrived, epsilon)
+	a.ahead.note(lead, arrived, epsilon)
 	dipped := w.dipped
 	w.dipped = max(w.dipped-a.path.note(lead, arrived, epsilon), 0)
 	a.path.dips[0] = clampOffset(a.path.dips[0] + w.frameDips)
@@ -162,7 +184,7 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 	} else {
 		w.dipped = clampOffset(w.dipped + w.frameDips)
 	}
-	if w.dipped != 0 && !first && a.caughtUp(lead, w.dipped/2) {
+	if w.dipped != 0 && !first && a.caughtUp(lead, w.dipped, w.dipped/2) {
 		w.dipped, a.path.dips = 0, [2]int64{}
 	}
 	if w.dipped < dipped+w.frameDips && w.dipped <= w.frameDips {
@@ -173,7 +195,10 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 	}
 	a.note(w.high-clock.Shift-max(w.stepped, 0), arrived, clock.Astray, epsilon)
 	if first {
-		a.forgetPath()
+		if a.forgetPath(); clock.Astray {
+			// Its best lead is taken to be nothing, and that was before the steps.
+			a.path.step(w.stepped)
+		}
 	} else if !clock.Astray {
 		a.path.level = min(a.path.level, a.lead)
 	}
@@ -256,11 +281,11 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	if m.N > 0 {
 		w.takeMeasurement(clock, m, p.Time, epsilon)
 	} else {
-		if clock.Spread = clock.bounds[0].Range; w.reports && !w.stale {
+		if clock.Spread = clock.bounds[0].Range; w.reports && !w.stale && !w.refutes(clock.Spread, epsilon) {
 			w.measure(clock.Spread, p.Time, epsilon)
 		}
 		if clock.Shift = w.unmeasuredShift(p.Time, epsilon); m.Arrived != 0 {
-			clock.lead = w.arrivals.leadWith(w.frameLead, epsilon)
+			clock.lead = w.arrivals.leadWith(w.leadBeforeLeap, m.Arrived, epsilon)
 		}
 	}
 	w.shift = clock.Shift
@@ -295,6 +320,8 @@ func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, ep
 		w.suppose(spread, epsilon)
 	} else {
 		w.measure(spread, reading, epsilon)
+		w.arrivals.ahead.lower(spread.Hi, epsilon)
+		w.refuted = w.reports && beyond(difference(w.where, w.offset), epsilon/2)
 	}
 	if faulty && !w.faulty(epsilon) {
 		w.shift = 0

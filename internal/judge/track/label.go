@@ -54,7 +54,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		arrived = 0
 	}
 	if arrived != 0 {
-		w.frameLead = clampOffset(records[len(records)-1].Time - arrived)
+		w.noteLeads(records, arrived)
 	}
 	var clock *Clock
 	var epsilon int64

@@ -10,7 +10,7 @@ import (
 
 // A memo holds all that decoding a chunk needs from the chunks before it: the
 // writer's head, and the event that opened the interval in force.
-const releasedMemo, memoVersion = 5, 6
+const releasedMemo, memoVersion = 5, 7
 
 // begin prepares c to follow the event last, and returns c's memo.
 func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign []byte) ([]byte, error) {
@@ -64,7 +64,12 @@ func (c *Chunk) copyOpening(e At) {
 }
 
 func (w *writer) readMemo(c *Chunk, memo []byte) error {
-	codec := serial.Reader(releasedMemo, memoVersion, memo)
+	// The versions in between were never released.
+	version := byte(memoVersion)
+	if len(memo) > 0 && memo[0] == releasedMemo {
+		version = releasedMemo
+	}
+	codec := serial.Reader(version, version, memo)
 	w.visitMemo(codec, c)
 	w.open = carried
 	if err := codec.Close(); err != nil {
@@ -77,7 +82,7 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale)
 	serial.Ints(c, &chunk.base, &w.hlc.C, &w.ref, &w.coarseRounds, &w.coarseFrom)
 	serial.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
-	if w.stepped != 0 && !c.Since(6) {
+	if w.stepped != 0 && !c.Since(memoVersion) {
 		// This was the time of the last step.
 		serial.Near(c, new(int64), w.high)
 	}
@@ -85,7 +90,7 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 		serial.Near(c, v, w.high)
 	}
 	w.anchor.visit(c, &Clock{bounds: [len(Clock{}.bounds)]event.Bound{{Ref: w.ref}}}, w.high)
-	if c.Since(6) {
+	if c.Since(memoVersion) {
 		serial.Ints(c, &w.unvouched)
 		serial.Ints(c, &w.fineFrames)
 		w.visitBelief(c, w.anchor.Spread, w.high)

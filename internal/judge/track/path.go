@@ -40,11 +40,9 @@ const (
 
 // step allows for a reported step, which moves the lead and not the delay.
 func (p *path) step(by int64) {
-	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top} {
+	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top, &p.low} {
 		*lead = clampOffset(*lead + by)
 	}
-	// After a step back, a rise to where the lead was is the drift that the step undid.
-	p.low = clampOffset(p.low + max(by, 0))
 	p.gains = by < 0
 }
 
@@ -73,12 +71,21 @@ func (p *path) note(lead, arrived, epsilon int64) (excused int64) {
 // sudden reports whether a move over two windows is too great for drift and jitter.
 func (p *path) sudden(move, epsilon int64) bool { return move-2*(p.length/driftParts) > epsilon }
 
+// quickening returns how much of a rise is put down to delay. A backlog may drain
+// gradually, so that is all of it unless the clock is known to gain.
+func (p *path) quickening(rise, epsilon int64) int64 {
+	if p.gains && !p.sudden(rise, epsilon) {
+		return 0
+	}
+	return max(rise, 0)
+}
+
 // settle takes in the open window.
 func (p *path) settle(epsilon int64) {
 	best := p.best[0]
 	switch {
 	case p.trial > 0:
-		p.trial, p.fall = p.trial-1, p.fall-max(best-p.low, 0)
+		p.trial, p.fall = p.trial-1, p.fall-p.quickening(best-p.low, epsilon)
 		if p.low = max(p.low, best); !p.sudden(p.fall, epsilon) {
 			p.fall, p.trial = 0, 0
 		} else if p.trial == 0 {
@@ -88,10 +95,7 @@ func (p *path) settle(epsilon int64) {
 		p.fall, p.trial, p.recent, p.low = p.recent-best, trialWindows, best, best
 		return
 	}
-	// A backlog may drain gradually, so any rise is put down to delay unless the clock is known to gain.
-	if rise := best - p.top; rise > 0 && (!p.gains || p.sudden(rise, epsilon)) {
-		p.level = clampOffset(p.level + rise)
-	}
+	p.level = clampOffset(p.level + p.quickening(best-p.top, epsilon))
 	if p.top = max(p.top, best); !p.sudden(p.recent-best, epsilon) {
 		p.recent = max(best, p.best[1])
 	}
