@@ -25,6 +25,9 @@ func Slice[T any](items []T) {
 	}
 }
 
+// Text fetches the start of a string.
+func Text(s string) { lines(unsafe.Pointer(unsafe.StringData(s)), 1) }
+
 // Room fetches the last item, and the memory that so many more will fill.
 func Room[T any](items []T, more int) {
 	Slice(items[max(len(items), 1)-1 : min(len(items)+max(more, 0), cap(items))])

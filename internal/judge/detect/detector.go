@@ -144,11 +144,7 @@ func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
 				d.noteSaved(&offers[i])
 			}
 		}
-		for i := range offers {
-			if t := offers[i].Track; t != nil {
-				d.watchersOf(t).absorb(d)
-			}
-		}
+		d.absorbAll(offers)
 	})
 	for i := range offers {
 		if o := &offers[i]; !o.Done {

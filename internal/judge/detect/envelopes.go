@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
@@ -19,11 +20,26 @@ type envelopes struct {
 }
 
 func (s *envelopes) current() *track.Envelope {
+	if s.list == nil {
+		s.list = track.Envelopes(mostEnvelopes)
+	}
 	if !s.open {
 		s.open, s.list = true, slices.Grow(s.list, 1)[:len(s.list)+1]
 		s.list[len(s.list)-1].Empty()
 	}
 	return &s.list[len(s.list)-1]
+}
+
+// prefetch fetches the list, or at the next depth what that points to.
+func (s *envelopes) prefetch(depth int) {
+	all := s.list[:cap(s.list)]
+	if depth == 0 {
+		prefetch.Slice(all)
+		return
+	}
+	for i := range all {
+		all[i].Prefetch()
+	}
 }
 
 // age ends a round, and drops the envelopes that end before a label.
@@ -91,14 +107,14 @@ func (t *envelopeTree) node(i int) *track.Envelope {
 }
 
 // build takes in the envelopes that clash with the sum of those that will be searched for.
-func (t *envelopeTree) build(guests []*guest, sum *track.Envelope, epsilon int64) {
-	for _, g := range guests {
+func (t *envelopeTree) build(j *join, sum *track.Envelope, epsilon int64) {
+	j.eachGuest((*guest).prefetchClocks, func(g *guest) {
 		for i := 0; i < len(g.clocks.list) && !g.loose; i++ {
 			if own := &g.clocks.list[i]; own.Clashes(sum, epsilon) {
 				t.leaves = append(t.leaves, guestEnvelope{own, g})
 			}
 		}
-	}
+	})
 	// Old envelopes are wide, since clocks drift. Side by side they are passed over by their time.
 	slices.SortFunc(t.leaves, func(a, b guestEnvelope) int { return cmp.Compare(a.To, b.To) })
 	t.nodes = make([]track.Envelope, len(t.leaves))

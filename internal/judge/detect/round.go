@@ -107,15 +107,15 @@ func (d *Detector) compareClocks(j *join) {
 	var suspects []*guest
 	var sum track.Envelope
 	epsilon := j.rule.epsilon
-	for _, g := range j.guests {
+	j.eachGuest((*guest).prefetchClocks, func(g *guest) {
 		if !g.loose && !g.pending && g.clocks.open && j.clocks.clashWith(g.clocks.current(), epsilon) {
 			suspects = append(suspects, g)
 			sum.Join(g.clocks.current())
 		}
-	}
+	})
 	var tree envelopeTree
 	if j.graph == nil && len(suspects) > 0 {
-		tree.build(j.guests, &sum, epsilon)
+		tree.build(j, &sum, epsilon)
 	}
 	for _, g := range suspects {
 		suspect := func(other *guest) {
@@ -148,10 +148,10 @@ func (d *Detector) describe(j *join) *verdict.GroupClear {
 	}
 	var furthest [2]int64
 	furthest[0], furthest[1] = math.MinInt64, math.MinInt64
-	for _, g := range j.guests {
+	j.eachGuest((*guest).prefetchName, func(g *guest) {
 		// One that is behind all who moved, or that they had passed, has nothing new.
 		if g.index = nobody; g.loose || !g.begun || min(g.To, g.Settled, j.until) <= earliest {
-			continue
+			return
 		}
 		m := g.Member
 		if j.until != forever {
@@ -162,7 +162,7 @@ func (d *Detector) describe(j *join) *verdict.GroupClear {
 		if to := min(m.To, m.End); to > m.Since {
 			furthest = [2]int64{max(furthest[0], to), max(furthest[1], min(furthest[0], to))}
 		}
-	}
+	})
 	j.decided = max(j.decided, furthest[1])
 	if j.graph != nil {
 		for _, edge := range j.graph.edges {
@@ -223,6 +223,7 @@ func (d *Detector) tidy(j *join) {
 		j.forgotten = max(j.forgotten, since-clockMemory)
 	}
 	j.clocks.age(j.forgotten)
+	j.eachGuest((*guest).prefetchClocks, func(g *guest) { g.clocks.age(j.forgotten) })
 	j.irregular = j.irregular[:0]
 	j.guests = slices.DeleteFunc(j.guests, func(g *guest) bool {
 		if d.spent(g, slowest) {
@@ -232,7 +233,6 @@ func (d *Detector) tidy(j *join) {
 			d.unseatGuest(g)
 			return true
 		}
-		g.clocks.age(j.forgotten)
 		if g.irregular = g.irregular && (g.loose || g.Since >= j.forgotten); g.irregular {
 			j.irregular = append(j.irregular, g)
 		}

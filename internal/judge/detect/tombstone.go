@@ -54,12 +54,18 @@ func (s *tombstones) find(name string) (stone tombstone, ok bool) {
 // leaving, keeps a few clocks that were far ahead from raising the floor over everyone.
 func (s *tombstones) add(name string, stone tombstone) {
 	if len(s.byName) >= mostTombstones {
-		hashes := slices.SortedFunc(maps.Keys(s.byName), func(a, b uint64) int {
-			return cmp.Or(cmp.Compare(s.byName[a].until, s.byName[b].until), cmp.Compare(a, b))
-		})
-		for _, hash := range hashes[:len(hashes)/2] {
-			s.floor = max(s.floor, s.byName[hash].until)
-			delete(s.byName, hash)
+		type dated struct {
+			until int64
+			hash  uint64
+		}
+		all := make([]dated, 0, len(s.byName))
+		for hash, each := range s.byName {
+			all = append(all, dated{each.until, hash})
+		}
+		slices.SortFunc(all, func(a, b dated) int { return cmp.Or(cmp.Compare(a.until, b.until), cmp.Compare(a.hash, b.hash)) })
+		for _, each := range all[:len(all)/2] {
+			s.floor = max(s.floor, each.until)
+			delete(s.byName, each.hash)
 		}
 	}
 	s.byName[hashName(name)] = stone

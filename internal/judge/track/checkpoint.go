@@ -22,12 +22,13 @@ func (s *Store) Visit(c *serial.Codec) {
 		c.Fail(errors.New("epsilon is missing"))
 	}
 	c.Bools(&s.finished)
-	serial.Slice(c, &s.Tracks, func(t **Track) {
-		if c.Reading() {
-			*t = &Track{store: s}
+	if n := c.Len(len(s.Tracks)); c.Reading() {
+		s.Tracks = make([]*Track, n)
+		for i := range s.Tracks {
+			s.Tracks[i] = &Track{store: s}
 		}
-		(*t).visit(c)
-	})
+	}
+	s.Each(func(t *Track) { t.visit(c) })
 	if c.Reading() {
 		s.lately = s.now
 		for i, t := range s.Tracks {

@@ -3,6 +3,7 @@ package track
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -80,6 +81,19 @@ func (v *Envelope) joinOn(x extentOn) {
 		v.on = append(v.on, x)
 	}
 }
+
+// Envelopes returns an empty list with room for n, which lie together with their usual references.
+func Envelopes(n int) []Envelope {
+	const usual = 3
+	list, on := make([]Envelope, n), make([]extentOn, n*usual)
+	for i := range list {
+		list[i].on = on[i*usual : i*usual : (i+1)*usual]
+	}
+	return list[:0]
+}
+
+// Prefetch fetches what the envelope points to.
+func (v *Envelope) Prefetch() { prefetch.Slice(v.on[:cap(v.on)]) }
 
 // Empty keeps the envelope's memory for other clocks.
 func (v *Envelope) Empty() { *v = Envelope{on: v.on[:0]} }

@@ -75,6 +75,11 @@ func (s *Store) dropRested() {
 		case len(t.watches) > 0:
 			s.Rest(t)
 		default:
+			// It will serve a new process, but a crowd that leaves must not be kept as spares.
+			const enough = 4096
+			if c := t.tail.Load(); c != nil && len(s.spare[c.sizeClass()]) < enough {
+				s.recycle(c)
+			}
 			t.dropTail()
 		}
 		s.resting[0], s.resting = resting{}, s.resting[1:]

@@ -50,3 +50,20 @@ func (c *Chunk) Prefetch(i, j int) {
 	prefetch.Slice(c.table.Peers)
 	prefetch.Slice(c.table.Links[c.table.Start(i).Links:c.table.Start(j).Links])
 }
+
+// Each visits the tracks in order, and fetches ahead what is kept of each besides its events.
+func (s *Store) Each(visit func(*Track)) {
+	const levels, apart = 2, 4
+	prefetch.Pipeline(len(s.Tracks), levels, apart, func(i, depth int) {
+		t := s.Tracks[i]
+		if depth == 0 {
+			prefetch.Object(t)
+			return
+		}
+		prefetch.Text(t.Name)
+		prefetch.Slice(t.runs)
+		prefetch.Slice(t.arrivals)
+		prefetch.Slice(t.epsilons)
+		prefetch.Slice(t.leaps)
+	}, func(i int) { visit(s.Tracks[i]) })
+}

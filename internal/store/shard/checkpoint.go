@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
@@ -20,6 +21,9 @@ const stateVersion = 6
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20
+
+// The checkpoint that follows an expiry waits restPerThousand processes, up to longestRest.
+const restPerThousand, longestRest = 20 * time.Millisecond, 400 * time.Millisecond
 
 // The machine's spools, and the prefixes of their files.
 const (
@@ -81,7 +85,9 @@ func (m *Machine) CheckpointDue() bool {
 	if m.released != nil {
 		return false
 	}
-	return m.checkpointWanted.Load() || m.retention.expired.nextEntry > m.saved.oldest ||
+	// An expiry has just gone over every process too. What waited for that is judged first.
+	rested := m.retention.now-m.retention.triedAt >= min(time.Duration(m.history.Processes()/1000)*restPerThousand, longestRest)
+	return m.checkpointWanted.Load() || m.retention.expired.nextEntry > m.saved.oldest && rested ||
 		m.spools[verdictSpool].End()-m.saved.verdictEnd > replayBytes+4*uint64(m.saved.size)
 }
 
