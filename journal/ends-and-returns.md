@@ -69,3 +69,18 @@ slow clock. The cut is needed only where a fast clock has dragged the HLCs, so i
 
 The same rule stops a walk in the fast process itself, whose labels never stopped it: after 100,000 of its events the pair used to be uncertain.
 `BenchmarkTowers/dragged` went from about 2,200 to 2,900 ns an interval on one core, and the cases with no fast clock never reach the rule.
+
+## A last frame that is late
+
+A test failed once on a busy host: a healthy Python process was `uncertain` for skew in its last 52 ms. Its last request had taken 6 ms longer than usual. That is also what a paused
+machine looks like, and only a later measurement tells the two apart. After `last` there was none.
+
+| Option | Verdict |
+|---|---|
+| Judge a late last frame on the declaration | A leader that is paused, wakes and exits is the very case that must be caught. |
+| The client flushes before it closes | The last frame is as likely to be late as any other. |
+| The judge waits for a measurement after the seal | A new log entry, and a wait with its own limit, for one frame in a process's life |
+| **The node asks for a late last frame again** | Chosen. The copy is measured by its own trip, and a real pause still shows. It costs a round trip, and only then. |
+
+With three clusters on two cores, 2 of 45 runs of the example had the doubt before, and none after. With ten clusters, where every request takes 10 to 30 ms for over a second, it was 21 and 17 of about 60.
+The delay has then become the usual one, so the node accepts the frame, and the judge still compares it with the narrowest that it has seen.

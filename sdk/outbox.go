@@ -182,7 +182,7 @@ func (p *Process) send(s *session) (again bool) {
 		}
 		f := &p.queue[p.sent.frames]
 		item := wire.Item{
-			Opens: p.session == nil, Evidence: f.evidence,
+			Opens: p.session == nil, Last: p.ev.Last && f.lastSeq() == p.ev.Seq, Evidence: f.evidence,
 			Frame: event.Frame{Stream: p.ev.Stream, Seq: f.seq, Count: f.count, Key: f.key, Body: f.body},
 		}
 		if item.Opens {

@@ -25,6 +25,8 @@ func (p *Process) refused(o *wire.Outcome) {
 	switch {
 	case o.Code == wire.Sealed || o.Code == wire.Conflict || forgotten:
 		p.replace(o, err)
+	case o.Code == wire.Delayed:
+		p.schedule()
 	case o.Code == wire.Malformed:
 		p.stop(fmt.Errorf("skewmon: %w", err))
 	default:

@@ -197,6 +197,10 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 		f := &it.Frame
 		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, &c.path)
 		coarse, unusual := s.count(f, set), l.noteWidth(&f.Measured, set.Epsilon)
+		if it.Last && l.gauge.Stalled() {
+			l.Done(f.Seq+uint64(f.Count)-1, wire.Outcome{Code: wire.Delayed})
+			continue
+		}
 		// The detector holds such a frame until the process has seen it acknowledged.
 		prompt = prompt || coarse && unusual
 		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Evidence.Last(), 0)), l)

@@ -25,7 +25,10 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 	if o.Code == wire.Saved {
 		l.saved = max(l.saved, lastSeq)
 	} else {
-		if c.server.refusals.Add(1); o.Code.Passing() {
+		if o.Code != wire.Delayed {
+			c.server.refusals.Add(1)
+		}
+		if o.Code.Passing() {
 			c.server.strainedAt.Store(socktime.Now())
 		}
 		if l.refusal == nil || lastSeq < l.refusedSeq {

@@ -135,3 +135,51 @@ for n in range(15_000):
     p.set(n=n)
 p.close(30)`), 0)
 }
+
+// hiccup holds up one write, once it is armed.
+type hiccup struct {
+	net.Conn
+	armed *atomic.Bool
+}
+
+func (c hiccup) Write(b []byte) (int, error) {
+	if c.armed.Swap(false) {
+		time.Sleep(20 * time.Millisecond)
+		// A batch that came right behind it would be timed with it.
+		defer time.Sleep(20 * time.Millisecond)
+	}
+	return c.Conn.Write(b)
+}
+
+// No later frame can show that a stream's last was only delayed.
+func TestADelayedCloseIsNotSkew(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, "[[a, b]]")
+	var armed atomic.Bool
+	a, err := sdk.Connect(cluster.Addresses(), "a", sdk.WithHeartbeat(time.Hour), sdk.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return hiccup{conn, &armed}, err
+	}))
+	must(t, err)
+	defer a.Abandon()
+	b, err := sdk.Connect(cluster.Addresses(), "b")
+	must(t, err)
+	defer b.Abandon()
+	must(t, errors.Join(b.Set(sdk.Int("channel", 7)), b.Flush(patiently(t))))
+	for channel := range int64(5) {
+		must(t, errors.Join(a.Set(sdk.Int("channel", channel)), a.Flush(patiently(t))))
+	}
+	armed.Store(true)
+	must(t, errors.Join(a.Set(sdk.Int("channel", 7)), a.Close(), b.Close()))
+
+	var all []*verdict.Verdict
+	await.Until(t, "the last state is judged", func() bool {
+		all = verdicts(t, cluster.Client(), client.Query{})
+		return len(all) > 0
+	})
+	for _, v := range all {
+		if v.Status != verdict.Violated {
+			t.Errorf("a delay gave %s", jsonl.AppendVerdict(nil, v, ""))
+		}
+	}
+}

@@ -110,6 +110,9 @@ class Link:
     def post(self, lines: list[bytes]) -> Failure | None:
         """Returns None only if every event is saved."""
         failure = self.greet() or self._exchange(lines)
+        # The node asks for this for at most a second, to measure a stream's end afresh.
+        while failure and failure.code == "delayed":
+            failure = self._exchange([]) or self._exchange(lines)
         if failure is None:
             self._failures = 0
             self._timeout = max(0.9 * self._timeout, _FIRST_TIMEOUT)

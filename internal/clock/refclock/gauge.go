@@ -33,7 +33,14 @@ type Gauge struct {
 	usual, usualAt int64
 	// distrustUntil is 0 if the clock never ran too fast.
 	distrustUntil int64
+	// stalled is what Stalled reports.
+	stalled bool
 }
+
+// Stalled reports whether the newest frame came so much later than usual that its process's clocks
+// may have stood still. Only a later measurement can tell that from a delay, so if the frame ends
+// its stream it should be sent again. A delay that lasts becomes the usual one after usualFor.
+func (g *Gauge) Stalled() bool { return g.stalled }
 
 // bracket holds a frame between a floor and a ceiling of one reference.
 type bracket struct {
@@ -47,13 +54,15 @@ type bracket struct {
 func (g *Gauge) Measure(v *View, e *Evidence, path *Path) event.Measurement {
 	unmeasured := event.Measurement{Acked: e.Acked, Arrived: path.arrival}
 	m, now := unmeasured, path.arrived
+	g.stalled = false
 	if e.Declined {
 		return m
 	}
 	var store [event.MaxBounds]bracket
+	var late int64
 	brackets := v.brackets(store[:0], e, path.sent-e.First-tick, now)
 	if len(brackets) > 0 {
-		g.enclose(&m, v, e, brackets, path.sent)
+		late = g.enclose(&m, v, e, brackets, path.sent)
 	} else {
 		v.leaveOpen(&m, e, now)
 	}
@@ -63,6 +72,7 @@ func (g *Gauge) Measure(v *View, e *Evidence, path *Path) event.Measurement {
 		carry(&m, e.onWall(event.Range{Lo: path.sent - now - tick, Hi: path.sent - path.left}), v.wall)
 		v.place(&m, 0)
 	} else {
+		g.stalled = late > v.epsilon/2
 		path.estimate(&m, e, brackets[0].on)
 		v.place(&m, brackets[0].on.doubt)
 	}
@@ -96,7 +106,8 @@ func (e *Evidence) onWall(r event.Range) event.Range {
 }
 
 // enclose gives m a bound for each bracket. now is the process's instant at which the frame left.
-func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []bracket, now int64) {
+// It returns how much later than usual the frame came.
+func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []bracket, now int64) (late int64) {
 	span := v.drift.atLeast(e.Span)
 	tight := func(b bracket) event.Range {
 		return event.Range{Lo: e.First + b.age - b.ceiling, Hi: e.First + e.Span - span - b.Tight}
@@ -126,6 +137,7 @@ func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []b
 		}
 		m.Bounds[i] = event.Bound{Ref: b.Ref, Range: e.onWall(r)}
 	}
+	return late
 }
 
 // track compares a frame's range with earlier ones. It returns how much later

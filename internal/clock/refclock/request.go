@@ -142,6 +142,9 @@ func (r *Request) Measure(v *View, run *Run) event.Measurement {
 	return r.next.Measure(v, &run.evidence, &r.path)
 }
 
+// Stalled is Gauge.Stalled, for the run that was measured last.
+func (r *Request) Stalled() bool { return r.next.Stalled() }
+
 // Ticket returns the ticket for an answer that leaves no earlier than the instant now.
 func (r *Request) Ticket(v *View, now int64) []byte {
 	t, own := r.ticket, v.source.monotonic(now)

@@ -24,6 +24,7 @@ const (
 	itemCloses
 	itemDeclined
 	itemSuperseded
+	itemLast
 )
 
 // Item is a frame, the end of a lane, or a superseded process's sign of life.
@@ -40,6 +41,8 @@ type Item struct {
 	Closes bool
 	// Superseded says that the Stream has lost its name and lives on. There is no lane or frame.
 	Superseded bool
+	// Last says that the frame ends its stream.
+	Last bool
 	// Frame has no measurement yet.
 	Frame    event.Frame
 	Evidence refclock.Evidence
@@ -66,7 +69,8 @@ func (w *BatchWriter) Add(it *Item) {
 		w.b = appendStream(append(varint.AppendUints(w.b, it.Lane), itemSuperseded), f.Stream)
 		return
 	}
-	flags := varint.Bit(f.Key, itemKey) | varint.Bit(it.Opens, itemOpens) | varint.Bit(it.Closes, itemCloses) | varint.Bit(e.Declined, itemDeclined)
+	flags := varint.Bit(f.Key, itemKey) | varint.Bit(it.Opens, itemOpens) | varint.Bit(it.Closes, itemCloses) |
+		varint.Bit(e.Declined, itemDeclined) | varint.Bit(it.Last, itemLast)
 	b := append(varint.AppendUints(w.b, it.Lane), flags)
 	if it.Closes {
 		w.b = b
@@ -154,7 +158,7 @@ func (b *Batch) Next(it *Item) error {
 	}
 	seq, count, unacked := r.Uint(), r.Uint(), r.Uint()
 	f.Seq, f.Count, f.Key, f.Body, e.Acked = seq, int(count), flags&itemKey != 0, r.Bytes(), seq-unacked
-	e.Declined = flags&itemDeclined != 0
+	e.Declined, it.Last = flags&itemDeclined != 0, flags&itemLast != 0
 	e.First, e.Span, e.Epoch.Lo = r.Int(), r.Int(), r.Int()
 	e.Epoch.Hi, e.CappedAge, e.N = e.Epoch.Lo+r.Int(), r.Int(), int(r.Byte())
 	if seq > event.MaxTime || unacked-1 >= seq || count-1 >= event.MaxFrameEvents || len(f.Body) > event.MaxFrameBytes || e.N > event.MaxBounds {

@@ -23,9 +23,11 @@ const (
 	Malformed
 	// Moved means that other nodes serve the process.
 	Moved
+	// Delayed means that a stream's last frame came unusually late, and should go again to be measured afresh.
+	Delayed
 )
 
-var codeNames = [...]string{"saved", "overloaded", "unavailable", "skipped", "sealed", "conflict", "malformed", "moved"}
+var codeNames = [...]string{"saved", "overloaded", "unavailable", "skipped", "sealed", "conflict", "malformed", "moved", "delayed"}
 
 func (c Code) String() string {
 	if int(c) < len(codeNames) {

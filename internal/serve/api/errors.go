@@ -30,6 +30,7 @@ const (
 	CodeOverloaded   Code = "overloaded"
 	CodeDiskFull     Code = "disk_full"
 	CodeNoQuorum     Code = "no_quorum"
+	CodeDelayed      Code = "delayed"
 	CodeInternal     Code = "internal"
 )
 
@@ -56,7 +57,7 @@ func (c Code) HTTPStatus() int {
 		return http.StatusMisdirectedRequest
 	case CodeOverloaded, CodeDiskFull:
 		return http.StatusTooManyRequests
-	case CodeNoQuorum:
+	case CodeNoQuorum, CodeDelayed:
 		return http.StatusServiceUnavailable
 	default:
 		return http.StatusInternalServerError

@@ -152,6 +152,9 @@ func (s *server) save(ctx context.Context, parsed []jsonl.Frame, meter *meter) e
 		return refusal
 	}
 	frames := meter.measure(parsed, arrived)
+	if meter.stalled {
+		return errDelayed
+	}
 	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
 	return s.backend.Save(ctx, frames)

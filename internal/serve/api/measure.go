@@ -28,12 +28,18 @@ type meter struct {
 	streams       map[event.Stream]*meteredStream
 	// runs has the run of each line.
 	runs map[int]*refclock.Run
+	// stalled says that the last events of some stream came unusually late.
+	stalled bool
 }
+
+var errDelayed = Errorf(CodeDelayed, "the request ends a process, and took so long that its clock may have stood still; send it again with a new %s", ClockHeader)
 
 type meteredStream struct {
 	// acked is the seq before its first in the request.
 	acked uint64
 	run   *refclock.Run
+	// ends says that its newest event is its last.
+	ends bool
 }
 
 func newMeter(clock *refclock.Clock, header http.Header) (*meter, error) {
@@ -72,7 +78,7 @@ func (m *meter) add(ev *event.Event, line int) (cut bool, err error) {
 		}
 		run = m.request.Add(before, refclock.Glance{Before: ev.Steady.Lo, Reading: ev.Time, After: ev.Steady.Hi}, s.acked)
 	}
-	s.run, m.runs[line] = run, run
+	s.run, s.ends, m.runs[line] = run, ev.Last, run
 	return run != before, nil
 }
 
@@ -90,6 +96,8 @@ func (m *meter) measure(parsed []jsonl.Frame, arrived int64) []event.Frame {
 		*f = parsed[i].Frame
 		if run := m.runs[parsed[i].Lines[0]]; run != nil && measurable {
 			f.Measured = m.request.Measure(view, run)
+			s := m.streams[f.Stream]
+			m.stalled = m.stalled || s.ends && s.run == run && m.request.Stalled()
 		}
 		// An export keeps its earlier arrival. A later one could hide a clock's leap.
 		f.Measured.Arrived = min(cmp.Or(f.Measured.Arrived, arrival), arrival)

@@ -19,6 +19,8 @@ type sender struct {
 	seq     int
 	// ticket is the newest answer's, and when that came.
 	ticket string
+	// delay is how long a request is under way.
+	delay time.Duration
 }
 
 func (*sender) steady() int64 { return socktime.Now() - int64(time.Hour) }
@@ -34,6 +36,7 @@ func (s *sender) post(body string) int {
 	if s.ticket != "" {
 		r.Header.Set(api.ClockHeader, fmt.Sprint(s.ticket, " ", s.steady()))
 	}
+	time.Sleep(s.delay)
 	if s.handler.ServeHTTP(w, r); w.Code == http.StatusOK {
 		s.ticket = fmt.Sprint(w.Header().Get(api.ClockHeader), " ", s.steady())
 	}
@@ -92,5 +95,29 @@ func TestWrongClockFields(t *testing.T) {
 	}
 	if events := backend.State().Events; events[0].Measured.N != 0 || events[1].Measured.N == 0 {
 		t.Errorf("the events are %+v", events)
+	}
+}
+
+func TestADelayedRequestIsSentAgainOnlyIfItEndsAProcess(t *testing.T) {
+	const epsilon = 100 * time.Millisecond
+	backend := new(apitest.Backend)
+	s := &sender{handler: api.New(backend, api.Options{})}
+	backend.Clock().SetLimits(epsilon, 0)
+	expect := func(body string, delay time.Duration, want int) {
+		t.Helper()
+		if s.delay = delay; s.post(body) != want {
+			t.Fatalf("%s after %v did not get status %d", body, delay, want)
+		}
+	}
+	expect("", 0, http.StatusOK)
+	expect(s.event(0), 0, http.StatusOK)
+	expect(s.event(0), 2*epsilon, http.StatusOK)
+	expect(s.event(0), 0, http.StatusOK)
+	last := strings.Replace(s.event(0), "{", `{"last":true,`, 1)
+	expect(last, 2*epsilon, http.StatusServiceUnavailable)
+	expect("", 0, http.StatusOK)
+	expect(last, 0, http.StatusOK)
+	if events := backend.State().Events; len(events) != 4 || events[3].Measured.Bounds[0].Width() > int64(epsilon) {
+		t.Errorf("the saved events are %+v", events)
 	}
 }
