@@ -10,7 +10,7 @@ Over loopback the p99 was 35 to 47 ms, with a median under 21. Two things made t
 ## What was done
 
 1. Senders flush at the same instants of the cluster's time, and number their flushes. An entry says which flush it completes for its node,
-   and the detector waits for the last node's share. A node that never brings one is waited for only until the next flush or tick.
+   and the detector waits for the last node's share. A node that never brings one is waited for only until the next flush, or the second tick.
 2. Replies go out after a burst and its commit, and followers infer commits.
 3. The pacer has one signal, the *strain*: how long frames queue, against the interval. It leaves an interval at a strain of 1, and takes up a shorter one only if it foresees under 0.6.
    One that fails within 10 s is barred for a minute. The proposer no longer pauses when the judge lags, since that was a second controller on the same signal.
@@ -29,6 +29,32 @@ p99 in ms, on a quiet 32-core machine, 10 to 12 s a run. The two builds of a row
 The first two rows do not separate their four changes. The last two include one to the benchmark: its referee took every core for 4 to 30 ms each round, which delayed the towers' flushes.
 
 The steadier pacer often settles on a *longer* interval: a frame's first event waited 9 to 10 ms for its flush, against 7 to 10. The median hardly moved, and the tail fell by a fifth.
+
+## Between machines
+
+We logged each burst, commit and apply on three 4-core virtual machines, at the full load and a flush of 20 ms. The same entry took 2.0 ms on one node and 5.6 and 6.5 on the others, so hosts matter more than any change below.
+
+| Stage on the slower nodes | p50 ms | p99 ms |
+|---|---|---|
+| A node's 200 frames arrive, through the load machine's one tunnel | 4.2 | 10 |
+| From the first share's commit to the last's, in the spells that we read | 4 to 8 | |
+| Decoding a share | 1.1 | 2.9 to 3.9 |
+| Judging the flush | 5.6 to 6.5 | 13 to 16 |
+
+The log showed one plain waste. The leader's tick is woken by its own share, so it often fell between the shares and ended the wait. Three in ten of the detector's runs were such, and took 1.5 ms each.
+The wait now outlasts one tick. That gain is too small to see in the p99 on those machines.
+
+The rest of the tail was looked for in runs of 8 to 10 s, by turns. The hosts' noise spoiled half of them: identical runs gave 57 and 724 ms.
+
+| Option | p99 in ms, with and without | Kept |
+|---|---|---|
+| Hold no frame for a second measurement. This is unsound, and only shows what holding costs: 1 to 5% of frames wait a flush. | 58; 57 to 82 | No |
+| [Answer a late frame at once, and have its sender flush again](../experiments/measure-again) | At 20 ms: 59, 168; 57, 82. At 30 ms: 83, 65; 87, 67. | No |
+| Spread the senders over 40% of the interval, so that the burst queues less | 74, with a median 8 ms worse | No |
+| A fixed interval of 10 or 15 ms | Seconds behind, in four runs of four | No |
+
+We had expected the held frames to set the p99, and a quick release to save a flush. It did not show. The slower nodes' detectors are busy about 70% of the time, so any stall takes three times its length to work off.
+The pacer then takes the stall for overload, and may keep 30 ms for a minute. **The limit is the judge's cost on a slow host,** about 0.9 µs of CPU an event.
 
 ## What is left
 

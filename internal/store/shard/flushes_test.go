@@ -44,3 +44,33 @@ func TestAFlushIsJudgedOnceItsSharesAreIn(t *testing.T) {
 		t.Errorf("%d violations test too little", len(patient.violations()))
 	}
 }
+
+func TestAMissingShareIsWaitedForUntilTheSecondTick(t *testing.T) {
+	t.Parallel()
+	m := newMember(t)
+	n := newNetwork(topology.Ring(6), 4, m)
+	var b entry.Builder
+	share := func(node int, flush entry.Flush) {
+		b.Start(entry.ID{Origin: uint64(node)})
+		for i := range 3 {
+			b.Frame(new(n.frame(&n.towers[3*node+i])), 0, nil)
+		}
+		b.Flush(flush)
+		m.take(b.Bytes())
+	}
+	for flush := entry.Flush(1); flush < 10; flush++ {
+		share(0, flush)
+		share(1, flush)
+		n.now += int64(round)
+	}
+	share(0, 10)
+	for ticks, want := range []bool{true, false, false} {
+		m.checkpoint()
+		m.restart()
+		b.Start(entry.ID{})
+		b.Tick(n.limits)
+		if m.take(b.Bytes()); m.Judging() != want {
+			t.Errorf("after %d ticks, Judging is %v", ticks+1, !want)
+		}
+	}
+}

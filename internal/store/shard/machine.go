@@ -177,7 +177,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		}
 		switch item := item.(type) {
 		case *entry.Tick:
-			err = m.tick(item)
+			awaitsShare, err = m.feeders.tick(), m.tick(item)
 		case entry.Stall:
 			if m.detector != nil {
 				m.detector.Stall(time.Duration(item))
