@@ -414,6 +414,10 @@ func (p *pair) visit(d *Detector, c *serial.Codec) {
 		p.adoptListing(c)
 		return
 	}
+	serial.Optional(c, &p.inquiries, func(x *[2]inquiry) {
+		x[0].visit(c)
+		x[1].visit(c)
+	})
 	if c.Bools(&p.known); p.known {
 		serial.Near(c, &p.alerted, -1<<63)
 	}

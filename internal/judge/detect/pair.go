@@ -20,6 +20,8 @@ type pair struct {
 	alerted int64
 	// chains is nil until a walk has found one.
 	chains *chains
+	// inquiries holds each side's as a receiver, or is nil if both are idle.
+	inquiries *[2]inquiry
 }
 
 // sweep is how far a pair has come.
@@ -93,6 +95,9 @@ func (p *pair) run(h *hand) bool {
 	if !p.begun {
 		p.skipExpired(h)
 	}
+	if p.inquiries != nil && !p.reconsider(h) {
+		return false
+	}
 	var c cursor
 	patience := 0
 	if h.dozes && p.backlog() < skipPatience {
@@ -125,7 +130,7 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		return false
 	}
 	e, other := c.next[s], 1-s
-	if (p.disputes != nil || !p.recalled || e.Has(track.Dragged|track.Early)) && !p.hearRelayed(h, c, s) {
+	if (p.disputes != nil || p.owesLookBack() || e.Drag() > p.rule.epsilon) && !p.hearRelayed(h, c, s) {
 		return false
 	}
 	if !p.begun && c.prev[0].OK() && c.prev[1].OK() {
@@ -186,8 +191,10 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		}
 		if start := c.next[1-s].Label() - p.rule.reach(); !c.prev[1-s].OK() && c.next[s].Label() < start {
 			// Nothing long before the other process began can matter.
-			p.moveTo(c, s, p.track[s].Seek(p.next[s], start)-1)
-			p.recalled = false
+			if next := p.track[s].Seek(p.next[s], start) - 1; next > p.next[s] {
+				p.moveTo(c, s, next)
+				p.recalled, p.followed = false, false
+			}
 		}
 		return s, true
 	}

@@ -11,9 +11,6 @@ import (
 
 // doubt says why the next cell cannot be judged, if it cannot.
 func (p *pair) doubt(c *cursor) verdict.Reason {
-	if !p.recalled {
-		p.recall(c)
-	}
 	var clocks [4]*track.Clock
 	var before, after track.Flags
 	for s := range 2 {
@@ -81,7 +78,8 @@ type hearsay struct {
 	// a sweep share it, so it is replaced and never changed.
 	disputes *[2]track.Dispute
 	// recalled says that those among the events that were passed over are included.
-	recalled bool
+	// followed says that their chains are, or will be after a review.
+	recalled, followed bool
 }
 
 func (y *hearsay) dispute(s int) (d track.Dispute) {
@@ -108,7 +106,7 @@ func (y *hearsay) visit(c *serial.Codec) {
 		serial.Ints(c, new(int64))
 		return
 	}
-	c.Bools(&y.recalled)
+	c.Bools(&y.recalled, &y.followed)
 	serial.Optional(c, &y.disputes, func(d *[2]track.Dispute) {
 		d[0].Visit(c)
 		d[1].Visit(c)
@@ -118,15 +116,17 @@ func (y *hearsay) visit(c *serial.Codec) {
 // recall takes up what the events that the pair passed over have left: open disputes, and
 // intervals that opened on a bad clock.
 func (p *pair) recall(c *cursor) {
+	if p.recalled {
+		return
+	}
 	p.recalled = true
 	for s, t := range p.track {
 		p.floor[s] = trustedFrom(c.prev[s], cmp.Or(c.prev[1-s], c.next[1-s]), p.floor[s], p.rule.epsilon)
 		t.Disputes(p.next[s], p.rule.epsilon, func(d track.Dispute) {
-			if d.Sent.Process == p.track[1-s].Name {
+			if d.Sent.Process == p.track[1-s].Name && !d.Relayed() {
 				p.setDispute(s, p.dispute(s).With(d))
 			}
 		})
-		p.suspect(s, c.prev[s])
 		if c.prev[s].OK() {
 			p.hear(c, s)
 		}

@@ -54,6 +54,10 @@ type hand struct {
 	cites      []cite
 	lateStarts []int
 	walker     track.Walker
+	pursuit    track.Pursuit
+	quarry     track.Quarry
+	hearing    hearing
+	inquiry    inquiry
 	index      classIndex
 	slab       slab
 	weather    weather
@@ -76,6 +80,8 @@ type turn struct {
 	// more says that it has work left, relays that it waits for a relay, and eager
 	// that it is lazy but must be woken.
 	more, relays, eager, retires bool
+	// told is what it has found of a receiver's chains, if anything.
+	told telling
 	// regroups says that it has come to a change of its members.
 	regroups bool
 	// vacancy is a time that it passed over, since its group had no members.
@@ -203,6 +209,9 @@ func (d *Detector) carryOut(t *turn) {
 	// Time that is judged again must not count twice.
 	for i := 0; i < len(t.folded) && !p.belated(); i++ {
 		p.rule.meter.add(t.folded[i])
+	}
+	if told := &t.told; told.receiver != nil {
+		told.receiver.Tell(told.pos, told.pursuit, d.distrustOffsets)
 	}
 	if t.vacancy.Lo < t.vacancy.Hi {
 		d.noteVacancy(p.rule, t.vacancy)

@@ -87,6 +87,7 @@ func TestOtherEvidenceEndsTheDoubtOverAMissingRelay(t *testing.T) {
 		r.send("a", 0, ch(1))
 		r.send("b", 0, ch(2))
 		r.beat(200, "a", "b")
+		r.send("a", 300)
 		r.send("b", 237, heard(r.draft("c", 301)))
 		r.idle(1000)
 		r.send("b", 9001, heard(r.send("a", 9000)))

@@ -38,7 +38,7 @@ func (p *pair) skipExpired(h *hand) {
 		if !first.OK() {
 			continue
 		}
-		p.next[s], p.recalled = t.Oldest()+1, false
+		p.next[s], p.recalled, p.followed = t.Oldest()+1, false, false
 		if from, kept := max(first.Label(), p.mute), t.At(t.Oldest()).Label(); from < kept {
 			if !p.begun {
 				p.begin(from)

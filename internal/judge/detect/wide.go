@@ -45,7 +45,9 @@ type wide struct {
 	leading, trailing skyline
 	references        references
 	messages          []string
-	sieve             sieve
+	// heard lists the members as senders. It holds only hints, and is not saved.
+	heard []sender
+	sieve sieve
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }

@@ -1,7 +1,7 @@
 package detect
 
 import (
-	"slices"
+	"math"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -16,120 +16,155 @@ type ear struct {
 	next     uint64
 	since    int64
 	begun    bool
-	disputes []memberDispute
-}
-
-type memberDispute struct {
-	track.Dispute
-	// hint is near the sender's last event so far.
-	hint uint64
-}
-
-// add takes up a dispute, unless it is none or there is one with the same sender.
-func (a *ear) add(d track.Dispute) {
-	if d.Open() && !slices.ContainsFunc(a.disputes, func(o memberDispute) bool { return o.Sent.Process == d.Sent.Process }) {
-		a.disputes = append(a.disputes, memberDispute{Dispute: d})
-	}
-}
-
-func (w *wide) memberNamed(process string) *member {
-	for _, m := range w.members {
-		if m.track.Name == process {
-			return m
-		}
-	}
-	return nil
+	disputes []track.Dispute
+	inquiry
+	// followed says that it has begun to look back, which it last did to the end for the members of label known.
+	followed, knows bool
+	known           int64
 }
 
 // listen records the doubt that disputes cast on the time before label known. It
 // returns how far it came in this turn, and the relay that stopped it there, if one did.
 func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
+	y := hearing{hand: h, epsilon: w.rule.epsilon}
 	for _, m := range w.members {
-		if reached, relay := m.listen(h, known); reached < known {
-			known, wait = reached, relay
+		if a := &m.ear; a.since != w.mute {
+			*a = ear{since: w.mute, inquiry: inquiry{missing: a.missing}, knows: a.knows && a.review == nil, known: a.known}
+		}
+		if !m.ear.begun && m.track.Undisputed() && !m.track.Dragged(y.epsilon) {
+			m.ear.begun, m.ear.followed, m.ear.knows, m.ear.known = true, true, true, w.mute
+		}
+		if _, heeds := m.nextToHeed(); m.ear.begun && !heeds && m.ear.idle() {
+			m.ear.next = max(m.ear.next, m.absorbed)
+			continue
+		}
+		if y.disputes, y.wait = m.ear.disputes, nil; y.senders == nil {
+			y.senders = w.senders()
+		}
+		reached := min(known, w.moment)
+		if m.lookBack(&y) {
+			reached = m.listen(&y, known)
+		}
+		if m.ear.disputes = y.disputes; reached < known {
+			known, wait = reached, y.wait
 		}
 	}
 	return known, wait
 }
 
-func (m *member) listen(h *hand, known int64) (int64, *relayWait) {
-	w, t := m.wide, m.track
-	if m.ear.since != w.mute {
-		m.ear = ear{since: w.mute}
+// senders lists the members.
+func (w *wide) senders() []sender {
+	if len(w.heard) != len(w.members) {
+		w.heard = make([]sender, len(w.members))
 	}
-	if !m.ear.begun && !t.Undisputed() {
-		m.ear.next = t.Seek(0, w.mute)
-		if wait := h.awaitUnheard(t, m.ear.next, w.rule.epsilon); wait != nil {
-			return min(known, w.mute), wait
-		}
-		t.Disputes(m.ear.next, w.rule.epsilon, m.ear.add)
-		m.suspect(t.At(m.ear.next - 1))
-		if prev := t.At(m.ear.next - 1); prev.OK() {
-			m.hear(prev)
+	for i, m := range w.members {
+		if w.heard[i].track != m.track {
+			w.heard[i] = sender{track: m.track, next: m.hint}
 		}
 	}
-	m.ear.begun = true
-	for began := h.work; len(m.ear.disputes) > 0 || !t.Calm(m.ear.next); h.work++ {
-		m.ear.next = max(m.ear.next, t.Oldest())
-		from, e := m.labelAt(max(m.ear.next, 1)-1), t.Ready(m.ear.next)
-		if from > w.moment && h.work-began > h.share {
-			return min(known, from), nil
+	return w.heard
+}
+
+// nextToHeed returns the position of the first event from the ear's next on that may bear on a dispute.
+func (m *member) nextToHeed() (pos uint64, ok bool) {
+	if len(m.ear.disputes) > 0 || !m.track.Calm(m.ear.next) {
+		return m.ear.next, true
+	}
+	if len(m.wide.members) > fewGuests {
+		return 0, false
+	}
+	return m.track.NextDragged(m.ear.next, m.wide.rule.epsilon)
+}
+
+// lookBack takes up what the member's earlier events have left, and reports whether it may go on.
+func (m *member) lookBack(y *hearing) bool {
+	w, t, a := m.wide, m.track, &m.ear
+	if !a.followed {
+		a.next = t.Seek(0, w.mute)
+		if y.wait = y.awaitUnheard(t, a.next, y.epsilon); y.wait != nil {
+			return false
 		}
-		if e.OK() {
-			if wait := m.hearRelayed(h, e); wait != nil {
-				return min(known, from), wait
+		var strangers []lead
+		if prev := t.At(a.next - 1); prev.OK() && y.seeks(prev) {
+			for _, other := range w.members {
+				if other != m && (!a.knows || other.optional && other.since > a.known) {
+					strangers = append(strangers, lead{process: other.track.Name})
+				}
 			}
 		}
-		to, disputed := known, len(m.ear.disputes) > 0
+		a.followed = true
+		y.lookBack(&a.inquiry, t, a.next, strangers)
+	}
+	if y.reopen(&a.inquiry, t); !y.catchUp(&a.inquiry, t, a.next) {
+		return false
+	}
+	if prev := t.At(a.next - 1); !a.begun && !t.Undisputed() {
+		t.Disputes(a.next, y.epsilon, func(d track.Dispute) {
+			if !d.Relayed() {
+				y.add(d)
+			}
+		})
+		if y.suspect(prev); prev.OK() {
+			y.hear(prev)
+		}
+	}
+	a.begun, a.knows, a.known = true, true, w.mute
+	return true
+}
+
+func (m *member) listen(y *hearing, known int64) int64 {
+	w, t, a := m.wide, m.track, &m.ear
+	for began := y.work; ; y.work++ {
+		a.disputes = y.disputes
+		next, heeds := m.nextToHeed()
+		if !heeds {
+			a.next, a.pursuit = max(a.next, m.absorbed), nil
+			return known
+		}
+		a.next = max(min(next, max(a.next, m.absorbed)), t.Oldest())
+		from, e := m.labelAt(max(a.next, 1)-1), t.Ready(a.next)
+		if from > w.moment && y.work-began > y.share {
+			return min(known, from)
+		}
+		if e.OK() && !y.follow(&a.inquiry, e, y.seeks(e) && m.mayEndChain(e)) {
+			return min(known, from)
+		}
+		to, disputed := known, len(y.disputes) > 0
 		if e.OK() {
 			to = min(max(e.Label(), from+1), known)
-			e.EarlyStamps(w.rule.epsilon, func(s event.Stamp) { disputed = disputed || w.memberNamed(s.Process) != nil })
+			e.EarlyStamps(y.epsilon, func(s event.Stamp) { disputed = disputed || y.sender(s.Process, e) != nil })
 		}
 		if disputed {
 			w.doubts.raise(from, to, doubtSkew)
 		}
 		if !e.OK() || e.Label() >= known {
-			return known, nil
+			return known
 		}
-		m.hear(e)
-		m.ear.next++
+		y.hear(e)
+		a.next++
 	}
-	m.ear.next = max(m.ear.next, m.absorbed)
-	return known, nil
 }
 
-// hear takes in the member's next event.
-func (m *member) hear(e track.At) {
-	w, open := m.wide, m.ear.disputes
-	e.EarlyStamps(w.rule.epsilon, func(s event.Stamp) {
-		if !slices.ContainsFunc(open, func(d memberDispute) bool { return d.Sent.Process == s.Process }) {
-			open = append(open, memberDispute{Dispute: track.Dispute{Sent: event.Stamp{Stream: s.Stream}}})
-		}
-	})
-	m.ear.disputes = open[:0]
-	for _, d := range open {
-		sender := w.memberNamed(d.Sent.Process)
-		if sender == nil || sender == m {
-			continue
-		}
-		d.hint = sender.track.SeekNear(d.hint, e.Label(), max(d.hint, sender.hint))
-		if d.Dispute = followDispute(d.Dispute, e, sender.track, sender.track.At(d.hint-1), w.rule.epsilon); d.Open() {
-			m.ear.disputes = append(m.ear.disputes, d)
-		}
+// mayEndChain reports whether an early chain to e would add to what the members' bounds show.
+func (m *member) mayEndChain(e track.At) bool {
+	w := m.wide
+	if e.Drag() <= w.rule.epsilon {
+		return false
 	}
+	blur, _ := w.blur.at(e.Label())
+	return blur > w.rule.epsilon/2 || w.reported
 }
 
 func (a *ear) visit(c *serial.Codec) {
 	if !c.Since(19) {
 		return
 	}
-	c.Bools(&a.begun)
+	c.Bools(&a.begun, &a.followed, &a.knows)
 	serial.Ints(c, &a.next)
-	serial.Near(c, &a.since, -1<<63)
-	serial.Slice(c, &a.disputes, func(d *memberDispute) {
-		d.Visit(c)
-		serial.Ints(c, &d.hint)
-	})
+	serial.Near(c, &a.since, math.MinInt64)
+	serial.Near(c, &a.known, a.since)
+	serial.Slice(c, &a.disputes, func(d *track.Dispute) { d.Visit(c) })
+	a.inquiry.visit(c)
 }
 
 // distrustOffsets makes the groups that have summed up events by offsets which

@@ -108,8 +108,8 @@ func (e At) EarlyStamps(epsilon int64, visit func(event.Stamp)) {
 // linksEnd counts the stamps of e and the earlier events of its chunk.
 func (e At) linksEnd() uint32 { return e.Chunk.table.Ends[e.Index].Links }
 
-// receives reports whether e has any stamps.
-func (e At) receives() bool { return e.linksEnd() > e.Chunk.table.Start(e.Index).Links }
+// Receives reports whether e has any stamps.
+func (e At) Receives() bool { return e.linksEnd() > e.Chunk.table.Start(e.Index).Links }
 
 // sender returns the track that a link names, or nil if there is none yet.
 func (c *Chunk) sender(l event.Link) *Track {

@@ -2,6 +2,7 @@ package track
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,10 +10,11 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// chained sums up what chains of messages have shown of a receiver's clock. A predicate follows the
-// chains that it sweeps. This is for those that it cannot: they ended before it began, under
-// another epsilon or in events that have expired, or their relays were saved after it had passed.
+// chained sums up what chains of messages have shown of a receiver's clock. A predicate follows each chain
+// whose events are kept, however long. This outlasts those events. It holds what predicates have found,
+// and what a short search finds as the events are saved, for the predicates that are yet to be.
 type chained struct {
+	drags drags
 	// chains holds, for each origin, its latest chain if that was early at all, and its disputes that have ended.
 	chains  []Dispute
 	unheard []unheard
@@ -37,7 +39,12 @@ type unheard struct {
 // chainEnds is a chain that has yet to be checked against reported offsets.
 type chainEnds struct{ sent, received At }
 
+// noSearch is a reading since which nothing can have been sent.
+const noSearch = int64(math.MaxInt64)
+
 const (
+	// hearsayReach is how many events and stamps a search on saving reads.
+	hearsayReach = 256
 	// A fast clock drags every HLC, and a search at each receipt would then slow saving.
 	stepsPerEvent = 4
 	mostDebt      = 64 * hearsayReach
@@ -74,7 +81,7 @@ func (c *Chunk) omitsTimes() bool { return len(c.table.Fulls) < len(c.table.Link
 // hlcAhead reports whether a message brought e an HLC ahead of its reading. Among healthy clocks most
 // messages do. A lead within epsilon matters only if that is lowered, and the SDK then has its bounds.
 func (e At) hlcAhead() bool {
-	if !e.Has(Dragged) && e.Clock().Measured() && e.Chunk.omitsTimes() {
+	if !e.Has(Dragged) && e.FromSDK() {
 		return false
 	}
 	for l := range e.Chunk.table.LinksOf(e.Index) {
@@ -102,6 +109,23 @@ func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 			receiver.resumeChains()
 		}
 	}
+	s.checkChainEnds(belied)
+}
+
+// Tell takes in what a predicate's pursuit has found at a receiver's event. It calls belied as CheckOffsets does.
+func (t *Track) Tell(pos uint64, pursuit *Pursuit, belied func(from At)) {
+	e := t.At(pos)
+	t.notePursuit(pursuit, e, e.Has(Dragged))
+	t.store.checkChainEnds(belied)
+}
+
+// Knows reports whether the summary has it that a chain to e has begun or ended d.
+func (e At) Knows(d Dispute, epsilon int64) bool {
+	known := e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
+	return known.Open() == (d.ends == 0)
+}
+
+func (s *Store) checkChainEnds(belied func(from At)) {
 	for _, chain := range s.chainEnds {
 		chain.received.checkAgainst(chain.sent, belied)
 	}
@@ -111,7 +135,7 @@ func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 // followChains takes in one event, and returns the steps that it took. Where few are left
 // they go to chains that may be early, and not to those that may end a dispute.
 func (t *Track) followChains(e At, steps int) int {
-	if !e.receives() {
+	if !e.Receives() {
 		return 0
 	}
 	since, latent, urgent := noSearch, t.seeksLatent(), e.Has(Dragged)
@@ -124,46 +148,71 @@ func (t *Track) followChains(e At, steps int) int {
 		case d.answeredBy(e, e.Epsilon()):
 			t.endChain(d.Sent.Process, e.Pos(), e.Epsilon())
 		case steps > mostDebt/2:
-			since, urgent = min(since, d.AnswersSince(e)), urgent || d.lead > e.Epsilon()
+			since, urgent = min(since, d.answersSince(e)), urgent || d.lead > e.Epsilon()
 		}
 	}
 	if since == noSearch {
 		return 0
 	}
-	var y Hearsay
+	pursuit, quarry := t.store.freshPursuit(since)
+	limit := 0
 	if steps > 0 {
-		y = e.Hearsay(since)
-	} else {
-		y.follow(nil, e, t, since)
-		y.giveUp(e)
+		limit = hearsayReach
 	}
-	lead := e.Point().HLC.L - e.Point().Time
-	if prev := e.Prev(); y.Pending && prev.OK() && prev.Point().HLC.L == cmp.Or(y.Missing.HLC.L, e.Point().HLC.L) {
-		// A clock that was once far ahead leaves all HLCs at one value, which says nothing of this message.
-		lead = 0
-	}
-	t.noteHearsay(y, e.Pos(), e.Point().Time, lead)
+	spent, _ := pursuit.Follow(e, quarry, limit)
+	t.notePursuit(pursuit, e, true)
 	if !urgent {
-		t.latentPaid = max(t.latentPaid, t.store.Now()) + time.Duration(y.Steps)*t.latentStep()
+		t.latentPaid = max(t.latentPaid, t.store.Now()) + time.Duration(spent)*t.latentStep()
 	}
 	if steps <= 0 {
 		return 0
 	}
-	return y.Steps
+	return spent
 }
 
-// noteHearsay takes in what reached the event at a position, whose HLC was ahead of its reading by lead.
-func (t *Track) noteHearsay(y Hearsay, pos uint64, time, lead int64) {
-	for _, s := range y.Stamps {
-		if s.Process != t.Name {
-			t.noteChain(Dispute{Sent: s, received: pos, lead: s.Time - time, relayed: true})
+func (s *Store) freshPursuit(since int64) (*Pursuit, *Quarry) {
+	s.pursuit.Reset()
+	s.quarry.anySince(since)
+	return &s.pursuit, &s.quarry
+}
+
+// notePursuit takes in what reached e, and if it awaits, the relay that is missing.
+func (t *Track) notePursuit(pursuit *Pursuit, e At, awaits bool) {
+	t.noteStamps(pursuit, e.Pos(), e.Point().Time)
+	if missing, ok := pursuit.worstAbsent(); ok && awaits {
+		lead := e.Drag()
+		if prev := e.Prev(); prev.OK() && prev.Point().HLC.L == cmp.Or(missing.HLC.L, e.Point().HLC.L) {
+			// A clock that was once far ahead leaves all HLCs at one value, which says nothing of this message.
+			lead = 0
 		}
+		t.noteMissing(unheard{missing: missing, pos: e.Pos(), time: e.Point().Time, lead: lead})
 	}
-	if y.Pending && y.Missing.Full {
-		lead = min(lead, y.Missing.HLC.L-time)
+}
+
+func (t *Track) noteStamps(pursuit *Pursuit, pos uint64, time int64) {
+	for _, s := range pursuit.Stamps {
+		t.noteChain(Dispute{Sent: s, received: pos, lead: s.Time - time, relayed: true})
 	}
-	if y.Pending {
-		t.awaitRelay(unheard{y.Missing, pos, time, lead, y.Lost})
+}
+
+func (t *Track) noteMissing(u unheard) {
+	if u.lost = t.store.lost(u.missing); u.missing.Full {
+		u.lead = min(u.lead, u.missing.HLC.L-u.time)
+	}
+	t.awaitRelay(u)
+}
+
+// followExpired follows the chains through a relay that was missing when their receipt expired.
+func (t *Track) followExpired(u unheard) {
+	pursuit, quarry := t.store.freshPursuit(u.time + 1)
+	if sent := t.store.saved(u.missing); sent.OK() {
+		pursuit.unread = append(pursuit.unread, passage{Stamp: sent.stamp()})
+	}
+	pursuit.read(t, quarry, hearsayReach)
+	t.noteStamps(pursuit, u.pos, u.time)
+	if missing, ok := pursuit.worstAbsent(); ok {
+		u.missing = missing
+		t.noteMissing(u)
 	}
 }
 
@@ -258,7 +307,7 @@ func (u *unheard) over(s *Store) bool {
 	if u.lost {
 		return s.saved(u.missing).OK()
 	}
-	return !s.awaits(u.missing)
+	return !s.Awaits(u.missing)
 }
 
 func (s *Store) listRelayed(relay string, receiver *Track) {
@@ -298,7 +347,7 @@ func (t *Track) resumeChains() {
 			t.awaitRelay(unheard{u.missing, u.pos, u.time, u.lead, true})
 		}
 		if u.pos < t.floor {
-			t.noteHearsay(t.hearsayThrough(u.missing, u.time+1), u.pos, u.time, u.lead)
+			t.followExpired(u)
 		}
 		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && steps > 0 && t.seeksChains(pos); pos++ {
 			spent := t.followChains(t.At(pos), mostDebt-t.debt)
@@ -362,6 +411,7 @@ func (t *Track) expireChains() {
 }
 
 func (t *Track) visitChains(c *serial.Codec) {
+	t.drags.visit(c)
 	serial.Ints(c, &t.ahead)
 	serial.Ints(c, &t.debt)
 	serial.Ints(c, &t.latentPaid)

@@ -34,7 +34,7 @@ func (d *Dispute) Open() bool { return d.Sent.Full }
 
 // With returns the one of two disputes with a sender that takes more to end. No chain ends that of a direct message.
 func (d Dispute) With(other Dispute) Dispute {
-	if d.Open() && (!d.relayed || other.relayed) {
+	if !other.Open() || d.Open() && (!d.relayed || other.relayed) {
 		return d
 	}
 	if d.Open() && !d.suspected && other.Before(d.Sent) {
@@ -89,6 +89,11 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	if confirmed && !d.suspected && e.Pos() > d.received {
 		return true
 	}
+	return d.explained(sent, received, epsilon)
+}
+
+// explained reports whether something else shows which clock was wrong, or that the stamp was.
+func (d *Dispute) explained(sent, received At, epsilon int64) bool {
 	return sent.OK() && received.OK() && (sent.Has(Bad) || Agree(sent.Clock(), received.Clock(), epsilon) == Skewed ||
 		contradicts(event.Reading{Time: d.Sent.Time, HLC: d.Sent.HLC}, sent))
 }
@@ -123,6 +128,9 @@ const unanswered = math.MaxUint64
 
 // followFeuds takes in the new events of a chunk, from index from on.
 func (t *Track) followFeuds(c *Chunk, from int) {
+	if fresh := c.base+uint64(from) == t.count; fresh && len(c.table.Links) > 0 {
+		t.noteDrag(c, from)
+	}
 	if len(c.table.Fulls)+len(t.latent) == 0 && !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.answered == unanswered }) {
 		return
 	}
@@ -209,12 +217,15 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 		}
 	}
 	for i := range t.feuds {
-		switch f := &t.feuds[i]; {
-		case f.answered < pos:
-		case f.newest.received < pos:
-			yield(f.newest)
-		case f.oldest.received < pos:
-			yield(f.oldest)
+		f := &t.feuds[i]
+		d := f.newest
+		if d.received >= pos {
+			d = f.oldest
+		}
+		// One that only a later epsilon calls early is none until then.
+		then, until := t.epsilonAt(d.received)
+		if d.received < pos && f.answered >= pos && (d.lead > min(then, epsilon) || pos > until) {
+			yield(d)
 		}
 	}
 	for _, d := range slices.Backward(t.chains) {

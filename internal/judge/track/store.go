@@ -29,6 +29,9 @@ type Store struct {
 	relayed map[string][]*Track
 	// chainEnds is empty between calls of FollowChains.
 	chainEnds []chainEnds
+	// pursuit and quarry are its scratch space.
+	pursuit Pursuit
+	quarry  Quarry
 	// resting lists the tracks whose newest chunks are to be dropped, oldest first.
 	resting  []resting
 	now      time.Duration

@@ -132,7 +132,8 @@ func (a *audit) eachMessage(visit func(sent, received *Event, stamp event.Stamp)
 }
 
 // eachChain is like eachMessage, but also visits the newest event of each other process that a
-// receipt follows through third ones. The stamp of such a chain is not full.
+// receipt follows through third ones. The stamp of such a chain is not full. An early message whose stamp
+// has no time counts as one, since only its sender's event shows that.
 func (a *audit) eachChain(visit func(sent, received *Event, relayed bool, stamp event.Stamp)) {
 	for _, e := range a.Events {
 		if !slices.Contains(a.processes, e.Process) {
@@ -148,7 +149,7 @@ func (a *audit) eachChain(visit func(sent, received *Event, relayed bool, stamp 
 		}
 		for i, s := range e.Received {
 			if slices.Contains(a.processes, s.Process) {
-				visit(e.heard[i], e, false, s)
+				visit(e.heard[i], e, !s.Full && e.heard[i].Time-e.Time > a.epsilon, s)
 			}
 		}
 	}
@@ -157,7 +158,8 @@ func (a *audit) eachChain(visit func(sent, received *Event, relayed bool, stamp 
 // disputes returns the times from a message that arrives early, until one that was sent later the same
 // way does not. A chain of messages counts too, but it ends only the doubt that a chain began.
 // Without direct, early messages are left out. One whose stamp has no time can end their doubt, while a chain shows that it was early too.
-func (a *audit) disputes(direct bool) (times []event.Range) {
+// With timed, an early one counts as if its stamp had a time.
+func (a *audit) disputes(direct, timed bool) (times []event.Range) {
 	type way struct{ from, to string }
 	type dispute struct {
 		sent    *Event
@@ -167,6 +169,9 @@ func (a *audit) disputes(direct bool) (times []event.Range) {
 	open := map[way]dispute{}
 	a.eachChain(func(sent, received *Event, relayed bool, stamp event.Stamp) {
 		w := way{sent.Process, received.Process}
+		if timed && relayed && stamp.Seq > 0 {
+			relayed, stamp.Full = false, true
+		}
 		d, disputed := open[w]
 		switch early := (stamp.Full || relayed) && sent.Time-received.Time > a.epsilon; {
 		case early && !relayed && !direct:
@@ -192,12 +197,12 @@ func (a *audit) disputes(direct bool) (times []event.Range) {
 // inherits reports whether messages from the time of a wider epsilon leave this one in doubt.
 func (a *audit) inherits() bool {
 	lasts := func(r event.Range) bool { return r.Hi >= a.since-Epsilon && r.Lo < a.until }
-	return a.Change == Midway && (slices.ContainsFunc(a.disputes(true), lasts) || slices.ContainsFunc(a.disputes(false), lasts))
+	return a.Change == Midway && slices.ContainsFunc(slices.Concat(a.disputes(true, false), a.disputes(true, true), a.disputes(false, false)), lasts)
 }
 
 // checkDisputes requires that nothing is decided during one.
 func (a *audit) checkDisputes() {
-	for _, r := range a.disputes(true) {
+	for _, r := range a.disputes(true, false) {
 		a.undecided(r.Lo, r.Hi, "a message has shown skew")
 	}
 }

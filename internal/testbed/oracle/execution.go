@@ -86,7 +86,7 @@ func (s Script) Run() *Execution {
 		e := p.next(a)
 		for _, m := range a.heard {
 			if sent := byID[m.from]; sent != nil {
-				e.receive(sent, m.full)
+				e.receive(sent, m.full && !s.Untimed || s.Untimed && sent.Time-e.Time > Epsilon)
 			}
 		}
 		if s.Silent {
@@ -117,7 +117,9 @@ func (s Script) measuredAgain(i int) bool {
 func (p *process) next(a action) *Event {
 	e := &Event{True: a.at, Saved: true, channel: a.channel, known: vector{}, whole: vector{}, unsaved: map[event.Stream]event.HLC{}}
 	e.Stream, e.Seq, e.Time = event.Stream{Process: name(a.process), Incarnation: 1}, 1, a.at+a.skew
-	e.HLC.L = e.Time
+	if e.HLC.L = e.Time; a.drag > 0 {
+		e.HLC.L = origin + a.drag
+	}
 	switch last := p.last; {
 	case last == nil:
 	case a.restart:

@@ -51,6 +51,7 @@ var goodWorlds = []world{
 	{"change-tomorrow", oracle.Features{Change: oracle.Tomorrow, Unsteady: true, Wide: true, Bounds: oracle.Mixed}},
 	{"change-midway", oracle.Features{Change: oracle.Midway, Wide: true}},
 	{"change-midway-measured", oracle.Features{Change: oracle.Midway, Wide: true, Bounds: oracle.Measured}},
+	{"change-midway-dragged", oracle.Features{Change: oracle.Midway, Dragged: true, Wide: true}},
 	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets}},
 	{"long-wide", oracle.Features{Actions: 2500, Processes: 4, Wide: true}},
 	{"long-wide-measured", oracle.Features{Actions: 2500, Processes: 4, Wide: true, Bounds: oracle.Measured, Restarts: true}},
@@ -76,6 +77,9 @@ var badWorlds = []world{
 	{"hedges", oracle.Features{BadClock: true, Fault: oracle.Hedges, Bounds: oracle.Offsets, Wide: true}},
 	{"denies", oracle.Features{BadClock: true, Fault: oracle.Denies, Slow: true, Bounds: oracle.Measured, Wide: true}},
 	{"offside", oracle.Features{BadClock: true, Fault: oracle.Offside, Wide: true}},
+	{"offside-untimed", oracle.Features{BadClock: true, Fault: oracle.Offside, Untimed: true, Wide: true}},
+	{"offside-dragged", oracle.Features{BadClock: true, Fault: oracle.Offside, Untimed: true, Dragged: true, Wide: true}},
+	{"offside-busy", oracle.Features{Processes: 4, Actions: 1000, BadClock: true, Fault: oracle.Offside, Busy: true, Dragged: true}},
 	{"coarse-offsets", oracle.Features{Coarse: true, Bounds: oracle.Offsets, Wide: true}},
 	{"coarse-measured", oracle.Features{Coarse: true, Bounds: oracle.Measured, Wide: true}},
 }
@@ -231,6 +235,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"bad-delays", 398, agrees},
 		{"coarse-offsets", 3468, agrees},
 		{"change-midway", 756, agrees},
+		{"change-midway", 2535, agrees},
+		{"change-midway", 1408, batchesAlike},
+		{"change-midway", 2609, batchesAlike},
+		{"offside", 441, batchesAlike},
 		{"leaps", 1507, agrees},
 		{"offside", 2583, agrees},
 		{"slews-slow", 368, agrees},
@@ -268,23 +276,25 @@ func without(list, others []string) []string {
 }
 
 func TestBatchingAndArrivalOrderChangeNoViolation(t *testing.T) {
-	forAll(t, slices.Concat(goodWorlds, badWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
-		// A process that returns on a bad clock casts doubt back to its end, which may be too late.
-		d.live = d.live && !x.BadClock
-		plain, err := delivery{batch: 1}.detect(x)
-		if err != nil {
-			return failed(err), nil
-		}
-		verdicts, err := d.detect(x)
-		if err != nil {
-			return failed(err), nil
-		}
-		if want, got := pairViolations(plain), pairViolations(verdicts); !slices.Equal(want, got) {
-			detail := fmt.Sprintf("only one by one in true order: %q; only otherwise: %q", without(want, got), without(got, want))
-			return []oracle.Finding{{Kind: "delivery matters", Detail: detail}}, verdicts
-		}
-		return nil, nil
-	})
+	forAll(t, slices.Concat(goodWorlds, badWorlds), batchesAlike)
+}
+
+func batchesAlike(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	// A process that returns on a bad clock casts doubt back to its end, which may be too late.
+	d.live = d.live && !x.BadClock
+	plain, err := delivery{batch: 1}.detect(x)
+	if err != nil {
+		return failed(err), nil
+	}
+	verdicts, err := d.detect(x)
+	if err != nil {
+		return failed(err), nil
+	}
+	if want, got := pairViolations(plain), pairViolations(verdicts); !slices.Equal(want, got) {
+		detail := fmt.Sprintf("only one by one in true order: %q; only otherwise: %q", without(want, got), without(got, want))
+		return []oracle.Finding{{Kind: "delivery matters", Detail: detail}}, verdicts
+	}
+	return nil, nil
 }
 
 func TestRestoreChangesNoVerdict(t *testing.T) {

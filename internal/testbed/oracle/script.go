@@ -63,6 +63,12 @@ type Features struct {
 	BadClock, Frozen bool
 	Fault            Fault
 	Change           Change
+	// Untimed stamps have their times only if they are early, as the SDK's have.
+	Untimed bool
+	// Busy makes the last process, which only relays, have most of the events, so that chains through it are long.
+	Busy bool
+	// Dragged starts some processes' HLCs hours ahead, as a clock that was once so fast leaves them.
+	Dragged bool
 	// Outage leaves measured clocks with open-ended and carried bounds for a while.
 	Outage   bool
 	NoRefute bool
@@ -90,6 +96,8 @@ type action struct {
 	// slewed says the same of one that has moved a little. denied is the fault's share of skew.
 	frozen, slewed bool
 	denied         int64
+	// drag is how far ahead of true time its HLC is at least.
+	drag int64
 	// lost says that neither this event nor the rest of its incarnation is saved.
 	lost bool
 }
@@ -133,7 +141,7 @@ func Generate(seed uint64, f Features) Script {
 	at := origin
 	for id := range f.Actions {
 		at += 1 + int64(g.ExpFloat64()*float64(g.pace))
-		if g.chance(0.01) {
+		if g.chance(0.01) && !f.Busy {
 			at += g.Int64N(6 * Epsilon)
 		}
 		if f.Frozen && id == g.badFrom {
@@ -160,6 +168,9 @@ func (g *generator) choose() {
 	g.channels = pick(g, 2, 3, 6)
 	g.pace = pick(g, ms/2, 2*ms, 8*ms) / int64(n)
 	g.talk, g.fullness = pick(g, 0.05, 0.3, 0.8), pick(g, 0, 0.5, 1)
+	if g.Busy {
+		g.pace /= 100
+	}
 	g.grain = 1
 	if g.Unsteady && g.Bounds < Measured {
 		g.grain = pick(g, 1, ms/2)
@@ -205,8 +216,13 @@ func (g *generator) act(id int, at int64) action {
 		p = id % g.Processes
 	} else if g.Hub && g.chance(0.3) {
 		p = 0
+	} else if g.Busy && g.chance(0.95) {
+		p = g.Processes - 1
 	}
 	a := action{id: id, process: p, at: at, rebound: g.chance(0.2)}
+	if g.Dragged && !g.started[p] && g.chance(0.5) {
+		a.drag = int64(8 * time.Hour)
+	}
 	g.readClock(&a)
 	if !g.started[p] || g.chance(0.6) {
 		a.channel = 1 + g.IntN(g.channels)
@@ -220,7 +236,7 @@ func (g *generator) act(id int, at int64) action {
 		}
 	}
 	g.started[p] = true
-	if !g.Silent {
+	if !g.Silent && (!g.Busy || p < g.Processes-1 || g.chance(0.02)) {
 		g.exchange(&a)
 	}
 	return a
@@ -256,6 +272,9 @@ func (g *generator) exchange(a *action) {
 		return arrived
 	})
 	for q := range g.inboxes {
+		if last := g.Processes - 1; g.Busy && q < last && a.process < last {
+			continue
+		}
 		if q != a.process && g.chance(g.talk*min(1, 4/float64(g.Processes))) {
 			g.inboxes[q] = append(g.inboxes[q], message{a.id, g.chance(g.fullness)})
 		}

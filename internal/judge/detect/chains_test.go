@@ -1,0 +1,199 @@
+package detect_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// untimed leaves the times out of an event's stamps, as the SDK does with those that are not early.
+func untimed(ev *event.Event) {
+	for i := range ev.Received {
+		ev.Received[i].Full = false
+	}
+}
+
+func plainly(*event.Event) {}
+
+// hold has c receive a message and pass it on after many events. It returns them unsaved.
+func (r *rig) hold(sent *event.Event, at int64) []*event.Event {
+	held := []*event.Event{r.draft("c", at, heard(sent))}
+	for range 2000 {
+		held = append(held, r.draft("c", at))
+	}
+	return held
+}
+
+// saveAll saves events at once, and returns the last.
+func (r *rig) saveAll(events []*event.Event) *event.Event {
+	for _, ev := range events {
+		r.offer(frameOf(ev))
+	}
+	r.settle()
+	r.restore()
+	return events[len(events)-1]
+}
+
+// drag leaves the processes' HLCs a day ahead.
+func (r *rig) drag(at int64, clock func(*event.Event), processes ...string) {
+	fast := r.send("d", day)
+	for _, process := range processes {
+		r.send(process, at, clock, heard(fast))
+	}
+}
+
+func TestAChainCountsHoweverLongItIs(t *testing.T) {
+	t.Parallel()
+	for name, clock := range map[string]func(*event.Event){"unmeasured": plainly, "measured": measured(-50, 50)} {
+		for _, dragged := range [][]string{nil, {"b", "c"}, {"a", "b", "c"}} {
+			t.Run(fmt.Sprint(name, dragged), func(t *testing.T) {
+				forBoth(t, func(r *rig) {
+					r.send("a", 0, ch(1))
+					r.send("b", 0, ch(2), clock)
+					if len(dragged) > 0 {
+						r.drag(0, plainly, dragged[:len(dragged)-2]...)
+						r.drag(0, clock, dragged[len(dragged)-2:]...)
+					}
+					r.send("a", 200)
+					r.send("b", 200, clock)
+					r.send("b", 237, clock, heard(r.saveAll(r.hold(r.send("a", 300), 236))))
+					r.send("b", 1002, clock, heard(r.saveAll(r.hold(r.send("a", 1000), 1001))))
+					r.send("a", 2000)
+					r.send("b", 2000, clock)
+					r.finish()
+					r.expect("clash clear 0-200", "clash uncertain skew 200-1002", "clash clear 1002-2000")
+				})
+			})
+		}
+	}
+}
+
+func TestALongChainFromAnotherProcessCastsNoDoubtOnALateReceiversPair(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1), arrived(501))
+		r.send("b", 0, ch(2), arrived(501))
+		r.send("b", 503, heard(r.saveAll(r.hold(r.send("d", 1000), 1001))), arrived(1004))
+		r.send("a", 2000, arrived(2501))
+		r.send("b", 2000, arrived(2501))
+		r.finish()
+		r.expect("clash clear 0-2000")
+	})
+}
+
+func TestAChainCountsWhoseStampsHaveNoTimes(t *testing.T) {
+	t.Parallel()
+	coarse := measured(-100_000, 100_000)
+	for name, c := range map[string]struct {
+		origin  func(*event.Event)
+		dragged bool
+	}{
+		"from an unmeasured clock": {plainly, false},
+		"from a measured one":      {coarse, false},
+		"under dragged HLCs":       {coarse, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				beat := func(at int64) {
+					r.send("a", at, c.origin)
+					r.send("b", at, coarse)
+				}
+				chain := func(sent, relayed, received int64) {
+					r.send("b", received, coarse, heard(r.send("c", relayed, coarse, heard(r.send("a", sent, c.origin)), untimed)), untimed)
+				}
+				r.send("a", 0, ch(1), c.origin)
+				r.send("b", 0, ch(2), coarse)
+				if c.dragged {
+					r.drag(0, coarse, "a", "b", "c")
+				}
+				chain(100, 101, 102)
+				beat(200)
+				chain(300, 296, 292)
+				beat(400)
+				chain(500, 501, 502)
+				beat(600)
+				beat(700)
+				r.finish()
+				r.expect("clash clear 0-200", "clash uncertain skew 200-502", "clash clear 502-700")
+			})
+		})
+	}
+}
+
+func TestAChainCountsFromWhenItsOverdueRelayIsSaved(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stamps func(*event.Event)
+		want   []string
+	}{
+		"with times":    {plainly, []string{"clash clear 0-200", "clash uncertain skew 200-9000"}},
+		"without times": {untimed, []string{"clash clear 0-8000", "clash uncertain skew 8000-9000"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("a", 0, ch(1))
+				r.send("b", 0, ch(2))
+				r.beat(200, "a", "b")
+				late := r.draft("e", 296, heard(r.send("a", 300)))
+				r.send("b", 292, heard(r.saveAll(r.hold(late, 294))), c.stamps)
+				r.idle(1000)
+				r.save(late)
+				r.beat(9000, "a", "b")
+				r.finish()
+				r.expect(c.want...)
+			})
+		})
+	}
+}
+
+func TestALongChainContradictsOffsets(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1), offset(-1, 1))
+		r.send("b", 0, ch(2), offset(-1, 1))
+		r.send("b", 37, heard(r.saveAll(r.hold(r.send("a", 100), 101))))
+		r.beat(200, "a", "b")
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect("clash uncertain skew 0-300")
+	})
+}
+
+func TestALaterRuleFollowsTheChainsThatAreKept(t *testing.T) {
+	t.Parallel()
+	long := func(r *rig, sent, received int64, parts ...func(*event.Event)) {
+		r.send("b", received, append([]func(*event.Event){heard(r.saveAll(r.hold(r.send("a", sent), sent+1)))}, parts...)...)
+	}
+	for name, c := range map[string]struct {
+		play func(r *rig)
+		want string
+	}{
+		"a long chain":               {func(r *rig) { long(r, 100, 37) }, "uncertain skew"},
+		"a chain with no times":      {func(r *rig) { long(r, 100, 37, untimed) }, "uncertain skew"},
+		"a message with no time":     {func(r *rig) { r.send("b", 37, heard(r.send("a", 100)), untimed) }, "uncertain skew"},
+		"a chain, and a long answer": {func(r *rig) { r.chain(100, 37); long(r, 150, 152) }, "clear"},
+		"a long chain, and a message that was sent before it": {func(r *rig) {
+			slow := r.send("a", 90)
+			long(r, 100, 37)
+			r.send("b", 150, heard(slow))
+		}, "uncertain skew"},
+		"a long chain, and a later message": {func(r *rig) { long(r, 100, 37); r.send("b", 151, heard(r.send("a", 150))) }, "clear"},
+	} {
+		for _, epsilon := range []string{"5ms", "100ms"} {
+			t.Run(name+" under "+epsilon, func(t *testing.T) {
+				for _, source := range []string{clash, everyone} {
+					// The first rule is over other processes.
+					r := started(t, strings.NewReplacer("5ms", epsilon, "[a, b]", "[x, y]").Replace(source))
+					c.play(r)
+					r.idle(1000)
+					r.apply(strings.Replace(source, "name: clash", "name: other", 1), 7500)
+					r.beat(9000, "a", "b")
+					r.finish()
+					r.expectLast("other " + c.want + " 7500-9000")
+				}
+			})
+		}
+	}
+}
