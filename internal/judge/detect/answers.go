@@ -12,9 +12,15 @@ import (
 // Answer takes in the reply to a question, and wakes the pairs that may wait for it.
 func (d *Detector) Answer(r track.Reply) {
 	d.store.Hear(r)
+	from := d.store.Lookup(r.From.Process)
+	if from == nil {
+		return
+	}
 	for _, p := range d.relayWaits {
-		names := p.name.Processes
-		if p.relay != nil && len(names) == 2 && slices.Contains(names, r.From.Process) && slices.Contains(names, r.To.Process) {
+		if tracks := p.body.tracks(); len(tracks) == 2 && slices.Contains(tracks, from) && slices.Contains(p.name.Processes, r.To.Process) && p.awaitsRelay() {
+			if p.held != nil {
+				p.held.hear(r)
+			}
 			d.schedule(p)
 		}
 	}

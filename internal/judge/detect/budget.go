@@ -83,9 +83,15 @@ func (d *Detector) pay(o *track.Offer) {
 // enqueue makes a predicate wait for its rule's credit, and for nothing else.
 func (d *Detector) enqueue(p *predicate) {
 	p.queued, p.dozing = true, false
+	a, number := &p.rule.account, bucketOf(p.body.unjudged())
+	if p.held != nil {
+		// It is where it sweeps that it reads. Its wait is listed afresh after its next turn.
+		if number = bucketOf(p.at); p.relay != nil {
+			p.relay.track = nil
+		}
+	}
 	p.stopWaiting()
 	d.noteWaits(p)
-	a, number := &p.rule.account, bucketOf(p.body.unjudged())
 	i, found := slices.BinarySearchFunc(a.queue, number, func(b bucket, n int64) int { return cmp.Compare(b.number, n) })
 	if !found {
 		a.queue = slices.Insert(a.queue, i, bucket{number: number})

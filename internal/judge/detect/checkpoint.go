@@ -54,9 +54,10 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	}
 	d.woken.Store(true)
 	for p := range d.live {
-		if d.connect(p); p.relay != nil {
+		if d.connect(p); p.awaitsRelay() {
 			d.listRelayWait(p)
-		} else if p.lazy && !p.dozing {
+		}
+		if p.lazy && !p.dozing {
 			d.listWaits(p)
 		}
 	}
@@ -352,7 +353,14 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	if serial.Ints(c, &id); c.Reading() {
 		p.name.ID = id
 	}
-	serial.Optional(c, &p.fold, func(v *verdict.Verdict) {
+	p.visitFold(c, &p.fold)
+	if c.Since(19) {
+		serial.Optional(c, &p.held, func(k *held) { k.visit(p, c) })
+	}
+}
+
+func (p *predicate) visitFold(c *serial.Codec, fold **verdict.Verdict) {
+	serial.Optional(c, fold, func(v *verdict.Verdict) {
 		v.Predicate, v.Status, v.Folded = p.name, verdict.Violated, true
 		serial.Ints(c, &v.From, &v.To)
 		c.Bools(&v.Proven, &v.Measured, &v.Estimated)
@@ -486,12 +494,5 @@ func (v *via) visit(d *Detector, c *serial.Codec) {
 	}
 	serial.Ints(c, &v.proofDeadline)
 	d.visitTracks(c, &v.of)
-	serial.Slice(c, &v.queue, func(item *postponed) {
-		for _, positions := range []*[]uint64{&item.from, &item.start} {
-			serial.Slice(c, positions, func(pos *uint64) { serial.Ints(c, pos) })
-		}
-		c.Bools(&item.measured, &item.partial)
-		serial.Ints(c, &item.label)
-		serial.Ints(c, &item.deadline)
-	})
+	serial.Slice(c, &v.queue, func(item *postponed) { item.visit(c) })
 }

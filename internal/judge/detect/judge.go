@@ -36,6 +36,8 @@ type finding struct {
 	outcome
 	end, start int
 	via        event.Stamp
+	// lack is what all its pending walks lacked.
+	lack track.Lack
 	// declared says that the proof rests on epsilon.
 	declared bool
 	// partial says that the group may have a member that has yet to report, so nothing is proven of it.
@@ -163,6 +165,7 @@ func (h *hand) testCausality(r *rule, cites []cite, f *finding) {
 				return
 			case cause.Answer == track.Pending:
 				f.raise(relayPending, i, j, &cause.Via)
+				f.lack.Add(h.walker.Lack())
 			default:
 				f.raise(relayLost, i, j, &cause.Via)
 			}
@@ -202,6 +205,7 @@ func (h *hand) seekProof(r *rule, cites []cite, f *finding) {
 				f.raise(open, i, j, nil)
 			case cause.Answer == track.Pending:
 				f.raise(proofPending, i, j, &cause.Via)
+				f.lack.Add(h.walker.Lack())
 			default:
 				hopeless = true
 			}
@@ -242,7 +246,7 @@ func (h *hand) awaits(p *predicate, f *finding, cites []cite) bool {
 		}
 		return true
 	case relayPending, proofPending:
-		waits := h.awaitRelay(p, f.via, savedAt(cites)+relayPatience)
+		waits := h.awaitRelay(p, f, savedAt(cites)+relayPatience)
 		if waits && len(cites) == 2 {
 			p.relay.questions = slices.Clone(h.questions)
 		}
@@ -282,9 +286,9 @@ func (h *hand) conclude(p *predicate, f *finding, cites []cite, measured bool, f
 	case nearMiss:
 		p.cover(h, &c, false, from+1)
 	default:
-		p.cite(h, &c, measured && !f.declared, from, cites)
+		p.cite(h, &c, measured && !f.declared, from, evidence{cites: cites})
 		if f.outcome == relayPending {
-			h.postpone(p, f, cites, measured)
+			h.postpone(p, f.via.Process, locate(f, cites, measured))
 		}
 	}
 	return c

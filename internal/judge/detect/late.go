@@ -148,6 +148,9 @@ func (l *late) run(h *hand) bool {
 		found[i].From = l.published
 	}
 	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
+	if l.held != nil {
+		l.held.published.from = l.held.published.at
+	}
 	done := h.turn.retires || l.deserted() || l.spent()
 	l.yields = !done && l.inTheWay()
 	h.turn.retires = done || l.yields
@@ -163,7 +166,7 @@ func (l *late) side() int {
 func (l *late) inTheWay() bool {
 	running := func(t *track.Track) bool { return t != nil && !t.Closed() }
 	s := l.side()
-	if l.limit[s] == math.MaxUint64 || l.task != none || l.relay != nil || !l.awaitsRestart() || slices.ContainsFunc(l.waits[:], running) {
+	if l.limit[s] == math.MaxUint64 || l.task != none || l.awaitsRelay() || !l.awaitsRestart() || slices.ContainsFunc(l.waits[:], running) {
 		return false
 	}
 	// A return that is well past the partner's end must wait for its restart too.
@@ -172,7 +175,7 @@ func (l *late) inTheWay() bool {
 }
 
 // spent reports whether no event could give it more to judge, so that it need not wait for one.
-func (l *late) spent() bool { return l.mute >= l.until && l.task == none }
+func (l *late) spent() bool { return l.mute >= l.until && l.task == none && l.held == nil }
 
 // lastOfReturn returns the label of P's last event so far, before any further return.
 func (l *late) lastOfReturn() int64 {

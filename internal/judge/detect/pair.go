@@ -69,13 +69,21 @@ func (p *pair) needs(n *needs) {
 		if p.looksAhead() {
 			next = p.ahead.from.next[s]
 		}
+		if p.held != nil {
+			next = min(next, p.held.candidates[0].prev[s]+1)
+		}
 		n.position(t, max(next, 1)-1, p.rule.reach())
 	}
 }
 
 func (p *pair) backlog() uint64 { return max(p.track[0].After(p.next[0]), p.track[1].After(p.next[1])) }
 
-func (p *pair) unjudged() int64 { return p.at }
+func (p *pair) unjudged() int64 {
+	if p.held != nil {
+		return p.held.published.at
+	}
+	return p.at
+}
 
 func (p *pair) moveTo(c *cursor, s int, next uint64) {
 	p.next[s] = next
@@ -91,7 +99,8 @@ func (p *pair) place(c *cursor) *cursor {
 	return c
 }
 
-func (p *pair) run(h *hand) bool {
+// sweepOn is run, apart from the candidates that are held.
+func (p *pair) sweepOn(h *hand) bool {
 	if !p.begun {
 		p.skipExpired(h)
 	}
@@ -104,7 +113,7 @@ func (p *pair) run(h *hand) bool {
 		patience = 2 * skipPatience
 	}
 	for first := bucketOf(p.at); h.goesOn(first, p.at); h.work++ {
-		if p.task != none && !p.match(h, p.place(&c)) {
+		if p.task != none && !p.match(h, p.place(&c)) || p.mustStop() {
 			return false
 		}
 		if patience--; patience < 0 {
@@ -148,6 +157,10 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		c.agreed, c.agreement = [4]*track.Clock{}, h.slab.agreement
 	} else {
 		reason = p.doubt(c)
+	}
+	if p.held != nil && (reason != verdict.None || p.window) {
+		// The edges of a doubt are dated by what has been published.
+		return false
 	}
 	if reason != verdict.None && covering && p.away(h) {
 		p.pause(h, to)
@@ -198,7 +211,8 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		}
 		return s, true
 	}
-	if p.waitsForMore(h, c) {
+	// It deals with the end of a process only when it holds nothing.
+	if p.waitsForMore(h, c) || p.held != nil {
 		return 0, false
 	}
 	for s, e := range c.next {

@@ -32,7 +32,7 @@ func (p *pair) match(h *hand, c *cursor) bool {
 	for began := h.work; y.OK(); {
 		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) && !p.judgedAhead(x, y) && !p.settled(x, y) {
 			p.partner, h.turn.more = y.Pos(), h.work > began && h.work >= h.share
-			if h.turn.more || !p.consider(h, c, y) {
+			if h.turn.more || p.mustStop() || !p.consider(h, c, y) {
 				return false
 			}
 		}
@@ -89,29 +89,46 @@ func (p *pair) consider(h *hand, c *cursor, y track.At) bool {
 		found = condition{status: verdict.Uncertain, reason: verdict.Error, message: err.Error()}
 		p.cover(h, &found, false, from+1)
 	case ok:
+		m := match{[2]uint64{p.next[0] - 1, p.next[1] - 1}, p.floor, p.last, y.Pos(), from, p.task == quietly, p.looksAhead()}
 		var cites [2]cite
-		mine, theirs := &cites[s], &cites[other]
-		mine.from, mine.start = x, startOf(x, p.floor[s])
-		theirs.from, theirs.start = y, startOf(y, p.floor[other])
-		theirs.extend(h, r.epsilon, mine.start, x)
-		mine.extend(h, r.epsilon, theirs.start, c.prev[other])
-		f := h.judge(r, cites[:])
-		if h.awaits(&p.predicate, &f, cites[:]) {
+		switch f := p.weigh(h, &m, &cites, &c.prev, y); {
+		case !h.awaits(&p.predicate, &f, cites[:]):
+			found = p.ruleOn(h, &m, &f, &cites, &c.prev)
+		case f.outcome == open:
 			return false
-		}
-		if f.outcome == apart && f.via.Seq > 0 {
-			p.remember(&f, cites[:])
-		}
-		if found = f.condition(); f.outcome != apart && (p.task != quietly || found.status != verdict.Violated) {
-			measured := track.Agree(x.Clock(), c.prev[other].Clock(), r.epsilon) == track.Confirmed
-			if p.looksAhead() {
-				h.bridge(&p.predicate, from)
-			}
-			h.conclude(&p.predicate, &f, cites[:], measured, from)
+		default:
+			found = p.hold(h, &m, &f, &cites, &c.prev)
 		}
 	}
 	if y.Pos() == p.next[other]-1 {
 		p.current = found
 	}
 	return true
+}
+
+// weigh fills in the intervals of a match, whose events are prev and y, and judges them.
+func (p *pair) weigh(h *hand, m *match, cites *[2]cite, prev *[2]track.At, y track.At) finding {
+	s, other, r := m.side, 1-m.side, p.rule
+	x, mine, theirs := prev[s], &cites[s], &cites[other]
+	mine.from, mine.start = x, startOf(x, m.floor[s])
+	theirs.from, theirs.start = y, startOf(y, m.floor[other])
+	theirs.extend(h, r.epsilon, mine.start, x)
+	mine.extend(h, r.epsilon, theirs.start, prev[other])
+	return h.judge(r, cites[:])
+}
+
+// ruleOn tells the timeline what a finding amounts to, and returns that.
+func (p *pair) ruleOn(h *hand, m *match, f *finding, cites *[2]cite, prev *[2]track.At) condition {
+	if f.outcome == apart && f.via.Seq > 0 {
+		p.remember(f, cites[:])
+	}
+	found := f.condition()
+	if f.outcome != apart && (!m.quiet || found.status != verdict.Violated) {
+		measured := track.Agree(prev[m.side].Clock(), prev[1-m.side].Clock(), p.rule.epsilon) == track.Confirmed
+		if m.ahead {
+			h.bridge(&p.predicate, m.from)
+		}
+		h.conclude(&p.predicate, f, cites[:], measured, m.from)
+	}
+	return found
 }

@@ -36,7 +36,8 @@ type hand struct {
 	dozes bool
 	// trace is Config.Trace, and unfinished says that the trace has yet to end.
 	trace, unfinished, finished bool
-	// watchers is the detector's, to be read only.
+	// store and watchers are the detector's, to be read only.
+	store    *track.Store
 	watchers []watchers
 	// questions lists the walks that are pending for the intervals that were judged last.
 	questions []track.Question
@@ -141,7 +142,7 @@ func (d *Detector) runWave() {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.watchers, h.finished, h.folded = d.watchers, d.store.Finished(), h.folded[:0]
-		h.weather = weather{}
+		h.store, h.weather = d.store, weather{}
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 	}
 	size := max(len(d.wave), 1)
@@ -216,14 +217,17 @@ func (d *Detector) carryOut(t *turn) {
 	if t.vacancy.Lo < t.vacancy.Hi {
 		d.noteVacancy(p.rule, t.vacancy)
 	}
+	if t.relays {
+		p.relay.track = d.store.Track(p.relay.stamp.Process)
+	}
+	if t.relays || p.held != nil && !p.listed {
+		d.listRelayWait(p)
+	}
 	switch {
 	case t.retires:
 		d.retire(p)
 	case t.regroups:
 		d.regroup(p.body.(*wide))
-	case t.relays:
-		p.relay.track = d.store.Track(p.relay.stamp.Process)
-		d.listRelayWait(p)
 	case t.more:
 		d.enqueue(p)
 	case t.eager:

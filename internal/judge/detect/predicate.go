@@ -64,7 +64,7 @@ type relayWait struct {
 	deadline time.Duration
 	// others are further events that the walk lacked. They are only a hint, and not saved.
 	others []event.Stamp
-	// questions are the walks that wait, and are only a hint too.
+	// questions are the walks that wait.
 	questions []track.Question
 }
 
@@ -72,6 +72,9 @@ type relayWait struct {
 func (p *predicate) belated() bool { return p.name.Rule != p.rule.name }
 
 func (p *predicate) stopWaiting() { p.waits, p.relay = [2]*track.Track{}, nil }
+
+// awaitsRelay reports whether p, or any of its candidates, may do so.
+func (p *predicate) awaitsRelay() bool { return p.relay != nil || p.held != nil }
 
 func (p *predicate) waitsFor(t *track.Track) bool { return p.waits[0] == t || p.waits[1] == t }
 
@@ -82,23 +85,27 @@ func (p *predicate) coverInDoubt(h *hand, reason verdict.Reason, to int64) {
 
 // awaited yields the processes that the predicate waits for.
 func (p *predicate) awaited(yield func(*track.Track) bool) {
+	if p.relay != nil {
+		yield(p.relay.track)
+		return
+	}
 	for _, t := range p.waits {
 		if t != nil && !yield(t) {
 			return
 		}
 	}
-	if p.relay != nil {
-		yield(p.relay.track)
-	}
 }
 
-// awaitRelay makes p wait for the named event. It reports false if the deadline
+// awaitRelay makes p wait for what a finding lacks. It reports false if the deadline
 // has passed.
-func (h *hand) awaitRelay(p *predicate, stamp event.Stamp, deadline time.Duration) bool {
+func (h *hand) awaitRelay(p *predicate, f *finding, deadline time.Duration) bool {
 	if h.now >= deadline {
 		return false
 	}
-	p.relay, h.turn.relays = &relayWait{stamp: stamp, deadline: deadline, others: h.walker.Absent()}, true
+	p.relay, h.turn.relays = &relayWait{stamp: f.lack.Stamp, deadline: deadline, others: h.walker.Absent()}, true
+	if f.via != f.lack.Stamp {
+		p.relay.others = append(p.relay.others, f.via)
+	}
 	return true
 }
 
@@ -106,7 +113,9 @@ func (d *Detector) listRelayWait(p *predicate) {
 	if !p.listed {
 		p.listed, d.relayWaits = true, append(d.relayWaits, p)
 	}
-	d.watchersOf(p.relay.track).addWaiter(p)
+	if p.relay != nil {
+		d.watchersOf(p.relay.track).addWaiter(p)
+	}
 }
 
 // listWaits makes the next events that a lazy predicate waits for wake it.
@@ -121,7 +130,7 @@ func (d *Detector) listWaits(p *predicate) {
 // endRelayWaits schedules the predicates whose patience has run out.
 func (d *Detector) endRelayWaits() {
 	d.relayWaits = slices.DeleteFunc(d.relayWaits, func(p *predicate) bool {
-		if p.listed = p.relay != nil; p.listed && d.store.Now() >= p.relay.deadline {
+		if p.listed = p.awaitsRelay(); p.relay != nil && d.store.Now() >= p.relay.deadline {
 			d.schedule(p)
 		}
 		return !p.listed

@@ -19,9 +19,18 @@ type Lack struct {
 
 // Lacks lists those of the predicates that wait for relays, in no order.
 func (d *Detector) Lacks() (lacks []Lack) {
+	add := func(w *relayWait) {
+		if w != nil {
+			lacks = append(lacks, Lack{append([]event.Stamp{w.stamp}, w.others...), w.questions, d.store.Now() + relayPatience - w.deadline})
+		}
+	}
 	for _, p := range d.relayWaits {
-		if p.relay != nil {
-			lacks = append(lacks, Lack{append([]event.Stamp{p.relay.stamp}, p.relay.others...), p.relay.questions, d.store.Now() + relayPatience - p.relay.deadline})
+		if p.held == nil {
+			add(p.relay)
+			continue
+		}
+		for _, c := range p.held.candidates {
+			add(c.wait)
 		}
 	}
 	d.overdueRelays(func(s event.Stamp) { lacks = append(lacks, Lack{Stamps: []event.Stamp{s}}) })

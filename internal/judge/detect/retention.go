@@ -58,7 +58,7 @@ func (d *Detector) Needs(enough func(process uint32) uint64) iter.Seq2[uint32, u
 // holdsRelays reports whether the predicate has saved events left to judge, and
 // expects more from that time, in which any process may have relayed a message.
 func (p *predicate) holdsRelays() bool {
-	return !p.awaitsRestart() && p.begun && (p.relay != nil || p.body.backlog() > 0)
+	return !p.awaitsRestart() && p.begun && (p.awaitsRelay() || p.body.backlog() > 0)
 }
 
 // awaitsRestart reports whether the predicate waits for a process that has ended.
@@ -125,7 +125,7 @@ func (d *Detector) Laggards(process uint32, pos uint64) (laggards []string, busy
 	})
 	listed := map[*track.Track]bool{}
 	for p := range d.live {
-		if p.parked || p.relay == nil && p.body.backlog() == 0 || p.body.unjudged() > label+2*p.rule.reach() {
+		if p.parked || !p.awaitsRelay() && p.body.backlog() == 0 || p.body.unjudged() > label+2*p.rule.reach() {
 			continue
 		}
 		busy = busy || p.relay == nil && p.waits == [2]*track.Track{}

@@ -64,7 +64,7 @@ func (d *Detector) watchSilence(p *predicate) {
 
 // deserted reports whether the pair has swept all of two processes that were given up on.
 func (p *pair) deserted() bool {
-	return !p.parked && p.waits == p.track && p.track[0].Silenced() && p.track[1].Silenced() && p.backlog() == 0
+	return !p.parked && p.held == nil && p.waits == p.track && p.track[0].Silenced() && p.track[1].Silenced() && p.backlog() == 0
 }
 
 // abandon ends a deserted pair with a gap. That waits until others have passed its end,

@@ -200,8 +200,8 @@ func estimateError(e track.At) int64 {
 }
 
 // hasten brings the end of the open fold forward, if its newest violation is a near miss.
-func (t *timeline) hasten(c *condition, from int64, cites []cite) {
-	if t.fold.Likelihood() == verdict.Unlikely && -c.overlap <= estimateError(cites[0].start)+estimateError(cites[len(cites)-1].start) {
+func (t *timeline) hasten(c *condition, from int64, cited evidence) {
+	if t.fold.Likelihood() == verdict.Unlikely && -c.overlap <= cited.error() {
 		t.fold.To = min(t.fold.To, max(from, t.at)+nearMissWait)
 	}
 }

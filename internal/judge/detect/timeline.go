@@ -32,10 +32,11 @@ func uncertain(reason verdict.Reason) condition {
 type timeline struct {
 	rule *rule
 	name *verdict.Predicate
-	// begun says that all the processes have. The time up to at is decided. The
-	// part of it that starts at from is in condition span, and is unpublished.
-	begun    bool
-	from, at int64
+	// begun says that all the processes have. The time that is unpublished is in condition span.
+	begun bool
+	progress
+	// held is set while calls are put off. It then has the progress that readers see.
+	held     *held
 	span     condition
 	measured bool
 	// advanced says that there was any progress, and stalled that there was none
@@ -46,7 +47,6 @@ type timeline struct {
 	// current is the condition of the intervals that are open at time at.
 	current   condition
 	contested *contest
-	fold      *verdict.Verdict
 	// recent has its violations, and recentLikely those that are not unlikely. A crowd counts witnesses.
 	recent, recentLikely leakyBucket
 	witnesses            tally
@@ -71,7 +71,7 @@ type contest struct {
 
 // contest keeps the time between two labels from being called clear.
 func (t *timeline) contest(process string, from, to int64) {
-	if old := t.contested; old != nil && (!t.begun || old.to > t.at) {
+	if old := t.contested; old != nil && (!t.begun || t.held != nil || old.to > t.at) {
 		from, to = min(from, old.from), max(to, old.to)
 	}
 	t.contested = &contest{from, to, process}
@@ -79,6 +79,10 @@ func (t *timeline) contest(process string, from, to int64) {
 
 // cover decides the time up to label to.
 func (t *timeline) cover(h *hand, c *condition, measured bool, to int64) {
+	if t.held != nil {
+		t.putOff(act{kind: covering, condition: *c, measured: measured, label: to}, to)
+		return
+	}
 	if k := t.contested; k != nil && c.status == verdict.Clear {
 		t.extend(h, c, measured, min(to, k.from))
 		t.extend(h, &condition{status: verdict.Uncertain, reason: verdict.Gap, message: "two live processes are named " + k.process}, false, min(to, k.to))
@@ -115,6 +119,10 @@ func (t *timeline) extend(h *hand, c *condition, measured bool, to int64) {
 
 // publish emits the fold or span that has been growing.
 func (t *timeline) publish(h *hand) {
+	if t.held != nil {
+		t.asPublished(func() { t.publish(h) })
+		return
+	}
 	if fold := t.fold; fold != nil {
 		fold.To, t.fold = t.at, nil
 		h.emit(fold)
@@ -155,41 +163,45 @@ func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
 
 // cite publishes a violation, or a pair that a relay leaves in doubt, at label
 // from. The moment itself is then never part of a clear span.
-func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cites []cite) {
+func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited evidence) {
+	if t.held != nil {
+		t.putOff(act{kind: citing, condition: *c, measured: measured, label: from, cited: cited.keep(h)}, from+1)
+		return
+	}
 	violated, unlikely := c.status == verdict.Violated, c.likelihood() == verdict.Unlikely
 	// A fold of unlikely violations must hide no other from those who leave them out.
 	if t.fold != nil && violated && from < t.fold.To && (unlikely || t.fold.Likelihood() != verdict.Unlikely) {
 		if c.proven && !t.fold.Proven {
 			t.fold.Proven, t.fold.Measured, t.fold.Overlap, t.fold.Estimated = true, measured, c.overlap, c.estimated
-			t.fold.Intervals = detach(h.intervalsOf(cites))
+			t.fold.Intervals = detach(cited.intervals(h))
 		}
 		t.busy(occurrence{from, unlikely})
 		h.noteFolded(occurrence{from, unlikely})
 		t.foldUpTo(from)
-		t.hasten(c, from, cites)
+		t.hasten(c, from, cited)
 		return
 	}
 	t.publish(h)
 	h.work += citeWork
 	v := t.draft(h, c, from)
-	v.Measured, v.Intervals = measured && violated, h.intervalsOf(cites)
+	v.Measured, v.Intervals = measured && violated, cited.intervals(h)
 	t.at = max(t.at, v.From+1)
 	t.from, t.advanced, t.stalled = t.at, true, false
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case t.storms(occurrence{v.From, unlikely}, len(cites)):
+	case t.storms(occurrence{v.From, unlikely}, cited.size()):
 		h.noteFolded(occurrence{v.From, unlikely})
 		fold := *v
 		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)
-		if unlikely && len(cites) > crowd {
+		if unlikely && cited.size() > crowd {
 			// A crowd's other witnesses are not looked at, so nothing can be said of them.
 			fold.Overlap, fold.Estimated = 0, false
 		} else if unlikely {
 			fold.To = v.From + longestUnlikelyFold
 		}
 		t.fold = &fold
-		t.hasten(c, from, cites)
+		t.hasten(c, from, cited)
 		return
 	}
 	h.emit(v)

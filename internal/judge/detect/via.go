@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -27,6 +28,15 @@ type postponed struct {
 	deadline          time.Duration
 }
 
+func (item *postponed) visit(c *serial.Codec) {
+	for _, positions := range []*[]uint64{&item.from, &item.start} {
+		serial.Slice(c, positions, func(pos *uint64) { serial.Ints(c, pos) })
+	}
+	c.Bools(&item.measured, &item.partial)
+	serial.Ints(c, &item.label)
+	serial.Ints(c, &item.deadline)
+}
+
 // referral asks for a pair to be judged again when a relay has saved its events.
 type referral struct {
 	rule   *rule
@@ -36,12 +46,22 @@ type referral struct {
 	postponed
 }
 
-func (h *hand) postpone(parent *predicate, f *finding, cites []cite, measured bool) {
-	item := postponed{label: parent.lastFrom, measured: measured, partial: f.partial}
+func locate(f *finding, cites []cite, measured bool) postponed {
+	item := postponed{measured: measured, partial: f.partial}
 	for i := range cites {
 		item.from, item.start = append(item.from, cites[i].from.Pos()), append(item.start, cites[i].start.Pos())
 	}
-	h.turn.referrals = append(h.turn.referrals, referral{parent.rule, parent.name, parent.body.tracks(), f.via.Process, item})
+	return item
+}
+
+// postpone refers the pair that parent has just cited.
+func (h *hand) postpone(parent *predicate, relay string, item postponed) {
+	if parent.held != nil {
+		parent.putOff(act{kind: postponing, condition: condition{status: verdict.Uncertain, message: relay}, postponed: new(item)}, parent.at)
+		return
+	}
+	item.label = parent.lastFrom
+	h.turn.referrals = append(h.turn.referrals, referral{parent.rule, parent.name, parent.body.tracks(), relay, item})
 }
 
 // refer queues a pair under RULE/via/C. After a change of rules, that waits for the
@@ -115,12 +135,12 @@ func (v *via) run(h *hand) bool {
 func (v *via) mustWait(h *hand, f *finding, item *postponed, cites []cite) bool {
 	switch f.outcome {
 	case relayPending:
-		return h.awaitRelay(&v.predicate, f.via, item.deadline)
+		return h.awaitRelay(&v.predicate, f, item.deadline)
 	case proofPending:
 		if v.proofDeadline == 0 {
 			v.proofDeadline = h.now + relayPatience
 		}
-		return h.awaitRelay(&v.predicate, f.via, min(v.proofDeadline, item.deadline))
+		return h.awaitRelay(&v.predicate, f, min(v.proofDeadline, item.deadline))
 	default:
 		return h.awaits(&v.predicate, f, cites)
 	}

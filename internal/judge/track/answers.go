@@ -56,12 +56,23 @@ func (s *replies) expire(now time.Duration) {
 	}
 }
 
+func (id *EventID) visit(c *serial.Codec) {
+	c.String(&id.Process)
+	serial.Ints(c, &id.Incarnation, &id.Seq)
+}
+
+// Visit saves or restores the question.
+func (q *Question) Visit(c *serial.Codec) {
+	q.From.visit(c)
+	q.To.visit(c)
+	serial.Ints(c, &q.HLC.L)
+	serial.Ints(c, &q.HLC.C)
+}
+
 func (s *replies) visit(c *serial.Codec) {
 	serial.Slice(c, &s.given, func(r *givenReply) {
-		for _, id := range [...]*EventID{&r.From, &r.To} {
-			c.String(&id.Process)
-			serial.Ints(c, &id.Incarnation, &id.Seq)
-		}
+		r.From.visit(c)
+		r.To.visit(c)
 		serial.Ints(c, &r.Via)
 		serial.Ints(c, &r.at)
 	})

@@ -58,6 +58,7 @@ type Walker struct {
 	steps, followed int
 	// absent gathers stamps during a walk, and lacked holds those of the last that was Pending.
 	absent, lacked []event.Stamp
+	lack           Lack
 }
 
 // coverage says how far a walk has covered a run, and by which of its stretches.
@@ -95,7 +96,7 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 		return Cause{}, 0
 	}
 	t := f.Track()
-	w.absent, w.leads, w.followed = w.absent[:0], w.leads[:0], 0
+	w.absent, w.leads, w.followed, w.lack = w.absent[:0], w.leads[:0], 0, Lack{}
 	w.serial, w.queue, w.strange, w.found, w.steps = w.serial+1, w.queue[:0], nil, Cause{}, 0
 	w.target, w.hlc, w.floor = e, e.Point().HLC, f.Clock().bounds[0]
 	if w.floor.Lo = e.Point().Time - max(e.Epsilon(), f.Epsilon()) - w.floor.Hi; !f.Clock().Sure() || e.Has(Bad) || f.Has(Bad) {
@@ -275,6 +276,7 @@ func (w *Walker) followUnsaved(t *Track, s event.Stamp, home bool) {
 	case awaited:
 		w.note(Cause{Pending, s})
 		w.noteAbsent(t, s)
+		w.noteLack(t, s)
 	default:
 		w.note(Cause{Lost, s})
 	}
