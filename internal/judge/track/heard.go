@@ -70,18 +70,33 @@ func nearest(l *[recentLinks / 2]event.PackedLink, w event.PackedLink) event.Pac
 		min(l[8]-w, l[9]-w, l[10]-w, l[11]-w), min(l[12]-w, l[13]-w, l[14]-w, l[15]-w))
 }
 
-// Heard reports whether f's process had, shortly before f, received a stamp of e or of a later
+// Heard reports whether f's process had, by f and in its chunk, received a stamp of e or of a later
 // event in e's chunk. It is a quick way to the most common Yes of HappenedBefore.
 func Heard(e, f At) bool {
 	if !e.Point().HLC.Less(f.Point().HLC) || e.Point().HLC.IsZero() {
 		return false
 	}
-	c, from, end := f.Chunk, e.Chunk, f.linksEnd()
-	for n := end; n > end-min(end, recentLinks); n-- {
+	c, from := f.Chunk, e.Chunk
+	l, found := c.lastLink(from, f.linksEnd())
+	index := l.Seq - from.seq
+	return found && l.Seq >= e.Seq() && index < uint64(len(from.Points)) && (l.Full == 0 || !contradicts(c.table.Fulls[l.Full-1], At{from, int(index)}))
+}
+
+// lastLink looks among the links before end for the last from the incarnation of another chunk.
+func (c *Chunk) lastLink(from *Chunk, end uint32) (_ event.Link, found bool) {
+	recent := end - min(end, recentLinks)
+	for n := end; n > recent; n-- {
 		if l := c.table.Link(n - 1); c.sender(l) == from.track && c.table.Peers[l.Peer].Incarnation == from.incarnation {
-			index := l.Seq - from.seq
-			return l.Seq >= e.Seq() && index < uint64(len(from.Points)) && (l.Full == 0 || !contradicts(c.table.Fulls[l.Full-1], At{from, int(index)}))
+			return l, true
 		}
 	}
-	return false
+	// A hub hears hundreds of others between two messages of one neighbour.
+	if peer, known := c.peerOf(from); known {
+		for n, l := range slices.Backward(c.table.Links[:recent]) {
+			if l.Peer() == peer && l.Packed() {
+				return c.table.Link(uint32(n)), true
+			}
+		}
+	}
+	return event.Link{}, false
 }
