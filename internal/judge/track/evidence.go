@@ -193,7 +193,12 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 	if w.trough.Hi != w.high && w.trough.Lo != w.high {
 		w.trough = event.Range{}
 	}
-	a.note(w.high-clock.Shift-max(w.stepped, 0), arrived, clock.Astray, epsilon)
+	reading := w.high - max(w.stepped, 0)
+	if abs(clock.Shift) > epsilon {
+		// Later leads are compared with this one as they are read, so only an error that matters is taken out.
+		reading -= clock.Shift
+	}
+	a.note(reading, arrived, clock.Astray, epsilon)
 	if first {
 		if a.forgetPath(); clock.Astray {
 			// Its best lead is taken to be nothing, and that was before the steps.

@@ -240,6 +240,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"change-midway", 2609, batchesAlike},
 		{"offside", 441, batchesAlike},
 		{"leaps", 1507, agrees},
+		{"feigns", 357, agrees},
 		{"offside", 2583, agrees},
 		{"slews-slow", 368, agrees},
 		{"slews-slow", 3115, agrees},
