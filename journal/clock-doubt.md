@@ -270,9 +270,41 @@ The oracle on 4,000 seeds, in place of 60, found four faults that were older tha
 | `offside`, 1947 | The summary kept only a run's first early chain, so a later one's message ended it on coming again by a slower way. It also dropped a chain whose relay came after a later one's. | It keeps the latest sending, and goes back to the earlier receipt. |
 | `change-midway`, 902 | The summary kept a chain that a later message to the same event had answered. | It checks that, as a predicate does. |
 
+## Stalls
+
+[The sixth check](sixth-check.md#clocks) saw one false `clear`, of 0.2 s, on a clock that crept 4 s ahead. We guessed that a stall had made its frames look punctual. A sweep of single stalls over frames of one event found nothing.
+With several events to a frame, which is what a stall makes a sender post, the same shape of verdicts appeared. A lead counted against the partner only up to 1 s, and as a leap only from the first *event* past 1 s.
+In a frame that crossed that line, the earlier events had neither.
+
+The guess was right about other clocks. `TestStallsAcquitNoClock` plays 18 lasting faults under random stalls of the sender or the node. The old code decided time after the doubt had begun, or never doubted, in 905 runs of 3,600.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Any backlog of 0.75 s acquitted a clock that was under 1 s ahead | The proof was the best lead of three windows: a timer. | `ahead` keeps it. |
+| Two stalls acquitted a leap | Two frames in the band, a second apart, were enough. A backlog passes through it going in and coming out. | The frames between must keep pace. |
+| A reported step back was excused when a stall ended | The end of the stall counted as the drift that the step undid. | Only a gradual rise is drift, and a lowered yardstick must be kept to for 1 s. |
+| A clock 900 ms ahead was trusted 200 ms behind | Any lead within half of the old one counted as right. | It must be no later than the sender's usual frames. |
+| A step back of 20 ms at a cluster 50 ms slow | The same | The steps must account for three quarters of the lead. |
+| A clock that had once been measured, or gave offsets, could overshoot or creep | Its old place overruled its arrivals. | Both count. |
+| A false offset acquitted a clock that had been measured wrong, once measurements stopped | It replaced the belief. | It must first agree with the last measurement. |
+
+The strict option is that no arrival ever lowers the proof. It has no wrong answer. But a cluster that was slow and is set right makes all frames later by just their lead, so every plain sender would be in doubt for good,
+as would any clock that is slewed back. That was settled on paper. The price of the chosen way is a delay that equals the error and stays steady: 20 ms ahead on a path that slows by 20 ms is `clear` in 10 runs of 10, before and after.
+A clock that is slewed back while its path slows now stays in doubt, where it was freed in 10 runs of 10.
+
+Late reports on a path that has slowed left good clocks in doubt for good. These are runs of 10 still in doubt at the end, with an event every 10 ms, 20 ms of slowing, and exponential jitter of 0.5, 2 and 6 ms.
+
+| Good clock | Before | Now |
+|---|---|---|
+| A dip of 4 ms every half second | 10, 10, 10 | 0, 0, 5 |
+| Dips of 10 ms for 2 s, a second after the slowing | 10, 10, 10 | 0, 0, 0 |
+| One reading 300 ms old, as the path slows | 10, 10, 10 | 0, 0, 0 |
+| One reading 30 ms old, or a restart that overlaps, within 0.2 s of the slowing | 10, 10, 10 | 10, 10, 10 |
+| Steps back that undo drift | 10, 9, 6 | 0, 0, 0 |
+| A leap that is undone 0.3 s before the slowing | 0, 0, 0 | 0, 5, 10 |
+
 ## Left open
 
-- Under a change of epsilon, the order of arrival can change a violation (`change-midway`, seeds 1408 and 2609).
 - A pair that begins under a lower epsilon can take up a chain whose answer lacks a relay that is not yet saved. It is then in doubt until the next message (`change-midway`, seed 2535).
 - A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.
 - A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.
