@@ -84,7 +84,7 @@ func (c *Core) nextMachineJob() *Job {
 			run:  func() error { c.cfg.Machine.Close(); return nil },
 			done: func(error) { a.open, a.applied = false, 0; c.barriers.forget() },
 		}
-	case a.applied < c.state.commit || c.checkpointDue():
+	case (a.applied < c.state.commit || c.checkpointDue()) && !c.awaitsCopy():
 		return c.applyJob()
 	}
 	return nil

@@ -8,8 +8,6 @@ import (
 
 const (
 	repeatRequestAfter = second / 2
-	// A member this many times its backlog limit behind looks for a short cut.
-	farBehind = 8
 	// Copied data is synced this often, so that no one sync takes long.
 	syncCopyEvery = 16 << 20
 )
@@ -75,9 +73,19 @@ func (c *Core) tickFetch() {
 // wantsCopy waits for the log to catch up, since the newer the checkpoint, the
 // less there is to replay.
 func (c *Core) wantsCopy() bool {
+	return (c.farBehind() || !c.applier.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
+}
+
+// farBehind reports whether a copy is likely to beat a replay, even if the peer's checkpoint is not new.
+func (c *Core) farBehind() bool {
 	a := &c.applier
-	behind := a.open && c.log.BytesFrom(a.applied+1) > farBehind*c.cfg.MaxBacklogBytes
-	return (behind || !a.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
+	return a.open && c.log.BytesFrom(a.applied+1) > c.copyCost(a.saved)+c.cfg.MaxBacklogBytes
+}
+
+// awaitsCopy reports whether the log is being refilled so far that a copy will follow. A
+// replay meanwhile would be thrown away, and would take the cores that the refill needs.
+func (c *Core) awaitsCopy() bool {
+	return !c.leads() && c.now-c.barriers.answered.askedAt < barrierFreshFor && c.farBehind() && !c.logIsCurrent()
 }
 
 func (c *Core) beginFetch() {
@@ -117,17 +125,18 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 	c.requestChunk()
 }
 
-// worthCopying weighs the entries that m would skip against the bytes to copy,
-// taking a copy to be four times as fast as a replay.
+// worthCopying weighs the entries that m would skip against the bytes to copy.
 func (c *Core) worthCopying(m manifest) bool {
-	if c.lacksCheckpoint() {
-		return true
-	}
+	return c.lacksCheckpoint() || c.log.BytesFrom(max(c.applier.applied, c.applier.saved.Index)+1)-c.log.BytesFrom(m.Index+1) > c.copyCost(m)
+}
+
+// copyCost is in bytes of log replayed, taking a copy to be four times as fast.
+func (c *Core) copyCost(m manifest) int64 {
 	cost := 2 * c.cfg.MaxBacklogBytes
 	for _, f := range m.Files {
 		cost += f.Size / 4
 	}
-	return c.log.BytesFrom(max(c.applier.applied, c.applier.saved.Index)+1)-c.log.BytesFrom(m.Index+1) > cost
+	return cost
 }
 
 func (k *copyChunk) deliver(c *Core, _ uint64) {

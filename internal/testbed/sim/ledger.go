@@ -19,6 +19,8 @@ type Ledger struct {
 	// chain is the checksum after each entry, as first seen anywhere.
 	chain map[uint64]uint32
 	rate  float64
+	// keepsAll stops the log from expiring.
+	keepsAll bool
 	// closing, once set, is an entry that every member must apply.
 	closing []byte
 }
@@ -80,6 +82,8 @@ type ledgerMachine struct {
 	sum                  uint32
 	firstRecord, records uint64
 	closed               bool
+	// replayed counts the bytes that it has applied since the node started.
+	replayed int
 	// readErr is what the last audit met.
 	readErr error
 }
@@ -99,7 +103,7 @@ func (m *ledgerMachine) Open(store replica.Store, from replica.Checkpoint) error
 func (m *ledgerMachine) Apply(index uint64, data []byte) error {
 	w := m.ledger.world
 	w.history.applied = max(w.history.applied, index)
-	m.sum = varint.Sum(m.sum, data)
+	m.sum, m.replayed = varint.Sum(m.sum, data), m.replayed+len(data)
 	m.closed = m.closed || slices.Equal(data, m.ledger.closing)
 	if !agrees(m.ledger.chain, index, m.sum) && !w.history.forced {
 		w.Failf("P1: node %d applied a different history up to entry %d", m.node, index)
@@ -152,7 +156,7 @@ func (m *ledgerMachine) check(record uint64) (index uint64, err error) {
 }
 
 func (m *ledgerMachine) Checkpoint() (cp replica.Checkpoint, err error) {
-	if m.records > keptPages*pageRecords {
+	if m.records > keptPages*pageRecords && !m.ledger.keepsAll {
 		m.firstRecord = (m.records/pageRecords - keptPages) * pageRecords
 		if cp.Oldest, err = m.check(m.firstRecord); err != nil {
 			return cp, err

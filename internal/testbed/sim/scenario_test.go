@@ -452,6 +452,25 @@ func TestAMemberFarBehindCopiesACheckpoint(t *testing.T) {
 	})
 }
 
+func TestAWipedMemberReplaysLittleOfAWholeLog(t *testing.T) {
+	script(t, func(p play) {
+		ledger := p.workload.(*Ledger)
+		ledger.keepsAll = true
+		p.Run(2 * time.Second)
+		ledger.rate = 1
+		p.Run(8 * time.Second)
+		ledger.rate = 0.2
+		p.b.Wipe()
+		p.b.pace[replica.MachineLane] = 3 * ms
+		p.b.Start()
+		p.Await("its return", 20*time.Second, p.AllReady)
+		p.b.pace = healthyPace
+		if replayed, log := p.b.Machine.(*ledgerMachine).replayed, p.a.Status().LogBytes; int64(replayed) > log/25 {
+			p.Failf("it replayed %d of the log's %d bytes", replayed, log)
+		}
+	})
+}
+
 func TestAGroupMovesToOtherNodes(t *testing.T) {
 	for name, move := range map[string]func(p play){
 		"away from the leader": func(p play) { p.SetMembers([]uint64{p.b.ID, 4, 5}) },
