@@ -85,10 +85,8 @@ func (d *Detector) enqueue(p *predicate) {
 	p.queued, p.dozing = true, false
 	a, number := &p.rule.account, bucketOf(p.body.unjudged())
 	if p.held != nil {
-		// It is where it sweeps that it reads. Its wait is listed afresh after its next turn.
-		if number = bucketOf(p.at); p.relay != nil {
-			p.relay.track = nil
-		}
+		// It is where it sweeps that it reads.
+		number = bucketOf(p.at)
 	}
 	p.stopWaiting()
 	d.noteWaits(p)

@@ -70,7 +70,7 @@ func (p *pair) run(h *hand) (more bool) {
 	}
 	if p.held != nil {
 		p.relay = p.held.candidates[0].wait
-		h.turn.relays, h.turn.retires = p.relay != nil && p.relay.track == nil, false
+		h.turn.relays, h.turn.retires = p.relay != nil, false
 	}
 	return more
 }

@@ -78,7 +78,7 @@ type turn struct {
 	referrals []referral
 	// folded are the violations that it found inside folds.
 	folded []occurrence
-	// more says that it has work left, relays that it waits for a relay, and eager
+	// more says that it has work left, relays that it has a new wait for a relay, and eager
 	// that it is lazy but must be woken.
 	more, relays, eager, retires bool
 	// told is what it has found of a receiver's chains, if anything.
@@ -190,10 +190,11 @@ func (d *Detector) prefetch(turns []turn) {
 
 func (d *Detector) run(h *hand, t *turn) {
 	p := d.predicates[t.slot]
-	before := len(h.verdicts)
+	before, listed := len(h.verdicts), p.relay
 	h.turn, h.work, h.share, p.dozing = t, 1, p.rule.share(t.woken), false
 	p.stopWaiting()
 	t.more = p.body.run(h) || t.more
+	t.relays = t.relays && p.relay != listed
 	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
 	d.noteWaits(p)
 	for _, awaited := range p.waits {

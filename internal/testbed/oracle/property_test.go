@@ -250,6 +250,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"ends-measured", 212, survivesImpatience},
 		{"ends-measured", 238, survivesImpatience},
 		{"ends-measured", 718, survivesImpatience},
+		{"ends", 238, survivesImpatience},
 	} {
 		w := worlds[slices.IndexFunc(worlds, func(w world) bool { return w.name == c.world })]
 		script, d := draw(c.seed, w.Features)
