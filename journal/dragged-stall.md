@@ -1,5 +1,7 @@
 # A stall that fed itself
 
+The capped search that this describes was [later replaced](chains.md).
+
 ## The problem
 
 At 300,000 uneven changes a second, `verify` broke P3 in three of five runs. The last was 15 s late after one node was muted for 2 s, and 17 s after any

@@ -197,3 +197,53 @@ func TestALaterRuleFollowsTheChainsThatAreKept(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterRuleOverALargeGroupFollowsTheChainsThatAreKept(t *testing.T) {
+	t.Parallel()
+	group := []string{"a", "b"}
+	for i := range 20 {
+		group = append(group, fmt.Sprint("p", i))
+	}
+	r := newRig(t, strings.Replace(clash, "[a, b]", "[x, y]", 1))
+	for i, process := range group {
+		r.send(process, 0, ch(int64(i)))
+	}
+	r.send("b", 37, heard(r.saveAll(r.hold(r.send("a", 100), 101))), untimed)
+	r.beat(1000, group...)
+	r.apply(strings.Replace(clash, "name: clash, over: neighbours", "name: other, over: pairs, processes: ["+strings.Join(group, ", ")+"]", 1), 1500)
+	r.beat(1200, group...)
+	r.beat(2000, group...)
+	r.finish()
+	if got := r.transcript(); strings.Count(got, "uncertain") != 1 || !strings.Contains(got, "other uncertain skew 1500-2000") {
+		t.Fatal(got)
+	}
+}
+
+func TestASearchForAChainGoesOnOverStepsAndRestarts(t *testing.T) {
+	t.Parallel()
+	for _, later := range []bool{false, true} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(2))
+			relayed := r.draft("c", 101, heard(r.send("a", 100)))
+			var encoder event.Encoder
+			for encoder.Add(relayed); relayed.Seq < 400_000; encoder.Add(relayed) {
+				if relayed = r.draft("c", 101); encoder.Full() {
+					r.offer(encoder.Cut(nil))
+				}
+			}
+			r.offer(encoder.Cut(nil))
+			frames := []event.Frame{frameOf(r.draft("b", 37, heard(relayed))), frameOf(r.draft("a", 200)), frameOf(r.draft("b", 200))}
+			if later {
+				r.apply(strings.Replace(clash, "name: clash", "name: other", 1), 150)
+			}
+			if steps := stepsToJudge(r, [][]event.Frame{frames}); steps < 2 {
+				r.Errorf("it took %d steps", steps)
+			}
+			r.finish()
+			if got := r.transcript(); strings.Contains(got, "clear") || !strings.HasSuffix(got, "-200") {
+				r.Fatal(got)
+			}
+		})
+	}
+}

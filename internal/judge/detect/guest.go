@@ -241,7 +241,10 @@ func (g *guest) arrive(e track.At) {
 func (g *guest) inherits(e track.At) (disputed bool) {
 	g.track.Disputes(e.Pos(), g.rule.epsilon, func(track.Dispute) { disputed = true })
 	_, _, unheard := g.track.Unheard(e.Pos(), g.rule.epsilon)
-	return disputed || unheard || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad)
+	_, dragged := g.track.DraggedUntil(e.Pos(), g.rule.epsilon)
+	// See hearing.seeks.
+	dragged = dragged && (!e.Clock().Measured() || !g.track.Calm(0))
+	return disputed || unheard || dragged || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad)
 }
 
 func (g *guest) noteClock(e track.At) {

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
@@ -77,6 +78,11 @@ func (p *pair) lookBack(h *hand, c *cursor) bool {
 	}
 	p.recall(c)
 	return true
+}
+
+// owesReview reports whether one is under way, or will be when an overdue relay is saved.
+func (p *pair) owesReview() bool {
+	return p.inquiries != nil && slices.ContainsFunc(p.inquiries[:], func(x inquiry) bool { return x.review != nil || len(x.missing) > 0 })
 }
 
 // reconsider does the reviews that are due, and reports whether the pair may go on.
