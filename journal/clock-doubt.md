@@ -246,6 +246,8 @@ A restart that overlaps just as the path slows stays in doubt. Its twin is a clo
 
 ## Long chains
 
+[A later design](chains.md) replaced what this section describes.
+
 We looked for a way to follow every chain to its end, and found none that one fast clock does not make ruinous.
 
 | Option | Why not |
@@ -305,7 +307,6 @@ Late reports on a path that has slowed left good clocks in doubt for good. These
 
 ## Left open
 
-- A pair that begins under a lower epsilon can take up a chain whose answer lacks a relay that is not yet saved. It is then in doubt until the next message (`change-midway`, seed 2535).
 - A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.
 - A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.
 - An offset that denies a step of under epsilon stays widened by it until a measurement comes, or the steps add up to epsilon and arrivals excuse them.
@@ -313,5 +314,4 @@ Late reports on a path that has slowed left good clocks in doubt for good. These
 - When the cluster's time goes back by under 1 s, unmeasured pairs are in doubt until both have sent a frame.
 - Events that were saved before a change of epsilon was asked for, and lie after its time, are read again only in the newest chunk. Older memos are final.
 - A fast sender that never reports leaves its receivers' unmeasured pairs in doubt until a message passes between the two. A later predicate suspects them again, until the next one.
-- Under a wide epsilon the SDK leaves the time out of stamps that a later, narrower one would call early.
 - Whether a third process's verdict used an offset that was later contradicted depends on the order of arrival.
