@@ -41,11 +41,49 @@ Here a backlog is dearer, by up to ten times. A pair whose walk meets the hub's 
 
 A relay that is not a hub meets the target (0.9 s even, 3.8 s uneven, after 15 and 12 s), and so does a clock 8 h ahead (0.2 s).
 
-One pass over 30 s of history costs about 30 s of CPU, so no schedule meets 10 s on two cores. These would help, and are not built:
+## Judging on behind a candidate
 
-- A pair that goes on judging while one candidate waits, and holds back only its verdicts. Nothing would be read back during the cut.
-- HLCs that a walk can read without decoding a chunk.
-- A wider window for the one sender that is far behind. It now grows only to 1.25 times the delay of its acknowledgements, so a busy node lets it catch up only that fast.
+A pair now sweeps on while a match waits for a relay, and puts off only its calls to the timeline. These were weighed before one was built.
+
+| Way | Verdict |
+|---|---|
+| Publish to a queue as if the relay stayed away, and mend those verdicts if it comes | No. A match that proves apart leaves a hole of 1 ns, and the spans and folds after it differ. |
+| Keep the calls, and make them in order when the wait ends | **Chosen.** Spans and folds are made by the same code as before. |
+| Walk again at the deadline | Only if the match lacked several processes, had an open interval, or its relay has saved something late enough to matter. A walk 5 s later reads back up to 100 chunks. |
+| Wait for the first stamp that the walk lacked | No. If that is the absent hub's, a neighbour that was 10 ms late is taken in only at the deadline. The process that was heard from last goes first. |
+
+The oracle found two mistakes. The edges of a skew window depend on whether the last nanosecond was cited, so a pair that holds anything stops at a doubt. And a late
+predicate could lose its place on its relay's list of waiters (`ends`, seed 238).
+
+Counts are from kept logs of `recovery-uneven --faults hub --seed 1`, applied again with their own ticks.
+
+| Change, by itself | Measure | Before | After |
+|---|---|---|---|
+| Judging on | Chunks read back during the cut of 30 s, on a log that the old code wrote | 91,500 | 20,200 |
+| Look for a direct message in all of a hub's chunk, and not in its last 32 stamps | Walks that found a chain, in the first 15 s after the return | 177,000 | 17,100 |
+
+**The hub's return still misses the target by far.** With the first change alone, a run on a busy machine was 31.8 s late, against 27.9 s before. We had expected the cut to leave the cluster
+behind, and so to slow the return. But the return is one pass over the 30 s, in which each chunk is already read only about once:
+
+| For each second of the cut, after both changes | CPU |
+|---|---|
+| Reading back about 2,900 chunks, at 200 µs each. A quarter is the log, and a third the stamps that are not plain. | 0.6 s |
+| Joining the hub's 300 pairs | 0.2 s |
+| Walks | 0.2 s |
+| What two cores have to spare, if all is to be done in 10 s | About 0.3 s |
+
+| Not built | Why it is not enough |
+|---|---|
+| HLCs that a walk can read without decoding a chunk | The hub's own pairs need half of all chunks anyway. |
+| A wider window for the hub | The judge is the limit, and not the hub's acknowledgements. |
+
+The target needs a join that reads only the classes and times of a chunk, from a summary that is stored beside it, and decodes a chunk only at a match.
+
+## A wiped node
+
+It judged its whole log while that was refilled, and copied a checkpoint only if it was then still 256 MiB behind, which is 15 s of the model load. One cost now decides
+whether to ask for a copy and whether to take it, and nothing is replayed while a copy is due. In simulation a wiped member replays 1% of the log, against 6.5%, and with no
+shortage of cores is ready no sooner. The log itself must still be copied, since history is read from it.
 
 ## A test that starves
 
