@@ -26,9 +26,14 @@ between its requests, since it may send only now and then. At first all signs di
 The 2 s were first counted only in the events' time. With all nodes down for 2 s, they ran out inside the backlog, and 1 s was `clear` over a real double leader.
 They now also count in the shard's own time, which stops in an outage, and every frame that is saved meanwhile is covered.
 
-## What is left
+## Before the first sign
 
 The old process learns of the takeover only from a refusal. With Python's 50 ms heartbeat, on a loaded machine, 63 ms after the takeover were still `clear` in one run.
-To close that, every restart would have to be doubted for a heartbeat and a round trip, which is not bounded for a process that is frozen or cut off.
+Doubting that time after every restart would be needless after nearly all. So the new incarnation's events *wait* for 0.5 s, as coarse frames do, and a sign that comes by then counts from its first event.
+A holder that lives has just sent something, so a restart after a longer silence, or after `last`, does not wait.
+
+## What is left
+
+No wait is enough for a process that is frozen or cut off, and this one is too short for a plain sender or a rare heartbeat.
 
 Two plain senders that share an incarnation get `conflict`, and cause no doubt: that refusal is also what a wrong file gets when it is sent twice.

@@ -51,6 +51,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 		if t.Silenced() {
 			d.givenUp[t] = true
 		}
+		if _, waits := t.Takeover(); waits {
+			d.takeovers[t] = true
+		}
 	}
 	d.woken.Store(true)
 	for p := range d.live {

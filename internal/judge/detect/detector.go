@@ -92,6 +92,7 @@ type Detector struct {
 	// wakeOn is indexed by slot. It spares rouse from reading the predicates.
 	wakeOn     [][2]int32
 	relayWaits []*predicate
+	takeovers  map[*track.Track]bool
 	givenUp    map[*track.Track]bool
 	vias       map[identity]*via
 
@@ -114,8 +115,9 @@ func newDetector(config Config) *Detector {
 	return &Detector{
 		config: config, maxSilence: config.Rules.MaxSilence, vias: map[identity]*via{}, retiredAt: math.MinInt64,
 		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
-		store:   track.NewStore(config.History, config.Rules.Epsilon),
-		endings: endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),
+		takeovers: map[*track.Track]bool{},
+		store:     track.NewStore(config.History, config.Rules.Epsilon),
+		endings:   endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),
 		crew: hands, hands: make([]hand, hands.Size()),
 	}
 }
@@ -178,6 +180,7 @@ func (d *Detector) noteSaved(o *track.Offer) {
 	d.welcome(o)
 	d.noteMembership(o)
 	d.prolongContest(o)
+	d.noteTakeover(o)
 	d.pay(o)
 }
 

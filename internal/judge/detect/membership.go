@@ -244,8 +244,13 @@ func (d *Detector) Contest(process string, lasting time.Duration) {
 	}
 	d.watchersOf(t).contestedUntil = d.store.Now() + lasting
 	_ = d.store.Guard(func() {
-		from := t.At(t.After(0) - 1).Label()
-		d.contest(t, from, from+int64(lasting))
+		newest := t.At(t.After(0) - 1).Label()
+		if first, waits := t.Takeover(); waits {
+			d.contest(t, t.At(max(first, t.Oldest())).Label(), newest+int64(lasting))
+			d.endTakeover(t)
+		} else {
+			d.contest(t, newest, newest+int64(lasting))
+		}
 	})
 }
 

@@ -249,6 +249,30 @@ func TestNothingIsClearWhileTwoProcessesHoldOneName(t *testing.T) {
 	}
 }
 
+func TestNothingIsClearBeforeALiveHolderCanSaySo(t *testing.T) {
+	for _, lives := range []bool{true, false} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(2))
+			r.beat(100, "a", "b")
+			r.send("a", 110, restarted, ch(1))
+			r.beat(400, "a", "b")
+			r.pass(300 * time.Millisecond)
+			r.Stall(5 * time.Second)
+			if r.pass(100 * time.Millisecond); lives {
+				r.Contest("a", time.Second)
+			}
+			r.pass(3 * time.Second)
+			r.beat(2000, "a", "b")
+			if r.pass(3 * time.Second); lives {
+				r.expect("clash clear 0-100", "clash uncertain gap 100-1400", "clash clear 1400-2000")
+			} else {
+				r.expect("clash clear 0-100", "clash uncertain gap 100-110", "clash clear 110-2000")
+			}
+		})
+	}
+}
+
 func TestAnOutageEndsNoContest(t *testing.T) {
 	for _, source := range []string{clash, everyone} {
 		r := started(t, source)

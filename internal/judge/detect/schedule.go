@@ -168,6 +168,7 @@ func (d *Detector) Tick(elapsed time.Duration) {
 	d.fed = false
 	d.endRelayWaits()
 	_ = d.store.Guard(func() {
+		d.awaitRivals(elapsed)
 		d.holdRounds(false)
 		// Each predicate gets a look about once a second.
 		n := len(d.predicates)

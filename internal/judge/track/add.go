@@ -180,9 +180,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	if slices.ContainsFunc(c.Points[from:], func(p Point) bool { return p.Flags&(Opens|Odd) != 0 }) {
 		t.quiet = t.count
 	}
-	if t.ready = t.count; len(t.held) > 0 {
-		t.ready = t.held[0].from
-	}
+	t.makeReady()
 	if batch.Records[f.Count-1].Facts&event.IsLast != 0 {
 		t.Close()
 	}
@@ -200,9 +198,11 @@ func (t *Track) accept(c *Chunk, f *event.Frame, follows bool) {
 		t.id, s.byID = uint32(len(s.byID)), append(s.byID, t)
 	}
 	if !follows {
+		takeover := t.takeoverBy(f.Incarnation)
 		t.runs = append(t.runs, run{incarnation: f.Incarnation, seq: f.Seq, pos: t.count, id: s.runs.Add(1)})
 		t.sealed, t.silenced = false, false
 		t.release()
+		t.takeover = takeover
 	}
 	if old := t.tail.Load(); old != c {
 		if t.tail.Store(c); old != nil {

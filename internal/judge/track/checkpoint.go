@@ -89,7 +89,8 @@ func (t *Track) visit(c *serial.Codec) {
 		t.checked, t.hasReported, t.leastHi = t.count, true, math.MinInt64/2
 		return
 	}
-	serial.Ints(c, &t.calm, &t.checked)
+	serial.Ints(c, &t.calm, &t.checked, &t.takeover.from)
+	serial.Ints(c, &t.takeover.left)
 	serial.Ints(c, &t.leastHi)
 	c.Bools(&t.hasReported)
 	t.visitChains(c)

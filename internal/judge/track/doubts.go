@@ -12,8 +12,9 @@ type doubts struct {
 	// held lists the coarsely measured frames that wait for a fresh measurement.
 	// A machine that woke with stale clocks looks just like a slow network until
 	// then.
-	held  []heldFrame
-	marks []mark
+	held     []heldFrame
+	takeover takeover
+	marks    []mark
 	// leaps are the long forward jumps between events, each shorter than the
 	// one before.
 	leaps []leap
@@ -138,7 +139,18 @@ func (t *Track) release() {
 		t.amend(mark{from: t.held[i].from, to: t.count, bad: true})
 		t.quiet = t.count
 	}
-	t.held, t.ready = nil, t.count
+	t.held = nil
+	t.EndTakeover()
+}
+
+// makeReady lets all events be judged that wait for nothing.
+func (t *Track) makeReady() {
+	if t.ready = t.count; len(t.held) > 0 {
+		t.ready = t.held[0].from
+	}
+	if from, waits := t.Takeover(); waits {
+		t.ready = min(t.ready, from)
+	}
 }
 
 func abs(n int64) int64 { return max(n, -n) }
