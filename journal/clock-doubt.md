@@ -276,7 +276,7 @@ The oracle on 4,000 seeds, in place of 60, found four faults that were older tha
 
 [The sixth check](sixth-check.md#clocks) saw one false `clear`, of 0.2 s, on a clock that crept 4 s ahead. We guessed that a stall had made its frames look punctual. A sweep of single stalls over frames of one event found nothing.
 With several events to a frame, which is what a stall makes a sender post, the same shape of verdicts appeared. A lead counted against the partner only up to 1 s, and as a leap only from the first *event* past 1 s.
-In a frame that crossed that line, the earlier events had neither.
+In a frame that crossed that line, the earlier events had neither. On a live cluster, posts of 17 events gave the false `clear` in 2 runs of 2, and none in 2 afterwards.
 
 The guess was right about other clocks. `TestStallsAcquitNoClock` plays 18 lasting faults under random stalls of the sender or the node. The old code decided time after the doubt had begun, or never doubted, in 905 runs of 3,600.
 
