@@ -13,9 +13,11 @@ const spillBytes = 4 << 20
 // nothing in it has a version. The zero value is ready.
 type scratch struct {
 	file *os.File
-	// pending is what follows the written bytes of the file.
-	pending []byte
-	written int64
+	// pending is what follows the written bytes of the file. The last of those are also
+	// in writing, since a goroutine may still be at them. It sends its outcome to done.
+	pending, writing []byte
+	written          int64
+	done             chan error
 }
 
 // place is where a run of bytes is stored.
@@ -31,15 +33,33 @@ func (s *scratch) put(b []byte) (at place, err error) {
 			return at, err
 		}
 	}
-	n, err := s.file.Write(s.pending)
-	s.written, s.pending = s.written+int64(n), s.pending[:0]
-	return at, err
+	if err := s.wait(); err != nil {
+		return at, err
+	}
+	full, done := s.pending, make(chan error, 1)
+	s.written, s.pending, s.writing, s.done = s.written+int64(len(full)), s.writing[:0], full, done
+	go func() {
+		_, err := s.file.Write(full)
+		done <- err
+	}()
+	return at, nil
+}
+
+// wait returns once no write is under way.
+func (s *scratch) wait() (err error) {
+	if s.done != nil {
+		err, s.done = <-s.done, nil
+	}
+	return err
 }
 
 // get returns bytes that are valid until the next put.
 func (s *scratch) get(at place) ([]byte, error) {
 	if at.offset >= s.written {
 		return s.pending[at.offset-s.written:][:at.size], nil
+	}
+	if from := s.written - int64(len(s.writing)); at.offset >= from {
+		return s.writing[at.offset-from:][:at.size], nil
 	}
 	b := make([]byte, at.size)
 	_, err := s.file.ReadAt(b, at.offset)
@@ -48,6 +68,7 @@ func (s *scratch) get(at place) ([]byte, error) {
 
 func (s *scratch) close() {
 	if s.file != nil {
+		_ = s.wait() // Nobody will read it.
 		s.file.Close()
 	}
 }
