@@ -2,7 +2,10 @@
 // neighbours.
 package topology
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Graph is an undirected graph with no self-loops and no repeated edges.
 type Graph struct {
@@ -73,6 +76,17 @@ func (g Graph) tidy() Graph {
 // edge keeps the position and direction of its first mention.
 func Distinct(edges [][2]string) [][2]string {
 	seen := make(map[[2]string]struct{}, len(edges))
+	// A name is kept once, and not with each line that has it.
+	names := map[string]string{}
+	for i := range edges {
+		for s, name := range edges[i] {
+			if names[name] == "" {
+				kept := strings.Clone(name)
+				names[kept] = kept
+			}
+			edges[i][s] = names[name]
+		}
+	}
 	return slices.DeleteFunc(edges, func(e [2]string) bool {
 		key := [2]string{min(e[0], e[1]), max(e[0], e[1])}
 		_, repeated := seen[key]

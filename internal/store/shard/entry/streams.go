@@ -1,6 +1,8 @@
 package entry
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -13,8 +15,7 @@ type Streams struct {
 	mu sync.RWMutex
 	streamList
 	handles map[event.Stream]Handle
-	streams map[Handle]event.Stream
-	// most is how many streams the maps have held.
+	// most is how many streams the map has held.
 	most int
 }
 
@@ -47,7 +48,14 @@ func (t *Streams) Resolve(f *Frame) (known bool) {
 	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	f.Stream, known = t.streams[f.Handle]
+	// It lies at i unless some later handle is forgotten.
+	i := len(t.list) - 1 - int(min(t.last-f.Handle, Handle(len(t.list))))
+	if known = i >= 0 && t.list[i].handle == f.Handle; !known {
+		i, known = slices.BinarySearchFunc(t.list, f.Handle, func(s numbered, h Handle) int { return cmp.Compare(s.handle, h) })
+	}
+	if f.Stream = (event.Stream{}); known {
+		f.Stream = t.list[i].Stream
+	}
 	return known
 }
 
@@ -69,7 +77,7 @@ func (t *Streams) Add(s event.Stream) {
 		t.index()
 	}
 	t.append(s)
-	t.handles[s], t.streams[t.last] = t.last, s
+	t.handles[s] = t.last
 }
 
 func (t *streamList) append(s event.Stream) {
@@ -112,16 +120,15 @@ func (t *Streams) Keep(wanted func(event.Stream) bool) {
 	}
 	for _, s := range gone {
 		delete(t.handles, s.Stream)
-		delete(t.streams, s.handle)
 	}
 }
 
-// index makes new maps, since a map never gives memory back.
+// index makes a new map, since a map never gives memory back.
 func (t *Streams) index() {
 	t.most = len(t.list)
-	t.handles, t.streams = make(map[event.Stream]Handle, t.most), make(map[Handle]event.Stream, t.most)
+	t.handles = make(map[event.Stream]Handle, t.most)
 	for _, s := range t.list {
-		t.handles[s.Stream], t.streams[s.handle] = s.handle, s.Stream
+		t.handles[s.Stream] = s.handle
 	}
 }
 
