@@ -2,10 +2,13 @@ package detect_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // untimed leaves the times out of an event's stamps, as the SDK does with those that are not early.
@@ -243,6 +246,52 @@ func TestASearchForAChainGoesOnOverStepsAndRestarts(t *testing.T) {
 			r.finish()
 			if got := r.transcript(); strings.Contains(got, "clear") || !strings.HasSuffix(got, "-200") {
 				r.Fatal(got)
+			}
+		})
+	}
+}
+
+func TestAChainCountsInALargeGroup(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stamps  func(*event.Event)
+		returns bool
+	}{
+		"with no times":              {untimed, false},
+		"after its receiver returns": {untimed, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group := []string{"m-a", "m-b"}
+			for i := range 20 {
+				group = append(group, fmt.Sprint("m-", i))
+			}
+			r := newRig(t, strings.Replace(clash, "over: neighbours", "over: pairs, processes: ['m-*']", 1))
+			for i, process := range group {
+				r.send(process, 0, ch(int64(i)))
+			}
+			beat := func(from, to int64) {
+				for at := from; at <= to; at += 1000 {
+					r.beat(at, group...)
+					r.pass(time.Second)
+				}
+			}
+			beat(1000, 3000)
+			r.send("m-b", 3037, heard(r.saveAll(r.hold(r.send("m-a", 3100), 3101))), c.stamps)
+			beat(4000, 5000)
+			if c.returns {
+				r.send("m-b", 5100, ends)
+				group = slices.Delete(group, 1, 2)
+				beat(6000, 8000)
+				r.send("m-b", 8500, restarted, ch(1))
+				group = append(group, "m-b")
+			}
+			beat(9000, 11_000)
+			r.finish()
+			r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool {
+				return !slices.Contains(v.Processes, "m-a") || !slices.Contains(v.Processes, "m-b") || v.To <= t0+9000*ms
+			})
+			if got := r.transcript(); got == "" || strings.Contains(got, "clear") {
+				t.Fatal(got)
 			}
 		})
 	}

@@ -209,7 +209,7 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 	if !g.begun {
 		g.arrive(e)
 	}
-	if g.label <= g.mute && e.Pos() > g.first && g.inherits(e) {
+	if g.label <= g.mute && e.Pos() > g.first && g.inherits(e) || e.Drag() > g.rule.epsilon && e.Receives() && !e.FromSDK() {
 		g.doubt(e.Label())
 	}
 	first := e.Pos() == g.first && !g.loose
