@@ -69,14 +69,7 @@ The rules on `string`, `fields` and `distance` had a p99 of 110, 151 and 251 ms 
 - I expected the join to be `churn`'s bottleneck. It was first `slices.Delete` on the list of members, at 9% of the node, and then expiry and the checkpoint, which each go over every process.
   Under `--retain 10s` they ran each second, for 300 to 600 ms together. Steps are now longer where there are many processes, which makes the stalls rarer and no shorter.
 
-## What is left
-
-- `churn`'s tail is those stalls. Expiry and checkpoints must go a part at a time.
-- A round is one pass over all guests, on the applying goroutine: 35 to 60 ms for 21,000.
-- `idle`'s rest is the cost of a frame. Of its heap, 60% is the newest chunks, with a clock for each heartbeat.
-- Clocks in doubt all over a very large group, or a condition that nearly all states may meet, reach the limit of two million raised pairs. The rule is then late, and `status` does not say why.
-- A member that restarts within a round or two is loosened, though its absence needs no verdict.
-- Filing is still one goroutine, so 500 members at 1M changes a second still fall behind.
+[Their stalls and memory](large-group-stalls.md) were cut later, and the turns replaced. That entry lists what is left.
 
 ## A sparse topology is better without
 

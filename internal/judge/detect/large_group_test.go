@@ -192,6 +192,27 @@ func TestARuleWithNoRoomForMoreDoubtIsNamedUntilThatEnds(t *testing.T) {
 	c.expectPair("db-102", "clash clear 0-3000", "clash uncertain gap 3000-5100", "clash clear 5100-12000")
 }
 
+func TestExpiryReadsNoHistoryOfMembersThatIdleOrHaveLeft(t *testing.T) {
+	c := newThrong(t)
+	history := &countedHistory{History: &c.history}
+	c.config.History = history
+	c.restore()
+	for at := int64(4000); at <= 24_000; at += 1000 {
+		if c.beatEach(at); at == 12_000 {
+			c.last("db-200", at+100, ends)
+		}
+	}
+	history.reads = 0
+	for _, need := range c.Needs(func(uint32) uint64 { return 1 }) {
+		if need < 1 {
+			t.Fatal("a first event is still needed")
+		}
+	}
+	if history.reads > 0 {
+		t.Errorf("%d chunks were read back", history.reads)
+	}
+}
+
 // One clock is fast, and only the pairs that it is too far from are in doubt.
 func TestOnlyThePairsWhoseClocksDifferAreInDoubt(t *testing.T) {
 	expectCheap(t, func() {
