@@ -25,3 +25,12 @@ func TestAnAuditFindsAVerdictThatIsMissing(t *testing.T) {
 	defer forgetful.Close()
 	expectText(t, run(t, command(t, nil, "verify", "--audit", forgetful.Listener.Addr().String()), 1), " 1 MISSED")
 }
+
+func TestAnAuditRefusesARunThatATowerMissed(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, "[[a, b]]")
+	audit := []string{"verify", "--audit", cluster.Nodes[0].Address}
+	expectText(t, run(t, command(t, nil, audit...), 2), "a has saved no events")
+	send(t, cluster.Client(), (&tower{name: "a"}).takes(0, 1))
+	expectText(t, run(t, command(t, nil, audit...), 2), "b has saved no events")
+}

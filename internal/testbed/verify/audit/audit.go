@@ -6,6 +6,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -68,6 +69,11 @@ func Run(ctx context.Context, c *client.Client, part, parts int) (*Result, error
 	}
 	if err := work.Wait(); err != nil {
 		return nil, err
+	}
+	for _, process := range slices.Sorted(maps.Keys(near)) {
+		if len(towers[process].points) == 0 {
+			return nil, fmt.Errorf("%s has saved no events, so there is no whole run to audit", process)
+		}
 	}
 	found := make([]map[string]int, len(chosen))
 	for i, edge := range chosen {
