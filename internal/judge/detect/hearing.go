@@ -181,7 +181,7 @@ func (y *hearing) seek(e track.At, dragged bool) {
 	y.quarry.Reset()
 	for i := 0; dragged && i < len(y.senders); i++ {
 		if s := &y.senders[i]; s.track != e.Track() {
-			y.quarry.Begin(e, s.beside(e), y.epsilon)
+			y.quarry.Begin(e, s.beside(e), y.shown(s, e), y.epsilon)
 			y.work += i & 1
 		}
 	}
@@ -190,6 +190,17 @@ func (y *hearing) seek(e track.At, dragged bool) {
 			y.quarry.End(e, s.beside(e), d)
 		}
 	}
+}
+
+// shown returns the dispute with a sender, with what e's own early messages add to it.
+func (y *hearing) shown(s *sender, e track.At) track.Dispute {
+	d := y.dispute(s.track.Name)
+	if arrivesEarly(e, s.track, y.epsilon) {
+		if next := followDispute(d, e, s.track, s.lastBy(e), y.epsilon); next.Open() {
+			return next
+		}
+	}
+	return d
 }
 
 // awaits reports whether the pursuit lacks a relay that is not yet overdue.

@@ -52,3 +52,13 @@ func TestSlabsChangeNoVerdictAmongScatteredClocks(t *testing.T) {
 		}
 	}
 }
+
+// Bounds this wide leave skew to the messages, which drag the slower towers' HLCs all the while.
+func TestSkewThatMessagesShowIsNotSoughtThroughRelaysToo(t *testing.T) {
+	t.Parallel()
+	f := field{graph: topology.Hexagonal(100), channels: 4096, talk: 1, scatter: 10 * ms, slack: 2 * ms, flush: 100 * ms}
+	batches, _ := f.frames(200 * ms)
+	if steps := stepsToJudge(newRig(t, f.rules()), batches); steps > 3 {
+		t.Errorf("it took %d steps", steps)
+	}
+}

@@ -56,6 +56,19 @@ func (o *Origin) moveTo(near At, since int64, e At) bool {
 	return o.floor.Less(hlc) && !o.excludes(e)
 }
 
+// passDirect moves the origin past the message of a direct dispute, to which only a chain that began
+// later can add. It reports whether e may follow it.
+func (o *Origin) passDirect(e At, d Dispute) bool {
+	if !d.Open() || d.relayed {
+		return true
+	}
+	t, sent := o.near.Track(), e.Track().store.saved(d.Sent)
+	if !sent.OK() || sent.Pos() < o.near.Pos() || sent.Pos()+1 == t.count || t.At(t.count-1).Chunk.incarnation != o.near.Chunk.incarnation {
+		return true
+	}
+	return o.moveTo(t.At(sent.Pos()+1), o.floor.L, e)
+}
+
 // Predates reports whether no chain from a process is to be sought at e, or before it.
 func (e At) Predates(sender *Track) bool {
 	if sender.count == 0 {
@@ -126,9 +139,9 @@ func (q *Quarry) Reset() {
 // Empty reports whether it looks for nothing.
 func (q *Quarry) Empty() bool { return len(q.origins) == 0 }
 
-// Begin includes the chains to e from the process of a nearby event that would begin a dispute.
-func (q *Quarry) Begin(e, beside At, epsilon int64) {
-	if o := OriginNear(beside); beside.OK() && Disputable(e, beside, epsilon) && o.Advance(e, epsilon) {
+// Begin includes the chains to e from the process of a nearby event that would begin a dispute, or add to d.
+func (q *Quarry) Begin(e, beside At, d Dispute, epsilon int64) {
+	if o := OriginNear(beside); beside.OK() && Disputable(e, beside, epsilon) && o.Advance(e, epsilon) && o.passDirect(e, d) {
 		q.since, q.origins = min(q.since, e.Point().Time+epsilon+1), append(q.origins, o)
 		if last := o.near; last.Pos()+1 == last.Track().count && last.Point().Time <= e.Point().Time+epsilon && !last.Track().sealed {
 			q.Unsaved = event.Stamp{Stream: last.ID().Stream, Seq: last.Seq() + 1}
