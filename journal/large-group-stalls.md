@@ -63,6 +63,8 @@ Three nodes of two cores, on a quiet machine of 32 that ran both profiles at onc
 ## What is left
 
 - An expiry and a checkpoint still each go over every process at once, and take twice as long while the collector runs. They are `churn`'s tail.
+- `churn --network` collapsed in its one run, with 31,000 changes refused and verdicts 20 s late. The host was too busy to simulate the network well. Clocks 4 ms apart with wide bounds may
+  put many pairs in doubt, but I did not look into it.
 - Half of `idle`'s time is outside the detector: system calls, the ledger and the collector. The rest is mostly cache misses, spread evenly. Its group block lists a million edges each second, in 3 MB.
 - If over 2,000 members of one group are in doubt at once, the rule can reach its two million pairs and stay there, since a pair cannot dissolve while its other member waits for a turn.
   That follows from the code, and was not run. `status` names the rule.
