@@ -62,3 +62,16 @@ a long enough hiccup does the same without the flag. That is the next thing to f
 | 2M/s | Over 10 s behind | Over 10 s behind |
 
 One shard had 57 ms at 0.6M/s. So hubs still gain nothing from shards.
+
+## On one machine
+
+With `--shards 3 --cores 3 --network --spread 3ms --per-connection 50`, questions did not fall behind. Each figure is one run on a shared machine, and only compares.
+
+| Load | Copies: saved, p99 ms | Questions |
+|---|---|---|
+| `scale`, 400 towers at 2,000 a second | 2.4, 172 | 1.35, 56 |
+| `tidewell`, 400 towers at 1,000 | 2.9, 129 | 1.7, 63 |
+| `tidewell`, 300 towers at 2,000, with `--delay 1ms` | 2.9, 72 | 2.0, 55 |
+| `uneven`, 600 towers at 400 | 4.1, 84 | 1.8, 56 |
+
+These are from before a waiting pair went on judging, so they do not show that the fault is gone: one machine may never have had it. The default stays until `tidewell` has been run again on nine machines at 2.4M/s.

@@ -102,3 +102,52 @@ behind during the warm-up, before any fault. Frames then waited 15 s on average 
 
 The likely cause is that the benchmark had set many towers' clocks wrong by more than epsilon. It now sets them in turns, but the run has
 not been repeated.
+
+## Wide skew
+
+On one machine, two-core nodes held 997 towers at 1.2M/s with `--spread 3ms`, on 1.2 cores. With 14 ms they fell 4 s behind, and pairs took 60% of their time in place of 10%.
+These are single runs on a shared machine, and only compare.
+
+| Cause | Change | By itself |
+|---|---|---|
+| An early message made its event odd for all of the receiver's pairs, so hardly any pair could take a slab. | It is odd only for the pair with its sender, if the partner's clocks are measured. | A fast hub that is in no pair cost its neighbours 46 steps in place of 6, and now at most 7. `BenchmarkTowers/skewed` went from 3.5 to 2.5 µs an interval. |
+| Once [every chain was followed](chains.md), a pair that direct messages had already put in doubt searched its relays at each receipt. Wide bounds stop such a search late. | The search begins after the newest direct early message, since no older chain can add to it. | That benchmark's searches took 74 s of CPU, 19 s when counting the messages before the receipt, and 5 s with its own too. |
+
+With `--towers 400 --rate 1215 --channels 4096 --spread 14ms --network --per-connection 10 --cores 3`:
+
+| Build | p50 | Cores a node |
+|---|---|---|
+| 14f0e36, with the first change | 0.6 s | 1.7 |
+| 632cdd7, which follows every chain | Over 10 s | 2.3 |
+| 9e70e5a, with the second change | 1.0 s | 2.1 |
+
+So this load is **still not held** on small nodes. What is left:
+
+- A pair in a skew window steps through every event. To skip them exactly, one must know which dispute is open afterwards, and that turns on the clocks at both ends of each message.
+  Within one frame's clocks it would save only about half of the steps, so it was not built.
+- The slowest tower of a neighbourhood has only early stamps, all with their times. It is then not taken for an SDK, and its chains are followed while saving, on one core.
+  Telling it apart halved that work. That was dropped, because it would also exempt other measured clients from a search.
+
+The referee reports about two in 1,000 true violations as missed in such runs. We read three back. Each pair's clocks were just over epsilon apart, its intervals failed test 2 by under 60 µs,
+and the time was `clear`. Where we worked it out, the pair's range was wider than epsilon, so the contract takes the declaration on trust. An audit of that record found no fault.
+
+## 300 machines again
+
+[docs/towers.md](../docs/towers.md#results) has the two runs, at 14f0e36. Each node's counters were logged every second.
+
+| | Clocks within 3 ms | Spread over 14 ms |
+|---|---|---|
+| Flush interval that the nodes asked for | 10 to 15 ms, and 30 ms with two nodes | 20 to 30 ms |
+| TCP segments into a node, a second | 38,000 to 52,000 | 29,000 to 44,000 |
+| Violations, and uncertain spans, a second | 19,000 and under 10 | 10,500 and 5,400 |
+| Elections | One, for the kill | One, for the kill |
+| Most memory on a node | 462 MB | 550 MB |
+
+In the first, the others had a new leader 23 ms after they lost the link, and the killed node had replayed its log and taken clients again within about 3 s of starting.
+The audit took 70 s on the three nodes. It agreed with all 958,273 alarms, of which 352 were proven and 88,895 likely, and rightly found no alarm for 833,153 near pairs.
+The p99 was 241 ms before the first release, with a flush interval fixed at 60 ms.
+
+Towers on these machines heard 0.46 stamps for each change, against 3 on one machine, which is probably why wide skew cost them so little. As before, each machine opened a connection to its peers every 12 s.
+
+**1,000 machines were not run on this code.** They were started, but the load's start time had passed when its command reached them, and the budget allowed no second try.
+An audit of a cluster that has no events used to pass, and is now refused.
