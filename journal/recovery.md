@@ -62,6 +62,19 @@ Counts are from kept logs of `recovery-uneven --faults hub --seed 1`, applied ag
 | Judging on | Chunks read back during the cut of 30 s, on a log that the old code wrote | 91,500 | 20,200 |
 | Look for a direct message in all of a hub's chunk, and not in its last 32 stamps | Walks that found a chain, in the first 15 s after the return | 177,000 | 17,100 |
 
+These are medians and ranges of three runs each, in turn, on an otherwise idle 32-core EPYC virtual machine. The hub's run and `verify` ran side by side, on 16 and 12 cores.
+The later commit has both changes, the one for a wiped node, and some unrelated work.
+
+| | d22fbe6 | 07f8cee |
+|---|---|---|
+| Hub cut off for 30 s: the latest verdict after its return | 29.0 s (27.9 to 29.9) | 21.7 s (21.7 to 21.8) |
+| Current again after | 49.3 s (44.2 to 50.0) | 35.0 s (33.2 to 36.6) |
+| p99 during the cut, of which 5 s is the wait | 6.7 s (5.8 to 9.6) | 5.2 s (5.2 to 5.2) |
+| `verify` at 1.2M a second, the blackout and cut-off of seed 183302: the slowest violation | 8.2 s (7.7 to 8.6) | 7.8 s (7.4 to 9.2) |
+| Then a node is wiped of 0.5 to 0.8 GB: ready after | 2.7 s (2.2 to 3.7) | 2.4 s (1.9 to 2.4) |
+
+The last two rows show no gain. Neither commit broke P3 there, so those misses need a busier machine or a longer run.
+
 **The hub's return still misses the target by far.** With the first change alone, a run on a busy machine was 31.8 s late, against 27.9 s before. We had expected the cut to leave the cluster
 behind, and so to slow the return. But the return is one pass over the 30 s, in which each chunk is already read only about once:
 
