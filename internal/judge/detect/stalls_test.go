@@ -247,3 +247,19 @@ func TestStallsKeepNoGoodClockInDoubt(t *testing.T) {
 		})
 	}
 }
+
+// The nodes' clocks stop for 2 s, and are set right later. Until then, all is as if both senders' clocks had raced ahead.
+func TestDoubtEndsOnceNodesThatFrozeAreSetRight(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		for at := int64(0); at <= 8000; at += 100 {
+			node := at + 1 - ramp(1000, 3000, 2000)(at) + from(5000, 2000)(at)
+			r.send("a", at, ch(1), arrived(node))
+			r.send("b", at, ch(2), arrived(node))
+		}
+		r.finish()
+		if got := r.transcript(); !strings.HasSuffix(got, "clash uncertain skew 2000-6100\nclash clear 6100-8000") {
+			r.Fatalf("verdicts:\n%s", got)
+		}
+	})
+}

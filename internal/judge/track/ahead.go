@@ -101,7 +101,7 @@ func (h *ahead) note(lead, arrived, epsilon int64) {
 		return
 	}
 	h.undone = h.during(lead, epsilon) == 0
-	if h.pace.keeps(lead, arrived, event.Range{Lo: h.floor(epsilon), Hi: math.MaxInt64}, epsilon) && h.pace.frames >= pacedFrames && h.pace.lasted() >= pacedFor {
+	if h.pace.keeps(lead, arrived, event.Range{Lo: h.floor(epsilon), Hi: math.MaxInt64}, epsilon) && h.pace.frames >= pacedFrames && (h.undone || h.pace.lasted() >= pacedFor) {
 		h.lower(h.pace.top, epsilon)
 	}
 }

@@ -27,6 +27,8 @@ type arrivals struct {
 	// brief is when the clock made an unreported jump that may well have left it right, or 0.
 	// slowed is how much longer than ever frames had come to take by then.
 	brief, slowed int64
+	// lone says that the jump was a single old reading. resumed says that a frame soon after had the lead from before it.
+	lone, resumed bool
 	path          path
 }
 
@@ -140,9 +142,11 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 		// A delay only lowers the lead, so a high one proves that the step no longer stands. One
 		// that is merely as good as before does not, since the frames before may have been late.
 		disproved := lead > stepped/2
+		// Where the step had an innocent explanation, that is enough, if the cluster's time being slow does not account for it.
+		innocent := a.supposed != 0 && arrived-a.supposed <= least || a.lone && arrived-a.brief <= least
 		return abs(lead) <= epsilon && a.putRight(lead, -stepped, epsilon) ||
 			(disproved || a.supposed != 0 || a.brief != 0) && a.caughtUp(lead, -stepped, epsilon) ||
-			disproved && a.supposed != 0 && arrived-a.supposed <= least ||
+			innocent && lead-max(a.lead, 0) > stepped/2 ||
 			followed && a.lead >= -least && a.regains(lead, arrived, level, epsilon) ||
 			guessed && (disproved || a.brief != 0) && a.resumes(lead, arrived, disproved, epsilon)
 	}
@@ -165,8 +169,11 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 
 // acquit allows for steps that a frame with the given lead has shown to be mended.
 func (a *arrivals) acquit(lead, stepped, epsilon int64) {
-	if a.path.excuse(stepped); a.punctual.lasted() > leastLeap(epsilon) {
-		a.ahead.lower(a.punctual.top, epsilon)
+	if a.punctual.lasted() > leastLeap(epsilon) {
+		if a.ahead.lower(a.punctual.top, epsilon); a.resumed {
+			// The path is still the slower one.
+			a.path.restart(a.punctual.top, a.last)
+		}
 	}
 	if stepped < 0 && a.lead > max(lead, 0)+epsilon {
 		// Its best lead was its own error, and says nothing of the cluster's time.
@@ -186,10 +193,13 @@ func (a *arrivals) regains(lead, arrived, level, epsilon int64) bool {
 // resumes reports whether the lead is what it was before the clock's jumps, on a path that had slowed.
 // Unless the step is disproved, it must be so at once: a later rise may be the end of a backlog.
 func (a *arrivals) resumes(lead, arrived int64, disproved bool, epsilon int64) bool {
-	if level := a.lead - a.slowed; a.slowed > epsilon && (disproved || a.punctual.frames != 0 || arrived-a.brief < pathWindow) {
-		return a.stays(lead, arrived, event.Range{Lo: level - epsilon/2, Hi: level + epsilon}, epsilon)
+	if a.slowed <= epsilon || !disproved && !a.resumed && arrived-a.brief >= pathWindow {
+		return false
 	}
-	return false
+	level := a.lead - a.slowed
+	stays := a.stays(lead, arrived, event.Range{Lo: level - epsilon/2, Hi: level + epsilon}, epsilon)
+	a.resumed = a.resumed || a.punctual.frames != 0
+	return stays
 }
 
 // stays reports whether the best leads have been prompt for long. A change of delay can hide a
@@ -227,7 +237,8 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 		if a.last == 0 || lead > a.lead || a.lead > least && abs(lead) <= least {
 			a.lead = lead
 		}
-		a.punctual, a.supposed, a.brief, a.slowed, a.shown = pace{}, 0, 0, 0, false
+		a.punctual, a.supposed, a.brief, a.slowed = pace{}, 0, 0, 0
+		a.shown, a.lone, a.resumed = false, false, false
 	}
 	a.last = arrived
 }
@@ -237,7 +248,7 @@ func (a *arrivals) forgetPath() { a.path.restart(clampOffset(a.lead), a.last-pat
 
 func (a *arrivals) visit(c *serial.Codec, time int64) {
 	timed := a.last != 0
-	if c.Bools(&timed, &a.shown); timed {
+	if c.Bools(&timed, &a.shown, &a.lone, &a.resumed); timed {
 		serial.Near(c, &a.last, time)
 		serial.Ints(c, &a.lead, &a.supposed, &a.brief, &a.slowed)
 		a.punctual.visit(c, a.last)

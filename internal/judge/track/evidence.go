@@ -58,7 +58,7 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 		// The jump is known, and a later measurement must not find it again.
 		p.Flags, w.anchor = p.Flags|Stepped, Clock{}
 	}
-	w.arrivals.supposed, w.arrivals.brief = 0, 0
+	w.arrivals.supposed, w.arrivals.brief, w.arrivals.lone, w.arrivals.resumed = 0, 0, false, false
 	// Labels that are too early only wait. Those that are too late would hide what follows.
 	if !guessed || by > 0 {
 		w.shift = clampOffset(w.shift + by)
@@ -87,14 +87,18 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	if w.trough.Width() > epsilon && w.trough.Lo == w.high {
 		// A reading that the very next one makes up for may only have been reported late.
 		if p.Time > w.trough.Hi {
-			w.arrivals.brief = arrived
+			w.arrivals.brief, w.arrivals.lone = arrived, arrived != 0
 		}
 		w.trough = event.Range{}
 	}
 	if w.dipped > epsilon {
 		// The dips have added up, or epsilon has become narrower.
 		w.takeStep(p, -w.dipped, true, epsilon)
-		w.dipped, w.arrivals.supposed = 0, arrived
+		if w.dipped, w.arrivals.supposed = 0, arrived; w.arrivals.path.dips[0] > epsilon/2 {
+			// The last is deep enough to show in arrivals, if it was no late report.
+			w.arrivals.noteSlowing(w.arrivals.lead)
+			w.arrivals.brief = arrived
+		}
 		return true
 	}
 	if gap < 0 && !w.astray(epsilon) && reported == 0 && !w.knows && !w.restart {
@@ -107,8 +111,10 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		return true
 	}
 	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, w.guessed, epsilon) {
-		w.arrivals.acquit(w.frameLead, w.stepped, epsilon)
+		stepped := w.stepped
+		w.arrivals.path.excuse(stepped)
 		w.forgetSteps()
+		w.arrivals.acquit(w.frameLead, stepped, epsilon)
 		return true
 	}
 	return false
@@ -134,7 +140,12 @@ func (w *writer) goBack(e At, gap, arrived, epsilon int64, live bool) {
 	case back && (ahead || !w.restart || arrived != 0 && w.arrivals.last != 0):
 		// Incarnations may overlap, so a new one counts as going back only if arrivals can acquit it.
 		overlaps := w.restart && (!w.astray(epsilon) || w.arrivals.supposed != 0)
-		if !w.astray(epsilon) && arrived != 0 {
+		switch again := w.arrivals.lone && w.astray(epsilon); {
+		case arrived == 0:
+		case again:
+			// Old readings that were each made up for do not add up.
+			gap, w.trough = min(gap-w.stepped, 0), event.Range{Lo: p.Time, Hi: w.high}
+		case !w.astray(epsilon):
 			w.arrivals.noteSlowing(w.arrivals.lead)
 			w.trough = event.Range{Lo: p.Time, Hi: w.high}
 		}
