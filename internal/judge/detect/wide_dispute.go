@@ -70,9 +70,6 @@ func (m *member) nextToHeed() (pos uint64, ok bool) {
 	if len(m.ear.disputes) > 0 || !m.track.Calm(m.ear.next) {
 		return m.ear.next, true
 	}
-	if len(m.wide.members) > fewGuests {
-		return 0, false
-	}
 	return m.track.NextDragged(m.ear.next, m.wide.rule.epsilon)
 }
 
@@ -122,6 +119,9 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			return known
 		}
 		a.next = max(min(next, max(a.next, m.absorbed)), t.Oldest())
+		if len(y.disputes) == 0 && t.Calm(a.next) {
+			m.passHarmless(y, known)
+		}
 		from, e := m.labelAt(max(a.next, 1)-1), t.Ready(a.next)
 		if from > w.moment && y.work-began > y.share {
 			return min(known, from)
@@ -143,6 +143,16 @@ func (m *member) listen(y *hearing, known int64) int64 {
 		y.hear(e)
 		a.next++
 	}
+}
+
+// passHarmless moves the ear on to the first event that may end an early chain, or else to label known.
+func (m *member) passHarmless(y *hearing, known int64) {
+	const eventsPerWork = 16
+	from := m.ear.next
+	for e := m.track.Ready(from); e.OK() && e.Label() < known && !(e.Receives() && y.seeks(e) && m.mayEndChain(e)); e = e.Next() {
+		m.ear.next++
+	}
+	y.work += int(m.ear.next-from) / eventsPerWork
 }
 
 // mayEndChain reports whether an early chain to e would add to what the members' bounds show.
