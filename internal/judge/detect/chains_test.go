@@ -296,3 +296,62 @@ func TestAChainCountsInALargeGroup(t *testing.T) {
 		})
 	}
 }
+
+// manyHold starts an `all` rule over a, b and others, which never satisfy it.
+func manyHold(t *testing.T, others int, clock func(*event.Event)) (r *rig, beat func(at int64)) {
+	group := []string{"a", "b"}
+	for i := range others {
+		group = append(group, fmt.Sprint("p", i))
+	}
+	r = newRig(t, "epsilon: 5ms\nrules:\n  - {name: many, over: all, processes: ["+strings.Join(group, ", ")+"], when: p.ch == 1}\n")
+	for _, process := range group {
+		r.send(process, 0, ch(0), clock)
+	}
+	return r, func(at int64) {
+		for _, process := range group {
+			r.send(process, at, clock)
+		}
+	}
+}
+
+func TestAChainWithNoTimesCountsInALargeAllRule(t *testing.T) {
+	t.Parallel()
+	for name, clock := range map[string]func(*event.Event){"unmeasured": plainly} {
+		t.Run(name, func(t *testing.T) {
+			r, beat := manyHold(t, 18, clock)
+			chain := func(sent, relayed, received int64) {
+				r.send("b", received, clock, heard(r.send("c", relayed, clock, heard(r.send("a", sent, clock)), untimed)), untimed)
+			}
+			chain(100, 101, 102)
+			beat(200)
+			chain(300, 296, 292)
+			beat(400)
+			chain(500, 501, 502)
+			beat(600)
+			beat(700)
+			r.finish()
+			r.expect("many clear 0-200", "many uncertain skew 200-502", "many clear 502-700")
+		})
+	}
+}
+
+func TestAChainAfterAnEarlyMessageNeedsALaterAnswer(t *testing.T) {
+	t.Parallel()
+	for _, dragged := range []bool{false, true} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1))
+			if r.send("b", 0, ch(2)); dragged {
+				r.drag(0, plainly, "a", "b", "c")
+			}
+			early, between := r.send("a", 300), r.send("a", 301)
+			relayed := r.saveAll(r.hold(r.send("a", 302), 303))
+			r.beat(200, "b")
+			r.send("b", 250, heard(early))
+			r.send("b", 260, heard(relayed))
+			r.send("b", 400, heard(between))
+			r.beat(1000, "a", "b")
+			r.finish()
+			r.expect("clash clear 0-200", "clash uncertain skew 200-1000")
+		})
+	}
+}

@@ -229,7 +229,8 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 		}
 	}
 	for _, d := range slices.Backward(t.chains) {
-		if d.holds(pos, epsilon) {
+		// Its origin may have been saved only after it was noted.
+		if d.holds(pos, epsilon) && !d.explained(t.store.saved(d.Sent), t.At(d.received), epsilon) {
 			yield(d)
 		}
 	}

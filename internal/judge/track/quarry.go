@@ -58,7 +58,7 @@ func (o *Origin) moveTo(near At, since int64, e At) bool {
 
 // passDirect moves the origin past the message of a direct dispute, to which only a chain that began
 // later can add. It reports whether e may follow it.
-func (o *Origin) passDirect(e At, d Dispute) bool {
+func (o *Origin) passDirect(e At, d Dispute, epsilon int64) bool {
 	if !d.Open() || d.relayed {
 		return true
 	}
@@ -66,7 +66,7 @@ func (o *Origin) passDirect(e At, d Dispute) bool {
 	if !sent.OK() || sent.Pos() < o.near.Pos() || sent.Pos()+1 == t.count || t.At(t.count-1).Chunk.incarnation != o.near.Chunk.incarnation {
 		return true
 	}
-	return o.moveTo(t.At(sent.Pos()+1), o.floor.L, e)
+	return o.moveTo(t.At(sent.Pos()+1), e.Point().Time+epsilon+1, e)
 }
 
 // Predates reports whether no chain from a process is to be sought at e, or before it.
@@ -141,7 +141,7 @@ func (q *Quarry) Empty() bool { return len(q.origins) == 0 }
 
 // Begin includes the chains to e from the process of a nearby event that would begin a dispute, or add to d.
 func (q *Quarry) Begin(e, beside At, d Dispute, epsilon int64) {
-	if o := OriginNear(beside); beside.OK() && Disputable(e, beside, epsilon) && o.Advance(e, epsilon) && o.passDirect(e, d) {
+	if o := OriginNear(beside); beside.OK() && Disputable(e, beside, epsilon) && o.Advance(e, epsilon) && o.passDirect(e, d, epsilon) {
 		q.since, q.origins = min(q.since, e.Point().Time+epsilon+1), append(q.origins, o)
 		if last := o.near; last.Pos()+1 == last.Track().count && last.Point().Time <= e.Point().Time+epsilon && !last.Track().sealed {
 			q.Unsaved = event.Stamp{Stream: last.ID().Stream, Seq: last.Seq() + 1}

@@ -51,7 +51,12 @@ func (e At) stamp() event.Stamp {
 // early one begins a dispute. One that is not early ends only a dispute that began in that way.
 // sender is the other process's last event by then, if it has one.
 func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
-	switch early := s.Time-e.Point().Time > epsilon; {
+	early := s.Time-e.Point().Time > epsilon
+	if early && d.Open() && !d.relayed && d.answeredBy(e, epsilon) {
+		// The chain's dispute takes its place, and a later chain can end that.
+		d = Dispute{}
+	}
+	switch {
 	case d.Open() && !d.relayed && early && d.Before(s):
 		// Only a message that is later than this answers it.
 		d.Sent = s
