@@ -40,10 +40,10 @@ func (r *rig) saveAll(events []*event.Event) *event.Event {
 }
 
 // drag leaves the processes' HLCs a day ahead.
-func (r *rig) drag(at int64, clock func(*event.Event), processes ...string) {
+func (r *rig) drag(clock func(*event.Event), processes ...string) {
 	fast := r.send("d", day)
 	for _, process := range processes {
-		r.send(process, at, clock, heard(fast))
+		r.send(process, 0, clock, heard(fast))
 	}
 }
 
@@ -56,8 +56,8 @@ func TestAChainCountsHoweverLongItIs(t *testing.T) {
 					r.send("a", 0, ch(1))
 					r.send("b", 0, ch(2), clock)
 					if len(dragged) > 0 {
-						r.drag(0, plainly, dragged[:len(dragged)-2]...)
-						r.drag(0, clock, dragged[len(dragged)-2:]...)
+						r.drag(plainly, dragged[:len(dragged)-2]...)
+						r.drag(clock, dragged[len(dragged)-2:]...)
 					}
 					r.send("a", 200)
 					r.send("b", 200, clock)
@@ -109,7 +109,7 @@ func TestAChainCountsWhoseStampsHaveNoTimes(t *testing.T) {
 				r.send("a", 0, ch(1), c.origin)
 				r.send("b", 0, ch(2), coarse)
 				if c.dragged {
-					r.drag(0, coarse, "a", "b", "c")
+					r.drag(coarse, "a", "b", "c")
 				}
 				chain(100, 101, 102)
 				beat(200)
@@ -341,7 +341,7 @@ func TestAChainAfterAnEarlyMessageNeedsALaterAnswer(t *testing.T) {
 		forBoth(t, func(r *rig) {
 			r.send("a", 0, ch(1))
 			if r.send("b", 0, ch(2)); dragged {
-				r.drag(0, plainly, "a", "b", "c")
+				r.drag(plainly, "a", "b", "c")
 			}
 			early, between := r.send("a", 300), r.send("a", 301)
 			relayed := r.saveAll(r.hold(r.send("a", 302), 303))

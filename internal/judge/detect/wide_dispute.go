@@ -149,7 +149,10 @@ func (m *member) listen(y *hearing, known int64) int64 {
 func (m *member) passHarmless(y *hearing, known int64) {
 	const eventsPerWork = 16
 	from := m.ear.next
-	for e := m.track.Ready(from); e.OK() && e.Label() < known && !(e.Receives() && y.seeks(e) && m.mayEndChain(e)); e = e.Next() {
+	for e := m.track.Ready(from); e.OK() && e.Label() < known; e = e.Next() {
+		if e.Receives() && y.seeks(e) && m.mayEndChain(e) {
+			break
+		}
 		m.ear.next++
 	}
 	y.work += int(m.ear.next-from) / eventsPerWork
