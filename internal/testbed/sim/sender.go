@@ -21,6 +21,10 @@ type sender struct {
 	// attempt tells a stale answer from a current one.
 	attempt  int
 	deadline time.Duration
+	// The shard has held so many of the events since log time heldAt, unless it has forgotten them.
+	held      uint64
+	heldAt    time.Duration
+	forgotten bool
 }
 
 const (

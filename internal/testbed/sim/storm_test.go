@@ -107,3 +107,14 @@ func TestTowerStorms(t *testing.T) {
 		t.Error("no run published a verdict")
 	}
 }
+
+// In this storm, a process that no rule lists ends early enough to be forgotten.
+func TestAForgottenProcessWasSavedWholeAndHasExpired(t *testing.T) {
+	w := NewWorld(1133, NewTowers, tracer())
+	if err := w.Storm(stormLasts); err != nil {
+		t.Error(err)
+	}
+	if w.Stats["names forgotten"] == 0 {
+		t.Error("no name was forgotten")
+	}
+}

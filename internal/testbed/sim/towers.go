@@ -33,7 +33,12 @@ type Towers struct {
 	// digests is the checksum of the verdicts after each entry, as first seen anywhere.
 	digests map[uint64]digest
 	hurry   bool
+	// logTime is the time by the log's ticks, as of entry newest.
+	logTime time.Duration
+	newest  uint64
 }
+
+const tickEvery = 50 * ms
 
 type digest struct {
 	count uint64
@@ -87,15 +92,14 @@ func (m *monitor) Lags() bool { return m.core.Lags() }
 func (t *Towers) Offer(n *Node) {
 	m, now := t.monitors[n.ID], t.world.now
 	if n.Status().Leader == n.ID && now >= m.tickAt {
-		const every = 50 * ms
 		var b entry.Builder
 		if b.Start(entry.ID{}); m.shard.Rules().Version == 0 {
 			b.Rules(entry.Rules{Version: 1, Source: t.execution.Rules()})
 		}
-		b.Tick(entry.Tick{Elapsed: every, Retain: t.retain})
-		b.Steps(entry.Steps(now / every % 3))
+		b.Tick(entry.Tick{Elapsed: tickEvery, Retain: t.retain})
+		b.Steps(entry.Steps(now / tickEvery % 3))
 		_ = n.Propose(b.Bytes()) // the next tick will do as well
-		m.tickAt = now + every
+		m.tickAt = now + tickEvery
 	}
 	if m.shard.Rules().Version > 0 {
 		for _, s := range t.senders {
@@ -114,6 +118,9 @@ func (t *Towers) applied(m *monitor, o *shard.Outcome) {
 	count, sum := log.Digest()
 	if !agrees(t.digests, o.Index, digest{count, sum}) {
 		w.Failf("P4: after entry %d node %d has verdicts %v, and another had %v", o.Index, m.ID, digest{count, sum}, t.digests[o.Index])
+	}
+	if o.Index > t.newest {
+		t.follow(m.shard, o)
 	}
 	if count > uint64(len(t.verdicts)) {
 		t.subscribe(m)
@@ -176,6 +183,9 @@ func (t *Towers) Audit(n *Node) error {
 // audit checks that a shard holds all of the sender's events that have not expired.
 func (s *sender) audit(m *shard.Machine) error {
 	name := s.events[0].Process
+	if s.forgotten {
+		return s.auditTombstone(m)
+	}
 	pos, end := m.Extent(name)
 	if end != uint64(len(s.events)) {
 		return fmt.Errorf("P1: %d events of %s were acknowledged, and %d are saved", len(s.events), name, end)
