@@ -43,6 +43,8 @@ Timings are from `BenchmarkTowers` on a shared machine, and serve only to compar
 | A pair reviewed its past each time that it passed over events, while its partner's labels were a minute ahead | `dragged` took 12 times as long | One review, when both have begun. It is then as fast as before. |
 | `f` was found by its label | Verdicts depended on the order of arrival, since a reported step moves labels and not readings (`reported-step`, seed 9). | It is found by its reading. |
 | A chain from a clock known to be bad began a dispute | The same (`leaps`, seed 25). | It begins none. |
+| Past a direct early message, the search took its origin's HLC for a reading | Under a drag the horizon then lay a day ahead, and a message that was sent before a later chain ended the doubt. | It takes the receipt's reading. |
+| The summary noted a chain before its origin was saved, and known to be bad | Verdicts depended on the order of arrival (`leaps`, seed 3793). | That is checked when a predicate takes it up. |
 
 The oracle also showed an older fault. A message that only a later, narrower epsilon calls early was handed to a predicate of the time before (`change-midway`, seed 9).
 It now has worlds with the SDK's stamps, with HLCs that begin dragged, and with a busy relay.
@@ -59,9 +61,23 @@ Instructions of the judge for each interval, by cachegrind, over 0.4 s of 600 to
 
 Of the 21 more under the usual load, 13 note how far each HLC is ahead.
 
+## Large groups
+
+An `all` rule over more than 16 listened only after a stamp with a time, so it missed chains with none, even among unmeasured members. It now passes over just the receipts that its members' bounds rule out.
+
+Chains to a measured Go SDK process were never sought in a large group. With coarse bounds and dragged HLCs, each receipt costs about 0.45 µs for each member before any search begins, by a profile of `draggedfarwide`.
+
+| Option | Outcome |
+|---|---|
+| Always search | 600 towers receive 1.2 million times a second, so the rule would need some 300 cores. |
+| Doubt what is not searched | Good clocks on a slow network would be `uncertain` for as long as the drag lasts, which may be days. |
+| An `allowance` of a twentieth of the time judged (chosen) | A drag among a few members, or a group at modest rates, is searched in full. `draggedfarwide` and `draggedclique` take as long as before, within the noise. A budget still decides past that. |
+
+The allowance goes by labels, since `check` has no log time. A join spends it at each round, when it knows how many receipts were dragged, on loosening their guests.
+
 ## Left open
 
-- [The docs](../docs/clocks.md#known-faults) list three cases in which a chain still does not count.
+- [The docs](../docs/clocks.md#known-faults) list the cases in which a chain still does not count.
 - A hub's counter runs ahead of neighbours that seldom hear from it, so under a drag and coarse bounds each of its receipts is searched for each pair. `draggedhubs` takes about 1.3 times as long as before.
   Searching inside the slab would spare the step around each search.
 - A new rule over processes that exchange no direct messages reviews all their kept events that were dragged, and is late by as much.

@@ -316,7 +316,7 @@ func manyHold(t *testing.T, others int, clock func(*event.Event)) (r *rig, beat 
 
 func TestAChainWithNoTimesCountsInALargeAllRule(t *testing.T) {
 	t.Parallel()
-	for name, clock := range map[string]func(*event.Event){"unmeasured": plainly} {
+	for name, clock := range map[string]func(*event.Event){"unmeasured": plainly, "measured": measured(-100_000, 100_000)} {
 		t.Run(name, func(t *testing.T) {
 			r, beat := manyHold(t, 18, clock)
 			chain := func(sent, relayed, received int64) {
@@ -353,5 +353,50 @@ func TestAChainAfterAnEarlyMessageNeedsALaterAnswer(t *testing.T) {
 			r.finish()
 			r.expect("clash clear 0-200", "clash uncertain skew 200-1000")
 		})
+	}
+}
+
+func TestAChainToAnSDKCountsInAQuietPair(t *testing.T) {
+	t.Parallel()
+	group, edges := []string{"a", "b"}, "[a, b]"
+	for i := range 20 {
+		group, edges = append(group, fmt.Sprint("p", i)), edges+fmt.Sprintf(", [b, p%d]", i)
+	}
+	sharp, coarse := measured(-50, 50), measured(-100_000, 100_000)
+	for shape, source := range map[string]string{
+		"group":    strings.Replace(clash, "over: neighbours", "over: pairs, processes: ["+strings.Join(group, ", ")+"]", 1),
+		"topology": strings.Replace(clash, "[a, b]", edges, 1),
+	} {
+		for name, c := range map[string]struct {
+			others func(*event.Event)
+			delay  time.Duration
+		}{"all coarse": {coarse, 0}, "the origin turns coarse, and is late": {sharp, 2 * time.Second}} {
+			t.Run(shape+"/"+name, func(t *testing.T) {
+				r := newRig(t, source)
+				for i, process := range group {
+					r.send(process, 0, ch(int64(i)), c.others)
+				}
+				beat := func(from, to int64, a func(*event.Event)) {
+					for at := from; at <= to; at += 1000 {
+						r.send("a", at, a)
+						for _, process := range group[1:] {
+							r.send(process, at, c.others)
+						}
+						r.pass(time.Second)
+					}
+				}
+				beat(1000, 3000, c.others)
+				turned, sent := r.draft("a", 3050, coarse), r.draft("a", 3100, coarse)
+				r.send("b", 3092, c.others, heard(r.send("c", 3096, coarse, heard(sent), untimed)), untimed)
+				r.pass(c.delay)
+				r.saveAll([]*event.Event{turned, sent})
+				beat(4000, 8000, coarse)
+				r.finish()
+				r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear || v.From > t0+4000*ms })
+				if got := r.transcript(); !strings.HasPrefix(got, "clash uncertain skew 30") || strings.Contains(got, "\n") {
+					t.Fatal(got)
+				}
+			})
+		}
 	}
 }

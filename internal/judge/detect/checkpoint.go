@@ -274,7 +274,8 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 	}
 	if c.Since(19) {
 		serial.Slice(c, &j.places, c.String)
-		serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten)
+		serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten, &j.coarseTo)
+		serial.Ints(c, &j.allowance)
 		serial.Ints(c, &j.due)
 		serial.Ints(c, &j.swept)
 		j.clocks.visit(c, 0)
@@ -456,6 +457,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 			serial.Ints(c, &r.size)
 			serial.Ints(c, &r.began)
 		})
+		serial.Ints(c, &w.allowance)
 	}
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)

@@ -2,6 +2,7 @@ package detect_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,4 +83,17 @@ func TestAnSDKStillFollowsAChainFromAClockThatNothingMeasures(t *testing.T) {
 		r.finish()
 		r.expectLast("clash uncertain skew 100-1000")
 	})
+}
+
+func TestDraggedHLCsMakeNoBacklogInALargeAllRule(t *testing.T) {
+	t.Parallel()
+	f := field{graph: topology.Hexagonal(100), channels: 4096, talk: 1, slack: 2 * ms, flush: 50 * ms, dragged: day * ms, wide: "p.ch < 0"}
+	batches, _ := f.frames(300 * ms)
+	r := newRig(t, f.rules())
+	if steps := stepsToJudge(r, batches); steps > 30 {
+		t.Errorf("it took %d steps", steps)
+	}
+	if r.finish(); strings.Contains(r.transcript(), "every uncertain") {
+		t.Error("good clocks are in doubt")
+	}
 }

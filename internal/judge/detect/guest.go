@@ -36,6 +36,9 @@ type guest struct {
 	// Up to label unsure, the join may not show all that matters.
 	unsure int64
 	clocks envelopes
+	// drags counts its dragged receipts since the last round, and draggedTo is the label of its last.
+	drags     int
+	draggedTo int64
 	// Its quiet pairs judge the time from label mute on, and its events from position first.
 	mute  int64
 	first uint64
@@ -70,7 +73,7 @@ func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
 func newGuest(r *rule) *guest {
 	const early = math.MinInt64
 	return &guest{
-		rule: r, loose: true, label: early, closed: early, unsure: early, mute: early, open: stay{class: never},
+		rule: r, loose: true, label: early, closed: early, unsure: early, draggedTo: early, mute: early, open: stay{class: never},
 		Member: verdict.Member{Since: early, From: early, To: early, End: forever, Settled: forever, MeasuredFrom: forever},
 	}
 }
@@ -196,6 +199,7 @@ func (g *guest) read(d *Detector) (fresh bool) {
 		g.absorbed, g.label = e.Pos()+1, e.Label()
 	}
 	if prev.OK() && g.clocks.open {
+		g.rule.join.noteCoarse(prev, g.label)
 		own := g.clocks.current()
 		if own.To = max(own.To, g.label); !g.loose {
 			g.rule.join.clocks.current().Join(own)
@@ -209,8 +213,11 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 	if !g.begun {
 		g.arrive(e)
 	}
-	if g.label <= g.mute && e.Pos() > g.first && g.inherits(e) || e.Drag() > g.rule.epsilon && e.Receives() && !e.FromSDK() {
+	if g.label <= g.mute && e.Pos() > g.first && g.inherits(e) {
 		g.doubt(e.Label())
+	}
+	if e.Drag() > g.rule.epsilon && e.Receives() {
+		g.noteReceipt(e)
 	}
 	first := e.Pos() == g.first && !g.loose
 	if class == wild || e.Odd() && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(oddAtFirst) || prev.Class(&g.rule.matcher) == wild) {
@@ -220,6 +227,7 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 		g.noteClock(prev)
 	}
 	if !prev.OK() || e.Clock() != prev.Clock() {
+		g.rule.join.noteCoarse(cmp.Or(prev, e), e.Label())
 		g.noteClock(e)
 	}
 }
@@ -237,12 +245,12 @@ func (g *guest) arrive(e track.At) {
 }
 
 // inherits reports whether the events before e, which the rule may not have read or not by its
-// own epsilon, leave disputedthing that the guest's pairs must recall.
+// own epsilon, leave anything that the guest's pairs must recall.
 func (g *guest) inherits(e track.At) (disputed bool) {
 	g.track.Disputes(e.Pos(), g.rule.epsilon, func(track.Dispute) { disputed = true })
 	_, _, unheard := g.track.Unheard(e.Pos(), g.rule.epsilon)
 	_, dragged := g.track.DraggedUntil(e.Pos(), g.rule.epsilon)
-	// See hearing.seeks.
+	// No allowance could pay for each pair to review all that the SDK has sent.
 	dragged = dragged && (!e.Clock().Measured() || !g.track.Calm(0))
 	return disputed || unheard || dragged || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad)
 }
@@ -359,7 +367,8 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&g.begun, &g.loose, &g.pending, &g.irregular)
 	serial.Ints(c, &g.first, &g.Reference)
 	serial.Ints(c, &g.Rank, &g.Place)
-	for _, label := range [...]*int64{&g.closed, &g.mute, &g.Since, &g.To, &g.End, &g.Settled, &g.MeasuredFrom} {
+	serial.Ints(c, &g.drags)
+	for _, label := range [...]*int64{&g.closed, &g.mute, &g.Since, &g.To, &g.End, &g.Settled, &g.MeasuredFrom, &g.draggedTo} {
 		serial.Near(c, label, g.label)
 	}
 	g.clocks.visit(c, g.label)

@@ -21,6 +21,8 @@ type hearing struct {
 	disputes []track.Dispute
 	// wait is set if a relay has stopped it.
 	wait *relayWait
+	// allowed is the turn's work at which a large group's allowance runs out.
+	allowed int
 }
 
 // sender is one of a predicate's processes. Its events up to position next came before the
@@ -172,17 +174,20 @@ func (y *hearing) keep(x *inquiry) *track.Pursuit {
 	return x.pursuit
 }
 
-// seeks reports whether early chains are sought at all. In a large group that would take each member's
-// search through all the others' events for as long as the HLCs are dragged, which is too much at the SDK's rates.
-func (y *hearing) seeks(e track.At) bool { return len(y.senders) <= fewGuests || !e.FromSDK() }
+// seeks reports whether early chains are sought at all. See allowance.
+func (y *hearing) seeks(e track.At) bool {
+	return len(y.senders) <= fewGuests || y.work < y.allowed || !e.FromSDK()
+}
 
 // seek works out which chains to e would begin or end a dispute.
 func (y *hearing) seek(e track.At, dragged bool) {
+	// The first few senders' events are mostly in the caches.
+	const originWork = 4
 	y.quarry.Reset()
 	for i := 0; dragged && i < len(y.senders); i++ {
 		if s := &y.senders[i]; s.track != e.Track() {
 			y.quarry.Begin(e, s.beside(e), y.shown(s, e), y.epsilon)
-			y.work += i & 1
+			y.work += min(i, originWork)
 		}
 	}
 	for _, d := range y.disputes {

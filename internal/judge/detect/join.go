@@ -38,6 +38,9 @@ type join struct {
 	decided, forgotten int64
 	// clocks sums up those of all the guests that are not loose.
 	clocks envelopes
+	// coarseTo is the latest label at which a guest's clock left room for an early chain.
+	coarseTo  int64
+	allowance allowance
 	// room is how many predicates the rule may have.
 	room int
 	// due is the time of the next round.
@@ -59,7 +62,7 @@ type join struct {
 }
 
 func newJoin(r *rule, number uint32) *join {
-	j := &join{rule: r, number: number, room: rules.MaxRaisedPairs, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64}
+	j := &join{rule: r, number: number, room: rules.MaxRaisedPairs, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64, coarseTo: math.MinInt64}
 	if r.over == rules.Pairs {
 		j.registry = newRegistry()
 	} else {

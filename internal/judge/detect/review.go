@@ -72,7 +72,7 @@ func (y *hearing) catchUp(x *inquiry, t *track.Track, pos uint64) bool {
 	if r == nil {
 		return true
 	}
-	past := hearing{hand: y.hand, epsilon: y.epsilon, senders: slices.Clone(y.senders), disputes: r.disputes}
+	past := hearing{hand: y.hand, epsilon: y.epsilon, senders: slices.Clone(y.senders), disputes: r.disputes, allowed: y.allowed}
 	for i := range past.senders {
 		past.senders[i].exact = false
 	}
@@ -109,6 +109,10 @@ func (y *hearing) goBack(r *review, t *track.Track, pos uint64) bool {
 			break
 		}
 		e, compares := t.At(end-1), r.next == pos || end != r.next || end%clocksEvery == 0
+		if e.Receives() && !y.seeks(e) {
+			r.leads = nil
+			break
+		}
 		open := r.leads[:0]
 		for _, l := range r.leads {
 			s := y.sender(l.process, e)

@@ -30,6 +30,7 @@ func (d *Detector) holdRounds(all bool) {
 
 // round publishes a join's quiet pairs as far as its guests have come, and dissolves those that have become quiet.
 func (d *Detector) round(j *join) {
+	j.heedDrags(d)
 	before := j.rule.predicates
 	for _, g := range j.guests {
 		d.review(g, j.maySeal(j.rule.predicates-before))

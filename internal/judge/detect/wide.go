@@ -46,8 +46,9 @@ type wide struct {
 	references        references
 	messages          []string
 	// heard lists the members as senders. It holds only hints, and is not saved.
-	heard []sender
-	sieve sieve
+	heard     []sender
+	sieve     sieve
+	allowance allowance
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }

@@ -26,7 +26,8 @@ type ear struct {
 // listen records the doubt that disputes cast on the time before label known. It
 // returns how far it came in this turn, and the relay that stopped it there, if one did.
 func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
-	y := hearing{hand: h, epsilon: w.rule.epsilon}
+	left := w.allowance.left(w.moment)
+	y := hearing{hand: h, epsilon: w.rule.epsilon, allowed: h.work + left}
 	for _, m := range w.members {
 		if a := &m.ear; a.since != w.mute {
 			*a = ear{since: w.mute, inquiry: inquiry{missing: a.missing}, knows: a.knows && a.review == nil, known: a.known}
@@ -49,6 +50,7 @@ func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
 			known, wait = reached, y.wait
 		}
 	}
+	w.allowance.spend(w.moment, left-(y.allowed-h.work))
 	return known, wait
 }
 
@@ -155,7 +157,9 @@ func (m *member) passHarmless(y *hearing, known int64) {
 		}
 		m.ear.next++
 	}
-	y.work += int(m.ear.next-from) / eventsPerWork
+	// That is no search, so the allowance does not pay for it.
+	work := int(m.ear.next-from) / eventsPerWork
+	y.work, y.allowed = y.work+work, y.allowed+work
 }
 
 // mayEndChain reports whether an early chain to e would add to what the members' bounds show.
