@@ -58,6 +58,7 @@ which the scenario tests had missed:
 | `slews-slow`, 368 | A gradual return was later taken for a jump, against an old narrow measurement. | Jumps are measured from the belief's source. |
 | `offside`, 251 | Recalling disputes at each step before a pair began overrode what it had just read. | It recalls only after passing over events. |
 | `slews-slow`, 3115 and 9649 | A step of 3 ms that undid an unseen drift moved the belief off a good clock. | A small step widens the belief, and does not move it. |
+| `slews-slow`, 506 | Whether bounds explained a chain depended on whether its origin's frame was still held. To ignore such explanations broke `leaps`, 25. | The search waits up to 0.5 s for the frame that releases it. |
 | `leaps`, 1507 | An `all` rule repeated a witness after a skew window past a member's end, where no doubt is published. | The search stops there. |
 
 One finding was no fault. In `slews-slow`, seed 1838, a clock on its way back was 8 ms out under bounds of ±3 ms, and a violation was missed. Its measurements were as good as

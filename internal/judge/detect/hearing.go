@@ -13,6 +13,9 @@ import (
 // A chain of messages that ends before it began shows skew between its two ends, as one early
 // message does. The search for one is paid for like any other work, and no limit ends it.
 
+// originPatience is how long a receipt waits for the next frame of the process that a chain may have begun at.
+const originPatience = 500 * time.Millisecond
+
 // hearing takes in, event by event, what one process of a predicate has received from the others.
 type hearing struct {
 	*hand
@@ -145,7 +148,6 @@ func (y *hearing) follow(x *inquiry, e track.At, dragged bool) bool {
 		return true
 	}
 	// The origin's next frame mostly shows that no search is needed.
-	const originPatience = 500 * time.Millisecond
 	if deadline := e.Track().SavedAt(e.Pos()) + originPatience; y.quarry.Unsaved.Seq > 0 && y.now < deadline {
 		y.wait = &relayWait{stamp: y.quarry.Unsaved, deadline: deadline}
 		return false
@@ -160,7 +162,7 @@ func (y *hearing) follow(x *inquiry, e track.At, dragged bool) bool {
 	steps, done := u.Follow(e, &y.quarry, max((y.share-y.work)*walkSteps, shortSearch))
 	y.work += steps / walkSteps
 	y.turn.more = y.turn.more || !done
-	if done = done && !y.awaits(u, e) && y.accept(x, u, e); !done || steps >= shortSearch {
+	if done = done && !y.awaits(u, e) && !y.awaitsClock(u, e) && y.accept(x, u, e); !done || steps >= shortSearch {
 		y.keep(x)
 	}
 	return done
@@ -219,6 +221,20 @@ func (y *hearing) awaits(u *track.Pursuit, e track.At) bool {
 			y.wait = &relayWait{stamp: s, deadline: deadline}
 		case !t.Store().Lookup(s.Process).Present():
 			y.wait.others = append(y.wait.others, s)
+		}
+	}
+	return y.wait != nil
+}
+
+// awaitsClock reports whether an early chain began at an event that is held. The measurement
+// that releases it may explain the chain.
+func (y *hearing) awaitsClock(u *track.Pursuit, e track.At) bool {
+	deadline := e.Track().SavedAt(e.Pos()) + originPatience
+	for _, stamp := range u.Stamps {
+		if s := y.sender(stamp.Process, e); s != nil && y.now < deadline && stamp.Time-e.Point().Time > y.epsilon {
+			if next, held := s.track.Withholds(stamp); held {
+				y.wait = &relayWait{stamp: next, deadline: deadline}
+			}
 		}
 	}
 	return y.wait != nil

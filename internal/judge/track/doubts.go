@@ -153,6 +153,14 @@ func (t *Track) makeReady() {
 	}
 }
 
+// Withholds reports whether a stamp names a held event, and names the next, which may change what is known of its clock.
+func (t *Track) Withholds(s event.Stamp) (next event.Stamp, ok bool) {
+	info, _ := t.Info()
+	next = event.Stamp{Stream: event.Stream{Process: t.Name, Incarnation: info.Incarnation}, Seq: info.NextSeq}
+	pos, saved := t.Position(s.Incarnation, s.Seq)
+	return next, saved && len(t.held) > 0 && pos >= t.held[0].from && t.Awaits(next)
+}
+
 func abs(n int64) int64 { return max(n, -n) }
 
 func (t *Track) noteLeap(l leap) {

@@ -246,6 +246,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"feigns", 357, agrees},
 		{"offside", 2583, agrees},
 		{"slews-slow", 368, agrees},
+		{"slews-slow", 506, batchesAlike},
 		{"slews-slow", 3115, agrees},
 		{"slews-slow", 9649, agrees},
 		{"ends-measured", 804675, survivesImpatience},
