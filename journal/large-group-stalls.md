@@ -60,14 +60,33 @@ Three nodes of two cores, on a quiet machine of 32 that ran both profiles at onc
 | `idle`, memory | 1,461 MB | 1,003, 1,050, 1,069 MB | 1 GB |
 | `idle`, cores | 0.9 to 1.0 | 0.85 to 1.0 | 0.5 |
 
+## A rule that stayed full
+
+A pair cannot dissolve while one of its members waits for a turn, and no turn was given in a full rule. So once enough members had been in doubt together, each waited for the other.
+
+| Option | Outcome |
+|---|---|
+| Loosen past the limit | Not built. Half way through, a quarter of the square of the members are raised: 100 GB for 20,000. |
+| Dissolve such a pair, and keep how far it is published | Not built. It is as many entries, only smaller. |
+| Relieve a member whose doubt is over: raise its pairs, except with those that wait and are published less far | Chosen. Their turns raise the rest, from the same place. It takes a reserve of an eighth of the limit. |
+
+That alone jammed when clocks were skewed: members that were relieved fell into doubt again, and their pairs held the reserve. So past the reserve, a round
+still relieves the member that is furthest ahead, which adds no pair that must wait.
+
+| Load | Before | After |
+|---|---|---|
+| 300 random logs of gaps, skew and matches among 20 to 49 members, with room for 130 to 329 pairs | 126 still full 90 s after the trouble | None, and the verdicts of a rule with room |
+| 3,500 of 5,000 members have a gap at once, at the real limit. They are owed 11,373,250 verdicts. | 3.3 million after 16 rounds, and still full | All after 21 rounds |
+
+Each round was given all the time that it asked for.
+
 ## What is left
 
 - An expiry and a checkpoint still each go over every process at once, and take twice as long while the collector runs. They are `churn`'s tail.
 - `churn --network` collapsed in its one run, with 31,000 changes refused and verdicts 20 s late. The host was too busy to simulate the network well. Clocks 4 ms apart with wide bounds may
   put many pairs in doubt, but I did not look into it.
 - Half of `idle`'s time is outside the detector: system calls, the ledger and the collector. The rest is mostly cache misses, spread evenly. Its group block lists a million edges each second, in 3 MB.
-- If over 2,000 members of one group are in doubt at once, the rule can reach its two million pairs and stay there, since a pair cannot dissolve while its other member waits for a turn.
-  That follows from the code, and was not run. `status` names the rule.
+- A full rule whose members keep falling into doubt may not catch up until that stops. Nothing proves that it cannot use up all four reserves, and then it would stay full.
 - One member that crashes keeps the guests of all who leave after it, until `max_silence`.
 - `--rule pairs` holds 500,000 changes a second at a p99 of 127 ms. Offered 700,000 it applies 630,000, and offered 1M only 470,000. Filing is one goroutine, at 0.55 µs an event. Under overload
   frames are long, and an alerted pair sweeps to their end, at four times the cost an event. To stop at the match, and leap to the next, is the thing to try.

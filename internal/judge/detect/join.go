@@ -54,7 +54,7 @@ type join struct {
 	slots []uint64
 	// departed is the latest label at which a member left that may have no guest.
 	departed int64
-	// irregular lists the guests that are loose or lately were.
+	// irregular lists the guests that are loose, or lately were loose or relieved.
 	irregular []*guest
 	// These are kept from round to round only to spare the collector.
 	clear verdict.GroupClear
@@ -253,7 +253,9 @@ func (d *Detector) alert(g, other *guest, label, calm int64) {
 	case !quiet(g, other) || !j.owns(g, other):
 		return
 	case j.full() && !d.store.Finished():
-		g.doubt(label)
+		if !other.answersFor(g) {
+			g.doubt(label)
+		}
 		return
 	default:
 		d.raise(g, other, calm)

@@ -157,7 +157,7 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 		a.guestOf(r, t)
 	}
 	for _, other := range j.irregular {
-		if other == own || !other.loose && other.Since < a.since-r.reach() {
+		if other == own || !other.loose && other.regularFrom() < a.since-r.reach() {
 			continue
 		}
 		if other.Rank > 0 || a.watchersOf(other.track).until >= a.since-r.reach() && g.matches(other.track) {

@@ -29,7 +29,9 @@ func (d *Detector) loosenWaiting() {
 	for j := range d.joins {
 		r := j.rule
 		for keep := max(r.credit/2, 0); j.loosening() && r.credit > keep; {
-			if g := j.waiting[0]; !g.pending || j.swept == len(j.guests) {
+			if g := j.waiting[0]; j.full() {
+				r.credit -= d.relieve(j)
+			} else if !g.pending || j.swept == len(j.guests) {
 				if j.waiting, j.swept = j.waiting[1:], 0; g.pending {
 					d.loosen(g)
 				}
@@ -44,7 +46,9 @@ func (d *Detector) loosenWaiting() {
 }
 
 // loosening reports whether any guest waits only for credit.
-func (j *join) loosening() bool { return j.holdsBack() && j.graph == nil && !j.full() }
+func (j *join) loosening() bool {
+	return j.holdsBack() && j.graph == nil && (!j.full() || j.relieves())
+}
 
 // holdsBack reports whether any guest may be pending. The join may be nil.
 func (j *join) holdsBack() bool { return j != nil && len(j.waiting) > 0 }
@@ -52,6 +56,9 @@ func (j *join) holdsBack() bool { return j != nil && len(j.waiting) > 0 }
 // tidyWaiting follows a change of the list of guests.
 func (j *join) tidyWaiting() {
 	j.waiting, j.swept = slices.DeleteFunc(j.waiting, func(g *guest) bool { return !g.pending }), 0
+	if j.full() {
+		j.orderForRelief()
+	}
 }
 
 // maySeal reports whether a round that has raised so many pairs may give up on another guest, which loosens it at once.

@@ -49,6 +49,7 @@ func (d *Detector) round(j *join) {
 	}
 	d.dissolveAll(j)
 	d.tidy(j)
+	d.unjam(j)
 }
 
 // dissolveAll looks at each running pair, in the order of their slots.
@@ -234,7 +235,7 @@ func (d *Detector) tidy(j *join) {
 			d.unseatGuest(g)
 			return true
 		}
-		if g.irregular = g.irregular && (g.loose || g.Since >= j.forgotten); g.irregular {
+		if g.irregular = g.irregular && (g.loose || g.regularFrom() >= j.forgotten); g.irregular {
 			j.irregular = append(j.irregular, g)
 		}
 		return false
