@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
 // The pair has many chunks of events behind a candidate whose relay stays away.
@@ -54,4 +56,22 @@ func TestCandidatesThatAreSettledOutOfOrderArePublishedInOrder(t *testing.T) {
 	r.save(first[0])
 	r.finish()
 	r.expect("clash clear 0-22", "clash possible 22 a/2 b/2", "clash clear 22-122", "clash possible 122 a/5 b/5", "clash clear 122-300")
+}
+
+// Each node's share of a flush lacks the others' relays. A storm's pairs have thousands of candidates behind the first that waits.
+func TestInAStormAPairHoldsNoCandidatesThatAFoldWouldSpare(t *testing.T) {
+	t.Parallel()
+	f := field{graph: topology.Hexagonal(100), channels: 1, talk: 1, slack: 200_000, flush: 40 * ms}
+	batches, _ := f.frames(200 * ms)
+	r := newRig(t, f.rules())
+	const onset = 100
+	r.play(batches[:onset])
+	most := 0
+	for i := onset; i < len(batches); i++ {
+		r.play(batches[i : i+1])
+		most = max(most, len(r.Lacks()))
+	}
+	if pairs := len(f.graph.Edges()); most > pairs {
+		t.Errorf("%d pairs waited with %d candidates", pairs, most)
+	}
 }

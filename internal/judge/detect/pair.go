@@ -113,7 +113,7 @@ func (p *pair) sweepOn(h *hand) bool {
 		patience = 2 * skipPatience
 	}
 	for first := bucketOf(p.at); h.goesOn(first, p.at); h.work++ {
-		if p.task != none && !p.match(h, p.place(&c)) || p.mustStop() {
+		if p.task != none && !p.match(h, p.place(&c)) || p.mustStop(h) {
 			return false
 		}
 		if patience--; patience < 0 {

@@ -75,12 +75,16 @@ func (p *pair) run(h *hand) (more bool) {
 	return more
 }
 
-// mustStop reports whether the pair may judge no more until something is released. A fold
-// spares it most of its work, and other tasks are dated by what has been published.
-func (p *pair) mustStop() bool {
+// mustStop reports whether the pair may judge no more until something is released. Tasks
+// other than sweeping are dated by what has been published.
+func (p *pair) mustStop(h *hand) bool {
 	k := p.held
-	return k != nil && (k.size >= mostHeld || k.published.fold != nil || p.task > opening)
+	return k != nil && (k.size >= mostHeld || k.published.fold != nil || p.task > opening || p.mayFold(h))
 }
+
+// mayFold reports whether a fold may spare the pair most of its work. One begins only with
+// what is published, so in a storm it is cheaper to wait than to judge on.
+func (p *pair) mayFold(h *hand) bool { return p.fold != nil || h.stormAt(p.rule, p.at) }
 
 // hold adds a candidate, for which the wait is p.relay.
 func (p *pair) hold(h *hand, m *match, f *finding, cites *[2]cite, prev *[2]track.At) condition {

@@ -32,7 +32,7 @@ func (p *pair) match(h *hand, c *cursor) bool {
 	for began := h.work; y.OK(); {
 		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) && !p.judgedAhead(x, y) && !p.settled(x, y) {
 			p.partner, h.turn.more = y.Pos(), h.work > began && h.work >= h.share
-			if h.turn.more || p.mustStop() || !p.consider(h, c, y) {
+			if h.turn.more || p.mustStop(h) || !p.consider(h, c, y) {
 				return false
 			}
 		}
@@ -94,7 +94,7 @@ func (p *pair) consider(h *hand, c *cursor, y track.At) bool {
 		switch f := p.weigh(h, &m, &cites, &c.prev, y); {
 		case !h.awaits(&p.predicate, &f, cites[:]):
 			found = p.ruleOn(h, &m, &f, &cites, &c.prev)
-		case f.outcome == open:
+		case f.outcome == open || p.held == nil && p.mayFold(h):
 			return false
 		default:
 			found = p.hold(h, &m, &f, &cites, &c.prev)
