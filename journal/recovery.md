@@ -92,6 +92,9 @@ behind, and so to slow the return. But the return is one pass over the 30 s, in 
 
 The target needs a join that reads only the classes and times of a chunk, from a summary that is stored beside it, and decodes a chunk only at a match.
 
+**Judging on broke `storm`,** and no test showed it. Its p99 went from 0.12 s to 1 s and 15 s, and a third run did not end. A fold begins only with what is published, so a pair that held one candidate judged
+the next thousand singly, each with its walks, and again whenever a relay's frame came. A pair now stops as before while its rule is in a storm or it has a fold. That gave 0.12 and 0.20 s, on a busy machine.
+
 ## A wiped node
 
 It judged its whole log while that was refilled, and copied a checkpoint only if it was then still 256 MiB behind, which is 15 s of the model load. One cost now decides

@@ -151,3 +151,11 @@ Towers on these machines heard 0.46 stamps for each change, against 3 on one mac
 
 **1,000 machines were not run on this code.** They were started, but the load's start time had passed when its command reached them, and the budget allowed no second try.
 An audit of a cluster that has no events used to pass, and is now refused.
+
+## Six hundred machines
+
+A thousand machines were started for this code, and no run was made on them. They idled for some minutes, and the run's fixed start time had then passed before its command reached them.
+They were released before that was noticed, and there was no budget to start as many again. The start time should come from the machines: the next run took it from the first node's `process_start_time_seconds`.
+
+That run had 600 towers, the model user's number, and [held](../docs/towers.md#results). Its p99 was three times that of 300 machines, and its bounds 40% wider. The flush interval was mostly 30 ms,
+and 40 after the kill. The nodes used two of their eight cores, so we suspect their tunnels, which had twice the peers. The towers' own generators ran 84 ms late at p99. Neither was traced.
