@@ -400,3 +400,21 @@ func TestAChainToAnSDKCountsInAQuietPair(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainCountsFromAnOriginWhoseBoundsHaveJustWidened(t *testing.T) {
+	t.Parallel()
+	sharp, coarse := measured(-50, 50), measured(-100_000, 100_000)
+	forBoth(t, func(r *rig) {
+		r.send("a", 0, ch(1), sharp)
+		r.send("b", 0, ch(2), sharp)
+		r.send("a", 200, sharp)
+		r.send("b", 200, sharp)
+		r.send("b", 292, sharp, heard(r.send("c", 296, coarse, heard(r.send("a", 300, coarse)), untimed)), untimed)
+		for at := int64(400); at <= 800; at += 100 {
+			r.send("a", at, coarse)
+			r.send("b", at, sharp)
+		}
+		r.finish()
+		r.expect("clash clear 0-200", "clash uncertain skew 200-800")
+	})
+}

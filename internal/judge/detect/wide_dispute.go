@@ -169,7 +169,9 @@ func (m *member) mayEndChain(e track.At) bool {
 		return false
 	}
 	blur, _ := w.blur.at(e.Label())
-	return blur > w.rule.epsilon/2 || w.reported
+	// A clock that was once known well has little blur, however wide its bounds are now.
+	slack, _ := w.slack.at(e.Label())
+	return blur > w.rule.epsilon/2 || slack > w.rule.epsilon/4 || w.reported
 }
 
 func (a *ear) visit(c *serial.Codec) {

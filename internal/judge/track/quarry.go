@@ -56,6 +56,15 @@ func (o *Origin) moveTo(near At, since int64, e At) bool {
 	return o.floor.Less(hlc) && !o.excludes(e)
 }
 
+// disputes is Advance for an origin that stands beside e, and only for a chain that could add to what is known.
+func (o *Origin) disputes(e At, epsilon int64) bool {
+	if Disputable(e, o.near, epsilon) {
+		return o.Advance(e, epsilon)
+	}
+	// Bounds that confirm epsilon say nothing of a later frame whose own do not.
+	return Confirms(e, o.near, epsilon) && o.Advance(e, epsilon) && Disputable(e, o.near, epsilon)
+}
+
 // passDirect moves the origin past the message of a direct dispute, to which only a chain that began
 // later can add. It reports whether e may follow it.
 func (o *Origin) passDirect(e At, d Dispute, epsilon int64) bool {
@@ -141,7 +150,7 @@ func (q *Quarry) Empty() bool { return len(q.origins) == 0 }
 
 // Begin includes the chains to e from the process of a nearby event that would begin a dispute, or add to d.
 func (q *Quarry) Begin(e, beside At, d Dispute, epsilon int64) {
-	if o := OriginNear(beside); beside.OK() && Disputable(e, beside, epsilon) && o.Advance(e, epsilon) && o.passDirect(e, d, epsilon) {
+	if o := OriginNear(beside); beside.OK() && o.disputes(e, epsilon) && o.passDirect(e, d, epsilon) {
 		q.since, q.origins = min(q.since, e.Point().Time+epsilon+1), append(q.origins, o)
 		if last := o.near; last.Pos()+1 == last.Track().count && last.Point().Time <= e.Point().Time+epsilon && !last.Track().sealed {
 			q.Unsaved = event.Stamp{Stream: last.ID().Stream, Seq: last.Seq() + 1}
