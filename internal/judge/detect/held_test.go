@@ -46,13 +46,17 @@ func TestCandidatesThatAreSettledOutOfOrderArePublishedInOrder(t *testing.T) {
 	r.send("b", 122, ch(7), heard(second))
 	r.send("b", 140, ch(2))
 	r.beat(200, "a", "b")
+	if lacks := r.Lacks(); len(lacks) != 1 {
+		t.Fatalf("the pair has judged on at once, and lacks %v", lacks)
+	}
+	r.pass(1500 * time.Millisecond)
 	if lacks := r.Lacks(); len(lacks) != 2 {
 		t.Fatalf("the pair lacks %v", lacks)
 	}
 	r.save(second)
 	r.beat(300, "a", "b")
 	r.restore()
-	r.expect()
+	r.expect("clash clear 0-22")
 	r.save(first[0])
 	r.finish()
 	r.expect("clash clear 0-22", "clash possible 22 a/2 b/2", "clash clear 22-122", "clash possible 122 a/5 b/5", "clash clear 122-300")

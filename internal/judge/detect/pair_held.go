@@ -3,19 +3,33 @@ package detect
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// A candidate that waits for a relay holds back its pair's publishing, and not its judging.
+// A candidate that waits long for a relay holds back its pair's publishing, and not its judging.
 // The pair sweeps on while the events are in memory, and puts off what it would tell its
 // timeline. When the wait ends, that is done in order, so the verdicts are those of a pair
 // that had stopped.
 
 // mostHeld bounds a pair's candidates and acts. With that many it does stop.
 const mostHeld = 1024
+
+// holdAfter is how long a pair just stops for a relay. Most are in the next few entries,
+// and a candidate that is held is judged twice. An overloaded node has many such waits.
+const holdAfter = time.Second
+
+// lasts reports whether a candidate's wait has taken holdAfter.
+func (w *relayWait) lasts(now time.Duration) bool { return now >= w.deadline-relayPatience+holdAfter }
+
+// shouldHold reports whether p is a pair that has stopped at a candidate for long enough.
+func (p *predicate) shouldHold(now time.Duration) bool {
+	pair, ok := p.body.(*pair)
+	return ok && pair.task != none && p.held == nil && p.relay.lasts(now)
+}
 
 // undecided stands for the condition of two open intervals that are a held candidate.
 var undecided = uncertain(verdict.Relay)

@@ -127,10 +127,10 @@ func (d *Detector) listWaits(p *predicate) {
 	}
 }
 
-// endRelayWaits schedules the predicates whose patience has run out.
+// endRelayWaits schedules the predicates whose patience has run out, and the pairs that should now judge on.
 func (d *Detector) endRelayWaits() {
 	d.relayWaits = slices.DeleteFunc(d.relayWaits, func(p *predicate) bool {
-		if p.listed = p.awaitsRelay(); p.relay != nil && d.store.Now() >= p.relay.deadline {
+		if p.listed = p.awaitsRelay(); p.relay != nil && (d.store.Now() >= p.relay.deadline || p.shouldHold(d.store.Now())) {
 			d.schedule(p)
 		}
 		return !p.listed
