@@ -56,6 +56,24 @@ The rest of the tail was looked for in runs of 8 to 10 s, by turns. The hosts' n
 We had expected the held frames to set the p99, and a quick release to save a flush. It did not show. The slower nodes' detectors are busy about 70% of the time, so any stall takes three times its length to work off.
 The pacer then takes the stall for overload, and may keep 30 ms for a minute. **The limit is the judge's cost on a slow host,** about 0.9 µs of CPU an event.
 
+### How much the machines matter
+
+`tidewell` at the full load, with p99 in ms. A column is three sets of machines, and NATS's figure on each is in brackets.
+
+| d22fbe6, 60 s | d22fbe6 again, 25 s | 7f3e259 on those sets, 30 s | f8e0fd8 on new sets, 60 s | e16924c on new sets, 60 s |
+|---|---|---|---|---|
+| 110 (57) | 290 | 3,103 | No result (124) | 175 (75) |
+| 79 (52) | 48 | 678 | Over 10 s, with 1.07M missed (95) | 134 (88) |
+| 6,873 (78) | 5,075 | Over 10 s, with 757,000 missed | 459 (72) | 184 (67) |
+
+With each node killed or frozen in turn, d22fbe6's worst verdict on its two good sets took 208 and 187 ms, and 352 and 350.
+
+The fourth column made us suspect [judging on](recovery.md#judging-on-behind-a-candidate), which was new. In runs of 12 s by turns on those machines, it was worse than stopping in five pairs of six: 3,529 against 365, 2,482 against 842,
+2,314 against 403, 174 against 112, 1,190 against 891, and one tie. The towers stalled in many of those runs, and d22fbe6 fell 2 s behind on one set too. On one core it doubled the allocations, and its time was within the noise.
+So a pair now judges on only after a wait of 1 s. The last column is on other machines, and **does not show what that gained.** The hub's recovery was not measured again.
+
+On a slow node, a fifth of the applying goroutine's time goes to writing verdicts into the log, after the other cores have stopped. Overlapping the two should gain about 12%, and was not built.
+
 ## What is left
 
 The aims are 15 and 30 ms. Over loopback a flush takes about 9 ms, and saving it about 6. A shorter interval needs less work for each frame: at 1.4 cores of 2, the pacer has no room for one.

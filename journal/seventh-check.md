@@ -64,3 +64,10 @@ From 29980c8 to f802ed9, and the pacer's in 749f040.
 | `TestOnlyPresentMembersFillAGroup` | Stricter: it passes the group's limit again. |
 | The pacer's two expectations | Yes, both are exact. 12 ms of queueing gives 7 ms and 15 ms gives 10 ms, as the limit of two intervals from ac6f4a0 implies. They hold that choice, and do not show that it is best. |
 | All others | Only additions, or changes that weaken no check |
+
+## On the final code
+
+A second tester ran the same script once on e16924c: 347 of 348 cases passed, with no false `proven` or `clear`, and no lost event. The large `all` rules now pass. The one failure was needless doubt, for 0.34 s before two processes closed.
+`verify` held every promise in [two runs](../docs/verify.md#results).
+
+That tester rejected one case that the first had loosened. With its original limit, two cases of a frozen Python clock fail: the last span ends 58 and 11 ms before a true overlap, which no verdict covers. That is [an open fault](../docs/clocks.md#known-faults).
