@@ -122,6 +122,8 @@ func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int)
 	})
 	idle(40_000)
 	idle(1)
+	// Events are acknowledged before they are applied, and a home can skip only those that it has applied. A read waits for that.
+	m.verdicts(client.Query{})
 	handOver()
 	verdicts, _ := m.verdicts(client.Query{})
 	if skipped := seqs[relay] - copies(); len(verdicts) > 0 || skipped < leastSkipped || skipped > mostSkipped {
