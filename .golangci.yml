@@ -31,6 +31,9 @@ linters:
       require-explanation: true
       require-specific: true
   exclusions:
+    paths:
+      # A frozen copy of a release.
+      - internal/store/shard/second
     presets:
       # Errors from Close, Flush, Remove and printing.
       - std-error-handling

@@ -16,7 +16,7 @@ const (
 	// peerMark starts a peer's connection. A line of JSON follows each way.
 	peerMark = 0xE1
 	// version numbers everything that peers say to each other, the log's entries included.
-	version = 5
+	version = 6
 	// maxLine bounds a hello or a welcome.
 	maxLine = 1024
 	// maxUnchecked bounds the connections of a node that has no cluster yet.

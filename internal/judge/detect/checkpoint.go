@@ -12,7 +12,7 @@ import (
 )
 
 // A checkpoint is written in checkpointVersion, and read from releasedVersion on.
-const releasedVersion, checkpointVersion = 18, 19
+const releasedVersion, checkpointVersion = 18, 20
 
 // The kinds of slot in a checkpoint.
 const (

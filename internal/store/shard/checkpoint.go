@@ -17,7 +17,7 @@ import (
 
 // stateVersion covers a checkpoint's state, and the files that it lists. Those
 // from released.StateVersion on are read.
-const stateVersion = 6
+const stateVersion = 7
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20
@@ -46,8 +46,8 @@ type savedState struct {
 func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.released != nil {
-		return m.released.Checkpoint()
+	if m.standIn != nil {
+		return m.standIn.Checkpoint()
 	}
 	m.checkpointWanted.Store(false)
 	b := m.spent[:0]
@@ -82,7 +82,7 @@ func (m *Machine) RequestCheckpoint() { m.checkpointWanted.Store(true) }
 // CheckpointDue reports whether a checkpoint was requested, or would free disk
 // space, or spare a restart much work. Only the applying goroutine may call it.
 func (m *Machine) CheckpointDue() bool {
-	if m.released != nil {
+	if m.standIn != nil {
 		return false
 	}
 	// An expiry has just gone over every process too. What waited for that is judged first.
@@ -96,10 +96,7 @@ func (m *Machine) Open(store replica.Store, from replica.Checkpoint) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.store = store
-	if hasVersion(from.State, released.StateVersion) {
-		return m.openReleased(from)
-	}
-	return m.open(from)
+	return m.openAs(releaseThat(func(r release) bool { return hasVersion(from.State, r.stateVersion) }), from)
 }
 
 func (m *Machine) open(from replica.Checkpoint) (err error) {
@@ -172,8 +169,8 @@ func (m *Machine) Close() {
 }
 
 func (m *Machine) close() {
-	if m.released != nil {
-		m.released.Close()
+	if m.standIn != nil {
+		m.standIn.Close()
 	}
 	m.digests.forget()
 	m.verdicts.Close()

@@ -23,7 +23,6 @@ import (
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
-	"github.com/skewmon/skewmon/internal/store/shard/released"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
@@ -81,7 +80,7 @@ type Machine struct {
 	control  control
 	gauges   gauges
 	report   sharedReport
-	// upgrading is set while released is.
+	// upgrading is set while standIn is.
 	upgrading        atomic.Bool
 	checkpointWanted atomic.Bool
 	awaitsShare      atomic.Bool
@@ -95,8 +94,8 @@ type Machine struct {
 
 // state is what Open replaces.
 type state struct {
-	// released stands in for all the rest while it replays the first release's log.
-	released *released.Machine
+	// standIn takes the place of all the rest while it replays an earlier release's log.
+	standIn *standIn
 	// detector is nil while the machine is closed or has no rules.
 	detector    *detect.Detector
 	share       Share
@@ -126,7 +125,7 @@ func New(config Config) *Machine {
 
 // Apply implements replica.Machine.
 func (m *Machine) Apply(index uint64, data []byte) error {
-	old, err := m.applyReleased(index, data)
+	old, err := m.applyOld(index, data)
 	if err == nil && !old {
 		err = m.apply(index, data)
 	}
@@ -147,8 +146,8 @@ func (m *Machine) Apply(index uint64, data []byte) error {
 // Flush implements replica.Machine. It reports what has failed in the spools,
 // for the writer or for any reader.
 func (m *Machine) Flush() (err error) {
-	if m.released != nil {
-		return nil
+	if m.standIn != nil {
+		return m.standIn.Flush()
 	}
 	for _, s := range m.spools {
 		err = cmp.Or(err, s.Err())

@@ -14,7 +14,7 @@ import (
 
 // Version is the first byte of every new entry. Those from oldestVersion on are read.
 const (
-	Version       = 3
+	Version       = 4
 	oldestVersion = 2
 )
 
