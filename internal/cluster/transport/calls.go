@@ -100,6 +100,10 @@ func (m Method[Request, Reply]) Handle(c *Calls, handle func(context.Context, Re
 
 // Call asks the node at addr. A call to this node itself is a plain function call.
 func (m Method[Request, Reply]) Call(ctx context.Context, c *Calls, addr string, request Request) (Reply, error) {
+	// Loops count on a call to fail once their context has ended, whichever node they ask.
+	if ctx.Err() != nil {
+		return *new(Reply), fmt.Errorf("peer %s: %w", addr, context.Cause(ctx))
+	}
 	if handle, ok := c.local[string(m)].(func(context.Context, Request) (Reply, error)); ok && addr == c.port.cfg.Self {
 		return handle(ctx, request)
 	}

@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -50,6 +51,8 @@ type Request struct {
 	// its requests from 0.
 	For            int
 	Session, Round uint64
+	// Tap is that of the last reply.
+	Tap uint64
 	// Shards is how many the importer knows of. The two must agree on who lives where.
 	Shards int
 	// Once asks only for history, with no session to follow.
@@ -89,6 +92,9 @@ type Reply struct {
 	Entries [][]byte
 	// Behind lists the processes that have more history.
 	Behind []string
+	// Tap tells apart the replicas that a session's first request reached. Only the
+	// one whose reply was heard knows what the importer has.
+	Tap uint64
 }
 
 // Exporter is the home shard's side. It is safe for concurrent use.
@@ -101,6 +107,7 @@ type Exporter struct {
 
 // tap gathers one session's frames as they are applied.
 type tap struct {
+	id       uint64
 	importer int
 	layout   *placement.Layout
 	// live says whether each process's new frames are gathered.
@@ -207,14 +214,13 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 	defer e.mu.Unlock()
 	t := e.taps[q.Session]
 	if q.Round == 0 || q.Once {
-		t = &tap{importer: q.For, layout: layout, live: map[string]bool{}, wake: make(chan struct{}, 1)}
+		t = &tap{id: rand.Uint64(), importer: q.For, layout: layout, live: map[string]bool{}, wake: make(chan struct{}, 1)}
 		t.next = entry.ID{Origin: q.Session, Number: 2 * q.Round}
 		t.builder.StartCopies(t.next)
 		if !q.Once {
 			e.taps[q.Session] = t
 		}
-	}
-	if t == nil || t.layout != layout || t.next.Number != 2*q.Round {
+	} else if t == nil || t.id != q.Tap || t.layout != layout || t.next.Number != 2*q.Round {
 		return nil, ErrNoSession
 	}
 	t.asked = time.Now()
@@ -225,6 +231,7 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 // unless the first are many, since a second commit would hold up the next round.
 // Each round has two entry numbers.
 func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]Place) (reply Reply, err error) {
+	reply.Tap = t.id
 	past := history{exporter: e, machine: m, tap: t}
 	e.mu.Lock()
 	if len(behind) > 0 && t.builder.Len() < sharedBelow {

@@ -229,6 +229,10 @@ func (im *Importer) awaitRoom(ctx context.Context) {
 
 // round makes one request, commits the reply, and readies the next request.
 func (im *Importer) round(ctx context.Context, home int, q *Request) error {
+	// A round that brings nothing would not notice: it commits nothing.
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	layout, _ := im.Layout()
 	q.Shards = layout.Shards
 	im.locate(q)
@@ -253,7 +257,7 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	for _, process := range behind {
 		next[process] = q.Behind[process]
 	}
-	q.Behind, q.Stop = next, nil
+	q.Behind, q.Stop, q.Tap = next, nil, reply.Tap
 	q.Round++
 	return nil
 }

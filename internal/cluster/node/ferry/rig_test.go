@@ -1,0 +1,126 @@
+package ferry
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// webPairs makes shard 1 of two copy the processes of shard 0.
+const webPairs = `{epsilon: 5ms, rules: [{name: r, over: pairs, processes: ['web-*'], when: a.x == b.x}]}`
+
+// crossing is two shards of one replica each, of which the second copies from the first.
+type crossing struct {
+	t        *testing.T
+	layout   *placement.Layout
+	home     *host.Group
+	exporter *Exporter
+	importer *Importer
+}
+
+func newCrossing(t *testing.T, source string) *crossing {
+	t.Helper()
+	set, err := rules.Parse([]byte(source), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &crossing{t: t, layout: placement.NewLayout(placement.NewPlan(set, 2), set), exporter: NewExporter(0)}
+	first := entry.Rules{Version: 1, Source: set.Marshal(), Placement: c.layout.Marshal()}
+	c.home = c.start(0, first, c.exporter.Applied)
+	c.importer = &Importer{
+		Shard: 1, Group: c.start(1, first, func(*shard.Outcome) {}), Log: slog.New(slog.DiscardHandler), Twin: func() int { return -1 },
+		Layout: func() (*placement.Layout, uint64) { return c.layout, 1 },
+		Fetch: func(ctx context.Context, _ int, q Request) (Reply, error) {
+			return c.exporter.Serve(ctx, c.home.Machine, c.layout, q)
+		},
+		Ask: func(ctx context.Context, _ int, overdue []entry.Silence) (Standing, error) {
+			return Answer(ctx, c.home, overdue)
+		},
+		Search: func(_ context.Context, _ int, q Search) (Found, error) {
+			return Find(c.home.Machine, 0, c.layout, q), nil
+		},
+	}
+	return c
+}
+
+func (c *crossing) start(number int, first entry.Rules, applied func(*shard.Outcome)) *host.Group {
+	g, err := host.Start(host.Config{
+		Lineage: []int{number}, Replica: replica.Config{ID: 1, Members: []uint64{1}, FS: vfs.NewMem(1), Dir: "shard", Logger: slog.New(slog.DiscardHandler)},
+		Limits: func() entry.Tick { return entry.Tick{} }, Stages: host.NewStages(time.Now().UnixNano),
+		Applied: applied, Withdrawn: func() {}, Starting: func() bool { return false },
+		Ask: func(context.Context, host.Question) map[uint64]host.Answer { return nil },
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _ = g.Close() })
+	c.commit(g, func(b *entry.Builder) { b.Rules(first) })
+	await.Until(c.t, "the replica to serve", g.Serving)
+	return g
+}
+
+func (c *crossing) commit(g *host.Group, add func(*entry.Builder)) {
+	c.t.Helper()
+	if err := g.Commit(c.t.Context(), g.Build(add), func(*shard.Outcome) {}); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// run starts the importer. The result stops it, and waits for that.
+func (c *crossing) run() (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		c.importer.Run(ctx)
+	}()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		await.Until(c.t, "the importer to stop", func() bool {
+			select {
+			case <-done:
+				return true
+			default:
+				return false
+			}
+		})
+	})
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// member returns a name that the pattern covers, and whose home is shard 0.
+func (c *crossing) member() string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint("web-", i); c.layout.Home(name) == 0 {
+			return name
+		}
+	}
+}
+
+// frame holds a stream's heartbeats from one seq to another, a millisecond apart.
+func frame(s event.Stream, from, to uint64) *event.Frame {
+	var e event.Encoder
+	for seq := from; seq <= to; seq++ {
+		e.Add(&event.Event{Stream: s, Seq: seq, Time: int64(1000*s.Incarnation+seq) * 1e6})
+	}
+	return new(e.Cut(nil))
+}
+
+func (c *crossing) save(g *host.Group, f *event.Frame) {
+	c.t.Helper()
+	c.commit(g, func(b *entry.Builder) { b.Frame(f, 0, nil) })
+}
