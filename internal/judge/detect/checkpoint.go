@@ -67,6 +67,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	if !c.Since(19) {
 		err = d.store.Guard(d.adoptReleased)
 	}
+	if !c.Since(20) && err == nil {
+		err = d.store.Guard(d.repair)
+	}
 	return d, err
 }
 
@@ -99,6 +102,7 @@ func (d *Detector) visit(c *serial.Codec) {
 				c.Fail(errors.New("a rule is missing"))
 				return
 			}
+			(*r).group.Over = (*r).over
 			serial.Slice(c, &(*r).group.Patterns, c.String)
 			serial.Slice(c, &(*r).group.Processes, c.String)
 		})

@@ -47,12 +47,6 @@ func (d *Detector) adoptGroups() {
 		r.decided = math.MinInt64
 		if len(r.group.Patterns) == 0 {
 			r.whole = nil
-		} else if r.whole != nil {
-			w := r.whole.body.(*wide)
-			w.roster = &roster{size: r.group.Size}
-			for _, m := range w.members {
-				m.optional, m.since = r.matches(m.track), math.MinInt64
-			}
 		}
 	}
 	for p := range d.live {
