@@ -40,6 +40,8 @@ type applier struct {
 	mustClose, mustDiscard bool
 	// mustCopy says that only a peer's checkpoint will do, even if the log is whole.
 	mustCopy bool
+	// damaged says that a peer's checkpoint is wanted, since this one has a bad file.
+	damaged bool
 	// err is why the Machine last closed, until it applies again.
 	err    error
 	openAt ticks
@@ -53,9 +55,9 @@ func (c *Core) noteMachineFailed(err error) {
 	case errors.As(err, &logDamage):
 		a.openAt = c.now + 1 // by when the repair has begun
 	case errors.Is(err, vfs.ErrDamaged):
-		c.cfg.Logger.Warn("the checkpoint is damaged and will be rebuilt", "error", err)
-		c.counts.Repairs++
-		c.discardMachine()
+		if c.noteDamage(err); !a.mustDiscard {
+			a.err, a.openAt = err, c.now+reopenAfter
+		}
 	default:
 		if a.err == nil || a.err.Error() != err.Error() {
 			c.cfg.Logger.Warn("cannot apply the log; going back to the last checkpoint", "error", err)
@@ -68,8 +70,7 @@ func (c *Core) noteMachineFailed(err error) {
 func (c *Core) Rebuild() {
 	c.step(func() {
 		c.counts.Repairs++
-		c.applier.mustCopy = true
-		c.discardMachine()
+		c.applier.mustCopy, c.applier.mustClose = true, true
 	})
 }
 
@@ -119,10 +120,7 @@ func (c *Core) openJob() *Job {
 	var m manifest
 	return &Job{
 		run: func() (err error) {
-			if m, err = s.read(); err != nil {
-				return err
-			}
-			if err := errors.Join(s.fs.SyncDir(s.dir), s.rewind(m.Files)); err != nil {
+			if m, err = s.prepare(); err != nil {
 				return err
 			}
 			return c.cfg.Machine.Open(Store{FS: s.fs, Dir: s.path(""), Log: c.log}, m.Checkpoint)
@@ -136,6 +134,7 @@ func (c *Core) openJob() *Job {
 			a.mustClose = a.mustClose || m.Index != a.saved.Index
 			a.open, a.applied, a.saved, a.listed = true, m.Index, m.withoutState(), fileNames(m.Files)
 			a.sinceBytes, a.sinceWork, a.sinceTick = 0, 0, c.now
+			c.upkeep.files.tally = tally{}
 		},
 	}
 }
@@ -217,7 +216,7 @@ func (r *application) capture(machine Machine, log *wal.Log) error {
 	cp, err := machine.Checkpoint()
 	cp.Index, cp.Oldest, cp.Files = r.applied, min(cp.Oldest, r.applied+1), slices.Clone(cp.Files)
 	term, _ := log.Term(r.applied)
-	r.captured = &manifest{cp, term}
+	r.captured = &manifest{Checkpoint: cp, term: term}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,6 +28,8 @@ var errUnsynced = errors.New("cannot sync the checkpoint's files")
 type manifest struct {
 	Checkpoint
 	term uint64
+	// unsummed says that an earlier release saved it, so that its files have no Sum.
+	unsummed bool
 }
 
 // suits reports whether a log that starts at first has, or will have, all that m needs.
@@ -44,7 +47,12 @@ func (m manifest) append(b []byte) []byte {
 	}
 	// A large state is not copied once more for its checksum.
 	const room = 32
-	return varint.AppendBytes(slices.Grow(b, len(m.State)+room), m.State)
+	b = varint.AppendBytes(slices.Grow(b, len(m.State)+len(m.Files)*binary.MaxVarintLen32+room), m.State)
+	// The sums come last, where an earlier release passes over them if it is put back.
+	for _, f := range m.Files {
+		b = varint.AppendUints(b, uint64(f.Sum))
+	}
+	return b
 }
 
 func readManifest(r *varint.Reader) (m manifest, err error) {
@@ -54,7 +62,7 @@ func readManifest(r *varint.Reader) (m manifest, err error) {
 	}
 	m.Index, m.term, m.Oldest = r.Uint(), r.Uint(), r.Uint()
 	for range r.Count() {
-		f := File{r.Text(), r.Int()}
+		f := File{Name: r.Text(), Size: r.Int()}
 		if f.Size < 0 || !fs.ValidPath(f.Name) || f.Name == "." || strings.ContainsAny(f.Name, `/\`) {
 			r.Fail()
 			break
@@ -62,6 +70,11 @@ func readManifest(r *varint.Reader) (m manifest, err error) {
 		m.Files = append(m.Files, f)
 	}
 	m.State = r.Bytes()
+	if m.unsummed = len(m.Files) > 0 && r.Len() == 0; !m.unsummed {
+		for i := range m.Files {
+			m.Files[i].Sum = uint32(r.Uint())
+		}
+	}
 	return m, r.Err()
 }
 
@@ -89,8 +102,7 @@ func (s shelf) read() (manifest, error) {
 
 func (c *Core) loadCheckpoint() error {
 	s := c.shelf()
-	// A killed process may have left the manifest's name unsynced.
-	if err := errors.Join(s.fs.MkdirAll(s.path("")), s.fs.SyncDir(s.dir)); err != nil {
+	if err := errors.Join(s.fs.MkdirAll(s.path("")), s.install()); err != nil {
 		return err
 	}
 	m, err := s.read()
@@ -102,6 +114,27 @@ func (c *Core) loadCheckpoint() error {
 	}
 	c.applier.saved = m.withoutState()
 	return nil
+}
+
+// prepare leaves the folder as the saved checkpoint describes it, and returns that.
+func (s shelf) prepare() (manifest, error) {
+	if err := s.install(); err != nil {
+		return manifest{}, err
+	}
+	m, err := s.read()
+	if err != nil {
+		return m, err
+	}
+	if err := s.rewind(m.Files); err != nil || !m.unsummed {
+		return m, err
+	}
+	for i, f := range m.Files {
+		if m.Files[i].Sum, err = s.sum(f.Name, 0, 0, f.Size); err != nil {
+			return m, err
+		}
+	}
+	m.unsummed = false
+	return m, s.save(m, m.Files)
 }
 
 // withFile runs use on one of the Machine's files, which must exist.
@@ -174,7 +207,7 @@ func (s shelf) rewind(files []File) error {
 
 // discard deletes the checkpoint and then its files.
 func (s shelf) discard() error {
-	if err := vfs.RemoveIfExists(s.fs, s.manifestPath()); err != nil {
+	if err := errors.Join(vfs.RemoveIfExists(s.fs, s.manifestPath()+wholeSuffix), vfs.RemoveIfExists(s.fs, s.manifestPath())); err != nil {
 		return err
 	}
 	if err := s.fs.SyncDir(s.dir); err != nil {

@@ -1,16 +1,6 @@
 package replica
 
-import (
-	"errors"
-
-	"github.com/skewmon/skewmon/internal/store/vfs"
-)
-
-const (
-	repeatRequestAfter = second / 2
-	// Copied data is synced this often, so that no one sync takes long.
-	syncCopyEvery = 16 << 20
-)
+const repeatRequestAfter = second / 2
 
 // cursor is a place in a checkpoint's files. The manifest counts as the last file.
 type cursor struct{ file, offset uint64 }
@@ -29,11 +19,13 @@ type copyOffer struct {
 	manifestSize uint64
 }
 
+func (o *copyOffer) isManifest(file uint64) bool { return file >= uint64(len(o.manifest.Files)) }
+
 func (o *copyOffer) size(file uint64) uint64 {
-	if file < uint64(len(o.manifest.Files)) {
-		return uint64(o.manifest.Files[file].Size)
+	if o.isManifest(file) {
+		return o.manifestSize
 	}
-	return o.manifestSize
+	return uint64(o.manifest.Files[file].Size)
 }
 
 type copyChunk struct {
@@ -49,6 +41,8 @@ type fetch struct {
 	attempts   int
 	offer      *copyOffer
 	at         cursor
+	// stock belongs to the upkeep lane.
+	stock *stock
 	// chunk has arrived and waits to be stored.
 	chunk          *copyChunk
 	askAt, movedAt ticks
@@ -58,7 +52,9 @@ type fetch struct {
 func (c *Core) tickFetch() {
 	f := &c.fetch
 	switch {
-	case f.chunk != nil || f.storing || c.now < f.askAt:
+	case c.now < f.askAt:
+	case f.chunk != nil || f.storing:
+		c.requestChunk() // which keeps the loan alive while a large file is checked
 	case f.id == 0:
 		if c.wantsCopy() {
 			c.beginFetch()
@@ -73,7 +69,7 @@ func (c *Core) tickFetch() {
 // wantsCopy waits for the log to catch up, since the newer the checkpoint, the
 // less there is to replay.
 func (c *Core) wantsCopy() bool {
-	return (c.farBehind() || !c.applier.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
+	return (c.applier.damaged || c.farBehind() || !c.applier.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
 }
 
 // farBehind reports whether a copy is likely to beat a replay, even if the peer's checkpoint is not new.
@@ -115,19 +111,27 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 	if o.id != f.id || f.id == 0 || f.offer != nil {
 		return
 	}
-	if first, _ := c.log.Bounds(); !o.manifest.suits(first) || !c.worthCopying(o.manifest) {
+	first, _ := c.log.Bounds()
+	if !o.manifest.suits(first) || !c.worthCopying(o.manifest) {
 		c.endFetch(repeatRequestAfter)
 		return
 	}
 	c.cfg.Logger.Info("copying a checkpoint", "from", c.cfg.Name(f.lender), "index", o.manifest.Index)
-	f.offer, f.movedAt = o, c.now
-	c.discardMachine()
+	a := &c.applier
+	f.offer, f.movedAt, f.stock = o, c.now, &stock{shelf: c.shelf(), offer: o}
+	if a.mustClose = true; !a.mustCopy {
+		f.stock.own = a.saved.Files
+	}
+	// One that the log has left behind is of no use, and would only take room.
+	if !a.saved.suits(first) && !a.damaged {
+		c.discardMachine()
+	}
 	c.requestChunk()
 }
 
 // worthCopying weighs the entries that m would skip against the bytes to copy.
 func (c *Core) worthCopying(m manifest) bool {
-	return c.lacksCheckpoint() || c.log.BytesFrom(max(c.applier.applied, c.applier.saved.Index)+1)-c.log.BytesFrom(m.Index+1) > c.copyCost(m)
+	return c.lacksCheckpoint() || c.applier.damaged || c.log.BytesFrom(max(c.applier.applied, c.applier.saved.Index)+1)-c.log.BytesFrom(m.Index+1) > c.copyCost(m)
 }
 
 // copyCost is in bytes of log replayed, taking a copy to be four times as fast.
@@ -146,66 +150,22 @@ func (k *copyChunk) deliver(c *Core, _ uint64) {
 }
 
 func (c *Core) storeChunkJob() *Job {
-	f := &c.fetch
-	chunk, offer := f.chunk, f.offer
+	f, a := &c.fetch, &c.applier
+	chunk, offer, stock := f.chunk, f.offer, f.stock
 	f.chunk, f.storing = nil, true
-	next := cursor{chunk.at.file, chunk.at.offset + uint64(len(chunk.data))}
-	if next.offset >= offer.size(next.file) {
-		next = cursor{file: next.file + 1}
-	}
-	complete := next.file > uint64(len(offer.manifest.Files))
 	return c.shelfJob(
-		func() error { return c.shelf().store(offer, chunk, next.file > chunk.at.file) },
+		func() error { return stock.take(chunk.data) },
 		func(err error) {
 			switch {
 			case err != nil:
 				c.cfg.Logger.Warn("cannot store a copied checkpoint", "error", err)
-				c.discardMachine()
 				c.endFetch(second)
-			case complete:
-				c.applier.mustCopy = false
-				c.applier.saved, c.fetch = offer.manifest, fetch{attempts: f.attempts % max(1, len(c.acquaintances()))}
+			case stock.complete():
+				a.mustCopy, a.damaged, a.err, a.openAt = false, false, nil, 0
+				a.saved, c.fetch = offer.manifest, fetch{attempts: f.attempts % max(1, len(c.acquaintances()))}
 			case f.id == offer.id:
-				f.at, f.movedAt, f.storing = next, c.now, false
+				f.at, f.movedAt, f.storing = stock.at, c.now, false
 				c.requestChunk()
 			}
 		})
-}
-
-// store writes a chunk. The manifest comes last, and takes its name once whole.
-func (s shelf) store(o *copyOffer, k *copyChunk, endsFile bool) error {
-	isManifest := k.at.file == uint64(len(o.manifest.Files))
-	name := s.manifestPath() + ".copy"
-	if !isManifest {
-		name = s.path(o.manifest.Files[k.at.file].Name)
-	}
-	open := s.fs.Open
-	if k.at.offset == 0 {
-		open = s.fs.Create
-	}
-	f, err := open(name)
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt(k.data, int64(k.at.offset))
-	if err == nil && (endsFile || k.at.offset/syncCopyEvery != (k.at.offset+uint64(len(k.data)))/syncCopyEvery) {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err != nil || !isManifest || !endsFile {
-		return err
-	}
-	return s.adopt(name)
-}
-
-func (s shelf) adopt(copied string) error {
-	if _, err := vfs.ReadSealed(s.fs, copied); err != nil {
-		return err
-	}
-	if err := s.fs.SyncDir(s.path("")); err != nil {
-		return err
-	}
-	if err := s.fs.Rename(copied, s.manifestPath()); err != nil {
-		return err
-	}
-	return s.fs.SyncDir(s.dir)
 }

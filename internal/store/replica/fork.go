@@ -83,7 +83,7 @@ func (c *Core) writeFork(fork *Fork, at wal.Entry, dir string) error {
 			return err
 		}
 	}
-	if err := to.save(manifest{cp, at.Term}, nil); err != nil {
+	if err := to.save(manifest{Checkpoint: cp, term: at.Term}, nil); err != nil {
 		return err
 	}
 	members := membership{index: at.Index, voters: slices.Sorted(slices.Values(fork.Voters))}

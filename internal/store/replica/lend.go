@@ -21,18 +21,20 @@ type loan struct {
 	// These belong to the upkeep lane.
 	offer *copyOffer
 	files []vfs.File
+	// tally checks the file that is being read.
+	tally tally
 }
 
 func (l *loan) close() (err error) {
 	for _, f := range l.files {
 		err = errors.Join(err, f.Close())
 	}
-	l.offer, l.files = nil, nil
+	l.offer, l.files, l.tally = nil, nil, tally{}
 	return err
 }
 
 func (r *copyRequest) deliver(c *Core, from uint64) {
-	if !c.applier.open || c.applier.mustClose {
+	if !c.applier.open || c.applier.mustClose || c.applier.damaged {
 		return
 	}
 	if c.upkeep.loans == nil {
@@ -63,9 +65,12 @@ func (c *Core) lendJob(borrower uint64) *Job {
 			return err
 		},
 		done: func(err error) {
-			if errors.Is(err, vfs.ErrDamaged) && c.applier.open && !c.applier.mustClose {
-				c.noteMachineFailed(err)
-			} else if err == nil {
+			// A file that has expired since the loan began may have been shredded by a group that shared it.
+			if isDamage(err) && (l.offer == nil || c.keeps(l.tally.Name)) {
+				c.noteDamage(err)
+			}
+			// The borrower checks too, and a bad chunk turns it to another lender sooner than silence.
+			if answer != nil {
 				c.send(borrower, answer)
 			}
 		},
@@ -87,7 +92,18 @@ func (l *loan) answer(s shelf, r *copyRequest, chunkBytes int) (message, error) 
 	}
 	left := l.offer.size(r.at.file) - min(r.at.offset, l.offer.size(r.at.file))
 	chunk := &copyChunk{r.id, r.at, make([]byte, min(left, uint64(chunkBytes)))}
-	return chunk, vfs.ReadFull(l.files[r.at.file], chunk.data, int64(r.at.offset))
+	err := vfs.ReadFull(l.files[r.at.file], chunk.data, int64(r.at.offset))
+	if l.offer.isManifest(r.at.file) {
+		l.tally = tally{}
+		return chunk, err
+	}
+	if r.at.offset == 0 {
+		l.tally = tally{File: l.offer.manifest.Files[r.at.file]}
+	}
+	if err == nil && l.tally.File == l.offer.manifest.Files[r.at.file] && l.tally.seen == int64(r.at.offset) {
+		err = l.tally.add(chunk.data)
+	}
+	return chunk, err
 }
 
 func (l *loan) begin(s shelf, id uint64) error {

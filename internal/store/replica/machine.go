@@ -7,7 +7,7 @@ import "github.com/skewmon/skewmon/internal/store/vfs"
 //
 // After Close, Open may be called again, at an earlier or a later index: that
 // is how a member repairs itself. An error from any method closes the machine.
-// One that matches vfs.ErrDamaged also has its files replaced by a peer's.
+// One that matches vfs.ErrDamaged also has its files replaced, once there are better ones.
 type Machine interface {
 	// Open loads the state after entry from.Index. The folder holds exactly
 	// from.Files, cut to their sizes. A new machine gets the zero Checkpoint.
@@ -72,4 +72,6 @@ type Checkpoint struct {
 type File struct {
 	Name string
 	Size int64
+	// Sum is varint.Sum of those bytes, taken as they were written and not read back.
+	Sum uint32
 }

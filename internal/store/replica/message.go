@@ -63,7 +63,9 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 		m = &copyRequest{r.Uint(), r.Byte() != 0, cursor{r.Uint(), r.Uint()}}
 	case kindCopyOffer:
 		offer := &copyOffer{id: r.Uint(), manifestSize: r.Uint()}
-		offer.manifest, err = readManifest(&r)
+		if offer.manifest, err = readManifest(&r); offer.manifest.unsummed {
+			r.Fail()
+		}
 		m = offer
 	case kindCopyChunk:
 		m = &copyChunk{r.Uint(), cursor{r.Uint(), r.Uint()}, r.Bytes()}

@@ -78,10 +78,12 @@ func (c *Core) whyNotReady() string {
 		return "no leader: waiting for most members to be reachable"
 	case c.stalled():
 		return "nothing is being committed: most members cannot write"
-	case a.err != nil:
-		return fmt.Sprintf("cannot apply the log: %v", a.err)
 	case c.fetch.offer != nil:
 		return "copying a checkpoint from " + c.cfg.Name(c.fetch.lender)
+	case a.damaged && !a.open:
+		return "the checkpoint is damaged, and is left as it is until another member has a good one"
+	case a.err != nil:
+		return fmt.Sprintf("cannot apply the log: %v", a.err)
 	case !a.open && c.lacksCheckpoint() && c.logIsCurrent():
 		return "this member has no usable checkpoint, and is looking for one that has"
 	case c.now-c.barriers.answered.askedAt >= barrierFreshFor:

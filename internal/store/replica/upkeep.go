@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Old entries are read back at this pace, so that damage is found while the
+	// Old entries and files are read back at this pace, so that damage is found while the
 	// other members still have good copies.
 	scrubEvery = second / 8
 	scrubRest  = 60 * second
@@ -26,6 +26,7 @@ type upkeep struct {
 	loans      map[uint64]*loan
 	scrubAt    ticks
 	scrubIndex uint64
+	files      fileScrub
 }
 
 func (c *Core) nextUpkeep() *Job {
@@ -47,6 +48,9 @@ func (c *Core) nextUpkeep() *Job {
 			}
 		}
 	}
+	if job := c.scrubFilesJob(); job != nil {
+		return job
+	}
 	return c.scrubJob()
 }
 
@@ -66,7 +70,7 @@ func (c *Core) discardJob() *Job {
 			a.err, a.openAt = err, c.now+reopenAfter
 			return
 		}
-		a.saved, a.mustDiscard = manifest{}, false
+		a.saved, a.mustDiscard, a.damaged = manifest{}, false, false
 	})
 }
 

@@ -82,6 +82,8 @@ type ledgerMachine struct {
 	sum                  uint32
 	firstRecord, records uint64
 	closed               bool
+	// pageSums has each file's checksum.
+	pageSums map[string]uint32
 	// replayed counts the bytes that it has applied since the node started.
 	replayed int
 	// readErr is what the last audit met.
@@ -92,7 +94,10 @@ func pageName(record uint64) string { return fmt.Sprint("page", record/pageRecor
 
 func (m *ledgerMachine) Open(store replica.Store, from replica.Checkpoint) error {
 	r := varint.NewReader(from.State)
-	m.readErr = nil
+	m.readErr, m.pageSums = nil, map[string]uint32{}
+	for _, f := range from.Files {
+		m.pageSums[f.Name] = f.Sum
+	}
 	m.store, m.sum, m.firstRecord, m.records, m.closed = store, uint32(r.Uint()), r.Uint(), r.Uint(), r.Byte() != 0
 	if from.Index > 0 {
 		return r.Err()
@@ -111,9 +116,10 @@ func (m *ledgerMachine) Apply(index uint64, data []byte) error {
 	// A record holds the checksum of the second half of its entry.
 	record := binary.LittleEndian.AppendUint64(nil, index)
 	record = binary.LittleEndian.AppendUint32(record, uint32(len(data)))
-	record = binary.LittleEndian.AppendUint32(record, varint.Sum(0, data[len(data)/2:]))
+	record = vfs.Seal(binary.LittleEndian.AppendUint32(record, varint.Sum(0, data[len(data)/2:])))
+	m.pageSums[pageName(m.records)] = varint.Sum(m.pageSums[pageName(m.records)], record)
 	if err := m.withPage(m.records, m.records%pageRecords == 0, func(f vfs.File, off int64) error {
-		_, err := f.WriteAt(vfs.Seal(record), off)
+		_, err := f.WriteAt(record, off)
 		return err
 	}); err != nil {
 		return err
@@ -163,7 +169,7 @@ func (m *ledgerMachine) Checkpoint() (cp replica.Checkpoint, err error) {
 		}
 	}
 	for i := m.firstRecord; i < m.records; i += pageRecords {
-		cp.Files = append(cp.Files, replica.File{Name: pageName(i), Size: int64(min(m.records-i, pageRecords)) * recordBytes})
+		cp.Files = append(cp.Files, replica.File{Name: pageName(i), Size: int64(min(m.records-i, pageRecords)) * recordBytes, Sum: m.pageSums[pageName(i)]})
 	}
 	cp.State = append(varint.AppendUints(nil, uint64(m.sum), m.firstRecord, m.records), varint.Bit(m.closed, 1))
 	return cp, nil

@@ -112,9 +112,11 @@ func TestTowerStorms(t *testing.T) {
 func TestAForgottenProcessWasSavedWholeAndHasExpired(t *testing.T) {
 	w := NewWorld(1133, NewTowers, tracer())
 	if err := w.Storm(stormLasts); err != nil {
-		t.Error(err)
+		t.Fatal(err)
 	}
-	if w.Stats["names forgotten"] == 0 {
-		t.Error("no name was forgotten")
+	// How soon that is depends on the faults, which any change to the replica deals anew.
+	w.Await("a name to be forgotten", time.Minute, func() bool { return w.Stats["names forgotten"] > 0 })
+	if err := w.Settle(); err != nil {
+		t.Error(err)
 	}
 }

@@ -39,6 +39,8 @@ type Ref struct{ Address, Size uint64 }
 type segment struct {
 	start uint64
 	file  vfs.File
+	// sum is the checksum of all that is written to it.
+	sum uint32
 }
 
 // Spool has one writer, and any number of concurrent readers. The first failure
@@ -71,7 +73,7 @@ func Open(store replica.Store, prefix string, files []replica.File) (*Spool, err
 			s.Close()
 			return nil, err
 		}
-		s.segments, s.written = append(s.segments, segment{start, file}), start+uint64(f.Size)
+		s.segments, s.written = append(s.segments, segment{start, file, f.Sum}), start+uint64(f.Size)
 	}
 	if len(s.segments) == 0 {
 		s.Roll()
@@ -107,8 +109,10 @@ func (s *Spool) write() {
 		s.fail(err)
 		return
 	}
+	sum := varint.Sum(last.sum, s.pending)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.segments[len(s.segments)-1].sum = sum
 	s.written, s.pending = s.End(), s.pending[:0]
 }
 
@@ -127,7 +131,7 @@ func (s *Spool) Roll() uint64 {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.segments = append(s.segments, segment{start, file})
+	s.segments = append(s.segments, segment{start: start, file: file})
 	return start
 }
 
@@ -150,7 +154,7 @@ func (s *Spool) Files() ([]replica.File, error) {
 	s.write()
 	files, end := make([]replica.File, len(s.segments)), s.written
 	for i, seg := range slices.Backward(s.segments) {
-		files[i], end = replica.File{Name: s.name(seg.start), Size: int64(end - seg.start)}, seg.start
+		files[i], end = replica.File{Name: s.name(seg.start), Size: int64(end - seg.start), Sum: seg.sum}, seg.start
 	}
 	return files, s.Err()
 }
