@@ -1,9 +1,9 @@
 package node
 
 import (
-	"bytes"
 	"context"
-	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,19 +11,28 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
+
+// A change of rules is decided once, by one entry of the control shard: its size, its date, and
+// whether it replaces a pending one. Before that entry the other shards say what members they
+// have, and then stop judging and say how far they have come. None can refuse the outcome.
 
 const (
 	// controlShard is where changes to the rules and the roster are committed.
 	controlShard = 0
-	// spreadWait is how long a rule change waits for each other shard to take it.
+	// surveyWait is how long a change waits for each other shard to describe itself, and again to stop judging.
+	surveyWait = time.Second
+	// spreadWait is how long it then waits for each to take it.
 	spreadWait = 2 * time.Second
 )
 
 var (
-	rulesCall  = shardCall[rulesChange, entry.Rules]{"rules", api.QuorumTimeout}
-	spreadCall = shardCall[entry.Rules, int64]{"spread", spreadWait}
+	rulesCall  = shardCall[rulesChange, api.RulesVersion]{"rules", api.QuorumTimeout}
+	surveyCall = shardCall[[]string, survey]{"survey", surveyWait}
+	holdCall   = shardCall[entry.Hold, int64]{"hold", surveyWait}
+	spreadCall = shardCall[news, none]{"spread", spreadWait}
 )
 
 // refresh takes the newest roster and rules from another node of the control shard.
@@ -39,12 +48,6 @@ func (n *Node) refresh(ctx context.Context) {
 	}
 }
 
-// Rules implements api.Backend.
-func (n *Node) Rules() (*rules.Set, api.RulesVersion) {
-	inForce := n.view.Load().rules
-	return inForce.Set, api.RulesVersion{Version: inForce.Version, From: api.Time(inForce.From)}
-}
-
 var errRulesTooLarge = api.Errorf(api.CodeTooLarge, "even compressed, the rules are over the limit of %d bytes", replica.MaxEntryBytes)
 
 // firstRules returns the version of the rules that seeds a cluster.
@@ -52,62 +55,160 @@ func firstRules(seed *rules.Set, shards int) entry.Rules {
 	return entry.Rules{Version: 1, Source: seed.Marshal(), Placement: placement.NewPlan(seed, shards).Marshal()}
 }
 
+// checkFits refuses rules that no entry has room for.
+func checkFits(r entry.Rules) error {
+	var b entry.Builder
+	if b.Rules(r); b.Len() > replica.MaxEntryBytes-1<<10 {
+		return errRulesTooLarge
+	}
+	return nil
+}
+
 type rulesChange struct {
 	Source    []byte
 	From      int64
 	IfVersion uint64
+	// Request and KeepFrom are as in entry.Decision.
+	Request, KeepFrom uint64
+	// Reached lists the other shards that answered the survey.
+	Reached []int
 }
 
-// ApplyRules implements api.Backend. The change is made, for good, by one entry
-// of the control shard. A shard that has no quorum takes it when it next has one.
+// ApplyRules implements api.Backend. A shard that has no quorum takes the change when it next has one.
 func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64) (api.RulesVersion, error) {
-	v, err := n.routable(ctx)
-	if err != nil {
+	if _, err := n.routable(ctx); err != nil {
 		return api.RulesVersion{}, err
 	}
-	next, err := rulesCall.insist(ctx, n, controlShard, rulesChange{set.Marshal(), from, ifVersion})
-	if err != nil {
-		return api.RulesVersion{}, err
+	change := rulesChange{Source: set.Marshal(), From: from, IfVersion: ifVersion, Request: rand.Uint64() | 1, KeepFrom: math.MaxUint64}
+	var members []string
+	for shard, s := range n.surveyShards(ctx, set) {
+		members, change.KeepFrom = append(members, s.Members...), min(change.KeepFrom, s.Version+1)
+		if s.Version > 0 && shard != controlShard {
+			change.Reached = append(change.Reached, shard)
+		}
 	}
-	n.learn(news{Rules: next, parsed: set})
-	ctx, cancel := context.WithTimeout(ctx, spreadWait)
-	defer cancel()
-	starts := inParallel(v.layout.Shards, func(shard int) int64 {
-		start, _ := spreadCall.insist(ctx, n, shard, next) // Its leader keeps trying.
-		return max(start, next.From)
-	})
-	return api.RulesVersion{Version: next.Version, From: api.Time(slices.Max(starts))}, nil
+	if err := set.CheckSize(members); err != nil {
+		return api.RulesVersion{}, api.Errorf(api.CodeBadInput, "%v", err)
+	}
+	made, err := rulesCall.insist(ctx, n, controlShard, change)
+	if err == nil && n.view.Load().rules.Version < made.Version {
+		n.askControl(ctx)
+	}
+	return made, err
 }
 
-func (h *held) changeRules(ctx context.Context, change rulesChange) (entry.Rules, error) {
+// survey is what a change of rules must know of a shard. It is zero for one that did not answer.
+type survey struct {
+	Version uint64
+	// Members lists those of its own processes that the patterns match.
+	Members []string
+}
+
+func (n *Node) surveyShards(ctx context.Context, set *rules.Set) []survey {
+	var patterns []string
+	for _, r := range set.Rules {
+		if r.Over == rules.Pairs {
+			patterns = append(patterns, r.Patterns...)
+		}
+	}
+	patterns = slices.Compact(slices.Sorted(slices.Values(patterns)))
+	ctx, cancel := context.WithTimeout(ctx, surveyWait)
+	defer cancel()
+	return inParallel(len(n.view.Load().held), func(shard int) survey {
+		s, _ := surveyCall.ask(ctx, n, shard, patterns)
+		return s
+	})
+}
+
+// survey needs no quorum.
+func (h *held) survey(_ context.Context, patterns []string) (survey, error) {
+	s, group := survey{Version: h.Machine.Rules().Version}, rules.Rule{Over: rules.Pairs, Patterns: patterns}
+	if len(patterns) > 0 {
+		s.Members = slices.DeleteFunc(h.Machine.Running(), func(process string) bool { return !group.Includes(process) || !h.homes(process) })
+	}
+	return s, nil
+}
+
+func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVersion, error) {
 	for {
 		if err := h.Barrier(ctx); err != nil {
-			return entry.Rules{}, err
+			return api.RulesVersion{}, err
+		}
+		// After a restore, another shard may have had newer rules.
+		if err := h.catchUpWithRules(ctx); err != nil {
+			return api.RulesVersion{}, err
 		}
 		current := h.Machine.Rules()
+		if made, done := current.MadeBy(change.Request); done {
+			h.report()
+			h.n.spread(ctx, change.Reached)
+			return versionOf(made), nil
+		}
 		if change.IfVersion != 0 && change.IfVersion != current.Version {
-			return entry.Rules{}, api.Errorf(api.CodeConflict, "the rules are at version %d, not %d", current.Version, change.IfVersion)
+			return api.RulesVersion{}, api.Errorf(api.CodeConflict, "the rules are at version %d, not %d", current.Version, change.IfVersion)
 		}
 		next := entry.Rules{Version: current.Version + 1, Source: change.Source, From: change.From, Placement: current.Placement}
-		next.Outgoing = h.n.clockLimits(current)
-		won, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) })
-		if now := h.Machine.Rules(); now.Version == next.Version && bytes.Equal(now.Source, next.Source) {
-			return now.Rules, nil
+		next.Request, next.KeepFrom = change.Request, max(change.KeepFrom, current.KeepFrom)
+		if err := checkFits(next); err != nil {
+			return api.RulesVersion{}, err
 		}
-		if errors.Is(err, replica.ErrTooLarge) {
-			return entry.Rules{}, errRulesTooLarge
-		}
-		if won || err != nil {
-			return next, err
+		h.n.date(&next, current, h.n.holdShards(ctx, change.Reached, next.Version))
+		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil {
+			return api.RulesVersion{}, err
 		}
 	}
 }
 
-// takeRules returns the time from which the shard applies the rules.
-func (h *held) takeRules(ctx context.Context, next entry.Rules) (from int64, err error) {
-	h.n.learn(news{Rules: next})
-	if h.Machine.Rules().Version < next.Version {
-		_, err = h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) })
+// date proposes when a version applies, given how far the other shards have decided.
+func (n *Node) date(next *entry.Rules, current shard.Rules, floor int64) {
+	now := n.now()
+	next.Pending, next.From = next.From > now && next.From >= floor, max(next.From, floor)
+	if _, pending := current.Outgone(); pending && current.From > now && current.From >= floor {
+		next.Replaces, next.Outgoing = true, current.Outgoing
+	} else {
+		next.Outgoing = n.clockLimits(current)
 	}
-	return h.Machine.Rules().From, err
+}
+
+// holdShards stops the shards' judging until they have a version, and returns the end of all that they have decided.
+func (n *Node) holdShards(ctx context.Context, shards []int, version uint64) int64 {
+	ctx, cancel := context.WithTimeout(ctx, surveyWait)
+	defer cancel()
+	floors := inParallel(len(shards), func(i int) int64 {
+		floor, err := holdCall.insist(ctx, n, shards[i], entry.Hold(version))
+		if err != nil {
+			return math.MinInt64
+		}
+		return floor
+	})
+	return slices.Max(append(floors, math.MinInt64))
+}
+
+// holdJudging returns the shard's floor. If the hold is not committed in time, the shard
+// most likely has no quorum, and then decides nothing either.
+func (h *held) holdJudging(ctx context.Context, until entry.Hold) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyWait*3/4)
+	defer cancel()
+	_ = h.Commit(ctx, h.Build(func(b *entry.Builder) { b.Hold(until) }), func(*shard.Outcome) {})
+	return h.Machine.Floor(), nil
+}
+
+// spread gives the node's rules to the shards, and waits a while for them to be taken.
+func (n *Node) spread(ctx context.Context, shards []int) {
+	patience := spreadWait
+	if deadline, limited := ctx.Deadline(); limited {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	fresh := newsOf(n.view.Load().rules)
+	inParallel(len(shards), func(i int) error {
+		_, err := spreadCall.insist(ctx, n, shards[i], fresh)
+		return err // Its leader keeps trying.
+	})
+}
+
+func (h *held) takeRules(ctx context.Context, fresh news) (none, error) {
+	h.n.learn(fresh)
+	return false, h.catchUpWithRules(ctx)
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/model/rules"
-	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -43,6 +43,8 @@ type versions struct{ Roster, Rules uint64 }
 type news struct {
 	Roster *placement.Roster
 	Rules  entry.Rules
+	// Earlier comes with Rules.
+	Earlier []shard.Past
 	// parsed saves parsing the rules again, within one node.
 	parsed *rules.Set
 	// Peers is set by a node that has no roster.
@@ -59,7 +61,7 @@ func (n *Node) tellNews(_ context.Context, has versions) (fresh news, _ error) {
 		fresh.Roster = v.roster
 	}
 	if v.rules.Version > has.Rules {
-		fresh.Rules = v.rules.Rules
+		fresh.Rules, fresh.Earlier = v.rules.Rules, v.rules.Earlier
 	}
 	return fresh, nil
 }
@@ -175,9 +177,8 @@ func (n *Node) found() error {
 		return errors.New("this node is to found a new cluster, and for that it needs --rules")
 	}
 	shards := cmp.Or(n.cfg.Shards, placement.DefaultShards(len(n.cfg.Peers), workerpool.Cores(), seed))
-	var first entry.Builder
-	if first.Rules(firstRules(seed, shards)); first.Len() > replica.MaxEntryBytes-1<<10 {
-		return errRulesTooLarge
+	if err := checkFits(firstRules(seed, shards)); err != nil {
+		return err
 	}
 	roster := placement.Found(rand.Uint64()|1, n.cfg.Peers, shards)
 	roster.Fixed = n.cfg.Shards != 0

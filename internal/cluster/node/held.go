@@ -43,6 +43,8 @@ type held struct {
 	// outpaced says that another replica is well ahead, and outpacedAt when one last was.
 	outpaced   atomic.Bool
 	outpacedAt atomic.Int64
+	// inTouchAt is when the replica last had a leader, with no change of rules unheard of.
+	inTouchAt atomic.Int64
 	// These are flush intervals. See ingest.Replicated.
 	ownWish, othersWish atomic.Int64
 	// joining says that the replica began as a newcomer to its shard.
@@ -72,7 +74,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		return h.forked(seed)
 	}
 	h.Group, err = host.Start(host.Config{
-		Lineage: v.roster.Lineage(shard), Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting, Ask: h.askReplicas,
+		Lineage: v.roster.Lineage(shard), Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting, LacksRules: h.lacksRules, Ask: h.askReplicas,
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.first, Logger: h.log, Name: n.nameOf,
 			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk), Fresh: fresh, Forked: forked,
@@ -91,6 +93,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	ctx, stop := context.WithCancel(n.life)
 	h.stop = stop
 	n.tasks.Go(func() { h.tend(ctx) })
+	n.tasks.Go(func() { h.watchAbsence(ctx) })
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })
 	n.tasks.Go(func() { h.gatherWishes(ctx) })
@@ -188,8 +191,7 @@ func (h *held) tend(ctx context.Context) {
 
 // report tells the node the rules and the roster that the shard holds.
 func (h *held) report() {
-	inForce := h.Machine.Rules()
-	fresh := news{Rules: inForce.Rules, parsed: inForce.Set}
+	fresh := newsOf(h.Machine.Rules())
 	if stored, version := h.Machine.Get(rosterKey); version >= h.n.view.Load().rosterVersion() && version > 0 {
 		var err error
 		if fresh.Roster, err = placement.ParseRoster(stored); err != nil {
@@ -200,12 +202,13 @@ func (h *held) report() {
 }
 
 // nextRules returns the rules that this replica should see into its shard's log:
-// the cluster's if it leads, or the node's file if it founded the cluster.
+// the cluster's next if it leads, or the node's file if it founded the cluster.
 func (h *held) nextRules() entry.Rules {
 	v := h.n.view.Load()
 	switch {
 	case v.layout != nil && h.Leads():
-		return v.rules.Rules
+		next, _ := v.rules.Next(h.Machine.Rules().Version)
+		return next
 	case v.layout == nil && h.shard == controlShard && v.seed != nil && v.id == v.roster.Members[0].ID:
 		return firstRules(v.seed, len(v.held))
 	default:

@@ -98,7 +98,7 @@ func (n *Node) learn(fresh news) {
 	}
 	obstacle := ""
 	if fresh.Rules.Version > next.rules.Version {
-		if err := n.adoptRules(&next, shard.Rules{Rules: fresh.Rules, Set: fresh.parsed}); err != nil {
+		if err := n.adoptRules(&next, shard.Rules{Rules: fresh.Rules, Set: fresh.parsed, Earlier: fresh.Earlier}); err != nil {
 			obstacle = err.Error()
 		}
 	}

@@ -84,6 +84,9 @@ func (d *Detector) visit(c *serial.Codec) {
 		skipReleasedSchedulers(c)
 	}
 	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
+	if c.Since(20) {
+		d.patience.visit(c)
+	}
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {
 		if t != nil {

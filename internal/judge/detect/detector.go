@@ -13,7 +13,6 @@ package detect
 import (
 	"math"
 	"sync/atomic"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -48,10 +47,10 @@ type Config struct {
 // Detector judges the predicates of one set of rules. It is not safe for
 // concurrent use.
 type Detector struct {
-	config     Config
-	store      *track.Store
-	maxSilence time.Duration
-	rules      []*rule
+	config   Config
+	store    *track.Store
+	patience patience
+	rules    []*rule
 	// closing lists the older rules whose joins may still have quiet pairs, oldest first.
 	closing []*rule
 	// from is when the rules apply from, and retiredAt the end of the time that
@@ -113,7 +112,7 @@ func New(config Config) *Detector {
 func newDetector(config Config) *Detector {
 	hands := workerpool.New(config.Cores)
 	return &Detector{
-		config: config, maxSilence: config.Rules.MaxSilence, vias: map[identity]*via{}, retiredAt: math.MinInt64,
+		config: config, patience: patience{[]silenceLimit{{math.MinInt64, config.Rules.MaxSilence}}}, vias: map[identity]*via{}, retiredAt: math.MinInt64,
 		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
 		takeovers: map[*track.Track]bool{},
 		store:     track.NewStore(config.History, config.Rules.Epsilon),

@@ -75,7 +75,7 @@ func (d *Detector) chooseForgotten(age time.Duration) []bool {
 			// It was copied as a relay, and can be again.
 			chosen[i] = len(w.readers) == 0 && t.At(t.After(0)-1).Label() < horizon
 		default:
-			d.giveUp(t, d.maxSilence)
+			d.giveUp(t, d.maxSilence(t))
 		}
 	}
 	return chosen

@@ -17,15 +17,7 @@ import (
 // Predicates that the change does not touch carry on undisturbed. An earlier
 // change that was to apply from a later time is withdrawn.
 func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
-	from = max(from, d.retiredAt)
-	for p := range d.live {
-		if p.hasDecided() {
-			from = max(from, p.at+1)
-		}
-	}
-	for j := range d.joins {
-		from = max(from, j.decided+1)
-	}
+	from = max(from, d.Floor())
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() {
 		d.prepareJoins(set, from)
@@ -33,6 +25,20 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 		d.install(set, from)
 	})
 	return from
+}
+
+// Floor returns the time just after all that is decided.
+func (d *Detector) Floor() int64 {
+	floor := d.retiredAt
+	for p := range d.live {
+		if p.hasDecided() {
+			floor = max(floor, p.at+1)
+		}
+	}
+	for j := range d.joins {
+		floor = max(floor, j.decided+1)
+	}
+	return floor
 }
 
 // hasDecided reports whether p has decided the time up to p.at, and does not merely
@@ -99,7 +105,8 @@ type installation struct {
 
 func (d *Detector) install(set *rules.Set, from int64) {
 	d.store.SetEpsilon(int64(set.Epsilon), from)
-	d.maxSilence, d.from, d.listed = set.MaxSilence, from, listedBy(set)
+	d.patience.set(set.MaxSilence, from)
+	d.from, d.listed = from, listedBy(set)
 	// The patrol asks again about those that the new rules wait for.
 	clear(d.queries)
 	in := d.plan(set, from)
@@ -322,14 +329,15 @@ func (p *pair) start(d *Detector, from int64) {
 	d.enlist(&p.predicate)
 }
 
-// checkRoom refuses a process that a pattern would add to a full group.
+// checkRoom refuses a process that a pattern would add to a full group. It is too late
+// for that if its home is elsewhere, and has saved it.
 func (d *Detector) checkRoom(process string) error {
 	for j := range d.joins {
 		r := j.rule
 		if j.until != forever || len(r.members) < rules.MaxPairGroup && !j.full() || !r.group.Includes(process) || r.ranks[process] > 0 {
 			continue
 		}
-		if _, begun := d.Process(process); begun {
+		if _, begun := d.Process(process); begun || d.config.Copied != nil && d.config.Copied(process) {
 			continue
 		}
 		if j.full() {

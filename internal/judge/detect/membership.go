@@ -95,7 +95,7 @@ func (d *Detector) leaveSilent(t *track.Track) {
 	if absent(t) || d.watchersOf(t).left() {
 		return
 	}
-	until := t.At(t.After(0)-1).Label() + 1 + int64(min(t.Silence(), d.maxSilence))
+	until := t.At(t.After(0)-1).Label() + 1 + int64(min(t.Silence(), d.maxSilence(t)))
 	d.front = max(d.front, until)
 	d.leave(t, t.After(0), until, true)
 	for _, p := range d.running(t) {

@@ -35,14 +35,14 @@ func (d *Detector) watchSilence(p *predicate) {
 	for _, t := range p.waits {
 		switch {
 		case t == nil:
-		case d.giveUp(t, d.maxSilence):
+		case d.giveUp(t, d.maxSilence(t)):
 			// It would come to wait for each of the others in turn.
 			for _, other := range p.body.tracks() {
-				d.giveUp(other, d.maxSilence)
+				d.giveUp(other, d.maxSilence(other))
 			}
 		case p.until != math.MaxInt64:
 			// The newest rules may give no reason to copy it.
-			d.ask(t, d.maxSilence)
+			d.ask(t, d.maxSilence(t))
 		}
 	}
 	if d.predicates[p.slot] != p {

@@ -78,7 +78,7 @@ func (d *Detector) refer(r referral) {
 		}
 		d.enlist(&v.predicate)
 	}
-	r.deadline = d.store.Now() + d.maxSilence
+	r.deadline = d.store.Now() + d.patience.at(r.label)
 	v.queue = append(v.queue, r.postponed)
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/replica"
-	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/released"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
@@ -55,7 +54,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 		b = make([]byte, 0, m.saved.size+m.saved.size/2)
 	}
 	b = append(b, stateVersion)
-	b = m.streams.Append(m.control.appendValues(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies)))))
+	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies))))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
 	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
 		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
@@ -133,6 +132,9 @@ func (m *Machine) restore(state []byte) (err error) {
 		m.feeders.read(&r)
 		m.lineage.read(&r)
 	}
+	if version >= 7 {
+		m.hold.read(&r)
+	}
 	m.control.readValues(&r)
 	m.streams.Load(&r)
 	m.retention.read(&r)
@@ -152,12 +154,18 @@ func (m *Machine) restore(state []byte) (err error) {
 		m.control.setRules(Rules{})
 		return nil
 	}
-	inForce, err := m.compile(entry.ReadWholeRules(new(varint.NewReader(stored))), nil)
+	newest, err := readStored(stored)
+	if err == nil {
+		newest.Set, err = parseRules(newest.Rules)
+	}
 	if err != nil {
 		return err
 	}
-	m.control.setRules(inForce)
-	m.detector, err = detect.Restore(m.detectorConfig(inForce.Set), judged)
+	m.share = m.shareOf(newest.Set, newest.Placement)
+	m.control.setRules(newest)
+	if m.detector, err = detect.Restore(m.detectorConfig(newest.Set), judged); err == nil {
+		m.showLeastSilence()
+	}
 	return err
 }
 

@@ -4,18 +4,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
-	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
-
-// Rules is the version in force. Its From is the time from which it does apply.
-type Rules struct {
-	entry.Rules
-	// Set is nil until the shard is given its first rules.
-	Set *rules.Set
-}
 
 // control holds the rules and the small replicated store. It has its own lock,
 // so that reading it never waits for the detector.
@@ -23,6 +16,8 @@ type control struct {
 	mu     sync.RWMutex
 	rules  Rules
 	values map[string]versioned
+
+	leastSilence atomic.Int64
 }
 
 type versioned struct {
@@ -30,7 +25,7 @@ type versioned struct {
 	version uint64
 }
 
-// Rules returns the rules in force. The caller must not change them.
+// Rules returns the newest rules. The caller must not change them.
 func (m *Machine) Rules() Rules {
 	m.control.mu.RLock()
 	defer m.control.mu.RUnlock()

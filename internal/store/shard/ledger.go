@@ -83,7 +83,7 @@ func (l *Ledger) Read(index uint64, data []byte) (_ entry.ID, certain []bool) {
 			delete(l.runs, item.Process)
 		case *entry.Retire:
 			delete(l.runs, item.Process)
-		case entry.Flush, entry.Stall, entry.Steps, *entry.Put, *entry.Contest, *entry.Answer:
+		case entry.Flush, entry.Stall, entry.Steps, entry.Hold, *entry.Put, *entry.Contest, *entry.Answer:
 		default:
 			// New rules may be less patient. Any kind of item is safe here.
 			l.Forget()
@@ -146,7 +146,7 @@ func (l *Ledger) Confirm(o *Outcome) {
 		switch {
 		case l.runs[r.Process] != r:
 		case r.since == o.Index && r.since > l.unresolved && frame < len(o.Results) && o.Results[frame].Status == track.Saved:
-			r.patience = min(minSilence, l.machine.Rules().Set.MaxSilence)
+			r.patience = min(minSilence, l.machine.LeastSilence())
 		default:
 			delete(l.runs, r.Process)
 		}

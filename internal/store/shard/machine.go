@@ -105,6 +105,7 @@ type state struct {
 	retention   retention
 	feeders     feeders
 	lineage     lineage
+	hold        hold
 	// events counts all that were saved, and forgottenCopies those of other shards' forgotten processes.
 	events, forgottenCopies uint64
 
@@ -187,6 +188,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			out.Steps = item
 		case *entry.Rules:
 			out.Err = cmp.Or(out.Err, m.setRules(item))
+		case entry.Hold:
+			m.hold = hold{max(m.hold.version, uint64(item)), holdFor}
 		case *entry.Put:
 			out.Stale = !m.control.put(item) || out.Stale
 		case *entry.Silence:
@@ -207,13 +210,16 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		err = m.addFrames()
 	}
 	out.Err = cmp.Or(out.Err, m.decoder.Err())
-	if awaitsShare {
+	held := m.held()
+	switch {
+	case held:
+	case awaitsShare:
 		out.Backlog = m.Backlog()
-	} else if err == nil && m.detector != nil {
+	case err == nil && m.detector != nil:
 		out.Backlog, err = m.detector.StepOn(int(out.Steps))
 	}
 	m.showGauges()
-	m.awaitsShare.Store(awaitsShare)
+	m.awaitsShare.Store(awaitsShare || held)
 	return err
 }
 
@@ -261,51 +267,12 @@ func (m *Machine) tick(t *entry.Tick) error {
 	if m.detector == nil {
 		return nil
 	}
-	m.detector.Tick(t.Elapsed)
-	return m.retain(t)
-}
-
-func (m *Machine) setRules(item *entry.Rules) error {
-	if item.Version <= m.Rules().Version {
-		m.outcome.Stale = true
+	if m.held() {
+		m.hold.left = max(m.hold.left-t.Elapsed, 0)
 		return nil
 	}
-	var members []string
-	if m.detector != nil {
-		// Only a split changes the placement.
-		members, item.Placement = m.detector.Members(), m.Rules().Placement
-	}
-	next, err := m.compile(*item, members)
-	if err != nil {
-		return err
-	}
-	if m.detector == nil {
-		m.detector = detect.New(m.detectorConfig(next.Set))
-	} else {
-		next.From = m.detector.SetRules(next.Set, next.From)
-	}
-	m.storeRules(next)
-	return nil
-}
-
-func (m *Machine) storeRules(next Rules) {
-	m.storedRules.Reset()
-	m.storedRules.Add(next.Append(nil))
-	m.control.setRules(next)
-}
-
-// compile parses the rules, checks their size for the given processes, and makes
-// their placement the one in force.
-func (m *Machine) compile(source entry.Rules, processes []string) (Rules, error) {
-	set, err := parseRules(source)
-	if err != nil {
-		return Rules{}, err
-	}
-	if err := set.CheckSize(processes); err != nil {
-		return Rules{}, err
-	}
-	m.share = m.shareOf(set, source.Placement)
-	return Rules{source, set}, nil
+	m.detector.Tick(t.Elapsed)
+	return m.retain(t)
 }
 
 func parseRules(stored entry.Rules) (*rules.Set, error) {

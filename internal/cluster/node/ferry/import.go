@@ -176,7 +176,7 @@ func (im *Importer) needs() map[int]places {
 func (im *Importer) olderRulesApply() bool {
 	inForce := im.Group.Machine.Rules()
 	_, newest := im.Layout()
-	return inForce.Version != newest || inForce.Version > 1 && im.undecided().From <= inForce.From
+	return inForce.Version != newest || inForce.Version > 1 && im.undecided().From <= inForce.Since
 }
 
 func of(byHome map[int]places, home int) places {
@@ -239,6 +239,11 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	reply, err := im.Fetch(ctx, home, *q)
 	if err != nil {
 		return err
+	}
+	for len(reply.Entries) > 0 && im.Group.LacksRules() {
+		if !ctxtime.Sleep(ctx, lookEvery) {
+			return ctx.Err()
+		}
 	}
 	behind := reply.Behind
 	for _, data := range reply.Entries {

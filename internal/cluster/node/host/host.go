@@ -38,6 +38,8 @@ type Config struct {
 	Withdrawn func()
 	// Starting reports whether the node turns senders away while some replica catches up.
 	Starting func() bool
+	// LacksRules, if set, holds frames back while the shard may have missed a change of rules.
+	LacksRules func(*shard.Machine) bool
 	// Ask puts a question to the other replicas, and returns the answers by member.
 	Ask func(context.Context, Question) map[uint64]Answer
 }

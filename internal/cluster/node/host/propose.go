@@ -69,8 +69,24 @@ func (g *Group) stepOutbox(now time.Duration) bool {
 		return false
 	}
 	g.steppedAt = now
-	return g.outbox.Step(g.Replica, now)
+	return g.outbox.Step(frameLog{g.Replica, g}, now)
 }
+
+// frameLog is the log as the outbox sees it. What it refuses is proposed again at the next step.
+type frameLog struct {
+	*replica.Replica
+	g *Group
+}
+
+func (l frameLog) Propose(data []byte) error {
+	if l.g.LacksRules() {
+		return replica.ErrOverloaded
+	}
+	return l.Replica.Propose(data)
+}
+
+// LacksRules reports whether frames must wait for the shard to take a change of rules.
+func (g *Group) LacksRules() bool { return g.cfg.LacksRules != nil && g.cfg.LacksRules(g.Machine) }
 
 func (g *Group) noteReadiness() {
 	epoch := g.Epoch()

@@ -103,9 +103,12 @@ func (b *Builder) Steps(n Steps) { b.b = varint.AppendUints(append(b.b, tagSteps
 // Rules adds a version of the rules. Large ones are compressed, to fit in an entry.
 // Only that form has an end of its own, and so has room for Outgoing.
 func (b *Builder) Rules(r Rules) {
-	if len(r.Source) < deflateFrom && r.Outgoing == (Limits{}) {
+	switch {
+	case r.Decision != Decision{}:
+		b.b = varint.AppendBytes(r.Decision.Append(append(b.b, tagDecidedRules)), deflate(r.Append(nil)))
+	case len(r.Source) < deflateFrom && r.Outgoing == Limits{}:
 		b.b = r.Append(append(b.b, tagRules))
-	} else {
+	default:
 		b.b = varint.AppendBytes(append(b.b, tagDeflatedRules), deflate(r.Append(nil)))
 	}
 }

@@ -37,7 +37,7 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Stall, Flush, Steps, *Rules, *Put, *Silence, *Retire, *Contest, *Split or *Answer
+// Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split or *Answer
 // that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	for r := &d.r; item == nil && r.Len() > 0; {
@@ -59,6 +59,10 @@ func (d *Decoder) Next() (item any) {
 			item = new(ReadRules(r))
 		case tagDeflatedRules:
 			item = readDeflatedRules(r)
+		case tagDecidedRules:
+			item = readDecidedRules(r)
+		case tagHold:
+			item = Hold(r.Uint())
 		case tagPut:
 			item = &Put{r.Text(), r.Bytes(), r.Uint()}
 		case tagSilence:

@@ -48,6 +48,8 @@ const (
 	tagCopies
 	tagSplit
 	tagAnswer
+	tagDecidedRules
+	tagHold
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -110,6 +112,8 @@ type Rules struct {
 	Placement []byte
 	// Outgoing holds the strictest limits of the earlier versions that apply until From, or is zero.
 	Outgoing Limits
+	// Append leaves this out.
+	Decision
 }
 
 // Limits is what a version of the rules declares of clocks.

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// Every shard takes every version of the rules, in order. One that was away does so before
+// it saves its backlog, which it would otherwise judge past the versions' dates.
+
+// awayAfter is how long a replica may be out of touch, and not miss a change that waits for it.
+const awayAfter = surveyWait * 3 / 4
+
+var controlNewsCall = shardCall[versions, news]{"control-news", newsWait}
+
+// Rules implements api.Backend.
+func (n *Node) Rules() (*rules.Set, api.RulesVersion) {
+	newest := n.view.Load().rules
+	return newest.Set, versionOf(newest.Rules)
+}
+
+func versionOf(r entry.Rules) api.RulesVersion {
+	return api.RulesVersion{Version: r.Version, From: api.Time(r.From)}
+}
+
+func newsOf(r shard.Rules) news { return news{Rules: r.Rules, Earlier: r.Earlier, parsed: r.Set} }
+
+// catchUpWithRules commits the versions that the node knows of and the shard lacks.
+func (h *held) catchUpWithRules(ctx context.Context) error {
+	for {
+		next, due := h.n.view.Load().rules.Next(h.Machine.Rules().Version)
+		if !due {
+			return nil
+		}
+		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil {
+			return err
+		}
+	}
+}
+
+// askControl takes what is new from a replica of the control shard, if any is up to date.
+func (n *Node) askControl(ctx context.Context) {
+	v := n.view.Load()
+	if fresh, err := controlNewsCall.insist(ctx, n, controlShard, versions{v.rosterVersion(), v.rules.Version}); err == nil {
+		n.learn(fresh)
+	}
+}
+
+func (h *held) controlNews(ctx context.Context, has versions) (news, error) {
+	if err := h.catchUp(ctx); err != nil {
+		return news{}, err
+	}
+	h.report()
+	return h.n.tellNews(ctx, has)
+}
+
+// watchAbsence asks for the rules whenever the replica has a leader again, or wakes from a pause.
+func (h *held) watchAbsence(ctx context.Context) {
+	for ctxtime.Sleep(ctx, tendEvery) {
+		if leader, _ := h.Replica.Leader(); leader == 0 {
+			continue
+		}
+		if h.wasAway() {
+			asking, cancel := context.WithTimeout(ctx, quickWait)
+			h.n.askControl(asking)
+			cancel()
+		}
+		h.inTouchAt.Store(socktime.Now())
+	}
+}
+
+func (h *held) wasAway() bool {
+	at := h.inTouchAt.Load()
+	return h.shard != controlShard && (at == 0 || time.Duration(socktime.Now()-at) > awayAfter)
+}
+
+// lacksRules reports whether the shard may have versions yet to take.
+func (h *held) lacksRules(m *shard.Machine) bool {
+	return h.wasAway() || m.Rules().Version < h.n.view.Load().rules.Version
+}

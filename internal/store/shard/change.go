@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// holdFor is how long a hold lasts if its version never comes.
+const holdFor = 3 * time.Second
+
+// hold stops the judging while a change of rules is being dated. Frames are saved meanwhile.
+type hold struct {
+	version uint64
+	left    time.Duration
+}
+
+func (h *hold) append(b []byte) []byte { return varint.AppendUints(b, h.version, uint64(h.left)) }
+
+func (h *hold) read(r *varint.Reader) { *h = hold{r.Uint(), time.Duration(r.Uint())} }
+
+func (m *Machine) held() bool { return m.hold.left > 0 && m.hold.version > m.Rules().Version }
+
+// Floor returns the earliest time from which the shard could apply a change of rules.
+func (m *Machine) Floor() int64 {
+	floor := int64(math.MinInt64)
+	m.inspect(func(d *detect.Detector) { floor = d.Floor() })
+	return floor
+}
+
+func (m *Machine) setRules(item *entry.Rules) error {
+	before := m.Rules()
+	if item.Version <= before.Version {
+		m.outcome.Stale = true
+		return nil
+	}
+	set, err := parseRules(*item)
+	if err == nil && !item.Final {
+		var members []string
+		if m.detector != nil {
+			members = m.detector.Members()
+		}
+		err = set.CheckSize(members)
+	}
+	if err != nil {
+		return err
+	}
+	next := Rules{Rules: *item, Set: set, Since: item.From}
+	if m.detector == nil {
+		m.share = m.shareOf(set, next.Placement)
+		m.detector = detect.New(m.detectorConfig(set))
+	} else if err := m.change(&before, &next); err != nil {
+		return err
+	}
+	m.storeRules(next)
+	return nil
+}
+
+// change takes the detector from one version to the next, which it completes.
+func (m *Machine) change(before, next *Rules) error {
+	// Only a split changes the placement.
+	next.Placement = before.Placement
+	if !next.Final {
+		floor := m.detector.Floor()
+		next.Pending, next.Replaces = next.Pending && floor <= next.From, next.Replaces && floor <= before.From
+		next.From = max(next.From, floor)
+	}
+	// A change undoes by itself what was to apply from its own date on.
+	if outgone, pending := before.Outgone(); pending && next.Replaces && next.Version == before.Version+1 && before.Since < next.From {
+		set, err := parseRules(outgone.Rules)
+		if err != nil {
+			return err
+		}
+		m.share = m.shareOf(set, next.Placement)
+		m.detector.SetRules(set, before.Since)
+	}
+	m.share = m.shareOf(next.Set, next.Placement)
+	if next.Since = m.detector.SetRules(next.Set, next.From); !next.Pending {
+		m.detector.Reach(next.Since)
+	}
+	next.succeed(before)
+	return nil
+}
+
+func (m *Machine) storeRules(next Rules) {
+	m.storedRules.Reset()
+	m.storedRules.Add(next.appendStored(nil))
+	m.control.setRules(next)
+	m.showLeastSilence()
+}
+
+// LeastSilence is the shortest silence for which the shard may seal a process, until its rules next change.
+func (m *Machine) LeastSilence() time.Duration { return time.Duration(m.control.leastSilence.Load()) }
+
+func (m *Machine) showLeastSilence() { m.control.leastSilence.Store(int64(m.detector.LeastSilence())) }

@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+func twoTowers(m *member) *network {
+	return newNetwork(topology.FromEdges([][2]string{{"a", "b"}}), 1000, m)
+}
+
+func (m *member) changeTo(r entry.Rules) {
+	m.Helper()
+	m.must(m.propose(func(b *entry.Builder) { b.Rules(r) }).Err)
+	m.checkpoint()
+	m.restart()
+}
+
+func TestAHeldShardCanApplyAChangeFromTheFloorThatItGave(t *testing.T) {
+	m := newMember(t)
+	n := twoTowers(m)
+	n.run(time.Second, m)
+	m.propose(func(b *entry.Builder) { b.Hold(2) })
+	next := n.rules(2)
+	next.From, next.Final = m.Floor(), true
+	m.checkpoint()
+	m.restart()
+	if n.run(time.Second, m); !m.Judging() {
+		t.Error("a read would not wait for the saved events")
+	}
+	if m.changeTo(next); m.Rules().Since != next.From {
+		t.Errorf("the change applies %v late", time.Duration(m.Rules().Since-next.From))
+	}
+	if n.run(100*time.Millisecond, m); m.Floor() < next.From+int64(time.Second) {
+		t.Error("the judging has not caught up")
+	}
+}
+
+func TestAHoldLapses(t *testing.T) {
+	m := newMember(t)
+	n := twoTowers(m)
+	m.propose(func(b *entry.Builder) { b.Hold(2) })
+	if n.run(holdFor+time.Second, m); m.Floor() < n.now-int64(time.Second) {
+		t.Error("the judging has not caught up")
+	}
+}
+
+func TestAReplacedVersionNeverApplies(t *testing.T) {
+	m := newMember(t)
+	n := twoTowers(m)
+	n.run(100*time.Millisecond, m)
+	last := n.now + int64(3*time.Second)
+	for version := uint64(2); version <= 4; version++ {
+		next := n.rules(version)
+		next.From = last - int64(4-version)*int64(time.Second)
+		next.Decision = entry.Decision{KeepFrom: version, Pending: true, Replaces: version > 2}
+		m.changeTo(next)
+	}
+	n.run(5*time.Second, m)
+	reached := map[string]int64{}
+	m.read(func(v *verdict.Verdict) { reached[v.Rule] = max(reached[v.Rule], v.To) })
+	if len(reached) != 2 || reached["shared-1"] != last || reached["shared-4"] <= last {
+		t.Errorf("version 4 applies from %d, and the rules' verdicts reach %v", last, reached)
+	}
+	newest := m.Rules()
+	if p, _ := newest.At(last - 1); p.Version != 1 {
+		t.Errorf("until then version %d is said to apply", p.Version)
+	}
+}
+
+func TestVersionsAreKeptUntilEveryShardHasTakenThem(t *testing.T) {
+	m := newMember(t)
+	var edges [][2]string
+	for i := range 1000 {
+		edges = append(edges, [2]string{fmt.Sprint("tower-", i), fmt.Sprint("tower-", i+1)})
+	}
+	n := newNetwork(topology.FromEdges(edges), 1, m)
+	add := func(version, keepFrom uint64) Rules {
+		next := n.rules(version)
+		next.From, next.KeepFrom = int64(version), keepFrom
+		m.changeTo(next)
+		return m.Rules()
+	}
+	const away = 30
+	for version := uint64(2); version < away; version++ {
+		add(version, 2)
+	}
+	newest := add(away, 2)
+	for has := uint64(1); has < away; has++ {
+		if next, _ := newest.Next(has); next.Version != has+1 || next.From != int64(has+1) || string(next.Source) != string(n.rules(has+1).Source) {
+			t.Fatalf("version %d is followed by %d, from %d", has, next.Version, next.From)
+		}
+	}
+	newest = add(away+1, math.MaxUint64)
+	if p, kept := newest.At(5); !kept || p.Version != 5 || len(p.Terms()) > 1000 {
+		t.Errorf("once no shard needs it, version 5 has become %d, of %d bytes", p.Version, len(p.Terms()))
+	}
+}

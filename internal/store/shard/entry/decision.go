@@ -1,0 +1,48 @@
+package entry
+
+import "github.com/skewmon/skewmon/internal/base/varint"
+
+// Decision is what the control shard settles about a version of the rules, once for all shards.
+type Decision struct {
+	// Request names the request that made the version, so that a repeat of it makes no other.
+	Request uint64
+	// KeepFrom is the oldest version that some shard may have yet to take.
+	KeepFrom uint64
+	// Final says that the control shard has taken the version. Until then it is a proposal,
+	// which that shard may refuse for its size, or date later.
+	Final bool
+	// Pending says that its date had yet to come. Replaces says that that of the version before
+	// still had, so that the one before never applies.
+	Pending, Replaces bool
+}
+
+const (
+	flagFinal = 1 << iota
+	flagPending
+	flagReplaces
+)
+
+// Hold stops the judging until the given version of the rules has come, so that its date can
+// be later than all that the shard decides.
+type Hold uint64
+
+// Hold adds a hold.
+func (b *Builder) Hold(h Hold) { b.b = varint.AppendUints(append(b.b, tagHold), uint64(h)) }
+
+// Append appends the form that ReadDecision reads.
+func (d Decision) Append(b []byte) []byte {
+	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces)
+	return varint.AppendUints(append(b, flags), d.Request, d.KeepFrom)
+}
+
+// ReadDecision reads what Decision.Append wrote.
+func ReadDecision(r *varint.Reader) Decision {
+	flags := r.Byte()
+	return Decision{r.Uint(), r.Uint(), flags&flagFinal != 0, flags&flagPending != 0, flags&flagReplaces != 0}
+}
+
+func readDecidedRules(r *varint.Reader) *Rules {
+	decision, rules := ReadDecision(r), readDeflatedRules(r)
+	rules.Decision = decision
+	return rules
+}

@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// Every shard keeps the earlier versions of the rules, alike. One that was away takes from
+// another those that it missed, and an old verdict is explained by the rules of its time.
+
+const (
+	// Of the versions that no shard needs, the newest mostPast are kept, up to pastBytes.
+	mostPast, pastBytes = 256, 256 << 10
+	// One of outlineFrom bytes or more is then kept only in outline.
+	outlineFrom = 8 << 10
+)
+
+// Rules is the newest version that a shard has taken. Its From is the date that the cluster stated.
+type Rules struct {
+	entry.Rules
+	// Set is nil until the shard is given its first rules.
+	Set *rules.Set
+	// Since is the time from which the shard applies them. It is later than From only if
+	// the shard was out of reach when that was chosen, and had decided further.
+	Since int64
+	// Earlier holds the versions before, oldest first.
+	Earlier []Past
+}
+
+// Past is an earlier version of the rules, without its placement.
+type Past struct {
+	entry.Rules
+	// Outline is set for a large version, whose Source is dropped once no shard needs it.
+	// It has the settings and conditions, and hardly any names.
+	Outline []byte
+}
+
+// Terms returns the version's source, or failing that its outline.
+func (p *Past) Terms() []byte {
+	if len(p.Source) > 0 {
+		return p.Source
+	}
+	return p.Outline
+}
+
+func outline(set *rules.Set) []byte {
+	brief := *set
+	brief.Edges, brief.Rules = set.Edges[:min(len(set.Edges), 1)], slices.Clone(set.Rules)
+	for i := range brief.Rules {
+		r := &brief.Rules[i]
+		r.Processes = r.Processes[:min(len(r.Processes), 2)]
+	}
+	return brief.Marshal()
+}
+
+func (r *Rules) all() []Past { return append(slices.Clone(r.Earlier), Past{Rules: r.Rules}) }
+
+// Next returns the version that a shard takes after the given one, if there is any. It passes over
+// only those that are lost, which a restore of old archives can cause.
+func (r *Rules) Next(version uint64) (next entry.Rules, ok bool) {
+	if version >= r.Version {
+		return next, false
+	}
+	next = r.Rules
+	if i := slices.IndexFunc(r.Earlier, func(p Past) bool { return p.Version > version && len(p.Source) > 0 }); i >= 0 {
+		next = r.Earlier[i].Rules
+	}
+	next.Placement, next.Final = r.Placement, true
+	return next, true
+}
+
+// MadeBy returns the version that a request made, if it did.
+func (r *Rules) MadeBy(request uint64) (entry.Rules, bool) {
+	for _, p := range r.all() {
+		if p.Request == request {
+			return p.Rules, true
+		}
+	}
+	return entry.Rules{}, false
+}
+
+// At returns the version that applies at a time, unless that is no longer kept.
+func (r *Rules) At(time int64) (Past, bool) {
+	replaced := false
+	for _, p := range slices.Backward(r.all()) {
+		if !replaced && (p.From <= time || p.Version == 1) {
+			return p, true
+		}
+		replaced = p.Replaces
+	}
+	return Past{}, false
+}
+
+// Outgone returns the version that stays in force while the newest is pending.
+func (r *Rules) Outgone() (Past, bool) {
+	if !r.Pending {
+		return Past{}, false
+	}
+	p, ok := r.At(r.From - 1)
+	return p, ok && len(p.Source) > 0
+}
+
+// succeed makes r the version after another, and drops what it need not keep of the older ones.
+func (r *Rules) succeed(before *Rules) {
+	last := Past{Rules: before.Rules}
+	if last.Placement = nil; len(last.Source) >= outlineFrom {
+		last.Outline = outline(before.Set)
+	}
+	r.Earlier = append(slices.Clone(before.Earlier), last)
+	needed := r.KeepFrom
+	if p, pending := r.Outgone(); pending {
+		needed = min(needed, p.Version)
+	}
+	count, size := 0, 0
+	for i := len(r.Earlier) - 1; i >= 0; i-- {
+		p := &r.Earlier[i]
+		if p.Version >= needed {
+			continue
+		}
+		if len(p.Outline) > 0 {
+			p.Source = nil
+		}
+		if count == mostPast || size >= pastBytes {
+			r.Earlier = slices.Clone(r.Earlier[i+1:])
+			return
+		}
+		count, size = count+1, size+len(p.Terms())
+	}
+}
+
+// appendStored appends what readStored reads. It begins with a zero. Earlier releases stored
+// only the newest version, which begins with its number.
+func (r *Rules) appendStored(b []byte) []byte {
+	b = varint.AppendUints(varint.AppendInts(append(b, 0), r.Since), uint64(len(r.Earlier)))
+	for _, p := range r.all() {
+		b = varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Rules.Append(nil)), p.Outline)
+	}
+	return b
+}
+
+// readStored leaves Set to the caller.
+func readStored(stored []byte) (Rules, error) {
+	r := varint.NewReader(stored)
+	if stored[0] != 0 {
+		newest := entry.ReadWholeRules(&r)
+		return Rules{Rules: newest, Since: newest.From}, r.Err()
+	}
+	r.Byte()
+	since := r.Int()
+	all := make([]Past, r.Count()+1)
+	for i := range all {
+		decision := entry.ReadDecision(&r)
+		all[i].Rules = entry.ReadWholeRules(new(varint.NewReader(slices.Clone(r.Bytes()))))
+		all[i].Decision, all[i].Outline = decision, slices.Clone(r.Bytes())
+	}
+	return Rules{Rules: all[len(all)-1].Rules, Since: since, Earlier: all[:len(all)-1]}, r.Err()
+}
