@@ -13,13 +13,7 @@ type row struct {
 	cells []string
 }
 
-// headRows is how far down a header may stand, under a spreadsheet's titles.
-const headRows = 6
-
 var (
-	// heading matches the usual names of the two columns of an edge.
-	heading = regexp.MustCompile(`(?i)^(?:(?:source|src|from|target|dst|dest|destination|to|left|right|first|second|` +
-		`node|vertex|tower|cell|site|host|process|neighbou?r|peer|endpoint|name)(?:[ _.-]?(?:[ab12]|id|name))?[ _.-]?){1,2}$`)
 	trailingComment = regexp.MustCompile(`\s#(\s.*)?$`)
 	coordinate      = regexp.MustCompile(`^[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]+)?$`)
 	weight          = regexp.MustCompile(`^([-+]?[0-9][0-9.,]*([eE][-+]?[0-9]+)?|\{\})$`)
@@ -30,12 +24,14 @@ func readTable(lines []line) ([][2]string, error) {
 	if err != nil || len(rows) == 0 {
 		return nil, err
 	}
-	body, columns, width := dropHeader(rows)
-	if width == 0 {
-		if err := checkHeadless(rows); err != nil {
-			return nil, err
-		}
+	t, err := findHeader(rows)
+	if err == nil && t.width == 0 {
+		err = checkHeadless(rows)
 	}
+	if err != nil {
+		return nil, err
+	}
+	body, columns, width := t.body, t.columns, t.width
 	edges := make([][2]string, len(body))
 	for i, r := range body {
 		switch {
@@ -106,39 +102,6 @@ func splitCells(text string, sep rune) ([]string, error) {
 	}
 }
 
-// dropHeader finds a header, and the two columns that it names. The width is 0
-// if there is none.
-func dropHeader(rows []row) (body []row, columns [2]int, width int) {
-	for i, r := range rows[:min(len(rows), headRows)] {
-		var named []int
-		for c, cell := range r.cells {
-			if heading.MatchString(cell) {
-				named = append(named, c)
-			}
-		}
-		if len(named) >= 2 && !namesProcesses(r.cells[named[0]], r.cells[named[1]], rows[i+1:]) {
-			return rows[i+1:], [2]int(named), len(r.cells)
-		}
-		if len(r.cells) == 2 && !strings.Contains(r.cells[0]+r.cells[1], " ") && r.cells[0] != "" && !strings.HasSuffix(r.cells[0], ":") {
-			break // an edge, not a title
-		}
-	}
-	return rows, [2]int{0, 1}, 0
-}
-
-// namesProcesses tells "node1 node2" the edge from "node1 node2" the header: the
-// names of an edge come again, or are of one series with those that follow.
-func namesProcesses(a, b string, rest []row) bool {
-	series := func(name string) string { return strings.TrimRight(name[:len(name)-1], "0123456789") }
-	inSeries := func(name string) bool { return name != "" && series(name) == series(a) }
-	if len(rest) == 0 {
-		return inSeries(b)
-	}
-	return slices.ContainsFunc(rest, func(r row) bool {
-		return slices.Contains(r.cells, a) || slices.Contains(r.cells, b) || inSeries(b) && slices.ContainsFunc(r.cells, inSeries)
-	})
-}
-
 // holdsPositions reports whether the second column has only numbers, some with a
 // fraction, while it names nothing of the first: as in "name x y", or "x y".
 func holdsPositions(rows []row) bool {
@@ -160,7 +123,7 @@ func holdsPositions(rows []row) bool {
 
 // checkHeadless refuses the tables whose meaning would be a guess.
 func checkHeadless(rows []row) error {
-	weighted := !slices.ContainsFunc(rows, func(r row) bool { return len(r.cells) != 3 || !weight.MatchString(r.cells[2]) })
+	weighted := !slices.ContainsFunc(rows, func(r row) bool { return !r.weighted() })
 	numbered := func(r row) bool { return strings.ContainsAny(strings.Join(r.cells, ""), "0123456789") }
 	if first, rest := rows[0], rows[1:]; len(first.cells) >= 2 && len(rest) >= 2 && !numbered(first) &&
 		!slices.ContainsFunc(rest, func(r row) bool {

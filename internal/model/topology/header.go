@@ -1,0 +1,132 @@
+package topology
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// headRows is how far down a header may stand, under a spreadsheet's titles.
+const headRows = 6
+
+const (
+	nearWords  = `source|src|from|left|first`
+	farWords   = `target|dst|dest|destination|to|right|second`
+	otherWords = `neighbou?r|peer|endpoint`
+)
+
+var (
+	// heading matches the usual names of the two columns of an edge.
+	heading = regexp.MustCompile(`(?i)^(?:(?:` + nearWords + `|` + farWords + `|` + otherWords +
+		`|node|vertex|tower|cell|site|host|process|name)(?:[ _.-]?(?:[ab12]|id|name))?[ _.-]?){1,2}$`)
+	// These tell which end of the edge a heading stands for. "Tower" starts with "to", and says nothing.
+	nearEnd   = regexp.MustCompile(`(?i)` + nearWords + `|[a1]$`)
+	farEnd    = regexp.MustCompile(`(?i)` + farWords + `|` + otherWords + `|[b\d]$`)
+	neighbour = regexp.MustCompile(`(?i)` + otherWords)
+	tower     = regexp.MustCompile(`(?i)tower`)
+	numbering = regexp.MustCompile(`(?i)[ _.-]?([ab]|\d+)$`)
+)
+
+// table is the rows of edges, and which of their columns name the two ends.
+type table struct {
+	body    []row
+	columns [2]int
+	// width is that of the header, or 0 if there is none.
+	width int
+}
+
+// findHeader sets a header aside, with the titles above it.
+func findHeader(rows []row) (table, error) {
+	for i, r := range rows[:min(len(rows), headRows)] {
+		var named []int
+		for c, cell := range r.cells {
+			if heading.MatchString(cell) {
+				named = append(named, c)
+			}
+		}
+		if len(named) < 2 {
+			if len(r.cells) == 2 && !r.isTitle(r) && !strings.Contains(r.cells[0]+r.cells[1], " ") {
+				break // plainly an edge
+			}
+			continue
+		}
+		// Files that were joined repeat their header.
+		below := slices.DeleteFunc(slices.Clone(rows[i+1:]), func(other row) bool { return slices.Equal(other.cells, r.cells) })
+		if r.weighted() && (i > 0 || mirrored(r.cells[0], r.cells[1])) || namesProcesses(r.cells[named[0]], r.cells[named[1]], slices.Concat(rows[:i], below)) {
+			break
+		}
+		if j := slices.IndexFunc(rows[:i], func(above row) bool { return !above.isTitle(r) }); j >= 0 {
+			return table{}, r.errorf("%q looks like a header, but line %d above it looks like an edge: "+
+				"put # before a title, or the header first; if both are edges, start the file with a row such as \"source,target\"", r.text, rows[j].number)
+		}
+		columns, err := r.edgeColumns(named)
+		return table{below, columns, len(r.cells)}, err
+	}
+	return table{body: rows, columns: [2]int{0, 1}}, nil
+}
+
+func (r row) weighted() bool { return len(r.cells) == 3 && weight.MatchString(r.cells[2]) }
+
+// isTitle reports whether a row could be no edge, under the header or without one.
+func (r row) isTitle(header row) bool {
+	return len(r.cells) < 2 || r.cells[0] == "" || r.cells[1] == "" || strings.HasSuffix(r.cells[0], ":") ||
+		len(r.cells) > len(header.cells) && !r.weighted()
+}
+
+// mirrored reports whether two headings differ at most in their numbering, as "node1" and "node2" do.
+func mirrored(a, b string) bool {
+	return strings.EqualFold(numbering.ReplaceAllString(a, ""), numbering.ReplaceAllString(b, ""))
+}
+
+// edgeColumns chooses among the columns that have familiar headings. It takes the one that
+// names the far end of an edge, and the one that goes with it.
+func (r row) edgeColumns(named []int) ([2]int, error) {
+	for c, cell := range r.cells {
+		// "node3" is no usual heading, but beside "node2" it is a rival.
+		if !slices.Contains(named, c) && slices.ContainsFunc(named, func(known int) bool { return mirrored(cell, r.cells[known]) }) {
+			named = append(named, c)
+		}
+	}
+	filled := slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" })
+	if len(named) == 2 && (len(filled) == 2 || mirrored(r.cells[named[0]], r.cells[named[1]])) {
+		return [2]int(named), nil
+	}
+	var near, far, plain []int
+	var quoted []string
+	for _, c := range named {
+		switch words := tower.ReplaceAllString(r.cells[c], ""); {
+		case nearEnd.MatchString(words) && !neighbour.MatchString(words):
+			near = append(near, c)
+		case farEnd.MatchString(words):
+			far = append(far, c)
+		default:
+			plain = append(plain, c)
+		}
+		quoted = append(quoted, fmt.Sprintf("%q", r.cells[c]))
+	}
+	if len(near) == 0 {
+		near = plain
+	}
+	if len(far) == 1 && len(near) > 1 {
+		near = slices.DeleteFunc(near, func(c int) bool { return c > far[0] })
+	}
+	if len(far) != 1 || len(near) != 1 {
+		return [2]int{}, r.errorf(`the headings %s do not say which two columns hold the ends of an edge: `+
+			`head those "source" and "target", and rename or remove the others`, strings.Join(quoted, ", "))
+	}
+	return [2]int{min(near[0], far[0]), max(near[0], far[0])}, nil
+}
+
+// namesProcesses tells "node1 node2" the edge from "node1 node2" the header: the
+// names of an edge come again, or are of one series with those of other rows.
+func namesProcesses(a, b string, others []row) bool {
+	series := func(name string) string { return strings.TrimRight(name[:len(name)-1], "0123456789") }
+	inSeries := func(name string) bool { return name != "" && series(name) == series(a) }
+	if len(others) == 0 {
+		return inSeries(b)
+	}
+	return slices.ContainsFunc(others, func(r row) bool {
+		return slices.Contains(r.cells, a) || slices.Contains(r.cells, b) || inSeries(b) && slices.ContainsFunc(r.cells, inSeries)
+	})
+}

@@ -1,0 +1,81 @@
+package topology
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAHeaderNamesTheColumnsOfTheEdge(t *testing.T) {
+	for _, text := range []string{
+		"name,source,target\nlink-1,t1,t2\nlink-2,t2,t3\n",
+		"site,source,target\nnorth,t1,t2\nnorth,t2,t3\n",
+		"site,target,source\nnorth,t1,t2\nnorth,t2,t3\n",
+		"source,name,target\nt1,link-1,t2\nt2,link-2,t3\n",
+		"source,target,site\nt1,t2,north\nt2,t3,north\n",
+		"from,to,source\nt1,t2,survey\nt2,t3,survey\n",
+		"tower,neighbour,site\nt1,t2,north\nt2,t3,north\n",
+		"cell_id,neighbour_cell_id,km\nt1,t2,3\nt2,t3,4\n",
+		"host,endpoint,latency\nt1,t2,3\nt2,t3,4\n",
+		"name,tower_a,tower_b\nlink-1,t1,t2\nlink-2,t2,t3\n",
+		"peer1,peer2,weight\nt1,t2,3\nt2,t3,4\n",
+		"tower,tower,weight\nt1,t2,3\nt2,t3,4\n",
+		"Link,,Length\nsource,target,km\nt1,t2,3\nt2,t3,4\n",
+		"site,host\nt1,t2\nt2,t3\n",
+		"Neighbours as of March\nfrom to\nt1 t2\nt2 t3\n",
+		"Exported:,2026-01-05\nfrom,to\nt1,t2\nt2,t3\n",
+	} {
+		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[t1 t2] [t2 t3]]" {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+}
+
+func TestAmbiguousColumnsAreNamed(t *testing.T) {
+	for header, want := range map[string]string{
+		"source_site,source_cell,target_site,target_cell": `"source_site", "source_cell", "target_site", "target_cell"`,
+		"source_id,target_id,source_name,target_name":     `"source_id", "target_id", "source_name", "target_name"`,
+		"tower,neighbour1,neighbour2":                     `"tower", "neighbour1", "neighbour2"`,
+		"tower,peer_a,peer_b":                             `"tower", "peer_a", "peer_b"`,
+		"site,tower,neighbour":                            `"site", "tower", "neighbour"`,
+		"node1,node2,node3":                               `"node1", "node2", "node3"`,
+		"name,source,sink":                                `"name", "source"`,
+		"site,tower,adjacent":                             `"site", "tower"`,
+		"source_site,source_cell,other":                   `"source_site", "source_cell"`,
+	} {
+		row := strings.Join([]string{"x1", "x2", "x3", "x4"}[:strings.Count(header, ",")+1], ",")
+		if edges, err := Read(strings.NewReader(header + "\n" + row)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %q, %v; want an error that names %s", header, edges, err, want)
+		}
+	}
+}
+
+func TestNoRowIsDroppedInSilence(t *testing.T) {
+	for _, text := range []string{
+		"gateway node1 1\ngateway node2 1\nnode1 node2 1\ngateway db 1\n",
+		"a b\nc d\nleft right\ne f\n",
+		"node1 node2 1\ngateway db 1\ngateway web 1\ndb web 2\n",
+		"Main Hall,North Mast\nMain Hall,Tower A\nTower A,Tower B\nMain Hall,South Mast\n",
+		"Tower C,Tower D\nMain Hall,North Mast\nTower A,Tower B\nMain Hall,South Mast\n",
+	} {
+		if edges, err := Read(strings.NewReader(text)); err != nil || len(edges) != 4 {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+	for _, text := range []string{
+		"Main Hall,North Mast\nTower A,Tower B\nMain Hall,South Mast\n",
+		"Neighbour list,March 2026\nsource,target\nt1,t2\n",
+		"a1,a2,wired\nsource,target,note\nt1,t2,radio\n",
+	} {
+		if edges, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "line 2") || !strings.Contains(err.Error(), "line 1") {
+			t.Errorf("%q: got %q, %v; want an error that names both lines", text, edges, err)
+		}
+	}
+}
+
+func TestJoinedTablesRepeatTheirHeader(t *testing.T) {
+	const text = "source,target\nt1,t2\nsource,target\nt2,t3\n"
+	if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[t1 t2] [t2 t3]]" {
+		t.Errorf("got %q, %v", edges, err)
+	}
+}
