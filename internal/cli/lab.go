@@ -91,6 +91,9 @@ func (c *labReplayCommand) Run(ctx context.Context) error {
 	if err := c.run(ctx, e, out); err != nil {
 		return err
 	}
+	if before[experiment.ScheduleFile] == "" {
+		return fmt.Errorf("%s has no %s, so the replay cannot be compared with it", c.Dir, experiment.ScheduleFile)
+	}
 	after := experiment.Digests(out, files)
 	for _, name := range files {
 		switch before[name] {

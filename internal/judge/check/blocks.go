@@ -19,7 +19,13 @@ var blockBytes = 16 << 20
 // frame is a frame with the time of its first event.
 type frame struct {
 	jsonl.Frame
-	time int64
+	start
+}
+
+// start is an event's time, and whether it was written as a date.
+type start struct {
+	time  int64
+	dated bool
 }
 
 // block is a run of lines on its way to being frames.
@@ -28,7 +34,7 @@ type block struct {
 	lines *jsonl.Reader
 	// numbers and times hold each event's line in the file, and its time.
 	numbers []int
-	times   []int64
+	times   []start
 
 	// parsed is signalled once frames and err are set. The frames are those of
 	// the lines before the error.
@@ -45,7 +51,7 @@ func (b *block) parse() {
 		if b.err = framer.Add(&ev, b.lines.Line()); b.err != nil {
 			break
 		}
-		b.numbers, b.times = append(b.numbers, b.lines.Line()), append(b.times, ev.Time)
+		b.numbers, b.times = append(b.numbers, b.lines.Line()), append(b.times, start{ev.Time, b.lines.Dated()})
 	}
 	if errors.Is(b.err, io.EOF) {
 		b.err = nil

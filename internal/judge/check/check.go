@@ -46,8 +46,11 @@ type checker struct {
 	emit     func(*verdict.Verdict)
 	quiet    func(*verdict.Predicate) bool
 	// next holds where each process goes on.
-	next   map[string]*position
-	offers []track.Offer
+	next      map[string]*position
+	offers    []track.Offer
+	rotations rotations
+	// counted says that some stream began with its time as a number, whose unit may be mistaken.
+	counted bool
 }
 
 // Run checks a trace in JSON Lines, whose end seals every stream. It passes each
@@ -80,14 +83,15 @@ func (c *checker) finish(set *rules.Set) error {
 	if err != nil {
 		return err
 	}
-	if err := usable(set, lives); err != nil {
+	if err := usable(set, lives, c.counted); err != nil {
 		return err
 	}
 	c.Processes = len(lives)
-	if err := c.detector.Finish(); err != nil {
+	tails, err := c.tails(lives)
+	if err := cmp.Or(err, c.dateRotations(set), c.detector.Finish()); err != nil {
 		return err
 	}
-	c.reportUnjudged(set, lives)
+	c.reportUnjudged(set, lives, tails)
 	return nil
 }
 
@@ -114,6 +118,10 @@ func newChecker(set *rules.Set, cores int, emit func(*verdict.Verdict)) *checker
 }
 
 func (c *checker) publish(v *verdict.Verdict) {
+	if v.Proven && c.rotations.leaveOut(v) {
+		possible := *v
+		v, possible.Proven = &possible, false
+	}
 	c.count(v)
 	c.covered.note(v)
 	c.emit(v)

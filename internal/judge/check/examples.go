@@ -6,7 +6,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/yamlfile"
@@ -67,6 +70,9 @@ func LoadExamples(path, rulesPath string) (*rules.Set, []Example, error) {
 	var examples []Example
 	for _, n := range p.List(tests, "tests") {
 		examples = append(examples, p.example(n))
+	}
+	if len(examples) == 0 {
+		p.Fail(tests, "there are no tests, so nothing would be checked")
 	}
 	if err := p.Err(); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
@@ -134,12 +140,25 @@ func (p *exampleParser) step(n *yamlfile.Node, earlier []step) (s step) {
 	return s
 }
 
+var wholeNumber, leadingZero = regexp.MustCompile(`^[-+]?[0-9]+$`), regexp.MustCompile(`^[-+]?0[0-9]`)
+
+// misread reports whether YAML would take a whole number for octal, or round it.
+func misread(number string) bool {
+	number = strings.ReplaceAll(number, "_", "")
+	_, err := strconv.ParseInt(number, 10, 64)
+	return wholeNumber.MatchString(number) && (err != nil || leadingZero.MatchString(number))
+}
+
 func (p *exampleParser) state(n *yamlfile.Node) *event.State {
 	var fields []event.Field
 	p.Entries(n, "state", func(name, value *yamlfile.Node) {
 		f := event.Field{Name: name.Value}
 		var v any
 		err := value.Load(&v)
+		if _, quoted := v.(string); !quoted && misread(value.Value) {
+			p.Fail(value, "state field %q is %s: write a whole number within 64 bits and with no leading zero, or quote it as text", f.Name, value.Value)
+			return
+		}
 		switch v := v.(type) {
 		case bool:
 			if f.Kind = event.Bool; v {

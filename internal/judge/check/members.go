@@ -77,7 +77,7 @@ func predicates(set *rules.Set, r *rules.Rule, lives map[string]*life) iter.Seq[
 				}
 			}
 		case rules.Pairs:
-			pairs(group(r, lives), yield)
+			pairs(group(r, lives), int64(set.Epsilon), yield)
 		case rules.All:
 			if members := group(r, lives); len(members) > 0 {
 				yield(members)
@@ -86,11 +86,11 @@ func predicates(set *rules.Set, r *rules.Rule, lives map[string]*life) iter.Seq[
 	}
 }
 
-func pairs(members []member, yield func([]member) bool) {
+func pairs(members []member, epsilon int64, yield func([]member) bool) {
 	pair := make([]member, 2)
 	for i, a := range members {
 		for _, b := range members[i+1:] {
-			if a.leaves && b.first >= a.last {
+			if a.leaves && b.first > a.last+epsilon {
 				break
 			}
 			if pair[0], pair[1] = a, b; !yield(pair) {

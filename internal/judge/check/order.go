@@ -101,7 +101,11 @@ func (s *sorter) drain(yield func([]frame, error) bool) {
 }
 
 func appendLined(b []byte, f *frame) []byte {
-	b = varint.AppendInts(appendFrame(b, &f.Frame.Frame), f.time)
+	var dated int64
+	if f.dated {
+		dated = 1
+	}
+	b = varint.AppendInts(appendFrame(b, &f.Frame.Frame), f.time, dated)
 	previous := 0
 	for _, line := range f.Lines {
 		b, previous = varint.AppendUints(b, uint64(line-previous)), line
@@ -110,7 +114,7 @@ func appendLined(b []byte, f *frame) []byte {
 }
 
 func readLined(r *varint.Reader, process string) frame {
-	f := frame{jsonl.Frame{Frame: readFrame(r, process)}, r.Int()}
+	f := frame{jsonl.Frame{Frame: readFrame(r, process)}, start{r.Int(), r.Int() != 0}}
 	f.Lines = make([]int, f.Count)
 	line := 0
 	for i := range f.Lines {

@@ -36,11 +36,13 @@ func (c *checker) save(frames []frame) error {
 // add saves a frame that may start a stream, repeat some of it, or be a mistake.
 func (c *checker) add(f *frame) error {
 	var memo []byte
+	c.counted = c.counted || !f.dated
 	if next := c.next[f.Process]; f.Seq > 1 && (next == nil || f.Incarnation > next.incarnation) {
-		if err := jsonl.CheckFirstTime(f.time, false); err != nil {
+		if err := jsonl.CheckFirstTime(f.time, false); err != nil && !f.dated {
 			return lineError(f, 0, err)
 		}
 		memo = []byte{} // the stream is joined midway, with nothing known of its past
+		c.rotations.streams = append(c.rotations.streams, rotation{Stream: f.Stream, seq: f.Seq})
 	}
 	err := c.offer([]frame{*f}, memo)
 	info, _ := c.detector.Process(f.Process)

@@ -41,27 +41,36 @@ func together(members []member) bool {
 }
 
 // reportUnjudged follows the detector's last verdicts.
-func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life) {
+func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails tails) {
 	for i := range set.Rules {
 		r := &set.Rules[i]
-		if r.Over == rules.Pairs && together(group(r, lives)) {
+		var hiding map[[2]string]bool
+		if r.Over != rules.All {
+			hiding = tails.hidingPairs(set, r, lives)
+		}
+		if r.Over == rules.Pairs && len(hiding) == 0 && together(group(r, lives)) {
 			continue
 		}
 		for members := range predicates(set, r, lives) {
 			gap, found := unjudged(members)
-			if !found {
-				continue
-			}
 			if r.Over == rules.All {
+				found = found || tails.hidesFromAll(r, members)
 				members = slices.DeleteFunc(members, func(m member) bool { return m.leaves && m.last <= gap.From })
+			} else {
+				found = found || hiding[inAnyOrder(members[0].name, members[1].name)]
 			}
-			before := c.covered.find(r.Name, names(members), set.Epsilon)
-			gap.Predicate, gap.From = before.predicate, max(gap.From, before.until)
-			gap.To = max(gap.To, gap.From+1)
-			c.count(&gap)
-			c.emit(&gap)
+			if found {
+				c.reportGap(gap, c.covered.find(r.Name, names(members), set.Epsilon))
+			}
 		}
 	}
+}
+
+func (c *checker) reportGap(gap verdict.Verdict, before reach) {
+	gap.Predicate, gap.From = before.predicate, max(gap.From, before.until)
+	gap.To = max(gap.To, gap.From+1)
+	c.count(&gap)
+	c.emit(&gap)
 }
 
 // covered keeps how far each predicate's verdicts reach, so that a gap can follow them in order.

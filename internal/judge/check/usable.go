@@ -11,8 +11,8 @@ import (
 	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
-// usable refuses a trace about which some rule could say nothing.
-func usable(set *rules.Set, lives map[string]*life) error {
+// usable refuses a trace about which some rule could say nothing. counted says that its times are numbers.
+func usable(set *rules.Set, lives map[string]*life, counted bool) error {
 	switch {
 	case len(lives) == 0:
 		return errors.New("the trace has no events")
@@ -31,7 +31,7 @@ func usable(set *rules.Set, lives map[string]*life) error {
 	for _, l := range lives {
 		first, last = min(first, l.first), max(last, l.last)
 	}
-	if last-first < int64(set.Epsilon) {
+	if counted && last-first < int64(set.Epsilon) {
 		return jsonl.CheckFirstTime(first, true)
 	}
 	return nil

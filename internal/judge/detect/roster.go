@@ -41,12 +41,12 @@ func (w *wide) everyone(yield func(*member) bool) {
 
 // complete reports whether the members are known to be the whole group.
 func (w *wide) complete(h *hand) bool {
-	return w.roster == nil || h.finished || w.roster.size > 0 && len(w.members) >= w.roster.size
+	return w.roster == nil || len(w.members) >= w.roster.size && (w.roster.size > 0 || h.finished)
 }
 
 // awaitsUnknown reports whether verdicts must wait for a member that has yet to report.
 func (w *wide) awaitsUnknown(h *hand) bool {
-	if w.complete(h) {
+	if h.finished || w.complete(h) {
 		return false
 	}
 	present := 0

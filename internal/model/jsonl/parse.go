@@ -3,6 +3,7 @@
 package jsonl
 
 import (
+	"bytes"
 	"hash/maphash"
 	"math"
 	"sync"
@@ -21,6 +22,8 @@ type parser struct {
 	columns []event.Column
 	shape   string
 	orders  struct{ event, stamp, measured, bound keyOrder }
+	// dated says that the event's time was written as a date, which has no unit to mistake.
+	dated bool
 }
 
 var (
@@ -57,9 +60,18 @@ func (p *parser) intern(b []byte) string {
 // stream. It reuses the memory of ev.Received and ev.State.Values, so Clone an
 // event that must outlive the next call. It keeps no reference to line.
 func ParseEvent(line []byte, ev *event.Event) error {
+	_, err := parseEvent(line, ev)
+	return err
+}
+
+func parseEvent(line []byte, ev *event.Event) (dated bool, err error) {
 	*ev = event.Event{Received: ev.Received[:0], State: event.State{Values: ev.State.Values[:0]}}
 	ev.Incarnation = 1
-	return parse(line, func(p *parser) { p.event(ev) })
+	err = parse(line, func(p *parser) {
+		p.event(ev)
+		dated = p.dated
+	})
+	return dated, err
 }
 
 var (
@@ -73,7 +85,7 @@ func (p *parser) event(ev *event.Event) {
 	for e := (entries{object: eventKeys, order: &p.orders.event}); p.next(&e); {
 		p.eventField(e.key, ev)
 	}
-	if ev.Seq == 1 {
+	if ev.Seq == 1 && !p.dated {
 		if err := CheckFirstTime(ev.Time, false); err != nil {
 			p.fail("%w", err)
 		}
@@ -97,7 +109,9 @@ func (p *parser) eventField(key string, ev *event.Event) {
 	case "seq":
 		ev.Seq = p.uint(key, 1, event.MaxTime)
 	case "time":
+		from := p.at
 		ev.Time = p.reading(key)
+		p.dated = p.err == nil && bytes.IndexByte(p.b[from:p.at], ':') >= 0
 	case "hlc":
 		ev.HLC = p.hlc()
 	case "state":

@@ -38,6 +38,7 @@ type Reader struct {
 	buffer, text []byte
 	err          error
 	line         int
+	dated        bool
 }
 
 // NewReader starts at line 1 of r.
@@ -67,6 +68,9 @@ func (r *utf8Reader) Read(p []byte) (int, error) {
 
 // Line is the number of the line that was read last.
 func (r *Reader) Line() int { return r.line }
+
+// Dated reports whether the event that Next read had its time written as a date, and not as a number.
+func (r *Reader) Dated() bool { return r.dated }
 
 // Bytes returns the next line, valid until the next call, or io.EOF.
 func (r *Reader) Bytes() ([]byte, error) {
@@ -126,7 +130,7 @@ func (r *Reader) Next(ev *event.Event) error {
 	if err != nil {
 		return err
 	}
-	if err := ParseEvent(line, ev); err != nil {
+	if r.dated, err = parseEvent(line, ev); err != nil {
 		return &LineError{r.line, err}
 	}
 	return nil

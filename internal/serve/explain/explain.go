@@ -29,6 +29,9 @@ const (
 	// atOnce keeps explanations from starving the node.
 	atOnce    = 2
 	maxCovers = 1000
+	// unreported stands in an export for a pattern's members that had yet to report. The
+	// pattern itself will not do, since it may match a relay of the trace.
+	unreported = "yet to report *"
 )
 
 // scopes are tried in order. foldScope has relays from the start, since without
@@ -91,7 +94,7 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 		return nil, err
 	}
 	set, partial := e.narrowRules(source, &v)
-	t, err := e.reproduce(ctx, source, &v, set, partial)
+	t, err := e.reproduce(ctx, source, &v, set)
 	if err != nil {
 		return nil, err
 	}
@@ -132,22 +135,23 @@ func (e *Explanation) narrowRules(source Source, v *verdict.Verdict) (_ *rules.S
 	if all.Rules[i].Over != rules.All {
 		r.Over, r.Processes, set.Edges = rules.Neighbours, nil, [][2]string{{v.Processes[0], v.Processes[1]}}
 	}
-	set.Rules, e.When = []rules.Rule{r}, r.When
 	original := &all.Rules[i]
-	return &set, original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
+	partial = !v.Proven && original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
+	if partial {
+		r.Patterns, r.Size = []string{unreported}, max(original.Size, len(v.Processes)+1)
+	}
+	set.Rules, e.When = []rules.Rule{r}, r.When
+	return &set, partial
 }
 
 // reproduce returns the smallest trace that gives the verdict, or else the first.
-func (e *Explanation) reproduce(ctx context.Context, source Source, v *verdict.Verdict, set *rules.Set, partial bool) (first *trace, err error) {
+func (e *Explanation) reproduce(ctx context.Context, source Source, v *verdict.Verdict, set *rules.Set) (first *trace, err error) {
 	for _, s := range scopes {
 		t, err := read(ctx, source, v, s)
 		if err != nil || set == nil || !t.complete() {
 			return t, err
 		}
-		err = t.replay(ctx, set, func(found *verdict.Verdict) {
-			found.Proven = found.Proven && (v.Proven || !partial)
-			e.Reproduced = e.Reproduced || agrees(v, found)
-		})
+		err = t.replay(ctx, set, func(found *verdict.Verdict) { e.Reproduced = e.Reproduced || agrees(v, found) })
 		if err != nil || e.Reproduced {
 			return t, err
 		}

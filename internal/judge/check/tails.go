@@ -1,0 +1,146 @@
+package check
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// A stream may stop a little before the others, as when a file is cut. That hides nothing,
+// unless one of them then enters a state that its last one would match.
+
+// tails holds the states of each process from about when the first stream stopped without `last`.
+type tails map[string][]detect.Change
+
+// tails must precede Finish, as lives does.
+func (c *checker) tails(lives map[string]*life) (all tails, err error) {
+	stop := int64(math.MaxInt64)
+	for _, l := range lives {
+		if !l.ended {
+			stop = min(stop, l.last)
+		}
+	}
+	all = tails{}
+	for name, l := range lives {
+		// What goes on for longer after a stream's end is a gap anyway.
+		if all[name], err = c.detector.Changes(name, max(stop, l.last-raggedEnd)); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// final returns the state in which a stream stopped, if it gave no `last` and that state is known.
+func (t tails) final(l *life) (detect.Change, bool) {
+	last := t[l.name][len(t[l.name])-1]
+	return last, last.Known && !l.ended
+}
+
+// hidingPairs finds the pairs in which one enters a state that the other's final one would match.
+// A condition that cannot be evaluated counts.
+func (t tails) hidingPairs(set *rules.Set, r *rules.Rule, lives map[string]*life) map[[2]string]bool {
+	matcher, hiding := r.NewMatcher(), map[[2]string]bool{}
+	partners := t.partnersByClass(r, matcher, lives)
+	if r.Over == rules.Neighbours {
+		partners = neighboursOf(set, lives)
+	}
+	for name, changes := range t {
+		if !r.Includes(name) {
+			continue
+		}
+		for _, entered := range changes {
+			if !entered.Known {
+				continue
+			}
+			for stopped := range partners(name, matcher.Class(entered.State)) {
+				if final, ok := t.final(stopped); ok && stopped.last < entered.Label {
+					if holds, err := matcher.Pair(final.State, entered.State); holds || err != nil {
+						hiding[inAnyOrder(name, stopped.name)] = true
+					}
+				}
+			}
+		}
+	}
+	return hiding
+}
+
+func inAnyOrder(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
+
+// partners yields the processes that one could match with a state of some class.
+type partners func(process string, class rules.Class) iter.Seq[*life]
+
+func neighboursOf(set *rules.Set, lives map[string]*life) partners {
+	neighbours := map[string][]*life{}
+	for _, e := range set.Edges {
+		neighbours[e[0]], neighbours[e[1]] = append(neighbours[e[0]], lives[e[1]]), append(neighbours[e[1]], lives[e[0]])
+	}
+	return func(process string, _ rules.Class) iter.Seq[*life] { return slices.Values(neighbours[process]) }
+}
+
+// partnersByClass files a group's final states, since it may have too many pairs to try.
+func (t tails) partnersByClass(r *rules.Rule, matcher rules.Matcher, lives map[string]*life) partners {
+	filed := map[rules.Class][]*life{}
+	for name, l := range lives {
+		if final, ok := t.final(l); ok && r.Includes(name) {
+			class := matcher.Class(final.State)
+			filed[class] = append(filed[class], l)
+		}
+	}
+	return func(_ string, class rules.Class) iter.Seq[*life] {
+		meeting := []rules.Class{rules.Wild}
+		if class == rules.Wild {
+			meeting = slices.Collect(maps.Keys(filed))
+		}
+		for aside := -int(matcher.Reach()); class != rules.Wild && class != rules.Never && aside <= int(matcher.Reach()); aside++ {
+			meeting = append(meeting, class.Aside(aside))
+		}
+		var found []*life
+		for _, each := range meeting {
+			found = append(found, filed[each]...)
+		}
+		return slices.Values(found)
+	}
+}
+
+// hidesFromAll reports whether a member enters a state after another's stream has stopped,
+// with which the newest state of each would satisfy an `all` rule.
+func (t tails) hidesFromAll(r *rules.Rule, members []member) bool {
+	type turn struct {
+		label int64
+		// against is by how much the number of members that rule a violation out changes.
+		against int
+	}
+	matcher, stop := r.NewMatcher(), int64(math.MaxInt64)
+	var turns []turn
+	for _, m := range members {
+		if !m.ended {
+			stop = min(stop, m.last)
+		}
+		before := 0
+		for _, change := range t[m.name] {
+			now := 0
+			if change.Known {
+				if holds, err := matcher.One(change.State); !holds && err == nil {
+					now = 1
+				}
+			}
+			turns, before = append(turns, turn{change.Label, now - before}), now
+		}
+		if m.leaves {
+			turns = append(turns, turn{m.last, -before})
+		}
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.label, b.label) })
+	against := 0
+	for i, each := range turns {
+		if against += each.against; against == 0 && each.label > stop && (i == len(turns)-1 || turns[i+1].label > each.label) {
+			return true
+		}
+	}
+	return false
+}
