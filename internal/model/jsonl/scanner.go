@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 	"strconv"
+	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -148,8 +149,34 @@ func (s *scanner) unusualText() []byte {
 		s.fail("the string at column %d is not UTF-8", start+1)
 	} else if err := json.Unmarshal(quoted, &text); err != nil {
 		s.fail("the string at column %d is malformed: %v", start+1, err)
+	} else if half := loneSurrogate(quoted); half != nil {
+		s.fail("the string at column %d is not Unicode: %s is half of a surrogate pair", start+1, half)
 	}
 	return []byte(text)
+}
+
+// loneSurrogate finds, in a well-formed JSON string, an escape that stands for no character.
+// encoding/json turns each into U+FFFD, which would make different strings equal.
+func loneSurrogate(b []byte) []byte {
+	const size = len(`\ud800`)
+	unit := func(b []byte) rune {
+		if !bytes.HasPrefix(b, []byte(`\u`)) {
+			return 0
+		}
+		n, _ := strconv.ParseUint(string(b[2:size]), 16, 16)
+		return rune(n)
+	}
+	for i := bytes.IndexByte(b, '\\'); i >= 0; i = bytes.IndexByte(b, '\\') {
+		switch first := unit(b[i:]); {
+		case !utf16.IsSurrogate(first):
+			b = b[i+2:]
+		case utf16.DecodeRune(first, unit(b[i+size:])) != utf8.RuneError:
+			b = b[i+2*size:]
+		default:
+			return b[i : i+size]
+		}
+	}
+	return nil
 }
 
 // number reads a JSON number, and says whether it is written as an integer.
