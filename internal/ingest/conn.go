@@ -25,6 +25,8 @@ type conn struct {
 	net      net.Conn
 	arrived  socktime.Timer
 	distance refclock.Distance
+	// basic is wire.Hello.Basic.
+	basic bool
 	// phase spreads the connections' regular replies over time.
 	phase int64
 	// away says that an adopted connection is with its own goroutine. It is passed
@@ -77,14 +79,23 @@ type lane struct {
 	gauge  refclock.Gauge
 	// usualWidth follows the narrowest of the recent bounds.
 	usualWidth int64
+	// fresh says that the lane began with its stream's first frame.
+	fresh bool
 
 	// These are guarded by conn.mu.
 	unsettled int
-	saved     uint64
-	listed    bool
+	// saved ends the frames that are saved with none left out, and pending lists those that follow.
+	saved   uint64
+	pending []pendingFrame
+	listed  bool
 	// refusal is that of the earliest frame, whose last event is refusedSeq.
 	refusal    *wire.Outcome
 	refusedSeq uint64
+}
+
+type pendingFrame struct {
+	lastSeq uint64
+	saved   bool
 }
 
 func newConn(s *Server, nc net.Conn) *conn {
@@ -191,14 +202,19 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 		if err != nil {
 			return false, err
 		}
-		if l == nil || !l.admit() {
+		if l == nil {
 			continue
 		}
 		f := &it.Frame
+		lastSeq := f.Seq + uint64(f.Count) - 1
+		admitted, early := l.admit(lastSeq)
+		if !admitted {
+			continue
+		}
 		f.Stream, f.Measured = l.stream, l.gauge.Measure(view, &it.Evidence, &c.path)
 		coarse, unusual := s.count(f, set), l.noteWidth(&f.Measured, set.Epsilon)
-		if it.Last && l.gauge.Stalled() {
-			l.Done(f.Seq+uint64(f.Count)-1, wire.Outcome{Code: wire.Delayed})
+		if early || it.Last && l.gauge.Stalled() {
+			l.Done(lastSeq, wire.Outcome{Code: wire.Delayed})
 			continue
 		}
 		// The detector holds such a frame until the process has seen it acknowledged.
@@ -248,7 +264,7 @@ func (c *conn) laneOf(it *wire.Item) (*lane, error) {
 		if len(c.lanes) >= maxLanes {
 			return nil, &wire.RejectionError{Reason: "too many processes share this connection"}
 		}
-		c.lanes[it.Lane] = &lane{conn: c, id: it.Lane, stream: it.Frame.Stream}
+		c.lanes[it.Lane] = &lane{conn: c, id: it.Lane, stream: it.Frame.Stream, fresh: it.Frame.Seq == 1}
 	case c.recent != nil && c.recent.id == it.Lane:
 		return c.recent, nil
 	}
@@ -257,13 +273,18 @@ func (c *conn) laneOf(it *wire.Item) (*lane, error) {
 }
 
 // admit counts a frame as under way, unless an earlier one was refused.
-func (l *lane) admit() bool {
+//
+// A frame is early while its stream's first is not known to be saved. The stream may be
+// another run's, with the same incarnation, and the frame could happen to continue it.
+func (l *lane) admit(lastSeq uint64) (admitted, early bool) {
 	l.conn.mu.Lock()
 	defer l.conn.mu.Unlock()
 	if l.refusal != nil {
-		return false
+		return false, false
 	}
+	early = l.fresh && l.saved == 0 && len(l.pending) > 0
+	l.pending = append(l.pending, pendingFrame{lastSeq: lastSeq})
 	l.unsettled++
 	l.conn.submitted++
-	return true
+	return true, early
 }

@@ -93,6 +93,12 @@ func (c *client) send(lane uint64, process string, seqs ...uint64) {
 	_, _ = c.conn.Write(w.Finish(true, 0, 0, 0))
 }
 
+// begin opens a lane, and has its stream's first frame saved.
+func (c *client) begin(lane uint64, process string) {
+	c.send(lane, process, 1)
+	(<-c.sink).Done(1, wire.Outcome{})
+}
+
 func (c *client) until(done func(*wire.Reply) bool) wire.Reply {
 	for {
 		var m wire.Reply
@@ -107,18 +113,19 @@ func (c *client) until(done func(*wire.Reply) bool) wire.Reply {
 
 func TestRefusalWaitsForEarlierFramesAndEndsTheLane(t *testing.T) {
 	c := newClient(t)
-	c.send(1, "a", 1, 2, 3)
+	c.begin(1, "a")
+	c.send(1, "a", 2, 3, 4)
 	first, second, third := <-c.sink, <-c.sink, <-c.sink
-	third.Done(3, wire.Outcome{Code: wire.Skipped})
-	second.Done(2, wire.Outcome{Code: wire.Overloaded})
-	c.send(1, "a", 4)
+	third.Done(4, wire.Outcome{Code: wire.Skipped})
+	second.Done(3, wire.Outcome{Code: wire.Overloaded})
+	c.send(1, "a", 5)
 	c.send(2, "b", 1)
 	if next := <-c.sink; next == first {
 		t.Fatal("a frame that followed a refusal reached the sink")
 	}
-	first.Done(1, wire.Outcome{})
+	first.Done(2, wire.Outcome{})
 	m := c.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 && m.Acks[0].Code != wire.Saved })
-	if ack := m.Acks[0]; ack.Saved != 1 || ack.Code != wire.Overloaded {
+	if ack := m.Acks[0]; ack.Saved != 2 || ack.Code != wire.Overloaded {
 		t.Errorf("the lane ended with %+v", ack)
 	}
 }

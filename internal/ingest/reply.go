@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
@@ -23,7 +24,7 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 	c.settled++
 	c.server.settled.Add(1)
 	if o.Code == wire.Saved {
-		l.saved = max(l.saved, lastSeq)
+		l.noteSaved(lastSeq)
 	} else {
 		if o.Code != wire.Delayed {
 			c.server.refusals.Add(1)
@@ -46,6 +47,22 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 	}
 	if (prompt || l.ended()) && c.claim() {
 		go c.write()
+	}
+}
+
+// noteSaved takes outcomes in any order. A frame that is saved says nothing of those before it.
+func (l *lane) noteSaved(lastSeq uint64) {
+	if i := slices.Index(l.pending, pendingFrame{lastSeq: lastSeq}); i >= 0 {
+		l.pending[i].saved = true
+	}
+	n := 0
+	for ; n < len(l.pending) && l.pending[n].saved; n++ {
+		l.saved = l.pending[n].lastSeq
+	}
+	if n == len(l.pending) {
+		l.pending = l.pending[:0]
+	} else {
+		l.pending = l.pending[n:]
 	}
 }
 
@@ -126,6 +143,9 @@ func (c *conn) gather() bool {
 		ack := wire.Ack{Lane: l.id, Saved: l.saved}
 		if l.listed = false; l.ended() {
 			ack.Outcome = *l.refusal
+		}
+		if c.basic {
+			ack.Holder = wire.Holder{}
 		}
 		m.Acks = append(m.Acks, ack)
 	}

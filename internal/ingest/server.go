@@ -212,6 +212,6 @@ func (s *Server) admit(c *conn) error {
 	if s.connections.Load() > maxConnections {
 		return &wire.RejectionError{Reason: "the node has too many connections; let processes share them"}
 	}
-	c.distance = refclock.DistanceTo(c.net, hello.Boot)
+	c.distance, c.basic = refclock.DistanceTo(c.net, hello.Boot), hello.Basic
 	return c.net.SetDeadline(time.Time{})
 }

@@ -9,5 +9,8 @@ package wire
 // so one port can serve them all.
 const Magic = "\xf7SDK"
 
-// Version numbers the protocol. A node refuses a Hello with any other.
-const Version = 6
+// Version numbers the protocol. A node also serves clients from oldestVersion on, and refuses any other.
+const (
+	Version       = 7
+	oldestVersion = 6
+)

@@ -53,6 +53,8 @@ type Hello struct {
 	Token string
 	// Boot is the client's refclock.Boot.
 	Boot uint64
+	// Basic says that the client's version cannot read Outcome.Holder or Reply.Nodes. Append ignores it.
+	Basic bool
 }
 
 // Append appends all that opens a connection.
@@ -131,8 +133,9 @@ func (r *Reader) Hello() (Hello, error) {
 	if kind != kindHello {
 		return Hello{}, ErrForeign
 	}
-	if version := body.Uint(); version != Version {
+	version := body.Uint()
+	if version < oldestVersion || version > Version {
 		return Hello{}, &RejectionError{fmt.Sprintf("the SDK speaks protocol version %d and this node speaks %d", version, Version)}
 	}
-	return Hello{Boot: body.Uint(), Token: body.Text()}, body.Err()
+	return Hello{Boot: body.Uint(), Token: body.Text(), Basic: version < Version}, body.Err()
 }

@@ -23,7 +23,8 @@ const (
 	Malformed
 	// Moved means that other nodes serve the process.
 	Moved
-	// Delayed means that a stream's last frame came unusually late, and should go again to be measured afresh.
+	// Delayed means that the frame should go again at once. Either it came before its stream's first
+	// frame was saved, or it is the last, came unusually late, and must be measured afresh.
 	Delayed
 )
 
@@ -39,12 +40,22 @@ func (c Code) String() string {
 // Passing reports whether the code is a refusal that is the cluster's fault, and should pass.
 func (c Code) Passing() bool { return c == Overloaded || c == Unavailable }
 
+// Holder is what a run that finds its name in use needs to know of the run that has it.
+type Holder struct {
+	// Since is a time of the cluster by which it was running, or 0 if none is known.
+	Since int64
+	// Ended says that its incarnation is sealed.
+	Ended bool
+}
+
 // Outcome is a node's answer to one frame.
 type Outcome struct {
 	Code Code
 	// Incarnation is the process's newest, and NextSeq the event that it expects
 	// next. Skipped, Sealed and Conflict give them.
 	Incarnation, NextSeq uint64
+	// Holder describes that incarnation, if the first frame of another is Sealed or in Conflict.
+	Holder Holder
 	// Nodes lists the addresses to use after Moved.
 	Nodes []string
 	// Message explains a refusal to people. It may be empty.

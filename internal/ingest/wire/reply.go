@@ -51,23 +51,33 @@ type Reply struct {
 	Wall int64
 	// Clients is how many connections the node has. Few cannot be what fills a network.
 	Clients int64
+	// Nodes lists the cluster's members, in the first reply that can and whenever they have changed.
+	Nodes []string
 }
 
 const (
 	replyReady = 1 << iota
 	replyWaiting
 	replyBehind
+	replyNodes
 )
+
+// ackHolder is added to a refusal's code if a Holder follows.
+const ackHolder = 0x80
 
 // Append appends the message.
 func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
-	b = append(begin(b, kindReply), varint.Bit(m.Ready, replyReady)|varint.Bit(m.Waiting, replyWaiting)|varint.Bit(m.Behind, replyBehind))
+	flags := varint.Bit(m.Ready, replyReady) | varint.Bit(m.Waiting, replyWaiting) | varint.Bit(m.Behind, replyBehind)
+	b = append(begin(b, kindReply), flags|varint.Bit(len(m.Nodes) > 0, replyNodes))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
 	b = binary.LittleEndian.AppendUint64(b, uint64(m.Cluster))
 	b = varint.AppendUints(varint.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left, m.Wall, m.Clients), uint64(len(m.Acks)))
 	for i := range m.Acks {
 		b = m.Acks[i].append(b)
+	}
+	if len(m.Nodes) > 0 {
+		b = appendNodes(b, m.Nodes)
 	}
 	for _, r := range m.Readings {
 		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, r.Ref), uint64(r.At))
@@ -77,24 +87,41 @@ func (m *Reply) Append(b []byte) []byte {
 }
 
 func (a *Ack) append(b []byte) []byte {
-	if b = append(varint.AppendUints(b, a.Lane, a.Saved), byte(a.Code)); a.Code == Saved {
-		return b
+	if b = varint.AppendUints(b, a.Lane, a.Saved); a.Code == Saved {
+		return append(b, byte(Saved))
 	}
-	b = varint.AppendUints(varint.AppendBytes(b, a.Message), a.Incarnation, a.NextSeq, uint64(len(a.Nodes)))
-	for _, node := range a.Nodes {
-		b = varint.AppendBytes(b, node)
+	held := a.Holder != Holder{}
+	b = varint.AppendBytes(append(b, byte(a.Code)|varint.Bit(held, ackHolder)), a.Message)
+	if b = appendNodes(varint.AppendUints(b, a.Incarnation, a.NextSeq), a.Nodes); held {
+		b = append(varint.AppendInts(b, a.Holder.Since), varint.Bit(a.Holder.Ended, 1))
 	}
 	return b
 }
 
 func (a *Ack) read(r *varint.Reader) {
-	if a.Lane, a.Saved, a.Code = r.Uint(), r.Uint(), Code(r.Byte()); a.Code == Saved {
+	a.Lane, a.Saved = r.Uint(), r.Uint()
+	code := r.Byte()
+	if a.Code = Code(code &^ ackHolder); a.Code == Saved {
 		return
 	}
-	a.Message, a.Incarnation, a.NextSeq = r.Text(), r.Uint(), r.Uint()
-	for range r.Count() {
-		a.Nodes = append(a.Nodes, r.Text())
+	if a.Message, a.Incarnation, a.NextSeq, a.Nodes = r.Text(), r.Uint(), r.Uint(), readNodes(r); code&ackHolder != 0 {
+		a.Holder = Holder{Since: r.Int(), Ended: r.Byte() != 0}
 	}
+}
+
+func appendNodes(b []byte, nodes []string) []byte {
+	b = varint.AppendUints(b, uint64(len(nodes)))
+	for _, node := range nodes {
+		b = varint.AppendBytes(b, node)
+	}
+	return b
+}
+
+func readNodes(r *varint.Reader) (nodes []string) {
+	for range r.Count() {
+		nodes = append(nodes, r.Text())
+	}
+	return nodes
 }
 
 // Reply reads a reply into m, reusing its slices. A node's refusal is a *RejectionError.
@@ -120,6 +147,9 @@ func (r *Reader) Reply(m *Reply) error {
 	for n := body.Count(); n > 0 && body.Err() == nil; n-- {
 		m.Acks = append(m.Acks, Ack{})
 		m.Acks[len(m.Acks)-1].read(&body)
+	}
+	if flags&replyNodes != 0 {
+		m.Nodes = readNodes(&body)
 	}
 	for body.Len() > 0 {
 		ref, at := fixed(&body), int64(fixed(&body))

@@ -57,7 +57,7 @@ func readReply(b []byte) (m Reply, err error) {
 // A change to these bytes needs a new Version.
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
-		"f753444b600500000106050174" + strings.Repeat("00", 1371):                                                                    Hello{"t", 5}.Append(nil),
+		"f753444b600500000107050174" + strings.Repeat("00", 1371):                                                                    Hello{Token: "t", Boot: 5}.Append(nil),
 		"3700000002010b000000000000000c000000000000000d000000010b01700203040104626f6479280aa001020c0107000000000000001414140104":     writeBatch(sampleItems),
 		"390000000303000000000000e03f09000000000000000a021214181602010600020007016d030401036e3a310700000000000000080000000000000005": sampleReply.Append(nil),
 	} {
@@ -69,6 +69,14 @@ func TestFormat(t *testing.T) {
 		t.Errorf("the batch came back as %+v, %v", got, err)
 	}
 	if got, err := readReply(sampleReply.Append(nil)); err != nil || !reflect.DeepEqual(got, sampleReply) {
+		t.Errorf("the reply came back as %+v, %v", got, err)
+	}
+}
+
+func TestAReplyCarriesAHolderAndTheNodes(t *testing.T) {
+	m := sampleReply
+	m.Nodes, m.Acks = []string{"n:1", "n:2"}, []Ack{{Lane: 1, Outcome: Outcome{Code: Sealed, Holder: Holder{Since: 7, Ended: true}}}, {Lane: 2}}
+	if got, err := readReply(m.Append(nil)); err != nil || !reflect.DeepEqual(got, m) {
 		t.Errorf("the reply came back as %+v, %v", got, err)
 	}
 }
@@ -88,12 +96,16 @@ func TestBatchesReadTogetherShareTheLastDeparture(t *testing.T) {
 
 func TestHello(t *testing.T) {
 	hello := func(b []byte) (Hello, error) { return NewReader(bytes.NewReader(b)).Hello() }
-	b := Hello{"secret", 5}.Append(nil)
-	if got, err := hello(b); got != (Hello{"secret", 5}) || err != nil {
+	b := Hello{Token: "secret", Boot: 5}.Append(nil)
+	if got, err := hello(b); got != (Hello{Token: "secret", Boot: 5}) || err != nil {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	b[len(Magic)+lengthBytes+1]++
-	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 7") {
+	b[len(Magic)+lengthBytes+1] = oldestVersion
+	if got, err := hello(b); !got.Basic || err != nil {
+		t.Errorf("the oldest version gave %+v, %v", got, err)
+	}
+	b[len(Magic)+lengthBytes+1] = Version + 1
+	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 8") {
 		t.Errorf("another version gave %v", err)
 	}
 	for _, b := range [][]byte{[]byte("GET / HTTP/1.1"), Hello{Token: strings.Repeat("x", maxHelloBytes)}.Append(nil)} {
@@ -107,7 +119,7 @@ func TestHello(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	f.Add(writeBatch(sampleItems))
 	f.Add(sampleReply.Append(nil))
-	f.Add(Hello{"t", 5}.Append(nil))
+	f.Add(Hello{Token: "t", Boot: 5}.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _ = NewReader(bytes.NewReader(b)).Hello()
 		if items, err := readBatch(b); err == nil {
