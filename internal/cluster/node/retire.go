@@ -48,7 +48,7 @@ func (h *held) locate(ctx context.Context, process string) (api.Position, error)
 	if err := h.catchUp(ctx); err != nil {
 		return api.Position{}, err
 	}
-	return h.position(ctx, process)
+	return h.positionOf(process), nil
 }
 
 // postRetire begins with the home shard, because the others give up only on what it has sealed.

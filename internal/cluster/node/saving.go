@@ -79,9 +79,8 @@ func (s sink) Status() ingest.Status {
 }
 
 var (
-	saveCall     = shardCall[[]event.Frame, none]{"save", api.QuorumTimeout}
-	syncCall     = shardCall[none, int]{"sync", api.QuorumTimeout}
-	positionCall = shardCall[string, api.Position]{"position", quickWait}
+	saveCall = shardCall[[]event.Frame, none]{"save", api.QuorumTimeout}
+	syncCall = shardCall[none, int]{"sync", api.QuorumTimeout}
 )
 
 // backlogWait is how long a read waits for the detector. A long backlog is no lack
@@ -128,22 +127,6 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 
 func (h *held) save(ctx context.Context, frames []event.Frame) (none, error) {
 	return false, h.Save(ctx, frames, func(s event.Stream) { h.n.hearRival(s, false) })
-}
-
-// Position implements api.Backend.
-func (n *Node) Position(process string) (api.Position, bool) {
-	if n.view.Load().layout == nil {
-		return api.Position{}, false
-	}
-	at, err := positionCall.askHome(n.life, n, process, process)
-	return at, err == nil && at.NextSeq > 0
-}
-
-func (h *held) position(_ context.Context, process string) (api.Position, error) {
-	if info, kept := h.Machine.Process(process); kept || info.Sealed {
-		return api.Position{Process: process, Incarnation: info.Incarnation, NextSeq: info.NextSeq, Sealed: info.Sealed}, nil
-	}
-	return api.Position{}, nil
 }
 
 // Sync implements api.Backend. It starts again if any shard has split meanwhile.

@@ -26,8 +26,9 @@ type Backend interface {
 	Save(ctx context.Context, frames []event.Frame) error
 	// Clock dates the events that arrive, and measures their senders' clocks.
 	Clock() *refclock.Clock
-	// Position returns this node's view of a process's newest incarnation.
-	Position(process string) (Position, bool)
+	// Positions finds the newest incarnation of each process that has one. They are current if they
+	// cover all that was acknowledged before the call, which it tries to confirm for as long as patience.
+	Positions(ctx context.Context, processes []string, patience time.Duration) (_ []Position, current bool)
 
 	// Sync returns once this node has applied, and has decided what it can of,
 	// everything that any node acknowledged before the call. It does not wait

@@ -21,6 +21,7 @@ const (
 	CodeForbidden    Code = "forbidden"
 	CodeNotFound     Code = "not_found"
 	CodeBadMethod    Code = "bad_method"
+	CodeIncomplete   Code = "incomplete"
 	CodeSkipped      Code = "skipped_seq"
 	CodeConflict     Code = "conflict"
 	CodeSealed       Code = "sealed"
@@ -47,6 +48,8 @@ func (c Code) HTTPStatus() int {
 		return http.StatusNotFound
 	case CodeBadMethod:
 		return http.StatusMethodNotAllowed
+	case CodeIncomplete:
+		return http.StatusRequestTimeout
 	case CodeSkipped, CodeConflict, CodeSealed:
 		return http.StatusConflict
 	case CodeExpired:
@@ -65,7 +68,9 @@ func (c Code) HTTPStatus() int {
 }
 
 // Temporary reports whether the same request may succeed later.
-func (c Code) Temporary() bool { return c == CodeOverloaded || c == CodeDiskFull || c == CodeNoQuorum }
+func (c Code) Temporary() bool {
+	return c == CodeOverloaded || c == CodeDiskFull || c == CodeNoQuorum || c == CodeIncomplete
+}
 
 // Outcome says what became of the events of a failed request that lie at or
 // after their process's NextSeq.
@@ -75,7 +80,7 @@ type Outcome string
 const (
 	// Refused events are not saved, and will not be unless they are sent again.
 	Refused Outcome = "refused"
-	// Unknown events may be saved, now or later.
+	// Unknown events may be saved, already or later.
 	Unknown Outcome = "unknown"
 )
 
@@ -93,6 +98,17 @@ type Error struct {
 	Processes []Position `json:"processes,omitempty"`
 	// At names the event at fault, from which the server works out Line.
 	At EventID `json:"-"`
+	// HeldFor is how long, at least, the newest incarnation of that event's process has been
+	// running, in nanoseconds. The server works it out from Holder.
+	HeldFor int64  `json:"held_for_ns,omitempty"`
+	Holder  Holder `json:"-"`
+}
+
+// Holder is an incarnation that stands in the way of another's first event.
+type Holder struct {
+	Incarnation uint64
+	// Since is a time of the cluster by which it was running, or 0.
+	Since int64
 }
 
 // EventID names one event.

@@ -23,6 +23,9 @@ const (
 	leastUpload  = 128 << 10
 	// uploadTimeout is how long a body may take to arrive.
 	uploadTimeout = time.Minute
+	// A refusal waits positionWait for its positions to be confirmed, since a sender cannot
+	// go on without them. One that asks only for a resend waits briefPositionWait.
+	positionWait, briefPositionWait = 2 * time.Second, 250 * time.Millisecond
 )
 
 // upload gives use the request's body, within the limits on size and time. A
@@ -86,7 +89,7 @@ func badBody(err error) error {
 	if e := classify(err); e.Code != CodeInternal {
 		return e
 	}
-	return Errorf(CodeBadInput, "the body did not arrive whole: %v", err)
+	return Errorf(CodeIncomplete, "the body did not arrive whole: %v", err)
 }
 
 // postEvents parses the whole body before it saves any of it, so that a request
@@ -94,7 +97,7 @@ func badBody(err error) error {
 func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 	meter, err := newMeter(s.backend.Clock(), r.Header)
 	if err != nil {
-		return s.explainRefusal(classify(err), nil)
+		return s.explainRefusal(r.Context(), classify(err), nil)
 	}
 	var frames []jsonl.Frame
 	count := 0
@@ -105,7 +108,7 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 		return s.save(r.Context(), frames, meter)
 	})
 	if err != nil {
-		return s.explainRefusal(classify(err), frames)
+		return s.explainRefusal(r.Context(), classify(err), frames)
 	}
 	s.savedEvents.Add(float64(count))
 	meter.answer(w.Header())
@@ -162,7 +165,7 @@ func (s *server) save(ctx context.Context, parsed []jsonl.Frame, meter *meter) e
 
 // explainRefusal adds what a sender needs to carry on: the line at fault, the
 // fate of its events, and where each of its processes continues.
-func (s *server) explainRefusal(e *Error, frames []jsonl.Frame) *Error {
+func (s *server) explainRefusal(ctx context.Context, e *Error, frames []jsonl.Frame) *Error {
 	if e.Outcome == "" {
 		e.Outcome = Refused
 		if e.Code == CodeNoQuorum || e.Code == CodeInternal {
@@ -175,17 +178,30 @@ func (s *server) explainRefusal(e *Error, frames []jsonl.Frame) *Error {
 		if index := e.At.Seq - f.Seq; f.Stream == e.At.Stream && index < uint64(len(f.Lines)) {
 			e.Line = f.Lines[index]
 		}
-		if _, done := positions[f.Process]; done {
-			continue
+		if _, named := positions[f.Process]; !named {
+			positions[f.Process] = Position{Process: f.Process, Incarnation: f.Incarnation, NextSeq: 1}
 		}
-		position, known := s.backend.Position(f.Process)
-		if !known {
-			position = Position{Incarnation: f.Incarnation, NextSeq: 1}
-		}
-		position.Process = f.Process
-		positions[f.Process] = position
 	}
-	for _, name := range slices.Sorted(maps.Keys(positions)) {
+	if len(positions) == 0 {
+		return e
+	}
+	names, patience := slices.Sorted(maps.Keys(positions)), positionWait
+	if e.Outcome == Unknown {
+		patience = 0
+	} else if e.Code.Temporary() || e.Code == CodeDelayed {
+		patience = briefPositionWait
+	}
+	known, current := s.backend.Positions(ctx, names, patience)
+	for _, position := range known {
+		positions[position.Process] = position
+	}
+	if !current {
+		e.Outcome = Unknown
+	}
+	if h := e.Holder; h.Since != 0 && h.Incarnation == positions[e.At.Process].Incarnation {
+		e.HeldFor = max(s.backend.Clock().View().Wall(socktime.Now())-h.Since, 0)
+	}
+	for _, name := range names {
 		e.Processes = append(e.Processes, positions[name])
 	}
 	return e

@@ -26,6 +26,9 @@ func (g *Group) judge(o *shard.Outcome) (refusals map[int]wire.Outcome) {
 			}
 			outcome := g.explain(&o.Frames[i].Frame, r)
 			outcome.Incarnation, outcome.NextSeq = r.Incarnation, r.NextSeq
+			if f := &o.Frames[i]; f.Seq == 1 && (outcome.Code == wire.Sealed || outcome.Code == wire.Conflict) {
+				outcome.Holder = g.holder(event.Stream{Process: f.Process, Incarnation: r.Incarnation})
+			}
 			refusals[i] = outcome
 		}
 	}

@@ -44,6 +44,7 @@ func (g *Group) Save(ctx context.Context, frames []event.Frame, superseded func(
 				superseded(s.runs[0][0].Stream)
 			}
 			s.digest(g)
+			g.dateHolder(s.err)
 			worst = Worse(worst, s.err)
 			return s.err != nil || len(s.runs) == 0
 		})

@@ -4,8 +4,10 @@ package apitest
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -99,13 +101,18 @@ func (b *Backend) Save(_ context.Context, frames []event.Frame) (err error) {
 	return err
 }
 
-// Position implements api.Backend.
-func (b *Backend) Position(process string) (position api.Position, known bool) {
-	_ = b.Events(context.Background(), api.EventQuery{Process: process}, func(ev *event.Event) error {
-		position, known = api.Position{Process: process, Incarnation: ev.Incarnation, NextSeq: ev.Seq + 1}, true
-		return nil
-	})
-	return position, known
+// Positions implements api.Backend.
+func (b *Backend) Positions(_ context.Context, processes []string, _ time.Duration) (positions []api.Position, current bool) {
+	state := b.State()
+	for _, process := range processes {
+		for _, ev := range slices.Backward(state.Events) {
+			if ev.Process == process {
+				positions = append(positions, api.Position{Process: process, Incarnation: ev.Incarnation, NextSeq: ev.Seq + 1})
+				break
+			}
+		}
+	}
+	return positions, state.NotReady == nil
 }
 
 // Events implements api.Backend.
