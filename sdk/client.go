@@ -35,6 +35,8 @@ type Client struct {
 	links     map[string]*link
 	processes map[string]*Process
 	closed    bool
+	// failure is the first reason why a process ended with something unsaved.
+	failure error
 }
 
 // Connect starts a process with a connection of its own. addrs are the HOST:PORT
@@ -116,7 +118,8 @@ func (c *Client) Process(name string, options ...Option) (*Process, error) {
 	return p, nil
 }
 
-// Close closes all the client's processes, and then its connections.
+// Close closes all the client's processes, and then its connections. It returns an error
+// if any process, also one that stopped earlier, left something unsaved without being abandoned.
 func (c *Client) Close() error {
 	c.mu.Lock()
 	c.closed = true
@@ -129,17 +132,22 @@ func (c *Client) Close() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	var first error
 	for _, p := range processes {
-		if err := p.finish(ctx); first == nil {
-			first = err
-		}
+		_ = p.finish(ctx) // It notes its failure.
 	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.shutDown()
-	return first
+	return c.failure
+}
+
+func (c *Client) noteFailure(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failure == nil {
+		c.failure = err
+	}
 }
 
 func (c *Client) shutDown() {

@@ -30,6 +30,7 @@ type store struct {
 
 type history struct {
 	incarnation, next uint64
+	since             int64
 	sealed            bool
 	decoder           event.Decoder
 	bodies            map[[2]uint64][]byte
@@ -44,15 +45,15 @@ func (s *store) save(f *event.Frame) wire.Outcome {
 	}
 	h, key := s.processes[f.Process], [2]uint64{f.Incarnation, f.Seq}
 	if f.Incarnation > h.incarnation && f.Seq == 1 {
-		h.incarnation, h.next, h.sealed = f.Incarnation, 1, false
+		h.incarnation, h.next, h.since, h.sealed = f.Incarnation, 1, f.Measured.Arrived, false
 	}
-	o := wire.Outcome{Incarnation: h.incarnation, NextSeq: h.next}
+	o := wire.Outcome{Incarnation: h.incarnation, NextSeq: h.next, Holder: wire.Holder{Since: h.since, Ended: h.sealed}}
 	switch old, resent := h.bodies[key]; {
 	case resent && bytes.Equal(old, f.Body):
 	case resent:
 		o.Code = wire.Conflict
 	case f.Incarnation > h.incarnation:
-		o.Code, o.NextSeq = wire.Skipped, 1
+		o.Code, o.NextSeq = wire.Skipped, max(h.next, 1)
 	case f.Incarnation < h.incarnation || h.sealed:
 		o.Code = wire.Sealed
 	case f.Seq != h.next:

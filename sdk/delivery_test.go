@@ -375,19 +375,6 @@ func TestASupersededProcessSaysThatItLivesUntilItIsLetGo(t *testing.T) {
 	}
 }
 
-func TestReusedIncarnationIsAnError(t *testing.T) {
-	c := newCluster(t, 1)
-	first := c.connect("a", sdk.WithIncarnation(1))
-	save(t, first, 1)
-	first.Abandon()
-	second := c.connect("a", sdk.WithIncarnation(1))
-	must(t, second.Set(sdk.Int("n", 2)))
-	if err := flush(second); !errors.Is(err, sdk.ErrSuperseded) {
-		t.Errorf("Flush returned %v", err)
-	}
-	c.wantStates("a", 1)
-}
-
 func TestCredentials(t *testing.T) {
 	dir := t.TempDir()
 	must(t, secure.Create(dir, nil))

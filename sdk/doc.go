@@ -32,7 +32,7 @@ var (
 	// again, and then gets the newest state.
 	ErrOverloaded = errors.New("skewmon: the buffer of unsaved events is full")
 	// ErrSealed means that the cluster ended the incarnation, usually after a long
-	// silence, and some states were never saved. The process has carried on in a
+	// silence, and some states or stamps were never saved. The process has carried on in a
 	// new incarnation with its current state.
 	ErrSealed = errors.New("skewmon: the incarnation was sealed before all its states were saved")
 	// ErrSuperseded means that another process has taken this one's name.

@@ -93,7 +93,8 @@ func WithOffsets(source OffsetSource) Option { return func(c *config) { c.offset
 func WithoutMeasurement() Option { return func(c *config) { c.unmeasured = true } }
 
 // WithIncarnation numbers this run of the process. The number must exceed those
-// of earlier runs. By default the SDK finds one that does.
+// of earlier runs. By default it is the start time. Either is raised if it turns out
+// to be taken, as by an earlier run that went on under the next number after a seal.
 func WithIncarnation(n uint64) Option { return func(c *config) { c.incarnation = n } }
 
 // WithBuffer bounds the memory of a process's unsaved events. The default is 16 MiB.

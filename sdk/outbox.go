@@ -58,6 +58,7 @@ type outbox struct {
 	refusals uint64
 	backoff  time.Duration
 	retryAt  int64
+	vigil    vigil
 }
 
 func (p *Process) hasRoom() bool { return p.buffered < p.cfg.buffer }
@@ -208,7 +209,7 @@ func (p *Process) acknowledge(s *session, ack *wire.Ack) {
 	p.release(ack.Saved)
 	if ack.Code != wire.Saved {
 		p.rewind()
-		p.refused(&ack.Outcome)
+		p.refused(&ack.Outcome, s.reply.Wall)
 	}
 	p.notify()
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -30,8 +31,10 @@ type Process struct {
 	// stopped says that the process saves nothing more. It has then left its link for
 	// good, unless it is superseded.
 	stopped, superseded bool
-	// lost is the ErrSealed that the next Flush returns.
-	lost error
+	// losses counts the seals that cost more than heartbeats, and told those that a Flush has returned.
+	losses, told int
+	// born is the instant at which the process started.
+	born int64
 	// changed, if not nil, is closed when a Flush should look again.
 	changed chan struct{}
 }
@@ -81,20 +84,33 @@ func (p *Process) Receive(s Stamp) {
 }
 
 // Flush waits until everything reported so far is saved, or ctx ends.
+//
+// If a seal has lost some of that, it waits for the rest and returns ErrSealed. So
+// does every call that begins before one has returned.
 func (p *Process) Flush(ctx context.Context) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	incarnation, target := p.ev.Incarnation, p.ev.Seq
-	if p.owesEvent() {
-		target++
+	told := p.told
+	err := p.drain(ctx)
+	if p.losses == told {
+		return err
 	}
-	for {
-		if lost := p.lost; lost != nil {
-			p.lost = nil
-			return lost
-		}
+	if p.closed == nil {
+		p.told = p.losses
+	}
+	if err == nil {
+		return ErrSealed
+	}
+	return errors.Join(ErrSealed, err)
+}
+
+// drain waits for the events so far, or for those of the incarnation that takes their place.
+func (p *Process) drain(ctx context.Context) error {
+	for incarnation, target := uint64(0), uint64(0); ; {
 		if p.ev.Incarnation != incarnation {
-			incarnation, target = p.ev.Incarnation, p.ev.Seq
+			if incarnation, target = p.ev.Incarnation, p.ev.Seq; p.owesEvent() {
+				target++
+			}
 		}
 		switch {
 		case p.saved >= target:
@@ -135,7 +151,7 @@ func (p *Process) notify() {
 }
 
 // Close ends the process's last state and seals its incarnation. It returns an
-// error if that is not saved within five seconds.
+// error if that is not saved within five seconds, or if Flush would. So does every later call.
 func (p *Process) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
@@ -153,8 +169,10 @@ func (p *Process) seal() {
 }
 
 func (p *Process) finish(ctx context.Context) error {
-	defer p.Abandon()
-	return p.Flush(ctx)
+	err := p.Flush(ctx)
+	p.client.noteFailure(err)
+	p.Abandon()
+	return err
 }
 
 // Abandon stops the process as a crash would: it sends nothing more.
@@ -176,6 +194,9 @@ func (p *Process) stop(why error) {
 func (p *Process) halt(why error) {
 	if p.stopped {
 		return
+	}
+	if !errors.Is(why, ErrClosed) && (p.reportSeq > p.saved || p.owesEvent() || p.losses > p.told) {
+		p.client.noteFailure(why)
 	}
 	p.stopped, p.closed = true, why
 	p.rewind()
@@ -224,7 +245,7 @@ func (p *Process) trouble() error {
 }
 
 func newProcess(c *Client, name string, cfg config) *Process {
-	p := &Process{cfg: cfg, client: c}
+	p := &Process{cfg: cfg, client: c, born: socktime.Now()}
 	p.watch, p.contact = newWatch(cfg.clock), noContact
 	incarnation := cfg.incarnation
 	if incarnation == 0 {

@@ -20,6 +20,8 @@ type recorder struct {
 	ev        event.Event
 	stateSeq  uint64
 	stateTime int64
+	// reportSeq is that of the newest event that is more than a heartbeat.
+	reportSeq uint64
 	layouts   layouts
 	voucher   voucher
 
@@ -73,6 +75,9 @@ func (p *Process) record(withState bool) {
 		// nothing. So a receiver counts itself held up before its senders do.
 		ev.Received = p.inbox.drain(ev.Received, p.contact.fullAfter(ev.Time), p.outlook(p.contact.heldUpAfter()/2))
 	}
+	if ev.HasState || ev.Gap || len(ev.Received) > 0 {
+		p.reportSeq = ev.Seq
+	}
 	p.tally.add(ev.Time, p.watch.mono)
 	before := p.encoder.Size()
 	p.encoder.Add(ev)
@@ -103,6 +108,6 @@ func (p *Process) cutFrame() {
 func (p *Process) restart(incarnation uint64) {
 	p.encoder, p.outbox = event.Encoder{}, outbox{refusals: p.refusals, scheduled: p.scheduled}
 	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})
-	p.ev.Seq, p.stateSeq, p.gap = 0, 0, false
+	p.ev.Seq, p.stateSeq, p.reportSeq, p.gap = 0, 0, 0, false
 	p.record(p.known)
 }

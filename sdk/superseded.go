@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/ingest/wire"
@@ -12,8 +13,8 @@ import (
 
 const remindEvery = int64(250 * time.Millisecond)
 
-func (p *Process) giveWay(why error) {
-	p.halt(why)
+func (p *Process) giveWay(cause error) {
+	p.halt(fmt.Errorf("%w: %w", ErrSuperseded, cause))
 	p.superseded, p.retryAt = true, 0
 	p.schedule()
 	p.link.wake()

@@ -14,7 +14,7 @@ class NotSavedError(Error):
 
 
 class SealedError(Error):
-    """The cluster ended the incarnation before some of its states were saved."""
+    """The cluster ended the incarnation before all that was reported was saved."""
 
 
 class SupersededError(Error):

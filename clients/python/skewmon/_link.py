@@ -35,6 +35,10 @@ class Failure:
     incarnation: int = 0
     next_seq: int = 0
     retry_after: float = 0
+    ended: bool = False
+    """Whether the newest incarnation is sealed."""
+    held_for: int = 0
+    """The nanoseconds for which it has been running, at least."""
 
 
 class _Response(http.client.HTTPResponse):
@@ -196,7 +200,9 @@ class Link:
             answer = json.loads(text)
             if response.status == 200 and answer["saved"] == len(lines):
                 return None
-            position = (answer.get("processes") or [{}])[0]
+            # A node that is not sure of the position may give an old one.
+            sure = answer.get("outcome") != "unknown"
+            position = (sure and answer.get("processes") or [{}])[0]
             # Overload is the whole cluster's, so another node would do no better.
             wait = response.getheader("Retry-After", 1) if response.status == 429 else 0
             return Failure(
@@ -205,6 +211,8 @@ class Link:
                 int(position.get("incarnation", 0)),
                 int(position.get("next_seq", 0)),
                 min(int(wait), _MAX_RETRY_AFTER),
+                bool(position.get("sealed")),
+                int(answer.get("held_for_ns", 0)),
             )
         except (ValueError, LookupError, TypeError, AttributeError):
             return Failure(f"{self.node} answered {response.status}: {text[:200]!r}")

@@ -10,16 +10,20 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from ._clock import Clock, Offsets, OffsetSource
+from ._clock import Clock, Offsets, OffsetSource, steady_ns
 from ._errors import ClosedError, Error, NotSavedError, SealedError, SupersededError
 from ._link import Failure, Link
+from ._losses import Losses
 from ._recorder import Recorder
 from ._stamp import Stamp
 from ._state import Value, check_name
+from ._vigil import Vigil
 
 _LOCAL_CLUSTER = "127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413"
 
 _REMIND_EVERY = 0.25
+_LOOK_EVERY = 0.2
+_IN_USE = ("sealed", "conflict")
 
 _log = logging.getLogger("skewmon")
 
@@ -84,9 +88,10 @@ class Process:
         self._changed = threading.Condition(threading.Lock())
         self._hurry, self._stopped = threading.Event(), threading.Event()
         self._released = threading.Event()
-        # Why no more events are taken, and what the next flush must report.
+        self._born, self._vigil = steady_ns(), Vigil()
+        # Why no more events are taken.
         self._closed: Error | None = None
-        self._lost: SealedError | None = None
+        self._losses = Losses()
         self._trouble: str | None = None
         _background(self._deliver)
         if bounds:
@@ -101,6 +106,7 @@ class Process:
         with self._lock():
             self._check_open()
             self._events.set(*state, **fields)
+            self._losses.note_state(self._events.seq)
 
     def stamp(self) -> Stamp:
         """Returns the stamp for a message that is about to be sent."""
@@ -115,9 +121,15 @@ class Process:
             self._events.receive(stamp)
 
     def flush(self, timeout: float | None = 30) -> None:
-        """Waits until everything reported so far is on two of three disks."""
+        """Waits until everything reported so far is on two of three disks.
+
+        If a seal has lost some of that, it waits for the rest and raises SealedError.
+        So does every call that begins before one has raised, and the next call of
+        each thread whose own state was lost.
+        """
         events = self._events
         with self._lock():
+            told = self._losses.told
             incarnation, target = events.incarnation, events.seq + events.owes_event
 
             def saved() -> bool:
@@ -129,24 +141,24 @@ class Process:
 
             self._hurry.set()
             self._changed.wait_for(lambda: saved() or self._stopped.is_set(), timeout)
-            lost, self._lost = self._lost, None
-            if lost:
-                raise lost
+            self._losses.check(told, final=self._closed is not None)
             if saved():
                 return
-            if self._stopped.is_set():
+            if self._stopped.is_set() and not isinstance(self._closed, ClosedError):
                 self._check_open()
             why = self._trouble or f"{self._link.node} has not answered"
             raise NotSavedError(f"{target - events.saved} events are not saved: {why}")
 
     def close(self, timeout: float | None = 5) -> None:
-        """Ends the last state, seals the stream, and waits until that is saved."""
+        """Ends the last state, seals the stream, and waits until that is saved.
+
+        It raises if flush would, and then so does every later call.
+        """
         with self._lock():
             self._released.set()
-            if self._closed:
-                return
-            self._closed = ClosedError("the process is closed")
-            self._events.seal()
+            if not self._closed:
+                self._closed = ClosedError("the process is closed")
+                self._events.seal()
         try:
             self.flush(timeout)
         finally:
@@ -196,7 +208,10 @@ class Process:
             self._hurry.clear()
             failure, more = self._send()
             if failure:
-                self._stopped.wait(self._link.pause(failure))
+                pause = self._link.pause(failure)
+                # The run that has the name must be looked at often.
+                in_use = failure.code in _IN_USE
+                self._stopped.wait(min(pause, _LOOK_EVERY) if in_use else pause)
             elif not more:
                 self._hurry.wait(self._heartbeat)
         # The program may go on acting under a name that it has lost.
@@ -213,7 +228,10 @@ class Process:
             idle = events.buffered == 0
             if not self._closed and events.has_room and (idle or not self._trouble):
                 events.beat()
-            batch = events.oldest(self._link.limit)
+            # A lost answer may hide that the first event is saved, and so whether this
+            # incarnation ever had the name. Only its own request can tell.
+            alone = events.saved == 0 and self._trouble
+            batch = events.oldest(0 if alone else self._link.limit)
             more = events.saved + len(batch) < events.seq or not events.has_room
         if not batch:
             return None, False
@@ -234,34 +252,51 @@ class Process:
         """Acts on a failure, and returns a warning if it deserves one."""
         events, code = self._events, failure.code
         self._trouble = failure.message
-        forgotten = code == "skipped_seq" and 0 < failure.next_seq <= events.saved
-        if code in ("sealed", "conflict") or forgotten:
-            return self._replace(failure)
+        if code in _IN_USE and failure.next_seq:
+            return self._replace(failure) if events.saved else self._claim(failure)
+        if code == "skipped_seq" and failure.next_seq and events.saved:
+            ours = failure.incarnation == events.incarnation
+            # The cluster lacks events that it acknowledged, as after a restore.
+            if not ours or failure.next_seq <= events.saved:
+                return self._replace(failure)
         if code in ("bad_input", "too_large"):
             self._stop(Error(f"an event was refused: {failure.message}"))
             return str(self._closed)
         return f"retrying: {failure.message}" if self._link.just_lost else None
 
+    def _claim(self, failure: Failure) -> str | None:
+        """Deals with a name in use, when the incarnation has saved nothing.
+
+        An earlier run may have had a clock that was ahead. Or this is the earlier
+        run, and was cut off while its replacement began. So it takes the name only
+        from a run that is older, or has stopped.
+        """
+        events, vigil, now = self._events, self._vigil, steady_ns()
+        vigil.look(failure.incarnation, failure.next_seq, now)
+        if failure.ended or vigil.dead or failure.held_for > now - self._born:
+            events.incarnation = max(failure.incarnation, events.incarnation) + 1
+        elif vigil.lives:
+            return self._give_way(failure)
+        return None
+
     def _replace(self, failure: Failure) -> str | None:
-        """Deals with an incarnation that can be saved no further."""
+        """Deals with an incarnation that has saved events, and can save no more."""
         events = self._events
-        taken = failure.incarnation > events.incarnation or failure.code == "conflict"
-        following = max(failure.incarnation, events.incarnation) + 1
-        if taken and events.saved == 0:
-            # An earlier run had a clock that was ahead of this one's.
-            events.incarnation = following
-            return None
-        if taken:
+        if failure.incarnation > events.incarnation or failure.code == "conflict":
             # Taking the name back would make two processes seal each other for ever.
-            self._stop(SupersededError(f"the name was taken: {failure.message}"))
-            return str(self._closed)
+            return self._give_way(failure)
         if self._closed:
             self._stop(SealedError(failure.message))
             return None
-        if events.state_seq > events.saved:
-            self._lost = SealedError(failure.message)
-        events.restart(following)
+        if events.report_seq > events.saved:
+            self._losses.note_loss(events.saved, failure.message)
+        self._losses.restart()
+        events.restart(events.incarnation + 1)
         return f"starting a new incarnation: {failure.message}"
+
+    def _give_way(self, failure: Failure) -> str:
+        self._stop(SupersededError(f"the name was taken: {failure.message}"))
+        return str(self._closed)
 
 
 def _background(work: Callable[[], None]) -> None:

@@ -23,7 +23,8 @@ class Recorder:
         # Microseconds stay exact in languages whose numbers are floats.
         self.incarnation = self._reading.wall // 1000 + 1
         self.saved = 0
-        self.state_seq = 0
+        self.report_seq = 0
+        """That of the newest event that is more than a heartbeat."""
         self.buffered = 0
         # The unsaved events, each without its process, incarnation and seq.
         self._queue: deque[bytes] = deque()
@@ -103,9 +104,9 @@ class Recorder:
         self._reading, self._hlc = now, hlc
         self._queue.append(event)
         self.buffered += len(event)
+        if state or gap or stamps:
+            self.report_seq = self.seq
         self._gap, self._inbox = False, {}
-        if state:
-            self.state_seq = self.seq
 
     def oldest(self, limit: int = 1 << 20) -> list[bytes]:
         """The oldest unsaved events as JSON Lines: one, and more within limit bytes."""
@@ -128,5 +129,5 @@ class Recorder:
         """Drops the unsaved events, and begins again with the current state."""
         self._queue.clear()
         self.incarnation = incarnation
-        self.saved = self.state_seq = self.buffered = 0
+        self.saved = self.report_seq = self.buffered = 0
         self._record(self._state, gap=False)

@@ -58,7 +58,8 @@ class Node:
                 if size > node.limit:
                     self.send_error(413)
                     return
-                events = parse(self.rfile.read(size))
+                lines = parse(self.rfile.read(size))
+                events = lines if self.path == "/v1/events" else []
                 if self.headers.get("Skewmon-Cluster", node.cluster) == node.cluster:
                     status, answer = node._answer(events)
                 else:
@@ -93,7 +94,8 @@ class Node:
 
 
 def refusal(
-    status: int, code: str, incarnation: int = 1, next_seq: int = 1
+    status: int, code: str, incarnation: int = 1, next_seq: int = 1, **more: object
 ) -> tuple[int, object]:
     position = {"incarnation": incarnation, "next_seq": next_seq}
-    return status, {"code": code, "message": f"it is {code}", "processes": [position]}
+    error = {"code": code, "message": f"it is {code}", "processes": [position]}
+    return status, {**error, **more}

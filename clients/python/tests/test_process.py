@@ -1,10 +1,13 @@
 from __future__ import annotations
 
+import contextlib
+import itertools
 import logging
 import socket
 import threading
 import unittest
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 from unittest import mock
 
@@ -118,7 +121,7 @@ class ProcessTest(unittest.TestCase):
 
     def test_it_outbids_an_earlier_run_whose_clock_was_ahead(self) -> None:
         ahead = 1 << 60
-        sealed = refusal(409, "sealed", ahead)
+        sealed = refusal(409, "sealed", ahead, held_for_ns=3600 * 10**9)
         self.node.refuse = lambda e: sealed if e["incarnation"] <= ahead else None
         _, incarnation = self.started()
         self.assertEqual((incarnation, self.node.states()), (ahead + 1, [{"n": 1}]))
@@ -129,6 +132,79 @@ class ProcessTest(unittest.TestCase):
         until(lambda: p.status().trouble)
         with self.assertRaises(skewmon.SupersededError):
             p.set(n=2)
+
+    def test_an_older_run_that_has_saved_nothing_leaves_the_name_alone(self) -> None:
+        newer, seqs = 1 << 60, itertools.count(2)
+        self.node.refuse = lambda e: (
+            refusal(409, "sealed", newer, next(seqs), held_for_ns=1)
+            if e["incarnation"] <= newer
+            else None
+        )
+        p = self.start()
+        p.set(n=1)
+        with self.assertRaises(skewmon.SupersededError):
+            p.close(60)
+        self.assertEqual(self.node.saved, [])
+
+    def test_it_outbids_a_run_of_unknown_age_that_has_stopped(self) -> None:
+        ahead = 1 << 60
+        sealed = refusal(409, "sealed", ahead)
+        self.node.refuse = lambda e: sealed if e["incarnation"] <= ahead else None
+        with mock.patch("skewmon._vigil._DEAD_AFTER", 200_000_000):
+            _, incarnation = self.started()
+        self.assertEqual((incarnation, self.node.states()), (ahead + 1, [{"n": 1}]))
+
+    def test_it_begins_again_after_a_restore_to_an_earlier_run(self) -> None:
+        p, first = self.started()
+        self.end(first, refusal(409, "skipped_seq", first - 1, 10**6))
+        until(lambda: self.node.saved[-1]["incarnation"] == first + 1)
+        p.flush()
+        self.assertEqual(self.node.states(), [{"n": 1}, {"n": 1}])
+
+    def test_it_does_not_act_on_a_position_that_may_be_old(self) -> None:
+        p, first = self.started()
+        self.end(first, refusal(409, "skipped_seq", first, outcome="unknown"))
+        until(lambda: p.status().trouble)
+        self.node.refuse = lambda _: None
+        p.flush()
+        self.assertEqual(p.status().incarnation, first)
+
+    def test_each_thread_is_told_that_its_state_was_lost(self) -> None:
+        p, first = self.started()
+        self.end(first, refusal(503, "no_quorum"))
+        until(lambda: p.status().trouble)
+        threads = [ThreadPoolExecutor(1) for _ in range(4)]
+        for n, thread in enumerate(threads):
+            self.addCleanup(thread.shutdown)
+            thread.submit(p.set, n=n).result()
+        waiting = [thread.submit(p.flush) for thread in threads[1:]]
+        self.end(first, refusal(409, "sealed", first))
+        for flush in waiting:
+            self.assertRaises(skewmon.SealedError, flush.result)
+        self.assertRaises(skewmon.SealedError, threads[0].submit(p.flush).result)
+        for thread in threads:
+            thread.submit(p.flush).result()
+
+    def test_close_raises_each_time_if_a_state_is_not_saved(self) -> None:
+        for code, ahead, error in (
+            ("no_quorum", 0, skewmon.NotSavedError),
+            ("sealed", 1, skewmon.SupersededError),
+            ("sealed", 0, skewmon.SealedError),
+            ("bad_input", 0, skewmon.Error),
+        ):
+            p, first = self.started()
+            self.end(first, refusal(503, "no_quorum"))
+            until(lambda: p.status().trouble)  # noqa: B023
+            p.set(n=2)
+            self.end(first, refusal(409, code, first + ahead))
+            with contextlib.suppress(skewmon.Error):
+                until(lambda: code == "no_quorum" or self.moved_on(p, first))  # noqa: B023
+            for _ in range(2):
+                self.assertRaises(error, p.close, 0 if code == "no_quorum" else 60)
+
+    def moved_on(self, p: skewmon.Process, incarnation: int) -> bool:
+        """Raises if the process has stopped."""
+        return p.stamp().incarnation > incarnation
 
     def test_any_set_that_raises_ends_the_old_state(self) -> None:
         wrong: list[Any] = [[object()], [0], [{}, {}], [{"n": []}]]

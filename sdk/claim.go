@@ -1,0 +1,61 @@
+package sdk
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// An incarnation that has saved nothing may find its number too low: an earlier run had a
+// clock that was ahead, or used up the number after a seal. Or this is the earlier run, and
+// was cut off while its replacement began. It takes the name only from a run that is older, or has stopped.
+
+const (
+	// inFlightFor is how long the frames of a run that has died may go on being saved.
+	inFlightFor = int64(500 * time.Millisecond)
+	// deadAfter is how long a run must be seen to save nothing.
+	deadAfter = int64(4 * time.Second)
+)
+
+// vigil follows the progress of the run that has the name.
+type vigil struct {
+	incarnation, nextSeq uint64
+	// began and last are the instants of the first and the newest look, and idle is the time seen without progress.
+	began, last, idle int64
+}
+
+// look takes the run's position from a refusal, and says what is known of it by now.
+func (v *vigil) look(o *wire.Outcome, now int64) (lives, dead bool) {
+	switch {
+	case v.began == 0 || o.Incarnation != v.incarnation:
+		*v = vigil{incarnation: o.Incarnation, began: now}
+	case o.NextSeq != v.nextSeq:
+		lives, v.idle = v.last-v.began >= inFlightFor, 0
+	default:
+		// A long time without an answer may be an outage, in which nobody could save.
+		v.idle += min(now-v.last, inFlightFor)
+	}
+	v.nextSeq, v.last = o.NextSeq, now
+	return lives, v.idle >= deadAfter
+}
+
+// claim acts on the refusal of an incarnation's first frame. now is the cluster's time when that left.
+func (p *Process) claim(o *wire.Outcome, now int64, cause error) {
+	at := socktime.Now()
+	older := o.Holder.Since != 0 && now-o.Holder.Since > at-p.born
+	// Among runs that the program numbers, a higher one is the newer whenever it began.
+	outranks := p.cfg.incarnation != 0 && o.Incarnation > p.ev.Incarnation
+	switch lives, dead := p.vigil.look(o, at); {
+	case o.Holder.Ended || dead || older && !outranks:
+		// Frames do not name their stream, so nothing need be lost.
+		p.cutFrame()
+		p.rename(event.Stream{Process: p.ev.Process, Incarnation: max(o.Incarnation, p.ev.Incarnation) + 1})
+		p.schedule()
+	case lives:
+		p.giveWay(cause)
+	default:
+		p.retry(cause)
+	}
+}
