@@ -113,7 +113,7 @@ func TestUploadsPastTheBudgetAreRefusedUntilOthersEnd(t *testing.T) {
 	refusal(t, ask(h, "POST /v1/events", strings.NewReader(line("a", 1))), http.StatusTooManyRequests)
 	for _, writer := range writers {
 		writer.CloseWithError(io.ErrUnexpectedEOF)
-		if status := <-answers; status != http.StatusBadRequest {
+		if status := <-answers; status != http.StatusRequestTimeout {
 			t.Errorf("a body that broke off got %d", status)
 		}
 	}
