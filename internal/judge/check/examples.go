@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -46,7 +45,7 @@ type expectation struct{ rule, outcome string }
 // LoadExamples reads a file of examples, and the rules that it names unless
 // rulesPath names others.
 func LoadExamples(path, rulesPath string) (*rules.Set, []Example, error) {
-	src, err := os.ReadFile(path)
+	src, err := yamlfile.Read(path)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -53,6 +53,9 @@ func (p *parser) times(what string, to *[]time.Duration, least time.Duration) fu
 	return list(p, what, to, func(d *time.Duration) func(*node) { return p.time(what, d, least) })
 }
 
+// maxComparisons bounds the trials at all rates together, whose results are kept in memory.
+const maxComparisons = 200_000
+
 func parse(source Source, dir string) (*Scenario, error) {
 	root, err := yamlfile.Root([]byte(source.Text))
 	if err != nil {
@@ -71,6 +74,9 @@ func parse(source Source, dir string) (*Scenario, error) {
 	s.Locking.Lease = cmp.Or(s.Locking.Lease, max(50*time.Millisecond, 8*s.Locking.Retry))
 	if found["faults"] != nil {
 		p.faults(found["faults"])
+	}
+	if s.Trials*len(s.Rates) > maxComparisons {
+		p.Fail(cmp.Or(found["trials"], root), "%d trials at each of %d rates are too many: the limit is %d in all", s.Trials, len(s.Rates), maxComparisons)
 	}
 	if s.Hold >= s.Duration {
 		p.Fail(cmp.Or(found["hold"], root), "hold must be shorter than duration, which is %v", s.Duration)

@@ -3,11 +3,11 @@ package scenario
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/yamlfile"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -137,7 +137,7 @@ type SkewStudy struct {
 
 // Load reads the scenario file at path.
 func Load(path string) (*Scenario, error) {
-	text, err := os.ReadFile(path)
+	text, err := yamlfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

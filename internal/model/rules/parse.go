@@ -3,7 +3,6 @@ package rules
 import (
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,14 +16,14 @@ import (
 
 // Limits on a rules file.
 const (
-	MaxFileBytes = 64 << 20
+	MaxFileBytes = yamlfile.MaxBytes
 	maxRules     = 1000
 	maxRuleName  = 128
 )
 
 // Load reads the rules file at path.
 func Load(path string) (*Set, error) {
-	src, err := os.ReadFile(path)
+	src, err := yamlfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
