@@ -93,12 +93,9 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 		Unjudged: expose(seen, s.Duration, func(x span) bool { return x.standing == unjudged && !x.down }),
 	}
 	h := newHistory(s, record.FaultEnds)
-	for view := range True {
-		for _, x := range disorder(inView(seen, view, 0), s.Duration) {
-			// Asking is slow on the live engine, and the edge that ends a stretch matters most.
-			edge := s.Rules.Edges[x.closer]
-			h.margin = max(h.margin, errorOf(edge[0]), errorOf(edge[1]))
-		}
+	for _, i := range decisive(seen, s.Duration) {
+		edge := s.Rules.Edges[i]
+		h.margin = max(h.margin, errorOf(edge[0]), errorOf(edge[1]))
 	}
 	// The range's ends are moved outwards by as much as the monitor's times may be wrong.
 	for view, spans := range [views][]span{inView(seen, Proven, -h.margin), inView(seen, Likely, 0), inView(seen, All, h.margin), truth} {
@@ -107,4 +104,20 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 	}
 	r.Convergence, r.Recovery = h.settling(0), h.recoveries()
 	return r, nil
+}
+
+// decisive lists the edges whose clocks matter most, since asking about all is slow on the live engine.
+// They end a stretch of disorder, or seem to have been in conflict only outside the run.
+func decisive(seen []span, duration time.Duration) (edges []int) {
+	for view := range True {
+		for _, x := range disorder(inView(seen, view, 0), duration) {
+			edges = append(edges, x.closer)
+		}
+	}
+	for _, x := range inView(seen, All, 0) {
+		if x.standing != unjudged && (x.to < 0 || x.from >= duration) {
+			edges = append(edges, x.edge)
+		}
+	}
+	return edges
 }

@@ -69,13 +69,20 @@ func (o *Observer) Take(v *verdict.Verdict) {
 		return
 	}
 	e := o.edges[key(v.Processes[0], v.Processes[1])]
-	if e == nil || e.reached >= o.s.Duration {
+	if e == nil {
+		return
+	}
+	from, to := time.Duration(v.From-o.origin), time.Duration(v.To-o.origin)
+	if v.Status == verdict.Violated && from >= o.s.Duration && from < o.s.Duration+o.s.Rules.Epsilon {
+		// By the true clock it may have begun within the run.
+		o.spans = append(o.spans, span{from: from, to: from, edge: e.number, standing: grade(v)})
+	}
+	if e.reached >= o.s.Duration {
 		return
 	}
 	if v.Reason == verdict.Error {
 		o.failure = cmp.Or(o.failure, o.s.ConflictError(v.Processes[0], v.Processes[1], v.Message))
 	}
-	from, to := time.Duration(v.From-o.origin), time.Duration(v.To-o.origin)
 	o.advance(e, from)
 	switch {
 	case from >= o.s.Duration:
