@@ -46,6 +46,12 @@ func (m *Machine) Position(s event.Stream, seq uint64) (pos uint64, ok bool) {
 	return pos, ok
 }
 
+// Beyond returns the position of the first event that comes after the named one, saved here or not.
+func (m *Machine) Beyond(s event.Stream, seq uint64) (pos uint64) {
+	m.inspect(func(d *detect.Detector) { pos = d.Beyond(s, seq) })
+	return pos
+}
+
 // Undecided is the earliest time at which an event of any process may still matter.
 // It is not sure while a predicate has yet to begin.
 func (m *Machine) Undecided() (from int64, sure bool) {

@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
 
 const (
@@ -46,29 +47,16 @@ type backlog struct {
 
 func (b *backlog) seek(from Place, undecided Undecided) {
 	oldest, end := b.machine.Extent(b.process)
-	// An event that this replica has not applied yet is beyond its end.
-	after := func(m Mark) uint64 {
-		if pos, saved := b.machine.Position(event.Stream{Process: b.process, Incarnation: m.Incarnation}, m.Seq); saved {
-			return pos + 1
-		}
-		return end
-	}
-	next := uint64(0)
-	if from.Last != (Mark{}) && !b.outlived(from.Last) {
-		next = after(from.Last)
-	}
+	next := b.machine.Beyond(event.Stream{Process: b.process, Incarnation: from.Last.Incarnation}, from.Last.Seq)
 	if b.pos = max(next, oldest); from.Relay {
-		b.pos = b.relayStart(after(from.Wanted), undecided)
+		// An event that this replica has not applied yet is beyond its end.
+		wanted := end
+		if pos, saved := b.machine.Position(event.Stream{Process: b.process, Incarnation: from.Wanted.Incarnation}, from.Wanted.Seq); saved {
+			wanted = pos + 1
+		}
+		b.pos = b.relayStart(wanted, undecided)
 	}
 	b.jump, b.resume = b.pos > next, from.Sealed
-}
-
-// outlived reports whether an event has expired or is forgotten here, and a later incarnation has begun.
-func (b *backlog) outlived(m Mark) bool {
-	// In this order, since an event may be applied between the two looks.
-	info, kept := b.machine.Process(b.process)
-	_, saved := b.machine.Position(event.Stream{Process: b.process, Incarnation: m.Incarnation}, m.Seq)
-	return kept && info.Incarnation > m.Incarnation && !saved
 }
 
 // relayStart returns where to copy a relay from, which is not before pos. A copy
@@ -115,12 +103,34 @@ func (b *backlog) read(limit int) {
 		}
 		end := chunk.Pos
 		for _, f := range chunk.Frames {
-			if end += uint64(f.Count); end > b.pos {
-				b.frames, size = append(b.frames, entry.Frame{Frame: f, Memo: memo}), size+len(f.Body)+len(f.Process)+frameCost
-				b.pos, memo = end, nil
+			if end += uint64(f.Count); end <= b.pos {
+				continue
 			}
+			if end-b.pos < uint64(f.Count) {
+				if f, b.err = recut(&chunk, b.pos, end); b.err != nil {
+					return
+				}
+			}
+			b.frames, size = append(b.frames, entry.Frame{Frame: f, Memo: memo}), size+len(f.Body)+len(f.Process)+frameCost
+			b.pos, memo = end, nil
 		}
 	}
+}
+
+// recut makes a frame of the rest of one in which the copy ends. After a restore a copy can be
+// ahead of its home, to which the same events are then sent again in other frames. Only HTTP
+// senders do that, and all their frames are key frames, so the next does not depend on this one.
+func recut(chunk *history.Chunk, from, end uint64) (event.Frame, error) {
+	var rest event.Encoder
+	var measured event.Measurement
+	err := chunk.Events(from, end, func(ev *event.Event) error {
+		rest.Add(ev)
+		measured = ev.Measured
+		return nil
+	})
+	f := rest.Cut(nil)
+	f.Measured = measured
+	return f, err
 }
 
 // pour adds what was read to an entry, until that has the given size. It returns

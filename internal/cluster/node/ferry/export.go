@@ -87,6 +87,10 @@ type Place struct {
 // Mark names one event of a process, or none.
 type Mark struct{ Incarnation, Seq uint64 }
 
+func (m Mark) before(other Mark) bool {
+	return m.Incarnation < other.Incarnation || m.Incarnation == other.Incarnation && m.Seq < other.Seq
+}
+
 // Reply holds entries to commit in order, before the next request.
 type Reply struct {
 	Entries [][]byte
@@ -232,7 +236,7 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 // Each round has two entry numbers.
 func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]Place) (reply Reply, err error) {
 	reply.Tap = t.id
-	past := history{exporter: e, machine: m, tap: t}
+	past := pastEntry{exporter: e, machine: m, tap: t}
 	e.mu.Lock()
 	if len(behind) > 0 && t.builder.Len() < sharedBelow {
 		past.Builder, past.frames, t.builder = t.builder, t.frames, entry.Builder{}
@@ -267,8 +271,8 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	return reply, nil
 }
 
-// history builds the last entry of a reply.
-type history struct {
+// pastEntry builds the last entry of a reply.
+type pastEntry struct {
 	entry.Builder
 	exporter *Exporter
 	machine  *shard.Machine
@@ -279,7 +283,7 @@ type history struct {
 }
 
 // add copies what it has room for, and lets the processes that are complete go live.
-func (h *history) add(processes []string, from places, undecided Undecided) error {
+func (h *pastEntry) add(processes []string, from places, undecided Undecided) error {
 	room := historyBytes - h.Len()
 	if room <= 0 {
 		h.behind = append(h.behind, processes...)
@@ -312,7 +316,7 @@ func (h *history) add(processes []string, from places, undecided Undecided) erro
 }
 
 // take adds what the group has read, and returns those of it that have no more.
-func (h *history) take(group []*backlog, limit int) (complete []*backlog, _ error) {
+func (h *pastEntry) take(group []*backlog, limit int) (complete []*backlog, _ error) {
 	for _, b := range group {
 		if b.err != nil {
 			return nil, b.err

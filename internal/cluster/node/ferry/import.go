@@ -249,7 +249,7 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	for _, data := range reply.Entries {
 		err := im.Group.Commit(ctx, data, func(o *shard.Outcome) {
 			for i := range o.Results {
-				if status := o.Results[i].Status; status == track.Skipped || status == track.Sealed && !q.Once {
+				if r := &o.Results[i]; r.Status == track.Skipped || r.Status == track.Sealed && !q.Once || overlaps(&o.Frames[i].Frame, r) {
 					behind = append(behind, o.Frames[i].Process)
 				}
 			}
@@ -265,6 +265,11 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	q.Behind, q.Stop, q.Tap = next, nil, reply.Tap
 	q.Round++
 	return nil
+}
+
+// overlaps reports whether a frame was dropped as a duplicate, though its end is new.
+func overlaps(f *event.Frame, r *track.Result) bool {
+	return r.Status == track.Duplicate && f.Incarnation == r.Incarnation && f.Seq+uint64(f.Count) > r.NextSeq
 }
 
 // locate fills in how far the shard has each process that is behind.

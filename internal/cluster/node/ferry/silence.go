@@ -45,13 +45,15 @@ func Answer(ctx context.Context, home *host.Group, overdue []entry.Silence) (Sta
 func compare(home *shard.Machine, overdue []entry.Silence) (standing Standing, due []entry.Silence) {
 	for i, here := range home.Silences(overdue) {
 		switch there := overdue[i]; {
-		case here.Kept && (here.Incarnation != there.Incarnation || here.NextSeq != there.NextSeq):
+		case here.Kept && (Mark{there.Incarnation, there.NextSeq}).before(Mark{here.Incarnation, here.NextSeq}):
 			standing.Newer = append(standing.Newer, there.Process)
 		case !here.Awaited:
 			there.For = 0
 			standing.Sealed = append(standing.Sealed, there)
 		case here.For >= there.For:
-			due = append(due, there)
+			// After a restore the copy may be ahead.
+			here.For = there.For
+			due = append(due, entry.Silence(here.Silence))
 		}
 	}
 	return standing, due
