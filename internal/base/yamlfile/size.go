@@ -1,6 +1,7 @@
 package yamlfile
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -27,23 +28,35 @@ func Read(path string) ([]byte, error) {
 }
 
 // repeats counts what a document's aliases stand for, since a reader builds that again each time.
-type repeats struct{ values, bytes int }
+type repeats struct {
+	values, bytes int
+	// within holds the anchors that are being repeated. A mapping may merge itself, to no effect.
+	within map[*Node]bool
+}
 
-// add stops once there is too much, and so takes bounded time. A cycle repeats without end.
-func (r *repeats) add(root *Node) error {
-	for _, n := range root.Content {
-		if err := r.add(n); err != nil {
-			return err
+// checkAliases stops once there is too much, and so takes bounded time.
+func checkAliases(document *Node) error {
+	return (&repeats{within: map[*Node]bool{}}).add(document, nil)
+}
+
+// add counts a node, if an alias has led to it.
+func (r *repeats) add(n, alias *Node) error {
+	if n.Kind == yaml.AliasNode {
+		if r.within[n.Alias] {
+			return nil
+		}
+		alias, n = cmp.Or(alias, n), n.Alias
+		r.within[n] = true
+		defer delete(r.within, n)
+	}
+	if alias != nil {
+		if r.values, r.bytes = r.values+len(n.Content), r.bytes+len(n.Value); r.values > maxRepeated || r.bytes > MaxBytes {
+			return Mistakes{{alias.Line, fmt.Sprintf("the aliases up to here repeat too much: the limit is %d values, or %d bytes", maxRepeated, MaxBytes)}}
 		}
 	}
-	if root.Kind != yaml.AliasNode {
-		return nil
-	}
-	for pending := []*Node{root.Alias}; len(pending) > 0; {
-		n := resolve(pending[len(pending)-1])
-		pending = append(pending[:len(pending)-1], n.Content...)
-		if r.values, r.bytes = r.values+len(n.Content), r.bytes+len(n.Value); r.values > maxRepeated || r.bytes > MaxBytes {
-			return Mistakes{{root.Line, fmt.Sprintf("the aliases up to here repeat too much: the limit is %d values, or %d bytes", maxRepeated, MaxBytes)}}
+	for _, part := range n.Content {
+		if err := r.add(part, alias); err != nil {
+			return err
 		}
 	}
 	return nil

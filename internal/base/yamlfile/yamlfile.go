@@ -61,7 +61,7 @@ func Root(src []byte) (*Node, error) {
 	case 0:
 		return nil, Mistakes{{1, "the file is empty"}}
 	case 1:
-		return documents[0].Content[0], new(repeats).add(&documents[0])
+		return documents[0].Content[0], checkAliases(&documents[0])
 	default:
 		return nil, Mistakes{{documents[1].Line, "a second YAML document starts here; the file must hold one"}}
 	}

@@ -38,7 +38,6 @@ func TestAliasesAreMeasuredBeforeTheyAreFollowed(t *testing.T) {
 	for name, source := range map[string]string{
 		"many names":  merged(group, 200),
 		"a long text": merged("processes: [a], when: p.x == '"+strings.Repeat("x", 1<<20)+"'", 200),
-		"a cycle":     "epsilon: 5ms\nrules: &all [*all]",
 	} {
 		var err error
 		if n := allocated(func() { _, err = Parse([]byte(source), "") }); n > 200<<20 || err == nil || !strings.Contains(err.Error(), "aliases") {
