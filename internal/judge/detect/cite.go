@@ -71,7 +71,7 @@ func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
 	for {
 		if c.follows == unproven {
 			c.order, ordered = track.Compare(e, target), e
-			c.follows = followsByClocks(c.order, e.Point().Time, target, epsilon)
+			c.follows = followsByClocks(c.order, e, e.Point().Time, target, epsilon)
 		} else if spare--; spare == 0 {
 			c.closed, c.cut = true, true
 			break
@@ -106,7 +106,7 @@ func (c *cite) passedEarlier(start track.At, epsilon int64) proof {
 			break
 		}
 		order := track.Compare(e, start)
-		if how := followsByClocks(order, e.Point().Time, start, epsilon); how != unproven || order == track.Before {
+		if how := followsByClocks(order, e, e.Point().Time, start, epsilon); how != unproven || order == track.Before {
 			return how
 		}
 	}
@@ -144,13 +144,13 @@ func arrivesEarly(e track.At, sender *track.Track, epsilon int64) (early bool) {
 	return early
 }
 
-// followsByClocks says whether an event, read at time and in the given order to
-// start, is known to follow it. Epsilon counts only where there are no bounds.
-func followsByClocks(order track.Order, time int64, start track.At, epsilon int64) proof {
+// followsByClocks says whether e, by which its clock had read time, and which is in the
+// given order to start, is known to follow it. Epsilon counts only where there are no bounds.
+func followsByClocks(order track.Order, e track.At, time int64, start track.At, epsilon int64) proof {
 	switch {
 	case order == track.After:
 		return byBounds
-	case order == track.Incomparable && time-start.Latest() > epsilon:
+	case order == track.Incomparable && track.StartAt(start).Precedes(time, e.Clock(), epsilon):
 		return byDeclaration
 	}
 	return unproven

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -18,6 +19,8 @@ type starts struct {
 	// time and hlc are the greatest among them.
 	time int64
 	hlc  event.HLC
+	// all stands for them in a proof by the declaration.
+	all track.Start
 	// latest is the latest that any can have happened on ref, if all have bounds
 	// on it.
 	latest             int64
@@ -27,12 +30,13 @@ type starts struct {
 
 func sumStarts(cites []cite) starts {
 	first, _ := cites[0].start.Clock().Primary()
-	s := starts{time: math.MinInt64, latest: math.MinInt64, ref: first.Ref, bounded: true, unbounded: true}
+	s := starts{time: math.MinInt64, all: track.StartAt(cites[0].start), latest: math.MinInt64, ref: first.Ref, bounded: true, unbounded: true}
 	for i := range cites {
 		p := cites[i].start.Point()
 		bound, ok := cites[i].start.Clock().Primary()
 		cites[i].latest = p.Time - bound.Lo
 		s.time, s.latest = max(s.time, p.Time), max(s.latest, cites[i].latest)
+		s.all = s.all.Join(track.StartAt(cites[i].start))
 		s.bounded, s.unbounded = s.bounded && ok && bound.Ref == s.ref, s.unbounded && !ok
 		if s.hlc.Less(p.HLC) {
 			s.hlc = p.HLC
@@ -57,7 +61,7 @@ func (s *starts) passedBy(c *cite, epsilon int64) proof {
 	switch {
 	case s.earliestEnd(c, epsilon) > s.latest:
 		return byBounds
-	case s.unbounded && c.peak-s.time > epsilon && (p.HLC.IsZero() || !p.HLC.Less(s.hlc)):
+	case s.unbounded && s.all.Precedes(c.peak, c.end.Clock(), epsilon) && (p.HLC.IsZero() || !p.HLC.Less(s.hlc)):
 		return byDeclaration
 	}
 	return unproven

@@ -41,8 +41,8 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 	} else if !clock.Astray {
 		w.blur.raise(from, to, min(blur|grainOf(w.rule.epsilon), w.rule.epsilon/2))
 	}
-	if _, reported := clock.Reported(); clock.Bounded() {
-		w.reported, w.measuring = w.reported || reported && !clock.Measured(), w.measuring || !reported
+	if clock.Bounded() {
+		w.reported, w.measuring = w.reported || !clock.Measured(), w.measuring || clock.Measured()
 	}
 }
 

@@ -53,8 +53,8 @@ func (p *pace) keeps(lead, arrived int64, band event.Range, epsilon int64) bool 
 func (p *pace) lasted() int64 { return p.last - p.since }
 
 // prove takes in a lead. usual is the best before it.
-func (h *ahead) prove(lead, usual, epsilon int64) {
-	if lead <= max(h.by, epsilon) {
+func (h *ahead) prove(lead, usual int64) {
+	if lead <= h.by {
 		return
 	}
 	if h.by == 0 && usual < 0 {
@@ -73,24 +73,29 @@ func (h *ahead) floor(epsilon int64) int64 {
 }
 
 // lower puts the clock no further ahead than the given amount.
-func (h *ahead) lower(to, epsilon int64) {
-	if h.by, h.pace = min(h.by, to), (pace{}); h.by <= epsilon {
+func (h *ahead) lower(to int64) {
+	if h.by, h.pace = min(h.by, to), (pace{}); h.by <= 0 {
 		h.by, h.undone = 0, false
 	}
 }
 
 // step moves the proof with the clock. An unreported step back is greater than it seems, by the time between two readings.
-func (h *ahead) step(by int64, guessed bool, epsilon int64) {
+func (h *ahead) step(by int64, guessed bool) {
 	if h.by != 0 {
 		h.by, h.undone = clampOffset(h.by+by), h.undone || guessed
-		h.lower(h.by, epsilon)
+		h.lower(h.by)
 	}
+}
+
+// staysUndone reports whether a frame with the given lead is punctual, as all have been since the clock went back.
+func (h *ahead) staysUndone(lead, epsilon int64) bool {
+	return h.undone && h.floor(epsilon) <= lead && lead <= epsilon
 }
 
 // during returns how far the clock counts as ahead in a frame with the given lead.
 func (h *ahead) during(lead, epsilon int64) int64 {
-	if h.undone && h.floor(epsilon) <= lead && lead <= epsilon {
-		return 0
+	if h.staysUndone(lead, epsilon) {
+		return max(lead, 0)
 	}
 	return h.by
 }
@@ -100,9 +105,9 @@ func (h *ahead) note(lead, arrived, epsilon int64) {
 	if h.by == 0 {
 		return
 	}
-	h.undone = h.during(lead, epsilon) == 0
+	h.undone = h.staysUndone(lead, epsilon)
 	if h.pace.keeps(lead, arrived, event.Range{Lo: h.floor(epsilon), Hi: math.MaxInt64}, epsilon) && h.pace.frames >= pacedFrames && (h.undone || h.pace.lasted() >= pacedFor) {
-		h.lower(h.pace.top, epsilon)
+		h.lower(h.pace.top)
 	}
 }
 

@@ -33,10 +33,10 @@ type arrivals struct {
 }
 
 // Lead says how clocks stand against the cluster's time, in units of event.ArrivalGrain. A frame that
-// arrives before its last reading proves that its clock is ahead. So may all be, if that time is
+// arrives before one of its readings proves that its clock is ahead. So may all be, if that time is
 // slow. But then the others' frames show it too, unless their delay hides more than half of it.
 type Lead struct {
-	// shown is how far some clock has proved to be ahead, if that is over epsilon.
+	// shown is how far some clock has proved to be ahead, or 0.
 	// allowed is how far every clock may be ahead.
 	shown, allowed int32
 }
@@ -60,17 +60,30 @@ func (l Lead) outruns(o Lead, epsilon int64) bool {
 
 func (l *Lead) visit(c *serial.Codec) { serial.Ints(c, &l.shown, &l.allowed) }
 
-// leadWith returns the Lead of a frame that has not been noted yet.
-func (a *arrivals) leadWith(lead, arrived, epsilon int64) Lead {
+// describe gives a clock its Lead, by a frame that has not been noted yet.
+func (a *arrivals) describe(c *Clock, lead, arrived, epsilon int64) {
 	next := *a
 	next.prove(lead, arrived, epsilon)
-	return Lead{shown: grains(next.ahead.during(lead, epsilon)), allowed: grains(2 * max(lead, clampOffset(a.lead), 0))}
+	shown := next.ahead.during(lead, epsilon)
+	// A lead excuses others only while it stands. No proof is kept of one that may be the cluster's doing.
+	standing := lead
+	if shown > 0 {
+		standing = max(lead, shown)
+	}
+	if a.wentBack(arrived, epsilon) {
+		standing = max(standing, clampOffset(a.lead))
+	}
+	own, _ := c.Reported()
+	beyond := max(standing-clampOffset(own.Hi), 0)
+	if c.lead = (Lead{shown: grains(shown), allowed: grains(clampOffset(own.Hi) + 2*clampOffset(beyond))}); c.n > 0 {
+		c.overrun = grains(beyond)
+	}
 }
 
 // prove takes a lead as proof that the clock is ahead, unless it may be all the cluster's doing.
 func (a *arrivals) prove(lead, arrived, epsilon int64) {
 	if lead <= leastLeap(epsilon) || !a.wentBack(arrived, epsilon) {
-		a.ahead.prove(lead, a.lead, epsilon)
+		a.ahead.prove(lead, a.lead)
 	}
 }
 
@@ -170,7 +183,7 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 // acquit allows for steps that a frame with the given lead has shown to be mended.
 func (a *arrivals) acquit(lead, stepped, epsilon int64) {
 	if a.punctual.lasted() > leastLeap(epsilon) {
-		if a.ahead.lower(a.punctual.top, epsilon); a.resumed {
+		if a.ahead.lower(a.punctual.top); a.resumed {
 			// The path is still the slower one.
 			a.path.restart(a.punctual.top, a.last)
 		}

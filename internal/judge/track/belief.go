@@ -37,8 +37,7 @@ type belief struct {
 	stale     bool
 	offset    event.Range
 	unvouched int64
-	// refuted says that the last measurement contradicted it, and that no offset has agreed with that since.
-	refuted bool
+	denial
 	// dipped is how far the readings have gone back, by too little to count under the epsilon of the time.
 	// trough spans the latest dip, from its lowest reading to the greatest before it.
 	dipped   int64
@@ -78,6 +77,7 @@ func (b *belief) away(epsilon int64) bool {
 func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 	wasAstray, wasAway, wasOut := b.astray(epsilon), b.away(epsilon), out(b.where, epsilon)
 	b.stepped, b.guessed = clampOffset(b.stepped+by), wasAstray && b.guessed || guessed
+	b.measurement = moved(b.measurement, by)
 	switch to := moved(b.where, by); {
 	case !b.knows:
 	case wasAstray || b.astray(epsilon):
@@ -130,12 +130,6 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	} else {
 		b.yield(r, epsilon)
 	}
-}
-
-// refutes reports whether an offset still denies what was measured, and so cannot take its place.
-func (b *belief) refutes(offset event.Range, epsilon int64) bool {
-	b.refuted = b.refuted && b.knows && beyond(difference(b.where, offset), epsilon/2)
-	return b.refuted
 }
 
 // relabel allows for a jump of label time against the reference, before a measurement. That may
@@ -225,7 +219,8 @@ func (b *belief) restart(epsilon int64) {
 
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted); dips {
+	denies := b.refuted || b.unowned != 0
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -237,6 +232,12 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		serial.Ints(c, &b.worse)
 	}
 	b.arrivals.visit(c, time)
+	if denies {
+		b.denial.visit(c, b.where)
+	} else if b.refuted {
+		// Memos of the second release have no measurement but the belief's.
+		b.refuted, b.measurement = b.knows, b.where
+	}
 }
 
 func visitRange(c *serial.Codec, r *event.Range, like event.Range) {

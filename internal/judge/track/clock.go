@@ -25,8 +25,8 @@ type Clock struct {
 	Astray, sharp bool
 	// recalls says that earlier evidence tells more than the bounds, and puts it in known.
 	recalls bool
-	// belied says that some of its events are Belied.
-	belied bool
+	// belied says that some of its events are Belied, and denied that a measurement or steps contradict its offset.
+	belied, denied bool
 	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
 	estimated bool
 	bounds    [event.MaxBounds + 1]event.Bound
@@ -35,6 +35,8 @@ type Clock struct {
 	shows int64
 	// lead is kept only if the clock is not measured.
 	lead Lead
+	// overrun is how many grains further ahead its arrivals put it than its offset does.
+	overrun int32
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range
@@ -47,7 +49,8 @@ const trueTime = 0
 
 // Equal reports whether the same is known of two clocks.
 func (c *Clock) Equal(o *Clock) bool {
-	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray && c.shows == o.shows && c.lead == o.lead
+	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray && c.shows == o.shows &&
+		c.lead == o.lead && c.denied == o.denied && c.overrun == o.overrun
 }
 
 // Lead returns how the clock stands against the cluster's time.
@@ -93,7 +96,9 @@ func (c *Clock) Bounded() bool { return c.n > 0 }
 func (c *Clock) Sure() bool { return c.trusted() && !c.Carried }
 
 // trusted reports whether the clock has a primary bound that nothing contradicts.
-func (c *Clock) trusted() bool { return c.measured > 0 || c.n > 0 && !c.belied }
+func (c *Clock) trusted() bool {
+	return c.measured > 0 || c.n > 0 && !c.belied && !c.denied && c.overrun == 0
+}
 
 // Primary returns the bound that other clocks are most likely to share, if any.
 func (c *Clock) Primary() (event.Bound, bool) { return c.bounds[0], c.trusted() }
@@ -199,22 +204,6 @@ func between(a, b *Clock, epsilon int64) (r event.Range, shared bool) {
 // beyond reports whether all of a range is further than epsilon from zero.
 func beyond(r event.Range, epsilon int64) bool { return r.Lo > epsilon || r.Hi < -epsilon }
 
-// reportsHold reports whether both clocks have reported offsets, and no measurement
-// on a reference that they share contradicts those.
-func reportsHold(a, b *Clock) bool {
-	ra, aReports := a.Reported()
-	rb, bReports := b.Reported()
-	claimed := difference(ra, rb)
-	for i := 0; aReports && bReports && i < int(a.measured); i++ {
-		if j := b.find(a.bounds[i].Ref, i); j >= 0 {
-			if d := difference(a.bounds[i].Range, b.bounds[j].Range); d.Lo > claimed.Hi || d.Hi < claimed.Lo {
-				return false
-			}
-		}
-	}
-	return aReports && bReports
-}
-
 func narrow(r event.Range, epsilon int64) bool { return uint64(r.Width()) <= uint64(epsilon) }
 
 // hedged reports whether the clock has only a useless offset.
@@ -283,7 +272,8 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		return Confirmed
 	case inDoubt(a, b, epsilon):
 		return Skewed
-	case reportsHold(a, b) && !a.Carried && !b.Carried && !a.belied && !b.belied:
+	}
+	if d, counts := claimed(a, b); counts && max(d.Hi, -d.Lo) <= epsilon && !a.Carried && !b.Carried && !a.belied && !b.belied {
 		return Confirmed
 	}
 	return Declared
@@ -314,15 +304,6 @@ func AgreeAll(a, b []Clock, epsilon int64) Agreement {
 		}
 	}
 	return agreement
-}
-
-// Latest returns the latest reading that e may stand for, against a clock with no bounds. If
-// its bounds were carried, its clock may have been slow and have caught up since.
-func (e At) Latest() int64 {
-	if c := e.Clock(); c.Carried {
-		return max(e.Point().Time, c.arrived)
-	}
-	return e.Point().Time
 }
 
 func (c *Clock) find(ref uint64, likely int) int {

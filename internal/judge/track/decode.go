@@ -15,10 +15,14 @@ type writer struct {
 	// keyEvents and keyFrames count from the last key frame.
 	keyEvents, keyFrames int
 	unpacker             event.Unpacker
-	// These describe the frame that is being labelled, if it has only a time of arrival: the sum of
-	// its dips, its last reading less that time, the same before any leap, and whether it has an unreported leap.
-	frameDips, frameLead, leadBeforeLeap int64
-	frameLeaps                           bool
+	// measured says that the frame that is being labelled has bounds from the traffic.
+	measured bool
+	// These describe it if it has only a time of arrival: the sum of its dips, its last reading less that
+	// time, and whether it has an unreported leap.
+	frameDips, frameLead int64
+	frameLeaps           bool
+	// topLead is the greatest lead in its present stretch, and leadBeforeLeap the same before any leap.
+	topLead, leadBeforeLeap int64
 	head
 }
 

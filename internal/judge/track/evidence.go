@@ -1,10 +1,6 @@
 package track
 
-import (
-	"slices"
-
-	"github.com/skewmon/skewmon/internal/model/event"
-)
+import "github.com/skewmon/skewmon/internal/model/event"
 
 // These steps of labelling pass an event's evidence to the belief, and make its Clock.
 
@@ -18,18 +14,16 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 		changed = w.reports || w.astray(epsilon)
 		w.takeStep(p, n.Step, false, epsilon)
 		w.arrivals.path.step(clampOffset(n.Step))
-		w.arrivals.ahead.step(clampOffset(n.Step), false, epsilon)
+		w.arrivals.ahead.step(clampOffset(n.Step), false)
 		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
 	}
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
 	news := n.HasOffset && (!w.reports || w.offset != n.Offset || w.stale)
 	if news && w.credits(n.Offset, p.Time, arrived, epsilon) {
-		if ahead := &w.arrivals.ahead; w.reports && w.offset.Hi >= ahead.by-epsilon/2 && n.Offset.Hi < ahead.by {
-			// Its offsets owned up to the lead, and now show less.
-			ahead.lower(n.Offset.Hi, epsilon)
-		}
-		w.reports, w.offset, w.stale, w.unvouched, changed = true, n.Offset, false, 0, true
+		w.takeOffset(n.Offset, epsilon)
+		changed = true
 	}
+	changed = w.disown(epsilon) || changed
 	if news || !w.begun || w.restart {
 		changed = w.inferLeap(p, 0, arrived, epsilon) || changed
 	}
@@ -40,8 +34,7 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 // something else excuses them, since either it or the last is false. Nor can one acquit a clock if it
 // has the event happen after its arrival.
 func (w *writer) credits(offset event.Range, reading, arrived, epsilon int64) bool {
-	expected := moved(w.offset, w.unvouched)
-	allows := overlap(offset, expected) || abs(offset.Mid()-expected.Mid()) <= abs(offset.Mid()-w.offset.Mid())
+	allows := overlap(offset, moved(w.offset, w.unvouched)) || w.follows(offset)
 	if w.stale && w.stepped != 0 && w.arrivals.supposed == 0 && !allows {
 		if w.stepped > 0 {
 			// Frames that become as prompt as ever bear it out, and are not put down to a longer delay.
@@ -124,7 +117,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 func (w *writer) goBack(e At, gap, arrived, epsilon int64, live bool) {
 	p, back, ahead := e.Point(), gap < -epsilon, w.stepped > epsilon
 	if back {
-		w.arrivals.ahead.step(gap, true, epsilon)
+		w.arrivals.ahead.step(gap, true)
 	}
 	unmeasured := !w.knows || w.reports && !w.anchor.Measured()
 	switch ceiling := w.arrivals.ceiling(arrived, epsilon); {
@@ -169,14 +162,18 @@ func (w *writer) noteDip(depth, arrived, epsilon int64) {
 	w.trough.Lo, w.frameDips = w.trough.Lo-deeper, clampOffset(w.frameDips+deeper)
 }
 
-// noteLeads takes in a frame without bounds, before its events.
-func (w *writer) noteLeads(records []event.Record, arrived int64) {
-	w.frameLead = clampOffset(records[len(records)-1].Time - arrived)
-	w.leadBeforeLeap = w.frameLead
-	if ceiling := w.arrivals.ceiling(arrived, 0); w.frameLead > ceiling-arrived {
-		leap := slices.IndexFunc(records, func(r event.Record) bool { return r.Time > ceiling })
-		w.leadBeforeLeap = clampOffset(records[max(leap-1, 0)].Time - arrived)
+// noteStretch takes in the first records of a frame without bounds, up to where its clock goes back
+// by over epsilon, and returns how many those are. Each stretch proves its own lead before the next begins.
+func (w *writer) noteStretch(records []event.Record, arrived, epsilon int64) (n int) {
+	top, ceiling := records[0].Time, w.arrivals.ceiling(arrived, 0)
+	beforeLeap := top
+	for n = 1; n < len(records) && top-records[n].Time <= epsilon; n++ {
+		if top = max(top, records[n].Time); top <= ceiling {
+			beforeLeap = top
+		}
 	}
+	w.topLead, w.leadBeforeLeap = clampOffset(top-arrived), clampOffset(beforeLeap-arrived)
+	return n
 }
 
 // weighArrival takes in when a frame without bounds arrived, after its events.
@@ -204,7 +201,7 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 	if w.trough.Hi != w.high && w.trough.Lo != w.high {
 		w.trough = event.Range{}
 	}
-	reading := w.high - max(w.stepped, 0)
+	reading := w.high - max(w.stepped, w.unowned, 0)
 	if abs(clock.Shift) > epsilon {
 		// Later leads are compared with this one as they are read, so only an error that matters is taken out.
 		reading -= clock.Shift
@@ -244,7 +241,7 @@ func (w *writer) forgetSteps() {
 		w.arrivals.forgetPath()
 	}
 	w.acquit()
-	w.shift, w.stale, w.unvouched = 0, false, 0
+	w.shift, w.stale, w.unvouched, w.unowned = 0, false, 0, 0
 }
 
 // reported returns the offset in force, widened by the steps that it does not allow for.
@@ -287,7 +284,8 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	clock := &c.clocks[len(c.clocks)-1]
 	clock.measured = uint8(copy(clock.bounds[:], m.Proper()))
 	clock.n = clock.measured
-	if offset, reports := w.reported(); reports {
+	offset, reports := w.reported()
+	if reports {
 		clock.bounds[clock.n] = event.Bound{Ref: trueTime, Range: offset}
 		clock.n++
 	}
@@ -297,14 +295,14 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	if m.N > 0 {
 		w.takeMeasurement(clock, m, p.Time, epsilon)
 	} else {
-		if clock.Spread = clock.bounds[0].Range; w.reports && !w.stale && !w.refutes(clock.Spread, epsilon) {
+		if clock.Spread = clock.bounds[0].Range; w.reports && !w.stale && !w.rejects(offset, epsilon) {
 			w.measure(clock.Spread, p.Time, epsilon)
 		}
 		if clock.Shift = w.unmeasuredShift(p.Time, epsilon); m.Arrived != 0 {
-			clock.lead = w.arrivals.leadWith(w.leadBeforeLeap, m.Arrived, epsilon)
+			w.arrivals.describe(clock, w.leadBeforeLeap, m.Arrived, epsilon)
 		}
 	}
-	w.shift = clock.Shift
+	w.shift, clock.denied = clock.Shift, reports && w.denies(offset)
 	w.describe(clock, epsilon)
 	clock.estimate(m, epsilon)
 
@@ -336,8 +334,8 @@ func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, ep
 		w.suppose(spread, epsilon)
 	} else {
 		w.measure(spread, reading, epsilon)
-		w.arrivals.ahead.lower(spread.Hi, epsilon)
-		w.refuted = w.reports && beyond(difference(w.where, w.offset), epsilon/2)
+		w.arrivals.ahead.lower(spread.Hi)
+		w.checkOffset(spread, epsilon)
 	}
 	if faulty && !w.faulty(epsilon) {
 		w.shift = 0

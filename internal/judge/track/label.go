@@ -50,12 +50,11 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 	c.Points = slices.Grow(c.Points, len(records))[:from+len(records)]
 	// Bounds say more than the time of arrival does.
 	arrived := f.Measured.Arrived
-	if f.Measured.N > 0 {
+	if w.measured = f.Measured.N > 0; w.measured {
 		arrived = 0
 	}
-	if arrived != 0 {
-		w.noteLeads(records, arrived)
-	}
+	w.frameLead = clampOffset(records[len(records)-1].Time - arrived)
+	stretchEnd := from
 	var clock *Clock
 	var epsilon int64
 	var epsilonUntil uint64
@@ -64,6 +63,12 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		p, changed := e.Point(), e.Pos() >= epsilonUntil
 		if changed {
 			epsilon, epsilonUntil = t.epsilonAt(e.Pos())
+		}
+		if arrived != 0 && i >= stretchEnd {
+			if changed = true; i > from {
+				w.arrivals.prove(w.topLead, arrived, epsilon)
+			}
+			stretchEnd = i + w.noteStretch(records[i-from:], arrived, epsilon)
 		}
 		p.take(rec)
 		w.flag(c, i, rec.Facts)

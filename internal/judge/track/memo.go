@@ -124,7 +124,8 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
 	timed, shows, leads := c.Carried && c.arrived != 0, c.shows != 0, c.lead != Lead{}
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads)
+	overruns := c.overrun != 0
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -151,6 +152,9 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	}
 	if leads {
 		c.lead.visit(codec)
+	}
+	if overruns {
+		serial.Ints(codec, &c.overrun)
 	}
 	if c.estimated {
 		serial.Ints(codec, &c.lean)

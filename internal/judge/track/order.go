@@ -46,10 +46,17 @@ func compareAny(x, y At) Order {
 	}
 	for i := range a.bounds[:a.n] {
 		j := b.find(a.bounds[i].Ref, i)
-		if j < 0 || i == int(a.measured) && (x.Has(Belied) || y.Has(Belied) || i > 0 && !reportsHold(a, b)) {
+		if j < 0 {
 			continue
 		}
-		switch d := difference(a.bounds[i].Range, b.bounds[j].Range); {
+		d, counts := difference(a.bounds[i].Range, b.bounds[j].Range), true
+		if i == int(a.measured) {
+			d, counts = claimed(a, b)
+			counts = counts && !x.Has(Belied) && !y.Has(Belied)
+		}
+		switch {
+		case !counts:
+			continue
 		case gap < d.Lo:
 			return Before
 		case gap > d.Hi:

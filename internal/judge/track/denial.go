@@ -1,0 +1,84 @@
+package track
+
+import (
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// denial is the evidence that a process's own clock has given against its reported offsets.
+type denial struct {
+	// refuted says that a measurement, which has moved with the steps since, contradicted them.
+	refuted     bool
+	measurement event.Range
+	// unowned sums the small steps that they have not followed, though each was within their width.
+	unowned int64
+}
+
+// confront takes in a measurement and the offset that came with it. Only one that could have
+// shown the contradiction again takes the place of the last.
+func (d *denial) confront(r, offset event.Range) {
+	if !d.refuted || !overlap(r, d.measurement) || r.Width() <= d.measurement.Width() {
+		d.refuted, d.measurement = !overlap(r, offset), r
+	}
+}
+
+// denies reports whether the evidence contradicts an offset. One that agrees with the measurement ends that.
+func (d *denial) denies(offset event.Range) bool {
+	d.refuted = d.refuted && !overlap(d.measurement, offset)
+	return d.refuted || abs(d.unowned) > offset.Width()
+}
+
+// rejects reports whether an offset is so far from what was measured that it cannot take its place.
+func (d *denial) rejects(offset event.Range, epsilon int64) bool {
+	return d.refuted && beyond(difference(d.measurement, offset), epsilon/2)
+}
+
+func (d *denial) visit(c *serial.Codec, like event.Range) {
+	visitRange(c, &d.measurement, like)
+	serial.Ints(c, &d.unowned)
+}
+
+// takeOffset puts in force an offset that counts.
+func (w *writer) takeOffset(offset event.Range, epsilon int64) {
+	if ahead := &w.arrivals.ahead; w.reports && w.offset.Hi >= ahead.by-min(epsilon/2, ahead.by/3) && offset.Hi < ahead.by {
+		// Its offsets owned up to the lead, and now show less.
+		ahead.lower(offset.Hi)
+	}
+	if w.stale && abs(w.unvouched) <= epsilon && !w.follows(offset) {
+		w.unowned = clampOffset(w.unowned + w.unvouched)
+	}
+	w.reports, w.offset, w.stale, w.unvouched = true, offset, false, 0
+}
+
+// follows reports whether an offset has moved by at least half of the steps since the last.
+func (w *writer) follows(offset event.Range) bool {
+	return abs(offset.Mid()-moved(w.offset, w.unvouched).Mid()) <= abs(offset.Mid()-w.offset.Mid())
+}
+
+// disown counts the steps that offsets have not followed as one, once they pass both epsilon and the
+// offset's width. It reports whether they have.
+func (w *writer) disown(epsilon int64) bool {
+	if abs(w.unowned) <= max(epsilon, w.offset.Width()) || w.measured || w.astray(epsilon) {
+		return false
+	}
+	w.stale, w.unvouched, w.unowned = true, clampOffset(w.unvouched+w.unowned), 0
+	w.stepped = w.unvouched
+	return true
+}
+
+// checkOffset sets the offset against a measurement that the belief has taken in.
+func (w *writer) checkOffset(r event.Range, epsilon int64) {
+	offset, reports := w.reported()
+	if !reports {
+		w.refuted = w.refuted && overlap(r, w.measurement)
+		return
+	}
+	if w.confront(r, offset); !w.refuted && beyond(difference(w.where, offset), epsilon/2) {
+		// The offsets began after the last measurement that could tell.
+		w.refuted, w.measurement = true, w.where
+	}
+	if r.Width() <= abs(w.unowned) {
+		// It would have shown those steps.
+		w.unowned = 0
+	}
+}
