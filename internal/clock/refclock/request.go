@@ -2,6 +2,7 @@ package refclock
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -9,7 +10,9 @@ import (
 )
 
 const (
-	ticketVersion = 1
+	ticketVersion = 2
+	// keptAnswers is how many a ticket recalls besides its own.
+	keptAnswers = 2
 	// The events of a request share a measurement while they span no more than
 	// longestRun, and their clock keeps within widestRun of the steady one.
 	longestRun, widestRun = int64(100 * time.Millisecond), int64(50 * time.Microsecond)
@@ -18,10 +21,9 @@ const (
 // ticket is all that the SDK and its node would remember of one another. An HTTP
 // sender hands it back, so it needs no logic of its own, and may change nodes at will.
 type ticket struct {
-	// floors come from earlier answers, the last of them heard at the sender's instant
-	// heardAt. readings are this answer's, and serve only the events after it arrives.
-	floors   Floors
-	heardAt  int64
+	// earlier holds the newest answer that the sender's events had reached, and one that they have yet
+	// to. readings are this answer's, and serve only the events after it arrives.
+	earlier  []footing
 	readings []Reading
 	gauge    Gauge
 	// trend follows the reference trendRef, which read about left when the answer left.
@@ -31,22 +33,14 @@ type ticket struct {
 }
 
 func (t *ticket) visit(c *serial.Codec) {
-	serial.Ints(c, &t.floors.n)
-	if t.floors.n < 0 || t.floors.n > event.MaxBounds {
-		t.floors.n = 0
-	}
-	for i := range t.floors.refs[:t.floors.n] {
-		h := &t.floors.refs[i]
-		serial.Ints(c, &h.ref)
-		serial.Ints(c, &h.best, &h.bestAt, &h.newest)
-	}
+	serial.Slice(c, &t.earlier, func(a *footing) { a.visit(c) })
 	serial.Slice(c, &t.readings, func(r *Reading) {
 		serial.Ints(c, &r.Ref)
 		serial.Ints(c, &r.At)
 	})
 	g := &t.gauge
 	serial.Ints(c, &g.ref, &t.trendRef)
-	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &t.heardAt, &t.left, &t.trend.period, &t.trend.end)
+	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &t.left, &t.trend.period, &t.trend.end)
 	var last sample
 	serial.Slice(c, &t.trend.periods, func(p *trips) {
 		for _, s := range []*sample{&p.out, &p.back} {
@@ -64,39 +58,60 @@ type Request struct {
 	// The answer with the ticket reached the sender by its instant
 	// received, and this request left it no earlier than sent.
 	received, sent int64
-	// fresh are the floors with that answer, and caughtUp says that some event followed it.
-	fresh    Floors
-	caughtUp bool
-	path     Path
+	// answers are the earlier ones and that one. reached is the index of the last that some event followed.
+	answers []footing
+	reached int
+	// holds counts its own events.
+	holds tally
+	path  Path
 	// next is the gauge after the newest run.
 	next Gauge
 }
 
 // Run is consecutive events of one stream that share a measurement.
-type Run struct{ evidence Evidence }
+type Run struct {
+	evidence Evidence
+	// follows counts the request's answers that came before it.
+	follows int
+}
 
 // NewRequest reads a ticket. One that it cannot read, as another version's, counts as none.
 func NewRequest(text []byte, received, sent int64, drift Drift) *Request {
 	r := &Request{received: received, sent: sent}
 	c := serial.Reader(ticketVersion, ticketVersion, text)
 	r.visit(c)
-	if c.Close() != nil || len(r.trend.periods) > maxPeriods {
+	if c.Close() != nil || len(r.trend.periods) > maxPeriods || len(r.earlier) > keptAnswers ||
+		slices.ContainsFunc(r.earlier, func(a footing) bool { return len(a.since) > tallySlots }) {
 		return &Request{}
 	}
 	if len(r.trend.periods) > 0 {
 		r.trend.fit(drift)
 	}
-	r.floors.drift, r.next = drift, r.gauge
-	r.fresh = r.floors.Heard(r.readings, 0, received, drift)
+	newest := new(Floors)
+	for i := range r.earlier {
+		newest = &r.earlier[i].floors
+		newest.drift = drift
+	}
+	r.answers = append(r.earlier, footing{floors: newest.Heard(r.readings, 0, received, drift), heardAt: received})
+	r.next = r.gauge
 	return r
 }
 
+// Count notes that the request holds so many of one stream's events.
+func (r *Request) Count(process string, events uint64) {
+	n := r.holds.of(slotOf(process))
+	*n = max(*n, events)
+}
+
 // Add puts an event in its stream's run, which may be nil, or else begins another. It returns
-// the run that has the event. Earlier requests held the stream's events up to the seq acked.
-func (r *Request) Add(run *Run, g Glance, acked uint64) *Run {
-	fresh := g.Before >= r.received
-	r.caughtUp = r.caughtUp || fresh
-	if run != nil && fresh == (run.evidence.First >= r.received) && g.Before >= run.evidence.First {
+// the run that has the event. Earlier requests held the stream's events up to the seq sent.
+func (r *Request) Add(run *Run, g Glance, process string, sent uint64) *Run {
+	follows := len(r.answers)
+	for follows > 0 && g.Before < r.answers[follows-1].heardAt {
+		follows--
+	}
+	r.reached = max(r.reached, follows-1)
+	if run != nil && follows == run.follows && g.Before >= run.evidence.First {
 		longer := run.evidence
 		longer.Add(g)
 		if longer.Span <= longestRun && longer.Epoch.Width() <= widestRun {
@@ -104,13 +119,11 @@ func (r *Request) Add(run *Run, g Glance, acked uint64) *Run {
 			return run
 		}
 	}
-	switch {
-	case fresh:
-		return &Run{r.fresh.Begin(g, acked)}
-	case g.Before >= r.heardAt:
-		return &Run{r.floors.Begin(g, 0)}
+	if follows == 0 {
+		return &Run{evidence: new(Floors).Begin(g, 0)}
 	}
-	return &Run{new(Floors).Begin(g, 0)}
+	a := &r.answers[follows-1]
+	return &Run{a.floors.Begin(g, sent-min(*a.since.of(slotOf(process)), sent)), follows}
 }
 
 // Arrive notes that the request had reached the node by an instant. It reports
@@ -148,9 +161,12 @@ func (r *Request) Stalled() bool { return r.next.Stalled() }
 // Ticket returns the ticket for an answer that leaves no earlier than the instant now.
 func (r *Request) Ticket(v *View, now int64) []byte {
 	t, own := r.ticket, v.source.monotonic(now)
-	// Until the sender has caught up, its next events may be older than the fresh floors.
-	if r.caughtUp || t.floors.n == 0 {
-		t.floors, t.heardAt = r.fresh, r.received
+	// A backlog's next events may be older than any answer that these have not reached. Waiting for the
+	// first of those, and not for the newest, lets the floors advance however far behind it is.
+	t.earlier = nil
+	for _, a := range r.answers[r.reached:min(r.reached+keptAnswers, len(r.answers))] {
+		a.since = a.since.plus(r.holds)
+		t.earlier = append(t.earlier, a)
 	}
 	first := v.first(own)
 	if first.ref != t.trendRef {

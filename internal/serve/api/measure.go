@@ -70,13 +70,14 @@ func (m *meter) add(ev *event.Event, line int) (cut bool, err error) {
 		s = &meteredStream{acked: ev.Seq - 1}
 		m.streams[ev.Stream] = s
 	}
+	m.request.Count(ev.Process, max(ev.Seq, s.acked)-s.acked)
 	before := s.run
 	var run *refclock.Run
 	if ev.HasSteady {
 		if ev.Steady.Hi > m.sent {
 			return false, &jsonl.LineError{Line: line, Err: errors.New(`"steady" is later than the time of sending in ` + ClockHeader)}
 		}
-		run = m.request.Add(before, refclock.Glance{Before: ev.Steady.Lo, Reading: ev.Time, After: ev.Steady.Hi}, s.acked)
+		run = m.request.Add(before, refclock.Glance{Before: ev.Steady.Lo, Reading: ev.Time, After: ev.Steady.Hi}, ev.Process, s.acked)
 	}
 	s.run, s.ends, m.runs[line] = run, ev.Last, run
 	return run != before, nil
