@@ -6,6 +6,8 @@
 package workerpool
 
 import (
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
@@ -33,6 +35,8 @@ type burst struct {
 	// left and done both count the unfinished tasks.
 	left atomic.Int64
 	done sync.WaitGroup
+	// fault is the first panic of any task, with its stack.
+	fault atomic.Pointer[string]
 }
 
 // part is one worker's run of tasks. It fills a cache line.
@@ -44,7 +48,7 @@ type part struct {
 
 // Each calls do once for each task below n, and returns when all are done. The
 // caller is worker 0. It never waits for a worker that has not begun, so on a busy
-// machine it loses little against working alone.
+// machine it loses little against working alone. A panic in any worker reaches the caller.
 func (c *Pool) Each(n int, do func(worker, task int)) {
 	workers := min(c.Size(), n)
 	if workers <= 1 {
@@ -68,6 +72,9 @@ func (c *Pool) Each(n int, do func(worker, task int)) {
 	for i := 0; i < patience && b.left.Load() > 0; i++ { //nolint:revive // Sleeping would move the caller to another core.
 	}
 	b.done.Wait()
+	if fault := b.fault.Load(); fault != nil {
+		panic(*fault)
+	}
 }
 
 // Dismiss says that no burst follows soon.
@@ -103,13 +110,22 @@ func (c *Pool) help(worker int) {
 	}
 }
 
+func (b *burst) run(worker, task int) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			b.fault.CompareAndSwap(nil, new(fmt.Sprintf("%v\n%s", cause, debug.Stack())))
+		}
+	}()
+	b.do(worker, task)
+}
+
 // work does a worker's own part, and then what is left of the others'.
 func (b *burst) work(worker int) {
 	finished := 0
 	for i := range b.parts {
 		p := &b.parts[(worker+i)%len(b.parts)]
 		for task := p.next.Add(1) - 1; task < p.end; task = p.next.Add(1) - 1 {
-			b.do(worker, int(task))
+			b.run(worker, int(task))
 			finished++
 		}
 	}

@@ -45,13 +45,18 @@ type applier struct {
 	// err is why the Machine last closed, until it applies again.
 	err    error
 	openAt ticks
+	// fault is the Machine's last panic, until it has got past that entry.
+	fault *faultError
 }
 
 func (c *Core) noteMachineFailed(err error) {
 	a := &c.applier
 	a.mustClose = true
 	var logDamage *wal.DamageError
+	var fault *faultError
 	switch {
+	case errors.As(err, &fault):
+		c.noteFault(fault)
 	case errors.As(err, &logDamage):
 		a.openAt = c.now + 1 // by when the repair has begun
 	case errors.Is(err, vfs.ErrDamaged):
@@ -120,6 +125,7 @@ func (c *Core) openJob() *Job {
 	var m manifest
 	return &Job{
 		run: func() (err error) {
+			defer contain(&err, func() uint64 { return m.Index + 1 })
 			if m, err = s.prepare(); err != nil {
 				return err
 			}
@@ -127,6 +133,8 @@ func (c *Core) openJob() *Job {
 		},
 		done: func(err error) {
 			if err != nil {
+				// A panic may have left it half open.
+				a.open = errors.As(err, new(*faultError))
 				c.noteMachineFailed(err)
 				return
 			}
@@ -161,7 +169,8 @@ func (c *Core) applyJob() *Job {
 	spent := a.spent
 	a.spent = nil
 	return &Job{
-		run: func() error {
+		run: func() (err error) {
+			defer contain(&err, func() uint64 { return run.applied + 1 })
 			if recycler, ok := c.cfg.Machine.(Recycler); ok && spent != nil {
 				recycler.Recycle(spent)
 			}
@@ -178,6 +187,9 @@ func (c *Core) applyJob() *Job {
 				return
 			}
 			a.applied, a.sinceBytes, a.err = run.applied, a.sinceBytes+run.bytes, nil
+			if a.fault != nil && a.applied >= a.fault.index {
+				a.fault = nil
+			}
 			if run.captured != nil {
 				a.unsaved, a.sinceBytes, a.sinceWork, a.sinceTick = run.captured, 0, 0, c.now
 				a.stateBytes = int64(len(run.captured.State))

@@ -69,7 +69,7 @@ func (c *Core) tickFetch() {
 // wantsCopy waits for the log to catch up, since the newer the checkpoint, the
 // less there is to replay.
 func (c *Core) wantsCopy() bool {
-	return (c.applier.damaged || c.farBehind() || !c.applier.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
+	return (c.applier.damaged || c.applier.fault != nil || c.farBehind() || !c.applier.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
 }
 
 // farBehind reports whether a copy is likely to beat a replay, even if the peer's checkpoint is not new.
@@ -131,7 +131,9 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 
 // worthCopying weighs the entries that m would skip against the bytes to copy.
 func (c *Core) worthCopying(m manifest) bool {
-	return c.lacksCheckpoint() || c.applier.damaged || c.log.BytesFrom(max(c.applier.applied, c.applier.saved.Index)+1)-c.log.BytesFrom(m.Index+1) > c.copyCost(m)
+	a := &c.applier
+	return c.lacksCheckpoint() || a.damaged || a.passesFault(m) ||
+		c.log.BytesFrom(max(a.applied, a.saved.Index)+1)-c.log.BytesFrom(m.Index+1) > c.copyCost(m)
 }
 
 // copyCost is in bytes of log replayed, taking a copy to be four times as fast.
@@ -161,7 +163,7 @@ func (c *Core) storeChunkJob() *Job {
 				c.cfg.Logger.Warn("cannot store a copied checkpoint", "error", err)
 				c.endFetch(second)
 			case stock.complete():
-				a.mustCopy, a.damaged, a.err, a.openAt = false, false, nil, 0
+				a.mustCopy, a.damaged, a.err, a.fault, a.openAt = false, false, nil, nil, 0
 				a.saved, c.fetch = offer.manifest, fetch{attempts: f.attempts % max(1, len(c.acquaintances()))}
 			case f.id == offer.id:
 				f.at, f.movedAt, f.storing = stock.at, c.now, false

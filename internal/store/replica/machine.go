@@ -6,8 +6,8 @@ import "github.com/skewmon/skewmon/internal/store/vfs"
 // called one at a time, off the consensus path, so they may be slow.
 //
 // After Close, Open may be called again, at an earlier or a later index: that
-// is how a member repairs itself. An error from any method closes the machine.
-// One that matches vfs.ErrDamaged also has its files replaced, once there are better ones.
+// is how a member repairs itself. An error or a panic in any method closes the machine.
+// An error that matches vfs.ErrDamaged also has its files replaced, once there are better ones.
 type Machine interface {
 	// Open loads the state after entry from.Index. The folder holds exactly
 	// from.Files, cut to their sizes. A new machine gets the zero Checkpoint.

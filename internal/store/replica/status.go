@@ -82,6 +82,8 @@ func (c *Core) whyNotReady() string {
 		return "copying a checkpoint from " + c.cfg.Name(c.fetch.lender)
 	case a.damaged && !a.open:
 		return "the checkpoint is damaged, and is left as it is until another member has a good one"
+	case a.fault != nil:
+		return a.fault.Error()
 	case a.err != nil:
 		return fmt.Sprintf("cannot apply the log: %v", a.err)
 	case !a.open && c.lacksCheckpoint() && c.logIsCurrent():

@@ -23,6 +23,8 @@ type Ledger struct {
 	keepsAll bool
 	// closing, once set, is an entry that every member must apply.
 	closing []byte
+	// onApply, if set, sees each entry before a node's machine does.
+	onApply func(node uint64, data []byte)
 }
 
 // NewLedger returns a Ledger.
@@ -106,6 +108,9 @@ func (m *ledgerMachine) Open(store replica.Store, from replica.Checkpoint) error
 }
 
 func (m *ledgerMachine) Apply(index uint64, data []byte) error {
+	if m.ledger.onApply != nil {
+		m.ledger.onApply(m.node, data)
+	}
 	w := m.ledger.world
 	w.history.applied = max(w.history.applied, index)
 	m.sum, m.replayed = varint.Sum(m.sum, data), m.replayed+len(data)
