@@ -84,7 +84,11 @@ func (c *upCommand) announce(cluster *local.Cluster) error {
 	}
 	var nodes []node
 	for _, n := range cluster.Nodes {
-		nodes = append(nodes, node{n.Address, n.Process().PID(), n.Log})
+		if slices.Contains(cluster.Members(), n) {
+			nodes = append(nodes, node{n.Address, n.Process().PID(), n.Log})
+		} else {
+			fmt.Fprintf(os.Stderr, "Node %s was drained. It runs, so that 'skewmon cluster add' can take it back.\n", n.Address)
+		}
 	}
 	url, curl := cluster.URL(), "curl"
 	if c.JSON {
@@ -108,7 +112,11 @@ func (c *upCommand) announce(cluster *local.Cluster) error {
 // announceAddresses tells how to point commands at a cluster that is not where they look.
 func announceAddresses(out io.Writer, cluster *local.Cluster) {
 	usual := []string{local.Loopback(defaultPort), local.Loopback(defaultPort + 1), local.Loopback(defaultPort + 2)}
-	if addresses := cluster.Addresses(); !slices.Equal(addresses[:min(len(addresses), len(usual))], usual) {
+	var addresses []string
+	for _, n := range cluster.Members() {
+		addresses = append(addresses, n.Address)
+	}
+	if !slices.Equal(addresses[:min(len(addresses), len(usual))], usual) {
 		fmt.Fprintf(out, "  export SKEWMON_CLUSTER=%s\n", strings.Join(addresses, ","))
 	}
 }

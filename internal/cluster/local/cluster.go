@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 )
 
@@ -58,6 +61,8 @@ type Cluster struct {
 	config      Config
 	credentials secure.Client
 	ports       []*Reservation
+	// returning says that the folder has been used before.
+	returning bool
 }
 
 // Start runs a cluster, and returns once every node is ready.
@@ -106,6 +111,7 @@ func (c *Cluster) prepare() (err error) {
 			err = c.saveAddresses()
 		}
 	case err == nil:
+		c.returning = true
 		err = c.reclaimPorts(path, string(saved))
 	}
 	return err
@@ -172,19 +178,43 @@ func (c *Cluster) addNode(address string) error {
 
 func (c *Cluster) founders() []*Node { return c.Nodes[:cmp.Or(c.config.Founders, len(c.Nodes))] }
 
-// Start runs every founder that is not running, and returns once all are ready.
+// Start runs every founder that is not running, and returns once all are ready that have not been drained.
 func (c *Cluster) Start(ctx context.Context) error {
 	for _, n := range c.founders() {
 		if err := n.Start(); err != nil {
 			return err
 		}
 	}
-	return waitReady(ctx, c.founders())
+	if c.returning {
+		if err := c.findDrained(ctx); err != nil {
+			return err
+		}
+	}
+	return waitReady(ctx, members(c.founders()))
 }
 
-// WaitReady returns once every node is ready, or with the log of one that has ended.
+// findDrained asks the cluster which nodes it no longer has.
+func (c *Cluster) findDrained(ctx context.Context) error {
+	anyNode := c.Client()
+	defer anyNode.Close()
+	var roster placement.Roster
+	err := poll(ctx, c.founders(), func() error { return anyNode.Call(ctx, http.MethodGet, node.ClusterPath, nil, &roster) })
+	for _, n := range c.founders() {
+		n.drained = err == nil && roster.ID(n.Address) == 0
+	}
+	return err
+}
+
+// Members lists the nodes but for those that Start found to have been drained.
+func (c *Cluster) Members() []*Node { return members(c.Nodes) }
+
+func members(nodes []*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return n.drained })
+}
+
+// WaitReady returns once every member is ready, or with the log of one that has ended.
 func (c *Cluster) WaitReady(ctx context.Context) error {
-	return waitReady(ctx, c.Nodes)
+	return waitReady(ctx, c.Members())
 }
 
 // Addresses lists the nodes' addresses.
@@ -199,8 +229,8 @@ func (c *Cluster) Addresses() []string {
 // Binary is the program that the nodes run.
 func (c *Cluster) Binary() string { return c.config.Binary }
 
-// URL is the first node's base URL.
-func (c *Cluster) URL() string { return client.URL(c.Nodes[0].Address, c.credentials) }
+// URL is the first member's base URL.
+func (c *Cluster) URL() string { return client.URL(c.Members()[0].Address, c.credentials) }
 
 // Client returns a client of all the nodes, with the admin token if there is one.
 func (c *Cluster) Client() *client.Client { return client.New(c.Addresses(), c.credentials) }

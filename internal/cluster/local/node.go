@@ -36,6 +36,7 @@ type Node struct {
 	Cores []int
 
 	cluster *Cluster
+	drained bool
 	mu      sync.Mutex
 	process *Process
 }
@@ -148,29 +149,40 @@ func (n *Node) Client() *client.Client { return client.New([]string{n.Address}, 
 // WaitReady returns once the node is ready, or with its log if it has ended.
 func (n *Node) WaitReady(ctx context.Context) error { return waitReady(ctx, []*Node{n}) }
 
-// waitReady watches all the nodes, since the one that died may be what another waits for.
 func waitReady(ctx context.Context, nodes []*Node) error {
-	var reason error
-	for next := 0; next < len(nodes); {
+	for _, n := range nodes {
+		err := poll(ctx, nodes, func() error {
+			c := n.Client()
+			defer c.Close()
+			if err := c.Ready(ctx); err != nil {
+				return fmt.Errorf("node %s is not ready: %w", n.Address, err)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// poll asks until there is no error. It watches all the nodes, since the one that died may be what another waits for.
+func poll(ctx context.Context, nodes []*Node, ask func() error) (reason error) {
+	for ; ; time.Sleep(readyPoll) {
 		for _, n := range nodes {
 			if !n.Running() {
 				return fmt.Errorf("node %s is not running; %s ends with:\n%s", n.Address, n.Log, n.LogTail())
 			}
 		}
-		c := nodes[next].Client()
-		err := c.Ready(ctx)
-		c.Close()
-		switch {
+		switch err := ask(); {
 		case err == nil:
-			next++
+			return nil
 		case ctx.Err() != nil:
-			return fmt.Errorf("node %s is not ready: %w", nodes[next].Address, errors.Join(reason, ctx.Err()))
+			return errors.Join(cmp.Or(reason, err), ctx.Err())
 		default:
 			reason = err
-			time.Sleep(readyPoll)
 		}
 	}
-	return nil
 }
 
 // LogTail returns the end of the node's log.
