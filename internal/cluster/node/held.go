@@ -49,7 +49,9 @@ type held struct {
 	ownWish, othersWish atomic.Int64
 	// joining says that the replica began as a newcomer to its shard.
 	joining bool
-	stop    context.CancelFunc
+	// releasedBy is the version of the roster under which the shard was found to do without the replica.
+	releasedBy atomic.Uint64
+	stop       context.CancelFunc
 }
 
 // hold starts the node's replica of a shard, or returns nil if it is too early.
@@ -60,7 +62,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	}
 	seats := v.roster.Shards[shard]
 	h = &held{
-		n: n, shard: shard, id: v.id, dir: n.shardDir(shard),
+		n: n, shard: shard, id: v.id, dir: n.cfg.shardDir(shard),
 		log: n.cfg.Log.With("shard", shard), exporter: ferry.NewExporter(shard), joining: slices.Contains(seats.Coming, v.id),
 	}
 	h.late, h.lateCame = level.New(h.passOn), make(chan struct{}, 1)
@@ -74,10 +76,11 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		return h.forked(seed)
 	}
 	h.Group, err = host.Start(host.Config{
-		Lineage: v.roster.Lineage(shard), Limits: n.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting, LacksRules: h.lacksRules, Ask: h.askReplicas,
+		Lineage: v.roster.Lineage(shard), Limits: h.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting, LacksRules: h.lacksRules, Ask: h.askReplicas,
 		Replica: replica.Config{
-			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.first, Logger: h.log, Name: n.nameOf,
-			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(n.limits().Disk), Fresh: fresh, Forked: forked,
+			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.first.Version, Logger: h.log, Name: n.nameOf,
+			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(h.limits().Disk), Fresh: fresh, Forked: forked,
+			Age: h.age, Seated: h.seated,
 		},
 	})
 	if close(started); err != nil {
@@ -94,6 +97,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	h.stop = stop
 	n.tasks.Go(func() { h.tend(ctx) })
 	n.tasks.Go(func() { h.watchAbsence(ctx) })
+	n.tasks.Go(func() { h.awaitRelease(ctx) })
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })
 	n.tasks.Go(func() { h.gatherWishes(ctx) })
@@ -134,11 +138,11 @@ func (h *held) catchUp(ctx context.Context) error {
 	return h.Barrier(ctx)
 }
 
-// limits shares the node's disk budget among its replicas. A tenth is left for
-// checkpoints, and because the log frees only whole segments.
-func (n *Node) limits() entry.Tick {
-	v := n.view.Load()
-	return entry.Tick{Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, v.roster.Stored(v.id)))}
+// limits gives the shard the share of a disk budget that its most crowded node has room for.
+// A tenth is left for checkpoints, and because the log frees only whole segments.
+func (h *held) limits() entry.Tick {
+	n := h.n
+	return entry.Tick{Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, n.view.Load().roster.Busiest(h.shard)))}
 }
 
 // segmentBytes keeps the log's segments small beside a replica's budget.
@@ -176,7 +180,7 @@ func (h *held) tend(ctx context.Context) {
 			rosterSeen = version
 			h.report()
 		}
-		if next := h.nextRules(); next.Version > h.Machine.Rules().Version {
+		if next := h.nextRules(ctx); next.Version > h.Machine.Rules().Version {
 			if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil && ctx.Err() == nil {
 				h.log.Warn("the rules are not yet saved", "version", next.Version, "error", err)
 			}
@@ -203,13 +207,13 @@ func (h *held) report() {
 
 // nextRules returns the rules that this replica should see into its shard's log:
 // the cluster's next if it leads, or the node's file if it founded the cluster.
-func (h *held) nextRules() entry.Rules {
+func (h *held) nextRules(ctx context.Context) entry.Rules {
 	v := h.n.view.Load()
 	switch {
 	case v.layout != nil && h.Leads():
 		next, _ := v.rules.Next(h.Machine.Rules().Version)
 		return next
-	case v.layout == nil && h.shard == controlShard && v.seed != nil && v.id == v.roster.Members[0].ID:
+	case v.layout == nil && h.shard == controlShard && v.seed != nil && v.id == v.roster.Members[0].ID && h.n.allFormed(ctx):
 		return firstRules(v.seed, len(v.held))
 	default:
 		return entry.Rules{}

@@ -11,18 +11,29 @@ import (
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/serve/api"
-	"github.com/skewmon/skewmon/internal/store/vfs"
 	"github.com/skewmon/skewmon/sdk"
 )
 
-// usurp stops m, and runs a lone node with an empty disk at its address.
+// usurp stops m, and runs a lone node of a new cluster at its address.
 func usurp(m *member) *member {
 	m.stop()
 	other := &member{Client: client.New([]string{m.config.Address}, secure.Client{}), t: m.t, config: m.config}
-	other.config.FS, other.config.Peers = vfs.NewMem(2), []string{m.config.Address}
+	other.foundAlone()
 	startAll([]*member{other})
 	m.t.Cleanup(other.stop)
 	return other
+}
+
+// foundAlone gives a stopped node the disk of a cluster of its own. That is founded out of
+// reach of the members, since an empty node that they dial would join them.
+func (m *member) foundAlone() {
+	m.t.Helper()
+	away := newMember(m.t, m.config)
+	away.config.DialVia = map[string]string{m.config.Address: away.config.Address}
+	away.config.Address, away.config.Peers, away.config.Dir = m.config.Address, []string{m.config.Address}, m.config.Dir
+	startAll([]*member{away})
+	away.stop()
+	m.config.FS, m.config.Peers = away.config.FS, away.config.Peers
 }
 
 func TestTheSDKSendsNothingToAnotherClusterAtItsAddress(t *testing.T) {

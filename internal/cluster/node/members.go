@@ -113,18 +113,30 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 		if err := h.Barrier(ctx); err != nil {
 			return nil, err
 		}
+		_, stored := h.Machine.Get(rosterKey)
 		h.report()
 		current := h.n.view.Load().roster
+		// The first roster is not in the store, whose versions therefore lag by one. If they lag
+		// by more, the store is from an older backup than some node's roster, and catches up.
+		if stored < current.Version-1 {
+			if _, err := h.putRoster(ctx, current, stored); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		next, err := change(current)
 		if err != nil || next == current {
 			return next, err
 		}
-		// The first roster is not in the store, whose versions therefore lag by one.
-		put := entry.Put{Key: rosterKey, Value: next.Marshal(), IfVersion: current.Version - 1}
-		if won, err := h.commitControl(ctx, func(b *entry.Builder) { b.Put(put) }); won || err != nil {
+		if won, err := h.putRoster(ctx, next, current.Version-1); won || err != nil {
 			return next, err
 		}
 	}
+}
+
+func (h *held) putRoster(ctx context.Context, roster *placement.Roster, ifVersion uint64) (won bool, _ error) {
+	put := entry.Put{Key: rosterKey, Value: roster.Marshal(), IfVersion: ifVersion}
+	return h.commitControl(ctx, func(b *entry.Builder) { b.Put(put) })
 }
 
 // finishMoves lets nodes delete the replicas that their shards no longer need, and sees to splits.

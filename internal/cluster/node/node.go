@@ -65,6 +65,9 @@ type Config struct {
 	Disk   uint64
 	// Rebalance is how often shards may be moved to even out the load, or 0 for never.
 	Rebalance time.Duration
+	// FoundAfter is how long an empty node listens for a cluster that has it as a member, before
+	// it helps to found one. The default is enough for any member in touch to dial it.
+	FoundAfter time.Duration
 	// AskRelays is ferry.Importer's Asks.
 	AskRelays bool
 	// TrustDisk takes part without hearing from the other replicas.
@@ -101,9 +104,13 @@ type Node struct {
 	obstacle atomic.Pointer[string]
 	// heard is when a peer last answered, in socktime.Now time.
 	heard atomic.Int64
-	// stored is the version of the roster on disk, and first the one that the node
-	// started with, from its disk or from a peer. TrustDisk is for that one's replicas.
-	stored, first uint64
+	// stored is the roster on disk, and first the one that the node started with, from
+	// its disk or from a peer. TrustDisk is for that one's replicas.
+	stored, first *placement.Roster
+	folder        folder
+	began         time.Time
+	// arranged says that the node has started its first replicas.
+	arranged bool
 }
 
 // Run serves on the listener until ctx ends. It returns early only if the node
@@ -116,21 +123,24 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	if err := cmp.Or(cfg.Check(), cfg.FS.MkdirAll(cfg.Dir)); err != nil {
 		return err
 	}
-	roster, err := loadRoster(&cfg)
+	folder, err := openFolder(&cfg)
 	if err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	n := newNode(ctx, listener, cfg)
-	if n.obstruct(slog.LevelDebug, "the node is starting"); roster != nil {
-		n.stored = roster.Version
-		n.port.SetCluster(roster.Cluster)
+	n.obstruct(slog.LevelDebug, "the node is starting")
+	if n.folder = folder; folder.opened != nil {
+		n.port.SetCluster(folder.opened.Cluster)
+	}
+	if folder.intact {
+		n.stored = folder.opened
 	}
 	if err := n.serve(); err != nil {
 		return err
 	}
-	n.learn(news{Roster: roster})
+	n.learn(news{Roster: folder.opened})
 	if err = n.join(ctx); err == nil {
 		n.gossip(ctx)
 	}
@@ -168,7 +178,7 @@ func (c *Config) Check() error {
 }
 
 func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
-	n := &Node{cfg: cfg, life: ctx, rivals: newRivals(), nursery: nursery{fresh: map[int]bool{}, started: map[int]bool{}}}
+	n := &Node{cfg: cfg, life: ctx, began: time.Now(), rivals: newRivals(), nursery: nursery{fresh: map[int]bool{}, started: map[int]bool{}}}
 	n.view.Store(&view{seed: cfg.Rules})
 	n.cfg.Rules = nil
 	n.port = transport.NewPort(listener, transport.Config{
@@ -182,6 +192,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	})
 	n.stages = host.NewStages(n.clock.Now)
 	n.handleCalls()
+	askFormed.Handle(n.calls, n.tellFormed)
 	return n
 }
 

@@ -83,9 +83,8 @@ func TestAnotherClustersDataIsTurnedAway(t *testing.T) {
 	members := startAll(plan(t, 3, 1, ring(3)))
 	stranger := members[2]
 	stranger.stop()
-	peers := stranger.config.Peers
-	stranger.config.FS, stranger.config.Peers = vfs.NewMem(2), peers[2:]
-	stranger.Client = client.New(peers[2:], secure.Client{})
+	stranger.foundAlone()
+	stranger.Client = client.New(stranger.config.Peers, secure.Client{})
 	startAll(members[2:])
 	stranger.send(lines("t0", 1, 9))
 	members[0].send(line("t0", 1, 7))

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"path"
 	"slices"
 	"sync"
 
@@ -24,15 +23,11 @@ type nursery struct {
 	fresh, started map[int]bool
 }
 
-func (n *Node) shardDir(shard int) string {
-	return path.Join(n.cfg.Dir, fmt.Sprintf("shard-%d", shard))
-}
-
 // forked makes the folder of the replica's new child, unless it is replaying an old split.
 func (h *held) forked(seed replica.Seed) error {
 	n, v := h.n, h.n.view.Load()
 	seated := seed.Group >= len(v.roster.Shards) || slices.Contains(v.roster.Shards[seed.Group].All(), h.id)
-	if h.Machine.Descent().Shard != h.shard || !seated || !slices.Contains(seed.Voters, h.id) {
+	if h.Machine.Descent().Shard != h.shard || !seated || !slices.Contains(seed.Voters, h.id) || n.predates(seed.Group) {
 		return nil
 	}
 	n.nursery.mu.Lock()
@@ -40,7 +35,7 @@ func (h *held) forked(seed replica.Seed) error {
 	if n.nursery.started[seed.Group] {
 		return nil
 	}
-	dir := n.shardDir(seed.Group)
+	dir := n.cfg.shardDir(seed.Group)
 	if planted, err := replica.Planted(n.cfg.FS, dir); planted || err != nil {
 		return err
 	}
@@ -53,6 +48,10 @@ func (h *held) forked(seed replica.Seed) error {
 	return nil
 }
 
+// predates reports whether a shard was known to run before the node started. The node may then
+// have run it too, and lost that. A second fork would pass for a sound copy, so it starts empty.
+func (n *Node) predates(shard int) bool { return shard < n.first.Born() }
+
 // mayStart reports whether a shard's replica need not wait for its parent's to fork.
 func (n *Node) mayStart(v *view, shard int) (may, fresh bool, _ error) {
 	seats := v.roster.Shards[shard]
@@ -60,11 +59,11 @@ func (n *Node) mayStart(v *view, shard int) (may, fresh bool, _ error) {
 		return true, false, nil
 	}
 	parent := v.replica(seats.Split.Parent)
-	missed := slices.Contains(seats.Coming, v.id) || !slices.Contains(v.roster.Shards[seats.Split.Parent].All(), v.id) ||
+	missed := n.predates(shard) || slices.Contains(seats.Coming, v.id) || !slices.Contains(v.roster.Shards[seats.Split.Parent].All(), v.id) ||
 		parent != nil && parent.Machine.Descent().Parted > shard
 	n.nursery.mu.Lock()
 	defer n.nursery.mu.Unlock()
-	planted, err := replica.Planted(n.cfg.FS, n.shardDir(shard))
+	planted, err := replica.Planted(n.cfg.FS, n.cfg.shardDir(shard))
 	if err != nil || !planted && !missed {
 		return false, false, err
 	}

@@ -45,7 +45,14 @@ func (n *Node) inStep() error {
 
 // starting reports whether the node is out of step because a replica is replaying its log.
 func (n *Node) starting() bool {
-	return slices.ContainsFunc(n.view.Load().held, func(h *held) bool { return h != nil && !h.joining && h.Replaying() })
+	v := n.view.Load()
+	return slices.ContainsFunc(v.held, func(h *held) bool { return h != nil && v.countsOn(h.shard) && h.Replaying() })
+}
+
+// countsOn reports whether a shard has the node's replica in its quorum, and not on its way in or out.
+func (v *view) countsOn(shard int) bool {
+	seats := v.roster.Shards[shard]
+	return slices.Contains(seats.All(), v.id) && !slices.Contains(seats.Coming, v.id)
 }
 
 // lag says why a node with this view is not in step, or nothing.
@@ -59,7 +66,7 @@ func (v *view) lag(heard bool) (why string) {
 		case seats.Young:
 		case h == nil && seats.Split != nil && slices.Contains(seats.Holders, v.id) && !slices.Contains(seats.Coming, v.id):
 			return fmt.Sprintf("shard %d: waiting to be split from shard %d", shard, seats.Split.Parent)
-		case h == nil || h.joining && !h.Serving():
+		case h == nil || !v.countsOn(shard) && !h.Serving():
 		case h.Ready():
 			inTouch = true
 		case h.Serving():

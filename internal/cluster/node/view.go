@@ -84,7 +84,7 @@ func (n *Node) learn(fresh news) {
 	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
 		next.roster, next.id = fresh.Roster, fresh.Roster.ID(n.cfg.Address)
-		n.first = cmp.Or(n.first, next.roster.Version)
+		n.first = cmp.Or(n.first, next.roster)
 		n.cfg.Log.Info("roster", "version", next.roster.Version, "nodes", len(next.roster.Members), "shards", len(next.roster.Shards),
 			"replicas_here", next.roster.Held(next.id), "moving", next.roster.Moving())
 		n.port.SetCluster(next.roster.Cluster)
@@ -102,10 +102,16 @@ func (n *Node) learn(fresh news) {
 			obstacle = err.Error()
 		}
 	}
+	if next.roster.Founding && next.rules.Version > 0 {
+		next.roster = next.roster.Founded()
+	}
 	if next.layout != nil && next.layout.Shards != len(next.roster.Shards) {
 		next.layout = placement.NewLayout(next.layout.With(next.roster.Splits()), next.rules.Set)
 	}
-	if err := n.arrange(&next); err != nil {
+	if why := n.awaitsUpgrade(&next); why != "" {
+		obstacle, next.held = why, make([]*held, len(next.roster.Shards))
+		n.view.Store(&next)
+	} else if err := n.arrange(&next); err != nil {
 		obstacle = err.Error()
 	}
 	n.obstruct(slog.LevelError, obstacle)
@@ -159,8 +165,8 @@ func (n *Node) link(member placement.Member) *peer {
 	return p
 }
 
-// arrange runs exactly the replicas that the roster gives the node, and makes v
-// the node's view.
+// arrange runs the replicas that the roster gives the node, and those that are not yet
+// released, and makes v the node's view.
 func (n *Node) arrange(v *view) error {
 	was := *v
 	v.held = make([]*held, len(v.roster.Shards))
@@ -168,20 +174,23 @@ func (n *Node) arrange(v *view) error {
 	for shard, seats := range v.roster.Shards {
 		h, seated := was.replica(shard), slices.Contains(seats.All(), v.id)
 		switch {
-		case h != nil && seated && h.id == v.id:
+		case h != nil && h.id == v.id && (seated || h.releasedBy.Load() != v.roster.Version):
 			v.held[shard] = h
 			continue
 		case h != nil:
 			n.discard(h)
-		case !seated && seats.Split != nil && v.roster.Version != n.stored:
+		case !seated && n.leftOver(v, shard):
+			seated = true
+		case !seated && seats.Split != nil && v.roster != n.stored:
 			// A parent may have forked it here before the node heard that it had moved.
-			_ = os.RemoveAll(n.shardDir(shard))
+			_ = os.RemoveAll(n.cfg.shardDir(shard))
 		}
 		if seated {
 			wanted = append(wanted, shard)
 		}
 	}
-	// Deleting comes first: a crash must not leave a folder that no roster names.
+	n.arranged = true
+	// Deleting comes first: a crash must not leave a folder on a node that is no member.
 	if err := n.storeRoster(v.roster); err != nil {
 		n.cfg.Log.Debug("the roster is not yet on disk", "error", err)
 	}

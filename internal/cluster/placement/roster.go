@@ -24,6 +24,9 @@ type Roster struct {
 	// Wanted is the count that shards are being split towards, or 0. Fixed says that they never are.
 	Wanted int  `json:"wanted,omitempty"`
 	Fixed  bool `json:"fixed,omitempty"`
+	// Founding says that some shard may have yet to form. The cluster gets its first rules once
+	// all have, and each node then clears this in its own copy, which keeps its version.
+	Founding bool `json:"founding,omitempty"`
 }
 
 // Member is one node.
@@ -66,7 +69,7 @@ func (s Seats) give(holders []uint64) Seats {
 
 // Found returns the first roster of a cluster.
 func Found(cluster uint64, addresses []string, shards int) *Roster {
-	r := &Roster{Format: rosterFormat, Cluster: cluster, Version: 1, Shards: make([]Seats, shards)}
+	r := &Roster{Format: rosterFormat, Cluster: cluster, Version: 1, Shards: make([]Seats, shards), Founding: true}
 	for _, address := range addresses {
 		r.admit(address)
 	}
@@ -74,6 +77,13 @@ func Found(cluster uint64, addresses []string, shards int) *Roster {
 		r.Shards[shard].Holders = holders
 	}
 	return r
+}
+
+// Founded returns the same version, for a cluster whose shards have all formed.
+func (r *Roster) Founded() *Roster {
+	founded := *r
+	founded.Founding = false
+	return &founded
 }
 
 func (r *Roster) admit(address string) {
@@ -101,6 +111,14 @@ func (r *Roster) Addresses(ids []uint64) (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// Busiest returns the most replicas that take room on any one of a shard's nodes.
+func (r *Roster) Busiest(shard int) (replicas int) {
+	for _, id := range r.Shards[shard].All() {
+		replicas = max(replicas, r.Stored(id))
+	}
+	return replicas
 }
 
 // Held counts the replicas that a member runs.
@@ -150,7 +168,7 @@ func (r *Roster) spread() [][]uint64 {
 
 func (r *Roster) next() *Roster {
 	next := *r
-	next.Version, next.Format = r.Version+1, rosterFormat
+	next.Version, next.Format, next.Founding = r.Version+1, rosterFormat, false
 	next.Members, next.Shards = slices.Clone(r.Members), slices.Clone(r.Shards)
 	return &next
 }

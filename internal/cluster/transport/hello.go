@@ -12,11 +12,12 @@ import (
 	"time"
 )
 
+// Version numbers everything that peers say to each other, the log's entries included.
+const Version = 6
+
 const (
 	// peerMark starts a peer's connection. A line of JSON follows each way.
 	peerMark = 0xE1
-	// version numbers everything that peers say to each other, the log's entries included.
-	version = 6
 	// maxLine bounds a hello or a welcome.
 	maxLine = 1024
 	// maxUnchecked bounds the connections of a node that has no cluster yet.
@@ -45,7 +46,7 @@ type welcome struct {
 func (p *Port) SetCluster(id uint64) {
 	p.mu.Lock()
 	unchecked := p.unchecked
-	p.cluster, p.unchecked = id, nil
+	p.cluster, p.unchecked, p.callers = id, nil, nil
 	p.mu.Unlock()
 	for _, conn := range unchecked {
 		_ = conn.Close()
@@ -81,7 +82,7 @@ func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error)
 		conn = tls.Client(conn, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	err = greet(conn, hello{version, p.identify(raw), p.cfg.Self, addr, service})
+	err = greet(conn, hello{Version, p.identify(raw), p.cfg.Self, addr, service})
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -128,11 +129,13 @@ func (p *Port) answerHello(conn net.Conn) (*inbox, error) {
 // judge says why a hello is refused, or nothing.
 func (p *Port) judge(conn net.Conn, h hello) string {
 	secure, isTLS := conn.(*rewoundTLS)
-	switch cluster := p.identify(conn); {
-	case isTLS && !p.cfg.IsPeer(new(secure.ConnectionState())):
+	if isTLS && !p.cfg.IsPeer(new(secure.ConnectionState())) {
 		return "the caller has no certificate of this cluster's nodes"
-	case h.Version != version:
-		return fmt.Sprintf("this node speaks peer protocol %d, not %d: all nodes of a cluster must run the same release, so stop them all to upgrade", version, h.Version)
+	}
+	p.noteCaller(h)
+	switch cluster := p.identify(conn); {
+	case h.Version != Version:
+		return fmt.Sprintf("this node speaks peer protocol %d, not %d: all nodes of a cluster must run the same release, so stop them all to upgrade", Version, h.Version)
 	case cluster != 0 && h.Cluster != 0 && cluster != h.Cluster:
 		return fmt.Sprintf("this node belongs to cluster %016x, and the caller's data to cluster %016x", cluster, h.Cluster)
 	case h.To != p.cfg.Self:

@@ -55,6 +55,8 @@ type Port struct {
 	// the peers' connections that were greeted until then.
 	cluster   uint64
 	unchecked []net.Conn
+	// callers are the nodes of some cluster that have dialled this one until then.
+	callers []string
 }
 
 // NewPort takes over the listener. Nothing is accepted until Run.

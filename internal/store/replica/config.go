@@ -33,6 +33,17 @@ type Transport interface {
 	Send(to uint64, parts [][]byte) bool
 }
 
+// Age is what is known of a group from outside it.
+type Age int
+
+// Empty members may begin any group that is not Established.
+const (
+	UnknownAge Age = iota
+	// Young is not yet known to have run, so a member that is empty need not have lost anything.
+	Young
+	Established
+)
+
 // Config describes one member of one group. Zero limits take their defaults.
 type Config struct {
 	// ID is the member's number, from 1.
@@ -49,6 +60,10 @@ type Config struct {
 	TrustDisk bool
 	// Fresh takes part at once, which is safe only the first time that the folder of a fresh Seed is opened.
 	Fresh bool
+	// Age, if set, says how old the group is by now. It must not block or call the replica.
+	Age func() Age
+	// Seated, if set, lists the members that run a replica by now. It must not block or call the replica.
+	Seated func() []uint64
 	// Forked, if set, is called on the Machine's goroutine when an entry founds a group, and
 	// again if that is replayed. An error closes the Machine.
 	Forked func(Seed) error
@@ -82,6 +97,9 @@ func (c Config) withDefaults() Config {
 	c.MaxBacklogBytes = cmp.Or(c.MaxBacklogBytes, 32<<20)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 32<<20)
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
+	if c.Age == nil {
+		c.Age = func() Age { return UnknownAge }
+	}
 	if c.Notify == nil {
 		c.Notify = func() {}
 	}

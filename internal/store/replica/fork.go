@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"io/fs"
 	"math"
 	"path"
 	"slices"
@@ -38,12 +39,55 @@ type Seed struct {
 	Write func(dir string) error
 }
 
-// Planted reports whether a folder holds a member. If not, it clears what a failed Write has left.
+// forkingName is a file that marks a folder from the start of Write until it is whole.
+const forkingName = "forking"
+
+// Planted reports whether a folder holds a member, however damaged. It clears what a failed Write has left.
 func Planted(fsys vfs.FS, dir string) (bool, error) {
-	if exists, err := wal.Exists(fsys, path.Join(dir, logDir)); exists || err != nil {
-		return exists, err
+	names, err := list(fsys, dir)
+	if err != nil {
+		return false, err
 	}
-	return false, errors.Join(vfs.Empty(fsys, dir), vfs.Empty(fsys, path.Join(dir, logDir)), vfs.Empty(fsys, path.Join(dir, machineDir)))
+	if !slices.Contains(names, forkingName) {
+		logs, err := list(fsys, path.Join(dir, logDir))
+		return len(names)+len(logs) > 0, err
+	}
+	if whole, err := wal.Exists(fsys, path.Join(dir, logDir)); err != nil {
+		return false, err
+	} else if whole {
+		return true, unmark(fsys, dir)
+	}
+	if err := emptySubfolders(fsys, dir); err != nil {
+		return false, err
+	}
+	return false, vfs.Empty(fsys, dir)
+}
+
+func list(fsys vfs.FS, dir string) ([]string, error) {
+	names, err := fsys.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+func emptySubfolders(fsys vfs.FS, dir string) error {
+	return errors.Join(vfs.Empty(fsys, path.Join(dir, logDir)), vfs.Empty(fsys, path.Join(dir, machineDir)))
+}
+
+func mark(fsys vfs.FS, dir string) error {
+	if err := emptySubfolders(fsys, dir); err != nil {
+		return err
+	}
+	f, err := fsys.Create(path.Join(dir, forkingName))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), fsys.SyncDir(dir))
+}
+
+func unmark(fsys vfs.FS, dir string) error {
+	return errors.Join(vfs.RemoveIfExists(fsys, path.Join(dir, forkingName)), fsys.SyncDir(dir))
 }
 
 // forker returns what the machine lane calls after each entry.
@@ -74,6 +118,9 @@ func (c *Core) writeFork(fork *Fork, at wal.Entry, dir string) error {
 	}
 	cp.Index, cp.Oldest = at.Index, min(cp.Oldest, at.Index+1)
 	from, to := c.shelf(), shelf{c.cfg.FS, dir}
+	if err := mark(to.fs, dir); err != nil {
+		return err
+	}
 	for _, f := range cp.Files {
 		place := vfs.Share
 		if slices.Contains(fork.Growing, f.Name) {
@@ -88,5 +135,8 @@ func (c *Core) writeFork(fork *Fork, at wal.Entry, dir string) error {
 	}
 	members := membership{index: at.Index, voters: slices.Sorted(slices.Values(fork.Voters))}
 	state := durableState{term: at.Term, vote: c.cfg.ID, commit: at.Index, members: members}
-	return c.log.Fork(path.Join(dir, logDir), cp.Oldest, at.Index, state.encode())
+	if err := c.log.Fork(path.Join(dir, logDir), cp.Oldest, at.Index, state.encode()); err != nil {
+		return err
+	}
+	return unmark(to.fs, dir)
 }

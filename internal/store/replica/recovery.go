@@ -31,6 +31,8 @@ type recovery struct {
 const (
 	// Even a trusted disk waits this long, to use whatever answers come.
 	trustAfter = second
+	// A voter that is not Seated is waited for this long, in case that list is out of date.
+	excuseAfter = 2 * second
 	// Members are asked for reports this often while it matters, and otherwise.
 	askOften  = second / 20
 	askSeldom = second / 2
@@ -139,8 +141,26 @@ func (c *Core) acquaintances() []uint64 {
 }
 
 // testimony returns the voters' reports, this member's among them, and who has not given one.
+//
+// A disk from before a move may list a voter that has since deleted its replica, and will never
+// answer. The move is over, so that one counts for no more than those that now run the group.
 func (c *Core) testimony() (reports []*report, silent []uint64) {
-	for _, id := range c.state.members.voters {
+	reports, silent = c.reportsOf(c.state.members.voters)
+	if len(silent) == 0 || c.cfg.Seated == nil || c.now-c.recovery.since < excuseAfter {
+		return reports, silent
+	}
+	seated := c.cfg.Seated()
+	left := func(id uint64) bool { return slices.Contains(silent, id) && !slices.Contains(seated, id) }
+	if !slices.ContainsFunc(silent, left) {
+		return reports, silent
+	}
+	witnesses := slices.DeleteFunc(slices.Concat(c.state.members.voters, seated), left)
+	slices.Sort(witnesses)
+	return c.reportsOf(slices.Compact(witnesses))
+}
+
+func (c *Core) reportsOf(ids []uint64) (reports []*report, silent []uint64) {
+	for _, id := range ids {
 		if id == c.cfg.ID {
 			reports = append(reports, c.report(c.boot))
 		} else if p := c.peers[id]; p != nil && p.report != nil {
@@ -178,11 +198,16 @@ func (c *Core) safeFloor() (floor position, why string) {
 	}
 	switch quorum := c.state.members.quorum(); {
 	case len(c.state.members.voters) == 0:
-		return floor, notAMember
+		return floor, c.whyNoVoters()
 	case len(silent) > c.mayBeSilent():
 		return floor, fmt.Sprintf("waiting to hear from %s, because this disk may be an old copy; --trust-disk goes on regardless", c.names(silent))
 	case c.isNewGroup(reports):
 		return floor, ""
+	case c.cfg.Age() == Young && len(silent) == 0 && floor != position{}:
+		// Those that skipped the entry which founded it never had anything to lose.
+		return floor, ""
+	case len(silent) == 0 && floor == position{} && c.cfg.Age() == Established:
+		return floor, allLost + ", or start it afresh with --trust-disk"
 	case blank+len(silent) >= quorum:
 		return floor, "most members have lost their data, so saved events may be missing from the rest; restore a disk, or accept that with --trust-disk"
 	case blank+len(silent)+lost >= quorum:
@@ -191,10 +216,26 @@ func (c *Core) safeFloor() (floor position, why string) {
 	return floor, ""
 }
 
+const allLost = "every member has lost its data, though this shard has run before; restore a disk"
+
+// whyNoVoters explains the wait of a member that has nothing, and has heard of nobody who has.
+func (c *Core) whyNoVoters() string {
+	reports, silent := c.reportsOf(c.target)
+	switch {
+	case len(c.target) == 0 || c.cfg.Age() != Established:
+		return notAMember
+	case len(silent) > 0:
+		return fmt.Sprintf("waiting to hear from %s, because this disk has no copy", c.names(silent))
+	case longestLog(reports) == position{}:
+		return allLost
+	}
+	return notAMember
+}
+
 // isNewGroup reports whether every first member is empty, and names the same first members.
 func (c *Core) isNewGroup(reports []*report) bool {
 	voters := c.state.members.voters
-	return len(reports) == len(voters) &&
+	return c.cfg.Age() != Established && len(reports) == len(voters) &&
 		!slices.ContainsFunc(reports, func(r *report) bool { return !r.empty() || !slices.Equal(r.members.voters, voters) })
 }
 

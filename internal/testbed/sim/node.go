@@ -19,6 +19,8 @@ type Node struct {
 	Machine replica.Machine
 	// TrustDisk is passed to the replica when it starts.
 	TrustDisk bool
+	// Age is what the replica is told of its group.
+	Age replica.Age
 
 	world *World
 	core  *replica.Core
@@ -54,6 +56,7 @@ func (n *Node) Start() {
 	// The limits are tiny, so that a short run meets every one of them.
 	cfg := replica.Config{
 		ID: n.ID, FS: n.Disk, Dir: "data", Machine: n.Machine, Transport: n, TrustDisk: n.TrustDisk,
+		Age:          func() replica.Age { return n.Age },
 		Logger:       slog.New(logHandler{n}),
 		SegmentBytes: 8 << 10, MaxBacklogBytes: 64 << 10, CheckpointBytes: 6 << 10,
 	}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// Each of rosterFiles holds the node's own address on a line, and then the roster. A node
+// that is alone has nobody to ask if one of them is damaged.
+var rosterFiles = []string{"roster", "roster.spare"}
+
+// folder is what the node found on its disk when it started.
+type folder struct {
+	// opened is the roster, or nil. intact says that each of its files has it.
+	opened *placement.Roster
+	intact bool
+	// used says that the node has been in a cluster, whether or not it has a roster.
+	used bool
+	// upgraded says that its releaseFile names this release. Node.arranging guards it.
+	upgraded bool
+}
+
+func openFolder(cfg *Config) (f folder, _ error) {
+	release, _ := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, releaseFile)) // Without it the node only waits.
+	f.upgraded = string(release) == thisRelease
+	var copies [][]byte
+	for _, name := range rosterFiles {
+		switch data, err := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, name)); {
+		case err == nil:
+			copies = append(copies, data)
+		case errors.Is(err, vfs.ErrDamaged):
+			cfg.Log.Warn("a stored roster is damaged", "file", name)
+			f.used = true
+		case !errors.Is(err, fs.ErrNotExist):
+			return f, err
+		}
+	}
+	var err error
+	if len(copies) == 0 {
+		for shard := 0; shard < placement.MaxShards && !f.used && err == nil; shard++ {
+			f.used, err = replica.Planted(cfg.FS, cfg.shardDir(shard))
+		}
+		return f, err
+	}
+	owner, stored, _ := bytes.Cut(copies[0], []byte("\n"))
+	if string(owner) != cfg.Address {
+		return f, fmt.Errorf("%s is the data of node %s, not of %s; to change a node's address, start it on an empty folder and run `skewmon cluster replace`",
+			cfg.Dir, owner, cfg.Address)
+	}
+	f.used, f.intact = true, len(copies) == len(rosterFiles) && bytes.Equal(copies[0], copies[1])
+	f.opened, err = placement.ParseRoster(stored)
+	return f, err
+}
+
+func (c *Config) shardDir(shard int) string { return path.Join(c.Dir, fmt.Sprintf("shard-%d", shard)) }
+
+func (n *Node) storeRoster(roster *placement.Roster) error {
+	if roster == n.stored {
+		return nil
+	}
+	data := vfs.Seal(append([]byte(n.cfg.Address+"\n"), roster.Marshal()...))
+	for _, name := range rosterFiles {
+		if err := vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, name), data); err != nil {
+			return err
+		}
+	}
+	n.stored = roster
+	return nil
+}
+
+// HasJoined reports whether a folder is that of a node that has been in a cluster.
+func HasJoined(dir string) bool {
+	return slices.ContainsFunc(rosterFiles, func(name string) bool {
+		_, err := vfs.ReadFile(vfs.OS{}, path.Join(dir, name))
+		return err == nil
+	})
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/store/replica"
+)
+
+// A roster says that a move is over only once it is. But after a restore the roster may be
+// newer than the disks, and a replica that it no longer names may hold what the others need.
+// So that one runs on, until the shard's holders confirm that they do without it.
+
+func (h *held) seated() []uint64 { return h.n.view.Load().roster.Shards[h.shard].All() }
+
+// awaitRelease has the replica deleted once it is neither in the roster nor needed.
+func (h *held) awaitRelease(ctx context.Context) {
+	for ctxtime.Sleep(ctx, tendEvery) {
+		roster := h.n.view.Load().roster
+		seats := roster.Shards[h.shard]
+		if slices.Contains(seats.All(), h.id) {
+			continue
+		}
+		if done, _ := settledCall.ask(ctx, h.n, h.shard, seats.Holders); done {
+			h.releasedBy.Store(roster.Version)
+			h.n.learn(news{})
+		}
+	}
+}
+
+// leftOver reports whether the node has started with a replica of a shard that its roster has elsewhere.
+func (n *Node) leftOver(v *view, shard int) bool {
+	if n.arranged || v.id == 0 {
+		return false
+	}
+	planted, _ := replica.Planted(n.cfg.FS, n.cfg.shardDir(shard)) // A folder that cannot be read is of no use.
+	return planted
+}

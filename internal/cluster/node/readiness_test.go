@@ -1,0 +1,66 @@
+package node_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+)
+
+func TestAnAddedNodeIsNotReadyWhileItsReplicaIsDead(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 3, 1, ring(3)))
+	added := newcomers(t, first, 1)[0]
+	first[0].change(node.Change{Add: added.config.Address, Drain: first[2].config.Address})
+	added.awaitReady()
+	added.roster()
+	// Its machine closes when it cannot save a checkpoint, and then cannot open.
+	added.disk().SetFault(func(op, name string) error {
+		if op == "syncdir" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	seq := 0
+	await.Until(t, "its machine to fail", func() bool {
+		first[0].send(lines("t0", seq+1, seq+2000) + lines("t1", seq+1, seq+2000) + lines("t2", seq+1, seq+2000))
+		seq += 2000
+		return added.Ready(t.Context()) != nil
+	})
+}
+
+func TestNoNodesShardsAreBudgetedMoreThanItsDisk(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 4, 2, ring(4)))
+	roster := members[0].roster()
+	for _, m := range members {
+		want := float64(m.config.Disk/10*9/2) * float64(roster.Held(roster.ID(m.config.Address)))
+		await.Until(t, "each shard to have half of the budget", func() bool { return m.metric("skewmon_shard_budget_bytes") == want })
+	}
+}
+
+func TestNoShardRunsUntilEveryNodeHasTheNewRelease(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 6, 2, ring(4)))
+	saved, upgraded := members[0].fill(4, 1, 5), holders(members, 0)
+	for _, m := range members {
+		m.stop()
+		m.lose("release")
+	}
+	for _, m := range upgraded {
+		m.start()
+	}
+	for _, m := range upgraded {
+		m.staysOut("waiting for every node to run this release")
+	}
+	for _, m := range upgraded {
+		m.stop()
+	}
+	startAll(members)[0].wantsHoldings(4, saved)
+	// From then on a shard needs only its own nodes.
+	for _, m := range members {
+		m.stop()
+	}
+	startAll(upgraded)
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"strconv"
+
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// releaseFile holds the peer protocol that every member is known to have spoken.
+const releaseFile = "release"
+
+var thisRelease = strconv.Itoa(transport.Version) + "\n"
+
+// awaitsUpgrade says why a node whose folder is from another release may not yet run its replicas, or
+// nothing. Those of one shard would change its format while other shards still had the old one.
+func (n *Node) awaitsUpgrade(v *view) string {
+	if n.folder.upgraded {
+		return ""
+	}
+	if n.folder.used && !n.arranged && v.id != 0 && !n.cfg.TrustDisk {
+		for _, member := range v.roster.Members {
+			if p := v.peers[member.ID]; p != nil && !p.link.State().Up {
+				return fmt.Sprintf("waiting for every node to run this release: %s", cmp.Or(p.link.State().Refusal, p.address+" does not answer"))
+			}
+		}
+	}
+	// After a failure it is tried again, and until then a restart waits again.
+	n.folder.upgraded = vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, releaseFile), []byte(thisRelease)) == nil
+	return ""
+}

@@ -1,0 +1,54 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+func TestBackupsFromEitherSideOfAMoveRestore(t *testing.T) {
+	t.Parallel()
+	for late := range 4 {
+		t.Run(fmt.Sprint("node ", late, " is backed up last"), func(t *testing.T) {
+			first := startAll(plan(t, 3, 2, ring(4)))
+			members := slices.Concat(first, newcomers(t, first, 1))
+			saved, backups := first[0].fill(4, 1, 5), map[*member]*vfs.Mem{}
+			for _, m := range first {
+				m.wantsHoldings(4, saved)
+			}
+			for _, m := range members {
+				backups[m] = m.disk().Crash()
+			}
+			first[0].change(node.Change{Add: members[3].config.Address})
+			last := members[late]
+			last.roster()
+			held := [][]*member{holders(members, 0), holders(members, 1)}
+			for _, m := range members {
+				m.stop()
+			}
+			for shard := range held {
+				// The operating system's disk would no longer have it.
+				if !slices.Contains(held[shard], last) {
+					last.lose(fmt.Sprint("shard-", shard))
+				}
+			}
+			backups[last] = last.disk()
+			last.start()
+			for _, m := range members {
+				if m != last {
+					m.config.FS = backups[m]
+					m.start()
+				}
+			}
+			for _, m := range members {
+				m.awaitReady()
+				m.wantsHoldings(4, saved)
+			}
+			first[0].change(node.Change{Drain: members[3].config.Address})
+			first[0].wantsHoldings(4, saved)
+		})
+	}
+}
