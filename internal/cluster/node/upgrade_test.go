@@ -22,8 +22,8 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// killedCluster is an archive of a cluster that was killed on the first release. The
-// script beside it says what it holds.
+// killedCluster is an archive of a cluster that was killed on an earlier release. The
+// script beside the archives says what it holds.
 type killedCluster struct {
 	t       *testing.T
 	archive fs.FS
@@ -32,7 +32,7 @@ type killedCluster struct {
 
 func openKilled(t *testing.T, name string) *killedCluster {
 	t.Helper()
-	archive, err := zip.OpenReader("../../store/shard/released/testdata/" + name + ".zip")
+	archive, err := zip.OpenReader("../../store/shard/testdata/" + name + ".zip")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,8 +40,9 @@ func openKilled(t *testing.T, name string) *killedCluster {
 	c := &killedCluster{t: t, archive: archive}
 	// The nodes keep the addresses that name them, and are reached on free ports.
 	ports := map[string]string{}
-	for i := range 3 {
-		m, folder := newMember(t, node.Config{AnyHost: true, DialVia: ports}), fmt.Sprint("node-", i)
+	folders, _ := fs.Glob(archive, "node-*")
+	for _, folder := range folders {
+		m := newMember(t, node.Config{AnyHost: true, DialVia: ports})
 		roster, err := vfs.ReadSealed(c.unpack(folder, m), path.Join(m.config.Dir, "roster"))
 		if err != nil {
 			t.Fatal(err)
@@ -86,7 +87,7 @@ func (m *member) cutPower() {
 	m.config.FS = left
 }
 
-// given is a verdict as the first release wrote it.
+// given is a verdict as either release wrote it.
 type given struct {
 	Rule, Status, Certainty, Basis, Reason, From, To, Epsilon, Cursor string
 	Processes                                                         []string
@@ -238,21 +239,30 @@ func (c *killedCluster) checkCarriesOn(expiring bool) {
 	})
 }
 
-func TestAClusterKilledOnTheFirstReleaseCarriesOn(t *testing.T) {
-	for _, name := range []string{"one-shard", "three-shards", "expiring"} {
+func TestAClusterKilledOnAnEarlierReleaseCarriesOn(t *testing.T) {
+	for _, name := range []string{
+		"first/one-shard", "first/three-shards", "first/expiring", "second/one-shard", "second/three-shards", "second/expiring", "second/splitting",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := openKilled(t, name)
 			startAll(c.members)
-			c.checkKept(name == "expiring")
-			c.checkCarriesOn(name == "expiring")
+			c.checkKept(path.Base(name) == "expiring")
+			c.checkCarriesOn(path.Base(name) == "expiring")
 		})
 	}
 }
 
 func TestAnUpgradeSurvivesPowerCuts(t *testing.T) {
-	t.Parallel()
-	c := openKilled(t, "three-shards")
+	for _, name := range []string{"first/three-shards", "second/splitting"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			openKilled(t, name).upgradeAmidPowerCuts()
+		})
+	}
+}
+
+func (c *killedCluster) upgradeAmidPowerCuts() {
 	// The cuts fall during the replay, and on both sides of the handover.
 	for wait := time.Millisecond; wait < time.Second; wait *= 2 {
 		for _, m := range c.members {
@@ -270,7 +280,7 @@ func TestAnUpgradeSurvivesPowerCuts(t *testing.T) {
 
 func TestNodesOfDifferentReleasesSayWhyTheyRefuseEachOther(t *testing.T) {
 	t.Parallel()
-	c := openKilled(t, "one-shard")
+	c := openKilled(t, "first/one-shard")
 	upgraded, ports := c.members[0], c.members[0].config.DialVia
 	old, err := net.Listen("tcp", ports[c.members[1].config.Address])
 	if err != nil {

@@ -3,9 +3,12 @@ package shard
 import (
 	"archive/zip"
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"math"
+	"os"
 	"path"
 	"testing"
 
@@ -15,11 +18,11 @@ import (
 	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
-// releasedEntries returns a whole log that the first release wrote.
+// releasedEntries returns a whole log that an earlier release wrote.
 func releasedEntries(t *testing.T, name string) (entries [][]byte) {
 	t.Helper()
 	must := newMember(t).must
-	archive, err := zip.OpenReader("released/testdata/" + name + ".zip")
+	archive, err := zip.OpenReader("testdata/" + name + ".zip")
 	must(err)
 	defer archive.Close()
 	disk := vfs.NewMem(1)
@@ -43,7 +46,7 @@ func releasedEntries(t *testing.T, name string) (entries [][]byte) {
 }
 
 func TestRestartsDuringAnUpgradeChangeNothing(t *testing.T) {
-	for _, name := range []string{"one-shard", "expiring"} {
+	for _, name := range []string{"first/one-shard", "first/expiring", "second/one-shard", "second/expiring"} {
 		steady, restarted := newMember(t), newMember(t)
 		for i, data := range releasedEntries(t, name) {
 			steady.take(data)
@@ -66,6 +69,23 @@ func TestRestartsDuringAnUpgradeChangeNothing(t *testing.T) {
 		}
 		if !bytes.Equal(steady.saved.State, restarted.saved.State) || steady.saved.State[0] != stateVersion {
 			t.Errorf("%s: the handover left different checkpoints, or old ones", name)
+		}
+	}
+}
+
+func TestTheFrozenJudgesAreUnchanged(t *testing.T) {
+	for folder, want := range map[string]string{"released": "03b3fb1cd175cd7c", "second": "b4f62ac86b36a736"} {
+		sum := sha256.New()
+		err := fs.WalkDir(os.DirFS(folder), ".", func(name string, _ fs.DirEntry, err error) error {
+			if err != nil || path.Ext(name) != ".go" {
+				return err
+			}
+			source, err := os.ReadFile(path.Join(folder, name))
+			sum.Write(source)
+			return err
+		})
+		if got := hex.EncodeToString(sum.Sum(nil)[:8]); err != nil || got != want {
+			t.Errorf("%s has the checksum %s, want %s (%v): it must judge as its release did, faults included", folder, got, want, err)
 		}
 	}
 }

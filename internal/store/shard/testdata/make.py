@@ -1,6 +1,6 @@
-"""Writes the archives in this folder: python3 make.py SKEWMON, with the first release's binary.
+"""Writes a release's archives: python3 make.py SKEWMON first|second, with that release's binary.
 
-Each holds the folders of three nodes that were killed under load, and:
+Each holds the folders of the nodes that were killed under load, and:
 
   published.jsonl   every verdict that a subscriber had been given
   before.jsonl      the events that were acknowledged
@@ -47,6 +47,13 @@ rules:
   - {name: low, over: all, processes: [t0, t2, t4], when: p.channel < 4}
   - {name: idle, over: all, processes: ["w*"], when: p.channel == 200}
 """
+RELEASE = sys.argv[2]
+if RELEASE == "second":
+    RULES += """  - {name: down, over: all, processes: ["m*"], size: 3, when: p.channel == 0}
+  - {name: both, over: pairs, processes: ["m*"], when: a.channel == b.channel}
+"""
+# A fourth node is added just before the kill, so that the split is in no checkpoint.
+SPLIT_ROUND = KILL_ROUND - 2
 ADDED = '  - {name: near, over: pairs, processes: [t1, t4], when: "math.abs(a.channel - b.channel) < 1"}\n'
 
 
@@ -80,6 +87,14 @@ class World:
         self.last[name] = e
         return e
 
+    def restarts(self, number: int, at: int) -> Iterator[Event]:
+        """A member ends and returns at one instant, which the second release counts as two members."""
+        yield self.event("m0", at, number % 2)
+        if number > 0:
+            yield {**self.event("m1", at, None), "incarnation": number, "last": True}
+            del self.last["m1"]
+        yield {**self.event("m1", at, 0), "incarnation": number + 1}
+
     def round(self, number: int) -> Iterator[Event]:
         start = ORIGIN + number * ROUND
         for offset in sorted(self.random.sample(range(1, 200), 14)):
@@ -103,6 +118,8 @@ class World:
                 **self.event("w1", start + 61 * MS, 200),
                 "last": number == LEAVE_ROUND,
             }
+        if RELEASE == "second":
+            yield from self.restarts(number, start + 70 * MS)
         yield self.event("x", start + 100 * MS, 101)
         yield self.event("y", start + 101 * MS, 102)
 
@@ -155,6 +172,7 @@ def make(binary: str, work: Path, name: str, flags: list[str]) -> None:
     ]
     rules.write_text(RULES)
     addresses = sorted(free_address() for _ in range(3))
+    splits = name == "splitting"
 
     def start(i: int) -> subprocess.Popen[bytes]:
         place = [
@@ -183,6 +201,14 @@ def make(binary: str, work: Path, name: str, flags: list[str]) -> None:
                 nodes[RESTARTS[number]].kill()
                 nodes[RESTARTS[number]].wait()
                 nodes[RESTARTS[number]] = start(RESTARTS[number])
+            if splits and number == SPLIT_ROUND:
+                addresses.append(free_address())
+                nodes.append(start(3))
+                time.sleep(1)
+                add = ["cluster", "add", addresses[3], "--cluster", addresses[0]]
+                nodes.append(subprocess.Popen([binary, *add]))
+                while not list(work.glob("node-*/shard-1/log/*")):
+                    time.sleep(0.001)
             if number == CHANGE_ROUND:
                 ask(addresses[0], "/v1/rules", (RULES + ADDED).encode(), "PUT")
             ask(
@@ -209,7 +235,7 @@ def make(binary: str, work: Path, name: str, flags: list[str]) -> None:
         str(work / "all.jsonl"),
     ]
     with zipfile.ZipFile(
-        Path(__file__).with_name(name + ".zip"),
+        Path(__file__).parent / RELEASE / (name + ".zip"),
         "w",
         zipfile.ZIP_DEFLATED,
         compresslevel=9,
@@ -235,6 +261,8 @@ ARCHIVES = {
     "three-shards": ["--shards", "3"],
     "expiring": ["--shards", "1", "--retain", "4s"],
 }
+if RELEASE == "second":
+    ARCHIVES["splitting"] = []
 for archive, archive_flags in ARCHIVES.items():
     with tempfile.TemporaryDirectory() as folder:
         make(sys.argv[1], Path(folder), archive, archive_flags)
