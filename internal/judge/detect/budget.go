@@ -113,8 +113,10 @@ func (d *Detector) dequeue(r *rule) {
 			b := &r.queue[i]
 			// A slot may have passed to another predicate since.
 			if p := d.predicates[b.slots[0]]; p != nil && p.queued && p.rule == r {
-				p.queued = false
-				d.addTurn(p, false)
+				// An earlier version may have been put before it.
+				if p.queued = false; !p.parked {
+					d.addTurn(p, false)
+				}
 			}
 			b.slots = b.slots[1:]
 		}

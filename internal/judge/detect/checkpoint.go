@@ -237,6 +237,9 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &r.over)
 	serial.Ints(c, &r.epsilon)
 	c.Bools(&r.refute, &r.fold)
+	if c.Since(20) {
+		c.Bools(&r.rivalled)
+	}
 	r.tenure.visit(d, c)
 	r.meter.visit(c)
 	if c.Reading() && r.when != "" {
@@ -329,6 +332,12 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	serial.Near(c, &p.mute, -1<<63)
 	serial.Near(c, &p.since, p.mute)
 	serial.Near(c, &p.until, 1<<63-1)
+	if c.Since(20) {
+		serial.Near(c, &p.term, p.until)
+		c.Bools(&p.unended)
+	} else {
+		p.term, p.unended = p.until, p.advanced
+	}
 	p.span.visit(c)
 	p.current.visit(c)
 	if c.Since(19) {

@@ -176,8 +176,7 @@ func (d *Detector) add(o *track.Offer) {
 func (d *Detector) noteSaved(o *track.Offer) {
 	d.store.CheckOffsets(o.Track, d.distrustOffsets)
 	d.store.FollowChains(o, d.distrustOffsets)
-	d.welcome(o)
-	d.noteMembership(o)
+	d.welcome(o, d.noteMembership(o))
 	d.prolongContest(o)
 	d.noteTakeover(o)
 	d.pay(o)

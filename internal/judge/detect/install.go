@@ -21,7 +21,7 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() {
 		d.prepareJoins(set, from)
-		d.withdraw(from)
+		d.withdraw(from, d.plan(set, from).kept)
 		d.install(set, from)
 	})
 	return from
@@ -33,6 +33,10 @@ func (d *Detector) Floor() int64 {
 	for p := range d.live {
 		if p.hasDecided() {
 			floor = max(floor, p.at+1)
+		}
+		if l, ok := p.body.(*late); ok && l.resumes {
+			// It leaves that moment to the pair's present version.
+			floor = max(floor, l.until)
 		}
 	}
 	for j := range d.joins {
@@ -54,20 +58,20 @@ func (p *predicate) decidedTo() int64 {
 }
 
 // withdraw removes the predicates that were to start after the given time, and ends
-// there those that were to make way for them.
-func (d *Detector) withdraw(from int64) {
+// there those that were to make way for them. The change will not make those of the kept rules again.
+func (d *Detector) withdraw(from int64, kept map[*rule]bool) {
 	for p := range d.live {
-		if next := p.successor; next != nil && next.since > from {
+		if next := p.successor; next != nil && next.since > from && !kept[next.rule] {
 			p.successor = nil
 		}
 	}
 	for p := range d.live {
-		if p.since > from {
+		if p.since > from && !kept[p.rule] {
 			d.retire(p)
 		}
 	}
 	for p := range d.live {
-		if p.until != forever {
+		if p.term != forever && !kept[p.rule] {
 			d.end(p, from)
 		}
 	}
@@ -155,7 +159,8 @@ func (d *Detector) install(set *rules.Set, from int64) {
 		}
 	}
 	d.edges = set.Edges
-	d.endPast(from)
+	d.endPast(from, in.kept)
+	d.noteRivals()
 }
 
 // apply creates or keeps each of a rule's predicates.
@@ -177,10 +182,16 @@ func (in *installation) apply(r *rule, edges [][2]string, spared, fresh bool) {
 			r.members = append(r.members, t)
 		}
 	}
-	switch everyone := slices.Concat(r.members, in.departedSince(&r.tenure, in.from)); {
+	since := in.from
+	if r.over == rules.Pairs {
+		// A member's last interval can still match one that opens after it has left.
+		since = max(since, math.MinInt64+r.reach()) - r.reach()
+	}
+	switch everyone := slices.Concat(r.members, in.departedSince(&r.tenure, since)); {
 	case r.over == rules.All && len(r.group.Patterns) > 0:
 		r.elsewhere = !in.owns(r.name, names(r.members))
 		if !spared && !r.elsewhere && len(everyone) > 0 {
+			in.raiseOlder(r.name, names(r.members))
 			r.whole = in.createOpen(r, &r.tenure, in.from)
 			in.queue(in.take(r, names(r.members)), r.whole)
 		}
@@ -213,7 +224,12 @@ func (d *Detector) owns(rule string, processes []string) bool {
 // take returns the newest version of a rule's predicate that is not yet claimed, if any.
 func (in *installation) take(r *rule, processes []string) *predicate {
 	for _, id := range [...]identity{identify(r.name, processes), {rule: r.name}} {
-		if old := in.old[id]; old != nil {
+		old := in.old[id]
+		if old == nil {
+			continue
+		}
+		// A pair and a search over a pattern do not wait for each other, since their members come and go apart.
+		if open := old.open() || r.over == rules.All && len(r.group.Patterns) > 0; !open || old.rule.over == r.over {
 			delete(in.old, id)
 			return old
 		}
@@ -228,11 +244,15 @@ func (in *installation) claim(r *rule, processes []string) {
 	}
 	in.raiseOlder(r.name, processes)
 	old := in.take(r, processes)
-	if old == nil || old.rule != r || old.until != forever || old.open() {
+	if old == nil || !old.serves(r) {
 		in.queue(old, in.create(r, &r.tenure, slices.Clone(processes), in.from))
-	} else if body, two := old.body.(*pair); two {
-		body.optional = r.optional(body.track)
 	}
+}
+
+// serves reports whether a predicate can carry on in a rule's new group. A pair keeps for life which of its members may leave.
+func (p *predicate) serves(r *rule) bool {
+	body, two := p.body.(*pair)
+	return p.rule == r && p.term == forever && !p.open() && (!two || body.optional == r.optional(body.track))
 }
 
 // queue makes p take over from an earlier version, or run at once if there is none.
@@ -247,7 +267,7 @@ func (d *Detector) queue(old, p *predicate) {
 
 // end makes a predicate stop at the given time.
 func (d *Detector) end(p *predicate, until int64) {
-	p.until = min(p.until, until)
+	p.endBy(until)
 	if !p.parked && (slices.ContainsFunc(p.body.tracks(), absent) || p.until <= p.mute) {
 		d.retire(p)
 	} else {
@@ -257,7 +277,7 @@ func (d *Detector) end(p *predicate, until int64) {
 
 func (d *Detector) name(p *predicate, b body, r *rule, name string, processes []string) {
 	p.body, p.rule, p.name = b, r, d.newName(r, name, processes)
-	p.since, p.mute, p.lastFrom, p.until = math.MinInt64, math.MinInt64, math.MinInt64, forever
+	p.since, p.mute, p.lastFrom, p.until, p.term = math.MinInt64, math.MinInt64, math.MinInt64, forever, forever
 	d.endings.recall(p)
 }
 
@@ -304,7 +324,7 @@ func (d *Detector) newPair(r *rule, g *tenure, processes []string) *pair {
 // fit gives a pair that has started its place in a group.
 func (d *Detector) fit(p *pair, g *tenure) {
 	p.optional = g.optional(p.track)
-	p.until = min(d.silentFrom(g, p.track[0]), d.silentFrom(g, p.track[1]))
+	d.bound(p)
 	if p.rule.join != nil {
 		d.introduce(p)
 	}

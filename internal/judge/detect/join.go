@@ -196,14 +196,14 @@ func (d *Detector) makePair(a, b *guest, calm int64) *pair {
 	from, published := max(a.mute, b.mute), min(a.To, b.To, a.End, b.End)
 	if published <= max(a.Since, b.Since) {
 		p.start(d, from)
-		p.resume(a.track, a.first)
-		p.resume(b.track, b.first)
+		p.floor[p.startAt(a.track, a.first)] = a.first
+		p.floor[p.startAt(b.track, b.first)] = b.first
 	} else {
 		p.since, p.mute, p.track = from, from, [2]*track.Track{a.track, b.track}
 		p.takeOver(d, [2]*guest{a, b}, published, min(calm, a.label, b.label))
 	}
 	d.fit(p, &r.tenure)
-	p.until = min(p.until, r.join.until)
+	p.endBy(r.join.until)
 	return p
 }
 
@@ -212,7 +212,7 @@ func (d *Detector) makePair(a, b *guest, calm int64) *pair {
 func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
 	a, b := guests[0], guests[1]
 	p.begin(published)
-	p.lastFrom, p.advanced, p.recalled = max(p.lastFrom, published), true, true
+	p.lastFrom, p.advanced, p.unended, p.recalled = max(p.lastFrom, published), true, true, true
 	if calm > published && !a.pending && !b.pending && !a.clashes(b, published) {
 		d.outOfTurn(&p.predicate, func(h *hand) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
 	}

@@ -117,7 +117,7 @@ func TestALargeGroupsRuleChangesAndEndsWithoutListingItsPairs(t *testing.T) {
 		c.beatEach(7000, 8000)
 		c.expectPair("db-50", "clash clear 0-6500")
 		c.expectPair("db-90", "clash clear 0-5500")
-		c.expectPair("db-4900", "clash clear 0-3500", "clash proven 3500 db-0/1 db-4900/1", "clash proven 5500 db-0/1 db-4900/1", "clash clear 6500-6500")
+		c.expectPair("db-4900", "clash clear 0-3500", "clash proven 3500 db-0/1 db-4900/1", "clash clear 6500-6500")
 		ended := slices.DeleteFunc(c.ended(), func(name string) bool { return !strings.HasPrefix(name, "[db-0 ") })
 		if slices.Sort(ended); len(ended) != throngSize-1 || len(slices.Compact(ended)) != throngSize-1 {
 			t.Errorf("%d of db-0's pairs ended", len(ended))

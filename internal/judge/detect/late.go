@@ -40,7 +40,8 @@ type late struct {
 type opened struct{ incarnation, seq uint64 }
 
 // welcome starts the late predicates of a process, if this frame is its return from silence.
-func (d *Detector) welcome(o *track.Offer) {
+// missed is the time that its admission was too late for.
+func (d *Detector) welcome(o *track.Offer, missed []arrear) {
 	t := o.Track
 	if o.Frame.Seq != 1 && o.Foreign == nil || !d.givenUp[t] {
 		return
@@ -53,21 +54,66 @@ func (d *Detector) welcome(o *track.Offer) {
 	for l := range latesAmong(running) {
 		l.stopAt(t, o.Pos, back)
 	}
-	judge := func(gap arrear) *late {
-		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
-		l.first[slices.Index(gap.tracks, t)], gap.since = o.Pos, max(gap.since, back-1)
-		running = d.judgeLate(l, t, gap, running)
-		return l
-	}
-	for _, gap := range d.gapsOfRetired(t, back) {
-		judge(gap)
-	}
+	gaps, heads := d.gapsOfRetired(t, back), map[identity]*pair{}
 	for _, p := range running {
-		if body, two := p.body.(*pair); two && back <= p.mute && p.since < p.mute {
-			l := judge(arrear{p.rule, body.tracks(), p.since, p.mute + 1})
-			l.resumes, l.unswept, l.deadline = true, body.next, d.store.Now()+relayPatience
+		if body, two := p.body.(*pair); two {
+			if heads[p.identity()] = body; p.passedOver(back) {
+				gaps = append(gaps, arrear{p.rule, body.tracks(), p.since, p.mute + 1})
+			}
 		}
 	}
+	gaps = joinGaps(gaps)
+	for _, gap := range unrecorded(missed, gaps) {
+		// The partner may bring events from that time too.
+		d.owe(gap)
+		gaps = append(gaps, gap)
+	}
+	for _, gap := range joinGaps(gaps) {
+		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
+		l.first[slices.Index(gap.tracks, t)], gap.since = o.Pos, max(gap.since, back-1)
+		if head := heads[gap.identity()]; head != nil && gap.until >= head.mute {
+			if max(back, gap.since) >= head.mute && !head.passedOver(back) {
+				continue
+			}
+			if gap.until = head.mute; gap.rule.terms == head.rule.terms {
+				gap.until, l.resumes, l.deadline = head.mute+1, true, d.store.Now()+relayPatience
+				for s, each := range gap.tracks {
+					l.unswept[s] = head.next[slices.Index(head.track[:], each)]
+				}
+			}
+		}
+		running = d.judgeLate(l, t, gap, running)
+	}
+}
+
+// passedOver reports whether p has gone by a label without a process that was given up on.
+func (p *predicate) passedOver(label int64) bool { return label <= p.mute && p.since < p.mute }
+
+func (a *arrear) identity() identity { return identify(a.rule.name, names(a.tracks)) }
+
+// joinGaps sorts gaps, and makes one of those that touch and have the same pair and terms.
+func joinGaps(gaps []arrear) (joined []arrear) {
+	slices.SortStableFunc(gaps, func(a, b arrear) int { return cmp.Compare(a.since, b.since) })
+	newest := map[identity]int{}
+	for _, gap := range gaps {
+		if i, ok := newest[gap.identity()]; ok && gap.since <= joined[i].until && gap.rule.terms == joined[i].rule.terms {
+			joined[i].until = max(joined[i].until, gap.until)
+			continue
+		}
+		newest[gap.identity()], joined = len(joined), append(joined, gap)
+	}
+	return joined
+}
+
+// unrecorded returns the missed times that lie within none of the gaps.
+func unrecorded(missed, gaps []arrear) []arrear {
+	byPair := map[identity][]arrear{}
+	for _, gap := range gaps {
+		byPair[gap.identity()] = append(byPair[gap.identity()], gap)
+	}
+	return slices.DeleteFunc(missed, func(m arrear) bool {
+		return m.since >= m.until || slices.ContainsFunc(byPair[m.identity()], func(gap arrear) bool { return gap.since <= m.since && m.until <= gap.until })
+	})
 }
 
 // latesAmong yields the late predicates that are running, each followed by those that wait for it.
@@ -88,7 +134,7 @@ func (d *Detector) judgeLate(l *late, t *track.Track, gap arrear, running []*pre
 	l.published = math.MinInt64
 	d.name(&l.predicate, l, gap.rule, gap.rule.name+"/via/"+t.Name, names(gap.tracks))
 	l.start(d, gap.since)
-	l.until = gap.until
+	l.endBy(gap.until)
 	for before := range latesAmong(running) {
 		if before.successor == nil && before.identity() == l.identity() {
 			before.successor, l.parked = &l.predicate, true
@@ -112,14 +158,13 @@ func (d *Detector) handOver(l *late) {
 	d.judgeLate(rest, partner, arrear{l.rule, l.tracks(), max(l.since, end-1), l.until}, d.running(partner))
 }
 
-// gapsOfRetired lists the pairs that ended without t after a label, oldest first.
+// gapsOfRetired lists the pairs that ended without t after a label.
 func (d *Detector) gapsOfRetired(t *track.Track, label int64) (gaps []arrear) {
 	for _, a := range d.arrears {
 		if label < a.until && a.rule.over != rules.All && slices.Contains(a.tracks, t) && !slices.ContainsFunc(a.tracks, absent) {
 			gaps = append(gaps, a)
 		}
 	}
-	slices.SortStableFunc(gaps, func(a, b arrear) int { return cmp.Compare(a.since, b.since) })
 	return gaps
 }
 
@@ -128,7 +173,8 @@ func (l *late) stopAt(t *track.Track, pos uint64, label int64) {
 	s := slices.Index(l.track[:], t)
 	l.limit[s] = min(l.limit[s], pos)
 	if end := label + l.rule.reach(); end < l.until {
-		l.until, l.resumes = end, false
+		l.endBy(end)
+		l.resumes = false
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // A process that only a pattern names is a member of the group from its first event until it
@@ -52,15 +53,17 @@ type departure struct {
 // mostDepartures bounds the list in which a late member finds those that it overlapped.
 const mostDepartures = 1 << 18
 
-// noteMembership lets a process join or leave with a frame that was just saved.
-func (d *Detector) noteMembership(o *track.Offer) {
+// noteMembership lets a process join or leave with a frame that was just saved. It returns
+// the time that its pairs' verdicts have passed, if it has returned too late for that.
+func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 	t, is := o.Track, &d.watchersOf(o.Track).presence
 	if o.Pos == 0 || is.left() {
 		since := t.At(o.Pos).Label()
 		if o.Pos > 0 {
 			d.loosenProcess(t)
 		}
-		if is.silent {
+		silent := is.silent
+		if silent {
 			d.shortenSilence(t, since)
 		}
 		if o.Pos > 0 {
@@ -68,7 +71,10 @@ func (d *Detector) noteMembership(o *track.Offer) {
 		}
 		is.stint = unending
 		is.first, is.since = o.Pos, since
-		d.admit(t)
+		if silent {
+			d.rebound(t)
+		}
+		missed = d.admit(t)
 		is = &d.watchersOf(t).presence
 		is.gaps = slices.DeleteFunc(is.gaps, func(g gap) bool { return g.until <= since })
 	}
@@ -76,6 +82,7 @@ func (d *Detector) noteMembership(o *track.Offer) {
 		end := o.Pos + uint64(o.Frame.Count)
 		d.leave(t, end, t.At(end-1).Label()+1, false)
 	}
+	return missed
 }
 
 // shortenSilence ends a silent stint where the process proves to have returned, if that is earlier.
@@ -98,32 +105,7 @@ func (d *Detector) leaveSilent(t *track.Track) {
 	until := t.At(t.After(0)-1).Label() + 1 + int64(min(t.Silence(), d.maxSilence(t)))
 	d.front = max(d.front, until)
 	d.leave(t, t.After(0), until, true)
-	for _, p := range d.running(t) {
-		if body, two := p.body.(*pair); two && body.optional[slices.Index(body.track[:], t)] {
-			d.endVersions(p, until)
-		}
-	}
-}
-
-// endVersions makes a predicate and its successors stop at a label.
-func (d *Detector) endVersions(p *predicate, until int64) {
-	if next := p.successor; next != nil {
-		d.endVersions(next, until)
-		if next.since >= until && next.successor == nil && !next.hasDecided() {
-			p.successor = nil
-			d.retire(next)
-		}
-	}
-	// It may have called more time a gap already, during an earlier silence.
-	d.end(p, max(until, p.decidedTo()))
-}
-
-// silentFrom returns the label at which a group's member left for silence, or forever.
-func (d *Detector) silentFrom(g *tenure, t *track.Track) int64 {
-	if is := d.watchersOf(t).stint; is.silent && g.matches(t) {
-		return is.until
-	}
-	return forever
+	d.rebound(t)
 }
 
 // leave ends a process's presence before the event at position end, and at a label.
@@ -199,13 +181,26 @@ func (p *pair) leavesGap(all []watchers, s int) bool {
 	return p.waived(all, s) && (p.advanced || !p.optional[s])
 }
 
-// away reports whether the next cell lies between a side's leaving and its return.
-func (p *pair) away(h *hand) bool {
+// coverAbsence decides the next cell up to a label, if it lies between a side's leaving and its return.
+// The time for which the side was waited for is a gap, and the pair ends for the rest. It reports whether the cell is still to be covered.
+func (p *pair) coverAbsence(h *hand, to int64) bool {
+	left := int64(forever)
 	for s, t := range p.track {
-		if p.optional[s] && slices.ContainsFunc(h.watchers[t.Index].earlier, func(e stint) bool { return e.stop == p.next[s] && !e.silent }) {
-			return true
+		for _, e := range h.watchers[t.Index].earlier {
+			switch {
+			case !p.optional[s] || e.stop != p.next[s]:
+			case e.silent:
+				left = min(left, e.until)
+			default:
+				left = math.MinInt64
+			}
 		}
 	}
+	if left >= to {
+		return true
+	}
+	p.coverInDoubt(h, verdict.Gap, left)
+	p.pause(h, to)
 	return false
 }
 
@@ -222,13 +217,18 @@ func (p *pair) over(h *hand, c *cursor) bool {
 	return false
 }
 
-// noteGaps remembers the silences that a pair ends with.
+// noteGaps remembers the silences that a pair ends with, of a process that a pattern may admit again.
 func (d *Detector) noteGaps(p *pair) {
 	for s, t := range p.track {
-		if w := d.watchersOf(t); p.optional[s] && p.leavesGap(d.watchers, s) {
+		if w := d.watchersOf(t); p.advanced && p.waived(d.watchers, s) && (p.optional[s] || d.matchedBefore(t, p.rule.name)) {
 			w.gaps = append(w.gaps, gap{p.track[1-s], p.rule.name, max(p.until, p.at)})
 		}
 	}
+}
+
+// matchedBefore reports whether only a pattern named a process, in an earlier group of a rule.
+func (d *Detector) matchedBefore(t *track.Track, rule string) bool {
+	return slices.ContainsFunc(d.tenures, func(g pastTenure) bool { return g.rule.name == rule && g.matches(t) })
 }
 
 // Retire gives up on a process at once, which takes it out of the groups that patterns name.

@@ -3,8 +3,10 @@ package detect
 import (
 	"hash/fnv"
 	"math"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -34,16 +36,57 @@ func (e *endings) note(p *predicate) {
 	}
 }
 
-// keepInOrder raises a verdict's from to its name's newest, and reports whether anything is left of it.
-// It is for `all` rules, whose versions run side by side if they have different members at first.
-func (e *endings) keepInOrder(v *verdict.Verdict) bool {
+// noteRivals marks the versions of a name that has passed between an `all` rule and one over pairs.
+func (d *Detector) noteRivals() {
+	type kind struct {
+		name string
+		all  bool
+	}
+	versions, _ := d.allRules()
+	kinds := map[kind]bool{}
+	for _, r := range versions {
+		kinds[kind{r.name, r.over == rules.All}] = true
+	}
+	for _, r := range versions {
+		r.rivalled = r.rivalled || kinds[kind{r.name, r.over != rules.All}]
+	}
+}
+
+// keepInOrder fits a verdict in after its name's newest, and reports whether anything is left of it.
+// It is for versions that run side by side, since they had different members at first.
+// A violation that is well behind keeps its date, and is published as RULE/via/MEMBER.
+func (d *Detector) keepInOrder(p *predicate, v *verdict.Verdict) bool {
 	hash := hashOf(v.Predicate)
-	e.raise(hash, v.From)
-	if v.From = e.reached[hash]; v.To != 0 && v.To <= v.From {
-		v.To = v.From
-		return v.Ended || v.Folded
+	if d.endings.raise(hash, v.From); p.open() && p.rule.rivalled && p.term != forever {
+		d.endings.raise(hash, d.quietTo(p.rule, v.Predicate))
+	}
+	reached := d.endings.reached[hash]
+	if v.Status == verdict.Violated && v.Rule == p.rule.name && reached-v.From > p.rule.reach() {
+		v.Predicate = d.newName(p.rule, v.Rule+"/via/"+slices.Min(v.Processes), v.Processes)
+		return d.keepInOrder(p, v)
+	}
+	if v.From = reached; v.To != 0 && v.To <= reached {
+		// An older version's end must not end an alert that a newer has raised.
+		ends := v.Ended && (v.To == reached || p.term == forever)
+		v.To = reached
+		return ends || v.Folded
 	}
 	return true
+}
+
+// quietTo returns how far a rule's later versions have published two processes as a quiet pair.
+func (d *Detector) quietTo(r *rule, name *verdict.Predicate) int64 {
+	to := int64(math.MinInt64)
+	if len(name.Processes) != 2 {
+		return to
+	}
+	for _, a := range d.watchersOf(d.store.Track(name.Processes[0])).guests {
+		b := d.watchersOf(d.store.Track(name.Processes[1])).guestIn(a.rule)
+		if b != nil && a.rule.name == name.Rule && a.rule.since > r.since && min(a.To, b.To, a.End, b.End) > max(a.Since, b.Since) {
+			to = max(to, min(a.To, b.To, a.End, b.End))
+		}
+	}
+	return to
 }
 
 func (e *endings) raise(hash uint64, reached int64) {

@@ -162,9 +162,8 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		// The edges of a doubt are dated by what has been published.
 		return false
 	}
-	if reason != verdict.None && covering && p.away(h) {
-		p.pause(h, to)
-		covering = false
+	if reason != verdict.None && covering {
+		covering = p.coverAbsence(h, to)
 	}
 	p.watchWindow(h, c, reason == verdict.Skew, covering && to >= p.since)
 	if p.fold != nil && to >= p.fold.To && reason == verdict.None && covering {
@@ -179,6 +178,9 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	}
 	switch {
 	case !covering:
+	case reason == verdict.None && p.current.status == verdict.Violated && p.swallowed(p.latestStart(c), to):
+		p.task, p.partner, p.current = lasting, p.next[1-p.last]-1, condition{}
+		return true
 	case reason == verdict.None:
 		p.cover(h, &p.current, c.agreement == track.Confirmed, to)
 	case c.next[other].OK():

@@ -52,6 +52,14 @@ func (p *pair) comeBack(h *hand, c *cursor) {
 	}
 }
 
+// passOver keeps the pair from repeating matches that an earlier version has made.
+func (p *pair) passOver(done judged) {
+	if p.ahead == nil {
+		p.ahead = &lookahead{}
+	}
+	p.ahead.judged = append(p.ahead.judged, done)
+}
+
 // judgedAhead reports whether opening x of the last side has been matched with y.
 func (p *pair) judgedAhead(x, y track.At) bool {
 	return p.ahead != nil && p.task == opening && slices.ContainsFunc(p.ahead.judged, func(j judged) bool {

@@ -18,6 +18,8 @@ const (
 	afresh
 	// quietly works out their condition after a fold that covered their start.
 	quietly
+	// lasting publishes them after all, since they go on long after that fold.
+	lasting
 )
 
 // match carries out p.task. It reports false if the pair must wait, or has used its share.
@@ -74,8 +76,12 @@ func (p *pair) consider(h *hand, c *cursor, y track.At) bool {
 	s, r := int(p.last), p.rule
 	other, x := 1-s, c.prev[s]
 	from := p.at
-	if p.task == opening {
+	switch p.task {
+	case opening:
 		from = x.Label()
+	case lasting:
+		from = p.latestStart(c)
+	default:
 	}
 	if p.absorbs(h, x, y) {
 		p.foldUpTo(from)

@@ -243,7 +243,7 @@ func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
 			// It would end an alert that a later violation has raised.
 			continue
 		}
-		if p.rule.over == rules.All && !d.endings.keepInOrder(v) {
+		if (p.rule.over == rules.All || p.rule.rivalled) && !d.keepInOrder(p, v) {
 			continue
 		}
 		if v.Status == verdict.Violated && !v.Folded {

@@ -35,8 +35,8 @@ type predicate struct {
 	// is this, which keeps the verdicts of the two in order.
 	parked    bool
 	successor *predicate
-	// The predicate judges the time from mute to until.
-	mute, until int64
+	// The predicate judges the time from mute to until. That is its term, unless a member leaves sooner.
+	mute, until, term int64
 	timeline
 	// since is what mute was at first.
 	since int64
@@ -205,7 +205,9 @@ func (p *predicate) open() bool {
 
 // retire removes a predicate that has nothing more to judge.
 func (d *Detector) retire(p *predicate) {
-	if (p.successor == nil || p.open() || p.successor.since > p.until) && p.advanced && !p.belated() {
+	next := d.nextVersion(p)
+	goesOn := next != nil && !p.open() && next.since <= p.until
+	if !goesOn && p.unended && !p.belated() {
 		d.outOfTurn(p, p.end)
 	} else {
 		d.publish(p)
@@ -224,10 +226,17 @@ func (d *Detector) retire(p *predicate) {
 		d.noteGaps(body)
 	}
 	body, two := p.body.(*pair)
-	if !p.open() && slices.ContainsFunc(p.body.tracks(), absent) || two && (body.leavesGap(d.watchers, 0) || body.leavesGap(d.watchers, 1)) {
+	switch lacks := !p.open() && slices.ContainsFunc(p.body.tracks(), absent); {
+	case two && (lacks || body.leavesGap(d.watchers, 0) || body.leavesGap(d.watchers, 1)):
+		d.owe(d.owedBy(body))
+	case lacks:
 		d.owe(arrear{p.rule, slices.Clone(p.body.tracks()), p.since, p.until})
 	}
-	next := p.successor
+	if two && goesOn {
+		if after, also := next.body.(*pair); also {
+			after.follow(body)
+		}
+	}
 	if next != nil && !p.open() && !next.open() {
 		next.startAfter(p.reached())
 	} else {
@@ -237,15 +246,20 @@ func (d *Detector) retire(p *predicate) {
 		d.endings.recall(next)
 		next.parked = false
 		d.list(next)
-		if next.until <= next.since {
-			d.retire(next)
-		} else {
-			d.schedule(next)
-		}
+		d.schedule(next)
 	}
 	if l, ok := p.body.(*late); ok {
 		d.handOver(l)
 	}
+}
+
+// nextVersion returns p's successor, after retiring those that have no time left to judge.
+func (d *Detector) nextVersion(p *predicate) *predicate {
+	for next := p.successor; next != nil && next.until <= next.since; next = p.successor {
+		p.successor, next.successor = next.successor, nil
+		d.retire(next)
+	}
+	return p.successor
 }
 
 // release undoes enlist.

@@ -141,7 +141,7 @@ func (d *Detector) regroup(w *wide) {
 		d.retiredAt, w.mute = max(d.retiredAt, w.at), w.at
 	}
 	w.name = d.newName(w.rule, w.name.Rule, names(w.tracks()))
-	w.lastFrom, w.advanced = math.MinInt64, false
+	w.lastFrom, w.advanced, w.unended = math.MinInt64, false, false
 	w.roster.began, w.blocker, w.afresh, w.current, w.deadEnds = w.at, 0, true, condition{}, nil
 	if len(w.members) == 0 {
 		w.begun = false
@@ -184,11 +184,18 @@ func (d *Detector) disband(w *wide) {
 	}
 }
 
-// enrol makes a process join a search for a stint.
+// enrol makes a process join a search for a stint. One that begins before the last has ended,
+// as on a coarse clock, prolongs that, so that no process ever has two seats.
 func (d *Detector) enrol(w *wide, t *track.Track, s stint) {
+	d.schedule(&w.predicate)
+	for _, m := range d.watchersOf(t).members {
+		if m.wide == w && m.stop == s.first && s.since < m.until {
+			m.stop, m.until, m.silent = s.stop, s.until, s.silent
+			return
+		}
+	}
 	m := d.newMember(w, t, s)
 	m.optional, w.roster.waiting = true, append(w.roster.waiting, m)
-	d.schedule(&w.predicate)
 }
 
 // newMember begins to absorb events at the search's next turn.

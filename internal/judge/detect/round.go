@@ -157,7 +157,7 @@ func (d *Detector) describe(j *join) *verdict.GroupClear {
 		}
 		m := g.Member
 		if j.until != forever {
-			m.GoesOn = m.End >= j.until && d.goesOn(g)
+			m.GoesOn = m.End > j.until && d.goesOn(g)
 			m.End, m.Settled = min(m.End, j.until), min(m.Settled, j.until)
 		}
 		g.index, c.Members = int32(len(c.Members)), append(c.Members, m)

@@ -29,6 +29,8 @@ type rule struct {
 	join  *join
 	ranks map[string]int32
 	meter rateMeter
+	// rivalled says that another version of its name is of the other kind, over all or over two.
+	rivalled bool
 
 	// near is the matcher's Reach.
 	near       rules.Class

@@ -56,7 +56,7 @@ func (d *Detector) watchSilence(p *predicate) {
 		// Its deadline may have passed.
 		d.schedule(p)
 	case *pair:
-		if p.until <= d.front && body.deserted() {
+		if body.deserted() && d.desertedAt(body) <= d.front {
 			d.abandon(body)
 		}
 	}
@@ -70,6 +70,7 @@ func (p *pair) deserted() bool {
 // abandon ends a deserted pair with a gap. That waits until others have passed its end,
 // which may be days away, so that no verdict is ahead of its time.
 func (d *Detector) abandon(p *pair) {
+	p.until = d.desertedAt(p)
 	if slices.ContainsFunc(p.tracks(), absent) {
 		// It has no time of its own yet.
 		d.retire(&p.predicate)
@@ -78,7 +79,9 @@ func (d *Detector) abandon(p *pair) {
 	if d.publish(&p.predicate); !p.begun {
 		p.begin(max(p.mute, p.track[0].At(p.next[0]-1).Label(), p.track[1].At(p.next[1]-1).Label()))
 	}
-	p.span, p.at, p.advanced = uncertain(verdict.Gap), max(p.at, p.until), p.advanced || p.at < p.until
+	if p.span = uncertain(verdict.Gap); p.at < p.until {
+		p.at, p.advanced, p.unended = p.until, true, true
+	}
 	d.retire(&p.predicate)
 }
 

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -82,12 +83,14 @@ func (d *Detector) closeTenure(r *rule) {
 }
 
 // endPast lets nothing that older rules left behind reach beyond a change.
-func (d *Detector) endPast(until int64) {
+func (d *Detector) endPast(until int64, kept map[*rule]bool) {
 	for i := range d.tenures {
 		d.tenures[i].until = min(d.tenures[i].until, until)
 	}
 	for i := range d.arrears {
-		d.arrears[i].until = min(d.arrears[i].until, until)
+		if a := &d.arrears[i]; !kept[a.rule] {
+			a.until = min(a.until, until)
+		}
 	}
 	d.tenures = newest(slices.DeleteFunc(d.tenures, func(g pastTenure) bool { return g.until <= g.since }), mostTenures)
 	d.arrears = slices.DeleteFunc(d.arrears, func(a arrear) bool { return a.until <= a.since })
@@ -111,10 +114,13 @@ type admission struct {
 	// heads holds the earliest live version of each predicate over it.
 	heads    map[identity]*predicate
 	gapsWith map[*track.Track][]gap
+	// missed lists the time that its pairs' verdicts have passed.
+	missed []arrear
 }
 
 // admit starts a process's predicates under all the rules that were in force since it began.
-func (d *Detector) admit(t *track.Track) {
+// It returns the time for which that is too late.
+func (d *Detector) admit(t *track.Track) (missed []arrear) {
 	a := admission{Detector: d, track: t, presence: d.watchersOf(t).presence, gapsWith: map[*track.Track][]gap{}}
 	for _, each := range a.gaps {
 		a.gapsWith[each.partner] = append(a.gapsWith[each.partner], each)
@@ -150,43 +156,73 @@ func (d *Detector) admit(t *track.Track) {
 		}
 	}
 	inTurn(vacancies)
+	return a.missed
 }
 
 func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {
 	processes := []string{min(a.track.Name, other.Name), max(a.track.Name, other.Name)}
-	if !a.owns(r.name, processes) {
+	// The rule's name may since have passed to an `all` rule.
+	if !a.owns("", processes) {
 		return
 	}
-	from := g.since
+	from, id := g.since, identify(r.name, processes)
 	if a.first > 0 {
 		from = max(from, a.since)
 	} else if a.since < a.judged {
 		from = max(from, a.judged)
 	}
-	for _, gap := range a.gapsWith[other] {
-		if gap.rule == r.name {
-			from = max(from, gap.until)
-		}
+	if passed := a.passed(id, other); from < passed {
+		a.missed = append(a.missed, arrear{r, []*track.Track{a.store.Lookup(processes[0]), a.store.Lookup(processes[1])}, from, min(passed, g.until)})
+		from = passed
 	}
-	a.insert(identify(r.name, processes), from, min(g.until, a.silentFrom(g, other)), func(from int64) *predicate {
+	if g.matches(other) && from >= a.lastChance(r, other) {
+		return
+	}
+	a.insert(id, from, g.until, func(from int64) *predicate {
 		p := a.createPair(r, g, processes, from)
-		p.resume(a.track, a.first)
-		if n := len(a.earlier); n > 0 && p.lazy && !a.earlier[n-1].silent {
-			// It may have been quiet until then, and so have left no note of its order.
-			p.startAfter(a.earlier[n-1].until - 1)
-		}
+		a.resume(p, other)
 		return &p.predicate
 	})
 }
 
-// resume makes a new pair start with a process's return at a position, if that is its time.
-// An earlier pair has judged what came before.
-func (p *pair) resume(t *track.Track, pos uint64) {
+// passed returns the label before which no new version of a pair can begin, since a gap is published beyond it.
+func (a *admission) passed(id identity, other *track.Track) int64 {
+	passed := int64(math.MinInt64)
+	for _, gap := range a.gapsWith[other] {
+		if gap.rule == id.rule {
+			passed = max(passed, gap.until)
+		}
+	}
+	if head := a.head(id); head != nil && a.first > 0 && head.passedOver(a.since) {
+		passed = max(passed, head.since)
+	}
+	return passed
+}
+
+// resume makes a new pair start with the process's return. Earlier versions have matched its earlier
+// intervals with the partner's events so far, but not with those of a return that is yet to be saved.
+func (a *admission) resume(p *pair, partner *track.Track) {
+	if a.first == 0 {
+		return
+	}
+	s, left := p.startAt(a.track, a.first), a.earlier[len(a.earlier)-1].until
+	if left > a.since+1 {
+		// Its clock had leapt ahead. A pair that was quiet until then has left no note of its order.
+		if p.floor[s] = a.first; p.lazy {
+			p.startAfter(left - 1)
+		}
+	} else if to := min(partner.Seek(0, left+p.rule.reach()), a.watchersOf(partner).stop); to > p.next[1-s] {
+		p.passOver(judged{uint8(1 - s), to, a.first})
+	}
+}
+
+// startAt makes a new pair sweep a process's event at a position, if that is its time. It returns the process's side.
+func (p *pair) startAt(t *track.Track, pos uint64) int {
 	s := slices.Index(p.track[:], t)
-	p.floor[s] = pos
 	if pos > 0 && t.At(pos).OK() && t.At(pos).Label() == p.mute {
 		p.next[s], p.next[1-s] = pos, p.track[1-s].Seek(0, p.mute-1)
 	}
+	return s
 }
 
 // repay starts the arrears that lacked only the new process.
@@ -218,9 +254,8 @@ func (d *Detector) tenureAt(of *rule, label int64) *tenure {
 	return &tenure{}
 }
 
-// insert creates versions of a predicate for as much of the time from since up to until
-// as the live ones leave. It returns the last.
-func (a *admission) insert(id identity, since, until int64, create func(since int64) *predicate) *predicate {
+// head returns the earliest live version of a predicate over the process, if any.
+func (a *admission) head(id identity) *predicate {
 	if a.heads == nil {
 		a.heads = map[identity]*predicate{}
 		for _, p := range a.running(a.track) {
@@ -232,17 +267,23 @@ func (a *admission) insert(id identity, since, until int64, create func(since in
 			}
 		}
 	}
+	return a.heads[id]
+}
+
+// insert creates versions of a predicate for as much of the time from since up to until
+// as the live ones leave. It returns the last.
+func (a *admission) insert(id identity, since, until int64, create func(since int64) *predicate) *predicate {
 	var before, newest *predicate
-	for after := a.heads[id]; since < until; before, after = after, after.successor {
+	for after := a.head(id); since < until; before, after = after, after.successor {
 		if after == nil || since < after.since {
 			newest = create(since)
-			newest.until = min(newest.until, until)
+			newest.endBy(until)
 			a.link(before, newest, after)
 		}
 		if after == nil {
 			break
 		}
-		since = max(since, after.since, after.until)
+		since = max(since, after.since, after.term)
 	}
 	return newest
 }
@@ -250,7 +291,8 @@ func (a *admission) insert(id identity, since, until int64, create func(since in
 // link puts a new version of a predicate between two others, either of which may be nil.
 func (a *admission) link(before, p, after *predicate) {
 	if after != nil {
-		p.successor, p.until = after, min(p.until, after.since)
+		p.successor = after
+		p.endBy(after.since)
 		a.endings.note(after)
 		a.endings.recall(p)
 	}
@@ -262,7 +304,7 @@ func (a *admission) link(before, p, after *predicate) {
 		a.unlist(after)
 		after.parked = true
 	}
-	if p.until != forever {
+	if p.term != forever {
 		// Only then can later rules add a version.
 		a.heads[p.identity()] = p
 	}

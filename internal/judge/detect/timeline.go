@@ -42,6 +42,8 @@ type timeline struct {
 	// advanced says that there was any progress, and stalled that there was none
 	// since the last patrol.
 	advanced, stalled bool
+	// unended says that time has been decided under its name since the last verdict that marks an end.
+	unended bool
 	// lastFrom is the from of the newest verdict under its name.
 	lastFrom int64
 	// current is the condition of the intervals that are open at time at.
@@ -58,9 +60,13 @@ func (t *timeline) begin(at int64) {
 
 // pause passes over the time up to a label, in which the predicate does not exist.
 func (t *timeline) pause(h *hand, to int64) {
-	t.publish(h)
-	t.at = max(t.at, to)
-	t.from = t.at
+	if to <= t.at {
+		return
+	}
+	if t.unended {
+		t.end(h)
+	}
+	t.from, t.at = to, to
 }
 
 // contest is a time in which two live processes held one name.
@@ -97,7 +103,7 @@ func (t *timeline) extend(h *hand, c *condition, measured bool, to int64) {
 	if to <= t.at {
 		return
 	}
-	t.advanced, t.stalled = true, false
+	t.advanced, t.stalled, t.unended = true, false, true
 	if t.fold != nil {
 		if c.status != verdict.Uncertain {
 			t.at = min(to, t.fold.To)
@@ -149,7 +155,7 @@ func (t *timeline) end(h *hand) {
 		v.To = v.From
 		h.emit(v)
 	}
-	h.verdicts[len(h.verdicts)-1].Ended = true
+	h.verdicts[len(h.verdicts)-1].Ended, t.unended = true, false
 }
 
 func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
@@ -173,7 +179,7 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited 
 	if t.fold != nil && violated && from < t.fold.To && (unlikely || t.fold.Likelihood() != verdict.Unlikely) {
 		if c.proven && !t.fold.Proven {
 			t.fold.Proven, t.fold.Measured, t.fold.Overlap, t.fold.Estimated = true, measured, c.overlap, c.estimated
-			t.fold.Intervals = detach(cited.intervals(h))
+			t.fold.Intervals, t.lastFrom = detach(cited.intervals(h)), max(t.lastFrom, from)
 		}
 		t.busy(occurrence{from, unlikely})
 		h.noteFolded(occurrence{from, unlikely})
@@ -186,11 +192,11 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited 
 	v := t.draft(h, c, from)
 	v.Measured, v.Intervals = measured && violated, cited.intervals(h)
 	t.at = max(t.at, v.From+1)
-	t.from, t.advanced, t.stalled = t.at, true, false
+	t.from, t.advanced, t.stalled, t.unended = t.at, true, false, true
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case t.storms(occurrence{v.From, unlikely}, cited.size()):
+	case t.at < v.From+longestFold && t.storms(occurrence{v.From, unlikely}, cited.size()):
 		h.noteFolded(occurrence{v.From, unlikely})
 		fold := *v
 		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)

@@ -92,6 +92,11 @@ func (w *wide) unjudged() int64 { return w.moment }
 func (w *wide) horizons(h *hand) (known, covered int64) {
 	known = w.nextChange()
 	covered = known
+	// A member that has ended may return before the next change of members, which must therefore stay ahead.
+	limit := known - 1
+	if h.finished {
+		limit = w.until - 1
+	}
 	first, furthest := w.mute, int64(math.MinInt64)
 	if w.roster != nil {
 		first = w.moment
@@ -113,8 +118,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 			m.ended, m.waived = 0, m.absorbed
 			continue
 		case h.ended(m.track):
-			// It may return before the predicate's end, which must therefore stay ahead.
-			covered, label = min(covered, label), max(label, min(label+w.rule.reach(), w.until-1))
+			covered, label = min(covered, label), max(label, min(label+w.rule.reach(), limit))
 			m.passEnd(label)
 		}
 		if label < known {
@@ -141,7 +145,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		// What ended before the rule applied is not its to judge, least of all by a narrower epsilon.
 		w.moment, w.afresh, w.resumed = first, first > w.since, first <= w.since
 		if w.roster != nil {
-			w.roster.began, h.turn.vacancy = w.at, event.Range{Lo: w.mute, Hi: first}
+			w.roster.began, h.turn.vacancy = w.at, event.Range{Lo: w.mute, Hi: min(first, w.until)}
 		}
 		w.skipExpired(h)
 	}
@@ -250,7 +254,9 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 	}
 	for w.moment < end && h.work < h.share {
 		if w.current.status != verdict.Clear {
-			w.outlast(h, end, covered, measured)
+			if !w.outlast(h, end, covered, measured) {
+				return false
+			}
 			continue
 		}
 		if w.fold != nil && len(w.members) > crowd && w.moment < w.fold.To {
@@ -279,24 +285,28 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 	return true
 }
 
-// outlast covers the time for which the last witness's intervals all stay open.
-func (w *wide) outlast(h *hand, end, covered int64, measured bool) {
+// outlast covers the time for which the last witness's intervals all stay open. It reports false if it must wait.
+func (w *wide) outlast(h *hand, end, covered int64, measured bool) bool {
 	next := end
 	for i := range w.members {
 		next = w.members[i].nextOpening(h, w.moment, next, wanted{})
 	}
+	if w.current.status == verdict.Violated && !w.citeSwallowed(h, min(next, covered), measured) {
+		return false
+	}
 	w.cover(h, &w.current, measured, min(next, covered))
 	if w.moment = next; next == end {
-		return
+		return true
 	}
 	for i := range w.members {
 		if m := w.members[i]; m.seek(h, next-1).OK() && m.opensAt(next) {
 			w.current = condition{}
-			return
+			return true
 		}
 	}
 	// A chunk ended there, and no interval did.
 	w.moment++
+	return true
 }
 
 // opensAt reports whether the member, sought to just before label t, opens an

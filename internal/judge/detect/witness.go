@@ -95,15 +95,20 @@ func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
 	if f.outcome == apart || w.foundBefore(cites) {
 		return true
 	}
+	return w.report(h, &f, cites, measured, w.moment)
+}
+
+// report publishes a witness from a label on. It reports false if it must wait.
+func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int64) bool {
 	f.partial = !w.complete(h)
 	if f.partial && f.outcome == proofPending {
 		f.outcome = possible
 	}
-	if w.waits = [2]*track.Track{}; h.awaits(&w.predicate, &f, cites) {
+	if w.waits = [2]*track.Track{}; h.awaits(&w.predicate, f, cites) {
 		return false
 	}
 	w.noteAhead(h, cites)
-	if found := h.conclude(&w.predicate, &f, cites, measured, w.moment); w.inForce(cites) {
+	if found := h.conclude(&w.predicate, f, cites, measured, from); w.inForce(cites) {
 		w.current = found
 	}
 	return true
@@ -119,6 +124,18 @@ func (w *wide) inForce(cites []cite) bool {
 	return true
 }
 
+// outlasts reports whether intervals that all began before the moment may be a witness of it.
+// One that ends with its process's incarnation, or in a gap, says nothing of the time after that.
+func (w *wide) outlasts(cites []cite) bool {
+	if !w.afresh && (!w.resumed || !w.inForce(cites)) {
+		return false
+	}
+	return !slices.ContainsFunc(cites, func(c cite) bool {
+		next := c.from.Next()
+		return c.from.Label() < w.moment && (next.OK() && next.Has(track.Break) || !next.OK() && c.from.Track().Closed())
+	})
+}
+
 // narrow replaces intervals until they are not apart. Where one ended before
 // another began, the first has no later one to offer, so the second must give way
 // to an earlier.
@@ -127,7 +144,7 @@ func (w *wide) narrow(h *hand, cites []cite) finding {
 	for {
 		x := w.latest(cites)
 		latest := cites[x].start
-		if latest.Label() != w.moment && !w.afresh && (!w.resumed || !w.inForce(cites)) {
+		if latest.Label() != w.moment && !w.outlasts(cites) {
 			return finding{outcome: apart}
 		}
 		f := w.retest(h, cites, x, &moved)
@@ -189,7 +206,7 @@ type suspects struct {
 func (w *wide) retest(h *hand, cites []cite, x int, s *suspects) finding {
 	for i := s.last; s.ends != 0; i = bits.TrailingZeros64(s.ends) {
 		c := w.extendAround(h, cites, i, x)
-		for ; c.closed && int(s.passed[i]) < len(cites); s.passed[i]++ {
+		for ; c.closed && !c.cut && int(s.passed[i]) < len(cites); s.passed[i]++ {
 			j := (x + int(s.passed[i])) % len(cites)
 			if h.work++; i == j {
 				continue
@@ -222,7 +239,7 @@ func (w *wide) judgeAround(h *hand, cites []cite, x int) finding {
 			return finding{outcome: apart, end: i, start: x}
 		}
 	}
-	return h.judge(w.rule, cites)
+	return h.judgeAll(w.rule, cites, func(i int) track.At { return w.beside(h, i) })
 }
 
 // extendAround extends interval i as far as the latest start, that of x, requires.
@@ -234,8 +251,13 @@ func (w *wide) extendAround(h *hand, cites []cite, i, x int) *cite {
 	// The group's clocks agree at the moment, though a pair's own range might not say so.
 	c := &cites[i]
 	c.good = w.members[i].hint
-	c.extend(h, w.rule.epsilon, target, w.members[(i+1)%len(cites)].seek(h, w.moment))
+	c.extend(h, w.rule.epsilon, target, w.beside(h, i))
 	return c
+}
+
+// beside returns another member's event at the moment, against whose clock that of member i is checked.
+func (w *wide) beside(h *hand, i int) track.At {
+	return w.members[(i+1)%len(w.members)].seek(h, w.moment)
 }
 
 // giveWay moves c to the member's previous satisfying interval, or with restart

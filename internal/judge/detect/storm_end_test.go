@@ -1,0 +1,48 @@
+package detect_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+func TestAViolationThatLongOutlastsItsFoldIsReported(t *testing.T) {
+	for over, apart := range map[string]int64{"pairs, when: a.ch == b.ch": 25_000, "all, when: p.ch == 1": 5000} {
+		r := newRig(t, "epsilon: 1ms\nrules:\n  - {name: clash, processes: [a, b], over: "+over+"}\n")
+		var stuck []uint64
+		for i, process := range []string{"a", "b"} {
+			var frames event.Encoder
+			for n := range 600 * ms / apart {
+				ev := r.draft(process, 0, ch(1), func(ev *event.Event) { ev.Time = t0 + n*apart + int64(i) })
+				// The last fold has an earlier proven violation to cite.
+				if n*apart > 599*ms {
+					ev.Time += 3 * ms
+					ev.HLC, r.streams[process] = event.HLC{L: ev.Time}, stampOf(ev)
+				}
+				if frames.Add(ev); n%100 == 99 {
+					r.offer(frames.Cut(nil))
+				}
+			}
+			stuck = append(stuck, r.streams[process].Seq)
+		}
+		for at := int64(650); at < 3000; at += 50 {
+			r.beat(at, "a", "b")
+		}
+		r.pass(2 * time.Second)
+		if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Folded }) {
+			t.Fatalf("over %s: there was no storm", over)
+		}
+		var reports int
+		for _, v := range r.verdicts {
+			if v.Status == verdict.Violated && v.Intervals[0].Seq == stuck[0] && v.Intervals[1].Seq == stuck[1] {
+				reports++
+			}
+		}
+		if last := r.verdicts[len(r.verdicts)-1]; reports != 1 || last.From != t0+603*ms-apart+1 {
+			t.Errorf("over %s: %d reports, and the last verdict is from %d", over, reports, last.From-t0)
+		}
+	}
+}
