@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"slices"
+	"sort"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -78,8 +80,17 @@ func (d *Detector) refer(r referral) {
 		}
 		d.enlist(&v.predicate)
 	}
-	r.deadline = d.store.Now() + d.patience.at(r.label)
-	v.queue = append(v.queue, r.postponed)
+	if r.deadline == 0 {
+		r.deadline = d.store.Now() + d.patience.at(r.label)
+	}
+	// One that another relay's predicate has passed on may be earlier than those that wait.
+	place := sort.Search(len(v.queue), func(i int) bool { return v.queue[i].label > r.label })
+	if v.queue = slices.Insert(v.queue, place, r.postponed); place == 0 {
+		v.proofDeadline = 0
+	}
+	if place == 0 || len(v.queue) == 2 {
+		d.schedule(&v.predicate)
+	}
 }
 
 func (v *via) tracks() []*track.Track { return v.of }
@@ -117,8 +128,11 @@ func (v *via) run(h *hand) bool {
 		if !ok {
 			continue
 		}
-		f := h.judge(v.rule, cites)
+		f := h.judgeAll(v.rule, cites, func(i int) track.At { return cites[(i+1)%len(cites)].from })
 		f.partial = item.partial
+		if len(v.queue) > 1 && v.passOn(h, &f, item) {
+			continue
+		}
 		if v.mustWait(h, &f, item, cites) {
 			return false
 		}
@@ -130,6 +144,18 @@ func (v *via) run(h *hand) bool {
 	}
 	h.turn.retires = true
 	return false
+}
+
+// passOn refers a pair whose chain goes on to another relay to that one's predicate, where
+// it holds up none that lack only this relay. It reports whether it has.
+func (v *via) passOn(h *hand, f *finding, item *postponed) bool {
+	relay := f.lack.Stamp.Process
+	if f.outcome != relayPending || h.now >= item.deadline || strings.HasSuffix(v.name.Rule, "/via/"+relay) {
+		return false
+	}
+	parent := &verdict.Predicate{Rule: v.rule.name, Processes: v.name.Processes}
+	h.turn.referrals = append(h.turn.referrals, referral{v.rule, parent, v.of, relay, *item})
+	return true
 }
 
 func (v *via) mustWait(h *hand, f *finding, item *postponed, cites []cite) bool {
