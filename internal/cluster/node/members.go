@@ -69,7 +69,12 @@ func (n *Node) answerChange(w http.ResponseWriter, r *http.Request, change Chang
 	ctx, cancel := context.WithTimeout(r.Context(), api.QuorumTimeout)
 	defer cancel()
 	for address := range strings.FieldsFuncSeq(change.Add, func(c rune) bool { return c == ',' }) {
-		if _, err := n.fetchNews(ctx, address); err != nil {
+		_, err := n.fetchNews(ctx, address)
+		if err != nil {
+			// The connection may have been kept from before that node restarted. This call dials anew.
+			_, err = n.fetchNews(ctx, address)
+		}
+		if err != nil {
 			return api.Errorf(api.CodeConflict, "start the new node first, with this cluster among its --peers: %v", err)
 		}
 	}

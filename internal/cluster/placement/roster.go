@@ -178,6 +178,9 @@ func (r *Roster) next() *Roster {
 func (r *Roster) Change(add, drain string) (*Roster, error) {
 	next := r.next()
 	for address := range strings.SplitSeq(add, ",") {
+		if address != "" && address == drain {
+			return nil, fmt.Errorf("%s cannot replace itself; a new machine at the same address needs only to be started", drain)
+		}
 		if i := next.index(address); i >= 0 {
 			next.Members[i].Draining = false
 		} else if address != "" {
