@@ -1,15 +1,21 @@
 package replica
 
-const repeatRequestAfter = second / 2
+const (
+	repeatRequestAfter = second / 2
+	// Chunks grow while they arrive within this time, and shrink once they take twice that. A slow
+	// link is thus neither flooded with repeats, nor kept from Raft's messages.
+	chunkTakes = second / 20
+)
 
 // cursor is a place in a checkpoint's files. The manifest counts as the last file.
 type cursor struct{ file, offset uint64 }
 
-// copyRequest asks for an offer, or for the chunk at a cursor.
+// copyRequest asks for an offer, or for a chunk of up to size bytes at a cursor.
 type copyRequest struct {
 	id        uint64
 	wantOffer bool
 	at        cursor
+	size      uint64
 }
 
 // copyOffer describes the checkpoint that a member is lending.
@@ -45,6 +51,7 @@ type fetch struct {
 	stock *stock
 	// chunk has arrived and waits to be stored.
 	chunk          *copyChunk
+	chunkBytes     int
 	askAt, movedAt ticks
 	storing        bool
 }
@@ -54,7 +61,7 @@ func (c *Core) tickFetch() {
 	switch {
 	case c.now < f.askAt:
 	case f.chunk != nil || f.storing:
-		c.requestChunk() // which keeps the loan alive while a large file is checked
+		c.repeatRequest() // which keeps the loan alive while a large file is checked
 	case f.id == 0:
 		if c.wantsCopy() {
 			c.beginFetch()
@@ -62,7 +69,7 @@ func (c *Core) tickFetch() {
 	case f.offer == nil || c.now-f.movedAt > loanLasts:
 		c.endFetch(0)
 	default:
-		c.requestChunk()
+		c.repeatRequest()
 	}
 }
 
@@ -100,11 +107,17 @@ func (c *Core) endFetch(pause ticks) {
 	c.fetch = fetch{attempts: c.fetch.attempts, askAt: c.now + pause}
 }
 
-func (c *Core) requestChunk() {
+func (c *Core) smallestChunk() int { return c.batchBytes() / 16 }
+func (c *Core) largestChunk() int  { return c.batchBytes() * 2 }
+
+func (c *Core) requestChunk(size int) {
 	f := &c.fetch
 	f.askAt = c.now + repeatRequestAfter
-	c.send(f.lender, &copyRequest{id: f.id, at: f.at})
+	c.send(f.lender, &copyRequest{id: f.id, at: f.at, size: uint64(size)})
 }
+
+// repeatRequest asks for little, since the first answer may only be late.
+func (c *Core) repeatRequest() { c.requestChunk(c.smallestChunk()) }
 
 func (o *copyOffer) deliver(c *Core, _ uint64) {
 	f := &c.fetch
@@ -126,7 +139,8 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 	if !a.saved.suits(first) && !a.damaged {
 		c.discardMachine()
 	}
-	c.requestChunk()
+	f.chunkBytes = c.smallestChunk()
+	c.requestChunk(f.chunkBytes)
 }
 
 // worthCopying weighs the entries that m would skip against the bytes to copy.
@@ -146,8 +160,15 @@ func (c *Core) copyCost(m manifest) int64 {
 }
 
 func (k *copyChunk) deliver(c *Core, _ uint64) {
-	if f := &c.fetch; k.id == f.id && f.offer != nil && k.at == f.at && !f.storing {
-		f.chunk = k
+	f := &c.fetch
+	if k.id != f.id || f.offer == nil || k.at != f.at || f.storing || f.chunk != nil {
+		return
+	}
+	f.chunk = k
+	if took := c.now - f.movedAt; took > 2*chunkTakes {
+		f.chunkBytes = max(f.chunkBytes/2, c.smallestChunk())
+	} else if took <= chunkTakes && len(k.data) == f.chunkBytes {
+		f.chunkBytes = min(f.chunkBytes*2, c.largestChunk())
 	}
 }
 
@@ -167,7 +188,7 @@ func (c *Core) storeChunkJob() *Job {
 				a.saved, c.fetch = offer.manifest, fetch{attempts: f.attempts % max(1, len(c.acquaintances()))}
 			case f.id == offer.id:
 				f.at, f.movedAt, f.storing = stock.at, c.now, false
-				c.requestChunk()
+				c.requestChunk(f.chunkBytes)
 			}
 		})
 }

@@ -61,11 +61,11 @@ func (c *Core) lendJob(borrower uint64) *Job {
 	var answer message
 	return &Job{
 		run: func() (err error) {
-			answer, err = l.answer(c.shelf(), request, 2*c.batchBytes())
+			answer, err = l.answer(c.shelf(), request, c.largestChunk())
 			return err
 		},
 		done: func(err error) {
-			// A file that has expired since the loan began may have been shredded by a group that shared it.
+			// A file that has expired since the loan began says nothing of the checkpoint that is in use.
 			if isDamage(err) && (l.offer == nil || c.keeps(l.tally.Name)) {
 				c.noteDamage(err)
 			}
@@ -91,7 +91,7 @@ func (l *loan) answer(s shelf, r *copyRequest, chunkBytes int) (message, error) 
 		return nil, errStaleRequest
 	}
 	left := l.offer.size(r.at.file) - min(r.at.offset, l.offer.size(r.at.file))
-	chunk := &copyChunk{r.id, r.at, make([]byte, min(left, uint64(chunkBytes)))}
+	chunk := &copyChunk{r.id, r.at, make([]byte, min(left, r.size, uint64(chunkBytes)))}
 	err := vfs.ReadFull(l.files[r.at.file], chunk.data, int64(r.at.offset))
 	if l.offer.isManifest(r.at.file) {
 		l.tally = tally{}
@@ -120,6 +120,7 @@ func (l *loan) begin(s shelf, id uint64) error {
 			return err
 		}
 		l.files = append(l.files, f)
+		vfs.Pin(f)
 	}
 	f, err := s.fs.Open(s.manifestPath())
 	if err != nil {

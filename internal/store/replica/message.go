@@ -60,7 +60,7 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 	case kindRefusal:
 		m = refusal{refusals[int(r.Byte())%len(refusals)]}
 	case kindCopyRequest:
-		m = &copyRequest{r.Uint(), r.Byte() != 0, cursor{r.Uint(), r.Uint()}}
+		m = &copyRequest{r.Uint(), r.Byte() != 0, cursor{r.Uint(), r.Uint()}, r.Uint()}
 	case kindCopyOffer:
 		offer := &copyOffer{id: r.Uint(), manifestSize: r.Uint()}
 		if offer.manifest, err = readManifest(&r); offer.manifest.unsummed {
@@ -93,7 +93,7 @@ func (r refusal) encode(b []byte) [][]byte {
 }
 
 func (r *copyRequest) encode(b []byte) [][]byte {
-	return [][]byte{varint.AppendUints(b, kindCopyRequest, r.id, uint64(varint.Bit(r.wantOffer, 1)), r.at.file, r.at.offset)}
+	return [][]byte{varint.AppendUints(b, kindCopyRequest, r.id, uint64(varint.Bit(r.wantOffer, 1)), r.at.file, r.at.offset, r.size)}
 }
 
 func (o *copyOffer) encode(b []byte) [][]byte {

@@ -17,7 +17,7 @@ func sampleMessages() []message {
 		query{5},
 		&report{5, 3, position{3, 9}, unknownEnd, members, true},
 		refusal{ErrOverloaded},
-		&copyRequest{1, true, cursor{2, 3}},
+		&copyRequest{1, true, cursor{2, 3}, 4},
 		&copyOffer{1, manifest{Checkpoint: Checkpoint{Index: 9, Oldest: 4, Files: []File{{"a", 10, 5}}}, term: 3}, 77},
 		&copyChunk{1, cursor{2, 3}, []byte("chunk")},
 	}

@@ -20,6 +20,13 @@ func Share(fsys FS, from, to string, size int64) error {
 	return Copy(fsys, from, to, size)
 }
 
+// Pin keeps an open file from being shredded under any other name that it was shared by, until it is closed.
+func Pin(f File) {
+	if shared, able := f.(interface{ pin() }); able {
+		shared.pin()
+	}
+}
+
 // Copy makes a synced file of another's first size bytes. Its name is durable after SyncDir.
 func Copy(fsys FS, from, to string, size int64) error {
 	source, err := fsys.Open(from)

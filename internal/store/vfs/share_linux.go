@@ -10,10 +10,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var errNameless = errors.New("the file lives on under another name")
+var errNameless = errors.New("the file lives on under another name, or is pinned")
 
 // Link implements linker.
 func (OS) Link(from, to string) error { return os.Link(from, to) }
+
+func (f osFile) pin() { _ = f.lock(unix.LOCK_SH) } // Where there are no locks, Truncate takes every file for pinned.
+
+func (f osFile) lock(how int) error {
+	return f.control("flock", func(fd int) error { return unix.Flock(fd, how|unix.LOCK_NB) })
+}
 
 // Truncate first takes a copy of a file that has another name too.
 func (f osFile) Truncate(size int64) error {
@@ -30,7 +36,7 @@ func (f osFile) Truncate(size int64) error {
 		if err := f.unshare(min(size, open.Size())); err != nil {
 			return err
 		}
-	case !mine && links > 0:
+	case !mine && (links > 0 || f.lock(unix.LOCK_EX) != nil):
 		return errNameless
 	}
 	return f.File.Truncate(size)

@@ -120,8 +120,9 @@ func TestPowerMayFailAtAnyStepOfARepair(t *testing.T) {
 		for step := 1; step < 60; step++ {
 			p.b.Do((*replica.Core).Rebuild)
 			p.Await("the copy to begin", 5*time.Second, func() bool { return strings.Contains(p.b.Status().Waiting, "copying") })
+			deaths := p.Stats["died mid-write"]
 			p.b.opsLeft = step
-			p.Await("its death", 5*time.Second, func() bool { return !p.b.Up() })
+			p.Await("its death", 5*time.Second, func() bool { return p.Stats["died mid-write"] > deaths })
 			p.Await("its return", 5*time.Second, p.AllReady)
 			if s := p.b.Status(); s.Repairs > 0 {
 				p.Failf("step %d left the checkpoint damaged", step)

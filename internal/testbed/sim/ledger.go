@@ -21,6 +21,8 @@ type Ledger struct {
 	rate  float64
 	// keepsAll stops the log from expiring.
 	keepsAll bool
+	// padding makes each checkpoint larger.
+	padding int
 	// closing, once set, is an entry that every member must apply.
 	closing []byte
 	// onApply, if set, sees each entry before a node's machine does.
@@ -177,6 +179,7 @@ func (m *ledgerMachine) Checkpoint() (cp replica.Checkpoint, err error) {
 		cp.Files = append(cp.Files, replica.File{Name: pageName(i), Size: int64(min(m.records-i, pageRecords)) * recordBytes, Sum: m.pageSums[pageName(i)]})
 	}
 	cp.State = append(varint.AppendUints(nil, uint64(m.sum), m.firstRecord, m.records), varint.Bit(m.closed, 1))
+	cp.State = append(cp.State, make([]byte, m.ledger.padding)...)
 	return cp, nil
 }
 

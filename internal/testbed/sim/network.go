@@ -15,6 +15,8 @@ type network struct {
 	// noise is the chance that a message is lost, and also that it is repeated late.
 	noise float64
 	cut   map[link]bool
+	// bulkPerByte is how long a message that carries data holds its link.
+	bulkPerByte time.Duration
 	// clearAt is when each link has delivered all that is on it.
 	clearAt map[link]time.Duration
 }
@@ -38,6 +40,9 @@ func (n *Node) Send(to uint64, parts [][]byte) bool {
 		})
 	}
 	w.net.clearAt[l] = max(w.net.clearAt[l], w.now+w.Between(w.net.latency/2, w.net.latency*3/2))
+	if len(parts) > 1 {
+		w.net.clearAt[l] += time.Duration(len(data)) * w.net.bulkPerByte
+	}
 	w.After(w.net.clearAt[l]-w.now, deliver)
 	if w.chance(w.net.noise) {
 		w.After(w.Between(0, 500*ms), deliver)
