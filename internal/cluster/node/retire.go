@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
@@ -38,7 +39,7 @@ func (n *Node) locate(ctx context.Context, w http.ResponseWriter, r *http.Reques
 	if err != nil {
 		return at, 0, err
 	}
-	if at.NextSeq == 0 {
+	if at.Process = named.Process; at.NextSeq == 0 {
 		err = api.Errorf(api.CodeNotFound, "no process named %q has saved an event", named.Process)
 	}
 	return at, n.view.Load().layout.Home(named.Process), err
@@ -56,6 +57,11 @@ func (n *Node) postRetire(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), api.QuorumTimeout)
 	defer cancel()
 	at, home, err := n.locate(ctx, w, r)
+	if at.Process != "" {
+		if copied := n.newestCopy(ctx, at.Process); copied.NextSeq > 0 && (at.NextSeq == 0 || copied.Incarnation > at.Incarnation) {
+			at, err = copied, nil
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -71,6 +77,18 @@ func (n *Node) postRetire(w http.ResponseWriter, r *http.Request) error {
 	}
 	api.WriteJSON(w, Named{at.Process})
 	return nil
+}
+
+// newestCopy finds a process's newest incarnation in any shard. After a restore, that may be one which its home lacks.
+func (n *Node) newestCopy(ctx context.Context, process string) api.Position {
+	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	defer cancel()
+	return slices.MaxFunc(inParallel(len(n.view.Load().held), func(shard int) api.Position {
+		at, _ := locateCall.ask(ctx, n, shard, process) // A shard that is away fails the request later.
+		return at
+	}), func(a, b api.Position) int {
+		return cmp.Or(cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(a.NextSeq, b.NextSeq))
+	})
 }
 
 // retire returns once the shard has given up on the process. Where that is copied, the item
