@@ -58,8 +58,12 @@ func describeCluster(out io.Writer, s *api.Status) {
 	if len(s.Stale) > 0 {
 		fmt.Fprintf(out, "OLD FIGURES: no replica is up to date for %d of %s.\n", len(s.Stale), counted(s.Shards, "shard"))
 	}
-	fmt.Fprintf(out, "%s, %s, %s saved. Rules version %d, epsilon %v.\n\nNodes:\n",
+	fmt.Fprintf(out, "%s, %s, %s saved. Rules version %d, epsilon %v.\n",
 		counted(s.Counts.Processes, "process"), counted(s.Counts.Predicates, "predicate"), counted(s.Counts.Events, "event"), s.Rules.Version, s.Epsilon)
+	if next := s.PendingRules; next != nil {
+		fmt.Fprintf(out, "Version %d of the rules applies from %v.\n", next.Version, next.From)
+	}
+	fmt.Fprint(out, "\nNodes:\n")
 	for _, n := range s.Nodes {
 		notes := []string{"up"}
 		if !n.Up {

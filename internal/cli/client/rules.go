@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 // applyPatience is how long ApplyRules tries to learn what became of a change.
 const applyPatience = time.Minute
 
-// Rules returns the rules in force.
+// Rules returns the newest rules, which may be pending.
 func (c *Client) Rules(ctx context.Context) (api.Rules, error) {
 	var inForce api.Rules
 	err := c.Call(ctx, http.MethodGet, "/v1/rules", nil, &inForce)
@@ -26,7 +27,7 @@ func (c *Client) Rules(ctx context.Context) (api.Rules, error) {
 
 // ApplyRules replaces the rules with source, whose topology must be inline.
 // The change applies from the given time, or if that is 0 as soon as it can.
-// If ifVersion is not 0, it must be the version in force.
+// If ifVersion is not 0, it must be the newest version.
 //
 // A request that times out may still be committed. So each names the version that it
 // replaces, which makes it safe to repeat, and a conflict is checked for being with itself.
@@ -59,11 +60,11 @@ func (c *Client) ApplyRules(ctx context.Context, source []byte, from api.Time, i
 	}
 }
 
-// versionOfRules returns the version in force, unless no node is ready to tell.
+// versionOfRules returns the newest version, unless no node is ready to tell.
 func (c *Client) versionOfRules(ctx context.Context) (uint64, error) {
 	// Unlike the rules themselves, a status needs no answer from every shard.
 	if status, err := c.Status(ctx, 0); err == nil && status.Ready {
-		return status.Rules.Version, nil
+		return cmp.Or(status.PendingRules, &status.Rules).Version, nil
 	}
 	inForce, err := c.Rules(ctx)
 	return inForce.Version, err

@@ -57,7 +57,7 @@ func (r readouts) Collect(out chan<- prometheus.Metric) {
 	v, s := r.n.view.Load(), scrape{out: out}
 	put(s, "ready", "1 while the node has caught up and can save events.", oneIf(r.n.Ready() == nil))
 	put(scrape{out, prometheus.Labels{"version": build.Version()}}, "build_info", "Always 1. Its label is the program's version.", 1)
-	put(s, "rules_version", "Version of the rules in force.", v.rules.Version)
+	put(s, "rules_version", "Newest version of the rules, which may be pending.", v.rules.Version)
 	put(s, "roster_version", "Version of the list of members.", v.rosterVersion())
 	collectSDK(s, r.sdk.Stats())
 	for _, p := range v.peers {

@@ -131,8 +131,7 @@ func (n *Node) Status(ctx context.Context, limit int) api.Status {
 	members := make(chan []api.NodeStatus)
 	go func() { members <- n.members(ctx, v) }()
 	if status.Shards = len(v.held); v.layout != nil {
-		_, status.Rules = n.Rules()
-		status.Epsilon = api.Duration(v.rules.Set.Epsilon)
+		n.describeRules(&status)
 		merge(&status, limit, inParallel(len(v.held), func(shard int) api.Status { return n.summarise(ctx, shard, limit) }))
 	}
 	status.Nodes = <-members
@@ -198,7 +197,8 @@ func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ er
 			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen, Ended: wait.Closed,
 		})
 	}
-	epsilon := int64(h.n.view.Load().rules.Set.Epsilon)
+	inForce, _ := h.n.RulesInForce()
+	epsilon := int64(inForce.Epsilon)
 	for _, clock := range report.Clocks {
 		if layout.Home(clock.Process) == h.shard {
 			skew := api.Skew{Process: clock.Process, Lo: api.Duration(clock.Lo), Hi: api.Duration(clock.Hi)}

@@ -16,6 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
@@ -30,6 +31,8 @@ type view struct {
 	seed   *rules.Set
 	rules  shard.Rules
 	layout *placement.Layout
+	// outgone gives the rules that are in force while those are pending.
+	outgone func() (*rules.Set, api.RulesVersion)
 	// held has a place for each shard, which is nil unless a replica runs here.
 	held  []*held
 	peers map[uint64]*peer
@@ -130,6 +133,7 @@ func (n *Node) adoptRules(v *view, r shard.Rules) error {
 		n.cfg.Log.Warn("the rules file differs from the cluster's rules, which are used instead; change them with `skewmon rules apply`")
 	}
 	v.rules, v.layout, v.seed = r, placement.NewLayout(plan.With(v.roster.Splits()), r.Set), nil
+	v.outgone = outgoneOf(r)
 	return nil
 }
 

@@ -48,11 +48,11 @@ type Backend interface {
 	// Status answers also without a quorum. No list in it is longer than limit.
 	Status(ctx context.Context, limit int) Status
 
-	// Rules returns the rules in force, or nil before the cluster has formed.
+	// Rules returns the newest rules, which may be pending, or nil before the cluster has formed.
 	Rules() (*rules.Set, RulesVersion)
 	// RuleNames lists the rules in force, and all former ones that had a verdict.
 	RuleNames(ctx context.Context) ([]string, error)
-	// ApplyRules replaces the rules, if ifVersion is 0 or the version in force.
+	// ApplyRules replaces the rules, if ifVersion is 0 or the newest version.
 	// The change applies from the given Unix nanoseconds, or as soon after as is
 	// later than everything published.
 	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64) (RulesVersion, error)

@@ -22,7 +22,9 @@ type Status struct {
 
 	Epsilon Duration     `json:"epsilon"`
 	Rules   RulesVersion `json:"rules"`
-	Counts  Counts       `json:"counts"`
+	// PendingRules is a newer version whose time has yet to come.
+	PendingRules *RulesVersion `json:"pending_rules,omitempty"`
+	Counts       Counts        `json:"counts"`
 
 	// Violated and Uncertain list the predicates that are so now, surest first.
 	Violated  []PredicateStatus `json:"violated"`

@@ -41,8 +41,7 @@ var (
 	foldScope = scope{3, 3, false}
 )
 
-// Source is what explaining needs from a node. Events and Rules are those of
-// api.Backend.
+// Source is what explaining needs from a node. Events is that of api.Backend.
 type Source interface {
 	// Verdict passes to look the verdict that a cursor was given with.
 	Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error
@@ -51,7 +50,8 @@ type Source interface {
 	// Ending finds the end of the interval that an event opened.
 	Ending(ctx context.Context, stream event.Stream, seq uint64) (detect.Ending, error)
 	Events(ctx context.Context, q api.EventQuery, yield func(*event.Event) error) error
-	Rules() (*rules.Set, api.RulesVersion)
+	// RulesAt returns the rules that apply at a time, or nil if they are no longer kept. They may lack most names.
+	RulesAt(time int64) *rules.Set
 }
 
 // Route serves GET /v1/explain?cursor=.
@@ -121,14 +121,13 @@ func (e *Explanation) note(format string, args ...any) {
 // that the group may have had members that had yet to report, which no trace shows.
 func (e *Explanation) narrowRules(source Source, v *verdict.Verdict) (_ *rules.Set, partial bool) {
 	name, _, _ := strings.Cut(v.Rule, "/via/")
-	all, version := source.Rules()
-	i := slices.IndexFunc(all.Rules, func(r rules.Rule) bool { return r.Name == name })
-	if i < 0 || all.Rules[i].Over != rules.All && len(v.Processes) != 2 {
-		e.note("The rule has since been removed, so there is no trace to check.")
-		return nil, false
+	all, i := source.RulesAt(v.From), -1
+	if all != nil {
+		i = slices.IndexFunc(all.Rules, func(r rules.Rule) bool { return r.Name == name })
 	}
-	if version.Version > 1 && v.From < int64(version.From) {
-		e.note("The rules have changed since. The condition shown is that of version %d.", version.Version)
+	if i < 0 || all.Rules[i].Over != rules.All && len(v.Processes) != 2 {
+		e.note("The rule as it was then is no longer kept, so there is no trace to check.")
+		return nil, false
 	}
 	set, r := *all, rules.Rule{Name: name, Over: rules.All, When: all.Rules[i].When, Processes: v.Processes}
 	set.Epsilon, set.Fold, set.Edges = v.Epsilon, false, nil

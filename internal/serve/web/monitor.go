@@ -129,7 +129,7 @@ func (m *monitor) currentView(ctx context.Context) *view {
 
 // nextPlan keeps the members that it knew while some shard cannot list its own.
 func (m *monitor) nextPlan(ctx context.Context) plan {
-	set, _ := m.backend.Rules()
+	set, _ := m.backend.RulesInForce()
 	if !hasPatterns(set) {
 		return plan{rules: set}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -28,6 +29,8 @@ type Backend interface {
 	api.Backend
 	// Newest searches the verdicts backwards, for a bounded time.
 	Newest(ctx context.Context, search api.Search) (api.Found, error)
+	// RulesInForce is Rules, but passes over a version whose time has yet to come.
+	RulesInForce() (*rules.Set, api.RulesVersion)
 	// Running lists, in order, the processes that have saved events and have not left.
 	Running(ctx context.Context) ([]string, error)
 }

@@ -36,6 +36,7 @@ type node struct {
 }
 
 func (*node) Newest(context.Context, api.Search) (api.Found, error) { return api.Found{}, nil }
+func (n *node) RulesInForce() (*rules.Set, api.RulesVersion)        { return n.Rules() }
 func (n *node) Running(context.Context) ([]string, error)           { return *n.running.Load(), nil }
 
 // drawn describes each edge that the page would draw, such as "a-b": "proven now".

@@ -38,12 +38,12 @@ type Past struct {
 	Outline []byte
 }
 
-// Terms returns the version's source, or failing that its outline.
+// Terms returns the shortest source that has the version's settings and conditions.
 func (p *Past) Terms() []byte {
-	if len(p.Source) > 0 {
-		return p.Source
+	if len(p.Outline) > 0 {
+		return p.Outline
 	}
-	return p.Outline
+	return p.Source
 }
 
 func outline(set *rules.Set) []byte {

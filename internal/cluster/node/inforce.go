@@ -1,0 +1,55 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
+)
+
+// The newest rules may be pending. What is shown of the present, or of an old verdict, goes by the rules of that time.
+
+// outgoneOf returns the means to read the version that stays in force while the newest is pending.
+// It may be large, so that is done once, and only if somebody asks.
+func outgoneOf(newest shard.Rules) func() (*rules.Set, api.RulesVersion) {
+	return sync.OnceValues(func() (*rules.Set, api.RulesVersion) {
+		if p, pending := newest.Outgone(); pending {
+			if set, err := rules.ParseSaved(p.Source); err == nil {
+				return set, versionOf(p.Rules)
+			}
+		}
+		return newest.Set, versionOf(newest.Rules)
+	})
+}
+
+// RulesInForce implements web.Backend.
+func (n *Node) RulesInForce() (*rules.Set, api.RulesVersion) {
+	v := n.view.Load()
+	if v.rules.Pending && n.now() < v.rules.From {
+		return v.outgone()
+	}
+	return v.rules.Set, versionOf(v.rules.Rules)
+}
+
+// RulesAt implements explain.Source.
+func (n *Node) RulesAt(time int64) *rules.Set {
+	newest := n.view.Load().rules
+	switch p, kept := newest.At(time); {
+	case !kept:
+		return nil
+	case p.Version == newest.Version:
+		return newest.Set
+	default:
+		set, _ := rules.ParseSaved(p.Terms()) // It is then as good as lost.
+		return set
+	}
+}
+
+func (n *Node) describeRules(status *api.Status) {
+	set, inForce := n.RulesInForce()
+	status.Rules, status.Epsilon = inForce, api.Duration(set.Epsilon)
+	if _, newest := n.Rules(); newest.Version > inForce.Version {
+		status.PendingRules = &newest
+	}
+}
