@@ -4,12 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -58,9 +58,13 @@ func (r *utf8Reader) Read(p []byte) (int, error) {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		}
-		r.converted = r.source
-		if string(start) == "\xff\xfe" || string(start) == "\xfe\xff" {
-			r.converted = transform.NewReader(r.source, unicode.BOMOverride(transform.Nop))
+		switch string(start) {
+		case "\xff\xfe":
+			r.converted = transform.NewReader(r.source, fromUTF16{order: binary.LittleEndian})
+		case "\xfe\xff":
+			r.converted = transform.NewReader(r.source, fromUTF16{order: binary.BigEndian})
+		default:
+			r.converted = r.source
 		}
 	}
 	return r.converted.Read(p)
