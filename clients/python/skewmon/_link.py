@@ -23,6 +23,8 @@ _FIRST_TIMEOUT, _MAX_TIMEOUT = 1.0, 8.0
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.02, 1.0
 _MAX_RETRY_AFTER = 10
 _MAX_ANSWER_BYTES = _MAX_REQUEST_BYTES = 1 << 20
+# A request is as large as the link carries well within the timeout.
+_FIRST_REQUEST_BYTES, _LEAST_REQUEST_BYTES = 64 << 10, 2 << 10
 _CLUSTER, _CLOCK = "Skewmon-Cluster", "Skewmon-Clock"
 
 
@@ -88,8 +90,9 @@ class Link:
         self._index = random.randrange(len(self._nodes))
         self._timeout = _FIRST_TIMEOUT
         self._failures = 0
-        self.limit = _MAX_REQUEST_BYTES
+        self.limit = _FIRST_REQUEST_BYTES
         """The bytes that a request should hold at most."""
+        self._allowed = _MAX_REQUEST_BYTES
         # The newest ticket for measuring the clock, and when it came.
         self._ticket: tuple[str, int] | None = None
         self._greeted = False
@@ -119,7 +122,6 @@ class Link:
             failure = self._exchange([]) or self._exchange(lines)
         if failure is None:
             self._failures = 0
-            self._timeout = max(0.9 * self._timeout, _FIRST_TIMEOUT)
         else:
             self._failures += 1
             self._move_on()
@@ -153,16 +155,28 @@ class Link:
         self._index = (self._index + 1) % len(self._nodes)
 
     def _exchange(self, lines: list[bytes]) -> Failure | None:
+        body, began = b"".join(lines), steady_ns()
         try:
-            response = self._request(b"".join(lines))
+            response = self._request(body)
             failure = self._judge(lines, response, response.read(_MAX_ANSWER_BYTES))
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, socket.timeout):
                 self._timeout = min(2 * self._timeout, _MAX_TIMEOUT)
+            if lines:
+                self.limit = min(self.limit, max(len(body) // 4, _LEAST_REQUEST_BYTES))
             return Failure(f"{self.node}: {error}")
         if failure is None:
             self._remember(response)
+            if lines:
+                self._adapt(len(body), (steady_ns() - began) / 1e9)
         return failure
+
+    def _adapt(self, size: int, took: float) -> None:
+        """Learns from a request that was saved."""
+        if took < _MAX_TIMEOUT / 8:
+            self.limit = min(max(self.limit, 2 * size), self._allowed)
+        wanted = max(0.9 * self._timeout, 3 * took, _FIRST_TIMEOUT)
+        self._timeout = min(wanted, _MAX_TIMEOUT)
 
     def _request(self, body: bytes, path: str = "/v1/events") -> _Response:
         connection = self._nodes[self._index]
@@ -222,5 +236,5 @@ class Link:
         message = f"{self.node} refused a request of {size} bytes as too large"
         if len(lines) == 1:
             return Failure(message, "too_large")
-        self.limit = size // 2
+        self.limit = self._allowed = size // 2
         return Failure(message)

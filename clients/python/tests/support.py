@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import threading
 import time
@@ -50,6 +51,8 @@ class Node:
         self.cluster = "1"
         # As a proxy would, it refuses a larger body unread.
         self.limit = 1 << 30
+        # As on a slow link, a larger body does not arrive before the sender gives up.
+        self.carries = 1 << 30
         node = self
 
         class Handler(BaseHTTPRequestHandler):
@@ -57,6 +60,10 @@ class Node:
                 size = int(self.headers["Content-Length"])
                 if size > node.limit:
                     self.send_error(413)
+                    return
+                if size > node.carries:
+                    with contextlib.suppress(OSError):
+                        self.rfile.read()
                     return
                 lines = parse(self.rfile.read(size))
                 events = lines if self.path == "/v1/events" else []

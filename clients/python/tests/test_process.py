@@ -232,6 +232,20 @@ class ProcessTest(unittest.TestCase):
         with self.assertRaisesRegex(skewmon.Error, "too large"):
             p.set(n=1)
 
+    def test_a_backlog_is_worked_off_over_a_slow_link(self) -> None:
+        self.node.carries = 50_000
+        with mock.patch.multiple(
+            "skewmon._link", _FIRST_TIMEOUT=0.1, _MAX_TIMEOUT=0.2
+        ):
+            p, first = self.started()
+            self.end(first, refusal(503, "no_quorum"))
+            for n in range(300):
+                p.set(n=n, text="x" * 1000)
+            self.node.refuse = lambda _: None
+            p.flush()
+        saved = {e["seq"] for e in self.node.saved if "state" in e}
+        self.assertEqual(len(saved), 301)
+
     def test_it_stays_with_the_cluster_that_it_first_met(self) -> None:
         p, _ = self.started()
         self.node.cluster = "2"

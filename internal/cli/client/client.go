@@ -187,12 +187,17 @@ func (c *Client) Open(ctx context.Context, method, path string, body []byte) (io
 }
 
 func (c *Client) open(ctx context.Context, method, path string, body []byte, timeout time.Duration) (io.ReadCloser, error) {
+	return c.inTurn(ctx, func(node string) (io.ReadCloser, error) { return c.ask(ctx, node, method, path, body, timeout) })
+}
+
+// inTurn is Open for a request that may change from one node to the next.
+func (c *Client) inTurn(ctx context.Context, ask func(node string) (io.ReadCloser, error)) (io.ReadCloser, error) {
 	failure := errNoNodes
 	first, refused := int(c.current.Load()), false
 	others := strangers{nodes: len(c.nodes)}
 	for i := range c.nodes {
 		index := (first + i) % len(c.nodes)
-		answer, err := c.ask(ctx, c.nodes[index], method, path, body, timeout)
+		answer, err := ask(c.nodes[index])
 		err = others.count(err)
 		if err == nil || Final(err) {
 			c.current.Store(int64(index))
@@ -220,6 +225,11 @@ func (c *Client) call(ctx context.Context, method, path string, body []byte, res
 	if err != nil {
 		return err
 	}
+	return decode(answer, result)
+}
+
+// decode reads and closes an answer.
+func decode(answer io.ReadCloser, result any) error {
 	defer answer.Close()
 	text, err := io.ReadAll(answer)
 	if err != nil || result == nil {
@@ -232,10 +242,22 @@ func (c *Client) call(ctx context.Context, method, path string, body []byte, res
 // resends until they are saved or refused for good; if ctx ends first, it
 // returns the last failure.
 func (c *Client) Send(ctx context.Context, events []byte) (int, error) {
+	return c.save(ctx, func(node string) (io.ReadCloser, error) { return c.post(ctx, node, events) })
+}
+
+func (c *Client) post(ctx context.Context, node string, events []byte) (io.ReadCloser, error) {
+	return c.ask(ctx, node, http.MethodPost, "/v1/events", events, answerTimeout)
+}
+
+// save is Send for events that may change from one attempt to the next.
+func (c *Client) save(ctx context.Context, post func(node string) (io.ReadCloser, error)) (int, error) {
 	var last error
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		var saved api.Saved
-		err := c.Call(ctx, http.MethodPost, "/v1/events", events, &saved)
+		answer, err := c.inTurn(ctx, post)
+		if err == nil {
+			err = decode(answer, &saved)
+		}
 		if err == nil || Final(err) {
 			return saved.Events, err
 		}

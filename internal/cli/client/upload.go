@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +14,14 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-// batchBytes keeps a request under the 1 MiB that nginx allows by default.
-const batchBytes = 512 << 10
+const (
+	// batchBytes keeps a request under the 1 MiB that nginx allows by default.
+	batchBytes = 512 << 10
+	// A request is as large as the link carries well within answerTimeout. Its size
+	// doubles after one that took less than quickRequest, and falls after one with no answer.
+	firstRequest, leastRequest = 64 << 10, 2 << 10
+	quickRequest               = 2 * time.Second
+)
 
 // Upload says how to send a trace.
 type Upload struct {
@@ -21,13 +29,17 @@ type Upload struct {
 	Live bool
 	// Seal lists the lines whose events are marked as last. See FinalLines.
 	Seal map[int]bool
-	// Timeout is how long one batch is resent before the upload fails.
+	// Timeout is how long one request is resent before the upload fails.
 	Timeout time.Duration
 }
 
-// FinalLines finds the line of each process's final event in a trace.
+// FinalLines finds the lines of each process's final event in a trace. Any line may be repeated.
 func FinalLines(trace io.Reader) (map[int]bool, error) {
-	final, byProcess := map[int]bool{}, map[string]int{}
+	type end struct {
+		incarnation, seq uint64
+		lines            []int
+	}
+	final, ends := map[int]bool{}, map[string]end{}
 	var ev event.Event
 	for lines := jsonl.NewReader(trace); ; {
 		if err := lines.Next(&ev); errors.Is(err, io.EOF) {
@@ -35,8 +47,17 @@ func FinalLines(trace io.Reader) (map[int]bool, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		delete(final, byProcess[ev.Process])
-		final[lines.Line()], byProcess[ev.Process] = true, lines.Line()
+		e := ends[ev.Process]
+		order := cmp.Or(cmp.Compare(ev.Incarnation, e.incarnation), cmp.Compare(ev.Seq, e.seq))
+		if order > 0 {
+			for _, line := range e.lines {
+				delete(final, line)
+			}
+			e.lines = e.lines[:0]
+		}
+		if order >= 0 {
+			final[lines.Line()], ends[ev.Process] = true, end{ev.Incarnation, ev.Seq, append(e.lines, lines.Line())}
+		}
 	}
 }
 
@@ -46,13 +67,15 @@ func (c *Client) Upload(ctx context.Context, trace io.Reader, options Upload) (i
 	var batch []byte
 	var numbers []int
 	var failure error
-	saved := 0
+	saved, up := 0, uploader{client: c, timeout: options.Timeout, limit: firstRequest}
 	send := func() {
-		if failure == nil && len(numbers) > 0 {
+		for rest := batch; failure == nil && len(numbers) > 0; {
+			var sent []byte
 			var n int
-			n, failure = c.sendLines(ctx, batch, numbers, options.Timeout)
-			saved, batch, numbers = saved+n, batch[:0], numbers[:0]
+			sent, n, failure = up.sendSome(ctx, rest, numbers)
+			saved, rest, numbers = saved+n, rest[len(sent):], numbers[bytes.Count(sent, newline):]
 		}
+		batch = batch[:0]
 	}
 	lines := jsonl.NewReader(readerFunc(func(p []byte) (int, error) {
 		if options.Live {
@@ -91,17 +114,38 @@ func appendLine(batch, line []byte, seal bool) ([]byte, error) {
 	return jsonl.AppendEvent(batch, &ev), err
 }
 
-// sendLines sends a batch whose lines have the given numbers in their trace.
-func (c *Client) sendLines(ctx context.Context, batch []byte, numbers []int, timeout time.Duration) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+var newline = []byte("\n")
+
+// uploader fits its requests to the link.
+type uploader struct {
+	client  *Client
+	timeout time.Duration
+	limit   int
+}
+
+// sendSome sends the first of some lines, which have the given numbers in their trace.
+func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (sent []byte, saved int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, u.timeout)
 	defer cancel()
-	saved, err := c.Send(ctx, batch)
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Line > 0 && refusal.Line <= len(numbers) {
+	saved, err = u.client.save(ctx, func(node string) (io.ReadCloser, error) {
+		last := min(u.limit, len(lines)) - 1
+		sent = lines[:last+bytes.IndexByte(lines[last:], '\n')+1]
+		began := time.Now()
+		answer, err := u.client.post(ctx, node, sent)
+		if refusal, answered := errors.AsType[*api.Error](err); err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
+			u.limit = min(u.limit, max(len(sent)/8, leastRequest))
+		} else if err == nil && time.Since(began) < quickRequest {
+			u.limit = min(max(u.limit, 2*len(sent)), batchBytes)
+		}
+		return answer, err
+	})
+	count := max(bytes.Count(sent, newline), 1)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Line > 0 && refusal.Line <= count {
 		refusal.Line = numbers[refusal.Line-1]
 	} else if err != nil {
-		err = fmt.Errorf("lines %d to %d: %w", numbers[0], numbers[len(numbers)-1], err)
+		err = fmt.Errorf("lines %d to %d: %w", numbers[0], numbers[count-1], err)
 	}
-	return saved, err
+	return sent, saved, err
 }
 
 type readerFunc func([]byte) (int, error)
