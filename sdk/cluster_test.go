@@ -95,13 +95,18 @@ type node struct {
 	down             atomic.Bool
 	polls, reminders atomic.Int64
 	// refuse, if set, may answer a frame in the store's place.
-	refuse atomic.Pointer[func(*event.Frame) wire.Outcome]
-	conns  sync.Map
+	refuse  atomic.Pointer[func(*event.Frame) wire.Outcome]
+	members atomic.Pointer[[]string]
+	conns   sync.Map
 }
 
 func (n *node) Status() ingest.Status {
 	n.polls.Add(1)
-	return ingest.Status{Ready: !n.unready.Load(), Epsilon: 5 * time.Millisecond}
+	status := ingest.Status{Ready: !n.unready.Load(), Epsilon: 5 * time.Millisecond}
+	if members := n.members.Load(); members != nil {
+		status.Nodes = *members
+	}
+	return status
 }
 
 func (n *node) Submit(f *event.Frame, _ time.Duration, r ingest.Receipt) {

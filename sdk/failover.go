@@ -157,8 +157,8 @@ func (l *link) find(ctx context.Context, look search) *session {
 			sleep(turn, look.stagger)
 			pass()
 		}
-		if len(l.fallback) > 0 && sleep(ctx, fallbackAfter) {
-			for _, addr := range l.fallback {
+		if sleep(ctx, fallbackAfter) {
+			for _, addr := range l.fallback() {
 				go l.court(ctx, addr, look.picky, found, func() {})
 			}
 		}

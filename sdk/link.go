@@ -72,9 +72,9 @@ type link struct {
 	cfg   *config
 	addrs []string
 	// home is the node that the link prefers, and others are the rest of addrs.
-	// fallback are the client's first addresses, in case all of those are gone.
-	home             string
-	others, fallback []string
+	// seeds are the client's first addresses.
+	home          string
+	others, seeds []string
 
 	contact atomic.Pointer[contact]
 	place   atomic.Pointer[place]
@@ -109,13 +109,12 @@ var turn atomic.Uint32
 var firstTurn = rand.Uint32N(1 << 16)
 
 func startLink(cfg *config, addrs, seeds []string, known *contact) *link {
-	l := &link{cfg: cfg, addrs: addrs, woken: make(chan struct{}, 1), failures: map[string]error{}}
+	l := &link{cfg: cfg, addrs: addrs, seeds: seeds, woken: make(chan struct{}, 1), failures: map[string]error{}}
 	l.others = slices.Compact(slices.Sorted(slices.Values(addrs)))
 	i := int((firstTurn + turn.Add(1)) % uint32(len(l.others)))
 	l.home = l.others[i]
 	l.others = slices.Delete(l.others, i, i+1)
 	rand.Shuffle(len(l.others), func(a, b int) { l.others[a], l.others[b] = l.others[b], l.others[a] })
-	l.fallback = slices.DeleteFunc(slices.Clone(seeds), func(addr string) bool { return slices.Contains(addrs, addr) })
 	l.contact.Store(known)
 	l.use("")
 	l.tried, l.markTried = context.WithCancel(context.Background())
@@ -123,6 +122,12 @@ func startLink(cfg *config, addrs, seeds []string, known *contact) *link {
 	l.stop = stop
 	go l.run(ctx)
 	return l
+}
+
+// fallback lists the nodes to try in case all of the link's own are gone.
+func (l *link) fallback() []string {
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.seeds, l.cfg.newcomers.list()))))
+	return slices.DeleteFunc(all, func(addr string) bool { return slices.Contains(l.addrs, addr) })
 }
 
 // join adds p, which the caller has locked.

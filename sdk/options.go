@@ -24,8 +24,9 @@ type config struct {
 	token     string
 	heartbeat time.Duration
 	offsets   OffsetSource
-	// cluster is shared by all of a client's connections.
-	cluster *clusterid.Pin
+	// These are shared by all of a client's connections.
+	cluster   *clusterid.Pin
+	newcomers *newcomers
 
 	clock       Clock
 	unmeasured  bool
@@ -40,7 +41,7 @@ type config struct {
 
 func defaults() config {
 	return config{
-		clock: SystemClock, buffer: 16 << 20, cluster: new(clusterid.Pin),
+		clock: SystemClock, buffer: 16 << 20, cluster: new(clusterid.Pin), newcomers: new(newcomers),
 		dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		},

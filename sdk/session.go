@@ -128,6 +128,7 @@ func (s *session) hear() {
 	if m.Echo != 0 {
 		s.roundTrip.Store(min(s.roundTrip.Load(), at-m.Echo))
 	}
+	s.link.cfg.newcomers.hear(m.Nodes)
 	s.silentSince.Store(0)
 	since(&s.unreadySince, !m.Ready, at)
 	if len(m.Acks) > 0 {

@@ -50,6 +50,8 @@ type conn struct {
 	reply       wire.Reply
 	echoArrived int64
 	out         []byte
+	// told are the settings of the last reply.
+	told *settings
 
 	mu sync.Mutex
 	// socket is set once a reader has adopted the connection.

@@ -115,8 +115,12 @@ func (c *conn) replyNow() {
 // blocks only this goroutine, and never a reader's.
 func (c *conn) write() {
 	for c.gather() {
-		m := &c.reply
-		m.Settings, m.Clients = c.server.settings.Load().Settings, c.server.connections.Load()
+		m, set := &c.reply, c.server.settings.Load()
+		m.Settings, m.Clients, m.Nodes = set.Settings, c.server.connections.Load(), nil
+		if !c.basic && set != c.told && (c.told == nil || !slices.Equal(set.nodes, c.told.nodes)) {
+			m.Nodes = set.nodes
+		}
+		c.told = set
 		m.Left = socktime.Now()
 		view := c.server.cfg.Clock.View()
 		m.Wall, m.Readings = view.Wall(m.Left), view.AppendReadings(m.Readings[:0], c.echoArrived, m.Left)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,7 @@ type settings struct {
 	wire.Settings
 	// eager says that there is time to acknowledge every batch on its own.
 	eager   bool
+	nodes   []string
 	changed chan struct{}
 }
 
@@ -145,11 +147,11 @@ func (s *Server) publish(status Status, pace *pacer) {
 	strainedAt := s.strainedAt.Load()
 	next.Behind = status.Lags || pace.behind || strainedAt != 0 && socktime.Now()-strainedAt < int64(time.Second)
 	eager := pace.idle && s.connections.Load() <= maxEager
-	if next == old.Settings && eager == old.eager {
+	if next == old.Settings && eager == old.eager && slices.Equal(status.Nodes, old.nodes) {
 		return
 	}
 	s.cfg.Clock.SetLimits(status.Epsilon, status.MaxDrift)
-	s.settings.Store(&settings{next, eager, make(chan struct{})})
+	s.settings.Store(&settings{next, eager, status.Nodes, make(chan struct{})})
 	close(old.changed)
 }
 

@@ -54,6 +54,8 @@ type Receipt interface {
 // Status is what clients are told about the node.
 type Status struct {
 	Cluster clusterid.ID
+	// Nodes lists the addresses of its members. It is never changed.
+	Nodes []string
 	// Ready says that the node has caught up and hears from a leader. Clients
 	// leave a node that is not ready as soon as they find one that is.
 	Ready bool
