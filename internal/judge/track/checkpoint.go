@@ -56,10 +56,13 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Ints(c, &t.floor, &t.ready, &t.count, &t.quiet)
 	serial.Ints(c, &t.heard)
 	serial.Slice(c, &t.runs, func(r *run) {
-		if serial.Ints(c, &r.incarnation, &r.seq, &r.pos); c.Reading() {
+		if r.visit(c); c.Reading() {
 			r.id = t.store.runs.Add(1)
 		}
 	})
+	if c.Since(20) {
+		serial.Slice(c, &t.spent, func(r *run) { r.visit(c) })
+	}
 	serial.Slice(c, &t.arrivals, func(a *arrival) {
 		serial.Ints(c, &a.pos)
 		serial.Ints(c, &a.at)

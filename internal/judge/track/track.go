@@ -34,6 +34,8 @@ type Track struct {
 	store *Store
 	runs  []run
 
+	// spent holds the newest of the runs that have expired.
+	spent   []run
 	Name    string
 	watches []*Classifier
 	// mu is held by a reader that loads a chunk.
@@ -51,6 +53,8 @@ type Track struct {
 // run is a stretch of consecutive seqs of one incarnation.
 type run struct {
 	incarnation, seq, pos uint64
+	// opening is the fingerprint of the incarnation's first event, or 0.
+	opening uint64
 	// id is unique in the store, and says nothing else.
 	id uint32
 }
@@ -273,6 +277,7 @@ func (t *Track) Expire(pos uint64) {
 	t.expireDoubts()
 	t.expireChains()
 	for len(t.runs) > 1 && t.runs[1].pos <= t.floor {
+		t.spend(t.runs[0])
 		t.runs = t.runs[1:]
 	}
 }

@@ -152,6 +152,6 @@ func (g *Group) resent(s event.Stream, seq uint64) bool {
 	if next {
 		return false
 	}
-	_, saved := g.Machine.Position(s, seq)
+	_, saved := g.Machine.WasSaved(s, seq)
 	return saved
 }

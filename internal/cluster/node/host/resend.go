@@ -59,8 +59,13 @@ func conflict(process string, seq uint64) string {
 	return fmt.Sprintf("process %q has already saved other content under seq %d", process, seq)
 }
 
+func conflictError(s event.Stream, seq uint64) *api.Error {
+	return &api.Error{Code: api.CodeConflict, Message: conflict(s.Process, seq), At: api.EventID{Stream: s, Seq: seq}}
+}
+
 // compareFrame acknowledges a frame that is saved byte for byte, as the SDK's
-// resends are. One that has expired cannot be compared, and is taken on trust.
+// resends are. One that has expired cannot be compared, and is taken on trust unless it is the
+// first. A sender that was never told that its first frame is saved is, by then, another run.
 func (g *Group) compareFrame(f *event.Frame, r *track.Result) wire.Outcome {
 	chunk, err := g.Machine.Chunk(f.Process, r.Pos)
 	same := slices.ContainsFunc(chunk.Frames, func(saved event.Frame) bool {
@@ -68,6 +73,7 @@ func (g *Group) compareFrame(f *event.Frame, r *track.Result) wire.Outcome {
 	})
 	if errors.Is(err, history.ErrExpired) {
 		_, same = g.Machine.Position(f.Stream, lastSeq(f))
+		same = same && f.Seq > 1
 	} else if err != nil {
 		return outbox.NoQuorum
 	}
@@ -86,9 +92,16 @@ func (g *Group) trim(frames []event.Frame) ([]event.Frame, error) {
 	stream, offered := frames[0].Stream, unroll{frames: frames}
 	offered.next()
 	oldest, _ := g.Machine.Extent(stream.Process)
-	pos, saved := g.Machine.Position(stream, offered.Head.Seq)
-	for saved && pos < oldest && offered.next() {
-		pos, saved = g.Machine.Position(stream, offered.Head.Seq)
+	pos, saved := g.Machine.WasSaved(stream, offered.Head.Seq)
+	for saved && pos < oldest && offered.ok {
+		if other, err := g.Machine.Disowns(new(offered.Event())); err != nil {
+			return nil, err
+		} else if other {
+			return nil, conflictError(stream, offered.Head.Seq)
+		}
+		if offered.next() {
+			pos, saved = g.Machine.WasSaved(stream, offered.Head.Seq)
+		}
 	}
 	if saved && offered.ok {
 		err := g.Machine.Events(stream.Process, pos, func(kept *event.Event) error {
@@ -96,7 +109,7 @@ func (g *Group) trim(frames []event.Frame) ([]event.Frame, error) {
 				return errCompared
 			}
 			if !sameEvent(*kept, offered.Event()) {
-				return &api.Error{Code: api.CodeConflict, Message: conflict(stream.Process, kept.Seq), At: api.EventID{Stream: stream, Seq: kept.Seq}}
+				return conflictError(stream, kept.Seq)
 			}
 			offered.next()
 			return nil

@@ -1,0 +1,78 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// runEvent is an event of a process that no rule names, so many seconds after the origin.
+func runEvent(incarnation, seq, second, channel int) string {
+	return event("x", seq, second*1e6, fmt.Sprintf(`"incarnation":%d,"state":{"channel":%d}`, incarnation, channel))
+}
+
+// withExpiredRuns returns a node that has saved incarnation 2 of x and the start of 3, and keeps neither.
+// Event N of the first is at second N, and of the second at second 10+N. Each has N for its channel.
+func withExpiredRuns(t *testing.T) *member {
+	t.Helper()
+	m := plan(t, 1, 1, "epsilon: 5ms\nrules: [{name: clash, over: pairs, processes: ['pod-*'], when: a.channel == b.channel}]")[0]
+	m.config.Retain, m.config.Disk = 200*time.Millisecond, 1<<20
+	startAll([]*member{m})
+	m.send(runEvent(2, 1, 1, 1) + runEvent(2, 2, 2, 2))
+	seq := 1
+	await.Until(t, "the events to expire", func() bool {
+		var more []byte
+		for end := seq + 1000; seq < end; seq++ {
+			more = append(more, runEvent(3, seq, 10+seq, seq)...)
+		}
+		m.send(string(more))
+		body, err := m.Open(t.Context(), "GET", "/v1/events?process=x&incarnation=3&seq=5", nil)
+		if err == nil {
+			_, _ = io.Copy(io.Discard, body)
+			body.Close()
+		}
+		e, refused := errors.AsType[*api.Error](err)
+		return refused && e.Code == api.CodeExpired
+	})
+	return m
+}
+
+func TestAResendOfExpiredEventsIsAcknowledgedUnlessItIsAnotherRuns(t *testing.T) {
+	t.Parallel()
+	m := withExpiredRuns(t)
+	m.stop()
+	startAll([]*member{m})
+	for _, same := range []string{runEvent(2, 1, 1, 1) + runEvent(2, 2, 2, 2), runEvent(2, 2, 2, 2), runEvent(3, 1, 11, 1) + runEvent(3, 2, 12, 2)} {
+		m.send(same)
+	}
+	for other, want := range map[string]api.Code{
+		runEvent(1, 1, 1, 1):                        api.CodeSealed,
+		runEvent(2, 2, 2, 2) + runEvent(2, 3, 3, 3): api.CodeSealed,
+		runEvent(2, 1, 1, 9):                        api.CodeConflict,
+		runEvent(3, 1, 10, 1):                       api.CodeConflict,
+		runEvent(3, 2, 1e6, 2):                      api.CodeConflict,
+	} {
+		if err := m.settle(m.sending(other)); err == nil || refusal(t, err).Code != want {
+			t.Errorf("%s gave %v, want %s", other, err, want)
+		}
+	}
+}
+
+func TestOtherContentInTheMidstOfExpiredEventsIsRefused(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "expired-resend-unread")
+	m := withExpiredRuns(t)
+	err := m.settle(m.sending(runEvent(3, 2, 12, 9)))
+	if err == nil {
+		bug.Shows("another state under an expired seq was acknowledged")
+	}
+	if refusal(t, err).Code != api.CodeConflict {
+		t.Error(err)
+	}
+}
