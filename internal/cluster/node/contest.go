@@ -16,7 +16,7 @@ import (
 )
 
 // A name is contested while a process that lost it lives on. The SDK and the Python
-// client say so. Any other sender shows it by sending on after it was refused.
+// client say so. Any other sender shows it by an event of the present, or by sending on after it was refused.
 
 const (
 	// contestFor is how long one sign of life keeps a name contested, and renewEvery
@@ -54,9 +54,20 @@ func newRivals() *rivals {
 	return &rivals{wake: make(chan struct{}, 1), known: map[event.Stream]*rival{}}
 }
 
-// hear notes a sign of a rival. One that is not sure to come from a live process counts only
-// if it is well after the first. It reports whether the sign begins a contest.
-func (r *rivals) hear(s event.Stream, sure bool, now time.Time) (begins bool) {
+// sign is what was heard from a rival.
+type sign uint8
+
+const (
+	// declared is its own word that it lives, which it repeats until it stops.
+	declared sign = iota
+	// acted is a refused event that it made after it had lost the name.
+	acted
+	// refused is any other, which may be a dead process's. It counts only if it is well after the first.
+	refused
+)
+
+// hear notes a sign of a rival, and reports whether that begins a contest.
+func (r *rivals) hear(s event.Stream, heard sign, now time.Time) (begins bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v := r.known[s]
@@ -68,12 +79,12 @@ func (r *rivals) hear(s event.Stream, sure bool, now time.Time) (begins bool) {
 		r.known[s] = v
 	}
 	lasting := contestFor
-	if !sure {
+	if heard != declared {
 		// It sends at its own pace, and nothing must be clear in between.
 		lasting = max(lasting, 2*now.Sub(v.last))
 	}
 	v.last = now
-	if !sure && now.Sub(v.first) < inFlightFor || now.Sub(v.renewed) < renewEvery {
+	if heard == refused && now.Sub(v.first) < inFlightFor || now.Sub(v.renewed) < renewEvery {
 		return false
 	}
 	begins = v.renewed.IsZero()
@@ -98,14 +109,14 @@ func (r *rivals) forgetOld(now time.Time) {
 	maps.DeleteFunc(r.known, func(_ event.Stream, v *rival) bool { return now.Sub(v.last) > rivalMemory })
 }
 
-func (n *Node) hearRival(s event.Stream, sure bool) {
-	if n.rivals.hear(s, sure, time.Now()) {
+func (n *Node) hearRival(s event.Stream, heard sign) {
+	if n.rivals.hear(s, heard, time.Now()) {
 		n.cfg.Log.Warn("two live processes hold one name, so nothing about it is clear until one stops", "process", s.Process)
 	}
 }
 
 // Superseded implements ingest.Arbiter.
-func (s sink) Superseded(stream event.Stream) { s.n.hearRival(stream, true) }
+func (s sink) Superseded(stream event.Stream) { s.n.hearRival(stream, declared) }
 
 // postSuperseded is how an HTTP sender says that it has lost its name and lives on.
 func (n *Node) postSuperseded(w http.ResponseWriter, r *http.Request) error {
@@ -113,7 +124,7 @@ func (n *Node) postSuperseded(w http.ResponseWriter, r *http.Request) error {
 	defer cancel()
 	at, _, err := n.locate(ctx, w, r)
 	if err == nil {
-		n.hearRival(event.Stream{Process: at.Process}, true)
+		n.hearRival(event.Stream{Process: at.Process}, declared)
 		api.WriteJSON(w, at)
 	}
 	return err

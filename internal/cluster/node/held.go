@@ -45,6 +45,7 @@ type held struct {
 	outpacedAt atomic.Int64
 	// inTouchAt is when the replica last had a leader, with no change of rules unheard of.
 	inTouchAt atomic.Int64
+	detour    detour
 	// These are flush intervals. See ingest.Replicated.
 	ownWish, othersWish atomic.Int64
 	// joining says that the replica began as a newcomer to its shard.

@@ -25,11 +25,13 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 	if v.layout != nil {
 		home := v.layout.Home(f.Process)
 		holders := v.roster.Shards[home].Holders
-		if h := v.held[home]; h != nil && h.Serving() {
+		h := v.held[home]
+		serving := h != nil && h.Serving()
+		if serving && (len(v.held) == 1 || !h.cutOff()) {
 			h.offer(f, age, r)
 			return
 		}
-		if !slices.Contains(holders, v.id) || v.held[home] != nil && v.held[home].joining {
+		if serving || !slices.Contains(holders, v.id) || h != nil && h.joining {
 			others := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == v.id })
 			host.Refuse(f, r, wire.Outcome{Code: wire.Moved, Nodes: v.roster.Addresses(others)})
 			return
@@ -64,6 +66,9 @@ func (s sink) Status() ingest.Status {
 	}
 	limits := s.n.clockLimits(v.rules)
 	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
+	for _, m := range v.roster.Members {
+		status.Nodes = append(status.Nodes, m.Address)
+	}
 	var replicas time.Duration
 	for _, h := range v.held {
 		if h != nil {
@@ -126,7 +131,13 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 }
 
 func (h *held) save(ctx context.Context, frames []event.Frame) (none, error) {
-	return false, h.Save(ctx, frames, func(s event.Stream) { h.n.hearRival(s, false) })
+	return false, h.Save(ctx, frames, func(s event.Stream, lives bool) {
+		if lives {
+			h.n.hearRival(s, acted)
+		} else {
+			h.n.hearRival(s, refused)
+		}
+	})
 }
 
 // Sync implements api.Backend. It starts again if any shard has split meanwhile.

@@ -22,11 +22,12 @@ const (
 // Save saves the frames of one HTTP request, as api.Backend does. A refusal
 // stops only the process that it concerns.
 //
-// superseded is told of each stream that is refused because a later incarnation has begun.
+// rival is told of each stream that is refused because another sender has its name, and
+// whether the request alone shows that its own sender lives on.
 //
 // It works in rounds. A run's first frame goes alone: only once that is saved
 // exactly as given can the frames that continue it be decoded safely.
-func (g *Group) Save(ctx context.Context, frames []event.Frame, superseded func(event.Stream)) error {
+func (g *Group) Save(ctx context.Context, frames []event.Frame, rival func(s event.Stream, lives bool)) error {
 	var worst error
 	for senders := sortBySender(frames); len(senders) > 0; {
 		r := &round{left: 1, done: make(chan struct{})}
@@ -40,11 +41,12 @@ func (g *Group) Save(ctx context.Context, frames []event.Frame, superseded func(
 			return ctx.Err()
 		}
 		senders = slices.DeleteFunc(senders, func(s *sender) bool {
-			if s.superseded() {
-				superseded(s.runs[0][0].Stream)
-			}
+			superseded := s.superseded()
 			s.digest(g)
 			g.dateHolder(s.err)
+			if lives := g.outlives(s.run, s.err); lives || superseded {
+				rival(s.run[0].Stream, lives)
+			}
 			worst = Worse(worst, s.err)
 			return s.err != nil || len(s.runs) == 0
 		})
@@ -98,6 +100,8 @@ type sender struct {
 	err            error
 
 	round *round
+	// run is the first of runs as the round began.
+	run []event.Frame
 	// refusal is the round's earliest, and refusedAt its frame's last seq, or 0.
 	refusal   wire.Outcome
 	refusedAt uint64
@@ -119,7 +123,7 @@ func sortBySender(frames []event.Frame) (senders []*sender) {
 }
 
 func (s *sender) offer(g *Group, r *round) {
-	s.round = r
+	s.round, s.run = r, s.runs[0]
 	first := &s.runs[0][0]
 	if s.saved == 0 && g.resent(first.Stream, first.Seq) {
 		s.trim(g)
@@ -164,7 +168,7 @@ func (s *sender) digest(g *Group) {
 		f := &run[slices.IndexFunc(run, func(f event.Frame) bool { return lastSeq(&f) == s.refusedAt })]
 		s.err, s.refusedAt = refusalError(s.refusal, f), 0
 		// Another request got there first, perhaps with the same events.
-		if _, kept := g.Machine.Position(f.Stream, f.Seq); kept && s.refusal.Code == wire.Conflict {
+		if _, kept := g.Machine.WasSaved(f.Stream, f.Seq); kept && s.refusal.Code == wire.Conflict {
 			s.trim(g)
 		}
 	}

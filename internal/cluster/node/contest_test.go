@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// plainSender posts events of the present time.
+type plainSender struct {
+	process                   string
+	incarnation, seq, channel int
+}
+
+func (s *plainSender) next() string {
+	s.seq++
+	return fmt.Sprintf(`{"process":%q,"incarnation":%d,"seq":%d,"time":%d,"state":{"channel":%d}}`+"\n", s.process, s.incarnation, s.seq, time.Now().UnixNano(), s.channel)
+}
+
+// takeOver has a second holder of the name a send beside b, until the verdicts have passed its first second.
+// It returns a function that sends more, and gives the verdicts so far.
+func takeOver(m *member, incarnation int) (goOn func() []verdict.Verdict) {
+	a, b, began := plainSender{"a", incarnation, 0, 2}, plainSender{"b", 1, 0, 7}, time.Now()
+	goOn = func() []verdict.Verdict {
+		m.send(a.next() + b.next())
+		all, _ := m.verdicts(client.Query{Status: "clear,uncertain,violated"})
+		return all
+	}
+	await.Until(m.t, "verdicts", func() bool {
+		return slices.ContainsFunc(goOn(), func(v verdict.Verdict) bool { return v.To > began.Add(time.Second).UnixNano() })
+	})
+	return goOn
+}
+
+func TestOneRefusedEventOfThePresentShowsASecondHolder(t *testing.T) {
+	t.Parallel()
+	for name, incarnation := range map[string]int{"an older incarnation": 2, "the same incarnation": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, old := startAll(plan(t, 1, 1, oneEdge))[0], plainSender{"a", 1, 0, 7}
+			if incarnation > old.incarnation {
+				m.send(old.next())
+			}
+			// This is what a process that has died leaves on its way, or a wrong file holds.
+			stale := old.next()
+			goOn := takeOver(m, incarnation)
+			m.refusal(stale)
+			if strings.Contains(m.log.String(), "two live processes") {
+				t.Error("an event from before the takeover was taken for a sign of life")
+			}
+			m.refusal(old.next())
+			if !strings.Contains(m.log.String(), "two live processes") {
+				t.Fatal("the other holder was not noticed")
+			}
+			await.Until(t, "a gap", func() bool {
+				m.refusal(old.next())
+				return slices.ContainsFunc(goOn(), func(v verdict.Verdict) bool { return strings.Contains(v.Message, "two live processes") })
+			})
+		})
+	}
+}
+
+func TestNothingIsClearBeforeAnOlderHolderIsHeardAgain(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "k4-two-holders")
+	m, old := startAll(plan(t, 1, 1, oneEdge))[0], plainSender{"a", 1, 0, 1}
+	m.send(old.next())
+	goOn := takeOver(m, 2)
+	old.channel = 7
+	clash, at := old.next(), time.Now().UnixNano()
+	var over verdict.Verdict
+	await.Until(t, "a verdict on the clash", func() bool {
+		all := goOn()
+		over = all[len(all)-1]
+		return over.To > at
+	})
+	m.refusal(clash)
+	if over.Status == verdict.Clear {
+		bug.Shows("the time of a clash is clear, though its event came a moment later")
+	}
+}

@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+// dialUntil has one member dial another through a proxy, which passes nothing once ctx has ended.
+func dialUntil(ctx context.Context, from, to *member) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		from.t.Fatal(err)
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	from.config.DialVia = map[string]string{to.config.Address: listener.Addr().String()}
+	pass := func(to, from net.Conn) {
+		defer context.AfterFunc(ctx, func() { to.Close() })()
+		_, _ = io.Copy(to, from)
+		to.Close()
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", to.config.Address); err == nil {
+				go pass(far, near)
+				go pass(near, far)
+			} else {
+				near.Close()
+			}
+		}
+	}()
+}
+
+func TestProcessesOfOneClientAreAllSavedWithALinkBetweenTwoLeadersCut(t *testing.T) {
+	t.Parallel()
+	members := plan(t, 3, 2, ring(8))
+	link, cut := context.WithCancel(t.Context())
+	defer cut()
+	slices.SortFunc(members, func(a, b *member) int { return strings.Compare(a.config.Address, b.config.Address) })
+	x, y := members[0], members[1]
+	dialUntil(link, x, y)
+	dialUntil(link, y, x)
+	startAll(members)
+	await.Until(t, "each to lead a shard", func() bool { return x.metric("skewmon_shard_leader") == 1 && y.metric("skewmon_shard_leader") == 1 })
+	client, err := sdk.Dial([]string{x.config.Address})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	cut()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for i := range 8 {
+		p, err := client.Process(fmt.Sprint("t", i))
+		if err == nil {
+			err = errors.Join(p.Set(sdk.Int("channel", 1)), p.Flush(ctx))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
