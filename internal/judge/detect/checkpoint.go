@@ -495,6 +495,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 		}
 	}
 	w.references.visit(c)
+	w.places.visit(c, w.trailing)
 }
 
 func (m *member) visit(d *Detector, c *serial.Codec) {

@@ -44,6 +44,7 @@ type wide struct {
 	// leading is the greatest lead over the cluster's time that arrivals show, and trailing negates the least allowed.
 	leading, trailing skyline
 	references        references
+	places            places
 	messages          []string
 	// heard lists the members as senders. It holds only hints, and is not saved.
 	heard     []sender
@@ -66,7 +67,7 @@ func (w *wide) needs(n *needs) {
 	for m := range w.everyone {
 		if n.position(m.track, max(m.absorbed, 1)-1, 0); w.begun {
 			// The search may go back by one reach, and look back by another.
-			n.label(m.track, w.moment-2*w.rule.reach())
+			n.label(m.track, w.moment-2*w.rule.reach()-w.places.stagger(w.moment))
 		} else if m.begun && !idle {
 			n.label(m.track, max(m.began, max(w.mute, math.MinInt64/2)-w.rule.reach()))
 		}
@@ -169,6 +170,7 @@ func (w *wide) forget(t int64) {
 		s.forget(t)
 	}
 	w.references.forget(t)
+	w.places.forget(t)
 	w.sieve.forget(t)
 	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.moment < t })
 }
@@ -182,6 +184,9 @@ func (w *wide) sifted() int64 {
 		return w.moment
 	}
 	slack := w.slack.highest(w.moment, w.moment+2*w.rule.reach())
+	if slack >= w.rule.reach() {
+		slack += w.places.stagger(w.moment)
+	}
 	return max(w.sieve.reach(w.moment-max(slack, 0)-w.rule.labelError())-w.rule.labelError(), w.moment)
 }
 

@@ -27,6 +27,7 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 		w.midBehind.raise(from, to, -mid)
 	}
 	w.references.note(clock, from, to, w.rule.epsilon)
+	w.places.note(clock, from, to, w.rule.epsilon)
 	lead := clock.Lead()
 	if lead.Shown() != 0 {
 		w.leading.raise(from, to, lead.Shown())
@@ -112,11 +113,10 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
 	shown, shownUntil := w.references.skewedAt(t, w.rule.epsilon)
 	skewed, until = skewed || shown, min(until, shownUntil)
-	leading, leadingUntil := w.leading.at(t)
-	if until = min(until, leadingUntil); leading != ground {
-		trailing, trailingUntil := w.trailing.at(t)
-		skewed, until = skewed || leading+trailing > w.rule.epsilon, min(until, trailingUntil)
-	}
+	outruns, outrunsUntil := exceed(w.leading, w.places.granted, t, w.rule.epsilon)
+	bare, bareUntil := exceed(w.places.bare, w.trailing, t, w.rule.epsilon)
+	adrift, adriftUntil := exceed(w.places.adrift, w.places.unplaced, t, -1)
+	skewed, until = skewed || outruns || bare || adrift, min(until, outrunsUntil, bareUntil, adriftUntil)
 	intolerance, intolerantUntil := w.intolerance.at(t)
 	if intolerance != ground {
 		blur, blurUntil := w.blur.at(t)

@@ -78,7 +78,12 @@ func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
 		if e.Class(&r.matcher) == holds {
 			return e
 		}
-		if e.Pos() <= m.floor || e.Has(track.Stepped) || t-e.Label() > min(r.reach(), slack+m.wide.slackOf(e.Clock())+min(e.Overhang(), r.reach())) {
+		if e.Pos() <= m.floor || e.Has(track.Stepped) {
+			break
+		}
+		// Labels rule it out only where bounds tie them down. Otherwise it takes readings.
+		near := slack + m.wide.slackOf(e.Clock()) + min(e.Overhang(), r.reach())
+		if near < r.reach() && t-e.Label() > near || m.wide.places.since(e, t) > r.reach() {
 			break
 		}
 	}

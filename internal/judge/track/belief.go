@@ -16,6 +16,8 @@ type belief struct {
 	// where holds the clock less label time, if it knows any bounds.
 	where event.Range
 	knows bool
+	// inherited says that where is an earlier incarnation's. It can then accuse a clock, but not vouch for one.
+	inherited bool
 	// usual is the width of the narrowest measurement of the clock while it was not astray. worse counts
 	// the measurements in a row that were not as good.
 	usual int64
@@ -24,12 +26,14 @@ type belief struct {
 	// a clock that is back there is as right as one that agrees with that.
 	home   event.Range
 	homeAt int64
+	slower slower
 	// wall is the last measurement's Wall.
 	wall int64
 	// stepped sums the steps since the clock was last shown to be right. guessed says
 	// that one was not reported, so that its size is rough.
 	stepped int64
 	guessed bool
+	unshown unshown
 	// shows, if not 0, stands for steps so large that measurements would show them against any partner
 	// whose place is known to within that. Whether they set the clock right is left to the partners.
 	shows int64
@@ -60,6 +64,28 @@ func moved(r event.Range, by int64) event.Range {
 	return event.Range{Lo: clampOffset(r.Lo + by), Hi: clampOffset(r.Hi + by)}
 }
 
+// asGood reports whether a measurement is about as narrow as a usual one.
+func asGood(width, usual, epsilon int64) bool {
+	return width <= max(epsilon, usual+max(epsilon/2, usual/4))
+}
+
+// wander returns as much of a move as the cluster's time can drift in a while.
+func wander(move, while int64) int64 {
+	most := min(max(while, 0), rewindStep) / wanderParts
+	return min(max(move, -most), most)
+}
+
+// narrowed returns a place with the width of r, if that is less.
+func narrowed(place, r event.Range) event.Range {
+	if r.Width() >= place.Width() {
+		return place
+	}
+	return moved(r, max(place.Lo-r.Lo, 0)+min(place.Hi-r.Hi, 0))
+}
+
+// placed reports whether the clock has a home, which one that restarted without fault must find again.
+func (b *belief) placed() bool { return b.knows && (!b.inherited || b.usual != 0) }
+
 // astray reports whether the clock has stepped by more than epsilon, and nothing has put that right.
 func (b *belief) astray(epsilon int64) bool { return abs(b.stepped) > epsilon }
 
@@ -89,6 +115,7 @@ func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 	corrected = !wasAstray && !guessed && (wasAway && !b.away(epsilon) || wasOut && !out(b.where, epsilon))
 	if corrected {
 		b.acquit()
+		b.unshown = unshown{}
 	}
 	return corrected
 }
@@ -101,7 +128,11 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	width, faulty := r.Width(), b.faulty(epsilon)
 	b.dipped = 0
 	fine := width <= epsilon/2
-	asUsual := width <= max(epsilon, b.usual+max(epsilon/2, b.usual/4))
+	asUsual := asGood(width, b.usual, epsilon)
+	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, epsilon) {
+		// Its home had followed the small steps.
+		b.home, b.unshown = moved(b.home, b.unshown.from-b.home.Mid()), unshown{}
+	}
 	switch margin := abs(b.stepped) - width - epsilon; {
 	case fine && abs(r.Mid()) <= epsilon, narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2,
 		asUsual && b.knows && abs(r.Mid()-b.home.Mid()) <= epsilon/2, asUsual && !out(r, epsilon) && margin > 0:
@@ -114,19 +145,25 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 		b.guessed = false
 	}
 
+	if asUsual {
+		b.slower = slower{}
+	} else if out(b.home, epsilon) && b.shows == 0 {
+		b.followPath(r, reading-r.Mid(), epsilon)
+	}
 	if b.worse++; asUsual || faulty {
 		b.worse = 0
 	}
 	switch {
-	case !b.knows:
+	case !b.placed():
 		b.begin(r, epsilon)
 	case !b.astray(epsilon) && (fine || width < b.usual || b.worse > slowerRounds):
 		b.usual = width
 	}
 	b.settle(r, reading-r.Mid(), asUsual, epsilon)
+	b.unshown.measure(r, b.home, b.usual, epsilon)
 
 	if !b.knows || fine || width <= b.where.Width() || faulty && asUsual {
-		b.where, b.knows = r, true
+		b.where, b.knows, b.inherited = r, true, false
 	} else {
 		b.yield(r, epsilon)
 	}
@@ -144,7 +181,7 @@ func (b *belief) relabel(jump int64, r event.Range) {
 	}
 	b.where = to
 	if home := moved(b.home, -jump); abs(home.Mid()-r.Mid()) < abs(b.home.Mid()-r.Mid()) {
-		b.home = home
+		b.home, b.unshown.from, b.slower.usual = home, clampOffset(b.unshown.from-jump), moved(b.slower.usual, -jump)
 	}
 }
 
@@ -159,14 +196,12 @@ func (b *belief) begin(r event.Range, epsilon int64) {
 
 // settle narrows the clock's home, and moves it too slowly to follow a faulty clock.
 func (b *belief) settle(r event.Range, label int64, asUsual bool, epsilon int64) {
-	most := min(max(label-b.homeAt, 0), rewindStep) / wanderParts
+	while := label - b.homeAt
 	if b.homeAt = label; !asUsual || b.astray(epsilon) || b.shows != 0 {
 		return
 	}
-	if r.Width() < b.home.Width() {
-		b.home = moved(r, max(b.home.Lo-r.Lo, 0)+min(b.home.Hi-r.Hi, 0))
-	}
-	b.home = moved(b.home, min(max(r.Mid()-b.home.Mid(), -most), most))
+	b.home = narrowed(b.home, r)
+	b.home = moved(b.home, wander(r.Mid()-b.home.Mid(), while))
 }
 
 // yield moves what is known no further than a poorer measurement demands, unless
@@ -184,17 +219,17 @@ func (b *belief) yield(r event.Range, epsilon int64) {
 // accuse a clock but not acquit one.
 func (b *belief) suppose(r event.Range, epsilon int64) {
 	if out(r, epsilon) && !b.away(epsilon) && (!out(b.where, epsilon) || out(moved(r, -b.where.Mid()), epsilon)) {
-		if !b.knows {
+		if !b.placed() {
 			b.begin(r, epsilon)
 		}
-		b.where, b.knows = r, true
+		b.where, b.knows, b.inherited = r, true, false
 	}
 }
 
 // describe completes a clock that has its bounds.
 func (b *belief) describe(c *Clock, epsilon int64) {
-	c.Astray, c.shows = b.astray(epsilon), b.shows
-	c.sharp = b.knows && !b.guessed && (b.where.Width() <= epsilon/2 || !c.Measured() && narrow(b.where, epsilon))
+	c.Astray, c.shows = b.astray(epsilon) || b.unshown.counts(epsilon), b.shows
+	c.sharp = b.knows && !b.inherited && !b.guessed && (b.where.Width() <= epsilon/2 || !c.Measured() && narrow(b.where, epsilon))
 	if c.recalls = b.knows && (c.n == 0 || b.where != c.Spread); !c.recalls {
 		return
 	}
@@ -206,21 +241,22 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 }
 
 // restart prepares for another incarnation. Its clock is most likely the same one, so
-// doubt carries over, as do steps that a narrower epsilon would count. It may be another, so credit does not.
+// doubt carries over, as do its place and its steps. It may be another, so credit does not.
 func (b *belief) restart(epsilon int64) {
 	if !b.stale {
 		b.offset = event.Range{}
 	}
 	if !b.faulty(epsilon) {
-		b.where, b.knows, b.home, b.guessed = event.Range{}, false, event.Range{}, false
-		b.usual, b.worse, b.homeAt, b.wall = 0, 0, 0, 0
+		b.inherited, b.home, b.guessed, b.slower = b.knows, event.Range{}, false, slower{}
+		b.usual, b.worse = 0, 0
 	}
 }
 
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
 	denies := b.refuted || b.unowned != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies); dips {
+	stepped, slowed := b.unshown.sum != 0, b.slower != slower{}
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -232,6 +268,12 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		serial.Ints(c, &b.worse)
 	}
 	b.arrivals.visit(c, time)
+	if stepped {
+		b.unshown.visit(c)
+	}
+	if slowed {
+		b.slower.visit(c, b.where, time)
+	}
 	if denies {
 		b.denial.visit(c, b.where)
 	} else if b.refuted {

@@ -57,9 +57,12 @@ func (c *Clock) Equal(o *Clock) bool {
 func (c *Clock) Lead() Lead {
 	switch {
 	case c.measured > 0:
-		return Lead{allowed: grains(c.place().Hi)}
+		return leadOf(0, grains(c.place().Hi))
 	case c.recalls && c.n == 0:
-		return Lead{shown: c.lead.shown, allowed: max(grains(c.place().Hi), c.lead.allowed)}
+		return leadOf(c.lead.shown, max(grains(c.place().Hi), c.lead.allowed))
+	case c.n > 0 && !c.denied && !c.belied:
+		more := (vouchedDelay - 2) * int64(c.overrun) * event.ArrivalGrain
+		return Lead{shown: c.lead.shown, allowed: c.lead.allowed, granted: grains(int64(c.lead.allowed)*event.ArrivalGrain + more)}
 	}
 	return c.lead
 }
@@ -196,9 +199,34 @@ func between(a, b *Clock, epsilon int64) (r event.Range, shared bool) {
 		}
 	}
 	if !shared {
-		r = difference(a.Spread, b.Spread)
+		r = difference(a.againstLabels(epsilon), b.againstLabels(epsilon))
 	}
 	return r, shared
+}
+
+// againstLabels is Spread. A clock with no bounds is taken to keep label time, unless it is known not to.
+func (c *Clock) againstLabels(epsilon int64) event.Range {
+	if c.n == 0 && c.recalls && out(c.known, epsilon) {
+		return c.known
+	}
+	return c.Spread
+}
+
+// Adrift reports whether the clock's own offset reaches more than epsilon from true time.
+func (c *Clock) Adrift(epsilon int64) bool {
+	r, reports := c.Reported()
+	return reports && max(r.Hi, -r.Lo) > epsilon
+}
+
+// Unplaced reports whether the clock has no offset, and no measurement that could put it beside one that is adrift.
+func (c *Clock) Unplaced(epsilon int64) bool {
+	return c.n == c.measured && (c.n == 0 || c.Carried || !narrow(c.Spread, epsilon))
+}
+
+// leaves reports whether c's offset allows it to be over epsilon from a clock that reports none.
+func (c *Clock) leaves(o *Clock, epsilon int64) bool {
+	r, _ := c.Reported()
+	return c.Adrift(epsilon) && o.n == o.measured && (o.Unplaced(epsilon) || max(r.Hi-o.Spread.Mid(), o.Spread.Mid()-r.Lo) > epsilon)
 }
 
 // beyond reports whether all of a range is further than epsilon from zero.
@@ -270,7 +298,7 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		return Skewed
 	case tells && shared && settles:
 		return Confirmed
-	case inDoubt(a, b, epsilon):
+	case inDoubt(a, b, epsilon) || a.leaves(b, epsilon) || b.leaves(a, epsilon):
 		return Skewed
 	}
 	if d, counts := claimed(a, b); counts && max(d.Hi, -d.Lo) <= epsilon && !a.Carried && !b.Carried && !a.belied && !b.belied {

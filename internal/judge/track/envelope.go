@@ -55,7 +55,7 @@ func (v *Envelope) Include(c *Clock, label, epsilon int64) bool {
 		v.joinOn(extentOn{b.Ref, counted(b.Range, epsilon)})
 	}
 	_, limited := c.Tolerates(epsilon)
-	return !limited && !c.hedged(epsilon) && (c.then == nil || v.Include(c.then, label, epsilon))
+	return !limited && !c.Adrift(epsilon) && (c.then == nil || v.Include(c.then, label, epsilon))
 }
 
 // Join adds another envelope's clocks and time.

@@ -1,15 +1,28 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"cmp"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // These steps of labelling pass an event's evidence to the belief, and make its Clock.
 
 // weigh takes in what an event says of its clock, and reports whether that changed.
 func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (changed bool) {
-	if w.restart {
-		w.belief.restart(epsilon)
-	}
 	p := e.Point()
+	if w.restart {
+		if w.belief.restart(epsilon); !w.measured {
+			w.shift = w.restingShift(p.Time, arrived, epsilon)
+		}
+	}
+	if !w.measured && w.unshown.sum != 0 {
+		// From here on it takes arrivals or offsets to excuse those steps.
+		if abs(w.unshown.sum) > abs(w.stepped) {
+			w.stepped = w.unshown.sum
+		}
+		w.unshown = unshown{}
+	}
 	if n.Step != 0 {
 		changed = w.reports || w.astray(epsilon)
 		w.takeStep(p, n.Step, false, epsilon)
@@ -59,6 +72,9 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 	if w.stale = w.stale || w.reports; w.stale {
 		w.unvouched = clampOffset(w.unvouched + by)
 	}
+	if w.measured && w.placed() && !guessed && abs(by) <= epsilon {
+		w.unshown.add(by, w.home)
+	}
 	corrected := w.step(by, guessed, epsilon)
 	if corrected && !out(w.where, epsilon) {
 		w.shift = 0
@@ -94,7 +110,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		}
 		return true
 	}
-	if gap < 0 && !w.astray(epsilon) && reported == 0 && !w.knows && !w.restart {
+	if gap < 0 && !w.astray(epsilon) && reported == 0 && !w.placed() && !w.restart {
 		w.noteDip(-gap, arrived, epsilon)
 	}
 	if arrived == 0 {
@@ -106,7 +122,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, w.guessed, epsilon) {
 		stepped := w.stepped
 		w.arrivals.path.excuse(stepped)
-		w.forgetSteps()
+		w.forgetSteps(p.Time, arrived, epsilon)
 		w.arrivals.acquit(w.frameLead, stepped, epsilon)
 		return true
 	}
@@ -119,13 +135,13 @@ func (w *writer) goBack(e At, gap, arrived, epsilon int64, live bool) {
 	if back {
 		w.arrivals.ahead.step(gap, true)
 	}
-	unmeasured := !w.knows || w.reports && !w.anchor.Measured()
+	unmeasured := !w.placed() || w.reports && !w.anchor.Measured()
 	switch ceiling := w.arrivals.ceiling(arrived, epsilon); {
 	case ahead && (back || w.guessed) && arrived != 0 && p.Time <= ceiling,
 		!ahead && unmeasured && !w.behind && e.Track().rewinds(e.Pos(), w.latestLabel-p.Time, p.Time, true, live):
 		// It undoes a leap whose size was never known.
 		w.arrivals.noteSlowing(w.arrivals.path.top)
-		w.forgetSteps()
+		w.forgetSteps(p.Time, arrived, epsilon)
 		if left := w.arrivals.left(p.Time, arrived, epsilon); left != 0 && arrived != 0 && (ahead || w.arrivals.lead >= -leastLeap(epsilon)) {
 			w.takeStep(p, left, true, epsilon)
 			w.arrivals.brief = arrived
@@ -233,7 +249,7 @@ func (w *writer) inferLeap(p *Point, gap, arrived, epsilon int64) bool {
 }
 
 // forgetSteps takes the clock to be back where it was before it stepped.
-func (w *writer) forgetSteps() {
+func (w *writer) forgetSteps(reading, arrived, epsilon int64) {
 	if w.knows {
 		w.where = moved(w.where, -w.stepped)
 	}
@@ -241,7 +257,17 @@ func (w *writer) forgetSteps() {
 		w.arrivals.forgetPath()
 	}
 	w.acquit()
-	w.shift, w.stale, w.unvouched, w.unowned = 0, false, 0, 0
+	w.shift, w.stale, w.unvouched, w.unowned = w.restingShift(reading, arrived, epsilon), false, 0, 0
+}
+
+// restingShift corrects a clock that is no longer measured by where it last was, which may be all the cluster's
+// error. It does not if the reading shows that the clock has since been set to the cluster's time.
+func (w *writer) restingShift(reading, arrived, epsilon int64) int64 {
+	lead := clampOffset(reading - cmp.Or(arrived, w.latestLabel))
+	if shift := w.where.Mid(); w.placed() && out(w.where, epsilon) && abs(lead-shift) <= abs(lead)+rewindStep {
+		return shift
+	}
+	return 0
 }
 
 // reported returns the offset in force, widened by the steps that it does not allow for.
@@ -256,7 +282,7 @@ func (w *writer) unmeasuredShift(reading, epsilon int64) int64 {
 	r, reports := w.reported()
 	gap := clampOffset(reading - w.high)
 	switch {
-	case !reports && w.knows:
+	case (!reports || w.rejects(r, epsilon)) && w.placed():
 		return w.shift
 	case w.astray(epsilon) && (!reports || w.stale):
 		return max(w.stepped, 0) + w.offset.Mid()
@@ -326,7 +352,7 @@ func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, ep
 		w.relabel(jump, spread)
 	}
 	w.wall = m.Wall
-	if !w.knows && w.guessed && w.stepped > 0 && out(spread, epsilon) {
+	if !w.placed() && w.guessed && w.stepped > 0 && out(spread, epsilon) {
 		// Arrivals showed only that it is ahead of the cluster's time, which may be the wrong one.
 		w.acquit()
 	}

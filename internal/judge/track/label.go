@@ -1,6 +1,7 @@
 package track
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -85,7 +86,11 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		if lost := clock.Astray && !clock.sharp; lost != w.lost {
 			w.lost, p.Flags = lost, p.Flags|Stepped
 		}
-		w.placeInTime(e, min(p.Time-clock.Shift, event.MaxTime), epsilon, live)
+		label := p.Time - clock.Shift
+		if rec.Facts&event.IsLast != 0 {
+			label = max(label, w.latestEnd(p.Time, clock, f.Measured.Arrived, epsilon))
+		}
+		w.placeInTime(e, min(label, event.MaxTime), epsilon, live)
 		w.placeInInterval(p, i)
 		c.Outline.addPoint(p, clock)
 		if rec.Facts&event.HasFull != 0 {
@@ -106,6 +111,19 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 	if arrived != 0 {
 		w.weighArrival(arrived, clock, epsilon)
 	}
+}
+
+// latestEnd returns the latest label at which a clock that may have fallen behind can have ended its stream. Its other labels
+// may be too early, since later ones make up the time. None follows this one, and the doubt must last until then.
+func (w *writer) latestEnd(reading int64, clock *Clock, arrived, epsilon int64) int64 {
+	switch {
+	case arrived == 0:
+	case w.measured && clock.Coarse(epsilon) && (w.away(epsilon) || w.mayHaveFrozen(clock, epsilon)):
+		return min(reading-clock.Spread.Lo, arrived)
+	case !w.measured && w.arrivals.last != 0 && (w.stepped < -epsilon || w.dipped > epsilon):
+		return arrived + min(w.arrivals.lead, leastLeap(epsilon))
+	}
+	return math.MinInt64
 }
 
 // changeClock gives e a new clock. The first of a frame also settles those that are held.
