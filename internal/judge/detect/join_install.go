@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -147,22 +148,16 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 	if !j.paired(own) {
 		return true
 	}
+	partners := a.irregularPartners(r, g)
+	for _, other := range partners {
+		// What is raised in this version must be in the older ones, and follow them.
+		if a.raiseClosing(r.name, a.track, other) != nil {
+			a.heads = nil
+		}
+	}
 	own.startQuiet(from, a.first)
-	last := j.departed
-	if j.until != forever {
-		// One that began after the end has no guest here.
-		last = forever
-	}
-	for _, t := range a.departedBetween(g, a.since-r.reach(), last) {
-		a.guestOf(r, t)
-	}
-	for _, other := range j.irregular {
-		if other == own || !other.loose && other.regularFrom() < a.since-r.reach() {
-			continue
-		}
-		if other.Rank > 0 || a.watchersOf(other.track).until >= a.since-r.reach() && g.matches(other.track) {
-			a.pairWith(r, g, other.track)
-		}
+	for _, other := range partners {
+		a.pairWith(r, g, other)
 	}
 	for _, p := range a.running(a.track) {
 		// What is raised in an older version must be in this one.
@@ -173,6 +168,42 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 		}
 	}
 	return true
+}
+
+// irregularPartners lists those whose guests do not stand for all the time that they may share with the new member.
+func (a *admission) irregularPartners(r *rule, g *tenure) (partners []*track.Track) {
+	j, since := r.join, a.since-r.reach()
+	for _, gone := range a.departuresSince(since) {
+		switch t := gone.track; {
+		case t == a.track || !g.matches(t):
+		case gone.until != a.watchersOf(t).until:
+			// It has returned since, and a guest knows only its newest stint.
+			partners = append(partners, t)
+		case gone.until <= j.departed || j.until != forever:
+			// Its guest may have gone, or it may have begun after this version's end and had none.
+			a.guestOf(r, t)
+		}
+	}
+	for _, other := range j.irregular {
+		if other.track == a.track || !other.loose && other.regularFrom() < since {
+			continue
+		}
+		if other.Rank > 0 || a.watchersOf(other.track).until >= since && g.matches(other.track) {
+			partners = append(partners, other.track)
+		}
+	}
+	return withoutRepeats(partners)
+}
+
+// departuresSince lists the departures at a label or later, oldest first.
+func (d *Detector) departuresSince(label int64) (list []departure) {
+	first := sort.Search(len(d.departures), func(i int) bool { return d.departures[i].latest >= label })
+	for _, gone := range d.departures[first:] {
+		if gone.until >= label {
+			list = append(list, gone)
+		}
+	}
+	return list
 }
 
 // joinOf reports whether a group is the one whose quiet pairs its rule's join holds.

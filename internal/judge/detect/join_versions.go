@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -123,19 +124,24 @@ func (d *Detector) goesOn(g *guest) bool {
 
 // raiseOlder makes predicates of what older versions of a rule have left of a pair, for another to follow.
 func (in *installation) raiseOlder(name string, processes []string) {
-	for _, r := range in.closing {
-		if r.name != name || len(processes) != 2 {
+	if len(processes) != 2 || len(in.closing) == 0 {
+		return
+	}
+	for p := in.raiseClosing(name, in.store.Track(processes[0]), in.store.Track(processes[1])); p != nil; p = p.successor {
+		in.old[p.identity()] = p
+	}
+}
+
+// raiseClosing raises a pair if it is quiet in an older version of a rule, and returns the first predicate that it made.
+func (d *Detector) raiseClosing(name string, x, y *track.Track) *predicate {
+	for _, r := range d.closing {
+		a, b := d.watchersOf(x).guestIn(r), d.watchersOf(y).guestIn(r)
+		if r.name != name || a == nil || b == nil || !quiet(a, b) || !r.join.owns(a, b) {
 			continue
 		}
-		a, b := in.watchersOf(in.store.Track(processes[0])).guestIn(r), in.watchersOf(in.store.Track(processes[1])).guestIn(r)
-		if a == nil || b == nil || !quiet(a, b) || !r.join.owns(a, b) {
-			continue
-		}
-		in.raise(a, b, math.MinInt64)
-		for p := a.pairs[b]; p != nil; p, _ = p.successor.body.(*pair) {
-			if in.old[p.identity()] = &p.predicate; p.successor == nil {
-				break
-			}
+		if d.raise(a, b, math.MinInt64); a.pairs[b] != nil {
+			return &a.pairs[b].predicate
 		}
 	}
+	return nil
 }

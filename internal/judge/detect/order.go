@@ -52,6 +52,9 @@ func (d *Detector) noteRivals() {
 	}
 }
 
+// sideBySide reports whether versions of the rule's name may publish for the same processes at once.
+func (r *rule) sideBySide() bool { return r.over == rules.All || r.rivalled }
+
 // keepInOrder fits a verdict in after its name's newest, and reports whether anything is left of it.
 // It is for versions that run side by side, since they had different members at first.
 // A violation that is well behind keeps its date, and is published as RULE/via/MEMBER.
@@ -101,9 +104,9 @@ func (e *endings) raise(hash uint64, reached int64) {
 	}
 }
 
-// recall keeps p from going back over what was published under its name.
+// recall keeps p from going back over what was published under its name, unless keepInOrder does.
 func (e *endings) recall(p *predicate) {
-	if len(e.order) == 0 {
+	if len(e.order) == 0 || p.rule.sideBySide() {
 		return
 	}
 	if reached, known := e.reached[hashOf(p.name)]; known {

@@ -21,11 +21,12 @@ func (s *saga) fail(format string, args ...any) {
 	s.Fatalf("%s\n%s", fmt.Sprintf(format, args...), strings.Join(s.diary, "\n"))
 }
 
-func (s *saga) noteVerdicts(from int) {
-	for _, v := range s.verdicts[from:] {
+func (s *saga) noteVerdicts() {
+	for _, v := range s.verdicts[s.noted:] {
+		s.noted++
 		if !slices.ContainsFunc(v.Processes, func(process string) bool { return process[0] == 'x' && process != "x0" }) {
 			cited, _, _ := s.cited(v)
-			s.note("\t\t%s %v %v %v %s-%s %v, ended %v", v.Rule, v.Processes, v.Status, v.Reason, sagaTime(v.From), sagaTime(max(v.To, v.From)), cited, v.Ended)
+			s.note("\t\t%s %v %v %v %s-%s %v, ended %v, quiet %v", v.Rule, v.Processes, v.Status, v.Reason, sagaTime(v.From), sagaTime(max(v.To, v.From)), cited, v.Ended, v.Quiet)
 		}
 	}
 }
@@ -67,7 +68,7 @@ func (s *saga) changesWithin(processes []string, from, to int64) bool {
 	for i := 1; i < len(s.charters); i++ {
 		before, after := &s.charters[i-1], &s.charters[i]
 		differs := slices.ContainsFunc(processes, func(process string) bool { return before.names(process) != after.names(process) })
-		if from <= after.from && after.from <= to && (before.free != after.free || differs || before.wide || after.wide) {
+		if from <= after.from && after.from <= to && (before.free != after.free || differs || after.restarts || before.wide || after.wide) {
 			return true
 		}
 	}
@@ -201,7 +202,7 @@ func (s *saga) auditReports(pair []string, reports map[string][]*verdict.Verdict
 	for _, x := range s.stays[pair[0]] {
 		for _, y := range s.stays[pair[1]] {
 			start, end := max(x.from, y.from), min(x.to, y.to)
-			if x.channel != y.channel || start-sagaEpsilon > end || reports[fmt.Sprint([]string{x.name, y.name})] != nil {
+			if x.channel != y.channel || start-sagaEpsilon > end || reports[fmt.Sprint([]string{min(x.name, y.name), max(x.name, y.name)})] != nil {
 				continue
 			}
 			for c, until := range s.reigns {

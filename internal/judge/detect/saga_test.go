@@ -14,6 +14,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // A saga is a short story of a few processes on perfect clocks. Each of its mishaps is drawn by
@@ -34,6 +35,8 @@ type charter struct {
 	initials   string
 	// wide makes it an `all` rule, and other adds a rule that concerns nobody.
 	wide, other bool
+	// restarts says that it replaces one from the same time, under which a predicate has already ended.
+	restarts bool
 }
 
 func (c *charter) names(process string) bool {
@@ -56,6 +59,8 @@ type saga struct {
 	// givenUp lists the processes that were, and diary says what was done.
 	givenUp map[string]bool
 	diary   []string
+	// noted counts the verdicts in the diary.
+	noted int
 }
 
 func (s *saga) note(format string, args ...any) {
@@ -215,8 +220,13 @@ func (s *saga) change() {
 	} else if s.pending {
 		from = s.rng.Int64N(s.span)
 	}
+	s.enact(c, from-1)
+}
+
+func (s *saga) enact(c charter, from int64) {
 	s.config.Rules = parse(s, s.source(&c))
-	c.from = s.SetRules(s.config.Rules, t0+from-1)
+	c.from = s.SetRules(s.config.Rules, t0+from)
+	c.restarts = slices.ContainsFunc(s.verdicts, func(v *verdict.Verdict) bool { return v.Ended && v.To == c.from })
 	s.charters = append(slices.DeleteFunc(s.charters, func(old charter) bool { return old.from >= c.from }), c)
 	s.note("from %s: %s", sagaTime(c.from), s.source(&c))
 }
@@ -228,22 +238,25 @@ func (s *saga) wait(d time.Duration) {
 
 // step follows each thing that happens.
 func (s *saga) step() {
-	before := len(s.verdicts)
 	s.settle()
 	if s.restless {
 		s.restore()
 	}
-	s.noteVerdicts(before)
+	s.noteVerdicts()
 	if missing := s.MissingPairs(); len(missing) > 0 {
 		s.fail("nothing judges %v", missing)
 	}
 }
 
-func newSaga(t *testing.T, seed uint64) *saga {
-	s := &saga{
+func blankSaga(seed uint64) *saga {
+	return &saga{
 		rng: rand.New(rand.NewPCG(seed, 23)), stays: map[string][]stay{}, runs: map[string][]event.Range{},
 		unsent: map[string][]*event.Event{}, givenUp: map[string]bool{},
 	}
+}
+
+func newSaga(t *testing.T, seed uint64) *saga {
+	s := blankSaga(seed)
 	m := &s.perils
 	for _, mishap := range []*bool{&m.closes, &m.crashes, &m.retires, &m.silence, &m.ties, &m.late, &m.changes, &m.regroups, &m.pending} {
 		*mishap = !s.chance(3)
@@ -302,6 +315,12 @@ func (s *saga) close() {
 	}
 }
 
+func (s *saga) expectSame(replica *saga) {
+	if !reflect.DeepEqual(s.verdicts, replica.verdicts) || !bytes.Equal(s.Checkpoint(nil), replica.Checkpoint(nil)) {
+		s.fail("the replicas differ")
+	}
+}
+
 func TestMembersThatOverlapAreJudgedOnceWhateverBefallsThem(t *testing.T) {
 	for seed := range *sagaSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -313,9 +332,8 @@ func TestMembersThatOverlapAreJudgedOnceWhateverBefallsThem(t *testing.T) {
 			}
 			restless := newSaga(t, seed)
 			restless.restless = true
-			if restless.play(); !reflect.DeepEqual(s.verdicts, restless.verdicts) || !bytes.Equal(s.Checkpoint(nil), restless.Checkpoint(nil)) {
-				s.fail("the replicas differ")
-			}
+			restless.play()
+			s.expectSame(restless)
 		})
 	}
 }
