@@ -8,6 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -86,6 +87,7 @@ func (d *Detector) visit(c *serial.Codec) {
 	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
 	if c.Since(20) {
 		d.patience.visit(c)
+		serial.Near(c, &d.gatherFrom, forever)
 	}
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {
@@ -407,6 +409,9 @@ func (w *watchers) visit(d *Detector, c *serial.Codec) {
 	if c.Since(19) {
 		serial.Ints(c, &w.contestedUntil, &w.waited)
 		w.presence.visit(d, c)
+	}
+	if c.Since(20) {
+		serial.Slice(c, &w.contests, func(k *event.Range) { serial.Ints(c, &k.Lo, &k.Hi) })
 	}
 }
 

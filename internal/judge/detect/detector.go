@@ -59,6 +59,8 @@ type Detector struct {
 	// front is the furthest that the patrol has seen a predicate decide.
 	front   int64
 	queries map[*track.Track]query
+	// The `all` rules that began at label gatherFrom or later wait for other shards' members.
+	gatherFrom int64
 	// tenures and arrears are what older rules leave for late processes, oldest first.
 	tenures    []pastTenure
 	arrears    []arrear
@@ -113,7 +115,7 @@ func newDetector(config Config) *Detector {
 	hands := workerpool.New(config.Cores)
 	return &Detector{
 		config: config, patience: patience{[]silenceLimit{{math.MinInt64, config.Rules.MaxSilence}}}, vias: map[identity]*via{}, retiredAt: math.MinInt64,
-		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
+		gatherFrom: forever, front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
 		takeovers: map[*track.Track]bool{},
 		store:     track.NewStore(config.History, config.Rules.Epsilon),
 		endings:   endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),

@@ -98,11 +98,20 @@ func (d *Detector) shortenSilence(t *track.Track, label int64) {
 
 // leaveSilent takes a process that is given up on out of its groups. It stays a member, of
 // unknown state, for as long as it was waited for.
-func (d *Detector) leaveSilent(t *track.Track) {
+func (d *Detector) leaveSilent(t *track.Track) { d.leaveAt(t, d.waitedUntil(t)) }
+
+// waitedUntil returns the label that a process's silence has reached.
+func (d *Detector) waitedUntil(t *track.Track) int64 {
+	if absent(t) || d.watchersOf(t).left() {
+		return d.watchersOf(t).until
+	}
+	return t.At(t.After(0)-1).Label() + 1 + int64(min(t.Silence(), d.maxSilence(t)))
+}
+
+func (d *Detector) leaveAt(t *track.Track, until int64) {
 	if absent(t) || d.watchersOf(t).left() {
 		return
 	}
-	until := t.At(t.After(0)-1).Label() + 1 + int64(min(t.Silence(), d.maxSilence(t)))
 	d.front = max(d.front, until)
 	d.leave(t, t.After(0), until, true)
 	d.rebound(t)
@@ -263,6 +272,7 @@ func (d *Detector) prolongContest(o *track.Offer) {
 }
 
 func (d *Detector) contest(t *track.Track, from, to int64) {
+	d.noteContest(t, from, to)
 	d.loosenProcess(t)
 	for _, p := range d.running(t) {
 		for ; p != nil; p = p.successor {

@@ -76,7 +76,10 @@ func (d *Detector) review(g *guest, maySeal bool) {
 	case g.pending && d.loosensNow(j):
 		d.loosen(g)
 	case maySeal && !g.pending && !g.loose && !g.clocks.open && g.End == forever && g.To < j.until:
-		d.giveUp(t, d.maxSilence(t))
+		if patience := d.maxSilence(t); !d.giveUp(t, patience) && j.until != forever {
+			// The newest rules may give no reason to copy it.
+			d.ask(t, patience)
+		}
 	}
 	if !g.loose || !j.admits(g) || t.Closed() || d.watchersOf(t).contestedUntil > d.store.Now() {
 		return

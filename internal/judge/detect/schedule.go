@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // watchers lists what depends on one process.
@@ -26,6 +27,8 @@ type watchers struct {
 	waited time.Duration
 	// contestedUntil is how long two processes are taken to hold the name.
 	contestedUntil time.Duration
+	// contests lists the times for which they did.
+	contests []event.Range
 }
 
 // reader is a rule, and how many of its predicates are over the process.

@@ -141,12 +141,15 @@ func (d *Detector) copied(t *track.Track) bool {
 	return d.config.Copied != nil && d.config.Copied(t.Name)
 }
 
-func (d *Detector) seal(t *track.Track) {
+func (d *Detector) seal(t *track.Track) { d.sealUntil(t, d.waitedUntil(t)) }
+
+// sealUntil gives up on a process, which stays a member of its groups up to a label.
+func (d *Detector) sealUntil(t *track.Track, until int64) {
 	d.loosenProcess(t)
 	delete(d.queries, t)
 	t.GiveUp()
 	d.givenUp[t] = true
-	d.leaveSilent(t)
+	d.leaveAt(t, until)
 	d.wake(t, false)
 }
 

@@ -81,6 +81,9 @@ func (m *Machine) change(before, next *Rules) error {
 	if next.Since = m.detector.SetRules(next.Set, next.From); !next.Pending {
 		m.detector.Reach(next.Since)
 	}
+	if m.share.Shards > 1 {
+		m.detector.AwaitMembers()
+	}
 	next.succeed(before)
 	return nil
 }

@@ -83,7 +83,9 @@ func (l *Ledger) Read(index uint64, data []byte) (_ entry.ID, certain []bool) {
 			delete(l.runs, item.Process)
 		case *entry.Retire:
 			delete(l.runs, item.Process)
-		case entry.Flush, entry.Stall, entry.Steps, entry.Hold, *entry.Put, *entry.Contest, *entry.Answer:
+		case *entry.Standing:
+			delete(l.runs, item.Process)
+		case entry.Flush, entry.Stall, entry.Steps, entry.Hold, entry.Gathered, *entry.Put, *entry.Contest, *entry.Answer:
 		default:
 			// New rules may be less patient. Any kind of item is safe here.
 			l.Forget()

@@ -200,6 +200,10 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			m.retire(item)
 		case *entry.Contest:
 			m.contest(item)
+		case *entry.Standing:
+			m.adopt(item)
+		case entry.Gathered:
+			m.gathered(item)
 		case *entry.Split:
 			m.split(item)
 		case *entry.Answer:

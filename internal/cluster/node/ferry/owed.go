@@ -12,11 +12,13 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // Sessions bring the processes that the newest rules need. One that only older rules
 // need may be saved at any later time, so the importer keeps asking the homes for such.
-// Once it is copied, its predicates make it overdue whenever they lack more.
+// Once it is copied, its predicates make it overdue whenever they lack more. When it has left
+// it has none, and is asked for again. The same search tells when a new `all` rule has every member.
 
 const searchEvery = time.Second
 
@@ -37,7 +39,9 @@ type Bookmark struct {
 // Found answers a Search.
 type Found struct {
 	Processes []string
-	End       Bookmark
+	// Incarnations has the newest of each.
+	Incarnations []uint64
+	End          Bookmark
 }
 
 // Find is the home shard's side. The replica must be up to date.
@@ -69,6 +73,9 @@ func Find(home *shard.Machine, homeShard int, layout *placement.Layout, q Search
 		}
 	}
 	found.Processes = home.BeganBefore(times)
+	for _, info := range home.Describe(found.Processes) {
+		found.Incarnations = append(found.Incarnations, info.Incarnation)
+	}
 	return found
 }
 
@@ -106,11 +113,17 @@ func (im *Importer) keepSearching(ctx context.Context) {
 	}
 }
 
-// copyOwed copies the processes that older rules need, and that the shard has never seen.
+// copyOwed copies the processes that older rules need, and that the shard has never seen or saw leave.
 func (im *Importer) copyOwed(ctx context.Context) error {
 	layout, _ := im.Layout()
 	version := im.Group.Machine.Rules().Version
 	owed := im.Group.Machine.Owed()
+	for process, until := range owed.Left {
+		if !layout.Copies(im.Shard, process) || owed.Gathering {
+			owed.Names[process] = until
+		}
+	}
+	owed.Left = nil
 	failures := make([]error, layout.Shards)
 	var searches sync.WaitGroup
 	for home := range layout.Shards {
@@ -122,7 +135,10 @@ func (im *Importer) copyOwed(ctx context.Context) error {
 		}
 	}
 	searches.Wait()
-	return errors.Join(failures...)
+	if err := errors.Join(failures...); err != nil || !owed.Gathering {
+		return err
+	}
+	return im.Group.Commit(ctx, im.Group.Build(func(b *entry.Builder) { b.Gathered(entry.Gathered(version)) }), func(*shard.Outcome) {})
 }
 
 func (im *Importer) search(ctx context.Context, version uint64, home int, q Search) error {
@@ -130,19 +146,30 @@ func (im *Importer) search(ctx context.Context, version uint64, home int, q Sear
 	if err != nil {
 		return err
 	}
-	unseen := places{}
-	for i, info := range im.Group.Machine.Describe(found.Processes) {
-		if info.Events == 0 {
-			unseen[found.Processes[i]] = Place{}
+	if unseen := im.unseen(found); len(unseen) > 0 {
+		im.awaitRoom(ctx)
+		// A first round would add every other process that the home owes.
+		if err := im.copyOnce(ctx, home, unseen, 1); err != nil {
+			return err
 		}
 	}
-	if len(unseen) > 0 {
-		im.awaitRoom(ctx)
-	}
-	// A first round would add every other process that the home owes.
-	if err := im.copyOnce(ctx, home, unseen, 1); err != nil {
-		return err
+	if len(im.unseen(found)) > 0 {
+		// The replica that gave the copies was behind the one that was searched.
+		return errUnseen
 	}
 	im.searched.set(version, home, found.End)
 	return nil
+}
+
+var errUnseen = errors.New("some processes are yet to be copied")
+
+// unseen lists those of which the shard has nothing, or which it takes to have left.
+func (im *Importer) unseen(found Found) places {
+	unseen := places{}
+	for i, info := range im.Group.Machine.Describe(found.Processes) {
+		if info.Sealed && info.Incarnation < found.Incarnations[i] || !info.Sealed && info.Events == 0 {
+			unseen[found.Processes[i]] = Place{}
+		}
+	}
+	return unseen
 }

@@ -3,6 +3,7 @@ package ferry
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"sync"
 	"testing"
@@ -103,19 +104,22 @@ func (c *crossing) run() (stop func()) {
 }
 
 // member returns a name that the pattern covers, and whose home is shard 0.
-func (c *crossing) member() string {
+func (c *crossing) member() string { return c.memberOf(0) }
+
+func (c *crossing) memberOf(shard int) string {
 	for i := 0; ; i++ {
-		if name := fmt.Sprint("web-", i); c.layout.Home(name) == 0 {
+		if name := fmt.Sprint("web-", i); c.layout.Home(name) == shard {
 			return name
 		}
 	}
 }
 
-// frame holds a stream's heartbeats from one seq to another, a millisecond apart.
+// frame holds a stream's events from one seq to another, a millisecond apart. No two processes have the same state.
 func frame(s event.Stream, from, to uint64) *event.Frame {
 	var e event.Encoder
+	state, _ := event.NewState(event.Field{Name: "x", Value: event.Value{Kind: event.Int, Bits: uint64(crc32.ChecksumIEEE([]byte(s.Process)))}})
 	for seq := from; seq <= to; seq++ {
-		e.Add(&event.Event{Stream: s, Seq: seq, Time: int64(1000*s.Incarnation+seq) * 1e6})
+		e.Add(&event.Event{Stream: s, Seq: seq, HasState: seq == 1, State: state, Time: int64(1000*s.Incarnation+seq) * 1e6})
 	}
 	return new(e.Cut(nil))
 }

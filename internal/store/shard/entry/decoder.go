@@ -37,8 +37,8 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split or *Answer
-// that is valid until the next call, or nil at the end.
+// Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
+// *Standing or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	for r := &d.r; item == nil && r.Len() > 0; {
 		offset := d.size - r.Len()
@@ -63,6 +63,10 @@ func (d *Decoder) Next() (item any) {
 			item = readDecidedRules(r)
 		case tagHold:
 			item = Hold(r.Uint())
+		case tagStanding:
+			item = readStanding(r)
+		case tagGathered:
+			item = Gathered(r.Uint())
 		case tagPut:
 			item = &Put{r.Text(), r.Bytes(), r.Uint()}
 		case tagSilence:

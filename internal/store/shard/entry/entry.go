@@ -50,6 +50,8 @@ const (
 	tagAnswer
 	tagDecidedRules
 	tagHold
+	tagStanding
+	tagGathered
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others

@@ -1,0 +1,46 @@
+package entry
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Standing follows a process's copied history, and says what else its home knows of it.
+type Standing struct {
+	Process string
+	// Contests are the times in which two live processes held the name.
+	Contests []event.Range
+	// The rest applies only if the copy's next event would be the one named.
+	Incarnation, NextSeq uint64
+	// Silence is how long it has saved nothing. Left says that it is no longer waited for,
+	// and was a member of its groups up to the time Until.
+	Silence time.Duration
+	Left    bool
+	Until   int64
+}
+
+// Gathered says that the shard has a copy of every member that the other shards had
+// for the `all` rules of the given version.
+type Gathered uint64
+
+// Standing adds a process's standing.
+func (b *Builder) Standing(s *Standing) {
+	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagStanding), s.Process), s.Incarnation, s.NextSeq, uint64(s.Silence))
+	b.b = varint.AppendUints(varint.AppendInts(append(b.b, varint.Bit(s.Left, 1)), s.Until), uint64(len(s.Contests)))
+	for _, c := range s.Contests {
+		b.b = varint.AppendInts(b.b, c.Lo, c.Hi)
+	}
+}
+
+// Gathered adds the end of a wait for other shards' members.
+func (b *Builder) Gathered(g Gathered) { b.b = varint.AppendUints(append(b.b, tagGathered), uint64(g)) }
+
+func readStanding(r *varint.Reader) *Standing {
+	s := &Standing{Process: r.Text(), Incarnation: r.Uint(), NextSeq: r.Uint(), Silence: time.Duration(r.Uint()), Left: r.Byte() != 0, Until: r.Int()}
+	for range r.Count() {
+		s.Contests = append(s.Contests, event.Range{Lo: r.Int(), Hi: r.Int()})
+	}
+	return s
+}
