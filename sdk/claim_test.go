@@ -32,8 +32,10 @@ func TestAnOlderRunThatHasSavedNothingLeavesTheNameToALiveOne(t *testing.T) {
 	// Its first event is later than the other's, and it is the older all the same.
 	must(t, old.Set(sdk.Int("n", 1)))
 	heal()
-	if err := old.Close(); !errors.Is(err, sdk.ErrSuperseded) {
-		t.Errorf("the older run's Close returned %v", err)
+	for _, err := range []error{flush(old), old.Close()} {
+		if !errors.Is(err, sdk.ErrSuperseded) {
+			t.Errorf("the older run got %v", err)
+		}
 	}
 	save(t, next, 3)
 	c.wantStates("a", 2, 3)
@@ -56,7 +58,7 @@ func TestTheNextRunNumberServesAfterTheSDKHasUsedIt(t *testing.T) {
 	c := newCluster(t, 1)
 	first := c.connect("a", sdk.WithIncarnation(1))
 	save(t, first, 1)
-	c.sealDuring(first, "a", func() {})
+	c.sealDuring(first, func() {})
 	must(t, first.Close())
 	save(t, c.connect("a", sdk.WithIncarnation(2)), 2)
 	c.wantStates("a", 1, 1, 2)

@@ -45,7 +45,7 @@ func (s *store) save(f *event.Frame) wire.Outcome {
 	}
 	h, key := s.processes[f.Process], [2]uint64{f.Incarnation, f.Seq}
 	if f.Incarnation > h.incarnation && f.Seq == 1 {
-		h.incarnation, h.next, h.since, h.sealed = f.Incarnation, 1, f.Measured.Arrived, false
+		h.incarnation, h.next, h.since, h.sealed = f.Incarnation, 1, time.Now().UnixNano(), false
 	}
 	o := wire.Outcome{Incarnation: h.incarnation, NextSeq: h.next, Holder: wire.Holder{Since: h.since, Ended: h.sealed}}
 	switch old, resent := h.bodies[key]; {

@@ -12,9 +12,9 @@ import (
 	"github.com/skewmon/skewmon/sdk"
 )
 
-// cutOff has the nodes refuse the process's present incarnation, until heal is called.
-func (c *cluster) cutOff(p *sdk.Process, name string) (heal func()) {
-	cut := event.Stream{Process: name, Incarnation: p.Status().Incarnation}
+// cutOff has the nodes refuse the present incarnation of the process a, until heal is called.
+func (c *cluster) cutOff(p *sdk.Process) (heal func()) {
+	cut := event.Stream{Process: "a", Incarnation: p.Status().Incarnation}
 	for _, n := range c.nodes {
 		n.refuseWith(func(f *event.Frame) (o wire.Outcome) {
 			if f.Stream == cut {
@@ -31,11 +31,11 @@ func (c *cluster) cutOff(p *sdk.Process, name string) (heal func()) {
 	}
 }
 
-// sealDuring seals the process's incarnation with all that report has reported unsaved.
-func (c *cluster) sealDuring(p *sdk.Process, name string, report func()) {
-	heal, first := c.cutOff(p, name), p.Status().Incarnation
+// sealDuring seals the incarnation of the process a with all that report has reported unsaved.
+func (c *cluster) sealDuring(p *sdk.Process, report func()) {
+	heal, first := c.cutOff(p), p.Status().Incarnation
 	report()
-	c.change(func(all map[string]*history) { all[name].sealed = true })
+	c.change(func(all map[string]*history) { all["a"].sealed = true })
 	heal()
 	eventually(c.t, "a new incarnation", func() bool { return p.Status().Incarnation > first })
 }
@@ -61,7 +61,7 @@ func TestEveryWaitingFlushIsToldOfALoss(t *testing.T) {
 	save(t, p, 0)
 	const callers = 4
 	answers := make(chan error, callers)
-	c.sealDuring(p, "a", func() {
+	c.sealDuring(p, func() {
 		for n := range int64(callers) {
 			must(t, p.Set(sdk.Int("n", 1+n)))
 			waiting := watchedContext{t.Context(), make(chan struct{}, 1)}
@@ -82,7 +82,7 @@ func TestFlushTellsOfALostRelay(t *testing.T) {
 	c := newCluster(t, 1)
 	p, peer := c.connect("a"), c.connect("b")
 	save(t, p, 1)
-	c.sealDuring(p, "a", func() {
+	c.sealDuring(p, func() {
 		p.Receive(peer.Stamp())
 		p.Stamp()
 	})
@@ -95,7 +95,7 @@ func TestCloseAfterALossSavesTheRestAndAlwaysTellsOfIt(t *testing.T) {
 	c := newCluster(t, 1)
 	p := c.connect("a")
 	save(t, p, 1)
-	c.sealDuring(p, "a", func() { must(t, errors.Join(p.Set(sdk.Int("n", 2)), p.Set(sdk.Int("n", 3)))) })
+	c.sealDuring(p, func() { must(t, errors.Join(p.Set(sdk.Int("n", 2)), p.Set(sdk.Int("n", 3)))) })
 	must(t, p.Set(sdk.Int("n", 4)))
 	for range 2 {
 		if err := p.Close(); !errors.Is(err, sdk.ErrSealed) {
@@ -122,7 +122,7 @@ func TestAClientsCloseTellsOfAProcessThatStoppedWithAStateUnsaved(t *testing.T) 
 			p, err := client.Process("a")
 			must(t, err)
 			save(t, p, 1)
-			heal := c.cutOff(p, "a")
+			heal := c.cutOff(p)
 			must(t, p.Set(sdk.Int("n", 2)))
 			if stop(c); why == "superseded" {
 				heal()
@@ -157,7 +157,7 @@ func TestAGoroutineThatFlushesLateIsToldOfItsLoss(t *testing.T) {
 	p := c.connect("a")
 	save(t, p, 0)
 	answer := make(chan error)
-	c.sealDuring(p, "a", func() {
+	c.sealDuring(p, func() {
 		must(t, p.Set(sdk.Int("n", 1)))
 		go func() { answer <- p.Set(sdk.Int("n", 2)) }()
 		must(t, <-answer)

@@ -25,7 +25,7 @@ _MAX_RETRY_AFTER = 10
 _MAX_ANSWER_BYTES = _MAX_REQUEST_BYTES = 1 << 20
 # A request is as large as the link carries well within the timeout.
 _FIRST_REQUEST_BYTES, _LEAST_REQUEST_BYTES = 64 << 10, 2 << 10
-_CLUSTER, _CLOCK = "Skewmon-Cluster", "Skewmon-Clock"
+_CLUSTER, _CLOCK, _NODES = "Skewmon-Cluster", "Skewmon-Clock", "Skewmon-Nodes"
 
 
 @dataclass(frozen=True)
@@ -87,6 +87,9 @@ class Link:
                 raise ValueError(f"{credentials / 'token'} does not hold one token")
             self._headers["Authorization"] = f"Bearer {token}"
         self._nodes = [_Connection(address.strip(), tls) for address in addresses]
+        self._tls = tls
+        # The addresses that the cluster has listed as its members'.
+        self._members: set[str] = set()
         self._index = random.randrange(len(self._nodes))
         self._timeout = _FIRST_TIMEOUT
         self._failures = 0
@@ -204,6 +207,21 @@ class Link:
             self._headers.setdefault(_CLUSTER, cluster)
         if ticket:
             self._ticket = ticket, response.received
+        self._meet(response.getheader(_NODES, "").split(","))
+
+    def _meet(self, members: list[str]) -> None:
+        """Takes up the nodes that have joined, which the program could not have named.
+
+        Behind a proxy, the members' own addresses may be out of reach.
+        """
+        if self.node not in members:
+            return
+        if self._members:
+            known = self._members.union(node.address for node in self._nodes)
+            for address in set(members) - known:
+                with contextlib.suppress(ValueError):
+                    self._nodes.append(_Connection(address, self._tls))
+        self._members.update(members)
 
     def _judge(
         self, lines: list[bytes], response: _Response, text: bytes

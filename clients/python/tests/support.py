@@ -49,6 +49,7 @@ class Node:
         self.saved: list[Event] = []
         self.refuse: Callable[[Event], tuple[int, object] | None] = lambda _: None
         self.cluster = "1"
+        self.members: list[str] = []
         # As a proxy would, it refuses a larger body unread.
         self.limit = 1 << 30
         # As on a slow link, a larger body does not arrive before the sender gives up.
@@ -73,6 +74,7 @@ class Node:
                     status, answer = refusal(421, "wrong_cluster")
                 self.send_response_only(status)
                 self.send_header("Skewmon-Cluster", node.cluster)
+                self.send_header("Skewmon-Nodes", ",".join(node.members))
                 self.send_header("Retry-After", "0")
                 self.end_headers()
                 self.wfile.write(json.dumps(answer).encode())

@@ -234,9 +234,7 @@ class ProcessTest(unittest.TestCase):
 
     def test_a_backlog_is_worked_off_over_a_slow_link(self) -> None:
         self.node.carries = 50_000
-        with mock.patch.multiple(
-            "skewmon._link", _FIRST_TIMEOUT=0.1, _MAX_TIMEOUT=0.2
-        ):
+        with mock.patch.multiple("skewmon._link", _FIRST_TIMEOUT=0.1, _MAX_TIMEOUT=0.2):
             p, first = self.started()
             self.end(first, refusal(503, "no_quorum"))
             for n in range(300):
@@ -245,6 +243,18 @@ class ProcessTest(unittest.TestCase):
             p.flush()
         saved = {e["seq"] for e in self.node.saved if "state" in e}
         self.assertEqual(len(saved), 301)
+
+    def test_it_finds_a_node_that_joined_later_and_no_other(self) -> None:
+        left_out, joined = Node(self), Node(self)
+        self.node.members = [self.node.address, left_out.address]
+        p, _ = self.started()
+        self.node.members.append(joined.address)
+        p.set(n=2)
+        p.flush()
+        self.node.refuse = lambda _: refusal(503, "no_quorum")
+        p.set(n=3)
+        p.flush()
+        self.assertEqual((joined.states(), left_out.requests), ([{"n": 3}], []))
 
     def test_it_stays_with_the_cluster_that_it_first_met(self) -> None:
         p, _ = self.started()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard"
@@ -27,6 +28,8 @@ const (
 	spreadEvery = 20 * time.Millisecond
 	// inFlightFor is how long after one request of a dead process another may still arrive.
 	inFlightFor = 500 * time.Millisecond
+	// longestFirstPause bounds the pace that is guessed from one request.
+	longestFirstPause = 4 * time.Second
 	// rivalMemory is how long a node remembers its last sign of a rival.
 	rivalMemory = 30 * time.Second
 	// maxRivals bounds that memory, and contestsAtOnce an entry.
@@ -54,37 +57,27 @@ func newRivals() *rivals {
 	return &rivals{wake: make(chan struct{}, 1), known: map[event.Stream]*rival{}}
 }
 
-// sign is what was heard from a rival.
-type sign uint8
-
-const (
-	// declared is its own word that it lives, which it repeats until it stops.
-	declared sign = iota
-	// acted is a refused event that it made after it had lost the name.
-	acted
-	// refused is any other, which may be a dead process's. It counts only if it is well after the first.
-	refused
-)
-
-// hear notes a sign of a rival, and reports whether that begins a contest.
-func (r *rivals) hear(s event.Stream, heard sign, now time.Time) (begins bool) {
+// hear notes a sign of a rival: its own word that it lives, or else a refused request. One that may
+// be a dead process's counts only if it is well after the first. It reports whether the sign begins a contest.
+func (r *rivals) hear(sign host.Rival, declared bool, now time.Time) (begins bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	s := sign.Stream
 	v := r.known[s]
 	if v == nil {
-		v = &rival{first: now, last: now}
+		v = &rival{first: now, last: now.Add(-min(sign.Pause, longestFirstPause))}
 		if len(r.known) >= maxRivals {
 			return false
 		}
 		r.known[s] = v
 	}
 	lasting := contestFor
-	if heard != declared {
+	if !declared {
 		// It sends at its own pace, and nothing must be clear in between.
 		lasting = max(lasting, 2*now.Sub(v.last))
 	}
 	v.last = now
-	if heard == refused && now.Sub(v.first) < inFlightFor || now.Sub(v.renewed) < renewEvery {
+	if !declared && !sign.Lives && now.Sub(v.first) < inFlightFor || now.Sub(v.renewed) < renewEvery {
 		return false
 	}
 	begins = v.renewed.IsZero()
@@ -109,14 +102,14 @@ func (r *rivals) forgetOld(now time.Time) {
 	maps.DeleteFunc(r.known, func(_ event.Stream, v *rival) bool { return now.Sub(v.last) > rivalMemory })
 }
 
-func (n *Node) hearRival(s event.Stream, heard sign) {
-	if n.rivals.hear(s, heard, time.Now()) {
-		n.cfg.Log.Warn("two live processes hold one name, so nothing about it is clear until one stops", "process", s.Process)
+func (n *Node) hearRival(sign host.Rival, declared bool) {
+	if n.rivals.hear(sign, declared, time.Now()) {
+		n.cfg.Log.Warn("two live processes hold one name, so nothing about it is clear until one stops", "process", sign.Process)
 	}
 }
 
 // Superseded implements ingest.Arbiter.
-func (s sink) Superseded(stream event.Stream) { s.n.hearRival(stream, declared) }
+func (s sink) Superseded(stream event.Stream) { s.n.hearRival(host.Rival{Stream: stream}, true) }
 
 // postSuperseded is how an HTTP sender says that it has lost its name and lives on.
 func (n *Node) postSuperseded(w http.ResponseWriter, r *http.Request) error {
@@ -124,7 +117,7 @@ func (n *Node) postSuperseded(w http.ResponseWriter, r *http.Request) error {
 	defer cancel()
 	at, _, err := n.locate(ctx, w, r)
 	if err == nil {
-		n.hearRival(event.Stream{Process: at.Process}, declared)
+		n.hearRival(host.Rival{Stream: event.Stream{Process: at.Process}}, true)
 		api.WriteJSON(w, at)
 	}
 	return err

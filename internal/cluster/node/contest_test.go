@@ -24,13 +24,20 @@ func (s *plainSender) next() string {
 	return fmt.Sprintf(`{"process":%q,"incarnation":%d,"seq":%d,"time":%d,"state":{"channel":%d}}`+"\n", s.process, s.incarnation, s.seq, time.Now().UnixNano(), s.channel)
 }
 
+func (m *member) mustRefuse(lines string) {
+	m.t.Helper()
+	if m.settle(m.sending(lines)) == nil {
+		m.t.Fatalf("%s was saved", lines)
+	}
+}
+
 // takeOver has a second holder of the name a send beside b, until the verdicts have passed its first second.
 // It returns a function that sends more, and gives the verdicts so far.
 func takeOver(m *member, incarnation int) (goOn func() []verdict.Verdict) {
 	a, b, began := plainSender{"a", incarnation, 0, 2}, plainSender{"b", 1, 0, 7}, time.Now()
 	goOn = func() []verdict.Verdict {
 		m.send(a.next() + b.next())
-		all, _ := m.verdicts(client.Query{Status: "clear,uncertain,violated"})
+		all, _ := m.verdicts(client.Query{Status: "all"})
 		return all
 	}
 	await.Until(m.t, "verdicts", func() bool {
@@ -51,16 +58,16 @@ func TestOneRefusedEventOfThePresentShowsASecondHolder(t *testing.T) {
 			// This is what a process that has died leaves on its way, or a wrong file holds.
 			stale := old.next()
 			goOn := takeOver(m, incarnation)
-			m.refusal(stale)
+			m.mustRefuse(stale)
 			if strings.Contains(m.log.String(), "two live processes") {
 				t.Error("an event from before the takeover was taken for a sign of life")
 			}
-			m.refusal(old.next())
+			m.mustRefuse(old.next())
 			if !strings.Contains(m.log.String(), "two live processes") {
 				t.Fatal("the other holder was not noticed")
 			}
 			await.Until(t, "a gap", func() bool {
-				m.refusal(old.next())
+				m.mustRefuse(old.next())
 				return slices.ContainsFunc(goOn(), func(v verdict.Verdict) bool { return strings.Contains(v.Message, "two live processes") })
 			})
 		})
@@ -81,7 +88,7 @@ func TestNothingIsClearBeforeAnOlderHolderIsHeardAgain(t *testing.T) {
 		over = all[len(all)-1]
 		return over.To > at
 	})
-	m.refusal(clash)
+	m.mustRefuse(clash)
 	if over.Status == verdict.Clear {
 		bug.Shows("the time of a clash is clear, though its event came a moment later")
 	}

@@ -43,8 +43,12 @@ func TestARefusedFirstEventIsToldHowLongTheNameHasBeenHeld(t *testing.T) {
 	m := startAll(plan(t, 1, 1, ring(3)))[0]
 	began := time.Now()
 	m.send(`{"process":"t0","incarnation":5,"seq":1,"time":1790000000000000000}`)
-	await.Until(t, "an age", func() bool { return m.refusal(line("t0", 1, 1)).HeldFor > 0 })
-	if e := m.refusal(line("t0", 1, 1)); e.Outcome != api.Refused || time.Duration(e.HeldFor) > time.Since(began) {
+	var e *api.Error
+	await.Until(t, "an age", func() bool {
+		e = m.refusal(line("t0", 1, 1))
+		return e.HeldFor > 0 && e.Outcome == api.Refused
+	})
+	if time.Duration(e.HeldFor) > time.Since(began) {
 		t.Errorf("after %v, got %+v", time.Since(began), e)
 	}
 }

@@ -66,9 +66,7 @@ func (s sink) Status() ingest.Status {
 	}
 	limits := s.n.clockLimits(v.rules)
 	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
-	for _, m := range v.roster.Members {
-		status.Nodes = append(status.Nodes, m.Address)
-	}
+	status.Nodes = s.n.Nodes()
 	var replicas time.Duration
 	for _, h := range v.held {
 		if h != nil {
@@ -104,6 +102,16 @@ func (n *Node) routable(ctx context.Context) (*view, error) {
 	}
 }
 
+// Nodes implements api.Backend.
+func (n *Node) Nodes() (addresses []string) {
+	if roster := n.view.Load().roster; roster != nil {
+		for _, m := range roster.Members {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return addresses
+}
+
 // Save implements api.Backend.
 func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 	v, err := n.routable(ctx)
@@ -131,13 +139,7 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 }
 
 func (h *held) save(ctx context.Context, frames []event.Frame) (none, error) {
-	return false, h.Save(ctx, frames, func(s event.Stream, lives bool) {
-		if lives {
-			h.n.hearRival(s, acted)
-		} else {
-			h.n.hearRival(s, refused)
-		}
-	})
+	return false, h.Save(ctx, frames, func(r host.Rival) { h.n.hearRival(r, false) })
 }
 
 // Sync implements api.Backend. It starts again if any shard has split meanwhile.

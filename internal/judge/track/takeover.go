@@ -11,14 +11,29 @@ type takeover struct {
 
 // rivalPatience lets a client's next heartbeat be refused, and its answer to that reach the log.
 // One that had already been silent for so long is not waited for, so few restarts are.
-const rivalPatience = 500 * time.Millisecond
+// A sender that is heard from more rarely gets longer, up to mostPatience.
+const rivalPatience, mostPatience = 500 * time.Millisecond, 4 * time.Second
 
 // takeoverBy returns what an incarnation that begins now must wait for.
 func (t *Track) takeoverBy(incarnation uint64) takeover {
-	if info, begun := t.Info(); !begun || t.sealed || incarnation == info.Incarnation || t.Silence() >= rivalPatience {
+	if info, begun := t.Info(); !begun || t.sealed || incarnation == info.Incarnation {
 		return takeover{}
 	}
-	return takeover{t.count, rivalPatience}
+	if patience := min(max(t.usualPause()*3/2, rivalPatience), mostPatience); t.Silence() < patience {
+		return takeover{t.count, patience}
+	}
+	return takeover{}
+}
+
+// usualPause is the shortest recent time between the newest run's saves, or 0. A longer one may have been a fault.
+func (t *Track) usualPause() (least time.Duration) {
+	first := t.runs[len(t.runs)-1].pos
+	for i := len(t.arrivals) - 1; i > 0 && t.arrivals[i-1].pos >= first; i-- {
+		if pause := t.arrivals[i].at - t.arrivals[i-1].at; least == 0 || pause < least {
+			least = pause
+		}
+	}
+	return least
 }
 
 // Takeover returns the position from which events wait for word of an older incarnation, if any do.

@@ -24,6 +24,8 @@ type Backend interface {
 	// Each stream's frames are in order and start with a key frame. Save owns
 	// the frames. An error about one event names it in Error.At.
 	Save(ctx context.Context, frames []event.Frame) error
+	// Nodes lists the addresses of the cluster's members.
+	Nodes() []string
 	// Clock dates the events that arrive, and measures their senders' clocks.
 	Clock() *refclock.Clock
 	// Positions finds the newest incarnation of each process that has one. They are current if they

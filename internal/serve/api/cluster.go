@@ -10,6 +10,9 @@ import (
 // ClusterHeader names the node's cluster in an answer, and the client's in a request.
 const ClusterHeader = "Skewmon-Cluster"
 
+// NodesHeader lists the cluster's members, with commas, in an answer to saved events.
+const NodesHeader = "Skewmon-Nodes"
+
 // ClusterOf reads ClusterHeader. Without one it returns 0.
 func ClusterOf(header http.Header) (clusterid.ID, error) {
 	text := header.Get(ClusterHeader)

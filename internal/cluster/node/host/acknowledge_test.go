@@ -30,7 +30,7 @@ func TestSavingGoesOnWhileTheJudgeIsStuckUntilItIsTooFarBehind(t *testing.T) {
 	defer g.Close()
 	commit(t, g, someRules)
 	await.Until(t, "the replica to serve", g.Serving)
-	if err := g.Save(t.Context(), heartbeat(1), func(event.Stream, bool) {}); err != nil {
+	if err := g.Save(t.Context(), heartbeat(1), func(Rival) {}); err != nil {
 		t.Fatal(err)
 	}
 
@@ -39,7 +39,7 @@ func TestSavingGoesOnWhileTheJudgeIsStuckUntilItIsTooFarBehind(t *testing.T) {
 	defer release()
 	saved, err := uint64(1), error(nil)
 	for ; err == nil; time.Sleep(10 * time.Millisecond) {
-		if err = g.Save(t.Context(), heartbeat(saved+1), func(event.Stream, bool) {}); err == nil {
+		if err = g.Save(t.Context(), heartbeat(saved+1), func(Rival) {}); err == nil {
 			saved++
 		}
 	}
@@ -59,7 +59,7 @@ func TestSavingGoesOnWhileTheJudgeIsStuckUntilItIsTooFarBehind(t *testing.T) {
 	if info, _ := g.Machine.Process("a"); info.Events != saved {
 		t.Errorf("%d events were acknowledged, and %d are saved", saved, info.Events)
 	}
-	if err := g.Save(t.Context(), heartbeat(saved+1), func(event.Stream, bool) {}); err != nil {
+	if err := g.Save(t.Context(), heartbeat(saved+1), func(Rival) {}); err != nil {
 		t.Error(err)
 	}
 }

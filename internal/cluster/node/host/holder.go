@@ -26,35 +26,52 @@ func (g *Group) holder(s event.Stream) wire.Holder {
 }
 
 const (
-	// An event is of the present if it is dated at most presentFor before its arrival, and clockSlack after.
-	presentFor, clockSlack = int64(30 * time.Second), int64(100 * time.Millisecond)
-	// takeoverSlack is how far ahead the clock of a process that died in a takeover may have been.
-	takeoverSlack = int64(500 * time.Millisecond)
+	// An event is of the present if it is dated at most presentFor before its arrival.
+	presentFor = int64(30 * time.Second)
+	// clockSlack is how far ahead its sender's clock may be.
+	clockSlack = int64(100 * time.Millisecond)
 )
 
-// outlives reports whether a run of frames was refused for another sender's sake, and has an
-// event of the present from after that one began. Neither a dead process nor an old file has.
-func (g *Group) outlives(run []event.Frame, err error) bool {
-	e, ok := errors.AsType[*api.Error](err)
-	if !ok || len(run) == 0 || e.Code != api.CodeSealed && e.Code != api.CodeConflict {
-		return false
+// Rival is a stream that was refused because another sender has its name.
+type Rival struct {
+	event.Stream
+	// Lives says that it has an event of the present, from after the other began.
+	// Neither a dead process nor an old file has.
+	Lives bool
+	// Pause is how long it may have gone between requests, if nothing says that it sends often.
+	Pause time.Duration
+}
+
+// rival judges the sender of some frames by their refusal.
+func (g *Group) rival(run []event.Frame, err error) (r Rival) {
+	if len(run) == 0 {
+		return r
 	}
-	info, _ := g.Machine.Process(e.At.Process)
-	h := g.holder(event.Stream{Process: e.At.Process, Incarnation: info.Incarnation})
+	r.Stream = run[0].Stream
+	e, ok := errors.AsType[*api.Error](err)
+	if !ok || e.Code != api.CodeSealed && e.Code != api.CodeConflict {
+		return r
+	}
+	info, _ := g.Machine.Process(r.Process)
+	h := g.holder(event.Stream{Process: r.Process, Incarnation: info.Incarnation})
 	after := h.Since
 	if e.Code == api.CodeSealed {
 		// A first event may be a restart's, on an earlier clock.
-		if after += takeoverSlack; e.At.Seq == 1 || e.At.Incarnation >= info.Incarnation {
-			return false
+		if after += clockSlack; e.At.Seq == 1 || r.Incarnation >= info.Incarnation {
+			return r
 		}
 	}
-	newest := unroll{frames: run[len(run)-1:]}
 	var at int64
-	for newest.next() {
+	for newest := (unroll{frames: run[len(run)-1:]}); newest.next(); {
 		at = newest.Head.Time
 	}
-	arrived := run[len(run)-1].Measured.Arrived
-	return h.Since != 0 && !h.Ended && at > max(after, arrived-presentFor) && at <= arrived+clockSlack
+	m := &run[len(run)-1].Measured
+	r.Lives = h.Since != 0 && !h.Ended && at > max(after, m.Arrived-presentFor) && at <= m.Arrived+clockSlack
+	// The Python client, which has its clock measured, says by itself that it lives.
+	if r.Lives && m.N == 0 && e.Code == api.CodeSealed {
+		r.Pause = time.Duration(m.Arrived - h.Since)
+	}
+	return r
 }
 
 // dateHolder completes the refusal of an incarnation's first event, if its name is in use.

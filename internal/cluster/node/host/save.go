@@ -22,12 +22,11 @@ const (
 // Save saves the frames of one HTTP request, as api.Backend does. A refusal
 // stops only the process that it concerns.
 //
-// rival is told of each stream that is refused because another sender has its name, and
-// whether the request alone shows that its own sender lives on.
+// hear is told of each stream that is refused because another sender has its name.
 //
 // It works in rounds. A run's first frame goes alone: only once that is saved
 // exactly as given can the frames that continue it be decoded safely.
-func (g *Group) Save(ctx context.Context, frames []event.Frame, rival func(s event.Stream, lives bool)) error {
+func (g *Group) Save(ctx context.Context, frames []event.Frame, hear func(Rival)) error {
 	var worst error
 	for senders := sortBySender(frames); len(senders) > 0; {
 		r := &round{left: 1, done: make(chan struct{})}
@@ -44,8 +43,8 @@ func (g *Group) Save(ctx context.Context, frames []event.Frame, rival func(s eve
 			superseded := s.superseded()
 			s.digest(g)
 			g.dateHolder(s.err)
-			if lives := g.outlives(s.run, s.err); lives || superseded {
-				rival(s.run[0].Stream, lives)
+			if rival := g.rival(s.run, s.err); rival.Lives || superseded {
+				hear(rival)
 			}
 			worst = Worse(worst, s.err)
 			return s.err != nil || len(s.runs) == 0

@@ -27,6 +27,7 @@ type State struct {
 	Status  api.Status
 	Rules   *rules.Set
 	Version uint64
+	Nodes   []string
 	// NotReady is the answer of Ready, and Refusal that of Save.
 	NotReady, Refusal error
 	// Read counts the verdicts that subscriptions have moved over, and Open the
@@ -45,6 +46,9 @@ var clock = refclock.New(refclock.Config{})
 
 // Clock implements api.Backend. It is its own only reference.
 func (*Backend) Clock() *refclock.Clock { return clock }
+
+// Nodes implements api.Backend.
+func (b *Backend) Nodes() []string { return b.State().Nodes }
 
 // Update changes the state, and wakes subscriptions.
 func (b *Backend) Update(change func(*State)) {
