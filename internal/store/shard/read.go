@@ -117,19 +117,24 @@ func (m *Machine) Extent(process string) (first, end uint64) {
 // Chunk reads the chunk that holds a position. It fails with io.EOF if that is
 // not saved yet, and otherwise perhaps with history.ErrExpired or ErrClosed.
 func (m *Machine) Chunk(process string, pos uint64) (history.Chunk, error) {
+	return m.ChunkIf(process, pos, nil)
+}
+
+// ChunkIf is Chunk, but fails with history.ErrNoRoom unless admit accepts the chunk's size.
+func (m *Machine) ChunkIf(process string, pos uint64, admit func(bytes int) bool) (history.Chunk, error) {
 	lookup, err := m.locate(process, pos)
 	if err != nil {
 		return history.Chunk{}, err
 	}
-	c, err := lookup.Read()
-	if err == nil || errors.Is(err, io.EOF) {
+	c, err := lookup.If(admit).Read()
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, history.ErrNoRoom) {
 		return c, err
 	}
 	// The chunk may have expired, or been moved, during the read.
 	if lookup, err = m.locate(process, pos); err != nil {
 		return history.Chunk{}, err
 	}
-	return lookup.Read()
+	return lookup.If(admit).Read()
 }
 
 func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {

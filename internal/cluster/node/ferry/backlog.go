@@ -81,18 +81,19 @@ func (b *backlog) relayStart(wanted uint64, undecided Undecided) uint64 {
 	return pos
 }
 
-// read takes chunks until history ends or they have the given size.
-func (b *backlog) read(limit int) {
+// read takes chunks until history ends or they have the given size, or admit refuses one.
+func (b *backlog) read(limit int, admit func(bytes int) bool) {
 	for size := 0; !b.more; b.more = size >= limit {
-		chunk, err := b.machine.Chunk(b.process, b.pos)
+		chunk, err := b.machine.ChunkIf(b.process, b.pos, admit)
 		if err != nil {
-			if !errors.Is(err, io.EOF) {
+			if b.more = errors.Is(err, history.ErrNoRoom); !b.more && !errors.Is(err, io.EOF) {
 				b.err = err
 			}
 			return
 		}
 		if b.resume && !b.jump && chunk.Pos < b.pos {
-			b.pos = chunk.End
+			// Each round would otherwise spend its room on the chunks that it skips.
+			b.pos, admit = chunk.End, nil
 			continue
 		}
 		var memo []byte

@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
@@ -36,6 +37,8 @@ const (
 	sharedBelow = historyBytes / 8
 	// readTogether is how many processes' histories are read at once.
 	readTogether = 128
+	// readBytes bounds their chunks, but for the last. One alone can be larger than a reply.
+	readBytes = 8 * historyBytes
 	// tapBytes bounds the frames that wait for a request. Beyond it the session ends.
 	tapBytes = 8 << 20
 	// tapIdle ends a session whose importer has gone.
@@ -289,15 +292,7 @@ func (h *pastEntry) add(processes []string, from places, undecided Undecided) er
 		h.behind = append(h.behind, processes...)
 		return nil
 	}
-	var group []*backlog
-	for _, process := range processes {
-		group = append(group, &backlog{machine: h.machine, process: process})
-	}
-	sideBySide(group, func(b *backlog) {
-		b.seek(from[b.process], undecided)
-		b.read(room/len(processes) + 1)
-	})
-	group, err := h.take(group, historyBytes)
+	group, err := h.take(readGroup(h.machine, processes, from, undecided, room), historyBytes)
 	if err != nil {
 		return err
 	}
@@ -307,12 +302,26 @@ func (h *pastEntry) add(processes []string, from places, undecided Undecided) er
 		h.tap.live[b.process] = true
 	}
 	h.exporter.mu.Unlock()
-	sideBySide(group, func(b *backlog) { b.read(tapBytes) })
+	sideBySide(group, func(b *backlog) { b.read(tapBytes, nil) })
 	live, err := h.take(group, tapBytes)
 	if err == nil && len(live) < len(group) {
 		return ErrNoSession // New frames would overtake those that did not fit.
 	}
 	return err
+}
+
+// readGroup reads some of each process's history, as far as there is memory for that.
+func readGroup(m *shard.Machine, processes []string, from places, undecided Undecided, room int) (group []*backlog) {
+	for _, process := range processes {
+		group = append(group, &backlog{machine: m, process: process})
+	}
+	var reading atomic.Int64
+	admit := func(bytes int) bool { return reading.Add(int64(bytes))-int64(bytes) < readBytes }
+	sideBySide(group, func(b *backlog) {
+		b.seek(from[b.process], undecided)
+		b.read(room/len(processes)+1, admit)
+	})
+	return group
 }
 
 // take adds what the group has read, and returns those of it that have no more.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -30,6 +31,16 @@ type Lookup struct {
 	start uint64
 	open  []byte
 	path  spool.Path
+	admit func(bytes int) bool
+}
+
+// ErrNoRoom says that a chunk was not read, because of its size.
+var ErrNoRoom = errors.New("there is no room for the chunk")
+
+// If returns a lookup that first asks admit whether it may read so many bytes. Nil admits all.
+func (l Lookup) If(admit func(bytes int) bool) Lookup {
+	l.admit = admit
+	return l
 }
 
 // Locate prepares to read the chunk that holds a position.
@@ -60,6 +71,9 @@ func (l Lookup) Read() (c Chunk, err error) {
 	r := varint.NewReader(record)
 	c.Memo = r.Bytes()
 	places := readPlaces(&r, make([]place, 0, 2*event.KeyFrames))
+	if l.admit != nil && !l.admit(sizeOf(places)) {
+		return Chunk{}, ErrNoRoom
+	}
 	for c.Frames = make([]event.Frame, 0, len(places)); len(places) > 0 && err == nil; {
 		run := places[:together(places)]
 		if places = places[len(run):]; run[0].index == 0 {
@@ -91,6 +105,13 @@ func readPlaces(r *varint.Reader, places []place) []place {
 		places = append(places, p)
 	}
 	return places
+}
+
+func sizeOf(places []place) (bytes int) {
+	for _, p := range places {
+		bytes += p.size
+	}
+	return bytes
 }
 
 // together counts the first places that are worth a single read. A process that
