@@ -48,6 +48,15 @@ func (h *held) reached(ordinal int64) bool {
 }
 
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
+	epoch := h.Epoch()
+	p, err := h.readPage(ctx, q)
+	if err == nil && p.After > q.After && !h.Vouches(ctx, epoch, uint64(p.After)) {
+		return page{}, errNotServing
+	}
+	return p, err
+}
+
+func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 	if !h.fresh() || h.Machine.Descent().Shard != h.shard {
 		return page{}, errNotServing
 	}

@@ -47,7 +47,11 @@ func (f amongFilter) Predicate(p *verdict.Predicate) bool {
 
 func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, err error) {
 	log, filter := h.Machine.Verdicts(), amongFilter{q.Filter, q.Among}
+	epoch := h.Epoch()
 	_, upTo := log.Bounds()
+	if !h.Vouches(ctx, epoch, upTo) {
+		return reply, errNotServing
+	}
 	reply.Last = max(int64(upTo), q.After)
 	if q.After == atOldest && len(q.Among) > 0 {
 		// A violation that still holds may lie hours back, with nothing of its predicate since.

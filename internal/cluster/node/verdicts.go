@@ -279,7 +279,7 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 		var again bool
 		s.reading, s.frame = f, frame{}
 		if s.attach(f); f.local != nil {
-			again, err = f.readLocal(emit)
+			again, err = f.readLocal(s.n.life, emit)
 		} else {
 			again, err = f.readRemote(s.bounded, emit)
 			coming = coming || f.remote.behind && f.after < f.end
@@ -306,15 +306,27 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 
 var errVerdictsExpired = api.Errorf(api.CodeExpired, "verdicts after that cursor have expired")
 
-func (f *feed) readLocal(emit func(*verdict.Verdict)) (more bool, err error) {
-	first := true
+func (f *feed) readLocal(ctx context.Context, emit func(*verdict.Verdict)) (more bool, err error) {
+	first, epoch, sound := true, f.host.Epoch(), true
+	vouched := func() bool {
+		sound = sound && f.host.Vouches(ctx, epoch, f.local.After())
+		return sound
+	}
 	more, err = f.local.Read(func(v *verdict.Verdict) {
+		if !vouched() {
+			return
+		}
 		if f.after = int64(f.local.After()); first && f.end == math.MaxInt64 {
 			f.host.Delivered(uint64(f.after))
 		}
 		first = false
 		emit(v)
 	})
+	// What the filter has passed over counts too, since a sound replica may have a violation there.
+	if int64(f.local.After()) != f.after && !vouched() {
+		f.detach()
+		return false, verdictlog.ErrClosed
+	}
 	f.after = int64(f.local.After())
 	return more, err
 }

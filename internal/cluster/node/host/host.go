@@ -59,8 +59,9 @@ type Group struct {
 	epoch          atomic.Uint64
 	// agreed is set once the replica has compared its state with the others', and
 	// dispute while it differs.
-	agreed  atomic.Bool
-	dispute atomic.Pointer[string]
+	agreed   atomic.Bool
+	dispute  atomic.Pointer[string]
+	vouching vouching
 	// appliedAt is when the newest entry was applied, and fedAt the newest with frames.
 	appliedAt, fedAt atomic.Int64
 	// queued is a running mean of how much longer than the least the node's batches
