@@ -12,7 +12,10 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -274,4 +277,22 @@ func TestAMemberThatWasAwayWhileTheOthersWereReplacedRejoins(t *testing.T) {
 		first[i].stop()
 	}
 	startAll(first[2:])[0].wantsHoldings(3, saved)
+}
+
+// Nothing tells it from a node that starts for the first time.
+func TestAWipedFirstNodeFoundsNothingWhileAllOthersAreDown(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "first-node-starts-alone")
+	first := startAll(plan(t, 1, 1, ring(3)))
+	m, later := first[0], newcomers(t, first, 2)
+	m.beginAdding(later)
+	m.awaitShards(1)
+	for _, member := range slices.Concat(first, later) {
+		member.stop()
+	}
+	m.config.FS = vfs.NewMem(2)
+	m.Client = client.New(addresses(first), secure.Client{})
+	if roster := startAll(first)[0].roster(); len(roster.Members) == 1 {
+		bug.Shows("it has founded a cluster of one")
+	}
 }
