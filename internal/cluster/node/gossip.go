@@ -48,9 +48,8 @@ func (n *Node) tellNews(_ context.Context, has versions) (fresh news, _ error) {
 		fresh.Peers, fresh.Doubt = n.cfg.Peers, n.doubt()
 	} else if v.roster.Version > has.Roster {
 		fresh.Roster = v.roster
-	} else {
-		fresh.Behind = v.roster.Version < has.Roster
 	}
+	fresh.Behind = v.roster != nil && v.roster.Version < has.Roster
 	if v.rules.Version > has.Rules {
 		fresh.Rules, fresh.Earlier = v.rules.Rules, v.rules.Earlier
 	}

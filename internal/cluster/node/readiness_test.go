@@ -16,7 +16,7 @@ func TestAnAddedNodeIsNotReadyWhileItsReplicaIsDead(t *testing.T) {
 	added.awaitReady()
 	added.roster()
 	// Its machine closes when it cannot save a checkpoint, and then cannot open.
-	added.disk().SetFault(func(op, name string) error {
+	added.disk().SetFault(func(op, _ string) error {
 		if op == "syncdir" {
 			return syscall.EIO
 		}
