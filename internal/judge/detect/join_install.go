@@ -3,7 +3,6 @@ package detect
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -193,17 +192,6 @@ func (a *admission) irregularPartners(r *rule, g *tenure) (partners []*track.Tra
 		}
 	}
 	return withoutRepeats(partners)
-}
-
-// departuresSince lists the departures at a label or later, oldest first.
-func (d *Detector) departuresSince(label int64) (list []departure) {
-	first := sort.Search(len(d.departures), func(i int) bool { return d.departures[i].latest >= label })
-	for _, gone := range d.departures[first:] {
-		if gone.until >= label {
-			list = append(list, gone)
-		}
-	}
-	return list
 }
 
 // joinOf reports whether a group is the one whose quiet pairs its rule's join holds.

@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -146,23 +147,19 @@ func (d *Detector) leave(t *track.Track, end uint64, until int64, silent bool) {
 }
 
 // departedSince lists, oldest first, the processes of a group that left at a label or later.
-func (d *Detector) departedSince(g *tenure, label int64) []*track.Track {
-	return d.departedBetween(g, label, forever)
-}
-
-// departedBetween is departedSince, up to and including a second label.
-func (d *Detector) departedBetween(g *tenure, label, last int64) (tracks []*track.Track) {
-	for _, gone := range slices.Backward(d.departures) {
-		if gone.latest < label {
-			break
-		}
-		if gone.until >= label && gone.until <= last && gone.until == d.watchersOf(gone.track).until && g.matches(gone.track) {
+func (d *Detector) departedSince(g *tenure, label int64) (tracks []*track.Track) {
+	for _, gone := range d.departuresSince(label) {
+		if gone.until == d.watchersOf(gone.track).until && g.matches(gone.track) {
 			tracks = append(tracks, gone.track)
 		}
 	}
-	tracks = withoutRepeats(tracks)
-	slices.Reverse(tracks)
-	return tracks
+	return withoutRepeats(tracks)
+}
+
+// departuresSince lists the departures at a label or later, oldest first.
+func (d *Detector) departuresSince(label int64) []departure {
+	first := sort.Search(len(d.departures), func(i int) bool { return d.departures[i].latest >= label })
+	return slices.DeleteFunc(slices.Clone(d.departures[first:]), func(gone departure) bool { return gone.until < label })
 }
 
 // Members lists the processes that have saved events and have not left.

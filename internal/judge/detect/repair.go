@@ -8,6 +8,8 @@ func (d *Detector) repair() {
 	for p := range d.live {
 		if w, all := p.body.(*wide); all && w.roster == nil {
 			d.openGroup(w)
+		} else if all {
+			d.partStints(w)
 		}
 	}
 	for j := range d.joins {
@@ -17,6 +19,8 @@ func (d *Detector) repair() {
 			}
 		}
 	}
+	d.noteRivals()
+	d.repairPairs()
 }
 
 // openGroup lets the members of a pattern leave a search that the first release began, which waited for them all.
