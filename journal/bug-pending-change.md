@@ -7,5 +7,8 @@ A change withdrew only what was to start after its own date. A shard cannot tell
 now says which it is, by the cluster's time and all shards' progress. If it is replaced, each shard goes back to the version before from that date.
 `max_silence` is kept with its dates, and chosen by the time that a process's silence has reached.
 
+Going back was at first a change like any other, so an `all` rule reported a lasting violation again at the withdrawn date. Its search now has its end
+taken back, unless its members' events have already come that far. `TestAWithdrawnChangeLeavesNoTrace` compares runs with and without the withdrawn change.
+
 `TestAPostponedChangeDoesNotApplyAtItsFirstTime`, `TestAReplacedVersionNeverApplies` and `TestMaxSilenceChangesAtItsDate` show it.
 While a change is pending, each shard stores the version before it too.

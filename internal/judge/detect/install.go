@@ -20,6 +20,7 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 	from = max(from, d.Floor())
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() {
+		d.reprieve(set, from)
 		d.prepareJoins(set, from)
 		d.withdraw(from, d.plan(set, from).kept)
 		d.install(set, from)
