@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -242,7 +243,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	past := pastEntry{exporter: e, machine: m, tap: t}
 	e.mu.Lock()
 	if len(behind) > 0 && t.builder.Len() < sharedBelow {
-		past.Builder, past.frames, t.builder = t.builder, t.frames, entry.Builder{}
+		past.Builder, past.items, t.builder = t.builder, t.frames, entry.Builder{}
 	} else if past.StartCopies(entry.ID{Origin: q.Session, Number: 2*q.Round + 1}); t.frames > 0 {
 		reply.Entries = append(reply.Entries, t.builder.Bytes())
 	}
@@ -268,7 +269,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 			return Reply{}, err
 		}
 	}
-	if reply.Behind = past.behind; past.frames > 0 {
+	if reply.Behind = past.behind; past.items > 0 {
 		reply.Entries = append(reply.Entries, past.Bytes())
 	}
 	return reply, nil
@@ -280,7 +281,7 @@ type pastEntry struct {
 	exporter *Exporter
 	machine  *shard.Machine
 	tap      *tap
-	frames   int
+	items    int
 	// behind lists the processes that have more than fitted.
 	behind []string
 }
@@ -292,7 +293,9 @@ func (h *pastEntry) add(processes []string, from places, undecided Undecided) er
 		h.behind = append(h.behind, processes...)
 		return nil
 	}
-	group, err := h.take(readGroup(h.machine, processes, from, undecided, room), historyBytes)
+	group, copies := readGroup(h.machine, processes, from, undecided, room)
+	defer h.addStandings(group, copies)
+	group, err := h.take(group, historyBytes)
 	if err != nil {
 		return err
 	}
@@ -311,17 +314,18 @@ func (h *pastEntry) add(processes []string, from places, undecided Undecided) er
 }
 
 // readGroup reads some of each process's history, as far as there is memory for that.
-func readGroup(m *shard.Machine, processes []string, from places, undecided Undecided, room int) (group []*backlog) {
+func readGroup(m *shard.Machine, processes []string, from places, undecided Undecided, room int) (group []*backlog, copies []detect.Copy) {
 	for _, process := range processes {
 		group = append(group, &backlog{machine: m, process: process})
 	}
 	var reading atomic.Int64
 	admit := func(bytes int) bool { return reading.Add(int64(bytes))-int64(bytes) < readBytes }
-	sideBySide(group, func(b *backlog) {
-		b.seek(from[b.process], undecided)
-		b.read(room/len(processes)+1, admit)
-	})
-	return group
+	sideBySide(group, func(b *backlog) { b.seek(from[b.process], undecided) })
+	for _, b := range group {
+		copies = append(copies, beginCopy(b.process, from[b.process], b.pos))
+	}
+	sideBySide(group, func(b *backlog) { b.read(room/len(processes)+1, admit) })
+	return group, copies
 }
 
 // take adds what the group has read, and returns those of it that have no more.
@@ -330,7 +334,7 @@ func (h *pastEntry) take(group []*backlog, limit int) (complete []*backlog, _ er
 		if b.err != nil {
 			return nil, b.err
 		}
-		if h.frames += b.pour(&h.Builder, limit); b.more {
+		if h.items += b.pour(&h.Builder, limit); b.more {
 			h.behind = append(h.behind, b.process)
 		} else {
 			complete = append(complete, b)

@@ -1,0 +1,20 @@
+package ferry
+
+import "github.com/skewmon/skewmon/internal/judge/detect"
+
+// beginCopy describes the reading of a process's history from a position.
+func beginCopy(process string, from Place, pos uint64) detect.Copy {
+	return detect.Copy{Process: process, Incarnation: from.Last.Incarnation, NextSeq: from.Last.Seq + 1, Sealed: from.Sealed, From: pos, Whole: !from.Relay}
+}
+
+// addStandings follows the group's frames with what they do not say of their processes.
+// Since they share an entry, nothing is judged in between.
+func (h *pastEntry) addStandings(group []*backlog, copies []detect.Copy) {
+	for i, b := range group {
+		copies[i].To, copies[i].Whole = b.pos, copies[i].Whole && !b.more
+	}
+	for _, s := range h.machine.Standings(copies) {
+		h.Standing(&s)
+		h.items++
+	}
+}
