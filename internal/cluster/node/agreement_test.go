@@ -31,7 +31,7 @@ func (m *member) awaitLog(part string) {
 
 func TestAReplicaThatJudgesDifferentlyServesNothingWrongAndIsRepaired(t *testing.T) {
 	t.Parallel()
-	c := openKilled(t, "one-shard")
+	c := openKilled(t, "first/one-shard")
 	odd := c.members[0]
 	odd.misjudge()
 	for _, m := range c.members {
@@ -52,7 +52,7 @@ func TestAReplicaThatJudgesDifferentlyServesNothingWrongAndIsRepaired(t *testing
 
 func TestTwoReplicasThatDifferWaitForTheThird(t *testing.T) {
 	t.Parallel()
-	c := openKilled(t, "one-shard")
+	c := openKilled(t, "first/one-shard")
 	odd, sound, third := c.members[1], c.members[0], c.members[2]
 	odd.misjudge()
 	for _, m := range []*member{odd, sound} {

@@ -132,7 +132,7 @@ func TestAGivenShardCountIsKept(t *testing.T) {
 
 func TestAClusterOfTheFirstReleaseGrows(t *testing.T) {
 	t.Parallel()
-	c := openKilled(t, "one-shard")
+	c := openKilled(t, "first/one-shard")
 	startAll(c.members)
 	added := newMember(t, node.Config{AnyHost: true, DialVia: c.members[0].config.DialVia})
 	added.config.Peers = append(addresses(c.members), added.config.Address)
