@@ -34,3 +34,20 @@ func TestADrainedNodeIsAddedAgainAfterARestart(t *testing.T) {
 	m.change(node.Change{Add: drained.config.Address})
 	drained.awaitReady()
 }
+
+func TestTheFirstReleasesShardCountStaysFixed(t *testing.T) {
+	t.Parallel()
+	c := openKilled(t, "first/one-shard")
+	for _, m := range c.members {
+		m.config.Shards = 1
+	}
+	first := startAll(c.members)[0]
+	added := newMember(t, node.Config{AnyHost: true, DialVia: first.config.DialVia})
+	added.config.Peers = append(addresses(c.members), added.config.Address)
+	added.start()
+	added.awaitReason("not a member")
+	first.change(node.Change{Add: added.config.Address})
+	if shards := len(first.roster().Shards); shards != 1 {
+		t.Errorf("it has %d shards", shards)
+	}
+}

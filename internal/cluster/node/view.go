@@ -86,7 +86,7 @@ func (n *Node) learn(fresh news) {
 		return
 	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
-		next.roster, next.id = fresh.Roster, fresh.Roster.ID(n.cfg.Address)
+		next.roster, next.id = fresh.Roster.Given(n.cfg.Shards), fresh.Roster.ID(n.cfg.Address)
 		n.first = cmp.Or(n.first, next.roster)
 		n.cfg.Log.Info("roster", "version", next.roster.Version, "nodes", len(next.roster.Members), "shards", len(next.roster.Shards),
 			"replicas_here", next.roster.Held(next.id), "moving", next.roster.Moving())
@@ -99,7 +99,7 @@ func (n *Node) learn(fresh news) {
 	if next.roster == nil {
 		return
 	}
-	obstacle := ""
+	obstacle, level := "", slog.LevelError
 	if fresh.Rules.Version > next.rules.Version {
 		if err := n.adoptRules(&next, shard.Rules{Rules: fresh.Rules, Set: fresh.parsed, Earlier: fresh.Earlier}); err != nil {
 			obstacle = err.Error()
@@ -112,12 +112,12 @@ func (n *Node) learn(fresh news) {
 		next.layout = placement.NewLayout(next.layout.With(next.roster.Splits()), next.rules.Set)
 	}
 	if why := n.awaitsUpgrade(&next); why != "" {
-		obstacle, next.held = why, make([]*held, len(next.roster.Shards))
+		obstacle, level, next.held = why, slog.LevelInfo, make([]*held, len(next.roster.Shards))
 		n.view.Store(&next)
 	} else if err := n.arrange(&next); err != nil {
 		obstacle = err.Error()
 	}
-	n.obstruct(slog.LevelError, obstacle)
+	n.obstruct(level, obstacle)
 }
 
 func (n *Node) adoptRules(v *view, r shard.Rules) error {

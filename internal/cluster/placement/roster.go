@@ -79,6 +79,17 @@ func Found(cluster uint64, addresses []string, shards int) *Roster {
 	return r
 }
 
+// Given returns the same version, for a node that was told this count of shards, or 0. Format 1
+// did not record that the count was given, since it never changed.
+func (r *Roster) Given(shards int) *Roster {
+	if r.Format > 1 || r.Fixed || shards != len(r.Shards) {
+		return r
+	}
+	fixed := *r
+	fixed.Fixed = true
+	return &fixed
+}
+
 // Founded returns the same version, for a cluster whose shards have all formed.
 func (r *Roster) Founded() *Roster {
 	founded := *r
