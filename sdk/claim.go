@@ -15,8 +15,9 @@ import (
 const (
 	// inFlightFor is how long the frames of a run that has died may go on being saved.
 	inFlightFor = int64(500 * time.Millisecond)
-	// deadAfter is how long a run must be seen to save nothing.
-	deadAfter = int64(4 * time.Second)
+	// deadAfter is how long a run must be seen to save nothing. One whose number says that it is the
+	// newer may only be idle or cut off, and gets newerDeadAfter.
+	deadAfter, newerDeadAfter = int64(4 * time.Second), int64(time.Minute)
 )
 
 // vigil follows the progress of the run that has the name.
@@ -26,8 +27,8 @@ type vigil struct {
 	began, last, idle int64
 }
 
-// look takes the run's position from a refusal, and says what is known of it by now.
-func (v *vigil) look(o *wire.Outcome, now int64) (lives, dead bool) {
+// look takes the run's position from a refusal, and reports whether it has shown that it lives.
+func (v *vigil) look(o *wire.Outcome, now int64) (lives bool) {
 	switch {
 	case v.began == 0 || o.Incarnation != v.incarnation:
 		*v = vigil{incarnation: o.Incarnation, began: now}
@@ -38,17 +39,25 @@ func (v *vigil) look(o *wire.Outcome, now int64) (lives, dead bool) {
 		v.idle += min(now-v.last, inFlightFor)
 	}
 	v.nextSeq, v.last = o.NextSeq, now
-	return lives, v.idle >= deadAfter
+	return lives
 }
 
 // claim acts on the refusal of an incarnation's first frame. now is the cluster's time when that left.
 func (p *Process) claim(o *wire.Outcome, now int64, cause error) {
 	at := socktime.Now()
-	older := o.Holder.Since != 0 && now-o.Holder.Since > at-p.born
+	var heldFor int64
+	if o.Holder.Since != 0 {
+		heldFor = now - o.Holder.Since
+	}
+	older, patience := heldFor > at-p.born, deadAfter
+	// A number that is a start time, on a clock like this one, is no later than the run's first event.
+	if wall, _ := p.cfg.clock(); p.cfg.incarnation == 0 && o.Incarnation <= uint64(max(wall-heldFor+inFlightFor, 0)/1000) {
+		patience = newerDeadAfter
+	}
 	// Among runs that the program numbers, a higher one is the newer whenever it began.
 	outranks := p.cfg.incarnation != 0 && o.Incarnation > p.ev.Incarnation
-	switch lives, dead := p.vigil.look(o, at); {
-	case o.Holder.Ended || dead || older && !outranks:
+	switch lives := p.vigil.look(o, at); {
+	case o.Holder.Ended || p.vigil.idle >= patience || older && !outranks:
 		// Frames do not name their stream, so nothing need be lost.
 		p.cutFrame()
 		p.rename(event.Stream{Process: p.ev.Process, Incarnation: max(o.Incarnation, p.ev.Incarnation) + 1})

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/sdk"
@@ -112,4 +113,21 @@ func TestTheNextRunDisplacesALiveOneThatWasSealedTwice(t *testing.T) {
 		bug.Shows("run 2 got %v", err)
 	}
 	must(t, err)
+}
+
+func TestANewerRunKeepsItsNameThroughAPause(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	old, heal := c.connectCutOff("a")
+	must(t, old.Set(sdk.Int("n", 1)))
+	next := c.connect("a", sdk.WithHeartbeat(time.Hour))
+	save(t, next, 2)
+	heal()
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	if old.Flush(ctx) == nil {
+		t.Error("the older run took the name")
+	}
+	save(t, next, 3)
+	c.wantStates("a", 2, 3)
 }

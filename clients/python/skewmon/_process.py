@@ -88,7 +88,7 @@ class Process:
         self._changed = threading.Condition(threading.Lock())
         self._hurry, self._stopped = threading.Event(), threading.Event()
         self._released = threading.Event()
-        self._born, self._vigil = steady_ns(), Vigil()
+        self._clock, self._born, self._vigil = clock, steady_ns(), Vigil()
         # Why no more events are taken.
         self._closed: Error | None = None
         self._losses = Losses()
@@ -273,7 +273,8 @@ class Process:
         """
         events, vigil, now = self._events, self._vigil, steady_ns()
         vigil.look(failure.incarnation, failure.next_seq, now)
-        if failure.ended or vigil.dead or failure.held_for > now - self._born:
+        older = failure.held_for > now - self._born
+        if failure.ended or older or vigil.dead(self._clock() - failure.held_for):
             events.incarnation = max(failure.incarnation, events.incarnation) + 1
         elif vigil.lives:
             return self._give_way(failure)

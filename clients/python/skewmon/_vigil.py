@@ -4,8 +4,9 @@ from __future__ import annotations
 
 # How long the events of a run that has died may go on being saved.
 _IN_FLIGHT_FOR = 500_000_000
-# How long a run must be seen to save nothing.
-_DEAD_AFTER = 4_000_000_000
+# How long a run must be seen to save nothing. One whose number says that it is the
+# newer may only be idle or cut off, and gets longer.
+_DEAD_AFTER, _NEWER_DEAD_AFTER = 4_000_000_000, 60_000_000_000
 
 
 class Vigil:
@@ -15,9 +16,13 @@ class Vigil:
         self._began = self._last = self._idle = 0
         self.lives = False
 
-    @property
-    def dead(self) -> bool:
-        return self._idle >= _DEAD_AFTER
+    def dead(self, since: int) -> bool:
+        """Is given the time of the run's first event, by this process's clock.
+
+        A number that is a start time, on a clock like this one, is no later.
+        """
+        newer = self._incarnation * 1000 <= since + _IN_FLIGHT_FOR
+        return self._idle >= (_NEWER_DEAD_AFTER if newer else _DEAD_AFTER)
 
     def look(self, incarnation: int, next_seq: int, now: int) -> None:
         if incarnation != self._incarnation:

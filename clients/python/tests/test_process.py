@@ -154,6 +154,17 @@ class ProcessTest(unittest.TestCase):
             _, incarnation = self.started()
         self.assertEqual((incarnation, self.node.states()), (ahead + 1, [{"n": 1}]))
 
+    def test_it_leaves_the_name_to_a_newer_run_that_is_idle(self) -> None:
+        self.node.refuse = lambda _: refusal(503, "no_quorum")
+        p = self.start()
+        p.set(n=1)
+        first, asked = p.status().incarnation, len(self.node.requests)
+        with mock.patch("skewmon._vigil._DEAD_AFTER", 1):
+            self.end(first, refusal(409, "sealed", first + 1))
+            until(lambda: len(self.node.requests) > asked + 5)
+            self.assertRaises(skewmon.NotSavedError, p.close, 0)
+        self.assertEqual(self.node.saved, [])
+
     def test_it_begins_again_after_a_restore_to_an_earlier_run(self) -> None:
         p, first = self.started()
         self.end(first, refusal(409, "skipped_seq", first - 1, 10**6))

@@ -1,0 +1,46 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+func TestOfTwoLiveRunsTheOneThatStartedLaterGetsTheName(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 1, 1, ring(3)))
+	start := func(behind time.Duration) *sdk.Process {
+		p, err := sdk.Connect(addresses(members), "t0", sdk.WithClock(func() (int64, int64) {
+			wall, mono := sdk.SystemClock()
+			return wall - int64(behind), mono
+		}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(p.Abandon)
+		return p
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	save := func(p *sdk.Process) error { return errors.Join(p.Set(sdk.Int("channel", 1)), p.Flush(ctx)) }
+	// Each pause outlasts the error in the cluster's time.
+	const pause = 100 * time.Millisecond
+	first := start(time.Hour)
+	time.Sleep(pause)
+	second := start(0)
+	if err := save(second); err != nil {
+		t.Fatal(err)
+	}
+	if err := save(first); !errors.Is(err, sdk.ErrSuperseded) {
+		t.Errorf("the first run got %v", err)
+	}
+	time.Sleep(pause)
+	if err := save(start(time.Hour)); err != nil {
+		t.Errorf("the third run got %v", err)
+	}
+	await.Until(t, "the second run to give way", func() bool { return errors.Is(second.Status().Err, sdk.ErrSuperseded) })
+}
