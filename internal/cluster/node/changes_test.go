@@ -78,6 +78,9 @@ func TestAShardThatWasAwayTakesEveryVersionBeforeItsBacklog(t *testing.T) {
 	stopAll(away)
 	stays.changeRules(forbidding(2), origin+5e9+5e8)
 	stays.changeRules(forbidding(3), origin+10e9+5e8)
+	if newest, err := stays.Rules(t.Context()); err != nil || newest.Version != 3 {
+		t.Errorf("meanwhile the rules are at version %d: %v", newest.Version, err)
+	}
 	for _, m := range away {
 		m.start()
 	}

@@ -92,7 +92,7 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 	}
 	made, err := rulesCall.insist(ctx, n, controlShard, change)
 	if err == nil && n.view.Load().rules.Version < made.Version {
-		n.askControl(ctx)
+		_ = n.SyncRules(ctx) // Gossip makes up for a failure.
 	}
 	return made, err
 }

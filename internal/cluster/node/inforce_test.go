@@ -26,12 +26,13 @@ func (m *member) read(path string, into any) {
 func TestPendingRulesAreNotShownAsInForce(t *testing.T) {
 	t.Parallel()
 	m := startAll(plan(t, 1, 2, forbidding(1)))[0]
-	pending := m.changeRules(strings.Replace(forbidding(2), "5ms", "900ms", 1), api.Time(time.Now().Add(time.Hour).UnixNano()))
+	pending := m.changeRules(strings.NewReplacer("5ms", "900ms", "name: r", "name: next").Replace(forbidding(2)), api.Time(time.Now().Add(time.Hour).UnixNano()))
 	var status api.Status
 	m.read("/v1/status", &status)
 	if status.Rules.Version != 1 || status.Epsilon != api.Duration(5*time.Millisecond) || status.PendingRules == nil || *status.PendingRules != pending {
 		t.Errorf("the status has epsilon %v, the rules %+v, and pending %+v", status.Epsilon, status.Rules, status.PendingRules)
 	}
+	m.verdicts(client.Query{Rules: []string{"r"}})
 	if made := m.changeRules(forbidding(3), 0); made.Version != 3 {
 		t.Errorf("the next change is %+v", made)
 	}

@@ -45,12 +45,14 @@ func (h *held) catchUpWithRules(ctx context.Context) error {
 	}
 }
 
-// askControl takes what is new from a replica of the control shard, if any is up to date.
-func (n *Node) askControl(ctx context.Context) {
+// SyncRules implements api.Backend.
+func (n *Node) SyncRules(ctx context.Context) error {
 	v := n.view.Load()
-	if fresh, err := controlNewsCall.insist(ctx, n, controlShard, versions{v.rosterVersion(), v.rules.Version}); err == nil {
+	fresh, err := controlNewsCall.insist(ctx, n, controlShard, versions{v.rosterVersion(), v.rules.Version})
+	if err == nil {
 		n.learn(fresh)
 	}
+	return err
 }
 
 func (h *held) controlNews(ctx context.Context, has versions) (news, error) {
@@ -69,7 +71,7 @@ func (h *held) watchAbsence(ctx context.Context) {
 		}
 		if h.wasAway() {
 			asking, cancel := context.WithTimeout(ctx, quickWait)
-			h.n.askControl(asking)
+			_ = h.n.SyncRules(asking) // Saving must not depend on the control shard.
 			cancel()
 		}
 		h.inTouchAt.Store(socktime.Now())

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
@@ -101,9 +102,10 @@ func (h *held) ruleNames(ctx context.Context, _ none) (names []string, _ error) 
 	if err := h.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	if set := h.Machine.Rules().Set; set != nil {
-		for _, rule := range set.Rules {
-			names = append(names, rule.Name)
+	inForce, _ := h.n.RulesInForce()
+	for _, set := range []*rules.Set{inForce, h.Machine.Rules().Set} {
+		for i := 0; set != nil && i < len(set.Rules); i++ {
+			names = append(names, set.Rules[i].Name)
 		}
 	}
 	for _, count := range h.Machine.Verdicts().Counts() {

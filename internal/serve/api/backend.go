@@ -36,6 +36,8 @@ type Backend interface {
 	// everything that any node acknowledged before the call. It does not wait
 	// out a long backlog of deciding.
 	Sync(ctx context.Context) error
+	// SyncRules is Sync for the rules alone, which needs only the shard that decides them.
+	SyncRules(ctx context.Context) error
 	// Events passes the process's saved events to yield, oldest first, with
 	// their stamps filled in. It needs no Sync, and waits only for the shards
 	// that it reads. An event is valid only during the call, and yield

@@ -11,7 +11,12 @@ import (
 )
 
 func (s *server) getRules(w http.ResponseWriter, r *http.Request) error {
-	if err := s.sync(r.Context()); err != nil {
+	if err := s.awaitReadable(r.Context()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), QuorumTimeout)
+	defer cancel()
+	if err := s.backend.SyncRules(ctx); err != nil {
 		return err
 	}
 	set, version := s.backend.Rules()

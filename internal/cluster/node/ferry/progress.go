@@ -27,7 +27,8 @@ func (im *Importer) undecided() Undecided {
 	p := &im.progress
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	version := im.Group.Machine.Rules().Version
+	taken := im.Group.Machine.Rules()
+	version := taken.Version
 	if began := time.Now(); began.After(p.expires) || version != p.rules {
 		from, sure := im.Group.Machine.Undecided()
 		if from != p.From {
@@ -37,7 +38,8 @@ func (im *Importer) undecided() Undecided {
 		p.expires = began.Add(min(lookReuse*time.Since(began), stuckAfter))
 	}
 	layout, newest := im.Layout()
-	return Undecided{p.From, p.Sure && version == newest && !layout.Open()}
+	// The patterns of older rules may bring new predicates too.
+	return Undecided{p.From, p.Sure && version == newest && !layout.Open() && (version == 1 || p.From > taken.Since)}
 }
 
 // advancing reports whether no predicate is stuck, and only the newest rules apply.

@@ -84,6 +84,9 @@ func (b *Backend) Ready() error { return b.State().NotReady }
 // Sync implements api.Backend.
 func (b *Backend) Sync(context.Context) error { return nil }
 
+// SyncRules implements api.Backend.
+func (b *Backend) SyncRules(context.Context) error { return nil }
+
 // Status implements api.Backend.
 func (b *Backend) Status(context.Context, int) api.Status { return b.State().Status }
 
