@@ -1,11 +1,11 @@
 package track
 
 import (
-	"encoding/binary"
 	"hash/fnv"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -65,7 +65,7 @@ func openingOf(f *event.Frame) uint64 {
 
 func fingerprint(ev *event.Event) uint64 {
 	h := fnv.New64a()
-	h.Write(binary.LittleEndian.AppendUint64(nil, uint64(ev.Time)))
+	h.Write(varint.AppendInts(nil, ev.Time))
 	if ev.HasState {
 		h.Write([]byte(ev.State.Shape))
 		h.Write(ev.State.Values)
