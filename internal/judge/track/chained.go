@@ -144,7 +144,7 @@ func (t *Track) followChains(e At, steps int) int {
 	}
 	for _, d := range slices.Clone(t.chains) {
 		switch {
-		case d.ends != 0 || d.received >= e.Pos() || !latent && d.lead <= e.Epsilon():
+		case d.ends != 0 || !d.precedes(e.Pos()) || !latent && d.lead <= e.Epsilon():
 		case d.answeredBy(e, e.Epsilon()):
 			t.endChain(d.Sent.Process, e.Pos(), e.Epsilon())
 		case steps > mostDebt/2:
@@ -402,7 +402,7 @@ func (t *Track) chainDispute(origin string, pos uint64, epsilon int64) Dispute {
 }
 
 func (d *Dispute) holds(pos uint64, epsilon int64) bool {
-	return d.lead > epsilon && d.received < pos && (d.ends == 0 || d.ends >= pos)
+	return d.lead > epsilon && d.precedes(pos) && (d.ends == 0 || d.ends >= pos)
 }
 
 func (t *Track) expireChains() {

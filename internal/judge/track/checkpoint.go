@@ -100,7 +100,9 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })
 	serial.Slice(c, &t.unchecked, func(u *unchecked) {
-		c.String(&u.sender)
+		if c.String(&u.sender); c.Since(20) {
+			u.visit(c)
+		}
 		if serial.Ints(c, &u.pos); c.Reading() {
 			t.store.listAwaited(u.sender, t)
 		}

@@ -22,6 +22,21 @@ type Dispute struct {
 	ends    uint64
 	// suspected says that the chain lacks a relay's events. Sent is then the latest that it may have begun with.
 	suspected bool
+	// inherited says that it arrived before that event, among those that were not copied.
+	inherited bool
+}
+
+// precedes reports whether the message arrived before the event at a position.
+func (d *Dispute) precedes(pos uint64) bool {
+	return d.received < pos || d.inherited && d.received == pos
+}
+
+// receipt returns the event that has the message, if t keeps it.
+func (d *Dispute) receipt(t *Track) At {
+	if d.inherited {
+		return At{}
+	}
+	return t.At(d.received)
 }
 
 // DisputeOf returns the dispute that e begins with one of its EarlyStamps.
@@ -69,7 +84,7 @@ func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 // the other process's last event by then, if it has one.
 func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	// A clock that was known to be wrong explains the message, and stays in doubt by itself.
-	received := e.Track().At(d.received)
+	received := d.receipt(e.Track())
 	if d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon) || received.OK() && received.Has(Bad) {
 		return true
 	}
@@ -110,7 +125,7 @@ func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
 
 // Visit saves or restores the dispute.
 func (d *Dispute) Visit(c *serial.Codec) {
-	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected); d.Sent.Full {
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited); d.Sent.Full {
 		c.String(&d.Sent.Process)
 		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
 		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
@@ -212,25 +227,25 @@ func (t *Track) noteDispute(d Dispute) {
 // Disputes yields those that no message is known to have ended before a position.
 func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 	for _, d := range t.latent {
-		if d.lead > epsilon && d.received < pos {
+		if d.lead > epsilon && d.precedes(pos) {
 			yield(d)
 		}
 	}
 	for i := range t.feuds {
 		f := &t.feuds[i]
 		d := f.newest
-		if d.received >= pos {
+		if !d.precedes(pos) {
 			d = f.oldest
 		}
 		// One that only a later epsilon calls early is none until then.
 		then, until := t.epsilonAt(d.received)
-		if d.received < pos && f.answered >= pos && (d.lead > min(then, epsilon) || pos > until) {
+		if d.precedes(pos) && f.answered >= pos && (d.lead > min(then, epsilon) || pos > until) {
 			yield(d)
 		}
 	}
 	for _, d := range slices.Backward(t.chains) {
 		// Its origin may have been saved only after it was noted.
-		if d.holds(pos, epsilon) && !d.explained(t.store.saved(d.Sent), t.At(d.received), epsilon) {
+		if d.holds(pos, epsilon) && !d.explained(t.store.saved(d.Sent), d.receipt(t), epsilon) {
 			yield(d)
 		}
 	}
@@ -238,7 +253,7 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 
 // Undisputed reports whether Disputes and Unheard have nothing to give.
 func (t *Track) Undisputed() bool {
-	return t.calm == 0 && len(t.latent)+len(t.chains)+len(t.unheard) == 0
+	return t.calm == 0 && len(t.feuds)+len(t.latent)+len(t.chains)+len(t.unheard) == 0
 }
 
 // Calm reports whether no message has arrived early from a position on.

@@ -46,7 +46,7 @@ func (t *Track) readAgain(epsilon, from int64) {
 	t.tail.Store(nil)
 	c = t.At(pos).Chunk
 	// Messages after the change must not hide those that were the latest before it.
-	t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool { return d.received >= c.base })
+	t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool { return !d.precedes(c.base) })
 	t.followFeuds(c, 0)
 	t.quiet = t.count
 }

@@ -12,9 +12,8 @@ import (
 func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (changed bool) {
 	p := e.Point()
 	if w.restart {
-		if w.belief.restart(epsilon); !w.measured {
-			w.shift = w.restingShift(p.Time, arrived, epsilon)
-		}
+		w.belief.restart(epsilon)
+		w.shift = w.restingShift(p.Time, arrived, epsilon)
 	}
 	if !w.measured && w.unshown.sum != 0 {
 		// From here on it takes arrivals or offsets to excuse those steps.
@@ -260,7 +259,7 @@ func (w *writer) forgetSteps(reading, arrived, epsilon int64) {
 	w.shift, w.stale, w.unvouched, w.unowned = w.restingShift(reading, arrived, epsilon), false, 0, 0
 }
 
-// restingShift corrects a clock that is no longer measured by where it last was, which may be all the cluster's
+// restingShift corrects a clock that is not measured well by where it last was, which may be all the cluster's
 // error. It does not if the reading shows that the clock has since been set to the cluster's time.
 func (w *writer) restingShift(reading, arrived, epsilon int64) int64 {
 	lead := clampOffset(reading - cmp.Or(arrived, w.latestLabel))

@@ -29,6 +29,10 @@ func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign 
 
 // restartAt prepares for a frame that does not follow the previous one.
 func (w *writer) restartAt(c *Chunk, f *event.Frame, foreign []byte) error {
+	foreign, err := c.track.inherit(foreign)
+	if err != nil {
+		return err
+	}
 	old := w.head
 	if w.head = (head{}); len(foreign) > 0 {
 		if err := w.readMemo(c, foreign); err != nil {

@@ -15,6 +15,7 @@ import (
 type unchecked struct {
 	sender string
 	pos    uint64
+	sample
 }
 
 // A stamp that comes without its time is checked at every checkEvery events. The SDK
@@ -52,7 +53,13 @@ func (t *Track) noteReports(clocks []Clock) {
 }
 
 func (t *Track) uncheckedOf(sender string) int {
-	return slices.IndexFunc(t.unchecked, func(u unchecked) bool { return u.sender == sender })
+	// slices.IndexFunc would copy each sample for each stamp.
+	for i := range t.unchecked {
+		if t.unchecked[i].sender == sender {
+			return i
+		}
+	}
+	return -1
 }
 
 // checkMessages checks those received from a position on, from one sender or from all.
@@ -84,8 +91,11 @@ func (e At) checkMessages(only *Track, belied func(At)) (done bool) {
 		switch {
 		case !saved:
 			if c.track.uncheckedOf(peer.Process) < 0 && (sender == nil || sender.Awaits(c.table.Stamp(l))) {
-				c.track.await(unchecked{peer.Process, e.Pos()})
+				c.track.await(unchecked{sender: peer.Process, pos: e.Pos()})
 				done = false
+			}
+			if i := c.track.uncheckedOf(peer.Process); i >= 0 {
+				c.track.unchecked[i].offer(e, c.table.Stamp(l))
 			}
 		case l.Full > 0 && sender.hasReported && c.table.Fulls[l.Full-1].Time-e.Point().Time <= sender.leastHi-own.Lo:
 			// Most messages are sound by every offset of their senders, and the sending need not be read.

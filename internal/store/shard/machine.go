@@ -204,6 +204,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			m.adopt(item)
 		case entry.Gathered:
 			m.gathered(item)
+		case *entry.Belie:
+			m.belie(item)
 		case *entry.Split:
 			m.split(item)
 		case *entry.Answer:

@@ -69,11 +69,7 @@ func (b *backlog) relayStart(wanted uint64, undecided Undecided) uint64 {
 	if wanted <= b.pos+max(lookback, event.KeyEvents) {
 		return b.pos
 	}
-	place, err := b.machine.Place(b.process, undecided.From)
-	pos, saved := b.machine.Position(place.Stream, place.Seq)
-	if err != nil || !saved {
-		return b.pos
-	}
+	pos := b.machine.Preceding(b.process, undecided.From)
 	// A jump goes to the start of a chunk, so a shorter one would repeat events.
 	if pos = min(pos, wanted-lookback); pos < b.pos+event.KeyEvents {
 		return b.pos
@@ -101,6 +97,9 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 			if b.pos, b.jump, b.resume = chunk.Pos, false, false; chunk.Pos > 0 {
 				memo = chunk.Memo
 			}
+		}
+		if memo != nil || b.pos == 0 {
+			memo = b.machine.Bequeath(b.process, b.pos, memo)
 		}
 		end := chunk.Pos
 		for _, f := range chunk.Frames {

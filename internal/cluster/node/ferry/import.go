@@ -32,12 +32,13 @@ const (
 type Importer struct {
 	Shard int
 	Group *host.Group
-	// Layout returns the newest layout, with the version of its rules. Fetch, Ask and
-	// Search call a replica of a home shard.
+	// Layout returns the newest layout, with the version of its rules. Fetch, Ask,
+	// Search and Confer call a replica of a home shard.
 	Layout func() (*placement.Layout, uint64)
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Ask    func(ctx context.Context, home int, overdue []entry.Silence) (Standing, error)
 	Search func(ctx context.Context, home int, q Search) (Found, error)
+	Confer func(ctx context.Context, home int, r Rumours) (Findings, error)
 	// Trace calls a replica of any shard, and has a trail for each leg.
 	Trace func(ctx context.Context, shard int, legs []track.Leg) ([]track.Trail, error)
 	// Asks puts questions in place of most copies of relays. Where messages are sparse, that saves 1.1
@@ -70,6 +71,7 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 	defer stop()
 	sessions.Go(func() { im.inquire(ctx) })
 	sessions.Go(func() { im.keepSearching(ctx) })
+	sessions.Go(func() { im.keepConferring(ctx) })
 	var seen *placement.Layout
 	relays, asked := map[int]chan places{}, newQuestions()
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {

@@ -50,6 +50,7 @@ func newCrossing(t *testing.T, source string) *crossing {
 		Ask: func(ctx context.Context, _ int, overdue []entry.Silence) (Standing, error) {
 			return Answer(ctx, c.home, overdue)
 		},
+		Confer: func(ctx context.Context, _ int, r Rumours) (Findings, error) { return Examine(ctx, c.home, r) },
 		Search: func(_ context.Context, _ int, q Search) (Found, error) {
 			return Find(c.home.Machine, 0, c.layout, q), nil
 		},

@@ -151,6 +151,11 @@ func (b *Builder) Answer(a Answer) {
 	b.b = varint.AppendUints(varint.AppendBytes(b.b, a.To.Process), a.To.Incarnation, a.FromSeq, a.ToSeq, a.Via)
 }
 
+// Belie adds word of a contradicted offset.
+func (b *Builder) Belie(at Belie) {
+	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagBelie), at.Process), at.Incarnation, at.Seq)
+}
+
 // Contest adds a contest for a name.
 func (b *Builder) Contest(c Contest) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagContest), c.Process), uint64(c.For))

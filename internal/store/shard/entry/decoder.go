@@ -38,7 +38,7 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Standing or Gathered that is valid until the next call, or nil at the end.
+// *Belie, *Standing or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	for r := &d.r; item == nil && r.Len() > 0; {
 		offset := d.size - r.Len()
@@ -75,6 +75,8 @@ func (d *Decoder) Next() (item any) {
 			item = &Retire{r.Text(), r.Uint()}
 		case tagContest:
 			item = &Contest{r.Text(), time.Duration(r.Uint())}
+		case tagBelie:
+			item = &Belie{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint()}
 		case tagCopies:
 			d.Copies = true
 		case tagAnswer:

@@ -52,6 +52,7 @@ const (
 	tagHold
 	tagStanding
 	tagGathered
+	tagBelie
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -159,6 +160,12 @@ type Split struct {
 type Answer struct {
 	From, To            event.Stream
 	FromSeq, ToSeq, Via uint64
+}
+
+// Belie says that a message has contradicted a process's reported offsets, from one of its events on.
+type Belie struct {
+	event.Stream
+	Seq uint64
 }
 
 // Contest says that two live processes hold a name, for the given time from now.

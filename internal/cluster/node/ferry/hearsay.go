@@ -1,0 +1,147 @@
+package ferry
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// A message that contradicts two processes' offsets concerns every shard that judges either. So a
+// shard has each sender's home check the messages that it cannot, and tells the home of any process
+// that it finds belied. It learns of the others from the homes of the processes that it copies.
+// All is worked out afresh from the logs each time, and nothing is sent unless offsets are reported.
+
+const conferEvery = 500 * time.Millisecond
+
+// Rumours is what a shard has for another: messages that its processes sent, and their events that are belied.
+type Rumours struct {
+	Messages []track.Message
+	Belied   []track.EventID
+}
+
+// Findings is the answer. Awaited lists the messages whose sending is not saved yet.
+type Findings struct {
+	Contradicting, Awaited []track.Message
+	Belied                 []track.EventID
+}
+
+// Examine is the home shard's side.
+func Examine(ctx context.Context, home *host.Group, r Rumours) (found Findings, err error) {
+	found.Contradicting, found.Awaited = home.Machine.Check(r.Messages)
+	belied := slices.Clone(r.Belied)
+	for _, m := range found.Contradicting {
+		belied = append(belied, m.Sent)
+	}
+	here := home.Machine.Hearsay()
+	found.Belied = here.Belied
+	return found, belie(ctx, home, here.Trusted, belied)
+}
+
+// belie commits those of the events whose processes are still trusted.
+func belie(ctx context.Context, g *host.Group, trusted []string, events []track.EventID) error {
+	if len(events) == 0 {
+		return nil
+	}
+	trusted = slices.Sorted(slices.Values(trusted))
+	events = slices.DeleteFunc(events, func(id track.EventID) bool {
+		_, found := slices.BinarySearch(trusted, id.Process)
+		return !found
+	})
+	if len(events) == 0 {
+		return nil
+	}
+	return g.Commit(ctx, g.Build(func(b *entry.Builder) {
+		for _, id := range events {
+			b.Belie(entry.Belie(id))
+		}
+	}), func(*shard.Outcome) {})
+}
+
+// conference is one shard's dealings with one home. Each goes at its own pace, so a home that is down delays no other.
+type conference struct {
+	busy sync.Mutex
+	// checked holds the sampled messages that the home has settled.
+	checked map[track.Message]bool
+}
+
+// keepConferring exchanges rumours and findings, until ctx ends.
+func (im *Importer) keepConferring(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	conferences := map[int]*conference{}
+	for ctxtime.Sleep(ctx, conferEvery) {
+		hearsay := im.Group.Machine.Hearsay()
+		byHome := im.sortRumours(hearsay)
+		for _, home := range slices.Sorted(maps.Keys(byHome)) {
+			if conferences[home] == nil {
+				conferences[home] = &conference{}
+			}
+			if c := conferences[home]; c.busy.TryLock() {
+				calls.Go(func() {
+					defer c.busy.Unlock()
+					if err := im.confer(ctx, home, c, *byHome[home], hearsay.Trusted); err != nil {
+						im.Log.Debug("no answer about offsets", "from", home, "error", err)
+					}
+				})
+			}
+		}
+	}
+}
+
+// sortRumours has an entry, which may be empty, for each other shard whose findings matter.
+func (im *Importer) sortRumours(h track.Hearsay) map[int]*Rumours {
+	layout, _ := im.Layout()
+	byHome := map[int]*Rumours{}
+	about := func(process string) *Rumours {
+		home := layout.Home(process)
+		if byHome[home] == nil {
+			byHome[home] = &Rumours{}
+		}
+		return byHome[home]
+	}
+	for _, process := range h.Trusted {
+		about(process)
+	}
+	for _, m := range h.Unchecked {
+		r := about(m.Sent.Process)
+		r.Messages = append(r.Messages, m)
+	}
+	for _, id := range h.Belied {
+		r := about(id.Process)
+		r.Belied = append(r.Belied, id)
+	}
+	delete(byHome, im.Shard)
+	return byHome
+}
+
+func (im *Importer) confer(ctx context.Context, home int, c *conference, r Rumours, trusted []string) error {
+	ctx, cancel := context.WithTimeout(ctx, inquiryWait)
+	defer cancel()
+	checked := map[track.Message]bool{}
+	for _, m := range r.Messages {
+		checked[m] = true
+	}
+	r.Messages = slices.DeleteFunc(r.Messages, func(m track.Message) bool { return c.checked[m] })
+	found, err := im.Confer(ctx, home, r)
+	if err != nil {
+		return err
+	}
+	for _, m := range found.Awaited {
+		delete(checked, m)
+	}
+	for _, m := range found.Contradicting {
+		found.Belied = append(found.Belied, m.Received)
+	}
+	if err = belie(ctx, im.Group, trusted, found.Belied); err == nil {
+		c.checked = checked
+	}
+	return err
+}

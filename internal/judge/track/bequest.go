@@ -1,0 +1,68 @@
+package track
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+)
+
+// bequest is the doubt that messages have left on a process, for a store that copies it from a later position.
+// A memo lacks that, since it rests on other processes' events, which may be saved at any later time.
+type bequest struct {
+	memo     string
+	belied   bool
+	disputes []Dispute
+}
+
+// bequestVersion is no memo's. A bequest holds only what a checkpoint of that version does.
+const bequestVersion = 20
+
+func (b *bequest) visit(c *serial.Codec) {
+	c.String(&b.memo)
+	c.Bools(&b.belied)
+	serial.Slice(c, &b.disputes, func(d *Dispute) { d.Visit(c) })
+}
+
+// Bequeath returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
+func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
+	b := bequest{memo: string(memo)}
+	_, b.belied = t.beliedFrom()
+	t.Disputes(pos, 0, func(d Dispute) { b.disputes = append(b.disputes, d) })
+	if !b.belied && b.disputes == nil {
+		return memo
+	}
+	c := serial.Writer(bequestVersion, nil)
+	b.visit(c)
+	return c.Bytes()
+}
+
+// inherit takes in any bequest, which concerns the events from the next on, and returns the memo.
+func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
+	if len(foreign) == 0 || foreign[0] != bequestVersion {
+		return foreign, nil
+	}
+	var b bequest
+	c := serial.Reader(bequestVersion, bequestVersion, foreign)
+	b.visit(c)
+	if err := c.Close(); err != nil {
+		return nil, fmt.Errorf("bequest: %w", err)
+	}
+	if _, belied := t.beliedFrom(); b.belied && !belied {
+		t.amend(mark{from: t.count, to: toTheEnd, belied: true})
+	}
+	for _, d := range b.disputes {
+		// A direct one becomes a feud as soon as it is read under an epsilon that it breaks.
+		list := &t.latent
+		if d.received, d.ends, d.inherited = t.count, 0, true; d.relayed {
+			list = &t.chains
+		}
+		switch i := slices.IndexFunc(*list, func(o Dispute) bool { return o.Sent.Process == d.Sent.Process && o.ends == 0 }); {
+		case i < 0:
+			*list = append(*list, d)
+		case (*list)[i].lead < d.lead:
+			(*list)[i] = d
+		}
+	}
+	return []byte(b.memo), nil
+}
