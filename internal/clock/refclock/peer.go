@@ -24,6 +24,7 @@ type peer struct {
 	// Once the estimate has settled, that range holds nothing else.
 	wall  int64
 	walls event.Range
+	pacer pacer
 }
 
 // sight is a node's direct estimate of a reference minus its own clock. Ref is 0 if it has none.
@@ -33,6 +34,8 @@ type sight struct {
 }
 
 func (p *peer) usable() bool { return p.ref != 0 && p.heardAt >= p.benchedUntil }
+
+func (p *peer) live(now int64) bool { return p.own || p.ref != 0 && now-p.heardAt <= peerLife }
 
 func (p *peer) settled() bool { return p.walls.Width() == 0 }
 

@@ -46,6 +46,12 @@ func (c *Clock) medianWall() (w wallTime) {
 	if len(c.peers) > 1 && (len(walls) == 1 || abs(walls[0]-walls[1]) > wallsAgree) {
 		w.rivals = walls
 	}
+	if len(w.rivals) > 1 && !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.own }) {
+		// This node's clock is a third.
+		if i := slices.IndexFunc(walls, func(wall int64) bool { return abs(wall-c.epoch) <= wallsAgree }); i >= 0 {
+			w.wall, w.rivals = walls[i], nil
+		}
+	}
 	return w
 }
 
@@ -54,19 +60,54 @@ func median(values []int64) int64 {
 	return values[len(values)/2]
 }
 
-// readEpoch follows the node's own wall clock. Reference clocks drift against wall
-// time, so a silent reference's wall clock is taken to be slewed as this one is.
+// readEpoch follows the node's own wall clock. Reference clocks drift against wall time, so a silent
+// reference's wall clock is taken to keep pace with a live one's. Were that each node's own, a drifting
+// node would count its clock twice, and the cluster's time would differ from node to node.
 func (c *Clock) readEpoch(epoch, now int64) {
-	slewed := epoch - c.epoch
 	c.epoch = epoch
-	if abs(slewed) > int64(probeEvery/8) {
-		return // That is a step.
-	}
 	for _, p := range c.peers {
-		if now-p.heardAt > peerLife {
+		if p.ref == 0 || p.live(now) {
+			p.pacer = pacer{}
+			continue
+		}
+		if !p.pacer.chosen || p.pacer.peer != nil && !p.pacer.peer.live(now) {
+			p.pacer = pacer{chosen: true, peer: c.nearestLive(p.wall, now)}
+			p.pacer.wall = c.wallOf(p.pacer.peer)
+		}
+		slewed := c.wallOf(p.pacer.peer) - p.pacer.wall
+		// Any more is a step.
+		if p.pacer.wall += slewed; abs(slewed) <= int64(probeEvery/8) {
 			p.wall, p.walls = p.wall+slewed, event.Range{Lo: p.walls.Lo + slewed, Hi: p.walls.Hi + slewed}
 		}
+		// With no other to follow, it looks again.
+		p.pacer.chosen = p.pacer.peer != nil || c.nearestLive(p.wall, now) == nil
 	}
+}
+
+// pacer is the reference whose wall clock a silent one follows, or nil for the node itself, and what that last read.
+type pacer struct {
+	chosen bool
+	peer   *peer
+	wall   int64
+}
+
+func (c *Clock) wallOf(p *peer) int64 {
+	if p == nil || p.own {
+		return c.epoch
+	}
+	return p.wall
+}
+
+// nearestLive returns the live reference whose wall clock is nearest to another, if any. A later one
+// must be clearly nearer, so that all nodes choose alike among good ones.
+func (c *Clock) nearestLive(wall, now int64) (nearest *peer) {
+	const clearly = int64(500 * time.Microsecond)
+	for _, p := range c.peers {
+		if p.live(now) && (nearest == nil || abs(c.wallOf(p)-wall)+clearly < abs(c.wallOf(nearest)-wall)) {
+			nearest = p
+		}
+	}
+	return nearest
 }
 
 // latest is the most that the wall time may be. Among rivals that is
@@ -89,11 +130,14 @@ func (w *wallTime) place(m *event.Measurement, doubt int64) {
 	first.Lo, first.Hi = first.Lo-doubt, first.Hi+doubt
 }
 
-// breakTie lets the process's own clock choose among rival wall clocks, or stand in
-// if none is near it. A wrong choice would drag its verdicts' times by hours.
+// breakTie lets the process's own clock choose among rival wall clocks. If none of two is near it, then it is
+// wrong itself, and gets the earlier: labels in the future would hold up its verdicts until then. It stands in for a lone one.
 // proposed is the Wall that w.wall gives, and own the one that corrects nothing.
 func (w *wallTime) breakTie(proposed, own int64) int64 {
 	best, distance := own, int64(time.Second)
+	if len(w.rivals) > 1 {
+		best = proposed - w.wall + slices.Min(w.rivals)
+	}
 	for _, rival := range w.rivals {
 		wall := proposed - w.wall + rival
 		if d := abs(wall - own); d < distance {
