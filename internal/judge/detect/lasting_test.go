@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -152,6 +153,26 @@ func TestDoubtLastsToTheCloseOfAFrozenClock(t *testing.T) {
 					r.Fatalf("verdicts:\n%s", r.transcript())
 				}
 			})
+		})
+	}
+}
+
+func TestALastFrameThatIsNoSlowerThanThoseBeforeItIsNoFreeze(t *testing.T) {
+	for late, want := range map[int64]string{30: "proven", 300: "uncertain"} {
+		forBoth(t, func(r *rig) {
+			slow := measured(-30_000, 100)
+			r.send("b", 0, ch(7), around(0, 100))
+			r.send("b", 2000, around(0, 100))
+			r.send("a", 0, ch(1), around(0, 100))
+			r.send("a", 100, slow)
+			r.send("a", 150, slow)
+			unanswered := func(ev *event.Event) { ev.Measured.Acked = 2 }
+			r.send("a", 200, ch(7), measured(-late*1000, 100), unanswered)
+			r.send("a", 250, ends, measured(-late*1000, 100), unanswered)
+			r.finish()
+			if got := r.transcript(); !strings.Contains(got, want) || strings.Contains(got, "proven") == strings.Contains(got, "uncertain") {
+				r.Fatalf("after %d ms:\n%s", late, got)
+			}
 		})
 	}
 }

@@ -75,9 +75,13 @@ func (t *Track) visit(c *serial.Codec) {
 		serial.Ints(c, &h.from, &h.lastSeq)
 		serial.Ints(c, &h.shift)
 		if c.Since(19) {
-			c.Bools(&h.frozen)
+			// Version 19 has only a flag, which reads as the least amount.
+			serial.Ints(c, &h.frozen)
 		}
 	})
+	if c.Since(20) {
+		serial.Ints(c, &t.delayed)
+	}
 	serial.Slice(c, &t.leaps, func(l *leap) {
 		serial.Ints(c, &l.pos)
 		serial.Ints(c, &l.from, &l.to)

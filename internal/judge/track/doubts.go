@@ -12,7 +12,9 @@ type doubts struct {
 	// held lists the coarsely measured frames that wait for a fresh measurement.
 	// A machine that woke with stale clocks looks just like a slow network until
 	// then.
-	held     []heldFrame
+	held []heldFrame
+	// delayed is about as much as the frames last released seemed frozen, if they proved only to have been delayed.
+	delayed  int64
 	takeover takeover
 	marks    []mark
 	// leaps are the long forward jumps between events, each shorter than the
@@ -34,8 +36,8 @@ type doubts struct {
 type heldFrame struct {
 	from, lastSeq uint64
 	shift         int64
-	// frozen says that its range allows for a freeze of more than epsilon.
-	frozen bool
+	// frozen is how long a freeze its range allows for, beyond epsilon.
+	frozen int64
 }
 
 // mark amends the events from one position up to another.
@@ -94,7 +96,7 @@ func (w *writer) vouches(clock *Clock, f *event.Frame, epsilon int64) bool {
 
 // confirm releases the held frames that f's clock bears on, and holds f itself
 // if that clock is doubtful. After a step, nothing can show that they were good.
-func (t *Track) confirm(clock *Clock, stepped, doubtful, frozen bool, f *event.Frame, epsilon int64) {
+func (t *Track) confirm(clock *Clock, stepped, doubtful bool, frozen int64, f *event.Frame, epsilon int64) {
 	if len(t.held) > 0 {
 		oldest, cleared := t.held[0], !doubtful && t.writer.vouches(clock, f, epsilon)
 		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool { return stepped || cleared || h.lastSeq <= f.Measured.Acked })
@@ -105,11 +107,17 @@ func (t *Track) confirm(clock *Clock, stepped, doubtful, frozen bool, f *event.F
 		if !stepped && abs(clock.Shift-oldest.shift) > epsilon/10 {
 			released.then = new(*clock)
 		}
-		if released.from < released.to && (stepped || released.then != nil) {
+		switch {
+		case released.from == released.to:
+		case stepped || released.then != nil:
 			t.amend(released)
+			t.delayed = 0
+		default:
+			t.delayed = oldest.frozen + min(oldest.frozen, epsilon)
 		}
 	}
 	if !doubtful {
+		t.delayed = 0
 		return
 	}
 	// A backlog acknowledged all at once needs only one entry.
@@ -119,7 +127,7 @@ func (t *Track) confirm(clock *Clock, stepped, doubtful, frozen bool, f *event.F
 		held.shift = 0
 	}
 	if n := len(t.held); n >= maxHeld {
-		t.held[n-1].lastSeq, t.held[n-1].frozen = held.lastSeq, t.held[n-1].frozen || frozen
+		t.held[n-1].lastSeq, t.held[n-1].frozen = held.lastSeq, max(t.held[n-1].frozen, frozen)
 	} else {
 		t.held = append(t.held, held)
 	}
@@ -127,19 +135,22 @@ func (t *Track) confirm(clock *Clock, stepped, doubtful, frozen bool, f *event.F
 
 const maxHeld = 64
 
-// mayHaveFrozen reports whether the clock's range reaches more than epsilon below where it was.
-func (w *writer) mayHaveFrozen(clock *Clock, epsilon int64) bool {
-	return clock.Spread.Lo < w.where.Lo-epsilon && !clock.Carried
+// frozen returns by how much the clock's range reaches more than epsilon below where it was.
+func (w *writer) frozen(clock *Clock, epsilon int64) int64 {
+	if clock.Carried {
+		return 0
+	}
+	return max(w.where.Lo-epsilon-clock.Spread.Lo, 0)
 }
 
-// release gives up on a fresh measurement for the held frames. Nothing can then show
-// that those which look like a freeze were only delayed.
+// release gives up on a fresh measurement for the held frames. Nothing can then show that those
+// which look like a freeze were only delayed, unless the frames just before them were, by about as much.
 func (t *Track) release() {
-	if i := slices.IndexFunc(t.held, func(h heldFrame) bool { return h.frozen }); i >= 0 {
+	if i := slices.IndexFunc(t.held, func(h heldFrame) bool { return h.frozen > t.delayed }); i >= 0 {
 		t.amend(mark{from: t.held[i].from, to: t.count, bad: true})
 		t.quiet = t.count
 	}
-	t.held = nil
+	t.held, t.delayed = nil, 0
 	t.EndTakeover()
 }
 

@@ -118,7 +118,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 func (w *writer) latestEnd(reading int64, clock *Clock, arrived, epsilon int64) int64 {
 	switch {
 	case arrived == 0:
-	case w.measured && clock.Coarse(epsilon) && (w.away(epsilon) || w.mayHaveFrozen(clock, epsilon)):
+	case w.measured && clock.Coarse(epsilon) && (w.away(epsilon) || w.frozen(clock, epsilon) > 0):
 		return min(reading-clock.Spread.Lo, arrived)
 	case !w.measured && w.arrivals.last != 0 && (w.stepped < -epsilon || w.dipped > epsilon):
 		return arrived + min(w.arrivals.lead, leastLeap(epsilon))
@@ -137,7 +137,7 @@ func (w *writer) changeClock(e At, f *event.Frame, first bool, epsilon int64, li
 		stepped := p.Flags&Stepped != 0
 		doubtful := w.inDoubt(clock, stepped, f, epsilon)
 		if live {
-			c.track.confirm(clock, stepped, doubtful, w.mayHaveFrozen(clock, epsilon), f, epsilon)
+			c.track.confirm(clock, stepped, doubtful, w.frozen(clock, epsilon), f, epsilon)
 		}
 	}
 	c.Outline.addClock(clock, e.Index == 0)
