@@ -22,7 +22,10 @@ func dialUntil(ctx context.Context, from, to *member) {
 		from.t.Fatal(err)
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	from.config.DialVia = map[string]string{to.config.Address: listener.Addr().String()}
+	if from.config.DialVia == nil {
+		from.config.DialVia = map[string]string{}
+	}
+	from.config.DialVia[to.config.Address] = listener.Addr().String()
 	pass := func(to, from net.Conn) {
 		defer context.AfterFunc(ctx, func() { to.Close() })()
 		_, _ = io.Copy(to, from)

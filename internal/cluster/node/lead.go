@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
@@ -15,20 +16,29 @@ const (
 	unfitFor = 10 * time.Second
 )
 
-var fitCall = shardCall[none, bool]{"fit", quickWait}
+var fitCall = shardCall[none, fitness]{"fit", quickWait}
+
+// fitness is how well a replica could lead.
+type fitness struct {
+	KeepsPace bool
+	// Unreached counts the other shards of which it gets no answer.
+	Unreached int
+}
 
 // offerLead gives the lead to the first of the shard's holders that is fit for it,
-// which keeps leaders spread over the nodes. A leader copies other shards' frames no
-// faster than it applies them, so a slow one would hold back its quicker followers.
+// which keeps leaders spread over the nodes. Only the leader copies other shards' frames, and no
+// faster than it applies them. So one that is slow, or cut off from them, would hold back its followers.
 func (h *held) offerLead(ctx context.Context) {
 	for ctxtime.Sleep(ctx, handOverEvery) {
-		v := h.n.view.Load()
+		v, own := h.n.view.Load(), fitness{h.keepsPace(), h.unreached(ctx)}
+		yields := true
 		for _, id := range v.roster.Shards[h.shard].Holders {
-			if id == h.id && h.keepsPace() {
-				break
+			if id == h.id {
+				yields = !own.KeepsPace
 			}
-			if p := v.peers[id]; p != nil && p.link.State().Lively {
-				if out, _ := fitCall.askAt(ctx, h.n, p, addressed[none]{Shard: h.shard}); out.Reply {
+			if p := v.peers[id]; p != nil && p.link.State().Lively && (yields || own.Unreached > 0) {
+				out, _ := fitCall.askAt(ctx, h.n, p, addressed[none]{Shard: h.shard})
+				if other := out.Reply; other.KeepsPace && (other.Unreached < own.Unreached || yields && other.Unreached == own.Unreached) {
 					h.Replica.TransferLeader(id)
 					break
 				}
@@ -37,7 +47,30 @@ func (h *held) offerLead(ctx context.Context) {
 	}
 }
 
-func (h *held) fit(context.Context, none) (bool, error) { return h.Ready() && h.keepsPace(), nil }
+func (h *held) fit(ctx context.Context, _ none) (fitness, error) {
+	return fitness{h.Ready() && h.keepsPace(), h.unreached(ctx)}, nil
+}
+
+// unreached asks only the shards to some of whose nodes the link is in doubt.
+func (h *held) unreached(ctx context.Context) (count int) {
+	ctx, cancel := context.WithTimeout(ctx, quickWait/2)
+	defer cancel()
+	v := h.n.view.Load()
+	doubted := func(id uint64) bool {
+		return v.peers[id] != nil && (v.peers[id].suspect() || !v.peers[id].link.State().Lively)
+	}
+	for _, err := range inParallel(len(v.roster.Shards), func(shard int) (err error) {
+		if shard != h.shard && slices.ContainsFunc(v.roster.Shards[shard].Holders, doubted) {
+			_, err = appliedCall.ask(ctx, h.n, shard, false)
+		}
+		return err
+	}) {
+		if err != nil {
+			count++
+		}
+	}
+	return count
+}
 
 // fresh reports whether others may follow the replica: it is applying entries, and no
 // other is well ahead.
