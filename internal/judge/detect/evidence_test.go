@@ -63,3 +63,16 @@ func TestAMemberThatRestartsWithinOneTickCountsOnce(t *testing.T) {
 	r.pass(8 * time.Second)
 	r.story("[web-1 web-2] outage clear 0-500; outage possible 500 web-1/1 web-2/1")
 }
+
+func TestTimeThatExpiredBeforeAMemberWasSeatedIsAGap(t *testing.T) {
+	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: outage, over: all, processes: [b, 'a*'], size: 2, when: p.ch == 1}\n")
+	r.Retire("b")
+	r.send("a", 100, ch(1))
+	r.send("a", 200, ch(0))
+	r.beat(300, "a")
+	r.expire()
+	r.send("b", 0, ch(1))
+	r.beat(400, "b", "a")
+	r.pass(2 * time.Second)
+	r.story("[a b] outage uncertain gap 100-300; outage clear 300-400", "[b] outage possible 0 b/1; outage clear 100-100")
+}

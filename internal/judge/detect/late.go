@@ -58,7 +58,7 @@ func (d *Detector) welcome(o *track.Offer, missed []arrear) {
 	for _, p := range running {
 		if body, two := p.body.(*pair); two {
 			if heads[p.identity()] = body; p.passedOver(back) {
-				gaps = append(gaps, arrear{p.rule, body.tracks(), p.since, p.mute + 1})
+				gaps = append(gaps, d.timeOf(body, p.mute+1))
 			}
 		}
 	}

@@ -105,7 +105,9 @@ func (d *Detector) finished(r *rule, two [2]*track.Track, label int64) bool {
 	if label == forever {
 		return false
 	}
-	away := func(t *track.Track) bool { return absent(t) || t.Silenced() || d.watchersOf(t).since >= label }
+	away := func(t *track.Track) bool {
+		return absent(t) || t.Silenced() || max(d.watchersOf(t).since, keptFrom(t)) >= label
+	}
 	gap := func(a arrear) bool {
 		return a.rule == r && a.until >= label && slices.Contains(a.tracks, two[0]) && slices.Contains(a.tracks, two[1])
 	}

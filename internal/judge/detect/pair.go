@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"math"
+
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -61,9 +63,9 @@ func (p *pair) needs(n *needs) {
 		return
 	}
 	for s, t := range p.track {
-		if p.parked && p.next[s] >= t.Oldest() {
+		if p.parked && !p.looksAhead() && p.mute != math.MinInt64 && p.next[s] >= t.Oldest() {
 			// It may wait for days, and will not judge what comes meanwhile.
-			p.next[s] = t.Seek(p.next[s], p.mute)
+			p.next[s] = t.Seek(p.next[s], p.mute-1)
 		}
 		next := p.next[s]
 		if p.looksAhead() {
@@ -142,11 +144,8 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	if (p.disputes != nil || p.owesLookBack() || e.Drag() > p.rule.epsilon) && !p.hearRelayed(h, c, s) {
 		return false
 	}
-	if !p.begun && c.prev[0].OK() && c.prev[1].OK() {
-		p.begin(max(c.prev[0].Label(), c.prev[1].Label(), p.mute))
-	} else if !p.begun && c.prev[other].OK() && !c.next[other].OK() && p.waived(h.watchers, other) {
-		// The pair's first moment is already part of a gap.
-		p.begin(max(e.Label(), p.mute))
+	if !p.begun {
+		p.tryToBegin(h, c, s)
 	}
 	to := min(e.Label(), p.until)
 	// After a clean end, the other side is swept only for the violations that it
@@ -195,6 +194,16 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	}
 	p.pass(h, c, s)
 	return true
+}
+
+// tryToBegin starts the timeline if both sides have begun, before side s's next event is swept.
+func (p *pair) tryToBegin(h *hand, c *cursor, s int) {
+	if other := 1 - s; c.prev[0].OK() && c.prev[1].OK() {
+		p.begin(max(c.prev[0].Label(), c.prev[1].Label(), p.mute))
+	} else if c.prev[other].OK() && !c.next[other].OK() && p.waived(h.watchers, other) {
+		// The pair's first moment is already part of a gap.
+		p.begin(max(c.next[s].Label(), p.mute))
+	}
 }
 
 // earlierSide returns the side whose next event comes first, if that is known.

@@ -135,6 +135,10 @@ func (d *Detector) regroup(w *wide) {
 			w.roster.waiting = append(w.roster.waiting, m)
 		default:
 			w.members = append(w.members, m)
+			if kept := keptFrom(m.track); m.optional && kept > w.moment {
+				// Its history was let go while it waited for its turn.
+				w.doubts.raise(w.moment, min(kept, m.until), doubtGap)
+			}
 		}
 	}
 	if w.begun {

@@ -41,7 +41,7 @@ func (s *saga) cited(v *verdict.Verdict) (names []string, start, end int64) {
 	start, end = math.MinInt64, math.MaxInt64
 	for _, i := range v.Intervals {
 		x := s.stayOf(&i)
-		if i.Start != x.from {
+		if i.Start != x.from && !s.expires {
 			s.fail("a start is rewritten: %s", x.name)
 		}
 		names, start, end = append(names, x.name), max(start, x.from), min(end, x.to)
@@ -111,9 +111,12 @@ func (s *saga) audit() {
 		}
 	}
 	audited := slices.Concat(s.actors, s.extras[:min(len(s.extras), 1)])
-	for i := 0; i < len(audited); i++ {
+	for i, process := range audited {
 		for _, other := range audited[i+1:] {
-			pair := []string{audited[i], other}
+			pair := []string{process, other}
+			if s.expires || !s.closed && !(s.goesOn(process) && s.goesOn(other)) {
+				continue
+			}
 			if s.auditReports(pair, reports); !s.everWide() {
 				s.auditCover(pair, timelines[timelineOf("r", pair)])
 			}
@@ -126,7 +129,7 @@ func (s *saga) auditSequence(before, v *verdict.Verdict) {
 	if v.From < before.From {
 		s.fail("verdicts go back: %s %v to %s", v.Rule, v.Processes, sagaTime(v.From))
 	}
-	if v.Rule == "r" && !s.everWide() && before.Status != verdict.Violated && !before.Ended && v.From > before.To+1 && v.Status != verdict.Violated {
+	if v.Rule == "r" && !s.everWide() && !s.expires && before.Status != verdict.Violated && !before.Ended && v.From > before.To+1 && v.Status != verdict.Violated {
 		s.fail("a hole follows no end: %v at %s", v.Processes, sagaTime(before.To))
 	}
 }
@@ -140,7 +143,7 @@ func (s *saga) auditViolation(v *verdict.Verdict, earlier, timeline []*verdict.V
 	if v.From > max(start, end)+sagaReach {
 		s.fail("a violation is dated after its evidence: %s at %s", cited, sagaTime(v.From))
 	}
-	if s.auditTerms(v, start); s.everWide() {
+	if s.auditTerms(v, start); s.everWide() || s.expires {
 		return
 	}
 	afterGap := len(timeline) > 0 && timeline[len(timeline)-1].Reason == verdict.Gap
@@ -178,7 +181,8 @@ func (s *saga) auditClear(v *verdict.Verdict) {
 	}
 	for c, until := range s.reigns {
 		for _, at := range append(starts, c.from) {
-			if at < max(v.From, c.from) || at >= min(v.To, until) {
+			// A member's last nanosecond may also be the first of its next incarnation.
+			if at < max(v.From, c.from) || at >= min(v.To, until) || v.Ended && at == v.To-1 {
 				continue
 			}
 			var channels []int64

@@ -46,8 +46,9 @@ func (c *charter) names(process string) bool {
 type saga struct {
 	*rig
 	perils
-	rng      *rand.Rand
-	restless bool
+	rng *rand.Rand
+	// expires lets go of all the history and names that it can. closed says that nobody is waited for any more.
+	restless, expires, closed bool
 	// span is about how long the actors go on changing.
 	span           int64
 	actors, extras []string
@@ -132,6 +133,8 @@ func (s *saga) tune(process string, at, channel int64, parts ...func(*event.Even
 // end is a time by which every process that has not left has said that it goes on.
 func (s *saga) end() int64 { return s.span + 1000*ms }
 
+func (s *saga) goesOn(process string) bool { return s.streams[process].Time >= t0+s.end() }
+
 func (s *saga) writeLife(process string) {
 	times := make([]int64, 2+s.rng.IntN(9))
 	for i := range times {
@@ -195,7 +198,7 @@ func (s *saga) deliverSome(waiting []string) {
 
 // retire gives up on a process, unless that would refuse some of its events.
 func (s *saga) retire(process string) {
-	if left := s.unsent[process]; len(left) > 0 && left[0].Seq == 1 || len(left) == 0 && s.streams[process].Time < t0+s.end() {
+	if left := s.unsent[process]; len(left) > 0 && left[0].Seq == 1 || len(left) == 0 && !s.goesOn(process) {
 		s.note("retire %s", process)
 		s.Retire(process)
 		s.givenUp[process] = true
@@ -238,7 +241,10 @@ func (s *saga) wait(d time.Duration) {
 
 // step follows each thing that happens.
 func (s *saga) step() {
-	s.settle()
+	if s.settle(); s.expires {
+		s.expire()
+		s.forget(0)
+	}
 	if s.restless {
 		s.restore()
 	}
@@ -268,6 +274,7 @@ func newSaga(t *testing.T, seed uint64) *saga {
 	}
 	s.drawGroup(&first)
 	s.rig, s.charters = newRig(t, s.source(&first)), []charter{first}
+	s.expires = seed%7 == 0
 	s.note("%+v\n%s", s.perils, s.source(&first))
 	for _, actor := range s.actors {
 		s.writeLife(actor)
@@ -304,15 +311,21 @@ func (s *saga) play() {
 	}
 }
 
-// close lets every wait run out.
+// close lets every wait run out. The pairs of those that go on must not need the others to be given up on.
 func (s *saga) close() {
-	for second := range 16 {
-		for i := 0; second == 8 && i < len(s.actors); i++ {
-			s.retire(s.actors[i])
+	idle := func() {
+		for range 8 {
+			s.Tick(time.Second)
+			s.step()
 		}
-		s.Tick(time.Second)
-		s.step()
 	}
+	idle()
+	s.audit()
+	for _, actor := range s.actors {
+		s.retire(actor)
+	}
+	idle()
+	s.closed = true
 }
 
 func (s *saga) expectSame(replica *saga) {
@@ -322,7 +335,12 @@ func (s *saga) expectSame(replica *saga) {
 }
 
 func TestMembersThatOverlapAreJudgedOnceWhateverBefallsThem(t *testing.T) {
+	// These once failed.
+	seeds := []uint64{3572, 4144, 15468, 17217, 25557, 27144}
 	for seed := range *sagaSeeds {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSaga(t, seed)

@@ -172,7 +172,7 @@ func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {
 		from = max(from, a.judged)
 	}
 	if passed := a.passed(id, other); from < passed {
-		a.missed = append(a.missed, arrear{r, []*track.Track{a.store.Lookup(processes[0]), a.store.Lookup(processes[1])}, from, min(passed, g.until)})
+		a.missed = append(a.missed, arrear{r, []*track.Track{a.store.Lookup(processes[0]), a.store.Lookup(processes[1])}, justBefore(from, g), min(passed, g.until)})
 		from = passed
 	}
 	if g.matches(other) && from >= a.lastChance(r, other) {

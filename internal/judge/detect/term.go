@@ -65,6 +65,20 @@ func (d *Detector) desertedAt(p *pair) int64 {
 	return end
 }
 
+// justBefore returns the label from which to judge again a version that began at another, so as to
+// sweep a return at that very label. Where the tenure begins, what is open is only matched afresh.
+func justBefore(since int64, g *tenure) int64 {
+	if len(g.group.Patterns) > 0 && since > g.since {
+		return since - 1
+	}
+	return since
+}
+
+// timeOf returns a pair's time up to a label, as it would be judged again.
+func (d *Detector) timeOf(p *pair, until int64) arrear {
+	return arrear{p.rule, slices.Clone(p.tracks()), justBefore(p.since, d.tenureAt(p.rule, p.since)), until}
+}
+
 // owedBy returns the time that a retired pair leaves for a process that begins or returns late.
 // That reaches past a member's leaving, as far as an opening can overlap its last interval.
 func (d *Detector) owedBy(p *pair) arrear {
@@ -74,7 +88,7 @@ func (d *Detector) owedBy(p *pair) arrear {
 			left = min(left, d.watchersOf(t).until)
 		}
 	}
-	owed := arrear{p.rule, slices.Clone(p.tracks()), p.since, p.until}
+	owed := d.timeOf(p, p.until)
 	if left != forever {
 		owed.until = max(p.until, min(left+p.rule.reach(), p.term))
 	}
