@@ -212,6 +212,7 @@ func (n *Node) handleCalls() {
 	traceCall.handle(n, (*held).trace)
 	silenceCall.handle(n, (*held).answerSilence)
 	searchCall.handle(n, (*held).find)
+	hearsayCall.handle(n, (*held).examine)
 	locateCall.handle(n, (*held).locate)
 	retireCall.handle(n, (*held).retire)
 	contestCall.handle(n, (*held).contest)
