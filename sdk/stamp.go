@@ -10,6 +10,9 @@ import (
 
 const stampVersion = 1
 
+// latestHLC leaves a receiver's HLC room to rise above a stamp's.
+const latestHLC = event.MaxTime - 1<<40
+
 // Stamp travels with a message, and names the sender's event at or after which
 // it left. It is a plain value: pass it in memory, or as MarshalBinary's bytes.
 // The zero Stamp names nothing, and Receive ignores it.
@@ -78,8 +81,8 @@ func (s *Stamp) UnmarshalBinary(b []byte) error {
 	stream := event.Stream{Process: r.Text(), Incarnation: r.Uint()}
 	next.seq, next.hlc.C, next.time = r.Uint(), r.Uint(), r.Int()
 	next.hlc.L = next.time + r.Int()
-	inRange := max(next.seq, next.hlc.C, uint64(next.time), uint64(next.hlc.L)) <= event.MaxTime
-	if r.Err() != nil || r.Len() > 0 || !inRange || next.seq > 0 && event.CheckName(stream.Process) != nil {
+	inRange := max(next.seq, next.hlc.C, uint64(next.time)) <= event.MaxTime && uint64(next.hlc.L) <= latestHLC
+	if r.Err() != nil || r.Len() > 0 || !inRange || next.seq > 0 && (stream.Incarnation == 0 || event.CheckName(stream.Process) != nil) {
 		return errors.New("skewmon: malformed stamp")
 	}
 	if *s = (Stamp{}); next.seq > 0 {
