@@ -85,7 +85,8 @@ func (p *parser) event(ev *event.Event) {
 	for e := (entries{object: eventKeys, order: &p.orders.event}); p.next(&e); {
 		p.eventField(e.key, ev)
 	}
-	if ev.Seq == 1 && !p.dated {
+	// A sender that has its clock measured knows the unit, and that clock may well be in 1970.
+	if ev.Seq == 1 && !p.dated && !ev.HasSteady {
 		if err := CheckFirstTime(ev.Time, false); err != nil {
 			p.fail("%w", err)
 		}

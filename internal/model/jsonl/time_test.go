@@ -67,3 +67,13 @@ func TestTimesAreWrittenAndReadAsTheTimePackageDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheUnitOfAMeasuredClockIsNotGuessed(t *testing.T) {
+	const line = `{"process":"a","seq":1,"time":1700000000123456`
+	if ParseEvent([]byte(line+"}"), new(event.Event)) == nil {
+		t.Error("microseconds were accepted")
+	}
+	if err := ParseEvent([]byte(line+`,"steady":[1,2]}`), new(event.Event)); err != nil {
+		t.Error(err)
+	}
+}
