@@ -58,11 +58,14 @@ func unreachable(failures map[string]error) error {
 // an election, a slow network or a pause of this program moves nothing.
 func (l *link) run(ctx context.Context) {
 	all := append([]string{l.home}, l.others...)
-	homing := firstHoming
+	homing, grace := firstHoming, time.Duration(0)
 	for s := l.find(ctx, search{addrs: all, stagger: firstStagger}); s != nil; {
 		began := time.Now()
-		s.start()
+		s.start(grace)
 		next := l.watch(ctx, s, homing)
+		if grace = s.nextGrace(); next != nil {
+			s.discard()
+		}
 		s.stop()
 		s.noteSilence(socktime.Now())
 		l.use("")

@@ -170,3 +170,21 @@ func TestAGoroutineThatFlushesLateIsToldOfItsLoss(t *testing.T) {
 		bug.Shows("Flush returned nil, and the states saved are %v", c.states("a"))
 	}
 }
+
+func TestBeginsAgainIfItsFirstEventsAreTooOldToBeSaved(t *testing.T) {
+	c := newCluster(t, 1)
+	p, heal := c.connectCutOff("a", sdk.WithIncarnation(1))
+	must(t, errors.Join(p.Set(sdk.Int("n", 1)), p.Set(sdk.Int("n", 2))))
+	c.nodes[0].refuseWith(func(f *event.Frame) (o wire.Outcome) {
+		if f.Incarnation == 1 {
+			o.Code = wire.TooOld
+		}
+		return o
+	})
+	heal()
+	if err := flush(p); !errors.Is(err, sdk.ErrSealed) {
+		t.Fatalf("Flush returned %v", err)
+	}
+	save(t, p, 3)
+	c.wantStates("a", 2, 3)
+}

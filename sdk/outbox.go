@@ -13,6 +13,8 @@ import (
 const (
 	// frameOverhead is about what a queued frame takes besides its body.
 	frameOverhead = 320
+	// A frame is cut at fullFrameBytes, which even a slow link carries between two faults.
+	fullFrameBytes = 16 << 10
 	// While frames cannot go out, one is cut only this often, so that a slow
 	// cluster gets fewer and larger ones.
 	heldFrame = int64(50 * time.Millisecond)
@@ -178,7 +180,7 @@ func (p *Process) send(s *session) (again bool) {
 		return false
 	}
 	for ; p.sendable(); p.sent.frames++ {
-		if s.batch.Full() {
+		if s.batchFull() {
 			return true
 		}
 		f := &p.queue[p.sent.frames]

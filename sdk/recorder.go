@@ -41,7 +41,7 @@ func (r *recorder) owesEvent() bool { return r.gap || len(r.inbox.stamps) > 0 }
 // record appends an event to the open frame.
 func (p *Process) record(withState bool) {
 	ev := &p.ev
-	if p.encoder.Full() {
+	if p.encoder.Full() || p.encoder.Size() >= fullFrameBytes {
 		p.cutFrame()
 	}
 	if p.encoder.Len() == 0 {

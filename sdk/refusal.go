@@ -26,6 +26,11 @@ func (p *Process) refused(o *wire.Outcome, now int64) {
 		p.claim(o, now, err)
 	case inUse || p.forgotten(o):
 		p.replace(o, err)
+	case o.Code == wire.TooOld:
+		// The next may be as old, if the clock is slow and unmeasured.
+		if p.beginAgain(); !p.stopped {
+			p.retry(err)
+		}
 	case o.Code == wire.Delayed:
 		p.schedule()
 	case o.Code == wire.Malformed:
@@ -49,16 +54,22 @@ func (p *Process) retry(cause error) {
 
 // replace deals with an incarnation that has saved events, and can save no more.
 func (p *Process) replace(o *wire.Outcome, cause error) {
-	switch {
-	case o.Incarnation > p.ev.Incarnation || o.Code == wire.Conflict:
+	if o.Incarnation > p.ev.Incarnation || o.Code == wire.Conflict {
 		// Taking the name back would make two live processes seal each other for ever.
 		p.giveWay(cause)
-	case p.closed != nil:
-		p.stop(ErrSealed)
-	default:
-		if p.reportSeq > p.saved {
-			p.losses++
-		}
-		p.restart(p.ev.Incarnation + 1)
+	} else {
+		p.beginAgain()
 	}
+}
+
+// beginAgain gives up the unsaved events, and goes on in the next incarnation unless the process is closing.
+func (p *Process) beginAgain() {
+	if p.closed != nil {
+		p.stop(ErrSealed)
+		return
+	}
+	if p.reportSeq > p.saved {
+		p.losses++
+	}
+	p.restart(p.ev.Incarnation + 1)
 }

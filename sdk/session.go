@@ -22,6 +22,10 @@ const (
 	doubtAfter = 55 * time.Millisecond
 	// stalledAfter is the same for a node that answers and saves nothing.
 	stalledAfter = time.Second
+	// A session's grace lasts for graceFor.
+	graceFor = int64(30 * time.Second)
+	// firstBatchBytes is the size at which a new session's batches are full.
+	firstBatchBytes = 4 << 10
 )
 
 // session is one connection to one node.
@@ -35,6 +39,9 @@ type session struct {
 	life      context.Context
 	end       context.CancelCauseFunc
 	running   sync.WaitGroup
+	// grace is added to its patience for a while from the instant began.
+	grace time.Duration
+	began int64
 
 	// These belong to the reading goroutine.
 	in      *wire.Reader
@@ -50,12 +57,16 @@ type session struct {
 	batch            wire.BatchWriter
 	batchAt, wroteAt int64
 	prompt           bool
+	// written counts bytes.
+	written int
 	// flushing is the wire.Batch.Flush of the flush under way.
 	flushing uint32
 
 	// These are the instants since which the node has not answered, has not been
 	// ready, and has saved nothing of what it was sent. 0 means that all is well.
 	silentSince, unreadySince, stalledSince atomic.Int64
+	// writing says that a batch is not yet all with the network.
+	writing atomic.Bool
 
 	mu       sync.Mutex
 	lanes    map[uint64]*Process
@@ -73,7 +84,8 @@ func newSession(l *link, addr string, raw net.Conn) *session {
 }
 
 // start makes s its link's session. The previous one must have stopped.
-func (s *session) start() {
+func (s *session) start(grace time.Duration) {
+	s.grace, s.began = grace, socktime.Now()
 	s.hear()
 	s.link.use(s.addr)
 	s.running.Go(func() { s.end(s.read()) })
@@ -84,6 +96,22 @@ func (s *session) stop() {
 	s.end(nil)
 	s.raw.Close()
 	s.running.Wait()
+}
+
+// discard makes stop drop what is not yet sent, which would compete with its own resend.
+func (s *session) discard() {
+	if tcp, ok := s.raw.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // It only saves some traffic.
+	}
+}
+
+// nextGrace is that of the session's successor. If node after node falls silent
+// as soon as it is chosen, the link to them is what is slow.
+func (s *session) nextGrace() time.Duration {
+	if s.life.Err() != nil || !s.silent() || time.Duration(socktime.Now()-s.began) > stalledAfter+4*s.grace {
+		return 0
+	}
+	return min(max(2*s.grace, doubtAfter), longestStretch)
 }
 
 func (s *session) cause() error { return context.Cause(s.life) }
@@ -130,6 +158,10 @@ func (s *session) hear() {
 	}
 	s.link.cfg.newcomers.hear(m.Nodes)
 	s.silentSince.Store(0)
+	if s.writing.Load() {
+		// No ping can follow a write that is stuck.
+		since(&s.silentSince, true, at)
+	}
 	since(&s.unreadySince, !m.Ready, at)
 	if len(m.Acks) > 0 {
 		s.turnedAway = !slices.ContainsFunc(m.Acks, func(a wire.Ack) bool { return a.Saved > 0 || !a.Code.Passing() })
@@ -178,7 +210,13 @@ func (s *session) usualSilence() time.Duration {
 }
 
 // patience is longer on a crowded network, where TCP needs time to resend, and a search would add to the crowd.
-func (s *session) patience() time.Duration { return s.usualSilence() + s.link.contact.Load().caution() }
+func (s *session) patience() time.Duration {
+	patience := s.usualSilence() + s.link.contact.Load().caution()
+	if s.grace > 0 && socktime.Now()-s.began < graceFor {
+		patience += s.grace
+	}
+	return patience
+}
 
 func remaining(from *atomic.Int64, limit time.Duration) time.Duration {
 	if at := from.Load(); at != 0 {
@@ -272,10 +310,18 @@ func (s *session) beginBatch() {
 	s.batchAt, s.prompt = socktime.Now(), false
 }
 
+// batchFull lets batches grow with the session. A node saves nothing of one that is cut short.
+func (s *session) batchFull() bool {
+	return s.batch.Full() || s.batch.Len() >= max(firstBatchBytes, s.written/8)
+}
+
 func (s *session) sendBatch(prompt bool) error {
 	lead := s.link.contact.Load().lead
 	s.wroteAt = socktime.Now()
+	s.writing.Store(true)
+	defer s.writing.Store(false)
 	since(&s.silentSince, true, s.wroteAt)
-	_, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt, lead, s.flushing))
+	n, err := s.conn.Write(s.batch.Finish(prompt || s.prompt, s.wroteAt, lead, s.flushing))
+	s.written += n
 	return err
 }

@@ -45,6 +45,8 @@ type conn struct {
 	// batch has been read and not yet taken, if held is set.
 	batch wire.Batch
 	held  bool
+	// heardAt is when a batch was last read whole, or answered while it was arriving.
+	heardAt int64
 
 	// These belong to whoever set writing.
 	reply       wire.Reply
@@ -156,7 +158,7 @@ func (c *conn) read(by *reader) (err error) {
 			}
 			view = clock.ConfirmedView(c.distance, arrived)
 		}
-		c.held = false
+		c.held, c.heardAt = false, arrived
 		switch reply, err := c.take(&c.batch, view, arrived); {
 		case err != nil:
 			return err

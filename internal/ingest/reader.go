@@ -133,6 +133,10 @@ func (r *reader) visit(c *conn) {
 	if err := c.read(r); !errors.Is(err, socktime.ErrDrained) {
 		c.away.Store(true)
 		c.handed <- err
+	} else if at := c.arrived(); at-c.heardAt >= int64(replyEvery) {
+		// Part of a batch has come. Its sender must not take a slow link for a silent node.
+		c.heardAt = at
+		r.owed = append(r.owed, c)
 	}
 }
 

@@ -149,7 +149,7 @@ func (c *conn) gather() bool {
 			ack.Outcome = *l.refusal
 		}
 		if c.basic {
-			ack.Holder = wire.Holder{}
+			ack.Outcome = ack.Basic()
 		}
 		m.Acks = append(m.Acks, ack)
 	}

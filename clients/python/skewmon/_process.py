@@ -259,6 +259,8 @@ class Process:
             # The cluster lacks events that it acknowledged, as after a restore.
             if not ours or failure.next_seq <= events.saved:
                 return self._replace(failure)
+        if code == "too_old":
+            return self._begin_again(failure)
         if code in ("bad_input", "too_large"):
             self._stop(Error(f"an event was refused: {failure.message}"))
             return str(self._closed)
@@ -286,6 +288,11 @@ class Process:
         if failure.incarnation > events.incarnation or failure.code == "conflict":
             # Taking the name back would make two processes seal each other for ever.
             return self._give_way(failure)
+        return self._begin_again(failure)
+
+    def _begin_again(self, failure: Failure) -> str | None:
+        """Gives up the unsaved events, and goes on in the next incarnation."""
+        events = self._events
         if self._closed:
             self._stop(SealedError(failure.message))
             return None

@@ -99,7 +99,7 @@ class ProcessTest(unittest.TestCase):
         self.assertEqual(gaps, [{"n": n}])
 
     def test_a_sealed_or_forgotten_process_begins_again_with_its_state(self) -> None:
-        for code in ("sealed", "skipped_seq"):
+        for code in ("sealed", "skipped_seq", "too_old"):
             p, first = self.started()
             self.end(first, refusal(409, code, first))
             until(lambda: self.node.saved[-1]["incarnation"] == first + 1)  # noqa: B023

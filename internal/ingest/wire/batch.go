@@ -59,6 +59,9 @@ func (w *BatchWriter) Reset() {
 // Empty reports whether the batch has no items.
 func (w *BatchWriter) Empty() bool { return len(w.b) == batchHeadBytes }
 
+// Len is the size of the batch so far.
+func (w *BatchWriter) Len() int { return len(w.b) }
+
 // Full reports whether the batch must be sent before the next Add.
 func (w *BatchWriter) Full() bool { return len(w.b) >= fullBatchBytes }
 

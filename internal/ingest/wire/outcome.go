@@ -26,9 +26,11 @@ const (
 	// Delayed means that the frame should go again at once. Either it came before its stream's first
 	// frame was saved, or it is the last, came unusually late, and must be measured afresh.
 	Delayed
+	// TooOld means that a name's first frame is from a time whose names are forgotten.
+	TooOld
 )
 
-var codeNames = [...]string{"saved", "overloaded", "unavailable", "skipped", "sealed", "conflict", "malformed", "moved", "delayed"}
+var codeNames = [...]string{"saved", "overloaded", "unavailable", "skipped", "sealed", "conflict", "malformed", "moved", "delayed", "too old"}
 
 func (c Code) String() string {
 	if int(c) < len(codeNames) {
@@ -60,4 +62,12 @@ type Outcome struct {
 	Nodes []string
 	// Message explains a refusal to people. It may be empty.
 	Message string
+}
+
+// Basic returns the outcome for a client whose Hello is Basic.
+func (o Outcome) Basic() Outcome {
+	if o.Holder = (Holder{}); o.Code == TooOld {
+		o.Code = Malformed
+	}
+	return o
 }

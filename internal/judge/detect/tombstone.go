@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -93,6 +94,9 @@ func (s *tombstones) visit(c *serial.Codec) {
 	})
 }
 
+// ErrTooOld is why a well-formed first frame is Malformed. One of the present time would be saved.
+var ErrTooOld = errors.New("it cannot be told from a resend")
+
 // refuseForgotten answers a frame that is, or may be, from a process that was forgotten.
 func (d *Detector) refuseForgotten(f *event.Frame) (_ track.Result, refused bool) {
 	last, begun := d.Process(f.Process)
@@ -116,7 +120,7 @@ func (d *Detector) refuseForgotten(f *event.Frame) (_ track.Result, refused bool
 		return r, false
 	}
 	r.Status, r.Err = track.Malformed, fmt.Errorf(
-		"its first event is from before %s. Names that left by then are forgotten, so it cannot be told from a resend",
-		time.Unix(0, until).UTC().Format(time.RFC3339))
+		"its first event is from before %s. Names that left by then are forgotten, so %w",
+		time.Unix(0, until).UTC().Format(time.RFC3339), ErrTooOld)
 	return r, true
 }

@@ -17,6 +17,7 @@ type Code string
 // The codes.
 const (
 	CodeBadInput     Code = "bad_input"
+	CodeTooOld       Code = "too_old"
 	CodeUnauthorized Code = "unauthorized"
 	CodeForbidden    Code = "forbidden"
 	CodeNotFound     Code = "not_found"
@@ -38,7 +39,7 @@ const (
 // HTTPStatus is the status that an error with this code is answered with.
 func (c Code) HTTPStatus() int {
 	switch c {
-	case CodeBadInput:
+	case CodeBadInput, CodeTooOld:
 		return http.StatusBadRequest
 	case CodeUnauthorized:
 		return http.StatusUnauthorized

@@ -9,6 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
@@ -49,7 +50,11 @@ func (g *Group) explain(f *event.Frame, r *track.Result) wire.Outcome {
 		return wire.Outcome{Code: wire.Sealed, Message: fmt.Sprintf(
 			"incarnation %d of process %q is sealed; start one higher than %d, at seq 1", f.Incarnation, f.Process, r.Incarnation)}
 	case track.Malformed:
-		return wire.Outcome{Code: wire.Malformed, Message: fmt.Sprintf("process %q: %v", f.Process, r.Err)}
+		code := wire.Malformed
+		if errors.Is(r.Err, detect.ErrTooOld) {
+			code = wire.TooOld
+		}
+		return wire.Outcome{Code: code, Message: fmt.Sprintf("process %q: %v", f.Process, r.Err)}
 	default:
 		return outbox.NoQuorum
 	}

@@ -178,7 +178,7 @@ func (s *sender) digest(g *Group) {
 
 var errorCodes = map[wire.Code]api.Code{
 	wire.Overloaded: api.CodeOverloaded, wire.Unavailable: api.CodeNoQuorum, wire.Skipped: api.CodeSkipped,
-	wire.Sealed: api.CodeSealed, wire.Conflict: api.CodeConflict, wire.Malformed: api.CodeBadInput,
+	wire.Sealed: api.CodeSealed, wire.Conflict: api.CodeConflict, wire.Malformed: api.CodeBadInput, wire.TooOld: api.CodeTooOld,
 }
 
 func refusalError(o wire.Outcome, f *event.Frame) *api.Error {
