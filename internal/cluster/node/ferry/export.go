@@ -12,6 +12,7 @@
 package ferry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -34,8 +35,8 @@ const (
 	// historyBytes bounds what one reply reads from history. Rounds do not overlap,
 	// so it must cover what a home shard saves while a busy importer commits one.
 	historyBytes = 4 << 20
-	// sharedBelow is the size up to which new frames share their entry with history.
-	sharedBelow = historyBytes / 8
+	// New frames share their entry with history while they take less than this fraction of its room.
+	sharedShare = 8
 	// readTogether is how many processes' histories are read at once.
 	readTogether = 128
 	// readBytes bounds their chunks, but for the last. One alone can be larger than a reply.
@@ -61,6 +62,8 @@ type Request struct {
 	Shards int
 	// Once asks only for history, with no session to follow.
 	Once bool
+	// Room bounds the history in the reply, if it is not 0.
+	Room int
 	// Behind lists the processes to read from history. The first round adds
 	// those that the importer's predicates need and that it has never seen.
 	Behind    map[string]Place
@@ -240,9 +243,9 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 // Each round has two entry numbers.
 func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]Place) (reply Reply, err error) {
 	reply.Tap = t.id
-	past := pastEntry{exporter: e, machine: m, tap: t}
+	past := pastEntry{exporter: e, machine: m, tap: t, room: min(cmp.Or(q.Room, historyBytes), historyBytes)}
 	e.mu.Lock()
-	if len(behind) > 0 && t.builder.Len() < sharedBelow {
+	if len(behind) > 0 && t.builder.Len() < past.room/sharedShare {
 		past.Builder, past.items, t.builder = t.builder, t.frames, entry.Builder{}
 	} else if past.StartCopies(entry.ID{Origin: q.Session, Number: 2*q.Round + 1}); t.frames > 0 {
 		reply.Entries = append(reply.Entries, t.builder.Bytes())
@@ -282,20 +285,21 @@ type pastEntry struct {
 	machine  *shard.Machine
 	tap      *tap
 	items    int
+	room     int
 	// behind lists the processes that have more than fitted.
 	behind []string
 }
 
 // add copies what it has room for, and lets the processes that are complete go live.
 func (h *pastEntry) add(processes []string, from places, undecided Undecided) error {
-	room := historyBytes - h.Len()
+	room := h.room - h.Len()
 	if room <= 0 {
 		h.behind = append(h.behind, processes...)
 		return nil
 	}
 	group, copies := readGroup(h.machine, processes, from, undecided, room)
 	defer h.addStandings(group, copies)
-	group, err := h.take(group, historyBytes)
+	group, err := h.take(group, h.room)
 	if err != nil {
 		return err
 	}

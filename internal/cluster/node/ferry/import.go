@@ -51,6 +51,7 @@ type Importer struct {
 
 	progress progress
 	searched bookmarks
+	pace     pace
 }
 
 // places maps processes to where each should be copied from.
@@ -238,7 +239,10 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	layout, _ := im.Layout()
 	q.Shards = layout.Shards
 	im.locate(q)
+	began := time.Now()
+	q.Room = im.pace.room(home)
 	reply, err := im.Fetch(ctx, home, *q)
+	im.pace.note(home, q.Room, time.Since(began), len(reply.Behind) > 0)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ const (
 	// how long it first waits for an entry that may be lost.
 	commitCheck = 5 * time.Millisecond
 	commitRetry = 200 * time.Millisecond
+	// slowLinkPerByte is added to that, since a repeat would only queue behind a large entry.
+	slowLinkPerByte = time.Microsecond
 	// pressureEvery is how often the processes to admit first are chosen, and
 	// maxAwaited how many they may be.
 	pressureEvery = 100 * time.Millisecond
@@ -187,7 +189,7 @@ func (g *Group) Commit(ctx context.Context, data []byte, applied func(*shard.Out
 	}()
 	checks := time.NewTicker(commitCheck)
 	defer checks.Stop()
-	for retry, retryAt, sentIn := commitRetry, time.Duration(0), uint64(0); ; {
+	for retry, retryAt, sentIn := commitRetry+time.Duration(len(data))*slowLinkPerByte, time.Duration(0), uint64(0); ; {
 		if _, term := g.Replica.Leader(); term != sentIn || g.now() > retryAt {
 			switch err := g.Replica.Propose(data); {
 			case err == nil:
