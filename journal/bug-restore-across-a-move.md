@@ -11,4 +11,6 @@ The newest archive's roster spreads to all nodes, and was taken to describe thei
 - A roster was only ever asked for, and only from known members, so one from a newcomer never spread. It is now also sent to a peer that is behind.
 
 `TestBackupsFromEitherSideOfAMoveRestore` takes each node's backup last in turn. Deleting a moved replica now takes one more call.
-If two replicas of one shard move while the archives are taken, those can still lack a quorum of it.
+
+If two replicas of one shard move while the archives are taken, those may hold one copy, most of whose voters have left. Raft could never elect a leader, even with `--trust-disk`.
+With that flag, the longest log now takes the present holders as its voters: `TestTheOneCopyInBackupsFromEitherSideOfTwoMovesRestores`.

@@ -52,3 +52,38 @@ func TestBackupsFromEitherSideOfAMoveRestore(t *testing.T) {
 		})
 	}
 }
+
+// The nodes that left were backed up after the moves, and all the others before.
+func TestTheOneCopyInBackupsFromEitherSideOfTwoMovesRestores(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 3, 1, ring(4)))
+	later, stays := newcomers(t, first, 2), first[2]
+	saved := stays.fill(4, 1, 5)
+	backup := stays.disk().Crash()
+	for i, m := range later {
+		m.change(node.Change{Add: m.config.Address, Drain: first[i].config.Address})
+		first[i].stop()
+	}
+	members := slices.Concat(later, first[2:])
+	for _, m := range members {
+		m.roster()
+	}
+	for _, m := range members {
+		m.stop()
+		m.lose("shard-0")
+	}
+	stays.config.FS = backup
+	for _, m := range members {
+		m.start()
+	}
+	stays.awaitReason("most members have lost their data")
+	for _, m := range members {
+		m.stop()
+		m.config.TrustDisk = true
+	}
+	for _, m := range startAll(members) {
+		m.wantsHoldings(4, saved)
+	}
+	stays.stop()
+	later[0].fill(4, 6, 7)
+}

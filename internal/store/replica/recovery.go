@@ -258,6 +258,9 @@ func (c *Core) tryToJoin() {
 	allEmpty := len(silent) > 0 && longestLog(reports) == position{}
 	trusted := r.trust && c.now-r.since >= trustAfter && len(c.state.members.voters) > 0 && !allEmpty
 	switch {
+	case trusted && c.stranded():
+		c.regroup(reports, silent)
+		return
 	case why != "" && !trusted:
 		c.waitBecause(why)
 		return

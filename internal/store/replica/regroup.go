@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+)
+
+// stranded reports whether most of the voters on this disk have left the group, and deleted their replicas.
+// Raft could then never change the members. It takes a backup from before two moves.
+func (c *Core) stranded() bool {
+	if c.cfg.Seated == nil {
+		return false
+	}
+	_, silent := c.reportsOf(c.state.members.voters)
+	seated := c.cfg.Seated()
+	left := slices.DeleteFunc(silent, func(id uint64) bool { return slices.Contains(seated, id) })
+	return len(c.state.members.voters)-len(left) < c.state.members.quorum()
+}
+
+// regroup makes the wanted members the voters, if this one has the longest log of all that are
+// seated. The others learn that from its reports. It is only for TrustDisk.
+func (c *Core) regroup(reports []*report, silent []uint64) {
+	switch {
+	case len(silent) > 0:
+		c.waitBecause(fmt.Sprintf("waiting to hear from %s, because most of the voters on this disk have left", c.names(silent)))
+	case c.end.before(longestLog(reports)) || c.end.index <= c.state.members.index || !slices.Contains(c.target, c.cfg.ID):
+		c.waitBecause("waiting for the member with the longest log, because most of the voters on this disk have left")
+	default:
+		c.cfg.Logger.Warn("most of the voters on this disk have left; going on with the present holders, as asked", "voters", c.names(c.target))
+		c.state.members = membership{index: c.end.index, voters: c.target}
+	}
+}
