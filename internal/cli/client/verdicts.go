@@ -29,6 +29,7 @@ const (
 
 var (
 	progressPrefix = []byte(`{"cursor":"`)
+	endSuffix      = []byte(`","end":true}`)
 	errorPrefix    = []byte(`{"code":"`)
 	// cursorKey first occurs at the top level: in a text its quotes would be
 	// escaped, and cited states come after it.
@@ -115,6 +116,8 @@ type subscriber struct {
 	// heard says that the last node sent something good; stopped is handle's error.
 	heard   bool
 	stopped error
+	// ended says that the node has marked the end of its answer, as a proxy would not.
+	ended bool
 }
 
 func (s *subscriber) path(patience time.Duration) string {
@@ -135,6 +138,7 @@ func (s *subscriber) path(patience time.Duration) string {
 // read takes what one node has to give.
 func (s *subscriber) read(ctx context.Context, node string, patience time.Duration) error {
 	s.heard = false
+	from := string(s.cursor)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
@@ -155,8 +159,10 @@ func (s *subscriber) read(ctx context.Context, node string, patience time.Durati
 			return err
 		}
 	}
-	if lines.Err() == nil && s.query.Follow {
-		return errors.New("the node ended the stream")
+	if lines.Err() == nil && !s.ended {
+		// An answer that always stops at the same place must not be asked for without end.
+		s.heard = s.heard && (s.query.Follow || string(s.cursor) != from)
+		return errors.New("the answer was cut off")
 	}
 	return lines.Err()
 }
@@ -174,6 +180,8 @@ func (s *subscriber) take(line []byte) error {
 	s.cursor, s.heard = append(s.cursor[:0], cursor...), true
 	if !bytes.HasPrefix(line, progressPrefix) {
 		s.stopped = s.handle(line)
+	} else {
+		s.ended = bytes.HasSuffix(line, endSuffix)
 	}
 	return s.stopped
 }

@@ -45,6 +45,13 @@ func Watch(c net.Conn) (net.Conn, Timer) {
 	return c, Now
 }
 
+// SetLinger is that of the TCP connection under any wrappers. With none, it does nothing.
+func SetLinger(c net.Conn, seconds int) {
+	if tcp, ok := beneath[interface{ SetLinger(int) error }](c); ok {
+		_ = tcp.SetLinger(seconds) // It fails only once the connection is closed.
+	}
+}
+
 // beneath finds a T among c and the connections that it wraps.
 func beneath[T any](c net.Conn) (T, bool) {
 	for {

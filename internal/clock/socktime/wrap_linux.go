@@ -93,6 +93,8 @@ func (c *conn) Write(b []byte) (int, error) {
 	return c.tcp.Write(b)
 }
 
+func (c *conn) SetLinger(seconds int) error { return c.tcp.SetLinger(seconds) }
+
 func (c *conn) Close() error {
 	// In this order, either Adopt sees the close or the close sees the socket.
 	err := c.tcp.Close()

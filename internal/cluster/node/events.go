@@ -27,6 +27,8 @@ type chunkQuery struct {
 	// ones repeat the answer, since they may reach a replica that lags.
 	Applied uint64
 	Shard   int
+	// Exact asks for nothing if the event with Seq is not saved. Otherwise the next one will do.
+	Exact bool
 }
 
 // chunkReply has the event's position, and the end of the process's history.
@@ -56,9 +58,14 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 	oldest, end := h.Machine.Extent(q.Process)
 	reply.Pos, reply.End = q.Pos, end
 	if q.Seq != 0 || q.Incarnation != 0 {
-		var saved bool
-		if reply.Pos, saved = h.Machine.Position(event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)); !saved {
+		stream, seq := event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)
+		switch pos, saved := h.Machine.Position(stream, seq); {
+		case saved:
+			reply.Pos = pos
+		case q.Exact:
 			return chunkReply{Applied: reply.Applied, Shard: h.shard}, nil
+		default:
+			reply.Pos = h.Machine.Beyond(stream, seq)
 		}
 	}
 	if q.Retained {
@@ -143,7 +150,7 @@ func (f *stampFiller) fill(ctx context.Context, ev *event.Event) error {
 
 // read fetches the readings around the event that a stamp names.
 func (f *stampFiller) read(ctx context.Context, s *event.Stamp) (*readings, error) {
-	q := chunkQuery{EventQuery: api.EventQuery{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq}}
+	q := chunkQuery{EventQuery: api.EventQuery{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq}, Exact: true}
 	home := f.n.view.Load().layout.Home(s.Process)
 	q.Applied, q.Shard = f.applied[home], home
 	reply, err := chunkCall.insistHome(ctx, f.n, s.Process, q)

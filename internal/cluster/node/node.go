@@ -192,6 +192,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	})
 	n.stages = host.NewStages(n.clock.Now)
 	n.handleCalls()
+	askEnds.Handle(n.calls, n.tellEnds)
 	askFormed.Handle(n.calls, n.tellFormed)
 	return n
 }
@@ -212,7 +213,7 @@ func (n *Node) serve() error {
 	n.tasks.Go(func() { alerts.Run(n.life, n) })
 	server := &http.Server{
 		Handler: n.handler(registry), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelWarn),
+		ConnContext: api.ConnContext, ErrorLog: slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelWarn),
 	}
 	context.AfterFunc(n.life, func() { _ = server.Close() })
 	n.tasks.Go(func() { _ = server.Serve(n.port.HTTP()) }) // It ends only by being closed.

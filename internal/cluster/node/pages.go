@@ -27,6 +27,8 @@ type pageQuery struct {
 	Filter portableFilter
 	// First asks for an answer at once, and Latest for one that is up to date.
 	First, Latest bool
+	// SkipsExpired is the feed's.
+	SkipsExpired bool
 }
 
 // page holds the accepted verdicts up to After. Last is the newest decided.
@@ -41,10 +43,17 @@ type page struct {
 var errCursorAhead = api.Errorf(api.CodeConflict,
 	"that cursor is beyond the cluster's newest verdict; if the cluster was restored from a backup, start again without a cursor")
 
-// reached reports whether the replica has decided the verdict with an ordinal. Its newest
-// must not be from before a split, or a reader would get it after the child's later ones.
+// reached reports whether the replica has decided the verdict with an ordinal.
 func (h *held) reached(ordinal int64) bool {
-	return ordinal <= resolve(h.Machine.Verdicts(), atNewest) && h.Machine.Descent().Shard == h.shard && (ordinal != atNewest || h.hasSplit())
+	return ordinal <= resolve(h.Machine.Verdicts(), atNewest) && h.Machine.Descent().Shard == h.shard
+}
+
+// resume returns the ordinal after which a reader goes on.
+func (h *held) resume(after int64, skipsExpired bool) int64 {
+	if skipsExpired {
+		return max(after, resolve(h.Machine.Verdicts(), atOldest))
+	}
+	return after
 }
 
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
@@ -76,7 +85,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 	defer cancel()
 	var batch verdictlog.Batch
 	log, wake, found := h.Machine.Verdicts(), make(chan struct{}, 1), q.First
-	reader := log.NewReader(uint64(resolve(log, q.After)), filter, wake)
+	reader := log.NewReader(uint64(h.resume(q.After, q.SkipsExpired)), filter, wake)
 	defer reader.Close()
 	for len(batch.Bytes()) < pageBytes {
 		more, err := reader.Read(func(v *verdict.Verdict) {

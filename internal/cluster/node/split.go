@@ -135,14 +135,3 @@ func (h *held) homes(processes ...string) bool {
 	return layout != nil && layout.Shards >= h.Machine.Descent().Shards &&
 		!slices.ContainsFunc(processes, func(process string) bool { return layout.Home(process) != h.shard })
 }
-
-// hasSplit reports whether the replica has applied each split of its shard that the node knows to be done.
-func (h *held) hasSplit() bool {
-	roster := h.n.view.Load().roster
-	for _, seats := range roster.Shards[min(h.Machine.Descent().Shards, roster.Born()):roster.Born()] {
-		if seats.Split != nil && seats.Split.Parent == h.shard {
-			return false
-		}
-	}
-	return true
-}

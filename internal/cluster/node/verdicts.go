@@ -19,8 +19,8 @@ import (
 // A cursor is a tag of the cluster and then, for each shard, the ordinal of the
 // last verdict passed, all in base 36 with dots between. The shard whose verdict
 // the cursor came with has an underscore for its dot, unless that is shard 0.
-// Every replica numbers verdicts alike, so a cursor is good on any node. Until a
-// shard has answered, its ordinal is one of these.
+// Every replica numbers verdicts alike, so a cursor is good on any node. These stand
+// for a shard's two ends in a query. A subscription gives out only real ordinals.
 const (
 	atOldest = -1
 	atNewest = -2
@@ -49,6 +49,8 @@ type subscription struct {
 type feed struct {
 	shard int
 	after int64
+	// skipsExpired lets the first read begin at the oldest verdict kept, if that is later.
+	skipsExpired bool
 	// end is where a bounded reader stops.
 	end int64
 	// open says that all which its predicates published in other shards has been read.
@@ -65,22 +67,23 @@ func (n *Node) Subscribe(after string, filter api.Filter) (api.Subscription, err
 		return nil, api.Errorf(api.CodeNoQuorum, "%s", *n.obstacle.Load())
 	}
 	s := &subscription{n: n, tag: v.tag(), filter: filter, wake: make(chan struct{}, 1), checks: time.Tick(gossipEvery)}
-	ordinals, err := n.parseCursor(n.life, after)
-	for _, ordinal := range ordinals {
-		s.add(ordinal)
+	feeds, err := n.startingPoints(after)
+	for _, f := range feeds {
+		s.add(f)
 	}
 	return s, err
 }
 
-func (s *subscription) add(after int64) {
-	s.feeds = append(s.feeds, feed{shard: len(s.feeds), after: after, end: math.MaxInt64})
-	s.attach(&s.feeds[len(s.feeds)-1])
+func (s *subscription) add(f feed) {
+	f.shard, f.end = len(s.feeds), math.MaxInt64
+	s.feeds = append(s.feeds, f)
+	s.attach(&s.feeds[f.shard])
 }
 
 // follow adds the shards that have been split off since the subscription began.
 func (s *subscription) follow(roster *placement.Roster) {
 	for _, seats := range roster.Shards[len(s.feeds):roster.Born()] {
-		s.add(heirOf(s.feeds[seats.Split.Parent].after, seats))
+		s.add(feed{after: int64(seats.After)})
 	}
 }
 
@@ -98,7 +101,7 @@ func (s *subscription) opens(f *feed, seats placement.Seats) bool {
 		return true
 	}
 	parent := &s.feeds[seats.Split.Parent]
-	return parent.open && (parent.after == atNewest || parent.after >= int64(seats.After))
+	return parent.open && parent.after >= int64(seats.After)
 }
 
 // parseCursor returns an ordinal for each shard that may be read, also if the cursor is older than some.
@@ -182,7 +185,7 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 		shard = strings.Count(before, ".")
 	}
 	if want := ordinals[shard]; want > 0 {
-		p, err := pageCall.insist(ctx, n, shard, pageQuery{want - 1, portable(api.Filter{}), true, true})
+		p, err := pageCall.insist(ctx, n, shard, pageQuery{After: want - 1, Filter: portable(api.Filter{}), First: true, Latest: true})
 		if err == nil {
 			err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
 				if int64(ordinal) == want {
@@ -214,15 +217,21 @@ func resolve(log *verdictlog.Log, after int64) int64 {
 	}
 }
 
+// feeds reports whether a reader at an ordinal should read this replica. One that has lost its
+// leader still gives what it has, but another may have more.
+func (h *held) feeds(after int64) bool {
+	return h.Serving() && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < resolve(h.Machine.Verdicts(), atNewest))
+}
+
 // attach reads from this node's replica whenever that is serving and keeps up. A cursor that it
 // has not reached is left to a page, which finds out whether the replica lags or the cursor is ahead.
 func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
-	switch serving := h != nil && h.Serving() && !h.outpaced.Load() && h.reached(f.after); {
+	switch serving := h != nil && h.feeds(f.after); {
 	case s.bounded && f.remote != nil:
 	case serving && (f.local == nil || f.host != h):
 		f.detach()
-		f.after = resolve(h.Machine.Verdicts(), f.after)
+		f.after, f.skipsExpired = h.resume(f.after, f.skipsExpired), false
 		f.host, f.local = h, h.Machine.Verdicts().NewReader(uint64(f.after), s.filter, s.wake)
 	case !serving && f.remote == nil:
 		s.pull(f)
@@ -231,7 +240,7 @@ func (s *subscription) attach(f *feed) {
 
 func (s *subscription) pull(f *feed) {
 	f.detach()
-	f.remote = s.n.pull(f.shard, pageQuery{f.after, portable(s.filter), true, s.bounded}, s.wake)
+	f.remote = s.n.pull(f.shard, pageQuery{After: f.after, SkipsExpired: f.skipsExpired, Filter: portable(s.filter), First: true, Latest: s.bounded}, s.wake)
 }
 
 func (f *feed) detach() {
@@ -345,7 +354,7 @@ func (f *feed) readRemote(bounded bool, emit func(*verdict.Verdict)) (more bool,
 		}
 		return false, p.err
 	}
-	if bounded {
+	if f.skipsExpired = false; bounded {
 		f.end = min(f.end, p.Last)
 	}
 	err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {

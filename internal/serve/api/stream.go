@@ -40,13 +40,17 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request, produce func(*li
 	if asked := r.Header.Get("Accept-Encoding"); compressors[asked] != nil {
 		out.coding = asked
 	}
+	whole := resetUntilWhole(r)
 	err := produce(out)
 	if err == nil {
-		_ = out.flush() // It fails only if the reader has gone.
+		if out.flush() == nil {
+			whole()
+		}
 		_ = out.control.SetWriteDeadline(time.Time{})
 		return nil
 	}
 	if !out.started {
+		whole()
 		return err
 	}
 	line, _ := json.Marshal(classify(err))

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 )
@@ -100,7 +101,7 @@ func (f *follower) copyDecided(ctx context.Context) error {
 			return err
 		}
 	}
-	f.appendProgress()
+	f.appendProgress(`,"end":true`)
 	return nil
 }
 
@@ -160,7 +161,7 @@ func (f *follower) quietFor() time.Duration {
 func (f *follower) progressDue() bool { return time.Since(f.wrote) >= f.quietFor() }
 
 func (f *follower) showLife() error {
-	f.appendProgress()
+	f.appendProgress("")
 	if len(f.out.pending) == 0 && f.follow && f.out.started {
 		// This reader expects only verdicts. JSON allows a space before the next one.
 		f.out.pending = append(f.out.pending, ' ')
@@ -169,9 +170,10 @@ func (f *follower) showLife() error {
 	return f.out.flush()
 }
 
-func (f *follower) appendProgress() {
+// appendProgress adds a line with the cursor and any further fields, if the reader takes such lines.
+func (f *follower) appendProgress(fields string) {
 	if f.progress > 0 {
-		f.out.pending = append(append(append(f.out.pending, `{"cursor":"`...), f.ticket.cursor...), "\"}\n"...)
+		f.out.pending = fmt.Appendf(f.out.pending, "{\"cursor\":%q%s}\n", f.ticket.cursor, fields)
 	}
 }
 

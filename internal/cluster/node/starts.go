@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// A reader with no cursor is given a real place in every shard before it is given any verdict.
+// A cursor that still meant "the oldest" or "now" would mean something else when it was resumed.
+
+// askEnds needs no quorum. What a replica has decided is never later than the shard's end.
+const askEnds = transport.Method[int, logEnds]("ends")
+
+// logEnds are those of a replica's verdicts. Fresh says that it is in step with its shard.
+type logEnds struct {
+	Expired, Last uint64
+	Known, Fresh  bool
+}
+
+func (n *Node) tellEnds(_ context.Context, shard int) (ends logEnds, _ error) {
+	if h := n.view.Load().replica(shard); h != nil {
+		ends.Known, ends.Fresh = true, h.fresh()
+		ends.Expired, ends.Last = h.Machine.Verdicts().Bounds()
+	}
+	return ends, nil
+}
+
+// endsOf returns the first fresh answer of a shard's replicas, or else the furthest.
+func (n *Node) endsOf(shard int) (best logEnds) {
+	if best, _ = n.tellEnds(n.life, shard); best.Fresh {
+		return best
+	}
+	ctx, cancel := context.WithTimeout(n.life, slowWait)
+	defer cancel()
+	peers := slices.DeleteFunc(n.replicasOf(shard), func(p *peer) bool { return p == nil })
+	answers := make(chan logEnds, len(peers))
+	for _, p := range peers {
+		go func() {
+			attempt, stop := p.link.WhileLively(ctx)
+			defer stop()
+			ends, _ := askEnds.Call(attempt, n.calls, p.address, shard) // Without an answer, nothing is known.
+			answers <- ends
+		}()
+	}
+	for range peers {
+		ends := <-answers
+		if ends.Fresh {
+			return ends
+		}
+		best = logEnds{Expired: max(best.Expired, ends.Expired), Last: max(best.Last, ends.Last), Known: best.Known || ends.Known}
+	}
+	return best
+}
+
+// startingPoints places a reader in each shard. Where no replica can say what "now" is, it gets all that is kept.
+func (n *Node) startingPoints(cursor string) ([]feed, error) {
+	ordinals, err := n.parseCursor(n.life, cursor)
+	if err != nil {
+		return nil, err
+	}
+	shards := n.view.Load().roster.Shards[:len(ordinals)]
+	feeds := make([]feed, len(ordinals))
+	for shard, ordinal := range ordinals {
+		// Earlier releases, and searches, give out cursors that lack a shard's place.
+		if feeds[shard].after = ordinal; ordinal < 0 {
+			feeds[shard].after = int64(shards[shard].After)
+		}
+	}
+	if cursor != "" && cursor != api.Now {
+		return feeds, nil
+	}
+	for shard, ends := range inParallel(len(feeds), n.endsOf) {
+		f := &feeds[shard]
+		if f.skipsExpired = cursor == "" || !ends.Known; f.skipsExpired {
+			f.after = max(f.after, int64(ends.Expired))
+		} else {
+			f.after = max(f.after, int64(ends.Last))
+		}
+		if split := shards[shard].Split; split != nil && cursor == api.Now {
+			// What the parent decided before the split must not come after the child's later verdicts.
+			feeds[split.Parent].after = max(feeds[split.Parent].after, int64(shards[shard].After))
+		}
+	}
+	return feeds, nil
+}
