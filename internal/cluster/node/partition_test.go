@@ -49,3 +49,22 @@ func TestALeaderThatIsCutOffFromAnotherShardHandsOver(t *testing.T) {
 	other.send(line(podsOf(t, 0, 1)[0], 1, 7) + line(podsOf(t, 1, 1)[0], 1, 7) + lines(podsOf(t, 0, 1)[0], 2, 2) + line(podsOf(t, 1, 1)[0], 2, 3))
 	await.Until(t, "the violation", func() bool { return len(followed()) == 1 })
 }
+
+func TestAnAllRuleWaitsForAMemberThatJoinsBehindAPartition(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it outlasts the wait for unknown members")
+	}
+	t.Parallel()
+	const source = "{epsilon: 5ms, rules: [{name: outage, over: all, processes: [pod-*], when: p.channel > 10}]}"
+	set := parseRules(t, source)
+	owner := placement.NewLayout(placement.NewPlan(set, 2), set).Owner("outage", nil)
+	shards, cut := startDivisible(t, source, 3)
+	m := shards[owner][0]
+	cut()
+	shards[1-owner][0].send(line(podsOf(t, 1-owner, 1)[0], 1, 0))
+	m.send(lines(podsOf(t, owner, 1)[0], 1, 20))
+	m.outlastMemberPatience()
+	if status, err := m.Status(t.Context(), 1); err != nil || status.Counts.Violated > 0 {
+		t.Errorf("the status is %+v: %v", status, err)
+	}
+}

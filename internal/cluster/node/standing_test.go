@@ -24,6 +24,13 @@ func TestAMemberThatReturnsIsJudgedWhileItsRulesRemovalIsPending(t *testing.T) {
 	await.Until(t, "the second run's violation", func() bool { return len(violations(followed())) == 1 })
 }
 
+// outlastMemberPatience is for a node with one replica. Its log grows by 20 ticks a second, and
+// a member that has yet to report is waited for 5 s.
+func (m *member) outlastMemberPatience() {
+	end := m.metric("skewmon_shard_applied_index") + 170
+	await.Until(m.t, "the wait to be over", func() bool { return m.metric("skewmon_shard_applied_index") > end })
+}
+
 func TestANewAllRuleWaitsForTheMembersOfAShardThatIsAway(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it outlasts the wait for unknown members")
@@ -44,9 +51,7 @@ func TestANewAllRuleWaitsForTheMembersOfAShardThatIsAway(t *testing.T) {
 	m.send(lines(here, 1, 20) + healthy.String())
 	stopAll(away)
 	m.changeRules(source, 0)
-	// The log grows by 20 ticks a second, and a member that has yet to report is waited for 5 s.
-	end := m.metric("skewmon_shard_applied_index") + 160
-	await.Until(t, "the wait to be over", func() bool { return m.metric("skewmon_shard_applied_index") > end })
+	m.outlastMemberPatience()
 	startAll(away)
 	await.Until(t, "the rule to be judged", func() bool {
 		verdicts, _ := m.verdicts(client.Query{Status: "all"})

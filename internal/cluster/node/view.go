@@ -110,6 +110,7 @@ func (n *Node) learn(fresh news) {
 	}
 	if next.layout != nil && next.layout.Shards != len(next.roster.Shards) {
 		next.layout = placement.NewLayout(next.layout.With(next.roster.Splits()), next.rules.Set)
+		next.layout.Version = next.rules.Version
 	}
 	if why := n.awaitsUpgrade(&next); why != "" {
 		obstacle, level, next.held = why, slog.LevelInfo, make([]*held, len(next.roster.Shards))
@@ -133,7 +134,7 @@ func (n *Node) adoptRules(v *view, r shard.Rules) error {
 		n.cfg.Log.Warn("the rules file differs from the cluster's rules, which are used instead; change them with `skewmon rules apply`")
 	}
 	v.rules, v.layout, v.seed = r, placement.NewLayout(plan.With(v.roster.Splits()), r.Set), nil
-	v.outgone = outgoneOf(r)
+	v.layout.Version, v.outgone = r.Version, outgoneOf(r)
 	return nil
 }
 

@@ -10,7 +10,9 @@ import (
 // depends only on the plan, so no rule change moves it. A split moves only the parent's.
 type Layout struct {
 	*Plan
-	set *rules.Set
+	// Version is that of the rules, if its maker says so.
+	Version uint64
+	set     *rules.Set
 	// wide holds the owner of each `all` rule.
 	wide map[string]int
 	// acrossEdges lists the shards that own an edge of a process from elsewhere, or a pair of a hub.
@@ -21,7 +23,7 @@ type Layout struct {
 
 // NewLayout works out who owns what under the rules.
 func NewLayout(plan *Plan, set *rules.Set) *Layout {
-	l := &Layout{plan, set, map[string]int{}, map[string][]int{}, map[string][]int{}}
+	l := &Layout{plan, 0, set, map[string]int{}, map[string][]int{}, map[string][]int{}}
 	if plan.Shards == 1 {
 		return l
 	}

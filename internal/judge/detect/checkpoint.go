@@ -87,7 +87,7 @@ func (d *Detector) visit(c *serial.Codec) {
 	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
 	if c.Since(20) {
 		d.patience.visit(c)
-		serial.Near(c, &d.gatherFrom, forever)
+		serial.Ints(c, &d.heardUntil)
 	}
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {

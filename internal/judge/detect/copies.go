@@ -65,7 +65,7 @@ func (d *Detector) TidingsFor(c Copy) (s Tidings, news bool) {
 	}
 	if read := c.To > c.From; c.Whole && c.To == info.Events {
 		s.Incarnation, s.NextSeq = info.Incarnation, info.NextSeq
-		if t.Silenced() && (read || !c.Sealed) {
+		if t.Silenced() && (read || !c.Sealed && c.NextSeq > 1) {
 			s.Left, s.Until, s.Silence = true, w.until, w.waited
 		} else if read && t.Silence() >= askAfter {
 			s.Silence = t.Silence()

@@ -13,6 +13,7 @@ package detect
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -36,6 +37,8 @@ type Config struct {
 	// Copied, if set, selects the processes whose events are saved elsewhere first. Their
 	// silence here proves nothing, so only Seal gives up on them.
 	Copied func(process string) bool
+	// Divided, if set, reports whether there are other detectors, whose processes are copied here. See Heard.
+	Divided func() bool
 	// Cores is how many goroutines may share a call's work. Above 1, History must be
 	// safe for concurrent use.
 	Cores int
@@ -59,8 +62,8 @@ type Detector struct {
 	// front is the furthest that the patrol has seen a predicate decide.
 	front   int64
 	queries map[*track.Track]query
-	// The `all` rules that began at label gatherFrom or later wait for other shards' members.
-	gatherFrom int64
+	// heardUntil is how long the copies from other shards are taken to be up to date.
+	heardUntil time.Duration
 	// tenures and arrears are what older rules leave for late processes, oldest first.
 	tenures    []pastTenure
 	arrears    []arrear
@@ -115,7 +118,7 @@ func newDetector(config Config) *Detector {
 	hands := workerpool.New(config.Cores)
 	return &Detector{
 		config: config, patience: patience{[]silenceLimit{{math.MinInt64, config.Rules.MaxSilence}}}, vias: map[identity]*via{}, retiredAt: math.MinInt64,
-		gatherFrom: forever, front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
+		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
 		takeovers: map[*track.Track]bool{},
 		store:     track.NewStore(config.History, config.Rules.Epsilon),
 		endings:   endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),

@@ -1,8 +1,6 @@
 package detect
 
 import (
-	"slices"
-
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -14,13 +12,11 @@ type Owed struct {
 	Pairs, All map[string]int64
 	// Left holds the copied processes that left before the newest rules, and may return before them too.
 	Left map[string]int64
-	// Gathering says that new `all` rules wait until the other shards' members have been copied. All has their patterns too.
-	Gathering bool
 }
 
 // Owed lists what older rules want of other shards. Only the newest bring copies unasked.
 func (d *Detector) Owed() Owed {
-	owed := Owed{map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]int64{}, d.gatherFrom != forever}
+	owed := Owed{map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]int64{}}
 	note := func(list map[string]int64, name string, until int64) {
 		if before, listed := list[name]; !listed || before < until {
 			list[name] = until
@@ -48,13 +44,6 @@ func (d *Detector) Owed() Owed {
 			}
 		}
 	}
-	for _, r := range d.rules {
-		if d.gathers(r, d.gatherFrom) {
-			for _, pattern := range r.group.Patterns {
-				note(owed.All, pattern, forever)
-			}
-		}
-	}
 	for _, gone := range d.departures {
 		if w := d.watchersOf(gone.track); w.left() && w.until-int64(w.waited) <= d.from && d.copied(gone.track) {
 			owed.Left[gone.track.Name] = d.from
@@ -62,22 +51,6 @@ func (d *Detector) Owed() Owed {
 	}
 	return owed
 }
-
-// gathers reports whether a rule is an `all` rule over a pattern, judged here, that began at a label or later.
-func (d *Detector) gathers(r *rule, since int64) bool {
-	return r.over == rules.All && len(r.group.Patterns) > 0 && !r.elsewhere && r.since >= since
-}
-
-// AwaitMembers makes the `all` rules that the last change began wait for Gathered, unless
-// they have as many members as their size. Other shards may hold some that have long been reporting.
-func (d *Detector) AwaitMembers() {
-	if slices.ContainsFunc(d.rules, func(r *rule) bool { return d.gathers(r, d.from) }) {
-		d.gatherFrom = min(d.gatherFrom, d.from)
-	}
-}
-
-// Gathered ends that wait.
-func (d *Detector) Gathered() { d.gatherFrom = forever }
 
 // BeganBefore reports whether a process's oldest kept event is from before a time.
 func (d *Detector) BeganBefore(process string, time int64) (began bool) {

@@ -130,7 +130,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 	if w.awaitsUnknown(h) {
 		// Only time can end this wait, so the patrol must come by.
 		settled := h.settledTo(slices.MinFunc(w.members, func(a, b *member) int { return cmp.Compare(a.label, b.label) }).track)
-		if w.since >= h.gatherFrom {
+		if h.unheard {
 			settled = math.MinInt64
 		}
 		known, w.dozing = min(known, settled), settled < known

@@ -66,7 +66,7 @@ func (m *Machine) change(before, next *Rules) error {
 	if !next.Final {
 		floor := m.detector.Floor()
 		next.Pending, next.Replaces = next.Pending && floor <= next.From, next.Replaces && floor <= before.From
-		next.From = max(next.From, floor)
+		next.From, next.Floor = max(next.From, floor), max(next.Floor, before.Floor, floor)
 	}
 	// A change undoes by itself what was to apply from its own date on.
 	if outgone, pending := before.Outgone(); pending && next.Replaces && next.Version == before.Version+1 && before.Since < next.From {
@@ -81,9 +81,7 @@ func (m *Machine) change(before, next *Rules) error {
 	if next.Since = m.detector.SetRules(next.Set, next.From); !next.Pending {
 		m.detector.Reach(next.Since)
 	}
-	if m.share.Shards > 1 {
-		m.detector.AwaitMembers()
-	}
+	m.detector.AwaitMembers()
 	next.succeed(before)
 	return nil
 }

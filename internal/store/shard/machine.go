@@ -303,7 +303,8 @@ func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
 		Owns: func(rule string, processes []string) bool {
 			return m.share.Owns == nil || m.share.Owns(rule, processes)
 		},
-		Copied: func(process string) bool { return m.share.Copied != nil && m.share.Copied(process) },
+		Copied:  func(process string) bool { return m.share.Copied != nil && m.share.Copied(process) },
+		Divided: func() bool { return m.share.Shards > 1 },
 		Place: func(process string) int {
 			if m.share.Place == nil {
 				return 0

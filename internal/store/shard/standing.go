@@ -17,6 +17,24 @@ func (m *Machine) Standings(copies []detect.Copy) (news []entry.Standing) {
 	return news
 }
 
+// Needs says how much of each process's history is worth copying here. pairs selects those that may form pairs here.
+func (m *Machine) Needs(processes []string, pairs func(process string) bool) []detect.Need {
+	return inspectEach(m, processes, func(d *detect.Detector, process string) detect.Need {
+		return d.NeedOf(process, pairs(process), m.Rules().Floor)
+	})
+}
+
+// LeftAt returns the time at which each process left, or math.MaxInt64.
+func (m *Machine) LeftAt(processes ...string) []int64 {
+	return inspectEach(m, processes, (*detect.Detector).LeftAt)
+}
+
+// Listens reports whether any rule waits to hear that the shard's copies are up to date.
+func (m *Machine) Listens() (listens bool) {
+	m.inspect(func(d *detect.Detector) { listens = d.Listens() })
+	return listens
+}
+
 func (m *Machine) adopt(s *entry.Standing) {
 	if m.detector != nil {
 		m.detector.Adopt(detect.Tidings(*s))
@@ -25,6 +43,6 @@ func (m *Machine) adopt(s *entry.Standing) {
 
 func (m *Machine) gathered(version entry.Gathered) {
 	if m.detector != nil && uint64(version) == m.Rules().Version {
-		m.detector.Gathered()
+		m.detector.Heard()
 	}
 }

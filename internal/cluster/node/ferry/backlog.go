@@ -55,6 +55,8 @@ func (b *backlog) seek(from Place, undecided Undecided) {
 			wanted = pos + 1
 		}
 		b.pos = b.relayStart(wanted, undecided)
+	} else {
+		b.skipUnneeded(from, end)
 	}
 	b.jump, b.resume = b.pos > next, from.Sealed
 }

@@ -37,6 +37,8 @@ const (
 	historyBytes = 4 << 20
 	// New frames share their entry with history while they take less than this fraction of its room.
 	sharedShare = 8
+	// readFor bounds the time that it takes, since a process with nothing to send takes no room.
+	readFor = quickReply * 3 / 4
 	// readTogether is how many processes' histories are read at once.
 	readTogether = 128
 	// readBytes bounds their chunks, but for the last. One alone can be larger than a reply.
@@ -70,6 +72,9 @@ type Request struct {
 	Undecided Undecided
 	// Stop lists the relays that are no longer wanted.
 	Stop []string
+
+	// rules is the version that the last reply went by.
+	rules uint64
 }
 
 // Undecided is the earliest time at which the importer may need a relay's event.
@@ -89,6 +94,10 @@ type Place struct {
 	// the copy may skip ahead: to shortly before Wanted, or before the end.
 	Relay  bool
 	Wanted Mark
+	// Need says from when any other process is wanted, if not whole. Undated says
+	// that the importer can tell, if the home lists the process as Behind.
+	Need    *detect.Need
+	Undated bool
 }
 
 // Mark names one event of a process, or none.
@@ -106,6 +115,8 @@ type Reply struct {
 	// Tap tells apart the replicas that a session's first request reached. Only the
 	// one whose reply was heard knows what the importer has.
 	Tap uint64
+	// Rules is the version by which the home chose the processes.
+	Rules uint64
 }
 
 // Exporter is the home shard's side. It is safe for concurrent use.
@@ -201,7 +212,7 @@ func (e *Exporter) Serve(ctx context.Context, m *shard.Machine, layout *placemen
 	if q.Round == 0 {
 		for _, process := range m.Processes() {
 			if e.owes(layout, q.For, process) {
-				behind[process] = Place{}
+				behind[process] = Place{Undated: true}
 			}
 		}
 	}
@@ -242,8 +253,8 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 // unless the first are many, since a second commit would hold up the next round.
 // Each round has two entry numbers.
 func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]Place) (reply Reply, err error) {
-	reply.Tap = t.id
-	past := pastEntry{exporter: e, machine: m, tap: t, room: min(cmp.Or(q.Room, historyBytes), historyBytes)}
+	reply.Tap, reply.Rules = t.id, t.layout.Version
+	past := pastEntry{exporter: e, machine: m, tap: t, room: min(cmp.Or(q.Room, historyBytes), historyBytes), until: time.Now().Add(readFor)}
 	e.mu.Lock()
 	if len(behind) > 0 && t.builder.Len() < past.room/sharedShare {
 		past.Builder, past.items, t.builder = t.builder, t.frames, entry.Builder{}
@@ -286,6 +297,8 @@ type pastEntry struct {
 	tap      *tap
 	items    int
 	room     int
+	// until is when the reading must stop.
+	until time.Time
 	// behind lists the processes that have more than fitted.
 	behind []string
 }
@@ -293,7 +306,7 @@ type pastEntry struct {
 // add copies what it has room for, and lets the processes that are complete go live.
 func (h *pastEntry) add(processes []string, from places, undecided Undecided) error {
 	room := h.room - h.Len()
-	if room <= 0 {
+	if room <= 0 || time.Now().After(h.until) {
 		h.behind = append(h.behind, processes...)
 		return nil
 	}

@@ -51,6 +51,7 @@ type Importer struct {
 
 	progress progress
 	searched bookmarks
+	heard    hearings
 	pace     pace
 }
 
@@ -73,6 +74,7 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 	sessions.Go(func() { im.inquire(ctx) })
 	sessions.Go(func() { im.keepSearching(ctx) })
 	sessions.Go(func() { im.keepConferring(ctx) })
+	sessions.Go(func() { im.keepVouching(ctx) })
 	var seen *placement.Layout
 	relays, asked := map[int]chan places{}, newQuestions()
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
@@ -211,6 +213,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 				im.Log.Debug("copying starts again", "from", home, "error", err)
 				break
 			}
+			im.noteRound(home, &q)
 			time.Sleep(host.BatchEvery - time.Since(began))
 			select {
 			case relays := <-wanted:
@@ -242,11 +245,11 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	began := time.Now()
 	q.Room = im.pace.room(home)
 	reply, err := im.Fetch(ctx, home, *q)
-	im.pace.note(home, q.Room, time.Since(began), len(reply.Behind) > 0)
+	im.pace.note(home, q.Room, time.Since(began), len(reply.Behind) > 0 && len(reply.Entries) > 0)
 	if err != nil {
 		return err
 	}
-	for len(reply.Entries) > 0 && im.Group.LacksRules() {
+	for len(reply.Entries)+len(reply.Behind) > 0 && (im.Group.LacksRules() || im.Group.Machine.Rules().Version < reply.Rules) {
 		if !ctxtime.Sleep(ctx, lookEvery) {
 			return ctx.Err()
 		}
@@ -268,7 +271,8 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	for _, process := range behind {
 		next[process] = q.Behind[process]
 	}
-	q.Behind, q.Stop, q.Tap = next, nil, reply.Tap
+	im.date(next)
+	q.Behind, q.Stop, q.Tap, q.rules = next, nil, reply.Tap, reply.Rules
 	q.Round++
 	return nil
 }
@@ -287,6 +291,7 @@ func (im *Importer) locate(q *Request) {
 		if info.Events > 0 || info.Sealed {
 			place.Last, place.Sealed = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed
 		}
+		place.Undated = place.Need == nil
 		q.Behind[process], relays = place, relays || place.Relay
 	}
 	if relays {

@@ -12,13 +12,12 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard"
-	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // Sessions bring the processes that the newest rules need. One that only older rules
 // need may be saved at any later time, so the importer keeps asking the homes for such.
 // Once it is copied, its predicates make it overdue whenever they lack more. When it has left
-// it has none, and is asked for again. The same search tells when a new `all` rule has every member.
+// it has none, and is asked for again.
 
 const searchEvery = time.Second
 
@@ -39,8 +38,9 @@ type Bookmark struct {
 // Found answers a Search.
 type Found struct {
 	Processes []string
-	// Incarnations has the newest of each.
+	// Incarnations has the newest of each, and Left the time at which it left.
 	Incarnations []uint64
+	Left         []int64
 	End          Bookmark
 }
 
@@ -76,6 +76,7 @@ func Find(home *shard.Machine, homeShard int, layout *placement.Layout, q Search
 	for _, info := range home.Describe(found.Processes) {
 		found.Incarnations = append(found.Incarnations, info.Incarnation)
 	}
+	found.Left = home.LeftAt(found.Processes...)
 	return found
 }
 
@@ -119,7 +120,7 @@ func (im *Importer) copyOwed(ctx context.Context) error {
 	version := im.Group.Machine.Rules().Version
 	owed := im.Group.Machine.Owed()
 	for process, until := range owed.Left {
-		if !layout.Copies(im.Shard, process) || owed.Gathering {
+		if !layout.Copies(im.Shard, process) {
 			owed.Names[process] = until
 		}
 	}
@@ -135,10 +136,11 @@ func (im *Importer) copyOwed(ctx context.Context) error {
 		}
 	}
 	searches.Wait()
-	if err := errors.Join(failures...); err != nil || !owed.Gathering {
-		return err
+	err := errors.Join(failures...)
+	if err == nil {
+		im.heard.note(olderRules, version, searchEvery+2*heardFor)
 	}
-	return im.Group.Commit(ctx, im.Group.Build(func(b *entry.Builder) { b.Gathered(entry.Gathered(version)) }), func(*shard.Outcome) {})
+	return err
 }
 
 func (im *Importer) search(ctx context.Context, version uint64, home int, q Search) error {
@@ -163,12 +165,19 @@ func (im *Importer) search(ctx context.Context, version uint64, home int, q Sear
 
 var errUnseen = errors.New("some processes are yet to be copied")
 
-// unseen lists those of which the shard has nothing, or which it takes to have left.
+// unseen lists those that the shard needs, and of which it has nothing, or takes to have left.
 func (im *Importer) unseen(found Found) places {
-	unseen := places{}
+	var processes []string
+	var left []int64
 	for i, info := range im.Group.Machine.Describe(found.Processes) {
 		if info.Sealed && info.Incarnation < found.Incarnations[i] || !info.Sealed && info.Events == 0 {
-			unseen[found.Processes[i]] = Place{}
+			processes, left = append(processes, found.Processes[i]), append(left, found.Left[i])
+		}
+	}
+	unseen := places{}
+	for i, need := range im.needsOf(processes) {
+		if !needless(need, left[i]) {
+			unseen[processes[i]] = Place{Need: &need}
 		}
 	}
 	return unseen

@@ -8,6 +8,8 @@ type Decision struct {
 	Request uint64
 	// KeepFrom is the oldest version that some shard may have yet to take.
 	KeepFrom uint64
+	// Floor is how far the shards had decided. No later version has an earlier date.
+	Floor int64
 	// Final says that the control shard has taken the version. Until then it is a proposal,
 	// which that shard may refuse for its size, or date later.
 	Final bool
@@ -32,13 +34,13 @@ func (b *Builder) Hold(h Hold) { b.b = varint.AppendUints(append(b.b, tagHold), 
 // Append appends the form that ReadDecision reads.
 func (d Decision) Append(b []byte) []byte {
 	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces)
-	return varint.AppendUints(append(b, flags), d.Request, d.KeepFrom)
+	return varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
 }
 
 // ReadDecision reads what Decision.Append wrote.
 func ReadDecision(r *varint.Reader) Decision {
 	flags := r.Byte()
-	return Decision{r.Uint(), r.Uint(), flags&flagFinal != 0, flags&flagPending != 0, flags&flagReplaces != 0}
+	return Decision{r.Uint(), r.Uint(), r.Int(), flags&flagFinal != 0, flags&flagPending != 0, flags&flagReplaces != 0}
 }
 
 func readDecidedRules(r *varint.Reader) *Rules {

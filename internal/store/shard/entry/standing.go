@@ -21,8 +21,7 @@ type Standing struct {
 	Until   int64
 }
 
-// Gathered says that the shard has a copy of every member that the other shards had
-// for the `all` rules of the given version.
+// Gathered says that the shard's copies were up to date a moment ago, under the given version of the rules.
 type Gathered uint64
 
 // Standing adds a process's standing.
@@ -34,7 +33,7 @@ func (b *Builder) Standing(s *Standing) {
 	}
 }
 
-// Gathered adds the end of a wait for other shards' members.
+// Gathered adds word that the copies are up to date.
 func (b *Builder) Gathered(g Gathered) { b.b = varint.AppendUints(append(b.b, tagGathered), uint64(g)) }
 
 func readStanding(r *varint.Reader) *Standing {

@@ -1,0 +1,64 @@
+package ferry
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+const otherPairs = `{epsilon: 5ms, rules: [{name: other, over: pairs, processes: ['db-*'], when: a.x == b.x}]}`
+
+// change gives both shards a second version of the rules.
+func (c *crossing) change(source string, from int64) {
+	set, err := rules.Parse([]byte(source), "")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	next := entry.Rules{Version: 2, Source: set.Marshal(), From: from, Decision: entry.Decision{Floor: from, Final: true}}
+	c.commit(c.home, func(b *entry.Builder) { b.Rules(next) })
+	c.commit(c.importer.Group, func(b *entry.Builder) { b.Rules(next) })
+	c.layout = placement.NewLayout(c.layout.Plan, set)
+	c.layout.Version = 2
+	c.importer.Layout = func() (*placement.Layout, uint64) { return c.layout, 2 }
+}
+
+// saveSeconds saves a stream's events at home, a thousand a second, as they would arrive.
+func (c *crossing) saveSeconds(s event.Stream, seconds uint64) {
+	for second := range seconds {
+		f := frame(s, 1000*second+1, 1000*second+1000)
+		f.Measured.Arrived = int64(s.Incarnation+second+1) * 1e9
+		c.save(c.home, f)
+	}
+}
+
+func TestANewRuleCopiesAProcessOnlyFromAboutItsDate(t *testing.T) {
+	t.Parallel()
+	c := newCrossing(t, otherPairs)
+	s := event.Stream{Process: c.member(), Incarnation: 1}
+	c.saveSeconds(s, 60)
+	c.change(webPairs, 50e9)
+	c.catchUp()
+	c.awaitCopy(s, 60_000)
+	if info, _ := c.importer.Group.Machine.Process(s.Process); info.Events < 16_000 || info.Events > 30_000 {
+		t.Errorf("%d events were copied, of which 11,000 are after the rule's date", info.Events)
+	}
+}
+
+func TestANewRuleCopiesNothingOfAProcessThatLeftLongBefore(t *testing.T) {
+	t.Parallel()
+	c := newCrossing(t, otherPairs)
+	s := event.Stream{Process: c.member(), Incarnation: 1}
+	c.saveSeconds(s, 1)
+	c.commit(c.home, func(b *entry.Builder) { b.Retire(entry.Retire{Process: s.Process, Incarnation: 1}) })
+	c.change(webPairs, 500e9)
+	if c.catchUp(); len(c.importer.Group.Machine.Processes()) > 0 {
+		t.Error("it was copied")
+	}
+	s.Incarnation = 600
+	c.saveSeconds(s, 1)
+	c.catchUp()
+	c.awaitCopy(s, 1000)
+}
