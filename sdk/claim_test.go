@@ -12,10 +12,10 @@ import (
 	"github.com/skewmon/skewmon/sdk"
 )
 
-// connectCutOff starts a process that reaches no node until heal is called.
-func (c *cluster) connectCutOff(name string, options ...sdk.Option) (p *sdk.Process, heal func()) {
+// connectCutOff starts a process named a that reaches no node until heal is called.
+func (c *cluster) connectCutOff(options ...sdk.Option) (p *sdk.Process, heal func()) {
 	var healed atomic.Bool
-	p = c.connect(name, append(options, sdk.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+	p = c.connect("a", append(options, sdk.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		if !healed.Load() {
 			return nil, errors.New("cut off")
 		}
@@ -27,7 +27,7 @@ func (c *cluster) connectCutOff(name string, options ...sdk.Option) (p *sdk.Proc
 func TestAnOlderRunThatHasSavedNothingLeavesTheNameToALiveOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	old, heal := c.connectCutOff("a")
+	old, heal := c.connectCutOff()
 	next := c.connect("a")
 	save(t, next, 2)
 	// Its first event is later than the other's, and it is the older all the same.
@@ -46,7 +46,7 @@ func TestAnOlderRunThatHasSavedNothingLeavesTheNameToALiveOne(t *testing.T) {
 func TestARunOnAnEarlierClockTakesOverFromOneThatHasStopped(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	next, heal := c.connectCutOff("a")
+	next, heal := c.connectCutOff()
 	dead := c.connect("a", sdk.WithIncarnation(1<<60))
 	save(t, dead, 1)
 	dead.Abandon()
@@ -118,7 +118,7 @@ func TestTheNextRunDisplacesALiveOneThatWasSealedTwice(t *testing.T) {
 func TestANewerRunKeepsItsNameThroughAPause(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	old, heal := c.connectCutOff("a")
+	old, heal := c.connectCutOff()
 	must(t, old.Set(sdk.Int("n", 1)))
 	next := c.connect("a", sdk.WithHeartbeat(time.Hour))
 	save(t, next, 2)

@@ -173,7 +173,7 @@ func TestAGoroutineThatFlushesLateIsToldOfItsLoss(t *testing.T) {
 
 func TestBeginsAgainIfItsFirstEventsAreTooOldToBeSaved(t *testing.T) {
 	c := newCluster(t, 1)
-	p, heal := c.connectCutOff("a", sdk.WithIncarnation(1))
+	p, heal := c.connectCutOff(sdk.WithIncarnation(1))
 	must(t, errors.Join(p.Set(sdk.Int("n", 1)), p.Set(sdk.Int("n", 2))))
 	c.nodes[0].refuseWith(func(f *event.Frame) (o wire.Outcome) {
 		if f.Incarnation == 1 {
