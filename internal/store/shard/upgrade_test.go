@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -87,5 +88,18 @@ func TestTheFrozenJudgesAreUnchanged(t *testing.T) {
 		if got := hex.EncodeToString(sum.Sum(nil)[:8]); err != nil || got != want {
 			t.Errorf("%s has the checksum %s, want %s (%v): it must judge as its release did, faults included", folder, got, want, err)
 		}
+	}
+}
+
+// The test of old archives shows little unless the judges differ on them.
+func TestThePresentJudgeWouldMoveTheSecondReleasesCursors(t *testing.T) {
+	frozen, present := newMember(t), newMember(t)
+	for _, data := range releasedEntries(t, "second/one-shard") {
+		frozen.take(data)
+		present.take(slices.Concat([]byte{entry.Version}, data[1:]))
+	}
+	frozen.propose(func(*entry.Builder) {})
+	if slices.Equal(frozen.told(anyVerdict), present.told(anyVerdict)) {
+		t.Error("both judges give the same verdicts")
 	}
 }
