@@ -12,5 +12,9 @@ The newest archive's roster spreads to all nodes, and was taken to describe thei
 
 `TestBackupsFromEitherSideOfAMoveRestore` takes each node's backup last in turn. Deleting a moved replica now takes one more call.
 
+That test then failed once in about ten runs, and showed one more fault. The older archives can hold all the voters of their time, which go on by themselves. The newcomer's log
+then won an election, and undid what they had acknowledged since the restore. A replica now gives up its copy if all its other voters are running without it as a voter:
+`TestALateNewcomersBackupDoesNotUndoWhatWasSavedSinceTheRestore`. That shard is then restored from the older archives.
+
 If two replicas of one shard move while the archives are taken, those may hold one copy, most of whose voters have left. Raft could never elect a leader, even with `--trust-disk`.
 With that flag, the longest log now takes the present holders as its voters: `TestTheOneCopyInBackupsFromEitherSideOfTwoMovesRestores`.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -86,4 +87,37 @@ func TestTheOneCopyInBackupsFromEitherSideOfTwoMovesRestores(t *testing.T) {
 	}
 	stays.stop()
 	later[0].fill(4, 6, 7)
+}
+
+// The older backups have all the voters of their time, and go on without the newcomer.
+func TestALateNewcomersBackupDoesNotUndoWhatWasSavedSinceTheRestore(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 3, 1, ring(4)))
+	late, backups := newcomers(t, first, 1)[0], map[*member]*vfs.Mem{}
+	first[0].fill(4, 1, 5)
+	for _, m := range first {
+		backups[m] = m.disk().Crash()
+	}
+	// Each restart of all raises the term, which would give the newcomer's log the better claim.
+	first[0].change(node.Change{Add: late.config.Address, Drain: first[2].config.Address})
+	members := []*member{first[0], first[1], late}
+	for range 3 {
+		for _, m := range members {
+			m.stop()
+		}
+		startAll(members)
+	}
+	for _, m := range append(members, first[2]) {
+		m.stop()
+	}
+	for _, m := range first {
+		m.config.FS = backups[m]
+	}
+	saved := startAll(first)[0].fill(4, 1, 9)
+	late.start()
+	await.Until(t, "the newcomer's roster", func() bool { return first[0].roster().Version > 1 })
+	for _, m := range members {
+		m.awaitReady()
+		m.wantsHoldings(4, saved)
+	}
 }

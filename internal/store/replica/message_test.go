@@ -15,7 +15,7 @@ func sampleMessages() []message {
 		raftMessage{&pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), RejectHint: new(uint64(5)), Context: []byte("x")}},
 		raftMessage{&pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: newSnapshot(position{2, 40}, members)}},
 		query{5},
-		&report{5, 3, position{3, 9}, unknownEnd, members, true},
+		&report{5, 3, position{3, 9}, unknownEnd, members, true, true},
 		refusal{ErrOverloaded},
 		&copyRequest{1, true, cursor{2, 3}, 4},
 		&copyOffer{1, manifest{Checkpoint: Checkpoint{Index: 9, Oldest: 4, Files: []File{{"a", 10, 5}}}, term: 3}, 77},

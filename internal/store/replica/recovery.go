@@ -49,12 +49,14 @@ type report struct {
 	members   membership
 	// fit says that it is ready, and keeping up.
 	fit bool
+	// joined says that it takes part.
+	joined bool
 }
 
 func (r *report) empty() bool { return r.term == 0 && r.end.index == 0 }
 
 func (c *Core) report(boot uint64) *report {
-	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead()}
+	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil}
 }
 
 func (q query) deliver(c *Core, from uint64) {
@@ -248,6 +250,11 @@ func (c *Core) tryToJoin() {
 	if !r.reread && !c.repair.damaged {
 		c.readLogEnd()
 		r.reread = true
+	}
+	if theirs, ok := c.supplanted(); ok {
+		c.state.members = theirs
+		c.abandonHistory()
+		return
 	}
 	floor, why := c.safeFloor()
 	reports, silent := c.testimony()

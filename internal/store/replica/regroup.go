@@ -30,3 +30,20 @@ func (c *Core) regroup(reports []*report, silent []uint64) {
 		c.state.members = membership{index: c.end.index, voters: c.target}
 	}
 }
+
+// supplanted reports whether all the other voters are taking part as a group that this one has never
+// voted in, and returns their members. They have then been put back to before it came, and may have
+// acknowledged entries since. Its own log could win an election and undo those.
+func (c *Core) supplanted() (theirs membership, ok bool) {
+	for _, id := range c.state.members.voters {
+		if id == c.cfg.ID {
+			continue
+		}
+		p := c.peers[id]
+		if p == nil || p.report == nil || !p.report.joined || p.report.members.votes(c.cfg.ID) {
+			return theirs, false
+		}
+		theirs, ok = p.report.members, true
+	}
+	return theirs, ok && c.state.members.votes(c.cfg.ID)
+}
