@@ -1,14 +1,18 @@
 package node
 
 import (
+	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-// A node that has lost touch with one shard's leader is ready for as long as it has another's.
-// Its SDK clients stay, since their other processes are saved. So that shard's are sent elsewhere.
+// Health is judged for each shard. A node that has lost touch with one shard's leader keeps its SDK
+// clients, since their other processes are saved, and sends that shard's elsewhere. One whose
+// replicas are all of no use still passes HTTP requests on to the others.
 
 const (
 	// cutOffAfter outlasts an election, which should move nobody.
@@ -18,9 +22,23 @@ const (
 	detourLasts = time.Second
 )
 
-// detour holds instants: since when frames have found the replica out of touch, or 0,
-// when the other replicas were last asked, and when one was ready.
+// detour holds instants: since when the direct way has been found shut, or 0,
+// when another was last looked for, and when one was found.
 type detour struct{ lostAt, askedAt, foundAt atomic.Int64 }
+
+// open reports whether find has lately succeeded. It never blocks.
+func (d *detour) open(find func() bool) bool {
+	now := socktime.Now()
+	if asked := d.askedAt.Load(); now-asked >= int64(detourEvery) && d.askedAt.CompareAndSwap(asked, now) {
+		go func() {
+			if find() {
+				d.foundAt.Store(socktime.Now())
+			}
+		}()
+	}
+	found := d.foundAt.Load()
+	return found != 0 && now-found < int64(detourLasts)
+}
 
 // cutOff reports whether the replica is out of touch while another is not. It never blocks.
 // A shard that has no quorum anywhere must not have its clients passed from node to node.
@@ -32,20 +50,39 @@ func (h *held) cutOff() bool {
 		}
 		return false
 	}
-	now := socktime.Now()
-	if d.lostAt.CompareAndSwap(0, now) || now-d.lostAt.Load() < int64(cutOffAfter) {
+	if now := socktime.Now(); d.lostAt.CompareAndSwap(0, now) || now-d.lostAt.Load() < int64(cutOffAfter) {
 		return false
 	}
-	if asked := d.askedAt.Load(); now-asked >= int64(detourEvery) && d.askedAt.CompareAndSwap(asked, now) {
-		for _, p := range h.n.replicasOf(h.shard) {
-			if p != nil && p.link.State().Lively {
-				go func() {
-					if _, err := appliedCall.askAt(h.n.life, h.n, p, addressed[none]{Shard: h.shard}); err == nil {
-						d.foundAt.Store(now)
-					}
-				}()
+	return d.open(func() bool {
+		return slices.ContainsFunc(h.n.replicasOf(h.shard), func(p *peer) bool {
+			if p == nil || !p.link.State().Lively {
+				return false
 			}
-		}
+			_, err := appliedCall.askAt(h.n.life, h.n, p, addressed[none]{Shard: h.shard})
+			return err == nil
+		})
+	})
+}
+
+// relays reports whether the node knows the cluster as it is, and has some shard within reach.
+func (n *Node) relays() bool {
+	v := n.view.Load()
+	return v.id != 0 && v.layout != nil && *n.obstacle.Load() == "" && n.inEarshot() && n.relaying.open(func() bool {
+		return slices.Contains(inParallel(len(v.held), func(shard int) bool { return n.reaches(n.life, shard) }), true)
+	})
+}
+
+// learnInTime is learn for a request, which must not wait for ever on the node's own disk.
+func (n *Node) learnInTime(ctx context.Context, fresh news) error {
+	learnt := make(chan struct{})
+	go func() {
+		defer close(learnt)
+		n.learn(fresh)
+	}()
+	select {
+	case <-learnt:
+		return nil
+	case <-ctx.Done():
+		return api.Errorf(api.CodeNoQuorum, "this node is still taking in a change to the cluster; ask another")
 	}
-	return now-d.foundAt.Load() < int64(detourLasts)
 }

@@ -80,7 +80,7 @@ func (n *Node) answerChange(w http.ResponseWriter, r *http.Request, change Chang
 	}
 	roster, err := membersCall.insist(ctx, n, controlShard, change)
 	if err == nil {
-		n.learn(news{Roster: roster})
+		_ = n.learnInTime(ctx, news{Roster: roster}) // The change is made all the same.
 		api.WriteJSON(w, roster.Brief())
 	}
 	return err
@@ -91,10 +91,10 @@ func (n *Node) learnRoster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, api.QuorumTimeout)
 	defer cancel()
 	roster, err := membersCall.insist(ctx, n, controlShard, Change{})
-	if err == nil {
-		n.learn(news{Roster: roster})
+	if err != nil {
+		return err
 	}
-	return err
+	return n.learnInTime(ctx, news{Roster: roster})
 }
 
 func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Roster, error) {

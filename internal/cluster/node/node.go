@@ -104,6 +104,10 @@ type Node struct {
 	obstacle atomic.Pointer[string]
 	// heard is when a peer last answered, in socktime.Now time.
 	heard atomic.Int64
+	// abandoned is when a call last left a replica that had stopped.
+	abandoned atomic.Int64
+	// relaying says whether some shard is within reach while none is here.
+	relaying detour
 	// stored is the roster on disk, and first the one that the node started with, from
 	// its disk or from a peer. TrustDisk is for that one's replicas.
 	stored, first *placement.Roster

@@ -29,7 +29,8 @@ const (
 )
 
 // shardCall is a request that any replica of a shard can answer once it is
-// serving. A handler's *api.Error is final; after any other, the next replica is asked.
+// serving. It must be safe to repeat. A handler's *api.Error is the shard's answer,
+// unless it is temporary; after any other error, the next replica is asked.
 type shardCall[Request, Reply any] struct {
 	method transport.Method[addressed[Request], answered[Reply]]
 	// patience is how long a replica on another node may take.
@@ -41,11 +42,15 @@ type addressed[Request any] struct {
 	Request Request
 	// Process, if set, must have its home in the shard.
 	Process string
+	// IfSound has a replica that is not sound decline.
+	IfSound bool
 }
 
 type answered[Reply any] struct {
 	Reply   Reply
 	Refusal *api.Error
+	// Declined says that it did nothing, and Sound that it was sound when it refused.
+	Declined, Sound bool
 }
 
 var errNotServing = errors.New("its replica there is not ready")
@@ -60,41 +65,27 @@ func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Con
 		if !h.Serving() {
 			return out, errNotServing
 		}
+		if out.Declined = q.IfSound && !h.sound(); out.Declined {
+			return out, nil
+		}
 		if out.Reply, err = serve(h, ctx, q.Request); h.Epoch() != epoch || q.Process != "" && !h.homes(q.Process) {
 			return answered[Reply]{}, errNotServing
 		}
 		if refusal, ok := errors.AsType[*api.Error](err); ok {
-			out.Refusal, err = refusal, nil
+			out.Refusal, out.Sound, err = refusal, h.sound(), nil
 		}
 		return out, err
 	})
 }
 
-// ask tries each replica of the shard once, this node's first.
+// ask tries the shard's replicas in turn, this node's first.
 func (c shardCall[Request, Reply]) ask(ctx context.Context, n *Node, shard int, request Request) (Reply, error) {
 	return c.try(ctx, n, addressed[Request]{Shard: shard, Request: request})
 }
 
 // askHome is ask for a process's home shard. The node must be routable.
 func (c shardCall[Request, Reply]) askHome(ctx context.Context, n *Node, process string, request Request) (Reply, error) {
-	return c.try(ctx, n, addressed[Request]{n.view.Load().layout.Home(process), request, process})
-}
-
-func (c shardCall[Request, Reply]) try(ctx context.Context, n *Node, q addressed[Request]) (reply Reply, _ error) {
-	problem := errors.New("none is in touch")
-	for _, p := range n.replicasOf(q.Shard) {
-		out, err := c.askAt(ctx, n, p, q)
-		switch {
-		case err == nil && out.Refusal != nil:
-			return reply, out.Refusal
-		case err == nil:
-			return out.Reply, nil
-		case ctx.Err() != nil:
-			return reply, ctx.Err()
-		}
-		problem = err
-	}
-	return reply, unavailableError{api.Errorf(api.CodeNoQuorum, "no replica of shard %d answers: %v", q.Shard, problem)}
+	return c.try(ctx, n, addressed[Request]{Shard: n.view.Load().layout.Home(process), Request: request, Process: process})
 }
 
 // unavailableError says that no replica gave a final answer.
@@ -168,12 +159,6 @@ func (p *peer) suspect() bool {
 	return failed != 0 && socktime.Now()-failed < int64(suspectFor)
 }
 
-// doubts reports whether a call about the shard may lately have gone unanswered.
-func (n *Node) doubts(shard int) bool {
-	v := n.view.Load()
-	return slices.ContainsFunc(v.roster.Shards[shard].All(), func(id uint64) bool { return v.peers[id] != nil && v.peers[id].suspect() })
-}
-
 // none is the request or reply of a call that needs none. gob refuses an empty struct.
 type none bool
 
@@ -184,6 +169,7 @@ func (n *Node) handleCalls() {
 	askHealth.Handle(n.calls, n.tellHealth)
 	askDigest.Handle(n.calls, n.tellDigest)
 	tellBehind.Handle(n.calls, n.hearBehind)
+	soundCall.handle(n, func(*held, context.Context, none) (none, error) { return false, nil })
 	appliedCall.handle(n, (*held).applied)
 	wishCall.handle(n, (*held).wish)
 	saveCall.handle(n, (*held).save)

@@ -49,10 +49,10 @@ func (h *held) catchUpWithRules(ctx context.Context) error {
 func (n *Node) SyncRules(ctx context.Context) error {
 	v := n.view.Load()
 	fresh, err := controlNewsCall.insist(ctx, n, controlShard, versions{v.rosterVersion(), v.rules.Version})
-	if err == nil {
-		n.learn(fresh)
+	if err != nil {
+		return err
 	}
-	return err
+	return n.learnInTime(ctx, fresh)
 }
 
 func (h *held) controlNews(ctx context.Context, has versions) (news, error) {

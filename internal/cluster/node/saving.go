@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
@@ -31,7 +32,7 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 			h.offer(f, age, r)
 			return
 		}
-		if serving || !slices.Contains(holders, v.id) || h != nil && h.joining {
+		if serving || !slices.Contains(holders, v.id) || h != nil && (h.joining || h.cutOff()) {
 			others := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == v.id })
 			host.Refuse(f, r, wire.Outcome{Code: wire.Moved, Nodes: v.roster.Addresses(others)})
 			return
@@ -70,6 +71,7 @@ func (s sink) Status() ingest.Status {
 	var replicas time.Duration
 	for _, h := range v.held {
 		if h != nil {
+			h.cutOff() // This keeps its answer current, for a probe of the node that comes only now and then.
 			status.Ready = status.Ready && (!h.Serving() || !h.outpaced.Load())
 			status.Lags = status.Lags || h.Serving() && h.Replica.Lags()
 			status.Backlog = status.Backlog || h.Machine.Backlog()
@@ -83,7 +85,7 @@ func (s sink) Status() ingest.Status {
 
 var (
 	saveCall = shardCall[[]event.Frame, none]{"save", api.QuorumTimeout}
-	syncCall = shardCall[none, int]{"sync", api.QuorumTimeout}
+	syncCall = shardCall[none, synced]{"sync", api.QuorumTimeout}
 )
 
 // backlogWait is how long a read waits for the detector. A long backlog is no lack
@@ -118,7 +120,7 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 	if err != nil {
 		return err
 	}
-	byHome := make([][]event.Frame, v.layout.Shards)
+	byHome, began := make([][]event.Frame, v.layout.Shards), socktime.Now()
 	for _, f := range frames {
 		home := v.layout.Home(f.Process)
 		byHome[home] = append(byHome[home], f)
@@ -128,7 +130,7 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 			_, err = saveCall.insist(ctx, n, home, byHome[home])
 		}
 		// An attempt that went unanswered at another replica may still be saved.
-		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code.Temporary() && n.doubts(home) {
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code.Temporary() && n.doubts(home, began) {
 			refusal.Outcome = api.Unknown
 		}
 		return err
@@ -149,7 +151,7 @@ func (n *Node) Sync(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		known := make([]int, v.layout.Shards)
+		known := make([]synced, v.layout.Shards)
 		err = cmp.Or(inParallel(len(known), func(shard int) (err error) {
 			known[shard], err = syncCall.insist(ctx, n, shard, false)
 			return err
@@ -157,9 +159,11 @@ func (n *Node) Sync(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		settled := slices.Max(known) <= v.roster.Born()
-		if v.replica(controlShard) == nil || !settled {
-			n.refresh(ctx)
+		settled := !slices.ContainsFunc(known, func(s synced) bool { return s.Shards > v.roster.Born() })
+		if !settled || !n.knows(known[controlShard].Versions) {
+			if err := n.SyncRules(ctx); err != nil {
+				return err
+			}
 		}
 		if settled {
 			return nil
@@ -170,10 +174,21 @@ func (n *Node) Sync(ctx context.Context) error {
 	}
 }
 
-// sync returns how many shards the replica then knows of.
-func (h *held) sync(ctx context.Context, _ none) (shards int, _ error) {
+// synced is what a replica's node knows of once the replica has caught up.
+type synced struct {
+	Shards   int
+	Versions versions
+}
+
+func (n *Node) knows(other versions) bool {
+	v := n.view.Load()
+	return v.rosterVersion() >= other.Roster && v.rules.Version >= other.Rules
+}
+
+func (h *held) sync(ctx context.Context, _ none) (synced, error) {
 	err := h.decide(ctx)
-	return max(h.Machine.Descent().Shards, len(h.n.view.Load().roster.Shards)), err
+	v := h.n.view.Load()
+	return synced{max(h.Machine.Descent().Shards, len(v.roster.Shards)), versions{v.rosterVersion(), v.rules.Version}}, err
 }
 
 // decide returns once the replica has decided all that was saved before the call, or has tried for long.

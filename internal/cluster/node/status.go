@@ -22,10 +22,16 @@ const gossipLapse = 5 * time.Second
 
 // Ready implements api.Backend.
 func (n *Node) Ready() error {
-	if err := n.inStep(); err != nil {
+	if err := n.inStep(); err != nil && n.relays() {
+		return api.Impaired{Reason: err}
+	} else if err != nil {
 		return err
 	}
-	for _, h := range n.view.Load().held {
+	v := n.view.Load()
+	if why := v.shortfall(); why != "" {
+		return api.Impaired{Reason: &api.Error{Code: api.CodeNoQuorum, Message: why}}
+	}
+	for _, h := range v.held {
 		if h != nil && h.Machine.Usage().Full {
 			return api.Errorf(api.CodeDiskFull, "%s", host.OverBudget.Message)
 		}
@@ -34,14 +40,15 @@ func (n *Node) Ready() error {
 }
 
 // inStep returns nil once the node has caught up, for as long as it is in touch.
-// One shard that loses its quorum does not take the node's others out of use.
+// One shard that waits or loses its quorum does not take the node's others out of use.
 func (n *Node) inStep() error {
-	why := cmp.Or(*n.obstacle.Load(), n.view.Load().lag(socktime.Now()-n.heard.Load() < int64(gossipLapse)))
-	if why != "" {
+	if why := cmp.Or(*n.obstacle.Load(), n.view.Load().lag(n.inEarshot())); why != "" {
 		return &api.Error{Code: api.CodeNoQuorum, Message: why}
 	}
 	return nil
 }
+
+func (n *Node) inEarshot() bool { return socktime.Now()-n.heard.Load() < int64(gossipLapse) }
 
 // starting reports whether the node is out of step because a replica is replaying its log.
 func (n *Node) starting() bool {
@@ -62,28 +69,50 @@ func (v *view) lag(heard bool) (why string) {
 	}
 	inTouch := false
 	for shard, h := range v.held {
-		switch seats := v.roster.Shards[shard]; {
-		case seats.Young:
-		case h == nil && seats.Split != nil && slices.Contains(seats.Holders, v.id) && !slices.Contains(seats.Coming, v.id):
-			return fmt.Sprintf("shard %d: waiting to be split from shard %d", shard, seats.Split.Parent)
-		case h == nil || !v.countsOn(shard) && !h.Serving():
+		switch {
+		case v.roster.Shards[shard].Young:
+		case h == nil:
+			why = cmp.Or(why, v.awaitsSplit(shard))
+		case !v.countsOn(shard) && !h.Serving():
 		case h.Ready():
 			inTouch = true
-		case h.Serving():
-			why = h.waiting()
-		default:
+		case h.Replaying():
 			return h.waiting()
+		default:
+			why = cmp.Or(why, h.waiting())
 		}
 	}
 	switch {
 	case v.layout == nil:
-		return "waiting for the cluster's first rules"
+		return cmp.Or(why, "waiting for the cluster's first rules")
 	case inTouch:
 		return ""
 	case why == "" && !heard:
 		return "no other node answers"
 	}
 	return why
+}
+
+// shortfall names a shard that cannot count on the node's replica, or nothing. It leaves out one that
+// has lost its quorum since the replica caught up, for which no other node would do better.
+func (v *view) shortfall() (why string) {
+	for shard, h := range v.held {
+		switch {
+		case v.roster.Shards[shard].Young:
+		case h == nil:
+			why = cmp.Or(why, v.awaitsSplit(shard))
+		case v.countsOn(shard) && (!h.Serving() || h.cutOff()):
+			why = cmp.Or(why, h.waiting())
+		}
+	}
+	return why
+}
+
+func (v *view) awaitsSplit(shard int) (why string) {
+	if seats := v.roster.Shards[shard]; seats.Split != nil && slices.Contains(seats.Holders, v.id) && !slices.Contains(seats.Coming, v.id) {
+		return fmt.Sprintf("shard %d: waiting to be split from shard %d", shard, seats.Split.Parent)
+	}
+	return ""
 }
 
 func (h *held) waiting() string {

@@ -177,10 +177,16 @@ func notReady(reason error) *Error {
 	return e
 }
 
-// readable returns nil if the node is in step with the cluster, even if it
+// Impaired is why a node that still takes requests is not ready.
+type Impaired struct{ Reason error }
+
+func (e Impaired) Error() string { return e.Reason.Error() }
+func (e Impaired) Unwrap() error { return e.Reason }
+
+// readable returns nil if the node is in touch with the cluster, even if it
 // cannot save more.
 func (s *server) readable() error {
-	if err := s.backend.Ready(); err != nil && notReady(err).Code == CodeNoQuorum {
+	if err := s.backend.Ready(); err != nil && !errors.As(err, new(Impaired)) && notReady(err).Code == CodeNoQuorum {
 		return notReady(err)
 	}
 	return nil
