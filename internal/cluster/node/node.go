@@ -224,7 +224,7 @@ func (n *Node) serve() error {
 	n.accept(n.port.SDK(), sdk.ServeConn)
 	n.accept(n.port.Service(probeService), n.clock.ServeProbes)
 	n.accept(n.port.Service(raftService), func(conn net.Conn) {
-		_ = transport.Receive(conn, n.receive) // The sender logs a broken link.
+		_ = transport.Receive(conn, n.receive, n.arriving) // The sender logs a broken link.
 	})
 	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run, n.spreadContests} {
 		n.tasks.Go(func() { run(n.life) })

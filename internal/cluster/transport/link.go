@@ -26,6 +26,8 @@ const (
 	// Most links of a large cluster carry nothing. One that has had no message for busyFor
 	// gets a pulse only every idlePulse. Its sender relies on quick ones for half that time.
 	busyFor, idlePulse = time.Second, 800 * time.Millisecond
+	// arrivingEvery is how often a message that is slow to come in is announced.
+	arrivingEvery = 20 * time.Millisecond
 	// The pause between dials doubles from the first value to the second.
 	firstRedial = 10 * time.Millisecond
 	lastRedial  = 160 * time.Millisecond
@@ -229,8 +231,9 @@ func (l *Link) awaitSilence(conn net.Conn) error {
 }
 
 // Receive reads the far end of a Link until it fails. Each message is in new
-// memory, which deliver may keep. The caller closes conn.
-func Receive(conn net.Conn, deliver func(message []byte)) error {
+// memory, which deliver may keep. While one is slow to come in, arriving is
+// shown its start now and then. The caller closes conn.
+func Receive(conn net.Conn, deliver, arriving func(message []byte)) error {
 	heard := make(chan struct{}, 1)
 	go sendPulses(conn, heard)
 	return readMessages(bufio.NewReaderSize(conn, 256<<10), func(message []byte) {
@@ -241,7 +244,7 @@ func Receive(conn net.Conn, deliver func(message []byte)) error {
 		if len(message) > 0 {
 			deliver(message)
 		}
-	})
+	}, arriving)
 }
 
 // sendPulses returns once conn fails.
@@ -262,7 +265,7 @@ func sendPulses(conn net.Conn, heard <-chan struct{}) {
 	}
 }
 
-func readMessages(r io.Reader, deliver func(message []byte)) error {
+func readMessages(r io.Reader, deliver, arriving func(message []byte)) error {
 	var head [4]byte
 	for {
 		if _, err := io.ReadFull(r, head[:]); err != nil {
@@ -273,9 +276,27 @@ func readMessages(r io.Reader, deliver func(message []byte)) error {
 			return fmt.Errorf("a message has %d bytes; the limit is %d", size, MaxQueued)
 		}
 		message := make([]byte, size)
-		if _, err := io.ReadFull(r, message); err != nil {
+		if err := fill(r, message, arriving); err != nil {
 			return err
 		}
 		deliver(message)
 	}
+}
+
+func fill(r io.Reader, message []byte, arriving func(start []byte)) error {
+	var announced time.Time
+	for got := 0; got < len(message); {
+		n, err := io.ReadAtLeast(r, message[got:], 1)
+		switch got += n; {
+		case err != nil:
+			return err
+		case got == len(message):
+		case announced.IsZero():
+			announced = time.Now()
+		case time.Since(announced) >= arrivingEvery:
+			announced = time.Now()
+			arriving(message[:got])
+		}
+	}
+	return nil
 }

@@ -30,7 +30,7 @@ func TestALinkPulsesOftenOnlyWhileItIsUsed(t *testing.T) {
 	}
 	defer accepted.Close()
 	conn := &countedWrites{Conn: accepted}
-	go func() { _ = Receive(conn, func([]byte) { t.Error("a message was made up") }) }()
+	go func() { _ = Receive(conn, func([]byte) { t.Error("a message was made up") }, func([]byte) {}) }()
 	pulsesIn := func(d time.Duration) int64 {
 		before := conn.writes.Load()
 		time.Sleep(d)

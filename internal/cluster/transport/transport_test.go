@@ -130,7 +130,7 @@ func TestLinkKeepsOrderAndReconnects(t *testing.T) {
 			if next++; next == count {
 				_ = conn.Close()
 			}
-		})
+		}, func([]byte) {})
 		<-broken
 	}
 }
@@ -155,7 +155,7 @@ func FuzzReadMessages(f *testing.F) {
 		var again []byte
 		_ = readMessages(bytes.NewReader(input), func(message []byte) {
 			again = append(binary.BigEndian.AppendUint32(again, uint32(len(message))), message...)
-		})
+		}, func([]byte) {})
 		if !bytes.HasPrefix(input, again) {
 			t.Errorf("read %q from %q", again, input)
 		}

@@ -25,6 +25,7 @@ const (
 	kindCopyOffer
 	kindCopyChunk
 	kindLeaderSaved
+	kindListening
 )
 
 type message interface {
@@ -71,6 +72,8 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 		m = &copyChunk{r.Uint(), cursor{r.Uint(), r.Uint()}, r.Bytes()}
 	case kindLeaderSaved:
 		m = leaderSaved(readPosition(&r))
+	case kindListening:
+		m = listening{r.Uint()}
 	default:
 		r.Fail()
 	}
@@ -86,6 +89,10 @@ func (r *report) encode(b []byte) [][]byte {
 
 func (s leaderSaved) encode(b []byte) [][]byte {
 	return [][]byte{position(s).append(append(b, kindLeaderSaved))}
+}
+
+func (l listening) encode(b []byte) [][]byte {
+	return [][]byte{varint.AppendUints(b, kindListening, l.term)}
 }
 
 func (r refusal) encode(b []byte) [][]byte {

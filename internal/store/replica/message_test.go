@@ -15,6 +15,7 @@ func sampleMessages() []message {
 		raftMessage{&pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), RejectHint: new(uint64(5)), Context: []byte("x")}},
 		raftMessage{&pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: newSnapshot(position{2, 40}, members)}},
 		query{5},
+		listening{3},
 		&report{5, 3, position{3, 9}, unknownEnd, members, true, true},
 		refusal{ErrOverloaded},
 		&copyRequest{1, true, cursor{2, 3}, 4},

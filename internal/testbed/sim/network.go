@@ -41,7 +41,11 @@ func (n *Node) Send(to uint64, parts [][]byte) bool {
 	}
 	w.net.clearAt[l] = max(w.net.clearAt[l], w.now+w.Between(w.net.latency/2, w.net.latency*3/2))
 	if len(parts) > 1 {
-		w.net.clearAt[l] += time.Duration(len(data)) * w.net.bulkPerByte
+		end := w.net.clearAt[l] + time.Duration(len(data))*w.net.bulkPerByte
+		for at := w.net.clearAt[l] + 20*ms; at < end; at += 20 * ms {
+			w.After(at-w.now, func() { w.Node(to).Do(func(c *replica.Core) { c.Arriving(n.ID) }) })
+		}
+		w.net.clearAt[l] = end
 	}
 	w.After(w.net.clearAt[l]-w.now, deliver)
 	if w.chance(w.net.noise) {

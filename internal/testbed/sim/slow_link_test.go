@@ -20,3 +20,19 @@ func TestACheckpointCrossesASlowLinkAtItsPace(t *testing.T) {
 		p.resume()
 	})
 }
+
+func TestALargeEntryOnASlowLinkKeepsTheLeader(t *testing.T) {
+	script(t, func(p play) {
+		p.workload.(*Ledger).rate = 0
+		p.Run(100 * ms)
+		term, last := p.a.Status().Term, p.a.Status().Last
+		p.net.bulkPerByte = 50 * time.Microsecond
+		_ = p.a.Propose(make([]byte, 20<<10))
+		p.Await("the entry", 1500*ms, func() bool { return p.a.Status().Applied > last })
+		if p.Run(time.Second); p.a.Status().Term != term {
+			p.Failf("there was an election")
+		}
+		p.net.bulkPerByte = 0
+		p.resume()
+	})
+}
