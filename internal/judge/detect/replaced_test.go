@@ -25,50 +25,52 @@ func TestAWithdrawnChangeLeavesNoTrace(t *testing.T) {
 		"removal":   strings.NewReplacer("name: r", "name: other"),
 		"group":     strings.NewReplacer("p1", "q1", "p*", "q*"),
 	}
-	everyone := []string{"p0", "p1"}
-	for i := range 18 {
-		everyone = append(everyone, fmt.Sprint("q", i))
-	}
 	for kind, rule := range kinds {
 		source := "{epsilon: 5ms, topology: [[p0, p1]], rules: [{name: r, " + rule + "}]}"
-		play := func(t *testing.T, withdrawn string, undoneFrom int64) (told []string) {
-			r := newRig(t, source)
-			for _, process := range everyone {
-				r.send(process, 0, ch(0))
-			}
-			if withdrawn != "" {
-				r.apply(withdrawn, 300)
-			}
-			r.send("p0", 100, ch(1))
-			r.send("p1", 100, ch(1))
-			if withdrawn != "" {
-				r.apply(source, undoneFrom)
-			}
-			for at, channel := range []int64{1, 1, 0, 1, 0} {
-				if at > 1 {
-					r.send("p0", 200*int64(at+1), ch(channel))
-				}
-				r.beat(200*int64(at+1)+1, everyone...)
-			}
-			r.finish()
-			for _, v := range r.verdicts {
-				if v.Status != verdict.Clear || v.Rule != "r" || v.Ended && v.To < t0+1000*ms {
-					told = append(told, fmt.Sprint(v.Rule, v.Processes, v.Status, v.Proven, v.Ended, (v.From-t0)/ms))
-				}
-			}
-			return told
-		}
 		for name, change := range changes {
 			t.Run(kind+", "+name, func(t *testing.T) {
 				t.Parallel()
 				withdrawn := strings.Replace(change.Replace(source), "q*, q*", "q*", 1)
-				want := play(t, "", 0)
+				want := playWithdrawn(t, source, "", 0)
 				for _, undoneFrom := range []int64{150, 300} {
-					if got := play(t, withdrawn, undoneFrom); !slices.Equal(got, want) || len(want) != 2 {
+					if got := playWithdrawn(t, source, withdrawn, undoneFrom); !slices.Equal(got, want) || len(want) != 2 {
 						t.Errorf("undone from %d ms, it gives %q, not %q", undoneFrom, got, want)
 					}
 				}
 			})
 		}
 	}
+}
+
+// playWithdrawn returns all that is said but for clear spans. If withdrawn is empty, the rules never change.
+func playWithdrawn(t *testing.T, source, withdrawn string, undoneFrom int64) (told []string) {
+	everyone := []string{"p0", "p1"}
+	for i := range 18 {
+		everyone = append(everyone, fmt.Sprint("q", i))
+	}
+	r := newRig(t, source)
+	for _, process := range everyone {
+		r.send(process, 0, ch(0))
+	}
+	if withdrawn != "" {
+		r.apply(withdrawn, 300)
+	}
+	r.send("p0", 100, ch(1))
+	r.send("p1", 100, ch(1))
+	if withdrawn != "" {
+		r.apply(source, undoneFrom)
+	}
+	for at, channel := range []int64{1, 1, 0, 1, 0} {
+		if at > 1 {
+			r.send("p0", 200*int64(at+1), ch(channel))
+		}
+		r.beat(200*int64(at+1)+1, everyone...)
+	}
+	r.finish()
+	for _, v := range r.verdicts {
+		if v.Status != verdict.Clear || v.Rule != "r" || v.Ended && v.To < t0+1000*ms {
+			told = append(told, fmt.Sprint(v.Rule, v.Processes, v.Status, v.Proven, v.Ended, (v.From-t0)/ms))
+		}
+	}
+	return told
 }

@@ -136,7 +136,7 @@ func (r *Rules) succeed(before *Rules) {
 func (r *Rules) appendStored(b []byte) []byte {
 	b = varint.AppendUints(varint.AppendInts(append(b, 0), r.Since), uint64(len(r.Earlier)))
 	for _, p := range r.all() {
-		b = varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Rules.Append(nil)), p.Outline)
+		b = varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Append(nil)), p.Outline)
 	}
 	return b
 }

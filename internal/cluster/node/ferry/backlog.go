@@ -103,20 +103,28 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 		if memo != nil || b.pos == 0 {
 			memo = b.machine.Bequeath(b.process, b.pos, memo)
 		}
-		end := chunk.Pos
-		for _, f := range chunk.Frames {
-			if end += uint64(f.Count); end <= b.pos {
-				continue
-			}
-			if end-b.pos < uint64(f.Count) {
-				if f, b.err = recut(&chunk, b.pos, end); b.err != nil {
-					return
-				}
-			}
-			b.frames, size = append(b.frames, entry.Frame{Frame: f, Memo: memo}), size+len(f.Body)+len(f.Process)+frameCost
-			b.pos, memo = end, nil
+		if size += b.takeFrames(&chunk, memo); b.err != nil {
+			return
 		}
 	}
+}
+
+// takeFrames takes a chunk's frames from pos on, and returns their size. The first bears the memo.
+func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
+	end := chunk.Pos
+	for _, f := range chunk.Frames {
+		if end += uint64(f.Count); end <= b.pos {
+			continue
+		}
+		if end-b.pos < uint64(f.Count) {
+			if f, b.err = recut(chunk, b.pos, end); b.err != nil {
+				break
+			}
+		}
+		b.frames, size = append(b.frames, entry.Frame{Frame: f, Memo: memo}), size+len(f.Body)+len(f.Process)+frameCost
+		b.pos, memo = end, nil
+	}
+	return size
 }
 
 // recut makes a frame of the rest of one in which the copy ends. After a restore a copy can be
