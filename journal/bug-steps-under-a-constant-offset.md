@@ -8,5 +8,5 @@ summed (`denial.unowned`). Past the offset's width it proves nothing, and past e
 
 Dropping the overlap test altogether was tried first. It kept honest wide offsets around a step in doubt too long.
 
-`TestStepsAddUpUnderAnOffsetThatDoesNotFollowThem` shows it. The cost: a good clock that undoes its drift by steps, under an offset that never moves, is now in doubt whenever
-they have added up, until its arrivals excuse them. That takes a second for steps forward.
+`TestStepsAddUpUnderAnOffsetThatDoesNotFollowThem` shows it. A first version doubted good clocks that undo their drift by steps, under an offset that never moves. So the sum is
+kept only as far as arrivals have moved with it. The cost: in a trace with no arrivals, such a clock is in doubt once its steps have added up.

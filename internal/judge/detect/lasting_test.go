@@ -76,6 +76,25 @@ func TestStepsThatOnlyUndoDriftDoNotAddUpOnASlowPath(t *testing.T) {
 	}
 }
 
+func TestStepsThatOnlyUndoDriftKeepNoClockInDoubt(t *testing.T) {
+	jittery := func(at int64) int64 { return 10_000 + at/50%7*1500 }
+	for direction, gains := range map[string]int64{"back": 1, "forward": -1} {
+		for name, d := range map[string]duet{
+			"on a jittery path":                {b: voice{out: jittery, back: jittery}},
+			"on a path that slows one way":     {b: voice{out: until(3000, 5000, 30_000), back: always(5000)}},
+			"on a path that slows, far off":    {b: voice{out: until(3000, 5000, 30_000), back: until(3000, 5000, 30_000)}, clusterFast: 50},
+			"under an offset that never moves": {a: voice{claims: never, claimed: 100}, b: voice{claims: never, claimed: 2000}},
+		} {
+			if d.a.claims == nil {
+				d.a.back = always(100)
+			}
+			d.b.fast, d.b.steps = func(at int64) int64 { return gains * (at % 1000) * 9 / 10 }, true
+			d.handover, d.overlap, d.want = 12_400, 100, "proven"
+			t.Run(direction+"/"+name, d.play)
+		}
+	}
+}
+
 func TestAGroupFindsOverlapsWhoseLabelsLieFarApart(t *testing.T) {
 	far := voice{out: always(40_000), back: always(40_000)}
 	for name, d := range map[string]duet{

@@ -131,7 +131,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	asUsual := asGood(width, b.usual, epsilon)
 	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, epsilon) {
 		// Its home had followed the small steps.
-		b.home, b.unshown = moved(b.home, b.unshown.from-b.home.Mid()), unshown{}
+		b.home, b.unshown = moved(b.home, r.Mid()-b.home.Mid()), unshown{}
 	}
 	switch margin := abs(b.stepped) - width - epsilon; {
 	case fine && abs(r.Mid()) <= epsilon, narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2,
@@ -160,7 +160,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 		b.usual = width
 	}
 	b.settle(r, reading-r.Mid(), asUsual, epsilon)
-	b.unshown.measure(r, b.home, b.usual, epsilon)
+	b.unshown.measure(r, epsilon)
 
 	if !b.knows || fine || width <= b.where.Width() || faulty && asUsual {
 		b.where, b.knows, b.inherited = r, true, false
@@ -181,7 +181,7 @@ func (b *belief) relabel(jump int64, r event.Range) {
 	}
 	b.where = to
 	if home := moved(b.home, -jump); abs(home.Mid()-r.Mid()) < abs(b.home.Mid()-r.Mid()) {
-		b.home, b.unshown.from, b.slower.usual = home, clampOffset(b.unshown.from-jump), moved(b.slower.usual, -jump)
+		b.home, b.unshown.edge, b.slower.usual = home, clampOffset(b.unshown.edge-jump), moved(b.slower.usual, -jump)
 	}
 }
 

@@ -1,6 +1,8 @@
 package track
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -55,6 +57,13 @@ func (w *writer) follows(offset event.Range) bool {
 	return abs(offset.Mid()-moved(w.offset, w.unvouched).Mid()) <= abs(offset.Mid()-w.offset.Mid())
 }
 
+// excuseUnowned keeps no more of those steps than arrivals bear out, by how far they have moved.
+// The rest only undid drift, which the offsets allowed for.
+func (w *writer) excuseUnowned(moved int64) {
+	jitter := w.offset.Width() / 4
+	w.unowned = min(max(w.unowned, min(moved, 0)-jitter), max(moved, 0)+jitter)
+}
+
 // disown counts the steps that offsets have not followed as one, once they pass both epsilon and the
 // offset's width. It reports whether they have.
 func (w *writer) disown(epsilon int64) bool {
@@ -82,3 +91,6 @@ func (w *writer) checkOffset(r event.Range, epsilon int64) {
 		w.unowned = 0
 	}
 }
+
+// moved returns how far the clock seems to be from where it was when last right.
+func (p *path) moved() int64 { return clampOffset(slices.Max(p.best[:]) - (p.level - p.fall)) }

@@ -17,8 +17,8 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 	}
 	if !w.measured && w.unshown.sum != 0 {
 		// From here on it takes arrivals or offsets to excuse those steps.
-		if abs(w.unshown.sum) > abs(w.stepped) {
-			w.stepped = w.unshown.sum
+		if kept := w.unshown.kept(epsilon); kept > abs(w.stepped) {
+			w.stepped = w.unshown.sign() * kept
 		}
 		w.unshown = unshown{}
 	}
@@ -72,7 +72,7 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 		w.unvouched = clampOffset(w.unvouched + by)
 	}
 	if w.measured && w.placed() && !guessed && abs(by) <= epsilon {
-		w.unshown.add(by, w.home)
+		w.unshown.add(by, w.home, w.usual)
 	}
 	corrected := w.step(by, guessed, epsilon)
 	if corrected && !out(w.where, epsilon) {
@@ -217,7 +217,8 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 		w.trough = event.Range{}
 	}
 	reading := w.high - max(w.stepped, w.unowned, 0)
-	if abs(clock.Shift) > epsilon {
+	atHome := !w.reports && w.placed() && !w.away(epsilon) && abs(clock.Shift) <= leastLeap(epsilon)
+	if abs(clock.Shift) > epsilon && !atHome {
 		// Later leads are compared with this one as they are read, so only an error that matters is taken out.
 		reading -= clock.Shift
 	}
@@ -229,6 +230,9 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 		}
 	} else if !clock.Astray {
 		a.path.level = min(a.path.level, a.lead)
+	}
+	if !first {
+		w.excuseUnowned(a.path.moved())
 	}
 	w.frameDips, w.frameLeaps = 0, false
 }
@@ -263,7 +267,7 @@ func (w *writer) forgetSteps(reading, arrived, epsilon int64) {
 // error. It does not if the reading shows that the clock has since been set to the cluster's time.
 func (w *writer) restingShift(reading, arrived, epsilon int64) int64 {
 	lead := clampOffset(reading - cmp.Or(arrived, w.latestLabel))
-	if shift := w.where.Mid(); w.placed() && out(w.where, epsilon) && abs(lead-shift) <= abs(lead)+rewindStep {
+	if shift := w.where.Mid(); w.placed() && abs(shift) > epsilon && abs(lead-shift) <= abs(lead)+rewindStep {
 		return shift
 	}
 	return 0
