@@ -27,9 +27,15 @@ func (d *Detector) Bequeath(process string, pos uint64, memo []byte) []byte {
 }
 
 // Preceding is track.Track.Preceding.
-func (d *Detector) Preceding(process string, label int64) (pos uint64) {
+func (d *Detector) Preceding(process string, label, reading int64) (pos uint64) {
 	if t := d.store.Lookup(process); t != nil {
-		_ = d.store.Guard(func() { pos = t.Preceding(label) })
+		_ = d.store.Guard(func() { pos = t.Preceding(label, reading) })
 	}
 	return pos
+}
+
+// Lag is track.Store.Lag.
+func (d *Detector) Lag(label int64) (lag int64) {
+	_ = d.store.Guard(func() { lag = d.store.Lag(label) })
+	return lag
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -40,7 +42,18 @@ func (m *Machine) Bequeath(process string, pos uint64, memo []byte) []byte {
 
 // Preceding returns the position of a late event that certainly happened by a time, as verdicts give it,
 // or else of the process's oldest.
-func (m *Machine) Preceding(process string, time int64) (pos uint64) {
-	m.inspect(func(d *detect.Detector) { pos = d.Preceding(process, time) })
+func (m *Machine) Preceding(process string, time int64) uint64 {
+	return m.PrecedingAll(process, time, math.MaxInt64)
+}
+
+// PrecedingAll also takes an event whose HLC shows that it follows none of another shard's from that time on, given that shard's Lag.
+func (m *Machine) PrecedingAll(process string, time, lag int64) (pos uint64) {
+	m.inspect(func(d *detect.Detector) { pos = d.Preceding(process, time, max(time, math.MinInt64+lag)-lag) })
 	return pos
+}
+
+// Lag returns the most that the clocks which are judged here are behind the verdicts' times, from one of those on.
+func (m *Machine) Lag(time int64) (lag int64) {
+	m.inspect(func(d *detect.Detector) { lag = d.Lag(time) })
+	return lag
 }

@@ -71,7 +71,7 @@ func (b *backlog) relayStart(wanted uint64, undecided Undecided) uint64 {
 	if wanted <= b.pos+max(lookback, event.KeyEvents) {
 		return b.pos
 	}
-	pos := b.machine.Preceding(b.process, undecided.From)
+	pos := b.machine.PrecedingAll(b.process, undecided.From, undecided.Lag)
 	// A jump goes to the start of a chunk, so a shorter one would repeat events.
 	if pos = min(pos, wanted-lookback); pos < b.pos+event.KeyEvents {
 		return b.pos

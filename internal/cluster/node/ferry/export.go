@@ -80,6 +80,8 @@ type Request struct {
 // Undecided is the earliest time at which the importer may need a relay's event.
 type Undecided struct {
 	From int64
+	// Lag is the most that the importer's clocks are behind that time.
+	Lag int64
 	// Sure says that no predicate can begin, later on, at an earlier time.
 	Sure bool
 }

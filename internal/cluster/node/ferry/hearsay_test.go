@@ -80,7 +80,8 @@ func TestARelayIsCopiedFromBeforeTheUndecidedTimeWhateverItsClockSays(t *testing
 		for first := int64(1); first <= events; first += 500 {
 			var batch []*event.Event
 			for seq := first; seq < first+500; seq++ {
-				batch = append(batch, &event.Event{Stream: s, Seq: uint64(seq), Time: origin + (seq-slow)*ms})
+				// It hears from a right clock all along.
+				batch = append(batch, &event.Event{Stream: s, Seq: uint64(seq), Time: origin + (seq-slow)*ms, HLC: event.HLC{L: origin + seq*ms}})
 			}
 			f := frameOf(batch...)
 			f.Measured.Arrived = origin + (first+500)*ms

@@ -34,12 +34,12 @@ func (im *Importer) undecided() Undecided {
 		if from != p.From {
 			p.moved = began
 		}
-		p.Undecided, p.rules = Undecided{from, sure}, version
+		p.Undecided, p.rules = Undecided{from, im.Group.Machine.Lag(from), sure}, version
 		p.expires = began.Add(min(lookReuse*time.Since(began), stuckAfter))
 	}
 	layout, newest := im.Layout()
 	// The patterns of older rules may bring new predicates too.
-	return Undecided{p.From, p.Sure && version == newest && !layout.Open() && (version == 1 || p.From > taken.Since)}
+	return Undecided{p.From, p.Lag, p.Sure && version == newest && !layout.Open() && (version == 1 || p.From > taken.Since)}
 }
 
 // advancing reports whether no predicate is stuck, and only the newest rules apply.
