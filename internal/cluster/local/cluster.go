@@ -16,9 +16,9 @@ import (
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/cli/client"
-	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 const (
@@ -198,7 +198,7 @@ func (c *Cluster) findDrained(ctx context.Context) error {
 	anyNode := c.Client()
 	defer anyNode.Close()
 	var roster placement.Roster
-	err := poll(ctx, c.founders(), func() error { return anyNode.Call(ctx, http.MethodGet, node.ClusterPath, nil, &roster) })
+	err := poll(ctx, c.founders(), func() error { return anyNode.Call(ctx, http.MethodGet, api.RosterPath, nil, &roster) })
 	for _, n := range c.founders() {
 		n.drained = err == nil && roster.ID(n.Address) == 0
 	}

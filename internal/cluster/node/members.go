@@ -30,7 +30,7 @@ var (
 
 // ClusterPath answers GET with the roster. POST takes a Change, and answers with
 // the roster that begins it.
-const ClusterPath = "/v1/cluster"
+const ClusterPath = api.RosterPath
 
 // Change adds nodes, with commas between, drains one, or replaces one by doing both.
 type Change struct {

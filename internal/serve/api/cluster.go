@@ -54,3 +54,6 @@ func (s *server) checkCluster(own clusterid.ID, w http.ResponseWriter, r *http.R
 	}
 	return nil
 }
+
+// RosterPath is where a node gives its cluster's members and shards.
+const RosterPath = "/v1/cluster"
