@@ -90,6 +90,10 @@ func describeFindings(out io.Writer, s *api.Status, limit int) {
 	}
 	fmt.Fprintf(out, "\nViolated now: %d (%d proven, %d possible%s)\n", n.Violated, n.Proven, n.Violated-n.Proven, likely)
 	describePredicates(out, s.Violated, n.Violated, limit)
+	if n.LastViolated > 0 {
+		fmt.Fprintf(out, "Violated when last known, and a process is silent since: %d\n", n.LastViolated)
+		describePredicates(out, s.LastViolated, n.LastViolated, limit)
+	}
 	fmt.Fprintf(out, "Uncertain now: %d\n", n.Uncertain)
 	describePredicates(out, s.Uncertain, n.Uncertain, limit)
 	fmt.Fprintf(out, "Waiting: %s\n", counted(n.Waiting, "predicate"))
@@ -130,6 +134,9 @@ func describePredicates(out io.Writer, listed []api.PredicateStatus, total, limi
 		since := ""
 		if p.Since != 0 {
 			since = "\tsince " + p.Since.String()
+		}
+		if p.KnownUntil != 0 {
+			since += ", last known at " + p.KnownUntil.String()
 		}
 		fmt.Fprintf(out, "  %s\t%s\t%s%s\n", cmp.Or(p.Reason, p.Grade().String()), printable(p.Rule), subjects, since)
 	}

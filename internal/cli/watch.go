@@ -77,7 +77,7 @@ func printVerdicts(ctx context.Context, cluster *client.Client, asJSON bool, que
 }
 
 // warnOfTrouble says why verdicts may be missing, once for each episode: the
-// cluster is out of reach, has waited long for a process, or lags on a rule.
+// cluster or a shard is out of reach, has waited long for a process, or lags on a rule.
 func warnOfTrouble(ctx context.Context, cluster *client.Client) {
 	var warned map[string]bool
 	down := false
@@ -101,7 +101,7 @@ func warnOfTrouble(ctx context.Context, cluster *client.Client) {
 	}
 }
 
-// warnOfDelays warns of the long waits, slow rules and contested names that are new, and returns them all.
+// warnOfDelays warns of the stale shards, long waits, slow rules and contested names that are new, and returns them all.
 func warnOfDelays(status *api.Status, warned map[string]bool) map[string]bool {
 	delays := map[string]bool{}
 	warn := func(what, detail string) {
@@ -109,6 +109,9 @@ func warnOfDelays(status *api.Status, warned map[string]bool) map[string]bool {
 			fmt.Fprintf(os.Stderr, "warning: %s: %s\n", what, detail)
 		}
 		delays[what] = true
+	}
+	for _, shard := range status.Stale {
+		warn(fmt.Sprintf("verdicts of shard %d may be delayed", shard), "none of its replicas is up to date")
 	}
 	for _, wait := range status.Waiting {
 		if time.Duration(wait.For) > longWait {

@@ -97,10 +97,14 @@ func TestSendAndStatus(t *testing.T) {
 	events := "\ufeff# Saved on Windows\r\n\r\n" + strings.ReplaceAll(a.takes(0, 7)+b.takes(0, 7)+a.beats(50)+b.beats(50), "\n", "\r\n")
 	expectText(t, run(t, command(t, cluster, "send", writeFile(t, "bad.jsonl", events+`{"process":"a"}`)), 2), "bad.jsonl", "line 7", "seq")
 	expectText(t, run(t, command(t, cluster, "send", "--json", writeFile(t, "good.jsonl", events)), 0), `{"saved":4}`)
+	if status, err := cluster.Client().Status(t.Context(), 1); err != nil || status.Counts.Events != 4 {
+		t.Errorf("got %+v, %v", status, err)
+	}
+	keepAlive(t, cluster.Client(), 50, a, b)
 	expectText(t, run(t, command(t, cluster, "status"), 0), "Violated now: 1 (1 proven, 0 possible)", "epsilon 5ms")
 	var status api.Status
 	must(t, json.Unmarshal([]byte(run(t, command(t, cluster, "status", "--json"), 0)), &status))
-	if len(status.Nodes) != 3 || status.Counts.Events != 4 || len(status.Violated) != 1 || status.Violated[0].Certainty != "proven" {
+	if len(status.Nodes) != 3 || len(status.Violated) != 1 || status.Violated[0].Certainty != "proven" {
 		t.Errorf("got %+v", status)
 	}
 }

@@ -29,6 +29,7 @@ func TestLikelyViolationsAreShownAndAlertedApart(t *testing.T) {
 	web1, web2 := &tower{name: "web-1"}, &tower{name: "web-2"}
 	send(t, cluster.Client(), handOver(&tower{name: "a"}, &tower{name: "b"}, 99), handOver(&tower{name: "c"}, &tower{name: "d"}, 101),
 		handOver(&tower{name: "e"}, &tower{name: "f"}, 102), measured(web1, 0, 0), measured(web2, 0, 0), web1.beats(9000), web2.beats(9000))
+	keepAlive(t, cluster.Client(), 9000, web1, web2)
 
 	receives(t, in, &in.notices, "the likely violation", func(n notice) bool { return n.Labels["processes"] == "a,b" && n.Labels["likely"] == "" })
 	receives(t, in, &in.notices, "the summary", func(n notice) bool {

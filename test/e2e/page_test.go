@@ -103,6 +103,7 @@ func TestPage(t *testing.T) {
 
 	page.do(chromedp.Click(chromedp.CSS("#explanation .close")))
 	send(t, cluster.Client(), c.takes(0, 7), d.takes(0, 7), c.beats(50), d.beats(50))
+	keepAlive(t, cluster.Client(), 50, c, d)
 	page.shows("#now-proven", "1")
 
 	// Searching centres the map on c, so a click there picks c's only edge.
@@ -190,6 +191,7 @@ func TestPageLeadsFromAnAlertToTheEvidence(t *testing.T) {
 	page.comesTo("location.search", "?process=a")
 	page.shows("#verdicts", "a – b")
 	page.lacks("#verdicts", "c – d")
+	fallSilent := keepAlive(t, cluster.Client(), 300_000, a, b)
 	page.shows("#now", "proven", "a – b")
 	page.do(chromedp.Click(chromedp.CSS("#now button")))
 	page.shows("#evidence", "proven", "clash: a – b")
@@ -199,6 +201,7 @@ func TestPageLeadsFromAnAlertToTheEvidence(t *testing.T) {
 	// The filter has centred the map on a, so a click there picks its red line.
 	page.do(chromedp.Click(chromedp.CSS("#network")))
 	page.comesTo(`location.search.startsWith("?process=a&verdict=")`, "true")
+	fallSilent()
 	send(t, cluster.Client(), a.takes(301_000, 1), b.beats(302_000))
 	page.do(chromedp.Reload())
 	page.shows("#evidence", "clash: a – b", "It ended at 2026-09-21T14:18:21.000000000Z")

@@ -13,14 +13,17 @@ import (
 func TestStatusListsEachKindOfTroubleAndMarksOldFigures(t *testing.T) {
 	t.Parallel()
 	var edges, events []string
+	var violating []*tower
 	for i := range 12 {
 		a, b := &tower{name: fmt.Sprint("a", i)}, &tower{name: fmt.Sprint("b", i)}
-		edges, events = append(edges, fmt.Sprintf("[a%d, b%d]", i, i)), append(events, a.takes(i, 7), b.takes(i, 7), a.beats(100), b.beats(100))
+		violating = append(violating, a, b)
+		edges, events = append(edges, fmt.Sprintf("[a%d, b%[1]d], [c, absent%[1]d]", i)), append(events, a.takes(i, 7), b.takes(i, 7), a.beats(100), b.beats(100))
 	}
 	c, d := &tower{name: "c"}, &tower{name: "d"}
 	cluster := start(t, "["+strings.Join(edges, ", ")+", [c, d]]")
 	send(t, cluster.Client(), append(events, c.takes(0, 1), d.event(0, `,"state":{}`), c.beats(100), d.beats(100))...)
-	waitsFor(t, cluster.Client(), "a0")
+	fallSilent := keepAlive(t, cluster.Client(), 100, violating...)
+	waitsFor(t, cluster.Client(), "absent11")
 	version := strings.Fields(run(t, command(t, nil, "version"), 0))[1]
 	text := run(t, command(t, cluster, "status"), 0)
 	expectText(t, text, "Violated now: 12", "since 2026-09-21T14:13:20.011000000Z", "and 2 more", "Uncertain now: 1\n  error", "c, d", "and more;", "version "+version)
@@ -28,6 +31,7 @@ func TestStatusListsEachKindOfTroubleAndMarksOldFigures(t *testing.T) {
 		t.Errorf("a healthy cluster says:\n%s", text)
 	}
 
+	fallSilent()
 	cluster.Nodes[1].Kill()
 	cluster.Nodes[2].Kill()
 	await.Until(t, "the last node is not ready", func() bool { return call(t, cluster.Nodes[0], "GET /readyz", "").status != http.StatusOK })

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"math"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -38,6 +41,9 @@ func (h *held) ending(_ context.Context, q endingQuery) (detect.Ending, error) {
 func (n *Node) Ending(ctx context.Context, stream event.Stream, seq uint64) (detect.Ending, error) {
 	return endingCall.insistHome(ctx, n, stream.Process, endingQuery{stream, seq})
 }
+
+// Retention implements web.Backend.
+func (n *Node) Retention() time.Duration { return cmp.Or(n.cfg.Retain, math.MaxInt64) }
 
 // PageURL implements alert.Cluster.
 func (n *Node) PageURL() string {

@@ -205,15 +205,16 @@ type summaryQuery struct {
 
 // summary is one shard's part of the status. It leaves out the copies that the
 // shard holds of other shards' processes.
-func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ error) {
+func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ error) {
 	layout, limit := h.n.view.Load().layout, q.Limit
-	if layout == nil || !q.EvenStale && (!h.Ready() || h.outpaced.Load()) {
+	if layout == nil || !q.EvenStale && !h.current(ctx) {
 		return part, errNotServing
 	}
 	report := h.Machine.Report(limit)
 	part.Counts = api.Counts{
-		Processes: report.Processes, Predicates: report.Predicates, Events: h.Machine.Usage().Events,
+		Processes: report.Processes, Running: report.Running, Predicates: report.Predicates, Events: h.Machine.Usage().Events,
 		Violated: report.Violated, Proven: report.Proven, Likely: report.Likely, Uncertain: report.Uncertain, Waiting: report.Stalled,
+		LastViolated: report.Lapsed,
 	}
 	copies, copiedEvents := h.Machine.Copies()
 	part.Counts.Processes -= min(copies, part.Counts.Processes)
@@ -221,6 +222,7 @@ func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ er
 	part.Slow, part.Full, part.Contested = h.Machine.Slow(), h.Machine.Full(), firstOf(h.Machine.Contested(), limit)
 	skewed := listTroubled(&part, report.Troubled)
 	part.Violated, part.Uncertain = worstViolations(part.Violated, limit), firstOf(part.Uncertain, limit)
+	part.LastViolated = worstViolations(part.LastViolated, limit)
 	for _, wait := range report.Waits {
 		part.Waiting = append(part.Waiting, api.Wait{
 			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen, Ended: wait.Closed,
@@ -240,17 +242,34 @@ func (h *held) summary(_ context.Context, q summaryQuery) (part api.Status, _ er
 	return part, nil
 }
 
+// current reports whether the replica shows the present. One that has just been paused still thinks that it is ready.
+func (h *held) current(ctx context.Context) bool {
+	if !h.Ready() || h.outpaced.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, quickWait/2)
+	defer cancel()
+	// Under a heavy load every replica lags, and goes on applying.
+	applying := h.Following()
+	return !h.Replica.Lags() || h.Barrier(ctx) == nil || applying
+}
+
 // listTroubled also returns the processes of predicates that are uncertain for skew.
 func listTroubled(part *api.Status, troubled []detect.Standing) (skewed map[string]bool) {
 	skewed = map[string]bool{}
 	for _, p := range troubled {
-		listed := api.PredicateStatus{Rule: p.Rule, Processes: p.Processes, Reason: p.Reason.String()}
+		listed := api.PredicateStatus{Rule: p.Rule, Processes: p.Processes, Reason: p.Reason.String(), SilentFor: api.Duration(p.Silence)}
 		if p.Status == verdict.Violated {
 			listed.Certainty, listed.Since = jsonl.Certainty(p.Proven), api.Time(p.Since)
 			if p.Likelihood != verdict.Unrated {
 				listed.Likely = new(p.Likelihood == verdict.Likely)
 			}
-			part.Violated = append(part.Violated, listed)
+			if p.Silence > 0 {
+				listed.KnownUntil = api.Time(p.Until)
+				part.LastViolated = append(part.LastViolated, listed)
+			} else {
+				part.Violated = append(part.Violated, listed)
+			}
 			continue
 		}
 		part.Uncertain = append(part.Uncertain, listed)
@@ -287,6 +306,8 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 	total, waitOf := &status.Counts, map[string]int{}
 	for _, part := range parts {
 		total.Processes += part.Counts.Processes
+		total.Running += part.Counts.Running
+		total.LastViolated += part.Counts.LastViolated
 		total.Predicates += part.Counts.Predicates
 		total.Violated += part.Counts.Violated
 		total.Proven += part.Counts.Proven
@@ -296,6 +317,7 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		total.Events += part.Counts.Events
 		status.Stale = append(status.Stale, part.Stale...)
 		status.Violated = worstViolations(append(status.Violated, part.Violated...), limit)
+		status.LastViolated = worstViolations(append(status.LastViolated, part.LastViolated...), limit)
 		status.Uncertain = firstOf(append(status.Uncertain, part.Uncertain...), limit)
 		status.Skew = append(status.Skew, part.Skew...)
 		status.Slow, status.Full = union(status.Slow, part.Slow), union(status.Full, part.Full)

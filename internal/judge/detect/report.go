@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -13,6 +14,9 @@ import (
 // Where little happens, heartbeats may be slow, and quietWait counts instead.
 const noticeableWait, quietWait = 250 * time.Millisecond, 2 * time.Second
 
+// longSilence is the silence of a process after which its predicates' conditions are no longer taken for the present.
+const longSilence = 5 * time.Second
+
 // Report is a snapshot of a detector for people to read.
 type Report struct {
 	// Violated counts the predicates that are violated now, of which Proven are
@@ -20,15 +24,18 @@ type Report struct {
 	Predicates, Violated, Proven, Uncertain, Stalled int
 	// Likely counts the violated ones that are likely and not proven.
 	Likely int
-	// Troubled lists predicates that are violated or uncertain now. The limit holds
+	// Lapsed counts those that were violated when last known, and are not among Violated.
+	Lapsed int
+	// Troubled lists predicates that are violated, lapsed or uncertain. The limit holds
 	// for each status, certainty and likelihood, so that many of one hide none of another.
 	Troubled []Standing
 	listed   map[Standing]int
 	// Waits lists the processes that are waited for, longest first.
 	Waits []Wait
-	// Clocks lists the newest bounds of each process that has any.
-	Clocks    []ClockBounds
-	Processes int
+	// Clocks lists the newest bounds of each running process that has any.
+	Clocks []ClockBounds
+	// Running counts those of Processes that have not ended, and are not copies.
+	Processes, Running int
 }
 
 // Standing is a predicate's condition at the end of its decided time.
@@ -41,6 +48,10 @@ type Standing struct {
 	Message    string
 	// Since is when a violation began.
 	Since int64
+	// Silence is the longest of its processes', if that is at least longSilence. A violation has
+	// then lapsed, and is known to have held up to Until.
+	Silence time.Duration
+	Until   int64
 }
 
 // Wait says that predicates need more events from a process.
@@ -67,7 +78,8 @@ func (d *Detector) Report(limit int) Report {
 	for p := range d.live {
 		stalled := false
 		for t := range p.awaited {
-			if !t.Silenced() && t.Silence() >= noticeableWait && (!p.dozing || t.Silence() >= quietWait) {
+			// No gap takes the place of the wait for a process that has never begun.
+			if (!t.Silenced() || unseen(t) && !d.outlived(p)) && t.Silence() >= noticeableWait && (!p.dozing || t.Silence() >= quietWait) {
 				waiting[t.Index]++
 				stalled = true
 			}
@@ -78,7 +90,7 @@ func (d *Detector) Report(limit int) Report {
 		if r.Predicates++; stalled {
 			r.Stalled++
 		}
-		r.count(p, limit)
+		d.count(&r, p, limit)
 	}
 	for j := range d.joins {
 		if j.until == forever || !slices.ContainsFunc(d.rules, func(later *rule) bool { return later.name == j.rule.name }) {
@@ -86,8 +98,15 @@ func (d *Detector) Report(limit int) Report {
 		}
 	}
 	for i, t := range d.store.Tracks {
-		if _, begun := t.Info(); waiting[i] > 0 {
+		_, begun := t.Info()
+		if waiting[i] > 0 {
 			r.Waits = append(r.Waits, Wait{t.Name, t.Silence(), waiting[i], !begun, t.Closed()})
+		}
+		if !begun || t.Closed() {
+			continue
+		}
+		if !d.copied(t) {
+			r.Running++
 		}
 		if bounds, ok := t.LatestBounds(); ok {
 			r.Clocks = append(r.Clocks, ClockBounds{t.Name, bounds})
@@ -98,29 +117,65 @@ func (d *Detector) Report(limit int) Report {
 	return r
 }
 
-func (r *Report) count(p *predicate, limit int) {
-	c := p.current
-	switch {
-	case p.fold != nil && (p.fold.Likelihood() != verdict.Unlikely || c.status != verdict.Violated):
-		c = condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{p.fold.Overlap, p.fold.Estimated}}
-	case c.status == verdict.Clear && p.span.status == verdict.Uncertain:
-		c = p.span
+// outlived reports whether the time is known to be past p's end, which it may never reach for want of a process.
+func (d *Detector) outlived(p *predicate) bool {
+	if p.until == forever {
+		return false
 	}
-	switch c.status {
-	case verdict.Clear:
+	passed := p.until <= d.front
+	_ = d.store.Guard(func() {
+		passed = passed || slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool {
+			return t.After(0) > 0 && t.Silence() < longSilence && t.At(t.After(0)-1).Label() >= p.until
+		})
+	})
+	return passed
+}
+
+// standing is p's condition at the end of its decided time.
+func (p *predicate) standing() condition {
+	switch c := p.current; {
+	case p.fold != nil && (p.fold.Likelihood() != verdict.Unlikely || c.status != verdict.Violated):
+		return condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{p.fold.Overlap, p.fold.Estimated}}
+	case p.span.status == verdict.Uncertain && (c.status == verdict.Clear || slices.ContainsFunc(p.body.tracks(), (*track.Track).Silenced)):
+		return p.span
+	}
+	return p.current
+}
+
+// silence is the longest of p's processes', or 0 if that is short. Over says that one has ended its last state.
+func (p *predicate) silence() (longest time.Duration, over bool) {
+	for _, t := range p.body.tracks() {
+		if t.Silence() >= longSilence {
+			longest = max(longest, t.Silence())
+		}
+		over = over || t.Closed() && !t.Silenced()
+	}
+	return longest, over
+}
+
+func (d *Detector) count(r *Report, p *predicate, limit int) {
+	c := p.standing()
+	if c.status == verdict.Clear {
 		return
-	case verdict.Uncertain:
+	}
+	silence, over := p.silence()
+	switch {
+	case over && c.status == verdict.Violated, silence > 0 && p.successor == nil && d.outlived(p):
+		return
+	case c.status == verdict.Uncertain:
 		r.Uncertain++
-	case verdict.Violated:
+	case silence > 0:
+		r.Lapsed++
+	default:
 		if r.Violated++; c.proven {
 			r.Proven++
 		} else if c.likelihood() == verdict.Likely {
 			r.Likely++
 		}
 	}
-	kind := Standing{Status: c.status, Proven: c.proven, Likelihood: c.likelihood()}
+	kind := Standing{Status: c.status, Proven: c.proven, Likelihood: c.likelihood(), Silence: min(silence, longSilence)}
 	if r.listed[kind] < limit {
 		r.listed[kind]++
-		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, kind.Likelihood, c.message, p.lastFrom})
+		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, kind.Likelihood, c.message, p.lastFrom, silence, p.at})
 	}
 }

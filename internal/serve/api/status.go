@@ -29,6 +29,8 @@ type Status struct {
 	// Violated and Uncertain list the predicates that are so now, surest first.
 	Violated  []PredicateStatus `json:"violated"`
 	Uncertain []PredicateStatus `json:"uncertain"`
+	// LastViolated lists those that were violated when last known, before one of their processes fell silent.
+	LastViolated []PredicateStatus `json:"last_violated,omitempty"`
 	// Waiting lists the processes that hold predicates back, longest wait first.
 	Waiting []Wait `json:"waiting"`
 	// Slow names the rules whose verdicts are late for want of time to judge them.
@@ -70,7 +72,9 @@ type NodeStatus struct {
 
 // Counts are totals over the cluster.
 type Counts struct {
+	// Processes counts those whose events are kept, and Running those of them that have not ended.
 	Processes  int `json:"processes"`
+	Running    int `json:"running"`
 	Predicates int `json:"predicates"`
 	// Violated, Uncertain and Waiting count predicates that are so now.
 	// Proven counts those of Violated whose violation is proven, and Likely the
@@ -80,11 +84,13 @@ type Counts struct {
 	Likely    int `json:"likely"`
 	Uncertain int `json:"uncertain"`
 	Waiting   int `json:"waiting"`
+	// LastViolated counts those that were violated when last known. They are not among Violated.
+	LastViolated int `json:"last_violated,omitempty"`
 	// Events counts all events ever saved.
 	Events uint64 `json:"events"`
 }
 
-// PredicateStatus is a predicate that is violated or uncertain now.
+// PredicateStatus is a predicate that is violated or uncertain.
 type PredicateStatus struct {
 	Rule      string   `json:"rule"`
 	Processes []string `json:"processes"`
@@ -95,6 +101,9 @@ type PredicateStatus struct {
 	Likely *bool `json:"likely,omitempty"`
 	// Since is when the violation began.
 	Since Time `json:"since,omitempty"`
+	// SilentFor is set if one of its processes has long been silent. A violation is then known only up to KnownUntil.
+	SilentFor  Duration `json:"silent_for,omitempty"`
+	KnownUntil Time     `json:"known_until,omitempty"`
 }
 
 // Grade says how sure the violation is, or that there is only uncertainty.

@@ -136,8 +136,11 @@ func (t *trace) describeSpread() string {
 		for _, behind := range t.verdict.Processes {
 			if a, b := extents[ahead], extents[behind]; ahead != behind && a.high-b.low > widest {
 				widest = a.high - b.low
-				clause = fmt.Sprintf("by their bounds %s's clock may be %v ahead of %s's (%s is off by %s, and %s by %s)",
-					ahead, rounded(widest), behind, ahead, describeOffset(a.high, a.bounded), behind, describeOffset(b.low, b.bounded))
+				clause = fmt.Sprintf("%s's clock may be %v ahead of %s's", ahead, rounded(widest), behind)
+				if a.bounded || b.bounded {
+					clause = fmt.Sprintf("by their bounds %s (%s is off by %s, and %s by %s)",
+						clause, ahead, describeOffset(a.high, a.bounded), behind, describeOffset(b.low, b.bounded))
+				}
 			}
 		}
 	}

@@ -26,7 +26,9 @@ type row struct {
 	// Others counts the processes left out.
 	Others int      `json:"others"`
 	From   api.Time `json:"from,omitempty"`
-	Note   string   `json:"note"`
+	// Until is when a violation was last known to hold, if that is long ago.
+	Until api.Time `json:"until,omitempty"`
+	Note  string   `json:"note"`
 }
 
 func newRow(grade api.Grade, rule string, processes []string) row {
@@ -76,16 +78,24 @@ func troubled(status *api.Status) []api.PredicateStatus {
 }
 
 func (c choice) now(status *api.Status) list[row] {
+	return c.rows(troubled(status), status.Counts.Violated+status.Counts.Uncertain)
+}
+
+func (c choice) last(status *api.Status) list[row] {
+	return c.rows(status.LastViolated, status.Counts.LastViolated)
+}
+
+// rows chooses among some predicates, which are listed out of a total.
+func (c choice) rows(listed []api.PredicateStatus, total int) list[row] {
 	var rows []row
-	all := troubled(status)
-	for _, p := range all {
+	for _, p := range listed {
 		if c.includes(p.Processes...) && c.shows(p.Grade()) {
 			r := newRow(p.Grade(), p.Rule, p.Processes)
-			r.From, r.Note = p.Since, p.Reason
+			r.From, r.Until, r.Note = p.Since, p.KnownUntil, p.Reason
 			rows = append(rows, r)
 		}
 	}
-	return firstOf(rows, listedNow, len(all) < status.Counts.Violated+status.Counts.Uncertain)
+	return firstOf(rows, listedNow, len(listed) < total)
 }
 
 func (c choice) waits(status *api.Status) list[api.Wait] {
@@ -135,7 +145,8 @@ func note(v *verdict.Verdict) string {
 func (m *monitor) serveEvidence(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	search := api.Search{Filter: api.Filter{Rules: query["rule"]}.WithoutClear(), Among: query["process"], Limit: 1}
-	for _, p := range troubled(m.currentView(r.Context()).whole) {
+	status := m.currentView(r.Context()).whole
+	for _, p := range slices.Concat(status.Violated, status.LastViolated, status.Uncertain) {
 		absent := func(name string) bool { return !slices.Contains(p.Processes, name) }
 		if search.Filter.Predicate(&verdict.Predicate{Rule: p.Rule}) && !slices.ContainsFunc(search.Among, absent) {
 			violated := p.Grade() != api.GradeUncertain

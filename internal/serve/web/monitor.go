@@ -70,6 +70,8 @@ type view struct {
 	// CountedSince is set if the chart lacks verdicts published before it.
 	CountedSince api.Time `json:"counted_since,omitempty"`
 	Clocks       []clock  `json:"clocks"`
+	// Skewed names processes of a predicate that is uncertain for skew. Their clocks need not be measured.
+	Skewed []string `json:"skewed"`
 	// EpsilonNanos is Status.Epsilon as a number.
 	EpsilonNanos int64 `json:"epsilon_ns"`
 }
@@ -79,6 +81,7 @@ type chosenView struct {
 	*view
 	Age   int64          `json:"age_ms"`
 	Now   list[row]      `json:"now"`
+	Last  list[row]      `json:"last"`
 	Waits list[api.Wait] `json:"waits"`
 }
 
@@ -92,7 +95,7 @@ type clock struct {
 
 func (m *monitor) serveView(w http.ResponseWriter, r *http.Request) error {
 	v, chosen := m.currentView(r.Context()), readChoice(r)
-	api.WriteJSON(w, chosenView{v, time.Since(v.taken).Milliseconds(), chosen.now(v.whole), chosen.waits(v.whole)})
+	api.WriteJSON(w, chosenView{v, time.Since(v.taken).Milliseconds(), chosen.now(v.whole), chosen.last(v.whole), chosen.waits(v.whole)})
 	return nil
 }
 
@@ -116,12 +119,12 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	m.network = m.network.following(m.plan)
 	v := &view{
 		Status: status, whole: &status, taken: start, Edges: m.network.paint(&status), Awaited: m.network.awaited(&status),
-		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), EpsilonNanos: int64(status.Epsilon),
+		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), Skewed: skewed(&status), EpsilonNanos: int64(status.Epsilon),
 	}
 	if !m.skipped.IsZero() {
 		v.CountedSince = api.Time(m.skipped.UnixNano())
 	}
-	v.Status.Violated, v.Status.Uncertain, v.Status.Skew, v.Status.Waiting = nil, nil, nil, nil
+	v.Status.Violated, v.Status.LastViolated, v.Status.Uncertain, v.Status.Skew, v.Status.Waiting = nil, nil, nil, nil, nil
 	v.Status, v.Network = v.Status.WithEmptyLists(), m.network.version()
 	m.view = v
 	return v
@@ -152,6 +155,15 @@ func dropShortWaits(status *api.Status) {
 	if len(long) < len(status.Waiting) {
 		status.Waiting, status.Counts.Waiting = long, min(heldBack, status.Counts.Waiting)
 	}
+}
+
+func skewed(status *api.Status) []string {
+	for _, p := range status.Uncertain {
+		if p.Reason == verdict.Skew.String() {
+			return p.Processes[:min(len(p.Processes), rowProcesses)]
+		}
+	}
+	return []string{}
 }
 
 // sampleClocks orders the clocks, and thins them but for the ends and a few at fault.
@@ -259,12 +271,17 @@ func (m *monitor) unsubscribe() {
 	}
 }
 
-// add takes a new verdict to be news whatever time it is about, as in a replayed trace.
+// add takes a new verdict to be news whatever time it is about, as in a replayed trace. One that
+// was kept arrived in its own time, unless that is too long ago for it to be kept.
 func (m *monitor) add(v *verdict.Verdict) {
 	var age time.Duration
+	arrived := m.asked
 	if !m.caughtUp {
 		age = m.asked.Sub(time.Unix(0, max(v.From, v.To))).Abs()
+		if age/2 < m.backend.Retention() {
+			arrived = time.Unix(0, v.From)
+		}
 	}
-	m.tally.add(v)
+	m.tally.add(v, arrived)
 	m.network.warm(v, age)
 }

@@ -13,8 +13,9 @@ const chartSeconds = 120
 // tally counts verdicts by the second of their `from`.
 type tally struct {
 	seconds map[int64]*[api.Grades]int
-	// last is the second of the verdict that arrived last.
-	last int64
+	// last is the second of the verdict that arrived last, and arrived is when that was.
+	last    int64
+	arrived time.Time
 }
 
 // chart holds a count of each grade for each second from Start.
@@ -23,7 +24,10 @@ type chart struct {
 	Counts map[string][]int `json:"counts"`
 }
 
-func (t *tally) add(v *verdict.Verdict) { t.second(v.From / int64(time.Second))[api.GradeOf(v)]++ }
+func (t *tally) add(v *verdict.Verdict, arrived time.Time) {
+	t.second(v.From / int64(time.Second))[api.GradeOf(v)]++
+	t.arrived = arrived
+}
 
 func (t *tally) second(second int64) *[api.Grades]int {
 	t.last = second
@@ -40,11 +44,11 @@ func (t *tally) second(second int64) *[api.Grades]int {
 	return t.seconds[second]
 }
 
-// chart ends at now, unless the verdicts are about another time altogether, as
+// chart ends at now, unless verdicts are arriving about another time altogether, as
 // those of a replayed trace are.
 func (t *tally) chart(now time.Time) chart {
 	end := now.Unix()
-	if t.seconds != nil && max(end-t.last, t.last-end) > chartSeconds && t.seconds[end-1] == nil {
+	if now.Sub(t.arrived) < chartSeconds*time.Second && time.Unix(t.last, 0).Sub(t.arrived).Abs() > chartSeconds*time.Second && t.seconds[end-1] == nil {
 		end = t.last
 	}
 	start := end - chartSeconds + 1

@@ -10,6 +10,7 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -31,6 +32,8 @@ type Backend interface {
 	Newest(ctx context.Context, search api.Search) (api.Found, error)
 	// RulesInForce is Rules, but passes over a version whose time has yet to come.
 	RulesInForce() (*rules.Set, api.RulesVersion)
+	// Retention is how long history is kept at most.
+	Retention() time.Duration
 	// Running lists, in order, the processes that have saved events and have not left.
 	Running(ctx context.Context) ([]string, error)
 }

@@ -37,6 +37,7 @@ type node struct {
 
 func (*node) Newest(context.Context, api.Search) (api.Found, error) { return api.Found{}, nil }
 func (n *node) RulesInForce() (*rules.Set, api.RulesVersion)        { return n.Rules() }
+func (*node) Retention() time.Duration                              { return 24 * time.Hour }
 func (n *node) Running(context.Context) ([]string, error)           { return *n.running.Load(), nil }
 
 // drawn describes each edge that the page would draw, such as "a-b": "proven now".
@@ -113,7 +114,7 @@ func TestHeatFades(t *testing.T) {
 func TestChartFollowsTheVerdictsButNotAStrayOne(t *testing.T) {
 	now := time.Unix(1790000000, 0)
 	var counts tally
-	add := func(at time.Time) { counts.add(new(apitest.Violation("r", "a", "b", at.UnixNano(), true))) }
+	add := func(at time.Time) { counts.add(new(apitest.Violation("r", "a", "b", at.UnixNano(), true)), now) }
 	add(now.Add(-time.Hour))
 	if c := counts.chart(now); c.Counts["proven"][chartSeconds-1] != 1 {
 		t.Errorf("a replayed trace is off the chart, which starts at %v", c.Start)

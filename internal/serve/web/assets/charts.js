@@ -3,7 +3,7 @@
 import { count, duration, grades, roundUp, svg } from "./dom.js";
 
 /** @typedef {{start: string, counts: Record<string, number[]>}} Chart */
-/** @typedef {{process: string, lo: number | string, hi: number | string, exceeded: boolean}} Clock */
+/** @typedef {{process: string, lo: number | bigint, hi: number | bigint, exceeded: boolean}} Clock */
 
 const left = 52;
 const top = 8;
@@ -58,12 +58,14 @@ export function drawVerdicts(target, chart) {
  * should fit, and returns a summary in words.
  * @param {SVGSVGElement} target
  * @param {Clock[]} clocks In order of offset.
+ * @param {string[]} skewed Processes whose clocks may disagree, measured or not.
  * @param {number} epsilon
  */
-export function drawClocks(target, clocks, epsilon) {
+export function drawClocks(target, clocks, skewed, epsilon) {
   const { width, height } = target.getBoundingClientRect();
+  const doubt = skewed.length > 0 ? `May disagree: ${skewed.join(", ")}` : "";
   if (clocks.length === 0) {
-    target.replaceChildren(svg("text", { x: 0, y: 16 }, "No clock is measured."), svg("text", { x: 0, y: 32 }, "Verdicts rest on the declared epsilon."));
+    target.replaceChildren(svg("text", { x: 0, y: 16 }, "No clock is measured."), svg("text", { x: 0, y: 32 }, doubt || "Verdicts rest on the declared epsilon."));
     return "";
   }
   const middle = (/** @type {Clock} */ c) => (Number(c.lo) + Number(c.hi)) / 2;
@@ -84,7 +86,8 @@ export function drawClocks(target, clocks, epsilon) {
   target.replaceChildren(
     svg("rect", { class: "band good", x: left, width: width - left, y: y(ceiling), height: y(floor) - y(ceiling) }),
     ...gridLine(y(ceiling), width, "+ε/2"), ...gridLine(y(floor), width, "−ε/2"), ...marks,
-    svg("text", { x: left, y: height - 3 }, faulty.length > 0 ? `Out of bounds: ${faulty.slice(0, 3).join(", ")}` : "Slowest to fastest. All should fit."),
+    svg("text", { x: left, y: height - 3 }, faulty.length > 0 ? `Out of bounds: ${faulty.slice(0, 3).join(", ")}` : doubt || "Slowest to fastest"),
   );
-  return `${duration(middle(clocks[clocks.length - 1]) - middle(clocks[0]))} apart · ε ${duration(epsilon)}`;
+  const spread = clocks.length === 1 ? `${duration(middle(clocks[0]))} off` : `${duration(middle(clocks[clocks.length - 1]) - middle(clocks[0]))} apart`;
+  return `${spread} · ε ${duration(epsilon)}`;
 }

@@ -17,6 +17,15 @@ export function byId(id, type) {
 }
 
 /**
+ * Spells out the characters that would reverse the text around a name.
+ * @param {string} text
+ */
+export const visible = (text) => text.replace(/[\u202a-\u202e\u2066-\u2069]/g, (c) => `\\u${c.charCodeAt(0).toString(16)}`);
+
+/** @param {(Node | string)[]} children */
+const shown = (children) => children.map((child) => (typeof child === "string" ? visible(child) : child));
+
+/**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
  * @param {string} className
@@ -26,7 +35,7 @@ export function byId(id, type) {
 export function html(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children);
+  element.append(...shown(children));
   return element;
 }
 
@@ -38,19 +47,23 @@ export function html(tag, className, ...children) {
 export function svg(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
-  element.append(...children);
+  element.append(...shown(children));
   return element;
 }
 
 /**
- * Replaces a list's items, unless they are the same or one is being clicked.
+ * Replaces a list's items, unless they are the same or one is being clicked. An item that stays keeps its focus.
  * @param {string} id
  * @param {HTMLElement[]} items
  */
 export function fill(id, items) {
   const list = byId(id, HTMLElement);
   const same = items.length === list.children.length && items.every((item, i) => item.isEqualNode(list.children[i]));
-  if (!same && !list.matches(":active")) list.replaceChildren(...items);
+  if (same || list.matches(":active")) return;
+  const focused = list.querySelector(":scope > :focus-within");
+  list.replaceChildren(...items);
+  const control = items.find((item) => item.isEqualNode(focused))?.firstElementChild;
+  if (control instanceof HTMLElement) control.focus({ preventScroll: true });
 }
 
 /** @param {number} n */

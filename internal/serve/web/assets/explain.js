@@ -5,7 +5,7 @@ import { byId, count, html } from "./dom.js";
 import { get, reason } from "./request.js";
 import { describeState, drawTimeline } from "./timeline.js";
 
-/** @typedef {{process: string, incarnation: number | string, seq: number | string, start: string, end: string | null, state: Record<string, unknown>}} Interval */
+/** @typedef {{process: string, incarnation: number | bigint, seq: number | bigint, start: string, end: string | null, state: Record<string, unknown>}} Interval */
 /** @typedef {{rule: string, processes: string[], status: string, certainty?: string, likely?: boolean, from: string, to?: string, cursor?: string, intervals?: Interval[]}} Verdict */
 /**
  * @typedef {object} Prose
@@ -14,7 +14,7 @@ import { describeState, drawTimeline } from "./timeline.js";
  * @property {string} [when]
  * @property {string} epsilon
  * @property {{until?: string, open?: boolean}[]} [reaches]
- * @property {{text: string}} [course]
+ * @property {{text: string, ended?: string, at_least?: boolean}} [course]
  * @property {string[] | null} notes
  * @property {number} [covered]
  * @property {Verdict[]} [covers]
@@ -25,6 +25,7 @@ import { describeState, drawTimeline } from "./timeline.js";
 
 const shownNames = 4;
 const shownRows = 20;
+const followMilliseconds = 2000;
 const dialog = byId("explanation", HTMLDialogElement);
 const evidence = byId("evidence", HTMLElement);
 
@@ -154,7 +155,7 @@ function download(name, text) {
 dialog.addEventListener("click", (event) => {
   const { left, right, top, bottom } = dialog.getBoundingClientRect();
   const outside = event.clientX < left || event.clientX > right || event.clientY < top || event.clientY > bottom;
-  if (event.target === dialog && outside) dialog.close();
+  if (event.target === dialog && outside && event.detail < 2) dialog.close();
 });
 
 dialog.addEventListener("close", () => {
@@ -163,7 +164,29 @@ dialog.addEventListener("close", () => {
   if (address().verdict !== "") go({ verdict: "" });
 });
 
+/**
+ * Shows an explanation, and keeps it true until its violation's end is known.
+ * @param {string} cursor
+ * @param {Explanation} shown
+ */
+async function showToItsEnd(cursor, shown) {
+  const turn = asked;
+  evidence.replaceChildren(...render(shown));
+  while (shown.course?.at_least) {
+    await new Promise((resolve) => setTimeout(resolve, followMilliseconds));
+    await new Promise(requestAnimationFrame);
+    if (turn !== asked) return;
+    // What is shown says when it was last known, so it stays true if this fails.
+    const next = /** @type {Explanation} */ (await get("v1/explain", { cursor }).catch(() => shown));
+    if (turn !== asked || !next.course) return;
+    // Drawing it all again would undo the zoom.
+    if (next.course.ended !== shown.course.ended || !next.course.at_least) evidence.replaceChildren(...render(next));
+    else evidence.querySelector(".course")?.replaceWith(html("p", "course", next.course.text));
+    shown = next;
+  }
+}
+
 follow("verdict", (cursor) => {
   if (cursor === "") dialog.close();
-  else awaitInDialog(get("v1/explain", { cursor }), (answer) => evidence.replaceChildren(...render(/** @type {Explanation} */ (answer))));
+  else awaitInDialog(get("v1/explain", { cursor }), (answer) => showToItsEnd(cursor, /** @type {Explanation} */ (answer)));
 });

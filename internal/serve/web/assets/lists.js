@@ -1,11 +1,11 @@
 // The lists: what holds now, the newest verdicts, and who is waited for.
 
 import { address, go, linkTo } from "./address.js";
-import { byId, count, fill, html, plural } from "./dom.js";
+import { byId, count, fill, grades, html, plural } from "./dom.js";
 import { explainAmong } from "./explain.js";
 import { get, reason } from "./request.js";
 
-/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, from?: string, note: string}} Row */
+/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, from?: string, until?: string, note: string}} Row */
 /** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean, ended?: boolean}} Wait */
 /**
  * @template T
@@ -14,8 +14,8 @@ import { get, reason } from "./request.js";
 
 const listedVerdicts = 25;
 
-/** The part of the address that narrows the lists. */
-export const choice = () => ({ process: address().process, certainty: address().certainty });
+/** The part of the address that narrows the lists. A certainty that does not exist would hide everything. */
+export const choice = () => ({ process: address().process, certainty: grades.find((grade) => grade === address().certainty) ?? "" });
 
 /** @param {string} text */
 const remark = (text) => html("li", "quiet", text);
@@ -44,7 +44,8 @@ function rowItem(row, control, when) {
 function nowItem(row) {
   const button = html("button", "");
   button.onclick = () => explainAmong(row.processes, row.rule);
-  return rowItem(row, button, row.from ? `since ${clockTime(row.from).slice(0, -6)}` : "");
+  const [word, time] = row.until ? ["last known at", row.until] : ["since", row.from];
+  return rowItem(row, button, time ? `${word} ${clockTime(time).slice(0, -6)}` : "");
 }
 
 /** @param {Row} row */
@@ -82,12 +83,15 @@ function showList(id, { items, more, partial }, draw, none) {
 
 /**
  * @param {List<Row>} now
+ * @param {List<Row>} last
  * @param {List<Wait>} waits
  * @param {boolean} live Only then is an empty list good news.
  */
-export function showStanding(now, waits, live) {
+export function showStanding(now, last, waits, live) {
   const { process, certainty } = choice();
-  showList("now", now, nowItem, !live ? "Not known." : process || certainty ? "None that matches the filter." : "Nothing.");
+  showList("now", now, nowItem, !live ? "Not known." : process || certainty ? "None that matches the filter." : last.items.length > 0 ? "None that is known." : "Nothing.");
+  showList("last", last, nowItem, "");
+  for (const id of ["last", "last-title"]) byId(id, HTMLElement).hidden = last.items.length === 0 && !last.partial;
   showList("waiting", waits, waitItem, !live ? "Not known." : process ? `Not for ${process}.` : "Nobody.");
 }
 
@@ -115,7 +119,7 @@ export async function updateVerdicts() {
     note.textContent = `not up to date: ${reason(error)}`;
     return;
   }
-  const held = known.rows.length > 0 && byId("verdicts", HTMLElement).matches(":hover, :has(:focus-visible)");
+  const held = known.rows.length > 0 && !matchMedia("(pointer: coarse)").matches && byId("verdicts", HTMLElement).matches(":hover");
   note.textContent = held ? "held while you point at it" : "times are UTC";
   if (held) return;
   const rest = newest.rows.length === listedVerdicts ? [] : newest.cut ? ["For older ones, use skewmon watch."] : newest.rows.length === 0 ? ["None."] : [];

@@ -2,14 +2,14 @@
 
 import { address, follow, go } from "./address.js";
 import { drawClocks, drawVerdicts } from "./charts.js";
-import { byId, count, duration, fill, html, plural } from "./dom.js";
+import { byId, count, duration, fill, html, plural, visible } from "./dom.js";
 import { explainAmong } from "./explain.js";
 import { choice, showStanding, updateVerdicts } from "./lists.js";
 import { NetworkMap } from "./network.js";
 import { get, reason } from "./request.js";
 
 /** @typedef {{address: string, up: boolean, leads: number, version?: string, detail?: string}} Member */
-/** @typedef {{processes: number, predicates: number, violated: number, proven: number, likely: number, uncertain: number, waiting: number, events: number}} Counts */
+/** @typedef {{running: number, predicates: number, violated: number, proven: number, likely: number, uncertain: number, waiting: number, events: number}} Counts */
 /** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], contested?: string[], rules: {version: number}, counts: Counts}} Status */
 /**
  * @typedef {object} View
@@ -20,9 +20,11 @@ import { get, reason } from "./request.js";
  * @property {number[]} awaited
  * @property {import("./charts.js").Chart} chart
  * @property {import("./lists.js").List<import("./lists.js").Row>} now
+ * @property {import("./lists.js").List<import("./lists.js").Row>} last
  * @property {import("./lists.js").List<import("./lists.js").Wait>} waits
  * @property {string} [counted_since]
  * @property {import("./charts.js").Clock[]} clocks
+ * @property {string[]} skewed
  * @property {number} epsilon_ns
  */
 
@@ -108,7 +110,7 @@ function showNodes({ node, nodes }) {
 function showState() {
   const live = view !== undefined && answers() && upToDate(view.status);
   if (!live) samples = [];
-  const text = view || failure ? trouble() : "";
+  const text = view || failure ? visible(trouble()) : "";
   if (element("trouble").textContent !== text) element("trouble").textContent = text;
   element("trouble").hidden = text === "";
   document.body.classList.toggle("stale", !live);
@@ -116,7 +118,7 @@ function showState() {
   if (!view) return;
   showNodes(view.status);
   showTiles(view.status.counts, live);
-  showStanding(view.now, view.waits, live);
+  showStanding(view.now, view.last, view.waits, live);
 }
 
 /** @param {View} view */
@@ -124,13 +126,13 @@ function show(view) {
   const { status } = view;
   const version = status.nodes.find((member) => member.address === status.node)?.version;
   element("summary").textContent = [
-    plural(status.counts.processes, "process", "processes"), plural(status.counts.predicates, "predicate"),
+    plural(status.counts.running, "process", "processes"), plural(status.counts.predicates, "predicate"),
     `epsilon ${duration(view.epsilon_ns)}`, `rules version ${status.rules.version}`, plural(status.shards, "shard"), ...(version ? [`build ${version}`] : []),
   ].join(" · ");
   if (view.network === map.network.version) map.setColours(view.edges, view.awaited);
   const since = view.counted_since && view.counted_since > view.chart.start ? ` · partial before ${view.counted_since.slice(11, 19)}` : "";
   element("chart-note").textContent = drawVerdicts(byId("chart", SVGSVGElement), view.chart) + since;
-  element("skew-note").textContent = drawClocks(byId("skew", SVGSVGElement), view.clocks, view.epsilon_ns);
+  element("skew-note").textContent = drawClocks(byId("skew", SVGSVGElement), view.clocks, view.skewed, view.epsilon_ns);
 }
 
 async function loadNetwork() {
@@ -145,7 +147,7 @@ async function loadNetwork() {
 function showSearch() {
   const { process } = address();
   const { names, version } = map.network;
-  element("names").replaceChildren(...names.filter((name) => name.includes(process)).slice(0, suggestedNames).map((name) => new Option(name)));
+  element("names").replaceChildren(...names.filter((name) => name.includes(process)).slice(0, suggestedNames).map((name) => new Option(visible(name), name)));
   element("find-note").hidden = process === "" || version === "" || names.includes(process);
 }
 
@@ -187,7 +189,8 @@ const tabs = element("tabs").querySelectorAll("button");
 for (const tab of tabs) tab.onclick = () => go({ certainty: tab.value });
 search.oninput = () => go({ process: search.value });
 follow("certainty", (certainty) => {
-  for (const tab of tabs) tab.setAttribute("aria-pressed", String(tab.value === certainty));
+  for (const tab of tabs) tab.setAttribute("aria-pressed", String(tab.value === choice().certainty));
+  element("certainty-note").hidden = certainty === choice().certainty;
 });
 follow("process", (process) => {
   search.value = process;

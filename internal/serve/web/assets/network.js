@@ -1,6 +1,6 @@
 // Draws the network on a canvas, and lets the user pan, zoom and pick an edge.
 
-import { grades } from "./dom.js";
+import { grades, visible } from "./dom.js";
 import { extent, layOut } from "./layout.js";
 import { shorten } from "./names.js";
 
@@ -17,6 +17,8 @@ const foundScale = 70;
 /** Names take up whole cells of this many pixels, and no cell has two. */
 const labelCell = 4;
 const labelHeight = 11;
+/** On a crowded map, more large dots than this would hide the lines. */
+const markedNodes = 100;
 const pickPixels = 8;
 /** Short paths are much cheaper to stroke than one long one. */
 const pathEdges = 256;
@@ -54,7 +56,7 @@ export class NetworkMap {
   setNetwork(network) {
     this.network = network;
     this.places = layOut(network.names.length, network.ends);
-    this.labels = shorten(network.names);
+    this.labels = shorten(network.names.map(visible));
     this.colours = new Uint8Array();
     this.awaited.clear();
     if (this.view.moved && this.sought === "") this.redraw();
@@ -150,7 +152,7 @@ export class NetworkMap {
     if (edge < 0) return;
     const colour = this.colours[edge] ?? 0;
     const when = !this.live ? "when last known" : colour >> heatShift === maxHeat ? "now" : "lately";
-    this.tip.textContent = `${this.endNames(edge).join(" – ")}: ${colour ? `${kinds[colour & kindMask]} ${when}` : "nothing lately"}`;
+    this.tip.textContent = `${visible(this.endNames(edge).join(" – "))}: ${colour ? `${kinds[colour & kindMask]} ${when}` : "nothing lately"}`;
   }
 
   /**
@@ -243,10 +245,13 @@ export class NetworkMap {
     const radius = Math.min(this.view.scale / 11, 6);
     const [plain, bright, waiting] = ["--quiet", "--text", "--waiting"].map((name) => style.getPropertyValue(name));
     const inView = [...x.keys()].filter((i) => x[i] >= 0 && y[i] >= 0 && x[i] <= clientWidth && y[i] <= clientHeight);
-    for (const i of inView) {
-      const size = i === this.found ? 8 : this.awaited.has(i) ? Math.max(radius, 5) : radius;
+    // A predicate's line may be too short to see, or have no length at all.
+    const worst = this.troubles();
+    const least = this.view.scale < labelScale && worst.filter(Boolean).length > markedNodes ? radius : 5;
+    for (const i of inView.sort((a, b) => worst[a] - worst[b])) {
+      const size = i === this.found ? 8 : Math.max(radius, this.awaited.has(i) ? 5 : worst[i] > 0 ? least : 0);
       if (size < 1) continue;
-      pen.fillStyle = this.awaited.has(i) ? waiting : i === this.found ? bright : plain;
+      pen.fillStyle = this.awaited.has(i) ? waiting : worst[i] > 0 ? style.getPropertyValue(`--${kinds[worst[i]]}`) : i === this.found ? bright : plain;
       pen.beginPath();
       pen.arc(x[i], y[i], size, 0, 2 * Math.PI);
       pen.fill();
@@ -256,15 +261,16 @@ export class NetworkMap {
     pen.lineWidth = 3;
     pen.lineJoin = "round";
     pen.setLineDash([]);
-    const urgency = this.urgencies();
+    // Names are drawn for the one sought, and then by what holds now.
+    const urgency = worst.map((kind, i) => (i === this.found ? kinds.length : Math.max(kind, Number(this.awaited.has(i)))));
     const named = inView.filter((i) => urgency[i] > 0 || this.view.scale >= labelScale).sort((a, b) => urgency[b] - urgency[a]);
     const taken = new Set();
     for (const i of named) {
-      const label = i === this.found ? this.network.names[i] : this.labels[i];
+      const label = i === this.found ? visible(this.network.names[i]) : this.labels[i];
       const { width } = pen.measureText(label);
       const left = Math.max(Math.min(x[i] - width / 2, clientWidth - width), 0);
       // Where edges are shorter than names, a name keeps clear of its own.
-      const gap = i === this.found ? 8 : this.view.scale < labelScale ? this.view.scale / 2 : radius;
+      const gap = i === this.found ? 8 : Math.max(this.view.scale < labelScale ? this.view.scale / 2 : radius, worst[i] > 0 ? least : 0);
       const top = [y[i] + gap + 1, y[i] - gap - labelHeight - 3].find((top) => reserve(taken, left, top, width));
       if (top === undefined) continue;
       pen.fillStyle = urgency[i] > 0 ? bright : plain;
@@ -273,15 +279,15 @@ export class NetworkMap {
     }
   }
 
-  /** Ranks the processes for their names to be drawn: the one sought, and then by what holds now. */
-  urgencies() {
+  /** Gives for each process the index in kinds of the worst that holds now, or 0. A wait does not count. */
+  troubles() {
     const { names, ends } = this.network;
-    const urgency = Uint8Array.from(names, (_, i) => (i === this.found ? kinds.length : Number(this.awaited.has(i))));
+    const worst = new Uint8Array(names.length);
     ends.forEach((end, i) => {
       const colour = this.colours[i >> 1] ?? 0;
-      if (colour >> heatShift === maxHeat && kinds[colour & kindMask] !== "waiting") urgency[end] = Math.max(urgency[end], colour & kindMask);
+      if (colour >> heatShift === maxHeat && kinds[colour & kindMask] !== "waiting") worst[end] = Math.max(worst[end], colour & kindMask);
     });
-    return urgency;
+    return worst;
   }
 }
 

@@ -7,13 +7,15 @@ import { byId } from "./dom.js";
 const timeout = 10_000;
 
 /**
- * Parses JSON, keeping as text the integers that a number would round.
+ * Parses JSON, with a bigint for each integer that a number would round.
  * @param {string} text
  * @returns {unknown}
  */
 function parseExactly(text) {
   const tokens = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]{15,}/g;
-  return JSON.parse(text.replace(tokens, (token) => (/^-?\d+$/.test(token) ? `"${token}"` : token)));
+  // No answer has this form of its own, since a state holds no lists.
+  const marked = text.replace(tokens, (token) => (/^-?\d+$/.test(token) ? `{"":["${token}"]}` : token));
+  return JSON.parse(marked, (_, value) => (Array.isArray(value?.[""]) ? BigInt(value[""][0]) : value));
 }
 
 /** @type {Promise<void> | undefined} */
@@ -29,6 +31,7 @@ function askForToken() {
       asking = undefined;
       resolve();
     };
+    byId("token-note", HTMLElement).hidden = !sessionStorage.getItem("token");
     dialog.showModal();
   });
   return asking;

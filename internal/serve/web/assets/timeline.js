@@ -3,8 +3,8 @@
 
 import { duration, roundUp, svg } from "./dom.js";
 
-/** @typedef {number | string} Offset Nanoseconds after the verdict's `from`; text if very large. */
-/** @typedef {{seq: number | string, time: string, at: Offset, bounds?: [Offset, Offset], note?: string}} Point */
+/** @typedef {number | bigint} Offset Nanoseconds after the verdict's `from`. */
+/** @typedef {{seq: number | bigint, time: string, at: Offset, bounds?: [Offset, Offset], note?: string}} Point */
 /** @typedef {{start: number, end: number, open?: boolean, cited?: boolean, state: Record<string, unknown>}} Bar */
 /** @typedef {{process: string, relay?: boolean, events: Point[], intervals: Bar[]}} Lane */
 /** @typedef {{lane: number, event: number}} End */
@@ -28,8 +28,17 @@ function fit(text, room) {
   return text.length <= letters ? text : letters > 5 ? text.slice(0, letters - 1) + "…" : "";
 }
 
+/**
+ * A string is quoted. A value that is an object stands for NaN or an infinity.
+ * @param {unknown} value
+ */
+function describeValue(value) {
+  if (typeof value === "string") return `"${value}"`;
+  return String(value instanceof Object && "double" in value ? value.double : value);
+}
+
 /** @param {Record<string, unknown>} state */
-export const describeState = (state) => Object.entries(state).map(([name, value]) => `${name}=${value}`).join(" ");
+export const describeState = (state) => Object.entries(state).map(([name, value]) => `${name}=${describeValue(value)}`).join(" ");
 
 /** @param {number} lane */
 const laneY = (lane) => top + (lane + 0.5) * laneHeight;
