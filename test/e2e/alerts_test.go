@@ -29,6 +29,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/alert"
+	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/serve/api/apitest"
 )
 
@@ -195,6 +196,12 @@ func (*loneLeader) PageURL() string                                   { return "
 func (*loneLeader) LeadsControl() bool                                { return true }
 func (*loneLeader) Get(string) ([]byte, uint64)                       { return nil, 0 }
 func (*loneLeader) Put(context.Context, string, []byte, uint64) error { return nil }
+
+func (l *loneLeader) RulesInForce() (*rules.Set, api.RulesVersion) { return l.Rules() }
+
+func (l *loneLeader) SubscribeKept(after string, filter api.Filter) (api.Subscription, error) {
+	return l.Subscribe(after, filter)
+}
 
 func TestAlertsFireAndResolveWhateverTheNodesClock(t *testing.T) {
 	t.Parallel()

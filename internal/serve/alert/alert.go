@@ -38,6 +38,10 @@ type Cluster interface {
 	Subscribe(after string, filter api.Filter) (api.Subscription, error)
 	Status(ctx context.Context, limit int) api.Status
 	Rules() (*rules.Set, api.RulesVersion)
+	// RulesInForce is Rules, but passes over a version whose time has yet to come.
+	RulesInForce() (*rules.Set, api.RulesVersion)
+	// SubscribeKept is Subscribe, but passes over the verdicts that have expired.
+	SubscribeKept(after string, filter api.Filter) (api.Subscription, error)
 	// PageURL is where this node serves the live page.
 	PageURL() string
 	// LeadsControl reports whether this node leads the control group.
@@ -90,7 +94,7 @@ func New(config Config, registry prometheus.Registerer, log *slog.Logger) (a *Al
 func (a *Alerter) Run(ctx context.Context, cluster Cluster) {
 	var couriers sync.WaitGroup
 	for _, r := range a.receivers {
-		c := &courier{Alerter: a, cluster: cluster, to: r, log: a.log.With("receiver", r.name)}
+		c := &courier{Alerter: a, cluster: cluster, to: r, batch: newBatch(), log: a.log.With("receiver", r.name)}
 		couriers.Go(func() { c.run(ctx) })
 	}
 	couriers.Wait()

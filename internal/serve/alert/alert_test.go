@@ -47,6 +47,12 @@ func (node) Sync(context.Context) error              { return nil }
 func (node) Status(context.Context, int) api.Status  { return api.Status{} }
 func (n node) Rules() (*rules.Set, api.RulesVersion) { return n.rules, api.RulesVersion{} }
 
+func (n node) RulesInForce() (*rules.Set, api.RulesVersion) { return n.Rules() }
+
+func (n node) SubscribeKept(after string, filter api.Filter) (api.Subscription, error) {
+	return n.Subscribe(after, filter)
+}
+
 func (n node) Subscribe(after string, _ api.Filter) (api.Subscription, error) {
 	at, _ := strconv.Atoi(after)
 	return &subscription{cluster: n.cluster, at: at}, nil

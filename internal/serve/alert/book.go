@@ -19,19 +19,22 @@ const (
 	savedMembers = 500
 )
 
-// subject is a predicate, or a process that is waited for.
+// subject is a predicate, a process that is waited for, or, with no processes, a whole rule.
 type subject struct {
 	Rule      string
 	Processes []string
-	// Wide says that the rule has one predicate, whose group may change.
-	Wide bool
 }
 
+// appendKey ignores the order of the processes, which a change of rules may alter while the predicate goes on.
 func (s subject) appendKey(b []byte) []byte {
-	if b = varint.AppendBytes(b, s.Rule); !s.Wide {
-		for _, name := range s.Processes {
-			b = varint.AppendBytes(b, name)
-		}
+	names := s.Processes
+	if !slices.IsSorted(names) {
+		names = append(make([]string, 0, 2), names...)
+		slices.Sort(names)
+	}
+	b = varint.AppendBytes(b, s.Rule)
+	for _, name := range names {
+		b = varint.AppendBytes(b, name)
 	}
 	return b
 }
@@ -39,11 +42,19 @@ func (s subject) appendKey(b []byte) []byte {
 type member struct {
 	subject
 	episode *episode
-	// active says that it has not cleared, and gone that the rules no longer have it.
+	// active says that it has not cleared, and gone that the rules do not have it. Each
+	// changes by itself, since verdicts and rules are learnt in either order.
 	active, gone bool
+	// polled says that verdicts may not tell whether it is active, so the status does.
+	polled bool
+	// presumed is the start of a violation that was counted without its verdict.
+	presumed api.Time
 	// raised is when it was last in trouble.
 	raised time.Time
 }
+
+// holds reports whether it keeps its episode open.
+func (m *member) holds() bool { return m.active && !m.gone }
 
 // book holds the open episodes of one kind.
 //
@@ -54,7 +65,7 @@ type book struct {
 	// unlikely says that its violations are, and that each rule is one subject.
 	unlikely bool
 	config   *Config
-	scope    *scope
+	scope    scope
 	episodes []*episode
 	members  map[string]*member
 }
@@ -63,43 +74,51 @@ func newBook(kind Kind, config *Config) *book {
 	return &book{kind: kind, config: config, members: map[string]*member{}}
 }
 
-// raise notes trouble with a subject, and returns its episode. Trouble that is not
-// lasting keeps the episode open only for Config.Hold.
-func (b *book) raise(key []byte, s subject, since int64, lasting bool, now time.Time) *episode {
+// raise notes trouble with a subject. Trouble that is not lasting keeps its episode open only for Config.Hold.
+func (b *book) raise(key []byte, s subject, since int64, lasting bool, now time.Time) *member {
 	m := b.members[string(key)]
 	if m == nil || m.leftStorm(now, b.config.Hold) {
-		m = b.join(s, b.episodeFor(s, since, now))
+		m = b.join(key, s, b.episodeFor(key, s, since, now))
 	}
-	m.set(m.active || lasting && !m.gone)
+	if lasting {
+		m.set(true, m.gone)
+		m.polled = false
+	}
 	m.raised, m.episode.lively = now, now
-	return m.episode
+	if m.episode.Wide && !m.active {
+		b.clear(key, false, now)
+	}
+	return m
 }
 
 // leftStorm reports whether the subject's part in a storm is over, though others keep that open.
 func (m *member) leftStorm(now time.Time, hold time.Duration) bool {
-	return m.episode.Storm && m.episode.Announced && !m.active && now.Sub(m.raised) >= hold
+	return m.episode.Storm && m.episode.Announced && !m.holds() && now.Sub(m.raised) >= hold
 }
 
-func (b *book) join(s subject, e *episode) *member {
-	m := &member{subject: s, episode: e, gone: !b.scope.has(s)}
-	if s.Wide {
-		m.Processes = nil
+func (b *book) join(key []byte, s subject, e *episode) *member {
+	if b.unlikely {
+		s.Processes = nil
 	}
-	b.members[string(s.appendKey(nil))] = m
-	e.members++
-	e.Subjects = max(e.Subjects, e.members)
+	m := &member{subject: s, episode: e, gone: !b.scope.has(s)}
+	b.members[string(key)] = m
+	if e.members++; !e.Wide || e.Subjects == 0 {
+		e.Subjects = max(e.Subjects, e.members)
+	}
 	return m
 }
 
 // episodeFor opens an episode, unless the rule has opened too many lately and has a
 // storm that is still gathering. Its ID rests on the verdicts alone, so a new leader
-// that reads them again finds the same.
-func (b *book) episodeFor(s subject, since int64, now time.Time) *episode {
+// that reads them again finds the same. The groups of an `all` rule share one episode.
+func (b *book) episodeFor(key []byte, s subject, since int64, now time.Time) *episode {
 	var gathering *episode
-	own, lately := 0, 0
+	own, lately, wide := 0, 0, b.scope.wide(s)
 	for _, e := range b.episodes {
 		switch {
 		case e.Rule != s.Rule:
+		case wide && e.Wide:
+			return e
 		case !e.Storm && now.Sub(e.opened) < b.config.Repeat:
 			own, lately = own+1, lately+1
 		case !e.Storm:
@@ -108,12 +127,12 @@ func (b *book) episodeFor(s subject, since int64, now time.Time) *episode {
 			gathering = e
 		}
 	}
-	storm := lately >= ownEpisodes || own >= maxOwnEpisodes
+	storm := !wide && (lately >= ownEpisodes || own >= maxOwnEpisodes)
 	if storm && gathering != nil {
 		return gathering
 	}
-	id := sha256.Sum256(s.appendKey(fmt.Append(nil, b.kind, since)))
-	e := &episode{opened: now, Episode: Episode{
+	id := sha256.Sum256(append(fmt.Append(nil, b.kind, since), key...))
+	e := &episode{opened: now, Wide: wide, Episode: Episode{
 		ID: fmt.Sprintf("%x", id[:8]), Kind: b.kind, Rule: s.Rule, Since: api.Time(since), Storm: storm,
 		Processes: s.Processes[:min(len(s.Processes), namesShown)],
 	}}
@@ -131,44 +150,53 @@ func (b *book) gathers(storm *episode, now time.Time) bool {
 	})
 }
 
-// setScope clears the subjects that the rules no longer have. Their predicates may
+// setScope lets go of the subjects that the rules no longer have. Their predicates may
 // wait long for a process that has been switched off, and so say nothing more.
-func (b *book) setScope(s *scope) {
+func (b *book) setScope(s scope, now time.Time) {
 	b.scope = s
 	for _, m := range b.members {
-		m.gone = !s.has(m.subject)
-		m.set(m.active && !m.gone)
+		m.awaitSuccessor(now)
+		m.set(m.active, !s.has(m.subject))
 	}
 }
 
-func (m *member) set(active bool) {
-	switch {
-	case active && !m.active:
-		m.episode.active++
-	case !active && m.active:
+func (m *member) set(active, gone bool) {
+	if m.holds() {
 		m.episode.active--
 	}
-	m.active = active
-}
-
-// clear notes that a subject is well again.
-func (b *book) clear(key []byte) {
-	if m := b.members[string(key)]; m != nil {
-		m.set(false)
+	if m.active, m.gone = active, gone; m.holds() {
+		m.episode.active++
 	}
 }
 
-func (b *book) clearAll() {
-	for _, m := range b.members {
-		m.set(false)
+// awaitSuccessor keeps an `all` rule's episode open for Config.Hold, in which its next group may take the trouble over.
+func (m *member) awaitSuccessor(now time.Time) {
+	if m.episode.Wide && m.holds() {
+		m.episode.lively = now
+	}
+}
+
+// clear notes that a subject is well again, or has ended.
+func (b *book) clear(key []byte, ended bool, now time.Time) {
+	m := b.members[string(key)]
+	if m == nil {
+		return
+	}
+	if ended {
+		m.awaitSuccessor(now)
+	}
+	m.set(false, m.gone)
+	if m.polled = false; m.episode.Wide {
+		// Its groups may be many and large, and the episode is found without them.
+		delete(b.members, string(key))
 	}
 }
 
 // forget drops the episodes whose resolution has been delivered.
 func (b *book) forget() {
 	before := len(b.episodes)
-	if b.episodes = slices.DeleteFunc(b.episodes, func(e *episode) bool { return e.Status == resolved }); len(b.episodes) < before {
-		maps.DeleteFunc(b.members, func(_ string, m *member) bool { return m.episode.Status == resolved })
+	if b.episodes = slices.DeleteFunc(b.episodes, func(e *episode) bool { return e.closed }); len(b.episodes) < before {
+		maps.DeleteFunc(b.members, func(_ string, m *member) bool { return m.episode.closed })
 	}
 }
 
@@ -187,7 +215,7 @@ func (b *book) save() []savedEpisode {
 	}
 	for _, m := range b.members {
 		switch s := byEpisode[m.episode]; {
-		case m.active && (room > 0 || len(s.Active) == 0):
+		case m.active && (room > 0 || !m.episode.Storm || len(s.Active) == 0 && !m.gone):
 			s.Active, room = append(s.Active, m.subject), room-1
 		case !m.episode.Storm:
 			s.Cleared = append(s.Cleared, m.subject)
@@ -198,13 +226,15 @@ func (b *book) save() []savedEpisode {
 
 func (b *book) restore(saved savedEpisode, now time.Time) {
 	e := saved.State
-	e.lively, b.episodes = now, append(b.episodes, e)
+	e.lively, e.heard, b.episodes = now, now, append(b.episodes, e)
+	// Earlier releases saved an `all` rule as one subject, with no processes.
+	e.Wide = e.Wide || !b.unlikely && slices.ContainsFunc(slices.Concat(saved.Active, saved.Cleared), func(s subject) bool { return len(s.Processes) == 0 })
 	for _, s := range saved.Active {
-		m := b.join(s, e)
-		m.set(true)
+		m := b.join(s.appendKey(nil), s, e)
+		m.set(true, m.gone)
 		m.raised = now
 	}
 	for _, s := range saved.Cleared {
-		b.join(s, e)
+		b.join(s.appendKey(nil), s, e)
 	}
 }

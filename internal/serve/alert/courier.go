@@ -18,10 +18,10 @@ const (
 	// sendEvery is the least time between two messages, and so between retries.
 	sendEvery = time.Second
 	saveEvery = 10 * time.Second
-	// Waits are asked for a few times within Config.WaitFor, but within these limits.
-	minWaitsEvery, maxWaitsEvery = time.Second, 10 * time.Second
-	waitsListed                  = 1000
-	clusterTimeout               = 5 * time.Second
+	// The status is asked for a few times within Config.WaitFor, but within these limits.
+	minStatusEvery, maxStatusEvery = time.Second, 10 * time.Second
+	listed                         = 1000
+	clusterTimeout                 = 5 * time.Second
 )
 
 // courier serves one receiver.
@@ -29,7 +29,10 @@ type courier struct {
 	*Alerter
 	cluster Cluster
 	to      receiver
+	batch   batch
 	log     *slog.Logger
+	// unsettled is what ended terms may have sent after a successor had taken over.
+	unsettled []Episode
 	// failing makes an outage of the receiver one line of the log.
 	failing bool
 }
@@ -39,15 +42,20 @@ type term struct {
 	*courier
 	tracker  *tracker
 	verdicts api.Subscription
-	version  uint64
+	// version and turn are those of the saved state and of the turn, and heeded that of the last note.
+	version, turn, heeded uint64
+	heededAt              time.Time
+	// unconfirmed is the last message, until it is known that this node still led when it arrived.
+	unconfirmed []Episode
 
-	nextSend, nextSave, nextWaits time.Time
+	nextSend, nextSave, nextPoll time.Time
 }
 
 func (c *courier) run(ctx context.Context) {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for last := ""; next(ctx, ticker); {
+		c.leaveNote(ctx)
 		if set, _ := c.cluster.Rules(); set == nil || !c.cluster.LeadsControl() {
 			c.setFailing(false)
 			continue
@@ -84,7 +92,10 @@ func (c *courier) lead(ctx context.Context, ticker *time.Ticker) error {
 	if err := t.resume(ctx); err != nil {
 		return err
 	}
-	defer t.verdicts.Close()
+	defer func() {
+		t.verdicts.Close()
+		c.unsettled = append(c.unsettled, t.unconfirmed...)
+	}()
 	for c.cluster.LeadsControl() {
 		if err := t.step(ctx); err != nil || !next(ctx, ticker) {
 			return err
@@ -93,13 +104,16 @@ func (c *courier) lead(ctx context.Context, ticker *time.Ticker) error {
 	return nil
 }
 
-// resume picks up where the last leader left off. If that place has expired, the
-// oldest verdict kept is the nearest.
+// resume picks up where the last leader left off.
 func (t *term) resume(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
+	limited, cancel := context.WithTimeout(ctx, clusterTimeout)
 	defer cancel()
-	if err := t.cluster.Sync(ctx); err != nil {
+	if err := t.cluster.Sync(limited); err != nil {
 		t.log.Debug("alerting resumes without hearing from every shard", "error", err)
+	}
+	_, t.turn = t.cluster.Get(t.to.turnKey())
+	if err := t.takeTurn(ctx); err != nil {
+		return err
 	}
 	var saved []byte
 	saved, t.version = t.cluster.Get(t.to.key())
@@ -107,68 +121,95 @@ func (t *term) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.verdicts, err = t.cluster.Subscribe(cursor, api.Filter{}.WithoutQuiet())
-	if cursorLost(err) {
-		t.tracker.lose()
-		t.verdicts, err = t.cluster.Subscribe("", api.Filter{}.WithoutQuiet())
+	t.tracker.passOn = t.to.passOn
+	t.tracker.resume(false)
+	if t.verdicts, err = t.cluster.Subscribe(cursor, api.Filter{}.WithoutQuiet()); err != nil {
+		t.verdicts, err = t.subscribeAgain(cursor, err)
 	}
 	return err
 }
 
-// cursorLost reports whether the cursor has expired, or is ahead of a shard that was restored.
-func cursorLost(err error) bool {
-	e, ok := errors.AsType[*api.Error](err)
-	return ok && (e.Code == api.CodeExpired || e.Code == api.CodeConflict)
+// subscribeAgain goes on as near as it can to a cursor that has expired, or that is
+// ahead of a shard that was restored. It returns any other failure.
+func (t *term) subscribeAgain(cursor string, failure error) (api.Subscription, error) {
+	e, ok := errors.AsType[*api.Error](failure)
+	if !ok || e.Code != api.CodeExpired && e.Code != api.CodeConflict {
+		return nil, failure
+	}
+	if e.Code == api.CodeConflict {
+		cursor = ""
+	}
+	t.tracker.resume(true)
+	t.nextPoll = time.Time{}
+	return t.cluster.SubscribeKept(cursor, api.Filter{}.WithoutQuiet())
 }
 
 func (t *term) step(ctx context.Context) error {
-	now := time.Now()
-	if set, version := t.cluster.Rules(); set != nil {
-		t.tracker.setRules(set, int64(version.From) <= now.UnixNano())
-	}
-	if err := t.read(now); cursorLost(err) {
-		// Saving no cursor makes the next term start at the oldest verdict.
-		t.tracker.lose()
-		return errors.Join(err, t.save(ctx, ""))
-	} else if err != nil {
-		return err
-	}
-	if now.After(t.nextWaits) {
-		t.nextWaits = now.Add(min(max(t.config.WaitFor/4, minWaitsEvery), maxWaitsEvery))
+	var status *api.Status
+	if time.Now().After(t.nextPoll) {
 		limited, cancel := context.WithTimeout(ctx, clusterTimeout)
-		status := t.cluster.Status(limited, waitsListed)
+		status = new(t.cluster.Status(limited, listed))
 		cancel()
-		t.tracker.setWaits(status.Waiting, len(status.Stale) == 0, now)
+		t.nextPoll = time.Now().Add(min(max(t.config.WaitFor/4, minStatusEvery), maxStatusEvery))
 	}
-	if sent := t.send(ctx, now); sent || now.After(t.nextSave) {
+	now := time.Now()
+	inForce, _ := t.cluster.RulesInForce()
+	newest, _ := t.cluster.Rules()
+	t.tracker.setRules(now, inForce, newest)
+	behind, err := t.read(now)
+	if err != nil {
+		again, err := t.subscribeAgain(t.verdicts.Cursor(), err)
+		if err != nil {
+			return err
+		}
+		t.verdicts.Close()
+		t.verdicts, behind = again, true
+	}
+	if status != nil {
+		t.tracker.poll(status, behind, now)
+	}
+	if !behind {
+		t.heedNote(ctx, now)
+	}
+	sent, err := t.send(ctx, now)
+	if err == nil && (sent || now.After(t.nextSave)) {
 		t.nextSave = now.Add(saveEvery)
 		return t.save(ctx, t.verdicts.Cursor())
-	}
-	return nil
-}
-
-// read takes what is decided, but stops in time to send while far behind.
-func (t *term) read(now time.Time) (err error) {
-	cursor := t.verdicts.Cursor
-	for more := true; more && err == nil && time.Since(now) < sendEvery; {
-		more, err = t.verdicts.Read(func(v *verdict.Verdict) { t.tracker.observe(v, cursor, now) })
 	}
 	return err
 }
 
-// send reports whether it delivered a message.
-func (t *term) send(ctx context.Context, now time.Time) bool {
-	due := t.tracker.due(now)
-	if len(due) == 0 || now.Before(t.nextSend) {
-		return false
+// read takes what is decided, but stops in time to send while far behind.
+func (t *term) read(now time.Time) (more bool, err error) {
+	cursor := t.verdicts.Cursor
+	for more = true; more && err == nil && time.Since(now) < sendEvery; {
+		more, err = t.verdicts.Read(func(v *verdict.Verdict) { t.tracker.observe(v, cursor, now) })
+	}
+	return more, err
+}
+
+// send reports whether it delivered a message. It fails only if the term is over.
+func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
+	if now.Before(t.nextSend) {
+		return false, nil
+	}
+	due := t.batch.choose(t.tracker.due(now))
+	if len(due) == 0 {
+		return false, nil
+	}
+	if err := t.takeTurn(ctx); err != nil {
+		return false, err
 	}
 	episodes := make([]Episode, len(due))
 	for i, e := range due {
 		episodes[i] = e.Episode
 		episodes[i].URL = e.link(cmp.Or(t.config.PageURL, t.cluster.PageURL()))
 	}
+	// Even one that fails may have arrived.
+	t.unconfirmed = episodes
 	err := t.to.send(ctx, episodes)
 	t.nextSend = time.Now().Add(sendEvery)
+	t.batch.adapt(len(due), err)
 	result := failed
 	switch {
 	case err == nil:
@@ -179,16 +220,16 @@ func (t *term) send(ctx context.Context, now time.Time) bool {
 	}
 	t.setFailing(err != nil)
 	t.messages.WithLabelValues(t.to.name, result).Inc()
-	return err == nil
+	return err == nil, nil
 }
 
 func (t *term) save(ctx context.Context, cursor string) error {
 	state, err := t.tracker.save(cursor)
-	if err != nil {
-		return err
+	if err == nil {
+		err = t.put(ctx, t.to.key(), state, t.version)
 	}
-	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
-	defer cancel()
-	t.version++
-	return t.cluster.Put(ctx, t.to.key(), state, t.version-1)
+	if t.version++; err == nil && len(t.unconfirmed) > 0 {
+		err = t.takeTurn(ctx)
+	}
+	return err
 }

@@ -63,17 +63,26 @@ type episode struct {
 	// Announced says that the receiver has been told of it, and ToldProven that
 	// it has been told of a proven violation.
 	Announced, ToldProven bool
+	// Wide says that its subjects are the groups of an `all` rule.
+	Wide bool `json:",omitempty"`
+	// PassedOn says that the receiver has had time to pass it on.
+	PassedOn bool `json:",omitempty"`
 
-	// members counts its subjects, and active those that have not cleared.
+	// members counts its subjects, and active those that hold it open.
 	members, active int
-	// lively is when it last had news, or was announced.
-	opened, announced, lively time.Time
+	// lively is when it last had news, or was announced. heard is when the receiver
+	// had heard of it at the latest, and told when it last did.
+	opened, announced, lively, heard, told time.Time
+	// owed says that a repeat is yet to be delivered, and closed that its resolution has been.
+	owed, closed bool
+	// partial says that it is a storm of which a failover may have forgotten active subjects.
+	partial bool
 }
 
 // over reports whether the episode may be resolved. One that the receiver has
 // not heard of may not, or an outage of the receiver would hide it.
 func (e *episode) over(now time.Time, hold time.Duration) bool {
-	return e.Announced && e.active == 0 && now.Sub(e.lively) >= hold
+	return e.PassedOn && !e.partial && e.active == 0 && now.Sub(e.lively) >= hold
 }
 
 // urgent reports whether there is news that should not wait for the next repeat.

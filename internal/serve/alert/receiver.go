@@ -21,6 +21,9 @@ const (
 	// an alert by itself. minLapse outlasts a failover.
 	lapseRepeats = 4
 	minLapse     = time.Minute
+	// Alertmanager passes on only what still fires at its group's next turn, which by default
+	// comes every five minutes. By default passOnHolds holds are six.
+	passOnHolds = 8
 )
 
 // A redirect would turn the POST into a GET, whose success would mean nothing.
@@ -38,6 +41,8 @@ type receiver struct {
 	// clockURL, if set, is asked for the receiver's time, which body is then given.
 	clockURL string
 	body     func(episodes []Episode, now time.Time) any
+	// passOn is how long a violation must fire for the receiver to pass it on.
+	passOn time.Duration
 }
 
 // Message is the body of a webhook's request.
@@ -102,7 +107,7 @@ func (c *Config) receivers() ([]receiver, error) {
 		r := receiver{name: "webhook", url: raw, body: webhookBody}
 		if i < len(c.Alertmanagers) {
 			base := strings.TrimSuffix(raw, "/")
-			r = receiver{name: "alertmanager", url: base + "/api/v2/alerts", clockURL: base + "/-/healthy", body: c.alertmanagerBody}
+			r = receiver{name: "alertmanager", url: base + "/api/v2/alerts", clockURL: base + "/-/healthy", body: c.alertmanagerBody, passOn: passOnHolds * c.Hold}
 		}
 		host := webHost(raw)
 		if host == "" {
@@ -117,6 +122,11 @@ func (c *Config) receivers() ([]receiver, error) {
 // key is where the receiver's progress is kept in the replicated store.
 func (r *receiver) key() string { return fmt.Sprintf("alert/%.16x", sha256.Sum256([]byte(r.url))) }
 
+// refusal is the HTTP status of an answer that is no success.
+type refusal int
+
+func (r refusal) Error() string { return fmt.Sprintf("it answered %d", int(r)) }
+
 func (r *receiver) send(ctx context.Context, episodes []Episode) error {
 	now, err := r.now(ctx)
 	if err != nil {
@@ -128,7 +138,7 @@ func (r *receiver) send(ctx context.Context, episodes []Episode) error {
 	}
 	status, _, err := exchange(ctx, http.MethodPost, r.url, body)
 	if err == nil && status/100 != 2 {
-		err = fmt.Errorf("it answered %d", status)
+		err = refusal(status)
 	}
 	return err
 }

@@ -6,40 +6,79 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
-// scope says which subjects one version of the rules watches.
-type scope struct {
-	set *rules.Set
+// scope says which subjects are watched by any of some versions of the rules. While
+// the rules are not known it is empty, and has everything.
+type scope []*version
+
+// version is one version of the rules, indexed.
+type version struct {
+	set   *rules.Set
+	named map[string]*rules.Rule
 	// edges has each edge both ways round, and ends each process of the topology.
 	edges map[[2]string]bool
 	ends  map[string]bool
 }
 
-func newScope(set *rules.Set) *scope {
-	s := &scope{set, map[[2]string]bool{}, map[string]bool{}}
-	for _, e := range set.Edges {
-		s.edges[e], s.edges[[2]string{e[1], e[0]}] = true, true
-		s.ends[e[0]], s.ends[e[1]] = true, true
+func newVersion(set *rules.Set) *version {
+	v := &version{set, map[string]*rules.Rule{}, map[[2]string]bool{}, map[string]bool{}}
+	for i := range set.Rules {
+		v.named[set.Rules[i].Name] = &set.Rules[i]
 	}
-	return s
+	for _, e := range set.Edges {
+		v.edges[e], v.edges[[2]string{e[1], e[0]}] = true, true
+		v.ends[e[0]], v.ends[e[1]] = true, true
+	}
+	return v
 }
 
-// has is true of everything while the rules are not known.
-func (s *scope) has(of subject) bool {
-	return s == nil || slices.ContainsFunc(s.set.Rules, func(r rules.Rule) bool {
-		switch {
-		case of.Rule == "" && r.Over == rules.Neighbours:
-			return s.ends[of.Processes[0]]
-		case of.Rule == "":
-			return r.Includes(of.Processes[0])
-		case r.Name != of.Rule:
+func (s scope) is(sets []*rules.Set) bool {
+	return slices.EqualFunc(s, sets, func(v *version, set *rules.Set) bool { return v.set == set })
+}
+
+func (s scope) has(of subject) bool {
+	return len(s) == 0 || slices.ContainsFunc(s, func(v *version) bool { return v.has(of) })
+}
+
+// wide reports whether the subject is a group of an `all` rule.
+func (s scope) wide(of subject) bool {
+	all := false
+	for _, v := range s {
+		r := v.named[of.Rule]
+		if r != nil && r.Over != rules.All && len(of.Processes) == 2 && v.has(of) {
 			return false
-		case of.Wide || r.Over == rules.All:
-			return of.Wide && r.Over == rules.All
 		}
-		a, b := of.Processes[0], of.Processes[len(of.Processes)-1]
-		if r.Over == rules.Neighbours {
-			return s.edges[[2]string{a, b}]
+		all = all || r != nil && r.Over == rules.All
+	}
+	return all
+}
+
+func (v *version) has(of subject) bool {
+	if of.Rule == "" {
+		return slices.ContainsFunc(v.set.Rules, func(r rules.Rule) bool {
+			return r.Includes(of.Processes[0]) && (r.Over != rules.Neighbours || v.ends[of.Processes[0]])
+		})
+	}
+	switch r := v.named[of.Rule]; {
+	case r == nil || len(of.Processes) == 0:
+		return r != nil
+	case r.Over == rules.All:
+		return isGroupOf(r, of.Processes)
+	case len(of.Processes) != 2:
+		return false
+	case r.Over == rules.Neighbours:
+		return v.edges[[2]string(of.Processes)]
+	default:
+		return r.Includes(of.Processes[0]) && r.Includes(of.Processes[1])
+	}
+}
+
+// isGroupOf reports whether the processes are all that a rule lists, and some that it matches.
+func isGroupOf(r *rules.Rule, processes []string) bool {
+	present := make(map[string]bool, len(processes))
+	for _, name := range processes {
+		if present[name] = true; !r.Includes(name) {
+			return false
 		}
-		return r.Includes(a) && r.Includes(b)
-	})
+	}
+	return !slices.ContainsFunc(r.Processes, func(name string) bool { return !present[name] })
 }

@@ -3,6 +3,7 @@ package alert
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,19 +22,27 @@ type tracker struct {
 	violated, unlikely, uncertain, waiting *book
 	// doubtSince is when each predicate that is uncertain now became so.
 	doubtSince map[string]int64
-	// rules are the newest, which scope follows once they apply.
-	rules           *rules.Set
-	scope           *scope
-	wide            map[string]bool
+	// endedInDoubt has, for each `all` rule, the last doubt that ended with its group.
+	endedInDoubt map[string]stretch
+	scope        scope
+	// passOn is how long the receiver may take to pass a violation on.
+	passOn time.Duration
+	// resumed says that the episodes are yet to be checked against a whole status, and lost
+	// that verdicts may have expired unread.
+	resumed, lost bool
+	// strays are resolutions of episodes that only a deposed leader has open.
+	strays          []*episode
 	sent            time.Time
 	key, summaryKey []byte
 }
+
+type stretch struct{ from, to int64 }
 
 func newTracker(config *Config) *tracker {
 	unlikely := newBook(Violated, config)
 	unlikely.unlikely = true
 	return &tracker{
-		config: config, doubtSince: map[string]int64{}, unlikely: unlikely,
+		config: config, doubtSince: map[string]int64{}, endedInDoubt: map[string]stretch{}, unlikely: unlikely,
 		violated: newBook(Violated, config), uncertain: newBook(Uncertain, config), waiting: newBook(Waiting, config),
 	}
 }
@@ -43,30 +52,41 @@ func (t *tracker) books() []*book { return []*book{t.violated, t.unlikely, t.unc
 // observe takes the next verdict. It calls cursor only for one that it keeps.
 func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Time) {
 	rule, _, late := strings.Cut(v.Rule, "/via/")
-	s := subject{rule, v.Processes, t.wide[rule]}
+	s := subject{rule, v.Processes}
 	t.key = s.appendKey(t.key[:0])
 	switch {
 	case v.Status == verdict.Violated && !v.Proven && t.config.ProvenOnly:
 	case v.Likelihood() == verdict.Unlikely:
 		// By the estimate it never began, so there is no end to wait for.
-		summary := subject{rule, v.Processes, true}
-		t.summaryKey = summary.appendKey(t.summaryKey[:0])
-		t.unlikely.raise(t.summaryKey, summary, v.From, false, now).count(false, cursor)
+		t.summaryKey = subject{Rule: rule}.appendKey(t.summaryKey[:0])
+		t.unlikely.raise(t.summaryKey, s, v.From, false, now).episode.count(false, cursor)
 	case v.Status == verdict.Violated:
 		// A late violation lies in time that the predicate has left behind, so no clear span need follow.
-		t.violated.raise(t.key, s, v.From, !late, now).count(v.Proven, cursor)
-	case v.Status == verdict.Clear || v.Ended && !late:
-		t.violated.clear(t.key)
+		t.violated.raise(t.key, s, v.From, !late, now).count(v, cursor)
+	case !late && (v.Status == verdict.Clear || v.Ended):
+		t.violated.clear(t.key, v.Ended, now)
 	}
 	switch {
 	case late:
 		// It is about a time that the predicate itself has left behind.
 	case v.Status == verdict.Uncertain && !v.Ended:
 		t.doubt(v, s, cursor, now)
+	case v.Status == verdict.Uncertain && t.scope.wide(s):
+		t.endedInDoubt[rule] = stretch{t.doubt(v, s, cursor, now), v.To}
+		fallthrough
 	case len(t.doubtSince)+len(t.uncertain.members) > 0:
 		delete(t.doubtSince, string(t.key))
-		t.uncertain.clear(t.key)
+		t.uncertain.clear(t.key, v.Ended, now)
 	}
+}
+
+// count counts a violation, unless the status showed it first.
+func (m *member) count(v *verdict.Verdict, cursor func() string) {
+	if m.presumed != 0 && m.presumed == api.Time(v.From) {
+		m.presumed, m.episode.Cursor = 0, cursor()
+		return
+	}
+	m.episode.count(v.Proven, cursor)
 }
 
 func (e *episode) count(proven bool, cursor func() string) {
@@ -80,69 +100,70 @@ func (e *episode) count(proven bool, cursor func() string) {
 	}
 }
 
-func (t *tracker) doubt(v *verdict.Verdict, s subject, cursor func() string, now time.Time) {
+// doubt returns when the doubt began. An `all` rule's goes on from one group to the next.
+func (t *tracker) doubt(v *verdict.Verdict, s subject, cursor func() string, now time.Time) int64 {
 	since, ok := t.doubtSince[string(t.key)]
 	if !ok {
-		since, t.doubtSince[string(t.key)] = v.From, v.From
+		if before, ended := t.endedInDoubt[s.Rule]; ended && before.from <= v.From && v.From <= before.to {
+			since = before.from
+		} else {
+			since = v.From
+		}
+		t.doubtSince[string(t.key)] = since
 	}
 	if time.Duration(v.To-since) >= t.config.UncertainFor && t.scope.has(s) {
-		e := t.uncertain.raise(t.key, s, since, true, now)
-		if reason := v.Reason.String(); e.Reason != reason && (!e.Storm || e.Cursor == "") {
+		e := t.uncertain.raise(t.key, s, since, true, now).episode
+		if reason := v.Reason.String(); e.Cursor == "" || e.Reason != reason && !e.Storm {
 			e.Reason, e.Cursor = reason, cursor()
 		}
 	}
+	return since
 }
 
-// setWaits takes the processes that are waited for now. Unless the list is whole,
-// a process that it lacks may still be waited for.
-func (t *tracker) setWaits(waits []api.Wait, whole bool, now time.Time) {
-	if whole {
-		t.waiting.clearAll()
+// setRules takes the rules in force, and any that are pending. A verdict may be of either.
+func (t *tracker) setRules(now time.Time, sets ...*rules.Set) {
+	if sets = slices.Compact(sets); t.scope.is(sets) {
+		return
 	}
-	for _, w := range waits {
-		s := subject{Processes: []string{w.Process}}
-		if time.Duration(w.For) >= t.config.WaitFor && t.scope.has(s) {
-			t.waiting.raise(s.appendKey(nil), s, now.UnixNano()-int64(w.For), true, now)
-		}
+	t.scope = nil
+	for _, set := range sets {
+		t.scope = append(t.scope, newVersion(set))
 	}
-}
-
-// setRules takes the newest rules, and whether they apply yet.
-func (t *tracker) setRules(set *rules.Set, apply bool) {
-	if set != t.rules {
-		t.rules, t.wide = set, map[string]bool{}
-		for _, r := range set.Rules {
-			t.wide[r.Name] = r.Over == rules.All
-		}
-	}
-	if apply && (t.scope == nil || t.scope.set != set) {
-		t.scope = newScope(set)
-		for _, b := range t.books() {
-			b.setScope(t.scope)
-		}
-	}
-}
-
-// lose notes that verdicts expired unread. Those may have ended any episode, and
-// the verdicts that are kept will show which still hold.
-func (t *tracker) lose() {
 	for _, b := range t.books() {
-		b.clearAll()
+		b.setScope(t.scope, now)
 	}
 }
 
-// due returns what to send now, if anything: the news, or, at each repeat, every
-// open episode. After a delivery the caller must call delivered, before any
-// other method.
-func (t *tracker) due(now time.Time) (episodes []*episode) {
-	repeat := now.Sub(t.sent) >= t.config.Repeat
+// correct undoes a message that a deposed leader may have sent after this one's.
+func (t *tracker) correct(sent []Episode) {
+	open := map[string]bool{}
 	for _, b := range t.books() {
 		for _, e := range b.episodes {
-			e.Status = firing
+			// Alertmanager may have taken another episode's resolution for this one's.
+			open[e.ID], e.owed = true, true
+		}
+	}
+	for _, e := range sent {
+		if !open[e.ID] && e.Status == firing {
+			e.Status = resolved
+			t.strays = append(t.strays, &episode{Episode: e})
+		}
+	}
+}
+
+// due returns what to send now, if anything: the news, and, at each repeat, every
+// open episode. The caller must tell delivered of those that it delivers, before it
+// calls any other method.
+func (t *tracker) due(now time.Time) []*episode {
+	episodes, repeat := slices.Clone(t.strays), now.Sub(t.sent) >= t.config.Repeat
+	for _, b := range t.books() {
+		for _, e := range b.episodes {
+			e.Status, e.owed = firing, e.owed || repeat
+			e.PassedOn = e.PassedOn || e.Announced && (e.Kind != Violated || now.Sub(e.heard) >= t.passOn)
 			if e.over(now, t.config.Hold) {
 				e.Status = resolved
 			}
-			if (repeat || e.urgent() || e.Status == resolved) && !b.gathers(e, now) {
+			if (e.owed || e.urgent() || e.Status == resolved) && !b.gathers(e, now) {
 				e.Summary, episodes = e.summarise(), append(episodes, e)
 			}
 		}
@@ -156,10 +177,12 @@ func (t *tracker) delivered(episodes []*episode, now time.Time) {
 	}
 	for _, e := range episodes {
 		if !e.Announced {
-			e.lively, e.announced = now, now
+			e.lively, e.announced, e.heard = now, now, now
 		}
 		e.Announced, e.ToldProven = true, e.Proven > 0
+		e.told, e.owed, e.closed = now, false, e.Status == resolved
 	}
+	t.strays = slices.DeleteFunc(t.strays, func(e *episode) bool { return e.closed })
 	for _, b := range t.books() {
 		b.forget()
 	}
@@ -170,10 +193,12 @@ type savedState struct {
 	Version  int
 	Cursor   string
 	Episodes []savedEpisode
+	// Exact says that the verdicts after the cursor will tell all that becomes of them.
+	Exact bool
 }
 
 func (t *tracker) save(cursor string) ([]byte, error) {
-	state := savedState{Version: stateVersion, Cursor: cursor}
+	state := savedState{Version: stateVersion, Cursor: cursor, Exact: !t.lost && !t.violated.polls() && !t.uncertain.polls()}
 	for _, b := range t.books() {
 		state.Episodes = append(state.Episodes, b.save()...)
 	}
@@ -196,5 +221,6 @@ func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error)
 			}
 		}
 	}
+	t.lost = !state.Exact
 	return state.Cursor, nil
 }

@@ -149,7 +149,7 @@ func TestRemovingAPredicateResolvesItsEpisode(t *testing.T) {
 	s := newScene(t)
 	s.see(pair("r", verdict.Violated, 1), pair("r", verdict.Violated, 2), pair("gone", verdict.Violated, 1))
 	s.after(0)
-	s.setRules(&rules.Set{Edges: [][2]string{{"t2", "t1"}}, Rules: []rules.Rule{{Name: "r"}}}, true)
+	s.setRules(s.now, &rules.Set{Edges: [][2]string{{"t2", "t1"}}, Rules: []rules.Rule{{Name: "r"}}})
 	s.expect(time.Minute, "resolved: r is violated by t2, t3: 0 proven, 1 possible", "resolved: gone is violated by t1, t2: 0 proven, 1 possible")
 }
 
@@ -161,11 +161,11 @@ func TestARemovedProcessStopsAlertingWhateverItsOldPredicatesGoOnToSay(t *testin
 		s.see(doubt)
 		s.setWaits([]api.Wait{{Process: "t3", For: api.Duration(time.Hour)}}, true, s.now)
 	}
-	s.setRules(without, false)
+	s.setRules(s.now, &rules.Set{Edges: [][2]string{{"t1", "t2"}, {"t2", "t3"}}, Rules: without.Rules}, without)
 	trouble()
 	s.expect(0, "firing: r is uncertain (gap) for t2, t3", "firing: verdicts are waiting for events from t3")
 	s.expect(time.Minute)
-	s.setRules(without, true)
+	s.setRules(s.now, without)
 	trouble()
 	s.expect(0, "resolved: r is uncertain (gap) for t2, t3", "resolved: verdicts are waiting for events from t3")
 	s.see(pair("r", verdict.Violated, 2))

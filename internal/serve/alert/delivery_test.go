@@ -1,0 +1,147 @@
+package alert
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// pager is a webhook that keeps the episodes that it takes. It first asks admit.
+type pager struct {
+	url   string
+	mu    sync.Mutex
+	heard []Episode
+}
+
+func newPager(t *testing.T, admit func(Message) (status int)) *pager {
+	t.Helper()
+	p := new(pager)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var m Message
+		if err := json.NewDecoder(r.Body).Decode(&m); err != nil {
+			return
+		}
+		status := admit(m)
+		if w.WriteHeader(status); status == http.StatusOK {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.heard = append(p.heard, m.Episodes...)
+		}
+	}))
+	t.Cleanup(server.Close)
+	p.url = server.URL
+	return p
+}
+
+func (p *pager) statuses() (list []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, e := range p.heard {
+		list = append(list, e.Status)
+	}
+	return list
+}
+
+func (p *pager) serve(t *testing.T, nodes ...Cluster) {
+	t.Helper()
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, n := range nodes {
+		a, err := New(Config{Webhooks: []string{p.url}, Repeat: time.Hour}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		running.Go(func() { a.Run(t.Context(), n) })
+	}
+}
+
+func TestAMessageThatIsOvertakenByTheNextLeadersIsPutRight(t *testing.T) {
+	t.Parallel()
+	var first atomic.Bool
+	overtaken := make(chan struct{})
+	release := sync.OnceFunc(func() { close(overtaken) })
+	defer release()
+	p := newPager(t, func(Message) int {
+		if !first.Swap(true) {
+			<-overtaken
+		}
+		return http.StatusOK
+	})
+	c := &cluster{values: map[string][][]byte{}, rules: twoEdges}
+	c.change(0, pair("r", verdict.Violated, 1))
+	p.serve(t, node{c, 0}, node{c, 1})
+	await.Until(t, "a message is on its way", first.Load)
+	c.change(1, pair("r", verdict.Clear, 1))
+	await.Until(t, "the next leader resolves it", func() bool { return slices.Contains(p.statuses(), resolved) })
+	release()
+	await.Until(t, "the last word is right", func() bool { return slices.Equal(p.statuses(), []string{firing, resolved, firing, resolved}) })
+}
+
+// sleeper believes that it leads until a write of its own has failed.
+type sleeper struct {
+	node
+	woken *atomic.Bool
+}
+
+func (s sleeper) LeadsControl() bool { return !s.woken.Load() }
+
+func (s sleeper) Put(ctx context.Context, key string, value []byte, ifVersion uint64) error {
+	err := s.node.Put(ctx, key, value, ifVersion)
+	if err != nil {
+		s.woken.Store(true)
+	}
+	return err
+}
+
+func TestALeaderThatHasBeenDeposedSendsNothing(t *testing.T) {
+	t.Parallel()
+	p := newPager(t, func(Message) int { return http.StatusOK })
+	c := &cluster{values: map[string][][]byte{}, rules: twoEdges}
+	old, keys := sleeper{node{c, 0}, new(atomic.Bool)}, receiver{url: p.url}
+	p.serve(t, old)
+	await.Until(t, "it has saved its state", func() bool { _, version := old.Get(keys.key()); return version > 0 })
+	_, turn := old.Get(keys.turnKey())
+	if err := (node{c, 1}).Put(t.Context(), keys.turnKey(), nil, turn); err != nil {
+		t.Fatal(err)
+	}
+	c.change(1, pair("r", verdict.Violated, 1))
+	await.Until(t, "it finds out", old.woken.Load)
+	if told := p.statuses(); len(told) > 0 {
+		t.Errorf("it sent %v", told)
+	}
+}
+
+func TestABurstReachesAReceiverThatLimitsItsBodies(t *testing.T) {
+	t.Parallel()
+	const burst, limit = 100, 60
+	for _, refusal := range []int{http.StatusRequestEntityTooLarge, http.StatusBadGateway} {
+		t.Run(fmt.Sprint(refusal), func(t *testing.T) {
+			t.Parallel()
+			p := newPager(t, func(m Message) int {
+				if len(m.Episodes) > limit {
+					return refusal
+				}
+				return http.StatusOK
+			})
+			c := &cluster{values: map[string][][]byte{}, rules: twoEdges}
+			for n := range burst {
+				c.change(0, pair(fmt.Sprint("rule-", n), verdict.Violated, 1))
+			}
+			p.serve(t, node{c, 0})
+			await.Until(t, "every episode fires and resolves", func() bool { return len(p.statuses()) == 2*burst })
+		})
+	}
+}

@@ -1,0 +1,144 @@
+package alert
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// Verdicts cannot tell everything. Waits have none, a predicate whose processes are all silent
+// gets no more, and those that expire unread are lost. The status is polled for the rest.
+
+// resume makes the next polls check the episodes that a leader has taken over.
+func (t *tracker) resume(lost bool) {
+	t.resumed, t.lost = true, t.lost || lost
+	for _, e := range t.violated.episodes {
+		e.partial = e.Storm && e.members < e.Subjects
+	}
+}
+
+// poll takes a status. Unless the reading of verdicts is behind, that is no newer than they are.
+func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
+	current, violated := len(status.Stale) == 0 && status.Rules.Version > 0, slices.Concat(status.Violated, status.LastViolated)
+	t.setWaits(status.Waiting, current && len(status.Waiting) < listed, now)
+	if behind {
+		return
+	}
+	if t.lost {
+		t.violated.pollAll(now)
+		t.uncertain.pollAll(now)
+	}
+	if t.resumed {
+		t.findViolations(violated, now)
+	}
+	t.findSilentDoubts(status.Uncertain, now)
+	allViolated := current && len(violated) >= status.Counts.Violated+status.Counts.LastViolated
+	allUncertain := current && len(status.Uncertain) >= status.Counts.Uncertain
+	t.violated.poll(violated, allViolated && allUncertain, status.Uncertain, now)
+	t.uncertain.poll(status.Uncertain, allUncertain, nil, now)
+	if allViolated {
+		t.resumed, t.lost = false, false
+		for _, e := range t.violated.episodes {
+			e.partial = false
+		}
+	}
+}
+
+// setWaits takes the processes that are waited for now. Unless the list is whole,
+// a process that it lacks may still be waited for.
+func (t *tracker) setWaits(waits []api.Wait, whole bool, now time.Time) {
+	long := map[*member]bool{}
+	for _, w := range waits {
+		s := subject{Processes: []string{w.Process}}
+		if time.Duration(w.For) >= t.config.WaitFor && t.scope.has(s) {
+			long[t.waiting.raise(s.appendKey(nil), s, now.UnixNano()-int64(w.For), true, now)] = true
+		}
+	}
+	for _, m := range t.waiting.members {
+		if whole && !long[m] {
+			m.set(false, m.gone)
+		}
+	}
+}
+
+// findViolations gives an episode to each violation that goes on and has none. A failover
+// has forgotten it in a storm, or else its verdict has expired.
+func (t *tracker) findViolations(violated []api.PredicateStatus, now time.Time) {
+	b := t.violated
+	for _, p := range violated {
+		s, proven := subject{p.Rule, p.Processes}, p.Grade() == api.GradeProven
+		key := s.appendKey(nil)
+		if b.members[string(key)] != nil || !t.scope.has(s) || !proven && (t.config.ProvenOnly || p.Likely != nil && !*p.Likely) {
+			continue
+		}
+		// An `all` rule's episode does not keep the groups that have cleared, nor did earlier releases name any.
+		if i := slices.IndexFunc(b.episodes, func(e *episode) bool { return e.Rule == s.Rule && (e.partial || e.Wide && t.lost) }); i >= 0 {
+			m := b.join(key, s, b.episodes[i])
+			m.polled, m.raised = true, now
+		} else if t.lost {
+			m := b.raise(key, s, int64(p.Since), true, now)
+			m.polled, m.presumed = true, p.Since
+			m.episode.count(proven, func() string { return m.episode.Cursor })
+		}
+	}
+}
+
+// findSilentDoubts alerts on the predicates that have been uncertain since their processes fell silent.
+func (t *tracker) findSilentDoubts(uncertain []api.PredicateStatus, now time.Time) {
+	for _, p := range uncertain {
+		s := subject{p.Rule, p.Processes}
+		if p.SilentFor == 0 || time.Duration(p.SilentFor) < t.config.UncertainFor || !t.scope.has(s) {
+			continue
+		}
+		key := s.appendKey(nil)
+		if m := t.uncertain.members[string(key)]; m == nil || !m.active {
+			m = t.uncertain.raise(key, s, now.UnixNano()-int64(p.SilentFor), true, now)
+			m.polled, m.episode.Reason = true, p.Reason
+		}
+	}
+}
+
+// pollAll doubts what is known of every subject that has not just had a verdict.
+func (b *book) pollAll(now time.Time) {
+	for _, m := range b.members {
+		m.polled = m.polled || m.raised.Before(now)
+	}
+}
+
+func (b *book) polls() bool {
+	for _, m := range b.members {
+		if m.polled {
+			return true
+		}
+	}
+	return false
+}
+
+// poll makes active the polled subjects that are in trouble. If the lists are whole, it
+// clears the others, unless they are undecided.
+func (b *book) poll(troubled []api.PredicateStatus, whole bool, undecided []api.PredicateStatus, now time.Time) {
+	if !b.polls() {
+		return
+	}
+	inTrouble, inDoubt := keysOf(troubled), keysOf(undecided)
+	for key, m := range b.members {
+		switch {
+		case !m.polled:
+		case inTrouble[key]:
+			m.set(true, m.gone)
+		case whole && m.active && !inDoubt[key]:
+			// The status may be a moment behind, which the next will show.
+			m.set(false, m.gone)
+			m.episode.lively = now
+		}
+	}
+}
+
+func keysOf(predicates []api.PredicateStatus) map[string]bool {
+	keys := make(map[string]bool, len(predicates))
+	for _, p := range predicates {
+		keys[string(subject{p.Rule, p.Processes}.appendKey(nil))] = true
+	}
+	return keys
+}
