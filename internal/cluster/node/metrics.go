@@ -118,7 +118,8 @@ func (h *held) collect(s scrape) {
 	put(s, "shard_history_seconds", "How far back the history reaches.", usage.Age.Seconds())
 	put(s, "shard_events_total", "Events saved, with those copied from other shards.", usage.Events)
 	// A replica that is replaying counts from an old checkpoint, which would look like a reset.
-	if h.Serving() {
+	// One that has yet to part from its parent has that shard's counts.
+	if h.Serving() && h.Machine.Descent().Shard == h.shard {
 		h.collectVerdicts(s)
 	}
 }

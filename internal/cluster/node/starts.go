@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -84,5 +85,24 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 			feeds[split.Parent].after = max(feeds[split.Parent].after, int64(shards[shard].After))
 		}
 	}
+	if cursor == "" {
+		closeHoles(feeds, shards)
+	}
 	return feeds, nil
+}
+
+// closeHoles keeps a reader from getting a predicate's verdicts from before a split, and then
+// missing those that have expired in the shard that took it over.
+func closeHoles(feeds []feed, shards []placement.Seats) {
+	for child, seats := range slices.Backward(shards) {
+		if at := int64(seats.After); seats.Split != nil && feeds[child].after > at {
+			feeds[seats.Split.Parent].after = max(feeds[seats.Split.Parent].after, at)
+		}
+	}
+	for child, seats := range shards {
+		if seats.Split != nil && feeds[seats.Split.Parent].after < int64(seats.After) {
+			// What expires from now on would leave such a hole, so the read must fail instead.
+			feeds[child].skipsExpired = false
+		}
+	}
 }

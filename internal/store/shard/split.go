@@ -90,6 +90,8 @@ func (m *Machine) part() {
 	if child {
 		m.lineage.inherited = m.verdicts.Mark()
 		m.verdicts.Expire(m.lineage.inherited)
+		// The parent goes on counting those.
+		m.verdicts.ResetCounts()
 	}
 }
 

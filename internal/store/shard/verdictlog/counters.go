@@ -60,6 +60,11 @@ func (l *Log) Counts() (counts []Count) {
 	return counts
 }
 
+// ResetCounts starts them again from zero.
+func (l *Log) ResetCounts() {
+	l.table.each(func(rule string, k kind, _ uint64) { l.table.rules[rule][k].Store(0) })
+}
+
 func (c *counters) append(b []byte) []byte {
 	var list []byte
 	c.each(func(rule string, k kind, n uint64) {
