@@ -60,7 +60,8 @@ type duet struct {
 	a, b                     voice
 	clusterFast              int64
 	every, handover, overlap int64
-	reversed                 bool
+	// closes says that the first holder ends at the handover.
+	reversed, closes bool
 	// wideUntil, if not 0, is when epsilon is lowered from 25 ms.
 	wideUntil int64
 	// want lists the allowed outcomes, out of proven, possible, uncertain and clear.
@@ -79,14 +80,20 @@ func (d duet) perform(r *rig) {
 		times = append(times, at)
 	}
 	slices.Sort(times)
-	last := int64(0)
+	last, first := int64(0), slices.IndexFunc(spans, func(s event.Range) bool { return s.Hi == d.handover })
 	for n, at := range slices.Compact(times) {
 		for i, v := range []voice{d.a, d.b} {
 			parts := []func(*event.Event){v.event(at, last, d.clusterFast)}
-			if at == spans[i].Lo {
+			switch at {
+			case spans[i].Lo:
 				parts = append(parts, ch(7))
-			} else if at == 0 || at == v.restart || at == spans[i].Hi {
+			case 0, v.restart, spans[i].Hi:
 				parts = append(parts, ch(int64(i)))
+			}
+			if d.closes && i == first && at >= d.handover {
+				if parts = append(parts, ends); at > d.handover {
+					continue
+				}
 			}
 			// Restoring after every event would take seconds.
 			if ev := r.draft(names[i], at, parts...); n%16 == 0 {
@@ -116,9 +123,12 @@ func (d duet) outcome(r *rig) string {
 	return got
 }
 
+// largeDuet has so many members that its pairs have no predicates of their own.
+const largeDuet = "epsilon: 5ms\nrules:\n  - {name: clash, over: pairs, processes: [a, b, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t], when: a.ch == b.ch}\n"
+
 func (d duet) play(t *testing.T) {
 	t.Parallel()
-	for name, source := range map[string]string{"pair": clash, "wide": everyone} {
+	for name, source := range map[string]string{"pair": clash, "wide": everyone, "large": largeDuet} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, source)
 			if d.wideUntil != 0 {
