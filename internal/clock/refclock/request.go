@@ -92,7 +92,7 @@ func NewRequest(text []byte, received, sent int64, drift Drift) *Request {
 		newest = &r.earlier[i].floors
 		newest.drift = drift
 	}
-	r.answers = append(r.earlier, footing{floors: newest.Heard(r.readings, 0, received, drift), heardAt: received})
+	r.answers = append(slices.Clone(r.earlier), footing{floors: newest.Heard(r.readings, 0, received, drift), heardAt: received})
 	r.next = r.gauge
 	return r
 }

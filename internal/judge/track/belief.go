@@ -275,7 +275,7 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		b.slower.visit(c, b.where, time)
 	}
 	if denies {
-		b.denial.visit(c, b.where)
+		b.visitDenial(c, b.where)
 	} else if b.refuted {
 		// Memos of the second release have no measurement but the belief's.
 		b.refuted, b.measurement = b.knows, b.where

@@ -273,14 +273,7 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	if a.then != nil && Agree(a.then, b, epsilon) == Skewed || b.then != nil && Agree(a, b.then, epsilon) == Skewed {
 		return Skewed
 	}
-	ra, aReports := a.Reported()
-	rb, bReports := b.Reported()
-	if aReports && (bReports || b.n == 0) || bReports && a.n == 0 {
-		if d := difference(ra, rb); d.Hi > epsilon || d.Lo < -epsilon {
-			return Skewed
-		}
-	}
-	if a.hedged(epsilon) || b.hedged(epsilon) {
+	if offsetsAllowSkew(a, b, epsilon) {
 		return Skewed
 	}
 	if a.lead.shown|b.lead.shown != 0 && (a.Lead().outruns(b.Lead(), epsilon) || b.Lead().outruns(a.Lead(), epsilon)) {
@@ -290,7 +283,7 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	tells := narrow(r, epsilon) && !a.Carried && !b.Carried
 	// After a step, a range that still allows skew does not count by its middle.
 	settles := !a.Astray && !b.Astray || confirms(r, epsilon)
-	if tells && (shared || !aReports || !bReports) {
+	if tells && (shared || a.n == a.measured || b.n == b.measured) {
 		r.Lo, r.Hi = r.Mid(), r.Mid()
 	}
 	switch {
@@ -305,6 +298,18 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		return Confirmed
 	}
 	return Declared
+}
+
+// offsetsAllowSkew reports whether reported offsets leave two clocks skewed, whatever is measured.
+func offsetsAllowSkew(a, b *Clock, epsilon int64) bool {
+	ra, aReports := a.Reported()
+	rb, bReports := b.Reported()
+	if aReports && (bReports || b.n == 0) || bReports && a.n == 0 {
+		if d := difference(ra, rb); d.Hi > epsilon || d.Lo < -epsilon {
+			return true
+		}
+	}
+	return a.hedged(epsilon) || b.hedged(epsilon)
 }
 
 // inDoubt reports whether two clocks must be taken as skewed until a measurement shows otherwise.

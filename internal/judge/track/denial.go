@@ -35,7 +35,7 @@ func (d *denial) rejects(offset event.Range, epsilon int64) bool {
 	return d.refuted && beyond(difference(d.measurement, offset), epsilon/2)
 }
 
-func (d *denial) visit(c *serial.Codec, like event.Range) {
+func (d *denial) visitDenial(c *serial.Codec, like event.Range) {
 	visitRange(c, &d.measurement, like)
 	serial.Ints(c, &d.unowned)
 }
