@@ -81,6 +81,7 @@ func (t *Track) visit(c *serial.Codec) {
 	})
 	if c.Since(20) {
 		serial.Ints(c, &t.delayed)
+		serial.Slice(c, &t.lifts, func(l *lift) { l.visit(c) })
 	}
 	serial.Slice(c, &t.leaps, func(l *leap) {
 		serial.Ints(c, &l.pos)

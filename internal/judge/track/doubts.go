@@ -20,6 +20,7 @@ type doubts struct {
 	// leaps are the long forward jumps between events, each shorter than the
 	// one before.
 	leaps []leap
+	lifts []lift
 	// feuds sum up the messages that arrived early, of which none did from position calm on.
 	feuds []feud
 	calm  uint64
@@ -229,6 +230,7 @@ func (m *mark) apply(c *Chunk) {
 // expireDoubts forgets what concerns only events that have expired.
 func (t *Track) expireDoubts() {
 	t.marks = slices.DeleteFunc(t.marks, func(m mark) bool { return m.to < t.floor && t.floor-m.to > 2*maxChunkEvents })
+	t.lifts = slices.DeleteFunc(t.lifts, func(l lift) bool { return l.pos < t.floor && t.floor-l.pos > 2*maxChunkEvents })
 	t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return f.answered < t.floor })
 	t.expireUnchecked()
 }

@@ -229,6 +229,7 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 	if w.high-p.Time > epsilon {
 		p.Flags |= Stepped
 	}
+	w.takeLift(t, e.Pos(), raw)
 	back := w.latestLabel - raw
 	if e.Clock().Bounded() && !w.bounded {
 		if w.bounded, w.behind = true, w.behind && back <= rewindStep; back > rewindStep && live {

@@ -56,6 +56,8 @@ type retention struct {
 	// expired is the newest mark that has expired, and marks are the later ones.
 	expired mark
 	marks   []mark
+	// sightings are of the processes in the way of the oldest mark.
+	sightings []sighting
 }
 
 func (m *Machine) totalBytes() uint64 {
@@ -121,13 +123,14 @@ func (m *Machine) expire(k mark, retain time.Duration) (done bool, err error) {
 	r := &m.retention
 	// The last events of one that left after the mark would have to be moved, though they are too old to keep.
 	m.forget(min(r.now-k.at, cmp.Or(retain, r.now)))
-	var laggards []string
+	var in obstacle
+	overdue := retain > 0 && r.now-k.at-retain > m.detector.LeastSilence()
 	// To wait helps only if some predicate will get further.
 	yields := func(process uint32, pos uint64) (busy bool) {
-		if m.filled(expireAt) {
-			laggards, busy = m.detector.Laggards(process, pos)
+		if in.process, in.pos = process, pos; overdue || m.filled(expireAt) {
+			in.laggards, busy = m.detector.Laggards(process, pos)
 		}
-		return !m.filled(sealAt) || busy || len(laggards) > 0
+		return !m.filled(sealAt) || busy || len(in.laggards) > 0
 	}
 	progress, moved, err := m.history.Expire(history.Expiry{
 		Epoch: k.epoch, Gentle: !m.filled(expireAt), Yields: yields, Needs: m.detector.Needs, Expired: m.detector.Expire,
@@ -139,23 +142,32 @@ func (m *Machine) expire(k mark, retain time.Duration) (done bool, err error) {
 		m.verdicts.Expire(max(k.verdict, m.lineage.inherited))
 		m.spools[historySpool].Drop(k.historyEnd)
 		m.spools[verdictSpool].Drop(k.verdictEnd)
-		r.expired, r.marks = k, r.marks[1:]
+		r.expired, r.marks, r.sightings = k, r.marks[1:], nil
 	case history.Blocked:
 		r.rest = blockedRest
-		m.press(laggards, r.now-k.at)
+		m.press(in, r.now-k.at, overdue)
 	}
 	return progress == history.Done, err
 }
 
 // press acts on the processes that keep history of the given age from expiring. They are
 // the last to be refused, since their events are the cure, and are sealed if they stay silent.
-func (m *Machine) press(laggards []string, age time.Duration) {
+// overdue says that the history has outlived its time by more than anyone is waited for.
+func (m *Machine) press(in obstacle, age time.Duration, overdue bool) {
 	silence := max(age/2, minSilence)
 	if m.filled(steps) {
 		silence = min(silence, fullSilence)
 	}
+	switch {
+	case m.filled(sealAt):
+		m.moveStragglers(in, silence)
+	case overdue:
+		m.moveStragglers(in, m.detector.LeastSilence())
+	default:
+		m.moveStragglers(in, 0)
+	}
 	favoured := map[string]bool{}
-	for _, name := range laggards {
+	for _, name := range in.laggards {
 		favoured[name] = true
 		if m.filled(sealAt) {
 			m.detector.GiveUp(name, silence)
@@ -169,17 +181,20 @@ func (r *retention) append(b []byte) []byte {
 	for _, k := range append([]mark{r.expired}, r.marks...) {
 		b = varint.AppendUints(b, uint64(k.at), k.nextEntry, k.logged, k.epoch, k.verdict, k.historyEnd, k.verdictEnd)
 	}
-	return b
+	return appendSightings(b, r.sightings)
 }
 
-func (r *retention) read(in *varint.Reader) {
+func (r *retention) read(in *varint.Reader, version byte) {
 	r.now, r.triedAt, r.rest = time.Duration(in.Uint()), time.Duration(in.Uint()), time.Duration(in.Uint())
 	r.logged, r.budget = in.Uint(), in.Uint()
 	marks := make([]mark, 1+in.Count())
 	for i := range marks {
 		marks[i] = mark{time.Duration(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()}
 	}
-	r.expired, r.marks = marks[0], marks[1:]
+	r.expired, r.marks, r.sightings = marks[0], marks[1:], nil
+	if version >= 7 {
+		r.sightings = readSightings(in)
+	}
 }
 
 // Usage is how much a shard holds.

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+)
+
+// obstacle is an event that cannot expire yet, and whom its predicates wait for.
+type obstacle struct {
+	process  uint32
+	pos      uint64
+	laggards []string
+}
+
+// sighting is where a laggard stood when it was first found sending, and in the way of the oldest step.
+type sighting struct {
+	process string
+	at      time.Duration
+	events  uint64
+	label   int64
+}
+
+// moveStragglers goes on without the laggards that keep sending, but are not catching up, or will not be
+// out of the way within the given time. A patience of 0 only watches them.
+func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
+	r := &m.retention
+	before := map[string]sighting{}
+	for _, s := range r.sightings {
+		before[s.process] = s
+	}
+	r.sightings = nil
+	for _, name := range o.laggards {
+		lag := m.detector.LagBehind(name, o.process, o.pos)
+		s, seen := before[name]
+		if !seen || lag.Events == s.events {
+			s = sighting{name, r.now, lag.Events, lag.Label}
+		}
+		if watched := r.now - s.at; patience > 0 && watched >= minSilence && straggles(lag.Left, lag.Label-s.label, watched, patience) {
+			m.detector.MovePast(name, o.process, o.pos)
+		} else {
+			r.sightings = append(r.sightings, s)
+		}
+	}
+}
+
+// straggles judges a laggard that has gained some time of its own while it was watched, and has some left.
+func straggles(left, gained int64, watched, patience time.Duration) bool {
+	if left <= 0 {
+		// It is in the way as a relay, for an event that it does not come to.
+		return watched >= patience
+	}
+	return gained < int64(watched) || float64(left)*float64(watched) > float64(gained)*float64(patience)
+}
+
+func appendSightings(b []byte, sightings []sighting) []byte {
+	b = varint.AppendUints(b, uint64(len(sightings)))
+	for _, s := range sightings {
+		b = varint.AppendInts(varint.AppendUints(varint.AppendBytes(b, s.process), uint64(s.at), s.events), s.label)
+	}
+	return b
+}
+
+func readSightings(in *varint.Reader) (sightings []sighting) {
+	for range in.Count() {
+		sightings = append(sightings, sighting{in.Text(), time.Duration(in.Uint()), in.Uint(), in.Int()})
+	}
+	return sightings
+}
