@@ -22,6 +22,10 @@ const (
 	lasting
 )
 
+// A unit of work passes over unitKeys intervals by their keys. To stop at one takes as long as stopKeys.
+// A walk of ordinary length, up to freeKeys, is part of its opening's step.
+const unitKeys, stopKeys, freeKeys = 64, 16, 1024
+
 // match carries out p.task. It reports false if the pair must wait, or has used its share.
 func (p *pair) match(h *hand, c *cursor) bool {
 	s, r := int(p.last), p.rule
@@ -31,7 +35,7 @@ func (p *pair) match(h *hand, c *cursor) bool {
 	if class == never && x.Has(track.Unknown) {
 		y = track.At{}
 	}
-	for began := h.work; y.OK(); {
+	for began, walked := h.work, -freeKeys; y.OK(); {
 		if !y.Has(track.Unknown) && r.meets(class, y.Class(&r.matcher)) && !p.judgedAhead(x, y) && !p.settled(x, y) {
 			p.partner, h.turn.more = y.Pos(), h.work > began && h.work >= h.share
 			if h.turn.more || p.mustStop(h) || !p.consider(h, c, y) {
@@ -41,8 +45,21 @@ func (p *pair) match(h *hand, c *cursor) bool {
 		if p.task >= afresh || y.Pos() <= c.oldest {
 			break
 		}
+		from := y.Pos()
 		if y = r.passOver(y, x, class); y.OK() {
 			y = earlier(y, p.floor[other], new(track.HorizonOf(x, r.epsilon, r.refute)))
+		}
+		if !y.OK() {
+			break
+		}
+		// Any number of intervals may lie within epsilon, so the walk is paid for and can be put off.
+		if walked += int(from-y.Pos()) + stopKeys; walked < unitKeys {
+			continue
+		}
+		h.work, walked = h.work+walked/unitKeys, walked%unitKeys
+		if h.turn.more = h.work >= h.share; h.turn.more {
+			p.partner = y.Pos()
+			return false
 		}
 	}
 	p.task, c.oldest = none, 0
