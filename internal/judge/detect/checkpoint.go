@@ -337,6 +337,7 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	if c.Since(20) {
 		serial.Near(c, &p.term, p.until)
 		c.Bools(&p.unended)
+		serial.Optional(c, &p.ground, func(g *track.Ground) { g.Visit(c) })
 	} else {
 		p.term, p.unended = p.until, p.advanced
 	}

@@ -195,7 +195,9 @@ func (d *Detector) run(h *hand, t *turn) {
 	before, listed := len(h.verdicts), p.relay
 	h.turn, h.work, h.share, p.dozing = t, 1, p.rule.share(t.woken), false
 	p.stopWaiting()
+	h.walker.Ground = &p.ground
 	t.more = p.body.run(h) || t.more
+	h.walker.Ground = nil
 	t.relays = t.relays && p.relay != listed
 	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
 	d.noteWaits(p)

@@ -40,6 +40,8 @@ type predicate struct {
 	timeline
 	// since is what mute was at first.
 	since int64
+	// ground is nil until a walk has been long.
+	ground *track.Ground
 }
 
 // body is the part of a predicate that depends on its kind.

@@ -28,14 +28,18 @@ type Cause struct {
 	Via event.Stamp
 }
 
-// exactWalk is the length up to which a walk trusts only HLCs and bounds to
-// tell it where to stop. A fast clock can drag the HLCs so far that they stop
-// nothing, so a longer walk also trusts that the two ends' clocks agree.
-const exactWalk = 128
+// shortWalk is the length past which a walk looks for more than HLCs and shared
+// bounds to stop it. A fast clock can drag the HLCs so far that they stop nothing.
+const shortWalk = 128
 
 // Walker follows received stamps backwards from one event in search of another.
 // It serves one store and one goroutine. The zero value is ready.
 type Walker struct {
+	// Ground, if set, is where it keeps what its long walks have ruled out.
+	Ground **Ground
+	// known is the part of that which holds for the target.
+	known *plot
+
 	// serial counts the walks, and covered is indexed by the id of a run.
 	serial  uint64
 	covered []coverage
@@ -46,11 +50,8 @@ type Walker struct {
 
 	target At
 	hlc    event.HLC
-	// The target cannot have happened before floor.Lo on floor.Ref, if its clock is
-	// within epsilon of the one at which the walk began.
-	floor event.Bound
-	// span is the most that a chain from the target can have taken, on any steady clock.
-	span int64
+	// horizon is a time of the cluster before which the target did not happen.
+	horizon int64
 	// strange is a clock that cannot be compared with the target's.
 	strange *Clock
 	found   Cause
@@ -98,11 +99,10 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	t := f.Track()
 	w.absent, w.leads, w.followed, w.lack = w.absent[:0], w.leads[:0], 0, Lack{}
 	w.serial, w.queue, w.strange, w.found, w.steps = w.serial+1, w.queue[:0], nil, Cause{}, 0
-	w.target, w.hlc, w.floor = e, e.Point().HLC, f.Clock().bounds[0]
-	if w.floor.Lo = e.Point().Time - max(e.Epsilon(), f.Epsilon()) - w.floor.Hi; !f.Clock().Sure() || e.Has(Bad) || f.Has(Bad) {
-		w.floor.Lo = math.MinInt64
+	w.target, w.hlc, w.horizon, w.known = e, e.Point().HLC, e.earliest(), nil
+	if w.Ground != nil {
+		w.known = (*w.Ground).plotFor(e)
 	}
-	w.span = f.Point().Time - e.Point().Time + 2*max(e.Epsilon(), f.Epsilon())
 	if r, _ := t.locate(f.Chunk.incarnation, f.Seq()); r != nil {
 		w.push(t, r, f.Pos())
 	} else {
@@ -125,6 +125,9 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	if w.found.Answer == Pending {
 		w.absent, w.lacked = w.lacked, w.absent
 	}
+	if w.found.Answer == No && w.steps > 2*shortWalk && w.Ground != nil {
+		w.survey()
+	}
 	return w.found, w.steps + w.followed/2
 }
 
@@ -136,6 +139,11 @@ func (w *Walker) push(t *Track, r *run, pos uint64) {
 	next, covered := stretch{track: t, from: r.pos, to: pos, open: r.seq > 1}, &w.covered[r.id]
 	switch {
 	case covered.serial != w.serial:
+		if end := w.known.end(t, r); end > pos {
+			return
+		} else if end > r.pos {
+			next.from, next.open = end, false
+		}
 	case pos <= covered.to:
 		return
 	case !w.queue[covered.stretch].begun:
@@ -150,14 +158,13 @@ func (w *Walker) push(t *Track, r *run, pos uint64) {
 
 func (w *Walker) scan(s stretch) {
 	var c *Chunk
-	entry := s.track.At(s.to)
-	for e := entry; w.found.Answer != Yes; e = e.Prev() {
+	for e := s.track.At(s.to); w.found.Answer != Yes; e = e.Prev() {
 		w.steps++
 		if !e.OK() {
 			w.lose(s.track)
 			return
 		}
-		if w.precedes(e, entry) {
+		if w.precedes(e) {
 			return
 		}
 		if e.Chunk != c {
@@ -174,38 +181,38 @@ func (w *Walker) scan(s stretch) {
 	}
 }
 
-// precedes reports whether e cannot have happened after the target. entry is e,
-// or a later event of its process that the walk has reached.
-func (w *Walker) precedes(e, entry At) bool {
+// precedes reports whether e cannot have happened after the target.
+func (w *Walker) precedes(e At) bool {
 	if w.tooOld(e.Point()) {
 		return true
 	}
-	p, clock := e.Point(), e.Clock()
-	if clock != w.strange {
+	if clock := e.Clock(); clock != w.strange {
 		if order := Compare(e, w.target); order == Incomparable {
 			w.strange = clock
 		} else if order == Before {
 			return true
 		}
 	}
-	if w.steps <= exactWalk || p.Flags&Bad != 0 {
-		return false
+	return w.steps > shortWalk && e.latest() < w.horizon
+}
+
+// latest returns a time of the cluster by which e had happened, whatever its clock read.
+func (e At) latest() int64 {
+	switch clock := e.Clock(); {
+	case clock.arrived != 0:
+		return clock.arrived
+	case clock.Measured() && !clock.Carried:
+		return e.Point().Time - clock.Spread.Lo
 	}
-	if bound, bounded := clock.Primary(); bounded && bound.Ref == w.floor.Ref && p.Time-bound.Lo < w.floor.Lo {
-		return true
+	return math.MaxInt64
+}
+
+// earliest returns a time of the cluster before which e did not happen.
+func (e At) earliest() int64 {
+	if clock := e.Clock(); clock.Measured() && !clock.Carried {
+		return e.Point().Time - clock.Spread.Hi - e.Epsilon()
 	}
-	epsilon := max(e.Epsilon(), w.target.Epsilon())
-	if !p.HLC.IsZero() && p.HLC.L-w.target.Point().Time <= 2*epsilon {
-		return false
-	}
-	// The HLCs were dragged. A label far from the target's may only show that the relay's
-	// clock is wrong, but the time that passed on that clock does not depend on its offset.
-	// Near the target it may have passed in a step, by a clock that was right until then.
-	since := p.Label - w.target.Label()
-	if since < -2*epsilon && clock.vouched(epsilon) && w.target.Clock().vouched(epsilon) {
-		return true
-	}
-	return (since < -2*epsilon || since > w.span+2*epsilon) && entry.Point().Time-p.Time > w.span
+	return min(e.Point().Time, e.Label()) - farAhead - e.Epsilon()
 }
 
 func (w *Walker) follow(e At, l event.Link) {
@@ -258,7 +265,7 @@ func (w *Walker) skippedBefore(t *Track, incarnation, seq uint64) bool {
 			next = t.At(r.pos)
 		}
 	}
-	return next.OK() && w.precedes(next, next)
+	return next.OK() && w.precedes(next)
 }
 
 func contradicts(stamp event.Reading, e At) bool {

@@ -121,9 +121,6 @@ func (c *Clock) Coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.W
 // Vague reports whether the measurement cannot show that the clock agrees with another.
 func (c *Clock) Vague(epsilon int64) bool { return c.Carried || c.Coarse(epsilon) }
 
-// vouched reports whether bounds put the clock's labels within epsilon of the truth.
-func (c *Clock) vouched(epsilon int64) bool { return c.trusted() && narrow(c.Spread, epsilon) }
-
 // Fine reports whether some measurement is narrow enough to confirm epsilon. Only
 // then can a pair that fails the epsilon test leave its time in doubt.
 func (c *Clock) Fine(epsilon int64) bool {
