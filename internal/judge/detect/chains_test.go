@@ -132,7 +132,7 @@ func TestAChainCountsFromWhenItsOverdueRelayIsSaved(t *testing.T) {
 		want   []string
 	}{
 		"with times":    {plainly, []string{"clash clear 0-200", "clash uncertain skew 200-9000"}},
-		"without times": {untimed, []string{"clash clear 0-8000", "clash uncertain skew 8000-9000"}},
+		"without times": {untimed, []string{"clash clear 0-200", "clash uncertain skew 200-9000"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forBoth(t, func(r *rig) {

@@ -241,6 +241,9 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&r.refute, &r.fold)
 	if c.Since(20) {
 		c.Bools(&r.rivalled)
+		serial.Ints(c, &r.followed)
+	} else {
+		r.followed = -1 << 63
 	}
 	r.tenure.visit(d, c)
 	r.meter.visit(c)
@@ -287,7 +290,12 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 	if c.Since(19) {
 		serial.Slice(c, &j.places, c.String)
 		serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten, &j.coarseTo)
-		serial.Ints(c, &j.allowance)
+		if c.Since(20) {
+			serial.Ints(c, &j.recent)
+		} else {
+			// This limited the searches for chains.
+			serial.Ints(c, new(int64))
+		}
 		serial.Ints(c, &j.due)
 		serial.Ints(c, &j.swept)
 		j.clocks.visit(c, 0)
@@ -479,7 +487,10 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 			serial.Ints(c, &r.size)
 			serial.Ints(c, &r.began)
 		})
-		serial.Ints(c, &w.allowance)
+	}
+	if c.Since(19) && !c.Since(20) {
+		// This limited the searches for chains.
+		serial.Ints(c, new(int64))
 	}
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)

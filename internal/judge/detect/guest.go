@@ -36,9 +36,11 @@ type guest struct {
 	// Up to label unsure, the join may not show all that matters.
 	unsure int64
 	clocks envelopes
-	// drags counts its dragged receipts since the last round, and draggedTo is the label of its last.
-	drags     int
+	// draggedTo is the label of its last receipt whose HLC was dragged.
 	draggedTo int64
+	leeway    leeway
+	// combed is the position of its first event at which an early chain may yet prove to end.
+	combed uint64
 	// Its quiet pairs judge the time from label mute on, and its events from position first.
 	mute  int64
 	first uint64
@@ -74,6 +76,7 @@ func newGuest(r *rule) *guest {
 	const early = math.MinInt64
 	return &guest{
 		rule: r, loose: true, label: early, closed: early, unsure: early, draggedTo: early, mute: early, open: stay{class: never},
+		leeway: leeway{nowhere, nowhere, early},
 		Member: verdict.Member{Since: early, From: early, To: early, End: forever, Settled: forever, MeasuredFrom: forever},
 	}
 }
@@ -199,7 +202,7 @@ func (g *guest) read(d *Detector) (fresh bool) {
 		g.absorbed, g.label = e.Pos()+1, e.Label()
 	}
 	if prev.OK() && g.clocks.open {
-		g.rule.join.noteCoarse(prev, g.label)
+		g.noteLeeway(prev, g.label)
 		own := g.clocks.current()
 		if own.To = max(own.To, g.label); !g.loose {
 			g.rule.join.clocks.current().Join(own)
@@ -213,8 +216,8 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 	if !g.begun {
 		g.arrive(e)
 	}
-	if g.label <= g.mute && e.Pos() > g.first && g.inherits(e) {
-		g.doubt(e.Label())
+	if g.label <= g.mute && e.Pos() > g.first {
+		g.inherit(e)
 	}
 	if e.Drag() > g.rule.epsilon && e.Receives() {
 		g.noteReceipt(e)
@@ -227,7 +230,8 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 		g.noteClock(prev)
 	}
 	if !prev.OK() || e.Clock() != prev.Clock() {
-		g.rule.join.noteCoarse(cmp.Or(prev, e), e.Label())
+		g.noteLeeway(cmp.Or(prev, e), e.Label())
+		g.noteLeeway(e, e.Label())
 		g.noteClock(e)
 	}
 }
@@ -244,15 +248,19 @@ func (g *guest) arrive(e track.At) {
 	}
 }
 
-// inherits reports whether the events before e, which the rule may not have read or not by its
-// own epsilon, leave anything that the guest's pairs must recall.
-func (g *guest) inherits(e track.At) (disputed bool) {
+// inherit takes in what the events before e leave for the guest's pairs to recall. The
+// rule may not have read them, or not by its own epsilon.
+func (g *guest) inherit(e track.At) {
+	disputed := false
 	g.track.Disputes(e.Pos(), g.rule.epsilon, func(track.Dispute) { disputed = true })
 	_, _, unheard := g.track.Unheard(e.Pos(), g.rule.epsilon)
-	_, dragged := g.track.DraggedUntil(e.Pos(), g.rule.epsilon)
-	// No allowance could pay for each pair to review all that the SDK has sent.
-	dragged = dragged && (!e.Clock().Measured() || !g.track.Calm(0))
-	return disputed || unheard || dragged || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad)
+	if _, dragged := g.track.DraggedUntil(e.Pos(), g.rule.epsilon); dragged || g.track.Unsearched(g.rule.followed) {
+		g.noteReceipt(e)
+		disputed = disputed || !g.track.Calm(0)
+	}
+	if disputed || unheard || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
+		g.doubt(e.Label())
+	}
 }
 
 func (g *guest) noteClock(e track.At) {
@@ -367,7 +375,13 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&g.begun, &g.loose, &g.pending, &g.irregular)
 	serial.Ints(c, &g.first, &g.Reference)
 	serial.Ints(c, &g.Rank, &g.Place)
-	serial.Ints(c, &g.drags)
+	if g.leeway.visit(c); c.Since(20) {
+		serial.Ints(c, &g.combed)
+	} else {
+		g.combed = g.absorbed
+		// This counted dragged receipts.
+		serial.Ints(c, new(int))
+	}
 	for _, label := range [...]*int64{&g.closed, &g.mute, &g.Since, &g.To, &g.End, &g.Settled, &g.MeasuredFrom, &g.draggedTo} {
 		serial.Near(c, label, g.label)
 	}

@@ -19,13 +19,13 @@ const originPatience = 500 * time.Millisecond
 // hearing takes in, event by event, what one process of a predicate has received from the others.
 type hearing struct {
 	*hand
-	epsilon  int64
+	epsilon int64
+	// followed is the rule's.
+	followed int64
 	senders  []sender
 	disputes []track.Dispute
 	// wait is set if a relay has stopped it.
 	wait *relayWait
-	// allowed is the turn's work at which a large group's allowance runs out.
-	allowed int
 }
 
 // sender is one of a predicate's processes. Its events up to position next came before the
@@ -176,11 +176,6 @@ func (y *hearing) keep(x *inquiry) *track.Pursuit {
 	return x.pursuit
 }
 
-// seeks reports whether early chains are sought at all. See allowance.
-func (y *hearing) seeks(e track.At) bool {
-	return len(y.senders) <= fewGuests || y.work < y.allowed || !e.FromSDK()
-}
-
 // seek works out which chains to e would begin or end a dispute.
 func (y *hearing) seek(e track.At, dragged bool) {
 	// The first few senders' events are mostly in the caches.
@@ -253,8 +248,9 @@ func (y *hearing) accept(x *inquiry, u *track.Pursuit, e track.At) bool {
 		}
 	}
 	for s := range u.Absent {
-		if lacks = e.Has(track.Dragged); !slices.ContainsFunc(x.missing, func(m missed) bool { return m.Stream == s.Stream && m.pos <= e.Pos() }) {
-			x.missing, news = append(x.missing, missed{s, e.Pos()}), news || lacks
+		hides := e.Hides(s)
+		if lacks = lacks || hides; !slices.ContainsFunc(x.missing, func(m missed) bool { return m.Stream == s.Stream && m.pos <= e.Pos() }) {
+			x.missing, news = append(x.missing, missed{s, e.Pos()}), news || hides
 		}
 	}
 	if news && !x.told {

@@ -125,7 +125,8 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	d.rules = nil
 	// The predicates of a pattern that stays as it is end only when their processes leave.
 	spared := map[*rule]bool{}
-	for _, spec := range set.Rules {
+	followed := d.followedFrom(previous, set, from)
+	for n, spec := range set.Rules {
 		r := &rule{terms: termsOf(set, &spec)}
 		i := slices.IndexFunc(reused, func(old *rule) bool { return old.terms == r.terms })
 		if i >= 0 {
@@ -134,6 +135,7 @@ func (d *Detector) install(set *rules.Set, from int64) {
 			r.compile()
 			r.since = from
 		}
+		r.followed = followed[n]
 		if in.kept[r] {
 			r.group, d.rules = spec, append(d.rules, r)
 			continue

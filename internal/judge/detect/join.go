@@ -39,8 +39,9 @@ type join struct {
 	// clocks sums up those of all the guests that are not loose.
 	clocks envelopes
 	// coarseTo is the latest label at which a guest's clock left room for an early chain.
-	coarseTo  int64
-	allowance allowance
+	coarseTo int64
+	// recent is the label from which the guests' leeways hold.
+	recent int64
 	// room is how many predicates the rule may have.
 	room int
 	// due is the time of the next round.
@@ -62,7 +63,7 @@ type join struct {
 }
 
 func newJoin(r *rule, number uint32) *join {
-	j := &join{rule: r, number: number, room: rules.MaxRaisedPairs, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64, coarseTo: math.MinInt64}
+	j := &join{rule: r, number: number, room: rules.MaxRaisedPairs, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64, coarseTo: math.MinInt64, recent: math.MinInt64 / 2}
 	if r.over == rules.Pairs {
 		j.registry = newRegistry()
 	} else {
@@ -213,7 +214,8 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
 	a, b := guests[0], guests[1]
 	p.begin(published)
 	p.lastFrom, p.advanced, p.unended, p.recalled = max(p.lastFrom, published), true, true, true
-	if calm > published && !a.pending && !b.pending && !a.clashes(b, published) {
+	p.reviewDrags(guests, published)
+	if calm > published && p.inquiries == nil && !a.pending && !b.pending && !a.clashes(b, published) {
 		d.outOfTurn(&p.predicate, func(h *hand) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
 	}
 	var last [2]int64

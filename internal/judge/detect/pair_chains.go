@@ -10,7 +10,7 @@ import (
 // listen lets work hear for side s, and keeps the outcome. It passes on whether the pair may go on.
 func (p *pair) listen(h *hand, s int, work func(*hearing, *inquiry) bool) bool {
 	y, x := &h.hearing, &h.inquiry
-	*y = hearing{hand: h, epsilon: p.rule.epsilon, senders: append(y.senders[:0], sender{p.track[1-s], p.next[1-s], true}), disputes: y.disputes[:0]}
+	*y = hearing{hand: h, epsilon: p.rule.epsilon, followed: p.rule.followed, senders: append(y.senders[:0], sender{p.track[1-s], p.next[1-s], true}), disputes: y.disputes[:0]}
 	if *x = (inquiry{}); p.inquiries != nil {
 		*x = p.inquiries[s]
 	}
@@ -112,12 +112,17 @@ func (p *pair) firstChain(h *hand, s *slab, limit int64) int64 {
 			continue
 		}
 		origin, i := track.OriginNear(other.at(other.next-1)), own.next
+		if s.agreement == track.Confirmed && s.sides[0].outline.Measured() {
+			// It can then begin only after the slab, where bounds may be wider.
+			origin, i = track.OriginNear(other.at(other.end-1)), own.seek(other.label(other.end-1)-p.rule.epsilon)
+		}
+		first := i
 		for ; i < own.end && own.label(i) < limit; i++ {
 			if origin.Advance(own.at(i), p.rule.epsilon) {
 				limit = own.label(i)
 			}
 		}
-		h.work += (i - own.next) / 16
+		h.work += (i - first) / 16
 	}
 	return limit
 }

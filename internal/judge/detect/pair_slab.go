@@ -77,9 +77,7 @@ func (p *pair) skip(h *hand, c *cursor) int {
 			limit = min(limit, s.unlikely.next(from))
 		}
 	}
-	if s.agreement != track.Confirmed || !a.outline.Measured() {
-		limit = p.firstChain(h, s, limit)
-	}
+	limit = p.firstChain(h, s, limit)
 	i, j := a.end, b.end
 	if limit < s.horizon {
 		if i, j = a.seek(limit), b.seek(limit); i == a.next && j == b.next {

@@ -58,6 +58,7 @@ type hand struct {
 	lateStarts []int
 	walker     track.Walker
 	pursuit    track.Pursuit
+	comb       track.Comb
 	quarry     track.Quarry
 	hearing    hearing
 	inquiry    inquiry

@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // review follows the chains to a receiver's earlier events: those that the predicate has passed
@@ -35,6 +36,14 @@ func (y *hearing) lookBack(x *inquiry, t *track.Track, pos uint64, leads []lead)
 			r.later = append(r.later, d)
 		}
 	})
+	for i := 0; i < len(leads) && t.Unsearched(y.followed); i++ {
+		e := t.At(max(pos, t.Oldest()+1) - 1)
+		if s := y.sender(leads[i].process, e); s != nil {
+			if d := track.Unexamined(e, s.beside(e), y.followed, y.epsilon); d.Open() {
+				r.later = append(r.later, d)
+			}
+		}
+	}
 	if _, dragged := t.DraggedUntil(pos, y.epsilon); dragged && len(leads) > 0 || len(r.later) > 0 {
 		x.pursuit, x.review = nil, new(r)
 	}
@@ -42,7 +51,7 @@ func (y *hearing) lookBack(x *inquiry, t *track.Track, pos uint64, leads []lead)
 
 // reopen begins a review if a relay that was overdue has been saved.
 func (y *hearing) reopen(x *inquiry, t *track.Track) {
-	if x.review != nil || y.now < x.reviewAt && !y.finished {
+	if x.review != nil || y.now < x.reviewAt && !y.finished && !y.lapses(t) {
 		return
 	}
 	from := uint64(math.MaxUint64)
@@ -66,13 +75,19 @@ func (y *hearing) reopen(x *inquiry, t *track.Track) {
 	})
 }
 
+// lapses reports whether a doubt over a missing relay is about to end, so that the review of what came cannot be put off.
+func (y *hearing) lapses(t *track.Track) bool {
+	_, _, unheard := t.Unheard(math.MaxUint64, y.epsilon)
+	return !unheard && slices.ContainsFunc(y.disputes, func(d track.Dispute) bool { return d.Suspected() })
+}
+
 // catchUp takes any review up to a position, and then its disputes. It reports false if the predicate must end its turn or wait.
 func (y *hearing) catchUp(x *inquiry, t *track.Track, pos uint64) bool {
 	r, began := x.review, y.work
 	if r == nil {
 		return true
 	}
-	past := hearing{hand: y.hand, epsilon: y.epsilon, senders: slices.Clone(y.senders), disputes: r.disputes, allowed: y.allowed}
+	past := hearing{hand: y.hand, epsilon: y.epsilon, senders: slices.Clone(y.senders), disputes: r.disputes}
 	for i := range past.senders {
 		past.senders[i].exact = false
 	}
@@ -109,10 +124,6 @@ func (y *hearing) goBack(r *review, t *track.Track, pos uint64) bool {
 			break
 		}
 		e, compares := t.At(end-1), r.next == pos || end != r.next || end%clocksEvery == 0
-		if e.Receives() && !y.seeks(e) {
-			r.leads = nil
-			break
-		}
 		open := r.leads[:0]
 		for _, l := range r.leads {
 			s := y.sender(l.process, e)
@@ -147,7 +158,7 @@ func (y *hearing) goOn(x *inquiry, t *track.Track, pos uint64) bool {
 			return true
 		}
 		e := t.At(r.next)
-		if y.spent(began) || !y.follow(x, e, e.Drag() > y.epsilon && y.seeks(e)) {
+		if y.spent(began) || !y.follow(x, e, e.Drag() > y.epsilon) {
 			return false
 		}
 		y.hear(e)
@@ -176,4 +187,19 @@ func (r *review) visit(c *serial.Codec) {
 	for _, list := range []*[]track.Dispute{&r.disputes, &r.later} {
 		serial.Slice(c, list, func(d *track.Dispute) { d.Visit(c) })
 	}
+}
+
+// followedFrom returns, for each rule of a set that applies from a label on, since when chains between its processes have been followed.
+func (d *Detector) followedFrom(previous []*rule, set *rules.Set, from int64) []int64 {
+	followed, sameEdges := slices.Repeat([]int64{from}, len(set.Rules)), slices.Equal(d.edges, set.Edges)
+	for i := range set.Rules {
+		spec := &set.Rules[i]
+		for _, r := range previous {
+			// Rules of different kinds may be judged in different shards.
+			if r.over == spec.Over && r.epsilon <= int64(set.Epsilon) && r.sameGroup(spec) && (r.over != rules.Neighbours || sameEdges) {
+				followed[i] = min(followed[i], r.followed)
+			}
+		}
+	}
+	return followed
 }

@@ -30,7 +30,7 @@ func (d *Detector) holdRounds(all bool) {
 
 // round publishes a join's quiet pairs as far as its guests have come, and dissolves those that have become quiet.
 func (d *Detector) round(j *join) {
-	j.heedDrags(d)
+	held := d.heedDrags(j)
 	before := j.rule.predicates
 	for _, g := range j.guests {
 		d.review(g, j.maySeal(j.rule.predicates-before))
@@ -39,7 +39,11 @@ func (d *Detector) round(j *join) {
 	moved := false
 	for _, g := range j.guests {
 		if g.From = g.To; !g.loose && !g.pending && g.begun && !d.heldUp(g) {
-			g.To = g.reached()
+			to, ok := held[g]
+			if !ok {
+				to = g.reached()
+			}
+			g.To = to
 		}
 		moved = moved || g.To > g.From
 	}

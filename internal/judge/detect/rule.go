@@ -31,6 +31,8 @@ type rule struct {
 	meter rateMeter
 	// rivalled says that another version of its name is of the other kind, over all or over two.
 	rivalled bool
+	// followed is the label from which this rule, or those that it replaced, have followed the chains between its processes.
+	followed int64
 
 	// near is the matcher's Reach.
 	near       rules.Class

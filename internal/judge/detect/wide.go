@@ -47,9 +47,8 @@ type wide struct {
 	places            places
 	messages          []string
 	// heard lists the members as senders. It holds only hints, and is not saved.
-	heard     []sender
-	sieve     sieve
-	allowance allowance
+	heard []sender
+	sieve sieve
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }

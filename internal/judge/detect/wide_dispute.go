@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -17,6 +18,8 @@ type ear struct {
 	since    int64
 	begun    bool
 	disputes []track.Dispute
+	// combed is the position before which no more early chains end.
+	combed uint64
 	inquiry
 	// followed says that it has begun to look back, which it last did to the end for the members of label known.
 	followed, knows bool
@@ -26,15 +29,24 @@ type ear struct {
 // listen records the doubt that disputes cast on the time before label known. It
 // returns how far it came in this turn, and the relay that stopped it there, if one did.
 func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
-	left := w.allowance.left(w.moment)
-	y := hearing{hand: h, epsilon: w.rule.epsilon, allowed: h.work + left}
+	y, dragged := hearing{hand: h, epsilon: w.rule.epsilon, followed: w.rule.followed}, false
 	for _, m := range w.members {
 		if a := &m.ear; a.since != w.mute {
 			*a = ear{since: w.mute, inquiry: inquiry{missing: a.missing}, knows: a.knows && a.review == nil, known: a.known}
 		}
-		if !m.ear.begun && m.track.Undisputed() && !m.track.Dragged(y.epsilon) {
+		if !m.ear.begun && m.track.Undisputed() && !m.track.Dragged(y.epsilon) && !m.track.Unsearched(y.followed) {
 			m.ear.begun, m.ear.followed, m.ear.knows, m.ear.known = true, true, true, w.mute
 		}
+		if !dragged {
+			_, dragged = m.track.NextDragged(m.ear.next, y.epsilon)
+		}
+	}
+	if dragged {
+		if known = min(known, w.boundedTo(h)); len(w.members) > fewGuests {
+			known = w.comb(h, known)
+		}
+	}
+	for _, m := range w.members {
 		if _, heeds := m.nextToHeed(); m.ear.begun && !heeds && m.ear.idle() {
 			m.ear.next = max(m.ear.next, m.absorbed)
 			continue
@@ -50,8 +62,63 @@ func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
 			known, wait = reached, y.wait
 		}
 	}
-	w.allowance.spend(w.moment, left-(y.allowed-h.work))
 	return known, wait
+}
+
+// boundedTo returns the label up to which the members' bounds are known for all events that may begin a chain
+// to a receipt. Such an event may be labelled after the receipt.
+func (w *wide) boundedTo(h *hand) int64 {
+	to := int64(forever)
+	for _, m := range w.members {
+		if w.measuring && !h.finished && !m.left() && !h.ended(m.track) {
+			to = min(to, m.label-w.rule.epsilon)
+		}
+	}
+	return to
+}
+
+// comb rules out what chains it can to the receipts before label known, and to each member's
+// next event. It returns the label up to which the rest are left to the members' own searches.
+func (w *wide) comb(h *hand, known int64) int64 {
+	const eventsPerWork = 16
+	c, passed := combing{epsilon: w.rule.epsilon, ahead: unknownLead}, 0
+	past := func(e track.At) bool { return !e.OK() || e.Label() >= known }
+	c.next = func(i int, pos uint64) (e track.At) {
+		m := w.members[i]
+		if m.ear.combed = pos; pos <= m.ear.next || !past(m.track.At(pos-1)) {
+			e, m.ear.combed = nextReceipt(m.track, pos, c.epsilon, past, m.mayEndChain)
+		}
+		passed += int(m.ear.combed - pos)
+		return e
+	}
+	c.snags = func(_ int, e track.At, s track.Snag) bool {
+		x := s.Origin
+		return !x.OK() || slices.ContainsFunc(w.members, func(m *member) bool { return m.track == x.Track() }) &&
+			track.Agree(x.Clock(), e.Clock(), c.epsilon) != track.Skewed
+	}
+	for i, m := range w.members {
+		if !m.ear.followed {
+			m.ear.next = m.track.Seek(0, w.mute)
+		}
+		c.add(i, max(m.ear.combed, m.ear.next))
+	}
+	if slack := w.slack.highest(w.moment, forever); slack < w.rule.reach() && !w.reported {
+		c.ahead = w.places.early.highest(w.moment, forever) + slack + w.rule.labelError()
+	}
+	// The search for witnesses must get its turns too.
+	if w.combedTo(c.teeth, known) <= w.moment+longestFold {
+		h.work += c.run(&h.comb, h.share*walkSteps) / walkSteps
+	}
+	h.work, h.turn.more = h.work+passed/eventsPerWork, h.turn.more || len(c.teeth) > 0
+	return w.combedTo(c.teeth, known)
+}
+
+// combedTo returns the label up to which no doubt can begin with the receipts that are left, at most a limit.
+func (w *wide) combedTo(left teeth, limit int64) int64 {
+	for _, t := range left {
+		limit = min(limit, w.members[t.member].labelAt(max(t.Pos(), 1)-1))
+	}
+	return limit
 }
 
 // senders lists the members.
@@ -84,7 +151,7 @@ func (m *member) lookBack(y *hearing) bool {
 			return false
 		}
 		var strangers []lead
-		if prev := t.At(a.next - 1); prev.OK() && y.seeks(prev) {
+		if prev := t.At(a.next - 1); prev.OK() {
 			for _, other := range w.members {
 				if other != m && (!a.knows || other.optional && other.since > a.known) {
 					strangers = append(strangers, lead{process: other.track.Name})
@@ -113,7 +180,8 @@ func (m *member) lookBack(y *hearing) bool {
 
 func (m *member) listen(y *hearing, known int64) int64 {
 	w, t, a := m.wide, m.track, &m.ear
-	for began := y.work; ; y.work++ {
+	const leastPart = 256
+	for began, part := y.work, max(y.share/len(w.members), leastPart); ; y.work++ {
 		a.disputes = y.disputes
 		next, heeds := m.nextToHeed()
 		if !heeds {
@@ -125,10 +193,11 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			m.passHarmless(y, known)
 		}
 		from, e := m.labelAt(max(a.next, 1)-1), t.Ready(a.next)
-		if from > w.moment && y.work-began > y.share {
+		if from > w.moment && y.work-began > part {
+			y.turn.more = true
 			return min(known, from)
 		}
-		if e.OK() && !y.follow(&a.inquiry, e, y.seeks(e) && m.mayEndChain(e)) {
+		if e.OK() && !y.follow(&a.inquiry, e, m.mayEndChain(e)) {
 			return min(known, from)
 		}
 		to, disputed := known, len(y.disputes) > 0
@@ -150,28 +219,31 @@ func (m *member) listen(y *hearing, known int64) int64 {
 // passHarmless moves the ear on to the first event that may end an early chain, or else to label known.
 func (m *member) passHarmless(y *hearing, known int64) {
 	const eventsPerWork = 16
-	from := m.ear.next
+	from := max(m.ear.next, min(m.ear.combed, m.track.Seek(m.ear.next, known-1)))
+	m.ear.next = from
 	for e := m.track.Ready(from); e.OK() && e.Label() < known; e = e.Next() {
-		if e.Receives() && y.seeks(e) && m.mayEndChain(e) {
+		if e.Receives() && m.mayEndChain(e) {
 			break
 		}
 		m.ear.next++
 	}
-	// That is no search, so the allowance does not pay for it.
-	work := int(m.ear.next-from) / eventsPerWork
-	y.work, y.allowed = y.work+work, y.allowed+work
+	y.work += int(m.ear.next-from) / eventsPerWork
 }
 
 // mayEndChain reports whether an early chain to e would add to what the members' bounds show.
 func (m *member) mayEndChain(e track.At) bool {
 	w := m.wide
-	if e.Drag() <= w.rule.epsilon {
+	if e.Pos() < m.ear.combed || e.Drag() <= w.rule.epsilon {
 		return false
 	}
-	blur, _ := w.blur.at(e.Label())
+	from, to := e.Label(), e.Label()+w.rule.epsilon
 	// A clock that was once known well has little blur, however wide its bounds are now.
-	slack, _ := w.slack.at(e.Label())
-	return blur > w.rule.epsilon/2 || slack > w.rule.epsilon/4 || w.reported
+	slack := w.slack.highest(from, to)
+	if w.reported || slack >= w.rule.reach() {
+		return true
+	}
+	return (slack > w.rule.epsilon/4 || w.blur.highest(from, to) > w.rule.epsilon/2) &&
+		w.rule.leavesRoom(event.Range{Hi: w.places.early.highest(from, to) + slack}, e.Clock().Spread)
 }
 
 func (a *ear) visit(c *serial.Codec) {
@@ -183,7 +255,9 @@ func (a *ear) visit(c *serial.Codec) {
 	serial.Near(c, &a.since, math.MinInt64)
 	serial.Near(c, &a.known, a.since)
 	serial.Slice(c, &a.disputes, func(d *track.Dispute) { d.Visit(c) })
-	a.inquiry.visit(c)
+	if a.inquiry.visit(c); c.Since(20) {
+		serial.Ints(c, &a.combed)
+	}
 }
 
 // distrustOffsets makes the groups that have summed up events by offsets which

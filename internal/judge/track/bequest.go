@@ -10,9 +10,10 @@ import (
 // bequest is the doubt that messages have left on a process, for a store that copies it from a later position.
 // A memo lacks that, since it rests on other processes' events, which may be saved at any later time.
 type bequest struct {
-	memo     string
-	belied   bool
-	disputes []Dispute
+	memo       string
+	belied     bool
+	disputes   []Dispute
+	unsearched unsearched
 }
 
 // bequestVersion is no memo's. A bequest holds only what a checkpoint of that version does.
@@ -22,6 +23,7 @@ func (b *bequest) visit(c *serial.Codec) {
 	c.String(&b.memo)
 	c.Bools(&b.belied)
 	serial.Slice(c, &b.disputes, func(d *Dispute) { d.Visit(c) })
+	b.unsearched.visit(c)
 }
 
 // Bequeath returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
@@ -29,7 +31,10 @@ func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 	b := bequest{memo: string(memo)}
 	_, b.belied = t.beliedFrom()
 	t.Disputes(pos, 0, func(d Dispute) { b.disputes = append(b.disputes, d) })
-	if !b.belied && b.disputes == nil {
+	if t.unsearched.first < pos || t.unsearched.inherited {
+		b.unsearched = t.unsearched
+	}
+	if !b.belied && b.disputes == nil && b.unsearched.lead == 0 {
 		return memo
 	}
 	c := serial.Writer(bequestVersion, nil)
@@ -50,6 +55,10 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 	}
 	if _, belied := t.beliedFrom(); b.belied && !belied {
 		t.amend(mark{from: t.count, to: toTheEnd, belied: true})
+	}
+	if u := b.unsearched; u.lead > 0 {
+		u.first, u.last, u.inherited = t.count, t.count, true
+		t.unsearched.include(u)
 	}
 	for _, d := range b.disputes {
 		// A direct one becomes a feud as soon as it is read under an epsilon that it breaks.

@@ -16,8 +16,9 @@ import (
 type chained struct {
 	drags drags
 	// chains holds, for each origin, its latest chain if that was early at all, and its disputes that have ended.
-	chains  []Dispute
-	unheard []unheard
+	chains     []Dispute
+	unheard    []unheard
+	unsearched unsearched
 	// ahead is the position after the newest event that is hlcAhead, or 0.
 	ahead uint64
 	// debt is the steps of searches that new events have not yet paid for.
@@ -43,7 +44,7 @@ type chainEnds struct{ sent, received At }
 const noSearch = int64(math.MaxInt64)
 
 const (
-	// hearsayReach is how many events and stamps a search on saving reads.
+	// hearsayReach is how many events and stamps a search on saving reads, unless the process has steps to spare.
 	hearsayReach = 256
 	// A fast clock drags every HLC, and a search at each receipt would then slow saving.
 	stepsPerEvent = 4
@@ -115,7 +116,7 @@ func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 // Tell takes in what a predicate's pursuit has found at a receiver's event. It calls belied as CheckOffsets does.
 func (t *Track) Tell(pos uint64, pursuit *Pursuit, belied func(from At)) {
 	e := t.At(pos)
-	t.notePursuit(pursuit, e, e.Has(Dragged))
+	t.notePursuit(pursuit, e, e.Hides)
 	t.store.checkChainEnds(belied)
 }
 
@@ -159,8 +160,13 @@ func (t *Track) followChains(e At, steps int) int {
 	if steps > 0 {
 		limit = hearsayReach
 	}
-	spent, _ := pursuit.Follow(e, quarry, limit)
-	t.notePursuit(pursuit, e, true)
+	if e.Has(Dragged) {
+		limit = max(limit, steps-mostDebt/2)
+	}
+	spent, done := pursuit.Follow(e, quarry, limit)
+	if t.notePursuit(pursuit, e, anyStamp); !done && e.Has(Dragged) && !e.Has(Bad) {
+		t.unsearched.passOver(e, e, e.Drag())
+	}
 	if !urgent {
 		t.latentPaid = max(t.latentPaid, t.store.Now()) + time.Duration(spent)*t.latentStep()
 	}
@@ -176,16 +182,13 @@ func (s *Store) freshPursuit(since int64) (*Pursuit, *Quarry) {
 	return &s.pursuit, &s.quarry
 }
 
-// notePursuit takes in what reached e, and if it awaits, the relay that is missing.
-func (t *Track) notePursuit(pursuit *Pursuit, e At, awaits bool) {
+func anyStamp(event.Stamp) bool { return true }
+
+// notePursuit takes in what reached e, and the relay that is missing, if it is one to await.
+func (t *Track) notePursuit(pursuit *Pursuit, e At, awaits func(event.Stamp) bool) {
 	t.noteStamps(pursuit, e.Pos(), e.Point().Time)
-	if missing, ok := pursuit.worstAbsent(); ok && awaits {
-		lead := e.Drag()
-		if prev := e.Prev(); prev.OK() && prev.Point().HLC.L == cmp.Or(missing.HLC.L, e.Point().HLC.L) {
-			// A clock that was once far ahead leaves all HLCs at one value, which says nothing of this message.
-			lead = 0
-		}
-		t.noteMissing(unheard{missing: missing, pos: e.Pos(), time: e.Point().Time, lead: lead})
+	if missing, ok := pursuit.worstAbsent(awaits); ok {
+		t.noteMissing(unheard{missing: missing, pos: e.Pos(), time: e.Point().Time, lead: e.leadThrough(missing)})
 	}
 }
 
@@ -208,9 +211,12 @@ func (t *Track) followExpired(u unheard) {
 	if sent := t.store.saved(u.missing); sent.OK() {
 		pursuit.unread = append(pursuit.unread, passage{Stamp: sent.stamp()})
 	}
-	pursuit.read(t, quarry, hearsayReach)
-	t.noteStamps(pursuit, u.pos, u.time)
-	if missing, ok := pursuit.worstAbsent(); ok {
+	_, done := pursuit.read(t, quarry, lateSteps)
+	if t.noteStamps(pursuit, u.pos, u.time); !done {
+		// No relay has this name, so its events never come.
+		t.awaitRelay(unheard{pos: u.pos, time: u.time, lead: u.lead, lost: true})
+	}
+	if missing, ok := pursuit.worstAbsent(anyStamp); ok {
 		u.missing = missing
 		t.noteMissing(u)
 	}
@@ -349,7 +355,11 @@ func (t *Track) resumeChains() {
 		if u.pos < t.floor {
 			t.followExpired(u)
 		}
-		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && steps > 0 && t.seeksChains(pos); pos++ {
+		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && t.seeksChains(pos); pos++ {
+			if steps <= 0 {
+				t.passOverRest(pos)
+				break
+			}
 			spent := t.followChains(t.At(pos), mostDebt-t.debt)
 			t.debt, steps = t.debt+spent, steps-1-spent
 			if i := t.unheardOf(u.missing.Process, false); i >= 0 {
@@ -358,6 +368,13 @@ func (t *Track) resumeChains() {
 				break
 			}
 		}
+	}
+}
+
+// passOverRest gives up on the chains that end from a position on.
+func (t *Track) passOverRest(pos uint64) {
+	if pos < t.calm {
+		t.unsearched.passOver(t.At(pos), t.At(min(t.calm, t.count)-1), farAhead)
 	}
 }
 
@@ -411,7 +428,9 @@ func (t *Track) expireChains() {
 }
 
 func (t *Track) visitChains(c *serial.Codec) {
-	t.drags.visit(c)
+	if t.drags.visit(c); c.Since(20) {
+		t.unsearched.visit(c)
+	}
 	serial.Ints(c, &t.ahead)
 	serial.Ints(c, &t.debt)
 	serial.Ints(c, &t.latentPaid)

@@ -1,7 +1,6 @@
 package track
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -137,10 +136,10 @@ func (u *Pursuit) Absent(yield func(event.Stamp) bool) {
 	}
 }
 
-// worstAbsent returns the one that may hide the earliest chain.
-func (u *Pursuit) worstAbsent() (worst event.Stamp, ok bool) {
+// worstAbsent returns the one that may hide the earliest chain, of those that count.
+func (u *Pursuit) worstAbsent(counts func(event.Stamp) bool) (worst event.Stamp, ok bool) {
 	for s := range u.Absent {
-		if !ok || worst.HLC.Less(s.HLC) {
+		if counts(s) && (!ok || worst.HLC.Less(s.HLC)) {
 			worst, ok = s, true
 		}
 	}
@@ -158,9 +157,7 @@ func (u *Pursuit) Visit(c *serial.Codec) {
 			serial.Ints(c, &p.after)
 		})
 	}
-	streams := slices.SortedFunc(maps.Keys(u.named), func(a, b event.Stream) int {
-		return cmp.Or(cmp.Compare(a.Process, b.Process), cmp.Compare(a.Incarnation, b.Incarnation))
-	})
+	streams := slices.SortedFunc(maps.Keys(u.named), compareStreams)
 	if c.Reading() {
 		u.named = map[event.Stream]uint64{}
 	}

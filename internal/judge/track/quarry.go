@@ -49,9 +49,7 @@ func (o *Origin) moveTo(near At, since int64, e At) bool {
 	}
 	// Nothing else stops a search for a clock that has no bounds, and whose HLC was not dragged as far.
 	if !near.Clock().Measured() && hlc.L-newest.Point().Time > farAhead {
-		if o.horizon = max(first.Time, since) - farAhead; e.FromSDK() {
-			o.floor = event.HLC{L: hlc.L + 1}
-		}
+		o.horizon = max(first.Time, since) - farAhead
 	}
 	return o.floor.Less(hlc) && !o.excludes(e)
 }
@@ -61,8 +59,14 @@ func (o *Origin) disputes(e At, epsilon int64) bool {
 	if Disputable(e, o.near, epsilon) {
 		return o.Advance(e, epsilon)
 	}
-	// Bounds that confirm epsilon say nothing of a later frame whose own do not.
-	return Confirms(e, o.near, epsilon) && o.Advance(e, epsilon) && Disputable(e, o.near, epsilon)
+	// Bounds that confirm epsilon say nothing of a later frame whose own do not, or that is yet to come.
+	return Confirms(e, o.near, epsilon) && o.Advance(e, epsilon) && (Disputable(e, o.near, epsilon) || o.unsaved(e, epsilon))
+}
+
+// unsaved reports whether the origin for e is an event that is yet to come.
+func (o *Origin) unsaved(e At, epsilon int64) bool {
+	t := o.near.Track()
+	return o.near.Pos()+1 == t.count && o.near.Point().Time <= e.Point().Time+epsilon && !t.sealed
 }
 
 // passDirect moves the origin past the message of a direct dispute, to which only a chain that began
@@ -88,7 +92,7 @@ func (e At) Predates(sender *Track) bool {
 	return !o.moveTo(first, first.Point().Time, e)
 }
 
-// FromSDK reports whether e comes from the Go SDK, which takes stamps only from clients that are measured.
+// FromSDK reports whether e comes from the Go SDK, and is measured.
 func (e At) FromSDK() bool { return e.Clock().Measured() && e.Chunk.omitsTimes() }
 
 // firstFrom returns the first event around e whose reading is not below the given one, or else its process's last.
@@ -152,8 +156,8 @@ func (q *Quarry) Empty() bool { return len(q.origins) == 0 }
 func (q *Quarry) Begin(e, beside At, d Dispute, epsilon int64) {
 	if o := OriginNear(beside); beside.OK() && o.disputes(e, epsilon) && o.passDirect(e, d, epsilon) {
 		q.since, q.origins = min(q.since, e.Point().Time+epsilon+1), append(q.origins, o)
-		if last := o.near; last.Pos()+1 == last.Track().count && last.Point().Time <= e.Point().Time+epsilon && !last.Track().sealed {
-			q.Unsaved = event.Stamp{Stream: last.ID().Stream, Seq: last.Seq() + 1}
+		if o.unsaved(e, epsilon) {
+			q.Unsaved = event.Stamp{Stream: o.near.ID().Stream, Seq: o.near.Seq() + 1}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package track
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -114,6 +115,24 @@ func (e At) HeardFrom(sender *Track) (hlc event.HLC) {
 // Received is the position of the event with which d began.
 func (d *Dispute) Received() uint64 { return d.received }
 
+// Hides reports whether an early chain may have come to e through a relay's event that is missing.
+func (e At) Hides(missing event.Stamp) bool {
+	return e.Has(Dragged) || e.leadThrough(missing) > e.Epsilon()
+}
+
+// leadThrough returns how early a chain through a missing event may have come to e, as far as HLCs suggest one.
+func (e At) leadThrough(missing event.Stamp) int64 {
+	brought := e.Point().HLC.L
+	if missing.Full {
+		brought = min(brought, missing.HLC.L)
+	}
+	if prev := e.Prev(); prev.OK() && prev.Point().HLC.L == cmp.Or(missing.HLC.L, brought) {
+		// A clock that was once far ahead leaves all HLCs at one value, which says nothing of this message.
+		return 0
+	}
+	return brought - e.Point().Time
+}
+
 // Suspect returns the dispute that a chain from sender would be, if it had come to e's process, by e,
 // through a relay whose events are missing. It returns none if no such chain could be early.
 func Suspect(e At, sender *Track, epsilon int64) Dispute {
@@ -125,10 +144,14 @@ func Suspect(e At, sender *Track, epsilon int64) Dispute {
 		return Dispute{}
 	}
 	sent := sender.At(sender.LastBy(e.Label() + min(lead, event.MaxTime-e.Label())))
-	if !sent.OK() || !Disputable(e, sent, epsilon) {
+	if !sent.OK() || sent.Point().HLC.IsZero() || !Disputable(e, sent, epsilon) {
 		return Dispute{}
 	}
-	return Dispute{Sent: sent.stamp(), received: e.Pos(), lead: lead, relayed: true, suspected: true}
+	d := Dispute{Sent: sent.stamp(), received: e.Pos(), lead: lead, relayed: true, suspected: true}
+	if e.FromSDK() && d.measuredAway(e.Clock(), sent.Clock(), epsilon) {
+		return Dispute{}
+	}
+	return d
 }
 
 // Suspected reports whether d waits for a relay's events.
