@@ -162,7 +162,7 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 // date proposes when a version applies, given how far the other shards have decided.
 func (n *Node) date(next *entry.Rules, current shard.Rules, floor int64) {
 	now := n.now()
-	next.Pending, next.From = next.From > now && next.From >= floor, max(next.From, floor)
+	next.Pending, next.From, next.Floor = next.From > now && next.From >= floor, max(next.From, floor), floor
 	if _, pending := current.Outgone(); pending && current.From > now && current.From >= floor {
 		next.Replaces, next.Outgoing = true, current.Outgoing
 	} else {

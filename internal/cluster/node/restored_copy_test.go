@@ -83,3 +83,21 @@ func TestARunThatOnlyACopyRemembersCanBeRetired(t *testing.T) {
 		return err == nil && !slices.ContainsFunc(status.Waiting, func(w api.Wait) bool { return w.Process != live })
 	})
 }
+
+func TestShardsRestoredFromEitherSideOfChangesComeToTheSameRules(t *testing.T) {
+	t.Parallel()
+	for older, pair := range pairsByShard(t) {
+		m := startAll(plan(t, 1, 2, forbidding(1)))[0]
+		m.send(tuned(pair, 1, 0, 0))
+		restore := m.archive(older)
+		m.changeRules(forbidding(2), origin+5e9+5e8)
+		m.changeRules(forbidding(3), origin+10e9+5e8)
+		restore()
+		await.Until(t, "the node to know the newest rules", func() bool { return m.metric("skewmon_rules_version") == 3 })
+		m.send(tuned(pair, 3, 1, 2, 0, 0, 1, 2, 3, 0, 0, 2, 3, 0, 0))
+		m.expectViolatedAt(pair, 3, 8, 13)
+		if made := m.changeRules(forbidding(4), 0); made.Version != 4 {
+			t.Errorf("the next version is %d", made.Version)
+		}
+	}
+}

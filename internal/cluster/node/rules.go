@@ -46,9 +46,11 @@ func (h *held) catchUpWithRules(ctx context.Context) error {
 }
 
 // SyncRules implements api.Backend.
-func (n *Node) SyncRules(ctx context.Context) error {
+func (n *Node) SyncRules(ctx context.Context) error { return n.syncRulesWith(ctx, controlShard) }
+
+func (n *Node) syncRulesWith(ctx context.Context, shard int) error {
 	v := n.view.Load()
-	fresh, err := controlNewsCall.insist(ctx, n, controlShard, versions{v.rosterVersion(), v.rules.Version})
+	fresh, err := controlNewsCall.insist(ctx, n, shard, versions{v.rosterVersion(), v.rules.Version})
 	if err != nil {
 		return err
 	}
@@ -63,24 +65,42 @@ func (h *held) controlNews(ctx context.Context, has versions) (news, error) {
 	return h.n.tellNews(ctx, has)
 }
 
-// watchAbsence asks for the rules whenever the replica has a leader again, or wakes from a pause.
+// watchAbsence asks for the rules when the replica begins to serve, has a leader again, or wakes from a pause.
 func (h *held) watchAbsence(ctx context.Context) {
 	for ctxtime.Sleep(ctx, tendEvery) {
-		if leader, _ := h.Replica.Leader(); leader == 0 {
+		if leader, _ := h.Replica.Leader(); leader == 0 || !h.Serving() {
 			continue
 		}
 		if h.wasAway() {
-			asking, cancel := context.WithTimeout(ctx, quickWait)
-			_ = h.n.SyncRules(asking) // Saving must not depend on the control shard.
-			cancel()
+			h.askForRules(ctx)
 		}
 		h.inTouchAt.Store(socktime.Now())
 	}
 }
 
+// askForRules waits only briefly, since saving must not depend on other shards.
+func (h *held) askForRules(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	defer cancel()
+	shards := controlShard + 1
+	if h.inTouchAt.Load() == 0 {
+		// This may be a restore, in which any shard's archives can be the newest.
+		shards = len(h.n.view.Load().held)
+	}
+	inParallel(shards, func(shard int) error {
+		if shard == h.shard {
+			return nil
+		}
+		return h.n.syncRulesWith(ctx, shard)
+	})
+}
+
 func (h *held) wasAway() bool {
 	at := h.inTouchAt.Load()
-	return h.shard != controlShard && (at == 0 || time.Duration(socktime.Now()-at) > awayAfter)
+	if at == 0 {
+		return len(h.n.view.Load().held) > 1
+	}
+	return h.shard != controlShard && time.Duration(socktime.Now()-at) > awayAfter
 }
 
 // lacksRules reports whether the shard may have versions yet to take.
