@@ -66,10 +66,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 			epsilon, epsilonUntil = t.epsilonAt(e.Pos())
 		}
 		if arrived != 0 && i >= stretchEnd {
-			if changed = true; i > from {
-				w.arrivals.prove(w.topLead, arrived, epsilon)
-			}
-			stretchEnd = i + w.noteStretch(records[i-from:], arrived, epsilon)
+			changed, stretchEnd = true, i+w.nextStretch(records, i-from, arrived, epsilon)
 		}
 		p.take(rec)
 		w.flag(c, i, rec.Facts)
@@ -94,10 +91,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		w.placeInInterval(p, i)
 		c.Outline.addPoint(p, clock)
 		if rec.Facts&event.HasFull != 0 {
-			e.EarlyStamps(epsilon, func(event.Stamp) { p.Flags |= Early })
-			if p.HLC.L-p.Time > epsilon && (!c.omitsTimes() || p.Flags&Early != 0 && !clock.Measured()) {
-				p.Flags |= Dragged
-			}
+			e.flagMessages(epsilon)
 		}
 		if p.Flags&Odd != 0 {
 			c.plain = i + 1
@@ -111,6 +105,23 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 	if arrived != 0 {
 		w.weighArrival(arrived, clock, epsilon)
 	}
+}
+
+// flagMessages gives an event the flags that its full stamps call for.
+func (e At) flagMessages(epsilon int64) {
+	p := e.Point()
+	e.EarlyStamps(epsilon, func(event.Stamp) { p.Flags |= Early })
+	if p.HLC.L-p.Time > epsilon && (!e.Chunk.omitsTimes() || p.Flags&Early != 0 && !e.Clock().Measured()) {
+		p.Flags |= Dragged
+	}
+}
+
+// nextStretch is noteStretch for a frame's records from an index on, once any before it have proved their lead.
+func (w *writer) nextStretch(records []event.Record, from int, arrived, epsilon int64) int {
+	if from > 0 {
+		w.arrivals.prove(w.topLead, arrived, epsilon)
+	}
+	return w.noteStretch(records[from:], arrived, epsilon)
 }
 
 // latestEnd returns the latest label at which a clock that may have fallen behind can have ended its stream. Its other labels
