@@ -144,7 +144,12 @@ func (p *predicate) standing() condition {
 
 // silence is the longest of p's processes', or 0 if that is short. Over says that one has ended its last state.
 func (p *predicate) silence() (longest time.Duration, over bool) {
-	for _, t := range p.body.tracks() {
+	w, _ := p.body.(*wide)
+	for i, t := range p.body.tracks() {
+		if w != nil && w.members[i].optional && t.Closed() {
+			// The group goes on without it.
+			continue
+		}
 		if t.Silence() >= longSilence {
 			longest = max(longest, t.Silence())
 		}

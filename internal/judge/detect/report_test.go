@@ -74,3 +74,21 @@ func TestAProcessThatNeverReportsIsWaitedForUntilItsRuleGoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageStaysCurrentWhileAPatternsMemberLeaves(t *testing.T) {
+	r := newRig(t, "epsilon: 5ms\nrules: [{name: r, over: all, processes: [w*], when: p.ch == 1}]")
+	r.send("w1", 0, ch(1))
+	r.send("w2", 0, ch(1))
+	for second := int64(1); second <= 15; second++ {
+		r.pass(time.Second)
+		switch r.beat(second*1000, "w1"); {
+		case second < 10:
+			r.beat(second*1000, "w2")
+		case second == 10:
+			r.send("w2", second*1000, ends)
+		default:
+			// The search waits for unknown members, so it has yet to come to the end of w2.
+			r.expectStanding(1, 0, 0)
+		}
+	}
+}
