@@ -6,4 +6,6 @@ An alert that joins an existing group waits for `group_interval`, five minutes, 
 
 In Alertmanager a violation now fires for at least eight holds, six minutes by default. Raising the hold itself would also have delayed webhooks and the end of every long episode.
 
-`TestABriefViolationOutlastsAlertmanagersGroupInterval` shows it. The cost: a brief violation resolves there after six minutes, and its predicate's further violations in that time add to the same alert.
+That alone left a second violation of the same pair untold, since its labels were those of an alert already sent. So a violation after the hold opens a new episode, and the episode's id is a label.
+
+`TestABriefViolationOutlastsAlertmanagersGroupInterval` and `TestAViolationAfterTheHoldIsNewToAlertmanager` show it. The cost: a brief violation resolves there after six minutes.

@@ -77,7 +77,7 @@ func newBook(kind Kind, config *Config) *book {
 // raise notes trouble with a subject. Trouble that is not lasting keeps its episode open only for Config.Hold.
 func (b *book) raise(key []byte, s subject, since int64, lasting bool, now time.Time) *member {
 	m := b.members[string(key)]
-	if m == nil || m.leftStorm(now, b.config.Hold) {
+	if m == nil || m.leftStorm(now, b.config.Hold) || m.episode.lingers(now, b.config.Hold) {
 		m = b.join(key, s, b.episodeFor(key, s, since, now))
 	}
 	if lasting {
@@ -117,7 +117,7 @@ func (b *book) episodeFor(key []byte, s subject, since int64, now time.Time) *ep
 	for _, e := range b.episodes {
 		switch {
 		case e.Rule != s.Rule:
-		case wide && e.Wide:
+		case wide && e.Wide && !e.lingers(now, b.config.Hold):
 			return e
 		case !e.Storm && now.Sub(e.opened) < b.config.Repeat:
 			own, lately = own+1, lately+1

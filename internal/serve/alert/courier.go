@@ -97,6 +97,7 @@ func (c *courier) lead(ctx context.Context, ticker *time.Ticker) error {
 		c.unsettled = append(c.unsettled, t.unconfirmed...)
 	}()
 	for c.cluster.LeadsControl() {
+		c.leaveNote(ctx)
 		if err := t.step(ctx); err != nil || !next(ctx, ticker) {
 			return err
 		}

@@ -82,7 +82,17 @@ type episode struct {
 // over reports whether the episode may be resolved. One that the receiver has
 // not heard of may not, or an outage of the receiver would hide it.
 func (e *episode) over(now time.Time, hold time.Duration) bool {
-	return e.PassedOn && !e.partial && e.active == 0 && now.Sub(e.lively) >= hold
+	return e.PassedOn && e.quiet(now, hold)
+}
+
+func (e *episode) quiet(now time.Time, hold time.Duration) bool {
+	return e.Announced && !e.partial && e.active == 0 && now.Sub(e.lively) >= hold
+}
+
+// lingers reports whether a violation's episode is open only so that the receiver passes it on.
+// The next violation then needs another.
+func (e *episode) lingers(now time.Time, hold time.Duration) bool {
+	return e.Kind == Violated && e.Likely == nil && !e.PassedOn && e.quiet(now, hold)
 }
 
 // urgent reports whether there is news that should not wait for the next repeat.

@@ -222,3 +222,24 @@ func TestABriefViolationOutlastsAlertmanagersGroupInterval(t *testing.T) {
 	s.expect(5*time.Minute + 30*time.Second)
 	s.expect(time.Minute, "resolved: r is violated by t1, t2: 0 proven, 1 possible")
 }
+
+// Alertmanager tells nobody of an alert with the labels of one that it has lately told of.
+func TestAViolationAfterTheHoldIsNewToAlertmanager(t *testing.T) {
+	for _, v := range []verdict.Verdict{pair("r", verdict.Violated, 1), group(verdict.Violated, "w1")} {
+		s, labels := newScene(t), map[string]bool{}
+		s.passOn = time.Hour
+		s.setRules(s.now, twoEdges, allWebs)
+		for range 2 {
+			v.From++
+			s.see(v, verdict.Verdict{Predicate: v.Predicate, Status: verdict.Clear})
+			for _, e := range s.due(s.now) {
+				labels[fmt.Sprint(s.config.alertmanagerBody([]Episode{e.Episode}, s.now).([]postableAlert)[0].Labels)] = true
+			}
+			s.after(0)
+			s.expect(time.Minute)
+		}
+		if last := s.after(time.Hour); len(labels) != 2 || len(last) != 2 || len(s.violated.episodes) > 0 {
+			t.Errorf("two violations gave the alerts %v, and then %q", labels, last)
+		}
+	}
+}

@@ -84,8 +84,11 @@ func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 			a.Labels["likely"] = strconv.FormatBool(*e.Likely)
 		}
 		if e.Storm {
-			// With the labels of an older storm, it would be no news.
-			a.Labels["storm"], a.Labels["episode"] = "true", e.ID
+			a.Labels["storm"] = "true"
+		}
+		if e.Storm || e.Kind == Violated && e.Likely == nil {
+			// With the labels of an older episode, it would be no news.
+			a.Labels["episode"] = e.ID
 		}
 		if e.Kind == Violated {
 			a.Annotations["proven"], a.Annotations["possible"] = strconv.FormatUint(e.Proven, 10), strconv.FormatUint(e.Possible, 10)
