@@ -15,6 +15,8 @@ const (
 	// ownEpisodes is how many subjects of a rule get an episode each within one
 	// Config.Repeat, and maxOwnEpisodes how many such episodes it may have open.
 	ownEpisodes, maxOwnEpisodes = 10, 100
+	// Beyond crowdedBook open episodes, a rule has only one of its own, since they are all saved in one entry of the log.
+	crowdedBook = 3000
 	// savedMembers bounds the uncleared subjects of a book that outlive a failover.
 	savedMembers = 500
 )
@@ -127,7 +129,7 @@ func (b *book) episodeFor(key []byte, s subject, since int64, now time.Time) *ep
 			gathering = e
 		}
 	}
-	storm := !wide && (lately >= ownEpisodes || own >= maxOwnEpisodes)
+	storm := !wide && (lately >= ownEpisodes || own >= maxOwnEpisodes || own > 0 && len(b.episodes) >= crowdedBook)
 	if storm && gathering != nil {
 		return gathering
 	}

@@ -243,3 +243,15 @@ func TestAViolationAfterTheHoldIsNewToAlertmanager(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEpisodesOfAThousandRulesFitInOneEntry(t *testing.T) {
+	s := newScene(t)
+	for rule := range 1000 {
+		for n := range ownEpisodes {
+			s.see(pair(fmt.Sprint("r", rule), verdict.Violated, n))
+		}
+	}
+	if state, err := s.save(""); err != nil || len(state) > 2<<20 || len(s.violated.members) != 1000*ownEpisodes {
+		t.Errorf("%d predicates take %d bytes: %v", len(s.violated.members), len(state), err)
+	}
+}
