@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 const (
@@ -101,17 +103,29 @@ func (t *Track) chunk(pos uint64) *Chunk {
 	return c
 }
 
+// open returns the chunk that holds pos as its memo leaves it, with the frames that it has yet to decode.
+func (t *Track) open(pos uint64) (*Chunk, *writer, []event.Frame, error) {
+	memo, frames, err := t.store.history.Chunk(t.id, pos)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	c, w := t.store.newChunk(t), &writer{}
+	err = w.readMemo(c, memo)
+	if i, found := t.findRenewed(c.base); found && err == nil {
+		c, w = t.store.newChunk(t), &writer{}
+		err = w.readMemo(c, []byte(t.renewed[i].memo))
+	}
+	return c, w, frames, err
+}
+
 // load decodes a chunk again from History.
 func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
-	memo, frames, err := t.store.history.Chunk(t.id, pos)
+	c, w, frames, err := t.open(pos)
 	if err != nil {
 		return nil, nil, err
 	}
-	c, w, batch := t.store.newChunk(t), &writer{}, borrowBatch()
+	batch := borrowBatch()
 	defer batches.Put(batch)
-	if err := w.readMemo(c, memo); err != nil {
-		return nil, nil, err
-	}
 	c.makeRoom(frames)
 	for i := range frames {
 		if c.base+uint64(len(c.Points)) >= t.count {

@@ -101,7 +101,9 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Ints(c, &t.takeover.left)
 	serial.Ints(c, &t.leastHi)
 	c.Bools(&t.hasReported)
-	t.visitChains(c)
+	if t.visitChains(c); c.Since(20) {
+		serial.Slice(c, &t.renewed, func(r *renewed) { r.visit(c) })
+	}
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })
 	serial.Slice(c, &t.unchecked, func(u *unchecked) {

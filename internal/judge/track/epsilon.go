@@ -26,29 +26,7 @@ func (s *Store) SetEpsilon(epsilon, from int64) {
 	if slices.Equal(before, s.epsilons) {
 		return
 	}
-	for _, t := range s.byID {
-		t.readAgain(epsilon, from)
-	}
-}
-
-// readAgain has the events that are already saved from a label on read under another epsilon.
-// That goes back only to the start of the newest chunk, whose memo is final.
-func (t *Track) readAgain(epsilon, from int64) {
-	last := t.At(t.count - 1)
-	if !last.OK() || last.Label() < from {
-		return
-	}
-	c := last.Chunk
-	pos := max(c.base+uint64(firstAfter(c.Points, max(from, math.MinInt64+1)-1)), t.floor)
-	t.epsilons = slices.DeleteFunc(t.epsilons, func(e epsilonFrom) bool { return e.pos >= pos })
-	t.readUnder(epsilon, pos)
-	t.writer = nil
-	t.tail.Store(nil)
-	c = t.At(pos).Chunk
-	// Messages after the change must not hide those that were the latest before it.
-	t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool { return !d.precedes(c.base) })
-	t.followFeuds(c, 0)
-	t.quiet = t.count
+	s.readAgain(epsilon, from)
 }
 
 func (s *Store) epsilonAt(label int64) int64 {

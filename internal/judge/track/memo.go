@@ -21,10 +21,15 @@ func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign 
 	} else if err := w.restartAt(c, f, foreign); err != nil {
 		return nil, err
 	}
-	c.base, w.open = c.track.count, carried
+	return w.memoFor(c, c.track.count), nil
+}
+
+// memoFor places c, which has its carry, and returns its memo.
+func (w *writer) memoFor(c *Chunk, base uint64) []byte {
+	c.base, w.open = base, carried
 	codec := serial.Writer(memoVersion, make([]byte, 0, 256))
 	w.visitMemo(codec, c)
-	return codec.Bytes(), nil
+	return codec.Bytes()
 }
 
 // restartAt prepares for a frame that does not follow the previous one.

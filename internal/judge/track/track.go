@@ -46,6 +46,7 @@ type Track struct {
 	heard    time.Duration
 	arrivals []arrival
 	epsilons []epsilonFrom
+	renewed  []renewed
 	doubts
 	chained
 }
@@ -276,6 +277,7 @@ func (t *Track) Expire(pos uint64) {
 	t.floor = max(t.floor, pos)
 	t.expireDoubts()
 	t.expireChains()
+	t.expireRenewed()
 	for len(t.runs) > 1 && t.runs[1].pos <= t.floor {
 		t.spend(t.runs[0])
 		t.runs = t.runs[1:]
