@@ -11,12 +11,13 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-var churnSeeds = flag.Uint64("churns", 24, "stories of a group whose size wanders about that of a large one")
+var churnSeeds = flag.Uint64("churns", 18, "stories of a group whose size wanders about that of a large one")
 
 // newChurn is a saga of many members that come and go.
 func newChurn(t *testing.T, seed uint64) *saga {
 	s := blankSaga(seed)
 	s.span, s.retires, s.regroups = 12_000*ms, s.chance(3), s.chance(3)
+	s.expires = seed%5 == 4
 	first := charter{from: math.MinInt64, initials: "ab"}
 	s.rig, s.charters = newRig(t, s.source(&first)), []charter{first}
 	for i := range 22 + s.rng.IntN(12) {
@@ -67,7 +68,7 @@ func (s *saga) churn() {
 		if now > nextChange && now < s.span {
 			c := s.charters[len(s.charters)-1]
 			if s.regroups && s.chance(2) {
-				c.initials = []string{"a", "ab"}[s.rng.IntN(2)]
+				c.initials, c.listed = []string{"a", "ab"}[s.rng.IntN(2)], s.actors[:s.rng.IntN(3)]
 			} else {
 				c.free = (c.free + 1) % 2
 			}
@@ -81,7 +82,12 @@ func (s *saga) churn() {
 }
 
 func TestAGroupOfAboutSixteenKeepsItsOrderThroughChurnAndChanges(t *testing.T) {
+	// These once failed.
+	seeds := []uint64{339, 1189, 1364, 2369}
 	for seed := range *churnSeeds {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newChurn(t, seed)

@@ -150,7 +150,7 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 	partners := a.irregularPartners(r, g)
 	for _, other := range partners {
 		// What is raised in this version must be in the older ones, and follow them.
-		if a.raiseClosing(r.name, a.track, other) != nil {
+		if a.raiseClosing(r.name, a.track, other) {
 			a.heads = nil
 		}
 	}

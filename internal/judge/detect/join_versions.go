@@ -127,21 +127,30 @@ func (in *installation) raiseOlder(name string, processes []string) {
 	if len(processes) != 2 || len(in.closing) == 0 {
 		return
 	}
-	for p := in.raiseClosing(name, in.store.Track(processes[0]), in.store.Track(processes[1])); p != nil; p = p.successor {
-		in.old[p.identity()] = p
+	x, y := in.store.Track(processes[0]), in.store.Track(processes[1])
+	if !in.raiseClosing(name, x, y) {
+		return
+	}
+	// The oldest may have retired at once.
+	for _, r := range in.closing {
+		a, b := in.watchersOf(x).guestIn(r), in.watchersOf(y).guestIn(r)
+		if r.name != name || a == nil || a.pairs[b] == nil {
+			continue
+		}
+		for p := &a.pairs[b].predicate; p != nil; p = p.successor {
+			in.old[p.identity()] = p
+		}
 	}
 }
 
-// raiseClosing raises a pair if it is quiet in an older version of a rule, and returns the first predicate that it made.
-func (d *Detector) raiseClosing(name string, x, y *track.Track) *predicate {
+// raiseClosing raises a pair if it is quiet in an older version of a rule, and reports whether it was.
+func (d *Detector) raiseClosing(name string, x, y *track.Track) bool {
 	for _, r := range d.closing {
 		a, b := d.watchersOf(x).guestIn(r), d.watchersOf(y).guestIn(r)
-		if r.name != name || a == nil || b == nil || !quiet(a, b) || !r.join.owns(a, b) {
-			continue
-		}
-		if d.raise(a, b, math.MinInt64); a.pairs[b] != nil {
-			return &a.pairs[b].predicate
+		if r.name == name && a != nil && b != nil && quiet(a, b) && r.join.owns(a, b) {
+			d.raise(a, b, math.MinInt64)
+			return true
 		}
 	}
-	return nil
+	return false
 }

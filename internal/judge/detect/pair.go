@@ -105,6 +105,8 @@ func (p *pair) place(c *cursor) *cursor {
 func (p *pair) sweepOn(h *hand) bool {
 	if !p.begun {
 		p.skipExpired(h)
+	} else if p.known {
+		p.doubtExpired(h)
 	}
 	if p.inquiries != nil && !p.reconsider(h) {
 		return false

@@ -167,9 +167,14 @@ func (s *saga) writeLife(process string) {
 }
 
 func (s *saga) deliver(process string, n int) {
-	for _, ev := range s.unsent[process][:n] {
-		if result := s.offer(frameOf(ev)); result.Status != track.Saved {
-			s.Fatalf("%s/%d: %+v", process, ev.Seq, result)
+	offers := make([]track.Offer, n)
+	for i := range offers {
+		offers[i].Frame = new(frameOf(s.unsent[process][i]))
+	}
+	s.offerAll(offers)
+	for i, ev := range s.unsent[process][:n] {
+		if offers[i].Status != track.Saved {
+			s.Fatalf("%s/%d: %+v", process, ev.Seq, offers[i].Result)
 		}
 		if process[0] != 'x' || process == "x0" {
 			s.note("%s at %s, last %v", stayName(ev.Stream, ev.Seq), sagaTime(ev.Time), ev.Last)

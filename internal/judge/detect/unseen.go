@@ -49,6 +49,20 @@ func (p *pair) skipExpired(h *hand) {
 	}
 }
 
+// doubtExpired makes a gap of the time before a side's oldest event, if the pair has yet to decide it.
+// A late member's pairs can be quiet, and then be raised, in time for which its partners' history is gone.
+func (p *pair) doubtExpired(h *hand) {
+	for s, t := range p.track {
+		if p.next[s] != t.Oldest()+1 || p.ahead != nil {
+			continue
+		}
+		if kept := min(keptFrom(t), p.until); kept > p.at {
+			p.coverInDoubt(h, verdict.Gap, kept)
+			p.mute, p.redo = kept, afresh
+		}
+	}
+}
+
 // skipExpired makes a gap of the time that was let go while a member was unseen.
 func (w *wide) skipExpired(h *hand) {
 	for i := range w.members {
