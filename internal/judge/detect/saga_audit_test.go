@@ -114,7 +114,7 @@ func (s *saga) audit() {
 	for i, process := range audited {
 		for _, other := range audited[i+1:] {
 			pair := []string{process, other}
-			if s.expires || !s.closed && !(s.goesOn(process) && s.goesOn(other)) {
+			if s.expires || !s.closed && (!s.goesOn(process) || !s.goesOn(other)) {
 				continue
 			}
 			if s.auditReports(pair, reports); !s.everWide() {

@@ -10,15 +10,17 @@ import (
 )
 
 func TestAViolationThatLongOutlastsItsFoldIsReported(t *testing.T) {
-	for over, apart := range map[string]int64{"pairs, when: a.ch == b.ch": 25_000, "all, when: p.ch == 1": 5000} {
+	t.Parallel()
+	for over, storm := range map[string][2]int64{"pairs, when: a.ch == b.ch": {25_000, 60 * ms}, "all, when: p.ch == 1": {5000, 280 * ms}} {
+		apart, length := storm[0], storm[1]
 		r := newRig(t, "epsilon: 1ms\nrules:\n  - {name: clash, processes: [a, b], over: "+over+"}\n")
 		var stuck []uint64
 		for i, process := range []string{"a", "b"} {
 			var frames event.Encoder
-			for n := range 600 * ms / apart {
+			for n := range length / apart {
 				ev := r.draft(process, 0, ch(1), func(ev *event.Event) { ev.Time = t0 + n*apart + int64(i) })
 				// The last fold has an earlier proven violation to cite.
-				if n*apart > 599*ms {
+				if n*apart > length-ms {
 					ev.Time += 3 * ms
 					ev.HLC, r.streams[process] = event.HLC{L: ev.Time}, stampOf(ev)
 				}
@@ -28,7 +30,7 @@ func TestAViolationThatLongOutlastsItsFoldIsReported(t *testing.T) {
 			}
 			stuck = append(stuck, r.streams[process].Seq)
 		}
-		for at := int64(650); at < 3000; at += 50 {
+		for at := int64(300); at < 1000; at += 50 {
 			r.beat(at, "a", "b")
 		}
 		r.pass(2 * time.Second)
@@ -41,7 +43,7 @@ func TestAViolationThatLongOutlastsItsFoldIsReported(t *testing.T) {
 				reports++
 			}
 		}
-		if last := r.verdicts[len(r.verdicts)-1]; reports != 1 || last.From != t0+603*ms-apart+1 {
+		if last := r.verdicts[len(r.verdicts)-1]; reports != 1 || last.From != t0+length+3*ms-apart+1 {
 			t.Errorf("over %s: %d reports, and the last verdict is from %d", over, reports, last.From-t0)
 		}
 	}
