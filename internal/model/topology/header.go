@@ -71,7 +71,7 @@ func (r row) weighted() bool { return len(r.cells) == 3 && weight.MatchString(r.
 // isTitle reports whether a row could be no edge, under the header or without one.
 func (r row) isTitle(header row) bool {
 	return len(r.cells) < 2 || r.cells[0] == "" || r.cells[1] == "" || strings.HasSuffix(r.cells[0], ":") ||
-		len(r.cells) > len(header.cells) && !r.weighted()
+		len(r.cells) > len(header.cells) && !r.weighted() && !strings.ContainsAny(r.text, "\t;,|")
 }
 
 // mirrored reports whether two headings differ at most in their numbering, as "node1" and "node2" do.
@@ -106,7 +106,8 @@ func (r row) edgeColumns(named []int) ([2]int, error) {
 		quoted = append(quoted, fmt.Sprintf("%q", r.cells[c]))
 	}
 	if len(near) == 0 {
-		near = plain
+		// After the far end, a plain heading may be about that end, as in "id,neighbor,name".
+		near = slices.DeleteFunc(plain, func(c int) bool { return len(far) > 0 && c > far[0] && r.cells[far[0]] != filled[0] })
 	}
 	if len(far) == 1 && len(near) > 1 {
 		near = slices.DeleteFunc(near, func(c int) bool { return c > far[0] })

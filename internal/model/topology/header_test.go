@@ -21,6 +21,7 @@ func TestAHeaderNamesTheColumnsOfTheEdge(t *testing.T) {
 		"peer1,peer2,weight\nt1,t2,3\nt2,t3,4\n",
 		"tower,tower,weight\nt1,t2,3\nt2,t3,4\n",
 		"Link,,Length\nsource,target,km\nt1,t2,3\nt2,t3,4\n",
+		"neighbour,tower,km\nt1,t2,3\nt2,t3,4\n",
 		"site,host\nt1,t2\nt2,t3\n",
 		"Neighbours as of March\nfrom to\nt1 t2\nt2 t3\n",
 		"Exported:,2026-01-05\nfrom,to\nt1,t2\nt2,t3\n",
@@ -39,6 +40,7 @@ func TestAmbiguousColumnsAreNamed(t *testing.T) {
 		"tower,peer_a,peer_b":                             `"tower", "peer_a", "peer_b"`,
 		"site,tower,neighbour":                            `"site", "tower", "neighbour"`,
 		"node1,node2,node3":                               `"node1", "node2", "node3"`,
+		"id,neighbor,name":                                `"neighbor", "name"`,
 		"name,source,sink":                                `"name", "source"`,
 		"site,tower,adjacent":                             `"site", "tower"`,
 		"source_site,source_cell,other":                   `"source_site", "source_cell"`,
@@ -65,6 +67,7 @@ func TestNoRowIsDroppedInSilence(t *testing.T) {
 	for _, text := range []string{
 		"Main Hall,North Mast\nTower A,Tower B\nMain Hall,South Mast\n",
 		"Neighbour list,March 2026\nsource,target\nt1,t2\n",
+		"a1,a2,wired,old\nsource,target,note\nt1,t2,radio\n",
 		"a1,a2,wired\nsource,target,note\nt1,t2,radio\n",
 	} {
 		if edges, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "line 2") || !strings.Contains(err.Error(), "line 1") {
