@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
@@ -23,7 +24,9 @@ var pageCall = shardCall[pageQuery, page]{"page", slowWait}
 
 // pageQuery asks for a shard's verdicts on behalf of a node that does not hold it.
 type pageQuery struct {
-	After  int64
+	After int64
+	// Era is that of the verdict at After, or 0.
+	Era    uint32
 	Filter portableFilter
 	// First asks for an answer at once, and Latest for one that is up to date.
 	First, Latest bool
@@ -35,6 +38,8 @@ type pageQuery struct {
 type page struct {
 	Batch       []byte
 	After, Last int64
+	// Eras has those from the query's verdict on.
+	Eras shard.Eras
 	// Forgotten says only that the query must be made again, with its whole filter.
 	Forgotten bool
 	err       error
@@ -62,6 +67,7 @@ func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 	if err == nil && p.After > q.After && !h.Vouches(ctx, epoch, uint64(p.After)) {
 		return page{}, errNotServing
 	}
+	p.Eras = h.Machine.Eras().From(uint64(max(q.After, 0)))
 	return p, err
 }
 
@@ -80,6 +86,9 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 	}
 	if !h.reached(q.After) {
 		return page{}, errCursorAhead
+	}
+	if h.Machine.Eras().Denies(uint64(q.After), q.Era) {
+		return page{}, errCursorLost
 	}
 	ctx, cancel := context.WithTimeout(ctx, pageWait)
 	defer cancel()

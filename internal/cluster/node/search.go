@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
@@ -32,6 +33,7 @@ type newestQuery struct {
 type newestReply struct {
 	Found []verdictlog.Found
 	Last  int64
+	Eras  shard.Eras
 	Cut   bool
 }
 
@@ -53,7 +55,9 @@ func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, er
 	if !h.Vouches(ctx, epoch, upTo) {
 		return reply, errNotServing
 	}
-	reply.Last = max(int64(upTo), q.After)
+	if reply.Last = max(int64(upTo), q.After); q.After <= int64(upTo) {
+		reply.Eras = h.Machine.Eras()
+	}
 	if q.After == atOldest && len(q.Among) > 0 {
 		// A violation that still holds may lie hours back, with nothing of its predicate since.
 		upTo = min(upTo, h.Machine.LastVerdict(filter))
@@ -84,13 +88,13 @@ func (n *Node) Newest(ctx context.Context, search api.Search) (found api.Found, 
 	})
 	at := subscription{tag: v.tag()}
 	for _, reply := range replies {
-		at.feeds = append(at.feeds, feed{after: reply.Last})
+		at.feeds = append(at.feeds, feed{after: reply.Last, eras: reply.Eras})
 	}
 	found.Cursor = at.Cursor()
 	for shard, reply := range replies {
 		found.Cut = found.Cut || reply.Cut
 		for _, f := range reply.Found {
-			found.Verdicts = append(found.Verdicts, api.FoundVerdict{Verdict: f.Verdict, Cursor: at.frameOf(shard).around(int64(f.Ordinal))})
+			found.Verdicts = append(found.Verdicts, api.FoundVerdict{Verdict: f.Verdict, Cursor: at.frameOf(shard).around(int64(f.Ordinal), reply.Eras)})
 		}
 	}
 	slices.SortStableFunc(found.Verdicts, func(a, b api.FoundVerdict) int { return cmp.Compare(b.From, a.From) })

@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
 // A reader with no cursor is given a real place in every shard before it is given any verdict.
@@ -19,12 +20,15 @@ const askEnds = transport.Method[int, logEnds]("ends")
 type logEnds struct {
 	Expired, Last uint64
 	Known, Fresh  bool
+	// Eras covers them.
+	Eras shard.Eras
 }
 
 func (n *Node) tellEnds(_ context.Context, shard int) (ends logEnds, _ error) {
 	if h := n.view.Load().replica(shard); h != nil {
 		ends.Known, ends.Fresh = true, h.fresh()
 		ends.Expired, ends.Last = h.Machine.Verdicts().Bounds()
+		ends.Eras = h.Machine.Eras()
 	}
 	return ends, nil
 }
@@ -51,7 +55,10 @@ func (n *Node) endsOf(shard int) (best logEnds) {
 		if ends.Fresh {
 			return ends
 		}
-		best = logEnds{Expired: max(best.Expired, ends.Expired), Last: max(best.Last, ends.Last), Known: best.Known || ends.Known}
+		if ends.Last > best.Last {
+			best.Last, best.Eras = ends.Last, ends.Eras
+		}
+		best.Expired, best.Known = max(best.Expired, ends.Expired), best.Known || ends.Known
 	}
 	return best
 }
@@ -68,6 +75,8 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 		// Earlier releases, and searches, give out cursors that lack a shard's place.
 		if feeds[shard].after = ordinal; ordinal < 0 {
 			feeds[shard].after = int64(shards[shard].After)
+		} else {
+			feeds[shard].eras = onlyEra(ordinal, eraIn(cursor, shard))
 		}
 	}
 	if cursor != "" && cursor != api.Now {
@@ -75,6 +84,9 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 	}
 	for shard, ends := range inParallel(len(feeds), n.endsOf) {
 		f := &feeds[shard]
+		if f.after <= int64(ends.Last) {
+			f.eras = ends.Eras
+		}
 		if f.skipsExpired = cursor == "" || !ends.Known; f.skipsExpired {
 			f.after = max(f.after, int64(ends.Expired))
 		} else {
@@ -82,7 +94,9 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 		}
 		if split := shards[shard].Split; split != nil && cursor == api.Now {
 			// What the parent decided before the split must not come after the child's later verdicts.
-			feeds[split.Parent].after = max(feeds[split.Parent].after, int64(shards[shard].After))
+			if parent := &feeds[split.Parent]; parent.after < int64(shards[shard].After) {
+				parent.after, parent.eras = int64(shards[shard].After), nil
+			}
 		}
 	}
 	if cursor == "" {

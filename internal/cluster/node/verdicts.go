@@ -13,12 +13,14 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
 // A cursor is a tag of the cluster and then, for each shard, the ordinal of the
 // last verdict passed, all in base 36 with dots between. The shard whose verdict
 // the cursor came with has an underscore for its dot, unless that is shard 0.
+// An ordinal is followed by a tilde and its shard.Era, unless it is older than those or is no verdict's.
 // Every replica numbers verdicts alike, so a cursor is good on any node. These stand
 // for a shard's two ends in a query. A subscription gives out only real ordinals.
 const (
@@ -49,6 +51,8 @@ type subscription struct {
 type feed struct {
 	shard int
 	after int64
+	// eras are as the shard last gave them, or else as the cursor did.
+	eras shard.Eras
 	// skipsExpired lets the first read begin at the oldest verdict kept, if that is later.
 	skipsExpired bool
 	// end is where a bounded reader stops.
@@ -121,7 +125,7 @@ func (n *Node) parseCursor(ctx context.Context, cursor string) (ordinals []int64
 	}
 	parts := strings.Split(strings.Replace(cursor, "_", ".", 1), ".")
 	for _, part := range parts[1:] {
-		if ordinal, err := strconv.ParseInt(part, 36, 64); err == nil && ordinal >= atNewest {
+		if ordinal, _, ok := cutPlace(part); ok {
 			ordinals = append(ordinals, ordinal)
 		}
 	}
@@ -142,16 +146,19 @@ func (n *Node) parseCursor(ctx context.Context, cursor string) (ordinals []int64
 // that the work for each does not grow with the number of shards.
 type frame struct{ head, tail string }
 
-func (f frame) around(ordinal int64) string { return f.head + strconv.FormatInt(ordinal, 36) + f.tail }
+func (f frame) around(ordinal int64, eras shard.Eras) string {
+	var place [32]byte
+	return f.head + string(appendPlace(place[:0], ordinal, eras)) + f.tail
+}
 
 func (s *subscription) frameOf(shard int) frame {
 	head, tail := []byte(s.tag), []byte(nil)
 	for i := range s.feeds {
-		switch after := s.feeds[i].after; {
+		switch f := &s.feeds[i]; {
 		case i < shard:
-			head = strconv.AppendInt(append(head, '.'), after, 36)
+			head = appendPlace(append(head, '.'), f.after, f.eras)
 		case i > shard:
-			tail = strconv.AppendInt(append(tail, '.'), after, 36)
+			tail = appendPlace(append(tail, '.'), f.after, f.eras)
 		}
 	}
 	if shard == 0 {
@@ -163,12 +170,12 @@ func (s *subscription) frameOf(shard int) frame {
 // Cursor implements api.Subscription.
 func (s *subscription) Cursor() string {
 	if s.reading == nil {
-		return s.frameOf(0).around(s.feeds[0].after)
+		return s.frameOf(0).around(s.feeds[0].after, s.feeds[0].eras)
 	}
 	if s.frame.head == "" {
 		s.frame = s.frameOf(s.reading.shard)
 	}
-	return s.frame.around(s.reading.after)
+	return s.frame.around(s.reading.after, s.reading.eras)
 }
 
 // Verdict shows look the verdict that came with a cursor.
@@ -188,7 +195,7 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 		p, err := pageCall.insist(ctx, n, shard, pageQuery{After: want - 1, Filter: portable(api.Filter{}), First: true, Latest: true})
 		if err == nil {
 			err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
-				if int64(ordinal) == want {
+				if int64(ordinal) == want && !p.Eras.Denies(ordinal, eraIn(cursor, shard)) {
 					found = true
 					look(v)
 				}
@@ -227,11 +234,12 @@ func (h *held) feeds(after int64) bool {
 // has not reached is left to a page, which finds out whether the replica lags or the cursor is ahead.
 func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
-	switch serving := h != nil && h.feeds(f.after); {
+	switch serving := h != nil && h.feeds(f.after) && !h.Machine.Eras().Denies(uint64(f.after), f.era()); {
 	case s.bounded && f.remote != nil:
 	case serving && (f.local == nil || f.host != h):
 		f.detach()
 		f.after, f.skipsExpired = h.resume(f.after, f.skipsExpired), false
+		f.eras = h.Machine.Eras()
 		f.host, f.local = h, h.Machine.Verdicts().NewReader(uint64(f.after), s.filter, s.wake)
 	case !serving && f.remote == nil:
 		s.pull(f)
@@ -240,7 +248,7 @@ func (s *subscription) attach(f *feed) {
 
 func (s *subscription) pull(f *feed) {
 	f.detach()
-	f.remote = s.n.pull(f.shard, pageQuery{After: f.after, SkipsExpired: f.skipsExpired, Filter: portable(s.filter), First: true, Latest: s.bounded}, s.wake)
+	f.remote = s.n.pull(f.shard, pageQuery{After: f.after, Era: f.era(), SkipsExpired: f.skipsExpired, Filter: portable(s.filter), First: true, Latest: s.bounded}, s.wake)
 }
 
 func (f *feed) detach() {
@@ -325,6 +333,7 @@ func (f *feed) readLocal(ctx context.Context, emit func(*verdict.Verdict)) (more
 		if !vouched() {
 			return
 		}
+		f.eras = f.host.Machine.Eras()
 		if f.after = int64(f.local.After()); first && f.end == math.MaxInt64 {
 			f.host.Delivered(uint64(f.after))
 		}
@@ -336,7 +345,9 @@ func (f *feed) readLocal(ctx context.Context, emit func(*verdict.Verdict)) (more
 		f.detach()
 		return false, verdictlog.ErrClosed
 	}
-	f.after = int64(f.local.After())
+	if after := int64(f.local.After()); after != f.after {
+		f.after, f.eras = after, f.host.Machine.Eras()
+	}
 	return more, err
 }
 
@@ -354,7 +365,7 @@ func (f *feed) readRemote(bounded bool, emit func(*verdict.Verdict)) (more bool,
 		}
 		return false, p.err
 	}
-	if f.skipsExpired = false; bounded {
+	if f.skipsExpired, f.eras = false, p.Eras; bounded {
 		f.end = min(f.end, p.Last)
 	}
 	err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {

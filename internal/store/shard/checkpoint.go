@@ -55,7 +55,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	}
 	b = append(b, stateVersion)
 	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies))))))
-	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.retention.append(b)))
+	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
 	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
 		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
 	}
@@ -138,6 +138,9 @@ func (m *Machine) restore(state []byte) (err error) {
 	m.control.readValues(&r)
 	m.streams.Load(&r)
 	m.retention.read(&r, version)
+	if m.gauges.eras.Store(nil); version >= 7 {
+		m.gauges.eras.Store(new(readEras(&r)))
+	}
 	m.history = history.Open(history.Source{Log: m.store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
 	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
 		return err

@@ -273,6 +273,7 @@ func (m *Machine) tick(t *entry.Tick) error {
 	if m.detector == nil {
 		return nil
 	}
+	m.noteLeader(m.outcome.ID.Origin)
 	if m.held() {
 		m.hold.left = max(m.hold.left-t.Elapsed, 0)
 		return nil

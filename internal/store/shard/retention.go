@@ -217,6 +217,7 @@ type gauges struct {
 	// laggards is kept up to date only while the budget is nearly used up.
 	laggards atomic.Pointer[map[string]bool]
 	descent  atomic.Pointer[Descent]
+	eras     atomic.Pointer[Eras]
 }
 
 func (m *Machine) showGauges() {

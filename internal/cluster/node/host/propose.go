@@ -109,6 +109,8 @@ type ticker struct {
 	origin  uint64
 	builder entry.Builder
 	last    time.Duration
+	// opened says that this spell as leader has had a tick. Its first goes at once, since that begins a shard.Era.
+	opened bool
 	// backlog says that the detector has work left, which only entries drive.
 	// The next tick then follows as soon as the newest is applied. With several
 	// under way, catching up would crowd out the frames.
@@ -132,7 +134,7 @@ func (t *ticker) applied(o *shard.Outcome, took time.Duration) bool {
 func (g *Group) tick(now time.Duration) {
 	t := &g.ticker
 	if !g.Leads() {
-		t.last = now
+		t.last, t.opened = now, false
 		t.newest.Add(1)
 		return
 	}
@@ -141,7 +143,7 @@ func (g *Group) tick(now time.Duration) {
 		every = longestTick
 	}
 	// Half a step of slack keeps ticks from slipping to the step after.
-	if now-t.last < every-stepEvery/2 && !t.due() {
+	if now-t.last < every-stepEvery/2 && !t.due() && t.opened {
 		return
 	}
 	tick := g.cfg.Limits()
@@ -157,7 +159,8 @@ func (g *Group) tick(now time.Duration) {
 	if extra := t.spare.grant(now - t.last); extra > 0 && tick.Elapsed > 0 {
 		t.builder.Steps(extra)
 	}
-	if g.Replica.Propose(t.builder.Bytes()) == nil || tick.Elapsed == 0 {
+	proposed := g.Replica.Propose(t.builder.Bytes()) == nil
+	if t.opened = t.opened || proposed; proposed || tick.Elapsed == 0 {
 		t.last = now
 	}
 }

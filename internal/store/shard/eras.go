@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+)
+
+// A shard that is restored from a backup gives out again the ordinals of the verdicts that it has lost.
+// Eras tell the two apart. One begins whenever the ticks come from another leader, and every start
+// of a replica draws a new name for its ticks.
+
+// Era names the verdicts after an ordinal, up to the next era's.
+type Era struct {
+	After uint64
+	ID    uint32
+}
+
+// Eras are in order, and are never changed in place.
+type Eras []Era
+
+func (eras Eras) index(ordinal uint64) int {
+	return sort.Search(len(eras), func(i int) bool { return eras[i].After >= ordinal }) - 1
+}
+
+// Of returns the era of a verdict, or 0 if that is older than them all.
+func (eras Eras) Of(ordinal uint64) uint32 {
+	if i := eras.index(ordinal); i >= 0 {
+		return eras[i].ID
+	}
+	return 0
+}
+
+// From leaves out those that end before a verdict.
+func (eras Eras) From(ordinal uint64) Eras { return eras[max(eras.index(ordinal), 0):] }
+
+// Denies reports whether the verdict with an ordinal is known to be of another era than the given one, if that is not 0.
+func (eras Eras) Denies(ordinal uint64, era uint32) bool {
+	own := eras.Of(ordinal)
+	return era != 0 && own != 0 && own != era
+}
+
+// Eras returns those of the verdicts that are kept. It covers all that were published before the call.
+func (m *Machine) Eras() Eras {
+	if eras := m.gauges.eras.Load(); eras != nil {
+		return *eras
+	}
+	return nil
+}
+
+// noteLeader takes the origin of a tick.
+func (m *Machine) noteLeader(origin uint64) {
+	eras, id := m.Eras(), uint32(origin)
+	if n := len(eras); id == 0 || n > 0 && eras[n-1].ID == id {
+		return
+	}
+	m.verdicts.Publish()
+	expired, last := m.verdicts.Bounds()
+	// One that has no verdicts is forgotten.
+	eras = append(slices.Clone(eras[:eras.index(last)+1].From(expired)), Era{last, id})
+	m.gauges.eras.Store(&eras)
+}
+
+func (eras Eras) append(b []byte) []byte {
+	b = varint.AppendUints(b, uint64(len(eras)))
+	for _, era := range eras {
+		b = varint.AppendUints(b, era.After, uint64(era.ID))
+	}
+	return b
+}
+
+func readEras(in *varint.Reader) (eras Eras) {
+	for range in.Count() {
+		eras = append(eras, Era{in.Uint(), uint32(in.Uint())})
+	}
+	return eras
+}
