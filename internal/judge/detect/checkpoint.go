@@ -533,5 +533,5 @@ func (v *via) visit(d *Detector, c *serial.Codec) {
 	}
 	serial.Ints(c, &v.proofDeadline)
 	d.visitTracks(c, &v.of)
-	serial.Slice(c, &v.queue, func(item *postponed) { item.visit(c) })
+	v.visitQueue(c)
 }

@@ -26,6 +26,8 @@ import (
 type Config struct {
 	Rules   *rules.Set
 	History track.History
+	// Shelf, if set, takes the pairs that wait long for a relay. Otherwise they stay in memory.
+	Shelf Shelf
 	// Emit receives each verdict, which is valid only during the call.
 	Emit func(*verdict.Verdict)
 	// EmitGroup, if set, receives the clear spans of quiet pairs in bulk. Otherwise Emit gets each.

@@ -41,6 +41,7 @@ type hand struct {
 	// store and watchers are the detector's, to be read only.
 	store    *track.Store
 	watchers []watchers
+	shelf    Shelf
 	// questions lists the walks that are pending for the intervals that were judged last.
 	questions []track.Question
 	// turn and work belong to the predicate that is running.
@@ -146,6 +147,7 @@ func (d *Detector) runWave() {
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.watchers, h.finished, h.folded = d.watchers, d.store.Finished(), h.folded[:0]
 		h.store, h.weather, h.unheard = d.store, weather{}, d.unheard()
+		h.shelf = d.config.Shelf
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 	}
 	size := max(len(d.wave), 1)

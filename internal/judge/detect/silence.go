@@ -116,9 +116,7 @@ func (d *Detector) GiveUp(process string, silence time.Duration) {
 func (d *Detector) abandonRelay(t *track.Track) {
 	for _, p := range d.watchersOf(t).waiters {
 		if v, ok := p.body.(*via); ok && p.relay != nil && p.relay.track == t {
-			for i := range v.queue {
-				v.queue[i].deadline = d.store.Now()
-			}
+			v.abandon(d.store.Now())
 			d.schedule(p)
 		}
 	}

@@ -3,7 +3,6 @@ package detect
 import (
 	"math"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -16,8 +15,10 @@ import (
 // because C had not saved its events, to be judged again when it has.
 type via struct {
 	predicate
-	of    []*track.Track
+	of []*track.Track
+	// queue has the first of the pairs, and later the rest.
 	queue []postponed
+	later []page
 	// proofDeadline ends the wait of the first in the queue for a proof.
 	proofDeadline time.Duration
 }
@@ -84,11 +85,11 @@ func (d *Detector) refer(r referral) {
 		r.deadline = d.store.Now() + d.patience.at(r.label)
 	}
 	// One that another relay's predicate has passed on may be earlier than those that wait.
-	place := sort.Search(len(v.queue), func(i int) bool { return v.queue[i].label > r.label })
-	if v.queue = slices.Insert(v.queue, place, r.postponed); place == 0 {
+	first := v.insert(r.postponed, d.config.Shelf)
+	if first {
 		v.proofDeadline = 0
 	}
-	if place == 0 || len(v.queue) == 2 {
+	if first || len(v.queue) == 2 {
 		d.schedule(&v.predicate)
 	}
 }
@@ -119,7 +120,7 @@ func (v *via) unjudged() int64 {
 }
 
 func (v *via) run(h *hand) bool {
-	for all := v.queue; len(v.queue) > 0; v.queue, v.proofDeadline = v.queue[1:], 0 {
+	for all := v.queue; len(v.queue) > 0; v.pop(h.shelf) {
 		item := &v.queue[0]
 		if !h.goesOn(bucketOf(all[0].label), item.label) {
 			return true

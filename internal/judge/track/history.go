@@ -28,6 +28,13 @@ type History interface {
 // events, up to Guard.
 type historyError struct{ error }
 
+// Must ends the work under Guard, as a failure of History does, unless err is nil.
+func Must(err error) {
+	if err != nil {
+		panic(historyError{err})
+	}
+}
+
 // Guard runs work, which may read events, and returns the error if History
 // fails. The store is unusable from then on.
 func (s *Store) Guard(work func()) (err error) {

@@ -301,6 +301,7 @@ func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
 	return detect.Config{
 		Rules:   set,
 		History: detectorHistory{m},
+		Shelf:   detectorShelf{m},
 		Owns: func(rule string, processes []string) bool {
 			return m.share.Owns == nil || m.share.Owns(rule, processes)
 		},

@@ -138,6 +138,9 @@ func (m *Machine) expire(k mark, retain time.Duration) (done bool, err error) {
 	r.triedAt, r.rest = r.now, time.Duration(moved)*movedRest
 	switch progress {
 	case history.Done:
+		if err := m.detector.Reshelve(k.historyEnd); err != nil {
+			return false, err
+		}
 		m.streams.Keep(m.detector.Keeps)
 		m.verdicts.Expire(max(k.verdict, m.lineage.inherited))
 		m.spools[historySpool].Drop(k.historyEnd)
