@@ -76,3 +76,16 @@ func TestTimeThatExpiredBeforeAMemberWasSeatedIsAGap(t *testing.T) {
 	r.pass(2 * time.Second)
 	r.story("[a b] outage uncertain gap 100-300; outage clear 300-400", "[b] outage possible 0 b/1; outage clear 100-100")
 }
+
+func TestAMemberThatRestartsOnAClockThatHadLeaptCountsOnce(t *testing.T) {
+	r := newRig(t, fmt.Sprintf(outage, ", size: 2"))
+	r.send("web-1", 0, ch(1))
+	r.send("web-1", 100, ends)
+	r.send("web-1", 3_600_000, restarted, ch(1))
+	r.beat(200, "web-1")
+	r.beat(1000, "web-1")
+	r.pass(8 * time.Second)
+	if all := fmt.Sprint(r.transcripts()); len(r.verdicts) == 0 || strings.Contains(all, "web-1 web-1") {
+		t.Errorf("verdicts:\n%s", all)
+	}
+}

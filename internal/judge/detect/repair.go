@@ -8,8 +8,6 @@ func (d *Detector) repair() {
 	for p := range d.live {
 		if w, all := p.body.(*wide); all && w.roster == nil {
 			d.openGroup(w)
-		} else if all {
-			d.partStints(w)
 		}
 	}
 	for j := range d.joins {

@@ -36,14 +36,3 @@ func (d *Detector) putOffRegrouping(p *pair) {
 		d.queue(&p.predicate, d.create(r, &r.tenure, p.name.Processes, r.since))
 	}
 }
-
-// partStints keeps a process from having two seats in a search, which the second release gave one that restarted within a tick.
-func (d *Detector) partStints(w *wide) {
-	for _, m := range w.roster.waiting {
-		for _, before := range d.watchersOf(m.track).members {
-			if before.wide == w && before.first < m.first {
-				m.since = max(m.since, before.until)
-			}
-		}
-	}
-}

@@ -128,6 +128,7 @@ func (d *Detector) regroup(w *wide) {
 	all := slices.Collect(w.everyone)
 	w.members, w.roster.waiting = nil, nil
 	for _, m := range all {
+		d.keepApart(m)
 		switch {
 		case m.until <= max(w.moment, m.since):
 			d.unseat(m)
@@ -154,6 +155,15 @@ func (d *Detector) regroup(w *wide) {
 		d.retire(&w.predicate)
 	} else {
 		d.schedule(&w.predicate)
+	}
+}
+
+// keepApart makes a stint begin no sooner than its process's earlier ones end. It may seem to, once a leap of its clock is undone.
+func (d *Detector) keepApart(m *member) {
+	for _, before := range d.watchersOf(m.track).members {
+		if before.wide == m.wide && before.first < m.first {
+			m.since = max(m.since, before.until)
+		}
 	}
 }
 
