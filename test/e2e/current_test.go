@@ -88,13 +88,17 @@ func TestANodeThatWakesCallsNothingOldCurrent(t *testing.T) {
 		status, err := others.Status(t.Context(), 1)
 		return err == nil && status.Counts.LastViolated == 1
 	})
+	// It has much to catch up with.
+	send(t, others, clashes(&tower{name: "x"}, &tower{name: "y"}, 0, 20_000))
 	send(t, others, a.takes(100, 1), a.beats(200), b.beats(200))
 	lines(t, others, client.Query{})
-	time.AfterFunc(100*time.Millisecond, func() { _ = cluster.Nodes[0].Thaw() })
-	var status api.Status
-	must(t, json.Unmarshal([]byte(call(t, cluster.Nodes[0], "GET /v1/status", "").body), &status))
-	if len(status.Stale) == 0 && status.Counts.Violated > 0 {
-		t.Errorf("on waking it says %+v", status)
+	must(t, cluster.Nodes[0].Thaw())
+	for range 200 {
+		var status api.Status
+		must(t, json.Unmarshal([]byte(call(t, cluster.Nodes[0], "GET /v1/status", "").body), &status))
+		if len(status.Stale) == 0 && status.Counts.Violated+status.Counts.LastViolated > 0 {
+			t.Fatalf("on waking it says %+v", status)
+		}
 	}
 }
 

@@ -133,7 +133,13 @@ func TestAlertsGoOnInEachShardWhenOnesVerdictsHaveExpired(t *testing.T) {
 	heard = nil
 	mu.Unlock()
 	restart(webhook.URL)
-	m.send(clashOnce(busy, seq))
+	await.Until(t, "a new violation to alert", func() bool {
+		m.send(clashOnce(busy, seq))
+		seq += 3
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Contains(heard, "firing a"+busy)
+	})
 	if sofar := hears("resolved a" + busy); slices.Contains(sofar, "firing a"+quiet) {
 		t.Errorf("an old incident fired again: %q", sofar)
 	}

@@ -247,11 +247,9 @@ func (h *held) current(ctx context.Context) bool {
 	if !h.Ready() || h.outpaced.Load() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, quickWait/2)
+	ctx, cancel := context.WithTimeout(ctx, quickWait)
 	defer cancel()
-	// Under a heavy load every replica lags, and goes on applying.
-	applying := h.Following()
-	return !h.Replica.Lags() || h.Barrier(ctx) == nil || applying
+	return !h.Replica.Drowsy() || h.Barrier(ctx) == nil
 }
 
 // listTroubled also returns the processes of predicates that are uncertain for skew.
