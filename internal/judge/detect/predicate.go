@@ -259,6 +259,8 @@ func (d *Detector) retire(p *predicate) {
 func (d *Detector) nextVersion(p *predicate) *predicate {
 	for next := p.successor; next != nil && next.until <= next.since; next = p.successor {
 		p.successor, next.successor = next.successor, nil
+		// It must publish nothing before p has.
+		p.unended, next.unended = p.unended || next.unended, false
 		d.retire(next)
 	}
 	return p.successor

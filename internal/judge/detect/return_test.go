@@ -182,3 +182,24 @@ func TestAnOlderPairIsNotJudgedWhereItsNamesAllRuleIs(t *testing.T) {
 	r.beat(2000, "db-1", "db-2")
 	r.expectViolations()
 }
+
+func TestAWithdrawnVersionEndsNothingBeforeAnEarlierOneHasPublished(t *testing.T) {
+	r := newRig(t, anyPairs)
+	r.send("db-2", 0, ch(2))
+	r.beat(4000, "db-2")
+	r.send("db-1", 3000, ch(1))
+	apply := func(source string) {
+		r.config.Rules = parse(t, source)
+		r.SetRules(r.config.Rules, t0+3000*ms+1)
+	}
+	apply(listedPairs)
+	// Its clock goes back, so all its events keep one label.
+	r.send("db-1", 1500, ends)
+	r.send("db-1", 1000, restarted, ch(1))
+	apply(strings.Replace(anyPairs, "==", "<", 1))
+	r.beat(4000, "db-1")
+	r.pass(2 * time.Second)
+	if len(r.verdicts) == 0 || !slices.IsSortedFunc(r.verdicts, func(a, b *verdict.Verdict) int { return int(a.From - b.From) }) {
+		t.Errorf("the verdicts are out of order:\n%s", r.transcript())
+	}
+}
