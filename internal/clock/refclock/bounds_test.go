@@ -140,7 +140,8 @@ func TestFramesFromBeforeAnyAnswerGetTheNextMeasurement(t *testing.T) {
 		w.cutOff(0, 500*ms)
 		p := w.processes[0]
 		p.rate, p.stopAt, p.stopOf = 1, 100*ms, 40*ms
-		w.run(510 * ms)
+		// The frames wait for a probe.
+		w.run(510*ms + int64(probeEvery))
 		seen := slices.DeleteFunc(w.seen, func(s sighting) bool { return s.at > 450*ms })
 		checkOffsets(t, seed, w, seen)
 		checkCarried(t, seed, w, seen)

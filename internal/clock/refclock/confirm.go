@@ -49,7 +49,7 @@ func DistanceTo(conn net.Conn, boot uint64) Distance {
 // ConfirmedView returns the view by which to measure a client's batch.
 //
 // If the client was paused with this node, both woke with stale clocks, and neither
-// can tell from the other. So where some reference is further away than the client, it
+// can tell from the other. So where some reference may have run on meanwhile, it
 // waits until one has answered a probe that left after the instant arrived. That
 // takes at most about one probe, unless they all fail.
 func (c *Clock) ConfirmedView(client Distance, arrived int64) *View {
@@ -78,7 +78,8 @@ func (c *Clock) awaitView(limit int64, good func(*View) bool) *View {
 
 // Suits reports whether ConfirmedView would return v without waiting.
 func (v *View) Suits(client Distance, arrived int64) bool {
-	return client >= v.furthest || v.confirms(arrived)
+	// A client that seems to be elsewhere may be another VM on this host.
+	return min(client, SameBoot) >= v.furthest || v.confirms(arrived)
 }
 
 // confirms reports whether a probe of a furthest reference left after the instant

@@ -61,6 +61,8 @@ type simProcess struct {
 	// lead is the node's instant minus the process's, at least.
 	lead     int64
 	distance Distance
+	// posted and taken count its batches, which a connection takes in order.
+	posted, taken int
 }
 
 type simFrame struct {
@@ -168,12 +170,15 @@ func (w *world) probe(n, other *simNode, p *peer) {
 	})
 }
 
-func (w *world) reply(p *simProcess, n *simNode, echo int64) {
+func (w *world) reply(p *simProcess, n *simNode, echo int64) { w.replyTo(p, n, echo, n.read(w.now)) }
+
+// replyTo answers a batch that may have waited since it arrived.
+func (w *world) replyTo(p *simProcess, n *simNode, echo, arrived int64) {
 	if w.cut {
 		return
 	}
 	left := n.read(w.now)
-	readings := n.View().AppendReadings(nil, left, left)
+	readings := n.View().AppendReadings(nil, arrived, left)
 	w.on(&p.machine, w.least[[2]*machine{&n.machine, &p.machine}]+w.down(), func() {
 		p.lead = Lead(left, p.read(w.now))
 		p.floors = p.floors.Heard(readings, echo, p.read(w.now), n.View().Drift())
@@ -205,19 +210,22 @@ func (w *world) send(p *simProcess, f *simFrame, accept bool) {
 	}
 	n, gauge, path, sent, evidence := p.node, p.gauge, p.path, p.read(w.now), f.evidence
 	p.lastSent = max(p.lastSent, w.now+w.least[[2]*machine{&p.machine, &n.machine}]+w.up())
-	lead := p.lead
+	lead, turn := p.lead, p.posted
+	p.posted++
 	var arrived int64
 	var take func()
 	take = func() {
 		if arrived = cmp.Or(arrived, n.read(w.now)); n.dead {
+			p.taken++
 			return
 		}
-		if v := n.View(); p.distance < v.furthest && !v.confirms(arrived) {
+		if p.taken < turn || !n.View().Suits(p.distance, arrived) {
 			w.on(&n.machine, 100*us, take)
 			return
 		}
+		p.taken++
 		path.Note(n.View(), sent, lead, arrived)
-		if w.reply(p, n, sent); !accept {
+		if w.replyTo(p, n, sent, arrived); !accept {
 			w.on(&p.machine, w.resendAfter, func() { w.send(p, f, true) })
 			return
 		}
