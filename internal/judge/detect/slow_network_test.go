@@ -44,9 +44,9 @@ func TestANetworkThatHasProvedSlowIsNotWaitedFor(t *testing.T) {
 		want   int
 	}{
 		"as wide as before":            {slowRounds, -4000, 4000, 1},
-		"wider by no more than a jump": {slowRounds, -9000, 9000, 1},
+		"wider by no more than a jump": {slowRounds, -4500, 9000, 1},
 		"not yet known to be slow":     {slowRounds - 1, -4000, 4000, 0},
-		"it may have jumped back":      {slowRounds, -9001, 4000, 0},
+		"it may have frozen":           {slowRounds, -4501, 4000, 0},
 		"it may have jumped forward":   {slowRounds, -4000, 9001, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,7 +68,7 @@ func TestANetworkThatIsSometimesQuickStaysProvedSlow(t *testing.T) {
 			for range fine {
 				r.send("a", 50, measured(-1200, 1200))
 			}
-			if clashUnconfirmed(r, -4000, 4000); violations(r) != want {
+			if clashUnconfirmed(r, -1200, 4000); violations(r) != want {
 				r.Fatalf("after %d fine measurements, the verdicts are:\n%s", fine, r.transcript())
 			}
 		})

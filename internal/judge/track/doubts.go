@@ -67,7 +67,7 @@ const rewindStep = int64(time.Second)
 const slowRounds, quickFrames = 8, 512
 
 // inDoubt reports whether a fresh measurement could say more about f's clock. On a network
-// that has proved slow it would be as coarse, and could show only a jump that this one allows.
+// that has proved slow it would be as coarse, and could show only a freeze or a jump that this one allows.
 func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int64) bool {
 	if !clock.Coarse(epsilon) {
 		w.fineFrames = min(w.fineFrames+1, quickFrames)
@@ -83,7 +83,8 @@ func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int
 	case clock.Carried:
 		// It says nothing of the network, which keeps whatever it has proved.
 	case w.coarseRounds == slowRounds:
-		return now.Lo < before.Lo-epsilon || now.Hi > before.Hi+epsilon
+		// A short freeze is no jump, but adds to the clock's offset.
+		return now.Lo < before.Lo-epsilon/10 || now.Hi > before.Hi+epsilon
 	case f.Measured.Acked >= w.coarseFrom:
 		w.coarseRounds, w.coarseFrom = w.coarseRounds+1, f.Seq
 	}
