@@ -19,7 +19,7 @@ This is not fixed, and no monitor could fix it. Take these two runs, in which `c
 
 | | Run 1 | Run 2 |
 |---|---|---|
-| `a` | Its offset is true. | It is 4 ms fast, and its frames take 4 ms less. |
+| `a` | Its offset is true. | It is 4 ms fast, and its frames take 4 ms longer. |
 | The message | It takes 1 ms. | It takes 1 ms, so by the offsets it arrives 3 ms before it left. |
 | Saved within 10 s | The events and arrivals of `a` and `b` | The same |
 

@@ -314,6 +314,5 @@ Late reports on a path that has slowed left good clocks in doubt for good. These
 - An offset that denies a step of under epsilon stays widened by it until a measurement comes, or the steps add up to epsilon and arrivals excuse them.
 - A clock that began wrong at a cluster whose time is off keeps the wrong home. A later fault of under about three epsilons then needs sharp bounds to be judged again.
 - When the cluster's time goes back by under 1 s, unmeasured pairs are in doubt until both have sent a frame.
-- Events that were saved before a change of epsilon was asked for, and lie after its time, are read again only in the newest chunk. Older memos are final.
 - A fast sender that never reports leaves its receivers' unmeasured pairs in doubt until a message passes between the two. A later predicate suspects them again, until the next one.
 - Whether a third process's verdict used an offset that was later contradicted depends on the order of arrival.
