@@ -223,7 +223,7 @@ func (c *conn) take(batch *wire.Batch, view *refclock.View, arrived int64) (repl
 		}
 		// The detector holds such a frame until the process has seen it acknowledged.
 		prompt = prompt || coarse && unusual
-		s.cfg.Sink.Submit(f, time.Duration(max(batch.Sent-it.Evidence.Last(), 0)), l)
+		s.cfg.Sink.Submit(f, ageOf(&it.Evidence, batch.Sent), l)
 	}
 	return c.schedule(prompt, trip{batch.Sent, arrived}) || ping, nil
 }

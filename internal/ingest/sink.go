@@ -15,7 +15,7 @@ type Sink interface {
 	// Submit takes a frame without blocking, and keeps the frames of one stream
 	// in order. The frame and its body are valid only during the call. The sink
 	// calls r.Done exactly once for it, which may be before Submit returns.
-	// age is about how long ago the frame's last event happened.
+	// age is about how long the frame has been due. From LateAfter on, it is part of a backlog.
 	Submit(f *event.Frame, age time.Duration, r Receipt)
 	// Status is polled about a hundred times a second.
 	Status() Status

@@ -27,8 +27,7 @@ import (
 )
 
 const (
-	// A frame is late if its last event is older than lateAfter when it arrives.
-	lateAfter = int64(200 * time.Millisecond)
+	lateAfter = int64(ingest.LateAfter)
 	// Nodes whose oldest frames are within spread of each other are level.
 	spread = int64(100 * time.Millisecond)
 	// While fewer than crowd streams are held, prompt frames pass them. So a process
@@ -96,7 +95,7 @@ func New(submit func(*event.Frame, ingest.Receipt)) *Queue {
 	return &Queue{submit: submit, window: leastWindow, streams: map[ingest.Receipt]*stream{}, peers: map[uint64]news{}}
 }
 
-// Submit passes on, holds or refuses a frame whose last event is so old. It
+// Submit passes on, holds or refuses a frame that has been due for so long. It
 // reports whether the frame is the only one held, so that Step is due.
 func (q *Queue) Submit(f *event.Frame, age time.Duration, r ingest.Receipt, clock func() int64) (first bool) {
 	prompt := int64(age) < lateAfter
