@@ -7,24 +7,26 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
+func stepThatIsUndone(r *rig, at int64) *event.Event {
+	switch {
+	case at == 300:
+		return r.draft("a", at+9, stepped(9))
+	case at == 400:
+		return r.draft("a", at+9, ch(7))
+	case at == 420:
+		return r.draft("a", at+9, ch(1))
+	case at == 600:
+		return r.draft("a", at, stepped(-9))
+	case at > 300 && at < 600:
+		return r.draft("a", at+9)
+	}
+	return r.draft("a", at)
+}
+
 func TestANarrowerEpsilonAppliesToAllThatWasSavedBeforeItWasAskedFor(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(r *rig, at int64) *event.Event{
-		"a step that is undone": func(r *rig, at int64) *event.Event {
-			switch {
-			case at == 300:
-				return r.draft("a", at+9, stepped(9))
-			case at == 400:
-				return r.draft("a", at+9, ch(7))
-			case at == 420:
-				return r.draft("a", at+9, ch(1))
-			case at == 600:
-				return r.draft("a", at, stepped(-9))
-			case at > 300 && at < 600:
-				return r.draft("a", at+9)
-			}
-			return r.draft("a", at)
-		},
+		"a step that is undone": stepThatIsUndone,
 		"an early message": func(r *rig, at int64) *event.Event {
 			if at == 300 {
 				sent := r.draft("b", at+9)
