@@ -80,7 +80,7 @@ func TestTheSDKNeedsOnlyTheStandardLibrary(t *testing.T) {
 }
 
 func TestTheDetectorDoesNoIO(t *testing.T) {
-	pure := []string{"cmp", "errors", "fmt", "hash/fnv", "hash/maphash", "iter", "maps", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time"}
+	pure := []string{"cmp", "container/heap", "errors", "fmt", "hash/fnv", "hash/maphash", "iter", "maps", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time"}
 	for _, name := range []string{"track", "detect"} {
 		for path, imports := range list(t, "Imports", "internal/judge/"+name) {
 			for _, imported := range imports {
