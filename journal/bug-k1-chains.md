@@ -17,7 +17,7 @@ bounds were too coarse to tell, and 20 of 20 true violations lay in `clear` time
 Simply removing the allowance failed: 0.3 s of an `all` rule over 100 towers had not been judged after a minute. A test of the group's bounds alone did not help, since offsets of 2 ms and bounds of 2 ms leave room for a chain.
 
 What precedes one receipt and begins no early chain to it begins none to a receipt with a later reading. So `track.Comb` takes all the members' receipts in order of reading, and reads each event once.
-Only a member whose receipt snags gets a search of its own, or has its pairs raised. The comb keeps nothing between turns but each member's position.
+Only a member whose receipt snags gets a search of its own, or has its pairs raised. The comb keeps nothing between turns but each member's position. `TestALargeGroupDoubtsExactlyThePairsThatAChainShowsSkewed` checks it against vector clocks.
 
 ## Cost
 

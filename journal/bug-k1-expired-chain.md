@@ -8,6 +8,7 @@ Only a summary outlasts the events. Its search stopped after 256 steps, was neve
 The search may now spend what its process has saved up, about 8,000 steps. Receipts that it still does not finish, and the SDK's dragged ones, are noted as unsearched, also in a copy for another shard.
 If they expire before a rule covers two processes, that pair begins in doubt. A later message or chain ends the doubt, as do measurements that rule out more than epsilon.
 A rule that replaces one over the same group inherits its searches, and a process that began later is not doubted. `TestALaterRuleDoubtsWhatExpiredUnsearched` has each outcome.
+A receipt that is kept while its relay's events are gone counts alike (`TestALaterRuleDoubtsAChainWhoseRelayAloneHasExpired`).
 
 Searching for the SDK on saving was not tried again, since that once [fed a stall](dragged-stall.md).
 

@@ -23,20 +23,3 @@ func TestAChainCountsFromAnOriginThatIsSecondsAheadUnderAFarDrag(t *testing.T) {
 	}
 	r.expect("clash uncertain skew 0-5000")
 }
-
-func TestALaterRuleDoubtsAChainWhoseRelayAloneHasExpired(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "expired-relay")
-	r := newRig(t, ruleOver("pairs", "first", []string{"x", "y"}))
-	r.beginOn(coarseBounds, "a", "b")
-	r.quietChain(coarseBounds, coarseBounds, 300, 292)
-	r.beatsOn(coarseBounds, 1000, 3000, "a", "b", "c")
-	relay, _ := r.Process("c")
-	r.Expire(relay.ID, relay.Events-1)
-	r.apply(ruleOver("pairs", "later", pairAnd(0)), 3500)
-	r.beatsOn(coarseBounds, 4000, 5000, "a", "b")
-	if r.finish(); r.transcript() == "later clear 3500-5000" {
-		bug.Shows("the chain's two ends are called clear")
-	}
-	r.expect("later uncertain skew 3500-5000")
-}

@@ -266,6 +266,11 @@ func (y *hearing) accept(x *inquiry, u *track.Pursuit, e track.At) bool {
 	if lacks {
 		y.suspect(e)
 	}
+	for i := 0; u.Cut && i < len(y.senders) && e.Unsearched(y.followed); i++ {
+		if s := &y.senders[i]; s.track != e.Track() && y.indexOf(s.track.Name) < 0 {
+			y.set(track.Untraceable(e, s.beside(e), y.epsilon))
+		}
+	}
 	return true
 }
 

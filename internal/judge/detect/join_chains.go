@@ -148,9 +148,9 @@ func (d *Detector) combGuests(j *join, origins event.Range) (held map[*guest]int
 				return false
 			}
 			blamed[origin] = true
-		} else if !d.store.Awaits(s.Absent) && !e.Hides(s.Absent) {
+		} else if gone := s.Absent.Seq == 0; gone && !e.Unsearched(r.followed) || !gone && !d.store.Awaits(s.Absent) && !e.Hides(s.Absent) {
 			return false
-		} else if c.stopped = d.awaitsStamp(r, e, s.Absent); c.stopped {
+		} else if c.stopped = !gone && d.awaitsStamp(r, e, s.Absent); c.stopped {
 			return true
 		}
 		j.guests[i].doubt(j.guests[i].label)

@@ -268,3 +268,24 @@ func TestDraggedHLCsRaiseNoPairsWhoseBoundsRuleOutAnEarlyChain(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterRuleDoubtsAChainWhoseRelayAloneHasExpired(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"pairs", "all"} {
+		for _, others := range []int{0, 20} {
+			t.Run(fmt.Sprint(kind, others), func(t *testing.T) {
+				group := pairAnd(others)
+				r := newRig(t, ruleOver(kind, "first", []string{"x", "y"}))
+				r.beginOn(coarseBounds, group...)
+				r.quietChain(coarseBounds, coarseBounds, 300, 292)
+				r.beatsOn(coarseBounds, 1000, 3000, append(pairAnd(others), "c")...)
+				relay, _ := r.Process("c")
+				r.Expire(relay.ID, relay.Events-1)
+				r.apply(ruleOver(kind, "later", group), 3500)
+				r.beatsOn(coarseBounds, 4000, 6000, group...)
+				r.finish()
+				r.expectAt(4500, verdict.Uncertain)
+			})
+		}
+	}
+}

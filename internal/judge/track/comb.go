@@ -14,7 +14,8 @@ type Comb struct {
 	since, horizon int64
 }
 
-// Snag is why a chain to a receipt cannot be ruled out: an event that it may begin with, or else one that is not saved.
+// Snag is why a chain to a receipt cannot be ruled out: an event that it may begin with, or else one that is not
+// saved. With neither, events that it may have passed through are no longer kept.
 type Snag struct {
 	Origin At
 	Absent event.Stamp
@@ -35,7 +36,8 @@ func (c *Comb) Pass(e At, epsilon, horizon int64, snags func(Snag) bool) (clean 
 	c.push(e.Track(), r, e.Pos())
 	for i := 0; i < len(c.queue) && clean; i++ {
 		s := c.queue[i]
-		for x := s.track.At(s.to); clean && x.OK() && !c.excludes(x); x = x.Prev() {
+		x := s.track.At(s.to)
+		for ; clean && x.OK() && !c.excludes(x); x = x.Prev() {
 			steps++
 			clean = x.Point().Time < since || x.Has(Bad) || !snags(Snag{Origin: x})
 			for l := range x.Chunk.table.LinksOf(x.Index) {
@@ -46,6 +48,7 @@ func (c *Comb) Pass(e At, epsilon, horizon int64, snags func(Snag) bool) (clean 
 				break
 			}
 		}
+		clean = clean && (x.OK() || !snags(Snag{}))
 	}
 	if !clean {
 		c.Reset()
@@ -76,8 +79,10 @@ func (c *Comb) follow(in *Chunk, l event.Link, snags func(Snag) bool) (clean boo
 			}
 		}
 	}
-	s, store := in.table.Stamp(l), in.track.store
-	return !store.Awaits(s) && !store.lost(s) || !snags(Snag{Absent: s})
+	if s, store := in.table.Stamp(l), in.track.store; store.Awaits(s) || store.lost(s) {
+		return !snags(Snag{Absent: s})
+	}
+	return !snags(Snag{})
 }
 
 // push schedules the events of a run up to pos, less those already scheduled.

@@ -13,6 +13,8 @@ import (
 type Pursuit struct {
 	// Stamps holds the newest of each process that is new with the receipt.
 	Stamps []event.Stamp
+	// Cut says that it has come to events that are no longer kept.
+	Cut bool
 	// named is the highest seq that it has met of each stream.
 	named map[event.Stream]uint64
 	// unread is what it has yet to read, and absent what it cannot, since that is not saved.
@@ -49,6 +51,7 @@ func (u *Pursuit) Follow(e At, q *Quarry, limit int) (steps int, done bool) {
 	if e.Pos() < u.end || e.Point().Time < u.time || len(u.unread) > 0 {
 		u.Reset()
 	}
+	u.Cut = false
 	u.Stamps, u.absent, u.end, u.time = u.Stamps[:0], u.absent[:0], e.Pos()+1, e.Point().Time
 	// A message that has its time is no chain, and EarlyStamps gives it.
 	own := u.meet(e, e.Track(), q, false)
@@ -90,6 +93,7 @@ func (u *Pursuit) read(receiver *Track, q *Quarry, limit int) (steps int, done b
 			if steps += 1 + u.meet(x, receiver, q, true); x.Seq() == p.after+1 {
 				break
 			}
+			u.Cut = u.Cut || x.Pos() == x.Track().floor
 		}
 	}
 	u.unread = slices.Delete(u.unread, 0, i)
@@ -109,6 +113,8 @@ func (u *Pursuit) enter(p passage, store *Store, q *Quarry) At {
 			p.after = max(p.after, x.Seq())
 		}
 		u.absent = append(u.absent, p)
+	} else if !x.OK() {
+		u.Cut = true
 	}
 	if x.OK() && !p.Full {
 		u.note(x.stamp(), q)
@@ -149,7 +155,9 @@ func (u *Pursuit) worstAbsent(counts func(event.Stamp) bool) (worst event.Stamp,
 // Visit saves or restores the pursuit.
 func (u *Pursuit) Visit(c *serial.Codec) {
 	serial.Ints(c, &u.end)
-	serial.Ints(c, &u.time)
+	if serial.Ints(c, &u.time); c.Since(20) {
+		c.Bools(&u.Cut)
+	}
 	serial.Slice(c, &u.Stamps, func(s *event.Stamp) { VisitStamp(c, s) })
 	for _, list := range []*[]passage{&u.unread, &u.absent} {
 		serial.Slice(c, list, func(p *passage) {

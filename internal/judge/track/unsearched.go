@@ -51,14 +51,33 @@ func Unexamined(e, beside At, before, epsilon int64) Dispute {
 	if !t.Unexaminable(before) && (whole || oldest.Label() < u.from) {
 		return Dispute{}
 	}
+	return u.dispute(sender, min(u.to, max(t.At(t.floor).Label(), oldest.Label())), min(u.last, t.floor), epsilon)
+}
+
+// Unsearched reports whether e is a receipt before a label whose chains the summary may lack.
+func (e At) Unsearched(before int64) bool {
+	u := &e.Track().unsearched
+	return u.lead > 0 && e.Label() < before && u.first <= e.Pos() && e.Pos() <= u.last
+}
+
+// Untraceable is Unexamined for one such receipt that is kept, but whose relay's events are gone.
+func Untraceable(e, beside At, epsilon int64) Dispute {
+	if !beside.OK() || Confirms(e, beside, epsilon) {
+		return Dispute{}
+	}
+	return e.Track().unsearched.dispute(beside.Track(), e.Label(), e.Pos(), epsilon)
+}
+
+// dispute returns that of a chain from a sender which had ended by a label, and by a position of the receiver.
+func (u *unsearched) dispute(sender *Track, label int64, pos uint64, epsilon int64) Dispute {
 	// Arrivals show a greater lead of the origin's own clock.
-	latest := min(u.to, max(t.At(t.floor).Label(), oldest.Label())) + min(u.lead, farAhead)
+	latest := label + min(u.lead, farAhead)
 	sent := sender.At(sender.LastBy(latest))
-	if whole && oldest.Label() > latest || !sent.OK() || sent.Point().HLC.IsZero() {
+	if sent.OK() && sent.Pos() == 0 && sent.Seq() == 1 && sent.Label() > latest || !sent.OK() || sent.Point().HLC.IsZero() {
 		return Dispute{}
 	}
 	// Its lead is unknown, so measurements must rule out all that is over epsilon.
-	return Dispute{Sent: sent.stamp(), received: min(u.last, t.floor), lead: 2 * (epsilon + 1), relayed: true, inherited: true}
+	return Dispute{Sent: sent.stamp(), received: pos, lead: 2 * (epsilon + 1), relayed: true, inherited: true}
 }
 
 func (u *unsearched) visit(c *serial.Codec) {
