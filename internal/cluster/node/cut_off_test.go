@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+)
+
+func TestAShardThatGoesOnWithoutTheFirstAppliesAChangeFromItsDate(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "cut-off-shard-changes-late")
+	members, pair := startAll(plan(t, 6, 2, forbidding(1))), pairsByShard(t)[1]
+	first, second := holders(members, 0), holders(members, 1)
+	first[0].send(tuned(pair, 1, 0, 0))
+	stopAll(second)
+	first[0].changeRules(forbidding(2), origin+5e9+5e8)
+	stopAll(first)
+	for _, m := range second {
+		m.start()
+	}
+	second[0].send(tuned(pair, 3, 0, 0, 0, 0, 1, 0, 2, 0, 0))
+	startAll(first)
+	verdicts, _ := second[0].verdicts(client.Query{Status: "violated"})
+	if len(verdicts) == 1 && verdicts[0].From == origin+7e9 {
+		bug.Shows("the time after the change's date was judged by the old rule")
+	}
+	second[0].expectViolatedAt(pair, 9)
+}
+
+// No replica of the rule's shard reaches both of the others, though each of those is reached by some.
+func TestAShardCopiesFromEveryShardThatOneOfItsReplicasReaches(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it outlasts the time in which a verdict is due")
+	}
+	t.Parallel()
+	const source = "{epsilon: 5ms, rules: [{name: r, over: all, processes: [pod-*], size: 3, when: p.channel == 2}]}"
+	set := parseRules(t, source)
+	layout := placement.NewLayout(placement.NewPlan(set, 3), set)
+	owner := layout.Owner("r", nil)
+	var pods [3]string
+	for i := 0; slices.Contains(pods[:], ""); i++ {
+		pods[layout.Home(fmt.Sprint("pod-", i))] = fmt.Sprint("pod-", i)
+	}
+	bug, members := knownbug.Sometimes(t, "replicas-lack-different-shards"), plan(t, 9, 3, source)
+	slices.SortFunc(members, func(a, b *member) int { return strings.Compare(a.config.Address, b.config.Address) })
+	shards := slices.Collect(slices.Chunk(members, 3))
+	link, sever := context.WithCancel(t.Context())
+	for i, x := range shards[owner] {
+		for _, y := range shards[(owner+1+i%2)%3] {
+			dialUntil(link, x, y)
+			dialUntil(link, y, x)
+		}
+	}
+	startAll(members)
+	followed := follow(t, addresses(shards[owner]), client.Query{})
+	sever()
+	for shard, pod := range pods {
+		shards[shard][0].send(lines(pod, 1, 4))
+	}
+	due := time.Now().Add(10 * time.Second)
+	await.Until(t, "the violation, or its deadline", func() bool { return len(followed()) > 0 || time.Now().After(due) })
+	if len(followed()) == 0 {
+		bug.Shows("a violation across the shards is not reported in 10 s")
+	}
+}

@@ -1,0 +1,99 @@
+package ferry
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// hold saves a stream's events from one seq to another, at the times that frame gives them, with one state.
+func (c *crossing) hold(g *host.Group, s event.Stream, from, to, x uint64) {
+	var e event.Encoder
+	state, _ := event.NewState(event.Field{Name: "x", Value: event.Value{Kind: event.Int, Bits: x}})
+	for seq := from; seq <= to; seq++ {
+		e.Add(&event.Event{Stream: s, Seq: seq, HasState: seq == from, State: state, Time: int64(1000*s.Incarnation+seq) * 1e6})
+		if seq%500 == 0 || seq == to {
+			c.save(g, new(e.Cut(nil)))
+		}
+	}
+}
+
+// verdictsTo waits for the importer's verdicts to pass a time in milliseconds, and returns the status and end of each.
+func (c *crossing) verdictsTo(end int64) (all []verdict.Verdict) {
+	c.t.Helper()
+	reader := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil)
+	await.Until(c.t, "the copy to be judged", func() bool {
+		_, err := reader.Read(func(v *verdict.Verdict) {
+			all = append(all, verdict.Verdict{Status: v.Status, To: v.To / 1e6})
+		})
+		return err == nil && slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.To > end })
+	})
+	return all
+}
+
+func unclear(v verdict.Verdict) bool { return v.Status != verdict.Clear }
+
+func TestAShardThatWasAwayLearnsOfAProcessThatCameAndWent(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Open(t, "expired-before-copied"), newCrossing(t, webPairs)
+	s, partner := event.Stream{Process: c.member(), Incarnation: 1}, event.Stream{Process: c.memberOf(1), Incarnation: 1}
+	c.hold(c.importer.Group, partner, 1, 3000, 7)
+	c.hold(c.home, s, 1, 100, 7)
+	c.commit(c.home, func(b *entry.Builder) { b.Retire(entry.Retire{Process: s.Process, Incarnation: 1}) })
+	for range 10 {
+		c.commit(c.home, func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: time.Second, Retain: time.Second}) })
+	}
+	s.Incarnation = 3
+	c.hold(c.home, s, 1, 1000, 8)
+	c.catchUp()
+	if !slices.ContainsFunc(c.verdictsTo(3500), unclear) {
+		bug.Shows("nothing tells of the violation in the first run")
+	}
+}
+
+func TestACopyLeavesItsGroupWhereItsHomeSealedIt(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "sealed-before-copied")
+	play := func(copiedBetween bool) []verdict.Verdict {
+		c := newCrossing(t, webPairs)
+		s := event.Stream{Process: c.member(), Incarnation: 1}
+		c.hold(c.home, s, 1, 100, 8)
+		c.commit(c.home, func(b *entry.Builder) { b.Retire(entry.Retire{Process: s.Process, Incarnation: 1}) })
+		if copiedBetween {
+			c.catchUp()
+		}
+		s.Incarnation = 3
+		c.hold(c.home, s, 1, 1000, 8)
+		c.catchUp()
+		c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 3000, 7)
+		return c.verdictsTo(3500)
+	}
+	doubted := func(v verdict.Verdict) bool { return unclear(v) && v.To > 3000 }
+	if all := play(true); slices.ContainsFunc(all, doubted) {
+		t.Fatalf("copied in time: %+v", all)
+	}
+	if slices.ContainsFunc(play(false), doubted) {
+		bug.Shows("all of its absence is a gap")
+	}
+}
+
+func TestACopyThatIsAheadNoticesOtherEventsUnderItsNumbers(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "renumbered-after-restore")
+	c, s := restored(t)
+	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 2000, 7)
+	c.hold(c.home, s, 4, 5, 7)
+	c.hold(c.home, s, 6, 6, 8)
+	c.hold(c.home, s, 7, 2000, 8)
+	c.run()
+	if !slices.ContainsFunc(c.verdictsTo(1500), unclear) {
+		bug.Shows("the time of the home's violation is clear")
+	}
+}
