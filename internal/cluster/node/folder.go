@@ -29,6 +29,9 @@ type folder struct {
 }
 
 func openFolder(cfg *Config) (f folder, _ error) {
+	if _, err := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, supersededFile)); err == nil {
+		return f, errSuperseded
+	}
 	release, _ := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, releaseFile)) // Without it the node only waits.
 	f.upgraded = string(release) == thisRelease
 	var copies [][]byte

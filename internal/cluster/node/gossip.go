@@ -33,6 +33,8 @@ type news struct {
 	Earlier []shard.Past
 	// parsed saves parsing the rules again, within one node.
 	parsed *rules.Set
+	// confirmed ends the node's own wait for a newer roster.
+	confirmed bool
 	// Behind says that the asker has the newer roster.
 	Behind bool
 	// Peers is set by a node that has no roster, and Doubt if it may yet have a cluster.

@@ -145,7 +145,10 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 		return err
 	}
 	n.learn(news{Roster: folder.opened})
-	if err = n.join(ctx); err == nil {
+	if err = n.join(ctx); err == nil && ctx.Err() == nil {
+		err = n.confirmRoster(ctx)
+	}
+	if err == nil {
 		n.gossip(ctx)
 	}
 	stop()
@@ -197,6 +200,8 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	n.stages = host.NewStages(n.clock.Now)
 	n.handleCalls()
 	askEnds.Handle(n.calls, n.tellEnds)
+	askOpinion.Handle(n.calls, n.tellOpinion)
+	regateCall.handle(n, (*held).regate)
 	askFormed.Handle(n.calls, n.tellFormed)
 	return n
 }

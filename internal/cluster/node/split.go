@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -14,7 +15,10 @@ import (
 // The parent's leader then commits it, and each replica forks when it applies that. Once
 // the new shard runs, the roster records where its verdicts begin, and moves it to other nodes.
 
-var birthCall = shardCall[none, uint64]{"birth", quickWait}
+var (
+	birthCall  = shardCall[none, uint64]{"birth", quickWait}
+	regateCall = shardCall[regating, none]{"regate", quickWait}
+)
 
 // nursery keeps a node from both forking a shard's folder and starting on it.
 type nursery struct {
@@ -82,16 +86,56 @@ func (n *Node) catchUpWithRoster(ctx context.Context, shards int) {
 }
 
 // dueSplit returns the split that the replica should see into its shard's log, or nil.
-func (h *held) dueSplit() *entry.Split {
+func (h *held) dueSplit(ctx context.Context) *entry.Split {
 	v := h.n.view.Load()
-	child := v.roster.Born()
-	if child == len(v.roster.Shards) || v.roster.Shards[child].Split.Parent != h.shard || v.layout == nil {
+	child := h.missingChild(v.roster)
+	if child == 0 || v.layout == nil || !h.Leads() {
 		return nil
 	}
-	if known := h.Machine.Descent().Shards; !h.Leads() || known == 0 || known > child {
+	splits := v.roster.Splits()
+	split := &entry.Split{Child: child, Placement: v.layout.With(splits[:len(splits)-(len(v.roster.Shards)-1-child)]).Marshal()}
+	if seats := v.roster.Shards[child]; seats.Young {
+		split.Voters = seats.Holders
+		return split
+	}
+	// The shard is from a backup that is older than its child. It parts from that again, but founds nothing.
+	if h.catchUp(ctx) != nil || h.missingChild(v.roster) != child {
 		return nil
 	}
-	return &entry.Split{Child: child, Voters: v.roster.Shards[child].Holders, Placement: v.layout.Marshal()}
+	_, last := h.Machine.Verdicts().Bounds()
+	if _, err := regateCall.ask(ctx, h.n, controlShard, regating{child, last}); err != nil {
+		return nil
+	}
+	return split
+}
+
+// missingChild returns the shard's first child that its machine has not split off, or 0.
+func (h *held) missingChild(roster *placement.Roster) int {
+	for child := h.Machine.Descent().Shards; child > 0 && child < len(roster.Shards); child++ {
+		if split := roster.Shards[child].Split; split != nil && split.Parent == h.shard {
+			return child
+		}
+	}
+	return 0
+}
+
+// regating gives the last verdict of a parent that is about to part from its child again.
+type regating struct {
+	Child int
+	Last  uint64
+}
+
+func (h *held) regate(ctx context.Context, q regating) (none, error) {
+	_, err := h.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
+		if q.Child >= len(current.Shards) {
+			return nil, errNotServing
+		}
+		return current.Regate(q.Child, q.Last), nil
+	})
+	if err == nil {
+		h.n.announce()
+	}
+	return false, err
 }
 
 func (h *held) twin() int {

@@ -94,8 +94,8 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 		}
 		if split := shards[shard].Split; split != nil && cursor == api.Now {
 			// What the parent decided before the split must not come after the child's later verdicts.
-			if parent := &feeds[split.Parent]; parent.after < int64(shards[shard].After) {
-				parent.after, parent.eras = int64(shards[shard].After), nil
+			if parent := &feeds[split.Parent]; parent.after < int64(shards[shard].Gate()) {
+				parent.after, parent.eras = int64(shards[shard].Gate()), nil
 			}
 		}
 	}
@@ -109,12 +109,12 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 // missing those that have expired in the shard that took it over.
 func closeHoles(feeds []feed, shards []placement.Seats) {
 	for child, seats := range slices.Backward(shards) {
-		if at := int64(seats.After); seats.Split != nil && feeds[child].after > at {
-			feeds[seats.Split.Parent].after = max(feeds[seats.Split.Parent].after, at)
+		if seats.Split != nil && feeds[child].after > int64(seats.After) {
+			feeds[seats.Split.Parent].after = max(feeds[seats.Split.Parent].after, int64(seats.Gate()))
 		}
 	}
 	for child, seats := range shards {
-		if seats.Split != nil && feeds[seats.Split.Parent].after < int64(seats.After) {
+		if seats.Split != nil && feeds[seats.Split.Parent].after < int64(seats.Gate()) {
 			// What expires from now on would leave such a hole, so the read must fail instead.
 			feeds[child].skipsExpired = false
 		}

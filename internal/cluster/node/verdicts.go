@@ -105,7 +105,7 @@ func (s *subscription) opens(f *feed, seats placement.Seats) bool {
 		return true
 	}
 	parent := &s.feeds[seats.Split.Parent]
-	return parent.open && parent.after >= int64(seats.After)
+	return parent.open && parent.after >= int64(seats.Gate())
 }
 
 // parseCursor returns an ordinal for each shard that may be read, also if the cursor is older than some.

@@ -26,6 +26,8 @@ type view struct {
 	// node is a member.
 	roster *placement.Roster
 	id     uint64
+	// confirmed says that the node has looked for a newer roster, or need not.
+	confirmed bool
 	// layout is nil until the cluster has rules. The node's own, seed, are then
 	// let go, since they may be large.
 	seed   *rules.Set
@@ -99,6 +101,7 @@ func (n *Node) learn(fresh news) {
 	if next.roster == nil {
 		return
 	}
+	next.confirmed = next.confirmed || fresh.confirmed || next.roster.Founding || n.cfg.TrustDisk
 	obstacle, level := "", slog.LevelError
 	if fresh.Rules.Version > next.rules.Version {
 		if err := n.adoptRules(&next, shard.Rules{Rules: fresh.Rules, Set: fresh.parsed, Earlier: fresh.Earlier}); err != nil {
@@ -111,6 +114,11 @@ func (n *Node) learn(fresh news) {
 	if next.layout != nil && next.layout.Shards != len(next.roster.Shards) {
 		next.layout = placement.NewLayout(next.layout.With(next.roster.Splits()), next.rules.Set)
 		next.layout.Version = next.rules.Version
+	}
+	if !next.confirmed {
+		next.held = make([]*held, len(next.roster.Shards))
+		n.view.Store(&next)
+		return
 	}
 	if why := n.awaitsUpgrade(&next); why != "" {
 		obstacle, level, next.held = why, slog.LevelInfo, make([]*held, len(next.roster.Shards))

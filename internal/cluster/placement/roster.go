@@ -52,7 +52,12 @@ type Seats struct {
 	Split *Split `json:"split,omitempty"`
 	Young bool   `json:"young,omitempty"`
 	After uint64 `json:"after,omitempty"`
+	// Lost counts the verdicts up to After that a restore has taken from the parent.
+	Lost uint64 `json:"lost,omitempty"`
 }
+
+// Gate is the parent's verdict up to which a reader must have come, before it reads this shard.
+func (s Seats) Gate() uint64 { return s.After - s.Lost }
 
 // All lists the nodes that run a replica, holders first.
 func (s Seats) All() []uint64 { return slices.Concat(s.Holders, s.Leaving) }

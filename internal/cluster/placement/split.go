@@ -201,6 +201,17 @@ func (r *Roster) Bear(after uint64) *Roster {
 	return next
 }
 
+// Regate records the last verdict of a parent that was restored from before a split. It returns r
+// if readers of the child would not wait for a later one.
+func (r *Roster) Regate(child int, last uint64) *Roster {
+	if last >= r.Shards[child].Gate() {
+		return r
+	}
+	next := r.next()
+	next.Shards[child].Lost = next.Shards[child].After - last
+	return next
+}
+
 // Brief returns the roster without its lists of processes.
 func (r *Roster) Brief() *Roster {
 	brief := *r

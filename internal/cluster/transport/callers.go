@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// maxCallers bounds the list of a node that has no cluster yet.
+// maxCallers bounds the list of callers.
 const maxCallers = 64
 
 // RedialsWithin is how soon a node that begins to listen at addr is dialled by any running peer
@@ -23,12 +23,12 @@ func RedialsWithin(addr string) time.Duration {
 func (p *Port) noteCaller(h hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.cluster == 0 && h.Cluster != 0 && h.To == p.cfg.Self && len(p.callers) < maxCallers && !slices.Contains(p.callers, h.From) {
+	if (p.cluster == 0 || p.cluster == h.Cluster) && h.Cluster != 0 && h.To == p.cfg.Self && len(p.callers) < maxCallers && !slices.Contains(p.callers, h.From) {
 		p.callers = append(p.callers, h.From)
 	}
 }
 
-// Callers lists the nodes of any cluster that have dialled this one, for as long as it has none itself.
+// Callers lists the nodes of its cluster that have dialled this one, or of any cluster while it has none.
 func (p *Port) Callers() []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()

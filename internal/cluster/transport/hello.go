@@ -46,7 +46,10 @@ type welcome struct {
 func (p *Port) SetCluster(id uint64) {
 	p.mu.Lock()
 	unchecked := p.unchecked
-	p.cluster, p.unchecked, p.callers = id, nil, nil
+	if p.cluster != id {
+		p.callers = nil
+	}
+	p.cluster, p.unchecked = id, nil
 	p.mu.Unlock()
 	for _, conn := range unchecked {
 		_ = conn.Close()

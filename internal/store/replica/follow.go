@@ -6,7 +6,7 @@ import (
 
 // deliver lets a peer's Raft message in, unless it would be unsafe or pile up.
 func (r raftMessage) deliver(c *Core, from uint64) {
-	if c.raft == nil {
+	if c.raft == nil || c.strangerToSole(from) {
 		return
 	}
 	m := r.Message
@@ -31,7 +31,7 @@ func (c *Core) admit(m *pb.Message) bool {
 	case pb.MsgApp, pb.MsgSnap:
 		c.noteLeaderSpoke(m)
 		if m.GetType() == pb.MsgApp && c.contradictsCommitted(m) {
-			c.abandonHistory()
+			c.abandonHistory(forcedOn)
 			return false
 		}
 	case pb.MsgPreVote, pb.MsgVote:

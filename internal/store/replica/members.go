@@ -75,7 +75,7 @@ func (c *Core) moveTowardsTarget() {
 	unwanted := func(ids []uint64) []uint64 {
 		return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(c.target, id) })
 	}
-	missing := slices.DeleteFunc(slices.Clone(c.target), func(id uint64) bool { return slices.Contains(m.all(), id) })
+	missing := slices.DeleteFunc(slices.Clone(c.target), func(id uint64) bool { return slices.Contains(m.all(), id) || c.unheardBySole(id) })
 	readyLearner := slices.IndexFunc(m.learners, c.isFit)
 	switch strays, leavers := unwanted(m.learners), unwanted(m.voters); {
 	case len(strays) > 0:

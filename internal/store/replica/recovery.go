@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -61,7 +62,7 @@ func (c *Core) report(boot uint64) *report {
 
 func (q query) deliver(c *Core, from uint64) {
 	c.send(from, c.report(q.boot))
-	if c.raft == nil && c.peers[from].report == nil {
+	if c.raft == nil && c.peers[from].report == nil || c.unheardBySole(from) {
 		c.recovery.askAt = 0
 	}
 }
@@ -71,6 +72,11 @@ func (r *report) deliver(c *Core, from uint64) {
 		return
 	}
 	c.peers[from].report, c.peers[from].reportedAt = r, c.now
+	if c.raft != nil && c.outgrownBy(r.members) {
+		c.state.members = r.members
+		c.abandonHistory("this member has run alone from a disk that is older than its group")
+		return
+	}
 	if c.raft != nil {
 		// A peer's unsaved entries may have gone in a crash, never to be matched.
 		if floor, why := c.safeFloor(); why == "" && floor.before(c.recovery.floor) {
@@ -131,12 +137,12 @@ func (c *Core) checkWhole() {
 	c.recovery.whole = !c.writer.savingState()
 }
 
-// acquaintances lists the other members and, until it joins, anyone who has
-// been in touch, since the members on disk may be out of date.
+// acquaintances lists the other members and, until it joins or while it is the sole
+// voter, anyone who has been in touch, since the members on disk may be out of date.
 func (c *Core) acquaintances() []uint64 {
 	ids := c.state.members.all()
-	if c.raft == nil {
-		ids = slices.AppendSeq(append(ids, c.target...), maps.Keys(c.peers))
+	if c.raft == nil || c.sole() {
+		ids = slices.AppendSeq(slices.Concat(ids, c.target, c.newcomers()), maps.Keys(c.peers))
 	}
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == c.cfg.ID })
@@ -202,7 +208,7 @@ func (c *Core) safeFloor() (floor position, why string) {
 	case len(c.state.members.voters) == 0:
 		return floor, c.whyNoVoters()
 	case len(silent) > c.mayBeSilent():
-		return floor, fmt.Sprintf("waiting to hear from %s, because this disk may be an old copy; --trust-disk goes on regardless", c.names(silent))
+		return floor, c.waitingFor(silent)
 	case c.isNewGroup(reports):
 		return floor, ""
 	case c.cfg.Age() == Young && len(silent) == 0 && floor != position{}:
@@ -253,10 +259,11 @@ func (c *Core) tryToJoin() {
 	}
 	if theirs, ok := c.supplanted(); ok {
 		c.state.members = theirs
-		c.abandonHistory()
+		c.abandonHistory(forcedOn)
 		return
 	}
 	floor, why := c.safeFloor()
+	why = cmp.Or(why, c.awaitsNewcomers())
 	reports, silent := c.testimony()
 	if why == "" && c.repair.damaged && longestLog(reports).before(floor) {
 		why = "the log is damaged, and no other member has all that it held; restore a disk, or give up the rest with --trust-disk"

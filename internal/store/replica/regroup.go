@@ -43,6 +43,10 @@ func (c *Core) supplanted() (theirs membership, ok bool) {
 		if p == nil || p.report == nil || !p.report.joined || p.report.members.votes(c.cfg.ID) {
 			return theirs, false
 		}
+		// A sole voter from before this one came gives way itself.
+		if m := p.report.members; len(m.voters) == 1 && m.index < c.state.members.index && !slices.Contains(m.learners, c.cfg.ID) {
+			return theirs, false
+		}
 		theirs, ok = p.report.members, true
 	}
 	return theirs, ok && c.state.members.votes(c.cfg.ID)

@@ -25,14 +25,16 @@ func (c *Core) beginRepair() {
 
 // abandonHistory discards everything, because the group has gone on without
 // entries that were committed here.
-func (c *Core) abandonHistory() {
-	c.cfg.Logger.Error("the group was forced to go on without entries that this member saved; discarding its copy")
+func (c *Core) abandonHistory(why string) {
+	c.cfg.Logger.Error(why + "; discarding its copy")
 	c.leave()
 	c.counts.Repairs++
 	c.state.lost, c.state.members.index = unknownEnd, 0
 	c.repair.wipe = true
 	c.discardMachine()
 }
+
+const forcedOn = "the group was forced to go on without entries that this member saved"
 
 // repairJob records the loss before it destroys the evidence.
 func (c *Core) repairJob() *Job {

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// The roster on disk may be from a backup, and all its members may be too. They would then run as a
+// whole cluster, and know nothing of the nodes and shards that came later. So a node runs no replica
+// until a running member has confirmed its roster, or it has asked everyone who might have a newer one.
+
+const (
+	// canvassWait bounds one question.
+	canvassWait = 2 * time.Second
+	// supersededFile marks a folder that the cluster has gone on without.
+	supersededFile = "superseded"
+)
+
+var errSuperseded = errors.New("the cluster has gone on from older backups, which lack a shard that this folder knows of; " +
+	"empty the folder and run `skewmon cluster add`, or restore all nodes again and start the newest first")
+
+const askOpinion = transport.Method[rosterOutline, opinion]("opinion")
+
+type rosterOutline struct {
+	Version uint64
+	Shards  int
+}
+
+// opinion is what one node says of another's roster.
+type opinion struct {
+	// Newer is its own, if that is.
+	Newer *placement.Roster
+	// Running says that it is a member, and runs its replicas.
+	Running bool
+	// Superseded says that the cluster saves events without a shard that the asker has.
+	Superseded bool
+}
+
+func (n *Node) tellOpinion(ctx context.Context, theirs rosterOutline) (o opinion, _ error) {
+	v := n.view.Load()
+	if v.roster == nil {
+		return o, nil
+	}
+	o.Running = v.confirmed && v.id != 0
+	// A lone node is only one old disk, and its replicas give way to the others.
+	if o.Running && len(v.roster.Members) > 1 && theirs.Shards > len(v.roster.Shards) {
+		ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
+		defer cancel()
+		err := n.learnRoster(ctx)
+		v = n.view.Load()
+		o.Superseded = err == nil && theirs.Shards > len(v.roster.Shards)
+	}
+	if v.roster.Version > theirs.Version {
+		o.Newer = v.roster
+	}
+	return o, nil
+}
+
+// canvass collects opinions.
+type canvass struct {
+	mu sync.Mutex
+	// answered has each address that has been tried, and says whether it has ever answered.
+	answered            map[string]bool
+	running, superseded bool
+}
+
+// confirmRoster returns once the node runs its replicas, or must never, or ctx ends.
+func (n *Node) confirmRoster(ctx context.Context) error {
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	c, asked := &canvass{answered: map[string]bool{}}, []string{n.cfg.Address}
+	for !n.view.Load().confirmed {
+		listened := time.Since(n.began) >= transport.RedialsWithin(n.cfg.Address)
+		for _, address := range slices.Concat(n.Nodes(), n.cfg.Peers, n.port.Callers()) {
+			if !slices.Contains(asked, address) {
+				asked = append(asked, address)
+				n.tasks.Go(func() { n.keepAsking(asking, c, address) })
+			}
+		}
+		if !ctxtime.Sleep(ctx, searchEvery/5) {
+			return nil
+		}
+		c.mu.Lock()
+		running, superseded, triedAll := c.running, c.superseded, len(c.answered) == len(asked)-1
+		unknown := n.unaccounted(c.answered)
+		c.mu.Unlock()
+		switch {
+		case superseded:
+			return errors.Join(errSuperseded, vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, supersededFile), nil))
+		case running || listened && triedAll && len(unknown) == 0:
+			n.learn(news{confirmed: true})
+		case listened && triedAll:
+			n.obstruct(slog.LevelInfo, fmt.Sprintf("waiting to hear from %s, which --peers lists and the roster does not, "+
+				"because this disk may be an old copy; --trust-disk goes on regardless", strings.Join(unknown, ", ")))
+		}
+	}
+	return nil
+}
+
+func (n *Node) keepAsking(ctx context.Context, c *canvass, address string) {
+	for again := true; again; again = ctxtime.Sleep(ctx, searchEvery) {
+		roster := n.view.Load().roster
+		attempt, cancel := context.WithTimeout(ctx, canvassWait)
+		o, err := askOpinion.Call(attempt, n.calls, address, rosterOutline{roster.Version, len(roster.Shards)})
+		cancel()
+		if o.Newer != nil && !o.Superseded {
+			n.learn(news{Roster: o.Newer})
+		}
+		c.mu.Lock()
+		c.answered[address] = c.answered[address] || err == nil || errors.Is(err, transport.ErrRefused)
+		c.running, c.superseded = c.running || o.Running, c.superseded || o.Superseded
+		c.mu.Unlock()
+	}
+}
+
+// unaccounted lists the silent peers that are no members, unless all may be ones that have left.
+func (n *Node) unaccounted(answered map[string]bool) []string {
+	roster := n.view.Load().roster
+	silent := slices.DeleteFunc(slices.Clone(n.cfg.Peers), func(address string) bool {
+		return address == n.cfg.Address || roster.ID(address) != 0 || answered[address]
+	})
+	if left := int(roster.LastID) - len(roster.Members); len(silent) <= left {
+		return nil
+	}
+	return silent
+}
