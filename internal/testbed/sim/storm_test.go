@@ -108,15 +108,16 @@ func TestTowerStorms(t *testing.T) {
 	}
 }
 
-// In this storm, a process that no rule lists ends early enough to be forgotten.
+// In this world, a process that no rule lists ends, and can be forgotten after about 7 s. The storm
+// lasts long enough for that to happen among the faults.
 func TestAForgottenProcessWasSavedWholeAndHasExpired(t *testing.T) {
-	w := NewWorld(1133, NewTowers, tracer())
-	if err := w.Storm(stormLasts); err != nil {
-		t.Fatal(err)
-	}
-	// How soon that is depends on the faults, which any change to the replica deals anew.
-	w.Await("a name to be forgotten", time.Minute, func() bool { return w.Stats["names forgotten"] > 0 })
-	if err := w.Settle(); err != nil {
+	const lasts = 3 * stormLasts
+	w, forgotten := NewWorld(1133, NewTowers, tracer()), false
+	w.After(lasts, func() { forgotten = w.Stats["names forgotten"] > 0 })
+	if err := w.Storm(lasts); err != nil {
 		t.Error(err)
+	}
+	if !forgotten {
+		t.Error("no name was forgotten during the storm")
 	}
 }
