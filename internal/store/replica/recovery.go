@@ -290,7 +290,22 @@ func (c *Core) tryToJoin() {
 	if r.trust {
 		floor = longestLog(reports)
 	}
+	c.warnOfOldCopies(reports)
 	c.join(floor, reports)
+}
+
+// warnOfOldCopies says if a quorum lacks what was committed here, and knows of no loss. That is
+// no reason to wait, since a restore from archives that were taken in turn looks the same.
+func (c *Core) warnOfOldCopies(reports []*report) {
+	old := 0
+	for _, r := range reports {
+		if r.lost == (position{}) && r.end.index < c.state.commit {
+			old++
+		}
+	}
+	if old >= c.state.members.quorum() {
+		c.cfg.Logger.Warn("most replicas have started from older copies than this one; events that only they had saved since are lost")
+	}
 }
 
 // waitBecause records the reason, and logs it unless the wait is the usual short one.
