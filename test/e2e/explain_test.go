@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -22,7 +23,8 @@ func TestExplainExportsATraceOnWhichCheckAgrees(t *testing.T) {
 	expectText(t, run(t, command(t, cluster, "explain", violation, "--export", dir), 2), "exists already")
 	expectText(t, run(t, command(t, cluster, "explain", doubt), 0), "a reported a gap at seq 8", `\u001b[31m`)
 
-	for cursor, want := range map[string]int{"": http.StatusBadRequest, "nonsense": http.StatusBadRequest, doubt + "zz": http.StatusNotFound} {
+	place, _, _ := strings.Cut(doubt, "~")
+	for cursor, want := range map[string]int{"": http.StatusBadRequest, "nonsense": http.StatusBadRequest, place + "zz": http.StatusNotFound} {
 		if got := call(t, cluster.Nodes[1], "GET /v1/explain?cursor="+cursor, ""); got.status != want {
 			t.Errorf("cursor %q got %d: %s", cursor, got.status, got.body)
 		}
