@@ -492,6 +492,9 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 		// This limited the searches for chains.
 		serial.Ints(c, new(int64))
 	}
+	if c.Since(20) {
+		serial.Optional(c, &w.retrial, func(r *retrial) { r.visit(c) })
+	}
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
 	serial.Ints(c, &w.moment, &w.waivedTo)

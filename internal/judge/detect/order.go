@@ -119,6 +119,10 @@ func (p *predicate) reached() int64 {
 	if body, ok := p.body.(*late); ok {
 		return body.published
 	}
+	if p.retries() {
+		// Its spans were not published.
+		return math.MinInt64
+	}
 	return p.lastFrom
 }
 

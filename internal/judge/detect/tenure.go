@@ -156,6 +156,7 @@ func (d *Detector) admit(t *track.Track) (missed []arrear) {
 		}
 	}
 	inTurn(vacancies)
+	a.joinRetrials()
 	return a.missed
 }
 

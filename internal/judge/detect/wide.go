@@ -18,6 +18,8 @@ type wide struct {
 	members []*member
 	// roster is set if the group has patterns.
 	roster *roster
+	// retrial is set if it goes over a gap again.
+	retrial *retrial
 	// moment is the earliest label not yet searched for a witness.
 	moment int64
 	// sightings keep a search that goes back for a member from repeating itself.
@@ -197,6 +199,9 @@ func (w *wide) run(h *hand) bool {
 		if !m.begun {
 			m.absorb()
 		}
+	}
+	if w.awaitsSequel(h) {
+		return false
 	}
 	if w.roster != nil && !w.begun && w.gather() {
 		h.turn.regroups = true

@@ -25,7 +25,10 @@ func (m *member) passEnd(label int64) {
 func (m *member) waive(h *hand, known, covered int64) {
 	w := m.wide
 	w.doubts.raise(m.label, known, doubtGap)
-	if w.waits[1], w.waivedTo = m.track, max(w.waivedTo, known); m.label < w.moment {
+	if m.label < known {
+		w.waivedTo = max(w.waivedTo, known)
+	}
+	if w.waits[1] = m.track; m.label < w.moment {
 		w.coverInDoubt(h, verdict.Gap, min(w.moment, covered))
 	}
 }
