@@ -3,11 +3,11 @@ package detect
 import "math"
 
 // A fold stands for the violations that begin in it, and covers only its own time. One that goes on
-// for longer than a fold is therefore published after all, or nothing would cover the rest of its time.
+// past its end is therefore published after all, or nothing would cover the rest of its time.
 
 // swallowed reports whether the current violation, which began at one label and lasts to another, is such a one.
 func (t *timeline) swallowed(start, to int64) bool {
-	return t.fold == nil && t.held == nil && start > t.lastFrom && to-start > longestFold
+	return t.fold == nil && t.held == nil && start > t.lastFrom && to > t.at
 }
 
 // latestStart returns the label from which the pair's open intervals have both been so.
