@@ -494,6 +494,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	}
 	if c.Since(20) {
 		serial.Optional(c, &w.retrial, func(r *retrial) { r.visit(c) })
+		serial.Ints(c, &w.inherited)
 	}
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)

@@ -213,6 +213,11 @@ func (p *predicate) open() bool {
 func (d *Detector) retire(p *predicate) {
 	next := d.nextVersion(p)
 	goesOn := next != nil && !p.open() && next.since <= p.until
+	if before, all := p.body.(*wide); all && next != nil {
+		if after, also := next.body.(*wide); also && after.inherit(before) {
+			goesOn = true
+		}
+	}
 	if !goesOn && p.unended && !p.belated() {
 		d.outOfTurn(p, p.end)
 	} else {

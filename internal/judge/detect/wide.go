@@ -18,6 +18,8 @@ type wide struct {
 	members []*member
 	// roster is set if the group has patterns.
 	roster *roster
+	// inherited counts the members of a witness that the version before has published, and that lasts into this one.
+	inherited int
 	// retrial is set if it goes over a gap again.
 	retrial *retrial
 	// moment is the earliest label not yet searched for a witness.

@@ -105,6 +105,10 @@ func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
 
 // report publishes a witness from a label on. It reports false if it must wait.
 func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int64) bool {
+	if w.isInherited(cites) && f.outcome <= possible {
+		w.current, w.lastFrom = f.condition(), max(w.lastFrom, from)
+		return true
+	}
 	if w.isAnothers(cites) {
 		if w.inForce(cites) {
 			w.current = f.condition()
