@@ -166,7 +166,8 @@ func (w *wide) leavesToSequel(cites []cite) bool {
 		t := c.from.Track()
 		last := t.At(t.LastBy(w.until))
 		next := t.Ready(last.Pos() + 1)
-		return !next.OK() || next.Has(track.Break) || last.Has(track.Unknown) || last.Opening().Pos() != c.from.Opening().Pos()
+		reaches := last.Label() == w.until && t.Closed() || next.OK() && (last.Label() == w.until || !next.Has(track.Break))
+		return !reaches || last.Has(track.Unknown) || last.Opening().Pos() != c.from.Opening().Pos()
 	})
 }
 
