@@ -17,7 +17,7 @@ func TestVerdictsAreInTimeOnANodeWithNoTimeToSpare(t *testing.T) {
 	bug := knownbug.Sometimes(t, "late-under-load")
 	f := field{graph: topology.Ring(40), wide: "p.ch > 8", slack: 2 * ms, channels: 400, flush: 10 * ms, rate: func(int) float64 { return 300 }}
 	batches, _ := f.frames(14_000 * ms)
-	r, reached := newRig(t, f.rules()), int64(t0)
+	r, reached := newRig(t, f.rules()), t0
 	for i, batch := range batches {
 		for _, frame := range batch {
 			r.offer(frame)
