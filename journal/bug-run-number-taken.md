@@ -8,5 +8,5 @@ number is never displaced. `TestTheNextRunNumberServesAfterTheSDKHasUsedIt`, `Te
 
 Moving to a reserved range of numbers after a seal was set aside: every later sender of that name would have had to know the range.
 
-After two seals the old run is above the next number. The next run then waits 4 s if the old one crashed, and is still superseded if the old one lives on
+After two seals the old run is above the next number. The next run then waits for its seal if the old one crashed, and is still superseded if the old one lives on
 for a second beside it. `TestTheNextRunDisplacesALiveOneThatWasSealedTwice` shows that.

@@ -57,14 +57,24 @@ func (p *Process) claim(o *wire.Outcome, now int64, cause error) {
 	// Among runs that the program numbers, a higher one is the newer whenever it began.
 	outranks := p.cfg.incarnation != 0 && o.Incarnation > p.ev.Incarnation
 	switch lives := p.vigil.look(o, at); {
-	case o.Holder.Ended || p.vigil.idle >= patience || older && !outranks:
-		// Frames do not name their stream, so nothing need be lost.
-		p.cutFrame()
-		p.rename(event.Stream{Process: p.ev.Process, Incarnation: max(o.Incarnation, p.ev.Incarnation) + 1})
-		p.schedule()
+	case o.Holder.Ended || !outranks && (older || p.vigil.idle >= patience):
+		p.renumber(max(o.Incarnation, p.ev.Incarnation) + 1)
 	case lives:
 		p.giveWay(cause)
 	default:
 		p.retry(cause)
 	}
+}
+
+// renumber moves a run that has saved nothing to another incarnation.
+func (p *Process) renumber(incarnation uint64) {
+	if p.cited {
+		// The stamps keep the old number, so the states that they put in order would seem concurrent.
+		p.beginAgain(incarnation)
+		return
+	}
+	// Frames do not name their stream, so nothing need be lost.
+	p.cutFrame()
+	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})
+	p.schedule()
 }

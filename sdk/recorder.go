@@ -24,6 +24,8 @@ type recorder struct {
 	reportSeq uint64
 	layouts   layouts
 	voucher   voucher
+	// cited says that a stamp was given out after a state of this incarnation may have ended.
+	cited bool
 
 	// The open frame, and what was known of the cluster when it began.
 	encoder event.Encoder
@@ -108,6 +110,6 @@ func (p *Process) cutFrame() {
 func (p *Process) restart(incarnation uint64) {
 	p.encoder, p.outbox = event.Encoder{}, outbox{refusals: p.refusals, scheduled: p.scheduled}
 	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})
-	p.ev.Seq, p.stateSeq, p.reportSeq, p.gap = 0, 0, 0, false
+	p.ev.Seq, p.stateSeq, p.reportSeq, p.gap, p.cited = 0, 0, 0, false, false
 	p.record(p.known)
 }

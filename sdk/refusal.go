@@ -28,7 +28,7 @@ func (p *Process) refused(o *wire.Outcome, now int64) {
 		p.replace(o, err)
 	case o.Code == wire.TooOld:
 		// The next may be as old, if the clock is slow and unmeasured.
-		if p.beginAgain(); !p.stopped {
+		if p.beginAgain(p.ev.Incarnation + 1); !p.stopped {
 			p.retry(err)
 		}
 	case o.Code == wire.Delayed:
@@ -58,12 +58,12 @@ func (p *Process) replace(o *wire.Outcome, cause error) {
 		// Taking the name back would make two live processes seal each other for ever.
 		p.giveWay(cause)
 	} else {
-		p.beginAgain()
+		p.beginAgain(p.ev.Incarnation + 1)
 	}
 }
 
-// beginAgain gives up the unsaved events, and goes on in the next incarnation unless the process is closing.
-func (p *Process) beginAgain() {
+// beginAgain gives up the unsaved events, and goes on in a new incarnation unless the process is closing.
+func (p *Process) beginAgain(incarnation uint64) {
 	if p.closed != nil {
 		p.stop(ErrSealed)
 		return
@@ -71,5 +71,5 @@ func (p *Process) beginAgain() {
 	if p.reportSeq > p.saved {
 		p.losses++
 	}
-	p.restart(p.ev.Incarnation + 1)
+	p.restart(incarnation)
 }

@@ -260,7 +260,7 @@ class Process:
             if not ours or failure.next_seq <= events.saved:
                 return self._replace(failure)
         if code == "too_old":
-            return self._begin_again(failure)
+            return self._begin_again(failure, self._events.incarnation + 1)
         if code in ("bad_input", "too_large"):
             self._stop(Error(f"an event was refused: {failure.message}"))
             return str(self._closed)
@@ -277,7 +277,12 @@ class Process:
         vigil.look(failure.incarnation, failure.next_seq, now)
         older = failure.held_for > now - self._born
         if failure.ended or older or vigil.dead(self._clock() - failure.held_for):
-            events.incarnation = max(failure.incarnation, events.incarnation) + 1
+            number = max(failure.incarnation, events.incarnation) + 1
+            if events.cited == events.incarnation:
+                # The stamps keep the old number, so the states that they put in
+                # order would seem concurrent.
+                return self._begin_again(failure, number)
+            events.incarnation = number
         elif vigil.lives:
             return self._give_way(failure)
         return None
@@ -288,10 +293,10 @@ class Process:
         if failure.incarnation > events.incarnation or failure.code == "conflict":
             # Taking the name back would make two processes seal each other for ever.
             return self._give_way(failure)
-        return self._begin_again(failure)
+        return self._begin_again(failure, self._events.incarnation + 1)
 
-    def _begin_again(self, failure: Failure) -> str | None:
-        """Gives up the unsaved events, and goes on in the next incarnation."""
+    def _begin_again(self, failure: Failure, incarnation: int) -> str | None:
+        """Gives up the unsaved events, and goes on in a new incarnation."""
         events = self._events
         if self._closed:
             self._stop(SealedError(failure.message))
@@ -299,7 +304,7 @@ class Process:
         if events.report_seq > events.saved:
             self._losses.note_loss(events.saved, failure.message)
         self._losses.restart()
-        events.restart(events.incarnation + 1)
+        events.restart(incarnation)
         return f"starting a new incarnation: {failure.message}"
 
     def _give_way(self, failure: Failure) -> str:

@@ -25,6 +25,8 @@ class Recorder:
         self.saved = 0
         self.report_seq = 0
         """That of the newest event that is more than a heartbeat."""
+        self.cited = 0
+        """The last incarnation to give out a stamp after a state may have ended."""
         self.buffered = 0
         # The unsaved events, each without its process, incarnation and seq.
         self._queue: deque[bytes] = deque()
@@ -64,6 +66,8 @@ class Recorder:
         # an earlier event, which is true but tells the monitor less.
         if self.seq == 0 or (self._inbox and self.buffered < 2 * self._buffer):
             self.beat()
+        if self.report_seq > 1:
+            self.cited = self.incarnation
         return Stamp(
             self.name, self.incarnation, self.seq, self._reading.wall, self._hlc
         )

@@ -1,0 +1,44 @@
+package sdk_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/sdk"
+)
+
+func TestAStateThatAStampEndedIsNotSavedUnderAnotherNumber(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	first := c.connect("a", sdk.WithIncarnation(1))
+	save(t, first, 1)
+	must(t, first.Close())
+	next, heal := c.connectCutOff(sdk.WithIncarnation(1))
+	must(t, next.Set(sdk.Int("n", 2)))
+	must(t, next.Set(sdk.Int("n", 3)))
+	next.Stamp()
+	heal()
+	if err := flush(next); !errors.Is(err, sdk.ErrSealed) {
+		t.Errorf("Flush returned %v", err)
+	}
+	c.wantStates("a", 1, 3)
+}
+
+func TestAHigherRunNumberKeepsItsNameThroughAPause(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	old, heal := c.connectCutOff(sdk.WithIncarnation(1))
+	must(t, old.Set(sdk.Int("n", 1)))
+	next := c.connect("a", sdk.WithIncarnation(2), sdk.WithHeartbeat(time.Hour))
+	save(t, next, 2)
+	heal()
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	if old.Flush(ctx) == nil {
+		t.Error("the lower run took the name")
+	}
+	save(t, next, 3)
+	c.wantStates("a", 2, 3)
+}
