@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import http.client
 import json
+import math
 import random
 import socket
 import ssl
@@ -93,6 +94,8 @@ class Link:
         self._index = random.randrange(len(self._nodes))
         self._timeout = _FIRST_TIMEOUT
         self._failures = 0
+        # The least that a saved request has taken since the last error.
+        self._quickest = math.inf
         self.limit = _FIRST_REQUEST_BYTES
         """The bytes that a request should hold at most."""
         self._allowed = _MAX_REQUEST_BYTES
@@ -165,6 +168,7 @@ class Link:
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, socket.timeout):
                 self._timeout = min(2 * self._timeout, _MAX_TIMEOUT)
+            self._quickest = math.inf
             if lines:
                 self.limit = min(self.limit, max(len(body) // 4, _LEAST_REQUEST_BYTES))
             return Failure(f"{self.node}: {error}")
@@ -176,7 +180,9 @@ class Link:
 
     def _adapt(self, size: int, took: float) -> None:
         """Learns from a request that was saved."""
-        if took < _MAX_TIMEOUT / 8:
+        # What every request takes, whatever its size, says nothing of the bandwidth.
+        self._quickest = min(self._quickest, took)
+        if took - self._quickest < _MAX_TIMEOUT / 8:
             self.limit = min(max(self.limit, 2 * size), self._allowed)
         wanted = max(0.9 * self._timeout, 3 * took, _FIRST_TIMEOUT)
         self._timeout = min(wanted, _MAX_TIMEOUT)

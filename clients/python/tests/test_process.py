@@ -14,6 +14,7 @@ from unittest import mock
 from support import Node, refusal, until
 
 import skewmon
+from skewmon._link import Link
 
 logging.getLogger("skewmon").addHandler(logging.NullHandler())
 
@@ -125,6 +126,26 @@ class ProcessTest(unittest.TestCase):
         self.node.refuse = lambda e: sealed if e["incarnation"] <= ahead else None
         _, incarnation = self.started()
         self.assertEqual((incarnation, self.node.states()), (ahead + 1, [{"n": 1}]))
+
+    def test_a_state_that_a_stamp_ended_is_not_saved_under_another_number(self) -> None:
+        self.node.refuse = lambda _: refusal(503, "no_quorum")
+        p = self.start()
+        p.set(n=1)
+        p.set(n=2)
+        first = p.stamp().incarnation
+        self.end(first, refusal(409, "sealed", first + 5, held_for_ns=3600 * 10**9))
+        with self.assertRaises(skewmon.SealedError):
+            p.flush()
+        self.assertEqual(self.node.states(), [{"n": 2}])
+
+    def test_requests_grow_however_long_the_round_trip(self) -> None:
+        link = Link([self.node.address], None)
+        self.addCleanup(link.close)
+        link.limit = 2048
+        with mock.patch("skewmon._link.steady_ns", itertools.count(0, 10**9).__next__):
+            for _ in range(3):
+                self.assertIsNone(link.post([b"{}".ljust(link.limit)]))
+        self.assertEqual(link.limit, 8 * 2048)
 
     def test_it_gives_way_to_a_newer_process_of_its_name(self) -> None:
         p, first = self.started()
