@@ -47,7 +47,7 @@ type session struct {
 	in      *wire.Reader
 	arrived socktime.Timer
 	reply   wire.Reply
-	// turnedAway says that the last acknowledgements were all passing refusals.
+	// turnedAway says that the last acknowledgements were all passing refusals or redirects.
 	turnedAway bool
 	queues     queueGauge
 	// timed is the last reply whose round trip was taken.
@@ -164,7 +164,7 @@ func (s *session) hear() {
 	}
 	since(&s.unreadySince, !m.Ready, at)
 	if len(m.Acks) > 0 {
-		s.turnedAway = !slices.ContainsFunc(m.Acks, func(a wire.Ack) bool { return a.Saved > 0 || !a.Code.Passing() })
+		s.turnedAway = !slices.ContainsFunc(m.Acks, func(a wire.Ack) bool { return a.Saved > 0 || !a.Code.Passing() && a.Code != wire.Moved })
 	}
 	since(&s.stalledSince, s.turnedAway || m.Waiting && len(m.Acks) == 0, at)
 }
