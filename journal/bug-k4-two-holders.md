@@ -10,5 +10,5 @@ serves for `conflict`, which covers a shared incarnation. `TestOneRefusedEventOf
 A new incarnation's verdicts also wait for one and a half of the older one's usual pauses, up to 4 s, and the first doubt lasts twice the time since the takeover, up to 8 s.
 So nothing is clear beside a sender that posts at least every 3 s. `TestATakeoverWaitsForAnOlderHolderThatPostsRarely` shows it. A restart of such a sender is judged that much later.
 
-What is left is a sender that posts more rarely, or unevenly, or has posted only once. It cannot be told from one that has crashed, and to wait for it would delay the verdicts
+What is left is a sender that posts more rarely, or pauses for much longer than it lately has, or has posted only once. It cannot be told from one that has crashed, and to wait for it would delay the verdicts
 after every restart by the longest pause that any sender might make. `TestNothingIsClearBeforeAnOlderHolderIsHeardAgain` shows it.

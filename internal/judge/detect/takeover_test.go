@@ -6,13 +6,15 @@ import (
 )
 
 func TestATakeoverWaitsForAnOlderHolderThatPostsRarely(t *testing.T) {
-	for _, rare := range []bool{true, false} {
+	const quick, slow = 100 * time.Millisecond, 2 * time.Second
+	for _, pauses := range [][]time.Duration{{slow}, {slow, quick}, {quick, quick}} {
+		rare := pauses[0] == slow
 		forBoth(t, func(r *rig) {
 			r.send("a", 0, ch(1))
 			r.send("b", 0, ch(2))
-			if r.pass(2 * time.Second); !rare {
+			if r.pass(pauses[0]); len(pauses) > 1 {
 				r.beat(50, "a")
-				r.pass(100 * time.Millisecond)
+				r.pass(pauses[1])
 			}
 			r.beat(100, "a", "b")
 			r.send("a", 110, restarted, ch(1))

@@ -25,15 +25,13 @@ func (t *Track) takeoverBy(incarnation uint64) takeover {
 	return takeover{}
 }
 
-// usualPause is the shortest recent time between the newest run's saves, or 0. A longer one may have been a fault.
-func (t *Track) usualPause() (least time.Duration) {
+// usualPause is the longest recent time between the newest run's saves, or 0.
+func (t *Track) usualPause() (most time.Duration) {
 	first := t.runs[len(t.runs)-1].pos
 	for i := len(t.arrivals) - 1; i > 0 && t.arrivals[i-1].pos >= first; i-- {
-		if pause := t.arrivals[i].at - t.arrivals[i-1].at; least == 0 || pause < least {
-			least = pause
-		}
+		most = max(most, t.arrivals[i].at-t.arrivals[i-1].at)
 	}
-	return least
+	return most
 }
 
 // Takeover returns the position from which events wait for word of an older incarnation, if any do.
