@@ -21,10 +21,16 @@ func runEvent(incarnation, seq, second, channel int) string {
 // Event N of the first is at second N, and of the second at second 10+N. Each has N for its channel.
 func withExpiredRuns(t *testing.T) *member {
 	t.Helper()
+	return withExpired(t, runEvent(2, 1, 1, 1)+runEvent(2, 2, 2, 2))
+}
+
+// withExpired is the same with other events for incarnation 2.
+func withExpired(t *testing.T, first string) *member {
+	t.Helper()
 	m := plan(t, 1, 1, "epsilon: 5ms\nrules: [{name: clash, over: pairs, processes: ['pod-*'], when: a.channel == b.channel}]")[0]
 	m.config.Retain, m.config.Disk = 200*time.Millisecond, 1<<20
 	startAll([]*member{m})
-	m.send(runEvent(2, 1, 1, 1) + runEvent(2, 2, 2, 2))
+	m.send(first)
 	seq := 1
 	await.Until(t, "the events to expire", func() bool {
 		var more []byte
@@ -75,4 +81,13 @@ func TestOtherContentInTheMidstOfExpiredEventsIsRefused(t *testing.T) {
 	if refusal(t, err).Code != api.CodeConflict {
 		t.Error(err)
 	}
+}
+
+func TestExpiredEventsMayBeResentAfterTheirClockWasSetBack(t *testing.T) {
+	t.Parallel()
+	ahead := runEvent(2, 1, 1e6, 1) + runEvent(2, 2, 1e6+1, 2)
+	m := withExpired(t, ahead)
+	m.stop()
+	startAll([]*member{m})
+	m.send(ahead)
 }

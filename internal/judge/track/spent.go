@@ -46,13 +46,27 @@ func (t *Track) WasSaved(incarnation, seq uint64) (pos uint64, ok bool) {
 }
 
 // Disowns reports whether an event cannot be the expired one of its number: it is not the
-// first event that was saved, or it is later than the oldest that is kept.
+// first event that was saved, or it is later than any that has expired can be.
 func (t *Track) Disowns(ev *event.Event) bool {
 	if r, _ := t.recall(ev.Incarnation, ev.Seq); r != nil && ev.Seq == 1 && r.opening != 0 {
 		return r.opening != fingerprint(ev)
 	}
 	oldest := t.At(t.floor)
-	return oldest.OK() && ev.Time > max(oldest.Point().Time, oldest.Label())
+	return oldest.OK() && ev.Time > max(oldest.Point().Time, oldest.Label(), t.peak)
+}
+
+// notePeak is given the events that follow last.
+func (t *Track) notePeak(last At, points []Point) {
+	before := points[0].Time
+	if last.OK() {
+		before = last.Point().Time
+	}
+	for i := range points {
+		if points[i].Time < before {
+			t.peak = max(t.peak, before)
+		}
+		before = points[i].Time
+	}
 }
 
 func openingOf(f *event.Frame) uint64 {

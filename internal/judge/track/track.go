@@ -35,7 +35,9 @@ type Track struct {
 	runs  []run
 
 	// spent holds the newest of the runs that have expired.
-	spent   []run
+	spent []run
+	// peak is the latest time from which the process's clock has gone back, or 0.
+	peak    int64
 	Name    string
 	watches []*Classifier
 	// mu is held by a reader that loads a chunk.
