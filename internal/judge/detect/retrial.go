@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -106,6 +107,7 @@ func (d *Detector) retry(o *track.Offer, blanks []blank) {
 	if blanks = slices.DeleteFunc(blanks, func(b blank) bool { return !b.canBeSearchedFrom(back) }); len(blanks) == 0 {
 		return
 	}
+	slices.SortStableFunc(blanks, func(a, b blank) int { return cmp.Compare(a.since, b.since) })
 	var last []*wide
 	for _, w := range d.retrialsInOrder() {
 		if slices.ContainsFunc(blanks, func(b blank) bool { return b.rule == w.rule && b.since < w.until && w.since < b.until }) {
