@@ -44,10 +44,14 @@ func (w *wide) complete(h *hand) bool {
 	return w.roster == nil || len(w.members) >= w.roster.size && (w.roster.size > 0 || h.finished)
 }
 
-// awaitsUnknown reports whether verdicts must wait for a member that has yet to report.
+// awaitsUnknown reports whether verdicts must wait for a member that has yet to report, or to
+// be copied. A size is only the least number of members, so it does not rule out the second.
 func (w *wide) awaitsUnknown(h *hand) bool {
-	if h.finished || w.complete(h) {
+	if h.finished || w.roster == nil || len(w.members) == 0 {
 		return false
+	}
+	if h.unheard || w.complete(h) {
+		return h.unheard
 	}
 	present := 0
 	for m := range w.everyone {
@@ -55,7 +59,7 @@ func (w *wide) awaitsUnknown(h *hand) bool {
 			present++
 		}
 	}
-	return len(w.members) > 0 && (w.roster.size == 0 || present < w.roster.size)
+	return w.roster.size == 0 || present < w.roster.size
 }
 
 // nextChange returns the label at which the members next change, or the search ends.

@@ -138,6 +138,8 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		}
 		known, w.dozing = min(known, settled), settled < known
 	}
+	// Nothing may be known, and durations are taken from it.
+	known = max(known, math.MinInt64/2)
 	if w.waits[1] != nil {
 		w.waivedTo = max(w.waivedTo, known-unseenGrace)
 		w.forget(w.waivedTo)

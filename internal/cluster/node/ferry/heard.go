@@ -62,11 +62,19 @@ func (im *Importer) noteRound(home int, q *Request) {
 func (im *Importer) keepVouching(ctx context.Context) {
 	for ctxtime.Sleep(ctx, vouchEvery) {
 		layout, version := im.Layout()
-		if im.Group.Machine.Listens() && im.heard.cover(append(layout.Sources(im.Shard), olderRules), version) {
+		if im.heard.cover(append(layout.Sources(im.Shard), olderRules), version) {
 			soon, cancel := context.WithTimeout(ctx, 2*vouchEvery)
 			// The next makes up for a failure.
-			_ = im.Group.Commit(soon, im.Group.Build(func(b *entry.Builder) { b.Gathered(entry.Gathered(version)) }), func(*shard.Outcome) {})
+			_ = im.vouch(soon, version)
 			cancel()
 		}
 	}
+}
+
+// vouch commits that the copies are up to date under a version of the rules, if any rule waits for that.
+func (im *Importer) vouch(ctx context.Context, version uint64) error {
+	if !im.Group.Machine.Listens() {
+		return nil
+	}
+	return im.Group.Commit(ctx, im.Group.Build(func(b *entry.Builder) { b.Gathered(entry.Gathered(version)) }), func(*shard.Outcome) {})
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -305,8 +306,9 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 	if err := im.copyOwed(ctx); err != nil {
 		return err
 	}
-	layout, _ := im.Layout()
-	for needs, copied := im.needs(), map[string]bool{}; ; {
+	layout, version := im.Layout()
+	for needs, copied, first := im.needs(), map[string]bool{}, true; ; first = false {
+		var otherRules atomic.Bool
 		passes, passCtx := errgroup.WithContext(ctx)
 		for home, behind := range needs {
 			for process := range behind {
@@ -314,10 +316,16 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 			}
 			passes.Go(func() error {
 				im.awaitRoom(passCtx)
-				return im.copyOnce(passCtx, home, behind, 0)
+				rules, err := im.copyUnder(passCtx, home, behind, 0)
+				otherRules.CompareAndSwap(false, rules != version)
+				return err
 			})
 		}
-		if err := cmp.Or(passes.Wait(), im.Group.Drain(ctx)); err != nil {
+		err := passes.Wait()
+		if err == nil && first && !otherRules.Load() {
+			err = im.vouch(ctx, version)
+		}
+		if err := cmp.Or(err, im.Group.Drain(ctx)); err != nil {
 			return err
 		}
 		needs = im.wanted(layout)
@@ -332,11 +340,17 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 }
 
 func (im *Importer) copyOnce(ctx context.Context, home int, behind places, round uint64) error {
+	_, err := im.copyUnder(ctx, home, behind, round)
+	return err
+}
+
+// copyUnder also returns the version of the rules by which the home chose processes in round 0.
+func (im *Importer) copyUnder(ctx context.Context, home int, behind places, round uint64) (rules uint64, err error) {
 	q := Request{For: im.Shard, Session: rand.Uint64(), Round: round, Once: true, Behind: behind}
-	for q.Round == 0 || len(q.Behind) > 0 {
-		if err := im.round(ctx, home, &q); err != nil {
-			return err
+	for err == nil && (q.Round == 0 || len(q.Behind) > 0) {
+		if err = im.round(ctx, home, &q); q.Round == 1 {
+			rules = q.rules
 		}
 	}
-	return nil
+	return rules, err
 }

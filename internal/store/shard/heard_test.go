@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+func (m *member) tickFrom(leader uint64) {
+	var b entry.Builder
+	b.Start(entry.ID{Origin: leader, Number: 1})
+	b.Tick(entry.Tick{})
+	m.take(b.Bytes())
+}
+
+// The shard's time stands still while it is down, and other shards save new members meanwhile.
+func TestANewLeaderDoesNotTakeTheCopiesToBeUpToDate(t *testing.T) {
+	m := newMember(t)
+	m.config.Share = func(*rules.Set, []byte) Share { return Share{Shards: 2} }
+	n := twoTowers(m)
+	m.changeTo(entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: all, processes: [a*, b*], size: 2, when: p.down}]}")})
+	gather := func() { m.propose(func(b *entry.Builder) { b.Gathered(2) }) }
+	behind := func() bool {
+		n.run(time.Second, m)
+		return m.Floor() < n.now-int64(time.Second/2)
+	}
+	m.tickFrom(1)
+	if gather(); behind() {
+		t.Error("it waits though the copies are up to date")
+	}
+	if m.tickFrom(2); !behind() {
+		t.Error("it goes by the word of the last leader")
+	}
+	if gather(); behind() {
+		t.Error("it does not go on")
+	}
+}
