@@ -74,6 +74,25 @@ func (d *Detector) TidingsFor(c Copy) (s Tidings, news bool) {
 	return s, len(s.Contests) > 0 || s.Left || s.Silence > 0
 }
 
+// Lapse says that a process was given up on before its event at position Pos, with which it
+// returned. It was a member of its groups up to label Until.
+type Lapse struct {
+	Pos   uint64
+	Until int64
+}
+
+// Lapses is also the home's side. It lists them oldest first.
+func (d *Detector) Lapses(process string) (lapses []Lapse) {
+	if t := d.store.Lookup(process); t != nil && !absent(t) {
+		for _, s := range d.watchersOf(t).earlier {
+			if s.silent {
+				lapses = append(lapses, Lapse{s.stop, s.until})
+			}
+		}
+	}
+	return lapses
+}
+
 // Adopt is the side of the shard that has the copy.
 func (d *Detector) Adopt(s Tidings) {
 	info, kept := d.Process(s.Process)

@@ -17,6 +17,12 @@ func (m *Machine) Standings(copies []detect.Copy) (news []entry.Standing) {
 	return news
 }
 
+// Lapses lists where in its history a process returned after it was given up on.
+func (m *Machine) Lapses(process string) (lapses []detect.Lapse) {
+	m.inspect(func(d *detect.Detector) { lapses = d.Lapses(process) })
+	return lapses
+}
+
 // Needs says how much of each process's history is worth copying here. pairs selects those that may form pairs here.
 func (m *Machine) Needs(processes []string, pairs func(process string) bool) []detect.Need {
 	return inspectEach(m, processes, func(d *detect.Detector, process string) detect.Need {

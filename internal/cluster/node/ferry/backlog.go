@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -40,9 +41,18 @@ type backlog struct {
 	jump, resume bool
 
 	// frames have been read, and are in no entry yet. more says that others follow.
-	frames []entry.Frame
+	frames []pastFrame
 	more   bool
 	err    error
+	// last is where the copy ends without those frames. lapses was read after them.
+	last   Mark
+	lapses []detect.Lapse
+}
+
+// pastFrame is a frame, and the position of its first event.
+type pastFrame struct {
+	entry.Frame
+	pos uint64
 }
 
 func (b *backlog) seek(from Place, undecided Undecided) {
@@ -58,7 +68,7 @@ func (b *backlog) seek(from Place, undecided Undecided) {
 	} else {
 		b.skipUnneeded(from, end)
 	}
-	b.jump, b.resume = b.pos > next, from.Sealed
+	b.jump, b.resume, b.last = b.pos > next, from.Sealed, from.Last
 }
 
 // relayStart returns where to copy a relay from, which is not before pos. A copy
@@ -81,6 +91,7 @@ func (b *backlog) relayStart(wanted uint64, undecided Undecided) uint64 {
 
 // read takes chunks until history ends or they have the given size, or admit refuses one.
 func (b *backlog) read(limit int, admit func(bytes int) bool) {
+	defer b.readLapses()
 	for size := 0; !b.more; b.more = size >= limit {
 		chunk, err := b.machine.ChunkIf(b.process, b.pos, admit)
 		if err != nil {
@@ -121,7 +132,7 @@ func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
 				break
 			}
 		}
-		b.frames, size = append(b.frames, entry.Frame{Frame: f, Memo: memo}), size+len(f.Body)+len(f.Process)+frameCost
+		b.frames, size = append(b.frames, pastFrame{entry.Frame{Frame: f, Memo: memo}, b.pos}), size+len(f.Body)+len(f.Process)+frameCost
 		b.pos, memo = end, nil
 	}
 	return size
@@ -147,7 +158,10 @@ func recut(chunk *history.Chunk, from, end uint64) (event.Frame, error) {
 // how many frames fitted.
 func (b *backlog) pour(into *entry.Builder, limit int) (poured int) {
 	for ; poured < len(b.frames) && into.Len() < limit; poured++ {
-		into.Frame(&b.frames[poured].Frame, 0, b.frames[poured].Memo)
+		f := &b.frames[poured].Frame
+		b.addLapse(into, b.frames[poured].pos)
+		into.Frame(&f.Frame, 0, f.Memo)
+		b.last = Mark{f.Incarnation, f.Seq + uint64(f.Count) - 1}
 	}
 	b.frames, b.more = nil, b.more || poured < len(b.frames)
 	return poured

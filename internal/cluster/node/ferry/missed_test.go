@@ -60,7 +60,6 @@ func TestAShardThatWasAwayLearnsOfAProcessThatCameAndWent(t *testing.T) {
 
 func TestACopyLeavesItsGroupWhereItsHomeSealedIt(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "sealed-before-copied")
 	play := func(copiedBetween bool) []verdict.Verdict {
 		c := newCrossing(t, webPairs)
 		s := event.Stream{Process: c.member(), Incarnation: 1}
@@ -80,7 +79,7 @@ func TestACopyLeavesItsGroupWhereItsHomeSealedIt(t *testing.T) {
 		t.Fatalf("copied in time: %+v", all)
 	}
 	if slices.ContainsFunc(play(false), doubted) {
-		bug.Shows("all of its absence is a gap")
+		t.Error("all of its absence is a gap")
 	}
 }
 

@@ -1,6 +1,9 @@
 package ferry
 
-import "github.com/skewmon/skewmon/internal/judge/detect"
+import (
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
 
 // beginCopy describes the reading of a process's history from a position.
 func beginCopy(process string, from Place, pos uint64) detect.Copy {
@@ -16,5 +19,20 @@ func (h *pastEntry) addStandings(group []*backlog, copies []detect.Copy) {
 	for _, s := range h.machine.Standings(copies) {
 		h.Standing(&s)
 		h.items++
+	}
+}
+
+func (b *backlog) readLapses() {
+	if len(b.frames) > 0 {
+		b.lapses = b.machine.Lapses(b.process)
+	}
+}
+
+// addLapse makes the copy leave its groups as its home did, if the process returned at a position.
+func (b *backlog) addLapse(into *entry.Builder, pos uint64) {
+	for ; len(b.lapses) > 0 && b.lapses[0].Pos <= pos; b.lapses = b.lapses[1:] {
+		if lapse := b.lapses[0]; lapse.Pos == pos {
+			into.Standing(&entry.Standing{Process: b.process, Incarnation: b.last.Incarnation, NextSeq: b.last.Seq + 1, Left: true, Until: lapse.Until})
+		}
 	}
 }
