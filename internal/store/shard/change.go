@@ -64,9 +64,10 @@ func (m *Machine) change(before, next *Rules) error {
 	// Only a split changes the placement.
 	next.Placement = before.Placement
 	if !next.Final {
-		floor := m.detector.Floor()
+		// A shard that had decided the most may not have answered this time.
+		floor := max(m.detector.Floor(), before.Floor)
 		next.Pending, next.Replaces = next.Pending && floor <= next.From, next.Replaces && floor <= before.From
-		next.From, next.Floor = max(next.From, floor), max(next.Floor, before.Floor, floor)
+		next.From, next.Floor = max(next.From, floor), max(next.Floor, floor)
 	}
 	// A change undoes by itself what was to apply from its own date on.
 	if outgone, pending := before.Outgone(); pending && next.Replaces && next.Version == before.Version+1 && before.Since < next.From {
