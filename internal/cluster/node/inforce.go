@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -32,17 +33,28 @@ func (n *Node) RulesInForce() (*rules.Set, api.RulesVersion) {
 	return v.rules.Set, versionOf(v.rules.Rules)
 }
 
+var delaysCall = shardCall[none, shard.Delays]{"delays", quickWait}
+
+func (h *held) delays(context.Context, none) (shard.Delays, error) {
+	taken := h.Machine.Rules()
+	return taken.Delays(), nil
+}
+
 // RulesAt implements explain.Source.
-func (n *Node) RulesAt(time int64) *rules.Set {
+func (n *Node) RulesAt(ctx context.Context, cursor string, time int64) (*rules.Set, error) {
+	delays, err := delaysCall.insist(ctx, n, shardIn(cursor), false)
+	if err != nil {
+		return nil, err
+	}
 	newest := n.view.Load().rules
-	switch p, kept := newest.At(time); {
+	switch p, kept := newest.Delayed(time, delays); {
 	case !kept:
-		return nil
+		return nil, nil
 	case p.Version == newest.Version:
-		return newest.Set
+		return newest.Set, nil
 	default:
 		set, _ := rules.ParseSaved(p.Terms()) // It is then as good as lost.
-		return set
+		return set, nil
 	}
 }
 

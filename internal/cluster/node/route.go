@@ -186,6 +186,7 @@ func (n *Node) handleCalls() {
 	rulesCall.handle(n, (*held).changeRules)
 	surveyCall.handle(n, (*held).survey)
 	holdCall.handle(n, (*held).holdJudging)
+	delaysCall.handle(n, (*held).delays)
 	controlNewsCall.handle(n, (*held).controlNews)
 	spreadCall.handle(n, (*held).takeRules)
 	membersCall.handle(n, (*held).changeMembers)

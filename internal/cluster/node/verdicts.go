@@ -178,6 +178,14 @@ func (s *subscription) Cursor() string {
 	return s.frame.around(s.reading.after, s.reading.eras)
 }
 
+// shardIn returns the shard of the verdict that came with a valid cursor.
+func shardIn(cursor string) int {
+	if before, _, marked := strings.Cut(cursor, "_"); marked {
+		return strings.Count(before, ".")
+	}
+	return 0
+}
+
 // Verdict shows look the verdict that came with a cursor.
 func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error {
 	if _, err := n.routable(ctx); err != nil {
@@ -187,10 +195,7 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 	if err != nil {
 		return err
 	}
-	shard, found := 0, false
-	if before, _, marked := strings.Cut(cursor, "_"); marked {
-		shard = strings.Count(before, ".")
-	}
+	shard, found := shardIn(cursor), false
 	if want := ordinals[shard]; want > 0 {
 		p, err := pageCall.insist(ctx, n, shard, pageQuery{After: want - 1, Filter: portable(api.Filter{}), First: true, Latest: true})
 		if err == nil {

@@ -50,8 +50,9 @@ type Source interface {
 	// Ending finds the end of the interval that an event opened.
 	Ending(ctx context.Context, stream event.Stream, seq uint64) (detect.Ending, error)
 	Events(ctx context.Context, q api.EventQuery, yield func(*event.Event) error) error
-	// RulesAt returns the rules that apply at a time, or nil if they are no longer kept. They may lack most names.
-	RulesAt(time int64) *rules.Set
+	// RulesAt returns the rules that applied at a time where the cursor's verdict was decided,
+	// or nil if they are no longer kept. They may lack most names.
+	RulesAt(ctx context.Context, cursor string, time int64) (*rules.Set, error)
 }
 
 // Route serves GET /v1/explain?cursor=.
@@ -93,7 +94,11 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	if err := e.follow(ctx, source, &v); err != nil {
 		return nil, err
 	}
-	set, partial := e.narrowRules(source, &v)
+	all, err := source.RulesAt(ctx, cursor, v.From)
+	if err != nil {
+		return nil, err
+	}
+	set, partial := e.narrowRules(all, &v)
 	t, err := e.reproduce(ctx, source, &v, set)
 	if err != nil {
 		return nil, err
@@ -119,9 +124,9 @@ func (e *Explanation) note(format string, args ...any) {
 
 // narrowRules returns rules that have only the verdict's predicate, or nil. partial says
 // that the group may have had members that had yet to report, which no trace shows.
-func (e *Explanation) narrowRules(source Source, v *verdict.Verdict) (_ *rules.Set, partial bool) {
+func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.Set, partial bool) {
 	name, _, _ := strings.Cut(v.Rule, "/via/")
-	all, i := source.RulesAt(v.From), -1
+	i := -1
 	if all != nil {
 		i = slices.IndexFunc(all.Rules, func(r rules.Rule) bool { return r.Name == name })
 	}

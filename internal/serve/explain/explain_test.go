@@ -68,7 +68,7 @@ func newMonitor(t *testing.T, source, trace []byte) *monitor {
 	return m
 }
 
-func (m *monitor) RulesAt(int64) *rules.Set { return m.set }
+func (m *monitor) RulesAt(context.Context, string, int64) (*rules.Set, error) { return m.set, nil }
 
 func (m *monitor) Verdict(_ context.Context, cursor string, look func(*verdict.Verdict)) error {
 	i, err := strconv.Atoi(cursor)

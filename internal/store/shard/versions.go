@@ -36,6 +36,8 @@ type Past struct {
 	// Outline is set for a large version, whose Source is dropped once no shard needs it.
 	// It has the settings and conditions, and hardly any names.
 	Outline []byte
+	// Since is as in Rules, and so is the one part that differs between shards.
+	Since int64
 }
 
 // Terms returns the shortest source that has the version's settings and conditions.
@@ -56,7 +58,9 @@ func outline(set *rules.Set) []byte {
 	return brief.Marshal()
 }
 
-func (r *Rules) all() []Past { return append(slices.Clone(r.Earlier), Past{Rules: r.Rules}) }
+func (r *Rules) all() []Past {
+	return append(slices.Clone(r.Earlier), Past{Rules: r.Rules, Since: r.Since})
+}
 
 // Next returns the version that a shard takes after the given one, if there is any. It passes over
 // only those that are lost, which a restore of old archives can cause.
@@ -83,10 +87,31 @@ func (r *Rules) MadeBy(request uint64) (entry.Rules, bool) {
 }
 
 // At returns the version that applies at a time, unless that is no longer kept.
-func (r *Rules) At(time int64) (Past, bool) {
+func (r *Rules) At(time int64) (Past, bool) { return r.Delayed(time, nil) }
+
+// Delays gives the time from which a shard applies each version that it took after passing its date.
+type Delays map[uint64]int64
+
+// Delays returns the shard's own.
+func (r *Rules) Delays() Delays {
+	delays := Delays{}
+	for _, p := range r.all() {
+		if p.Since > p.From {
+			delays[p.Version] = p.Since
+		}
+	}
+	return delays
+}
+
+// Delayed is At for a shard with the given delays.
+func (r *Rules) Delayed(time int64, delays Delays) (Past, bool) {
 	replaced := false
 	for _, p := range slices.Backward(r.all()) {
-		if !replaced && (p.From <= time || p.Version == 1) {
+		since, late := delays[p.Version]
+		if !late {
+			since = p.From
+		}
+		if !replaced && (since <= time || p.Version == 1) {
 			return p, true
 		}
 		replaced = p.Replaces
@@ -105,7 +130,7 @@ func (r *Rules) Outgone() (Past, bool) {
 
 // succeed makes r the version after another, and drops what it need not keep of the older ones.
 func (r *Rules) succeed(before *Rules) {
-	last := Past{Rules: before.Rules}
+	last := Past{Rules: before.Rules, Since: before.Since}
 	if last.Placement = nil; len(last.Source) >= outlineFrom {
 		last.Outline = outline(before.Set)
 	}
@@ -134,9 +159,9 @@ func (r *Rules) succeed(before *Rules) {
 // appendStored appends what readStored reads. It begins with a zero. Earlier releases stored
 // only the newest version, which begins with its number.
 func (r *Rules) appendStored(b []byte) []byte {
-	b = varint.AppendUints(varint.AppendInts(append(b, 0), r.Since), uint64(len(r.Earlier)))
+	b = varint.AppendUints(append(b, 0), uint64(len(r.Earlier)))
 	for _, p := range r.all() {
-		b = varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Append(nil)), p.Outline)
+		b = varint.AppendInts(varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Append(nil)), p.Outline), p.Since)
 	}
 	return b
 }
@@ -149,12 +174,12 @@ func readStored(stored []byte) (Rules, error) {
 		return Rules{Rules: newest, Since: newest.From}, r.Err()
 	}
 	r.Byte()
-	since := r.Int()
 	all := make([]Past, r.Count()+1)
 	for i := range all {
 		decision := entry.ReadDecision(&r)
 		all[i].Rules = entry.ReadWholeRules(new(varint.NewReader(slices.Clone(r.Bytes()))))
-		all[i].Decision, all[i].Outline = decision, slices.Clone(r.Bytes())
+		all[i].Decision, all[i].Outline, all[i].Since = decision, slices.Clone(r.Bytes()), r.Int()
 	}
-	return Rules{Rules: all[len(all)-1].Rules, Since: since, Earlier: all[:len(all)-1]}, r.Err()
+	newest := all[len(all)-1]
+	return Rules{Rules: newest.Rules, Since: newest.Since, Earlier: all[:len(all)-1]}, r.Err()
 }
