@@ -9,4 +9,4 @@ A read that waits for the verdicts gives the word itself once it has copied ever
 `TestAGroupOfItsFullSizeWaitsForTheCopiesOfItsOtherMembers` and `TestANewLeaderDoesNotTakeTheCopiesToBeUpToDate` show it.
 
 The cost is availability: a rule with its full `size` now stops while any other shard is out of reach, and for up to a second after a change of leader or a new rule.
-The word lasts 3 s, so an extra member whose first event is saved elsewhere just as its shard is cut off counts as one that has yet to report. Waiting for a fresh word before each verdict would close that, and delay every verdict by up to a second.
+What remains is in [member-just-cut-off](bug-member-just-cut-off.md).

@@ -47,15 +47,13 @@ func (n *Node) RulesAt(ctx context.Context, cursor string, time int64) (*rules.S
 		return nil, err
 	}
 	newest := n.view.Load().rules
-	switch p, kept := newest.Delayed(time, delays); {
-	case !kept:
-		return nil, nil
-	case p.Version == newest.Version:
-		return newest.Set, nil
-	default:
-		set, _ := rules.ParseSaved(p.Terms()) // It is then as good as lost.
-		return set, nil
+	var set *rules.Set
+	if p, kept := newest.Delayed(time, delays); kept && p.Version == newest.Version {
+		set = newest.Set
+	} else if kept {
+		set, _ = rules.ParseSaved(p.Terms()) // It is then as good as lost.
 	}
+	return set, nil
 }
 
 func (n *Node) describeRules(status *api.Status) {

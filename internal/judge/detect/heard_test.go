@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 )
 
@@ -65,5 +66,23 @@ func TestAGroupOfItsFullSizeWaitsForTheCopiesOfItsOtherMembers(t *testing.T) {
 			r.settle()
 			r.expect("r clear 0-300", "r proven 300 w0/1 w1/1 w2/2")
 		})
+	}
+}
+
+func TestAGroupOfItsFullSizeWaitsForAShardThatWasJustCutOff(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "member-just-cut-off")
+	r := dividedRig(t, "{epsilon: 5ms, rules: [{name: r, over: all, processes: [w*], size: 2, when: p.ch == 1}]}")
+	r.Heard()
+	r.pass(2 * time.Second)
+	r.send("w0", 0, ch(1))
+	r.send("w1", 0, ch(1))
+	r.beat(500, "w0", "w1")
+	// Its home saved these before the others were.
+	r.send("w2", 0, ch(0))
+	r.beat(500, "w2")
+	r.passHeard(2)
+	if got := r.transcript(); strings.Contains(got, "proven") {
+		bug.Shows("an outage is reported without the third member:\n%s", got)
 	}
 }
