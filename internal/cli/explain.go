@@ -27,7 +27,7 @@ const (
 type explainCommand struct {
 	clusterFlags
 	Cursor string `arg:"" help:"The verdict's cursor, as watch shows it."`
-	Export string `placeholder:"DIR" help:"Write rules.yaml and trace.jsonl there, on which check gives the same verdict."`
+	Export string `placeholder:"DIR" help:"Write rules.yaml and trace.jsonl there, for check."`
 	JSON   bool   `help:"Print JSON."`
 }
 

@@ -17,7 +17,7 @@ func init() { register("send", "Send a file of events to a cluster.", &sendComma
 
 type sendCommand struct {
 	clusterFlags
-	Seal    bool          `help:"Mark each process's final event as its last, so that everything is decided as 'check' would."`
+	Seal    bool          `help:"Mark each process's final event as its last, so that all of the file is decided."`
 	Timeout time.Duration `default:"15s" help:"How long to keep resending while the cluster is overloaded or out of reach."`
 	JSON    bool          `help:"Print the result, or the cluster's refusal, as JSON."`
 	File    string        `arg:"" help:"Events in JSON Lines, or - for standard input."`
