@@ -6,56 +6,39 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/sdk"
 )
 
-func TestARelayIsNotSilentlySavedUnderAnotherNumber(t *testing.T) {
+func TestAStateThatAStampEndedIsNotSavedUnderAnotherNumber(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "renamed-relay")
 	c := newCluster(t, 1)
-	first, peer := c.connect("a", sdk.WithIncarnation(1)), c.connect("b")
+	first := c.connect("a", sdk.WithIncarnation(1))
 	save(t, first, 1)
 	must(t, first.Close())
-	save(t, peer, 1)
-	relay, heal := c.connectCutOff(sdk.WithIncarnation(1))
-	relay.Receive(peer.Stamp())
-	relay.Stamp()
+	next, heal := c.connectCutOff(sdk.WithIncarnation(1))
+	must(t, next.Set(sdk.Int("n", 2)))
+	must(t, next.Set(sdk.Int("n", 3)))
+	next.Stamp()
 	heal()
-	err := flush(relay)
-	if errors.Is(err, sdk.ErrSealed) {
-		return
+	if err := flush(next); !errors.Is(err, sdk.ErrSealed) {
+		t.Errorf("Flush returned %v", err)
 	}
-	must(t, err)
-	events := c.events("a")
-	if last := events[len(events)-1]; last.Incarnation != 1 {
-		bug.Shows("the stamp names incarnation 1, the relay was saved in %d, and Flush returned nil", last.Incarnation)
-	}
+	c.wantStates("a", 1, 3)
 }
 
-func TestAnOlderRunLeavesTheNameToALiveOneThatWasJustSealed(t *testing.T) {
+func TestAHigherRunNumberKeepsItsNameThroughAPause(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "stale-after-retire")
 	c := newCluster(t, 1)
 	old, heal := c.connectCutOff(sdk.WithIncarnation(1))
 	must(t, old.Set(sdk.Int("n", 1)))
-	next := c.connect("a", sdk.WithIncarnation(5), quiet)
+	next := c.connect("a", sdk.WithIncarnation(2), sdk.WithHeartbeat(time.Hour))
 	save(t, next, 2)
-	c.change(func(all map[string]*history) { all["a"].sealed = true })
 	heal()
-	eventually(t, "the older run to be answered", func() bool { return old.Status().Node != "" })
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 	defer cancel()
-	_ = old.Flush(ctx) // What counts is whether the newer run can go on.
-	err := next.Set(sdk.Int("n", 3))
-	if err == nil {
-		err = flush(next)
+	if old.Flush(ctx) == nil {
+		t.Error("the lower run took the name")
 	}
-	if errors.Is(err, sdk.ErrSealed) {
-		err = flush(next)
-	}
-	if errors.Is(err, sdk.ErrSuperseded) {
-		bug.Shows("the newer run was stopped: %v", err)
-	}
-	must(t, err)
+	save(t, next, 3)
+	c.wantStates("a", 2, 3)
 }
