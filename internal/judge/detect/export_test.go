@@ -9,3 +9,11 @@ func (d *Detector) MissingPairs() (pairs []string) {
 	}
 	return pairs
 }
+
+// Overruns names the predicates that would go on for ever, though no rule calls for them.
+func (d *Detector) Overruns() (names []string) {
+	for _, p := range d.overruns() {
+		names = append(names, fmt.Sprint(p.name.Rule, p.name.Processes))
+	}
+	return names
+}

@@ -117,7 +117,7 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	in := d.plan(set, from)
 	for p := range d.live {
 		if !p.belated() && p.successor == nil && !in.kept[p.rule] {
-			in.old[p.identity()] = p
+			in.offer(p)
 		}
 	}
 	before, previous := slices.Clone(d.predicates), d.rules
@@ -164,6 +164,19 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	d.edges = set.Edges
 	d.endPast(from, in.kept)
 	d.noteRivals()
+}
+
+// offer lets the change claim a version that has no successor. Several may have one identity, since an
+// `all` rule's versions run side by side. The one that lasts longest is the newest, and no other may go on.
+func (in *installation) offer(p *predicate) {
+	id := p.identity()
+	other := in.old[id]
+	if other == p || other != nil && other.term > p.term {
+		return
+	}
+	if in.old[id] = p; other != nil && other.term == forever {
+		in.end(other, in.from)
+	}
 }
 
 // apply creates or keeps each of a rule's predicates.

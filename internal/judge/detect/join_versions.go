@@ -138,7 +138,9 @@ func (in *installation) raiseOlder(name string, processes []string) {
 			continue
 		}
 		for p := &a.pairs[b].predicate; p != nil; p = p.successor {
-			in.old[p.identity()] = p
+			if p.successor == nil {
+				in.offer(p)
+			}
 		}
 	}
 }

@@ -19,6 +19,15 @@ func (d *Detector) repair() {
 	}
 	d.noteRivals()
 	d.repairPairs()
+	d.endOverruns()
+}
+
+// endOverruns ends what a change of rules overlooked. The newest change may still be pending.
+func (d *Detector) endOverruns() {
+	until := max(d.Floor(), d.from)
+	for _, p := range d.overruns() {
+		d.end(p, until)
+	}
 }
 
 // openGroup lets the members of a pattern leave a search that the first release began, which waited for them all.
