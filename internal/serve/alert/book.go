@@ -152,6 +152,14 @@ func (b *book) gathers(storm *episode, now time.Time) bool {
 	})
 }
 
+// growing reports whether a new storm has just had news. The judge may take several steps over
+// one burst, and what came after the storm's first message would need a second storm.
+func (b *book) growing(now time.Time) bool {
+	return slices.ContainsFunc(b.episodes, func(e *episode) bool {
+		return e.Storm && !e.Announced && now.Sub(e.lively) < 2*pollEvery && now.Sub(e.opened) < sendEvery
+	})
+}
+
 // setScope lets go of the subjects that the rules no longer have. Their predicates may
 // wait long for a process that has been switched off, and so say nothing more.
 func (b *book) setScope(s scope, now time.Time) {

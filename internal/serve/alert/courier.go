@@ -191,7 +191,7 @@ func (t *term) read(now time.Time) (more bool, err error) {
 
 // send reports whether it delivered a message. It fails only if the term is over.
 func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
-	if now.Before(t.nextSend) {
+	if now.Before(t.nextSend) || t.tracker.violated.growing(now) {
 		return false, nil
 	}
 	due := t.batch.choose(t.tracker.due(now))
