@@ -33,3 +33,8 @@ The violations are still reported, and measuring `b` gives it proofs again.
 The oracle shows this in `slews-slow`, seed 23341, which `TestDoubtEndsForAClockThatSlewedBackBeforeItsLastFrame` replays as an expected failure. In the shrunk run, the clock was measured 3 ms fast.
 Its later measurements are a little wider and just overlap that one, so the belief stays where it was. The last frame then reaches over epsilon below the belief, which looks like a freeze that nothing can disprove.
 Comparing with the previous frame instead was not tried, since that frame may itself have been held up.
+
+## What an independent check added
+
+The two runs for the honest end need frames of over 4 ms, so they do not fit a run over loopback. Two that do: either z is wrong, or the cluster and b are 4 ms slow, z is right,
+and a's frames take 4 ms longer. A node whose clock stands still could notice that it does, but not for how long. Both conclusions stand.

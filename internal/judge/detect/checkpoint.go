@@ -493,7 +493,6 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 		serial.Ints(c, new(int64))
 	}
 	if c.Since(20) {
-		serial.Optional(c, &w.retrial, func(r *retrial) { r.visit(c) })
 		serial.Ints(c, &w.inherited)
 	}
 	w.sieve.visit(c)

@@ -101,7 +101,6 @@ type Detector struct {
 	takeovers  map[*track.Track]bool
 	givenUp    map[*track.Track]bool
 	vias       map[identity]*via
-	retrials   map[*wide]bool
 
 	crew  *workerpool.Pool
 	hands []hand
@@ -122,9 +121,9 @@ func newDetector(config Config) *Detector {
 	return &Detector{
 		config: config, patience: patience{[]silenceLimit{{math.MinInt64, config.Rules.MaxSilence}}}, vias: map[identity]*via{}, retiredAt: math.MinInt64,
 		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
-		takeovers: map[*track.Track]bool{}, retrials: map[*wide]bool{},
-		store:   track.NewStore(config.History, config.Rules.Epsilon),
-		endings: endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),
+		takeovers: map[*track.Track]bool{},
+		store:     track.NewStore(config.History, config.Rules.Epsilon),
+		endings:   endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),
 		crew: hands, hands: make([]hand, hands.Size()),
 	}
 }
@@ -184,9 +183,7 @@ func (d *Detector) add(o *track.Offer) {
 func (d *Detector) noteSaved(o *track.Offer) {
 	d.store.CheckOffsets(o.Track, d.distrustOffsets)
 	d.store.FollowChains(o, d.distrustOffsets)
-	blanks := d.blanksOf(o)
 	d.welcome(o, d.noteMembership(o))
-	d.retry(o, blanks)
 	d.prolongContest(o)
 	d.noteTakeover(o)
 	d.pay(o)

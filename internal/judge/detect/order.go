@@ -119,10 +119,6 @@ func (p *predicate) reached() int64 {
 	if body, ok := p.body.(*late); ok {
 		return body.published
 	}
-	if p.retries() {
-		// Its spans were not published.
-		return math.MinInt64
-	}
 	return p.lastFrom
 }
 

@@ -222,7 +222,7 @@ func (d *Detector) carryOut(t *turn) {
 	if told := &t.told; told.receiver != nil {
 		told.receiver.Tell(told.pos, told.pursuit, d.distrustOffsets)
 	}
-	if t.vacancy.Lo < t.vacancy.Hi && !p.retries() {
+	if t.vacancy.Lo < t.vacancy.Hi {
 		d.noteVacancy(p.rule, t.vacancy)
 	}
 	if t.relays {
@@ -248,10 +248,6 @@ func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
 		v := &verdicts[i]
 		if p.open() && p.belated() && v.Status == verdict.Clear {
 			// It would end an alert that a later violation has raised.
-			continue
-		}
-		if p.retries() && len(v.Intervals) == 0 {
-			// The rule's own search has covered that time.
 			continue
 		}
 		if (p.rule.over == rules.All || p.rule.rivalled) && !d.keepInOrder(p, v) {

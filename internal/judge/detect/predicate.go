@@ -7,7 +7,6 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -166,9 +165,6 @@ func (d *Detector) connect(p *predicate) {
 		for m := range w.everyone {
 			d.seatMember(m)
 		}
-		if w.retrial != nil {
-			d.retrials[w] = true
-		}
 	} else {
 		for _, t := range p.body.tracks() {
 			d.watch(p, t)
@@ -242,8 +238,6 @@ func (d *Detector) retire(p *predicate) {
 		d.owe(d.owedBy(body))
 	case lacks:
 		d.owe(arrear{p.rule, slices.Clone(p.body.tracks()), p.since, p.until})
-	case p.rule.over == rules.All && !p.open() && !p.belated() && slices.ContainsFunc(p.body.tracks(), (*track.Track).Silenced):
-		d.owe(p.body.(*wide).waived())
 	}
 	if two && goesOn {
 		if after, also := next.body.(*pair); also {
@@ -284,7 +278,6 @@ func (d *Detector) release(p *predicate) {
 	d.predicates[p.slot], d.free = nil, append(d.free, p.slot)
 	if w, ok := p.body.(*wide); ok {
 		d.disband(w)
-		delete(d.retrials, w)
 	} else {
 		for _, t := range p.body.tracks() {
 			d.unwatch(p, t)

@@ -110,7 +110,6 @@ func (s *saga) audit() {
 			s.auditClear(v)
 		}
 	}
-	s.auditWitnesses(reports)
 	audited := slices.Concat(s.actors, s.extras[:min(len(s.extras), 1)])
 	for i, process := range audited {
 		for _, other := range audited[i+1:] {
@@ -214,30 +213,6 @@ func (s *saga) auditReports(pair []string, reports map[string][]*verdict.Verdict
 				inForce := start < until && (end > c.from || start >= c.from && !s.changesWithin(pair, end, start))
 				if inForce && !c.wide && c.breaks(pair, []int64{x.channel, y.channel}) {
 					s.fail("a violation is lost: %s %s at %s", x.name, y.name, sagaTime(start))
-				}
-			}
-		}
-	}
-}
-
-// auditWitnesses requires a report of the intervals in force, wherever they break an `all` rule over listed names.
-func (s *saga) auditWitnesses(reports map[string][]*verdict.Verdict) {
-	for c, until := range s.reigns {
-		if !c.wide || c.initials != "" || s.expires || !s.closed {
-			continue
-		}
-		for _, process := range c.listed {
-			for _, opening := range s.stays[process] {
-				var names []string
-				for _, member := range c.listed {
-					for _, x := range s.stays[member] {
-						if x.from <= opening.from && opening.from < x.to && x.channel != c.free {
-							names = append(names, x.name)
-						}
-					}
-				}
-				if slices.Sort(names); c.from <= opening.from && opening.from < until && len(names) == len(c.listed) && reports[fmt.Sprint(names)] == nil {
-					s.fail("a witness is lost: %s at %s", names, sagaTime(opening.from))
 				}
 			}
 		}

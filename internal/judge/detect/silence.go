@@ -55,10 +55,6 @@ func (d *Detector) watchSilence(p *predicate) {
 	case *late:
 		// Its deadline may have passed.
 		d.schedule(p)
-	case *wide:
-		if body.retrial != nil {
-			d.schedule(p)
-		}
 	case *pair:
 		if body.deserted() && d.desertedAt(body) <= d.front {
 			d.abandon(body)

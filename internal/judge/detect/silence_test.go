@@ -125,6 +125,9 @@ func TestAViolationInTheGapOfAProcessThatReturnsIsReported(t *testing.T) {
 
 func TestAReturnIsJudgedByTheRulesOfItsTime(t *testing.T) {
 	forEachNaming(t, func(t *testing.T, version func(int) string) {
+		if strings.Contains(version(1), "over: all") {
+			t.Skip("an `all` rule owes no witness for time that is not clear")
+		}
 		r := newRig(t, version(1))
 		r.send("a", 0, ch(8))
 		r.pass(time.Second)

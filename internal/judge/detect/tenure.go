@@ -156,7 +156,6 @@ func (d *Detector) admit(t *track.Track) (missed []arrear) {
 		}
 	}
 	inTurn(vacancies)
-	a.joinRetrials()
 	return a.missed
 }
 

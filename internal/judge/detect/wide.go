@@ -20,8 +20,6 @@ type wide struct {
 	roster *roster
 	// inherited counts the members of a witness that the version before has published, and that lasts into this one.
 	inherited int
-	// retrial is set if it goes over a gap again.
-	retrial *retrial
 	// moment is the earliest label not yet searched for a witness.
 	moment int64
 	// sightings keep a search that goes back for a member from repeating itself.
@@ -203,9 +201,6 @@ func (w *wide) run(h *hand) bool {
 		if !m.begun {
 			m.absorb()
 		}
-	}
-	if w.awaitsSequel(h) {
-		return false
 	}
 	if w.roster != nil && !w.begun && w.gather() {
 		h.turn.regroups = true

@@ -109,12 +109,6 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		w.current, w.lastFrom = f.condition(), max(w.lastFrom, from)
 		return true
 	}
-	if w.isAnothers(cites) {
-		if w.inForce(cites) {
-			w.current = f.condition()
-		}
-		return true
-	}
 	f.partial = !w.complete(h)
 	if f.partial && f.outcome == proofPending {
 		f.outcome = possible
@@ -127,11 +121,6 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		w.current = found
 	}
 	return true
-}
-
-// isAnothers reports whether a witness is for another search of the rule to publish.
-func (w *wide) isAnothers(cites []cite) bool {
-	return w.retrial != nil && (!w.retrial.answersFor(cites) || w.leavesToSequel(cites))
 }
 
 // inForce reports whether these are the members' intervals at the moment.
