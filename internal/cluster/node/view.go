@@ -89,7 +89,10 @@ func (n *Node) learn(fresh news) {
 	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
 		next.roster, next.id = fresh.Roster.Given(n.cfg.Shards), fresh.Roster.ID(n.cfg.Address)
-		n.first = cmp.Or(n.first, next.roster)
+		if n.first == nil {
+			// No replica runs yet, so none is reading it.
+			n.first = next.roster
+		}
 		n.cfg.Log.Info("roster", "version", next.roster.Version, "nodes", len(next.roster.Members), "shards", len(next.roster.Shards),
 			"replicas_here", next.roster.Held(next.id), "moving", next.roster.Moving())
 		n.port.SetCluster(next.roster.Cluster)
