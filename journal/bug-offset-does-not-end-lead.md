@@ -1,11 +1,10 @@
-# True offsets did not end the doubt at a slow cluster
+# True offsets do not end the doubt at a slow cluster (open)
 
-An independent test of the clocks set the nodes 50 ms slow. Two plain senders gave true offsets, and one's requests took 35 ms. The pair stayed `uncertain`, though the docs said that offsets end that.
+**Found by** an independent test of the clocks. It set the nodes 50 ms slow. Two plain senders gave true offsets, and one's requests took 35 ms. The pair stayed `uncertain`, though the docs said that offsets end that.
 
-The quick sender's lead was set against twice the slow one's, whatever they reported. If both report offsets, and both overrun them, then either both lie or the cluster is slow. The slower is now allowed eight times its
-overrun, and the gate still withholds proofs by as much as the two differ.
+**Cause.** The quick sender's lead is set against twice the slow one's, whatever they report.
 
-Believing offsets outright would make a false one `clear` beside an honest, prompt partner, which today is caught. So the doubt remains where the partner's frames show under an eighth
-of the lead, and the docs now say so.
+**A failed attempt.** If both reported offsets, the slower was allowed eight times its overrun. An independent test of the fixes then had a clock leap 60 ms under a false offset, at nodes that were
+10 ms slow: ten true violations in ten were `clear`, where the second release is in doubt. That is worse than needless doubt, so it was undone. `TestAFalseOffsetHidesNoLeapAtASlowCluster` guards that.
 
-`TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow` shows it. The cost: at a slow cluster, a false offset hides a lead of up to seven times that cluster's error, where it hid as much as that error before.
+The two stories may leave the same evidence, in which case only a measurement can tell them apart. `TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow` is expected to fail.

@@ -515,7 +515,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 		}
 	}
 	w.references.visit(c)
-	w.places.visit(c, w.trailing)
+	w.places.visit(c)
 }
 
 func (m *member) visit(d *Detector, c *serial.Codec) {

@@ -137,10 +137,9 @@ func TestAFaultOnAPathThatHadSlowedEndsThoughTheClustersTimeIsOff(t *testing.T) 
 	}
 }
 
-func TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow(t *testing.T) {
+func TestOneEndsOffsetDoesNotExcuseALead(t *testing.T) {
 	prompt, far := voice{claims: never, claimed: 100}, voice{claims: never, claimed: 100, out: always(35_000)}
 	for name, d := range map[string]duet{
-		"both report":        {a: prompt, b: far, want: "proven possible"},
 		"only the slow one":  {b: far, want: "uncertain"},
 		"only the quick one": {a: prompt, b: voice{out: far.out}, want: "uncertain"},
 	} {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -66,26 +67,36 @@ func TestNoVersionOfARuleOutlivesItsTime(t *testing.T) {
 	for seed := range *sagaSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSaga(t, 6*seed)
-			s.restless = seed%5 == 0
-			for n := range int64(8) {
-				c := s.charters[len(s.charters)-1]
-				if c.wide = !s.chance(8); s.chance(2) {
-					c.free = s.rng.Int64N(3)
-				}
-				s.drawGroup(&c)
-				s.enact(c, s.span*n/8)
-				s.step()
-				if actor := s.actors[s.rng.IntN(len(s.actors))]; len(s.unsent[actor]) > 0 {
-					s.deliver(actor, 1)
-					s.step()
-				}
-				if over := s.Overruns(); len(over) > 0 {
-					s.fail("no rule calls for %v", over)
-				}
-			}
-			s.play()
-			s.audit()
+			regroupingSaga(t, seed).audit()
 		})
 	}
+}
+
+func regroupingSaga(t *testing.T, seed uint64) *saga {
+	s := newSaga(t, 6*seed)
+	s.restless = seed%5 == 0
+	for n := range int64(8) {
+		c := s.charters[len(s.charters)-1]
+		if c.wide = !s.chance(8); s.chance(2) {
+			c.free = s.rng.Int64N(3)
+		}
+		s.drawGroup(&c)
+		s.enact(c, s.span*n/8)
+		s.step()
+		if actor := s.actors[s.rng.IntN(len(s.actors))]; len(s.unsent[actor]) > 0 {
+			s.deliver(actor, 1)
+			s.step()
+		}
+		if over := s.Overruns(); len(over) > 0 {
+			s.fail("no rule calls for %v", over)
+		}
+	}
+	s.play()
+	return s
+}
+
+func TestALateMembersViolationKeepsItsDateThroughChangesOfGroup(t *testing.T) {
+	bug, s := knownbug.Open(t, "misdated-after-regrouping"), regroupingSaga(t, 487)
+	s.misdated = bug
+	s.audit()
 }

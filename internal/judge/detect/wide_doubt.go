@@ -113,10 +113,9 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
 	shown, shownUntil := w.references.skewedAt(t, w.rule.epsilon)
 	skewed, until = skewed || shown, min(until, shownUntil)
-	outruns, outrunsUntil := exceed(w.leading, w.places.granted, t, w.rule.epsilon)
-	bare, bareUntil := exceed(w.places.bare, w.trailing, t, w.rule.epsilon)
+	outruns, outrunsUntil := exceed(w.leading, w.trailing, t, w.rule.epsilon)
 	adrift, adriftUntil := exceed(w.places.adrift, w.places.unplaced, t, -1)
-	skewed, until = skewed || outruns || bare || adrift, min(until, outrunsUntil, bareUntil, adriftUntil)
+	skewed, until = skewed || outruns || adrift, min(until, outrunsUntil, adriftUntil)
 	intolerance, intolerantUntil := w.intolerance.at(t)
 	if intolerance != ground {
 		blur, blurUntil := w.blur.at(t)

@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -12,14 +11,12 @@ import (
 type places struct {
 	// adrift is raised where some clock is track.Clock.Adrift, and unplaced likewise.
 	adrift, unplaced skyline
-	// bare is the greatest track.Lead.Bare, and granted negates the least Granted.
-	bare, granted skyline
 	// early is the most that a reading is ahead of its label, and late the most that one is behind.
 	early, late skyline
 }
 
 func (p *places) skylines() []*skyline {
-	return []*skyline{&p.adrift, &p.unplaced, &p.bare, &p.granted, &p.early, &p.late}
+	return []*skyline{&p.adrift, &p.unplaced, &p.early, &p.late}
 }
 
 func (p *places) note(c *track.Clock, from, to, epsilon int64) {
@@ -28,11 +25,6 @@ func (p *places) note(c *track.Clock, from, to, epsilon int64) {
 	} else if c.Unplaced(epsilon) {
 		p.unplaced.raise(from, to, 0)
 	}
-	lead := c.Lead()
-	if lead.Bare() != 0 {
-		p.bare.raise(from, to, lead.Bare())
-	}
-	p.granted.raise(from, to, -lead.Granted())
 	p.early.raise(from, to+1, c.Shift|grainOf(epsilon))
 	p.late.raise(from, to+1, -c.Shift|grainOf(epsilon))
 }
@@ -72,9 +64,8 @@ func (p *places) forget(t int64) {
 }
 
 // visit follows the predicate's other skylines.
-func (p *places) visit(c *serial.Codec, trailing skyline) {
+func (p *places) visit(c *serial.Codec) {
 	if !c.Since(20) {
-		p.granted = slices.Clone(trailing)
 		return
 	}
 	for _, s := range p.skylines() {

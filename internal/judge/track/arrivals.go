@@ -39,15 +39,7 @@ type Lead struct {
 	// shown is how far some clock has proved to be ahead, or 0.
 	// allowed is how far every clock may be ahead.
 	shown, allowed int32
-	// bare is shown for the clocks that report no offset. granted is allowed, against those that do.
-	bare, granted int32
 }
-
-// leadOf describes a clock whose offset, if it reports one, excuses nothing.
-func leadOf(shown, allowed int32) Lead { return Lead{shown, allowed, shown, allowed} }
-
-// vouchedDelay is how many times its overrun the cluster's time may be slow by, if both clocks report offsets.
-const vouchedDelay = 8
 
 func grains(ns int64) int32 {
 	return int32(min(max(ns/event.ArrivalGrain, -math.MaxInt32), math.MaxInt32))
@@ -59,28 +51,16 @@ func (l Lead) Shown() int64 { return int64(l.shown) * event.ArrivalGrain }
 // Allowed returns how far the clocks may be ahead.
 func (l Lead) Allowed() int64 { return (int64(l.allowed) + 1) * event.ArrivalGrain }
 
-// Bare is Shown for the clocks that report no offset.
-func (l Lead) Bare() int64 { return int64(l.bare) * event.ArrivalGrain }
-
-// Granted is Allowed against a clock that reports one.
-func (l Lead) Granted() int64 { return (int64(l.granted) + 1) * event.ArrivalGrain }
-
 func (l Lead) join(o Lead) Lead {
-	return Lead{max(l.shown, o.shown), min(l.allowed, o.allowed), max(l.bare, o.bare), min(l.granted, o.granted)}
+	return Lead{max(l.shown, o.shown), min(l.allowed, o.allowed)}
 }
 
 // outruns reports whether a clock of l is more than epsilon ahead of one of o.
 func (l Lead) outruns(o Lead, epsilon int64) bool {
-	return l.shown != 0 && l.Shown()-o.Granted() > epsilon || l.bare != 0 && l.Bare()-o.Allowed() > epsilon
+	return l.shown != 0 && l.Shown()-o.Allowed() > epsilon
 }
 
-func (l *Lead) visit(c *serial.Codec) {
-	if serial.Ints(c, &l.shown, &l.allowed); c.Since(20) {
-		serial.Ints(c, &l.bare, &l.granted)
-	} else {
-		*l = leadOf(l.shown, l.allowed)
-	}
-}
+func (l *Lead) visit(c *serial.Codec) { serial.Ints(c, &l.shown, &l.allowed) }
 
 // describe gives a clock its Lead, by a frame that has not been noted yet.
 func (a *arrivals) describe(c *Clock, lead, arrived, epsilon int64) {
@@ -97,7 +77,7 @@ func (a *arrivals) describe(c *Clock, lead, arrived, epsilon int64) {
 	}
 	own, _ := c.Reported()
 	beyond := max(standing-clampOffset(own.Hi), 0)
-	if c.lead = leadOf(grains(shown), grains(clampOffset(own.Hi)+2*clampOffset(beyond))); c.n > 0 {
+	if c.lead = (Lead{grains(shown), grains(clampOffset(own.Hi) + 2*clampOffset(beyond))}); c.n > 0 {
 		c.overrun = grains(beyond)
 	}
 }

@@ -57,12 +57,9 @@ func (c *Clock) Equal(o *Clock) bool {
 func (c *Clock) Lead() Lead {
 	switch {
 	case c.measured > 0:
-		return leadOf(0, grains(c.place().Hi))
+		return Lead{0, grains(c.place().Hi)}
 	case c.recalls && c.n == 0:
-		return leadOf(c.lead.shown, max(grains(c.place().Hi), c.lead.allowed))
-	case c.n > 0 && !c.denied && !c.belied:
-		more := (vouchedDelay - 2) * int64(c.overrun) * event.ArrivalGrain
-		return Lead{shown: c.lead.shown, allowed: c.lead.allowed, granted: grains(int64(c.lead.allowed)*event.ArrivalGrain + more)}
+		return Lead{c.lead.shown, max(grains(c.place().Hi), c.lead.allowed)}
 	}
 	return c.lead
 }

@@ -1,0 +1,68 @@
+package detect_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// shows plays a duet on a pair, where a known bug gives one of the wrong outcomes.
+func (d duet) shows(t *testing.T, bug *knownbug.Bug, wrong string) {
+	t.Helper()
+	r := newRig(t, clash)
+	d.perform(r)
+	switch got := d.outcome(r); {
+	case slices.Contains(strings.Fields(wrong), got):
+		bug.Shows("the handover is %s, want %s", got, d.want)
+	case !slices.Contains(strings.Fields(d.want), got):
+		t.Errorf("the handover is %s, want %s:\n%s", got, d.want, r.transcript())
+	}
+}
+
+func TestAFalseOffsetHidesNoLeapAtASlowCluster(t *testing.T) {
+	liar := voice{fast: from(2000, 60_000), claims: never, claimed: 100, out: always(20_000)}
+	duet{a: liar, b: voice{claims: never, claimed: 100}, clusterFast: -10, handover: 5000, overlap: 20, reversed: true, want: "uncertain"}.play(t)
+}
+
+func TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow(t *testing.T) {
+	prompt, far := voice{claims: never, claimed: 100}, voice{claims: never, claimed: 100, out: always(35_000)}
+	duet{a: prompt, b: far, clusterFast: -50, handover: 3000, overlap: 50, want: "proven possible"}.
+		shows(t, knownbug.Open(t, "offset-does-not-end-lead"), "uncertain")
+}
+
+func TestLargeStepsAddUpUnderAnOffsetThatDoesNotFollowThem(t *testing.T) {
+	stepping := voice{fast: stairs(600, -5500, 5), steps: true, claims: never, claimed: 3000}
+	duet{a: voice{claims: never, claimed: 100}, b: stepping, handover: 9000, overlap: -10, want: "uncertain"}.
+		shows(t, knownbug.Open(t, "big-steps-under-a-constant-offset"), "proven")
+}
+
+func TestMeasuredClocksThatRestartWithTrueOffsetsAreJudged(t *testing.T) {
+	reported := func(after voice) bool {
+		r, before := newRig(t, clash), voice{back: always(100)}
+		for at := int64(0); at <= 3000; at += 100 {
+			v := after
+			if at < after.restart {
+				v = before
+			}
+			for i, name := range []string{"a", "b"} {
+				if at/100 == 20 {
+					i = 7
+				}
+				r.send(name, at, v.event(at, at, 3_600_000), ch(int64(i)))
+			}
+		}
+		r.pass(11 * time.Second)
+		return slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Violated })
+	}
+	bug := knownbug.Open(t, "restart-with-offsets-only")
+	if !reported(voice{restart: 1000}) {
+		t.Fatal("with no offsets, the violation is not reported")
+	}
+	if !reported(voice{restart: 1000, claims: never, claimed: 100}) {
+		bug.Shows("the violation is not reported")
+	}
+}
