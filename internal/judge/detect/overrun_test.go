@@ -67,13 +67,12 @@ func TestNoVersionOfARuleOutlivesItsTime(t *testing.T) {
 	for seed := range *sagaSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			regroupingSaga(t, seed).audit()
+			playRegrouping(newSaga(t, 6*seed), seed)
 		})
 	}
 }
 
-func regroupingSaga(t *testing.T, seed uint64) *saga {
-	s := newSaga(t, 6*seed)
+func playRegrouping(s *saga, seed uint64) {
 	s.restless = seed%5 == 0
 	for n := range int64(8) {
 		c := s.charters[len(s.charters)-1]
@@ -92,11 +91,12 @@ func regroupingSaga(t *testing.T, seed uint64) *saga {
 		}
 	}
 	s.play()
-	return s
+	s.audit()
 }
 
 func TestALateMembersViolationKeepsItsDateThroughChangesOfGroup(t *testing.T) {
-	bug, s := knownbug.Open(t, "misdated-after-regrouping"), regroupingSaga(t, 487)
-	s.misdated = bug
-	s.audit()
+	const seed = 487
+	s := newSaga(t, 6*seed)
+	s.misdated = knownbug.Open(t, "misdated-after-regrouping")
+	playRegrouping(s, seed)
 }
