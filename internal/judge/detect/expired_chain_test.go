@@ -5,44 +5,88 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// chainUnderAWideEpsilon has c pass on a message after so many events. It arrives 50 ms early, which
-// epsilon allows. The events then expire, and a new rule has a narrower one.
-func chainUnderAWideEpsilon(t *testing.T, held int) *rig {
-	r := newRig(t, strings.Replace(ruleOver("pairs", "wide", pairAnd(0)), "5ms", "100ms", 1))
-	r.send("a", 0, ch(1))
-	r.send("b", 0, ch(2))
-	last := r.send("c", 1000, heard(r.send("a", 1000)))
-	for range held {
-		last = r.draft("c", 1000)
-		r.offer(frameOf(last))
+// forgottenChain is a message from a to b through c, whose events expire before a new rule begins.
+type forgottenChain struct {
+	// held is how many events c has before it passes the message on. It ends without saving them if lost.
+	held int
+	lost bool
+	// crowd is how many other processes share the steps of searches, and busy how many long ones b has had before.
+	crowd, busy  int
+	clock, stamp func(*event.Event)
+}
+
+func asItIs(*event.Event) {}
+
+// play has the chain arrive early by some time, under one epsilon, and gives the new rule another.
+func (c forgottenChain) play(t *testing.T, early int64, before, after string) *rig {
+	under := func(name, epsilon string) string {
+		return strings.Replace(ruleOver("pairs", name, pairAnd(0)), "5ms", epsilon, 1)
 	}
-	r.send("b", 950, heard(last))
+	r := newRig(t, strings.Replace(under("old", before), "a, b", "x, y", 1))
+	r.beginOn(c.clock, pairAnd(c.crowd)...)
+	relay := func(name string, sent *event.Event, held int) *event.Event {
+		at := (sent.Time - t0) / ms
+		last := r.send(name, at, c.clock)
+		parts := []func(*event.Event){c.clock, heard(sent), c.stamp}
+		for range 1 + held {
+			if last, parts = r.draft(name, at, parts...), parts[:1]; !c.lost {
+				r.offer(frameOf(last))
+			}
+		}
+		return last
+	}
+	for i := range int64(c.busy) {
+		r.send("b", 100+i, c.clock, heard(relay("d", r.send("e", 101+i, c.clock), 200)), c.stamp)
+	}
+	last := relay("c", r.send("a", 1000, c.clock), c.held)
+	if c.lost {
+		r.send("c", 1500, c.clock, restarted)
+	}
+	r.send("b", 1000-early, c.clock, heard(last), c.stamp)
 	for at := int64(2000); at <= 20_000; at += 1000 {
 		for range 40 {
 			for _, process := range []string{"a", "b", "c"} {
-				r.offer(frameOf(r.draft(process, at)))
+				r.offer(frameOf(r.draft(process, at, c.clock)))
 			}
 		}
 		r.pass(time.Second)
 	}
 	r.expireAll()
-	r.apply(ruleOver("pairs", "narrow", pairAnd(0)), 20_500)
-	r.beat(22_000, "a", "b")
+	r.restore()
+	r.apply(under("new", after), 20_500)
+	r.beatOn(c.clock, 22_000, "a", "b")
 	r.finish()
 	return r
 }
 
-func TestALongChainThatHasExpiredCountsOnceEpsilonIsLowered(t *testing.T) {
+func TestAChainThatHasExpiredCountsUnderEachEpsilonThatItBreaks(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "expired-chain")
-	chainUnderAWideEpsilon(t, 1).expectAt(21_500, verdict.Uncertain)
-	r := chainUnderAWideEpsilon(t, 1000)
-	if strings.HasSuffix(r.transcript(), "narrow clear 20500-22000") {
-		bug.Shows("clocks that differ by 50 ms are clear under an epsilon of 5 ms")
+	for name, chain := range map[string]forgottenChain{
+		"short":                     {held: 1, clock: asItIs, stamp: asItIs},
+		"long":                      {held: 1000, clock: asItIs, stamp: asItIs},
+		"after many searches":       {held: 1, crowd: 200, busy: 4, clock: asItIs, stamp: asItIs},
+		"through a lost relay":      {held: 1, lost: true, clock: asItIs, stamp: asItIs},
+		"without times":             {held: 1, clock: asItIs, stamp: untimed},
+		"without times, but bounds": {held: 1, clock: coarseBounds, stamp: untimed},
+	} {
+		for story, c := range map[string]struct {
+			early         int64
+			before, after string
+			want          verdict.Status
+		}{
+			"lowered":         {50, "100ms", "5ms", verdict.Uncertain},
+			"unchanged":       {50, "5ms", "5ms", verdict.Uncertain},
+			"lowered less":    {50, "100ms", "60ms", verdict.Clear},
+			"raised":          {50, "5ms", "60ms", verdict.Clear},
+			"within even new": {3, "100ms", "5ms", verdict.Clear},
+		} {
+			t.Run(name+"/"+story, func(t *testing.T) {
+				chain.play(t, c.early, c.before, c.after).expectAt(21_500, c.want)
+			})
+		}
 	}
-	r.expectAt(21_500, verdict.Uncertain)
 }

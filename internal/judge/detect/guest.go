@@ -254,7 +254,7 @@ func (g *guest) inherit(e track.At) {
 	disputed := false
 	g.track.Disputes(e.Pos(), g.rule.epsilon, func(track.Dispute) { disputed = true })
 	_, _, unheard := g.track.Unheard(e.Pos(), g.rule.epsilon)
-	if _, dragged := g.track.DraggedUntil(e.Pos(), g.rule.epsilon); dragged || g.track.Unsearched(g.rule.followed) {
+	if _, dragged := g.track.DraggedUntil(e.Pos(), g.rule.epsilon); dragged || g.track.Unsearched(g.rule.followed, g.rule.epsilon) {
 		g.noteReceipt(e)
 		disputed = disputed || !g.track.Calm(0)
 	}

@@ -266,7 +266,7 @@ func (y *hearing) accept(x *inquiry, u *track.Pursuit, e track.At) bool {
 	if lacks {
 		y.suspect(e)
 	}
-	for i := 0; u.Cut && i < len(y.senders) && e.Unsearched(y.followed); i++ {
+	for i := 0; u.Cut && i < len(y.senders) && e.Unsearched(y.followed, y.epsilon); i++ {
 		if s := &y.senders[i]; s.track != e.Track() && y.indexOf(s.track.Name) < 0 {
 			y.set(track.Untraceable(e, s.beside(e), y.epsilon))
 		}

@@ -98,7 +98,7 @@ func (d *Detector) heedDrags(j *join) (held map[*guest]int64) {
 		case g.loose:
 			g.combed = g.absorbed
 		case !g.begun:
-		case g.reached() > g.To && from < j.recent && from <= last, room && g.To == g.Since && g.track.Unexaminable(j.rule.followed):
+		case g.reached() > g.To && from < j.recent && from <= last, room && g.To == g.Since && g.track.Unexaminable(j.rule.followed, j.rule.epsilon):
 			g.doubt(min(g.label, last))
 		case !room && g.draggedTo >= j.recent-leewayMemory:
 			// A frame with wider bounds may yet come for the later ones.
@@ -148,7 +148,7 @@ func (d *Detector) combGuests(j *join, origins event.Range) (held map[*guest]int
 				return false
 			}
 			blamed[origin] = true
-		} else if gone := s.Absent.Seq == 0; gone && !e.Unsearched(r.followed) || !gone && !d.store.Awaits(s.Absent) && !e.Hides(s.Absent) {
+		} else if gone := s.Absent.Seq == 0; gone && !e.Unsearched(r.followed, r.epsilon) || !gone && !d.store.Awaits(s.Absent) && !e.Hides(s.Absent) {
 			return false
 		} else if c.stopped = !gone && d.awaitsStamp(r, e, s.Absent); c.stopped {
 			return true

@@ -36,7 +36,7 @@ func (y *hearing) lookBack(x *inquiry, t *track.Track, pos uint64, leads []lead)
 			r.later = append(r.later, d)
 		}
 	})
-	for i := 0; i < len(leads) && t.Unsearched(y.followed); i++ {
+	for i := 0; i < len(leads) && t.Unsearched(y.followed, y.epsilon); i++ {
 		e := t.At(max(pos, t.Oldest()+1) - 1)
 		if s := y.sender(leads[i].process, e); s != nil {
 			if d := track.Unexamined(e, s.beside(e), y.followed, y.epsilon); d.Open() {

@@ -34,7 +34,7 @@ func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
 		if a := &m.ear; a.since != w.mute {
 			*a = ear{since: w.mute, inquiry: inquiry{missing: a.missing}, knows: a.knows && a.review == nil, known: a.known}
 		}
-		if !m.ear.begun && m.track.Undisputed() && !m.track.Dragged(y.epsilon) && !m.track.Unsearched(y.followed) {
+		if !m.ear.begun && m.track.Undisputed() && !m.track.Dragged(y.epsilon) && !m.track.Unsearched(y.followed, y.epsilon) {
 			m.ear.begun, m.ear.followed, m.ear.knows, m.ear.known = true, true, true, w.mute
 		}
 		if !dragged {

@@ -13,7 +13,7 @@ type bequest struct {
 	memo       string
 	belied     bool
 	disputes   []Dispute
-	unsearched unsearched
+	passedOver passedOver
 }
 
 // bequestVersion is no memo's. A bequest holds only what a checkpoint of that version does.
@@ -23,7 +23,7 @@ func (b *bequest) visit(c *serial.Codec) {
 	c.String(&b.memo)
 	c.Bools(&b.belied)
 	serial.Slice(c, &b.disputes, func(d *Dispute) { d.Visit(c) })
-	b.unsearched.visit(c)
+	b.passedOver.visit(c)
 }
 
 // Bequeath returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
@@ -31,10 +31,12 @@ func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 	b := bequest{memo: string(memo)}
 	_, b.belied = t.beliedFrom()
 	t.Disputes(pos, 0, func(d Dispute) { b.disputes = append(b.disputes, d) })
-	if t.unsearched.first < pos || t.unsearched.inherited {
-		b.unsearched = t.unsearched
+	for _, u := range t.passedOver {
+		if u.first < pos || u.inherited {
+			b.passedOver = append(b.passedOver, u)
+		}
 	}
-	if !b.belied && b.disputes == nil && b.unsearched.lead == 0 {
+	if !b.belied && b.disputes == nil && b.passedOver == nil {
 		return memo
 	}
 	c := serial.Writer(bequestVersion, nil)
@@ -56,9 +58,9 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 	if _, belied := t.beliedFrom(); b.belied && !belied {
 		t.amend(mark{from: t.count, to: toTheEnd, belied: true})
 	}
-	if u := b.unsearched; u.lead > 0 {
+	for _, u := range b.passedOver {
 		u.first, u.last, u.inherited = t.count, t.count, true
-		t.unsearched.include(u)
+		t.passedOver.add(u, t.store.epsilonAt(u.to))
 	}
 	for _, d := range b.disputes {
 		// A direct one becomes a feud as soon as it is read under an epsilon that it breaks.

@@ -18,7 +18,7 @@ type chained struct {
 	// chains holds, for each origin, its latest chain if that was early at all, and its disputes that have ended.
 	chains     []Dispute
 	unheard    []unheard
-	unsearched unsearched
+	passedOver passedOver
 	// ahead is the position after the newest event that is hlcAhead, or 0.
 	ahead uint64
 	// debt is the steps of searches that new events have not yet paid for.
@@ -80,7 +80,7 @@ func (t *Track) seeksChains(pos uint64) bool {
 func (c *Chunk) omitsTimes() bool { return len(c.table.Fulls) < len(c.table.Links) }
 
 // hlcAhead reports whether a message brought e an HLC ahead of its reading. Among healthy clocks most
-// messages do. A lead within epsilon matters only if that is lowered, and the SDK then has its bounds.
+// messages do. A lead within epsilon matters only if that is lowered, and the SDK's are passed over.
 func (e At) hlcAhead() bool {
 	if !e.Has(Dragged) && e.FromSDK() {
 		return false
@@ -101,7 +101,7 @@ func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 		t.resumeChains()
 		t.debt = max(t.debt-stepsPerEvent*o.Frame.Count, 0)
 		t.latentPaid -= t.latentStep() * time.Duration(o.Frame.Count) / latentEvents
-		for pos := o.Pos; pos < o.Pos+uint64(o.Frame.Count) && t.seeksChains(pos); pos++ {
+		for pos := o.Pos; pos < o.Pos+uint64(o.Frame.Count) && (pos < t.ahead || t.seeksChains(pos)); pos++ {
 			t.debt += t.followChains(t.At(pos), mostDebt-t.debt)
 		}
 	}
@@ -140,8 +140,11 @@ func (t *Track) followChains(e At, steps int) int {
 		return 0
 	}
 	since, latent, urgent := noSearch, t.seeksLatent(), e.Has(Dragged)
-	if (urgent || latent) && e.hlcAhead() && !e.Has(Bad) {
+	ahead := e.hlcAhead() && !e.Has(Bad)
+	if ahead && (urgent || latent) {
 		since = e.Point().Time + 1
+	} else if ahead {
+		t.passOver(e, e, e.Drag())
 	}
 	for _, d := range slices.Clone(t.chains) {
 		switch {
@@ -164,8 +167,8 @@ func (t *Track) followChains(e At, steps int) int {
 		limit = max(limit, steps-mostDebt/2)
 	}
 	spent, done := pursuit.Follow(e, quarry, limit)
-	if t.notePursuit(pursuit, e, anyStamp); !done && e.Has(Dragged) && !e.Has(Bad) {
-		t.unsearched.passOver(e, e, e.Drag())
+	if t.notePursuit(pursuit, e, anyStamp); !done && ahead {
+		t.passOver(e, e, e.Drag())
 	}
 	if !urgent {
 		t.latentPaid = max(t.latentPaid, t.store.Now()) + time.Duration(spent)*t.latentStep()
@@ -273,7 +276,7 @@ func (t *Track) endChain(origin string, pos uint64, epsilon int64) {
 
 func (t *Track) awaitRelay(u unheard) {
 	u.missing = event.Stamp{Stream: u.missing.Stream, Seq: u.missing.Seq}
-	if epsilon, _ := t.epsilonAt(u.pos); u.lost && u.lead <= epsilon {
+	if u.lost && u.lead <= 0 {
 		return
 	}
 	if i := t.unheardOf(u.missing.Process, u.lost); i >= 0 {
@@ -288,6 +291,7 @@ func (t *Track) awaitRelay(u unheard) {
 	if len(t.unheard) == mostUnheard {
 		least := slices.MinFunc(t.unheard, func(a, b unheard) int { return cmp.Compare(a.lead, b.lead) })
 		t.dropUnheard(func(o unheard) bool { return o == least })
+		t.passOver(t.At(max(least.pos, t.floor)), t.At(t.count-1), least.lead)
 	}
 	t.unheard = append(t.unheard, u)
 	t.store.listRelayed(u.missing.Process, t)
@@ -355,9 +359,9 @@ func (t *Track) resumeChains() {
 		if u.pos < t.floor {
 			t.followExpired(u)
 		}
-		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count && t.seeksChains(pos); pos++ {
-			if steps <= 0 {
-				t.passOverRest(pos)
+		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count; pos++ {
+			if steps <= 0 || !t.seeksChains(pos) {
+				t.passOverRest(pos, u.lead)
 				break
 			}
 			spent := t.followChains(t.At(pos), mostDebt-t.debt)
@@ -371,10 +375,13 @@ func (t *Track) resumeChains() {
 	}
 }
 
-// passOverRest gives up on the chains that end from a position on.
-func (t *Track) passOverRest(pos uint64) {
+// passOverRest gives up on the chains that end from a position on. Those within epsilon have the given lead at most.
+func (t *Track) passOverRest(pos uint64, lead int64) {
 	if pos < t.calm {
-		t.unsearched.passOver(t.At(pos), t.At(min(t.calm, t.count)-1), farAhead)
+		t.passOver(t.At(pos), t.At(min(t.calm, t.count)-1), farAhead)
+	}
+	if pos < t.ahead {
+		t.passOver(t.At(pos), t.At(t.ahead-1), min(lead, t.At(pos).Epsilon()))
 	}
 }
 
@@ -429,7 +436,7 @@ func (t *Track) expireChains() {
 
 func (t *Track) visitChains(c *serial.Codec) {
 	if t.drags.visit(c); c.Since(20) {
-		t.unsearched.visit(c)
+		t.passedOver.visit(c)
 	}
 	serial.Ints(c, &t.ahead)
 	serial.Ints(c, &t.debt)

@@ -33,9 +33,9 @@ func (t *Track) noteDrag(c *Chunk, from int) {
 		most = max(most, points[i].HLC.L-points[i].Time)
 	}
 	n, pos, epsilon := len(t.drags), c.base+uint64(from), t.epsilons[len(t.epsilons)-1].epsilon
-	if first := (At{c, from}); most > epsilon && first.FromSDK() {
+	if c.omitsTimes() {
 		// It would slow saving to search at the SDK's rates.
-		t.unsearched.passOver(first, At{c, len(c.Points) - 1}, most)
+		t.passOver(At{c, from}, At{c, len(c.Points) - 1}, most)
 	}
 	switch {
 	case n > 0 && (most > epsilon) == (t.drags[n-1].most > epsilon):
