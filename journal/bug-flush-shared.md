@@ -8,5 +8,12 @@ a caller that is a moment late is still among them. Python also remembers each t
 A seal that loses only received stamps is now a loss as well. `TestEveryWaitingFlushIsToldOfALoss`, `TestFlushTellsOfALostRelay` and
 `test_each_thread_is_told_that_its_state_was_lost` show it.
 
-Go cannot tell its callers apart. A goroutine that begins to flush only after another has been told still gets nil. To fail every later call would leave
-a process that has recovered with no way to learn that anything is saved. `TestAGoroutineThatFlushesLateIsToldOfItsLoss` shows what is left.
+At first Go did not tell its callers apart, so a goroutine that began to flush only after another had been told still got nil. It now does as Python does: `Set` and `Receive`
+note which goroutine has a stake in which unsaved event, and each that a seal costs something is told at its next `Flush`. `TestAGoroutineThatFlushesLateIsToldOfItsLoss`
+and `TestOnlyAGoroutineThatLostSomethingIsToldLate` show it.
+
+Two other ways were set aside. To fail every later call would leave a process that has recovered with no way to learn that anything is saved. To tell every goroutine
+that is older than the loss needs a list of them, which stops the whole program.
+
+A goroutine is known by the address of the runtime's record of it, which costs a few nanoseconds a call on amd64 and arm64. Elsewhere it is read from a stack trace, which
+costs microseconds. The runtime reuses those records, so a new goroutine can get, once, the error of one that ended without flushing.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
@@ -63,9 +62,8 @@ func TestEveryWaitingFlushIsToldOfALoss(t *testing.T) {
 	answers := make(chan error, callers)
 	c.sealDuring(p, func() {
 		for n := range int64(callers) {
-			must(t, p.Set(sdk.Int("n", 1+n)))
 			waiting := watchedContext{t.Context(), make(chan struct{}, 1)}
-			go func() { answers <- p.Flush(waiting) }()
+			go func() { answers <- errors.Join(p.Set(sdk.Int("n", 1+n)), p.Flush(waiting)) }()
 			<-waiting.asked
 		}
 	})
@@ -152,7 +150,6 @@ func TestCarriesOnAfterARestoreToAnEarlierRun(t *testing.T) {
 }
 
 func TestAGoroutineThatFlushesLateIsToldOfItsLoss(t *testing.T) {
-	bug := knownbug.Open(t, "flush-shared")
 	c := newCluster(t, 1)
 	p := c.connect("a")
 	save(t, p, 0)
@@ -166,8 +163,35 @@ func TestAGoroutineThatFlushesLateIsToldOfItsLoss(t *testing.T) {
 	if err := <-answer; !errors.Is(err, sdk.ErrSealed) {
 		t.Fatalf("the other goroutine's Flush returned %v", err)
 	}
-	if flush(p) == nil {
-		bug.Shows("Flush returned nil, and the states saved are %v", c.states("a"))
+	if err := flush(p); !errors.Is(err, sdk.ErrSealed) {
+		t.Errorf("Flush returned %v, and the states saved are %v", err, c.states("a"))
+	}
+	must(t, flush(p))
+}
+
+func TestOnlyAGoroutineThatLostSomethingIsToldLate(t *testing.T) {
+	c := newCluster(t, 1)
+	p, peer := c.connect("a"), c.connect("b")
+	save(t, p, 0)
+	relayed, told, answer := make(chan struct{}), make(chan struct{}), make(chan error)
+	c.sealDuring(p, func() {
+		go func() {
+			p.Receive(peer.Stamp())
+			p.Stamp()
+			close(relayed)
+			<-told
+			answer <- flush(p)
+		}()
+		<-relayed
+	})
+	if err := flush(p); !errors.Is(err, sdk.ErrSealed) {
+		t.Errorf("the first Flush returned %v", err)
+	}
+	go func() { answer <- flush(p) }()
+	must(t, <-answer)
+	close(told)
+	if err := <-answer; !errors.Is(err, sdk.ErrSealed) {
+		t.Errorf("the relay's Flush returned %v", err)
 	}
 }
 

@@ -233,6 +233,7 @@ func (p *Process) release(saved uint64) {
 	p.sent.adapt(socktime.Now()-p.queue[n-1].sentAt, p.sent.frames < len(p.queue))
 	p.saved, p.sent.frames, p.refusal, p.backoff = p.queue[n-1].lastSeq(), p.sent.frames-n, nil, 0
 	p.capped = max(p.capped-n, 0)
+	p.losses.release(p.saved)
 	if len(p.queue) <= 2*windowFrames {
 		p.queue = slices.Delete(p.queue, 0, n)
 	} else {

@@ -31,8 +31,7 @@ type Process struct {
 	// stopped says that the process saves nothing more. It has then left its link for
 	// good, unless it is superseded.
 	stopped, superseded bool
-	// losses counts the seals that cost more than heartbeats, and told those that a Flush has returned.
-	losses, told int
+	losses              losses
 	// born is the instant at which the process started.
 	born int64
 	// changed, if not nil, is closed when a Flush should look again.
@@ -51,6 +50,7 @@ func (p *Process) Set(fields ...Field) (err error) {
 		p.known, p.gap, err = false, true, fmt.Errorf("skewmon: %w", err)
 	} else if p.known = true; p.hasRoom() {
 		p.record(true)
+		p.losses.report(p.ev.Seq, p.saved)
 	} else {
 		p.gap, err = true, ErrOverloaded
 	}
@@ -77,6 +77,7 @@ func (p *Process) Receive(s Stamp) {
 	p.mu.Lock()
 	if s.seq != 0 && s.sender != p.self && p.closed == nil {
 		p.hlc.Observe(s.hlc)
+		p.losses.report(p.ev.Seq+1, p.saved)
 		if p.inbox.add(&s); p.inbox.full() && p.hasRoom() {
 			p.record(false)
 		}
@@ -87,17 +88,15 @@ func (p *Process) Receive(s Stamp) {
 // Flush waits until everything reported so far is saved, or ctx ends.
 //
 // If a seal has lost some of that, it waits for the rest and returns ErrSealed. So
-// does every call that begins before one has returned.
+// does every call that begins before one has returned, and the next call of each
+// goroutine whose own Set or Receive was lost.
 func (p *Process) Flush(ctx context.Context) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	told := p.told
+	told := p.losses.told
 	err := p.drain(ctx)
-	if p.losses == told {
+	if !p.losses.tell(told, p.closed != nil) {
 		return err
-	}
-	if p.closed == nil {
-		p.told = p.losses
 	}
 	if err == nil {
 		return ErrSealed
@@ -196,7 +195,7 @@ func (p *Process) halt(why error) {
 	if p.stopped {
 		return
 	}
-	if !errors.Is(why, ErrClosed) && (p.reportSeq > p.saved || p.owesEvent() || p.losses > p.told) {
+	if !errors.Is(why, ErrClosed) && (p.reportSeq > p.saved || p.owesEvent() || p.losses.count > p.losses.told) {
 		p.client.noteFailure(why)
 	}
 	p.stopped, p.closed = true, why

@@ -69,7 +69,8 @@ func (p *Process) beginAgain(incarnation uint64) {
 		return
 	}
 	if p.reportSeq > p.saved {
-		p.losses++
+		p.losses.lose(p.saved)
 	}
+	p.losses.restart(p.saved)
 	p.restart(incarnation)
 }
