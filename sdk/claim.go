@@ -57,6 +57,9 @@ func (p *Process) claim(o *wire.Outcome, now int64, cause error) {
 	// Among runs that the program numbers, a higher one is the newer whenever it began.
 	outranks := p.cfg.incarnation != 0 && o.Incarnation > p.ev.Incarnation
 	switch lives := p.vigil.look(o, at); {
+	case o.Holder.Ended && o.Holder.Since == 0 && p.unanswered > 0:
+		// The name is forgotten, and nothing is left to tell whether these events are among what it saved.
+		p.beginAgain(max(o.Incarnation, p.ev.Incarnation) + 1)
 	case o.Holder.Ended || !outranks && (older || p.vigil.idle >= patience):
 		p.renumber(max(o.Incarnation, p.ev.Incarnation) + 1)
 	case lives:
@@ -75,6 +78,7 @@ func (p *Process) renumber(incarnation uint64) {
 	}
 	// Frames do not name their stream, so nothing need be lost.
 	p.cutFrame()
+	p.unanswered = 0
 	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})
 	p.schedule()
 }

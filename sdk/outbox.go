@@ -61,6 +61,8 @@ type outbox struct {
 	backoff  time.Duration
 	retryAt  int64
 	vigil    vigil
+	// unanswered counts the lanes of this incarnation whose frames may be saved, for all that it was told.
+	unanswered int
 }
 
 func (p *Process) hasRoom() bool { return p.buffered < p.cfg.buffer }
@@ -190,6 +192,7 @@ func (p *Process) send(s *session) (again bool) {
 		}
 		if item.Opens {
 			p.session, p.lane = s, s.openLane(p)
+			p.unanswered++
 		}
 		item.Lane = p.lane
 		s.batch.Add(&item)
@@ -210,6 +213,9 @@ func (p *Process) acknowledge(s *session, ack *wire.Ack) {
 	}
 	p.release(ack.Saved)
 	if ack.Code != wire.Saved {
+		if ack.Code != wire.Unavailable {
+			p.unanswered--
+		}
 		p.rewind()
 		p.refused(&ack.Outcome, s.reply.Wall)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
 
@@ -41,4 +43,30 @@ func TestAHigherRunNumberKeepsItsNameThroughAPause(t *testing.T) {
 	}
 	save(t, next, 3)
 	c.wantStates("a", 2, 3)
+}
+
+func TestWhatAForgottenRunMayHaveSavedIsNotSavedAgain(t *testing.T) {
+	t.Parallel()
+	for _, answerLost := range []bool{false, true} {
+		c := newCluster(t, 1)
+		n := c.nodes[0]
+		p, heal := c.connectCutOff(sdk.WithIncarnation(1))
+		must(t, errors.Join(p.Set(sdk.Int("n", 1)), p.Set(sdk.Int("n", 2))))
+		unknown := answerLost
+		n.refuseWith(func(f *event.Frame) (o wire.Outcome) {
+			if f.Incarnation == 1 && f.Seq == 1 {
+				if o = (wire.Outcome{Code: wire.Sealed, Incarnation: 1, NextSeq: 3, Holder: wire.Holder{Ended: true}}); unknown {
+					o, unknown = wire.Outcome{Code: wire.Unavailable}, false
+				}
+			}
+			return o
+		})
+		heal()
+		if err := flush(p); !answerLost {
+			must(t, err)
+			c.wantStates("a", 1, 2)
+		} else if c.wantStates("a", 2); !errors.Is(err, sdk.ErrSealed) {
+			t.Errorf("Flush returned %v", err)
+		}
+	}
 }

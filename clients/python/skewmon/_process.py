@@ -93,6 +93,8 @@ class Process:
         self._closed: Error | None = None
         self._losses = Losses()
         self._trouble: str | None = None
+        # The last incarnation whose events may be saved, for all that it was told.
+        self._unanswered = 0
         _background(self._deliver)
         if bounds:
             _background(lambda: bounds.refresh_until(self._stopped))
@@ -254,6 +256,7 @@ class Process:
         self._trouble = failure.message
         if code in _IN_USE and failure.next_seq:
             return self._replace(failure) if events.saved else self._claim(failure)
+        self._unanswered = events.incarnation
         if code == "skipped_seq" and failure.next_seq and events.saved:
             ours = failure.incarnation == events.incarnation
             # The cluster lacks events that it acknowledged, as after a restore.
@@ -278,6 +281,10 @@ class Process:
         older = failure.held_for > now - self._born
         if failure.ended or older or vigil.dead(self._clock() - failure.held_for):
             number = max(failure.incarnation, events.incarnation) + 1
+            forgotten = failure.ended and not failure.held_for
+            if forgotten and self._unanswered == events.incarnation:
+                # Nothing is left to tell whether these events were saved before.
+                return self._begin_again(failure, number)
             if events.cited == events.incarnation:
                 # The stamps keep the old number, so the states that they put in
                 # order would seem concurrent.

@@ -138,6 +138,18 @@ class ProcessTest(unittest.TestCase):
             p.flush()
         self.assertEqual(self.node.states(), [{"n": 2}])
 
+    def test_what_a_forgotten_run_may_have_saved_is_not_saved_again(self) -> None:
+        self.node.refuse = lambda _: refusal(503, "no_quorum")
+        p = self.start()
+        p.set(n=1)
+        p.set(n=2)
+        until(lambda: p.status().trouble)
+        first = p.status().incarnation
+        position = {"incarnation": first, "next_seq": 3, "sealed": True}
+        self.end(first, refusal(409, "sealed", first, 3, processes=[position]))
+        self.assertRaises(skewmon.SealedError, p.flush)
+        self.assertEqual(self.node.states(), [{"n": 2}])
+
     def test_requests_grow_however_long_the_round_trip(self) -> None:
         link = Link([self.node.address], None)
         self.addCleanup(link.close)

@@ -27,26 +27,41 @@ func withExpiredRuns(t *testing.T) *member {
 // withExpired is the same with other events for incarnation 2.
 func withExpired(t *testing.T, first string) *member {
 	t.Helper()
+	m := withShortHistory(t)
+	m.send(first)
+	m.expireWithRun3()
+	return m
+}
+
+func withShortHistory(t *testing.T) *member {
+	t.Helper()
 	m := plan(t, 1, 1, "epsilon: 5ms\nrules: [{name: clash, over: pairs, processes: ['pod-*'], when: a.channel == b.channel}]")[0]
 	m.config.Retain, m.config.Disk = 200*time.Millisecond, 1<<20
-	startAll([]*member{m})
-	m.send(first)
+	return startAll([]*member{m})[0]
+}
+
+// expireWithRun3 sends incarnation 3 of x until its start has expired.
+func (m *member) expireWithRun3() {
 	seq := 1
-	await.Until(t, "the events to expire", func() bool {
+	await.Until(m.t, "the events to expire", func() bool {
 		var more []byte
 		for end := seq + 1000; seq < end; seq++ {
 			more = append(more, runEvent(3, seq, 10+seq, seq)...)
 		}
 		m.send(string(more))
-		body, err := m.Open(t.Context(), "GET", "/v1/events?process=x&incarnation=3&seq=5", nil)
-		if err == nil {
-			_, _ = io.Copy(io.Discard, body)
-			body.Close()
-		}
+		_, err := m.readEvents("process=x&incarnation=3&seq=5")
 		e, refused := errors.AsType[*api.Error](err)
 		return refused && e.Code == api.CodeExpired
 	})
-	return m
+}
+
+func (m *member) readEvents(query string) (bytes int64, _ error) {
+	body, err := m.Open(m.t.Context(), "GET", "/v1/events?"+query, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	return io.Copy(io.Discard, body)
 }
 
 func TestAResendOfExpiredEventsIsAcknowledgedUnlessItIsAnotherRuns(t *testing.T) {

@@ -17,3 +17,9 @@ func (d *Detector) Disowns(ev *event.Event) (other bool, err error) {
 	}
 	return other, err
 }
+
+// Opens reports whether an event is known to be the first that its incarnation saved.
+func (d *Detector) Opens(ev *event.Event) bool {
+	t := d.store.Lookup(ev.Process)
+	return t != nil && t.Opens(ev)
+}

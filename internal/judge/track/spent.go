@@ -55,6 +55,12 @@ func (t *Track) Disowns(ev *event.Event) bool {
 	return oldest.OK() && ev.Time > max(oldest.Point().Time, oldest.Label(), t.peak)
 }
 
+// Opens reports whether an event is known to be the first that its incarnation saved, though that may have expired.
+func (t *Track) Opens(ev *event.Event) bool {
+	r, _ := t.recall(ev.Incarnation, ev.Seq)
+	return r != nil && ev.Seq == 1 && r.opening == fingerprint(ev)
+}
+
 // notePeak is given the events that follow last.
 func (t *Track) notePeak(last At, points []Point) {
 	before := points[0].Time

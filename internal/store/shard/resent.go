@@ -16,3 +16,9 @@ func (m *Machine) Disowns(ev *event.Event) (other bool, err error) {
 	m.inspect(func(d *detect.Detector) { other, err = d.Disowns(ev) })
 	return other, err
 }
+
+// Opens reports whether an event is known to be the first that its incarnation saved.
+func (m *Machine) Opens(ev *event.Event) (same bool) {
+	m.inspect(func(d *detect.Detector) { same = d.Opens(ev) })
+	return same
+}

@@ -47,6 +47,9 @@ func (g *Group) explain(f *event.Frame, r *track.Result) wire.Outcome {
 		}
 		return wire.Outcome{Code: wire.Skipped, Message: fmt.Sprintf("process %q sent seq %d, but its next is %d", f.Process, f.Seq, next)}
 	case track.Sealed:
+		if g.repeatsOpening(f) {
+			return wire.Outcome{Code: wire.Saved}
+		}
 		return wire.Outcome{Code: wire.Sealed, Message: fmt.Sprintf(
 			"incarnation %d of process %q is sealed; start one higher than %d, at seq 1", f.Incarnation, f.Process, r.Incarnation)}
 	case track.Malformed:
@@ -70,7 +73,7 @@ func conflictError(s event.Stream, seq uint64) *api.Error {
 
 // compareFrame acknowledges a frame that is saved byte for byte, as the SDK's
 // resends are. One that has expired cannot be compared, and is taken on trust unless it is the
-// first. A sender that was never told that its first frame is saved is, by then, another run.
+// first, which may be another run's.
 func (g *Group) compareFrame(f *event.Frame, r *track.Result) wire.Outcome {
 	chunk, err := g.Machine.Chunk(f.Process, r.Pos)
 	same := slices.ContainsFunc(chunk.Frames, func(saved event.Frame) bool {
@@ -78,7 +81,7 @@ func (g *Group) compareFrame(f *event.Frame, r *track.Result) wire.Outcome {
 	})
 	if errors.Is(err, history.ErrExpired) {
 		_, same = g.Machine.Position(f.Stream, lastSeq(f))
-		same = same && f.Seq > 1
+		same = same && (f.Seq > 1 || g.repeatsOpening(f))
 	} else if err != nil {
 		return outbox.NoQuorum
 	}
@@ -86,6 +89,16 @@ func (g *Group) compareFrame(f *event.Frame, r *track.Result) wire.Outcome {
 		return wire.Outcome{Code: wire.Conflict, Message: conflict(f.Process, f.Seq)}
 	}
 	return wire.Outcome{Code: wire.Saved}
+}
+
+// repeatsOpening reports whether a frame begins with the very event that began its stream, and is all saved.
+func (g *Group) repeatsOpening(f *event.Frame) bool {
+	if f.Seq != 1 {
+		return false
+	}
+	_, saved := g.Machine.WasSaved(f.Stream, lastSeq(f))
+	first := unroll{frames: []event.Frame{*f}}
+	return saved && first.next() && g.Machine.Opens(new(first.Event()))
 }
 
 // errCompared ends a read of history early.
