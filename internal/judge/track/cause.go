@@ -126,7 +126,7 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 		w.absent, w.lacked = w.lacked, w.absent
 	}
 	if w.found.Answer == No && w.steps > 2*shortWalk && w.Ground != nil {
-		w.survey()
+		w.survey(f)
 	}
 	return w.found, w.steps + w.followed/2
 }
@@ -139,7 +139,7 @@ func (w *Walker) push(t *Track, r *run, pos uint64) {
 	next, covered := stretch{track: t, from: r.pos, to: pos, open: r.seq > 1}, &w.covered[r.id]
 	switch {
 	case covered.serial != w.serial:
-		if end := w.known.end(t, r); end > pos {
+		if end := w.known.end(t, r, w.hlc); end > pos {
 			return
 		} else if end > r.pos {
 			next.from, next.open = end, false

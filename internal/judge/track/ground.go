@@ -24,7 +24,11 @@ type plot struct {
 type fence struct {
 	seq  uint64
 	time int64
+	hlc  event.HLC
 }
+
+// stale reports whether a walk would stop short of the fence anyway. Its event may have long left memory.
+func (f fence) stale(target event.HLC) bool { return !f.hlc.IsZero() && !target.Less(f.hlc) }
 
 // plotFor returns the newest plot that holds for a target, or nil. The ground may be nil.
 func (g *Ground) plotFor(target At) *plot {
@@ -40,13 +44,14 @@ func (g *Ground) plotFor(target At) *plot {
 	return nil
 }
 
-// end returns the position after the events of a run that are ruled out. The plot may be nil.
-func (p *plot) end(t *Track, r *run) uint64 {
+// end returns the position after the events of a run that are ruled out, unless the target's HLC
+// rules out as much. The plot may be nil.
+func (p *plot) end(t *Track, r *run, target event.HLC) uint64 {
 	if p == nil {
 		return 0
 	}
 	stream := event.Stream{Process: t.Name, Incarnation: r.incarnation}
-	if f, ok := p.fences[stream]; ok {
+	if f, ok := p.fences[stream]; ok && !f.stale(target) {
 		if e := t.store.saved(event.Stamp{Stream: stream, Seq: f.seq}); e.OK() && e.Point().Time == f.time {
 			return e.Pos() + 1
 		}
@@ -54,10 +59,22 @@ func (p *plot) end(t *Track, r *run) uint64 {
 	return 0
 }
 
-// survey keeps what a walk that found nothing has covered. Targets come only roughly
-// in order, so each process keeps two plots that lie some epsilons apart.
-func (w *Walker) survey() {
-	const epsilonsApart = 8
+// Targets come only roughly in order, so each process keeps two plots that lie epsilonsApart.
+const epsilonsApart = 8
+
+// soonStale reports whether the target of the next plot will rule out by its HLC all that led to an event.
+// A walk from that is long only if messages are dense, and nothing of it is worth keeping.
+func (w *Walker) soonStale(from At) bool {
+	hlc, e := from.Point().HLC, w.target
+	t, apart := e.Track(), epsilonsApart*e.Epsilon()
+	return !hlc.IsZero() && (hlc.L-e.Point().Time < apart || !t.At(t.LastBy(e.Label()+apart)).Point().HLC.Less(hlc))
+}
+
+// survey keeps what a walk from an event has covered, having found nothing.
+func (w *Walker) survey(from At) {
+	if w.soonStale(from) {
+		return
+	}
 	e, store := w.target, w.target.Track().store
 	next := plot{e.ID(), e.Label(), map[event.Stream]fence{}}
 	var before []plot
@@ -66,14 +83,14 @@ func (w *Walker) survey() {
 			return
 		}
 		maps.Copy(next.fences, known.fences)
-		maps.DeleteFunc(next.fences, func(s event.Stream, _ fence) bool { return !store.Keeps(s) })
+		maps.DeleteFunc(next.fences, func(s event.Stream, f fence) bool { return f.stale(w.hlc) || !store.Keeps(s) })
 		if known.target != next.target {
 			before = []plot{*known}
 		}
 	}
 	for _, s := range w.queue {
 		if x := s.track.At(s.to); x.OK() && x.Seq() > next.fences[x.ID().Stream].seq {
-			next.fences[x.ID().Stream] = fence{x.Seq(), x.Point().Time}
+			next.fences[x.ID().Stream] = fence{x.Seq(), x.Point().Time, x.Point().HLC}
 		}
 	}
 	g := cmp.Or(*w.Ground, new(Ground))
@@ -96,8 +113,8 @@ func (g *Ground) Visit(c *serial.Codec) {
 		serial.Slice(c, &streams, func(stream *event.Stream) {
 			f := p.fences[*stream]
 			visitStream(c, stream)
-			serial.Ints(c, &f.seq)
-			if serial.Ints(c, &f.time); c.Reading() {
+			serial.Ints(c, &f.seq, &f.hlc.C)
+			if serial.Ints(c, &f.time, &f.hlc.L); c.Reading() {
 				p.fences[*stream] = f
 			}
 		})
