@@ -9,4 +9,4 @@ A read that waits for the verdicts gives the word itself once it has copied ever
 `TestAGroupOfItsFullSizeWaitsForTheCopiesOfItsOtherMembers` and `TestANewLeaderDoesNotTakeTheCopiesToBeUpToDate` show it.
 
 The cost is availability: a rule with its full `size` now stops while any other shard is out of reach, and for up to a second after a change of leader or a new rule.
-What remains is in [member-just-cut-off](bug-member-just-cut-off.md).
+What remained is in [member-just-cut-off](bug-member-just-cut-off.md).

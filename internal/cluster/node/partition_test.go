@@ -68,3 +68,23 @@ func TestAnAllRuleWaitsForAMemberThatJoinsBehindAPartition(t *testing.T) {
 		t.Errorf("the status is %+v: %v", status, err)
 	}
 }
+
+func TestAGroupOfItsFullSizeWaitsForAMemberBehindANewPartition(t *testing.T) {
+	t.Parallel()
+	const source = "{epsilon: 5ms, rules: [{name: outage, over: all, processes: [pod-*], size: 1, when: p.channel > 10}]}"
+	set := parseRules(t, source)
+	owner := placement.NewLayout(placement.NewPlan(set, 2), set).Owner("outage", nil)
+	shards, cut := startDivisible(t, source, 3)
+	m, pod := shards[owner][0], podsOf(t, owner, 1)[0]
+	outages := follow(t, []string{m.config.Address}, client.Query{})
+	m.send(line(pod, 1, 20) + line(pod, 2, 0) + line(pod, 3, 0))
+	await.Until(t, "the first outage", func() bool { return len(outages()) == 1 })
+	cut()
+	shards[1-owner][0].send(line(podsOf(t, 1-owner, 1)[0], 1, 0))
+	m.send(line(pod, 4, 20) + line(pod, 5, 0) + line(pod, 6, 0))
+	end := m.metric("skewmon_shard_applied_index") + 30
+	await.Until(t, "the shard to go on", func() bool { return m.metric("skewmon_shard_applied_index") > end })
+	if len(outages()) > 1 {
+		t.Error("an outage is reported without the second member")
+	}
+}

@@ -219,7 +219,7 @@ func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error)
 	if !h.fresh() || layout == nil || layout.Shards != q.Shards {
 		return ferry.Reply{}, errNotServing
 	}
-	if q.Once && q.Round == 0 {
+	if q.Fresh || q.Once && q.Round == 0 {
 		if err := h.catchUp(ctx); err != nil {
 			return ferry.Reply{}, err
 		}

@@ -64,6 +64,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 		if p.lazy && !p.dozing {
 			d.listWaits(p)
 		}
+		if p.open() {
+			d.searches[p.body.(*wide)] = true
+		}
 	}
 	if !c.Since(19) {
 		err = d.store.Guard(d.adoptReleased)
@@ -88,6 +91,7 @@ func (d *Detector) visit(c *serial.Codec) {
 	if c.Since(20) {
 		d.patience.visit(c)
 		serial.Ints(c, &d.heardUntil)
+		serial.Ints(c, &d.searchesMade, &d.searchesHeard)
 	}
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {
@@ -421,6 +425,7 @@ func (w *watchers) visit(d *Detector, c *serial.Codec) {
 	}
 	if c.Since(20) {
 		serial.Slice(c, &w.contests, func(k *event.Range) { serial.Ints(c, &k.Lo, &k.Hi) })
+		serial.Ints(c, &w.heard)
 	}
 }
 
@@ -485,7 +490,11 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 		serial.Optional(c, &w.roster, func(r *roster) {
 			serial.Slice(c, &r.waiting, visitMember)
 			serial.Ints(c, &r.size)
-			serial.Ints(c, &r.began)
+			if serial.Ints(c, &r.began); c.Since(20) {
+				serial.Ints(c, &r.number)
+			} else {
+				r.number, d.searchesMade = d.searchesMade, d.searchesMade+1
+			}
 		})
 	}
 	if c.Since(19) && !c.Since(20) {

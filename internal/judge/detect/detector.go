@@ -64,8 +64,10 @@ type Detector struct {
 	// front is the furthest that the patrol has seen a predicate decide.
 	front   int64
 	queries map[*track.Track]query
-	// heardUntil is how long the copies from other shards are taken to be up to date.
-	heardUntil time.Duration
+	// heardUntil is how long the other shards count as lately heard. searchesMade counts
+	// the searches over patterns, and searchesHeard those for which they have been heard at all.
+	heardUntil                  time.Duration
+	searchesMade, searchesHeard uint64
 	// tenures and arrears are what older rules leave for late processes, oldest first.
 	tenures    []pastTenure
 	arrears    []arrear
@@ -101,6 +103,8 @@ type Detector struct {
 	takeovers  map[*track.Track]bool
 	givenUp    map[*track.Track]bool
 	vias       map[identity]*via
+	// searches holds the live ones over patterns.
+	searches map[*wide]bool
 
 	crew  *workerpool.Pool
 	hands []hand
@@ -121,9 +125,9 @@ func newDetector(config Config) *Detector {
 	return &Detector{
 		config: config, patience: patience{[]silenceLimit{{math.MinInt64, config.Rules.MaxSilence}}}, vias: map[identity]*via{}, retiredAt: math.MinInt64,
 		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
-		takeovers: map[*track.Track]bool{},
-		store:     track.NewStore(config.History, config.Rules.Epsilon),
-		endings:   endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),
+		takeovers: map[*track.Track]bool{}, searches: map[*wide]bool{},
+		store:   track.NewStore(config.History, config.Rules.Epsilon),
+		endings: endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),
 		crew: hands, hands: make([]hand, hands.Size()),
 	}
 }

@@ -36,8 +36,7 @@ type hand struct {
 	dozes bool
 	// trace is Config.Trace, and unfinished says that the trace has yet to end.
 	trace, unfinished, finished bool
-	// unheard says that other shards may have members that are not known here.
-	unheard bool
+	audience                    audience
 	// store and watchers are the detector's, to be read only.
 	store    *track.Store
 	watchers []watchers
@@ -146,7 +145,7 @@ func (d *Detector) runWave() {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.watchers, h.finished, h.folded = d.watchers, d.store.Finished(), h.folded[:0]
-		h.store, h.weather, h.unheard = d.store, weather{}, d.unheard()
+		h.store, h.weather, h.audience = d.store, weather{}, d.audience()
 		h.shelf = d.config.Shelf
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 	}

@@ -36,7 +36,7 @@ func (d *Detector) openGroup(w *wide) {
 	if len(g.group.Patterns) == 0 {
 		return
 	}
-	w.roster = &roster{size: g.group.Size}
+	d.openRoster(w, g)
 	for _, m := range w.members {
 		m.optional, m.since = g.matches(m.track), math.MinInt64
 		if is := d.watchersOf(m.track).stint; m.optional && is.left() {

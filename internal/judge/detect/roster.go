@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -20,6 +21,8 @@ type roster struct {
 	size int
 	// began is the label from which the members have been the same.
 	began int64
+	// number counts the searches that were made before it.
+	number uint64
 }
 
 // memberPatience is how long verdicts wait for a member that has yet to report.
@@ -44,14 +47,10 @@ func (w *wide) complete(h *hand) bool {
 	return w.roster == nil || len(w.members) >= w.roster.size && (w.roster.size > 0 || h.finished)
 }
 
-// awaitsUnknown reports whether verdicts must wait for a member that has yet to report, or to
-// be copied. A size is only the least number of members, so it does not rule out the second.
+// awaitsUnknown reports whether verdicts must wait for a member that has yet to report.
 func (w *wide) awaitsUnknown(h *hand) bool {
-	if h.finished || w.roster == nil || len(w.members) == 0 {
+	if w.complete(h) {
 		return false
-	}
-	if h.unheard || w.complete(h) {
-		return h.unheard
 	}
 	present := 0
 	for m := range w.everyone {
@@ -60,6 +59,18 @@ func (w *wide) awaitsUnknown(h *hand) bool {
 		}
 	}
 	return w.roster.size == 0 || present < w.roster.size
+}
+
+// knownGroupTo returns the label up to which no further member is waited for.
+func (w *wide) knownGroupTo(h *hand) int64 {
+	if h.finished || w.roster == nil || len(w.members) == 0 {
+		return forever
+	}
+	to := w.heardTo(h)
+	if w.awaitsUnknown(h) {
+		to = min(to, h.settledTo(slices.MinFunc(w.members, func(a, b *member) int { return cmp.Compare(a.label, b.label) }).track))
+	}
+	return to
 }
 
 // nextChange returns the label at which the members next change, or the search ends.
@@ -174,7 +185,7 @@ func (d *Detector) keepApart(m *member) {
 // createOpen starts the search of a group that has patterns, from a label on.
 func (d *Detector) createOpen(r *rule, g *tenure, from int64) *predicate {
 	w := d.createWide(r, g.group.Processes, from)
-	w.roster = &roster{size: g.group.Size}
+	d.openRoster(w, g)
 	for _, t := range slices.Concat(g.members[len(g.group.Processes):], d.departedSince(g, from)) {
 		is := d.watchersOf(t).presence
 		for _, s := range slices.Concat(is.earlier, []stint{is.stint}) {
@@ -186,8 +197,14 @@ func (d *Detector) createOpen(r *rule, g *tenure, from int64) *predicate {
 	return &w.predicate
 }
 
+func (d *Detector) openRoster(w *wide, g *tenure) {
+	w.roster = &roster{size: g.group.Size, number: d.searchesMade}
+	d.searches[w], d.searchesMade = true, d.searchesMade+1
+}
+
 // disband notes that a group's search has ended.
 func (d *Detector) disband(w *wide) {
+	delete(d.searches, w)
 	for m := range w.everyone {
 		d.unseat(m)
 	}

@@ -23,6 +23,8 @@ type watchers struct {
 	dozing atomic.Bool
 	found  answer
 	presence
+	// heard counts its events that were saved before the other shards were last asked for their members.
+	heard uint64
 	// waited is how long the process had been silent when it left.
 	waited time.Duration
 	// contestedUntil is how long two processes are taken to hold the name.

@@ -55,9 +55,22 @@ func (d *Detector) watchSilence(p *predicate) {
 	case *late:
 		// Its deadline may have passed.
 		d.schedule(p)
+	case *wide:
+		if body.dozing {
+			d.giveUpAhead(body)
+		}
 	case *pair:
 		if body.deserted() && d.desertedAt(body) <= d.front {
 			d.abandon(body)
+		}
+	}
+}
+
+// giveUpAhead lets silent members leave while a search is held back, and has yet to come to wait for them.
+func (d *Detector) giveUpAhead(w *wide) {
+	for m := range w.everyone {
+		if !m.left() && m.label < w.until {
+			d.giveUp(m.track, d.maxSilence(m.track))
 		}
 	}
 }

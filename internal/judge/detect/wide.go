@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -128,13 +127,9 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		}
 	}
 	known = min(known, furthest+1)
-	if w.awaitsUnknown(h) {
-		// Only time can end this wait, so the patrol must come by.
-		settled := h.settledTo(slices.MinFunc(w.members, func(a, b *member) int { return cmp.Compare(a.label, b.label) }).track)
-		if h.unheard {
-			settled = math.MinInt64
-		}
-		known, w.dozing = min(known, settled), settled < known
+	if settled := w.knownGroupTo(h); settled < known {
+		// No event ends this wait, so the patrol must come by.
+		known, w.dozing = settled, true
 	}
 	// Nothing may be known, and durations are taken from it.
 	known = max(known, math.MinInt64/2)

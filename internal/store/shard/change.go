@@ -82,7 +82,6 @@ func (m *Machine) change(before, next *Rules) error {
 	if next.Since = m.detector.SetRules(next.Set, next.From); !next.Pending {
 		m.detector.Reach(next.Since)
 	}
-	m.detector.AwaitMembers()
 	next.succeed(before)
 	return nil
 }

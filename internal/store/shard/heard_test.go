@@ -20,20 +20,25 @@ func TestANewLeaderDoesNotTakeTheCopiesToBeUpToDate(t *testing.T) {
 	m := newMember(t)
 	m.config.Share = func(*rules.Set, []byte) Share { return Share{Shards: 2} }
 	n := twoTowers(m)
-	m.changeTo(entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: all, processes: [a*, b*], size: 2, when: p.down}]}")})
-	gather := func() { m.propose(func(b *entry.Builder) { b.Gathered(2) }) }
-	behind := func() bool {
+	m.changeTo(entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: all, processes: [a*, b*], when: p.down}]}")})
+	gather := func() {
+		call, _, _ := m.Call()
+		m.propose(func(b *entry.Builder) { b.Gathered(entry.Gathered(call.Roll)) })
+	}
+	stands := func() bool {
+		before := m.Floor()
 		n.run(time.Second, m)
-		return m.Floor() < n.now-int64(time.Second/2)
+		return m.Floor() == before
 	}
 	m.tickFrom(1)
-	if gather(); behind() {
+	n.run(8*time.Second, m)
+	if gather(); stands() {
 		t.Error("it waits though the copies are up to date")
 	}
-	if m.tickFrom(2); !behind() {
+	if m.tickFrom(2); !stands() {
 		t.Error("it goes by the word of the last leader")
 	}
-	if gather(); behind() {
+	if gather(); stands() {
 		t.Error("it does not go on")
 	}
 }

@@ -35,10 +35,13 @@ func (m *Machine) LeftAt(processes ...string) []int64 {
 	return inspectEach(m, processes, (*detect.Detector).LeftAt)
 }
 
-// Listens reports whether any rule waits to hear that the shard's copies are up to date.
-func (m *Machine) Listens() (listens bool) {
-	m.inspect(func(d *detect.Detector) { listens = d.Listens() })
-	return listens
+// Call takes the roll of the members of `all` rules, if any depends on that, under a version of the rules.
+func (m *Machine) Call() (call detect.Call, version uint64, needed bool) {
+	m.inspect(func(d *detect.Detector) {
+		call, needed = d.Call()
+		version = m.Rules().Version
+	})
+	return call, version, needed
 }
 
 func (m *Machine) adopt(s *entry.Standing) {
@@ -47,8 +50,8 @@ func (m *Machine) adopt(s *entry.Standing) {
 	}
 }
 
-func (m *Machine) gathered(version entry.Gathered) {
-	if m.detector != nil && uint64(version) == m.Rules().Version {
-		m.detector.Heard()
+func (m *Machine) gathered(roll entry.Gathered) {
+	if m.detector != nil {
+		m.detector.Heard(detect.Roll(roll))
 	}
 }

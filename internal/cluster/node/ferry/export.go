@@ -64,6 +64,8 @@ type Request struct {
 	Shards int
 	// Once asks only for history, with no session to follow.
 	Once bool
+	// Fresh asks for all that was saved before the request, without waiting for more.
+	Fresh bool
 	// Room bounds the history in the reply, if it is not 0.
 	Room int
 	// Behind lists the processes to read from history. The first round adds
@@ -73,8 +75,8 @@ type Request struct {
 	// Stop lists the relays that are no longer wanted.
 	Stop []string
 
-	// rules is the version that the last reply went by.
-	rules uint64
+	// rules is the version that the last reply went by, and call the last that the session has carried.
+	rules, call uint64
 }
 
 // Undecided is the earliest time at which the importer may need a relay's event.
@@ -222,7 +224,7 @@ func (e *Exporter) Serve(ctx context.Context, m *shard.Machine, layout *placemen
 		place.Relay = place.Relay && !layout.Copies(q.For, process)
 		behind[process] = place
 	}
-	if len(behind) == 0 && q.Round > 0 && !q.Once {
+	if len(behind) == 0 && q.Round > 0 && !q.Once && !q.Fresh {
 		select {
 		case <-t.wake:
 		case <-time.After(PollWait):

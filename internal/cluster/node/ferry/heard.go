@@ -2,79 +2,117 @@ package ferry
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// An `all` rule over a pattern must not be judged without a member that another shard has saved. So
-// while a shard has such a rule, its importer keeps saying in the log that no copy is behind.
+// An `all` rule over a pattern must not be judged without a member that another shard has saved. So while a shard has such
+// a rule, its importer keeps taking the roll of the members' events, then copies all that the homes have, and then commits the roll.
 
-const (
-	vouchEvery = 500 * time.Millisecond
-	// heardFor is how long a session's last complete round counts.
-	heardFor = 500 * time.Millisecond
-	// olderRules stands among the homes for the search that older rules need.
-	olderRules = -1
-)
+// The roll is taken each callEvery while verdicts wait for it, and otherwise each vouchEvery.
+const callEvery, vouchEvery = 100 * time.Millisecond, 500 * time.Millisecond
 
-// hearings says when each home last had nothing more, and under which version of the rules.
+// hearings says which call each home has answered with all that it had. Calls count from 1.
 type hearings struct {
-	mu sync.Mutex
-	of map[int]hearing
+	mu   sync.Mutex
+	call uint64
+	of   map[int]hearing
 }
 
-type hearing struct {
-	rules uint64
-	until time.Time
-}
+type hearing struct{ call, rules uint64 }
 
-func (h *hearings) note(home int, rules uint64, lasting time.Duration) {
+func (h *hearings) begin() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.of == nil {
-		h.of = map[int]hearing{}
-	}
-	h.of[home] = hearing{rules, time.Now().Add(lasting)}
+	h.call++
 }
 
-func (h *hearings) cover(homes []int, rules uint64) bool {
+// put makes a session's next request carry the last call, unless an earlier one has.
+func (h *hearings) put(q *Request) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !slices.ContainsFunc(homes, func(home int) bool { return h.of[home].rules != rules || time.Now().After(h.of[home].until) })
+	q.Fresh, q.call = q.call < h.call, h.call
 }
 
-// noteRound follows a round of a session, whose next request is ready.
-func (im *Importer) noteRound(home int, q *Request) {
+// note follows a round of a session, whose next request is ready.
+func (h *hearings) note(home int, q *Request) {
 	for _, place := range q.Behind {
 		if !place.Relay {
 			return
 		}
 	}
-	im.heard.note(home, q.rules, heardFor)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.of == nil {
+		h.of = map[int]hearing{}
+	}
+	h.of[home] = hearing{q.call, q.rules}
 }
 
-// keepVouching commits that the copies are up to date whenever they are, until ctx ends.
+// answered reports whether the homes have answered the last call, each under rules from one version to another.
+func (h *hearings) answered(homes []int, from, to uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, home := range homes {
+		if last := h.of[home]; last.call < h.call || last.rules < from || last.rules > to {
+			return false
+		}
+	}
+	return true
+}
+
+// keepVouching commits rolls until ctx ends.
 func (im *Importer) keepVouching(ctx context.Context) {
-	for ctxtime.Sleep(ctx, vouchEvery) {
-		layout, version := im.Layout()
-		if im.heard.cover(append(layout.Sources(im.Shard), olderRules), version) {
-			soon, cancel := context.WithTimeout(ctx, 2*vouchEvery)
-			// The next makes up for a failure.
-			_ = im.vouch(soon, version)
-			cancel()
+	for last := (time.Time{}); ctxtime.Sleep(ctx, callEvery); {
+		call, version, needed := im.Group.Machine.Call()
+		if !needed || !call.Urgent && time.Since(last) < vouchEvery {
+			continue
+		}
+		last = time.Now()
+		for im.heard.begin(); !im.allAnswered(version); {
+			if !ctxtime.Sleep(ctx, lookEvery) {
+				return
+			}
+		}
+		if err := im.vouch(ctx, call, version); err != nil {
+			im.Log.Debug("the roll of the members is taken again", "error", err)
 		}
 	}
 }
 
-// vouch commits that the copies are up to date under a version of the rules, if any rule waits for that.
-func (im *Importer) vouch(ctx context.Context, version uint64) error {
-	if !im.Group.Machine.Listens() {
+// allAnswered reports whether the sessions have brought all that the homes had, since a roll was taken under a version of the rules.
+func (im *Importer) allAnswered(version uint64) bool {
+	layout, _ := im.Layout()
+	inForce := im.Group.Machine.Rules().Version
+	return version <= layout.Version && layout.Version <= inForce && layout.Shards >= im.Group.Machine.Descent().Shards &&
+		im.heard.answered(layout.Sources(im.Shard), version, inForce)
+}
+
+// vouchAtOnce takes the roll and commits it, without the sessions.
+func (im *Importer) vouchAtOnce(ctx context.Context) error {
+	call, version, needed := im.Group.Machine.Call()
+	if !needed {
 		return nil
 	}
-	return im.Group.Commit(ctx, im.Group.Build(func(b *entry.Builder) { b.Gathered(entry.Gathered(version)) }), func(*shard.Outcome) {})
+	layout, _ := im.Layout()
+	sameRules, err := im.copyAll(ctx, im.needs(), version)
+	if err != nil || !sameRules || layout.Version != version || layout.Shards < im.Group.Machine.Descent().Shards {
+		return err
+	}
+	return im.vouch(ctx, call, version)
+}
+
+// vouch commits a roll, once the homes have given what the rules in force need, or needed at any time since it was taken.
+func (im *Importer) vouch(ctx context.Context, call detect.Call, version uint64) error {
+	if call.Older || im.Group.Machine.Rules().Version != version {
+		if err := im.copyOwed(ctx); err != nil {
+			return err
+		}
+	}
+	return im.Group.Commit(ctx, im.Group.Build(func(b *entry.Builder) { b.Gathered(entry.Gathered(call.Roll)) }), func(*shard.Outcome) {})
 }

@@ -210,11 +210,12 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 			began := time.Now()
 			asked.note(&q)
 			im.awaitRoom(ctx)
+			im.heard.put(&q)
 			if err := im.round(ctx, home, &q); err != nil {
 				im.Log.Debug("copying starts again", "from", home, "error", err)
 				break
 			}
-			im.noteRound(home, &q)
+			im.heard.note(home, &q)
 			time.Sleep(host.BatchEvery - time.Since(began))
 			select {
 			case relays := <-wanted:
@@ -308,22 +309,14 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 	}
 	layout, version := im.Layout()
 	for needs, copied, first := im.needs(), map[string]bool{}, true; ; first = false {
-		var otherRules atomic.Bool
-		passes, passCtx := errgroup.WithContext(ctx)
-		for home, behind := range needs {
+		for _, behind := range needs {
 			for process := range behind {
 				copied[process] = true
 			}
-			passes.Go(func() error {
-				im.awaitRoom(passCtx)
-				rules, err := im.copyUnder(passCtx, home, behind, 0)
-				otherRules.CompareAndSwap(false, rules != version)
-				return err
-			})
 		}
-		err := passes.Wait()
-		if err == nil && first && !otherRules.Load() {
-			err = im.vouch(ctx, version)
+		_, err := im.copyAll(ctx, needs, version)
+		if err == nil && first {
+			err = im.vouchAtOnce(ctx)
 		}
 		if err := cmp.Or(err, im.Group.Drain(ctx)); err != nil {
 			return err
@@ -337,6 +330,22 @@ func (im *Importer) CatchUp(ctx context.Context) error {
 			return im.Group.Drain(ctx)
 		}
 	}
+}
+
+// copyAll copies from several homes at once, and reports whether each went by the given version of the rules.
+func (im *Importer) copyAll(ctx context.Context, needs map[int]places, version uint64) (sameRules bool, _ error) {
+	var otherRules atomic.Bool
+	passes, ctx := errgroup.WithContext(ctx)
+	for home, behind := range needs {
+		passes.Go(func() error {
+			im.awaitRoom(ctx)
+			rules, err := im.copyUnder(ctx, home, behind, 0)
+			otherRules.CompareAndSwap(false, rules != version)
+			return err
+		})
+	}
+	err := passes.Wait()
+	return !otherRules.Load(), err
 }
 
 func (im *Importer) copyOnce(ctx context.Context, home int, behind places, round uint64) error {

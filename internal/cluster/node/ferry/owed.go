@@ -136,11 +136,7 @@ func (im *Importer) copyOwed(ctx context.Context) error {
 		}
 	}
 	searches.Wait()
-	err := errors.Join(failures...)
-	if err == nil {
-		im.heard.note(olderRules, version, searchEvery+2*heardFor)
-	}
-	return err
+	return errors.Join(failures...)
 }
 
 func (im *Importer) search(ctx context.Context, version uint64, home int, q Search) error {

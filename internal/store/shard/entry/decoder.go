@@ -66,7 +66,7 @@ func (d *Decoder) Next() (item any) {
 		case tagStanding:
 			item = readStanding(r)
 		case tagGathered:
-			item = Gathered(r.Uint())
+			item = readGathered(r)
 		case tagPut:
 			item = &Put{r.Text(), r.Bytes(), r.Uint()}
 		case tagSilence:

@@ -21,8 +21,12 @@ type Standing struct {
 	Until   int64
 }
 
-// Gathered says that the shard's copies were up to date a moment ago, under the given version of the rules.
-type Gathered uint64
+// Gathered says that the shard's copies have all that the other shards had saved at some time.
+type Gathered struct {
+	// By then it had started so many searches over patterns, and saved so many events of their members.
+	Searches uint64
+	Events   map[string]uint64
+}
 
 // Standing adds a process's standing.
 func (b *Builder) Standing(s *Standing) {
@@ -34,7 +38,21 @@ func (b *Builder) Standing(s *Standing) {
 }
 
 // Gathered adds word that the copies are up to date.
-func (b *Builder) Gathered(g Gathered) { b.b = varint.AppendUints(append(b.b, tagGathered), uint64(g)) }
+func (b *Builder) Gathered(g Gathered) {
+	b.b = varint.AppendUints(append(b.b, tagGathered), g.Searches, uint64(len(g.Events)))
+	for process, events := range g.Events {
+		b.b = varint.AppendUints(varint.AppendBytes(b.b, process), events)
+	}
+}
+
+func readGathered(r *varint.Reader) Gathered {
+	g := Gathered{r.Uint(), map[string]uint64{}}
+	for range r.Count() {
+		process := r.Text()
+		g.Events[process] = r.Uint()
+	}
+	return g
+}
 
 func readStanding(r *varint.Reader) *Standing {
 	s := &Standing{Process: r.Text(), Incarnation: r.Uint(), NextSeq: r.Uint(), Silence: time.Duration(r.Uint()), Left: r.Byte() != 0, Until: r.Int()}
