@@ -56,11 +56,16 @@ func (p *Process) claim(o *wire.Outcome, now int64, cause error) {
 	}
 	// Among runs that the program numbers, a higher one is the newer whenever it began.
 	outranks := p.cfg.incarnation != 0 && o.Incarnation > p.ev.Incarnation
+	if outranks {
+		patience = newerDeadAfter
+	}
+	// A run that was given up on begins again as soon as it hears of that, if it lives.
+	closed := o.Holder.Ended && !o.Holder.GivenUp
 	switch lives := p.vigil.look(o, at); {
-	case o.Holder.Ended && o.Holder.Since == 0 && p.unanswered > 0:
+	case closed && o.Holder.Since == 0 && p.unanswered > 0:
 		// The name is forgotten, and nothing is left to tell whether these events are among what it saved.
 		p.beginAgain(max(o.Incarnation, p.ev.Incarnation) + 1)
-	case o.Holder.Ended || !outranks && (older || p.vigil.idle >= patience):
+	case closed, older && !outranks, p.vigil.idle >= patience && (!outranks || o.Holder.GivenUp):
 		p.renumber(max(o.Incarnation, p.ev.Incarnation) + 1)
 	case lives:
 		p.giveWay(cause)

@@ -48,6 +48,7 @@ func (s *store) save(f *event.Frame) wire.Outcome {
 		h.incarnation, h.next, h.since, h.sealed = f.Incarnation, 1, time.Now().UnixNano(), false
 	}
 	o := wire.Outcome{Incarnation: h.incarnation, NextSeq: h.next, Holder: wire.Holder{Since: h.since, Ended: h.sealed}}
+	o.Holder.GivenUp = h.sealed && len(h.events) > 0 && !h.events[len(h.events)-1].Last
 	switch old, resent := h.bodies[key]; {
 	case resent && bytes.Equal(old, f.Body):
 	case resent:

@@ -70,3 +70,26 @@ func TestWhatAForgottenRunMayHaveSavedIsNotSavedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderRunLeavesTheNameToALiveOneThatWasJustSealed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	old, heal := c.connectCutOff(sdk.WithIncarnation(1))
+	must(t, old.Set(sdk.Int("n", 1)))
+	next := c.connect("a", sdk.WithIncarnation(5), quiet)
+	save(t, next, 2)
+	c.change(func(all map[string]*history) { all["a"].sealed = true })
+	heal()
+	eventually(t, "the older run to be answered", func() bool { return old.Status().Node != "" })
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_ = old.Flush(ctx) // What counts is whether the newer run can go on.
+	err := next.Set(sdk.Int("n", 3))
+	if err == nil {
+		err = flush(next)
+	}
+	if errors.Is(err, sdk.ErrSealed) {
+		err = flush(next)
+	}
+	must(t, err)
+}

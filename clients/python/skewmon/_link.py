@@ -39,7 +39,7 @@ class Failure:
     next_seq: int = 0
     retry_after: float = 0
     ended: bool = False
-    """Whether the newest incarnation is sealed."""
+    """Whether the newest incarnation has ended by itself, or is forgotten."""
     held_for: int = 0
     """The nanoseconds for which it has been running, at least."""
 
@@ -249,7 +249,7 @@ class Link:
                 int(position.get("incarnation", 0)),
                 int(position.get("next_seq", 0)),
                 min(int(wait), _MAX_RETRY_AFTER),
-                bool(position.get("sealed")),
+                bool(position.get("sealed")) and not answer.get("given_up"),
                 int(answer.get("held_for_ns", 0)),
             )
         except (ValueError, LookupError, TypeError, AttributeError):

@@ -198,6 +198,19 @@ class ProcessTest(unittest.TestCase):
             self.assertRaises(skewmon.NotSavedError, p.close, 0)
         self.assertEqual(self.node.saved, [])
 
+    def test_it_leaves_the_name_to_a_newer_run_that_was_just_retired(self) -> None:
+        self.node.refuse = lambda _: refusal(503, "no_quorum")
+        p = self.start()
+        p.set(n=1)
+        first, asked = p.status().incarnation, len(self.node.requests)
+        at = [{"incarnation": first + 1, "next_seq": 2, "sealed": True}]
+        self.end(
+            first, refusal(409, "sealed", processes=at, held_for_ns=1, given_up=True)
+        )
+        until(lambda: len(self.node.requests) > asked + 5)
+        self.assertRaises(skewmon.NotSavedError, p.close, 0)
+        self.assertEqual(self.node.saved, [])
+
     def test_it_begins_again_after_a_restore_to_an_earlier_run(self) -> None:
         p, first = self.started()
         self.end(first, refusal(409, "skipped_seq", first - 1, 10**6))

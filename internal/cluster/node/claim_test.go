@@ -3,10 +3,12 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/sdk"
 )
 
@@ -43,4 +45,19 @@ func TestOfTwoLiveRunsTheOneThatStartedLaterGetsTheName(t *testing.T) {
 		t.Errorf("the third run got %v", err)
 	}
 	await.Until(t, "the second run to give way", func() bool { return errors.Is(second.Status().Err, sdk.ErrSuperseded) })
+}
+
+func TestARefusalSaysWhetherTheHolderEndedByItself(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 1, ring(3)))[0]
+	for name, closes := range map[string]bool{"t0": true, "t1": false} {
+		m.send(event(name, 1, 1, fmt.Sprintf(`"incarnation":5,"last":%t`, closes)))
+		if err := m.Call(t.Context(), "POST", node.RetirePath, fmt.Appendf(nil, `{"process":%q}`, name), nil); err != nil {
+			t.Fatal(err)
+		}
+		e := refusal(t, m.settle(m.sending(event(name, 1, 1, `"incarnation":1`))))
+		if !e.Processes[0].Sealed || e.GivenUp == closes {
+			t.Errorf("%s: %+v", name, *e)
+		}
+	}
 }

@@ -46,8 +46,9 @@ func (c Code) Passing() bool { return c == Overloaded || c == Unavailable }
 type Holder struct {
 	// Since is a time of the cluster by which it was running, or 0 if none is known.
 	Since int64
-	// Ended says that its incarnation is sealed.
-	Ended bool
+	// Ended says that its incarnation is sealed. GivenUp adds that this was for silence or by an
+	// operator, so that the run may live, and be about to begin another.
+	Ended, GivenUp bool
 }
 
 // Outcome is a node's answer to one frame.

@@ -65,6 +65,11 @@ const (
 // ackHolder is added to a refusal's code if a Holder follows.
 const ackHolder = 0x80
 
+const (
+	holderEnded = 1 << iota
+	holderGivenUp
+)
+
 // Append appends the message.
 func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
@@ -93,7 +98,7 @@ func (a *Ack) append(b []byte) []byte {
 	held := a.Holder != Holder{}
 	b = varint.AppendBytes(append(b, byte(a.Code)|varint.Bit(held, ackHolder)), a.Message)
 	if b = appendNodes(varint.AppendUints(b, a.Incarnation, a.NextSeq), a.Nodes); held {
-		b = append(varint.AppendInts(b, a.Holder.Since), varint.Bit(a.Holder.Ended, 1))
+		b = a.Holder.append(b)
 	}
 	return b
 }
@@ -105,8 +110,17 @@ func (a *Ack) read(r *varint.Reader) {
 		return
 	}
 	if a.Message, a.Incarnation, a.NextSeq, a.Nodes = r.Text(), r.Uint(), r.Uint(), readNodes(r); code&ackHolder != 0 {
-		a.Holder = Holder{Since: r.Int(), Ended: r.Byte() != 0}
+		a.Holder = readHolder(r)
 	}
+}
+
+func (h *Holder) append(b []byte) []byte {
+	return append(varint.AppendInts(b, h.Since), varint.Bit(h.Ended, holderEnded)|varint.Bit(h.GivenUp, holderGivenUp))
+}
+
+func readHolder(r *varint.Reader) Holder {
+	since, flags := r.Int(), r.Byte()
+	return Holder{Since: since, Ended: flags&holderEnded != 0, GivenUp: flags&holderGivenUp != 0}
 }
 
 func appendNodes(b []byte, nodes []string) []byte {

@@ -101,7 +101,9 @@ type Error struct {
 	At EventID `json:"-"`
 	// HeldFor is how long, at least, the newest incarnation of that event's process has been
 	// running, in nanoseconds. The server works it out from Holder.
-	HeldFor int64  `json:"held_for_ns,omitempty"`
+	HeldFor int64 `json:"held_for_ns,omitempty"`
+	// GivenUp says that that incarnation is sealed, and is not known to have ended by itself.
+	GivenUp bool   `json:"given_up,omitempty"`
 	Holder  Holder `json:"-"`
 }
 
@@ -110,6 +112,8 @@ type Holder struct {
 	Incarnation uint64
 	// Since is a time of the cluster by which it was running, or 0.
 	Since int64
+	// Closed says that it has ended by itself, or is forgotten.
+	Closed bool
 }
 
 // EventID names one event.

@@ -200,9 +200,11 @@ func (s *server) explainRefusal(ctx context.Context, e *Error, frames []jsonl.Fr
 	if !current {
 		e.Outcome = Unknown
 	}
-	if h := e.Holder; h.Since != 0 && h.Incarnation == positions[e.At.Process].Incarnation {
+	h, newest := e.Holder, positions[e.At.Process]
+	if h.Since != 0 && h.Incarnation == newest.Incarnation {
 		e.HeldFor = max(s.backend.Clock().View().Wall(socktime.Now())-h.Since, 0)
 	}
+	e.GivenUp = h.Incarnation != 0 && newest.Sealed && (!h.Closed || h.Incarnation != newest.Incarnation)
 	for _, name := range names {
 		e.Processes = append(e.Processes, positions[name])
 	}

@@ -17,6 +17,14 @@ func (g *Group) holder(s event.Stream) wire.Holder {
 		return wire.Holder{}
 	}
 	h := wire.Holder{Ended: info.Sealed}
+	if info.Sealed && info.Events > 0 {
+		// If the event cannot be read, the other run had better wait.
+		h.GivenUp = true
+		_ = g.Machine.Events(s.Process, info.Events-1, func(last *event.Event) error {
+			h.GivenUp = !last.Last
+			return errCompared
+		})
+	}
 	first, _ := g.Machine.Position(s, 1)
 	oldest, _ := g.Machine.Extent(s.Process)
 	if chunk, err := g.Machine.Chunk(s.Process, max(first, oldest)); err == nil && len(chunk.Frames) > 0 && chunk.Frames[0].Stream == s {
@@ -78,6 +86,7 @@ func (g *Group) rival(run []event.Frame, err error) (r Rival) {
 func (g *Group) dateHolder(err error) {
 	if e, ok := errors.AsType[*api.Error](err); ok && e.At.Seq == 1 && (e.Code == api.CodeSealed || e.Code == api.CodeConflict) {
 		info, _ := g.Machine.Process(e.At.Process)
-		e.Holder = api.Holder{Incarnation: info.Incarnation, Since: g.holder(event.Stream{Process: e.At.Process, Incarnation: info.Incarnation}).Since}
+		h := g.holder(event.Stream{Process: e.At.Process, Incarnation: info.Incarnation})
+		e.Holder = api.Holder{Incarnation: info.Incarnation, Since: h.Since, Closed: h.Ended && !h.GivenUp}
 	}
 }
