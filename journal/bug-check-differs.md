@@ -1,11 +1,21 @@
-# `check` on exported events differs from the cluster (open)
+# `check` on exported events differs from the cluster (open in part)
 
-The project's own record listed the ways, and each still shows. These tests are expected failures:
+**Found by** the project's own record, which listed three ways. [A late relay's proof](bug-late-relay-proof.md) is a fourth.
 
-| Test | Cause |
-|---|---|
-| `TestCheckDoubtsTheTimeOfASecondHolder` | The second holder's events were refused, so no export has them. `check` calls that time clear. |
-| `TestCheckGoesOnWithoutARetiredMember` | A retirement is no event. `check` keeps the member with a gap, and misses an `all` rule's violation by the rest. |
-| `TestCheckCitesTheWitnessesThatTheClusterDid` | The cluster cannot wait for a restart, and cites a member's earlier run. `check` sees the next run, and cites only that. Both witnesses are valid. |
+## Fixed: retirements and second holders
 
-The first two need new kinds of line in the format of events, which was not attempted. [A late relay's proof](bug-late-relay-proof.md) is a fourth way.
+Neither is an event, so no export had them. `check` kept a retired member with a gap, and missed an `all` rule's violation by the rest. It called contested time clear.
+
+An export now has what a process's home tells the other shards, in the fields `left` and `contested`, and `check` gives that to its detector. A predicate kept one pending contest, which would have
+joined all those of a file into one long gap. It now keeps a list.
+
+The tests are `TestCheckDoubtsTheTimeOfASecondHolder`, `TestCheckGoesOnWithoutARetiredMember`, `TestOnlyContestedTimeIsDoubted` and `TestAGroupGoesOnWithoutAMemberThatLeft`.
+The cost is that an older `check` or `send` refuses a line with one of those fields.
+
+## Open: a second witness after a quick restart
+
+The cluster cites a member's earlier run, and then its next. `check` sees both runs at once, and cites only the next. Both witnesses are valid, and no violation is missed.
+`TestCheckCitesTheWitnessesThatTheClusterDid` is an expected failure.
+
+The cluster cannot omit the first. Take two runs with the same saved events for 10 s after the member closes. In one it never returns, and the first witness is the only report of a true violation, which is due by then.
+In the other its next run is saved later. `check` could match only by reporting a second, weaker witness at every quick restart, which a cluster that got both runs in time does not.

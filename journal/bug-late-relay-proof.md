@@ -3,6 +3,12 @@
 The project's own record had it, as a way in which `check` differs from the cluster.
 
 A violation whose proof alone depends on an unsaved relay waits 5 s, and is then published as `possible`. A verdict is never changed and a violation is reported once, so it stays so when the relay's
-events come. `check` has them all, and says `proven`. To wait longer would make the report late. A second report under `RULE/via/RELAY` would count the violation twice. Neither was built.
+events come. `check` has them all, and says `proven`.
 
 `TestAProofThroughARelayDoesNotDependOnWhenItIsSaved` shows it, as an expected failure.
+
+## Why no fix keeps the other promises
+
+Take two runs in which a and b are reachable, their readings overlap by under epsilon, and the relay is cut off for a minute. In one, the relay passed on messages that prove the overlap.
+In the other it did not, and the states never coexisted. The saved events are the same for that minute. The first run must be reported within 10 s, since the pair passes all four tests without the relay.
+The second must not be `proven`. So both are `possible`, and the first could change only by a second report of one violation.

@@ -31,7 +31,7 @@ func withStatus(status verdict.Status, verdicts []verdict.Verdict) []verdict.Ver
 
 func TestCheckDoubtsTheTimeOfASecondHolder(t *testing.T) {
 	t.Parallel()
-	bug, m, old := knownbug.Open(t, "check-differs"), startAll(plan(t, 1, 1, oneEdge))[0], plainSender{"a", 1, 0, 1}
+	m, old := startAll(plan(t, 1, 1, oneEdge))[0], plainSender{"a", 1, 0, 1}
 	m.send(old.next())
 	goOn := takeOver(m, 2)
 	var doubted []verdict.Verdict
@@ -42,14 +42,13 @@ func TestCheckDoubtsTheTimeOfASecondHolder(t *testing.T) {
 	})
 	for _, v := range withStatus(verdict.Clear, m.checked()) {
 		if v.From < doubted[0].To && doubted[0].From < v.To {
-			bug.Shows("it calls that time clear")
+			t.Errorf("it calls that time clear: %+v", v)
 		}
 	}
 }
 
 func TestCheckGoesOnWithoutARetiredMember(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "check-differs")
 	m := startAll(plan(t, 1, 1, "{epsilon: 5ms, rules: [{name: r, over: all, processes: ['?'], size: 1, when: p.channel == 500}]}"))[0]
 	m.send(lines("a", 1, 2) + lines("b", 1, 2))
 	m.must(func(ctx context.Context) error {
@@ -64,7 +63,7 @@ func TestCheckGoesOnWithoutARetiredMember(t *testing.T) {
 		t.Fatalf("the cluster found %+v", live)
 	}
 	if len(withStatus(verdict.Violated, m.checked())) == 0 {
-		bug.Shows("it misses the violation of the member that is left")
+		t.Error("it misses the violation of the member that is left")
 	}
 }
 

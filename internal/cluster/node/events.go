@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
@@ -29,6 +31,8 @@ type chunkQuery struct {
 	Shard   int
 	// Exact asks for nothing if the event with Seq is not saved. Otherwise the next one will do.
 	Exact bool
+	// Marks asks for those of the process too.
+	Marks bool
 }
 
 // chunkReply has the event's position, and the end of the process's history.
@@ -38,6 +42,7 @@ type chunkReply struct {
 	Pos, End, Applied uint64
 	// Shard is the one whose log Applied counts in.
 	Shard int
+	Marks []detect.Mark
 }
 
 func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err error) {
@@ -56,7 +61,9 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 		return reply, api.Errorf(api.CodeExpired, "process %q has left, and all its events have expired", q.Process)
 	}
 	oldest, end := h.Machine.Extent(q.Process)
-	reply.Pos, reply.End = q.Pos, end
+	if reply.Pos, reply.End = q.Pos, end; q.Marks {
+		reply.Marks = h.Machine.Marks(q.Process)
+	}
 	if q.Seq != 0 || q.Incarnation != 0 {
 		stream, seq := event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)
 		switch pos, saved := h.Machine.Position(stream, seq); {
@@ -90,16 +97,19 @@ func (h *held) forgot(q api.EventQuery) bool {
 // those that it heard from, and no Sync.
 func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*event.Event) error) error {
 	stamps := stampFiller{n: n, senders: map[event.Stream]*readings{}, applied: map[int]uint64{}}
-	for q, end := (chunkQuery{EventQuery: query}), uint64(math.MaxUint64); q.Pos < end; {
+	var marks []detect.Mark
+	for q, end := (chunkQuery{EventQuery: query, Marks: true}), uint64(math.MaxUint64); q.Pos < end; {
 		reply, err := chunkCall.insistHome(ctx, n, q.Process, q)
 		if err != nil || len(reply.Chunk.Frames) == 0 {
 			return err
 		}
-		end = min(end, reply.End)
+		pos := reply.Pos
+		end, marks = min(end, reply.End), append(marks, reply.Marks...)
 		err = reply.Chunk.Events(reply.Pos, end, func(ev *event.Event) error {
 			if err := stamps.fill(ctx, ev); err != nil {
 				return err
 			}
+			marks, pos = markEvent(ev, pos, marks), pos+1
 			return yield(ev)
 		})
 		if err != nil {
@@ -108,6 +118,16 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 		q = chunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End, Applied: reply.Applied, Shard: reply.Shard}
 	}
 	return nil
+}
+
+// markEvent gives the event at a position the marks that are due, and returns those that are left.
+func markEvent(ev *event.Event, pos uint64, marks []detect.Mark) []detect.Mark {
+	return slices.DeleteFunc(marks, func(m detect.Mark) bool {
+		if m.First <= pos && pos <= m.Last {
+			ev.Include(m.Standing)
+		}
+		return m.First <= pos
+	})
 }
 
 // stampFiller gives compact stamps the readings of the events that they name.

@@ -16,10 +16,11 @@ import (
 // some hundreds of interleaved processes a frame of some dozens of events.
 var blockBytes = 16 << 20
 
-// frame is a frame with the time of its first event.
+// frame is a frame with the time of its first event, and the standing after its last.
 type frame struct {
 	jsonl.Frame
 	start
+	event.Standing
 }
 
 // start is an event's time, and whether it was written as a date.
@@ -46,10 +47,15 @@ type block struct {
 func (b *block) parse() {
 	var framer jsonl.Framer
 	var ev event.Event
+	standings := map[int]event.Standing{}
 	b.numbers, b.times = b.numbers[:0], b.times[:0]
 	for b.err = b.lines.Next(&ev); b.err == nil; b.err = b.lines.Next(&ev) {
 		if b.err = framer.Add(&ev, b.lines.Line()); b.err != nil {
 			break
+		}
+		if ev.Standing != (event.Standing{}) {
+			standings[b.lines.Line()] = ev.Standing
+			framer.Cut(ev.Process)
 		}
 		b.numbers, b.times = append(b.numbers, b.lines.Line()), append(b.times, start{ev.Time, b.lines.Dated()})
 	}
@@ -59,7 +65,7 @@ func (b *block) parse() {
 	b.frames = b.frames[:0]
 	for _, f := range framer.Flush() {
 		i, _ := slices.BinarySearch(b.numbers, f.Lines[0])
-		b.frames = append(b.frames, frame{f, b.times[i]})
+		b.frames = append(b.frames, frame{f, b.times[i], standings[f.Lines[f.Count-1]]})
 	}
 	b.parsed <- struct{}{}
 }

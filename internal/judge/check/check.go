@@ -49,6 +49,7 @@ type checker struct {
 	next      map[string]*position
 	offers    []track.Offer
 	rotations rotations
+	contests  []detect.Tidings
 	// counted says that some stream began with its time as a number, whose unit may be mistaken.
 	counted bool
 }
@@ -141,6 +142,7 @@ func (c *checker) take(frames []frame) error {
 	if err := c.save(frames); err != nil {
 		return err
 	}
+	c.renewContests()
 	for {
 		if more, err := c.detector.Step(); !more || err != nil {
 			c.detector.Trim()

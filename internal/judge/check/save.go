@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 )
 
@@ -18,7 +19,7 @@ func (c *checker) save(frames []frame) error {
 	from := 0
 	for i := range frames {
 		f := &frames[i]
-		if next := c.next[f.Process]; next != nil && *next == (position{f.Incarnation, f.Seq}) {
+		if next := c.next[f.Process]; next != nil && *next == (position{f.Incarnation, f.Seq}) && f.Standing == (event.Standing{}) {
 			next.seq += uint64(f.Count)
 			continue
 		}
@@ -28,6 +29,7 @@ func (c *checker) save(frames []frame) error {
 		if err := c.add(f); err != nil {
 			return err
 		}
+		c.stand(f)
 		from = i + 1
 	}
 	return c.offer(frames[from:], nil)

@@ -356,10 +356,7 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	p.span.visit(c)
 	p.current.visit(c)
 	if c.Since(19) {
-		serial.Optional(c, &p.contested, func(k *contest) {
-			serial.Ints(c, &k.from, &k.to)
-			c.String(&k.process)
-		})
+		serial.Optional(c, &p.contested, func(k *contest) { k.visit(c) })
 	}
 	d.store.VisitTrack(c, &p.waits[0])
 	d.store.VisitTrack(c, &p.waits[1])

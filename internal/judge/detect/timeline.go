@@ -69,32 +69,19 @@ func (t *timeline) pause(h *hand, to int64) {
 	t.from, t.at = to, to
 }
 
-// contest is a time in which two live processes held one name.
-type contest struct {
-	from, to int64
-	process  string
-}
-
-// contest keeps the time between two labels from being called clear.
-func (t *timeline) contest(process string, from, to int64) {
-	if old := t.contested; old != nil && (!t.begun || t.held != nil || old.to > t.at) {
-		from, to = min(from, old.from), max(to, old.to)
-	}
-	t.contested = &contest{from, to, process}
-}
-
 // cover decides the time up to label to.
 func (t *timeline) cover(h *hand, c *condition, measured bool, to int64) {
 	if t.held != nil {
 		t.putOff(act{kind: covering, condition: *c, measured: measured, label: to}, to)
 		return
 	}
-	if k := t.contested; k != nil && c.status == verdict.Clear {
+	for k := t.contested; k != nil && c.status == verdict.Clear; k = k.next {
 		t.extend(h, c, measured, min(to, k.from))
 		t.extend(h, &condition{status: verdict.Uncertain, reason: verdict.Gap, message: "two live processes are named " + k.process}, false, min(to, k.to))
-		if to >= k.to {
-			t.contested = nil
+		if to < k.to {
+			break
 		}
+		t.contested = k.next
 	}
 	t.extend(h, c, measured, to)
 }

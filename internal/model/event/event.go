@@ -92,6 +92,25 @@ type Event struct {
 	Steady    Range
 	// Measured holds the bounds that the cluster measured for this event.
 	Measured Measurement
+	Standing
+}
+
+// Standing is what a cluster knew of a process after one of its events. Exports show it, and it is not saved with the event.
+type Standing struct {
+	// Left is the time up to which it stayed in its groups, if it was given up on. Otherwise it is 0.
+	Left int64
+	// Contested is a time in which two live processes held its name, unless it is zero.
+	Contested Range
+}
+
+// Include adds what o says.
+func (s *Standing) Include(o Standing) {
+	s.Left = max(s.Left, o.Left)
+	if s.Contested == (Range{}) {
+		s.Contested = o.Contested
+	} else if o.Contested != (Range{}) {
+		s.Contested = Range{min(s.Contested.Lo, o.Contested.Lo), max(s.Contested.Hi, o.Contested.Hi)}
+	}
 }
 
 // Clone returns an event that shares no mutable memory with ev.

@@ -40,6 +40,12 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 	if ev.Measured.Arrived != 0 {
 		b = appendTimeField(b, `,"arrived":"`, ev.Measured.Arrived)
 	}
+	if ev.Left != 0 {
+		b = appendTimeField(b, `,"left":"`, ev.Left)
+	}
+	if k := ev.Contested; k != (event.Range{}) {
+		b = append(appendTimeField(appendTimeField(b, `,"contested":["`, k.Lo), `,"`, k.Hi), ']')
+	}
 	return append(b, "}\n"...)
 }
 

@@ -22,7 +22,7 @@ const (
 	typical = `{"process":"tower-7","seq":42,"time":1790000000001100000,"hlc":[1790000000001300000,1],"state":{"channel":11},` +
 		`"received":[{"process":"tower-8","seq":90,"time":1790000000001300000,"hlc":[1790000000001300000,0]}]}`
 	everything = `{"process":"t\u00f6wer \"7\"","incarnation":"18446744073709551615","seq":"42","time":"2026-09-21T16:13:20.0011+02:00",` +
-		`"hlc":["1790000000001300001",1],"offset":[-40000,"55000"],"gap":true,"last":true,"step":-5,` +
+		`"hlc":["1790000000001300001",1],"offset":[-40000,"55000"],"left":9,"contested":[7,"1970-01-01T00:00:01Z"],"gap":true,"last":true,"step":-5,` +
 		`"state":{"z":null,"big":-9223372036854775808,"on":true,"off":false,"f":2.0,"s":"é","inf":{ "double" : "-Inf" }},` +
 		`"received":[{"process":"b","incarnation":3,"seq":9},{"process":"c","seq":1,"time":7,"hlc":[7,0]}],` +
 		`"measured":{"wall":"1744817139545250561","acked":40,"bounds":[{"ref":5,"lo":-1,"hi":2}]}}`
@@ -45,7 +45,7 @@ func TestEveryFieldIsReadExactly(t *testing.T) {
 	want := event.Event{
 		Stream: event.Stream{Process: `töwer "7"`, Incarnation: math.MaxUint64}, Seq: 42, Time: 1790000000001100000,
 		HLC: event.HLC{L: 1790000000001300001, C: 1}, HasOffset: true, Offset: event.Range{Lo: -40000, Hi: 55000},
-		Gap: true, Last: true, Step: -5, HasState: true,
+		Gap: true, Last: true, Step: -5, HasState: true, Standing: event.Standing{Left: 9, Contested: event.Range{Lo: 7, Hi: 1e9}},
 		State: mustState(t, field("z", event.Null, 0, ""), field("big", event.Int, 1<<63, ""), field("on", event.Bool, 1, ""),
 			field("off", event.Bool, 0, ""), field("f", event.Float, math.Float64bits(2), ""), field("s", event.String, 0, "é"),
 			field("inf", event.Float, math.Float64bits(math.Inf(-1)), "")),
@@ -85,6 +85,7 @@ func TestBadEventsNameTheirCause(t *testing.T) {
 		start + `,"Seq":1}`:                           `no field "Seq"`,
 		start + `,"seq":1}`:                           "twice",
 		start + `,"offset":[2,1]}`:                    "may not exceed",
+		start + `,"contested":[2,1]}`:                 "ends before",
 		start + `,"offset":[0.001,1]}`:                "nanoseconds",
 		start + `,"state":{"x":[1]}}`:                 "flat",
 		start + `,"state":{"x":1,"x":2}}`:             "twice",

@@ -50,7 +50,7 @@ func (p *pattern) starts(b *[16]byte) bool {
 
 // keyOrder holds the key that came last time at the start of an object, and after each key. A
 // sender keeps to one order, so that one is tried first.
-type keyOrder [16]uint8
+type keyOrder [32]uint8
 
 // entries is the reading of one object.
 type entries struct {
@@ -66,7 +66,7 @@ type entries struct {
 // next moves to the next value, which the caller reads, and reports whether there is
 // one. It passes over null, which is the same as absent.
 func (s *scanner) next(e *entries) bool {
-	i := e.order[e.after%16]
+	i := e.order[e.after%32]
 	if rest := s.b[s.at:]; len(rest) > 18 && rest[0] == "{,"[min(e.after, 1)] && e.given&(1<<i) == 0 {
 		// Many libraries write a space after each comma and colon.
 		written, at := &e.written[i], 1+int(varint.Bit(rest[1] == ' ', 1))

@@ -75,7 +75,7 @@ func parseEvent(line []byte, ev *event.Event) (dated bool, err error) {
 }
 
 var (
-	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived steady", 3)
+	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived steady left contested", 3)
 	stampKeys    = newObject("a stamp", "process seq time hlc incarnation", 2)
 	measuredKeys = newObject("measured", "wall acked bounds estimate", 0)
 	boundKeys    = newObject("a bound", "ref lo hi", 3)
@@ -133,7 +133,22 @@ func (p *parser) eventField(key string, ev *event.Event) {
 		ev.HasSteady, ev.Steady = true, p.steady()
 	case "arrived":
 		ev.Measured.Arrived = p.reading(key)
+	case "left":
+		ev.Left = p.reading(key)
+	case "contested":
+		ev.Contested = p.contested()
 	}
+}
+
+func (p *parser) contested() (r event.Range) {
+	p.expect('[', "contested, written [from, to],")
+	r.Lo = p.reading("contested's from")
+	p.expect(',', "the second half of [from, to]")
+	r.Hi = p.reading("contested's to")
+	if p.expect(']', "the end of [from, to]"); r.Lo > r.Hi {
+		p.fail("contested ends before it begins")
+	}
+	return r
 }
 
 func (p *parser) process() string {

@@ -151,6 +151,12 @@ func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {
 	return history.Lookup{}, io.EOF
 }
 
+// Marks lists what an export of a process's events must show beside them.
+func (m *Machine) Marks(process string) (marks []detect.Mark) {
+	m.inspect(func(d *detect.Detector) { marks = d.Marks(process) })
+	return marks
+}
+
 // Events passes a process's events to yield, from a position up to the last one
 // saved before the call. An event is valid during the call, which may block.
 func (m *Machine) Events(process string, pos uint64, yield func(*event.Event) error) error {

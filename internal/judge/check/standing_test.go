@@ -1,0 +1,39 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// ticks writes a process's events at each of ten seconds, or as many as it has. Some get more fields.
+func ticks(process string, count int, more map[int]string) string {
+	var b strings.Builder
+	for i := range count {
+		fmt.Fprintf(&b, `{"process":%q,"seq":%d,"time":%d%s}`+"\n", process, i+1, int64(i)*1e9, more[i])
+	}
+	return b.String()
+}
+
+// Small blocks put a partner's events in later ones, and the sorter between them.
+func inBlocksOfEachSize(t *testing.T, rule, want string, streams ...string) {
+	t.Helper()
+	t.Setenv("TMPDIR", t.TempDir())
+	defer func(size int) { blockBytes = size }(blockBytes)
+	for _, blockBytes = range []int{blockBytes, 256} {
+		for _, trace := range []string{streams[0] + streams[1], streams[1] + streams[0], streams[0] + streams[1] + streams[0]} {
+			if got := judge(t, rule, trace); got != want {
+				t.Errorf("in blocks of %d bytes, got %q, want %q, for\n%s", blockBytes, got, want, trace)
+			}
+		}
+	}
+}
+
+func TestOnlyContestedTimeIsDoubted(t *testing.T) {
+	const idle = `,"state":{"held":false}`
+	a := ticks("a", 10, map[int]string{0: idle, 1: `,"contested":[1000000000,2000000000]`, 6: `,"contested":[6500000000,7000000000]`})
+	for _, group := range []string{"[a, b]", "['?']"} {
+		inBlocksOfEachSize(t, "over: pairs, processes: "+group+", when: a.held && b.held",
+			"[a b] gap from 1s to 2s; [a b] gap from 6.5s to 7s", a, ticks("b", 10, map[int]string{0: idle}))
+	}
+}
