@@ -209,7 +209,11 @@ func (in *installation) apply(r *rule, edges [][2]string, spared, fresh bool) {
 		if !spared && !r.elsewhere && len(everyone) > 0 {
 			in.raiseOlder(r.name, names(r.members))
 			r.whole = in.createOpen(r, &r.tenure, in.from)
-			in.queue(in.take(r, names(r.members)), r.whole)
+			old := in.take(r, names(r.members))
+			if old == nil {
+				old = in.takeAfterSearch(r)
+			}
+			in.queue(old, r.whole)
 		}
 	case r.over == rules.All:
 		in.claim(r, names(r.members))
@@ -251,6 +255,27 @@ func (in *installation) take(r *rule, processes []string) *predicate {
 		}
 	}
 	return nil
+}
+
+// takeAfterSearch returns the version over listed names that follows an older search over a pattern, if any.
+// That search may yet come to the members of a new one, which must not have published later time for them.
+func (in *installation) takeAfterSearch(r *rule) (last *predicate) {
+	for w := range in.searches {
+		if w.name.Rule != r.name {
+			continue
+		}
+		p := &w.predicate
+		for p.successor != nil {
+			p = p.successor
+		}
+		if p.rule.over == rules.All && in.old[p.identity()] == p && (last == nil || p.slot < last.slot) {
+			last = p
+		}
+	}
+	if last != nil {
+		delete(in.old, last.identity())
+	}
+	return last
 }
 
 // claim creates or keeps the rule's predicate over the processes, unless it belongs to another detector.
