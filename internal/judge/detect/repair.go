@@ -6,8 +6,12 @@ import "math"
 // reads those, so every replica mends the same state at the same entry.
 func (d *Detector) repair() {
 	for p := range d.live {
-		if w, all := p.body.(*wide); all && w.roster == nil {
+		w, all := p.body.(*wide)
+		if all && w.roster == nil {
 			d.openGroup(w)
+		}
+		if all && w.forsaken() {
+			d.schedule(p)
 		}
 	}
 	for j := range d.joins {

@@ -36,3 +36,25 @@ func TestASearchThatIsBehindLosesNoTimeToALaterOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAVersionThatListsAStrangerHoldsUpNoLaterOne(t *testing.T) {
+	for name, joins := range map[string]bool{"it follows one that is behind": false, "a late member revives it": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, groupRule("'w*'"))
+			r.send("w0", 0, ch(0))
+			r.send("w1", 0, ch(0))
+			if r.apply(groupRule("typo, 'w*'"), 100); joins {
+				r.beat(150, "w0", "w1")
+			}
+			if r.apply(groupRule("'w*'"), 200); joins {
+				r.send("w2", 150, ch(0))
+				r.send("w2", 160, ends)
+			}
+			r.send("w0", 300, ch(1))
+			r.send("w1", 300, ch(1))
+			r.beat(600, "w0", "w1")
+			r.expectViolations("r proven 300 w0/" + map[bool]string{false: "2 w1/2", true: "3 w1/3"}[joins])
+		})
+	}
+}

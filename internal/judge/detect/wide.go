@@ -191,7 +191,17 @@ func (w *wide) sifted() int64 {
 	return max(w.sieve.reach(w.moment-max(slack, 0)-w.rule.labelError())-w.rule.labelError(), w.moment)
 }
 
+// forsaken reports whether the search has been given an end while a member has yet to begin. It must not
+// hold up later versions, and is started again if that member comes.
+func (w *wide) forsaken() bool {
+	return !w.begun && w.term != forever && slices.ContainsFunc(w.members, func(m *member) bool { return absent(m.track) })
+}
+
 func (w *wide) run(h *hand) bool {
+	if w.forsaken() {
+		h.turn.retires = true
+		return false
+	}
 	for m := range w.everyone {
 		if !m.begun {
 			m.absorb()
