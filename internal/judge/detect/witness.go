@@ -109,7 +109,7 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		w.current, w.lastFrom = f.condition(), max(w.lastFrom, from)
 		return true
 	}
-	f.partial = !w.complete(h)
+	f.partial = !w.complete(h) || w.endedBeforeRegrouping(cites)
 	if f.partial && f.outcome == proofPending {
 		f.outcome = possible
 	}
@@ -121,6 +121,18 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		w.current = found
 	}
 	return true
+}
+
+// endedBeforeRegrouping reports whether a witness may have been over before a member left, which would then rule it out.
+func (w *wide) endedBeforeRegrouping(cites []cite) bool {
+	if w.roster == nil {
+		return false
+	}
+	began := min(w.roster.began, w.moment)
+	return cites[w.latest(cites)].start.Label() < began && slices.ContainsFunc(cites, func(c cite) bool {
+		next := c.from.Next()
+		return next.OK() && next.Label() <= began
+	})
 }
 
 // inForce reports whether these are the members' intervals at the moment.
