@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -95,8 +94,7 @@ func playRegrouping(s *saga, seed uint64) {
 }
 
 func TestALateMembersViolationKeepsItsDateThroughChangesOfGroup(t *testing.T) {
-	const seed = 487
-	s := newSaga(t, 6*seed)
-	s.misdated = knownbug.Open(t, "misdated-after-regrouping")
-	playRegrouping(s, seed)
+	for _, seed := range []uint64{487, 580, 665, 1646, 1787, 1975, 2146} {
+		playRegrouping(newSaga(t, 6*seed), seed)
+	}
 }

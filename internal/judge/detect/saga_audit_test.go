@@ -141,9 +141,6 @@ func (s *saga) auditViolation(v *verdict.Verdict, earlier, timeline []*verdict.V
 		s.fail("there is no such violation: %s", cited)
 	}
 	if v.From > max(start, end)+sagaReach {
-		if s.misdated != nil {
-			s.misdated.Shows("%s is dated %s", cited, sagaTime(v.From))
-		}
 		s.fail("a violation is dated after its evidence: %s at %s", cited, sagaTime(v.From))
 	}
 	if s.auditTerms(v, start); s.everWide() || s.expires {

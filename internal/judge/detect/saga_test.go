@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -48,8 +47,6 @@ type saga struct {
 	*rig
 	perils
 	rng *rand.Rand
-	// misdated is set if the saga is known to date a violation after its evidence.
-	misdated *knownbug.Bug
 	// expires lets go of all the history and names that it can. closed says that nobody is waited for any more.
 	restless, expires, closed bool
 	// span is about how long the actors go on changing.
