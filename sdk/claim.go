@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
@@ -54,9 +55,10 @@ func (p *Process) claim(o *wire.Outcome, now int64, cause error) {
 	if wall, _ := p.cfg.clock(); p.cfg.incarnation == 0 && o.Incarnation <= uint64(max(wall-heldFor+inFlightFor, 0)/1000) {
 		patience = newerDeadAfter
 	}
-	// Among runs that the program numbers, a higher one is the newer whenever it began.
-	outranks := p.cfg.incarnation != 0 && o.Incarnation > p.ev.Incarnation
-	if outranks {
+	// Among runs that the program numbers, a higher one is the newer whenever it began, and however far either was raised.
+	rank := cmp.Or(o.Holder.Asked, o.Incarnation)
+	outranks := p.cfg.incarnation != 0 && rank > p.cfg.incarnation
+	if older = older || rank < p.cfg.incarnation; outranks {
 		patience = newerDeadAfter
 	}
 	// A run that was given up on begins again as soon as it hears of that, if it lives.

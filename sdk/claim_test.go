@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/sdk"
 )
 
@@ -97,7 +96,6 @@ func TestALowerRunNumberDoesNotDisplaceALiveRun(t *testing.T) {
 
 func TestTheNextRunDisplacesALiveOneThatWasSealedTwice(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "run-number-taken")
 	c := newCluster(t, 1)
 	first := c.connect("a", sdk.WithIncarnation(1))
 	for range 2 {
@@ -107,12 +105,8 @@ func TestTheNextRunDisplacesALiveOneThatWasSealedTwice(t *testing.T) {
 		eventually(t, "a new incarnation", func() bool { s := first.Status(); return s.Incarnation > before && s.Saved > 0 })
 	}
 	second := c.connect("a", sdk.WithIncarnation(2))
-	must(t, second.Set(sdk.Int("n", 2)))
-	err := flush(second)
-	if errors.Is(err, sdk.ErrSuperseded) {
-		bug.Shows("run 2 got %v", err)
-	}
-	must(t, err)
+	save(t, second, 2)
+	eventually(t, "the first run to give way", func() bool { return errors.Is(first.Status().Err, sdk.ErrSuperseded) })
 }
 
 func TestANewerRunKeepsItsNameThroughAPause(t *testing.T) {

@@ -30,6 +30,7 @@ type store struct {
 
 type history struct {
 	incarnation, next uint64
+	asked             uint64
 	since             int64
 	sealed            bool
 	decoder           event.Decoder
@@ -46,8 +47,9 @@ func (s *store) save(f *event.Frame) wire.Outcome {
 	h, key := s.processes[f.Process], [2]uint64{f.Incarnation, f.Seq}
 	if f.Incarnation > h.incarnation && f.Seq == 1 {
 		h.incarnation, h.next, h.since, h.sealed = f.Incarnation, 1, time.Now().UnixNano(), false
+		h.asked = f.Asked
 	}
-	o := wire.Outcome{Incarnation: h.incarnation, NextSeq: h.next, Holder: wire.Holder{Since: h.since, Ended: h.sealed}}
+	o := wire.Outcome{Incarnation: h.incarnation, NextSeq: h.next, Holder: wire.Holder{Since: h.since, Ended: h.sealed, Asked: h.asked}}
 	o.Holder.GivenUp = h.sealed && len(h.events) > 0 && !h.events[len(h.events)-1].Last
 	switch old, resent := h.bodies[key]; {
 	case resent && bytes.Equal(old, f.Body):

@@ -190,6 +190,9 @@ func (p *Process) send(s *session) (again bool) {
 			Opens: p.session == nil, Last: p.ev.Last && f.lastSeq() == p.ev.Seq, Evidence: f.evidence,
 			Frame: event.Frame{Stream: p.ev.Stream, Seq: f.seq, Count: f.count, Key: f.key, Body: f.body},
 		}
+		if f.seq == 1 && p.cfg.incarnation < p.ev.Incarnation {
+			item.Frame.Asked = p.cfg.incarnation
+		}
 		if item.Opens {
 			p.session, p.lane = s, s.openLane(p)
 			p.unanswered++

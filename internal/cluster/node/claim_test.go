@@ -61,3 +61,34 @@ func TestARefusalSaysWhetherTheHolderEndedByItself(t *testing.T) {
 		}
 	}
 }
+
+func TestNumberedRunsAreComparedByTheNumbersThatTheyWereGiven(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 1, ring(3)))[0]
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	run := func(number uint64) (*sdk.Process, error) {
+		p, err := sdk.Connect([]string{m.config.Address}, "t0", sdk.WithIncarnation(number))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(p.Abandon)
+		return p, errors.Join(p.Set(sdk.Int("channel", 1)), p.Flush(ctx))
+	}
+	old, err := run(2)
+	for next := uint64(3); next <= 4; next++ {
+		if err = errors.Join(err, m.Call(ctx, "POST", node.RetirePath, []byte(`{"process":"t0"}`), nil)); err != nil {
+			t.Fatal(err)
+		}
+		await.Until(t, "a new incarnation", func() bool { s := old.Status(); return s.Incarnation == next && s.Saved > 0 })
+	}
+	m.stop()
+	startAll([]*member{m})
+	if _, err := run(1); !errors.Is(err, sdk.ErrSuperseded) {
+		t.Errorf("run 1 got %v", err)
+	}
+	if _, err := run(3); err != nil {
+		t.Errorf("run 3 got %v", err)
+	}
+	await.Until(t, "run 2 to give way", func() bool { return errors.Is(old.Status().Err, sdk.ErrSuperseded) })
+}

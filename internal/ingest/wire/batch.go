@@ -25,6 +25,7 @@ const (
 	itemDeclined
 	itemSuperseded
 	itemLast
+	itemAsked
 )
 
 // Item is a frame, the end of a lane, or a superseded process's sign of life.
@@ -73,7 +74,7 @@ func (w *BatchWriter) Add(it *Item) {
 		return
 	}
 	flags := varint.Bit(f.Key, itemKey) | varint.Bit(it.Opens, itemOpens) | varint.Bit(it.Closes, itemCloses) |
-		varint.Bit(e.Declined, itemDeclined) | varint.Bit(it.Last, itemLast)
+		varint.Bit(e.Declined, itemDeclined) | varint.Bit(it.Last, itemLast) | varint.Bit(f.Asked != 0, itemAsked)
 	b := append(varint.AppendUints(w.b, it.Lane), flags)
 	if it.Closes {
 		w.b = b
@@ -81,6 +82,9 @@ func (w *BatchWriter) Add(it *Item) {
 	}
 	if it.Opens {
 		b = appendStream(b, f.Stream)
+	}
+	if f.Asked != 0 {
+		b = varint.AppendUints(b, f.Asked)
 	}
 	b = varint.AppendBytes(varint.AppendUints(b, f.Seq, uint64(f.Count), f.Seq-e.Acked), f.Body)
 	b = append(varint.AppendInts(b, e.First, e.Span, e.Epoch.Lo, e.Epoch.Width(), e.CappedAge), byte(e.N))
@@ -158,6 +162,9 @@ func (b *Batch) Next(it *Item) error {
 	}
 	if it.Superseded {
 		return r.Err()
+	}
+	if flags&itemAsked != 0 {
+		f.Asked = r.Uint()
 	}
 	seq, count, unacked := r.Uint(), r.Uint(), r.Uint()
 	f.Seq, f.Count, f.Key, f.Body, e.Acked = seq, int(count), flags&itemKey != 0, r.Bytes(), seq-unacked

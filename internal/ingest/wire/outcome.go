@@ -49,6 +49,8 @@ type Holder struct {
 	// Ended says that its incarnation is sealed. GivenUp adds that this was for silence or by an
 	// operator, so that the run may live, and be about to begin another.
 	Ended, GivenUp bool
+	// Asked is the number that its program gave it, if that has been raised, or 0.
+	Asked uint64
 }
 
 // Outcome is a node's answer to one frame.

@@ -115,12 +115,12 @@ func (a *Ack) read(r *varint.Reader) {
 }
 
 func (h *Holder) append(b []byte) []byte {
-	return append(varint.AppendInts(b, h.Since), varint.Bit(h.Ended, holderEnded)|varint.Bit(h.GivenUp, holderGivenUp))
+	return append(varint.AppendUints(varint.AppendInts(b, h.Since), h.Asked), varint.Bit(h.Ended, holderEnded)|varint.Bit(h.GivenUp, holderGivenUp))
 }
 
 func readHolder(r *varint.Reader) Holder {
-	since, flags := r.Int(), r.Byte()
-	return Holder{Since: since, Ended: flags&holderEnded != 0, GivenUp: flags&holderGivenUp != 0}
+	since, asked, flags := r.Int(), r.Uint(), r.Byte()
+	return Holder{Since: since, Asked: asked, Ended: flags&holderEnded != 0, GivenUp: flags&holderGivenUp != 0}
 }
 
 func appendNodes(b []byte, nodes []string) []byte {

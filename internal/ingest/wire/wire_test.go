@@ -75,7 +75,7 @@ func TestFormat(t *testing.T) {
 
 func TestAReplyCarriesAHolderAndTheNodes(t *testing.T) {
 	m := sampleReply
-	m.Nodes, m.Acks = []string{"n:1", "n:2"}, []Ack{{Lane: 1, Outcome: Outcome{Code: Sealed, Holder: Holder{Since: 7, Ended: true, GivenUp: true}}}, {Lane: 2}}
+	m.Nodes, m.Acks = []string{"n:1", "n:2"}, []Ack{{Lane: 1, Outcome: Outcome{Code: Sealed, Holder: Holder{Since: 7, Ended: true, GivenUp: true, Asked: 3}}}, {Lane: 2}}
 	if got, err := readReply(m.Append(nil)); err != nil || !reflect.DeepEqual(got, m) {
 		t.Errorf("the reply came back as %+v, %v", got, err)
 	}

@@ -201,7 +201,7 @@ func (t *Track) accept(c *Chunk, f *event.Frame, follows bool) {
 	if !follows {
 		takeover := t.takeoverBy(f.Incarnation)
 		t.runs = append(t.runs, run{incarnation: f.Incarnation, seq: f.Seq, pos: t.count, opening: openingOf(f), id: s.runs.Add(1)})
-		t.sealed, t.silenced = false, false
+		t.sealed, t.silenced, t.asked = false, false, f.Asked
 		t.release()
 		t.takeover = takeover
 	}

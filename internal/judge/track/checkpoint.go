@@ -63,6 +63,7 @@ func (t *Track) visit(c *serial.Codec) {
 	if c.Since(20) {
 		serial.Slice(c, &t.spent, func(r *run) { r.visit(c) })
 		serial.Ints(c, &t.peak)
+		serial.Ints(c, &t.asked)
 	}
 	serial.Slice(c, &t.arrivals, func(a *arrival) {
 		serial.Ints(c, &a.pos)

@@ -36,6 +36,8 @@ type Track struct {
 
 	// spent holds the newest of the runs that have expired.
 	spent []run
+	// asked is the Asked of the newest run's first frame.
+	asked uint64
 	// peak is the latest time from which the process's clock has gone back, or 0.
 	peak    int64
 	Name    string
@@ -81,6 +83,8 @@ type Info struct {
 	Sealed               bool
 	// Events is the number saved, which is also the next position.
 	Events uint64
+	// Asked is the number that the program gave to the newest incarnation, if that is lower, or 0.
+	Asked uint64
 }
 
 // Info describes the process, if it has saved anything.
@@ -89,7 +93,7 @@ func (t *Track) Info() (Info, bool) {
 		return Info{NextSeq: 1}, false
 	}
 	r := &t.runs[len(t.runs)-1]
-	return Info{t.id, r.incarnation, r.seq + t.count - r.pos, t.sealed, t.count}, true
+	return Info{t.id, r.incarnation, r.seq + t.count - r.pos, t.sealed, t.count, t.asked}, true
 }
 
 // Closed reports whether the newest incarnation has ended.

@@ -15,6 +15,9 @@ type Frame struct {
 	Key      bool
 	Body     []byte
 	Measured Measurement
+	// Asked, if not 0, is the lower incarnation that the program gave to the run which this frame
+	// begins. It is not kept with the events.
+	Asked uint64
 }
 
 // Stamps guesses how many stamps the frame has. One takes a byte, and an event about

@@ -16,7 +16,7 @@ func (g *Group) holder(s event.Stream) wire.Holder {
 	if info.Incarnation != s.Incarnation {
 		return wire.Holder{}
 	}
-	h := wire.Holder{Ended: info.Sealed}
+	h := wire.Holder{Ended: info.Sealed, Asked: info.Asked}
 	if info.Sealed && info.Events > 0 {
 		// If the event cannot be read, the other run had better wait.
 		h.GivenUp = true

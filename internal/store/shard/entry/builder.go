@@ -43,6 +43,9 @@ func (b *Builder) Frame(f *event.Frame, handle Handle, memo []byte) {
 	if f.Measured != (event.Measurement{}) {
 		t = b.template(&f.Measured)
 	}
+	if f.Asked != 0 {
+		b.b = varint.AppendUints(append(b.b, tagAsked), f.Asked)
+	}
 	start := len(b.b)
 	flags := varint.Bit(f.Key, flagKey) | varint.Bit(handle == 0, flagNamed) | varint.Bit(memo != nil, flagMemo)
 	b.b = append(b.b, 0)

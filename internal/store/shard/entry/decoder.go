@@ -40,6 +40,7 @@ func (d *Decoder) Err() error { return d.r.Err() }
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
 // *Belie, *Standing or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
+	var asked uint64
 	for r := &d.r; item == nil && r.Len() > 0; {
 		offset := d.size - r.Len()
 		switch lead := r.Byte(); lead {
@@ -77,6 +78,8 @@ func (d *Decoder) Next() (item any) {
 			item = &Contest{r.Text(), time.Duration(r.Uint())}
 		case tagBelie:
 			item = &Belie{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint()}
+		case tagAsked:
+			asked = r.Uint()
 		case tagCopies:
 			d.Copies = true
 		case tagAnswer:
@@ -86,7 +89,7 @@ func (d *Decoder) Next() (item any) {
 			item = readSplit(r)
 		default:
 			d.frame.read(r, lead, d.findTemplate)
-			d.frame.Offset, d.frame.Size = offset, d.size-r.Len()-offset
+			d.frame.Offset, d.frame.Size, d.frame.Asked = offset, d.size-r.Len()-offset, asked
 			item = &d.frame
 		}
 	}

@@ -53,6 +53,8 @@ const (
 	tagStanding
 	tagGathered
 	tagBelie
+	// tagAsked gives the Asked of the frame that follows.
+	tagAsked
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
