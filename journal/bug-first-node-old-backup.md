@@ -13,5 +13,8 @@ A replica that starts hears the other voters on its disk, and this disk had none
 `TestABackupOfALoneNodeWaitsForItsOtherPeers` and `TestABackupOfALoneNodeThatHasRunGivesWay` show it. With no other `--peers` and all other members away, the node still
 [runs alone](bug-first-node-starts-alone.md) until they return.
 
+At first only a running one gave way. One that had run alone, and learnt of the others at a later start, kept its log and its higher term, and the shard never became ready.
+This was found by reading. It now discards its copy then too: `TestABackupOfALoneNodeThatHasRunGivesWayAtItsNextStart`.
+
 A restart of all nodes, or of a lone one, takes 2.5 s longer, or 0.5 s on loopback. It also waits for an address in `--peers` that is down and was never added. A lone node that
 restarts while others are being added waits for them.

@@ -2,10 +2,22 @@
 
 This is what remains of [the first node that lost its disk](bug-first-node-loses-disk.md), and it is open. The node has no `--peers` and an empty folder, and every other
 member is down or cut off while it listens. It founds a cluster of one, and acknowledges events from clients that have not met the real cluster.
+A [backup of its time alone](bug-first-node-old-backup.md) is in the same place.
 
-Its disk, command line and network are then those of a first start, so only a new flag for founding could tell them apart, and that would break every documented command.
-To give up the new cluster when the members return would discard what it has acknowledged. Listing the other members in `--peers` rules it out.
-`TestAWipedFirstNodeFoundsNothingWhileAllOthersAreDown` shows it, as an expected failure.
+**Fixed: what happens when the others return.** The wiped node turned them away and went on for good. The backup discarded what it had acknowledged. Now each stops, says why, and
+keeps its folder, from which `--trust-disk` serves the events. A member's hello says that it has the callee in a confirmed roster, so a stale roster stops nobody.
+The backup knows [that it has saved events since the cluster grew](bug-restored-apart.md). `TestAFirstNodeThatHasSavedEventsAloneStopsAndKeepsThem` shows both.
+The cost: a lone node of another cluster, at a dead member's address, stops too unless it has `--trust-disk`.
 
-A [backup of its time alone](bug-first-node-old-backup.md) is in the same place, since it looks like a lone node that restarts. That one does give way when the members return,
-and what it acknowledged meanwhile is lost: `TestABackupOfALoneNodeServesNothingWhileAllOthersAreDown`. A wiped one could tell too, once members of another cluster dial it, but it only turns them away.
+**Open: the time until then.** These two runs give the node the same disk, command line and messages:
+
+1. `skewmon node --rules r.yaml` starts for the first time. It must found a cluster and acknowledge events.
+2. It did so, grew to three, and lost its disk. It starts with the same command, while the other two are off.
+
+For the backup, the first run is a lone node that is restored as documented. So no rule within the node can serve the first and not the second. These were weighed:
+
+- A flag for founding, or refusing `cluster add` until the first node's `--peers` list others. Either closes it, and breaks the documented commands.
+- A mark outside `--data`. It goes with the machine, and would keep an emptied folder from making a new cluster.
+- A client that names another cluster. It is already refused, and it looks the same after a cluster was emptied on purpose.
+
+`TestAWipedFirstNodeFoundsNothingWhileAllOthersAreDown` and `TestABackupOfALoneNodeServesNothingWhileAllOthersAreDown` show it, as expected failures.

@@ -14,5 +14,4 @@ cluster by their own roster.
 
 Splitting the child off afresh would have needed no operator, but would discard what it had acknowledged since the restore.
 
-One case is open, as `restored-apart`. If the older side saves events, and is then down, cut off or without a quorum when the newer starts, the newer roster wins when they meet, and the events that the older side saved for the child's processes are lost.
-Listing the newer nodes in the older ones' `--peers` rules it out. `TestBackupsThatRanApartAcrossASplitLoseNothing` shows it, as an expected failure.
+If the older side was not running when the two met, it still lost events: see [backups that ran apart](bug-restored-apart.md).

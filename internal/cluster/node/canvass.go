@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
-	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // The roster on disk may be from a backup, and all its members may be too. They would then run as a
@@ -31,12 +29,7 @@ const (
 var errSuperseded = errors.New("the cluster has gone on from older backups, which lack a shard that this folder knows of; " +
 	"empty the folder and run `skewmon cluster add`, or restore all nodes again and start the newest first")
 
-const askOpinion = transport.Method[rosterOutline, opinion]("opinion")
-
-type rosterOutline struct {
-	Version uint64
-	Shards  int
-}
+const askOpinion = transport.Method[*placement.Roster, opinion]("opinion")
 
 // opinion is what one node says of another's roster.
 type opinion struct {
@@ -48,19 +41,22 @@ type opinion struct {
 	Superseded bool
 }
 
-func (n *Node) tellOpinion(ctx context.Context, theirs rosterOutline) (o opinion, _ error) {
+func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opinion, _ error) {
 	v := n.view.Load()
 	if v.roster == nil {
 		return o, nil
 	}
 	o.Running = v.confirmed && v.id != 0
 	// A lone node is only one old disk, and its replicas give way to the others.
-	if o.Running && len(v.roster.Members) > 1 && theirs.Shards > len(v.roster.Shards) {
+	if o.Running && len(v.roster.Members) > 1 && len(theirs.Shards) > len(v.roster.Shards) {
 		ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
 		defer cancel()
 		err := n.learnRoster(ctx)
 		v = n.view.Load()
-		o.Superseded = err == nil && theirs.Shards > len(v.roster.Shards)
+		o.Superseded = err == nil && len(theirs.Shards) > len(v.roster.Shards)
+	}
+	if !o.Superseded && len(v.roster.Members) > 1 && n.mayLoseBy(v.roster, theirs) {
+		o.Superseded = n.rule(ctx, v, theirs) == refuse
 	}
 	if v.roster.Version > theirs.Version {
 		o.Newer = v.roster
@@ -77,7 +73,7 @@ type canvass struct {
 }
 
 // confirmRoster returns once the node runs its replicas, or must never, or ctx ends.
-func (n *Node) confirmRoster(ctx context.Context) error {
+func (n *Node) confirmRoster(ctx context.Context) {
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	c, asked := &canvass{answered: map[string]bool{}}, []string{n.cfg.Address}
@@ -90,7 +86,7 @@ func (n *Node) confirmRoster(ctx context.Context) error {
 			}
 		}
 		if !ctxtime.Sleep(ctx, searchEvery/5) {
-			return nil
+			return
 		}
 		c.mu.Lock()
 		running, superseded, triedAll := c.running, c.superseded, len(c.answered) == len(asked)-1
@@ -98,7 +94,8 @@ func (n *Node) confirmRoster(ctx context.Context) error {
 		c.mu.Unlock()
 		switch {
 		case superseded:
-			return errors.Join(errSuperseded, vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, supersededFile), nil))
+			n.halt(supersededFile, errSuperseded)
+			return
 		case running || listened && triedAll && len(unknown) == 0:
 			n.learn(news{confirmed: true})
 		case listened && triedAll:
@@ -106,14 +103,13 @@ func (n *Node) confirmRoster(ctx context.Context) error {
 				"because this disk may be an old copy; --trust-disk goes on regardless", strings.Join(unknown, ", ")))
 		}
 	}
-	return nil
 }
 
 func (n *Node) keepAsking(ctx context.Context, c *canvass, address string) {
 	for again := true; again; again = ctxtime.Sleep(ctx, searchEvery) {
 		roster := n.view.Load().roster
 		attempt, cancel := context.WithTimeout(ctx, canvassWait)
-		o, err := askOpinion.Call(attempt, n.calls, address, rosterOutline{roster.Version, len(roster.Shards)})
+		o, err := askOpinion.Call(attempt, n.calls, address, roster.Brief())
 		cancel()
 		if o.Newer != nil && !o.Superseded {
 			n.learn(news{Roster: o.Newer})

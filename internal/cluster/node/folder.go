@@ -32,6 +32,14 @@ func openFolder(cfg *Config) (f folder, _ error) {
 	if _, err := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, supersededFile)); err == nil {
 		return f, errSuperseded
 	}
+	if _, err := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, aloneFile)); err == nil {
+		if !cfg.TrustDisk {
+			return f, errRanAlone
+		}
+		if err := cfg.FS.Remove(path.Join(cfg.Dir, aloneFile)); err != nil {
+			return f, err
+		}
+	}
 	release, _ := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, releaseFile)) // Without it the node only waits.
 	f.upgraded = string(release) == thisRelease
 	var copies [][]byte

@@ -35,6 +35,8 @@ type news struct {
 	parsed *rules.Set
 	// confirmed ends the node's own wait for a newer roster.
 	confirmed bool
+	// sure says that the roster undoes nothing that the node has saved.
+	sure bool
 	// Behind says that the asker has the newer roster.
 	Behind bool
 	// Peers is set by a node that has no roster, and Doubt if it may yet have a cluster.

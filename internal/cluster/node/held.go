@@ -77,7 +77,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		return h.forked(seed)
 	}
 	h.Group, err = host.Start(host.Config{
-		Lineage: v.roster.Lineage(shard), Limits: h.limits, Stages: n.stages, Applied: h.exporter.Applied, Withdrawn: h.exporter.Reset, Starting: n.starting, LacksRules: h.lacksRules, Ask: h.askReplicas,
+		Lineage: v.roster.Lineage(shard), Limits: h.limits, Stages: n.stages, Applied: h.watch(started), Withdrawn: h.exporter.Reset, Starting: n.starting, LacksRules: h.lacksRules, Ask: h.askReplicas,
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.roster.Version == n.first.Version, Logger: h.log, Name: n.nameOf,
 			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(h.limits().Disk), Fresh: fresh, Forked: forked,
@@ -110,6 +110,16 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		n.tasks.Go(func() { h.whileLeading(ctx, n.balance) })
 	}
 	return h, nil
+}
+
+// watch returns what sees each entry's outcome. The Group is not set until started is closed.
+func (h *held) watch(started <-chan struct{}) func(*shard.Outcome) {
+	return func(o *shard.Outcome) {
+		if <-started; h.Serving() {
+			h.n.noteSaving(o)
+		}
+		h.exporter.Applied(o)
+	}
 }
 
 // cooperate sees to the duties that a shard has once there are others.
@@ -197,6 +207,7 @@ func (h *held) tend(ctx context.Context) {
 // report tells the node the rules and the roster that the shard holds.
 func (h *held) report() {
 	fresh := newsOf(h.Machine.Rules())
+	fresh.sure = true
 	if stored, version := h.Machine.Get(rosterKey); version >= h.n.view.Load().rosterVersion() && version > 0 {
 		var err error
 		if fresh.Roster, err = placement.ParseRoster(stored); err != nil {

@@ -25,7 +25,8 @@ func usurp(m *member) *member {
 }
 
 // foundAlone gives a stopped node the disk of a cluster of its own. That is founded out of
-// reach of the members, since an empty node that they dial would join them.
+// reach of the members, since an empty node that they dial would join them. It is trusted,
+// since it would otherwise stop when they do.
 func (m *member) foundAlone() {
 	m.t.Helper()
 	away := newMember(m.t, m.config)
@@ -33,7 +34,7 @@ func (m *member) foundAlone() {
 	away.config.Address, away.config.Peers, away.config.Dir = m.config.Address, []string{m.config.Address}, m.config.Dir
 	startAll([]*member{away})
 	away.stop()
-	m.config.FS, m.config.Peers = away.config.FS, away.config.Peers
+	m.config.FS, m.config.Peers, m.config.TrustDisk = away.config.FS, away.config.Peers, true
 }
 
 func TestTheSDKSendsNothingToAnotherClusterAtItsAddress(t *testing.T) {

@@ -133,6 +133,9 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 		if err != nil || next == current {
 			return next, err
 		}
+		if next.LastID > current.LastID || next.Born() > current.Born() {
+			next.Grown = time.Now().UnixNano()
+		}
 		if won, err := h.putRoster(ctx, next, current.Version-1); won || err != nil {
 			return next, err
 		}

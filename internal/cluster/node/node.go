@@ -100,6 +100,13 @@ type Node struct {
 	// life ends when the node stops, and tasks are what it then waits for.
 	life  context.Context
 	tasks sync.WaitGroup
+	// stop ends life. halted is why the node did so itself, and is set within halting.
+	stop    context.CancelFunc
+	halting sync.Once
+	halted  error
+	saving  savingMark
+	// doubted takes the rosters that learn holds back.
+	doubted chan *placement.Roster
 	// obstacle says what keeps the node from joining or running its replicas.
 	obstacle atomic.Pointer[string]
 	// heard is when a peer last answered, in socktime.Now time.
@@ -118,7 +125,7 @@ type Node struct {
 }
 
 // Run serves on the listener until ctx ends. It returns early only if the node
-// cannot start.
+// cannot start, or finds that it has run apart from its cluster.
 func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer listener.Close()
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
@@ -134,6 +141,8 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	n := newNode(ctx, listener, cfg)
+	n.stop = stop
+	n.saving.since.Store(readSaving(&cfg))
 	n.obstruct(slog.LevelDebug, "the node is starting")
 	if n.folder = folder; folder.opened != nil {
 		n.port.SetCluster(folder.opened.Cluster)
@@ -146,12 +155,12 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	}
 	n.learn(news{Roster: folder.opened})
 	if err = n.join(ctx); err == nil && ctx.Err() == nil {
-		err = n.confirmRoster(ctx)
-	}
-	if err == nil {
+		n.confirmRoster(ctx)
 		n.gossip(ctx)
 	}
 	stop()
+	n.halting.Do(func() {})
+	err = errors.Join(n.halted, err)
 	n.arranging.Lock()
 	last := n.view.Load()
 	n.arranging.Unlock()
@@ -187,10 +196,10 @@ func (c *Config) Check() error {
 func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	n := &Node{cfg: cfg, life: ctx, began: time.Now(), rivals: newRivals(), nursery: nursery{fresh: map[int]bool{}, started: map[int]bool{}}}
 	n.view.Store(&view{seed: cfg.Rules})
-	n.cfg.Rules = nil
+	n.cfg.Rules, n.doubted = nil, make(chan *placement.Roster, 1)
 	n.port = transport.NewPort(listener, transport.Config{
 		Self: cfg.Address, ServerTLS: cfg.Credentials.ServerTLS(), PeerTLS: cfg.Credentials.PeerTLS(), IsPeer: cfg.Credentials.IsPeer,
-		Via: cfg.DialVia, Wrap: socktime.Wrap, Log: cfg.Log,
+		Via: cfg.DialVia, Wrap: socktime.Wrap, Log: cfg.Log, Claims: n.claims, Claimed: n.claimed,
 	})
 	n.calls = n.port.NewCalls()
 	n.clock = refclock.New(refclock.Config{
@@ -201,6 +210,8 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	n.handleCalls()
 	askEnds.Handle(n.calls, n.tellEnds)
 	askOpinion.Handle(n.calls, n.tellOpinion)
+	askApart.Handle(n.calls, n.answerApart)
+	tellApart.Handle(n.calls, n.hearApart)
 	regateCall.handle(n, (*held).regate)
 	askFormed.Handle(n.calls, n.tellFormed)
 	return n
@@ -231,7 +242,7 @@ func (n *Node) serve() error {
 	n.accept(n.port.Service(raftService), func(conn net.Conn) {
 		_ = transport.Receive(conn, n.receive, n.arriving) // The sender logs a broken link.
 	})
-	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run, n.spreadContests} {
+	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run, n.spreadContests, n.settleDoubts} {
 		n.tasks.Go(func() { run(n.life) })
 	}
 	return nil

@@ -1,18 +1,14 @@
 package node_test
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
-	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -135,24 +131,12 @@ func TestNewerBackupsStayOutOfAClusterThatHasGoneOnWithoutTheirShard(t *testing.
 	t.Parallel()
 	older, newer := splitSince(t)
 	saved := startAll(older)[0].fill(8, 3, 4)
-	refused := func(m *member) {
-		t.Helper()
-		listener, err := net.Listen("tcp", m.config.Address)
-		if err != nil {
-			t.Fatal(err)
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		if err := node.Run(ctx, listener, m.config); err == nil || !strings.Contains(err.Error(), "older backups") {
-			t.Fatalf("it ended with %v", err)
-		}
-	}
 	for _, m := range newer {
-		refused(m)
+		m.startDoomed()("older backups")
 	}
 	older[0].wantsHoldings(8, saved)
 	stopAll(older)
-	refused(newer[0])
+	newer[0].startDoomed()("older backups")
 	startAll(older)
 	for _, m := range newer {
 		m.wipe()
@@ -161,24 +145,4 @@ func TestNewerBackupsStayOutOfAClusterThatHasGoneOnWithoutTheirShard(t *testing.
 	older[0].beginAdding(newer)
 	await.Until(t, "the split", func() bool { r := older[0].roster(); return len(r.Shards) > 1 && r.Moving() == 0 })
 	newer[0].wantsHoldings(8, saved)
-}
-
-// The older side has saved events and stopped, so nobody turns the newer roster away.
-func TestBackupsThatRanApartAcrossASplitLoseNothing(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "restored-apart")
-	older, newer := splitSince(t)
-	startAll(older)
-	for i := range 8 {
-		older[0].send(rerun(i))
-	}
-	stopAll(older)
-	members := slices.Concat(newer, older)
-	for _, m := range members {
-		m.config.TrustDisk = true
-	}
-	m := startAll(members)[0]
-	if kept := strings.Count(m.holdings(8), `"incarnation":9`); kept < 8*3 {
-		bug.Shows("%d of 24 acknowledged events are left", kept)
-	}
 }

@@ -87,6 +87,13 @@ func (n *Node) learn(fresh news) {
 	if fresh.Roster != nil && next.roster != nil && fresh.Roster.Cluster != next.roster.Cluster {
 		return
 	}
+	if fresh.Roster != nil && !fresh.sure && n.mayLoseBy(next.roster, fresh.Roster) {
+		select {
+		case n.doubted <- fresh.Roster:
+		default:
+		}
+		return
+	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
 		next.roster, next.id = fresh.Roster.Given(n.cfg.Shards), fresh.Roster.ID(n.cfg.Address)
 		if n.first == nil {
@@ -252,7 +259,9 @@ func (s raftSender) Send(to uint64, parts [][]byte) bool {
 func (n *Node) receive(message []byte) {
 	r := varint.NewReader(message)
 	shard, from := r.Uint(), r.Uint()
-	if h := n.view.Load().replica(int(shard)); h != nil && r.Err() == nil {
+	// A member that came after this roster may lead a history which the node has doubts about.
+	if v := n.view.Load(); v.replica(int(shard)) != nil && r.Err() == nil && from <= v.roster.LastID {
+		h := v.replica(int(shard))
 		if err := h.Replica.Receive(from, message[len(message)-r.Len():]); err != nil {
 			h.log.Warn("a peer's message is malformed", "from", from, "error", err)
 		}

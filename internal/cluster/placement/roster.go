@@ -21,6 +21,8 @@ type Roster struct {
 	Shards  []Seats  `json:"shards"`
 	// LastID is the highest ID ever given, so that none is given twice.
 	LastID uint64 `json:"last_id"`
+	// Grown is when the cluster last gained a member or a running shard, in Unix nanoseconds, or 0.
+	Grown int64 `json:"grown,omitempty"`
 	// Wanted is the count that shards are being split towards, or 0. Fixed says that they never are.
 	Wanted int  `json:"wanted,omitempty"`
 	Fixed  bool `json:"fixed,omitempty"`

@@ -72,9 +72,9 @@ func (r *report) deliver(c *Core, from uint64) {
 		return
 	}
 	c.peers[from].report, c.peers[from].reportedAt = r, c.now
-	if c.raft != nil && c.outgrownBy(r.members) {
+	if c.outgrownBy(r.members) {
 		c.state.members = r.members
-		c.abandonHistory("this member has run alone from a disk that is older than its group")
+		c.abandonHistory("this member's disk is from its time alone, and older than its group")
 		return
 	}
 	if c.raft != nil {
