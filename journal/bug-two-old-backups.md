@@ -1,10 +1,16 @@
-# Two old backups restored together are not noticed
+# Two old backups restored together were not noticed
 
-The project's own docs list it, and it is open. Two replicas of a shard are put back to old copies of their folders. Entries that only those two had saved are gone, and the
-shard goes on. Whatever the third replica has is kept.
+The project's own docs listed it. Two replicas of a shard are put back to old copies of their folders. Entries that only those two had saved are gone, and the shard went on.
 
-If the third is no newer than the copies, no replica can notice. The three disks are then exactly those of a group that stopped before those entries, so any rule that waited here
-would also wait after every power cut. Only a sender knows, and it gets 409 at its next event. `TestTwoOldBackupsAreNoticed` shows it, as an expected failure.
+**Fixed for archives and copies,** which is how the docs say to back up. The bytes of an old copy are those of a replica that has lagged, but its folder was made later. A replica now writes down its folder's
+time of birth once it is ready, and says in its reports whether that still holds. If most members are copies or empty while one has kept its own folder, the shard waits. A restore of all nodes has no such member, and goes on.
+`TestTwoUnpackedBackupsMakeTheGroupWait` and `TestAnUnpackedBackupAndAnEmptyDiskMakeTheGroupWait` show it. Inode numbers and times of change would not do: some mounts renumber, and `chown` changes the latter.
+The cost: to move two nodes' folders to new disks at once, and not the third, now takes `--trust-disk`.
 
-An independent test showed that usually there is evidence: the third has committed entries that neither copy holds. It now logs a warning, as `TestTheNewestReplicaWarnsOfTwoOldBackups`
-shows. It does not wait, because the documented restore from archives that were taken in turn has the same three disks, and would then always need `--trust-disk`.
+**Open for snapshots of whole disks,** and where the filesystem keeps no times of birth. An independent test showed that the third replica usually has committed entries that neither copy holds, and it logs a warning
+(`TestTheNewestReplicaWarnsOfTwoOldBackups`). But that is no evidence, since these runs leave the same three disks:
+
+1. B is cut off at entry 10. A and C commit up to 20, and all stop. A is put back to entry 10. Nothing is lost, and the shard must recover by itself.
+2. All three commit up to 20, and C stops. A and B commit up to 30, and both are put back to entry 10.
+
+Only a sender knows, and it gets 409 at its next event. `TestTwoOldBackupsAreNoticed` shows it, as an expected failure.

@@ -61,6 +61,7 @@ type Core struct {
 	target []uint64
 
 	recovery  recovery
+	birth     birth
 	repair    repair
 	election  election
 	admission admission
@@ -97,6 +98,7 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 	if err := errors.Join(c.loadState(), c.loadCheckpoint()); err != nil {
 		return nil, errors.Join(err, c.log.Close())
 	}
+	c.readBirth()
 	c.recovery.trust = cfg.TrustDisk
 	c.leave()
 	if cfg.Fresh && !c.repair.damaged {

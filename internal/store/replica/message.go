@@ -57,7 +57,7 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 	case kindQuery:
 		m = query{r.Uint()}
 	case kindReport:
-		m = &report{r.Uint(), r.Uint(), readPosition(&r), readPosition(&r), readMembership(&r), r.Byte() != 0, r.Byte() != 0}
+		m = &report{r.Uint(), r.Uint(), readPosition(&r), readPosition(&r), readMembership(&r), r.Byte() != 0, r.Byte() != 0, origin(r.Byte())}
 	case kindRefusal:
 		m = refusal{refusals[int(r.Byte())%len(refusals)]}
 	case kindCopyRequest:
@@ -84,7 +84,7 @@ func (q query) encode(b []byte) [][]byte { return [][]byte{varint.AppendUints(b,
 
 func (r *report) encode(b []byte) [][]byte {
 	b = r.lost.append(r.end.append(varint.AppendUints(b, kindReport, r.boot, r.term)))
-	return [][]byte{append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1))}
+	return [][]byte{append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1), byte(r.origin))}
 }
 
 func (s leaderSaved) encode(b []byte) [][]byte {

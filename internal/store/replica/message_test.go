@@ -16,7 +16,7 @@ func sampleMessages() []message {
 		raftMessage{&pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: newSnapshot(position{2, 40}, members)}},
 		query{5},
 		listening{3},
-		&report{5, 3, position{3, 9}, unknownEnd, members, true, true},
+		&report{5, 3, position{3, 9}, unknownEnd, members, true, true, unpacked},
 		refusal{ErrOverloaded},
 		&copyRequest{1, true, cursor{2, 3}, 4},
 		&copyOffer{1, manifest{Checkpoint: Checkpoint{Index: 9, Oldest: 4, Files: []File{{"a", 10, 5}}}, term: 3}, 77},

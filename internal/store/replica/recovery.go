@@ -52,12 +52,13 @@ type report struct {
 	fit bool
 	// joined says that it takes part.
 	joined bool
+	origin origin
 }
 
 func (r *report) empty() bool { return r.term == 0 && r.end.index == 0 }
 
 func (c *Core) report(boot uint64) *report {
-	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil}
+	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil, c.birth.origin}
 }
 
 func (q query) deliver(c *Core, from uint64) {
@@ -218,6 +219,8 @@ func (c *Core) safeFloor() (floor position, why string) {
 		return floor, allLost + ", or start it afresh with --trust-disk"
 	case blank+len(silent) >= quorum:
 		return floor, "most members have lost their data, so saved events may be missing from the rest; restore a disk, or accept that with --trust-disk"
+	case blank+len(silent)+putBack(reports) >= quorum:
+		return floor, mostPutBack
 	case blank+len(silent)+lost >= quorum:
 		return later(floor, lostEnd), ""
 	}

@@ -31,6 +31,9 @@ type upkeep struct {
 
 func (c *Core) nextUpkeep() *Job {
 	a, u := &c.applier, &c.upkeep
+	if job := c.birthJob(); job != nil {
+		return job
+	}
 	switch {
 	case len(u.trash) > 0 && c.now >= u.shredAt:
 		return c.shredJob()

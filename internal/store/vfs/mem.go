@@ -20,6 +20,7 @@ type Mem struct {
 	// unsynced holds the changes of names that SyncDir has not yet covered.
 	unsynced []nameChange
 	capacity int64
+	born     int64
 	fault    func(op, name string) error
 }
 
@@ -78,7 +79,7 @@ func (m *Mem) Crash() *Mem {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	after := NewMem(m.rand.Uint64())
-	after.capacity = m.capacity
+	after.capacity, after.born = m.capacity, m.born
 	share := []float64{0, 0.5, 0.9}[m.rand.IntN(3)]
 	names := maps.Clone(m.durable)
 	for _, c := range m.unsynced {

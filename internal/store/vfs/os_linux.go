@@ -35,6 +35,14 @@ func (f osFile) Allocate(size int64) error {
 	return err
 }
 
+func (OS) birth(dir string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+}
+
 // control makes a system call on the file, which cannot be closed meanwhile.
 func (f osFile) control(op string, call func(fd int) error) error {
 	conn, err := f.SyscallConn()

@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
 
+// They are snapshots of whole disks, which nothing tells from the folders themselves.
 func TestTwoOldBackupsAreNoticed(t *testing.T) {
 	bug := knownbug.Open(t, "two-old-backups")
 	w := NewWorld(1, NewLedger, tracer())

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"path"
+	"strconv"
+
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// An old copy of a folder has the same bytes as a folder that has lagged. But a member writes down
+// when its folder was made, and one that was unpacked from an archive was made later. If that is true of
+// most members and not of all, it is no restore of the group, and what only those had saved may be gone.
+
+// birthFile holds the folder's vfs.Birth, as of when the member was last ready.
+const birthFile = "birth"
+
+// origin is what a member knows of its folder.
+type origin byte
+
+const (
+	unknownOrigin origin = iota
+	// original is a folder in which the member has been ready, and unpacked a copy of one.
+	original
+	unpacked
+)
+
+// birth is the state behind origin.
+type birth struct {
+	origin origin
+	// unwritten is what birthFile should hold and does not, or nil.
+	unwritten []byte
+	writeAt   ticks
+}
+
+func (c *Core) readBirth() {
+	born := vfs.Birth(c.cfg.FS, c.cfg.Dir)
+	if born == 0 {
+		return
+	}
+	actual := strconv.AppendInt(nil, born, 10)
+	switch recorded, err := vfs.ReadSealed(c.cfg.FS, path.Join(c.cfg.Dir, birthFile)); {
+	case err != nil:
+		c.birth = birth{unwritten: actual}
+	case string(recorded) != string(actual):
+		c.birth = birth{origin: unpacked, unwritten: actual}
+	default:
+		c.birth = birth{origin: original}
+	}
+}
+
+func (c *Core) birthJob() *Job {
+	b := &c.birth
+	if b.unwritten == nil || c.now < b.writeAt || !c.ready() {
+		return nil
+	}
+	b.origin = original
+	data := vfs.Seal(append([]byte(nil), b.unwritten...))
+	return &Job{
+		run: func() error { return vfs.WriteFile(c.cfg.FS, path.Join(c.cfg.Dir, birthFile), data) },
+		done: func(err error) {
+			if b.writeAt = c.now + second; err == nil {
+				b.unwritten = nil
+			}
+		},
+	}
+}
+
+// putBack counts the members that have been put back to a copy, unless none has kept its own data.
+func putBack(reports []*report) (count int) {
+	kept := false
+	for _, r := range reports {
+		if r.lost == unknownEnd {
+			continue
+		}
+		if kept = kept || r.origin == original; r.origin == unpacked {
+			count++
+		}
+	}
+	if !kept {
+		return 0
+	}
+	return count
+}
+
+const mostPutBack = "most members have been emptied or put back to copies, so saved events may be missing from the rest; " +
+	"give one its own folder back, or accept that with --trust-disk"

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// date restarts the group on disks that say when their folders were made.
+func (p play) date() {
+	for _, n := range p.Nodes {
+		n.Kill()
+		n.Disk.SetBirth(1)
+	}
+	p.startAll()
+	p.Await("the group to be ready", recoverWithin, p.AllReady)
+	p.Run(100 * ms)
+}
+
+// unpack puts a node back to an archive, and returns the disk that it had.
+func unpack(n *Node, archive *vfs.Mem) (own *vfs.Mem) {
+	n.Kill()
+	archive.SetBirth(vfs.Birth(n.Disk, "data") + 1)
+	own, n.Disk = n.Disk, archive
+	return own
+}
+
+func TestTwoUnpackedBackupsMakeTheGroupWait(t *testing.T) {
+	script(t, func(p play) {
+		p.date()
+		oldA, oldB := p.a.Disk.Crash(), p.b.Disk.Crash()
+		p.saveWithout(p.c)
+		own := unpack(p.a, oldA)
+		unpack(p.b, oldB)
+		p.Isolate(p.c.ID, false)
+		p.startAll()
+		p.waits("put back to copies", p.a, p.b, p.c)
+		p.a.Kill()
+		p.a.Disk = own
+		p.a.Start()
+	})
+}
+
+func TestAnUnpackedBackupAndAnEmptyDiskMakeTheGroupWait(t *testing.T) {
+	script(t, func(p play) {
+		p.date()
+		old := p.a.Disk.Crash()
+		p.saveWithout(p.c)
+		own := unpack(p.a, old)
+		p.b.Wipe()
+		p.Isolate(p.c.ID, false)
+		p.startAll()
+		p.waits("put back to copies", p.a, p.b, p.c)
+		p.a.Kill()
+		p.a.Disk = own
+		p.a.Start()
+	})
+}
+
+func TestBackupsThatAreUnpackedOneAtATimeOrAllAtOnceNeedNoOperator(t *testing.T) {
+	script(t, func(p play) {
+		p.date()
+		for _, nodes := range [][]*Node{{p.a}, {p.b}, {p.a, p.b, p.c}, {p.c}} {
+			for _, n := range nodes {
+				n.Kill()
+			}
+			for _, n := range nodes {
+				unpack(n, n.Disk.Crash())
+			}
+			p.startAll()
+			p.Await("the group to be ready", recoverWithin, p.AllReady)
+			p.Run(100 * ms)
+		}
+	})
+}
