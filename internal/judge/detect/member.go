@@ -71,7 +71,8 @@ func (m *member) absorb() {
 			}
 			prev = e
 		}
-		if start < plain {
+		if start < plain || !w.sifts() {
+			// Its end may be among the events that are passed over.
 			m.lapse = lapse{}
 		}
 		if start = max(start, plain); start < e.Index && w.sifts() {

@@ -10,6 +10,9 @@ func (d *Detector) repair() {
 		if all && w.roster == nil {
 			d.openGroup(w)
 		}
+		if all && w.open() {
+			w.emptySieve()
+		}
 		if all && w.forsaken() {
 			d.schedule(p)
 		}
@@ -24,6 +27,14 @@ func (d *Detector) repair() {
 	d.noteRivals()
 	d.repairPairs()
 	d.endOverruns()
+}
+
+// emptySieve drops the lapses that may have been prolonged while the group was no crowd. That only costs time.
+func (w *wide) emptySieve() {
+	w.sieve = nil
+	for m := range w.everyone {
+		m.lapse = lapse{}
+	}
 }
 
 // endOverruns ends what a change of rules overlooked. The newest change may still be pending.
