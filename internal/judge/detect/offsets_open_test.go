@@ -36,8 +36,16 @@ func TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow(t *testing.T) {
 
 func TestLargeStepsAddUpUnderAnOffsetThatDoesNotFollowThem(t *testing.T) {
 	stepping := voice{fast: stairs(600, -5500, 5), steps: true, claims: never, claimed: 3000}
-	duet{a: voice{claims: never, claimed: 100}, b: stepping, handover: 9000, overlap: -10, want: "uncertain"}.
-		shows(t, knownbug.Open(t, "big-steps-under-a-constant-offset"), "proven")
+	duet{a: voice{claims: never, claimed: 100}, b: stepping, handover: 9000, overlap: -10, want: "uncertain"}.play(t)
+}
+
+func TestLargeStepsThatUndoDriftDoNotAddUpUnderAnOffset(t *testing.T) {
+	// It gains 5.5 ms in each 2 s, from 2.75 ms slow, and is stepped back.
+	sawing := voice{fast: func(at int64) int64 { return at%2000*11/4 - 2750 }, steps: true, claims: never, claimed: 3000}
+	d, r := duet{a: voice{claims: never, claimed: 100}, b: sawing, handover: 9000, overlap: 50}, newRig(t, clash)
+	if d.perform(r); d.outcome(r) != "proven" {
+		t.Fatalf("the handover is not proven:\n%s", r.transcript())
+	}
 }
 
 func TestMeasuredClocksThatRestartWithTrueOffsetsAreJudged(t *testing.T) {

@@ -12,7 +12,7 @@ type denial struct {
 	// refuted says that a measurement, which has moved with the steps since, contradicted them.
 	refuted     bool
 	measurement event.Range
-	// unowned sums the small steps that they have not followed, though each was within their width.
+	// unowned sums the steps that they have not followed, though each was within their width.
 	unowned int64
 }
 
@@ -46,7 +46,9 @@ func (w *writer) takeOffset(offset event.Range, epsilon int64) {
 		// Its offsets owned up to the lead, and now show less.
 		ahead.lower(offset.Hi)
 	}
-	if w.stale && abs(w.unvouched) <= epsilon && !w.follows(offset) {
+	// A large step counts if only the offsets' width excuses it, and they do not own up to skew.
+	covered := w.stepped != 0 && w.arrivals.supposed == 0 && !useless(w.offset, epsilon) && !useless(offset, epsilon)
+	if w.stale && (abs(w.unvouched) <= epsilon || covered) && !w.follows(offset) {
 		w.unowned = clampOffset(w.unowned + w.unvouched)
 	}
 	w.reports, w.offset, w.stale, w.unvouched = true, offset, false, 0
