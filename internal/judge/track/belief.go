@@ -162,7 +162,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	b.settle(r, reading-r.Mid(), asUsual, epsilon)
 	b.unshown.measure(r, epsilon)
 
-	if !b.knows || fine || width <= b.where.Width() || faulty && asUsual {
+	if !b.knows || fine || width <= b.where.Width() || (faulty || out(r, epsilon)) && asUsual {
 		b.where, b.knows, b.inherited = r, true, false
 	} else {
 		b.yield(r, epsilon)
