@@ -1,6 +1,11 @@
 package detect_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
 
 func TestAStepThatUndoesADriftEndsDoubtOnAPathThatHasTurnedRound(t *testing.T) {
 	drifts := func(at int64) int64 {
@@ -20,4 +25,25 @@ func TestAStepThatUndoesADriftEndsDoubtOnAPathThatHasTurnedRound(t *testing.T) {
 	}
 	b := voice{fast: drifts, steps: true, out: out, back: until(1000, 30_000, 100)}
 	duet{a: voice{back: always(100)}, b: b, handover: 5000, overlap: 100, want: "proven"}.play(t)
+}
+
+// From 1 s on, both are measured by a node whose clock stands still, and b is 20 ms slow throughout.
+func TestAReferenceThatStandsStillEndsNoDoubt(t *testing.T) {
+	forBoth(t, func(r *rig) {
+		for at := int64(0); at <= 1600; at += 10 {
+			for i, name := range []string{"a", "b"} {
+				fast, still := -20*int64(i), max(at-1000, 0)
+				r.send(name, at+fast, ch(int64(i)), func(ev *event.Event) {
+					measured((fast-still)*1000-100, (fast+still)*1000+100)(ev)
+					ev.Measured.Wall, ev.Measured.Arrived = still*ms, t0+at*ms+100*us
+				})
+			}
+		}
+		r.finish()
+		for _, v := range r.verdicts {
+			if v.Status == verdict.Clear {
+				r.Fatalf("the doubt has ended:\n%s", r.transcript())
+			}
+		}
+	})
 }

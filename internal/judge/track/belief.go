@@ -27,8 +27,8 @@ type belief struct {
 	home   event.Range
 	homeAt int64
 	slower slower
-	// wall is the last measurement's Wall.
-	wall int64
+	// wall is the last measurement's Wall, and refRead about what its reference read. That is 0 once an offset has taken its place.
+	wall, refRead int64
 	// stepped sums the steps since the clock was last shown to be right. guessed says
 	// that one was not reported, so that its size is rough.
 	stepped int64
@@ -255,8 +255,8 @@ func (b *belief) restart(epsilon int64) {
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
 	denies := b.refuted || b.unowned != 0
-	stepped, slowed := b.unshown.sum != 0, b.slower != slower{}
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed); dips {
+	stepped, slowed, read := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -266,6 +266,9 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		serial.Near(c, &b.homeAt, time)
 		serial.Ints(c, &b.usual, &b.shows, &b.wall)
 		serial.Ints(c, &b.worse)
+	}
+	if read {
+		serial.Near(c, &b.refRead, time-b.wall)
 	}
 	b.arrivals.visit(c, time)
 	if stepped {

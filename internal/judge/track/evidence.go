@@ -326,6 +326,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	} else {
 		if clock.Spread = clock.bounds[0].Range; w.reports && !w.stale && !w.rejects(offset, epsilon) {
 			w.measure(clock.Spread, p.Time, epsilon)
+			w.refRead = 0
 		}
 		if clock.Shift = w.unmeasuredShift(p.Time, epsilon); m.Arrived != 0 {
 			w.arrivals.describe(clock, w.leadBeforeLeap, m.Arrived, epsilon)
@@ -351,10 +352,15 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 
 func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, epsilon int64) {
 	spread, faulty := spreadOf(m), w.faulty(epsilon)
+	refRead := cmp.Or(m.Arrived, reading) - m.Wall
 	if jump := m.Wall - w.wall; w.knows && w.ref == m.Bounds[0].Ref && abs(jump) > epsilon/4 {
-		w.relabel(jump, spread)
+		// Label time also gains, a little at a time, on a reference that stands still. That moves no clock.
+		still := m.Arrived != 0 && abs(refRead-w.refRead) < max(clampOffset(reading-w.high)/4, epsilon/8)
+		if !still || jump < 0 || jump > rewindStep {
+			w.relabel(jump, spread)
+		}
 	}
-	w.wall = m.Wall
+	w.wall, w.refRead = m.Wall, refRead
 	if !w.placed() && w.guessed && w.stepped > 0 && out(spread, epsilon) {
 		// Arrivals showed only that it is ahead of the cluster's time, which may be the wrong one.
 		w.acquit()
