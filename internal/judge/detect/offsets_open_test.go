@@ -66,11 +66,25 @@ func TestMeasuredClocksThatRestartWithTrueOffsetsAreJudged(t *testing.T) {
 		r.pass(11 * time.Second)
 		return slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Violated })
 	}
-	bug := knownbug.Open(t, "restart-with-offsets-only")
 	if !reported(voice{restart: 1000}) {
 		t.Fatal("with no offsets, the violation is not reported")
 	}
 	if !reported(voice{restart: 1000, claims: never, claimed: 100}) {
-		bug.Shows("the violation is not reported")
+		t.Fatal("with offsets, the violation is not reported")
+	}
+}
+
+func TestAClockThatWasSetRightDuringARestartIsBelievedByItsOffsets(t *testing.T) {
+	b := voice{fast: until(1000, -3_000_000, 0), back: until(1000, 100, -1), restart: 1000}
+	r := newRig(t, clash)
+	for at := int64(0); at <= 3000; at += 100 {
+		if at == b.restart {
+			b.claims, b.claimed = never, 100
+		}
+		r.send("a", at, voice{back: always(100)}.event(at, at, 0), ch(0))
+		r.send("b", at, b.event(at, at, 0), ch(until(2000, 1, 0)(at)))
+	}
+	if r.finish(); violations(r) == 0 {
+		t.Fatalf("the violation is not reported:\n%s", r.transcript())
 	}
 }

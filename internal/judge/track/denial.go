@@ -54,6 +54,15 @@ func (w *writer) takeOffset(offset event.Range, epsilon int64) {
 	w.reports, w.offset, w.stale, w.unvouched = true, offset, false, 0
 }
 
+// keepPlace sets an offset against the last measurement of a clock that is no longer measured, if its lead shows that it
+// is still there. Where the cluster's time is far off, the offset would otherwise move its labels away from all others.
+func (w *writer) keepPlace(offset event.Range, lead int64) {
+	far := beyond(difference(w.where, offset), rewindStep)
+	if far && w.refRead != 0 && !w.refuted && abs(lead-w.where.Mid()) < abs(lead-offset.Mid()) {
+		w.refuted, w.measurement = true, w.where
+	}
+}
+
 // follows reports whether an offset has moved by at least half of the steps since the last.
 func (w *writer) follows(offset event.Range) bool {
 	return abs(offset.Mid()-moved(w.offset, w.unvouched).Mid()) <= abs(offset.Mid()-w.offset.Mid())

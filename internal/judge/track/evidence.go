@@ -32,7 +32,9 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
 	news := n.HasOffset && (!w.reports || w.offset != n.Offset || w.stale)
 	if news && w.credits(n.Offset, p.Time, arrived, epsilon) {
-		w.takeOffset(n.Offset, epsilon)
+		if w.takeOffset(n.Offset, epsilon); arrived != 0 {
+			w.keepPlace(n.Offset, clampOffset(p.Time-arrived))
+		}
 		changed = true
 	}
 	changed = w.disown(epsilon) || changed
