@@ -1,6 +1,6 @@
 # Good clocks that stay in doubt, or lose their proofs
 
-The docs listed these, and an independent test of the clocks showed the first two on real nodes. None of the three is fixed. For the first two, no monitor could do better.
+The docs listed these, and an independent test of the clocks showed the first two on real nodes. For those, no monitor could do better. The third is fixed.
 
 ## All nodes' clocks freeze
 
@@ -30,9 +30,11 @@ The violations are still reported, and measuring `b` gives it proofs again.
 
 ## A clock that slews away and back, and then closes
 
-The oracle shows this in `slews-slow`, seed 23341, which `TestDoubtEndsForAClockThatSlewedBackBeforeItsLastFrame` replays as an expected failure. In the shrunk run, the clock was measured 3 ms fast.
-Its later measurements are a little wider and just overlap that one, so the belief stays where it was. The last frame then reaches over epsilon below the belief, which looks like a freeze that nothing can disprove.
-Comparing with the previous frame instead was not tried, since that frame may itself have been held up.
+The oracle found this in `slews-slow`, seed 23341. The clock was measured 3 ms fast. Its later measurements were a little wider and just overlapped that one, so the belief stayed where it was.
+The last frame then reached over epsilon below the belief, which looked like a freeze that nothing could disprove.
+
+A freeze widens a frame's range by its length, so `writer.frozen` now counts no more than the range has widened. Comparing with the previous frame would not do, since that may itself have been held up.
+`TestAClockThatSlewsBackJustBeforeItClosesHasNotFrozen` shows it, and `TestDoubtEndsForAClockThatSlewedBackBeforeItsLastFrame` replays the seed.
 
 ## What an independent check added
 

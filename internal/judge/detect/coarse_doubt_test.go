@@ -47,3 +47,17 @@ func TestAReferenceThatStandsStillEndsNoDoubt(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockThatSlewsBackJustBeforeItClosesHasNotFrozen(t *testing.T) {
+	// Its narrowest measurement is taken while it is 9 ms fast, and its last when it is right again.
+	trip := sum(always(8100), between(1500, 1950, -100))
+	slews := voice{fast: sum(ramp(1000, 1450, 9000), ramp(1900, 2000, -9000)), out: trip, back: trip}
+	forBoth(t, func(r *rig) {
+		duet{a: slews, b: voice{back: always(100)}, handover: 2000, overlap: -100, closes: true}.perform(r)
+		for _, v := range r.verdicts {
+			if v.Reason == verdict.Skew {
+				r.Fatalf("it is in doubt:\n%s", r.transcript())
+			}
+		}
+	})
+}

@@ -137,12 +137,14 @@ func (t *Track) confirm(clock *Clock, stepped, doubtful bool, frozen int64, f *e
 
 const maxHeld = 64
 
-// frozen returns by how much the clock's range reaches more than epsilon below where it was.
+// frozen returns by how much the clock's range reaches more than epsilon below where it was. A freeze widens
+// the range by as much. One that has only moved shows all that there is to show.
 func (w *writer) frozen(clock *Clock, epsilon int64) int64 {
 	if clock.Carried {
 		return 0
 	}
-	return max(w.where.Lo-epsilon-clock.Spread.Lo, 0)
+	wider := clock.Spread.Width() - min(w.where.Width(), w.usual)
+	return max(min(w.where.Lo-clock.Spread.Lo, wider)-epsilon, 0)
 }
 
 // release gives up on a fresh measurement for the held frames. Nothing can then show that those
