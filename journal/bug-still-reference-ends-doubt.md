@@ -12,4 +12,4 @@ widened what was known of the good partner until it overlapped the bad clock.
 
 **Test.** `TestAReferenceThatStandsStillEndsNoDoubt`. On the saved events of the run, the doubt is now unbroken until the clock is right.
 
-**Cost.** Just as a node's clock freezes, it can misplace a good clock by up to 10 ms. That doubt now lasts until the next narrow measurement too: 0.3 s in all in that run, where it was 0.1 s.
+**Cost.** Just as a node's clock freezes, it can misplace a good clock by up to 10 ms. That doubt now lasts until the next narrow measurement too. With a node that froze three times for 2 s, a good pair had 1.3 s of it, where it had 0.4 s.
