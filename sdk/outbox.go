@@ -214,7 +214,7 @@ func (p *Process) acknowledge(s *session, ack *wire.Ack) {
 	if p.session != s || p.lane != ack.Lane {
 		return
 	}
-	p.release(ack.Saved)
+	p.release(ack.Saved, trip{queued: ack.Queued, jammed: s.jammed})
 	if ack.Code != wire.Saved {
 		if ack.Code != wire.Unavailable {
 			p.unanswered--
@@ -226,7 +226,7 @@ func (p *Process) acknowledge(s *session, ack *wire.Ack) {
 }
 
 // release drops the frames up to saved.
-func (p *Process) release(saved uint64) {
+func (p *Process) release(saved uint64, t trip) {
 	n := 0
 	for ; n < p.sent.frames && p.queue[n].lastSeq() <= saved; n++ {
 		body := p.queue[n].body
@@ -239,7 +239,8 @@ func (p *Process) release(saved uint64) {
 	if n == 0 {
 		return
 	}
-	p.sent.adapt(socktime.Now()-p.queue[n-1].sentAt, p.sent.frames < len(p.queue))
+	t.delay = socktime.Now() - p.queue[n-1].sentAt
+	p.sent.adapt(t, p.sent.frames < len(p.queue))
 	p.saved, p.sent.frames, p.refusal, p.backoff = p.queue[n-1].lastSeq(), p.sent.frames-n, nil, 0
 	p.capped = max(p.capped-n, 0)
 	p.losses.release(p.saved)

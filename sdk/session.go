@@ -50,6 +50,8 @@ type session struct {
 	// turnedAway says that the last acknowledgements were all passing refusals or redirects.
 	turnedAway bool
 	queues     queueGauge
+	// jammed says that packets have lately waited long in the network's queues.
+	jammed bool
 	// timed is the last reply whose round trip was taken.
 	timed struct{ echo, at int64 }
 
@@ -177,7 +179,8 @@ func (s *session) steer(at int64) time.Duration {
 	// Replies that were read together are all timed as the last of them.
 	if trip := networkTime(m, at); trip > 0 && m.Echo != s.timed.echo && at != s.timed.at {
 		s.timed.echo, s.timed.at = m.Echo, at
-		if wait := s.queues.wait(trip, at); wait > 0 {
+		wait := s.queues.wait(trip, at)
+		if s.jammed = int64(wait) > quickAck; wait > 0 {
 			p.queued(wait, s.share())
 		}
 	}

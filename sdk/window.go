@@ -8,6 +8,8 @@ const (
 	leastReach   = int64(250 * time.Millisecond)
 	// quickAck is the delay under which the cluster plainly has room for more.
 	quickAck = int64(50 * time.Millisecond)
+	// catchUpSpeed is how many times faster than real time a slow cluster that has room is sent a backlog.
+	catchUpSpeed = 8
 )
 
 // window bounds what one process has under way.
@@ -26,15 +28,29 @@ func (w *window) admits(ahead int64) bool {
 	return w.frames < 2 || w.frames < windowFrames && w.bytes < windowBytes && ahead < leastReach+w.extra
 }
 
-// adapt takes how long an acknowledgement took, and whether frames were held back.
-func (w *window) adapt(delay int64, heldBack bool) {
+// trip is what an acknowledgement shows of the way that its frame took.
+type trip struct {
+	delay int64
+	// queued is wire.Outcome.Queued, and jammed says that the network's own queues are long.
+	queued, jammed bool
+}
+
+// adapt takes an acknowledgement, and whether frames were held back. The stretch
+// grows by steps, so that one stall does not release a flood.
+func (w *window) adapt(t trip, heldBack bool) {
 	reach := leastReach + w.extra
-	if heldBack && delay < quickAck {
+	switch {
+	case heldBack && t.delay < quickAck:
 		reach = min(2*reach, int64(time.Hour))
-	} else {
-		// A stretch shorter than the delay could never keep up with a slow disk or
-		// network. It grows by steps, so that one stall does not release a flood.
-		reach = min(delay, reach) * 5 / 4
+	case t.queued:
+		// The process is level with the others, and more would only wait too.
+		reach = reach * 4 / 5
+	case heldBack && !t.jammed:
+		// Nothing but the window keeps it behind.
+		reach = min(reach*5/4, catchUpSpeed*t.delay)
+	default:
+		// A stretch shorter than the delay could never keep up with a slow disk or network.
+		reach = min(t.delay, reach) * 5 / 4
 	}
 	w.extra = max(reach-leastReach, 0)
 }

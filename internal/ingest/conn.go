@@ -92,6 +92,8 @@ type lane struct {
 	saved   uint64
 	pending []pendingFrame
 	listed  bool
+	// queued is that of the newest outcome.
+	queued bool
 	// refusal is that of the earliest frame, whose last event is refusedSeq.
 	refusal    *wire.Outcome
 	refusedSeq uint64

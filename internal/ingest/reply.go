@@ -25,6 +25,7 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 	c.server.settled.Add(1)
 	if o.Code == wire.Saved {
 		l.noteSaved(lastSeq)
+		l.queued = o.Queued
 	} else {
 		if o.Code != wire.Delayed {
 			c.server.refusals.Add(1)
@@ -144,7 +145,7 @@ func (c *conn) gather() bool {
 	m.Echo, c.echoArrived = c.newest.sent, c.newest.arrived
 	m.Acks, m.Waiting = m.Acks[:0], c.settled < c.submitted
 	for _, l := range c.news[rest:] {
-		ack := wire.Ack{Lane: l.id, Saved: l.saved}
+		ack := wire.Ack{Lane: l.id, Saved: l.saved, Outcome: wire.Outcome{Queued: l.queued}}
 		if l.listed = false; l.ended() {
 			ack.Outcome = *l.refusal
 		}

@@ -56,6 +56,8 @@ type Holder struct {
 // Outcome is a node's answer to one frame.
 type Outcome struct {
 	Code Code
+	// Queued says that a saved frame had to wait for other senders' older ones, or for room in the log.
+	Queued bool
 	// Incarnation is the process's newest, and NextSeq the event that it expects
 	// next. Skipped, Sealed and Conflict give them.
 	Incarnation, NextSeq uint64
@@ -69,6 +71,7 @@ type Outcome struct {
 
 // Basic returns the outcome for a client whose Hello is Basic.
 func (o Outcome) Basic() Outcome {
+	o.Queued = false
 	if o.Holder = (Holder{}); o.Code == TooOld {
 		o.Code = Malformed
 	}

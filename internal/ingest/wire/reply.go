@@ -65,6 +65,9 @@ const (
 // ackHolder is added to a refusal's code if a Holder follows.
 const ackHolder = 0x80
 
+// ackQueued is added to the code of a saved frame that was Queued.
+const ackQueued = 0x40
+
 const (
 	holderEnded = 1 << iota
 	holderGivenUp
@@ -93,7 +96,7 @@ func (m *Reply) Append(b []byte) []byte {
 
 func (a *Ack) append(b []byte) []byte {
 	if b = varint.AppendUints(b, a.Lane, a.Saved); a.Code == Saved {
-		return append(b, byte(Saved))
+		return append(b, byte(Saved)|varint.Bit(a.Queued, ackQueued))
 	}
 	held := a.Holder != Holder{}
 	b = varint.AppendBytes(append(b, byte(a.Code)|varint.Bit(held, ackHolder)), a.Message)
@@ -106,7 +109,8 @@ func (a *Ack) append(b []byte) []byte {
 func (a *Ack) read(r *varint.Reader) {
 	a.Lane, a.Saved = r.Uint(), r.Uint()
 	code := r.Byte()
-	if a.Code = Code(code &^ ackHolder); a.Code == Saved {
+	if a.Code = Code(code &^ (ackHolder | ackQueued)); a.Code == Saved {
+		a.Queued = code&ackQueued != 0
 		return
 	}
 	if a.Message, a.Incarnation, a.NextSeq, a.Nodes = r.Text(), r.Uint(), r.Uint(), readNodes(r); code&ackHolder != 0 {

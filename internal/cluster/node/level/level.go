@@ -30,6 +30,8 @@ const (
 	lateAfter = int64(ingest.LateAfter)
 	// Nodes whose oldest frames are within spread of each other are level.
 	spread = int64(100 * time.Millisecond)
+	// A frame that was held for longer than queuedAfter has had to let others go first.
+	queuedAfter = int64(50 * time.Millisecond)
 	// While fewer than crowd streams are held, prompt frames pass them. So a process
 	// that returns from a pause does not delay the others.
 	crowd = 8
@@ -105,19 +107,20 @@ func (q *Queue) Submit(f *event.Frame, age time.Duration, r ingest.Receipt, cloc
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	switch ended := clock() - int64(age); {
+	now := clock()
+	switch ended := now - int64(age); {
 	case prompt && q.streams[r] == nil && len(q.streams) < crowd && !q.pressed.Load():
 		q.submit(f, r)
 	case q.bytes >= 2*Limit || q.bytes >= Limit && ended > q.frames[0].ended+spread:
 		host.Refuse(f, r, outbox.Overloaded)
 	default:
-		q.hold(f, ended, r)
+		q.hold(f, ended, now, r)
 		return len(q.frames) == 1
 	}
 	return false
 }
 
-func (q *Queue) hold(f *event.Frame, ended int64, r ingest.Receipt) {
+func (q *Queue) hold(f *event.Frame, ended, now int64, r ingest.Receipt) {
 	s := q.streams[r]
 	if s == nil {
 		s = &stream{newest: ended}
@@ -125,7 +128,7 @@ func (q *Queue) hold(f *event.Frame, ended int64, r ingest.Receipt) {
 	}
 	s.held, s.newest = s.held+1, max(s.newest, ended)
 	q.serial++
-	held := &frame{Frame: *f, queue: q, receipt: r, ended: s.newest, serial: q.serial}
+	held := &frame{Frame: *f, queue: q, receipt: r, ended: s.newest, came: now, serial: q.serial}
 	held.Body = slices.Clone(f.Body)
 	heap.Push(&q.frames, held)
 	q.bytes += held.size()
@@ -161,6 +164,7 @@ func (q *Queue) Step(unapplied, now int64) (more bool) {
 		if q.unanswered.Load() >= room {
 			break
 		}
+		q.frames[0].queued = now-q.frames[0].came > queuedAfter
 		q.release()
 	}
 	return len(q.frames) > 0
@@ -265,10 +269,12 @@ func (q *Queue) Bytes() int {
 // frame is a copy that waits for its turn, and then for its outcome.
 type frame struct {
 	event.Frame
-	queue   *Queue
-	receipt ingest.Receipt
-	ended   int64
-	serial  uint64
+	queue       *Queue
+	receipt     ingest.Receipt
+	ended, came int64
+	serial      uint64
+	// queued becomes wire.Outcome.Queued.
+	queued bool
 }
 
 func (f *frame) size() int { return len(f.Body) + frameCost }
@@ -284,6 +290,7 @@ func (f *frame) Done(lastSeq uint64, o wire.Outcome) {
 	if o.Code != wire.Saved {
 		f.queue.noteRefusal(f.receipt, o)
 	}
+	o.Queued = f.queued
 	f.receipt.Done(lastSeq, o)
 }
 
