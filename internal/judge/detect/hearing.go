@@ -239,7 +239,7 @@ func (y *hearing) awaitsClock(u *track.Pursuit, e track.At) bool {
 // checks offsets and keeps track of missing relays, it reports false until that has been told.
 func (y *hearing) accept(x *inquiry, u *track.Pursuit, e track.At) bool {
 	var changed []track.Dispute
-	news, lacks, known := false, false, len(x.missing)
+	news, lacks, known := u.Uncopied && e.Drag() > y.epsilon, false, len(x.missing)
 	for _, stamp := range u.Stamps {
 		if s, d := y.sender(stamp.Process, e), y.dispute(stamp.Process); s != nil {
 			if next := d.HearOf(e, stamp, s.lastBy(e), y.epsilon); next != d {

@@ -27,9 +27,17 @@ func (d *Detector) Bequeath(process string, pos uint64, memo []byte) []byte {
 }
 
 // Preceding is track.Track.Preceding.
-func (d *Detector) Preceding(process string, label, reading int64) (pos uint64) {
+func (d *Detector) Preceding(process string, label int64) (pos uint64) {
 	if t := d.store.Lookup(process); t != nil {
-		_ = d.store.Guard(func() { pos = t.Preceding(label, reading) })
+		_ = d.store.Guard(func() { pos = t.Preceding(label) })
+	}
+	return pos
+}
+
+// RelayStart is track.Track.RelayStart.
+func (d *Detector) RelayStart(process string, wanted uint64, label, lag int64) (pos uint64) {
+	if t := d.store.Lookup(process); t != nil {
+		_ = d.store.Guard(func() { pos = t.RelayStart(wanted, label, lag) })
 	}
 	return pos
 }

@@ -148,7 +148,7 @@ func (d *Detector) combGuests(j *join, origins event.Range) (held map[*guest]int
 				return false
 			}
 			blamed[origin] = true
-		} else if gone := s.Absent.Seq == 0; gone && !e.Unsearched(r.followed, r.epsilon) || !gone && !d.store.Awaits(s.Absent) && !e.Hides(s.Absent) {
+		} else if gone := s.Absent.Seq == 0; gone && !s.Uncopied && !e.Unsearched(r.followed, r.epsilon) || !gone && !d.store.Awaits(s.Absent) && !e.Hides(s.Absent) {
 			return false
 		} else if c.stopped = !gone && d.awaitsStamp(r, e, s.Absent); c.stopped {
 			return true

@@ -116,7 +116,9 @@ func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 // Tell takes in what a predicate's pursuit has found at a receiver's event. It calls belied as CheckOffsets does.
 func (t *Track) Tell(pos uint64, pursuit *Pursuit, belied func(from At)) {
 	e := t.At(pos)
-	t.notePursuit(pursuit, e, e.Hides)
+	if t.notePursuit(pursuit, e, e.Hides); pursuit.Uncopied {
+		t.lacksCopy(e)
+	}
 	t.store.checkChainEnds(belied)
 }
 
@@ -167,7 +169,7 @@ func (t *Track) followChains(e At, steps int) int {
 		limit = max(limit, steps-mostDebt/2)
 	}
 	spent, done := pursuit.Follow(e, quarry, limit)
-	if t.notePursuit(pursuit, e, anyStamp); !done && ahead {
+	if t.notePursuit(pursuit, e, anyStamp); ahead && (!done || pursuit.Cut) {
 		t.passOver(e, e, e.Drag())
 	}
 	if !urgent {

@@ -15,10 +15,11 @@ type Comb struct {
 }
 
 // Snag is why a chain to a receipt cannot be ruled out: an event that it may begin with, or else one that is not
-// saved. With neither, events that it may have passed through are no longer kept.
+// saved. With neither, events that it may have passed through are not kept, and Uncopied says that they never were.
 type Snag struct {
-	Origin At
-	Absent event.Stamp
+	Origin   At
+	Absent   event.Stamp
+	Uncopied bool
 }
 
 // Reset forgets what it has read.
@@ -45,6 +46,7 @@ func (c *Comb) Pass(e At, epsilon, horizon int64, snags func(Snag) bool) (clean 
 				clean = clean && c.follow(x.Chunk, l, snags)
 			}
 			if x.Pos() == s.from {
+				clean = clean && (x.Index > 0 || !x.followsUncopied() || !snags(Snag{Uncopied: true}))
 				break
 			}
 		}
@@ -79,10 +81,11 @@ func (c *Comb) follow(in *Chunk, l event.Link, snags func(Snag) bool) (clean boo
 			}
 		}
 	}
-	if s, store := in.table.Stamp(l), in.track.store; store.Awaits(s) || store.lost(s) {
+	s, store := in.table.Stamp(l), in.track.store
+	if store.Awaits(s) || store.lost(s) {
 		return !snags(Snag{Absent: s})
 	}
-	return !snags(Snag{})
+	return !snags(Snag{Uncopied: store.precedesCopy(s)})
 }
 
 // push schedules the events of a run up to pos, less those already scheduled.

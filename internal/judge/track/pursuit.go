@@ -13,8 +13,8 @@ import (
 type Pursuit struct {
 	// Stamps holds the newest of each process that is new with the receipt.
 	Stamps []event.Stamp
-	// Cut says that it has come to events that are no longer kept.
-	Cut bool
+	// Cut says that it has come to events that are not kept, and Uncopied that some never were.
+	Cut, Uncopied bool
 	// named is the highest seq that it has met of each stream.
 	named map[event.Stream]uint64
 	// unread is what it has yet to read, and absent what it cannot, since that is not saved.
@@ -51,7 +51,7 @@ func (u *Pursuit) Follow(e At, q *Quarry, limit int) (steps int, done bool) {
 	if e.Pos() < u.end || e.Point().Time < u.time || len(u.unread) > 0 {
 		u.Reset()
 	}
-	u.Cut = false
+	u.Cut, u.Uncopied = false, false
 	u.Stamps, u.absent, u.end, u.time = u.Stamps[:0], u.absent[:0], e.Pos()+1, e.Point().Time
 	// A message that has its time is no chain, and EarlyStamps gives it.
 	own := u.meet(e, e.Track(), q, false)
@@ -93,7 +93,8 @@ func (u *Pursuit) read(receiver *Track, q *Quarry, limit int) (steps int, done b
 			if steps += 1 + u.meet(x, receiver, q, true); x.Seq() == p.after+1 {
 				break
 			}
-			u.Cut = u.Cut || x.Pos() == x.Track().floor
+			u.Uncopied = u.Uncopied || x.Index == 0 && x.followsUncopied()
+			u.Cut = u.Cut || u.Uncopied || x.Pos() == x.Track().floor
 		}
 	}
 	u.unread = slices.Delete(u.unread, 0, i)
@@ -114,7 +115,7 @@ func (u *Pursuit) enter(p passage, store *Store, q *Quarry) At {
 		}
 		u.absent = append(u.absent, p)
 	} else if !x.OK() {
-		u.Cut = true
+		u.Cut, u.Uncopied = true, u.Uncopied || store.precedesCopy(p.Stamp)
 	}
 	if x.OK() && !p.Full {
 		u.note(x.stamp(), q)
@@ -156,7 +157,7 @@ func (u *Pursuit) worstAbsent(counts func(event.Stamp) bool) (worst event.Stamp,
 func (u *Pursuit) Visit(c *serial.Codec) {
 	serial.Ints(c, &u.end)
 	if serial.Ints(c, &u.time); c.Since(20) {
-		c.Bools(&u.Cut)
+		c.Bools(&u.Cut, &u.Uncopied)
 	}
 	serial.Slice(c, &u.Stamps, func(s *event.Stamp) { VisitStamp(c, s) })
 	for _, list := range []*[]passage{&u.unread, &u.absent} {

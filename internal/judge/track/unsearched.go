@@ -21,19 +21,33 @@ type unsearched struct {
 	first, last uint64
 	// inherited says that some were not copied to this store.
 	inherited bool
+	// untraced says that a predicate could not follow one either, since its relay was not copied.
+	untraced bool
 }
 
 // passOver notes that chains to the events from one to another, with the given lead at most, were not followed.
 func (t *Track) passOver(first, last At, lead int64) {
-	if lead > 0 {
-		t.passedOver.add(unsearched{lead: lead, from: first.Label(), to: last.Label(), first: first.Pos(), last: last.Pos()}, first.Epsilon())
-	}
+	t.passedOver.add(spanOf(first, last, lead), first.Epsilon())
+}
+
+// lacksCopy notes that a chain to e came through events that were not copied.
+func (t *Track) lacksCopy(e At) {
+	u := spanOf(e, e, e.Drag())
+	u.untraced = true
+	t.passedOver.add(u, e.Epsilon())
+}
+
+func spanOf(first, last At, lead int64) unsearched {
+	return unsearched{lead: lead, from: first.Label(), to: last.Label(), first: first.Pos(), last: last.Pos()}
 }
 
 // add joins no leads from either side of the epsilon in force.
 func (p *passedOver) add(u unsearched, epsilon int64) {
+	if u.lead <= 0 {
+		return
+	}
 	i := slices.IndexFunc(*p, func(o unsearched) bool {
-		return bits.Len64(uint64(o.lead)) == bits.Len64(uint64(u.lead)) && (o.lead > epsilon) == (u.lead > epsilon)
+		return bits.Len64(uint64(o.lead)) == bits.Len64(uint64(u.lead)) && (o.lead > epsilon) == (u.lead > epsilon) && o.untraced == u.untraced
 	})
 	if i < 0 {
 		*p = append(*p, u)
@@ -56,14 +70,14 @@ func (u *unsearched) include(o unsearched) {
 	if u.lead == 0 {
 		*u = o
 	} else {
-		*u = unsearched{max(u.lead, o.lead), min(u.from, o.from), max(u.to, o.to), min(u.first, o.first), max(u.last, o.last), u.inherited || o.inherited}
+		*u = unsearched{max(u.lead, o.lead), min(u.from, o.from), max(u.to, o.to), min(u.first, o.first), max(u.last, o.last), u.inherited || o.inherited, u.untraced || o.untraced}
 	}
 }
 
 // Unsearched reports whether the summary lacks the chains to some receipt before a label, which may break epsilon.
 func (t *Track) Unsearched(before, epsilon int64) bool {
 	u := t.passedOver.beyond(epsilon)
-	return u.lead > 0 && u.from < before
+	return u.lead > 0 && (u.from < before || u.untraced)
 }
 
 // Unexaminable reports whether some of those receipts are gone.
@@ -90,7 +104,7 @@ func Unexamined(e, beside At, before, epsilon int64) Dispute {
 // Unsearched reports whether e is a receipt before a label whose chains the summary may lack.
 func (e At) Unsearched(before, epsilon int64) bool {
 	u := e.Track().passedOver.beyond(epsilon)
-	return u.lead > 0 && e.Label() < before && u.first <= e.Pos() && e.Pos() <= u.last
+	return u.lead > 0 && (e.Label() < before || u.untraced) && u.first <= e.Pos() && e.Pos() <= u.last
 }
 
 // Untraceable is Unexamined for one such receipt that is kept, but whose relay's events are gone.
@@ -117,6 +131,6 @@ func (p *passedOver) visit(c *serial.Codec) {
 	serial.Slice(c, (*[]unsearched)(p), func(u *unsearched) {
 		serial.Ints(c, &u.lead, &u.from, &u.to)
 		serial.Ints(c, &u.first, &u.last)
-		c.Bools(&u.inherited)
+		c.Bools(&u.inherited, &u.untraced)
 	})
 }

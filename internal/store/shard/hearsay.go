@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"math"
-
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -42,13 +40,14 @@ func (m *Machine) Bequeath(process string, pos uint64, memo []byte) []byte {
 
 // Preceding returns the position of a late event that certainly happened by a time, as verdicts give it,
 // or else of the process's oldest.
-func (m *Machine) Preceding(process string, time int64) uint64 {
-	return m.PrecedingAll(process, time, math.MaxInt64)
+func (m *Machine) Preceding(process string, time int64) (pos uint64) {
+	m.inspect(func(d *detect.Detector) { pos = d.Preceding(process, time) })
+	return pos
 }
 
-// PrecedingAll also takes an event whose HLC shows that it follows none of another shard's from that time on, given that shard's Lag.
-func (m *Machine) PrecedingAll(process string, time, lag int64) (pos uint64) {
-	m.inspect(func(d *detect.Detector) { pos = d.Preceding(process, time, max(time, math.MinInt64+lag)-lag) })
+// RelayStart returns where to copy a relay from, for a shard that wants the event at a position, has yet to decide a time, and has the given Lag.
+func (m *Machine) RelayStart(process string, wanted uint64, time, lag int64) (pos uint64) {
+	m.inspect(func(d *detect.Detector) { pos = d.RelayStart(process, wanted, time, lag) })
 	return pos
 }
 

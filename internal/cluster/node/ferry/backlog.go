@@ -81,7 +81,7 @@ func (b *backlog) relayStart(wanted uint64, undecided Undecided) uint64 {
 	if wanted <= b.pos+max(lookback, event.KeyEvents) {
 		return b.pos
 	}
-	pos := b.machine.PrecedingAll(b.process, undecided.From, undecided.Lag)
+	pos := b.machine.RelayStart(b.process, wanted-1, undecided.From, undecided.Lag)
 	// A jump goes to the start of a chunk, so a shorter one would repeat events.
 	if pos = min(pos, wanted-lookback); pos < b.pos+event.KeyEvents {
 		return b.pos

@@ -1,0 +1,78 @@
+package detect_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// passOnFromAfar has c take a message at its own shard, and pass it on many events later.
+// This shard gets the events before that if head, and otherwise none until the next chunk.
+func (r *rig) passOnFromAfar(home *rig, sent *event.Event, head bool) (last *event.Event) {
+	home.endChunkAfter(31, "c")
+	for i, copied := 0, head; i < 40; i++ {
+		parts := []func(*event.Event){coarseBounds}
+		if i == 5 {
+			parts, copied = append(parts, heard(sent)), false
+		}
+		last = home.draft("c", 1950, parts...)
+		f := frameOf(last)
+		memo := home.offer(f).Memo
+		if copied = copied || i > 5 && memo != nil; copied {
+			r.offerAll([]track.Offer{{Frame: &f, Foreign: memo}})
+		}
+	}
+	return last
+}
+
+func TestAChainIsNotAgreedWhereItsRelayWasNotCopied(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		kind   string
+		others int
+	}{{"pairs", 0}, {"pairs", 100}, {"all", 0}, {"all", 100}} {
+		for received, want := range map[int64]verdict.Status{1950: verdict.Uncertain, 2001: verdict.Clear} {
+			for _, head := range []bool{false, true} {
+				t.Run(fmt.Sprint(c, received, head), func(t *testing.T) {
+					group := pairAnd(c.others)
+					home, r := newRig(t, clash), newRig(t, ruleOver(c.kind, "old", group))
+					r.beginOn(coarseBounds, group...)
+					r.beatsOn(coarseBounds, 1000, 1000, group...)
+					r.send("b", received, coarseBounds, heard(r.passOnFromAfar(home, r.send("a", 2000, coarseBounds), head)), untimed)
+					r.beatsOn(coarseBounds, 3000, 12_000, group...)
+					r.expectAt(4000, want)
+
+					// A rule that takes over relies on what the old one found.
+					for at := int64(13_000); at <= 20_000; at += 1000 {
+						for range 40 {
+							r.beatOn(coarseBounds, at, "a", "b")
+						}
+						r.beatsOn(coarseBounds, at, at, group...)
+					}
+					r.expireAll()
+					r.restore()
+					r.apply(ruleOver(c.kind, "new", group), 20_500)
+					r.beatsOn(coarseBounds, 21_000, 23_000, group...)
+					r.finish()
+					r.expectAt(21_500, want)
+				})
+			}
+		}
+	}
+}
+
+// The shard that asks may have no predicate that has begun, and so no time that it has yet to decide.
+func TestARelayIsCopiedFromBeforeAnyChainThroughTheEventThatIsWanted(t *testing.T) {
+	t.Parallel()
+	home := newRig(t, clash)
+	for at := int64(0); at < 8000; at += 10 {
+		home.send("c", at, sharpBounds)
+	}
+	if start := home.RelayStart("c", 700, math.MaxInt64, 0); start >= 600 || start < 400 {
+		t.Errorf("the copy starts at %d, and should a second before 700", start)
+	}
+}
