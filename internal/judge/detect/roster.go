@@ -48,9 +48,10 @@ func (w *wide) complete(h *hand) bool {
 }
 
 // awaitsUnknown reports whether verdicts must wait for a member that has yet to report.
+// A size is only the least number of members, and a trace may have more further down.
 func (w *wide) awaitsUnknown(h *hand) bool {
-	if w.complete(h) {
-		return false
+	if h.unfinished || w.complete(h) {
+		return h.unfinished
 	}
 	present := 0
 	for m := range w.everyone {
