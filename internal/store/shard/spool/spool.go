@@ -41,6 +41,8 @@ type segment struct {
 	file  vfs.File
 	// sum is the checksum of all that is written to it.
 	sum uint32
+	// listed says that a checkpoint may have it.
+	listed bool
 }
 
 // Spool has one writer, and any number of concurrent readers. The first failure
@@ -73,7 +75,7 @@ func Open(store replica.Store, prefix string, files []replica.File) (*Spool, err
 			s.Close()
 			return nil, err
 		}
-		s.segments, s.written = append(s.segments, segment{start, file, f.Sum}), start+uint64(f.Size)
+		s.segments, s.written = append(s.segments, segment{start, file, f.Sum, true}), start+uint64(f.Size)
 	}
 	if len(s.segments) == 0 {
 		s.Roll()
@@ -138,25 +140,32 @@ func (s *Spool) Roll() uint64 {
 // Newest names the only file that is still appended to. Only the writer may call it.
 func (s *Spool) Newest() string { return s.name(s.segments[len(s.segments)-1].start) }
 
-// Drop forgets the files before an address that Roll gave. The replica deletes
-// them once it has saved a checkpoint without them.
+// Drop forgets the files before an address that Roll gave. The replica deletes those that
+// Files has listed, once it has saved a checkpoint without them. It knows of no others.
 func (s *Spool) Drop(before uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for len(s.segments) > 1 && s.segments[1].start <= before {
-		_ = s.segments[0].file.Close() // Nothing in it is wanted any more.
+		s.mu.Lock()
+		oldest := s.segments[0]
 		s.segments = s.segments[1:]
+		s.mu.Unlock()
+		// Nothing in it is wanted any more, and the next start removes what is left.
+		if _ = oldest.file.Close(); !oldest.listed {
+			_ = s.store.FS.Remove(path.Join(s.store.Dir, s.name(oldest.start)))
+		}
 	}
 }
 
 // Files writes out what is pending, and lists the files for a checkpoint.
 func (s *Spool) Files() ([]replica.File, error) {
 	s.write()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	files, end := make([]replica.File, len(s.segments)), s.written
 	for i, seg := range slices.Backward(s.segments) {
 		files[i], end = replica.File{Name: s.name(seg.start), Size: int64(end - seg.start), Sum: seg.sum}, seg.start
+		s.segments[i].listed = true
 	}
-	return files, s.Err()
+	return files, s.err
 }
 
 // Read returns a record in new memory.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -99,5 +100,20 @@ func TestFullDiskFailsTheCheckpointAndLosesNoRecord(t *testing.T) {
 	}
 	if got, err := s.Read(ref); err != nil || !bytes.Equal(got, big) {
 		t.Errorf("read %d bytes, %v", len(got), err)
+	}
+}
+
+func TestOnlyFilesThatACheckpointListedAreLeftToTheReplica(t *testing.T) {
+	disk := vfs.NewMem(1)
+	s := open(t, disk, nil)
+	s.Append(content(0))
+	listed, _ := s.Files()
+	for key := range uint64(5) {
+		s.Drop(s.Roll())
+		s.Append(content(key))
+	}
+	newest, err := s.Files()
+	if names, _ := disk.List("d"); err != nil || !slices.Equal(names, []string{listed[0].Name, newest[0].Name}) {
+		t.Errorf("the folder has %q, %v", names, err)
 	}
 }
