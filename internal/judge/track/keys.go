@@ -17,8 +17,12 @@ type Classifier struct {
 	rules.Matcher
 	small atomic.Pointer[smallStates]
 	// recent remembers larger states by their hash.
-	recent [1 << 12]atomic.Pointer[classified]
+	recent atomic.Pointer[recentStates]
+	// watched counts its processes. An old rule may be kept for long with none, and then remembers nothing.
+	watched atomic.Int64
 }
+
+type recentStates [1 << 12]atomic.Pointer[classified]
 
 type classified struct {
 	state event.State
@@ -34,7 +38,8 @@ func (by *Classifier) classOf(s event.State, turn int) rules.Class {
 	if len(s.Values) > longest {
 		return by.Class(s)
 	}
-	slot := &by.recent[maphash.Bytes(recentSeed, s.Values)%uint64(len(by.recent))]
+	recent := by.recent.Load()
+	slot := &recent[maphash.Bytes(recentSeed, s.Values)%uint64(len(recent))]
 	known := slot.Load()
 	if known != nil && known.state.Equal(s) {
 		return known.class
@@ -81,6 +86,9 @@ func (by *Classifier) smallFor(c *Chunk) *smallStates {
 
 // Watch keeps the keys of the process's events by a classifier, until Unwatch.
 func (t *Track) Watch(by *Classifier) {
+	if by.watched.Add(1) == 1 {
+		by.recent.Store(new(recentStates))
+	}
 	t.watches = append(t.watches, by)
 	for c := range t.inMemory {
 		c.classify()
@@ -90,6 +98,10 @@ func (t *Track) Watch(by *Classifier) {
 // Unwatch undoes Watch.
 func (t *Track) Unwatch(by *Classifier) {
 	t.watches = slices.DeleteFunc(t.watches, func(each *Classifier) bool { return each == by })
+	if by.watched.Add(-1) == 0 {
+		by.small.Store(nil)
+		by.recent.Store(nil)
+	}
 }
 
 // Key packs an event's label, whether it opens an interval, and the class of the state
