@@ -5,4 +5,4 @@ the stamp named an event of the earlier run, so the two states that the message 
 
 A run that has given out a stamp after a change of state now begins again with its current state, as after a seal, and `Flush` says that states were lost. Python does the same.
 `TestAStateThatAStampEndedIsNotSavedUnderAnotherNumber` and its like in Python show it. The cost is those states, and any violation that they were part of.
-The stamp itself still names the other run's event, so an order that was only relayed through such a run is not known to the judge.
+The stamp itself still names the other run's event, so an order that was only [relayed](bug-renamed-relay.md) through such a run is `uncertain`.

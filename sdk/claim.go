@@ -83,7 +83,12 @@ func (p *Process) renumber(incarnation uint64) {
 		p.beginAgain(incarnation)
 		return
 	}
-	// Frames do not name their stream, so nothing need be lost.
+	if p.relayed {
+		// The order that it passed on is lost, which the judge finds out from the stamps.
+		p.losses.count++
+		p.relayed = false
+	}
+	// Frames do not name their stream, so no event need be lost.
 	p.cutFrame()
 	p.unanswered = 0
 	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})

@@ -68,7 +68,7 @@ func (p *Process) Stamp() Stamp {
 	if (len(p.inbox.stamps) > 0 || p.ev.Seq == 0) && p.closed == nil && p.buffered/2 < p.cfg.buffer {
 		p.record(false)
 	}
-	p.cited = p.cited || p.stateSeq > 1
+	p.cited, p.relayed = p.cited || p.stateSeq > 1, p.heard
 	return Stamp{p.self, p.ev.Seq, p.ev.Time, p.ev.HLC, p.outlook(p.contact.heldUpAfter())}
 }
 

@@ -26,6 +26,8 @@ type recorder struct {
 	voucher   voucher
 	// cited says that a stamp was given out after a state of this incarnation may have ended.
 	cited bool
+	// heard says that this incarnation has recorded a stamp, and relayed that it has given out one since.
+	heard, relayed bool
 
 	// The open frame, and what was known of the cluster when it began.
 	encoder event.Encoder
@@ -73,6 +75,7 @@ func (p *Process) record(withState bool) {
 		p.stateSeq, p.stateTime = ev.Seq, ev.Time
 	}
 	if ev.Received = ev.Received[:0]; len(p.inbox.stamps) > 0 {
+		p.heard = true
 		// When the whole cluster is slow, whole stamps would triple its load for
 		// nothing. So a receiver counts itself held up before its senders do.
 		ev.Received = p.inbox.drain(ev.Received, p.contact.fullAfter(ev.Time), p.outlook(p.contact.heldUpAfter()/2))
@@ -110,6 +113,7 @@ func (p *Process) cutFrame() {
 func (p *Process) restart(incarnation uint64) {
 	p.encoder, p.outbox = event.Encoder{}, outbox{refusals: p.refusals, scheduled: p.scheduled}
 	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})
-	p.ev.Seq, p.stateSeq, p.reportSeq, p.gap, p.cited = 0, 0, 0, false, false
+	p.ev.Seq, p.stateSeq, p.reportSeq, p.gap = 0, 0, 0, false
+	p.cited, p.heard, p.relayed = false, false, false
 	p.record(p.known)
 }

@@ -93,3 +93,22 @@ func TestAnOlderRunLeavesTheNameToALiveOneThatWasJustSealed(t *testing.T) {
 	}
 	must(t, err)
 }
+
+func TestARelayIsNotSilentlySavedUnderAnotherNumber(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	first, peer := c.connect("a", sdk.WithIncarnation(1)), c.connect("b")
+	save(t, first, 1)
+	must(t, first.Close())
+	save(t, peer, 1)
+	relay, heal := c.connectCutOff(sdk.WithIncarnation(1))
+	relay.Receive(peer.Stamp())
+	relay.Stamp()
+	must(t, errors.Join(relay.Set(sdk.Int("n", 2)), relay.Set(sdk.Int("n", 3))))
+	heal()
+	if err := flush(relay); !errors.Is(err, sdk.ErrSealed) {
+		t.Errorf("Flush returned %v", err)
+	}
+	must(t, flush(relay))
+	c.wantStates("a", 1, 2, 3)
+}

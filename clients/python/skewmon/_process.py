@@ -289,6 +289,9 @@ class Process:
                 # The stamps keep the old number, so the states that they put in
                 # order would seem concurrent.
                 return self._begin_again(failure, number)
+            if events.relayed == events.incarnation:
+                # Every event is kept, but the order that it passed on is lost.
+                self._losses.note_loss(events.seq, failure.message)
             events.incarnation = number
         elif vigil.lives:
             return self._give_way(failure)

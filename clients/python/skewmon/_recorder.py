@@ -27,6 +27,9 @@ class Recorder:
         """That of the newest event that is more than a heartbeat."""
         self.cited = 0
         """The last incarnation to give out a stamp after a state may have ended."""
+        self.relayed = 0
+        """The last incarnation to give out a stamp after it had recorded another's."""
+        self._heard = False
         self.buffered = 0
         # The unsaved events, each without its process, incarnation and seq.
         self._queue: deque[bytes] = deque()
@@ -68,6 +71,8 @@ class Recorder:
             self.beat()
         if self.report_seq > 1:
             self.cited = self.incarnation
+        if self._heard:
+            self.relayed = self.incarnation
         return Stamp(
             self.name, self.incarnation, self.seq, self._reading.wall, self._hlc
         )
@@ -110,6 +115,7 @@ class Recorder:
         self.buffered += len(event)
         if state or gap or stamps:
             self.report_seq = self.seq
+        self._heard = self._heard or bool(stamps)
         self._gap, self._inbox = False, {}
 
     def oldest(self, limit: int = 1 << 20) -> list[bytes]:
@@ -132,6 +138,6 @@ class Recorder:
     def restart(self, incarnation: int) -> None:
         """Drops the unsaved events, and begins again with the current state."""
         self._queue.clear()
-        self.incarnation = incarnation
+        self.incarnation, self._heard = incarnation, False
         self.saved = self.report_seq = self.buffered = 0
         self._record(self._state, gap=False)

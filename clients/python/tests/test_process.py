@@ -138,6 +138,18 @@ class ProcessTest(unittest.TestCase):
             p.flush()
         self.assertEqual(self.node.states(), [{"n": 2}])
 
+    def test_a_relay_is_not_silently_saved_under_another_number(self) -> None:
+        self.node.refuse = lambda _: refusal(503, "no_quorum")
+        p = self.start()
+        p.receive(skewmon.Stamp("b", 1, 1, 1, (1, 0)))
+        first = p.stamp().incarnation
+        p.set(n=1)
+        p.set(n=2)
+        self.end(first, refusal(409, "sealed", first + 5, held_for_ns=3600 * 10**9))
+        self.assertRaises(skewmon.SealedError, p.flush)
+        p.flush()
+        self.assertEqual(self.node.states(), [{"n": 1}, {"n": 2}])
+
     def test_what_a_forgotten_run_may_have_saved_is_not_saved_again(self) -> None:
         self.node.refuse = lambda _: refusal(503, "no_quorum")
         p = self.start()

@@ -217,8 +217,8 @@ func (e At) earliest() int64 {
 
 func (w *Walker) follow(e At, l event.Link) {
 	c := e.Chunk
-	// The SDK copies a stamp from the event itself, so it is believed without
-	// reading that event, which may be on disk.
+	// The SDK copies a stamp from the event itself, so one that is too old is believed without
+	// reading that event, which may be on disk. A later one may name another run's, if its sender's number was raised.
 	believed := l.Full > 0 && e.Clock().Measured()
 	if w.followed++; believed && c.table.Fulls[l.Full-1].HLC.Less(w.hlc) {
 		return
@@ -245,7 +245,7 @@ func (w *Walker) follow(e At, l event.Link) {
 	}
 	pos := r.pos + l.Seq - r.seq
 	switch {
-	case l.Full > 0 && !believed && contradicts(c.table.Fulls[l.Full-1], t.At(pos)):
+	case l.Full > 0 && contradicts(c.table.Fulls[l.Full-1], t.At(pos)):
 		w.note(Cause{Lost, c.table.Stamp(l)})
 	case home:
 		w.found = Cause{Yes, c.table.Stamp(l)}
