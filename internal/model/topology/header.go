@@ -26,6 +26,7 @@ var (
 	neighbour = regexp.MustCompile(`(?i)` + otherWords)
 	tower     = regexp.MustCompile(`(?i)tower`)
 	numbering = regexp.MustCompile(`(?i)[ _.-]?([ab]|\d+)$`)
+	serial    = regexp.MustCompile(`(?i)(\d|[ _.-][a-z])$`)
 )
 
 // table is the rows of edges, and which of their columns name the two ends.
@@ -127,7 +128,13 @@ func namesProcesses(a, b string, others []row) bool {
 	if len(others) == 0 {
 		return inSeries(b)
 	}
+	// Each column may have its own series, as with "host-1 peer-1" above "host-2 peer-2".
+	numbered := serial.MatchString(a) && serial.MatchString(b)
+	goesOn := func(name string) bool {
+		return numbered && serial.MatchString(name) && (series(name) == series(a) || series(name) == series(b))
+	}
 	return slices.ContainsFunc(others, func(r row) bool {
-		return slices.Contains(r.cells, a) || slices.Contains(r.cells, b) || inSeries(b) && slices.ContainsFunc(r.cells, inSeries)
+		return slices.Contains(r.cells, a) || slices.Contains(r.cells, b) || inSeries(b) && slices.ContainsFunc(r.cells, inSeries) ||
+			slices.ContainsFunc(r.cells, goesOn)
 	})
 }

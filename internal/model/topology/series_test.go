@@ -1,0 +1,21 @@
+package topology
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAnEdgeWhoseEndsBeginTwoSeriesIsNoHeader(t *testing.T) {
+	for _, form := range []string{"host-%d peer-%[1]d\n", "src%d,dst%[1]d\n", "left_%d right_%[1]d\n", "cell%d node%[1]d\n"} {
+		text := fmt.Sprintf(form, 1) + fmt.Sprintf(form, 2) + fmt.Sprintf(form, 3)
+		if edges, err := Read(strings.NewReader(text)); err != nil || len(edges) != 3 {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+	for text, want := range map[string]int{"host-1 peer-1\ndb-7 peer-2\n": 2, "site_a tower_a\nsite_b tower_b\n": 2, "host,peer\nhost-1,peer-1\n": 1, "src,dst\nsrv,dsl\n": 1} {
+		if edges, err := Read(strings.NewReader(text)); err != nil || len(edges) != want {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+}
