@@ -1,17 +1,35 @@
 package node
 
-import "github.com/skewmon/skewmon/internal/serve/api"
+import (
+	"context"
 
-// SubscribeKept implements alert.Cluster. Each shard goes on from its place in the cursor, or else from its oldest verdict.
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+// SubscribeKept implements alert.Cluster. Each shard goes on from its place in the cursor, or else from its oldest
+// verdict. One that a restore has put back before that place goes on from the restore.
 func (n *Node) SubscribeKept(after string, filter api.Filter) (api.Subscription, error) {
 	s, err := n.Subscribe(after, filter)
 	if merged, ok := s.(*subscription); ok {
 		for i := range merged.feeds {
 			f := &merged.feeds[i]
 			f.detach()
-			f.skipsExpired = true
+			f.skipsExpired, f.rejoins = true, true
 			merged.attach(f)
 		}
 	}
 	return s, err
+}
+
+// rejoin moves a query from a place that a restore has lost to where the shard has gone on.
+func (h *held) rejoin(ctx context.Context, q pageQuery) (pageQuery, error) {
+	// A leader that has only just been elected has yet to begin its era.
+	if !ctxtime.Sleep(ctx, pageWait) {
+		return q, errNotServing
+	}
+	err := h.catchUp(ctx)
+	last := resolve(h.Machine.Verdicts(), atNewest)
+	q.After, q.Era = int64(h.Machine.Eras().Rejoin(uint64(q.After), q.Era, uint64(last))), 0
+	return q, err
 }

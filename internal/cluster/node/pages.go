@@ -30,8 +30,8 @@ type pageQuery struct {
 	Filter portableFilter
 	// First asks for an answer at once, and Latest for one that is up to date.
 	First, Latest bool
-	// SkipsExpired is the feed's.
-	SkipsExpired bool
+	// SkipsExpired and Rejoins are the feed's.
+	SkipsExpired, Rejoins bool
 }
 
 // page holds the accepted verdicts up to After. Last is the newest decided.
@@ -64,6 +64,11 @@ func (h *held) resume(after int64, skipsExpired bool) int64 {
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 	epoch := h.Epoch()
 	p, err := h.readPage(ctx, q)
+	if q.Rejoins && (errors.Is(err, errCursorAhead) || errors.Is(err, errCursorLost)) {
+		if q, err = h.rejoin(ctx, q); err == nil {
+			p, err = h.readPage(ctx, q)
+		}
+	}
 	if err == nil && p.After > q.After && !h.Vouches(ctx, epoch, uint64(p.After)) {
 		return page{}, errNotServing
 	}

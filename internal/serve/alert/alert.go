@@ -40,7 +40,7 @@ type Cluster interface {
 	Rules() (*rules.Set, api.RulesVersion)
 	// RulesInForce is Rules, but passes over a version whose time has yet to come.
 	RulesInForce() (*rules.Set, api.RulesVersion)
-	// SubscribeKept is Subscribe, but passes over the verdicts that have expired.
+	// SubscribeKept is Subscribe, but passes over the verdicts that have expired, or that a restore has lost.
 	SubscribeKept(after string, filter api.Filter) (api.Subscription, error)
 	// PageURL is where this node serves the live page.
 	PageURL() string

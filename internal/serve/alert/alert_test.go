@@ -29,6 +29,8 @@ type cluster struct {
 	verdicts []verdict.Verdict
 	values   map[string][][]byte
 	rules    *rules.Set
+	// restoredAt is how many of the verdicts a backup had.
+	restoredAt int
 }
 
 func (c *cluster) change(leader int, verdicts ...verdict.Verdict) {
@@ -50,6 +52,11 @@ func (n node) Rules() (*rules.Set, api.RulesVersion) { return n.rules, api.Rules
 func (n node) RulesInForce() (*rules.Set, api.RulesVersion) { return n.Rules() }
 
 func (n node) SubscribeKept(after string, filter api.Filter) (api.Subscription, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if at, _ := strconv.Atoi(after); at > len(n.verdicts) {
+		after = strconv.Itoa(n.restoredAt)
+	}
 	return n.Subscribe(after, filter)
 }
 

@@ -194,6 +194,9 @@ func (b *book) clear(key []byte, ended bool, now time.Time) {
 	}
 	if ended {
 		m.awaitSuccessor(now)
+	} else if b.kind == Violated && m.holds() {
+		// The hold runs from the end of a violation, however long that was.
+		m.raised, m.episode.lively = now, now
 	}
 	m.set(false, m.gone)
 	if m.polled = false; m.episode.Wide {
@@ -214,14 +217,16 @@ func (b *book) forget() {
 type savedEpisode struct {
 	State           *episode
 	Active, Cleared []subject `json:",omitempty"`
+	// Idle is how long it had had no news.
+	Idle time.Duration `json:",omitempty"`
 }
 
 // save keeps every episode's own subject, but only some of a storm's.
-func (b *book) save() []savedEpisode {
+func (b *book) save(now time.Time) []savedEpisode {
 	saved, room := make([]savedEpisode, len(b.episodes)), savedMembers
 	byEpisode := map[*episode]*savedEpisode{}
 	for i, e := range b.episodes {
-		saved[i].State, byEpisode[e] = e, &saved[i]
+		saved[i].State, saved[i].Idle, byEpisode[e] = e, now.Sub(e.lively), &saved[i]
 	}
 	for _, m := range b.members {
 		switch s := byEpisode[m.episode]; {
@@ -236,7 +241,7 @@ func (b *book) save() []savedEpisode {
 
 func (b *book) restore(saved savedEpisode, now time.Time) {
 	e := saved.State
-	e.lively, e.heard, b.episodes = now, now, append(b.episodes, e)
+	e.lively, e.heard, b.episodes = now.Add(-saved.Idle), now, append(b.episodes, e)
 	// Earlier releases saved an `all` rule as one subject, with no processes.
 	e.Wide = e.Wide || !b.unlikely && slices.ContainsFunc(slices.Concat(saved.Active, saved.Cleared), func(s subject) bool { return len(s.Processes) == 0 })
 	for _, s := range saved.Active {

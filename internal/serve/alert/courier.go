@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -20,8 +21,9 @@ const (
 	saveEvery = 10 * time.Second
 	// The status is asked for a few times within Config.WaitFor, but within these limits.
 	minStatusEvery, maxStatusEvery = time.Second, 10 * time.Second
-	listed                         = 1000
-	clusterTimeout                 = 5 * time.Second
+	// Its lists have listed entries, or mostListed if that cuts one short.
+	listed, mostListed = 1000, 100_000
+	clusterTimeout     = 5 * time.Second
 )
 
 // courier serves one receiver.
@@ -137,9 +139,6 @@ func (t *term) subscribeAgain(cursor string, failure error) (api.Subscription, e
 	if !ok || e.Code != api.CodeExpired && e.Code != api.CodeConflict {
 		return nil, failure
 	}
-	if e.Code == api.CodeConflict {
-		cursor = ""
-	}
 	t.tracker.resume(true)
 	t.nextPoll = time.Time{}
 	return t.cluster.SubscribeKept(cursor, api.Filter{}.WithoutQuiet())
@@ -148,9 +147,9 @@ func (t *term) subscribeAgain(cursor string, failure error) (api.Subscription, e
 func (t *term) step(ctx context.Context) error {
 	var status *api.Status
 	if time.Now().After(t.nextPoll) {
-		limited, cancel := context.WithTimeout(ctx, clusterTimeout)
-		status = new(t.cluster.Status(limited, listed))
-		cancel()
+		if status = t.status(ctx, listed); t.tracker.wantsMore(status) {
+			status = t.status(ctx, mostListed)
+		}
 		t.nextPoll = time.Now().Add(min(max(t.config.WaitFor/4, minStatusEvery), maxStatusEvery))
 	}
 	now := time.Now()
@@ -180,6 +179,12 @@ func (t *term) step(ctx context.Context) error {
 	return err
 }
 
+func (t *term) status(ctx context.Context, limit int) *api.Status {
+	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
+	defer cancel()
+	return new(t.cluster.Status(ctx, limit))
+}
+
 // read takes what is decided, but stops in time to send while far behind.
 func (t *term) read(now time.Time) (more bool, err error) {
 	cursor := t.verdicts.Cursor
@@ -194,7 +199,8 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 	if now.Before(t.nextSend) || t.tracker.violated.growing(now) {
 		return false, nil
 	}
-	due := t.batch.choose(t.tracker.due(now))
+	all := t.tracker.due(now)
+	due := t.batch.choose(all)
 	if len(due) == 0 {
 		return false, nil
 	}
@@ -210,7 +216,7 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 	t.unconfirmed = episodes
 	err := t.to.send(ctx, episodes)
 	t.nextSend = time.Now().Add(sendEvery)
-	t.batch.adapt(len(due), err)
+	t.batch.adapt(due, err, now)
 	result := failed
 	switch {
 	case err == nil:
@@ -219,13 +225,13 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 	case !t.failing && ctx.Err() == nil:
 		t.log.Warn("alerts cannot be delivered, and will be retried", "error", err)
 	}
-	t.setFailing(err != nil)
+	t.setFailing(slices.ContainsFunc(all, func(e *episode) bool { return !e.failed.IsZero() }))
 	t.messages.WithLabelValues(t.to.name, result).Inc()
 	return err == nil, nil
 }
 
 func (t *term) save(ctx context.Context, cursor string) error {
-	state, err := t.tracker.save(cursor)
+	state, err := t.tracker.save(cursor, time.Now())
 	if err == nil {
 		err = t.put(ctx, t.to.key(), state, t.version)
 	}

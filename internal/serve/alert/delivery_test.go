@@ -17,6 +17,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 // pager is a webhook that keeps the episodes that it takes. It first asks admit.
@@ -143,5 +144,48 @@ func TestABurstReachesAReceiverThatLimitsItsBodies(t *testing.T) {
 			p.serve(t, node{c, 0})
 			await.Until(t, "every episode fires and resolves", func() bool { return len(p.statuses()) == 2*burst })
 		})
+	}
+}
+
+// crowd has more waits than a status lists at first.
+type crowd struct {
+	node
+	last *atomic.Bool
+}
+
+func (c crowd) Status(_ context.Context, limit int) api.Status {
+	status := api.Status{Rules: api.RulesVersion{Version: 1}}
+	for range listed {
+		status.Waiting = append(status.Waiting, api.Wait{Process: "unnamed"})
+	}
+	if c.last.Load() && limit > listed {
+		status.Waiting = append(status.Waiting, api.Wait{Process: "t1"})
+	}
+	return status
+}
+
+func TestAThousandWaitsHideNoOther(t *testing.T) {
+	t.Parallel()
+	p := newPager(t, func(Message) int { return http.StatusOK })
+	c := crowd{node{&cluster{values: map[string][][]byte{}, rules: twoEdges}, 0}, new(atomic.Bool)}
+	c.last.Store(true)
+	p.serve(t, c)
+	await.Until(t, "the wait fires", func() bool { return len(p.statuses()) > 0 })
+	c.last.Store(false)
+	await.Until(t, "it resolves", func() bool { return slices.Equal(p.statuses(), []string{firing, resolved}) })
+}
+
+func TestARestoreOfOneShardReplaysNoIncidents(t *testing.T) {
+	t.Parallel()
+	p := newPager(t, func(Message) int { return http.StatusOK })
+	key := (&receiver{url: p.url}).key()
+	c := &cluster{values: map[string][][]byte{key: {[]byte(`{"Version":1,"Cursor":"1000"}`)}}, rules: twoEdges, restoredAt: 2}
+	c.change(0, pair("r", verdict.Violated, 1), pair("r", verdict.Clear, 1), pair("r", verdict.Violated, 2))
+	p.serve(t, node{c, 0})
+	await.Until(t, "the new violation fires", func() bool { return len(p.statuses()) > 0 })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.heard) != 1 || p.heard[0].Processes[0] != "t2" {
+		t.Errorf("it sent %+v", p.heard)
 	}
 }

@@ -39,7 +39,7 @@ func TestAnOldGroupDoesNotResolveTheNewGroupsAlert(t *testing.T) {
 		s.see(old)
 		s.expect(10 * time.Minute)
 		s.see(group(verdict.Clear, "w2", "w1"))
-		s.expect(0, "resolved: all is violated by w1, w2: 0 proven, 1 possible")
+		s.expect(testConfig.Hold, "resolved: all is violated by w1, w2: 0 proven, 1 possible")
 	}
 }
 
@@ -161,7 +161,7 @@ func TestAStormFiresForThePredicatesThatAFailoverForgot(t *testing.T) {
 	s.poll(shown(holding(forgotten)), false, s.now)
 	s.expect(time.Minute)
 	s.see(pair("r", verdict.Clear, forgotten))
-	s.expect(0, "resolved: r is violated by 890 more sets of processes, such as t10, t11: 0 proven, 890 possible")
+	s.expect(testConfig.Hold, "resolved: r is violated by 890 more sets of processes, such as t10, t11: 0 proven, 890 possible")
 }
 
 func TestEpisodesThatAnEarlierReleaseSavedGoOn(t *testing.T) {
@@ -178,7 +178,7 @@ func TestEpisodesThatAnEarlierReleaseSavedGoOn(t *testing.T) {
 	s.poll(shown([]api.PredicateStatus{{Rule: "all", Processes: []string{"w1", "w2"}, Certainty: "proven"}}), false, s.now)
 	s.expect(10 * time.Minute)
 	s.see(group(verdict.Clear, "w1", "w2"))
-	s.expect(0, "resolved: all is violated by w1: 1 proven, 0 possible")
+	s.expect(testConfig.Hold, "resolved: all is violated by w1: 1 proven, 0 possible")
 }
 
 func TestAPredicateWhoseProcessesAreAllDeadAlerts(t *testing.T) {
@@ -251,7 +251,7 @@ func TestTheEpisodesOfAThousandRulesFitInOneEntry(t *testing.T) {
 			s.see(pair(fmt.Sprint("r", rule), verdict.Violated, n))
 		}
 	}
-	if state, err := s.save(""); err != nil || len(state) > 2<<20 || len(s.violated.members) != 1000*ownEpisodes {
+	if state, err := s.save("", s.now); err != nil || len(state) > 2<<20 || len(s.violated.members) != 1000*ownEpisodes {
 		t.Errorf("%d predicates take %d bytes: %v", len(s.violated.members), len(state), err)
 	}
 }

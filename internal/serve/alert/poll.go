@@ -18,10 +18,17 @@ func (t *tracker) resume(lost bool) {
 	}
 }
 
+// wantsMore reports whether a status with short lists leaves out something that poll needs.
+func (t *tracker) wantsMore(status *api.Status) bool {
+	violations := t.resumed || t.lost || t.violated.polls()
+	return len(status.Waiting) >= listed || len(status.Uncertain) >= listed ||
+		violations && max(len(status.Violated), len(status.LastViolated)) >= listed
+}
+
 // poll takes a status. Unless the reading of verdicts is behind, that is no newer than they are.
 func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
 	current, violated := len(status.Stale) == 0 && status.Rules.Version > 0, slices.Concat(status.Violated, status.LastViolated)
-	t.setWaits(status.Waiting, current && len(status.Waiting) < listed, now)
+	t.setWaits(status.Waiting, current && len(status.Waiting) < mostListed, now)
 	if behind {
 		return
 	}

@@ -41,7 +41,7 @@ type receiver struct {
 	// clockURL, if set, is asked for the receiver's time, which body is then given.
 	clockURL string
 	body     func(episodes []Episode, now time.Time) any
-	// passOn is how long a violation must fire for the receiver to pass it on.
+	// passOn is how long an episode must fire for the receiver to pass it on.
 	passOn time.Duration
 }
 

@@ -25,7 +25,7 @@ type tracker struct {
 	// endedInDoubt has, for each `all` rule, the last doubt that ended with its group.
 	endedInDoubt map[string]stretch
 	scope        scope
-	// passOn is how long the receiver may take to pass a violation on.
+	// passOn is how long the receiver may take to pass an episode on.
 	passOn time.Duration
 	// resumed says that the episodes are yet to be checked against a whole status, and lost
 	// that verdicts may have expired unread.
@@ -159,7 +159,7 @@ func (t *tracker) due(now time.Time) []*episode {
 	for _, b := range t.books() {
 		for _, e := range b.episodes {
 			e.Status, e.owed = firing, e.owed || repeat
-			e.PassedOn = e.PassedOn || e.Announced && (e.Kind != Violated || now.Sub(e.heard) >= t.passOn)
+			e.PassedOn = e.PassedOn || e.Announced && now.Sub(e.heard) >= t.passOn
 			if e.over(now, t.config.Hold) {
 				e.Status = resolved
 			}
@@ -197,10 +197,10 @@ type savedState struct {
 	Exact bool
 }
 
-func (t *tracker) save(cursor string) ([]byte, error) {
+func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
 	state := savedState{Version: stateVersion, Cursor: cursor, Exact: !t.lost && !t.violated.polls() && !t.uncertain.polls()}
 	for _, b := range t.books() {
-		state.Episodes = append(state.Episodes, b.save()...)
+		state.Episodes = append(state.Episodes, b.save(now)...)
 	}
 	return json.Marshal(state)
 }

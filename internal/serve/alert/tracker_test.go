@@ -61,7 +61,7 @@ func (s *scene) expect(d time.Duration, want ...string) {
 }
 
 func (s *scene) failover() {
-	state, err := s.save("here")
+	state, err := s.save("here", s.now)
 	s.tracker = newTracker(&testConfig)
 	if cursor, restoreErr := s.restore(state, s.now); err != nil || restoreErr != nil || cursor != "here" || len(state) > 64<<10 {
 		s.Fatal(cursor, len(state), err, restoreErr)
@@ -81,7 +81,7 @@ func TestAnEpisodeCountsByCertaintyAndResolvesOnlyOnClear(t *testing.T) {
 	s.expect(10 * time.Minute)
 	s.expect(time.Hour, "firing: r is violated by t1, t2: 1 proven, 2 possible")
 	s.see(pair("r", verdict.Clear, 1))
-	s.expect(time.Second, "resolved: r is violated by t1, t2: 1 proven, 2 possible")
+	s.expect(testConfig.Hold, "resolved: r is violated by t1, t2: 1 proven, 2 possible")
 	s.expect(2 * time.Hour)
 }
 
@@ -111,7 +111,7 @@ func TestAStormGivesFewAlertsAndHidesNoOtherRule(t *testing.T) {
 	for n := range 1800 {
 		s.see(pair("r", verdict.Clear, n))
 	}
-	got := s.after(0)
+	got := s.after(testConfig.Hold)
 	if len(got) != ownEpisodes+1 || got[ownEpisodes] != "resolved: r is violated by 1790 more sets of processes, such as t10, t11: 53700 proven, 0 possible" {
 		t.Errorf("sent %q", got)
 	}

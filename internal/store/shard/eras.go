@@ -41,6 +41,19 @@ func (eras Eras) Denies(ordinal uint64, era uint32) bool {
 	return era != 0 && own != 0 && own != era
 }
 
+// Rejoin returns the ordinal after which the verdicts are new to a reader whose last, of the given ordinal
+// and era, a restore has lost. If that whole era is lost, the one that has its place is taken for the first since the restore.
+func (eras Eras) Rejoin(ordinal uint64, era uint32, last uint64) uint64 {
+	i := eras.index(ordinal)
+	if own := slices.IndexFunc(eras, func(e Era) bool { return e.ID == era }); own >= 0 {
+		i = own + 1
+	}
+	if i < 0 || i == len(eras) {
+		return last
+	}
+	return eras[i].After
+}
+
 // Eras returns those of the verdicts that are kept. It covers all that were published before the call.
 func (m *Machine) Eras() Eras {
 	if eras := m.gauges.eras.Load(); eras != nil {
