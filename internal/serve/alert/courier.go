@@ -204,6 +204,12 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 	if len(due) == 0 {
 		return false, nil
 	}
+	// A successor must know of every episode that the receiver may, or it would never resolve it.
+	if slices.ContainsFunc(due, func(e *episode) bool { return !e.Announced && e.failed.IsZero() }) {
+		if err := t.save(ctx, t.verdicts.Cursor()); err != nil {
+			return false, err
+		}
+	}
 	if err := t.takeTurn(ctx); err != nil {
 		return false, err
 	}

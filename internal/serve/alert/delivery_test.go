@@ -189,3 +189,25 @@ func TestARestoreOfOneShardReplaysNoIncidents(t *testing.T) {
 		t.Errorf("it sent %+v", p.heard)
 	}
 }
+
+func TestAnEpisodeKeepsItsIDIfItsLeaderIsLostWhileSendingIt(t *testing.T) {
+	t.Parallel()
+	ids, lost := make(chan string, 100), make(chan struct{})
+	var first atomic.Bool
+	p := newPager(t, func(m Message) int {
+		if ids <- m.Episodes[0].ID; !first.Swap(true) {
+			<-lost
+		}
+		return http.StatusOK
+	})
+	defer close(lost)
+	c, waits := &cluster{values: map[string][][]byte{}, rules: twoEdges}, new(atomic.Bool)
+	waits.Store(true)
+	p.serve(t, crowd{node{c, 0}, waits}, crowd{node{c, 1}, waits})
+	await.Until(t, "a message is on its way", first.Load)
+	c.change(1)
+	await.Until(t, "the next leader sends", func() bool { return len(ids) > 1 })
+	if a, b := <-ids, <-ids; a != b {
+		t.Errorf("the episode %s became %s", a, b)
+	}
+}

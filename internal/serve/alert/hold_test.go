@@ -64,3 +64,38 @@ func TestAViolationAfterTheHoldIsNewsAcrossAFailover(t *testing.T) {
 		})
 	}
 }
+
+// The old version's predicates wait for the process that it lists, and say no more.
+func TestAMemberThatHasClosedLeavesWhenItsListBecomesAPattern(t *testing.T) {
+	s, status := newScene(t), shown(nil)
+	status.Waiting = []api.Wait{{Process: "w2", For: api.Duration(time.Hour), Ended: true}}
+	s.setRules(s.now, allOf("w1", "w2"))
+	s.see(group(verdict.Violated, "w1", "w2"))
+	s.poll(status, false, s.now)
+	s.after(0)
+	s.poll(status, false, s.now)
+	s.expect(10 * time.Minute)
+	s.setRules(s.now, allWebs)
+	s.see(group(verdict.Violated, "w1"))
+	s.poll(status, false, s.now)
+	s.expect(10*time.Minute, "resolved: verdicts are waiting for events from w2")
+	s.see(group(verdict.Clear, "w1"))
+	s.expect(time.Minute, "resolved: all is violated by w1, w2: 0 proven, 2 possible")
+}
+
+func TestACorrectionOfALateMessageHasTheFinalCounts(t *testing.T) {
+	for _, status := range []string{firing, resolved} {
+		s := newScene(t)
+		s.see(pair("r", verdict.Violated, 1))
+		late := s.due(s.now)[0].Episode
+		s.after(0)
+		s.see(proven(pair("r", verdict.Violated, 1)), pair("r", verdict.Clear, 1))
+		const last = "resolved: r is violated by t1, t2: 1 proven, 1 possible"
+		s.expect(time.Minute, last)
+		s.failover()
+		late.Status = status
+		s.correct([]Episode{late})
+		s.expect(0, last)
+		s.expect(time.Second)
+	}
+}

@@ -36,6 +36,7 @@ func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
 		t.violated.pollAll(now)
 		t.uncertain.pollAll(now)
 	}
+	t.pollDeparted(status.Waiting)
 	if t.resumed {
 		t.findViolations(violated, now)
 	}
@@ -58,13 +59,34 @@ func (t *tracker) setWaits(waits []api.Wait, whole bool, now time.Time) {
 	long := map[*member]bool{}
 	for _, w := range waits {
 		s := subject{Processes: []string{w.Process}}
-		if time.Duration(w.For) >= t.config.WaitFor && t.scope.has(s) {
+		if time.Duration(w.For) >= t.config.WaitFor && t.scope.has(s) && !t.departed(w) {
 			long[t.waiting.raise(s.appendKey(nil), s, now.UnixNano()-int64(w.For), true, now)] = true
 		}
 	}
 	for _, m := range t.waiting.members {
 		if whole && !long[m] {
 			m.set(false, m.gone)
+		}
+	}
+}
+
+// departed reports whether the process has left its groups, and only an earlier version of the rules waits for it.
+func (t *tracker) departed(w api.Wait) bool { return w.Ended && !t.scope.lists(w.Process) }
+
+// pollDeparted leaves to the status the predicates of such processes, which get no verdict that ends them.
+func (t *tracker) pollDeparted(waits []api.Wait) {
+	left := map[string]bool{}
+	for _, w := range waits {
+		if t.departed(w) {
+			left[w.Process] = true
+		}
+	}
+	if len(left) == 0 {
+		return
+	}
+	for _, b := range []*book{t.violated, t.uncertain} {
+		for _, m := range b.members {
+			m.polled = m.polled || m.active && slices.ContainsFunc(m.Processes, func(name string) bool { return left[name] })
 		}
 	}
 }

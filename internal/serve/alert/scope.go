@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -17,16 +18,24 @@ type version struct {
 	// edges has each edge both ways round, and ends each process of the topology.
 	edges map[[2]string]bool
 	ends  map[string]bool
+	// listed has the processes that a rule names, by its list or by the topology.
+	listed map[string]bool
 }
 
 func newVersion(set *rules.Set) *version {
-	v := &version{set, map[string]*rules.Rule{}, map[[2]string]bool{}, map[string]bool{}}
+	v := &version{set, map[string]*rules.Rule{}, map[[2]string]bool{}, map[string]bool{}, map[string]bool{}}
 	for i := range set.Rules {
 		v.named[set.Rules[i].Name] = &set.Rules[i]
+		for _, name := range set.Rules[i].Processes {
+			v.listed[name] = true
+		}
 	}
 	for _, e := range set.Edges {
 		v.edges[e], v.edges[[2]string{e[1], e[0]}] = true, true
 		v.ends[e[0]], v.ends[e[1]] = true, true
+	}
+	if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
+		maps.Copy(v.listed, v.ends)
 	}
 	return v
 }
@@ -37,6 +46,11 @@ func (s scope) is(sets []*rules.Set) bool {
 
 func (s scope) has(of subject) bool {
 	return len(s) == 0 || slices.ContainsFunc(s, func(v *version) bool { return v.has(of) })
+}
+
+// lists reports whether some rule names a process, and so waits for it even after it has ended.
+func (s scope) lists(process string) bool {
+	return len(s) == 0 || slices.ContainsFunc(s, func(v *version) bool { return v.listed[process] })
 }
 
 // wide reports whether the subject is a group of an `all` rule.

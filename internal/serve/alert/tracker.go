@@ -31,12 +31,26 @@ type tracker struct {
 	// that verdicts may have expired unread.
 	resumed, lost bool
 	// strays are resolutions of episodes that only a deposed leader has open.
-	strays          []*episode
+	strays []*episode
+	// finals are the counts of the latest episodes of violations to have resolved.
+	finals          []final
 	sent            time.Time
 	key, summaryKey []byte
 }
 
 type stretch struct{ from, to int64 }
+
+// final is what an episode had counted when it resolved.
+type final struct {
+	ID               string
+	Proven, Possible uint64
+	Subjects         int
+}
+
+// keptFinals bounds them, since they are saved.
+const keptFinals = 500
+
+func (e *Episode) final() final { return final{e.ID, e.Proven, e.Possible, e.Subjects} }
 
 func newTracker(config *Config) *tracker {
 	unlikely := newBook(Violated, config)
@@ -144,7 +158,14 @@ func (t *tracker) correct(sent []Episode) {
 		}
 	}
 	for _, e := range sent {
-		if !open[e.ID] && e.Status == firing {
+		wrong := e.Status == firing
+		for _, f := range t.finals {
+			if f.ID == e.ID && f != e.final() {
+				wrong, e.Proven, e.Possible, e.Subjects = true, f.Proven, f.Possible, f.Subjects
+				e.Summary = e.summarise()
+			}
+		}
+		if !open[e.ID] && wrong {
 			e.Status = resolved
 			t.strays = append(t.strays, &episode{Episode: e})
 		}
@@ -181,7 +202,11 @@ func (t *tracker) delivered(episodes []*episode, now time.Time) {
 		}
 		e.Announced, e.ToldProven = true, e.Proven > 0
 		e.told, e.owed, e.closed = now, false, e.Status == resolved
+		if e.closed && e.Kind == Violated {
+			t.finals = append(t.finals, e.final())
+		}
 	}
+	t.finals = t.finals[max(len(t.finals)-keptFinals, 0):]
 	t.strays = slices.DeleteFunc(t.strays, func(e *episode) bool { return e.closed })
 	for _, b := range t.books() {
 		b.forget()
@@ -194,11 +219,12 @@ type savedState struct {
 	Cursor   string
 	Episodes []savedEpisode
 	// Exact says that the verdicts after the cursor will tell all that becomes of them.
-	Exact bool
+	Exact  bool
+	Finals []final `json:",omitempty"`
 }
 
 func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
-	state := savedState{Version: stateVersion, Cursor: cursor, Exact: !t.lost && !t.violated.polls() && !t.uncertain.polls()}
+	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Exact: !t.lost && !t.violated.polls() && !t.uncertain.polls()}
 	for _, b := range t.books() {
 		state.Episodes = append(state.Episodes, b.save(now)...)
 	}
@@ -221,6 +247,6 @@ func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error)
 			}
 		}
 	}
-	t.lost = !state.Exact
+	t.lost, t.finals = !state.Exact, state.Finals
 	return state.Cursor, nil
 }
