@@ -1,6 +1,7 @@
-# `send` keeps its requests small over a long round trip (open)
+# `send` kept its requests small over a long round trip
 
-An independent test of the Python client found the like, and suspected `send`. `uploader.sendSome` shrinks its requests after a failure, and enlarges them only after
-one that took under 2 s. Where every request takes longer, whatever its size, they stay small. Nothing is lost, but the upload is slow.
+An independent test of the Python client found the like, and suspected `send`. It shrank its requests after a failure, and enlarged them only after one that took
+under 2 s. Where every request takes longer, whatever its size, they stayed small, and the upload was slow.
 
-`TestUploadEnlargesItsRequestsHoweverLongTheRoundTrip` shows it. No fix was tried. One must tell a long round trip from a narrow link, as the Python client does.
+It now counts only what a request took beyond the quickest since the last failure, as the Python client does. `TestUploadEnlargesItsRequestsHoweverLongTheRoundTrip`
+shows it. On a very narrow link that can cost one request that times out.

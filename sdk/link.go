@@ -126,7 +126,7 @@ func startLink(cfg *config, addrs, seeds []string, known *contact) *link {
 
 // fallback lists the nodes to try in case all of the link's own are gone.
 func (l *link) fallback() []string {
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.seeds, l.cfg.newcomers.list()))))
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.seeds, l.cfg.newcomers.List()))))
 	return slices.DeleteFunc(all, func(addr string) bool { return slices.Contains(l.addrs, addr) })
 }
 

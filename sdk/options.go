@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/newcomers"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -26,7 +27,7 @@ type config struct {
 	offsets   OffsetSource
 	// These are shared by all of a client's connections.
 	cluster   *clusterid.Pin
-	newcomers *newcomers
+	newcomers *newcomers.Set
 
 	clock       Clock
 	unmeasured  bool
@@ -41,7 +42,7 @@ type config struct {
 
 func defaults() config {
 	return config{
-		clock: SystemClock, buffer: 16 << 20, cluster: new(clusterid.Pin), newcomers: new(newcomers),
+		clock: SystemClock, buffer: 16 << 20, cluster: new(clusterid.Pin), newcomers: new(newcomers.Set),
 		dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		},

@@ -158,7 +158,7 @@ func (s *session) hear() {
 	if m.Echo != 0 {
 		s.roundTrip.Store(min(s.roundTrip.Load(), at-m.Echo))
 	}
-	s.link.cfg.newcomers.hear(m.Nodes)
+	s.link.cfg.newcomers.Hear(m.Nodes)
 	s.silentSince.Store(0)
 	if s.writing.Load() {
 		// No ping can follow a write that is stuck.

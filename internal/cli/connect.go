@@ -26,7 +26,9 @@ func (f *clusterFlags) connect() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(f.Cluster, credentials), nil
+	cluster := client.New(f.Cluster, credentials)
+	cluster.FollowMembers()
+	return cluster, nil
 }
 
 // advise adds the likely remedy to a failure to reach the cluster.

@@ -20,6 +20,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/newcomers"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -49,6 +50,8 @@ type Client struct {
 	token   string
 	http    *http.Client
 	cluster *clusterid.Pin
+	// joined is nil unless it follows the members.
+	joined *newcomers.Set
 	// remote asks for compression over loopback too, where it gains nothing.
 	remote bool
 	// current indexes the node that is tried first.
@@ -147,6 +150,9 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 		return nil, strangerError{node, api.Errorf(api.CodeWrongCluster, "%v", err)}
 	}
 	if response.StatusCode == http.StatusOK {
+		if members := response.Header.Get(api.NodesHeader); members != "" {
+			c.hear(strings.Split(members, ","))
+		}
 		return decompress(response), nil
 	}
 	defer response.Body.Close()
@@ -192,18 +198,18 @@ func (c *Client) open(ctx context.Context, method, path string, body []byte, tim
 
 // inTurn is Open for a request that may change from one node to the next.
 func (c *Client) inTurn(ctx context.Context, ask func(node string) (io.ReadCloser, error)) (io.ReadCloser, error) {
-	failure := errNoNodes
+	nodes, failure := c.known(), errNoNodes
 	first, refused := int(c.current.Load()), false
-	others := strangers{nodes: len(c.nodes)}
-	for i := range c.nodes {
-		index := (first + i) % len(c.nodes)
-		answer, err := ask(c.nodes[index])
+	others := strangers{nodes: len(nodes)}
+	for i := range nodes {
+		index := (first + i) % len(nodes)
+		answer, err := ask(nodes[index])
 		err = others.count(err)
 		if err == nil || Final(err) {
 			c.current.Store(int64(index))
 			return answer, err
 		}
-		c.current.Store(int64((index + 1) % len(c.nodes)))
+		c.current.Store(int64((index + 1) % len(nodes)))
 		// A node's reason says more than another's silence.
 		if _, isRefusal := errors.AsType[*api.Error](err); isRefusal || !refused && (isStranger(err) || !isStranger(failure)) {
 			failure, refused = err, isRefusal
@@ -285,17 +291,22 @@ func (c *Client) Ready(ctx context.Context) error {
 func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
 	ask := func(of *Client) (status api.Status, err error) {
 		err = of.call(ctx, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status, healthTimeout)
+		var members []string
+		for _, node := range status.Nodes {
+			members = append(members, node.Address)
+		}
+		c.hear(members)
 		return status, err
 	}
 	status, err := ask(c)
 	if err != nil || status.Ready {
 		return status, err
 	}
-	answered := int(c.current.Load())
-	for index := answered + 1; index < answered+len(c.nodes); index++ {
-		one := &Client{nodes: []string{c.nodes[index%len(c.nodes)]}, token: c.token, http: c.http, cluster: c.cluster}
+	nodes, answered := c.known(), int(c.current.Load())
+	for index := answered + 1; index < answered+len(nodes); index++ {
+		one := &Client{nodes: []string{nodes[index%len(nodes)]}, token: c.token, http: c.http, cluster: c.cluster}
 		if other, err := ask(one); err == nil && other.Ready {
-			c.current.Store(int64(index % len(c.nodes)))
+			c.current.Store(int64(index % len(nodes)))
 			return other, nil
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	// batchBytes keeps a request under the 1 MiB that nginx allows by default.
 	batchBytes = 512 << 10
 	// A request is as large as the link carries well within answerTimeout. Its size
-	// doubles after one that took less than quickRequest, and falls after one with no answer.
+	// doubles after one that took less than quickRequest more than the quickest, and falls after one with no answer.
 	firstRequest, leastRequest = 64 << 10, 2 << 10
 	quickRequest               = 2 * time.Second
 )
@@ -121,6 +121,9 @@ type uploader struct {
 	client  *Client
 	timeout time.Duration
 	limit   int
+	// quickest is the least that a request has taken since the last failure, or 0. What
+	// every request takes, whatever its size, says nothing of the bandwidth.
+	quickest time.Duration
 }
 
 // sendSome sends the first of some lines, which have the given numbers in their trace.
@@ -133,9 +136,9 @@ func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (s
 		began := time.Now()
 		answer, err := u.client.post(ctx, node, sent)
 		if refusal, answered := errors.AsType[*api.Error](err); err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
-			u.limit = min(u.limit, max(len(sent)/8, leastRequest))
-		} else if err == nil && time.Since(began) < quickRequest {
-			u.limit = min(max(u.limit, 2*len(sent)), batchBytes)
+			u.limit, u.quickest = min(u.limit, max(len(sent)/8, leastRequest)), 0
+		} else if err == nil {
+			u.adapt(len(sent), time.Since(began))
 		}
 		return answer, err
 	})
@@ -146,6 +149,13 @@ func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (s
 		err = fmt.Errorf("lines %d to %d: %w", numbers[0], numbers[count-1], err)
 	}
 	return sent, saved, err
+}
+
+// adapt learns from a request that was saved.
+func (u *uploader) adapt(size int, took time.Duration) {
+	if u.quickest = min(cmp.Or(u.quickest, took), took); took-u.quickest < quickRequest {
+		u.limit = min(max(u.limit, 2*size), batchBytes)
+	}
 }
 
 type readerFunc func([]byte) (int, error)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/serve/api/apitest"
@@ -18,7 +17,6 @@ func TestUploadEnlargesItsRequestsHoweverLongTheRoundTrip(t *testing.T) {
 		t.Skip("waits for two slow round trips")
 	}
 	t.Parallel()
-	bug := knownbug.Open(t, "send-long-round-trip")
 	var trace strings.Builder
 	for seq := 1; seq <= 2000; seq++ {
 		trace.WriteString(line(seq))
@@ -43,6 +41,6 @@ func TestUploadEnlargesItsRequestsHoweverLongTheRoundTrip(t *testing.T) {
 		t.Fatalf("made %d requests, and returned %v", requests.Load(), err)
 	}
 	if later.Load() < shrunk.Load()*3/2 {
-		bug.Shows("requests went from %d to %d bytes", shrunk.Load(), later.Load())
+		t.Errorf("requests went from %d to %d bytes", shrunk.Load(), later.Load())
 	}
 }

@@ -71,11 +71,13 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 		patience = answerTimeout
 	}
 	index, failures, setbacks := int(c.current.Load()), 0, 0
-	others := strangers{nodes: len(c.nodes)}
-	for ; ; index = (index + 1) % len(c.nodes) {
-		rounds, began := min(failures/len(c.nodes), 8), time.Now()
+	var others strangers
+	for ; ; index++ {
+		nodes := c.known()
+		index, others.nodes = index%len(nodes), len(nodes)
+		rounds, began := min(failures/len(nodes), 8), time.Now()
 		allowed := max(patience, min(patience<<min(max(rounds, setbacks-1), 8), longestPatience))
-		err := others.count(s.read(ctx, c.nodes[index], allowed))
+		err := others.count(s.read(ctx, nodes[index], allowed))
 		switch {
 		case s.stopped != nil:
 			return s.stopped
@@ -94,9 +96,9 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 			setbacks++
 		}
 		if q.Left != nil {
-			q.Left(c.nodes[index], err)
+			q.Left(nodes[index], err)
 		}
-		if failures++; failures%len(c.nodes) != 0 {
+		if failures++; failures%len(nodes) != 0 {
 			continue
 		}
 		if !q.Follow && !s.heard {

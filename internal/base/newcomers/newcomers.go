@@ -1,20 +1,21 @@
-package sdk
+// Package newcomers lets a client outlive the nodes that it was given.
+package newcomers
 
 import (
 	"slices"
 	"sync"
 )
 
-// newcomers are the nodes that have joined the cluster since a client first heard of its members.
+// Set holds the nodes that have joined the cluster since a client first heard of its members.
 // The program could not have named them. Those that it could, and did not, are left alone: it may
 // have meant them to be, or reach them by other addresses.
-type newcomers struct {
+type Set struct {
 	mu           sync.Mutex
 	first, since []string
 }
 
-// hear takes a node's list of the members, if it gave one.
-func (n *newcomers) hear(members []string) {
+// Hear takes a node's list of the members, if it gave one.
+func (n *Set) Hear(members []string) {
 	if len(members) == 0 {
 		return
 	}
@@ -35,7 +36,8 @@ func (n *newcomers) hear(members []string) {
 // maxNewcomers is how many of the latest are remembered.
 const maxNewcomers = 16
 
-func (n *newcomers) list() []string {
+// List returns their addresses, oldest first.
+func (n *Set) List() []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.Clone(n.since)
