@@ -10,5 +10,15 @@ serves for `conflict`, which covers a shared incarnation. `TestOneRefusedEventOf
 A new incarnation's verdicts also wait for one and a half of the older one's usual pauses, up to 4 s, and the first doubt lasts twice the time since the takeover, up to 8 s.
 So nothing is clear beside a sender that posts at least every 3 s. `TestATakeoverWaitsForAnOlderHolderThatPostsRarely` shows it. A restart of such a sender is judged that much later.
 
-What is left is a sender that posts more rarely, or pauses for much longer than it lately has, or has posted only once. It cannot be told from one that has crashed, and to wait for it would delay the verdicts
-after every restart by the longest pause that any sender might make. `TestNothingIsClearBeforeAnOlderHolderIsHeardAgain` shows it.
+What is left is a sender that posts more rarely, or pauses for much longer than it lately has, or has posted only once, or is cut off. `TestNothingIsClearBeforeAnOlderHolderIsHeardAgain` shows it.
+
+No fix is possible. In both of these runs, incarnation 1 of `a` posts and falls silent, incarnation 2 begins at second 0, and 2 violates a rule with `b` at second 2:
+
+| Run | Incarnation 1 | Second 1 must be |
+|---|---|---|
+| 1 | Has crashed | `clear`: it is an ordinary restart |
+| 2 | Lives, enters a state at second 1 that clashes with `b`, and is next heard at second 60 | Not `clear` |
+
+The violation of second 2 is due by second 12, and a predicate's verdicts come in order and are never taken back. So second 1 is decided by then, when the cluster has received
+the same bytes in both runs. To call it `uncertain` would do so for all the time after any crash, since run 2 may put its state and its return as late as it likes.
+A longer wait, up to the 10 s, would only move the limit, and delay the verdicts after every restart.
