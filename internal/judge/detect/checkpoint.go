@@ -162,6 +162,15 @@ func (d *Detector) visit(c *serial.Codec) {
 			serial.Near(c, &gone.latest, gone.until)
 		})
 	}
+	if c.Since(20) {
+		serial.Slice(c, &d.retrials, func(x **retrial) {
+			if c.Reading() {
+				*x = &retrial{}
+			}
+			visitRule(&(*x).rule)
+			(*x).visit(d, c)
+		})
+	}
 }
 
 // allRules numbers the rules in force, and the older versions that anything still refers to.
@@ -183,6 +192,9 @@ func (d *Detector) allRules() (all []*rule, index map[*rule]int) {
 	}
 	for _, a := range d.arrears {
 		add(a.rule)
+	}
+	for _, x := range d.retrials {
+		add(x.rule)
 	}
 	return all, index
 }
@@ -423,6 +435,7 @@ func (w *watchers) visit(d *Detector, c *serial.Codec) {
 	if c.Since(20) {
 		serial.Slice(c, &w.contests, func(k *event.Range) { serial.Ints(c, &k.Lo, &k.Hi) })
 		serial.Ints(c, &w.heard)
+		serial.Near(c, &w.missedTo, -1<<63)
 	}
 }
 

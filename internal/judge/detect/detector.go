@@ -71,6 +71,7 @@ type Detector struct {
 	// tenures and arrears are what older rules leave for late processes, oldest first.
 	tenures    []pastTenure
 	arrears    []arrear
+	retrials   []*retrial
 	departures []departure
 	endings    endings
 	tombstones tombstones
@@ -187,6 +188,7 @@ func (d *Detector) add(o *track.Offer) {
 func (d *Detector) noteSaved(o *track.Offer) {
 	d.store.CheckOffsets(o.Track, d.distrustOffsets)
 	d.store.FollowChains(o, d.distrustOffsets)
+	d.noteComeback(o)
 	d.welcome(o, d.noteMembership(o))
 	d.prolongContest(o)
 	d.noteTakeover(o)
@@ -251,6 +253,7 @@ func (d *Detector) Finish() error {
 		for _, t := range d.store.Tracks {
 			d.wake(t, false)
 		}
+		d.startRetrials(math.MaxInt64)
 		d.holdRounds(true)
 	})
 	for more := true; more && err == nil; {

@@ -48,6 +48,7 @@ func (d *Detector) Divide(keepsWide bool) {
 	if keepsWide {
 		return
 	}
+	d.retrials = nil
 	d.tenures = slices.DeleteFunc(d.tenures, func(g pastTenure) bool { return g.rule.over == rules.All })
 	for _, r := range d.rules {
 		r.elsewhere = r.over == rules.All && len(r.group.Patterns) > 0

@@ -34,6 +34,13 @@ type member struct {
 // absorb sums up the member's new events as soon as they are saved. The search
 // for witnesses can then pass over most events without reading them again.
 func (m *member) absorb() {
+	if m.wide.retrial == nil {
+		m.absorbUpTo(m.stop)
+	}
+}
+
+// absorbUpTo may go past the position, but not past its chunk.
+func (m *member) absorbUpTo(stop uint64) {
 	w := m.wide
 	if m.optional && !m.begun && m.first < m.track.Oldest() {
 		w.doubts.raise(m.since, min(keptFrom(m.track), m.until), doubtGap)
@@ -56,7 +63,7 @@ func (m *member) absorb() {
 		// The clock had leapt ahead, and so had the end of any bar that was read on it.
 		w.sieve, m.since = nil, min(m.since, m.began)
 	}
-	for ; e.OK() && e.Pos() < m.stop; e = prev.Next() {
+	for ; e.OK() && e.Pos() < min(stop, m.stop); e = prev.Next() {
 		// Take the run of events that share a clock.
 		from, clock := prev.Label(), e.Clock()
 		w.noteClock(prev, from, e.Label())

@@ -127,6 +127,10 @@ func (p *predicate) reached() int64 {
 	if body, ok := p.body.(*late); ok {
 		return body.published
 	}
+	if p.retries() {
+		// Its spans are not published, and keepInOrder has noted the rest.
+		return math.MinInt64
+	}
 	return p.lastFrom
 }
 

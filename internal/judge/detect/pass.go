@@ -37,9 +37,10 @@ type hand struct {
 	// trace is Config.Trace, and unfinished says that the trace has yet to end.
 	trace, unfinished, finished bool
 	audience                    audience
-	// store and watchers are the detector's, to be read only.
+	// store, watchers and tenures are the detector's, to be read only.
 	store    *track.Store
 	watchers []watchers
+	tenures  []pastTenure
 	shelf    Shelf
 	// questions lists the walks that are pending for the intervals that were judged last.
 	questions []track.Question
@@ -81,6 +82,8 @@ type turn struct {
 	referrals []referral
 	// folded are the violations that it found inside folds.
 	folded []occurrence
+	// lasting marks the witnesses that it published later than they began.
+	lasting []uint64
 	// more says that it has work left, relays that it has a new wait for a relay, and eager
 	// that it is lazy but must be woken.
 	more, relays, eager, retires bool
@@ -146,7 +149,7 @@ func (d *Detector) runWave() {
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
 		h.watchers, h.finished, h.folded = d.watchers, d.store.Finished(), h.folded[:0]
 		h.store, h.weather, h.audience = d.store, weather{}, d.audience()
-		h.shelf = d.config.Shelf
+		h.shelf, h.tenures = d.config.Shelf, d.tenures
 		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
 	}
 	size := max(len(d.wave), 1)
@@ -214,6 +217,7 @@ func (d *Detector) carryOut(t *turn) {
 	p := d.predicates[t.slot]
 	p.rule.credit -= t.work
 	d.emit(p, t.verdicts)
+	d.tellRetrials(p.rule, t.lasting)
 	// Time that is judged again must not count twice.
 	for i := 0; i < len(t.folded) && !p.belated(); i++ {
 		p.rule.meter.add(t.folded[i])
@@ -221,7 +225,7 @@ func (d *Detector) carryOut(t *turn) {
 	if told := &t.told; told.receiver != nil {
 		told.receiver.Tell(told.pos, told.pursuit, d.distrustOffsets)
 	}
-	if t.vacancy.Lo < t.vacancy.Hi {
+	if t.vacancy.Lo < t.vacancy.Hi && !p.retries() {
 		d.noteVacancy(p.rule, t.vacancy)
 	}
 	if t.relays {
@@ -247,6 +251,10 @@ func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
 		v := &verdicts[i]
 		if p.open() && p.belated() && v.Status == verdict.Clear {
 			// It would end an alert that a later violation has raised.
+			continue
+		}
+		if len(v.Intervals) == 0 && p.retries() {
+			// The rule's own search has covered that time.
 			continue
 		}
 		if (p.rule.over == rules.All || p.rule.rivalled) && !d.keepInOrder(p, v) {

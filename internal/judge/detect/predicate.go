@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -238,6 +239,9 @@ func (d *Detector) retire(p *predicate) {
 		d.owe(d.owedBy(body))
 	case lacks:
 		d.owe(arrear{p.rule, slices.Clone(p.body.tracks()), p.since, p.until})
+	case p.rule.over == rules.All && !p.open() && !p.belated():
+		// A member may yet return with events from the time that it was not waited for.
+		d.owe(arrear{p.rule, p.body.tracks(), p.since, min(p.body.(*wide).waivedTo, p.until)})
 	}
 	if two && goesOn {
 		if after, also := next.body.(*pair); also {
@@ -278,6 +282,7 @@ func (d *Detector) release(p *predicate) {
 	d.predicates[p.slot], d.free = nil, append(d.free, p.slot)
 	if w, ok := p.body.(*wide); ok {
 		d.disband(w)
+		d.closeRetrial(w)
 	} else {
 		for _, t := range p.body.tracks() {
 			d.unwatch(p, t)

@@ -110,6 +110,7 @@ func (s *saga) audit() {
 			s.auditClear(v)
 		}
 	}
+	s.auditWitnesses(reports)
 	audited := slices.Concat(s.actors, s.extras[:min(len(s.extras), 1)])
 	for i, process := range audited {
 		for _, other := range audited[i+1:] {
@@ -217,6 +218,36 @@ func (s *saga) auditReports(pair []string, reports map[string][]*verdict.Verdict
 			}
 		}
 	}
+}
+
+// auditWitnesses requires a report of the intervals in force, wherever they break an `all` rule over listed names.
+func (s *saga) auditWitnesses(reports map[string][]*verdict.Verdict) {
+	for c, until := range s.reigns {
+		if !c.wide || c.initials != "" || s.expires || !s.closed {
+			continue
+		}
+		for _, process := range c.listed {
+			for _, opening := range s.stays[process] {
+				names, over := s.satisfyingAt(c, opening.from)
+				if slices.Sort(names); over && c.from <= opening.from && opening.from < until && len(names) == len(c.listed) && reports[fmt.Sprint(names)] == nil {
+					s.fail("a witness is lost: %s at %s", names, sagaTime(opening.from))
+				}
+			}
+		}
+	}
+}
+
+// satisfyingAt names the listed members' intervals that satisfy a rule at a time, and reports whether any
+// closes before the story's end. If none does, the next events may be what publishes them.
+func (s *saga) satisfyingAt(c *charter, at int64) (names []string, over bool) {
+	for _, member := range c.listed {
+		for _, x := range s.stays[member] {
+			if x.from <= at && at < x.to && x.channel != c.free {
+				names, over = append(names, x.name), over || x.to < t0+s.end()
+			}
+		}
+	}
+	return names, over
 }
 
 // auditCover requires verdicts on all the time in which two members both ran. Only a member that was given up on,

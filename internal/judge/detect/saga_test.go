@@ -329,7 +329,9 @@ func (s *saga) close() {
 	for _, actor := range s.actors {
 		s.retire(actor)
 	}
-	idle()
+	if idle(); s.Retrials() > 0 {
+		s.fail("a gap is still being searched")
+	}
 	s.closed = true
 }
 
@@ -341,7 +343,7 @@ func (s *saga) expectSame(replica *saga) {
 
 func TestMembersThatOverlapAreJudgedOnceWhateverBefallsThem(t *testing.T) {
 	// These once failed.
-	seeds := []uint64{3572, 4144, 15468, 17217, 25557, 27144}
+	seeds := []uint64{3572, 4144, 15468, 17217, 25557, 27144, 4185, 4186}
 	for seed := range *sagaSeeds {
 		seeds = append(seeds, seed)
 	}

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ type watchers struct {
 	presence
 	// heard counts its events that were saved before the other shards were last asked for their members.
 	heard uint64
+	// missedTo is how far any `all` rule had gone on without it, when it returned from silence.
+	missedTo int64
 	// waited is how long the process had been silent when it left.
 	waited time.Duration
 	// contestedUntil is how long two processes are taken to hold the name.
@@ -71,7 +74,7 @@ func (w *watchers) paired() bool {
 
 func (d *Detector) watchersOf(t *track.Track) *watchers {
 	for t.Index >= len(d.watchers) {
-		d.watchers = append(d.watchers, watchers{presence: presence{stint: unending}})
+		d.watchers = append(d.watchers, watchers{presence: presence{stint: unending}, missedTo: math.MinInt64})
 	}
 	return &d.watchers[t.Index]
 }
@@ -175,6 +178,7 @@ func (d *Detector) Tick(elapsed time.Duration) {
 	_ = d.store.Guard(func() {
 		d.awaitRivals(elapsed)
 		d.holdRounds(false)
+		d.startRetrials(d.store.Now())
 		// Each predicate gets a look about once a second.
 		n := len(d.predicates)
 		for range min(n, int(float64(n)*elapsed.Seconds())+1) {

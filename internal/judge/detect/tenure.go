@@ -84,6 +84,7 @@ func (d *Detector) closeTenure(r *rule) {
 
 // endPast lets nothing that older rules left behind reach beyond a change.
 func (d *Detector) endPast(until int64, kept map[*rule]bool) {
+	d.endRetrials(until)
 	for i := range d.tenures {
 		d.tenures[i].until = min(d.tenures[i].until, until)
 	}

@@ -17,6 +17,8 @@ type wide struct {
 	members []*member
 	// roster is set if the group has patterns.
 	roster *roster
+	// retrial is set if it goes over time that the rule has passed.
+	retrial *retrial
 	// inherited counts the members of a witness that the version before has published, and that lasts into this one.
 	inherited int
 	// moment is the earliest label not yet searched for a witness.
@@ -126,7 +128,9 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 			known, w.waits[0] = label, m.track
 		}
 	}
-	known = min(known, furthest+1)
+	if w.retrial == nil {
+		known = min(known, furthest+1)
+	}
 	if settled := w.knownGroupTo(h); settled < known {
 		// No event ends this wait, so the patrol must come by.
 		known, w.dozing = settled, true
@@ -138,7 +142,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		w.forget(w.waivedTo)
 		return math.MinInt64, math.MinInt64
 	}
-	if !w.begun && known < min(first, w.until) {
+	if !w.begun && known < min(first, w.nextChange()) {
 		// The last to begin may yet prove to have begun on a fast clock.
 		return math.MinInt64, math.MinInt64
 	}
@@ -201,6 +205,9 @@ func (w *wide) run(h *hand) bool {
 	if w.forsaken() {
 		h.turn.retires = true
 		return false
+	}
+	if w.retrial != nil && !w.readBack(h) {
+		return true
 	}
 	for m := range w.everyone {
 		if !m.begun {

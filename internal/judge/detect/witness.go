@@ -109,6 +109,12 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		w.current, w.lastFrom = f.condition(), max(w.lastFrom, from)
 		return true
 	}
+	if !w.isNews(h, cites) {
+		if w.inForce(cites) {
+			w.current = f.condition()
+		}
+		return true
+	}
 	f.partial = !w.complete(h) || w.endedBeforeRegrouping(cites)
 	if f.partial && f.outcome == proofPending {
 		f.outcome = possible
@@ -117,6 +123,7 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		return false
 	}
 	w.noteAhead(h, cites)
+	w.noteLasting(h, cites)
 	if found := h.conclude(&w.predicate, f, cites, measured, from); w.inForce(cites) {
 		w.current = found
 	}
