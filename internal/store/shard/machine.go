@@ -278,6 +278,7 @@ func (m *Machine) tick(t *entry.Tick) error {
 		m.hold.left = max(m.hold.left-t.Elapsed, 0)
 		return nil
 	}
+	m.excuseRefused(t.Elapsed)
 	m.detector.Tick(t.Elapsed)
 	return m.retain(t)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
@@ -68,9 +69,26 @@ func (m *Machine) keptBytes() uint64 { return m.totalBytes() - m.retention.expir
 
 // chargedBytes is what counts against the budget. A present process's last events are copied
 // forward for ever. No expiry frees those, so they must never be enough to fill it.
-func (m *Machine) chargedBytes() uint64 {
+func (m *Machine) chargedBytes() uint64 { return m.keptBytes() - m.unchargedBytes() }
+
+func (m *Machine) unchargedBytes() uint64 {
 	spooled := m.spools[historySpool].End() - m.retention.expired.historyEnd
-	return m.keptBytes() - spooled + min(spooled, m.retention.budget/2)
+	return spooled - min(spooled, m.retention.budget/2)
+}
+
+// overflows reports whether more has been copied forward than the budget is charged for.
+func (m *Machine) overflows() bool { return m.retention.budget > 0 && m.unchargedBytes() > 0 }
+
+// excuseRefused keeps a full shard from taking its own refusals for silence. Those in the way are admitted.
+func (m *Machine) excuseRefused(elapsed time.Duration) {
+	if !m.filled(steps) {
+		return
+	}
+	admitted := map[string]bool{}
+	for _, s := range m.retention.sightings {
+		admitted[s.process] = true
+	}
+	m.detector.Excuse(elapsed, func(process string) bool { return !admitted[process] })
 }
 
 // filled reports whether so many steps of the disk budget are in use.
@@ -133,7 +151,7 @@ func (m *Machine) expire(k mark, retain time.Duration) (done bool, err error) {
 		return !m.filled(sealAt) || busy || len(in.laggards) > 0
 	}
 	progress, moved, err := m.history.Expire(history.Expiry{
-		Epoch: k.epoch, Gentle: !m.filled(expireAt), Yields: yields, Needs: m.detector.Needs, Expired: m.detector.Expire,
+		Epoch: k.epoch, Gentle: !m.filled(expireAt), Sparing: m.overflows(), Yields: yields, Needs: m.detector.Needs, Expired: m.detector.Expire,
 	})
 	r.triedAt, r.rest = r.now, time.Duration(moved)*movedRest
 	switch progress {
@@ -217,6 +235,8 @@ type Usage struct {
 type gauges struct {
 	bytes, budget, events, age atomic.Uint64
 	full, overdrawn, backlog   atomic.Bool
+	// crowded says that what is copied forward has taken the shard past its budget.
+	crowded atomic.Bool
 	// laggards is kept up to date only while the budget is nearly used up.
 	laggards atomic.Pointer[map[string]bool]
 	descent  atomic.Pointer[Descent]
@@ -231,6 +251,7 @@ func (m *Machine) showGauges() {
 	g.age.Store(uint64(r.now - r.expired.at))
 	g.full.Store(m.filled(steps))
 	g.overdrawn.Store(m.filled(steps + 1))
+	g.crowded.Store(m.overflows() && m.keptBytes() > r.budget)
 	g.backlog.Store(m.outcome.Backlog)
 	m.showDescent()
 }
@@ -246,11 +267,20 @@ func (m *Machine) Backlog() bool { return m.gauges.backlog.Load() }
 
 // Admits reports whether the disk budget has room for a process's frames. One
 // that predicates wait for may overdraw it a little, since its events are what
-// will let history expire.
+// will let history expire. A new name's last events would stay for as long as it does,
+// so a crowded shard takes only those that the rules list.
 func (m *Machine) Admits(process string) bool {
+	if m.gauges.crowded.Load() && !m.streams.Has(process) && !m.lists(process) {
+		return false
+	}
 	if !m.gauges.full.Load() {
 		return true
 	}
 	laggards := m.gauges.laggards.Load()
 	return laggards != nil && (*laggards)[process] && !m.gauges.overdrawn.Load()
+}
+
+func (m *Machine) lists(process string) (listed bool) {
+	m.inspect(func(d *detect.Detector) { listed = d.Lists(process) })
+	return listed
 }

@@ -15,6 +15,8 @@ type Streams struct {
 	mu sync.RWMutex
 	streamList
 	handles map[event.Stream]Handle
+	// names counts each process's streams.
+	names map[string]int
 	// most is how many streams the map has held.
 	most int
 }
@@ -78,6 +80,14 @@ func (t *Streams) Add(s event.Stream) {
 	}
 	t.append(s)
 	t.handles[s] = t.last
+	t.names[s.Process]++
+}
+
+// Has reports whether any stream of a process has a handle.
+func (t *Streams) Has(process string) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.names[process] > 0
 }
 
 func (t *streamList) append(s event.Stream) {
@@ -120,15 +130,19 @@ func (t *Streams) Keep(wanted func(event.Stream) bool) {
 	}
 	for _, s := range gone {
 		delete(t.handles, s.Stream)
+		if t.names[s.Process]--; t.names[s.Process] == 0 {
+			delete(t.names, s.Process)
+		}
 	}
 }
 
 // index makes a new map, since a map never gives memory back.
 func (t *Streams) index() {
 	t.most = len(t.list)
-	t.handles = make(map[event.Stream]Handle, t.most)
+	t.handles, t.names = make(map[event.Stream]Handle, t.most), map[string]int{}
 	for _, s := range t.list {
 		t.handles[s.Stream] = s.handle
+		t.names[s.Process]++
 	}
 }
 

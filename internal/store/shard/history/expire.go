@@ -5,12 +5,15 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 const (
 	// tailEvents is the most events of one process that expiry moves out of its way.
 	tailEvents = 2048
+	// fewEvents is the least that fill a chunk, of which a process keeps one whatever is decided.
+	fewEvents = event.KeyFrames
 	// minFramesMoved takes a few milliseconds to read.
 	minFramesMoved = 512
 )
@@ -41,6 +44,8 @@ type Expiry struct {
 	// Gentle also keeps, where that is cheap, a chunk that was still open after the
 	// following epoch, since a slow process's chunk may hold recent events.
 	Gentle bool
+	// Sparing says that too many bytes have been moved already, so that more than a chunk of undecided events is much.
+	Sparing bool
 	// Yields is asked when much would have to be moved, because of a process's events
 	// before a position. It says whether to change nothing instead.
 	Yields func(id uint32, pos uint64) bool
@@ -61,6 +66,9 @@ type tail struct {
 // them would only double the log.
 func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 	room, insists := tailEvents+2*uint64(len(x.processes)), false
+	// worst has the most events in the way.
+	var worst tail
+	most := uint64(0)
 	for id, need := range e.Needs(func(id uint32) uint64 { return x.processes[id].cut(e.Epoch) }) {
 		first, end := x.Extent(id)
 		if first == end {
@@ -77,9 +85,15 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 		switch {
 		case need < cut:
 			tails, room = append(tails, tail{id, need}), room-min(end-cut, room)
+			if cut-need > most {
+				worst, most = tail{id, cut}, cut-need
+			}
 		case e.Gentle && cut > first && cut == p.cut(e.Epoch+1) && end-cut < tailEvents:
 			tails = append(tails, tail{id, cut - 1})
 		}
+	}
+	if e.Sparing && !insists && most > fewEvents && e.Yields(worst.id, worst.from) {
+		return nil, false
 	}
 	return tails, true
 }
