@@ -49,7 +49,7 @@ func TestAShardCopiesFromEveryShardThatOneOfItsReplicasReaches(t *testing.T) {
 	for i := 0; slices.Contains(pods[:], ""); i++ {
 		pods[layout.Home(fmt.Sprint("pod-", i))] = fmt.Sprint("pod-", i)
 	}
-	bug, members := knownbug.Sometimes(t, "replicas-lack-different-shards"), plan(t, 9, 3, source)
+	members := plan(t, 9, 3, source)
 	slices.SortFunc(members, func(a, b *member) int { return strings.Compare(a.config.Address, b.config.Address) })
 	shards := slices.Collect(slices.Chunk(members, 3))
 	link, sever := context.WithCancel(t.Context())
@@ -68,6 +68,6 @@ func TestAShardCopiesFromEveryShardThatOneOfItsReplicasReaches(t *testing.T) {
 	due := time.Now().Add(10 * time.Second)
 	await.Until(t, "the violation, or its deadline", func() bool { return len(followed()) > 0 || time.Now().After(due) })
 	if len(followed()) == 0 {
-		bug.Shows("a violation across the shards is not reported in 10 s")
+		t.Error("a violation across the shards is not reported in 10 s")
 	}
 }

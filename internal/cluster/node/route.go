@@ -44,6 +44,8 @@ type addressed[Request any] struct {
 	Process string
 	// IfSound has a replica that is not sound decline.
 	IfSound bool
+	// PassOn has the node ask the shard, for a caller that cannot reach it.
+	PassOn bool
 }
 
 type answered[Reply any] struct {
@@ -57,6 +59,9 @@ var errNotServing = errors.New("its replica there is not ready")
 
 func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Context, Request) (Reply, error)) {
 	c.method.Handle(n.calls, func(ctx context.Context, q addressed[Request]) (out answered[Reply], err error) {
+		if q.PassOn {
+			return c.passOn(ctx, n, q)
+		}
 		h := n.view.Load().replica(q.Shard)
 		if h == nil {
 			return out, errNotServing
@@ -207,11 +212,12 @@ func (n *Node) handleCalls() {
 
 var copyCall = shardCall[ferry.Request, ferry.Reply]{"copy", slowWait}
 
-func (n *Node) fetchCopies(ctx context.Context, home int, q ferry.Request) (ferry.Reply, error) {
+func (h *held) fetchCopies(ctx context.Context, home int, q ferry.Request) (ferry.Reply, error) {
+	fetch := func() (ferry.Reply, error) { return copyCall.through(h)(ctx, home, q) }
 	if q.Once {
-		return copyCall.insist(ctx, n, home, q)
+		return persist(ctx, fetch)
 	}
-	return copyCall.ask(ctx, n, home, q)
+	return fetch()
 }
 
 func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error) {
@@ -233,10 +239,6 @@ func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error)
 
 var traceCall = shardCall[[]track.Leg, []track.Trail]{"trace", quickWait}
 
-func (n *Node) traceIn(ctx context.Context, shard int, legs []track.Leg) ([]track.Trail, error) {
-	return traceCall.ask(ctx, n, shard, legs)
-}
-
 func (h *held) trace(_ context.Context, legs []track.Leg) ([]track.Trail, error) {
 	if !h.fresh() {
 		return nil, errNotServing
@@ -250,8 +252,8 @@ func (h *held) trace(_ context.Context, legs []track.Leg) ([]track.Trail, error)
 
 var searchCall = shardCall[ferry.Search, ferry.Found]{"search", slowWait}
 
-func (n *Node) searchHome(ctx context.Context, home int, q ferry.Search) (ferry.Found, error) {
-	return searchCall.insist(ctx, n, home, q)
+func (h *held) searchHome(ctx context.Context, home int, q ferry.Search) (ferry.Found, error) {
+	return persist(ctx, func() (ferry.Found, error) { return searchCall.through(h)(ctx, home, q) })
 }
 
 func (h *held) find(ctx context.Context, q ferry.Search) (ferry.Found, error) {

@@ -9,10 +9,6 @@ import (
 
 var silenceCall = shardCall[[]entry.Silence, ferry.Standing]{"silence", slowWait}
 
-func (n *Node) askAboutSilence(ctx context.Context, home int, overdue []entry.Silence) (ferry.Standing, error) {
-	return silenceCall.ask(ctx, n, home, overdue)
-}
-
 func (h *held) answerSilence(ctx context.Context, overdue []entry.Silence) (ferry.Standing, error) {
 	if err := h.catchUp(ctx); err != nil {
 		return ferry.Standing{}, err
