@@ -102,6 +102,9 @@ type Place struct {
 	// that the importer can tell, if the home lists the process as Behind.
 	Need    *detect.Need
 	Undated bool
+	// Print, if set, is that of Last. follows says that it need not be, since this session has brought Last.
+	Print   *Print
+	follows bool
 }
 
 // Mark names one event of a process, or none.
@@ -137,7 +140,10 @@ type tap struct {
 	importer int
 	layout   *placement.Layout
 	// live says whether each process's new frames are gathered.
-	live    map[string]bool
+	live map[string]bool
+	// awaited holds the processes whose copies are in doubt, and stirred those of them that have since saved more.
+	awaited map[string]bool
+	stirred []string
 	next    entry.ID
 	builder entry.Builder
 	frames  int
@@ -154,7 +160,12 @@ func (e *Exporter) Applied(o *shard.Outcome) {
 	defer e.mu.Unlock()
 	for session, t := range e.taps {
 		for i := range o.Results {
-			if f := &o.Frames[i].Frame; o.Results[i].Status == track.Saved && e.gathers(t, f.Process, o.Results[i].Pos) {
+			switch f := &o.Frames[i].Frame; {
+			case o.Results[i].Status != track.Saved:
+			case t.awaited[f.Process]:
+				delete(t.awaited, f.Process)
+				t.stirred = append(t.stirred, f.Process)
+			case e.gathers(t, f.Process, o.Results[i].Pos):
 				t.builder.Frame(f, 0, nil)
 				t.frames++
 			}
@@ -168,7 +179,7 @@ func (e *Exporter) Applied(o *shard.Outcome) {
 		if t.builder.Len() > tapBytes || time.Since(t.asked) > tapIdle {
 			delete(e.taps, session)
 		}
-		if t.frames > 0 {
+		if t.frames+len(t.stirred) > 0 {
 			select {
 			case t.wake <- struct{}{}:
 			default:
@@ -240,7 +251,7 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 	defer e.mu.Unlock()
 	t := e.taps[q.Session]
 	if q.Round == 0 || q.Once {
-		t = &tap{id: rand.Uint64(), importer: q.For, layout: layout, live: map[string]bool{}, wake: make(chan struct{}, 1)}
+		t = &tap{id: rand.Uint64(), importer: q.For, layout: layout, live: map[string]bool{}, awaited: map[string]bool{}, wake: make(chan struct{}, 1)}
 		t.next = entry.ID{Origin: q.Session, Number: 2 * q.Round}
 		t.builder.StartCopies(t.next)
 		if !q.Once {
@@ -267,10 +278,13 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	}
 	for process := range behind {
 		t.live[process] = false
+		delete(t.awaited, process)
 	}
+	past.behind, t.stirred = t.stirred, nil
 	for _, process := range q.Stop {
 		if !e.owes(t.layout, q.For, process) {
 			delete(t.live, process)
+			delete(t.awaited, process)
 		}
 	}
 	t.next.Number += 2
@@ -314,8 +328,20 @@ func (h *pastEntry) add(processes []string, from places, undecided Undecided) er
 		h.behind = append(h.behind, processes...)
 		return nil
 	}
-	group, copies := readGroup(h.machine, processes, from, undecided, room)
-	defer h.addStandings(group, copies)
+	all, copies, doubts := readGroup(h.machine, processes, from, undecided, room)
+	defer h.addStandings(all, copies)
+	var group []*backlog
+	for _, b := range all {
+		switch d, doubted := doubts[b]; {
+		case !doubted || b.err != nil:
+		case len(b.frames) > 0:
+			b.mend(d.other)
+		default:
+			h.await(b)
+			continue
+		}
+		group = append(group, b)
+	}
 	group, err := h.take(group, h.room)
 	if err != nil {
 		return err
@@ -335,7 +361,7 @@ func (h *pastEntry) add(processes []string, from places, undecided Undecided) er
 }
 
 // readGroup reads some of each process's history, as far as there is memory for that.
-func readGroup(m *shard.Machine, processes []string, from places, undecided Undecided, room int) (group []*backlog, copies []detect.Copy) {
+func readGroup(m *shard.Machine, processes []string, from places, undecided Undecided, room int) (group []*backlog, copies []detect.Copy, doubts map[*backlog]doubt) {
 	for _, process := range processes {
 		group = append(group, &backlog{machine: m, process: process})
 	}
@@ -345,8 +371,13 @@ func readGroup(m *shard.Machine, processes []string, from places, undecided Unde
 	for _, b := range group {
 		copies = append(copies, beginCopy(b.process, from[b.process], b.pos))
 	}
-	sideBySide(group, func(b *backlog) { b.read(room/len(processes)+1, admit) })
-	return group, copies
+	doubts = doubtCopies(m, group, from)
+	sideBySide(group, func(b *backlog) {
+		if d, doubted := doubts[b]; !doubted || d.other != nil {
+			b.read(room/len(processes)+1, admit)
+		}
+	})
+	return group, copies, doubts
 }
 
 // take adds what the group has read, and returns those of it that have no more.

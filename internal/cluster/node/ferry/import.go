@@ -256,10 +256,13 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 			return ctx.Err()
 		}
 	}
-	behind := reply.Behind
+	behind, brought := reply.Behind, map[string]bool{}
 	for _, data := range reply.Entries {
 		err := im.Group.Commit(ctx, data, func(o *shard.Outcome) {
 			for i := range o.Results {
+				if _, listed := q.Behind[o.Frames[i].Process]; listed && o.Results[i].Status == track.Saved {
+					brought[o.Frames[i].Process] = true
+				}
 				if r := &o.Results[i]; r.Status == track.Skipped || r.Status == track.Sealed && !q.Once || overlaps(&o.Frames[i].Frame, r) {
 					behind = append(behind, o.Frames[i].Process)
 				}
@@ -274,6 +277,10 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 		next[process] = q.Behind[process]
 	}
 	im.date(next)
+	for process, place := range next {
+		place.Print, place.follows = nil, brought[process]
+		next[process] = place
+	}
 	q.Behind, q.Stop, q.Tap, q.rules = next, nil, reply.Tap, reply.Rules
 	q.Round++
 	return nil
@@ -296,7 +303,7 @@ func (im *Importer) locate(q *Request) {
 		place.Undated = place.Need == nil
 		q.Behind[process], relays = place, relays || place.Relay
 	}
-	if relays {
+	if im.addPrints(q.Behind); relays {
 		q.Undecided = im.undecided()
 	}
 }

@@ -85,7 +85,6 @@ func TestACopyLeavesItsGroupWhereItsHomeSealedIt(t *testing.T) {
 
 func TestACopyThatIsAheadNoticesOtherEventsUnderItsNumbers(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "renumbered-after-restore")
 	c, s := restored(t)
 	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 2000, 7)
 	c.hold(c.home, s, 4, 5, 7)
@@ -93,6 +92,6 @@ func TestACopyThatIsAheadNoticesOtherEventsUnderItsNumbers(t *testing.T) {
 	c.hold(c.home, s, 7, 2000, 8)
 	c.run()
 	if !slices.ContainsFunc(c.verdictsTo(1500), unclear) {
-		bug.Shows("the time of the home's violation is clear")
+		t.Error("the time of the home's violation is clear")
 	}
 }

@@ -1,0 +1,117 @@
+package ferry
+
+import (
+	"hash/fnv"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/history"
+)
+
+// After a restore a copy may hold events that its home has lost, and a sender may put others under their
+// numbers. So an importer says what its last event was, and a home sends no more until it has one to
+// compare. If they differ, the copy goes on after a gap, with the home's state.
+
+// Print stands for an event's time, and the state in force after it, or 0 if that is unknown.
+type Print struct {
+	Time  int64
+	State uint64
+}
+
+func printOf(l *detect.Likeness) *Print {
+	if l == nil {
+		return nil
+	}
+	p := &Print{Time: l.Time}
+	if l.Known {
+		h := fnv.New64a()
+		_, _ = h.Write(append([]byte(l.State.Shape), l.State.Values...)) // It takes any write.
+		p.State = h.Sum64() | 1
+	}
+	return p
+}
+
+func (p *Print) differs(other *Print) bool {
+	return p.Time != other.Time || p.State != other.State && p.State != 0 && other.State != 0
+}
+
+func (m Mark) of(process string) event.Stamp {
+	return event.Stamp{Stream: event.Stream{Process: process, Incarnation: m.Incarnation}, Seq: m.Seq}
+}
+
+// addPrints is the importer's side.
+func (im *Importer) addPrints(behind places) {
+	var lasts []event.Stamp
+	for process, place := range behind {
+		if !place.follows && !place.Sealed && place.Last != (Mark{}) {
+			lasts = append(lasts, place.Last.of(process))
+		}
+	}
+	for i, l := range im.Group.Machine.Likenesses(lasts) {
+		place := behind[lasts[i].Process]
+		place.Print = printOf(l)
+		behind[lasts[i].Process] = place
+	}
+}
+
+// doubt is a home's reason not to send a process's frames as they are.
+type doubt struct {
+	// other is the home's event under the copy's last number. It is nil while the home has yet to save one.
+	other *detect.Likeness
+}
+
+// doubtCopies is the home's side. The backlogs have found their positions, and read nothing.
+func doubtCopies(m *shard.Machine, group []*backlog, from places) map[*backlog]doubt {
+	var asked []*backlog
+	var lasts []event.Stamp
+	var names []string
+	for _, b := range group {
+		if place := from[b.process]; place.Print != nil && !b.jump && !b.more {
+			asked, lasts, names = append(asked, b), append(lasts, place.Last.of(b.process)), append(names, b.process)
+		}
+	}
+	doubts, infos := map[*backlog]doubt{}, m.Describe(names)
+	for i, own := range m.Likenesses(lasts) {
+		switch b, place := asked[i], from[names[i]]; {
+		case own == nil && !place.Last.before(Mark{infos[i].Incarnation, infos[i].NextSeq}), own != nil && own.Pos >= b.pos:
+			doubts[b] = doubt{}
+		case own != nil && own.Pos+1 == b.pos && printOf(own).differs(place.Print):
+			doubts[b] = doubt{own}
+		}
+	}
+	return doubts
+}
+
+// mend puts the gap before the first frame that was read. Only HTTP senders use a number twice,
+// and all their frames are key frames, so the next does not depend on this one.
+func (b *backlog) mend(other *detect.Likeness) {
+	first := &b.frames[0].Frame.Frame
+	if first.Incarnation != b.last.Incarnation || !first.Key {
+		return
+	}
+	var mended event.Encoder
+	alone := history.Chunk{Frames: []event.Frame{*first}}
+	b.err = alone.Events(0, uint64(first.Count), func(ev *event.Event) error {
+		if ev.Seq == first.Seq {
+			if ev.Gap = true; !ev.HasState && other.Known {
+				ev.HasState, ev.State = true, other.State
+			}
+		}
+		mended.Add(ev)
+		return nil
+	})
+	measured := first.Measured
+	*first = mended.Cut(nil)
+	first.Measured = measured
+}
+
+// await has a process listed as Behind once it saves anything, in place of gathering that.
+func (h *pastEntry) await(b *backlog) {
+	h.exporter.mu.Lock()
+	h.tap.awaited[b.process] = true
+	h.exporter.mu.Unlock()
+	if _, end := h.machine.Extent(b.process); end > b.pos {
+		h.behind = append(h.behind, b.process)
+	}
+}

@@ -1,0 +1,21 @@
+package shard
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Likenesses describes the events that the stamps name, with nil for one that is not kept.
+func (m *Machine) Likenesses(events []event.Stamp) []*detect.Likeness {
+	seen := make([]*detect.Likeness, len(events))
+	if len(events) > 0 {
+		m.inspect(func(d *detect.Detector) {
+			for i, s := range events {
+				if l, kept := d.LikenessOf(s.Stream, s.Seq); kept {
+					seen[i] = &l
+				}
+			}
+		})
+	}
+	return seen
+}
