@@ -25,6 +25,8 @@ import (
 const (
 	// lookEvery is how often the importer looks for the relays that are wanted.
 	lookEvery = 5 * time.Millisecond
+	// One round brings no more than this fraction of the disk budget, which is half of what may be overdrawn.
+	budgetRounds = 32
 	// restartPause follows a session that failed.
 	restartPause = 20 * time.Millisecond
 )
@@ -245,9 +247,12 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	q.Shards = layout.Shards
 	im.locate(q)
 	began := time.Now()
-	q.Room = im.pace.room(home)
+	room := im.pace.room(home)
+	if q.Room = room; im.Group.Machine.Usage().Budget > 0 {
+		q.Room = int(min(uint64(room), max(im.Group.Machine.Usage().Budget/budgetRounds, 1)))
+	}
 	reply, err := im.Fetch(ctx, home, *q)
-	im.pace.note(home, q.Room, time.Since(began), len(reply.Behind) > 0 && len(reply.Entries) > 0)
+	im.pace.note(home, room, time.Since(began), len(reply.Behind) > 0 && len(reply.Entries) > 0)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type crossing struct {
 	home     *host.Group
 	exporter *Exporter
 	importer *Importer
+	// disk is the importer's budget.
+	disk atomic.Uint64
 }
 
 func newCrossing(t *testing.T, source string) *crossing {
@@ -62,7 +65,7 @@ func newCrossing(t *testing.T, source string) *crossing {
 func (c *crossing) start(number int, first entry.Rules, applied func(*shard.Outcome)) *host.Group {
 	g, err := host.Start(host.Config{
 		Lineage: []int{number}, Replica: replica.Config{ID: 1, Members: []uint64{1}, FS: vfs.NewMem(1), Dir: "shard", Logger: slog.New(slog.DiscardHandler)},
-		Limits: func() entry.Tick { return entry.Tick{} }, Stages: host.NewStages(time.Now().UnixNano),
+		Limits: func() entry.Tick { return entry.Tick{Disk: uint64(number) * c.disk.Load()} }, Stages: host.NewStages(time.Now().UnixNano),
 		Applied: applied, Withdrawn: func() {}, Starting: func() bool { return false },
 		Ask: func(context.Context, host.Question) map[uint64]host.Answer { return nil },
 	})

@@ -3,6 +3,7 @@ package ferry
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -99,5 +100,12 @@ func (im *Importer) settle(ctx context.Context, home int, overdue []entry.Silenc
 		behind[process] = Place{Relay: !layout.Copies(im.Shard, process)}
 	}
 	// A first round would add every other process that the home owes.
-	return im.copyOnce(ctx, home, behind, 1)
+	q := Request{For: im.Shard, Session: rand.Uint64(), Round: 1, Once: true, Behind: behind}
+	for len(q.Behind) > 0 {
+		// A full shard takes one round at a time, or it would have no room left for those of its own that it then waits for.
+		if err := im.round(ctx, home, &q); err != nil || im.Group.Machine.Usage().Full {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,29 @@
+package ferry
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// The shard's own processes would be refused even when it waits for them, and so be sealed.
+func TestOverdueCopiesDoNotOverdrawTheDiskBudget(t *testing.T) {
+	t.Parallel()
+	const budget = 256 << 10
+	c := newCrossing(t, webPairs)
+	s, machine := event.Stream{Process: c.member(), Incarnation: 1}, c.importer.Group.Machine
+	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 1, 7)
+	c.hold(c.home, s, 1, 10, 8)
+	c.catchUp()
+	c.hold(c.home, s, 11, 150_000, 8)
+	c.disk.Store(budget)
+	await.Until(t, "the budget", func() bool { return machine.Usage().Budget == budget })
+	if err := c.importer.settle(t.Context(), 0, []entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11}}); err != nil {
+		t.Fatal(err)
+	}
+	if usage := machine.Usage(); usage.Events < 1000 || usage.Bytes > budget*17/16 {
+		t.Errorf("the shard holds %+v", usage)
+	}
+}
