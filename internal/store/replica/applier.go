@@ -126,7 +126,7 @@ func (c *Core) openJob() *Job {
 	return &Job{
 		run: func() (err error) {
 			defer contain(&err, func() uint64 { return m.Index + 1 })
-			if m, err = s.prepare(); err != nil {
+			if m, err = s.prepare(c.cfg.Machine); err != nil {
 				return err
 			}
 			return c.cfg.Machine.Open(Store{FS: s.fs, Dir: s.path(""), Log: c.log}, m.Checkpoint)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -117,7 +118,7 @@ func (c *Core) loadCheckpoint() error {
 }
 
 // prepare leaves the folder as the saved checkpoint describes it, and returns that.
-func (s shelf) prepare() (manifest, error) {
+func (s shelf) prepare(machine Machine) (manifest, error) {
 	if err := s.install(); err != nil {
 		return manifest{}, err
 	}
@@ -129,12 +130,30 @@ func (s shelf) prepare() (manifest, error) {
 		return m, err
 	}
 	for i, f := range m.Files {
-		if m.Files[i].Sum, err = s.sum(f.Name, 0, 0, f.Size); err != nil {
+		if m.Files[i].Sum, err = s.firstSum(f, machine); err != nil {
 			return m, err
 		}
 	}
 	m.unsummed = false
 	return m, s.save(m, m.Files)
+}
+
+// firstSum gives a checksum to a file that has had none. One that is already damaged gets a wrong one,
+// so that it fails every check from now on, and is replaced rather than passed on.
+func (s shelf) firstSum(f File, machine Machine) (uint32, error) {
+	sum, err := s.sum(f.Name, 0, 0, f.Size)
+	auditor, audits := machine.(Auditor)
+	if err != nil || !audits {
+		return sum, err
+	}
+	err = s.withFile(f.Name, func(file vfs.File) error {
+		sound, err := auditor.Sound(f.Name, io.NewSectionReader(file, 0, f.Size))
+		if !sound {
+			sum = ^sum
+		}
+		return err
+	})
+	return sum, err
 }
 
 // withFile runs use on one of the Machine's files, which must exist.

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/skewmon/skewmon/internal/store/vfs"
+import (
+	"io"
+
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
 
 // Machine is the deterministic state that a group replicates. Its methods are
 // called one at a time, off the consensus path, so they may be slow.
@@ -36,6 +40,11 @@ type Urger interface {
 type Recycler interface {
 	// Recycle hands back a State that the replica is done with.
 	Recycle(state []byte)
+}
+
+// Auditor is a Machine whose files show their own damage. It is asked about those of an earlier release, which have no Sum.
+type Auditor interface {
+	Sound(name string, contents io.Reader) (bool, error)
 }
 
 // Store is where a Machine keeps its files and finds old entries.

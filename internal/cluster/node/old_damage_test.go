@@ -1,0 +1,23 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// Nobody reads the record, so a replica that did not find it would lend it to others as sound.
+func TestDamageFromBeforeAnUpgradeIsFoundUnread(t *testing.T) {
+	t.Parallel()
+	c := openKilled(t, "second/expiring")
+	m := c.members[0]
+	for _, name := range m.disk().Names() {
+		if data, _ := vfs.ReadFile(m.disk(), name); strings.Contains(name, "/machine/verdicts-") && len(data) > 20 {
+			m.disk().FlipBit(name, 10)
+		}
+	}
+	startAll(c.members)
+	await.Until(t, "the damage to be found", func() bool { return strings.Contains(m.log.String(), "fails its checksum") })
+}
