@@ -1,7 +1,7 @@
 package detect
 
 import (
-	"bytes"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -30,7 +30,7 @@ func (d *Detector) LikenessOf(stream event.Stream, seq uint64) (l Likeness, kept
 		}
 		if l.Known {
 			l.State = e.State()
-			l.State.Values = bytes.Clone(l.State.Values)
+			l.State.Values = slices.Clone(l.State.Values)
 		}
 	})
 	return l, kept
