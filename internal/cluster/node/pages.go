@@ -92,7 +92,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 	if !h.reached(q.After) {
 		return page{}, errCursorAhead
 	}
-	if h.Machine.Eras().Denies(uint64(q.After), q.Era) {
+	if h.Machine.Denies(uint64(q.After), q.Era) {
 		return page{}, errCursorLost
 	}
 	ctx, cancel := context.WithTimeout(ctx, pageWait)

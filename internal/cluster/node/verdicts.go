@@ -134,8 +134,12 @@ func (n *Node) parseCursor(ctx context.Context, cursor string) (ordinals []int64
 	if parts[0] != tag && len(ordinals) > 0 && len(ordinals) == len(parts)-1 {
 		return nil, api.Errorf(api.CodeWrongCluster, "%q is a cursor of another cluster; if the cluster was replaced on purpose, start again without a cursor", cursor)
 	}
+	if parts[0] == tag && len(parts) == 1+len(ordinals) && len(ordinals) > shards {
+		// It is from after a split that a restore has undone.
+		return nil, errCursorLost
+	}
 	founders := len(v.roster.Shards) - len(v.roster.Splits())
-	if parts[0] != tag || len(parts) != 1+len(ordinals) || len(ordinals) < founders || len(ordinals) > shards {
+	if parts[0] != tag || len(parts) != 1+len(ordinals) || len(ordinals) < founders {
 		return nil, api.Errorf(api.CodeBadInput, "%q is not a cursor of this cluster", cursor)
 	}
 	for _, seats := range v.roster.Shards[len(ordinals):shards] {
@@ -241,7 +245,7 @@ func (h *held) feeds(after int64) bool {
 // has not reached is left to a page, which finds out whether the replica lags or the cursor is ahead.
 func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
-	switch serving := h != nil && h.feeds(f.after) && !h.Machine.Eras().Denies(uint64(f.after), f.era()); {
+	switch serving := h != nil && h.feeds(f.after) && !h.Machine.Denies(uint64(f.after), f.era()); {
 	case s.bounded && f.remote != nil:
 	case serving && (f.local == nil || f.host != h):
 		f.detach()

@@ -35,10 +35,15 @@ func (eras Eras) Of(ordinal uint64) uint32 {
 // From leaves out those that end before a verdict.
 func (eras Eras) From(ordinal uint64) Eras { return eras[max(eras.index(ordinal), 0):] }
 
-// Denies reports whether the verdict with an ordinal is known to be of another era than the given one, if that is not 0.
-func (eras Eras) Denies(ordinal uint64, era uint32) bool {
-	own := eras.Of(ordinal)
-	return era != 0 && own != 0 && own != era
+// Denies reports whether a kept verdict is of another era than the given one, if that is not 0. One
+// that is older than all eras is an earlier release's, and no cursor of it has an era.
+func (eras Eras) Denies(ordinal uint64, era uint32) bool { return era != 0 && eras.Of(ordinal) != era }
+
+// Denies is Eras.Denies for any verdict so far. The era of one that has expired may be forgotten.
+func (m *Machine) Denies(ordinal uint64, era uint32) bool {
+	eras := m.Eras()
+	expired, _ := m.verdicts.Bounds()
+	return eras.Denies(ordinal, era) && (ordinal >= expired || eras.Of(ordinal) != 0)
 }
 
 // Rejoin returns the ordinal after which the verdicts are new to a reader whose last, of the given ordinal
