@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/replica"
@@ -73,17 +74,55 @@ func openFolder(cfg *Config) (f folder, _ error) {
 
 func (c *Config) shardDir(shard int) string { return path.Join(c.Dir, fmt.Sprintf("shard-%d", shard)) }
 
-func (n *Node) storeRoster(roster *placement.Roster) error {
+// storeWait is how long the node waits for a roster to reach its disk, before it goes by it regardless.
+const storeWait = time.Second
+
+// storing is a write of the roster that is under way.
+type storing struct {
+	roster *placement.Roster
+	done   chan error
+}
+
+// storeInTime reports false if the disk is stuck. Node.arranging must be held.
+func (n *Node) storeInTime(roster *placement.Roster) bool {
 	if roster == n.stored {
-		return nil
+		return true
 	}
+	s := &storing{roster, make(chan error, 1)}
+	n.tasks.Go(func() { s.done <- n.storeRoster(roster) })
+	select {
+	case err := <-s.done:
+		n.noteStored(roster, err)
+	case <-time.After(storeWait):
+		n.storing = s
+	}
+	return n.storing == nil
+}
+
+// diskIsStuck reports whether a write that storeInTime gave up on has yet to end.
+func (n *Node) diskIsStuck() bool {
+	if s := n.storing; s != nil && len(s.done) > 0 {
+		n.storing = nil
+		n.noteStored(s.roster, <-s.done)
+	}
+	return n.storing != nil
+}
+
+func (n *Node) noteStored(roster *placement.Roster, err error) {
+	if err != nil {
+		n.cfg.Log.Debug("the roster is not yet on disk", "error", err)
+	} else {
+		n.stored = roster
+	}
+}
+
+func (n *Node) storeRoster(roster *placement.Roster) error {
 	data := vfs.Seal(append([]byte(n.cfg.Address+"\n"), roster.Marshal()...))
 	for _, name := range rosterFiles {
 		if err := vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, name), data); err != nil {
 			return err
 		}
 	}
-	n.stored = roster
 	return nil
 }
 

@@ -101,6 +101,7 @@ func (n *Node) found() error {
 	roster.Fixed = n.cfg.Shards != 0
 	n.arranging.Lock()
 	err := n.storeRoster(roster)
+	n.noteStored(roster, err)
 	n.arranging.Unlock()
 	if err != nil {
 		return fmt.Errorf("cannot found the cluster: %w", err)

@@ -118,6 +118,7 @@ type Node struct {
 	// stored is the roster on disk, and first the one that the node started with, from
 	// its disk or from a peer. TrustDisk is for that one's replicas.
 	stored, first *placement.Roster
+	storing       *storing
 	folder        folder
 	began         time.Time
 	// arranged says that the node has started its first replicas.

@@ -193,6 +193,11 @@ func (n *Node) link(member placement.Member) *peer {
 func (n *Node) arrange(v *view) error {
 	was := *v
 	v.held = make([]*held, len(v.roster.Shards))
+	if n.diskIsStuck() {
+		copy(v.held, was.held)
+		n.publish(v)
+		return nil
+	}
 	var wanted []int
 	for shard, seats := range v.roster.Shards {
 		h, seated := was.replica(shard), slices.Contains(seats.All(), v.id)
@@ -212,11 +217,13 @@ func (n *Node) arrange(v *view) error {
 			wanted = append(wanted, shard)
 		}
 	}
-	n.arranged = true
 	// Deleting comes first: a crash must not leave a folder on a node that is no member.
-	if err := n.storeRoster(v.roster); err != nil {
-		n.cfg.Log.Debug("the roster is not yet on disk", "error", err)
+	if !n.storeInTime(v.roster) {
+		// No replica could start, but the node can still pass requests on.
+		n.publish(v)
+		return nil
 	}
+	n.arranged = true
 	running := *v
 	n.view.Store(&running)
 	v.held = slices.Clone(v.held)
@@ -226,13 +233,17 @@ func (n *Node) arrange(v *view) error {
 		}
 		return nil
 	})...)
+	n.publish(v)
+	return err
+}
+
+func (n *Node) publish(v *view) {
 	for shard, h := range v.held {
 		if h != nil {
 			h.Replica.SetMembers(v.roster.Shards[shard].Holders)
 		}
 	}
 	n.view.Store(v)
-	return err
 }
 
 // discard stops a replica whose shard has moved, and deletes it.
