@@ -70,7 +70,7 @@ type rulesChange struct {
 	IfVersion uint64
 	// Request and KeepFrom are as in entry.Decision.
 	Request, KeepFrom uint64
-	// Reached lists the other shards that answered the survey.
+	// Reached lists the other shards that have answered.
 	Reached []int
 }
 
@@ -102,6 +102,9 @@ type survey struct {
 	Version uint64
 	// Members lists those of its own processes that the patterns match.
 	Members []string
+	// Floor is as its replica has it, which is Sound if it is in touch with a quorum.
+	Floor int64
+	Sound bool
 }
 
 func (n *Node) surveyShards(ctx context.Context, set *rules.Set) []survey {
@@ -122,7 +125,7 @@ func (n *Node) surveyShards(ctx context.Context, set *rules.Set) []survey {
 
 // survey needs no quorum.
 func (h *held) survey(_ context.Context, patterns []string) (survey, error) {
-	s, group := survey{Version: h.Machine.Rules().Version}, rules.Rule{Over: rules.Pairs, Patterns: patterns}
+	s, group := survey{Version: h.Machine.Rules().Version, Floor: h.Machine.Floor(), Sound: h.sound()}, rules.Rule{Over: rules.Pairs, Patterns: patterns}
 	if len(patterns) > 0 {
 		s.Members = slices.DeleteFunc(h.Machine.Running(), func(process string) bool { return !group.Includes(process) || !h.homes(process) })
 	}
@@ -152,7 +155,11 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := checkFits(next); err != nil {
 			return api.RulesVersion{}, err
 		}
-		h.n.date(&next, current, h.n.holdShards(ctx, change.Reached, next.Version))
+		floor, still := h.n.holdShards(ctx, &change, next.Version)
+		if !still {
+			continue
+		}
+		h.n.date(&next, current, floor)
 		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil {
 			return api.RulesVersion{}, err
 		}
@@ -170,27 +177,41 @@ func (n *Node) date(next *entry.Rules, current shard.Rules, floor int64) {
 	}
 }
 
-// holdShards stops the shards' judging until they have a version, and returns the end of all that they have decided.
-func (n *Node) holdShards(ctx context.Context, shards []int, version uint64) int64 {
-	ctx, cancel := context.WithTimeout(ctx, surveyWait)
-	defer cancel()
-	floors := inParallel(len(shards), func(i int) int64 {
-		floor, err := holdCall.insist(ctx, n, shards[i], entry.Hold(version))
-		if err != nil {
-			return math.MinInt64
+// holdShards stops the other shards' judging until they have a version, and returns the end of all that they
+// have decided. It reports whether all stand still. Those that answer are added to the ones reached.
+func (n *Node) holdShards(ctx context.Context, change *rulesChange, version uint64) (floor int64, still bool) {
+	floor, still = math.MinInt64, true
+	for shard, s := range inParallel(len(n.view.Load().held), func(shard int) survey { return n.holdShard(ctx, shard, version) }) {
+		if s.Version == 0 {
+			continue
 		}
-		return floor
-	})
-	return slices.Max(append(floors, math.MinInt64))
+		if floor, still = max(floor, s.Floor), still && !s.Sound; !slices.Contains(change.Reached, shard) {
+			change.Reached = append(change.Reached, shard)
+		}
+	}
+	return floor, still
 }
 
-// holdJudging returns the shard's floor. If the hold is not committed in time, the shard
-// most likely has no quorum, and then decides nothing either.
-func (h *held) holdJudging(ctx context.Context, until entry.Hold) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyWait*3/4)
+// holdShard describes a shard that it has tried to stop, as Sound if it goes on all the same. One without a quorum decides nothing anyway.
+func (n *Node) holdShard(ctx context.Context, shard int, version uint64) survey {
+	if shard == controlShard {
+		return survey{}
+	}
+	holding, cancel := context.WithTimeout(ctx, surveyWait)
 	defer cancel()
-	_ = h.Commit(ctx, h.Build(func(b *entry.Builder) { b.Hold(until) }), func(*shard.Outcome) {})
-	return h.Machine.Floor(), nil
+	if floor, err := holdCall.insist(holding, n, shard, entry.Hold(version)); err == nil {
+		return survey{Version: version, Floor: floor}
+	}
+	asking, cancel := context.WithTimeout(ctx, surveyWait/2)
+	defer cancel()
+	s, _ := surveyCall.ask(asking, n, shard, nil)
+	return s
+}
+
+// holdJudging returns the shard's floor once the hold is committed.
+func (h *held) holdJudging(ctx context.Context, until entry.Hold) (int64, error) {
+	err := h.Commit(ctx, h.Build(func(b *entry.Builder) { b.Hold(until) }), func(*shard.Outcome) {})
+	return h.Machine.Floor(), err
 }
 
 // spread gives the node's rules to the shards, and waits a while for them to be taken.

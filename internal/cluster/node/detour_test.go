@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +17,23 @@ import (
 )
 
 // dialUntil has one member dial another through a proxy, which passes nothing once ctx has ended.
-func dialUntil(ctx context.Context, from, to *member) {
+func dialUntil(ctx context.Context, from, to *member) { dialUnless(ctx, new(atomic.Bool), from, to) }
+
+// lossy drops what is written while it is muted.
+type lossy struct {
+	io.Writer
+	muted *atomic.Bool
+}
+
+func (l lossy) Write(p []byte) (int, error) {
+	if l.muted.Load() {
+		return len(p), nil
+	}
+	return l.Writer.Write(p)
+}
+
+// dialUnless is dialUntil with a link that can also fall silent, which neither end notices at once.
+func dialUnless(ctx context.Context, muted *atomic.Bool, from, to *member) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		from.t.Fatal(err)
@@ -28,7 +45,7 @@ func dialUntil(ctx context.Context, from, to *member) {
 	from.config.DialVia[to.config.Address] = listener.Addr().String()
 	pass := func(to, from net.Conn) {
 		defer context.AfterFunc(ctx, func() { to.Close() })()
-		_, _ = io.Copy(to, from)
+		_, _ = io.Copy(lossy{to, muted}, from)
 		to.Close()
 	}
 	go func() {
