@@ -139,6 +139,8 @@ func describeWait(wait api.Wait) string {
 		since = "never seen"
 	case wait.Ended:
 		since = "ended " + length + " ago"
+	case wait.ClockStuck:
+		since = "clock stuck for " + length
 	}
 	return since + ", holding back " + counted(wait.Predicates, "predicate")
 }

@@ -225,7 +225,7 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 	part.LastViolated = worstViolations(part.LastViolated, limit)
 	for _, wait := range report.Waits {
 		part.Waiting = append(part.Waiting, api.Wait{
-			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen, Ended: wait.Closed,
+			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen, Ended: wait.Closed, ClockStuck: wait.Stuck,
 		})
 	}
 	inForce, _ := h.n.RulesInForce()

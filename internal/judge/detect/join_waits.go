@@ -78,7 +78,7 @@ func (j *join) report(r *Report, waiting []int) {
 
 func (g *guest) present() bool { return !g.loose && g.End == forever && g.To < g.rule.join.until }
 
-func (g *guest) stalls() bool { return g.track.Silence() >= quietWait }
+func (g *guest) stalls() bool { return g.track.Standstill() >= quietWait }
 
 // countQuiet counts a guest's quiet pairs with those of its own kind, given how many each place has.
 func (j *join) countQuiet(g *guest, byPlace []int, ofKind func(*guest) bool) (n int) {

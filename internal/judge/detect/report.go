@@ -62,6 +62,9 @@ type Wait struct {
 	// Unseen says that the process has never saved an event, and Closed that its
 	// last incarnation has ended.
 	Unseen, Closed bool
+	// Stuck says that it does send, but that its events have got no further in time for as long as Silence.
+	// Sending says that it has done so just now.
+	Stuck, Sending bool
 }
 
 // ClockBounds limits a process's clock minus the time in which verdicts are given.
@@ -79,7 +82,7 @@ func (d *Detector) Report(limit int) Report {
 		stalled := false
 		for t := range p.awaited {
 			// No gap takes the place of the wait for a process that has never begun.
-			if (!t.Silenced() || unseen(t) && !d.outlived(p)) && t.Silence() >= noticeableWait && (!p.dozing || t.Silence() >= quietWait) {
+			if (!t.Silenced() || unseen(t) && !d.outlived(p)) && t.Standstill() >= noticeableWait && (!p.dozing || t.Standstill() >= quietWait) {
 				waiting[t.Index]++
 				stalled = true
 			}
@@ -100,7 +103,7 @@ func (d *Detector) Report(limit int) Report {
 	for i, t := range d.store.Tracks {
 		_, begun := t.Info()
 		if waiting[i] > 0 {
-			r.Waits = append(r.Waits, Wait{t.Name, t.Silence(), waiting[i], !begun, t.Closed()})
+			r.Waits = append(r.Waits, Wait{t.Name, t.Standstill(), waiting[i], !begun, t.Closed(), t.Stuck(), t.Silence() < noticeableWait})
 		}
 		if !begun || t.Closed() {
 			continue
@@ -150,8 +153,8 @@ func (p *predicate) silence() (longest time.Duration, over bool) {
 			// The group goes on without it.
 			continue
 		}
-		if t.Silence() >= longSilence {
-			longest = max(longest, t.Silence())
+		if t.Standstill() >= longSilence {
+			longest = max(longest, t.Standstill())
 		}
 		over = over || t.Closed() && !t.Silenced()
 	}

@@ -55,6 +55,7 @@ func (t *Track) visit(c *serial.Codec) {
 	c.Bools(&t.sealed, &t.silenced)
 	serial.Ints(c, &t.floor, &t.ready, &t.count, &t.quiet)
 	serial.Ints(c, &t.heard)
+	t.stride.visit(c, t.heard)
 	serial.Slice(c, &t.runs, func(r *run) {
 		if r.visit(c); c.Reading() {
 			r.id = t.store.runs.Add(1)

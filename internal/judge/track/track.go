@@ -48,6 +48,7 @@ type Track struct {
 	spoilt uint64
 
 	heard    time.Duration
+	stride   stride
 	arrivals []arrival
 	epsilons []epsilonFrom
 	renewed  []renewed

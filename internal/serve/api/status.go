@@ -121,6 +121,8 @@ type Wait struct {
 	NeverSeen bool `json:"never_seen,omitempty"`
 	// Ended says that its last incarnation is sealed, so only a new one can follow.
 	Ended bool `json:"ended,omitempty"`
+	// ClockStuck says that it does send, but that its clock is frozen or has gone back.
+	ClockStuck bool `json:"clock_stuck,omitempty"`
 }
 
 // Skew bounds one process's clock minus the cluster's time.

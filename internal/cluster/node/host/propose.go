@@ -227,7 +227,7 @@ func (g *Group) watchPressure(ctx context.Context) {
 		if pressed {
 			awaited = map[string]bool{}
 			for _, wait := range g.Machine.Report(maxAwaited).Waits {
-				awaited[wait.Process] = true
+				awaited[wait.Process] = !wait.Sending
 			}
 		}
 		g.awaited.Store(&awaited)

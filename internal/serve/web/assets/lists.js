@@ -6,7 +6,7 @@ import { explainAmong } from "./explain.js";
 import { get, reason } from "./request.js";
 
 /** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, from?: string, until?: string, note: string}} Row */
-/** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean, ended?: boolean}} Wait */
+/** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean, ended?: boolean, clock_stuck?: boolean}} Wait */
 /**
  * @template T
  * @typedef {{items: T[], more: number, partial: boolean}} List
@@ -63,7 +63,7 @@ function verdictItem(row) {
 /** @param {Wait} wait */
 function waitItem(wait) {
   const length = wait.for.replace(/(\.\d)\d+/, "$1");
-  const since = wait.never_seen ? "never seen" : wait.ended ? `ended ${length} ago` : `silent for ${length}`;
+  const since = wait.never_seen ? "never seen" : wait.ended ? `ended ${length} ago` : `${wait.clock_stuck ? "clock stuck" : "silent"} for ${length}`;
   return html("li", "", html("span", "name", wait.process), html("span", "quiet", `${since} · holds back ${plural(wait.predicates, "predicate")}`));
 }
 
