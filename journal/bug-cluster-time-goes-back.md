@@ -1,16 +1,23 @@
-# When the nodes' clocks are set back, judging stops for as long as the step
+# When the nodes' clocks were set back, judging stopped for as long as the step (partly open)
 
-This bug is open. An independent test of the clocks ran nodes an hour fast, and set them right. The senders were measured and right. No verdict came after that.
+**Found by** an independent test of the clocks, which ran nodes an hour fast and set them right. The senders were measured and right. No verdict came after that.
 If the nodes were fast only for a moment, the whole coming hour had been published as `clear`.
 
-A measured event's label is its reading in the cluster's time, so it falls with that time. `writer.placeInTime` takes the fall for the process's clock going back, and waits until the old
-labels are passed. It must, since a predicate's `from` may not decrease.
+**Cause.** A measured event's label is its reading in the cluster's time, so it falls with that time. `writer.placeInTime` took the fall for the process's clock going back, and waited until the old
+labels were passed, since a predicate's `from` may not decrease.
 
-A trial had each node add every fall of the median to a carry, so that the cluster's time never fell. It passed the test on real nodes, but was not kept. Nodes would have to
-save that time and agree on it, or the stall would only move to their next restart. Frames would have to hold the carry, or pairs of a measured and a plain sender would be `uncertain` for good. And
-verdicts would stay an hour fast for ever, even after a fault of 3 s.
+**A trial that was not kept** had each node add every fall to a carry, so that the cluster's time never fell. Nodes would have to save that time and agree on it, and frames to hold the carry.
+And verdicts would stay an hour fast for ever, even after a fault of 3 s.
 
-The other way, which was only designed, is to let labels fall, and to date violations at the last `from` until time has passed it. That has no lasting cost. But it leaves an hour with no spans, in which alerts could not resolve, and every
-kind of predicate, retention and the dates of rules would have to go back in time.
+**Fix.** Labels now fall. A measured frame that arrives over 1 s before an earlier event's label moves all later labels back to its own (`track/setback.go`). Once all of a predicate's processes have fallen, it begins again
+from there (`detect/setback.go`). Its verdicts stay in order by taking 1 ns each, so alerts still fire and resolve. Nothing is left of this once the time has caught up.
+Memberships move back too: without that, a member that restarted was taken to have been alone in its `all` rule's group, and was reported by itself.
 
-`TestJudgingGoesOnWhenTheClustersTimeIsSetBack` shows it.
+**Tests.** `TestViolationsAreReportedInOrderOnceTheClustersTimeIsSetBack` plays eight stories under six kinds of rule. See also `TestANewcomerIsJudgedAfterTheClustersTimeIsSetBack`.
+On real nodes with random traffic, only violations within about 0.1 s of a step were not reported.
+
+**Cost.** For as long as the step, `from` and `to` do not say when, nothing folds, and a large group's pairs are all raised. Rules added later cannot judge the events that were moved.
+
+**Still open.** Changes of rules keep their dates, so a process that begins meanwhile is judged by the version of that earlier time. `TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` is expected to fail.
+Moving those dates with each process's fall was considered and not written: a process that returns later would move a change that had been scheduled since, and a shard with no measured process would move none.
+It needs one decision for the cluster, in shard 0's log.

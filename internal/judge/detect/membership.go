@@ -58,6 +58,9 @@ const mostDepartures = 1 << 18
 // the time that its pairs' verdicts have passed, if it has returned too late for that.
 func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 	t, is := o.Track, &d.watchersOf(o.Track).presence
+	if back := t.Setback(); back.From != 0 && back.Pos >= o.Pos {
+		d.noteSetback(is, back.To)
+	}
 	if o.Pos == 0 || is.left() {
 		since := t.At(o.Pos).Label()
 		if o.Pos > 0 {

@@ -120,9 +120,12 @@ func (t *timeline) publish(h *hand) {
 		fold.To, t.fold = t.at, nil
 		h.emit(fold)
 	}
-	if max(t.from, t.lastFrom) < t.at && t.span.status != verdict.Violated {
+	if t.from < t.at && (t.lastFrom < t.at || t.overtaken(t.at)) && t.span.status != verdict.Violated {
 		v := t.draft(h, &t.span, t.from)
-		v.To, v.Measured = t.at, t.measured && t.span.status == verdict.Clear
+		v.To, v.Measured = max(t.at, v.From+1), t.measured && t.span.status == verdict.Clear
+		if t.overtaken(t.at) {
+			t.lastFrom++
+		}
 		h.emit(v)
 	}
 	t.from = t.at
@@ -178,12 +181,17 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited 
 	h.work += citeWork
 	v := t.draft(h, c, from)
 	v.Measured, v.Intervals = measured && violated, cited.intervals(h)
-	t.at = max(t.at, v.From+1)
+	overtaken := t.overtaken(max(t.at, from))
+	if overtaken {
+		t.at, t.lastFrom = max(t.at, from+1), t.lastFrom+1
+	} else {
+		t.at = max(t.at, v.From+1)
+	}
 	t.from, t.advanced, t.stalled, t.unended = t.at, true, false, true
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case t.at < v.From+longestFold && t.storms(occurrence{v.From, unlikely}, cited.size()):
+	case !overtaken && t.at < v.From+longestFold && t.storms(occurrence{v.From, unlikely}, cited.size()):
 		h.noteFolded(occurrence{v.From, unlikely})
 		fold := *v
 		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)

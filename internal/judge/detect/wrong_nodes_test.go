@@ -19,9 +19,7 @@ func TestAnOverlapAtTheEndOfAProcessIsFoundThoughLabelsLieFarApart(t *testing.T)
 }
 
 func TestJudgingGoesOnWhenTheClustersTimeIsSetBack(t *testing.T) {
-	const hour = 3_600_000
 	forBoth(t, func(r *rig) {
-		bug := knownbug.Open(r.TB, "cluster-time-goes-back")
 		for at := int64(0); at <= 4000; at += 500 {
 			for i, process := range []string{"a", "b"} {
 				channel := int64(i)
@@ -32,7 +30,7 @@ func TestJudgingGoesOnWhenTheClustersTimeIsSetBack(t *testing.T) {
 			}
 		}
 		if r.finish(); violations(r) == 0 {
-			bug.Shows("the violation is not reported:\n%s", r.transcript())
+			r.Fatalf("the violation is not reported:\n%s", r.transcript())
 		}
 	})
 }

@@ -84,6 +84,7 @@ func (t *Track) visit(c *serial.Codec) {
 	})
 	if c.Since(20) {
 		serial.Ints(c, &t.delayed)
+		t.setback.visit(c)
 		serial.Slice(c, &t.lifts, func(l *lift) { l.visit(c) })
 	}
 	serial.Slice(c, &t.leaps, func(l *leap) {
@@ -93,7 +94,7 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.marks, func(m *mark) {
 		serial.Ints(c, &m.from, &m.to)
 		serial.Ints(c, &m.label)
-		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes)
+		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes, &m.caps)
 		serial.Optional(c, &m.then, func(then *Clock) { then.visit(c, &Clock{}, 0) })
 	})
 	if !c.Since(19) {

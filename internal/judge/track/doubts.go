@@ -19,8 +19,9 @@ type doubts struct {
 	marks    []mark
 	// leaps are the long forward jumps between events, each shorter than the
 	// one before.
-	leaps []leap
-	lifts []lift
+	leaps   []leap
+	lifts   []lift
+	setback Setback
 	// feuds sum up the messages that arrived early, of which none did from position calm on.
 	feuds []feud
 	calm  uint64
@@ -47,9 +48,10 @@ type mark struct {
 	bad, belied bool
 	// flat says that their labels were in the future, and are all now label.
 	// undoes says that the reading at position to undid the leap that put them there.
-	flat, undoes bool
-	label        int64
-	then         *Clock
+	// caps says that it leaves those alone whose labels are earlier.
+	flat, undoes, caps bool
+	label              int64
+	then               *Clock
 }
 
 type leap struct {
@@ -213,6 +215,9 @@ func (m *mark) apply(c *Chunk) {
 	}
 	for pos := max(m.from, c.base); pos < m.to && c.holds(pos); pos++ {
 		e := At{c, int(pos - c.base)}
+		if m.caps && e.Label() < m.label {
+			continue
+		}
 		if m.bad {
 			e.Point().Flags |= Bad
 			c.plain, c.odd.sound = max(c.plain, e.Index+1), max(c.odd.sound, e.Index+1)

@@ -249,6 +249,9 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 		}
 	}
 	switch {
+	case w.setsBack(e, raw, live):
+		p.Flags |= Stepped
+		w.latestLabel, w.behind = raw, false
 	case w.behind:
 		if w.behind = back > 0; !w.behind {
 			p.Flags |= Stepped

@@ -1,0 +1,129 @@
+package detect
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// When the cluster's time is set back, a predicate begins again from there. Its verdicts may not go back. So until
+// that time has passed the last of them, each takes the next nanosecond, and only its intervals say when it was.
+
+// leastSetback is how far a predicate must be ahead of its processes for that. Less is waited out.
+const leastSetback = longestSpan / 2
+
+// overtaken reports whether the verdicts so far are dated well after a label.
+func (t *timeline) overtaken(label int64) bool {
+	return t.lastFrom != math.MinInt64 && t.lastFrom-leastSetback > label
+}
+
+// noteSetback moves a process's stints back with its labels. No group has been empty since then.
+func (d *Detector) noteSetback(is *presence, to int64) {
+	moveBack := func(s *stint) {
+		if s.since = min(s.since, to); s.left() {
+			s.until = min(s.until, to)
+		}
+	}
+	moveBack(&is.stint)
+	for i := range is.earlier {
+		moveBack(&is.earlier[i])
+	}
+	for i := range d.tenures {
+		if g := &d.tenures[i]; g.vacant && g.whole == nil {
+			g.until = max(min(g.until, to), g.since)
+		}
+	}
+}
+
+// setbackOf returns how the cluster's time has gone back since the predicate began, once none of its processes has
+// labels from before that. ahead says that it has decided time which is now still to come.
+func (p *predicate) setbackOf(tracks []*track.Track) (back track.Setback, ahead, ok bool) {
+	if !p.hasDecided() {
+		return back, false, false
+	}
+	for _, t := range tracks {
+		s := t.Setback()
+		back = track.Setback{From: max(back.From, s.From), To: max(back.To, s.To)}
+	}
+	if back.From == 0 || back.From < p.at-p.rule.reach() || back.To == p.since {
+		return back, false, false
+	}
+	newest := back.To
+	for _, t := range tracks {
+		if absent(t) {
+			return back, false, false
+		}
+		newest = max(newest, newestLabel(t))
+	}
+	passed := newest + p.rule.reach() + leastSetback
+	ahead = p.at > passed
+	return back, ahead, ahead || back.From > passed && p.since < back.To
+}
+
+// goBack publishes the time that can no longer be judged as uncertain, and moves to where judging goes on.
+func (p *predicate) goBack(h *hand, back track.Setback) {
+	p.coverInDoubt(h, verdict.Skew, max(back.From, p.at+1))
+	p.publish(h)
+	p.lastFrom, p.from, p.at = max(p.lastFrom, p.at), back.To, back.To
+}
+
+// beginAgain makes the predicate like one that starts where it stands. It then follows that setback no more.
+func (p *predicate) beginAgain(h *hand, back track.Setback) {
+	p.publish(h)
+	p.begun, p.since, p.mute, p.current = false, back.To, p.at, condition{}
+}
+
+// followSetback starts the pair afresh if the cluster's time has gone back under it.
+func (p *pair) followSetback(h *hand) {
+	back, ahead, _ := p.setbackOf(p.track[:])
+	if !ahead || p.task != none || p.held != nil {
+		return
+	}
+	p.goBack(h, back)
+	p.beginAgain(h, back)
+	p.sweep, p.ahead, p.inquiries = sweep{redo: afresh}, nil, nil
+	for s, t := range p.track {
+		p.next[s] = t.Seek(0, p.at)
+		p.alerted = max(p.alerted, newestLabel(t))
+	}
+}
+
+// followSetback starts the search afresh if the cluster's time has gone back. Even if it had not come
+// so far, its skylines hold what was said of the time that is now still to come.
+func (w *wide) followSetback(h *hand) {
+	if !slices.ContainsFunc(w.members, func(m *member) bool { return m.track.Setback().From > w.at-w.rule.reach() }) {
+		return
+	}
+	var staying []*track.Track
+	for m := range w.everyone {
+		if !m.left() {
+			staying = append(staying, m.track)
+		}
+	}
+	back, ahead, ok := w.setbackOf(staying)
+	if !ok {
+		return
+	}
+	if ahead {
+		w.goBack(h, back)
+	}
+	w.beginAgain(h, back)
+	*w = wide{predicate: w.predicate, members: w.members, roster: w.roster, moment: w.at, waivedTo: min(w.waivedTo, w.at)}
+	for m := range w.everyone {
+		s := m.stint
+		if m.optional {
+			s.since = min(s.since, m.labelAt(s.first))
+		}
+		if s.left() && s.until > back.To && m.track.Setback().To < back.To-leastSetback {
+			// It left before the time went back.
+			s.until = back.To
+		}
+		*m = member{wide: w, track: m.track, stint: s, optional: m.optional, hint: s.first, floor: s.first}
+		m.absorbed = min(max(m.track.Seek(0, w.at), s.first), s.stop)
+		m.absorb()
+	}
+	// Its members may have changed.
+	h.turn.more = true
+}

@@ -1,0 +1,171 @@
+package detect_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+const hour = 3_600_000
+
+var setbackRules = map[string]string{
+	"pair":    clash,
+	"wide":    everyone,
+	"large":   largeDuet,
+	"pattern": "epsilon: 5ms\nrules:\n  - {name: clash, over: pairs, processes: ['*'], when: a.ch == b.ch}\n",
+	"roster":  "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: ['*'], size: 2, when: p.ch == 7}\n",
+	"open":    "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: ['*'], when: p.ch == 7}\n",
+}
+
+// setback has a and b clash for 100 ms at 8 s and at 10 s, and hand over cleanly at 9 s. The cluster's time goes back at 7 s.
+type setback struct {
+	// fast is the error of the cluster's time, in milliseconds.
+	fast func(int64) int64
+	// also changes b's event at a time. b's events from 6.5 s up to cutUntil are saved only then.
+	also     func(at int64, ev *event.Event)
+	cutUntil int64
+}
+
+// send saves the event that side i made at one time, at another.
+func (s setback) send(r *rig, i int, at, now int64) {
+	holds := [2][]int64{{8000, 8100, 8900, 10_000, 10_100}, {8100, 9100, 10_100}}[i]
+	channel := int64(i)
+	if slices.Contains(holds, at) {
+		channel = 7
+	}
+	r.send([]string{"a", "b"}[i], at, around(0, 100), func(ev *event.Event) {
+		if i == 1 && s.also != nil {
+			s.also(at, ev)
+		}
+		if ev.Seq == 1 || slices.Contains(holds, at) != slices.Contains(holds, at-100) {
+			ch(channel)(ev)
+		}
+		ev.Measured.Wall, ev.Measured.Arrived = s.fast(now)*ms, t0+(now+s.fast(now))*ms+100*us
+	})
+}
+
+func (s setback) perform(r *rig) {
+	for now, next := int64(0), int64(0); now <= 12_000; now += 100 {
+		s.send(r, 0, now, now)
+		for ; next <= now && (now < 6500 || now >= s.cutUntil); next += 100 {
+			s.send(r, 1, next, now)
+		}
+		r.pass(100 * time.Millisecond)
+	}
+	r.pass(7 * time.Second)
+}
+
+// story lists the changes of status from the first violation on, with the start of each violation.
+func (s setback) story(r *rig) string {
+	var story []string
+	last := map[string]int64{}
+	for _, v := range r.verdicts {
+		if len(v.Processes) != 2 || v.Processes[1] != "b" && v.Processes[0] != "b" {
+			continue
+		}
+		if v.From < last[v.Rule] {
+			r.Fatalf("the verdicts are out of order:\n%s", r.transcript())
+		}
+		last[v.Rule] = max(v.From, v.To)
+		told := v.Status.String()
+		if v.Status == verdict.Violated {
+			told = fmt.Sprint((max(v.Intervals[0].Start, v.Intervals[1].Start) - t0) / ms)
+		}
+		if len(story) > 0 || v.Status == verdict.Violated {
+			story = append(story, told)
+		}
+	}
+	return strings.Join(slices.CompactFunc(story, func(a, b string) bool { return a == b && a[0] > '9' }), " ")
+}
+
+func TestViolationsAreReportedInOrderOnceTheClustersTimeIsSetBack(t *testing.T) {
+	t.Parallel()
+	const plain, doubted = "8100 clear 10100 clear", "8100 clear uncertain clear 10100 clear"
+	setRight := until(7000, hour, 0)
+	restarts := func(at int64, ev *event.Event) {
+		if ev.Last = at == 9400; at == 9500 {
+			restarted(ev)
+		}
+	}
+	strays := func(at int64, ev *event.Event) {
+		if 9400 <= at && at < 9700 {
+			ev.Time += 20 * ms
+			around(20, 100)(ev)
+		}
+	}
+	exceptions := map[string]string{
+		// A group of unknown size is judged 5 s late, so the second fall leaves its first violation in doubt.
+		"twice/open": "10100 clear",
+		// A group that forms again has only violations.
+		"restart/open": "8100 clear 10100", "restart/roster": "8100 clear 10100",
+		// A pattern's member has no gap while it is away.
+		"restart/pattern": plain,
+	}
+	for name, s := range map[string]struct {
+		setback
+		want string
+	}{
+		"set right":      {setback{fast: setRight}, plain},
+		"there and back": {setback{fast: between(3000, 7000, hour)}, plain},
+		"for 1 s":        {setback{fast: between(6000, 7000, hour)}, plain},
+		"twice":          {setback{fast: sum(setRight, from(9500, -hour))}, doubted},
+		"by 3 s":         {setback{fast: until(7000, 3000, 0)}, plain},
+		"while cut off":  {setback{fast: setRight, cutUntil: 11_000}, plain},
+		"restart":        {setback{fast: setRight, also: restarts}, doubted},
+		"skew":           {setback{fast: setRight, also: strays}, doubted},
+	} {
+		for kind, source := range setbackRules {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, source)
+				s.perform(r)
+				if got, want := s.story(r), cmp.Or(exceptions[name+"/"+kind], s.want); got != want {
+					t.Fatalf("the story is %q, want %q:\n%s", got, want, r.transcript())
+				}
+			})
+		}
+	}
+}
+
+// newcomerClashes has c begin a second after the cluster's time is set right, and reports whether its clash with a is reported.
+func newcomerClashes(r *rig, meanwhile func()) bool {
+	for at := int64(0); at <= 5000; at += 100 {
+		fast := until(2000, hour, 0)(at)
+		for i, process := range []string{"a", "b", "c"}[:2+min(at/3000, 1)] {
+			channel := int64(i)
+			if at == 4000 && process != "b" {
+				channel = 7
+			}
+			r.send(process, at, ch(channel), voice{back: always(100)}.event(at, at, fast))
+		}
+		if r.pass(100 * time.Millisecond); at == 500 {
+			meanwhile()
+		}
+	}
+	r.pass(7 * time.Second)
+	return violations(r) > 0
+}
+
+func TestANewcomerIsJudgedAfterTheClustersTimeIsSetBack(t *testing.T) {
+	listed := strings.Replace(largeDuet, "a, b,", "a, b, c,", 1)
+	for _, source := range []string{setbackRules["pattern"], listed} {
+		if r := newRig(t, source); !newcomerClashes(r, func() {}) {
+			t.Errorf("the violation is not reported:\n%s", r.transcript())
+		}
+	}
+}
+
+func TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast(t *testing.T) {
+	bug, source := knownbug.Open(t, "cluster-time-goes-back"), setbackRules["pattern"]
+	r := newRig(t, strings.Replace(source, "a.ch == b.ch", "a.ch < 0", 1))
+	if !newcomerClashes(r, func() { r.apply(source, hour+1000) }) {
+		bug.Shows("the violation is not reported")
+	}
+}
