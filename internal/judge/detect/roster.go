@@ -21,6 +21,8 @@ type roster struct {
 	size int
 	// began is the label from which the members have been the same.
 	began int64
+	// left is the latest leaving that the search has come to.
+	left boundary
 	// number counts the searches that were made before it.
 	number uint64
 }
@@ -147,6 +149,9 @@ func (d *Detector) regroup(w *wide) {
 		d.keepApart(m)
 		switch {
 		case m.until <= max(w.moment, m.since):
+			if m.since < m.until && w.roster.left.label < m.until && m.until <= w.moment {
+				w.roster.left = w.boundaryAt(m, m.stop-1, m.until)
+			}
 			d.unseat(m)
 		case m.optional && m.since > w.moment:
 			w.roster.waiting = append(w.roster.waiting, m)
@@ -199,7 +204,7 @@ func (d *Detector) createOpen(r *rule, g *tenure, from int64) *predicate {
 }
 
 func (d *Detector) openRoster(w *wide, g *tenure) {
-	w.roster = &roster{size: g.group.Size, number: d.searchesMade}
+	w.roster = &roster{size: g.group.Size, left: noBoundary, number: d.searchesMade}
 	d.searches[w], d.searchesMade = true, d.searchesMade+1
 }
 

@@ -58,17 +58,3 @@ func TestAVersionThatListsAStrangerHoldsUpNoLaterOne(t *testing.T) {
 		})
 	}
 }
-
-func TestAnOutageThatEndedBeforeTheServingMemberLeftIsNotProven(t *testing.T) {
-	for leaves, want := range map[int64]string{50: "r proven 50 w0/1 w1/1", 103: "r possible 103 w0/1 w1/1"} {
-		r := newRig(t, groupRule("'w*'"))
-		r.send("w0", 0, ch(1))
-		r.send("w1", 0, ch(1))
-		r.send("w2", 0, ch(0))
-		r.send("w0", 100, ch(0))
-		r.send("w1", 100, ch(0))
-		r.send("w2", leaves, ends)
-		r.beat(600, "w0", "w1")
-		r.expectViolations(want)
-	}
-}

@@ -97,7 +97,7 @@ func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
 	if h.turn.more {
 		return false
 	}
-	if f.outcome == apart || w.foundBefore(cites) {
+	if f.outcome == apart || w.foundBefore(cites) || w.endedBeforeLeaving(cites) {
 		return true
 	}
 	return w.report(h, &f, cites, measured, w.moment)
@@ -115,7 +115,13 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		}
 		return true
 	}
-	f.partial = !w.complete(h) || w.endedBeforeRegrouping(cites)
+	if f.partial = !w.complete(h); !f.partial && f.outcome != possible && f.outcome < nearMiss {
+		clears, awaited := w.clearsBoundaries(cites)
+		if f.partial = !clears; awaited != nil {
+			w.waits = [2]*track.Track{awaited}
+			return false
+		}
+	}
 	if f.partial && f.outcome == proofPending {
 		f.outcome = possible
 	}
@@ -128,18 +134,6 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		w.current = found
 	}
 	return true
-}
-
-// endedBeforeRegrouping reports whether a witness may have been over before a member left, which would then rule it out.
-func (w *wide) endedBeforeRegrouping(cites []cite) bool {
-	if w.roster == nil {
-		return false
-	}
-	began := min(w.roster.began, w.moment)
-	return cites[w.latest(cites)].start.Label() < began && slices.ContainsFunc(cites, func(c cite) bool {
-		next := c.from.Next()
-		return next.OK() && next.Label() <= began
-	})
 }
 
 // inForce reports whether these are the members' intervals at the moment.

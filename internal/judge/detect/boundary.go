@@ -1,0 +1,76 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/track"
+)
+
+// A witness counts only while its members are the whole group. The leaving before that time and the
+// joining after it are read on other members' clocks, so a proof must keep clear of both.
+
+// boundary is a change of members, and how far from its label that may have happened.
+type boundary struct{ label, slack int64 }
+
+// noBoundary is before all time.
+var noBoundary = boundary{label: ground}
+
+// boundaryAt is one that a member's event makes.
+func (w *wide) boundaryAt(m *member, pos uint64, label int64) boundary {
+	if e := m.track.At(max(pos, m.track.Oldest())); e.OK() {
+		return boundary{label, w.slackOf(e.Clock())}
+	}
+	return boundary{label, w.rule.reach()}
+}
+
+// margin is how far apart the labels of a boundary and of a member's event near the moment must be, to show their order.
+func (w *wide) margin(b boundary) int64 {
+	slack := b.slack + max(w.slack.highest(w.moment, w.moment+w.rule.reach()), 0)
+	if slack >= w.rule.reach() && !w.reported && !w.measuring {
+		return w.rule.epsilon
+	}
+	return min(slack+w.rule.labelError(), w.rule.reach())
+}
+
+// endedBeforeLeaving reports whether a witness was surely over while the member that left last was still there.
+func (w *wide) endedBeforeLeaving(cites []cite) bool {
+	if w.roster == nil || cites[w.latest(cites)].start.Label() >= w.roster.left.label {
+		return false
+	}
+	margin := w.margin(w.roster.left)
+	if !w.rule.refute {
+		margin = max(margin, w.rule.epsilon)
+	}
+	return slices.ContainsFunc(cites, func(c cite) bool {
+		next := c.from.Next()
+		return next.OK() && next.Label() < min(w.roster.left.label-1-margin, w.moment)
+	})
+}
+
+// clearsBoundaries reports whether a witness surely held while the group had no other member.
+// If only a member's next event can tell, it returns that member.
+func (w *wide) clearsBoundaries(cites []cite) (clears bool, awaited *track.Track) {
+	if w.roster == nil {
+		return true, nil
+	}
+	began, gone := cites[w.latest(cites)].start.Label(), w.roster.left.label+w.margin(w.roster.left)
+	from := max(began, w.roster.left.label)
+	for _, m := range w.roster.waiting {
+		if m.since <= from+w.rule.reach() && m.since <= from+w.margin(w.boundaryAt(m, m.first, m.since)) {
+			return false, nil
+		}
+	}
+	for i := 0; began < gone && i < len(cites); i++ {
+		t := cites[i].from.Track()
+		last := t.At(max(t.LastBy(gone-1), cites[i].from.Pos()))
+		switch next := t.Ready(last.Pos() + 1); {
+		case last.Has(track.Unknown) || last.Opening().Pos() != cites[i].from.Opening().Pos():
+			return false, nil
+		case next.OK() && next.Has(track.Break) || !next.OK() && t.Closed():
+			return false, nil
+		case !next.OK():
+			awaited = t
+		}
+	}
+	return true, awaited
+}
