@@ -211,3 +211,20 @@ func TestAnEpisodeKeepsItsIDIfItsLeaderIsLostWhileSendingIt(t *testing.T) {
 		t.Errorf("the episode %s became %s", a, b)
 	}
 }
+
+// riot has more violations than a status lists at first.
+type riot struct{ node }
+
+func (riot) Status(_ context.Context, limit int) api.Status {
+	status := api.Status{Rules: api.RulesVersion{Version: 1}, Counts: api.Counts{Violated: listed + 1}}
+	status.Violated = slices.Repeat([]api.PredicateStatus{{Rule: "other"}}, min(limit, status.Counts.Violated))
+	return status
+}
+
+func TestAStormResolvesAfterAFailoverBesideAThousandViolations(t *testing.T) {
+	t.Parallel()
+	p := newPager(t, func(Message) int { return http.StatusOK })
+	const saved = `{"Version":1,"Exact":true,"Episodes":[{"State":{"kind":"violated","rule":"r","storm":true,"subjects":5,"Announced":true}}]}`
+	p.serve(t, riot{node{&cluster{values: map[string][][]byte{(&receiver{url: p.url}).key(): {[]byte(saved)}}, rules: twoEdges}, 0}})
+	await.Until(t, "the storm resolves", func() bool { return slices.Contains(p.statuses(), resolved) })
+}
