@@ -36,22 +36,51 @@ func TestAChangeIsDatedAfterAllThatAShardPublishedBehindACutLink(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		y.send(tuned(pair, 2, 2, 2, 2, 2, 2))
 	})
-	// The client's own call would first read the rules, which gives x time to notice.
+	made := x.putRules(forbidding(2))
+	sending.Wait()
+	y.expectNothingClearAfter(made, pair)
+}
+
+// The other shard comes back after the change has asked for its members, and before shard 0 can date it.
+func TestAChangeIsDatedAfterAllThatAShardPublishedAsBothRestart(t *testing.T) {
+	t.Parallel()
+	members, pair := startAll(plan(t, 6, 2, forbidding(1))), pairsByShard(t)[1]
+	first, second := holders(members, 0), holders(members, 1)
+	second[0].send(tuned(pair, 1, 0))
+	stopAll(second)
+	stopAll(first[1:])
 	var made api.RulesVersion
-	x.must(func(ctx context.Context) error {
-		body, err := x.Open(ctx, "PUT", "/v1/rules", []byte(forbidding(2)))
+	var changing sync.WaitGroup
+	changing.Go(func() { made = first[0].putRules(forbidding(2)) })
+	time.Sleep(100 * time.Millisecond)
+	for _, m := range second {
+		m.start()
+	}
+	second[0].send(tuned(pair, 2, 2, 2, 2, 2, 2))
+	startAll(first[1:])
+	changing.Wait()
+	second[0].expectNothingClearAfter(made, pair)
+}
+
+// putRules asks for the change at once. The client's own call would first read the rules, and so wait out a fault.
+func (m *member) putRules(source string) (made api.RulesVersion) {
+	m.must(func(ctx context.Context) error {
+		body, err := m.Open(ctx, "PUT", "/v1/rules", []byte(source))
 		if err != nil {
 			return err
 		}
 		defer body.Close()
 		return json.NewDecoder(body).Decode(&made)
 	})
-	sending.Wait()
-	from := int64(made.From)
+	return made
+}
 
-	y.send(tuned(pair, 7, 2, 2))
-	spans, _ := y.verdicts(client.Query{Status: "clear"})
-	if last := spans[len(spans)-1]; last.To > max(from, origin+2e9) {
-		t.Errorf("the change applies from %d ms, but its violation is clear until %d ms", (from-origin)/1e6, (last.To-origin)/1e6)
+// expectNothingClearAfter is for a pair that has been on the newly forbidden channel from its second event to its sixth.
+func (m *member) expectNothingClearAfter(made api.RulesVersion, pair string) {
+	m.t.Helper()
+	m.send(tuned(pair, 7, 2, 2))
+	spans, _ := m.verdicts(client.Query{Status: "clear"})
+	if last := spans[len(spans)-1]; last.To > max(int64(made.From), origin+2e9) {
+		m.t.Errorf("the change applies from %v, but its violation is clear until %v", made.From, api.Time(last.To))
 	}
 }
