@@ -46,6 +46,8 @@ type held struct {
 	// inTouchAt is when the replica last had a leader, with no change of rules unheard of.
 	inTouchAt atomic.Int64
 	detour    detour
+	// copied is an instant by which every other shard had all that it needs of this one's, or 0.
+	copied atomic.Int64
 	// These are flush intervals. See ingest.Replicated.
 	ownWish, othersWish atomic.Int64
 	// joining says that the replica began as a newcomer to its shard.
@@ -131,6 +133,7 @@ func (h *held) cooperate(ctx context.Context) {
 		}
 	}
 	h.n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
+	h.n.tasks.Go(func() { h.whileLeading(ctx, h.surveyCopies) })
 	h.whileLeading(ctx, h.importer.Run)
 }
 
@@ -154,7 +157,7 @@ func (h *held) catchUp(ctx context.Context) error {
 // A tenth is left for checkpoints, and because the log frees only whole segments.
 func (h *held) limits() entry.Tick {
 	n := h.n
-	return entry.Tick{Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, n.view.Load().roster.Busiest(h.shard)))}
+	return entry.Tick{Uncopied: h.uncopied(), Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, n.view.Load().roster.Busiest(h.shard)))}
 }
 
 // segmentBytes keeps the log's segments small beside a replica's budget.

@@ -200,6 +200,7 @@ func (n *Node) handleCalls() {
 	strainCall.handle(n, (*held).strain)
 	countCall.handle(n, (*held).count)
 	fitCall.handle(n, (*held).fit)
+	uncopiedCall.handle(n, (*held).tellUncopied)
 	copyCall.handle(n, (*held).export)
 	traceCall.handle(n, (*held).trace)
 	silenceCall.handle(n, (*held).answerSilence)

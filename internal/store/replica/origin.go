@@ -14,13 +14,12 @@ import (
 // birthFile holds the folder's vfs.Birth, as of when the member was last ready.
 const birthFile = "birth"
 
-// origin is what a member knows of its folder.
+// origin is what a member knows of its folder, or 0.
 type origin byte
 
 const (
-	unknownOrigin origin = iota
 	// original is a folder in which the member has been ready, and unpacked a copy of one.
-	original
+	original origin = iota + 1
 	unpacked
 )
 

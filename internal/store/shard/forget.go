@@ -1,6 +1,21 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// mostForOthers is the count of processes past which none is kept for another shard's sake.
+const mostForOthers = 1 << 18
+
+// keptForOthers is how long those that have left are kept, because another shard may have yet to copy them.
+func (m *Machine) keptForOthers(t *entry.Tick) time.Duration {
+	if m.overflows() || m.history.Processes() > mostForOthers {
+		return 0
+	}
+	return t.Uncopied
+}
 
 // forget removes the processes that left over the given time ago, and that nothing needs.
 func (m *Machine) forget(age time.Duration) {

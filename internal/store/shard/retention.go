@@ -109,8 +109,8 @@ func (m *Machine) retain(t *entry.Tick) error {
 	if (grown || aged) && len(r.marks) < maxMarks {
 		m.mark()
 	}
-	for m.expiryDue(t.Retain) {
-		if done, err := m.expire(r.marks[0], t.Retain); !done {
+	for m.expiryDue(t) {
+		if done, err := m.expire(r.marks[0], t); !done {
 			return err
 		}
 	}
@@ -118,13 +118,13 @@ func (m *Machine) retain(t *entry.Tick) error {
 }
 
 // expiryDue judges age by the second mark, because a chunk that straddles the
-// first goes with it.
-func (m *Machine) expiryDue(retain time.Duration) bool {
+// first goes with it. What another shard has yet to copy expires only for want of room.
+func (m *Machine) expiryDue(t *entry.Tick) bool {
 	r := &m.retention
 	if waited := r.now - r.triedAt; waited < r.rest && (waited < hurriedRest || !m.filled(sealAt)) {
 		return false
 	}
-	return len(r.marks) > 0 && m.filled(expireAt) || len(r.marks) > 1 && retain > 0 && r.now-r.marks[1].at >= retain
+	return len(r.marks) > 0 && m.filled(expireAt) || len(r.marks) > 1 && t.Retain > 0 && r.now-r.marks[1].at >= max(t.Retain, t.Uncopied)
 }
 
 // mark keeps the present entry, which may have frames after its tick.
@@ -137,10 +137,10 @@ func (m *Machine) mark() {
 }
 
 // expire tries to drop everything before the oldest mark.
-func (m *Machine) expire(k mark, retain time.Duration) (done bool, err error) {
-	r := &m.retention
+func (m *Machine) expire(k mark, t *entry.Tick) (done bool, err error) {
+	r, retain := &m.retention, t.Retain
 	// The last events of one that left after the mark would have to be moved, though they are too old to keep.
-	m.forget(min(r.now-k.at, cmp.Or(retain, r.now)))
+	m.forget(max(min(r.now-k.at, cmp.Or(retain, r.now)), m.keptForOthers(t)))
 	var in obstacle
 	overdue := retain > 0 && r.now-k.at-retain > m.detector.LeastSilence()
 	// To wait helps only if some predicate will get further.

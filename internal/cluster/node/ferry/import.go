@@ -56,6 +56,7 @@ type Importer struct {
 	searched bookmarks
 	heard    hearings
 	pace     pace
+	complete completions
 }
 
 // places maps processes to where each should be copied from.
@@ -218,6 +219,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 				break
 			}
 			im.heard.note(home, &q)
+			im.complete.note(home, &q, began)
 			time.Sleep(host.BatchEvery - time.Since(began))
 			select {
 			case relays := <-wanted:

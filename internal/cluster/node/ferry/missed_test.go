@@ -42,19 +42,21 @@ func unclear(v verdict.Verdict) bool { return v.Status != verdict.Clear }
 
 func TestAShardThatWasAwayLearnsOfAProcessThatCameAndWent(t *testing.T) {
 	t.Parallel()
-	bug, c := knownbug.Open(t, "expired-before-copied"), newCrossing(t, webPairs)
+	c := newCrossing(t, webPairs)
 	s, partner := event.Stream{Process: c.member(), Incarnation: 1}, event.Stream{Process: c.memberOf(1), Incarnation: 1}
 	c.hold(c.importer.Group, partner, 1, 3000, 7)
 	c.hold(c.home, s, 1, 100, 7)
 	c.commit(c.home, func(b *entry.Builder) { b.Retire(entry.Retire{Process: s.Process, Incarnation: 1}) })
 	for range 10 {
-		c.commit(c.home, func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: time.Second, Retain: time.Second}) })
+		c.commit(c.home, func(b *entry.Builder) {
+			b.Tick(entry.Tick{Elapsed: time.Second, Retain: time.Second, Uncopied: time.Hour})
+		})
 	}
 	s.Incarnation = 3
 	c.hold(c.home, s, 1, 1000, 8)
 	c.catchUp()
 	if !slices.ContainsFunc(c.verdictsTo(3500), unclear) {
-		bug.Shows("nothing tells of the violation in the first run")
+		t.Error("nothing tells of the violation in the first run")
 	}
 }
 
@@ -93,5 +95,28 @@ func TestACopyThatIsAheadNoticesOtherEventsUnderItsNumbers(t *testing.T) {
 	c.run()
 	if !slices.ContainsFunc(c.verdictsTo(1500), unclear) {
 		t.Error("the time of the home's violation is clear")
+	}
+}
+
+// For want of room only its last events are left, and the violation is not among them.
+func TestAShardThatWasAwayHasAGapWhereAProcessCameAndWent(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Open(t, "expired-before-copied"), newCrossing(t, webPairs)
+	s := event.Stream{Process: c.member(), Incarnation: 1}
+	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 31_000, 7)
+	c.hold(c.home, s, 1, 100, 7)
+	c.hold(c.home, s, 101, 30_000, 8)
+	c.commit(c.home, func(b *entry.Builder) { b.Retire(entry.Retire{Process: s.Process, Incarnation: 1}) })
+	for range 10 {
+		c.commit(c.home, func(b *entry.Builder) {
+			b.Tick(entry.Tick{Elapsed: time.Second, Disk: 64 << 10, Uncopied: time.Hour})
+		})
+	}
+	if first, _ := c.home.Machine.Extent(s.Process); first < 100 {
+		t.Fatalf("the home has the process from position %d", first)
+	}
+	c.catchUp()
+	if all := c.verdictsTo(30_900); !unclear(all[0]) {
+		bug.Shows("nothing tells of the time before its oldest kept event")
 	}
 }

@@ -91,6 +91,9 @@ func (b *Builder) template(m *event.Measurement) *Template {
 
 // Tick adds a tick.
 func (b *Builder) Tick(t Tick) {
+	if t.Uncopied > 0 {
+		b.b = varint.AppendUints(append(b.b, tagUncopied), uint64(t.Uncopied))
+	}
 	b.b = varint.AppendUints(append(b.b, tagTick), uint64(t.Elapsed), uint64(t.Retain), t.Disk)
 }
 

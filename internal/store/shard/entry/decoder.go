@@ -40,7 +40,7 @@ func (d *Decoder) Err() error { return d.r.Err() }
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
 // *Belie, *Standing or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
-	var asked uint64
+	var asked, uncopied uint64
 	for r := &d.r; item == nil && r.Len() > 0; {
 		offset := d.size - r.Len()
 		switch lead := r.Byte(); lead {
@@ -48,7 +48,7 @@ func (d *Decoder) Next() (item any) {
 			d.templates = append(d.templates, Template{offset: offset})
 			d.templates[len(d.templates)-1].read(r)
 		case tagTick:
-			d.tick = Tick{time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint()}
+			d.tick = Tick{time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint(), time.Duration(uncopied)}
 			item = &d.tick
 		case tagStall:
 			item = Stall(r.Uint())
@@ -78,6 +78,8 @@ func (d *Decoder) Next() (item any) {
 			item = &Contest{r.Text(), time.Duration(r.Uint())}
 		case tagBelie:
 			item = &Belie{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint()}
+		case tagUncopied:
+			uncopied = r.Uint()
 		case tagAsked:
 			asked = r.Uint()
 		case tagCopies:

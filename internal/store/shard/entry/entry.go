@@ -55,6 +55,8 @@ const (
 	tagBelie
 	// tagAsked gives the Asked of the frame that follows.
 	tagAsked
+	// tagUncopied gives the Uncopied of the tick that follows.
+	tagUncopied
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -91,6 +93,8 @@ type Tick struct {
 	// fill. Zero means no limit.
 	Retain time.Duration
 	Disk   uint64
+	// Uncopied is how long ago every other shard was last known to have copied all that it needs.
+	Uncopied time.Duration
 }
 
 // Stall is time in which nothing could be saved. Waits run on, but it is nobody's silence.
