@@ -71,7 +71,9 @@ func TestAFirstNodeThatHasSavedEventsAloneStopsAndKeepsThem(t *testing.T) {
 			for _, m := range members {
 				m.start()
 			}
-			members[1].awaitReason(m.config.Address)
+			await.Until(t, "the others to wait for it", func() bool {
+				return strings.Contains(members[1].log.String(), "waiting to hear from "+m.config.Address)
+			})
 			m.awaitReady()
 			m.wantsHoldings(3, alone)
 

@@ -245,7 +245,7 @@ func TestEventsThatExpireBeforeTheyAreCopiedAreNeverClear(t *testing.T) {
 	seats := placement.Found(1, slices.Sorted(slices.Values(addresses(members))), 2)
 	for _, m := range members {
 		if slices.Contains(seats.Shards[1-owner].Holders, seats.ID(m.config.Address)) {
-			m.config.Retain = 200 * time.Millisecond
+			m.config.Retain, m.config.Disk = 200*time.Millisecond, 1<<20
 		}
 	}
 	deciders, savers := holders(startAll(members), owner), holders(members, 1-owner)
@@ -255,7 +255,14 @@ func TestEventsThatExpireBeforeTheyAreCopiedAreNeverClear(t *testing.T) {
 		m.stop()
 	}
 	savers[0].send(lines(copied, 4, 3000))
+	// What has yet to be copied expires only for want of room.
+	flood, seq := "flood", 1
+	for layout.Home(flood) == owner {
+		flood += "1"
+	}
 	await.Until(t, "events to expire", func() bool {
+		savers[0].send(lines(flood, seq, seq+1999))
+		seq += 2000
 		return !slices.ContainsFunc(savers, func(m *member) bool {
 			err := m.Call(t.Context(), http.MethodGet, "/v1/events?incarnation=1&seq=1500&process="+copied, nil, new(any))
 			refusal, ok := errors.AsType[*api.Error](err)
