@@ -191,7 +191,7 @@ func (a *admission) irregularPartners(r *rule, g *tenure) (partners []*track.Tra
 			partners = append(partners, other.track)
 		}
 	}
-	return withoutRepeats(partners)
+	return withoutRepeats(append(partners, a.staggered(r, g)...))
 }
 
 // joinOf reports whether a group is the one whose quiet pairs its rule's join holds.

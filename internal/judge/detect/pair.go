@@ -233,7 +233,7 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		case !e.OK():
 			continue
 		case p.waived(h.watchers, 1-s):
-		case end.OK() && e.Label() <= end.Label()+p.rule.reach() && e.Label() < p.until:
+		case end.OK() && p.rule.reaches(end, e) && e.Label() < p.until:
 			p.passEnd(1 - s)
 		default:
 			continue

@@ -151,7 +151,7 @@ func (d *Detector) admit(t *track.Track) (missed []arrear) {
 			if a.loosenNamed(r.name); d.joinOf(r, g) {
 				d.guestOf(r, t)
 			}
-			for _, other := range slices.Concat(g.members[:len(g.members)-1], d.departedSince(g, a.since-r.reach())) {
+			for _, other := range slices.Concat(g.members[:len(g.members)-1], d.departedSince(g, a.since-r.reach()), a.staggered(r, g)) {
 				a.pairWith(r, g, other)
 			}
 		}

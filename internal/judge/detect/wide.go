@@ -121,7 +121,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 			m.ended, m.waived = 0, m.absorbed
 			continue
 		case h.ended(m.track):
-			covered, label = min(covered, label), max(label, min(label+w.rule.reach(), limit))
+			covered, label = min(covered, label), max(label, min(label+w.rule.reach()+w.places.staggerFrom(label), limit))
 			m.passEnd(label)
 		}
 		if label < known {

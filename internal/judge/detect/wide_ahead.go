@@ -12,7 +12,7 @@ import (
 
 // passEnd lets the search go past the member's end up to a label, with its clock as it last was.
 func (m *member) passEnd(label int64) {
-	if last := m.track.At(m.absorbed - 1); m.ended == 0 && last.OK() {
+	if last := m.track.At(m.absorbed - 1); (m.ended == 0 || m.ended == m.absorbed) && last.OK() {
 		m.ended = m.absorbed
 		if m.wide.noteClock(last, m.label, label); last.Has(track.Bad) {
 			m.wide.doubts.raise(m.label, label, doubtSkew)

@@ -1,21 +1,35 @@
 package detect_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
+var farRules = map[string]string{
+	"pair": clash, "wide": everyone, "large": largeDuet, "pattern": setbackRules["pattern"],
+	"crowd": strings.Replace(largeDuet, "[a, b, e,", "['*', e,", 1),
+}
+
 func TestAnOverlapAtTheEndOfAProcessIsFoundThoughLabelsLieFarApart(t *testing.T) {
-	far := voice{out: always(40_000), back: always(40_000)}
-	d := duet{a: voice{back: always(100)}, b: far, clusterFast: -50, handover: 2000, overlap: 10, closes: true}
-	forBoth(t, func(r *rig) {
-		bug := knownbug.Open(r.TB, "far-sender-at-an-end")
-		if d.perform(r); violations(r) == 0 {
-			bug.Shows("the violation is not reported:\n%s", r.transcript())
+	t.Parallel()
+	near, far := voice{back: always(100)}, voice{out: always(40_000), back: always(40_000)}
+	for kind, source := range farRules {
+		for _, clusterFast := range []int64{-50, -35, 35, 50, hour} {
+			for _, reversed := range []bool{false, true} {
+				t.Run(fmt.Sprint(kind, "/", clusterFast, "/", reversed), func(t *testing.T) {
+					r := newRig(t, source)
+					duet{a: near, b: far, clusterFast: clusterFast, handover: 2000, overlap: 10, closes: true, reversed: reversed}.perform(r)
+					if violations(r) != 1 {
+						t.Fatalf("the violation is not reported once:\n%s", r.transcript())
+					}
+				})
+			}
 		}
-	})
+	}
 }
 
 func TestJudgingGoesOnWhenTheClustersTimeIsSetBack(t *testing.T) {
@@ -33,4 +47,26 @@ func TestJudgingGoesOnWhenTheClustersTimeIsSetBack(t *testing.T) {
 			r.Fatalf("the violation is not reported:\n%s", r.transcript())
 		}
 	})
+}
+
+func TestAnOverlapOfAFirstMomentWithALastIsFoundThoughLabelsLieFarApart(t *testing.T) {
+	t.Parallel()
+	voices := map[bool]voice{false: {back: always(100)}, true: {out: always(40_000), back: always(40_000)}}
+	for kind, source := range farRules {
+		for _, clusterFast := range []int64{-50, -35, 35, 50, hour} {
+			for _, farCloses := range []bool{false, true} {
+				t.Run(fmt.Sprint(kind, "/", clusterFast, "/", farCloses), func(t *testing.T) {
+					r, a, b := newRig(t, source), voices[farCloses], voices[!farCloses]
+					r.send("a", 0, a.event(0, 0, clusterFast), ch(7))
+					r.send("a", 100, a.event(100, 0, clusterFast), ends)
+					r.pass(2 * time.Second)
+					r.send("b", 90, b.event(90, 0, clusterFast), ch(7))
+					r.send("b", 200, b.event(200, 0, clusterFast), ch(1))
+					if r.finish(); violations(r) != 1 {
+						t.Fatalf("the violation is not reported once:\n%s", r.transcript())
+					}
+				})
+			}
+		}
+	}
 }
