@@ -19,7 +19,7 @@ const (
 // noteClock records that e's clock counts from one label up to another.
 func (w *wide) noteClock(e track.At, from, to int64) {
 	clock := e.Clock()
-	high, low := clock.Extent(w.rule.epsilon)
+	high, low := clock.ExtentBesideClaims(w.rule.epsilon)
 	w.ahead.raise(from, to, high)
 	w.behind.raise(from, to, -low)
 	if mid, ok := clock.Middle(w.rule.epsilon); ok {
@@ -116,6 +116,8 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	outruns, outrunsUntil := exceed(w.leading, w.trailing, t, w.rule.epsilon)
 	adrift, adriftUntil := exceed(w.places.adrift, w.places.unplaced, t, -1)
 	skewed, until = skewed || outruns || adrift, min(until, outrunsUntil, adriftUntil)
+	claimed, claimedUntil := exceed(w.places.claimsAhead, w.places.claimsBehind, t, w.rule.epsilon)
+	skewed, until = skewed || claimed, min(until, claimedUntil)
 	intolerance, intolerantUntil := w.intolerance.at(t)
 	if intolerance != ground {
 		blur, blurUntil := w.blur.at(t)

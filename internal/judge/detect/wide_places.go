@@ -13,10 +13,12 @@ type places struct {
 	adrift, unplaced skyline
 	// early is the most that a reading is ahead of its label, and late the most that one is behind.
 	early, late skyline
+	// claimsAhead and claimsBehind are how far from true time the reported offsets reach.
+	claimsAhead, claimsBehind skyline
 }
 
 func (p *places) skylines() []*skyline {
-	return []*skyline{&p.adrift, &p.unplaced, &p.early, &p.late}
+	return []*skyline{&p.adrift, &p.unplaced, &p.early, &p.late, &p.claimsAhead, &p.claimsBehind}
 }
 
 func (p *places) note(c *track.Clock, from, to, epsilon int64) {
@@ -24,6 +26,12 @@ func (p *places) note(c *track.Clock, from, to, epsilon int64) {
 		p.adrift.raise(from, to, 0)
 	} else if c.Unplaced(epsilon) {
 		p.unplaced.raise(from, to, 0)
+	}
+	for each := c; each != nil; each = each.Then() {
+		if claim, reports := each.Reported(); reports {
+			p.claimsAhead.raise(from, to, claim.Hi)
+			p.claimsBehind.raise(from, to, -claim.Lo)
+		}
 	}
 	p.early.raise(from, to+1, c.Shift|grainOf(epsilon))
 	p.late.raise(from, to+1, -c.Shift|grainOf(epsilon))

@@ -70,3 +70,16 @@ func TestAnOverlapOfAFirstMomentWithALastIsFoundThoughLabelsLieFarApart(t *testi
 		}
 	}
 }
+
+func TestOffsetsOfMeasuredClocksCountOnlyAgainstTrueTime(t *testing.T) {
+	claiming := func(fast int64) voice { return voice{claims: always(fast), claimed: 100, back: always(100)} }
+	for name, d := range map[string]duet{
+		"at fast nodes":          {a: claiming(0), b: claiming(0), clusterFast: 50, want: "proven"},
+		"beside one with none":   {a: claiming(0), b: voice{back: always(100)}, clusterFast: -50, want: "proven"},
+		"apart":                  {a: claiming(3000), b: claiming(-3000), clusterFast: 50, want: "uncertain"},
+		"apart from a plain one": {a: claiming(3000), b: voice{fast: always(-2000), claims: always(-2000), claimed: 500}, want: "uncertain"},
+	} {
+		d.handover, d.overlap = 1000, 50
+		t.Run(name, d.play)
+	}
+}

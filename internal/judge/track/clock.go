@@ -112,6 +112,9 @@ func (c *Clock) Measurements() []event.Bound { return c.bounds[:c.measured] }
 // Reported reports whether the process gave its own offset, and returns it.
 func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Range, c.n > c.measured }
 
+// Then returns the later measurement that counts for this clock too, or nil.
+func (c *Clock) Then() *Clock { return c.then }
+
 // Coarse reports whether the measurement is too wide to confirm epsilon.
 func (c *Clock) Coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
 
@@ -139,6 +142,20 @@ func (c *Clock) Extent(epsilon int64) (high, low int64) {
 	}
 	if c.then != nil {
 		thenHigh, thenLow := c.then.Extent(epsilon)
+		high, low = max(high, thenHigh), min(low, thenLow)
+	}
+	return high, low
+}
+
+// ExtentBesideClaims is Extent for a group that also compares its offsets with each other. It leaves out
+// that of a measured clock which is near true time, since label time may be the one that is not.
+func (c *Clock) ExtentBesideClaims(epsilon int64) (high, low int64) {
+	if c.measured == 0 || c.Adrift(epsilon) {
+		return c.Extent(epsilon)
+	}
+	high, low = c.believed(epsilon)
+	if c.then != nil {
+		thenHigh, thenLow := c.then.ExtentBesideClaims(epsilon)
 		high, low = max(high, thenHigh), min(low, thenLow)
 	}
 	return high, low
