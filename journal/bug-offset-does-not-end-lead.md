@@ -7,4 +7,16 @@
 **A failed attempt.** If both reported offsets, the slower was allowed eight times its overrun. An independent test of the fixes then had a clock leap 60 ms under a false offset, at nodes that were
 10 ms slow: ten true violations in ten were `clear`, where the second release is in doubt. That is worse than needless doubt, so it was undone. `TestAFalseOffsetHidesNoLeapAtASlowCluster` guards that.
 
-The two stories may leave the same evidence, in which case only a measurement can tell them apart. `TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow` is expected to fail.
+**No fix is safe.** These two runs leave the same readings, offsets and arrivals. In both, each sender claims to be right within 0.1 ms.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| The nodes | 50 ms slow | 15 ms slow |
+| `a`, whose readings are 50 ms past their arrival | Right, and prompt | 35 ms fast, and prompt |
+| `b`, whose readings are 15 ms past theirs | Right, and 35 ms away | Right, and prompt |
+| `a` opens 15 ms after `b` closes, by the readings | They never coexisted | They overlapped by 20 ms |
+
+To call that `clear` in run 1 is to call a violation `clear` in run 2, where the second release is in doubt. Believing only leads that never jumped would pass both tests, and still do that.
+Measuring either sender, or setting the nodes' clocks, tells the runs apart.
+
+`TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow` is expected to fail.
