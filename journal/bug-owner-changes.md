@@ -11,3 +11,8 @@ Within one shard the two kinds are now kept in order. Three ways to do so across
 - Refusing such a change would also refuse the many in which no set of processes is common to both versions.
 
 No verdict is lost or wrong. `TestVerdictsStayInOrderWhenARuleChangesItsKindAndItsShard` shows it, as an expected failure.
+
+A later look found two more ways, and built neither:
+
+- An `all` rule over exactly two names could belong to their pair's shard. That leaves patterns as they are, and moves the stored rules of that shape to another shard at the upgrade, with no way to hand their state over.
+- Each shard could mark its verdicts at the change, and readers pass the marks together, as after a split. The old version's verdicts after its mark would then need another name, so its last spans would be left out. Time with no verdict is worse than this fault.
