@@ -515,6 +515,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	}
 	if c.Since(20) {
 		serial.Ints(c, &w.inherited)
+		serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
 	}
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)

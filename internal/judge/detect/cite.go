@@ -43,6 +43,8 @@ type cite struct {
 	how     proof
 	// followsAll says the same of end and every start, where that was worked out.
 	followsAll proof
+	// precedesNone says that no chain of messages leads from end to any start.
+	precedesNone bool
 	// In a crowd, latest is the latest that start can have been on its first reference, and
 	// rivals how many of hand.lateStarts the end may precede.
 	latest int64

@@ -149,6 +149,9 @@ func (h *hand) happenedBefore(e, f track.At) track.Cause {
 func (h *hand) testCausality(r *rule, cites []cite, f *finding) {
 	for i := range untested(cites) {
 		c := &cites[i]
+		if c.precedesNone {
+			continue
+		}
 		for _, j := range h.rivals(cites, i) {
 			if i == j {
 				continue

@@ -37,6 +37,6 @@ func (w *wide) citeSwallowed(h *hand, to int64, measured bool) bool {
 	if !w.swallowed(start, to) {
 		return true
 	}
-	f := w.judgeAround(h, cites, w.latest(cites))
+	f := w.judgeAround(h, cites, w.latest(cites), &suspects{})
 	return f.outcome == apart || w.report(h, &f, cites, measured, start)
 }

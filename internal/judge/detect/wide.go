@@ -34,6 +34,8 @@ type wide struct {
 	window, afresh, resumed bool
 	// deadEnds holds the hashes of the choices of intervals that led to no witness at the moment.
 	deadEnds []uint64
+	// suspects is how far a crowd's search at the moment has come, if it had to stop.
+	suspects *suspects
 
 	// These skylines sum up the members' events from moment on: what is in
 	// doubt, how far clocks are ahead and behind, and how far from its label an

@@ -80,10 +80,13 @@ type sighting struct {
 func (w *wide) sightingOf(cites []cite) sighting {
 	s := sighting{moment: w.moment}
 	for i := range cites {
-		s.mark = (s.mark ^ s.mark>>32 + cites[i].from.Opening().Pos()) * 0x9e3779b97f4a7c15
+		s.mark = mix(s.mark, cites[i].from.Opening().Pos())
 	}
 	return s
 }
+
+// mix adds a value to a hash.
+func mix(mark, v uint64) uint64 { return (mark ^ mark>>32 + v) * 0x9e3779b97f4a7c15 }
 
 // foundBefore reports whether the search published these intervals before a member returned.
 func (w *wide) foundBefore(cites []cite) bool {

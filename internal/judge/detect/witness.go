@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -41,7 +40,7 @@ func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) 
 	if !w.settle(h, cites, measured) {
 		return 0, false
 	}
-	if w.current != (condition{}) {
+	if w.suspects = nil; w.current != (condition{}) {
 		return t + 1, true
 	}
 	return w.nextCandidate(h, end), true
@@ -93,7 +92,7 @@ func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
 // settle publishes the witness that the members' latest satisfying intervals lead
 // to, if there is one. It reports false if it must wait.
 func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
-	f := w.narrow(h, cites)
+	f := w.narrow(h, cites, w.resume(h, cites))
 	if h.turn.more {
 		return false
 	}
@@ -161,17 +160,16 @@ func (w *wide) outlasts(cites []cite) bool {
 // narrow replaces intervals until they are not apart. Where one ended before
 // another began, the first has no later one to offer, so the second must give way
 // to an earlier.
-func (w *wide) narrow(h *hand, cites []cite) finding {
-	var moved suspects
+func (w *wide) narrow(h *hand, cites []cite, s *suspects) finding {
 	for {
 		x := w.latest(cites)
 		latest := cites[x].start
 		if latest.Label() != w.moment && !w.outlasts(cites) {
 			return finding{outcome: apart}
 		}
-		f := w.retest(h, cites, x, &moved)
-		if f.outcome != apart {
-			f = w.judgeAround(h, cites, x)
+		f := w.retest(h, cites, x, s)
+		if f.outcome != apart && !h.turn.more {
+			f = w.judgeAround(h, cites, x, s)
 		}
 		if f.outcome != apart {
 			return f
@@ -186,13 +184,11 @@ func (w *wide) narrow(h *hand, cites []cite) finding {
 				return f
 			}
 		}
+		old := cites[f.start].from
 		if !w.giveWay(&cites[f.start], w.members[f.start], latest, false) {
 			return f
 		}
-		if len(cites) <= crowd {
-			moved.ends |= 1<<f.end | 1<<f.start
-			moved.passed[f.start], moved.last = 0, f.start
-		}
+		s.gaveWay(&f, cites, x, old)
 	}
 }
 
@@ -205,42 +201,12 @@ func (w *wide) detour(h *hand, cites []cite) finding {
 	if known {
 		return finding{outcome: apart}
 	}
-	f := w.narrow(h, cites)
+	f := w.narrow(h, cites, &suspects{})
 	if f.outcome == apart && !h.turn.more {
 		i, _ := slices.BinarySearch(w.deadEnds, mark)
 		w.deadEnds, h.turn.more = slices.Insert(w.deadEnds, i, mark), h.work >= h.share
 	}
 	return f
-}
-
-// suspects marks the ends that may yet rule out a start, in a group that is no crowd.
-// Starts only move back, so an end need not be tested again against those that it has passed.
-type suspects struct {
-	ends uint64
-	// last is the interval that moved last. Its end is the likeliest to precede the latest start.
-	last int
-	// passed counts the starts, from the latest round the group.
-	passed [crowd]uint8
-}
-
-// retest looks among the suspects for an interval that closed before another began.
-// In a burst a search takes hundreds of steps back, too many to judge all pairs at each.
-func (w *wide) retest(h *hand, cites []cite, x int, s *suspects) finding {
-	for i := s.last; s.ends != 0; i = bits.TrailingZeros64(s.ends) {
-		c := w.extendAround(h, cites, i, x)
-		for ; c.closed && !c.cut && int(s.passed[i]) < len(cites); s.passed[i]++ {
-			j := (x + int(s.passed[i])) % len(cites)
-			if h.work++; i == j {
-				continue
-			}
-			o, how := w.rule.byClocks(c, cites[j].start)
-			if o == apart || o == proven && how != byBounds && h.happenedBefore(c.end, cites[j].start).Answer == track.Yes {
-				return finding{outcome: apart, end: i, start: j}
-			}
-		}
-		s.ends &^= 1 << i
-	}
-	return finding{}
 }
 
 func (w *wide) latest(cites []cite) int {
@@ -255,13 +221,19 @@ func (w *wide) latest(cites []cite) int {
 
 // judgeAround judges intervals of which number x starts last. Most are ruled out
 // by an end that comes before that start, so it tries those first.
-func (w *wide) judgeAround(h *hand, cites []cite, x int) finding {
+func (w *wide) judgeAround(h *hand, cites []cite, x int, s *suspects) finding {
 	for i := range cites {
 		if o, _ := w.rule.byClocks(w.extendAround(h, cites, i, x), cites[x].start); i != x && o == apart {
 			return finding{outcome: apart, end: i, start: x}
 		}
 	}
-	return h.judgeAll(w.rule, cites, func(i int) track.At { return w.beside(h, i) })
+	if len(cites) > crowd && !s.listed {
+		s.list(cites, x, w.rule.epsilon)
+		if f := w.retest(h, cites, x, s); f.outcome == apart || h.turn.more {
+			return f
+		}
+	}
+	return w.judgeSuspects(h, cites, s)
 }
 
 // extendAround extends interval i as far as the latest start, that of x, requires.
