@@ -191,7 +191,9 @@ func (l *late) run(h *hand) bool {
 	for i := range found {
 		// The next return may begin just after this one's end, and its verdicts must not go back.
 		l.published = max(l.published, min(found[i].From, l.lastOfReturn()))
-		found[i].From = l.published
+		if found[i].From = l.published; found[i].Status != verdict.Violated {
+			found[i].To = max(found[i].To, l.published+1)
+		}
 	}
 	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
 	if l.held != nil {

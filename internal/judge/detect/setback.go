@@ -40,7 +40,7 @@ func (d *Detector) noteSetback(is *presence, to int64) {
 // setbackOf returns how the cluster's time has gone back since the predicate began, once none of its processes has
 // labels from before that. ahead says that it has decided time which is now still to come.
 func (p *predicate) setbackOf(tracks []*track.Track) (back track.Setback, ahead, ok bool) {
-	if !p.hasDecided() {
+	if !p.hasDecided() || p.belated() {
 		return back, false, false
 	}
 	for _, t := range tracks {
@@ -107,7 +107,9 @@ func (w *wide) followSetback(h *hand) {
 		return
 	}
 	if ahead {
-		w.goBack(h, back)
+		if w.goBack(h, back); w.roster != nil {
+			w.roster.left = noBoundary
+		}
 	}
 	w.beginAgain(h, back)
 	*w = wide{predicate: w.predicate, members: w.members, roster: w.roster, moment: w.at, waivedTo: min(w.waivedTo, w.at)}

@@ -268,7 +268,7 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		serial.Ints(c, &b.worse)
 	}
 	if read {
-		serial.Near(c, &b.refRead, time-b.wall)
+		serial.Near(c, &b.refRead, time)
 	}
 	b.arrivals.visit(c, time)
 	if stepped {
