@@ -7,7 +7,7 @@ import (
 )
 
 // A process stands still once it has saved events for standsAfter, while its labels moved by less than leastMove.
-const standsAfter, leastMove = 2 * time.Second, int64(100 * time.Millisecond)
+const standsAfter, leastMove = 2 * time.Second, int64(time.Millisecond)
 
 // stride says when a process's labels last moved, and to where.
 type stride struct {
