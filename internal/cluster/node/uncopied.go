@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -31,7 +32,7 @@ func (h *held) uncopied() time.Duration {
 }
 
 func (h *held) surveyCopies(ctx context.Context) {
-	every := min(max(h.n.cfg.Retain/16, quickestSurvey), slowestSurvey)
+	every := min(max(cmp.Or(h.n.cfg.Retain, math.MaxInt64)/16, quickestSurvey), slowestSurvey)
 	known, age, warned := map[int]int64{}, time.Duration(0), false
 	for again := true; again; again = ctxtime.Sleep(ctx, every) {
 		layout, began := h.n.view.Load().layout, socktime.Now()
