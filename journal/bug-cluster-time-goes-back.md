@@ -12,6 +12,7 @@ And verdicts would stay an hour fast for ever, even after a fault of 3 s.
 **Fix.** Labels now fall. A measured frame that arrives over 1 s before an earlier event's label moves all later labels back to its own (`track/setback.go`). Once all of a predicate's processes have fallen, it begins again
 from there (`detect/setback.go`). Its verdicts stay in order by taking 1 ns each, so alerts still fire and resolve. Nothing is left of this once the time has caught up.
 Memberships move back too: without that, a member that restarted was taken to have been alone in its `all` rule's group, and was reported by itself.
+A first version also began `RULE/via/MEMBER` searches again, and dropped their link to a retrial, which a checkpoint restored. Replicas then parted in `TestExtremeInputNeitherStopsNorPartsReplicas`, so those are left alone.
 
 **Tests.** `TestViolationsAreReportedInOrderOnceTheClustersTimeIsSetBack` plays eight stories under six kinds of rule. See also `TestANewcomerIsJudgedAfterTheClustersTimeIsSetBack`.
 On real nodes with random traffic, only violations within about 0.1 s of a step were not reported.
