@@ -21,9 +21,11 @@ These are single runs of the first finding's load, on three nodes of two cores, 
 |---|---|---|---|---|
 | Before | 650,000, falling to 300,000 | 70 s | 146 s | 1.7M |
 | With the searches mended | 1.1M, but 450,000 for 8 s while senders were apart | 31 s | 46 s | 0 |
-| With the window too | 0.8 to 1.4M | 28 s | 43 s | 0 |
+| With the window too, in two runs | 0.8 to 1.5M | 28 and 26 s | 43 and 36 s | 0 |
 
-What is left is [a judge that is short of cores](bug-late-under-load.md): it makes 45,000 searches a second that the verdicts need, of 115 events each.
+With nine towers at 10,000 changes a second, a round trip of 200 ms and an outage of 15 s, the window alone took the time to be current from 51 s to 7 s.
+
+What is left of the first load is [a judge that is short of cores](bug-late-under-load.md): it makes 45,000 searches a second that the verdicts need, of 115 events each.
 
 **Failed attempts.** A window of nearly four times the whole delay was worse, at 125 s: the wait in the node's queue is part of that delay, so the window fed on itself. The same up to 750 ms gave no clear result.
 

@@ -1,10 +1,23 @@
 # Verdicts are over 10 s late where load passes capacity (open)
 
 The project's own benchmarks found it, in five settings: after all nodes were down for 30 s, after a hub was cut off for as long, under a costly rule with wide bounds,
-while nodes were added or relays asked about, and with 997 tower machines or wide skew. [Performance](../docs/performance.md#loads-that-are-not-held) has the loads.
+while nodes were added or relays asked about, and with 997 tower machines or wide skew. Saved events are judged oldest first and none is skipped, so a verdict waits for all the work before it. No verdict is lost.
 
-The cause is common to them. Saved events are judged oldest first and none is skipped, so a verdict waits for all the work before it. No verdict is lost.
-Only speed or more cores can cure that, and neither was tried here.
+Each was run again on one machine, with a build that logged the judge's busy time, its searches, its reads of history and how far apart the senders were. That found three faults, which are fixed:
+[searches that slowed as a backlog aged, the SDK's window](bug-backlog-feeds-itself.md), and [a search that could not stop](bug-crowd-search-stalls-the-shard.md).
+The rest is work that the verdicts need. [Performance](../docs/performance.md#loads-that-are-not-held) has the loads that are held.
+
+| Setting, on nodes of two cores | The judge's busy time | Cores in use | Most of its work |
+|---|---|---|---|
+| All nodes down, at an even 600,000 a second | 70 to 96% | 1.5 to 1.8 | Not profiled |
+| All nodes down, at an uneven 1M | 80 to 99% | 1.5 to 1.8 | 45,000 searches a second |
+| A hub's return, at 150,000 and 240,000 | 99% | 1.6 to 1.9 | Reading back 1,400 to 2,000 chunks a second, at the lower load |
+| `paused --network`, at 300,000 | 99% | 1.4 to 1.6 | Three quarters is the `all` rule, whose work took twice what it was charged |
+| `--rule pairs`, at 1M | About 97% | 1.6 to 1.8 | Not profiled. [An earlier look](large-group-stalls.md#what-is-left) found it dearer under overload. |
+| `churn --network` | 100% | 1.2 to 1.8 | Raising and publishing the pairs of clocks in doubt |
+| 997 towers that are 14 ms apart, at 300,000 and 600,000 | 98% | 1.7 | Following chains of early messages |
+
+Two settings did not show here. Growing from three nodes to six at 60,000 a second, while three nodes failed, left the slowest violation 8.2 s late. With `--ask-relays`, dense messages and three shards on a simulated network,
+240,000 a second had a p99 of 104 ms. Their findings took nine machines, which were not at hand, so it is not shown that they are only a lack of cores. Nor was the run from 997 machines repeated.
 
 `TestVerdictsAreInTimeOnANodeWithNoTimeToSpare` shows the costly rule in log time, as an expected failure. The others need the full load.
-A hub of 8 or 12 neighbours that was cut off for 30 s was under 1 s late in log time, since its events pay for their own judging. So its delay on a cluster is that of the machines.
