@@ -53,7 +53,9 @@ type wide struct {
 	messages          []string
 	// heard lists the members as senders. It holds only hints, and is not saved.
 	heard []sender
-	sieve sieve
+	// combsAt is the moment from which combing goes on, if receipts are left. It holds for one turn.
+	combsAt int64
+	sieve   sieve
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }
@@ -225,7 +227,9 @@ func (w *wide) run(h *hand) bool {
 	if !w.begun {
 		return false
 	}
+	w.combsAt = forever
 	known, relay := w.listen(h, known)
+	defer func() { h.turn.more = h.turn.more || w.moment >= w.combsAt }()
 	waits := w.waits
 	for w.moment < known {
 		if h.work >= h.share {

@@ -42,7 +42,7 @@ func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
 		}
 	}
 	if dragged {
-		if known = min(known, w.boundedTo(h)); len(w.members) > fewGuests {
+		if known = w.boundedTo(h, known); len(w.members) > fewGuests {
 			known = w.comb(h, known)
 		}
 	}
@@ -66,12 +66,12 @@ func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
 }
 
 // boundedTo returns the label up to which the members' bounds are known for all events that may begin a chain
-// to a receipt. Such an event may be labelled after the receipt.
-func (w *wide) boundedTo(h *hand) int64 {
-	to := int64(forever)
+// to a receipt. Such an event may be labelled after the receipt. If that is before a limit, it makes the
+// predicate wait for the member that sets it.
+func (w *wide) boundedTo(h *hand, to int64) int64 {
 	for _, m := range w.members {
-		if w.measuring && !h.finished && !m.left() && !h.ended(m.track) {
-			to = min(to, m.label-w.rule.epsilon)
+		if w.measuring && !h.finished && !m.left() && !h.ended(m.track) && m.label-w.rule.epsilon < to {
+			to, w.waits[0] = m.label-w.rule.epsilon, m.track
 		}
 	}
 	return to
@@ -109,7 +109,7 @@ func (w *wide) comb(h *hand, known int64) int64 {
 	if w.combedTo(c.teeth, known) <= w.moment+longestFold {
 		h.work += c.run(&h.comb, h.share*walkSteps) / walkSteps
 	}
-	h.work, h.turn.more = h.work+passed/eventsPerWork, h.turn.more || len(c.teeth) > 0
+	h.work, w.combsAt = h.work+passed/eventsPerWork, w.combedTo(c.teeth, forever)-longestFold
 	return w.combedTo(c.teeth, known)
 }
 
