@@ -11,6 +11,9 @@ The note also lacked a comparison with epsilon, so it left doubt after that was 
 
 **Fix.** Every receipt that is passed over is noted with its lead, and each rule asks for those beyond its own epsilon. Leads of each power of two have a span of their own, so that small ones do not prolong the doubt of a large one.
 
-**Test.** `TestAChainThatHasExpiredCountsUnderEachEpsilonThatItBreaks`.
+A test of that fix showed the same on several shards, where nobody had asked for the relay until the receipt had expired. Its note was dropped when the copy began after it, and one note stood
+for all receipts through that relay but named only the first. What cannot be followed then leaves doubt too.
+
+**Tests.** `TestAChainThatHasExpiredCountsUnderEachEpsilonThatItBreaks` and `TestAnExpiredChainCountsThoughItsRelayIsCopiedOnlyLater`.
 
 **Cost.** Up to 48 bytes a process for each power of two of its leads. After epsilon is lowered below a lead whose events have expired, that process's pairs are `uncertain` until a message or a measurement shows that the clocks agree.

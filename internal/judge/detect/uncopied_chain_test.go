@@ -3,7 +3,9 @@ package detect_test
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -74,5 +76,66 @@ func TestARelayIsCopiedFromBeforeAnyChainThroughTheEventThatIsWanted(t *testing.
 	}
 	if start := home.RelayStart("c", 700, math.MaxInt64, 0); start >= 600 || start < 400 {
 		t.Errorf("the copy starts at %d, and should a second before 700", start)
+	}
+}
+
+// The relay is copied only once a narrower rule asks for it, and by then the receipts have expired.
+func TestAnExpiredChainCountsThoughItsRelayIsCopiedOnlyLater(t *testing.T) {
+	t.Parallel()
+	for _, whole := range []bool{false, true} {
+		for early, want := range map[int64]verdict.Status{50: verdict.Uncertain, 3: verdict.Clear} {
+			t.Run(fmt.Sprint(whole, early), func(t *testing.T) {
+				home, r := newRig(t, clash), newRig(t, strings.Replace(clash, "5ms", "100ms", 1))
+				var copies []track.Offer
+				relay := func(at int64, parts ...func(*event.Event)) *event.Event {
+					ev := home.draft("c", at, parts...)
+					f := frameOf(ev)
+					if memo := home.offer(f).Memo; whole || memo != nil && ev.Seq > 1 || len(copies) > 0 {
+						copies = append(copies, track.Offer{Frame: &f, Foreign: memo})
+					}
+					return ev
+				}
+				home.endChunkAfter(31, "c")
+				r.beginOn(asItIs, "a", "b")
+				r.send("b", 499, heard(relay(500)))
+				r.send("b", 1000-early, heard(relay(1000-early, heard(r.send("a", 1000)))))
+				for at := int64(2000); at <= 20_000; at += 1000 {
+					for range 40 {
+						r.beatOn(asItIs, at, "a", "b")
+						relay(at)
+					}
+					r.pass(time.Second)
+				}
+				r.expireAll()
+				r.apply(clash, 20_500)
+				r.offerAll(copies)
+				r.beatsOn(asItIs, 21_000, 30_000, "a", "b")
+				r.expectAt(25_000, want)
+			})
+		}
+	}
+}
+
+// A fast clock has dragged the relay's HLC, so only arrivals show that what was not copied is too old to matter.
+func TestAnOldMessageFromBeforeARelaysCopyHidesNoViolation(t *testing.T) {
+	t.Parallel()
+	home, r := newRig(t, clash), started(t, clash)
+	old, joined := home.send("c", 0, heard(home.send("d", day)), arrived(1)), false
+	home.endChunkAfter(31, "c")
+	for at := int64(10); at <= 350; at += 10 {
+		f := frameOf(home.draft("c", at, arrived(at+1)))
+		memo := home.offer(f).Memo
+		if joined = joined || memo != nil; joined {
+			r.offerAll([]track.Offer{{Frame: &f, Foreign: memo}})
+		}
+	}
+	r.send("b", 4000, heard(old), arrived(4001))
+	r.send("a", 9000, ch(7), arrived(9001))
+	r.send("b", 9050, ch(7), arrived(9051))
+	r.send("a", 9200, ch(1), arrived(9201))
+	r.send("b", 9250, ch(2), arrived(9251))
+	r.beatsOn(asItIs, 10_000, 16_000, "a", "b")
+	if got := r.transcript(); !strings.Contains(got, "clash proven 9050") {
+		t.Errorf("the overlap is not reported:\n%s", got)
 	}
 }

@@ -265,7 +265,7 @@ func (w *Walker) skippedBefore(t *Track, incarnation, seq uint64) bool {
 			next = t.At(r.pos)
 		}
 	}
-	return next.OK() && w.precedes(next)
+	return next.OK() && (w.precedes(next) || next.latest() < w.horizon)
 }
 
 func contradicts(stamp event.Reading, e At) bool {

@@ -35,6 +35,8 @@ type unheard struct {
 	time, lead int64
 	// lost says that they will never be read, which ends no doubt.
 	lost bool
+	// several says that it stands for later receipts too, whose stamps only their events have.
+	several bool
 }
 
 // chainEnds is a chain that has yet to be checked against reported offsets.
@@ -210,14 +212,15 @@ func (t *Track) noteMissing(u unheard) {
 	t.awaitRelay(u)
 }
 
-// followExpired follows the chains through a relay that was missing when their receipt expired.
+// followExpired follows the chains through a relay that was missing when their receipt expired. What it cannot follow leaves doubt.
 func (t *Track) followExpired(u unheard) {
 	pursuit, quarry := t.store.freshPursuit(u.time + 1)
-	if sent := t.store.saved(u.missing); sent.OK() {
+	sent := t.store.saved(u.missing)
+	if sent.OK() {
 		pursuit.unread = append(pursuit.unread, passage{Stamp: sent.stamp()})
 	}
 	_, done := pursuit.read(t, quarry, lateSteps)
-	if t.noteStamps(pursuit, u.pos, u.time); !done {
+	if t.noteStamps(pursuit, u.pos, u.time); !done || !sent.OK() || pursuit.Cut || u.several {
 		// No relay has this name, so its events never come.
 		t.awaitRelay(unheard{pos: u.pos, time: u.time, lead: u.lead, lost: true})
 	}
@@ -283,11 +286,11 @@ func (t *Track) awaitRelay(u unheard) {
 	}
 	if i := t.unheardOf(u.missing.Process, u.lost); i >= 0 {
 		known := &t.unheard[i]
-		lead := max(known.lead, u.lead)
+		lead, several := max(known.lead, u.lead), known.several || u.several || known.pos != u.pos
 		if u.pos < known.pos {
 			*known = u
 		}
-		known.lead = lead
+		known.lead, known.several = lead, several
 		return
 	}
 	if len(t.unheard) == mostUnheard {
@@ -356,7 +359,7 @@ func (t *Track) resumeChains() {
 		u := t.unheard[i]
 		t.dropUnheard(func(o unheard) bool { return o == u })
 		if !u.lost && t.store.lost(u.missing) {
-			t.awaitRelay(unheard{u.missing, u.pos, u.time, u.lead, true})
+			t.awaitRelay(unheard{missing: u.missing, pos: u.pos, time: u.time, lead: u.lead, lost: true})
 		}
 		if u.pos < t.floor {
 			t.followExpired(u)
@@ -370,7 +373,7 @@ func (t *Track) resumeChains() {
 			t.debt, steps = t.debt+spent, steps-1-spent
 			if i := t.unheardOf(u.missing.Process, false); i >= 0 {
 				// The rest waits for more of the same relay.
-				t.unheard[i].lead = max(t.unheard[i].lead, u.lead)
+				t.unheard[i].lead, t.unheard[i].several = max(t.unheard[i].lead, u.lead), t.unheard[i].several || u.several
 				break
 			}
 		}
@@ -448,7 +451,9 @@ func (t *Track) visitChains(c *serial.Codec) {
 		c.String(&u.missing.Process)
 		serial.Ints(c, &u.missing.Incarnation, &u.missing.Seq, &u.pos)
 		serial.Ints(c, &u.time, &u.lead)
-		c.Bools(&u.lost)
+		if c.Bools(&u.lost); c.Since(20) {
+			c.Bools(&u.several)
+		}
 		if c.Reading() {
 			t.store.listRelayed(u.missing.Process, t)
 		}
