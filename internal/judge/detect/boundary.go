@@ -15,9 +15,22 @@ type boundary struct{ label, slack int64 }
 // noBoundary is before all time.
 var noBoundary = boundary{label: ground}
 
+// with returns the later of two leavings, with slack enough for both.
+func (b boundary) with(o boundary) boundary {
+	label := max(b.label, o.label)
+	return boundary{label, max(b.label+b.slack, o.label+o.slack) - label}
+}
+
+// noteLeaving takes in a stint that has ended by the search's moment.
+func (w *wide) noteLeaving(t *track.Track, s stint) {
+	if s.since < s.until {
+		w.roster.left = w.roster.left.with(w.boundaryAt(t, s.stop-1, s.until))
+	}
+}
+
 // boundaryAt is one that a member's event makes.
-func (w *wide) boundaryAt(m *member, pos uint64, label int64) boundary {
-	if e := m.track.At(max(pos, m.track.Oldest())); e.OK() {
+func (w *wide) boundaryAt(t *track.Track, pos uint64, label int64) boundary {
+	if e := t.At(max(pos, t.Oldest())); e.OK() {
 		return boundary{label, w.slackOf(e.Clock())}
 	}
 	return boundary{label, w.rule.reach()}
@@ -25,7 +38,11 @@ func (w *wide) boundaryAt(m *member, pos uint64, label int64) boundary {
 
 // margin is how far apart the labels of a boundary and of a member's event near the moment must be, to show their order.
 func (w *wide) margin(b boundary) int64 {
-	slack := b.slack + max(w.slack.highest(w.moment, w.moment+w.rule.reach()), 0)
+	return w.marginFor(b.slack + max(w.slack.highest(w.moment, w.moment+w.rule.reach()), 0))
+}
+
+// marginFor is that of two labels whose slacks add up to the given one.
+func (w *wide) marginFor(slack int64) int64 {
 	if slack >= w.rule.reach() && !w.reported && !w.measuring {
 		return w.rule.epsilon
 	}
@@ -53,10 +70,17 @@ func (w *wide) clearsBoundaries(cites []cite) (clears bool, awaited *track.Track
 	if w.roster == nil {
 		return true, nil
 	}
-	began, gone := cites[w.latest(cites)].start.Label(), w.roster.left.label+w.margin(w.roster.left)
-	from := max(began, w.roster.left.label)
+	if w.moment < w.roster.unknownTo {
+		return false, nil
+	}
+	left := w.roster.left
+	began, gone := cites[w.latest(cites)].start.Label(), left.label+w.margin(left)
+	from := max(began, left.label)
 	for _, m := range w.roster.waiting {
-		if m.since <= from+w.rule.reach() && m.since <= from+w.margin(w.boundaryAt(m, m.first, m.since)) {
+		if m.since > from+w.rule.reach() {
+			continue
+		}
+		if joined := w.boundaryAt(m.track, m.first, m.since); m.since <= max(from+w.margin(joined), left.label+w.marginFor(left.slack+joined.slack)) {
 			return false, nil
 		}
 	}

@@ -124,7 +124,9 @@ func (d *Detector) remove(chosen []bool) {
 	kept, indexes := make([]watchers, 0, len(chosen)), make([]int32, len(chosen))
 	for i, t := range d.store.Tracks {
 		if chosen[i] {
-			indexes[i] = nobody
+			if indexes[i] = nobody; d.watchers[i].left() {
+				d.tombstones.lose(d.watchers[i].until)
+			}
 			delete(d.queries, t)
 			delete(d.givenUp, t)
 			continue

@@ -71,7 +71,10 @@ func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 			d.shortenSilence(t, since)
 		}
 		if o.Pos > 0 {
-			is.earlier = append(slices.DeleteFunc(is.earlier, func(s stint) bool { return s.stop < t.Oldest() }), is.stint)
+			for ; len(is.earlier) > 0 && is.earlier[0].stop < t.Oldest(); is.earlier = is.earlier[1:] {
+				d.tombstones.lose(is.earlier[0].until)
+			}
+			is.earlier = append(is.earlier, is.stint)
 		}
 		is.stint = unending
 		is.first, is.since = o.Pos, since
@@ -129,6 +132,9 @@ func (d *Detector) leave(t *track.Track, end uint64, until int64, silent bool) {
 	latest := until
 	if n := len(d.departures); n > 0 {
 		latest = max(latest, d.departures[n-1].latest)
+	}
+	if len(d.departures) == mostDepartures {
+		d.tombstones.lose(d.departures[0].until)
 	}
 	d.departures = newest(append(d.departures, departure{t, until, latest}), mostDepartures)
 	for r, g := range d.openTenures {

@@ -23,6 +23,8 @@ type roster struct {
 	began int64
 	// left is the latest leaving that the search has come to.
 	left boundary
+	// unknownTo is the label up to which the group may have had members that were forgotten before the search began.
+	unknownTo int64
 	// number counts the searches that were made before it.
 	number uint64
 }
@@ -149,8 +151,8 @@ func (d *Detector) regroup(w *wide) {
 		d.keepApart(m)
 		switch {
 		case m.until <= max(w.moment, m.since):
-			if m.since < m.until && w.roster.left.label < m.until && m.until <= w.moment {
-				w.roster.left = w.boundaryAt(m, m.stop-1, m.until)
+			if m.until <= w.moment {
+				w.noteLeaving(m.track, m.stint)
 			}
 			d.unseat(m)
 		case m.optional && m.since > w.moment:
@@ -192,11 +194,13 @@ func (d *Detector) keepApart(m *member) {
 func (d *Detector) createOpen(r *rule, g *tenure, from int64) *predicate {
 	w := d.createWide(r, g.group.Processes, from)
 	d.openRoster(w, g)
-	for _, t := range slices.Concat(g.members[len(g.group.Processes):], d.departedSince(g, from)) {
+	for _, t := range slices.Concat(g.members[len(g.group.Processes):], d.departedSince(g, max(from, ground)-r.reach())) {
 		is := d.watchersOf(t).presence
 		for _, s := range slices.Concat(is.earlier, []stint{is.stint}) {
 			if s.until > from {
 				d.enrol(w, t, s)
+			} else if s.until > max(from, ground)-r.reach() {
+				w.noteLeaving(t, s)
 			}
 		}
 	}
@@ -204,7 +208,7 @@ func (d *Detector) createOpen(r *rule, g *tenure, from int64) *predicate {
 }
 
 func (d *Detector) openRoster(w *wide, g *tenure) {
-	w.roster = &roster{size: g.group.Size, left: noBoundary, number: d.searchesMade}
+	w.roster = &roster{size: g.group.Size, left: noBoundary, unknownTo: d.tombstones.lastLeft, number: d.searchesMade}
 	d.searches[w], d.searchesMade = true, d.searchesMade+1
 }
 

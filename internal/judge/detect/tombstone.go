@@ -32,10 +32,12 @@ type tombstones struct {
 	byName map[uint64]tombstone
 	// floor is the latest until of those that were dropped.
 	floor int64
+	// lastLeft is the latest label at which a stint that is no longer known ended.
+	lastLeft int64
 }
 
 func newTombstones() tombstones {
-	return tombstones{byName: map[uint64]tombstone{}, floor: math.MinInt64}
+	return tombstones{byName: map[uint64]tombstone{}, floor: math.MinInt64, lastLeft: math.MinInt64}
 }
 
 func hashName(name string) uint64 {
@@ -72,6 +74,9 @@ func (s *tombstones) add(name string, stone tombstone) {
 	s.byName[hashName(name)] = stone
 }
 
+// lose notes that a stint which ended at a label is no longer known.
+func (s *tombstones) lose(until int64) { s.lastLeft = max(s.lastLeft, until) }
+
 // until returns the latest label at which a forgotten process of that name can have left.
 func (s *tombstones) until(name string) int64 {
 	if stone, ok := s.find(name); ok {
@@ -81,7 +86,9 @@ func (s *tombstones) until(name string) int64 {
 }
 
 func (s *tombstones) visit(c *serial.Codec) {
-	serial.Ints(c, &s.floor)
+	if serial.Ints(c, &s.floor); c.Since(20) {
+		serial.Ints(c, &s.lastLeft)
+	}
 	hashes := slices.Sorted(maps.Keys(s.byName))
 	serial.Slice(c, &hashes, func(hash *uint64) {
 		serial.Ints(c, hash)

@@ -1,0 +1,98 @@
+package detect_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+)
+
+// downTogether has w0 and w1 down from the start, on clocks that are known to be right.
+func downTogether(t *testing.T, source string) *rig {
+	r := newRig(t, source)
+	r.send("w0", 0, ch(1), offset(-10, 10))
+	r.send("w1", 0, ch(1), offset(-10, 10))
+	return r
+}
+
+func (r *rig) expectNoProof() {
+	r.Helper()
+	r.pass(6 * time.Second)
+	if got := r.transcript(); !strings.Contains(got, "possible") || strings.Contains(got, "proven") {
+		r.Errorf("the violations should be only possible:\n%s", got)
+	}
+}
+
+// The old server may be 3 ms slow, and so may have stopped after the new one began.
+func TestNoOutageIsProvenBetweenALeavingAndAJoiningThatMayHaveCrossed(t *testing.T) {
+	t.Parallel()
+	r := downTogether(t, groupRule("'w*'"))
+	r.send("w2", 0, ch(0), offset(-3000, 3000))
+	r.send("w2", 100, ends)
+	r.send("w3", 102, ch(0), offset(-10, 10))
+	r.beat(600, "w0", "w1", "w3")
+	r.expectNoProof()
+}
+
+func TestAMemberThatLeavesLaterDoesNotSettleWhenAnotherLeft(t *testing.T) {
+	t.Parallel()
+	r := downTogether(t, groupRule("'w*'"))
+	r.send("w2", 0, ch(0), offset(-4000, 4000))
+	r.send("w3", 0, ch(0), offset(-10, 10))
+	r.send("w2", 100, ends)
+	r.send("w3", 101, ends)
+	r.send("w0", 103, ch(0))
+	r.beat(600, "w0", "w1")
+	r.expectNoProof()
+}
+
+func TestANewRuleKnowsWhoLeftJustBeforeIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, unrelated)
+	r.send("w0", 0, ch(1))
+	r.send("w1", 0, ch(1))
+	r.send("w2", 0, ch(0))
+	r.send("w2", 100, ends)
+	r.apply(groupRule("'w*'"), 101)
+	r.beat(102, "w0", "w1")
+	r.send("w0", 103, ch(0))
+	r.beat(600, "w0", "w1")
+	r.expectNoProof()
+}
+
+// x served all through the gap of a and b, and is forgotten before they return.
+func TestAGapProvesNothingOnceAMemberOfItsTimeIsForgotten(t *testing.T) {
+	t.Parallel()
+	r := silenced(t, everyOn2("[a, b, 'x*'], size: 2"))
+	r.send("x", 10, ch(1))
+	r.GiveUp("a", 0)
+	r.GiveUp("b", 0)
+	r.send("x", 2000, ends)
+	r.pass(time.Hour)
+	r.expireAll()
+	r.pass(time.Hour)
+	r.expireAll()
+	r.expectForgotten(time.Minute, "x")
+	for _, process := range []string{"a", "b"} {
+		r.send(process, 50, restarted, ch(2))
+		r.send(process, 500, ch(1))
+	}
+	r.beat(3000, "a", "b")
+	r.pass(6 * time.Second)
+	r.expectNoProof()
+}
+
+// w2 may be 3 ms slow, and so may have begun to serve only after the outage had.
+func TestAnOutageJustAfterAJoiningByLabelsIsNotClear(t *testing.T) {
+	t.Parallel()
+	bug, r := knownbug.Open(t, "joiner-hides-outage"), newRig(t, groupRule("'w*'"))
+	r.send("w0", 0, ch(0))
+	r.send("w1", 0, ch(1))
+	r.send("w2", 99, ch(0))
+	r.send("w0", 100, ch(1))
+	r.beat(600, "w0", "w1", "w2")
+	if r.pass(6 * time.Second); !strings.Contains(r.transcript(), "possible") {
+		bug.Shows("no violation is reported")
+	}
+}
