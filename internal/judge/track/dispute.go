@@ -104,7 +104,26 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	if confirmed && !d.suspected && e.Pos() > d.received {
 		return true
 	}
-	return d.explained(sent, received, epsilon)
+	return d.explained(sent, received, epsilon) && (!onlyLeadShows(sent, received, epsilon) || steppedLately(sender, sent, e))
+}
+
+// onlyLeadShows reports whether nothing but arrivals shows that the clocks of a message's two ends were skewed.
+// That doubt also ends if frames become later, which says nothing against the message.
+func onlyLeadShows(sent, received At, epsilon int64) bool {
+	a, b := *sent.Clock(), *received.Clock()
+	leads := a.Lead().outruns(b.Lead(), epsilon)
+	a.lead.shown = 0
+	return leads && !sent.Has(Bad) && Agree(&a, &b, epsilon) != Skewed
+}
+
+// steppedLately reports whether a sender's clock has stepped after an event, and since the receiver's event before e.
+func steppedLately(sender, after, e At) bool {
+	for before := e.Prev(); before.OK() && sender.OK() && sender.Pos() > after.Pos() && sender.Label() >= before.Label(); sender = sender.Prev() {
+		if sender.Has(Stepped) {
+			return true
+		}
+	}
+	return false
 }
 
 // explained reports whether something else shows which clock was wrong, or that the stamp was.

@@ -61,7 +61,7 @@ func (u *unshown) undoneBy(r event.Range, epsilon int64) bool {
 // measure keeps as much of the steps as a measurement leaves standing and cannot show by itself.
 func (u *unshown) measure(r event.Range, epsilon int64) {
 	size, sign, standing, jitter := abs(u.sum), u.sign(), u.standing(r), epsilon/jitterParts
-	if size == 0 || r.Width() <= size/2 || size > epsilon && narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2 {
+	if size == 0 || size > epsilon && narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2 {
 		*u = unshown{}
 		return
 	}
