@@ -20,17 +20,29 @@ const (
 // batch fits messages to what a receiver takes. One that is too large may be refused as such,
 // or be cut off, or take too long. Or the receiver may refuse all that hold a certain episode.
 type batch struct {
-	// size is the most episodes to send next. It does not pass ceiling, which lapses at the time until.
-	size, ceiling int
-	until         time.Time
+	// size is the most episodes to send next, and resent the most of those that have failed.
+	// Neither passes ceiling, which lapses at the time until.
+	size, resent, ceiling int
+	until                 time.Time
+	// resends says that it is the turn of those that have failed.
+	resends bool
 }
 
-func newBatch() batch { return batch{size: mostSent, ceiling: mostSent} }
+func newBatch() batch { return batch{size: mostSent, resent: mostSent, ceiling: mostSent} }
 
-// choose puts last those that have just failed. Otherwise it puts news first, and then those that have waited longest.
-// One that has failed alone goes only with its like.
+func (e *episode) hasFailed() bool { return !e.failed.IsZero() }
+
+// choose lets the episodes that have failed take turns with the rest, so that neither holds up the other.
+// It puts last those that have just failed. Otherwise it puts news first, and then those that have waited longest.
 func (b *batch) choose(due []*episode) []*episode {
-	if len(due) <= b.size && !slices.ContainsFunc(due, func(e *episode) bool { return e.spurned }) {
+	if alike := slices.DeleteFunc(slices.Clone(due), func(e *episode) bool { return e.hasFailed() != b.resends }); len(alike) > 0 {
+		due = alike
+	}
+	size := b.size
+	if slices.ContainsFunc(due, (*episode).hasFailed) {
+		size = b.resent
+	}
+	if len(due) <= size {
 		return due
 	}
 	rank := func(e *episode) int {
@@ -45,27 +57,33 @@ func (b *batch) choose(due []*episode) []*episode {
 	slices.SortStableFunc(due, func(x, y *episode) int {
 		return cmp.Or(x.failed.Compare(y.failed), rank(x)-rank(y), x.told.Compare(y.told))
 	})
-	alike := slices.DeleteFunc(slices.Clone(due), func(e *episode) bool { return e.spurned != due[0].spurned })
-	return alike[:min(len(alike), b.size)]
+	return due[:size]
 }
 
 // adapt takes the outcome of sending some episodes.
 func (b *batch) adapt(sent []*episode, err error, now time.Time) {
 	tooLarge, failed := errors.Is(err, refusal(http.StatusRequestEntityTooLarge)), now
-	if err == nil {
-		b.size, failed = max(b.size, 2*len(sent), fewestSent), time.Time{}
-	} else {
-		b.size = max(len(sent)/2, 1)
+	again, half := sent[0].hasFailed(), max(len(sent)/2, 1)
+	switch grown := max(2*len(sent), fewestSent); {
+	case err == nil && again:
+		b.size, b.resent, failed = max(b.size, grown), max(b.resent, grown), time.Time{}
+	case err == nil:
+		b.size, failed = max(b.size, grown), time.Time{}
+	case again:
+		b.resent = half
+	default:
+		b.size, b.resent = half, half
 	}
+	b.resends = !again
 	for _, e := range sent {
-		e.failed, e.spurned = failed, err != nil && (e.spurned || len(sent) == 1)
+		e.failed = failed
 	}
 	switch {
 	case tooLarge && len(sent) > 1:
-		b.ceiling, b.until = b.size, now.Add(heedFor)
+		b.ceiling, b.until = half, now.Add(heedFor)
 	case tooLarge, now.After(b.until):
 		// One episode that is too large says nothing of the others.
 		b.ceiling = mostSent
 	}
-	b.size = min(b.size, b.ceiling)
+	b.size, b.resent = min(b.size, b.ceiling), min(b.resent, b.ceiling)
 }

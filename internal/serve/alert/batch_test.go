@@ -71,3 +71,28 @@ func TestMessagesGrowAgainAfterOneWasTooLarge(t *testing.T) {
 		t.Errorf("%d episodes were delivered in ten messages", took)
 	}
 }
+
+func TestAnEpisodeThatFailedIsSentAgainAmongSteadyNews(t *testing.T) {
+	for _, refused := range []int{0, 1} {
+		for _, failed := range []int{1, 2, 40} {
+			s, b, took := newScene(t), newBatch(), 0
+			s.violate("bad", refused)
+			s.violate("old", failed)
+			s.offer(&b, func([]*episode) error { return refusal(http.StatusServiceUnavailable) })
+			const seconds = 90
+			for i := range seconds {
+				s.violate(fmt.Sprint("new-", i, "-"), 1)
+				took += s.offer(&b, func(due []*episode) error {
+					if slices.ContainsFunc(due, func(e *episode) bool { return e.Rule == "bad0" }) {
+						return refusal(http.StatusBadRequest)
+					}
+					return nil
+				})
+			}
+			left := slices.DeleteFunc(s.due(s.now), func(e *episode) bool { return e.Rule == "bad0" || e.Rule == fmt.Sprint("new-", seconds-1, "-0") })
+			if len(left) > 0 {
+				t.Errorf("with %d failed and %d refused, %d were delivered, but not %s", failed, refused, took, left[0].Rule)
+			}
+		}
+	}
+}

@@ -73,9 +73,8 @@ type episode struct {
 	// lively is when it last had news, or was announced. heard is when the receiver
 	// had heard of it at the latest, and told when it last did.
 	opened, announced, lively, heard, told time.Time
-	// failed is when it was last in a message, if that was not delivered. spurned says that it has failed alone.
-	failed  time.Time
-	spurned bool
+	// failed is when it was last in a message, if that was not delivered.
+	failed time.Time
 	// owed says that a repeat is yet to be delivered, and closed that its resolution has been.
 	owed, closed bool
 	// partial says that it is a storm of which a failover may have forgotten active subjects.
