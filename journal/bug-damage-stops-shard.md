@@ -1,11 +1,14 @@
-# A bad byte in a shard's only copy can stop it for good (open)
+# Damage to a shard's only copy can stop it for good (open for more than one block)
 
 An independent test of the operator's tools flipped one byte in the copied-forward event of an idle process. At the next expiry every replica that had the byte stopped at the same entry, and `--trust-disk` did not help.
-The docs said that such a shard goes on.
+The test reached three replicas through [damage from before an upgrade](bug-old-damage-spreads.md), which is fixed. What remained needs a shard with one copy, or the same record damaged in all.
 
-The test reached three replicas through [damage from before an upgrade](bug-old-damage-spreads.md), which is fixed. What remains needs a shard with one copy, or the same record damaged in all.
+Expiry reads that event to copy it forward again, while it applies a tick that is already committed, and the judge reads it as the process's newest. To pass over it would make a replica differ from one
+that can read it. An entry that gives the process up comes too late, since the tick is before it in the log.
 
-Expiry reads that event to copy it forward again, while it applies a tick that is already committed. Two ways round were weighed, and neither was built for lack of time. To pass over the record would make
-a replica differ from one that can read it. To commit an entry that gives the process up comes too late, since the tick is before it in the log.
+So the record is now recovered. The checkpoint keeps for each file the XOR of its 4 KiB blocks, taken as they are written. That says which bits of a bad block are wrong, and the file's CRC says which block it is.
+The replica writes the block back, logs a warning, and goes on with nothing lost. `TestALoneNodeMendsAnIdleProcessesLastEventAndGoesOn` and `TestAnyOneBlockIsMendedAndTwoAreLeftAlone` show it.
+It costs up to 4 KiB a file in every checkpoint, and a pause to read the bad file once. To correct a byte from its record's CRC alone was rejected: worse damage would too often pass for such a byte.
 
-`TestAShardGoesOnWithoutTheOnlyCopyOfAnIdleProcessesLastEvent` shows it, as an expected failure.
+With two bad blocks in one file the parity is not enough, and the shard still stops. So it does if the file was damaged under an earlier release, which kept no parity.
+`TestALoneNodeGoesOnWithTwoBadBlocksInAnIdleProcessesLastEvent` shows that, as an expected failure.

@@ -42,6 +42,8 @@ type applier struct {
 	mustCopy bool
 	// damaged says that a peer's checkpoint is wanted, since this one has a bad file.
 	damaged bool
+	// badFile names the one that was last found so.
+	badFile string
 	// err is why the Machine last closed, until it applies again.
 	err    error
 	openAt ticks
@@ -59,7 +61,7 @@ func (c *Core) noteMachineFailed(err error) {
 		c.noteFault(fault)
 	case errors.As(err, &logDamage):
 		a.openAt = c.now + 1 // by when the repair has begun
-	case errors.Is(err, vfs.ErrDamaged):
+	case errors.Is(err, vfs.ErrDamaged), isDamage(err) && errors.As(err, new(*FileError)):
 		if c.noteDamage(err); !a.mustDiscard {
 			a.err, a.openAt = err, c.now+reopenAfter
 		}

@@ -48,10 +48,13 @@ func (m manifest) append(b []byte) []byte {
 	}
 	// A large state is not copied once more for its checksum.
 	const room = 32
-	b = varint.AppendBytes(slices.Grow(b, len(m.State)+len(m.Files)*binary.MaxVarintLen32+room), m.State)
-	// The sums come last, where an earlier release passes over them if it is put back.
+	b = varint.AppendBytes(slices.Grow(b, len(m.State)+len(m.Files)*(2*binary.MaxVarintLen32+blockBytes)+room), m.State)
+	// The sums and parities come last, where an earlier release passes over them if it is put back.
 	for _, f := range m.Files {
 		b = varint.AppendUints(b, uint64(f.Sum))
+	}
+	for _, f := range m.Files {
+		b = varint.AppendBytes(b, f.Parity)
 	}
 	return b
 }
@@ -74,6 +77,9 @@ func readManifest(r *varint.Reader) (m manifest, err error) {
 	if m.unsummed = len(m.Files) > 0 && r.Len() == 0; !m.unsummed {
 		for i := range m.Files {
 			m.Files[i].Sum = uint32(r.Uint())
+		}
+		for i := range m.Files {
+			m.Files[i].Parity = r.Text()
 		}
 	}
 	return m, r.Err()
@@ -129,8 +135,8 @@ func (s shelf) prepare(machine Machine) (manifest, error) {
 	if err := s.rewind(m.Files); err != nil || !m.unsummed {
 		return m, err
 	}
-	for i, f := range m.Files {
-		if m.Files[i].Sum, err = s.firstSum(f, machine); err != nil {
+	for i := range m.Files {
+		if err = s.firstSum(&m.Files[i], machine); err != nil {
 			return m, err
 		}
 	}
@@ -138,22 +144,22 @@ func (s shelf) prepare(machine Machine) (manifest, error) {
 	return m, s.save(m, m.Files)
 }
 
-// firstSum gives a checksum to a file that has had none. One that is already damaged gets a wrong one,
-// so that it fails every check from now on, and is replaced rather than passed on.
-func (s shelf) firstSum(f File, machine Machine) (uint32, error) {
-	sum, err := s.sum(f.Name, 0, 0, f.Size)
-	auditor, audits := machine.(Auditor)
-	if err != nil || !audits {
-		return sum, err
-	}
-	err = s.withFile(f.Name, func(file vfs.File) error {
+// firstSum gives a checksum and a parity to a file that has had none. One that is already damaged gets a wrong
+// checksum, so that it fails every check from now on, and is replaced rather than passed on.
+func (s shelf) firstSum(f *File, machine Machine) error {
+	return s.withFile(f.Name, func(file vfs.File) error {
+		sum, parity, err := survey(file, f.Size)
+		f.Sum, f.Parity = sum, string(parity)
+		auditor, audits := machine.(Auditor)
+		if err != nil || !audits {
+			return err
+		}
 		sound, err := auditor.Sound(f.Name, io.NewSectionReader(file, 0, f.Size))
 		if !sound {
-			sum = ^sum
+			f.Sum = ^sum
 		}
 		return err
 	})
-	return sum, err
 }
 
 // withFile runs use on one of the Machine's files, which must exist.

@@ -30,7 +30,7 @@ func (t *tally) add(data []byte) error {
 
 func (t *tally) check() error {
 	if t.seen >= t.Size && t.sum != t.Sum {
-		return fmt.Errorf("%s fails its checksum: %w", t.Name, vfs.ErrDamaged)
+		return &FileError{t.Name, fmt.Errorf("%s fails its checksum: %w", t.Name, vfs.ErrDamaged)}
 	}
 	return nil
 }
@@ -41,7 +41,7 @@ func (s shelf) sum(name string, sum uint32, from, to int64) (uint32, error) {
 		for buffer := make([]byte, min(to-from, sumBytes)); from < to; from += sumBytes {
 			piece := buffer[:min(to-from, sumBytes)]
 			if err := vfs.ReadFull(f, piece, from); err != nil {
-				return err
+				return &FileError{name, err}
 			}
 			sum = varint.Sum(sum, piece)
 		}
@@ -57,17 +57,21 @@ func (c *Core) keeps(name string) bool {
 }
 
 // noteDamage sees to a checkpoint that has a bad file. It is discarded only if the log can make it
-// again. Otherwise it may be the only one, and stays in use until a peer's has arrived: the Machine
-// checks whatever it reads.
+// again. Otherwise it may be the only one, and stays in use until it is mended or a peer's has arrived:
+// the Machine checks whatever it reads.
 func (c *Core) noteDamage(err error) {
 	a := &c.applier
 	first, last := c.log.Bounds()
 	if !a.damaged {
 		c.cfg.Logger.Warn("the checkpoint is damaged and will be rebuilt", "error", err)
 		c.counts.Repairs++
+		a.badFile = ""
 	}
 	if first == 1 && last >= a.saved.Index && c.log.Damage() == nil {
 		c.discardMachine()
+	}
+	if bad, named := errors.AsType[*FileError](err); named {
+		a.badFile, c.upkeep.mustMend = bad.Name, true
 	}
 	a.damaged, c.upkeep.files = true, fileScrub{at: c.now + scrubRest}
 }

@@ -1,5 +1,10 @@
 package replica
 
+import (
+	"errors"
+	"slices"
+)
+
 const (
 	repeatRequestAfter = second / 2
 	// Chunks grow while they arrive within this time, and shrink once they take twice that. A slow
@@ -23,6 +28,8 @@ type copyOffer struct {
 	id           uint64
 	manifest     manifest // without its State
 	manifestSize uint64
+	// badFile names a file that the borrower must have itself, if the lender knows of one.
+	badFile string
 }
 
 func (o *copyOffer) isManifest(file uint64) bool { return file >= uint64(len(o.manifest.Files)) }
@@ -125,7 +132,7 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 		return
 	}
 	first, _ := c.log.Bounds()
-	if !o.manifest.suits(first) || !c.worthCopying(o.manifest) {
+	if !o.manifest.suits(first) || !c.worthCopying(o.manifest) || !c.completes(o) {
 		c.endFetch(repeatRequestAfter)
 		return
 	}
@@ -141,6 +148,13 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 	}
 	f.chunkBytes = c.smallestChunk()
 	c.requestChunk(f.chunkBytes)
+}
+
+// completes reports whether this member has what the lender cannot give. Only one that is itself damaged takes such an offer.
+func (c *Core) completes(o *copyOffer) bool {
+	a := &c.applier
+	i := slices.IndexFunc(o.manifest.Files, func(f File) bool { return f.Name == o.badFile })
+	return i < 0 || a.damaged && !a.mustCopy && a.badFile != o.badFile && slices.Contains(a.saved.Files, o.manifest.Files[i])
 }
 
 // worthCopying weighs the entries that m would skip against the bytes to copy.
@@ -182,6 +196,9 @@ func (c *Core) storeChunkJob() *Job {
 			switch {
 			case err != nil:
 				c.cfg.Logger.Warn("cannot store a copied checkpoint", "error", err)
+				if bad, named := errors.AsType[*FileError](err); named && bad.Name == offer.badFile {
+					c.noteDamage(err) // It was copied only because this member's is bad too.
+				}
 				c.endFetch(second)
 			case stock.complete():
 				a.mustCopy, a.damaged, a.err, a.fault, a.openAt = false, false, nil, nil, 0

@@ -34,7 +34,10 @@ func (l *loan) close() (err error) {
 }
 
 func (r *copyRequest) deliver(c *Core, from uint64) {
-	if !c.applier.open || c.applier.mustClose || c.applier.damaged {
+	// One that has closed its Machine to repair a file finishes its loans, since its lender may be its borrower.
+	a := &c.applier
+	finishes := !r.wantOffer && a.damaged && !a.mustCopy && !a.mustDiscard
+	if (!a.open || a.mustClose) && !finishes || a.damaged && a.badFile == "" {
 		return
 	}
 	if c.upkeep.loans == nil {
@@ -68,6 +71,9 @@ func (c *Core) lendJob(borrower uint64) *Job {
 			// A file that has expired since the loan began says nothing of the checkpoint that is in use.
 			if isDamage(err) && (l.offer == nil || c.keeps(l.tally.Name)) {
 				c.noteDamage(err)
+			}
+			if offer, ok := answer.(*copyOffer); ok && c.applier.damaged {
+				answer = &copyOffer{offer.id, offer.manifest, offer.manifestSize, c.applier.badFile}
 			}
 			// The borrower checks too, and a bad chunk turns it to another lender sooner than silence.
 			if answer != nil {
@@ -128,6 +134,6 @@ func (l *loan) begin(s shelf, id uint64) error {
 	}
 	l.files = append(l.files, f)
 	size, err := f.Size()
-	l.offer = &copyOffer{id, m.withoutState(), uint64(size)}
+	l.offer = &copyOffer{id, m.withoutState(), uint64(size), ""}
 	return err
 }

@@ -11,7 +11,8 @@ import (
 //
 // After Close, Open may be called again, at an earlier or a later index: that
 // is how a member repairs itself. An error or a panic in any method closes the machine.
-// An error that matches vfs.ErrDamaged also has its files replaced, once there are better ones.
+// An error that matches vfs.ErrDamaged also has its files replaced, once there are better ones,
+// unless it is a FileError and that file can be mended.
 type Machine interface {
 	// Open loads the state after entry from.Index. The folder holds exactly
 	// from.Files, cut to their sizes. A new machine gets the zero Checkpoint.
@@ -83,4 +84,6 @@ type File struct {
 	Size int64
 	// Sum is varint.Sum of those bytes, taken as they were written and not read back.
 	Sum uint32
+	// Parity is their Parity, taken in the same way. Without it, only a peer or the log can repair the file.
+	Parity string
 }

@@ -63,7 +63,7 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 	case kindCopyRequest:
 		m = &copyRequest{r.Uint(), r.Byte() != 0, cursor{r.Uint(), r.Uint()}, r.Uint()}
 	case kindCopyOffer:
-		offer := &copyOffer{id: r.Uint(), manifestSize: r.Uint()}
+		offer := &copyOffer{id: r.Uint(), manifestSize: r.Uint(), badFile: r.Text()}
 		if offer.manifest, err = readManifest(&r); offer.manifest.unsummed {
 			r.Fail()
 		}
@@ -104,7 +104,7 @@ func (r *copyRequest) encode(b []byte) [][]byte {
 }
 
 func (o *copyOffer) encode(b []byte) [][]byte {
-	return [][]byte{o.manifest.append(varint.AppendUints(b, kindCopyOffer, o.id, o.manifestSize))}
+	return [][]byte{o.manifest.append(varint.AppendBytes(varint.AppendUints(b, kindCopyOffer, o.id, o.manifestSize), o.badFile))}
 }
 
 func (k *copyChunk) encode(b []byte) [][]byte {

@@ -19,7 +19,7 @@ func sampleMessages() []message {
 		&report{5, 3, position{3, 9}, unknownEnd, members, true, true, unpacked},
 		refusal{ErrOverloaded},
 		&copyRequest{1, true, cursor{2, 3}, 4},
-		&copyOffer{1, manifest{Checkpoint: Checkpoint{Index: 9, Oldest: 4, Files: []File{{"a", 10, 5}}}, term: 3}, 77},
+		&copyOffer{1, manifest{Checkpoint: Checkpoint{Index: 9, Oldest: 4, Files: []File{{"a", 10, 5, "0123456789"}}}, term: 3}, 77, "a"},
 		&copyChunk{1, cursor{2, 3}, []byte("chunk")},
 	}
 }
@@ -42,7 +42,7 @@ func TestMessagesSurviveTheWireAndNotTruncation(t *testing.T) {
 
 func TestAnOfferCannotNameFilesElsewhere(t *testing.T) {
 	for _, name := range []string{"", ".", "..", "../checkpoint", "a/b"} {
-		offer := &copyOffer{manifest: manifest{Checkpoint: Checkpoint{Files: []File{{name, 1, 5}}}}}
+		offer := &copyOffer{manifest: manifest{Checkpoint: Checkpoint{Files: []File{{name, 1, 5, "x"}}}}}
 		if _, _, err := decodeMessage(flatten(1, offer)); err == nil {
 			t.Errorf("accepted %q", name)
 		}

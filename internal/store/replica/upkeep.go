@@ -22,6 +22,8 @@ type upkeep struct {
 	dropAt, shredAt ticks
 	// onShelf says that a job is replacing the Machine's files.
 	onShelf bool
+	// mustMend says that nothing has been tried on the bad file since it was last found.
+	mustMend bool
 	// loans are the checkpoints that peers are copying.
 	loans      map[uint64]*loan
 	scrubAt    ticks
@@ -43,6 +45,9 @@ func (c *Core) nextUpkeep() *Job {
 		return c.discardJob()
 	case c.fetch.chunk != nil && !a.open && !a.mustDiscard && !c.busy[MachineLane]:
 		return c.storeChunkJob()
+	}
+	if job := c.mendJob(); job != nil {
+		return job
 	}
 	if len(u.loans) > 0 {
 		for _, id := range slices.Sorted(maps.Keys(u.loans)) {

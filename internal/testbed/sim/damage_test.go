@@ -130,3 +130,20 @@ func TestPowerMayFailAtAnyStepOfARepair(t *testing.T) {
 		}
 	})
 }
+
+func TestMembersThatAreDamagedInDifferentFilesRepairEachOther(t *testing.T) {
+	script(t, func(p play) {
+		p.rest()
+		var pages []string
+		for i, n := range p.Nodes[:3] {
+			pages = append(pages, "data/machine/"+pageName(n.Machine.(*ledgerMachine).records-uint64(1+i)*pageRecords))
+			n.Disk.FlipBit(pages[i], 30)
+			_ = p.workload.Audit(n) // A reader meets the damage.
+		}
+		_ = p.a.Propose([]byte("next"))
+		for i, n := range p.Nodes[:3] {
+			p.Await("the repair", 2*time.Minute, func() bool { return isSound(n, pages[i]) })
+		}
+		p.resume()
+	})
+}

@@ -39,8 +39,9 @@ type Ref struct{ Address, Size uint64 }
 type segment struct {
 	start uint64
 	file  vfs.File
-	// sum is the checksum of all that is written to it.
-	sum uint32
+	// sum is the checksum of all that is written to it. Only the writer may use its parity.
+	sum    uint32
+	parity replica.Parity
 	// listed says that a checkpoint may have it.
 	listed bool
 }
@@ -75,7 +76,7 @@ func Open(store replica.Store, prefix string, files []replica.File) (*Spool, err
 			s.Close()
 			return nil, err
 		}
-		s.segments, s.written = append(s.segments, segment{start, file, f.Sum, true}), start+uint64(f.Size)
+		s.segments, s.written = append(s.segments, segment{start, file, f.Sum, replica.Parity(f.Parity), true}), start+uint64(f.Size)
 	}
 	if len(s.segments) == 0 {
 		s.Roll()
@@ -111,10 +112,11 @@ func (s *Spool) write() {
 		s.fail(err)
 		return
 	}
-	sum := varint.Sum(last.sum, s.pending)
+	last.sum = varint.Sum(last.sum, s.pending)
+	last.parity.Add(int64(s.written-last.start), s.pending)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.segments[len(s.segments)-1].sum = sum
+	s.segments[len(s.segments)-1] = last
 	s.written, s.pending = s.End(), s.pending[:0]
 }
 
@@ -162,7 +164,7 @@ func (s *Spool) Files() ([]replica.File, error) {
 	defer s.mu.Unlock()
 	files, end := make([]replica.File, len(s.segments)), s.written
 	for i, seg := range slices.Backward(s.segments) {
-		files[i], end = replica.File{Name: s.name(seg.start), Size: int64(end - seg.start), Sum: seg.sum}, seg.start
+		files[i], end = replica.File{Name: s.name(seg.start), Size: int64(end - seg.start), Sum: seg.sum, Parity: string(seg.parity)}, seg.start
 		s.segments[i].listed = true
 	}
 	return files, s.err
@@ -186,7 +188,8 @@ func (s *Spool) Read(ref Ref) ([]byte, error) {
 	if _, gone := s.find(ref.Address, nil); gone != nil {
 		return nil, gone
 	}
-	err = fmt.Errorf("reading %s: %w", path.Join(s.store.Dir, s.name(seg.start)), err)
+	name := s.name(seg.start)
+	err = &replica.FileError{Name: name, Err: fmt.Errorf("reading %s: %w", path.Join(s.store.Dir, name), err)}
 	s.fail(err)
 	return nil, err
 }
