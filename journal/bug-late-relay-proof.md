@@ -12,3 +12,5 @@ events come. `check` has them all, and says `proven`.
 Take two runs in which a and b are reachable, their readings overlap by under epsilon, and the relay is cut off for a minute. In one, the relay passed on messages that prove the overlap.
 In the other it did not, and the states never coexisted. The saved events are the same for that minute. The first run must be reported within 10 s, since the pair passes all four tests without the relay.
 The second must not be `proven`. So both are `possible`, and the first could change only by a second report of one violation.
+
+An independent check pointed to one more way: publish `uncertain` first, and the violation only under `RULE/via/RELAY`. That gives up the 10 s for a violation that does not depend on the relay, and hides it for as long as the relay is away.

@@ -8,6 +8,9 @@
 
 **Fix.** A relay is copied from a second before the event that is asked for, if that is older than the undecided time, and from a second before that time if its HLC was dragged. A search that still comes to events that were never copied leaves doubt, which later rules inherit.
 
-**Tests.** `TestAChainIsNotAgreedWhereItsRelayWasNotCopied` and `TestARelayIsCopiedFromBeforeAnyChainThroughTheEventThatIsWanted`.
+A test of that fix found two more ways: only a later run of the relay was copied, or the receiver itself was copied from after a receipt that its home could not follow. Both now leave the same doubt.
+
+**Tests.** `TestAChainIsNotAgreedWhereItsRelayWasNotCopied`, `TestAChainIsNotAgreedWhereOnlyALaterRunOfItsRelayWasCopied`, `TestACopyThatJoinsLateInheritsAChainThatItsHomeCouldNotFollow` and
+`TestARelayIsCopiedFromBeforeAnyChainThroughTheEventThatIsWanted`.
 
 **Cost.** A relay's first copy may be a second longer.

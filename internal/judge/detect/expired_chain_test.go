@@ -21,12 +21,12 @@ type forgottenChain struct {
 
 func asItIs(*event.Event) {}
 
-// play has the chain arrive early by some time, under one epsilon, and gives the new rule another.
-func (c forgottenChain) play(t *testing.T, early int64, before, after string) *rig {
+// play has the chain arrive early by some time, under one epsilon and a rule over the judged, and gives the new rule another.
+func (c forgottenChain) play(t *testing.T, early int64, before, after, judged string) *rig {
 	under := func(name, epsilon string) string {
 		return strings.Replace(ruleOver("pairs", name, pairAnd(0)), "5ms", epsilon, 1)
 	}
-	r := newRig(t, strings.Replace(under("old", before), "a, b", "x, y", 1))
+	r := newRig(t, strings.Replace(under("old", before), "a, b", judged, 1))
 	r.beginOn(c.clock, pairAnd(c.crowd)...)
 	relay := func(name string, sent *event.Event, held int) *event.Event {
 		at := (sent.Time - t0) / ms
@@ -85,7 +85,8 @@ func TestAChainThatHasExpiredCountsUnderEachEpsilonThatItBreaks(t *testing.T) {
 			"within even new": {3, "100ms", "5ms", verdict.Clear},
 		} {
 			t.Run(name+"/"+story, func(t *testing.T) {
-				chain.play(t, c.early, c.before, c.after).expectAt(21_500, c.want)
+				chain.play(t, c.early, c.before, c.after, "x, y").expectAt(21_500, c.want)
+				chain.play(t, c.early, c.before, c.after, "a, b").expectAt(21_500, c.want)
 			})
 		}
 	}

@@ -139,3 +139,34 @@ func TestAnOldMessageFromBeforeARelaysCopyHidesNoViolation(t *testing.T) {
 		t.Errorf("the overlap is not reported:\n%s", got)
 	}
 }
+
+// b's home lacks the relay, and this shard copies b only from after the receipt.
+func TestACopyThatJoinsLateInheritsAChainThatItsHomeCouldNotFollow(t *testing.T) {
+	t.Parallel()
+	for received, want := range map[int64]verdict.Status{100: verdict.Uncertain, 149: verdict.Clear} {
+		home, afar, r := newRig(t, clash), newRig(t, clash), newRig(t, clash)
+		home.send("b", 0, ch(2))
+		r.send("a", 0, ch(1))
+		home.send("b", received, heard(afar.send("c", received, heard(r.send("a", 150)))))
+		r.send("a", 200)
+		send := copyLater(home, r)
+		r.apply(ruleOver("pairs", "new", pairAnd(0)), 300)
+		for at := int64(1000); at <= 8000; at += 1000 {
+			r.send("a", at)
+			send(at)
+			r.pass(time.Second)
+		}
+		r.expectAt(4000, want)
+	}
+}
+
+func TestAChainIsNotAgreedWhereOnlyALaterRunOfItsRelayWasCopied(t *testing.T) {
+	t.Parallel()
+	home, r := newRig(t, clash), newRig(t, clash)
+	r.beginOn(coarseBounds, "a", "b")
+	passed := home.send("c", 1950, coarseBounds, heard(r.send("a", 2000, coarseBounds)))
+	r.save(home.send("c", 1960, coarseBounds, restarted))
+	r.send("b", 1950, coarseBounds, heard(passed), untimed)
+	r.beatsOn(coarseBounds, 3000, 12_000, "a", "b")
+	r.expectAt(4000, verdict.Uncertain)
+}

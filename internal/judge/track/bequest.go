@@ -36,6 +36,13 @@ func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 			b.passedOver = append(b.passedOver, u)
 		}
 	}
+	for _, u := range t.unheard {
+		// The other store will not have the receipt, even if it gets the relay.
+		if u.casts(t.store, pos, 0) {
+			label := t.At(max(pos, t.floor+1) - 1).Label()
+			b.passedOver = append(b.passedOver, unsearched{lead: u.lead, from: label, to: label, untraced: true})
+		}
+	}
 	if !b.belied && b.disputes == nil && b.passedOver == nil {
 		return memo
 	}

@@ -14,8 +14,8 @@ func (e At) followsUncopied() bool {
 	return prev.OK() && (prev.Chunk.incarnation != e.Chunk.incarnation || prev.Seq()+1 != e.Seq())
 }
 
-// precedesCopy reports whether a stamp that names no kept event is from before its process was copied.
+// precedesCopy reports whether a stamp from before its process's oldest event names one that has not merely expired.
 func (s *Store) precedesCopy(stamp event.Stamp) bool {
 	t := s.byName[stamp.Process]
-	return t != nil && t.count > 0 && t.floor == 0 && t.runs[0].seq > 1
+	return t != nil && t.count > 0 && t.floor == 0
 }
