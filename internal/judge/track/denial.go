@@ -12,6 +12,8 @@ type denial struct {
 	// refuted says that a measurement, which has moved with the steps since, contradicted them.
 	refuted     bool
 	measurement event.Range
+	// kept says that it was made before they began, so that only arrivals tie it to them.
+	kept bool
 	// unowned sums the steps that they have not followed, though each was within their width.
 	unowned int64
 }
@@ -20,7 +22,7 @@ type denial struct {
 // shown the contradiction again takes the place of the last.
 func (d *denial) confront(r, offset event.Range) {
 	if !d.refuted || !overlap(r, d.measurement) || r.Width() <= d.measurement.Width() {
-		d.refuted, d.measurement = !overlap(r, offset), r
+		d.refuted, d.measurement, d.kept = !overlap(r, offset), r, false
 	}
 }
 
@@ -59,8 +61,32 @@ func (w *writer) takeOffset(offset event.Range, epsilon int64) {
 func (w *writer) keepPlace(offset event.Range, lead int64) {
 	far := beyond(difference(w.where, offset), rewindStep)
 	if far && w.refRead != 0 && !w.refuted && abs(lead-w.where.Mid()) < abs(lead-offset.Mid()) {
-		w.refuted, w.measurement = true, w.where
+		w.refuted, w.measurement, w.kept = true, w.where, true
 	}
+}
+
+// leavePlace forgets a measurement that was far from the offset, once a lead shows that the clock has left that
+// place, as it does when the nodes' clocks are set right. It reports whether it did.
+func (w *writer) leavePlace(lead, epsilon int64) bool {
+	place, offset := w.measurement, w.offset
+	if !w.refuted || !w.reports || w.astray(epsilon) || !beyond(difference(place, offset), rewindStep) {
+		return false
+	}
+	most, rises := lead, offset.Lo > place.Hi
+	if !rises {
+		// A delay lowers any lead, so a fall counts only once frames have kept pace.
+		most = max(lead, w.arrivals.ahead.by)
+	}
+	left := lead >= offset.Lo-epsilon && most <= offset.Hi+epsilon
+	if w.kept {
+		// It must also go before the labels that it gives pass their arrival by so much as to count as a leap.
+		left = abs(most-offset.Mid()) < abs(most-place.Mid()) || rises && lead-place.Lo > rewindStep
+	}
+	if left {
+		w.refuted, w.kept, w.knows, w.shift = false, false, false, 0
+		w.arrivals.lead = min(w.arrivals.lead, 0)
+	}
+	return left
 }
 
 // follows reports whether an offset has moved by at least half of the steps since the last.
@@ -95,7 +121,7 @@ func (w *writer) checkOffset(r event.Range, epsilon int64) {
 	}
 	if w.confront(r, offset); !w.refuted && beyond(difference(w.where, offset), epsilon/2) {
 		// The offsets began after the last measurement that could tell.
-		w.refuted, w.measurement = true, w.where
+		w.refuted, w.measurement, w.kept = true, w.where, false
 	}
 	if r.Width() <= abs(w.unowned) {
 		// It would have shown those steps.

@@ -29,6 +29,9 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 		w.arrivals.ahead.step(clampOffset(n.Step), false)
 		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
 	}
+	if w.leftPlace = arrived != 0 && w.leavePlace(clampOffset(p.Time-arrived), epsilon); w.leftPlace {
+		p.Flags, changed = p.Flags|Stepped, true
+	}
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
 	news := n.HasOffset && (!w.reports || w.offset != n.Offset || w.stale)
 	if news && w.credits(n.Offset, p.Time, arrived, epsilon) {

@@ -8,6 +8,7 @@ import (
 
 // A measured event's label is the cluster's time, whatever its own clock does. So a measured frame that arrives
 // well before an earlier event's label shows that the labels so far were too late, as when the nodes' clocks are set back.
+// So does a frame that ends the use of an earlier measurement, by which labels were the cluster's time too.
 
 // Setback says that a process's labels fell from one value to another, at a position. The zero value is none.
 type Setback struct {
@@ -33,7 +34,8 @@ func (w *writer) setsBack(e At, raw int64, live bool) bool {
 	if !live {
 		return slices.ContainsFunc(t.marks, func(m mark) bool { return m.caps && m.to == pos })
 	}
-	if arrived := w.refRead + w.wall; !w.measured || !w.bounded || w.latestLabel-arrived <= rewindStep {
+	shown := w.measured && w.bounded && w.latestLabel-(w.refRead+w.wall) > rewindStep
+	if !shown && !w.leftPlace {
 		return false
 	}
 	t.amend(mark{to: pos, bad: true, flat: true, caps: true, label: raw})
