@@ -50,16 +50,22 @@ func (p *predicate) setbackOf(tracks []*track.Track) (back track.Setback, ahead,
 	if back.From == 0 || back.From < p.at-p.rule.reach() || back.To == p.since {
 		return back, false, false
 	}
-	newest := back.To
+	newest, fallen := back.To, back.To
 	for _, t := range tracks {
 		if absent(t) {
 			return back, false, false
 		}
-		newest = max(newest, newestLabel(t))
+		if newest = max(newest, newestLabel(t)); t.Setback().To == back.To {
+			fallen = max(fallen, newestLabel(t))
+		}
 	}
-	passed := newest + p.rule.reach() + leastSetback
-	ahead = p.at > passed
-	return back, ahead, ahead || back.From > passed && p.since < back.To
+	margin := p.rule.reach() + leastSetback
+	if p.at > fallen+margin {
+		// It can begin again only by going back, for which it waits until the others have fallen too.
+		ahead = p.at > newest+margin
+		return back, ahead, ahead
+	}
+	return back, false, back.From > newest+margin && p.since < back.To
 }
 
 // goBack publishes the time that can no longer be judged as uncertain, and moves to where judging goes on.

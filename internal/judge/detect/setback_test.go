@@ -134,6 +134,26 @@ func TestViolationsAreReportedInOrderOnceTheClustersTimeIsSetBack(t *testing.T) 
 	}
 }
 
+func TestAGroupIsJudgedWhenOneMemberShowsTheSetbackLate(t *testing.T) {
+	t.Parallel()
+	for kind, source := range setbackRules {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			r, s := newRig(t, source), setback{fast: until(7000, hour, 0)}
+			for now := int64(0); now <= 12_000; now += 100 {
+				if s.send(r, 0, now, now); now <= 6000 || now >= 7500 {
+					s.send(r, 1, now, now)
+				}
+				r.pass(100 * time.Millisecond)
+			}
+			r.pass(7 * time.Second)
+			if got, want := s.story(r), "8100 clear 10100 clear"; got != want {
+				t.Fatalf("the story is %q, want %q:\n%s", got, want, r.transcript())
+			}
+		})
+	}
+}
+
 // newcomerClashes has c begin a second after the cluster's time is set right, and reports whether its clash with a is reported.
 func newcomerClashes(r *rig, meanwhile func()) bool {
 	for at := int64(0); at <= 5000; at += 100 {
