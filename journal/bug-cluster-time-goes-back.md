@@ -22,3 +22,6 @@ On real nodes with random traffic, only violations within about 0.1 s of a step 
 **Still open.** Changes of rules keep their dates, so a process that begins meanwhile is judged by the version of that earlier time. `TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` is expected to fail.
 Moving those dates with each process's fall was considered and not written: a process that returns later would move a change that had been scheduled since, and a shard with no measured process would move none.
 It needs one decision for the cluster, in shard 0's log.
+
+[The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops too. The first's labels fall with the cluster's time, and the second's stay its readings, so they share no time until the step is made up.
+`TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair` is expected to fail. No fix was written. The unmeasured sender's labels would have to fall as well, by an amount that its arrivals give only to within its delay.

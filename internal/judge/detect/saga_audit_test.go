@@ -130,6 +130,14 @@ func (s *saga) auditSequence(before, v *verdict.Verdict) {
 	if v.From < before.From {
 		s.fail("verdicts go back: %s %v to %s", v.Rule, v.Processes, sagaTime(v.From))
 	}
+	// An empty span only marks an end. A violation may lie in a gap's last nanosecond, or at the very end of its version.
+	again := v.From < v.To
+	if v.Status == verdict.Violated {
+		again = (before.Reason != verdict.Gap || v.From < before.To-1) && (!s.everWide() || !s.changesWithin(v.Processes, v.From, v.From))
+	}
+	if again && before.Status != verdict.Violated && v.From < before.To {
+		s.fail("time is judged twice: %s %v at %s", v.Rule, v.Processes, sagaTime(v.From))
+	}
 	if v.Rule == "r" && !s.everWide() && !s.expires && before.Status != verdict.Violated && !before.Ended && v.From > before.To+1 && v.Status != verdict.Violated {
 		s.fail("a hole follows no end: %v at %s", v.Processes, sagaTime(before.To))
 	}

@@ -274,7 +274,12 @@ func newSaga(t *testing.T, seed uint64) *saga {
 	}
 	first := charter{from: math.MinInt64, free: s.rng.Int64N(3), wide: s.chance(4)}
 	s.actors, s.span = cast[:2+s.rng.IntN(3)], []int64{15, 50, 200, 3000, 20_000}[s.rng.IntN(5)]*ms
-	for i := 0; !first.wide && i < []int{0, 0, 0, 14, 15, 17}[seed%6]; i++ {
+	// A group of pairs is large above 16, and that of an `all` rule above 64.
+	extras := []int{0, 0, 0, 14, 15, 17}[seed%6]
+	if first.wide {
+		extras = map[uint64]int{1: 15, 3: 61, 5: 63}[seed%12]
+	}
+	for i := range extras {
 		s.extras = append(s.extras, fmt.Sprint("x", i))
 	}
 	s.drawGroup(&first)

@@ -205,26 +205,36 @@ func (a *audit) checkCitation(v verdict.Verdict, c *candidate) {
 // intervals may then be clipped, so their readings say little.
 func (a *audit) checkSafe(v verdict.Verdict) {
 	var intervals []interval
-	var channels []int
 	for _, cited := range v.Intervals {
 		own := a.intervals(cited.Process)
 		i := slices.IndexFunc(own, func(o interval) bool { return o.open().Stream == cited.Stream && o.open().Seq == cited.Seq })
-		if i < 0 || !a.allows(own[i].open().channel) {
+		if i < 0 {
 			a.failf("not a violation", "%s", Describe(v))
 			return
 		}
-		intervals, channels = append(intervals, own[i]), append(channels, own[i].open().channel)
+		intervals = append(intervals, own[i])
 	}
-	ordered := slices.ContainsFunc(intervals, func(x interval) bool {
-		return slices.ContainsFunc(intervals, func(y interval) bool { return x.open() != y.open() && y.open().whole.includes(x.close()) })
-	})
-	if ordered || !a.holds(channels) {
+	if !a.consistent(intervals) {
 		a.failf("not a violation", "%s", Describe(v))
 	}
 	// A client without bounds has only the declaration, which is then false.
 	if v.Proven && !a.judge(intervals).happened() && (v.Measured || a.honest()) {
 		a.failf("proven but did not happen", "%s", Describe(v))
 	}
+}
+
+// consistent reports whether the intervals exist, their states satisfy the rule, and none closed before another opened.
+func (a *audit) consistent(intervals []interval) bool {
+	var channels []int
+	for _, x := range intervals {
+		if x == nil || !a.allows(x.open().channel) {
+			return false
+		}
+		channels = append(channels, x.open().channel)
+	}
+	return a.holds(channels) && !slices.ContainsFunc(intervals, func(x interval) bool {
+		return slices.ContainsFunc(intervals, func(y interval) bool { return x.open() != y.open() && y.open().whole.includes(x.close()) })
+	})
 }
 
 // during returns a verdict of the status that reaches into [from, to], if any.

@@ -97,6 +97,16 @@ func interleave(frames []event.Frame, burst int, rng *rand.Rand) []event.Frame {
 	return mixed
 }
 
+// keep copies a verdict that is valid only during a call.
+func keep(v *verdict.Verdict) verdict.Verdict {
+	kept := *v
+	kept.Intervals = slices.Clone(v.Intervals)
+	for i := range kept.Intervals {
+		kept.Intervals[i].State = kept.Intervals[i].State.Clone()
+	}
+	return kept
+}
+
 // detect runs the real detector over the execution and returns all it publishes.
 func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err error) {
 	defer func() {
@@ -110,12 +120,7 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 	}
 	history := &track.MemoryHistory{}
 	config := detect.Config{Rules: set, History: history, Trace: !d.live, Emit: func(v *verdict.Verdict) {
-		kept := *v
-		kept.Intervals = slices.Clone(v.Intervals)
-		for i := range kept.Intervals {
-			kept.Intervals[i].State = kept.Intervals[i].State.Clone()
-		}
-		verdicts = append(verdicts, kept)
+		verdicts = append(verdicts, keep(v))
 	}}
 	detector := detect.New(config)
 	for _, era := range x.Eras[1:] {

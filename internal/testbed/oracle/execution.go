@@ -29,6 +29,9 @@ type Event struct {
 	// unsaved holds the stamps in its known past that name unsaved events, with
 	// the greatest HLC that each can have.
 	unsaved map[event.Stream]event.HLC
+	// In a Day, manner is its incarnation's, and arrives the true time at which it reached a node.
+	manner  Manner
+	arrives int64
 }
 
 // trueTime is the reference of offsets. No measured bound has it.

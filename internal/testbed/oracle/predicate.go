@@ -63,8 +63,6 @@ rules:
 
 func (x *Execution) listPredicates() []predicate {
 	var list []predicate
-	present := func(c int) bool { return c != noChannel }
-	equal := func(c []int) bool { return c[0] == c[1] }
 	for _, e := range x.edges {
 		list = append(list, predicate{"same", []string{name(e[0]), name(e[1])}, present, equal})
 	}
@@ -78,6 +76,13 @@ func (x *Execution) listPredicates() []predicate {
 				func(c []int) bool { return c[0] == 2*c[1] || c[1] == 2*c[0] }}, predicate{"twins", []string{b, a}, present, equal})
 		}
 	}
-	return append(list, predicate{"busy", group,
-		func(c int) bool { return c%2 == 1 }, func([]int) bool { return true }})
+	return append(list, busy(group))
+}
+
+func present(channel int) bool { return channel != noChannel }
+
+func equal(channels []int) bool { return channels[0] == channels[1] }
+
+func busy(group []string) predicate {
+	return predicate{"busy", group, func(c int) bool { return c%2 == 1 }, func([]int) bool { return true }}
 }

@@ -147,13 +147,17 @@ func explain(script oracle.Script, d delivery, holds property, kind string) stri
 	finding := findings[slices.IndexFunc(findings, sameKind)]
 	var b strings.Builder
 	fmt.Fprintf(&b, "%v\ndelivery %+v\n%s", finding, d, x)
-	rule, processes, _ := strings.Cut(finding.Predicate, " ")
 	for _, v := range verdicts {
-		if strings.HasPrefix(v.Rule, rule) && strings.Contains(strings.Join(v.Processes, ","), processes) {
+		if concerns(finding, v) {
 			fmt.Fprintln(&b, "=>", oracle.Describe(v))
 		}
 	}
 	return b.String()
+}
+
+func concerns(f oracle.Finding, v verdict.Verdict) bool {
+	rule, processes, _ := strings.Cut(f.Predicate, " ")
+	return strings.HasPrefix(v.Rule, rule) && strings.Contains(strings.Join(slices.Sorted(slices.Values(v.Processes)), ","), processes)
 }
 
 func failed(err error) []oracle.Finding {

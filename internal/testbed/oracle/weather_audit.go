@@ -1,0 +1,301 @@
+package oracle
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+const (
+	// patience is how long after its events have arrived a verdict may take.
+	patience = 10 * second
+	// near is longer than any frame is under way.
+	near = 2 * second
+)
+
+// Published is a verdict, and the true time at which it came.
+type Published struct {
+	verdict.Verdict
+	At int64
+}
+
+// dayAudit checks the verdicts of one predicate in a Day.
+type dayAudit struct {
+	audit
+	day       *Day
+	published []Published
+	// actors are the predicate's processes.
+	actors  []int
+	exposed []exposure
+	// clear and uncertain are the labels that have such spans.
+	clear, uncertain []event.Range
+}
+
+// Audit lists what is wrong with the verdicts on the actors, whose rules applied from a true time on.
+// They must name and cite no bystanders.
+func (d *Day) Audit(published []Published, since int64) (findings []Finding) {
+	for _, p := range d.predicates {
+		a := dayAudit{audit: audit{Execution: d.Execution, predicate: p, since: since, until: math.MaxInt64}, day: d}
+		for _, v := range published {
+			if predicateKey(v.Rule, v.Processes) == p.key() {
+				a.published, a.verdicts = append(a.published, v), append(a.verdicts, v.Verdict)
+			}
+		}
+		a.survey()
+		a.checkOrder()
+		a.checkViolations()
+		a.checkExposures()
+		a.checkTrueViolations()
+		a.checkProgress()
+		findings = append(findings, a.findings...)
+	}
+	return findings
+}
+
+func (a *dayAudit) survey() {
+	for _, process := range a.processes {
+		a.actors = append(a.actors, slices.Index(a.day.Actors(), process))
+	}
+	for _, p := range a.actors {
+		for _, q := range a.actors {
+			if p != q {
+				a.exposed = append(a.exposed, a.day.exposures(p, q)...)
+			}
+		}
+	}
+	for _, v := range a.verdicts {
+		if span := (event.Range{Lo: v.From, Hi: v.To}); v.Status == verdict.Clear {
+			a.clear = append(a.clear, span)
+		} else if v.Status == verdict.Uncertain {
+			a.uncertain = append(a.uncertain, span)
+		}
+	}
+	a.clear, a.uncertain = union(a.clear, 0), union(a.uncertain, 0)
+}
+
+// labels returns the times by which verdicts may refer to a true time: the cluster's time, or what a
+// process tells. There are none if the cluster's time passes there twice in the day.
+func (a *dayAudit) labels(t int64) (labels []int64) {
+	d := a.day
+	for _, m := range d.Mishaps {
+		// A frame is dated as it arrives, so a step also moves the events just before it.
+		at := origin + m.At
+		if fall := d.ClusterTime(at-1) - d.ClusterTime(at); m.Kind == NodeStep && (abs(t-at) < near || abs(t-at) < fall+near && fall < dusk) {
+			return nil
+		}
+	}
+	for _, p := range a.actors {
+		e := d.newest(p, t)
+		if e == nil {
+			return nil
+		}
+		if _, measured := e.proper(); !measured || e.HasOffset {
+			labels = append(labels, t+e.skew()-e.Offset.Mid())
+		}
+	}
+	return append(labels, d.ClusterTime(t))
+}
+
+// blur is how far the label of a true time may be out.
+func (a *dayAudit) blur(t int64) int64 {
+	blur := Epsilon
+	for _, p := range a.actors {
+		if e := a.day.newest(p, t); e != nil && e.Measured.N > 0 {
+			blur = max(blur, Epsilon+min(e.Measured.Bounds[0].Width()/2, second))
+		}
+	}
+	return blur
+}
+
+// isClear reports whether a true time is clear, whichever label stands for it.
+func (a *dayAudit) isClear(t int64) bool {
+	labels, blur := a.labels(t), a.blur(t)
+	for _, label := range labels {
+		if !slices.ContainsFunc(a.clear, func(r event.Range) bool { return r.Lo <= label-blur && label+blur < r.Hi }) {
+			return false
+		}
+	}
+	return labels != nil && t > a.since
+}
+
+func (a *dayAudit) exposedIn(from, to int64) (exposure, bool) {
+	i := slices.IndexFunc(a.exposed, func(x exposure) bool { return x.Lo <= from && to <= x.Hi })
+	if i < 0 {
+		return exposure{}, false
+	}
+	return a.exposed[i], true
+}
+
+func (a *dayAudit) checkExposures() {
+	for _, x := range a.exposed {
+		for t := x.Lo; t < x.Hi; t += 4 * Epsilon {
+			if a.isClear(t) {
+				a.failf("clear under skew", "%s is clear, though %s showed skew from %s to %s", show(t), x.by, show(x.Lo), show(x.Hi))
+				return
+			}
+		}
+	}
+}
+
+func (a *dayAudit) checkViolations() {
+	opened := map[string]interval{}
+	for _, process := range a.processes {
+		for _, v := range a.intervals(process) {
+			opened[label(v.open().Stream, v.open().Seq)] = v
+		}
+	}
+	reported := map[string]bool{}
+	for _, v := range a.verdicts {
+		if v.Status == verdict.Uncertain || v.Ended {
+			// A violation that outlasts a doubt is reported anew.
+			clear(reported)
+		}
+		if v.Status != verdict.Violated {
+			continue
+		}
+		var intervals []interval
+		for _, cited := range v.Intervals {
+			intervals = append(intervals, opened[label(cited.Stream, cited.Seq)])
+		}
+		if !a.consistent(intervals) {
+			a.failf("not a violation", "%s", Describe(v))
+			continue
+		}
+		c := a.judge(intervals)
+		if key := v.Rule + c.key(); reported[key] && !a.day.amended() {
+			a.failf("repeated", "%s", Describe(v))
+		} else {
+			reported[key] = true
+		}
+		x, exposed := a.exposedIn(min(c.trueFrom, c.trueTo), max(c.trueFrom, c.trueTo)+2*Epsilon)
+		switch {
+		case v.Proven && !c.happened() && (exposed || !misleads(intervals)):
+			a.failf("proven but did not happen", "%s", Describe(v))
+		case exposed:
+			a.failf("violated under skew", "%s, though %s showed skew from %s to %s", Describe(v), x.by, show(x.Lo), show(x.Hi))
+		}
+	}
+}
+
+func (d *Day) amended() bool {
+	return slices.ContainsFunc(d.Mishaps, func(m Mishap) bool { return m.Kind == Amend })
+}
+
+// misleads reports whether a false claim, that bounds do not contradict, says that each interval
+// lasted until the starts which it truly missed. The claims are offsets and the declared epsilon.
+func misleads(intervals []interval) bool {
+	for _, v := range intervals {
+		for _, other := range intervals {
+			start := other.open()
+			if v.close().True < start.True && !slices.ContainsFunc(v, func(e *Event) bool {
+				_, measured := apart(e, start)
+				return !measured && (e.Time-start.Time > Epsilon || e.believedLie() || start.believedLie())
+			}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// believedLie reports whether an event's offset is false, and its own measurement does not show that.
+func (e *Event) believedLie() bool {
+	b, measured := e.proper()
+	return e.manner.Lies && (!measured || b.Lo-e.Measured.Wall <= e.Offset.Hi && e.Offset.Lo <= b.Hi-e.Measured.Wall)
+}
+
+// agreed reports whether the actors' clocks were truly well within epsilon, and told no lie, between two true times.
+func (a *dayAudit) agreed(from, to int64) bool {
+	var skews []int64
+	for _, p := range a.actors {
+		for _, e := range a.day.lives[p] {
+			if from <= e.True && e.True <= to || e == a.day.newest(p, from) {
+				if skews = append(skews, e.skew()); e.manner.Lies {
+					return false
+				}
+			}
+		}
+	}
+	return len(skews) > 0 && slices.Max(skews)-slices.Min(skews) <= Epsilon/2
+}
+
+// checkTrueViolations requires that one on agreeing clocks is never clear, and that it is reported
+// in time unless it is uncertain.
+func (a *dayAudit) checkTrueViolations() {
+	came, fair := map[string]int64{}, a.day.fair()
+	for _, v := range slices.Backward(a.published) {
+		if v.Status == verdict.Violated {
+			came[Cited(v.Verdict)] = v.At
+		}
+	}
+	for _, c := range a.candidates(a.predicate) {
+		first, last, arrived := c.trueFrom, c.trueTo, int64(0)
+		for _, v := range c.intervals {
+			first, last, arrived = min(first, v.open().True), max(last, v.close().True), max(arrived, v.close().arrives)
+		}
+		if c.trueFrom >= c.trueTo || c.trueFrom < a.since || !a.agreed(first, last) {
+			continue
+		}
+		at, reported := came[c.key()]
+		switch middle := c.trueFrom/2 + c.trueTo/2; {
+		case !reported && a.isClear(middle) && !a.wide(), c.trueTo-c.trueFrom > 4*a.blur(middle) && a.isClear(middle):
+			a.failf("violation in a clear span", "%s, from %s to %s", c.key(), show(c.trueFrom), show(c.trueTo))
+		case a.wide() || !fair || arrived+patience > origin+dusk:
+		case !reported && !a.day.Excused(middle):
+			a.failf("missed", "%s, from %s to %s", c.key(), show(c.trueFrom), show(c.trueTo))
+		case at > arrived+patience:
+			a.failf("late", "%s arrived by %s, and came at %s", c.key(), show(arrived), show(at))
+		}
+	}
+}
+
+// fair reports whether every clock is good. The nodes' clocks must be too, unless every process is measured.
+func (d *Day) fair() bool {
+	return !slices.ContainsFunc(d.Events, func(e *Event) bool {
+		return abs(e.skew()) > ms || e.manner.Lies || (!e.manner.Measured || e.HasOffset) && d.ClusterTime(e.True) != e.True
+	})
+}
+
+// Excused reports whether good clocks leave the evidence of bad ones around a true time. They do if the cluster's
+// time steps, or is wrong while a clock is not yet measured, or if an incarnation ends with frames that were held up.
+func (d *Day) Excused(t int64) bool {
+	if d.steadyUntil(t-near, 0, 0, NodeStep) < t+near {
+		return true
+	}
+	for _, events := range d.lives {
+		for i, e := range events {
+			b, measured := e.proper()
+			final := i+1 < len(events) && events[i+1].Seq == 1
+			if abs(e.True-t) < near && (!measured && d.ClusterTime(e.True) != e.True || final && measured && b.Width() > Epsilon) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkProgress requires that every hold ends, so that verdicts go on after the mishaps. Only a clock that nothing
+// measures, and whose readings lag the cluster's time, may stop them: its frames are those of a backlog.
+func (a *dayAudit) checkProgress() {
+	for _, p := range a.actors {
+		if e := a.day.newest(p, origin+dusk); e.Measured.N == 0 && e.Measured.Arrived-e.Time+e.Offset.Mid() > patience {
+			return
+		}
+	}
+	kind := "stalled"
+	if a.day.setBack() {
+		kind = StalledBySetback
+	}
+	if !slices.ContainsFunc(a.published, func(v Published) bool { return v.At > origin+dusk-5*second }) {
+		a.failf(kind, "no verdict comes after %s", show(origin+dusk-5*second))
+	}
+}
+
+// StalledBySetback is the kind of finding for verdicts that stop once the cluster's time has gone back.
+const StalledBySetback = "stalled by a setback"
+
+func (d *Day) setBack() bool {
+	return slices.ContainsFunc(d.Mishaps, func(m Mishap) bool { return d.ClusterTime(origin+m.At-1)-d.ClusterTime(origin+m.At) > second })
+}

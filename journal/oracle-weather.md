@@ -1,0 +1,35 @@
+# Teaching the oracle to combine faults
+
+The oracle passed every bug that the second release's judge had. Each of its worlds gave one fault to one process, kept the nodes' time right, made its bounds by hand, and ended with `Finish`, which hides a stall.
+
+Its *weathers* draw each process's and each node's mishaps independently, over 19 s of log time. Bounds and `acked` come from `refclock.Request`, and every frame has an arrival.
+One rule replaces the exemptions by kind of fault: where two clocks are truly over two epsilons apart, and bounds, offsets, an arrival, steps or a message show it, nothing is decided until evidence could end that.
+The older worlds stay as they were, since they check certainty and coverage exactly.
+
+The *sagas* of `detect` already combined closes, restarts, retirements, silence, ties, late arrivals and pending changes. They now also require that no time is judged twice, and try `all` rules on both sides of 64 members.
+
+## On the second release
+
+The tests were copied to `ea9b131`, with the older signature of `Request.Add`, and without the saga's two questions to the detector that it lacks.
+
+| Check | Climate and seed | What it shrinks to |
+|---|---|---|
+| Clear under skew, on one shard and on three | `clocks` 19, `foul` 19 | A clock steps back 400 ms, and its process restarts |
+| Violated under skew | `measured` 24 | Three steps of 4 ms, and a far partner |
+| A true violation is not reported in 10 s | `nodes-measured` 7 | The nodes' clocks are set back |
+| Verdicts stop | `foul` 13 | A clock steps back an hour, restarts unmeasured, and is set right |
+| The sagas | 115 of 408 | Holes (94), a process that counts twice (8), and violations that are lost, repeated, misdated or clear |
+
+The comparisons with shifted time, with a rule added after expiry and with restores did not fail there in 20 seeds, and no false `proven` showed in about 170.
+
+## On today's judge
+
+It found [a livelock](bug-combing-stops-the-search.md), [a stall](bug-search-waits-for-nobody.md), two false `clear`s ([steps](bug-fine-steps-rough-partner.md), [a message](bug-lead-swallows-message.md)),
+and one more effect of [a setback](bug-cluster-time-goes-back.md).
+
+## What it leaves out
+
+- Skew under two epsilons need not be doubted, and a time counts as clear only if every label that it could have is. No span is checked where the cluster's time passes twice.
+- One node measures, and the nodes' median is worked out by the oracle. Probes and frozen nodes are left to the tests of `refclock`.
+- Its three shards each get every frame, some of them late. The ferry's choice of what to copy is tested in `node`.
+- Epsilon stays at 5 ms, every stamp has its time, and nobody is retired.
