@@ -15,7 +15,7 @@ import (
 // passOnFromAfar has c take a message at its own shard, and pass it on many events later.
 // This shard gets the events before that if head, and otherwise none until the next chunk.
 func (r *rig) passOnFromAfar(home *rig, sent *event.Event, head bool) (last *event.Event) {
-	home.endChunkAfter(31, "c")
+	home.endChunkAfter(20, "c")
 	for i, copied := 0, head; i < 40; i++ {
 		parts := []func(*event.Event){coarseBounds}
 		if i == 5 {
