@@ -19,3 +19,5 @@ The cluster cites a member's earlier run, and then its next. `check` sees both r
 
 The cluster cannot omit the first. Take two runs with the same saved events for 10 s after the member closes. In one it never returns, and the first witness is the only report of a true violation, which is due by then.
 In the other its next run is saved later. `check` could match only by reporting a second, weaker witness at every quick restart, which a cluster that got both runs in time does not.
+
+An independent check agreed about the cluster, and named a way left to try: an export could mark the restarts that were saved late, as it marks a leaving.

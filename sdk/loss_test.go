@@ -62,8 +62,9 @@ func TestEveryWaitingFlushIsToldOfALoss(t *testing.T) {
 	answers := make(chan error, callers)
 	c.sealDuring(p, func() {
 		for n := range int64(callers) {
+			must(t, p.Set(sdk.Int("n", 1+n)))
 			waiting := watchedContext{t.Context(), make(chan struct{}, 1)}
-			go func() { answers <- errors.Join(p.Set(sdk.Int("n", 1+n)), p.Flush(waiting)) }()
+			go func() { answers <- p.Flush(waiting) }()
 			<-waiting.asked
 		}
 	})
@@ -71,6 +72,9 @@ func TestEveryWaitingFlushIsToldOfALoss(t *testing.T) {
 		if err := <-answers; !errors.Is(err, sdk.ErrSealed) {
 			t.Errorf("Flush returned %v", err)
 		}
+	}
+	if err := flush(p); !errors.Is(err, sdk.ErrSealed) {
+		t.Errorf("the goroutine that set the states got %v", err)
 	}
 	must(t, flush(p))
 	c.wantStates("a", 0, callers)
