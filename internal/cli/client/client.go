@@ -52,6 +52,8 @@ type Client struct {
 	cluster *clusterid.Pin
 	// joined is nil unless it follows the members.
 	joined *newcomers.Set
+	// memberScheme is that of the first of its nodes that a list of members had, or nil.
+	memberScheme atomic.Pointer[string]
 	// remote asks for compression over loopback too, where it gains nothing.
 	remote bool
 	// current indexes the node that is tried first.

@@ -1,15 +1,38 @@
 package client
 
 import (
+	"context"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/base/newcomers"
 )
+
+// hearEvery is how often a live upload asks who the members are.
+const hearEvery = time.Second
 
 // FollowMembers lets it also ask the nodes that join the cluster, as saved events and
 // statuses tell of them. Call it before any request.
 func (c *Client) FollowMembers() { c.joined = new(newcomers.Set) }
+
+// keepHearing posts no events now and then, which needs only a sender's token, and whose answer lists the members.
+func (c *Client) keepHearing(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for ctxtime.Sleep(ctx, hearEvery) {
+			_ = c.call(ctx, http.MethodPost, "/v1/events", nil, nil, healthTimeout) // The next events will meet the same fault.
+		}
+	})
+	return func() {
+		cancel()
+		asking.Wait()
+	}
+}
 
 // known returns the URLs of the nodes that it was given, and then of those that have joined.
 func (c *Client) known() []string {
@@ -20,21 +43,22 @@ func (c *Client) known() []string {
 	return slices.Concat(c.nodes, joined)
 }
 
-// hear takes a list of the members' addresses. If none is one that it knows, it reaches
+// hear takes a list of the members' addresses. If no list has had one that it knows, it reaches
 // them through a proxy, and their own addresses may be out of its reach.
 func (c *Client) hear(addresses []string) {
 	if c.joined == nil {
 		return
 	}
-	for _, node := range c.known() {
-		scheme, address, _ := strings.Cut(node, "://")
-		if slices.Contains(addresses, address) {
-			members := make([]string, len(addresses))
-			for i, address := range addresses {
-				members[i] = scheme + "://" + address
-			}
-			c.joined.Hear(members)
-			return
+	for _, node := range c.nodes {
+		if scheme, address, _ := strings.Cut(node, "://"); slices.Contains(addresses, address) {
+			c.memberScheme.CompareAndSwap(nil, &scheme)
 		}
+	}
+	if scheme := c.memberScheme.Load(); scheme != nil {
+		members := make([]string, len(addresses))
+		for i, address := range addresses {
+			members[i] = *scheme + "://" + address
+		}
+		c.joined.Hear(members)
 	}
 }

@@ -43,3 +43,22 @@ func TestItGoesOnWithANodeThatHasReplacedThoseItWasGiven(t *testing.T) {
 		})
 	}
 }
+
+func TestItHearsOfANewcomerFromANodeThatHasJustLeft(t *testing.T) {
+	backend := withVerdicts(3)
+	old, next := httptest.NewServer(api.New(backend, api.Options{})), httptest.NewServer(api.New(backend, api.Options{}))
+	defer old.Close()
+	defer next.Close()
+	c := client.New([]string{old.Listener.Addr().String()}, secure.Client{})
+	c.FollowMembers()
+	for _, only := range []*httptest.Server{old, next} {
+		backend.Update(func(s *apitest.State) { s.Status.Nodes = []api.NodeStatus{{Address: only.Listener.Addr().String()}} })
+		if _, err := c.Status(t.Context(), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	old.Close()
+	if _, err := c.Status(t.Context(), 0); err != nil {
+		t.Error(err)
+	}
+}
