@@ -302,7 +302,7 @@ func union(a, b []string) []string {
 // merge adds the shards' parts to the status.
 func merge(status *api.Status, limit int, parts []api.Status) {
 	total, waitOf := &status.Counts, map[string]int{}
-	for _, part := range parts {
+	for shard, part := range parts {
 		total.Processes += part.Counts.Processes
 		total.Running += part.Counts.Running
 		total.LastViolated += part.Counts.LastViolated
@@ -323,7 +323,9 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		for _, wait := range part.Waiting {
 			if i, listed := waitOf[wait.Process]; listed {
 				status.Waiting[i].Predicates += wait.Predicates
+				status.Waiting[i].Shards = append(status.Waiting[i].Shards, shard)
 			} else {
+				wait.Shards = []int{shard}
 				waitOf[wait.Process], status.Waiting = len(status.Waiting), append(status.Waiting, wait)
 			}
 		}

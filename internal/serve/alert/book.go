@@ -53,6 +53,8 @@ type member struct {
 	presumed api.Time
 	// raised is when it was last in trouble.
 	raised time.Time
+	// shards are those that were last known to wait for it. A failover forgets them.
+	shards []int
 }
 
 // holds reports whether it keeps its episode open.

@@ -28,7 +28,7 @@ func (t *tracker) wantsMore(status *api.Status) bool {
 // poll takes a status. Unless the reading of verdicts is behind, that is no newer than they are.
 func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
 	current, violated := len(status.Stale) == 0 && status.Rules.Version > 0, slices.Concat(status.Violated, status.LastViolated)
-	t.setWaits(status.Waiting, current && len(status.Waiting) < mostListed, now)
+	t.setWaits(status.Waiting, status.Rules.Version > 0 && len(status.Waiting) < mostListed, now, status.Stale...)
 	if behind {
 		return
 	}
@@ -54,17 +54,21 @@ func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
 }
 
 // setWaits takes the processes that are waited for now. Unless the list is whole,
-// a process that it lacks may still be waited for.
-func (t *tracker) setWaits(waits []api.Wait, whole bool, now time.Time) {
+// a process that it lacks may still be waited for. So may one that a stale shard was waiting for.
+func (t *tracker) setWaits(waits []api.Wait, whole bool, now time.Time, stale ...int) {
 	long := map[*member]bool{}
+	isStale := func(shard int) bool { return slices.Contains(stale, shard) }
 	for _, w := range waits {
 		s := subject{Processes: []string{w.Process}}
 		if time.Duration(w.For) >= t.config.WaitFor && t.scope.has(s) && !t.departed(w) {
-			long[t.waiting.raise(s.appendKey(nil), s, now.UnixNano()-int64(w.For), true, now)] = true
+			m := t.waiting.raise(s.appendKey(nil), s, now.UnixNano()-int64(w.For), true, now)
+			unheard := slices.DeleteFunc(m.shards, func(shard int) bool { return !isStale(shard) || slices.Contains(w.Shards, shard) })
+			long[m], m.shards = true, append(unheard, w.Shards...)
 		}
 	}
 	for _, m := range t.waiting.members {
-		if whole && !long[m] {
+		hidden := len(stale) > 0 && len(m.shards) == 0 || slices.ContainsFunc(m.shards, isStale)
+		if whole && !long[m] && !hidden {
 			m.set(false, m.gone)
 		}
 	}

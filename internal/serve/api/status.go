@@ -123,6 +123,8 @@ type Wait struct {
 	Ended bool `json:"ended,omitempty"`
 	// ClockStuck says that it does send, but that its clock is frozen or has gone back.
 	ClockStuck bool `json:"clock_stuck,omitempty"`
+	// Shards lists those that wait for it. Only the node's own alerts are told.
+	Shards []int `json:"-"`
 }
 
 // Skew bounds one process's clock minus the cluster's time.
