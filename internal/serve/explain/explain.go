@@ -94,7 +94,11 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	if err := e.follow(ctx, source, &v); err != nil {
 		return nil, err
 	}
-	all, err := source.RulesAt(ctx, cursor, v.From)
+	at := v.From
+	if v.Ended && v.To == v.From {
+		at-- // It may lie where the rules that dropped its predicate begin.
+	}
+	all, err := source.RulesAt(ctx, cursor, at)
 	if err != nil {
 		return nil, err
 	}
