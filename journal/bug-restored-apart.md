@@ -15,4 +15,13 @@ So a wrong clock can make a node ask, but cannot stop a cluster. `TestBackupsTha
 
 Terms and log positions could not do this, since the restored side uses the same ones again. Handing the events to the child would have raced with their senders.
 
-It costs one small synced write in each run. It does not help if the restored nodes' clocks are earlier than the growth.
+It costs one small synced write in each run.
+
+## Clocks that are earlier than the growth
+
+A review found that such clocks hid the case again. A folder now also records the time of birth of a file that is written once, which no archive keeps. So it knows without a clock that it has
+saved events since it was unpacked, and under which roster. `TestArchivesThatRanApartOnEarlyClocksLoseNothing` shows it, and `TestArchivesThatHaveNotRunGiveWayToASplit` the other side.
+
+**It stays open** for snapshots of whole disks, filesystems with no times of birth, and archives that an earlier release wrote. `TestSnapshotsThatRanApartOnEarlyClocksLoseNothing` is the expected failure.
+Such a folder cannot tell whether its last run came before the snapshot or after the restore. Doubting it always would stop the newer nodes in every restore across a split, and lose their events.
+The newer side could tell, if it kept the name of every run of every member. That has not been built.

@@ -6,30 +6,21 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strconv"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
-	"github.com/skewmon/skewmon/internal/judge/track"
-	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // Nodes that start from old backups, or a first node on an empty disk, may run while all who know
 // better are away. When the two sides meet, the newer roster must not undo what the older has saved
 // meanwhile. So a folder records when its node last began to save events, and a roster when the
-// cluster last grew. Clocks may be wrong, so that only makes a node ask before it takes a roster.
+// cluster last grew. A folder that was unpacked from an archive needs no clock to know that it has saved since.
+// Either only makes a node ask before it takes a roster.
 
-const (
-	// savingFile holds the time of the first event of the last run that saved any.
-	savingFile = "saving"
-	// aloneFile marks the folder of a node that has run alone beside its cluster.
-	aloneFile = "alone"
-)
+// aloneFile marks the folder of a node that has run alone beside its cluster.
+const aloneFile = "alone"
 
 var errRanAlone = errors.New("this node has run alone on an empty or old folder, while a larger cluster had it as a member, and that " +
 	"cluster lacks what it has saved since; to rejoin, start it on an empty folder; --trust-disk runs it alone again, so that its events can be read")
@@ -39,48 +30,19 @@ const (
 	tellApart = transport.Method[int, none]("superseded")
 )
 
-// apartQuestion asks whether a node has a version of the roster, and has begun to save events after a time.
+// apartQuestion asks whether a node has a version of the roster, and has begun to save events after a time or a restore.
 type apartQuestion struct {
 	Version uint64
 	After   int64
 }
 
-// savingMark is what savingFile holds.
-type savingMark struct {
-	since atomic.Int64
-	mu    sync.Mutex
-	// current says that it is of this run.
-	current atomic.Bool
-}
-
-func readSaving(cfg *Config) int64 {
-	text, _ := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, savingFile)) // Without it no roster is doubted.
-	since, _ := strconv.ParseInt(string(text), 10, 64)
-	return since
-}
-
-// noteSaving sees the entries that are applied once a replica has caught up.
-func (n *Node) noteSaving(o *shard.Outcome) {
-	s := &n.saving
-	if s.current.Load() || !slices.ContainsFunc(o.Results, func(r track.Result) bool { return r.Status == track.Saved }) {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if now := time.Now().UnixNano(); !s.current.Load() {
-		s.since.Store(now)
-		// After a failure the next entry tries again.
-		s.current.Store(vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, savingFile), vfs.Seal(strconv.AppendInt(nil, now, 10))) == nil)
-	}
-}
-
 func (n *Node) answerApart(_ context.Context, q apartQuestion) (bool, error) {
-	return n.view.Load().rosterVersion() == q.Version && n.saving.since.Load() > q.After, nil
+	return n.view.Load().rosterVersion() == q.Version && n.saving.apart(q.Version, q.After), nil
 }
 
 // mayLoseBy reports whether a newer roster may undo what the node has saved.
 func (n *Node) mayLoseBy(own, newer *placement.Roster) bool {
-	return own != nil && newer.Version > own.Version && n.saving.since.Load() > newer.Grown &&
+	return own != nil && newer.Version > own.Version && n.saving.apart(own.Version, newer.Grown) &&
 		(own.AloneBeside(newer) || len(own.SplitBy(newer))+len(own.MovedBy(newer)) > 0)
 }
 

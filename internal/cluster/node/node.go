@@ -143,7 +143,7 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer stop()
 	n := newNode(ctx, listener, cfg)
 	n.stop = stop
-	n.saving.since.Store(readSaving(&cfg))
+	n.saving.read(&cfg)
 	n.obstruct(slog.LevelDebug, "the node is starting")
 	if n.folder = folder; folder.opened != nil {
 		n.port.SetCluster(folder.opened.Cluster)

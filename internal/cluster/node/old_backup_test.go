@@ -76,7 +76,11 @@ func TestABackupOfALoneNodeServesNothingWhileAllOthersAreDown(t *testing.T) {
 // ones came, and split its shard. The parent has lost verdicts, which the child counts on from.
 func splitSince(t *testing.T) (older, newer []*member) {
 	t.Helper()
-	older = startAll(plan(t, 3, 0, ring(8)))
+	return splitAndPutBack(t, startAll(plan(t, 3, 0, ring(8))))
+}
+
+func splitAndPutBack(t *testing.T, older []*member) (_, newer []*member) {
+	t.Helper()
 	saved, backups := older[0].fill(8, 1, 2), map[*member]*vfs.Mem{}
 	for _, m := range older {
 		m.wantsHoldings(8, saved)

@@ -1,0 +1,120 @@
+package node_test
+
+import (
+	"bytes"
+	"net"
+	"path"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// backdate makes a stopped node's folder look as if its clock had been in 1970.
+func (m *member) backdate() {
+	m.t.Helper()
+	name := path.Join(m.config.Dir, "saving")
+	text, err := vfs.ReadSealed(m.config.FS, name)
+	if err == nil {
+		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(append([]byte("1"), bytes.TrimLeft(text, "0123456789")...)))
+	}
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// splitSinceBirth is splitSince on disks that keep times of birth. The older get the given one at the restore.
+func splitSinceBirth(t *testing.T, birth int64) (older, newer []*member) {
+	t.Helper()
+	older = plan(t, 3, 0, ring(8))
+	for _, m := range older {
+		m.disk().SetBirth(1)
+	}
+	older, newer = splitAndPutBack(t, startAll(older))
+	for _, m := range older {
+		m.disk().SetBirth(birth)
+	}
+	return older, newer
+}
+
+// saveOnEarlyClocks has the nodes save events in two runs, and stops them.
+func saveOnEarlyClocks(members []*member) {
+	for run := range 2 {
+		startAll(members)
+		for i := range 4 {
+			members[0].send(rerun(4*run + i))
+		}
+		for _, m := range members {
+			m.wantsHoldings(8, members[0].holdings(8))
+		}
+		stopAll(members)
+		for _, m := range members {
+			m.backdate()
+		}
+	}
+}
+
+func TestArchivesThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
+	t.Parallel()
+	older, newer := splitSinceBirth(t, 2)
+	saveOnEarlyClocks(older)
+	saved := startAll(older)[0].holdings(8)
+	stopAll(older)
+	var ends []func(string)
+	for _, m := range newer {
+		ends = append(ends, m.startDoomed())
+	}
+	startAll(older)
+	for _, wantsEnd := range ends {
+		wantsEnd("older backups")
+	}
+	older[0].wantsHoldings(8, saved)
+}
+
+// Archives that have saved nothing since they were unpacked have nothing to lose.
+func TestArchivesThatHaveNotRunGiveWayToASplit(t *testing.T) {
+	t.Parallel()
+	older, newer := splitSinceBirth(t, 2)
+	for _, m := range slices.Concat(newer, older) {
+		m.config.TrustDisk = true
+	}
+	startAll(slices.Concat(newer, older))
+	await.Until(t, "the newer roster", func() bool { return len(older[0].roster().Shards) > 1 })
+}
+
+func TestSnapshotsThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "restored-apart")
+	older, newer := splitSinceBirth(t, 1)
+	saveOnEarlyClocks(older)
+	for _, m := range slices.Concat(newer, older) {
+		m.config.TrustDisk = true
+	}
+	stopped := make(chan error, len(newer))
+	for _, m := range newer {
+		m.startReporting(stopped)
+	}
+	for _, m := range older {
+		m.start()
+	}
+	await.Until(t, "one side to give way", func() bool { return len(stopped) > 0 || len(older[0].roster().Shards) > 1 })
+	if len(stopped) == 0 {
+		bug.Shows("the older nodes took a roster whose second shard lacks what they have saved")
+	}
+}
+
+// startReporting runs a node until the test ends, and passes on how it ended.
+func (m *member) startReporting(ended chan<- error) {
+	m.t.Helper()
+	listener, err := net.Listen("tcp", m.config.Address)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	running.Go(func() { ended <- node.Run(m.t.Context(), listener, m.config) })
+	m.t.Cleanup(running.Wait)
+}
