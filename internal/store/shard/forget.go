@@ -27,6 +27,7 @@ func (m *Machine) forget(age time.Duration) {
 		}
 	}
 	m.history.Forget(gone.IDs)
+	m.retention.littered = m.retention.littered || len(gone.IDs) > 0 && m.overflows()
 	m.outcome.Forgotten = append(m.outcome.Forgotten, gone.Names...)
 }
 

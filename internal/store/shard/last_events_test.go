@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -40,5 +41,26 @@ func TestLastEventsThatGrowDoNotOutgrowTheDiskBudget(t *testing.T) {
 	n.crowd(m, 1, largeState(1))
 	if n.crowd(m, 2, largeState(15<<10)); m.stored() > 2*n.limits.Disk {
 		bug.Shows("%d KiB are kept, under a budget of %d KiB", m.stored()>>10, n.limits.Disk>>10)
+	}
+}
+
+func TestACrowdThatHasLeftBarsNoNewName(t *testing.T) {
+	t.Parallel()
+	m := newMember(t)
+	n := newNetwork(topology.Ring(3), 2, m)
+	n.limits.Disk = 1 << 20
+	if n.crowd(m, 1, largeState(15<<10)); m.Admits("new") {
+		t.Fatalf("it is not crowded: %+v", m.Usage())
+	}
+	for _, process := range numbered("p", 200) {
+		if m.streams.Has(process) {
+			m.save(event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: 2, Time: n.now + 2, Last: true})
+		}
+	}
+	for range 30 {
+		n.tick(time.Second, m)
+	}
+	if !m.Admits("new") || m.Usage().Bytes > n.limits.Disk {
+		t.Errorf("after all have left, it holds %+v", m.Usage())
 	}
 }

@@ -59,6 +59,10 @@ type retention struct {
 	marks   []mark
 	// sightings are of the processes in the way of the oldest mark.
 	sightings []sighting
+	// littered says that processes have been forgotten whose last events may still be in the spool.
+	// sweptTo is the time of the latest mark that is to expire for that reason, or 0.
+	littered bool
+	sweptTo  time.Duration
 }
 
 func (m *Machine) totalBytes() uint64 {
@@ -109,6 +113,7 @@ func (m *Machine) retain(t *entry.Tick) error {
 	if (grown || aged) && len(r.marks) < maxMarks {
 		m.mark()
 	}
+	m.sweep(t)
 	for m.expiryDue(t) {
 		if done, err := m.expire(r.marks[0], t); !done {
 			return err
@@ -124,7 +129,8 @@ func (m *Machine) expiryDue(t *entry.Tick) bool {
 	if waited := r.now - r.triedAt; waited < r.rest && (waited < hurriedRest || !m.filled(sealAt)) {
 		return false
 	}
-	return len(r.marks) > 0 && m.filled(expireAt) || len(r.marks) > 1 && t.Retain > 0 && r.now-r.marks[1].at >= max(t.Retain, t.Uncopied)
+	return len(r.marks) > 0 && m.filled(expireAt) || r.sweeping() && r.now-r.sweptTo >= sweepAfter ||
+		len(r.marks) > 1 && t.Retain > 0 && r.now-r.marks[1].at >= max(t.Retain, t.Uncopied)
 }
 
 // mark keeps the present entry, which may have frames after its tick.
@@ -202,7 +208,11 @@ func (r *retention) append(b []byte) []byte {
 	for _, k := range append([]mark{r.expired}, r.marks...) {
 		b = varint.AppendUints(b, uint64(k.at), k.nextEntry, k.logged, k.epoch, k.verdict, k.historyEnd, k.verdictEnd)
 	}
-	return appendSightings(b, r.sightings)
+	littered := uint64(0)
+	if r.littered {
+		littered = 1
+	}
+	return varint.AppendUints(appendSightings(b, r.sightings), littered, uint64(r.sweptTo))
 }
 
 func (r *retention) read(in *varint.Reader, version byte) {
@@ -215,6 +225,7 @@ func (r *retention) read(in *varint.Reader, version byte) {
 	r.expired, r.marks, r.sightings = marks[0], marks[1:], nil
 	if version >= 7 {
 		r.sightings = readSightings(in)
+		r.littered, r.sweptTo = in.Uint() != 0, time.Duration(in.Uint())
 	}
 }
 
@@ -251,7 +262,7 @@ func (m *Machine) showGauges() {
 	g.age.Store(uint64(r.now - r.expired.at))
 	g.full.Store(m.filled(steps))
 	g.overdrawn.Store(m.filled(steps + 1))
-	g.crowded.Store(m.overflows() && m.keptBytes() > r.budget)
+	g.crowded.Store(m.crowded())
 	g.backlog.Store(m.outcome.Backlog)
 	m.showDescent()
 }

@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// Last events that were copied forward are not all charged, so they can crowd a shard in which no
+// expiry is due. If their processes leave, only new names might bring one on, and those are refused.
+// So a crowded shard forgets those that have left, and expires what it has written up to then.
+
+// sweepAfter is how long a crowded shard still keeps a process that has left, and then what it is to expire.
+const sweepAfter = 5 * time.Second
+
+// crowded reports whether what is copied forward has taken the shard past its budget.
+func (m *Machine) crowded() bool { return m.overflows() && m.keptBytes() > m.retention.budget }
+
+func (r *retention) sweeping() bool {
+	return r.sweptTo > 0 && len(r.marks) > 0 && r.marks[0].at <= r.sweptTo
+}
+
+// sweep looks once a second for what a crowded shard could be rid of.
+func (m *Machine) sweep(t *entry.Tick) {
+	r := &m.retention
+	if !m.crowded() || r.sweeping() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
+		return
+	}
+	if m.forget(sweepAfter); r.littered && len(r.marks) < maxMarks {
+		m.mark()
+		r.littered, r.sweptTo = false, r.now
+	}
+}
