@@ -1,6 +1,9 @@
 package detect
 
-import "github.com/skewmon/skewmon/internal/base/serial"
+import (
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/track"
+)
 
 // contest is a time in which two live processes held one name. A trace, or a copy that
 // catches up, may bring several before any is judged, so each leads to the next.
@@ -24,6 +27,15 @@ func (t *timeline) contest(process string, from, to int64) {
 		from, to = min(from, later.from), max(to, later.to)
 	}
 	*place = &contest{from, to, process, later}
+}
+
+// recallContests tells a predicate that is new to a process of the contests for its name that it has yet to pass.
+func (d *Detector) recallContests(p *predicate, t *track.Track) {
+	for _, k := range d.watchersOf(t).contests {
+		if !p.begun || k.Hi > p.at {
+			p.contest(t.Name, k.Lo, k.Hi)
+		}
+	}
 }
 
 func (k *contest) visit(c *serial.Codec) {

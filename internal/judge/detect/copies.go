@@ -117,7 +117,7 @@ func (d *Detector) Adopt(s Tidings) {
 	})
 }
 
-// noteContest remembers a contest for the shards that have yet to copy its time.
+// noteContest remembers a contest for the predicates that are yet to begin, and the shards that have yet to copy its time.
 func (d *Detector) noteContest(t *track.Track, from, to int64) {
 	w := d.watchersOf(t)
 	if n := len(w.contests); n > 0 && from <= w.contests[n-1].Hi {

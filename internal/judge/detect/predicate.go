@@ -153,6 +153,9 @@ func (d *Detector) enlist(p *predicate) {
 	}
 	d.openAccount(p.rule)
 	d.connect(p)
+	for _, t := range p.body.tracks() {
+		d.recallContests(p, t)
+	}
 	d.schedule(p)
 }
 

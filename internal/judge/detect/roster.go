@@ -247,6 +247,7 @@ func (d *Detector) enrol(w *wide, t *track.Track, s stint) {
 func (d *Detector) newMember(w *wide, t *track.Track, s stint) *member {
 	m := &member{wide: w, track: t, stint: s, absorbed: min(max(t.Seek(0, w.mute), s.first), s.stop), hint: s.first, floor: s.first}
 	d.seatMember(m)
+	d.recallContests(&w.predicate, t)
 	return m
 }
 
