@@ -26,7 +26,9 @@ var (
 	neighbour = regexp.MustCompile(`(?i)` + otherWords)
 	tower     = regexp.MustCompile(`(?i)tower`)
 	numbering = regexp.MustCompile(`(?i)[ _.-]?([ab]|\d+)$`)
-	serial    = regexp.MustCompile(`(?i)(\d|[ _.-][a-z])$`)
+	// A name is numbered by its digits, and by letters that stand alone or are its only capital at the end.
+	digits  = regexp.MustCompile(`\d+`)
+	letters = regexp.MustCompile(`([ _.-])[a-zA-Z]([ _.-]|$)|([a-z])[A-Z]$`)
 )
 
 // table is the rows of edges, and which of their columns name the two ends.
@@ -120,6 +122,11 @@ func (r row) edgeColumns(named []int) ([2]int, error) {
 	return [2]int{min(near[0], far[0]), max(near[0], far[0])}, nil
 }
 
+// formOf returns what a name has in common with the others of its series.
+func formOf(name string) string {
+	return letters.ReplaceAllString(digits.ReplaceAllString(name, "#"), "$1$3@$2")
+}
+
 // namesProcesses tells "node1 node2" the edge from "node1 node2" the header: the
 // names of an edge come again, or are of one series with those of other rows.
 func namesProcesses(a, b string, others []row) bool {
@@ -129,10 +136,8 @@ func namesProcesses(a, b string, others []row) bool {
 		return inSeries(b)
 	}
 	// Each column may have its own series, as with "host-1 peer-1" above "host-2 peer-2".
-	numbered := serial.MatchString(a) && serial.MatchString(b)
-	goesOn := func(name string) bool {
-		return numbered && serial.MatchString(name) && (series(name) == series(a) || series(name) == series(b))
-	}
+	forms := []string{formOf(a), formOf(b)}
+	goesOn := func(name string) bool { return forms[0] != a && forms[1] != b && slices.Contains(forms, formOf(name)) }
 	return slices.ContainsFunc(others, func(r row) bool {
 		return slices.Contains(r.cells, a) || slices.Contains(r.cells, b) || inSeries(b) && slices.ContainsFunc(r.cells, inSeries) ||
 			slices.ContainsFunc(r.cells, goesOn)

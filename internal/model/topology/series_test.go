@@ -19,3 +19,18 @@ func TestAnEdgeWhoseEndsBeginTwoSeriesIsNoHeader(t *testing.T) {
 		}
 	}
 }
+
+func TestASeriesMayBeNumberedAnywhereInItsNames(t *testing.T) {
+	for text, want := range map[string]int{
+		"site1-node1 site1-node2\nsite2-node1 site2-node2\n":         2,
+		"site-a-node-1 site-b-node-1\nsite-c-node-1 site-d-node-1\n": 2,
+		"hostA peerA\nhostB peerB\n":                                 2,
+		"srcA dstA\nsrcB dstB\n":                                     2,
+		"site_a,tower_b\nsite_7,tower_8\n":                           1,
+		"tower_1,neighbour_1\ntower_7,tower_8\ntower_8,tower_9\n":    3,
+	} {
+		if edges, err := Read(strings.NewReader(text)); err != nil || len(edges) != want {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+}
