@@ -196,7 +196,8 @@ func (b *book) clear(key []byte, ended bool, now time.Time) {
 	}
 	if ended {
 		m.awaitSuccessor(now)
-	} else if b.kind == Violated && m.holds() {
+	}
+	if b.kind == Violated && m.holds() {
 		// The hold runs from the end of a violation, however long that was.
 		m.raised, m.episode.lively = now, now
 	}

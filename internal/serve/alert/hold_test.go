@@ -99,3 +99,14 @@ func TestACorrectionOfALateMessageHasTheFinalCounts(t *testing.T) {
 		s.expect(time.Second)
 	}
 }
+
+func TestALongViolationThatEndsWithItsPredicateIsHeld(t *testing.T) {
+	s, last := newScene(t), pair("r", verdict.Clear, 1)
+	s.see(pair("r", verdict.Violated, 1))
+	s.expect(0, "firing: r is violated by t1, t2: 0 proven, 1 possible")
+	s.expect(10 * time.Minute)
+	last.Ended = true
+	s.see(last)
+	s.expect(testConfig.Hold - time.Second)
+	s.expect(time.Second, "resolved: r is violated by t1, t2: 0 proven, 1 possible")
+}

@@ -182,7 +182,8 @@ func TestEpisodesResolveWhenTheirPredicateEnds(t *testing.T) {
 	s.expect(time.Minute)
 	doubt.Ended = true
 	s.see(doubt)
-	s.expect(0, "resolved: r is violated by t1, t2: 0 proven, 1 possible", "resolved: r is uncertain (gap) for t1, t2")
+	s.expect(0, "resolved: r is uncertain (gap) for t1, t2")
+	s.expect(testConfig.Hold, "resolved: r is violated by t1, t2: 0 proven, 1 possible")
 }
 
 func TestUnlikelyViolationsShareOneSummaryAndHideNoLikelyOne(t *testing.T) {
