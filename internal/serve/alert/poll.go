@@ -63,7 +63,7 @@ func (t *tracker) setWaits(waits []api.Wait, whole bool, now time.Time, stale ..
 		if time.Duration(w.For) >= t.config.WaitFor && t.scope.has(s) && !t.departed(w) {
 			m := t.waiting.raise(s.appendKey(nil), s, now.UnixNano()-int64(w.For), true, now)
 			unheard := slices.DeleteFunc(m.shards, func(shard int) bool { return !isStale(shard) || slices.Contains(w.Shards, shard) })
-			long[m], m.shards = true, append(unheard, w.Shards...)
+			long[m], m.shards = true, slices.Concat(unheard, w.Shards)
 		}
 	}
 	for _, m := range t.waiting.members {
