@@ -335,6 +335,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 		}
 		if clock.Shift = w.unmeasuredShift(p.Time, epsilon); m.Arrived != 0 {
 			w.arrivals.describe(clock, w.leadBeforeLeap, m.Arrived, epsilon)
+			w.catchUp(min(w.leadBeforeLeap, 0), epsilon)
 		}
 	}
 	w.shift, clock.denied = clock.Shift, reports && w.denies(offset)
@@ -353,6 +354,13 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	}
 	clock.earlier = w.latest
 	return clock
+}
+
+// catchUp raises the place where a slow clock was last measured, if an arrival proves that it is no longer so far behind.
+func (w *writer) catchUp(lead, epsilon int64) {
+	if w.knows && !w.reports && !w.astray(epsilon) && lead-epsilon > w.where.Hi {
+		w.where = moved(w.where, lead-w.where.Hi)
+	}
 }
 
 func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, epsilon int64) {
