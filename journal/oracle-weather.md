@@ -24,8 +24,8 @@ The comparisons with shifted time, with a rule added after expiry and with resto
 
 ## On today's judge
 
-It found [a livelock](bug-combing-stops-the-search.md), [a stall](bug-search-waits-for-nobody.md), two false `clear`s ([steps](bug-fine-steps-rough-partner.md), [a message](bug-lead-swallows-message.md)),
-and one more effect of [a setback](bug-cluster-time-goes-back.md).
+It found [a livelock](bug-combing-stops-the-search.md), [a stall](bug-search-waits-for-nobody.md), three false `clear`s ([steps](bug-fine-steps-rough-partner.md), [a message](bug-lead-swallows-message.md), [an old place](bug-old-place-outlives-arrivals.md)),
+[needless doubt](bug-drifting-nodes-slow-path.md), and one more effect of [a setback](bug-cluster-time-goes-back.md).
 
 ## What it leaves out
 

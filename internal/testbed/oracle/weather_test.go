@@ -182,3 +182,14 @@ func TestARuleThatIsAddedAfterExpiryJudgesAlike(t *testing.T) {
 	inAllWeathers(t, alike(added, true), "fair")
 	inAllWeathers(t, alike(added, false), "clocks")
 }
+
+func TestDriftingNodesLeaveNoDoubtOnAPathThatHasSlowed(t *testing.T) {
+	bug := knownbug.Open(t, "drifting-nodes-slow-path")
+	findings, _ := watch{}.audited(oracle.Forecast(1003, climates["nodes-measured"]))
+	if i := slices.IndexFunc(findings, func(f oracle.Finding) bool { return f.Kind != "missed" }); i >= 0 {
+		t.Fatal(findings[i])
+	}
+	if len(findings) > 0 {
+		bug.Shows("%v", findings[0])
+	}
+}
