@@ -7,7 +7,7 @@
 **A failed attempt.** If both reported offsets, the slower was allowed eight times its overrun. An independent test of the fixes then had a clock leap 60 ms under a false offset, at nodes that were
 10 ms slow: ten true violations in ten were `clear`, where the second release is in doubt. That is worse than needless doubt, so it was undone. `TestAFalseOffsetHidesNoLeapAtASlowCluster` guards that.
 
-**No fix is safe.** These two runs leave the same readings, offsets and arrivals. In both, each sender claims to be right within 0.1 ms.
+**To end the doubt is unsafe.** These two runs leave the same readings, offsets and arrivals. In both, each sender claims to be right within 0.1 ms.
 
 | | Run 1 | Run 2 |
 |---|---|---|
@@ -20,3 +20,5 @@ To call that `clear` in run 1 is to call a violation `clear` in run 2, where the
 Measuring either sender, or setting the nodes' clocks, tells the runs apart.
 
 `TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow` is expected to fail.
+
+An independent check agreed that `clear` is unsafe, and named a way left to try: an overlap that is longer than the disputed lead happened in both runs, and could be reported inside the doubt.
