@@ -15,7 +15,7 @@ Memberships move back too: without that, a member that restarted was taken to ha
 A first version also began `RULE/via/MEMBER` searches again, and dropped their link to a retrial, which a checkpoint restored. Replicas then parted in `TestExtremeInputNeitherStopsNorPartsReplicas`, so those are left alone.
 
 **Tests.** `TestViolationsAreReportedInOrderOnceTheClustersTimeIsSetBack` plays eight stories under six kinds of rule. See also `TestANewcomerIsJudgedAfterTheClustersTimeIsSetBack`.
-On real nodes with random traffic, only violations within about 0.1 s of a step were not reported.
+On real nodes with random traffic, prompt senders' violations went unreported only within about 0.1 s of a step. A later test showed that all time which was still to be judged is lost so: a cut-off sender's backlog, and 5 s of an `all` rule with no `size`.
 
 **Cost.** For as long as the step, `from` and `to` do not say when, nothing folds, and a large group's pairs are all raised. Rules added later cannot judge the events that were moved.
 

@@ -85,7 +85,8 @@ func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	// A clock that was known to be wrong explains the message, and stays in doubt by itself.
 	received := d.receipt(e.Track())
-	if d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon) || received.OK() && received.Has(Bad) {
+	answered := d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon)
+	if answered && !d.lasts(e, sender, epsilon) || received.OK() && received.Has(Bad) {
 		return true
 	}
 	if !sender.OK() {
@@ -104,7 +105,9 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	if confirmed && !d.suspected && e.Pos() > d.received {
 		return true
 	}
-	return d.explained(sent, received, epsilon) && (!onlyLeadShows(sent, received, epsilon) || steppedLately(sender, sent, e))
+	explained := d.explained(sent, received, epsilon) && (!onlyLeadShows(sent, received, epsilon) || steppedLately(sender, sent, e))
+	// Coarse bounds that only just showed the skew will not go on showing it.
+	return explained && (sent.Has(Bad) || !d.lasts(e, sender, epsilon))
 }
 
 // onlyLeadShows reports whether nothing but arrivals shows that the clocks of a message's two ends were skewed.

@@ -1,0 +1,19 @@
+# A slow message ended doubt between clocks whose coarse bounds had not moved
+
+**Found by** the benchmark. With `--spread 14ms --delay 2.5ms`, whose clocks break epsilon, about 0.6% of the true violations had no verdict though the nodes were current.
+
+**How it showed.** It shows with 200 towers too. Each miss that was examined lay in `clear` time on a `declared` basis. Its readings were over epsilon apart, and the pair's range was 10 ms wide or more, so bounds alone showed no skew.
+But in most of them a message between the two had arrived over epsilon early, within the second before.
+
+**Cause.** Any later message that was not early ended that doubt, though it had only been slower. And if bounds showed the skew at the time of a message, the message was forgotten, and the next slightly wider frame ended the doubt.
+
+**Fix.** Between measured clocks, neither ends a dispute while the pair's coarse range is centred above nine tenths of epsilon (`track/lasting.go`). A fall by half of the message's lead still does, so that a lopsided path leaves no doubt for good.
+The frames' estimates would tell better, but doubt hides violations, and an estimate must not.
+
+**Tests.** `TestASlowMessageEndsNoDoubtWhileCoarseBoundsStayWhereTheyWere` and `TestAnEarlyMessageStillCountsOnceBoundsAreTooWideToShowItsSkew`.
+With 200 towers on a busy machine, 24 of 2,774 were missed before, and 6 of 2,910 after. These are single runs, and that with 997 towers was not repeated.
+
+**Cost.** The uncertain time in that load rose from 21% to 43%, and so fewer violations are reported. Clocks that are spread evenly over 14 ms put 41% of pairs over epsilon apart.
+
+**What remains.** The five later misses that were examined had a skew within 0.5 ms of epsilon. One had no early message before it. The other four had, so the evidence was there. By reading, two wide frames had moved the range's middle enough to end the doubt.
+A wider margin would keep clocks that have come back within epsilon in doubt for good. A predicate that begins after a slow message also does not inherit the dispute.
