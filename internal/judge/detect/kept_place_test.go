@@ -11,7 +11,10 @@ import (
 // clashAfterRestart has b restart at 1 s with only an offset of nothing, and clash with a measured a at 9 s.
 // It reports whether that is reported. first is b's first incarnation, and fast the error of the cluster's time.
 func clashAfterRestart(r *rig, first voice, fast func(int64) int64) bool {
-	second := voice{fast: first.fast, out: first.out, restart: 1000, claims: never, claimed: 100}
+	return clashOfIncarnations(r, first, voice{fast: first.fast, out: first.out, restart: 1000, claims: never, claimed: 100}, fast)
+}
+
+func clashOfIncarnations(r *rig, first, second voice, fast func(int64) int64) bool {
 	for at := int64(0); at <= 10_000; at += 100 {
 		b := second
 		if at < second.restart {
@@ -47,6 +50,15 @@ func TestAPlaceThatWasTheNodesErrorEndsWithIt(t *testing.T) {
 	slewed := func(at int64) int64 { return max(2000-max(at-2000, 0)/2, 0) }
 	if r := newRig(t, clash); !clashAfterRestart(r, silent, slewed) {
 		t.Errorf("once the nodes have slewed, the violation is not reported:\n%s", r.transcript())
+	}
+}
+
+func TestAClockWithNoOffsetLeavesAPlaceThatWasTheNodesError(t *testing.T) {
+	t.Parallel()
+	for _, wrong := range []int64{3000, hour, -3000, -hour} {
+		if r := newRig(t, clash); !clashOfIncarnations(r, voice{back: always(100)}, voice{restart: 1000}, until(3000, wrong, 0)) {
+			t.Errorf("after the nodes were %d ms out, the violation is not reported:\n%s", wrong, r.transcript())
+		}
 	}
 }
 

@@ -68,8 +68,12 @@ func (w *writer) keepPlace(offset event.Range, lead int64) {
 // leavePlace forgets a measurement that was far from the offset, once a lead shows that the clock has left that
 // place, as it does when the nodes' clocks are set right. It reports whether it did.
 func (w *writer) leavePlace(lead, epsilon int64) bool {
-	place, offset := w.measurement, w.offset
-	if !w.refuted || !w.reports || w.astray(epsilon) || !beyond(difference(place, offset), rewindStep) {
+	place, offset, held := w.measurement, w.offset, w.refuted
+	if !w.reports {
+		// A clock that gives no offset is declared to be right.
+		place, offset, held = w.where, event.Range{}, w.placed() && w.refRead != 0
+	}
+	if !held || w.astray(epsilon) || !beyond(difference(place, offset), rewindStep) {
 		return false
 	}
 	most, rises := lead, offset.Lo > place.Hi
@@ -78,7 +82,7 @@ func (w *writer) leavePlace(lead, epsilon int64) bool {
 		most = max(lead, w.arrivals.ahead.by)
 	}
 	left := lead >= offset.Lo-epsilon && most <= offset.Hi+epsilon
-	if w.kept {
+	if w.kept && w.reports {
 		// It must also go before the labels that it gives pass their arrival by so much as to count as a leap.
 		left = abs(most-offset.Mid()) < abs(most-place.Mid()) || rises && lead-place.Lo > rewindStep
 	}
