@@ -63,6 +63,9 @@ func findHeader(rows []row) (table, error) {
 			return table{}, r.errorf("%q looks like a header, but line %d above it looks like an edge: "+
 				"put # before a title, or the header first; if both are edges, start the file with a row such as \"source,target\"", r.text, rows[j].number)
 		}
+		if len(r.cells) == 2 && numberedAlike(r.cells[0], r.cells[1]) {
+			return table{}, r.errorf(`%q may be a header or an edge: if it is an edge, put a row such as "source,target" above it, and otherwise in its place`, r.text)
+		}
 		columns, err := r.edgeColumns(named)
 		return table{below, columns, len(r.cells)}, err
 	}
@@ -80,6 +83,12 @@ func (r row) isTitle(header row) bool {
 // mirrored reports whether two headings differ at most in their numbering, as "node1" and "node2" do.
 func mirrored(a, b string) bool {
 	return strings.EqualFold(numbering.ReplaceAllString(a, ""), numbering.ReplaceAllString(b, ""))
+}
+
+// numberedAlike reports whether two headings end in one number, which so tells neither end of an edge from the other.
+func numberedAlike(a, b string) bool {
+	number := func(name string) string { return name[len(strings.TrimRight(name, "0123456789")):] }
+	return number(a) != "" && number(a) == number(b)
 }
 
 // edgeColumns chooses among the columns that have familiar headings. It takes the one that

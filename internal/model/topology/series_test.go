@@ -34,3 +34,14 @@ func TestASeriesMayBeNumberedAnywhereInItsNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstRowThatMayBeAnEdgeIsNotDroppedInSilence(t *testing.T) {
+	for _, text := range []string{"host-1 peer-1\ndb-1 cache-1\n", "src2,dst2\nalpha,beta\n"} {
+		if edges, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "a header or an edge") {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+		if edges, err := Read(strings.NewReader("source,target\n" + strings.ReplaceAll(text, " ", ","))); err != nil || len(edges) != 2 {
+			t.Errorf("%q under a header: got %q, %v", text, edges, err)
+		}
+	}
+}
