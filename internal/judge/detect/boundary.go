@@ -9,16 +9,16 @@ import (
 // A witness counts only while its members are the whole group. The leaving before that time and the
 // joining after it are read on other members' clocks, so a proof must keep clear of both.
 
-// boundary is a change of members, and how far from its label that may have happened.
-type boundary struct{ label, slack int64 }
+// boundary is a change of members, and how far from its label that may have happened. The reading is its own clock's.
+type boundary struct{ label, slack, reading int64 }
 
 // noBoundary is before all time.
-var noBoundary = boundary{label: ground}
+var noBoundary = boundary{label: ground, reading: ground}
 
 // with returns the later of two leavings, with slack enough for both.
 func (b boundary) with(o boundary) boundary {
 	label := max(b.label, o.label)
-	return boundary{label, max(b.label+b.slack, o.label+o.slack) - label}
+	return boundary{label, max(b.label+b.slack, o.label+o.slack) - label, max(b.reading, o.reading)}
 }
 
 // noteLeaving takes in a stint that has ended by the search's moment.
@@ -31,9 +31,23 @@ func (w *wide) noteLeaving(t *track.Track, s stint) {
 // boundaryAt is one that a member's event makes.
 func (w *wide) boundaryAt(t *track.Track, pos uint64, label int64) boundary {
 	if e := t.At(max(pos, t.Oldest())); e.OK() {
-		return boundary{label, w.slackOf(e.Clock())}
+		return boundary{label, w.slackOf(e.Clock()), label - aheadOfReading(e)}
 	}
-	return boundary{label, w.rule.reach()}
+	return boundary{label, w.rule.reach(), label}
+}
+
+func aheadOfReading(e track.At) int64 { return e.Label() - e.Point().Time }
+
+// labelled returns where a boundary lies among a witness's labels if only the clocks' readings can be compared,
+// as when one side gives no bounds. Otherwise it returns the boundary's own label.
+func (w *wide) labelled(b boundary, cites []cite) (earliest, latest int64) {
+	earliest, latest = b.label, b.label
+	for i := range cites {
+		if from := cites[i].from; b.slack+w.slackOf(from.Clock()) >= w.rule.reach() {
+			earliest, latest = min(earliest, b.reading+aheadOfReading(from)), max(latest, b.reading+aheadOfReading(from))
+		}
+	}
+	return earliest, latest
 }
 
 // margin is how far apart the labels of a boundary and of a member's event near the moment must be, to show their order.
@@ -75,12 +89,16 @@ func (w *wide) clearsBoundaries(cites []cite) (clears bool, awaited *track.Track
 	}
 	left := w.roster.left
 	began, gone := cites[w.latest(cites)].start.Label(), left.label+w.margin(left)
+	if _, latest := w.labelled(left, cites); latest > left.label+w.rule.epsilon && began < latest+w.rule.epsilon {
+		return false, nil
+	}
 	from := max(began, left.label)
 	for _, m := range w.roster.waiting {
-		if m.since > from+w.rule.reach() {
+		if m.since > from+w.rule.reach()+max(w.places.staggerFrom(from), longestSpan) {
 			continue
 		}
-		if joined := w.boundaryAt(m.track, m.first, m.since); m.since <= max(from+w.margin(joined), left.label+w.marginFor(left.slack+joined.slack)) {
+		joined := w.boundaryAt(m.track, m.first, m.since)
+		if earliest, _ := w.labelled(joined, cites); earliest <= max(from+w.margin(joined), left.label+w.marginFor(left.slack+joined.slack)) {
 			return false, nil
 		}
 	}

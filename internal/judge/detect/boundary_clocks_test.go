@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -94,5 +95,37 @@ func TestAnOutageJustAfterAJoiningByLabelsIsNotClear(t *testing.T) {
 	r.beat(600, "w0", "w1", "w2")
 	if r.pass(6 * time.Second); !strings.Contains(r.transcript(), "possible") {
 		bug.Shows("no violation is reported")
+	}
+}
+
+// All three clocks agree, and are 300 ms off. Only some say so, which puts their labels apart from the others'.
+func TestNoOutageIsProvenThatTheReadingsPutInsideTheServersTime(t *testing.T) {
+	t.Parallel()
+	for _, off := range []int64{-300, 300} {
+		for _, serverKnows := range []bool{false, true} {
+			for _, leaves := range []bool{false, true} {
+				t.Run(fmt.Sprint(off, serverKnows, leaves), func(t *testing.T) {
+					r, server, others := newRig(t, groupRule("'w*'")), asItIs, offset(1000*off-10, 1000*off+10)
+					if serverKnows {
+						server, others = others, server
+					}
+					r.send("w0", 0, ch(0), others)
+					r.send("w1", 0, ch(1), others)
+					if leaves {
+						r.send("w2", 0, ch(0), server)
+						r.send("w2", 1150, ends)
+					} else {
+						r.send("w2", 900, ch(0), server)
+						r.beat(3000, "w2")
+					}
+					r.send("w0", 1000, ch(1))
+					r.send("w0", 1050, ch(0))
+					r.beat(3000, "w0", "w1")
+					if r.pass(6 * time.Second); strings.Contains(r.transcript(), "proven") {
+						t.Error("an outage is proven")
+					}
+				})
+			}
+		}
 	}
 }
