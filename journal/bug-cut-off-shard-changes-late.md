@@ -10,3 +10,5 @@ So either verdicts stop whenever shard 0 is away, which hides violations, or rul
 A hold also lapses after 3 s, so that a node which dies while it dates a change stops nobody for longer. If that node is only paused for so long, and nothing replaces its request, the change is late in the same way.
 
 `TestAShardThatGoesOnWithoutTheFirstAppliesAChangeFromItsDate` shows it, as an expected failure.
+
+An independent check agreed about the verdicts that are already out. It named two things left to try: a rule that the change adds could be judged from its date out of history, and `rules apply` could name the shards that it did not reach.

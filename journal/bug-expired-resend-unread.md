@@ -9,7 +9,7 @@ A clock that was set back is [allowed for](bug-resend-after-step.md).
 
 What is left is a later event with an old time and another state. `TestOtherContentInTheMidstOfExpiredEventsIsRefused` shows it.
 
-No fix is possible while `--disk` bounds what is kept. Take a process that has saved N events, all expired, each with one of two states. There are 2^N such histories, so once N
+No fix keeps both answers while `--disk` bounds what is kept. Take a process that has saved N events, all expired, each with one of two states. There are 2^N such histories, so once N
 exceeds the bits that the disk holds, two of them leave the same bytes. Say that they differ at `seq` K, and send the first one's event K again:
 
 | Run | Saved under K | The request is | It must get |

@@ -21,3 +21,5 @@ For the backup, the first run is a lone node that is restored as documented. So 
 - A client that names another cluster. It is already refused, and it looks the same after a cluster was emptied on purpose.
 
 `TestAWipedFirstNodeFoundsNothingWhileAllOthersAreDown` and `TestABackupOfALoneNodeServesNothingWhileAllOthersAreDown` show it, as expected failures.
+
+An independent check agreed about the wiped node. For a backup it named a way left to try: a lone node's unpacked folder can now be recognised, and could be made to need `--trust-disk`.

@@ -25,3 +25,11 @@ saved events since it was unpacked, and under which roster. `TestArchivesThatRan
 **It stays open** for snapshots of whole disks, filesystems with no times of birth, and archives that an earlier release wrote. `TestSnapshotsThatRanApartOnEarlyClocksLoseNothing` is the expected failure.
 Such a folder cannot tell whether its last run came before the snapshot or after the restore. Doubting it always would stop the newer nodes in every restore across a split, and lose their events.
 The newer side could tell, if it kept the name of every run of every member. That has not been built.
+
+## Open: moves that the ruling lets through
+
+An independent test of the fix lost events in two more ways, on right clocks. No fix has been tried for either.
+
+- **Most of a shard's replicas had moved.** The newcomers are a quorum of their own, so they do not give way, and the founders delete their copies. 24 of 48 events were gone. Such a move should be refused, as a split is.
+  `TestBackupsThatRanApartAcrossTheMoveOfAWholeShardLoseNothing` is the expected failure.
+- **One founder was down** while the other two saved. It has not run apart, so it takes the newer roster, and its answer lets the others take it too. The ruling should go by a quorum, and a holder that lagged should ask as well.

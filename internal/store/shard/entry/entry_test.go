@@ -177,3 +177,17 @@ func FuzzDecoder(f *testing.F) {
 		}
 	})
 }
+
+func TestATickKeepsItsUncopied(t *testing.T) {
+	var b Builder
+	var d Decoder
+	want := Tick{Elapsed: time.Millisecond, Uncopied: time.Hour}
+	b.Start(ID{})
+	b.Tick(want)
+	if err := d.Open(b.Bytes()); err != nil {
+		t.Fatal(err)
+	}
+	if got := d.Next(); !reflect.DeepEqual(got, &want) {
+		t.Errorf("got %+v", got)
+	}
+}
