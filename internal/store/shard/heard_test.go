@@ -42,3 +42,27 @@ func TestANewLeaderDoesNotTakeTheCopiesToBeUpToDate(t *testing.T) {
 		t.Error("it does not go on")
 	}
 }
+
+func TestASizedRuleGoesAsFarAsEachWordAcrossAChangeOfLeader(t *testing.T) {
+	m := newMember(t)
+	m.config.Share = func(*rules.Set, []byte) Share { return Share{Shards: 2} }
+	n := twoTowers(m)
+	m.changeTo(entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: all, processes: [a*, b*], size: 2, when: p.down}]}")})
+	for leader := range uint64(2) {
+		m.tickFrom(1 + leader)
+		n.run(2*time.Second, m)
+		asked := n.now
+		if m.Floor() >= asked-int64(time.Second) {
+			t.Errorf("under leader %d it goes on with no word", leader)
+		}
+		// A roll that was called earlier is answered first.
+		for range 2 {
+			call, _, _ := m.Call()
+			m.propose(func(b *entry.Builder) { b.Gathered(entry.Gathered(call.Roll)) })
+			n.run(time.Second/2, m)
+		}
+		if m.Floor() < asked-int64(time.Second/2) {
+			t.Errorf("under leader %d it is %v behind the word", leader, time.Duration(asked-m.Floor()))
+		}
+	}
+}
