@@ -17,3 +17,4 @@ With 200 towers on a busy machine, 24 of 2,774 were missed before, and 6 of 2,91
 
 **What remains.** The five later misses that were examined had a skew within 0.5 ms of epsilon. One had no early message before it. The other four had, so the evidence was there. By reading, two wide frames had moved the range's middle enough to end the doubt.
 A wider margin would keep clocks that have come back within epsilon in doubt for good. A predicate that begins after a slow message also does not inherit the dispute.
+`TestSkewJustOverEpsilonStaysInDoubtAfterASlowMessage` is the expected failure.

@@ -56,7 +56,8 @@ func TestAFirstFrameThatExpiredUnacknowledgedIsSavedOnce(t *testing.T) {
 	await.Until(t, "the state to be saved", func() bool { n, _ := m.readEvents("process=x"); return n > 0 })
 	first.Close()
 	m.expireWithRun3()
-	m.send(event("x", 1, 1e12, `"incarnation":4,"last":true`))
+	// This run does not end, since the name would then be forgotten within a second, and its hashes with it.
+	m.send(event("x", 1, 1e12, `"incarnation":4`))
 	cut.Store(false)
 	await.Until(t, "an answer", func() bool { return p.Status().Saved > 0 })
 	if got := p.Status().Incarnation; got != 2 {

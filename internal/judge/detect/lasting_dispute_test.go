@@ -3,6 +3,7 @@ package detect_test
 import (
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -54,4 +55,26 @@ func TestAnEarlyMessageStillCountsOnceBoundsAreTooWideToShowItsSkew(t *testing.T
 			r.Errorf("the skewed time is judged:\n%s", r.transcript())
 		}
 	})
+}
+
+// a is 5.4 ms fast all along. Its prompt message shows that, and wide frames then move its bounds' middle by a millisecond.
+func TestSkewJustOverEpsilonStaysInDoubtAfterASlowMessage(t *testing.T) {
+	t.Parallel()
+	bug, r := knownbug.Open(t, "slow-message-ends-doubt"), newRig(t, clash)
+	fast := func(ev *event.Event) { ev.Time += 400_000 }
+	for at := int64(0); at <= 800; at += 50 {
+		a, b := []func(*event.Event){fast, measured(400-from(150, 2000)(at), 10_400-from(150, 1000)(at))}, []func(*event.Event){around(0, 5000)}
+		if at == 0 {
+			a, b = append(a, ch(1)), append(b, ch(2))
+		}
+		if sent := r.send("a", at+5, a...); at == 100 || at == 200 {
+			b = append(b, heard(sent))
+		}
+		r.send("b", at+from(150, 20)(at), b...)
+	}
+	r.finish()
+	r.expectAt(130, verdict.Uncertain)
+	if (duet{handover: 500}).outcome(r) == "clear" {
+		bug.Shows("the clocks are over epsilon apart, and the time is clear")
+	}
 }
