@@ -147,10 +147,10 @@ func (g *Group) tick(now time.Duration) {
 		return
 	}
 	tick := g.cfg.Limits()
-	// Nothing can be saved during a stall or a replay, so it is nobody's silence.
+	// Nothing can be saved during a stall or a replay, or while the judge is too far behind, so that is nobody's silence.
 	// While this node starts, only frames show that another lets senders in.
 	t.builder.Start(entry.ID{Origin: t.origin, Number: t.newest.Add(1)})
-	if elapsed := min(now-t.last, longestTick); g.Following() && (g.lately(&g.fedAt) || !g.cfg.Starting()) {
+	if elapsed := min(now-t.last, longestTick); g.Following() && g.JudgeLag() <= maxJudgeLag && (g.lately(&g.fedAt) || !g.cfg.Starting()) {
 		tick.Elapsed = elapsed
 	} else {
 		t.builder.Stall(entry.Stall(elapsed))

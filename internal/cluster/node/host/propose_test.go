@@ -85,3 +85,34 @@ func TestOnANodeThatIsStartingLogTimeRunsOnlyWhileFramesCome(t *testing.T) {
 		return g.Machine.Usage().Age > 2*stalledAfter
 	})
 }
+
+// The judge applies entries all the time, and yet is so far behind that every frame is refused.
+func TestLogTimeStandsStillWhileTheJudgeIsTooFarBehind(t *testing.T) {
+	t.Parallel()
+	var slow atomic.Bool
+	g := startAlone(t, vfs.NewMem(1), false, func(*shard.Outcome) {
+		if slow.Load() {
+			time.Sleep(tickEvery)
+		}
+	})
+	defer g.Close()
+	commit(t, g, someRules)
+	await.Until(t, "the replica to serve", g.Serving)
+	before, began := g.Machine.Usage().Age, time.Now()
+	slow.Store(true)
+	for range 1000 {
+		if err := g.Replica.Propose(g.Build(someRules)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	await.Until(t, "refusals", func() bool { return g.JudgeLag() > maxJudgeLag })
+	open := time.Since(began)
+	await.Until(t, "a second more of them", func() bool { return g.JudgeLag() > maxJudgeLag+time.Second })
+	slow.Store(false)
+	resumed := time.Now()
+	commit(t, g, someRules)
+	age := g.Machine.Usage().Age - before
+	if open += time.Since(resumed); age > open+2*longestTick {
+		t.Errorf("%v of log time passed, though the shard took frames for only %v", age, open)
+	}
+}
