@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
@@ -25,8 +26,8 @@ type folder struct {
 	intact bool
 	// used says that the node has been in a cluster, whether or not it has a roster.
 	used bool
-	// upgraded says that its releaseFile names this release. Node.arranging guards it.
-	upgraded bool
+	// upgraded says that its releaseFile names this release, or is being written.
+	upgraded *atomic.Bool
 }
 
 func openFolder(cfg *Config) (f folder, _ error) {
@@ -42,7 +43,8 @@ func openFolder(cfg *Config) (f folder, _ error) {
 		}
 	}
 	release, _ := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, releaseFile)) // Without it the node only waits.
-	f.upgraded = string(release) == thisRelease
+	f.upgraded = new(atomic.Bool)
+	f.upgraded.Store(string(release) == thisRelease)
 	var copies [][]byte
 	for _, name := range rosterFiles {
 		switch data, err := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, name)); {

@@ -121,6 +121,7 @@ func (h *held) watch(started <-chan struct{}) func(*shard.Outcome) {
 		if <-started; h.Serving() {
 			h.n.noteSaving(o)
 		}
+		h.n.noteUpgraded()
 		h.exporter.Applied(o)
 	}
 }

@@ -18,7 +18,7 @@ var thisRelease = strconv.Itoa(transport.Version) + "\n"
 // awaitsUpgrade says why a node whose folder is from another release may not yet run its replicas, or
 // nothing. Those of one shard would change its format while other shards still had the old one.
 func (n *Node) awaitsUpgrade(v *view) string {
-	if n.folder.upgraded {
+	if n.folder.upgraded.Load() {
 		return ""
 	}
 	if n.folder.used && !n.arranged && v.id != 0 && !n.cfg.TrustDisk {
@@ -28,7 +28,16 @@ func (n *Node) awaitsUpgrade(v *view) string {
 			}
 		}
 	}
-	// After a failure it is tried again, and until then a restart waits again.
-	n.folder.upgraded = vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, releaseFile), []byte(thisRelease)) == nil
+	if !n.folder.used || v.roster.Held(v.id) == 0 {
+		n.noteUpgraded()
+	}
 	return ""
+}
+
+// noteUpgraded is for when the earlier release can no longer be put back: the folder has none of its shards, or one has an entry of this release.
+func (n *Node) noteUpgraded() {
+	if upgraded := n.folder.upgraded; !upgraded.Load() && !upgraded.Swap(true) {
+		// After a failure it is tried again, and until then a restart waits again.
+		upgraded.Store(vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, releaseFile), []byte(thisRelease)) == nil)
+	}
 }
