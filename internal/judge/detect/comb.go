@@ -59,11 +59,14 @@ func (c *combing) add(member int, pos uint64) {
 // run combs for about so many steps besides the first receipt's, and returns how many it took. A member
 // whose receipt snags is left out from there on, unless that stops the pass. The teeth that are left are still to do.
 func (c *combing) run(comb *track.Comb, limit int) (steps int) {
-	// Arrivals show a clock that is further ahead.
+	// Arrivals or its messages show a clock that is further ahead.
 	const farAhead = int64(time.Second)
 	floor := int64(forever)
 	for _, t := range c.teeth {
 		floor = min(floor, t.Label()-farAhead)
+	}
+	if len(c.teeth) > 0 {
+		floor -= c.teeth[0].Track().Store().HiddenLead(floor)
 	}
 	comb.Reset()
 	snags := func(s track.Snag) bool { return c.snags(c.teeth[0].member, c.teeth[0].At, s) }

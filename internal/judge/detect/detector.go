@@ -187,6 +187,7 @@ func (d *Detector) add(o *track.Offer) {
 
 func (d *Detector) noteSaved(o *track.Offer) {
 	d.store.CheckOffsets(o.Track, d.distrustOffsets)
+	d.store.NoteOutruns(o)
 	d.store.FollowChains(o, d.distrustOffsets)
 	d.noteComeback(o)
 	d.welcome(o, d.noteMembership(o))

@@ -17,3 +17,6 @@ func (d *Detector) Overruns() (names []string) {
 	}
 	return names
 }
+
+// HiddenLead is how much further back a group's search goes.
+func (d *Detector) HiddenLead(since int64) int64 { return d.store.HiddenLead(since) }

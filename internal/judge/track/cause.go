@@ -212,7 +212,7 @@ func (e At) earliest() int64 {
 	if clock := e.Clock(); clock.Measured() && !clock.Carried {
 		return e.Point().Time - clock.Spread.Hi - e.Epsilon()
 	}
-	return min(e.Point().Time, e.Label()) - farAhead - e.Epsilon()
+	return min(e.Point().Time-e.outrunBy(), e.Label()) - farAhead - e.Epsilon()
 }
 
 func (w *Walker) follow(e At, l event.Link) {

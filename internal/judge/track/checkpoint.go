@@ -107,6 +107,7 @@ func (t *Track) visit(c *serial.Codec) {
 	c.Bools(&t.hasReported)
 	if t.visitChains(c); c.Since(20) {
 		serial.Slice(c, &t.renewed, func(r *renewed) { r.visit(c) })
+		serial.Slice(c, &t.outruns, func(o *outrun) { o.visit(c) })
 	}
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })

@@ -19,7 +19,7 @@ type Origin struct {
 	// near is that event, or an earlier one, and floor no more than its HLC.
 	near  At
 	floor event.HLC
-	// horizon is a time of the cluster before which it is taken not to have happened.
+	// horizon is a time of the cluster before which it is taken not to have happened, unless its messages show more of a lead.
 	horizon int64
 }
 
@@ -119,7 +119,7 @@ func (e At) firstFrom(time int64) At {
 // excludes reports whether x cannot follow the origin.
 func (o *Origin) excludes(x At) bool {
 	p, clock := x.Point(), x.Clock()
-	if !p.HLC.IsZero() && p.HLC.Less(o.floor) || max(p.Label, clock.arrived) < o.horizon {
+	if !p.HLC.IsZero() && p.HLC.Less(o.floor) || x.searchedBy() < o.horizon && x.searchedBy() < o.horizon-o.near.outrunBy() {
 		return true
 	}
 	if !o.near.OK() {

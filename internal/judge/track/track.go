@@ -52,6 +52,7 @@ type Track struct {
 	arrivals []arrival
 	epsilons []epsilonFrom
 	renewed  []renewed
+	outruns  []outrun
 	doubts
 	chained
 }
