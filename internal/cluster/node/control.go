@@ -155,9 +155,6 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := checkFits(next); err != nil {
 			return api.RulesVersion{}, err
 		}
-		if err := checkKinds(change.Source, current, h.n.view.Load().layout); err != nil {
-			return api.RulesVersion{}, err
-		}
 		floor, still := h.n.holdShards(ctx, &change, next.Version)
 		if !still {
 			continue
