@@ -11,6 +11,9 @@ import (
 )
 
 func TestTheLastSpanOfADroppedRuleIsExplainedByThatRule(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each explanation runs a check, which is slow under the race detector")
+	}
 	t.Parallel()
 	m := startAll(plan(t, 1, 1, twoEdges))[0]
 	m.send(clashing("0", 1, 3))

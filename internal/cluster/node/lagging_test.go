@@ -125,6 +125,9 @@ func TestAProcessThatAnotherShardGivesUpOnIsSealedAtHome(t *testing.T) {
 }
 
 func TestAFullShardKeepsWhatACopyNeedsUntilItsHomeIsBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills a disk budget, which takes half a minute under the race detector")
+	}
 	t.Parallel()
 	copied, own := ends(t)
 	members := plan(t, 6, 2, oneEdge)

@@ -234,6 +234,9 @@ func TestALoneNodeGrowsIntoAClusterThatOutlivesIt(t *testing.T) {
 }
 
 func TestEventsThatExpireBeforeTheyAreCopiedAreNeverClear(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills a disk budget, which is slow under the race detector")
+	}
 	t.Parallel()
 	const source = "epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
 	layout := placement.NewLayout(placement.NewPlan(parseRules(t, source), 2), parseRules(t, source))
