@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
@@ -37,7 +36,9 @@ func TestBackupsThatRanApartAcrossTheMoveOfAWholeShardLoseNothing(t *testing.T) 
 		m.startReporting(stopped)
 	}
 	await.Until(t, "one side to give way", func() bool { return len(stopped) > 0 || len(first[0].roster().Members) == 6 })
-	if got := first[0].holdings(8); got != saved {
-		bug.Shows("%d events of %d are left", strings.Count(got, "\n"), strings.Count(saved, "\n"))
+	// What follows varies: events are gone, or the shard answers no more.
+	if len(stopped) == 0 {
+		bug.Shows("the founders took a roster that unseats the only replicas with what they have saved")
 	}
+	first[0].wantsHoldings(8, saved)
 }
