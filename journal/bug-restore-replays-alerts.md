@@ -4,6 +4,6 @@ An independent test of the connectors archived five nodes one at a time, as the 
 shard 1. The read got `conflict`, alerting started every shard at its oldest verdict, and incidents that had long resolved paged again.
 
 Each shard now keeps its place, and only one that has lost it moves: to the start of the era that follows the cursor's, which is where the restore parted from the lost future.
-If that whole era is lost, the one that has its place is taken. A violation that begins and ends between a restore and a further change of leader may then go untold, if
-alerting resumes only after both. One that goes on is found in the status. `TestAlertsCountEachViolationOnceAfterOneShardIsRestored`, `TestARestoreOfOneShardReplaysNoIncidents`
+A cursor whose whole era is lost needed [a further fix](bug-restore-skips-alert.md).
+`TestAlertsCountEachViolationOnceAfterOneShardIsRestored`, `TestARestoreOfOneShardReplaysNoIncidents`
 and `TestAReaderOfALostFutureRejoinsWhereTheRestoreBegan` show it.

@@ -199,7 +199,9 @@ func (*loneLeader) Put(context.Context, string, []byte, uint64) error { return n
 
 func (l *loneLeader) RulesInForce() (*rules.Set, api.RulesVersion) { return l.Rules() }
 
-func (l *loneLeader) SubscribeKept(after string, filter api.Filter) (api.Subscription, error) {
+func (*loneLeader) Trail(api.Subscription, []uint32) []uint32 { return nil }
+
+func (l *loneLeader) SubscribeKept(after string, _ []uint32, filter api.Filter) (api.Subscription, error) {
 	return l.Subscribe(after, filter)
 }
 

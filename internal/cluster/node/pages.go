@@ -30,8 +30,9 @@ type pageQuery struct {
 	Filter portableFilter
 	// First asks for an answer at once, and Latest for one that is up to date.
 	First, Latest bool
-	// SkipsExpired and Rejoins are the feed's.
+	// SkipsExpired, Rejoins and Trail are the feed's.
 	SkipsExpired, Rejoins bool
+	Trail                 []uint32
 }
 
 // page holds the accepted verdicts up to After. Last is the newest decided.

@@ -15,10 +15,20 @@ import (
 )
 
 func TestAlertsCountEachViolationOnceAfterOneShardIsRestored(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts six nodes three times")
-	}
 	t.Parallel()
+	alertsAcrossARestore(t, false)
+}
+
+func TestAlertsCountWhatARestoredShardFoundUnderAnEarlierLeader(t *testing.T) {
+	t.Parallel()
+	alertsAcrossARestore(t, true)
+}
+
+// alertsAcrossARestore puts shard 1 back to a backup. With unheard, it then runs once while nothing alerts.
+func alertsAcrossARestore(t *testing.T, unheard bool) {
+	if testing.Short() {
+		t.Skip("starts six nodes three or four times")
+	}
 	// counted is the newest count, and repeats how often it has come again.
 	var counted, repeats atomic.Int64
 	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -32,9 +42,12 @@ func TestAlertsCountEachViolationOnceAfterOneShardIsRestored(t *testing.T) {
 	}))
 	defer webhook.Close()
 	members, edge := plan(t, 6, 2, twoEdges), edgeIn(t, 1)
-	for _, m := range members {
-		m.config.Alerts = alert.Config{Webhooks: []string{webhook.URL}, Hold: time.Hour, Repeat: time.Second, UncertainFor: time.Hour, WaitFor: time.Hour}
+	alertTo := func(webhooks ...string) {
+		for _, m := range members {
+			m.config.Alerts = alert.Config{Webhooks: webhooks, Hold: time.Hour, Repeat: time.Second, UncertainFor: time.Hour, WaitFor: time.Hour}
+		}
 	}
+	alertTo(webhook.URL)
 	clash := func(from, to int) int64 {
 		startAll(members)[0].send(clashing(edge, from, to))
 		all, _ := members[0].verdicts(client.Query{Status: "violated"})
@@ -59,7 +72,15 @@ func TestAlertsCountEachViolationOnceAfterOneShardIsRestored(t *testing.T) {
 	for _, m := range restored {
 		m.config.FS = backups[m]
 	}
-	want := told + clash(5, 20) - kept
+	next := 5
+	if unheard {
+		alertTo()
+		clash(5, 8)
+		stopAll(members)
+		alertTo(webhook.URL)
+		next = 9
+	}
+	want := told + clash(next, 20) - kept
 	if got := settled(want); got != want {
 		t.Errorf("the episode counts %d violations, want %d", got, want)
 	}

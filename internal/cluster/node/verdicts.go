@@ -56,7 +56,9 @@ type feed struct {
 	// skipsExpired lets the first read begin at the oldest verdict kept, if that is later.
 	skipsExpired bool
 	// rejoins lets a place that a restore has lost give way to the first verdict since the restore.
+	// trail has the eras that the reader knows for that.
 	rejoins bool
+	trail   []uint32
 	// end is where a bounded reader stops.
 	end int64
 	// open says that all which its predicates published in other shards has been read.
@@ -259,7 +261,7 @@ func (s *subscription) attach(f *feed) {
 
 func (s *subscription) pull(f *feed) {
 	f.detach()
-	f.remote = s.n.pull(f.shard, pageQuery{After: f.after, Era: f.era(), SkipsExpired: f.skipsExpired, Rejoins: f.rejoins, Filter: portable(s.filter), First: true, Latest: s.bounded}, s.wake)
+	f.remote = s.n.pull(f.shard, pageQuery{After: f.after, Era: f.era(), SkipsExpired: f.skipsExpired, Rejoins: f.rejoins, Trail: f.trail, Filter: portable(s.filter), First: true, Latest: s.bounded}, s.wake)
 }
 
 func (f *feed) detach() {

@@ -41,7 +41,9 @@ type Cluster interface {
 	// RulesInForce is Rules, but passes over a version whose time has yet to come.
 	RulesInForce() (*rules.Set, api.RulesVersion)
 	// SubscribeKept is Subscribe, but passes over the verdicts that have expired, or that a restore has lost.
-	SubscribeKept(after string, filter api.Filter) (api.Subscription, error)
+	SubscribeKept(after string, trail []uint32, filter api.Filter) (api.Subscription, error)
+	// Trail adds to a trail what a subscription has read, by which SubscribeKept tells where a restore left off.
+	Trail(s api.Subscription, trail []uint32) []uint32
 	// PageURL is where this node serves the live page.
 	PageURL() string
 	// LeadsControl reports whether this node leads the control group.

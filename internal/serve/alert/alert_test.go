@@ -51,7 +51,9 @@ func (n node) Rules() (*rules.Set, api.RulesVersion) { return n.rules, api.Rules
 
 func (n node) RulesInForce() (*rules.Set, api.RulesVersion) { return n.Rules() }
 
-func (n node) SubscribeKept(after string, filter api.Filter) (api.Subscription, error) {
+func (node) Trail(api.Subscription, []uint32) []uint32 { return nil }
+
+func (n node) SubscribeKept(after string, _ []uint32, filter api.Filter) (api.Subscription, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if at, _ := strconv.Atoi(after); at > len(n.verdicts) {

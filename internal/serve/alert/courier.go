@@ -141,7 +141,7 @@ func (t *term) subscribeAgain(cursor string, failure error) (api.Subscription, e
 	}
 	t.tracker.resume(true)
 	t.nextPoll = time.Time{}
-	return t.cluster.SubscribeKept(cursor, api.Filter{}.WithoutQuiet())
+	return t.cluster.SubscribeKept(cursor, t.tracker.trail, api.Filter{}.WithoutQuiet())
 }
 
 func (t *term) step(ctx context.Context) error {
@@ -189,7 +189,10 @@ func (t *term) status(ctx context.Context, limit int) *api.Status {
 func (t *term) read(now time.Time) (more bool, err error) {
 	cursor := t.verdicts.Cursor
 	for more = true; more && err == nil && time.Since(now) < sendEvery; {
+		// A read replaces what the subscription knew of earlier verdicts.
+		t.tracker.trail = t.cluster.Trail(t.verdicts, t.tracker.trail)
 		more, err = t.verdicts.Read(func(v *verdict.Verdict) { t.tracker.observe(v, cursor, now) })
+		t.tracker.trail = t.cluster.Trail(t.verdicts, t.tracker.trail)
 	}
 	return more, err
 }

@@ -33,7 +33,9 @@ type tracker struct {
 	// strays are resolutions of episodes that only a deposed leader has open.
 	strays []*episode
 	// finals are the counts of the latest episodes of violations to have resolved.
-	finals          []final
+	finals []final
+	// trail is the Cluster's, up to the last verdict observed.
+	trail           []uint32
 	sent            time.Time
 	key, summaryKey []byte
 }
@@ -220,11 +222,12 @@ type savedState struct {
 	Episodes []savedEpisode
 	// Exact says that the verdicts after the cursor will tell all that becomes of them.
 	Exact  bool
-	Finals []final `json:",omitempty"`
+	Finals []final  `json:",omitempty"`
+	Trail  []uint32 `json:",omitempty"`
 }
 
 func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
-	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Exact: !t.lost && !t.violated.polls() && !t.uncertain.polls()}
+	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Trail: t.trail, Exact: !t.lost && !t.violated.polls() && !t.uncertain.polls()}
 	for _, b := range t.books() {
 		state.Episodes = append(state.Episodes, b.save(now)...)
 	}
@@ -247,6 +250,6 @@ func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error)
 			}
 		}
 	}
-	t.lost, t.finals = !state.Exact, state.Finals
+	t.lost, t.finals, t.trail = !state.Exact, state.Finals, state.Trail
 	return state.Cursor, nil
 }

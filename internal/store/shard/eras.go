@@ -46,17 +46,34 @@ func (m *Machine) Denies(ordinal uint64, era uint32) bool {
 	return eras.Denies(ordinal, era) && (ordinal >= expired || eras.Of(ordinal) != 0)
 }
 
-// Rejoin returns the ordinal after which the verdicts are new to a reader whose last, of the given ordinal
-// and era, a restore has lost. If that whole era is lost, the one that has its place is taken for the first since the restore.
-func (eras Eras) Rejoin(ordinal uint64, era uint32, last uint64) uint64 {
-	i := eras.index(ordinal)
-	if own := slices.IndexFunc(eras, func(e Era) bool { return e.ID == era }); own >= 0 {
-		i = own + 1
+// Rejoin returns the ordinal after which the verdicts are new to a reader whose place a restore has lost.
+// It has read in the eras of the trail, and in none since the restore, whose names are new.
+func (eras Eras) Rejoin(trail []uint32, last uint64) uint64 {
+	for _, era := range slices.Backward(eras) {
+		if slices.Contains(trail, era.ID) {
+			break
+		}
+		last = era.After
 	}
-	if i < 0 || i == len(eras) {
-		return last
+	return last
+}
+
+const (
+	// longestTrail is how many eras a reader remembers. After a restore to an older one, it reads again all that is kept.
+	longestTrail = 1024
+	// longestStride is how many are added at once, so that one shard's do not crowd out the others'.
+	longestStride = 64
+)
+
+// Extend adds to a trail the eras that a reader has entered by an ordinal.
+func (eras Eras) Extend(trail []uint32, ordinal uint64) []uint32 {
+	entered := eras[:eras.index(ordinal)+1]
+	for _, era := range entered[max(len(entered)-longestStride, 0):] {
+		if !slices.Contains(trail, era.ID) {
+			trail = append(trail, era.ID)
+		}
 	}
-	return eras[i].After
+	return trail[max(len(trail)-longestTrail, 0):]
 }
 
 // Eras returns those of the verdicts that are kept. It covers all that were published before the call.
