@@ -4,5 +4,5 @@ An independent test of the files found them: `site1-node1 site1-node2` above `si
 last number, or a last letter after a separator. Names are now compared with all their numbers and lone letters left out, and letters are no series with digits.
 `TestASeriesMayBeNumberedAnywhereInItsNames` shows it.
 
-Two cases can be read either way, and follow the rule in the manual. `host-1 peer-1` above `db-1 cache-1` is a header, as `node_1,node_2` above `n1,n2` must be.
-`tower_1,neighbour_1` above `tower_7,tower_8` is an edge, whose processes `status` then lists as waited for.
+That made an edge of the header `tower_1,neighbour_1` above `tower_7,tower_8`, as a test of the fix found. It can be read either way, so it is now refused,
+as [`host-1 peer-1` above `db-1 cache-1`](bug-topology-first-edge-dropped.md) is. `TestAFirstRowThatMayBeAnEdgeIsNotDroppedInSilence` has both.

@@ -56,14 +56,15 @@ func findHeader(rows []row) (table, error) {
 		}
 		// Files that were joined repeat their header.
 		below := slices.DeleteFunc(slices.Clone(rows[i+1:]), func(other row) bool { return slices.Equal(other.cells, r.cells) })
-		if r.weighted() && (i > 0 || mirrored(r.cells[0], r.cells[1])) || namesProcesses(r.cells[named[0]], r.cells[named[1]], slices.Concat(rows[:i], below)) {
+		edge, maybe := namesProcesses(r.cells[named[0]], r.cells[named[1]], slices.Concat(rows[:i], below))
+		if edge || r.weighted() && (i > 0 || mirrored(r.cells[0], r.cells[1])) {
 			break
 		}
 		if j := slices.IndexFunc(rows[:i], func(above row) bool { return !above.isTitle(r) }); j >= 0 {
 			return table{}, r.errorf("%q looks like a header, but line %d above it looks like an edge: "+
 				"put # before a title, or the header first; if both are edges, start the file with a row such as \"source,target\"", r.text, rows[j].number)
 		}
-		if len(r.cells) == 2 && numberedAlike(r.cells[0], r.cells[1]) {
+		if maybe || len(r.cells) == 2 && numberedAlike(r.cells[0], r.cells[1]) {
 			return table{}, r.errorf(`%q may be a header or an edge: if it is an edge, put a row such as "source,target" above it, and otherwise in its place`, r.text)
 		}
 		columns, err := r.edgeColumns(named)
@@ -137,18 +138,25 @@ func formOf(name string) string {
 }
 
 // namesProcesses tells "node1 node2" the edge from "node1 node2" the header: the
-// names of an edge come again, or are of one series with those of other rows.
-func namesProcesses(a, b string, others []row) bool {
+// names of an edge come again, or are of one series with those of other rows. It may be either
+// if every other row has both its ends in the series of just one of them.
+func namesProcesses(a, b string, others []row) (surely, maybe bool) {
 	series := func(name string) string { return strings.TrimRight(name[:len(name)-1], "0123456789") }
 	inSeries := func(name string) bool { return name != "" && series(name) == series(a) }
 	if len(others) == 0 {
-		return inSeries(b)
+		return inSeries(b), false
+	}
+	if slices.ContainsFunc(others, func(r row) bool {
+		return slices.Contains(r.cells, a) || slices.Contains(r.cells, b) || inSeries(b) && slices.ContainsFunc(r.cells, inSeries)
+	}) {
+		return true, false
 	}
 	// Each column may have its own series, as with "host-1 peer-1" above "host-2 peer-2".
 	forms := []string{formOf(a), formOf(b)}
 	goesOn := func(name string) bool { return forms[0] != a && forms[1] != b && slices.Contains(forms, formOf(name)) }
-	return slices.ContainsFunc(others, func(r row) bool {
-		return slices.Contains(r.cells, a) || slices.Contains(r.cells, b) || inSeries(b) && slices.ContainsFunc(r.cells, inSeries) ||
-			slices.ContainsFunc(r.cells, goesOn)
-	})
+	if !slices.ContainsFunc(others, func(r row) bool { return slices.ContainsFunc(r.cells, goesOn) }) {
+		return false, false
+	}
+	surely = forms[0] == forms[1] || slices.ContainsFunc(others, func(r row) bool { return len(r.cells) > 1 && formOf(r.cells[0]) != formOf(r.cells[1]) })
+	return surely, !surely
 }

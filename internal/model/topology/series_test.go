@@ -22,12 +22,12 @@ func TestAnEdgeWhoseEndsBeginTwoSeriesIsNoHeader(t *testing.T) {
 
 func TestASeriesMayBeNumberedAnywhereInItsNames(t *testing.T) {
 	for text, want := range map[string]int{
-		"site1-node1 site1-node2\nsite2-node1 site2-node2\n":         2,
-		"site-a-node-1 site-b-node-1\nsite-c-node-1 site-d-node-1\n": 2,
-		"hostA peerA\nhostB peerB\n":                                 2,
-		"srcA dstA\nsrcB dstB\n":                                     2,
-		"site_a,tower_b\nsite_7,tower_8\n":                           1,
-		"tower_1,neighbour_1\ntower_7,tower_8\ntower_8,tower_9\n":    3,
+		"site1-node1 site1-node2\nsite2-node1 site2-node2\n":          2,
+		"site-a-node-1 site-b-node-1\nsite-c-node-1 site-d-node-1\n":  2,
+		"hostA peerA\nhostB peerB\n":                                  2,
+		"srcA dstA\nsrcB dstB\n":                                      2,
+		"site_a,tower_b\nsite_7,tower_8\n":                            1,
+		"tower_1,neighbour_1\ntower_7,tower_8\ntower_8,neighbour_2\n": 3,
 	} {
 		if edges, err := Read(strings.NewReader(text)); err != nil || len(edges) != want {
 			t.Errorf("%q: got %q, %v", text, edges, err)
@@ -36,7 +36,7 @@ func TestASeriesMayBeNumberedAnywhereInItsNames(t *testing.T) {
 }
 
 func TestAFirstRowThatMayBeAnEdgeIsNotDroppedInSilence(t *testing.T) {
-	for _, text := range []string{"host-1 peer-1\ndb-1 cache-1\n", "src2,dst2\nalpha,beta\n"} {
+	for _, text := range []string{"host-1 peer-1\ndb-1 cache-1\n", "src2,dst2\nalpha,beta\n", "tower_1,neighbour_1\ntower_7,tower_8\n", "tower_1,peer_2\ntower_7,tower_8\n"} {
 		if edges, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "a header or an edge") {
 			t.Errorf("%q: got %q, %v", text, edges, err)
 		}
