@@ -19,9 +19,12 @@ On real nodes with random traffic, prompt senders' violations went unreported on
 
 **Cost.** For as long as the step, `from` and `to` do not say when, nothing folds, and a large group's pairs are all raised. Rules added later cannot judge the events that were moved.
 
-**Still open.** Changes of rules keep their dates, so a process that begins meanwhile is judged by the version of that earlier time. `TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` is expected to fail.
-Moving those dates with each process's fall was considered and not written: a process that returns later would move a change that had been scheduled since, and a shard with no measured process would move none.
-It needs one decision for the cluster, in shard 0's log.
+**Changes of rules** kept their dates, so a process that began meanwhile was judged by the version of that earlier time, and all events were read under its epsilon.
+When a frame's arrival falls along with its labels, the dates that arrivals had passed now fall too (`detect/setback_dates.go`). To go by the labels alone was wrong: a process that returns later would move a change that had been scheduled since.
+`TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` shows it under five kinds of rule. Only the judge's dates move, not those that `explain` and `status` read, and only in a shard that has a measured process.
 
-[The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops too. The first's labels fall with the cluster's time, and the second's stay its readings, so they share no time until the step is made up.
-`TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair` is expected to fail. No fix was written. The unmeasured sender's labels would have to fall as well, by an amount that its arrivals give only to within its delay.
+**Still open.** [The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,
+so they share no time until the step is made up. `TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair` is expected to fail.
+
+A fix was tried and undone: the unmeasured sender's labels fell as well. Its arrivals give the amount only to within its delay, so its clock then had to be doubted. In the oracle's run the mixed pair got only `uncertain`.
+And a pair of two unmeasured senders, which a setback does not touch today, lost all 222 of its violations to `uncertain`. A process has one label for all its pairs, so the one cannot be had without the other.

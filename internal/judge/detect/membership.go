@@ -58,8 +58,13 @@ const mostDepartures = 1 << 18
 // the time that its pairs' verdicts have passed, if it has returned too late for that.
 func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 	t, is := o.Track, &d.watchersOf(o.Track).presence
-	if back := t.Setback(); back.From != 0 && back.Pos >= o.Pos {
+	back := t.Setback()
+	fell := back.From != 0 && back.Pos >= o.Pos
+	if fell {
 		d.noteSetback(is, back.To)
+	}
+	if arrived := o.Frame.Measured.Arrived; arrived != 0 {
+		d.followClusterTime(arrived, back, fell)
 	}
 	if o.Pos == 0 || is.left() {
 		since := t.At(o.Pos).Label()

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -154,13 +153,13 @@ func TestAGroupIsJudgedWhenOneMemberShowsTheSetbackLate(t *testing.T) {
 	}
 }
 
-// newcomerClashes has c begin a second after the cluster's time is set right, and reports whether its clash with a is reported.
+// newcomerClashes has c begin a second after the cluster's time is set right at 8 s, and reports whether its clash with a is reported.
 func newcomerClashes(r *rig, meanwhile func()) bool {
-	for at := int64(0); at <= 5000; at += 100 {
-		fast := until(2000, hour, 0)(at)
-		for i, process := range []string{"a", "b", "c"}[:2+min(at/3000, 1)] {
+	for at := int64(0); at <= 11_000; at += 100 {
+		fast := until(8000, hour, 0)(at)
+		for i, process := range []string{"a", "b", "c"}[:2+min(at/9000, 1)] {
 			channel := int64(i)
-			if at == 4000 && process != "b" {
+			if at == 10_000 && process != "b" {
 				channel = 7
 			}
 			r.send(process, at, ch(channel), voice{back: always(100)}.event(at, at, fast))
@@ -183,9 +182,24 @@ func TestANewcomerIsJudgedAfterTheClustersTimeIsSetBack(t *testing.T) {
 }
 
 func TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast(t *testing.T) {
-	bug, source := knownbug.Open(t, "cluster-time-goes-back"), setbackRules["pattern"]
-	r := newRig(t, strings.Replace(source, "a.ch == b.ch", "a.ch < 0", 1))
-	if !newcomerClashes(r, func() { r.apply(source, hour+1000) }) {
-		bug.Shows("the violation is not reported")
+	t.Parallel()
+	const head = "epsilon: 5ms\nrules:\n  - {name: clash, "
+	for kind, source := range map[string]string{
+		"pattern": setbackRules["pattern"],
+		"large":   strings.Replace(largeDuet, "a, b,", "a, b, c,", 1),
+		"listed":  head + "over: pairs, processes: [a, b, c], when: a.ch == b.ch}\n",
+		"all":     head + "over: all, processes: [a, c], when: p.ch == 7}\n",
+		"roster":  head + "over: all, processes: ['a*', 'c*'], size: 2, when: p.ch == 7}\n",
+	} {
+		// A change whose date had not come stays pending.
+		for date, applies := range map[int64]bool{hour + 1000: true, hour + 9000: false} {
+			t.Run(fmt.Sprint(kind, "/", date), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, strings.NewReplacer("a.ch == b.ch", "a.ch < 0", "== 7", "< 0").Replace(source))
+				if got := newcomerClashes(r, func() { r.apply(source, date) }); got != applies {
+					t.Errorf("that the violation is reported is %v:\n%s", got, r.transcript())
+				}
+			})
+		}
 	}
 }
