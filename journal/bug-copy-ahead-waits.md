@@ -1,10 +1,15 @@
-# A copy that is far ahead of its restored home waits without limit (open)
+# A copy that was far ahead of its restored home waited without limit
 
 **Found by** an independent test of the fix for [renumbered events](bug-renumbered-after-restore.md).
 
-**How it shows.** Two shards were restored from archives a few seconds apart, so a copy was 1,000 events ahead of its home. HTTP senders went on from `next_seq` at 10 events a second. 8 of 15 pairs had no verdict after 30 s,
-though `max_silence` was 6 s. `TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents` is an expected failure.
+**How it showed.** Two shards were restored from archives a few seconds apart, so a copy was 1,000 events ahead of its home. HTTP senders went on from `next_seq` at 10 events a second. 8 of 15 pairs had no verdict after 30 s,
+though `max_silence` was 6 s.
 
-**Cause.** The home compares only the copy's last event, and waits until it has one under that number.
+**Cause.** The home compared only the copy's last event, and waited until it had one under that number.
 
-No fix has been tried. An event of the home that is later than the copy's last, under a lower number, already shows that they differ. The copy would then need a way to take events under numbers that it has used.
+**Fix.** The home now also looks for its first event that is later than the copy's last. It sends from there, with a gap and its own state, and the copy takes that as a new run under numbers that it has used.
+The copy checks that the event is later than its last and is not the one that it has under that number, so neither a second session nor a resend from before a clock was set back is taken twice.
+
+A pair's remembered chain of messages goes by numbers. A lost event's chain would have ordered every new event under a lower number, and hidden their violations, so such an incarnation uses none, and walks each time.
+
+`TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents` and `TestAMessageFromALostEventHidesNoViolation` show it. On six processes, with a copy some thousands of events ahead, 6 of 7 violations were reported before, and 7 after.

@@ -14,7 +14,7 @@ type Offer struct {
 	Frame *event.Frame
 	// Foreign is the memo that another store gave for the frame, if any. With it the
 	// frame may skip seqs or resume a silenced stream, and continues from that
-	// store's view.
+	// store's view. It may also be a Renumbering.
 	Foreign []byte
 	// Done says that there is a Result. Track is set if the frame was saved.
 	// Last says that it ended its incarnation.
@@ -94,8 +94,8 @@ func (s *Store) divide(offers []Offer) []share {
 }
 
 func (t *Track) add(o *Offer) {
-	s, f, memo := t.store, o.Frame, o.Foreign
-	r := t.admit(f, memo != nil)
+	s, f := t.store, o.Frame
+	r, memo := t.placeOf(o)
 	if r.Status == Saved {
 		if err := s.Guard(func() { r.Memo, r.Err = t.append(f, memo) }); err != nil {
 			r.Status, r.Err = Failed, err
@@ -127,6 +127,11 @@ func (t *Track) admit(f *event.Frame, joining bool) Result {
 	case !joining && (same && f.Seq > info.NextSeq || !same && f.Seq > 1):
 		return Result{Status: Skipped}
 	}
+	return t.accepts(f)
+}
+
+// accepts checks what can be of a frame that has its place, before it is decoded.
+func (t *Track) accepts(f *event.Frame) Result {
 	if err := checkMeasurement(&f.Measured); err != nil {
 		return Result{Status: Malformed, Err: err}
 	}
@@ -154,9 +159,14 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	}
 	c, w, batch := t.tail.Load(), t.writer, borrowBatch()
 	defer batches.Put(batch)
+	// Only a Renumbering is admitted under a used number. It is a new run on the same clock.
+	renumbered := t.count > 0 && f.Incarnation == info.Incarnation && f.Seq < info.NextSeq && f.Seq > 0
+	if renumbered {
+		w.hlc, w.coarseFrom, t.risesFrom = event.HLC{}, min(w.coarseFrom, f.Seq), f.Incarnation+1
+	}
 	if !follows || f.Key && c.full() {
 		c = t.store.newChunk(t)
-		memo, err = w.begin(c, last, f, follows, foreign)
+		memo, err = w.begin(c, last, f, follows || renumbered, foreign)
 	}
 	from := len(c.Points)
 	if n := len(c.clocks); n == cap(c.clocks) {

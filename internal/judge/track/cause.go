@@ -103,7 +103,7 @@ func (w *Walker) HappenedBefore(e, f At) (Cause, int) {
 	if w.Ground != nil {
 		w.known = (*w.Ground).plotFor(e)
 	}
-	if r, _ := t.locate(f.Chunk.incarnation, f.Seq()); r != nil {
+	if r := f.runOf(); r != nil {
 		w.push(t, r, f.Pos())
 	} else {
 		w.lose(f.Track())

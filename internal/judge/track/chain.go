@@ -15,7 +15,7 @@ type place struct{ incarnation, seq uint64 }
 // Orders reports whether the chain shows that e happened before f.
 func (c *Chain) Orders(e, f At) bool {
 	return e.Seq() <= c.from.seq && f.Seq() >= c.to.seq &&
-		e.Chunk.incarnation == c.from.incarnation && f.Chunk.incarnation == c.to.incarnation
+		e.Chunk.incarnation == c.from.incarnation && f.Chunk.incarnation == c.to.incarnation && e.numbersRise() && f.numbersRise()
 }
 
 // Follow takes the chain that a walk back from f has found, unless c's starts later.

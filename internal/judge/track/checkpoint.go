@@ -64,7 +64,7 @@ func (t *Track) visit(c *serial.Codec) {
 	if c.Since(20) {
 		serial.Slice(c, &t.spent, func(r *run) { r.visit(c) })
 		serial.Ints(c, &t.peak)
-		serial.Ints(c, &t.asked)
+		serial.Ints(c, &t.asked, &t.risesFrom)
 	}
 	serial.Slice(c, &t.arrivals, func(a *arrival) {
 		serial.Ints(c, &a.pos)

@@ -33,8 +33,7 @@ func (c *Comb) Pass(e At, epsilon, horizon int64, snags func(Snag) bool) (clean 
 		c.Reset()
 	}
 	c.since, c.horizon, c.queue, clean = since, horizon, c.queue[:0], true
-	r, _ := e.Track().locate(e.Chunk.incarnation, e.Seq())
-	c.push(e.Track(), r, e.Pos())
+	c.push(e.Track(), e.runOf(), e.Pos())
 	for i := 0; i < len(c.queue) && clean; i++ {
 		s := c.queue[i]
 		x := s.track.At(s.to)

@@ -38,6 +38,8 @@ type Track struct {
 	spent []run
 	// asked is the Asked of the newest run's first frame.
 	asked uint64
+	// risesFrom is above every incarnation that has used a number twice.
+	risesFrom uint64
 	// peak is the latest time from which the process's clock has gone back, or 0.
 	peak    int64
 	Name    string

@@ -19,3 +19,13 @@ func (m *Machine) Likenesses(events []event.Stamp) []*detect.Likeness {
 	}
 	return seen
 }
+
+// FirstLater describes the event from which a stream's events up to a stamp's are later than a time, or is nil.
+func (m *Machine) FirstLater(upTo event.Stamp, time int64) (first *detect.Likeness) {
+	m.inspect(func(d *detect.Detector) {
+		if l, found := d.FirstLater(upTo.Stream, upTo.Seq, time); found {
+			first = &l
+		}
+	})
+	return first
+}

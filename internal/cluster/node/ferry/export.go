@@ -335,7 +335,7 @@ func (h *pastEntry) add(processes []string, from places, undecided Undecided) er
 		switch d, doubted := doubts[b]; {
 		case !doubted || b.err != nil:
 		case len(b.frames) > 0:
-			b.mend(d.other)
+			b.mend(d)
 		default:
 			h.await(b)
 			continue
@@ -368,10 +368,10 @@ func readGroup(m *shard.Machine, processes []string, from places, undecided Unde
 	var reading atomic.Int64
 	admit := func(bytes int) bool { return reading.Add(int64(bytes))-int64(bytes) < readBytes }
 	sideBySide(group, func(b *backlog) { b.seek(from[b.process], undecided) })
+	doubts = doubtCopies(m, group, from)
 	for _, b := range group {
 		copies = append(copies, beginCopy(b.process, from[b.process], b.pos))
 	}
-	doubts = doubtCopies(m, group, from)
 	sideBySide(group, func(b *backlog) {
 		if d, doubted := doubts[b]; !doubted || d.other != nil {
 			b.read(room/len(processes)+1, admit)

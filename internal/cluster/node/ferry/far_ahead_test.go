@@ -1,25 +1,133 @@
 package ferry
 
 import (
+	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
-// The home's next event is later than the copy's last, under a far lower number. So it is no resend.
+// eventAt has a time in milliseconds, and gives a state unless x is 0.
+func eventAt(s event.Stream, seq uint64, ms int64, x uint64) *event.Event {
+	state, _ := event.NewState(event.Field{Name: "x", Value: event.Value{Kind: event.Int, Bits: x}})
+	return &event.Event{Stream: s, Seq: seq, Time: ms * 1e6, HasState: x != 0, State: state}
+}
+
+// farAhead gives the home a stream's first events, and the copy 400, of which the last is at 1400 ms. The partner holds 7 throughout.
+func farAhead(t *testing.T, kept uint64) (*crossing, event.Stream) {
+	c := newCrossing(t, webPairs)
+	s := event.Stream{Process: c.member(), Incarnation: 1}
+	if kept > 0 {
+		c.save(c.home, frame(s, 1, kept))
+	}
+	c.save(c.importer.Group, frame(s, 1, 400))
+	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 6000, 7)
+	return c, s
+}
+
+func violations(all []verdict.Verdict) (ends []int64) {
+	for _, v := range all {
+		if v.Status == verdict.Violated {
+			ends = append(ends, v.To)
+		}
+	}
+	return ends
+}
+
+// The home's next events are later than the copy's last, under far lower numbers. So they are no resends.
 func TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents(t *testing.T) {
 	t.Parallel()
-	bug, c := knownbug.Open(t, "copy-ahead-waits"), newCrossing(t, webPairs)
+	for name, test := range map[string]struct {
+		kept     uint64
+		live     bool
+		restarts bool
+	}{"from history": {kept: 3}, "as they are saved": {kept: 3, live: true}, "from the first": {}, "before a restart": {kept: 3, restarts: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, s := farAhead(t, test.kept)
+			if test.live {
+				c.run()
+			}
+			n := test.kept
+			c.save(c.home, frameOf(eventAt(s, n+1, 1300, 7), eventAt(s, n+2, 3000, 0), eventAt(s, n+3, 3100, 8)))
+			c.save(c.home, frameOf(eventAt(s, n+4, 4000, 7), eventAt(s, n+5, 4100, 8), eventAt(s, n+6, 6000, 0)))
+			if test.restarts {
+				c.save(c.home, frameOf(eventAt(event.Stream{Process: s.Process, Incarnation: 2}, 1, 6100, 8)))
+			}
+			c.run()
+			all := c.verdictsTo(5000)
+			if len(violations(all)) != 2 || !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Status == verdict.Uncertain }) {
+				t.Errorf("the verdicts are %+v", all)
+			}
+			if info, _ := c.importer.Group.Machine.Process(s.Process); !test.restarts && info.Events != 405 {
+				t.Errorf("the copy has %+v", info)
+			}
+		})
+	}
+}
+
+func TestACopyIsRenumberedOnceThoughTwoSessionsBringIt(t *testing.T) {
+	t.Parallel()
+	c, s := farAhead(t, 3)
+	c.save(c.home, frameOf(eventAt(s, 4, 3000, 7), eventAt(s, 5, 3100, 8)))
+	q := Request{For: 1, Round: 1, Once: true, Behind: places{s.Process: {}}}
+	c.importer.locate(&q)
+	for range 2 {
+		q.Session++
+		reply, err := c.exporter.Serve(t.Context(), c.home.Machine, c.layout, q)
+		if err != nil || len(reply.Entries) != 1 {
+			t.Fatalf("the home sends %+v, %v", reply, err)
+		}
+		if err := c.importer.Group.Commit(t.Context(), reply.Entries[0], func(*shard.Outcome) {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if info, _ := c.importer.Group.Machine.Process(s.Process); info.Events != 402 || info.NextSeq != 6 {
+		t.Errorf("the copy has %+v", info)
+	}
+}
+
+// The sender's clock was set back among the lost events, so a resend is later than the copy's last.
+func TestAResendFromBeforeASetbackIsNotCopiedAgain(t *testing.T) {
+	t.Parallel()
+	c := newCrossing(t, webPairs)
 	s := event.Stream{Process: c.member(), Incarnation: 1}
-	c.save(c.home, frame(s, 1, 3))
-	c.save(c.importer.Group, frame(s, 1, 400))
-	const later = 5000e6
-	var e event.Encoder
-	e.Add(&event.Event{Stream: s, Seq: 4, Time: later})
-	c.save(c.home, new(e.Cut(nil)))
+	events := []*event.Event{eventAt(s, 1, 1000, 8), eventAt(s, 2, 5000, 0), eventAt(s, 3, 2000, 0)}
+	c.save(c.importer.Group, frameOf(events...))
+	c.save(c.home, frameOf(events[:2]...))
 	c.catchUp()
-	if info, _ := c.importer.Group.Machine.Process(s.Process); info.Events == 400 && !info.Sealed {
-		bug.Shows("the copy still waits for seq %d", info.NextSeq)
+	if info, _ := c.importer.Group.Machine.Process(s.Process); info.Events != 3 {
+		t.Errorf("the copy has %+v", info)
+	}
+}
+
+// A lost event's message ordered it before the partner's. That says nothing of the new events under lower numbers.
+func TestAMessageFromALostEventHidesNoViolation(t *testing.T) {
+	t.Parallel()
+	c := newCrossing(t, webPairs)
+	a, b := event.Stream{Process: c.member(), Incarnation: 1}, event.Stream{Process: c.memberOf(1), Incarnation: 1}
+	timed := func(events ...*event.Event) *event.Frame {
+		for _, e := range events {
+			if e.HLC = (event.HLC{L: e.Time}); e.Stream == b && e.Seq > 1 {
+				e.HLC = event.HLC{L: max(e.Time, 1605e6), C: e.Seq}
+			}
+		}
+		return frameOf(events...)
+	}
+	c.save(c.home, frame(a, 1, 3))
+	c.save(c.importer.Group, frame(a, 1, 397))
+	c.save(c.importer.Group, timed(eventAt(a, 398, 1500, 7), eventAt(a, 399, 1604, 8), eventAt(a, 400, 1605, 0)))
+	c.save(c.importer.Group, timed(eventAt(a, 401, 1700, 0)))
+	relayed, receipt := eventAt(event.Stream{Process: "relay", Incarnation: 1}, 1, 1605, 0), eventAt(b, 2, 1602, 0)
+	relayed.Received, receipt.Received = []event.Stamp{{Stream: a, Seq: 400}}, []event.Stamp{{Stream: relayed.Stream, Seq: 1}}
+	relayed.HLC = event.HLC{L: 1605e6, C: 1}
+	c.save(c.importer.Group, frameOf(relayed))
+	c.save(c.importer.Group, timed(eventAt(b, 1, 1000, 9), receipt, eventAt(b, 3, 1603, 7), eventAt(b, 4, 1690, 9), eventAt(b, 5, 4099, 7), eventAt(b, 6, 4200, 9), eventAt(b, 7, 7000, 0)))
+	c.save(c.home, timed(eventAt(a, 4, 3000, 8), eventAt(a, 5, 4000, 7), eventAt(a, 6, 4100, 8), eventAt(a, 7, 7000, 0)))
+	c.run()
+	if all := c.verdictsTo(5000); len(violations(all)) != 1 {
+		t.Errorf("the verdicts are %+v", all)
 	}
 }

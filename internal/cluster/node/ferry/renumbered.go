@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
@@ -11,7 +12,7 @@ import (
 
 // After a restore a copy may hold events that its home has lost, and a sender may put others under their
 // numbers. So an importer says what its last event was, and a home sends no more until it has one to
-// compare. If they differ, the copy goes on after a gap, with the home's state.
+// compare, or a later one. If they differ, the copy goes on after a gap, with the home's state and numbers.
 
 // Print stands for an event's time, and the state in force after it, or 0 if that is unknown.
 type Print struct {
@@ -57,8 +58,10 @@ func (im *Importer) addPrints(behind places) {
 
 // doubt is a home's reason not to send a process's frames as they are.
 type doubt struct {
-	// other is the home's event under the copy's last number. It is nil while the home has yet to save one.
+	// other is the home's event under the copy's last number, or if later is set, its first that is later
+	// than the copy's last. It is nil while the home has yet to save either.
 	other *detect.Likeness
+	later bool
 }
 
 // doubtCopies is the home's side. The backlogs have found their positions, and read nothing.
@@ -73,11 +76,18 @@ func doubtCopies(m *shard.Machine, group []*backlog, from places) map[*backlog]d
 	}
 	doubts, infos := map[*backlog]doubt{}, m.Describe(names)
 	for i, own := range m.Likenesses(lasts) {
-		switch b, place := asked[i], from[names[i]]; {
+		b, place := asked[i], from[names[i]]
+		if own == nil || own.Time > place.Print.Time {
+			if first := m.FirstLater(lasts[i], place.Print.Time); first != nil {
+				doubts[b], b.pos = doubt{first, true}, first.Pos
+				continue
+			}
+		}
+		switch {
 		case own == nil && !place.Last.before(Mark{infos[i].Incarnation, infos[i].NextSeq}), own != nil && own.Pos >= b.pos:
 			doubts[b] = doubt{}
 		case own != nil && own.Pos+1 == b.pos && printOf(own).differs(place.Print):
-			doubts[b] = doubt{own}
+			doubts[b] = doubt{other: own}
 		}
 	}
 	return doubts
@@ -85,10 +95,13 @@ func doubtCopies(m *shard.Machine, group []*backlog, from places) map[*backlog]d
 
 // mend puts the gap before the first frame that was read. Only HTTP senders use a number twice,
 // and all their frames are key frames, so the next does not depend on this one.
-func (b *backlog) mend(other *detect.Likeness) {
-	first := &b.frames[0].Frame.Frame
+func (b *backlog) mend(d doubt) {
+	first, other := &b.frames[0].Frame.Frame, d.other
 	if first.Incarnation != b.last.Incarnation || !first.Key {
 		return
+	}
+	if d.later {
+		b.frames[0].Memo = track.Renumbering()
 	}
 	var mended event.Encoder
 	alone := history.Chunk{Frames: []event.Frame{*first}}

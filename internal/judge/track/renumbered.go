@@ -1,0 +1,60 @@
+package track
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// After a restore, a copy may hold events that their own store has lost, and the sender may put later ones under
+// their numbers. The copy then takes those as a new run. From then on a number names the newer event, as it does there.
+
+// Renumbering returns the Offer.Foreign of such a run's first frame.
+func Renumbering() []byte { return []byte{0xff} }
+
+// renumbers reports whether a frame under a used number is news: later than the last event, and not
+// the one that has its number. So it is taken only once, and a resend never is.
+func (t *Track) renumbers(f *event.Frame) bool {
+	var d event.Decoder
+	info, begun := t.Info()
+	if d.Open(f); !begun || t.sealed || f.Incarnation != info.Incarnation || f.Seq >= info.NextSeq || !d.Next() {
+		return false
+	}
+	time := d.Event().Time
+	if time <= t.At(t.count-1).Point().Time {
+		return false
+	}
+	if pos, saved := t.Position(f.Incarnation, f.Seq); saved && pos >= t.floor {
+		return t.At(pos).Point().Time != time
+	}
+	return time > t.peak
+}
+
+// placeOf says what a frame's place in its stream is, and which memo it has.
+func (t *Track) placeOf(o *Offer) (r Result, memo []byte) {
+	if !slices.Equal(o.Foreign, Renumbering()) {
+		return t.admit(o.Frame, o.Foreign != nil), o.Foreign
+	}
+	news := false
+	if err := t.store.Guard(func() { news = t.renumbers(o.Frame) }); err != nil {
+		return Result{Status: Failed, Err: err}, nil
+	}
+	if !news {
+		return t.admit(o.Frame, false), nil
+	}
+	return t.accepts(o.Frame), nil
+}
+
+// runOf is locate for an event that is at hand, whose number may have been used again.
+func (e At) runOf() *run {
+	t, incarnation := e.Track(), e.Chunk.incarnation
+	for i := len(t.runs) - 1; i >= 0 && t.runs[i].incarnation >= incarnation; i-- {
+		if r := &t.runs[i]; r.incarnation == incarnation && r.seq <= e.Seq() && r.pos <= e.Pos() {
+			return r
+		}
+	}
+	return nil
+}
+
+// numbersRise reports whether the numbers of e's incarnation give the order of its events.
+func (e At) numbersRise() bool { return e.Chunk.incarnation >= e.Track().risesFrom }
