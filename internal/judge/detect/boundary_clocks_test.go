@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
 
 // downTogether has w0 and w1 down from the start, on clocks that are known to be right.
@@ -82,20 +80,6 @@ func TestAGapProvesNothingOnceAMemberOfItsTimeIsForgotten(t *testing.T) {
 	r.beat(3000, "a", "b")
 	r.pass(6 * time.Second)
 	r.expectNoProof()
-}
-
-// w2 may be 3 ms slow, and so may have begun to serve only after the outage had.
-func TestAnOutageJustAfterAJoiningByLabelsIsNotClear(t *testing.T) {
-	t.Parallel()
-	bug, r := knownbug.Open(t, "joiner-hides-outage"), newRig(t, groupRule("'w*'"))
-	r.send("w0", 0, ch(0))
-	r.send("w1", 0, ch(1))
-	r.send("w2", 99, ch(0))
-	r.send("w0", 100, ch(1))
-	r.beat(600, "w0", "w1", "w2")
-	if r.pass(6 * time.Second); !strings.Contains(r.transcript(), "possible") {
-		bug.Shows("no violation is reported")
-	}
 }
 
 // All three clocks agree, and are 300 ms off. Only some say so, which puts their labels apart from the others'.

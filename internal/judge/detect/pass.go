@@ -82,6 +82,8 @@ type turn struct {
 	referrals []referral
 	// folded are the violations that it found inside folds.
 	folded []occurrence
+	// unjoined are the violations of sets that lack a new member. Their names have no IDs yet.
+	unjoined []verdict.Verdict
 	// lasting marks the witnesses that it published later than they began.
 	lasting []uint64
 	// more says that it has work left, relays that it has a new wait for a relay, and eager
@@ -216,6 +218,7 @@ func (d *Detector) run(h *hand, t *turn) {
 func (d *Detector) carryOut(t *turn) {
 	p := d.predicates[t.slot]
 	p.rule.credit -= t.work
+	d.emitUnjoined(p, t.unjoined)
 	d.emit(p, t.verdicts)
 	d.tellRetrials(p.rule, t.lasting)
 	// Time that is judged again must not count twice.

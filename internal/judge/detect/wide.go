@@ -55,7 +55,9 @@ type wide struct {
 	heard []sender
 	// combsAt is the moment from which combing goes on, if receipts are left. It holds for one turn.
 	combsAt int64
-	sieve   sieve
+	// joined is the label at which the newest member joined. It too holds for one turn.
+	joined int64
+	sieve  sieve
 	// reported and measuring say that some member has only that kind of bounds.
 	reported, measuring bool
 }
@@ -189,7 +191,7 @@ func (w *wide) sifts() bool { return len(w.members) > crowd && w.rule.refute }
 // sifted returns the label up to which the sieve rules out witnesses from the moment on.
 // A witness's states coexisted, if at all, by its latest start, and not long before.
 func (w *wide) sifted() int64 {
-	if w.afresh || w.resumed || len(w.sieve) == 0 {
+	if w.afresh || w.resumed || len(w.sieve) == 0 || w.moment <= w.unsureTo() {
 		return w.moment
 	}
 	slack := w.slack.highest(w.moment, w.moment+2*w.rule.reach())
@@ -227,7 +229,7 @@ func (w *wide) run(h *hand) bool {
 	if !w.begun {
 		return false
 	}
-	w.combsAt = forever
+	w.combsAt, w.joined = forever, w.lastJoining()
 	known, relay := w.listen(h, known)
 	defer func() { h.turn.more = h.turn.more || w.moment >= w.combsAt }()
 	waits := w.waits
@@ -298,7 +300,7 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 			w.cover(h, background, measured, min(next, covered))
 			continue
 		}
-		next, ok := w.examine(h, end, measured)
+		next, ok := w.examineAllSets(h, end, measured)
 		if !ok {
 			return false
 		}

@@ -10,11 +10,7 @@ import (
 // next moment worth a look, at most end. That is the same moment if the turn ran
 // out on the way to it. It reports false if it must wait.
 func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) {
-	t, n := w.moment, len(w.members)
-	slack := w.rule.reach()
-	if w.rule.refute {
-		slack = min(slack, w.slack.highest(t, t+slack)+w.rule.labelError())
-	}
+	t, n, slack := w.moment, len(w.members), w.openingSlack()
 	if cap(h.cites) < n {
 		h.cites = make([]cite, n)
 	}
@@ -44,6 +40,14 @@ func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) 
 		return t + 1, true
 	}
 	return w.nextCandidate(h, end), true
+}
+
+// openingSlack is how far from the moment an opening with that label may have happened.
+func (w *wide) openingSlack() int64 {
+	if !w.rule.refute {
+		return w.rule.reach()
+	}
+	return min(w.rule.reach(), w.slack.highest(w.moment, w.moment+w.rule.reach())+w.rule.labelError())
 }
 
 // nextCandidate returns the label, at most end, of the next opening after the moment
