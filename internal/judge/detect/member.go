@@ -85,8 +85,8 @@ func (m *member) absorbUpTo(stop uint64) {
 		if start = max(start, plain); start < e.Index && w.sifts() {
 			m.lapse.follow(&w.sieve, e.Chunk, keys, start, e.Index)
 		}
-		// A run that takes no label time can still cut an interval, and must be seen.
-		w.noteClock(prev, from, max(prev.Label(), from+1))
+		// A run that takes no label time can still cut an interval, and its last event may be the process's.
+		w.noteClock(prev, from, max(prev.Label(), from)+1)
 		w.slack.raise(from, prev.Label()+1, w.slackOf(clock)+min(lag, w.rule.reach()))
 	}
 	if m.absorbed, m.label = prev.Pos()+1, prev.Label(); m.label < w.mute {
