@@ -2,6 +2,7 @@ package alert
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +100,57 @@ func TestDoubtAddsUpOverAnAllRulesGroups(t *testing.T) {
 	}
 	s.see(group(verdict.Clear, "w"))
 	s.expect(time.Minute, "resolved: all is uncertain (skew) for w, w4")
+}
+
+func TestAnAllRulesDoubtGoesOnAcrossAFailover(t *testing.T) {
+	const earlierRelease = `{"Version":1,"Episodes":[{"State":{"kind":"uncertain","rule":"all","processes":["w"],"reason":"skew","Announced":true},
+		"Active":[{"Rule":"all","Processes":null,"Wide":true}]}]}`
+	doubt := func(second int64, member string) verdict.Verdict {
+		v := group(verdict.Uncertain, "w", member)
+		v.Reason, v.From, v.To = verdict.Skew, second*1e9, (second+10)*1e9
+		return v
+	}
+	for name, takeOver := range map[string]func(*scene){
+		"the group changes after it": func(s *scene) {
+			s.failover()
+			s.setRules(s.now, allWebs)
+			last := ended(doubt(70, "w1"))
+			last.From = last.To - 1
+			s.see(last)
+		},
+		"the group has just ended": func(s *scene) {
+			s.see(ended(doubt(70, "w1")))
+			s.failover()
+		},
+		"it is an upgrade": func(s *scene) {
+			s.tracker = newTracker(&testConfig)
+			if _, err := s.restore([]byte(earlierRelease), s.now); err != nil {
+				s.Fatal(err)
+			}
+			s.sent = s.now
+			s.resume(false)
+			s.poll(shown(nil), false, s.now.Add(time.Millisecond))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.setRules(s.now, allWebs)
+			for second := int64(0); second < 70; second += 10 {
+				s.see(doubt(second, "w1"))
+			}
+			s.expect(0, "firing: all is uncertain (skew) for w, w1")
+			takeOver(s)
+			s.setRules(s.now, allWebs)
+			for second := int64(80); second < 200; second += 10 {
+				s.see(doubt(second, "w2"))
+				s.expect(10 * time.Second)
+			}
+			s.see(group(verdict.Clear, "w", "w2"))
+			if got := s.after(time.Minute); len(got) != 1 || !strings.HasPrefix(got[0], "resolved") {
+				t.Errorf("once it is clear, it sends %q", got)
+			}
+		})
+	}
 }
 
 // shown is a whole status.

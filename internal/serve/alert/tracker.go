@@ -3,6 +3,7 @@ package alert
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +41,7 @@ type tracker struct {
 	key, summaryKey []byte
 }
 
-type stretch struct{ from, to int64 }
+type stretch struct{ From, To int64 }
 
 // final is what an episode had counted when it resolved.
 type final struct {
@@ -120,11 +121,7 @@ func (e *episode) count(proven bool, cursor func() string) {
 func (t *tracker) doubt(v *verdict.Verdict, s subject, cursor func() string, now time.Time) int64 {
 	since, ok := t.doubtSince[string(t.key)]
 	if !ok {
-		if before, ended := t.endedInDoubt[s.Rule]; ended && before.from <= v.From && v.From <= before.to {
-			since = before.from
-		} else {
-			since = v.From
-		}
+		since = t.doubtBegan(s, v.From)
 		t.doubtSince[string(t.key)] = since
 	}
 	if time.Duration(v.To-since) >= t.config.UncertainFor && t.scope.has(s) {
@@ -134,6 +131,21 @@ func (t *tracker) doubt(v *verdict.Verdict, s subject, cursor func() string, now
 		}
 	}
 	return since
+}
+
+// doubtBegan dates a doubt that this leader has not seen before. An earlier one may have.
+func (t *tracker) doubtBegan(s subject, from int64) int64 {
+	if before, ended := t.endedInDoubt[s.Rule]; ended && before.From <= from && from <= before.To {
+		return before.From
+	}
+	if m := t.uncertain.members[string(t.key)]; m != nil && m.active {
+		return int64(m.episode.Since)
+	}
+	// Earlier releases saved an `all` rule as one subject, with no processes.
+	if m := t.uncertain.members[string(subject{Rule: s.Rule}.appendKey(nil))]; m != nil {
+		return int64(m.episode.Since)
+	}
+	return from
 }
 
 // setRules takes the rules in force, and any that are pending. A verdict may be of either.
@@ -148,6 +160,7 @@ func (t *tracker) setRules(now time.Time, sets ...*rules.Set) {
 	for _, b := range t.books() {
 		b.setScope(t.scope, now)
 	}
+	maps.DeleteFunc(t.endedInDoubt, func(rule string, _ stretch) bool { return !t.scope.wide(subject{Rule: rule}) })
 }
 
 // correct undoes a message that a deposed leader may have sent after this one's.
@@ -221,13 +234,15 @@ type savedState struct {
 	Cursor   string
 	Episodes []savedEpisode
 	// Exact says that the verdicts after the cursor will tell all that becomes of them.
-	Exact  bool
-	Finals []final  `json:",omitempty"`
-	Trail  []uint32 `json:",omitempty"`
+	Exact        bool
+	Finals       []final            `json:",omitempty"`
+	Trail        []uint32           `json:",omitempty"`
+	EndedInDoubt map[string]stretch `json:",omitempty"`
 }
 
 func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
-	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Trail: t.trail, Exact: !t.lost && !t.violated.polls() && !t.uncertain.polls()}
+	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Trail: t.trail, EndedInDoubt: t.endedInDoubt}
+	state.Exact = !t.lost && !t.violated.polls() && !t.uncertain.polls()
 	for _, b := range t.books() {
 		state.Episodes = append(state.Episodes, b.save(now)...)
 	}
@@ -236,7 +251,7 @@ func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
 
 // restore takes what save gave, or nothing, and returns the cursor to resume at.
 func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error) {
-	state := savedState{Version: stateVersion}
+	state := savedState{Version: stateVersion, EndedInDoubt: t.endedInDoubt}
 	if len(data) > 0 {
 		err = json.Unmarshal(data, &state)
 	}
