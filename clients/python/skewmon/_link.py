@@ -120,6 +120,11 @@ class Link:
             self.close()
         return failure
 
+    def hear(self) -> None:
+        """Asks who the members are. The next events will meet any fault again."""
+        if self._exchange([]):
+            self._move_on()
+
     def post(self, lines: list[bytes]) -> Failure | None:
         """Returns None only if every event is saved."""
         failure = self.greet() or self._exchange(lines)
@@ -213,14 +218,15 @@ class Link:
             self._headers.setdefault(_CLUSTER, cluster)
         if ticket:
             self._ticket = ticket, response.received
-        self._meet(response.getheader(_NODES, "").split(","))
+        self._meet(response.getheader(_NODES, "").replace(",", " ").split())
 
     def _meet(self, members: list[str]) -> None:
         """Takes up the nodes that have joined, which the program could not have named.
 
-        Behind a proxy, the members' own addresses may be out of reach.
+        If no list has had the node in use, that is a proxy, and the members' own
+        addresses may be out of reach.
         """
-        if self.node not in members:
+        if self.node not in self._members.union(members):
             return
         if self._members:
             known = self._members.union(node.address for node in self._nodes)

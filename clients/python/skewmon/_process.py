@@ -23,6 +23,7 @@ _LOCAL_CLUSTER = "127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413"
 
 _REMIND_EVERY = 0.25
 _LOOK_EVERY = 0.2
+_HEAR_EVERY = 1.0
 _IN_USE = ("sealed", "conflict")
 
 _log = logging.getLogger("skewmon")
@@ -205,7 +206,7 @@ class Process:
     def _deliver(self) -> None:
         # Events from before the first answer cannot be measured, so ask at once.
         self._link.greet()
-        self._hurry.wait(self._heartbeat)
+        self._rest()
         while not self._stopped.is_set():
             self._hurry.clear()
             failure, more = self._send()
@@ -215,12 +216,21 @@ class Process:
                 in_use = failure.code in _IN_USE
                 self._stopped.wait(min(pause, _LOOK_EVERY) if in_use else pause)
             elif not more:
-                self._hurry.wait(self._heartbeat)
+                self._rest()
         # The program may go on acting under a name that it has lost.
         while isinstance(self._closed, SupersededError) and not self._released.is_set():
             self._link.remind(self._events.name)
             self._released.wait(_REMIND_EVERY)
         self._link.close()
+
+    def _rest(self) -> None:
+        """Waits for the next heartbeat. A node may be replaced meanwhile."""
+        due = time.monotonic() + self._heartbeat
+        while (left := due - time.monotonic()) > _HEAR_EVERY:
+            if self._hurry.wait(_HEAR_EVERY):
+                return
+            self._link.hear()
+        self._hurry.wait(max(left, 0))
 
     def _send(self) -> tuple[Failure | None, bool]:
         """Makes one request, and says whether it left events that should not wait."""

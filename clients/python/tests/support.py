@@ -50,6 +50,8 @@ class Node:
         self.refuse: Callable[[Event], tuple[int, object] | None] = lambda _: None
         self.cluster = "1"
         self.members: list[str] = []
+        # How many requests had no events.
+        self.greetings = 0
         # As a proxy would, it refuses a larger body unread.
         self.limit = 1 << 30
         # As on a slow link, a larger body does not arrive before the sender gives up.
@@ -90,6 +92,7 @@ class Node:
 
     def _answer(self, events: list[Event]) -> tuple[int, object]:
         if not events:
+            self.greetings += 1
             return 200, {"saved": 0}
         self.requests.append(events)
         refusal = self.refuse(events[0])

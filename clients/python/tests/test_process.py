@@ -325,6 +325,22 @@ class ProcessTest(unittest.TestCase):
         p.flush()
         self.assertEqual((joined.states(), left_out.requests), ([{"n": 3}], []))
 
+    def test_it_hears_between_rare_heartbeats_that_its_node_is_replaced(self) -> None:
+        joined = Node(self)
+        self.node.members = [self.node.address]
+        p = skewmon.Process("a", self.node.address, credentials="", heartbeat=60)
+        self.addCleanup(p.__exit__)
+        p.set(n=1)
+        p.flush()
+        self.node.members = [joined.address]
+        asked = self.node.greetings
+        until(lambda: self.node.greetings > asked + 1)
+        self.node.members = []
+        self.node.refuse = lambda _: refusal(503, "not_ready")
+        p.set(n=2)
+        p.flush(5)
+        self.assertEqual(joined.states(), [{"n": 2}])
+
     def test_it_stays_with_the_cluster_that_it_first_met(self) -> None:
         p, _ = self.started()
         self.node.cluster = "2"
