@@ -6,8 +6,15 @@ A process that came and went gave no verdict at all, so its violations with that
 **Fixed for `--retain`.** A leader now asks the other shards' leaders when they last had all that they need from it, and puts the oldest answer in its ticks, so that every replica expires alike.
 Nothing newer expires for its age. `TestAShardKeepsWhatAnotherThatIsAwayHasYetToCopy` shows it. The cost: while a shard is down, the others' history grows up to `--disk`.
 
-**Open for the disk budget.** To keep history then would refuse a healthy shard's senders, and lose their events once their buffers fill. So it expires, and the leader logs a warning.
-Those that have left are still kept, with their last events, while there is room: `TestAShardThatWasAwayLearnsOfAProcessThatCameAndWent`. A process that the other shard had seen gives a `gap`.
+**Fixed for events that the disk budget expires.** To keep history then would refuse a healthy shard's senders, and lose their events once their buffers fill. So it expires, and the leader logs a warning.
+Those that have left are still kept, with their last events, while there is room: `TestAShardThatWasAwayLearnsOfAProcessThatCameAndWent`.
 
-One that it had never seen is judged only from its oldest kept event. Keeping its name was tried as the whole cure, and was not enough: a pair begins with its members' first saved events, so nothing covers the time before.
-A made-up first event would give the gap, but a stamp could name it, and a chain through it would then be missed. `TestAShardThatWasAwayHasAGapWhereAProcessCameAndWent` shows it, as an expected failure.
+A pair begins with its members' first saved events, so nothing covered the time before the oldest kept one. The home now sends a stand-in first: an event with no state, at the time from which the process was a member.
+It has number 0, which no stamp can name, so no chain through it is missed. The time up to the oldest kept event is then a `gap`, for pairs and `all` rules, and also for one that had left and has returned.
+That gap includes any absences between expired runs. `TestAShardThatWasAwayHasAGapWhereAProcessCameAndWent` shows it. On six processes, with three killed and `--disk 8MB`, 206 s that had no verdict are now a `gap`.
+
+**Open for names that the budget forgets.** Once the last events of those that have left take half of `--disk`, or there are 262,144 names, the home forgets them.
+`TestAShardThatWasAwayLearnsOfEveryNameThatCameAndWent` shows it, as an expected failure.
+
+A verdict names its processes, and a bounded disk cannot hold any number of names. Take two outages in which more names come and go than it can tell apart, and which differ in one of them: they leave the same folder,
+and only one is owed a gap under that name. The ways out are to outgrow `--disk`, or to refuse a healthy shard's new processes and lose their events. Both break a promise that matters more.

@@ -93,6 +93,26 @@ func (d *Detector) Lapses(process string) (lapses []Lapse) {
 	return lapses
 }
 
+// ExpiredStart is the home's side too. It returns the label from which a process was a member that
+// the other shard needs and does not know of, if that is before its oldest event.
+func (d *Detector) ExpiredStart(process string, need Need) (label int64, expired bool) {
+	t := d.store.Lookup(process)
+	if t == nil || t.Oldest() == 0 {
+		return 0, false
+	}
+	w, from := d.watchersOf(t), max(need.From, need.Left)
+	stints := append(slices.Clip(w.earlier), w.stint)
+	if w.faded != (event.Range{}) {
+		stints = slices.Insert(stints, 0, stint{since: w.faded.Lo, until: w.faded.Hi})
+	}
+	if i := slices.IndexFunc(stints, func(s stint) bool { return s.until > from }); i >= 0 {
+		label = max(stints[i].since, from)
+		// If History fails, Step reports it.
+		_ = d.store.Guard(func() { expired = label < t.At(t.Oldest()).Label() })
+	}
+	return label, expired
+}
+
 // Adopt is the side of the shard that has the copy.
 func (d *Detector) Adopt(s Tidings) {
 	info, kept := d.Process(s.Process)

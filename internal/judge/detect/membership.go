@@ -8,6 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -35,6 +36,8 @@ type presence struct {
 	stint
 	earlier []stint
 	gaps    []gap
+	// faded spans the labels of the stints that earlier no longer has.
+	faded event.Range
 }
 
 // gap says that a pair with a partner called the process's silence a gap, up to a label.
@@ -78,6 +81,9 @@ func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 		if o.Pos > 0 {
 			for ; len(is.earlier) > 0 && is.earlier[0].stop < t.Oldest(); is.earlier = is.earlier[1:] {
 				d.tombstones.lose(is.earlier[0].until)
+				if is.faded.Hi = is.earlier[0].until; is.earlier[0].first == 0 {
+					is.faded.Lo = is.earlier[0].since
+				}
 			}
 			is.earlier = append(is.earlier, is.stint)
 		}
@@ -317,4 +323,7 @@ func (p *presence) visit(d *Detector, c *serial.Codec) {
 		c.String(&g.rule)
 		serial.Ints(c, &g.until)
 	})
+	if c.Since(20) {
+		serial.Ints(c, &p.faded.Lo, &p.faded.Hi)
+	}
 }

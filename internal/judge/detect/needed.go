@@ -13,13 +13,18 @@ type Need struct {
 	From int64
 	// Named says that it is known here, by its events or by a rule.
 	Named bool
+	// Left is the label at which its copy left. It is math.MinInt64 if there was none, and math.MaxInt64 while that is a member.
+	Left int64
 }
 
 // NeedOf works that out from the present and earlier rules, and from the earliest date of the next change.
 // pairs says that the pairs which it forms with a pattern's members can belong here.
 func (d *Detector) NeedOf(process string, pairs bool, nextChange int64) Need {
 	t := d.store.Lookup(process)
-	need := Need{From: math.MaxInt64, Named: t != nil}
+	need := Need{From: math.MaxInt64, Named: t != nil, Left: d.tombstones.until(process)}
+	if t != nil && !absent(t) {
+		need.Left = d.watchersOf(t).until
+	}
 	note := func(r *rule, since int64) {
 		need.From = min(need.From, max(min(since, nextChange), math.MinInt64/2)-r.reach()-clockMemory)
 	}

@@ -14,7 +14,7 @@ type Offer struct {
 	Frame *event.Frame
 	// Foreign is the memo that another store gave for the frame, if any. With it the
 	// frame may skip seqs or resume a silenced stream, and continues from that
-	// store's view. It may also be a Renumbering.
+	// store's view. It may also be that of a Renumbering or a StandIn.
 	Foreign []byte
 	// Done says that there is a Result. Track is set if the frame was saved.
 	// Last says that it ended its incarnation.
@@ -110,6 +110,20 @@ func (t *Track) add(o *Offer) {
 	}
 }
 
+// placeOf says whether a frame has a place, and which memo it has.
+func (t *Track) placeOf(o *Offer) (r Result, memo []byte) {
+	switch marked := len(o.Foreign) == 1; {
+	case marked && o.Foreign[0] == renumberingMark:
+		return t.admitRenumbered(o.Frame), nil
+	case marked && o.Foreign[0] == standInMark:
+		return t.admitStandIn(o.Frame), nil
+	}
+	if r = t.admit(o.Frame, o.Foreign != nil); r.Status == Saved && o.Frame.Seq == 0 {
+		r = Result{Status: Malformed, Err: errors.New("events are numbered from 1")}
+	}
+	return r, o.Foreign
+}
+
 // admit checks a frame's place in its stream.
 func (t *Track) admit(f *event.Frame, joining bool) Result {
 	info, begun := t.Info()
@@ -152,7 +166,7 @@ func checkMeasurement(m *event.Measurement) error {
 // append decodes and labels a frame, and returns a memo if it starts a chunk.
 func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) {
 	info, _ := t.Info()
-	follows := t.count > 0 && !t.sealed && f.Incarnation == info.Incarnation && f.Seq == info.NextSeq
+	follows := t.count > 0 && !t.sealed && f.Incarnation == info.Incarnation && f.Seq == info.NextSeq && f.Seq > 1
 	last := t.At(t.count - 1)
 	if t.writer == nil {
 		t.writer = &writer{}
@@ -160,7 +174,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	c, w, batch := t.tail.Load(), t.writer, borrowBatch()
 	defer batches.Put(batch)
 	// Only a Renumbering is admitted under a used number. It is a new run on the same clock.
-	renumbered := t.count > 0 && f.Incarnation == info.Incarnation && f.Seq < info.NextSeq && f.Seq > 0
+	renumbered := t.count > 0 && f.Incarnation == info.Incarnation && f.Seq < info.NextSeq
 	if renumbered {
 		w.hlc, w.coarseFrom, t.risesFrom = event.HLC{}, min(w.coarseFrom, f.Seq), f.Incarnation+1
 	}

@@ -44,7 +44,7 @@ func (w *writer) decode(c *Chunk, f *event.Frame, batch *event.Batch) error {
 		c.seq, c.incarnation, c.carry.incarnation = f.Seq, f.Incarnation, f.Incarnation
 	}
 	c.frames++
-	if err := w.unpack(f, &c.table, batch); err != nil {
+	if err := w.unpack(decodable(f), &c.table, batch); err != nil {
 		return err
 	}
 	for len(c.senders) < len(c.table.Peers) {

@@ -1,16 +1,15 @@
 package track
 
-import (
-	"slices"
-
-	"github.com/skewmon/skewmon/internal/model/event"
-)
+import "github.com/skewmon/skewmon/internal/model/event"
 
 // After a restore, a copy may hold events that their own store has lost, and the sender may put later ones under
 // their numbers. The copy then takes those as a new run. From then on a number names the newer event, as it does there.
 
 // Renumbering returns the Offer.Foreign of such a run's first frame.
-func Renumbering() []byte { return []byte{0xff} }
+func Renumbering() []byte { return []byte{renumberingMark} }
+
+// renumberingMark is no memo's version.
+const renumberingMark = 0xff
 
 // renumbers reports whether a frame under a used number is news: later than the last event, and not
 // the one that has its number. So it is taken only once, and a resend never is.
@@ -30,19 +29,16 @@ func (t *Track) renumbers(f *event.Frame) bool {
 	return time > t.peak
 }
 
-// placeOf says what a frame's place in its stream is, and which memo it has.
-func (t *Track) placeOf(o *Offer) (r Result, memo []byte) {
-	if !slices.Equal(o.Foreign, Renumbering()) {
-		return t.admit(o.Frame, o.Foreign != nil), o.Foreign
-	}
+// admitRenumbered is admit for a Renumbering.
+func (t *Track) admitRenumbered(f *event.Frame) Result {
 	news := false
-	if err := t.store.Guard(func() { news = t.renumbers(o.Frame) }); err != nil {
-		return Result{Status: Failed, Err: err}, nil
+	if err := t.store.Guard(func() { news = t.renumbers(f) }); err != nil {
+		return Result{Status: Failed, Err: err}
 	}
 	if !news {
-		return t.admit(o.Frame, false), nil
+		return t.admit(f, false)
 	}
-	return t.accepts(o.Frame), nil
+	return t.accepts(f)
 }
 
 // runOf is locate for an event that is at hand, whose number may have been used again.

@@ -23,6 +23,12 @@ func (m *Machine) Lapses(process string) (lapses []detect.Lapse) {
 	return lapses
 }
 
+// ExpiredStart returns from when a process was a member in time that has expired, if another shard needs that.
+func (m *Machine) ExpiredStart(process string, need detect.Need) (label int64, expired bool) {
+	m.inspect(func(d *detect.Detector) { label, expired = d.ExpiredStart(process, need) })
+	return label, expired
+}
+
 // Needs says how much of each process's history is worth copying here. pairs selects those that may form pairs here.
 func (m *Machine) Needs(processes []string, pairs func(process string) bool) []detect.Need {
 	return inspectEach(m, processes, func(d *detect.Detector, process string) detect.Need {

@@ -39,6 +39,8 @@ type backlog struct {
 	// join at the start of a chunk. resume says that it has that event, but takes
 	// no more until the next chunk.
 	jump, resume bool
+	// need is the importer's, unless the process is a relay.
+	need *detect.Need
 
 	// frames have been read, and are in no entry yet. more says that others follow.
 	frames []pastFrame
@@ -66,7 +68,8 @@ func (b *backlog) seek(from Place, undecided Undecided) {
 		}
 		b.pos = b.relayStart(wanted, undecided)
 	} else {
-		b.skipUnneeded(from, end)
+		b.skipUnneeded(from, end, oldest > next)
+		b.need = from.Need
 	}
 	b.jump, b.resume, b.last = b.pos > next, from.Sealed, from.Last
 }
@@ -104,6 +107,9 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 			// Each round would otherwise spend its room on the chunks that it skips.
 			b.pos, admit = chunk.End, nil
 			continue
+		}
+		if b.jump || chunk.Pos > b.pos {
+			b.standIn(&chunk)
 		}
 		var memo []byte
 		if b.jump || b.resume || chunk.Pos > b.pos {

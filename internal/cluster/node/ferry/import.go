@@ -305,6 +305,10 @@ func (im *Importer) locate(q *Request) {
 	for i, info := range im.Group.Machine.Describe(processes) {
 		process, place := processes[i], q.Behind[processes[i]]
 		if info.Events > 0 || info.Sealed {
+			if info.Sealed && place.follows {
+				// It has left since it was dated.
+				place.Need = nil
+			}
 			place.Last, place.Sealed = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed
 		}
 		place.Undated = place.Need == nil

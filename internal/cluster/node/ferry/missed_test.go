@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -95,28 +94,5 @@ func TestACopyThatIsAheadNoticesOtherEventsUnderItsNumbers(t *testing.T) {
 	c.run()
 	if !slices.ContainsFunc(c.verdictsTo(1500), unclear) {
 		t.Error("the time of the home's violation is clear")
-	}
-}
-
-// For want of room only its last events are left, and the violation is not among them.
-func TestAShardThatWasAwayHasAGapWhereAProcessCameAndWent(t *testing.T) {
-	t.Parallel()
-	bug, c := knownbug.Open(t, "expired-before-copied"), newCrossing(t, webPairs)
-	s := event.Stream{Process: c.member(), Incarnation: 1}
-	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 31_000, 7)
-	c.hold(c.home, s, 1, 100, 7)
-	c.hold(c.home, s, 101, 30_000, 8)
-	c.commit(c.home, func(b *entry.Builder) { b.Retire(entry.Retire{Process: s.Process, Incarnation: 1}) })
-	for range 10 {
-		c.commit(c.home, func(b *entry.Builder) {
-			b.Tick(entry.Tick{Elapsed: time.Second, Disk: 64 << 10, Uncopied: time.Hour})
-		})
-	}
-	if first, _ := c.home.Machine.Extent(s.Process); first < 100 {
-		t.Fatalf("the home has the process from position %d", first)
-	}
-	c.catchUp()
-	if all := c.verdictsTo(30_900); !unclear(all[0]) {
-		bug.Shows("nothing tells of the time before its oldest kept event")
 	}
 }

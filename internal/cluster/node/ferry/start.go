@@ -4,7 +4,10 @@ import (
 	"math"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
 
 // A new rule needs a process only from about its own date. To copy all that the home keeps would fill the
@@ -40,9 +43,9 @@ func (im *Importer) needsOf(processes []string) []detect.Need {
 func needless(need detect.Need, leftAt int64) bool { return !need.Named && leftAt < need.From }
 
 // skipUnneeded is the home's side. It moves past the events from before the need, or leaves the reading for the next round.
-func (b *backlog) skipUnneeded(from Place, end uint64) {
+func (b *backlog) skipUnneeded(from Place, end uint64, expired bool) {
 	switch need := from.Need; {
-	case b.pos >= end || from.Last != Mark{} && end-b.pos <= event.KeyEvents:
+	case b.pos >= end || from.Last != Mark{} && end-b.pos <= event.KeyEvents && !expired:
 	case need == nil:
 		b.more = from.Undated
 	case need.From <= math.MinInt64/2:
@@ -53,5 +56,17 @@ func (b *backlog) skipUnneeded(from Place, end uint64) {
 		if pos := b.machine.Preceding(b.process, need.From); pos >= b.pos+event.KeyEvents {
 			b.pos = pos
 		}
+	}
+}
+
+// standIn goes before the chunk that a copy jumps to, if the process became a member in time that has expired. That time is then a gap.
+func (b *backlog) standIn(next *history.Chunk) {
+	stream := next.Frames[0].Stream
+	if b.need == nil || len(b.frames) > 0 || b.last != (Mark{}) && stream.Incarnation <= b.last.Incarnation {
+		return
+	}
+	if label, expired := b.machine.ExpiredStart(b.process, *b.need); expired {
+		f, memo := track.StandIn(stream, label)
+		b.frames = append(b.frames, pastFrame{entry.Frame{Frame: f, Memo: memo}, next.Pos - 1})
 	}
 }

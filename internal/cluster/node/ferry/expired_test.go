@@ -1,0 +1,115 @@
+package ferry
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// squeeze makes the home's disk budget expire a process's events, up to a position at least.
+func (c *crossing) squeeze(process string, past uint64) {
+	c.t.Helper()
+	for range 10 {
+		c.commit(c.home, func(b *entry.Builder) {
+			b.Tick(entry.Tick{Elapsed: time.Second, Disk: 64 << 10, Uncopied: time.Hour})
+		})
+	}
+	if first, _ := c.home.Machine.Extent(process); first < past {
+		c.t.Fatalf("the home has the process from position %d", first)
+	}
+}
+
+// statusAt returns that of the span that covers a time in milliseconds, or "none".
+func (c *crossing) statusAt(ms int64) string {
+	status := "none"
+	_, err := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil).Read(func(v *verdict.Verdict) {
+		if v.From <= ms*1e6 && ms*1e6 < v.To {
+			status = strings.TrimSpace(fmt.Sprint(v.Status, " ", v.Reason))
+		}
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return status
+}
+
+// For want of room only its last events are left, and the violation is not among them.
+func TestAShardThatWasAwayHasAGapWhereAProcessCameAndWent(t *testing.T) {
+	t.Parallel()
+	// The first rule takes shard 0, which leaves the second to shard 1.
+	const all = `{epsilon: 5ms, rules: [{name: other, over: pairs, processes: [p, q], when: a.x == b.x}, {name: r, over: all, processes: ['web-*'], when: p.x == 7}]}`
+	// Run i begins at i seconds, and all but the last are brief.
+	for name, test := range map[string]struct {
+		rules        string
+		runs, copied uint64
+	}{
+		"in its only run": {webPairs, 1, 0}, "under an all rule": {all, 1, 0},
+		"in the first of many runs": {webPairs, 4, 0}, "after a run that was copied": {webPairs, 2, 1}, "in many runs after that": {webPairs, 5, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrossing(t, test.rules)
+			s := event.Stream{Process: c.member()}
+			for s.Incarnation = 1; s.Incarnation < test.runs; s.Incarnation++ {
+				last := eventAt(s, 2, int64(1000*s.Incarnation+100), 0)
+				last.Last = true
+				c.save(c.home, frameOf(eventAt(s, 1, int64(1000*s.Incarnation+1), 8), last))
+				if s.Incarnation == test.copied {
+					c.catchUp()
+				}
+				c.squeeze(s.Process, 0)
+				if s.Incarnation > test.copied {
+					c.hold(c.home, event.Stream{Process: "flood", Incarnation: s.Incarnation}, 1, 30_000, 1)
+					c.squeeze("flood", 1)
+				}
+			}
+			c.hold(c.home, s, 1, 100, 7)
+			c.hold(c.home, s, 101, 30_000, 8)
+			c.commit(c.home, func(b *entry.Builder) { b.Retire(entry.Retire{Process: s.Process, Incarnation: s.Incarnation}) })
+			c.squeeze(s.Process, 100)
+			c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 40_000, 7)
+			c.run()
+			c.verdictsTo(int64(1000*test.runs + 29_900))
+			for run := uint64(1); run <= test.runs; run++ {
+				want := "uncertain gap"
+				if run <= test.copied {
+					want = "clear"
+				}
+				if got := c.statusAt(int64(1000*run + 50)); got != want {
+					t.Errorf("run %d is %q", run, got)
+				}
+			}
+			if got := c.statusAt(int64(1000*test.runs + 29_800)); got != "clear" {
+				t.Errorf("the time that was kept is %q", got)
+			}
+		})
+	}
+}
+
+// So many come and go that their last events alone would outgrow the home's budget.
+func TestAShardThatWasAwayLearnsOfEveryNameThatCameAndWent(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Open(t, "expired-before-copied"), newCrossing(t, webPairs)
+	for crowd := range 4 {
+		c.commit(c.home, func(b *entry.Builder) {
+			for i := 2000 * crowd; i < 2000*(crowd+1); i++ {
+				if s := (event.Stream{Process: fmt.Sprint("web-", i), Incarnation: 1}); c.layout.Home(s.Process) == 0 {
+					only := eventAt(s, 1, int64(100*i), uint64(i+1))
+					only.Last = true
+					b.Frame(frameOf(only), 0, nil)
+				}
+			}
+		})
+		c.squeeze(c.member(), 0)
+	}
+	c.catchUp()
+	if _, known := c.importer.Group.Machine.Process(c.member()); !known {
+		bug.Shows("nothing tells of the first")
+	}
+}
