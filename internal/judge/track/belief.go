@@ -33,6 +33,8 @@ type belief struct {
 	// that one was not reported, so that its size is rough.
 	stepped int64
 	guessed bool
+	// besides sums those of them that were reported after an unreported leap, which may be the cluster's error.
+	besides int64
 	unshown unshown
 	// shows, if not 0, stands for steps so large that measurements would show them against any partner
 	// whose place is known to within that. Whether they set the clock right is left to the partners.
@@ -102,6 +104,9 @@ func (b *belief) away(epsilon int64) bool {
 // step takes in a step. It reports whether that corrected a clock which had drifted or frozen.
 func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 	wasAstray, wasAway, wasOut := b.astray(epsilon), b.away(epsilon), out(b.where, epsilon)
+	if !guessed && b.guessed && b.stepped > leastLeap(epsilon) {
+		b.besides = clampOffset(b.besides + by)
+	}
 	b.stepped, b.guessed = clampOffset(b.stepped+by), wasAstray && b.guessed || guessed
 	b.measurement = moved(b.measurement, by)
 	switch to := moved(b.where, by); {
@@ -113,20 +118,26 @@ func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 		widen(&b.where, to.Lo, to.Hi)
 	}
 	corrected = !wasAstray && !guessed && (wasAway && !b.away(epsilon) || wasOut && !out(b.where, epsilon))
-	if corrected {
-		b.acquit()
-		b.unshown = unshown{}
+	if !corrected {
+		return false
 	}
-	return corrected
+	shown, left := b.shows != 0, clampOffset(b.where.Mid()-b.home.Mid())
+	if b.acquit(); shown && !narrow(b.where, epsilon) && abs(left) > epsilon {
+		// The steps were left to the partners, and this one undoes only some of them.
+		b.stepped = left
+		return false
+	}
+	b.unshown = unshown{}
+	return true
 }
 
 // acquit forgets the steps, once something has shown that the clock is right.
-func (b *belief) acquit() { b.stepped, b.guessed, b.shows = 0, false, 0 }
+func (b *belief) acquit() { b.stepped, b.guessed, b.besides, b.shows = 0, false, 0, 0 }
 
 // measure takes in a range that certainly holds the clock at a reading.
 func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	width, faulty := r.Width(), b.faulty(epsilon)
-	b.dipped = 0
+	b.dipped, b.besides = 0, 0
 	fine := width <= epsilon/2
 	asUsual := asGood(width, b.usual, epsilon)
 	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, epsilon) {
@@ -255,8 +266,8 @@ func (b *belief) restart(epsilon int64) {
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
 	denies := b.refuted || b.unowned != 0
-	stepped, slowed, read := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept); dips {
+	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -273,6 +284,9 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	b.arrivals.visit(c, time)
 	if stepped {
 		b.unshown.visit(c)
+	}
+	if besides {
+		serial.Ints(c, &b.besides)
 	}
 	if slowed {
 		b.slower.visit(c, b.where, time)

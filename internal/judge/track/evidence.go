@@ -72,6 +72,9 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 	// Labels that are too early only wait. Those that are too late would hide what follows.
 	if !guessed || by > 0 {
 		w.shift = clampOffset(w.shift + by)
+	} else if w.shift > rewindStep && -by > rewindStep {
+		// They would wait for as long as the clock was known to be ahead.
+		w.shift = max(w.shift+by, 0)
 	}
 	if w.stale = w.stale || w.reports; w.stale {
 		w.unvouched = clampOffset(w.unvouched + by)
@@ -124,10 +127,15 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		return true
 	}
 	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, w.guessed, epsilon) {
-		stepped := w.stepped
+		stepped, besides := w.stepped, w.besides
 		w.arrivals.path.excuse(stepped)
 		w.forgetSteps(p.Time, arrived, epsilon)
 		w.arrivals.acquit(w.frameLead, stepped, epsilon)
+		if stepped > leastLeap(epsilon) && besides != 0 && abs(besides) <= leastLeap(epsilon) {
+			// Arrivals show that the leap is gone, and are too rough to say so of these.
+			w.takeStep(p, besides, false, epsilon)
+			w.arrivals.path.step(besides)
+		}
 		return true
 	}
 	return false

@@ -19,6 +19,8 @@ type path struct {
 	// fall is how far the lead has suddenly fallen. It counts as a hiccup, which leaves
 	// no trace once it is over, for another trial windows. low is the greatest lead since.
 	fall, trial, low int64
+	// sunk is how much of the falls that outlasted their trial the lead has yet to make up.
+	sunk int64
 	// opened is when the window began, and length how long the one before it lasted.
 	opened, length int64
 	// gains says that the last step was backward, so that a gradual rise is drift.
@@ -80,22 +82,32 @@ func (p *path) quickening(rise, epsilon int64) int64 {
 	return max(rise, 0)
 }
 
+// recovery is quickening for a rise after a fall. Jitter falls at once and comes back bit by bit,
+// so no more of that is put down to drift than a clock can drift.
+func (p *path) recovery(rise int64) int64 {
+	if p.gains {
+		rise -= 2 * (p.length / driftParts)
+	}
+	return max(rise, 0)
+}
+
 // settle takes in the open window.
 func (p *path) settle(epsilon int64) {
 	best := p.best[0]
 	switch {
 	case p.trial > 0:
-		p.trial, p.fall = p.trial-1, p.fall-p.quickening(best-p.low, epsilon)
+		p.trial, p.fall = p.trial-1, p.fall-p.recovery(best-p.low)
 		if p.low = max(p.low, best); !p.sudden(p.fall, epsilon) {
 			p.fall, p.trial = 0, 0
 		} else if p.trial == 0 {
-			p.level, p.top, p.fall = clampOffset(p.level-p.fall), max(p.top-p.fall, p.low), 0
+			p.level, p.top, p.sunk, p.fall = clampOffset(p.level-p.fall), max(p.top-p.fall, p.low), clampOffset(p.sunk+p.fall), 0
 		}
 	case p.sudden(p.recent-best, epsilon):
 		p.fall, p.trial, p.recent, p.low = p.recent-best, trialWindows, best, best
 		return
 	}
-	p.level = clampOffset(p.level + p.quickening(best-p.top, epsilon))
+	rise := max(p.quickening(best-p.top, epsilon), min(p.recovery(best-p.top), p.sunk))
+	p.level, p.sunk = clampOffset(p.level+rise), max(p.sunk-rise, 0)
 	if p.top = max(p.top, best); !p.sudden(p.recent-best, epsilon) {
 		p.recent = max(best, p.best[1])
 	}
@@ -116,7 +128,10 @@ func (p *path) expected(lead, arrived, epsilon int64) int64 {
 }
 
 func (p *path) visit(c *serial.Codec, lead, last int64) {
-	c.Bools(&p.gains)
+	sunk := p.sunk != 0
+	if c.Bools(&p.gains, &sunk); sunk {
+		serial.Ints(c, &p.sunk)
+	}
 	for _, v := range []*int64{&p.level, &p.recent, &p.top, &p.low, &p.best[0], &p.best[1], &p.best[2]} {
 		serial.Near(c, v, lead)
 	}
