@@ -22,14 +22,22 @@ It costs one small synced write in each run.
 A review found that such clocks hid the case again. A folder now also records the time of birth of a file that is written once, which no archive keeps. So it knows without a clock that it has
 saved events since it was unpacked, and under which roster. `TestArchivesThatRanApartOnEarlyClocksLoseNothing` shows it, and `TestArchivesThatHaveNotRunGiveWayToASplit` the other side.
 
-**It stays open** for snapshots of whole disks, filesystems with no times of birth, and archives that an earlier release wrote. `TestSnapshotsThatRanApartOnEarlyClocksLoseNothing` is the expected failure.
-Such a folder cannot tell whether its last run came before the snapshot or after the restore. Doubting it always would stop the newer nodes in every restore across a split, and lose their events.
-The newer side could tell, if it kept the name of every run of every member. That has not been built.
+Snapshots of whole disks keep that time too. So each run that saves anything draws a name, and a roster that grows lists the last 64 of each member that is in touch. A folder whose last run is not
+among them has run apart, whatever its clock says. `TestSnapshotsThatRanApartOnEarlyClocksLoseNothing` shows it. The clock alone decides only if no holder that saved is listed, or its snapshot is over 64 runs old.
 
-## Open: moves that the ruling lets through
+## Moves that the ruling let through
 
-An independent test of the fix lost events in two more ways, on right clocks. No fix has been tried for either.
+An independent test of the fix lost events in more ways, on right clocks. The tests are in `apart_move_test.go`.
 
-- **Most of a shard's replicas had moved.** The newcomers are a quorum of their own, so they do not give way, and the founders delete their copies. 24 of 48 events were gone. Such a move should be refused, as a split is.
-  `TestBackupsThatRanApartAcrossTheMoveOfAWholeShardLoseNothing` is the expected failure.
-- **One founder was down** while the other two saved. It has not run apart, so it takes the newer roster, and its answer lets the others take it too. The ruling should go by a quorum, and a holder that lagged should ask as well.
+- **Most of a shard's replicas had moved.** The newcomers were a quorum of their own, and the founders deleted their copies. Such a move is now refused, as a split is. That also ends the case in which
+  two were replaced, the founders started first, and nobody became ready.
+- **One founder was down** while the other two saved. It took the newer roster, and its answer let the others take it. Now every node asks. A quorum that still has the old roster proves a restore, and one that has saved is enough.
+- **The shard had moved to nodes that were members already,** by a drain or to even out the load. Nothing had counted that as growth.
+- **The founders started in turn.** Only real processes showed this. The first did not wait for a fellow that the newer roster had dropped.
+- **Only rules or a retirement** had been confirmed. They now mark the folder as events do.
+
+The cost: a node that has missed a split or a whole move keeps its old roster while the shard's other old holders are all silent, unless it has `--trust-disk`. A change of members asks each member one question first.
+
+## Open: backups from the middle of a move
+
+Their roster already names the newcomers, so the newer one is not doubted. `TestBackupsFromTheMiddleOfAMoveThatRanApartLoseNothing` is the expected failure.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -16,8 +17,8 @@ import (
 // Nodes that start from old backups, or a first node on an empty disk, may run while all who know
 // better are away. When the two sides meet, the newer roster must not undo what the older has saved
 // meanwhile. So a folder records when its node last began to save events, and a roster when the
-// cluster last grew. A folder that was unpacked from an archive needs no clock to know that it has saved since.
-// Either only makes a node ask before it takes a roster.
+// cluster last grew. A folder needs no clock to know that it has saved since, if it was unpacked from an archive
+// or the roster lacks its last run. None of these is enough by itself to refuse a roster.
 
 // aloneFile marks the folder of a node that has run alone beside its cluster.
 const aloneFile = "alone"
@@ -26,24 +27,49 @@ var errRanAlone = errors.New("this node has run alone on an empty or old folder,
 	"cluster lacks what it has saved since; to rejoin, start it on an empty folder; --trust-disk runs it alone again, so that its events can be read")
 
 const (
-	askApart  = transport.Method[apartQuestion, bool]("apart")
-	tellApart = transport.Method[int, none]("superseded")
+	askApart  = transport.Method[apartQuestion, apartAnswer]("apart")
+	tellApart = transport.Method[*placement.Roster, none]("superseded")
 )
 
-// apartQuestion asks whether a node has a version of the roster, and has begun to save events after a time or a restore.
+// apartQuestion asks a shard's holder how it stands to a newer roster's Grown and Runs.
 type apartQuestion struct {
-	Version uint64
-	After   int64
+	Shard int
+	Grown int64
+	Runs  placement.Runs
 }
 
-func (n *Node) answerApart(_ context.Context, q apartQuestion) (bool, error) {
-	return n.view.Load().rosterVersion() == q.Version && n.saving.apart(q.Version, q.After), nil
+type apartAnswer struct {
+	// Version is that of its roster. Apart says that it has saved what the newer one may not know of.
+	Version      uint64
+	Apart, Ready bool
 }
 
-// mayLoseBy reports whether a newer roster may undo what the node has saved.
-func (n *Node) mayLoseBy(own, newer *placement.Roster) bool {
-	return own != nil && newer.Version > own.Version && n.saving.apart(own.Version, newer.Grown) &&
-		(own.AloneBeside(newer) || len(own.SplitBy(newer))+len(own.MovedBy(newer)) > 0)
+func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, error) {
+	v := n.view.Load()
+	h := v.replica(q.Shard)
+	return apartAnswer{v.rosterVersion(), n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), h != nil && h.Ready()}, nil
+}
+
+func (n *Node) ranApart(v *view, newer *placement.Roster) bool {
+	return n.saving.apart(v.roster.Version, newer.Grown, newer.Runs[v.id])
+}
+
+// mayLoseBy reports whether a newer roster may undo what the node has saved, or what others have while it lagged.
+func (n *Node) mayLoseBy(v *view, newer *placement.Roster) bool {
+	switch own := v.roster; {
+	case own == nil || newer.Version <= own.Version:
+		return false
+	case own.AloneBeside(newer):
+		return n.ranApart(v, newer)
+	default:
+		return len(own.SplitBy(newer))+len(own.MovedBy(newer)) > 0
+	}
+}
+
+// shuns reports whether a replica may lead a history which the node has doubts about.
+func (n *Node) shuns(v *view, shard int, from uint64) bool {
+	newer := n.doubted.Load()
+	return from > v.roster.LastID || newer != nil && newer.Version > v.roster.Version && slices.Contains(v.roster.Strangers(newer, shard), from)
 }
 
 // ruling is what becomes of a doubted roster.
@@ -55,95 +81,110 @@ const (
 	refuse
 )
 
-// rule asks the node's fellow holders about a doubted roster.
-func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) (r ruling) {
-	// A child runs only once most of its parent's holders have its roster. If they have not, they are from backups.
-	for _, parent := range v.roster.SplitBy(newer) {
-		quorum := len(v.roster.Shards[parent].Holders)/2 + 1
-		switch apart, _, silent := n.poll(ctx, v.roster, newer, parent); {
-		case apart >= quorum:
+// rule asks the holders of the shards that a doubted roster changes.
+func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) ruling {
+	left := v.roster.LeftBy(newer)
+	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, v.roster.MovedBy(newer)))))
+	return slices.Max(append(inParallel(len(shards), func(i int) ruling {
+		holders := v.roster.Shards[shards[i]].Holders
+		holds, quorum := slices.Contains(holders, v.id), len(holders)/2+1
+		t := n.poll(ctx, v.roster, newer, shards[i])
+		// A shard splits or moves only once most of its holders have that roster. If they have not, they are from backups.
+		wentOn := t.behind >= quorum && t.apart > 0
+		mayHave := t.apart+n.awaited(v, newer, t, holds) >= quorum
+		switch isLeft := slices.Contains(left, shards[i]); {
+		case isLeft && wentOn:
 			return refuse
-		case apart+silent >= quorum:
-			r = putOff
+		case isLeft && mayHave:
+			return putOff
+		case !isLeft && holds && t.ahead == 0 && (wentOn || mayHave) && t.ready < t.behind+t.silent:
+			// One newcomer's copy gives way to a group that runs without it, but may outvote one that is starting.
+			return putOff
 		}
-	}
-	// A newcomer's copy gives way to a group that runs without it, but may outvote one that is starting.
-	for _, moved := range v.roster.MovedBy(newer) {
-		if id := v.id; slices.Contains(v.roster.Shards[moved].Holders, id) && (v.replica(moved) == nil || !v.replica(moved).Ready()) {
-			if apart, not, silent := n.poll(ctx, v.roster, newer, moved); not == 0 && apart+silent > 1 {
-				r = putOff
-			}
-		}
-	}
-	return r
+		return take
+	}), take))
 }
 
-// poll counts a shard's holders by whether they have run apart from the newer roster. One
-// that is silent counts only if it is still a member there.
-func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int) (apart, not, silent int) {
+// awaited counts the silent holders that the node waits for. Those that have left the newer roster may never
+// answer, so it needs a reason to think that they will, and no word from a fellow that the newer is right.
+func (n *Node) awaited(v *view, newer *placement.Roster, t headcount, holds bool) int {
+	apart, member := n.ranApart(v, newer), newer.ID(n.cfg.Address) != 0
+	switch {
+	case !apart && (!holds || n.cfg.TrustDisk):
+		return 0
+	case n.cfg.TrustDisk, member && t.ahead > 0, !apart && t.silent == 0:
+		return t.silent
+	}
+	return t.silent + t.gone
+}
+
+// headcount counts a shard's holders. Those behind have the node's own roster, and apart and ready
+// are among them. Those that do not answer are silent, or gone if they have left the newer.
+type headcount struct{ behind, apart, ready, ahead, silent, gone int }
+
+func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int) (t headcount) {
 	ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
 	defer cancel()
 	holders := own.Addresses(own.Shards[shard].Holders)
-	answers := inParallel(len(holders), func(i int) *int {
-		switch yes, err := askApart.Call(ctx, n.calls, holders[i], apartQuestion{own.Version, newer.Grown}); {
-		case err == nil && yes:
-			return &apart
-		case err == nil:
-			return &not
-		case newer.ID(holders[i]) != 0:
-			return &silent
+	for i, a := range inParallel(len(holders), func(i int) *apartAnswer {
+		a, err := askApart.Call(ctx, n.calls, holders[i], apartQuestion{shard, newer.Grown, newer.Runs[own.ID(holders[i])]})
+		if err != nil {
+			return nil
 		}
-		return new(int)
-	})
-	for _, count := range answers {
-		*count++
+		return &a
+	}) {
+		switch {
+		case a == nil && newer.ID(holders[i]) != 0:
+			t.silent++
+		case a == nil:
+			t.gone++
+		case a.Version > own.Version:
+			t.ahead++
+		case a.Version == own.Version:
+			t.behind, t.apart, t.ready = t.behind+1, t.apart+int(varint.Bit(a.Apart, 1)), t.ready+int(varint.Bit(a.Ready, 1))
+		}
 	}
-	return apart, not, silent
+	return t
 }
 
-// settleDoubts rules on each roster that learn has held back.
+// settleDoubts rules on the roster that learn has held back, until it is taken or refused.
 func (n *Node) settleDoubts(ctx context.Context) {
 	for ctxtime.Sleep(ctx, searchEvery) {
-		var newer *placement.Roster
-		select {
-		case newer = <-n.doubted:
-		case <-ctx.Done():
-			return
-		}
-		v := n.view.Load()
-		if !n.mayLoseBy(v.roster, newer) {
+		v, newer := n.view.Load(), n.doubted.Load()
+		switch {
+		case newer == nil:
 			continue
-		}
-		if v.roster.AloneBeside(newer) {
+		case !n.mayLoseBy(v, newer):
+			n.learn(news{Roster: newer})
+		case v.roster.AloneBeside(newer):
 			n.stopAlone()
-			continue
+		default:
+			switch n.rule(ctx, v, newer) {
+			case take:
+				n.learn(news{Roster: newer, sure: true})
+			case refuse:
+				n.turnAway(ctx, v.roster, newer)
+			case putOff:
+				ctxtime.Sleep(ctx, gossipEvery)
+				continue
+			}
 		}
-		r := n.rule(ctx, v, newer)
-		for ; r == putOff && n.view.Load().rosterVersion() == v.roster.Version && ctxtime.Sleep(ctx, gossipEvery); v = n.view.Load() {
-			r = n.rule(ctx, v, newer)
-		}
-		switch r {
-		case take:
-			n.learn(news{Roster: newer, sure: true})
-		case refuse:
-			n.turnAway(ctx, newer, len(v.roster.Shards))
-		case putOff:
-		}
+		n.doubted.CompareAndSwap(newer, nil)
 	}
 }
 
-// turnAway stops the nodes that know of more shards than the cluster has.
-func (n *Node) turnAway(ctx context.Context, newer *placement.Roster, shards int) {
+// turnAway stops the nodes whose rosters the node's own excludes.
+func (n *Node) turnAway(ctx context.Context, own, newer *placement.Roster) {
 	ctx, cancel := context.WithTimeout(ctx, canvassWait)
 	defer cancel()
 	inParallel(len(newer.Members), func(i int) error {
-		_, err := tellApart.Call(ctx, n.calls, newer.Members[i].Address, shards)
+		_, err := tellApart.Call(ctx, n.calls, newer.Members[i].Address, own.Brief())
 		return err // One that is away will offer its roster again.
 	})
 }
 
-func (n *Node) hearApart(_ context.Context, shards int) (none, error) {
-	if roster := n.view.Load().roster; roster != nil && len(roster.Shards) > shards {
+func (n *Node) hearApart(_ context.Context, theirs *placement.Roster) (none, error) {
+	if roster := n.view.Load().roster; roster != nil && theirs.Excludes(roster) {
 		n.halt(supersededFile, errSuperseded)
 	}
 	return false, nil

@@ -2,15 +2,11 @@ package node_test
 
 import (
 	"bytes"
-	"net"
 	"path"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -88,33 +84,10 @@ func TestArchivesThatHaveNotRunGiveWayToASplit(t *testing.T) {
 
 func TestSnapshotsThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "restored-apart")
 	older, newer := splitSinceBirth(t, 1)
 	saveOnEarlyClocks(older)
 	for _, m := range slices.Concat(newer, older) {
 		m.config.TrustDisk = true
 	}
-	stopped := make(chan error, len(newer))
-	for _, m := range newer {
-		m.startReporting(stopped)
-	}
-	for _, m := range older {
-		m.start()
-	}
-	await.Until(t, "one side to give way", func() bool { return len(stopped) > 0 || len(older[0].roster().Shards) > 1 })
-	if len(stopped) == 0 {
-		bug.Shows("the older nodes took a roster whose second shard lacks what they have saved")
-	}
-}
-
-// startReporting runs a node until the test ends, and passes on how it ended.
-func (m *member) startReporting(ended chan<- error) {
-	m.t.Helper()
-	listener, err := net.Listen("tcp", m.config.Address)
-	if err != nil {
-		m.t.Fatal(err)
-	}
-	var running sync.WaitGroup
-	running.Go(func() { ended <- node.Run(m.t.Context(), listener, m.config) })
-	m.t.Cleanup(running.Wait)
+	turnsAway(older, newer)
 }

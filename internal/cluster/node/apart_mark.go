@@ -1,20 +1,25 @@
 package node
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 const (
-	// savingFile holds a savingMark, as of the first event of the last run that saved any.
+	// savingFile holds a savingMark, as of the first event, rules or retirement of the last run that saved any.
 	savingFile = "saving"
 	// birthFile is empty and is written once, so its vfs.Birth changes only if it is copied. The
 	// folder's own would not, since a restore may only empty that.
@@ -24,6 +29,8 @@ const (
 // savingMark says when the node last began to save events.
 type savingMark struct {
 	since atomic.Int64
+	// runs are those on disk.
+	runs atomic.Pointer[placement.Runs]
 	// restoredAt is the version of the roster under which the folder first saved events after it was unpacked, or 0.
 	restoredAt atomic.Uint64
 	// unpacked says that it has saved none since then.
@@ -36,8 +43,11 @@ type savingMark struct {
 func (s *savingMark) read(cfg *Config) {
 	var since, recorded int64
 	var restoredAt uint64
+	var runs []byte
 	text, _ := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, savingFile)) // Without it no roster is doubted.
-	_, _ = fmt.Sscan(string(text), &since, &recorded, &restoredAt)
+	_, _ = fmt.Sscan(string(text), &since, &recorded, &restoredAt, &runs)
+	s.runs.Store(new(placement.Runs))
+	_ = json.Unmarshal(runs, s.runs.Load())
 	s.since.Store(since)
 	born := vfs.Birth(cfg.FS, path.Join(cfg.Dir, birthFile))
 	if s.unpacked = born != 0 && recorded != 0 && born != recorded; !s.unpacked {
@@ -52,19 +62,50 @@ func (s *savingMark) write(cfg *Config) error {
 			return err
 		}
 	}
-	text := fmt.Append(nil, s.since.Load(), vfs.Birth(cfg.FS, birth), s.restoredAt.Load())
-	return vfs.WriteFile(cfg.FS, path.Join(cfg.Dir, savingFile), vfs.Seal(text))
+	runs := s.runs.Load().With(rand.Uint32())
+	listed, _ := json.Marshal(runs) // Numbers always encode.
+	text := fmt.Appendf(nil, "%d %d %d %s", s.since.Load(), vfs.Birth(cfg.FS, birth), s.restoredAt.Load(), listed)
+	err := vfs.WriteFile(cfg.FS, path.Join(cfg.Dir, savingFile), vfs.Seal(text))
+	if err == nil {
+		s.runs.Store(&runs)
+	}
+	return err
 }
 
 // apart reports whether a node with that version of the roster may have saved events after the cluster grew.
-func (s *savingMark) apart(version uint64, grown int64) bool {
-	return s.since.Load() > grown || s.restoredAt.Load() == version
+func (s *savingMark) apart(version uint64, grown int64, known placement.Runs) bool {
+	return s.since.Load() > grown || s.restoredAt.Load() == version || known.Lack(*s.runs.Load())
+}
+
+const askRuns = transport.Method[none, placement.Runs]("runs")
+
+func (n *Node) tellRuns(context.Context, none) (placement.Runs, error) {
+	return *n.saving.runs.Load(), nil
+}
+
+// gatherRuns returns those of the node, and of the members that are in touch.
+func (n *Node) gatherRuns(ctx context.Context) map[uint64]placement.Runs {
+	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	defer cancel()
+	v, all := n.view.Load(), map[uint64]placement.Runs{}
+	members := v.roster.Members
+	for i, runs := range inParallel(len(members), func(i int) (runs placement.Runs) {
+		if p := v.peers[members[i].ID]; p == nil || p.link.State().Lively {
+			runs, _ = askRuns.Call(ctx, n.calls, members[i].Address, false) // Its clock must then do.
+		}
+		return runs
+	}) {
+		if runs.Count > 0 {
+			all[members[i].ID] = runs
+		}
+	}
+	return all
 }
 
 // noteSaving sees the entries that are applied once a replica has caught up.
 func (n *Node) noteSaving(o *shard.Outcome) {
 	s := &n.saving
-	if s.current.Load() || !slices.ContainsFunc(o.Results, func(r track.Result) bool { return r.Status == track.Saved }) {
+	if s.current.Load() || !o.Ordered && !slices.ContainsFunc(o.Results, func(r track.Result) bool { return r.Status == track.Saved }) {
 		return
 	}
 	s.mu.Lock()

@@ -26,7 +26,7 @@ const (
 	supersededFile = "superseded"
 )
 
-var errSuperseded = errors.New("the cluster has gone on from older backups, which lack a shard that this folder knows of; " +
+var errSuperseded = errors.New("the cluster has gone on from older backups, from before a split or a move that this folder knows of; " +
 	"empty the folder and run `skewmon cluster add`, or restore all nodes again and start the newest first")
 
 const askOpinion = transport.Method[*placement.Roster, opinion]("opinion")
@@ -37,7 +37,7 @@ type opinion struct {
 	Newer *placement.Roster
 	// Running says that it is a member, and runs its replicas.
 	Running bool
-	// Superseded says that the cluster saves events without a shard that the asker has.
+	// Superseded says that the cluster saves events under a roster that excludes the asker's.
 	Superseded bool
 }
 
@@ -48,14 +48,14 @@ func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opi
 	}
 	o.Running = v.confirmed && v.id != 0
 	// A lone node is only one old disk, and its replicas give way to the others.
-	if o.Running && len(v.roster.Members) > 1 && len(theirs.Shards) > len(v.roster.Shards) {
+	if o.Running && len(v.roster.Members) > 1 && v.roster.Excludes(theirs) {
 		ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
 		defer cancel()
 		err := n.learnRoster(ctx)
 		v = n.view.Load()
-		o.Superseded = err == nil && len(theirs.Shards) > len(v.roster.Shards)
+		o.Superseded = err == nil && v.roster.Excludes(theirs)
 	}
-	if !o.Superseded && len(v.roster.Members) > 1 && n.mayLoseBy(v.roster, theirs) {
+	if !o.Superseded && len(v.roster.Members) > 1 && n.mayLoseBy(v, theirs) {
 		o.Superseded = n.rule(ctx, v, theirs) == refuse
 	}
 	if v.roster.Version > theirs.Version {

@@ -94,7 +94,13 @@ func (n *Node) learnRoster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return n.learnInTime(ctx, news{Roster: roster})
+	err = n.learnInTime(ctx, news{Roster: roster})
+	for err == nil && n.view.Load().rosterVersion() < roster.Version {
+		if !ctxtime.Sleep(ctx, searchEvery) {
+			return api.Errorf(api.CodeNoQuorum, "this node is holding back a change to the cluster; ask another")
+		}
+	}
+	return err
 }
 
 func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Roster, error) {
@@ -133,7 +139,8 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 		if err != nil || next == current {
 			return next, err
 		}
-		if next.LastID > current.LastID || next.Born() > current.Born() {
+		if current.GrowsInto(next) {
+			next.Runs = h.n.gatherRuns(ctx)
 			next.Grown = time.Now().UnixNano()
 		}
 		if won, err := h.putRoster(ctx, next, current.Version-1); won || err != nil {

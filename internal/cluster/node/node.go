@@ -105,8 +105,8 @@ type Node struct {
 	halting sync.Once
 	halted  error
 	saving  savingMark
-	// doubted takes the rosters that learn holds back.
-	doubted chan *placement.Roster
+	// doubted is the last roster that learn has held back, or nil.
+	doubted atomic.Pointer[placement.Roster]
 	// obstacle says what keeps the node from joining or running its replicas.
 	obstacle atomic.Pointer[string]
 	// heard is when a peer last answered, in socktime.Now time.
@@ -197,7 +197,7 @@ func (c *Config) Check() error {
 func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	n := &Node{cfg: cfg, life: ctx, began: time.Now(), rivals: newRivals(), nursery: nursery{fresh: map[int]bool{}, started: map[int]bool{}}}
 	n.view.Store(&view{seed: cfg.Rules})
-	n.cfg.Rules, n.doubted = nil, make(chan *placement.Roster, 1)
+	n.cfg.Rules = nil
 	n.port = transport.NewPort(listener, transport.Config{
 		Self: cfg.Address, ServerTLS: cfg.Credentials.ServerTLS(), PeerTLS: cfg.Credentials.PeerTLS(), IsPeer: cfg.Credentials.IsPeer,
 		Via: cfg.DialVia, Wrap: socktime.Wrap, Log: cfg.Log, Claims: n.claims, Claimed: n.claimed,
@@ -212,6 +212,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	askEnds.Handle(n.calls, n.tellEnds)
 	askOpinion.Handle(n.calls, n.tellOpinion)
 	askApart.Handle(n.calls, n.answerApart)
+	askRuns.Handle(n.calls, n.tellRuns)
 	tellApart.Handle(n.calls, n.hearApart)
 	regateCall.handle(n, (*held).regate)
 	askFormed.Handle(n.calls, n.tellFormed)

@@ -87,11 +87,8 @@ func (n *Node) learn(fresh news) {
 	if fresh.Roster != nil && next.roster != nil && fresh.Roster.Cluster != next.roster.Cluster {
 		return
 	}
-	if fresh.Roster != nil && !fresh.sure && n.mayLoseBy(next.roster, fresh.Roster) {
-		select {
-		case n.doubted <- fresh.Roster:
-		default:
-		}
+	if fresh.Roster != nil && !fresh.sure && n.mayLoseBy(&next, fresh.Roster) {
+		n.doubted.Store(fresh.Roster)
 		return
 	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
@@ -270,8 +267,7 @@ func (s raftSender) Send(to uint64, parts [][]byte) bool {
 func (n *Node) receive(message []byte) {
 	r := varint.NewReader(message)
 	shard, from := r.Uint(), r.Uint()
-	// A member that came after this roster may lead a history which the node has doubts about.
-	if v := n.view.Load(); v.replica(int(shard)) != nil && r.Err() == nil && from <= v.roster.LastID {
+	if v := n.view.Load(); v.replica(int(shard)) != nil && r.Err() == nil && !n.shuns(v, int(shard), from) {
 		h := v.replica(int(shard))
 		if err := h.Replica.Receive(from, message[len(message)-r.Len():]); err != nil {
 			h.log.Warn("a peer's message is malformed", "from", from, "error", err)

@@ -17,12 +17,43 @@ func (r *Roster) SplitBy(newer *Roster) (parents []int) {
 	return parents
 }
 
-// MovedBy lists r's shards that have a voter in the newer one, which r does not know as a member.
+// Strangers lists a shard's voters in the newer one, to which r has not given it.
+func (r *Roster) Strangers(newer *Roster, shard int) []uint64 {
+	if shard >= min(len(r.Shards), len(newer.Shards)) {
+		return nil
+	}
+	seats := newer.Shards[shard]
+	return outside(outside(seats.Holders, seats.Coming), r.Shards[shard].All())
+}
+
+// MovedBy lists r's shards that have Strangers.
 func (r *Roster) MovedBy(newer *Roster) (shards []int) {
-	for shard, seats := range newer.Shards[:min(len(r.Shards), len(newer.Shards))] {
-		if slices.ContainsFunc(outside(seats.Holders, seats.Coming), func(id uint64) bool { return id > r.LastID }) {
+	for shard := range r.Shards {
+		if len(r.Strangers(newer, shard)) > 0 {
 			shards = append(shards, shard)
 		}
 	}
 	return shards
+}
+
+// LeftBy lists r's shards that can save some of their processes' events without any of r's holders, by
+// the newer one. They have split, or their Strangers are a quorum.
+func (r *Roster) LeftBy(newer *Roster) []int {
+	minor := func(shard int) bool { return len(r.Strangers(newer, shard)) <= len(newer.Shards[shard].Holders)/2 }
+	return append(r.SplitBy(newer), slices.DeleteFunc(r.MovedBy(newer), minor)...)
+}
+
+// Excludes reports whether a node with the other roster cannot join a cluster that has gone on with r.
+func (r *Roster) Excludes(other *Roster) bool {
+	return len(other.Shards) > len(r.Shards) || other.Version > r.Version && len(r.LeftBy(other)) > 0
+}
+
+// GrowsInto reports whether the next version has a new member, a new running shard, or a new replica.
+func (r *Roster) GrowsInto(next *Roster) bool {
+	for shard, seats := range r.Shards {
+		if len(outside(next.Shards[shard].Holders, seats.All())) > 0 {
+			return true
+		}
+	}
+	return next.LastID > r.LastID || next.Born() > r.Born()
 }

@@ -21,8 +21,10 @@ type Roster struct {
 	Shards  []Seats  `json:"shards"`
 	// LastID is the highest ID ever given, so that none is given twice.
 	LastID uint64 `json:"last_id"`
-	// Grown is when the cluster last gained a member or a running shard, in Unix nanoseconds, or 0.
-	Grown int64 `json:"grown,omitempty"`
+	// Grown is when the cluster last gained a member, a running shard or a replica, in Unix nanoseconds, or 0.
+	// Runs are those of each member that could then be asked.
+	Grown int64           `json:"grown,omitempty"`
+	Runs  map[uint64]Runs `json:"runs,omitempty"`
 	// Wanted is the count that shards are being split towards, or 0. Fixed says that they never are.
 	Wanted int  `json:"wanted,omitempty"`
 	Fixed  bool `json:"fixed,omitempty"`

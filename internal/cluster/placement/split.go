@@ -212,10 +212,10 @@ func (r *Roster) Regate(child int, last uint64) *Roster {
 	return next
 }
 
-// Brief returns the roster without its lists of processes.
+// Brief returns the roster without its lists of processes and runs.
 func (r *Roster) Brief() *Roster {
 	brief := *r
-	brief.Shards = slices.Clone(r.Shards)
+	brief.Shards, brief.Runs = slices.Clone(r.Shards), nil
 	for shard, seats := range r.Shards {
 		if s := seats.Split; s != nil {
 			brief.Shards[shard].Split = &Split{Parent: s.Parent, Share: s.Share}

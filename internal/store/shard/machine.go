@@ -62,6 +62,8 @@ type Outcome struct {
 	Early bool
 	// Stale says that a Rules or Put item lost to an earlier one.
 	Stale bool
+	// Ordered says that the entry has rules or a retirement, which an operator has asked for.
+	Ordered bool
 	// Err says that some of the entry made no sense, and that every replica
 	// passed over it.
 	Err error
@@ -187,7 +189,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		case entry.Steps:
 			out.Steps = item
 		case *entry.Rules:
-			out.Err = cmp.Or(out.Err, m.setRules(item))
+			out.Err, out.Ordered = cmp.Or(out.Err, m.setRules(item)), true
 		case entry.Hold:
 			m.hold = hold{max(m.hold.version, uint64(item)), holdFor}
 		case *entry.Put:
@@ -198,6 +200,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			}
 		case *entry.Retire:
 			m.retire(item)
+			out.Ordered = true
 		case *entry.Contest:
 			m.contest(item)
 		case *entry.Standing:
