@@ -170,3 +170,29 @@ func TestAChainIsNotAgreedWhereOnlyALaterRunOfItsRelayWasCopied(t *testing.T) {
 	r.beatsOn(coarseBounds, 3000, 12_000, "a", "b")
 	r.expectAt(4000, verdict.Uncertain)
 }
+
+func TestAnOldMessageWhoseEventsHaveExpiredHidesNoViolation(t *testing.T) {
+	t.Parallel()
+	for _, expired := range []string{"b", "c"} {
+		r := started(t, clash)
+		r.send("b", 100, heard(r.send("c", 50, heard(r.send("d", day)), arrived(51))), arrived(101))
+		for at := int64(200); at <= 8000; at += 50 {
+			for _, process := range []string{"a", "b", "c"} {
+				// Only whole chunks expire.
+				if process == expired || at%1000 == 0 {
+					r.send(process, at, arrived(at+1))
+				}
+			}
+			r.pass(50 * time.Millisecond)
+		}
+		r.expireAll()
+		r.send("a", 9000, ch(7), arrived(9001))
+		r.send("b", 9050, ch(7), arrived(9051))
+		r.send("a", 9200, ch(1), arrived(9201))
+		r.send("b", 9250, ch(2), arrived(9251))
+		r.beatsOn(asItIs, 10_000, 16_000, "a", "b")
+		if got := r.transcript(); !strings.Contains(got, "clash proven 9050") {
+			t.Errorf("once %s's events have expired, the overlap is not reported:\n%s", expired, got)
+		}
+	}
+}

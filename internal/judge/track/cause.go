@@ -158,10 +158,10 @@ func (w *Walker) push(t *Track, r *run, pos uint64) {
 
 func (w *Walker) scan(s stretch) {
 	var c *Chunk
-	for e := s.track.At(s.to); w.found.Answer != Yes; e = e.Prev() {
+	for e, later := s.track.At(s.to), (At{}); w.found.Answer != Yes; e, later = e.Prev(), e {
 		w.steps++
 		if !e.OK() {
-			w.lose(s.track)
+			w.loseBefore(s.track, later)
 			return
 		}
 		if w.precedes(e) {
@@ -174,7 +174,7 @@ func (w *Walker) scan(s stretch) {
 		w.gather(e)
 		if e.Pos() == s.from {
 			if s.open {
-				w.lose(s.track)
+				w.loseBefore(s.track, e)
 			}
 			return
 		}
@@ -226,6 +226,9 @@ func (w *Walker) follow(e At, l event.Link) {
 	t, incarnation := c.sender(l), c.table.Peers[l.Peer].Incarnation
 	home := t == w.target.Track() && incarnation == w.target.Chunk.incarnation
 	if home && l.Seq < w.target.Seq() {
+		return
+	}
+	if !home && e.latest() < w.horizon && !e.Track().store.Holds(c.table.Stamp(l)) {
 		return
 	}
 	var r *run
@@ -286,6 +289,13 @@ func (w *Walker) followUnsaved(t *Track, s event.Stamp, home bool) {
 		w.noteLack(t, s)
 	default:
 		w.note(Cause{Lost, s})
+	}
+}
+
+// loseBefore gives up on the events before e, which are gone, unless e had happened too soon for them to matter.
+func (w *Walker) loseBefore(t *Track, e At) {
+	if !e.OK() || e.latest() >= w.horizon {
+		w.lose(t)
 	}
 }
 
