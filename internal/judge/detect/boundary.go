@@ -24,8 +24,16 @@ func (b boundary) with(o boundary) boundary {
 // noteLeaving takes in a stint that has ended by the search's moment.
 func (w *wide) noteLeaving(t *track.Track, s stint) {
 	if s.since < s.until {
-		w.roster.left = w.roster.left.with(w.boundaryAt(t, s.stop-1, s.until))
+		w.roster.left = w.roster.left.with(w.leavingOf(t, s))
 	}
+}
+
+func (w *wide) leavingOf(t *track.Track, s stint) boundary {
+	left := w.boundaryAt(t, s.stop-1, s.until)
+	if last := t.At(s.stop - 1); last.OK() {
+		left.slack = w.leavingSlack(last)
+	}
+	return left
 }
 
 // boundaryAt is one that a member's event makes.
@@ -80,7 +88,7 @@ func (w *wide) endedBeforeLeaving(cites []cite) bool {
 
 // clearsBoundaries reports whether a witness surely held while the group had no other member.
 // If only a member's next event can tell, it returns that member.
-func (w *wide) clearsBoundaries(cites []cite) (clears bool, awaited *track.Track) {
+func (w *wide) clearsBoundaries(h *hand, cites []cite) (clears bool, awaited *track.Track) {
 	if w.roster == nil {
 		return true, nil
 	}
@@ -88,11 +96,14 @@ func (w *wide) clearsBoundaries(cites []cite) (clears bool, awaited *track.Track
 		return false, nil
 	}
 	left := w.roster.left
-	began, gone := cites[w.latest(cites)].start.Label(), left.label+w.margin(left)
+	began, gone := cites[w.latest(cites)].start.Label(), w.goneBy(cites)
 	if _, latest := w.labelled(left, cites); latest > left.label+w.rule.epsilon && began < latest+w.rule.epsilon {
 		return false, nil
 	}
 	from := max(began, left.label)
+	if w.mayHaveJoined(h, cites, from) {
+		return false, nil
+	}
 	for _, m := range w.roster.waiting {
 		if m.since > from+w.rule.reach()+max(w.places.staggerFrom(from), longestSpan) {
 			continue

@@ -194,12 +194,13 @@ func (d *Detector) keepApart(m *member) {
 func (d *Detector) createOpen(r *rule, g *tenure, from int64) *predicate {
 	w := d.createWide(r, g.group.Processes, from)
 	d.openRoster(w, g)
-	for _, t := range slices.Concat(g.members[len(g.group.Processes):], d.departedSince(g, max(from, ground)-r.reach())) {
+	near := max(from, ground) - r.reach()
+	for _, t := range slices.Concat(g.members[len(g.group.Processes):], d.departedSince(g, near-longestStagger)) {
 		is := d.watchersOf(t).presence
 		for _, s := range slices.Concat(is.earlier, []stint{is.stint}) {
 			if s.until > from {
 				d.enrol(w, t, s)
-			} else if s.until > max(from, ground)-r.reach() {
+			} else if s.until > near || s.until > near-longestStagger && s.until+w.leavingOf(t, s).slack > from {
 				w.noteLeaving(t, s)
 			}
 		}

@@ -119,7 +119,7 @@ func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int
 		return true
 	}
 	if f.partial = !w.complete(h); !f.partial && f.outcome != possible && f.outcome < nearMiss {
-		clears, awaited := w.clearsBoundaries(cites)
+		clears, awaited := w.clearsBoundaries(h, cites)
 		if f.partial = !clears; awaited != nil {
 			w.waits = [2]*track.Track{awaited}
 			return false

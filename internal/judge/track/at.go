@@ -27,6 +27,9 @@ func (e At) Label() int64 { return e.Point().Label }
 // Clock returns what is known about the clock at the event.
 func (e At) Clock() *Clock { return &e.Chunk.clocks[e.Point().clock] }
 
+// Arrived returns when the event's frame reached a node, or 0 if that is unknown or its bounds say more.
+func (e At) Arrived() int64 { return e.Clock().arrived }
+
 // Track returns the event's process.
 func (e At) Track() *Track { return e.Chunk.track }
 
