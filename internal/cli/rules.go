@@ -109,6 +109,9 @@ func (c *rulesApplyCommand) Run(ctx context.Context) error {
 		err = json.NewEncoder(os.Stdout).Encode(applied)
 	default:
 		fmt.Printf("%s: %s.\n", describeVersion(applied), describeRules(set))
+		for _, shard := range applied.Unreached {
+			fmt.Printf("Shard %d was not reached. It judges by the older rules until it has this version.\n", shard)
+		}
 	}
 	return err
 }

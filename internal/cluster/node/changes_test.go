@@ -62,7 +62,7 @@ func TestAShardThatIsBehindAppliesAChangeFromTheStatedTime(t *testing.T) {
 		m.send(tuned(behind, 1, 0, 0) + tuned(ahead, 1, 0, 0, 0, 0, 0, 0, 0, 0))
 		m.verdicts(client.Query{})
 		made := m.changeRules(forbidding(2), 0)
-		if shown, err := m.Rules(t.Context()); err != nil || shown.RulesVersion != made || made.From < origin+7e9 {
+		if shown, err := m.Rules(t.Context()); err != nil || shown.Version != made.Version || shown.From != made.From || made.From < origin+7e9 {
 			t.Errorf("the change is said to be %+v, and then %+v: %v", made, shown.RulesVersion, err)
 		}
 		m.send(tuned(behind, 3, 1, 0, 2, 0, 0, 0, 0, 1, 0, 2, 0, 0))

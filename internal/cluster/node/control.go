@@ -144,8 +144,9 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		current := h.Machine.Rules()
 		if made, done := current.MadeBy(change.Request); done {
 			h.report()
-			h.n.spread(ctx, change.Reached)
-			return versionOf(made), nil
+			version := versionOf(made)
+			version.Unreached = h.n.spread(ctx, change.Reached)
+			return version, nil
 		}
 		if change.IfVersion != 0 && change.IfVersion != current.Version {
 			return api.RulesVersion{}, api.Errorf(api.CodeConflict, "the rules are at version %d, not %d", current.Version, change.IfVersion)
@@ -215,7 +216,8 @@ func (h *held) holdJudging(ctx context.Context, until entry.Hold) (int64, error)
 }
 
 // spread gives the node's rules to the shards, and waits a while for them to be taken.
-func (n *Node) spread(ctx context.Context, shards []int) {
+// It returns all the shards that were not seen to, beside the control shard.
+func (n *Node) spread(ctx context.Context, shards []int) (unreached []int) {
 	patience := spreadWait
 	if deadline, limited := ctx.Deadline(); limited {
 		patience = min(patience, time.Until(deadline)/2)
@@ -223,10 +225,16 @@ func (n *Node) spread(ctx context.Context, shards []int) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	fresh := newsOf(n.view.Load().rules)
-	inParallel(len(shards), func(i int) error {
+	failures := inParallel(len(shards), func(i int) error {
 		_, err := spreadCall.insist(ctx, n, shards[i], fresh)
 		return err // Its leader keeps trying.
 	})
+	for shard := range n.view.Load().held {
+		if i := slices.Index(shards, shard); shard != controlShard && (i < 0 || failures[i] != nil) {
+			unreached = append(unreached, shard)
+		}
+	}
+	return unreached
 }
 
 func (h *held) takeRules(ctx context.Context, fresh news) (none, error) {

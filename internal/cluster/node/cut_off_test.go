@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/serve/explain"
 )
 
 func TestAShardThatGoesOnWithoutTheFirstAppliesAChangeFromItsDate(t *testing.T) {
@@ -33,6 +35,37 @@ func TestAShardThatGoesOnWithoutTheFirstAppliesAChangeFromItsDate(t *testing.T) 
 		bug.Shows("the time after the change's date was judged by the old rule")
 	}
 	second[0].expectViolatedAt(pair, 9)
+}
+
+func TestARuleThatAMissedChangeAddsIsJudgedFromItsDate(t *testing.T) {
+	t.Parallel()
+	const when = "a.channel + b.channel == 4"
+	members, pair := startAll(plan(t, 6, 2, forbidding(1))), pairsByShard(t)[1]
+	first, second := holders(members, 0), holders(members, 1)
+	first[0].send(tuned(pair, 1, 0, 0))
+	stopAll(second)
+	made := first[0].changeRules(strings.Replace(forbidding(1), "rules: [", "rules: [{name: added, over: neighbours, when: "+when+"}, ", 1), origin+5e9+5e8)
+	if !slices.Equal(made.Unreached, []int{1}) {
+		t.Errorf("the shards that were not reached are given as %v", made.Unreached)
+	}
+	stopAll(first)
+	for _, m := range second {
+		m.start()
+	}
+	second[0].send(tuned(pair, 3, 0, 2, 0, 0, 2, 0, 0, 0, 0))
+	startAll(first)
+	var cursors []string
+	await.Until(t, "a violation", func() bool {
+		_, cursors = second[0].verdicts(client.Query{Status: "violated"})
+		return len(cursors) > 0
+	})
+	second[0].expectViolatedAt(pair, 7)
+	for _, cursor := range cursors {
+		var e explain.Explanation
+		if second[0].read("/v1/explain?cursor="+url.QueryEscape(cursor), &e); e.When != when {
+			t.Errorf("it is explained by %q", e.When)
+		}
+	}
 }
 
 // No replica of the rule's shard reaches both of the others, though each of those is reached by some.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -47,13 +48,27 @@ func (n *Node) RulesAt(ctx context.Context, cursor string, time int64) (*rules.S
 		return nil, err
 	}
 	newest := n.view.Load().rules
-	var set *rules.Set
+	applied := rulesAt(&newest, time, delays)
+	if applied == nil || len(delays) == 0 {
+		return applied, nil
+	}
+	// A shard that takes a change late may still judge the rules that it adds from its date.
+	set := *applied
+	if stated := rulesAt(&newest, time, nil); stated != nil {
+		set.Rules = slices.Concat(set.Rules, slices.DeleteFunc(slices.Clone(stated.Rules), func(r rules.Rule) bool {
+			return slices.ContainsFunc(applied.Rules, func(old rules.Rule) bool { return old.Name == r.Name })
+		}))
+	}
+	return &set, nil
+}
+
+func rulesAt(newest *shard.Rules, time int64, delays shard.Delays) (set *rules.Set) {
 	if p, kept := newest.Delayed(time, delays); kept && p.Version == newest.Version {
 		set = newest.Set
 	} else if kept {
 		set, _ = rules.ParseSaved(p.Terms()) // It is then as good as lost.
 	}
-	return set, nil
+	return set
 }
 
 func (n *Node) describeRules(status *api.Status) {

@@ -29,7 +29,7 @@ func TestPendingRulesAreNotShownAsInForce(t *testing.T) {
 	pending := m.changeRules(strings.NewReplacer("5ms", "900ms", "name: r", "name: next").Replace(forbidding(2)), api.Time(time.Now().Add(time.Hour).UnixNano()))
 	var status api.Status
 	m.read("/v1/status", &status)
-	if status.Rules.Version != 1 || status.Epsilon != api.Duration(5*time.Millisecond) || status.PendingRules == nil || *status.PendingRules != pending {
+	if status.Rules.Version != 1 || status.Epsilon != api.Duration(5*time.Millisecond) || status.PendingRules == nil || status.PendingRules.Version != pending.Version || status.PendingRules.From != pending.From {
 		t.Errorf("the status has epsilon %v, the rules %+v, and pending %+v", status.Epsilon, status.Rules, status.PendingRules)
 	}
 	m.verdicts(client.Query{Rules: []string{"r"}})

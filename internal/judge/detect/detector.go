@@ -119,7 +119,7 @@ type Detector struct {
 // New returns a detector that has seen no events.
 func New(config Config) *Detector {
 	d := newDetector(config)
-	d.install(config.Rules, math.MinInt64)
+	d.install(config.Rules, math.MinInt64, math.MinInt64)
 	return d
 }
 

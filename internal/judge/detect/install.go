@@ -18,14 +18,30 @@ import (
 // change that was to apply from a later time is withdrawn.
 func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 	from = max(from, d.Floor())
+	d.change(set, from, from)
+	return from
+}
+
+// SetMissedRules is SetRules for a change whose date may have been passed. A rule that it adds contradicts
+// no verdict, and so applies from that date, as far as the events were read under its epsilon.
+func (d *Detector) SetMissedRules(set *rules.Set, date int64) (effective int64) {
+	from := max(date, d.Floor())
+	if slices.ContainsFunc(d.rules, func(r *rule) bool { return r.epsilon != int64(set.Epsilon) }) {
+		date = from
+	}
+	d.change(set, from, min(max(date, d.from), from))
+	return from
+}
+
+// change applies the rules that have new names from label added, and the rest from another.
+func (d *Detector) change(set *rules.Set, from, added int64) {
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() {
 		d.reprieve(set, from)
 		d.prepareJoins(set, from)
 		d.withdraw(from, d.plan(set, from).kept)
-		d.install(set, from)
+		d.install(set, from, added)
 	})
-	return from
 }
 
 // Floor returns the time just after all that is decided.
@@ -108,7 +124,7 @@ type installation struct {
 	wideNet bool
 }
 
-func (d *Detector) install(set *rules.Set, from int64) {
+func (d *Detector) install(set *rules.Set, from, added int64) {
 	d.store.SetEpsilon(int64(set.Epsilon), from)
 	d.patience.set(set.MaxSilence, from)
 	d.from, d.listed = from, listedBy(set)
@@ -127,22 +143,25 @@ func (d *Detector) install(set *rules.Set, from int64) {
 	spared := map[*rule]bool{}
 	followed := d.followedFrom(previous, set, from)
 	for n, spec := range set.Rules {
+		if in.from = from; !slices.ContainsFunc(previous, func(old *rule) bool { return old.name == spec.Name }) {
+			in.from = added
+		}
 		r := &rule{terms: termsOf(set, &spec)}
 		i := slices.IndexFunc(reused, func(old *rule) bool { return old.terms == r.terms })
 		if i >= 0 {
 			r = reused[i]
 		} else {
 			r.compile()
-			r.since = from
+			r.since = in.from
 		}
-		r.followed = followed[n]
+		r.followed = min(followed[n], in.from)
 		if in.kept[r] {
 			r.group, d.rules = spec, append(d.rules, r)
 			continue
 		}
 		if from < r.since || !r.sameGroup(&spec) {
 			d.closeTenure(r)
-			r.since, r.decided = from, math.MinInt64
+			r.since, r.decided = in.from, math.MinInt64
 		} else if len(spec.Patterns) > 0 {
 			spared[r] = true
 		}

@@ -142,6 +142,8 @@ type RulesVersion struct {
 	Version uint64 `json:"version"`
 	// From is when that version applies from, unless it is the first.
 	From Time `json:"from,omitempty"`
+	// Unreached lists, in the answer to a change, the shards that were not seen to take it.
+	Unreached []int `json:"unreached_shards,omitempty"`
 }
 
 // Rules is the answer to GET /v1/rules.

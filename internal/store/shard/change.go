@@ -79,7 +79,12 @@ func (m *Machine) change(before, next *Rules) error {
 		m.detector.SetRules(set, before.Since)
 	}
 	m.share = m.shareOf(next.Set, next.Placement)
-	if next.Since = m.detector.SetRules(next.Set, next.From); !next.Pending {
+	apply := m.detector.SetMissedRules
+	if next.Superseded {
+		// Its rules could not be ended at the newer one's date, if that has been passed too.
+		apply, next.Superseded = m.detector.SetRules, false
+	}
+	if next.Since = apply(next.Set, next.From); !next.Pending {
 		m.detector.Reach(next.Since)
 	}
 	next.succeed(before)

@@ -72,7 +72,7 @@ func (r *Rules) Next(version uint64) (next entry.Rules, ok bool) {
 	if i := slices.IndexFunc(r.Earlier, func(p Past) bool { return p.Version > version && len(p.Source) > 0 }); i >= 0 {
 		next = r.Earlier[i].Rules
 	}
-	next.Placement, next.Final = r.Placement, true
+	next.Placement, next.Final, next.Superseded = r.Placement, true, next.Version < r.Version
 	return next, true
 }
 

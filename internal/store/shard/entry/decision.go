@@ -16,12 +16,15 @@ type Decision struct {
 	// Pending says that its date had yet to come. Replaces says that that of the version before
 	// still had, so that the one before never applies.
 	Pending, Replaces bool
+	// Superseded says, to a shard that takes the version late, that there is a newer one already.
+	Superseded bool
 }
 
 const (
 	flagFinal = 1 << iota
 	flagPending
 	flagReplaces
+	flagSuperseded
 )
 
 // Hold stops the judging until the given version of the rules has come, so that its date can
@@ -33,14 +36,15 @@ func (b *Builder) Hold(h Hold) { b.b = varint.AppendUints(append(b.b, tagHold), 
 
 // Append appends the form that ReadDecision reads.
 func (d Decision) Append(b []byte) []byte {
-	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces)
+	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces) |
+		varint.Bit(d.Superseded, flagSuperseded)
 	return varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
 }
 
 // ReadDecision reads what Decision.Append wrote.
 func ReadDecision(r *varint.Reader) Decision {
 	flags := r.Byte()
-	return Decision{r.Uint(), r.Uint(), r.Int(), flags&flagFinal != 0, flags&flagPending != 0, flags&flagReplaces != 0}
+	return Decision{r.Uint(), r.Uint(), r.Int(), flags&flagFinal != 0, flags&flagPending != 0, flags&flagReplaces != 0, flags&flagSuperseded != 0}
 }
 
 func readDecidedRules(r *varint.Reader) *Rules {
