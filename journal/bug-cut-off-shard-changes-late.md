@@ -11,4 +11,12 @@ A hold also lapses after 3 s, so that a node which dies while it dates a change 
 
 `TestAShardThatGoesOnWithoutTheFirstAppliesAChangeFromItsDate` shows it, as an expected failure.
 
-An independent check agreed about the verdicts that are already out. It named two things left to try: a rule that the change adds could be judged from its date out of history, and `rules apply` could name the shards that it did not reach.
+## What could be mended
+
+An independent check agreed about the verdicts that are already out, and named two things that need not suffer. Both are done.
+
+- A rule with a new name contradicts no verdict, so the shard judges it from its date, out of history. `TestARuleThatAMissedChangeAddsIsJudgedFromItsDate` shows it.
+- The answer to a change names the shards that were not seen to take it.
+
+The first needs the same epsilon, since the events of that time were labelled under the old one, and verdicts rest on those labels. It is also left out for a shard that has missed several changes.
+The next of them applies late, so a rule that it had withdrawn would raise alarms for time in which it was not in force.
