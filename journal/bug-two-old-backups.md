@@ -7,13 +7,16 @@ time of birth once it is ready, and says in its reports whether that still holds
 `TestTwoUnpackedBackupsMakeTheGroupWait` and `TestAnUnpackedBackupAndAnEmptyDiskMakeTheGroupWait` show it. Inode numbers and times of change would not do: some mounts renumber, and `chown` changes the latter.
 The cost: to move two nodes' folders to new disks at once, and not the third, now takes `--trust-disk`.
 
-**Open for snapshots of whole disks,** and where the filesystem keeps no times of birth. An independent test showed that the third replica usually has committed entries that neither copy holds, and it logs a warning
-(`TestTheNewestReplicaWarnsOfTwoOldBackups`). By itself that is no evidence, since these runs leave the same three disks:
+**Fixed for snapshots, copies over the old folder and an earlier release's archives,** if the third replica has seen the two get further. An independent check lost 18 of 20 events in the last two cases, and showed that
+a replica recorded nothing of its peers. A ready replica now tells the others, four times a second, which committed entry it has on disk. They store these marks once a second, and at once after the sender has restarted, as it does for a backup.
+A replica whose log ends below a peer's mark counts as put back. That tells two old backups from one old backup and a replica that has lagged.
 
-1. B is cut off at entry 10. A and C commit up to 20, and all stop. A is put back to entry 10. Nothing is lost, and the shard must recover by itself.
-2. All three commit up to 20, and C stops. A and B commit up to 30, and both are put back to entry 10.
+Archives that were taken in turn would look the same, so marks count for nothing in a folder that is itself a copy. Without times of birth, the time of change of a file that is written once says so. A `chown` then only voids the marks.
+The tests are in `sim/marks_test.go`. The cost: one small synced file a second for each replica. And a restore of **all** nodes from snapshots of different moments, or over the old folders, takes `--trust-disk`, since it leaves the same disks as this fault.
+
+**Open if the third has been away since the snapshots were taken,** or went away within about a second of that. No fix is possible, since these runs leave the same three disks and the same messages:
+
+1. All three commit up to 10. C is cut off, and A and B are stopped and started.
+2. All three commit up to 10. C is cut off, and snapshots of A and B are taken. They commit up to 30, and are put back.
 
 Only a sender knows, and it gets 409 at its next event. `TestTwoOldBackupsAreNoticed` shows it, as an expected failure.
-
-**A fix is left to try.** An independent check showed that the two runs look alike only because a replica records nothing of its peers. If each stored how far the others had synced, the third could wait whenever
-most are below their marks. That would also catch two cases in which the same check lost 18 of 20 events: backups that are copied over the old folder, which keeps its time of birth, and archives from an earlier release, which record none.

@@ -62,6 +62,7 @@ type Core struct {
 
 	recovery  recovery
 	birth     birth
+	marker    marker
 	repair    repair
 	election  election
 	admission admission
@@ -79,6 +80,8 @@ type Core struct {
 type peer struct {
 	boot    uint64
 	heardAt ticks
+	// markedBoot is the boot that its last mark was from.
+	markedBoot uint64
 	// report is its newest answer to this boot, or nil.
 	report     *report
 	reportedAt ticks
@@ -99,6 +102,7 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 		return nil, errors.Join(err, c.log.Close())
 	}
 	c.readBirth()
+	c.loadMarks()
 	c.recovery.trust = cfg.TrustDisk
 	c.leave()
 	if cfg.Fresh && !c.repair.damaged {
@@ -126,6 +130,7 @@ func (c *Core) Tick() {
 			c.tickBarriers()
 			c.tickMembers()
 			c.tickFetch()
+			c.tickMarks()
 		}
 	})
 }

@@ -26,6 +26,7 @@ const (
 	kindCopyChunk
 	kindLeaderSaved
 	kindListening
+	kindSynced
 )
 
 type message interface {
@@ -57,7 +58,7 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 	case kindQuery:
 		m = query{r.Uint()}
 	case kindReport:
-		m = &report{r.Uint(), r.Uint(), readPosition(&r), readPosition(&r), readMembership(&r), r.Byte() != 0, r.Byte() != 0, origin(r.Byte())}
+		m = &report{r.Uint(), r.Uint(), readPosition(&r), readPosition(&r), readMembership(&r), r.Byte() != 0, r.Byte() != 0, origin(r.Byte()), readMarks(&r), 0}
 	case kindRefusal:
 		m = refusal{refusals[int(r.Byte())%len(refusals)]}
 	case kindCopyRequest:
@@ -74,6 +75,8 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 		m = leaderSaved(readPosition(&r))
 	case kindListening:
 		m = listening{r.Uint()}
+	case kindSynced:
+		m = synced(r.Uint())
 	default:
 		r.Fail()
 	}
@@ -84,7 +87,11 @@ func (q query) encode(b []byte) [][]byte { return [][]byte{varint.AppendUints(b,
 
 func (r *report) encode(b []byte) [][]byte {
 	b = r.lost.append(r.end.append(varint.AppendUints(b, kindReport, r.boot, r.term)))
-	return [][]byte{append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1), byte(r.origin))}
+	return [][]byte{r.marks.append(append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1), byte(r.origin)))}
+}
+
+func (s synced) encode(b []byte) [][]byte {
+	return [][]byte{varint.AppendUints(b, kindSynced, uint64(s))}
 }
 
 func (s leaderSaved) encode(b []byte) [][]byte {

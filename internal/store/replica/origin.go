@@ -2,6 +2,7 @@ package replica
 
 import (
 	"path"
+	"slices"
 	"strconv"
 
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -13,6 +14,8 @@ import (
 
 // birthFile holds the folder's vfs.Birth, as of when the member was last ready.
 const birthFile = "birth"
+
+const unknownBirth = "0"
 
 // origin is what a member knows of its folder, or 0.
 type origin byte
@@ -34,11 +37,15 @@ type birth struct {
 func (c *Core) readBirth() {
 	born := vfs.Birth(c.cfg.FS, c.cfg.Dir)
 	if born == 0 {
+		// The file's own time then serves as the stamp.
+		if c.cfg.stamp() == 0 {
+			c.birth.unwritten = []byte(unknownBirth)
+		}
 		return
 	}
 	actual := strconv.AppendInt(nil, born, 10)
 	switch recorded, err := vfs.ReadSealed(c.cfg.FS, path.Join(c.cfg.Dir, birthFile)); {
-	case err != nil:
+	case err != nil, string(recorded) == unknownBirth:
 		c.birth = birth{unwritten: actual}
 	case string(recorded) != string(actual):
 		c.birth = birth{origin: unpacked, unwritten: actual}
@@ -52,7 +59,9 @@ func (c *Core) birthJob() *Job {
 	if b.unwritten == nil || c.now < b.writeAt || !c.ready() {
 		return nil
 	}
-	b.origin = original
+	if string(b.unwritten) != unknownBirth {
+		b.origin = original
+	}
 	data := vfs.Seal(append([]byte(nil), b.unwritten...))
 	return &Job{
 		run: func() error { return vfs.WriteFile(c.cfg.FS, path.Join(c.cfg.Dir, birthFile), data) },
@@ -64,19 +73,13 @@ func (c *Core) birthJob() *Job {
 	}
 }
 
-// putBack counts the members that have been put back to a copy, unless none has kept its own data.
+// putBack counts the members that have been put back to a copy. An unpacked one counts only if another has kept its own data.
 func putBack(reports []*report) (count int) {
-	kept := false
+	kept := slices.ContainsFunc(reports, func(r *report) bool { return r.lost != unknownEnd && r.origin == original })
 	for _, r := range reports {
-		if r.lost == unknownEnd {
-			continue
-		}
-		if kept = kept || r.origin == original; r.origin == unpacked {
+		if kept && r.lost != unknownEnd && r.origin == unpacked || r.belowMark(reports) {
 			count++
 		}
-	}
-	if !kept {
-		return 0
 	}
 	return count
 }

@@ -53,12 +53,15 @@ type report struct {
 	// joined says that it takes part.
 	joined bool
 	origin origin
+	marks  marks
+	// id is the sender, and is not sent.
+	id uint64
 }
 
 func (r *report) empty() bool { return r.term == 0 && r.end.index == 0 }
 
 func (c *Core) report(boot uint64) *report {
-	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil, c.birth.origin}
+	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil, c.birth.origin, c.marker.marks, c.cfg.ID}
 }
 
 func (q query) deliver(c *Core, from uint64) {
@@ -72,7 +75,7 @@ func (r *report) deliver(c *Core, from uint64) {
 	if r.boot != c.boot {
 		return
 	}
-	c.peers[from].report, c.peers[from].reportedAt = r, c.now
+	r.id, c.peers[from].report, c.peers[from].reportedAt = from, r, c.now
 	if c.outgrownBy(r.members) {
 		c.state.members = r.members
 		c.abandonHistory("this member's disk is from its time alone, and older than its group")
@@ -221,7 +224,7 @@ func (c *Core) safeFloor() (floor position, why string) {
 		return floor, "most members have lost their data, so saved events may be missing from the rest; restore a disk, or accept that with --trust-disk"
 	case blank+len(silent)+putBack(reports) >= quorum:
 		return floor, mostPutBack
-	case blank+len(silent)+lost >= quorum:
+	case blank+len(silent)+putBack(reports)+lost >= quorum:
 		return later(floor, lostEnd), ""
 	}
 	return floor, ""

@@ -31,6 +31,7 @@ func (c *Core) abandonHistory(why string) {
 	c.counts.Repairs++
 	c.state.lost, c.state.members.index = unknownEnd, 0
 	c.repair.wipe = true
+	c.marker = marker{marks: marks{}, unwritten: true}
 	c.discardMachine()
 }
 

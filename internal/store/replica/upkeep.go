@@ -36,6 +36,9 @@ func (c *Core) nextUpkeep() *Job {
 	if job := c.birthJob(); job != nil {
 		return job
 	}
+	if job := c.marksJob(); job != nil {
+		return job
+	}
 	switch {
 	case len(u.trash) > 0 && c.now >= u.shredAt:
 		return c.shredJob()

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,5 +28,21 @@ func TestAFoldersBirthOutlastsChangesButNotACopy(t *testing.T) {
 	}
 	if now := vfs.Birth(vfs.OS{}, moved); now != born {
 		t.Errorf("it was born at %d, and then at %d", born, now)
+	}
+}
+
+func TestACopyOfAFileHasChangedLater(t *testing.T) {
+	write := func() string {
+		name := filepath.Join(t.TempDir(), "file")
+		if err := errors.Join(os.WriteFile(name, nil, 0o600), os.Chtimes(name, time.Unix(1, 0), time.Unix(1, 0))); err != nil {
+			t.Fatal(err)
+		}
+		return name
+	}
+	first := write()
+	changed := vfs.Changed(vfs.OS{}, first)
+	await.Until(t, "a later copy", func() bool { return vfs.Changed(vfs.OS{}, write()) > changed })
+	if now := vfs.Changed(vfs.OS{}, first); changed == 0 || now != changed {
+		t.Errorf("it changed at %d, and then at %d", changed, now)
 	}
 }

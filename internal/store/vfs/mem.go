@@ -18,10 +18,10 @@ type Mem struct {
 	names   map[string]*inode
 	durable map[string]*inode
 	// unsynced holds the changes of names that SyncDir has not yet covered.
-	unsynced []nameChange
-	capacity int64
-	born     int64
-	fault    func(op, name string) error
+	unsynced        []nameChange
+	capacity        int64
+	born, changedAt int64
+	fault           func(op, name string) error
 }
 
 // nameChange atomically removes one name and binds another. Either may be empty.
@@ -79,7 +79,7 @@ func (m *Mem) Crash() *Mem {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	after := NewMem(m.rand.Uint64())
-	after.capacity, after.born = m.capacity, m.born
+	after.capacity, after.born, after.changedAt = m.capacity, m.born, m.changedAt
 	share := []float64{0, 0.5, 0.9}[m.rand.IntN(3)]
 	names := maps.Clone(m.durable)
 	for _, c := range m.unsynced {

@@ -43,6 +43,14 @@ func (OS) birth(dir string) int64 {
 	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
 }
 
+func (OS) changed(name string) int64 {
+	var stat unix.Stat_t
+	if unix.Stat(name, &stat) != nil {
+		return 0
+	}
+	return stat.Ctim.Nano()
+}
+
 // control makes a system call on the file, which cannot be closed meanwhile.
 func (f osFile) control(op string, call func(fd int) error) error {
 	conn, err := f.SyscallConn()

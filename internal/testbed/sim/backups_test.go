@@ -7,7 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
 
-// They are snapshots of whole disks, which nothing tells from the folders themselves.
+// They are snapshots of whole disks, and the third has been away since they were taken.
 func TestTwoOldBackupsAreNoticed(t *testing.T) {
 	bug := knownbug.Open(t, "two-old-backups")
 	w := NewWorld(1, NewLedger, tracer())
@@ -15,6 +15,7 @@ func TestTwoOldBackupsAreNoticed(t *testing.T) {
 	w.Await("a new group", time.Second, w.AllReady)
 	a := w.Leader()
 	p := play{w, a, w.Node(a.ID%3 + 1), w.Node((a.ID+1)%3 + 1)}
+	p.date()
 	oldA, oldB := p.a.Disk.Crash(), p.b.Disk.Crash()
 	p.saveWithout(p.c)
 	acknowledged := w.history.applied
