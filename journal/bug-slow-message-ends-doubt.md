@@ -15,6 +15,14 @@ With 200 towers on a busy machine, 24 of 2,774 were missed before, and 6 of 2,91
 
 **Cost.** The uncertain time in that load rose from 21% to 43%, and so fewer violations are reported. Clocks that are spread evenly over 14 ms put 41% of pairs over epsilon apart.
 
-**What remains.** The five later misses that were examined had a skew within 0.5 ms of epsilon. One had no early message before it. The other four had, so the evidence was there. By reading, two wide frames had moved the range's middle enough to end the doubt.
-A wider margin would keep clocks that have come back within epsilon in doubt for good. A predicate that begins after a slow message also does not inherit the dispute.
-`TestSkewJustOverEpsilonStaysInDoubtAfterASlowMessage` is the expected failure.
+**What that left.** The five later misses that were examined had a skew within 0.5 ms of epsilon. One had no early message before it. The other four had, so the evidence was there. By reading, two wide frames had moved the range's middle enough to end the doubt.
+A lopsided path hid the skew in the same way, and a predicate that began after a slow message did not inherit the dispute.
+
+**Second fix.** Where the range is centred no longer matters. A later message ends the dispute only once both ends of the range have fallen by half of the lead, or the range rules out that skew.
+The answer is kept, so the doubt ends with the fall even if no message follows. A receiver keeps the last early message of each sender, for new rules and for shards that begin to copy it.
+`TestSkewJustOverEpsilonStaysInDoubtAfterASlowMessage`, `TestARuleThatBeginsAfterASlowMessageInheritsTheDoubt`, `TestTheDoubtThatASlowMessageLeftOutlastsItsEvents` and `TestACopyThatJoinsAfterASlowMessageInheritsTheDoubt` show it.
+
+**Its cost.** A clock that comes back to just within epsilon stays in doubt while its bounds are coarse. Its evidence is that of a clock which stayed, on a path that changed by a millisecond or two.
+
+**Limits.** If the bounds of the message's time have expired, were held up, or are over eight times as wide as its lead, they cannot show a fall. The range must then be centred on at most half of the lead, which a lopsided path can fake.
+A new rule follows a chain again only while its events are kept, so it does not inherit one that a slow chain answered and that has expired.

@@ -146,6 +146,8 @@ func followDispute(d track.Dispute, e track.At, sender *track.Track, last track.
 	d = d.Review(e, epsilon)
 	if d.Open() && d.SettledBy(e, last, epsilon) {
 		d = track.Dispute{}
+	} else if d.Open() {
+		d.NoteAnswer(e, epsilon)
 	}
 	e.EarlyStamps(epsilon, func(s event.Stamp) {
 		if s.Process != sender.Name || d.Open() && !d.Relayed() && !d.Before(s) {

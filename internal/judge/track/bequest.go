@@ -14,6 +14,8 @@ type bequest struct {
 	belied     bool
 	disputes   []Dispute
 	passedOver passedOver
+	// answered holds those that only the sender's measurements can show to be over.
+	answered []Dispute
 }
 
 // bequestVersion is no memo's. A bequest holds only what a checkpoint of that version does.
@@ -24,13 +26,23 @@ func (b *bequest) visit(c *serial.Codec) {
 	c.Bools(&b.belied)
 	serial.Slice(c, &b.disputes, func(d *Dispute) { d.Visit(c) })
 	b.passedOver.visit(c)
+	serial.Slice(c, &b.answered, func(d *Dispute) { d.Visit(c) })
 }
 
 // Bequeath returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
 func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 	b := bequest{memo: string(memo)}
 	_, b.belied = t.beliedFrom()
-	t.Disputes(pos, 0, func(d Dispute) { b.disputes = append(b.disputes, d) })
+	t.Disputes(pos, 0, func(d Dispute) {
+		if d.relayed || d.ends == 0 {
+			b.disputes = append(b.disputes, d)
+		}
+	})
+	for i := range t.feuds {
+		if f := &t.feuds[i]; f.answeredBefore(pos) && f.measured {
+			b.answered = append(b.answered, f.last)
+		}
+	}
 	for _, u := range t.passedOver {
 		if u.first < pos || u.inherited {
 			b.passedOver = append(b.passedOver, u)
@@ -43,7 +55,7 @@ func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 			b.passedOver = append(b.passedOver, unsearched{lead: u.lead, from: label, to: label, untraced: true})
 		}
 	}
-	if !b.belied && b.disputes == nil && b.passedOver == nil {
+	if !b.belied && b.disputes == nil && b.passedOver == nil && b.answered == nil {
 		return memo
 	}
 	c := serial.Writer(bequestVersion, nil)
@@ -68,6 +80,12 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 	for _, u := range b.passedOver {
 		u.first, u.last, u.inherited = t.count, t.count, true
 		t.passedOver.add(u, t.store.epsilonAt(u.to))
+	}
+	for _, d := range b.answered {
+		if !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.last.Sent.Process == d.Sent.Process }) {
+			d.received, d.inherited = t.count, true
+			t.feuds = append(t.feuds, feud{oldest: d, newest: d, last: d, measured: true})
+		}
 	}
 	for _, d := range b.disputes {
 		// A direct one becomes a feud as soon as it is read under an epsilon that it breaks.

@@ -159,9 +159,15 @@ type feud struct {
 	// newest begins the latest run of early messages, which a message at position answered ended.
 	oldest, newest Dispute
 	answered       uint64
+	// last ends that run. measured says that the answer's receipt was, so that last may outlast it.
+	last     Dispute
+	measured bool
 }
 
 const unanswered = math.MaxUint64
+
+// answeredBefore reports whether the answer came before a position. That of an inherited feud is at 0.
+func (f *feud) answeredBefore(pos uint64) bool { return f.answered < max(pos, 1) }
 
 // followFeuds takes in the new events of a chunk, from index from on.
 func (t *Track) followFeuds(c *Chunk, from int) {
@@ -179,7 +185,7 @@ func (t *Track) followFeuds(c *Chunk, from int) {
 		}
 		for i := range t.feuds {
 			if f := &t.feuds[i]; f.answered == unanswered && f.newest.answeredBy(e, epsilon) {
-				f.answered = e.Pos()
+				f.answered, f.measured = e.Pos(), e.Clock().Measured()
 			}
 		}
 		if e.Has(Early) {
@@ -240,13 +246,16 @@ func (t *Track) latentOf(sender string) int {
 func (t *Track) noteDispute(d Dispute) {
 	i := slices.IndexFunc(t.feuds, func(f feud) bool { return f.oldest.Sent.Process == d.Sent.Process })
 	if i < 0 {
-		t.feuds = append(t.feuds, feud{d, d, unanswered})
-	} else if f := &t.feuds[i]; f.answered != unanswered {
+		t.feuds = append(t.feuds, feud{oldest: d, newest: d, answered: unanswered, last: d})
+		return
+	}
+	f := &t.feuds[i]
+	if f.last = d; f.answered != unanswered {
 		f.newest, f.answered = d, unanswered
 	}
 }
 
-// Disputes yields those that no message is known to have ended before a position.
+// Disputes yields those that nothing is known to have ended before a position.
 func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 	for _, d := range t.latent {
 		if d.lead > epsilon && d.precedes(pos) {
@@ -261,7 +270,11 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 		}
 		// One that only a later epsilon calls early is none until then.
 		then, until := t.epsilonAt(d.received)
-		if d.precedes(pos) && f.answered >= pos && (d.lead > min(then, epsilon) || pos > until) {
+		if f.answeredBefore(pos) {
+			if left := t.outlasting(f, pos, epsilon); left.Open() {
+				yield(left)
+			}
+		} else if d.precedes(pos) && (d.lead > min(then, epsilon) || pos > until) {
 			yield(d)
 		}
 	}
@@ -284,5 +297,10 @@ func (t *Track) Calm(pos uint64) bool { return pos >= t.calm }
 func (f *feud) visit(c *serial.Codec) {
 	f.oldest.Visit(c)
 	f.newest.Visit(c)
-	serial.Ints(c, &f.answered)
+	if serial.Ints(c, &f.answered); c.Since(20) {
+		f.last.Visit(c)
+		c.Bools(&f.measured)
+	} else {
+		f.last = f.newest
+	}
 }

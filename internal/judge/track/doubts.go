@@ -239,7 +239,7 @@ func (m *mark) apply(c *Chunk) {
 func (t *Track) expireDoubts() {
 	t.marks = slices.DeleteFunc(t.marks, func(m mark) bool { return m.to < t.floor && t.floor-m.to > 2*maxChunkEvents })
 	t.lifts = slices.DeleteFunc(t.lifts, func(l lift) bool { return l.pos < t.floor && t.floor-l.pos > 2*maxChunkEvents })
-	t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return f.answered < t.floor })
+	t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return f.answered < t.floor && !f.measured })
 	t.expireUnchecked()
 }
 

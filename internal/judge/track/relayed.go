@@ -60,7 +60,7 @@ func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 	switch {
 	case d.Open() && !d.relayed && early && d.Before(s):
 		// Only a message that is later than this answers it.
-		d.Sent = s
+		d.Sent, d.ends = s, 0
 	case d.Open() && (!d.relayed || !d.Before(s) && (!d.suspected || !early)):
 	case early:
 		if next := DisputeOf(e, s); !next.SettledBy(e, sender, epsilon) && !next.explained(e.Track().store.saved(s), e, epsilon) {
