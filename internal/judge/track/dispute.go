@@ -83,10 +83,10 @@ func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 // SettledBy reports whether the dispute ends with the receiver's event e. sender is
 // the other process's last event by then, if it has one.
 func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
-	// A clock that was known to be wrong explains the message, and stays in doubt by itself.
+	// A clock that was known to be wrong explains the message, and stays in doubt by itself. See movedAtLeast.
 	received := d.receipt(e.Track())
 	answered := d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon)
-	if answered && !d.lasts(e, sender, epsilon) || received.OK() && received.Has(Bad) {
+	if answered && !d.lasts(e, sender, epsilon) || received.OK() && received.Has(Bad) && movedAtLeast(received, e, d.lead/2) {
 		return true
 	}
 	if !sender.OK() {
@@ -105,9 +105,25 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	if confirmed && !d.suspected && e.Pos() > d.received {
 		return true
 	}
-	explained := d.explained(sent, received, epsilon) && (!onlyLeadShows(sent, received, epsilon) || steppedLately(sender, sent, e))
+	switch {
+	case !d.explained(sent, received, epsilon):
+		return false
+	case sent.Has(Bad) || received.Has(Bad):
+		return sent.Has(Bad) && movedAtLeast(sent, sender, -d.lead/2)
+	}
 	// Coarse bounds that only just showed the skew will not go on showing it.
-	return explained && (sent.Has(Bad) || !d.lasts(e, sender, epsilon))
+	return (!onlyLeadShows(sent, received, epsilon) || steppedLately(sender, sent, e)) && !d.lasts(e, sender, epsilon)
+}
+
+// movedAtLeast reports whether a bad clock has moved so far between two events, forward or back, if only arrivals can tell.
+// They may yet excuse it where it stands. It was then right all along, and explains no message.
+func movedAtLeast(from, to At, by int64) bool {
+	a, b := from.Clock(), to.Clock()
+	if a.Bounded() || b.Bounded() || a.arrived == 0 || b.arrived == 0 {
+		return true
+	}
+	moved := clampOffset(to.Point().Time-b.arrived) - clampOffset(from.Point().Time-a.arrived)
+	return by > 0 && moved >= by || by < 0 && moved <= by
 }
 
 // onlyLeadShows reports whether nothing but arrivals shows that the clocks of a message's two ends were skewed.
@@ -116,7 +132,7 @@ func onlyLeadShows(sent, received At, epsilon int64) bool {
 	a, b := *sent.Clock(), *received.Clock()
 	leads := a.Lead().outruns(b.Lead(), epsilon)
 	a.lead.shown = 0
-	return leads && !sent.Has(Bad) && Agree(&a, &b, epsilon) != Skewed
+	return leads && Agree(&a, &b, epsilon) != Skewed
 }
 
 // steppedLately reports whether a sender's clock has stepped after an event, and since the receiver's event before e.
