@@ -21,4 +21,7 @@ Measuring either sender, or setting the nodes' clocks, tells the runs apart.
 
 `TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow` is expected to fail.
 
-An independent check agreed that `clear` is unsafe, and named a way left to try: an overlap that is longer than the disputed lead happened in both runs, and could be reported inside the doubt.
+**To report long overlaps is unsafe too.** An independent check agreed about `clear`, and suggested reporting an overlap that is longer than the disputed lead, since it happened in both runs.
+But arrivals give a lead only from below. In a third run the nodes are 15 ms slow, `b` is right and prompt, and `a` is 60 ms fast and 25 ms away. Its readings are again 50 ms past their arrival.
+States that overlap by 50 ms in run 1 leave the same events as states that are 10 ms apart in run 3, and a faster, further `a` does that for any length.
+`TestAnOverlapLongerThanTheDisputedLeadIsNoAlarm` plays run 3. No verdict but `uncertain` is right in all three, so nothing is left to try.

@@ -28,6 +28,12 @@ func TestAFalseOffsetHidesNoLeapAtASlowCluster(t *testing.T) {
 	duet{a: liar, b: voice{claims: never, claimed: 100}, clusterFast: -10, handover: 5000, overlap: 20, reversed: true, want: "uncertain"}.play(t)
 }
 
+// Its readings, offsets and arrivals are those of the next test. But a is 60 ms fast and 25 ms away, and closes 10 ms before b opens.
+func TestAnOverlapLongerThanTheDisputedLeadIsNoAlarm(t *testing.T) {
+	liar := voice{fast: always(60_000), claims: never, claimed: 100, out: always(25_100)}
+	duet{a: liar, b: voice{claims: never, claimed: 100}, clusterFast: -15, handover: 3000, overlap: -10, want: "uncertain"}.play(t)
+}
+
 func TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow(t *testing.T) {
 	prompt, far := voice{claims: never, claimed: 100}, voice{claims: never, claimed: 100, out: always(35_000)}
 	duet{a: prompt, b: far, clusterFast: -50, handover: 3000, overlap: 50, want: "proven possible"}.
