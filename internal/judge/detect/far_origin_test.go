@@ -1,12 +1,14 @@
 package detect_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -36,22 +38,45 @@ func TestAChainCountsFromAnOriginThatIsSecondsAheadUnderAFarDrag(t *testing.T) {
 	}
 }
 
-// The frame of c is as late as those of a, so its receipt shows no lead either.
-func TestAChainCountsFromAFarOriginWhoseFirstReceiverIsAsLate(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "far-origin")
-	r := newRig(t, clash)
+// lateFirstReceiver has a, which is 3 s fast, write to c at 100 ms. The frames of both take 3 s, so c's receipt shows no lead.
+// The message goes on through e, whose frames are prompt, and reaches b at the given time. Each frame is saved as it arrives.
+func lateFirstReceiver(t *testing.T, source string, reaches, firstLate int64) *rig {
+	r := newRig(t, source)
 	r.send("a", 0, ch(1), arrived(1))
 	r.send("b", 0, ch(2), arrived(1))
 	r.send("e", 0, heard(r.send("d", day, arrived(1))), arrived(1))
-	first := r.send("c", 100, heard(r.send("a", 3100, arrived(3101))), arrived(3102))
-	r.send("b", 102, heard(r.send("e", 101, heard(first), arrived(102))), untimed, arrived(103))
-	r.send("a", 5000, arrived(5001))
-	r.send("b", 5000, arrived(5001))
-	if r.finish(); strings.HasSuffix(r.transcript(), "clear 0-5000") {
-		bug.Shows("a chain that was 3 s early lies in clear time")
+	var events []*event.Event
+	if reaches > 1000 {
+		events = append(events, r.draft("a", reaches+10, arrived(reaches+11)))
 	}
-	r.expect("clash uncertain skew 0-5000")
+	sent := r.draft("a", 3100, arrived(3101))
+	first := r.draft("c", 100, heard(sent), arrived(100+firstLate))
+	passed := r.draft("e", 101, heard(first), arrived(102))
+	events = append(events, sent, first, passed, r.draft("b", reaches, heard(passed), untimed, arrived(reaches+1)))
+	slices.SortStableFunc(events, func(a, b *event.Event) int { return cmp.Compare(a.Measured.Arrived, b.Measured.Arrived) })
+	for _, ev := range events {
+		r.save(ev)
+	}
+	r.beatOn(arrived(5001), 5000, "a", "b")
+	r.finish()
+	return r
+}
+
+func TestAChainCountsFromAFarOriginWhoseFirstReceiverIsAsLate(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]string{"pair": clash, "wide": everyone} {
+		t.Run(name+"/at once", func(t *testing.T) { lateFirstReceiver(t, source, 102, 3002).expectAt(4000, verdict.Uncertain) })
+		t.Run(name+"/once that is saved", func(t *testing.T) { lateFirstReceiver(t, source, 2700, 2500).expectAt(4000, verdict.Uncertain) })
+	}
+}
+
+func TestAChainCountsThatLingersWhileItsFirstReceiverIsUnsaved(t *testing.T) {
+	t.Parallel()
+	bug, r := knownbug.Open(t, "far-origin"), lateFirstReceiver(t, clash, 2000, 3002)
+	if strings.HasSuffix(r.transcript(), "clear 0-5000") {
+		bug.Shows("a chain that was 1.1 s early lies in clear time")
+	}
+	r.expectAt(4000, verdict.Uncertain)
 }
 
 func TestALongChainFromAnOriginThatIsSecondsAheadOrdersAPair(t *testing.T) {

@@ -194,6 +194,9 @@ func anyStamp(event.Stamp) bool { return true }
 // notePursuit takes in what reached e, and the relay that is missing, if it is one to await.
 func (t *Track) notePursuit(pursuit *Pursuit, e At, awaits func(event.Stamp) bool) {
 	t.noteStamps(pursuit, e.Pos(), e.Point().Time)
+	for _, s := range pursuit.Stamps {
+		e.noteReached(s)
+	}
 	if missing, ok := pursuit.worstAbsent(awaits); ok {
 		t.noteMissing(unheard{missing: missing, pos: e.Pos(), time: e.Point().Time, lead: e.leadThrough(missing)})
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Late frames can hide a clock's lead from its arrivals, but its messages still show it to their receivers.
+// Late frames can hide a clock's lead from its arrivals, but its messages still show it to the prompt ones that they reach.
 // A search for a chain from that clock must go back further by as much.
 
 // outrun is a process's newest message that was over farAhead early, among those with a lead of one
@@ -25,11 +25,14 @@ func (s *Store) NoteOutruns(o *Offer) {
 		if !e.Has(Early) {
 			continue
 		}
-		e.EarlyStamps(e.Epsilon(), func(sent event.Stamp) {
-			if sender, lead := s.byName[sent.Process], clampOffset(sent.Time-e.searchedBy()); sender != nil && lead > farAhead {
-				sender.noteOutrun(outrun{sent, lead})
-			}
-		})
+		e.EarlyStamps(e.Epsilon(), e.noteReached)
+	}
+}
+
+// noteReached takes in a stamp that has reached e, directly or through others.
+func (e At) noteReached(sent event.Stamp) {
+	if sender, lead := e.Track().store.byName[sent.Process], clampOffset(sent.Time-e.searchedBy()); sender != nil && lead > farAhead {
+		sender.noteOutrun(outrun{sent, lead})
 	}
 }
 

@@ -49,7 +49,8 @@ func (o *Origin) moveTo(near At, since int64, e At) bool {
 	}
 	// Nothing else stops a search for a clock that has no bounds, and whose HLC was not dragged as far.
 	if !near.Clock().Measured() && hlc.L-newest.Point().Time > farAhead {
-		o.horizon = max(first.Time, since) - farAhead
+		// The origin's own reading may be much later, and is the one in question.
+		o.horizon = since - farAhead
 	}
 	return o.floor.Less(hlc) && !o.excludes(e)
 }
