@@ -114,7 +114,7 @@ func (u *Pursuit) enter(p passage, store *Store, q *Quarry) At {
 			p.after = max(p.after, x.Seq())
 		}
 		u.absent = append(u.absent, p)
-	} else if !x.OK() {
+	} else if !x.OK() && !q.excludesSkipped(store, p.Stamp) {
 		u.Cut, u.Uncopied = true, u.Uncopied || store.precedesCopy(p.Stamp)
 	}
 	if x.OK() && !p.Full {

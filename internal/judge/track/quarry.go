@@ -187,6 +187,16 @@ func (q *Quarry) excludes(x At) bool {
 	return true
 }
 
+// excludesSkipped reports whether it excludes an event that was not copied, because it excludes a later one.
+func (q *Quarry) excludesSkipped(store *Store, s event.Stamp) bool {
+	t := store.byName[s.Process]
+	if t == nil {
+		return false
+	}
+	next := t.keptAfter(s.Incarnation, s.Seq)
+	return next.OK() && q.excludes(next)
+}
+
 func (q *Quarry) excludesStamp(s event.Stamp) bool {
 	return s.Full && !slices.ContainsFunc(q.origins, func(o Origin) bool { return !s.HLC.Less(o.floor) })
 }

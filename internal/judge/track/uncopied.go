@@ -14,6 +14,18 @@ func (e At) followsUncopied() bool {
 	return prev.OK() && (prev.Chunk.incarnation != e.Chunk.incarnation || prev.Seq()+1 != e.Seq())
 }
 
+// keptAfter returns the first event that is kept of the stream of a missing one, if it was joined further on.
+func (t *Track) keptAfter(incarnation, seq uint64) (next At) {
+	for i := len(t.runs) - 1; i >= 0 && t.runs[i].incarnation >= incarnation; i-- {
+		if r := &t.runs[i]; r.incarnation == incarnation && r.seq <= seq {
+			break
+		} else if r.incarnation == incarnation {
+			next = t.At(r.pos)
+		}
+	}
+	return next
+}
+
 // precedesCopy reports whether a stamp from before its process's oldest event names one that has not merely expired.
 func (s *Store) precedesCopy(stamp event.Stamp) bool {
 	t := s.byName[stamp.Process]
