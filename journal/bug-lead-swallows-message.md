@@ -11,4 +11,8 @@ The oracle later found a relative. A clock froze and was stepped right, and coun
 A bad clock with no bounds now explains a message only once arrivals show that it has moved back, or the receiver's forward, by half of the lead (`movedAtLeast`). `TestAStepThatArrivalsExcuseExplainsNoMessage` shows it.
 The doubt then ends with the receiver's next event after the step, not with the step.
 
-The cost: such a clock that is slewed back stays in doubt until its next message to that partner. A rule that is added later, and a chain through other processes, may still take the message as explained.
+The cost: such a clock that is slewed back stays in doubt until its next message to that partner.
+
+An independent test of that fix found two holes, with false `proven` and `clear` verdicts. A chain through a relay was still taken as explained, and was not even sought. And any step ended the dispute, also two that cancelled.
+Chains now count as direct messages do, and the sender's steps must add up to half of the lead (`track/explained.go`). `TestLaterFramesEndNoDoubtThatAMessageBegan` shows both.
+It costs the searches for chains from a clock that arrivals show to be ahead. A chain from a clock that counts as bad is still taken as explained.

@@ -1,6 +1,8 @@
 package detect_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -57,5 +59,64 @@ func TestAStepBackEndsTheDoubtOfTheMessagesThatItExplains(t *testing.T) {
 		r.finish()
 		r.expectAt(1400, verdict.Uncertain)
 		r.expectAt(1600, verdict.Clear)
+	})
+}
+
+// a is 50 ms fast, as its arrivals and one message show. From 2 s on its frames take 48 ms longer.
+func TestLaterFramesEndNoDoubtThatAMessageBegan(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		relayed bool
+		steps   map[int64]int64
+		want    verdict.Status
+	}{
+		"through a relay":                  {relayed: true, want: verdict.Uncertain},
+		"through a relay, and set right":   {relayed: true, steps: map[int64]int64{1500: -50}, want: verdict.Clear},
+		"steps that cancel":                {steps: map[int64]int64{1200: 20, 1500: -20}, want: verdict.Uncertain},
+		"greater steps that cancel, later": {steps: map[int64]int64{3500: 40, 3800: -40}, want: verdict.Uncertain},
+		"set right in two steps":           {steps: map[int64]int64{1200: -20, 1500: -30}, want: verdict.Clear},
+	} {
+		for _, kind := range []string{"pairs", "all"} {
+			for _, others := range []int{0, 30} {
+				t.Run(fmt.Sprint(name, "/", kind, others), func(t *testing.T) {
+					t.Parallel()
+					group := pairAnd(others)
+					r, fast := newRig(t, ruleOver(kind, "some", group)), int64(50)
+					for at := int64(0); at <= 7000; at += 100 {
+						fast += c.steps[at]
+						events := []*event.Event{r.draft("a", at+fast, ch(1), stepped(c.steps[at]), arrived(at+1+from(2000, 48)(at)))}
+						if at == 500 && c.relayed {
+							events = append(events, r.draft("c", at, heard(events[0]), arrived(at+1)))
+						}
+						if at == 500 {
+							events = append(events, r.draft("b", at, heard(events[len(events)-1]), arrived(at+1)))
+						}
+						for i, process := range slices.Concat(group[:others], []string{"b"}) {
+							events = append(events, r.draft(process, at, ch(int64(2+i)), arrived(at+1)))
+						}
+						r.saveAll(events)
+					}
+					r.finish()
+					r.expectAt(6500, c.want)
+				})
+			}
+		}
+	}
+}
+
+// a posts every 200 ms, with events 100 ms apart, so its step back of 50 ms does not show between two readings.
+func TestAStepInsideABatchEndsTheDoubtOfAMessage(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		for at := int64(100); at <= 6000; at += 100 {
+			sent := r.send("a", at+until(1600, 50, 0)(at), ch(1), stepped(map[int64]int64{1600: -50}[at]), arrived(at+at%200+1))
+			if at == 600 {
+				r.send("b", at, heard(sent), arrived(at+1))
+			}
+			r.send("b", at, ch(2), arrived(at+1))
+		}
+		r.finish()
+		r.expectAt(1000, verdict.Uncertain)
+		r.expectAt(5500, verdict.Clear)
 	})
 }

@@ -94,7 +94,7 @@ func (w *wide) comb(h *hand, known int64) int64 {
 	c.snags = func(_ int, e track.At, s track.Snag) bool {
 		x := s.Origin
 		return !x.OK() || slices.ContainsFunc(w.members, func(m *member) bool { return m.track == x.Track() }) &&
-			track.Agree(x.Clock(), e.Clock(), c.epsilon) != track.Skewed
+			!track.KnownSkewed(x, e, c.epsilon)
 	}
 	for i, m := range w.members {
 		if !m.ear.followed {

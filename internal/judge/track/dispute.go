@@ -107,48 +107,12 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	}
 	switch {
 	case !d.explained(sent, received, epsilon):
-		return false
+		return sent.OK() && received.OK() && onlyLeadShows(sent, received, epsilon) && steppedBack(sender, sent, e, d.lead/2)
 	case sent.Has(Bad) || received.Has(Bad):
 		return sent.Has(Bad) && movedAtLeast(sent, sender, -d.lead/2)
 	}
 	// Coarse bounds that only just showed the skew will not go on showing it.
-	return (!onlyLeadShows(sent, received, epsilon) || steppedLately(sender, sent, e)) && !d.lasts(e, sender, epsilon)
-}
-
-// movedAtLeast reports whether a bad clock has moved so far between two events, forward or back, if only arrivals can tell.
-// They may yet excuse it where it stands. It was then right all along, and explains no message.
-func movedAtLeast(from, to At, by int64) bool {
-	a, b := from.Clock(), to.Clock()
-	if a.Bounded() || b.Bounded() || a.arrived == 0 || b.arrived == 0 {
-		return true
-	}
-	moved := clampOffset(to.Point().Time-b.arrived) - clampOffset(from.Point().Time-a.arrived)
-	return by > 0 && moved >= by || by < 0 && moved <= by
-}
-
-// onlyLeadShows reports whether nothing but arrivals shows that the clocks of a message's two ends were skewed.
-// That doubt also ends if frames become later, which says nothing against the message.
-func onlyLeadShows(sent, received At, epsilon int64) bool {
-	a, b := *sent.Clock(), *received.Clock()
-	leads := a.Lead().outruns(b.Lead(), epsilon)
-	a.lead.shown = 0
-	return leads && Agree(&a, &b, epsilon) != Skewed
-}
-
-// steppedLately reports whether a sender's clock has stepped after an event, and since the receiver's event before e.
-func steppedLately(sender, after, e At) bool {
-	for before := e.Prev(); before.OK() && sender.OK() && sender.Pos() > after.Pos() && sender.Label() >= before.Label(); sender = sender.Prev() {
-		if sender.Has(Stepped) {
-			return true
-		}
-	}
-	return false
-}
-
-// explained reports whether something else shows which clock was wrong, or that the stamp was.
-func (d *Dispute) explained(sent, received At, epsilon int64) bool {
-	return sent.OK() && received.OK() && (sent.Has(Bad) || Agree(sent.Clock(), received.Clock(), epsilon) == Skewed ||
-		contradicts(event.Reading{Time: d.Sent.Time, HLC: d.Sent.HLC}, sent))
+	return !d.lasts(e, sender, epsilon)
 }
 
 // measuredAway reports whether measurements confirm epsilon or, on a slow network, rule

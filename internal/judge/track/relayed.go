@@ -87,7 +87,7 @@ func (d *Dispute) answersSince(e At) int64 {
 func Disputable(e, beside At, epsilon int64) bool {
 	agreement := Agree(e.Clock(), beside.Clock(), epsilon)
 	if e.Has(Bad) || agreement == Skewed {
-		return false
+		return !e.Has(Bad) && onlyLeadShows(beside, e, epsilon)
 	}
 	// Offsets are only claims.
 	r, shared := between(e.Clock(), beside.Clock(), epsilon)
