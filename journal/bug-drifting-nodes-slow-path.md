@@ -1,9 +1,11 @@
-# Drifting nodes leave a good clock in doubt once its path has slowed
+# Drifting nodes left a good clock in doubt once its path had slowed
 
-This is open. The oracle found it in [its weathers](oracle-weather.md): all clocks are good and measured, most nodes' wall clocks lose 0.5 ms a second, and one sender's path becomes 40 ms slower.
-From when the nodes have drifted by about epsilon, that sender's pairs are `uncertain`, and their violations are not reported.
+**Found by** the oracle, in [its weathers](oracle-weather.md). All clocks were good and measured, most nodes' wall clocks lost 0.5 ms a second, and one sender's path became 40 ms slower.
 
-By reading, the cause is this. The slow sender's belief keeps its last narrow range against the cluster's time, which wide measurements move only if they exclude it. Its partner's range follows the drift, so the two seem to part.
+**How it showed.** From when the nodes had drifted by about epsilon, that sender's pairs were `uncertain`, and their violations were not reported. The test of the fix found the reverse too: a clock that was known to be 8 ms fast became `clear`.
 
-No fix was tried. The kept range should move with the measurements' `wall`, which it now does only for a jump of over a quarter of epsilon (`belief.relabel`).
-`TestDriftingNodesLeaveNoDoubtOnAPathThatHasSlowed` is expected to fail.
+**Cause.** The slow sender's belief kept its last narrow range against the cluster's time, which wide measurements move only if they exclude it. Its partner's range followed the drift.
+
+**Fix.** The kept range moves with the measurements' `wall`, but only as far as both ends of the coarse range have moved too (`track/drift.go`). `wall` alone would not do: it also changes when a reference's steady clock drifts, as real ones do, and that moves no clock.
+
+**Tests.** `TestDriftingNodesLeaveNoDoubtOnAPathThatHasSlowed` and `TestWhatWasKnownOfAClockFollowsTheNodesDriftAndNotTheReferences`.

@@ -27,6 +27,7 @@ type belief struct {
 	home   event.Range
 	homeAt int64
 	slower slower
+	drift  drift
 	// wall is the last measurement's Wall, and refRead about what its reference read. That is 0 once an offset has taken its place.
 	wall, refRead int64
 	// stepped sums the steps since the clock was last shown to be right. guessed says
@@ -108,7 +109,7 @@ func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 		b.besides = clampOffset(b.besides + by)
 	}
 	b.stepped, b.guessed = clampOffset(b.stepped+by), wasAstray && b.guessed || guessed
-	b.measurement = moved(b.measurement, by)
+	b.measurement, b.drift = moved(b.measurement, by), drift{}
 	switch to := moved(b.where, by); {
 	case !b.knows:
 	case wasAstray || b.astray(epsilon):
@@ -267,7 +268,7 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
 	denies := b.refuted || b.unowned != 0
 	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides); dips {
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -290,6 +291,9 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	}
 	if slowed {
 		b.slower.visit(c, b.where, time)
+	}
+	if b.drift.begun {
+		b.drift.visit(c, b.where, b.wall)
 	}
 	if denies {
 		b.visitDenial(c, b.where)

@@ -184,12 +184,9 @@ func TestARuleThatIsAddedAfterExpiryJudgesAlike(t *testing.T) {
 }
 
 func TestDriftingNodesLeaveNoDoubtOnAPathThatHasSlowed(t *testing.T) {
-	bug := knownbug.Open(t, "drifting-nodes-slow-path")
-	findings, _ := watch{}.audited(oracle.Forecast(1003, climates["nodes-measured"]))
-	if i := slices.IndexFunc(findings, func(f oracle.Finding) bool { return f.Kind != "missed" }); i >= 0 {
-		t.Fatal(findings[i])
-	}
-	if len(findings) > 0 {
-		bug.Shows("%v", findings[0])
+	for _, seed := range []uint64{1003, 50024, 51779} {
+		if findings, _ := (watch{}).audited(oracle.Forecast(seed, climates["nodes-measured"])); len(findings) > 0 {
+			t.Errorf("seed %d: %v", seed, findings[0])
+		}
 	}
 }

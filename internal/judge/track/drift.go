@@ -1,0 +1,54 @@
+package track
+
+import (
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// drift follows label time while measurements are too coarse to replace what finer ones have shown of a clock.
+//
+// A measurement's Wall changes if the nodes' clocks drift, which moves every clock against label time. It also
+// changes if the reference drifts, which moves none. Only the first takes both ends of the range along.
+type drift struct {
+	// from is the narrowest such range, if begun, and wall its Wall. Both move with what has been followed.
+	from  event.Range
+	wall  int64
+	begun bool
+	// unlike counts the ranges in a row that were not as good.
+	unlike int64
+}
+
+// follow takes in a measurement on the same reference, and returns how far the clock has moved against label time.
+func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
+	switch gained := d.wall - wall; {
+	case !d.begun:
+	case gained > 0:
+		by = min(gained, max(fall(r, d.from), 0))
+	default:
+		by = -min(-gained, max(fall(d.from, r), 0))
+	}
+	d.from, d.wall = moved(d.from, by), d.wall-by
+	if d.unlike++; asGood(r.Width(), d.from.Width(), epsilon) {
+		d.unlike = 0
+	}
+	if !d.begun || r.Width() < d.from.Width() || d.unlike > slowerRounds {
+		*d = drift{from: r, wall: wall, begun: true}
+	}
+	return by
+}
+
+func (d *drift) visit(c *serial.Codec, like event.Range, wall int64) {
+	visitRange(c, &d.from, like)
+	serial.Near(c, &d.wall, wall)
+	serial.Ints(c, &d.unlike)
+}
+
+// followDrift moves what is known of the clock with label time, before a measurement r that will not replace it.
+func (w *writer) followDrift(m *event.Measurement, r event.Range, epsilon int64) {
+	steady := w.knows && !w.restart && w.ref == m.Bounds[0].Ref && abs(m.Wall-w.wall) <= epsilon/4
+	if !steady || m.Carried() || r.Width() <= max(epsilon/2, w.where.Width()) {
+		w.drift = drift{}
+		return
+	}
+	w.where = moved(w.where, w.drift.follow(r, m.Wall, epsilon))
+}
