@@ -78,7 +78,7 @@ func (h *held) tellPeers(ctx context.Context, now int64) {
 	for _, id := range v.roster.Shards[h.shard].All() {
 		if p := v.peers[id]; crowded && p != nil && p.link.State().Lively {
 			go func() {
-				ctx, cancel := context.WithTimeout(ctx, quickWait)
+				ctx, cancel := h.n.briefly(ctx, quickWait)
 				defer cancel()
 				_, _ = tellBehind.Call(ctx, h.n.calls, p.address, behind{h.shard, h.id, age}) // The next will do as well.
 			}()

@@ -19,7 +19,7 @@ func (n *Node) tellDigest(_ context.Context, q addressed[host.Question]) (host.A
 
 // askReplicas puts a question to the shard's other replicas that are in touch.
 func (h *held) askReplicas(ctx context.Context, q host.Question) map[uint64]host.Answer {
-	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	ctx, cancel := h.n.briefly(ctx, quickWait)
 	defer cancel()
 	v := h.n.view.Load()
 	ids, answers := v.roster.Shards[h.shard].All(), map[uint64]host.Answer{}

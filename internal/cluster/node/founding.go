@@ -121,7 +121,7 @@ func (n *Node) tellFormed(_ context.Context, shard int) (bool, error) {
 // allFormed reports whether every shard has had a quorum. The first rules wait for that, so
 // a node that has heard of any rules knows that an empty shard has lost its data.
 func (n *Node) allFormed(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	ctx, cancel := n.briefly(ctx, quickWait)
 	defer cancel()
 	roster := n.view.Load().roster
 	return !slices.Contains(inParallel(len(roster.Shards), func(shard int) bool {

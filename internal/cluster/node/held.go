@@ -189,7 +189,7 @@ func (h *held) whileLeading(ctx context.Context, task func(context.Context)) {
 // tend passes the rules and the roster between the shard's log and the node.
 func (h *held) tend(ctx context.Context) {
 	for rosterSeen := uint64(0); ctxtime.Sleep(ctx, tendEvery); {
-		if !h.Replica.Status().Ready {
+		if h.Replica.SetRoundTrip(h.roundTrip()); !h.Replica.Status().Ready {
 			continue
 		}
 		if _, version := h.Machine.Get(rosterKey); version != rosterSeen || h.Machine.Rules().Version > h.n.view.Load().rules.Version {

@@ -14,6 +14,8 @@ const (
 	handOverEvery = 500 * time.Millisecond
 	// unfitFor is how long a replica declines the lead after it was outpaced.
 	unfitFor = 10 * time.Second
+	// A handover stops the shard for three round trips. Beyond spreadWithin, spreading the leaders is not worth that.
+	spreadWithin = 50 * time.Millisecond
 )
 
 var fitCall = shardCall[none, fitness]{"fit", quickWait}
@@ -31,6 +33,9 @@ type fitness struct {
 func (h *held) offerLead(ctx context.Context) {
 	for ctxtime.Sleep(ctx, handOverEvery) {
 		v, own := h.n.view.Load(), fitness{h.keepsPace(), h.unreached(ctx)}
+		if own == (fitness{KeepsPace: true}) && h.roundTrip() > spreadWithin {
+			continue
+		}
 		yields := true
 		for _, id := range v.roster.Shards[h.shard].Holders {
 			if id == h.id {
@@ -53,7 +58,7 @@ func (h *held) fit(ctx context.Context, _ none) (fitness, error) {
 
 // unreached asks only the shards to some of whose nodes the link is in doubt.
 func (h *held) unreached(ctx context.Context) (count int) {
-	ctx, cancel := context.WithTimeout(ctx, quickWait/2)
+	ctx, cancel := h.n.briefly(ctx, quickWait/2)
 	defer cancel()
 	v := h.n.view.Load()
 	doubted := func(id uint64) bool {

@@ -30,7 +30,7 @@ func (n *Node) Positions(ctx context.Context, processes []string, patience time.
 		home := layout.Home(process)
 		byHome[home] = append(byHome[home], process)
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience+quickWait)
+	ctx, cancel := n.briefly(ctx, patience+quickWait)
 	defer cancel()
 	current = true
 	for _, found := range inParallel(len(byHome), func(home int) positions {

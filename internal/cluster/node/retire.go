@@ -81,7 +81,7 @@ func (n *Node) postRetire(w http.ResponseWriter, r *http.Request) error {
 
 // newestCopy finds a process's newest incarnation in any shard. After a restore, that may be one which its home lacks.
 func (n *Node) newestCopy(ctx context.Context, process string) api.Position {
-	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	ctx, cancel := n.briefly(ctx, quickWait)
 	defer cancel()
 	return slices.MaxFunc(inParallel(len(n.view.Load().held), func(shard int) api.Position {
 		at, _ := locateCall.ask(ctx, n, shard, process) // A shard that is away fails the request later.

@@ -33,7 +33,7 @@ const (
 // unless it is temporary; after any other error, the next replica is asked.
 type shardCall[Request, Reply any] struct {
 	method transport.Method[addressed[Request], answered[Reply]]
-	// patience is how long a replica on another node may take.
+	// patience is how long a replica on another node may take, beside the travel.
 	patience time.Duration
 }
 
@@ -126,7 +126,7 @@ func (c shardCall[Request, Reply]) askAt(ctx context.Context, n *Node, p *peer, 
 	if p == nil {
 		return c.method.Call(ctx, n.calls, n.cfg.Address, q)
 	}
-	attempt, cancel := context.WithTimeout(ctx, c.patience)
+	attempt, cancel := context.WithTimeout(ctx, c.patience+p.travel())
 	defer cancel()
 	attempt, stop := p.link.WhileLively(attempt)
 	defer stop()
@@ -157,6 +157,32 @@ func (n *Node) replicasOf(shard int) (trusted []*peer) {
 		}
 	}
 	return append(trusted, suspects...)
+}
+
+// travel is the time that a call may spend on the way: in dialling, in asking, and in the peer's own asking for a quorum.
+func (p *peer) travel() time.Duration { return 5 * p.link.State().RoundTrip }
+
+// roundTrip is the longest to another of the shard's replicas.
+func (h *held) roundTrip() (longest time.Duration) {
+	v := h.n.view.Load()
+	if v.roster == nil || h.shard >= len(v.roster.Shards) {
+		return 0
+	}
+	for _, id := range v.roster.Shards[h.shard].All() {
+		if p := v.peers[id]; p != nil {
+			longest = max(longest, p.link.State().RoundTrip)
+		}
+	}
+	return longest
+}
+
+// briefly bounds a task that makes calls to any peers, and needs the given time if they are near.
+func (n *Node) briefly(ctx context.Context, near time.Duration) (context.Context, context.CancelFunc) {
+	var travel time.Duration
+	for _, p := range n.view.Load().peers {
+		travel = max(travel, p.travel())
+	}
+	return context.WithTimeout(ctx, near+travel)
 }
 
 func (p *peer) suspect() bool {

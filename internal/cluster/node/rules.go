@@ -80,7 +80,7 @@ func (h *held) watchAbsence(ctx context.Context) {
 
 // askForRules waits only briefly, since saving must not depend on other shards.
 func (h *held) askForRules(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	ctx, cancel := h.n.briefly(ctx, quickWait)
 	defer cancel()
 	shards := controlShard + 1
 	if h.inTouchAt.Load() == 0 {

@@ -178,7 +178,7 @@ func (n *Node) summarise(ctx context.Context, shard, limit int) api.Status {
 }
 
 func (n *Node) members(ctx context.Context, v *view) []api.NodeStatus {
-	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	ctx, cancel := n.briefly(ctx, quickWait)
 	defer cancel()
 	return inParallel(len(v.roster.Members), func(i int) api.NodeStatus {
 		member := v.roster.Members[i]
@@ -247,7 +247,7 @@ func (h *held) current(ctx context.Context) bool {
 	if !h.Ready() || h.outpaced.Load() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, quickWait)
+	ctx, cancel := h.n.briefly(ctx, quickWait)
 	defer cancel()
 	return !h.Replica.Drowsy() || h.Barrier(ctx) == nil
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -48,6 +49,7 @@ type Link struct {
 	// and busy when the first was since the link was idle.
 	pulsed, sent, busy time.Time
 	refusal            string
+	distance           distance
 }
 
 // NewLink prepares a link to a service of the peer at addr.
@@ -72,7 +74,9 @@ func (l *Link) Send(head []byte, parts ...[]byte) bool {
 	if now.Sub(l.sent) > busyFor/2 {
 		l.busy = now
 	}
-	l.sent = now
+	if l.sent = now; size == 0 {
+		l.distance.probe(now)
+	}
 	l.queue = append(binary.BigEndian.AppendUint32(l.queue, uint32(size)), head...)
 	for _, part := range parts {
 		l.queue = append(l.queue, part...)
@@ -93,27 +97,29 @@ type LinkState struct {
 	Dropped uint64
 	// Refusal is why the peer turned the last dial away, if it did.
 	Refusal string
+	// RoundTrip is about how long an answer takes. It is 0 for a near peer.
+	RoundTrip time.Duration
 }
 
 // State returns the link's health.
 func (l *Link) State() LinkState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return LinkState{l.up, l.up && l.lively(time.Now()), len(l.queue), l.dropped, l.refusal}
+	return LinkState{l.up, l.up && l.lively(time.Now()), len(l.queue), l.dropped, l.refusal, l.distance.roundTrip()}
 }
 
 func (l *Link) lively(now time.Time) bool {
 	quiet, allowed := now.Sub(l.pulsed), idlePulse+quietAfter
-	if l.pulsed.Sub(l.sent) < busyFor/2 && now.Sub(l.busy) > quietAfter {
+	if l.pulsed.Sub(l.sent) < busyFor/2 && now.Sub(l.busy) > quietAfter+l.distance.roundTrip() {
 		allowed = quietAfter
 	}
 	return quiet < allowed
 }
 
-// rouse makes the pulses quick, with an empty message if need be.
+// rouse makes the pulses quick, and measures the link, with an empty message if need be.
 func (l *Link) rouse() {
 	l.mu.Lock()
-	due := l.up && time.Since(l.sent) > busyFor/4
+	due := l.up && (time.Since(l.sent) > busyFor/4 || l.distance.due(time.Now()))
 	l.mu.Unlock()
 	if due {
 		l.Send(nil)
@@ -182,6 +188,7 @@ func (l *Link) setUp(up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.up, l.queue, l.pulsed = up, nil, time.Now()
+	l.distance.connect()
 }
 
 // carry writes the queue to conn until either fails.
@@ -189,9 +196,10 @@ func (l *Link) carry(ctx context.Context, conn net.Conn) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	go func() { fail(l.awaitSilence(conn)) }()
 	l.setUp(true)
 	defer l.setUp(false)
+	go func() { fail(l.awaitSilence(conn)) }()
+	l.rouse()
 	var batch []byte
 	for {
 		select {
@@ -221,11 +229,13 @@ func (l *Link) awaitSilence(conn net.Conn) error {
 		if err := conn.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
 			return err
 		}
-		if _, err := conn.Read(b); err != nil {
+		n, err := io.ReadAtLeast(conn, b, 1)
+		if err != nil {
 			return err
 		}
 		l.mu.Lock()
 		l.pulsed = time.Now()
+		l.distance.pulsed(b[n-1], l.pulsed)
 		l.mu.Unlock()
 	}
 }
@@ -235,8 +245,12 @@ func (l *Link) awaitSilence(conn net.Conn) error {
 // shown its start now and then. The caller closes conn.
 func Receive(conn net.Conn, deliver, arriving func(message []byte)) error {
 	heard := make(chan struct{}, 1)
-	go sendPulses(conn, heard)
+	var probes atomic.Uint32
+	go sendPulses(conn, heard, &probes)
 	return readMessages(bufio.NewReaderSize(conn, 256<<10), func(message []byte) {
+		if len(message) == 0 {
+			probes.Add(1)
+		}
 		select {
 		case heard <- struct{}{}:
 		default:
@@ -248,9 +262,9 @@ func Receive(conn net.Conn, deliver, arriving func(message []byte)) error {
 }
 
 // sendPulses returns once conn fails.
-func sendPulses(conn net.Conn, heard <-chan struct{}) {
+func sendPulses(conn net.Conn, heard <-chan struct{}, probes *atomic.Uint32) {
 	for busyUntil := time.Now().Add(busyFor); ; {
-		if _, err := conn.Write([]byte{0}); err != nil {
+		if _, err := conn.Write([]byte{byte(probes.Load())}); err != nil {
 			return
 		}
 		time.Sleep(pulse)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -20,11 +22,22 @@ type election struct {
 	// acked is the last entry acknowledged to this term's leader since boot.
 	acked   uint64
 	ackedAt ticks
+	// roundTrip is how far the other members are said to be.
+	roundTrip ticks
 }
 
 const maxDoublings = 4
 
 func (c *Core) timeout() ticks { return toTicks(c.cfg.ElectionTimeout) }
+
+// SetRoundTrip is Replica.SetRoundTrip.
+func (c *Core) SetRoundTrip(d time.Duration) { c.election.roundTrip = ticks(d / TickEvery) }
+
+// handsOverFar reports whether the lead is being passed on, and that takes too long for the leader's usual patience.
+// If it gave up, it would take more entries, and its heir would lose the election that has already begun.
+func (c *Core) handsOverFar() bool {
+	return c.election.roundTrip > c.timeout()/2 && c.raft.BasicStatus().LeadTransferee != 0
+}
 
 func (c *Core) tickElection() {
 	e := &c.election
@@ -33,7 +46,7 @@ func (c *Core) tickElection() {
 		e.leaderAt = c.now
 		// A new leader's clock runs slow, or on a slow network it would step
 		// down for want of a quorum before the first answers could arrive.
-		if c.committedInTerm() || c.now%3 == 0 {
+		if c.committedInTerm() && !c.handsOverFar() || c.now%3 == 0 {
 			c.raft.Tick()
 		}
 	case c.leader != 0:
@@ -118,7 +131,7 @@ func (c *Core) noteBallot(newTerm bool) {
 		e.ballots++
 	}
 	wait := c.timeout() / 2 << min(max(e.ballots-1, 0), maxDoublings)
-	e.ballotUntil = c.now + wait + ticks(c.rand.Int64N(int64(wait)+1))
+	e.ballotUntil = c.now + e.roundTrip*3/2 + wait + ticks(c.rand.Int64N(int64(wait)+1))
 }
 
 func (c *Core) noteRole(s *raft.SoftState) {

@@ -202,6 +202,9 @@ func (r *Replica) Lags() bool {
 // TransferLeader has a leader hand over to another voter, if that one is ready.
 func (r *Replica) TransferLeader(to uint64) { r.do(func(c *Core) { c.TransferLeader(to) }) }
 
+// SetRoundTrip says how far the other members are, so that ballots and handovers get time to finish.
+func (r *Replica) SetRoundTrip(d time.Duration) { r.do(func(c *Core) { c.SetRoundTrip(d) }) }
+
 // Rebuild discards the Machine's state, and copies a peer's checkpoint in its place.
 func (r *Replica) Rebuild() { r.do((*Core).Rebuild) }
 
