@@ -46,7 +46,7 @@ type held struct {
 	// inTouchAt is when the replica last had a leader, with no change of rules unheard of.
 	inTouchAt atomic.Int64
 	detour    detour
-	// copied is an instant by which every other shard had all that it needs of this one's, or 0.
+	// copied is an instant by which every other shard had all that it needs of this one's, and this one of theirs, or 0.
 	copied atomic.Int64
 	// These are flush intervals. See ingest.Replicated.
 	ownWish, othersWish atomic.Int64

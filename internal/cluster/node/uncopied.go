@@ -12,23 +12,44 @@ import (
 )
 
 // A shard keeps what another has yet to copy for as long as it has room, or that one might never know what it has
-// missed. So a leader keeps asking the others how far they are, and says so in its ticks.
+// missed. So a leader keeps asking the others how far they are, and says so in its ticks. It also keeps its own for as long
+// as it has yet to copy another's, or a process that has left would be forgotten before its partners came.
 
 // The others are asked at each step of expiry, within these bounds.
 const quickestSurvey, slowestSurvey = 250 * time.Millisecond, 5 * time.Second
+
+// partnerPatience is how much later than a process's last event its partners' may be saved, and still find it.
+const partnerPatience = 5 * time.Second
 
 var uncopiedCall = shardCall[int, time.Duration]{"uncopied", quickWait}
 
 // uncopied is for entry.Tick.
 func (h *held) uncopied() time.Duration {
-	switch at := h.copied.Load(); {
-	case len(h.n.view.Load().roster.Shards) == 1:
+	if len(h.n.view.Load().roster.Shards) == 1 {
 		return 0
-	case at == 0:
-		return math.MaxInt64
-	default:
-		return time.Duration(socktime.Now() - at)
 	}
+	return sinceOrEver(h.copied.Load())
+}
+
+// sinceOrEver takes the instant 0 for one that has never been.
+func sinceOrEver(at int64) time.Duration {
+	if at == 0 {
+		return math.MaxInt64
+	}
+	return time.Duration(socktime.Now() - at)
+}
+
+// partnersUpTo returns an instant such that the partners of all that was saved before it have been copied, or 0.
+func (h *held) partnersUpTo(sources []int) int64 {
+	upTo, patience := socktime.Now(), min(cmp.Or(h.n.cfg.Retain, partnerPatience), partnerPatience)
+	for _, home := range sources {
+		ago, ever := h.importer.Uncopied(home)
+		if !ever {
+			return 0
+		}
+		upTo = min(upTo, socktime.Now()-int64(ago+2*outpacedAfter+patience))
+	}
+	return upTo
 }
 
 func (h *held) surveyCopies(ctx context.Context) {
@@ -50,8 +71,8 @@ func (h *held) surveyCopies(ctx context.Context) {
 		for shard, at := range upTo {
 			known[shard] = at
 		}
-		h.copied.Store(slices.Min(upTo))
-		was, behind := age, h.uncopied()
+		h.copied.Store(min(slices.Min(upTo), h.partnersUpTo(layout.Sources(h.shard))))
+		was, behind := age, sinceOrEver(slices.Min(upTo))
 		if age = h.Machine.Usage().Age; age < was && behind > max(age, slowestSurvey) && !warned {
 			h.log.Warn("the disk budget has expired history that another shard may have yet to copy; violations across the two in that time may get no verdict",
 				"other", slices.Index(upTo, slices.Min(upTo)), "kept", age)

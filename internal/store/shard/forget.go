@@ -9,7 +9,7 @@ import (
 // mostForOthers is the count of processes past which none is kept for another shard's sake.
 const mostForOthers = 1 << 18
 
-// keptForOthers is how long those that have left are kept, because another shard may have yet to copy them.
+// keptForOthers is how long those that have left are kept, because another shard may have yet to copy them, or this one their partners.
 func (m *Machine) keptForOthers(t *entry.Tick) time.Duration {
 	if m.overflows() || m.history.Processes() > mostForOthers {
 		return 0

@@ -93,7 +93,7 @@ type Tick struct {
 	// fill. Zero means no limit.
 	Retain time.Duration
 	Disk   uint64
-	// Uncopied is how long ago every other shard was last known to have copied all that it needs.
+	// Uncopied is how long ago this shard and every other were last known to have copied all that they need of each other.
 	Uncopied time.Duration
 }
 
