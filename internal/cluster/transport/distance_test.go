@@ -54,7 +54,7 @@ func linkTo(t *testing.T, delay time.Duration) (*Link, *farEnd) {
 func TestAFarPeerIsNotTakenForQuietWhenItsLinkWakes(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
-	ago := func(ms time.Duration) time.Time { return now.Add(-ms * time.Millisecond) }
+	ago := func(ms int) time.Time { return now.Add(-time.Duration(ms) * time.Millisecond) }
 	l := &Link{pulsed: ago(600), sent: ago(250), busy: ago(250)}
 	if l.lively(now) {
 		t.Error("a near peer is still lively")
