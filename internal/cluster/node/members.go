@@ -105,7 +105,7 @@ func (n *Node) learnRoster(ctx context.Context) error {
 
 func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Roster, error) {
 	return h.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
-		next, err := current.Change(change.Add, change.Drain)
+		next, err := current.Change(change.Add, change.Drain, h.n.down()...)
 		if err != nil {
 			return nil, api.Errorf(api.CodeConflict, "%v", err)
 		}
@@ -116,6 +116,16 @@ func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Ros
 		}
 		return next, nil
 	})
+}
+
+// down lists the members that this node has no link to.
+func (n *Node) down() (ids []uint64) {
+	for id, p := range n.view.Load().peers {
+		if !p.link.State().Up {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // changeRoster commits what change makes of the newest roster, unless that is the same.

@@ -51,8 +51,8 @@ func countProcesses(set *rules.Set) int {
 // Spread returns the nodes of each shard, with its preferred leader first. It
 // starts from the current sets, which may be nil, drops the nodes that are not
 // listed, and moves as few replicas as evens out the rest. Shard 0 of a new
-// cluster gets the first nodes.
-func Spread[Node comparable](current [][]Node, nodes []Node) [][]Node {
+// cluster gets the first nodes. A node that is down gets a replica only if no other can take it, since the move would wait for it.
+func Spread[Node comparable](current [][]Node, nodes []Node, down ...Node) [][]Node {
 	sets, held := make([][]Node, len(current)), map[Node]int{}
 	for shard, set := range current {
 		for _, node := range set {
@@ -64,13 +64,13 @@ func Spread[Node comparable](current [][]Node, nodes []Node) [][]Node {
 	}
 	for shard := range sets {
 		for len(sets[shard]) < min(Replicas, len(nodes)) {
-			node := least(outside(nodes, sets[shard]), held)
+			node := least(preferUp(outside(nodes, sets[shard]), down), held)
 			sets[shard] = append(sets[shard], node)
 			held[node]++
 		}
 	}
 	for moved := true; moved; {
-		moved = moveOne(sets, nodes, held)
+		moved = moveOne(sets, preferUp(nodes, down), held)
 	}
 	leads := map[Node]int{}
 	for _, set := range sets {
@@ -97,6 +97,14 @@ func moveOne[Node comparable](sets [][]Node, nodes []Node, held map[Node]int) bo
 		}
 	}
 	return false
+}
+
+// preferUp leaves out the nodes that are down, unless all are.
+func preferUp[Node comparable](nodes, down []Node) []Node {
+	if up := outside(nodes, down); len(up) > 0 {
+		return up
+	}
+	return nodes
 }
 
 func least[Node comparable](nodes []Node, count map[Node]int) Node {

@@ -178,12 +178,12 @@ func (r *Roster) staying() (ids []uint64) {
 	return ids
 }
 
-func (r *Roster) spread() [][]uint64 {
+func (r *Roster) spread(down ...uint64) [][]uint64 {
 	current := make([][]uint64, len(r.Shards))
 	for shard, seats := range r.Shards {
 		current[shard] = seats.Holders
 	}
-	return Spread(current, r.staying())
+	return Spread(current, r.staying(), down...)
 }
 
 func (r *Roster) next() *Roster {
@@ -194,8 +194,8 @@ func (r *Roster) next() *Roster {
 }
 
 // Change adds a list of addresses, with commas between, and drains one. Either may be empty.
-// It evens out the shards. Asking for what is already under way changes nothing.
-func (r *Roster) Change(add, drain string) (*Roster, error) {
+// It evens out the shards among the members that are not down. Asking for what is already under way changes nothing.
+func (r *Roster) Change(add, drain string, down ...uint64) (*Roster, error) {
 	next := r.next()
 	for address := range strings.SplitSeq(add, ",") {
 		if address != "" && address == drain {
@@ -218,14 +218,14 @@ func (r *Roster) Change(add, drain string) (*Roster, error) {
 	if left := len(next.staying()); left < min(Replicas, len(r.staying())) {
 		return nil, fmt.Errorf("that would leave %d nodes, and a shard needs %d; add or replace a node instead", left, Replicas)
 	}
-	next.even()
+	next.even(down...)
 	return next, nil
 }
 
 // even spreads the replicas. The halves of a split that is under way must stay together.
-func (r *Roster) even() {
+func (r *Roster) even(down ...uint64) {
 	youngest := r.Shards[len(r.Shards)-1]
-	for shard, holders := range r.spread() {
+	for shard, holders := range r.spread(down...) {
 		if seats := r.Shards[shard]; !youngest.Young || !seats.Young && shard != youngest.Split.Parent {
 			r.Shards[shard] = seats.give(holders)
 		}

@@ -66,3 +66,24 @@ func TestBusyShardsArePartedAndThenLeftAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainGivesNothingToAMemberThatIsDownIfAnotherCanTakeIt(t *testing.T) {
+	addresses := []string{"a", "b", "c", "d", "e", "f", "g"}
+	for nodes := 4; nodes <= len(addresses); nodes++ {
+		for shards := 1; shards <= 6; shards++ {
+			first := Found(7, addresses[:nodes], shards)
+			for pair := range nodes * nodes {
+				drained, down := addresses[pair/nodes], first.ID(addresses[pair%nodes])
+				next, err := first.Change("", drained, down)
+				if err != nil {
+					t.Fatal(err)
+				}
+				for shard, seats := range next.Shards {
+					if len(seats.Holders) != Replicas || nodes > 4 && slices.Contains(seats.Coming, down) {
+						t.Errorf("of %d nodes %s is drained and %d is down, and shard %d of %d has %+v", nodes, drained, down, shard, shards, seats)
+					}
+				}
+			}
+		}
+	}
+}
