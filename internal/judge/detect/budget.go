@@ -21,6 +21,8 @@ const (
 	eventWork, frameEvents = 8, 16
 	// spareWork is paid at a Step that follows no frames. It is also the most that a rule saves.
 	spareWork = 32 << 10
+	// More than mostSpared rules that are behind share the spareWork of so many, so that a Step stays short.
+	mostSpared = 4
 	// A turn may use from leastTurn to longestTurn, by how many share the rule's credit.
 	leastTurn, longestTurn = 4, 16 << 10
 	// overdraft multiplies the even share of a predicate that frames woke, since most need far less.
@@ -77,6 +79,24 @@ func (d *Detector) pay(o *track.Offer) {
 	d.fed = true
 	for _, reader := range d.watchersOf(o.Track).readers {
 		reader.rule.credit += eventWork * (o.Frame.Count + frameEvents)
+	}
+}
+
+// paySpare credits the rules for so many steps that follow no frames.
+func (d *Detector) paySpare(steps int) {
+	behind := 0
+	for _, r := range d.active {
+		if r.behind() {
+			behind++
+		}
+	}
+	work := steps * spareWork
+	for _, r := range d.active {
+		if r.behind() {
+			r.credit += (work*min(behind, mostSpared) + behind - 1) / behind
+		} else {
+			r.credit += min(work, spareWork)
+		}
 	}
 }
 

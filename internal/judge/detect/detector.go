@@ -219,9 +219,7 @@ func (d *Detector) StepOn(extra int) (more bool, err error) {
 			d.openAccount(j.rule)
 		}
 	}
-	for _, r := range d.active {
-		r.credit += extra * spareWork
-	}
+	d.paySpare(extra)
 	d.fed = false
 	// A failure of History is kept, and reported below.
 	_ = d.store.Guard(d.loosenWaiting)

@@ -140,7 +140,7 @@ func (g *Group) tick(now time.Duration) {
 	}
 	every := tickEvery
 	if t.backlog.Load() {
-		every = longestTick
+		every = t.spare.patience()
 	}
 	// Half a step of slack keeps ticks from slipping to the step after.
 	if now-t.last < every-stepEvery/2 && !t.due() && t.opened {

@@ -7,8 +7,12 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// longestCatchUp is the most time that a tick is given for extra steps.
-const longestCatchUp = 100 * time.Millisecond
+const (
+	// longestCatchUp is the most time that a tick is given for extra steps.
+	longestCatchUp = 100 * time.Millisecond
+	// longestPatience bounds the wait for a tick that may be lost, since the last may have been slow only for a pause.
+	longestPatience = 3 * time.Second
+)
 
 // spareTime turns the time in which the machine waits for entries into steps for a
 // detector that is behind. At one step a tick, it would catch up no faster than the
@@ -43,4 +47,12 @@ func (s *spareTime) grant(elapsed time.Duration) entry.Steps {
 		return 0
 	}
 	return entry.Steps(min(idle*time.Duration(s.steps)/s.took, 4*time.Duration(s.steps), entry.MaxSteps))
+}
+
+// patience is how long a tick may be unapplied before the next follows it, while there is a backlog.
+// Ticks that came faster than they are applied would queue without end, ahead of all frames.
+func (s *spareTime) patience() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return min(max(longestTick, 2*s.took), longestPatience)
 }

@@ -38,3 +38,14 @@ func TestIdleTimeGoesToCatchingUp(t *testing.T) {
 		}
 	}
 }
+
+func TestTicksThatAreNotAppliedComeNoFasterThanTheyCanBe(t *testing.T) {
+	for _, took := range []time.Duration{time.Millisecond, longestTick, time.Second} {
+		var s spareTime
+		s.applied(took, true, 0, true)
+		s.applied(time.Millisecond, false, 0, true)
+		if got, want := s.patience(), max(longestTick, 2*took); got != want {
+			t.Errorf("after a tick that took %v, the next is waited for for %v, want %v", took, got, want)
+		}
+	}
+}
