@@ -16,6 +16,16 @@ import (
 // spoilIdleEvent restarts a lone node with bits flipped in the event that expiry has copied forward, which spans blocks.
 func spoilIdleEvent(t *testing.T, offsets ...int) (m *member, note string) {
 	t.Helper()
+	return harmIdleEvent(t, func(disk *vfs.Mem, name string, _ []byte, at int) {
+		for _, offset := range offsets {
+			disk.FlipBit(name, int64(at+offset))
+		}
+	})
+}
+
+// harmIdleEvent shows harm each file that has the event, and where.
+func harmIdleEvent(t *testing.T, harm func(disk *vfs.Mem, name string, data []byte, at int)) (m *member, note string) {
+	t.Helper()
 	m = plan(t, 1, 1, ring(3))[0]
 	m.config.Retain, m.config.Disk, m.config.TrustDisk = 200*time.Millisecond, 1<<20, true
 	startAll([]*member{m})
@@ -32,9 +42,7 @@ func spoilIdleEvent(t *testing.T, offsets ...int) (m *member, note string) {
 	m.stop()
 	for _, name := range m.disk().Names() {
 		if data, _ := vfs.ReadFile(m.disk(), name); strings.Contains(name, "/history-") && bytes.Contains(data, []byte(note)) {
-			for _, offset := range offsets {
-				m.disk().FlipBit(name, int64(bytes.LastIndex(data, []byte(note))+offset))
-			}
+			harm(m.disk(), name, data, bytes.LastIndex(data, []byte(note)))
 		}
 	}
 	m.start()
@@ -46,10 +54,38 @@ func TestALoneNodeMendsAnIdleProcessesLastEventAndGoesOn(t *testing.T) {
 	t.Parallel()
 	m, note := spoilIdleEvent(t, 50)
 	await.Until(t, "the file to be mended", func() bool { return strings.Contains(m.log.String(), "was mended") })
+	m.goesOnWith(note)
+}
+
+// goesOnWith checks the idle process's event, before and after expiry has copied it forward once more.
+func (m *member) goesOnWith(note string) {
+	m.t.Helper()
+	before := m.disk().Names()
 	m.send(line("later", 1, 1))
 	if !strings.Contains(m.events("idle"), note) {
-		t.Error("the event is not as it was saved")
+		m.t.Error("the event is not as it was saved")
 	}
+	await.Until(m.t, "the mended files to expire", func() bool { return !m.keepsHistoryOf(before) })
+	if !strings.Contains(m.events("idle"), note) {
+		m.t.Error("the event is not copied forward as it was saved")
+	}
+}
+
+func (m *member) keepsHistoryOf(names []string) bool {
+	return slices.ContainsFunc(m.disk().Names(), func(name string) bool {
+		return strings.Contains(name, "/history-") && slices.Contains(names, name)
+	})
+}
+
+func TestALoneNodeMendsAFileThatIsCutShort(t *testing.T) {
+	t.Parallel()
+	m, note := harmIdleEvent(t, func(disk *vfs.Mem, name string, data []byte, _ int) {
+		if err := vfs.WriteFile(disk, name, data[:len(data)-1000]); err != nil {
+			t.Fatal(err)
+		}
+	})
+	await.Until(t, "the file to be mended", func() bool { return strings.Contains(m.log.String(), "was mended") })
+	m.goesOnWith(note)
 }
 
 func TestALoneNodeGoesOnWithTwoBadBlocksInAnIdleProcessesLastEvent(t *testing.T) {
@@ -62,9 +98,7 @@ func TestALoneNodeGoesOnWithTwoBadBlocksInAnIdleProcessesLastEvent(t *testing.T)
 		if err := m.Ready(t.Context()); err != nil && strings.Contains(err.Error(), "left as it is") {
 			stopped = err
 		}
-		return stopped != nil || !slices.ContainsFunc(m.disk().Names(), func(name string) bool {
-			return strings.Contains(name, "/history-") && slices.Contains(before, name)
-		})
+		return stopped != nil || !m.keepsHistoryOf(before)
 	})
 	if stopped != nil {
 		bug.Shows("it stops: %v", stopped)

@@ -97,10 +97,16 @@ func (s shelf) path(name string) string { return path.Join(s.dir, machineDir, na
 
 // read returns the saved manifest, which is zero if there is none.
 func (s shelf) read() (manifest, error) {
-	b, err := vfs.ReadSealed(s.fs, s.manifestPath())
+	m, err := s.readFrom(s.manifestPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return manifest{}, nil
-	} else if err != nil {
+	}
+	return m, err
+}
+
+func (s shelf) readFrom(name string) (manifest, error) {
+	b, err := vfs.ReadSealed(s.fs, name)
+	if err != nil {
 		return manifest{}, err
 	}
 	r := varint.NewReader(b)
@@ -145,7 +151,8 @@ func (s shelf) prepare(machine Machine) (manifest, error) {
 }
 
 // firstSum gives a checksum and a parity to a file that has had none. One that is already damaged gets a wrong
-// checksum, so that it fails every check from now on, and is replaced rather than passed on.
+// checksum, so that it fails every check from now on, and is replaced rather than passed on. It gets no parity,
+// which tells a peer that the checksum says nothing of its own file.
 func (s shelf) firstSum(f *File, machine Machine) error {
 	return s.withFile(f.Name, func(file vfs.File) error {
 		sum, parity, err := survey(file, f.Size)
@@ -156,7 +163,7 @@ func (s shelf) firstSum(f *File, machine Machine) error {
 		}
 		sound, err := auditor.Sound(f.Name, io.NewSectionReader(file, 0, f.Size))
 		if !sound {
-			f.Sum = ^sum
+			f.Sum, f.Parity = ^sum, ""
 		}
 		return err
 	})
@@ -206,28 +213,40 @@ func (s shelf) remove(names []string) (trash vfs.Trash, err error) {
 	return trash, err
 }
 
-// rewind leaves the Machine's folder with exactly the given files.
+// rewind leaves the Machine's folder with exactly the given files. What is missing of them is filled with
+// zeros, and reported this once. From then on it is damage like any other, which need not keep the Machine closed.
 func (s shelf) rewind(files []File) error {
 	names, err := s.fs.List(s.path(""))
 	if err != nil {
 		return err
 	}
+	var damage error
 	for _, want := range files {
-		err := s.withFile(want.Name, func(f vfs.File) error {
-			switch size, err := f.Size(); {
-			case err != nil || size == want.Size:
-				return err
-			case size < want.Size:
-				return fmt.Errorf("%s is cut short: %w", s.path(want.Name), vfs.ErrDamaged)
-			}
-			return f.Truncate(want.Size)
-		})
+		had, err := s.resize(want)
 		if err != nil {
 			return err
 		}
+		if had < want.Size {
+			damage = &FileError{want.Name, fmt.Errorf("%s has only %d of its %d bytes: %w", s.path(want.Name), had, want.Size, vfs.ErrDamaged)}
+		}
 	}
 	trash, err := s.remove(unlisted(names, files))
-	return errors.Join(err, trash.Close())
+	return errors.Join(damage, err, trash.Close())
+}
+
+// resize returns the size that the file had.
+func (s shelf) resize(want File) (had int64, _ error) {
+	f, err := s.fs.Open(s.path(want.Name))
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = s.fs.Create(s.path(want.Name))
+	}
+	if err != nil {
+		return 0, err
+	}
+	if had, err = f.Size(); err == nil && had != want.Size {
+		err = f.Truncate(want.Size)
+	}
+	return had, errors.Join(err, f.Close())
 }
 
 // discard deletes the checkpoint and then its files.

@@ -131,13 +131,16 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 	if o.id != f.id || f.id == 0 || f.offer != nil {
 		return
 	}
+	a := &c.applier
+	if !a.mustCopy {
+		o = o.knowing(a.saved.Files)
+	}
 	first, _ := c.log.Bounds()
 	if !o.manifest.suits(first) || !c.worthCopying(o.manifest) || !c.completes(o) {
 		c.endFetch(repeatRequestAfter)
 		return
 	}
 	c.cfg.Logger.Info("copying a checkpoint", "from", c.cfg.Name(f.lender), "index", o.manifest.Index)
-	a := &c.applier
 	f.offer, f.movedAt, f.stock = o, c.now, &stock{shelf: c.shelf(), offer: o}
 	if a.mustClose = true; !a.mustCopy {
 		f.stock.own = a.saved.Files
@@ -148,6 +151,19 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 	}
 	f.chunkBytes = c.smallestChunk()
 	c.requestChunk(f.chunkBytes)
+}
+
+// knowing returns the offer with the borrower's own checksums for the files whose true ones the lender never had.
+func (o *copyOffer) knowing(own []File) *copyOffer {
+	known := *o
+	known.manifest.Files = slices.Clone(o.manifest.Files)
+	for i, theirs := range o.manifest.Files {
+		j := slices.IndexFunc(own, func(f File) bool { return f.Name == theirs.Name && f.Size == theirs.Size })
+		if theirs.Parity == "" && j >= 0 {
+			known.manifest.Files[i] = own[j]
+		}
+	}
+	return &known
 }
 
 // completes reports whether this member has what the lender cannot give. Only one that is itself damaged takes such an offer.

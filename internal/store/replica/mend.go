@@ -2,7 +2,6 @@ package replica
 
 import (
 	"crypto/subtle"
-	"errors"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -18,8 +17,11 @@ const blockBytes = 4096
 // Parity is the XOR of a file's blocks. It is as long as the first of them.
 type Parity []byte
 
-// Add takes in the bytes at an offset of the file.
+// Add takes in the bytes at an offset of the file. A file that has begun without a parity gets none.
 func (p *Parity) Add(offset int64, data []byte) {
+	if offset > 0 && len(*p) == 0 {
+		return
+	}
 	if missing := int(min(offset+int64(len(data)), blockBytes)) - len(*p); missing > 0 {
 		*p = append(*p, make([]byte, missing)...)
 	}
@@ -64,12 +66,13 @@ func survey(f vfs.File, size int64) (sum uint32, parity Parity, _ error) {
 
 // badBlock finds the block of a file in which the flipped bits make the given difference to its checksum.
 // A CRC is linear, so that difference depends only on the bits and on how many bytes follow them.
+// The last block is counted from the end, so that it covers as much as can be of a file that was cut short.
 func badBlock(size int64, flipped []byte, difference uint32) (offset int64, found bool) {
 	extend := func(change uint32, b []byte) uint32 { return ^varint.Sum(^change, b) }
 	last, zeros := (size-1)/blockBytes*blockBytes, make([]byte, blockBytes)
 	rest := size - last
-	if extend(0, flipped[:rest]) == difference && slices.Equal(flipped[rest:], zeros[rest:len(flipped)]) {
-		return last, true
+	if extend(extend(0, flipped[rest:]), flipped[:rest]) == difference {
+		return size - int64(len(flipped)), true
 	}
 	change := extend(extend(0, flipped), zeros[:rest])
 	for offset = last - blockBytes; offset >= 0; offset -= blockBytes {
@@ -79,6 +82,19 @@ func badBlock(size int64, flipped []byte, difference uint32) (offset int64, foun
 		change = extend(change, zeros)
 	}
 	return 0, false
+}
+
+// flipBack puts right the part of a range that lies in its first block.
+func flipBack(f vfs.File, size int64, flipped []byte, from, to int64) error {
+	start := from / blockBytes * blockBytes
+	block := make([]byte, min(size-start, blockBytes))
+	if err := readBlock(f, block, start); err != nil {
+		return err
+	}
+	part := block[from-start : min(to-start, int64(len(block)))]
+	subtle.XORBytes(part, part, flipped[from-start:])
+	_, err := f.WriteAt(block, start)
+	return err
 }
 
 // mend puts a file right if just one of its blocks is wrong, and reports whether it did.
@@ -93,14 +109,13 @@ func (s shelf) mend(want File) (mended bool, err error) {
 		if !found {
 			return nil
 		}
-		block := make([]byte, min(want.Size-offset, blockBytes))
-		if err := readBlock(f, block, offset); err != nil {
-			return err
+		for at, end := offset, offset+int64(len(flipped)); at < end; at += blockBytes - at%blockBytes {
+			if err := flipBack(f, want.Size, flipped, at, end); err != nil {
+				return err
+			}
 		}
-		subtle.XORBytes(block, block, flipped)
-		_, err = f.WriteAt(block, offset)
 		mended = true
-		return errors.Join(err, f.Sync())
+		return f.Sync()
 	})
 	return mended && err == nil, err
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -32,20 +33,50 @@ func TestAnyOneBlockIsMendedAndTwoAreLeftAlone(t *testing.T) {
 				block[from+j] ^= byte(1 + random.IntN(255))
 			}
 		}
-		s := shelf{vfs.NewMem(1), "d"}
-		if err := s.fs.MkdirAll(s.path("")); err != nil {
-			t.Fatal(err)
-		}
-		if err := vfs.WriteFile(s.fs, s.path("f"), spoilt); err != nil {
-			t.Fatal(err)
-		}
-		mended, err := s.mend(File{"f", int64(len(sound)), varint.Sum(0, sound), string(parity)})
-		want := sound
-		if len(bad) > 1 {
+		got, mended := mendCopy(t, sound, spoilt, parity)
+		// The last block's worth of bytes counts as one, wherever it begins.
+		tail := max(len(sound)-blockBytes, 0)
+		want, mendable := sound, len(bad) == 1 || bytes.Equal(sound[:tail], spoilt[:tail])
+		if !mendable {
 			want = spoilt
 		}
-		if got, _ := vfs.ReadFile(s.fs, s.path("f")); err != nil || mended != (len(bad) == 1) || !bytes.Equal(got, want) {
-			t.Fatalf("%d bytes with blocks %v bad: mended is %t, with error %v", len(sound), bad, mended, err)
+		if mended != mendable || !bytes.Equal(got, want) {
+			t.Fatalf("%d bytes with blocks %v bad: mended is %t", len(sound), bad, mended)
+		}
+	}
+}
+
+// mendCopy returns what a start and a mend make of a spoilt file.
+func mendCopy(t *testing.T, sound, spoilt []byte, parity Parity) (got []byte, mended bool) {
+	t.Helper()
+	s, want := shelf{vfs.NewMem(1), "d"}, File{"f", int64(len(sound)), varint.Sum(0, sound), string(parity)}
+	if err := errors.Join(s.fs.MkdirAll(s.path("")), vfs.WriteFile(s.fs, s.path("f"), spoilt)); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.rewind([]File{want}); errors.As(err, new(*FileError)) != (len(spoilt) < len(sound)) {
+		t.Fatalf("with %d bytes of %d: %v", len(spoilt), len(sound), err)
+	}
+	mended, err := s.mend(want)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, _ = vfs.ReadFile(s.fs, s.path("f"))
+	return got, mended
+}
+
+func TestAFileThatHasLostUpToABlockAtItsEndIsMended(t *testing.T) {
+	t.Parallel()
+	source := rand.NewChaCha8([32]byte{2})
+	for _, size := range []int{1, 100, blockBytes, blockBytes + 1, 2 * blockBytes, 3*blockBytes + 100} {
+		sound := make([]byte, size)
+		_, _ = source.Read(sound)
+		var parity Parity
+		parity.Add(0, sound)
+		for _, lost := range []int{1, 2, 101, blockBytes, blockBytes + 100} {
+			lost = min(lost, size)
+			if got, mended := mendCopy(t, sound, sound[:size-lost], parity); mended != (lost <= blockBytes) || mended != bytes.Equal(got, sound) {
+				t.Errorf("%d bytes less %d: mended is %t", size, lost, mended)
+			}
 		}
 	}
 }

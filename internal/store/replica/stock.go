@@ -112,9 +112,19 @@ func (s shelf) copies() (paths []string, _ error) {
 	return paths, err
 }
 
-func (s shelf) adopt() error {
+// amend checks the copied manifest, and gives it the checksums that the files were held to.
+func (s *stock) amend(copied string) error {
+	m, err := s.readFrom(copied)
+	if err != nil || slices.Equal(m.Files, s.offer.manifest.Files) {
+		return err
+	}
+	m.Files = s.offer.manifest.Files
+	return vfs.WriteFile(s.fs, copied, vfs.Seal(m.append(nil)))
+}
+
+func (s *stock) adopt() error {
 	copied := s.manifestPath() + copySuffix
-	if _, err := vfs.ReadSealed(s.fs, copied); err != nil {
+	if err := s.amend(copied); err != nil {
 		return err
 	}
 	if err := s.fs.SyncDir(s.path("")); err != nil {

@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -29,12 +33,19 @@ func fullPage(n *Node) string {
 // isSound reports whether the node has the file, with every record intact.
 func isSound(n *Node, page string) bool {
 	data, err := vfs.ReadFile(n.Disk, page)
+	sound, _ := new(ledgerMachine).Sound(page, bytes.NewReader(data))
+	return sound && err == nil && len(data) == pageRecords*recordBytes
+}
+
+// Sound implements replica.Auditor.
+func (*ledgerMachine) Sound(_ string, contents io.Reader) (bool, error) {
+	data, err := io.ReadAll(contents)
 	for record := range slices.Chunk(data, recordBytes) {
 		if _, ok := vfs.Unseal(record); !ok {
-			return false
+			return false, err
 		}
 	}
-	return err == nil && len(data) == pageRecords*recordBytes
+	return true, err
 }
 
 func (p play) wantsKept(n *Node, names ...string) {
@@ -146,4 +157,46 @@ func TestMembersThatAreDamagedInDifferentFilesRepairEachOther(t *testing.T) {
 		}
 		p.resume()
 	})
+}
+
+// dropSums leaves a node's checkpoint as an earlier release saved it, with no checksums of its files.
+func (p play) dropSums(n *Node) {
+	data, err := vfs.ReadSealed(n.Disk, "data/checkpoint")
+	r := varint.NewReader(data)
+	for range 4 {
+		r.Uint()
+	}
+	for range r.Count() {
+		_, _ = r.Text(), r.Int()
+	}
+	r.Bytes()
+	if err = errors.Join(err, r.Err(), vfs.WriteFile(n.Disk, "data/checkpoint", vfs.Seal(data[:len(data)-r.Len()]))); err != nil {
+		p.Failf("%v", err)
+	}
+}
+
+func TestMembersThatStartWithDifferentBadFilesRepairEachOther(t *testing.T) {
+	for name, harm := range map[string]func(play, *Node, string){
+		"deleted":           func(_ play, n *Node, page string) { _ = n.Disk.Remove(page) },
+		"before an upgrade": func(p play, n *Node, page string) { n.Disk.FlipBit(page, 30); p.dropSums(n) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(p play) {
+				p.rest()
+				var pages []string
+				for i, n := range p.Nodes[:3] {
+					pages = append(pages, "data/machine/"+pageName(n.Machine.(*ledgerMachine).records-uint64(1+i)*pageRecords))
+					n.Kill()
+					harm(p, n, pages[i])
+				}
+				for _, n := range p.Nodes[:3] {
+					n.Start()
+				}
+				for i, n := range p.Nodes[:3] {
+					p.Await("the repair", 2*time.Minute, func() bool { return isSound(n, pages[i]) })
+				}
+				p.resume()
+			})
+		})
+	}
 }
