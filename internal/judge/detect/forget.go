@@ -39,6 +39,20 @@ func (d *Detector) Forget(age time.Duration) (gone Forgotten) {
 	return gone
 }
 
+// Lingering returns a flag for each process, by its ID, that left over the given time ago and is not listed.
+// After Forget, these are the ones that some predicate may still read. newest is the last of them to leave.
+func (d *Detector) Lingering(age time.Duration) (flags []bool, newest uint32, found bool) {
+	saving, until := d.store.Saving(), int64(math.MinInt64)
+	flags = make([]bool, len(saving))
+	for id, t := range saving {
+		w := d.watchersOf(t)
+		if flags[id] = w.left() && t.Silence()-w.waited > age && !d.listed[t.Name]; flags[id] && w.until >= until {
+			newest, until, found = uint32(id), w.until, true
+		}
+	}
+	return flags, newest, found
+}
+
 // Keeps reports whether any event of the stream has yet to expire.
 func (d *Detector) Keeps(stream event.Stream) bool { return d.store.Keeps(stream) }
 

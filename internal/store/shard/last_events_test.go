@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // crowd has 200 processes each save one event, if they are admitted.
@@ -62,5 +65,54 @@ func TestACrowdThatHasLeftBarsNoNewName(t *testing.T) {
 	}
 	if !m.Admits("new") || m.Usage().Bytes > n.limits.Disk {
 		t.Errorf("after all have left, it holds %+v", m.Usage())
+	}
+}
+
+// leaveBesideSilence has so many of a crowd leave while a process of another rule is silent.
+func leaveBesideSilence(t *testing.T, leaving int) *member {
+	m := newMember(t)
+	s := newStory(t, entry.Version, "epsilon: 5ms\nrules:\n  - {name: other, over: pairs, processes: [a, b], when: a.x == b.x}\n", m)
+	beat := func(processes ...string) {
+		s.now += int64(storyBeat)
+		for _, process := range processes {
+			s.send(process, s.now, "")
+		}
+		s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: storyBeat, Disk: 1 << 20}) })
+	}
+	s.send("a", s.now, `"state":{"x":1}`)
+	s.send("b", s.now, `"state":{"x":2}`)
+	var crowd []string
+	for _, process := range numbered("p", 200) {
+		if beat("a", "b"); m.Admits(process) {
+			s.send(process, s.now, fmt.Sprintf(`"state":{"pad":%q}`, strings.Repeat("x", 15<<10)))
+			crowd = append(crowd, process)
+		}
+	}
+	if m.Admits("new") {
+		t.Fatalf("it is not crowded: %+v", m.Usage())
+	}
+	beat("a")
+	for _, process := range crowd[:min(leaving, len(crowd))] {
+		s.send(process, s.now, `"last":true`)
+	}
+	for range 30 * time.Second / storyBeat {
+		beat("a")
+	}
+	return m
+}
+
+func TestACrowdThatHasLeftBarsNoNewNameThoughAnotherIsSilent(t *testing.T) {
+	t.Parallel()
+	if m := leaveBesideSilence(t, 200); !m.Admits("new") {
+		t.Errorf("after all have left, it holds %+v", m.Usage())
+	}
+}
+
+func TestACrowdThatStaysHasNobodySealed(t *testing.T) {
+	t.Parallel()
+	for _, leaving := range []int{0, 1} {
+		if info, _ := leaveBesideSilence(t, leaving).detector.Process("b"); info.Sealed {
+			t.Errorf("b was sealed to be rid of %d", leaving)
+		}
 	}
 }

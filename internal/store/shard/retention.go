@@ -75,8 +75,12 @@ func (m *Machine) keptBytes() uint64 { return m.totalBytes() - m.retention.expir
 // forward for ever. No expiry frees those, so they must never be enough to fill it.
 func (m *Machine) chargedBytes() uint64 { return m.keptBytes() - m.unchargedBytes() }
 
+func (m *Machine) spooledBytes() uint64 {
+	return m.spools[historySpool].End() - m.retention.expired.historyEnd
+}
+
 func (m *Machine) unchargedBytes() uint64 {
-	spooled := m.spools[historySpool].End() - m.retention.expired.historyEnd
+	spooled := m.spooledBytes()
 	return spooled - min(spooled, m.retention.budget/2)
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -29,5 +30,28 @@ func (m *Machine) sweep(t *entry.Tick) {
 	if m.forget(sweepAfter); r.littered && len(r.marks) < maxMarks {
 		m.mark()
 		r.littered, r.sweptTo = false, r.now
+	}
+	m.pressForLeavers()
+}
+
+// pressForLeavers seals the silent processes that keep those who have left from being forgotten, as a full
+// budget would. It does so only if that frees a step of the budget, and those that stay leave one free.
+func (m *Machine) pressForLeavers() {
+	lingering, newest, found := m.detector.Lingering(sweepAfter)
+	if !found {
+		return
+	}
+	var staying uint64
+	for id, left := range lingering {
+		if !left {
+			staying += m.history.NewestBytes(uint32(id))
+		}
+	}
+	if budget := m.retention.budget; staying+budget/steps > min(budget, m.spooledBytes()) {
+		return
+	}
+	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)
+	for _, name := range laggards {
+		m.detector.GiveUp(name, fullSilence)
 	}
 }

@@ -119,3 +119,10 @@ func (x *Index) Extent(id uint32) (first, end uint64) {
 	}
 	return x.processes[id].first, x.processes[id].end
 }
+
+// NewestBytes is the size of the process's open chunk, which it keeps whatever expires.
+func (x *Index) NewestBytes(id uint32) uint64 {
+	r := varint.NewReader(x.processes[id].open)
+	r.Bytes()
+	return uint64(sizeOf(readPlaces(&r, nil)))
+}
