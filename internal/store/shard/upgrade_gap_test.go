@@ -1,12 +1,16 @@
 package shard
 
 import (
+	"bytes"
+	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/second"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // a is sealed, the rule is changed, and a then returns with an outage from the older rule's time.
@@ -38,5 +42,42 @@ func TestAGapFromBeforeAnUpgradeIsSearchedAgainUnderTheRuleOfItsTime(t *testing.
 	}
 	if len(play(second.EntryVersion)) == 0 {
 		bug.Shows("the outage is not reported")
+	}
+}
+
+// No fix can find the older condition once its entry has expired, though the events of the gap are all still kept.
+func TestTheSecondReleaseKeepsNothingOfAReplacedCondition(t *testing.T) {
+	const retain = 30 * time.Second
+	stored := func(when string) (*member, map[string][]byte) {
+		source := "{epsilon: 5ms, max_silence: 2s, rules: [{name: r, over: all, processes: [a, b], when: %s}]}"
+		s := newStory(t, second.EntryVersion, fmt.Sprintf(source, when), newMember(t))
+		beat := func(d time.Duration, processes ...string) {
+			for range d / time.Second {
+				s.beat(time.Second, processes...)
+				s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Retain: retain}) })
+			}
+		}
+		s.send("a", s.now, `"state":{"down":false,"idle":false}`)
+		s.send("b", s.now, `"state":{"down":true,"idle":true}`)
+		beat(retain, "a", "b")
+		m, gapBegins := s.members[0], s.members[0].index
+		beat(10*time.Second, "b")
+		s.rules(fmt.Sprintf(source, "p.gone"), s.now+1e6)
+		beat(7*time.Second, "b")
+		if m.checkpoint(); m.saved.Oldest <= 1 || m.saved.Oldest > gapBegins {
+			t.Fatalf("the log is kept from entry %d, and the gap begins at %d", m.saved.Oldest, gapBegins)
+		}
+		files := map[string][]byte{}
+		for _, name := range m.disk.Names() {
+			var err error
+			files[name], err = vfs.ReadFile(m.disk, name)
+			m.must(err)
+		}
+		return m, files
+	}
+	down, downFiles := stored("p.down")
+	idle, idleFiles := stored("p.idle")
+	if !bytes.Equal(down.saved.State, idle.saved.State) || !reflect.DeepEqual(downFiles, idleFiles) || !reflect.DeepEqual(down.log.entries, idle.log.entries) {
+		t.Error("the two conditions leave different data, so the older one may be recovered")
 	}
 }
