@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -16,9 +17,14 @@ import (
 )
 
 // checked runs check on the exported events of the processes a and b.
-func (m *member) checked() (all []verdict.Verdict) {
+func (m *member) checked() []verdict.Verdict { return m.checkedOf("a", "b") }
+
+func (m *member) checkedOf(processes ...string) (all []verdict.Verdict) {
 	m.t.Helper()
-	trace := strings.NewReader(m.events("a") + m.events("b"))
+	trace := new(bytes.Buffer)
+	for _, process := range processes {
+		trace.WriteString(m.events(process))
+	}
 	if _, err := check.Run(m.t.Context(), m.config.Rules, trace, func(v *verdict.Verdict) { all = append(all, *v) }); err != nil {
 		m.t.Fatal(err)
 	}
@@ -67,19 +73,37 @@ func TestCheckGoesOnWithoutARetiredMember(t *testing.T) {
 	}
 }
 
-func TestCheckCitesTheWitnessesThatTheClusterDid(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "check-differs")
-	m := startAll(plan(t, 1, 1, "{epsilon: 5ms, rules: [{name: r, over: all, processes: [a, b], when: p.channel == 1}]}"))[0]
+// witnessesOfLateRestarts counts the violations that the cluster and check report, when the
+// members' next runs are saved only after z has gone down beside their last.
+func witnessesOfLateRestarts(t *testing.T, members ...string) (live, checked int) {
+	m := startAll(plan(t, 1, 1, "{epsilon: 5ms, rules: [{name: r, over: all, processes: [z, "+strings.Join(members, ", ")+"], when: p.channel == 1}]}"))[0]
 	at := func(process string, incarnation, seq, millis int, rest string) string {
 		return event(process, seq, 1000*millis, fmt.Sprintf(`"incarnation":%d,%s`, incarnation, rest))
 	}
 	const on, off = `"state":{"channel":1}`, `"state":{"channel":0}`
-	m.send(at("a", 1, 1, 0, on) + at("a", 1, 2, 100, `"last":true`) + at("b", 1, 1, 0, off) + at("b", 1, 2, 103, on) + at("b", 1, 3, 200, off))
+	var last, next string
+	for _, process := range members {
+		last += at(process, 1, 1, 0, on) + at(process, 1, 2, 100, `"last":true`)
+		next += at(process, 2, 1, 101, on) + at(process, 2, 2, 200, off)
+	}
+	m.send(last + at("z", 1, 1, 0, off) + at("z", 1, 2, 103, on) + at("z", 1, 3, 200, off))
 	m.verdicts(client.Query{})
-	m.send(at("a", 2, 1, 101, on) + at("a", 2, 2, 200, off))
-	live, _ := m.verdicts(client.Query{Status: "violated"})
-	if checked := withStatus(verdict.Violated, m.checked()); len(checked) == 1 && len(live) == 2 {
-		bug.Shows("it omits the witness with the earlier run")
+	m.send(next)
+	violations, _ := m.verdicts(client.Query{Status: "violated"})
+	return len(violations), len(withStatus(verdict.Violated, m.checkedOf(append(members, "z")...)))
+}
+
+func TestCheckCitesTheWitnessesThatTheClusterDid(t *testing.T) {
+	t.Parallel()
+	if live, checked := witnessesOfLateRestarts(t, "a"); live != 2 || checked != 2 {
+		t.Errorf("the cluster has %d witnesses and check %d, not one for each run", live, checked)
+	}
+}
+
+func TestCheckCitesTheWitnessesOfManyRestartsThatTheClusterDid(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "check-differs")
+	if live, checked := witnessesOfLateRestarts(t, "a", "b", "c", "d"); checked > 0 && live > checked {
+		bug.Shows("it omits the witnesses with the earlier runs")
 	}
 }

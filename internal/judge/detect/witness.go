@@ -96,6 +96,9 @@ func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
 // settle publishes the witness that the members' latest satisfying intervals lead
 // to, if there is one. It reports false if it must wait.
 func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
+	if !w.citeEarlierRuns(h, cites, measured) {
+		return false
+	}
 	f := w.narrow(h, cites, w.resume(h, cites))
 	if h.turn.more {
 		return false
