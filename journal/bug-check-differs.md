@@ -12,12 +12,18 @@ joined all those of a file into one long gap. It now keeps a list.
 The tests are `TestCheckDoubtsTheTimeOfASecondHolder`, `TestCheckGoesOnWithoutARetiredMember`, `TestOnlyContestedTimeIsDoubted` and `TestAGroupGoesOnWithoutAMemberThatLeft`.
 The cost is that an older `check` or `send` refuses a line with one of those fields.
 
-## Open: a second witness after a quick restart
+## Fixed: a second witness after a quick restart
 
-The cluster cites a member's earlier run, and then its next. `check` sees both runs at once, and cites only the next. Both witnesses are valid, and no violation is missed.
-`TestCheckCitesTheWitnessesThatTheClusterDid` is an expected failure.
+The cluster cited a member's earlier run, and then its next. `check` saw both runs at once, and cited only the next. Both witnesses are valid, and no violation was missed.
 
 The cluster cannot omit the first. Take two runs with the same saved events for 10 s after the member closes. In one it never returns, and the first witness is the only report of a true violation, which is due by then.
-In the other its next run is saved later. `check` could match only by reporting a second, weaker witness at every quick restart, which a cluster that got both runs in time does not.
+In the other its next run is saved later.
 
-An independent check agreed about the cluster, and named a way left to try: an export could mark the restarts that were saved late, as it marks a leaving.
+A mark in the export was suggested, and would not do. Whether a restart came too late depends on the rule, and on the shard that judges it, while an export comes from the process's home and is checked against any rules.
+So the search now cites the earlier run whenever it passes the tests, as a pair does (`earlier_run.go`). `TestCheckCitesTheWitnessesThatTheClusterDid` and `TestTheWitnessesDoNotDependOnWhenARestartIsSaved` show it.
+The cost is a further violation when a listed member restarts within epsilon of a witness's start.
+
+## Open: many restarts at once
+
+If `n` members restart together, the cluster may cite any of the 2^n choices of their runs, by the order in which those are saved. To agree in every order, both must publish them all. That is done up to 8.
+No bound is enough for a group of 600, and no violation is missed. `TestCheckCitesTheWitnessesOfManyRestartsThatTheClusterDid` is an expected failure.

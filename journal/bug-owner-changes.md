@@ -15,4 +15,11 @@ Three other ways were weighed, and are worse:
 - The new version cannot stay in the old shard without ownership and copying depending on the history of the rules. Under a pattern no one shard will do, since any two members may be left.
 - Each shard could mark its verdicts at the change, and readers pass the marks together. The old version's last spans would then be left out, and time with no verdict is worse than this fault.
 
+**No order of reading can fix it.** A cursor holds one place in each shard's log, so a reader can only interleave the logs. On three nodes with two shards, 16 rules over patterns were changed from `all` to `pairs`.
+In each of two runs, 12 pairs of rules crossed: one shard had the new verdicts of `x` before the last old ones of `y`, and the other the new of `y` before the old of `x`. Every interleaving puts one of those rules out of order.
+
+**Nor can the new version wait for the old.** Take a pair whose old `all` rule was in a third shard, and two runs in which that shard is then out of everyone's reach. In one it had published a violation that a reader has yet to get.
+In the other it had not. The reader and the pair's shard see the same in both, and the pair's next violation is due within 10 s. So in the first run the older one comes after it, or never.
+To hold back the pair would hide violations for as long as an unrelated shard is away, which is worse.
+
 No verdict is lost or wrong. `TestVerdictsStayInOrderWhenARuleChangesItsKindAndItsShard` shows it, as an expected failure.
