@@ -4,11 +4,12 @@ The oracle found four ways on new seeds. In the first three, a clock that was 12
 
 | The clock | Cause | Fix |
 |---|---|---|
-| Unmeasured, stepped back, on a path that jitters. It showed in 15 of 100 seeds. | A fall of the lead counted as delay, and its rise bit by bit as drift. So the level that a right clock would have sank until it met the wrong one. | A rise makes up for earlier falls, less what a clock can drift. With only the falls that are still on trial, 8 of 300 seeds failed. Now none does. |
+| Unmeasured, stepped back, on a path that jitters. It showed in 15 of 100 seeds. | A fall of the lead counted as delay, and its rise bit by bit as drift. So the level that a right clock would have sank until it met the wrong one. | Once the lead falls again, as jitter does, its rise since the last fall counts as delay. None of 400 seeds fails. |
 | Unmeasured, stepped while the nodes' slowness passed for its leap | The steps were summed with the leap, and excused with it. | They are summed apart, and stay. |
 | Measured on a slow path, with a small step and then a large one that is undone | The large step had replaced the sum, so to undo it counted as a correction. | What is left, against its usual place, stays. |
 | An hour fast when last measured, restarted unmeasured, and set right without a report | Its labels kept the hour's correction, and its pairs got no verdicts. | The step comes off the correction. |
 
-`TestAClocksStepsAreNotForgotten` shows all four. The cost is more `uncertain` for a drifting clock that is stepped back just as a slowed path recovers.
+`TestAClocksStepsAreNotForgotten` shows all four. The cost is more `uncertain` for a drifting clock that is stepped back on a path that jitters by over epsilon.
+A first fix counted every such rise as delay. That kept a good clock in doubt on a calm path that had slowed, as `TestASlowerPathKeepsNoGoodClockInDoubt` showed.
 
 Two further seeds, `foul` 50148 and 51686, still fail. In each, one clock's reported steps are rightly excused while the other has frozen or slewed with no evidence, and the oracle takes the first's for a sign of the second's.

@@ -19,8 +19,9 @@ type path struct {
 	// fall is how far the lead has suddenly fallen. It counts as a hiccup, which leaves
 	// no trace once it is over, for another trial windows. low is the greatest lead since.
 	fall, trial, low int64
-	// sunk is how much of the falls that outlasted their trial the lead has yet to make up.
-	sunk int64
+	// sunk is how much of the falls that outlasted their trial the lead has yet to make up, and gained how much
+	// of its rise since a fall was put down to drift. Jitter too falls at once and rises bit by bit, but it falls again.
+	sunk, gained int64
 	// opened is when the window began, and length how long the one before it lasted.
 	opened, length int64
 	// gains says that the last step was backward, so that a gradual rise is drift.
@@ -82,32 +83,41 @@ func (p *path) quickening(rise, epsilon int64) int64 {
 	return max(rise, 0)
 }
 
-// recovery is quickening for a rise after a fall. Jitter falls at once and comes back bit by bit,
-// so no more of that is put down to drift than a clock can drift.
-func (p *path) recovery(rise int64) int64 {
-	if p.gains {
-		rise -= 2 * (p.length / driftParts)
-	}
-	return max(rise, 0)
+// regain is quickening for a rise after a fall.
+func (p *path) regain(rise, epsilon int64) int64 {
+	quicker := p.quickening(rise, epsilon)
+	p.gained = clampOffset(p.gained + max(rise, 0) - quicker)
+	return quicker
 }
+
+// raise allows for a delay that has become shorter.
+func (p *path) raise(by int64) { p.level, p.sunk = clampOffset(p.level+by), max(p.sunk-by, 0) }
 
 // settle takes in the open window.
 func (p *path) settle(epsilon int64) {
 	best := p.best[0]
 	switch {
 	case p.trial > 0:
-		p.trial, p.fall = p.trial-1, p.fall-p.recovery(best-p.low)
+		p.trial, p.fall = p.trial-1, p.fall-p.regain(best-p.low, epsilon)
+		if p.sudden(p.low-best, epsilon) {
+			p.fall, p.gained = p.fall-p.gained, 0
+		}
 		if p.low = max(p.low, best); !p.sudden(p.fall, epsilon) {
-			p.fall, p.trial = 0, 0
+			p.fall, p.trial, p.gained = 0, 0, 0
 		} else if p.trial == 0 {
 			p.level, p.top, p.sunk, p.fall = clampOffset(p.level-p.fall), max(p.top-p.fall, p.low), clampOffset(p.sunk+p.fall), 0
 		}
 	case p.sudden(p.recent-best, epsilon):
+		p.raise(min(p.gained, p.sunk))
+		p.gained = 0
 		p.fall, p.trial, p.recent, p.low = p.recent-best, trialWindows, best, best
 		return
 	}
-	rise := max(p.quickening(best-p.top, epsilon), min(p.recovery(best-p.top), p.sunk))
-	p.level, p.sunk = clampOffset(p.level+rise), max(p.sunk-rise, 0)
+	if p.sunk > 0 {
+		p.raise(p.regain(best-p.top, epsilon))
+	} else {
+		p.raise(p.quickening(best-p.top, epsilon))
+	}
 	if p.top = max(p.top, best); !p.sudden(p.recent-best, epsilon) {
 		p.recent = max(best, p.best[1])
 	}
@@ -128,9 +138,9 @@ func (p *path) expected(lead, arrived, epsilon int64) int64 {
 }
 
 func (p *path) visit(c *serial.Codec, lead, last int64) {
-	sunk := p.sunk != 0
-	if c.Bools(&p.gains, &sunk); sunk {
-		serial.Ints(c, &p.sunk)
+	fell := p.sunk != 0 || p.gained != 0
+	if c.Bools(&p.gains, &fell); fell {
+		serial.Ints(c, &p.sunk, &p.gained)
 	}
 	for _, v := range []*int64{&p.level, &p.recent, &p.top, &p.low, &p.best[0], &p.best[1], &p.best[2]} {
 		serial.Near(c, v, lead)
