@@ -40,10 +40,15 @@ func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
 		p.recall(c)
 		return true
 	}
+	e := c.next[s]
+	if !p.begun && e.Label() < min(p.mute, keptFrom(p.track[1-s])) {
+		// A search would miss the origins that have expired. A review allows for those.
+		p.recalled, p.followed = false, false
+		return true
+	}
 	if p.owesLookBack() && !p.lookBack(h, c) {
 		return false
 	}
-	e := c.next[s]
 	dragged := e.Drag() > p.rule.epsilon
 	if d := p.dispute(s); !dragged && !d.Relayed() {
 		return true

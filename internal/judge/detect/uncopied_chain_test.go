@@ -196,3 +196,65 @@ func TestAnOldMessageWhoseEventsHaveExpiredHidesNoViolation(t *testing.T) {
 		}
 	}
 }
+
+// The receipt is still kept, but the relay's home has lost that part before anyone asks for it.
+func TestADoubtOverARelayLastsIfItsCopyBeginsTooLate(t *testing.T) {
+	t.Parallel()
+	for name, addsRule := range map[string]bool{"a new rule": true, "an old one": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			home, r := newRig(t, clash), newRig(t, clash)
+			if addsRule {
+				r = newRig(t, strings.Replace(clash, "5ms", "100ms", 1))
+			}
+			home.endChunkAfter(31, "c")
+			r.beginOn(asItIs, "a", "b")
+			r.send("b", 950, heard(home.send("c", 950, heard(r.send("a", 1000)))))
+			r.beatsOn(asItIs, 2000, 8000, "a", "b")
+			if addsRule {
+				r.apply(clash, 8500)
+			}
+			r.beatsOn(asItIs, 9000, 16_000, "a", "b")
+			r.expectAt(10_000, verdict.Uncertain)
+			for joined := false; !joined; {
+				f := frameOf(home.draft("c", 16_000))
+				if memo := home.offer(f).Memo; memo != nil {
+					r.offerAll([]track.Offer{{Frame: &f, Foreign: memo}})
+					joined = true
+				}
+			}
+			r.expireAll()
+			r.beatsOn(asItIs, 17_000, 30_000, "a", "b")
+			r.expectAt(25_000, verdict.Uncertain)
+		})
+	}
+}
+
+// b is copied whole for a new rule, after a's events of the chain's time have expired. The relay never comes.
+func TestAChainCountsThoughItsOriginsEventsExpiredBeforeItsEndWasCopied(t *testing.T) {
+	t.Parallel()
+	for kind, source := range map[string]string{"pair": clash, "wide": everyone, "large": largeDuet} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			home, r := newRig(t, clash), newRig(t, strings.Replace(clash, "[a, b]", "[a, z]", 1))
+			r.beginOn(asItIs, "a", "z")
+			copies := []*event.Event{home.send("b", 0, ch(9)), home.send("b", 950, heard(home.send("c", 950, heard(r.send("a", 1000)))))}
+			for at := int64(1100); at <= 12_000; at += 100 {
+				r.beatOn(asItIs, at, "a", "z")
+				copies = append(copies, home.send("b", at))
+				r.pass(100 * time.Millisecond)
+			}
+			r.expireAll()
+			r.apply(source, 12_000)
+			for _, ev := range copies {
+				r.save(ev)
+			}
+			for at := int64(13_000); at <= 30_000; at += 1000 {
+				r.send("a", at)
+				r.save(home.send("b", at))
+				r.pass(time.Second)
+			}
+			r.expectAt(25_000, verdict.Uncertain)
+		})
+	}
+}

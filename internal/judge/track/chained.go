@@ -224,13 +224,18 @@ func (t *Track) followExpired(u unheard) {
 	}
 	_, done := pursuit.read(t, quarry, lateSteps)
 	if t.noteStamps(pursuit, u.pos, u.time); !done || !sent.OK() || pursuit.Cut || u.several {
-		// No relay has this name, so its events never come.
-		t.awaitRelay(unheard{pos: u.pos, time: u.time, lead: u.lead, lost: true})
+		t.giveUpOn(u)
 	}
 	if missing, ok := pursuit.worstAbsent(anyStamp); ok {
 		u.missing = missing
 		t.noteMissing(u)
 	}
+}
+
+// giveUpOn keeps the doubt of receipts whose chains cannot be followed. A predicate might come to them only after they have expired.
+func (t *Track) giveUpOn(u unheard) {
+	// No relay has this name, so its events never come.
+	t.awaitRelay(unheard{pos: u.pos, time: u.time, lead: u.lead, lost: true})
 }
 
 // noteChain takes in a chain, early or not. Relays are saved in any order, so it may be an old one.
@@ -366,6 +371,8 @@ func (t *Track) resumeChains() {
 		}
 		if u.pos < t.floor {
 			t.followExpired(u)
+		} else if t.store.bypassed(u.missing) {
+			t.giveUpOn(u)
 		}
 		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count; pos++ {
 			if steps <= 0 || !t.seeksChains(pos) {
@@ -373,7 +380,9 @@ func (t *Track) resumeChains() {
 				break
 			}
 			spent := t.followChains(t.At(pos), mostDebt-t.debt)
-			t.debt, steps = t.debt+spent, steps-1-spent
+			if t.debt, steps = t.debt+spent, steps-1-spent; pos == u.pos && spent > 0 && t.store.pursuit.Cut {
+				t.giveUpOn(u)
+			}
 			if i := t.unheardOf(u.missing.Process, false); i >= 0 {
 				// The rest waits for more of the same relay.
 				t.unheard[i].lead, t.unheard[i].several = max(t.unheard[i].lead, u.lead), t.unheard[i].several || u.several

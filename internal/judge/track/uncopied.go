@@ -31,3 +31,8 @@ func (s *Store) precedesCopy(stamp event.Stamp) bool {
 	t := s.byName[stamp.Process]
 	return t != nil && t.count > 0 && t.floor == 0
 }
+
+// bypassed reports whether a stamp names an event from before the first that is known of its process, which will not come.
+func (s *Store) bypassed(stamp event.Stamp) bool {
+	return !s.Holds(stamp) && !s.Awaits(stamp) && !s.lost(stamp)
+}
