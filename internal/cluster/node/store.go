@@ -8,10 +8,10 @@ import (
 )
 
 // LeadsControl reports whether this node leads the control shard, and so is the
-// one to do what the cluster should do only once, such as sending alerts.
+// one to do what the cluster should do only once, such as sending alerts. A backlog does not end that.
 func (n *Node) LeadsControl() bool {
 	h := n.view.Load().replica(controlShard)
-	return h != nil && h.Ready() && h.Leads()
+	return h != nil && h.Serving() && h.Leads()
 }
 
 // Get reads the control shard's store, on a node that holds it.

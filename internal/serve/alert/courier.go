@@ -24,6 +24,8 @@ const (
 	// Its lists have listed entries, or mostListed if that cuts one short.
 	listed, mostListed = 1000, 100_000
 	clusterTimeout     = 5 * time.Second
+	// A write waits for the judge's backlog, and one that fails ends the term.
+	writeTimeout = 30 * time.Second
 )
 
 // courier serves one receiver.
@@ -174,7 +176,7 @@ func (t *term) step(ctx context.Context) error {
 	sent, err := t.send(ctx, now)
 	if err == nil && (sent || now.After(t.nextSave)) {
 		t.nextSave = now.Add(saveEvery)
-		return t.save(ctx, t.verdicts.Cursor())
+		return t.save(ctx)
 	}
 	return err
 }
@@ -208,12 +210,11 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 		return false, nil
 	}
 	// A successor must know of every episode that the receiver may, or it would never resolve it.
+	write := t.takeTurn
 	if slices.ContainsFunc(due, func(e *episode) bool { return !e.Announced && e.failed.IsZero() }) {
-		if err := t.save(ctx, t.verdicts.Cursor()); err != nil {
-			return false, err
-		}
+		write = t.save
 	}
-	if err := t.takeTurn(ctx); err != nil {
+	if err := write(ctx); err != nil {
 		return false, err
 	}
 	episodes := make([]Episode, len(due))
@@ -239,13 +240,15 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 	return err == nil, nil
 }
 
-func (t *term) save(ctx context.Context, cursor string) error {
-	state, err := t.tracker.save(cursor, time.Now())
-	if err == nil {
-		err = t.put(ctx, t.to.key(), state, t.version)
+// save also takes a turn. Under load each write waits long, so the two wait together.
+func (t *term) save(ctx context.Context) error {
+	state, err := t.tracker.save(t.verdicts.Cursor(), time.Now())
+	if err != nil {
+		return err
 	}
-	if t.version++; err == nil && len(t.unconfirmed) > 0 {
-		err = t.takeTurn(ctx)
-	}
+	saved := make(chan error)
+	go func() { saved <- t.put(ctx, t.to.key(), state, t.version) }()
+	err = cmp.Or(t.takeTurn(ctx), <-saved)
+	t.version++
 	return err
 }

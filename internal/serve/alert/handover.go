@@ -18,7 +18,7 @@ func (r *receiver) turnKey() string { return r.key() + "/turn" }
 func (r *receiver) noteKey() string { return r.key() + "/note" }
 
 func (c *courier) put(ctx context.Context, key string, value []byte, ifVersion uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	return c.cluster.Put(ctx, key, value, ifVersion)
 }

@@ -1,0 +1,10 @@
+# A failed message delayed a good alert, or hid one
+
+An independent test of the connectors found both.
+
+- A good episode shared a message with one that the receiver refuses. It then waited behind all 40 that had been refused before, for 53 s, since those that had failed longest ago went first.
+  Those that have failed least often now do. `TestAnEpisodeThatFailedInCompanyGoesBeforeThoseThatAlwaysFail` shows it.
+- A receiver took a resolution but answered too late, and the predicate was violated again before the retry. The episode counted as firing and known, so nothing was sent until the next repeat.
+  An episode in a failed message is now sent again, whatever becomes of it. `TestAViolationFiresAgainAfterAResolutionThatMayHaveArrived` shows it.
+
+Neither fix has a cost.
