@@ -13,4 +13,14 @@ Take two runs in which a and b are reachable, their readings overlap by under ep
 In the other it did not, and the states never coexisted. The saved events are the same for that minute. The first run must be reported within 10 s, since the pair passes all four tests without the relay.
 The second must not be `proven`. So both are `possible`, and the first could change only by a second report of one violation.
 
-An independent check pointed to one more way: publish `uncertain` first, and the violation only under `RULE/via/RELAY`. That gives up the 10 s for a violation that does not depend on the relay, and hides it for as long as the relay is away.
+## What was tried
+
+An independent check pointed to one more way: publish `uncertain` first, and the violation only under `RULE/via/RELAY`. It is a change of one word in `seekProof`, and was tried and undone.
+
+| The relay | Now | With the change |
+|---|---|---|
+| Is saved 10 s late | `possible` after 5 s | Nothing at 10 s, then `proven` under `clash/via/c` |
+| Is never saved | `possible` after 5 s | Nothing at 10 s, and `possible` under `clash/via/c` only once the relay is given up on |
+
+So it trades a weaker label for a true violation that has no report and no alert while the relay is away, though it passes all four tests without the relay. That breaks P3, and the result still differs from `check`'s in its rule's name.
+A longer wait only moves the limit, and any that fits within 10 s leaves the two runs above.
