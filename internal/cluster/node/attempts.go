@@ -72,7 +72,12 @@ func (c shardCall[Request, Reply]) try(ctx context.Context, n *Node, q addressed
 func (c shardCall[Request, Reply]) attempt(ctx context.Context, n *Node, p *peer, q addressed[Request]) (answered[Reply], error) {
 	watched, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	defer time.AfterFunc(checkEvery, func() {
+	first := checkEvery
+	if p != nil {
+		// A check that is cut short closes its connection, which is dear to make again from afar.
+		first += p.travel()
+	}
+	defer time.AfterFunc(first, func() {
 		for n.isSound(watched, p, q.Shard) || !n.reaches(watched, q.Shard) || n.isSound(watched, p, q.Shard) {
 			if !ctxtime.Sleep(watched, checkEvery) {
 				return
