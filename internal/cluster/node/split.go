@@ -8,6 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -88,7 +89,7 @@ func (n *Node) catchUpWithRoster(ctx context.Context, shards int) {
 // dueSplit returns the split that the replica should see into its shard's log, or nil.
 func (h *held) dueSplit(ctx context.Context) *entry.Split {
 	v := h.n.view.Load()
-	child := h.missingChild(v.roster)
+	child := missingChild(h.Machine, h.shard, v.roster)
 	if child == 0 || v.layout == nil || !h.Leads() {
 		return nil
 	}
@@ -99,7 +100,11 @@ func (h *held) dueSplit(ctx context.Context) *entry.Split {
 		return split
 	}
 	// The shard is from a backup that is older than its child. It parts from that again, but founds nothing.
-	if h.catchUp(ctx) != nil || h.missingChild(v.roster) != child {
+	if h.catchUp(ctx) != nil || missingChild(h.Machine, h.shard, v.roster) != child {
+		return nil
+	}
+	// A verdict past the gate could be read after the child's later ones.
+	if _, err := h.holdJudging(ctx, entry.Hold(h.Machine.Rules().Version+1)); err != nil {
 		return nil
 	}
 	_, last := h.Machine.Verdicts().Bounds()
@@ -110,13 +115,20 @@ func (h *held) dueSplit(ctx context.Context) *entry.Split {
 }
 
 // missingChild returns the shard's first child that its machine has not split off, or 0.
-func (h *held) missingChild(roster *placement.Roster) int {
-	for child := h.Machine.Descent().Shards; child > 0 && child < len(roster.Shards); child++ {
-		if split := roster.Shards[child].Split; split != nil && split.Parent == h.shard {
+func missingChild(m *shard.Machine, parent int, roster *placement.Roster) int {
+	for child := m.Descent().Shards; child > 0 && child < len(roster.Shards); child++ {
+		if split := roster.Shards[child].Split; split != nil && split.Parent == parent {
 			return child
 		}
 	}
 	return 0
+}
+
+// lacksSplit reports whether the machine would judge predicates that a running child has taken over.
+func (h *held) lacksSplit(m *shard.Machine) bool {
+	roster := h.n.view.Load().roster
+	child := missingChild(m, h.shard, roster)
+	return child > 0 && child < roster.Born()
 }
 
 // regating gives the last verdict of a parent that is about to part from its child again.

@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+)
+
+// restoreTrusting starts all without waiting, the newest first.
+func restoreTrusting(older, newer []*member) {
+	for _, m := range slices.Concat(newer, older) {
+		m.config.TrustDisk = true // A shard may have only one copy.
+		m.start()
+	}
+}
+
+// Senders resend at once, while slow disks keep the parent from parting from its child again.
+func TestARestoredParentJudgesNothingOfItsChildsPastTheGate(t *testing.T) {
+	t.Parallel()
+	older, newer := splitSince(t)
+	for _, m := range older {
+		m.config.FS = &slowDisk{FS: m.config.FS}
+		m.onSync(func() { time.Sleep(30 * time.Millisecond) })
+	}
+	restoreTrusting(older, newer)
+	await.Until(t, "the newer roster", func() bool { return strings.Contains(older[0].log.String(), "shards=2") })
+	var senders sync.WaitGroup
+	for i := range 8 {
+		senders.Go(func() {
+			for seq := 3; seq <= 23; seq += 2 {
+				if err := older[0].settle(older[0].sending(lines(fmt.Sprint("t", i), seq, seq+1))); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	senders.Wait()
+	inParent, inChild := map[string]uint64{}, map[string]bool{}
+	await.Until(t, "verdicts of both", func() bool {
+		all, cursors := older[0].verdicts(client.Query{})
+		for i, v := range all {
+			if pair := strings.Join(v.Processes, " "); strings.Contains(cursors[i], "_") {
+				inChild[pair] = true
+			} else {
+				place, _, _ := strings.Cut(strings.Split(cursors[i], ".")[1], "~")
+				inParent[pair], _ = strconv.ParseUint(place, 36, 64)
+			}
+		}
+		return len(inChild) > 0 && len(inParent) == 8
+	})
+	gate := older[0].roster().Shards[1].Gate()
+	for pair := range inChild {
+		if inParent[pair] > gate {
+			t.Errorf("the parent's verdict %d is on %s, and readers wait only for %d", inParent[pair], pair, gate)
+		}
+	}
+}
