@@ -22,4 +22,8 @@ For the backup, the first run is a lone node that is restored as documented. So 
 
 `TestAWipedFirstNodeFoundsNothingWhileAllOthersAreDown` and `TestABackupOfALoneNodeServesNothingWhileAllOthersAreDown` show it, as expected failures.
 
-An independent check agreed about the wiped node. For a backup it named a way left to try: a lone node's unpacked folder can now be recognised, and could be made to need `--trust-disk`.
+An independent check agreed about the wiped node. For a backup it named a partial fix: a lone node's unpacked folder can be recognised, and could be made to need `--trust-disk`.
+
+**That was tried on real processes, and undone.** The backup of a grown cluster's first node did wait, and then had all 20 events, where it now serves 2 until the others return. But the documented restore of a
+single node leaves the same folder, so it never became ready either, and nor would a lone node whose folder was moved. Those users gain nothing. Their remedy, `--trust-disk` in the node's command, also turns off the stop
+that is described above, and the check for a newer roster. And it would still miss a wiped node, a snapshot and an earlier release's archive. A node whose `--peers` list the others already waits.
