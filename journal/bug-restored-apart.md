@@ -23,7 +23,7 @@ A review found that such clocks hid the case again. A folder now also records th
 saved events since it was unpacked, and under which roster. `TestArchivesThatRanApartOnEarlyClocksLoseNothing` shows it, and `TestArchivesThatHaveNotRunGiveWayToASplit` the other side.
 
 Snapshots of whole disks keep that time too. So each run that saves anything draws a name, and a roster that grows lists the last 64 of each member that is in touch. A folder whose last run is not
-among them has run apart, whatever its clock says. `TestSnapshotsThatRanApartOnEarlyClocksLoseNothing` shows it. The clock alone decides only if no holder that saved is listed, or its snapshot is over 64 runs old.
+among them has run apart, whatever its clock says. `TestSnapshotsThatRanApartOnEarlyClocksLoseNothing` shows it, and a second test does for an earlier release's backups. The clock alone decides only if no holder that saved is listed, or its snapshot is over 64 runs old.
 
 ## Moves that the ruling let through
 
@@ -38,6 +38,7 @@ An independent test of the fix lost events in more ways, on right clocks. The te
 
 The cost: a node that has missed a split or a whole move keeps its old roster while the shard's other old holders are all silent, unless it has `--trust-disk`. A change of members asks each member one question first.
 
-## Open: backups from the middle of a move
+## Backups from the middle of a move
 
-Their roster already names the newcomers, so the newer one is not doubted. `TestBackupsFromTheMiddleOfAMoveThatRanApartLoseNothing` is the expected failure.
+Their roster already named the newcomers, so the newer one was not doubted. For a shard that is moving, a node now goes by its replica's own voters, and a holder counts as behind only if it has the same ones.
+No move can end while a quorum still has those. The end of a move counts as growth. `TestBackupsFromTheMiddleOfAMoveThatRanApartLoseNothing` shows it.

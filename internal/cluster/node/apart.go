@@ -42,12 +42,40 @@ type apartAnswer struct {
 	// Version is that of its roster. Apart says that it has saved what the newer one may not know of.
 	Version      uint64
 	Apart, Ready bool
+	// Voters are its replica's, if that is open.
+	Voters []uint64
 }
 
 func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, error) {
 	v := n.view.Load()
 	h := v.replica(q.Shard)
-	return apartAnswer{v.rosterVersion(), n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), h != nil && h.Ready()}, nil
+	return apartAnswer{v.rosterVersion(), n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), h != nil && h.Ready(), h.voters()}, nil
+}
+
+func (h *held) voters() []uint64 {
+	if h == nil {
+		return nil
+	}
+	return slices.Sorted(slices.Values(h.Replica.Status().Voters))
+}
+
+// lived returns the roster with each move as far as the node's own replica has seen it go. A backup from
+// the middle of one names the newcomers, and yet may have run without them.
+func (v *view) lived() *placement.Roster {
+	r := v.roster
+	for shard, seats := range v.roster.Shards {
+		if len(seats.Coming) == 0 {
+			continue
+		}
+		voters := v.replica(shard).voters()
+		if v.replica(shard) == nil {
+			voters = slices.DeleteFunc(seats.All(), func(id uint64) bool { return slices.Contains(seats.Coming, id) })
+		}
+		if slices.Contains(voters, v.id) {
+			r = r.Seating(shard, voters)
+		}
+	}
+	return r
 }
 
 func (n *Node) ranApart(v *view, newer *placement.Roster) bool {
@@ -62,14 +90,14 @@ func (n *Node) mayLoseBy(v *view, newer *placement.Roster) bool {
 	case own.AloneBeside(newer):
 		return n.ranApart(v, newer)
 	default:
-		return len(own.SplitBy(newer))+len(own.MovedBy(newer)) > 0
+		return len(own.SplitBy(newer))+len(v.lived().MovedBy(newer)) > 0
 	}
 }
 
 // shuns reports whether a replica may lead a history which the node has doubts about.
 func (n *Node) shuns(v *view, shard int, from uint64) bool {
 	newer := n.doubted.Load()
-	return from > v.roster.LastID || newer != nil && newer.Version > v.roster.Version && slices.Contains(v.roster.Strangers(newer, shard), from)
+	return from > v.roster.LastID || newer != nil && newer.Version > v.roster.Version && slices.Contains(v.lived().Strangers(newer, shard), from)
 }
 
 // ruling is what becomes of a doubted roster.
@@ -83,12 +111,13 @@ const (
 
 // rule asks the holders of the shards that a doubted roster changes.
 func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) ruling {
-	left := v.roster.LeftBy(newer)
-	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, v.roster.MovedBy(newer)))))
+	own := v.lived()
+	left := own.LeftBy(newer)
+	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, own.MovedBy(newer)))))
 	return slices.Max(append(inParallel(len(shards), func(i int) ruling {
-		holders := v.roster.Shards[shards[i]].Holders
+		holders := own.Shards[shards[i]].Holders
 		holds, quorum := slices.Contains(holders, v.id), len(holders)/2+1
-		t := n.poll(ctx, v.roster, newer, shards[i])
+		t := n.poll(ctx, own, newer, shards[i], len(v.roster.Shards[shards[i]].Coming) > 0)
 		// A shard splits or moves only once most of its holders have that roster. If they have not, they are from backups.
 		wentOn := t.behind >= quorum && t.apart > 0
 		mayHave := t.apart+n.awaited(v, newer, t, holds) >= quorum
@@ -122,7 +151,7 @@ func (n *Node) awaited(v *view, newer *placement.Roster, t headcount, holds bool
 // are among them. Those that do not answer are silent, or gone if they have left the newer.
 type headcount struct{ behind, apart, ready, ahead, silent, gone int }
 
-func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int) (t headcount) {
+func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int, moving bool) (t headcount) {
 	ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
 	defer cancel()
 	holders := own.Addresses(own.Shards[shard].Holders)
@@ -140,7 +169,13 @@ func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int
 			t.gone++
 		case a.Version > own.Version:
 			t.ahead++
-		case a.Version == own.Version:
+		case a.Version < own.Version:
+		case moving && len(a.Voters) == 0:
+			t.silent++
+		case moving && !slices.Equal(a.Voters, slices.Sorted(slices.Values(own.Shards[shard].Holders))):
+			// Its replica has seen more of the move, or less.
+			t.ahead++
+		default:
 			t.behind, t.apart, t.ready = t.behind+1, t.apart+int(varint.Bit(a.Apart, 1)), t.ready+int(varint.Bit(a.Ready, 1))
 		}
 	}
@@ -163,7 +198,7 @@ func (n *Node) settleDoubts(ctx context.Context) {
 			case take:
 				n.learn(news{Roster: newer, sure: true})
 			case refuse:
-				n.turnAway(ctx, v.roster, newer)
+				n.turnAway(ctx, v.lived(), newer)
 			case putOff:
 				ctxtime.Sleep(ctx, gossipEvery)
 				continue

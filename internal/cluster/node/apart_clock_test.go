@@ -85,6 +85,28 @@ func TestArchivesThatHaveNotRunGiveWayToASplit(t *testing.T) {
 func TestSnapshotsThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
 	t.Parallel()
 	older, newer := splitSinceBirth(t, 1)
+	for _, m := range slices.Concat(newer, older) {
+		m.config.TrustDisk = true // The snapshots are of different moments.
+	}
+	saveOnEarlyClocks(older)
+	turnsAway(older, newer)
+}
+
+func TestAnEarlierReleasesBackupsThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
+	t.Parallel()
+	older := startAll(plan(t, 3, 0, ring(8)))
+	older[0].fill(8, 1, 2)
+	stopAll(older)
+	var backups []*vfs.Mem
+	for _, m := range older {
+		m.lose("saving")
+		backups = append(backups, m.disk().Crash())
+	}
+	_, newer := splitAndPutBack(t, startAll(older))
+	for i, m := range older {
+		m.config.FS = backups[i]
+		m.lose("saving")
+	}
 	saveOnEarlyClocks(older)
 	for _, m := range slices.Concat(newer, older) {
 		m.config.TrustDisk = true

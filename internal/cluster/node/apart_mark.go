@@ -47,7 +47,11 @@ func (s *savingMark) read(cfg *Config) {
 	text, _ := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, savingFile)) // Without it no roster is doubted.
 	_, _ = fmt.Sscan(string(text), &since, &recorded, &restoredAt, &runs)
 	s.runs.Store(new(placement.Runs))
-	_ = json.Unmarshal(runs, s.runs.Load())
+	_, unused := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, rosterFiles[0]))
+	if json.Unmarshal(runs, s.runs.Load()) != nil && unused == nil {
+		// An earlier release named none. Every copy of its folder gives them the same name.
+		s.runs.Store(new(placement.Runs{}.With(0)))
+	}
 	s.since.Store(since)
 	born := vfs.Birth(cfg.FS, path.Join(cfg.Dir, birthFile))
 	if s.unpacked = born != 0 && recorded != 0 && born != recorded; !s.unpacked {

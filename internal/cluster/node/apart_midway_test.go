@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 )
 
@@ -41,14 +40,21 @@ func movedSinceMidway(t *testing.T, drained int) (first, spares []*member) {
 
 func TestBackupsFromTheMiddleOfAMoveThatRanApartLoseNothing(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "restored-apart")
-	first, spares := movedSinceMidway(t, 2)
-	first[2].log.text.Reset()
-	startAll(first)[0].fill(8, 3, 6)
-	version := first[2].roster().Version
-	for _, m := range spares {
-		m.start()
+	for name, drained := range map[string]int{"of one replica": 1, "of two": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, spares := movedSinceMidway(t, drained)
+			saved := startAll(first)[0].fill(8, 3, 6)
+			stopAll(first)
+			if drained == 2 {
+				turnsAway(first, spares)
+			} else {
+				for _, m := range slices.Concat(spares, first) {
+					m.start()
+				}
+				spares[0].awaitReady()
+			}
+			first[2].wantsHoldings(8, saved)
+		})
 	}
-	first[2].awaitLog(fmt.Sprint("roster version=", version+1))
-	bug.Shows("the first holders took a roster that unseats the only replicas with what they have saved")
 }

@@ -17,6 +17,15 @@ func (r *Roster) SplitBy(newer *Roster) (parents []int) {
 	return parents
 }
 
+// Seating returns the same version, as if a shard had just the given holders.
+func (r *Roster) Seating(shard int, holders []uint64) *Roster {
+	seated := *r
+	seated.Shards = slices.Clone(r.Shards)
+	seats := &seated.Shards[shard]
+	seats.Holders, seats.Coming, seats.Leaving = holders, nil, nil
+	return &seated
+}
+
 // Strangers lists a shard's voters in the newer one, to which r has not given it.
 func (r *Roster) Strangers(newer *Roster, shard int) []uint64 {
 	if shard >= min(len(r.Shards), len(newer.Shards)) {
@@ -48,10 +57,10 @@ func (r *Roster) Excludes(other *Roster) bool {
 	return len(other.Shards) > len(r.Shards) || other.Version > r.Version && len(r.LeftBy(other)) > 0
 }
 
-// GrowsInto reports whether the next version has a new member, a new running shard, or a new replica.
+// GrowsInto reports whether the next version has a new member, a new running shard, or a replica that is new or has arrived.
 func (r *Roster) GrowsInto(next *Roster) bool {
 	for shard, seats := range r.Shards {
-		if len(outside(next.Shards[shard].Holders, seats.All())) > 0 {
+		if len(outside(next.Shards[shard].Holders, seats.All())) > 0 || len(next.Shards[shard].Coming) < len(seats.Coming) {
 			return true
 		}
 	}
