@@ -6,6 +6,6 @@ An independent test of the fixes to chains added a rule on four shards, with `--
   Such a wait now leaves the doubt that a lost relay does. `TestADoubtOverARelayLastsIfItsCopyBeginsTooLate` shows it.
   A first fix had the predicate look at the receipt again. On a cluster the receipt often expired just before that.
 - The receiver was copied whole, after the origin's events had expired. The pair took the oldest of those that were left for the first that could begin a chain, and searched for none.
-  It now passes over that time and then reviews it, as an `all` rule does. `TestAChainCountsThoughItsOriginsEventsExpiredBeforeItsEndWasCopied` shows it.
+  It now passes over that time and then reviews it, as an `all` rule does. So it does if the origin's copy begins later. `TestAChainCountsThoughItsOriginsEventsExpiredBeforeItsEndWasCopied` shows it.
 
 The cost is `uncertain` for such a pair until a message or a measurement shows that its clocks agree.

@@ -41,8 +41,8 @@ func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
 		return true
 	}
 	e := c.next[s]
-	if !p.begun && e.Label() < min(p.mute, keptFrom(p.track[1-s])) {
-		// A search would miss the origins that have expired. A review allows for those.
+	if other := p.track[1-s]; e.Label() < p.mute && other.After(0) > 0 && e.Label() < other.At(other.Oldest()).Label() {
+		// A search would miss the origins that have expired, or were not copied. A review allows for those.
 		p.recalled, p.followed = false, false
 		return true
 	}

@@ -238,7 +238,8 @@ func TestAChainCountsThoughItsOriginsEventsExpiredBeforeItsEndWasCopied(t *testi
 			t.Parallel()
 			home, r := newRig(t, clash), newRig(t, strings.Replace(clash, "[a, b]", "[a, z]", 1))
 			r.beginOn(asItIs, "a", "z")
-			copies := []*event.Event{home.send("b", 0, ch(9)), home.send("b", 950, heard(home.send("c", 950, heard(r.send("a", 1000)))))}
+			copies := []*event.Event{home.send("b", 0, ch(9)), home.send("b", 100), home.send("b", 200), home.send("b", 300)}
+			copies = append(copies, home.send("b", 950, heard(home.send("c", 950, heard(r.send("a", 1000))))))
 			for at := int64(1100); at <= 12_000; at += 100 {
 				r.beatOn(asItIs, at, "a", "z")
 				copies = append(copies, home.send("b", at))
@@ -246,6 +247,7 @@ func TestAChainCountsThoughItsOriginsEventsExpiredBeforeItsEndWasCopied(t *testi
 			}
 			r.expireAll()
 			r.apply(source, 12_000)
+			r.send("a", 12_500)
 			for _, ev := range copies {
 				r.save(ev)
 			}
