@@ -37,10 +37,13 @@ func TestWhatWasKnownOfAClockFollowsTheNodesDriftAndNotTheReferences(t *testing.
 							ev.Time, ev.Measured.Wall = ev.Time+fast*us, (c.nodes-c.reference)*at/2*us
 						}
 					}
-					r.saveAll([]*event.Event{
-						r.draft("a", at, ch(1), clock(c.fast, 100+from(1000, 40_000+rng.Int64N(2000))(at))),
-						r.draft("b", at, ch(2), clock(0, 100)),
-					})
+					r.offer(frameOf(r.draft("a", at, ch(1), clock(c.fast, 100+from(1000, 40_000+rng.Int64N(2000))(at)))))
+					// Restoring after every event would take seconds.
+					if b := r.draft("b", at, ch(2), clock(0, 100)); at%1000 == 0 {
+						r.save(b)
+					} else {
+						r.offer(frameOf(b))
+					}
 				}
 				r.finish()
 				for at := int64(2000); at < 20_000; at += 1000 {

@@ -65,6 +65,10 @@ func TestAStepBackEndsTheDoubtOfTheMessagesThatItExplains(t *testing.T) {
 // a is 50 ms fast, as its arrivals and one message show. From 2 s on its frames take 48 ms longer.
 func TestLaterFramesEndNoDoubtThatAMessageBegan(t *testing.T) {
 	t.Parallel()
+	crowds := []int{0, 30}
+	if testing.Short() {
+		crowds = crowds[:1]
+	}
 	for name, c := range map[string]struct {
 		relayed bool
 		steps   map[int64]int64
@@ -77,7 +81,7 @@ func TestLaterFramesEndNoDoubtThatAMessageBegan(t *testing.T) {
 		"set right in two steps":           {steps: map[int64]int64{1200: -20, 1500: -30}, want: verdict.Clear},
 	} {
 		for _, kind := range []string{"pairs", "all"} {
-			for _, others := range []int{0, 30} {
+			for _, others := range crowds {
 				t.Run(fmt.Sprint(name, "/", kind, others), func(t *testing.T) {
 					t.Parallel()
 					group := pairAnd(others)

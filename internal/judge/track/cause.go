@@ -260,14 +260,7 @@ func (w *Walker) follow(e At, l event.Link) {
 // skippedBefore reports whether a missing event cannot follow the target, because
 // its stream was joined further on, at an event that does not.
 func (w *Walker) skippedBefore(t *Track, incarnation, seq uint64) bool {
-	var next At
-	for i := len(t.runs) - 1; i >= 0 && t.runs[i].incarnation >= incarnation; i-- {
-		if r := &t.runs[i]; r.incarnation == incarnation && r.seq <= seq {
-			break
-		} else if r.incarnation == incarnation {
-			next = t.At(r.pos)
-		}
-	}
+	next := t.keptAfter(incarnation, seq)
 	return next.OK() && (w.precedes(next) || next.latest() < w.horizon)
 }
 
