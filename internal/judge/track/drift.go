@@ -1,6 +1,8 @@
 package track
 
 import (
+	"cmp"
+
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -16,6 +18,9 @@ type drift struct {
 	begun bool
 	// unlike counts the ranges in a row that were not as good.
 	unlike int64
+	// seq begins the first such frame, and fresh says that one was measured after that was acknowledged.
+	seq   uint64
+	fresh bool
 }
 
 // follow takes in a measurement on the same reference, and returns how far the clock has moved against label time.
@@ -31,8 +36,10 @@ func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
 	if d.unlike++; asGood(r.Width(), d.from.Width(), epsilon) {
 		d.unlike = 0
 	}
-	if !d.begun || r.Width() < d.from.Width() || d.unlike > slowerRounds {
+	if !d.begun || d.unlike > slowerRounds {
 		*d = drift{from: r, wall: wall, begun: true}
+	} else if r.Width() < d.from.Width() {
+		d.from, d.wall = r, wall
 	}
 	return by
 }
@@ -41,6 +48,8 @@ func (d *drift) visit(c *serial.Codec, like event.Range, wall int64) {
 	visitRange(c, &d.from, like)
 	serial.Near(c, &d.wall, wall)
 	serial.Ints(c, &d.unlike)
+	serial.Ints(c, &d.seq)
+	c.Bools(&d.fresh)
 }
 
 // followDrift moves what is known of the clock with label time, before a measurement r that will not replace it.
@@ -51,4 +60,18 @@ func (w *writer) followDrift(m *event.Measurement, r event.Range, epsilon int64)
 		return
 	}
 	w.where = moved(w.where, w.drift.follow(r, m.Wall, epsilon))
+}
+
+// noteFrame takes in the frame of the last measurement.
+func (d *drift) noteFrame(f *event.Frame) {
+	if d.begun {
+		d.seq = cmp.Or(d.seq, f.Seq)
+		d.fresh = d.fresh || f.Measured.Acked >= d.seq
+	}
+}
+
+// delays reports whether the path has slowed so much that it explains how low a range reaches.
+// The first coarse frames may be a freeze, but one that was measured afresh would have shown that.
+func (d *drift) delays(r event.Range, epsilon int64) bool {
+	return d.fresh && r.Lo >= d.from.Lo-epsilon
 }

@@ -129,7 +129,7 @@ func (w *writer) nextStretch(records []event.Record, from int, arrived, epsilon 
 func (w *writer) latestEnd(reading int64, clock *Clock, arrived, epsilon int64) int64 {
 	switch {
 	case arrived == 0:
-	case w.measured && clock.Coarse(epsilon) && (w.away(epsilon) || w.frozen(clock, epsilon) > 0):
+	case w.measured && clock.Coarse(epsilon) && (w.away(epsilon) || w.frozen(clock, epsilon) > 0 && !w.drift.delays(clock.Spread, epsilon)):
 		return min(reading-clock.Spread.Lo, arrived)
 	case !w.measured && w.arrivals.last != 0 && (w.stepped < -epsilon || w.dipped > epsilon):
 		return arrived + min(w.arrivals.lead, leastLeap(epsilon))
@@ -145,6 +145,7 @@ func (w *writer) changeClock(e At, f *event.Frame, first bool, epsilon int64, li
 		p.Flags |= Stepped
 	}
 	if first {
+		w.drift.noteFrame(f)
 		stepped := p.Flags&Stepped != 0
 		doubtful := w.inDoubt(clock, stepped, f, epsilon)
 		if live {

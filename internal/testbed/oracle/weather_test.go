@@ -190,3 +190,9 @@ func TestDriftingNodesLeaveNoDoubtOnAPathThatHasSlowed(t *testing.T) {
 		}
 	}
 }
+
+func TestASenderThatClosesOnASlowedPathHidesNothingOfItsNextRun(t *testing.T) {
+	if findings, _ := (watch{}).audited(oracle.Forecast(60055, climates["fair"])); len(findings) > 0 {
+		t.Fatal(findings[0])
+	}
+}
