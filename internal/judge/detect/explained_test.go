@@ -62,7 +62,28 @@ func TestAStepBackEndsTheDoubtOfTheMessagesThatItExplains(t *testing.T) {
 	})
 }
 
-// a is 50 ms fast, as its arrivals and one message show. From 2 s on its frames take 48 ms longer.
+// leadThenDelay has a 50 ms fast, as its arrivals and one message show. From 2 s on its frames take 48 ms longer.
+func leadThenDelay(t *testing.T, kind string, others int, relayed bool, steps map[int64]int64) *rig {
+	group := pairAnd(others)
+	r, fast := newRig(t, ruleOver(kind, "some", group)), int64(50)
+	for at := int64(0); at <= 7000; at += 100 {
+		fast += steps[at]
+		events := []*event.Event{r.draft("a", at+fast, ch(1), stepped(steps[at]), arrived(at+1+from(2000, 48)(at)))}
+		if at == 500 && relayed {
+			events = append(events, r.draft("c", at, heard(events[0]), arrived(at+1)))
+		}
+		if at == 500 {
+			events = append(events, r.draft("b", at, heard(events[len(events)-1]), arrived(at+1)))
+		}
+		for i, process := range slices.Concat(group[:others], []string{"b"}) {
+			events = append(events, r.draft(process, at, ch(int64(2+i)), arrived(at+1)))
+		}
+		r.saveAll(events)
+	}
+	r.finish()
+	return r
+}
+
 func TestLaterFramesEndNoDoubtThatAMessageBegan(t *testing.T) {
 	t.Parallel()
 	crowds := []int{0, 30}
@@ -84,24 +105,7 @@ func TestLaterFramesEndNoDoubtThatAMessageBegan(t *testing.T) {
 			for _, others := range crowds {
 				t.Run(fmt.Sprint(name, "/", kind, others), func(t *testing.T) {
 					t.Parallel()
-					group := pairAnd(others)
-					r, fast := newRig(t, ruleOver(kind, "some", group)), int64(50)
-					for at := int64(0); at <= 7000; at += 100 {
-						fast += c.steps[at]
-						events := []*event.Event{r.draft("a", at+fast, ch(1), stepped(c.steps[at]), arrived(at+1+from(2000, 48)(at)))}
-						if at == 500 && c.relayed {
-							events = append(events, r.draft("c", at, heard(events[0]), arrived(at+1)))
-						}
-						if at == 500 {
-							events = append(events, r.draft("b", at, heard(events[len(events)-1]), arrived(at+1)))
-						}
-						for i, process := range slices.Concat(group[:others], []string{"b"}) {
-							events = append(events, r.draft(process, at, ch(int64(2+i)), arrived(at+1)))
-						}
-						r.saveAll(events)
-					}
-					r.finish()
-					r.expectAt(6500, c.want)
+					leadThenDelay(t, kind, others, c.relayed, c.steps).expectAt(6500, c.want)
 				})
 			}
 		}
