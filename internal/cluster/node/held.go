@@ -105,6 +105,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })
 	n.tasks.Go(func() { h.gatherWishes(ctx) })
+	n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
 	n.tasks.Go(func() { h.cooperate(ctx) })
 	if shard == controlShard {
 		n.tasks.Go(func() { h.whileLeading(ctx, n.finishMoves) })
@@ -133,7 +134,6 @@ func (h *held) cooperate(ctx context.Context) {
 			return
 		}
 	}
-	h.n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
 	h.n.tasks.Go(func() { h.whileLeading(ctx, h.surveyCopies) })
 	h.whileLeading(ctx, h.importer.Run)
 }

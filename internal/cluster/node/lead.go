@@ -30,10 +30,11 @@ type fitness struct {
 // offerLead gives the lead to the first of the shard's holders that is fit for it,
 // which keeps leaders spread over the nodes. Only the leader copies other shards' frames, and no
 // faster than it applies them. So one that is slow, or cut off from them, would hold back its followers.
+// A slow one also counts nobody's silence, so even the only shard, which has nothing to spread, leaves it.
 func (h *held) offerLead(ctx context.Context) {
 	for ctxtime.Sleep(ctx, handOverEvery) {
 		v, own := h.n.view.Load(), fitness{h.keepsPace(), h.unreached(ctx)}
-		if own == (fitness{KeepsPace: true}) && h.roundTrip() > spreadWithin {
+		if own == (fitness{KeepsPace: true}) && (len(v.roster.Shards) == 1 || h.roundTrip() > spreadWithin) {
 			continue
 		}
 		yields := true

@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 func TestANodeThatOthersOutpaceIsNotGivenTheLead(t *testing.T) {
@@ -40,4 +43,56 @@ func TestANodeThatOthersOutpaceIsNotGivenTheLead(t *testing.T) {
 			t.Fatal("it took the lead back at once")
 		}
 	})
+}
+
+// Its ticks count no silence while its judge is behind, so nobody would be sealed.
+func TestTheLeaderOfTheOnlyShardHandsOverOnceOthersOutpaceIt(t *testing.T) {
+	t.Parallel()
+	members := plan(t, 3, 1, ring(3))
+	var slow atomic.Pointer[member]
+	for _, m := range members {
+		m.config.FS = &slowMachine{m.config.FS, func() bool { return slow.Load() == m }}
+	}
+	startAll(members)
+	var leader *member
+	await.Until(t, "a leader", func() bool {
+		if i := slices.IndexFunc(members, func(m *member) bool { return m.metric("skewmon_shard_leader") > 0 }); i >= 0 {
+			leader = members[i]
+		}
+		return leader != nil
+	})
+	slow.Store(leader)
+	defer slow.Store(nil)
+	other, seq := members[(slices.Index(members, leader)+1)%3], 0
+	await.Until(t, "the lead to move", func() bool {
+		other.send(lines("busy", seq+1, seq+2000))
+		seq += 2000
+		return leader.metric("skewmon_shard_leader") == 0
+	})
+}
+
+// slowMachine delays what the machine writes, and leaves the log alone.
+type slowMachine struct {
+	vfs.FS
+	slow func() bool
+}
+
+func (s *slowMachine) Create(name string) (vfs.File, error) {
+	f, err := s.FS.Create(name)
+	if err != nil || !strings.Contains(name, "/machine/") {
+		return f, err
+	}
+	return slowMachineFile{f, s}, nil
+}
+
+type slowMachineFile struct {
+	vfs.File
+	fs *slowMachine
+}
+
+func (f slowMachineFile) WriteAt(p []byte, offset int64) (int, error) {
+	if f.fs.slow() {
+		time.Sleep(time.Second)
+	}
+	return f.File.WriteAt(p, offset)
 }

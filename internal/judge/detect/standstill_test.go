@@ -1,8 +1,11 @@
 package detect_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
 )
 
 func TestAProcessThatSendsOnAStuckClockIsReportedAsWaitedFor(t *testing.T) {
@@ -35,5 +38,19 @@ func TestAProcessThatSendsOnAStuckClockIsReportedAsWaitedFor(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAStallMakesNoSilentProcessSeemToBeSending(t *testing.T) {
+	r := newRig(t, clash)
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(2))
+	r.beat(100, "a")
+	r.pass(2 * time.Second)
+	r.Stall(10 * time.Second)
+	r.pass(time.Second)
+	waits := r.Report(50).Waits
+	if len(waits) == 0 || slices.ContainsFunc(waits, func(w detect.Wait) bool { return w.Stuck }) {
+		t.Errorf("the waits are %+v", waits)
 	}
 }

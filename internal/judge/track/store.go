@@ -69,7 +69,7 @@ func (s *Store) Tick(elapsed time.Duration) {
 func (s *Store) Stall(elapsed time.Duration) {
 	s.now += elapsed
 	for _, t := range s.Tracks {
-		t.heard += elapsed
+		t.Excuse(elapsed)
 	}
 }
 
