@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -77,10 +79,29 @@ func (m *member) keepsHistoryOf(names []string) bool {
 	})
 }
 
+// checkpointedSize is how much of one of the machine's files a start keeps. A replay writes the rest again.
+func checkpointedSize(t *testing.T, disk *vfs.Mem, name string) int64 {
+	t.Helper()
+	manifest, err := vfs.ReadSealed(disk, path.Join(path.Dir(path.Dir(name)), "checkpoint"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := varint.NewReader(manifest)
+	for range 4 { // The version, index, term and oldest entry come before the files.
+		r.Uint()
+	}
+	for range r.Count() {
+		if listed, size := r.Text(), r.Int(); listed == path.Base(name) {
+			return size
+		}
+	}
+	return 0
+}
+
 func TestALoneNodeMendsAFileThatIsCutShort(t *testing.T) {
 	t.Parallel()
 	m, note := harmIdleEvent(t, func(disk *vfs.Mem, name string, data []byte, _ int) {
-		if err := vfs.WriteFile(disk, name, data[:len(data)-1000]); err != nil {
+		if err := vfs.WriteFile(disk, name, data[:max(checkpointedSize(t, disk, name)-1000, 0)]); err != nil {
 			t.Fatal(err)
 		}
 	})
