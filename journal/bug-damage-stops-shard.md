@@ -12,3 +12,8 @@ It costs up to 4 KiB a file in every checkpoint, and a pause to read the bad fil
 
 With two bad blocks in one file the parity is not enough, and the shard still stops. So it does if the file was damaged under an earlier release, which kept no parity.
 `TestALoneNodeGoesOnWithTwoBadBlocksInAnIdleProcessesLastEvent` shows that, as an expected failure.
+
+**Tried and undone:** expiry dropped a process whose last chunk it could not read, and the machine ignored the spool's error. A shard with such a process in a rule opened, and stopped at a later tick all the same, because the judge reads that chunk too.
+A replay must also give the verdicts that were already published from the sound bytes, under the same cursors, and it cannot without them.
+
+**No fix that loses nothing is possible.** Two bad blocks are 8 KiB, and the checkpoint has 4 KiB of parity and a checksum. So there are two runs with different last states, and so different verdicts, that leave the same disk. More parity only raises the number of blocks that it takes.

@@ -8,3 +8,8 @@ or a shard with many processes would be full for good. With 200 processes of 15 
 
 **Open for processes that are already in,** whose states or chunks grow later. A process's next event is the only thing that can replace its last, so to refuse it would
 leave the shard full for good. To seal live processes would lose their events for the sake of a limit. `TestLastEventsThatGrowDoNotOutgrowTheDiskBudget` shows it, as an expected failure.
+
+**Tried and undone:** a crowded shard refused present processes too. In that test it kept 983 KiB, within its budget, but all 200 processes were still refused ten minutes later. No expiry frees a last event, so that would never have ended.
+
+**No fix is possible.** Take two runs in which 200 live processes each enter a state of 15 KiB that does not compress, under a budget of 1 MiB. In the first, each then shrinks its state. In the second, each keeps it, and a verdict must later cite it.
+They are the same until then. Events are saved in order, so a shard that refuses the large states never gets to the small ones, and one that takes them must hold 3 MiB in the second run. Keeping less than a whole chunk of each would only raise the size at which this begins.
