@@ -1,6 +1,7 @@
 package ferry
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
@@ -25,5 +26,21 @@ func TestOverdueCopiesDoNotOverdrawTheDiskBudget(t *testing.T) {
 	}
 	if usage := machine.Usage(); usage.Events < 1000 || usage.Bytes > budget*17/16 {
 		t.Errorf("the shard holds %+v", usage)
+	}
+}
+
+// The rule's history could not expire until the roll was committed, for which the sessions needed room.
+func TestAFullShardStillTakesTheRoll(t *testing.T) {
+	t.Parallel()
+	const budget = 256 << 10
+	c := newCrossing(t, `{epsilon: 5ms, rules: [{name: r, over: all, size: 2, processes: ['web-*'], when: p.x == 7}]}`)
+	machine := c.importer.Group.Machine
+	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 150_000, 7)
+	c.hold(c.home, event.Stream{Process: c.member(), Incarnation: 1}, 1, 150_000, 8)
+	c.disk.Store(budget)
+	await.Until(t, "the budget to fill", func() bool { return machine.Usage().Full })
+	c.run()
+	if got := c.verdictsTo(1001); slices.ContainsFunc(got, unclear) {
+		t.Errorf("the rule was judged without the other shard's member: %v", got)
 	}
 }

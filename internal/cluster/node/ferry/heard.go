@@ -2,11 +2,17 @@ package ferry
 
 import (
 	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -74,15 +80,67 @@ func (im *Importer) keepVouching(ctx context.Context) {
 			continue
 		}
 		last = time.Now()
-		for im.heard.begin(); !im.allAnswered(version); {
-			if !ctxtime.Sleep(ctx, lookEvery) {
-				return
-			}
-		}
-		if err := im.vouch(ctx, call, version); err != nil {
+		if err := im.hear(ctx, version); err != nil {
+			im.Log.Debug("no answer about the members", "error", err)
+		} else if err := im.vouch(ctx, call, version); err != nil {
 			im.Log.Debug("the roll of the members is taken again", "error", err)
 		}
 	}
+}
+
+// hear waits until the shard has every member that the homes had saved. The sessions stop
+// while the budget is used up, and only a roll may free it, so the members are then searched for.
+func (im *Importer) hear(ctx context.Context, version uint64) error {
+	for im.heard.begin(); !im.allAnswered(version); {
+		if im.Group.Machine.Usage().Full {
+			return im.meetMembers(ctx, version)
+		}
+		if !ctxtime.Sleep(ctx, lookEvery) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+var errOtherRules = errors.New("the rules or the shards have changed")
+
+// meetMembers copies the beginning of each member that the shard lacks. The rule waits for the rest, which inquire brings.
+func (im *Importer) meetMembers(ctx context.Context, version uint64) error {
+	layout, _ := im.Layout()
+	inForce, patterns := im.Group.Machine.Rules(), map[string]int64{}
+	if inForce.Version != version || layout.Version != version || layout.Shards < im.Group.Machine.Descent().Shards {
+		return errOtherRules
+	}
+	for _, rule := range inForce.Set.Rules {
+		for _, pattern := range rule.Patterns {
+			if rule.Over == rules.All {
+				patterns[pattern] = math.MaxInt64
+			}
+		}
+	}
+	var searches errgroup.Group
+	for home := range layout.Shards {
+		if home == im.Shard || len(patterns) == 0 {
+			continue
+		}
+		searches.Go(func() error {
+			found, err := im.Search(ctx, home, Search{For: im.Shard, Owed: detect.Owed{All: patterns}})
+			if err != nil {
+				return err
+			}
+			found.keep(func(process string) bool { return layout.Copies(im.Shard, process) })
+			// Even an empty round fails unless the home agrees on who lives where.
+			if err := im.round(ctx, home, &Request{For: im.Shard, Session: rand.Uint64(), Round: 1, Once: true}); err != nil {
+				return err
+			}
+			return im.meet(ctx, home, found)
+		})
+	}
+	err := searches.Wait()
+	if now, _ := im.Layout(); now.Shards != layout.Shards || im.Group.Machine.Rules().Version != version {
+		return errOtherRules
+	}
+	return err
 }
 
 // allAnswered reports whether the sessions have brought all that the homes had, since a roll was taken under a version of the rules.

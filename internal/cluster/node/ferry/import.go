@@ -357,7 +357,7 @@ func (im *Importer) copyAll(ctx context.Context, needs map[int]places, version u
 	for home, behind := range needs {
 		passes.Go(func() error {
 			im.awaitRoom(ctx)
-			rules, err := im.copyUnder(ctx, home, behind, 0)
+			rules, err := im.copyUnder(ctx, home, behind)
 			otherRules.CompareAndSwap(false, rules != version)
 			return err
 		})
@@ -366,14 +366,9 @@ func (im *Importer) copyAll(ctx context.Context, needs map[int]places, version u
 	return !otherRules.Load(), err
 }
 
-func (im *Importer) copyOnce(ctx context.Context, home int, behind places, round uint64) error {
-	_, err := im.copyUnder(ctx, home, behind, round)
-	return err
-}
-
-// copyUnder also returns the version of the rules by which the home chose processes in round 0.
-func (im *Importer) copyUnder(ctx context.Context, home int, behind places, round uint64) (rules uint64, err error) {
-	q := Request{For: im.Shard, Session: rand.Uint64(), Round: round, Once: true, Behind: behind}
+// copyUnder copies all that a home has, and returns the version of the rules by which it chose processes.
+func (im *Importer) copyUnder(ctx context.Context, home int, behind places) (rules uint64, err error) {
+	q := Request{For: im.Shard, Session: rand.Uint64(), Once: true, Behind: behind}
 	for err == nil && (q.Round == 0 || len(q.Behind) > 0) {
 		if err = im.round(ctx, home, &q); q.Round == 1 {
 			rules = q.rules

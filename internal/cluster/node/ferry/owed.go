@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -42,6 +43,17 @@ type Found struct {
 	Incarnations []uint64
 	Left         []int64
 	End          Bookmark
+}
+
+// keep drops the processes that are not wanted.
+func (f *Found) keep(wanted func(process string) bool) {
+	kept := Found{End: f.End}
+	for i, process := range f.Processes {
+		if wanted(process) {
+			kept.Processes, kept.Incarnations, kept.Left = append(kept.Processes, process), append(kept.Incarnations, f.Incarnations[i]), append(kept.Left, f.Left[i])
+		}
+	}
+	*f = kept
 }
 
 // Find is the home shard's side. The replica must be up to date.
@@ -144,18 +156,34 @@ func (im *Importer) search(ctx context.Context, version uint64, home int, q Sear
 	if err != nil {
 		return err
 	}
-	if unseen := im.unseen(found); len(unseen) > 0 {
-		im.awaitRoom(ctx)
-		// A first round would add every other process that the home owes.
-		if err := im.copyOnce(ctx, home, unseen, 1); err != nil {
+	if err := im.meet(ctx, home, found); err != nil {
+		return err
+	}
+	im.searched.set(version, home, found.End)
+	return nil
+}
+
+// meet copies those of the processes that are unseen. It does not wait for room, since history
+// may be undecided for want of them. But a full shard takes no more of each than its beginning.
+func (im *Importer) meet(ctx context.Context, home int, found Found) error {
+	// A first round would add every other process that the home owes.
+	q := Request{For: im.Shard, Session: rand.Uint64(), Round: 1, Once: true, Behind: im.unseen(found)}
+	for len(q.Behind) > 0 {
+		if err := im.round(ctx, home, &q); err != nil {
 			return err
+		}
+		if im.Group.Machine.Usage().Full {
+			unseen := im.unseen(found)
+			maps.DeleteFunc(q.Behind, func(process string, _ Place) bool {
+				_, lacked := unseen[process]
+				return !lacked
+			})
 		}
 	}
 	if len(im.unseen(found)) > 0 {
 		// The replica that gave the copies was behind the one that was searched.
 		return errUnseen
 	}
-	im.searched.set(version, home, found.End)
 	return nil
 }
 

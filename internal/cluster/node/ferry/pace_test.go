@@ -23,7 +23,7 @@ func TestRepliesStartSmallAndGrowWhileTheyAreQuick(t *testing.T) {
 		}
 		return reply, err
 	}
-	if err := c.importer.copyOnce(t.Context(), 0, places{s.Process: {}}, 0); err != nil || len(sizes) < 2 || sizes[0] > 2*firstRoom {
+	if _, err := c.importer.copyUnder(t.Context(), 0, places{s.Process: {}}); err != nil || len(sizes) < 2 || sizes[0] > 2*firstRoom {
 		t.Errorf("the replies had %v bytes: %v", sizes, err)
 	}
 	var p pace

@@ -41,7 +41,11 @@ func newCrossing(t *testing.T, source string) *crossing {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &crossing{t: t, layout: placement.NewLayout(placement.NewPlan(set, 2), set), exporter: NewExporter(0)}
+	plan := placement.NewPlan(set, 2)
+	for rule := range plan.Wide {
+		plan.Wide[rule] = 1
+	}
+	c := &crossing{t: t, layout: placement.NewLayout(plan, set), exporter: NewExporter(0)}
 	c.layout.Version = 1
 	first := entry.Rules{Version: 1, Source: set.Marshal(), Placement: c.layout.Marshal()}
 	c.home = c.start(0, first, c.exporter.Applied)
