@@ -343,7 +343,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 		}
 		if clock.Shift = w.unmeasuredShift(p.Time, epsilon); m.Arrived != 0 {
 			w.arrivals.describe(clock, w.leadBeforeLeap, m.Arrived, epsilon)
-			w.catchUp(min(w.leadBeforeLeap, 0), epsilon)
+			w.catchUp(clock, min(w.leadBeforeLeap, 0), epsilon)
 		}
 	}
 	w.shift, clock.denied = clock.Shift, reports && w.denies(offset)
@@ -365,9 +365,13 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 }
 
 // catchUp raises the place where a slow clock was last measured, if an arrival proves that it is no longer so far behind.
-func (w *writer) catchUp(lead, epsilon int64) {
+func (w *writer) catchUp(clock *Clock, lead, epsilon int64) {
 	if w.knows && !w.reports && !w.astray(epsilon) && lead-epsilon > w.where.Hi {
 		w.where = moved(w.where, lead-w.where.Hi)
+		// Labels that fell further would wait as long. Those are left to leavePlace.
+		if clock.Shift >= -rewindStep {
+			clock.Shift = max(clock.Shift, lead)
+		}
 	}
 }
 
@@ -394,7 +398,8 @@ func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, ep
 		w.arrivals.ahead.lower(spread.Hi)
 		w.checkOffset(spread, epsilon)
 	}
-	if faulty && !w.faulty(epsilon) {
+	// Its last correction would put a clock that has caught up at the late end of a wide range, and so any gap that follows.
+	if caughtUp := w.shift < spread.Lo-epsilon && !out(spread, epsilon); caughtUp || faulty && !w.faulty(epsilon) {
 		w.shift = 0
 	}
 	if clock.Spread, clock.Shift = spread, spread.Mid(); clock.Coarse(epsilon) {
