@@ -50,9 +50,10 @@ func TestASizedRuleGoesAsFarAsEachWordAcrossAChangeOfLeader(t *testing.T) {
 	m.changeTo(entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: all, processes: [a*, b*], size: 2, when: p.down}]}")})
 	for leader := range uint64(2) {
 		m.tickFrom(1 + leader)
+		before := n.now
 		n.run(2*time.Second, m)
 		asked := n.now
-		if m.Floor() >= asked-int64(time.Second) {
+		if m.Floor() > before {
 			t.Errorf("under leader %d it goes on with no word", leader)
 		}
 		// A roll that was called earlier is answered first.
