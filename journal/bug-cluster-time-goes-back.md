@@ -20,7 +20,7 @@ On real nodes with random traffic, prompt senders' violations went unreported on
 **Cost.** For as long as the step, `from` and `to` do not say when, nothing folds, and a large group's pairs are all raised. Rules added later cannot judge the events that were moved.
 
 **Changes of rules** kept their dates, so a process that began meanwhile was judged by the version of that earlier time, and all events were read under its epsilon.
-When a frame's arrival falls along with its labels, the dates that arrivals had passed now fall too (`detect/setback_dates.go`). To go by the labels alone was wrong: a process that returns later would move a change that had been scheduled since.
+When a frame's arrival falls along with its labels, the dates that arrivals had passed now fall too (`detect/setback_dates.go`). Only arrivals after a change count. Without that, an independent test of the fix showed that a process which returns later moves a change that was scheduled since (`TestAProcessThatReturnsAfterASetbackBringsNoChangeForward`).
 `TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` shows it under five kinds of rule. Only the judge's dates move, not those that `explain` and `status` read, and only in a shard that has a measured process.
 
 **Still open.** [The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,

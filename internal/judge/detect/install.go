@@ -127,7 +127,8 @@ type installation struct {
 func (d *Detector) install(set *rules.Set, from, added int64) {
 	d.store.SetEpsilon(int64(set.Epsilon), from)
 	d.patience.set(set.MaxSilence, from)
-	d.from, d.listed = from, listedBy(set)
+	// Only a later arrival shows that this date has come, since the cluster's time may have gone back unseen.
+	d.from, d.listed, d.reached = from, listedBy(set), min(d.reached, max(from, 1)-1)
 	// The patrol asks again about those that the new rules wait for.
 	clear(d.queries)
 	in := d.plan(set, from)

@@ -203,3 +203,21 @@ func TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast(t *test
 		}
 	}
 }
+
+func TestAProcessThatReturnsAfterASetbackBringsNoChangeForward(t *testing.T) {
+	t.Parallel()
+	source := setbackRules["pattern"]
+	r, prompt := newRig(t, source), voice{back: always(100)}
+	r.send("b", 0, ch(1), prompt.event(0, 0, hour))
+	r.send("b", 100, prompt.event(100, 0, hour), ends)
+	r.apply(strings.Replace(source, "a.ch == b.ch", "a.ch < 0", 1), 60_000)
+	r.send("b", 2000, restarted, ch(1), prompt.event(2000, 0, 0))
+	for at := int64(3000); at <= 5000; at += 100 {
+		r.send("c", at, ch(7), prompt.event(at, at, 0))
+		r.send("d", at, ch(7), prompt.event(at, at, 0))
+		r.pass(100 * time.Millisecond)
+	}
+	if violations(r) == 0 {
+		t.Errorf("the violation is not reported:\n%s", r.transcript())
+	}
+}
