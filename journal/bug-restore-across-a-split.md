@@ -14,4 +14,6 @@ cluster by their own roster.
 
 Splitting the child off afresh would have needed no operator, but would discard what it had acknowledged since the restore.
 
+Two faults were left: [verdicts that only the parent had](bug-restored-split-loses-verdicts.md), and [a child that is in no archive](bug-restored-split-has-no-child.md).
+
 If the older side was not running when the two met, it still lost events: see [backups that ran apart](bug-restored-apart.md).

@@ -42,6 +42,6 @@ func (h *held) rejoin(ctx context.Context, q pageQuery) (pageQuery, error) {
 	}
 	err := h.catchUp(ctx)
 	last := resolve(h.Machine.Verdicts(), atNewest)
-	q.After, q.Era = int64(h.Machine.Eras().Rejoin(q.Trail, uint64(last))), 0
+	q.After, q.Era = int64(max(h.gate(), h.Machine.Eras().Rejoin(q.Trail, uint64(last)))), 0
 	return q, err
 }

@@ -195,7 +195,7 @@ func (c *Config) Check() error {
 }
 
 func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
-	n := &Node{cfg: cfg, life: ctx, began: time.Now(), rivals: newRivals(), nursery: nursery{fresh: map[int]bool{}, started: map[int]bool{}}}
+	n := &Node{cfg: cfg, life: ctx, began: time.Now(), rivals: newRivals(), nursery: nursery{fresh: map[int]bool{}, started: map[int]bool{}, forks: map[int]bool{}}}
 	n.view.Store(&view{seed: cfg.Rules})
 	n.cfg.Rules = nil
 	n.port = transport.NewPort(listener, transport.Config{
@@ -215,6 +215,9 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	askRuns.Handle(n.calls, n.tellRuns)
 	tellApart.Handle(n.calls, n.hearApart)
 	regateCall.handle(n, (*held).regate)
+	inheritanceCall.handle(n, (*held).inheritance)
+	askHasCopy.Handle(n.calls, n.tellHasCopy)
+	tellForecast.Handle(n.calls, n.hearForecast)
 	askFormed.Handle(n.calls, n.tellFormed)
 	return n
 }

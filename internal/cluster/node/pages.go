@@ -54,6 +54,9 @@ func (h *held) reached(ordinal int64) bool {
 	return ordinal <= resolve(h.Machine.Verdicts(), atNewest) && h.Machine.Descent().Shard == h.shard
 }
 
+// gate is the ordinal up to which the shard's verdicts are read from its parent.
+func (h *held) gate() uint64 { return h.n.view.Load().roster.Shards[h.shard].Gate() }
+
 // resume returns the ordinal after which a reader goes on.
 func (h *held) resume(after int64, skipsExpired bool) int64 {
 	if skipsExpired {
@@ -78,7 +81,7 @@ func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 }
 
 func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
-	if !h.fresh() || h.Machine.Descent().Shard != h.shard {
+	if !h.fresh() || h.lacksSplit(h.Machine) || h.Machine.Descent().Shard != h.shard {
 		return page{}, errNotServing
 	}
 	filter, known := h.n.filters.recall(q.Filter, time.Now())

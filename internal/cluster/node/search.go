@@ -52,7 +52,7 @@ func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, er
 	log, filter := h.Machine.Verdicts(), amongFilter{q.Filter, q.Among}
 	epoch := h.Epoch()
 	_, upTo := log.Bounds()
-	if !h.Vouches(ctx, epoch, upTo) {
+	if h.lacksSplit(h.Machine) || !h.Vouches(ctx, epoch, upTo) {
 		return reply, errNotServing
 	}
 	if reply.Last = max(int64(upTo), q.After); q.After <= int64(upTo) {
@@ -64,7 +64,9 @@ func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchFor)
 	defer cancel()
-	reply.Found, reply.Cut, err = log.Newest(ctx, filter, uint64(resolve(log, q.After)), upTo, q.Limit)
+	reply.Found, reply.Cut, err = log.Newest(ctx, filter, max(h.gate(), uint64(resolve(log, q.After))), upTo, q.Limit)
+	v := h.n.view.Load()
+	reply.Found = slices.DeleteFunc(reply.Found, func(f verdictlog.Found) bool { return !v.shows(h.shard, f.Ordinal, f.Verdict.Predicate) })
 	return reply, err
 }
 

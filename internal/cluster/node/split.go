@@ -16,28 +16,27 @@ import (
 // The parent's leader then commits it, and each replica forks when it applies that. Once
 // the new shard runs, the roster records where its verdicts begin, and moves it to other nodes.
 
-var (
-	birthCall  = shardCall[none, uint64]{"birth", quickWait}
-	regateCall = shardCall[regating, none]{"regate", quickWait}
-)
+var birthCall = shardCall[none, uint64]{"birth", quickWait}
 
 // nursery keeps a node from both forking a shard's folder and starting on it.
 type nursery struct {
 	mu sync.Mutex
 	// fresh holds the shards that may take part at once, and started those that have run.
 	fresh, started map[int]bool
+	// forks holds the latest forecast for a restored parent's child.
+	forks map[int]bool
 }
 
 // forked makes the folder of the replica's new child, unless it is replaying an old split.
 func (h *held) forked(seed replica.Seed) error {
 	n, v := h.n, h.n.view.Load()
 	seated := seed.Group >= len(v.roster.Shards) || slices.Contains(v.roster.Shards[seed.Group].All(), h.id)
-	if h.Machine.Descent().Shard != h.shard || !seated || !slices.Contains(seed.Voters, h.id) || n.predates(seed.Group) {
+	if h.Machine.Descent().Shard != h.shard || !seated || !slices.Contains(seed.Voters, h.id) {
 		return nil
 	}
 	n.nursery.mu.Lock()
 	defer n.nursery.mu.Unlock()
-	if n.nursery.started[seed.Group] {
+	if n.nursery.started[seed.Group] || n.predates(seed.Group) {
 		return nil
 	}
 	dir := n.cfg.shardDir(seed.Group)
@@ -55,7 +54,13 @@ func (h *held) forked(seed replica.Seed) error {
 
 // predates reports whether a shard was known to run before the node started. The node may then
 // have run it too, and lost that. A second fork would pass for a sound copy, so it starts empty.
-func (n *Node) predates(shard int) bool { return shard < n.first.Born() }
+// A forecast overrules that. It needs the nursery's lock.
+func (n *Node) predates(shard int) bool {
+	if forks, told := n.nursery.forks[shard]; told {
+		return !forks
+	}
+	return shard < n.first.Born()
+}
 
 // mayStart reports whether a shard's replica need not wait for its parent's to fork.
 func (n *Node) mayStart(v *view, shard int) (may, fresh bool, _ error) {
@@ -64,10 +69,10 @@ func (n *Node) mayStart(v *view, shard int) (may, fresh bool, _ error) {
 		return true, false, nil
 	}
 	parent := v.replica(seats.Split.Parent)
-	missed := n.predates(shard) || slices.Contains(seats.Coming, v.id) || !slices.Contains(v.roster.Shards[seats.Split.Parent].All(), v.id) ||
-		parent != nil && parent.Machine.Descent().Parted > shard
 	n.nursery.mu.Lock()
 	defer n.nursery.mu.Unlock()
+	missed := n.predates(shard) || slices.Contains(seats.Coming, v.id) || !slices.Contains(v.roster.Shards[seats.Split.Parent].All(), v.id) ||
+		parent != nil && parent.Machine.Descent().Parted > shard
 	planted, err := replica.Planted(n.cfg.FS, n.cfg.shardDir(shard))
 	if err != nil || !planted && !missed {
 		return false, false, err
@@ -99,16 +104,8 @@ func (h *held) dueSplit(ctx context.Context) *entry.Split {
 		split.Voters = seats.Holders
 		return split
 	}
-	// The shard is from a backup that is older than its child. It parts from that again, but founds nothing.
-	if h.catchUp(ctx) != nil || missingChild(h.Machine, h.shard, v.roster) != child {
-		return nil
-	}
-	// A verdict past the gate could be read after the child's later ones.
-	if _, err := h.holdJudging(ctx, entry.Hold(h.Machine.Rules().Version+1)); err != nil {
-		return nil
-	}
-	_, last := h.Machine.Verdicts().Bounds()
-	if _, err := regateCall.ask(ctx, h.n, controlShard, regating{child, last}); err != nil {
+	var err error
+	if split.Voters, err = h.repart(ctx, v.roster, child); err != nil {
 		return nil
 	}
 	return split
@@ -129,25 +126,6 @@ func (h *held) lacksSplit(m *shard.Machine) bool {
 	roster := h.n.view.Load().roster
 	child := missingChild(m, h.shard, roster)
 	return child > 0 && child < roster.Born()
-}
-
-// regating gives the last verdict of a parent that is about to part from its child again.
-type regating struct {
-	Child int
-	Last  uint64
-}
-
-func (h *held) regate(ctx context.Context, q regating) (none, error) {
-	_, err := h.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
-		if q.Child >= len(current.Shards) {
-			return nil, errNotServing
-		}
-		return current.Regate(q.Child, q.Last), nil
-	})
-	if err == nil {
-		h.n.announce()
-	}
-	return false, err
 }
 
 func (h *held) twin() int {

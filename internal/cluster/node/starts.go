@@ -26,11 +26,16 @@ type logEnds struct {
 
 func (n *Node) tellEnds(_ context.Context, shard int) (ends logEnds, _ error) {
 	if h := n.view.Load().replica(shard); h != nil {
-		ends.Known, ends.Fresh = true, h.fresh()
-		ends.Expired, ends.Last = h.Machine.Verdicts().Bounds()
-		ends.Eras = h.Machine.Eras()
+		ends = h.ends()
 	}
 	return ends, nil
+}
+
+func (h *held) ends() logEnds {
+	ends := logEnds{Known: true, Fresh: h.fresh()}
+	ends.Expired, ends.Last = h.Machine.Verdicts().Bounds()
+	ends.Eras = h.Machine.Eras()
+	return ends
 }
 
 // endsOf returns the first fresh answer of a shard's replicas, or else the furthest.
@@ -72,10 +77,12 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 	shards := n.view.Load().roster.Shards[:len(ordinals)]
 	feeds := make([]feed, len(ordinals))
 	for shard, ordinal := range ordinals {
+		feeds[shard].gate = shards[shard].Gate()
 		// Earlier releases, and searches, give out cursors that lack a shard's place.
 		if feeds[shard].after = ordinal; ordinal < 0 {
-			feeds[shard].after = int64(shards[shard].After)
-		} else {
+			feeds[shard].after = int64(shards[shard].Gate())
+		} else if shards[shard].Lost == 0 || ordinal != int64(shards[shard].Gate()) {
+			// Otherwise the era may be that of where the gate was.
 			feeds[shard].eras = onlyEra(ordinal, eraIn(cursor, shard))
 		}
 	}
@@ -109,7 +116,8 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 // missing those that have expired in the shard that took it over.
 func closeHoles(feeds []feed, shards []placement.Seats) {
 	for child, seats := range slices.Backward(shards) {
-		if seats.Split != nil && feeds[child].after > int64(seats.After) {
+		// A child that an earlier release split off starts at After, having kept none of its parent's verdicts.
+		if after := uint64(feeds[child].after); seats.Split != nil && after > seats.Gate() && after != seats.After {
 			feeds[seats.Split.Parent].after = max(feeds[seats.Split.Parent].after, int64(seats.Gate()))
 		}
 	}

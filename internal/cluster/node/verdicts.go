@@ -62,7 +62,9 @@ type feed struct {
 	// end is where a bounded reader stops.
 	end int64
 	// open says that all which its predicates published in other shards has been read.
-	open   bool
+	open bool
+	// gate is the shard's Gate as of when the feed was placed.
+	gate   uint64
 	host   *held
 	local  *verdictlog.Reader
 	remote *puller
@@ -91,7 +93,7 @@ func (s *subscription) add(f feed) {
 // follow adds the shards that have been split off since the subscription began.
 func (s *subscription) follow(roster *placement.Roster) {
 	for _, seats := range roster.Shards[len(s.feeds):roster.Born()] {
-		s.add(feed{after: int64(seats.After)})
+		s.add(feed{after: int64(seats.Gate()), gate: seats.Gate()})
 	}
 }
 
@@ -100,7 +102,7 @@ func heirOf(parent int64, child placement.Seats) int64 {
 	if parent < 0 {
 		return parent
 	}
-	return int64(child.After)
+	return int64(child.Gate())
 }
 
 // opens reports whether a feed may be read.
@@ -110,6 +112,23 @@ func (s *subscription) opens(f *feed, seats placement.Seats) bool {
 	}
 	parent := &s.feeds[seats.Split.Parent]
 	return parent.open && parent.after >= int64(seats.Gate())
+}
+
+// regate moves a feed that is not yet open, if its parent has parted from it again.
+func (s *subscription) regate(f *feed, gate uint64) {
+	if !f.open && gate != f.gate {
+		f.gate, f.after, f.eras = gate, int64(gate), nil
+		s.pull(f)
+	}
+}
+
+// shows reports whether readers get a verdict of a shard's log.
+func (v *view) shows(shard int, ordinal uint64, p *verdict.Predicate) bool {
+	if v.layout == nil {
+		return true
+	}
+	rule, _, _ := strings.Cut(p.Rule, "/via/")
+	return v.roster.Shows(shard, ordinal, v.layout.Owner(rule, p.Processes))
 }
 
 // parseCursor returns an ordinal for each shard that may be read, also if the cursor is older than some.
@@ -143,6 +162,12 @@ func (n *Node) parseCursor(ctx context.Context, cursor string) (ordinals []int64
 	founders := len(v.roster.Shards) - len(v.roster.Splits())
 	if parts[0] != tag || len(parts) != 1+len(ordinals) || len(ordinals) < founders {
 		return nil, api.Errorf(api.CodeBadInput, "%q is not a cursor of this cluster", cursor)
+	}
+	for child, seats := range v.roster.Shards[:len(ordinals)] {
+		// A reader that has yet to come to the gate may have been given its place before that moved.
+		if seats.Lost > 0 && ordinals[child] == int64(seats.After) && ordinals[seats.Split.Parent] < int64(seats.Gate()) {
+			ordinals[child] = int64(seats.Gate())
+		}
 	}
 	for _, seats := range v.roster.Shards[len(ordinals):shards] {
 		ordinals = append(ordinals, heirOf(ordinals[seats.Split.Parent], seats))
@@ -240,7 +265,7 @@ func resolve(log *verdictlog.Log, after int64) int64 {
 // feeds reports whether a reader at an ordinal should read this replica. One that has lost its
 // leader still gives what it has, but another may have more.
 func (h *held) feeds(after int64) bool {
-	return h.Serving() && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < resolve(h.Machine.Verdicts(), atNewest))
+	return h.Serving() && !h.lacksSplit(h.Machine) && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < resolve(h.Machine.Verdicts(), atNewest))
 }
 
 // attach reads from this node's replica whenever that is serving and keeps up. A cursor that it
@@ -297,12 +322,21 @@ func (s *subscription) Bound() {
 
 // Read implements api.Subscription.
 func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) {
-	coming, roster := false, s.n.view.Load().roster
+	v := s.n.view.Load()
+	coming, roster := false, v.roster
+	if all := emit; roster.Regated() {
+		emit = func(next *verdict.Verdict) {
+			if v.shows(s.reading.shard, uint64(s.reading.after), next.Predicate) {
+				all(next)
+			}
+		}
+	}
 	if !s.bounded {
 		s.follow(roster)
 	}
 	for i := range s.feeds {
 		f := &s.feeds[i]
+		s.regate(f, roster.Shards[i].Gate())
 		if f.open = s.opens(f, roster.Shards[i]); !f.open || f.after >= f.end {
 			continue
 		}

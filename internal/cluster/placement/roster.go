@@ -56,15 +56,22 @@ type Seats struct {
 	Split *Split `json:"split,omitempty"`
 	Young bool   `json:"young,omitempty"`
 	After uint64 `json:"after,omitempty"`
-	// Lost counts the verdicts up to After that a restore has taken from the parent.
-	Lost uint64 `json:"lost,omitempty"`
+	// Lost counts the verdicts up to After that a restore has taken from the parent, and Redone
+	// those that the parent then gave before it parted from this shard again.
+	Lost   uint64 `json:"lost,omitempty"`
+	Redone uint64 `json:"redone,omitempty"`
 }
 
-// Gate is the parent's verdict up to which a reader must have come, before it reads this shard.
+// Gate is the parent's verdict up to which a reader must have come, before it reads this shard from there on.
 func (s Seats) Gate() uint64 { return s.After - s.Lost }
 
 // All lists the nodes that run a replica, holders first.
 func (s Seats) All() []uint64 { return slices.Concat(s.Holders, s.Leaving) }
+
+// Has reports whether a node has a seat, and is not still on its way to it.
+func (s Seats) Has(id uint64) bool {
+	return slices.Contains(s.All(), id) && !slices.Contains(s.Coming, id)
+}
 
 // Moving reports whether the shard is on its way to other nodes.
 func (s Seats) Moving() bool { return len(s.Coming)+len(s.Leaving) > 0 }

@@ -201,15 +201,48 @@ func (r *Roster) Bear(after uint64) *Roster {
 	return next
 }
 
-// Regate records the last verdict of a parent that was restored from before a split. It returns r
-// if readers of the child would not wait for a later one.
-func (r *Roster) Regate(child int, last uint64) *Roster {
-	if last >= r.Shards[child].Gate() {
+// Parting describes a parent that was restored from before a split, as it parts from the child again.
+type Parting struct {
+	Child int
+	// Common is the last verdict that the two share, and Last the parent's newest.
+	Common, Last uint64
+	// Founders is set if no copy of the child is left, to the nodes on which it starts afresh.
+	Founders []uint64
+}
+
+// Regate records a parting. It returns r if that changes nothing.
+func (r *Roster) Regate(p Parting) *Roster {
+	next := r.next()
+	was, child := r.Shards[p.Child], &next.Shards[p.Child]
+	child.After = max(child.After, p.Common)
+	child.Lost, child.Redone = child.After-p.Common, p.Last-p.Common
+	if len(p.Founders) > 0 {
+		child.Holders, child.Coming, child.Leaving = p.Founders, nil, nil
+		*child = child.give(was.Holders)
+	}
+	if child.Gate() == was.Gate() && child.Redone == was.Redone && slices.Equal(child.Coming, was.Coming) && slices.Equal(child.Leaving, was.Leaving) {
 		return r
 	}
-	next := r.next()
-	next.Shards[child].Lost = next.Shards[child].After - last
 	return next
+}
+
+// Regated reports whether any shard has verdicts that Shows denies.
+func (r *Roster) Regated() bool {
+	return slices.ContainsFunc(r.Shards, func(s Seats) bool { return s.Lost+s.Redone > 0 })
+}
+
+// Shows reports whether readers get a shard's verdict, on a predicate that now has the given owner. Past the gate, both a
+// restored parent and its child may have verdicts on the other's predicates, and each predicate's count in only one of them.
+func (r *Roster) Shows(shard int, ordinal uint64, owner int) bool {
+	lineage := r.Lineage(owner)
+	at := slices.Index(lineage, shard)
+	if at < 0 {
+		return ordinal > r.Shards[shard].After
+	}
+	return !slices.ContainsFunc(lineage[:at], func(heir int) bool {
+		s := r.Shards[heir]
+		return s.Gate() < ordinal && ordinal <= s.Gate()+s.Redone
+	})
 }
 
 // Brief returns the roster without its lists of processes and runs.

@@ -57,10 +57,15 @@ func Planted(fsys vfs.FS, dir string) (bool, error) {
 	} else if whole {
 		return true, unmark(fsys, dir)
 	}
+	return false, Uproot(fsys, dir)
+}
+
+// Uproot empties a member's folder, so that it is not Planted.
+func Uproot(fsys vfs.FS, dir string) error {
 	if err := emptySubfolders(fsys, dir); err != nil {
-		return false, err
+		return err
 	}
-	return false, vfs.Empty(fsys, dir)
+	return vfs.Empty(fsys, dir)
 }
 
 func list(fsys vfs.FS, dir string) ([]string, error) {

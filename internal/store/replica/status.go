@@ -18,6 +18,8 @@ type Status struct {
 	// Ready says that the member has caught up since it started, is in touch
 	// with a leader that holds a quorum, and can write.
 	Ready bool
+	// Blank says that it has no data, and knows of no group.
+	Blank bool
 	// Waiting says in plain words why it is not ready.
 	Waiting string
 	// First and Last bound the log on disk.
@@ -44,6 +46,7 @@ func (c *Core) Status() Status {
 		First: first, Last: last, Commit: c.commit, Applied: c.applier.applied,
 		LogBytes: c.log.BytesFrom(0), BacklogBytes: c.Backlog(),
 		Ready: c.ready(), Counts: c.counts,
+		Blank: c.report(0).empty() && len(c.state.members.voters) == 0 && !c.repair.damaged,
 	}
 	if !c.writer.savingState() {
 		s.Vote = c.state.vote

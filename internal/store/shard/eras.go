@@ -58,6 +58,15 @@ func (eras Eras) Rejoin(trail []uint32, last uint64) uint64 {
 	return last
 }
 
+// Shared returns the last verdict that a restored shard has in common with a child that it had not yet split off.
+func (eras Eras) Shared(childs Eras, last uint64) uint64 {
+	trail := make([]uint32, len(childs))
+	for i, era := range childs {
+		trail[i] = era.ID
+	}
+	return eras.Rejoin(trail, last)
+}
+
 const (
 	// longestTrail is how many eras a reader remembers. After a restore to an older one, it reads again all that is kept.
 	longestTrail = 1024

@@ -170,7 +170,9 @@ func (m *Machine) expire(k mark, t *entry.Tick) (done bool, err error) {
 			return false, err
 		}
 		m.streams.Keep(m.detector.Keeps)
-		m.verdicts.Expire(max(k.verdict, m.lineage.inherited))
+		// An earlier release expired all that a child inherited at once.
+		expired, _ := m.verdicts.Bounds()
+		m.verdicts.Expire(max(k.verdict, expired))
 		m.spools[historySpool].Drop(k.historyEnd)
 		m.spools[verdictSpool].Drop(k.verdictEnd)
 		r.expired, r.marks, r.sightings = k, r.marks[1:], nil

@@ -89,8 +89,7 @@ func (m *Machine) part() {
 	m.detector.Divide(!child)
 	if child {
 		m.lineage.inherited = m.verdicts.Mark()
-		m.verdicts.Expire(m.lineage.inherited)
-		// The parent goes on counting those.
+		// The parent goes on counting those. They are kept in case a restore takes them from it.
 		m.verdicts.ResetCounts()
 	}
 }

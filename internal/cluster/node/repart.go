@@ -1,0 +1,172 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// A shard that is restored from before a split parts from its child again. If some node has a copy
+// of the child, that goes on, and gives readers the verdicts that the parent has lost. If none has,
+// the parent founds it afresh. Until then the parent judges predicates that are not its own, so it is not read.
+
+const (
+	askHasCopy   = transport.Method[int, bool]("has-copy")
+	tellForecast = transport.Method[forecast, none]("forecast")
+)
+
+var (
+	inheritanceCall = shardCall[none, logEnds]{"inheritance", quickWait}
+	regateCall      = shardCall[placement.Parting, none]{"regate", quickWait}
+)
+
+// forecast tells a restored parent's node whether the child will be forked there.
+type forecast struct {
+	Child int
+	Forks bool
+}
+
+// repart prepares a split of which the child is already born, and returns the voters that it is to found, if any.
+func (h *held) repart(ctx context.Context, roster *placement.Roster, child int) (voters []uint64, _ error) {
+	n, parent := h.n, roster.Shards[h.shard]
+	if err := h.catchUp(ctx); err != nil || missingChild(h.Machine, h.shard, roster) != child {
+		return nil, errNotServing
+	}
+	copied, err := n.anyCopy(ctx, roster.Addresses(slices.Concat(roster.Shards[child].All(), parent.All())), child)
+	if err != nil {
+		return nil, err
+	}
+	var kept logEnds
+	if copied {
+		// The child may need those nodes for its quorum, or may not.
+		_ = n.foretell(ctx, roster.Addresses(parent.All()), forecast{Child: child})
+		if kept, err = inheritanceCall.ask(ctx, n, child, false); err != nil {
+			return nil, err
+		}
+	} else if settled, _ := h.settled(ctx, parent.Holders); settled {
+		voters = parent.Holders
+	} else {
+		return nil, errNotServing
+	}
+	// The last verdict must stay the last until the split.
+	if _, err := h.holdJudging(ctx, entry.Hold(h.Machine.Rules().Version+1)); err != nil {
+		return nil, err
+	}
+	_, last := h.Machine.Verdicts().Bounds()
+	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters}
+	if copied {
+		parting.Common = min(last, max(kept.Expired, h.Machine.Eras().Shared(kept.Eras, last)), roster.Shards[child].After)
+	}
+	if _, err := regateCall.ask(ctx, n, controlShard, parting); err != nil {
+		return nil, err
+	}
+	return voters, n.foretell(ctx, roster.Addresses(voters), forecast{child, true})
+}
+
+// anyCopy reports whether one of the nodes has anything of a shard. It takes them all to say no.
+func (n *Node) anyCopy(ctx context.Context, addresses []string, shard int) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowWait)
+	defer cancel()
+	failures := make([]error, len(addresses))
+	if slices.Contains(inParallel(len(addresses), func(i int) (has bool) {
+		if has, failures[i] = askHasCopy.Call(ctx, n.calls, addresses[i], shard); has {
+			cancel()
+		}
+		return has
+	}), true) {
+		return true, nil
+	}
+	return false, errors.Join(failures...)
+}
+
+func (n *Node) tellHasCopy(_ context.Context, shard int) (bool, error) {
+	v := n.view.Load()
+	if h := v.replica(shard); h != nil {
+		return !h.Replica.Status().Blank, nil
+	}
+	n.nursery.mu.Lock()
+	defer n.nursery.mu.Unlock()
+	if planted, err := replica.Planted(n.cfg.FS, n.cfg.shardDir(shard)); planted || err != nil || v.roster == nil {
+		// Only a replica can tell what its folder holds.
+		return false, errNotServing
+	}
+	return false, nil
+}
+
+func (n *Node) foretell(ctx context.Context, addresses []string, f forecast) error {
+	ctx, cancel := context.WithTimeout(ctx, slowWait)
+	defer cancel()
+	return errors.Join(inParallel(len(addresses), func(i int) error {
+		_, err := tellForecast.Call(ctx, n.calls, addresses[i], f)
+		return err
+	})...)
+}
+
+func (n *Node) hearForecast(_ context.Context, f forecast) (none, error) {
+	if f.Forks {
+		return false, n.makeWay(f.Child)
+	}
+	n.nursery.mu.Lock()
+	forks, told := n.nursery.forks[f.Child]
+	n.nursery.forks[f.Child] = false
+	n.nursery.mu.Unlock()
+	if forks || !told {
+		n.learn(news{})
+	}
+	return false, nil
+}
+
+// makeWay has the node wait for a fork, in place of any empty replica that it runs.
+func (n *Node) makeWay(child int) error {
+	n.arranging.Lock()
+	defer n.arranging.Unlock()
+	v := *n.view.Load()
+	if v.roster == nil || child < 0 || child >= len(v.held) || !v.roster.Shards[child].Has(v.id) {
+		return errNotServing
+	}
+	h := v.replica(child)
+	if h != nil {
+		if !h.Replica.Status().Blank {
+			return errNotServing
+		}
+		v.held = slices.Clone(v.held)
+		v.held[child] = nil
+		n.view.Store(&v)
+		_ = h.close() // It has nothing to save.
+	}
+	n.nursery.mu.Lock()
+	defer n.nursery.mu.Unlock()
+	if h != nil {
+		if err := replica.Uproot(n.cfg.FS, h.dir); err != nil {
+			return err
+		}
+	}
+	n.nursery.forks[child], n.nursery.started[child] = true, false
+	return nil
+}
+
+// inheritance says which of its parent's verdicts the shard has.
+func (h *held) inheritance(ctx context.Context, _ none) (logEnds, error) {
+	if err := h.catchUp(ctx); err != nil || h.Machine.Descent().Shard != h.shard {
+		return logEnds{}, errNotServing
+	}
+	return h.ends(), nil
+}
+
+func (h *held) regate(ctx context.Context, p placement.Parting) (none, error) {
+	_, err := h.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
+		if p.Child < 0 || p.Child >= len(current.Shards) || current.Shards[p.Child].Split == nil {
+			return nil, errNotServing
+		}
+		return current.Regate(p), nil
+	})
+	if err == nil {
+		h.n.announce()
+	}
+	return false, err
+}

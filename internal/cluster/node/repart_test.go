@@ -1,0 +1,80 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// wantsEachViolationOnce resends all of the ring's events and some more, each of which violates the rule.
+func (m *member) wantsEachViolationOnce() {
+	m.t.Helper()
+	const last = 23
+	m.fill(8, 3, last+2)
+	var all []verdict.Verdict
+	var cursors []string
+	seqs := map[string][]uint64{}
+	await.Until(m.t, "a late violation of each pair", func() bool {
+		clear(seqs)
+		late := 0
+		all, cursors = m.verdicts(client.Query{Status: "violated"})
+		for _, v := range all {
+			if pair, seq := strings.Join(v.Processes, " "), v.Intervals[0].Seq; seq <= last {
+				if seqs[pair] = append(seqs[pair], seq); seq == last {
+					late++
+				}
+			}
+		}
+		return late >= 8
+	})
+	for pair, got := range seqs {
+		if len(got) != last || !slices.IsSorted(got) || len(slices.Compact(slices.Clone(got))) != last {
+			m.t.Errorf("%s has violations at %v", pair, got)
+		}
+	}
+	early := func(all []verdict.Verdict) int {
+		return len(slices.DeleteFunc(slices.Clone(all), func(v verdict.Verdict) bool { return v.Intervals[0].Seq > last }))
+	}
+	for i := 0; i < len(cursors); i += 7 {
+		if rest, _ := m.verdicts(client.Query{Status: "violated", After: cursors[i]}); early(rest) != early(all[i+1:]) {
+			m.t.Errorf("after %s come %d violations of %d", cursors[i], early(rest), early(all[i+1:]))
+		}
+	}
+}
+
+func TestAChildGivesTheVerdictsThatItsRestoredParentHasLost(t *testing.T) {
+	t.Parallel()
+	older, newer := splitSince(t)
+	restoreTrusting(older, newer)
+	await.Until(t, "the parent to part again", func() bool {
+		r := older[0].roster()
+		return len(r.Shards) > 1 && r.Shards[1].Lost > 0
+	})
+	older[0].wantsEachViolationOnce()
+}
+
+// The newer archives have the roster, but nothing of the child. The older nodes restart while one is still away, and so
+// run empty replicas of a shard that they know to have run.
+func TestAChildThatIsInNoArchiveIsSplitOffAgain(t *testing.T) {
+	t.Parallel()
+	older, newer := splitSince(t)
+	for _, m := range newer {
+		m.lose("shard-1")
+	}
+	restoreTrusting(older, newer[1:])
+	for _, m := range older {
+		await.Until(t, "the newer roster", func() bool { return strings.Contains(m.log.String(), "shards=2") })
+	}
+	stopAll(older)
+	restoreTrusting(older, nil)
+	restoreTrusting(nil, newer[:1])
+	for _, m := range slices.Concat(older, newer) {
+		await.Until(t, "the child to run", func() bool { return m.Ready(t.Context()) == nil })
+	}
+	older[0].wantsEachViolationOnce()
+	await.Until(t, "the child to be back on its nodes", func() bool { r := older[0].roster(); return r.Moving() == 0 })
+}

@@ -1,0 +1,43 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+)
+
+// family has shard 1 from shard 0 after verdict 100, and shard 2 from shard 1 after verdict 200.
+func family() *Roster {
+	return &Roster{Shards: []Seats{
+		{Holders: []uint64{1, 2, 3}},
+		{Holders: []uint64{3, 4, 5}, Split: &Split{Parent: 0}, After: 100},
+		{Holders: []uint64{4, 5, 6}, Split: &Split{Parent: 1}, After: 200},
+	}}
+}
+
+func TestPastTheGateEachPredicateIsReadFromOneShard(t *testing.T) {
+	parting := Parting{Child: 1, Common: 40, Last: 50}
+	r := family().Regate(parting)
+	if r.Regate(parting) != r || r.Shards[1].Gate() != 40 {
+		t.Errorf("the child's seats are %+v, and change again", r.Shards[1])
+	}
+	for _, c := range []struct {
+		shard   int
+		ordinal uint64
+		owners  []int
+	}{{0, 40, []int{0, 1, 2}}, {0, 41, []int{0}}, {0, 50, []int{0}}, {1, 41, []int{1, 2}}, {1, 100, []int{1, 2}}} {
+		for owner := range r.Shards {
+			if shown := r.Shows(c.shard, c.ordinal, owner); shown != slices.Contains(c.owners, owner) {
+				t.Errorf("verdict %d of shard %d, on a predicate of shard %d: shown is %v", c.ordinal, c.shard, owner, shown)
+			}
+		}
+	}
+}
+
+func TestAChildThatStartsAfreshMovesFromItsParentsNodes(t *testing.T) {
+	parting := Parting{Child: 1, Common: 120, Last: 120, Founders: []uint64{1, 2, 3}}
+	r := family().Regate(parting)
+	child := r.Shards[1]
+	if r.Regate(parting) != r || child.Gate() != 120 || !slices.Equal(child.Coming, []uint64{4, 5}) || !slices.Equal(child.Leaving, []uint64{1, 2}) {
+		t.Errorf("the child's seats are %+v", child)
+	}
+}
