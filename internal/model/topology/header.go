@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // headRows is how far down a header may stand, under a spreadsheet's titles.
@@ -56,7 +57,7 @@ func findHeader(rows []row) (table, error) {
 		}
 		// Files that were joined repeat their header.
 		below := slices.DeleteFunc(slices.Clone(rows[i+1:]), func(other row) bool { return slices.Equal(other.cells, r.cells) })
-		edge, maybe := namesProcesses(r.cells[named[0]], r.cells[named[1]], slices.Concat(rows[:i], below))
+		edge, maybe := namesProcesses(r.cells[named[0]], r.cells[named[1]], inColumns(slices.Concat(rows[:i], below), named[:2]))
 		if edge || r.weighted() && (i > 0 || mirrored(r.cells[0], r.cells[1])) {
 			break
 		}
@@ -64,7 +65,7 @@ func findHeader(rows []row) (table, error) {
 			return table{}, r.errorf("%q looks like a header, but line %d above it looks like an edge: "+
 				"put # before a title, or the header first; if both are edges, start the file with a row such as \"source,target\"", r.text, rows[j].number)
 		}
-		if maybe || len(r.cells) == 2 && numberedAlike(r.cells[0], r.cells[1]) {
+		if maybe || len(r.cells) == 2 && numbered(r.cells[0]) && numbered(r.cells[1]) && slices.ContainsFunc(below, row.hasWords) {
 			return table{}, r.errorf(`%q may be a header or an edge: if it is an edge, put a row such as "source,target" above it, and otherwise in its place`, r.text)
 		}
 		columns, err := r.edgeColumns(named)
@@ -86,10 +87,22 @@ func mirrored(a, b string) bool {
 	return strings.EqualFold(numbering.ReplaceAllString(a, ""), numbering.ReplaceAllString(b, ""))
 }
 
-// numberedAlike reports whether two headings end in one number, which so tells neither end of an edge from the other.
-func numberedAlike(a, b string) bool {
-	number := func(name string) string { return name[len(strings.TrimRight(name, "0123456789")):] }
-	return number(a) != "" && number(a) == number(b)
+// numbered reports whether a heading ends in a number, as the name of a process may.
+func numbered(name string) bool { return strings.TrimRight(name, "0123456789") != name }
+
+func (r row) hasWords() bool { return strings.ContainsFunc(r.text, unicode.IsLetter) }
+
+// inColumns cuts rows down to some of their columns.
+func inColumns(rows []row, columns []int) []row {
+	cut := make([]row, len(rows))
+	for i, r := range rows {
+		for _, c := range columns {
+			if c < len(r.cells) {
+				cut[i].cells = append(cut[i].cells, r.cells[c])
+			}
+		}
+	}
+	return cut
 }
 
 // edgeColumns chooses among the columns that have familiar headings. It takes the one that

@@ -82,3 +82,11 @@ func TestJoinedTablesRepeatTheirHeader(t *testing.T) {
 		t.Errorf("got %q, %v", edges, err)
 	}
 }
+
+func TestAHeadingMayComeAgainInAnotherColumn(t *testing.T) {
+	for _, text := range []string{"source,target,role\nt1,t2,source\nt2,t3,relay\n", "node,peer,kind\nt1,t2,peer\nt2,t3,client\n"} {
+		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[t1 t2] [t2 t3]]" {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+}

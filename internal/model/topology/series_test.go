@@ -36,7 +36,7 @@ func TestASeriesMayBeNumberedAnywhereInItsNames(t *testing.T) {
 }
 
 func TestAFirstRowThatMayBeAnEdgeIsNotDroppedInSilence(t *testing.T) {
-	for _, text := range []string{"host-1 peer-1\ndb-1 cache-1\n", "src2,dst2\nalpha,beta\n", "tower_1,neighbour_1\ntower_7,tower_8\n", "tower_1,peer_2\ntower_7,tower_8\n"} {
+	for _, text := range []string{"host-1 peer-1\ndb-1 cache-1\n", "node-1 node-2\ndb-1 db-2\n", "node1,node2\nalpha,beta\n", "src2,dst2\nalpha,beta\n", "tower_1,neighbour_1\ntower_7,tower_8\n", "tower_1,peer_2\ntower_7,tower_8\n"} {
 		if edges, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "a header or an edge") {
 			t.Errorf("%q: got %q, %v", text, edges, err)
 		}
