@@ -44,7 +44,7 @@ type clusterAdd struct {
 }
 
 func (c *clusterAdd) Run(ctx context.Context) error {
-	return c.change(ctx, node.Change{Add: strings.Join(c.Nodes, ",")})
+	return c.change(ctx, node.Change{Add: strings.Join(c.Nodes, ",")}, c.Nodes...)
 }
 
 type clusterDrain struct {
@@ -53,7 +53,7 @@ type clusterDrain struct {
 }
 
 func (c *clusterDrain) Run(ctx context.Context) error {
-	return c.change(ctx, node.Change{Drain: c.Node})
+	return c.change(ctx, node.Change{Drain: c.Node}, c.Node)
 }
 
 type clusterReplace struct {
@@ -63,12 +63,16 @@ type clusterReplace struct {
 }
 
 func (c *clusterReplace) Run(ctx context.Context) error {
-	return c.change(ctx, node.Change{Add: c.New, Drain: c.Old})
+	return c.change(ctx, node.Change{Add: c.New, Drain: c.Old}, c.Old, c.New)
 }
 
 // change asks for a change, if any, waits until its shards have moved, and prints
 // the roster. The cluster goes on with a change if the command is interrupted.
-func (f *rosterFlags) change(ctx context.Context, change node.Change) error {
+func (f *rosterFlags) change(ctx context.Context, change node.Change, addresses ...string) error {
+	// Without one of its addresses, a change would be a different one.
+	if slices.ContainsFunc(addresses, func(address string) bool { return strings.Trim(address, ", \t") == "" }) {
+		return errors.New("an address is empty: give each node as HOST:PORT")
+	}
 	cluster, err := f.connect()
 	if err != nil {
 		return err
