@@ -84,9 +84,9 @@ func (f *follower) admit(ctx context.Context, after string) error {
 	switch {
 	case !f.follow:
 		return f.sync(ctx)
-	case f.progress > 0 && after != "" && after != Now:
-		// This reader is failing over, most likely during an election. What
-		// follows a cursor is the same on every node, so it need not wait.
+	case f.progress > 0 && after != "":
+		// What follows a cursor is the same on every node, so a reader that fails over need not wait.
+		// Nor must Now: asked for again after an outage, it would skip what the recovery has decided.
 		return nil
 	default:
 		return f.awaitReadable(ctx)
