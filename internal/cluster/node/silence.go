@@ -4,23 +4,22 @@ import (
 	"context"
 
 	"github.com/skewmon/skewmon/internal/cluster/node/ferry"
-	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-var silenceCall = shardCall[[]entry.Silence, ferry.Standing]{"silence", slowWait}
+var silenceCall = shardCall[ferry.Inquiry, ferry.Standing]{"silence", slowWait}
 
-func (h *held) answerSilence(ctx context.Context, overdue []entry.Silence) (ferry.Standing, error) {
+func (h *held) answerSilence(ctx context.Context, q ferry.Inquiry) (ferry.Standing, error) {
 	if err := h.catchUp(ctx); err != nil {
 		return ferry.Standing{}, err
 	}
-	processes := make([]string, len(overdue))
-	for i, s := range overdue {
+	processes := make([]string, len(q.Overdue))
+	for i, s := range q.Overdue {
 		processes[i] = s.Process
 	}
 	if !h.homes(processes...) {
 		return ferry.Standing{}, errNotServing
 	}
-	standing, err := ferry.Answer(ctx, h.Group, overdue)
+	standing, err := ferry.Answer(ctx, h.Group, q)
 	if !h.homes(processes...) {
 		return ferry.Standing{}, errNotServing
 	}

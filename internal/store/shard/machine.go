@@ -81,6 +81,7 @@ type Machine struct {
 	verdicts verdictlog.Log
 	control  control
 	gauges   gauges
+	pleas    pleas
 	report   sharedReport
 	// upgrading is set while standIn is.
 	upgrading        atomic.Bool
@@ -195,9 +196,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		case *entry.Put:
 			out.Stale = !m.control.put(item) || out.Stale
 		case *entry.Silence:
-			if m.detector != nil {
-				m.detector.Seal(detect.Silence(*item))
-			}
+			m.silence(item)
 		case *entry.Retire:
 			m.retire(item)
 			out.Ordered = true
@@ -228,6 +227,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		out.Backlog, err = m.detector.StepOn(int(out.Steps))
 	}
 	m.showGauges()
+	m.pleas.age(m.retention.now, m.filled(steps))
 	m.awaitsShare.Store(awaitsShare || held)
 	return err
 }

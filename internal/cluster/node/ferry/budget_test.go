@@ -44,3 +44,27 @@ func TestAFullShardStillTakesTheRoll(t *testing.T) {
 		t.Errorf("the rule was judged without the other shard's member: %v", got)
 	}
 }
+
+// The home stays full, as it would if it waited for a process that the importer refuses: here it never takes its roll.
+func TestAFullHomeAdmitsAndThenSealsAProcessThatAFullShardWaitsFor(t *testing.T) {
+	t.Parallel()
+	const budget = 256 << 10
+	c := newCrossing(t, `{epsilon: 5ms, rules: [{name: r, over: all, size: 2, processes: ['web-*'], when: p.x == 7},
+		{name: at-home, over: all, processes: ['db-*'], when: p.x == 7}]}`)
+	s, home, filler := event.Stream{Process: c.member(), Incarnation: 1}, c.home.Machine, "db-"
+	for c.layout.Home(filler) != 0 {
+		filler += "x"
+	}
+	c.hold(c.home, event.Stream{Process: filler, Incarnation: 1}, 1, 150_000, 8)
+	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 150_000, 7)
+	c.homeDisk.Store(home.Usage().Bytes)
+	await.Until(t, "the home to fill", func() bool { return home.Usage().Full })
+	c.hold(c.home, s, 1, 10, 8)
+	c.disk.Store(budget)
+	c.run()
+	await.Until(t, "the home to admit the process", func() bool { return home.Grants(s.Process) })
+	await.Until(t, "the importer to have room", func() bool { return !c.importer.Group.Machine.Usage().Full })
+	if !home.Describe([]string{s.Process})[0].Sealed {
+		t.Error("the importer went on without the home's seal")
+	}
+}

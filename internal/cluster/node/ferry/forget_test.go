@@ -57,7 +57,7 @@ func TestAnImporterIsNotLeftWaitingByAHomeThatHasForgotten(t *testing.T) {
 	}
 
 	// The importer has only the first event.
-	if standing, _ := compare(h.Machine, []entry.Silence{{Process: "p", Incarnation: 1, NextSeq: 2, For: time.Hour}}); len(standing.Sealed) != 1 {
+	if standing, _ := compare(h.Machine, Inquiry{Overdue: []entry.Silence{{Process: "p", Incarnation: 1, NextSeq: 2, For: time.Hour}}}); len(standing.Sealed) != 1 {
 		t.Errorf("asked about the forgotten process, the home says %+v", standing)
 	}
 	h.live(2)

@@ -19,7 +19,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
-	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 const (
@@ -39,7 +38,7 @@ type Importer struct {
 	// Search and Confer call a replica of a home shard.
 	Layout func() (*placement.Layout, uint64)
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
-	Ask    func(ctx context.Context, home int, overdue []entry.Silence) (Standing, error)
+	Ask    func(ctx context.Context, home int, q Inquiry) (Standing, error)
 	Search func(ctx context.Context, home int, q Search) (Found, error)
 	Confer func(ctx context.Context, home int, r Rumours) (Findings, error)
 	// Trace calls a replica of any shard, and has a trail for each leg.

@@ -31,8 +31,8 @@ type crossing struct {
 	home     *host.Group
 	exporter *Exporter
 	importer *Importer
-	// disk is the importer's budget.
-	disk atomic.Uint64
+	// disk is the importer's budget, and homeDisk the home's.
+	disk, homeDisk atomic.Uint64
 }
 
 func newCrossing(t *testing.T, source string) *crossing {
@@ -42,9 +42,7 @@ func newCrossing(t *testing.T, source string) *crossing {
 		t.Fatal(err)
 	}
 	plan := placement.NewPlan(set, 2)
-	for rule := range plan.Wide {
-		plan.Wide[rule] = 1
-	}
+	plan.Wide = map[string]int{"r": 1, "at-home": 0}
 	c := &crossing{t: t, layout: placement.NewLayout(plan, set), exporter: NewExporter(0)}
 	c.layout.Version = 1
 	first := entry.Rules{Version: 1, Source: set.Marshal(), Placement: c.layout.Marshal()}
@@ -55,8 +53,8 @@ func newCrossing(t *testing.T, source string) *crossing {
 		Fetch: func(ctx context.Context, _ int, q Request) (Reply, error) {
 			return c.exporter.Serve(ctx, c.home.Machine, c.layout, q)
 		},
-		Ask: func(ctx context.Context, _ int, overdue []entry.Silence) (Standing, error) {
-			return Answer(ctx, c.home, overdue)
+		Ask: func(ctx context.Context, _ int, q Inquiry) (Standing, error) {
+			return Answer(ctx, c.home, q)
 		},
 		Confer: func(ctx context.Context, _ int, r Rumours) (Findings, error) { return Examine(ctx, c.home, r) },
 		Search: func(_ context.Context, _ int, q Search) (Found, error) {
@@ -69,7 +67,7 @@ func newCrossing(t *testing.T, source string) *crossing {
 func (c *crossing) start(number int, first entry.Rules, applied func(*shard.Outcome)) *host.Group {
 	g, err := host.Start(host.Config{
 		Lineage: []int{number}, Replica: replica.Config{ID: 1, Members: []uint64{1}, FS: vfs.NewMem(1), Dir: "shard", Logger: slog.New(slog.DiscardHandler)},
-		Limits: func() entry.Tick { return entry.Tick{Disk: uint64(number) * c.disk.Load()} }, Stages: host.NewStages(time.Now().UnixNano),
+		Limits: func() entry.Tick { return entry.Tick{Disk: []uint64{c.homeDisk.Load(), c.disk.Load()}[number]} }, Stages: host.NewStages(time.Now().UnixNano),
 		Applied: applied, Withdrawn: func() {}, Starting: func() bool { return false },
 		Ask: func(context.Context, host.Question) map[uint64]host.Answer { return nil },
 	})

@@ -23,6 +23,13 @@ const (
 	inquiryWait = 10 * time.Second
 )
 
+// Inquiry asks a home shard about processes that are overdue in another.
+type Inquiry struct {
+	Overdue []entry.Silence
+	// Obstructing holds those of them that keep the asker's budget full.
+	Obstructing map[string]bool
+}
+
 // Standing is a home shard's answer about processes that are overdue in another.
 type Standing struct {
 	// Newer lists those of which it has more, and Sealed those that will have no more
@@ -33,19 +40,19 @@ type Standing struct {
 
 // Answer is the home shard's side. It first seals the processes that have been silent
 // there for as long as the importer will wait. The replica must be up to date.
-func Answer(ctx context.Context, home *host.Group, overdue []entry.Silence) (Standing, error) {
-	standing, due := compare(home.Machine, overdue)
+func Answer(ctx context.Context, home *host.Group, q Inquiry) (Standing, error) {
+	standing, due := compare(home.Machine, q)
 	if len(due) == 0 {
 		return standing, nil
 	}
 	err := seal(ctx, home, due)
-	standing, _ = compare(home.Machine, overdue)
+	standing, _ = compare(home.Machine, q)
 	return standing, err
 }
 
-func compare(home *shard.Machine, overdue []entry.Silence) (standing Standing, due []entry.Silence) {
-	for i, here := range home.Silences(overdue) {
-		switch there := overdue[i]; {
+func compare(home *shard.Machine, q Inquiry) (standing Standing, due []entry.Silence) {
+	for i, here := range home.Silences(q.Overdue) {
+		switch there := q.Overdue[i]; {
 		case here.Kept && (Mark{there.Incarnation, there.NextSeq}).before(Mark{here.Incarnation, here.NextSeq}):
 			standing.Newer = append(standing.Newer, there.Process)
 		case !here.Awaited:
@@ -54,6 +61,12 @@ func compare(home *shard.Machine, overdue []entry.Silence) (standing Standing, d
 		case here.For >= there.For:
 			// After a restore the copy may be ahead.
 			here.For = there.For
+			due = append(due, entry.Silence(here.Silence))
+		case q.Obstructing[there.Process] && home.Usage().Full:
+			// This is only a plea, until the process has had its turn.
+			if here.For = there.For; home.Forsaken(entry.Silence(here.Silence)) {
+				here.For = 0
+			}
 			due = append(due, entry.Silence(here.Silence))
 		}
 	}
@@ -87,7 +100,13 @@ func (im *Importer) inquire(ctx context.Context) {
 func (im *Importer) settle(ctx context.Context, home int, overdue []entry.Silence) error {
 	ctx, cancel := context.WithTimeout(ctx, inquiryWait)
 	defer cancel()
-	standing, err := im.Ask(ctx, home, overdue)
+	inquiry := Inquiry{overdue, map[string]bool{}}
+	for _, s := range overdue {
+		if im.Group.Machine.Obstructs(s.Process) {
+			inquiry.Obstructing[s.Process] = true
+		}
+	}
+	standing, err := im.Ask(ctx, home, inquiry)
 	if err == nil && len(standing.Sealed) > 0 {
 		err = seal(ctx, im.Group, standing.Sealed)
 	}

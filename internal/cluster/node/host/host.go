@@ -229,7 +229,7 @@ var OverBudget = wire.Outcome{Code: wire.Overloaded, Message: "the disk budget i
 
 // Submit offers a frame, as ingest.Sink does.
 func (g *Group) Submit(f *event.Frame, r ingest.Receipt) {
-	if !g.Machine.Admits(f.Process) {
+	if !g.Machine.Admits(f.Process) && !g.Machine.Grants(f.Process) {
 		Refuse(f, r, OverBudget)
 		return
 	}
