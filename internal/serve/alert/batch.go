@@ -13,6 +13,8 @@ const (
 	mostSent = 1000
 	// A receiver that takes a message is next offered at least fewestSent.
 	fewestSent = 32
+	// An episode that has failed mostFailures times in a row waits its turn with all such, since an outage fails good ones too.
+	mostFailures = 3
 	// A receiver that has called a message too large gets none as large for heedFor.
 	heedFor = time.Minute
 )
@@ -76,7 +78,7 @@ func (b *batch) adapt(sent []*episode, err error, now time.Time) {
 	}
 	b.resends = !again
 	for _, e := range sent {
-		if e.failed, e.failures = failed, e.failures+1; err == nil {
+		if e.failed, e.failures = failed, min(e.failures+1, mostFailures); err == nil {
 			e.failures = 0
 		} else {
 			// The message may have arrived, so the receiver must be told whatever holds next.

@@ -33,28 +33,45 @@ func TestALeaderWhoseJudgeIsFarBehindStillAlerts(t *testing.T) {
 	await.Until(t, "the alert comes", func() bool { return slices.Contains(p.statuses(), firing) })
 }
 
+func refuseBad(due []*episode) error {
+	if slices.ContainsFunc(due, func(e *episode) bool { return strings.HasPrefix(e.Rule, "bad") }) {
+		return refusal(http.StatusBadRequest)
+	}
+	return nil
+}
+
 func TestAnEpisodeThatFailedInCompanyGoesBeforeThoseThatAlwaysFail(t *testing.T) {
 	s, b := newScene(t), newBatch()
-	picky := func(due []*episode) error {
-		if slices.ContainsFunc(due, func(e *episode) bool { return strings.HasPrefix(e.Rule, "bad") }) {
-			return refusal(http.StatusBadRequest)
-		}
-		return nil
-	}
 	s.violate("bad", 40)
 	for range 100 {
-		s.offer(&b, picky)
+		s.offer(&b, refuseBad)
 	}
 	for round := range 3 {
 		s.violate(fmt.Sprint("bad-", round, "-"), 1)
 		s.violate(fmt.Sprint("good-", round, "-"), 1)
 		messages := 1
-		for s.offer(&b, picky) == 0 && messages < 100 {
+		for s.offer(&b, refuseBad) == 0 && messages < 100 {
 			messages++
 		}
 		if messages > 8 {
 			t.Errorf("it took %d messages", messages)
 		}
+	}
+}
+
+func TestAnEpisodeThatFailedInAnOutageWaitsForNoRefusedOneToFailAsOften(t *testing.T) {
+	s, b := newScene(t), newBatch()
+	s.violate("good", 1)
+	for range 100 {
+		s.offer(&b, func([]*episode) error { return refusal(http.StatusServiceUnavailable) })
+	}
+	s.violate("bad", 3)
+	messages := 1
+	for s.offer(&b, refuseBad) == 0 && messages < 100 {
+		messages++
+	}
+	if messages > 12 {
+		t.Errorf("it took %d messages", messages)
 	}
 }
 
