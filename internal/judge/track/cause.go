@@ -212,7 +212,8 @@ func (e At) earliest() int64 {
 	if clock := e.Clock(); clock.Measured() && !clock.Carried {
 		return e.Point().Time - clock.Spread.Hi - e.Epsilon()
 	}
-	return min(e.Point().Time-e.outrunBy(), e.Label()) - farAhead - e.Epsilon()
+	// Its arrival is the earlier if the cluster's time has gone back.
+	return min(e.Point().Time-e.outrunBy(), e.Label(), e.latest()) - farAhead - e.Epsilon()
 }
 
 func (w *Walker) follow(e At, l event.Link) {
@@ -228,7 +229,7 @@ func (w *Walker) follow(e At, l event.Link) {
 	if home && l.Seq < w.target.Seq() {
 		return
 	}
-	if !home && e.latest() < w.horizon && !e.Track().store.Holds(c.table.Stamp(l)) {
+	if !home && e.latest() < w.horizon && e.Track().store.bypassed(c.table.Stamp(l)) {
 		return
 	}
 	var r *run
