@@ -3,7 +3,9 @@ package detect_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -13,6 +15,15 @@ import (
 // In that time a message from a reaches b 50 ms early, because the other clock is wrong all along.
 func TestAStepThatArrivalsExcuseExplainsNoMessage(t *testing.T) {
 	t.Parallel()
+	excusedStep(t, false)
+}
+
+func TestAStepThatArrivalsExcuseExplainsNoChain(t *testing.T) {
+	t.Parallel()
+	excusedStep(t, true)
+}
+
+func excusedStep(t *testing.T, relayed bool) {
 	frozen := func(at int64) int64 { return until(3000, -min(max(at-1000, 0), 1200), 0)(at) }
 	for name, c := range map[string]struct{ a, b func(at int64) int64 }{
 		"the sender's":   {frozen, always(-50)},
@@ -29,6 +40,9 @@ func TestAStepThatArrivalsExcuseExplainsNoMessage(t *testing.T) {
 				}
 				for at := int64(0); at <= 7000; at += 100 {
 					if sent := send("a", c.a, at, ch(1)); at == 3200 {
+						if relayed {
+							sent = send("c", always(-50), at, heard(sent))
+						}
 						send("b", c.b, at, ch(2), heard(sent))
 					} else {
 						send("b", c.b, at, ch(2))
@@ -127,4 +141,71 @@ func TestAStepInsideABatchEndsTheDoubtOfAMessage(t *testing.T) {
 		r.expectAt(1000, verdict.Uncertain)
 		r.expectAt(5500, verdict.Clear)
 	})
+}
+
+// One clock is 300 ms off from the start or from 0.5 s, as one message at 1 s shows. It is set right at 12 s.
+func TestAClockThatIsSetRightEndsTheDoubtOfAnOldMessage(t *testing.T) {
+	t.Parallel()
+	type fault struct {
+		a, b             func(int64) int64
+		reports, relayed bool
+	}
+	for name, f := range map[string]fault{
+		"it began fast":               {a: until(12_000, 300, 0), b: never, reports: true},
+		"it began fast, and relayed":  {a: until(12_000, 300, 0), b: never, relayed: true},
+		"it stepped":                  {a: between(500, 12_000, 300), b: never, reports: true},
+		"the receiver's went back":    {a: never, b: between(500, 12_000, -300)},
+		"the same, and it is relayed": {a: never, b: between(500, 12_000, -300), relayed: true},
+	} {
+		for kind, source := range map[string]string{"pair": clash, "wide": everyone} {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, source)
+				draft := func(process string, fast func(int64) int64, at int64, parts ...func(*event.Event)) *event.Event {
+					if f.reports {
+						parts = append(parts, stepped(fast(at)-fast(max(at-100, 0))))
+					}
+					// The frame just before the step is late.
+					return r.draft(process, at+fast(at), append(parts, arrived(at+1+between(11_900, 12_000, 250)(at)))...)
+				}
+				for at := int64(0); at <= 19_000; at += 100 {
+					events, got := []*event.Event{draft("a", f.a, at, ch(1))}, ch(2)
+					if at == 1000 && f.relayed {
+						events = append(events, draft("c", f.b, at, heard(events[0])))
+					}
+					if at == 1000 {
+						got = heard(events[len(events)-1])
+					}
+					r.saveAll(append(events, draft("b", f.b, at, ch(2), got)))
+					if r.pass(100 * time.Millisecond); at == 11_000 {
+						r.expireAll()
+					} else if at == 16_000 {
+						r.apply(strings.Replace(source, "clash", "new", 1), 16_500)
+					}
+				}
+				r.finish()
+				r.expectAt(10_000, verdict.Uncertain)
+				r.expectAt(15_000, verdict.Clear)
+				r.expectAt(18_000, verdict.Clear)
+			})
+		}
+	}
+}
+
+func TestANewRuleTakesUpNoDisputeThatAStepHasEnded(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{clash, everyone} {
+		r := newRig(t, strings.Replace(source, "clash", "old", 1))
+		for at := int64(0); at <= 6000; at += 200 {
+			sent, got := r.send("a", at+until(2000, 300, 0)(at), ch(1), stepped(map[int64]int64{2000: -300}[at]), arrived(at+1)), ch(2)
+			if at == 1000 {
+				got = heard(sent)
+			}
+			if r.send("b", at, ch(2), got, arrived(at+1)); at == 4000 {
+				r.apply(source, 4100)
+			}
+		}
+		r.finish()
+		r.expectAt(5500, verdict.Clear)
+	}
 }

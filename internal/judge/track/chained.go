@@ -144,7 +144,7 @@ func (t *Track) followChains(e At, steps int) int {
 		return 0
 	}
 	since, latent, urgent := noSearch, t.seeksLatent(), e.Has(Dragged)
-	ahead := e.hlcAhead() && !e.Has(Bad)
+	ahead := e.hlcAhead() && (!e.Has(Bad) || excusable(e))
 	if ahead && (urgent || latent) {
 		since = e.Point().Time + 1
 	} else if ahead {
@@ -260,7 +260,8 @@ func (t *Track) noteChain(d Dispute) {
 	}
 	t.endChain(d.Sent.Process, d.received, epsilon)
 	sent, received := t.store.saved(d.Sent), t.At(d.received)
-	if sent.OK() && received.OK() {
+	d.badSender.note(sent)
+	if d.badReceiver.note(received); sent.OK() && received.OK() {
 		if !Disputable(received, sent, epsilon) {
 			return
 		}

@@ -108,6 +108,7 @@ func (t *Track) visit(c *serial.Codec) {
 	if t.visitChains(c); c.Since(20) {
 		serial.Slice(c, &t.renewed, func(r *renewed) { r.visit(c) })
 		serial.Slice(c, &t.outruns, func(o *outrun) { o.visit(c) })
+		serial.Slice(c, &t.steps, func(s *step) { s.visit(c) })
 	}
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })

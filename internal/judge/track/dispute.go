@@ -23,7 +23,8 @@ type Dispute struct {
 	// suspected says that the chain lacks a relay's events. Sent is then the latest that it may have begun with.
 	suspected bool
 	// inherited says that it arrived before that event, among those that were not copied.
-	inherited bool
+	inherited              bool
+	badSender, badReceiver badEnd
 }
 
 // precedes reports whether the message arrived before the event at a position.
@@ -41,7 +42,9 @@ func (d *Dispute) receipt(t *Track) At {
 
 // DisputeOf returns the dispute that e begins with one of its EarlyStamps.
 func DisputeOf(e At, early event.Stamp) Dispute {
-	return Dispute{Sent: early, received: e.Pos(), lead: early.Time - e.Point().Time}
+	d := Dispute{Sent: early, received: e.Pos(), lead: early.Time - e.Point().Time}
+	d.badReceiver.note(e)
+	return d
 }
 
 // Open reports whether d is a dispute, and not the zero value.
@@ -83,10 +86,11 @@ func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 // SettledBy reports whether the dispute ends with the receiver's event e. sender is
 // the other process's last event by then, if it has one.
 func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
-	// A clock that was known to be wrong explains the message, and stays in doubt by itself. See movedAtLeast.
+	// A clock that was known to be wrong explains the message, and stays in doubt by itself. See badEnd.
 	received := d.receipt(e.Track())
+	d.badReceiver.note(received)
 	answered := d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon)
-	if answered && !d.lasts(e, sender, epsilon) || received.OK() && received.Has(Bad) && movedAtLeast(received, e, d.lead/2) {
+	if answered && !d.lasts(e, sender, epsilon) || d.badReceiver.moved(e, d.lead/2) {
 		return true
 	}
 	if !sender.OK() {
@@ -96,7 +100,17 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 		return true
 	}
 	pos, saved := sender.Track().Position(d.Sent.Incarnation, d.Sent.Seq)
-	if !saved || pos > sender.Pos() {
+	if saved && pos > sender.Pos() {
+		return false
+	}
+	if saved {
+		d.badSender.note(sender.Track().At(pos))
+	}
+	// A step is doubted by itself, until something shows that it set the clock right.
+	if d.badSender.moved(sender, -d.lead/2) || !d.suspected && !bothMeasured(sender, e) && d.steppedBack(sender) {
+		return true
+	}
+	if !saved {
 		return false
 	}
 	// Offsets count only from here on, when those that the message contradicts are Belied.
@@ -105,11 +119,8 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	if confirmed && !d.suspected && e.Pos() > d.received {
 		return true
 	}
-	switch {
-	case !d.explained(sent, received, epsilon):
-		return sent.OK() && received.OK() && onlyLeadShows(sent, received, epsilon) && steppedBack(sender, sent, e, d.lead/2)
-	case sent.Has(Bad) || received.Has(Bad):
-		return sent.Has(Bad) && movedAtLeast(sent, sender, -d.lead/2)
+	if !d.explained(sent, received, epsilon) || d.badSender.bad || d.badReceiver.bad {
+		return false
 	}
 	// Coarse bounds that only just showed the skew will not go on showing it.
 	return !d.lasts(e, sender, epsilon)
@@ -127,10 +138,15 @@ func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
 
 // Visit saves or restores the dispute.
 func (d *Dispute) Visit(c *serial.Codec) {
-	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited); d.Sent.Full {
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badSender.timed, &d.badReceiver.bad, &d.badReceiver.timed); d.Sent.Full {
 		c.String(&d.Sent.Process)
 		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
 		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
+	}
+	for _, end := range []*badEnd{&d.badSender, &d.badReceiver} {
+		if end.bad {
+			serial.Ints(c, &end.lead)
+		}
 	}
 }
 
@@ -260,7 +276,7 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 	}
 	for _, d := range slices.Backward(t.chains) {
 		// Its origin may have been saved only after it was noted.
-		if d.holds(pos, epsilon) && !d.explained(t.store.saved(d.Sent), d.receipt(t), epsilon) {
+		if d.holds(pos, epsilon) && !d.needless(t.store.saved(d.Sent), d.receipt(t), epsilon) {
 			yield(d)
 		}
 	}

@@ -11,6 +11,9 @@ import (
 // weigh takes in what an event says of its clock, and reports whether that changed.
 func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (changed bool) {
 	p := e.Point()
+	if live && w.begun && !w.measured {
+		w.noteStep(e, n.Step, arrived, epsilon)
+	}
 	if w.restart {
 		w.belief.restart(epsilon)
 		w.shift = w.restingShift(p.Time, arrived, epsilon)

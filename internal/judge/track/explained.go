@@ -26,46 +26,38 @@ func onlyLeadShows(sent, received At, epsilon int64) bool {
 	return Agree(&a, received.Clock(), epsilon) != Skewed
 }
 
-// gained returns how far a clock has gained on its times of arrival between two events, if both have one.
-func gained(from, to At) (by int64, ok bool) {
-	a, b := from.Clock().arrived, to.Clock().arrived
-	return clampOffset(to.Point().Time-b) - clampOffset(from.Point().Time-a), a != 0 && b != 0
+// badEnd is an end of a disputed message whose clock counted as bad. It outlasts that event.
+type badEnd struct {
+	bad bool
+	// timed says that only arrivals can tell whether the clock moves, and lead is its reading less its arrival.
+	timed bool
+	lead  int64
 }
 
-// movedAtLeast reports whether a bad clock has moved so far between two events, forward or back, if only arrivals can tell.
-func movedAtLeast(from, to At, by int64) bool {
-	moved, ok := gained(from, to)
-	return !ok || from.Clock().Bounded() || to.Clock().Bounded() || by > 0 && moved >= by || by < 0 && moved <= by
-}
-
-// steppedBack reports whether a sender's clock has stepped since the receiver's event before e,
-// and its steps since an event add up to so far back.
-func steppedBack(sender, after, e At, by int64) bool {
-	const mostRead = 1 << 16
-	before, lately, sum := e.Prev(), false, int64(0)
-	// Steps are not kept, but the last events of two frames show those between them.
-	var end At
-	for spare := mostRead; spare > 0 && before.OK() && (end.OK() || sender.Pos() > after.Pos() && (lately || sender.Label() >= before.Label())); spare-- {
-		if !end.OK() && sender.Has(Stepped) {
-			lately, end = true, sender.endOfFrame()
-		}
-		if sender = sender.Prev(); !sender.OK() {
-			break
-		}
-		if end.OK() && sender.Clock().arrived != end.Clock().arrived {
-			if steps, ok := gained(sender, end); ok {
-				sum = clampOffset(sum + steps)
-			}
-			end = At{}
-		}
+// note takes in the event, while that is kept.
+func (b *badEnd) note(e At) {
+	switch {
+	case !e.OK():
+	case e.Has(Bad):
+		*b = badEnd{true, excusable(e), clampOffset(e.Point().Time - e.Clock().arrived)}
+	default:
+		*b = badEnd{}
 	}
-	return sum <= -by
 }
 
-// endOfFrame returns the last event that arrived with e, if that has a time of arrival.
-func (e At) endOfFrame() At {
-	for next := e.Next(); next.OK() && next.Clock().arrived != 0 && next.Clock().arrived == e.Clock().arrived; next = next.Next() {
-		e = next
+// moved reports whether the clock was bad and, as far as only arrivals can tell, has moved so far by an event, forward or back.
+func (b *badEnd) moved(e At, by int64) bool {
+	if !b.timed || e.Clock().Bounded() || e.Clock().arrived == 0 {
+		return b.bad
 	}
-	return e
+	gained := clampOffset(e.Point().Time-e.Clock().arrived) - b.lead
+	return by > 0 && gained >= by || by < 0 && gained <= by
+}
+
+// excusable reports whether e's clock counts as bad, and arrivals may excuse it where it stands.
+func excusable(e At) bool { return e.Has(Bad) && !e.Clock().Bounded() && e.Clock().arrived != 0 }
+
+// needless reports whether a chain adds nothing to the doubt of its ends.
+func (d *Dispute) needless(sent, received At, epsilon int64) bool {
+	return d.explained(sent, received, epsilon) && !excusable(sent) && !excusable(received)
 }

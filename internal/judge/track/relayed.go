@@ -63,7 +63,7 @@ func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 		d.Sent, d.ends = s, 0
 	case d.Open() && (!d.relayed || !d.Before(s) && (!d.suspected || !early)):
 	case early:
-		if next := DisputeOf(e, s); !next.SettledBy(e, sender, epsilon) && !next.explained(e.Track().store.saved(s), e, epsilon) {
+		if next := DisputeOf(e, s); !next.SettledBy(e, sender, epsilon) && !next.needless(e.Track().store.saved(s), e, epsilon) {
 			d = next
 			d.relayed = true
 		}
@@ -86,6 +86,9 @@ func (d *Dispute) answersSince(e At) int64 {
 // Disputable reports whether a chain from beside's process to e could add to what is known of the two clocks.
 func Disputable(e, beside At, epsilon int64) bool {
 	agreement := Agree(e.Clock(), beside.Clock(), epsilon)
+	if excusable(e) || excusable(beside) {
+		return true
+	}
 	if e.Has(Bad) || agreement == Skewed {
 		return !e.Has(Bad) && onlyLeadShows(beside, e, epsilon)
 	}

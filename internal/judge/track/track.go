@@ -55,6 +55,8 @@ type Track struct {
 	epsilons []epsilonFrom
 	renewed  []renewed
 	outruns  []outrun
+	// steps has the latest, oldest first.
+	steps []step
 	doubts
 	chained
 }
