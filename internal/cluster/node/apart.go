@@ -17,8 +17,8 @@ import (
 // Nodes that start from old backups, or a first node on an empty disk, may run while all who know
 // better are away. When the two sides meet, the newer roster must not undo what the older has saved
 // meanwhile. So a folder records when its node last began to save events, and a roster when the
-// cluster last grew. A folder needs no clock to know that it has saved since, if it was unpacked from an archive
-// or the roster lacks its last run. None of these is enough by itself to refuse a roster.
+// cluster last grew. A folder needs no clock to know that it has saved since, if the roster
+// lacks its last run. None of these is enough by itself to refuse a roster.
 
 // aloneFile marks the folder of a node that has run alone beside its cluster.
 const aloneFile = "alone"
@@ -82,6 +82,15 @@ func (n *Node) ranApart(v *view, newer *placement.Roster) bool {
 	return n.saving.apart(v.roster.Version, newer.Grown, newer.Runs[v.id])
 }
 
+// vouchedFor reports whether each shard in which the node has saved lately has a fellow with the
+// newer roster. It has then saved with the cluster, as a member does that has just returned.
+func (n *Node) vouchedFor(ctx context.Context, v *view, newer *placement.Roster) bool {
+	own, shards := v.lived(), n.saving.shardsApart(v.roster.Version, newer.Grown, newer.Runs[v.id])
+	return newer.ID(n.cfg.Address) != 0 && !slices.Contains(inParallel(len(shards), func(i int) bool {
+		return shards[i] >= len(own.Shards) || n.poll(ctx, own, newer, shards[i], false).ahead > 0
+	}), false)
+}
+
 // mayLoseBy reports whether a newer roster may undo what the node has saved, or what others have while it lagged.
 func (n *Node) mayLoseBy(v *view, newer *placement.Roster) bool {
 	switch own := v.roster; {
@@ -113,6 +122,7 @@ const (
 func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) ruling {
 	own := v.lived()
 	left := own.LeftBy(newer)
+	apart := n.ranApart(v, newer) && !n.vouchedFor(ctx, v, newer)
 	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, own.MovedBy(newer)))))
 	return slices.Max(append(inParallel(len(shards), func(i int) ruling {
 		holders := own.Shards[shards[i]].Holders
@@ -120,7 +130,7 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 		t := n.poll(ctx, own, newer, shards[i], len(v.roster.Shards[shards[i]].Coming) > 0)
 		// A shard splits or moves only once most of its holders have that roster. If they have not, they are from backups.
 		wentOn := t.behind >= quorum && t.apart > 0
-		mayHave := t.apart+n.awaited(v, newer, t, holds) >= quorum
+		mayHave := t.apart+n.awaited(newer, t, holds, apart) >= quorum
 		switch isLeft := slices.Contains(left, shards[i]); {
 		case isLeft && wentOn:
 			return refuse
@@ -136,9 +146,8 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 
 // awaited counts the silent holders that the node waits for. Those that have left the newer roster may never
 // answer, so it needs a reason to think that they will, and no word from a fellow that the newer is right.
-func (n *Node) awaited(v *view, newer *placement.Roster, t headcount, holds bool) int {
-	apart, member := n.ranApart(v, newer), newer.ID(n.cfg.Address) != 0
-	switch {
+func (n *Node) awaited(newer *placement.Roster, t headcount, holds, apart bool) int {
+	switch member := newer.ID(n.cfg.Address) != 0; {
 	case !apart && (!holds || n.cfg.TrustDisk):
 		return 0
 	case n.cfg.TrustDisk, member && t.ahead > 0, !apart && t.silent == 0:

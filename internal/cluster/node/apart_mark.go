@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// savingFile holds a savingMark, as of the first event, rules or retirement of the last run that saved any.
+	// savingFile holds a savingMark, as of each shard's first event, rules or retirement in the last run that saved any.
 	savingFile = "saving"
 	// birthFile is empty and is written once, so its vfs.Birth changes only if it is copied. The
 	// folder's own would not, since a restore may only empty that.
@@ -35,17 +36,27 @@ type savingMark struct {
 	restoredAt atomic.Uint64
 	// unpacked says that it has saved none since then.
 	unpacked bool
-	mu       sync.Mutex
-	// current says that it is of this run.
-	current atomic.Bool
+	// last says when each shard last began to save.
+	last atomic.Pointer[map[int]save]
+	mu   sync.Mutex
+	// current says that this run is among the runs.
+	current bool
+}
+
+// save is the first of a run.
+type save struct {
+	Time int64
+	Run  uint32
 }
 
 func (s *savingMark) read(cfg *Config) {
 	var since, recorded int64
 	var restoredAt uint64
-	var runs []byte
+	var runs, last []byte
 	text, _ := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, savingFile)) // Without it no roster is doubted.
-	_, _ = fmt.Sscan(string(text), &since, &recorded, &restoredAt, &runs)
+	_, _ = fmt.Sscan(string(text), &since, &recorded, &restoredAt, &runs, &last)
+	s.last.Store(&map[int]save{})
+	_ = json.Unmarshal(last, s.last.Load()) // An earlier release noted none.
 	s.runs.Store(new(placement.Runs))
 	_, unused := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, rosterFiles[0]))
 	if json.Unmarshal(runs, s.runs.Load()) != nil && unused == nil {
@@ -59,26 +70,50 @@ func (s *savingMark) read(cfg *Config) {
 	}
 }
 
-func (s *savingMark) write(cfg *Config) error {
+func (s *savingMark) write(cfg *Config, shard int) error {
 	birth := path.Join(cfg.Dir, birthFile)
 	if _, err := vfs.ReadFile(cfg.FS, birth); err != nil {
 		if err := vfs.WriteFile(cfg.FS, birth, nil); err != nil {
 			return err
 		}
 	}
-	runs := s.runs.Load().With(rand.Uint32())
+	runs, last := *s.runs.Load(), maps.Clone(*s.last.Load())
+	if !s.current {
+		runs = runs.With(rand.Uint32())
+	}
+	last[shard] = save{time.Now().UnixNano(), runs.Latest[len(runs.Latest)-1]}
 	listed, _ := json.Marshal(runs) // Numbers always encode.
-	text := fmt.Appendf(nil, "%d %d %d %s", s.since.Load(), vfs.Birth(cfg.FS, birth), s.restoredAt.Load(), listed)
+	byShard, _ := json.Marshal(last)
+	text := fmt.Appendf(nil, "%d %d %d %s %s", s.since.Load(), vfs.Birth(cfg.FS, birth), s.restoredAt.Load(), listed, byShard)
 	err := vfs.WriteFile(cfg.FS, path.Join(cfg.Dir, savingFile), vfs.Seal(text))
 	if err == nil {
 		s.runs.Store(&runs)
+		s.last.Store(&last)
+		s.current = true
 	}
 	return err
 }
 
 // apart reports whether a node with that version of the roster may have saved events after the cluster grew.
 func (s *savingMark) apart(version uint64, grown int64, known placement.Runs) bool {
-	return s.since.Load() > grown || s.restoredAt.Load() == version || known.Lack(*s.runs.Load())
+	return s.since.Load() > grown || s.undated(version, grown) || known.Lack(*s.runs.Load())
+}
+
+// undated reports whether the node has saved since a restore, and its clock is too early to say when. That
+// it was restored is no sign by itself, since the whole cluster may have been, long before it grew.
+func (s *savingMark) undated(version uint64, grown int64) bool {
+	return s.restoredAt.Load() == version && time.Now().UnixNano() < grown
+}
+
+// shardsApart lists the shards that may have saved the events which make the node apart.
+func (s *savingMark) shardsApart(version uint64, grown int64, known placement.Runs) (shards []int) {
+	unknown := known.Lack(*s.runs.Load())
+	for shard, last := range *s.last.Load() {
+		if last.Time > grown || s.undated(version, grown) || unknown && !slices.Contains(known.Latest, last.Run) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 const askRuns = transport.Method[none, placement.Runs]("runs")
@@ -87,12 +122,12 @@ func (n *Node) tellRuns(context.Context, none) (placement.Runs, error) {
 	return *n.saving.runs.Load(), nil
 }
 
-// gatherRuns returns those of the node, and of the members that are in touch.
+// gatherRuns returns those of the node, of the members that are in touch, and of some that have left.
 func (n *Node) gatherRuns(ctx context.Context) map[uint64]placement.Runs {
 	ctx, cancel := context.WithTimeout(ctx, quickWait)
 	defer cancel()
-	v, all := n.view.Load(), map[uint64]placement.Runs{}
-	members := v.roster.Members
+	v := n.view.Load()
+	members, all := v.roster.Members, v.roster.Departed()
 	for i, runs := range inParallel(len(members), func(i int) (runs placement.Runs) {
 		if p := v.peers[members[i].ID]; p == nil || p.link.State().Lively {
 			runs, _ = askRuns.Call(ctx, n.calls, members[i].Address, false) // Its clock must then do.
@@ -107,20 +142,19 @@ func (n *Node) gatherRuns(ctx context.Context) map[uint64]placement.Runs {
 }
 
 // noteSaving sees the entries that are applied once a replica has caught up.
-func (n *Node) noteSaving(o *shard.Outcome) {
-	s := &n.saving
-	if s.current.Load() || !o.Ordered && !slices.ContainsFunc(o.Results, func(r track.Result) bool { return r.Status == track.Saved }) {
+func (h *held) noteSaving(o *shard.Outcome) {
+	if h.noted.Load() || !o.Ordered && !slices.ContainsFunc(o.Results, func(r track.Result) bool { return r.Status == track.Saved }) {
 		return
 	}
+	s := &h.n.saving
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.current.Load() {
-		return
-	}
-	s.since.Store(time.Now().UnixNano())
-	if s.unpacked {
-		s.restoredAt.Store(n.view.Load().rosterVersion())
+	if !s.current {
+		s.since.Store(time.Now().UnixNano())
+		if s.unpacked {
+			s.restoredAt.Store(h.n.view.Load().rosterVersion())
+		}
 	}
 	// After a failure the next entry tries again.
-	s.current.Store(s.write(&n.cfg) == nil)
+	h.noted.Store(s.write(&h.n.cfg, h.shard) == nil)
 }

@@ -50,6 +50,8 @@ type held struct {
 	copied atomic.Int64
 	// These are flush intervals. See ingest.Replicated.
 	ownWish, othersWish atomic.Int64
+	// noted says that the savingMark has this run of the replica.
+	noted atomic.Bool
 	// joining says that the replica began as a newcomer to its shard.
 	joining bool
 	// releasedBy is the version of the roster under which the shard was found to do without the replica.
@@ -120,7 +122,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 func (h *held) watch(started <-chan struct{}) func(*shard.Outcome) {
 	return func(o *shard.Outcome) {
 		if <-started; h.Serving() {
-			h.n.noteSaving(o)
+			h.noteSaving(o)
 		}
 		h.n.noteUpgraded()
 		h.exporter.Applied(o)

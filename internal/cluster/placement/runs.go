@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // keptRuns bounds Runs.Latest.
 const keptRuns = 64
@@ -26,4 +29,18 @@ func (r Runs) With(name uint32) Runs {
 func (r Runs) Lack(other Runs) bool {
 	return len(other.Latest) > 0 && r.Count > 0 && r.First == other.First && other.Count > r.Count-len(r.Latest) &&
 		!slices.Contains(r.Latest, other.Latest[len(other.Latest)-1])
+}
+
+// keptDeparted bounds Departed.
+const keptDeparted = 16
+
+// Departed returns the Runs of the youngest members that have left. Their backups may yet be restored.
+func (r *Roster) Departed() map[uint64]Runs {
+	kept := map[uint64]Runs{}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(r.Runs))) {
+		if len(kept) < keptDeparted && len(r.Addresses([]uint64{id})) == 0 {
+			kept[id] = r.Runs[id]
+		}
+	}
+	return kept
 }

@@ -20,3 +20,15 @@ func TestRunsLackOnlyWhatRanApart(t *testing.T) {
 		t.Error("a folder that was emptied vouches for the one before")
 	}
 }
+
+func TestARosterKeepsTheRunsOfSomeThatHaveLeft(t *testing.T) {
+	r := Found(1, []string{"a", "b", "c"}, 1)
+	r.Runs = map[uint64]Runs{}
+	for id := range uint64(4 + keptDeparted) {
+		r.Runs[id+1] = Runs{}.With(uint32(id))
+	}
+	kept := r.Departed()
+	if len(kept) != keptDeparted || kept[4].Count != 0 || kept[5].First != 4 {
+		t.Errorf("it keeps %v", kept)
+	}
+}

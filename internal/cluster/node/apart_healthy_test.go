@@ -1,0 +1,101 @@
+package node_test
+
+import (
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// In these nobody has run apart, so nobody may wait for a node that has left, or be stopped.
+
+// onceRestored returns a running cluster that has saved events since all its folders were unpacked from archives.
+func onceRestored(t *testing.T) (members []*member, saved string) {
+	t.Helper()
+	members = plan(t, 3, 1, ring(8))
+	for birth := 1; birth <= 2; birth++ {
+		stopAll(members)
+		for _, m := range members {
+			m.disk().SetBirth(int64(birth))
+		}
+		saved = startAll(members)[0].fill(8, birth, birth)
+		for _, m := range members {
+			m.wantsHoldings(8, saved)
+		}
+	}
+	return members, saved
+}
+
+// replaceAll has newcomers take the places of some members, which are then stopped.
+func replaceAll(staying, leaving []*member) (later []*member) {
+	later = newcomers(staying[0].t, slices.Concat(staying, leaving), len(leaving))
+	for i, m := range later {
+		m.change(node.Change{Add: m.config.Address, Drain: leaving[i].config.Address})
+		leaving[i].stop()
+	}
+	return later
+}
+
+func TestAOnceRestoredNodeRejoinsThoughItsFellowsWereReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	first, saved := onceRestored(t)
+	away := first[2]
+	away.stop()
+	away.config.Peers = addresses(append(replaceAll(first[2:], first[:2]), away))
+	startAll(first[2:])[0].wantsHoldings(8, saved)
+}
+
+func TestOnceRestoredNodesThatWereReplacedStopNobodyWhenTheyReturn(t *testing.T) {
+	t.Parallel()
+	first, saved := onceRestored(t)
+	stopAll(first)
+	var old []node.Config
+	for i, m := range first {
+		if old = append(old, m.config); i < 2 {
+			m.config.FS, m.config.Dir = vfs.NewMem(2), t.TempDir()
+		}
+		m.config.TrustDisk = true
+	}
+	later := replaceAll(startAll(first)[2:], first[:2])
+	for i, m := range first[:2] {
+		m.config = old[i]
+		m.start()
+	}
+	for _, m := range first[:2] {
+		m.awaitReason("not a member")
+	}
+	later[0].wantsHoldings(8, saved)
+}
+
+// The replaced machines are silent, so it saves events in its other shard before it has given up asking them.
+func TestANodeThatSavesElsewhereRejoinsThoughOneShardsFellowsWereReplaced(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 5, 2, ring(8)))
+	members[0].fill(8, 1, 2)
+	staying, leaving := holders(members, 1), holders(members, 0)
+	away := leaving[slices.IndexFunc(leaving, func(m *member) bool { return slices.Contains(staying, m) })]
+	leaving = slices.DeleteFunc(leaving, func(m *member) bool { return m == away })
+	away.holdings(8)
+	away.stop()
+	later := replaceAll(staying, leaving)
+	for _, m := range leaving {
+		listener, err := net.Listen("tcp", m.config.Address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+	}
+	away.config.Peers = addresses(slices.Concat(staying, later))
+	away.start()
+	var saved string
+	seq := 2
+	await.Until(t, "it to be ready", func() bool {
+		seq++
+		saved = later[0].fill(8, seq, seq)
+		return away.Ready(t.Context()) == nil
+	})
+	away.wantsHoldings(8, saved)
+}
