@@ -13,3 +13,11 @@ The copy checks that the event is later than its last and is not the one that it
 A pair's remembered chain of messages goes by numbers. A lost event's chain would have ordered every new event under a lower number, and hidden their violations, so such an incarnation uses none, and walks each time.
 
 `TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents` and `TestAMessageFromALostEventHidesNoViolation` show it. On six processes, with a copy some thousands of events ahead, 6 of 7 violations were reported before, and 7 after.
+
+## A copy that was sealed
+
+A review found that the fix passed over a copy which had been sealed or closed, while its home was put back to before that. The copy took nothing until the sender had passed its numbers.
+It is now compared as any other, and its new run begins as a restart does. `TestASealedCopyGoesOnOnceItsRestoredHomeHasLaterEvents` shows it.
+
+If the sender goes on right after the sealed copy's last event, no number is used twice. The copy then joins at the home's next chunk, as before, and has a `gap` for up to 8 s more.
+An SDK's frame inside a chunk cannot be read without those before it.

@@ -180,7 +180,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	}
 	if !follows || f.Key && c.full() {
 		c = t.store.newChunk(t)
-		memo, err = w.begin(c, last, f, follows || renumbered, foreign)
+		memo, err = w.begin(c, last, f, follows || renumbered && !t.sealed, foreign)
 	}
 	from := len(c.Points)
 	if n := len(c.clocks); n == cap(c.clocks) {

@@ -4,6 +4,7 @@ import "github.com/skewmon/skewmon/internal/model/event"
 
 // After a restore, a copy may hold events that their own store has lost, and the sender may put later ones under
 // their numbers. The copy then takes those as a new run. From then on a number names the newer event, as it does there.
+// That holds for a sealed copy too, since its own store has then lost the seal as well.
 
 // Renumbering returns the Offer.Foreign of such a run's first frame.
 func Renumbering() []byte { return []byte{renumberingMark} }
@@ -16,7 +17,7 @@ const renumberingMark = 0xff
 func (t *Track) renumbers(f *event.Frame) bool {
 	var d event.Decoder
 	info, begun := t.Info()
-	if d.Open(f); !begun || t.sealed || f.Incarnation != info.Incarnation || f.Seq >= info.NextSeq || !d.Next() {
+	if d.Open(f); !begun || f.Incarnation != info.Incarnation || f.Seq >= info.NextSeq || !d.Next() {
 		return false
 	}
 	time := d.Event().Time

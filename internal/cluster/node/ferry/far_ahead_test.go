@@ -4,9 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // eventAt has a time in milliseconds, and gives a state unless x is 0.
@@ -129,5 +131,43 @@ func TestAMessageFromALostEventHidesNoViolation(t *testing.T) {
 	c.run()
 	if all := c.verdictsTo(5000); len(violations(all)) != 1 {
 		t.Errorf("the verdicts are %+v", all)
+	}
+}
+
+// The importer's archive is from after it gave up on the process, and the home's from before.
+func TestASealedCopyGoesOnOnceItsRestoredHomeHasLaterEvents(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		kept         uint64
+		live, closed bool
+	}{
+		"from history": {kept: 3}, "as they are saved": {kept: 3, live: true}, "from the first": {}, "live from the first": {live: true},
+		"past its last number": {kept: 398}, "after a lost close": {kept: 3, closed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, s := farAhead(t, test.kept)
+			if test.closed {
+				c.save(c.importer.Group, frameOf(&event.Event{Stream: s, Seq: 401, Time: 1401e6, Last: true}))
+			} else {
+				c.commit(c.importer.Group, func(b *entry.Builder) { b.Silence(entry.Silence{Process: s.Process, Incarnation: 1, NextSeq: 401}) })
+			}
+			before, _ := c.importer.Group.Machine.Process(s.Process)
+			if !before.Sealed {
+				t.Fatalf("the copy has %+v", before)
+			}
+			if test.live {
+				c.run()
+			}
+			n := test.kept
+			c.save(c.home, frameOf(eventAt(s, n+1, 2900, 7), eventAt(s, n+2, 3000, 0), eventAt(s, n+3, 3100, 8)))
+			c.save(c.home, frameOf(eventAt(s, n+4, 4000, 7), eventAt(s, n+5, 4100, 8), eventAt(s, n+6, 6000, 0)))
+			c.run()
+			await.Until(t, "the copy to go on", func() bool {
+				info, _ := c.importer.Group.Machine.Process(s.Process)
+				return info.Events == before.Events+6 && !info.Sealed
+			})
+			await.Until(t, "both violations", func() bool { return len(violations(c.verdictsTo(5000))) >= 2 })
+		})
 	}
 }

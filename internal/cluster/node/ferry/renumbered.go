@@ -45,7 +45,7 @@ func (m Mark) of(process string) event.Stamp {
 func (im *Importer) addPrints(behind places) {
 	var lasts []event.Stamp
 	for process, place := range behind {
-		if !place.follows && !place.Sealed && place.Last != (Mark{}) {
+		if !place.follows && place.Last != (Mark{}) {
 			lasts = append(lasts, place.Last.of(process))
 		}
 	}
@@ -79,13 +79,15 @@ func doubtCopies(m *shard.Machine, group []*backlog, from places) map[*backlog]d
 		b, place := asked[i], from[names[i]]
 		if own == nil || own.Time > place.Print.Time {
 			if first := m.FirstLater(lasts[i], place.Print.Time); first != nil {
-				doubts[b], b.pos = doubt{first, true}, first.Pos
+				doubts[b], b.pos, b.resume = doubt{first, true}, first.Pos, false
 				continue
 			}
 		}
 		switch {
 		case own == nil && !place.Last.before(Mark{infos[i].Incarnation, infos[i].NextSeq}), own != nil && own.Pos >= b.pos:
 			doubts[b] = doubt{}
+		case b.resume:
+			// The memo that it goes on from has the home's state.
 		case own != nil && own.Pos+1 == b.pos && printOf(own).differs(place.Print):
 			doubts[b] = doubt{other: own}
 		}
