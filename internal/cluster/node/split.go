@@ -154,7 +154,7 @@ func (n *Node) grow(ctx context.Context, v *view) {
 	r, next := v.roster, v.roster.Grow(v.layout)
 	if r.Born() < len(r.Shards) {
 		if after, err := birthCall.ask(ctx, n, r.Born(), false); err == nil {
-			next = r.Bear(after)
+			next = r.Bear(after, n.down()...)
 		}
 	}
 	if next != r {

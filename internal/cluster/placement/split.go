@@ -192,12 +192,12 @@ func (r *Roster) Divide(s *Split) *Roster {
 	return next
 }
 
-// Bear ends a split, given the parent's last verdict before it, and evens out the shards.
-func (r *Roster) Bear(after uint64) *Roster {
+// Bear ends a split, given the parent's last verdict before it, and evens out the shards among the members that are not down.
+func (r *Roster) Bear(after uint64, down ...uint64) *Roster {
 	next := r.next()
 	child := &next.Shards[r.Born()]
 	child.Young, child.After = false, after
-	next.even()
+	next.even(down...)
 	return next
 }
 

@@ -1,0 +1,27 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestASplitGivesNothingToAMemberThatIsDown(t *testing.T) {
+	for _, added := range []string{"d", "d,e", "d,e,f", "d,e,f,g,h,i"} {
+		grown, err := Found(7, []string{"a", "b", "c"}, 1).Change(added, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		young := grown.Divide(&Split{})
+		for _, down := range young.Members {
+			born := young.Bear(0, down.ID)
+			for shard, seats := range born.Shards {
+				if len(seats.Holders) != Replicas || slices.Contains(seats.Coming, down.ID) {
+					t.Errorf("%s were added and %s is down, and shard %d has %+v", added, down.Address, shard, seats)
+				}
+			}
+			if len(born.Members) > 4 && born.Moving() == 0 {
+				t.Errorf("%s were added and %s is down, and the others get nothing", added, down.Address)
+			}
+		}
+	}
+}
