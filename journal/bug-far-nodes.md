@@ -12,7 +12,7 @@
 - A first ballot lasted 60 to 120 ms, and a leader gave up a handover after 260 ms. It then took more entries, so its heir lost the election.
 
 **Fix.** A link measures its round trip, from a count in its pulses. Each of those limits allows for that, and is as before for a near peer. Leaders that are far from their followers are no longer moved only to spread them.
-`TestAFarPeerIsNotTakenForQuietWhenItsLinkWakes` and `TestTheLeadIsHandedOverInOneTermOnASlowNetwork` show it.
+`TestAFarPeerIsNotTakenForQuietWhenItsLinkWakes`, `TestAFarReplicaIsCheckedOnOnlyOnceItCouldHaveAnswered` and `TestTheLeadIsHandedOverInOneTermOnASlowNetwork` show it.
 
 At that distance, pairs are now reported within 5 s of being saved. An `all` rule over a pattern with no `size` waits 5 s for more members, and took at most 7.8 s in five runs.
 What is left is a sum of round trips: to copy, to commit, to have a second replica vouch, and to fetch a page.
