@@ -1,4 +1,4 @@
-# A newer archive undid what older ones had saved since the restore
+# A newer archive undid what older ones had saved since the restore (open for one case)
 
 This was left open by the fix for [archives from either side of a split](bug-restore-across-a-split.md). The older nodes were restored, saved events and stopped. When all started together, the newer
 roster won, and those events were gone. A test written for the fix showed the same across a plain move: the newcomer's log had the higher term, and 16 of 36 events were lost.
@@ -42,3 +42,18 @@ The cost: a node that has missed a split or a whole move keeps its old roster wh
 
 Their roster already named the newcomers, so the newer one was not doubted. For a shard that is moving, a node now goes by its replica's own voters, and a holder counts as behind only if it has the same ones.
 No move can end while a quorum still has those. The end of a move counts as growth. `TestBackupsFromTheMiddleOfAMoveThatRanApartLoseNothing` shows it.
+
+## What is left
+
+A snapshot on an early clock still loses what it has saved, if it is over 64 runs old, or if none of those that save was up at the last change of members.
+`TestSnapshotsOfAnyAgeThatRanApartOnEarlyClocksLoseNothing` is an expected failure for the first, and passes for a younger snapshot.
+
+These two runs leave the same evidence:
+
+1. Snapshots are taken after run 3. The cluster has 100 more runs, and splits. The snapshots are put back, and save events in a run 4 of their own, on clocks from before the split.
+2. The cluster saves those events in its real run 4, and the snapshots are taken after that. It has 99 more runs, and splits. The snapshots are put back, and save nothing.
+
+In both, the older folders have four runs, the same events and an early time, and the roster has the last 64 of 103 runs. Once those events have expired from the newer nodes, they hold nothing else that differs.
+In the first the older side must be kept. In the second it must give way, or all that was saved since is lost. For savers that were down at the change, or had left, the roster has no names, and any number of runs will do.
+
+A roster with every run of every member that there has ever been would tell more apart. It would grow with each restart, and would still lack the runs of a member since it was last asked.
