@@ -65,10 +65,7 @@ func TestAChildThatIsInNoArchiveIsSplitOffAgain(t *testing.T) {
 	for _, m := range newer {
 		m.lose("shard-1")
 	}
-	restoreTrusting(older, newer[1:])
-	for _, m := range older {
-		await.Until(t, "the newer roster", func() bool { return strings.Contains(m.log.String(), "shards=2") })
-	}
+	restoreToNewerRoster(t, older, newer[1:])
 	stopAll(older)
 	restoreTrusting(older, nil)
 	restoreTrusting(nil, newer[:1])

@@ -21,6 +21,19 @@ func restoreTrusting(older, newer []*member) {
 	}
 }
 
+// restoreToNewerRoster returns as soon as the older nodes have heard of the split. Events that they saved before would turn the newer away.
+func restoreToNewerRoster(t *testing.T, older, newer []*member) {
+	t.Helper()
+	logged := map[*member]int{}
+	for _, m := range older {
+		logged[m] = len(m.log.String())
+	}
+	restoreTrusting(older, newer)
+	for _, m := range older {
+		await.Until(t, "the newer roster", func() bool { return strings.Contains(m.log.String()[logged[m]:], "shards=2") })
+	}
+}
+
 // Senders resend at once, while slow disks keep the parent from parting from its child again.
 func TestARestoredParentJudgesNothingOfItsChildsPastTheGate(t *testing.T) {
 	t.Parallel()
@@ -29,8 +42,7 @@ func TestARestoredParentJudgesNothingOfItsChildsPastTheGate(t *testing.T) {
 		m.config.FS = &slowDisk{FS: m.config.FS}
 		m.onSync(func() { time.Sleep(30 * time.Millisecond) })
 	}
-	restoreTrusting(older, newer)
-	await.Until(t, "the newer roster", func() bool { return strings.Contains(older[0].log.String(), "shards=2") })
+	restoreToNewerRoster(t, older, newer)
 	var senders sync.WaitGroup
 	for i := range 8 {
 		senders.Go(func() {
