@@ -45,7 +45,7 @@ No move can end while a quorum still has those. The end of a move counts as grow
 
 ## What is left
 
-A snapshot on an early clock still loses what it has saved, if it is over 64 runs old, or if none of those that save was up at the last change of members.
+A snapshot on an early clock still loses what it has saved, if it is over 64 runs old, or if none of those that save was up at the last change of members. So does an archive, once its clock has been [put right](bug-healthy-taken-for-restored.md).
 `TestSnapshotsOfAnyAgeThatRanApartOnEarlyClocksLoseNothing` is an expected failure for the first, and passes for a younger snapshot.
 
 These two runs leave the same evidence:
@@ -54,6 +54,6 @@ These two runs leave the same evidence:
 2. The cluster saves those events in its real run 4, and the snapshots are taken after that. It has 99 more runs, and splits. The snapshots are put back, and save nothing.
 
 In both, the older folders have four runs, the same events and an early time, and the roster has the last 64 of 103 runs. Once those events have expired from the newer nodes, they hold nothing else that differs.
-In the first the older side must be kept. In the second it must give way, or all that was saved since is lost. For savers that were down at the change, or had left, the roster has no names, and any number of runs will do.
+In the first the older side must be kept. In the second it must give way, or all that was saved since is lost. For savers that were down at the change, the roster has no names, and any number of runs will do.
 
 A roster with every run of every member that there has ever been would tell more apart. It would grow with each restart, and would still lack the runs of a member since it was last asked.
