@@ -11,5 +11,10 @@ A pair rule reports it, and the `all` rule does not. `TestAGapFromBeforeAnUpgrad
 Take two clusters whose older conditions were `p.down` and `p.idle`, and whose entries for those rules have expired. Their checkpoints, files and logs are the same, byte for byte, though the gap's events are all kept.
 The member returns down and not idle, which is a violation in one and a false alarm in the other. `TestTheSecondReleaseKeepsNothingOfAReplacedCondition` shows the equal data.
 
-If the older version was itself made within `--retain`, its entry is still in the log. A search for it was weighed, and not built. Nothing indexes those entries, so the handover would read up to the whole log while the shard is not ready.
-One damaged old entry would then stop an upgrade, or make replicas judge differently. The entry also lacks the time from which that release really applied it.
+**A failed attempt.** If the older version was itself made within `--retain`, its entry is still in the log. A trial of 50 lines looked for it at the handover, and kept its `all` rules for their sealed members, from the entry's date.
+The marked test then passed, but the trial raised a false alarm, and was undone.
+
+That release wrote the date that was asked for, which is 0 by default. It applied the rules only from after all that it had decided, and kept that time for the newest version alone.
+So with two changes in one gap, the trial judged the first version's time by the second's condition. `TestAGapFromBeforeAnUpgradeIsNotSearchedUnderALaterRule` fails with it.
+
+Only a replay of the judge gives that time, and there is no older checkpoint to start from. The search would also read up to the whole log while the shard is not ready, and one damaged old entry would stop the upgrade.

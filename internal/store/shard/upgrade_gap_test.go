@@ -45,6 +45,31 @@ func TestAGapFromBeforeAnUpgradeIsSearchedAgainUnderTheRuleOfItsTime(t *testing.
 	}
 }
 
+// The second version's entry has no date, and that release applied it only from after a's idle time.
+func TestAGapFromBeforeAnUpgradeIsNotSearchedUnderALaterRule(t *testing.T) {
+	const source = "{epsilon: 5ms, max_silence: 2s, rules: [{name: r, over: all, processes: [a, b], when: %s}]}"
+	s := newStory(t, second.EntryVersion, fmt.Sprintf(source, "p.down"), newMember(t))
+	s.send("a", s.now, `"state":{"down":false,"idle":false}`)
+	s.send("b", s.now, `"state":{"down":true,"idle":true}`)
+	s.beat(time.Second, "a", "b")
+	left := s.now
+	s.beat(10*time.Second, "b")
+	s.rules(fmt.Sprintf(source, "p.idle"), 0)
+	s.beat(5*time.Second, "b")
+	s.rules(fmt.Sprintf(source, "p.gone"), s.now+1e6)
+	s.beat(7*time.Second, "b")
+	s.version = entry.Version
+	s.beat(time.Second, "b")
+	s.seqs["a"] = 0
+	s.send("a", left+1e9, `"incarnation":2,"state":{"down":false,"idle":true}`)
+	s.send("a", left+2e9, `"incarnation":2,"state":{"down":false,"idle":false}`)
+	s.send("a", s.now, `"incarnation":2,"last":true`)
+	s.beat(12*time.Second, "b")
+	if got := s.members[0].told(violated); len(got) != 0 {
+		t.Errorf("the violations are %q", got)
+	}
+}
+
 // No fix can find the older condition once its entry has expired, though the events of the gap are all still kept.
 func TestTheSecondReleaseKeepsNothingOfAReplacedCondition(t *testing.T) {
 	const retain = 30 * time.Second
