@@ -21,7 +21,9 @@ On real nodes with random traffic, prompt senders' violations went unreported on
 
 **Changes of rules** kept their dates, so a process that began meanwhile was judged by the version of that earlier time, and all events were read under its epsilon.
 When a frame's arrival falls along with its labels, the dates that arrivals had passed now fall too (`detect/setback_dates.go`). Only arrivals after a change count. Without that, an independent test of the fix showed that a process which returns later moves a change that was scheduled since (`TestAProcessThatReturnsAfterASetbackBringsNoChangeForward`).
-`TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` shows it under five kinds of rule. Only the judge's dates move, not those that `explain` and `status` read, and only in a shard that has a measured process.
+`TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` shows it under five kinds of rule. The same test found that a new copy replayed an old setback, so copies do not count (`TestACopyThatReplaysASetbackBringsNoChangeForward`). It also found that an `all` rule whose search had not reached
+the change kept its old version, and that the test had been retimed past that case. The old version now gives way at the fall, and the test has both timings.
+Only the judge's dates move, not those that `explain` and `status` read, and only in a shard that is home to a measured process.
 
 **Still open.** [The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,
 so they share no time until the step is made up. `TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair` is expected to fail.

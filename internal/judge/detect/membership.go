@@ -66,7 +66,8 @@ func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 	if fell {
 		d.noteSetback(is, back.To)
 	}
-	if arrived := o.Frame.Measured.Arrived; arrived != 0 {
+	// A copy's frames may have arrived at any time.
+	if arrived := o.Frame.Measured.Arrived; arrived != 0 && !d.copied(t) {
 		d.followClusterTime(arrived, back, fell)
 	}
 	if o.Pos == 0 || is.left() {

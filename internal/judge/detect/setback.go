@@ -73,6 +73,7 @@ func (p *predicate) goBack(h *hand, back track.Setback) {
 	p.coverInDoubt(h, verdict.Skew, max(back.From, p.at+1))
 	p.publish(h)
 	p.lastFrom, p.from, p.at = max(p.lastFrom, p.at), back.To, back.To
+	p.giveWay(back)
 }
 
 // beginAgain makes the predicate like one that starts where it stands. It then follows that setback no more.

@@ -45,6 +45,17 @@ func (d *Detector) followClusterTime(arrived int64, back track.Setback, fell boo
 		if !p.parked && !p.hasDecided() && !p.belated() {
 			move(&p.since)
 			move(&p.mute)
+			p.giveWay(track.Setback{From: reached, To: to})
+		}
+	}
+}
+
+// giveWay lets the versions whose dates had come take over where the time has fallen to.
+func (p *predicate) giveWay(back track.Setback) {
+	for ; p != nil && back.To < p.term && p.term <= back.From; p = p.successor {
+		p.term, p.until = back.To, min(p.until, back.To)
+		if next := p.successor; next != nil && next.since <= back.From {
+			next.since, next.mute = back.To, back.To
 		}
 	}
 }

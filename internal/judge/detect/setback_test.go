@@ -153,13 +153,13 @@ func TestAGroupIsJudgedWhenOneMemberShowsTheSetbackLate(t *testing.T) {
 	}
 }
 
-// newcomerClashes has c begin a second after the cluster's time is set right at 8 s, and reports whether its clash with a is reported.
-func newcomerClashes(r *rig, meanwhile func()) bool {
-	for at := int64(0); at <= 11_000; at += 100 {
-		fast := until(8000, hour, 0)(at)
-		for i, process := range []string{"a", "b", "c"}[:2+min(at/9000, 1)] {
+// newcomerClashes has c begin a second after the cluster's time is set right, and reports whether its clash with a is reported.
+func newcomerClashes(r *rig, setRight int64, meanwhile func()) bool {
+	for at := int64(0); at <= setRight+3000; at += 100 {
+		fast := until(setRight, hour, 0)(at)
+		for i, process := range []string{"a", "b", "c"}[:2+min(at/(setRight+1000), 1)] {
 			channel := int64(i)
-			if at == 10_000 && process != "b" {
+			if at == setRight+2000 && process != "b" {
 				channel = 7
 			}
 			r.send(process, at, ch(channel), voice{back: always(100)}.event(at, at, fast))
@@ -175,7 +175,7 @@ func newcomerClashes(r *rig, meanwhile func()) bool {
 func TestANewcomerIsJudgedAfterTheClustersTimeIsSetBack(t *testing.T) {
 	listed := strings.Replace(largeDuet, "a, b,", "a, b, c,", 1)
 	for _, source := range []string{setbackRules["pattern"], listed} {
-		if r := newRig(t, source); !newcomerClashes(r, func() {}) {
+		if r := newRig(t, source); !newcomerClashes(r, 2000, func() {}) {
 			t.Errorf("the violation is not reported:\n%s", r.transcript())
 		}
 	}
@@ -189,14 +189,15 @@ func TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast(t *test
 		"large":   strings.Replace(largeDuet, "a, b,", "a, b, c,", 1),
 		"listed":  head + "over: pairs, processes: [a, b, c], when: a.ch == b.ch}\n",
 		"all":     head + "over: all, processes: [a, c], when: p.ch == 7}\n",
+		"open":    head + "over: all, processes: ['a*', 'c*'], when: p.ch == 7}\n",
 		"roster":  head + "over: all, processes: ['a*', 'c*'], size: 2, when: p.ch == 7}\n",
 	} {
-		// A change whose date had not come stays pending.
-		for date, applies := range map[int64]bool{hour + 1000: true, hour + 9000: false} {
-			t.Run(fmt.Sprint(kind, "/", date), func(t *testing.T) {
+		// A change whose date had not come stays pending. An `all` rule's search may not have reached one that had.
+		for _, c := range []struct{ date, setRight int64 }{{1000, 8000}, {1000, 2000}, {9000, 8000}} {
+			t.Run(fmt.Sprint(kind, "/", c), func(t *testing.T) {
 				t.Parallel()
 				r := newRig(t, strings.NewReplacer("a.ch == b.ch", "a.ch < 0", "== 7", "< 0").Replace(source))
-				if got := newcomerClashes(r, func() { r.apply(source, date) }); got != applies {
+				if got := newcomerClashes(r, c.setRight, func() { r.apply(source, hour+c.date) }); got != (c.date < c.setRight) {
 					t.Errorf("that the violation is reported is %v:\n%s", got, r.transcript())
 				}
 			})
@@ -212,12 +213,31 @@ func TestAProcessThatReturnsAfterASetbackBringsNoChangeForward(t *testing.T) {
 	r.send("b", 100, prompt.event(100, 0, hour), ends)
 	r.apply(strings.Replace(source, "a.ch == b.ch", "a.ch < 0", 1), 60_000)
 	r.send("b", 2000, restarted, ch(1), prompt.event(2000, 0, 0))
+	newcomersClash(r)
+}
+
+// newcomersClash requires that a clash of c and d from 3 s on is reported.
+func newcomersClash(r *rig) {
+	r.Helper()
+	prompt := voice{back: always(100)}
 	for at := int64(3000); at <= 5000; at += 100 {
 		r.send("c", at, ch(7), prompt.event(at, at, 0))
 		r.send("d", at, ch(7), prompt.event(at, at, 0))
 		r.pass(100 * time.Millisecond)
 	}
 	if violations(r) == 0 {
-		t.Errorf("the violation is not reported:\n%s", r.transcript())
+		r.Errorf("the violation is not reported:\n%s", r.transcript())
 	}
+}
+
+func TestACopyThatReplaysASetbackBringsNoChangeForward(t *testing.T) {
+	t.Parallel()
+	source := setbackRules["pattern"]
+	r, prompt := newRig(t, source), voice{back: always(100)}
+	r.config.Copied = func(process string) bool { return process == "b" }
+	r.restore()
+	r.apply(strings.Replace(source, "a.ch == b.ch", "a.ch < 0", 1), 60_000)
+	r.send("b", 0, ch(1), prompt.event(0, 0, hour))
+	r.send("b", 2000, prompt.event(2000, 0, 0))
+	newcomersClash(r)
 }
