@@ -9,5 +9,8 @@ An early message had come to end only once its bad clock had moved. An independe
 A dispute now keeps what it needs of a bad end. Each unmeasured process keeps its last 16 steps, and those since a message are summed whenever it is in dispute.
 `TestAClockThatIsSetRightEndsTheDoubtOfAnOldMessage` and `TestANewRuleTakesUpNoDisputeThatAStepHasEnded` show it.
 
+At first any steps back of the sender counted. Another independent test showed that those of a good sender, which only undid its drift, then cleared a slow receiver, with false proofs.
+They now count only if arrivals had shown the sender's lead at the message, and show less since (`TestStepsOfTheGoodClockEndNoDoubt`).
+
 The fix had also left chains out: one that came early while either clock counted as bad was taken as explained, and the pair was `clear` once arrivals had excused that clock.
-Such chains are now followed (`TestAStepThatArrivalsExcuseExplainsNoChain`). That costs searches while an unmeasured clock is in doubt, and the steps take up to 400 bytes a process.
+Such chains are now followed, unless arrivals show that the clock has leapt (`TestAStepThatArrivalsExcuseExplainsNoChain`). That costs searches while an unmeasured clock is in doubt, and the steps take up to 400 bytes a process.

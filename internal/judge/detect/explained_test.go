@@ -192,6 +192,36 @@ func TestAClockThatIsSetRightEndsTheDoubtOfAnOldMessage(t *testing.T) {
 	}
 }
 
+// b is 50 ms slow all along, as a's message at 1 s shows. a is right at that time, and again after its steps.
+func TestStepsOfTheGoodClockEndNoDoubt(t *testing.T) {
+	t.Parallel()
+	for name, fast := range map[string]func(int64) int64{
+		"they undo drift":      func(at int64) int64 { return max(at-1000, 0) % 500 / 100 },
+		"one undoes a slew":    func(at int64) int64 { return until(4500, min(max(at-1500, 0)/50, 30), 0)(at) },
+		"one is undone":        between(2000, 2500, -30),
+		"one came before many": func(at int64) int64 { return until(500, 40, 0)(at) - at/100%2*min(at/1200, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			forBoth(t, func(r *rig) {
+				for at := int64(0); at <= 8000; at += 100 {
+					step := fast(at) - fast(max(at-100, 0))
+					if step > 0 && step < 5 && name != "one came before many" {
+						step = 0
+					}
+					sent, got := r.draft("a", at+fast(at), ch(1), stepped(step), arrived(at+1)), ch(2)
+					if at == 1000 {
+						got = heard(sent)
+					}
+					r.saveAll([]*event.Event{sent, r.draft("b", at-50, ch(2), got, arrived(at+1))})
+				}
+				r.finish()
+				r.expectAt(7500, verdict.Uncertain)
+			})
+		})
+	}
+}
+
 func TestANewRuleTakesUpNoDisputeThatAStepHasEnded(t *testing.T) {
 	t.Parallel()
 	for _, source := range []string{clash, everyone} {

@@ -99,7 +99,7 @@ func (e At) hlcAhead() bool {
 // It calls belied as CheckOffsets does.
 func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 	t := o.Track
-	if o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
+	if t.noteFeuds(); o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
 		t.resumeChains()
 		t.debt = max(t.debt-stepsPerEvent*o.Frame.Count, 0)
 		t.latentPaid -= t.latentStep() * time.Duration(o.Frame.Count) / latentEvents
@@ -260,8 +260,7 @@ func (t *Track) noteChain(d Dispute) {
 	}
 	t.endChain(d.Sent.Process, d.received, epsilon)
 	sent, received := t.store.saved(d.Sent), t.At(d.received)
-	d.badSender.note(sent)
-	if d.badReceiver.note(received); sent.OK() && received.OK() {
+	if d.noteEnds(sent, received, epsilon); sent.OK() && received.OK() {
 		if !Disputable(received, sent, epsilon) {
 			return
 		}

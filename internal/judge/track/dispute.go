@@ -25,6 +25,9 @@ type Dispute struct {
 	// inherited says that it arrived before that event, among those that were not copied.
 	inherited              bool
 	badSender, badReceiver badEnd
+	// shown is the sender's lead then, if only its arrivals showed the skew. noted says that both events have been seen.
+	shown int64
+	noted bool
 }
 
 // precedes reports whether the message arrived before the event at a position.
@@ -104,10 +107,9 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 		return false
 	}
 	if saved {
-		d.badSender.note(sender.Track().At(pos))
+		d.noteEnds(sender.Track().At(pos), received, epsilon)
 	}
-	// A step is doubted by itself, until something shows that it set the clock right.
-	if d.badSender.moved(sender, -d.lead/2) || !d.suspected && !bothMeasured(sender, e) && d.steppedBack(sender) {
+	if d.badSender.moved(sender, -d.lead/2) || d.steppedBack(sender) {
 		return true
 	}
 	if !saved {
@@ -138,10 +140,13 @@ func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
 
 // Visit saves or restores the dispute.
 func (d *Dispute) Visit(c *serial.Codec) {
-	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badSender.timed, &d.badReceiver.bad, &d.badReceiver.timed); d.Sent.Full {
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badSender.timed, &d.badReceiver.bad, &d.badReceiver.timed, &d.noted); d.Sent.Full {
 		c.String(&d.Sent.Process)
 		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
 		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
+	}
+	if d.noted {
+		serial.Ints(c, &d.shown)
 	}
 	for _, end := range []*badEnd{&d.badSender, &d.badReceiver} {
 		if end.bad {

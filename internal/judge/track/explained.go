@@ -55,7 +55,31 @@ func (b *badEnd) moved(e At, by int64) bool {
 }
 
 // excusable reports whether e's clock counts as bad, and arrivals may excuse it where it stands.
-func excusable(e At) bool { return e.Has(Bad) && !e.Clock().Bounded() && e.Clock().arrived != 0 }
+// They do not excuse one that they show to have leapt.
+func excusable(e At) bool {
+	clock := e.Clock()
+	return e.Has(Bad) && !clock.Bounded() && clock.arrived != 0 && e.Point().Time-clock.arrived <= leastLeap(e.Epsilon())
+}
+
+// noteEnds keeps what the message's two events say of their clocks, while they are kept.
+func (d *Dispute) noteEnds(sent, received At, epsilon int64) {
+	d.badSender.note(sent)
+	if d.badReceiver.note(received); sent.OK() && received.OK() {
+		d.noted, d.shown = true, 0
+		if onlyLeadShows(sent, received, epsilon) {
+			d.shown = sent.Clock().Lead().Shown()
+		}
+	}
+}
+
+// noteFeuds does so for the predicates that are yet to be.
+func (t *Track) noteFeuds() {
+	for i := range t.feuds {
+		if d := &t.feuds[i].newest; !d.noted && t.feuds[i].answered == unanswered && d.received >= t.floor {
+			d.noteEnds(t.store.saved(d.Sent), d.receipt(t), t.At(d.received).Epsilon())
+		}
+	}
+}
 
 // needless reports whether a chain adds nothing to the doubt of its ends.
 func (d *Dispute) needless(sent, received At, epsilon int64) bool {

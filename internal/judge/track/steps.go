@@ -13,7 +13,7 @@ type step struct {
 	by                    int64
 }
 
-// mostSteps is how many a process keeps apart.
+// mostSteps is how many a process keeps apart. Older ones count as one with the oldest.
 const mostSteps = 16
 
 // noteStep keeps the step that a new event reports, or else the jump that it shows.
@@ -30,14 +30,18 @@ func (w *writer) noteStep(e At, reported, arrived, epsilon int64) {
 		return
 	}
 	if len(t.steps) == mostSteps {
-		t.steps[1].by = clampOffset(t.steps[0].by + t.steps[1].by)
-		t.steps = slices.Delete(t.steps, 0, 1)
+		t.steps[0].by = clampOffset(t.steps[0].by + t.steps[1].by)
+		t.steps = slices.Delete(t.steps, 1, 2)
 	}
 	t.steps = append(t.steps, step{e.Chunk.incarnation, e.Seq(), e.Pos(), by})
 }
 
-// steppedBack reports whether the steps of the sender's clock since the message, up to an event, undo half of its lead.
+// steppedBack reports whether arrivals showed the sender's lead, and its steps since the message have undone half of that
+// message's by an event. Arrivals must bear them out, since steps may only undo later drift.
 func (d *Dispute) steppedBack(sender At) bool {
+	if arrived := sender.Clock().arrived; d.shown == 0 || arrived != 0 && sender.Point().Time-arrived > d.shown-d.lead/2 {
+		return false
+	}
 	var sum int64
 	for _, s := range sender.Track().steps {
 		if s.pos <= sender.Pos() && d.Before(event.Stamp{Stream: event.Stream{Incarnation: s.incarnation}, Seq: s.seq}) {
