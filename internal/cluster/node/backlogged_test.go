@@ -56,4 +56,12 @@ func TestALeaderLeadsControlThoughABacklogEndsItsReadiness(t *testing.T) {
 	if !n.LeadsControl() {
 		t.Errorf("it has given up control, and is %+v", g.Replica.Status())
 	}
+	await.Until(t, "a backlog that outlasts the wait for a duty", func() bool {
+		_ = g.Replica.Propose(g.Build(func(b *entry.Builder) { b.Put(entry.Put{Key: "work"}) }))
+		return g.JudgeLag() > dutyWait
+	})
+	time.AfterFunc(dutyWait+100*time.Millisecond, func() { slow.Store(false) })
+	if err := n.Put(t.Context(), "turn", nil, 0); err != nil {
+		t.Errorf("a write does not wait for the backlog: %v", err)
+	}
 }
