@@ -244,6 +244,11 @@ func (h *held) nextRules(ctx context.Context) entry.Rules {
 func (h *held) commitControl(ctx context.Context, add func(*entry.Builder)) (won bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dutyWait)
 	defer cancel()
+	return h.awaitControl(ctx, add)
+}
+
+// awaitControl is commitControl with no limit but the caller's.
+func (h *held) awaitControl(ctx context.Context, add func(*entry.Builder)) (won bool, err error) {
 	var refused error
 	if err = h.Commit(ctx, h.Build(add), func(o *shard.Outcome) { won, refused = !o.Stale, o.Err }); err == nil {
 		if refused != nil {

@@ -22,13 +22,13 @@ func (n *Node) Get(key string) (value []byte, version uint64) {
 	return nil, 0
 }
 
-// Put writes the control shard's store, if the key is still at that version.
+// Put writes the control shard's store, if the key is still at that version. It waits for any backlog.
 func (n *Node) Put(ctx context.Context, key string, value []byte, ifVersion uint64) error {
 	h := n.view.Load().replica(controlShard)
 	if h == nil {
 		return errors.New("this node does not hold the control shard")
 	}
-	won, err := h.commitControl(ctx, func(b *entry.Builder) { b.Put(entry.Put{Key: key, Value: value, IfVersion: ifVersion}) })
+	won, err := h.awaitControl(ctx, func(b *entry.Builder) { b.Put(entry.Put{Key: key, Value: value, IfVersion: ifVersion}) })
 	if err == nil && !won {
 		err = errors.New("another node has written the key")
 	}
