@@ -15,3 +15,12 @@ since the growth has a fellow with the newer roster.
 The tests are in `apart_healthy_test.go`.
 
 The cost: one small synced write per replica and run, where there was one per run. An archive that ran apart on an early clock, which has since been put right, is known only if the roster lists a node that saved.
+
+## Wrong clocks
+
+The tester then read two more cases out of the code. A node whose clock was ahead at its last save still waited for replaced fellows. It now takes the roster if the shard's newcomers are ready
+and started before it did, which they cannot be after a restore. And a restore no longer counts on a clock that has gone back since the save, as after a boot in 1970.
+
+A clock that was ahead by more than the time to the replacement can still mislead in two ways. The node waits, until `--trust-disk`, if the newcomers are not ready or it has left that shard. And a pair
+that was replaced after `--trust-disk` stops the live members if it returns. Its folders are then the same as those of backups that ran apart, and the roster lists no runs of theirs.
+Letting the ready side win was rejected: it would silently drop what such backups have confirmed, on right clocks.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -44,12 +45,13 @@ type apartAnswer struct {
 	Apart, Ready bool
 	// Voters are its replica's, if that is open.
 	Voters []uint64
+	Uptime time.Duration
 }
 
 func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, error) {
 	v := n.view.Load()
 	h := v.replica(q.Shard)
-	return apartAnswer{v.rosterVersion(), n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), h != nil && h.Ready(), h.voters()}, nil
+	return apartAnswer{v.rosterVersion(), n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), h != nil && h.Ready(), h.voters(), time.Since(n.began)}, nil
 }
 
 func (h *held) voters() []uint64 {
@@ -134,7 +136,7 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 		switch isLeft := slices.Contains(left, shards[i]); {
 		case isLeft && wentOn:
 			return refuse
-		case isLeft && mayHave:
+		case isLeft && mayHave && !n.runsWithout(ctx, own, newer, shards[i]):
 			return putOff
 		case !isLeft && holds && t.ahead == 0 && (wentOn || mayHave) && t.ready < t.behind+t.silent:
 			// One newcomer's copy gives way to a group that runs without it, but may outvote one that is starting.
@@ -142,6 +144,21 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 		}
 		return take
 	}), take))
+}
+
+// runsWithout reports whether the newcomers to a shard that the node still holds are ready, and started before it.
+// After a restore they could not be, since they would have to hear from the node, which has shunned them from its start.
+func (n *Node) runsWithout(ctx context.Context, own, newer *placement.Roster, shard int) bool {
+	strangers := newer.Addresses(own.Strangers(newer, shard))
+	if n.cfg.TrustDisk || len(strangers) < 2 || slices.Contains(own.SplitBy(newer), shard) || !newer.Shards[shard].Has(own.ID(n.cfg.Address)) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
+	defer cancel()
+	return !slices.Contains(inParallel(len(strangers), func(i int) bool {
+		a, err := askApart.Call(ctx, n.calls, strangers[i], apartQuestion{Shard: shard})
+		return err == nil && a.Ready && a.Uptime > time.Since(n.began)
+	}), false)
 }
 
 // awaited counts the silent holders that the node waits for. Those that have left the newer roster may never

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"net"
+	"path"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -98,4 +100,29 @@ func TestANodeThatSavesElsewhereRejoinsThoughOneShardsFellowsWereReplaced(t *tes
 		return away.Ready(t.Context()) == nil
 	})
 	away.wantsHoldings(8, saved)
+}
+
+// postdate makes a stopped node's folder look as if its clock had been centuries ahead.
+func (m *member) postdate() {
+	m.t.Helper()
+	name := path.Join(m.config.Dir, "saving")
+	text, err := vfs.ReadSealed(m.config.FS, name)
+	if err == nil {
+		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(regexp.MustCompile(`\d(\d{18})`).ReplaceAll(text, []byte("8$1"))))
+	}
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// Its clock says that it has saved events since they were.
+func TestANodeWhoseClockWasAheadRejoinsThoughItsFellowsWereReplaced(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 3, 1, ring(8)))
+	saved, away := first[0].fill(8, 1, 2), first[2]
+	away.wantsHoldings(8, saved)
+	away.stop()
+	away.postdate()
+	away.config.Peers = addresses(append(replaceAll(first[2:], first[:2]), away))
+	startAll(first[2:])[0].wantsHoldings(8, saved)
 }

@@ -101,8 +101,10 @@ func (s *savingMark) apart(version uint64, grown int64, known placement.Runs) bo
 
 // undated reports whether the node has saved since a restore, and its clock is too early to say when. That
 // it was restored is no sign by itself, since the whole cluster may have been, long before it grew.
+// Nor is a clock that has gone back since the save.
 func (s *savingMark) undated(version uint64, grown int64) bool {
-	return s.restoredAt.Load() == version && time.Now().UnixNano() < grown
+	now := time.Now().UnixNano()
+	return s.restoredAt.Load() == version && s.since.Load() <= now && now < grown
 }
 
 // shardsApart lists the shards that may have saved the events which make the node apart.

@@ -58,3 +58,11 @@ func TestBackupsFromTheMiddleOfAMoveThatRanApartLoseNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupsFromTheMiddleOfAMoveThatStillRunApartLoseNothing(t *testing.T) {
+	t.Parallel()
+	first, spares := movedSinceMidway(t, 2)
+	saved := startAll(first)[0].fill(8, 3, 6)
+	turnsAway(nil, spares)
+	first[2].wantsHoldings(8, saved)
+}
