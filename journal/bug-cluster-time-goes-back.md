@@ -25,7 +25,11 @@ When a frame's arrival falls along with its labels, the dates that arrivals had 
 the change kept its old version, and that the test had been retimed past that case. The old version now gives way at the fall, and the test has both timings.
 Only the judge's dates move, not those that `explain` and `status` read, and only in a shard that is home to a measured process.
 
-**Still open.** [The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,
+**Still open.** A shard that only copies its measured processes keeps the old dates. `TestAShardOfCopiesJudgesANewcomerByTheRuleThatWasAddedWhileTheTimeWasFast` is expected to fail.
+Counting copies was tried, and brought scheduled changes forward. What is left to try is one decision for the cluster, in shard 0's log, which would also mend `explain` and `status`.
+Nothing has been tried for the time that was still to be judged at the fall, or for a large group's stall, and neither has a test of its own.
+
+[The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,
 so they share no time until the step is made up. `TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair` is expected to fail.
 
 A fix was tried and undone: the unmeasured sender's labels fell as well. Its arrivals give the amount only to within its delay, so its clock then had to be doubted. In the oracle's run the mixed pair got only `uncertain`.

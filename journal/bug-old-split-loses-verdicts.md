@@ -10,4 +10,4 @@ A cursor from before them gets 410. A reader with no cursor passes over them, as
 
 **Why it is open.** The expiry cannot be taken back at the upgrade. It dropped the names of those verdicts' predicates, and gave their numbers to others.
 The child could judge that time again from its events, but the results would come after later ones that readers already have. Refusing a reader with no cursor would hide all the verdicts that are kept.
-Neither was built. A backup of all nodes that is taken after the split avoids it.
+Neither was built. An independent check noted that late violations already come out of order under `RULE/via/...`, so judging that time again is **a fix left to try**. A backup of all nodes that is taken after the split avoids it.

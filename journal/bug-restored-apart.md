@@ -57,3 +57,6 @@ In both, the older folders have four runs, the same events and an early time, an
 In the first the older side must be kept. In the second it must give way, or all that was saved since is lost. For savers that were down at the change, the roster has no names, and any number of runs will do.
 
 A roster with every run of every member that there has ever been would tell more apart. It would grow with each restart, and would still lack the runs of a member since it was last asked.
+
+**A fix is left to try.** An independent check accepted that the two runs look alike, but not that the older side must give way in the second. It could wait for the operator in both, whenever the roster cannot tell.
+That needs an override other than `--trust-disk`, which these restores already use. It has not been tried.

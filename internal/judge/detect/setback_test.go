@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -240,4 +241,14 @@ func TestACopyThatReplaysASetbackBringsNoChangeForward(t *testing.T) {
 	r.send("b", 0, ch(1), prompt.event(0, 0, hour))
 	r.send("b", 2000, prompt.event(2000, 0, 0))
 	newcomersClash(r)
+}
+
+func TestAShardOfCopiesJudgesANewcomerByTheRuleThatWasAddedWhileTheTimeWasFast(t *testing.T) {
+	t.Parallel()
+	bug, source := knownbug.Open(t, "cluster-time-goes-back"), setbackRules["pattern"]
+	r := newRig(t, strings.Replace(source, "a.ch == b.ch", "a.ch < 0", 1))
+	r.config.Copied = func(process string) bool { return process != "c" }
+	if r.restore(); !newcomerClashes(r, 8000, func() { r.apply(source, hour+1000) }) {
+		bug.Shows("the violation is not reported")
+	}
 }
