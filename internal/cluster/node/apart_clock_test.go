@@ -38,20 +38,22 @@ func splitSinceBirth(t *testing.T, birth int64) (older, newer []*member) {
 }
 
 // saveOnEarlyClocks has the nodes save events in two runs, and stops them.
-func saveOnEarlyClocks(members []*member) {
+func saveOnEarlyClocks(members []*member) (saved string) {
 	for run := range 2 {
 		startAll(members)
 		for i := range 4 {
 			members[0].send(rerun(4*run + i))
 		}
+		saved = members[0].holdings(8)
 		for _, m := range members {
-			m.wantsHoldings(8, members[0].holdings(8))
+			m.wantsHoldings(8, saved)
 		}
 		stopAll(members)
 		for _, m := range members {
 			m.backdate()
 		}
 	}
+	return saved
 }
 
 func TestArchivesThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
@@ -88,8 +90,9 @@ func TestSnapshotsThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
 	for _, m := range slices.Concat(newer, older) {
 		m.config.TrustDisk = true // The snapshots are of different moments.
 	}
-	saveOnEarlyClocks(older)
+	saved := saveOnEarlyClocks(older)
 	turnsAway(older, newer)
+	older[0].wantsHoldings(8, saved)
 }
 
 func TestAnEarlierReleasesBackupsThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
@@ -107,9 +110,10 @@ func TestAnEarlierReleasesBackupsThatRanApartOnEarlyClocksLoseNothing(t *testing
 		m.config.FS = backups[i]
 		m.lose("saving")
 	}
-	saveOnEarlyClocks(older)
+	saved := saveOnEarlyClocks(older)
 	for _, m := range slices.Concat(newer, older) {
 		m.config.TrustDisk = true
 	}
 	turnsAway(older, newer)
+	older[0].wantsHoldings(8, saved)
 }

@@ -66,3 +66,12 @@ func TestBackupsFromTheMiddleOfAMoveThatStillRunApartLoseNothing(t *testing.T) {
 	turnsAway(nil, spares)
 	first[2].wantsHoldings(8, saved)
 }
+
+func TestANewcomerFromTheMiddleOfAMoveGivesWayToBackupsThatStillRun(t *testing.T) {
+	t.Parallel()
+	first, spares := movedSinceMidway(t, 1)
+	saved := startAll(first)[0].fill(8, 3, 6)
+	for _, m := range slices.Concat(startAll(spares), first[1:]) {
+		m.wantsHoldings(8, saved)
+	}
+}
