@@ -24,5 +24,5 @@ The answer is kept, so the doubt ends with the fall even if no message follows. 
 
 **Its cost.** A clock that comes back to just within epsilon stays in doubt while its bounds are coarse. Its evidence is that of a clock which stayed, on a path that changed by a millisecond or two.
 
-**Limits.** If the bounds of the message's time have expired, were held up, or are over eight times as wide as its lead, they cannot show a fall. The range must then be centred on at most half of the lead, which a lopsided path can fake.
+**Limits.** A dispute keeps the bounds of its message's time, since an independent check noted that their expiry ended the doubt (`TestALopsidedPathEndsNoDoubtOnceTheMessagesBoundsHaveExpired`). If they were never seen, were held up, or are over eight times as wide as its lead, they cannot show a fall. The range must then be centred on at most half of the lead, which a lopsided path can fake.
 A new rule follows a chain again only while its events are kept, so it does not inherit one that a slow chain answered and that has expired.

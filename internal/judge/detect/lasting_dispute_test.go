@@ -170,3 +170,19 @@ func TestACopyThatJoinsAfterASlowMessageInheritsTheDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestALopsidedPathEndsNoDoubtOnceTheMessagesBoundsHaveExpired(t *testing.T) {
+	t.Parallel()
+	for _, addsRule := range []bool{false, true} {
+		r, m := newRig(t, clash), marginal{lopsided: -4000}
+		m.play(r, 0, 8000)
+		r.pass(8 * time.Second)
+		if r.expireAll(); addsRule {
+			r.apply(ruleOver("all", "new", pairAnd(0)), 8100)
+		}
+		m.play(r, 8050, 8500)
+		r.verdicts = nil
+		r.finish()
+		r.expectAt(8450, verdict.Uncertain)
+	}
+}

@@ -28,6 +28,9 @@ type Dispute struct {
 	// shown is the sender's lead then, if only its arrivals showed the skew. noted says that both events have been seen.
 	shown int64
 	noted bool
+	// then is the range for the sender's clock less the receiver's at the message, if it compares.
+	then     event.Range
+	compares bool
 }
 
 // precedes reports whether the message arrived before the event at a position.
@@ -140,13 +143,13 @@ func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
 
 // Visit saves or restores the dispute.
 func (d *Dispute) Visit(c *serial.Codec) {
-	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badSender.timed, &d.badReceiver.bad, &d.badReceiver.timed, &d.noted); d.Sent.Full {
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badSender.timed, &d.badReceiver.bad, &d.badReceiver.timed, &d.noted, &d.compares); d.Sent.Full {
 		c.String(&d.Sent.Process)
 		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
 		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
 	}
 	if d.noted {
-		serial.Ints(c, &d.shown)
+		serial.Ints(c, &d.shown, &d.then.Lo, &d.then.Hi)
 	}
 	for _, end := range []*badEnd{&d.badSender, &d.badReceiver} {
 		if end.bad {

@@ -66,6 +66,7 @@ func (d *Dispute) noteEnds(sent, received At, epsilon int64) {
 	d.badSender.note(sent)
 	if d.badReceiver.note(received); sent.OK() && received.OK() {
 		d.noted, d.shown = true, 0
+		d.then, d.compares = measuredBetween(sent, received, epsilon)
 		if onlyLeadShows(sent, received, epsilon) {
 			d.shown = sent.Clock().Lead().Shown()
 		}
@@ -75,8 +76,10 @@ func (d *Dispute) noteEnds(sent, received At, epsilon int64) {
 // noteFeuds does so for the predicates that are yet to be.
 func (t *Track) noteFeuds() {
 	for i := range t.feuds {
-		if d := &t.feuds[i].newest; !d.noted && t.feuds[i].answered == unanswered && d.received >= t.floor {
-			d.noteEnds(t.store.saved(d.Sent), d.receipt(t), t.At(d.received).Epsilon())
+		for _, d := range []*Dispute{&t.feuds[i].newest, &t.feuds[i].last} {
+			if !d.noted && !d.inherited && d.received >= t.floor {
+				d.noteEnds(t.store.saved(d.Sent), d.receipt(t), t.At(d.received).Epsilon())
+			}
 		}
 	}
 }

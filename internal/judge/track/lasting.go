@@ -22,11 +22,14 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 	if contradicts(event.Reading{Time: d.Sent.Time, HLC: d.Sent.HLC}, sent) {
 		return false
 	}
-	then, compares := measuredBetween(sent, d.receipt(e.Track()), epsilon)
+	then, compares := d.then, d.compares
+	if received := d.receipt(e.Track()); sent.OK() && received.OK() {
+		then, compares = measuredBetween(sent, received, epsilon)
+	}
 	if compares && fall(then, now) >= d.lead/2 {
 		return false
 	}
-	// If those of its time have expired, were held up, contradict it or are too wide to show a fall, the lead stands in for them.
+	// If those of its time were never seen, were held up, contradict it or are too wide to show a fall, the lead stands in for them.
 	tells := compares && then.Hi >= d.lead && asGood(then.Width(), now.Width(), epsilon) && then.Width()/tellingLeads <= d.lead
 	return tells || now.Mid() > d.lead/2
 }
