@@ -17,3 +17,5 @@ With two bad blocks in one file the parity is not enough, and the shard still st
 A replay must also give the verdicts that were already published from the sound bytes, under the same cursors, and it cannot without them.
 
 **No fix that loses nothing is possible.** Two bad blocks are 8 KiB, and the checkpoint has 4 KiB of parity and a checksum. So there are two runs with different last states, and so different verdicts, that leave the same disk. More parity only raises the number of blocks that it takes.
+
+An independent check accepted this for a repair that loses nothing. It does not rule out an operator's order to go on without the damaged events, which has not been built.

@@ -18,3 +18,5 @@ That gap includes any absences between expired runs. `TestAShardThatWasAwayHasAG
 
 A verdict names its processes, and a bounded disk cannot hold any number of names. Take two outages in which more names come and go than it can tell apart, and which differ in one of them: they leave the same folder,
 and only one is owed a gap under that name. The ways out are to outgrow `--disk`, or to refuse a healthy shard's new processes and lose their events. Both break a promise that matters more.
+
+An independent check accepted this for a gap under each name. **Two partial fixes are left to try:** one nameless `uncertain` for the rule, and keeping only a name and its span, which take far less than its last events.

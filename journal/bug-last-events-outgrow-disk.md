@@ -13,3 +13,5 @@ leave the shard full for good. To seal live processes would lose their events fo
 
 **No fix is possible.** Take two runs in which 200 live processes each enter a state of 15 KiB that does not compress, under a budget of 1 MiB. In the first, each then shrinks its state. In the second, each keeps it, and a verdict must later cite it.
 They are the same until then. Events are saved in order, so a shard that refuses the large states never gets to the small ones, and one that takes them must hold 3 MiB in the second run. Keeping less than a whole chunk of each would only raise the size at which this begins.
+
+An independent check accepted this for a hard bound, which forces one state for each process. It saw 1.6 MB of states keep 2.45 times a budget of 2 MiB while one process was paused, so **some of the growth may be fixable**.
