@@ -9,3 +9,6 @@ A crowded shard now seals, after 5 s of silence, the processes that keep it from
 `TestACrowdThatHasLeftBarsNoNewNameThoughAnotherIsSilent` and `TestACrowdThatStaysHasNobodySealed` show it.
 
 The cost: that process loses its unsaved events, as under a full budget, even if no new name is asking.
+
+At first, what the leavers hold was taken to be the spool less the newest events of those that stay. The spool also has older events, so one tiny leaver got a live process sealed, as an independent test of the fix found.
+It is now the sum of the leavers' own newest events. `TestATinyLeaverHasNobodySealed` shows it.

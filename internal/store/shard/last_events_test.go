@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -114,5 +115,39 @@ func TestACrowdThatStaysHasNobodySealed(t *testing.T) {
 		if info, _ := leaveBesideSilence(t, leaving).detector.Process("b"); info.Sealed {
 			t.Errorf("b was sealed to be rid of %d", leaving)
 		}
+	}
+}
+
+// Those that stay also have older events in the spool, which no seal would free.
+func TestATinyLeaverHasNobodySealed(t *testing.T) {
+	t.Parallel()
+	m := newMember(t)
+	s := newStory(t, entry.Version, "epsilon: 5ms\nrules:\n  - {name: other, over: pairs, processes: [a, b], when: a.x == b.x}\n", m)
+	var crowd []string
+	beat := func(processes ...string) {
+		s.now += int64(storyBeat)
+		for _, process := range slices.Concat(processes, crowd) {
+			s.send(process, s.now, "")
+		}
+		s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: storyBeat, Disk: 1 << 20}) })
+	}
+	for i, process := range []string{"a", "b", "tiny"} {
+		s.send(process, s.now, fmt.Sprintf(`"state":{"x":%d}`, i))
+	}
+	for _, process := range numbered("p", 52) {
+		beat("a", "b", "tiny")
+		s.send(process, s.now, fmt.Sprintf(`"state":{"pad":%q}`, strings.Repeat("x", 15<<10)))
+		crowd = append(crowd, process)
+	}
+	beat("a", "tiny")
+	s.send("tiny", s.now, `"last":true`)
+	for range 16 * time.Second / storyBeat {
+		beat("a")
+	}
+	if !m.crowded() {
+		t.Fatalf("it is not crowded: %+v", m.Usage())
+	}
+	if info, _ := m.detector.Process("b"); info.Sealed {
+		t.Error("b was sealed, which frees nothing")
 	}
 }

@@ -41,13 +41,15 @@ func (m *Machine) pressForLeavers() {
 	if !found {
 		return
 	}
-	var staying uint64
+	var staying, freed uint64
 	for id, left := range lingering {
-		if !left {
-			staying += m.history.NewestBytes(uint32(id))
+		if size := m.history.NewestBytes(uint32(id)); left {
+			freed += size
+		} else {
+			staying += size
 		}
 	}
-	if budget := m.retention.budget; staying+budget/steps > min(budget, m.spooledBytes()) {
+	if budget := m.retention.budget; freed < budget/steps || staying+budget/steps > budget {
 		return
 	}
 	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)
