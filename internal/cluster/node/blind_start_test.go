@@ -29,3 +29,19 @@ func TestACursorFromWhileAShardWasAwayExpiresWithThatShardsFirstVerdict(t *testi
 		t.Errorf("a read after %s gives %v", cursor, err)
 	}
 }
+
+// It has yet to replay its log, so its place for "now" would be before every old verdict.
+func TestANodeThatStartsWithoutAQuorumDoesNotSayWhatNowIs(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 3, 2, twoEdges))
+	stopAll(members)
+	members[0].start()
+	members[0].awaitReason("shard 0: ")
+	body, err := members[0].Open(t.Context(), "GET", "/v1/verdicts?follow=true&progress=10ms&after=now", nil)
+	if err == nil {
+		body.Close()
+	}
+	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeNoQuorum {
+		t.Errorf("a follower from now gets %v", err)
+	}
+}

@@ -24,6 +24,8 @@ const gossipLapse = 5 * time.Second
 func (n *Node) Ready() error {
 	if err := n.inStep(); err != nil && n.relays() {
 		return api.Impaired{Reason: err}
+	} else if err != nil && !n.view.Load().hasServed() {
+		return api.Starting{Reason: err}
 	} else if err != nil {
 		return err
 	}
@@ -54,6 +56,18 @@ func (n *Node) inEarshot() bool { return socktime.Now()-n.heard.Load() < int64(g
 func (n *Node) starting() bool {
 	v := n.view.Load()
 	return slices.ContainsFunc(v.held, func(h *held) bool { return h != nil && v.countsOn(h.shard) && h.Replaying() })
+}
+
+// hasServed reports whether some shard counts on a replica of the node's, and all such have caught up since they started.
+func (v *view) hasServed() (some bool) {
+	for shard, h := range v.held {
+		if h != nil && v.countsOn(shard) {
+			if some = h.Serving(); !some {
+				break
+			}
+		}
+	}
+	return some
 }
 
 // countsOn reports whether a shard has the node's replica in its quorum, and not on its way in or out.

@@ -183,6 +183,12 @@ type Impaired struct{ Reason error }
 func (e Impaired) Error() string { return e.Reason.Error() }
 func (e Impaired) Unwrap() error { return e.Reason }
 
+// Starting is why a node is not ready whose replicas have yet to catch up, and so to learn where their verdicts end.
+type Starting struct{ Reason error }
+
+func (e Starting) Error() string { return e.Reason.Error() }
+func (e Starting) Unwrap() error { return e.Reason }
+
 // readable returns nil if the node is in touch with the cluster, even if it
 // cannot save more.
 func (s *server) readable() error {

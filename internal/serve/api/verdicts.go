@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -84,6 +85,8 @@ func (f *follower) admit(ctx context.Context, after string) error {
 	switch {
 	case !f.follow:
 		return f.sync(ctx)
+	case after == Now && errors.As(f.backend.Ready(), new(Starting)):
+		return f.awaitReadable(ctx)
 	case f.progress > 0 && after != "":
 		// What follows a cursor is the same on every node, so a reader that fails over need not wait.
 		// Nor must Now: asked for again after an outage, it would skip what the recovery has decided.
