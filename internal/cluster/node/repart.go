@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -58,7 +59,7 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int) 
 		return nil, err
 	}
 	_, last := h.Machine.Verdicts().Bounds()
-	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters}
+	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters, Wide: h.wideRules()}
 	if copied {
 		parting.Common = min(last, max(kept.Expired, h.Machine.Eras().Shared(kept.Eras, last)), roster.Shards[child].After)
 	}
@@ -66,6 +67,20 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int) 
 		return nil, err
 	}
 	return voters, n.foretell(ctx, roster.Addresses(voters), forecast{child, true})
+}
+
+// wideRules names the `all` rules by which the shard has judged since its archive, or has yet to.
+func (h *held) wideRules() []string {
+	own, newest := h.Machine.Rules(), h.n.view.Load().rules
+	outgone, _ := outgoneOf(own)()
+	sets := []*rules.Set{outgone, own.Set, newest.Set}
+	for _, past := range newest.Earlier {
+		if past.Version > own.Version {
+			set, _ := rules.ParseSaved(past.Terms()) // One that a restore has lost names nothing.
+			sets = append(sets, set)
+		}
+	}
+	return placement.WideRules(slices.DeleteFunc(sets, func(set *rules.Set) bool { return set == nil })...)
 }
 
 // anyCopy reports whether one of the nodes has anything of a shard. It takes them all to say no.

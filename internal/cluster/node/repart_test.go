@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -74,4 +75,37 @@ func TestAChildThatIsInNoArchiveIsSplitOffAgain(t *testing.T) {
 	}
 	older[0].wantsEachViolationOnce()
 	await.Until(t, "the child to be back on its nodes", func() bool { r := older[0].roster(); return r.Moving() == 0 })
+}
+
+// An `all` rule stays with the parent, though a pair of the same two processes would be the child's.
+func TestAChangeOfRulesUncoversNoCopiesAfterARestore(t *testing.T) {
+	t.Parallel()
+	var wide string
+	for i := range 8 {
+		wide += fmt.Sprintf("  - {name: w%d, over: all, processes: [t%d, t%d], when: p.channel %% 4 == 0}\n", i, i, (i+1)%8)
+	}
+	older, newer := splitAndPutBack(t, startAll(plan(t, 3, 0, strings.Replace(ring(8), "rules:\n", "rules:\n"+wide, 1))))
+	restoreTrusting(older, newer)
+	m := older[0]
+	await.Until(t, "the parent to part again", func() bool {
+		r := m.roster()
+		return len(r.Shards) > 1 && r.Shards[1].Lost > 0
+	})
+	m.fill(8, 3, 25)
+	const want = 8 * (20 + 20/4)
+	early := func() int {
+		all, _ := m.verdicts(client.Query{Status: "violated"})
+		return len(slices.DeleteFunc(all, func(v verdict.Verdict) bool { return v.Intervals[0].Seq > 20 }))
+	}
+	await.Until(t, "the violations from before the split", func() bool { return early() >= want })
+	// The first change removes the `all` rules, and the second gives the pairs' name to one.
+	for _, source := range []string{ring(8), "{epsilon: 5ms, rules: [{name: shared, over: all, processes: [t0, t1], when: p.channel == 0}]}"} {
+		made := m.putRules(source)
+		await.Until(t, "the node to have the rules", func() bool {
+			return strings.Contains(m.log.String(), fmt.Sprintf("msg=rules version=%d ", made.Version))
+		})
+		if got := early(); got != want {
+			t.Errorf("version %d of the rules shows %d violations of %d", made.Version, got, want)
+		}
+	}
 }

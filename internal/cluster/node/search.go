@@ -66,6 +66,9 @@ func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, er
 	defer cancel()
 	reply.Found, reply.Cut, err = log.Newest(ctx, filter, max(h.gate(), uint64(resolve(log, q.After))), upTo, q.Limit)
 	v := h.n.view.Load()
+	if v.blind() {
+		return newestReply{}, errNotServing
+	}
 	reply.Found = slices.DeleteFunc(reply.Found, func(f verdictlog.Found) bool { return !v.shows(h.shard, f.Ordinal, f.Verdict.Predicate) })
 	return reply, err
 }

@@ -122,13 +122,16 @@ func (s *subscription) regate(f *feed, gate uint64) {
 	}
 }
 
-// shows reports whether readers get a verdict of a shard's log.
+// blind reports whether the node has yet to learn the plan, without which it cannot tell what to hide.
+func (v *view) blind() bool { return v.layout == nil && v.roster.Regated() }
+
+// shows reports whether readers get a verdict of a shard's log. The view must not be blind.
 func (v *view) shows(shard int, ordinal uint64, p *verdict.Predicate) bool {
 	if v.layout == nil {
 		return true
 	}
 	rule, _, _ := strings.Cut(p.Rule, "/via/")
-	return v.roster.Shows(shard, ordinal, v.layout.Owner(rule, p.Processes))
+	return v.roster.Shows(v.layout.Plan, shard, ordinal, rule, p.Processes)
 }
 
 // parseCursor returns an ordinal for each shard that may be read, also if the cursor is older than some.
@@ -323,6 +326,10 @@ func (s *subscription) Bound() {
 // Read implements api.Subscription.
 func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) {
 	v := s.n.view.Load()
+	if v.blind() {
+		time.Sleep(firstPageWait)
+		return true, nil
+	}
 	coming, roster := false, v.roster
 	if all := emit; roster.Regated() {
 		emit = func(next *verdict.Verdict) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 )
@@ -15,18 +16,23 @@ func family() *Roster {
 }
 
 func TestPastTheGateEachPredicateIsReadFromOneShard(t *testing.T) {
-	parting := Parting{Child: 1, Common: 40, Last: 50}
+	parting := Parting{Child: 1, Common: 40, Last: 50, Wide: []string{"wide"}}
 	r := family().Regate(parting)
 	if r.Regate(parting) != r || r.Shards[1].Gate() != 40 {
 		t.Errorf("the child's seats are %+v, and change again", r.Shards[1])
 	}
+	plan := &Plan{Shards: 3, Splits: []*Split{{Parent: 0, Except: map[string]bool{"p1": true, "p2": true}}, {Parent: 1, Except: map[string]bool{"p2": true}}}}
 	for _, c := range []struct {
 		shard   int
 		ordinal uint64
 		owners  []int
 	}{{0, 40, []int{0, 1, 2}}, {0, 41, []int{0}}, {0, 50, []int{0}}, {1, 41, []int{1, 2}}, {1, 100, []int{1, 2}}} {
 		for owner := range r.Shards {
-			if shown := r.Shows(c.shard, c.ordinal, owner); shown != slices.Contains(c.owners, owner) {
+			pair := slices.Repeat([]string{fmt.Sprint("p", owner)}, 2)
+			if shown := r.Shows(plan, c.shard, c.ordinal, "wide", pair); shown != (c.shard == 0) {
+				t.Errorf("verdict %d of shard %d, on all of %v: shown is %v", c.ordinal, c.shard, pair, shown)
+			}
+			if shown := r.Shows(plan, c.shard, c.ordinal, "near", pair); shown != slices.Contains(c.owners, owner) {
 				t.Errorf("verdict %d of shard %d, on a predicate of shard %d: shown is %v", c.ordinal, c.shard, owner, shown)
 			}
 		}

@@ -60,6 +60,8 @@ type Seats struct {
 	// those that the parent then gave before it parted from this shard again.
 	Lost   uint64 `json:"lost,omitempty"`
 	Redone uint64 `json:"redone,omitempty"`
+	// Wide names the `all` rules of that time, which were the parent's whatever their processes.
+	Wide []string `json:"wide,omitempty"`
 }
 
 // Gate is the parent's verdict up to which a reader must have come, before it reads this shard from there on.

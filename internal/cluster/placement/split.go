@@ -208,6 +208,26 @@ type Parting struct {
 	Common, Last uint64
 	// Founders is set if no copy of the child is left, to the nodes on which it starts afresh.
 	Founders []uint64
+	// Wide is as in Seats.
+	Wide []string
+}
+
+// WideRules lists the names that the sets give only to `all` rules. Verdicts do not tell the kind of their rule,
+// so a name that has had both kinds is left out: its copies may then repeat, but no pair's verdict is lost.
+func WideRules(sets ...*rules.Set) (names []string) {
+	narrow := map[string]bool{}
+	for _, set := range sets {
+		for _, rule := range set.Rules {
+			narrow[rule.Name] = narrow[rule.Name] || rule.Over != rules.All
+		}
+	}
+	for name, is := range narrow {
+		if !is {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // Regate records a parting. It returns r if that changes nothing.
@@ -215,12 +235,13 @@ func (r *Roster) Regate(p Parting) *Roster {
 	next := r.next()
 	was, child := r.Shards[p.Child], &next.Shards[p.Child]
 	child.After = max(child.After, p.Common)
-	child.Lost, child.Redone = child.After-p.Common, p.Last-p.Common
+	child.Lost, child.Redone, child.Wide = child.After-p.Common, p.Last-p.Common, p.Wide
 	if len(p.Founders) > 0 {
 		child.Holders, child.Coming, child.Leaving = p.Founders, nil, nil
 		*child = child.give(was.Holders)
 	}
-	if child.Gate() == was.Gate() && child.Redone == was.Redone && slices.Equal(child.Coming, was.Coming) && slices.Equal(child.Leaving, was.Leaving) {
+	if child.Gate() == was.Gate() && child.Redone == was.Redone && slices.Equal(child.Wide, was.Wide) &&
+		slices.Equal(child.Coming, was.Coming) && slices.Equal(child.Leaving, was.Leaving) {
 		return r
 	}
 	return next
@@ -231,17 +252,25 @@ func (r *Roster) Regated() bool {
 	return slices.ContainsFunc(r.Shards, func(s Seats) bool { return s.Lost+s.Redone > 0 })
 }
 
-// Shows reports whether readers get a shard's verdict, on a predicate that now has the given owner. Past the gate, both a
-// restored parent and its child may have verdicts on the other's predicates, and each predicate's count in only one of them.
-func (r *Roster) Shows(shard int, ordinal uint64, owner int) bool {
-	lineage := r.Lineage(owner)
-	at := slices.Index(lineage, shard)
-	if at < 0 {
-		return ordinal > r.Shards[shard].After
+// Shows reports whether readers get a shard's verdict. Past the gate, both a restored parent and its child may have verdicts
+// on the other's predicates, and each predicate's count in only one of them. The answer must never change, so it does not
+// depend on the current rules, and a later split only lengthens the lineage of a pair.
+func (r *Roster) Shows(plan *Plan, shard int, ordinal uint64, rule string, processes []string) bool {
+	var lineage []int
+	if len(processes) == 2 {
+		lineage = r.Lineage(plan.edgeOwner(processes[0], processes[1]))
 	}
-	return !slices.ContainsFunc(lineage[:at], func(heir int) bool {
+	wide := func(s Seats) bool {
+		_, found := slices.BinarySearch(s.Wide, rule)
+		return found
+	}
+	at := slices.Index(lineage, shard)
+	if own := r.Shards[shard]; ordinal <= own.After && (at < 0 || wide(own)) {
+		return false
+	}
+	return !slices.ContainsFunc(lineage[:max(at, 0)], func(heir int) bool {
 		s := r.Shards[heir]
-		return s.Gate() < ordinal && ordinal <= s.Gate()+s.Redone
+		return s.Gate() < ordinal && ordinal <= s.Gate()+s.Redone && !wide(s)
 	})
 }
 
