@@ -16,6 +16,11 @@ The tests are in `apart_healthy_test.go`.
 
 The cost: one small synced write per replica and run, where there was one per run. An archive that ran apart on an early clock, which has since been put right, is known only if the roster lists a node that saved.
 
+## A node that was frozen
+
+A second test froze a node that had saved nothing since its start, and replaced its fellows. On thawing it applied the old entries in its socket buffers, dated them now, and waited for ever.
+A follower now dates an entry by its events' arrival, and marks the folder again at the first fresh one. Rules and retirements have no such date, so a node that thaws to one of those still waits, until it is restarted, or given `--trust-disk` if the shard has split.
+
 ## Wrong clocks
 
 The tester then read two more cases out of the code. A node whose clock was ahead at its last save still waited for replaced fellows. It now takes the roster if the shard's newcomers are ready

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	// birthFile is empty and is written once, so its vfs.Birth changes only if it is copied. The
 	// folder's own would not, since a restore may only empty that.
 	birthFile = "birth"
+	// An entry that is older than lateAfter marks the folder only until a fresh one does.
+	lateAfter = time.Second
 )
 
 // savingMark says when the node last began to save events.
@@ -39,8 +42,8 @@ type savingMark struct {
 	// last says when each shard last began to save.
 	last atomic.Pointer[map[int]save]
 	mu   sync.Mutex
-	// current says that this run is among the runs.
-	current bool
+	// current says that this run is among the runs, and late that since is of an old entry.
+	current, late bool
 }
 
 // save is the first of a run.
@@ -70,7 +73,7 @@ func (s *savingMark) read(cfg *Config) {
 	}
 }
 
-func (s *savingMark) write(cfg *Config, shard int) error {
+func (s *savingMark) write(cfg *Config, shard int, at int64) error {
 	birth := path.Join(cfg.Dir, birthFile)
 	if _, err := vfs.ReadFile(cfg.FS, birth); err != nil {
 		if err := vfs.WriteFile(cfg.FS, birth, nil); err != nil {
@@ -81,7 +84,7 @@ func (s *savingMark) write(cfg *Config, shard int) error {
 	if !s.current {
 		runs = runs.With(rand.Uint32())
 	}
-	last[shard] = save{time.Now().UnixNano(), runs.Latest[len(runs.Latest)-1]}
+	last[shard] = save{at, runs.Latest[len(runs.Latest)-1]}
 	listed, _ := json.Marshal(runs) // Numbers always encode.
 	byShard, _ := json.Marshal(last)
 	text := fmt.Appendf(nil, "%d %d %d %s %s", s.since.Load(), vfs.Birth(cfg.FS, birth), s.restoredAt.Load(), listed, byShard)
@@ -148,15 +151,39 @@ func (h *held) noteSaving(o *shard.Outcome) {
 	if h.noted.Load() || !o.Ordered && !slices.ContainsFunc(o.Results, func(r track.Result) bool { return r.Status == track.Saved }) {
 		return
 	}
+	now := time.Now().UnixNano()
+	at := now
+	if !h.Leads() {
+		at = arrivalOf(o, now)
+	}
+	late := time.Duration(now-at) > lateAfter
+	if late && h.notedLate.Load() {
+		return
+	}
 	s := &h.n.saving
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.current {
-		s.since.Store(time.Now().UnixNano())
+	if !s.current || s.late && at > s.since.Load() {
+		s.since.Store(at)
+		s.late = late
 		if s.unpacked {
 			s.restoredAt.Store(h.n.view.Load().rosterVersion())
 		}
 	}
 	// After a failure the next entry tries again.
-	h.noted.Store(s.write(&h.n.cfg, h.shard) == nil)
+	if s.write(&h.n.cfg, h.shard, at) == nil {
+		h.noted.Store(!late)
+		h.notedLate.Store(late)
+	}
+}
+
+// arrivalOf dates an entry. A follower that was frozen applies it long after the cluster saved it.
+func arrivalOf(o *shard.Outcome, now int64) (at int64) {
+	for i := range o.Frames {
+		at = max(at, cmp.Or(o.Frames[i].Measured.Arrived, now))
+	}
+	if o.Ordered {
+		return now
+	}
+	return min(at, now)
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 func TestARestoreCountsOnlyOnAClockThatWasEarlyAndStillIs(t *testing.T) {
@@ -24,6 +26,21 @@ func TestARestoreCountsOnlyOnAClockThatWasEarlyAndStillIs(t *testing.T) {
 		s.restoredAt.Store(3)
 		if s.apart(3, c.grown, placement.Runs{}) != c.apart {
 			t.Errorf("on %s, apart is not %v", name, c.apart)
+		}
+	}
+}
+
+func TestAnEntryIsDatedByItsLastArrivalIfThatIsKnown(t *testing.T) {
+	t.Parallel()
+	const now = 100
+	for _, c := range []struct {
+		first, second, want int64
+		ordered             bool
+	}{{7, 5, 7, false}, {7, 0, now, false}, {7, 200, now, false}, {7, 5, now, true}} {
+		o := &shard.Outcome{Frames: make([]entry.Frame, 2), Ordered: c.ordered}
+		o.Frames[0].Measured.Arrived, o.Frames[1].Measured.Arrived = c.first, c.second
+		if got := arrivalOf(o, now); got != c.want {
+			t.Errorf("%+v is dated %d", c, got)
 		}
 	}
 }

@@ -50,8 +50,8 @@ type held struct {
 	copied atomic.Int64
 	// These are flush intervals. See ingest.Replicated.
 	ownWish, othersWish atomic.Int64
-	// noted says that the savingMark has this run of the replica.
-	noted atomic.Bool
+	// noted says that the savingMark has this run of the replica, and notedLate that it has an old entry of it.
+	noted, notedLate atomic.Bool
 	// joining says that the replica began as a newcomer to its shard.
 	joining bool
 	// releasedBy is the version of the roster under which the shard was found to do without the replica.
