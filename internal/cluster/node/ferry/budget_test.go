@@ -68,3 +68,22 @@ func TestAFullHomeAdmitsAndThenSealsAProcessThatAFullShardWaitsFor(t *testing.T)
 		t.Error("the importer went on without the home's seal")
 	}
 }
+
+// A home with much to send spends a round on asking from when it is needed, and a full shard takes only one.
+func TestAFullShardIsBroughtAnOverdueCopyThatIsFarBehind(t *testing.T) {
+	t.Parallel()
+	c := newCrossing(t, webPairs)
+	s, machine := event.Stream{Process: c.member(), Incarnation: 1}, c.importer.Group.Machine
+	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 150_000, 7)
+	c.hold(c.home, s, 1, 10, 8)
+	c.catchUp()
+	c.hold(c.home, s, 11, 150_000, 8)
+	c.disk.Store(256 << 10)
+	await.Until(t, "the budget to fill", func() bool { return machine.Usage().Full })
+	if err := c.importer.settle(t.Context(), 0, []entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11}}); err != nil {
+		t.Fatal(err)
+	}
+	if next := machine.Describe([]string{s.Process})[0].NextSeq; next <= 11 {
+		t.Errorf("the copy still ends before %d", next)
+	}
+}

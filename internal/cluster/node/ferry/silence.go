@@ -118,6 +118,8 @@ func (im *Importer) settle(ctx context.Context, home int, overdue []entry.Silenc
 	for _, process := range standing.Newer {
 		behind[process] = Place{Relay: !layout.Copies(im.Shard, process)}
 	}
+	// Undated, a process that is far behind would get nothing in the one round that a full shard takes.
+	im.date(behind)
 	// A first round would add every other process that the home owes.
 	q := Request{For: im.Shard, Session: rand.Uint64(), Round: 1, Once: true, Behind: behind}
 	for len(q.Behind) > 0 {
