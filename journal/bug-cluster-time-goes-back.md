@@ -23,6 +23,7 @@ On real nodes with random traffic, prompt senders' violations went unreported on
 When a frame's arrival falls along with its labels, the dates that arrivals had passed now fall too (`detect/setback_dates.go`). Only arrivals after a change count. Without that, an independent test of the fix showed that a process which returns later moves a change that was scheduled since (`TestAProcessThatReturnsAfterASetbackBringsNoChangeForward`).
 `TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` shows it under five kinds of rule. The same test found that a new copy replayed an old setback, so copies do not count (`TestACopyThatReplaysASetbackBringsNoChangeForward`). It also found that an `all` rule whose search had not reached
 the change kept its old version, and that the test had been retimed past that case. The old version now gives way at the fall, and the test has both timings.
+That at first also applied a change that was made after the fall, as a third test found (`TestAPairThatReturnsAfterASetbackKeepsItsRuleUntilTheChangesDate`).
 Only the judge's dates move, not those that `explain` and `status` read, and only in a shard that is home to a measured process.
 
 **Still open.** A shard that only copies its measured processes keeps the old dates. `TestAShardOfCopiesJudgesANewcomerByTheRuleThatWasAddedWhileTheTimeWasFast` is expected to fail.

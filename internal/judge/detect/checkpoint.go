@@ -90,7 +90,7 @@ func (d *Detector) visit(c *serial.Codec) {
 	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
 	if c.Since(20) {
 		d.patience.visit(c)
-		serial.Ints(c, &d.reached)
+		serial.Ints(c, &d.reached, &d.movedUpTo)
 		serial.Ints(c, &d.heardUntil)
 		serial.Ints(c, &d.searchesMade, &d.searchesHeard)
 	}

@@ -62,7 +62,8 @@ type Detector struct {
 	// retired predicates decided.
 	from, retiredAt int64
 	// reached is the latest arrival of a frame since the cluster's time last went back.
-	reached int64
+	// movedUpTo is the latest date that had come when it did.
+	reached, movedUpTo int64
 	// front is the furthest that the patrol has seen a predicate decide.
 	front   int64
 	queries map[*track.Track]query

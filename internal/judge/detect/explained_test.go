@@ -239,3 +239,44 @@ func TestANewRuleTakesUpNoDisputeThatAStepHasEnded(t *testing.T) {
 		r.expectAt(5500, verdict.Clear)
 	}
 }
+
+// a is 50 ms fast, as its arrivals and a message at 0.5 s show. A rule is added at 7 s.
+func TestOnlyStepsThatTakeAwayTheLeadEndADispute(t *testing.T) {
+	t.Parallel()
+	wobble := func(at int64) int64 { return at / 100 % 2 }
+	for name, c := range map[string]struct {
+		fast, delay func(int64) int64
+		want        verdict.Status
+	}{
+		"they undo drift, and the path slows later": {
+			func(at int64) int64 { return 50 + between(1000, 5000, 1)(at)*(at%400/100) }, from(5500, 48), verdict.Uncertain,
+		},
+		"one among many sets it right": {func(at int64) int64 { return until(1000, 50, 0)(at) + wobble(at) }, never, verdict.Clear},
+	} {
+		for _, relayed := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, relayed), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, clash)
+				for at := int64(0); at <= 10_000; at += 100 {
+					step := c.fast(at) - c.fast(max(at-100, 0))
+					if c.want == verdict.Uncertain {
+						step = min(step, 0)
+					}
+					events, got := []*event.Event{r.draft("a", at+c.fast(at), ch(1), stepped(step), arrived(at+1+c.delay(at)))}, ch(2)
+					if at == 500 && relayed {
+						events = append(events, r.draft("c", at, heard(events[0]), arrived(at+1)))
+					}
+					if at == 500 {
+						got = heard(events[len(events)-1])
+					}
+					if r.saveAll(append(events, r.draft("b", at, ch(2), got, arrived(at+1)))); at == 7000 {
+						r.apply(everyone, 8000)
+					}
+				}
+				r.finish()
+				r.expectAt(7500, c.want)
+				r.expectAt(9500, c.want)
+			})
+		}
+	}
+}

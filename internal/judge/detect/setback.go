@@ -73,7 +73,7 @@ func (p *predicate) goBack(h *hand, back track.Setback) {
 	p.coverInDoubt(h, verdict.Skew, max(back.From, p.at+1))
 	p.publish(h)
 	p.lastFrom, p.from, p.at = max(p.lastFrom, p.at), back.To, back.To
-	p.giveWay(back)
+	p.giveWay(track.Setback{From: min(back.From, h.movedUpTo), To: back.To})
 }
 
 // beginAgain makes the predicate like one that starts where it stands. It then follows that setback no more.

@@ -15,7 +15,7 @@ func (d *Detector) followClusterTime(arrived int64, back track.Setback, fell boo
 		d.reached = max(reached, arrived)
 		return
 	}
-	d.reached = arrived
+	d.reached, d.movedUpTo = arrived, reached
 	to := min(back.To, arrived)
 	move := func(date *int64) {
 		if *date <= reached {

@@ -252,3 +252,23 @@ func TestAShardOfCopiesJudgesANewcomerByTheRuleThatWasAddedWhileTheTimeWasFast(t
 		bug.Shows("the violation is not reported")
 	}
 }
+
+// The change is made after the setback, so its date is pushed to the fast time that the pair has decided.
+func TestAPairThatReturnsAfterASetbackKeepsItsRuleUntilTheChangesDate(t *testing.T) {
+	t.Parallel()
+	r, prompt := newRig(t, clash), voice{back: always(100)}
+	for at := int64(0); at <= 1000; at += 100 {
+		r.send("a", at, ch(1), prompt.event(at, at, hour))
+		r.send("b", at, ch(2), prompt.event(at, at, hour))
+	}
+	r.send("a", 1100, prompt.event(1100, 1100, hour))
+	r.apply(strings.Replace(clash, "a.ch == b.ch", "a.ch < 0", 1), hour+1000)
+	for at := int64(3000); at <= 5000; at += 100 {
+		r.send("a", at, ch(from(4000, 6)(at)+1), prompt.event(at, at, 0))
+		r.send("b", at, ch(7), prompt.event(at, at, 0))
+		r.pass(100 * time.Millisecond)
+	}
+	if violations(r) == 0 {
+		t.Errorf("the violation is not reported:\n%s", r.transcript())
+	}
+}

@@ -99,7 +99,8 @@ func (e At) hlcAhead() bool {
 // It calls belied as CheckOffsets does.
 func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 	t := o.Track
-	if t.noteFeuds(); o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
+	t.noteFeuds()
+	if t.followSteps(); o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
 		t.resumeChains()
 		t.debt = max(t.debt-stepsPerEvent*o.Frame.Count, 0)
 		t.latentPaid -= t.latentStep() * time.Duration(o.Frame.Count) / latentEvents

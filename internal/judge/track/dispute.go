@@ -28,6 +28,9 @@ type Dispute struct {
 	// shown is the sender's lead then, if only its arrivals showed the skew. noted says that both events have been seen.
 	shown int64
 	noted bool
+	// steps is the sum of the sender's steps when its lead was last whole, from the message at position notedAt on.
+	steps   int64
+	notedAt uint64
 	// then is the range for the sender's clock less the receiver's at the message, if it compares.
 	then     event.Range
 	compares bool
@@ -149,7 +152,8 @@ func (d *Dispute) Visit(c *serial.Codec) {
 		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
 	}
 	if d.noted {
-		serial.Ints(c, &d.shown, &d.then.Lo, &d.then.Hi)
+		serial.Ints(c, &d.shown, &d.steps, &d.then.Lo, &d.then.Hi)
+		serial.Ints(c, &d.notedAt)
 	}
 	for _, end := range []*badEnd{&d.badSender, &d.badReceiver} {
 		if end.bad {

@@ -65,6 +65,9 @@ func excusable(e At) bool {
 func (d *Dispute) noteEnds(sent, received At, epsilon int64) {
 	d.badSender.note(sent)
 	if d.badReceiver.note(received); sent.OK() && received.OK() {
+		if !d.noted || d.notedAt != sent.Pos() {
+			d.notedAt, d.steps = sent.Pos(), sent.steps()
+		}
 		d.noted, d.shown = true, 0
 		d.then, d.compares = measuredBetween(sent, received, epsilon)
 		if onlyLeadShows(sent, received, epsilon) {

@@ -4,16 +4,15 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
-	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // step is a jump of an unmeasured clock, just before an event. A dispute may outlast that event, and be ended by it.
 type step struct {
-	incarnation, seq, pos uint64
-	by                    int64
+	pos uint64
+	by  int64
 }
 
-// mostSteps is how many a process keeps apart. Older ones count as one with the oldest.
+// mostSteps is how many a process keeps apart. Beyond that, the smallest counts as one with the step before it.
 const mostSteps = 16
 
 // noteStep keeps the step that a new event reports, or else the jump that it shows.
@@ -30,28 +29,72 @@ func (w *writer) noteStep(e At, reported, arrived, epsilon int64) {
 		return
 	}
 	if len(t.steps) == mostSteps {
-		t.steps[0].by = clampOffset(t.steps[0].by + t.steps[1].by)
-		t.steps = slices.Delete(t.steps, 1, 2)
+		least := 1
+		for i := least + 1; i < mostSteps; i++ {
+			if abs(t.steps[i].by) < abs(t.steps[least].by) {
+				least = i
+			}
+		}
+		t.steps[least-1].by = clampOffset(t.steps[least-1].by + t.steps[least].by)
+		t.steps = slices.Delete(t.steps, least, least+1)
 	}
-	t.steps = append(t.steps, step{e.Chunk.incarnation, e.Seq(), e.Pos(), by})
+	t.steps = append(t.steps, step{e.Pos(), by})
 }
 
-// steppedBack reports whether arrivals showed the sender's lead, and its steps since the message have undone half of that
-// message's by an event. Arrivals must bear them out, since steps may only undo later drift.
-func (d *Dispute) steppedBack(sender At) bool {
-	if arrived := sender.Clock().arrived; d.shown == 0 || arrived != 0 && sender.Point().Time-arrived > d.shown-d.lead/2 {
-		return false
-	}
-	var sum int64
-	for _, s := range sender.Track().steps {
-		if s.pos <= sender.Pos() && d.Before(event.Stamp{Stream: event.Stream{Incarnation: s.incarnation}, Seq: s.seq}) {
+// steps sums those of e's process up to e.
+func (e At) steps() (sum int64) {
+	for _, s := range e.Track().steps {
+		if s.pos <= e.Pos() {
 			sum = clampOffset(sum + s.by)
 		}
 	}
-	return sum < 0 && sum <= -d.lead/2
+	return sum
+}
+
+// steppedBack takes in a later event of a sender whose lead arrivals had shown. It reports whether that
+// clock's steps have undone half of the message's lead. Arrivals must bear them out, since steps may only undo drift.
+func (d *Dispute) steppedBack(sender At) bool {
+	if d.shown == 0 {
+		return false
+	}
+	if arrived := sender.Clock().arrived; arrived != 0 {
+		fallen := d.shown - (sender.Point().Time - arrived)
+		if fallen < d.lead/4 {
+			d.steps = min(d.steps, sender.steps())
+		}
+		if fallen < d.lead/2 {
+			return false
+		}
+	}
+	return sender.steps()-d.steps <= -max(d.lead/2, 1)
+}
+
+// followSteps ends the summary's disputes whose senders have stepped back, for the predicates and copies that are yet to be.
+func (t *Track) followSteps() {
+	ends := func(d *Dispute) bool {
+		sender := t.store.byName[d.Sent.Process]
+		if d.shown == 0 || sender == nil || sender.count == 0 {
+			return false
+		}
+		e := sender.At(sender.LastBy(t.At(t.count - 1).Label()))
+		return e.OK() && d.Before(e.stamp()) && d.steppedBack(e)
+	}
+	for i := range t.feuds {
+		// A new predicate takes up the first of a run of early messages, and only the last can end them all.
+		if f := &t.feuds[i]; f.answered == unanswered {
+			if ends(&f.newest); ends(&f.last) {
+				f.answered = t.count - 1
+			}
+		}
+	}
+	for i := len(t.chains) - 1; i >= 0; i-- {
+		if d := &t.chains[i]; d.ends == 0 && ends(d) {
+			t.endChain(d.Sent.Process, t.count-1, t.At(t.count-1).Epsilon())
+		}
+	}
 }
 
 func (s *step) visit(c *serial.Codec) {
-	serial.Ints(c, &s.incarnation, &s.seq, &s.pos)
+	serial.Ints(c, &s.pos)
 	serial.Ints(c, &s.by)
 }
