@@ -12,3 +12,5 @@ The evening-out at the end of a split had the same fault, and now passes over th
 The cost is that such a member gets its share only at the next change of members or split.
 
 With only three nodes left, or if the chosen node fails during the move, the move still waits until that node returns or is replaced. It must, or the shard would be left with two copies.
+
+At first nothing was moved off such a member either, so a healthy newcomer got no replica, as an independent test found. `TestASplitStillTakesReplicasFromAMemberThatIsDown` shows it.

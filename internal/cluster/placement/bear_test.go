@@ -25,3 +25,17 @@ func TestASplitGivesNothingToAMemberThatIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestASplitStillTakesReplicasFromAMemberThatIsDown(t *testing.T) {
+	grown, err := Found(7, []string{"a", "b", "c"}, 1).Change("d,e,f", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	young := grown.Divide(&Split{})
+	born := young.Bear(0, young.Members[2].ID)
+	for _, m := range born.Members {
+		if !slices.ContainsFunc(born.Shards, func(s Seats) bool { return slices.Contains(s.Holders, m.ID) }) {
+			t.Errorf("%s gets nothing: %+v", m.Address, born.Shards)
+		}
+	}
+}

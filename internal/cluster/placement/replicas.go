@@ -70,7 +70,7 @@ func Spread[Node comparable](current [][]Node, nodes []Node, down ...Node) [][]N
 		}
 	}
 	for moved := true; moved; {
-		moved = moveOne(sets, preferUp(nodes, down), held)
+		moved = moveOne(sets, nodes, down, held)
 	}
 	leads := map[Node]int{}
 	for _, set := range sets {
@@ -81,10 +81,10 @@ func Spread[Node comparable](current [][]Node, nodes []Node, down ...Node) [][]N
 	return sets
 }
 
-// moveOne moves a replica from the fullest node to the emptiest, if that helps.
-func moveOne[Node comparable](sets [][]Node, nodes []Node, held map[Node]int) bool {
+// moveOne moves a replica from the fullest node to the emptiest that is up, if that helps.
+func moveOne[Node comparable](sets [][]Node, nodes, down []Node, held map[Node]int) bool {
 	from := slices.MaxFunc(nodes, func(a, b Node) int { return cmp.Compare(held[a], held[b]) })
-	to := least(nodes, held)
+	to := least(preferUp(nodes, down), held)
 	if held[from]-held[to] < 2 {
 		return false
 	}
