@@ -28,6 +28,7 @@ Only the judge's dates move, not those that `explain` and `status` read, and onl
 
 **Still open.** A shard that only copies its measured processes keeps the old dates. `TestAShardOfCopiesJudgesANewcomerByTheRuleThatWasAddedWhileTheTimeWasFast` is expected to fail.
 Counting copies was tried, and brought scheduled changes forward. What is left to try is one decision for the cluster, in shard 0's log, which would also mend `explain` and `status`.
+An independent test found that an `all` rule over a pattern reports nothing if its members closed before the fall and return after it. `TestAGroupWhoseMembersReturnAfterASetbackIsJudged` is expected to fail, and the cause has not been traced.
 Nothing has been tried for the time that was still to be judged at the fall, or for a large group's stall, and neither has a test of its own.
 
 [The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,

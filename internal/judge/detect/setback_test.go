@@ -272,3 +272,24 @@ func TestAPairThatReturnsAfterASetbackKeepsItsRuleUntilTheChangesDate(t *testing
 		t.Errorf("the violation is not reported:\n%s", r.transcript())
 	}
 }
+
+func TestAGroupWhoseMembersReturnAfterASetbackIsJudged(t *testing.T) {
+	t.Parallel()
+	bug, r, prompt := knownbug.Open(t, "cluster-time-goes-back"), newRig(t, setbackRules["open"]), voice{back: always(100)}
+	for at := int64(0); at <= 20_000; at += 100 {
+		for _, process := range []string{"a", "b"} {
+			switch parts := []func(*event.Event){prompt.event(at, at, until(8000, hour, 0)(at)), ch(1 + between(12_000, 12_500, 6)(at))}; {
+			case at == 1000:
+				r.send(process, at, append(parts, ends)...)
+			case at == 10_000:
+				r.send(process, at, append([]func(*event.Event){restarted}, parts...)...)
+			case at < 1000 || at > 10_000:
+				r.send(process, at, parts...)
+			}
+		}
+		r.pass(100 * time.Millisecond)
+	}
+	if violations(r) == 0 {
+		bug.Shows("the violation is not reported")
+	}
+}
