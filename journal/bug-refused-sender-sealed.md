@@ -1,7 +1,7 @@
 # A full shard seals live senders that it refuses
 
 An independent test of the disk budget found it, with no fault. On one shard with `--disk 2MiB`, 8 senders post a backlog in batches of 300 events, and retry each 429 after 50 ms.
-From 2 to 5 of them get 409 `sealed`, mostly after 5 to 15 s of refusals, and lose their unsaved events. With a budget of 1 GiB none does.
+From 2 to 5 of them get 409 `sealed`, mostly after 5 to 15 s of refusals, and lose their unsaved events. With a budget of 1 GiB none does. On two shards, copies can use up the overdraft too, under `all` rules over patterns.
 
 **Cause.** The processes that the oldest step waits for may overdraw the budget by a sixteenth. Once that is used up, `Admits` refuses them too, but `excuseRefused` still counts their silence, so `press` seals them.
 By reading, `Forsaken` does the same to a process that another shard pleads for, while `Grants` refuses it. To excuse them is not enough: nobody would be admitted and nobody sealed, so the budget would never clear.
