@@ -81,13 +81,18 @@ func splitSince(t *testing.T) (older, newer []*member) {
 
 func splitAndPutBack(t *testing.T, older []*member) (_, newer []*member) {
 	t.Helper()
+	return growAndPutBack(t, older, 3)
+}
+
+func growAndPutBack(t *testing.T, older []*member, added int) (_, newer []*member) {
+	t.Helper()
 	saved, backups := older[0].fill(8, 1, 2), map[*member]*vfs.Mem{}
 	for _, m := range older {
 		m.wantsHoldings(8, saved)
 		backups[m] = m.disk().Crash()
 	}
 	older[0].fill(8, 3, 20)
-	newer = newcomers(t, older, 3)
+	newer = newcomers(t, older, added)
 	older[0].beginAdding(newer)
 	await.Until(t, "the split", func() bool { r := older[0].roster(); return len(r.Shards) > 1 && r.Moving() == 0 })
 	for _, m := range newer {
