@@ -29,3 +29,6 @@ and started before it did, which they cannot be after a restore. And a restore n
 A clock that was ahead by more than the time to the replacement can still mislead in two ways. The node waits, until `--trust-disk`, if the newcomers are not ready or it has left that shard. And a pair
 that was replaced after `--trust-disk` stops the live members if it returns. Its folders are then the same as those of backups that ran apart, and the roster lists no runs of theirs.
 Letting the ready side win was rejected: it would silently drop what such backups have confirmed, on right clocks.
+By reading, once-restored machines stop them too, if they boot on a clock between their last save and the last change of members.
+
+**These stay open.** `TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement` is the expected failure for the replaced pair. The other cases have no test.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -50,22 +51,29 @@ func TestAOnceRestoredNodeRejoinsThoughItsFellowsWereReplacedMeanwhile(t *testin
 	startAll(first[2:])[0].wantsHoldings(8, saved)
 }
 
+// replaceTwoLost has the last of three stopped nodes go on by TrustDisk, replaces the others, and gives those their old folders back.
+func replaceTwoLost(first []*member) (later []*member) {
+	var old []node.Config
+	for i, m := range first {
+		if old = append(old, m.config); i < 2 {
+			m.config.FS, m.config.Dir = vfs.NewMem(2), m.t.TempDir()
+		}
+		m.config.TrustDisk = true
+	}
+	later = replaceAll(startAll(first)[2:], first[:2])
+	for i, m := range first[:2] {
+		m.config = old[i]
+	}
+	return later
+}
+
 func TestOnceRestoredNodesThatWereReplacedStopNobodyWhenTheyReturn(t *testing.T) {
 	t.Parallel()
 	first, saved := onceRestored(t)
 	stopAll(first)
-	var old []node.Config
-	for i, m := range first {
-		if old = append(old, m.config); i < 2 {
-			m.config.FS, m.config.Dir = vfs.NewMem(2), t.TempDir()
-		}
-		m.config.TrustDisk = true
-	}
-	later := replaceAll(startAll(first)[2:], first[:2])
-	for i, m := range first[:2] {
-		m.config = old[i]
-		m.start()
-	}
+	later := replaceTwoLost(first)
+	first[0].start()
+	first[1].start()
 	for _, m := range first[:2] {
 		m.awaitReason("not a member")
 	}
@@ -125,4 +133,20 @@ func TestANodeWhoseClockWasAheadRejoinsThoughItsFellowsWereReplaced(t *testing.T
 	away.postdate()
 	away.config.Peers = addresses(append(replaceAll(first[2:], first[:2]), away))
 	startAll(first[2:])[0].wantsHoldings(8, saved)
+}
+
+func TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement(t *testing.T) {
+	t.Parallel()
+	bug, first := knownbug.Open(t, "healthy-taken-for-restored"), startAll(plan(t, 3, 1, ring(8)))
+	saved := first[0].fill(8, 1, 2)
+	for _, m := range first {
+		m.wantsHoldings(8, saved)
+	}
+	stopAll(first)
+	first[0].postdate()
+	first[1].postdate()
+	live := append(replaceTwoLost(first), first[2])
+	stopAll(live)
+	turnsAway(first[:2], live)
+	bug.Shows("the members are stopped")
 }
