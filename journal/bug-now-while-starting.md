@@ -1,10 +1,14 @@
-# `watch --after now`, begun while every node is starting, can miss the first violations
+# `watch --after now`, begun while every node was starting, missed the first violations
 
-This is what remains of [a watch that began in an outage](bug-watch-now-in-outage.md), which an independent test of the clients found.
+This is what remained of [a watch that began in an outage](bug-watch-now-in-outage.md), which an independent test of the clients found.
 
-A replica that has not caught up does not know where its shard's verdicts end, so its node gives no place for `now`. The client asks again, and is placed once a node is ready, after whatever has been decided by then.
+**Cause.** A node that is down or has not caught up gives no place for `now`. The client asked again, and was placed once a node was ready, after whatever had been decided by then.
 
-Giving the starting replica's own end was tried, and undone: every old verdict came as new, or the watch ended with 410. That was worse, and it happened at every start.
-Not tried: a replica could note its end when it has replayed what it had on disk, and the client could say how long it has been asking.
+**Tried and undone:** giving the starting replica's own end. Every old verdict came as new, or the watch ended with 410, at every start.
 
-`TestAFollowerFromNowMissesNothingThatAStartingNodeDecides` shows it.
+**Fix.** A replica notes the last verdict that follows from the committed entries on its own disk. A client that asks again says how long it has `waited`. Replicas that started within that time answer with the noted verdict, and the furthest answer counts.
+The saved commit index would not do, since it can be 10 s old after a crash.
+
+`TestAFollowerFromNowMissesNothingThatStartingNodesDecide` shows it, on crashed disks: the follower gets every new verdict and no old one.
+
+**Cost.** One look at the verdicts' bounds for each replayed entry.

@@ -10,4 +10,4 @@ A node that is cut off may give a place that is earlier than the true one. Other
 `TestAFollowerFromNowIsGivenItsPlaceInAnOutage` shows it.
 
 At first a node that was starting gave a place too. It had not replayed its log, so the watch got every old verdict, or 410 if any had expired, as an independent test of the fix found.
-Such a node now waits to catch up, as it did before. `TestANodeThatStartsWithoutAQuorumDoesNotSayWhatNowIs` shows it. That leaves [now-while-starting](bug-now-while-starting.md).
+Such a node now waits to catch up, as it did before. `TestANodeThatStartsWithoutAQuorumDoesNotSayWhatNowIs` shows it. That left [now-while-starting](bug-now-while-starting.md).

@@ -95,6 +95,7 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 		if s.heard || errors.Is(err, errSilent) {
 			setbacks++
 		}
+		s.firstAsked = cmp.Or(s.firstAsked, began)
 		if q.Left != nil {
 			q.Left(nodes[index], err)
 		}
@@ -115,6 +116,8 @@ type subscriber struct {
 	handle func([]byte) error
 	cursor []byte
 	buffer []byte
+	// firstAsked is when the first try began, once it has failed.
+	firstAsked time.Time
 	// heard says that the last node sent something good; stopped is handle's error.
 	heard   bool
 	stopped error
@@ -127,6 +130,9 @@ func (s *subscriber) path(patience time.Duration) string {
 		"rule": s.query.Rules, "process": s.query.Processes, "after": {string(s.cursor)},
 		"status": {s.query.Status}, "certainty": {s.query.Certainty},
 		"progress": {(patience / progressLines).String()},
+	}
+	if string(s.cursor) == api.Now && !s.firstAsked.IsZero() {
+		q.Set("waited", time.Since(s.firstAsked).String())
 	}
 	if s.query.Likely {
 		q.Set("likely", "true")

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
@@ -22,6 +23,17 @@ type logEnds struct {
 	Known, Fresh  bool
 	// Eras covers them.
 	Eras shard.Eras
+	// The replica has run for Age, and Outset was the last verdict on its disk at the start.
+	Age    time.Duration
+	Outset uint64
+}
+
+// before returns the ends for a reader that has waited so long. What a replica has decided since it started meanwhile is new to it.
+func (e logEnds) before(waited time.Duration) logEnds {
+	if e.Age < waited {
+		e.Last, e.Fresh = e.Outset, false
+	}
+	return e
 }
 
 func (n *Node) tellEnds(_ context.Context, shard int) (ends logEnds, _ error) {
@@ -35,12 +47,14 @@ func (h *held) ends() logEnds {
 	ends := logEnds{Known: true, Fresh: h.fresh()}
 	ends.Expired, ends.Last = h.Machine.Verdicts().Bounds()
 	ends.Eras = h.Machine.Eras()
+	ends.Age, ends.Outset = h.Outset()
 	return ends
 }
 
 // endsOf returns the first fresh answer of a shard's replicas, or else the furthest.
-func (n *Node) endsOf(shard int) (best logEnds) {
-	if best, _ = n.tellEnds(n.life, shard); best.Fresh {
+func (n *Node) endsOf(shard int, waited time.Duration) logEnds {
+	best, _ := n.tellEnds(n.life, shard)
+	if best = best.before(waited); best.Fresh {
 		return best
 	}
 	ctx, cancel := context.WithTimeout(n.life, slowWait)
@@ -52,7 +66,7 @@ func (n *Node) endsOf(shard int) (best logEnds) {
 			attempt, stop := p.link.WhileLively(ctx)
 			defer stop()
 			ends, _ := askEnds.Call(attempt, n.calls, p.address, shard) // Without an answer, nothing is known.
-			answers <- ends
+			answers <- ends.before(waited)
 		}()
 	}
 	for range peers {
@@ -70,6 +84,7 @@ func (n *Node) endsOf(shard int) (best logEnds) {
 
 // startingPoints places a reader in each shard. Where no replica can say what "now" is, it gets all that is kept.
 func (n *Node) startingPoints(cursor string) ([]feed, error) {
+	cursor, waited := api.CutWait(cursor)
 	ordinals, err := n.parseCursor(n.life, cursor)
 	if err != nil {
 		return nil, err
@@ -89,7 +104,7 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 	if cursor != "" && cursor != api.Now {
 		return feeds, nil
 	}
-	for shard, ends := range inParallel(len(feeds), n.endsOf) {
+	for shard, ends := range inParallel(len(feeds), func(shard int) logEnds { return n.endsOf(shard, waited) }) {
 		f := &feeds[shard]
 		if f.after <= int64(ends.Last) {
 			f.eras = ends.Eras

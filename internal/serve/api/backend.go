@@ -45,7 +45,7 @@ type Backend interface {
 	// CodeExpired, before any is yielded, unless the query skips them.
 	Events(ctx context.Context, q EventQuery, yield func(*event.Event) error) error
 	// Subscribe starts reading verdicts after a cursor, at the oldest one kept
-	// if it is empty, or at the end if it is Now. Read fails if the cursor is
+	// if it is empty, or at the end if it is Now or from NowLess. Read fails if the cursor is
 	// beyond the whole cluster's newest verdict. The filter is the subscription's own.
 	Subscribe(after string, filter Filter) (Subscription, error)
 
@@ -64,9 +64,6 @@ type Backend interface {
 
 // QuorumTimeout is how long a request waits for the cluster before it is answered 503.
 const QuorumTimeout = 5 * time.Second
-
-// Now is the cursor that skips all verdicts decided so far.
-const Now = "now"
 
 // EventQuery selects one process's events.
 type EventQuery struct {

@@ -33,7 +33,8 @@ const (
 )
 
 func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "follow", "after", "rule", "process", "status", "certainty", "likely", "progress")
+	q := parseQuery(r, "follow", "after", "rule", "process", "status", "certainty", "likely", "progress", "waited")
+	after, asked := q.Get("after"), time.Now().Add(-parameter(q, "waited", "a duration such as 3s", 0, time.ParseDuration))
 	f := &follower{server: s, follow: q.flag("follow")}
 	if f.progress = parameter(q, "progress", "a duration such as 50ms", 0, time.ParseDuration); f.progress != 0 {
 		f.progress = max(f.progress, shortestProgress)
@@ -43,13 +44,16 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.stream(w, r, func(out *lineStream) error {
-		if err := f.admit(r.Context(), q.Get("after")); err != nil {
+		if err := f.admit(r.Context(), after); err != nil {
 			return err
 		}
 		if err := s.checkRules(r.Context(), filter.Rules); err != nil {
 			return err
 		}
-		if f.ticket, err = s.feeds.open(q.Get("after"), selection{filter, out.coding}); err != nil {
+		if after == Now {
+			after = NowLess(time.Since(asked))
+		}
+		if f.ticket, err = s.feeds.open(after, selection{filter, out.coding}); err != nil {
 			return err
 		}
 		defer f.ticket.close()

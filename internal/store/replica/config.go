@@ -73,6 +73,9 @@ type Config struct {
 	// Committed, if set, sees each entry once it is committed and on this disk, before the
 	// Machine does. Raft's own have no data. It must not block or call the replica.
 	Committed func(index uint64, data []byte)
+	// Recovered, if set, is told how many of the entries that were on this disk at the start are
+	// known to be committed, before the Machine sees them. It must not block or call the replica.
+	Recovered func(index uint64)
 	// Name, if set, says what people call a member. It must not call the replica.
 	Name   func(id uint64) string
 	Logger *slog.Logger
@@ -105,6 +108,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Committed == nil {
 		c.Committed = func(uint64, []byte) {}
+	}
+	if c.Recovered == nil {
+		c.Recovered = func(uint64) {}
 	}
 	if c.Name == nil {
 		c.Name = func(id uint64) string { return fmt.Sprint("member ", id) }

@@ -52,6 +52,8 @@ type Core struct {
 	// end is the last entry, saved or not, and commit the last known committed.
 	end    position
 	commit uint64
+	// found is the last entry that was on the disk at the start.
+	found  position
 	leader uint64
 	peers  map[uint64]*peer
 	busy   [Lanes]bool
@@ -101,6 +103,8 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 	if err := errors.Join(c.loadState(), c.loadCheckpoint()); err != nil {
 		return nil, errors.Join(err, c.log.Close())
 	}
+	c.found = c.savedEnd()
+	c.cfg.Recovered(c.state.commit)
 	c.readBirth()
 	c.loadMarks()
 	c.recovery.trust = cfg.TrustDisk
@@ -248,6 +252,9 @@ func (c *Core) noteCommitted(m *pb.Message) {
 			c.applyMemberChange(e)
 		}
 		c.state.commit = e.GetIndex()
+		if e.GetIndex() <= c.found.index && e.GetTerm() <= c.found.term {
+			c.cfg.Recovered(e.GetIndex())
+		}
 		if e.GetType() == pb.EntryNormal {
 			c.cfg.Committed(e.GetIndex(), e.GetData())
 		}

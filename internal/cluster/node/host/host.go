@@ -26,7 +26,7 @@ import (
 type Config struct {
 	// Lineage is the shard, and then those that it was split from, whose entries its log begins with.
 	Lineage []int
-	// Replica lacks its Machine, Notify and Committed, which Start supplies.
+	// Replica lacks its Machine, Notify, Committed and Recovered, which Start supplies.
 	Replica replica.Config
 	// Limits returns the retention limits that this node proposes when it leads.
 	Limits func() entry.Tick
@@ -57,6 +57,7 @@ type Group struct {
 	// while it is also in touch with a quorum.
 	serving, ready atomic.Bool
 	epoch          atomic.Uint64
+	outset         outset
 	// agreed is set once the replica has compared its state with the others', and
 	// dispute while it differs.
 	agreed   atomic.Bool
@@ -101,6 +102,7 @@ func Start(cfg Config) (*Group, error) {
 	g.Machine = shard.New(shard.Config{Share: g.share, Applied: g.applied})
 	g.outbox, g.ledger, g.unjudged.wake = outbox.New(g.origin), shard.NewLedger(g.Machine, g.origin), make(chan struct{}, 1)
 	cfg.Replica.Machine, cfg.Replica.Notify, cfg.Replica.Committed = watchedMachine{g.Machine, g}, g.nudge, g.committed
+	cfg.Replica.Recovered = g.outset.recovered.Store
 	var err error
 	if g.Replica, err = replica.Start(cfg.Replica); err != nil {
 		return nil, err
@@ -121,11 +123,20 @@ type watchedMachine struct {
 	g *Group
 }
 
+func (m watchedMachine) Open(store replica.Store, from replica.Checkpoint) error {
+	err := m.Machine.Open(store, from)
+	if err == nil {
+		m.g.noteOutset(from.Index)
+	}
+	return err
+}
+
 func (m watchedMachine) Apply(index uint64, data []byte) error {
 	m.g.sampler.began = m.g.now()
 	err := m.Machine.Apply(index, data)
 	if err == nil {
 		m.g.appliedAt.Store(int64(m.g.now()))
+		m.g.noteOutset(index)
 	}
 	return err
 }

@@ -162,7 +162,7 @@ func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, ifVe
 func (b *Backend) Subscribe(after string, filter api.Filter) (api.Subscription, error) {
 	s := &subscription{backend: b, filter: filter, end: -1}
 	var err error
-	switch after {
+	switch after, _ = api.CutWait(after); after {
 	case "":
 		s.next = b.State().Expired
 	case api.Now:
