@@ -197,6 +197,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			out.Stale = !m.control.put(item) || out.Stale
 		case *entry.Silence:
 			m.silence(item)
+		case entry.Knock:
+			m.knock(string(item))
 		case *entry.Retire:
 			m.retire(item)
 			out.Ordered = true

@@ -140,6 +140,9 @@ func (b *Builder) Silence(s Silence) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagSilence), s.Process), s.Incarnation, s.NextSeq, uint64(s.For))
 }
 
+// Knock adds a sign of life.
+func (b *Builder) Knock(k Knock) { b.b = varint.AppendBytes(append(b.b, tagKnock), string(k)) }
+
 // Retire adds an operator's word that a process is gone.
 func (b *Builder) Retire(r Retire) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagRetire), r.Process), r.Incarnation)

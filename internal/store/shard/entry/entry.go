@@ -57,6 +57,7 @@ const (
 	tagAsked
 	// tagUncopied gives the Uncopied of the tick that follows.
 	tagUncopied
+	tagKnock
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -146,6 +147,9 @@ type Silence struct {
 	Incarnation, NextSeq uint64
 	For                  time.Duration
 }
+
+// Knock names a process that offered its next event, and was refused for want of room.
+type Knock string
 
 // Retire gives up on a process at once, unless it has begun a later incarnation.
 type Retire struct {

@@ -1,0 +1,7 @@
+package shard
+
+func (m *Machine) knock(process string) {
+	if m.detector != nil {
+		m.detector.EndSilence(process)
+	}
+}
