@@ -25,4 +25,7 @@ The answer is kept, so the doubt ends with the fall even if no message follows. 
 **Its cost.** A clock that comes back to just within epsilon stays in doubt while its bounds are coarse. Its evidence is that of a clock which stayed, on a path that changed by a millisecond or two.
 
 **Limits.** A dispute keeps the bounds of its message's time, since an independent check noted that their expiry ended the doubt (`TestALopsidedPathEndsNoDoubtOnceTheMessagesBoundsHaveExpired`). If they were never seen, were held up, or are over eight times as wide as its lead, they cannot show a fall. The range must then be centred on at most half of the lead, which a lopsided path can fake.
-A new rule follows a chain again only while its events are kept, so it does not inherit one that a slow chain answered and that has expired.
+
+**Chains.** A review of that fix noted that a receiver forgot an early chain once a slow one had answered it. A rule that was added after its events had expired called the skewed time `clear`, and so did a shard that began to copy the receiver.
+A measured receiver now keeps each origin's answered chain as it does a direct message. A dispute that has outlasted its answer also no longer ends at an event beside which the sender's have expired.
+`TestANewRuleInheritsTheDoubtOfAnExpiredChainThatASlowOneAnswered` and `TestACopyThatJoinsAfterASlowChainInheritsTheDoubt` show it. It costs up to two records in the checkpoint for each origin and receiver that a chain has shown skewed.

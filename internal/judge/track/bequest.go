@@ -34,13 +34,18 @@ func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 	b := bequest{memo: string(memo)}
 	_, b.belied = t.beliedFrom()
 	t.Disputes(pos, 0, func(d Dispute) {
-		if d.relayed || d.ends == 0 {
+		if d.relayed && d.ends >= pos || d.ends == 0 {
 			b.disputes = append(b.disputes, d)
 		}
 	})
 	for i := range t.feuds {
 		if f := &t.feuds[i]; f.answeredBefore(pos) && f.measured {
 			b.answered = append(b.answered, f.last)
+		}
+	}
+	for _, d := range t.answeredChains {
+		if d.ends < pos {
+			b.answered = append(b.answered, d)
 		}
 	}
 	for _, u := range t.passedOver {
@@ -82,8 +87,10 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 		t.passedOver.add(u, t.store.epsilonAt(u.to))
 	}
 	for _, d := range b.answered {
-		if !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.last.Sent.Process == d.Sent.Process }) {
-			d.received, d.inherited = t.count, true
+		if d.received, d.inherited = t.count, true; d.relayed {
+			d.ends = 0
+			t.answeredChains = append(slices.DeleteFunc(t.answeredChains, func(o Dispute) bool { return o.Sent.Process == d.Sent.Process }), d)
+		} else if !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.last.Sent.Process == d.Sent.Process }) {
 			t.feuds = append(t.feuds, feud{oldest: d, newest: d, last: d, measured: true})
 		}
 	}

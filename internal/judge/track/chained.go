@@ -16,9 +16,11 @@ import (
 type chained struct {
 	drags drags
 	// chains holds, for each origin, its latest chain if that was early at all, and its disputes that have ended.
-	chains     []Dispute
-	unheard    []unheard
-	passedOver passedOver
+	chains []Dispute
+	// answeredChains holds those whose answers may only have been slow. See keepAnswered.
+	answeredChains []Dispute
+	unheard        []unheard
+	passedOver     passedOver
 	// ahead is the position after the newest event that is hlcAhead, or 0.
 	ahead uint64
 	// debt is the steps of searches that new events have not yet paid for.
@@ -269,6 +271,8 @@ func (t *Track) noteChain(d Dispute) {
 	}
 	if d.lead > 0 && (!received.OK() || !d.answeredBy(received, epsilon)) {
 		t.chains = append(t.chains, d)
+	} else if d.lead > epsilon {
+		t.keepAnswered(d, d.received)
 	}
 }
 
@@ -281,6 +285,7 @@ func (t *Track) endChain(origin string, pos uint64, epsilon int64) {
 	first := slices.IndexFunc(t.chains, func(d Dispute) bool { return d.Sent.Process == origin })
 	disputed := t.chains[i].lead > epsilon
 	if disputed {
+		t.keepAnswered(t.chains[i], pos)
 		t.chains[first].ends = pos
 	}
 	if first != i || !disputed {
@@ -455,6 +460,7 @@ func (t *Track) expireChains() {
 func (t *Track) visitChains(c *serial.Codec) {
 	if t.drags.visit(c); c.Since(20) {
 		t.passedOver.visit(c)
+		serial.Slice(c, &t.answeredChains, func(d *Dispute) { d.Visit(c) })
 	}
 	serial.Ints(c, &t.ahead)
 	serial.Ints(c, &t.debt)

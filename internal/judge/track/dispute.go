@@ -279,8 +279,8 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 		// One that only a later epsilon calls early is none until then.
 		then, until := t.epsilonAt(d.received)
 		if f.answeredBefore(pos) {
-			if left := t.outlasting(f, pos, epsilon); left.Open() {
-				yield(left)
+			if f.measured {
+				t.outlasting(f.last, f.answered, pos, epsilon, yield)
 			}
 		} else if d.precedes(pos) && (d.lead > min(then, epsilon) || pos > until) {
 			yield(d)
@@ -292,11 +292,16 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 			yield(d)
 		}
 	}
+	for _, d := range slices.Backward(t.answeredChains) {
+		if d.ends < max(pos, 1) && !d.needless(t.store.saved(d.Sent), d.receipt(t), epsilon) {
+			t.outlasting(d, d.ends, pos, epsilon, yield)
+		}
+	}
 }
 
 // Undisputed reports whether Disputes and Unheard have nothing to give.
 func (t *Track) Undisputed() bool {
-	return t.calm == 0 && len(t.feuds)+len(t.latent)+len(t.chains)+len(t.unheard) == 0
+	return t.calm == 0 && len(t.feuds)+len(t.latent)+len(t.chains)+len(t.answeredChains)+len(t.unheard) == 0
 }
 
 // Calm reports whether no message has arrived early from a position on.

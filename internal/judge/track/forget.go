@@ -40,6 +40,7 @@ func (s *Store) Forget(forgotten func(*Track) bool) {
 		t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return gone[f.oldest.Sent.Process] })
 		t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool { return gone[d.Sent.Process] })
 		t.chains = slices.DeleteFunc(t.chains, func(d Dispute) bool { return gone[d.Sent.Process] })
+		t.answeredChains = slices.DeleteFunc(t.answeredChains, func(d Dispute) bool { return gone[d.Sent.Process] })
 		t.dropUnheard(func(u unheard) bool { return gone[u.missing.Process] && !u.lost })
 		for c := range t.inMemory {
 			clear(c.senders)

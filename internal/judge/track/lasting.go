@@ -1,6 +1,10 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // A message that is not early may only have been slow. Between clocks that nothing measures it is the best evidence
 // there is. Between measured ones it ends a dispute only if their bounds show that a clock has moved.
@@ -12,7 +16,8 @@ const tellingLeads = 8
 // not fallen by half of the message's lead. Where they are centred says little, since a path may be lopsided.
 func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 	if d.suspected || !bothMeasured(sender, e) {
-		return false
+		// One that has outlasted its answer does not end because the sender's events of that time are gone.
+		return !d.suspected && !sender.OK() && d.ends != 0 && d.ends < e.Pos()
 	}
 	now, current := measuredBetween(sender, e, epsilon)
 	if !current || narrow(now, epsilon) || now.Hi <= epsilon {
@@ -57,19 +62,43 @@ func (d *Dispute) NoteAnswer(e At, epsilon int64) {
 	}
 }
 
-// outlasting returns what is left of an answered feud before a position of its receiver.
-func (t *Track) outlasting(f *feud, pos uint64, epsilon int64) (d Dispute) {
-	sender := t.store.byName[f.last.Sent.Process]
-	if !f.measured || sender == nil || sender.count == 0 || f.last.lead <= epsilon {
-		return d
+// outlasting yields a dispute that had its answer at one position of its receiver, if it still lasts before another.
+func (t *Track) outlasting(d Dispute, answered, pos uint64, epsilon int64, yield func(Dispute)) {
+	sender := t.store.byName[d.Sent.Process]
+	if sender == nil || sender.count == 0 || d.lead <= epsilon {
+		return
 	}
 	e := t.At(max(pos, t.floor+1) - 1)
 	if !e.OK() {
-		return d
+		return
 	}
-	d, beside := f.last, sender.At(sender.LastBy(e.Label()))
-	if d.ends = max(f.answered, 1); !d.lasts(e, beside, epsilon) || d.SettledBy(e, beside, epsilon) {
-		return Dispute{}
+	beside := sender.At(sender.LastBy(e.Label()))
+	if d.ends = max(answered, 1); d.lasts(e, beside, epsilon) && !d.SettledBy(e, beside, epsilon) {
+		yield(d)
 	}
-	return d
+}
+
+// keepAnswered keeps a chain that was answered at a position, for the predicates and copies that will lack its events.
+// Of each origin it keeps the latest, and the one that had expired before that, since a predicate may start between the two.
+func (t *Track) keepAnswered(d Dispute, pos uint64) {
+	if e := t.At(pos); !e.OK() || !e.Clock().Measured() {
+		return
+	}
+	var expired Dispute
+	d.ends = pos
+	t.answeredChains = slices.DeleteFunc(t.answeredChains, func(known Dispute) bool {
+		switch {
+		case known.Sent.Process != d.Sent.Process:
+			return false
+		case known.inherited || known.ends < t.floor:
+			expired = known
+		case known.ends > d.ends:
+			d = known
+		}
+		return true
+	})
+	if expired.Open() {
+		t.answeredChains = append(t.answeredChains, expired)
+	}
+	t.answeredChains = append(t.answeredChains, d)
 }
