@@ -216,6 +216,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	tellApart.Handle(n.calls, n.hearApart)
 	regateCall.handle(n, (*held).regate)
 	inheritanceCall.handle(n, (*held).inheritance)
+	rejudgeCall.handle(n, (*held).rejudge)
 	askHasCopy.Handle(n.calls, n.tellHasCopy)
 	tellForecast.Handle(n.calls, n.hearForecast)
 	askFormed.Handle(n.calls, n.tellFormed)

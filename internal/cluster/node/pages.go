@@ -62,6 +62,10 @@ func (h *held) resume(after int64, skipsExpired bool) int64 {
 	if skipsExpired {
 		return max(after, resolve(h.Machine.Verdicts(), atOldest))
 	}
+	if descent := h.Machine.Descent(); descent.Lacks(uint64(after)) {
+		// Only a restored parent moves the gate there, and it has had that time judged again.
+		return int64(descent.Inherited)
+	}
 	return after
 }
 

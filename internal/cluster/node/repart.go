@@ -23,6 +23,7 @@ const (
 
 var (
 	inheritanceCall = shardCall[none, logEnds]{"inheritance", quickWait}
+	rejudgeCall     = shardCall[entry.Rejudge, none]{"rejudge", slowWait}
 	regateCall      = shardCall[placement.Parting, none]{"regate", quickWait}
 )
 
@@ -33,7 +34,7 @@ type forecast struct {
 }
 
 // repart prepares a split of which the child is already born, and returns the voters that it is to found, if any.
-func (h *held) repart(ctx context.Context, roster *placement.Roster, child int) (voters []uint64, _ error) {
+func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, plan []byte) (voters []uint64, _ error) {
 	n, parent := h.n, roster.Shards[h.shard]
 	if err := h.catchUp(ctx); err != nil || missingChild(h.Machine, h.shard, roster) != child {
 		return nil, errNotServing
@@ -61,12 +62,33 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int) 
 	_, last := h.Machine.Verdicts().Bounds()
 	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters, Wide: h.wideRules()}
 	if copied {
-		parting.Common = min(last, max(kept.Expired, h.Machine.Eras().Shared(kept.Eras, last)), roster.Shards[child].After)
+		shared, after := h.Machine.Eras().Shared(kept.Eras, last), roster.Shards[child].After
+		if parting.Common = min(last, max(kept.Expired, shared), after); shared < min(kept.Expired, after) {
+			if err := h.askRejudging(ctx, parting, shared, plan); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if _, err := regateCall.ask(ctx, n, controlShard, parting); err != nil {
 		return nil, err
 	}
 	return voters, n.foretell(ctx, roster.Addresses(voters), forecast{child, true})
+}
+
+// askRejudging tells a child that neither has the verdicts after the shared ones.
+func (h *held) askRejudging(ctx context.Context, p placement.Parting, shared uint64, plan []byte) error {
+	r := h.Machine.Judged()
+	if r.Shared, r.Placement = shared, plan; p.Common < p.Last {
+		// Those past the gate are hidden, so they must not count as judged.
+		r.Judged = nil
+	}
+	_, err := rejudgeCall.ask(ctx, h.n, p.Child, r)
+	return err
+}
+
+func (h *held) rejudge(ctx context.Context, r entry.Rejudge) (none, error) {
+	_, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rejudge(r) })
+	return false, err
 }
 
 // wideRules names the `all` rules by which the shard has judged since its archive, or has yet to.

@@ -35,6 +35,8 @@ type late struct {
 	published int64
 	// yields says that it is retiring because it is inTheWay.
 	yields bool
+	// lost is set if the pair's own verdicts on that time are gone, so that its doubts are news too.
+	lost *lostTime
 }
 
 type opened struct{ incarnation, seq uint64 }
@@ -152,7 +154,7 @@ func (d *Detector) handOver(l *late) {
 	if !l.yields || partner.After(0) >= l.limit[s] {
 		return
 	}
-	rest := &late{first: l.first, limit: l.limit, resumes: l.resumes, unswept: l.unswept, lasting: l.lasting, passed: l.passed, deadline: l.deadline}
+	rest := &late{first: l.first, limit: l.limit, resumes: l.resumes, unswept: l.unswept, lasting: l.lasting, passed: l.passed, deadline: l.deadline, lost: l.lost}
 	rest.first[s] = partner.After(0)
 	end := partner.At(partner.After(0) - 1).Label()
 	d.judgeLate(rest, partner, arrear{l.rule, l.tracks(), max(l.since, end-1), l.until}, d.running(partner))
@@ -249,8 +251,11 @@ func (l *late) findLasting(s int) bool {
 
 // isNews reports whether a verdict cites intervals that the pair itself does not judge.
 func (l *late) isNews(v *verdict.Verdict) bool {
+	if l.lost != nil && max(v.From, v.To-1) <= l.lost.told {
+		return false
+	}
 	if v.Folded || len(v.Intervals) == 0 {
-		return v.Folded
+		return v.Folded || l.lost != nil && v.Status == verdict.Uncertain
 	}
 	var cited [2]opened
 	for s, i := range v.Intervals {
@@ -265,7 +270,7 @@ func (l *late) isNews(v *verdict.Verdict) bool {
 			}
 		}
 	}
-	return !l.resumes || cited != l.lasting
+	return !l.resumes && l.lost == nil || cited != l.lasting
 }
 
 func (l *late) visit(d *Detector, c *serial.Codec) {
@@ -277,5 +282,7 @@ func (l *late) visit(d *Detector, c *serial.Codec) {
 	if c.Since(19) {
 		serial.Ints(c, &l.published)
 	}
-	c.Bools(&l.resumes, &l.passed[0], &l.passed[1])
+	if c.Bools(&l.resumes, &l.passed[0], &l.passed[1]); c.Since(20) {
+		serial.Optional(c, &l.lost, func(lost *lostTime) { lost.visit(c) })
+	}
 }

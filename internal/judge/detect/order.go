@@ -25,7 +25,7 @@ type endings struct {
 
 func hashOf(name *verdict.Predicate) uint64 {
 	id, h := identify(name.Rule, name.Processes), fnv.New64a()
-	h.Write([]byte(id.rule + "\x00" + id.first + "\x00" + id.rest))
+	h.Write([]byte(id.key()))
 	return h.Sum64()
 }
 

@@ -212,6 +212,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			m.belie(item)
 		case *entry.Split:
 			m.split(item)
+		case *entry.Rejudge:
+			err = m.rejudge(item)
 		case *entry.Answer:
 			m.answer(item)
 		}

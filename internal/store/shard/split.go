@@ -30,6 +30,8 @@ type Descent struct {
 	Shards, Parted int
 	// Inherited is the ordinal after which the verdicts are the shard's own.
 	Inherited uint64
+	// Unkept counts the last of those before, which an earlier release dropped at the split, and whose events are kept.
+	Unkept uint64
 }
 
 // Descent describes the machine as of its newest entry.
@@ -41,7 +43,7 @@ func (m *Machine) Descent() Descent {
 }
 
 func (m *Machine) showDescent() {
-	d := Descent{m.share.Shard, m.share.Shards, m.share.Shards, m.lineage.inherited}
+	d := Descent{m.share.Shard, m.share.Shards, m.share.Shards, m.lineage.inherited, m.unkept()}
 	if m.lineage.parting != nil {
 		d.Shards = m.lineage.child + 1
 	}

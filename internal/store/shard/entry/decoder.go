@@ -38,7 +38,7 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Belie, *Standing, Knock or Gathered that is valid until the next call, or nil at the end.
+// *Belie, *Rejudge, *Standing, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked, uncopied uint64
 	for r := &d.r; item == nil && r.Len() > 0; {
@@ -89,6 +89,8 @@ func (d *Decoder) Next() (item any) {
 		case tagAnswer:
 			from, to := event.Stream{Process: r.Text(), Incarnation: r.Uint()}, event.Stream{Process: r.Text(), Incarnation: r.Uint()}
 			item = &Answer{from, to, r.Uint(), r.Uint(), r.Uint()}
+		case tagRejudge:
+			item = readRejudge(r)
 		case tagSplit:
 			item = readSplit(r)
 		default:

@@ -58,6 +58,7 @@ const (
 	// tagUncopied gives the Uncopied of the tick that follows.
 	tagUncopied
 	tagKnock
+	tagRejudge
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
