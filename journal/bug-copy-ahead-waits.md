@@ -19,5 +19,8 @@ A pair's remembered chain of messages goes by numbers. A lost event's chain woul
 A review found that the fix passed over a copy which had been sealed or closed, while its home was put back to before that. The copy took nothing until the sender had passed its numbers.
 It is now compared as any other, and its new run begins as a restart does. `TestASealedCopyGoesOnOnceItsRestoredHomeHasLaterEvents` shows it.
 
-If the sender goes on right after the sealed copy's last event, no number is used twice. The copy then joins at the home's next chunk, as before, and has a `gap` for up to 8 s more.
-An SDK's frame inside a chunk cannot be read without those before it.
+If the sender goes on right after the sealed copy's last event, no number is used twice. The copy then joined at the home's next chunk, and had a `gap` for up to 8 s more.
+If the two agree on that last event and the next frame is a key frame, the copy now makes the memo from its own events and goes on at once. `TestASealedCopyGoesOnRightAfterItsLastEvent` shows it.
+
+Every HTTP request begins a key frame. An SDK that goes on with another kind of frame still leaves that `gap`. A run begins a chunk, and such a frame cannot be read without the chunk before.
+To cut it anew as a key frame would spoil the frames after it, which are copied as they were sent.

@@ -115,6 +115,8 @@ func (t *Track) placeOf(o *Offer) (r Result, memo []byte) {
 	switch marked := len(o.Foreign) == 1; {
 	case marked && o.Foreign[0] == renumberingMark:
 		return t.admitRenumbered(o.Frame), nil
+	case marked && o.Foreign[0] == resumptionMark:
+		return t.admitResumed(o.Frame)
 	case marked && o.Foreign[0] == standInMark:
 		return t.admitStandIn(o.Frame), nil
 	}

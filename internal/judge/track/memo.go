@@ -15,13 +15,20 @@ const releasedMemo, memoVersion = 5, 7
 // begin prepares c to follow the event last, and returns c's memo.
 func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign []byte) ([]byte, error) {
 	if follows {
-		if w.known {
-			c.carry.copyOpening(last.Opening())
-		}
-	} else if err := w.restartAt(c, f, foreign); err != nil {
+		return w.carryOn(c, last), nil
+	}
+	if err := w.restartAt(c, f, foreign); err != nil {
 		return nil, err
 	}
 	return w.memoFor(c, c.track.count), nil
+}
+
+// carryOn is begin for a chunk of the same run.
+func (w *writer) carryOn(c *Chunk, last At) []byte {
+	if w.known {
+		c.carry.copyOpening(last.Opening())
+	}
+	return w.memoFor(c, c.track.count)
 }
 
 // memoFor places c, which has its carry, and returns its memo.

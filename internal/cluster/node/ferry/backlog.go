@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -37,8 +38,8 @@ type backlog struct {
 	pos     uint64
 	// jump says that the importer lacks the event before pos, so that it must
 	// join at the start of a chunk. resume says that it has that event, but takes
-	// no more until the next chunk.
-	jump, resume bool
+	// no more until the next chunk. If that event agrees with the home's, a key frame will do.
+	jump, resume, agrees bool
 	// need is the importer's, unless the process is a relay.
 	need *detect.Need
 
@@ -104,8 +105,13 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 			return
 		}
 		if b.resume && !b.jump && chunk.Pos < b.pos {
-			// Each round would otherwise spend its room on the chunks that it skips.
-			b.pos, admit = chunk.End, nil
+			if !b.agrees || !keyFrameAt(&chunk, b.pos) {
+				// Each round would otherwise spend its room on the chunks that it skips.
+				b.pos, admit = chunk.End, nil
+				continue
+			}
+			b.resume = false
+			size += b.takeFrames(&chunk, track.Resumption())
 			continue
 		}
 		if b.jump || chunk.Pos > b.pos {
@@ -124,6 +130,18 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 			return
 		}
 	}
+}
+
+// keyFrameAt reports whether one begins at a position.
+func keyFrameAt(chunk *history.Chunk, pos uint64) bool {
+	start := chunk.Pos
+	for _, f := range chunk.Frames {
+		if start == pos {
+			return f.Key
+		}
+		start += uint64(f.Count)
+	}
+	return false
 }
 
 // takeFrames takes a chunk's frames from pos on, and returns their size. The first bears the memo.

@@ -171,3 +171,36 @@ func TestASealedCopyGoesOnOnceItsRestoredHomeHasLaterEvents(t *testing.T) {
 		})
 	}
 }
+
+// The home has all that the sealed copy has, and goes on inside a chunk. Only the first of the new frames is a key frame.
+func TestASealedCopyGoesOnRightAfterItsLastEvent(t *testing.T) {
+	t.Parallel()
+	for name, live := range map[string]bool{"from history": false, "as they are saved": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, s := farAhead(t, 400)
+			c.save(c.home, frameOf(eventAt(s, 401, 1500, 7)))
+			c.save(c.importer.Group, frameOf(eventAt(s, 401, 1500, 7)))
+			c.commit(c.importer.Group, func(b *entry.Builder) { b.Silence(entry.Silence{Process: s.Process, Incarnation: 1, NextSeq: 402}) })
+			if live {
+				c.run()
+			}
+			var frames event.Encoder
+			for i, x := range []uint64{0, 0, 8, 7, 8, 0} {
+				frames.Add(eventAt(s, 402+uint64(i), 7000+1000*int64(i), x))
+				c.save(c.home, new(frames.Cut(nil)))
+			}
+			c.run()
+			await.Until(t, "the copy to go on", func() bool {
+				info, _ := c.importer.Group.Machine.Process(s.Process)
+				return info.Events == 407 && !info.Sealed
+			})
+			partner, _ := c.importer.Group.Machine.Process(c.memberOf(1))
+			c.save(c.importer.Group, frameOf(eventAt(event.Stream{Process: c.memberOf(1), Incarnation: 1}, partner.NextSeq, 13_000, 0)))
+			// The second is by the state from before the seal.
+			if all := c.verdictsTo(11_500); len(violations(all)) != 3 {
+				t.Errorf("the verdicts are %+v", all)
+			}
+		})
+	}
+}

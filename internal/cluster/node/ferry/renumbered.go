@@ -87,7 +87,8 @@ func doubtCopies(m *shard.Machine, group []*backlog, from places) map[*backlog]d
 		case own == nil && !place.Last.before(Mark{infos[i].Incarnation, infos[i].NextSeq}), own != nil && own.Pos >= b.pos:
 			doubts[b] = doubt{}
 		case b.resume:
-			// The memo that it goes on from has the home's state.
+			// Unless the two agree, the memo that it goes on from has the home's state.
+			b.agrees = own != nil && own.Pos+1 == b.pos && *printOf(own) == *place.Print
 		case own != nil && own.Pos+1 == b.pos && printOf(own).differs(place.Print):
 			doubts[b] = doubt{other: own}
 		}
