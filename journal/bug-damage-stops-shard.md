@@ -18,4 +18,8 @@ A replay must also give the verdicts that were already published from the sound 
 
 **No fix that loses nothing is possible.** Two bad blocks are 8 KiB, and the checkpoint has 4 KiB of parity and a checksum. So there are two runs with different last states, and so different verdicts, that leave the same disk. More parity only raises the number of blocks that it takes.
 
-An independent check accepted this for a repair that loses nothing. It does not rule out an operator's order to go on without the damaged events, which has not been built.
+An independent check accepted this for a repair that loses nothing. It does not rule out an operator's order to go on without the damaged events.
+
+**That order was not built, since it is a new tool and no fix.** The shard would still stop until an operator gave it, and acknowledged events would then be gone, so the promise would be broken as it is now.
+It cannot be an entry, because the tick that fails is before it in the log. It would have to rewrite the checkpoint offline, and the replay would then give other verdicts under cursors that readers hold.
+Automatic skipping is the attempt above. A restore of the folder remains the way to go on, and it tells such readers that their cursors are lost.

@@ -1,13 +1,21 @@
-# A restore across an earlier release's split leaves a time with no verdicts (open)
+# A restore across an earlier release's split left a time with no verdicts (open for very large groups and lost rules)
 
 **Found by** the [fix for this release's splits](bug-restored-split-loses-verdicts.md), by reading.
 
-**How it shows.** The second release split a shard. The parent is restored from before that, and the child from after. Every event can be read, but the child's violations from between the parent's archive and the split are never reported.
-A cursor from before them gets 410. A reader with no cursor passes over them, as over any that have expired.
-`TestAChildThatAnEarlierReleaseSplitOffHasTheVerdictsThatARestoredParentLacks` is an expected failure. It shows that the child lacks them, and does not run the restore.
+**How it showed.** The second release split a shard. The parent was restored from before that, and the child from after. Every event could be read, but 80 of 208 violations were never reported.
+A cursor from before them got 410, and a reader with no cursor passed over them.
 
-**Cause.** That release's child expired all that it inherited at birth, and the parent's copy is in its lost tail.
+**Cause.** That release's child expired all that it inherited at birth, and the parent's copy is in its lost tail. The expiry cannot be taken back, since it gave those predicates' numbers to others.
 
-**Why it is open.** The expiry cannot be taken back at the upgrade. It dropped the names of those verdicts' predicates, and gave their numbers to others.
-The child could judge that time again from its events, but the results would come after later ones that readers already have. Refusing a reader with no cursor would hide all the verdicts that are kept.
-Neither was built. An independent check noted that late violations already come out of order under `RULE/via/...`, so judging that time again is **a fix left to try**. A backup of all nodes that is taken after the split avoids it.
+**Fix.** Before it parts again, the parent tells the child how far it has published each pair, and by which rules. The child has the events. It judges each pair again from there up to its own first verdict,
+and publishes the violations and doubts as `RULE/via/FIRST`. Readers go from the parent's last verdict to the child's first. Only a parent that lacks the split asks, so an upgrade repeats nothing.
+
+`TestARestoreAcrossAnEarlierReleasesSplitGivesEachViolationOnce` restores that release's folders. `TestAnEarlierReleasesChildJudgesAgainWhatARestoredParentLacks` compares with a shard that never split.
+
+**Cost.** The child pauses once, for about 2 s at 724 members, and to find each pair's first verdict. The time gets no clear spans. Where it is unsure which violations were published, it repeats them.
+
+**What is left** is published as a `gap` under `RULE/via/*`.
+
+- That release kept only the newest rules. If they changed twice in the lost time, the version between is in no archive. Rules that are the same on both sides are still judged (`TestLostTimeUnderLostRulesIsAGapAndTheUnchangedOnesAreJudged`).
+- A `pairs` group of over 724 members gets one gap for the whole rule. To judge all of its pairs was tried: at 1,500 members the shard stood still for 8 s and took 2.2 GB.
+  Both grow with the square, and a group may have 50,000. The entry is committed, so a child that ran out of memory would do so at every start. `TestAHugeGroupsLostTimeIsJudgedAgain` is an expected failure.

@@ -11,6 +11,6 @@ The verdicts on the child's predicates, from the parent's archive to the split, 
 
 `TestAChildGivesTheVerdictsThatItsRestoredParentHasLost` shows it. The cost: after such a restore, the parent takes no events and gives no verdicts until its child runs.
 
-If the child no longer has those verdicts, they are in no archive, and a cursor from before them gets 410. That is so once they have expired, and for [a split that an earlier release made](bug-old-split-loses-verdicts.md).
+If those verdicts have expired in the child, a cursor from before them gets 410. After [a split that an earlier release made](bug-old-split-loses-verdicts.md), the child judges that time again.
 
 An `uncertain` span from the parent would have hidden violations that are known. Splitting the child off afresh would have dropped the events that only its archives hold.
