@@ -6,7 +6,7 @@ import "github.com/skewmon/skewmon/internal/model/event"
 type Order uint8
 
 const (
-	// Incomparable says that the clocks share no reference.
+	// Incomparable says that the clocks share no reference, so that only epsilon can order the events.
 	Incomparable Order = iota
 	// Unsure says that the bounds allow either order.
 	Unsure
@@ -63,6 +63,10 @@ func compareAny(x, y At) Order {
 			return After
 		}
 		order = Unsure
+	}
+	if a.measured > 0 && b.measured > 0 && gap <= difference(a.Spread, b.Spread).Hi {
+		// Bounds on different references prove nothing, but epsilon must not overrule them.
+		return Unsure
 	}
 	return order
 }
