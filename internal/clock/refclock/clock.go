@@ -103,6 +103,7 @@ func (c *Clock) update(change func()) {
 	change()
 	v := &View{source: &c.source, drift: c.drift, epsilon: c.epsilon, replaced: make(chan struct{})}
 	v.wallTime = c.medianWall()
+	v.slip = c.slip()
 	v.informed, v.furthest = c.survey()
 	self, sights := reference{ref: c.ref, own: true}, c.sights()
 	for _, p := range c.peers {
@@ -127,6 +128,17 @@ func (c *Clock) update(change func()) {
 	}
 }
 
+// slip returns how much this node's clock loses on all the live references between two probes.
+func (c *Clock) slip() (least int64) {
+	heard := false
+	for _, p := range c.peers {
+		if !p.own && p.live(c.probedAt) && (!heard || p.slip < least) {
+			least, heard = p.slip, true
+		}
+	}
+	return least
+}
+
 // survey sums up the references that have ever answered.
 func (c *Clock) survey() (informed bool, furthest Distance) {
 	heard := 0
@@ -141,7 +153,7 @@ func (c *Clock) survey() (informed bool, furthest Distance) {
 // heard takes in a probe of p, and its answer.
 func (c *Clock) heard(p *peer, distance Distance, a *answer, x exchange) {
 	c.update(func() {
-		who := neitherLags
+		who, before := neitherLags, p.hi
 		if p.ref == a.Ref {
 			who = p.add(x, c.drift)
 		} else {
@@ -156,9 +168,12 @@ func (c *Clock) heard(p *peer, distance Distance, a *answer, x exchange) {
 			if who == selfLags && x.left-p.disagreedAt > benchFor {
 				c.woke(x.returned)
 			} else {
-				p.benchedUntil = x.returned + benchFor
+				p.benchedUntil, p.slip = x.returned+benchFor, max(p.slip, p.lo-before)
 			}
 			p.disagreedAt = x.returned
+		}
+		if p.usable() {
+			p.slip = 0
 		}
 		p.distance, c.probedAt = distance, x.left
 		p.reckon(a, x, c.drift, c.epsilon/4)

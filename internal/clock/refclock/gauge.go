@@ -70,11 +70,11 @@ func (g *Gauge) Measure(v *View, e *Evidence, path *Path) event.Measurement {
 	// this node alone, so it is a last resort while some node's clock may have stood still.
 	if len(brackets) == 0 || m.Bounds[0].Width() > v.epsilon/2+2*(now-path.left) && now > v.shakenUntil {
 		carry(&m, e.onWall(event.Range{Lo: path.sent - now - tick, Hi: path.sent - path.left}), v.wall)
-		v.place(&m, 0)
+		v.place(&m, v.staleness(0))
 	} else {
 		g.stalled = late > v.epsilon/2
 		path.estimate(&m, e, brackets[0].on)
-		v.place(&m, brackets[0].on.doubt)
+		v.place(&m, brackets[0].on.doubt+v.staleness(path.sent-e.First))
 	}
 	if slices.ContainsFunc(m.Bounds[:m.N], func(b event.Bound) bool { return !b.Valid() }) {
 		return unmeasured

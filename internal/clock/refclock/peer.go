@@ -13,6 +13,8 @@ type peer struct {
 	distance Distance
 	// It is not used until a probe that left after benchedUntil is answered.
 	benchedUntil, disagreedAt int64
+	// slip is the most that it has gained on this node's clock between two probes, while it keeps doing so.
+	slip int64
 
 	// trend follows its clock minus this node's, and direct is the newest estimate from that.
 	trend  trend

@@ -15,6 +15,8 @@ type wallTime struct {
 	wall int64
 	// doubt is how far out wall may be, while some reference's estimate has not settled.
 	doubt int64
+	// slip is how far wall moves from one probe to the next, while the node's own clock stands still or lags.
+	slip int64
 	// rivals lists the candidates for wall, while no majority stands behind it.
 	rivals []int64
 }
@@ -118,6 +120,9 @@ func (w *wallTime) latest() int64 {
 	}
 	return w.wall + w.doubt
 }
+
+// staleness is how far out that puts wall for an event of some age.
+func (w *wallTime) staleness(age int64) int64 { return w.slip * (2 + max(age, 0)/int64(probeEvery)) }
 
 // place finishes a measurement's Wall. Its first bound places its events in
 // wall time, and so takes in all doubt about that time, and about where its reference stands.

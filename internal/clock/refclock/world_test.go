@@ -18,6 +18,8 @@ const (
 type machine struct {
 	rate           float64
 	stopAt, stopOf int64
+	// runsOn says that only the clock stops.
+	runsOn bool
 }
 
 func (m *machine) read(now int64) int64 {
@@ -27,7 +29,7 @@ func (m *machine) read(now int64) int64 {
 
 // awake returns when the machine next runs.
 func (m *machine) awake(now int64) int64 {
-	if m.stopAt <= now && now < m.stopAt+m.stopOf {
+	if !m.runsOn && m.stopAt <= now && now < m.stopAt+m.stopOf {
 		return m.stopAt + m.stopOf
 	}
 	return now
