@@ -12,7 +12,8 @@ and publishes the violations and doubts as `RULE/via/FIRST`. Readers go from the
 
 `TestARestoreAcrossAnEarlierReleasesSplitGivesEachViolationOnce` restores that release's folders. `TestAnEarlierReleasesChildJudgesAgainWhatARestoredParentLacks` compares with a shard that never split.
 
-**Cost.** The child pauses once, for about 2 s at 724 members, and to find each pair's first verdict. The time gets no clear spans. Where it is unsure which violations were published, it repeats them.
+**Cost.** The child pauses once, for about 2 s at 724 members, and to find each pair's first verdict. The time gets no clear spans. The parent knows a large group's quiet pairs only by their slower member, so violations from just before its archive can be repeated.
+A first version went by the faster member, and by the end of a published gap, and so lost late events' violations. `TestALaggingMembersLostTimeIsJudgedAgain` and `TestAReturnFromSilenceInLostTimeIsJudgedAgain` show that.
 
 **What is left** is published as a `gap` under `RULE/via/*`.
 

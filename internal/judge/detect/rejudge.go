@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -17,7 +18,7 @@ import (
 // mostRejudged is the most members of a group whose pairs each get a predicate for that.
 const mostRejudged = 724
 
-// Judged gives a label before which all verdicts were published, for some pairs by their keys, and for all pairs of some processes.
+// Judged gives a label before which all verdicts were published, for some pairs by their keys. Any other has the lesser of its processes'.
 type Judged map[string]int64
 
 // key is no process's name.
@@ -38,16 +39,19 @@ func (d *Detector) Judged() Judged {
 			judged[t.Name] = newestLabel(t) + 1
 		}
 	})
+	saved := maps.Clone(judged)
 	for p := range d.live {
-		if two := p.body.tracks(); p.rule.over != rules.All && !slices.ContainsFunc(two, absent) {
-			keys := names(two)
+		if p.rule.over == rules.All || slices.ContainsFunc(p.body.tracks(), absent) {
+			continue
+		}
+		for _, process := range p.name.Processes {
+			key := process
 			// One that has yet to start may follow a quiet pair.
 			if p.hasDecided() || p.belated() {
-				keys = append(keys, identify(p.rule.name, p.name.Processes).key())
+				key = identify(p.rule.name, p.name.Processes).key()
 			}
-			for _, key := range keys {
-				judged.lower(key, p.unpublished())
-			}
+			// A process that was given up on may return with events from the gap.
+			judged.lower(key, min(p.unpublished(), saved[process]))
 		}
 	}
 	for j := range d.joins {
@@ -87,7 +91,7 @@ func (j Judged) of(rule string, two []string) int64 {
 	} else if !knowsA || !knowsB {
 		return math.MinInt64
 	}
-	return max(a, b, math.MinInt64+1) - 1
+	return max(min(a, b), math.MinInt64+1) - 1
 }
 
 // Loss is the time of one version of the rules whose verdicts may be lost.

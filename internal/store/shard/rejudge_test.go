@@ -199,3 +199,47 @@ func TestLostTimeUnderLostRulesIsAGapAndTheUnchangedOnesAreJudged(t *testing.T) 
 		t.Errorf("the verdicts are %q", got)
 	}
 }
+
+// A quiet pair is judged only as far as its slower member.
+func TestALaggingMembersLostTimeIsJudgedAgain(t *testing.T) {
+	t.Parallel()
+	s, all := newOldSplit(t, `{epsilon: 5ms, rules: [{name: r, over: pairs, processes: ["p*"], when: a.c == b.c}]}`), numbered("p", 40)
+	for i, process := range all {
+		s.send(process, s.now, fmt.Sprintf(`"state":{"c":%d}`, i))
+	}
+	s.beat(3*time.Second, all...)
+	lagged := s.now
+	s.beat(3*time.Second, all[:39]...)
+	s.archive()
+	for i := range int64(6) {
+		s.send("p39", lagged+(1+i)*1e8, fmt.Sprintf(`"state":{"c":%d}`, 34+i))
+	}
+	s.beat(2*time.Second, all...)
+	s.split()
+	s.beat(storyBeat, all...)
+	s.version = entry.Version
+	s.restore()
+	s.beat(holdFor+2*time.Second, all...)
+	s.wantsEachViolationOnce(t)
+}
+
+func TestAReturnFromSilenceInLostTimeIsJudgedAgain(t *testing.T) {
+	t.Parallel()
+	s := newOldSplit(t, "{epsilon: 5ms, max_silence: 1s, topology: [[a, b]], rules: [{name: r, over: neighbours, when: a.c == b.c}]}")
+	s.send("a", s.now, `"state":{"c":1}`)
+	s.send("b", s.now, `"state":{"c":0}`)
+	s.beat(5*time.Second, "a")
+	s.archive()
+	s.seqs["b"] = 0
+	for i := range int64(11) {
+		s.send("b", storyStart+(1+i)*1e8, fmt.Sprintf(`"incarnation":2,"state":{"c":%d}`, i%2))
+	}
+	s.send("b", s.now+20e9, `"incarnation":2`)
+	s.beat(2*time.Second, "a")
+	s.split()
+	s.beat(storyBeat, "a")
+	s.version = entry.Version
+	s.restore()
+	s.beat(holdFor+2*time.Second, "a")
+	s.wantsEachViolationOnce(t)
+}

@@ -17,16 +17,17 @@ type Rejudge struct {
 	Judged map[string]int64
 }
 
-// rejudgeBytes bounds each part. To leave out some of Judged repeats verdicts, and to leave out the rules makes a gap.
+// rejudgeBytes bounds each part. To leave out Judged repeats verdicts, and to leave out the rules makes a gap.
 const rejudgeBytes = 4 << 20
 
 // Rejudge adds that word.
 func (b *Builder) Rejudge(r Rejudge) {
 	var judged []byte
 	for _, key := range slices.Sorted(maps.Keys(r.Judged)) {
-		if len(judged) < rejudgeBytes {
-			judged = varint.AppendInts(varint.AppendBytes(judged, key), r.Judged[key])
-		}
+		judged = varint.AppendInts(varint.AppendBytes(judged, key), r.Judged[key])
+	}
+	if len(judged) > rejudgeBytes {
+		judged = nil
 	}
 	if len(r.Rules) > rejudgeBytes {
 		r.Rules = nil
