@@ -65,10 +65,10 @@ func findHeader(rows []row) (table, error) {
 			return table{}, r.errorf("%q looks like a header, but line %d above it looks like an edge: "+
 				"put # before a title, or the header first; if both are edges, start the file with a row such as \"source,target\"", r.text, rows[j].number)
 		}
-		if maybe || len(r.cells) == 2 && numbered(r.cells[0]) && numbered(r.cells[1]) && slices.ContainsFunc(below, row.hasWords) {
+		columns, err := r.edgeColumns(named)
+		if maybe || err == nil && r.passesForEdge(named, below) {
 			return table{}, r.errorf(`%q may be a header or an edge: if it is an edge, put a row such as "source,target" above it, and otherwise in its place`, r.text)
 		}
-		columns, err := r.edgeColumns(named)
 		return table{below, columns, len(r.cells)}, err
 	}
 	return table{body: rows, columns: [2]int{0, 1}}, nil
@@ -90,7 +90,32 @@ func mirrored(a, b string) bool {
 // numbered reports whether a heading ends in a number, as the name of a process may.
 func numbered(name string) bool { return strings.TrimRight(name, "0123456789") != name }
 
-func (r row) hasWords() bool { return strings.ContainsFunc(r.text, unicode.IsLetter) }
+// passesForEdge reports whether a row's only headings are numbered, and no column sets it apart from the rows below.
+func (r row) passesForEdge(named []int, below []row) bool {
+	if len(named) > 2 || !numbered(r.cells[named[0]]) || !numbered(r.cells[named[1]]) || !slices.ContainsFunc(inColumns(below, named), row.hasWords) {
+		return false
+	}
+	for c, cell := range r.cells {
+		numeric := func(o row) bool { return c < len(o.cells) && weight.MatchString(o.cells[c]) }
+		if !slices.Contains(named, c) && cell != "" && !numeric(r) && slices.ContainsFunc(below, numeric) {
+			return false
+		}
+	}
+	return true
+}
+
+// headsRowNumbers reports whether a line is a header such as "#,source,target", and so no comment.
+func headsRowNumbers(text string) bool {
+	if !strings.HasPrefix(text, "#,") && !strings.HasPrefix(text, "#;") {
+		return false
+	}
+	cells := strings.Split(text, text[1:2])
+	return len(slices.DeleteFunc(cells, func(cell string) bool { return !heading.MatchString(strings.TrimSpace(cell)) })) >= 2
+}
+
+func (r row) hasWords() bool {
+	return strings.ContainsFunc(strings.Join(r.cells, ""), unicode.IsLetter)
+}
 
 // inColumns cuts rows down to some of their columns.
 func inColumns(rows []row, columns []int) []row {

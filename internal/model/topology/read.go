@@ -114,7 +114,7 @@ func scanLines(data []byte, atEOF bool) (advance int, token []byte, err error) {
 }
 
 func isComment(text string) bool {
-	return text[0] == '#' && !errorCell.MatchString(text) || text[0] == '%' || strings.HasPrefix(text, "//")
+	return text[0] == '#' && !errorCell.MatchString(text) && !headsRowNumbers(text) || text[0] == '%' || strings.HasPrefix(text, "//")
 }
 
 var (

@@ -45,3 +45,18 @@ func TestAFirstRowThatMayBeAnEdgeIsNotDroppedInSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstRowWithMoreColumnsIsNotDroppedInSilenceEither(t *testing.T) {
+	for text, header := range map[string]string{
+		"site1 tower2 5\nhub3 mast4 7\n":      "source target km\n",
+		"host1,host2,fiber\ndb1,db2,copper\n": "source,target,kind\n",
+		"host1,host2,1.5,20\ndb1,db2,2,30\n":  "source,target,km,ms\n",
+	} {
+		if edges, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "a header or an edge") {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+		if edges, err := Read(strings.NewReader(header + text)); err != nil || len(edges) != 2 {
+			t.Errorf("%q under a header: got %q, %v", text, edges, err)
+		}
+	}
+}
