@@ -122,8 +122,11 @@ class Link:
 
     def hear(self) -> None:
         """Asks who the members are. The next events will meet any fault again."""
+        # Only saved events shorten the timeout, so this must not lengthen it.
+        timeout = self._timeout
         if self._exchange([]):
             self._move_on()
+        self._timeout = timeout
 
     def post(self, lines: list[bytes]) -> Failure | None:
         """Returns None only if every event is saved."""
@@ -146,6 +149,7 @@ class Link:
                 response = self._request(body, "/v1/superseded")
                 response.read(_MAX_ANSWER_BYTES)
                 if response.status == HTTPStatus.OK:
+                    self._remember(response)
                     return
             self._move_on()
 

@@ -341,6 +341,25 @@ class ProcessTest(unittest.TestCase):
         p.flush(5)
         self.assertEqual(joined.states(), [{"n": 2}])
 
+    def test_it_follows_a_replacement_also_once_it_has_lost_its_name(self) -> None:
+        joined = Node(self)
+        self.node.members = [self.node.address]
+        p, first = self.started()
+        self.end(first, refusal(409, "sealed", first + 1))
+        until(lambda: p.status().trouble)
+        self.node.members = [joined.address]
+        asked = self.node.greetings
+        until(lambda: self.node.greetings > asked + 1)
+        self.node.limit = 0
+        until(lambda: joined.greetings)
+
+    def test_an_outage_while_it_is_idle_slows_no_later_failover(self) -> None:
+        link = Link([self.node.address], None)
+        self.addCleanup(link.close)
+        timeout, self.node.carries = link._timeout, -1
+        link.hear()
+        self.assertEqual((link._timeout, self.node.greetings), (timeout, 0))
+
     def test_it_stays_with_the_cluster_that_it_first_met(self) -> None:
         p, _ = self.started()
         self.node.cluster = "2"

@@ -118,6 +118,7 @@ func (n *Node) postSuperseded(w http.ResponseWriter, r *http.Request) error {
 	at, _, err := n.locate(ctx, w, r)
 	if err == nil {
 		n.hearRival(host.Rival{Stream: event.Stream{Process: at.Process}}, true)
+		api.ListNodes(w, n)
 		api.WriteJSON(w, at)
 	}
 	return err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strings"
 	"strconv"
 
 	"github.com/skewmon/skewmon/internal/model/clusterid"
@@ -10,8 +11,13 @@ import (
 // ClusterHeader names the node's cluster in an answer, and the client's in a request.
 const ClusterHeader = "Skewmon-Cluster"
 
-// NodesHeader lists the cluster's members, with commas, in an answer to saved events.
+// NodesHeader lists the cluster's members, with commas, in an answer to a sender.
 const NodesHeader = "Skewmon-Nodes"
+
+// ListNodes sets NodesHeader.
+func ListNodes(w http.ResponseWriter, backend Backend) {
+	w.Header().Set(NodesHeader, strings.Join(backend.Nodes(), ","))
+}
 
 // ClusterOf reads ClusterHeader. Without one it returns 0.
 func ClusterOf(header http.Header) (clusterid.ID, error) {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
@@ -112,7 +111,7 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 		return s.explainRefusal(r.Context(), classify(err), frames)
 	}
 	s.savedEvents.Add(float64(count))
-	w.Header().Set(NodesHeader, strings.Join(s.backend.Nodes(), ","))
+	ListNodes(w, s.backend)
 	meter.answer(w.Header())
 	WriteJSON(w, Saved{count})
 	return nil
