@@ -201,17 +201,23 @@ func (c *Client) open(ctx context.Context, method, path string, body []byte, tim
 // inTurn is Open for a request that may change from one node to the next.
 func (c *Client) inTurn(ctx context.Context, ask func(node string) (io.ReadCloser, error)) (io.ReadCloser, error) {
 	nodes, failure := c.known(), errNoNodes
-	first, refused := int(c.current.Load()), false
+	tried, refused := make([]bool, len(nodes)), false
 	others := strangers{nodes: len(nodes)}
-	for i := range nodes {
-		index := (first + i) % len(nodes)
+	for range nodes {
+		// Another request may have passed more nodes meanwhile.
+		first := c.current.Load()
+		index := int(first) % len(nodes)
+		for tried[index] {
+			index = (index + 1) % len(nodes)
+		}
+		tried[index] = true
 		answer, err := ask(nodes[index])
 		err = others.count(err)
 		if err == nil || Final(err) {
 			c.current.Store(int64(index))
 			return answer, err
 		}
-		c.current.Store(int64((index + 1) % len(nodes)))
+		c.current.CompareAndSwap(first, int64((index+1)%len(nodes)))
 		// A node's reason says more than another's silence.
 		if _, isRefusal := errors.AsType[*api.Error](err); isRefusal || !refused && (isStranger(err) || !isStranger(failure)) {
 			failure, refused = err, isRefusal

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,5 +52,23 @@ func TestAnUploadThatIsIdleWhileItsNodeIsReplacedGoesOn(t *testing.T) {
 	input.Close()
 	if err := <-done; err != nil {
 		t.Error(err)
+	}
+}
+
+// To wait for both would take longer than the timeout.
+func TestAnUploadPassesTwoSilentNodesInTime(t *testing.T) {
+	t.Parallel()
+	live := httptest.NewServer(api.New(withVerdicts(0), api.Options{}))
+	defer live.Close()
+	var addresses []string
+	for range 2 {
+		silent := httptest.NewUnstartedServer(nil)
+		defer silent.Close()
+		addresses = append(addresses, silent.Listener.Addr().String())
+	}
+	c := client.New(append(addresses, live.URL), secure.Client{})
+	c.FollowMembers()
+	if saved, err := c.Upload(t.Context(), strings.NewReader(line(1)+"\n"), client.Upload{Timeout: 15 * time.Second}); saved != 1 || err != nil {
+		t.Errorf("it saved %d events, with %v", saved, err)
 	}
 }

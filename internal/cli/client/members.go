@@ -12,7 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/newcomers"
 )
 
-// hearEvery is how often a live upload asks who the members are.
+// hearEvery is how often an upload asks who the members are.
 const hearEvery = time.Second
 
 // FollowMembers lets it also ask the nodes that join the cluster, as saved events and
@@ -20,6 +20,7 @@ const hearEvery = time.Second
 func (c *Client) FollowMembers() { c.joined = new(newcomers.Set) }
 
 // keepHearing posts no events now and then, which needs only a sender's token, and whose answer lists the members.
+// It also finds a live node sooner than events can, which must allow for a wait for a quorum.
 func (c *Client) keepHearing(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup

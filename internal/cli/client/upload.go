@@ -64,7 +64,7 @@ func FinalLines(trace io.Reader) (map[int]bool, error) {
 // Upload sends a trace of any length in batches, and returns how many events are
 // known to be saved. The line in an error is the trace's.
 func (c *Client) Upload(ctx context.Context, trace io.Reader, options Upload) (int, error) {
-	if options.Live && c.joined != nil {
+	if c.joined != nil {
 		defer c.keepHearing(ctx)()
 	}
 	var batch []byte
