@@ -39,12 +39,6 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Follow {
-		// Following retries for ever, which would hide a wrong address.
-		if _, err := cluster.Status(ctx, 0); err != nil {
-			return c.advise(err)
-		}
-	}
 	return c.advise(printVerdicts(ctx, cluster, c.JSON, client.Query{
 		After: c.After, Follow: c.Follow, Rules: c.Rule, Processes: c.Process, Status: c.Status, Certainty: c.Certainty, Likely: c.Likely,
 	}))
@@ -54,8 +48,16 @@ func (c *watchCommand) Run(ctx context.Context) error {
 func printVerdicts(ctx context.Context, cluster *client.Client, asJSON bool, query client.Query) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	unreached := make(chan error, 1)
 	if query.Follow {
-		go warnOfTrouble(ctx, cluster)
+		go func() {
+			// Following retries for ever, which would hide a wrong address. It cannot wait for this, since "now" would pass.
+			if _, err := cluster.Status(ctx, 0); err != nil && ctx.Err() == nil {
+				unreached <- err
+				cancel()
+			}
+			warnOfTrouble(ctx, cluster)
+		}()
 	}
 	out := bufio.NewWriterSize(os.Stdout, 64<<10)
 	query.Idle = func() { _ = out.Flush() } // The next write reports a failure.
@@ -70,7 +72,9 @@ func printVerdicts(ctx context.Context, cluster *client.Client, asJSON bool, que
 		}
 		return err
 	})
-	if query.Follow && ctx.Err() != nil {
+	if len(unreached) > 0 {
+		err = <-unreached
+	} else if query.Follow && ctx.Err() != nil {
 		err = nil
 	}
 	return errors.Join(err, out.Flush())

@@ -1,13 +1,16 @@
 package node_test
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -49,5 +52,35 @@ func TestAFollowerFromNowMissesNothingThatStartingNodesDecide(t *testing.T) {
 	})
 	if want := all[len(old):]; len(old) == 0 || len(want) == 0 || !slices.Equal(got, want) || !errors.Is(err, context.Canceled) {
 		t.Errorf("after %d old verdicts, got %q, %v; want %q", len(old), got, err, want)
+	}
+}
+
+// All that is back of the shard is an empty replica, whose end lies before verdicts that have expired.
+func TestAFollowerFromNowOutlivesAnEmptyReplicasWordOnAShard(t *testing.T) {
+	t.Parallel()
+	members, edge := plan(t, 6, 2, twoEdges), edgeIn(t, 1)
+	for _, m := range members {
+		m.config.Retain = time.Second
+	}
+	reader, far := holders(startAll(members), 0)[0], holders(members, 1)
+	seq := reader.awaitExpiry(1, edge)
+	stopAll(far)
+	far[0].config.FS = vfs.NewMem(9)
+	far[0].start()
+	far[0].awaitReason("shard 1")
+	await.Until(t, "the reader to hear only that replica", func() bool {
+		status, _ := reader.Status(t.Context(), 0)
+		up := slices.DeleteFunc(status.Nodes, func(n api.NodeStatus) bool { return !n.Up })
+		return len(up) == 4 && slices.ContainsFunc(up, func(n api.NodeStatus) bool { return n.Address == far[0].config.Address })
+	})
+	body, err := reader.Open(t.Context(), "GET", "/v1/verdicts?follow=true&status=violated&after=now", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer body.Close()
+	startAll(far[1:])
+	reader.send(clashing(edge, seq, seq+3))
+	if line, err := bufio.NewReader(body).ReadString('\n'); !strings.Contains(line, `"status":"violated"`) {
+		t.Errorf("the follower gets %q, %v", line, err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 // askEnds needs no quorum. What a replica has decided is never later than the shard's end.
 const askEnds = transport.Method[int, logEnds]("ends")
 
-// logEnds are those of a replica's verdicts. Fresh says that it is in step with its shard.
+// logEnds are those of a replica's verdicts. Known says that it has caught up since it started, and Fresh that it is in step with its shard.
 type logEnds struct {
 	Expired, Last uint64
 	Known, Fresh  bool
@@ -44,7 +44,7 @@ func (n *Node) tellEnds(_ context.Context, shard int) (ends logEnds, _ error) {
 }
 
 func (h *held) ends() logEnds {
-	ends := logEnds{Known: true, Fresh: h.fresh()}
+	ends := logEnds{Known: h.Serving(), Fresh: h.fresh()}
 	ends.Expired, ends.Last = h.Machine.Verdicts().Bounds()
 	ends.Eras = h.Machine.Eras()
 	ends.Age, ends.Outset = h.Outset()
@@ -111,7 +111,8 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 		}
 		if f.skipsExpired = cursor == "" || !ends.Known; f.skipsExpired {
 			f.after = max(f.after, int64(ends.Expired))
-		} else {
+		}
+		if cursor == api.Now {
 			f.after = max(f.after, int64(ends.Last))
 		}
 		if split := shards[shard].Split; split != nil && cursor == api.Now {
