@@ -2,8 +2,8 @@ package api
 
 import (
 	"net/http"
-	"strings"
 	"strconv"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/clusterid"
 )
