@@ -35,7 +35,8 @@ func newBatch() batch { return batch{size: mostSent, resent: mostSent, ceiling: 
 func (e *episode) hasFailed() bool { return !e.failed.IsZero() }
 
 // choose lets the episodes that have failed take turns with the rest, so that neither holds up the other.
-// It puts last those that have failed most often, and then most lately. Otherwise it puts news first, and then those that have waited longest.
+// It puts last those that were refused most often, then failed most often, and then most lately.
+// Otherwise it puts news first, and then those that have waited longest.
 func (b *batch) choose(due []*episode) []*episode {
 	if alike := slices.DeleteFunc(slices.Clone(due), func(e *episode) bool { return e.hasFailed() != b.resends }); len(alike) > 0 {
 		due = alike
@@ -57,7 +58,7 @@ func (b *batch) choose(due []*episode) []*episode {
 		return 1
 	}
 	slices.SortStableFunc(due, func(x, y *episode) int {
-		return cmp.Or(x.failures-y.failures, x.failed.Compare(y.failed), rank(x)-rank(y), x.told.Compare(y.told))
+		return cmp.Or(x.refusals-y.refusals, x.failures-y.failures, x.failed.Compare(y.failed), rank(x)-rank(y), x.told.Compare(y.told))
 	})
 	return due[:size]
 }
@@ -77,9 +78,13 @@ func (b *batch) adapt(sent []*episode, err error, now time.Time) {
 		b.size, b.resent = half, half
 	}
 	b.resends = !again
+	refused := errors.Is(err, refusal(http.StatusBadRequest)) || errors.Is(err, refusal(http.StatusUnprocessableEntity))
 	for _, e := range sent {
+		if refused {
+			e.refusals = min(e.refusals+1, mostFailures)
+		}
 		if e.failed, e.failures = failed, min(e.failures+1, mostFailures); err == nil {
-			e.failures = 0
+			e.failures, e.refusals = 0, 0
 		} else {
 			// The message may have arrived, so the receiver must be told whatever holds next.
 			e.owed = true

@@ -75,8 +75,8 @@ type episode struct {
 	opened, announced, lively, heard, told time.Time
 	// failed is when it was last in a message, if that was not delivered.
 	failed time.Time
-	// failures counts such messages in a row.
-	failures int
+	// failures counts such messages in a row, and refusals those of them that were turned down for what they held.
+	failures, refusals int
 	// owed says that a repeat is yet to be delivered, and closed that its resolution has been.
 	owed, closed bool
 	// partial says that it is a storm of which a failover may have forgotten active subjects.

@@ -85,3 +85,22 @@ func TestAViolationFiresAgainAfterAResolutionThatMayHaveArrived(t *testing.T) {
 	s.see(pair("r", verdict.Violated, 1))
 	s.expect(sendEvery, "firing: r is violated by t1, t2: 0 proven, 2 possible")
 }
+
+func TestAnEpisodeThatFailedOnlyInAnOutageGoesBeforeRefusedOnes(t *testing.T) {
+	s, b := newScene(t), newBatch()
+	s.violate("bad", 60)
+	for range 15 {
+		s.offer(&b, refuseBad)
+	}
+	s.violate("good", 1)
+	for range 8 {
+		s.offer(&b, func([]*episode) error { return refusal(http.StatusServiceUnavailable) })
+	}
+	messages := 1
+	for s.offer(&b, refuseBad) == 0 && messages < 100 {
+		messages++
+	}
+	if messages > 3 {
+		t.Errorf("it took %d messages", messages)
+	}
+}
