@@ -63,6 +63,11 @@ func (v *View) Informed() bool { return v.informed }
 // Wall returns the cluster's time at an instant.
 func (v *View) Wall(instant int64) int64 { return v.source.monotonic(instant) + v.wall }
 
+// Agreed is Wall, and reports whether most of the references vouch for it.
+func (v *View) Agreed(instant int64) (wall int64, ok bool) {
+	return v.Wall(instant), v.rivals == nil && v.doubt < peerLife
+}
+
 // Arrival returns the event.Measurement.Arrived of what came at the given instant.
 func (v *View) Arrival(instant int64) int64 {
 	return (v.source.monotonic(instant) + v.latest() + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)

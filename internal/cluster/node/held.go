@@ -46,6 +46,8 @@ type held struct {
 	// inTouchAt is when the replica last had a leader, with no change of rules unheard of.
 	inTouchAt atomic.Int64
 	detour    detour
+	// fallUnheeded says that frames have waited long enough for the leader to see the cluster's time set back.
+	fallUnheeded atomic.Bool
 	// copied is an instant by which every other shard had all that it needs of this one's, and this one of theirs, or 0.
 	copied atomic.Int64
 	// These are flush intervals. See ingest.Replicated.
@@ -103,6 +105,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	h.stop = stop
 	n.tasks.Go(func() { h.tend(ctx) })
 	n.tasks.Go(func() { h.watchAbsence(ctx) })
+	n.tasks.Go(func() { h.watchDates(ctx) })
 	n.tasks.Go(func() { h.awaitRelease(ctx) })
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })

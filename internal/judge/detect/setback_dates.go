@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -15,8 +16,21 @@ func (d *Detector) followClusterTime(arrived int64, back track.Setback, fell boo
 		d.reached = max(reached, arrived)
 		return
 	}
-	d.reached, d.movedUpTo = arrived, reached
 	to := min(back.To, arrived)
+	d.reached = arrived
+	d.moveDates(reached, to, arrived)
+}
+
+// MoveDates says that the cluster's time has been set back, and reads now. The changes of rules
+// whose dates it had reached then apply from label to, or from just after what is known of the time since. It returns which.
+func (d *Detector) MoveDates(reached, to, now int64) int64 {
+	// A failure of History is kept, and Step reports it.
+	_ = d.store.Guard(func() { to = d.moveDates(reached, to, now) })
+	return to
+}
+
+func (d *Detector) moveDates(reached, to, now int64) int64 {
+	d.movedUpTo, to = max(d.movedUpTo, reached), max(to, d.floorBy(now+leastSetback))
 	move := func(date *int64) {
 		if *date <= reached {
 			*date = min(*date, to)
@@ -42,10 +56,60 @@ func (d *Detector) followClusterTime(arrived int64, back track.Setback, fell boo
 	d.arrears = slices.DeleteFunc(d.arrears, func(a arrear) bool { return a.until <= a.since })
 	for p := range d.live {
 		// The others go back by themselves.
-		if !p.parked && !p.hasDecided() && !p.belated() {
+		if !p.parked && p.decidedTo() < to && !p.belated() {
 			move(&p.since)
 			move(&p.mute)
 			p.giveWay(track.Setback{From: reached, To: to})
+		}
+	}
+	d.moveJoins(move, to)
+	return to
+}
+
+// floorBy returns the label just after the events and verdicts that are dated no later than a limit.
+// Unmeasured processes have those, since their labels never followed the cluster's time.
+func (d *Detector) floorBy(limit int64) int64 {
+	floor := int64(math.MinInt64)
+	note := func(label int64) {
+		if label <= limit {
+			floor = max(floor, label+1)
+		}
+	}
+	for _, t := range d.store.Saving() {
+		if newest := t.At(t.After(0) - 1); newest.OK() && newest.Label() >= t.Setback().From {
+			note(newest.Label())
+		}
+	}
+	for j := range d.joins {
+		note(j.decided)
+	}
+	for p := range d.live {
+		note(p.decidedTo())
+	}
+	return floor
+}
+
+// moveJoins redates the quiet pairs that have yet to come to label to. It spares a rule whose older
+// version has later time left to publish: its pairs are raised, and give way, as their processes fall.
+func (d *Detector) moveJoins(move func(*int64), to int64) {
+	spared := map[string]bool{}
+	for _, r := range d.closing {
+		if slices.ContainsFunc(r.join.guests, func(g *guest) bool { return !g.loose && g.label >= to && g.To < r.join.until }) {
+			spared[r.name] = true
+		}
+	}
+	for j := range d.joins {
+		if spared[j.rule.name] {
+			continue
+		}
+		move(&j.changed)
+		move(&j.until)
+		for _, g := range j.guests {
+			if g.label < to && g.Since == g.mute {
+				for _, date := range [...]*int64{&g.mute, &g.Since, &g.From, &g.To} {
+					move(date)
+				}
+			}
 		}
 	}
 }

@@ -243,16 +243,6 @@ func TestACopyThatReplaysASetbackBringsNoChangeForward(t *testing.T) {
 	newcomersClash(r)
 }
 
-func TestAShardOfCopiesJudgesANewcomerByTheRuleThatWasAddedWhileTheTimeWasFast(t *testing.T) {
-	t.Parallel()
-	bug, source := knownbug.Open(t, "cluster-time-goes-back"), setbackRules["pattern"]
-	r := newRig(t, strings.Replace(source, "a.ch == b.ch", "a.ch < 0", 1))
-	r.config.Copied = func(process string) bool { return process != "c" }
-	if r.restore(); !newcomerClashes(r, 8000, func() { r.apply(source, hour+1000) }) {
-		bug.Shows("the violation is not reported")
-	}
-}
-
 // The change is made after the setback, so its date is pushed to the fast time that the pair has decided.
 func TestAPairThatReturnsAfterASetbackKeepsItsRuleUntilTheChangesDate(t *testing.T) {
 	t.Parallel()

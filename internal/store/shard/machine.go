@@ -193,6 +193,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			out.Err, out.Ordered = cmp.Or(out.Err, m.setRules(item)), true
 		case entry.Hold:
 			m.hold = hold{max(m.hold.version, uint64(item)), holdFor}
+		case entry.Reading:
+			m.takeReading(item)
 		case *entry.Put:
 			out.Stale = !m.control.put(item) || out.Stale
 		case *entry.Silence:
@@ -244,6 +246,7 @@ func (m *Machine) addFrames() error {
 		out.Early, out.Frames = out.Early || len(frames) > 0, out.Frames[:0]
 		return nil
 	}
+	m.followFalls(frames)
 	m.offers = m.offers[:0]
 	for i := range frames {
 		f := &frames[i]

@@ -28,6 +28,8 @@ type Rules struct {
 	Since int64
 	// Earlier holds the versions before, oldest first.
 	Earlier []Past
+
+	calendar calendar
 }
 
 // Past is an earlier version of the rules, without its placement.
@@ -89,15 +91,16 @@ func (r *Rules) MadeBy(request uint64) (entry.Rules, bool) {
 // At returns the version that applies at a time, unless that is no longer kept.
 func (r *Rules) At(time int64) (Past, bool) { return r.Delayed(time, nil) }
 
-// Delays gives the time from which a shard applies each version that it took after passing its date.
+// Delays gives the time from which a shard applies each version that it took after passing its date,
+// or whose date the cluster's time has gone back past.
 type Delays map[uint64]int64
 
-// Delays returns the shard's own.
-func (r *Rules) Delays() Delays {
+// Delays returns the shard's own, as they were for the verdict with an ordinal.
+func (r *Rules) Delays(ordinal uint64) Delays {
 	delays := Delays{}
 	for _, p := range r.all() {
-		if p.Since > p.From {
-			delays[p.Version] = p.Since
+		if since := r.calendar.sinceFor(&p, ordinal); since != p.From {
+			delays[p.Version] = since
 		}
 	}
 	return delays
@@ -163,7 +166,7 @@ func (r *Rules) appendStored(b []byte) []byte {
 	for _, p := range r.all() {
 		b = varint.AppendInts(varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Append(nil)), p.Outline), p.Since)
 	}
-	return b
+	return r.calendar.append(b)
 }
 
 // readStored leaves Set to the caller.
@@ -180,6 +183,10 @@ func readStored(stored []byte) (Rules, error) {
 		all[i].Rules = entry.ReadWholeRules(new(varint.NewReader(slices.Clone(r.Bytes()))))
 		all[i].Decision, all[i].Outline, all[i].Since = decision, slices.Clone(r.Bytes()), r.Int()
 	}
-	newest := all[len(all)-1]
-	return Rules{Rules: newest.Rules, Since: newest.Since, Earlier: all[:len(all)-1]}, r.Err()
+	last := all[len(all)-1]
+	newest := Rules{Rules: last.Rules, Since: last.Since, Earlier: all[:len(all)-1]}
+	if r.Len() > 0 {
+		newest.calendar.read(&r)
+	}
+	return newest, r.Err()
 }

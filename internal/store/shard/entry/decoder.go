@@ -38,7 +38,7 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Belie, *Rejudge, *Standing, Knock or Gathered that is valid until the next call, or nil at the end.
+// *Belie, Reading, *Rejudge, *Standing, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked, uncopied uint64
 	for r := &d.r; item == nil && r.Len() > 0; {
@@ -64,6 +64,8 @@ func (d *Decoder) Next() (item any) {
 			item = readDecidedRules(r)
 		case tagHold:
 			item = Hold(r.Uint())
+		case tagReading:
+			item = Reading{r.Uint(), r.Int(), r.Int()}
 		case tagStanding:
 			item = readStanding(r)
 		case tagGathered:

@@ -59,6 +59,7 @@ const (
 	tagUncopied
 	tagKnock
 	tagRejudge
+	tagReading
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
