@@ -64,7 +64,7 @@ func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 	back := t.Setback()
 	fell := back.From != 0 && back.Pos >= o.Pos
 	if fell {
-		d.noteSetback(is, back.To)
+		d.noteSetback(is, back)
 	}
 	// A copy's frames may have arrived at any time.
 	if arrived := o.Frame.Measured.Arrived; arrived != 0 && !d.copied(t) {

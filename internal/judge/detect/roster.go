@@ -169,7 +169,7 @@ func (d *Detector) regroup(w *wide) {
 		d.retiredAt, w.mute = max(d.retiredAt, w.at), w.at
 	}
 	w.name = d.newName(w.rule, w.name.Rule, names(w.tracks()))
-	w.lastFrom, w.advanced, w.unended = math.MinInt64, false, false
+	w.lastFrom, w.advanced, w.unended = d.repeatedTo(w), false, false
 	w.roster.began, w.blocker, w.afresh, w.current, w.deadEnds = w.at, 0, true, condition{}, nil
 	if len(w.members) == 0 {
 		w.begun = false

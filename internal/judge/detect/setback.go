@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -20,21 +21,66 @@ func (t *timeline) overtaken(label int64) bool {
 }
 
 // noteSetback moves a process's stints back with its labels. No group has been empty since then.
-func (d *Detector) noteSetback(is *presence, to int64) {
+func (d *Detector) noteSetback(is *presence, back track.Setback) {
+	is.moveBack(back.To)
+	for r, g := range d.openTenures {
+		switch {
+		case g.vacant && g.whole == nil:
+			g.until = max(min(g.until, back.To), g.since)
+		case !g.vacant && r.over == rules.All && g.decided >= back.From-r.reach():
+			d.rewindEmpty(g, back.To)
+		}
+	}
+}
+
+// rewindEmpty lets a group that was empty when the time went back be searched from a label on.
+func (d *Detector) rewindEmpty(g *tenure, to int64) {
+	if p := g.whole; p != nil {
+		if p.begun || p.parked || p.successor != nil {
+			return
+		}
+		// A newcomer has started it, and it waits for the time to catch up.
+		d.retire(p)
+	}
+	g.decided = to
+	for i := range d.departures {
+		// Those that left before the fall must not seem to be members of the time that is now to come.
+		gone := &d.departures[i]
+		if is := &d.watchersOf(gone.track).presence; gone.until > to+leastSetback && gone.until == is.until && g.matches(gone.track) {
+			is.moveBack(to)
+			gone.until = to
+		}
+	}
+}
+
+func (p *presence) moveBack(to int64) {
 	moveBack := func(s *stint) {
 		if s.since = min(s.since, to); s.left() {
 			s.until = min(s.until, to)
 		}
 	}
-	moveBack(&is.stint)
-	for i := range is.earlier {
-		moveBack(&is.earlier[i])
+	moveBack(&p.stint)
+	for i := range p.earlier {
+		moveBack(&p.earlier[i])
 	}
-	for i := range d.tenures {
-		if g := &d.tenures[i]; g.vacant && g.whole == nil {
-			g.until = max(min(g.until, to), g.since)
+}
+
+// repeatedTo returns the end of the verdicts so far for a search's members, if it is going over
+// that time again since the cluster's was set back. Otherwise it returns math.MinInt64.
+func (d *Detector) repeatedTo(w *wide) int64 {
+	end := int64(forever)
+	for _, m := range w.members {
+		if s := m.track.Setback(); s.To <= w.moment && w.moment < s.From-leastSetback {
+			end = min(end, s.From)
 		}
 	}
+	if end == forever || w.belated() {
+		return math.MinInt64
+	}
+	if reached, known := d.endings.reached[hashOf(w.name)]; known {
+		return max(reached, min(reached+longestSpan, end)) + 1
+	}
+	return math.MinInt64
 }
 
 // setbackOf returns how the cluster's time has gone back since the predicate began, once none of its processes has
@@ -126,8 +172,8 @@ func (w *wide) followSetback(h *hand) {
 			s.since = min(s.since, m.labelAt(s.first))
 		}
 		if s.left() && s.until > back.To && m.track.Setback().To < back.To-leastSetback {
-			// It left before the time went back.
-			s.until = back.To
+			// It left before the time went back, and its later events say nothing of the time to come.
+			s.since, s.until, s.stop = min(s.since, back.To), back.To, min(max(m.track.Seek(0, back.To), s.first), s.stop)
 		}
 		*m = member{wide: w, track: m.track, stint: s, optional: m.optional, hint: s.first, floor: s.first}
 		m.absorbed = min(max(m.track.Seek(0, w.at), s.first), s.stop)

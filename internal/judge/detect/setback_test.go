@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -103,10 +102,8 @@ func TestViolationsAreReportedInOrderOnceTheClustersTimeIsSetBack(t *testing.T) 
 	exceptions := map[string]string{
 		// A group of unknown size is judged 5 s late, so the second fall leaves its first violation in doubt.
 		"twice/open": "10100 clear",
-		// A group that forms again has only violations.
-		"restart/open": "8100 clear 10100", "restart/roster": "8100 clear 10100",
 		// A pattern's member has no gap while it is away.
-		"restart/pattern": plain,
+		"restart/pattern": plain, "restart/open": plain, "restart/roster": plain,
 	}
 	for name, s := range map[string]struct {
 		setback
@@ -263,23 +260,32 @@ func TestAPairThatReturnsAfterASetbackKeepsItsRuleUntilTheChangesDate(t *testing
 	}
 }
 
+// Three members close before the fall. a and b return after it, and clash at 12 s. At 13 s only a is on the channel.
 func TestAGroupWhoseMembersReturnAfterASetbackIsJudged(t *testing.T) {
 	t.Parallel()
-	bug, r, prompt := knownbug.Open(t, "cluster-time-goes-back"), newRig(t, setbackRules["open"]), voice{back: always(100)}
-	for at := int64(0); at <= 20_000; at += 100 {
-		for _, process := range []string{"a", "b"} {
-			switch parts := []func(*event.Event){prompt.event(at, at, until(8000, hour, 0)(at)), ch(1 + between(12_000, 12_500, 6)(at))}; {
-			case at == 1000:
-				r.send(process, at, append(parts, ends)...)
-			case at == 10_000:
-				r.send(process, at, append([]func(*event.Event){restarted}, parts...)...)
-			case at < 1000 || at > 10_000:
-				r.send(process, at, parts...)
+	for _, kind := range []string{"open", "roster"} {
+		for _, c := range []struct{ closes, step int64 }{{1000, hour}, {7000, hour}, {1000, 12_000}, {2000, 10_000}, {7000, 6000}} {
+			r, prompt := newRig(t, setbackRules[kind]), voice{back: always(100)}
+			for at := int64(0); at <= 21_000; at += 250 {
+				for _, process := range []string{"a", "b", "c"}[:3-min(at/8000, 1)] {
+					channel := int64(1)
+					if at == 12_000 || at == 13_000 && process == "a" {
+						channel = 7
+					}
+					switch parts := []func(*event.Event){prompt.event(at, at, until(8000, c.step, 0)(at)), ch(channel)}; {
+					case at == c.closes:
+						r.send(process, at, append(parts, ends)...)
+					case at == 10_000:
+						r.send(process, at, append([]func(*event.Event){restarted}, parts...)...)
+					case at < c.closes || at > 10_000:
+						r.send(process, at, parts...)
+					}
+				}
+				r.pass(250 * time.Millisecond)
+			}
+			if got := (setback{}).story(r); got != "12000 clear" || violations(r) != 1 {
+				t.Errorf("%s, %+v: the story is %q:\n%s", kind, c, got, r.transcript())
 			}
 		}
-		r.pass(100 * time.Millisecond)
-	}
-	if violations(r) == 0 {
-		bug.Shows("the violation is not reported")
 	}
 }
