@@ -6,8 +6,6 @@ From 2 to 5 of them get 409 `sealed`, mostly after 5 to 15 s of refusals, and lo
 **Cause.** The processes that the oldest step waits for may overdraw the budget by a sixteenth. Once that is used up, `Admits` refuses them too, but `excuseRefused` still counts their silence, so `press` seals them.
 By reading, `Forsaken` does the same to a process that another shard pleads for, while `Grants` refuses it. To excuse them is not enough: nobody would be admitted and nobody sealed, so the budget would never clear.
 
-**Open.** `TestAnOverdrawnShardClearsWithoutSealingThoseThatItRefuses` shows it, as an expected failure.
-
 **Tried and undone,** twice. An overdrawn shard admitted a laggard whenever it had been silent for 0.5 s, and moved past its own laggards with `MovePast`. That takes effect only at their next event, so it needs such a turn.
 
 | Turns ended | The senders above | Two shards, three nodes, 13 senders that resend after an outage of 8 s |
@@ -15,6 +13,26 @@ By reading, `Forsaken` does the same to a process that another shard pleads for,
 | At twice the budget | None was sealed in 3 runs, with batches of 300, of 100, and of 10 on two shards. | In 3 of 3 runs no node was ready after 65 s, and one shard held 1.4 to 1.9 times its budget. |
 | Also after 5 s of being overdrawn | Two were sealed in 1 of 4 runs. | The same in 3 of 3, at 1.7 to 1.8 times. |
 
-Without the change, all nodes were ready in 2 of 2 such runs. The likely reason, not confirmed: each turn takes in a sender's whole backlog, while a full shard brings copies only one round at a time.
+Without the change, all nodes were ready in 2 of 2 such runs.
 
-**Left to try:** turns that take only part of a batch, or none while the oldest step also waits for a copy.
+**Fixed,** in four parts.
+
+- **Turns.** A process that is waited for, or pleaded for, may always save the frame that follows where it last stood. One that stays silent then does so by itself.
+- **No waiting without room.** Once turns are too slow, or have grown the shard by an eighth, `ForcePast` moves past the laggards, also copied and measured ones. Their events are saved, and that time is `uncertain`.
+- **Speed.** An `all` rule named one laggard at a time, and each copy came only after 1 s of silence. With only the first two parts, backlogs grew faster than the budget cleared, and two shards stayed full while the load lasted. All members that are behind now get turns together, and their copies come at once.
+- **Knocks.** A sender that retries each second can miss every moment with room, and those counted as its silence. A refusal now ends the silence, through the log.
+
+`TestAnOverdrawnShardClearsWithoutSealingThoseThatItRefuses`, `TestAnOverdrawnHomeGivesATurnToAProcessThatIsPleadedFor` and `TestARefusalEndsTheSendersSilence` show it. On real processes, with `--disk 2MiB`, in one or two runs each:
+
+| Senders | Sealed before | After | Most kept, in budgets, before and after |
+|---|---|---|---|
+| 8 over HTTP, with a backlog, on one shard | 2 | 0, and all time was `clear` | 1.2 and 1.2 |
+| The same, listed, with larger states | 7 | 0 | 1.2 and 1.9 |
+| 13 over HTTP, on two shards, after an outage of 8 s | 12 | 0 | 2.5 and 6.7 |
+| The same under an `all` rule | 6 | 0 | 1.8 and 3.7 |
+| 13 with the Go SDK, likewise, under each kind of rule | 7 and 6 | 0, and ready 8 s after the outage | Not measured |
+
+**The cost.** Backlogs that were lost are now kept. In the third row one frame of each sender takes twice the budget, which is [`last-events-outgrow-disk`](bug-last-events-outgrow-disk.md).
+Under a budget that held only 3 s of the load, senders kept up after the outage, but an `all` rule stayed `uncertain` until the load ended.
+
+Four runs of earlier versions of this fix still had seals, with four or more clusters on four cores. In the one that was traced, requests took over 2 s to be answered, and none had been refused for the budget.

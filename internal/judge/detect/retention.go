@@ -119,13 +119,10 @@ func (d *Detector) Expire(process uint32, before uint64) {
 func (d *Detector) Laggards(process uint32, pos uint64) (laggards []string, busy bool) {
 	var label int64
 	// If History fails, Step reports it.
-	_ = d.store.Guard(func() {
-		t := d.store.Saving()[process]
-		label = t.At(min(pos, t.After(0)-1)).Label()
-	})
+	_ = d.store.Guard(func() { label = d.labelAt(process, pos) })
 	listed := map[*track.Track]bool{}
 	for p := range d.live {
-		if p.parked || !p.awaitsRelay() && p.body.backlog() == 0 || p.body.unjudged() > label+2*p.rule.reach() {
+		if !p.holdsBack(label) {
 			continue
 		}
 		busy = busy || p.relay == nil && p.waits == [2]*track.Track{}
@@ -148,6 +145,31 @@ func (d *Detector) Laggards(process uint32, pos uint64) (laggards []string, busy
 		}
 	}
 	return laggards, busy
+}
+
+// holdsBack reports whether the predicate keeps the events of a time from expiring.
+func (p *predicate) holdsBack(label int64) bool {
+	return !p.parked && (p.awaitsRelay() || p.body.backlog() > 0) && p.body.unjudged() <= label+2*p.rule.reach()
+}
+
+// LaterLaggards lists the members that `all` rules will wait for after their Laggards, one by one, to judge the same event.
+func (d *Detector) LaterLaggards(process uint32, pos uint64) (later []string) {
+	// If History fails, Step reports it.
+	_ = d.store.Guard(func() {
+		label := d.labelAt(process, pos)
+		for p := range d.live {
+			w, all := p.body.(*wide)
+			if !all || !p.holdsBack(label) {
+				continue
+			}
+			for m := range w.everyone {
+				if t := m.track; !absent(t) && !t.Closed() && newestLabel(t) <= label+2*p.rule.reach() {
+					later = append(later, t.Name)
+				}
+			}
+		}
+	})
+	return later
 }
 
 // Horizon returns the earliest time, as verdicts give it, at which an event of any

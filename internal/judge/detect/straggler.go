@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // A process that keeps sending is never given up on. If its clock stands or runs far behind, it
@@ -47,10 +48,19 @@ func (d *Detector) clearance(t *track.Track) (most int64) {
 // Its predicates are uncertain until its clock has got that far. It is never moved past the time at
 // which its own events arrive, since the clock that is wrong is then the other's.
 func (d *Detector) MovePast(laggard string, process uint32, pos uint64) {
+	d.lift(laggard, process, pos, (*track.Track).Arrived)
+}
+
+// ForcePast is MovePast whoever's clock is wrong, if any is, for a shard that has no room left for the laggard's events.
+func (d *Detector) ForcePast(laggard string, process uint32, pos uint64) {
+	d.lift(laggard, process, pos, func(*track.Track) int64 { return event.MaxTime })
+}
+
+func (d *Detector) lift(laggard string, process uint32, pos uint64, limit func(*track.Track) int64) {
 	if t := d.store.Lookup(laggard); t != nil && !absent(t) {
 		_ = d.store.Guard(func() {
 			d.abandonRelay(t)
-			if to := min(d.labelAt(process, math.MaxUint64)+d.clearance(t), t.Arrived()); to > d.labelAt(process, pos) {
+			if to := min(d.labelAt(process, math.MaxUint64)+d.clearance(t), limit(t)); to > d.labelAt(process, pos) {
 				t.Lift(to)
 			}
 		})

@@ -115,6 +115,7 @@ func (t *Track) Silence() time.Duration { return t.store.now - t.heard }
 func (t *Track) GiveUp() {
 	t.Close()
 	t.silenced = true
+	t.dropLift()
 	t.store.abandonChains(t)
 }
 

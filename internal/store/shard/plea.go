@@ -68,11 +68,21 @@ func (ps *pleas) get(process string) (p plea, now time.Duration, made bool) {
 	return p, ps.now, made
 }
 
-// Grants reports whether a process may overdraw the budget for another shard's sake.
+// granted reports whether a process may overdraw the budget for another shard's sake, and where it stood at the last plea.
 // The shard's own laggards have the first turn, since they may free it for all.
-func (m *Machine) Grants(process string) bool {
-	p, now, made := m.pleas.get(process)
-	return made && now-p.first >= fullSilence && !m.gauges.overdrawn.Load()
+func (ps *pleas) granted(process string) (turn Next, granted bool) {
+	p, now, made := ps.get(process)
+	return Next{p.incarnation, p.nextSeq}, made && now-p.first >= fullSilence
+}
+
+// knock begins a process's turn again, since a node that had missed the first pleas has refused it.
+func (ps *pleas) knock(process string, now time.Duration) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p, made := ps.of[process]; made {
+		p.free = max(p.free, now)
+		ps.of[process] = p
+	}
 }
 
 // Forsaken reports whether a process that was pleaded for has had its turn, and has stayed where it was.
@@ -83,6 +93,6 @@ func (m *Machine) Forsaken(s entry.Silence) bool {
 
 // Obstructs reports whether the budget is used up, and the oldest step waits for a process.
 func (m *Machine) Obstructs(process string) bool {
-	laggards := m.gauges.laggards.Load()
-	return m.gauges.full.Load() && laggards != nil && (*laggards)[process]
+	_, awaited := m.laggards()[process]
+	return awaited
 }

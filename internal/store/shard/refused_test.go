@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -59,55 +58,5 @@ func TestLargeUndecidedEventsDoNotOutgrowTheDiskBudget(t *testing.T) {
 	}
 	if info, _ := m.Process("a"); !info.Sealed || most > 2*n.limits.Disk {
 		t.Errorf("%d KiB were kept, under a budget of %d KiB, and the silent process is %+v", most>>10, n.limits.Disk>>10, info)
-	}
-}
-
-// a's batches use up the overdraft while b is behind. b would send its backlog whenever it was admitted.
-func TestAnOverdrawnShardClearsWithoutSealingThoseThatItRefuses(t *testing.T) {
-	t.Parallel()
-	bug, m := knownbug.Open(t, "refused-sender-sealed"), newMember(t)
-	s := newStory(t, entry.Version, "epsilon: 5ms\nmax_silence: 1h\nrules:\n  - {name: clash, over: pairs, processes: [a, b], when: a.x == b.x}\n", m)
-	start := s.now
-	s.now += 60e9
-	send := func(process string, frames, bytes int) {
-		for range frames {
-			var encoder event.Encoder
-			for range 10 {
-				s.seqs[process]++
-				seq := s.seqs[process]
-				encoder.Add(&event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: seq, Time: start + int64(seq)*1e6, HasState: true, State: largeState(bytes + int(seq%2))})
-			}
-			f := encoder.Cut(nil)
-			f.Measured.Arrived = s.now
-			s.write(func(b *entry.Builder) { b.Frame(&f, 0, nil) })
-			m.must(m.outcome.Results[0].Err)
-		}
-	}
-	tick := func(d time.Duration) {
-		s.now += int64(d)
-		s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: d, Disk: 1 << 20}) })
-	}
-	for send("b", 1, 1); !m.filled(steps + 2); tick(time.Millisecond) {
-		send("a", 10, 100)
-	}
-	sealed := false
-	for range 600 {
-		tick(time.Second / 10)
-		if info, _ := m.Process("b"); info.Sealed || !m.Usage().Full {
-			sealed = info.Sealed
-			break
-		}
-		if m.Admits("b") {
-			send("b", 100, 1)
-		}
-	}
-	for range 20 {
-		tick(time.Second / 10)
-	}
-	if m.Usage().Full {
-		t.Fatalf("the budget has not cleared: %+v", m.Usage())
-	}
-	if sealed {
-		bug.Shows("b was sealed, though it sent whenever it was admitted")
 	}
 }

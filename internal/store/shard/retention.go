@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	// Expiry starts at expireAt steps of the disk budget. If a silent process is
 	// in its way, that one is sealed at sealAt steps, before anyone is refused.
 	expireAt, sealAt = 13, 15
+	// overdraftSteps is how far the processes in its way may grow a full shard, before it goes on without them.
+	overdraftSteps = 2
 	// maxMarks bounds the open files while nothing can expire.
 	maxMarks = 4 * steps
 	// minSilence spares a process that merely lags, however small the budget.
@@ -59,6 +62,8 @@ type retention struct {
 	marks   []mark
 	// sightings are of the processes in the way of the oldest mark.
 	sightings []sighting
+	// filledTo is what was charged when the shard was found full, or 0 while it has room.
+	filledTo uint64
 	// littered says that processes have been forgotten whose last events may still be in the spool.
 	// sweptTo is the time of the latest mark that is to expire for that reason, or 0.
 	littered bool
@@ -118,6 +123,7 @@ func (m *Machine) retain(t *entry.Tick) error {
 		m.mark()
 	}
 	m.sweep(t)
+	defer m.noteFill()
 	for m.expiryDue(t) {
 		if done, err := m.expire(r.marks[0], t); !done {
 			return err
@@ -188,8 +194,13 @@ func (m *Machine) expire(k mark, t *entry.Tick) (done bool, err error) {
 // overdue says that the history has outlived its time by more than anyone is waited for.
 func (m *Machine) press(in obstacle, age time.Duration, overdue bool) {
 	silence := max(age/2, minSilence)
+	awaited := in.laggards
 	if m.filled(steps) {
 		silence = min(silence, fullSilence)
+		// To admit them one after another would clear the budget more slowly than their backlogs grow.
+		in.laggards = append(m.detector.LaterLaggards(in.process, in.pos), awaited...)
+		slices.Sort(in.laggards)
+		in.laggards = slices.Compact(in.laggards)
 	}
 	switch {
 	case m.filled(sealAt):
@@ -199,10 +210,16 @@ func (m *Machine) press(in obstacle, age time.Duration, overdue bool) {
 	default:
 		m.moveStragglers(in, 0)
 	}
-	favoured := map[string]bool{}
+	favoured, spent := map[string]Next{}, m.overdraftSpent()
 	for _, name := range in.laggards {
-		favoured[name] = true
-		if m.filled(sealAt) {
+		info, _ := m.detector.Process(name)
+		favoured[name] = Next{info.Incarnation, info.NextSeq}
+		if spent {
+			m.detector.ForcePast(name, in.process, in.pos)
+		}
+	}
+	if m.filled(sealAt) {
+		for _, name := range awaited {
 			m.detector.GiveUp(name, silence)
 		}
 	}
@@ -218,7 +235,7 @@ func (r *retention) append(b []byte) []byte {
 	if r.littered {
 		littered = 1
 	}
-	return varint.AppendUints(appendSightings(b, r.sightings), littered, uint64(r.sweptTo))
+	return varint.AppendUints(appendSightings(b, r.sightings), littered, uint64(r.sweptTo), r.filledTo)
 }
 
 func (r *retention) read(in *varint.Reader, version byte) {
@@ -231,7 +248,7 @@ func (r *retention) read(in *varint.Reader, version byte) {
 	r.expired, r.marks, r.sightings = marks[0], marks[1:], nil
 	if version >= 7 {
 		r.sightings = readSightings(in)
-		r.littered, r.sweptTo = in.Uint() != 0, time.Duration(in.Uint())
+		r.littered, r.sweptTo, r.filledTo = in.Uint() != 0, time.Duration(in.Uint()), in.Uint()
 	}
 }
 
@@ -255,7 +272,7 @@ type gauges struct {
 	// crowded says that what is copied forward has taken the shard past its budget.
 	crowded atomic.Bool
 	// laggards is kept up to date only while the budget is nearly used up.
-	laggards atomic.Pointer[map[string]bool]
+	laggards atomic.Pointer[map[string]Next]
 	descent  atomic.Pointer[Descent]
 	eras     atomic.Pointer[Eras]
 }
@@ -267,7 +284,7 @@ func (m *Machine) showGauges() {
 	g.events.Store(m.events)
 	g.age.Store(uint64(r.now - r.expired.at))
 	g.full.Store(m.filled(steps))
-	g.overdrawn.Store(m.filled(steps + 1))
+	g.overdrawn.Store(m.overdrawn())
 	g.crowded.Store(m.crowded())
 	g.backlog.Store(m.outcome.Backlog)
 	m.showDescent()
@@ -290,11 +307,7 @@ func (m *Machine) Admits(process string) bool {
 	if m.gauges.crowded.Load() && !m.streams.Has(process) && !m.lists(process) {
 		return false
 	}
-	if !m.gauges.full.Load() {
-		return true
-	}
-	laggards := m.gauges.laggards.Load()
-	return laggards != nil && (*laggards)[process] && !m.gauges.overdrawn.Load()
+	return !m.gauges.full.Load() || m.Obstructs(process) && !m.gauges.overdrawn.Load()
 }
 
 func (m *Machine) lists(process string) (listed bool) {

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"maps"
+	"math"
+
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -9,8 +12,17 @@ import (
 // nobody copies. Each comes with the silence after which its home should seal it.
 func (m *Machine) Overdue() (overdue []entry.Silence) {
 	m.inspect(func(d *detect.Detector) {
+		obstructing := maps.Clone(m.laggards())
 		for _, s := range d.Overdue() {
 			overdue = append(overdue, entry.Silence(s))
+			delete(obstructing, s.Process)
+		}
+		// A full shard is brought no other copies, so it does not wait for these to fall silent.
+		for process := range obstructing {
+			if s, awaited := d.Silence(process); awaited && m.share.Copied != nil && m.share.Copied(process) {
+				s.For = math.MaxInt64
+				overdue = append(overdue, entry.Silence(s))
+			}
 		}
 	})
 	return overdue

@@ -24,7 +24,10 @@ type sighting struct {
 // moveStragglers goes on without the laggards that keep sending, but are not catching up, or will not be
 // out of the way within the given time. A patience of 0 only watches them.
 func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
-	r := &m.retention
+	r, movePast, watch := &m.retention, m.detector.MovePast, minSilence
+	if m.overdrawn() {
+		movePast, watch = m.detector.ForcePast, hurriedRest
+	}
 	before := map[string]sighting{}
 	for _, s := range r.sightings {
 		before[s.process] = s
@@ -36,8 +39,8 @@ func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
 		if !seen || lag.Events == s.events {
 			s = sighting{name, r.now, lag.Events, lag.Label}
 		}
-		if watched := r.now - s.at; patience > 0 && watched >= minSilence && straggles(lag.Left, lag.Label-s.label, watched, patience) {
-			m.detector.MovePast(name, o.process, o.pos)
+		if watched := r.now - s.at; patience > 0 && watched >= watch && straggles(lag.Left, lag.Label-s.label, watched, patience) {
+			movePast(name, o.process, o.pos)
 		} else {
 			r.sightings = append(r.sightings, s)
 		}

@@ -3,8 +3,10 @@ package ferry
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -62,7 +64,7 @@ func TestAFullHomeAdmitsAndThenSealsAProcessThatAFullShardWaitsFor(t *testing.T)
 	c.hold(c.home, s, 1, 10, 8)
 	c.disk.Store(budget)
 	c.run()
-	await.Until(t, "the home to admit the process", func() bool { return home.Grants(s.Process) })
+	await.Until(t, "the home to admit the process", func() bool { return home.Takes(frame(s, 11, 11)) })
 	await.Until(t, "the importer to have room", func() bool { return !c.importer.Group.Machine.Usage().Full })
 	if !home.Describe([]string{s.Process})[0].Sealed {
 		t.Error("the importer went on without the home's seal")
@@ -86,4 +88,50 @@ func TestAFullShardIsBroughtAnOverdueCopyThatIsFarBehind(t *testing.T) {
 	if next := machine.Describe([]string{s.Process})[0].NextSeq; next <= 11 {
 		t.Errorf("the copy still ends before %d", next)
 	}
+}
+
+// fullHome returns a crossing whose home has a process's first 10 events, and stays overdrawn since it never takes its roll.
+func fullHome(t *testing.T, silence time.Duration) (*crossing, event.Stream) {
+	c := newCrossing(t, `{epsilon: 5ms, rules: [{name: at-home, over: all, processes: ['web-*'], when: p.x == 7}]}`)
+	s := event.Stream{Process: "db", Incarnation: 1}
+	for c.layout.Home(s.Process) != 0 {
+		s.Process += "x"
+	}
+	c.hold(c.home, event.Stream{Process: c.member(), Incarnation: 1}, 1, 30_000, 8)
+	c.hold(c.home, s, 1, 10, 8)
+	c.homeTick(silence)
+	c.homeDisk.Store(c.home.Machine.Usage().Bytes / 2)
+	await.Until(t, "the home to fill", func() bool { return c.home.Machine.Usage().Full })
+	return c, s
+}
+
+func (c *crossing) homeTick(elapsed time.Duration) {
+	c.commit(c.home, func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: elapsed, Disk: c.homeDisk.Load()}) })
+}
+
+func TestAnOverdrawnHomeGivesATurnToAProcessThatIsPleadedFor(t *testing.T) {
+	t.Parallel()
+	c, s := fullHome(t, 0)
+	plea := Inquiry{[]entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11, For: time.Minute}}, map[string]bool{s.Process: true}}
+	for range 5 {
+		if _, err := Answer(t.Context(), c.home, plea); err != nil {
+			t.Fatal(err)
+		}
+		c.homeTick(time.Second)
+	}
+	if next, later := c.home.Machine.Takes(frame(s, 11, 20)), c.home.Machine.Takes(frame(s, 21, 30)); !next || later {
+		t.Errorf("its next frame is taken: %t, and the one after: %t", next, later)
+	}
+}
+
+func TestARefusalEndsTheSendersSilence(t *testing.T) {
+	t.Parallel()
+	const silence = 10 * time.Second
+	c, s := fullHome(t, silence)
+	await.Until(t, "the silence to end", func() bool {
+		if err := c.home.Save(t.Context(), []event.Frame{*frame(s, 11, 20)}, func(host.Rival) {}); err == nil {
+			t.Fatal("it was not refused")
+		}
+		return c.home.Machine.Silences([]entry.Silence{{Process: s.Process}})[0].For < silence/2
+	})
 }

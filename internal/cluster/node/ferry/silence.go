@@ -21,6 +21,8 @@ const (
 	inquireEvery = 250 * time.Millisecond
 	// inquiryWait bounds one inquiry, with the copying that follows from it.
 	inquiryWait = 10 * time.Second
+	// fullRounds is the most rounds that follow from one inquiry of a full shard.
+	fullRounds = 8
 )
 
 // Inquiry asks a home shard about processes that are overdue in another.
@@ -122,10 +124,14 @@ func (im *Importer) settle(ctx context.Context, home int, overdue []entry.Silenc
 	im.date(behind)
 	// A first round would add every other process that the home owes.
 	q := Request{For: im.Shard, Session: rand.Uint64(), Round: 1, Once: true, Behind: behind}
-	for len(q.Behind) > 0 {
-		// A full shard takes one round at a time, or it would have no room left for those of its own that it then waits for.
-		if err := im.round(ctx, home, &q); err != nil || im.Group.Machine.Usage().Full {
+	for left := fullRounds; len(q.Behind) > 0 && left > 0; {
+		if err := im.round(ctx, home, &q); err != nil {
 			return err
+		}
+		if im.Group.Machine.Usage().Full {
+			// Each has one turn, or no room would be left for those of its own that the shard then waits for.
+			maps.DeleteFunc(q.Behind, func(process string, p Place) bool { return p.follows || !inquiry.Obstructing[process] })
+			left--
 		}
 	}
 	return nil

@@ -70,10 +70,11 @@ type Group struct {
 	queued, queuedAt atomic.Int64
 	commitTimes      least.Delay
 	// awaited holds the processes that are admitted first under overload.
-	awaited  atomic.Pointer[map[string]bool]
-	ticker   ticker
-	sampler  sampler
-	unjudged unjudged
+	awaited    atomic.Pointer[map[string]bool]
+	ticker     ticker
+	sampler    sampler
+	unjudged   unjudged
+	turnedAway turnedAway
 	// ledgerMu is taken before mu.
 	ledgerMu sync.Mutex
 	ledger   *shard.Ledger
@@ -112,6 +113,7 @@ func Start(cfg Config) (*Group, error) {
 	loops.Go(func() { g.propose(ctx) })
 	loops.Go(func() { g.acknowledge(ctx) })
 	loops.Go(func() { g.watchPressure(ctx) })
+	loops.Go(func() { g.reportKnocks(ctx) })
 	loops.Go(func() { g.watchAgreement(ctx) })
 	g.stop = func() { cancel(); loops.Wait() }
 	return g, nil
@@ -240,7 +242,8 @@ var OverBudget = wire.Outcome{Code: wire.Overloaded, Message: "the disk budget i
 
 // Submit offers a frame, as ingest.Sink does.
 func (g *Group) Submit(f *event.Frame, r ingest.Receipt) {
-	if !g.Machine.Admits(f.Process) && !g.Machine.Grants(f.Process) {
+	if !g.Machine.Takes(f) {
+		g.turnedAway.note(f)
 		Refuse(f, r, OverBudget)
 		return
 	}

@@ -1,0 +1,53 @@
+package shard
+
+import "github.com/skewmon/skewmon/internal/model/event"
+
+// A full shard must not seal a process for a silence that it has imposed. So those that it waits for
+// may always save their next frame, one at a turn.
+
+// Next names the event with which a process goes on.
+type Next struct{ Incarnation, Seq uint64 }
+
+// reaches reports whether a frame that begins at n leaves out nothing before the next event.
+func (n Next) reaches(next Next) bool {
+	return n.Seq == 1 || n.Incarnation == next.Incarnation && n.Seq <= next.Seq
+}
+
+// Takes reports whether the disk budget lets a frame in.
+func (m *Machine) Takes(f *event.Frame) bool {
+	if m.Admits(f.Process) {
+		return true
+	}
+	offered := Next{f.Incarnation, f.Seq}
+	if turn, awaited := m.laggards()[f.Process]; awaited && offered.reaches(turn) {
+		return true
+	}
+	turn, granted := m.pleas.granted(f.Process)
+	return granted && (offered.reaches(turn) || !m.gauges.overdrawn.Load())
+}
+
+// laggards returns whom the oldest step waits for while the budget is used up, and where each stood when that was found.
+func (m *Machine) laggards() map[string]Next {
+	if laggards := m.gauges.laggards.Load(); laggards != nil && m.gauges.full.Load() {
+		return *laggards
+	}
+	return nil
+}
+
+// overdrawn reports whether the laggards must take turns.
+func (m *Machine) overdrawn() bool { return m.filled(steps + 1) }
+
+// overdraftSpent reports whether the laggards have had all the room that there is for them.
+func (m *Machine) overdraftSpent() bool {
+	r := &m.retention
+	return r.filledTo > 0 && m.chargedBytes() >= r.filledTo+r.budget/steps*overdraftSteps
+}
+
+// noteFill leaves what was under way as the shard filled out of the laggards' overdraft.
+func (m *Machine) noteFill() {
+	if r := &m.retention; !m.filled(steps) {
+		r.filledTo = 0
+	} else if r.filledTo == 0 {
+		r.filledTo = m.chargedBytes()
+	}
+}
