@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
@@ -22,10 +23,16 @@ const (
 )
 
 var (
-	inheritanceCall = shardCall[none, logEnds]{"inheritance", quickWait}
+	inheritanceCall = shardCall[none, heritage]{"inheritance", slowWait}
 	rejudgeCall     = shardCall[entry.Rejudge, none]{"rejudge", slowWait}
 	regateCall      = shardCall[placement.Parting, none]{"regate", quickWait}
 )
+
+// heritage describes a child's verdicts, and the rules that they may be of.
+type heritage struct {
+	Ends   logEnds
+	Narrow placement.Narrow
+}
 
 // forecast tells a restored parent's node whether the child will be forked there.
 type forecast struct {
@@ -43,7 +50,7 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, 
 	if err != nil {
 		return nil, err
 	}
-	var kept logEnds
+	var kept heritage
 	if copied {
 		// The child may need those nodes for its quorum, or may not.
 		_ = n.foretell(ctx, roster.Addresses(parent.All()), forecast{Child: child})
@@ -55,15 +62,16 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, 
 	} else {
 		return nil, errNotServing
 	}
+	wide := h.addKinds(kept.Narrow).WideRules()
 	// The last verdict must stay the last until the split.
 	if _, err := h.holdJudging(ctx, entry.Hold(h.Machine.Rules().Version+1)); err != nil {
 		return nil, err
 	}
 	_, last := h.Machine.Verdicts().Bounds()
-	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters, Wide: h.wideRules()}
+	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters, Wide: wide}
 	if copied {
-		shared, after := h.Machine.Eras().Shared(kept.Eras, last), roster.Shards[child].After
-		if parting.Common = min(last, max(kept.Expired, shared), after); shared < min(kept.Expired, after) {
+		shared, after := h.Machine.Eras().Shared(kept.Ends.Eras, last), roster.Shards[child].After
+		if parting.Common = min(last, max(kept.Ends.Expired, shared), after); shared < min(kept.Ends.Expired, after) {
 			if err := h.askRejudging(ctx, parting, shared, plan); err != nil {
 				return nil, err
 			}
@@ -91,18 +99,18 @@ func (h *held) rejudge(ctx context.Context, r entry.Rejudge) (none, error) {
 	return false, err
 }
 
-// wideRules names the `all` rules by which the shard has judged since its archive, or has yet to.
-func (h *held) wideRules() []string {
-	own, newest := h.Machine.Rules(), h.n.view.Load().rules
-	outgone, _ := outgoneOf(own)()
-	sets := []*rules.Set{outgone, own.Set, newest.Set}
-	for _, past := range newest.Earlier {
-		if past.Version > own.Version {
-			set, _ := rules.ParseSaved(past.Terms()) // One that a restore has lost names nothing.
-			sets = append(sets, set)
+// addKinds adds those of all the rules that the shard has had. What its node has heard may be more, or less.
+func (h *held) addKinds(others placement.Narrow) placement.Narrow {
+	narrow := placement.Narrow{}
+	maps.Copy(narrow, others)
+	own := h.Machine.Rules()
+	narrow.Add(own.Set)
+	for _, past := range own.Earlier {
+		if set, err := rules.ParseSaved(past.Terms()); err == nil {
+			narrow.Add(set)
 		}
 	}
-	return placement.WideRules(slices.DeleteFunc(sets, func(set *rules.Set) bool { return set == nil })...)
+	return narrow
 }
 
 // anyCopy reports whether one of the nodes has anything of a shard. It takes them all to say no.
@@ -188,11 +196,11 @@ func (n *Node) makeWay(child int) error {
 }
 
 // inheritance says which of its parent's verdicts the shard has.
-func (h *held) inheritance(ctx context.Context, _ none) (logEnds, error) {
+func (h *held) inheritance(ctx context.Context, _ none) (heritage, error) {
 	if err := h.catchUp(ctx); err != nil || h.Machine.Descent().Shard != h.shard {
-		return logEnds{}, errNotServing
+		return heritage{}, errNotServing
 	}
-	return h.ends(), nil
+	return heritage{h.ends(), h.addKinds(nil)}, nil
 }
 
 func (h *held) regate(ctx context.Context, p placement.Parting) (none, error) {

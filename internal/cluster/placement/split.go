@@ -212,15 +212,19 @@ type Parting struct {
 	Wide []string
 }
 
-// WideRules lists the names that the sets give only to `all` rules. Verdicts do not tell the kind of their rule,
-// so a name that has had both kinds is left out: its copies may then repeat, but no pair's verdict is lost.
-func WideRules(sets ...*rules.Set) (names []string) {
-	narrow := map[string]bool{}
-	for _, set := range sets {
-		for _, rule := range set.Rules {
-			narrow[rule.Name] = narrow[rule.Name] || rule.Over != rules.All
-		}
+// Narrow says, for each name of a rule, whether any version of it was over two processes.
+type Narrow map[string]bool
+
+// Add takes in a version.
+func (narrow Narrow) Add(set *rules.Set) {
+	for _, rule := range set.Rules {
+		narrow[rule.Name] = narrow[rule.Name] || rule.Over != rules.All
 	}
+}
+
+// WideRules lists the names that only `all` rules have had. Verdicts do not tell the kind of their rule,
+// so a name that has had both kinds is left out: its copies may then repeat, but no pair's verdict is lost.
+func (narrow Narrow) WideRules() (names []string) {
 	for name, is := range narrow {
 		if !is {
 			names = append(names, name)
