@@ -25,9 +25,13 @@ func (d *Detector) noteSetback(is *presence, back track.Setback) {
 	is.moveBack(back.To)
 	for r, g := range d.openTenures {
 		switch {
-		case g.vacant && g.whole == nil:
-			g.until = max(min(g.until, back.To), g.since)
-		case !g.vacant && r.over == rules.All && g.decided >= back.From-r.reach():
+		case g.vacant:
+			if g.until = max(min(g.until, back.To), g.since); g.whole != nil {
+				// The group's own search takes over.
+				g.whole.endBy(max(g.until, g.whole.decidedTo()))
+				d.schedule(g.whole)
+			}
+		case r.over == rules.All && g.decided >= back.From-r.reach():
 			d.rewindEmpty(g, back.To)
 		}
 	}
