@@ -24,14 +24,32 @@ When a frame's arrival falls along with its labels, the dates that arrivals had 
 `TestANewcomerIsJudgedByARuleThatWasAddedWhileTheClustersTimeWasFast` shows it under five kinds of rule. The same test found that a new copy replayed an old setback, so copies do not count (`TestACopyThatReplaysASetbackBringsNoChangeForward`). It also found that an `all` rule whose search had not reached
 the change kept its old version, and that the test had been retimed past that case. The old version now gives way at the fall, and the test has both timings.
 That at first also applied a change that was made after the fall, as a third test found (`TestAPairThatReturnsAfterASetbackKeepsItsRuleUntilTheChangesDate`).
-Only the judge's dates move, not those that `explain` and `status` read, and only in a shard that is home to a measured process.
 
-**Still open.** A shard that only copies its measured processes keeps the old dates. `TestAShardOfCopiesJudgesANewcomerByTheRuleThatWasAddedWhileTheTimeWasFast` is expected to fail.
-Counting copies was tried, and brought scheduled changes forward. What is left to try is one decision for the cluster, in shard 0's log, which would also mend `explain` and `status`.
-An independent test found that an `all` rule over a pattern reports nothing if its members closed before the fall and return after it. `TestAGroupWhoseMembersReturnAfterASetbackIsJudged` is expected to fail, and the cause has not been traced.
-Nothing has been tried for the time that was still to be judged at the fall, or for a large group's stall, and neither has a test of its own.
+**Other shards.** That moved only the judge's dates, not those that `explain` and `status` read, and only in a shard that is home to a measured process. Counting copies brought scheduled changes forward.
+So each shard's leader now logs the cluster's time when it crosses a version's date, either way (`shard/setback.go`). It does so only while most references agree, and a reading that is out of date is dropped.
+A shard that was away for both crossings takes them from another on its leader's node. The dates move at the shard's next measured frame, since an unmeasured sender's clock comes to the stated date only once.
+They then move for its unmeasured pairs and quiet groups too, or a newcomer's pair with one of those had no verdicts. `explain` goes by the dates that the shard had when it gave the verdict.
+Saving waits 0.1 s for such a fall to be logged, and each change costs each shard one more entry. See `TestAChangeStaysInForceWhenTheClustersTimeIsSetBack`, `TestASetbackBringsNoPendingChangeForward`
+and `TestAChangeStaysInForceInAShardThatIsToldOfASetback`. On three real shards, three of four new pairs had been judged by the old rule, and now none is, whether the nodes were stepped or restarted.
 
-[The oracle](oracle-weather.md) found that a pair of one measured and one unmeasured sender stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,
+**Groups that form again.** An independent test found that an `all` rule over a pattern reported nothing if its members closed before the fall and returned after it. The new search began where the last had ended, which was now in the future.
+It now begins at the first return. Members that left before the fall are cut off there, as is a search of the vacancy, and a set of members that comes again goes on from its last verdict.
+See `TestAGroupWhoseMembersReturnAfterASetbackIsJudged` and `TestNewcomersAndAMemberThatReturnsAfterASetbackAreReportedOnce`.
+
+## Still open
+
+**Time that was still to be judged** is `uncertain`. `TestABacklogFromBeforeASetbackIsJudged` is expected to fail. A fix was tried: earlier labels were shifted by the step instead of flattened, and predicates went back as far.
+That found the backlog's violation, but not those of an `all` rule's last 5 s. It also gave a false alarm: a backlog from before a change of rules was judged by the new ones, as `proven`.
+Dates and memberships would all have to shift by just the same amount, and nothing gives that amount once the nodes have restarted.
+
+**A group with no room for all its pairs**, which takes over 2,000 members, stalls. `TestAGroupWithNoRoomForAllItsPairsIsJudgedAfterASetback` is expected to fail. One of 500 kept up, at about twice the judge's usual work.
+A fix was tried, in which each guest began again at its fall and its pairs stayed quiet. Quiet spans cannot be dated 1 ns apart, so those pairs had none until the time caught up, and no `uncertain` for what was lost.
+With prompt members it found all 359 violations. When one member showed the fall 3 s late, a violation went missing, so it was not kept.
+
+**A group of only new names** has no member that shows the fall. In time that an `all` rule had decided for others, it is `uncertain` or has no verdicts. `TestAGroupOfOnlyNewNamesIsJudgedAfterASetback` is expected to fail.
+Nothing has been tried. A reading could be logged for the end of a search, as it is for a date.
+
+**A pair of one measured and one unmeasured sender.** [The oracle](oracle-weather.md) found that it stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,
 so they share no time until the step is made up. `TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair` is expected to fail.
 
 A fix was tried and undone: the unmeasured sender's labels fell as well. Its arrivals give the amount only to within its delay, so its clock then had to be doubted. In the oracle's run the mixed pair got only `uncertain`.

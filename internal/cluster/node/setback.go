@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
@@ -26,23 +25,31 @@ func (h *held) watchDates(ctx context.Context) {
 	for fallen := time.Duration(0); ctxtime.Sleep(ctx, tendEvery); {
 		taken := h.Machine.Rules()
 		now, agreed := h.n.clock.View().Agreed(socktime.Now())
-		fell := taken.SetBack(now)
+		readings := taken.MissedFall(now, h.n.takenRules)
+		fell := taken.SetBack(now) || readings != nil
 		if leader, _ := h.Replica.Leader(); !agreed || !fell {
 			fallen = 0
 		} else if leader != 0 && h.Serving() {
 			fallen += tendEvery
 		}
 		h.fallUnheeded.Store(fallen > fallWait)
-		if reading, due := taken.Reading(now); due && agreed && (!fell || fallen >= fallSettles) && h.Leads() && h.Ready() {
-			h.saveReading(ctx, reading)
+		if reading, due := taken.Reading(now); due {
+			readings = []entry.Reading{reading}
+		}
+		if readings != nil && agreed && (!fell || fallen >= fallSettles) && h.Leads() && h.Ready() {
+			h.saveReadings(ctx, readings)
 		}
 	}
 }
 
-func (h *held) saveReading(ctx context.Context, r entry.Reading) {
+func (h *held) saveReadings(ctx context.Context, readings []entry.Reading) {
 	// One that fails is still due.
-	won, _ := h.commitControl(ctx, func(b *entry.Builder) { b.Reading(r) })
-	if won && r.Now < r.Was {
+	won, _ := h.commitControl(ctx, func(b *entry.Builder) {
+		for _, r := range readings {
+			b.Reading(r)
+		}
+	})
+	if r := readings[len(readings)-1]; won && r.Now < r.Was {
 		h.log.Warn("the cluster's time has gone back before the date of a change of rules", "version", r.Version)
 	} else if won {
 		h.log.Info("the cluster's time has reached the date of a change of rules", "version", r.Version)
@@ -53,16 +60,27 @@ func (h *held) saveReading(ctx context.Context, r entry.Reading) {
 func (h *held) lacksFall(m *shard.Machine) bool {
 	taken := m.Rules()
 	now, agreed := h.n.clock.View().Agreed(socktime.Now())
-	return agreed && taken.SetBack(now) && !h.fallUnheeded.Load()
+	return agreed && (taken.SetBack(now) || taken.MissedFall(now, h.n.takenRules) != nil) && !h.fallUnheeded.Load()
 }
 
 // awaitsDate reports whether a version is still pending at a time.
 func (n *Node) awaitsDate(r *shard.Rules, now int64) bool {
-	return r.Pending && now < r.From && !slices.ContainsFunc(n.view.Load().held, func(h *held) bool {
-		if h == nil {
+	if !r.Pending || now >= r.From {
+		return false
+	}
+	for taken := range n.takenRules {
+		if taken.Version == r.Version && taken.KeptInForce() {
 			return false
 		}
-		taken := h.Machine.Rules()
-		return taken.Version == r.Version && taken.KeptInForce()
-	})
+	}
+	return true
+}
+
+// takenRules yields the rules of each replica on the node.
+func (n *Node) takenRules(yield func(shard.Rules) bool) {
+	for _, h := range n.view.Load().held {
+		if h != nil && !yield(h.Machine.Rules()) {
+			return
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -73,6 +74,23 @@ func (r *Rules) SetBack(now int64) bool { return r.hasDateIn(now+leastFall, r.ca
 // Reading returns what to tell the shard of the cluster's time, read after these rules were, and whether it needs that.
 func (r *Rules) Reading(now int64) (_ entry.Reading, due bool) {
 	return entry.Reading{Version: r.Version, Was: r.calendar.reached, Now: now}, r.SetBack(now) || r.hasDateIn(r.calendar.reached, now)
+}
+
+// MissedFall returns the readings of a fall past the newest date that another shard has, if this one was away for both.
+func (r *Rules) MissedFall(now int64, others iter.Seq[Rules]) []entry.Reading {
+	c := &r.calendar
+	date := c.sinceFor(&Past{Rules: r.Rules, Since: r.Since}, unfollowed)
+	if date <= max(now+leastFall, c.reached) {
+		return nil
+	}
+	for other := range others {
+		for _, f := range other.calendar.falls {
+			if f.version == r.Version && other.Request == r.Request && f.to <= now && date <= f.reached {
+				return []entry.Reading{{Version: r.Version, Was: c.reached, Now: f.reached}, {Version: r.Version, Was: f.reached, Now: f.to}}
+			}
+		}
+	}
+	return nil
 }
 
 // KeptInForce reports whether the newest version applies before its date, since the cluster's time was set back.

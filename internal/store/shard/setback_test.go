@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,5 +78,26 @@ func TestAFallMovesNoChangeThatWasScheduledSince(t *testing.T) {
 	m.propose(func(b *entry.Builder) { b.Reading(entry.Reading{Version: 2, Now: date}) })
 	if m.tell(n.now); m.keptInForceBy(n, true) {
 		t.Error("the change was brought forward")
+	}
+}
+
+func TestAShardThatWasAwayTakesAFallFromAnother(t *testing.T) {
+	present, away := newMember(t), newMember(t)
+	n := twoTowers(away)
+	date := present.schedule(twoTowers(present), 2, time.Hour)
+	away.schedule(n, 2, time.Hour)
+	missed := func() []entry.Reading {
+		taken := away.Rules()
+		return taken.MissedFall(n.now, slices.Values([]Rules{present.Rules(), taken}))
+	}
+	if present.tell(date); missed() != nil {
+		t.Fatal("it has missed a fall that nobody saw")
+	}
+	present.tell(n.now)
+	for _, reading := range missed() {
+		away.propose(func(b *entry.Builder) { b.Reading(reading) })
+	}
+	if missed() != nil || !away.keptInForceBy(n, true) || missed() != nil {
+		t.Error("it does not take the fall just once")
 	}
 }
