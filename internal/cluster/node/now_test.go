@@ -84,3 +84,21 @@ func TestAFollowerFromNowOutlivesAnEmptyReplicasWordOnAShard(t *testing.T) {
 		t.Errorf("the follower gets %q, %v", line, err)
 	}
 }
+
+// Slow disks keep the parent from parting from its child again, and until then the gate is past the parent's end.
+func TestAFollowerFromNowIsNotPlacedInWhatARestoredParentHasLost(t *testing.T) {
+	t.Parallel()
+	older, newer := splitSince(t)
+	for _, m := range older {
+		m.config.FS = &slowDisk{FS: m.config.FS}
+		m.onSync(func() { time.Sleep(30 * time.Millisecond) })
+	}
+	restoreToNewerRoster(t, older, newer)
+	cursor := newer[0].firstCursor(api.Now)
+	err := newer[0].settle(func(ctx context.Context) error {
+		return newer[0].Verdicts(ctx, client.Query{After: cursor}, func([]byte) error { return nil })
+	})
+	if err != nil {
+		t.Errorf("a read after %s gives %v", cursor, err)
+	}
+}

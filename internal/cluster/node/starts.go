@@ -117,9 +117,7 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 		}
 		if split := shards[shard].Split; split != nil && cursor == api.Now {
 			// What the parent decided before the split must not come after the child's later verdicts.
-			if parent := &feeds[split.Parent]; parent.after < int64(shards[shard].Gate()) {
-				parent.after, parent.eras = int64(shards[shard].Gate()), nil
-			}
+			feeds[split.Parent].skipTo(shards[shard].Gate())
 		}
 	}
 	if cursor == "" {
@@ -128,13 +126,23 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 	return feeds, nil
 }
 
+// skipTo puts a reader at a child's gate, unless it is past it. Having read nothing there, it has no era.
+func (f *feed) skipTo(gate uint64) {
+	if f.after < int64(gate) {
+		f.after, f.eras = int64(gate), nil
+	}
+}
+
+// putAt reports whether skipTo gave the reader its place.
+func (f *feed) putAt(gate uint64) bool { return f.after == int64(gate) && f.era() == 0 }
+
 // closeHoles keeps a reader from getting a predicate's verdicts from before a split, and then
 // missing those that have expired in the shard that took it over.
 func closeHoles(feeds []feed, shards []placement.Seats) {
 	for child, seats := range slices.Backward(shards) {
 		// A child that an earlier release split off starts at After, having kept none of its parent's verdicts.
 		if after := uint64(feeds[child].after); seats.Split != nil && after > seats.Gate() && after != seats.After {
-			feeds[seats.Split.Parent].after = max(feeds[seats.Split.Parent].after, int64(seats.Gate()))
+			feeds[seats.Split.Parent].skipTo(seats.Gate())
 		}
 	}
 	for child, seats := range shards {

@@ -114,12 +114,33 @@ func (s *subscription) opens(f *feed, seats placement.Seats) bool {
 	return parent.open && parent.after >= int64(seats.Gate())
 }
 
-// regate moves a feed that is not yet open, if its parent has parted from it again.
-func (s *subscription) regate(f *feed, gate uint64) {
-	if !f.open && gate != f.gate {
-		f.gate, f.after, f.eras = gate, int64(gate), nil
-		s.pull(f)
+// regate follows a gate that has moved, as the parent has parted from a shard again. It moves
+// the shard's feed if that is not yet open, and the parent's if that was put at the gate, and did not read up to it.
+func (s *subscription) regate(f *feed, seats placement.Seats) {
+	was := f.gate
+	if f.gate = seats.Gate(); f.gate == was {
+		return
 	}
+	if parent := &s.feeds[seats.Split.Parent]; parent.putAt(was) {
+		f = parent
+	} else if f.open {
+		return
+	}
+	f.after, f.eras = int64(seats.Gate()), nil
+	s.pull(f)
+}
+
+// awaitsRegate reports whether a feed that is past its shard's end was put at a gate which has yet to move.
+func (f *feed) awaitsRegate(roster *placement.Roster) bool {
+	return slices.ContainsFunc(roster.Shards, func(child placement.Seats) bool {
+		return child.Split != nil && child.Split.Parent == f.shard && f.putAt(child.Gate())
+	})
+}
+
+// isAhead knows errCursorAhead also when it comes from another node.
+func isAhead(err error) bool {
+	refusal, refused := errors.AsType[*api.Error](err)
+	return refused && refusal.Code == errCursorAhead.Code
 }
 
 // blind reports whether the node has yet to learn the plan, without which it cannot tell what to hide.
@@ -170,6 +191,10 @@ func (n *Node) parseCursor(ctx context.Context, cursor string) (ordinals []int64
 		// A reader that has yet to come to the gate may have been given its place before that moved.
 		if seats.Lost > 0 && ordinals[child] == int64(seats.After) && ordinals[seats.Split.Parent] < int64(seats.Gate()) {
 			ordinals[child] = int64(seats.Gate())
+		}
+		// So may one that was put at the gate, in a place that is no verdict's.
+		if seats.Lost > 0 && ordinals[seats.Split.Parent] == int64(seats.After) && eraIn(cursor, seats.Split.Parent) == 0 {
+			ordinals[seats.Split.Parent] = int64(seats.Gate())
 		}
 	}
 	for _, seats := range v.roster.Shards[len(ordinals):shards] {
@@ -242,8 +267,7 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 				}
 			})
 		}
-		refusal, refused := errors.AsType[*api.Error](err)
-		if ahead := refused && refusal.Code == errCursorAhead.Code; found || err != nil && !ahead {
+		if found || err != nil && !isAhead(err) {
 			return err
 		}
 	}
@@ -342,8 +366,10 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 		s.follow(roster)
 	}
 	for i := range s.feeds {
+		s.regate(&s.feeds[i], roster.Shards[i])
+	}
+	for i := range s.feeds {
 		f := &s.feeds[i]
-		s.regate(f, roster.Shards[i].Gate())
 		if f.open = s.opens(f, roster.Shards[i]); !f.open || f.after >= f.end {
 			continue
 		}
@@ -361,6 +387,8 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 			coming = true
 		case errors.Is(err, verdictlog.ErrExpired):
 			return false, errVerdictsExpired
+		case isAhead(err) && f.awaitsRegate(roster):
+			return false, api.Errorf(api.CodeNoQuorum, "shard %d is restored from before a split, and has yet to part again", f.shard)
 		case err != nil:
 			return false, fmt.Errorf("shard %d: %w", f.shard, err)
 		}
