@@ -146,7 +146,7 @@ func (l *Layout) Sources(shard int) (sources []int) {
 	}
 	for rule, homes := range l.groupHomes {
 		for _, home := range homes {
-			if home != shard && l.gathers(rule, shard, home) {
+			if home != shard && l.Gathers(rule, shard, home) {
 				sources = with(sources, home)
 			}
 		}
@@ -154,9 +154,9 @@ func (l *Layout) Sources(shard int) (sources []int) {
 	return sources
 }
 
-// gathers reports whether a shard decides some of a group rule's predicates
+// Gathers reports whether a shard decides some of a group rule's predicates
 // over members that live in home.
-func (l *Layout) gathers(rule string, shard, home int) bool {
+func (l *Layout) Gathers(rule string, shard, home int) bool {
 	if owner, wide := l.wide[rule]; wide {
 		return owner == shard
 	}
@@ -174,7 +174,7 @@ func (l *Layout) Copies(shard int, process string) bool {
 		return true
 	}
 	for i := range l.set.Rules {
-		if rule := &l.set.Rules[i]; l.gathers(rule.Name, shard, home) && rule.Includes(process) {
+		if rule := &l.set.Rules[i]; l.Gathers(rule.Name, shard, home) && rule.Includes(process) {
 			return true
 		}
 	}

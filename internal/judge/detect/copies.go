@@ -100,17 +100,22 @@ func (d *Detector) ExpiredStart(process string, need Need) (label int64, expired
 	if t == nil || t.Oldest() == 0 {
 		return 0, false
 	}
-	w, from := d.watchersOf(t), max(need.From, need.Left)
-	stints := append(slices.Clip(w.earlier), w.stint)
-	if w.faded != (event.Range{}) {
-		stints = slices.Insert(stints, 0, stint{since: w.faded.Lo, until: w.faded.Hi})
-	}
+	stints, from := d.watchersOf(t).stints(), max(need.From, need.Left)
 	if i := slices.IndexFunc(stints, func(s stint) bool { return s.until > from }); i >= 0 {
 		label = max(stints[i].since, from)
 		// If History fails, Step reports it.
 		_ = d.store.Guard(func() { expired = label < t.At(t.Oldest()).Label() })
 	}
 	return label, expired
+}
+
+// stints lists a process's, oldest first. Those that have faded are joined in one.
+func (w *watchers) stints() []stint {
+	stints := append(slices.Clip(w.earlier), w.stint)
+	if w.faded != (event.Range{}) {
+		stints = slices.Insert(stints, 0, stint{since: w.faded.Lo, until: w.faded.Hi})
+	}
+	return stints
 }
 
 // Adopt is the side of the shard that has the copy.

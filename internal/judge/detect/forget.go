@@ -15,7 +15,19 @@ type Forgotten struct {
 	Names []string
 	// IDs are those that they had, in rising order. The later IDs close the holes, and
 	// History must follow suit.
-	IDs []uint32
+	IDs   []uint32
+	Stays []Stay
+}
+
+// Stay is the time in which a process was a member of its groups, and how long ago it last saved an event.
+type Stay struct {
+	event.Range
+	Silence time.Duration
+}
+
+func (d *Detector) stayOf(t *track.Track) Stay {
+	w := d.watchersOf(t)
+	return Stay{event.Range{Lo: w.stints()[0].since, Hi: w.until}, t.Silence()}
 }
 
 // Forget removes the processes that left more than the given time ago, as Tick counts it,
@@ -31,6 +43,7 @@ func (d *Detector) Forget(age time.Duration) (gone Forgotten) {
 		for _, t := range d.store.Saving() {
 			if info, _ := t.Info(); chosen[t.Index] {
 				gone.Names, gone.IDs = append(gone.Names, t.Name), append(gone.IDs, info.ID)
+				gone.Stays = append(gone.Stays, d.stayOf(t))
 				d.bury(t, info)
 			}
 		}

@@ -18,12 +18,14 @@ func (m *Machine) keptForOthers(t *entry.Tick) time.Duration {
 }
 
 // forget removes the processes that left over the given time ago, and that nothing needs.
-func (m *Machine) forget(age time.Duration) {
+func (m *Machine) forget(age time.Duration, t *entry.Tick) {
 	gone := m.detector.Forget(age)
 	for i, name := range gone.Names {
 		if m.share.Copied != nil && m.share.Copied(name) {
 			_, events := m.history.Extent(gone.IDs[i])
 			m.forgottenCopies += events
+		} else if gone.Stays[i].Silence < t.Uncopied {
+			m.lose(name, gone.Stays[i])
 		}
 	}
 	m.history.Forget(gone.IDs)

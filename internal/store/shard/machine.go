@@ -199,6 +199,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			out.Stale = !m.control.put(item) || out.Stale
 		case *entry.Silence:
 			m.silence(item)
+		case entry.Loss:
+			m.publishLoss(item)
 		case entry.Knock:
 			m.knock(string(item))
 		case *entry.Retire:

@@ -68,6 +68,7 @@ type retention struct {
 	// sweptTo is the time of the latest mark that is to expire for that reason, or 0.
 	littered bool
 	sweptTo  time.Duration
+	losses   []loss
 }
 
 func (m *Machine) totalBytes() uint64 {
@@ -122,6 +123,7 @@ func (m *Machine) retain(t *entry.Tick) error {
 	if (grown || aged) && len(r.marks) < maxMarks {
 		m.mark()
 	}
+	m.dropLosses(t)
 	m.sweep(t)
 	defer m.noteFill()
 	for m.expiryDue(t) {
@@ -156,7 +158,7 @@ func (m *Machine) mark() {
 func (m *Machine) expire(k mark, t *entry.Tick) (done bool, err error) {
 	r, retain := &m.retention, t.Retain
 	// The last events of one that left after the mark would have to be moved, though they are too old to keep.
-	m.forget(max(min(r.now-k.at, cmp.Or(retain, r.now)), m.keptForOthers(t)))
+	m.forget(max(min(r.now-k.at, cmp.Or(retain, r.now)), m.keptForOthers(t)), t)
 	var in obstacle
 	overdue := retain > 0 && r.now-k.at-retain > m.detector.LeastSilence()
 	// To wait helps only if some predicate will get further.
@@ -235,7 +237,7 @@ func (r *retention) append(b []byte) []byte {
 	if r.littered {
 		littered = 1
 	}
-	return varint.AppendUints(appendSightings(b, r.sightings), littered, uint64(r.sweptTo), r.filledTo)
+	return varint.AppendUints(appendLosses(appendSightings(b, r.sightings), r.losses), littered, uint64(r.sweptTo), r.filledTo)
 }
 
 func (r *retention) read(in *varint.Reader, version byte) {
@@ -247,7 +249,7 @@ func (r *retention) read(in *varint.Reader, version byte) {
 	}
 	r.expired, r.marks, r.sightings = marks[0], marks[1:], nil
 	if version >= 7 {
-		r.sightings = readSightings(in)
+		r.sightings, r.losses = readSightings(in), readLosses(in)
 		r.littered, r.sweptTo, r.filledTo = in.Uint() != 0, time.Duration(in.Uint()), in.Uint()
 	}
 }

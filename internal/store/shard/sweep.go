@@ -27,7 +27,7 @@ func (m *Machine) sweep(t *entry.Tick) {
 	if !m.crowded() || r.sweeping() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
 		return
 	}
-	if m.forget(sweepAfter); r.littered && len(r.marks) < maxMarks {
+	if m.forget(sweepAfter, t); r.littered && len(r.marks) < maxMarks {
 		m.mark()
 		r.littered, r.sweptTo = false, r.now
 	}

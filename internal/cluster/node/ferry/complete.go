@@ -1,6 +1,7 @@
 package ferry
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -32,4 +33,27 @@ func (im *Importer) Uncopied(home int) (time.Duration, bool) {
 	defer c.mu.Unlock()
 	at, ever := c.at[home]
 	return time.Since(at), ever
+}
+
+// staleBy allows for a home's replica that was behind, and for a request's time under way.
+const staleBy = 2 * time.Second
+
+func (im *Importer) uncopiedAtMost(home int) time.Duration {
+	if ago, ever := im.Uncopied(home); ever {
+		return ago + staleBy
+	}
+	return math.MaxInt64
+}
+
+// addLosses tells a session of what was forgotten before it could be read. One that reads nothing is sent every frame.
+func (h *pastEntry) addLosses(q Request) {
+	if q.Once || q.Round > 0 && len(q.Behind) == 0 {
+		return
+	}
+	for _, l := range h.machine.Losses(q.Uncopied) {
+		if h.tap.layout.Gathers(l.Rule, q.For, l.Home) {
+			h.Loss(l)
+			h.items++
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -92,10 +93,8 @@ func TestAShardThatWasAwayHasAGapWhereAProcessCameAndWent(t *testing.T) {
 	}
 }
 
-// So many come and go that their last events alone would outgrow the home's budget.
-func TestAShardThatWasAwayLearnsOfEveryNameThatCameAndWent(t *testing.T) {
-	t.Parallel()
-	bug, c := knownbug.Open(t, "expired-before-copied"), newCrossing(t, webPairs)
+// churn has so many come and go that their last events alone would outgrow the home's budget.
+func (c *crossing) churn() {
 	for crowd := range 4 {
 		c.commit(c.home, func(b *entry.Builder) {
 			for i := 2000 * crowd; i < 2000*(crowd+1); i++ {
@@ -108,6 +107,68 @@ func TestAShardThatWasAwayLearnsOfEveryNameThatCameAndWent(t *testing.T) {
 		})
 		c.squeeze(c.member(), 0)
 	}
+}
+
+// namelessGaps returns their times.
+func (c *crossing) namelessGaps() (gaps []event.Range) {
+	_, err := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil).Read(func(v *verdict.Verdict) {
+		if v.Rule == "r/via/shard-0-to-1" && v.Reason == verdict.Gap {
+			gaps = append(gaps, event.Range{Lo: v.From, Hi: v.To})
+		}
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return gaps
+}
+
+// copyOnce runs the importer until it has all that the home keeps.
+func (c *crossing) copyOnce() {
+	began := time.Now()
+	defer c.run()()
+	await.Until(c.t, "the copies", func() bool {
+		waited := time.Since(began)
+		ago, ever := c.importer.Uncopied(0)
+		return ever && ago < waited
+	})
+}
+
+func TestAShardThatWasAwayHasOneGapForTheNamesThatWereForgotten(t *testing.T) {
+	t.Parallel()
+	c := newCrossing(t, webPairs)
+	c.away.Store(int64(time.Hour))
+	c.churn()
+	c.copyOnce()
+	// So would a new leader begin.
+	c.importer.complete.at = nil
+	c.copyOnce()
+	gaps := c.namelessGaps()
+	if len(gaps) != 1 {
+		t.Fatalf("the gaps are %v", gaps)
+	}
+	for i := range 8000 {
+		name, at := fmt.Sprint("web-", i), int64(100*i)*1e6
+		if _, known := c.importer.Group.Machine.Process(name); !known && c.layout.Home(name) == 0 && (at < gaps[0].Lo || at > gaps[0].Hi) {
+			t.Fatalf("nothing tells of %s, since the gap is %v", name, gaps[0])
+		}
+	}
+}
+
+func TestAShardThatKeptUpHasNoGapForTheNamesThatWereForgotten(t *testing.T) {
+	t.Parallel()
+	c := newCrossing(t, webPairs)
+	c.away.Store(int64(time.Hour))
+	c.churn()
+	c.importer.complete.note(0, &Request{}, time.Now())
+	if c.copyOnce(); len(c.namelessGaps()) > 0 {
+		t.Errorf("the gaps are %v", c.namelessGaps())
+	}
+}
+
+func TestAShardThatWasAwayLearnsOfEveryNameThatCameAndWent(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Open(t, "expired-before-copied"), newCrossing(t, webPairs)
+	c.churn()
 	c.catchUp()
 	if _, known := c.importer.Group.Machine.Process(c.member()); !known {
 		bug.Shows("nothing tells of the first")

@@ -74,6 +74,8 @@ type Request struct {
 	Undecided Undecided
 	// Stop lists the relays that are no longer wanted.
 	Stop []string
+	// Uncopied is how long ago the importer last had all that it needs.
+	Uncopied time.Duration
 
 	// rules is the version that the last reply went by, and call the last that the session has carried.
 	rules, call uint64
@@ -301,6 +303,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 			return Reply{}, err
 		}
 	}
+	past.addLosses(q)
 	if reply.Behind = past.behind; past.items > 0 {
 		reply.Entries = append(reply.Entries, past.Bytes())
 	}

@@ -213,6 +213,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 			asked.note(&q)
 			im.awaitRoom(ctx)
 			im.heard.put(&q)
+			q.Uncopied = im.uncopiedAtMost(home)
 			if err := im.round(ctx, home, &q); err != nil {
 				im.Log.Debug("copying starts again", "from", home, "error", err)
 				break

@@ -33,6 +33,8 @@ type crossing struct {
 	importer *Importer
 	// disk is the importer's budget, and homeDisk the home's.
 	disk, homeDisk atomic.Uint64
+	// away is how long ago the ticks say that some shard last copied.
+	away atomic.Int64
 }
 
 func newCrossing(t *testing.T, source string) *crossing {
@@ -67,7 +69,10 @@ func newCrossing(t *testing.T, source string) *crossing {
 func (c *crossing) start(number int, first entry.Rules, applied func(*shard.Outcome)) *host.Group {
 	g, err := host.Start(host.Config{
 		Lineage: []int{number}, Replica: replica.Config{ID: 1, Members: []uint64{1}, FS: vfs.NewMem(1), Dir: "shard", Logger: slog.New(slog.DiscardHandler)},
-		Limits: func() entry.Tick { return entry.Tick{Disk: []uint64{c.homeDisk.Load(), c.disk.Load()}[number]} }, Stages: host.NewStages(time.Now().UnixNano),
+		Limits: func() entry.Tick {
+			return entry.Tick{Disk: []uint64{c.homeDisk.Load(), c.disk.Load()}[number], Uncopied: time.Duration(c.away.Load())}
+		},
+		Stages:  host.NewStages(time.Now().UnixNano),
 		Applied: applied, Withdrawn: func() {}, Starting: func() bool { return false },
 		Ask: func(context.Context, host.Question) map[uint64]host.Answer { return nil },
 	})

@@ -38,7 +38,7 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Belie, Reading, *Rejudge, *Standing, Knock or Gathered that is valid until the next call, or nil at the end.
+// *Belie, Reading, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked, uncopied uint64
 	for r := &d.r; item == nil && r.Len() > 0; {
@@ -74,6 +74,8 @@ func (d *Decoder) Next() (item any) {
 			item = &Put{r.Text(), r.Bytes(), r.Uint()}
 		case tagSilence:
 			item = &Silence{r.Text(), r.Uint(), r.Uint(), time.Duration(r.Uint())}
+		case tagLoss:
+			item = ReadLoss(r)
 		case tagKnock:
 			item = Knock(r.Text())
 		case tagRetire:

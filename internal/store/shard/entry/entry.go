@@ -60,6 +60,7 @@ const (
 	tagKnock
 	tagRejudge
 	tagReading
+	tagLoss
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others

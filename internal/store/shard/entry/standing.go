@@ -61,3 +61,23 @@ func readStanding(r *varint.Reader) *Standing {
 	}
 	return s
 }
+
+// Loss is a time in which a rule had members that their home has since forgotten, perhaps before they were copied.
+type Loss struct {
+	Home int
+	Rule string
+	event.Range
+}
+
+// Loss adds word of a loss.
+func (b *Builder) Loss(l Loss) { b.b = l.Append(append(b.b, tagLoss)) }
+
+// Append encodes the loss.
+func (l Loss) Append(b []byte) []byte {
+	return varint.AppendInts(varint.AppendBytes(varint.AppendUints(b, uint64(l.Home)), l.Rule), l.Lo, l.Hi)
+}
+
+// ReadLoss reads what Append wrote.
+func ReadLoss(r *varint.Reader) Loss {
+	return Loss{int(r.Uint()), r.Text(), event.Range{Lo: r.Int(), Hi: r.Int()}}
+}
