@@ -151,3 +151,24 @@ func TestATinyLeaverHasNobodySealed(t *testing.T) {
 		t.Error("b was sealed, which frees nothing")
 	}
 }
+
+// The index has the state with which each chunk begins, so it grows much faster than the log.
+func TestHeartbeatsAfterLargeStatesDoNotOutgrowTheDiskBudget(t *testing.T) {
+	t.Parallel()
+	const disk = 1 << 20
+	m := newMember(t)
+	s := newStory(t, entry.Version, "epsilon: 5ms\nrules:\n  - {name: other, over: pairs, processes: [a, b], when: a.x == b.x}\n", m)
+	fields := fmt.Sprintf(`"state":{"pad":%q}`, strings.Repeat("x", 15<<10))
+	for range 100 {
+		s.now += 1e9
+		for _, process := range numbered("p", 25) {
+			s.send(process, s.now, fields)
+			s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: time.Second / 25, Disk: disk}) })
+		}
+		fields = ""
+		m.checkpoint()
+		if m.restart(); m.Usage().Bytes > disk {
+			t.Fatalf("it holds %+v", m.Usage())
+		}
+	}
+}

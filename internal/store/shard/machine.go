@@ -266,6 +266,7 @@ func (m *Machine) addFrames() error {
 		}
 		m.offers = append(m.offers, o)
 	}
+	spooled := m.spools[historySpool].End()
 	m.detector.AddAll(m.offers, func(i int) {
 		f, r := &frames[i], &m.offers[i].Result
 		if f.Handle == 0 && m.streams.Handle(f.Stream) == 0 {
@@ -275,6 +276,7 @@ func (m *Machine) addFrames() error {
 		m.history.Record(r.Process, r.Pos, r.Memo, out.Index, f)
 		m.events += uint64(f.Count)
 	})
+	m.retention.indexed += m.spools[historySpool].End() - spooled
 	for i := range m.offers {
 		out.Results = append(out.Results, m.offers[i].Result)
 	}

@@ -48,6 +48,7 @@ type mark struct {
 	epoch, verdict    uint64
 	// The spools each start a file here.
 	historyEnd, verdictEnd uint64
+	indexed                uint64
 }
 
 func (k *mark) bytes() uint64 { return k.logged + k.historyEnd + k.verdictEnd }
@@ -57,6 +58,8 @@ func (k *mark) bytes() uint64 { return k.logged + k.historyEnd + k.verdictEnd }
 type retention struct {
 	now, triedAt, rest time.Duration
 	logged, budget     uint64
+	// indexed is what saving events has added to the history spool, as opposed to copying them forward.
+	indexed uint64
 	// expired is the newest mark that has expired, and marks are the later ones.
 	expired mark
 	marks   []mark
@@ -110,6 +113,13 @@ func (m *Machine) filled(n uint64) bool {
 	return m.retention.budget > 0 && m.chargedBytes() >= m.retention.budget/steps*n
 }
 
+// needsRoom reports whether the disk budget calls for an expiry. The whole index counts towards that, since expiry frees it.
+func (m *Machine) needsRoom() bool {
+	r := &m.retention
+	copied := m.spooledBytes() - (r.indexed - r.expired.indexed)
+	return r.budget > 0 && m.keptBytes()-min(m.unchargedBytes(), copied) >= r.budget/steps*expireAt
+}
+
 // retain runs at every tick.
 func (m *Machine) retain(t *entry.Tick) error {
 	r := &m.retention
@@ -141,7 +151,7 @@ func (m *Machine) expiryDue(t *entry.Tick) bool {
 	if waited := r.now - r.triedAt; waited < r.rest && (waited < hurriedRest || !m.filled(sealAt)) {
 		return false
 	}
-	return len(r.marks) > 0 && m.filled(expireAt) || r.sweeping() && r.now-r.sweptTo >= sweepAfter ||
+	return len(r.marks) > 0 && m.needsRoom() || r.sweeping() && r.now-r.sweptTo >= sweepAfter ||
 		len(r.marks) > 1 && t.Retain > 0 && r.now-r.marks[1].at >= max(t.Retain, t.Uncopied)
 }
 
@@ -150,7 +160,7 @@ func (m *Machine) mark() {
 	r := &m.retention
 	r.marks = append(r.marks, mark{
 		at: r.now, nextEntry: m.outcome.Index, logged: r.logged, epoch: m.history.Mark(), verdict: m.verdicts.Mark(),
-		historyEnd: m.spools[historySpool].Roll(), verdictEnd: m.spools[verdictSpool].Roll(),
+		historyEnd: m.spools[historySpool].Roll(), verdictEnd: m.spools[verdictSpool].Roll(), indexed: r.indexed,
 	})
 }
 
@@ -169,7 +179,7 @@ func (m *Machine) expire(k mark, t *entry.Tick) (done bool, err error) {
 		return !m.filled(sealAt) || busy || len(in.laggards) > 0
 	}
 	progress, moved, err := m.history.Expire(history.Expiry{
-		Epoch: k.epoch, Gentle: !m.filled(expireAt), Sparing: m.overflows(), Yields: yields, Needs: m.detector.Needs, Expired: m.detector.Expire,
+		Epoch: k.epoch, Gentle: !m.needsRoom(), Sparing: m.overflows(), Yields: yields, Needs: m.detector.Needs, Expired: m.detector.Expire,
 	})
 	r.triedAt, r.rest = r.now, time.Duration(moved)*movedRest
 	switch progress {
@@ -231,13 +241,13 @@ func (m *Machine) press(in obstacle, age time.Duration, overdue bool) {
 func (r *retention) append(b []byte) []byte {
 	b = varint.AppendUints(b, uint64(r.now), uint64(r.triedAt), uint64(r.rest), r.logged, r.budget, uint64(len(r.marks)))
 	for _, k := range append([]mark{r.expired}, r.marks...) {
-		b = varint.AppendUints(b, uint64(k.at), k.nextEntry, k.logged, k.epoch, k.verdict, k.historyEnd, k.verdictEnd)
+		b = varint.AppendUints(b, uint64(k.at), k.nextEntry, k.logged, k.epoch, k.verdict, k.historyEnd, k.verdictEnd, k.indexed)
 	}
 	littered := uint64(0)
 	if r.littered {
 		littered = 1
 	}
-	return varint.AppendUints(appendLosses(appendSightings(b, r.sightings), r.losses), littered, uint64(r.sweptTo), r.filledTo)
+	return varint.AppendUints(appendLosses(appendSightings(b, r.sightings), r.losses), littered, uint64(r.sweptTo), r.filledTo, r.indexed)
 }
 
 func (r *retention) read(in *varint.Reader, version byte) {
@@ -245,12 +255,15 @@ func (r *retention) read(in *varint.Reader, version byte) {
 	r.logged, r.budget = in.Uint(), in.Uint()
 	marks := make([]mark, 1+in.Count())
 	for i := range marks {
-		marks[i] = mark{time.Duration(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()}
+		marks[i] = mark{time.Duration(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), 0}
+		if version >= 7 {
+			marks[i].indexed = in.Uint()
+		}
 	}
 	r.expired, r.marks, r.sightings = marks[0], marks[1:], nil
 	if version >= 7 {
 		r.sightings, r.losses = readSightings(in), readLosses(in)
-		r.littered, r.sweptTo, r.filledTo = in.Uint() != 0, time.Duration(in.Uint()), in.Uint()
+		r.littered, r.sweptTo, r.filledTo, r.indexed = in.Uint() != 0, time.Duration(in.Uint()), in.Uint(), in.Uint()
 	}
 }
 
