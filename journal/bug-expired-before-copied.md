@@ -19,4 +19,10 @@ That gap includes any absences between expired runs. `TestAShardThatWasAwayHasAG
 A verdict names its processes, and a bounded disk cannot hold any number of names. Take two outages in which more names come and go than it can tell apart, and which differ in one of them: they leave the same folder,
 and only one is owed a gap under that name. The ways out are to outgrow `--disk`, or to refuse a healthy shard's new processes and lose their events. Both break a promise that matters more.
 
-An independent check accepted this for a gap under each name. **Two partial fixes are left to try:** one nameless `uncertain` for the rule, and keeping only a name and its span, which take far less than its last events.
+An independent check accepted this for a gap under each name.
+
+**Narrowed: the loss is no longer silent.** For each rule, the home keeps one span over the members that it forgot too soon, until every shard has caught up. A copying session that may lack them is told, and its shard publishes
+an `uncertain` `gap` under `RULE/via/shard-A-to-B`. `TestAShardThatWasAwayHasOneGapForTheNamesThatWereForgotten` shows it. On six processes, with three killed and `--disk 2MiB`, 18 s that had no verdict are now such a gap.
+It was not repeated after a restart, and with none killed there was none. A new leader does not know how far the last one had copied, so it may give a gap for names that were judged.
+
+**Not built:** to keep only a name and its span. By the argument above that only raises the number of names at which they are lost, and it would reveal no violation.
