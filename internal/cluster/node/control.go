@@ -138,6 +138,9 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 			return api.RulesVersion{}, err
 		}
 		// After a restore, another shard may have had newer rules.
+		if err := h.n.checkRoll(ctx); err != nil {
+			return api.RulesVersion{}, err
+		}
 		if err := h.catchUpWithRules(ctx); err != nil {
 			return api.RulesVersion{}, err
 		}

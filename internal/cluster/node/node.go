@@ -93,6 +93,7 @@ type Node struct {
 	filters filters
 	rivals  *rivals
 	nursery nursery
+	roll    roll
 
 	view atomic.Pointer[view]
 	// arranging is held while the next view is made.
@@ -214,6 +215,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	askApart.Handle(n.calls, n.answerApart)
 	askRuns.Handle(n.calls, n.tellRuns)
 	tellApart.Handle(n.calls, n.hearApart)
+	rollCall.handle(n, (*held).tellRoll)
 	regateCall.handle(n, (*held).regate)
 	inheritanceCall.handle(n, (*held).inheritance)
 	rejudgeCall.handle(n, (*held).rejudge)
@@ -248,7 +250,7 @@ func (n *Node) serve() error {
 	n.accept(n.port.Service(raftService), func(conn net.Conn) {
 		_ = transport.Receive(conn, n.receive, n.arriving) // The sender logs a broken link.
 	})
-	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run, n.spreadContests, n.settleDoubts} {
+	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run, n.spreadContests, n.settleDoubts, n.keepRoll} {
 		n.tasks.Go(func() { run(n.life) })
 	}
 	return nil

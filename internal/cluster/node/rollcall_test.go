@@ -1,0 +1,57 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// restoreAround stops the cluster, and puts one shard's nodes back to what they held before the changes.
+func restoreAround(members, older []*member, changes func()) {
+	backups := map[*member]*vfs.Mem{}
+	for _, m := range older {
+		backups[m] = m.disk().Crash()
+	}
+	changes()
+	stopAll(members)
+	for m, backup := range backups {
+		m.config.FS = backup
+	}
+}
+
+func TestAChangeAfterARestoreOutranksTheRulesInEveryArchive(t *testing.T) {
+	t.Parallel()
+	members, pair := startAll(plan(t, 6, 2, forbidding(1))), pairsByShard(t)[1]
+	older, newer := holders(members, 0), holders(members, 1)
+	m := older[0]
+	m.send(tuned(pair, 1, 0, 0))
+	restoreAround(members, older, func() { m.changeRules(forbidding(2), 0) })
+	startAll(older)
+	var refused error
+	await.Until(t, "an answer from shard 0", func() bool {
+		refused = m.Call(t.Context(), "PUT", "/v1/rules", []byte(forbidding(3)), new(any))
+		return refused == nil || strings.Contains(refused.Error(), "shard 1 may have newer rules")
+	})
+	if startAll(newer); refused != nil {
+		m.changeRules(forbidding(3), 0)
+	}
+	m.send(tuned(pair, 3, 0, 2, 0, 3, 0, 0))
+	m.expectViolatedAt(pair, 6)
+}
+
+func TestRulesChangeWithoutAShardAfterShard0RestartsInTurn(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 6, 2, forbidding(1)))
+	control, away := holders(members, 0), holders(members, 1)
+	stopAll(away)
+	for one := range slices.Chunk(control, 1) {
+		stopAll(one)
+		startAll(one)
+	}
+	if made := control[0].changeRules(forbidding(2), 0); made.Version != 2 || !slices.Equal(made.Unreached, []int{1}) {
+		t.Errorf("got %+v", made)
+	}
+}
