@@ -147,7 +147,7 @@ func (t *Track) followChains(e At, steps int) int {
 		return 0
 	}
 	since, latent, urgent := noSearch, t.seeksLatent(), e.Has(Dragged)
-	ahead := e.hlcAhead() && (!e.Has(Bad) || excusable(e))
+	ahead := e.hlcAhead() && (!e.Has(Bad) || !e.FromSDK() && !mustMove(e, e.Drag()/2) && !e.leapt())
 	if ahead && (urgent || latent) {
 		since = e.Point().Time + 1
 	} else if ahead {

@@ -52,7 +52,7 @@ func (d *Dispute) receipt(t *Track) At {
 // DisputeOf returns the dispute that e begins with one of its EarlyStamps.
 func DisputeOf(e At, early event.Stamp) Dispute {
 	d := Dispute{Sent: early, received: e.Pos(), lead: early.Time - e.Point().Time}
-	d.badReceiver.note(e)
+	d.badReceiver.note(e, &d.badSender, d.lead/2)
 	return d
 }
 
@@ -95,9 +95,8 @@ func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 // SettledBy reports whether the dispute ends with the receiver's event e. sender is
 // the other process's last event by then, if it has one.
 func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
-	// A clock that was known to be wrong explains the message, and stays in doubt by itself. See badEnd.
 	received := d.receipt(e.Track())
-	d.badReceiver.note(received)
+	d.badReceiver.note(received, &d.badSender, d.lead/2)
 	answered := d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon)
 	if answered && !d.lasts(e, sender, epsilon) || d.badReceiver.moved(e, d.lead/2) {
 		return true
@@ -118,6 +117,10 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	if d.badSender.moved(sender, -d.lead/2) || d.steppedBack(sender) {
 		return true
 	}
+	if d.badSender.bad || d.badReceiver.bad {
+		// The message was not checked against offsets, so they confirm nothing.
+		return bothMeasured(sender, e) && !d.lasts(e, sender, epsilon)
+	}
 	if !saved {
 		return false
 	}
@@ -127,7 +130,7 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	if confirmed && !d.suspected && e.Pos() > d.received {
 		return true
 	}
-	if !d.explained(sent, received, epsilon) || d.badSender.bad || d.badReceiver.bad {
+	if !d.explained(sent, received, epsilon) {
 		return false
 	}
 	// Coarse bounds that only just showed the skew will not go on showing it.
@@ -146,7 +149,7 @@ func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
 
 // Visit saves or restores the dispute.
 func (d *Dispute) Visit(c *serial.Codec) {
-	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badSender.timed, &d.badReceiver.bad, &d.badReceiver.timed, &d.noted, &d.compares); d.Sent.Full {
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badReceiver.bad, &d.noted, &d.compares); d.Sent.Full {
 		c.String(&d.Sent.Process)
 		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
 		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
@@ -155,11 +158,8 @@ func (d *Dispute) Visit(c *serial.Codec) {
 		serial.Ints(c, &d.shown, &d.steps, &d.then.Lo, &d.then.Hi)
 		serial.Ints(c, &d.notedAt)
 	}
-	for _, end := range []*badEnd{&d.badSender, &d.badReceiver} {
-		if end.bad {
-			serial.Ints(c, &end.lead)
-		}
-	}
+	d.badSender.visit(c)
+	d.badReceiver.visit(c)
 }
 
 // feud sums up a process's disputes with one sender, for a predicate that starts among them.

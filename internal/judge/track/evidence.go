@@ -11,7 +11,7 @@ import (
 // weigh takes in what an event says of its clock, and reports whether that changed.
 func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (changed bool) {
 	p := e.Point()
-	if live && w.begun && !w.measured {
+	if live && w.begun && (!w.measured || n.Step != 0) {
 		w.noteStep(e, n.Step, arrived, epsilon)
 	}
 	if w.restart {
@@ -346,6 +346,9 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 		}
 		if clock.Shift = w.unmeasuredShift(p.Time, epsilon); m.Arrived != 0 {
 			w.arrivals.describe(clock, w.leadBeforeLeap, m.Arrived, epsilon)
+			if clock.promptest = grains(w.topLead); !w.guessed && w.arrivals.last != 0 {
+				clock.promptest = grains(max(w.topLead, w.arrivals.path.best[0], w.arrivals.path.best[1]))
+			}
 			w.catchUp(clock, min(w.leadBeforeLeap, 0), epsilon)
 		}
 	}

@@ -11,60 +11,64 @@ func (d *Dispute) explained(sent, received At, epsilon int64) bool {
 		contradicts(event.Reading{Time: d.Sent.Time, HLC: d.Sent.HLC}, sent))
 }
 
-// KnownSkewed reports whether more than the sender's arrivals show that the clocks of a message's two ends were skewed.
+// KnownSkewed reports whether more than the sender's arrivals show that the clocks of a message's two ends were skewed,
+// and their bounds allow for half of its lead.
 func KnownSkewed(sent, received At, epsilon int64) bool {
-	return Agree(sent.Clock(), received.Clock(), epsilon) == Skewed && !onlyLeadShows(sent, received, epsilon)
+	return accountsFor(sent, received, leadOf(sent, received), epsilon)
+}
+
+func accountsFor(sent, received At, lead, epsilon int64) bool {
+	a := *sent.Clock()
+	a.lead.shown = 0
+	if Agree(&a, received.Clock(), epsilon) != Skewed || excusable(sent, received, lead) {
+		return false
+	}
+	r, shared := between(&a, received.Clock(), epsilon)
+	return shared || r.Hi >= lead/2 || sent.Has(Bad) || received.Has(Bad)
 }
 
 // onlyLeadShows reports whether nothing but the sender's arrivals shows that.
 func onlyLeadShows(sent, received At, epsilon int64) bool {
-	if sent.Has(Bad) || !sent.Clock().Lead().outruns(received.Clock().Lead(), epsilon) {
+	return !sent.Has(Bad) && sent.Clock().Lead().outruns(received.Clock().Lead(), epsilon) && !KnownSkewed(sent, received, epsilon)
+}
+
+// mustMove reports whether e's clock counts as bad, and will until it has moved about so far, forward or back.
+// It will if arrivals show it to have leapt, or if it has stepped and there are no arrivals to excuse that.
+func mustMove(e At, by int64) bool {
+	switch clock := e.Clock(); {
+	case !e.Has(Bad):
+		return false
+	case clock.arrived != 0:
+		return e.leapt() && by < -leastLeap(0)/4
+	default:
+		return !clock.Measured() && reaches(-e.steps(), by)
+	}
+}
+
+func (e At) leapt() bool {
+	return e.Clock().arrived != 0 && e.Point().Time-e.Clock().arrived > leastLeap(e.Epsilon())
+}
+
+// reaches reports whether a move goes as far as another, the same way.
+func reaches(move, by int64) bool { return abs(move) >= abs(by) && (move > 0) == (by > 0) }
+
+// excusable reports whether an end of a message with the given lead counts as bad, and that doubt may end before their skew does.
+func excusable(sent, received At, lead int64) bool {
+	if !sent.Has(Bad) && !received.Has(Bad) || mustMove(sent, -lead/2) || mustMove(received, lead/2) {
 		return false
 	}
-	a := *sent.Clock()
-	a.lead.shown = 0
-	return Agree(&a, received.Clock(), epsilon) != Skewed
+	epsilon := received.Epsilon()
+	r, measured := measuredBetween(sent, received, epsilon)
+	return !bothMeasured(sent, received) || measured && !narrow(r, epsilon) && !beyond(r, epsilon)
 }
 
-// badEnd is an end of a disputed message whose clock counted as bad. It outlasts that event.
-type badEnd struct {
-	bad bool
-	// timed says that only arrivals can tell whether the clock moves, and lead is its reading less its arrival.
-	timed bool
-	lead  int64
-}
-
-// note takes in the event, while that is kept.
-func (b *badEnd) note(e At) {
-	switch {
-	case !e.OK():
-	case e.Has(Bad):
-		*b = badEnd{true, excusable(e), clampOffset(e.Point().Time - e.Clock().arrived)}
-	default:
-		*b = badEnd{}
-	}
-}
-
-// moved reports whether the clock was bad and, as far as only arrivals can tell, has moved so far by an event, forward or back.
-func (b *badEnd) moved(e At, by int64) bool {
-	if !b.timed || e.Clock().Bounded() || e.Clock().arrived == 0 {
-		return b.bad
-	}
-	gained := clampOffset(e.Point().Time-e.Clock().arrived) - b.lead
-	return by > 0 && gained >= by || by < 0 && gained <= by
-}
-
-// excusable reports whether e's clock counts as bad, and arrivals may excuse it where it stands.
-// They do not excuse one that they show to have leapt.
-func excusable(e At) bool {
-	clock := e.Clock()
-	return e.Has(Bad) && !clock.Bounded() && clock.arrived != 0 && e.Point().Time-clock.arrived <= leastLeap(e.Epsilon())
-}
+func leadOf(sent, received At) int64 { return sent.Point().Time - received.Point().Time }
 
 // noteEnds keeps what the message's two events say of their clocks, while they are kept.
 func (d *Dispute) noteEnds(sent, received At, epsilon int64) {
-	d.badSender.note(sent)
-	if d.badReceiver.note(received); sent.OK() && received.OK() {
+	d.badReceiver.note(received, &d.badSender, d.lead/2)
+	d.badSender.note(sent, &d.badReceiver, -d.lead/2)
+	if d.badReceiver.note(received, &d.badSender, d.lead/2); sent.OK() && received.OK() {
 		if !d.noted || d.notedAt != sent.Pos() {
 			d.notedAt, d.steps = sent.Pos(), sent.steps()
 		}
@@ -89,5 +93,5 @@ func (t *Track) noteFeuds() {
 
 // needless reports whether a chain adds nothing to the doubt of its ends.
 func (d *Dispute) needless(sent, received At, epsilon int64) bool {
-	return d.explained(sent, received, epsilon) && !excusable(sent) && !excusable(received)
+	return d.explained(sent, received, epsilon) && !excusable(sent, received, d.lead)
 }

@@ -86,11 +86,11 @@ func (d *Dispute) answersSince(e At) int64 {
 // Disputable reports whether a chain from beside's process to e could add to what is known of the two clocks.
 func Disputable(e, beside At, epsilon int64) bool {
 	agreement := Agree(e.Clock(), beside.Clock(), epsilon)
-	if excusable(e) || excusable(beside) {
+	if excusable(beside, e, e.Drag()) {
 		return true
 	}
 	if e.Has(Bad) || agreement == Skewed {
-		return !e.Has(Bad) && onlyLeadShows(beside, e, epsilon)
+		return !e.Has(Bad) && !accountsFor(beside, e, e.Drag(), epsilon)
 	}
 	// Offsets are only claims.
 	r, shared := between(e.Clock(), beside.Clock(), epsilon)

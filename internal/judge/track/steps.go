@@ -6,7 +6,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 )
 
-// step is a jump of an unmeasured clock, just before an event. A dispute may outlast that event, and be ended by it.
+// step is a jump that a clock reported, or that an unmeasured one showed, just before an event. A dispute may outlast that event, and be ended by it.
 type step struct {
 	pos uint64
 	by  int64
