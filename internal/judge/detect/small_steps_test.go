@@ -23,3 +23,17 @@ func TestAFineClocksSmallStepsAddUpAgainstAPartnerThatIsMeasuredRoughly(t *testi
 		r.expectAt(4000, verdict.Clear)
 	})
 }
+
+// a is 20 ms from its node. It reports a step at 1 s and another at 2 s, and stays where they put it.
+func TestASmallStepExcusesNoLargeOne(t *testing.T) {
+	t.Parallel()
+	for name, fast := range map[string]func(int64) int64{
+		"the other way":        sum(from(1000, 600), from(2000, -15_000)),
+		"mirrored":             sum(from(1000, -600), from(2000, 15_000)),
+		"the same way":         sum(from(1000, 600), from(2000, 15_000)),
+		"the small are undone": sum(between(1000, 3500, 4000), between(1500, 3500, 4000), from(2000, 15_000)),
+	} {
+		far := voice{fast: fast, steps: true, out: always(20_000), back: always(20_000)}
+		t.Run(name, duet{a: far, b: voice{back: always(100)}, handover: 4500, overlap: 5, want: "uncertain"}.play)
+	}
+}

@@ -141,7 +141,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	b.dipped, b.besides = 0, 0
 	fine := width <= epsilon/2
 	asUsual := asGood(width, b.usual, epsilon)
-	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, epsilon) {
+	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, b.home, epsilon) {
 		// Its home had followed the small steps.
 		b.home, b.unshown = moved(b.home, r.Mid()-b.home.Mid()), unshown{}
 	}
@@ -172,7 +172,10 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 		b.usual = width
 	}
 	b.settle(r, reading-r.Mid(), asUsual, epsilon)
-	b.unshown.measure(r, epsilon)
+	if !b.astray(epsilon) || b.unshown.counts(epsilon) {
+		// Otherwise a large step has moved the range, and that must not pass for a change of path.
+		b.unshown.measure(r, epsilon)
+	}
 
 	if !b.knows || fine || width <= b.where.Width() || (faulty || out(r, epsilon)) && asUsual {
 		b.where, b.knows, b.inherited = r, true, false
