@@ -1,8 +1,6 @@
 package track
 
 import (
-	"cmp"
-
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -18,9 +16,11 @@ type drift struct {
 	begun bool
 	// unlike counts the ranges in a row that were not as good.
 	unlike int64
-	// seq begins the first such frame, and fresh says that one was measured after that was acknowledged.
-	seq   uint64
-	fresh bool
+	// seq begins a frame that awaits a fresh measurement, and pending is how low its range reached.
+	// late is that of the last frame that had one, if fresh.
+	seq           uint64
+	pending, late int64
+	fresh         bool
 }
 
 // follow takes in a measurement on the same reference, and returns how far the clock has moved against label time.
@@ -37,7 +37,7 @@ func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
 		d.unlike = 0
 	}
 	if !d.begun || d.unlike > slowerRounds {
-		*d = drift{from: r, wall: wall, begun: true}
+		d.from, d.wall, d.begun, d.unlike = r, wall, true, 0
 	} else if r.Width() < d.from.Width() {
 		d.from, d.wall = r, wall
 	}
@@ -49,6 +49,8 @@ func (d *drift) visit(c *serial.Codec, like event.Range, wall int64) {
 	serial.Near(c, &d.wall, wall)
 	serial.Ints(c, &d.unlike)
 	serial.Ints(c, &d.seq)
+	serial.Near(c, &d.pending, d.from.Lo)
+	serial.Near(c, &d.late, d.from.Lo)
 	c.Bools(&d.fresh)
 }
 
@@ -62,16 +64,16 @@ func (w *writer) followDrift(m *event.Measurement, r event.Range, epsilon int64)
 	w.where = moved(w.where, w.drift.follow(r, m.Wall, epsilon))
 }
 
-// noteFrame takes in the frame of the last measurement.
-func (d *drift) noteFrame(f *event.Frame) {
-	if d.begun {
-		d.seq = cmp.Or(d.seq, f.Seq)
-		d.fresh = d.fresh || f.Measured.Acked >= d.seq
+// noteFrame takes in the frame of the last measurement, r.
+func (d *drift) noteFrame(f *event.Frame, r event.Range) {
+	if d.begun && f.Measured.Acked >= d.seq {
+		d.late, d.fresh = d.pending, d.seq != 0
+		d.seq, d.pending = f.Seq, r.Lo
 	}
 }
 
 // delays reports whether the path has slowed so much that it explains how low a range reaches.
 // The first coarse frames may be a freeze, but one that was measured afresh would have shown that.
 func (d *drift) delays(r event.Range, epsilon int64) bool {
-	return d.fresh && r.Lo >= d.from.Lo-epsilon
+	return d.fresh && r.Lo >= min(d.from.Lo, d.late)-epsilon
 }

@@ -85,7 +85,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		}
 		label := p.Time - clock.Shift
 		if rec.Facts&event.IsLast != 0 {
-			label = max(label, w.latestEnd(p.Time, clock, f.Measured.Arrived, epsilon))
+			label = max(label, w.latestEnd(p, clock, f.Measured.Arrived, epsilon))
 		}
 		w.placeInTime(e, min(label, event.MaxTime), epsilon, live)
 		w.placeInInterval(p, i)
@@ -126,11 +126,15 @@ func (w *writer) nextStretch(records []event.Record, from int, arrived, epsilon 
 
 // latestEnd returns the latest label at which a clock that may have fallen behind can have ended its stream. Its other labels
 // may be too early, since later ones make up the time. None follows this one, and the doubt must last until then.
-func (w *writer) latestEnd(reading int64, clock *Clock, arrived, epsilon int64) int64 {
+// If it only looks frozen, p becomes Bad, or else its last state would be judged past its end.
+func (w *writer) latestEnd(p *Point, clock *Clock, arrived, epsilon int64) int64 {
 	switch {
 	case arrived == 0:
 	case w.measured && clock.Coarse(epsilon) && (w.away(epsilon) || w.frozen(clock, epsilon) > 0 && !w.drift.delays(clock.Spread, epsilon)):
-		return min(reading-clock.Spread.Lo, arrived)
+		if !w.away(epsilon) {
+			p.Flags |= Bad
+		}
+		return min(p.Time-clock.Spread.Lo, arrived)
 	case !w.measured && w.arrivals.last != 0 && (w.stepped < -epsilon || w.dipped > epsilon):
 		return arrived + min(w.arrivals.lead, leastLeap(epsilon))
 	}
@@ -145,7 +149,7 @@ func (w *writer) changeClock(e At, f *event.Frame, first bool, epsilon int64, li
 		p.Flags |= Stepped
 	}
 	if first {
-		w.drift.noteFrame(f)
+		w.drift.noteFrame(f, clock.Spread)
 		stepped := p.Flags&Stepped != 0
 		doubtful := w.inDoubt(clock, stepped, f, epsilon)
 		if live {
