@@ -37,3 +37,16 @@ func TestASmallStepExcusesNoLargeOne(t *testing.T) {
 		t.Run(name, duet{a: far, b: voice{back: always(100)}, handover: 4500, overlap: 5, want: "uncertain"}.play)
 	}
 }
+
+// The nodes are 50 ms fast. a begins an hour fast, is set right at 1 s, and steps by 12 ms at 2 s.
+func TestAClockThatBeganWrongCanReturnToWhereItWasSet(t *testing.T) {
+	t.Parallel()
+	steps := sum(until(1000, 3_600_000_000, 0), from(2000, 12_000))
+	for want, slew := range map[string]func(int64) int64{
+		"proven":    func(at int64) int64 { return -min(max(at-2000, 0)*8, 12_000) },
+		"uncertain": func(at int64) int64 { return -min(max(at-2000, 0)*8, 6000) },
+	} {
+		a := voice{fast: sum(steps, slew), steps: true, out: always(3000), back: always(3000)}
+		t.Run(want, duet{a: a, b: voice{back: always(100)}, clusterFast: 50, handover: 4500, overlap: 20, want: want}.play)
+	}
+}

@@ -39,7 +39,9 @@ type belief struct {
 	unshown unshown
 	// shows, if not 0, stands for steps so large that measurements would show them against any partner
 	// whose place is known to within that. Whether they set the clock right is left to the partners.
+	// set is the measurement of where they put it.
 	shows int64
+	set   event.Range
 	// offset is the last reported one that counted. stale says that the clock has stepped since, by unvouched.
 	stale     bool
 	offset    event.Range
@@ -151,6 +153,10 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 		b.acquit()
 	case asUsual && margin > 2*epsilon:
 		b.stepped, b.guessed, b.shows = 0, false, min(cmp.Or(b.shows, margin), margin-epsilon)
+		b.set = r
+	case b.shows != 0 && !b.guessed && abs(b.stepped) > max(width, epsilon) && max(abs(r.Lo-b.set.Lo), abs(r.Hi-b.set.Hi)) <= epsilon/2:
+		// The steps since then are undone.
+		b.stepped = 0
 	case fine && !b.astray(epsilon):
 		b.stepped, b.guessed = 0, false
 	case fine:
@@ -194,7 +200,7 @@ func (b *belief) relabel(jump int64, r event.Range) {
 	if overlap(b.where, r) {
 		widen(&to, b.where.Lo, b.where.Hi)
 	}
-	b.where = to
+	b.where, b.set = to, moved(b.set, -jump)
 	if home := moved(b.home, -jump); abs(home.Mid()-r.Mid()) < abs(b.home.Mid()-r.Mid()) {
 		b.home, b.unshown.edge, b.slower.usual = home, clampOffset(b.unshown.edge-jump), moved(b.slower.usual, -jump)
 	}
@@ -212,11 +218,18 @@ func (b *belief) begin(r event.Range, epsilon int64) {
 // settle narrows the clock's home, and moves it too slowly to follow a faulty clock.
 func (b *belief) settle(r event.Range, label int64, asUsual bool, epsilon int64) {
 	while := label - b.homeAt
+	if b.shows != 0 && b.stepped == 0 && asUsual {
+		b.set = settled(b.set, r, while)
+	}
 	if b.homeAt = label; !asUsual || b.astray(epsilon) || b.shows != 0 {
 		return
 	}
-	b.home = narrowed(b.home, r)
-	b.home = moved(b.home, wander(r.Mid()-b.home.Mid(), while))
+	b.home = settled(b.home, r, while)
+}
+
+func settled(place, r event.Range, while int64) event.Range {
+	place = narrowed(place, r)
+	return moved(place, wander(r.Mid()-place.Mid(), while))
 }
 
 // yield moves what is known no further than a poorer measurement demands, unless
@@ -269,9 +282,9 @@ func (b *belief) restart(epsilon int64) {
 
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
-	denies := b.refuted || b.unowned != 0
+	denies, set := b.refuted || b.unowned != 0, b.shows != 0
 	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun); dips {
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -281,6 +294,9 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		serial.Near(c, &b.homeAt, time)
 		serial.Ints(c, &b.usual, &b.shows, &b.wall)
 		serial.Ints(c, &b.worse)
+	}
+	if set {
+		visitRange(c, &b.set, b.where)
 	}
 	if read {
 		serial.Near(c, &b.refRead, time)
