@@ -22,6 +22,10 @@ func TestWhatWasKnownOfAClockFollowsTheNodesDriftAndNotTheReferences(t *testing.
 		"the reference loses":           {reference: -1, want: verdict.Clear},
 		"the nodes lose, and a is fast": {nodes: -1, fast: 8000, want: verdict.Uncertain},
 		"the nodes gain, and a is fast": {nodes: 1, fast: 8000, want: verdict.Uncertain},
+		"both gain":                     {nodes: 1, reference: 1, want: verdict.Clear},
+		"both lose":                     {nodes: -1, reference: -1, want: verdict.Clear},
+		"both gain on it":               {nodes: 1, reference: 1, fast: 8000, want: verdict.Uncertain},
+		"both lose on it":               {nodes: -1, reference: -1, fast: 8000, want: verdict.Uncertain},
 		"the reference gains on it":     {reference: 1, fast: 8000, want: verdict.Uncertain},
 		"the reference loses on it":     {reference: -1, fast: 8000, want: verdict.Uncertain},
 	} {
@@ -51,5 +55,22 @@ func TestWhatWasKnownOfAClockFollowsTheNodesDriftAndNotTheReferences(t *testing.
 				}
 			})
 		})
+	}
+}
+
+// a is 8 ms fast. From 1 s on its path is slow, and changes so that the range often looks like a right clock's.
+func TestAChangingPathPassesForNoDrift(t *testing.T) {
+	t.Parallel()
+	jitter := func(seed uint64) func(int64) int64 {
+		return func(at int64) int64 { return from(1000, rand.New(rand.NewPCG(seed, uint64(at))).Int64N(25_000))(at) }
+	}
+	for name, trips := range map[string][2]func(int64) int64{
+		"it becomes lopsided at once": {from(2000, 8000), from(2000, -8000)},
+		"one way grows slower":        {func(at int64) int64 { return max(at-2000, 0) * 2 }, never},
+		"it jitters":                  {jitter(1), jitter(2)},
+	} {
+		slowed := until(1000, 100, 10_000)
+		a := voice{fast: always(8000), out: sum(slowed, trips[0]), back: sum(slowed, trips[1])}
+		t.Run(name, duet{a: a, b: voice{back: always(100)}, handover: 6000, overlap: 5, want: "uncertain"}.play)
 	}
 }

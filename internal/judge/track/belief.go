@@ -183,7 +183,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 		b.unshown.measure(r, epsilon)
 	}
 
-	if !b.knows || fine || width <= b.where.Width() || (faulty || out(r, epsilon)) && asUsual {
+	if !b.knows || fine || width <= b.where.Width() || (faulty || out(r, epsilon)) && asUsual && b.drift.followed(epsilon) == 0 {
 		b.where, b.knows, b.inherited = r, true, false
 	} else {
 		b.yield(r, epsilon)
@@ -205,6 +205,9 @@ func (b *belief) relabel(jump int64, r event.Range) {
 		b.home, b.unshown.edge, b.slower.usual = home, clampOffset(b.unshown.edge-jump), moved(b.slower.usual, -jump)
 	}
 }
+
+// shortfall returns the least move that brings a place into r.
+func shortfall(place, r event.Range) int64 { return max(r.Lo-place.Hi, 0) + min(r.Hi-place.Lo, 0) }
 
 func overlap(a, b event.Range) bool { return a.Lo <= b.Hi && b.Lo <= a.Hi }
 
@@ -235,7 +238,7 @@ func settled(place, r event.Range, while int64) event.Range {
 // yield moves what is known no further than a poorer measurement demands, unless
 // that shows a jump, of which it then says all that is known.
 func (b *belief) yield(r event.Range, epsilon int64) {
-	by := max(r.Lo-b.where.Hi, 0) + min(r.Hi-b.where.Lo, 0)
+	by := shortfall(b.where, r)
 	pushed := moved(b.where, by)
 	mends := abs(pushed.Mid()) < abs(b.where.Mid()) && abs(by) <= r.Width()
 	if b.where = pushed; abs(by) > epsilon/2 && !mends {

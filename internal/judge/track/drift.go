@@ -14,8 +14,10 @@ type drift struct {
 	from  event.Range
 	wall  int64
 	begun bool
-	// unlike counts the ranges in a row that were not as good.
+	// unlike counts the ranges in a row that were not as good, or lay elsewhere.
 	unlike int64
+	// calm counts those in a row that were about as narrow, and crept is how far they have moved with no change of Wall.
+	calm, crept int64
 	// seq begins a frame that awaits a fresh measurement, and pending is how low its range reached.
 	// late is that of the last frame that had one, if fresh.
 	seq           uint64
@@ -33,21 +35,54 @@ func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
 		by = -min(-gained, max(fall(d.from, r), 0))
 	}
 	d.from, d.wall = moved(d.from, by), d.wall-by
-	if d.unlike++; asGood(r.Width(), d.from.Width(), epsilon) {
+	by += d.creep(r, epsilon)
+	if d.unlike++; asGood(r.Width(), d.from.Width(), epsilon) && abs(d.shift(r)) <= epsilon/4 {
 		d.unlike = 0
 	}
 	if !d.begun || d.unlike > slowerRounds {
-		d.from, d.wall, d.begun, d.unlike = r, wall, true, 0
+		d.from, d.wall, d.begun, d.unlike, d.crept = r, wall, true, 0, 0
 	} else if r.Width() < d.from.Width() {
 		d.from, d.wall = r, wall
 	}
 	return by
 }
 
+// shift returns how far both ends of r lie above those of from, or below.
+func (d *drift) shift(r event.Range) int64 { return max(fall(r, d.from), 0) - max(fall(d.from, r), 0) }
+
+// calmRounds ranges in a row that are about the narrowest rule out jitter.
+const calmRounds = 4
+
+// creep returns how far the clock has moved with no change of Wall, as when a node's wall and steady clocks drift together.
+// A change of path moves the range at once, or changes its width. Drift moves it by many small parts, and keeps that.
+func (d *drift) creep(r event.Range, epsilon int64) int64 {
+	wider, part := r.Width()-d.from.Width(), d.shift(r)
+	if wider < -epsilon/4 {
+		d.crept = 0
+	}
+	if d.calm = min(d.calm+1, calmRounds); !d.begun || wider < -epsilon/4 || wider > epsilon/2 || abs(part) > epsilon/4 {
+		d.calm = 0
+	}
+	if d.calm < calmRounds {
+		return 0
+	}
+	before := d.followed(epsilon)
+	d.from, d.crept = moved(d.from, part), d.crept+part
+	return d.followed(epsilon) - before
+}
+
+// followed is crept, once that is more than jitter could add up to.
+func (d *drift) followed(epsilon int64) int64 {
+	if abs(d.crept) <= epsilon/2 {
+		return 0
+	}
+	return d.crept
+}
+
 func (d *drift) visit(c *serial.Codec, like event.Range, wall int64) {
 	visitRange(c, &d.from, like)
 	serial.Near(c, &d.wall, wall)
-	serial.Ints(c, &d.unlike)
+	serial.Ints(c, &d.unlike, &d.calm, &d.crept)
 	serial.Ints(c, &d.seq)
 	serial.Near(c, &d.pending, d.from.Lo)
 	serial.Near(c, &d.late, d.from.Lo)
@@ -62,6 +97,10 @@ func (w *writer) followDrift(m *event.Measurement, r event.Range, epsilon int64)
 		return
 	}
 	w.where = moved(w.where, w.drift.follow(r, m.Wall, epsilon))
+	if d := &w.drift; d.followed(epsilon) == 0 {
+		// What r itself demands must not be followed again.
+		d.crept -= min(max(shortfall(w.where, r), min(d.crept, 0)), max(d.crept, 0))
+	}
 }
 
 // noteFrame takes in the frame of the last measurement, r.
