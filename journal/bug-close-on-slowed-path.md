@@ -8,4 +8,9 @@
 
 **Fix.** The frame keeps its date if fresh measurements have shown the path to be that slow (`drift.delays`). `TestASenderThatClosesOnASlowedPathHidesNothingOfItsNextRun` shows it.
 
-**Limit.** The two tests of delay are not the same. A close under jitter of over epsilon, may still be dated late without doubt. No run has shown that.
+## A second way
+
+An independent test of the clocks showed it again on real processes, in most runs. The last frame was compared with the narrowest coarse one. That may be a hiccup from before the path slowed.
+
+It is now also compared with the latest frame that a fresh measurement followed. If it still looks frozen, its event counts as bad, so the time up to its arrival is `uncertain` and never `clear`.
+That costs a good clock one trip's doubt, if its last frame is over epsilon later than those before. `TestACloseOnASlowedPathClearsNothingOfTheNextRun` shows both.

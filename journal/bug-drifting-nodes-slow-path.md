@@ -9,3 +9,12 @@
 **Fix.** The kept range moves with the measurements' `wall`, but only as far as both ends of the coarse range have moved too (`track/drift.go`). `wall` alone would not do: it also changes when a reference's steady clock drifts, as real ones do, and that moves no clock.
 
 **Tests.** `TestDriftingNodesLeaveNoDoubtOnAPathThatHasSlowed` and `TestWhatWasKnownOfAClockFollowsTheNodesDriftAndNotTheReferences`.
+
+## When both of a node's clocks drift
+
+An independent test of the clocks showed the doubt again, with nodes that drift by 400 ppm. Their wall and steady clocks drift together, so `wall` stays put. The false `clear` came back with it.
+
+The kept range now also follows a coarse one that creeps (`drift.creep`). That takes four ranges in a row of about the least width, parts of at most a quarter of epsilon, and a sum of over half of it.
+`TestAChangingPathPassesForNoDrift` tries jitter, a sudden change and a path that slows one way.
+
+**Cost.** A path whose one direction gradually gains what the other loses passes for drift, as [the docs](../docs/clocks.md#what-cannot-be-caught) say. A path that is never calm is not followed.

@@ -12,4 +12,4 @@ The oracle found four ways on new seeds. In the first three, a clock that was 12
 `TestAClocksStepsAreNotForgotten` shows all four. The cost is more `uncertain` for a drifting clock that is stepped back on a path that jitters by over epsilon.
 A first fix counted every such rise as delay. That kept a good clock in doubt on a calm path that had slowed, as `TestASlowerPathKeepsNoGoodClockInDoubt` showed.
 
-Two further seeds, `foul` 50148 and 51686, still fail. In each, one clock's reported steps are rightly excused while the other has frozen or slewed with no evidence, and the oracle takes the first's for a sign of the second's.
+Of two further seeds, `foul` 50148 was [another bug](bug-dispute-ends-unmoved.md), and in 51686 [the oracle is wrong](oracle-weather.md#seeds-that-fail).

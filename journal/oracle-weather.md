@@ -27,6 +27,16 @@ The comparisons with shifted time, with a rule added after expiry and with resto
 It found [a livelock](bug-combing-stops-the-search.md), [a stall](bug-search-waits-for-nobody.md), three false `clear`s ([steps](bug-fine-steps-rough-partner.md), [a message](bug-lead-swallows-message.md), [an old place](bug-old-place-outlives-arrivals.md)),
 [needless doubt](bug-drifting-nodes-slow-path.md), and one more effect of [a setback](bug-cluster-time-goes-back.md).
 
+## Seeds that fail
+
+An independent test of the clocks held that the oracle is wrong in these three, and a second reading agreed. The oracle is unchanged.
+
+| Seed | Why the judge is right |
+|---|---|
+| `foul` 51686 | An unmeasured clock is 400 ms fast with no evidence, so a proof by epsilon is allowed to be false. `misleads` misses that, because it compares raw readings, and one interval opened while its clock was an hour ahead. |
+| `foul` 70462 | Unmeasured bystanders lag the nodes by an hour, as a backlog does, so the group waits for them. `checkProgress` allows that only of actors. |
+| `nodes-measured` 60022 | A process dies with held frames that are just under epsilon wide. The docs count those as bad from half of epsilon, and `Excused` only from all of it. |
+
 ## What it leaves out
 
 - Skew under two epsilons need not be doubted, and a time counts as clear only if every label that it could have is. No span is checked where the cluster's time passes twice.
