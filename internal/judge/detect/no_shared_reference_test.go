@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -25,6 +26,23 @@ func TestEpsilonProvesNothingAgainstBoundsOnDifferentReferences(t *testing.T) {
 			r.send("b", 300, b)
 			r.finish()
 			r.expect(c.want...)
+		})
+	}
+}
+
+// a is 50 ms slow and says so. b is right, but seems as slow, since the nodes are 50 ms fast.
+func TestAnOffsetThatOnlyTheNodesTimeReconcilesProvesNothing(t *testing.T) {
+	a, b := offset(-50_100, -49_900), around(-50, 100)
+	for leaves, want := range map[int64]string{120: "possible", 180: "proven"} {
+		forBoth(t, func(r *rig) {
+			r.send("a", 0, ch(1), a)
+			r.send("b", 0, ch(7), b)
+			r.send("a", 150-50, ch(7), a)
+			r.send("b", leaves, ch(2), b)
+			r.send("a", 300, a)
+			r.send("b", 300, b)
+			r.finish()
+			r.expect("clash clear 50-150", "clash "+want+" 150 a/2 b/1", fmt.Sprintf("clash clear %d-350", leaves+50))
 		})
 	}
 }

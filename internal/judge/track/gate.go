@@ -37,12 +37,14 @@ type Start struct {
 	// latest is the latest reading that any may stand for, and ahead the least that any
 	// clock is seen to be ahead of the cluster's time.
 	latest, ahead int64
+	// truly is the latest of them by their own offsets.
+	truly int64
 }
 
 // StartAt describes one opening event.
 func StartAt(e At) Start {
 	c := e.Clock()
-	s := Start{e.Point().Time, c.lead.Shown()}
+	s := Start{e.Point().Time, c.lead.Shown(), e.Point().Time - c.ownWord().Lo}
 	if c.Carried {
 		// Its clock may have been slow and have caught up since.
 		s.latest = max(s.latest, c.arrived)
@@ -54,10 +56,24 @@ func StartAt(e At) Start {
 }
 
 // Join describes the events of both.
-func (s Start) Join(o Start) Start { return Start{max(s.latest, o.latest), min(s.ahead, o.ahead)} }
+func (s Start) Join(o Start) Start {
+	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly)}
+}
+
+// ownWord returns the clock's offset. One that gives none, or a false one, passes for right.
+func (c *Clock) ownWord() event.Range {
+	if r, reports := c.Reported(); reports && !c.denied {
+		return r
+	}
+	return event.Range{}
+}
 
 // Precedes reports whether the declaration puts a reading of clock c after the start.
 func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
+	if reading-c.ownWord().Hi <= s.truly {
+		// Only the nodes' wall clocks can have put a clock with no offset beside one that is adrift, and they may be wrong.
+		return false
+	}
 	if more := c.lead.Shown() - s.ahead; more > epsilon {
 		// Either the declaration is false or the start's frames are slower, and nothing shows which.
 		reading -= more
