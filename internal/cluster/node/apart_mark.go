@@ -177,6 +177,11 @@ func (h *held) noteSaving(o *shard.Outcome) {
 	}
 }
 
+// hasSaved reports whether a replica has saved anything since it caught up.
+func (v *view) hasSaved() bool {
+	return slices.ContainsFunc(v.held, func(h *held) bool { return h != nil && h.noted.Load() })
+}
+
 // arrivalOf dates an entry. A follower that was frozen applies it long after the cluster saved it.
 func arrivalOf(o *shard.Outcome, now int64) (at int64) {
 	for i := range o.Frames {

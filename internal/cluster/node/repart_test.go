@@ -5,10 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -115,19 +113,9 @@ func TestAChangeOfRulesUncoversNoCopiesAfterARestore(t *testing.T) {
 // Only the added node's archive has the child, whose other seats are on nodes that have yet to hear of it.
 func TestAChildWithOneCopyIsRestoredAtTheFirstStart(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "trust-disk-twice")
 	older, newer := growAndPutBack(t, startAll(plan(t, 3, 0, ring(8))), 1)
 	restoreToNewerRoster(t, older, newer)
-	all := slices.Concat(newer, older)
-	waits := func(m *member) bool { return m.Ready(t.Context()) != nil }
-	stuck := true
-	for end := time.Now().Add(5 * time.Second); stuck && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		stuck = slices.ContainsFunc(all, waits)
-	}
-	if stuck {
-		stopAll(all)
-		restoreTrusting(older, newer)
-		await.Until(t, "the second start to serve", func() bool { return !slices.ContainsFunc(all, waits) })
-		bug.Shows("the child runs only after a second start")
+	for _, m := range slices.Concat(newer, older) {
+		m.awaitReady()
 	}
 }

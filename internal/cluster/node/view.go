@@ -28,6 +28,9 @@ type view struct {
 	id     uint64
 	// confirmed says that the node has looked for a newer roster, or need not.
 	confirmed bool
+	// restoring says that TrustDisk is for this roster's replicas. It is the one that the node started with, or has
+	// a whole split or move that the node had missed before it saved anything, as a newer backup's has.
+	restoring bool
 	// layout is nil until the cluster has rules. The node's own, seed, are then
 	// let go, since they may be large.
 	seed   *rules.Set
@@ -92,6 +95,7 @@ func (n *Node) learn(fresh news) {
 		return
 	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
+		next.restoring = next.roster == nil || next.restoring && n.mayLoseBy(&next, fresh.Roster) && !next.hasSaved()
 		next.roster, next.id = fresh.Roster.Given(n.cfg.Shards), fresh.Roster.ID(n.cfg.Address)
 		if n.first == nil {
 			// No replica runs yet, so none is reading it.
