@@ -43,6 +43,9 @@ type apartAnswer struct {
 	// Version is that of its roster. Apart says that it has saved what the newer one may not know of.
 	Version      uint64
 	Apart, Ready bool
+	// Proven says that the Runs show it to be apart, and Unlisted that they do not show the opposite.
+	// Outdated says that they show it to be a backup.
+	Proven, Unlisted, Outdated bool
 	// Voters are its replica's, if that is open.
 	Voters []uint64
 	Uptime time.Duration
@@ -50,13 +53,17 @@ type apartAnswer struct {
 
 func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, error) {
 	v := n.view.Load()
-	h := v.replica(q.Shard)
-	return apartAnswer{v.rosterVersion(), n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), h != nil && h.Ready(), h.voters(), time.Since(n.began)}, nil
+	h, runs := v.replica(q.Shard), *n.saving.runs.Load()
+	return apartAnswer{
+		Version: v.rosterVersion(), Apart: n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), Ready: h != nil && h.Ready(),
+		Proven: q.Runs.Lack(runs), Unlisted: q.Runs.MayLack(runs), Outdated: q.Runs.Outdate(runs), Voters: v.voters(q.Shard), Uptime: time.Since(n.began),
+	}, nil
 }
 
-func (h *held) voters() []uint64 {
+func (v *view) voters(shard int) []uint64 {
+	h := v.replica(shard)
 	if h == nil {
-		return nil
+		return v.aside[shard]
 	}
 	return slices.Sorted(slices.Values(h.Replica.Status().Voters))
 }
@@ -69,8 +76,8 @@ func (v *view) lived() *placement.Roster {
 		if len(seats.Coming) == 0 {
 			continue
 		}
-		voters := v.replica(shard).voters()
-		if v.replica(shard) == nil {
+		voters := v.voters(shard)
+		if v.replica(shard) == nil && voters == nil {
 			voters = slices.DeleteFunc(seats.All(), func(id uint64) bool { return slices.Contains(seats.Coming, id) })
 		}
 		if slices.Contains(voters, v.id) {
@@ -117,6 +124,10 @@ type ruling int
 const (
 	take ruling = iota
 	putOff
+	// undecided is for backups that may or may not have run.
+	undecided
+	// replaced is for a quorum of nodes that have all left the cluster.
+	replaced
 	refuse
 )
 
@@ -132,10 +143,21 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 		t := n.poll(ctx, own, newer, shards[i], len(v.roster.Shards[shards[i]].Coming) > 0)
 		// A shard splits or moves only once most of its holders have that roster. If they have not, they are from backups.
 		wentOn := t.behind >= quorum && t.apart > 0
-		mayHave := t.apart+n.awaited(newer, t, holds, apart) >= quorum
+		if n.ranThrough(v, newer, shards[i]) {
+			t.gone, t.unknown = 0, 0
+		}
+		mayHave := t.apart+n.awaited(newer, t, holds, apart) >= quorum || t.unvouched() >= quorum
+		// Unless the third went on without them by TrustDisk, and they were replaced. A clock cannot tell which.
+		outlived := t.behind >= quorum && t.members+t.proven == 0
 		switch isLeft := slices.Contains(left, shards[i]); {
+		case isLeft && outlived && holds:
+			return replaced
+		case isLeft && outlived:
+			return take
 		case isLeft && wentOn:
 			return refuse
+		case isLeft && holds && t.unlisted >= quorum:
+			return undecided
 		case isLeft && mayHave && !n.runsWithout(ctx, own, newer, shards[i]):
 			return putOff
 		case !isLeft && holds && t.ahead == 0 && (wentOn || mayHave) && t.ready < t.behind+t.silent:
@@ -144,6 +166,13 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 		}
 		return take
 	}), take))
+}
+
+// ranThrough reports whether the node's replica has served, in a run that began before the cluster grew. It
+// was then cut off or frozen, and is no backup.
+func (n *Node) ranThrough(v *view, newer *placement.Roster, shard int) bool {
+	h, ago := v.replica(shard), time.Since(time.Unix(0, newer.Grown))
+	return h != nil && h.Serving() && ago > 0 && ago < time.Since(n.began) && !newer.Runs[v.id].Lack(*n.saving.runs.Load())
 }
 
 // runsWithout reports whether the newcomers to a shard that the node still holds are ready, and started before it.
@@ -173,9 +202,28 @@ func (n *Node) awaited(newer *placement.Roster, t headcount, holds, apart bool) 
 	return t.silent + t.gone
 }
 
-// headcount counts a shard's holders. Those behind have the node's own roster, and apart and ready
-// are among them. Those that do not answer are silent, or gone if they have left the newer.
-type headcount struct{ behind, apart, ready, ahead, silent, gone int }
+// headcount counts a shard's holders.
+type headcount struct {
+	// Those behind have the node's own roster. Those that do not answer are silent, or gone if they have left the newer.
+	behind, ahead, silent, gone int
+	// These are among those behind: members of the newer roster, and the rest as in apartAnswer.
+	members, apart, ready, proven, unlisted, outdated int
+	// unknown are the silent ones for which the newer roster has no runs.
+	unknown int
+}
+
+// unvouched counts the holders that may have saved events together in runs which the newer roster cannot know of.
+func (t headcount) unvouched() int {
+	switch {
+	case t.unlisted == 0:
+		return 0
+	case t.outdated > 0:
+		return t.unlisted + t.silent
+	}
+	return t.unlisted + t.unknown
+}
+
+func head(is bool) int { return int(varint.Bit(is, 1)) }
 
 func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int, moving bool) (t headcount) {
 	ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
@@ -191,6 +239,7 @@ func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int
 		switch {
 		case a == nil && newer.ID(holders[i]) != 0:
 			t.silent++
+			t.unknown += head(newer.Runs[own.ID(holders[i])].Count == 0)
 		case a == nil:
 			t.gone++
 		case a.Version > own.Version:
@@ -202,7 +251,13 @@ func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int
 			// Its replica has seen more of the move, or less.
 			t.ahead++
 		default:
-			t.behind, t.apart, t.ready = t.behind+1, t.apart+int(varint.Bit(a.Apart, 1)), t.ready+int(varint.Bit(a.Ready, 1))
+			t.behind++
+			t.members += head(newer.ID(holders[i]) != 0)
+			t.apart += head(a.Apart)
+			t.ready += head(a.Ready)
+			t.proven += head(a.Proven)
+			t.unlisted += head(a.Unlisted)
+			t.outdated += head(a.Outdated)
 		}
 	}
 	return t
@@ -220,12 +275,18 @@ func (n *Node) settleDoubts(ctx context.Context) {
 		case v.roster.AloneBeside(newer):
 			n.stopAlone()
 		default:
-			switch n.rule(ctx, v, newer) {
-			case take:
+			switch r := n.rule(ctx, v, newer); {
+			// A fellow that is stopped must not end the wait for the operator.
+			case r == take && (v.aside == nil || !newer.Runs[v.id].MayLack(*n.saving.runs.Load())):
+				n.resume()
 				n.learn(news{Roster: newer, sure: true})
-			case refuse:
+			case r == refuse:
+				n.resume()
 				n.turnAway(ctx, v.lived(), newer)
-			case putOff:
+			default:
+				if why := whyAside[r]; why != "" {
+					n.standAside(v.roster, why)
+				}
 				ctxtime.Sleep(ctx, gossipEvery)
 				continue
 			}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/base/knownbug"
@@ -113,10 +114,16 @@ func TestANodeThatSavesElsewhereRejoinsThoughOneShardsFellowsWereReplaced(t *tes
 // postdate makes a stopped node's folder look as if its clock had been centuries ahead.
 func (m *member) postdate() {
 	m.t.Helper()
-	name := path.Join(m.config.Dir, "saving")
+	m.rewrite("saving", `\d(\d{18})`, "8$1")
+}
+
+// rewrite edits a sealed file in a stopped node's folder.
+func (m *member) rewrite(file, pattern, with string) {
+	m.t.Helper()
+	name := path.Join(m.config.Dir, file)
 	text, err := vfs.ReadSealed(m.config.FS, name)
 	if err == nil {
-		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(regexp.MustCompile(`\d(\d{18})`).ReplaceAll(text, []byte("8$1"))))
+		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(regexp.MustCompile(pattern).ReplaceAll(text, []byte(with))))
 	}
 	if err != nil {
 		m.t.Fatal(err)
@@ -137,16 +144,92 @@ func TestANodeWhoseClockWasAheadRejoinsThoughItsFellowsWereReplaced(t *testing.T
 
 func TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement(t *testing.T) {
 	t.Parallel()
-	bug, first := knownbug.Open(t, "healthy-taken-for-restored"), startAll(plan(t, 3, 1, ring(8)))
-	saved := first[0].fill(8, 1, 2)
-	for _, m := range first {
-		m.wantsHoldings(8, saved)
+	for _, order := range []string{"members first", "together", "pair first"} {
+		t.Run(order, func(t *testing.T) {
+			t.Parallel()
+			first := startAll(plan(t, 3, 1, ring(8)))
+			saved, pair := first[0].fill(8, 1, 2), first[:2]
+			for _, m := range first {
+				m.wantsHoldings(8, saved)
+			}
+			stopAll(first)
+			pair[0].postdate()
+			pair[1].postdate()
+			live := append(replaceTwoLost(first), first[2])
+			later, starting := live[0].fill(8, 3, 4), pair
+			switch order {
+			case "together":
+				stopAll(live)
+				starting = slices.Concat(live, pair)
+			case "pair first":
+				stopAll(live)
+				startTrusting(pair)
+				starting = live
+			}
+			for _, m := range starting {
+				m.config.TrustDisk = false
+				m.start()
+			}
+			for _, m := range pair {
+				m.awaitReason("not a member")
+			}
+			for _, m := range live {
+				m.wantsHoldings(8, later)
+			}
+
+			// The pair may as well be backups that have run, so it must have kept its events.
+			stopAll(slices.Concat(live, pair))
+			startTrusting(pair)[0].wantsHoldings(8, saved)
+		})
 	}
+}
+
+// The newcomers have restarted since it did, so it cannot tell that it is no backup, and its fellows never answer.
+func TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows(t *testing.T) {
+	t.Parallel()
+	bug, first := knownbug.Open(t, "healthy-taken-for-restored"), startAll(plan(t, 3, 1, ring(8)))
+	saved, away := first[0].fill(8, 1, 2), first[2]
+	away.wantsHoldings(8, saved)
+	away.stop()
+	away.postdate()
+	later := replaceAll(first[2:], first[:2])
+	stopAll(later)
+	away.start()
+	away.awaitReason("waiting to hear from")
+	startTrusting(later)
+	time.Sleep(2 * time.Second)
+	if away.Ready(t.Context()) != nil {
+		away.stop()
+		startAll(first[2:])[0].wantsHoldings(8, saved)
+		bug.Shows("it waits until it is restarted")
+	}
+}
+
+// The roster's date is put ahead, so the pair's clocks are between its last save and the replacement.
+func TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn(t *testing.T) {
+	t.Parallel()
+	first, saved := onceRestored(t)
 	stopAll(first)
-	first[0].postdate()
-	first[1].postdate()
 	live := append(replaceTwoLost(first), first[2])
+	for _, m := range live {
+		m.roster()
+	}
 	stopAll(live)
-	turnsAway(first[:2], live)
-	bug.Shows("the members are stopped")
+	for _, m := range live {
+		m.rewrite("roster", `"grown":\d`, `"grown":8`)
+	}
+	startAll(live)
+	first[0].start()
+	first[1].start()
+	for _, m := range first[:2] {
+		m.awaitReason("not a member")
+	}
+	live[0].wantsHoldings(8, saved)
+}
+
+func startTrusting(members []*member) []*member {
+	for _, m := range members {
+		m.config.TrustDisk = true
+	}
+	return startAll(members)
 }

@@ -2,17 +2,13 @@ package node_test
 
 import (
 	"encoding/json"
-	"fmt"
-	"net"
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
+	"time"
 
-	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -39,63 +35,109 @@ func (m *member) countRuns(more uint32) {
 	}
 }
 
-// startUnchecked starts a node that may stop by itself.
-func (m *member) startUnchecked() {
-	m.t.Helper()
-	listener, err := net.Listen("tcp", m.config.Address)
-	if err != nil {
-		m.t.Fatal(err)
+// oldSnapshots returns a stopped cluster, in which all have TrustDisk. The older nodes are back at snapshots from some restarts before a split.
+func oldSnapshots(t *testing.T, restarts uint32) (older, newer []*member) {
+	t.Helper()
+	older = startAll(plan(t, 3, 0, ring(8)))
+	first := older[0].fill(8, 1, 2)
+	for _, m := range older {
+		m.wantsHoldings(8, first)
 	}
-	var running sync.WaitGroup
-	config := m.config
-	running.Go(func() { _ = node.Run(m.t.Context(), listener, config) })
-	m.t.Cleanup(running.Wait)
+	stopAll(older)
+	var snapshots []*vfs.Mem
+	for _, m := range older {
+		snapshots = append(snapshots, m.disk().Crash())
+		m.countRuns(restarts)
+	}
+	_, newer = splitAndPutBack(t, startAll(older))
+	for i, m := range older {
+		m.config.FS = snapshots[i]
+	}
+	for _, m := range slices.Concat(newer, older) {
+		m.config.TrustDisk = true
+	}
+	return older, newer
 }
 
-// The nodes restart many times between their snapshots and a split. The snapshots then save events on early clocks.
 func TestSnapshotsOfAnyAgeThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
 	t.Parallel()
-	for _, restarts := range []uint32{10, 100} {
-		t.Run(fmt.Sprint(restarts, " restarts"), func(t *testing.T) {
-			t.Parallel()
-			lost := t.Fatalf
-			if restarts > 64 {
-				lost = knownbug.Open(t, "restored-apart").Shows
-			}
-			older := startAll(plan(t, 3, 0, ring(8)))
-			first := older[0].fill(8, 1, 2)
-			for _, m := range older {
-				m.wantsHoldings(8, first)
-			}
-			stopAll(older)
-			var snapshots []*vfs.Mem
-			for _, m := range older {
-				snapshots = append(snapshots, m.disk().Crash())
-				m.countRuns(restarts)
-			}
-			_, newer := splitAndPutBack(t, startAll(older))
-			for i, m := range older {
-				m.config.FS = snapshots[i]
-			}
-			for _, m := range slices.Concat(newer, older) {
-				m.config.TrustDisk = true
-			}
-			saveOnEarlyClocks(older)
-			saved := startAll(older)[0].holdings(8)
-			stopAll(older)
-			for _, m := range newer {
-				m.startUnchecked()
-			}
-			for _, m := range older {
-				m.start()
-			}
-			await.Until(t, "one side to give way", func() bool {
-				_, err := vfs.ReadFile(newer[0].config.FS, path.Join(newer[0].config.Dir, "superseded"))
-				return err == nil || len(older[0].roster().Shards) > 1
-			})
-			if got := older[0].holdings(8); got != saved {
-				lost("the events that the snapshots have saved are gone")
-			}
-		})
+	t.Run("10 restarts", func(t *testing.T) {
+		t.Parallel()
+		older, newer := oldSnapshots(t, 10)
+		saved := saveOnEarlyClocks(older)
+		turnsAway(older, newer)
+		older[0].wantsHoldings(8, saved)
+	})
+	t.Run("100 restarts", func(t *testing.T) {
+		t.Parallel()
+		older, newer := oldSnapshots(t, 100)
+		saved := saveOnEarlyClocks(older)
+		awaitOperator(older, newer)
+		startAll(older)[0].wantsHoldings(8, saved)
+	})
+}
+
+// awaitOperator starts both sides, and stops them once the older have asked which to keep.
+func awaitOperator(older, newer []*member) {
+	restoreTrusting(older, newer)
+	for _, m := range older {
+		m.awaitReason("cannot tell")
+	}
+	stopAll(slices.Concat(older, newer))
+}
+
+func TestVeryOldSnapshotsGiveWayOnceTheOperatorSaysSo(t *testing.T) {
+	t.Parallel()
+	older, newer := oldSnapshots(t, 100)
+	awaitOperator(older, newer)
+	for _, m := range older {
+		m.lose("saving")
+	}
+	restoreToNewerRoster(t, older, newer)
+	for i := range 8 {
+		older[0].send(rerun(i))
+	}
+}
+
+func TestVeryOldSnapshotsThatRanApartLoseNothingIfTheyStartInTurn(t *testing.T) {
+	t.Parallel()
+	older, newer := oldSnapshots(t, 100)
+	saveOnEarlyClocks(older[:2])
+	saved := startAll(older[:2])[0].holdings(8)
+	stopAll(older)
+	restoreTrusting(nil, newer)
+	for _, m := range slices.Backward(older) {
+		m.start()
+		time.Sleep(time.Second) // It hears of the newer roster, and asks its fellows.
+	}
+	for _, m := range older {
+		m.awaitReason("cannot tell")
+	}
+	stopAll(slices.Concat(older, newer))
+	startAll(older)[0].wantsHoldings(8, saved)
+}
+
+// One saver was down while the other was replaced, and starts first. It looks like any node that has missed a replacement.
+func TestUnlistedSnapshotsLoseNothingThoughTheReplacedOneStartsLast(t *testing.T) {
+	t.Parallel()
+	bug, first := knownbug.Sometimes(t, "restored-apart"), startAll(plan(t, 3, 1, ring(8)))
+	putBack := backUp(first)
+	first[1].stop()
+	newer := append(replaceAll(first[2:], first[:1]), first[2])
+	// Each restart raises the term, which gives the newcomer's log the better claim.
+	for range 4 {
+		stopAll(newer)
+		startTrusting(newer)
+	}
+	stopAll(newer)
+	kept := first[2].config.FS
+	putBack()
+	first[2].config.FS = kept
+	first[0].config.TrustDisk, first[1].config.TrustDisk = true, true
+	saved := saveOnEarlyClocks(first[:2])
+	startAll(append(newer, first[1]))
+	first[0].start()
+	if first[1].holdings(8) != saved {
+		bug.Shows("the events that the snapshots have saved are gone")
 	}
 }

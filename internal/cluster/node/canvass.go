@@ -39,6 +39,8 @@ type opinion struct {
 	Running bool
 	// Superseded says that the cluster saves events under a roster that excludes the asker's.
 	Superseded bool
+	// Doubts asks for the whole roster, since the question leaves out its runs.
+	Doubts bool
 }
 
 func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opinion, _ error) {
@@ -46,7 +48,7 @@ func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opi
 	if v.roster == nil {
 		return o, nil
 	}
-	o.Running = v.confirmed && v.id != 0
+	o.Running = v.confirmed && v.id != 0 && v.aside == nil
 	// A lone node is only one old disk, and its replicas give way to the others.
 	if o.Running && len(v.roster.Members) > 1 && v.roster.Excludes(theirs) {
 		ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
@@ -55,8 +57,10 @@ func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opi
 		v = n.view.Load()
 		o.Superseded = err == nil && v.roster.Excludes(theirs)
 	}
-	if !o.Superseded && len(v.roster.Members) > 1 && n.mayLoseBy(v, theirs) {
-		o.Superseded = n.rule(ctx, v, theirs) == refuse
+	// One that has been replaced does not speak for the cluster, even if it has a quorum.
+	if (!o.Superseded || theirs.ID(n.cfg.Address) == 0) && len(v.roster.Members) > 1 && n.mayLoseBy(v, theirs) {
+		r := n.rule(ctx, v, theirs)
+		o.Superseded, o.Doubts = r == refuse || o.Superseded && r != replaced, r == replaced
 	}
 	if v.roster.Version > theirs.Version {
 		o.Newer = v.roster
@@ -113,6 +117,9 @@ func (n *Node) keepAsking(ctx context.Context, c *canvass, address string) {
 		cancel()
 		if o.Newer != nil && !o.Superseded {
 			n.learn(news{Roster: o.Newer})
+		}
+		if o.Doubts {
+			n.sendRoster(address)
 		}
 		c.mu.Lock()
 		c.answered[address] = c.answered[address] || err == nil || errors.Is(err, transport.ErrRefused)

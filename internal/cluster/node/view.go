@@ -31,6 +31,8 @@ type view struct {
 	// restoring says that TrustDisk is for this roster's replicas. It is the one that the node started with, or has
 	// a whole split or move that the node had missed before it saved anything, as a newer backup's has.
 	restoring bool
+	// aside is nil unless the node stands aside. It then has the voters of each replica that was closed.
+	aside map[int][]uint64
 	// layout is nil until the cluster has rules. The node's own, seed, are then
 	// let go, since they may be large.
 	seed   *rules.Set
@@ -92,6 +94,9 @@ func (n *Node) learn(fresh news) {
 	}
 	if fresh.Roster != nil && !fresh.sure && n.mayLoseBy(&next, fresh.Roster) {
 		n.doubted.Store(fresh.Roster)
+		return
+	}
+	if next.aside != nil {
 		return
 	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {

@@ -31,6 +31,17 @@ func (r Runs) Lack(other Runs) bool {
 		!slices.Contains(r.Latest, other.Latest[len(other.Latest)-1])
 }
 
+// MayLack reports whether a folder's last run is not known to be among these. An earlier release's has no name, and passes.
+func (r Runs) MayLack(other Runs) bool {
+	last := len(other.Latest) - 1
+	return last >= 0 && other.Latest[last] != 0 && !slices.Contains(r.Latest, other.Latest[last])
+}
+
+// Outdate reports whether the same folder's last run is too old to be listed. It is then a backup.
+func (r Runs) Outdate(other Runs) bool {
+	return other.Count > 0 && r.First == other.First && other.Count <= r.Count-len(r.Latest)
+}
+
 // keptDeparted bounds Departed.
 const keptDeparted = 16
 

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"log/slog"
+
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+)
+
+// Some folders that have saved events apart from their cluster look just like ones that have not. A node
+// with such a folder stands aside: it keeps the folder, runs no replica, stops nobody, and says why.
+
+// whyAside has the rulings under which a node stands aside.
+var whyAside = map[ruling]string{
+	undecided: "this folder is a backup from before a split or a move, and the node cannot tell whether it has saved events since it was put back; " +
+		"to keep those, stop the newer nodes and restart the older; to go on with the newer, stop the older and delete the file `" + savingFile + "` from their folders",
+	replaced: "this node is not a member of the cluster, which has replaced it, and keeps its folder in case that has events which the cluster lacks; " +
+		"to read them, restart it with --trust-disk out of the cluster's reach; to rejoin, empty the folder and run `skewmon cluster add`",
+}
+
+// standAside closes the node's replicas, unless it has meanwhile gone on from the roster that was ruled on.
+func (n *Node) standAside(own *placement.Roster, why string) {
+	n.arranging.Lock()
+	defer n.arranging.Unlock()
+	next := *n.view.Load()
+	if n.life.Err() != nil || next.roster.Version != own.Version {
+		return
+	}
+	running, voters := next.held, map[int][]uint64{}
+	for shard := range running {
+		voters[shard] = next.voters(shard)
+	}
+	next.aside, next.held = voters, make([]*held, len(running))
+	n.obstruct(slog.LevelError, why)
+	n.view.Store(&next)
+	for _, h := range running {
+		if h != nil {
+			_ = h.close() // What it has acknowledged is on disk.
+		}
+	}
+}
+
+// resume ends standAside.
+func (n *Node) resume() {
+	n.arranging.Lock()
+	next := *n.view.Load()
+	next.aside = nil
+	n.view.Store(&next)
+	n.arranging.Unlock()
+}

@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/cluster/node"
+)
+
+// withOneToMute plans three founders and some newcomers. muted silences the last founder's links.
+func withOneToMute(t *testing.T, added int) (first, later []*member, muted *atomic.Bool) {
+	t.Helper()
+	first, muted = plan(t, 3, 1, ring(8)), new(atomic.Bool)
+	for range added {
+		m := newMember(t, node.Config{})
+		m.config.Peers = append(addresses(first), m.config.Address)
+		later = append(later, m)
+	}
+	for _, m := range slices.Concat(first[:2], later) {
+		dialUnless(t.Context(), muted, m, first[2])
+		dialUnless(t.Context(), muted, first[2], m)
+	}
+	return first, later, muted
+}
+
+// succeed has each newcomer replace a founder, which is then stopped.
+func succeed(first, later []*member) {
+	for i, m := range later {
+		m.start()
+		m.change(node.Change{Add: m.config.Address, Drain: first[i].config.Address})
+		first[i].stop()
+	}
+}
+
+// It has not restarted, so it is no backup. The replaced node is gone, and the third has crashed.
+func TestANodeThatWasCutOffDuringAReplacementFormsAQuorumWithTheNewcomer(t *testing.T) {
+	t.Parallel()
+	first, later, muted := withOneToMute(t, 1)
+	first[2].wantsHoldings(8, startAll(first)[0].fill(8, 1, 2))
+	muted.Store(true)
+	succeed(first, later)
+	first[1].stop()
+	muted.Store(false)
+	first[2].wantsHoldings(8, later[0].fill(8, 3, 4))
+}
+
+// Its disk holds the change up until both fellows have been replaced, so it seems to have saved that since.
+func TestANodeThatThawsToAChangeOfRulesRejoinsThoughItsFellowsWereReplaced(t *testing.T) {
+	t.Parallel()
+	first, later, muted := withOneToMute(t, 2)
+	away := first[2]
+	var frozen atomic.Bool
+	away.config.FS = &slowDisk{FS: away.config.FS}
+	away.onSync(func() {
+		for frozen.Load() && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	startAll(first)
+	frozen.Store(true)
+	first[0].changeRules(ring(9), 0)
+	time.Sleep(200 * time.Millisecond) // Word of the commit reaches it.
+	muted.Store(true)
+	succeed(first, later)
+	frozen.Store(false)
+	away.awaitLog("msg=rules version=2")
+	time.Sleep(200 * time.Millisecond)
+	muted.Store(false)
+	away.wantsHoldings(8, later[0].fill(8, 1, 2))
+	away.awaitReady()
+}
