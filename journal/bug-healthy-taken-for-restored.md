@@ -19,16 +19,29 @@ The cost: one small synced write per replica and run, where there was one per ru
 ## A node that was frozen
 
 A second test froze a node that had saved nothing since its start, and replaced its fellows. On thawing it applied the old entries in its socket buffers, dated them now, and waited for ever.
-A follower now dates an entry by its events' arrival, and marks the folder again at the first fresh one. Rules and retirements have no such date, so a node that thaws to one of those still waits, until it is restarted, or given `--trust-disk` if the shard has split.
+A follower now dates an entry by its events' arrival, and marks the folder again at the first fresh one. Rules and retirements have no such date.
+
+An independent test of the core then cut a node off during a replacement, and crashed its other fellow. It waited for both, and ignored the newcomer, so two healthy replicas saved nothing.
+A replica that has served in a run which began before the growth is no backup, so its node no longer waits for holders that have left. That also mends a thaw to rules or a retirement.
+The tests are in `apart_missed_test.go`. A restored node is misjudged so only if its early clock passes the growth during that run, and the roster does not list it.
 
 ## Wrong clocks
 
 The tester then read two more cases out of the code. A node whose clock was ahead at its last save still waited for replaced fellows. It now takes the roster if the shard's newcomers are ready
 and started before it did, which they cannot be after a restore. And a restore no longer counts on a clock that has gone back since the save, as after a boot in 1970.
 
-A clock that was ahead by more than the time to the replacement can still mislead in two ways. The node waits, until `--trust-disk`, if the newcomers are not ready or it has left that shard. And a pair
-that was replaced after `--trust-disk` stops the live members if it returns. Its folders are then the same as those of backups that ran apart, and the roster lists no runs of theirs.
-Letting the ready side win was rejected: it would silently drop what such backups have confirmed, on right clocks.
-By reading, once-restored machines stop them too, if they boot on a clock between their last save and the last change of members.
+## A replaced pair stopped the members
 
-**These stay open.** `TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement` is the expected failure for the replaced pair. The other cases have no test.
+A pair that was replaced after `--trust-disk` stopped the live members if it returned on wrong clocks. Its folders are the same as those of backups that ran apart, and the roster lists no runs of theirs.
+Letting the ready side win would silently drop what such backups have confirmed.
+
+The older side now stops the newer only if one of its nodes is still a member, or the roster's runs prove that it ran apart. Otherwise it [stands aside](../docs/recovery.md#a-node-that-stands-aside).
+`TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement` and `TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn` show it.
+
+The cost: if such a pair really is restored, what it has saved stays in its folders, and the cluster goes on without it. A replaced pair must be emptied before it is added again.
+
+## What is left
+
+A node whose clock was ahead by more than the time to the replacement still waits, if the newcomers are not ready, started after it, or it has left that shard. It stops nobody else.
+A backup that has run apart, and starts before its fellows, has the same evidence, and would lose its events by going on: `TestBackupsThatRanApartLoseNothingIfTheyStartInTurn`.
+`TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows` is the expected failure.

@@ -43,10 +43,9 @@ The cost: a node that has missed a split or a whole move keeps its old roster wh
 Their roster already named the newcomers, so the newer one was not doubted. For a shard that is moving, a node now goes by its replica's own voters, and a holder counts as behind only if it has the same ones.
 No move can end while a quorum still has those. The end of a move counts as growth. `TestBackupsFromTheMiddleOfAMoveThatRanApartLoseNothing` shows it.
 
-## What is left
+## Runs that the roster does not list
 
-A snapshot on an early clock still loses what it has saved, if it is over 64 runs old, or if none of those that save was up at the last change of members. So does an archive, once its clock has been [put right](bug-healthy-taken-for-restored.md).
-`TestSnapshotsOfAnyAgeThatRanApartOnEarlyClocksLoseNothing` is an expected failure for the first, and passes for a younger snapshot.
+A snapshot on an early clock still lost what it had saved, if it was over 64 runs old, or if none of those that saved was up at the last change of members.
 
 These two runs leave the same evidence:
 
@@ -58,5 +57,14 @@ In the first the older side must be kept. In the second it must give way, or all
 
 A roster with every run of every member that there has ever been would tell more apart. It would grow with each restart, and would still lack the runs of a member since it was last asked.
 
-**A fix is left to try.** An independent check accepted that the two runs look alike, but not that the older side must give way in the second. It could wait for the operator in both, whenever the roster cannot tell.
-That needs an override other than `--trust-disk`, which these restores already use. It has not been tried.
+So in both the older side now [stands aside](../docs/recovery.md#a-node-that-stands-aside), and the operator chooses. That takes a quorum with the old roster, which healthy nodes never are.
+The tests are in `apart_unlisted_test.go`.
+
+The cost: such backups ask even if they have saved nothing. And a node that has missed a split or a move waits for a silent fellow if the roster lists neither, even with `--trust-disk`.
+
+## What is left
+
+One saver was down at the last change of members, and the other has left the cluster. If the first meets the newer nodes while the second is down, it takes their roster, and the events are lost.
+`TestUnlistedSnapshotsLoseNothingThoughTheReplacedOneStartsLast` is the expected failure.
+
+Waiting cannot mend this. Every healthy node that was down during a replacement has an unlisted last run, an earlier time and a fellow that has left, and that fellow never answers.

@@ -117,7 +117,7 @@ type Node struct {
 	// relaying says whether some shard is within reach while none is here.
 	relaying detour
 	// stored is the roster on disk, and first the one that the node started with, from
-	// its disk or from a peer. TrustDisk is for that one's replicas.
+	// its disk or from a peer.
 	stored, first *placement.Roster
 	storing       *storing
 	folder        folder
