@@ -190,16 +190,21 @@ func (d *Detector) hasBegun(process string) bool {
 	return begun
 }
 
+// membersOf lists the processes that a rule names, and then those with events that its patterns match.
+func (d *Detector) membersOf(spec *rules.Rule) []string {
+	matched := slices.DeleteFunc(names(d.store.Saving()), func(process string) bool {
+		return !spec.Includes(process) || slices.Contains(spec.Processes, process)
+	})
+	slices.Sort(matched)
+	return slices.Concat(spec.Processes, matched)
+}
+
 // pairsOf lists a rule's pairs, or else only one of them.
 func (d *Detector) pairsOf(set *rules.Set, spec *rules.Rule) (pairs [][2]string, whole bool) {
 	if spec.Over == rules.Neighbours {
 		return set.Edges, true
 	}
-	matched := slices.DeleteFunc(names(d.store.Saving()), func(process string) bool {
-		return !spec.Includes(process) || slices.Contains(spec.Processes, process)
-	})
-	slices.Sort(matched)
-	members := slices.Concat(spec.Processes, matched)
+	members := d.membersOf(spec)
 	if len(members) > mostRejudged {
 		return [][2]string{[2]string(members)}, false
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -51,7 +52,10 @@ func (m *Machine) setRules(item *entry.Rules) error {
 	next := Rules{Rules: *item, Set: set, Since: item.From}
 	if m.detector == nil {
 		m.share = m.shareOf(set, next.Placement)
-		m.detector = detect.New(m.detectorConfig(set))
+		if m.detector = detect.New(m.detectorConfig(set)); next.Skips {
+			m.skipTo(&next, set)
+			m.detector.SetRules(set, next.From)
+		}
 	} else if err := m.change(&before, &next); err != nil {
 		return err
 	}
@@ -78,6 +82,9 @@ func (m *Machine) change(before, next *Rules) error {
 		m.share = m.shareOf(set, next.Placement)
 		m.detector.SetRules(set, before.Since)
 	}
+	if next.Skips {
+		m.skipTo(next, before.Set, next.Set)
+	}
 	m.share = m.shareOf(next.Set, next.Placement)
 	apply := m.detector.SetMissedRules
 	if next.Superseded {
@@ -90,6 +97,16 @@ func (m *Machine) change(before, next *Rules) error {
 	next.succeed(before)
 	next.calendar = before.calendar.before(next.From)
 	return nil
+}
+
+// skipTo leaves the time of the lost versions before one unjudged, and says so for each set's predicates.
+func (m *Machine) skipTo(next *Rules, sets ...*rules.Set) {
+	hiatus := m.detector.Hiatus(next.SkipsFrom, next.Set, next.From)
+	for _, set := range sets {
+		m.share = m.shareOf(set, next.Placement)
+		hiatus.Report(set)
+	}
+	next.Skips, next.SkipsFrom = false, 0
 }
 
 func (m *Machine) storeRules(next Rules) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -14,8 +15,9 @@ import (
 const (
 	// Of the versions that no shard needs, the newest mostPast are kept, up to pastBytes.
 	mostPast, pastBytes = 256, 256 << 10
-	// One of outlineFrom bytes or more is then kept only in outline.
-	outlineFrom = 8 << 10
+	// One of outlineFrom bytes or more counts only in outline. A restored shard may need it again,
+	// so the newest of those that fit in wholeBytes are kept whole too.
+	outlineFrom, wholeBytes = 8 << 10, 1 << 20
 )
 
 // Rules is the newest version that a shard has taken. Its From is the date that the cluster stated.
@@ -35,7 +37,7 @@ type Rules struct {
 // Past is an earlier version of the rules, without its placement.
 type Past struct {
 	entry.Rules
-	// Outline is set for a large version, whose Source is dropped once no shard needs it.
+	// Outline is set for a large version, whose Source may be dropped once no shard needs it.
 	// It has the settings and conditions, and hardly any names.
 	Outline []byte
 	// Since is as in Rules, and so is the one part that differs between shards.
@@ -65,17 +67,49 @@ func (r *Rules) all() []Past {
 }
 
 // Next returns the version that a shard takes after the given one, if there is any. It passes over
-// only those that are lost, which a restore of old archives can cause.
+// those that are lost, which a restore of old archives can cause, and then says so.
 func (r *Rules) Next(version uint64) (next entry.Rules, ok bool) {
 	if version >= r.Version {
 		return next, false
 	}
-	next = r.Rules
-	if i := slices.IndexFunc(r.Earlier, func(p Past) bool { return p.Version > version && len(p.Source) > 0 }); i >= 0 {
-		next = r.Earlier[i].Rules
+	all := r.all()
+	i := slices.IndexFunc(all, func(p Past) bool { return p.Version > version })
+	if next = all[i].Rules; next.Version > version+1 || len(next.Source) == 0 {
+		next = afterLost(all, i, version)
 	}
 	next.Placement, next.Final, next.Superseded = r.Placement, true, next.Version < r.Version
 	return next, true
+}
+
+// afterLost returns the first version from an index on that is kept and was not replaced, for a shard that has another.
+func afterLost(all []Past, i int, has uint64) entry.Rules {
+	// Without a date, it is all the time that the shard has yet to decide.
+	var from int64
+	switch first := all[i]; {
+	case first.Version > has+1:
+	case !first.Replaces:
+		from = math.MaxInt64
+	case i > 0 && all[i-1].Version == has:
+		from = all[i-1].From
+	}
+	for ; i < len(all)-1; i++ {
+		p, after := all[i], all[i+1]
+		follows := after.Version == p.Version+1
+		if follows && after.Replaces {
+			continue
+		}
+		if len(p.Source) > 0 {
+			break
+		}
+		if from = min(from, p.From); !follows {
+			from = 0
+		}
+	}
+	next := all[i].Rules
+	if next.Skips = from < next.From; next.Skips {
+		next.SkipsFrom = from
+	}
+	return next
 }
 
 // MadeBy returns the version that a request made, if it did.
@@ -108,16 +142,16 @@ func (r *Rules) Delays(ordinal uint64) Delays {
 
 // Delayed is At for a shard with the given delays.
 func (r *Rules) Delayed(time int64, delays Delays) (Past, bool) {
-	replaced := false
+	var after Past
 	for _, p := range slices.Backward(r.all()) {
 		since, late := delays[p.Version]
 		if !late {
 			since = p.From
 		}
-		if !replaced && (since <= time || p.Version == 1) {
+		if replaced := after.Replaces && after.Version == p.Version+1; !replaced && (since <= time || p.Version == 1) {
 			return p, true
 		}
-		replaced = p.Replaces
+		after = p
 	}
 	return Past{}, false
 }
@@ -142,13 +176,17 @@ func (r *Rules) succeed(before *Rules) {
 	if p, pending := r.Outgone(); pending {
 		needed = min(needed, p.Version)
 	}
-	count, size := 0, 0
+	count, size, whole := 0, 0, 0
 	for i := len(r.Earlier) - 1; i >= 0; i-- {
 		p := &r.Earlier[i]
 		if p.Version >= needed {
 			continue
 		}
-		if len(p.Outline) > 0 {
+		switch {
+		case len(p.Outline) == 0:
+		case whole+len(p.Source) <= wholeBytes:
+			whole += len(p.Source)
+		default:
 			p.Source = nil
 		}
 		if count == mostPast || size >= pastBytes {

@@ -18,6 +18,9 @@ type Decision struct {
 	Pending, Replaces bool
 	// Superseded says, to a shard that takes the version late, that there is a newer one already.
 	Superseded bool
+	// Skips says, to such a shard, that it cannot be given the rules of the time from SkipsFrom to this version's date.
+	Skips     bool
+	SkipsFrom int64
 }
 
 const (
@@ -25,6 +28,7 @@ const (
 	flagPending
 	flagReplaces
 	flagSuperseded
+	flagSkips
 )
 
 // Hold stops the judging until the given version of the rules has come, so that its date can
@@ -49,14 +53,25 @@ func (b *Builder) Reading(r Reading) {
 // Append appends the form that ReadDecision reads.
 func (d Decision) Append(b []byte) []byte {
 	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces) |
-		varint.Bit(d.Superseded, flagSuperseded)
-	return varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
+		varint.Bit(d.Superseded, flagSuperseded) | varint.Bit(d.Skips, flagSkips)
+	b = varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
+	if d.Skips {
+		b = varint.AppendInts(b, d.SkipsFrom)
+	}
+	return b
 }
 
 // ReadDecision reads what Decision.Append wrote.
 func ReadDecision(r *varint.Reader) Decision {
 	flags := r.Byte()
-	return Decision{r.Uint(), r.Uint(), r.Int(), flags&flagFinal != 0, flags&flagPending != 0, flags&flagReplaces != 0, flags&flagSuperseded != 0}
+	d := Decision{
+		Request: r.Uint(), KeepFrom: r.Uint(), Floor: r.Int(), Final: flags&flagFinal != 0, Pending: flags&flagPending != 0,
+		Replaces: flags&flagReplaces != 0, Superseded: flags&flagSuperseded != 0, Skips: flags&flagSkips != 0,
+	}
+	if d.Skips {
+		d.SkipsFrom = r.Int()
+	}
+	return d
 }
 
 func readDecidedRules(r *varint.Reader) *Rules {

@@ -1,0 +1,67 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// mostInHiatus is the most predicates of one rule that get a verdict on a hiatus.
+const mostInHiatus = 1 << 16
+
+// Hiatus is a time whose rules are lost. No others may judge it.
+type Hiatus struct {
+	d           *Detector
+	from, until int64
+	reported    map[identity]bool
+}
+
+// Hiatus ends every rule at one date, for a time that lasts until the next rules' date. The caller then sets those.
+func (d *Detector) Hiatus(from int64, next *rules.Set, until int64) *Hiatus {
+	h := &Hiatus{d, max(from, d.Floor()), until, map[identity]bool{}}
+	if h.from < h.until {
+		none := *next
+		none.Rules, none.Edges = nil, nil
+		d.SetRules(&none, h.from)
+	}
+	return h
+}
+
+// Report publishes the hiatus as a gap of a set's predicates. That is under RULE/via/*,
+// since the time before it may have yet to be judged under their own names.
+func (h *Hiatus) Report(set *rules.Set) {
+	if h.from >= h.until {
+		return
+	}
+	for _, spec := range set.Rules {
+		r := &rule{terms: termsOf(set, &spec)}
+		for _, processes := range h.d.ownedOf(set, &spec) {
+			if id := identify(r.name, processes); !h.reported[id] {
+				h.reported[id] = true
+				h.d.config.Emit(&verdict.Verdict{
+					Predicate: h.d.newName(r, r.name+"/via/*", slices.Clone(processes)),
+					Status:    verdict.Uncertain, Reason: verdict.Gap, From: h.from, To: h.until,
+					Message: "the shard missed the rules of this time, and they are no longer kept",
+				})
+			}
+		}
+	}
+}
+
+// ownedOf lists the processes of a rule's predicates in this detector. If they are many, some stand for all.
+func (d *Detector) ownedOf(set *rules.Set, spec *rules.Rule) (owned [][]string) {
+	if spec.Over == rules.All {
+		if members := d.membersOf(spec); len(members) > 0 && d.owns(spec.Name, members) {
+			owned = append(owned, members)
+		}
+		return owned
+	}
+	pairs, whole := d.pairsOf(set, spec)
+	for _, two := range pairs {
+		if len(owned) < mostInHiatus && (!whole || d.owns(spec.Name, two[:])) {
+			owned = append(owned, two[:])
+		}
+	}
+	return owned
+}
