@@ -37,6 +37,20 @@ An independent test of the clocks held that the oracle is wrong in these three, 
 | `foul` 70462 | Unmeasured bystanders lag the nodes by an hour, as a backlog does, so the group waits for them. `checkProgress` allows that only of actors. |
 | `nodes-measured` 60022 | A process dies with held frames that are just under epsilon wide. The docs count those as bad from half of epsilon, and `Excused` only from all of it. |
 
+Of 600 further seeds, eight fail in `TestNoWeatherBringsAWrongVerdict`. None has been tried on real processes, and these readings come from the diaries alone.
+
+| Seed | Finding |
+|---|---|
+| `clocks` 83012 | Verdicts stop after a measured clock steps two hours ahead, restarts unmeasured, and steps one back. The cause is not known. |
+| `foul` 83117 | Verdicts stop after a clock with a false offset goes back an hour and returns, both unreported, under nodes that are 3 s slow. The cause is not known. |
+| `clocks` 83022 | Three steps of −4 ms are excused on an unmeasured clock, whose events wait up to 80 ms for their frames. It looks like the documented limit under jitter. |
+| `foul` 84064 | An unmeasured clock's step of 50 ms is excused, just after the nodes stepped as far. |
+| `clocks` 83132 | A proof rests on a false offset, which the measurements of its time allow. The oracle excuses that only between unmeasured clocks. |
+| `foul` 83029 | A `possible` violation is dated before the evidence of skew. |
+| `nodes` 83184 and 84107 | The oracle seems to look at the wrong label. One violation is reported after a setback, and the other lies in `uncertain` time. |
+
+Two more fail in other tests: `slews` 2093, where a doubt lasts until the receiver's next event, and `slews-slow` 2126, where batching changes the violations.
+
 ## What it leaves out
 
 - Skew under two epsilons need not be doubted, and a time counts as clear only if every label that it could have is. No span is checked where the cluster's time passes twice.
