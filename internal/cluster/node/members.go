@@ -104,6 +104,11 @@ func (n *Node) learnRoster(ctx context.Context) error {
 }
 
 func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Roster, error) {
+	if change != (Change{}) {
+		if err := h.n.checkRoll(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return h.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
 		next, err := current.Change(change.Add, change.Drain, h.n.down()...)
 		if err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-// The control shard numbers the versions of the rules, but after a restore any shard may have the newest.
-// So it gives out no number until each has said what it has. No node can tell a restore from a restart,
+// The control shard numbers the versions of the rules and the roster, but after a restore any shard may have the newest.
+// So it takes no request to change them until each has said what it has. No node can tell a restore from a restart,
 // so the answers are kept only in memory, where the control shard's nodes pass them to one another.
 
 var rollCall = shardCall[versions, answers]{"roll", newsWait}
@@ -22,7 +22,14 @@ type answers struct {
 	News   news
 }
 
-// roll holds the shards whose rules the node has taken in.
+func (fresh *news) versions() versions {
+	if fresh.Roster == nil {
+		return versions{Rules: fresh.Rules.Version}
+	}
+	return versions{fresh.Roster.Version, fresh.Rules.Version}
+}
+
+// roll holds the shards whose news the node has taken in.
 type roll struct {
 	mu     sync.Mutex
 	shards []int
@@ -72,7 +79,7 @@ func (n *Node) callRoll(ctx context.Context, patience time.Duration) {
 	has := versions{v.rosterVersion(), v.rules.Version}
 	take := func(a answers) {
 		adds := slices.ContainsFunc(unheard, func(shard int) bool { return slices.Contains(a.Shards, shard) })
-		if adds && n.learnInTime(ctx, a.News) == nil && n.knows(versions{Rules: a.News.Rules.Version}) {
+		if adds && n.learnInTime(ctx, a.News) == nil && n.knows(a.News.versions()) {
 			if n.roll.add(a.Shards); len(n.unheard()) == 0 {
 				cancel()
 			}
@@ -103,11 +110,11 @@ func (h *held) tellRoll(ctx context.Context, has versions) (a answers, err error
 	return a, err
 }
 
-// checkRoll fails unless the node knows the newest version of the rules.
+// checkRoll fails unless every shard has been heard.
 func (n *Node) checkRoll(ctx context.Context) error {
 	n.callRoll(ctx, surveyWait)
 	if unheard := n.unheard(); len(unheard) > 0 {
-		return api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules, and has not answered since the nodes of shard 0 all started; start its nodes", unheard[0])
+		return api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules or members, and has not answered since the nodes of shard 0 all started; start its nodes", unheard[0])
 	}
 	return nil
 }

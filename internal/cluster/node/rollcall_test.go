@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -53,5 +55,30 @@ func TestRulesChangeWithoutAShardAfterShard0RestartsInTurn(t *testing.T) {
 	}
 	if made := control[0].changeRules(forbidding(2), 0); made.Version != 2 || !slices.Equal(made.Unreached, []int{1}) {
 		t.Errorf("got %+v", made)
+	}
+}
+
+func TestNoArchiveUndoesAChangeOfMembersAfterARestore(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 6, 2, forbidding(1)))
+	older, newer, archived := holders(members, 0), holders(members, 1), newcomers(t, members, 1)[0]
+	m := older[0]
+	restoreAround(append(members, archived), older, func() {
+		m.change(node.Change{Add: archived.config.Address})
+		for _, each := range newer {
+			await.Until(t, "the new roster", func() bool { return strings.Contains(each.log.String(), "nodes=7") })
+		}
+	})
+	added := newcomers(t, startAll(older), 1)[0].config.Address
+	var refused error
+	await.Until(t, "an answer from shard 0", func() bool {
+		refused = m.Call(t.Context(), "POST", node.ClusterPath, fmt.Appendf(nil, `{"add":%q}`, added), new(any))
+		return refused == nil || strings.Contains(refused.Error(), "shard 1 may have newer")
+	})
+	if startAll(newer); refused != nil {
+		m.change(node.Change{Add: added})
+	}
+	if roster := m.roster(); roster.ID(added) != 8 {
+		t.Errorf("an archive has another member 7, and the members are %v", roster.Members)
 	}
 }
