@@ -104,13 +104,24 @@ func (r row) passesForEdge(named []int, below []row) bool {
 	return true
 }
 
-// headsRowNumbers reports whether a line is a header such as "#,source,target", and so no comment.
+// headsRowNumbers reports whether a line may be a header such as "#,source,target", and so no comment.
 func headsRowNumbers(text string) bool {
-	if !strings.HasPrefix(text, "#,") && !strings.HasPrefix(text, "#;") {
+	if len(text) < 2 || text[0] != '#' || !strings.Contains(separators, text[1:2]) {
 		return false
 	}
 	cells := strings.Split(text, text[1:2])
-	return len(slices.DeleteFunc(cells, func(cell string) bool { return !heading.MatchString(strings.TrimSpace(cell)) })) >= 2
+	return len(slices.DeleteFunc(cells, func(cell string) bool { return !heading.MatchString(strings.Trim(cell, ` "`)) })) >= 2
+}
+
+// dropCommentedHeaders leaves out such lines that have no column for the "#" below them.
+func dropCommentedHeaders(lines []line) []line {
+	kept := lines[:0]
+	for i, l := range lines {
+		if !headsRowNumbers(l.text) || i+1 < len(lines) && strings.Count(lines[i+1].text, l.text[1:2]) >= strings.Count(l.text, l.text[1:2]) {
+			kept = append(kept, l)
+		}
+	}
+	return kept
 }
 
 func (r row) hasWords() bool {

@@ -102,7 +102,7 @@ func readLines(r io.Reader) ([]line, error) {
 	if inQuotes {
 		return nil, lines[len(lines)-1].errorf("the quotes in %q do not match", open[0])
 	}
-	return lines, nil
+	return dropCommentedHeaders(lines), nil
 }
 
 // scanLines is bufio.ScanLines, except that a lone CR ends a line too, as in Excel's Macintosh CSV.

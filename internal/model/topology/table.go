@@ -47,9 +47,11 @@ func readTable(lines []line) ([][2]string, error) {
 	return edges, checkNames(body, columns)
 }
 
+const separators = "\t;,|"
+
 // separator picks the character that most lines hold, or else a space.
 func separator(lines []line) rune {
-	for _, c := range "\t;,|" {
+	for _, c := range separators {
 		count := 0
 		for _, l := range lines {
 			if strings.ContainsRune(strings.TrimSpace(l.text), c) {
