@@ -17,18 +17,33 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// The follower is held up between two tries, while the nodes start and decide more.
 func TestAFollowerFromNowMissesNothingThatStartingNodesDecide(t *testing.T) {
 	t.Parallel()
+	followThroughRestart(t, 3)
+}
+
+func TestAFollowerFromNowMissesNothingThatASurvivorThenDecides(t *testing.T) {
+	t.Parallel()
+	followThroughRestart(t, 2)
+}
+
+// followThroughRestart holds a follower up between two tries, while some crashed nodes start and more is decided.
+func followThroughRestart(t *testing.T, crashed int) {
+	t.Helper()
 	members, edge := startAll(plan(t, 3, 2, twoEdges)), edgeIn(t, 1)
 	reader, violated := members[0], client.Query{Status: "violated"}
 	reader.send(clashing(edge, 1, 3))
 	old, _ := reader.verdicts(violated)
+	survivors := members[crashed:]
+	members = members[:crashed]
 	var disks []vfs.FS
 	for _, m := range members {
 		disks = append(disks, m.config.FS.(*vfs.Mem).Crash())
 	}
 	stopAll(members)
+	for _, m := range survivors {
+		m.awaitReason("shard 0")
+	}
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

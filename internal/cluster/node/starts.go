@@ -15,7 +15,13 @@ import (
 // A cursor that still meant "the oldest" or "now" would mean something else when it was resumed.
 
 // askEnds needs no quorum. What a replica has decided is never later than the shard's end.
-const askEnds = transport.Method[int, logEnds]("ends")
+const askEnds = transport.Method[endsQuery, logEnds]("ends")
+
+// endsQuery is for a reader that has waited so long. What a replica has decided meanwhile is new to it.
+type endsQuery struct {
+	Shard  int
+	Waited time.Duration
+}
 
 // logEnds are those of a replica's verdicts. Known says that it has caught up since it started, and Fresh that it is in step with its shard.
 type logEnds struct {
@@ -23,22 +29,14 @@ type logEnds struct {
 	Known, Fresh  bool
 	// Eras covers them.
 	Eras shard.Eras
-	// The replica has run for Age, and Outset was the last verdict on its disk at the start.
-	Age    time.Duration
-	Outset uint64
 }
 
-// before returns the ends for a reader that has waited so long. What a replica has decided since it started meanwhile is new to it.
-func (e logEnds) before(waited time.Duration) logEnds {
-	if e.Age < waited {
-		e.Last, e.Fresh = e.Outset, false
-	}
-	return e
-}
-
-func (n *Node) tellEnds(_ context.Context, shard int) (ends logEnds, _ error) {
-	if h := n.view.Load().replica(shard); h != nil {
+func (n *Node) tellEnds(_ context.Context, q endsQuery) (ends logEnds, _ error) {
+	if h := n.view.Load().replica(q.Shard); h != nil {
 		ends = h.ends()
+		if last, ok := h.Outset(q.Waited); ok {
+			ends.Last, ends.Fresh = last, false
+		}
 	}
 	return ends, nil
 }
@@ -47,14 +45,14 @@ func (h *held) ends() logEnds {
 	ends := logEnds{Known: h.Serving(), Fresh: h.fresh()}
 	ends.Expired, ends.Last = h.Machine.Verdicts().Bounds()
 	ends.Eras = h.Machine.Eras()
-	ends.Age, ends.Outset = h.Outset()
 	return ends
 }
 
 // endsOf returns the first fresh answer of a shard's replicas, or else the furthest.
 func (n *Node) endsOf(shard int, waited time.Duration) logEnds {
-	best, _ := n.tellEnds(n.life, shard)
-	if best = best.before(waited); best.Fresh {
+	q := endsQuery{shard, waited}
+	best, _ := n.tellEnds(n.life, q)
+	if best.Fresh {
 		return best
 	}
 	ctx, cancel := context.WithTimeout(n.life, slowWait)
@@ -65,8 +63,8 @@ func (n *Node) endsOf(shard int, waited time.Duration) logEnds {
 		go func() {
 			attempt, stop := p.link.WhileLively(ctx)
 			defer stop()
-			ends, _ := askEnds.Call(attempt, n.calls, p.address, shard) // Without an answer, nothing is known.
-			answers <- ends.before(waited)
+			ends, _ := askEnds.Call(attempt, n.calls, p.address, q) // Without an answer, nothing is known.
+			answers <- ends
 		}()
 	}
 	for range peers {

@@ -57,7 +57,7 @@ type Group struct {
 	// while it is also in touch with a quorum.
 	serving, ready atomic.Bool
 	epoch          atomic.Uint64
-	outset         outset
+	outsets        outsets
 	// agreed is set once the replica has compared its state with the others', and
 	// dispute while it differs.
 	agreed   atomic.Bool
@@ -103,7 +103,7 @@ func Start(cfg Config) (*Group, error) {
 	g.Machine = shard.New(shard.Config{Share: g.share, Applied: g.applied})
 	g.outbox, g.ledger, g.unjudged.wake = outbox.New(g.origin), shard.NewLedger(g.Machine, g.origin), make(chan struct{}, 1)
 	cfg.Replica.Machine, cfg.Replica.Notify, cfg.Replica.Committed = watchedMachine{g.Machine, g}, g.nudge, g.committed
-	cfg.Replica.Recovered = g.outset.recovered.Store
+	cfg.Replica.Recovered = g.outsets.recovered.Store
 	var err error
 	if g.Replica, err = replica.Start(cfg.Replica); err != nil {
 		return nil, err
@@ -135,6 +135,7 @@ func (m watchedMachine) Open(store replica.Store, from replica.Checkpoint) error
 
 func (m watchedMachine) Apply(index uint64, data []byte) error {
 	m.g.sampler.began = m.g.now()
+	m.g.noteLaterOutset(m.g.sampler.began)
 	err := m.Machine.Apply(index, data)
 	if err == nil {
 		m.g.appliedAt.Store(int64(m.g.now()))

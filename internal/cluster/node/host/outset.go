@@ -1,25 +1,60 @@
 package host
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// outset is where the shard stood when the replica started, by the replica's own disk.
+// mostOutsets is how many are remembered after the first.
+const mostOutsets = 256
+
+// outsets are where the shard stood when the replica started, by its own disk, and lately about once a tick. An outage adds none.
+type outsets struct {
+	// recovered is the last entry of that disk which is known to be committed, and first the last verdict up to it.
+	recovered, first atomic.Uint64
+
+	mu    sync.Mutex
+	later []outset
+}
+
 type outset struct {
-	// recovered is the last entry of that disk which is known to be committed, and verdicts the last verdict up to it.
-	recovered, verdicts atomic.Uint64
+	at      time.Duration
+	verdict uint64
 }
 
 // noteOutset takes the index at which the Machine stands.
 func (g *Group) noteOutset(index uint64) {
-	if index <= g.outset.recovered.Load() {
+	if index <= g.outsets.recovered.Load() {
 		_, last := g.Machine.Verdicts().Bounds()
-		g.outset.verdicts.Store(last)
+		g.outsets.first.Store(last)
 	}
 }
 
-// Outset returns how long ago the replica started, and a verdict that was decided by then.
-func (g *Group) Outset() (ago time.Duration, verdict uint64) {
-	return g.now(), g.outset.verdicts.Load()
+// noteLaterOutset is called before each entry is applied. Nothing else writes them.
+func (g *Group) noteLaterOutset(now time.Duration) {
+	o := &g.outsets
+	if n := len(o.later); n > 0 && now-o.later[n-1].at < tickEvery {
+		return
+	}
+	_, last := g.Machine.Verdicts().Bounds()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.later = append(o.later[max(len(o.later)+1-mostOutsets, 0):], outset{now, last})
+}
+
+// Outset returns the replica's last verdict of some time ago, or the earliest that it remembers, unless it has not moved on since.
+func (g *Group) Outset(within time.Duration) (verdict uint64, ok bool) {
+	o, since := &g.outsets, g.now()-within
+	if since < 0 {
+		return o.first.Load(), true
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, next := range o.later {
+		if next.at > since {
+			return next.verdict, true
+		}
+	}
+	return 0, false
 }
