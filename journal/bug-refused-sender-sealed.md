@@ -36,3 +36,5 @@ Without the change, all nodes were ready in 2 of 2 such runs.
 Under a budget that held only 3 s of the load, senders kept up after the outage, but an `all` rule stayed `uncertain` until the load ended.
 
 Four runs of earlier versions of this fix still had seals, with four or more clusters on four cores. In the one that was traced, requests took over 2 s to be answered, and none had been refused for the budget.
+
+Turns and the overdraft have since been made larger: see [`backlog-outgrows-budget`](bug-backlog-outgrows-budget.md).

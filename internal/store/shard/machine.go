@@ -266,21 +266,23 @@ func (m *Machine) addFrames() error {
 		}
 		m.offers = append(m.offers, o)
 	}
-	spooled := m.spools[historySpool].End()
+	var err error
 	m.detector.AddAll(m.offers, func(i int) {
 		f, r := &frames[i], &m.offers[i].Result
 		if f.Handle == 0 && m.streams.Handle(f.Stream) == 0 {
 			m.streams.Add(f.Stream)
 			m.retention.logged += streamOverhead
 		}
+		err = cmp.Or(err, m.renew(f.Process, r))
+		spooled := m.spools[historySpool].End()
 		m.history.Record(r.Process, r.Pos, r.Memo, out.Index, f)
+		m.retention.indexed += m.spools[historySpool].End() - spooled
 		m.events += uint64(f.Count)
 	})
-	m.retention.indexed += m.spools[historySpool].End() - spooled
 	for i := range m.offers {
 		out.Results = append(out.Results, m.offers[i].Result)
 	}
-	return m.detector.Err()
+	return cmp.Or(err, m.detector.Err())
 }
 
 func (m *Machine) tick(t *entry.Tick) error {

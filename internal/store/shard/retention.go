@@ -27,7 +27,7 @@ const (
 	// in its way, that one is sealed at sealAt steps, before anyone is refused.
 	expireAt, sealAt = 13, 15
 	// overdraftSteps is how far the processes in its way may grow a full shard, before it goes on without them.
-	overdraftSteps = 2
+	overdraftSteps = 4
 	// maxMarks bounds the open files while nothing can expire.
 	maxMarks = 4 * steps
 	// minSilence spares a process that merely lags, however small the budget.

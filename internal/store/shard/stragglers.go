@@ -19,14 +19,19 @@ type sighting struct {
 	at      time.Duration
 	events  uint64
 	label   int64
+	// latest counts its events at the last look.
+	latest uint64
 }
 
 // moveStragglers goes on without the laggards that keep sending, but are not catching up, or will not be
-// out of the way within the given time. A patience of 0 only watches them.
+// out of the way within the given time. A patience of 0 only watches them. Each is judged only when it has
+// just saved more: a pause says nothing of its pace, and may be only that of its copies.
 func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
 	r, movePast, watch := &m.retention, m.detector.MovePast, minSilence
 	if m.overdrawn() {
-		movePast, watch = m.detector.ForcePast, hurriedRest
+		// Those that are refused meanwhile must not fall behind by more than a step's expiry makes room for.
+		step := (r.now - r.marks[0].at) / steps
+		movePast, watch = m.detector.ForcePast, min(step, watch)
 	}
 	before := map[string]sighting{}
 	for _, s := range r.sightings {
@@ -37,9 +42,11 @@ func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
 		lag := m.detector.LagBehind(name, o.process, o.pos)
 		s, seen := before[name]
 		if !seen || lag.Events == s.events {
-			s = sighting{name, r.now, lag.Events, lag.Label}
+			s = sighting{name, r.now, lag.Events, lag.Label, lag.Events}
 		}
-		if watched := r.now - s.at; patience > 0 && watched >= watch && straggles(lag.Left, lag.Label-s.label, watched, patience) {
+		sends := lag.Events != s.latest
+		s.latest = lag.Events
+		if watched := r.now - s.at; patience > 0 && sends && watched >= watch && straggles(lag.Left, lag.Label-s.label, watched, patience) {
 			movePast(name, o.process, o.pos)
 		} else {
 			r.sightings = append(r.sightings, s)
@@ -60,13 +67,14 @@ func appendSightings(b []byte, sightings []sighting) []byte {
 	b = varint.AppendUints(b, uint64(len(sightings)))
 	for _, s := range sightings {
 		b = varint.AppendInts(varint.AppendUints(varint.AppendBytes(b, s.process), uint64(s.at), s.events), s.label)
+		b = varint.AppendUints(b, s.latest)
 	}
 	return b
 }
 
 func readSightings(in *varint.Reader) (sightings []sighting) {
 	for range in.Count() {
-		sightings = append(sightings, sighting{in.Text(), time.Duration(in.Uint()), in.Uint(), in.Int()})
+		sightings = append(sightings, sighting{in.Text(), time.Duration(in.Uint()), in.Uint(), in.Int(), in.Uint()})
 	}
 	return sightings
 }

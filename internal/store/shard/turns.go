@@ -3,7 +3,7 @@ package shard
 import "github.com/skewmon/skewmon/internal/model/event"
 
 // A full shard must not seal a process for a silence that it has imposed. So those that it waits for
-// may always save their next frame, one at a turn.
+// may always save their next frame at each turn, and more while there is room.
 
 // Next names the event with which a process goes on.
 type Next struct{ Incarnation, Seq uint64 }
@@ -19,11 +19,28 @@ func (m *Machine) Takes(f *event.Frame) bool {
 		return true
 	}
 	offered := Next{f.Incarnation, f.Seq}
-	if turn, awaited := m.laggards()[f.Process]; awaited && offered.reaches(turn) {
-		return true
+	laggards := m.laggards()
+	if turn, awaited := laggards[f.Process]; awaited {
+		if turn.Seq += eventsLike(f, m.turnBytes()/uint64(len(laggards))); offered.reaches(turn) {
+			return true
+		}
 	}
 	turn, granted := m.pleas.granted(f.Process)
 	return granted && (offered.reaches(turn) || !m.gauges.overdrawn.Load())
+}
+
+// turnBytes is what the laggards share at one turn. It is part of what is left of the
+// overdraft, so that the rest goes to those that are still in the way at the next.
+func (m *Machine) turnBytes() uint64 {
+	const parts = 4
+	most := m.gauges.budget.Load() / steps * (steps + overdraftSteps)
+	return (most - min(m.gauges.bytes.Load(), most)) / parts
+}
+
+// eventsLike returns how many events fit in some bytes, in frames like f.
+func eventsLike(f *event.Frame, bytes uint64) uint64 {
+	const frameOverhead = 16
+	return bytes * uint64(f.Count) / uint64(len(f.Body)+frameOverhead)
 }
 
 // laggards returns whom the oldest step waits for while the budget is used up, and where each stood when that was found.

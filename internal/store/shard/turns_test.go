@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -144,5 +145,49 @@ func TestAnOverdrawnShardSealsAProcessThatTakesNoTurn(t *testing.T) {
 	s.retry(nil, 0)
 	if info, _ := m.Process("b"); !info.Sealed {
 		t.Errorf("b is %+v", info)
+	}
+}
+
+// holdUp passes time in which a process saves nothing, but is not silent.
+func (s *backlogs) holdUp(process entry.Knock, d time.Duration) {
+	for range d / hurriedRest {
+		s.write(func(b *entry.Builder) { b.Knock(process) })
+		s.tick(hurriedRest)
+	}
+}
+
+func inDoubt(v *verdict.Verdict) bool { return v.Status == verdict.Uncertain }
+
+// A copy pauses like this while its shard changes its leader, and a sender while it backs off.
+func TestABacklogThatFitsIsJudgedInAnOverdrawnShard(t *testing.T) {
+	for _, pause := range []time.Duration{0, 3 * time.Second} {
+		t.Run(fmt.Sprint("after a pause of ", pause), func(t *testing.T) {
+			t.Parallel()
+			m := newMember(t)
+			s := overdraw(t, bothHold, true, []string{"b"}, m)
+			s.holdUp("b", 20*time.Second)
+			s.save(s.frame("b", 1))
+			s.holdUp("b", pause)
+			m.checkpoint()
+			m.restart()
+			s.retry([]string{"b"}, 1)
+			for s.seqs["b"] < s.seqs["a"] {
+				s.save(s.frame("b", 1))
+			}
+			s.tick(time.Second)
+			violated := m.told(func(v *verdict.Verdict) bool { return v.Status == verdict.Violated })
+			if doubts := m.told(inDoubt); len(doubts) > 0 || uint64(len(violated)) < s.seqs["a"]/1000 {
+				t.Errorf("%d violations in %d ms, and in doubt: %q", len(violated), s.seqs["a"], doubts)
+			}
+		})
+	}
+}
+
+func TestABacklogLargerThanTheBudgetIsJudged(t *testing.T) {
+	t.Parallel()
+	bug, m := knownbug.Open(t, "backlog-outgrows-budget"), newMember(t)
+	overdraw(t, bothHold, true, []string{"b"}, m).retry([]string{"b"}, 500)
+	if len(m.told(inDoubt)) > 0 {
+		bug.Shows("events that were saved from a good clock are in doubt")
 	}
 }

@@ -4,9 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 const (
@@ -166,14 +164,8 @@ func (x *Index) move(id uint32, pos uint64) (frames int, _ error) {
 			return 0, err
 		}
 		frames += len(c.Frames)
-		var b entry.Builder
-		b.Start(entry.ID{})
-		for i := range c.Frames {
-			b.Frame(&c.Frames[i], x.source.Streams.Handle(c.Frames[i].Stream), nil)
-		}
 		x.startChunk(&moved, c.Pos, c.Memo)
-		ref := x.source.Spool.Append(b.Bytes())
-		moved.open, moved.end, pos = varint.AppendUints(moved.open, 0, ref.Address, ref.Size), c.End, c.End
+		moved.open, moved.end, pos = x.appendMoved(moved.open, &c), c.End, c.End
 	}
 	x.processes[id] = moved
 	return frames, nil

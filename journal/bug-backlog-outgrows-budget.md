@@ -1,0 +1,24 @@
+# A backlog that meets a full disk budget is saved, but not judged
+
+An independent test of the core found it. Three nodes with `--disk 32MiB` and two or three shards take 30,000 changes a second, and a third of the SDK senders are cut off for 25 s.
+They return just before they would be sealed. Good clocks were then `uncertain` for `skew` or `gap`, and 11 to 288 of 25,000 violations were never reported. It depends on timing, and d0ada94 shows it too.
+
+**Fixed:** three causes, each of which lost a backlog that there was room for.
+
+- **A pause was taken for a slow clock.** A laggard that had saved one frame, and then nothing for 2 s, counted as sending too slowly, and the shard moved past its whole backlog. Copies pause like that in a full shard. Its pace is now judged only when it has just saved more.
+  An overdrawn shard watches it for a step's time, up to 2 s, where it took 0.2 s.
+- **Turns were too small.** One frame each 0.2 s is slower than an SDK sender makes them, so an overdrawn shard moved past those that it had itself held back. The laggards now share a quarter of what is left of the overdraft at each turn, and the overdraft is a quarter of the budget.
+- **A backlog expired as it was saved.** Its first events join the chunk that was open before the pause, which is in the oldest step. The home dropped them as soon as it had judged them, before another shard had copied them. Such a chunk is now copied forward when it is next added to.
+
+`TestABacklogThatFitsIsJudgedInAnOverdrawnShard` and `TestABacklogDoesNotExpireWithTheEventsBeforeItsPause` show them. On real processes, with cuts of 20 to 25 s, 3 of 3 runs had `skew` before, and none of 3 after, in which every violation was reported.
+
+**The cost.** A full shard may grow by a quarter of its budget, not an eighth, and refuses the others for longer while it waits.
+
+**Tried and undone:** always watching for 2 s. Under a budget that held 3 s of the load, backlogs then grew faster than it cleared, and two shards stayed full while the load lasted.
+
+**Open for a backlog that does not fit.** To judge it, a shard must hold it together with all that its partners have saved since. Past the overdraft it goes on without the laggard, whose time is `uncertain` with reason `skew`, though its clock is good.
+Meanwhile it takes few copies, so a home whose whole budget turns over in those seconds expires events that are not copied yet, which leaves a `gap`.
+With 18 HTTP senders, `--disk 4MiB` and a cut about twice as long as a shard's budget lasts, a third of the violations up to the return are still missed on two shards. At 32 MiB, one run with the 2 s watch missed 5 in such a `gap`.
+`TestABacklogLargerThanTheBudgetIsJudged` shows it, as an expected failure.
+
+Left to try: a home could put off the expiry of uncopied history from 13/16 of its budget to 15/16, and the time that a shard moves past could have the reason `gap`.
