@@ -62,3 +62,20 @@ func TestACopyThatJoinsLateInheritsTheDistrustOfOffsets(t *testing.T) {
 		}
 	})
 }
+
+// Both clocks are 20 ms slow, and say so once. b takes the channel 10 ms after a has left it, and later they do clash.
+func TestACopyThatJoinsLateKeepsItsOffset(t *testing.T) {
+	const source = "epsilon: 50ms\nrules: [{name: clash, over: pairs, processes: [a, b], when: a.ch == b.ch}]"
+	home, r, slow := newRig(t, source), newRig(t, source), reports(-20_001, -19_999)
+	home.send("b", 0, ch(2), slow)
+	send := copyLater(home, r)
+	r.send("a", 300, ch(1), slow)
+	r.send("a", 400, ch(3))
+	send(410, ch(1))
+	r.send("a", 600, ch(1))
+	send(610, ch(2))
+	r.send("a", 800)
+	send(800)
+	r.finish()
+	r.expectViolations("clash proven 620 a/3 b/130")
+}

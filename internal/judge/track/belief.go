@@ -273,8 +273,9 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 
 // restart prepares for another incarnation. Its clock is most likely the same one, so
 // doubt carries over, as do its place and its steps. It may be another, so credit does not.
-func (b *belief) restart(epsilon int64) {
-	if !b.stale {
+// A copy that joins within an incarnation begins so too, but the offset may be in force.
+func (b *belief) restart(epsilon int64, reports bool) {
+	if !b.stale && !reports {
 		b.offset = event.Range{}
 	}
 	if !b.faulty(epsilon) {

@@ -15,7 +15,7 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 		w.noteStep(e, n.Step, arrived, epsilon)
 	}
 	if w.restart {
-		w.belief.restart(epsilon)
+		w.belief.restart(epsilon, w.reports)
 		w.shift = w.restingShift(p.Time, arrived, epsilon)
 	}
 	if !w.measured && w.unshown.sum != 0 {

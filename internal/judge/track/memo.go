@@ -88,6 +88,10 @@ func (w *writer) readMemo(c *Chunk, memo []byte) error {
 	codec := serial.Reader(version, version, memo)
 	w.visitMemo(codec, c)
 	w.open = carried
+	if version == releasedMemo && w.restart && !w.stale {
+		// The releases dropped it where a copy joined, and the memos after that rest on the labels which this gave.
+		w.offset = event.Range{}
+	}
 	if err := codec.Close(); err != nil {
 		return fmt.Errorf("chunk memo: %w", err)
 	}
