@@ -125,13 +125,17 @@ func (d *Detector) outlived(p *predicate) bool {
 	if p.until == forever {
 		return false
 	}
-	passed := p.until <= d.front
-	_ = d.store.Guard(func() {
-		passed = passed || slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool {
-			return t.After(0) > 0 && t.Silence() < longSilence && t.At(t.After(0)-1).Label() >= p.until
-		})
+	return p.until <= d.front || slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool {
+		return t.After(0) > 0 && t.Reckoned() >= p.until
 	})
-	return passed
+}
+
+// lastVersion is p, or the last of those that wait to follow it.
+func (p *predicate) lastVersion() *predicate {
+	for p.successor != nil {
+		p = p.successor
+	}
+	return p
 }
 
 // standing is p's condition at the end of its decided time.
@@ -168,7 +172,7 @@ func (d *Detector) count(r *Report, p *predicate, limit int) {
 	}
 	silence, over := p.silence()
 	switch {
-	case over && c.status == verdict.Violated, silence > 0 && p.successor == nil && d.outlived(p):
+	case over && c.status == verdict.Violated, silence > 0 && d.outlived(p.lastVersion()):
 		return
 	case c.status == verdict.Uncertain:
 		r.Uncertain++

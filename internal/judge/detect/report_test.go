@@ -56,6 +56,25 @@ func TestAViolationOfADroppedRuleIsNotListed(t *testing.T) {
 	r.expectStanding(0, 0, 0)
 }
 
+// No predicate is left to show that the time of the change has come.
+func TestTheDoubtOfADroppedRuleIsNotListed(t *testing.T) {
+	for _, changedFirst := range []bool{false, true} {
+		r := violating(t, clash+"max_silence: 10s\n")
+		r.send("a", 110, ends)
+		r.pass(12 * time.Second)
+		if changedFirst {
+			r.apply(clash+"max_silence: 10s\nrefute: false\n", 13_000)
+		}
+		r.pass(2 * time.Second)
+		r.expectStanding(0, 0, 1)
+		r.apply("epsilon: 5ms\nrules: [{name: other, over: pairs, processes: [x-*], when: a.ch == b.ch}]", 16_000)
+		r.pass(time.Second)
+		r.expectStanding(0, 0, 1)
+		r.pass(2 * time.Second)
+		r.expectStanding(0, 0, 0)
+	}
+}
+
 func TestAProcessThatNeverReportsIsWaitedForUntilItsRuleGoes(t *testing.T) {
 	for _, rule := range []string{"over: pairs, when: a.ch == b.ch", "over: all, when: p.ch == 1"} {
 		r := newRig(t, "epsilon: 5ms\nmax_silence: 10s\nrules: [{name: r, processes: [a, b], "+rule+"}]")

@@ -42,3 +42,6 @@ func (t *Track) Standstill() time.Duration {
 	}
 	return t.Silence()
 }
+
+// Reckoned is about the label that the process would have reached, had it gone on. It reads no event.
+func (t *Track) Reckoned() int64 { return t.stride.label + int64(t.store.now-t.stride.at) }
