@@ -8,3 +8,4 @@ An independent test of the operator's tools found it, with `--after now`, and wi
 
 **Fix.** A place that was put at a gate, and so has no era, moves with it, in a running read and in a cursor. Until it has moved, the read gets 503.
 `TestAFollowerFromNowIsNotPlacedInWhatARestoredParentHasLost` shows it.
+A test of the fix found the same of the child's own place, if the child is in no archive (`TestAFollowerFromNowIsNotPlacedPastAChildThatIsSplitOffAgain`). That reader gets the child's verdicts from its new start.

@@ -104,6 +104,20 @@ func TestAFollowerFromNowOutlivesAnEmptyReplicasWordOnAShard(t *testing.T) {
 func TestAFollowerFromNowIsNotPlacedInWhatARestoredParentHasLost(t *testing.T) {
 	t.Parallel()
 	older, newer := splitSince(t)
+	followThroughParting(t, older, newer)
+}
+
+func TestAFollowerFromNowIsNotPlacedPastAChildThatIsSplitOffAgain(t *testing.T) {
+	t.Parallel()
+	older, newer := splitSince(t)
+	for _, m := range newer {
+		m.lose("shard-1")
+	}
+	followThroughParting(t, older, newer)
+}
+
+func followThroughParting(t *testing.T, older, newer []*member) {
+	t.Helper()
 	for _, m := range older {
 		m.config.FS = &slowDisk{FS: m.config.FS}
 		m.onSync(func() { time.Sleep(30 * time.Millisecond) })

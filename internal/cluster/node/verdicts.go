@@ -115,19 +115,18 @@ func (s *subscription) opens(f *feed, seats placement.Seats) bool {
 }
 
 // regate follows a gate that has moved, as the parent has parted from a shard again. It moves
-// the shard's feed if that is not yet open, and the parent's if that was put at the gate, and did not read up to it.
+// the shard's feed if that is not yet open, and either's if it was put at the gate, and did not read up to it.
 func (s *subscription) regate(f *feed, seats placement.Seats) {
 	was := f.gate
 	if f.gate = seats.Gate(); f.gate == was {
 		return
 	}
-	if parent := &s.feeds[seats.Split.Parent]; parent.putAt(was) {
-		f = parent
-	} else if f.open {
-		return
+	for _, moved := range []*feed{&s.feeds[seats.Split.Parent], f} {
+		if moved.putAt(was) || moved == f && !f.open {
+			moved.after, moved.eras = int64(f.gate), nil
+			s.pull(moved)
+		}
 	}
-	f.after, f.eras = int64(seats.Gate()), nil
-	s.pull(f)
 }
 
 // awaitsRegate reports whether a feed that is past its shard's end was put at a gate which has yet to move.
@@ -188,13 +187,18 @@ func (n *Node) parseCursor(ctx context.Context, cursor string) (ordinals []int64
 		return nil, api.Errorf(api.CodeBadInput, "%q is not a cursor of this cluster", cursor)
 	}
 	for child, seats := range v.roster.Shards[:len(ordinals)] {
+		if seats.Lost == 0 {
+			continue
+		}
 		// A reader that has yet to come to the gate may have been given its place before that moved.
-		if seats.Lost > 0 && ordinals[child] == int64(seats.After) && ordinals[seats.Split.Parent] < int64(seats.Gate()) {
+		if ordinals[child] == int64(seats.After) && ordinals[seats.Split.Parent] < int64(seats.Gate()) {
 			ordinals[child] = int64(seats.Gate())
 		}
 		// So may one that was put at the gate, in a place that is no verdict's.
-		if seats.Lost > 0 && ordinals[seats.Split.Parent] == int64(seats.After) && eraIn(cursor, seats.Split.Parent) == 0 {
-			ordinals[seats.Split.Parent] = int64(seats.Gate())
+		for _, shard := range []int{seats.Split.Parent, child} {
+			if ordinals[shard] == int64(seats.After) && eraIn(cursor, shard) == 0 {
+				ordinals[shard] = int64(seats.Gate())
+			}
 		}
 	}
 	for _, seats := range v.roster.Shards[len(ordinals):shards] {
