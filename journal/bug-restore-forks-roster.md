@@ -6,4 +6,4 @@ A change of members now waits for the same answers as a change of rules. `TestNo
 
 **The cost.** After all of shard 0's nodes restart together, `cluster add`, `drain` and `replace` get 503 until every shard has had a quorum. A shard without one could not move before either.
 
-A dead member must stay replaceable, so shard 0 cannot wait for every node. It does not hear of a roster that only absent nodes have, if every shard runs without them. Nor do its own steps in a move or a split wait. Starting the newest archives first, as the manual says, covers both.
+A dead member must stay replaceable, so shard 0 cannot wait for every node. It does not hear of a roster that only absent nodes have, if every shard runs without them. Nor do its own steps in a move or a split wait. Starting the newest archives first, as the manual says, covers both. They stay open, and `TestAMembersNumberInALateArchiveIsNotGivenOutAgain` is the expected failure for the first.

@@ -7,7 +7,7 @@ A version of 8 KiB or more lost its source once every shard had taken it. A rest
 - The newest large versions are now kept whole, up to 1 MiB in all, and the shard takes them.
 - If one is lost all the same, the next version's entry says from when. The shard ends every rule at that date, and publishes the time as a `gap` under `RULE/via/*`. If the date is lost too, as in an earlier release's archives, the gap starts where the shard had stopped deciding.
 
-The gap names the predicates of the versions on either side. One that only the lost version had is not known, and gets no verdict.
+The gap names the predicates of the versions on either side. One that only the lost version had is not known, and gets no verdict. That stays open, and `TestARuleThatOnlyALostVersionHadGetsAGap` is its expected failure.
 
 `TestARestoredShardJudgesNoTimeByOtherRules` and `TestAShardThatLacksTheFirstRulesDoesNotJudgeTheirTime` show it.
 

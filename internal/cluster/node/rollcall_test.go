@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -80,5 +81,20 @@ func TestNoArchiveUndoesAChangeOfMembersAfterARestore(t *testing.T) {
 	}
 	if roster := m.roster(); roster.ID(added) != 8 {
 		t.Errorf("an archive has another member 7, and the members are %v", roster.Members)
+	}
+}
+
+// No shard needs the node that has the newest archive, so nothing waits for it.
+func TestAMembersNumberInALateArchiveIsNotGivenOutAgain(t *testing.T) {
+	t.Parallel()
+	bug, older := knownbug.Open(t, "restore-forks-roster"), startAll(plan(t, 3, 1, forbidding(1)))
+	m, archived := older[0], newcomers(t, older, 1)[0]
+	restoreAround(append(older, archived), older, func() { m.change(node.Change{Add: archived.config.Address}) })
+	added := newcomers(t, startAll(older), 1)[0].config.Address
+	if m.change(node.Change{Add: added}); len(m.roster().Members) != 4 {
+		t.Fatalf("the members are %v", m.roster().Members)
+	}
+	if roster := m.roster(); roster.ID(added) == 4 {
+		bug.Shows("the archive has another member 4")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -47,23 +48,36 @@ func TestARestoredShardJudgesNoTimeByOtherRules(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			restored, newer := newMember(t), newMember(t)
-			twoTowers(newer)
-			n := twoTowers(restored)
-			origin := n.now
-			n.run(100*time.Millisecond, restored)
-			for i, v := range c.versions {
-				next := n.rules(uint64(i + 2))
-				next.From, next.Source = origin+v.date*1e9, fmt.Appendf(next.Source, "\n#%s\n", strings.Repeat("x", v.bytes))
-				next.Decision = entry.Decision{KeepFrom: math.MaxUint64, Pending: v.pending, Replaces: v.replaces}
-				newer.changeTo(next)
-			}
-			restored.catchUpWith(newer.Rules())
-			n.run(end*time.Second+900*time.Millisecond, restored)
-			if got := restored.spans(origin); fmt.Sprint(got) != fmt.Sprint(c.want) {
+			if got := spansAfterMissing(t, c.versions); fmt.Sprint(got) != fmt.Sprint(c.want) {
 				t.Errorf("the rules' verdicts span %v, not %v", got, c.want)
 			}
 		})
+	}
+}
+
+// spansAfterMissing runs a restored shard for over 5 s.
+func spansAfterMissing(t *testing.T, versions []missed) map[string][2]int64 {
+	t.Helper()
+	restored, newer := newMember(t), newMember(t)
+	twoTowers(newer)
+	n := twoTowers(restored)
+	origin := n.now
+	n.run(100*time.Millisecond, restored)
+	for i, v := range versions {
+		next := n.rules(uint64(i + 2))
+		next.From, next.Source = origin+v.date*1e9, fmt.Appendf(next.Source, "\n#%s\n", strings.Repeat("x", v.bytes))
+		next.Decision = entry.Decision{KeepFrom: math.MaxUint64, Pending: v.pending, Replaces: v.replaces}
+		newer.changeTo(next)
+	}
+	restored.catchUpWith(newer.Rules())
+	n.run(5*time.Second+900*time.Millisecond, restored)
+	return restored.spans(origin)
+}
+
+func TestARuleThatOnlyALostVersionHadGetsAGap(t *testing.T) {
+	bug := knownbug.Open(t, "restored-shard-skips-rules")
+	if got := spansAfterMissing(t, []missed{{date: 1, bytes: 2 << 20}, {date: 2}}); got["2/via/*"] != [2]int64{1, 2} {
+		bug.Shows("the rules' verdicts span %v", got)
 	}
 }
 
