@@ -78,7 +78,8 @@ func (b *batch) adapt(sent []*episode, err error, now time.Time) {
 		b.size, b.resent = half, half
 	}
 	b.resends = !again
-	refused := errors.Is(err, refusal(http.StatusBadRequest)) || errors.Is(err, refusal(http.StatusUnprocessableEntity))
+	status, _ := errors.AsType[refusal](err)
+	refused := slices.Contains([]refusal{http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusUnprocessableEntity}, status)
 	for _, e := range sent {
 		if refused {
 			e.refusals = min(e.refusals+1, mostFailures)
