@@ -131,3 +131,24 @@ func followThroughParting(t *testing.T, older, newer []*member) {
 		t.Errorf("a read after %s gives %v", cursor, err)
 	}
 }
+
+func TestAFollowerFromNowGetsOnlyNewVerdictsOfAShardThatWasAway(t *testing.T) {
+	t.Parallel()
+	members, edge := startAll(plan(t, 6, 2, twoEdges)), edgeIn(t, 1)
+	reader, far, violated := holders(members, 0)[0], holders(members, 1), client.Query{Status: "violated"}
+	reader.send(clashing(edge, 1, 3))
+	old, _ := reader.verdicts(violated)
+	stopAll(far)
+	body, err := reader.Open(t.Context(), "GET", "/v1/verdicts?follow=true&status=violated&after=now", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer body.Close()
+	startAll(far)
+	reader.send(clashing(edge, 4, 8))
+	_, all := reader.verdicts(violated)
+	line, err := bufio.NewReader(body).ReadBytes('\n')
+	if _, cursor, _ := jsonl.ParseVerdict(line); len(old) == 0 || cursor != all[len(old)] {
+		t.Errorf("after %d old verdicts of %q, the follower begins with %q, %v", len(old), all, cursor, err)
+	}
+}

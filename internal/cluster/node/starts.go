@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -83,6 +84,7 @@ func (n *Node) endsOf(shard int, waited time.Duration) logEnds {
 // startingPoints places a reader in each shard. Where no replica can say what "now" is, it gets all that is kept.
 func (n *Node) startingPoints(cursor string) ([]feed, error) {
 	cursor, waited := api.CutWait(cursor)
+	asked := time.Now().Add(-waited)
 	ordinals, err := n.parseCursor(n.life, cursor)
 	if err != nil {
 		return nil, err
@@ -111,7 +113,9 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 			f.after = max(f.after, int64(ends.Expired))
 		}
 		if cursor == api.Now {
-			f.after = max(f.after, int64(ends.Last))
+			if f.after = max(f.after, int64(ends.Last)); !ends.Known {
+				f.unplaced = asked
+			}
 		}
 		if split := shards[shard].Split; split != nil && cursor == api.Now {
 			// What the parent decided before the split must not come after the child's later verdicts.
@@ -122,6 +126,17 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 		closeHoles(feeds, shards)
 	}
 	return feeds, nil
+}
+
+var errUnplaced = errors.New("the shard can now say where the reader began")
+
+// placeLate moves a feed on to where its shard stood when the reader asked for "now".
+func (s *subscription) placeLate(f *feed) {
+	if ends := s.n.endsOf(f.shard, time.Since(f.unplaced)); f.after < int64(ends.Last) {
+		f.after, f.eras = int64(ends.Last), ends.Eras
+	}
+	f.unplaced = time.Time{}
+	s.pull(f)
 }
 
 // skipTo puts a reader at a child's gate, unless it is past it. Having read nothing there, it has no era.

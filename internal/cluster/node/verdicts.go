@@ -55,6 +55,8 @@ type feed struct {
 	eras shard.Eras
 	// skipsExpired lets the first read begin at the oldest verdict kept, if that is later.
 	skipsExpired bool
+	// unplaced is when the reader asked for "now", until a replica has caught up that can say what that was.
+	unplaced time.Time
 	// rejoins lets a place that a restore has lost give way to the first verdict since the restore.
 	// trail has the eras that the reader knows for that.
 	rejoins bool
@@ -389,6 +391,9 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 		case errors.Is(err, verdictlog.ErrClosed):
 			// The replica is repairing itself, and will go on from the same verdict.
 			coming = true
+		case errors.Is(err, errUnplaced):
+			s.placeLate(f)
+			coming = true
 		case errors.Is(err, verdictlog.ErrExpired):
 			return false, errVerdictsExpired
 		case isAhead(err) && f.awaitsRegate(roster):
@@ -410,6 +415,9 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 var errVerdictsExpired = api.Errorf(api.CodeExpired, "verdicts after that cursor have expired")
 
 func (f *feed) readLocal(ctx context.Context, emit func(*verdict.Verdict)) (more bool, err error) {
+	if !f.unplaced.IsZero() {
+		return false, errUnplaced
+	}
 	first, epoch, sound := true, f.host.Epoch(), true
 	vouched := func() bool {
 		sound = sound && f.host.Vouches(ctx, epoch, f.local.After())
@@ -450,6 +458,9 @@ func (f *feed) readRemote(bounded bool, emit func(*verdict.Verdict)) (more bool,
 			return false, nil
 		}
 		return false, p.err
+	}
+	if !f.unplaced.IsZero() {
+		return false, errUnplaced
 	}
 	if f.skipsExpired, f.eras = false, p.Eras; bounded {
 		f.end = min(f.end, p.Last)
