@@ -22,5 +22,6 @@ It is now compared as any other, and its new run begins as a restart does. `Test
 If the sender goes on right after the sealed copy's last event, no number is used twice. The copy then joined at the home's next chunk, and had a `gap` for up to 8 s more.
 If the two agree on that last event and the next frame is a key frame, the copy now makes the memo from its own events and goes on at once. `TestASealedCopyGoesOnRightAfterItsLastEvent` shows it.
 
-Every HTTP request begins a key frame. An SDK that goes on with another kind of frame still leaves that `gap`. A run begins a chunk, and such a frame cannot be read without the chunk before.
-To cut it anew as a key frame would spoil the frames after it, which are copied as they were sent.
+Every HTTP request begins a key frame. An SDK may go on with another kind, which cannot be read without the chunk before, and that still left the `gap`.
+The home now cuts each frame anew as a key frame, up to the sender's own next one. `TestASealedCopyGoesOnBetweenKeyFrames` shows it.
+Meanwhile the copy would misread the sender's frames. So it notes in its checkpoint that a key frame is due, and asks again for those that come as they were sent.

@@ -14,7 +14,7 @@ type Offer struct {
 	Frame *event.Frame
 	// Foreign is the memo that another store gave for the frame, if any. With it the
 	// frame may skip seqs or resume a silenced stream, and continues from that
-	// store's view. It may also be that of a Renumbering or a StandIn.
+	// store's view. It may also be that of a Renumbering, Resumption, Recut or StandIn.
 	Foreign []byte
 	// Done says that there is a Result. Track is set if the frame was saved.
 	// Last says that it ended its incarnation.
@@ -106,7 +106,7 @@ func (t *Track) add(o *Offer) {
 	info, _ := t.Info()
 	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq
 	if o.Done, o.Result = true, r; r.Status == Saved {
-		o.Track, o.Last = t, t.sealed
+		o.Track, o.Last, t.recut = t, t.sealed, IsRecut(o.Foreign)
 	}
 }
 
@@ -115,7 +115,7 @@ func (t *Track) placeOf(o *Offer) (r Result, memo []byte) {
 	switch marked := len(o.Foreign) == 1; {
 	case marked && o.Foreign[0] == renumberingMark:
 		return t.admitRenumbered(o.Frame), nil
-	case marked && o.Foreign[0] == resumptionMark:
+	case marked && (o.Foreign[0] == resumptionMark || o.Foreign[0] == recutMark):
 		return t.admitResumed(o.Frame)
 	case marked && o.Foreign[0] == standInMark:
 		return t.admitStandIn(o.Frame), nil
@@ -140,7 +140,7 @@ func (t *Track) admit(f *event.Frame, joining bool) Result {
 		return Result{Status: Duplicate}
 	case same && t.sealed && (!joining || !t.silenced), begun && f.Incarnation < info.Incarnation, t.store.finished:
 		return Result{Status: Sealed}
-	case !joining && (same && f.Seq > info.NextSeq || !same && f.Seq > 1):
+	case !joining && (same && f.Seq > info.NextSeq || !same && f.Seq > 1), t.recut && !f.Key:
 		return Result{Status: Skipped}
 	}
 	return t.accepts(f)

@@ -52,7 +52,7 @@ func (s *Store) VisitTrack(c *serial.Codec, t **Track) {
 
 func (t *Track) visit(c *serial.Codec) {
 	c.String(&t.Name)
-	c.Bools(&t.sealed, &t.silenced)
+	c.Bools(&t.sealed, &t.silenced, &t.recut)
 	serial.Ints(c, &t.floor, &t.ready, &t.count, &t.quiet)
 	serial.Ints(c, &t.heard)
 	t.stride.visit(c, t.heard)

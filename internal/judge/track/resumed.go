@@ -8,10 +8,17 @@ import "github.com/skewmon/skewmon/internal/model/event"
 // Resumption returns the Offer.Foreign of such a frame.
 func Resumption() []byte { return []byte{resumptionMark} }
 
-// resumptionMark is no memo's version.
-const resumptionMark = 0xfd
+// Recut returns the Offer.Foreign of a frame that was cut anew as a key frame. It resumes as a Resumption does.
+// The sender's next frame may continue the original, and would be misread here. So it counts as Skipped unless it is a key frame.
+func Recut() []byte { return []byte{recutMark} }
 
-// admitResumed is admit for a Resumption, and makes its memo.
+// IsRecut reports whether an Offer.Foreign is that of a Recut.
+func IsRecut(foreign []byte) bool { return len(foreign) == 1 && foreign[0] == recutMark }
+
+// These are no memo's version.
+const resumptionMark, recutMark = 0xfd, 0xfc
+
+// admitResumed is admit for a Resumption or a Recut, and makes its memo.
 func (t *Track) admitResumed(f *event.Frame) (r Result, memo []byte) {
 	if info, begun := t.Info(); !begun || !t.silenced || !f.Key || f.Incarnation != info.Incarnation || f.Seq != info.NextSeq {
 		return t.admit(f, false), nil

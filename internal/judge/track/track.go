@@ -23,7 +23,9 @@ type Track struct {
 	// sealed says that the newest incarnation has ended, and silenced that
 	// nobody waits for another.
 	sealed, silenced bool
-	id               uint32
+	// recut says that the newest frame is a Recut.
+	recut bool
+	id    uint32
 	// tail holds the newest events, and writer continues it. Both are nil until
 	// they are needed.
 	tail   atomic.Pointer[Chunk]
@@ -91,6 +93,8 @@ type Info struct {
 	Events uint64
 	// Asked is the number that the program gave to the newest incarnation, if that is lower, or 0.
 	Asked uint64
+	// Recut says that the newest frame is one, so that only a key frame may follow.
+	Recut bool
 }
 
 // Info describes the process, if it has saved anything.
@@ -99,7 +103,7 @@ func (t *Track) Info() (Info, bool) {
 		return Info{NextSeq: 1}, false
 	}
 	r := &t.runs[len(t.runs)-1]
-	return Info{t.id, r.incarnation, r.seq + t.count - r.pos, t.sealed, t.count, t.asked}, true
+	return Info{t.id, r.incarnation, r.seq + t.count - r.pos, t.sealed, t.count, t.asked, t.recut}, true
 }
 
 // Closed reports whether the newest incarnation has ended.

@@ -38,8 +38,10 @@ type backlog struct {
 	pos     uint64
 	// jump says that the importer lacks the event before pos, so that it must
 	// join at the start of a chunk. resume says that it has that event, but takes
-	// no more until the next chunk. If that event agrees with the home's, a key frame will do.
+	// no more until the next chunk. If that event agrees with the home's, it goes on at once.
 	jump, resume, agrees bool
+	// keyDue says that the importer cannot read a frame that continues the one before.
+	keyDue bool
 	// need is the importer's, unless the process is a relay.
 	need *detect.Need
 
@@ -72,7 +74,7 @@ func (b *backlog) seek(from Place, undecided Undecided) {
 		b.skipUnneeded(from, end, oldest > next)
 		b.need = from.Need
 	}
-	b.jump, b.resume, b.last = b.pos > next, from.Sealed, from.Last
+	b.jump, b.resume, b.keyDue, b.last = b.pos > next, from.Sealed, from.Recut, from.Last
 }
 
 // relayStart returns where to copy a relay from, which is not before pos. A copy
@@ -105,12 +107,12 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 			return
 		}
 		if b.resume && !b.jump && chunk.Pos < b.pos {
-			if !b.agrees || !keyFrameAt(&chunk, b.pos) {
+			if !b.agrees {
 				// Each round would otherwise spend its room on the chunks that it skips.
 				b.pos, admit = chunk.End, nil
 				continue
 			}
-			b.resume = false
+			b.resume, b.keyDue = false, true
 			size += b.takeFrames(&chunk, track.Resumption())
 			continue
 		}
@@ -132,18 +134,6 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 	}
 }
 
-// keyFrameAt reports whether one begins at a position.
-func keyFrameAt(chunk *history.Chunk, pos uint64) bool {
-	start := chunk.Pos
-	for _, f := range chunk.Frames {
-		if start == pos {
-			return f.Key
-		}
-		start += uint64(f.Count)
-	}
-	return false
-}
-
 // takeFrames takes a chunk's frames from pos on, and returns their size. The first bears the memo.
 func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
 	end := chunk.Pos
@@ -151,7 +141,11 @@ func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
 		if end += uint64(f.Count); end <= b.pos {
 			continue
 		}
-		if end-b.pos < uint64(f.Count) {
+		partial := end-b.pos < uint64(f.Count)
+		if b.keyDue = b.keyDue && (partial || !f.Key); b.keyDue {
+			memo = track.Recut()
+		}
+		if partial || b.keyDue {
 			if f, b.err = recut(chunk, b.pos, end); b.err != nil {
 				break
 			}
@@ -162,7 +156,7 @@ func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
 	return size
 }
 
-// recut makes a frame of the rest of one in which the copy ends. After a restore a copy can be
+// recut makes a key frame of one, or of the rest of one in which the copy ends. After a restore a copy can be
 // ahead of its home, to which the same events are then sent again in other frames. Only HTTP
 // senders do that, and all their frames are key frames, so the next does not depend on this one.
 func recut(chunk *history.Chunk, from, end uint64) (event.Frame, error) {

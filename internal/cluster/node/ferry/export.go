@@ -96,6 +96,8 @@ type Place struct {
 	// Sealed says that the importer has ended Last's incarnation, perhaps only
 	// because the copies fell silent.
 	Sealed bool
+	// Recut says that Last came in a track.Recut.
+	Recut bool
 	// Relay says that no predicate of the newest rules names the process, so that
 	// the copy may skip ahead: to shortly before Wanted, or before the end.
 	Relay  bool

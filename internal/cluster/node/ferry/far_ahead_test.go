@@ -172,6 +172,49 @@ func TestASealedCopyGoesOnOnceItsRestoredHomeHasLaterEvents(t *testing.T) {
 	}
 }
 
+// An SDK's next frames cannot be read without those before the seal.
+func TestASealedCopyGoesOnBetweenKeyFrames(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ live, closes bool }{
+		"from history": {}, "as they are saved": {live: true}, "to its close": {closes: true}, "as it closes": {live: true, closes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, s := farAhead(t, 400)
+			var frames event.Encoder
+			frames.Add(eventAt(s, 401, 1500, 7))
+			key := frames.Cut(nil)
+			c.save(c.home, &key)
+			c.save(c.importer.Group, &key)
+			c.commit(c.importer.Group, func(b *entry.Builder) { b.Silence(entry.Silence{Process: s.Process, Incarnation: 1, NextSeq: 402}) })
+			if test.live {
+				c.run()
+			}
+			for i, x := range []uint64{0, 0, 8, 7, 8, 0} {
+				if i == 4 && !test.closes {
+					frames.Rekey()
+				}
+				ev := eventAt(s, 402+uint64(i), 7000+100*int64(i), x)
+				ev.Last = i == 5 && test.closes
+				frames.Add(ev)
+				c.save(c.home, new(frames.Cut(nil)))
+				if test.live || i == 5 {
+					c.run()
+					await.Until(t, "the copy to go on", func() bool {
+						info, _ := c.importer.Group.Machine.Process(s.Process)
+						return info.Events == ev.Seq
+					})
+				}
+			}
+			partner, _ := c.importer.Group.Machine.Process(c.memberOf(1))
+			c.save(c.importer.Group, frameOf(eventAt(event.Stream{Process: c.memberOf(1), Incarnation: 1}, partner.NextSeq, 13_000, 0)))
+			if all := c.verdictsTo(7450); len(violations(all)) != 3 {
+				t.Errorf("the verdicts are %+v", all)
+			}
+		})
+	}
+}
+
 // The home has all that the sealed copy has, and goes on inside a chunk. Only the first of the new frames is a key frame.
 func TestASealedCopyGoesOnRightAfterItsLastEvent(t *testing.T) {
 	t.Parallel()

@@ -309,7 +309,7 @@ func (im *Importer) locate(q *Request) {
 				// It has left since it was dated.
 				place.Need = nil
 			}
-			place.Last, place.Sealed = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed
+			place.Last, place.Sealed, place.Recut = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed, info.Recut
 		}
 		place.Undated = place.Need == nil
 		q.Behind[process], relays = place, relays || place.Relay

@@ -100,7 +100,7 @@ func doubtCopies(m *shard.Machine, group []*backlog, from places) map[*backlog]d
 // and all their frames are key frames, so the next does not depend on this one.
 func (b *backlog) mend(d doubt) {
 	first, other := &b.frames[0].Frame.Frame, d.other
-	if first.Incarnation != b.last.Incarnation || !first.Key {
+	if first.Incarnation != b.last.Incarnation || !first.Key || track.IsRecut(b.frames[0].Memo) {
 		return
 	}
 	if d.later {
