@@ -30,10 +30,10 @@ func TestEpsilonProvesNothingAgainstBoundsOnDifferentReferences(t *testing.T) {
 	}
 }
 
-// a is 50 ms slow and says so. b is right, but seems as slow, since the nodes are 50 ms fast.
+// a is 50 ms slow and says so. b is within epsilon of right, but seems as slow, since the nodes are 50 ms fast.
 func TestAnOffsetThatOnlyTheNodesTimeReconcilesProvesNothing(t *testing.T) {
 	a, b := offset(-50_100, -49_900), around(-50, 100)
-	for leaves, want := range map[int64]string{120: "possible", 180: "proven"} {
+	for leaves, want := range map[int64]string{120: "possible", 153: "possible", 180: "proven"} {
 		forBoth(t, func(r *rig) {
 			r.send("a", 0, ch(1), a)
 			r.send("b", 0, ch(7), b)

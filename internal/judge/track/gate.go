@@ -60,7 +60,7 @@ func (s Start) Join(o Start) Start {
 	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly)}
 }
 
-// ownWord returns the clock's offset. One that gives none, or a false one, passes for right.
+// ownWord returns the clock's offset. One that gives none, or a false one, counts as 0.
 func (c *Clock) ownWord() event.Range {
 	if r, reports := c.Reported(); reports && !c.denied {
 		return r
@@ -70,7 +70,8 @@ func (c *Clock) ownWord() event.Range {
 
 // Precedes reports whether the declaration puts a reading of clock c after the start.
 func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
-	if reading-c.ownWord().Hi <= s.truly {
+	fast := c.ownWord().Hi
+	if max(fast, s.truly-s.latest) > epsilon && reading-fast-s.truly <= epsilon {
 		// Only the nodes' wall clocks can have put a clock with no offset beside one that is adrift, and they may be wrong.
 		return false
 	}
