@@ -43,9 +43,8 @@ type apartAnswer struct {
 	// Version is that of its roster. Apart says that it has saved what the newer one may not know of.
 	Version      uint64
 	Apart, Ready bool
-	// Proven says that the Runs show it to be apart, and Unlisted that they do not show the opposite.
-	// Outdated says that they show it to be a backup.
-	Proven, Unlisted, Outdated bool
+	// Unlisted says that the Runs do not rule that out, and Outdated that they show it to be a backup.
+	Unlisted, Outdated bool
 	// Voters are its replica's, if that is open.
 	Voters []uint64
 	Uptime time.Duration
@@ -56,7 +55,7 @@ func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, err
 	h, runs := v.replica(q.Shard), *n.saving.runs.Load()
 	return apartAnswer{
 		Version: v.rosterVersion(), Apart: n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), Ready: h != nil && h.Ready(),
-		Proven: q.Runs.Lack(runs), Unlisted: q.Runs.MayLack(runs), Outdated: q.Runs.Outdate(runs), Voters: v.voters(q.Shard), Uptime: time.Since(n.began),
+		Unlisted: q.Runs.MayLack(runs), Outdated: q.Runs.Outdate(runs), Voters: v.voters(q.Shard), Uptime: time.Since(n.began),
 	}, nil
 }
 
@@ -126,7 +125,7 @@ const (
 	putOff
 	// undecided is for backups that may or may not have run.
 	undecided
-	// replaced is for a quorum of nodes that have all left the cluster.
+	// replaced is undecided for nodes that have all left the cluster.
 	replaced
 	refuse
 )
@@ -146,16 +145,16 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 		if n.ranThrough(v, newer, shards[i]) {
 			t.gone, t.unknown = 0, 0
 		}
+		if n.cfg.TrustDisk {
+			// The silent fellow may be dead, and nothing shows that the node is a backup.
+			t.unknown = 0
+		}
 		mayHave := t.apart+n.awaited(newer, t, holds, apart) >= quorum || t.unvouched() >= quorum
-		// Unless the third went on without them by TrustDisk, and they were replaced. A clock cannot tell which.
-		outlived := t.behind >= quorum && t.members+t.proven == 0
 		switch isLeft := slices.Contains(left, shards[i]); {
-		case isLeft && outlived && holds:
-			return replaced
-		case isLeft && outlived:
-			return take
 		case isLeft && wentOn:
 			return refuse
+		case isLeft && holds && t.unlisted >= quorum && t.members == 0:
+			return replaced
 		case isLeft && holds && t.unlisted >= quorum:
 			return undecided
 		case isLeft && mayHave && !n.runsWithout(ctx, own, newer, shards[i]):
@@ -207,7 +206,7 @@ type headcount struct {
 	// Those behind have the node's own roster. Those that do not answer are silent, or gone if they have left the newer.
 	behind, ahead, silent, gone int
 	// These are among those behind: members of the newer roster, and the rest as in apartAnswer.
-	members, apart, ready, proven, unlisted, outdated int
+	members, apart, ready, unlisted, outdated int
 	// unknown are the silent ones for which the newer roster has no runs.
 	unknown int
 }
@@ -255,7 +254,6 @@ func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int
 			t.members += head(newer.ID(holders[i]) != 0)
 			t.apart += head(a.Apart)
 			t.ready += head(a.Ready)
-			t.proven += head(a.Proven)
 			t.unlisted += head(a.Unlisted)
 			t.outdated += head(a.Outdated)
 		}

@@ -144,44 +144,35 @@ func TestANodeWhoseClockWasAheadRejoinsThoughItsFellowsWereReplaced(t *testing.T
 
 func TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement(t *testing.T) {
 	t.Parallel()
-	for _, order := range []string{"members first", "together", "pair first"} {
-		t.Run(order, func(t *testing.T) {
-			t.Parallel()
-			first := startAll(plan(t, 3, 1, ring(8)))
-			saved, pair := first[0].fill(8, 1, 2), first[:2]
-			for _, m := range first {
-				m.wantsHoldings(8, saved)
-			}
-			stopAll(first)
-			pair[0].postdate()
-			pair[1].postdate()
-			live := append(replaceTwoLost(first), first[2])
-			later, starting := live[0].fill(8, 3, 4), pair
-			switch order {
-			case "together":
-				stopAll(live)
-				starting = slices.Concat(live, pair)
-			case "pair first":
-				stopAll(live)
-				startTrusting(pair)
-				starting = live
-			}
-			for _, m := range starting {
-				m.config.TrustDisk = false
-				m.start()
-			}
-			for _, m := range pair {
-				m.awaitReason("not a member")
-			}
-			for _, m := range live {
-				m.wantsHoldings(8, later)
-			}
-
-			// The pair may as well be backups that have run, so it must have kept its events.
-			stopAll(slices.Concat(live, pair))
-			startTrusting(pair)[0].wantsHoldings(8, saved)
-		})
+	bug, first := knownbug.Open(t, "healthy-taken-for-restored"), startAll(plan(t, 3, 1, ring(8)))
+	saved := first[0].fill(8, 1, 2)
+	for _, m := range first {
+		m.wantsHoldings(8, saved)
 	}
+	stopAll(first)
+	first[0].postdate()
+	first[1].postdate()
+	live := append(replaceTwoLost(first), first[2])
+	stopAll(live)
+	turnsAway(first[:2], live)
+	bug.Shows("the members are stopped")
+}
+
+// Here the pair did save after it was replaced, so the members must not go on without those events.
+func TestBackupsOfAReplacedPairThatHaveSavedTurnTheMembersAway(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 3, 1, ring(8)))
+	saved, pair := first[0].fill(8, 1, 2), first[:2]
+	for _, m := range first {
+		m.wantsHoldings(8, saved)
+	}
+	stopAll(first)
+	live := append(replaceTwoLost(first), first[2])
+	stopAll(live)
+	saved = startTrusting(pair)[0].fill(8, 3, 4)
+	stopAll(pair)
+	turnsAway(pair, live)
+	pair[0].wantsHoldings(8, saved)
 }
 
 // The newcomers have restarted since it did, so it cannot tell that it is no backup, and its fellows never answer.
@@ -208,7 +199,8 @@ func TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows(t *test
 // The roster's date is put ahead, so the pair's clocks are between its last save and the replacement.
 func TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn(t *testing.T) {
 	t.Parallel()
-	first, saved := onceRestored(t)
+	bug := knownbug.Open(t, "healthy-taken-for-restored")
+	first, _ := onceRestored(t)
 	stopAll(first)
 	live := append(replaceTwoLost(first), first[2])
 	for _, m := range live {
@@ -218,13 +210,8 @@ func TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn(t *testing.T) {
 	for _, m := range live {
 		m.rewrite("roster", `"grown":\d`, `"grown":8`)
 	}
-	startAll(live)
-	first[0].start()
-	first[1].start()
-	for _, m := range first[:2] {
-		m.awaitReason("not a member")
-	}
-	live[0].wantsHoldings(8, saved)
+	turnsAway(first[:2], live)
+	bug.Shows("the members are stopped")
 }
 
 func startTrusting(members []*member) []*member {

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -70,4 +72,18 @@ func TestANodeThatThawsToAChangeOfRulesRejoinsThoughItsFellowsWereReplaced(t *te
 	muted.Store(false)
 	away.wantsHoldings(8, later[0].fill(8, 1, 2))
 	away.awaitReady()
+}
+
+// The last change of members found both it and its dead fellow away, so the roster lists the runs of neither.
+func TestTrustingANodeThatMissedAReplacementGivesItsShardAQuorum(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 6, 2, ring(8)))
+	m, far, later := holders(members, 0)[0], holders(members, 1), newcomers(t, members, 2)
+	m.fill(8, 1, 2)
+	far[2].stop()
+	m.change(node.Change{Add: later[0].config.Address, Drain: far[0].config.Address})
+	stopAll(far[:2])
+	replace := fmt.Appendf(nil, `{"add":%q,"drain":%q}`, later[1].config.Address, far[1].config.Address)
+	m.must(func(ctx context.Context) error { return m.Call(ctx, "POST", node.ClusterPath, replace, new(any)) })
+	startTrusting(far[2:])[0].wantsHoldings(8, m.fill(8, 3, 4))
 }

@@ -110,11 +110,12 @@ func (h *held) tellRoll(ctx context.Context, has versions) (a answers, err error
 	return a, err
 }
 
-// checkRoll fails unless every shard has been heard.
+// checkRoll fails unless every shard has been heard, or the operator has said to go on without any.
 func (n *Node) checkRoll(ctx context.Context) error {
 	n.callRoll(ctx, surveyWait)
-	if unheard := n.unheard(); len(unheard) > 0 {
-		return api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules or members, and has not answered since the nodes of shard 0 all started; start its nodes", unheard[0])
+	if unheard := n.unheard(); len(unheard) > 0 && !n.cfg.TrustDisk {
+		return api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules or members, and has not answered since the nodes of shard 0 all started; "+
+			"start its nodes, or if it is lost for good, give those of shard 0 --trust-disk", unheard[0])
 	}
 	return nil
 }

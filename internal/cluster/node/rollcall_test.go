@@ -59,6 +59,16 @@ func TestRulesChangeWithoutAShardAfterShard0RestartsInTurn(t *testing.T) {
 	}
 }
 
+func TestTrustedDisksChangeTheRulesWithoutAShardThatIsLostForGood(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 6, 2, forbidding(1)))
+	control := holders(members, 0)
+	stopAll(members)
+	if made := startTrusting(control)[0].changeRules(forbidding(2), 0); made.Version != 2 || !slices.Equal(made.Unreached, []int{1}) {
+		t.Errorf("got %+v", made)
+	}
+}
+
 func TestNoArchiveUndoesAChangeOfMembersAfterARestore(t *testing.T) {
 	t.Parallel()
 	members := startAll(plan(t, 6, 2, forbidding(1)))
