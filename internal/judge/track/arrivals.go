@@ -140,20 +140,23 @@ func (a *arrivals) left(reading, arrived, epsilon int64) int64 {
 }
 
 // mended reports whether a frame's last reading shows that a clock which stepped is right again.
-// guessed says that the steps were not all reported.
-func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon int64) bool {
+// guessed says that the steps were not all reported. known is the error that was taken out of the leads before them.
+func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed bool, epsilon int64) bool {
 	lead, least := clampOffset(reading-arrived), leastLeap(epsilon)
 	if arrived == 0 || a.last == 0 {
 		return false
 	}
 	level, followed := a.lead, !guessed && abs(stepped) <= least
 	if followed {
-		// The best lead is the surer yardstick, unless the delay has clearly changed in a way that could hide the step.
-		if now := a.path.expected(lead, arrived, epsilon); now < a.lead-epsilon || stepped < 0 && now > a.lead+epsilon {
-			level = now
-		}
+		level = a.yardstick(lead, arrived, stepped, epsilon)
 	}
 	if stepped < 0 {
+		if lead > epsilon {
+			// A lead that it had all along makes up for no step. With just that lead, it is back in its place.
+			if lead = clampOffset(lead - max(known, 0)); abs(lead) <= epsilon/2 {
+				return true
+			}
+		}
 		// A delay only lowers the lead, so a high one proves that the step no longer stands. One
 		// that is merely as good as before does not, since the frames before may have been late.
 		disproved := lead > stepped/2
@@ -180,6 +183,15 @@ func (a *arrivals) mended(reading, arrived, stepped int64, guessed bool, epsilon
 		prompt = event.Range{Lo: min(level-epsilon, a.ahead.floor(epsilon)), Hi: max(level+epsilon, least)}
 	}
 	return a.stays(lead, arrived, prompt, epsilon)
+}
+
+// yardstick returns the lead that shows reported steps to be mended. The best so far is the surer
+// one, unless the delay has clearly changed in a way that could hide them.
+func (a *arrivals) yardstick(lead, arrived, stepped, epsilon int64) int64 {
+	if now := a.path.expected(lead, arrived, epsilon); now < a.lead-epsilon || stepped < 0 && now > a.lead+epsilon {
+		return now
+	}
+	return a.lead
 }
 
 // acquit allows for steps that a frame with the given lead has shown to be mended.

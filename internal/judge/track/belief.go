@@ -100,8 +100,10 @@ func (b *belief) faulty(epsilon int64) bool {
 }
 
 // away reports whether the clock is known to be neither at label time nor at home.
-func (b *belief) away(epsilon int64) bool {
-	return out(b.where, epsilon) && out(moved(b.where, -b.home.Mid()), epsilon)
+func (b *belief) away(epsilon int64) bool { return b.awayAt(b.where, epsilon) }
+
+func (b *belief) awayAt(place event.Range, epsilon int64) bool {
+	return out(place, epsilon) && out(moved(place, -b.home.Mid()), epsilon)
 }
 
 // step takes in a step. It reports whether that corrected a clock which had drifted or frozen.

@@ -129,7 +129,7 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 	if w.inferLeap(p, gap, arrived, epsilon) {
 		return true
 	}
-	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, w.guessed, epsilon) {
+	if last := e.Index == len(e.Chunk.Points)-1; last && w.astray(epsilon) && w.arrivals.mended(p.Time, arrived, w.stepped, w.knownError(epsilon), w.guessed, epsilon) {
 		stepped, besides := w.stepped, w.besides
 		w.arrivals.path.excuse(stepped)
 		w.forgetSteps(p.Time, arrived, epsilon)
@@ -142,6 +142,25 @@ func (w *writer) inferStep(e At, reported, arrived, epsilon int64, live bool) bo
 		return true
 	}
 	return false
+}
+
+// knownError returns what was taken out of the clock's leads before its steps.
+func (w *writer) knownError(epsilon int64) int64 {
+	if !w.placed() {
+		return 0
+	}
+	before := moved(w.where, -w.stepped)
+	return w.discounted(before.Mid(), before, epsilon)
+}
+
+// discounted returns how much of the shift of a clock at some place is taken out of its best lead.
+// Later leads are mostly compared with that one as they are read, so it is only an error that matters.
+func (w *writer) discounted(shift int64, place event.Range, epsilon int64) int64 {
+	atHome := !w.reports && w.placed() && !w.awayAt(place, epsilon) && abs(shift) <= leastLeap(epsilon)
+	if atHome || abs(shift) <= epsilon {
+		return 0
+	}
+	return shift
 }
 
 // goBack takes in a reading that went back by over epsilon. gap is the part of that which was not reported.
@@ -197,9 +216,9 @@ func (w *writer) noteDip(depth, arrived, epsilon int64) {
 // by over epsilon, and returns how many those are. Each stretch proves its own lead before the next begins.
 func (w *writer) noteStretch(records []event.Record, arrived, epsilon int64) (n int) {
 	top, ceiling := records[0].Time, w.arrivals.ceiling(arrived, 0)
-	beforeLeap := top
+	beforeLeap, known := top, max(w.knownError(epsilon), 0)
 	for n = 1; n < len(records) && top-records[n].Time <= epsilon; n++ {
-		if top = max(top, records[n].Time); top <= ceiling {
+		if top = max(top, records[n].Time); top-known <= ceiling {
 			beforeLeap = top
 		}
 	}
@@ -232,12 +251,7 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 	if w.trough.Hi != w.high && w.trough.Lo != w.high {
 		w.trough = event.Range{}
 	}
-	reading := w.high - max(w.stepped, w.unowned, 0)
-	atHome := !w.reports && w.placed() && !w.away(epsilon) && abs(clock.Shift) <= leastLeap(epsilon)
-	if abs(clock.Shift) > epsilon && !atHome {
-		// Later leads are compared with this one as they are read, so only an error that matters is taken out.
-		reading -= clock.Shift
-	}
+	reading := w.high - max(w.stepped, w.unowned, 0) - w.discounted(clock.Shift, w.where, epsilon)
 	a.note(reading, arrived, clock.Astray, epsilon)
 	if first {
 		if a.forgetPath(); clock.Astray {
@@ -255,7 +269,12 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 
 // inferLeap takes an event that would be dated after its arrival as a step, and reports whether it did.
 func (w *writer) inferLeap(p *Point, gap, arrived, epsilon int64) bool {
-	by := w.arrivals.leap(p.Time-w.unmeasuredShift(p.Time, epsilon), gap, arrived, epsilon)
+	label := p.Time - w.unmeasuredShift(p.Time, epsilon)
+	if w.behind && !w.astray(epsilon) {
+		// Its steps leave out the fall of its labels, so what only makes up for that must not count either.
+		gap = min(gap, clampOffset(label-w.latestLabel))
+	}
+	by := w.arrivals.leap(label, gap, arrived, epsilon)
 	if by != 0 {
 		w.arrivals.slowed = 0
 		if !w.astray(epsilon) {
