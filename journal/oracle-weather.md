@@ -37,19 +37,22 @@ An independent test of the clocks held that the oracle is wrong in these three, 
 | `foul` 70462 | Unmeasured bystanders lag the nodes by an hour, as a backlog does, so the group waits for them. `checkProgress` allows that only of actors. |
 | `nodes-measured` 60022 | A process dies with held frames that are just under epsilon wide. The docs count those as bad from half of epsilon, and `Excused` only from all of it. |
 
-Of 600 further seeds, eight fail in `TestNoWeatherBringsAWrongVerdict`. None has been tried on real processes, and these readings come from the diaries alone.
+Of 600 further seeds, eight failed in `TestNoWeatherBringsAWrongVerdict`. Two were bugs, and now pass: [`clocks` 83012](bug-known-lead-hides-step.md) and [`foul` 83117](bug-fall-from-far-place.md).
+
+In `clocks` 83132 the oracle asks for more than the manual promises. A clock claims ±0.25 ms while it is 1 ms slow, and its measurements, about −4.1 to −0.8 ms, contradict that until 1.7 s.
+It is then slewed by 4 ms. Every later measurement allows the offset, up to the false proof at 6.36 s, when they are about −0.2 to 3.2 ms. By [the manual](../docs/clocks.md#doubt), a measurement that is as narrow or has moved ends the contradiction.
+A clock that was 4 ms slow and is slewed right, with slow replies in place of slow frames, has the same bounds and a true offset. The oracle excuses a false offset only between unmeasured clocks.
+
+The other five have not been tried on real processes, and these readings come from the diaries alone.
 
 | Seed | Finding |
 |---|---|
-| `clocks` 83012 | Verdicts stop after a measured clock steps two hours ahead, restarts unmeasured, and steps one back. The cause is not known. |
-| `foul` 83117 | Verdicts stop after a clock with a false offset goes back an hour and returns, both unreported, under nodes that are 3 s slow. The cause is not known. |
 | `clocks` 83022 | Three steps of −4 ms are excused on an unmeasured clock, whose events wait up to 80 ms for their frames. It looks like the documented limit under jitter. |
 | `foul` 84064 | An unmeasured clock's step of 50 ms is excused, just after the nodes stepped as far. |
-| `clocks` 83132 | A proof rests on a false offset, which the measurements of its time allow. The oracle excuses that only between unmeasured clocks. |
 | `foul` 83029 | A `possible` violation is dated before the evidence of skew. |
 | `nodes` 83184 and 84107 | The oracle seems to look at the wrong label. One violation is reported after a setback, and the other lies in `uncertain` time. |
 
-Two more fail in other tests: `slews` 2093, where a doubt lasts until the receiver's next event, and `slews-slow` 2126, where batching changes the violations.
+Two more fail in other tests: `slews` 2093 and `slews-slow` 2126 are [a known issue](bug-message-doubt-lingers.md).
 
 ## What it leaves out
 
