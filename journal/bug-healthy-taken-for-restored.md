@@ -35,10 +35,9 @@ and started before it did, which they cannot be after a restore. And a restore n
 A pair that was replaced after `--trust-disk` stopped the live members if it returned on wrong clocks. Its folders are the same as those of backups that ran apart, and the roster lists no runs of theirs.
 Letting the ready side win would silently drop what such backups have confirmed.
 
-The older side now stops the newer only if one of its nodes is still a member, or the roster's runs prove that it ran apart. Otherwise it [stands aside](../docs/recovery.md#a-node-that-stands-aside).
-`TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement` and `TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn` show it.
-
-The cost: if such a pair really is restored, what it has saved stays in its folders, and the cluster goes on without it. A replaced pair must be emptied before it is added again.
+**Tried and undone.** The pair [stood aside](../docs/recovery.md#a-node-that-stands-aside) unless the roster's runs proved that it had run apart. An independent test of that restored such a pair on right clocks:
+acknowledged events vanished from the cluster, and with a late third node all of shard 0 was stopped. That is worse, and plainer (`TestBackupsOfAReplacedPairThatHaveSavedTurnTheMembersAway`).
+So a pair stands aside only if its clocks show no saving since. `TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement` and `TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn` are expected failures.
 
 ## What is left
 

@@ -6,7 +6,7 @@
 
 **Cause.** An offset is against true time, and a measurement against the cluster's. Only their agreement connects such a pair, and nothing checks it.
 
-**Fix.** A proof by epsilon must also hold if each clock is where its offset says, and one that gives none is right. Otherwise the violation is `possible`.
+**Fix.** A proof by epsilon must also hold if each clock is where its offset says, and one that gives none is within epsilon of right. Otherwise the violation is `possible`. A first version took it for exactly right, and a test of the fix still got false proofs.
 `TestAnOffsetThatOnlyTheNodesTimeReconcilesProvesNothing` shows it.
 
 **Cost.** Two such clocks that are truly 50 ms out together need an overlap of 50 ms for a proof.

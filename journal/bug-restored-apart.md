@@ -60,11 +60,13 @@ A roster with every run of every member that there has ever been would tell more
 So in both the older side now [stands aside](../docs/recovery.md#a-node-that-stands-aside), and the operator chooses. That takes a quorum with the old roster, which healthy nodes never are.
 The tests are in `apart_unlisted_test.go`.
 
-The cost: such backups ask even if they have saved nothing. And a node that has missed a split or a move waits for a silent fellow if the roster lists neither, even with `--trust-disk`.
+The cost: such backups ask even if they have saved nothing. And a node that has missed a split or a move waits for a silent fellow if the roster lists neither, until it is given `--trust-disk`.
+At first not even that ended the wait, so a test of the fix could not revive a shard (`TestTrustingANodeThatMissedAReplacementGivesItsShardAQuorum`).
 
 ## What is left
 
 One saver was down at the last change of members, and the other has left the cluster. If the first meets the newer nodes while the second is down, it takes their roster, and the events are lost.
+A test of the fix showed that this needs no wrong clock, if the newer nodes change their members after the backups have saved.
 `TestUnlistedSnapshotsLoseNothingThoughTheReplacedOneStartsLast` is the expected failure.
 
 Waiting cannot mend this. Every healthy node that was down during a replacement has an unlisted last run, an earlier time and a fellow that has left, and that fellow never answers.
