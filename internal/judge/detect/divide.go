@@ -18,14 +18,27 @@ func (d *Detector) Divide(keepsWide bool) {
 		// The rule's name may since have passed to an `all` rule.
 		return !d.owns("", names(tracks))
 	}
+	// Lost time stays with the half that was asked to judge it, since neither may own the pair.
+	asked := map[identity]bool{}
+	for p := range d.live {
+		if l, again := p.body.(*late); again && l.lost != nil {
+			asked[p.identity()] = true
+		}
+	}
+	goes := func(p *predicate) bool {
+		if _, again := p.body.(*late); again && asked[p.identity()] {
+			return !keepsWide
+		}
+		return leaves(p.rule, p.body.tracks())
+	}
 	var leaving []*predicate
 	for p := range d.live {
-		if leaves(p.rule, p.body.tracks()) {
+		if goes(p) {
 			leaving = append(leaving, p)
 		}
 	}
 	for p := range d.live {
-		if next := p.successor; next != nil && leaves(next.rule, next.body.tracks()) {
+		if next := p.successor; next != nil && goes(next) {
 			p.successor = nil
 		}
 	}

@@ -34,15 +34,22 @@ func (j Judged) lower(key string, label int64) {
 func (d *Detector) Judged() Judged {
 	judged := Judged{}
 	// A failure of History is kept, and Step reports it.
-	_ = d.store.Guard(func() {
-		for _, t := range d.store.Saving() {
-			judged[t.Name] = newestLabel(t) + 1
-		}
-	})
+	_ = d.store.Guard(func() { d.fillJudged(judged) })
+	return judged
+}
+
+func (d *Detector) fillJudged(judged Judged) {
+	for _, t := range d.store.Saving() {
+		judged[t.Name] = newestLabel(t) + 1
+	}
 	saved := maps.Clone(judged)
 	for p := range d.live {
 		if p.rule.over == rules.All || slices.ContainsFunc(p.body.tracks(), absent) {
 			continue
+		}
+		from := p.unpublished()
+		if body, two := p.body.(*pair); two && body.hasMoreAt(from-1) {
+			from--
 		}
 		for _, process := range p.name.Processes {
 			key := process
@@ -51,7 +58,7 @@ func (d *Detector) Judged() Judged {
 				key = identify(p.rule.name, p.name.Processes).key()
 			}
 			// A process that was given up on may return with events from the gap.
-			judged.lower(key, min(p.unpublished(), saved[process]))
+			judged.lower(key, min(from, saved[process]))
 		}
 	}
 	for j := range d.joins {
@@ -61,7 +68,6 @@ func (d *Detector) Judged() Judged {
 			}
 		}
 	}
-	return judged
 }
 
 // unpublished returns the label from which p may have verdicts to publish.
@@ -80,6 +86,20 @@ func (p *predicate) unpublished() int64 {
 		return min(shown.from, shown.fold.From)
 	}
 	return shown.from
+}
+
+// hasMoreAt reports whether an event at a label has yet to be matched. One violation publishes the label, though others may begin there.
+func (p *pair) hasMoreAt(label int64) bool {
+	for s, t := range p.track {
+		next := p.next[s]
+		if p.task != none && int(p.last) == s {
+			next--
+		}
+		if e := t.At(next); e.OK() && e.Label() == label && e.Has(track.Opens) {
+			return true
+		}
+	}
+	return false
 }
 
 // of returns the last label at which a pair's verdicts are known to have been published.

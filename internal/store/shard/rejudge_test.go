@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -242,4 +243,59 @@ func TestAReturnFromSilenceInLostTimeIsJudgedAgain(t *testing.T) {
 	s.restore()
 	s.beat(holdFor+2*time.Second, "a")
 	s.wantsEachViolationOnce(t)
+}
+
+// tiedAtArchive ends the parent's events with a change of both members at one label. It has swept only a's.
+func tiedAtArchive(t *testing.T) *oldSplit {
+	t.Helper()
+	s := newOldSplit(t, "{epsilon: 5ms, topology: [[a, b]], rules: [{name: r, over: neighbours, when: a.c == b.c}]}")
+	for i, c := range [][2]int{{1, 2}, {3, 2}, {2, 2}, {4, 5}, {6, 6}, {7, 7}, {8, 8}, {1, 2}} {
+		s.beat(storyBeat)
+		s.send("a", s.now, fmt.Sprintf(`"state":{"c":%d}`, c[0]))
+		s.send("b", s.now, fmt.Sprintf(`"state":{"c":%d}`, c[1]))
+		if i == 2 {
+			s.beat(time.Second)
+			s.archive()
+		}
+	}
+	s.beat(time.Second, "a", "b")
+	s.split()
+	s.beat(storyBeat, "a", "b")
+	s.version = entry.Version
+	return s
+}
+
+func (s *oldSplit) wantsEachViolation(t *testing.T) {
+	t.Helper()
+	want, got := violationsOf(s.whole), violationsOf(s.parent, s.child)
+	if !maps.EqualFunc(got, want, func(int, int) bool { return true }) || len(want) < 5 {
+		t.Errorf("the violations are %v, want %v", got, want)
+	}
+}
+
+func TestAViolationThatBeginsAtTheParentsLastLabelIsJudgedAgain(t *testing.T) {
+	t.Parallel()
+	s := tiedAtArchive(t)
+	s.restore()
+	s.beat(holdFor+2*time.Second, "a", "b")
+	s.wantsEachViolation(t)
+}
+
+func TestLostTimeIsJudgedAgainThoughTheChildSplitsMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := tiedAtArchive(t)
+	before := s.child.config.Share
+	s.child.config.Share = func(set *rules.Set, placement []byte) Share {
+		share := before(set, placement)
+		if string(placement) == "three" {
+			share.Shards, share.Owns = 3, func(string, []string) bool { return false }
+		}
+		return share
+	}
+	s.restore()
+	s.child.propose(func(b *entry.Builder) {
+		b.Split(entry.Split{Child: 2, Voters: []uint64{1}, Placement: []byte("three")})
+	})
+	s.beat(holdFor+2*time.Second, "a", "b")
+	s.wantsEachViolation(t)
 }
