@@ -94,7 +94,11 @@ func (h *held) askRejudging(ctx context.Context, p placement.Parting, shared uin
 	return err
 }
 
+// rejudge waits until the shard has parted from its own children. What it says of their pairs before that is hidden from readers.
 func (h *held) rejudge(ctx context.Context, r entry.Rejudge) (none, error) {
+	if h.lacksSplit(h.Machine) {
+		return false, errNotServing
+	}
 	_, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rejudge(r) })
 	return false, err
 }
