@@ -5,9 +5,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // The parent's archives end at seq 4, and the child's verdicts begin at seq 20.
@@ -46,5 +50,79 @@ func TestARestoreAcrossAnEarlierReleasesSplitGivesEachViolationOnce(t *testing.T
 	// A cursor from before the split has no place in the child.
 	if rest, _ := read(cursors[0][:strings.LastIndexByte(cursors[0], '.')]); len(rest) != want-1 {
 		t.Errorf("after the parent's first come %d violations of %d", len(rest), want-1)
+	}
+}
+
+// nestedSplits returns nine stopped nodes, each three of another age. Shard 1 is both an earlier release's child and a restored parent.
+func nestedSplits(t *testing.T) (members []*member, awaitNewestRoster func(...*member)) {
+	t.Helper()
+	c := openKilled(t, "second/across-split")
+	m, backups := c.members[0], map[*member]vfs.FS{}
+	for i, m := range c.members {
+		folder := fmt.Sprint([]string{"later-", "node-"}[i/3], i)
+		backups[m], m.config.FS = m.config.FS, vfs.NewMem(1)
+		c.unpack(folder, m)
+	}
+	startAll(c.members)
+	var newest []*member
+	for range 3 {
+		added := newMember(t, node.Config{AnyHost: true, DialVia: m.config.DialVia})
+		added.config.Peers, newest = append(addresses(c.members), added.config.Address), append(newest, added)
+		added.start()
+	}
+	m.beginAdding(newest)
+	await.Until(t, "the splits", func() bool { r := m.roster(); return len(r.Shards) > 2 && r.Moving() == 0 })
+	for _, added := range newest {
+		added.roster()
+	}
+	shards := fmt.Sprint("shards=", len(m.roster().Shards))
+	stopAll(slices.Concat(c.members, newest))
+	logged := map[*member]int{}
+	for _, m := range c.members {
+		m.config.FS, logged[m] = backups[m], len(m.log.String())
+	}
+	return slices.Concat(c.members, newest), func(older ...*member) {
+		for _, m := range older {
+			await.Until(t, "the newest roster", func() bool { return strings.Contains(m.log.String()[logged[m]:], shards) })
+		}
+	}
+}
+
+// hasEveryViolation reports whether a read gives all that 27 events of each tower decide.
+func (m *member) hasEveryViolation() bool {
+	found := map[string]bool{}
+	all, _ := m.verdicts(client.Query{Status: "violated"})
+	for _, v := range all {
+		found[fmt.Sprint(v.Processes, v.Intervals[0].Seq)] = true
+	}
+	return len(found) == 8*26
+}
+
+func TestARestoreAcrossNestedSplitsGivesEachViolation(t *testing.T) {
+	t.Parallel()
+	members, awaitNewestRoster := nestedSplits(t)
+	restoreTrusting(members[3:6], members[6:])
+	awaitNewestRoster(members[3:6]...)
+	restoreTrusting(members[:3], nil)
+	awaitNewestRoster(members[:3]...)
+	members[0].fill(8, 1, 27)
+	await.Until(t, "every violation", members[0].hasEveryViolation)
+}
+
+func TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "old-split-loses-verdicts")
+	members, awaitNewestRoster := nestedSplits(t)
+	m := members[0]
+	restoreTrusting(members[:3], members[3:6])
+	await.Until(t, "the time to be judged again", func() bool {
+		all, _ := m.verdicts(client.Query{Status: "violated"})
+		return len(all) > 8*12
+	})
+	restoreTrusting(nil, members[6:])
+	awaitNewestRoster(members[:6]...)
+	m.fill(8, 1, 27)
+	if time.Sleep(2 * time.Second); !m.hasEveryViolation() {
+		bug.Shows("what was judged again is hidden")
 	}
 }

@@ -2,6 +2,7 @@
 
 It holds the folders of three nodes from before a split, and those of three that were added from after it.
 Eight towers in a ring take a new channel together each second. The older folders have 4 events of each, and the newer 24.
+The folders later-N are those of the first three from after the split.
 """
 
 import json
@@ -44,10 +45,10 @@ def make(binary: str, work: Path) -> None:
         while nodes:
             nodes.pop().wait()
 
-    def archive(*numbers: int) -> None:
+    def archive(*numbers: int, name: str = "node") -> None:
         stop()
         for i in numbers:
-            shutil.copytree(work / f"node-{i}", work / "archive" / f"node-{i}")
+            shutil.copytree(work / f"node-{i}", work / "archive" / f"{name}-{i}")
 
     def command(*words: str, text: str = "") -> None:
         line = [binary, *words, "--cluster", addresses[0]]
@@ -77,6 +78,7 @@ def make(binary: str, work: Path) -> None:
         command("cluster", "add", *addresses[3:])
         send(21, 24)
         archive(3, 4, 5)
+        archive(0, 1, 2, name="later")
     finally:
         stop()
     name = Path(__file__).parent / "second" / "across-split"
