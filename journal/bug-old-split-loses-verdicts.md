@@ -1,4 +1,4 @@
-# A restore across an earlier release's split left a time with no verdicts (open for very large groups and lost rules)
+# A restore across an earlier release's split left a time with no verdicts (open for very large groups, lost rules and one order of nested splits)
 
 **Found by** the [fix for this release's splits](bug-restored-split-loses-verdicts.md), by reading.
 
@@ -15,7 +15,16 @@ and publishes the violations and doubts as `RULE/via/FIRST`. Readers go from the
 **Cost.** The child pauses once, for about 2 s at 724 members, and to find each pair's first verdict. The time gets no clear spans. The parent knows a large group's quiet pairs only by their slower member, so violations from just before its archive can be repeated.
 A first version went by the faster member, and by the end of a published gap, and so lost late events' violations. `TestALaggingMembersLostTimeIsJudgedAgain` and `TestAReturnFromSilenceInLostTimeIsJudgedAgain` show that.
 
-**What is left** is published as a `gap` under `RULE/via/*`.
+**An independent test of the fix** found two silent losses.
+
+- Both members changed at the parent's last label. One violation there counted the label as published, and the next was dropped. That label is now judged again, which repeats the first (`TestAViolationThatBeginsAtTheParentsLastLabelIsJudgedAgain`).
+- The child had split too, and was asked before it had parted again. It dropped its own child's pairs, or its verdicts on them were hidden. It now refuses until it has parted, so the parent waits for the grandchild too.
+  It also keeps lost time at a split (`TestLostTimeIsJudgedAgainThoughTheChildSplitsMeanwhile`). `TestARestoreAcrossNestedSplitsGivesEachViolation` covers the restore, but does not force the race.
+
+**One hole is left.** A child that has not heard of its own split cannot refuse. `Roster.Shows` later hides what it judged, and the newer roster may undo the parent's move of the gate.
+It showed in 2 of 7 starts of all nine nodes at once. `TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast` is an expected failure. Not tried: to show those verdicts past the gate.
+
+**The rest** is published as a `gap` under `RULE/via/*`.
 
 - That release kept only the newest rules. If they changed twice in the lost time, the version between is in no archive. Rules that are the same on both sides are still judged (`TestLostTimeUnderLostRulesIsAGapAndTheUnchangedOnesAreJudged`).
 - A `pairs` group of over 724 members gets one gap for the whole rule. To judge all of its pairs was tried: at 1,500 members the shard stood still for 8 s and took 2.2 GB.
