@@ -36,7 +36,21 @@ and `TestAChangeStaysInForceInAShardThatIsToldOfASetback`. On three real shards,
 It now begins at the first return. Members that left before the fall are cut off there, as is a search of the vacancy, and a set of members that comes again goes on from its last verdict.
 See `TestAGroupWhoseMembersReturnAfterASetbackIsJudged` and `TestNewcomersAndAMemberThatReturnsAfterASetbackAreReportedOnce`.
 
+**Runs that end near the fall.** An independent test of that fix found a false `clear`. A member restarted just before the fall, and its old run kept its seat for as long as the step, since only stints of processes that showed no fall were cut off.
+A stint that ends before its process's fall is now cut off too (`TestARunThatEndedJustBeforeASetbackKeepsNoSeat`). It also found needless doubt: a search that had not begun kept what was said before the fall.
+It now drops that (`TestAGroupThatHadNoVerdictBeforeASetbackIsNotDoubtedWhenTheTimeCatchesUp`).
+
+3,000 random stories of three members then showed two more faults. A member that closed between two setbacks kept its seat (`TestAMemberThatClosedBetweenTwoSetbacksKeepsNoSeat`).
+And a member that returned made the search follow the same setback again, which cut off others that had closed since, so a part of the group was reported (`TestAMemberThatClosesAfterASetbackKeepsItsSeatUntilThen`).
+Stories with a missed or wrong report fell from 301 to 157, and none that had been right went wrong. Not all of the rest were traced. Most are of the first two kinds below; in some, a step of 3 s left 2 s `uncertain`.
+
 ## Still open
+
+**A member that returns within 1 s before the date of its close** shows no fall, so its labels wait, and it joins late. The others are reported without it meanwhile, in those stories never as `proven`.
+`TestAMemberThatReturnsAsASetbackCatchesUpWithItsCloseJoinsAtOnce` is expected to fail. Nothing has been tried.
+
+**Two setbacks within seconds** may leave an `all` rule over a pattern without its violations. The likely cause is that a search which has decided nothing since the first does not go back for the second.
+`TestAGroupIsJudgedAfterTwoSetbacksWithinSeconds` is expected to fail. Nothing has been tried.
 
 **Time that was still to be judged** is `uncertain`. `TestABacklogFromBeforeASetbackIsJudged` is expected to fail. A fix was tried: earlier labels were shifted by the step instead of flattened, and predicates went back as far.
 That found the backlog's violation, but not those of an `all` rule's last 5 s. It also gave a false alarm: a backlog from before a change of rules was judged by the new ones, as `proven`.

@@ -87,16 +87,21 @@ func (d *Detector) repeatedTo(w *wide) int64 {
 	return math.MinInt64
 }
 
+func latestSetback(tracks []*track.Track) (back track.Setback) {
+	for _, t := range tracks {
+		s := t.Setback()
+		back = track.Setback{From: max(back.From, s.From), To: max(back.To, s.To)}
+	}
+	return back
+}
+
 // setbackOf returns how the cluster's time has gone back since the predicate began, once none of its processes has
 // labels from before that. ahead says that it has decided time which is now still to come.
 func (p *predicate) setbackOf(tracks []*track.Track) (back track.Setback, ahead, ok bool) {
 	if !p.hasDecided() || p.belated() {
 		return back, false, false
 	}
-	for _, t := range tracks {
-		s := t.Setback()
-		back = track.Setback{From: max(back.From, s.From), To: max(back.To, s.To)}
-	}
+	back = latestSetback(tracks)
 	if back.From == 0 || back.From < p.at-p.rule.reach() || back.To == p.since {
 		return back, false, false
 	}
@@ -153,14 +158,8 @@ func (w *wide) followSetback(h *hand) {
 	if !slices.ContainsFunc(w.members, func(m *member) bool { return m.track.Setback().From > w.at-w.rule.reach() }) {
 		return
 	}
-	var staying []*track.Track
-	for m := range w.everyone {
-		if !m.left() {
-			staying = append(staying, m.track)
-		}
-	}
-	back, ahead, ok := w.setbackOf(staying)
-	if !ok {
+	back, ahead, ok := w.setbackOf(w.staying())
+	if !ok || !ahead && !w.spansSetback(w.since) {
 		return
 	}
 	if ahead {
@@ -169,20 +168,77 @@ func (w *wide) followSetback(h *hand) {
 		}
 	}
 	w.beginAgain(h, back)
-	*w = wide{predicate: w.predicate, members: w.members, roster: w.roster, moment: w.at, waivedTo: min(w.waivedTo, w.at)}
+	w.moment = w.at
+	w.absorbAgain(back, w.at)
+	// Its members may have changed.
+	h.turn.more = true
+}
+
+// forgetSetBackTime makes a search that has yet to begin drop what was said of the time that is now still to come.
+func (w *wide) forgetSetBackTime() {
+	if w.begun || w.belated() || !w.spansSetback(math.MinInt64) {
+		return
+	}
+	back := latestSetback(w.staying())
+	if toCome := w.toCome(back); back.From > toCome && w.slack.highest(toCome, back.From) != ground {
+		// It then follows that setback no more.
+		w.since = max(w.since, back.To)
+		w.absorbAgain(back, w.mute)
+	}
+}
+
+func (w *wide) staying() (tracks []*track.Track) {
+	for m := range w.everyone {
+		if !m.left() {
+			tracks = append(tracks, m.track)
+		}
+	}
+	return tracks
+}
+
+// toCome returns a label that none of the staying members has reached since a setback.
+func (w *wide) toCome(back track.Setback) int64 {
+	newest := back.To
+	for _, t := range slices.DeleteFunc(w.staying(), absent) {
+		newest = max(newest, newestLabel(t))
+	}
+	return newest + w.rule.reach() + leastSetback
+}
+
+// spansSetback reports whether a stint has labels that fell, but not as far as the given one.
+// A process that returns shows a fall which the search may have followed long before, and then has no such stint.
+func (w *wide) spansSetback(after int64) bool {
+	for m := range w.everyone {
+		if own := m.track.Setback(); m.first < own.Pos && after < own.To && own.To < m.until {
+			return true
+		}
+	}
+	return false
+}
+
+// absorbAgain sums up the members' events from a label on, as a setback has left them.
+func (w *wide) absorbAgain(back track.Setback, from int64) {
+	toCome := w.toCome(back)
+	*w = wide{predicate: w.predicate, members: w.members, roster: w.roster, moment: w.moment, waivedTo: min(w.waivedTo, from)}
 	for m := range w.everyone {
 		s := m.stint
 		if m.optional {
 			s.since = min(s.since, m.labelAt(s.first))
 		}
-		if s.left() && s.until > back.To && m.track.Setback().To < back.To-leastSetback {
+		if s.until > back.To && m.leftBefore(back, toCome) {
 			// It left before the time went back, and its later events say nothing of the time to come.
 			s.since, s.until, s.stop = min(s.since, back.To), back.To, min(max(m.track.Seek(0, back.To), s.first), s.stop)
 		}
 		*m = member{wide: w, track: m.track, stint: s, optional: m.optional, hint: s.first, floor: s.first}
-		m.absorbed = min(max(m.track.Seek(0, w.at), s.first), s.stop)
+		m.absorbed = min(max(m.track.Seek(0, from), s.first), s.stop)
 		m.absorb()
 	}
-	// Its members may have changed.
-	h.turn.more = true
+}
+
+// leftBefore reports whether the member's stint ended before a setback. Its process may have shown that in a later run.
+func (m *member) leftBefore(back track.Setback, toCome int64) bool {
+	own := m.track.Setback()
+	// The last that it showed may be an earlier one, which ended above this.
+	missed := own.To < back.To-leastSetback || own.To > back.To+leastSetback && m.until > toCome
+	return m.left() && (missed || m.stop <= own.Pos)
 }

@@ -215,6 +215,7 @@ func (w *wide) run(h *hand) bool {
 	if w.retrial != nil && !w.readBack(h) {
 		return true
 	}
+	w.forgetSetBackTime()
 	for m := range w.everyone {
 		if !m.begun {
 			m.absorb()
