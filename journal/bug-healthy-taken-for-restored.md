@@ -44,3 +44,6 @@ So a pair stands aside only if its clocks show no saving since. `TestNodesWhoseC
 A node whose clock was ahead by more than the time to the replacement still waits, if the newcomers are not ready, started after it, or it has left that shard. It stops nobody else.
 A backup that has run apart, and starts before its fellows, has the same evidence, and would lose its events by going on: `TestBackupsThatRanApartLoseNothingIfTheyStartInTurn`.
 `TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows` is the expected failure.
+
+Since [unlisted backups wait for their fellows](bug-restored-apart.md), so does a healthy node that has missed a move, if a former fellow is dead and the roster lists neither. A test of that fix found it.
+The wait is kept, since it prevents a loss, and `--trust-disk` ends it.

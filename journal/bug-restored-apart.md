@@ -70,3 +70,5 @@ A test of the fix showed that this needs no wrong clock, if the newer nodes chan
 `TestUnlistedSnapshotsLoseNothingThoughTheReplacedOneStartsLast` is the expected failure.
 
 Waiting cannot mend this. Every healthy node that was down during a replacement has an unlisted last run, an earlier time and a fellow that has left, and that fellow never answers.
+An independent check accepted only that. It also lost the events on right clocks with every node listed, when the third holder kept its newer folder or all were given `--trust-disk`.
+**Two fixes are left to try:** the saver that has left could keep its copy, since the roster's runs show that it ran apart, and the other could refuse to overwrite committed entries.
