@@ -66,6 +66,27 @@ func (d *Detector) Lingering(age time.Duration) (flags []bool, newest uint32, fo
 	return flags, newest, found
 }
 
+// Detainers lists whom the lingering processes' own predicates wait for. Those need have no events
+// left to judge: a process that was sealed stays a member until its partners have passed its silence.
+func (d *Detector) Detainers(lingering []bool) (detainers []string) {
+	leavers, listed := map[*track.Track]bool{}, map[*track.Track]bool{}
+	for id, t := range d.store.Saving() {
+		leavers[t] = lingering[id]
+	}
+	for p := range d.live {
+		if p.parked || !slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool { return leavers[t] }) {
+			continue
+		}
+		for _, t := range p.waits {
+			if t != nil && !listed[t] && !absent(t) {
+				listed[t], detainers = true, append(detainers, t.Name)
+			}
+		}
+	}
+	slices.Sort(detainers)
+	return detainers
+}
+
 // Keeps reports whether any event of the stream has yet to expire.
 func (d *Detector) Keeps(stream event.Stream) bool { return d.store.Keeps(stream) }
 

@@ -172,3 +172,43 @@ func TestHeartbeatsAfterLargeStatesDoNotOutgrowTheDiskBudget(t *testing.T) {
 		}
 	}
 }
+
+// A gateway's processes stop in two lots. The last have no events left to judge, but their pairs keep those that were sealed.
+func TestASealedCrowdBarsNoNewNameThoughItsPartnersAreSilent(t *testing.T) {
+	t.Parallel()
+	m := newMember(t)
+	s := &backlogs{story: newStory(t, entry.Version, "epsilon: 5ms\nmax_silence: 1h\nrules:\n  - {name: clash, over: pairs, processes: ['p*'], when: a.x == 2 && b.x == 2}\n", m)}
+	s.now += int64(time.Minute)
+	crowd := numbered("p", 20)
+	for _, senders := range [][]string{crowd, crowd[:12]} {
+		for _, process := range senders {
+			for range 4 {
+				s.save(s.frame(process, 300))
+			}
+			s.tick(time.Second / 100)
+		}
+	}
+	for range 30 * time.Second / hurriedRest {
+		s.tick(hurriedRest)
+	}
+	if !m.Admits("new") {
+		t.Errorf("it holds %+v", m.Usage())
+	}
+}
+
+func TestACrowdedShardLetsAForgottenSenderLearnThatItIsSealed(t *testing.T) {
+	t.Parallel()
+	m := newMember(t)
+	n := newNetwork(topology.Ring(3), 2, m)
+	n.limits.Disk = 1 << 20
+	gone := event.Stream{Process: "gone", Incarnation: 1}
+	n.tick(storyBeat, m)
+	m.save(event.Event{Stream: gone, Seq: 1, Time: n.now, HasState: true, State: largeState(1), Last: true})
+	if n.crowd(m, 1, largeState(15<<10)); m.Admits(gone.Process) {
+		t.Fatalf("it is not crowded, or has not forgotten: %+v", m.Usage())
+	}
+	restart := event.Stream{Process: gone.Process, Incarnation: 2}
+	if old, fresh := m.Takes(&event.Frame{Stream: gone, Seq: 2}), m.Takes(&event.Frame{Stream: restart, Seq: 1}); !old || fresh {
+		t.Errorf("the sealed incarnation is heard: %t, and a new one: %t", old, fresh)
+	}
+}

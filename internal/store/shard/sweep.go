@@ -21,13 +21,14 @@ func (r *retention) sweeping() bool {
 	return r.sweptTo > 0 && len(r.marks) > 0 && r.marks[0].at <= r.sweptTo
 }
 
-// sweep looks once a second for what a crowded shard could be rid of.
+// sweep looks once a second for what a crowded shard could be rid of. It does so
+// also while an earlier sweep is under way, since that may be held up by a silent process.
 func (m *Machine) sweep(t *entry.Tick) {
 	r := &m.retention
-	if !m.crowded() || r.sweeping() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
+	if !m.crowded() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
 		return
 	}
-	if m.forget(sweepAfter, t); r.littered && len(r.marks) < maxMarks {
+	if m.forget(sweepAfter, t); r.littered && !r.sweeping() && len(r.marks) < maxMarks {
 		m.mark()
 		r.littered, r.sweptTo = false, r.now
 	}
@@ -53,7 +54,7 @@ func (m *Machine) pressForLeavers() {
 		return
 	}
 	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)
-	for _, name := range laggards {
+	for _, name := range append(laggards, m.detector.Detainers(lingering)...) {
 		m.detector.GiveUp(name, fullSilence)
 	}
 }

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // A full shard must not seal a process for a silence that it has imposed. So those that it waits for
 // may always save their next frame at each turn, and more while there is room.
@@ -18,6 +21,10 @@ func (m *Machine) Takes(f *event.Frame) bool {
 	if m.Admits(f.Process) {
 		return true
 	}
+	if !m.gauges.full.Load() && m.continuesSealed(f) {
+		// It brings a crowded shard no new name, and its sender must learn that to retry is of no use.
+		return true
+	}
 	offered := Next{f.Incarnation, f.Seq}
 	laggards := m.laggards()
 	if turn, awaited := laggards[f.Process]; awaited {
@@ -27,6 +34,14 @@ func (m *Machine) Takes(f *event.Frame) bool {
 	}
 	turn, granted := m.pleas.granted(f.Process)
 	return granted && (offered.reaches(turn) || !m.gauges.overdrawn.Load())
+}
+
+func (m *Machine) continuesSealed(f *event.Frame) (sealed bool) {
+	m.inspect(func(d *detect.Detector) {
+		info, _ := d.Process(f.Process)
+		sealed = info.Sealed && info.Incarnation == f.Incarnation && f.Seq > 1
+	})
+	return sealed
 }
 
 // turnBytes is what the laggards share at one turn. It is part of what is left of the
