@@ -19,6 +19,7 @@ They return just before they would be sealed. Good clocks were then `uncertain` 
 **Open for a backlog that does not fit.** To judge it, a shard must hold it together with all that its partners have saved since. Past the overdraft it goes on without the laggard, whose time is `uncertain` with reason `skew`, though its clock is good.
 Meanwhile it takes few copies, so a home whose whole budget turns over in those seconds expires events that are not copied yet, which leaves a `gap`.
 With 18 HTTP senders, `--disk 4MiB` and a cut about twice as long as a shard's budget lasts, a third of the violations up to the return are still missed on two shards. At 32 MiB, one run with the 2 s watch missed 5 in such a `gap`.
+With 8 SDK senders on two shards with `--disk 2MiB`, an outage of 8 s left them `uncertain` for as long as the load lasted.
 `TestABacklogLargerThanTheBudgetIsJudged` shows it, as an expected failure.
 
 Left to try: a home could put off the expiry of uncopied history from 13/16 of its budget to 15/16, and the time that a shard moves past could have the reason `gap`.

@@ -29,3 +29,5 @@ An independent check accepted this for a hard bound, which forces one state for 
 | Also, no undecided chunk but the newest is copied forward | 0.8 | 1.1 | 1.0 | It sealed a live process that beats each 10 s. |
 
 Both keep the limit by losing events that are saved today. The cost of the fix is in the third column: expiry comes sooner, so it copies undecided events more often.
+
+It needs no pause. An independent test posted a backlog for 50 processes, 400 events of each at a time, under `--disk 2MiB`. That kept up to 9.6 budgets, and 12.6 in one later run. New names are refused while those processes stay.

@@ -15,7 +15,7 @@ By reading, `Forsaken` does the same to a process that another shard pleads for,
 
 Without the change, all nodes were ready in 2 of 2 such runs.
 
-**Fixed,** in four parts.
+**Fixed for a process whose own events are refused,** in four parts.
 
 - **Turns.** A process that is waited for, or pleaded for, may always save the frame that follows where it last stood. One that stays silent then does so by itself.
 - **No waiting without room.** Once turns are too slow, or have grown the shard by an eighth, `ForcePast` moves past the laggards, also copied and measured ones. Their events are saved, and that time is `uncertain`.
@@ -38,3 +38,16 @@ Under a budget that held only 3 s of the load, senders kept up after the outage,
 Four runs of earlier versions of this fix still had seals, with four or more clusters on four cores. In the one that was traced, requests took over 2 s to be answered, and none had been refused for the budget.
 
 Turns and the overdraft have since been made larger: see [`backlog-outgrows-budget`](bug-backlog-outgrows-budget.md).
+
+**Open for a client that posts for several processes.** An independent test of the fix found it. One client posts a backlog for 50 processes to one node with `--disk 2MiB`, in requests of 5.6 MiB, and resends each second.
+The shard fills in the middle of a request, and waits for processes whose part of it is saved. Their next events are in the next request, which the client holds back. Nothing of theirs is refused, so they count as silent. Up to 49 were sealed, in 4 of 6 runs.
+No fix was built. To end their silence at each resend would leave the shard full for good: it can go on without a process only at that one's next event. The rest of the request would have to be let in, whatever its size.
+`TestARefusedRequestEndsTheSilenceOfAllItsProcesses` shows it, as an expected failure.
+
+**Fixed: the 429 that followed those seals.** In 3 of those 6 runs the client and new names were still refused when the run ended. The budget had cleared, but the sealed processes' last events [crowded the shard](bug-last-events-outgrow-disk.md).
+
+- It took the sealed processes that it had forgotten for new names, and told their client to retry. They now get 409.
+- The one process left was silent, and its pairs kept the other sealed ones from being forgotten. It had nothing left to judge, so it was no laggard. The shard now also seals those that the leavers' own predicates wait for, after 5 s of silence, if that makes room.
+- While a sweep was held up, the shard pressed nobody. It now does.
+
+`TestASealedCrowdBarsNoNewNameThoughItsPartnersAreSilent` and `TestACrowdedShardLetsAForgottenSenderLearnThatItIsSealed` show the first two. In the 3 of 9 real runs that took this course afterwards, the client got 409 after 8.5 s, and a new name was let in after 16 to 18 s.

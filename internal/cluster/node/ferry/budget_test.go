@@ -1,13 +1,16 @@
 package ferry
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -90,19 +93,27 @@ func TestAFullShardIsBroughtAnOverdueCopyThatIsFarBehind(t *testing.T) {
 	}
 }
 
-// fullHome returns a crossing whose home has a process's first 10 events, and stays overdrawn since it never takes its roll.
-func fullHome(t *testing.T, silence time.Duration) (*crossing, event.Stream) {
+// fullHome returns a crossing whose home has the first 10 events of a process and of any others, and stays overdrawn since it never takes its roll.
+func fullHome(t *testing.T, silence time.Duration, others ...string) (*crossing, event.Stream) {
 	c := newCrossing(t, `{epsilon: 5ms, rules: [{name: at-home, over: all, processes: ['web-*'], when: p.x == 7}]}`)
-	s := event.Stream{Process: "db", Incarnation: 1}
-	for c.layout.Home(s.Process) != 0 {
-		s.Process += "x"
-	}
+	s := c.atHome("db")
 	c.hold(c.home, event.Stream{Process: c.member(), Incarnation: 1}, 1, 30_000, 8)
 	c.hold(c.home, s, 1, 10, 8)
+	for _, name := range others {
+		c.hold(c.home, c.atHome(name), 1, 10, 8)
+	}
 	c.homeTick(silence)
 	c.homeDisk.Store(c.home.Machine.Usage().Bytes / 2)
 	await.Until(t, "the home to fill", func() bool { return c.home.Machine.Usage().Full })
 	return c, s
+}
+
+// atHome lengthens a name until it belongs to the home.
+func (c *crossing) atHome(name string) event.Stream {
+	for c.layout.Home(name) != 0 {
+		name += "x"
+	}
+	return event.Stream{Process: name, Incarnation: 1}
 }
 
 func (c *crossing) homeTick(elapsed time.Duration) {
@@ -134,4 +145,26 @@ func TestARefusalEndsTheSendersSilence(t *testing.T) {
 		}
 		return c.home.Machine.Silences([]entry.Silence{{Process: s.Process}})[0].For < silence/2
 	})
+}
+
+// Its next events are in a later request, which the client sends only once this one is saved.
+func TestARefusedRequestEndsTheSilenceOfAllItsProcesses(t *testing.T) {
+	t.Parallel()
+	const silence = 10 * time.Second
+	bug := knownbug.Open(t, "refused-sender-sealed")
+	c, s := fullHome(t, silence, "cache")
+	refused := c.atHome("cache")
+	silent := func(s event.Stream) bool {
+		return c.home.Machine.Silences([]entry.Silence{{Process: s.Process}})[0].For >= silence/2
+	}
+	await.Until(t, "the refused process's silence to end", func() bool {
+		err := c.home.Save(t.Context(), []event.Frame{*frame(s, 2, 10), *frame(refused, 11, 20)}, func(host.Rival) {})
+		if e, ok := errors.AsType[*api.Error](err); !ok || e.Code != api.CodeDiskFull {
+			t.Fatal("the request got", err)
+		}
+		return !silent(refused)
+	})
+	if silent(s) {
+		bug.Shows("a process counts as silent while its client retries")
+	}
 }
