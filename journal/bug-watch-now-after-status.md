@@ -13,3 +13,4 @@ A replica that has not caught up now gives only a least place, past which expire
 
 That still gave it up to 100 old violations as new. An independent check rejected the claim that the manual allows this, since the second release gave none. A running read is now placed again when the shard returns, as of when it asked.
 `TestAFollowerFromNowGetsOnlyNewVerdictsOfAShardThatWasAway` shows it. A cursor cannot hold that moment, so one from the meantime still gives old verdicts rather than skip any.
+At first a replica remembered only its last 256 ticks, and a test of the fix lost 17 of 38 violations behind a partition of 35 s. Old ticks are now merged, and not dropped (`TestAnOutsetIsNeverLateAndNotMuchTooEarly`).
