@@ -146,7 +146,7 @@ func (c *Core) checkWhole() {
 func (c *Core) acquaintances() []uint64 {
 	ids := c.state.members.all()
 	if c.raft == nil || c.sole() {
-		ids = slices.AppendSeq(slices.Concat(ids, c.target, c.newcomers()), maps.Keys(c.peers))
+		ids = slices.AppendSeq(slices.Concat(ids, c.target, c.newcomers(), c.strangers()), maps.Keys(c.peers))
 	}
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == c.cfg.ID })
@@ -269,7 +269,7 @@ func (c *Core) tryToJoin() {
 		return
 	}
 	floor, why := c.safeFloor()
-	why = cmp.Or(why, c.awaitsNewcomers())
+	why = cmp.Or(why, c.awaitsNewcomers(), c.awaitsStrangers())
 	reports, silent := c.testimony()
 	if why == "" && c.repair.damaged && longestLog(reports).before(floor) {
 		why = "the log is damaged, and no other member has all that it held; restore a disk, or give up the rest with --trust-disk"
@@ -298,6 +298,24 @@ func (c *Core) tryToJoin() {
 	}
 	c.warnOfOldCopies(reports)
 	c.join(floor, reports)
+}
+
+// strangers lists those that run a replica, and are no members by this disk.
+func (c *Core) strangers() []uint64 {
+	if c.cfg.Seated == nil {
+		return nil
+	}
+	known := append(c.state.members.all(), c.cfg.ID)
+	return slices.DeleteFunc(slices.Clone(c.cfg.Seated()), func(id uint64) bool { return slices.Contains(known, id) })
+}
+
+// awaitsStrangers gives them a moment to answer. One that starts with a later copy
+// at the same time would otherwise take part too, and undo what the older group has begun.
+func (c *Core) awaitsStrangers() string {
+	if _, silent := c.reportsOf(c.strangers()); len(silent) > 0 && !c.recovery.trust && c.now-c.recovery.since < excuseAfter {
+		return c.waitingFor(silent)
+	}
+	return ""
 }
 
 // warnOfOldCopies says if a quorum lacks what was committed here, and knows of no loss. That is
