@@ -44,6 +44,8 @@ It now drops that (`TestAGroupThatHadNoVerdictBeforeASetbackIsNotDoubtedWhenTheT
 And a member that returned made the search follow the same setback again, which cut off others that had closed since, so a part of the group was reported (`TestAMemberThatClosesAfterASetbackKeepsItsSeatUntilThen`).
 Stories with a missed or wrong report fell from 301 to 157, and none that had been right went wrong. Not all of the rest were traced. Most are of the first two kinds below; in some, a step of 3 s left 2 s `uncertain`.
 
+A search that has yet to begin drops its old doubt only once for each setback. At first it read all its members' events again at every turn in which doubt remained, and `TestExtremeInputNeitherStopsNorPartsReplicas` did not end.
+
 ## Still open
 
 **A member that returns within 1 s before the date of its close** shows no fall, so its labels wait, and it joins late. The others are reported without it meanwhile, in those stories never as `proven`.

@@ -516,6 +516,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	}
 	if c.Since(20) {
 		serial.Ints(c, &w.inherited)
+		serial.Ints(c, &w.forgot)
 		serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
 	}
 	w.sieve.visit(c)

@@ -180,10 +180,11 @@ func (w *wide) forgetSetBackTime() {
 		return
 	}
 	back := latestSetback(w.staying())
-	if toCome := w.toCome(back); back.From > toCome && w.slack.highest(toCome, back.From) != ground {
+	if toCome := w.toCome(back); back.From != w.forgot && back.From > toCome && w.slack.highest(toCome, back.From) != ground {
 		// It then follows that setback no more.
 		w.since = max(w.since, back.To)
 		w.absorbAgain(back, w.mute)
+		w.forgot = back.From
 	}
 }
 
