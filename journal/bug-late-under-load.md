@@ -21,3 +21,6 @@ Two settings did not show here. Growing from three nodes to six at 60,000 a seco
 240,000 a second had a p99 of 104 ms. Their findings took nine machines, which were not at hand, so it is not shown that they are only a lack of cores. Nor was the run from 997 machines repeated.
 
 `TestVerdictsAreInTimeOnANodeWithNoTimeToSpare` shows the costly rule in log time, as an expected failure. The others need the full load.
+
+An independent test ran `test/blackbox` on 4 cores, and a wiped node was still replaying after 30 s, as on the second release. A rolled-back one did so on 16 shared cores.
+The likely cause, not confirmed, is that `copyCost` weighs a replay by its bytes alone. No fix has been tried, and this case has no marked test.
