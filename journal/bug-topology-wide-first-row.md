@@ -7,4 +7,6 @@ An independent test of the clients found it, in two forms. In both, `check` exit
 
 `TestAFirstRowWithMoreColumnsIsNotDroppedInSilenceEither` and `TestOtherColumnsCanShowAHeader` show them.
 
-**Cost.** `node1,node2,kind` above `db1,db2,fiber` is now refused too, with the remedy.
+A test of that fix found its mirror image: the comment `#,source,target` above the weighted edges `1,2,5` gave the edge from 2 to 5. Where both readings fit, the file is now refused (`TestAHeaderThatMayBeACommentAboveWeightedEdgesIsRefused`).
+
+**Cost.** `node1,node2,kind` above `db1,db2,fiber` is now refused too, with the remedy. So is `#,source,target` above processes that are named by numbers.

@@ -95,17 +95,28 @@ func TestOtherColumnsCanShowAHeader(t *testing.T) {
 	for text, want := range map[string]string{
 		"node1,node2,km\ndb1,db2,1.5\n":           "[[db1 db2]]",
 		"node1,node2,kind\n1,2,fiber\n":           "[[1 2]]",
-		"#,source,target\n1,1,2\n2,1,3\n":         "[[1 2] [1 3]]",
-		"#\tsource\ttarget\n1\t1\t2\n2\t1\t3\n":   "[[1 2] [1 3]]",
-		"#|source|target\n1|1|2\n2|1|3\n":         "[[1 2] [1 3]]",
-		"#,\"source\",\"target\"\n1,1,2\n2,1,3\n": "[[1 2] [1 3]]",
+		"#,source,target\n1,a,b\n2,a,c\n":         "[[a b] [a c]]",
+		"#\tsource\ttarget\n1\ta\tb\n2\ta\tc\n":   "[[a b] [a c]]",
+		"#|source|target\n1|a|b\n2|a|c\n":         "[[a b] [a c]]",
+		"#,\"source\",\"target\"\n1,a,b\n2,a,c\n": "[[a b] [a c]]",
 		"#\tsource\ttarget\n1\t2\n1\t3\n":         "[[1 2] [1 3]]",
-		"#;From;To\n1;1;2\n2;1;3\n":               "[[1 2] [1 3]]",
+		"#;From;To\n1;a;b\n2;a;c\n":               "[[a b] [a c]]",
 		"# source,target\n1,2,7\n1,3,8\n":         "[[1 2] [1 3]]",
 		"#,,\n#, a remark,\n1,2,7\n1,3,8\n":       "[[1 2] [1 3]]",
 	} {
 		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != want {
 			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+}
+
+func TestAHeaderThatMayBeACommentAboveWeightedEdgesIsRefused(t *testing.T) {
+	for _, text := range []string{"#,source,target\n1,2,5\n2,3,7\n", "#,source,target\n1,1,2\n2,1,3\n", "#,\"from\",\"to\"\na,b,5\nb,c,7\n"} {
+		for _, sep := range separators {
+			text := strings.ReplaceAll(text, ",", string(sep))
+			if edges, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "may be a header or a comment") {
+				t.Errorf("%q: got %q, %v", text, edges, err)
+			}
 		}
 	}
 }

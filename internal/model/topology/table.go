@@ -125,7 +125,7 @@ func holdsPositions(rows []row) bool {
 
 // checkHeadless refuses the tables whose meaning would be a guess.
 func checkHeadless(rows []row) error {
-	weighted := !slices.ContainsFunc(rows, func(r row) bool { return !r.weighted() })
+	weighted := allWeighted(rows)
 	numbered := func(r row) bool { return strings.ContainsAny(strings.Join(r.cells, ""), "0123456789") }
 	if first, rest := rows[0], rows[1:]; len(first.cells) >= 2 && len(rest) >= 2 && !numbered(first) &&
 		!slices.ContainsFunc(rest, func(r row) bool {
