@@ -13,3 +13,10 @@ Under the race detector, beside other packages, two tests that fill a disk budge
 One `explain` also took over 8 s once. That did not recur in 192 runs, so its cause was not shown. All three now skip under `-short`. They run unchanged in the plain step.
 
 `TestNamesAreForgottenInEveryShardAndMayRestart` once counted 52 violations of 56, with 12 tests at once on 8 cores. It did not recur in 60 runs, and is unchanged. Its `--retain` is 1 s, so a shard may have forgotten its own members before the copies came.
+
+## A test that never ended
+
+A run of CI hung for 30 minutes in the race step of `cluster/node`. Its log was cut, but showed that a serial test was stuck. Repeating those under load hung `TestRulesThatAShardRefusesAreReportedAndNotSpread`, 4 times in 4.
+It posts 50,001 processes in one request. That takes 2 s, but over 12 s under the race detector, which is when the client gives up and sends it all again.
+
+It now skips under `-short`, and runs unchanged in the plain step. The rig's requests have a deadline, so that one such test cannot take a whole run.

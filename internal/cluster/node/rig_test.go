@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -152,8 +153,11 @@ func startAll(members []*member) []*member {
 // settle repeats a request for as long as the answer is a temporary refusal.
 func (m *member) settle(request func(context.Context) error) (err error) {
 	m.t.Helper()
+	// A client resends for as long as its context lasts.
+	ctx, cancel := context.WithTimeout(m.t.Context(), 2*time.Minute)
+	m.t.Cleanup(cancel)
 	await.Until(m.t, "a final answer", func() bool {
-		err = request(m.t.Context())
+		err = request(ctx)
 		refusal, ok := errors.AsType[*api.Error](err)
 		return !ok || !refusal.Code.Temporary()
 	})
