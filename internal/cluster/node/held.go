@@ -206,6 +206,7 @@ func (h *held) tend(ctx context.Context) {
 				h.log.Warn("the rules are not yet saved", "version", next.Version, "error", err)
 			}
 		}
+		h.keepGates(ctx)
 		if split := h.dueSplit(ctx); split != nil {
 			if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Split(*split) }); err != nil && ctx.Err() == nil {
 				h.log.Warn("the split is not yet saved", "child", split.Child, "error", err)

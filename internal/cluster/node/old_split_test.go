@@ -5,10 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -111,7 +109,6 @@ func TestARestoreAcrossNestedSplitsGivesEachViolation(t *testing.T) {
 
 func TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "old-split-loses-verdicts")
 	members, awaitNewestRoster := nestedSplits(t)
 	m := members[0]
 	restoreTrusting(members[:3], members[3:6])
@@ -119,10 +116,12 @@ func TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast(t *testing.T) {
 		all, _ := m.verdicts(client.Query{Status: "violated"})
 		return len(all) > 8*12
 	})
+	gate := m.roster().Shards[1].Gate()
 	restoreTrusting(nil, members[6:])
 	awaitNewestRoster(members[:6]...)
 	m.fill(8, 1, 27)
-	if time.Sleep(2 * time.Second); !m.hasEveryViolation() {
-		bug.Shows("what was judged again is hidden")
+	await.Until(t, "every violation", m.hasEveryViolation)
+	if now := m.roster().Shards[1].Gate(); now != gate {
+		t.Errorf("the newest roster has moved the gate from %d to %d", gate, now)
 	}
 }

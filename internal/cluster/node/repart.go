@@ -1,10 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
@@ -68,7 +71,7 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, 
 		return nil, err
 	}
 	_, last := h.Machine.Verdicts().Bounds()
-	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters, Wide: wide}
+	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters, Wide: wide, Rejudged: h.Machine.HasRejudged()}
 	if copied {
 		shared, after := h.Machine.Eras().Shared(kept.Ends.Eras, last), roster.Shards[child].After
 		if parting.Common = min(last, max(kept.Ends.Expired, shared), after); shared < min(kept.Ends.Expired, after) {
@@ -80,7 +83,50 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, 
 	if _, err := regateCall.ask(ctx, n, controlShard, parting); err != nil {
 		return nil, err
 	}
+	if err := h.record(ctx, parting); err != nil {
+		return nil, err
+	}
 	return voters, n.foretell(ctx, roster.Addresses(voters), forecast{child, true})
+}
+
+func partingKey(child int) string { return "parting/" + strconv.Itoa(child) }
+
+// record keeps a parting in the parent's own store, since an archive that starts later may have a newer roster without it.
+func (h *held) record(ctx context.Context, p placement.Parting) error {
+	p.Founders = nil
+	put := entry.Put{Key: partingKey(p.Child)}
+	put.Value, _ = json.Marshal(p) // Numbers and strings always encode.
+	_, put.IfVersion = h.Machine.Get(put.Key)
+	if won, err := h.commitControl(ctx, func(b *entry.Builder) { b.Put(put) }); !won {
+		return cmp.Or(err, errNotServing)
+	}
+	return nil
+}
+
+// undoneParting returns one of the shard's partings that the roster lacks, or nil.
+func (h *held) undoneParting() *placement.Parting {
+	roster := h.n.view.Load().roster
+	for child, seats := range roster.Shards[:roster.Born()] {
+		if seats.Split == nil || seats.Split.Parent != h.shard || child >= h.Machine.Descent().Shards {
+			continue
+		}
+		if value, version := h.Machine.Get(partingKey(child)); version > 0 {
+			if p := new(placement.Parting); json.Unmarshal(value, p) == nil && roster.Regate(*p) != roster {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// misgated reports whether the roster would lead readers wrongly from the shard to its children.
+func (h *held) misgated() bool { return h.lacksSplit(h.Machine) || h.undoneParting() != nil }
+
+// keepGates puts an undone parting back in the roster.
+func (h *held) keepGates(ctx context.Context) {
+	if p := h.undoneParting(); p != nil && h.Leads() {
+		_, _ = regateCall.ask(ctx, h.n, controlShard, *p) // It is tried until the roster has it.
+	}
 }
 
 // askRejudging tells a child that neither has the verdicts after the shared ones.
@@ -94,7 +140,7 @@ func (h *held) askRejudging(ctx context.Context, p placement.Parting, shared uin
 	return err
 }
 
-// rejudge waits until the shard has parted from its own children. What it says of their pairs before that is hidden from readers.
+// rejudge waits until the shard has parted from the children that it knows of, since a parting says whether it has been asked.
 func (h *held) rejudge(ctx context.Context, r entry.Rejudge) (none, error) {
 	if h.lacksSplit(h.Machine) {
 		return false, errNotServing

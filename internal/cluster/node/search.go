@@ -52,7 +52,7 @@ func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, er
 	log, filter := h.Machine.Verdicts(), amongFilter{q.Filter, q.Among}
 	epoch := h.Epoch()
 	_, upTo := log.Bounds()
-	if h.lacksSplit(h.Machine) || !h.Vouches(ctx, epoch, upTo) {
+	if h.misgated() || !h.Vouches(ctx, epoch, upTo) {
 		return reply, errNotServing
 	}
 	if reply.Last = max(int64(upTo), q.After); q.After <= int64(upTo) {

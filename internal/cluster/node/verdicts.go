@@ -149,11 +149,7 @@ func (v *view) blind() bool { return v.layout == nil && v.roster.Regated() }
 
 // shows reports whether readers get a verdict of a shard's log. The view must not be blind.
 func (v *view) shows(shard int, ordinal uint64, p *verdict.Predicate) bool {
-	if v.layout == nil {
-		return true
-	}
-	rule, _, _ := strings.Cut(p.Rule, "/via/")
-	return v.roster.Shows(v.layout.Plan, shard, ordinal, rule, p.Processes)
+	return v.layout == nil || v.roster.Shows(v.layout.Plan, shard, ordinal, p.Rule, p.Processes)
 }
 
 // parseCursor returns an ordinal for each shard that may be read, also if the cursor is older than some.
@@ -298,7 +294,7 @@ func resolve(log *verdictlog.Log, after int64) int64 {
 // feeds reports whether a reader at an ordinal should read this replica. One that has lost its
 // leader still gives what it has, but another may have more.
 func (h *held) feeds(after int64) bool {
-	return h.Serving() && !h.lacksSplit(h.Machine) && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < resolve(h.Machine.Verdicts(), atNewest))
+	return h.Serving() && !h.misgated() && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < resolve(h.Machine.Verdicts(), atNewest))
 }
 
 // attach reads from this node's replica whenever that is serving and keeps up. A cursor that it

@@ -39,6 +39,16 @@ func TestPastTheGateEachPredicateIsReadFromOneShard(t *testing.T) {
 	}
 }
 
+func TestOnlyAParentThatHasRejudgedShowsLateVerdictsPastTheGate(t *testing.T) {
+	plan, pair := &Plan{Shards: 3, Splits: []*Split{{Parent: 0, Share: 1}, {Parent: 1, Share: 1}}}, []string{"a", "b"}
+	for _, rejudged := range []bool{false, true} {
+		r := family().Regate(Parting{Child: 2, Common: 140, Last: 150, Rejudged: rejudged})
+		if own, late := r.Shows(plan, 1, 145, "r", pair), r.Shows(plan, 1, 145, "r/via/a", pair); own || late != rejudged {
+			t.Errorf("rejudged is %v, the pair's own verdict is shown: %v, and a late one: %v", rejudged, own, late)
+		}
+	}
+}
+
 func TestAChildThatStartsAfreshMovesFromItsParentsNodes(t *testing.T) {
 	parting := Parting{Child: 1, Common: 120, Last: 120, Founders: []uint64{1, 2, 3}}
 	r := family().Regate(parting)

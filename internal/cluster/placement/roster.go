@@ -62,6 +62,9 @@ type Seats struct {
 	Redone uint64 `json:"redone,omitempty"`
 	// Wide names the `all` rules of that time, which were the parent's whatever their processes.
 	Wide []string `json:"wide,omitempty"`
+	// Rejudged says that the parent had judged its own parent's lost time. No other shard gives those
+	// verdicts, so the Redone ones under RULE/via/ count whatever their pair.
+	Rejudged bool `json:"rejudged,omitempty"`
 }
 
 // Gate is the parent's verdict up to which a reader must have come, before it reads this shard from there on.

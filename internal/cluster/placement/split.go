@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -208,8 +209,9 @@ type Parting struct {
 	Common, Last uint64
 	// Founders is set if no copy of the child is left, to the nodes on which it starts afresh.
 	Founders []uint64
-	// Wide is as in Seats.
-	Wide []string
+	// Wide and Rejudged are as in Seats.
+	Wide     []string
+	Rejudged bool
 }
 
 // Narrow says, for each name of a rule, whether any version of it was over two processes.
@@ -239,12 +241,12 @@ func (r *Roster) Regate(p Parting) *Roster {
 	next := r.next()
 	was, child := r.Shards[p.Child], &next.Shards[p.Child]
 	child.After = max(child.After, p.Common)
-	child.Lost, child.Redone, child.Wide = child.After-p.Common, p.Last-p.Common, p.Wide
+	child.Lost, child.Redone, child.Wide, child.Rejudged = child.After-p.Common, p.Last-p.Common, p.Wide, p.Rejudged
 	if len(p.Founders) > 0 {
 		child.Holders, child.Coming, child.Leaving = p.Founders, nil, nil
 		*child = child.give(was.Holders)
 	}
-	if child.Gate() == was.Gate() && child.Redone == was.Redone && slices.Equal(child.Wide, was.Wide) &&
+	if child.Gate() == was.Gate() && child.Redone == was.Redone && child.Rejudged == was.Rejudged && slices.Equal(child.Wide, was.Wide) &&
 		slices.Equal(child.Coming, was.Coming) && slices.Equal(child.Leaving, was.Leaving) {
 		return r
 	}
@@ -260,6 +262,7 @@ func (r *Roster) Regated() bool {
 // on the other's predicates, and each predicate's count in only one of them. The answer must never change, so it does not
 // depend on the current rules, and a later split only lengthens the lineage of a pair.
 func (r *Roster) Shows(plan *Plan, shard int, ordinal uint64, rule string, processes []string) bool {
+	rule, _, late := strings.Cut(rule, "/via/")
 	var lineage []int
 	if len(processes) == 2 {
 		lineage = r.Lineage(plan.edgeOwner(processes[0], processes[1]))
@@ -274,7 +277,7 @@ func (r *Roster) Shows(plan *Plan, shard int, ordinal uint64, rule string, proce
 	}
 	return !slices.ContainsFunc(lineage[:max(at, 0)], func(heir int) bool {
 		s := r.Shards[heir]
-		return s.Gate() < ordinal && ordinal <= s.Gate()+s.Redone && !wide(s)
+		return s.Gate() < ordinal && ordinal <= s.Gate()+s.Redone && !wide(s) && (!late || !s.Rejudged)
 	})
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -56,6 +57,17 @@ func (c *control) put(p *entry.Put) bool {
 	}
 	c.values[p.Key] = versioned{slices.Clone(p.Value), p.IfVersion + 1}
 	return true
+}
+
+func (c *control) hasPrefix(prefix string) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for key := range c.values {
+		if strings.HasPrefix(key, prefix) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *control) appendValues(b []byte) []byte {

@@ -36,9 +36,14 @@ func (m *Machine) Judged() (r entry.Rejudge) {
 	return r
 }
 
+func rejudgedPrefix(shard int) string { return fmt.Sprint("rejudged/", shard, "/") }
+
+// HasRejudged reports whether the shard has ever taken on its parent's lost time.
+func (m *Machine) HasRejudged() bool { return m.control.hasPrefix(rejudgedPrefix(m.Descent().Shard)) }
+
 func (m *Machine) rejudge(parent *entry.Rejudge) error {
 	// The parent may ask again, until it has parted.
-	if m.unkept() == 0 || parent.Shared >= m.lineage.inherited || !m.control.put(&entry.Put{Key: fmt.Sprint("rejudged/", m.share.Shard, "/", parent.Shared)}) {
+	if m.unkept() == 0 || parent.Shared >= m.lineage.inherited || !m.control.put(&entry.Put{Key: fmt.Sprint(rejudgedPrefix(m.share.Shard), parent.Shared)}) {
 		return nil
 	}
 	all := m.Rules()
