@@ -1,4 +1,4 @@
-# A restore across an earlier release's split left a time with no verdicts (open for very large groups, lost rules and one order of nested splits)
+# A restore across an earlier release's split left a time with no verdicts (open for very large groups and lost rules)
 
 **Found by** the [fix for this release's splits](bug-restored-split-loses-verdicts.md), by reading.
 
@@ -21,8 +21,12 @@ A first version went by the faster member, and by the end of a published gap, an
 - The child had split too, and was asked before it had parted again. It dropped its own child's pairs, or its verdicts on them were hidden. It now refuses until it has parted, so the parent waits for the grandchild too.
   It also keeps lost time at a split (`TestLostTimeIsJudgedAgainThoughTheChildSplitsMeanwhile`). `TestARestoreAcrossNestedSplitsGivesEachViolation` covers the restore, but does not force the race.
 
-**One hole is left.** A child that has not heard of its own split cannot refuse. `Roster.Shows` later hides what it judged, and the newer roster may undo the parent's move of the gate.
-It showed in 2 of 7 starts of all nine nodes at once. `TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast` is an expected failure. Not tried: to show those verdicts past the gate.
+**Nested splits, with the newest archives started last.** A child that has not heard of its own split cannot refuse. That showed in 2 of 7 starts of all nine nodes at once, and had two causes.
+
+- The newest archives' roster undid the parent's move of the gate, after any release's split. The parent now keeps each parting in its own store, and puts it back in a roster that lacks it. It is not read until then.
+- `Roster.Shows` hid what the child had judged again on its own child's pairs. If a shard has ever judged lost time, its verdicts under `RULE/via/` are now shown past the gate. Other late verdicts there may then be repeats.
+
+`TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast` shows both.
 
 **The rest** is published as a `gap` under `RULE/via/*`.
 
