@@ -39,10 +39,23 @@ Four runs of earlier versions of this fix still had seals, with four or more clu
 
 Turns and the overdraft have since been made larger: see [`backlog-outgrows-budget`](bug-backlog-outgrows-budget.md).
 
-**Open for a client that posts for several processes.** An independent test of the fix found it. One client posts a backlog for 50 processes to one node with `--disk 2MiB`, in requests of 5.6 MiB, and resends each second.
+**Fixed for a client that posts for several processes.** An independent test of the fix found it. One client posts a backlog for 50 processes to one node with `--disk 2MiB`, in requests of 5.6 MiB, and resends each second.
 The shard fills in the middle of a request, and waits for processes whose part of it is saved. Their next events are in the next request, which the client holds back. Nothing of theirs is refused, so they count as silent. Up to 49 were sealed, in 4 of 6 runs.
-No fix was built. To end their silence at each resend would leave the shard full for good: it can go on without a process only at that one's next event. The rest of the request would have to be let in, whatever its size.
-`TestARefusedRequestEndsTheSilenceOfAllItsProcesses` shows it, as an expected failure.
+
+- **A refusal holds up all of the client's processes,** in every shard, for 2 s. That is not their silence. The same mistake sealed them after `max_silence` while another shard of the request had no quorum.
+- **If a full shard waits for one of them, the request overdraws the budget.** Only to end their silence would leave the shard full for good. An overdraft ends no silence, so a dead process whose events are repeated is still sealed.
+- **The client's processes** are those that the request names, and those for which its connection has saved events in the last two rounds. A refusal closes the connection, so the resend takes that list over.
+- **A crowded shard** takes a new name that has held up other processes for 15 s. Those would otherwise neither go on nor be sealed.
+
+`TestAFullShardSealsNoProcessThatWaitsBehindARefusedRequest`, `TestARefusedRequestEndsTheSilenceOfAllItsProcesses` and `TestACrowdedShardInTheEndTakesANewNameThatHoldsUpOthers` show it.
+On real processes, with one or three nodes and one or two shards, that client was sealed in 2 of 3 runs before and in none of 9 after. One that posts for 8 processes in turn, behind a faster sender, was sealed in 2 of 3 before and in none of 6 after.
+
+**The cost.** A full shard can grow by whole requests, and backlogs that were lost are kept: up to 31 budgets of 0.9 MiB, with requests of 5.6 MiB, where 23 were kept before the seal.
+A client that repeats a dead process's events in every request is not refused until the seal. That kept 3.7 budgets, where 1.1 were kept before.
+
+**Open where the node cannot tell whose a process is:** the refused request does not name it, and the client has changed its connection, or left the process out of its last two rounds. It then looks just like a dead one beside a busy sender,
+and to wait for it would let that sender fill the disk. `TestAFullShardSealsNoProcessOfAClientThatChangesItsConnection` shows it, as an expected failure.
+A full shard also seals a process that is held up by another shard's lack of a quorum, or it would refuse everyone for as long.
 
 **Fixed: the 429 that followed those seals.** In 3 of those 6 runs the client and new names were still refused when the run ended. The budget had cleared, but the sealed processes' last events [crowded the shard](bug-last-events-outgrow-disk.md).
 

@@ -114,6 +114,7 @@ type Node struct {
 	heard atomic.Int64
 	// abandoned is when a call last left a replica that had stopped.
 	abandoned atomic.Int64
+	clients   clients
 	// relaying says whether some shard is within reach while none is here.
 	relaying detour
 	// stored is the roster on disk, and first the one that the node started with, from
@@ -241,7 +242,7 @@ func (n *Node) serve() error {
 	n.tasks.Go(func() { alerts.Run(n.life, n) })
 	server := &http.Server{
 		Handler: n.handler(registry), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ConnContext: api.ConnContext, ErrorLog: slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelWarn),
+		ConnContext: connContext, ErrorLog: slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelWarn),
 	}
 	context.AfterFunc(n.life, func() { _ = server.Close() })
 	n.tasks.Go(func() { _ = server.Serve(n.port.HTTP()) }) // It ends only by being closed.

@@ -115,9 +115,9 @@ func (n *Node) Nodes() (addresses []string) {
 }
 
 // Save implements api.Backend.
-func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
+func (n *Node) Save(ctx context.Context, frames []event.Frame) error {
 	v, err := n.routable(ctx)
-	if err != nil {
+	if err != nil || len(frames) == 0 {
 		return err
 	}
 	byHome, began := make([][]event.Frame, v.layout.Shards), socktime.Now()
@@ -125,9 +125,24 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 		home := v.layout.Home(f.Process)
 		byHome[home] = append(byHome[home], f)
 	}
+	client := n.clients.rotaOf(ctx, frames)
+	if err = n.saveAll(ctx, saveCall, byHome, began); err != nil && codeOf(err).Temporary() {
+		if ends := client.heldUp(frames); len(ends) > 1 {
+			if err = n.reconsider(ctx, err, ends, func() error { return n.saveAll(ctx, overdrawCall, byHome, began) }); err != nil {
+				n.clients.awaitResend(client, frames)
+			}
+		}
+	}
+	if err == nil {
+		client.saved(frames)
+	}
+	return err
+}
+
+func (n *Node) saveAll(ctx context.Context, call shardCall[[]event.Frame, none], byHome [][]event.Frame, began int64) (worst error) {
 	for _, err := range inParallel(len(byHome), func(home int) (err error) {
 		if len(byHome[home]) > 0 {
-			_, err = saveCall.insist(ctx, n, home, byHome[home])
+			_, err = call.insist(ctx, n, home, byHome[home])
 		}
 		// An attempt that went unanswered at another replica may still be saved.
 		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code.Temporary() && n.doubts(home, began) {
@@ -141,8 +156,10 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) (worst error) {
 }
 
 func (h *held) save(ctx context.Context, frames []event.Frame) (none, error) {
-	return false, h.Save(ctx, frames, func(r host.Rival) { h.n.hearRival(r, false) })
+	return false, h.Save(ctx, frames, h.hearPoster)
 }
+
+func (h *held) hearPoster(r host.Rival) { h.n.hearRival(r, false) }
 
 // Sync implements api.Backend. It starts again if any shard has split meanwhile.
 func (n *Node) Sync(ctx context.Context) error {

@@ -319,10 +319,14 @@ func (m *Machine) Backlog() bool { return m.gauges.backlog.Load() }
 // will let history expire. A new name's last events would stay for as long as it does,
 // so a crowded shard takes only those that the rules list.
 func (m *Machine) Admits(process string) bool {
-	if m.gauges.crowded.Load() && !m.streams.Has(process) && !m.lists(process) {
-		return false
-	}
-	return !m.gauges.full.Load() || m.Obstructs(process) && !m.gauges.overdrawn.Load()
+	return !m.bars(process) && (!m.gauges.full.Load() || m.Obstructs(process) && !m.gauges.overdrawn.Load())
+}
+
+// Crowded reports whether the processes' last events have taken the shard past its budget.
+func (m *Machine) Crowded() bool { return m.gauges.crowded.Load() }
+
+func (m *Machine) bars(process string) bool {
+	return m.Crowded() && !m.streams.Has(process) && !m.lists(process)
 }
 
 func (m *Machine) lists(process string) (listed bool) {

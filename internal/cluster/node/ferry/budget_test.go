@@ -1,16 +1,13 @@
 package ferry
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -145,26 +142,4 @@ func TestARefusalEndsTheSendersSilence(t *testing.T) {
 		}
 		return c.home.Machine.Silences([]entry.Silence{{Process: s.Process}})[0].For < silence/2
 	})
-}
-
-// Its next events are in a later request, which the client sends only once this one is saved.
-func TestARefusedRequestEndsTheSilenceOfAllItsProcesses(t *testing.T) {
-	t.Parallel()
-	const silence = 10 * time.Second
-	bug := knownbug.Open(t, "refused-sender-sealed")
-	c, s := fullHome(t, silence, "cache")
-	refused := c.atHome("cache")
-	silent := func(s event.Stream) bool {
-		return c.home.Machine.Silences([]entry.Silence{{Process: s.Process}})[0].For >= silence/2
-	}
-	await.Until(t, "the refused process's silence to end", func() bool {
-		err := c.home.Save(t.Context(), []event.Frame{*frame(s, 2, 10), *frame(refused, 11, 20)}, func(host.Rival) {})
-		if e, ok := errors.AsType[*api.Error](err); !ok || e.Code != api.CodeDiskFull {
-			t.Fatal("the request got", err)
-		}
-		return !silent(refused)
-	})
-	if silent(s) {
-		bug.Shows("a process counts as silent while its client retries")
-	}
 }

@@ -75,6 +75,8 @@ type Group struct {
 	sampler    sampler
 	unjudged   unjudged
 	turnedAway turnedAway
+	// barredAt is since when the crowded shard has refused requests for their new names, or 0.
+	barredAt atomic.Int64
 	// ledgerMu is taken before mu.
 	ledgerMu sync.Mutex
 	ledger   *shard.Ledger
@@ -244,10 +246,15 @@ var OverBudget = wire.Outcome{Code: wire.Overloaded, Message: "the disk budget i
 // Submit offers a frame, as ingest.Sink does.
 func (g *Group) Submit(f *event.Frame, r ingest.Receipt) {
 	if !g.Machine.Takes(f) {
-		g.turnedAway.note(f)
+		g.turnedAway.note(f.Process, shard.Next{Incarnation: f.Incarnation, Seq: f.Seq}, g.now())
 		Refuse(f, r, OverBudget)
 		return
 	}
+	g.enqueue(f, r)
+}
+
+// enqueue offers a frame that the disk budget does not stop.
+func (g *Group) enqueue(f *event.Frame, r ingest.Receipt) {
 	if _, rationed := r.(outbox.Rationed); !rationed && g.JudgeLag() > maxJudgeLag {
 		Refuse(f, r, judgeBehind)
 		return

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
+	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -23,13 +24,16 @@ const (
 // stops only the process that it concerns.
 //
 // hear is told of each stream that is refused because another sender has its name.
-//
-// It works in rounds. A run's first frame goes alone: only once that is saved
-// exactly as given can the frames that continue it be decoded safely.
 func (g *Group) Save(ctx context.Context, frames []event.Frame, hear func(Rival)) error {
+	return g.save(ctx, frames, g.Submit, hear)
+}
+
+// save works in rounds. A run's first frame goes alone: only once that is saved
+// exactly as given can the frames that continue it be decoded safely.
+func (g *Group) save(ctx context.Context, frames []event.Frame, submit func(*event.Frame, ingest.Receipt), hear func(Rival)) error {
 	var worst error
 	for senders := sortBySender(frames); len(senders) > 0; {
-		r := &round{left: 1, done: make(chan struct{})}
+		r := &round{submit: submit, left: 1, done: make(chan struct{})}
 		for i := 0; i < len(senders) && r.bytes < roundBytes; i++ {
 			senders[i].offer(g, r)
 		}
@@ -69,10 +73,11 @@ func definite(err error) bool {
 
 // round counts the frames that are not yet answered.
 type round struct {
-	bytes int
-	mu    sync.Mutex
-	left  int
-	done  chan struct{}
+	submit func(*event.Frame, ingest.Receipt)
+	bytes  int
+	mu     sync.Mutex
+	left   int
+	done   chan struct{}
 }
 
 func (r *round) expect(f *event.Frame) {
@@ -131,7 +136,7 @@ func (s *sender) offer(g *Group, r *round) {
 		f := &run[s.offered]
 		s.offered++
 		r.expect(f)
-		g.Submit(f, s)
+		r.submit(f, s)
 		if s.saved == 0 || r.bytes >= roundBytes {
 			return
 		}
