@@ -11,6 +11,6 @@ The saved commit index would not do, since it can be 10 s old after a crash.
 
 `TestAFollowerFromNowMissesNothingThatStartingNodesDecide` shows it, on crashed disks: the follower gets every new verdict and no old one.
 
-A test of the fix showed that a replica which had outlived the outage still gave its present end. Replicas now also note their end about once a tick (`TestAFollowerFromNowMissesNothingThatASurvivorThenDecides`).
+A test of the fix showed that a replica which had outlived the outage still gave its present end. Replicas now also note their end as they go (`TestAFollowerFromNowMissesNothingThatASurvivorThenDecides`).
 
 **Cost.** A node of an earlier release refuses `waited`. One look at the verdicts' bounds for each replayed entry.

@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -150,5 +152,67 @@ func TestAFollowerFromNowGetsOnlyNewVerdictsOfAShardThatWasAway(t *testing.T) {
 	line, err := bufio.NewReader(body).ReadBytes('\n')
 	if _, cursor, _ := jsonl.ParseVerdict(line); len(old) == 0 || cursor != all[len(old)] {
 		t.Errorf("after %d old verdicts of %q, the follower begins with %q, %v", len(old), all, cursor, err)
+	}
+}
+
+func TestAFollowerFromTheStartIsNotMovedOnWithOneFromNow(t *testing.T) {
+	t.Parallel()
+	members, edge := startAll(plan(t, 6, 2, twoEdges)), edgeIn(t, 1)
+	reader, far, violated := holders(members, 0)[0], holders(members, 1), client.Query{Status: "violated"}
+	reader.send(clashing(edge, 1, 3))
+	_, old := reader.verdicts(violated)
+	stopAll(far)
+	var fromStart *bufio.Scanner
+	for _, after := range []string{api.Now, ""} {
+		body, err := reader.Open(t.Context(), "GET", "/v1/verdicts?follow=true&status=violated&after="+after, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer body.Close()
+		defer time.AfterFunc(time.Minute, func() { body.Close() }).Stop()
+		fromStart = bufio.NewScanner(body)
+	}
+	time.Sleep(500 * time.Millisecond) // Each has now looked for a feed to share.
+	startAll(far)
+	reader.send(clashing(edge, 4, 8))
+	fromStart.Scan()
+	if _, cursor, _ := jsonl.ParseVerdict(fromStart.Bytes()); cursor != old[0] {
+		t.Errorf("of %q, the follower begins with %q, %v", old, cursor, fromStart.Err())
+	}
+}
+
+func TestAReaderThatWaitedMissesNothingOfReplicasThatRestartedMeanwhile(t *testing.T) {
+	t.Parallel()
+	members, edge := startAll(plan(t, 3, 2, twoEdges)), edgeIn(t, 1)
+	reader, violated := members[0], client.Query{Status: "violated"}
+	reader.send(clashing(edge, 1, 3))
+	var old []string
+	for _, m := range members {
+		_, old = m.verdicts(violated)
+	}
+	time.Sleep(time.Second) // A request's own travel is not counted.
+	asked := time.Now()
+	time.Sleep(time.Second)
+	reader.send(clashing(edge, 4, 9))
+	_, all := reader.verdicts(violated)
+	for i, m := range members {
+		m.stop()
+		m.start()
+		for _, m := range members {
+			m.awaitReady()
+		}
+		var text []byte
+		reader.must(func(ctx context.Context) error {
+			body, err := reader.Open(ctx, "GET", "/v1/verdicts?status=violated&after=now&waited="+time.Since(asked).String(), nil)
+			if err == nil {
+				defer body.Close()
+				text, err = io.ReadAll(body)
+			}
+			return err
+		})
+		// Once all have restarted, none can tell the old verdicts from the new.
+		if got, want := bytes.Count(text, []byte("\n")), len(all)-len(old); want == 0 || got < want || i == 0 && got > want {
+			t.Errorf("after %d restarts it gets %d verdicts, and %d are new", i+1, got, want)
+		}
 	}
 }

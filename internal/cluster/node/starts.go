@@ -24,7 +24,7 @@ type endsQuery struct {
 	Waited time.Duration
 }
 
-// logEnds are those of a replica's verdicts. Known says that it has caught up since it started, and Fresh that it is in step with its shard.
+// logEnds are those of a replica's verdicts. Known says that it has caught up since it started, and Fresh that it is in step with its shard, and was then.
 type logEnds struct {
 	Expired, Last uint64
 	Known, Fresh  bool
@@ -35,8 +35,8 @@ type logEnds struct {
 func (n *Node) tellEnds(_ context.Context, q endsQuery) (ends logEnds, _ error) {
 	if h := n.view.Load().replica(q.Shard); h != nil {
 		ends = h.ends()
-		if last, ok := h.Outset(q.Waited); ok {
-			ends.Last, ends.Fresh = last, false
+		if last, inStep, ok := h.Outset(q.Waited, n.clock.Now()); ok {
+			ends.Last, ends.Fresh = last, ends.Fresh && inStep
 		}
 	}
 	return ends, nil
@@ -126,6 +126,11 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 		closeHoles(feeds, shards)
 	}
 	return feeds, nil
+}
+
+// Placed implements api.Subscription.
+func (s *subscription) Placed() bool {
+	return !slices.ContainsFunc(s.feeds, func(f feed) bool { return f.skipsExpired || !f.unplaced.IsZero() })
 }
 
 var errUnplaced = errors.New("the shard can now say where the reader began")

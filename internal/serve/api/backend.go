@@ -88,6 +88,8 @@ type Subscription interface {
 	// Cursor resumes after the verdict being emitted, or, outside emit, after
 	// all that Read has moved over.
 	Cursor() string
+	// Placed reports whether it will give just what a new subscription from its cursor would.
+	Placed() bool
 	// Wait returns when Read may have something new, or with the context's error.
 	Wait(ctx context.Context) error
 	Close()

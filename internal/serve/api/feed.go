@@ -47,6 +47,8 @@ type feed struct {
 	place
 	more bool
 	err  error
+	// placed says that the place tells all that is to come, so that the feed may be shared.
+	placed bool
 	// batches are those that some reader has yet to write, and first is the number of the oldest.
 	batches     []*batch
 	first, size int
@@ -163,7 +165,7 @@ func (t *ticket) share() {
 	var deserted *feed
 	t.mu.Lock()
 	switch f, other := t.feed, t.caughtUp[t.feed.place]; {
-	case !t.atEnd() || other == f:
+	case !t.atEnd() || !f.placed || other == f:
 	case other == nil:
 		t.caughtUp[f.place] = f
 	default:
@@ -259,7 +261,7 @@ func (t *ticket) extend(due context.Context) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.unlist(f)
-	f.cursor, f.more, f.err = b.cursor, more, err
+	f.cursor, f.more, f.err, f.placed = b.cursor, more, err, f.subscription.Placed()
 	b.unwritten, f.batches, f.size = f.readers, append(f.batches, b), f.size+len(b.data)
 	for len(f.batches) > keptBatches || len(f.batches) > 1 && f.size > keptBytes {
 		f.dropOldest()

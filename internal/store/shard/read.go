@@ -59,6 +59,12 @@ func (m *Machine) Undecided() (from int64, sure bool) {
 	return from, sure
 }
 
+// LastArrival is the cluster's time at the newest frame, or 0.
+func (m *Machine) LastArrival() (arrived int64) {
+	m.inspect(func(d *detect.Detector) { arrived = d.LastArrival() })
+	return arrived
+}
+
 // A report stalls the shard for a time that grows with its predicates. One that
 // took long is shared for reportReuse times as long, however many ask.
 const (

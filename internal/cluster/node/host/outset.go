@@ -9,46 +9,61 @@ import (
 // Outsets are merged while they span less than one part in outsetShare of their age.
 const outsetShare = 16
 
-// outsets are where the shard stood when the replica started, by its own disk, and then about once a tick. An outage adds none.
+// longestInStep is the longest wait for an entry that does not put a replica out of step.
+const longestInStep = 4 * tickEvery
+
+// outsets are where the shard stood when the replica started, by its own disk, and then before each entry.
 type outsets struct {
 	// recovered is the last entry of that disk which is known to be committed, and first the last verdict up to it.
 	recovered, first atomic.Uint64
+	// arrived is the cluster's time at the last frame up to it.
+	arrived atomic.Int64
 
 	mu    sync.Mutex
 	later []outset
 }
 
+// outset says that a verdict was the last until a time. inStep says that the replica was following its shard.
 type outset struct {
 	at      time.Duration
 	verdict uint64
+	inStep  bool
 }
 
 // noteOutset takes the index at which the Machine stands.
 func (g *Group) noteOutset(index uint64) {
 	if index <= g.outsets.recovered.Load() {
 		_, last := g.Machine.Verdicts().Bounds()
+		g.outsets.arrived.Store(g.Machine.LastArrival())
 		g.outsets.first.Store(last)
 	}
 }
 
-// noteLaterOutset is called before each entry is applied. Nothing else writes them.
+// noteLaterOutset is called before each entry is applied.
 func (g *Group) noteLaterOutset(now time.Duration) {
-	o := &g.outsets
-	if n := len(o.later); n > 0 && now-o.later[n-1].at < tickEvery {
-		return
-	}
 	_, last := g.Machine.Verdicts().Bounds()
-	o.add(outset{now, last})
+	g.outsets.note(now, last, g.Serving())
 }
 
-func (o *outsets) add(newest outset) {
+func (o *outsets) note(now time.Duration, last uint64, serving bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	n := len(o.later)
+	newest := outset{now, last, serving && n > 0 && now-o.later[n-1].at <= longestInStep}
+	if n > 0 && o.later[n-1].verdict == last && o.later[n-1].inStep == newest.inStep {
+		o.later[n-1] = newest
+	} else {
+		o.add(newest)
+	}
+}
+
+// add needs the lock.
+func (o *outsets) add(newest outset) {
 	kept := o.later[:0]
 	for _, next := range o.later {
 		if n := len(kept); n > 1 && (next.at-kept[n-2].at)*outsetShare < newest.at-next.at {
 			// The earlier verdict stands for both, so that none is skipped.
-			kept[n-1].at = next.at
+			kept[n-1].at, kept[n-1].inStep = next.at, kept[n-1].inStep && next.inStep
 		} else {
 			kept = append(kept, next)
 		}
@@ -57,22 +72,28 @@ func (o *outsets) add(newest outset) {
 	o.later = kept
 }
 
-// Outset returns the replica's last verdict of some time ago, or a little before, unless it has not moved on since.
-func (g *Group) Outset(within time.Duration) (verdict uint64, ok bool) {
+// Outset returns the replica's last verdict of some time ago, or one before, unless it has not moved on since.
+// now is the cluster's time. inStep says that no other replica was much further then.
+func (g *Group) Outset(within time.Duration, now int64) (verdict uint64, inStep, ok bool) {
 	o, since := &g.outsets, g.now()-within
-	if since < 0 {
-		return o.first.Load(), true
+	if since >= 0 {
+		stood, ok := o.after(since)
+		return stood.verdict, stood.inStep, ok
 	}
-	return o.after(since)
+	if verdict = o.first.Load(); o.arrived.Load() > now-int64(within) {
+		// It ran on past that time before it restarted, and no longer knows where it stood.
+		verdict, _ = g.Machine.Verdicts().Bounds()
+	}
+	return verdict, false, true
 }
 
-func (o *outsets) after(since time.Duration) (verdict uint64, ok bool) {
+func (o *outsets) after(since time.Duration) (stood outset, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, next := range o.later {
 		if next.at > since {
-			return next.verdict, true
+			return next, true
 		}
 	}
-	return 0, false
+	return outset{}, false
 }

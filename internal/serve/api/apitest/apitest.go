@@ -221,4 +221,5 @@ func (s *subscription) Wait(ctx context.Context) error {
 
 func (s *subscription) Bound()         { s.end = len(s.backend.State().Verdicts) }
 func (s *subscription) Cursor() string { return strconv.Itoa(s.next) }
+func (*subscription) Placed() bool     { return true }
 func (s *subscription) Close()         { s.backend.Update(func(s *State) { s.Open-- }) }
