@@ -21,6 +21,8 @@ type Node struct {
 	TrustDisk bool
 	// Age is what the replica is told of its group.
 	Age replica.Age
+	// Seated is replica.Config.Seated for its next start.
+	Seated func() []uint64
 
 	world *World
 	core  *replica.Core
@@ -57,6 +59,7 @@ func (n *Node) Start() {
 	cfg := replica.Config{
 		ID: n.ID, FS: n.Disk, Dir: "data", Machine: n.Machine, Transport: n, TrustDisk: n.TrustDisk,
 		Age:          func() replica.Age { return n.Age },
+		Seated:       n.Seated,
 		Logger:       slog.New(logHandler{n}),
 		SegmentBytes: 8 << 10, MaxBacklogBytes: 64 << 10, CheckpointBytes: 6 << 10,
 	}
