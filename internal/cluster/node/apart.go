@@ -12,6 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -37,6 +38,7 @@ type apartQuestion struct {
 	Shard int
 	Grown int64
 	Runs  placement.Runs
+	Entry replica.Landmark
 }
 
 type apartAnswer struct {
@@ -48,14 +50,20 @@ type apartAnswer struct {
 	// Voters are its replica's, if that is open.
 	Voters []uint64
 	Uptime time.Duration
+	// Found is what its log shows of the Entry.
+	Found replica.Finding
 }
 
 func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, error) {
 	v := n.view.Load()
 	h, runs := v.replica(q.Shard), *n.saving.runs.Load()
+	var found replica.Finding
+	if h != nil {
+		found = h.Replica.Find(q.Entry)
+	}
 	return apartAnswer{
 		Version: v.rosterVersion(), Apart: n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), Ready: h != nil && h.Ready(),
-		Unlisted: q.Runs.MayLack(runs), Outdated: q.Runs.Outdate(runs), Voters: v.voters(q.Shard), Uptime: time.Since(n.began),
+		Unlisted: q.Runs.MayLack(runs), Outdated: q.Runs.Outdate(runs), Voters: v.voters(q.Shard), Uptime: time.Since(n.began), Found: found,
 	}, nil
 }
 
@@ -90,12 +98,12 @@ func (n *Node) ranApart(v *view, newer *placement.Roster) bool {
 	return n.saving.apart(v.roster.Version, newer.Grown, newer.Runs[v.id])
 }
 
-// vouchedFor reports whether each shard in which the node has saved lately has a fellow with the
-// newer roster. It has then saved with the cluster, as a member does that has just returned.
+// vouchedFor reports whether each shard in which the node has saved lately has a fellow with the newer
+// roster, or a newcomer with what it saved. It has then saved with the cluster, as a member does that has just returned.
 func (n *Node) vouchedFor(ctx context.Context, v *view, newer *placement.Roster) bool {
 	own, shards := v.lived(), n.saving.shardsApart(v.roster.Version, newer.Grown, newer.Runs[v.id])
 	return newer.ID(n.cfg.Address) != 0 && !slices.Contains(inParallel(len(shards), func(i int) bool {
-		return shards[i] >= len(own.Shards) || n.poll(ctx, own, newer, shards[i], false).ahead > 0
+		return shards[i] >= len(own.Shards) || n.poll(ctx, own, newer, shards[i], false).ahead > 0 || n.findSaved(ctx, v, newer, shards[i]) == replica.Holds
 	}), false)
 }
 
@@ -147,6 +155,9 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 		}
 		if n.cfg.TrustDisk {
 			// The silent fellow may be dead, and nothing shows that the node is a backup.
+			t.unknown = 0
+		}
+		if t.unknown > 0 && n.hasUnlisted(v, newer, shards[i]) && n.findSaved(ctx, v, newer, shards[i]) == replica.Holds {
 			t.unknown = 0
 		}
 		mayHave := t.apart+n.awaited(newer, t, holds, apart) >= quorum || t.unvouched() >= quorum
@@ -229,7 +240,7 @@ func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int
 	defer cancel()
 	holders := own.Addresses(own.Shards[shard].Holders)
 	for i, a := range inParallel(len(holders), func(i int) *apartAnswer {
-		a, err := askApart.Call(ctx, n.calls, holders[i], apartQuestion{shard, newer.Grown, newer.Runs[own.ID(holders[i])]})
+		a, err := askApart.Call(ctx, n.calls, holders[i], apartQuestion{Shard: shard, Grown: newer.Grown, Runs: newer.Runs[own.ID(holders[i])]})
 		if err != nil {
 			return nil
 		}
@@ -273,7 +284,11 @@ func (n *Node) settleDoubts(ctx context.Context) {
 		case v.roster.AloneBeside(newer):
 			n.stopAlone()
 		default:
-			switch r := n.rule(ctx, v, newer); {
+			r := n.rule(ctx, v, newer)
+			if r == take {
+				r = n.ruleOnLeaving(ctx, v, newer)
+			}
+			switch {
 			// A fellow that is stopped must not end the wait for the operator.
 			case r == take && (v.aside == nil || !newer.Runs[v.id].MayLack(*n.saving.runs.Load())):
 				n.resume()

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/base/knownbug"
@@ -175,10 +174,10 @@ func TestBackupsOfAReplacedPairThatHaveSavedTurnTheMembersAway(t *testing.T) {
 	pair[0].wantsHoldings(8, saved)
 }
 
-// The newcomers have restarted since it did, so it cannot tell that it is no backup, and its fellows never answer.
+// The newcomers have restarted since it did, and its fellows never answer. Only their logs show that it is no backup.
 func TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows(t *testing.T) {
 	t.Parallel()
-	bug, first := knownbug.Open(t, "healthy-taken-for-restored"), startAll(plan(t, 3, 1, ring(8)))
+	first := startAll(plan(t, 3, 1, ring(8)))
 	saved, away := first[0].fill(8, 1, 2), first[2]
 	away.wantsHoldings(8, saved)
 	away.stop()
@@ -188,12 +187,8 @@ func TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows(t *test
 	away.start()
 	away.awaitReason("waiting to hear from")
 	startTrusting(later)
-	time.Sleep(2 * time.Second)
-	if away.Ready(t.Context()) != nil {
-		away.stop()
-		startAll(first[2:])[0].wantsHoldings(8, saved)
-		bug.Shows("it waits until it is restarted")
-	}
+	away.awaitReady()
+	away.wantsHoldings(8, saved)
 }
 
 // The roster's date is put ahead, so the pair's clocks are between its last save and the replacement.

@@ -16,6 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -48,8 +49,9 @@ type savingMark struct {
 
 // save is the first of a run.
 type save struct {
-	Time int64
-	Run  uint32
+	Time  int64
+	Run   uint32
+	Entry replica.Landmark
 }
 
 func (s *savingMark) read(cfg *Config) {
@@ -73,7 +75,7 @@ func (s *savingMark) read(cfg *Config) {
 	}
 }
 
-func (s *savingMark) write(cfg *Config, shard int, at int64) error {
+func (s *savingMark) write(cfg *Config, shard int, at int64, entry replica.Landmark) error {
 	birth := path.Join(cfg.Dir, birthFile)
 	if _, err := vfs.ReadFile(cfg.FS, birth); err != nil {
 		if err := vfs.WriteFile(cfg.FS, birth, nil); err != nil {
@@ -84,7 +86,7 @@ func (s *savingMark) write(cfg *Config, shard int, at int64) error {
 	if !s.current {
 		runs = runs.With(rand.Uint32())
 	}
-	last[shard] = save{at, runs.Latest[len(runs.Latest)-1]}
+	last[shard] = save{at, runs.Latest[len(runs.Latest)-1], entry}
 	listed, _ := json.Marshal(runs) // Numbers always encode.
 	byShard, _ := json.Marshal(last)
 	text := fmt.Appendf(nil, "%d %d %d %s %s", s.since.Load(), vfs.Birth(cfg.FS, birth), s.restoredAt.Load(), listed, byShard)
@@ -160,7 +162,7 @@ func (h *held) noteSaving(o *shard.Outcome) {
 	if late && h.notedLate.Load() {
 		return
 	}
-	s := &h.n.saving
+	s, entry := &h.n.saving, h.Replica.Landmark(o.Index)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.current || s.late && at > s.since.Load() {
@@ -171,7 +173,7 @@ func (h *held) noteSaving(o *shard.Outcome) {
 		}
 	}
 	// After a failure the next entry tries again.
-	if s.write(&h.n.cfg, h.shard, at) == nil {
+	if s.write(&h.n.cfg, h.shard, at, entry) == nil {
 		h.noted.Store(!late)
 		h.notedLate.Store(late)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,4 +87,19 @@ func TestTrustingANodeThatMissedAReplacementGivesItsShardAQuorum(t *testing.T) {
 	replace := fmt.Appendf(nil, `{"add":%q,"drain":%q}`, later[1].config.Address, far[1].config.Address)
 	m.must(func(ctx context.Context) error { return m.Call(ctx, "POST", node.ClusterPath, replace, new(any)) })
 	startTrusting(far[2:])[0].wantsHoldings(8, m.fill(8, 3, 4))
+}
+
+// It was down while the cluster grew. A fellow that then left its shards died before the next change of members.
+func TestANodeThatMissedAMoveRejoinsThoughAFormerFellowIsDead(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 4, 3, ring(8)))
+	slices.SortFunc(first, func(a, b *member) int { return strings.Compare(a.config.Address, b.config.Address) })
+	dead, m, away, later := first[0], first[1], first[3], newcomers(t, first, 6)
+	saved := m.fill(8, 1, 2)
+	away.wantsHoldings(8, saved)
+	away.stop()
+	m.change(node.Change{Add: strings.Join(addresses(later[:5]), ",")})
+	dead.stop()
+	m.beginAdding(later[5:])
+	startAll(first[3:])[0].wantsHoldings(8, saved)
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -115,29 +114,4 @@ func TestVeryOldSnapshotsThatRanApartLoseNothingIfTheyStartInTurn(t *testing.T) 
 	}
 	stopAll(slices.Concat(older, newer))
 	startAll(older)[0].wantsHoldings(8, saved)
-}
-
-// One saver was down while the other was replaced, and starts first. It looks like any node that has missed a replacement.
-func TestUnlistedSnapshotsLoseNothingThoughTheReplacedOneStartsLast(t *testing.T) {
-	t.Parallel()
-	bug, first := knownbug.Sometimes(t, "restored-apart"), startAll(plan(t, 3, 1, ring(8)))
-	putBack := backUp(first)
-	first[1].stop()
-	newer := append(replaceAll(first[2:], first[:1]), first[2])
-	// Each restart raises the term, which gives the newcomer's log the better claim.
-	for range 4 {
-		stopAll(newer)
-		startTrusting(newer)
-	}
-	stopAll(newer)
-	kept := first[2].config.FS
-	putBack()
-	first[2].config.FS = kept
-	first[0].config.TrustDisk, first[1].config.TrustDisk = true, true
-	saved := saveOnEarlyClocks(first[:2])
-	startAll(append(newer, first[1]))
-	first[0].start()
-	if first[1].holdings(8) != saved {
-		bug.Shows("the events that the snapshots have saved are gone")
-	}
 }

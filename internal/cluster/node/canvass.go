@@ -107,6 +107,8 @@ func (n *Node) confirmRoster(ctx context.Context) {
 				"because this disk may be an old copy; --trust-disk goes on regardless", strings.Join(unknown, ", ")))
 		}
 	}
+	// Backups that are running apart must hear of a move before this node's replicas can lead theirs.
+	n.announce()
 }
 
 func (n *Node) keepAsking(ctx context.Context, c *canvass, address string) {

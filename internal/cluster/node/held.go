@@ -87,7 +87,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.restoring, Logger: h.log, Name: n.nameOf,
 			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(h.limits().Disk), Fresh: fresh, Forked: forked,
-			Age: h.age, Seated: h.seated,
+			Age: h.age, Seated: h.seated, Guard: h.guard,
 		},
 	})
 	if close(started); err != nil {

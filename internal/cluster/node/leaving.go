@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/store/replica"
@@ -12,19 +13,30 @@ import (
 // newer than the disks, and a replica that it no longer names may hold what the others need.
 // So that one runs on, until the shard's holders confirm that they do without it.
 
+// keptReminder is how often a copy that cannot be released is logged.
+const keptReminder = time.Minute
+
 func (h *held) seated() []uint64 { return h.n.view.Load().roster.Shards[h.shard].All() }
 
 // awaitRelease has the replica deleted once it is neither in the roster nor needed.
 func (h *held) awaitRelease(ctx context.Context) {
 	for ctxtime.Sleep(ctx, tendEvery) {
-		roster := h.n.view.Load().roster
-		seats := roster.Shards[h.shard]
+		v := h.n.view.Load()
+		seats := v.roster.Shards[h.shard]
 		if slices.Contains(seats.All(), h.id) {
 			continue
 		}
-		if done, _ := settledCall.ask(ctx, h.n, h.shard, seats.Holders); done {
-			h.releasedBy.Store(roster.Version)
+		if done, _ := settledCall.ask(ctx, h.n, h.shard, seats.Holders); !done {
+			continue
+		}
+		switch h.findLeft(ctx, v) {
+		case replica.Unsure:
+		case replica.Holds:
+			h.releasedBy.Store(v.roster.Version)
 			h.n.learn(news{})
+		default:
+			h.log.Error("the shard has moved away, and this copy is kept, since it has saved events apart from the others", "folder", h.dir)
+			ctxtime.Sleep(ctx, keptReminder)
 		}
 	}
 }

@@ -63,6 +63,7 @@ type Core struct {
 	target []uint64
 
 	recovery  recovery
+	guard     guard
 	birth     birth
 	marker    marker
 	repair    repair
@@ -107,7 +108,7 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 	c.cfg.Recovered(c.state.commit)
 	c.readBirth()
 	c.loadMarks()
-	c.recovery.trust = cfg.TrustDisk
+	c.recovery.trust, c.guard.members = cfg.TrustDisk, c.state.members
 	c.leave()
 	if cfg.Fresh && !c.repair.damaged {
 		c.join(c.end, nil)

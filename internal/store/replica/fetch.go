@@ -126,7 +126,7 @@ func (c *Core) requestChunk(size int) {
 // repeatRequest asks for little, since the first answer may only be late.
 func (c *Core) repeatRequest() { c.requestChunk(c.smallestChunk()) }
 
-func (o *copyOffer) deliver(c *Core, _ uint64) {
+func (o *copyOffer) deliver(c *Core, from uint64) {
 	f := &c.fetch
 	if o.id != f.id || f.id == 0 || f.offer != nil {
 		return
@@ -136,7 +136,7 @@ func (o *copyOffer) deliver(c *Core, _ uint64) {
 		o = o.knowing(a.saved.Files)
 	}
 	first, _ := c.log.Bounds()
-	if !o.manifest.suits(first) || !c.worthCopying(o.manifest) || !c.completes(o) {
+	if c.finding(from) != Holds || !o.manifest.suits(first) || !c.worthCopying(o.manifest) || !c.completes(o) {
 		c.endFetch(repeatRequestAfter)
 		return
 	}

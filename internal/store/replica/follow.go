@@ -11,7 +11,7 @@ func (r raftMessage) deliver(c *Core, from uint64) {
 	}
 	m := r.Message
 	m.From, m.To = &from, &c.cfg.ID
-	if c.admit(m) {
+	if !c.endangersGuarded(m) && c.admit(m) {
 		_ = c.raft.Step(m) // a stranger's response is the only failure, and means nothing
 	}
 }

@@ -56,9 +56,10 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 	case kindRaft:
 		m = readRaftMessage(&r, data)
 	case kindQuery:
-		m = query{r.Uint()}
+		m = query{r.Uint(), readLandmark(&r)}
 	case kindReport:
-		m = &report{r.Uint(), r.Uint(), readPosition(&r), readPosition(&r), readMembership(&r), r.Byte() != 0, r.Byte() != 0, origin(r.Byte()), readMarks(&r), 0}
+		m = &report{r.Uint(), r.Uint(), readPosition(&r), readPosition(&r), readMembership(&r), r.Byte() != 0, r.Byte() != 0, origin(r.Byte()), readMarks(&r),
+			sighting{readLandmark(&r), Finding(r.Byte())}, 0}
 	case kindRefusal:
 		m = refusal{refusals[int(r.Byte())%len(refusals)]}
 	case kindCopyRequest:
@@ -83,11 +84,14 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 	return boot, m, errors.Join(err, r.Err())
 }
 
-func (q query) encode(b []byte) [][]byte { return [][]byte{varint.AppendUints(b, kindQuery, q.boot)} }
+func (q query) encode(b []byte) [][]byte {
+	return [][]byte{q.guarded.append(varint.AppendUints(b, kindQuery, q.boot))}
+}
 
 func (r *report) encode(b []byte) [][]byte {
 	b = r.lost.append(r.end.append(varint.AppendUints(b, kindReport, r.boot, r.term)))
-	return [][]byte{r.marks.append(append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1), byte(r.origin)))}
+	b = r.marks.append(append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1), byte(r.origin)))
+	return [][]byte{append(r.sighting.append(b), byte(r.sighting.Finding))}
 }
 
 func (s synced) encode(b []byte) [][]byte {

@@ -40,7 +40,10 @@ const (
 )
 
 // query asks a member for a report.
-type query struct{ boot uint64 }
+type query struct {
+	boot    uint64
+	guarded Landmark
+}
 
 // report is a member's account of itself.
 type report struct {
@@ -54,6 +57,8 @@ type report struct {
 	joined bool
 	origin origin
 	marks  marks
+	// sighting is of the entry that the asker guards.
+	sighting sighting
 	// id is the sender, and is not sent.
 	id uint64
 }
@@ -61,18 +66,24 @@ type report struct {
 func (r *report) empty() bool { return r.term == 0 && r.end.index == 0 }
 
 func (c *Core) report(boot uint64) *report {
-	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil, c.birth.origin, c.marker.marks, c.cfg.ID}
+	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil, c.birth.origin, c.marker.marks, sighting{}, c.cfg.ID}
 }
 
 func (q query) deliver(c *Core, from uint64) {
-	c.send(from, c.report(q.boot))
+	r := c.report(q.boot)
+	r.sighting = sighting{q.guarded, c.Find(q.guarded)}
+	if c.raft == nil && c.finding(from) == Differs {
+		// It has nothing of the asker's history, which must not wait for this log.
+		r.end, r.lost, r.marks = position{}, unknownEnd, nil
+	}
+	c.send(from, r)
 	if c.raft == nil && c.peers[from].report == nil || c.unheardBySole(from) {
 		c.recovery.askAt = 0
 	}
 }
 
 func (r *report) deliver(c *Core, from uint64) {
-	if r.boot != c.boot {
+	if r.boot != c.boot || c.guard.Index != 0 && r.sighting.Landmark != c.guard.Landmark {
 		return
 	}
 	r.id, c.peers[from].report, c.peers[from].reportedAt = from, r, c.now
@@ -88,7 +99,7 @@ func (r *report) deliver(c *Core, from uint64) {
 		}
 		return
 	}
-	if r.members.index > c.state.members.index || len(c.state.members.voters) == 0 && !r.empty() {
+	if r.members.index > c.state.members.index && c.finding(from) == Holds || len(c.state.members.voters) == 0 && !r.empty() {
 		c.state.members = r.members
 	}
 	c.tryToJoin()
@@ -114,20 +125,24 @@ func (c *Core) tickRecovery() {
 	if c.log.Damage() != nil && !c.repair.damaged {
 		c.leave()
 	}
-	behind := !c.recovery.whole
+	c.updateGuard()
+	behind := !c.recovery.whole || c.guard.Index != 0
 	if c.now >= c.recovery.askAt && (behind || c.leads()) {
 		c.recovery.askAt = c.now + askSeldom
 		if behind || c.changingMembers() {
 			c.recovery.askAt = c.now + askOften
 		}
 		for _, id := range c.acquaintances() {
-			c.send(id, query{c.boot})
+			c.send(id, query{c.boot, c.guard.Landmark})
 		}
 	}
 	if c.raft == nil {
 		c.tryToJoin()
-	} else {
-		c.checkWhole()
+		return
+	}
+	c.checkWhole()
+	if why := c.whyApart(); why != "" {
+		c.waitBecause(why)
 	}
 }
 
@@ -141,11 +156,11 @@ func (c *Core) checkWhole() {
 	c.recovery.whole = !c.writer.savingState()
 }
 
-// acquaintances lists the other members and, until it joins or while it is the sole
-// voter, anyone who has been in touch, since the members on disk may be out of date.
+// acquaintances lists the other members and, until it joins or while it is the sole voter
+// or guards an entry, anyone who has been in touch, since the members on disk may be out of date.
 func (c *Core) acquaintances() []uint64 {
 	ids := c.state.members.all()
-	if c.raft == nil || c.sole() {
+	if c.raft == nil || c.sole() || c.guard.Index != 0 {
 		ids = slices.AppendSeq(slices.Concat(ids, c.target, c.newcomers(), c.strangers()), maps.Keys(c.peers))
 	}
 	slices.Sort(ids)
@@ -262,6 +277,10 @@ func (c *Core) tryToJoin() {
 	if !r.reread && !c.repair.damaged {
 		c.readLogEnd()
 		r.reread = true
+	}
+	if why := c.whyApart(); why != "" {
+		c.waitBecause(why)
+		return
 	}
 	if theirs, ok := c.supplanted(); ok {
 		c.state.members = theirs

@@ -176,6 +176,18 @@ func (r *Replica) Leader() (id, term uint64) {
 	return r.core.Leader()
 }
 
+// Landmark names the last proposal that is known to be committed, up to an index. It is zero if none can be read.
+func (r *Replica) Landmark(upTo uint64) (l Landmark) {
+	r.do(func(c *Core) { l = c.Landmark(upTo) })
+	return l
+}
+
+// Find looks for an entry in the log.
+func (r *Replica) Find(l Landmark) (found Finding) {
+	r.do(func(c *Core) { found = c.Find(l) })
+	return found
+}
+
 // Backlog is Core.Backlog.
 func (r *Replica) Backlog() (bytes int64) {
 	r.do(func(c *Core) { bytes = c.Backlog() })

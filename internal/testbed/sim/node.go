@@ -21,8 +21,9 @@ type Node struct {
 	TrustDisk bool
 	// Age is what the replica is told of its group.
 	Age replica.Age
-	// Seated is replica.Config.Seated for its next start.
+	// These go into the replica.Config of its next start.
 	Seated func() []uint64
+	Guard  func(voters []uint64) replica.Guard
 
 	world *World
 	core  *replica.Core
@@ -60,6 +61,7 @@ func (n *Node) Start() {
 		ID: n.ID, FS: n.Disk, Dir: "data", Machine: n.Machine, Transport: n, TrustDisk: n.TrustDisk,
 		Age:          func() replica.Age { return n.Age },
 		Seated:       n.Seated,
+		Guard:        n.Guard,
 		Logger:       slog.New(logHandler{n}),
 		SegmentBytes: 8 << 10, MaxBacklogBytes: 64 << 10, CheckpointBytes: 6 << 10,
 	}
