@@ -39,11 +39,15 @@ Letting the ready side win would silently drop what such backups have confirmed.
 acknowledged events vanished from the cluster, and with a late third node all of shard 0 was stopped. That is worse, and plainer (`TestBackupsOfAReplacedPairThatHaveSavedTurnTheMembersAway`).
 So a pair stands aside only if its clocks show no saving since. `TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement` and `TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn` are expected failures.
 
+## Nodes that waited for a dead fellow
+
+Once [unlisted backups waited for their fellows](bug-restored-apart.md), so did a healthy node that had missed a move, if a former fellow was dead and the roster listed neither. A test of that fix found it.
+A node whose clock had been ahead waited too, if the newcomers were not ready or started after it.
+
+Both now ask a newcomer for the first entry that their last run saved, or for their last entry if that one has expired. If it is in the newcomer's log, they have not run apart, and go on.
+`TestANodeThatMissedAMoveRejoinsThoughAFormerFellowIsDead` and `TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows` show it.
+
 ## What is left
 
-A node whose clock was ahead by more than the time to the replacement still waits, if the newcomers are not ready, started after it, or it has left that shard. It stops nobody else.
-A backup that has run apart, and starts before its fellows, has the same evidence, and would lose its events by going on: `TestBackupsThatRanApartLoseNothingIfTheyStartInTurn`.
-`TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows` is the expected failure.
-
-Since [unlisted backups wait for their fellows](bug-restored-apart.md), so does a healthy node that has missed a move, if a former fellow is dead and the roster lists neither. A test of that fix found it.
-The wait is kept, since it prevents a loss, and `--trust-disk` ends it.
+Besides the replaced pair, those two still wait if their last entry too has expired from the newcomers. A backup that has run apart, and starts before its fellows, then has the same evidence,
+and would lose its events by going on. They stop nobody else, and `--trust-disk` ends the wait.

@@ -1,4 +1,4 @@
-# A newer archive undid what older ones had saved since the restore (open for one case)
+# A newer archive undid what older ones had saved since the restore
 
 This was left open by the fix for [archives from either side of a split](bug-restore-across-a-split.md). The older nodes were restored, saved events and stopped. When all started together, the newer
 roster won, and those events were gone. A test written for the fix showed the same across a plain move: the newcomer's log had the higher term, and 16 of 36 events were lost.
@@ -63,12 +63,28 @@ The tests are in `apart_unlisted_test.go`.
 The cost: such backups ask even if they have saved nothing. And a node that has missed a split or a move waits for a silent fellow if the roster lists neither, until it is given `--trust-disk`.
 At first not even that ended the wait, so a test of the fix could not revive a shard (`TestTrustingANodeThatMissedAReplacementGivesItsShardAQuorum`).
 
-## What is left
+## A saver that meets the newer nodes alone
 
-One saver was down at the last change of members, and the other has left the cluster. If the first meets the newer nodes while the second is down, it takes their roster, and the events are lost.
-A test of the fix showed that this needs no wrong clock, if the newer nodes change their members after the backups have saved.
-`TestUnlistedSnapshotsLoseNothingThoughTheReplacedOneStartsLast` is the expected failure.
+One saver was down at the last change of members, and the other had left the cluster. The first met the newer nodes, took their roster and was overwritten. The second deleted its copy.
+An independent check also lost the events on right clocks with every node listed, when the third holder kept its newer folder or all were given `--trust-disk`.
 
 Waiting cannot mend this. Every healthy node that was down during a replacement has an unlisted last run, an earlier time and a fellow that has left, and that fellow never answers.
-An independent check accepted only that. It also lost the events on right clocks with every node listed, when the third holder kept its newer folder or all were given `--trust-disk`.
-**Two fixes are left to try:** the saver that has left could keep its copy, since the roster's runs show that it ran apart, and the other could refuse to overwrite committed entries.
+Nor is it enough to refuse what Raft sees as an overwrite. On real processes both histories had the same terms at the same indexes, and Raft joined the logs without noticing.
+
+So the folder's mark now names each run's first saved entry by its index and checksum:
+
+- A replica that has missed a move, and whose run is unlisted, asks its peers for that entry. It follows none that has another there, copies no checkpoint from one, and does not make one wait for its log.
+- A node that has left deletes its copy only once a newcomer is found to hold that entry. Otherwise it stands aside, or just keeps the copy if it is still a member.
+- A node sends its roster to the members when it starts. Without that, a running pair was overwritten before gossip told it of the move.
+
+A healthy node's entry is in the cluster's log, so it goes on. `TestUnlistedSnapshotsLoseNothingThoughTheReplacedOneStartsLast` and the rest of `apart_landmark_test.go` show it, with `landmark_test.go` in the simulation.
+
+The cost: the two histories are not merged, so the operator [chooses one](../docs/recovery.md#a-copy-that-has-saved-events-apart), and until then the newer nodes answer without those events.
+A dead node that was replaced keeps its folder if it returns after its entries have expired. The replicas' queries and reports are a few bytes longer.
+
+## Limits
+
+Once the newer logs have expired at that entry, only the runs tell. An unlisted saver that still holds the shard is then overruled by a fellow with a newer folder. The saver that has left keeps its copy,
+unless it is still a member, is unlisted too, and had an early clock. Keeping that one would leave a dead copy outside the disk budget of every healthy member that was long away during a move.
+
+If both sides are running when a partition heals, the staying saver can be overwritten in the moment before it hears of the roster. This was read from the code, and not seen.
