@@ -261,3 +261,30 @@ func FuzzStamp(f *testing.F) {
 		}
 	})
 }
+
+// A range that spanned the whole slew would hold 0, and pass for that of a good clock.
+func TestASlewDoesNotWidenTheBoundsOfABacklog(t *testing.T) {
+	const slewEach = 20 * time.Millisecond
+	c := newCluster(t, 1)
+	var slewed atomic.Int64
+	p := c.connect("a", sdk.WithClock(func() (int64, int64) {
+		wall, mono := sdk.SystemClock()
+		by := slewed.Load()
+		return wall + by, mono + by
+	}))
+	for n := range int64(1000) {
+		slewed.Add(int64(slewEach))
+		must(t, p.Set(sdk.Int("n", n)))
+	}
+	must(t, p.Close())
+	var before event.Event
+	for _, ev := range c.events("a") {
+		if !ev.HasState {
+			continue
+		}
+		if ev.Measured.N == 0 || ev.Measured.Bounds[0] == before.Measured.Bounds[0] {
+			t.Fatalf("events %d and %d, with %v of slew between, are measured as %+v", before.Seq, ev.Seq, slewEach, ev.Measured.Bounds[0])
+		}
+		before = ev
+	}
+}

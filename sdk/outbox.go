@@ -251,7 +251,7 @@ func (p *Process) release(saved uint64, t trip) {
 		clear(p.queue[:n])
 		p.queue = p.queue[n:]
 	}
-	if p.oldest = p.tally.began; len(p.queue) > 0 {
+	if p.oldest = p.tally.first.Reading; len(p.queue) > 0 {
 		p.oldest = p.queue[0].mono
 	}
 	if p.gap || p.urgent > p.ev.Seq {

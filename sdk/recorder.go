@@ -53,7 +53,12 @@ func (p *Process) record(withState bool) {
 	}
 	ev.Step = p.watch.read()
 	if p.tally.needsGlance(p.watch.mono) {
-		p.tally.glance(p.watch.glance())
+		if g := p.watch.glance(); p.encoder.Len() > 0 && p.tally.slewedFar(g) {
+			p.cutFrame()
+			p.beginFrame()
+		} else {
+			p.tally.glance(g)
+		}
 		ev.Step += p.watch.read()
 	}
 	if ev.Step != 0 && p.encoder.Len() > 0 {
@@ -105,7 +110,7 @@ func (p *Process) beginFrame() {
 // cutFrame queues the open frame, if there is one.
 func (p *Process) cutFrame() {
 	if p.encoder.Len() > 0 {
-		p.push(p.encoder.Cut(p.takeSpare(p.encoder.Size())), p.tally.end(p.watch.glance()), p.tally.began)
+		p.push(p.encoder.Cut(p.takeSpare(p.encoder.Size())), p.tally.end(p.watch.glance()), p.tally.first.Reading)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	shortestSlew = int64(250 * time.Millisecond)
 	// Linux slews a clock by under one part in fastestSlew.
 	fastestSlew = 8
+	// widestSlew is how far the clock may be slewed within a frame, whose bounds are that much wider.
+	widestSlew = int64(500 * time.Microsecond)
 )
 
 // tally gathers the evidence of the open frame.
@@ -26,11 +28,11 @@ type tally struct {
 	// evidence is for the monotonic clock, and epoch covers wall minus monotonic time.
 	evidence refclock.Evidence
 	epoch    event.Range
-	// began and latest are the monotonic times of the first glance and the newest event.
-	began, latest int64
-	// newest is the newest glance, and slewing says that it showed a fast slew.
-	newest  refclock.Glance
-	slewing bool
+	// latest is the monotonic time of the newest event.
+	latest int64
+	// first and newest are the frame's glances, and slewing says that the newest showed a fast slew.
+	first, newest refclock.Glance
+	slewing       bool
 }
 
 // needsGlance reports whether an event at this monotonic time must come with a glance.
@@ -38,7 +40,7 @@ func (t *tally) needsGlance(mono int64) bool { return t.slewing || mono-t.newest
 
 func (t *tally) begin(floors *refclock.Floors, first refclock.Glance, acked uint64) {
 	t.evidence, t.epoch = floors.Begin(first, acked), event.Range{Lo: math.MaxInt64, Hi: math.MinInt64}
-	t.began, t.latest, t.newest = first.Reading, first.Reading, first
+	t.latest, t.first, t.newest = first.Reading, first, first
 }
 
 func (t *tally) glance(g refclock.Glance) {
@@ -50,6 +52,12 @@ func (t *tally) glance(g refclock.Glance) {
 		e.Add(refclock.Glance{Before: before.Before - slewed, Reading: before.Reading, After: before.After + slewed})
 	}
 	t.newest, t.slewing = g, !near(g.Reading-g.After, before.Reading-before.After)
+}
+
+// slewedFar reports whether a glance shows that the clock has surely moved too far for this frame.
+func (t *tally) slewedFar(g refclock.Glance) bool {
+	elapsed := g.Reading - t.first.Reading
+	return elapsed > g.After-t.first.Before+widestSlew || elapsed < g.Before-t.first.After-widestSlew
 }
 
 // add covers an event.

@@ -1,0 +1,11 @@
+# A clock that was slewed while its sender was cut off was `clear`
+
+An independent test of the core found it. A Go sender started 100 ms fast while no node answered, and was slewed right before the link came up. Four of five true overlaps lay in `clear` spans.
+
+**Cause.** A backlog's frame holds up to 1,024 events, and has one range. That spanned the whole slew, so it held 0, and passed for a good clock with coarse bounds.
+
+**Fix.** The SDK starts a new frame once the clock has surely moved 0.5 ms against the steady one. Nodes already cut HTTP senders' frames in that way, so Python was not affected.
+
+`TestASlewDoesNotWidenTheBoundsOfABacklog` shows it.
+
+**Cost.** During chrony's fastest slew, a busy sender that is cut off buffers up to 170 more frames a second, or about 50 kB. A program built with an earlier SDK keeps the fault.
