@@ -120,3 +120,19 @@ func TestAHeaderThatMayBeACommentAboveWeightedEdgesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARowWhoseFirstCellLooksLikeACommentIsNotDroppedInSilence(t *testing.T) {
+	for _, row := range []string{"#101,t1,t3", "%5,t1,t3", "//share/a,t1,t3"} {
+		if edges, err := Read(strings.NewReader("note,source,target\nx,t1,t2\n" + row)); err == nil || !strings.Contains(err.Error(), "line 3") {
+			t.Errorf("%q: got %q, %v", row, edges, err)
+		}
+	}
+	for _, text := range []string{
+		"note,source,target\nx,t1,t2\n# y,t1,t3\n#later\n#,,\n", "source,target,note\nt1,t2,x\n#t1,t3,y\n", "#by,hand,today\nnote,source,target\nx,t1,t2\n",
+		"note,source,target\n\"#101\",t1,t2\n",
+	} {
+		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[t1 t2]]" {
+			t.Errorf("%q: got %q, %v", text, edges, err)
+		}
+	}
+}

@@ -49,11 +49,11 @@ func Load(path string) ([][2]string, error) {
 // Read reads an edge list, a CSV table or a DIMACS graph, telling them apart by
 // their content. It returns each edge once, without self-loops.
 func Read(r io.Reader) ([][2]string, error) {
-	lines, err := readLines(r)
+	lines, comments, err := readLines(r)
 	if err != nil {
 		return nil, err
 	}
-	read := readTable
+	read := func(lines []line) ([][2]string, error) { return readTable(lines, comments) }
 	if isDIMACS(lines) {
 		read = readDIMACS
 	}
@@ -67,8 +67,8 @@ func Read(r io.Reader) ([][2]string, error) {
 	return edges, nil
 }
 
-func readLines(r io.Reader) ([]line, error) {
-	var lines []line
+// readLines also returns the comments whose mark may belong to a value.
+func readLines(r io.Reader) (lines, comments []line, _ error) {
 	scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 	scanner.Split(scanLines)
 	l := line{number: 1}
@@ -79,16 +79,20 @@ func readLines(r io.Reader) ([]line, error) {
 		// Joining Windows files leaves a byte order mark in the middle.
 		l.text = strings.Trim(scanner.Text(), " \x1a\ufeff")
 		switch start := strings.TrimSpace(l.text); {
-		case start == "" || !inQuotes && isComment(start):
+		case start == "":
+		case !inQuotes && isComment(start):
+			if markedValue.MatchString(l.text) && len(comments) < maxLines {
+				comments = append(comments, l)
+			}
 		case !utf8.ValidString(l.text) || strings.ContainsRune(l.text, 0):
-			return nil, l.errorf("this is not UTF-8 text: save the file as UTF-8")
+			return nil, nil, l.errorf("this is not UTF-8 text: save the file as UTF-8")
 		case inQuotes:
 			open = append(open, l.text)
 			if inQuotes = strings.Count(l.text, `"`)%2 == 0; !inQuotes {
 				lines[len(lines)-1].text = strings.Join(open, "\n")
 			}
 		case len(lines) == maxLines:
-			return nil, l.errorf("a topology may have at most %d lines", maxLines)
+			return nil, nil, l.errorf("a topology may have at most %d lines", maxLines)
 		default:
 			lines = append(lines, l)
 			if inQuotes = opensCell(l.text); inQuotes {
@@ -97,12 +101,12 @@ func readLines(r io.Reader) ([]line, error) {
 		}
 	}
 	if err := scanner.Err(); err != nil {
-		return nil, l.errorf("%w", err)
+		return nil, nil, l.errorf("%w", err)
 	}
 	if inQuotes {
-		return nil, lines[len(lines)-1].errorf("the quotes in %q do not match", open[0])
+		return nil, nil, lines[len(lines)-1].errorf("the quotes in %q do not match", open[0])
 	}
-	return dropCommentedHeaders(lines), nil
+	return dropCommentedHeaders(lines), comments, nil
 }
 
 // scanLines is bufio.ScanLines, except that a lone CR ends a line too, as in Excel's Macintosh CSV.
@@ -119,6 +123,7 @@ func isComment(text string) bool {
 
 var (
 	unclosedCell  = regexp.MustCompile(`(^|[,;|\t]) *"([^"]|"")*$`)
+	markedValue   = regexp.MustCompile(`^(#+[^#\s]|%+[^%\s]|//+[^/\s])`)
 	dimacsComment = regexp.MustCompile(`^c [^"]`)
 )
 

@@ -19,7 +19,7 @@ var (
 	weight          = regexp.MustCompile(`^([-+]?[0-9][0-9.,]*([eE][-+]?[0-9]+)?|\{\})$`)
 )
 
-func readTable(lines []line) ([][2]string, error) {
+func readTable(lines, comments []line) ([][2]string, error) {
 	rows, err := split(lines)
 	if err != nil || len(rows) == 0 {
 		return nil, err
@@ -27,6 +27,8 @@ func readTable(lines []line) ([][2]string, error) {
 	t, err := findHeader(rows)
 	if err == nil && t.width == 0 {
 		err = checkHeadless(rows)
+	} else if err == nil && t.columns[0] > 0 {
+		err = t.checkComments(comments, rows[0].number, separator(lines))
 	}
 	if err != nil {
 		return nil, err
@@ -121,6 +123,18 @@ func holdsPositions(rows []row) bool {
 		}
 	}
 	return fractions && 10*shared < len(rows)
+}
+
+// checkComments refuses a comment below the top line that would pass for a row. It is for
+// tables whose first column names no process, and so may hold a value such as "#101".
+func (t table) checkComments(comments []line, top int, sep rune) error {
+	for _, l := range comments {
+		cells, err := splitCells(l.text, sep)
+		if l.number > top && err == nil && len(cells) > t.columns[1] && cells[t.columns[0]] != "" && cells[t.columns[1]] != "" {
+			return l.errorf("%q may be a row or a comment: put a row's first value in quotes, and a space after a comment's mark", l.text)
+		}
+	}
+	return nil
 }
 
 // checkHeadless refuses the tables whose meaning would be a guess.

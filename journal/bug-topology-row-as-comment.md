@@ -1,0 +1,11 @@
+# A topology's row was dropped if its first value began with `#`
+
+An independent test of the clients found it. Under `ticket,source,target`, the row `#101,t1,t3` was a comment, and `check` exited 0 on a true violation. CSV writers do not quote such a value.
+
+**Cause.** Comments were dropped before the header was known.
+
+**Fix.** Where the first column names no process, a comment that would pass for a row is refused, with its line. A space after the mark still makes a comment.
+
+`TestARowWhoseFirstCellLooksLikeACommentIsNotDroppedInSilence` shows it.
+
+**Cost.** In such a table, a row that was commented out without a space must be given one.
