@@ -28,9 +28,10 @@ const (
 )
 
 var (
-	progressPrefix = []byte(`{"cursor":"`)
-	endSuffix      = []byte(`","end":true}`)
-	errorPrefix    = []byte(`{"code":"`)
+	progressPrefix    = []byte(`{"cursor":"`)
+	provisionalSuffix = []byte(`,"provisional":true}`)
+	endSuffix         = []byte(`","end":true}`)
+	errorPrefix       = []byte(`{"code":"`)
 	// cursorKey first occurs at the top level: in a text its quotes would be
 	// escaped, and cited states come after it.
 	cursorKey = []byte(`"cursor":"`)
@@ -185,7 +186,10 @@ func (s *subscriber) take(line []byte) error {
 	if !found {
 		return fmt.Errorf("the node sent a line with no cursor: %.80q", line)
 	}
-	s.cursor, s.heard = append(s.cursor[:0], cursor...), true
+	// Another node may know better what now was.
+	if s.heard = true; string(s.cursor) != api.Now || !bytes.HasSuffix(line, provisionalSuffix) {
+		s.cursor = append(s.cursor[:0], cursor...)
+	}
 	if !bytes.HasPrefix(line, progressPrefix) {
 		s.stopped = s.handle(line)
 	} else {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -214,5 +215,34 @@ func TestAReaderThatWaitedMissesNothingOfReplicasThatRestartedMeanwhile(t *testi
 		if got, want := bytes.Count(text, []byte("\n")), len(all)-len(old); want == 0 || got < want || i == 0 && got > want {
 			t.Errorf("after %d restarts it gets %d verdicts, and %d are new", i+1, got, want)
 		}
+	}
+}
+
+func TestAFollowerFromNowTakesNoOldPlaceFromANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	members, edge := plan(t, 3, 2, twoEdges), edgeIn(t, 1)
+	cut := cableUp(t, members)
+	startAll(members)
+	cut(members[0], members[1])
+	cut(members[0], members[2])
+	members[0].awaitReason("shard")
+	reader, violated := members[1], client.Query{Status: "violated"}
+	reader.send(clashing(edge, 1, 3))
+	_, old := reader.verdicts(violated)
+	members[2].verdicts(violated)
+	time.Sleep(time.Second)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	follower := client.New(addresses(members), secure.Client{})
+	defer follower.Close()
+	more := sync.OnceFunc(func() { reader.send(clashing(edge, 4, 9)) })
+	var first string
+	err := follower.Verdicts(ctx, client.Query{Status: "violated", After: api.Now, Follow: true, Left: func(string, error) { more() }}, func(line []byte) error {
+		_, first, _ = jsonl.ParseVerdict(line)
+		return io.EOF
+	})
+	if _, all := reader.verdicts(violated); len(old) == 0 || len(all) == len(old) || first != all[len(old)] {
+		t.Errorf("after %d old verdicts of %q, the follower begins with %q, %v", len(old), all, first, err)
 	}
 }

@@ -23,7 +23,7 @@ func TestAFollowerFromNowIsGivenItsPlaceInAnOutage(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer answer.Body.Close()
-	if first, err := bufio.NewReader(answer.Body).ReadString('\n'); first != `{"cursor":"1"}`+"\n" {
+	if first, err := bufio.NewReader(answer.Body).ReadString('\n'); first != `{"cursor":"1","provisional":true}`+"\n" {
 		t.Errorf("the answer begins with %q, %v", first, err)
 	}
 }

@@ -51,7 +51,7 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		if after == Now {
-			after = NowLess(time.Since(asked))
+			after, f.provisional = NowLess(time.Since(asked)), s.readable() != nil
 		}
 		if f.ticket, err = s.feeds.open(after, selection{filter, out.coding}); err != nil {
 			return err
@@ -73,6 +73,8 @@ type follower struct {
 	batches []*batch
 	out     *lineStream
 	follow  bool
+	// provisional says that the node has been out of touch since it took its own end for Now.
+	provisional bool
 	// progress, if not 0, is the longest that the reader wants to hear nothing.
 	progress time.Duration
 	// wrote is the time of the last write, and inTouch the last time that the
@@ -168,7 +170,11 @@ func (f *follower) quietFor() time.Duration {
 func (f *follower) progressDue() bool { return time.Since(f.wrote) >= f.quietFor() }
 
 func (f *follower) showLife() error {
-	f.appendProgress("")
+	if f.provisional {
+		f.appendProgress(`,"provisional":true`)
+	} else {
+		f.appendProgress("")
+	}
 	if len(f.out.pending) == 0 && f.follow && f.out.started {
 		// This reader expects only verdicts. JSON allows a space before the next one.
 		f.out.pending = append(f.out.pending, ' ')
@@ -192,7 +198,7 @@ func (f *follower) checkInTouch() error {
 	}
 	err := f.readable()
 	if err == nil {
-		f.inTouch = time.Now()
+		f.inTouch, f.provisional = time.Now(), false
 	}
 	if time.Since(f.inTouch) < max(cutOffGrace, cutOffSigns*f.progress) {
 		return nil
