@@ -38,9 +38,7 @@ func (g *Group) save(ctx context.Context, frames []event.Frame, submit func(*eve
 			senders[i].offer(g, r)
 		}
 		r.finishOne()
-		select {
-		case <-r.done:
-		case <-ctx.Done():
+		if !r.answered(ctx) {
 			return ctx.Err()
 		}
 		senders = slices.DeleteFunc(senders, func(s *sender) bool {
@@ -93,6 +91,18 @@ func (r *round) finishOne() {
 	if r.left--; r.left == 0 {
 		close(r.done)
 	}
+}
+
+// answered waits for all the answers. They count even past the deadline, since a resend
+// that took so long to compare would take as long again.
+func (r *round) answered(ctx context.Context) bool {
+	select {
+	case <-r.done:
+	case <-ctx.Done():
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.left == 0
 }
 
 // sender is what a request still has to save for one process.
