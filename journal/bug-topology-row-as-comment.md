@@ -4,8 +4,8 @@ An independent test of the clients found it. Under `ticket,source,target`, the r
 
 **Cause.** Comments were dropped before the header was known.
 
-**Fix.** Where the first column names no process, a comment that would pass for a row is refused, with its line. A space after the mark still makes a comment.
+**Fix.** Where the first column names no process, a comment that would pass for a row is refused, with its line. `#` and a space still make a comment.
 
 `TestARowWhoseFirstCellLooksLikeACommentIsNotDroppedInSilence` shows it.
 
-**Cost.** In such a table, a row that was commented out without a space must be given one.
+**Cost.** In such a table, a row that was commented out in another way must be changed.

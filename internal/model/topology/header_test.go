@@ -122,7 +122,7 @@ func TestAHeaderThatMayBeACommentAboveWeightedEdgesIsRefused(t *testing.T) {
 }
 
 func TestARowWhoseFirstCellLooksLikeACommentIsNotDroppedInSilence(t *testing.T) {
-	for _, row := range []string{"#101,t1,t3", "%5,t1,t3", "//share/a,t1,t3"} {
+	for _, row := range []string{"#101,t1,t3", "% of it,t1,t3", "//share/a,t1,t3"} {
 		if edges, err := Read(strings.NewReader("note,source,target\nx,t1,t2\n" + row)); err == nil || !strings.Contains(err.Error(), "line 3") {
 			t.Errorf("%q: got %q, %v", row, edges, err)
 		}

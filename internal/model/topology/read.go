@@ -123,7 +123,7 @@ func isComment(text string) bool {
 
 var (
 	unclosedCell  = regexp.MustCompile(`(^|[,;|\t]) *"([^"]|"")*$`)
-	markedValue   = regexp.MustCompile(`^(#+[^#\s]|%+[^%\s]|//+[^/\s])`)
+	markedValue   = regexp.MustCompile(`^(#+[^#\s]|%|//)`)
 	dimacsComment = regexp.MustCompile(`^c [^"]`)
 )
 

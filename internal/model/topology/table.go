@@ -131,7 +131,7 @@ func (t table) checkComments(comments []line, top int, sep rune) error {
 	for _, l := range comments {
 		cells, err := splitCells(l.text, sep)
 		if l.number > top && err == nil && len(cells) > t.columns[1] && cells[t.columns[0]] != "" && cells[t.columns[1]] != "" {
-			return l.errorf("%q may be a row or a comment: put a row's first value in quotes, and a space after a comment's mark", l.text)
+			return l.errorf(`%q may be a row or a comment: put a row's first value in quotes, and begin a comment with "# "`, l.text)
 		}
 	}
 	return nil
