@@ -20,3 +20,8 @@ A run of CI hung for 30 minutes in the race step of `cluster/node`. Its log was 
 It posts 50,001 processes in one request. That takes 2 s, but over 12 s under the race detector, which is when the client gives up and sends it all again.
 
 It now skips under `-short`, and runs unchanged in the plain step. The rig's requests have a deadline, so that one such test cannot take a whole run.
+
+## One process for each test
+
+Tests that share a race detector slow each other, however many cores are idle. With 12 at once on 32 cores, `cluster/node` took 574 s, and four of its tests had to run alone.
+With a process for each, three at a time on 8 cores, all 198 passed in about 8 minutes. `.ci/run` now races the six slowest packages in that way, and has no list of exceptions. No test's limits changed.
