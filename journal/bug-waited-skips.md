@@ -1,9 +1,10 @@
 # A reader that had `waited` was placed too late
 
-An independent test of the clients found two ways. No release had `waited`.
+An independent test of the clients found three ways. No release had `waited`.
 
 - **A replica restarted meanwhile.** It answered with its end at its start, and the furthest answer counted, so `watch --after now` missed 18 of 30 violations.
   Now a replica that was in step at that moment has the last word. One whose disk holds frames from after the moment offers no place at all (`TestAReaderThatWaitedMissesNothingOfReplicasThatRestartedMeanwhile`).
+- **A shard split meanwhile.** The reader was always put past the split. Now it is only if the new shard had decided something by then (`TestAReaderThatWaitedMissesNothingOfAShardThatSplitMeanwhile`).
 - **With no fault,** verdicts of the next 50 ms were skipped, since a replica noted its end only once a tick. It now does so before each entry (`TestAnOutsetTellsApartTheEntriesOfOneTick`).
 
 **Cost.** If every replica restarted meanwhile, the reader gets all that the shard keeps. One look at the verdicts' bounds for each entry.

@@ -202,17 +202,8 @@ func TestAReaderThatWaitedMissesNothingOfReplicasThatRestartedMeanwhile(t *testi
 		for _, m := range members {
 			m.awaitReady()
 		}
-		var text []byte
-		reader.must(func(ctx context.Context) error {
-			body, err := reader.Open(ctx, "GET", "/v1/verdicts?status=violated&after=now&waited="+time.Since(asked).String(), nil)
-			if err == nil {
-				defer body.Close()
-				text, err = io.ReadAll(body)
-			}
-			return err
-		})
 		// Once all have restarted, none can tell the old verdicts from the new.
-		if got, want := bytes.Count(text, []byte("\n")), len(all)-len(old); want == 0 || got < want || i == 0 && got > want {
+		if got, want := reader.violationsSince(asked), len(all)-len(old); want == 0 || got < want || i == 0 && got > want {
 			t.Errorf("after %d restarts it gets %d verdicts, and %d are new", i+1, got, want)
 		}
 	}
@@ -244,5 +235,33 @@ func TestAFollowerFromNowTakesNoOldPlaceFromANodeThatIsCutOff(t *testing.T) {
 	})
 	if _, all := reader.verdicts(violated); len(old) == 0 || len(all) == len(old) || first != all[len(old)] {
 		t.Errorf("after %d old verdicts of %q, the follower begins with %q, %v", len(old), all, first, err)
+	}
+}
+
+func (m *member) violationsSince(asked time.Time) int {
+	m.t.Helper()
+	var text []byte
+	m.must(func(ctx context.Context) error {
+		body, err := m.Open(ctx, "GET", "/v1/verdicts?status=violated&after=now&waited="+time.Since(asked).String(), nil)
+		if err == nil {
+			defer body.Close()
+			text, err = io.ReadAll(body)
+		}
+		return err
+	})
+	return bytes.Count(text, []byte("\n"))
+}
+
+func TestAReaderThatWaitedMissesNothingOfAShardThatSplitMeanwhile(t *testing.T) {
+	t.Parallel()
+	members, asked := startAll(plan(t, 3, 0, twoEdges)), time.Now()
+	time.Sleep(time.Second)
+	reader := members[0]
+	reader.send(clashing(edgeIn(t, 0), 1, 5) + clashing(edgeIn(t, 1), 1, 5))
+	all, _ := reader.verdicts(client.Query{Status: "violated"})
+	reader.beginAdding(newcomers(t, members, 3))
+	reader.awaitShards(2)
+	if got := reader.violationsSince(asked); got == 0 || got != len(all) {
+		t.Errorf("it gets %d verdicts of %d", got, len(all))
 	}
 }

@@ -117,13 +117,17 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 				f.unplaced = asked
 			}
 		}
-		if split := shards[shard].Split; split != nil && cursor == api.Now {
-			// What the parent decided before the split must not come after the child's later verdicts.
-			feeds[split.Parent].skipTo(shards[shard].Gate())
-		}
 	}
 	if cursor == "" {
 		closeHoles(feeds, shards)
+		return feeds, nil
+	}
+	for child, seats := range slices.Backward(shards) {
+		// What the parent decided before the split must not come after the child's later verdicts.
+		// If the child had none, the reader may have asked before the split.
+		if seats.Split != nil && feeds[child].after > int64(seats.Gate()) {
+			feeds[seats.Split.Parent].skipTo(seats.Gate())
+		}
 	}
 	return feeds, nil
 }
