@@ -14,10 +14,39 @@
 
 An independent test of the clocks showed the doubt again, with nodes that drift by 400 ppm. Their wall and steady clocks drift together, so `wall` stays put. The false `clear` came back with it.
 
-The kept range now also follows a coarse one that creeps (`drift.creep`). That takes four ranges in a row of about the least width, parts of at most a quarter of epsilon, and a sum of over half of it.
-`TestAChangingPathPassesForNoDrift` tries jitter, a sudden change and a path that slows one way.
+The kept range now also follows a coarse one that creeps (`track/creep.go`). `TestAChangingPathPassesForNoDrift` tries jitter, a sudden change and a path that slows one way.
 
 **Cost.** A path whose one direction gradually gains what the other loses passes for drift, as [the docs](../docs/clocks.md#what-cannot-be-caught) say.
 
-**Still open.** A path that is never calm is not followed. With trips of 5 to 30 ms, real processes had 13 s of doubt in 38 s, and 9 s before the fix, in one run each.
-Under such jitter, one range's ends say too little of a move, and following them could end a true doubt. `TestWhatWasKnownOfAClockFollowsTheNodesDriftUnderJitter` is expected to fail.
+## Under jitter
+
+The first form of that went by single ranges, so it never followed a path that jitters. It now goes by the range that several share, and takes more of them the more they jitter.
+On a calm path the move shifts the clock's place. Otherwise the clock counts as being at both places, which ends no doubt.
+
+Two more faults showed on the way. A move of any speed passed for drift, and now must keep to 1,000 ppm. And `followPath` put a clock that had been followed back at its usual place.
+`TestASkewedClockOnASlowedPathStaysInDoubt` shows all three.
+
+A simulation fed one belief 20 ranges a second for two minutes, 100 times for each row. It gives the share of time that was wrongly `clear` for a clock 8 ms fast.
+
+| Path, each way | Nodes' drift | Before | Now |
+|---|---|---|---|
+| 1 ms of jitter | 400 ppm | 38% | 0% |
+| 10 ms of jitter | 400 ppm | 93% | 0.8% |
+| 25 ms of jitter | 100 ppm | 74% | 0.7% |
+| 25 ms of jitter | 400 ppm | 93% | 33% |
+| Normal jitter of 4 ms, with no floor | 100 ppm | 74% | 67% |
+| Wanders by up to 1 ms a frame | None | 5.0% | 0.0% |
+| Wanders by up to 0.2 ms, with 4 ms of jitter | None | 0.3% | 1.1% |
+| The same, with 10 ms of jitter | None | 0% | 0% |
+
+**Cost.** On paths that both wander and jitter, a good clock was in doubt for up to 0.5% of the time.
+
+## Still open
+
+`TestWhatWasKnownOfAClockFollowsTheNodesDriftUnderJitter` is expected to fail in both its cases.
+
+**Good clocks stay in doubt under jitter.** A fix was built that let the move shift the place there too. At 100 ppm and 10 ms of jitter, their doubt fell from 57% of the time to none.
+But with right nodes, on the table's last path, the fast clock became `clear` in 11 runs of 100, and in none without it. That is the worse fault, so it was dropped.
+
+**A skewed clock is `clear` while its trips do not yet show the drift.** Let the nodes lose 3 ms while `a` stays 8 ms fast. Or let them be right, while `b` gains 3 ms, and `a`'s frames become 3 ms quicker and its replies as much slower.
+Both runs leave the same bounds, and only the first is skewed. Under 25 ms of jitter, a few dozen frames often differ by that much. To doubt both would keep a clock that is slewed right in doubt for as long as any partner is far.

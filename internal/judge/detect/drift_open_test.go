@@ -1,12 +1,9 @@
 package detect_test
 
 import (
-	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -17,15 +14,7 @@ func TestWhatWasKnownOfAClockFollowsTheNodesDriftUnderJitter(t *testing.T) {
 		t.Run(wrong.String(), func(t *testing.T) {
 			t.Parallel()
 			bug := knownbug.Open(t, "drifting-nodes-slow-path")
-			r, rng := newRig(t, clash), rand.New(rand.NewPCG(1, 2))
-			for at := int64(0); at <= 14_000; at += 100 {
-				trip := func() int64 { return until(1000, 100, 10_000+rng.Int64N(25_000))(at) }
-				r.saveAll([]*event.Event{
-					r.draft("a", at+fast, ch(1), measured(fast*1000+at/2-trip(), fast*1000+at/2+trip())),
-					r.draft("b", at, ch(2), measured(at/2-100, at/2+100)),
-				})
-			}
-			if r.finish(); slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == wrong && v.To > t0+2000*ms }) {
+			if (drifting{ppm: 500, fast: fast, every: 100, lasts: 14_000, trips: jittery(25_000)}).gives(t, wrong) {
 				bug.Shows("a clock that is %d ms fast becomes %v", fast, wrong)
 			}
 		})
