@@ -27,9 +27,10 @@ func (d *denial) confront(r, offset event.Range) {
 }
 
 // denies reports whether the evidence contradicts an offset. One that agrees with the measurement ends that.
-func (d *denial) denies(offset event.Range) bool {
-	d.refuted = d.refuted && !overlap(d.measurement, offset)
-	return d.refuted || abs(d.unowned) > offset.Width()
+// One that a fall has widened agrees with nearly anything.
+func (w *writer) denies(offset event.Range) bool {
+	w.refuted = w.refuted && (!overlap(w.measurement, offset) || w.stale && w.fell())
+	return w.refuted || abs(w.unowned) > offset.Width()
 }
 
 // rejects reports whether an offset is so far from what was measured that it cannot take its place.

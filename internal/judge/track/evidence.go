@@ -38,6 +38,10 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 	changed = w.inferStep(e, n.Step, arrived, epsilon, live) || changed
 	news := n.HasOffset && (!w.reports || w.offset != n.Offset || w.stale)
 	if news && w.credits(n.Offset, p.Time, arrived, epsilon) {
+		if arrived != 0 && w.fell() && w.unvouched < -rewindStep && w.follows(n.Offset) {
+			// The offset bears out the fall, even if a measurement rejects the rest of it.
+			w.shift = min(w.shift, max(w.where.Hi, clampOffset(p.Time-arrived)))
+		}
 		if w.takeOffset(n.Offset, epsilon); arrived != 0 {
 			w.keepPlace(n.Offset, clampOffset(p.Time-arrived))
 		}
@@ -52,7 +56,7 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 
 // credits reports whether a reported offset counts. One that denies the steps since the last does not, until
 // something else excuses them, since either it or the last is false. Nor can one acquit a clock if it
-// has the event happen after its arrival.
+// has the event happen after its arrival. One that a measurement rejects acquits none anyway.
 func (w *writer) credits(offset event.Range, reading, arrived, epsilon int64) bool {
 	allows := overlap(offset, moved(w.offset, w.unvouched)) || w.follows(offset)
 	if w.stale && w.stepped != 0 && w.arrivals.supposed == 0 && !allows {
@@ -63,7 +67,7 @@ func (w *writer) credits(offset event.Range, reading, arrived, epsilon int64) bo
 		}
 		return false
 	}
-	return !w.astray(epsilon) || reading-offset.Hi <= w.arrivals.ceiling(arrived, epsilon)
+	return !w.astray(epsilon) || w.placed() && w.rejects(offset, epsilon) || reading-offset.Hi <= w.arrivals.ceiling(arrived, epsilon)
 }
 
 func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
@@ -72,13 +76,7 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 		p.Flags, w.anchor = p.Flags|Stepped, Clock{}
 	}
 	w.arrivals.supposed, w.arrivals.brief, w.arrivals.lone, w.arrivals.resumed = 0, 0, false, false
-	// Labels that are too early only wait. Those that are too late would hide what follows.
-	if !guessed || by > 0 {
-		w.shift = clampOffset(w.shift + by)
-	} else if w.shift > rewindStep && -by > rewindStep {
-		// They would wait for as long as the clock was known to be ahead.
-		w.shift = max(w.shift+by, 0)
-	}
+	w.shift = w.shiftAfter(by, guessed)
 	if w.stale = w.stale || w.reports; w.stale {
 		w.unvouched = clampOffset(w.unvouched + by)
 	}
@@ -89,6 +87,29 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 	if corrected && !out(w.where, epsilon) {
 		w.shift = 0
 	}
+}
+
+// shiftAfter returns the correction of the readings that follow a step.
+// Labels that are too early only wait. Those that are too late would hide what follows.
+func (w *writer) shiftAfter(by int64, guessed bool) int64 {
+	shift := clampOffset(w.shift + by)
+	switch {
+	case by > 0 && w.fell():
+		// The correction left out the fall, so what only makes up for that must not count either.
+		return min(shift, max(w.shift, moved(w.where, by).Hi))
+	case !guessed || by > 0:
+		return shift
+	case w.shift > rewindStep && -by > rewindStep:
+		// Labels would wait for as long as the clock was known to be ahead.
+		return max(shift, 0)
+	}
+	return w.shift
+}
+
+// fell reports whether an unmeasured clock has gone far back from a known place, without reporting the step.
+// Time passed during that, so the clock is no further ahead than where says.
+func (w *writer) fell() bool {
+	return !w.measured && w.placed() && w.guessed && w.stepped < -rewindStep
 }
 
 // inferStep looks for a step that was not reported, and for arrivals that show one to be
@@ -269,6 +290,11 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 
 // inferLeap takes an event that would be dated after its arrival as a step, and reports whether it did.
 func (w *writer) inferLeap(p *Point, gap, arrived, epsilon int64) bool {
+	lead, fell := clampOffset(p.Time-arrived), arrived != 0 && w.fell()
+	if fell {
+		// What the fall took from its correction comes back with the clock, and is no leap.
+		w.shift = max(w.shift, min(lead, w.knownError(epsilon)))
+	}
 	label := p.Time - w.unmeasuredShift(p.Time, epsilon)
 	if w.behind && !w.astray(epsilon) {
 		// Its steps leave out the fall of its labels, so what only makes up for that must not count either.
@@ -276,6 +302,10 @@ func (w *writer) inferLeap(p *Point, gap, arrived, epsilon int64) bool {
 	}
 	by := w.arrivals.leap(label, gap, arrived, epsilon)
 	if by != 0 {
+		if fell {
+			// It may have made up part of the fall unseen.
+			by = max(by, lead-w.where.Hi)
+		}
 		w.arrivals.slowed = 0
 		if !w.astray(epsilon) {
 			w.arrivals.noteSlowing(w.arrivals.lead)
@@ -289,7 +319,7 @@ func (w *writer) inferLeap(p *Point, gap, arrived, epsilon int64) bool {
 // forgetSteps takes the clock to be back where it was before it stepped.
 func (w *writer) forgetSteps(reading, arrived, epsilon int64) {
 	if w.knows {
-		w.where = moved(w.where, -w.stepped)
+		w.where, w.measurement = moved(w.where, -w.stepped), moved(w.measurement, -w.stepped)
 	}
 	if w.guessed || abs(w.stepped) > leastLeap(0) {
 		w.arrivals.forgetPath()
@@ -320,7 +350,7 @@ func (w *writer) unmeasuredShift(reading, epsilon int64) int64 {
 	r, reports := w.reported()
 	gap := clampOffset(reading - w.high)
 	switch {
-	case (!reports || w.rejects(r, epsilon)) && w.placed():
+	case (!reports || w.rejects(moved(w.offset, w.unvouched), epsilon)) && w.placed():
 		return w.shift
 	case w.astray(epsilon) && (!reports || w.stale):
 		return max(w.stepped, 0) + w.offset.Mid()

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -47,7 +46,7 @@ func TestAKnownLeadHidesNoStep(t *testing.T) {
 }
 
 func TestAClockThatReturnsToItsKnownLeadIsTrustedAgain(t *testing.T) {
-	for _, step := range []time.Duration{-400 * time.Millisecond, 400 * time.Millisecond} {
+	for _, step := range []time.Duration{-time.Hour, -400 * time.Millisecond, 400 * time.Millisecond} {
 		for _, manner := range []oracle.Manner{{}, {Steps: true}} {
 			findings, published := watch{}.audited(onceMeasured(-3*time.Second, manner, step, -step))
 			doubted := slices.ContainsFunc(published, func(v oracle.Published) bool {
@@ -69,19 +68,13 @@ func TestVerdictsGoOnAfterAFastClockGoesBackAndReturns(t *testing.T) {
 }
 
 func TestVerdictsGoOnAfterAClockFallsFromAFarPlace(t *testing.T) {
-	for name, w := range map[string]oracle.Weather{
-		"and returns": onceMeasured(-3*time.Second, oracle.Manner{}, -time.Hour, time.Hour),
-		"and says so": onceMeasured(-3*time.Second, oracle.Manner{Offsets: true}, -time.Hour),
-	} {
-		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Open(t, "fall-from-far-place")
-			findings, _ := watch{}.audited(w)
-			if i := slices.IndexFunc(findings, func(f oracle.Finding) bool { return f.Kind != "stalled" }); i >= 0 {
-				t.Fatal(findings[i])
-			}
-			if len(findings) > 0 {
-				bug.Shows("%v", findings[0])
-			}
-		})
-	}
+	const slow = -3 * time.Second
+	auditEach(t, map[string]oracle.Weather{
+		"and returns":              onceMeasured(slow, oracle.Manner{}, -time.Hour, time.Hour),
+		"and overshoots":           onceMeasured(slow, oracle.Manner{}, -time.Hour, time.Hour+3*time.Second),
+		"and overshoots by halves": onceMeasured(slow, oracle.Manner{}, -time.Hour, time.Hour/2, time.Hour),
+		"and says so":              onceMeasured(slow, oracle.Manner{Offsets: true}, -time.Hour),
+		"and reports its return":   onceMeasured(-slow, oracle.Manner{Offsets: true, Steps: true}, -time.Hour, time.Hour+2*time.Second),
+		"and tells fast nodes so":  onceMeasured(-slow, oracle.Manner{Offsets: true}, -time.Hour),
+	})
 }
