@@ -30,6 +30,10 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 		w.takeStep(p, n.Step, false, epsilon)
 		w.arrivals.path.step(clampOffset(n.Step))
 		w.arrivals.ahead.step(clampOffset(n.Step), false)
+		if a := &w.arrivals; n.Step > 0 && arrived != 0 && !w.guessed && w.stepped < -epsilon {
+			// The step back may have taken more of its proven lead than the steps together do.
+			a.prove(clampOffset(a.lead)+w.stepped, arrived, epsilon)
+		}
 		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
 	}
 	if w.leftPlace = arrived != 0 && w.leavePlace(clampOffset(p.Time-arrived), epsilon); w.leftPlace {

@@ -78,3 +78,11 @@ func TestVerdictsGoOnAfterAClockFallsFromAFarPlace(t *testing.T) {
 		"and tells fast nodes so":  onceMeasured(-slow, oracle.Manner{Offsets: true}, -time.Hour),
 	})
 }
+
+// The nodes are 50 ms slow. In this seed the first frames after the return are late by just the clock's lead.
+func TestAClockThatReturnsShortOfItsLeadStaysInDoubt(t *testing.T) {
+	reports := oracle.Manner{Steps: true}
+	w := onceMeasured(-50*time.Millisecond, reports, -time.Hour, time.Hour-20*time.Millisecond)
+	w.Seed, w.Mishaps = 715, slices.Insert(w.Mishaps, 1, oracle.Mishap{Kind: oracle.Crash, Who: 1, At: int64(time.Second), Manner: reports})
+	auditEach(t, map[string]oracle.Weather{"by 20 ms": w})
+}
