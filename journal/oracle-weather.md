@@ -52,7 +52,7 @@ The other five have not been tried on real processes, and these readings come fr
 | `foul` 83029 | A `possible` violation is dated before the evidence of skew. |
 | `nodes` 83184 and 84107 | The oracle seems to look at the wrong label. One violation is reported after a setback, and the other lies in `uncertain` time. |
 
-Two more fail in other tests: `slews` 2093 and `slews-slow` 2126 are [a known issue](bug-message-doubt-lingers.md).
+Two more failed in other tests: `slews` 2093 and `slews-slow` 2126 were [a bug](bug-message-doubt-lingers.md).
 
 ## What it leaves out
 

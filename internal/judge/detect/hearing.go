@@ -101,6 +101,32 @@ func (y *hearing) hear(e track.At) {
 	y.disputes = open
 }
 
+// hearSenders takes in the senders' events between the receiver's event last and its next, from one label to another.
+// It returns the label at which no dispute is left, or else to.
+func (y *hearing) hearSenders(last track.At, from, to int64) (until int64) {
+	const eventsPerWork = 16
+	if !last.OK() || !last.Clock().Measured() {
+		return to
+	}
+	passed := 0
+	until = from
+	y.disputes = slices.DeleteFunc(y.disputes, func(d track.Dispute) bool {
+		if s := y.sender(d.Sent.Process, last); s != nil {
+			first := max(s.track.SeekNear(0, from-1, s.next), s.track.Oldest()+1) - 1
+			for e := s.track.Ready(first); e.OK() && e.Label() <= to; e, passed = e.Next(), passed+1 {
+				if d.SettledAt(e, last, y.epsilon) {
+					until = max(until, e.Label())
+					return true
+				}
+			}
+		}
+		until = to
+		return false
+	})
+	y.work += passed / eventsPerWork
+	return until
+}
+
 // suspect doubts the clocks if a chain that came by e may have been early, and its relay is overdue.
 func (y *hearing) suspect(e track.At) {
 	for _, s := range y.senders {

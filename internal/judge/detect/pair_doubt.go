@@ -133,10 +133,13 @@ func (p *pair) recall(c *cursor) {
 	}
 }
 
-// hear takes in the messages of side s's last swept event.
+// hear takes in the messages and the measurement of side s's last swept event.
 func (p *pair) hear(c *cursor, s int) {
 	if e := c.prev[s]; p.disputes != nil || e.Has(track.Early) {
 		p.setDispute(s, followDispute(p.dispute(s), e, p.track[1-s], c.prev[1-s], p.rule.epsilon))
+	}
+	if p.disputes != nil && p.disputes[1-s].Open() && p.disputes[1-s].SettledAt(c.prev[s], c.prev[1-s], p.rule.epsilon) {
+		p.setDispute(1-s, track.Dispute{})
 	}
 }
 

@@ -158,6 +158,9 @@ func (y *hearing) goOn(x *inquiry, t *track.Track, pos uint64) bool {
 			return true
 		}
 		e := t.At(r.next)
+		if last := t.At(r.next - 1); len(y.disputes) > 0 && last.OK() {
+			y.hearSenders(last, last.Label(), e.Label())
+		}
 		if y.spent(began) || !y.follow(x, e, e.Drag() > y.epsilon) {
 			return false
 		}

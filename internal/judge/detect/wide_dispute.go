@@ -197,12 +197,18 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			y.turn.more = true
 			return min(known, from)
 		}
+		to := known
+		if e.OK() {
+			to = min(max(e.Label(), from+1), known)
+		}
+		if len(y.disputes) > 0 {
+			w.doubts.raise(from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to), doubtSkew)
+		}
 		if e.OK() && !y.follow(&a.inquiry, e, m.mayEndChain(e)) {
 			return min(known, from)
 		}
-		to, disputed := known, len(y.disputes) > 0
+		disputed := len(y.disputes) > 0
 		if e.OK() {
-			to = min(max(e.Label(), from+1), known)
 			e.EarlyStamps(y.epsilon, func(s event.Stamp) { disputed = disputed || y.sender(s.Process, e) != nil })
 		}
 		if disputed {

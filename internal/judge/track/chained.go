@@ -174,6 +174,8 @@ func (t *Track) followChains(e At, steps int) int {
 		limit = max(limit, steps-mostDebt/2)
 	}
 	spent, done := pursuit.Follow(e, quarry, limit)
+	// The receipt is followed again once the missing event is saved, or never can be.
+	pursuit.dropStandIns(t.store)
 	if t.notePursuit(pursuit, e, anyStamp); ahead && (!done || pursuit.Cut) {
 		t.passOver(e, e, e.Drag())
 	}

@@ -137,6 +137,12 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	return !d.lasts(e, sender, epsilon)
 }
 
+// SettledAt reports whether the dispute ends with an event of the sender. last is the receiver's last event by then.
+func (d *Dispute) SettledAt(sender, last At, epsilon int64) bool {
+	return last.OK() && last.Pos() >= d.received && sender.Label() > last.Label() && !d.suspected &&
+		d.Before(sender.stamp()) && d.measuredAway(last.Clock(), sender.Clock(), epsilon)
+}
+
 // measuredAway reports whether measurements confirm epsilon or, on a slow network, rule
 // out even half of the skew that the message showed.
 func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {

@@ -42,6 +42,9 @@ func (u *Pursuit) At(e At) bool { return u.end == e.Pos()+1 }
 // Follow reads back from the receipt e, for about so many events and stamps. It returns how many it
 // read, and whether that was all that are saved. A later receipt must seek nothing older.
 func (u *Pursuit) Follow(e At, q *Quarry, limit int) (steps int, done bool) {
+	if u.At(e) && u.misled(e.Track().store, q) {
+		u.Reset()
+	}
 	if u.At(e) {
 		if len(u.unread) == 0 {
 			u.unread, u.absent = u.absent, u.unread
@@ -57,6 +60,32 @@ func (u *Pursuit) Follow(e At, q *Quarry, limit int) (steps int, done bool) {
 	own := u.meet(e, e.Track(), q, false)
 	steps, done = u.read(e.Track(), q, limit)
 	return steps + own, done
+}
+
+// standsIn reports whether s may have taken the place of p's event.
+// While the event that a stamp without a time names is not saved, its sender's last one stands in for it.
+func (p *passage) standsIn(s event.Stamp) bool {
+	return !p.Full && s.Stream == p.Stream && s.Seq < p.Seq
+}
+
+// misled reports whether an event that stood in is among the Stamps, and the one that has since come is not sought.
+func (u *Pursuit) misled(store *Store, q *Quarry) bool {
+	return slices.ContainsFunc(u.absent, func(p passage) bool {
+		if !slices.ContainsFunc(u.Stamps, p.standsIn) {
+			return false
+		}
+		named := store.saved(p.Stamp)
+		return named.OK() && named.Point().Time < q.since
+	})
+}
+
+// dropStandIns takes those out of the Stamps whose own events may still come.
+func (u *Pursuit) dropStandIns(store *Store) {
+	for _, p := range u.absent {
+		if len(u.Stamps) > 0 && store.Awaits(p.Stamp) {
+			u.Stamps = slices.DeleteFunc(u.Stamps, p.standsIn)
+		}
+	}
 }
 
 // meet queues what one event's stamps add, and returns their number.

@@ -2,33 +2,22 @@ package oracle_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
-
-	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
 func TestAMessagesDoubtEndsOnceItsClockIsSetRight(t *testing.T) {
 	for _, c := range []struct {
-		world   string
-		seed    uint64
-		holds   property
-		symptom string
+		world string
+		seed  uint64
+		holds property
 	}{
-		{"slews", 2093, agrees, "but the clocks are shown to be good"},
-		{"slews-slow", 2126, batchesAlike, "only otherwise: []"},
+		{"slews", 2093, agrees},
+		{"slews", 3147, agrees},
+		{"slews-slow", 2126, batchesAlike},
 	} {
-		t.Run(c.world, func(t *testing.T) {
-			bug := knownbug.Open(t, "message-doubt-lingers")
-			script, d := draw(c.seed, badWorlds[slices.IndexFunc(badWorlds, func(w world) bool { return w.name == c.world })].Features)
-			findings, _ := c.holds(script.Run(), d)
-			if slices.ContainsFunc(findings, func(f oracle.Finding) bool { return !strings.Contains(f.Detail, c.symptom) }) {
-				t.Fatal(findings)
-			}
-			if len(findings) > 0 {
-				bug.Shows("%v", findings[0])
-			}
-		})
+		script, d := draw(c.seed, badWorlds[slices.IndexFunc(badWorlds, func(w world) bool { return w.name == c.world })].Features)
+		if findings, _ := c.holds(script.Run(), d); len(findings) > 0 {
+			t.Errorf("%s %d: %v", c.world, c.seed, findings[0])
+		}
 	}
 }

@@ -1,0 +1,75 @@
+package detect_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// a is 12 ms fast, which only its message shows. It is measured right at 300 ms, between two events of b.
+func TestAMessagesDoubtEndsAtItsSendersNarrowMeasurement(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stamp func(*event.Event)
+		// b's bounds reach so many microseconds each way, and a's clock is then so many milliseconds fast.
+		reach, fast int64
+		want        verdict.Status
+	}{
+		"a timed stamp":        {plainly, 100, 0, verdict.Clear},
+		"an untimed stamp":     {untimed, 100, 0, verdict.Clear},
+		"a coarse receiver":    {plainly, 15_000, 0, verdict.Uncertain},
+		"a sender still ahead": {plainly, 100, 6, verdict.Uncertain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forBoth(t, func(r *rig) {
+				r.send("a", 12, ch(1), around(12, 15_000))
+				r.send("b", 0, ch(2), around(0, c.reach))
+				r.send("b", 101, around(0, c.reach), heard(r.send("a", 112, around(12, 15_000))), c.stamp)
+				r.send("a", 212, around(12, 15_000))
+				r.send("a", 300+c.fast, around(c.fast, 100))
+				for at := int64(600); at <= 700; at += 100 {
+					r.send("a", at+c.fast, around(c.fast, 100))
+					r.send("b", at, around(0, c.reach))
+				}
+				r.finish()
+				r.expectAt(250, verdict.Uncertain)
+				r.expectAt(350, c.want)
+			})
+		})
+	}
+}
+
+// a has drifted 6 ms ahead. It steps right at an event whose stamp has no time, just after one that would be early.
+func TestAnEventThatStoodInForAMessagesOwnLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]string{"pair": clash, "wide": everyone} {
+		for way, relayed := range map[string]bool{"direct": false, "relayed": true} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				r, coarse := newRig(t, source), around(0, 4000)
+				for at := int64(0); at < 100; at += 5 {
+					r.saveAll([]*event.Event{r.draft("a", at, ch(1), coarse), r.draft("b", at, ch(2), coarse)})
+				}
+				r.send("a", 106, measured(-2000, 6000))
+				sent := r.draft("a", 102, coarse, stepped(-5))
+				if relayed {
+					r.send("b", 100, coarse, heard(r.send("c", 100, heard(sent), untimed)))
+				} else {
+					r.send("b", 100, coarse, heard(sent), untimed)
+				}
+				r.send("b", 130, coarse)
+				r.save(sent)
+				for at := int64(200); at <= 900; at += 100 {
+					r.send("a", at, coarse)
+					if r.send("b", at, coarse); at == 400 {
+						r.apply(strings.Replace(source, "name: ", "name: new-", 1), 500)
+					}
+				}
+				r.finish()
+				r.expectAt(350, verdict.Clear)
+				r.expectAt(750, verdict.Clear)
+			})
+		}
+	}
+}
