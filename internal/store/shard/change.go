@@ -99,14 +99,21 @@ func (m *Machine) change(before, next *Rules) error {
 	return nil
 }
 
-// skipTo leaves the time of the lost versions before one unjudged, and says so for each set's predicates.
+// skipTo leaves the time of the lost versions before one unjudged, and says so for each set's predicates, and for the rules of their own.
 func (m *Machine) skipTo(next *Rules, sets ...*rules.Set) {
-	hiatus := m.detector.Hiatus(next.SkipsFrom, next.Set, next.From)
+	share, hiatus := m.share, m.detector.Hiatus(next.SkipsFrom, next.Set, next.From)
 	for _, set := range sets {
 		m.share = m.shareOf(set, next.Placement)
 		hiatus.Report(set)
 	}
-	next.Skips, next.SkipsFrom = false, 0
+	for outlines := varint.NewReader([]byte(next.Outlines)); outlines.Len() > 0 && outlines.Err() == nil; {
+		if lost, err := rules.ParseSaved(outlines.Bytes()); err == nil {
+			m.share = m.shareOf(lost, next.Placement)
+			hiatus.ReportLost(lost, sets)
+		}
+	}
+	next.Skips, next.SkipsFrom, next.Outlines = false, 0, ""
+	m.share = share
 }
 
 func (m *Machine) storeRules(next Rules) {

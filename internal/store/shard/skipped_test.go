@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -32,7 +31,7 @@ func TestARestoredShardJudgesNoTimeByOtherRules(t *testing.T) {
 		},
 		"lost ones are a gap": {
 			[]missed{{date: 1, bytes: huge}, {date: 2, bytes: huge}, {date: 3}},
-			map[string][2]int64{"1": {0, 1}, "1/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
+			map[string][2]int64{"1": {0, 1}, "1/via/*": {1, 3}, "2/via/*": {1, 3}, "3/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
 		},
 		"the lost one never applied": {
 			[]missed{{date: 1, bytes: huge, pending: true}, {date: 2, replaces: true}},
@@ -40,11 +39,11 @@ func TestARestoredShardJudgesNoTimeByOtherRules(t *testing.T) {
 		},
 		"the one after it never applied": {
 			[]missed{{date: 1, bytes: huge}, {date: 2, pending: true}, {date: 3, replaces: true}},
-			map[string][2]int64{"1": {0, 1}, "1/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
+			map[string][2]int64{"1": {0, 1}, "1/via/*": {1, 3}, "2/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
 		},
 		"the one before it never applied": {
 			[]missed{{date: 1, pending: true}, {date: 2, bytes: huge, replaces: true}, {date: 3}},
-			map[string][2]int64{"1": {0, 1}, "2/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
+			map[string][2]int64{"1": {0, 1}, "2/via/*": {1, 3}, "3/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,9 +74,34 @@ func spansAfterMissing(t *testing.T, versions []missed) map[string][2]int64 {
 }
 
 func TestARuleThatOnlyALostVersionHadGetsAGap(t *testing.T) {
-	bug := knownbug.Open(t, "restored-shard-skips-rules")
 	if got := spansAfterMissing(t, []missed{{date: 1, bytes: 2 << 20}, {date: 2}}); got["2/via/*"] != [2]int64{1, 2} {
-		bug.Shows("the rules' verdicts span %v", got)
+		t.Errorf("the rules' verdicts span %v", got)
+	}
+}
+
+func TestEachKindOfRuleInALostVersionGetsAGap(t *testing.T) {
+	restored, newer := newMember(t), newMember(t)
+	twoTowers(newer)
+	n := twoTowers(restored)
+	for i, source := range []string{
+		`{epsilon: 5ms, topology: [[a, b], [b, c]], rules: [{name: near, over: neighbours, when: a.c == b.c},
+		{name: two, over: pairs, processes: [x, y, z], when: a.c == b.c}, {name: wide, over: all, processes: [x, y, z], when: p.c == 1}]} #` + strings.Repeat("x", 2<<20),
+		`{epsilon: 5ms, topology: [[b, c]], rules: [{name: shared-3, over: neighbours, when: a.c == b.c}]}`,
+	} {
+		next := entry.Rules{Version: uint64(i + 2), From: n.now + int64(i+1)*1e9, Source: []byte(source)}
+		next.KeepFrom = math.MaxUint64
+		newer.changeTo(next)
+	}
+	restored.catchUpWith(newer.Rules())
+	n.run(100*time.Millisecond, restored)
+	var got []string
+	restored.read(func(v *verdict.Verdict) {
+		if !strings.HasPrefix(v.Rule, "shared-") {
+			got = append(got, fmt.Sprint(v.Rule, v.Processes))
+		}
+	})
+	if want := "[near/via/*[a b] near/via/*[b c] two/via/*[x y] wide/via/*[x y]]"; fmt.Sprint(got) != want {
+		t.Errorf("the gaps are %v, not %s", got, want)
 	}
 }
 

@@ -21,6 +21,8 @@ type Decision struct {
 	// Skips says, to such a shard, that it cannot be given the rules of the time from SkipsFrom to this version's date.
 	Skips     bool
 	SkipsFrom int64
+	// Outlines has what is kept of those rules: a source for each version, after its length.
+	Outlines string
 }
 
 const (
@@ -56,7 +58,7 @@ func (d Decision) Append(b []byte) []byte {
 		varint.Bit(d.Superseded, flagSuperseded) | varint.Bit(d.Skips, flagSkips)
 	b = varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
 	if d.Skips {
-		b = varint.AppendInts(b, d.SkipsFrom)
+		b = varint.AppendBytes(varint.AppendInts(b, d.SkipsFrom), d.Outlines)
 	}
 	return b
 }
@@ -69,7 +71,7 @@ func ReadDecision(r *varint.Reader) Decision {
 		Replaces: flags&flagReplaces != 0, Superseded: flags&flagSuperseded != 0, Skips: flags&flagSkips != 0,
 	}
 	if d.Skips {
-		d.SkipsFrom = r.Int()
+		d.SkipsFrom, d.Outlines = r.Int(), r.Text()
 	}
 	return d
 }
