@@ -9,6 +9,7 @@ Shard 0 now gives out no number until every shard has told it, with a quorum, wh
 `TestAChangeAfterARestoreOutranksTheRulesInEveryArchive` shows it. `TestRulesChangeWithoutAShardAfterShard0RestartsInTurn` shows that a shard may still be away.
 
 **The cost.** A restart of all of shard 0's nodes looks like a restore. If another shard has had no quorum since, a change gets 503 until it has one, and `rules apply` tries for a minute.
-A test of the fix showed that a shard which is lost for good then blocked every change. `--trust-disk` now lifts the wait, and so allows the fork again (`TestTrustedDisksChangeTheRulesWithoutAShardThatIsLostForGood`).
+A test of the fix showed that a shard which is lost for good then blocked every change. `--trust-disk` now lifts the wait (`TestTrustedDisksChangeTheRulesWithoutAShardThatIsLostForGood`).
+That allowed the fork again, with 33 false `proven` verdicts when the shard was only late. Such a change now leaves out 1,000 numbers, so it is newer than what the archives have (`TestAShardThatWasTakenForLostTakesTheRulesThatChangedWithoutIt`).
 
 Issuing the acknowledged rules again, once the fork is seen, would not have refused anything. But the shard would judge by the archived rules until then, and every comparison of versions would need to know of forks.

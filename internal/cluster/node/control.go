@@ -138,7 +138,8 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 			return api.RulesVersion{}, err
 		}
 		// After a restore, another shard may have had newer rules.
-		if err := h.n.checkRoll(ctx); err != nil {
+		partial, err := h.n.checkRoll(ctx)
+		if err != nil {
 			return api.RulesVersion{}, err
 		}
 		if err := h.catchUpWithRules(ctx); err != nil {
@@ -155,6 +156,9 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 			return api.RulesVersion{}, api.Errorf(api.CodeConflict, "the rules are at version %d, not %d", current.Version, change.IfVersion)
 		}
 		next := entry.Rules{Version: current.Version + 1, Source: change.Source, From: change.From, Placement: current.Placement}
+		if partial {
+			next.Version, next.Leap = next.Version+unheardVersions, unheardVersions
+		}
 		next.Request, next.KeepFrom = change.Request, max(change.KeepFrom, current.KeepFrom)
 		if err := checkFits(next); err != nil {
 			return api.RulesVersion{}, err

@@ -37,6 +37,8 @@ type news struct {
 	confirmed bool
 	// sure says that the roster undoes nothing that the node has saved.
 	sure bool
+	// upheld says that the control shard has kept the roster against a rival.
+	upheld bool
 	// Behind says that the asker has the newer roster.
 	Behind bool
 	// Peers is set by a node that has no roster, and Doubt if it may yet have a cluster.
@@ -44,7 +46,21 @@ type news struct {
 	Doubt string
 }
 
-const askNews = transport.Method[versions, news]("news")
+// newsQuery also asks for a roster of the same version, if that has another Digest.
+type newsQuery struct {
+	Roster, Rules uint64
+	Digest        uint32
+}
+
+const askNews = transport.Method[newsQuery, news]("news")
+
+func (n *Node) answerNews(ctx context.Context, q newsQuery) (news, error) {
+	fresh, err := n.tellNews(ctx, versions{q.Roster, q.Rules})
+	if v := n.view.Load(); v.rosterVersion() == q.Roster && v.digest != q.Digest {
+		fresh.Roster = v.roster
+	}
+	return fresh, err
+}
 
 func (n *Node) tellNews(_ context.Context, has versions) (fresh news, _ error) {
 	v := n.view.Load()
@@ -64,7 +80,7 @@ func (n *Node) fetchNews(ctx context.Context, address string) (news, error) {
 	ctx, cancel := context.WithTimeout(ctx, newsWait)
 	defer cancel()
 	v := n.view.Load()
-	return askNews.Call(ctx, n.calls, address, versions{v.rosterVersion(), v.rules.Version})
+	return askNews.Call(ctx, n.calls, address, newsQuery{v.rosterVersion(), v.rules.Version, v.digest})
 }
 
 const tellRoster = transport.Method[*placement.Roster, none]("roster")

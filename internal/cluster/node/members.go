@@ -105,7 +105,7 @@ func (n *Node) learnRoster(ctx context.Context) error {
 
 func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Roster, error) {
 	if change != (Change{}) {
-		if err := h.n.checkRoll(ctx); err != nil {
+		if _, err := h.n.checkRoll(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -113,6 +113,9 @@ func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Ros
 		next, err := current.Change(change.Add, change.Drain, h.n.down()...)
 		if err != nil {
 			return nil, api.Errorf(api.CodeConflict, "%v", err)
+		}
+		if next != current {
+			next.Orders = current.OrdersWith(time.Now().UnixNano())
 		}
 		if next.Nodes() > current.Nodes() {
 			next.Wanted = max(next.Wanted, next.Target(placement.DefaultShards(next.Nodes(), workerpool.Cores(), h.Machine.Rules().Set)))
@@ -145,7 +148,7 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 		// The first roster is not in the store, whose versions therefore lag by one. If they lag
 		// by more, the store is from an older backup than some node's roster, and catches up.
 		if stored < current.Version-1 {
-			if _, err := h.putRoster(ctx, current, stored); err != nil {
+			if _, err := h.succeed(ctx, current, current, stored); err != nil {
 				return nil, err
 			}
 			continue
@@ -158,7 +161,7 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 			next.Runs = h.n.gatherRuns(ctx)
 			next.Grown = time.Now().UnixNano()
 		}
-		if won, err := h.putRoster(ctx, next, current.Version-1); won || err != nil {
+		if won, err := h.succeed(ctx, current, next, current.Version-1); won || err != nil {
 			return next, err
 		}
 	}

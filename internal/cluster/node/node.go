@@ -108,6 +108,8 @@ type Node struct {
 	saving  savingMark
 	// doubted is the last roster that learn has held back, or nil.
 	doubted atomic.Pointer[placement.Roster]
+	// rival is one that the control shard has yet to be asked about, or nil.
+	rival atomic.Pointer[placement.Roster]
 	// obstacle says what keeps the node from joining or running its replicas.
 	obstacle atomic.Pointer[string]
 	// heard is when a peer last answered, in socktime.Now time.
@@ -217,6 +219,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	askRuns.Handle(n.calls, n.tellRuns)
 	tellApart.Handle(n.calls, n.hearApart)
 	rollCall.handle(n, (*held).tellRoll)
+	rivalCall.handle(n, (*held).outrank)
 	regateCall.handle(n, (*held).regate)
 	inheritanceCall.handle(n, (*held).inheritance)
 	rejudgeCall.handle(n, (*held).rejudge)
@@ -251,7 +254,7 @@ func (n *Node) serve() error {
 	n.accept(n.port.Service(raftService), func(conn net.Conn) {
 		_ = transport.Receive(conn, n.receive, n.arriving) // The sender logs a broken link.
 	})
-	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run, n.spreadContests, n.settleDoubts, n.keepRoll} {
+	for _, run := range []func(context.Context){sdk.Run, n.clock.Run, n.calls.Run, n.port.Run, n.spreadContests, n.settleDoubts, n.settleRivals, n.keepRoll} {
 		n.tasks.Go(func() { run(n.life) })
 	}
 	return nil

@@ -14,6 +14,9 @@ import (
 // So it takes no request to change them until each has said what it has. No node can tell a restore from a restart,
 // so the answers are kept only in memory, where the control shard's nodes pass them to one another.
 
+// unheardVersions is how many versions of the rules are left to the shards that a change does not wait for.
+const unheardVersions = 1000
+
 var rollCall = shardCall[versions, answers]{"roll", newsWait}
 
 // answers lists shards that had no newer rules than the News, or than the asker's if that has none.
@@ -111,11 +114,12 @@ func (h *held) tellRoll(ctx context.Context, has versions) (a answers, err error
 }
 
 // checkRoll fails unless every shard has been heard, or the operator has said to go on without any.
-func (n *Node) checkRoll(ctx context.Context) error {
+func (n *Node) checkRoll(ctx context.Context) (partial bool, _ error) {
 	n.callRoll(ctx, surveyWait)
-	if unheard := n.unheard(); len(unheard) > 0 && !n.cfg.TrustDisk {
-		return api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules or members, and has not answered since the nodes of shard 0 all started; "+
+	unheard := n.unheard()
+	if partial = len(unheard) > 0; partial && !n.cfg.TrustDisk {
+		return true, api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules or members, and has not answered since the nodes of shard 0 all started; "+
 			"start its nodes, or if it is lost for good, give those of shard 0 --trust-disk", unheard[0])
 	}
-	return nil
+	return partial, nil
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -64,8 +63,30 @@ func TestTrustedDisksChangeTheRulesWithoutAShardThatIsLostForGood(t *testing.T) 
 	members := startAll(plan(t, 6, 2, forbidding(1)))
 	control := holders(members, 0)
 	stopAll(members)
-	if made := startTrusting(control)[0].changeRules(forbidding(2), 0); made.Version != 2 || !slices.Equal(made.Unreached, []int{1}) {
+	if made := startTrusting(control)[0].changeRules(forbidding(2), 0); made.Version != 1002 || !slices.Equal(made.Unreached, []int{1}) {
 		t.Errorf("got %+v", made)
+	}
+}
+
+func TestAShardThatWasTakenForLostTakesTheRulesThatChangedWithoutIt(t *testing.T) {
+	t.Parallel()
+	for _, archived := range []int{1, 2} {
+		t.Run(fmt.Sprint(archived, " changes in its archives"), func(t *testing.T) {
+			t.Parallel()
+			members, pair := startAll(plan(t, 6, 2, forbidding(1))), pairsByShard(t)[1]
+			older, newer := holders(members, 0), holders(members, 1)
+			m := older[0]
+			m.send(tuned(pair, 1, 0, 0))
+			restoreAround(members, older, func() {
+				for range archived {
+					m.changeRules(forbidding(2), 0)
+				}
+			})
+			startTrusting(older)[0].changeRules(forbidding(3), 0)
+			startAll(newer)
+			m.send(tuned(pair, 3, 0, 2, 0, 3, 0, 0))
+			m.expectViolatedAt(pair, 6)
+		})
 	}
 }
 
@@ -91,20 +112,5 @@ func TestNoArchiveUndoesAChangeOfMembersAfterARestore(t *testing.T) {
 	}
 	if roster := m.roster(); roster.ID(added) != 8 {
 		t.Errorf("an archive has another member 7, and the members are %v", roster.Members)
-	}
-}
-
-// No shard needs the node that has the newest archive, so nothing waits for it.
-func TestAMembersNumberInALateArchiveIsNotGivenOutAgain(t *testing.T) {
-	t.Parallel()
-	bug, older := knownbug.Open(t, "restore-forks-roster"), startAll(plan(t, 3, 1, forbidding(1)))
-	m, archived := older[0], newcomers(t, older, 1)[0]
-	restoreAround(append(older, archived), older, func() { m.change(node.Change{Add: archived.config.Address}) })
-	added := newcomers(t, startAll(older), 1)[0].config.Address
-	if m.change(node.Change{Add: added}); len(m.roster().Members) != 4 {
-		t.Fatalf("the members are %v", m.roster().Members)
-	}
-	if roster := m.roster(); roster.ID(added) == 4 {
-		bug.Shows("the archive has another member 4")
 	}
 }

@@ -195,7 +195,7 @@ type none bool
 
 // handleCalls says what answers each call.
 func (n *Node) handleCalls() {
-	askNews.Handle(n.calls, n.tellNews)
+	askNews.Handle(n.calls, n.answerNews)
 	tellRoster.Handle(n.calls, n.hearRoster)
 	askHealth.Handle(n.calls, n.tellHealth)
 	askDigest.Handle(n.calls, n.tellDigest)

@@ -26,6 +26,8 @@ type view struct {
 	// node is a member.
 	roster *placement.Roster
 	id     uint64
+	// digest is the roster's.
+	digest uint32
 	// confirmed says that the node has looked for a newer roster, or need not.
 	confirmed bool
 	// restoring says that TrustDisk is for this roster's replicas. It is the one that the node started with, or has
@@ -89,7 +91,7 @@ func (n *Node) learn(fresh news) {
 		return
 	}
 	next := *n.view.Load()
-	if fresh.Roster != nil && next.roster != nil && fresh.Roster.Cluster != next.roster.Cluster {
+	if fresh.Roster != nil && next.roster != nil && (fresh.Roster.Cluster != next.roster.Cluster || !n.admits(next.roster, fresh)) {
 		return
 	}
 	if fresh.Roster != nil && !fresh.sure && n.mayLoseBy(&next, fresh.Roster) {
@@ -102,6 +104,7 @@ func (n *Node) learn(fresh news) {
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
 		next.restoring = next.roster == nil || next.restoring && n.mayLoseBy(&next, fresh.Roster) && !next.hasSaved()
 		next.roster, next.id = fresh.Roster.Given(n.cfg.Shards), fresh.Roster.ID(n.cfg.Address)
+		next.digest = next.roster.Digest()
 		if n.first == nil {
 			// No replica runs yet, so none is reading it.
 			n.first = next.roster
@@ -167,7 +170,7 @@ func (n *Node) linkPeers(v *view) {
 	old := maps.Clone(v.peers)
 	v.peers = map[uint64]*peer{}
 	for _, member := range v.roster.Members {
-		if p := old[member.ID]; p != nil {
+		if p := old[member.ID]; p != nil && p.address == member.Address {
 			v.peers[member.ID] = p
 			delete(old, member.ID)
 		} else if member.ID != v.id {

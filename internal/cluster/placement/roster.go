@@ -25,6 +25,10 @@ type Roster struct {
 	// Runs are those of each member that could then be asked.
 	Grown int64           `json:"grown,omitempty"`
 	Runs  map[uint64]Runs `json:"runs,omitempty"`
+	// Orders names the latest changes of members by their times, in Unix nanoseconds. Those never go back.
+	Orders []int64 `json:"orders,omitempty"`
+	// Leaps has the latest, oldest first.
+	Leaps []Leap `json:"leaps,omitempty"`
 	// Wanted is the count that shards are being split towards, or 0. Fixed says that they never are.
 	Wanted int  `json:"wanted,omitempty"`
 	Fixed  bool `json:"fixed,omitempty"`

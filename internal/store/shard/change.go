@@ -34,7 +34,7 @@ func (m *Machine) Floor() int64 {
 
 func (m *Machine) setRules(item *entry.Rules) error {
 	before := m.Rules()
-	if item.Version <= before.Version {
+	if item.Version <= before.Version || !item.Final && item.Previous() < before.Version {
 		m.outcome.Stale = true
 		return nil
 	}
@@ -74,7 +74,7 @@ func (m *Machine) change(before, next *Rules) error {
 		next.From, next.Floor = max(next.From, floor), max(next.Floor, floor)
 	}
 	// A change undoes by itself what was to apply from its own date on.
-	if outgone, pending := before.Outgone(); pending && next.Replaces && next.Version == before.Version+1 && before.Since < next.From {
+	if outgone, pending := before.Outgone(); pending && next.Replaces && next.Previous() == before.Version && before.Since < next.From {
 		set, err := parseRules(outgone.Rules)
 		if err != nil {
 			return err

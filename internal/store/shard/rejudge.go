@@ -84,7 +84,7 @@ func (r *Rules) lossesOf(parent *entry.Rejudge) (losses []detect.Loss, _ error) 
 	}
 	later, next := detect.Loss{Since: math.MaxInt64}, entry.Rules{Version: r.Version + 1}
 	for _, p := range slices.Backward(versions) {
-		loss, source := detect.Loss{Since: p.Since, Until: later.Since, Outline: len(p.Source) == 0, Unsure: next.Version > p.Version+1}, p.Source
+		loss, source := detect.Loss{Since: p.Since, Until: later.Since, Outline: len(p.Source) == 0, Unsure: next.Previous() > p.Version}, p.Source
 		if p.Version == 1 {
 			loss.Since = math.MinInt64
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -79,6 +80,13 @@ func TestARuleThatOnlyALostVersionHadGetsAGap(t *testing.T) {
 	}
 }
 
+func TestAHugeVersionsTimeIsJudgedAfterARestore(t *testing.T) {
+	bug := knownbug.Open(t, "restored-shard-skips-rules")
+	if got := spansAfterMissing(t, []missed{{date: 1, bytes: 2 << 20}, {date: 2}}); got["2"] != [2]int64{1, 2} {
+		bug.Shows("the rules' verdicts span %v", got)
+	}
+}
+
 func TestEachKindOfRuleInALostVersionGetsAGap(t *testing.T) {
 	restored, newer := newMember(t), newMember(t)
 	twoTowers(newer)
@@ -102,6 +110,27 @@ func TestEachKindOfRuleInALostVersionGetsAGap(t *testing.T) {
 	})
 	if want := "[near/via/*[a b] near/via/*[b c] two/via/*[x y] wide/via/*[x y]]"; fmt.Sprint(got) != want {
 		t.Errorf("the gaps are %v, not %s", got, want)
+	}
+}
+
+func TestNumbersThatAVersionLeftOutAreNoLostVersions(t *testing.T) {
+	for archived, want := range map[bool]string{false: "map[1:[0 2] 12:[2 3]]", true: "map[1:[0 1] 12:[2 3] 2:[1 2]]"} {
+		late, control := newMember(t), newMember(t)
+		twoTowers(control)
+		n := twoTowers(late)
+		origin, own, next := n.now, n.rules(2), n.rules(12)
+		own.From, next.From, next.Leap = origin+1e9, origin+2e9, 10
+		if control.changeTo(next); archived {
+			late.changeTo(own)
+			if !late.propose(func(b *entry.Builder) { b.Rules(next) }).Stale {
+				t.Error("a proposal has won against a change that came first")
+			}
+		}
+		late.catchUpWith(control.Rules())
+		n.run(3900*time.Millisecond, late)
+		if got := late.spans(origin); fmt.Sprint(got) != want {
+			t.Errorf("the rules' verdicts span %v, not %s", got, want)
+		}
 	}
 }
 

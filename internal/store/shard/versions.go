@@ -75,7 +75,7 @@ func (r *Rules) Next(version uint64) (next entry.Rules, ok bool) {
 	}
 	all := r.all()
 	i := slices.IndexFunc(all, func(p Past) bool { return p.Version > version })
-	if next = all[i].Rules; next.Version > version+1 || len(next.Source) == 0 {
+	if next = all[i].Rules; next.Previous() > version || len(next.Source) == 0 {
 		next = afterLost(all, i, version)
 	}
 	next.Placement, next.Final, next.Superseded = r.Placement, true, next.Version < r.Version
@@ -87,7 +87,7 @@ func afterLost(all []Past, i int, has uint64) entry.Rules {
 	// Without a date, it is all the time that the shard has yet to decide.
 	var from int64
 	switch first := all[i]; {
-	case first.Version > has+1:
+	case first.Previous() > has:
 	case !first.Replaces:
 		from = math.MaxInt64
 	case i > 0 && all[i-1].Version == has:
@@ -96,7 +96,7 @@ func afterLost(all []Past, i int, has uint64) entry.Rules {
 	var outlines []byte
 	for ; i < len(all)-1; i++ {
 		p, after := all[i], all[i+1]
-		follows := after.Version == p.Version+1
+		follows := after.Previous() == p.Version
 		if follows && after.Replaces {
 			continue
 		}
@@ -155,7 +155,7 @@ func (r *Rules) Delayed(time int64, delays Delays) (Past, bool) {
 		if !late {
 			since = p.From
 		}
-		if replaced := after.Replaces && after.Version == p.Version+1; !replaced && (since <= time || p.Version == 1) {
+		if replaced := after.Replaces && after.Previous() == p.Version; !replaced && (since <= time || p.Version == 1) {
 			return p, true
 		}
 		after = p

@@ -8,6 +8,8 @@ type Decision struct {
 	Request uint64
 	// KeepFrom is the oldest version that some shard may have yet to take.
 	KeepFrom uint64
+	// Leap counts the numbers just before its own that were left out, since a shard that had not answered may have them.
+	Leap uint64
 	// Floor is how far the shards had decided. No later version has an earlier date.
 	Floor int64
 	// Final says that the control shard has taken the version. Until then it is a proposal,
@@ -31,7 +33,11 @@ const (
 	flagReplaces
 	flagSuperseded
 	flagSkips
+	flagLeaps
 )
+
+// Previous returns the version that the control shard had before this one.
+func (r *Rules) Previous() uint64 { return r.Version - r.Leap - 1 }
 
 // Hold stops the judging until the given version of the rules has come, so that its date can
 // be later than all that the shard decides.
@@ -55,10 +61,13 @@ func (b *Builder) Reading(r Reading) {
 // Append appends the form that ReadDecision reads.
 func (d Decision) Append(b []byte) []byte {
 	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces) |
-		varint.Bit(d.Superseded, flagSuperseded) | varint.Bit(d.Skips, flagSkips)
+		varint.Bit(d.Superseded, flagSuperseded) | varint.Bit(d.Skips, flagSkips) | varint.Bit(d.Leap > 0, flagLeaps)
 	b = varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
 	if d.Skips {
 		b = varint.AppendBytes(varint.AppendInts(b, d.SkipsFrom), d.Outlines)
+	}
+	if d.Leap > 0 {
+		b = varint.AppendUints(b, d.Leap)
 	}
 	return b
 }
@@ -72,6 +81,9 @@ func ReadDecision(r *varint.Reader) Decision {
 	}
 	if d.Skips {
 		d.SkipsFrom, d.Outlines = r.Int(), r.Text()
+	}
+	if flags&flagLeaps != 0 {
+		d.Leap = r.Uint()
 	}
 	return d
 }
