@@ -68,11 +68,11 @@ func (ps *pleas) get(process string) (p plea, now time.Duration, made bool) {
 	return p, ps.now, made
 }
 
-// granted reports whether a process may overdraw the budget for another shard's sake, and where it stood at the last plea.
-// The shard's own laggards have the first turn, since they may free it for all.
-func (ps *pleas) granted(process string) (turn Next, granted bool) {
+// turnOf returns where a process stood at the last plea, if one was made. It may save its next frame at once, or both shards would
+// stand still while backlogs grow. It is granted more only after the shard's own laggards, since they may free that for all.
+func (ps *pleas) turnOf(process string) (turn Next, made, granted bool) {
 	p, now, made := ps.get(process)
-	return Next{p.incarnation, p.nextSeq}, made && now-p.first >= fullSilence
+	return Next{p.incarnation, p.nextSeq}, made, made && now-p.first >= fullSilence
 }
 
 // knock begins a process's turn again, since a node that had missed the first pleas has refused it.

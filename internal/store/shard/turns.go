@@ -32,8 +32,8 @@ func (m *Machine) Takes(f *event.Frame) bool {
 			return true
 		}
 	}
-	turn, granted := m.pleas.granted(f.Process)
-	return granted && (offered.reaches(turn) || !m.gauges.overdrawn.Load())
+	turn, made, granted := m.pleas.turnOf(f.Process)
+	return made && offered.reaches(turn) || granted && !m.gauges.overdrawn.Load()
 }
 
 func (m *Machine) continuesSealed(f *event.Frame) (sealed bool) {

@@ -132,6 +132,19 @@ func TestAnOverdrawnHomeGivesATurnToAProcessThatIsPleadedFor(t *testing.T) {
 	}
 }
 
+// Two full shards would otherwise both stand still, for long enough that the backlogs fill them again.
+func TestTheFirstPleaGivesATurn(t *testing.T) {
+	t.Parallel()
+	c, s := fullHome(t, 0)
+	plea := Inquiry{[]entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11, For: time.Minute}}, map[string]bool{s.Process: true}}
+	if _, err := Answer(t.Context(), c.home, plea); err != nil {
+		t.Fatal(err)
+	}
+	if next, later := c.home.Machine.Takes(frame(s, 11, 20)), c.home.Machine.Takes(frame(s, 21, 30)); !next || later {
+		t.Errorf("its next frame is taken: %t, and the one after: %t", next, later)
+	}
+}
+
 func TestARefusalEndsTheSendersSilence(t *testing.T) {
 	t.Parallel()
 	const silence = 10 * time.Second
