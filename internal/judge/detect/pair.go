@@ -185,10 +185,10 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	case reason == verdict.None:
 		p.cover(h, &p.current, c.agreement == track.Confirmed, to)
 	case c.next[other].OK():
-		p.coverInDoubt(h, reason, to)
+		p.coverCell(h, c, reason, to)
 	default:
 		// What a process that was given up on may later say of this moment is not heard.
-		p.coverInDoubt(h, reason, to+1)
+		p.coverCell(h, c, reason, to+1)
 	}
 	if e.Label() >= p.until {
 		h.turn.retires = true

@@ -45,6 +45,19 @@ func (p *pair) doubt(c *cursor) verdict.Reason {
 	return verdict.None
 }
 
+// coverCell publishes the next cell's doubt up to a label. What only looks like skew, since a backlog was moved past, is a gap.
+func (p *pair) coverCell(h *hand, c *cursor, reason verdict.Reason, to int64) {
+	if reason == verdict.Skew && c.agreement != track.Skewed && p.disputes == nil && !p.blames(c, 0) && !p.blames(c, 1) {
+		p.cover(h, &unjudged, false, min(to, p.until))
+	} else {
+		p.coverInDoubt(h, reason, to)
+	}
+}
+
+func (p *pair) blames(c *cursor, s int) bool {
+	return blames(c.prev[s], track.Bad) || blames(c.next[s], track.Bad|track.Stepped) || p.arrivesEarly(c, s)
+}
+
 func (p *pair) arrivesEarly(c *cursor, s int) bool {
 	return c.next[s].OK() && arrivesEarly(c.next[s], p.track[1-s], p.rule.epsilon)
 }
@@ -57,7 +70,7 @@ func (p *pair) watchWindow(h *hand, c *cursor, skewed, covering bool) {
 	if p.window, p.current = skewed, (condition{}); skewed {
 		// A step may take no label time at all, and must still be seen.
 		if covering {
-			p.coverInDoubt(h, verdict.Skew, p.at+1)
+			p.coverCell(h, c, verdict.Skew, p.at+1)
 		}
 		return
 	}

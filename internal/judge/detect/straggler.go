@@ -5,10 +5,24 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // A process that keeps sending is never given up on. If its clock stands or runs far behind, it
 // holds its predicates back for good, and with them all that the shard has saved since.
+
+// unjudged is the condition of a backlog that was moved past. Its labels are not its time, so it is swept as a skew window is.
+var unjudged = condition{status: verdict.Uncertain, reason: verdict.Gap, message: "the shard could not keep its history until a backlog was judged"}
+
+// isWindow reports whether the time is one in which labels decide nothing.
+func (c *condition) isWindow() bool {
+	return c.reason == verdict.Skew || c.reason == verdict.Gap && *c == unjudged
+}
+
+// blames reports whether an event has some of the flags for the sake of its clock.
+func blames(e track.At, flags track.Flags) bool {
+	return e.OK() && e.Has(flags) && !e.Has(track.Unjudged)
+}
 
 // Lag is where a laggard stands against an event that it keeps from expiring.
 type Lag struct {
@@ -47,21 +61,22 @@ func (d *Detector) clearance(t *track.Track) (most int64) {
 // MovePast stops waiting for what a laggard has to say of the time up to a process's newest event.
 // Its predicates are uncertain until its clock has got that far. It is never moved past the time at
 // which its own events arrive, since the clock that is wrong is then the other's.
-func (d *Detector) MovePast(laggard string, process uint32, pos uint64) {
-	d.lift(laggard, process, pos, (*track.Track).Arrived)
+// The reason is skew, unless the laggard is blameless.
+func (d *Detector) MovePast(laggard string, process uint32, pos uint64, blameless bool) {
+	d.lift(laggard, process, pos, blameless, (*track.Track).Arrived)
 }
 
 // ForcePast is MovePast whoever's clock is wrong, if any is, for a shard that has no room left for the laggard's events.
-func (d *Detector) ForcePast(laggard string, process uint32, pos uint64) {
-	d.lift(laggard, process, pos, func(*track.Track) int64 { return event.MaxTime })
+func (d *Detector) ForcePast(laggard string, process uint32, pos uint64, blameless bool) {
+	d.lift(laggard, process, pos, blameless, func(*track.Track) int64 { return event.MaxTime })
 }
 
-func (d *Detector) lift(laggard string, process uint32, pos uint64, limit func(*track.Track) int64) {
+func (d *Detector) lift(laggard string, process uint32, pos uint64, blameless bool, limit func(*track.Track) int64) {
 	if t := d.store.Lookup(laggard); t != nil && !absent(t) {
 		_ = d.store.Guard(func() {
 			d.abandonRelay(t)
 			if to := min(d.labelAt(process, math.MaxUint64)+d.clearance(t), limit(t)); to > d.labelAt(process, pos) {
-				t.Lift(to)
+				t.Lift(to, blameless)
 			}
 		})
 	}

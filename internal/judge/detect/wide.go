@@ -271,11 +271,13 @@ func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
 		background, w.current = doubt, condition{}
 	}
 	// A gap of a member that has left ends with no opening, and a witness may outlast it.
-	defer func() { w.resumed = w.resumed || w.roster != nil && doubt.reason == verdict.Gap && w.moment == end }()
+	defer func() {
+		w.resumed = w.resumed || w.roster != nil && doubt.reason == verdict.Gap && !doubt.isWindow() && w.moment == end
+	}()
 	slack := w.slack.highest(w.moment, end)
 	measured := slack <= w.rule.epsilon/2
 	// Past a member's end no doubt is published, so a witness after it would only be repeated.
-	if doubt.reason == verdict.Skew || w.window && w.moment > covered {
+	if doubt.isWindow() || w.window && w.moment > covered {
 		w.window, w.moment = true, end
 		w.cover(h, background, false, min(end, covered))
 		return true

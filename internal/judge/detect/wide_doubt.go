@@ -14,6 +14,8 @@ const (
 	doubtError  = 0
 	doubtGap    = maxMessages
 	doubtSkew   = maxMessages + 1
+	// doubtUnjudged is above the others, since checkpoints hold their heights.
+	doubtUnjudged = maxMessages + 2
 )
 
 // noteClock records that e's clock counts from one label up to another.
@@ -60,7 +62,11 @@ func (w *wide) noteDoubts(prev, e track.At) {
 	from, to := prev.Label(), e.Label()
 	switch {
 	case prev.Has(track.Bad) || e.Has(track.Bad|track.Stepped):
-		w.doubts.raise(from, max(to, from+1), doubtSkew)
+		doubt := int64(doubtUnjudged)
+		if blames(prev, track.Bad) || blames(e, track.Bad|track.Stepped) {
+			doubt = doubtSkew
+		}
+		w.doubts.raise(from, max(to, from+1), doubt)
 	case prev.Has(track.Unknown) || e.Has(track.Break):
 		w.doubts.raise(from, to, doubtGap)
 	case prev.Class(&w.rule.matcher) == wild:
@@ -96,6 +102,8 @@ func (w *wide) doubtAt(t, limit int64) (condition, int64) {
 	switch {
 	case skewed || doubt == doubtSkew:
 		return uncertain(verdict.Skew), limit
+	case doubt == doubtUnjudged:
+		return unjudged, limit
 	case doubt == doubtGap:
 		return uncertain(verdict.Gap), limit
 	case doubt >= doubtError:

@@ -32,6 +32,8 @@ const (
 	// Dragged says that a message brought an HLC more than epsilon ahead of the reading, which
 	// may end an early chain. A measured SDK is left out: see omitsTimes.
 	Dragged
+	// Unjudged says that the event is Bad or Stepped only because its shard went on without a backlog.
+	Unjudged
 
 	// Odd events need a closer look than their time and state.
 	Odd = Break | Unknown | Bad | Stepped | Dips | Early | Dragged

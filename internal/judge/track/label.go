@@ -17,7 +17,8 @@ type head struct {
 	open        uint16
 	// behind says that the clock went back and has not yet made up the time.
 	// lost says that it is astray, and nothing shows by how much.
-	behind, lost bool
+	// blameless says that it is behind only by a lift that blames no clock.
+	behind, lost, blameless bool
 	// bounded says that some earlier event had clock bounds.
 	bounded bool
 	// latestLabel is the newest label, and high the greatest reading since the
@@ -246,6 +247,7 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 		p.Flags |= Stepped
 	}
 	w.takeLift(t, e.Pos(), raw)
+	w.blameless = w.blameless && w.behind && !w.lost && p.Flags&(Bad|Stepped) == 0
 	back := w.latestLabel - raw
 	if e.Clock().Bounded() && !w.bounded {
 		if w.bounded, w.behind = true, w.behind && back <= rewindStep; back > rewindStep && live {
@@ -258,6 +260,9 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 		p.Flags |= Stepped
 		w.latestLabel, w.behind = raw, false
 	case w.behind:
+		if w.blameless {
+			p.Flags |= Unjudged
+		}
 		if w.behind = back > 0; !w.behind {
 			p.Flags |= Stepped
 		}

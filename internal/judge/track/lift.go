@@ -10,11 +10,14 @@ import (
 type lift struct {
 	pos   uint64
 	label int64
+	// blameless says that the process may well be behind by a backlog, and not by its clock.
+	blameless bool
 }
 
 func (l *lift) visit(c *serial.Codec) {
 	serial.Ints(c, &l.pos)
 	serial.Ints(c, &l.label)
+	c.Bools(&l.blameless)
 }
 
 // Arrived returns the cluster's time at which the newest frame reached a node, or 0 if its bounds say more.
@@ -22,9 +25,9 @@ func (t *Track) Arrived() int64 { return t.At(t.count - 1).Clock().arrived }
 
 // Lift puts the events to come no earlier than a label. Until the clock has got that far
 // they count as read on a clock that went back, so nothing is decided by them.
-func (t *Track) Lift(label int64) {
+func (t *Track) Lift(label int64, blameless bool) {
 	t.dropLift()
-	t.lifts = append(t.lifts, lift{t.count, label})
+	t.lifts = append(t.lifts, lift{t.count, label, blameless})
 }
 
 // dropLift withdraws the lift of the next event.
@@ -40,6 +43,9 @@ func (w *writer) takeLift(t *Track, pos uint64, raw int64) {
 			l.label = min(l.label, w.refRead+w.wall)
 		}
 		if l.pos == pos && raw < l.label {
+			if !w.behind {
+				w.blameless = l.blameless
+			}
 			w.latestLabel, w.behind = max(w.latestLabel, l.label), true
 		}
 	}

@@ -60,7 +60,7 @@ func (w *writer) restartAt(c *Chunk, f *event.Frame, foreign []byte) error {
 	w.belief, w.lost = old.belief, old.lost
 	if old.begun {
 		w.begun, w.latestLabel, w.high, w.behind = true, old.latestLabel, old.high, old.behind
-		w.bounded = old.bounded
+		w.bounded, w.blameless = old.bounded, old.blameless
 	}
 	w.restart, w.inherit = true, w.known
 	c.carry.base = ^uint64(0) - 1
@@ -99,7 +99,7 @@ func (w *writer) readMemo(c *Chunk, memo []byte) error {
 }
 
 func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
-	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale)
+	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale, &w.blameless)
 	serial.Ints(c, &chunk.base, &w.hlc.C, &w.ref, &w.coarseRounds, &w.coarseFrom)
 	serial.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
 	if w.stepped != 0 && !c.Since(memoVersion) {

@@ -227,7 +227,7 @@ func (m *Machine) press(in obstacle, age time.Duration, overdue bool) {
 		info, _ := m.detector.Process(name)
 		favoured[name] = Next{info.Incarnation, info.NextSeq}
 		if spent {
-			m.detector.ForcePast(name, in.process, in.pos)
+			m.detector.ForcePast(name, in.process, in.pos, true)
 		}
 	}
 	if m.filled(sealAt) {

@@ -47,7 +47,8 @@ func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
 		sends := lag.Events != s.latest
 		s.latest = lag.Events
 		if watched := r.now - s.at; patience > 0 && sends && watched >= watch && straggles(lag.Left, lag.Label-s.label, watched, patience) {
-			movePast(name, o.process, o.pos)
+			// One that is catching up has a backlog, and the pace of one in a full shard is the shard's doing.
+			movePast(name, o.process, o.pos, m.filled(steps) || lag.Label-s.label > int64(watched+watched/8))
 		} else {
 			r.sightings = append(r.sightings, s)
 		}

@@ -183,6 +183,42 @@ func TestABacklogThatFitsIsJudgedInAnOverdrawnShard(t *testing.T) {
 	}
 }
 
+func TestABacklogThatIsPassedOverIsAGapAndNoSkew(t *testing.T) {
+	for kind, test := range map[string]struct {
+		rule   string
+		others []string
+	}{
+		"pair":  {bothHold, []string{"b"}},
+		"all":   {`over: all, processes: ["a*", "p*"], size: 3, when: p.x == 1`, numbered("p", 2)},
+		"group": {`over: pairs, processes: ["a*", "p*"], when: a.x == 1 && b.x == 1`, numbered("p", 18)},
+	} {
+		for _, measured := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, ", measured: ", measured), func(t *testing.T) {
+				t.Parallel()
+				m := newMember(t)
+				s := overdraw(t, test.rule, measured, test.others, m)
+				s.retry(test.others, 500)
+				m.checkpoint()
+				m.restart()
+				for _, process := range append(test.others, "a") {
+					for end := s.seqs["a"] + 2000; s.seqs[process] < end; {
+						s.save(s.frame(process, 1))
+					}
+				}
+				for s.tick(time.Second); m.Backlog(); {
+					s.tick(time.Millisecond)
+				}
+				gaps := m.told(func(v *verdict.Verdict) bool {
+					return v.Reason == verdict.Gap && strings.Contains(v.Message, "backlog")
+				})
+				if doubts := m.told(inDoubt); len(gaps) == 0 || len(doubts) != len(gaps) {
+					t.Errorf("%d of %d doubts are gaps: %q", len(gaps), len(doubts), doubts[:min(len(doubts), 5)])
+				}
+			})
+		}
+	}
+}
+
 func TestABacklogLargerThanTheBudgetIsJudged(t *testing.T) {
 	t.Parallel()
 	bug, m := knownbug.Open(t, "backlog-outgrows-budget"), newMember(t)
