@@ -42,17 +42,38 @@ It now drops that (`TestAGroupThatHadNoVerdictBeforeASetbackIsNotDoubtedWhenTheT
 
 3,000 random stories of three members then showed two more faults. A member that closed between two setbacks kept its seat (`TestAMemberThatClosedBetweenTwoSetbacksKeepsNoSeat`).
 And a member that returned made the search follow the same setback again, which cut off others that had closed since, so a part of the group was reported (`TestAMemberThatClosesAfterASetbackKeepsItsSeatUntilThen`).
-Stories with a missed or wrong report fell from 301 to 157, and none that had been right went wrong. Not all of the rest were traced. Most are of the first two kinds below; in some, a step of 3 s left 2 s `uncertain`.
+Stories with a missed or wrong report fell from 301 to 157, and none that had been right went wrong. Not all of the rest were traced.
 
-A search that has yet to begin drops its old doubt only once for each setback. At first it read all its members' events again at every turn in which doubt remained, and `TestExtremeInputNeitherStopsNorPartsReplicas` did not end.
+A search drops its old doubt only once for each fall of a member. At first it read all its members' events again at every turn in which doubt remained, and `TestExtremeInputNeitherStopsNorPartsReplicas` did not end.
+
+**A member that returned within 1 s before the date of its close** showed no fall, so it joined late, and the others were reported without it as `possible`.
+The size of a fall now counts the time that the process was away, by a reference that both events share, or else by its own clock (`track.SetBackBetween`).
+See `TestAMemberThatReturnsAsASetbackCatchesUpWithItsCloseJoinsAtOnce`.
+
+**A group of only new names** had no member that showed the fall, and so no verdicts. A frame is now compared with the last events of fellow members that have left, and a newcomer's with those of one that is quiet (`detect/setback_fellows.go`).
+If it happened later and arrived earlier, both are given the setback. Restarted nodes share no reference, so the senders' clocks give the time between them.
+The order must then be proved too: the frame answers a later acknowledgement, or is a copy that a later roll call lacked.
+See `TestAGroupOfOnlyNewNamesIsJudgedAfterASetback`, `TestNewNamesAreJudgedInTimeThatWasDecidedForOthersBeforeASetback` and `TestFramesThatWereHeldUpShowNoSetback`.
+
+**Two setbacks within seconds** left an `all` rule without its violations. A search told setbacks apart by their dates, and one that had decided nothing since the first did not go back.
+Each member now notes which of its falls the search has absorbed (`detect/setback_search.go`). A search over a pattern also waits for a member whose newest event is from before the fall.
+See `TestAGroupIsJudgedAfterTwoSetbacksWithinSeconds` and `TestAMemberThatIsQuietAtASetbackKeepsItsSeat`.
+
+**A pair whose member returned just before the step** waited for the date of that return, unless a frame of its own shard moved the dates. It now starts at the fall (`TestAPairIsJudgedIfOneReturnedJustBeforeASetback`).
+A first version also moved pairs of which one had joined since, and those reported each violation twice.
+
+The first three showed on real nodes, and no longer do. Of 4,000 random stories with prompt members, those with a false report fell from 55 to 0, and those with a miss from 278 to 4.
+Those four are pairs whose two falls end on the same nanosecond. With members that are quiet for seconds, the counts fell from 136 to 0 and from 233 to 5.
+With frames that are saved late, misses fell from 821 of 8,000 stories to about 115. Four of those stories gained one miss, repeat or false `possible`, each after two steps.
+Stories with no setback gave the same verdicts as before.
 
 ## Still open
 
-**A member that returns within 1 s before the date of its close** shows no fall, so its labels wait, and it joins late. The others are reported without it meanwhile, in those stories never as `proven`.
-`TestAMemberThatReturnsAsASetbackCatchesUpWithItsCloseJoinsAtOnce` is expected to fail. Nothing has been tried.
+**A pair whose member returned just before the step, and whose next frames are saved late,** may get no verdicts until the time catches up. Its start is moved with the dates, and it takes that for having followed the fall.
+The fix above does not reach it, since it has decided a moment by then. `TestAPairIsJudgedIfOneReturnedAndWasHeldUpAtASetback` is expected to fail.
 
-**Two setbacks within seconds** may leave an `all` rule over a pattern without its violations. The likely cause is that a search which has decided nothing since the first does not go back for the second.
-`TestAGroupIsJudgedAfterTwoSetbacksWithinSeconds` is expected to fail. Nothing has been tried.
+**New names show nothing** against members whose events have expired or were not measured. Nor do they if the nodes restarted and the senders' clocks were set back too.
+After such a restart, 1 of 4,000 stories with quiet members still reported a part of a group as `possible`. It was not traced.
 
 **Time that was still to be judged** is `uncertain`. `TestABacklogFromBeforeASetbackIsJudged` is expected to fail. A fix was tried: earlier labels were shifted by the step instead of flattened, and predicates went back as far.
 That found the backlog's violation, but not those of an `all` rule's last 5 s. It also gave a false alarm: a backlog from before a change of rules was judged by the new ones, as `proven`.
@@ -61,9 +82,6 @@ Dates and memberships would all have to shift by just the same amount, and nothi
 **A group with no room for all its pairs**, which takes over 2,000 members, stalls. `TestAGroupWithNoRoomForAllItsPairsIsJudgedAfterASetback` is expected to fail. One of 500 kept up, at about twice the judge's usual work.
 A fix was tried, in which each guest began again at its fall and its pairs stayed quiet. Quiet spans cannot be dated 1 ns apart, so those pairs had none until the time caught up, and no `uncertain` for what was lost.
 With prompt members it found all 359 violations. When one member showed the fall 3 s late, a violation went missing, so it was not kept.
-
-**A group of only new names** has no member that shows the fall. In time that an `all` rule had decided for others, it is `uncertain` or has no verdicts. `TestAGroupOfOnlyNewNamesIsJudgedAfterASetback` is expected to fail.
-Nothing has been tried. A reading could be logged for the end of a search, as it is for a date.
 
 **A pair of one measured and one unmeasured sender.** [The oracle](oracle-weather.md) found that it stops, if it is the step that makes the nodes wrong. The first's labels fall with the cluster's time, and the second's stay its readings,
 so they share no time until the step is made up. `TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair` is expected to fail.

@@ -516,7 +516,6 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	}
 	if c.Since(20) {
 		serial.Ints(c, &w.inherited)
-		serial.Ints(c, &w.forgot)
 		serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
 	}
 	w.sieve.visit(c)
@@ -550,7 +549,9 @@ func (m *member) visit(d *Detector, c *serial.Codec) {
 	if m.optional {
 		m.stint.visit(c)
 	}
-	m.ear.visit(c)
+	if m.ear.visit(c); c.Since(20) {
+		serial.Ints(c, &m.followed)
+	}
 }
 
 func (v *via) visit(d *Detector, c *serial.Codec) {

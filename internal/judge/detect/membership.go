@@ -62,10 +62,11 @@ const mostDepartures = 1 << 18
 func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 	t, is := o.Track, &d.watchersOf(o.Track).presence
 	back := t.Setback()
-	fell := back.From != 0 && back.Pos >= o.Pos
+	fell := back.From != 0 && back.Pos >= o.Pos && showsAt(t, back)
 	if fell {
-		d.noteSetback(is, back)
+		d.noteSetback(t, back)
 	}
+	d.compareWithFellows(o)
 	// A copy's frames may have arrived at any time.
 	if arrived := o.Frame.Measured.Arrived; arrived != 0 && !d.copied(t) {
 		d.followClusterTime(arrived, back, fell)

@@ -115,4 +115,6 @@ func (d *Detector) finished(r *rule, two [2]*track.Track, label int64) bool {
 }
 
 // newestLabel returns that of the last event of a process that has any.
-func newestLabel(t *track.Track) int64 { return t.At(t.After(0) - 1).Label() }
+func newestEvent(t *track.Track) track.At { return t.At(t.After(0) - 1) }
+
+func newestLabel(t *track.Track) int64 { return newestEvent(t).Label() }

@@ -246,7 +246,7 @@ func (d *Detector) enrol(w *wide, t *track.Track, s stint) {
 
 // newMember begins to absorb events at the search's next turn.
 func (d *Detector) newMember(w *wide, t *track.Track, s stint) *member {
-	m := &member{wide: w, track: t, stint: s, absorbed: min(max(t.Seek(0, w.mute), s.first), s.stop), hint: s.first, floor: s.first}
+	m := &member{wide: w, track: t, stint: s, absorbed: min(max(t.Seek(0, w.mute), s.first), s.stop), hint: s.first, floor: s.first, followed: t.Setback().Pos}
 	d.seatMember(m)
 	d.recallContests(&w.predicate, t)
 	return m

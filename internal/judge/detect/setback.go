@@ -20,9 +20,14 @@ func (t *timeline) overtaken(label int64) bool {
 	return t.lastFrom != math.MinInt64 && t.lastFrom-leastSetback > label
 }
 
-// noteSetback moves a process's stints back with its labels. No group has been empty since then.
-func (d *Detector) noteSetback(is *presence, back track.Setback) {
-	is.moveBack(back.To)
+// noteSetback moves a process's stints back with its labels.
+func (d *Detector) noteSetback(t *track.Track, back track.Setback) {
+	d.watchersOf(t).moveBack(back.To)
+	d.rewindGroups(t, back)
+}
+
+// rewindGroups follows a process's setback in the groups that were empty. None has been since then.
+func (d *Detector) rewindGroups(t *track.Track, back track.Setback) {
 	for r, g := range d.openTenures {
 		switch {
 		case g.vacant:
@@ -32,14 +37,15 @@ func (d *Detector) noteSetback(is *presence, back track.Setback) {
 				d.schedule(g.whole)
 			}
 		case r.over == rules.All && g.decided >= back.From-r.reach():
-			d.rewindEmpty(g, back.To)
+			d.rewindEmpty(t, r, g, back.To)
 		}
 	}
 }
 
 // rewindEmpty lets a group that was empty when the time went back be searched from a label on.
-func (d *Detector) rewindEmpty(g *tenure, to int64) {
-	if p := g.whole; p != nil {
+func (d *Detector) rewindEmpty(t *track.Track, r *rule, g *tenure, to int64) {
+	p := g.whole
+	if p != nil {
 		if p.begun || p.parked || p.successor != nil {
 			return
 		}
@@ -48,12 +54,12 @@ func (d *Detector) rewindEmpty(g *tenure, to int64) {
 	}
 	g.decided = to
 	for i := range d.departures {
-		// Those that left before the fall must not seem to be members of the time that is now to come.
-		gone := &d.departures[i]
-		if is := &d.watchersOf(gone.track).presence; gone.until > to+leastSetback && gone.until == is.until && g.matches(gone.track) {
-			is.moveBack(to)
-			gone.until = to
+		if gone := &d.departures[i]; gone.until > to+leastSetback && gone.until == d.watchersOf(gone.track).until && g.matches(gone.track) {
+			d.moveDeparture(gone, to)
 		}
+	}
+	if p != nil {
+		(&admission{Detector: d, track: t}).search(r, g)
 	}
 }
 
@@ -87,40 +93,42 @@ func (d *Detector) repeatedTo(w *wide) int64 {
 	return math.MinInt64
 }
 
+// showsAt reports whether a setback is at an event of the process. One that it shares from a fellow member may be past its last.
+func showsAt(t *track.Track, back track.Setback) bool {
+	e := t.At(back.Pos)
+	return e.OK() && e.Label() == back.To
+}
+
 func latestSetback(tracks []*track.Track) (back track.Setback) {
 	for _, t := range tracks {
 		s := t.Setback()
-		back = track.Setback{From: max(back.From, s.From), To: max(back.To, s.To)}
+		back = track.Setback{From: max(back.From, s.From), To: max(back.To, s.To), Peak: max(back.Peak, s.Peak)}
 	}
 	return back
 }
 
-// setbackOf returns how the cluster's time has gone back since the predicate began, once none of its processes has
-// labels from before that. ahead says that it has decided time which is now still to come.
-func (p *predicate) setbackOf(tracks []*track.Track) (back track.Setback, ahead, ok bool) {
+// setbackOf returns how the cluster's time has gone back since the predicate began. ahead says that it has
+// decided time which is now still to come, and that none of its processes has labels from before the fall.
+func (p *predicate) setbackOf(tracks []*track.Track) (back track.Setback, ahead bool) {
 	if !p.hasDecided() || p.belated() {
-		return back, false, false
+		return back, false
 	}
 	back = latestSetback(tracks)
-	if back.From == 0 || back.From < p.at-p.rule.reach() || back.To == p.since {
-		return back, false, false
+	if back.From == 0 || back.Peak < p.at-p.rule.reach() || slices.ContainsFunc(tracks, absent) {
+		return back, false
 	}
-	newest, fallen := back.To, back.To
+	return back, p.at > p.toCome(back, tracks)
+}
+
+// toCome returns a label that none of the processes has reached since a setback.
+func (p *predicate) toCome(back track.Setback, tracks []*track.Track) int64 {
+	newest := back.To
 	for _, t := range tracks {
-		if absent(t) {
-			return back, false, false
-		}
-		if newest = max(newest, newestLabel(t)); t.Setback().To == back.To {
-			fallen = max(fallen, newestLabel(t))
+		if !absent(t) {
+			newest = max(newest, newestLabel(t))
 		}
 	}
-	margin := p.rule.reach() + leastSetback
-	if p.at > fallen+margin {
-		// It can begin again only by going back, for which it waits until the others have fallen too.
-		ahead = p.at > newest+margin
-		return back, ahead, ahead
-	}
-	return back, false, back.From > newest+margin && p.since < back.To
+	return newest + p.rule.reach() + leastSetback
 }
 
 // goBack publishes the time that can no longer be judged as uncertain, and moves to where judging goes on.
@@ -139,12 +147,18 @@ func (p *predicate) beginAgain(h *hand, back track.Setback) {
 
 // followSetback starts the pair afresh if the cluster's time has gone back under it.
 func (p *pair) followSetback(h *hand) {
-	back, ahead, _ := p.setbackOf(p.track[:])
-	if !ahead || p.task != none || p.held != nil {
+	switch back, ahead := p.setbackOf(p.track[:]); {
+	case p.task != none || p.held != nil:
+		return
+	case ahead && (back.To != p.since || !p.advanced):
+		p.goBack(h, back)
+		p.beginAgain(h, back)
+	case p.startsAtFallenReturn(h):
+		p.at = max(latestSetback(p.track[:]).To, p.rule.since)
+		p.begun, p.from, p.since, p.mute = false, p.at, p.at, p.at
+	default:
 		return
 	}
-	p.goBack(h, back)
-	p.beginAgain(h, back)
 	p.sweep, p.ahead, p.inquiries = sweep{redo: afresh}, nil, nil
 	for s, t := range p.track {
 		p.next[s] = t.Seek(0, p.at)
@@ -152,94 +166,13 @@ func (p *pair) followSetback(h *hand) {
 	}
 }
 
-// followSetback starts the search afresh if the cluster's time has gone back. Even if it had not come
-// so far, its skylines hold what was said of the time that is now still to come.
-func (w *wide) followSetback(h *hand) {
-	if !slices.ContainsFunc(w.members, func(m *member) bool { return m.track.Setback().From > w.at-w.rule.reach() }) {
-		return
+// startsAtFallenReturn reports whether the pair has yet to start at a member's return, which a setback has since moved.
+// If either has joined since the fall, another version judges that time.
+func (p *pair) startsAtFallenReturn(h *hand) bool {
+	joinedSince := func(t *track.Track) bool { return h.watchers[t.Index].first >= t.Setback().Pos }
+	if p.hasDecided() || p.belated() || p.mute <= p.rule.since || slices.ContainsFunc(p.track[:], joinedSince) {
+		return false
 	}
-	back, ahead, ok := w.setbackOf(w.staying())
-	if !ok || !ahead && !w.spansSetback(w.since) {
-		return
-	}
-	if ahead {
-		if w.goBack(h, back); w.roster != nil {
-			w.roster.left = noBoundary
-		}
-	}
-	w.beginAgain(h, back)
-	w.moment = w.at
-	w.absorbAgain(back, w.at)
-	// Its members may have changed.
-	h.turn.more = true
-}
-
-// forgetSetBackTime makes a search that has yet to begin drop what was said of the time that is now still to come.
-func (w *wide) forgetSetBackTime() {
-	if w.begun || w.belated() || !w.spansSetback(math.MinInt64) {
-		return
-	}
-	back := latestSetback(w.staying())
-	if toCome := w.toCome(back); back.From != w.forgot && back.From > toCome && w.slack.highest(toCome, back.From) != ground {
-		// It then follows that setback no more.
-		w.since = max(w.since, back.To)
-		w.absorbAgain(back, w.mute)
-		w.forgot = back.From
-	}
-}
-
-func (w *wide) staying() (tracks []*track.Track) {
-	for m := range w.everyone {
-		if !m.left() {
-			tracks = append(tracks, m.track)
-		}
-	}
-	return tracks
-}
-
-// toCome returns a label that none of the staying members has reached since a setback.
-func (w *wide) toCome(back track.Setback) int64 {
-	newest := back.To
-	for _, t := range slices.DeleteFunc(w.staying(), absent) {
-		newest = max(newest, newestLabel(t))
-	}
-	return newest + w.rule.reach() + leastSetback
-}
-
-// spansSetback reports whether a stint has labels that fell, but not as far as the given one.
-// A process that returns shows a fall which the search may have followed long before, and then has no such stint.
-func (w *wide) spansSetback(after int64) bool {
-	for m := range w.everyone {
-		if own := m.track.Setback(); m.first < own.Pos && after < own.To && own.To < m.until {
-			return true
-		}
-	}
-	return false
-}
-
-// absorbAgain sums up the members' events from a label on, as a setback has left them.
-func (w *wide) absorbAgain(back track.Setback, from int64) {
-	toCome := w.toCome(back)
-	*w = wide{predicate: w.predicate, members: w.members, roster: w.roster, moment: w.moment, waivedTo: min(w.waivedTo, from)}
-	for m := range w.everyone {
-		s := m.stint
-		if m.optional {
-			s.since = min(s.since, m.labelAt(s.first))
-		}
-		if s.until > back.To && m.leftBefore(back, toCome) {
-			// It left before the time went back, and its later events say nothing of the time to come.
-			s.since, s.until, s.stop = min(s.since, back.To), back.To, min(max(m.track.Seek(0, back.To), s.first), s.stop)
-		}
-		*m = member{wide: w, track: m.track, stint: s, optional: m.optional, hint: s.first, floor: s.first}
-		m.absorbed = min(max(m.track.Seek(0, from), s.first), s.stop)
-		m.absorb()
-	}
-}
-
-// leftBefore reports whether the member's stint ended before a setback. Its process may have shown that in a later run.
-func (m *member) leftBefore(back track.Setback, toCome int64) bool {
-	own := m.track.Setback()
-	// The last that it showed may be an earlier one, which ended above this.
-	missed := own.To < back.To-leastSetback || own.To > back.To+leastSetback && m.until > toCome
-	return m.left() && (missed || m.stop <= own.Pos)
+	back := latestSetback(p.track[:])
+	return p.toCome(back, p.track[:]) < p.mute && p.mute <= back.Peak
 }

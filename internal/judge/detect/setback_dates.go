@@ -57,7 +57,10 @@ func (d *Detector) moveDates(reached, to, now int64) int64 {
 	for p := range d.live {
 		// The others go back by themselves.
 		if !p.parked && p.decidedTo() < to && !p.belated() {
-			move(&p.since)
+			if !p.begun || !p.open() {
+				// A search that has begun would seem to have decided something.
+				move(&p.since)
+			}
 			move(&p.mute)
 			p.giveWay(track.Setback{From: reached, To: to})
 		}

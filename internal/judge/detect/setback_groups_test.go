@@ -2,11 +2,13 @@ package detect_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // crowdClashes counts the violations of a large group whose last two members clash at 20 s.
@@ -97,7 +99,41 @@ func TestNewcomersAndAMemberThatReturnsAfterASetbackAreReportedOnce(t *testing.T
 
 func TestAGroupOfOnlyNewNamesIsJudgedAfterASetback(t *testing.T) {
 	t.Parallel()
-	if bug := knownbug.Open(t, "cluster-time-goes-back"); violations(succession{step: 9000, closes: 7000}.play(t)) == 0 {
-		bug.Shows("the violation is not reported")
+	for _, s := range []succession{{step: 9000, closes: 7000}, {step: hour, closes: 7000}, {step: hour, closes: 1000}} {
+		r, spans := s.play(t), 0
+		for _, v := range r.verdicts {
+			if v.Rule == "clash" && v.Status == verdict.Clear && slices.Contains(v.Processes, "d") {
+				spans++
+			}
+		}
+		if violations(r) != 1 || spans == 0 {
+			t.Errorf("%+v:\n%s", s, r.transcript())
+		}
+	}
+}
+
+// b's frames reach a node while a is there, but are saved only after a has closed.
+func TestFramesThatWereHeldUpShowNoSetback(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		fast   int64
+		ref    uint64
+		copied bool
+	}{{0, 7, false}, {hour, 7, false}, {0, 8, false}, {hour, 8, false}, {hour, 7, true}, {hour, 8, true}} {
+		r := newRig(t, setbackRules["open"])
+		r.config.Copied = func(string) bool { return c.copied }
+		r.send("a", 0, ch(1), voice{back: always(100)}.event(0, 0, 0))
+		r.send("a", 9000, voice{back: always(100)}.event(9000, 0, 0), ends)
+		r.pass(6 * time.Second)
+		for at := int64(2000); at <= 5000; at += 1000 {
+			r.send("b", at, ch(7), voice{fast: always(c.fast * 1000), back: always(100)}.event(at, at, 0), func(ev *event.Event) {
+				if ev.Measured.Bounds[0].Ref = c.ref; !c.copied {
+					ev.Measured.Acked = 0
+				}
+			})
+		}
+		if r.pass(6 * time.Second); violations(r) != 0 {
+			t.Errorf("%+v: b is reported alone:\n%s", c, r.transcript())
+		}
 	}
 }

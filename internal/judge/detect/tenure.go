@@ -143,7 +143,7 @@ func (d *Detector) admit(t *track.Track) (missed []arrear) {
 		case matches && g.vacant && g.whole == nil:
 			vacancies = append(vacancies, a.fill(r, g))
 		case r.over == rules.All && g.whole == nil && g.group.Includes(t.Name):
-			g.whole = a.insert(identity{rule: r.name}, max(g.since, g.decided), g.until, func(from int64) *predicate { return d.createOpen(r, g, from) })
+			a.search(r, g)
 		case matches && r.over == rules.All:
 			d.enrol(g.whole.body.(*wide), t, a.stint)
 		case matches && a.joinsQuietly(r, g):
@@ -158,6 +158,11 @@ func (d *Detector) admit(t *track.Track) (missed []arrear) {
 	}
 	inTurn(vacancies)
 	return a.missed
+}
+
+// search starts that of an `all` rule's group, for the time that is not decided.
+func (a *admission) search(r *rule, g *tenure) {
+	g.whole = a.insert(identity{rule: r.name}, max(g.since, g.decided), g.until, func(from int64) *predicate { return a.createOpen(r, g, from) })
 }
 
 func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {

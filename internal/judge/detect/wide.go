@@ -27,8 +27,6 @@ type wide struct {
 	sightings []sighting
 	// waivedTo is the end of the gap of the members that were given up on, or that were unseen.
 	waivedTo int64
-	// forgot is the From of the last setback whose time it has dropped before it began.
-	forgot int64
 	// blocker is the member that last ruled a moment out.
 	blocker int
 	// window says that the time before moment was skewed, and afresh that a
@@ -217,7 +215,9 @@ func (w *wide) run(h *hand) bool {
 	if w.retrial != nil && !w.readBack(h) {
 		return true
 	}
-	w.forgetSetBackTime()
+	if !w.followSetback(h) {
+		return false
+	}
 	for m := range w.everyone {
 		if !m.begun {
 			m.absorb()

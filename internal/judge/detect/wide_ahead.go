@@ -36,7 +36,6 @@ func (m *member) waive(h *hand, known, covered int64) {
 // comeBack searches again from the end of a member that has returned. Time in which any
 // member was given up on stays a gap, and only a witness that outlasts it counts.
 func (w *wide) comeBack(h *hand) {
-	w.followSetback(h)
 	back, floor, outlasts := w.moment, max(w.mute, w.waivedTo), false
 	for _, m := range w.members {
 		if m.ended != 0 && m.absorbed > m.ended {

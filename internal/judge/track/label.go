@@ -256,7 +256,7 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 		}
 	}
 	switch {
-	case w.setsBack(e, raw, live):
+	case w.setsBack(e, raw, epsilon, live):
 		p.Flags |= Stepped
 		w.latestLabel, w.behind = raw, false
 	case w.behind:

@@ -14,10 +14,12 @@ import (
 type Setback struct {
 	From, To int64
 	Pos      uint64
+	// Peak is the highest From so far. A predicate may have had no chance to follow an earlier fall.
+	Peak int64
 }
 
 func (s *Setback) visit(c *serial.Codec) {
-	serial.Ints(c, &s.From, &s.To)
+	serial.Ints(c, &s.From, &s.To, &s.Peak)
 	serial.Ints(c, &s.Pos)
 }
 
@@ -26,20 +28,69 @@ func (t *Track) Setback() Setback { return t.setback }
 
 // setsBack reports whether the cluster's time went back just before e, to label raw. The events
 // that lie after that in time are then all moved to it, and decide nothing more.
-func (w *writer) setsBack(e At, raw int64, live bool) bool {
+func (w *writer) setsBack(e At, raw, epsilon int64, live bool) bool {
 	t, pos := e.Track(), e.Pos()
-	if w.latestLabel-raw <= rewindStep {
+	if w.latestLabel-raw <= min(epsilon, rewindStep) {
 		return false
 	}
 	if !live {
 		return slices.ContainsFunc(t.marks, func(m mark) bool { return m.caps && m.to == pos })
 	}
-	shown := w.measured && w.bounded && w.latestLabel-(w.refRead+w.wall) > rewindStep
-	if !shown && !w.leftPlace {
+	if !w.showsSetback(e, raw) {
 		return false
 	}
 	t.amend(mark{to: pos, bad: true, flat: true, caps: true, label: raw})
 	t.leaps = slices.DeleteFunc(t.leaps, func(l leap) bool { return l.to > raw })
-	t.setback = Setback{w.latestLabel, raw, pos}
+	t.NoteSetback(Setback{From: w.latestLabel, To: raw, Pos: pos})
 	return true
+}
+
+// showsSetback reports whether the fall of e's label to raw is the cluster's, and is too long to wait out.
+func (w *writer) showsSetback(e At, raw int64) bool {
+	t, arrived := e.Track(), w.refRead+w.wall
+	measured := w.measured && w.bounded
+	if w.latestLabel-raw > rewindStep && (w.leftPlace || measured && w.latestLabel-arrived > rewindStep) {
+		return true
+	}
+	// The time may have made up most of its fall while the process was away.
+	return measured && e.Pos() == t.count && SetBackBetween(t.At(t.count-1), e, arrived)
+}
+
+// SetBackBetween reports whether the cluster's time fell after one measured event, and was still short of that
+// when a later one arrived. Unless they share a reference, it takes their own clocks' word for the time between them.
+func SetBackBetween(before, after At, arrived int64) bool {
+	if !before.OK() || !before.Clock().Measured() || before.Clock().Carried {
+		return false
+	}
+	short := clampOffset(before.Point().Time - before.Clock().Spread.Hi - arrived)
+	passed, _ := Passed(before, after)
+	return short > 0 && passed > 0 && short+passed > rewindStep
+}
+
+// Passed returns about how long after one event another happened, and whether a reference shows that.
+func Passed(before, after At) (passed int64, measured bool) {
+	if !before.OK() || !after.OK() {
+		return 0, false
+	}
+	read := clampOffset(after.Point().Time - before.Point().Time)
+	passed = read
+	for _, a := range after.Clock().Measurements() {
+		for _, b := range before.Clock().Measurements() {
+			if shown := clampOffset(read - clampOffset(a.Lo-b.Lo)); a.Ref == b.Ref && (!measured || shown < passed) {
+				passed, measured = shown, true
+			}
+		}
+	}
+	return passed, measured
+}
+
+// NoteSetback gives the process a setback, which it may show only against another's labels. It moves none of its own.
+func (t *Track) NoteSetback(back Setback) {
+	back.Peak = max(t.setback.Peak, back.From)
+	t.setback = back
+}
+
+// SavedAfter reports whether an event is known to have been saved after all of another process's.
+func (t *Track) SavedAfter(pos uint64, other *Track) bool {
+	return t.SavedAt(pos)-arrivalGrain > other.heard
 }
