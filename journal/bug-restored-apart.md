@@ -82,6 +82,15 @@ A healthy node's entry is in the cluster's log, so it goes on. `TestUnlistedSnap
 The cost: the two histories are not merged, so the operator [chooses one](../docs/recovery.md#a-copy-that-has-saved-events-apart), and until then the newer nodes answer without those events.
 A dead node that was replaced keeps its folder if it returns after its entries have expired. The replicas' queries and reports are a few bytes longer.
 
+## Two small moves
+
+A rerun of an independent check stopped shard 0 as `superseded` in about a quarter of its runs. Two holders of shard 1 had been replaced, and one newcomer's roster was from before the second move ended.
+The restored nodes of shard 0 took that roster and then the last, each as a small move. Shard 1's holders refused the two together, and stopped them.
+
+A node that has saved apart now takes no move of another shard while its holders may have too, until one of them has taken it. `TestBackupsOfAnotherShardThatRanApartTakeNoMoveBeforeItsHolders` shows it.
+Before it takes any roster, it also asks that roster's members for a later one. Without that, `TestBackupsOfAReplacedPairThatHaveSavedTurnTheMembersAway` failed 3 of 30 runs.
+By the code, it can still happen if the last roster arrives after the holders have taken the first, and before they have made that move. The folders are kept.
+
 ## Limits
 
 Once the newer logs have expired at that entry, only the runs tell. An unlisted saver that still holds the shard is then overruled by a fellow with a newer folder. The saver that has left keeps its copy,

@@ -173,6 +173,9 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 		case !isLeft && holds && t.ahead == 0 && (wentOn || mayHave) && t.ready < t.behind+t.silent:
 			// One newcomer's copy gives way to a group that runs without it, but may outvote one that is starting.
 			return putOff
+		case !isLeft && !holds && apart && t.ahead == 0 && (wentOn || mayHave):
+			// The holders go first. By two small moves the node could reach a roster that they refuse.
+			return putOff
 		}
 		return take
 	}), take))
@@ -285,6 +288,9 @@ func (n *Node) settleDoubts(ctx context.Context) {
 			n.stopAlone()
 		default:
 			r := n.rule(ctx, v, newer)
+			if r == take && n.ranApart(v, newer) && n.hearsOfLater(ctx, newer) {
+				continue
+			}
 			if r == take {
 				r = n.ruleOnLeaving(ctx, v, newer)
 			}
@@ -306,6 +312,27 @@ func (n *Node) settleDoubts(ctx context.Context) {
 		}
 		n.doubted.CompareAndSwap(newer, nil)
 	}
+}
+
+// hearsOfLater asks a doubted roster's members for theirs, and reports whether a later one is now doubted in its place.
+// A member that lags may offer the first of two small moves, which together are to be refused.
+func (n *Node) hearsOfLater(ctx context.Context, newer *placement.Roster) bool {
+	ctx, cancel := context.WithTimeout(ctx, canvassWait/4)
+	defer cancel()
+	latest := newer
+	for _, theirs := range inParallel(len(newer.Members), func(i int) *placement.Roster {
+		fresh, _ := n.fetchNews(ctx, newer.Members[i].Address) // One that is away has none.
+		return fresh.Roster
+	}) {
+		if theirs != nil && theirs.Version > latest.Version {
+			latest = theirs
+		}
+	}
+	if latest == newer {
+		return false
+	}
+	n.learn(news{Roster: latest})
+	return n.doubted.Load() != newer
 }
 
 // turnAway stops the nodes whose rosters the node's own excludes.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node"
@@ -224,4 +225,36 @@ func TestBackupsThatRanApartLoseNothingIfTheyStartInTurn(t *testing.T) {
 			first[1].wantsHoldings(8, saved)
 		})
 	}
+}
+
+// One newcomer's roster is from between two moves. Each is a small one, and yet together they take the shard from its holders.
+func TestBackupsOfAnotherShardThatRanApartTakeNoMoveBeforeItsHolders(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 6, 2, ring(8)))
+	near, far, putBack, later := holders(first, 0), holders(first, 1), backUp(first), newcomers(t, first, 2)
+	later[0].change(node.Change{Add: later[0].config.Address, Drain: far[0].config.Address})
+	between := later[0].disk().Crash()
+	later[1].change(node.Change{Add: later[1].config.Address, Drain: far[1].config.Address})
+	stopAll(slices.Concat(first, later))
+	putBack()
+	later[0].config.FS = between
+	saved := startAll(first)[0].fill(8, 3, 4)
+	for _, m := range first {
+		m.wantsHoldings(8, saved)
+	}
+	stopAll(first)
+	for _, m := range slices.Concat(far[:2], later[:1]) {
+		m.start()
+	}
+	startAll(near)
+	time.Sleep(time.Second) // They hear of the first move, and rule on it.
+	later[0].stop()
+	turnsAway(nil, later[1:])
+	startAll(far[2:])
+	for _, m := range near {
+		if version := m.roster().Version; version != 1 {
+			t.Errorf("%s has roster %d, from which the refused one is a small step", m.config.Address, version)
+		}
+	}
+	near[0].wantsHoldings(8, saved)
 }
