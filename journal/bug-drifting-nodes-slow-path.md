@@ -39,6 +39,8 @@ A simulation fed one belief 20 ranges a second for two minutes, 100 times for ea
 | Wanders by up to 0.2 ms, with 4 ms of jitter | None | 0.3% | 1.1% |
 | The same, with 10 ms of jitter | None | 0% | 0% |
 
+Real processes on a busy machine gained less. At 200 ppm and 10 ms of jitter, the fast clock was trusted at 24 of 68 violations, against 42 before, in one run each.
+
 **Cost.** On paths that both wander and jitter, a good clock was in doubt for up to 0.5% of the time.
 
 ## Still open
