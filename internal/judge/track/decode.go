@@ -25,6 +25,8 @@ type writer struct {
 	topLead, leadBeforeLeap int64
 	// leftPlace says that the event being labelled is the first that its clock's last place no longer corrects.
 	leftPlace bool
+	// ownStep is the step that it reports.
+	ownStep int64
 	head
 }
 

@@ -11,7 +11,7 @@ import (
 // weigh takes in what an event says of its clock, and reports whether that changed.
 func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (changed bool) {
 	p := e.Point()
-	if live && w.begun && (!w.measured || n.Step != 0) {
+	if w.ownStep = clampOffset(n.Step); live && w.begun && (!w.measured || n.Step != 0) {
 		w.noteStep(e, n.Step, arrived, epsilon)
 	}
 	if w.restart {
@@ -80,7 +80,7 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 		p.Flags, w.anchor = p.Flags|Stepped, Clock{}
 	}
 	w.arrivals.supposed, w.arrivals.brief, w.arrivals.lone, w.arrivals.resumed = 0, 0, false, false
-	w.shift = w.shiftAfter(by, guessed)
+	w.shift = w.shiftAfter(by, guessed, epsilon)
 	if w.stale = w.stale || w.reports; w.stale {
 		w.unvouched = clampOffset(w.unvouched + by)
 	}
@@ -95,12 +95,15 @@ func (w *writer) takeStep(p *Point, by int64, guessed bool, epsilon int64) {
 
 // shiftAfter returns the correction of the readings that follow a step.
 // Labels that are too early only wait. Those that are too late would hide what follows.
-func (w *writer) shiftAfter(by int64, guessed bool) int64 {
+func (w *writer) shiftAfter(by int64, guessed bool, epsilon int64) int64 {
 	shift := clampOffset(w.shift + by)
 	switch {
 	case by > 0 && w.fell():
 		// The correction left out the fall, so what only makes up for that must not count either.
 		return min(shift, max(w.shift, moved(w.where, by).Hi))
+	case by > 0 && !guessed && w.stepped < 0 && w.shift == 0 && !w.measured && w.reports && useless(w.offset, epsilon):
+		// Wide offsets leave out even a fall that was reported.
+		return max(by+w.stepped, 0)
 	case !guessed || by > 0:
 		return shift
 	case w.shift > rewindStep && -by > rewindStep:
@@ -352,7 +355,7 @@ func (w *writer) reported() (event.Range, bool) {
 // unmeasuredShift is the correction of a reading that comes with no measurement.
 func (w *writer) unmeasuredShift(reading, epsilon int64) int64 {
 	r, reports := w.reported()
-	gap := clampOffset(reading - w.high)
+	gap := clampOffset(reading-w.high) - w.ownStep
 	switch {
 	case (!reports || w.rejects(moved(w.offset, w.unvouched), epsilon)) && w.placed():
 		return w.shift

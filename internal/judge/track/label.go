@@ -136,7 +136,9 @@ func (w *writer) latestEnd(p *Point, clock *Clock, arrived, epsilon int64) int64
 			p.Flags |= Bad
 		}
 		return min(p.Time-clock.Spread.Lo, arrived)
-	case !w.measured && w.arrivals.last != 0 && (w.stepped < -epsilon || w.dipped > epsilon):
+	case clock.hedged(epsilon):
+		return min(p.Time-clock.Spread.Lo, arrived+min(max(w.arrivals.lead, 0), leastLeap(epsilon)))
+	case !w.measured && w.arrivals.last != 0 && (w.stepped < -epsilon || w.dipped > epsilon || w.guessed && w.astray(epsilon)):
 		return arrived + min(w.arrivals.lead, leastLeap(epsilon))
 	}
 	return math.MinInt64
