@@ -142,13 +142,17 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 		if err := h.Barrier(ctx); err != nil {
 			return nil, err
 		}
-		_, stored := h.Machine.Get(rosterKey)
+		kept, stored := h.storedRoster()
 		h.report()
 		current := h.n.view.Load().roster
+		if kept != nil && (kept.Overrules(current) || kept.HasLeapt(current)) {
+			h.n.rival.Store(kept)
+			return nil, errNotServing
+		}
 		// The first roster is not in the store, whose versions therefore lag by one. If they lag
 		// by more, the store is from an older backup than some node's roster, and catches up.
 		if stored < current.Version-1 {
-			if _, err := h.succeed(ctx, current, current, stored); err != nil {
+			if _, err := h.putRoster(ctx, current, stored); err != nil {
 				return nil, err
 			}
 			continue
@@ -161,7 +165,7 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 			next.Runs = h.n.gatherRuns(ctx)
 			next.Grown = time.Now().UnixNano()
 		}
-		if won, err := h.succeed(ctx, current, next, current.Version-1); won || err != nil {
+		if won, err := h.putRoster(ctx, next, current.Version-1); won || err != nil {
 			return next, err
 		}
 	}

@@ -66,12 +66,3 @@ func (h *held) storedRoster() (*placement.Roster, uint64) {
 	roster, _ := placement.ParseRoster(value) // The first is not stored, and report logs any other failure.
 	return roster, version
 }
-
-// succeed stores a roster that follows from the node's own, unless that is a rival of the store's.
-func (h *held) succeed(ctx context.Context, own, next *placement.Roster, ifVersion uint64) (won bool, _ error) {
-	if kept, _ := h.storedRoster(); kept != nil && (kept.Overrules(own) || kept.HasLeapt(own)) {
-		h.n.rival.Store(kept)
-		return false, errNotServing
-	}
-	return h.putRoster(ctx, next, ifVersion)
-}
