@@ -7,3 +7,7 @@ A new shard starts as a copy of its parent, with the parent's counts.
 It now sets them to zero as it parts, and shows none before that.
 
 `TestASplitLeavesNoHoleInWhatIsKeptAndCountsNothingTwice` shows it. A shard that an earlier release split off keeps its surplus, which is constant and does not affect `increase()`.
+
+An independent test of the operator's tools saw that surplus after an upgrade, and a recount of the kept verdicts at the upgrade was tried. The sum was then right, 36 in place of 48.
+But the shard's counter fell from 21 to 9. Prometheus takes that for a reset: under `promtool`, `increase()` gave 9 violations where none had happened. So it was left out.
+Nor could a recount be right once some of the shard's own verdicts have expired, since that release did not keep the counts as of the split.

@@ -11,7 +11,7 @@
 It cannot wait for every node: a late one looks like a dead one, which must stay replaceable. So numbers can still be given twice, and the two lines are told apart when they meet.
 
 - A node takes no roster that lacks its last change of members, one of its shards or a member's number, or that differs from its own under one version. It asks shard 0.
-- Shard 0 keeps its own roster, and gives it a version past the rival's. A replica whose node has the rival cannot store that.
+- Shard 0 keeps its own roster, and gives it a version past the rival's. A replica whose node has the rival neither stores nor serves that.
 - A node on the losing line takes that roster if it has the same number in both, and its own has no further split and no shard that has mostly moved. Otherwise it stops as `superseded`, and keeps its folder.
 
 An archive may still undo a move that the cluster made by itself, within [the checks on backups that ran apart](bug-restored-apart.md).
