@@ -154,13 +154,14 @@ func (w *wide) inForce(cites []cite) bool {
 
 // outlasts reports whether intervals that all began before the moment may be a witness of it.
 // One that ends with its process's incarnation, or in a gap, says nothing of the time after that.
+// The search passes a newest ready event only if it was such an end, though the process may be running again.
 func (w *wide) outlasts(cites []cite) bool {
 	if !w.afresh && (!w.resumed || !w.inForce(cites)) {
 		return false
 	}
 	return !slices.ContainsFunc(cites, func(c cite) bool {
 		next := c.from.Next()
-		return c.from.Label() < w.moment && (next.OK() && next.Has(track.Break) || !next.OK() && c.from.Track().Closed())
+		return c.from.Label() < w.moment && (!next.OK() || next.Has(track.Break))
 	})
 }
 
