@@ -82,8 +82,16 @@ func (w *wide) endedBeforeLeaving(cites []cite) bool {
 	}
 	return slices.ContainsFunc(cites, func(c cite) bool {
 		next := c.from.Next()
-		return next.OK() && next.Label() < min(w.roster.left.label-1-margin, w.moment)
+		// A leaving is 1 ns after its member's last event.
+		return next.OK() && next.Label() < w.moment && w.precedesLeaving(next.Label()+1, next.Peak(c.start.Pos())+1, margin)
 	})
+}
+
+// precedesLeaving reports whether an event surely came before the last leaving, given the margin of their labels.
+// Where that is over epsilon the readings decide, as between intervals, unless the labels show the leaving's to be skewed ahead.
+func (w *wide) precedesLeaving(label, reading, margin int64) bool {
+	byLabels, byReadings, epsilon := w.roster.left.label-label, w.roster.left.reading-reading, w.rule.epsilon
+	return byLabels > margin || margin > epsilon && byReadings > epsilon && byReadings-byLabels <= epsilon
 }
 
 // clearsBoundaries reports whether a witness surely held while the group had no other member.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // downTogether has w0 and w1 down from the start, on clocks that are known to be right.
@@ -107,6 +109,41 @@ func TestNoOutageIsProvenThatTheReadingsPutInsideTheServersTime(t *testing.T) {
 					r.beat(3000, "w0", "w1")
 					if r.pass(6 * time.Second); strings.Contains(r.transcript(), "proven") {
 						t.Error("an outage is proven")
+					}
+				})
+			}
+		}
+	}
+}
+
+// unevenBounds are the clocks of a server that leaves and of a member that is down. No other member has bounds.
+var unevenBounds = map[string]struct{ server, member func(*event.Event) }{
+	"a member reports":     {asItIs, offset(-10, 10)},
+	"a member is measured": {asItIs, measured(-10, 10)},
+	"the server is slow":   {around(-2, 10), asItIs},
+	"the server is fast":   {around(2, 10), asItIs},
+	"the server is far":    {around(0, 30_000), asItIs},
+}
+
+// w2 serves until 100. The outage of the others ends before that, as w0 recovers or w3 joins.
+func TestEpsilonOrdersALeavingIfOnlySomeMembersHaveBounds(t *testing.T) {
+	t.Parallel()
+	for name, c := range unevenBounds {
+		for _, serves := range []string{"w0", "w3"} {
+			for from, want := range map[int64]bool{85: false, 94: false, 96: true} {
+				t.Run(fmt.Sprint(name, " ", serves, " ", from), func(t *testing.T) {
+					r := newRig(t, groupRule("'w*'"))
+					r.send("w0", 0, ch(0))
+					r.send("w1", 0, ch(1), c.member)
+					r.send("w2", 0, ch(0), c.server)
+					r.send("w0", 50, ch(1))
+					r.send(serves, from, ch(0))
+					r.send("w2", 100, ends, c.server)
+					r.send("w1", 600, c.member)
+					r.beat(600, "w0", serves)
+					r.pass(6 * time.Second)
+					if got := r.transcript(); strings.Contains(got, "possible") != want || strings.Contains(got, "proven") {
+						t.Errorf("a possible outage is wanted: %v, and the verdicts are:\n%s", want, got)
 					}
 				})
 			}

@@ -135,7 +135,7 @@ func (w *wide) mayLack(h *hand, absent []*member, cites []cite) bool {
 	outlasting := cites[w.latest(cites)].start.Label() < w.moment
 	for _, m := range absent {
 		first := m.track.At(m.first)
-		if outlasting && left.label-m.since > w.marginFor(left.slack+w.slackOf(first.Clock())) {
+		if outlasting && w.precedesLeaving(m.since, m.since-aheadOfReading(first), w.marginFor(left.slack+w.slackOf(first.Clock()))) {
 			return false
 		}
 		absence := cite{from: first, start: first, end: first, peak: first.Point().Time, closed: true}
