@@ -37,7 +37,7 @@ type Start struct {
 	// latest is the latest reading that any may stand for, and ahead the least that any
 	// clock is seen to be ahead of the cluster's time.
 	latest, ahead int64
-	// truly is the latest of them by their own offsets.
+	// truly is the latest of them by their own offsets or measurements.
 	truly int64
 }
 
@@ -60,12 +60,17 @@ func (s Start) Join(o Start) Start {
 	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly)}
 }
 
-// ownWord returns the clock's offset. One that gives none, or a false one, counts as 0.
+// ownWord returns the clock's offset. One that gives none, or a false one, counts as 0, and as anything
+// that its measurement leaves open. That goes no further than its width, since the cluster's time may be wrong.
 func (c *Clock) ownWord() event.Range {
 	if r, reports := c.Reported(); reports && !c.denied {
 		return r
 	}
-	return event.Range{}
+	if c.measured == 0 || c.Carried {
+		return event.Range{}
+	}
+	width := c.Spread.Width()
+	return event.Range{Lo: max(min(c.Spread.Lo, 0), -width), Hi: min(max(c.Spread.Hi, 0), width)}
 }
 
 // Precedes reports whether the declaration puts a reading of clock c after the start.
@@ -73,6 +78,7 @@ func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
 	fast := c.ownWord().Hi
 	if max(fast, s.truly-s.latest) > epsilon && reading-fast-s.truly <= epsilon {
 		// Only the nodes' wall clocks can have put a clock with no offset beside one that is adrift, and they may be wrong.
+		// Nor does epsilon replace a measurement that is wide.
 		return false
 	}
 	if more := c.lead.Shown() - s.ahead; more > epsilon {

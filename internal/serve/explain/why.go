@@ -102,7 +102,7 @@ func (t *trace) link(end, start track.At) link {
 		l.proof = byBounds
 	} else if cause, _ := new(track.Walker).HappenedBefore(start, end); cause.Answer == track.Yes {
 		l.proof = byMessages
-	} else if order == track.Incomparable && end.Point().Time-start.Point().Time > int64(t.verdict.Epsilon) {
+	} else if order == track.Incomparable && track.StartAt(start).Precedes(end.Point().Time, end.Clock(), int64(t.verdict.Epsilon)) {
 		l.proof = byDeclaration
 	}
 	return l
@@ -133,6 +133,8 @@ func (l link) doubt() string {
 	}
 	if track.Compare(l.end, l.start) != track.Incomparable {
 		doubt = "their bounds leave the order in doubt"
+	} else if l.end.Clock().Bounded() || l.start.Clock().Bounded() {
+		doubt += ", beyond what either's own bounds allow"
 	}
 	return fmt.Sprintf("no message shows that %s still held its state when %s's began: by the clocks it ended %s, and %s",
 		l.end.Track().Name, l.start.Track().Name, gap, doubt)
