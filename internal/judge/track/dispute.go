@@ -288,7 +288,8 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 			if f.measured {
 				t.outlasting(f.last, f.answered, pos, epsilon, yield)
 			}
-		} else if d.precedes(pos) && (d.lead > min(then, epsilon) || pos > until) {
+		} else if d.precedes(pos) && (d.lead > min(then, epsilon) || pos > until) &&
+			!t.confirmedBeforeBacklog(t.store.byName[d.Sent.Process], f.last.received, pos, epsilon) {
 			yield(d)
 		}
 	}

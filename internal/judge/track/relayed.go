@@ -102,6 +102,34 @@ func Confirms(e, beside At, epsilon int64) bool {
 	return new(Dispute).measuredAway(e.Clock(), beside.Clock(), epsilon)
 }
 
+// confirmedBeforeBacklog reports whether measurements ended every dispute with a sender after position from and before pos,
+// where a carried frame of either process cannot show that again. A predicate that was running then has seen them.
+func (t *Track) confirmedBeforeBacklog(sender *Track, from, pos uint64, epsilon int64) bool {
+	if sender == nil || sender.count == 0 || pos <= t.floor {
+		return false
+	}
+	e := t.At(pos - 1)
+	if !e.OK() || !e.Clock().Measured() || !e.Clock().Carried && !sender.At(sender.LastBy(e.Label())).Clock().Carried {
+		return false
+	}
+	return t.confirmedBetween(sender, from, pos, epsilon)
+}
+
+// confirmedBetween reports whether it finds such measurements after the last dragged event. It gallops back, since old events are dear to read.
+func (t *Track) confirmedBetween(sender *Track, from, pos uint64, epsilon int64) bool {
+	dragged, _ := t.DraggedUntil(pos, epsilon)
+	from = max(from+1, dragged, t.floor)
+	for step := uint64(1); pos > from; step *= 2 {
+		pos -= min(step, pos-from)
+		e := t.At(pos)
+		beside := sender.At(sender.LastBy(e.Label()))
+		if next := beside.Next(); beside.Label() <= e.Label() && next.OK() && !next.Has(Break) && Confirms(e, beside, epsilon) {
+			return true
+		}
+	}
+	return false
+}
+
 // HeardFrom returns the greatest HLC of the kept events of a sender whose stamps e received, or zero.
 func (e At) HeardFrom(sender *Track) (hlc event.HLC) {
 	for l := range e.Chunk.table.LinksOf(e.Index) {
@@ -152,6 +180,9 @@ func Suspect(e At, sender *Track, epsilon int64) Dispute {
 	}
 	d := Dispute{Sent: sent.stamp(), received: e.Pos(), lead: lead, relayed: true, suspected: true}
 	if e.FromSDK() && d.measuredAway(e.Clock(), sent.Clock(), epsilon) {
+		return Dispute{}
+	}
+	if (e.Clock().Carried || sent.Clock().Carried) && e.Track().confirmedBetween(sender, 0, e.Pos()+1, epsilon) {
 		return Dispute{}
 	}
 	return d
