@@ -288,3 +288,29 @@ func TestASlewDoesNotWidenTheBoundsOfABacklog(t *testing.T) {
 		before = ev
 	}
 }
+
+func TestASlewAfterItsLastEventDoesNotWidenAFramesBounds(t *testing.T) {
+	const slew = int64(time.Minute)
+	c := newCluster(t, 1)
+	c.nodes[0].kill()
+	var slewed, readings atomic.Int64
+	p := c.connect("a", sdk.WithHeartbeat(time.Hour), sdk.WithClock(func() (int64, int64) {
+		defer readings.Add(1)
+		wall, mono := sdk.SystemClock()
+		by := slewed.Load()
+		return wall + by, mono + by
+	}))
+	must(t, p.Set(sdk.Int("n", 1)))
+	for before, began := readings.Load(), time.Now(); readings.Load() == before && time.Since(began) < 5*time.Second; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	p.Status() // This waits for a glance that is under way.
+	slewed.Store(slew)
+	c.nodes[0].down.Store(false)
+	must(t, flush(p))
+	events := c.events("a")
+	state := events[slices.IndexFunc(events, func(ev event.Event) bool { return ev.HasState })]
+	if m := state.Measured; m.N == 0 || m.Bounds[0].Width() > slew/2 {
+		t.Errorf("it is measured as %+v", m)
+	}
+}

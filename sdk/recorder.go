@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"time"
 	"unique"
 
 	"github.com/skewmon/skewmon/internal/clock/hlc"
@@ -33,6 +34,9 @@ type recorder struct {
 	encoder event.Encoder
 	tally   tally
 	contact *contact
+	// encloser calls enclose, and enclosing says that it is about to.
+	encloser  *time.Timer
+	enclosing bool
 }
 
 func (r *recorder) rename(stream event.Stream) {
@@ -89,11 +93,31 @@ func (p *Process) record(withState bool) {
 		p.reportSeq = ev.Seq
 	}
 	p.tally.add(ev.Time, p.watch.mono)
+	if !p.enclosing {
+		p.encloseSoon()
+	}
 	before := p.encoder.Size()
 	p.encoder.Add(ev)
 	p.buffered += p.encoder.Size() - before
 	if p.cfg.observe != nil {
 		p.cfg.observe(ev)
+	}
+}
+
+func (p *Process) encloseSoon() {
+	if p.enclosing = true; p.encloser == nil {
+		p.encloser = time.AfterFunc(glanceAfter, p.enclose)
+	} else {
+		p.encloser.Reset(glanceAfter)
+	}
+}
+
+// enclose glances at the clock of a frame that is still open, as in an outage, before a slew takes it far.
+func (p *Process) enclose() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.enclosing = false; !p.stopped && p.encoder.Len() > 0 {
+		p.tally.glance(p.watch.glance())
 	}
 }
 

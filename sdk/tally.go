@@ -15,6 +15,8 @@ const (
 	shortestSlew = int64(250 * time.Millisecond)
 	// Linux slews a clock by under one part in fastestSlew.
 	fastestSlew = 8
+	// glanceAfter is how soon a glance follows an event, if its frame stays open.
+	glanceAfter = 50 * time.Millisecond
 	// widestSlew is how far the clock may be slewed within a frame, whose bounds are that much wider.
 	widestSlew = int64(500 * time.Microsecond)
 )
@@ -33,6 +35,8 @@ type tally struct {
 	// first and newest are the frame's glances, and slewing says that the newest showed a fast slew.
 	first, newest refclock.Glance
 	slewing       bool
+	// enclosed says that a glance has followed the newest event.
+	enclosed bool
 }
 
 // needsGlance reports whether an event at this monotonic time must come with a glance.
@@ -46,6 +50,7 @@ func (t *tally) begin(floors *refclock.Floors, first refclock.Glance, acked uint
 func (t *tally) glance(g refclock.Glance) {
 	e, before := &t.evidence, t.newest
 	e.Add(g)
+	t.enclosed = true
 	if g.After-before.Before > shortestSlew {
 		// A whole slew may have come and gone, and the newest events may have seen its start.
 		slewed := max(t.latest-before.Reading, 0) / fastestSlew
@@ -63,12 +68,18 @@ func (t *tally) slewedFar(g refclock.Glance) bool {
 // add covers an event.
 func (t *tally) add(wall, mono int64) {
 	t.epoch, t.latest = event.Range{Lo: min(t.epoch.Lo, wall-mono), Hi: max(t.epoch.Hi, wall-mono)}, mono
+	t.enclosed = false
 }
 
 // end returns the evidence for the wall clock.
 func (t *tally) end(last refclock.Glance) *refclock.Evidence {
-	t.glance(last)
 	e := &t.evidence
+	if t.enclosed {
+		// What the clock has done since is no part of the frame.
+		e.Span = max(e.Span, last.After-e.First)
+	} else {
+		t.glance(last)
+	}
 	e.Epoch = event.Range{Lo: e.Epoch.Lo + t.epoch.Lo, Hi: e.Epoch.Hi + t.epoch.Hi}
 	return e
 }
