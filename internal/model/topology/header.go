@@ -57,8 +57,8 @@ func findHeader(rows []row) (table, error) {
 		}
 		// Files that were joined repeat their header.
 		below := slices.DeleteFunc(slices.Clone(rows[i+1:]), func(other row) bool { return slices.Equal(other.cells, r.cells) })
-		if r.cells[0] == "#" && len(below) > 0 && allWeighted(below) {
-			return table{}, r.errorf(`%q may be a header or a comment: if the first column numbers the rows, head it "row", and otherwise remove this line`, r.text)
+		if headsRowNumbers(r.text) && len(below) > 0 && allWeighted(below) {
+			return table{}, r.headerOrComment()
 		}
 		edge, maybe := namesProcesses(r.cells[named[0]], r.cells[named[1]], inColumns(slices.Concat(rows[:i], below), named[:2]))
 		if edge || r.weighted() && (i > 0 || mirrored(r.cells[0], r.cells[1])) {
@@ -78,6 +78,10 @@ func findHeader(rows []row) (table, error) {
 }
 
 func (r row) weighted() bool { return len(r.cells) == 3 && weight.MatchString(r.cells[2]) }
+
+func (l line) headerOrComment() error {
+	return l.errorf(`%q may be a header or a comment: if the first column names no process, head it "row", and otherwise remove this line`, l.text)
+}
 
 func allWeighted(rows []row) bool {
 	return !slices.ContainsFunc(rows, func(r row) bool { return !r.weighted() })

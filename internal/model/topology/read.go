@@ -67,7 +67,6 @@ func Read(r io.Reader) ([][2]string, error) {
 	return edges, nil
 }
 
-// readLines also returns the comments whose mark may belong to a value.
 func readLines(r io.Reader) (lines, comments []line, _ error) {
 	scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 	scanner.Split(scanLines)
@@ -81,7 +80,7 @@ func readLines(r io.Reader) (lines, comments []line, _ error) {
 		switch start := strings.TrimSpace(l.text); {
 		case start == "":
 		case !inQuotes && isComment(start):
-			if markedValue.MatchString(l.text) && len(comments) < maxLines {
+			if len(comments) < maxLines {
 				comments = append(comments, l)
 			}
 		case !utf8.ValidString(l.text) || strings.ContainsRune(l.text, 0):
@@ -123,7 +122,6 @@ func isComment(text string) bool {
 
 var (
 	unclosedCell  = regexp.MustCompile(`(^|[,;|\t]) *"([^"]|"")*$`)
-	markedValue   = regexp.MustCompile(`^(#+[^#\s]|%|//)`)
 	dimacsComment = regexp.MustCompile(`^c [^"]`)
 )
 

@@ -15,6 +15,7 @@ type row struct {
 
 var (
 	trailingComment = regexp.MustCompile(`\s#(\s.*)?$`)
+	plainComment    = regexp.MustCompile(`^#+ `)
 	coordinate      = regexp.MustCompile(`^[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]+)?$`)
 	weight          = regexp.MustCompile(`^([-+]?[0-9][0-9.,]*([eE][-+]?[0-9]+)?|\{\})$`)
 )
@@ -27,7 +28,8 @@ func readTable(lines, comments []line) ([][2]string, error) {
 	t, err := findHeader(rows)
 	if err == nil && t.width == 0 {
 		err = checkHeadless(rows)
-	} else if err == nil && t.columns[0] > 0 {
+	}
+	if err == nil {
 		err = t.checkComments(comments, rows[0].number, separator(lines))
 	}
 	if err != nil {
@@ -125,12 +127,20 @@ func holdsPositions(rows []row) bool {
 	return fractions && 10*shared < len(rows)
 }
 
-// checkComments refuses a comment below the top line that would pass for a row. It is for
-// tables whose first column names no process, and so may hold a value such as "#101".
+// checkComments refuses a comment that would pass for a part of the table whose first value begins with a mark, as
+// "#101" does. That is a row where the first column names no process, or a header that says so above the top line.
 func (t table) checkComments(comments []line, top int, sep rune) error {
+	mayLackHeader := t.width == 0 && sep != ' ' && allWeighted(t.body)
 	for _, l := range comments {
 		cells, err := splitCells(l.text, sep)
-		if l.number > top && err == nil && len(cells) > t.columns[1] && cells[t.columns[0]] != "" && cells[t.columns[1]] != "" {
+		if err != nil || len(cells) < 3 || !strings.ContainsRune(l.text, sep) {
+			continue
+		}
+		heads := func(c int) bool { return heading.MatchString(strings.Trim(cells[c], "#%/ ")) }
+		if l.number < top && mayLackHeader && len(cells) == 3 && !heads(0) && heads(1) && heads(2) {
+			return l.headerOrComment()
+		}
+		if near, far := t.columns[0], t.columns[1]; l.number > top && near > 0 && far < len(cells) && cells[near] != "" && cells[far] != "" && !plainComment.MatchString(l.text) {
 			return l.errorf(`%q may be a row or a comment: put a row's first value in quotes, and begin a comment with "# "`, l.text)
 		}
 	}
