@@ -24,4 +24,4 @@ It now skips under `-short`, and runs unchanged in the plain step. The rig's req
 ## One process for each test
 
 Tests that share a race detector slow each other, however many cores are idle. With 12 at once on 32 cores, `cluster/node` took 574 s, and four of its tests had to run alone.
-With a process for each, three at a time on 8 cores, all 198 passed in about 8 minutes. `.ci/run` now races the six slowest packages in that way, and has no list of exceptions. No test's limits changed.
+With a process for each, three at a time on 8 cores, all 198 passed in about 8 minutes. `.ci/run` now races the six slowest packages in that way. No test's limits changed.
