@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -70,6 +73,37 @@ func (n *Node) relays() bool {
 	return v.id != 0 && v.layout != nil && *n.obstacle.Load() == "" && n.inEarshot() && n.relaying.open(func() bool {
 		return slices.Contains(inParallel(len(v.held), func(shard int) bool { return n.reaches(n.life, shard) }), true)
 	})
+}
+
+const askReaches = transport.Method[int, bool]("reaches")
+
+func (n *Node) tellReaches(ctx context.Context, shard int) (bool, error) {
+	return shard < len(n.view.Load().held) && n.reaches(ctx, shard), nil
+}
+
+// Stranded implements api.Backend.
+func (n *Node) Stranded() bool {
+	return n.stranded.open(func() bool {
+		v := n.view.Load()
+		return slices.Contains(inParallel(len(v.held), func(shard int) bool { return n.aloneLacks(v, shard) }), true)
+	})
+}
+
+// aloneLacks reports whether a broken link keeps this node from a shard that a peer can reach.
+func (n *Node) aloneLacks(v *view, shard int) bool {
+	lost := func(p *peer) bool { return p != nil && !p.link.State().Lively }
+	if heard := slices.DeleteFunc(n.replicasOf(shard), lost); len(heard) == len(v.roster.Shards[shard].All()) || n.reaches(n.life, shard) {
+		return false
+	}
+	// Each look asks one peer, so that a shard's outage costs a large cluster little.
+	others := slices.DeleteFunc(slices.Collect(maps.Values(v.peers)), func(p *peer) bool { return p == nil || lost(p) })
+	if len(others) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(n.life, detourLasts)
+	defer cancel()
+	reached, err := askReaches.Call(ctx, n.calls, others[rand.IntN(len(others))].address, shard)
+	return err == nil && reached && !n.reaches(n.life, shard)
 }
 
 // learnInTime is learn for a request, which must not wait for ever on the node's own disk.

@@ -119,6 +119,8 @@ type Node struct {
 	clients   clients
 	// relaying says whether some shard is within reach while none is here.
 	relaying detour
+	// stranded says whether a peer can reach a shard that this node cannot.
+	stranded detour
 	// stored is the roster on disk, and first the one that the node started with, from
 	// its disk or from a peer.
 	stored, first *placement.Roster
@@ -214,6 +216,7 @@ func newNode(ctx context.Context, listener net.Listener, cfg Config) *Node {
 	n.stages = host.NewStages(n.clock.Now)
 	n.handleCalls()
 	askEnds.Handle(n.calls, n.tellEnds)
+	askReaches.Handle(n.calls, n.tellReaches)
 	askOpinion.Handle(n.calls, n.tellOpinion)
 	askApart.Handle(n.calls, n.answerApart)
 	askRuns.Handle(n.calls, n.tellRuns)

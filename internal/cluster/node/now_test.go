@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -203,7 +204,7 @@ func TestAReaderThatWaitedMissesNothingOfReplicasThatRestartedMeanwhile(t *testi
 			m.awaitReady()
 		}
 		// Once all have restarted, none can tell the old verdicts from the new.
-		if got, want := reader.violationsSince(asked), len(all)-len(old); want == 0 || got < want || i == 0 && got > want {
+		if got, want := reader.countSince(asked, "violated"), len(all)-len(old); want == 0 || got < want || i == 0 && got > want {
 			t.Errorf("after %d restarts it gets %d verdicts, and %d are new", i+1, got, want)
 		}
 	}
@@ -238,11 +239,11 @@ func TestAFollowerFromNowTakesNoOldPlaceFromANodeThatIsCutOff(t *testing.T) {
 	}
 }
 
-func (m *member) violationsSince(asked time.Time) int {
+func (m *member) countSince(asked time.Time, status string) int {
 	m.t.Helper()
 	var text []byte
 	m.must(func(ctx context.Context) error {
-		body, err := m.Open(ctx, "GET", "/v1/verdicts?status=violated&after=now&waited="+time.Since(asked).String(), nil)
+		body, err := m.Open(ctx, "GET", "/v1/verdicts?status="+status+"&after=now&waited="+time.Since(asked).String(), nil)
 		if err == nil {
 			defer body.Close()
 			text, err = io.ReadAll(body)
@@ -261,7 +262,71 @@ func TestAReaderThatWaitedMissesNothingOfAShardThatSplitMeanwhile(t *testing.T) 
 	all, _ := reader.verdicts(client.Query{Status: "violated"})
 	reader.beginAdding(newcomers(t, members, 3))
 	reader.awaitShards(2)
-	if got := reader.violationsSince(asked); got == 0 || got != len(all) {
+	if got := reader.countSince(asked, "violated"); got == 0 || got != len(all) {
 		t.Errorf("it gets %d verdicts of %d", got, len(all))
+	}
+}
+
+func TestAFollowerFromNowIsNotHeldBackByAnIdleShardsAbsentParent(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 3, 0, ring(8)))
+	members[0].fill(8, 1, 3)
+	later := newcomers(t, members, 3)
+	members[0].beginAdding(later)
+	await.Until(t, "the split", func() bool { r := members[0].roster(); return len(r.Shards) > 1 && r.Moving() == 0 })
+	members = append(members, later...)
+	for _, m := range members {
+		m.roster()
+	}
+	reader, roster := holders(members, 1)[0], members[0].roster()
+	stopAll(holders(members, 0))
+	// A shard is read only once its parent has been, up to the split.
+	gate, cursor := roster.Shards[1].Gate(), reader.firstCursor(api.Now)
+	if parent, _, _ := strings.Cut(strings.Split(cursor, ".")[1], "~"); gate == 0 || parent != strconv.FormatUint(gate, 36) {
+		t.Errorf("the split is at %d, and the follower at %s", gate, cursor)
+	}
+}
+
+func TestAFollowerLeavesANodeThatAloneCannotReachAShard(t *testing.T) {
+	t.Parallel()
+	members, edge := plan(t, 6, 2, twoEdges), edgeIn(t, 1)
+	cut := cableUp(t, members)
+	far := holders(startAll(members), 1)
+	for _, stranded := range []*member{holders(members, 0)[0], far[0]} {
+		after := stranded.firstCursor(api.Now)
+		for _, m := range far {
+			if m != stranded {
+				cut(stranded, m)
+			}
+		}
+		_, old := far[1].verdicts(client.Query{Status: "violated"})
+		far[1].send(clashing(edge, 1, len(old)+5))
+		if len(old) > 0 {
+			after = old[len(old)-1]
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		follower := client.New(addresses([]*member{stranded, far[1]}), secure.Client{})
+		// So patient a follower does not leave a node that is merely slow.
+		query := client.Query{Status: "violated", After: after, Follow: true, Patience: 2 * time.Second}
+		if err := follower.Verdicts(ctx, query, func([]byte) error { return io.EOF }); !errors.Is(err, io.EOF) {
+			t.Errorf("it got no verdict: %v", err)
+		}
+		cancel()
+		follower.Close()
+	}
+}
+
+func TestAReaderThatWaitedMissesNothingThatSilenceDecidedBeforeARestart(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 1, "max_silence: 3s\n"+ring(3)))[0]
+	m.send(lines("t0", 1, 2) + lines("t1", 1, 9) + lines("t2", 1, 9))
+	gaps := func() int { all, _ := m.verdicts(client.Query{Status: "uncertain"}); return len(all) }
+	time.Sleep(10 * time.Millisecond)
+	asked, old := time.Now(), gaps()
+	await.Until(t, "the gaps", func() bool { return gaps() > 0 })
+	m.stop()
+	startAll([]*member{m})
+	if want, got := gaps()-old, m.countSince(asked, "uncertain"); got < want {
+		t.Errorf("it gets %d verdicts of %d", got, want)
 	}
 }

@@ -104,7 +104,8 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 	if cursor != "" && cursor != api.Now {
 		return feeds, nil
 	}
-	for shard, ends := range inParallel(len(feeds), func(shard int) logEnds { return n.endsOf(shard, waited) }) {
+	all := inParallel(len(feeds), func(shard int) logEnds { return n.endsOf(shard, waited) })
+	for shard, ends := range all {
 		f := &feeds[shard]
 		if f.after <= int64(ends.Last) {
 			f.eras = ends.Eras
@@ -124,8 +125,9 @@ func (n *Node) startingPoints(cursor string) ([]feed, error) {
 	}
 	for child, seats := range slices.Backward(shards) {
 		// What the parent decided before the split must not come after the child's later verdicts.
-		// If the child had none, the reader may have asked before the split.
-		if seats.Split != nil && feeds[child].after > int64(seats.Gate()) {
+		// If the child had none and was not running, the reader may have asked before the split.
+		if seats.Split != nil && (all[child].Fresh || feeds[child].after > int64(seats.Gate())) {
+			all[seats.Split.Parent].Fresh = true
 			feeds[seats.Split.Parent].skipTo(seats.Gate())
 		}
 	}

@@ -91,7 +91,7 @@ func (d *Detector) visit(c *serial.Codec) {
 	if c.Since(20) {
 		d.patience.visit(c)
 		serial.Ints(c, &d.reached, &d.movedUpTo)
-		serial.Ints(c, &d.heardUntil)
+		serial.Ints(c, &d.heardUntil, &d.reachedAt)
 		serial.Ints(c, &d.searchesMade, &d.searchesHeard)
 	}
 	d.visitQueries(c)

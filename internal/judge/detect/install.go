@@ -429,6 +429,3 @@ func (d *Detector) checkRoom(process string) error {
 	}
 	return nil
 }
-
-// LastArrival is the cluster's time at the newest frame, or 0.
-func (d *Detector) LastArrival() int64 { return d.reached }

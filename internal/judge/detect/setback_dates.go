@@ -3,15 +3,24 @@ package detect
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
 // A change of rules that has applied stays in force when the cluster's time is set back before its date.
 
+// LeastClusterTime returns a time that the cluster has reached, by the newest frame and the ticks since. The first of those may have begun before it.
+func (d *Detector) LeastClusterTime(longestTick time.Duration) int64 {
+	return d.reached + int64(max(d.store.Now()-d.reachedAt-longestTick, 0))
+}
+
 // followClusterTime takes a frame's arrival. If that has fallen along with its labels, the dates that had come fall too.
 func (d *Detector) followClusterTime(arrived int64, back track.Setback, fell bool) {
 	reached := d.reached
+	if arrived >= reached || fell {
+		d.reachedAt = d.store.Now()
+	}
 	if !fell || arrived >= reached-leastSetback {
 		d.reached = max(reached, arrived)
 		return

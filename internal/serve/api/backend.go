@@ -19,6 +19,8 @@ type Backend interface {
 	// and can save events, and otherwise says why not. It is called many times
 	// a second, so it must not block.
 	Ready() error
+	// Stranded reports whether another node can reach a shard that this one cannot. It must not block.
+	Stranded() bool
 
 	// Save returns nil once every frame is saved, or is an identical resend.
 	// Each stream's frames are in order and start with a key frame. Save owns

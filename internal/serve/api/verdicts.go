@@ -51,7 +51,7 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		if after == Now {
-			after, f.provisional = NowLess(time.Since(asked)), s.readable() != nil
+			after, f.fromNow, f.provisional = NowLess(time.Since(asked)), true, s.backend.Ready() != nil
 		}
 		if f.ticket, err = s.feeds.open(after, selection{filter, out.coding}); err != nil {
 			return err
@@ -73,8 +73,8 @@ type follower struct {
 	batches []*batch
 	out     *lineStream
 	follow  bool
-	// provisional says that the node has been out of touch since it took its own end for Now.
-	provisional bool
+	// provisional says that the node has not been ready since it took its own end for Now.
+	fromNow, provisional bool
 	// progress, if not 0, is the longest that the reader wants to hear nothing.
 	progress time.Duration
 	// wrote is the time of the last write, and inTouch the last time that the
@@ -170,7 +170,7 @@ func (f *follower) quietFor() time.Duration {
 func (f *follower) progressDue() bool { return time.Since(f.wrote) >= f.quietFor() }
 
 func (f *follower) showLife() error {
-	if f.provisional {
+	if f.provisional || f.fromNow && !f.ticket.placed() {
 		f.appendProgress(`,"provisional":true`)
 	} else {
 		f.appendProgress("")
@@ -197,8 +197,11 @@ func (f *follower) checkInTouch() error {
 		return nil
 	}
 	err := f.readable()
+	if err == nil && f.backend.Stranded() {
+		err = Errorf(CodeNoQuorum, "this node is cut off from a shard; ask another")
+	}
 	if err == nil {
-		f.inTouch, f.provisional = time.Now(), false
+		f.inTouch, f.provisional = time.Now(), f.provisional && f.backend.Ready() != nil
 	}
 	if time.Since(f.inTouch) < max(cutOffGrace, cutOffSigns*f.progress) {
 		return nil

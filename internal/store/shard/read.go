@@ -59,10 +59,10 @@ func (m *Machine) Undecided() (from int64, sure bool) {
 	return from, sure
 }
 
-// LastArrival is the cluster's time at the newest frame, or 0.
-func (m *Machine) LastArrival() (arrived int64) {
-	m.inspect(func(d *detect.Detector) { arrived = d.LastArrival() })
-	return arrived
+// LeastClusterTime is detect.Detector.LeastClusterTime, or 0.
+func (m *Machine) LeastClusterTime(longestTick time.Duration) (reached int64) {
+	m.inspect(func(d *detect.Detector) { reached = d.LeastClusterTime(longestTick) })
+	return reached
 }
 
 // A report stalls the shard for a time that grows with its predicates. One that

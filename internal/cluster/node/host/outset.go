@@ -16,8 +16,8 @@ const longestInStep = 4 * tickEvery
 type outsets struct {
 	// recovered is the last entry of that disk which is known to be committed, and first the last verdict up to it.
 	recovered, first atomic.Uint64
-	// arrived is the cluster's time at the last frame up to it.
-	arrived atomic.Int64
+	// reached is a time that the cluster had reached by then.
+	reached atomic.Int64
 
 	mu    sync.Mutex
 	later []outset
@@ -34,7 +34,7 @@ type outset struct {
 func (g *Group) noteOutset(index uint64) {
 	if index <= g.outsets.recovered.Load() {
 		_, last := g.Machine.Verdicts().Bounds()
-		g.outsets.arrived.Store(g.Machine.LastArrival())
+		g.outsets.reached.Store(g.Machine.LeastClusterTime(longestTick))
 		g.outsets.first.Store(last)
 	}
 }
@@ -80,8 +80,8 @@ func (g *Group) Outset(within time.Duration, now int64) (verdict uint64, inStep,
 		stood, ok := o.after(since)
 		return stood.verdict, stood.inStep, ok
 	}
-	if verdict = o.first.Load(); o.arrived.Load() > now-int64(within) {
-		// It ran on past that time before it restarted, and no longer knows where it stood.
+	if verdict = o.first.Load(); o.reached.Load() > now-int64(within) || o.recovered.Load() == 0 {
+		// It ran on past that time before it restarted, or began empty, and so does not know where the shard stood.
 		verdict, _ = g.Machine.Verdicts().Bounds()
 	}
 	return verdict, false, true

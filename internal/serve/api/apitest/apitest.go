@@ -78,6 +78,9 @@ func Violation(rule, a, b string, from int64, proven bool) verdict.Verdict {
 	return verdict.Verdict{Predicate: &verdict.Predicate{Rule: rule, Processes: []string{a, b}}, Status: verdict.Violated, From: from, Proven: proven}
 }
 
+// Stranded implements api.Backend.
+func (*Backend) Stranded() bool { return false }
+
 // Ready implements api.Backend.
 func (b *Backend) Ready() error { return b.State().NotReady }
 
