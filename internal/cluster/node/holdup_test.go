@@ -37,7 +37,7 @@ func (m *member) postOnce(body string) api.Code {
 func TestAFullShardSealsNoProcessThatWaitsBehindARefusedRequest(t *testing.T) {
 	t.Parallel()
 	behind, ahead := ends(t)
-	first, flood, next := lines(behind, 1, 2), bulky(ahead, 1, 12_000, 300), lines(behind, 3, 4)
+	first, flood, next := lines(behind, 1, 2), overflowing(ahead), lines(behind, 3, 4)
 	for name, requests := range map[string][]string{"together": {first + flood, next}, "in turn": {first, flood, next}} {
 		for shards := 1; shards <= 2; shards++ {
 			t.Run(fmt.Sprint(name, ", shards: ", shards), func(t *testing.T) {
@@ -55,13 +55,18 @@ func TestAFullShardSealsNoProcessOfAClientThatChangesItsConnection(t *testing.T)
 	bug, again := knownbug.Open(t, "refused-sender-sealed"), client.New([]string{m.config.Address}, secure.Client{})
 	defer again.Close()
 	m.send(lines("a", 1, 2))
-	if _, err := again.Send(t.Context(), []byte(bulky("b", 1, 12_000, 300))); err != nil {
+	if _, err := again.Send(t.Context(), []byte(overflowing("b"))); err != nil {
 		t.Fatal(err)
 	}
 	m.awaitReady()
 	if m.postOnce(lines("a", 3, 4)) == api.CodeSealed {
 		bug.Shows("a process is sealed while its client retries")
 	}
+}
+
+// overflowing has more events than expiry moves out of its way, and more bytes than a cramped node has room for.
+func overflowing(process string) string {
+	return bulky(process, 1, 2200, 1) + bulky(process, 2201, 2440, 15_000)
 }
 
 // bulky is lines with a note of some bytes that changes at each event.
