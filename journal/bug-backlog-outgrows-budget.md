@@ -16,10 +16,22 @@ They return just before they would be sealed. Good clocks were then `uncertain` 
 
 **Tried and undone:** always watching for 2 s. Under a budget that held 3 s of the load, backlogs then grew faster than it cleared, and two shards stayed full while the load lasted.
 
-**Open for a backlog that does not fit.** To judge it, a shard must hold it together with all that its partners have saved since. Past the overdraft it goes on without the laggard, whose time is `uncertain` with reason `skew`, though its clock is good.
+**Open for a backlog that does not fit.** To judge it, a shard must hold it together with all that its partners have saved since. Past the overdraft it goes on without the laggard, whose time is a `gap`.
 Meanwhile it takes few copies, so a home whose whole budget turns over in those seconds expires events that are not copied yet, which leaves a `gap`.
 With 18 HTTP senders, `--disk 4MiB` and a cut about twice as long as a shard's budget lasts, a third of the violations up to the return are still missed on two shards. At 32 MiB, one run with the 2 s watch missed 5 in such a `gap`.
-With 8 SDK senders on two shards with `--disk 2MiB`, an outage of 8 s left them `uncertain` for as long as the load lasted.
+With 8 SDK senders on two shards with `--disk 2MiB`, an outage of 8 s leaves them `uncertain` for 5 to 24 s. That [used to last](bug-full-shards-wait-for-each-other.md) as long as the load.
 `TestABacklogLargerThanTheBudgetIsJudged` shows it, as an expected failure.
 
-Left to try: a home could put off the expiry of uncopied history from 13/16 of its budget to 15/16, and the time that a shard moves past could have the reason `gap`.
+**Fixed: the reason was `skew`,** though the clock was good. It is now `gap`, with a message, if the laggard was catching up or the shard was full. The time is swept as before, so no other verdict changes.
+`TestABacklogThatIsPassedOverIsAGapAndNoSkew` shows it. On real processes, senders that were cut off and returned got no `skew`, on one to three shards.
+A sender that falls further behind in a shard with room still gets `skew`, since a slow clock looks the same. Under an `all` rule, another member's step or early message within such a gap is part of the gap.
+
+**Tried and undone,** for the backlog that does not fit. In the first two columns, 3 of 9 HTTP senders nearly stop for 16 s under `--disk 4MiB`, in one run each. The last has the 8 SDK senders above, before their fix.
+
+| | Violations reported of 1,152, on one shard | On two | `uncertain` after the outage |
+|---|---|---|---|
+| Unchanged | 837 | 851 | 8 to 49 s, in 10 runs |
+| History that is not yet copied expires at 15/16, not 13/16 | 837 | 870 | 20 to 33 s, in 4 |
+| A laggard that gains is always waited for, and a spent overdraft copies undecided history forward | 837 | 891 | 22 s, in 1 |
+
+Neither gains more than runs differ by. What is missed is the time that the shard moves past, and hardly ever history that expired before it was copied. The first also takes away the room between expiry and seals. The second kept 1.7 budgets, where 1.2 were kept.

@@ -72,6 +72,7 @@ type retention struct {
 	littered bool
 	sweptTo  time.Duration
 	losses   []loss
+	rebate   rebate
 }
 
 func (m *Machine) totalBytes() uint64 {
@@ -82,7 +83,10 @@ func (m *Machine) keptBytes() uint64 { return m.totalBytes() - m.retention.expir
 
 // chargedBytes is what counts against the budget. A present process's last events are copied
 // forward for ever. No expiry frees those, so they must never be enough to fill it.
-func (m *Machine) chargedBytes() uint64 { return m.keptBytes() - m.unchargedBytes() }
+func (m *Machine) chargedBytes() uint64 {
+	bytes := m.rebatedBytes()
+	return bytes - min(m.unchargedBytes(), bytes)
+}
 
 func (m *Machine) spooledBytes() uint64 {
 	return m.spools[historySpool].End() - m.retention.expired.historyEnd
@@ -123,7 +127,8 @@ func (m *Machine) needsRoom() bool {
 // retain runs at every tick.
 func (m *Machine) retain(t *entry.Tick) error {
 	r := &m.retention
-	r.now, r.budget = r.now+t.Elapsed, t.Disk
+	r.now += t.Elapsed
+	m.setBudget(t.Disk)
 	newest := r.expired
 	if len(r.marks) > 0 {
 		newest = r.marks[len(r.marks)-1]
@@ -193,6 +198,7 @@ func (m *Machine) expire(k mark, t *entry.Tick) (done bool, err error) {
 		m.verdicts.Expire(max(k.verdict, expired))
 		m.spools[historySpool].Drop(k.historyEnd)
 		m.spools[verdictSpool].Drop(k.verdictEnd)
+		r.rebate.expire(r.expired.bytes(), k.bytes())
 		r.expired, r.marks, r.sightings = k, r.marks[1:], nil
 	case history.Blocked:
 		r.rest = blockedRest
@@ -247,7 +253,7 @@ func (r *retention) append(b []byte) []byte {
 	if r.littered {
 		littered = 1
 	}
-	return varint.AppendUints(appendLosses(appendSightings(b, r.sightings), r.losses), littered, uint64(r.sweptTo), r.filledTo, r.indexed)
+	return varint.AppendUints(appendLosses(appendSightings(b, r.sightings), r.losses), littered, uint64(r.sweptTo), r.filledTo, r.indexed, r.rebate.bytes, r.rebate.before)
 }
 
 func (r *retention) read(in *varint.Reader, version byte) {
@@ -264,6 +270,7 @@ func (r *retention) read(in *varint.Reader, version byte) {
 	if version >= 7 {
 		r.sightings, r.losses = readSightings(in), readLosses(in)
 		r.littered, r.sweptTo, r.filledTo, r.indexed = in.Uint() != 0, time.Duration(in.Uint()), in.Uint(), in.Uint()
+		r.rebate = rebate{in.Uint(), in.Uint()}
 	}
 }
 
@@ -282,8 +289,8 @@ type Usage struct {
 
 // gauges let the hot paths of the node read without waiting for an entry.
 type gauges struct {
-	bytes, budget, events, age atomic.Uint64
-	full, overdrawn, backlog   atomic.Bool
+	bytes, rebated, budget, events, age atomic.Uint64
+	full, overdrawn, backlog            atomic.Bool
 	// crowded says that what is copied forward has taken the shard past its budget.
 	crowded atomic.Bool
 	// laggards is kept up to date only while the budget is nearly used up.
@@ -295,6 +302,7 @@ type gauges struct {
 func (m *Machine) showGauges() {
 	g, r := &m.gauges, &m.retention
 	g.bytes.Store(m.keptBytes())
+	g.rebated.Store(m.rebatedBytes())
 	g.budget.Store(r.budget)
 	g.events.Store(m.events)
 	g.age.Store(uint64(r.now - r.expired.at))

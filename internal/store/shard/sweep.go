@@ -15,7 +15,7 @@ import (
 const sweepAfter = 5 * time.Second
 
 // crowded reports whether what is copied forward has taken the shard past its budget.
-func (m *Machine) crowded() bool { return m.overflows() && m.keptBytes() > m.retention.budget }
+func (m *Machine) crowded() bool { return m.overflows() && m.rebatedBytes() > m.retention.budget }
 
 func (r *retention) sweeping() bool {
 	return r.sweptTo > 0 && len(r.marks) > 0 && r.marks[0].at <= r.sweptTo

@@ -49,7 +49,7 @@ func (m *Machine) continuesSealed(f *event.Frame) (sealed bool) {
 func (m *Machine) turnBytes() uint64 {
 	const parts = 4
 	most := m.gauges.budget.Load() / steps * (steps + overdraftSteps)
-	return (most - min(m.gauges.bytes.Load(), most)) / parts
+	return (most - min(m.gauges.rebated.Load(), most)) / parts
 }
 
 // eventsLike returns how many events fit in some bytes, in frames like f.
