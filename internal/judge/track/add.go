@@ -179,6 +179,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	renumbered := t.count > 0 && f.Incarnation == info.Incarnation && f.Seq < info.NextSeq
 	if renumbered {
 		w.hlc, w.coarseFrom, t.risesFrom = event.HLC{}, min(w.coarseFrom, f.Seq), f.Incarnation+1
+		w.blind = true
 	}
 	if !follows || f.Key && c.full() {
 		c = t.store.newChunk(t)

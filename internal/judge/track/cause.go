@@ -84,10 +84,16 @@ func MayPrecede(e, f At) bool {
 		return false
 	}
 	// Nothing reached f's process since an event that cannot follow e.
-	if first := f.Chunk.Points[0].HLC; f.linksEnd() == 0 && !first.IsZero() && !hlc.Less(first) {
+	if first := f.Chunk.Points[0].HLC; f.linksEnd() == 0 && !first.IsZero() && !hlc.Less(first) || f.deafSince(hlc) {
 		return false
 	}
 	return Compare(f, e) != Before
+}
+
+// deafSince reports whether e gives no HLC, and its stream has received nothing since an HLC.
+// Every receipt gives one, so that shows without reading earlier events, which may have expired.
+func (e At) deafSince(hlc event.HLC) bool {
+	return e.Point().HLC.IsZero() && e.Chunk.knowsPrior && e.linksEnd() == 0 && !hlc.Less(e.Chunk.priorHLC)
 }
 
 // HappenedBefore reports whether a chain of messages leads from e to f, which
@@ -164,7 +170,7 @@ func (w *Walker) scan(s stretch) {
 			w.loseBefore(s.track, later)
 			return
 		}
-		if w.precedes(e) {
+		if w.precedes(e) || e.deafSince(w.hlc) || w.datedBy(e, later) {
 			return
 		}
 		if e.Chunk != c {
@@ -194,6 +200,11 @@ func (w *Walker) precedes(e At) bool {
 		}
 	}
 	return w.steps > shortWalk && e.latest() < w.horizon
+}
+
+// datedBy reports whether e has no arrival, as in the first release's data, and a later event had happened too soon for it to matter.
+func (w *Walker) datedBy(e, later At) bool {
+	return e.latest() == math.MaxInt64 && later.OK() && later.latest() < w.horizon
 }
 
 // latest returns a time of the cluster by which e had happened, whatever its clock read.

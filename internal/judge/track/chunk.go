@@ -82,6 +82,9 @@ type Chunk struct {
 	// carry holds the opening event of an interval from an earlier chunk.
 	carry  *Chunk
 	frames int
+	// priorHLC is the newest that the stream gave before the chunk, or zero. It holds only with knowsPrior.
+	priorHLC   event.HLC
+	knowsPrior bool
 }
 
 // sibling returns an empty chunk with room for a little more than c holds, if c is not nil.

@@ -24,7 +24,9 @@ type head struct {
 	// latestLabel is the newest label, and high the greatest reading since the
 	// clock last jumped.
 	latestLabel, high int64
-	hlc               event.HLC
+	// hlc is the newest that the stream has given. blind says that it may have given others that are not known here.
+	hlc   event.HLC
+	blind bool
 	// reports says that the belief's offset is in force.
 	reports bool
 	// shift is the newest correction of a reading.

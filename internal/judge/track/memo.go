@@ -63,6 +63,7 @@ func (w *writer) restartAt(c *Chunk, f *event.Frame, foreign []byte) error {
 		w.bounded, w.blameless = old.bounded, old.blameless
 	}
 	w.restart, w.inherit = true, w.known
+	w.blind = w.blind || f.Seq != 1 && len(foreign) == 0
 	c.carry.base = ^uint64(0) - 1
 	return nil
 }
@@ -99,7 +100,7 @@ func (w *writer) readMemo(c *Chunk, memo []byte) error {
 }
 
 func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
-	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale, &w.blameless)
+	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale, &w.blameless, &w.blind)
 	serial.Ints(c, &chunk.base, &w.hlc.C, &w.ref, &w.coarseRounds, &w.coarseFrom)
 	serial.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
 	if w.stepped != 0 && !c.Since(memoVersion) {
@@ -109,6 +110,7 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 	for _, v := range []*int64{&w.latestLabel, &w.hlc.L, &w.latest} {
 		serial.Near(c, v, w.high)
 	}
+	chunk.priorHLC, chunk.knowsPrior = w.hlc, !w.blind
 	w.anchor.visit(c, &Clock{bounds: [len(Clock{}.bounds)]event.Bound{{Ref: w.ref}}}, w.high)
 	if c.Since(memoVersion) {
 		serial.Ints(c, &w.unvouched)
