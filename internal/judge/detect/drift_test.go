@@ -136,3 +136,22 @@ func TestAPathThatSlowsGraduallyEndsNoDoubt(t *testing.T) {
 		t.Run(name, duet{a: a, b: voice{back: always(100)}, handover: 5000, overlap: 1, reversed: true, want: "uncertain"}.play)
 	}
 }
+
+// On a slowed path, a is slewed ahead by 8 ms in 2 s, and then drifts back at 500 ppm.
+func TestAQuickMoveThatIsSlowlyUndoneLeavesAClockWhereItWas(t *testing.T) {
+	t.Parallel()
+	for fast, want := range map[int64]verdict.Status{0: verdict.Clear, 8000: verdict.Uncertain} {
+		r := newRig(t, clash)
+		for at := int64(0); at <= 24_000; at += 50 {
+			ahead, trip := fast+max(min((at-2000)*4, 8000-(at-4000)/2), 0), until(1000, 100, 15_000)(at)
+			r.offer(frameOf(r.draft("a", at, ch(1), measured(ahead-trip, ahead+trip), func(ev *event.Event) { ev.Time += ahead * us })))
+			if b := r.draft("b", at, ch(2), measured(-100, 100)); at%1000 == 0 {
+				r.save(b)
+			} else {
+				r.offer(frameOf(b))
+			}
+		}
+		r.finish()
+		r.expectAt(23_000, want)
+	}
+}

@@ -21,6 +21,8 @@ type creep struct {
 	unlike int64
 	// follows says that the place moves with the spells.
 	follows bool
+	// hasty says that it seemed to move too quickly for drift. That may be a slew, so it counts until it is undone, but acquits no clock.
+	hasty bool
 }
 
 // spell sums up some measurements in a row.
@@ -63,11 +65,12 @@ func (c *creep) follow(r event.Range, place, reading, epsilon int64) (by int64) 
 		return 0
 	}
 	c.unlike, c.seems = 0, trips.Mid()-c.trips.Mid()
-	if c.follows = c.follows || calm && abs(c.seems) > epsilon-epsilon/4; c.follows {
+	c.hasty = c.hasty || calm && !c.slow(c.seems, epsilon/4, reading)
+	if c.follows = c.follows || calm && !c.hasty && abs(c.seems) > epsilon-epsilon/4; c.follows && !c.hasty {
 		by, c.seems = c.seems, 0
 	}
 	if abs(c.seems) <= epsilon/8 {
-		c.since = reading
+		c.since, c.hasty = reading, false
 	}
 	return by
 }
@@ -82,14 +85,19 @@ func (c *creep) learn(trips event.Range, reading, epsilon int64) {
 	}
 }
 
-// drifted reports whether drift explains a spell's trips.
+// drifted reports whether a gradual move explains a spell's trips.
 func (c *creep) drifted(trips event.Range, calm bool, reading, epsilon int64) bool {
 	by, leeway := trips.Mid()-c.trips.Mid(), epsilon/2
 	if calm {
 		leeway = epsilon / 4
 	}
 	return c.learned && abs(trips.Width()-c.trips.Width()) <= leeway &&
-		abs(by-c.seems) <= epsilon/2+epsilon/8 && abs(by) <= leeway+(reading-c.since)/driftParts
+		abs(by-c.seems) <= epsilon/2+epsilon/8 && (calm || c.slow(by, leeway, reading))
+}
+
+// slow reports whether drift could have taken the clock so far from its place by a reading.
+func (c *creep) slow(by, leeway, reading int64) bool {
+	return abs(by) <= leeway+(reading-c.since)/driftParts
 }
 
 // suspected returns how far the clock seems to be from its place, if that is more than jitter makes it seem.
@@ -104,7 +112,7 @@ func (c *creep) visit(codec *serial.Codec, like event.Range, time int64) {
 	if serial.Ints(codec, &c.open.rounds, &c.open.widths); c.open.rounds > 0 {
 		visitRange(codec, &c.open.common, like)
 	}
-	if codec.Bools(&c.learned, &c.follows); c.learned {
+	if codec.Bools(&c.learned, &c.follows, &c.hasty); c.learned {
 		serial.Ints(codec, &c.trips.Lo, &c.trips.Hi, &c.seems, &c.unlike)
 		serial.Near(codec, &c.since, time)
 	}
