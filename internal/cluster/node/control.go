@@ -156,6 +156,9 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 			return api.RulesVersion{}, api.Errorf(api.CodeConflict, "the rules are at version %d, not %d", current.Version, change.IfVersion)
 		}
 		next := entry.Rules{Version: current.Version + 1, Source: change.Source, From: change.From, Placement: current.Placement}
+		if partial && change.From > h.n.now() {
+			return api.RulesVersion{}, api.Errorf(api.CodeBadInput, "a shard has yet to answer since the restore, and may have other rules, so this change cannot be postponed: apply it without a date")
+		}
 		if partial {
 			next.Version, next.Leap = next.Version+unheardVersions, unheardVersions
 		}

@@ -1,13 +1,16 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -115,5 +118,21 @@ func TestNoArchiveUndoesAChangeOfMembersAfterARestore(t *testing.T) {
 	}
 	if roster := m.roster(); roster.ID(added) != 8 {
 		t.Errorf("an archive has another member 7, and the members are %v", roster.Members)
+	}
+}
+
+// Until that date, a shard that came back with newer rules would judge by them, and the others by theirs.
+func TestTrustedDisksPostponeNoChangeOfRulesWithoutAShard(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 6, 2, forbidding(1)))
+	control := holders(members, 0)
+	stopAll(members)
+	m := startTrusting(control)[0]
+	err := m.settle(func(ctx context.Context) error {
+		_, err := m.ApplyRules(ctx, []byte(forbidding(2)), api.Time(time.Now().Add(time.Hour).UnixNano()), 0)
+		return err
+	})
+	if e := refusal(t, err); !strings.Contains(e.Message, "cannot be postponed") {
+		t.Errorf("got %v", e)
 	}
 }
