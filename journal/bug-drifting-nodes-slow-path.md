@@ -26,6 +26,9 @@ On a calm path the move shifts the clock's place. Otherwise the clock counts as 
 Two more faults showed on the way. A move of any speed passed for drift, and now must keep to 1,000 ppm. And `followPath` put a clock that had been followed back at its usual place.
 `TestASkewedClockOnASlowedPathStaysInDoubt` shows all three.
 
+A test of the fix found that a quicker move was then forgotten, while its slow undoing was followed, so a right clock stayed in doubt. On a calm path such a move now counts until it is undone, and acquits nobody
+(`TestAQuickMoveThatIsSlowlyUndoneLeavesAClockWhereItWas`). The figures below are from before that change.
+
 A simulation fed one belief 20 ranges a second for two minutes, 100 times for each row. It gives the share of time that was wrongly `clear` for a clock 8 ms fast.
 
 | Path, each way | Nodes' drift | Before | Now |

@@ -18,5 +18,7 @@ An archive may still undo a move that the cluster made by itself, within [the ch
 
 `TestALateArchiveUndoesNoChangeOfMembers` shows it. `TestNoRosterOverrulesOneOfItsOwnLine` checks that a cluster with one history sees no rival.
 
+A test of the fix found a false `proven` after a postponed change under `--trust-disk`: until its date, a late shard judged by its archive's rules. Such a change is now refused (`TestTrustedDisksPostponeNoChangeOfRulesWithoutAShard`).
+
 **Cost.** After all of shard 0's nodes restart together, `cluster add`, `drain` and `replace` get 503 until every shard has had a quorum. A shard without one could not move before either.
 A node that only the late archives had as a member must be emptied and added again.

@@ -8,4 +8,6 @@ An independent test of the core found it. A Go sender started 100 ms fast while 
 
 `TestASlewDoesNotWidenTheBoundsOfABacklog` shows it.
 
-**Cost.** During chrony's fastest slew, a busy sender that is cut off buffers up to 170 more frames a second, or about 50 kB. A program built with an earlier SDK keeps the fault.
+A test of the fix found that a slew after a frame's last event still widened it, since the clock was next read when the link came up. A timer now reads it within 50 ms (`TestASlewAfterItsLastEventDoesNotWidenAFramesBounds`).
+
+**Cost.** During chrony's fastest slew, a busy sender that is cut off buffers up to 170 more frames a second, or about 50 kB. A busy process has a timer that fires 20 times a second. A program built with an earlier SDK keeps the fault.

@@ -8,4 +8,7 @@ An independent test of the clients found it. Under `ticket,source,target`, the r
 
 `TestARowWhoseFirstCellLooksLikeACommentIsNotDroppedInSilence` shows it.
 
+A test of the fix found the same in a header: `#id,source,target` above processes that are named by numbers. That is refused too (`TestACommentThatHeadsTheLastTwoOfThreeColumnsIsRefused`).
+A line such as `#,source,target,km` above rows of only three values is still a comment, since it names just those three.
+
 **Cost.** In such a table, a row that was commented out in another way must be changed.
