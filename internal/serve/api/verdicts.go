@@ -30,6 +30,9 @@ const (
 	// A patient follower is kept for cutOffSigns of its signs of life. In an outage,
 	// a crowd that was sent from node to node would fill the network with dials.
 	cutOffSigns = 4
+
+	// mostStarts ends a read without a cursor that is slower than expiry.
+	mostStarts = 8
 )
 
 func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
@@ -53,16 +56,14 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 		if after == Now {
 			after, f.fromNow, f.provisional = NowLess(time.Since(asked)), true, s.backend.Ready() != nil
 		}
-		if f.ticket, err = s.feeds.open(after, selection{filter, out.coding}); err != nil {
-			return err
-		}
-		defer f.ticket.close()
-		defer f.dropDue()
 		f.out = out
-		if !f.follow {
-			return f.copyDecided(r.Context())
+		for starts := 1; ; starts++ {
+			err := f.copyAfter(r.Context(), after, filter)
+			// What was the oldest may have expired since. A reader that has been given nothing can start at what is left.
+			if err == nil || after != "" || out.started || starts == mostStarts || classify(err).Code != CodeExpired {
+				return err
+			}
 		}
-		return f.copyForever(r.Context())
 	})
 }
 
@@ -100,6 +101,18 @@ func (f *follower) admit(ctx context.Context, after string) error {
 	default:
 		return f.awaitReadable(ctx)
 	}
+}
+
+func (f *follower) copyAfter(ctx context.Context, after string, filter Filter) (err error) {
+	if f.ticket, err = f.feeds.open(after, selection{filter, f.out.coding}); err != nil {
+		return err
+	}
+	defer f.ticket.close()
+	defer f.dropDue()
+	if !f.follow {
+		return f.copyDecided(ctx)
+	}
+	return f.copyForever(ctx)
 }
 
 func (f *follower) copyDecided(ctx context.Context) error {

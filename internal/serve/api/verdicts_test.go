@@ -142,3 +142,35 @@ func TestReaderThatLeavesFreesItsSubscription(t *testing.T) {
 	body.Close()
 	await.Until(t, "the subscription is closed", func() bool { return backend.State().Open == 0 })
 }
+
+// overtaking lets a verdict expire just after each of the first few subscriptions is placed.
+type overtaking struct {
+	apitest.Backend
+	times int
+}
+
+func (b *overtaking) Subscribe(after string, filter api.Filter) (api.Subscription, error) {
+	defer b.Update(func(s *apitest.State) { s.Expired = min(s.Expired+1, b.times) })
+	return b.Backend.Subscribe(after, filter)
+}
+
+func TestAReadWithoutACursorStartsAgainIfExpiryOvertakesIt(t *testing.T) {
+	overtaken := func(times int) *overtaking {
+		b := &overtaking{times: times}
+		b.Publish(slices.Repeat([]verdict.Verdict{apitest.Violation("r", "a", "b", 1, true)}, times+1)...)
+		return b
+	}
+	backend := overtaken(2)
+	followed, _ := follow(t, overtaken(2), "")
+	first, _ := followed.ReadString('\n')
+	for _, text := range []string{first, ask(api.New(backend, api.Options{}), "GET /v1/verdicts", nil).Body.String()} {
+		if _, cursor, err := jsonl.ParseVerdict([]byte(text)); err != nil || cursor != "3" {
+			t.Errorf("the read gives %q", text)
+		}
+	}
+	if open := backend.State().Open; open != 0 {
+		t.Errorf("%d subscriptions are left open", open)
+	}
+	refusal(t, ask(api.New(overtaken(1), api.Options{}), "GET /v1/verdicts?after=0", nil), http.StatusGone)
+	refusal(t, ask(api.New(overtaken(100), api.Options{}), "GET /v1/verdicts", nil), http.StatusGone)
+}
