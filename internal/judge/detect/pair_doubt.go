@@ -64,7 +64,7 @@ func (p *pair) arrivesEarly(c *cursor, s int) bool {
 
 // watchWindow handles the two ends of a skew window.
 func (p *pair) watchWindow(h *hand, c *cursor, skewed, covering bool) {
-	if skewed == p.window {
+	if skewed == p.window || skewed && p.leaveOldClock(c) {
 		return
 	}
 	if p.window, p.current = skewed, (condition{}); skewed {
@@ -83,6 +83,28 @@ func (p *pair) watchWindow(h *hand, c *cursor, skewed, covering bool) {
 	if p.redo != afresh || p.at > p.mute+p.rule.reach() {
 		p.redo = afterWindow
 	}
+}
+
+// beginsWithReturn reports whether side s's next event starts the pair, too long after its last for that to matter.
+func (p *pair) beginsWithReturn(c *cursor, s int) bool {
+	last, back := c.prev[s], c.next[s]
+	return p.optional[s] && last.OK() && back.OK() && back.Has(track.Break) && back.Label() == p.mute && last.Label() < p.mute-p.rule.reach()
+}
+
+// leaveOldClock cuts off a member's earlier run, and reports true, if the pair begins with its return and
+// only that run's clock is skewed. A window there would hide what has just ended, and no verdict would say so.
+func (p *pair) leaveOldClock(c *cursor) bool {
+	for s, back := range c.next {
+		if !p.beginsWithReturn(c, s) {
+			continue
+		}
+		without := *c
+		if without.prev[s] = (track.At{}); p.doubt(&without) != verdict.Skew {
+			p.floor[s] = back.Pos()
+			return true
+		}
+	}
+	return false
 }
 
 // hearsay is what a pair's messages have shown of its clocks.
@@ -134,7 +156,11 @@ func (p *pair) recall(c *cursor) {
 	}
 	p.recalled = true
 	for s, t := range p.track {
-		p.floor[s] = trustedFrom(c.prev[s], cmp.Or(c.prev[1-s], c.next[1-s]), p.floor[s], p.rule.epsilon)
+		beside := cmp.Or(c.prev[1-s], c.next[1-s])
+		if p.beginsWithReturn(c, 1-s) {
+			beside = c.next[1-s]
+		}
+		p.floor[s] = trustedFrom(c.prev[s], beside, p.floor[s], p.rule.epsilon)
 		t.Disputes(p.next[s], p.rule.epsilon, func(d track.Dispute) {
 			if d.Sent.Process == p.track[1-s].Name && !d.Relayed() {
 				p.setDispute(s, p.dispute(s).With(d))

@@ -1,0 +1,32 @@
+package detect_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+// w0 closes on a clock that may be bad, and returns on a good one just as w1 leaves the channel.
+func TestAReturnMatchesWhatHasJustEndedWhateverItsOldClockDid(t *testing.T) {
+	t.Parallel()
+	for _, fast := range []int64{0, -400, 400, 970} {
+		for _, returnsFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(fast, returnsFirst), func(t *testing.T) {
+				r := newRig(t, "{epsilon: 5ms, rules: [{name: r, over: pairs, processes: ['w*'], when: a.ch == b.ch}]}")
+				r.send("w0", fast, ch(1), around(fast, 100))
+				r.send("w1", 0, ch(7))
+				r.send("w0", fast+50, ends, around(fast, 100))
+				r.beat(990, "w1")
+				first, second := r.draft("w1", 999, ch(2)), r.draft("w0", 1000, restarted, ch(7), around(0, 100))
+				if returnsFirst {
+					first, second = second, first
+				}
+				r.save(first)
+				r.save(second)
+				r.send("w1", 1002, ch(1))
+				r.send("w0", 1100, around(0, 100))
+				r.beat(1100, "w1")
+				r.expectViolations("r possible 1000 w0/1 w1/1")
+			})
+		}
+	}
+}
