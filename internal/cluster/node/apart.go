@@ -52,6 +52,8 @@ type apartAnswer struct {
 	Uptime time.Duration
 	// Found is what its log shows of the Entry.
 	Found replica.Finding
+	// Aside says that it stands aside.
+	Aside bool
 }
 
 func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, error) {
@@ -64,6 +66,7 @@ func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, err
 	return apartAnswer{
 		Version: v.rosterVersion(), Apart: n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), Ready: h != nil && h.Ready(),
 		Unlisted: q.Runs.MayLack(runs), Outdated: q.Runs.Outdate(runs), Voters: v.voters(q.Shard), Uptime: time.Since(n.began), Found: found,
+		Aside: v.aside != nil,
 	}, nil
 }
 

@@ -77,6 +77,9 @@ func (n *Node) answerChange(w http.ResponseWriter, r *http.Request, change Chang
 		if err != nil {
 			return api.Errorf(api.CodeConflict, "start the new node first, with this cluster among its --peers: %v", err)
 		}
+		if a, _ := askApart.Call(ctx, n.calls, address, apartQuestion{}); a.Aside {
+			return api.Errorf(api.CodeConflict, "%s keeps a folder that may have events which the cluster lacks; its log says how to read them. To add it, empty the folder and start it again", address)
+		}
 	}
 	roster, err := membersCall.insist(ctx, n, controlShard, change)
 	if err == nil {
