@@ -50,16 +50,18 @@ func FreeAddresses(n int) ([]string, error) {
 	return addresses, nil
 }
 
+// reserve takes the lock first, since trying the TCP port would keep a holder from listening on it.
 func reserve(address string) (*Reservation, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s is taken: %w", address, err)
-	}
-	defer listener.Close()
 	lock, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s is taken: %w", address, err)
 	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		_ = lock.Close()
+		return nil, fmt.Errorf("%s is taken: %w", address, err)
+	}
+	defer listener.Close()
 	return &Reservation{address, lock}, nil
 }
 

@@ -83,7 +83,9 @@ func newMember(t *testing.T, config node.Config) *member {
 	t.Cleanup(func() {
 		m.stop()
 		m.Close()
-		if port.Release(); t.Failed() {
+		// Its fellows may still run, and would make a member of another test's node at this address.
+		time.AfterFunc(time.Minute, port.Release)
+		if t.Failed() {
 			t.Logf("log of %s:\n%s", port.Address, &m.log)
 		}
 	})
