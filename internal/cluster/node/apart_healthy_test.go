@@ -67,6 +67,14 @@ func replaceTwoLost(first []*member) (later []*member) {
 	return later
 }
 
+// stopInStep stops the members once each has the last roster.
+func stopInStep(members []*member) {
+	for _, m := range members {
+		m.roster()
+	}
+	stopAll(members)
+}
+
 func TestOnceRestoredNodesThatWereReplacedStopNobodyWhenTheyReturn(t *testing.T) {
 	t.Parallel()
 	first, saved := onceRestored(t)
@@ -152,7 +160,7 @@ func TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement(t *te
 	first[0].postdate()
 	first[1].postdate()
 	live := append(replaceTwoLost(first), first[2])
-	stopAll(live)
+	stopInStep(live)
 	turnsAway(first[:2], live)
 	bug.Shows("the members are stopped")
 }
@@ -198,10 +206,7 @@ func TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn(t *testing.T) {
 	first, _ := onceRestored(t)
 	stopAll(first)
 	live := append(replaceTwoLost(first), first[2])
-	for _, m := range live {
-		m.roster()
-	}
-	stopAll(live)
+	stopInStep(live)
 	for _, m := range live {
 		m.rewrite("roster", `"grown":\d`, `"grown":8`)
 	}
