@@ -1,8 +1,6 @@
 package node_test
 
 import (
-	"bytes"
-	"path"
 	"slices"
 	"testing"
 
@@ -13,14 +11,7 @@ import (
 // backdate makes a stopped node's folder look as if its clock had been in 1970.
 func (m *member) backdate() {
 	m.t.Helper()
-	name := path.Join(m.config.Dir, "saving")
-	text, err := vfs.ReadSealed(m.config.FS, name)
-	if err == nil {
-		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(append([]byte("1"), bytes.TrimLeft(text, "0123456789")...)))
-	}
-	if err != nil {
-		m.t.Fatal(err)
-	}
+	m.rewrite("saving", `(^|"Time":)\d+`, "${1}1")
 }
 
 // splitSinceBirth is splitSince on disks that keep times of birth. The older get the given one at the restore.
