@@ -95,5 +95,6 @@ By the code, it can still happen if the last roster arrives after the holders ha
 
 Once the newer logs have expired at that entry, only the runs tell. An unlisted saver that still holds the shard is then overruled by a fellow with a newer folder. The saver that has left keeps its copy,
 unless it is still a member, is unlisted too, and had an early clock. Keeping that one would leave a dead copy outside the disk budget of every healthy member that was long away during a move.
+This is the known issue [`saved-apart-overruled`](bug-saved-apart-overruled.md).
 
 If both sides are running when a partition heals, the staying saver can be overwritten in the moment before it hears of the roster. This was read from the code, and not seen.

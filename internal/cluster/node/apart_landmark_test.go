@@ -1,11 +1,15 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 // savedBesideNewer returns a stopped cluster. The second of the pair was down while the first was replaced. Both were then put
@@ -71,20 +75,24 @@ func TestASnapshotThatHasTrustedItsDiskKeepsItWhenTheNewerNodesStart(t *testing.
 	pair[1].staysOut("has saved events apart from")
 }
 
-// The shard has moved to even out the load, so the saver that has left it is still a member.
-func TestAMemberKeepsItsCopyOfAMovedShardIfThatHasSavedApart(t *testing.T) {
-	t.Parallel()
-	first := startAll(plan(t, 3, 2, ring(8)))
-	putBack := backUp(first)
-	later := newcomers(t, first, 1)
+// evenOut adds a node to three that hold two shards. One of them leaves a shard to it, and is still a member.
+func evenOut(first []*member) (all []*member, left *member, stayed []*member) {
+	later := newcomers(first[0].t, first, 1)
 	first[0].change(node.Change{Add: later[0].config.Address})
-	all := slices.Concat(first, later)
+	all = slices.Concat(first, later)
 	moved := holders(all, 0)
 	if !slices.Contains(moved, later[0]) {
 		moved = holders(all, 1)
 	}
-	left := first[slices.IndexFunc(first, func(m *member) bool { return !slices.Contains(moved, m) })]
-	stayed := slices.DeleteFunc(slices.Clone(first), func(m *member) bool { return m == left })
+	left = first[slices.IndexFunc(first, func(m *member) bool { return !slices.Contains(moved, m) })]
+	return all, left, slices.DeleteFunc(slices.Clone(first), func(m *member) bool { return m == left })
+}
+
+func TestAMemberKeepsItsCopyOfAMovedShardIfThatHasSavedApart(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 3, 2, ring(8)))
+	putBack := backUp(first)
+	all, left, stayed := evenOut(first)
 	stopAll(all)
 	kept := stayed[1].config.FS
 	putBack()
@@ -101,6 +109,60 @@ func TestAMemberKeepsItsCopyOfAMovedShardIfThatHasSavedApart(t *testing.T) {
 	if !strings.Contains(left.log.String(), "this copy is kept") {
 		t.Error("the only copy of those events is deleted")
 	}
+}
+
+// The snapshots are 100 runs old, so the roster lists neither saver.
+func TestUnlistedSnapshotsOnEarlyClocksKeepACopyThoughTheNewerLogsHaveExpired(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills a disk budget, which is slow under the race detector")
+	}
+	t.Parallel()
+	bug, first := knownbug.Open(t, "saved-apart-overruled"), plan(t, 3, 2, ring(8))
+	for _, m := range first {
+		m.config.Disk = 2 << 20
+	}
+	putBack := backUp(startAll(first))
+	stopAll(first)
+	for _, m := range first {
+		m.countRuns(100)
+	}
+	all, left, stayed := evenOut(startAll(first))
+	savers, newer := []*member{left, stayed[0]}, []*member{stayed[1], all[3]}
+	for seq := 3; seq < 100; seq++ {
+		var body strings.Builder
+		for i := range 8 {
+			body.WriteString(bulky(fmt.Sprint("t", i), seq, seq, 15_000))
+		}
+		left.send(body.String())
+	}
+	stopInStep(all)
+	kept := stayed[1].config.FS
+	putBack()
+	stayed[1].config.FS = kept
+	left.config.TrustDisk, stayed[0].config.TrustDisk = true, true
+	saveOnEarlyClocks(savers)
+	for _, m := range savers {
+		m.lose("shard-0") // Only shard 1 has moved.
+		m.log.text.Reset()
+	}
+	for _, m := range append(newer, stayed[0]) {
+		m.config.TrustDisk = true
+		m.start()
+	}
+	keeps := func(m *member) bool { return strings.Contains(m.log.String(), "has saved events apart from") }
+	await.Until(t, "the saver that stays to follow or refuse", func() bool { return keeps(stayed[0]) || stayed[0].Ready(t.Context()) == nil })
+	left.start()
+	left.awaitLog("has moved away")
+	if slices.ContainsFunc(savers, keeps) {
+		return
+	}
+	for i := range 8 {
+		next := strings.Replace(line(fmt.Sprint("t", i), 204, 0), `"seq":20`, `"incarnation":9,"seq":`, 1)
+		if e := refusal(t, left.settle(left.sending(next))); e.Code != api.CodeSkipped {
+			t.Fatalf("the event after those saved apart got %+v", e)
+		}
+	}
+	bug.Shows("both copies of the events saved apart are gone")
 }
 
 func TestSnapshotsThatStillRunApartKeepTheirCopiesWhenTheNewerNodesStart(t *testing.T) {

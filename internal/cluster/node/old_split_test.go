@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -51,17 +52,45 @@ func TestARestoreAcrossAnEarlierReleasesSplitGivesEachViolationOnce(t *testing.T
 	}
 }
 
-// nestedSplits returns nine stopped nodes, each three of another age. Shard 1 is both an earlier release's child and a restored parent.
-func nestedSplits(t *testing.T) (members []*member, awaitNewestRoster func(...*member)) {
+// afterOldSplit starts six nodes from after an earlier release's split. The first three's backups are from before it.
+func afterOldSplit(t *testing.T) (c *killedCluster, backups map[*member]vfs.FS) {
 	t.Helper()
-	c := openKilled(t, "second/across-split")
-	m, backups := c.members[0], map[*member]vfs.FS{}
+	c, backups = openKilled(t, "second/across-split"), map[*member]vfs.FS{}
 	for i, m := range c.members {
 		folder := fmt.Sprint([]string{"later-", "node-"}[i/3], i)
 		backups[m], m.config.FS = m.config.FS, vfs.NewMem(1)
 		c.unpack(folder, m)
 	}
 	startAll(c.members)
+	return c, backups
+}
+
+func TestAnEarlierReleasesSplitCountsNothingTwice(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "metrics-after-split")
+	c, _ := afterOldSplit(t)
+	const want = 8 * 23
+	if all, _ := c.members[0].verdicts(client.Query{Status: "violated"}); len(all) != want {
+		t.Fatalf("there are %d violations of %d", len(all), want)
+	}
+	var counted float64
+	await.Until(t, "both shards' counts", func() bool {
+		counted = 0
+		for shard := range 2 {
+			counted += holders(c.members, shard)[0].metric(fmt.Sprintf(`skewmon_verdicts_total{certainty="proven",reason="",rule="shared",shard="%d"`, shard))
+		}
+		return counted >= want
+	})
+	if counted > want {
+		bug.Shows("the shards count %v violations of %d", counted, want)
+	}
+}
+
+// nestedSplits returns nine stopped nodes, each three of another age. Shard 1 is both an earlier release's child and a restored parent.
+func nestedSplits(t *testing.T) (members []*member, awaitNewestRoster func(...*member)) {
+	t.Helper()
+	c, backups := afterOldSplit(t)
+	m := c.members[0]
 	var newest []*member
 	for range 3 {
 		added := newMember(t, node.Config{AnyHost: true, DialVia: m.config.DialVia})
