@@ -250,11 +250,12 @@ func TestBackupsOfAnotherShardThatRanApartTakeNoMoveBeforeItsHolders(t *testing.
 	time.Sleep(time.Second) // They hear of the first move, and rule on it.
 	later[0].stop()
 	turnsAway(nil, later[1:])
-	startAll(far[2:])
 	for _, m := range near {
 		if version := m.roster().Version; version != 1 {
 			t.Errorf("%s has roster %d, from which the refused one is a small step", m.config.Address, version)
 		}
 	}
+	// The holders may now take the first move, and the others after them.
+	startAll(far[2:])
 	near[0].wantsHoldings(8, saved)
 }
