@@ -5,3 +5,6 @@ An independent test of the core saw, in random load, true overlaps of microsecon
 The new pair compared the partner with the member's last event before the return. That put the partner's earlier intervals behind a skew window, which was never published, since the member was absent then.
 
 A pair that begins with a return now uses the returning clock, and cuts off the earlier run. `TestAReturnMatchesWhatHasJustEndedWhateverItsOldClockDid` shows it.
+
+A rerun showed a second way. A real doubt ended within epsilon before the return, so it hid the partner's last interval and lay wholly in the absence.
+The pair's first nanosecond is then `uncertain`. `TestADoubtThatEndsJustBeforeAJoiningIsPublished` shows it.

@@ -294,6 +294,9 @@ func (p *pair) pass(h *hand, c *cursor, s int) {
 	if !p.begun {
 		p.begin(max(e.Label(), c.prev[other].Label()))
 	}
+	if p.optional[s] && e.Seq() == 1 && p.endsDoubtNear(c.prev[other], p.floor[other], e.Label()) {
+		p.coverInDoubt(h, verdict.Skew, e.Label()+1)
+	}
 	if p.saturated(h) {
 		p.redo = quietly
 		return

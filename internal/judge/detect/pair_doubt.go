@@ -107,6 +107,18 @@ func (p *pair) leaveOldClock(c *cursor) bool {
 	return false
 }
 
+// endsDoubtNear reports whether a skew window hides an interval that closed by e, and within epsilon before a label.
+// If a member joins at that label, no verdict of the pair has shown the window.
+func (p *pair) endsDoubtNear(e track.At, floor uint64, label int64) bool {
+	closed := false
+	for spare := lookAhead; spare > 0 && e.OK() && e.Seq() > 1 && label-e.Label() <= p.rule.epsilon; e, spare = e.Prev(), spare-1 {
+		if closed = closed || e.Has(track.Opens); e.Pos() <= floor || blames(e, track.Bad|track.Stepped) {
+			return closed
+		}
+	}
+	return false
+}
+
 // hearsay is what a pair's messages have shown of its clocks.
 type hearsay struct {
 	// disputes holds each side's as a receiver, or is nil if neither has one. Copies of

@@ -2,6 +2,7 @@ package detect_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -27,6 +28,26 @@ func TestAReturnMatchesWhatHasJustEndedWhateverItsOldClockDid(t *testing.T) {
 				r.beat(1100, "w1")
 				r.expectViolations("r possible 1000 w0/1 w1/1")
 			})
+		}
+	}
+}
+
+// w1 leaves the channel as its clock is set right. w0 may have taken it by then, if it joins within epsilon.
+func TestADoubtThatEndsJustBeforeAJoiningIsPublished(t *testing.T) {
+	t.Parallel()
+	for joins, want := range map[int64]bool{1000: true, 1010: false} {
+		r := newRig(t, "{epsilon: 5ms, rules: [{name: r, over: pairs, processes: ['w*'], when: a.ch == b.ch}]}")
+		r.send("w0", 0, ch(1))
+		r.send("w1", 0, ch(7), around(0, 100))
+		r.send("w0", 50, ends)
+		r.send("w1", 100, around(0, 100))
+		r.send("w1", 500, stepped(-30), around(-30, 100))
+		r.send("w1", 999, ch(2), stepped(30), around(0, 100))
+		r.send("w0", joins, restarted, ch(7))
+		r.send("w1", 1100, around(0, 100))
+		r.beat(1100, "w0")
+		if r.finish(); strings.Contains(r.transcript(), "skew") != want {
+			t.Errorf("a doubt is wanted: %v, and the verdicts are:\n%s", want, r.transcript())
 		}
 	}
 }
