@@ -54,6 +54,13 @@ The other five have not been tried on real processes, and these readings come fr
 
 Two more failed in other tests: `slews` 2093 and `slews-slow` 2126 were [a bug](bug-message-doubt-lingers.md).
 
+In two later days the judge keeps to the manual, and the oracle is unchanged.
+
+| Seed | Why the judge is right |
+|---|---|
+| `clocks` 300273 | A clock that was measured 50 ms slow restarts unmeasured, with a false `offset`. One that was set right, on a path 50 ms slower, sends the same. The oracle allows for that from the first event's true time, but the lie dates that event 50 ms earlier. |
+| `clocks` 300329 | A clock is 15 ms fast while its partner is stepped back by 400 ms. Less the step, its last message is 0.4 ms early, which ends a doubt. The oracle goes by the raw readings. With a quicker last message it would have been [a bug](bug-message-half-explained.md). |
+
 ## What it leaves out
 
 - Skew under two epsilons need not be doubted, and a time counts as clear only if every label that it could have is. No span is checked where the cluster's time passes twice.

@@ -2,8 +2,10 @@ package detect_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -22,6 +24,27 @@ func (s teller) draft(r *rig, process string, at int64, parts ...func(*event.Eve
 		parts = append(parts, s.tells(s.fast(at)))
 	}
 	return r.draft(process, at+s.fast(at), append(parts, arrived(at+1+s.delay(at)))...)
+}
+
+// tellOnce runs a and b for 6 s, with one message from a to b at 3.2 s. A trace has no times of arrival.
+func tellOnce(r *rig, a, b teller, relayed, trace bool) {
+	for at := int64(0); at <= 6000; at += 100 {
+		events, got := []*event.Event{a.draft(r, "a", at, ch(1))}, ch(2)
+		if at == 3200 && relayed {
+			events = append(events, teller{never, never, nil}.draft(r, "c", at, heard(events[0])))
+		}
+		if at == 3200 {
+			got = heard(events[len(events)-1])
+		}
+		events = append(events, b.draft(r, "b", at, ch(2), got))
+		for _, e := range events {
+			if trace {
+				e.Measured.Arrived = 0
+			}
+		}
+		r.saveAll(events)
+	}
+	r.finish()
 }
 
 // A message from a to b at 3.2 s is early, while a step has one of them in doubt.
@@ -62,20 +85,57 @@ func TestAClockInDoubtExplainsAMessageOnlyIfItMovesAsFar(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", relayed), func(t *testing.T) {
 				t.Parallel()
 				forBoth(t, func(r *rig) {
-					for at := int64(0); at <= 6000; at += 100 {
-						events, got := []*event.Event{c.a.draft(r, "a", at, ch(1))}, ch(2)
-						if at == 3200 && relayed {
-							events = append(events, good.draft(r, "c", at, heard(events[0])))
-						}
-						if at == 3200 {
-							got = heard(events[len(events)-1])
-						}
-						r.saveAll(append(events, c.b.draft(r, "b", at, ch(2), got)))
-					}
-					r.finish()
+					tellOnce(r, c.a, c.b, relayed, false)
 					r.expectAt(5700, c.want)
 				})
 			})
 		}
+	}
+}
+
+// One clock is far out, and is set right by 4 s. A message at 3.2 s was earlier still, if the other is 15 ms out.
+func TestAClockExplainsNoMoreOfAMessageThanItsError(t *testing.T) {
+	t.Parallel()
+	coarse := func(fast int64) func(*event.Event) { return around(fast, 20_000) }
+	honest := func(fast int64) func(*event.Event) { return offset(fast*1000-200, fast*1000+200) }
+	fine := func(fast int64) func(*event.Event) { return around(fast, 100) }
+	slews := func(at int64) int64 { return min(max((4000-at)/20, 0), 40) }
+	out := func(by int64) func(int64) int64 { return between(3000, 3500, by) }
+	for skew, want := range map[int64]verdict.Status{15: verdict.Uncertain, 3: verdict.Clear} {
+		fast, slow := teller{always(skew), always(20), nil}, teller{always(-skew), never, nil}
+		for name, c := range map[string]struct {
+			a, b  teller
+			trace bool
+		}{
+			"the receiver's":   {a: fast, b: teller{out(-400), never, nil}},
+			"with an offset":   {a: fast, b: teller{out(-400), never, honest}},
+			"the sender's":     {a: teller{out(400), never, nil}, b: slow},
+			"measured":         {a: teller{out(400), never, coarse}, b: slow},
+			"both measured":    {a: teller{out(400), never, coarse}, b: teller{slow.fast, never, coarse}},
+			"a leap":           {a: teller{out(5000), never, nil}, b: slow},
+			"it began fast":    {a: teller{until(3500, 400, 0), never, nil}, b: slow},
+			"a slew":           {a: teller{slews, never, fine}, b: slow},
+			"with no arrivals": {a: teller{out(400), never, nil}, b: slow, trace: true},
+		} {
+			for _, relayed := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, "/", skew, "/", relayed), func(t *testing.T) {
+					t.Parallel()
+					forBoth(t, func(r *rig) {
+						tellOnce(r, c.a, c.b, relayed, c.trace)
+						r.expectAt(5700, want)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestAClockThatBeganSecondsAheadExplainsNoMoreOfAMessageThanItsStep(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "message-half-explained")
+	r := newRig(t, clash)
+	tellOnce(r, teller{until(3500, 2000, 0), never, nil}, teller{always(-15), never, nil}, false, false)
+	if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear && v.To > t0+5700*ms }) {
+		bug.Shows("the pair is clear, though the message was 15 ms earlier than the step explains")
 	}
 }

@@ -37,7 +37,7 @@ func (b *badEnd) note(e At, other *badEnd, by int64) {
 	switch {
 	case !e.OK(), b.bad && b.pos == e.Pos():
 		return
-	case !e.Has(Bad) && (!other.bad || !out(e.Clock().Spread, e.Epsilon())):
+	case !e.Has(Bad) && !steppedShort(e, by) && (!other.bad || !out(e.Clock().Spread, e.Epsilon())):
 		*b = badEnd{}
 		return
 	}

@@ -98,13 +98,14 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	received := d.receipt(e.Track())
 	d.badReceiver.note(received, &d.badSender, d.lead/2)
 	answered := d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon)
-	if answered && !d.lasts(e, sender, epsilon) || d.badReceiver.moved(e, d.lead/2) {
+	left := d.remainder(e, sender, epsilon)
+	if answered && !d.lasts(e, sender, epsilon) || d.badReceiver.moved(e, left.forward+left.lead/2) {
 		return true
 	}
 	if !sender.OK() {
 		return false
 	}
-	if e.Pos() > d.received && d.measuredAway(e.Clock(), sender.Clock(), epsilon) {
+	if e.Pos() > d.received && left.measuredAway(e.Clock(), sender.Clock(), epsilon) {
 		return true
 	}
 	pos, saved := sender.Track().Position(d.Sent.Incarnation, d.Sent.Seq)
@@ -114,7 +115,7 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 	if saved {
 		d.noteEnds(sender.Track().At(pos), received, epsilon)
 	}
-	if d.badSender.moved(sender, -d.lead/2) || d.steppedBack(sender) {
+	if d.badSender.moved(sender, -left.back-left.lead/2) || d.steppedBack(sender, left) {
 		return true
 	}
 	if d.badSender.bad || d.badReceiver.bad {
@@ -140,17 +141,17 @@ func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
 // SettledAt reports whether the dispute ends with an event of the sender. last is the receiver's last event by then.
 func (d *Dispute) SettledAt(sender, last At, epsilon int64) bool {
 	return last.OK() && last.Pos() >= d.received && sender.Label() > last.Label() && !d.suspected &&
-		d.Before(sender.stamp()) && d.measuredAway(last.Clock(), sender.Clock(), epsilon)
+		d.Before(sender.stamp()) && d.remainder(last, sender, epsilon).measuredAway(last.Clock(), sender.Clock(), epsilon)
 }
 
 // measuredAway reports whether measurements confirm epsilon or, on a slow network, rule
-// out even half of the skew that the message showed.
-func (d *Dispute) measuredAway(a, b *Clock, epsilon int64) bool {
+// out even half of the skew that is left.
+func (left remainder) measuredAway(a, b *Clock, epsilon int64) bool {
 	r, shared := between(a, b, epsilon)
 	if !shared || a.Carried || b.Carried {
 		return false
 	}
-	return narrow(r, epsilon) && abs(r.Mid()) <= epsilon || max(-r.Lo, r.Hi) < d.lead/2
+	return narrow(r, epsilon) && abs(r.Mid()) <= epsilon || max(-r.Lo, r.Hi) < left.lead/2
 }
 
 // Visit saves or restores the dispute.

@@ -12,7 +12,7 @@ func (d *Dispute) explained(sent, received At, epsilon int64) bool {
 }
 
 // KnownSkewed reports whether more than the sender's arrivals show that the clocks of a message's two ends were skewed,
-// and their bounds allow for half of its lead.
+// and their bounds allow for half of its lead, and for all but epsilon of it.
 func KnownSkewed(sent, received At, epsilon int64) bool {
 	return accountsFor(sent, received, leadOf(sent, received), epsilon)
 }
@@ -24,7 +24,7 @@ func accountsFor(sent, received At, lead, epsilon int64) bool {
 		return false
 	}
 	r, shared := between(&a, received.Clock(), epsilon)
-	return shared || r.Hi >= lead/2 || sent.Has(Bad) || received.Has(Bad)
+	return shared || r.Hi >= max(lead/2, lead-epsilon) || sent.Has(Bad) || received.Has(Bad)
 }
 
 // onlyLeadShows reports whether nothing but the sender's arrivals shows that.
@@ -36,7 +36,7 @@ func onlyLeadShows(sent, received At, epsilon int64) bool {
 // It will if arrivals show it to have leapt, or if it has stepped and there are no arrivals to excuse that.
 func mustMove(e At, by int64) bool {
 	switch clock := e.Clock(); {
-	case !e.Has(Bad):
+	case !e.Has(Bad) || steppedShort(e, by):
 		return false
 	case clock.arrived != 0:
 		return e.leapt() && by < -leastLeap(0)/4
@@ -54,12 +54,13 @@ func reaches(move, by int64) bool { return abs(move) >= abs(by) && (move > 0) ==
 
 // excusable reports whether an end of a message with the given lead counts as bad, and that doubt may end before their skew does.
 func excusable(sent, received At, lead int64) bool {
-	if !sent.Has(Bad) && !received.Has(Bad) || mustMove(sent, -lead/2) || mustMove(received, lead/2) {
+	short := steppedShort(sent, -lead/2) || steppedShort(received, lead/2)
+	if !short && !sent.Has(Bad) && !received.Has(Bad) || mustMove(sent, -lead/2) || mustMove(received, lead/2) {
 		return false
 	}
 	epsilon := received.Epsilon()
 	r, measured := measuredBetween(sent, received, epsilon)
-	return !bothMeasured(sent, received) || measured && !narrow(r, epsilon) && !beyond(r, epsilon)
+	return !bothMeasured(sent, received) || measured && !narrow(r, epsilon) && (short || !beyond(r, epsilon))
 }
 
 func leadOf(sent, received At) int64 { return sent.Point().Time - received.Point().Time }

@@ -31,12 +31,13 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 	if received := d.receipt(e.Track()); sent.OK() && received.OK() {
 		then, compares = measuredBetween(sent, received, epsilon)
 	}
-	if compares && fall(then, now) >= d.lead/2 {
+	left := d.remainder(e, sender, epsilon).lead
+	if compares && fall(then, now) >= d.lead-left+left/2 {
 		return false
 	}
 	// If those of its time were never seen, were held up, contradict it or are too wide to show a fall, the lead stands in for them.
-	tells := compares && then.Hi >= d.lead && asGood(then.Width(), now.Width(), epsilon) && then.Width()/tellingLeads <= d.lead
-	return tells || now.Mid() > d.lead/2
+	tells := compares && then.Hi >= d.lead && asGood(then.Width(), now.Width(), epsilon) && then.Width()/tellingLeads <= left
+	return tells || now.Mid() > left/2
 }
 
 // fall returns how far both ends of a range have fallen. A frame that was held up moves only one that way.

@@ -99,7 +99,7 @@ func Disputable(e, beside At, epsilon int64) bool {
 
 // Confirms reports whether measurements end every dispute between the processes of two events.
 func Confirms(e, beside At, epsilon int64) bool {
-	return new(Dispute).measuredAway(e.Clock(), beside.Clock(), epsilon)
+	return remainder{}.measuredAway(e.Clock(), beside.Clock(), epsilon)
 }
 
 // confirmedBeforeBacklog reports whether measurements ended every dispute with a sender after position from and before pos,
@@ -179,7 +179,7 @@ func Suspect(e At, sender *Track, epsilon int64) Dispute {
 		return Dispute{}
 	}
 	d := Dispute{Sent: sent.stamp(), received: e.Pos(), lead: lead, relayed: true, suspected: true}
-	if e.FromSDK() && d.measuredAway(e.Clock(), sent.Clock(), epsilon) {
+	if e.FromSDK() && (remainder{lead: lead}).measuredAway(e.Clock(), sent.Clock(), epsilon) {
 		return Dispute{}
 	}
 	if (e.Clock().Carried || sent.Clock().Carried) && e.Track().confirmedBetween(sender, 0, e.Pos()+1, epsilon) {

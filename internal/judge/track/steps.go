@@ -8,8 +8,9 @@ import (
 
 // step is a jump that a clock reported, or that an unmeasured one showed, just before an event. A dispute may outlast that event, and be ended by it.
 type step struct {
-	pos uint64
-	by  int64
+	pos      uint64
+	by       int64
+	reported bool
 }
 
 // mostSteps is how many a process keeps apart. Beyond that, the smallest counts as one with the step before it.
@@ -36,9 +37,10 @@ func (w *writer) noteStep(e At, reported, arrived, epsilon int64) {
 			}
 		}
 		t.steps[least-1].by = clampOffset(t.steps[least-1].by + t.steps[least].by)
+		t.steps[least-1].reported = t.steps[least-1].reported && t.steps[least].reported
 		t.steps = slices.Delete(t.steps, least, least+1)
 	}
-	t.steps = append(t.steps, step{e.Pos(), by})
+	t.steps = append(t.steps, step{e.Pos(), by, reported != 0})
 }
 
 // steps sums those of e's process up to e.
@@ -52,8 +54,8 @@ func (e At) steps() (sum int64) {
 }
 
 // steppedBack takes in a later event of a sender whose lead arrivals had shown. It reports whether that
-// clock's steps have undone half of the message's lead. Arrivals must bear them out, since steps may only undo drift.
-func (d *Dispute) steppedBack(sender At) bool {
+// clock's steps have undone half of the message's lead, and left no skew. Arrivals must bear them out, since steps may only undo drift.
+func (d *Dispute) steppedBack(sender At, left remainder) bool {
 	if d.shown == 0 {
 		return false
 	}
@@ -66,7 +68,7 @@ func (d *Dispute) steppedBack(sender At) bool {
 			return false
 		}
 	}
-	return sender.steps()-d.steps <= -max(d.lead/2, 1)
+	return left.lead == d.lead && sender.steps()-d.steps <= -max(d.lead/2, 1)
 }
 
 // followSteps ends the summary's disputes whose senders have stepped back, for the predicates and copies that are yet to be.
@@ -76,8 +78,9 @@ func (t *Track) followSteps() {
 		if d.shown == 0 || sender == nil || sender.count == 0 {
 			return false
 		}
-		e := sender.At(sender.LastBy(t.At(t.count - 1).Label()))
-		return e.OK() && d.Before(e.stamp()) && d.steppedBack(e)
+		last := t.At(t.count - 1)
+		e := sender.At(sender.LastBy(last.Label()))
+		return e.OK() && d.Before(e.stamp()) && d.steppedBack(e, d.remainder(last, e, last.Epsilon()))
 	}
 	for i := range t.feuds {
 		// A new predicate takes up the first of a run of early messages, and only the last can end them all.
@@ -97,4 +100,5 @@ func (t *Track) followSteps() {
 func (s *step) visit(c *serial.Codec) {
 	serial.Ints(c, &s.pos)
 	serial.Ints(c, &s.by)
+	c.Bools(&s.reported)
 }
