@@ -53,6 +53,10 @@ On real processes, with one or three nodes and one or two shards, that client wa
 **The cost.** A full shard can grow by whole requests, and backlogs that were lost are kept: up to 31 budgets of 0.9 MiB, with requests of 5.6 MiB, where 23 were kept before the seal.
 A client that repeats a dead process's events in every request is not refused until the seal. That kept 3.7 budgets, where 1.1 were kept before.
 
+**Two faults of that fix,** found by an independent test behind a proxy that pools connections. A fast sender that had shared a laggard's connection was no longer refused, so 13 to 37 of 200 violations were reported. And a dead process was not sealed while another sender retried against a shard with no quorum.
+A process that the request does not name now counts only for `disk_full`, for at most 20 s, and unless it has moved on or has a refused request of its own. It lets the request overdraw only after standing still for 0.9 s.
+12 of 16 runs then reported all 200, and the worst 59. Before the whole fix the worst was 41. `TestASenderThatOnlySharesALaggardsConnectionIsRefused` shows it.
+
 **Open where the node cannot tell whose a process is:** the refused request does not name it, and the client has changed its connection, or left the process out of its last two rounds. It then looks just like a dead one beside a busy sender,
 and to wait for it would let that sender fill the disk. `TestAFullShardSealsNoProcessOfAClientThatChangesItsConnection` shows it, as an expected failure.
 A full shard also seals a process that is held up by another shard's lack of a quorum, or it would refuse everyone for as long.

@@ -20,16 +20,16 @@ var (
 )
 
 // reconsider returns the answer to a request that has been refused for now, and holds up several processes.
-func (n *Node) reconsider(ctx context.Context, refusal error, ends host.Ends, overdraw func() error) error {
+func (n *Node) reconsider(ctx context.Context, refusal error, mayWait, wait host.Ends, overdraw func() error) error {
 	// A shard without a quorum may have used up the request's time.
 	ctx = context.WithoutCancel(ctx)
-	stake := n.stakeIn(ctx, ends)
+	stake := n.stakeIn(ctx, wait)
 	if codeOf(refusal) == api.CodeDiskFull && (stake.Awaits || stake.Holds && stake.Relents) {
 		refusal = overdraw()
 	}
 	// A full shard refuses everyone, so it does not wait for the end of another's outage.
 	if refusal != nil && (!stake.Awaits || codeOf(refusal) == api.CodeOverloaded) {
-		n.tellHeldUp(ctx, ends)
+		n.tellHeldUp(ctx, mayWait)
 	}
 	return refusal
 }

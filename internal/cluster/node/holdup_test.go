@@ -64,6 +64,22 @@ func TestAFullShardSealsNoProcessOfAClientThatChangesItsConnection(t *testing.T)
 	}
 }
 
+// A proxy's pool gives unrelated senders one connection.
+func TestASenderThatOnlySharesALaggardsConnectionIsRefused(t *testing.T) {
+	m, flood := cramped(t, 1), overflowing("b")
+	m.send(lines("a", 1, 2))
+	first := m.postOnce(flood)
+	m.send(lines("a", 3, 4))
+	if second := m.postOnce(flood); first != api.CodeDiskFull || second != first {
+		t.Errorf("it got %q, and then %q", first, second)
+	}
+	// Its resends do not keep the laggard from being sealed.
+	m.send(flood)
+	if code := m.postOnce(lines("a", 5, 6)); code != api.CodeSealed {
+		t.Errorf("the laggard got %q", code)
+	}
+}
+
 // overflowing has more events than expiry moves out of its way, and more bytes than a cramped node has room for.
 func overflowing(process string) string {
 	return bulky(process, 1, 2200, 1) + bulky(process, 2201, 2440, 15_000)
@@ -102,6 +118,11 @@ func TestARefusedRequestEndsTheSilenceOfAllItsProcesses(t *testing.T) {
 		}
 	}
 	m.send(clashing(whole, 4, 5))
+	// Those that have only shared its connection are silent.
+	await.Until(t, "a seal", func() bool {
+		m.postOnce(clashing(broken, 1, 3))
+		return m.postOnce(line("a"+whole, 9, 9)) == api.CodeSealed
+	})
 }
 
 // Its old processes would otherwise neither go on nor be sealed.

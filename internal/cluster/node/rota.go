@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net"
@@ -17,7 +18,11 @@ import (
 const (
 	// longestRound is how many names end a round in which none repeats.
 	longestRound = 4096
-	resendWait   = 10 * time.Second
+	// heldAfter is how long a process must stand still behind a refusal to show that it does not just share a proxy's connection.
+	heldAfter = 900 * time.Millisecond
+	// longestHold bounds the wait for a dead process that has shared one.
+	longestHold = 20 * time.Second
+	resendWait  = 10 * time.Second
 )
 
 // rota holds the processes for which one HTTP client has saved events, in this round and the last. A round ends when
@@ -25,6 +30,8 @@ const (
 type rota struct {
 	mu         sync.Mutex
 	this, last host.Ends
+	// heldAt has the first refusal since each was last saved.
+	heldAt map[string]time.Time
 }
 
 type rotaKey struct{}
@@ -45,7 +52,7 @@ func (c *clients) rotaOf(ctx context.Context, frames []event.Frame) *rota {
 	if !connected {
 		s = new(seat)
 	}
-	kept, _ := c.refused.LoadAndDelete(frames[0].Stream)
+	kept, _ := c.refused.Load(frames[0].Stream)
 	if earlier, resent := kept.(*seat); resent {
 		s.Store(earlier.Load())
 	} else if s.Load() == nil {
@@ -62,6 +69,9 @@ func (c *clients) awaitResend(r *rota, frames []event.Frame) {
 	time.AfterFunc(resendWait, func() { c.refused.CompareAndDelete(first, s) })
 }
 
+// settle notes that a request has had its final answer.
+func (c *clients) settle(frames []event.Frame) { c.refused.Delete(frames[0].Stream) }
+
 func (r *rota) saved(frames []event.Frame) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -71,14 +81,34 @@ func (r *rota) saved(frames []event.Frame) {
 		clear(r.this)
 	}
 	r.this.Add(frames)
+	for i := range frames {
+		delete(r.heldAt, frames[i].Process)
+	}
 }
 
-// heldUp returns the processes whose next events may wait behind a refused request.
-func (r *rota) heldUp(refused []event.Frame) host.Ends {
+// heldUp returns the processes whose next events may wait behind a refused request, and those of them that are taken to.
+// One whose own resend is awaited meanwhile has a sender of its own.
+func (c *clients) heldUp(r *rota, refused []event.Frame, why api.Code) (may, do host.Ends) {
+	if why != api.CodeDiskFull {
+		// A connection proves too little to put off a seal for the length of an outage.
+		r = &rota{last: host.Ends{}}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	ends := maps.Clone(r.last)
-	maps.Copy(ends, r.this)
-	ends.Add(refused)
-	return ends
+	may, do = maps.Clone(r.last), host.Ends{}
+	maps.Copy(may, r.this)
+	now, heldAt := time.Now(), map[string]time.Time{}
+	for process, end := range may {
+		since := cmp.Or(r.heldAt[process], now)
+		if _, resends := c.refused.Load(event.Stream{Process: process, Incarnation: end.Incarnation}); resends || now.Sub(since) > longestHold {
+			delete(r.this, process)
+			delete(r.last, process)
+		} else if heldAt[process] = since; now.Sub(since) >= heldAfter {
+			do[process] = end
+		}
+	}
+	r.heldAt = heldAt
+	may.Add(refused)
+	do.Add(refused)
+	return may, do
 }

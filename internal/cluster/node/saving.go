@@ -127,14 +127,17 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) error {
 	}
 	client := n.clients.rotaOf(ctx, frames)
 	if err = n.saveAll(ctx, saveCall, byHome, began); err != nil && codeOf(err).Temporary() {
-		if ends := client.heldUp(frames); len(ends) > 1 {
-			if err = n.reconsider(ctx, err, ends, func() error { return n.saveAll(ctx, overdrawCall, byHome, began) }); err != nil {
-				n.clients.awaitResend(client, frames)
-			}
+		if may, do := n.clients.heldUp(client, frames, codeOf(err)); len(may) > 1 {
+			err = n.reconsider(ctx, err, may, do, func() error { return n.saveAll(ctx, overdrawCall, byHome, began) })
 		}
 	}
 	if err == nil {
 		client.saved(frames)
+	}
+	if err != nil && codeOf(err).Temporary() {
+		n.clients.awaitResend(client, frames)
+	} else {
+		n.clients.settle(frames)
 	}
 	return err
 }

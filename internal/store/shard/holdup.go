@@ -1,25 +1,26 @@
 package shard
 
-import "github.com/skewmon/skewmon/internal/judge/detect"
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
+)
 
 // These readers weigh a refused request, given where each of its processes goes on after it.
 
 // AwaitsAfter reports whether the budget is used up, and the oldest step waits for an event that comes after a request.
 func (m *Machine) AwaitsAfter(ends map[string]Next) bool {
-	for process, turn := range m.laggards() {
-		if end, named := ends[process]; named && end.reaches(turn) {
-			return true
-		}
-	}
-	return false
+	laggards := m.laggards()
+	return slices.ContainsFunc(m.StandingAt(ends), func(process string) bool { return laggards[process] == ends[process] })
 }
 
-// GoesOnAfter reports whether the next event of some process that has not ended comes after a request.
-func (m *Machine) GoesOnAfter(ends map[string]Next) (found bool) {
+// StandingAt lists the processes that have not ended, and have saved just as far as given. One that is further has another sender.
+func (m *Machine) StandingAt(ends map[string]Next) (found []string) {
 	m.inspect(func(d *detect.Detector) {
 		for process, end := range ends {
-			info, kept := d.Process(process)
-			found = found || kept && !info.Sealed && end.reaches(Next{info.Incarnation, info.NextSeq})
+			if info, kept := d.Process(process); kept && !info.Sealed && end == (Next{info.Incarnation, info.NextSeq}) {
+				found = append(found, process)
+			}
 		}
 	})
 	return found

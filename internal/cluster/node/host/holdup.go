@@ -33,7 +33,7 @@ type Stake struct {
 
 // StakeIn weighs a refused request.
 func (g *Group) StakeIn(ends Ends) (s Stake) {
-	s.Holds, s.Awaits = g.Machine.GoesOnAfter(ends), g.Machine.AwaitsAfter(ends)
+	s.Holds, s.Awaits = len(g.Machine.StandingAt(ends)) > 0, g.Machine.AwaitsAfter(ends)
 	if now := int64(g.now()); g.Machine.Bars(ends) {
 		g.barredAt.CompareAndSwap(0, now)
 		since := g.barredAt.Load()
@@ -44,8 +44,8 @@ func (g *Group) StakeIn(ends Ends) (s Stake) {
 
 // HoldUp ends the silence of the processes whose part of a refused request is saved.
 func (g *Group) HoldUp(ends Ends) {
-	for process, next := range ends {
-		g.turnedAway.note(process, next, g.now())
+	for _, process := range g.Machine.StandingAt(ends) {
+		g.turnedAway.note(process, ends[process], g.now())
 	}
 }
 
