@@ -9,3 +9,11 @@
 **Fix.** A wider range replaces the belief only if both its ends have moved (`belief.accountsFor`). All 20 are then `uncertain`.
 
 **Test.** `TestAPathThatSlowsGraduallyEndsNoDoubt`.
+
+## Still open
+
+A test of the fix showed the same for a skew of up to about 1.5 epsilons. A range no wider than half of epsilon always replaces the belief, and the last of those then counts by its ends.
+`TestPathsThatSlowGraduallyEndNoDoubtOfClocksThatAreALittleOut` is expected to fail.
+
+**Tried:** keeping the narrower range of a clock that is over a quarter of epsilon out. On real processes that kept two clocks at ±0.7 epsilons in doubt, in 2 runs of 2.
+But the test above still failed, and so did a skewed clock whose good partner's path slowed one way: 11 of 20 violations were `clear`. It was not landed.

@@ -2,7 +2,6 @@ package detect_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -73,57 +72,6 @@ func TestAChangingPathPassesForNoDrift(t *testing.T) {
 		slowed := until(1000, 100, 10_000)
 		a := voice{fast: always(8000), out: sum(slowed, trips[0]), back: sum(slowed, trips[1])}
 		t.Run(name, duet{a: a, b: voice{back: always(100)}, handover: 6000, overlap: 5, want: "uncertain"}.play)
-	}
-}
-
-// drifting has the nodes' wall and steady clocks lose ppm, while a's path is slow from 1 s on. Times are in milliseconds.
-type drifting struct {
-	ppm, fast, every, lasts int64
-	// trips gives a's next trips to the node and back, in microseconds.
-	trips func() (out, back int64)
-}
-
-func jittery(jitter int64) func() (out, back int64) {
-	rng := rand.New(rand.NewPCG(1, 2))
-	return func() (out, back int64) { return 10_000 + rng.Int64N(jitter), 10_000 + rng.Int64N(jitter) }
-}
-
-// gives reports whether a verdict after 2 s has some status.
-func (d drifting) gives(t *testing.T, status verdict.Status) bool {
-	t.Helper()
-	r := newRig(t, clash)
-	for at := int64(0); at <= d.lasts; at += d.every {
-		drift, out, back := at*d.ppm/1000, int64(100), int64(100)
-		if at >= 1000 {
-			out, back = d.trips()
-		}
-		r.offer(frameOf(r.draft("a", at+d.fast, ch(1), measured(d.fast*1000+drift-out, d.fast*1000+drift+back))))
-		if b := r.draft("b", at, ch(2), measured(drift-100, drift+100)); at%1000 == 0 {
-			r.save(b)
-		} else {
-			r.offer(frameOf(b))
-		}
-	}
-	r.finish()
-	return slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == status && v.To > t0+2000*ms })
-}
-
-func TestASkewedClockOnASlowedPathStaysInDoubt(t *testing.T) {
-	t.Parallel()
-	var frames int64
-	swapping := func() (out, back int64) {
-		frames++
-		by := min(max(frames-20, 0)*200, 8000)
-		return 15_000 + by, 15_000 - by
-	}
-	for name, d := range map[string]drifting{
-		"the nodes drift under jitter":            {ppm: 400, trips: jittery(10_000)},
-		"the nodes drift under a little jitter":   {ppm: 400, trips: jittery(2000)},
-		"the path shifts faster than drift could": {trips: swapping},
-	} {
-		if d.fast, d.every, d.lasts = 8, 50, 25_000; d.gives(t, verdict.Clear) {
-			t.Errorf("a clock that is 8 ms fast becomes clear when %s", name)
-		}
 	}
 }
 

@@ -186,7 +186,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	}
 
 	if !b.knows || fine || width <= b.where.Width() || (faulty || out(r, epsilon)) && asUsual && !b.accountsFor(r, epsilon) {
-		b.where, b.knows, b.inherited, b.drift.creep = r, true, false, creep{}
+		b.where, b.knows, b.inherited = r, true, false
 	} else {
 		b.yield(r, epsilon)
 	}
@@ -195,8 +195,8 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 // accountsFor reports whether a wider measurement says no more of the clock than is known.
 // That is so if the path has only slowed since the usual one, and the range has not moved at both ends.
 func (b *belief) accountsFor(r event.Range, epsilon int64) bool {
-	unmoved := b.stepped == 0 && !b.inherited && b.usual <= b.where.Width() && abs(shift(b.where, r)) <= epsilon/10
-	return unmoved || b.drift.creep.follows
+	unmoved := b.stepped == 0 && !b.inherited && b.usual <= b.where.Width() && max(fall(r, b.where), fall(b.where, r)) <= epsilon/10
+	return unmoved || b.drift.followed(epsilon) != 0
 }
 
 // relabel allows for a jump of label time against the reference, before a measurement. That may
@@ -251,7 +251,7 @@ func (b *belief) yield(r event.Range, epsilon int64) {
 	pushed := moved(b.where, by)
 	mends := abs(pushed.Mid()) < abs(b.where.Mid()) && abs(by) <= r.Width()
 	if b.where = pushed; abs(by) > epsilon/2 && !mends {
-		b.where, b.drift.creep = r, creep{}
+		b.where = r
 	}
 }
 
@@ -272,9 +272,6 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 	c.sharp = b.knows && !b.inherited && !b.guessed && (b.where.Width() <= epsilon/2 || !c.Measured() && narrow(b.where, epsilon))
 	if c.recalls = b.knows && (c.n == 0 || b.where != c.Spread); !c.recalls {
 		return
-	}
-	if c.Measured() {
-		c.crept = grains(b.drift.creep.suspected(epsilon))
 	}
 	// A narrow measurement counts by its middle, but a step may have undone a drift since.
 	c.known = b.where
@@ -328,7 +325,7 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		b.slower.visit(c, b.where, time)
 	}
 	if b.drift.begun {
-		b.drift.visit(c, b.where, b.wall, time)
+		b.drift.visit(c, b.where, b.wall)
 	}
 	if denies {
 		b.visitDenial(c, b.where)

@@ -27,8 +27,6 @@ type Clock struct {
 	recalls bool
 	// belied says that some of its events are Belied, and denied that a measurement or steps contradict its offset.
 	belied, denied bool
-	// crept is how many grains from known it seems to have drifted. That can accuse it, but not acquit it.
-	crept int32
 	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
 	estimated bool
 	bounds    [event.MaxBounds + 1]event.Bound
@@ -54,7 +52,7 @@ const trueTime = 0
 // Equal reports whether the same is known of two clocks.
 func (c *Clock) Equal(o *Clock) bool {
 	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray && c.shows == o.shows &&
-		c.lead == o.lead && c.denied == o.denied && c.overrun == o.overrun && c.crept == o.crept
+		c.lead == o.lead && c.denied == o.denied && c.overrun == o.overrun
 }
 
 // Lead returns how the clock stands against the cluster's time.
@@ -172,19 +170,13 @@ func (c *Clock) believed(epsilon int64) (high, low int64) {
 		high, low = c.Spread.Lo, c.Spread.Hi
 	}
 	if c.recalls {
-		high, low = max(high, c.recalled().Lo), min(low, c.recalled().Hi)
+		high, low = max(high, c.known.Lo), min(low, c.known.Hi)
 	}
 	if c.Astray && c.sharp {
 		// Its step took away the benefit of the doubt.
 		high, low = max(high, c.place().Hi), min(low, c.place().Lo)
 	}
 	return high, low
-}
-
-// recalled returns known, with one end moved as far as the clock has crept. Its ends may then cross.
-func (c *Clock) recalled() event.Range {
-	crept := int64(c.crept) * event.ArrivalGrain
-	return event.Range{Lo: c.known.Lo + max(crept, 0), Hi: c.known.Hi + min(crept, 0)}
 }
 
 // place returns the best range that is known for the clock less label time.

@@ -16,7 +16,8 @@ type drift struct {
 	begun bool
 	// unlike counts the ranges in a row that were not as good, or lay elsewhere.
 	unlike int64
-	creep  creep
+	// calm counts those in a row that were about as narrow, and crept is how far they have moved with no change of Wall.
+	calm, crept int64
 	// seq begins a frame that awaits a fresh measurement, and pending is how low its range reached.
 	// late is that of the last frame that had one, if fresh.
 	seq           uint64
@@ -26,32 +27,62 @@ type drift struct {
 
 // follow takes in a measurement on the same reference, and returns how far the clock has moved against label time.
 func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
-	if d.begun {
-		by = upTo(d.wall-wall, shift(d.from, r))
+	switch gained := d.wall - wall; {
+	case !d.begun:
+	case gained > 0:
+		by = min(gained, max(fall(r, d.from), 0))
+	default:
+		by = -min(-gained, max(fall(d.from, r), 0))
 	}
 	d.from, d.wall = moved(d.from, by), d.wall-by
-	if d.unlike++; asGood(r.Width(), d.from.Width(), epsilon) && abs(shift(d.from, r)) <= epsilon/4 {
+	by += d.creep(r, epsilon)
+	if d.unlike++; asGood(r.Width(), d.from.Width(), epsilon) && abs(d.shift(r)) <= epsilon/4 {
 		d.unlike = 0
 	}
 	if !d.begun || d.unlike > slowerRounds {
-		d.from, d.wall, d.begun, d.unlike = r, wall, true, 0
+		d.from, d.wall, d.begun, d.unlike, d.crept = r, wall, true, 0, 0
 	} else if r.Width() < d.from.Width() {
 		d.from, d.wall = r, wall
 	}
 	return by
 }
 
-// upTo returns as much of a move as another makes too.
-func upTo(move, other int64) int64 { return min(max(move, min(other, 0)), max(other, 0)) }
+// shift returns how far both ends of r lie above those of from, or below.
+func (d *drift) shift(r event.Range) int64 { return max(fall(r, d.from), 0) - max(fall(d.from, r), 0) }
 
-// shift returns how far both ends of a range have risen, or fallen.
-func shift(from, to event.Range) int64 { return upTo(to.Lo-from.Lo, to.Hi-from.Hi) }
+// calmRounds ranges in a row that are about the narrowest rule out jitter.
+const calmRounds = 4
 
-func (d *drift) visit(c *serial.Codec, like event.Range, wall, time int64) {
+// creep returns how far the clock has moved with no change of Wall, as when a node's wall and steady clocks drift together.
+// A change of path moves the range at once, or changes its width. Drift moves it by many small parts, and keeps that.
+func (d *drift) creep(r event.Range, epsilon int64) int64 {
+	wider, part := r.Width()-d.from.Width(), d.shift(r)
+	if wider < -epsilon/4 {
+		d.crept = 0
+	}
+	if d.calm = min(d.calm+1, calmRounds); !d.begun || wider < -epsilon/4 || wider > epsilon/2 || abs(part) > epsilon/4 {
+		d.calm = 0
+	}
+	if d.calm < calmRounds {
+		return 0
+	}
+	before := d.followed(epsilon)
+	d.from, d.crept = moved(d.from, part), d.crept+part
+	return d.followed(epsilon) - before
+}
+
+// followed is crept, once that is more than jitter could add up to.
+func (d *drift) followed(epsilon int64) int64 {
+	if abs(d.crept) <= epsilon/2 {
+		return 0
+	}
+	return d.crept
+}
+
+func (d *drift) visit(c *serial.Codec, like event.Range, wall int64) {
 	visitRange(c, &d.from, like)
 	serial.Near(c, &d.wall, wall)
-	serial.Ints(c, &d.unlike)
-	d.creep.visit(c, d.from, time)
+	serial.Ints(c, &d.unlike, &d.calm, &d.crept)
 	serial.Ints(c, &d.seq)
 	serial.Near(c, &d.pending, d.from.Lo)
 	serial.Near(c, &d.late, d.from.Lo)
@@ -59,14 +90,17 @@ func (d *drift) visit(c *serial.Codec, like event.Range, wall, time int64) {
 }
 
 // followDrift moves what is known of the clock with label time, before a measurement r that will not replace it.
-func (w *writer) followDrift(m *event.Measurement, r event.Range, reading, epsilon int64) {
+func (w *writer) followDrift(m *event.Measurement, r event.Range, _, epsilon int64) {
 	steady := w.knows && !w.restart && w.ref == m.Bounds[0].Ref && abs(m.Wall-w.wall) <= epsilon/4
 	if !steady || m.Carried() || r.Width() <= max(epsilon/2, w.where.Width()) {
 		w.drift = drift{}
 		return
 	}
 	w.where = moved(w.where, w.drift.follow(r, m.Wall, epsilon))
-	w.where = moved(w.where, w.drift.creep.follow(r, w.where.Mid(), reading, epsilon))
+	if d := &w.drift; d.followed(epsilon) == 0 {
+		// What r itself demands must not be followed again.
+		d.crept -= min(max(shortfall(w.where, r), min(d.crept, 0)), max(d.crept, 0))
+	}
 }
 
 // noteFrame takes in the frame of the last measurement, r.

@@ -146,8 +146,8 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
 	timed, shows, leads := c.Carried && c.arrived != 0, c.shows != 0, c.lead != Lead{}
-	overruns, crept := c.overrun != 0, c.crept != 0
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &crept)
+	overruns := c.overrun != 0
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -177,9 +177,6 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	}
 	if overruns {
 		serial.Ints(codec, &c.overrun)
-	}
-	if crept {
-		serial.Ints(codec, &c.crept)
 	}
 	if c.estimated {
 		serial.Ints(codec, &c.lean)

@@ -47,7 +47,7 @@ func (b *belief) followPath(r event.Range, label, epsilon int64) {
 	switch {
 	case !b.astray(epsilon) && !b.away(epsilon):
 		b.home = moved(b.home, b.slower.learn(r, label, epsilon))
-	case b.slower.returns(r, epsilon) && !b.drift.creep.follows:
+	case b.slower.returns(r, epsilon):
 		b.acquit()
 		b.where = b.home
 	}
