@@ -55,9 +55,16 @@ func TestAFullShardSealsNoProcessOfAClientThatChangesItsConnection(t *testing.T)
 	bug, again := knownbug.Open(t, "refused-sender-sealed"), client.New([]string{m.config.Address}, secure.Client{})
 	defer again.Close()
 	m.send(lines("a", 1, 2))
-	if _, err := again.Send(t.Context(), []byte(overflowing("b"))); err != nil {
-		t.Fatal(err)
-	}
+	// One request may be saved whole before the shard finds that it is full.
+	reconnected, body, seq := &member{Client: again, t: t}, bulky("b", 1, 2200, 1), 2200
+	await.Until(t, "a refusal", func() bool {
+		code := reconnected.postOnce(body)
+		if code == "" {
+			body, seq = bulky("b", seq+1, seq+240, 15_000), seq+240
+		}
+		return code == api.CodeDiskFull
+	})
+	reconnected.send(body)
 	m.awaitReady()
 	if m.postOnce(lines("a", 3, 4)) == api.CodeSealed {
 		bug.Shows("a process is sealed while its client retries")
