@@ -15,4 +15,7 @@ and what it would cost to keep every such copy. By the code, savers that were aw
 
 `TestUnlistedSnapshotsOnEarlyClocksKeepACopyThoughTheNewerLogsHaveExpired` is an expected failure.
 
+If the holder's log has the higher term, it can be elected in place of being overwritten. It then says that it is ready, though it has 30 entries where the newer replicas have committed 274.
+They say that nothing is being committed, and senders get 503. That happened in one repeat of the test, and again with the savers restarted four more times. The test now raises the newer nodes' term, so that it always shows the loss.
+
 At first it did not show the loss, because the tests' early clock set back only the folder's time of saving, and not each shard's. It now sets back both, and the other tests of early clocks still pass.

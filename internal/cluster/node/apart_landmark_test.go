@@ -136,6 +136,10 @@ func TestUnlistedSnapshotsOnEarlyClocksKeepACopyThoughTheNewerLogsHaveExpired(t 
 		left.send(body.String())
 	}
 	stopInStep(all)
+	// Each restart raises the term. A saver with a higher one could be elected.
+	for range 6 {
+		stopAll(startAll(all))
+	}
 	kept := stayed[1].config.FS
 	putBack()
 	stayed[1].config.FS = kept
