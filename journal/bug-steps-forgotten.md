@@ -13,3 +13,8 @@ The oracle found four ways on new seeds. In the first three, a clock that was 12
 A first fix counted every such rise as delay. That kept a good clock in doubt on a calm path that had slowed, as `TestASlowerPathKeepsNoGoodClockInDoubt` showed.
 
 Of two further seeds, `foul` 50148 was [another bug](bug-dispute-ends-unmoved.md), and in 51686 [the oracle is wrong](oracle-weather.md#seeds-that-fail).
+
+## With the partner on the slow path
+
+`measured` 400059 showed the third way again, on a clock whose own measurements are fine. The step that undid the large one was left to the partners in its turn, and a far one could not show the 15 ms that remained.
+On real processes 9 of 10 true violations were `clear`. A step that leaves the clock under half of its own size from the usual place now counts as what it leaves. The same test shows it.

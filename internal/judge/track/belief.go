@@ -123,10 +123,14 @@ func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 		widen(&b.where, to.Lo, to.Hi)
 	}
 	corrected = !wasAstray && !guessed && (wasAway && !b.away(epsilon) || wasOut && !out(b.where, epsilon))
+	shown, left := b.shows != 0, clampOffset(b.where.Mid()-b.home.Mid())
 	if !corrected {
+		if shown && !b.guessed && epsilon < abs(left) && abs(left) < abs(b.stepped)/2 {
+			// A partner that would show this step may not show what it leaves of the earlier ones.
+			b.stepped = left
+		}
 		return false
 	}
-	shown, left := b.shows != 0, clampOffset(b.where.Mid()-b.home.Mid())
 	if b.acquit(); shown && !narrow(b.where, epsilon) && abs(left) > epsilon {
 		// The steps were left to the partners, and this one undoes only some of them.
 		b.stepped = left

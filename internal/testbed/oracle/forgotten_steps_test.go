@@ -19,6 +19,10 @@ func TestAClocksStepsAreNotForgotten(t *testing.T) {
 			befalls(oracle.PathUp, 0, 0, 40*ms), befalls(oracle.Step, 0, 850, 15*ms),
 			befalls(oracle.Step, 0, 1550, 400*ms), befalls(oracle.Step, 0, 2850, -400*ms),
 		}},
+		"the same, on a near clock with a far partner": {Manners: []oracle.Manner{measured, measured}, Mishaps: []oracle.Mishap{
+			befalls(oracle.PathUp, 1, 0, 40*ms), befalls(oracle.Step, 0, 850, -15*ms),
+			befalls(oracle.Step, 0, 1550, -400*ms), befalls(oracle.Step, 0, 2850, 400*ms),
+		}},
 		"small steps while slow nodes pass for a leap": {Manners: []oracle.Manner{plain, plain}, Mishaps: []oracle.Mishap{
 			befalls(oracle.NodeOffset, 0, 0, -hour), befalls(oracle.NodeOffset, 1, 0, -hour), befalls(oracle.NodeStep, 0, 2200, hour),
 			befalls(oracle.Step, 1, 2700, -4*ms), befalls(oracle.Step, 1, 2850, -4*ms), befalls(oracle.Step, 1, 3000, -4*ms),
