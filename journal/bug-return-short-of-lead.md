@@ -6,6 +6,8 @@
 
 **Cause.** The step back wiped the proof that it was 50 ms ahead of the nodes. One frame that was 30 ms late then looked like that of a fast clock which had been set right.
 
-**Fix.** A reported step forward that leaves the clock behind restores what the steps together leave of its best lead.
+**Fix.** A reported step forward that leaves the clock behind restores what the steps together leave of the lead that was proven before them.
 
-**Test.** `TestAClockThatReturnsShortOfItsLeadStaysInDoubt`.
+The first fix took its best lead ever. An independent test of the clock fixes showed that this revived the lead of a clock which had long been slewed right. That excused a fast partner, so true overlaps were `clear`.
+
+**Tests.** `TestAClockThatReturnsShortOfItsLeadStaysInDoubt` and `TestStepsDoNotReviveALeadThatWasGivenUp`.

@@ -15,6 +15,8 @@ type ahead struct {
 	by, most int64
 	// usual is its best lead before that, or 0 if its frames were never seen to take any time.
 	usual int64
+	// unstepped is what by would be without the steps that stand, or 0 if anything else has lowered it since the last.
+	unstepped int64
 	// undone says that it went back by an unknown amount, and that every frame since was punctual.
 	undone bool
 	pace   pace
@@ -74,7 +76,7 @@ func (h *ahead) floor(epsilon int64) int64 {
 
 // lower puts the clock no further ahead than the given amount.
 func (h *ahead) lower(to int64) {
-	if h.by, h.pace = min(h.by, to), (pace{}); h.by <= 0 {
+	if h.by, h.unstepped, h.pace = min(h.by, to), 0, (pace{}); h.by <= 0 {
 		h.by, h.undone = 0, false
 	}
 }
@@ -112,8 +114,11 @@ func (h *ahead) note(lead, arrived, epsilon int64) {
 }
 
 func (h *ahead) visit(c *serial.Codec, time int64) {
-	c.Bools(&h.undone)
-	serial.Ints(c, &h.by, &h.most, &h.usual)
+	stepped := h.unstepped != 0
+	c.Bools(&h.undone, &stepped)
+	if serial.Ints(c, &h.by, &h.most, &h.usual); stepped {
+		serial.Ints(c, &h.unstepped)
+	}
 	h.pace.visit(c, time)
 }
 

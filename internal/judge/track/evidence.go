@@ -27,13 +27,10 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 	}
 	if n.Step != 0 {
 		changed = w.reports || w.astray(epsilon)
+		before := w.stepped
 		w.takeStep(p, n.Step, false, epsilon)
 		w.arrivals.path.step(clampOffset(n.Step))
-		w.arrivals.ahead.step(clampOffset(n.Step), false)
-		if a := &w.arrivals; n.Step > 0 && arrived != 0 && !w.guessed && w.stepped < -epsilon {
-			// The step back may have taken more of its proven lead than the steps together do.
-			a.prove(clampOffset(a.lead)+w.stepped, arrived, epsilon)
-		}
+		w.moveProof(clampOffset(n.Step), before, arrived, epsilon)
 		changed = changed || w.astray(epsilon) || p.Flags&Stepped != 0
 	}
 	if w.leftPlace = arrived != 0 && w.leavePlace(clampOffset(p.Time-arrived), epsilon); w.leftPlace {
@@ -56,6 +53,20 @@ func (w *writer) weigh(e At, n *event.Note, arrived, epsilon int64, live bool) (
 		changed = w.inferLeap(p, 0, arrived, epsilon) || changed
 	}
 	return changed
+}
+
+// moveProof moves the proof that the clock is ahead by a reported step. before is the sum of the steps that stood until then.
+func (w *writer) moveProof(by, before, arrived, epsilon int64) {
+	a := &w.arrivals
+	unstepped := a.ahead.unstepped
+	if a.ahead.by != 0 || before >= -epsilon {
+		unstepped = clampOffset(a.ahead.by - before)
+	}
+	a.ahead.step(by, false)
+	if a.ahead.unstepped = unstepped; by > 0 && arrived != 0 && !w.guessed && w.stepped < -epsilon {
+		// The step back may have taken more of its proven lead than the steps together do.
+		a.prove(min(unstepped, clampOffset(a.lead))+w.stepped, arrived, epsilon)
+	}
 }
 
 // credits reports whether a reported offset counts. One that denies the steps since the last does not, until
