@@ -3,6 +3,7 @@ package detect_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -71,5 +72,32 @@ func TestAnEventThatStoodInForAMessagesOwnLeavesNoDoubt(t *testing.T) {
 				r.expectAt(750, verdict.Clear)
 			})
 		}
+	}
+}
+
+// b is 500 ms slow. c has a timed stamp of a, and an untimed one whose event is saved after the receipt has expired.
+func TestAChainOutlastsItsReceiptWhileALaterEventOfItsOriginIsMissing(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]string{"pair": clash, "wide": everyone} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, strings.Replace(source, "a, b", "y, z", 1))
+			r.send("b", 400, ch(2))
+			r.send("c", 1000, heard(r.send("a", 1000, ch(1))))
+			late := r.draft("a", 1001)
+			r.send("b", 501, heard(r.send("c", 1001, heard(late), untimed)))
+			for at := int64(2000); at <= 20_000; at += 1000 {
+				for range 40 {
+					r.offer(frameOf(r.draft("b", at-500)))
+				}
+				r.offer(frameOf(r.draft("c", at)))
+				r.pass(time.Second)
+			}
+			r.expireAll()
+			r.apply(source, 20_500)
+			r.save(late)
+			r.beat(22_000, "a", "b")
+			r.finish()
+			r.expectAt(21_500, verdict.Uncertain)
+		})
 	}
 }

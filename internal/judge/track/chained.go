@@ -174,8 +174,6 @@ func (t *Track) followChains(e At, steps int) int {
 		limit = max(limit, steps-mostDebt/2)
 	}
 	spent, done := pursuit.Follow(e, quarry, limit)
-	// The receipt is followed again once the missing event is saved, or never can be.
-	pursuit.dropStandIns(t.store)
 	if t.notePursuit(pursuit, e, anyStamp); ahead && (!done || pursuit.Cut) {
 		t.passOver(e, e, e.Drag())
 	}
@@ -377,10 +375,13 @@ func (t *Track) resumeChains() {
 		if !u.lost && t.store.lost(u.missing) {
 			t.awaitRelay(unheard{missing: u.missing, pos: u.pos, time: u.time, lead: u.lead, lost: true})
 		}
-		if u.pos < t.floor {
+		switch {
+		case u.pos < t.floor:
 			t.followExpired(u)
-		} else if t.store.bypassed(u.missing) {
+		case t.store.bypassed(u.missing):
 			t.giveUpOn(u)
+		default:
+			t.dropStandIn(u)
 		}
 		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count; pos++ {
 			if steps <= 0 || !t.seeksChains(pos) {
@@ -397,6 +398,16 @@ func (t *Track) resumeChains() {
 				break
 			}
 		}
+	}
+}
+
+// dropStandIn withdraws the chain from an event that may have stood in for a missing one, if that has come with a lower reading.
+// The receipt must be kept, and about to be followed again.
+func (t *Track) dropStandIn(u unheard) {
+	if named, p := t.store.saved(u.missing), (passage{Stamp: u.missing}); named.OK() {
+		t.chains = slices.DeleteFunc(t.chains, func(d Dispute) bool {
+			return d.received == u.pos && d.ends == 0 && p.standsIn(d.Sent) && named.Point().Time < d.Sent.Time
+		})
 	}
 }
 

@@ -79,15 +79,6 @@ func (u *Pursuit) misled(store *Store, q *Quarry) bool {
 	})
 }
 
-// dropStandIns takes those out of the Stamps whose own events may still come.
-func (u *Pursuit) dropStandIns(store *Store) {
-	for _, p := range u.absent {
-		if len(u.Stamps) > 0 && store.Awaits(p.Stamp) {
-			u.Stamps = slices.DeleteFunc(u.Stamps, p.standsIn)
-		}
-	}
-}
-
 // meet queues what one event's stamps add, and returns their number.
 func (u *Pursuit) meet(x At, receiver *Track, q *Quarry, relayed bool) (stamps int) {
 	for l := range x.Chunk.table.LinksOf(x.Index) {
