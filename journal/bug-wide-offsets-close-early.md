@@ -10,6 +10,6 @@ A true violation in that time had no verdict, and an `all` rule reported `possib
 **Fix.** The last label is the latest that the offset and the arrival allow (`latestEnd`). So is that of a clock which leapt unreported, whose labels are early by the time between two readings.
 A reported step forward counts once, and only beyond such a fall.
 
-**Cost.** If the last frame is late, as much of the next run can be `uncertain`, up to the reach of the offset.
+**Cost.** If the last frame is late, as much of the next run can be `uncertain`, up to the reach of the offset. Fast nodes [have the same effect](bug-close-dated-late.md).
 
 **Tests.** `TestAClockWithWideOffsetsIsInDoubtUntilItCanHaveClosed`, `TestAStepThatIsUndoneUnderWideOffsetsDelaysNoVerdict` and `TestAClockThatLeaptIsInDoubtUntilItCanHaveClosed`.

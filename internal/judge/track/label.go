@@ -146,6 +146,20 @@ func (w *writer) latestEnd(p *Point, clock *Clock, arrived, epsilon int64) int64
 	return math.MinInt64
 }
 
+// redateEnd moves the end of a run with useless offsets back to label raw, if e begins the next run there with a narrow one.
+// That end was dated by its arrival, and the cluster's time has turned out to be fast.
+func (w *writer) redateEnd(e At, raw, epsilon int64) {
+	t, clock := e.Track(), e.Clock()
+	if offset, reports := clock.Reported(); !reports || !narrow(offset, epsilon) || clock.denied || w.measured || w.behind || w.lost {
+		return
+	}
+	if last := t.At(t.count - 1); last.OK() && last.Clock().hedged(epsilon) && last.Point().Time-last.Clock().Shift <= raw {
+		if before := last.Prev(); !before.OK() || before.Label() <= raw {
+			t.amend(mark{from: last.Pos(), to: e.Pos(), bad: true, flat: true, label: raw})
+		}
+	}
+}
+
 // changeClock gives e a new clock. The first of a frame also settles those that are held.
 func (w *writer) changeClock(e At, f *event.Frame, first bool, epsilon int64, live bool) *Clock {
 	c, p := e.Chunk, e.Point()
@@ -258,6 +272,9 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 			// The first bounds show that the process began on a fast clock.
 			t.leaps = []leap{{from: raw, to: w.latestLabel}}
 		}
+	}
+	if live && w.restart && back > max(rewindStep, epsilon) {
+		w.redateEnd(e, raw, epsilon)
 	}
 	switch {
 	case w.setsBack(e, raw, epsilon, live):
