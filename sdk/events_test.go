@@ -290,6 +290,12 @@ func TestASlewDoesNotWidenTheBoundsOfABacklog(t *testing.T) {
 }
 
 func TestASlewAfterItsLastEventDoesNotWidenAFramesBounds(t *testing.T) {
+	t.Run("idle", func(t *testing.T) { slewAfterLastEvent(t, false) })
+	t.Run("paused", func(t *testing.T) { slewAfterLastEvent(t, true) })
+}
+
+func slewAfterLastEvent(t *testing.T, paused bool) {
+	t.Helper()
 	const slew = int64(time.Minute)
 	c := newCluster(t, 1)
 	c.nodes[0].kill()
@@ -305,6 +311,11 @@ func TestASlewAfterItsLastEventDoesNotWidenAFramesBounds(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	p.Status() // This waits for a glance that is under way.
+	if paused {
+		// No timer runs between this event and the slew.
+		time.Sleep(300 * time.Millisecond)
+		must(t, p.Set(sdk.Int("n", 2)))
+	}
 	slewed.Store(slew)
 	c.nodes[0].down.Store(false)
 	must(t, flush(p))

@@ -60,11 +60,11 @@ func TestProcessesThatStartBeforeAnyNode(t *testing.T) {
 	}
 	await.Until(t, "the true violation is reported", has("healthy", verdict.Violated))
 	await.Until(t, "the fast clock is in doubt", has("fast", verdict.Uncertain))
-	await.Until(t, "the slewed clock is judged", has("slewed", verdict.Violated))
+	await.Until(t, "the slewed clock is in doubt", has("slewed", verdict.Uncertain))
 	for _, line := range lines(t, c, client.Query{}) {
 		v, _ := parse(t, line)
 		isFast, isSlewed := slices.Contains(v.Processes, "fast"), slices.Contains(v.Processes, "slewed")
-		if isFast && v.Status == verdict.Violated || isSlewed && v.Proven {
+		if (isFast || isSlewed) && v.Status == verdict.Violated {
 			t.Errorf("this did not happen: %s", line)
 		}
 	}
