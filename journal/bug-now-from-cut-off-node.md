@@ -8,4 +8,6 @@ An independent test of the clients found it: all 360 violations of a partition c
 
 `TestAFollowerFromNowTakesNoOldPlaceFromANodeThatIsCutOff` shows it.
 
+**Tried and undone:** marking the place also while a shard was down everywhere. A follower then kept no place in the others, and failed over with 410 or old verdicts (`TestAFollowerFromNowKeepsItsPlaceWhileAnotherShardIsDown`).
+
 **Cost.** None measured. A follower that is still with that node when it is back in touch gets the earlier verdicts, as the docs say.

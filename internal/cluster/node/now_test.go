@@ -330,3 +330,19 @@ func TestAReaderThatWaitedMissesNothingThatSilenceDecidedBeforeARestart(t *testi
 		t.Errorf("it gets %d verdicts of %d", got, want)
 	}
 }
+
+// Without it, it would fail over with no place in the shards that are up.
+func TestAFollowerFromNowKeepsItsPlaceWhileAnotherShardIsDown(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 6, 2, twoEdges))
+	reader := holders(members, 0)[0]
+	stopAll(holders(members, 1))
+	reader.awaitReady()
+	body, err := reader.Open(t.Context(), "GET", "/v1/verdicts?follow=true&progress=10ms&after=now", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer body.Close()
+	lines := bufio.NewScanner(body)
+	await.Until(t, "a cursor to keep", func() bool { return lines.Scan() && !strings.Contains(lines.Text(), "provisional") })
+}

@@ -181,12 +181,6 @@ func (t *ticket) atEnd() bool {
 	return !f.more && f.err == nil && t.next == f.first+len(f.batches)
 }
 
-func (t *ticket) placed() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.feed.placed
-}
-
 // finished reports whether it has written all that was decided when its feed last looked.
 func (t *ticket) finished() bool {
 	t.mu.Lock()

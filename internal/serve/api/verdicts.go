@@ -54,7 +54,7 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		if after == Now {
-			after, f.fromNow, f.provisional = NowLess(time.Since(asked)), true, s.backend.Ready() != nil
+			after, f.provisional = NowLess(time.Since(asked)), s.backend.Ready() != nil
 		}
 		f.out = out
 		for starts := 1; ; starts++ {
@@ -75,7 +75,7 @@ type follower struct {
 	out     *lineStream
 	follow  bool
 	// provisional says that the node has not been ready since it took its own end for Now.
-	fromNow, provisional bool
+	provisional bool
 	// progress, if not 0, is the longest that the reader wants to hear nothing.
 	progress time.Duration
 	// wrote is the time of the last write, and inTouch the last time that the
@@ -183,7 +183,7 @@ func (f *follower) quietFor() time.Duration {
 func (f *follower) progressDue() bool { return time.Since(f.wrote) >= f.quietFor() }
 
 func (f *follower) showLife() error {
-	if f.provisional || f.fromNow && !f.ticket.placed() {
+	if f.provisional {
 		f.appendProgress(`,"provisional":true`)
 	} else {
 		f.appendProgress("")
