@@ -98,3 +98,5 @@ unless it is still a member, is unlisted too, and had an early clock. Keeping th
 This is the known issue [`saved-apart-overruled`](bug-saved-apart-overruled.md).
 
 If both sides are running when a partition heals, the staying saver can be overwritten in the moment before it hears of the roster. This was read from the code, and not seen.
+
+At first the guard also kept out a healthy replica that had lost its `meta` file. With no record of the voters, it took every peer for one that had moved on. `TestASplitShardThatLosesItsMetaFileKeepsItsLog` failed in about 4 runs of 10, and showed it.

@@ -122,7 +122,9 @@ func (c *Core) finding(id uint64) Finding {
 		return Unsure
 	}
 	theirs := p.report.members
-	moved := theirs.index > g.members.index && slices.ContainsFunc(theirs.voters, func(id uint64) bool { return !g.members.votes(id) })
+	// A member that has lost its record of the voters cannot tell a move.
+	moved := len(g.members.voters) > 0 && theirs.index > g.members.index &&
+		slices.ContainsFunc(theirs.voters, func(id uint64) bool { return !g.members.votes(id) })
 	switch found := p.report.sighting.Finding; {
 	// This log would have had a move from before that entry.
 	case moved && (found == Unsure && theirs.index <= g.Index || found == Expired && g.Apart):
