@@ -90,7 +90,7 @@ func (d *drift) visit(c *serial.Codec, like event.Range, wall int64) {
 }
 
 // followDrift moves what is known of the clock with label time, before a measurement r that will not replace it.
-func (w *writer) followDrift(m *event.Measurement, r event.Range, _, epsilon int64) {
+func (w *writer) followDrift(m *event.Measurement, r event.Range, epsilon int64) {
 	steady := w.knows && !w.restart && w.ref == m.Bounds[0].Ref && abs(m.Wall-w.wall) <= epsilon/4
 	if !steady || m.Carried() || r.Width() <= max(epsilon/2, w.where.Width()) {
 		w.drift = drift{}

@@ -458,7 +458,7 @@ func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, ep
 			w.relabel(jump, spread)
 		}
 	}
-	w.followDrift(m, spread, reading, epsilon)
+	w.followDrift(m, spread, epsilon)
 	w.wall, w.refRead = m.Wall, refRead
 	if !w.placed() && w.guessed && w.stepped > 0 && out(spread, epsilon) {
 		// Arrivals showed only that it is ahead of the cluster's time, which may be the wrong one.
