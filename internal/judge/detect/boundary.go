@@ -12,13 +12,27 @@ import (
 // boundary is a change of members, and how far from its label that may have happened. The reading is its own clock's.
 type boundary struct{ label, slack, reading int64 }
 
-// noBoundary is before all time.
-var noBoundary = boundary{label: ground, reading: ground}
+// leavings has the greatest label and the greatest reading of some leavings, with slack enough for all.
+type leavings struct {
+	boundary
+	// Those two may be different members'. These are what went with each.
+	readingAtLabel, labelAtReading int64
+}
 
-// with returns the later of two leavings, with slack enough for both.
-func (b boundary) with(o boundary) boundary {
-	label := max(b.label, o.label)
-	return boundary{label, max(b.label+b.slack, o.label+o.slack) - label, max(b.reading, o.reading)}
+// noBoundary is before all time.
+var noBoundary = leavings{boundary{label: ground, reading: ground}, ground, ground}
+
+// with adds a leaving.
+func (l leavings) with(o boundary) leavings {
+	if o.label >= l.label {
+		l.readingAtLabel = o.reading
+	}
+	if o.reading >= l.reading {
+		l.labelAtReading = o.label
+	}
+	label := max(l.label, o.label)
+	l.boundary = boundary{label, max(l.label+l.slack, o.label+o.slack) - label, max(l.reading, o.reading)}
+	return l
 }
 
 // noteLeaving takes in a stint that has ended by the search's moment.
@@ -76,7 +90,7 @@ func (w *wide) endedBeforeLeaving(cites []cite) bool {
 	if w.roster == nil || cites[w.latest(cites)].start.Label() >= w.roster.left.label {
 		return false
 	}
-	margin := w.margin(w.roster.left)
+	margin := w.margin(w.roster.left.boundary)
 	if !w.rule.refute {
 		margin = max(margin, w.rule.epsilon)
 	}
@@ -90,8 +104,10 @@ func (w *wide) endedBeforeLeaving(cites []cite) bool {
 // precedesLeaving reports whether an event surely came before the last leaving, given the margin of their labels.
 // Where that is over epsilon the readings decide, as between intervals, unless the labels show the leaving's to be skewed ahead.
 func (w *wide) precedesLeaving(label, reading, margin int64) bool {
-	byLabels, byReadings, epsilon := w.roster.left.label-label, w.roster.left.reading-reading, w.rule.epsilon
-	return byLabels > margin || margin > epsilon && byReadings > epsilon && byReadings-byLabels <= epsilon
+	left, epsilon := &w.roster.left, w.rule.epsilon
+	shown := func(byLabels, byReadings int64) bool { return byReadings > epsilon && byReadings-byLabels <= epsilon }
+	return left.label-label > margin ||
+		margin > epsilon && (shown(left.label-label, left.readingAtLabel-reading) || shown(left.labelAtReading-label, left.reading-reading))
 }
 
 // clearsBoundaries reports whether a witness surely held while the group had no other member.
@@ -103,7 +119,7 @@ func (w *wide) clearsBoundaries(h *hand, cites []cite) (clears bool, awaited *tr
 	if w.moment < w.roster.unknownTo {
 		return false, nil
 	}
-	left := w.roster.left
+	left := w.roster.left.boundary
 	began, gone := cites[w.latest(cites)].start.Label(), w.goneBy(cites)
 	if _, latest := w.labelled(left, cites); latest > left.label+w.rule.epsilon && began < latest+w.rule.epsilon {
 		return false, nil

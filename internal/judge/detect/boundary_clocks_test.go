@@ -150,3 +150,24 @@ func TestEpsilonOrdersALeavingIfOnlySomeMembersHaveBounds(t *testing.T) {
 		}
 	}
 }
+
+// w3 is known to be 15 ms fast, and has the last reading. w2 has no bounds, and leaves last.
+func TestALeaversReadingIsCheckedAgainstItsOwnLabel(t *testing.T) {
+	t.Parallel()
+	for recovers, want := range map[int64]bool{104: false, 109: true} {
+		r := newRig(t, groupRule("'w*'"))
+		r.send("w0", 0, ch(0))
+		r.send("w1", 0, ch(1))
+		r.send("w2", 0, ch(0))
+		r.send("w3", 15, ch(0), around(15, 10))
+		r.send("w0", 50, ch(1))
+		r.send("w3", 115, ends, around(15, 10))
+		r.beat(102, "w0", "w1", "w2")
+		r.send("w0", recovers, ch(0))
+		r.send("w2", 110, ends)
+		r.beat(600, "w0", "w1")
+		if r.pass(6 * time.Second); strings.Contains(r.transcript(), "possible") != want {
+			t.Errorf("a possible outage is wanted: %v, and the verdicts are:\n%s", want, r.transcript())
+		}
+	}
+}

@@ -46,7 +46,7 @@ func (w *wide) leavingSlack(last track.At) int64 {
 
 // goneBy returns the label from which a witness's events surely follow the last leaving.
 func (w *wide) goneBy(cites []cite) int64 {
-	left, fast := w.roster.left, int64(0)
+	left, fast := w.roster.left.boundary, int64(0)
 	doubted := left.slack > w.rule.reach()
 	for i := range cites {
 		if fast = max(fast, soonerBy(cites[i].from)); doubted {

@@ -503,7 +503,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 			serial.Ints(c, &r.size)
 			if serial.Ints(c, &r.began); c.Since(20) {
 				serial.Ints(c, &r.number)
-				serial.Ints(c, &r.left.label, &r.left.slack, &r.left.reading, &r.unknownTo)
+				serial.Ints(c, &r.left.label, &r.left.slack, &r.left.reading, &r.left.readingAtLabel, &r.left.labelAtReading, &r.unknownTo)
 			} else {
 				r.left, r.unknownTo = noBoundary, ground
 				r.number, d.searchesMade = d.searchesMade, d.searchesMade+1

@@ -22,7 +22,7 @@ type roster struct {
 	// began is the label from which the members have been the same.
 	began int64
 	// left is the latest leaving that the search has come to.
-	left boundary
+	left leavings
 	// unknownTo is the label up to which the group may have had members that were forgotten before the search began.
 	unknownTo int64
 	// number counts the searches that were made before it.
