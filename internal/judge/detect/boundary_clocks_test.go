@@ -171,3 +171,35 @@ func TestALeaversReadingIsCheckedAgainstItsOwnLabel(t *testing.T) {
 		}
 	}
 }
+
+// w1 may have gone down before w2 joined to serve. w3 is down too, but surely came after w2.
+func TestAnOutageBeforeTwoJoiningsIsReported(t *testing.T) {
+	t.Parallel()
+	for down, want := range map[int64]bool{103: true, 106: false} {
+		r := newRig(t, groupRule("'w*'"))
+		r.send("w0", 0, ch(1))
+		r.send("w1", 0, ch(0))
+		r.send("w2", 100, ch(0), offset(-10, 10))
+		r.send("w3", 102, ch(1), offset(-10, 10))
+		r.send("w1", down, ch(1))
+		r.beat(600, "w0", "w1", "w2", "w3")
+		if r.pass(6 * time.Second); strings.Contains(r.transcript(), "possible") != want {
+			t.Errorf("a possible outage is wanted: %v, and the verdicts are:\n%s", want, r.transcript())
+		}
+	}
+}
+
+// w0 is down twice, and only the first time began before w2 joined to serve.
+func TestAnOutageBeforeAJoiningIsFoundInAnEarlierInterval(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, groupRule("'w*'"))
+	r.send("w0", 0, ch(1), offset(-10, 10))
+	r.send("w1", 0, ch(0))
+	r.send("w2", 100, ch(0), offset(-10, 10))
+	r.send("w0", 101, ch(0))
+	r.send("w0", 102, ch(1))
+	r.send("w1", 103, ch(1))
+	r.beat(600, "w0", "w1", "w2")
+	r.pass(6 * time.Second)
+	r.expectViolations("r/via/w2 possible 103 w0/1 w1/2")
+}

@@ -96,18 +96,25 @@ func (w *wide) seekUnjoined(h *hand, end int64) (found *unjoined, next int64) {
 		if w.deadEnds = rest.deadEnds; h.turn.more {
 			break
 		}
-		if f.outcome != apart {
-			if len(absent) == 0 || !w.mayLack(h, absent, tried) || w.foundBefore(tried) || w.endedBeforeLeaving(tried) || !w.isNews(h, tried) {
+		i := f.start
+		if f.outcome == apart {
+			if i == f.end {
+				break
+			}
+		} else if i = w.begunAfter(h, absent, tried); i < 0 {
+			if len(absent) == 0 || w.joinedBeforeLeaving(absent, tried) || w.foundBefore(tried) || w.endedBeforeLeaving(tried) || !w.isNews(h, tried) {
 				break
 			}
 			if f.partial = true; f.outcome == proofPending {
 				f.outcome = possible
 			}
 			return &unjoined{f, tried, absent[0].track.Name}, next
+		} else if w.giveWay(&tried[i], present[i], tried[w.latest(tried)].start, false) {
+			cites[i] = tried[i]
+			continue
 		}
-		// A joiner that satisfies the rule may have come only once the others no longer did.
-		i := f.start
-		if i == f.end || !present[i].isNew(h, within) {
+		// A joiner that satisfies the rule may have come only once the others no longer did, or after one that is absent.
+		if !present[i].isNew(h, within) {
 			break
 		}
 		absent, present, cites = append(absent, present[i]), slices.Delete(present, i, i+1), slices.Delete(cites, i, i+1)
@@ -128,26 +135,29 @@ func followsAnother(absent, present []*member) bool {
 	return !slices.ContainsFunc(absent, func(m *member) bool { return m.since <= first })
 }
 
-// mayLack reports whether a witness may have held before these members joined. Each
-// absence is tested like an interval that ends with its member's first event.
-func (w *wide) mayLack(h *hand, absent []*member, cites []cite) bool {
-	left := w.roster.left
-	outlasting := cites[w.latest(cites)].start.Label() < w.moment
+// joinedBeforeLeaving reports whether a witness is news only by the last leaving, and one of these members surely joined before that.
+func (w *wide) joinedBeforeLeaving(absent []*member, cites []cite) bool {
+	return cites[w.latest(cites)].start.Label() < w.moment && slices.ContainsFunc(absent, func(m *member) bool {
+		first := m.track.At(m.first)
+		return w.precedesLeaving(m.since, m.since-aheadOfReading(first), w.marginFor(w.roster.left.slack+w.slackOf(first.Clock())))
+	})
+}
+
+// begunAfter returns the index of a cite that surely began after one of these members joined, or -1.
+// Each absence is tested like an interval that ends with its member's first event.
+func (w *wide) begunAfter(h *hand, absent []*member, cites []cite) int {
 	for _, m := range absent {
 		first := m.track.At(m.first)
-		if outlasting && w.precedesLeaving(m.since, m.since-aheadOfReading(first), w.marginFor(left.slack+w.slackOf(first.Clock()))) {
-			return false
-		}
 		absence := cite{from: first, start: first, end: first, peak: first.Point().Time, closed: true}
 		for i := range cites {
 			h.work++
 			o, how := w.rule.byClocks(&absence, cites[i].start)
 			if o == apart || how != byBounds && h.happenedBefore(first, cites[i].start).Answer == track.Yes {
-				return false
+				return i
 			}
 		}
 	}
-	return true
+	return -1
 }
 
 // reportUnjoined leaves a violation for the detector to name. A doubt goes to the present members' predicate.
