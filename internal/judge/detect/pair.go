@@ -156,8 +156,11 @@ func (p *pair) step(h *hand, c *cursor) bool {
 	reason := verdict.None
 	if c.inSlab && p.steady() && h.slab.holds(p) {
 		c.agreed, c.agreement = [4]*track.Clock{}, h.slab.agreement
-	} else {
-		reason = p.doubt(c)
+	} else if reason = p.doubt(c); reason == verdict.Skew && p.trailsClosing(h, c, s) {
+		// The clock of the return must count for as little as if that were yet to be saved.
+		without := *c
+		without.next[other] = track.At{}
+		reason = p.doubt(&without)
 	}
 	if p.held != nil && (reason != verdict.None || p.window) {
 		// The edges of a doubt are dated by what has been published.
@@ -288,11 +291,15 @@ func (p *pair) pass(h *hand, c *cursor, s int) {
 		return
 	}
 	p.current = condition{}
-	if !e.Has(track.Opens) || p.window || !c.prev[other].OK() || e.Label() < p.mute {
+	if !e.Has(track.Opens) || !c.prev[other].OK() || e.Label() < p.mute || p.window && !p.joinsAfterEnd(c, s) {
 		return
 	}
 	if !p.begun {
 		p.begin(max(e.Label(), c.prev[other].Label()))
+	}
+	if p.window {
+		p.doubtMoment(h, e.Label())
+		return
 	}
 	if p.optional[s] && e.Seq() == 1 && p.endsDoubtNear(c.prev[other], p.floor[other], e.Label()) {
 		p.coverInDoubt(h, verdict.Skew, e.Label()+1)

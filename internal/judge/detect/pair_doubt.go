@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -117,6 +118,28 @@ func (p *pair) endsDoubtNear(e track.At, floor uint64, label int64) bool {
 		}
 	}
 	return false
+}
+
+// trailsClosing reports whether side s's next event comes soon after the other side closed, and before its return.
+func (p *pair) trailsClosing(h *hand, c *cursor, s int) bool {
+	other := 1 - s
+	return p.optional[other] && c.prev[other].OK() && c.next[other].OK() && c.next[other].Has(track.Break) && p.rule.reaches(c.prev[other], c.next[s]) &&
+		slices.ContainsFunc(h.watchers[p.track[other].Index].earlier, func(e stint) bool { return e.stop == p.next[other] && !e.silent })
+}
+
+// joinsAfterEnd reports whether side s has just joined, soon after the other's run ended.
+func (p *pair) joinsAfterEnd(c *cursor, s int) bool {
+	e, next := c.prev[s], c.next[1-s]
+	return p.optional[s] && e.Seq() == 1 && (!next.OK() || next.Has(track.Break)) && p.rule.reaches(c.prev[1-s], e)
+}
+
+// doubtMoment publishes a skew window of two runs that may have overlapped, though their labels share no time.
+func (p *pair) doubtMoment(h *hand, label int64) {
+	if p.looksAhead() {
+		h.bridge(&p.predicate, label)
+	}
+	p.pause(h, label)
+	p.coverInDoubt(h, verdict.Skew, label+1)
 }
 
 // hearsay is what a pair's messages have shown of its clocks.
