@@ -34,9 +34,11 @@ type tally struct {
 	epoch    event.Range
 	// latest is the monotonic time of the newest event.
 	latest int64
-	// first and newest are the frame's glances, and slewing says that the newest showed a fast slew.
+	// first and newest are the frame's glances.
 	first, newest refclock.Glance
-	slewing       bool
+	// slewing says whether the glance decided showed a fast slew.
+	decided refclock.Glance
+	slewing bool
 	// enclosed says that a glance has followed the newest event.
 	enclosed bool
 }
@@ -58,7 +60,11 @@ func (t *tally) glance(g refclock.Glance) {
 		slewed := max(t.latest-before.Reading, 0) / fastestSlew
 		e.Add(refclock.Glance{Before: before.Before - slewed, Reading: before.Reading, After: before.After + slewed})
 	}
-	t.newest, t.slewing = g, !near(g.Reading-g.After, before.Reading-before.After)
+	// Glances that are close together cannot show that a slew has ended.
+	if moved := !near(g.Reading-g.After, t.decided.Reading-t.decided.After); moved || g.After-t.decided.After >= int64(time.Millisecond) {
+		t.slewing, t.decided = moved, g
+	}
+	t.newest = g
 }
 
 // slewedFar reports whether a glance shows that the clock has surely moved too far for this frame.
