@@ -8,4 +8,6 @@ An independent test of [the fix for restored nodes](bug-restored-apart.md) found
 
 **Fix.** It is refused while that node stands aside, with the remedy. `TestANodeThatKeepsAReplacedFolderIsNotAdded` shows it.
 
+An order that comes just as the node starts, before it stands aside, is still accepted. Its move ends once the folder is emptied, as the manual asks.
+
 **Cost.** One more call for each node that is added.

@@ -138,12 +138,15 @@ func TestARowWhoseFirstCellLooksLikeACommentIsNotDroppedInSilence(t *testing.T) 
 }
 
 func TestACommentThatHeadsTheLastTwoOfThreeColumnsIsRefused(t *testing.T) {
-	for _, top := range []string{"#id,source,target", "% load,source,target", "# , source , target"} {
+	for _, top := range []string{"#id,source,target", "% load,source,target", "# , source , target", "#id,source,target,"} {
 		if edges, err := Read(strings.NewReader(top + "\n1,1,2\n2,1,3\n")); err == nil || !strings.Contains(err.Error(), "may be a header or a comment") {
 			t.Errorf("%q: got %q, %v", top, edges, err)
 		}
 	}
-	for _, text := range []string{"# source target\n1 2 7\n", "#source,target,name\n1,2,7\n", "\"#\",source,target\n7,1,2\n", "id\tfrom\tto\n// north side\n7\t1\t2\n"} {
+	for _, text := range []string{
+		"id source target\n// north side\n% the north side\n#--- north side ---\n7 1 2\n", "# columns: from,to,site\n1,2,7\n",
+		"# source target\n1 2 7\n", "#source,target,name\n1,2,7\n", "\"#\",source,target\n7,1,2\n", "id\tfrom\tto\n// north side\n7\t1\t2\n",
+	} {
 		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[1 2]]" {
 			t.Errorf("%q: got %q, %v", text, edges, err)
 		}

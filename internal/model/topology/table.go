@@ -132,11 +132,15 @@ func holdsPositions(rows []row) bool {
 func (t table) checkComments(comments []line, top int, sep rune) error {
 	mayLackHeader := t.width == 0 && sep != ' ' && allWeighted(t.body)
 	for _, l := range comments {
-		cells, err := splitCells(l.text, sep)
-		if err != nil || len(cells) < 3 || !strings.ContainsRune(l.text, sep) {
+		cells, err := splitCells(strings.TrimRight(l.text, string(sep)), sep)
+		// Where spaces part the values, any prose would pass for a row.
+		if err != nil || len(cells) < 3 || !strings.ContainsRune(l.text, sep) || sep == ' ' && !digits.MatchString(cells[0]) {
 			continue
 		}
-		heads := func(c int) bool { return heading.MatchString(strings.Trim(cells[c], "#%/ ")) }
+		heads := func(c int) bool {
+			cell := strings.TrimSpace(cells[c])
+			return heading.MatchString(cell[strings.LastIndexAny(cell, "#%/ ")+1:])
+		}
 		if l.number < top && mayLackHeader && len(cells) == 3 && !heads(0) && heads(1) && heads(2) {
 			return l.headerOrComment()
 		}
