@@ -23,7 +23,14 @@ type fall struct {
 }
 
 // follows reports whether an event is from before the fall, and is still dated after it.
-func (f *fall) follows(e track.At) bool { return track.SetBackBetween(e, f.shown, f.first) }
+func (f *fall) follows(e track.At) bool {
+	if !track.SetBackBetween(e, f.shown, f.first) {
+		return false
+	}
+	// Restarted nodes share no reference with the fall, and by a sender's slow clock every new event is older.
+	_, measured := track.Passed(e, f.shown)
+	return measured || e.Track().SavedBy(e.Pos(), f.shown.Track().Setback().Noted)
+}
 
 // outdated reports whether the stint has labels that fell since the search began to absorb it.
 // A process that returns shows a fall which the search may have followed long before, and then has no such stint.

@@ -22,6 +22,9 @@ type comings struct {
 	before int64
 	// copied has another shard save the events first. restarts gives the nodes new references at each step.
 	copied, restarts bool
+	// rolled, if not 0, is when the nodes restart with no step. fast is how fast the senders' own clocks are, in microseconds.
+	rolled int64
+	fast   func(int64) int64
 }
 
 // play returns the members of each clash, by its time.
@@ -42,7 +45,7 @@ func (c comings) play(r *rig) map[int64][]string {
 			planned := func(sign string) bool {
 				return at%1000 == 0 && slices.Contains(plan, fmt.Sprint(at/1000, sign, process))
 			}
-			parts := []func(*event.Event){ch(channel), voice{back: always(100)}.event(at, at, fast)}
+			parts := []func(*event.Event){ch(channel), voice{back: always(100), fast: c.fast, steps: c.fast != nil}.event(at, at-250, fast)}
 			switch is, was := there[process]; {
 			case planned("+"):
 				if there[process] = true; was {
@@ -57,9 +60,7 @@ func (c comings) play(r *rig) map[int64][]string {
 				continue
 			}
 			f := frameOf(r.draft(process, at, parts...))
-			if c.restarts {
-				f.Measured.Bounds[0].Ref += uint64(fast)
-			}
+			f.Measured.Bounds[0].Ref += c.reference(at, fast)
 			r.offer(f)
 			if r.settle(); clash {
 				clashes[at] = append(clashes[at], process)
@@ -71,6 +72,17 @@ func (c comings) play(r *rig) map[int64][]string {
 		c.endTurn(r, at)
 	}
 	return clashes
+}
+
+// reference returns a number that differs for each run of the nodes.
+func (c comings) reference(at, fast int64) (ref uint64) {
+	if c.restarts {
+		ref = uint64(fast)
+	}
+	if c.rolled != 0 && at >= c.rolled {
+		ref++
+	}
+	return ref
 }
 
 func (comings) endTurn(r *rig, at int64) {
@@ -181,6 +193,14 @@ func TestAMemberThatIsQuietAtASetbackKeepsItsSeat(t *testing.T) {
 		comings{kind: "roster", plan: "1+a 8-a 15+a 15+b 10+c 11.c 17!c", step: 12_000},
 		comings{kind: "roster", plan: "15+a 1+b 7-b 12+b 13.b 20!b", step: 4000},
 		comings{kind: "open", plan: "8+a 13.a 20!a 17+b", step: hour})
+}
+
+// After the restart no event shares a reference with the fall, and by the senders' clocks each is older.
+func TestAGroupIsJudgedIfTheNodesRestartAfterASetback(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"open", "roster"} {
+		expectNoFaultsAnywhere(t, comings{kind: kind, plan: "1+a 1+b 22+c", step: hour, rolled: 21_000, fast: until(14_250, hour*1000, 0)})
+	}
 }
 
 func TestAMemberThatClosedBeforeASetbackIsNotJudgedAgainAlone(t *testing.T) {

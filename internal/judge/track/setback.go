@@ -2,6 +2,7 @@ package track
 
 import (
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 )
@@ -16,11 +17,14 @@ type Setback struct {
 	Pos      uint64
 	// Peak is the highest From so far. A predicate may have had no chance to follow an earlier fall.
 	Peak int64
+	// Noted is the store's time when the process was first known to show it.
+	Noted time.Duration
 }
 
 func (s *Setback) visit(c *serial.Codec) {
 	serial.Ints(c, &s.From, &s.To, &s.Peak)
 	serial.Ints(c, &s.Pos)
+	serial.Ints(c, &s.Noted)
 }
 
 // Setback returns the last time that the cluster's time was seen to go back.
@@ -87,10 +91,23 @@ func Passed(before, after At) (passed int64, measured bool) {
 // NoteSetback gives the process a setback, which it may show only against another's labels. It moves none of its own.
 func (t *Track) NoteSetback(back Setback) {
 	back.Peak = max(t.setback.Peak, back.From)
+	if back.Noted == 0 || back.Pos != t.setback.Pos {
+		back.Noted = t.store.now
+	}
 	t.setback = back
 }
 
 // SavedAfter reports whether an event is known to have been saved after all of another process's.
 func (t *Track) SavedAfter(pos uint64, other *Track) bool {
 	return t.SavedAt(pos)-arrivalGrain > other.heard
+}
+
+// SavedBy reports whether a kept event seems to have been saved by a time. Once that is forgotten, it counts back from the newest.
+func (t *Track) SavedBy(pos uint64, by time.Duration) bool {
+	saved := t.SavedAt(pos)
+	if saved == 0 {
+		passed, _ := Passed(t.At(pos), t.At(t.count-1))
+		saved = t.SavedAt(t.count-1) - max(time.Duration(passed), ArrivalMemory)
+	}
+	return saved-arrivalGrain <= by
 }
