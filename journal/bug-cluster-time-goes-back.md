@@ -67,7 +67,18 @@ Those four are pairs whose two falls end on the same nanosecond. With members th
 With frames that are saved late, misses fell from 821 of 8,000 stories to about 115. Four of those stories gained one miss, repeat or false `possible`, each after two steps.
 Stories with no setback gave the same verdicts as before.
 
+**That wait did not end** if the senders were set back too, and the nodes then restarted. An independent test of the fix found it: every `all` rule over a pattern stopped, with nothing under `waiting`.
+No new event shared a reference with the fall, and by its sender's clock each was older. In one random story, a search also started over without end.
+Without a shared reference, an event must now have been saved by the time that the fall was noted. So a member's next event ends the wait, or else `max_silence` does. See `TestAGroupIsJudgedIfTheNodesRestartAfterASetback`.
+Allowing 3 s more for late frames was tried. It helped no count, and doubled the stories with a miss after a restart.
+
 ## Still open
+
+**A member that is held up from before the step until the time has caught up** loses violations. The same test found it. With a step of 9 s and a hold of 10 s, its pairs and `all` rules missed the first 3 s after the step,
+on real nodes, and that time was mostly `clear`. Code from before the wait above does the same. It was not traced, and has no test of its own.
+
+**If the senders are set back too, and the nodes restart,** a member that closed before the step may have its earlier states reported with others' later ones. That happened in 11 of 1,000 random stories, for pairs as `proven`.
+Two more reported a part of a group as `possible`. It was not tried on real nodes or traced, and has no test of its own.
 
 **A pair whose member returned just before the step, and whose next frames are saved late,** may get no verdicts until the time catches up. Its start is moved with the dates, and it takes that for having followed the fall.
 The fix above does not reach it, since it has decided a moment by then. `TestAPairIsJudgedIfOneReturnedAndWasHeldUpAtASetback` is expected to fail.
