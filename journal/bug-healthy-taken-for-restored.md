@@ -27,7 +27,7 @@ The tests are in `apart_missed_test.go`. A restored node is misjudged so only if
 
 ## Wrong clocks
 
-The tester then read two more cases out of the code. A node whose clock was ahead at its last save still waited for replaced fellows. It now takes the roster if the shard's newcomers are ready
+Two more cases were then read out of the code. A node whose clock was ahead at its last save still waited for replaced fellows. It now takes the roster if the shard's newcomers are ready
 and started before it did, which they cannot be after a restore. And a restore no longer counts on a clock that has gone back since the save, as after a boot in 1970.
 
 ## A replaced pair stopped the members

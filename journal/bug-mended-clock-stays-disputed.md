@@ -11,7 +11,7 @@ A dispute now keeps what it needs of a bad end. Each unmeasured process keeps it
 
 At first any steps back of the sender counted. Another independent test showed that those of a good sender, which only undid its drift, then cleared a slow receiver, with false proofs.
 They now count only if arrivals had shown the sender's lead at the message, and show less since (`TestStepsOfTheGoodClockEndNoDoubt`).
-The same tester then showed that steps which undid drift still added up, and that a correction was forgotten among many tiny steps, or by a shard that began to copy the clock. So steps count only from the last frame
+The same test then showed that steps which undid drift still added up, and that a correction was forgotten among many tiny steps, or by a shard that began to copy the clock. So steps count only from the last frame
 that showed the whole lead, the smallest are the first to be merged, and the summary's dispute ends too (`TestOnlyStepsThatTakeAwayTheLeadEndADispute`).
 
 The fix had also left chains out: one that came early while either clock counted as bad was taken as explained, and the pair was `clear` once arrivals had excused that clock.

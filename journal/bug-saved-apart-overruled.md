@@ -19,3 +19,5 @@ If the holder's log has the higher term, it can be elected in place of being ove
 They say that nothing is being committed, and senders get 503. That happened in one repeat of the test, and again with the savers restarted four more times. The test now raises the newer nodes' term, so that it always shows the loss.
 
 At first it did not show the loss, because the tests' early clock set back only the folder's time of saving, and not each shard's. It now sets back both, and the other tests of early clocks still pass.
+
+By the code, a copy that has also lost its `meta` file is overruled in the same way. That was not run.

@@ -50,7 +50,7 @@ The machine was shared, at a load average of 25 to 75, so these only compare. Ea
 | Load | Before | After | Target |
 |---|---|---|---|
 | `check` on 2,000 processes | 27 CPU-seconds, 2.3 GB | 0.7 CPU-seconds, 120 MB | |
-| `idle`, beside the first release in one session | 1.1 cores, 1,590 MB (first release) | 0.8 core, 1,420 MB | 0.5 core, 1 GB |
+| `idle`, beside the first release in one run | 1.1 cores, 1,590 MB (first release) | 0.8 core, 1,420 MB | 0.5 core, 1 GB |
 | `churn`, 42 s | Refused | p50 38 ms, p99 780 ms, 970 MB, every answer right | 100 ms, 1 GB |
 | `churn`, 60 s | Refused | p50 26 ms, p99 1,415 ms; 750, 880 and 960 MB by thirds. No violation was missed, but 4 of the watched member's 83,000 pairs had not ended 10 s after the run. They may have been waiting their turn. | Flat |
 | `--rule pairs`, 500,000 changes a second, p99 | 10 s | 190 ms, and 5 s in another run | |
