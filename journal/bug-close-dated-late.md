@@ -13,3 +13,8 @@ Dating it by its reading would bring back the worse bug: time with no verdict, a
 A fix could bound the close by the other members' labels. That choice would have to be saved, and to hold on every shard. It was not built.
 
 **Test.** `TestALateDateOfACloseDoesNotHoldUpTheNextRun`, whose `all` cases are expected to fail.
+
+## A first run that was fast
+
+An independent test of that fix found that pairs still stay `uncertain` if the restart's reading is earlier than the close's. The first run was 400 ms fast, and the next began 0.1 s later.
+`redateEnd` then gives up. `TestALateDateOfAFastClocksCloseDoesNotHoldUpTheNextRun` shows it, as an expected failure.

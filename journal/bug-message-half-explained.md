@@ -24,3 +24,12 @@ Two fixes were built and dropped. Each left good clocks in doubt until a further
 |---|---|
 | A sender that is over 1 s ahead explains a message at once only if its arrivals show all but epsilon of the lead. | The test passed. But any delay over epsilon hides that much. A clock on a path of 20 ms that stood still until it was right stayed in doubt. |
 | An unreported jump counts as exact, at the size that arrivals give it. | A clock that jumped right stayed in doubt if its frames became 10 ms quicker then. It leaves the events of one that is still 10 ms ahead. |
+
+## Both clocks are set right (open)
+
+An independent test of the fix found this regression on real processes. Unmeasured a began 60 ms fast, and finely measured b 400 ms slow. After one message from a to b, reported steps set both right.
+16 of 16 true violations stayed `uncertain`, which were `proven` before the fix. So they did if a began 400 ms fast, and b slewed 40 ms. The fix stays, since false proofs are worse.
+
+**Likely cause.** Bounds that allow for only most of the lead now leave a dispute open. Neither end of it counts as bad, so no step ends it. And the remainder counts no move but a reported step.
+
+**Test.** `TestAMessageIsExplainedWhenBothClocksAreSetRight`, as an expected failure.

@@ -66,32 +66,39 @@ func TestAClockThatLeaptIsInDoubtUntilItCanHaveClosed(t *testing.T) {
 	r.expectAt(2650, verdict.Uncertain)
 }
 
-// The nodes are an hour fast, so a's first run may have closed that much later, for all that it says.
+// restartUnderFastNodes plays a violation in a's second run. The nodes are an hour fast, so its
+// first run, whose clock is so fast, may have closed that much later, for all that it says.
+func restartUnderFastNodes(t *testing.T, source string, fast int64) *rig {
+	t.Helper()
+	const hour = 3_600_000
+	r, right, wide := newRig(t, source), offset(-1000, 1000), offset(-2000*hour, 2000*hour)
+	for at := int64(0); at <= 3000; at += 100 {
+		held := between(2000, 2500, 7)(at)
+		r.send("b", at, ch(max(held, 2)), right, arrived(at+hour))
+		switch {
+		case at < 500:
+			r.send("a", at+fast, ch(1), wide, arrived(at+hour))
+		case at == 500:
+			r.send("a", at+fast, ch(1), wide, arrived(at+hour), ends)
+		case at == 1000:
+			r.send("a", at, ch(1), right, arrived(at+hour), restarted)
+		case at > 1000:
+			r.send("a", at, ch(max(held, 1)), right, arrived(at+hour))
+		}
+	}
+	r.finish()
+	return r
+}
+
 func TestALateDateOfACloseDoesNotHoldUpTheNextRun(t *testing.T) {
 	t.Parallel()
-	const hour = 3_600_000
 	for name, source := range map[string]string{
 		"pair": clash, "wide": everyone, "large": largeDuet,
 		"pairs of a pattern": "epsilon: 5ms\nrules:\n  - {name: clash, over: pairs, processes: ['*'], when: a.ch == b.ch}\n",
 		"all of a pattern":   strings.Replace(everyone, "a, b", "'*'", 1),
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, right, wide := newRig(t, source), offset(-1000, 1000), offset(-2000*hour, 2000*hour)
-			for at := int64(0); at <= 3000; at += 100 {
-				held := between(2000, 2500, 7)(at)
-				r.send("b", at, ch(max(held, 2)), right, arrived(at+hour))
-				switch {
-				case at < 500:
-					r.send("a", at, ch(1), wide, arrived(at+hour))
-				case at == 500:
-					r.send("a", at, ch(1), wide, arrived(at+hour), ends)
-				case at == 1000:
-					r.send("a", at, ch(1), right, arrived(at+hour), restarted)
-				case at > 1000:
-					r.send("a", at, ch(max(held, 1)), right, arrived(at+hour))
-				}
-			}
-			r.finish()
+			r := restartUnderFastNodes(t, source, 0)
 			if !strings.Contains(source, "over: all") {
 				r.expectProof(true)
 			} else if bug := knownbug.Open(t, "close-dated-late"); !strings.Contains(r.transcript(), "proven") {
@@ -99,5 +106,14 @@ func TestALateDateOfACloseDoesNotHoldUpTheNextRun(t *testing.T) {
 				bug.Shows("the next run is uncertain")
 			}
 		})
+	}
+}
+
+func TestALateDateOfAFastClocksCloseDoesNotHoldUpTheNextRun(t *testing.T) {
+	t.Parallel()
+	r := restartUnderFastNodes(t, clash, 800)
+	if bug := knownbug.Open(t, "close-dated-late"); !strings.Contains(r.transcript(), "proven") {
+		r.expectAt(2200, verdict.Uncertain)
+		bug.Shows("the next run is uncertain")
 	}
 }
