@@ -18,6 +18,7 @@ func (d *Detector) compareWithFellows(o *track.Offer) {
 	if m := &o.Frame.Measured; m.N == 0 || m.Arrived == 0 {
 		return
 	}
+	d.distrustAbsent(o)
 	t, is := o.Track, d.watchersOf(o.Track).stint
 	var last track.At
 	if o.Pos == 0 || is.left() || o.Frame.Measured.Arrived < is.since+int64(hearingLasts) {
@@ -50,6 +51,31 @@ func (d *Detector) compareWithFellows(o *track.Offer) {
 	for _, gone := range outdated {
 		gone.track.NoteSetback(track.Setback{From: newestLabel(gone.track), To: back.To, Pos: gone.track.After(0)})
 		d.moveDeparture(gone, back.To)
+	}
+}
+
+// distrustAbsent puts in doubt what absent processes said of the time to come, once a frame shares no reference
+// with them. If the senders' clocks fell with the cluster's, nothing else tells their readings from later ones.
+func (d *Detector) distrustAbsent(o *track.Offer) {
+	t, toCome := o.Track, o.Frame.Measured.Arrived
+	distrust := func(other *track.Track) bool {
+		return other != t && d.sentAfter(o, other) && other.Distrust(t.At(o.Pos), toCome)
+	}
+	if t.Setback().Peak <= toCome {
+		// It knows of no fall. A copy may only have been held up, and nodes may differ a little.
+		if d.copied(t) {
+			return
+		}
+		toCome += longestSpan
+	} else if t.At(o.Pos).LosesReference() {
+		for _, other := range d.store.Saving() {
+			distrust(other)
+		}
+	}
+	for i, spare := len(d.departures)-1, recentDepartures; i >= 0 && spare > 0 && d.departures[i].latest > toCome; i-- {
+		if !distrust(d.departures[i].track) {
+			spare--
+		}
 	}
 }
 
@@ -93,11 +119,15 @@ func (d *Detector) outdates(o *track.Offer, other *track.Track) bool {
 	if !track.SetBackBetween(last, e, m.Arrived) {
 		return false
 	}
-	if _, measured := track.Passed(last, e); measured {
-		return true
-	}
-	// Either's clock may be wrong, and the frame only held up. So it must answer what was saved after the
-	// other's event. A copy must instead have been missing when the other shards were heard since then.
+	// With no reference, either's clock may be wrong, and the frame only held up.
+	_, measured := track.Passed(last, e)
+	return measured || d.sentAfter(o, other)
+}
+
+// sentAfter reports whether a frame answers what was saved after another process's newest event.
+// A copy must instead have been missing when the other shards were heard since then.
+func (d *Detector) sentAfter(o *track.Offer, other *track.Track) bool {
+	t, m := o.Track, &o.Frame.Measured
 	if heard := d.watchersOf(t).heard; d.copied(t) {
 		return heard > 0 && t.SavedAfter(heard-1, other)
 	}

@@ -38,7 +38,7 @@ func (w *writer) setsBack(e At, raw, epsilon int64, live bool) bool {
 		return false
 	}
 	if !live {
-		return slices.ContainsFunc(t.marks, func(m mark) bool { return m.caps && m.to == pos })
+		return slices.ContainsFunc(t.marks, func(m mark) bool { return m.caps && m.flat && m.to == pos })
 	}
 	if !w.showsSetback(e, raw) {
 		return false
@@ -95,6 +95,37 @@ func (t *Track) NoteSetback(back Setback) {
 		back.Noted = t.store.now
 	}
 	t.setback = back
+}
+
+// Distrust takes an event that was sent after all of the process's. If the last of those is dated after label toCome,
+// and shares no reference with it, those from about its label on become Bad. It reports whether they did.
+func (t *Track) Distrust(later At, toCome int64) bool {
+	if slices.ContainsFunc(t.marks, func(m mark) bool { return m.caps && m.to == t.count }) {
+		return false
+	}
+	last := t.At(t.count - 1)
+	if !last.OK() || !later.OK() || !last.Clock().Measured() || last.Clock().Carried {
+		return false
+	}
+	if _, shared := Passed(last, later); shared || last.Point().Time-last.Clock().Spread.Hi <= toCome {
+		return false
+	}
+	t.amend(mark{to: t.count, bad: true, caps: true, label: later.Label() - rewindStep})
+	t.quiet = t.count
+	return true
+}
+
+// LosesReference reports whether the event before was measured against a reference that e is not.
+func (e At) LosesReference() bool {
+	if !e.OK() || !e.Prev().OK() {
+		return false
+	}
+	for i, b := range e.Prev().Clock().Measurements() {
+		if e.Clock().find(b.Ref, i) < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // SavedAfter reports whether an event is known to have been saved after all of another process's.
