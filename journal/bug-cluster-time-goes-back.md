@@ -72,13 +72,24 @@ No new event shared a reference with the fall, and by its sender's clock each wa
 Without a shared reference, an event must now have been saved by the time that the fall was noted. So a member's next event ends the wait, or else `max_silence` does. See `TestAGroupIsJudgedIfTheNodesRestartAfterASetback`.
 Allowing 3 s more for late frames was tried. It helped no count, and doubled the stories with a miss after a restart.
 
+**Old states were reported with new ones, as `proven`,** if the senders were set back too and the nodes then restarted. Random stories found it, and it showed on real nodes, those of release ea9b131 too.
+A member that is absent at the fall keeps its labels, which are now in the time to come. Only a shared reference showed that its clock differs from the others', and restarted nodes share none.
+Its events from about a frame's label on are now put in doubt, once that frame shares no reference with its last, was sent after it, and arrives before its date (`Detector.distrustAbsent`).
+Each frame is compared with recent departures. A process that has fallen is compared with all others when it loses a reference, which covers those that were killed or are quiet.
+See `TestAStateFromBeforeASetbackIsNotMatchedWithOneFromAfterARestart`. Of 1,500 random stories, those with such a report fell from 16 to 0, and with quiet members from 15 to 2. No more had a miss.
+That time is now `uncertain`, as it is with no restart.
+
 ## Still open
 
 **A member that is held up from before the step until the time has caught up** loses violations. The same test found it. With a step of 9 s and a hold of 10 s, its pairs and `all` rules missed the first 3 s after the step,
-on real nodes, and that time was mostly `clear`. Code from before the wait above does the same. It was not traced, and has no test of its own.
+on real nodes, and that time was mostly `clear`. Code from before the wait above does the same. Its backlog arrives after the date of its last event, so it shows no fall.
+`TestAPairIsJudgedIfOneWasHeldUpUntilASetbackWasMadeUp` is expected to fail. No fix was tried.
 
-**If the senders are set back too, and the nodes restart,** a member that closed before the step may have its earlier states reported with others' later ones. That happened in 11 of 1,000 random stories, for pairs as `proven`.
-Two more reported a part of a group as `possible`. It was not tried on real nodes or traced, and has no test of its own.
+**If the senders are set back too, and the nodes restart,** an absent member's earlier states may still be reported with others' later ones, as `proven`, above all with several shards, or if no process that showed the fall goes on sending.
+A newcomer's first frame answers nothing, so it may only have been held up. `TestAStateFromBeforeASetbackIsNotMatchedWithTheFirstFrameAfterARestart` is expected to fail.
+A newcomer's later frames are compared only with members that have left, over 1 s ahead, and not at all if they are copies. Nodes may differ a little, and a copy may be held up with no setback.
+With copies, stories with such a report fell only from 47 of 1,500 to 39. On three real shards with no sender across the restart, one of three false reports remained.
+Two of the 1,500 stories without copies report a part of a group as `possible`, as before. Those were not traced.
 
 **A pair whose member returned just before the step, and whose next frames are saved late,** may get no verdicts until the time catches up. Its start is moved with the dates, and it takes that for having followed the fall.
 The fix above does not reach it, since it has decided a moment by then. `TestAPairIsJudgedIfOneReturnedAndWasHeldUpAtASetback` is expected to fail.
