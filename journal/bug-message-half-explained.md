@@ -33,3 +33,6 @@ An independent test of the fix found this regression on real processes. Unmeasur
 **Likely cause.** Bounds that allow for only most of the lead now leave a dispute open. Neither end of it counts as bad, so no step ends it. And the remainder counts no move but a reported step.
 
 **Test.** `TestAMessageIsExplainedWhenBothClocksAreSetRight`, as an expected failure.
+
+**A failed attempt.** Any end whose bounds put it out was made to count as bad (`badEnd.note`). Both cases then passed. But such an end explains a message by moving half of its lead.
+A clock that slewed 40 ms right cleared a partner that was still 15 ms out, as `TestAClockExplainsNoMoreOfAMessageThanItsError` showed. The remainder would have to count finely measured moves too, which was not built.
