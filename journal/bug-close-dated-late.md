@@ -16,5 +16,8 @@ A fix could bound the close by the other members' labels. That choice would have
 
 ## A first run that was fast
 
-An independent test of that fix found that pairs still stay `uncertain` if the restart's reading is earlier than the close's. The first run was 400 ms fast, and the next began 0.1 s later.
-`redateEnd` then gives up. `TestALateDateOfAFastClocksCloseDoesNotHoldUpTheNextRun` shows it, as an expected failure.
+An independent test of that fix found that pairs still stayed `uncertain` if the restart's reading was earlier than the close's. The first run was 400 ms fast, and the next began 0.1 s later.
+`redateEnd` gave up then. It now moves the close back to its own reading, and the next run is in doubt until its clock gets there.
+On real processes 20 of 20 violations went from `uncertain` to `proven`. The test is `TestALateDateOfAFastClocksCloseDoesNotHoldUpTheNextRun`.
+
+A close whose reading is over 1 s past the restart's is still not moved there, since that may be a leap which the restart undoes.

@@ -112,8 +112,6 @@ func TestALateDateOfACloseDoesNotHoldUpTheNextRun(t *testing.T) {
 func TestALateDateOfAFastClocksCloseDoesNotHoldUpTheNextRun(t *testing.T) {
 	t.Parallel()
 	r := restartUnderFastNodes(t, clash, 800)
-	if bug := knownbug.Open(t, "close-dated-late"); !strings.Contains(r.transcript(), "proven") {
-		r.expectAt(2200, verdict.Uncertain)
-		bug.Shows("the next run is uncertain")
-	}
+	r.expectAt(1200, verdict.Uncertain)
+	r.expectProof(true)
 }

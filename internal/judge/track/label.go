@@ -147,17 +147,29 @@ func (w *writer) latestEnd(p *Point, clock *Clock, arrived, epsilon int64) int64
 }
 
 // redateEnd moves the end of a run with useless offsets back to label raw, if e begins the next run there with a narrow one.
-// That end was dated by its arrival, and the cluster's time has turned out to be fast.
+// That end was dated by its arrival, and the cluster's time has turned out to be fast. It goes back no further than
+// its own reading. One that is far ahead may be a leap, which is left to rewinds.
 func (w *writer) redateEnd(e At, raw, epsilon int64) {
 	t, clock := e.Track(), e.Clock()
 	if offset, reports := clock.Reported(); !reports || !narrow(offset, epsilon) || clock.denied || w.measured || w.behind || w.lost {
 		return
 	}
-	if last := t.At(t.count - 1); last.OK() && last.Clock().hedged(epsilon) && last.Point().Time-last.Clock().Shift <= raw {
-		if before := last.Prev(); !before.OK() || before.Label() <= raw {
-			t.amend(mark{from: last.Pos(), to: e.Pos(), bad: true, flat: true, label: raw})
+	if last := t.At(t.count - 1); last.OK() && last.Clock().hedged(epsilon) {
+		to := max(raw, last.Point().Time-last.Clock().Shift)
+		if before := last.Prev(); to-raw <= rewindStep && (!before.OK() || before.Label() <= to) {
+			t.amend(mark{from: last.Pos(), to: e.Pos(), bad: true, flat: true, label: to})
 		}
 	}
+}
+
+// rewoundTo returns the label from which a rewound process goes on at pos. It is raw, unless the events before were left later.
+func (t *Track) rewoundTo(pos uint64, raw int64) int64 {
+	for _, m := range slices.Backward(t.marks) {
+		if m.flat && m.to == pos && !m.undoes {
+			return max(raw, m.label)
+		}
+	}
+	return raw
 }
 
 // changeClock gives e a new clock. The first of a frame also settles those that are held.
@@ -289,7 +301,8 @@ func (w *writer) placeInTime(e At, raw, epsilon int64, live bool) {
 		}
 	case back > epsilon && t.rewinds(e.Pos(), back, raw, false, live):
 		p.Flags |= Stepped
-		w.latestLabel = min(raw, w.latestLabel)
+		w.latestLabel = t.rewoundTo(e.Pos(), raw)
+		w.behind = w.latestLabel > raw
 	case back > epsilon:
 		w.behind = true
 	case -back > rewindStep && live && abs(raw-e.Clock().arrived) > rewindStep:
