@@ -143,7 +143,7 @@ func (d *Detector) install(set *rules.Set, from, added int64) {
 	d.rules = nil
 	// The predicates of a pattern that stays as it is end only when their processes leave.
 	spared := map[*rule]bool{}
-	followed := d.followedFrom(previous, set, from)
+	followed := d.followedFrom(previous, set, d.store.ExaminableFrom(from))
 	for n, spec := range set.Rules {
 		if in.from = from; !slices.ContainsFunc(previous, func(old *rule) bool { return old.name == spec.Name }) {
 			in.from = added
@@ -156,7 +156,7 @@ func (d *Detector) install(set *rules.Set, from, added int64) {
 			r.compile()
 			r.since = in.from
 		}
-		r.followed = min(followed[n], in.from)
+		r.followed = min(followed[n], d.store.ExaminableFrom(in.from))
 		if in.kept[r] {
 			r.group, d.rules = spec, append(d.rules, r)
 			continue

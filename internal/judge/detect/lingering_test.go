@@ -1,10 +1,12 @@
 package detect_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -100,4 +102,52 @@ func TestAChainOutlastsItsReceiptWhileALaterEventOfItsOriginIsMissing(t *testing
 			r.expectAt(21_500, verdict.Uncertain)
 		})
 	}
+}
+
+// b is 500 ms slow, which only an untimed stamp of a shows. Nothing is decided, so a new rule may apply from before that receipt.
+func TestARuleThatIsDatedBeforeAnExpiredReceiptDoubtsIt(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]string{"pair": clash, "wide": everyone} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, strings.Replace(source, "a, b", "y, z", 1))
+			r.send("b", 400, ch(2))
+			r.send("b", 501, heard(r.send("a", 1001, ch(1))), untimed)
+			for at := int64(2000); at <= 20_000; at += 1000 {
+				for range 40 {
+					r.offer(frameOf(r.draft("b", at-500)))
+					r.offer(frameOf(r.draft("a", at)))
+				}
+				r.pass(time.Second)
+			}
+			r.expireAll()
+			r.apply(source, 0)
+			r.beat(22_000, "a", "b")
+			r.finish()
+			r.expectAt(21_500, verdict.Uncertain)
+		})
+	}
+}
+
+// b is 500 ms slow, which only an untimed stamp of a shows. a restarts, and never saves that stamp's event.
+func TestAnUntimedMessageLeavesDoubtIfItsOwnEventIsLost(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		bug := knownbug.Open(r, "untimed-stamp-unsaved")
+		r.send("b", 400, ch(2))
+		r.send("a", 900, ch(1))
+		r.send("b", 501, heard(r.draft("a", 1001)), untimed)
+		r.send("a", 1100, restarted, ch(1))
+		for at := int64(2000); at <= 9000; at += 1000 {
+			r.send("b", at-500)
+			r.send("a", at)
+			r.pass(time.Second)
+		}
+		r.finish()
+		if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Clear && v.From <= t0+8000*ms && t0+8000*ms < v.To
+		}) {
+			bug.Shows("the time is clear, though b's HLC was raised by 500 ms")
+		}
+		r.expectAt(8000, verdict.Uncertain)
+	})
 }

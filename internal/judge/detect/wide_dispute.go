@@ -151,7 +151,7 @@ func (m *member) lookBack(y *hearing) bool {
 			return false
 		}
 		var strangers []lead
-		if prev := t.At(a.next - 1); prev.OK() {
+		if t.At(a.next-1).OK() || t.Unexaminable(y.followed, y.epsilon) {
 			for _, other := range w.members {
 				if other != m && (!a.knows || other.optional && other.since > a.known) {
 					strangers = append(strangers, lead{process: other.track.Name})

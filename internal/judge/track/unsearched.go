@@ -86,6 +86,18 @@ func (t *Track) Unexaminable(before, epsilon int64) bool {
 	return t.Unsearched(before, epsilon) && (u.inherited || u.first < t.floor)
 }
 
+// ExaminableFrom returns the label from which a rule that is dated at another can follow chains: after receipts that have already expired unsearched.
+func (s *Store) ExaminableFrom(label int64) int64 {
+	for _, t := range s.byID {
+		for _, u := range t.passedOver {
+			if u.first < t.floor {
+				label = max(label, u.from+1)
+			}
+		}
+	}
+	return label
+}
+
 // Unexamined returns the dispute that a chain from beside's process to e's would be, if it had ended before
 // a label among events that nothing searched, and that are gone. It returns none if there can be no such chain.
 func Unexamined(e, beside At, before, epsilon int64) Dispute {
