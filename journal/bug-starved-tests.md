@@ -25,3 +25,7 @@ It now skips under `-short`, and runs unchanged in the plain step. The rig's req
 
 Tests that share a race detector slow each other, however many cores are idle. With 12 at once on 32 cores, `cluster/node` took 574 s, and four of its tests had to run alone.
 With a process for each, three at a time on 8 cores, all 198 passed in about 8 minutes. `.ci/run` now races the six slowest packages in that way. No test's limits changed.
+
+## Two cores
+
+On two cores, `go test ./...` ran the fault tests beside the simulator and the oracle, and two were over 10 s late. On fewer than 8 cores those packages now take turns (`base/turn`). No test's limits changed.

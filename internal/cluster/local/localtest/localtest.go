@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/turn"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 )
 
@@ -35,7 +36,7 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDir)
-	m.Run()
+	turn.Run(m)
 }
 
 // Binary builds skewmon, once for the package, and returns its path.

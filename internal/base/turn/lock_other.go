@@ -1,0 +1,7 @@
+//go:build !unix
+
+package turn
+
+import "os"
+
+func lock(*os.File) error { return nil }

@@ -1,0 +1,11 @@
+//go:build unix
+
+package turn
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func lock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX) }
