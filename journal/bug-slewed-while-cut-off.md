@@ -9,8 +9,10 @@ An independent test of the core found it. A Go sender started 100 ms fast while 
 `TestASlewDoesNotWidenTheBoundsOfABacklog` shows it.
 
 A test of the fix found that a slew after a frame's last event still widened it, since the clock was next read when the link came up. A timer now reads it within 50 ms (`TestASlewAfterItsLastEventDoesNotWidenAFramesBounds`).
-A pause delays that timer, so a sender that has been held up for 250 ms reads it after every event.
+
+**Still open:** a pause delays that timer, so that test's `paused` case is expected to fail. Reading the clock after every event of a held-up sender cured it, and was undone.
+It broke `WithClock`'s promise that an event happens at the last reading taken for it, on which an independent check of the clients' record relies.
 
 `TestProcessesThatStartBeforeAnyNode` had expected a `possible` violation of its slewed clock, for states that never coexisted. It now expects doubt, and no violation.
 
-**Cost.** During chrony's fastest slew, a busy sender that is cut off buffers up to 170 more frames a second, or about 50 kB. A busy process has a timer that fires 20 times a second, and one that is held up reads the steady clock twice for each event. A program built with an earlier SDK keeps the fault.
+**Cost.** During chrony's fastest slew, a busy sender that is cut off buffers up to 170 more frames a second, or about 50 kB. A busy process has a timer that fires 20 times a second. A program built with an earlier SDK keeps the fault.

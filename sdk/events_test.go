@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -290,11 +291,19 @@ func TestASlewDoesNotWidenTheBoundsOfABacklog(t *testing.T) {
 }
 
 func TestASlewAfterItsLastEventDoesNotWidenAFramesBounds(t *testing.T) {
-	t.Run("idle", func(t *testing.T) { slewAfterLastEvent(t, false) })
-	t.Run("paused", func(t *testing.T) { slewAfterLastEvent(t, true) })
+	t.Run("idle", func(t *testing.T) {
+		if widenedBySlew(t, false) {
+			t.Error("its bounds span the slew")
+		}
+	})
+	t.Run("paused", func(t *testing.T) {
+		if bug := knownbug.Sometimes(t, "slewed-while-cut-off"); widenedBySlew(t, true) {
+			bug.Shows("its bounds span the slew")
+		}
+	})
 }
 
-func slewAfterLastEvent(t *testing.T, paused bool) {
+func widenedBySlew(t *testing.T, paused bool) bool {
 	t.Helper()
 	const slew = int64(time.Minute)
 	c := newCluster(t, 1)
@@ -321,7 +330,8 @@ func slewAfterLastEvent(t *testing.T, paused bool) {
 	must(t, flush(p))
 	events := c.events("a")
 	state := events[slices.IndexFunc(events, func(ev event.Event) bool { return ev.HasState })]
-	if m := state.Measured; m.N == 0 || m.Bounds[0].Width() > slew/2 {
-		t.Errorf("it is measured as %+v", m)
+	if state.Measured.N == 0 {
+		t.Fatal("it is not measured")
 	}
+	return state.Measured.Bounds[0].Width() > slew/2
 }

@@ -93,9 +93,7 @@ func (p *Process) record(withState bool) {
 		p.reportSeq = ev.Seq
 	}
 	p.tally.add(ev.Time, p.watch.mono)
-	if p.watch.mono-p.oldest > heldUpFor {
-		p.tally.glance(p.watch.glance())
-	} else if !p.enclosing {
+	if !p.enclosing {
 		p.encloseSoon()
 	}
 	before := p.encoder.Size()

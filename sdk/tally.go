@@ -17,8 +17,6 @@ const (
 	fastestSlew = 8
 	// glanceAfter is how soon a glance follows an event, if its frame stays open.
 	glanceAfter = 50 * time.Millisecond
-	// Once an event has been unsaved for heldUpFor, a glance follows each at once, since a pause would delay the timer.
-	heldUpFor = int64(250 * time.Millisecond)
 	// widestSlew is how far the clock may be slewed within a frame, whose bounds are that much wider.
 	widestSlew = int64(500 * time.Microsecond)
 )
