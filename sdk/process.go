@@ -63,12 +63,16 @@ func (p *Process) Set(fields ...Field) (err error) {
 func (p *Process) Stamp() Stamp {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// A relay may use a reserve beyond the buffer. Past that, the stamp names an
-	// earlier event, which is true but tells the monitor less.
+	// A relay may use a reserve beyond the buffer.
 	if (len(p.inbox.stamps) > 0 || p.ev.Seq == 0) && p.closed == nil && p.buffered/2 < p.cfg.buffer {
 		p.record(false)
 	}
 	p.cited, p.relayed = p.cited || p.stateSeq > 1, p.heard
+	if len(p.inbox.stamps) > 0 {
+		// No event holds what the message passes on. The HLC that one would have had contradicts
+		// the named event, so the monitor calls uncertain whatever that relay could decide.
+		return Stamp{p.self, p.ev.Seq, p.ev.Time, p.hlc.Tick(p.ev.Time), unconfirmed}
+	}
 	return Stamp{p.self, p.ev.Seq, p.ev.Time, p.ev.HLC, p.outlook(p.contact.heldUpAfter())}
 }
 

@@ -14,7 +14,7 @@ const stampVersion = 1
 const latestHLC = event.MaxTime - 1<<40
 
 // Stamp travels with a message, and names the sender's event at or after which
-// it left. It is a plain value: pass it in memory, or as MarshalBinary's bytes.
+// it left. It is a plain value: pass it in memory, as MarshalBinary's bytes, or in JSON.
 // The zero Stamp names nothing, and Receive ignores it.
 type Stamp struct {
 	sender  sender
@@ -32,7 +32,8 @@ const (
 	prompt outlook = iota
 	// heldUp means that the process has been waiting for acknowledgements.
 	heldUp
-	// unconfirmed means that nothing of the incarnation is saved, and its number may yet change.
+	// unconfirmed means that the saved event may not match the stamp: nothing of the incarnation is
+	// saved, so that its number may yet change, or the stamp marks a relay that was not recorded.
 	unconfirmed
 )
 
@@ -81,9 +82,19 @@ func (s *Stamp) UnmarshalBinary(b []byte) error {
 	stream := event.Stream{Process: r.Text(), Incarnation: r.Uint()}
 	next.seq, next.hlc.C, next.time = r.Uint(), r.Uint(), r.Int()
 	next.hlc.L = next.time + r.Int()
-	inRange := max(next.seq, next.hlc.C, uint64(next.time)) <= event.MaxTime && uint64(next.hlc.L) <= latestHLC
-	if r.Err() != nil || r.Len() > 0 || !inRange || next.seq > 0 && (stream.Incarnation == 0 || event.CheckName(stream.Process) != nil) {
+	if r.Err() != nil || r.Len() > 0 {
 		return errors.New("skewmon: malformed stamp")
+	}
+	return s.accept(stream, next)
+}
+
+var errStampRange = errors.New("skewmon: malformed stamp: its name or a number is out of range")
+
+// accept sets s to a stamp that was read, and to its sender, unless either is out of range.
+func (s *Stamp) accept(stream event.Stream, next Stamp) error {
+	inRange := max(next.seq, next.hlc.C, uint64(next.time)) <= event.MaxTime && uint64(next.hlc.L) <= latestHLC
+	if !inRange || next.seq > 0 && (stream.Incarnation == 0 || event.CheckName(stream.Process) != nil) {
+		return errStampRange
 	}
 	if *s = (Stamp{}); next.seq > 0 {
 		next.sender = unique.Make(stream)
@@ -109,7 +120,7 @@ type inbox struct {
 // add keeps s, unless the inbox is full.
 func (in *inbox) add(s *Stamp) {
 	if i := in.find(s.sender); i >= 0 {
-		if in.stamps[i].seq < s.seq {
+		if known := &in.stamps[i]; known.seq < s.seq || known.seq == s.seq && known.hlc.Less(s.hlc) {
 			in.stamps[i] = *s
 		}
 		return

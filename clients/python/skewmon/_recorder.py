@@ -65,17 +65,18 @@ class Recorder:
         self._record(self._state, gap)
 
     def stamp(self) -> Stamp:
-        # A relay may use a reserve beyond the buffer. Past that, the stamp names
-        # an earlier event, which is true but tells the monitor less.
+        # A relay may use a reserve beyond the buffer.
         if self.seq == 0 or (self._inbox and self.buffered < 2 * self._buffer):
             self.beat()
         if self.report_seq > 1:
             self.cited = self.incarnation
         if self._heard:
             self.relayed = self.incarnation
-        return Stamp(
-            self.name, self.incarnation, self.seq, self._reading.wall, self._hlc
-        )
+        # If no event holds what the message passes on, the HLC that one would have had
+        # contradicts the named event. What that relay could decide is then uncertain.
+        wall = self._reading.wall
+        hlc = self._next_hlc(wall) if self._inbox else self._hlc
+        return Stamp(self.name, self.incarnation, self.seq, wall, hlc)
 
     def receive(self, stamp: Stamp) -> None:
         sender = stamp.process, stamp.incarnation
@@ -84,7 +85,8 @@ class Recorder:
         if len(self._inbox) >= MAX_SENDERS and self.has_room:
             self.beat()
         known = self._inbox.get(sender)
-        if known.seq < stamp.seq if known else len(self._inbox) < MAX_SENDERS:
+        newer = known and (known.seq, known.hlc) < (stamp.seq, stamp.hlc)
+        if newer or (not known and len(self._inbox) < MAX_SENDERS):
             self._inbox[sender] = stamp
 
     def beat(self) -> None:
@@ -94,11 +96,14 @@ class Recorder:
     def seal(self) -> None:
         self._record(None, self._gap, last=True)
 
+    def _next_hlc(self, wall: int) -> tuple[int, int]:
+        greatest, count = max([self._hlc, *(s.hlc for s in self._inbox.values())])
+        return (wall, 0) if wall > greatest else (greatest, count + 1)
+
     def _record(self, state: bytes | None, gap: bool, last: bool = False) -> None:
         now = self._clock.read()
         stamps = self._inbox.values()
-        greatest, count = max([self._hlc, *(s.hlc for s in stamps)])
-        hlc = (now.wall, 0) if now.wall > greatest else (greatest, count + 1)
+        hlc = self._next_hlc(now.wall)
         fields = {
             "steady": now.steady,
             "hlc": hlc,

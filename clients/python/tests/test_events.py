@@ -90,6 +90,22 @@ class RecorderTest(unittest.TestCase):
             self.recorder.stamp()
         self.assertLess(self.recorder.buffered, 2500)
 
+    def test_a_relay_with_no_room_gives_a_stamp_that_contradicts(self) -> None:
+        self.overload()
+        for seq in range(1, 100):
+            heard = stamp_from("b", seq, START + seq * MS)
+            self.recorder.receive(heard)
+            stamp = self.recorder.stamp()
+        named = self.save()[-1]
+        self.assertEqual((stamp.seq, stamp.time), (named["seq"], named["time"]))
+        self.assertGreater(stamp.hlc, max(heard.hlc, tuple(named["hlc"])))
+
+    def test_a_later_stamp_of_the_same_event_is_kept(self) -> None:
+        for count in (0, 1, 0):
+            self.recorder.receive(Stamp("b", 1, 9, START, (START, count)))
+        self.recorder.beat()
+        self.assertEqual(self.save()[0]["received"][0]["hlc"], [START, 1])
+
     def test_a_bad_state_ends_the_old_one(self) -> None:
         bad: list[Any] = [{"x": [1]}, {1: 1}, {"x": 1 << 63}, {"x": float("nan")}]
         for state in [*bad, {"x": "\ud800"}, {"x": "x" * 16384}]:
