@@ -32,8 +32,8 @@ linters:
       require-specific: true
   exclusions:
     paths:
-      # A frozen copy of a release.
-      - internal/store/shard/second
+      # The frozen copies of earlier releases.
+      - internal/upgrade/(first|second|third|format)/
     presets:
       # Errors from Close, Flush, Remove and printing.
       - std-error-handling

@@ -57,6 +57,18 @@ refuse to upgrade a cluster that was not shut down cleanly:
 
 The pause is not built, because no judge needs it yet. `released` can be deleted once upgrades must pass through this release.
 
+## The third copy
+
+The pause above was never shipped, so the third release too leaves a tail that only its own judge can replay. It is frozen whole: 31,000 lines that differ from ddd3f41 only in their imports.
+
+| Choice | Other side |
+|---|---|
+| Copy it uncut | Cutting readers, as for the first, saves a third of the lines, but then no `diff` shows that it is the same, and it could not serve tests as the judge to compare with. |
+| Freeze `entry`, `history` and `verdictlog` too, once for all three | They were shared, so no item could be dropped and no verdict stored otherwise without changing how an old log replays. Events, rules and spools are still shared, and the archives guard them. |
+| Hand over along a chain: first, second, third, present | The present judge read all three old checkpoints itself, with 60 branches on the version and three files of repairs. The third copy already has those, so it now brings any older state to format 7, and the present judge reads only that. 380 lines went from the live judge. |
+
+The seam is `upgrade.Machine`: open, apply, checkpoint, finish. It wraps the third copy only, which passes older entries down as that release did. So an old folder takes exactly the path that it took under ddd3f41, and then one step more.
+
 # Replicas that differ
 
 A node with another `TZ`, and one from an older build, published other verdicts under the same cursors, and all three were ready. The verdict log already kept a running

@@ -15,7 +15,7 @@ var layers = [][]string{
 	{"base"},
 	{"model", "clock", "ingest/wire", "cluster/secure", "testbed/cases"},
 	{"judge"},
-	{"store"},
+	{"store", "upgrade"},
 	{"ingest", "serve", "cluster/transport", "cluster/placement", "cli/client"},
 	{"cluster/node"},
 	{"cluster/local", "cli/demo", "testbed", "lab"},

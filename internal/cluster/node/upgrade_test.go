@@ -87,7 +87,7 @@ func (m *member) cutPower() {
 	m.config.FS = left
 }
 
-// given is a verdict as either release wrote it.
+// given is a verdict as any release wrote it.
 type given struct {
 	Rule, Status, Certainty, Basis, Reason, From, To, Epsilon, Cursor string
 	Processes                                                         []string
@@ -242,6 +242,7 @@ func (c *killedCluster) checkCarriesOn(expiring bool) {
 func TestAClusterKilledOnAnEarlierReleaseCarriesOn(t *testing.T) {
 	for _, name := range []string{
 		"first/one-shard", "first/three-shards", "first/expiring", "second/one-shard", "second/three-shards", "second/expiring", "second/splitting",
+		"third/one-shard", "third/three-shards", "third/expiring", "third/splitting",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -254,7 +255,7 @@ func TestAClusterKilledOnAnEarlierReleaseCarriesOn(t *testing.T) {
 }
 
 func TestAnUpgradeSurvivesPowerCuts(t *testing.T) {
-	for _, name := range []string{"first/three-shards", "second/splitting"} {
+	for _, name := range []string{"first/three-shards", "second/splitting", "third/splitting"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			openKilled(t, name).upgradeAmidPowerCuts()

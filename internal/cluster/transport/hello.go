@@ -13,7 +13,7 @@ import (
 )
 
 // Version numbers everything that peers say to each other, the log's entries included.
-const Version = 6
+const Version = 7
 
 const (
 	// peerMark starts a peer's connection. A line of JSON follows each way.

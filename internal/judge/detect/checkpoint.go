@@ -13,7 +13,7 @@ import (
 )
 
 // A checkpoint is written in checkpointVersion, and read from releasedVersion on.
-const releasedVersion, checkpointVersion = 18, 20
+const releasedVersion, checkpointVersion = 20, 21
 
 // The kinds of slot in a checkpoint.
 const (
@@ -68,32 +68,20 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 			d.searches[p.body.(*wide)] = true
 		}
 	}
-	if !c.Since(19) {
-		err = d.store.Guard(d.adoptReleased)
-	}
-	if !c.Since(20) && err == nil {
-		err = d.store.Guard(d.repair)
-	}
-	return d, err
+	return d, nil
 }
 
 func (d *Detector) visit(c *serial.Codec) {
 	d.store.Visit(c)
 	serial.Ints(c, &d.nextID)
 	serial.Ints(c, &d.patrolled)
-	if c.Since(19) {
-		c.Bools(&d.fed)
-		serial.Slice(c, &d.free, func(slot *int) { serial.Ints(c, slot) })
-	} else {
-		skipReleasedSchedulers(c)
-	}
+	c.Bools(&d.fed)
+	serial.Slice(c, &d.free, func(slot *int) { serial.Ints(c, slot) })
 	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
-	if c.Since(20) {
-		d.patience.visit(c)
-		serial.Ints(c, &d.reached, &d.movedUpTo)
-		serial.Ints(c, &d.heardUntil, &d.reachedAt)
-		serial.Ints(c, &d.searchesMade, &d.searchesHeard)
-	}
+	d.patience.visit(c)
+	serial.Ints(c, &d.reached, &d.movedUpTo)
+	serial.Ints(c, &d.heardUntil, &d.reachedAt)
+	serial.Ints(c, &d.searchesMade, &d.searchesHeard)
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {
 		if t != nil {
@@ -106,32 +94,28 @@ func (d *Detector) visit(c *serial.Codec) {
 	serial.Slice(c, &all, func(r **rule) { serial.Optional(c, r, func(r *rule) { r.visit(d, c) }) })
 	visitRule := func(r **rule) { serial.Ref(c, r, all, func(r *rule) int { return index[r] }) }
 	serial.Slice(c, &d.rules, visitRule)
-	if c.Since(19) {
-		serial.Slice(c, &d.closing, func(r **rule) {
-			if visitRule(r); *r == nil || (*r).join == nil {
-				c.Fail(errors.New("a rule is missing"))
-				return
-			}
-			(*r).group.Over = (*r).over
-			serial.Slice(c, &(*r).group.Patterns, c.String)
-			serial.Slice(c, &(*r).group.Processes, c.String)
-		})
-		serial.Slice(c, &d.active, func(r **rule) {
-			if visitRule(r); *r != nil {
-				(*r).listed = true
-				(*r).account.visit(c)
-			}
-		})
-	}
+	serial.Slice(c, &d.closing, func(r **rule) {
+		if visitRule(r); *r == nil || (*r).join == nil {
+			c.Fail(errors.New("a rule is missing"))
+			return
+		}
+		(*r).group.Over = (*r).over
+		serial.Slice(c, &(*r).group.Patterns, c.String)
+		serial.Slice(c, &(*r).group.Processes, c.String)
+	})
+	serial.Slice(c, &d.active, func(r **rule) {
+		if visitRule(r); *r != nil {
+			(*r).listed = true
+			(*r).account.visit(c)
+		}
+	})
 	serial.Slice(c, &d.tenures, func(g *pastTenure) {
 		visitRule(&g.rule)
 		g.visit(d, c)
 		serial.Ints(c, &g.group.Over)
 		serial.Slice(c, &g.group.Patterns, c.String)
-		if c.Since(19) {
-			serial.Slice(c, &g.group.Processes, c.String)
-			serial.Ints(c, &g.group.Size)
-		}
+		serial.Slice(c, &g.group.Processes, c.String)
+		serial.Ints(c, &g.group.Size)
 	})
 	serial.Slice(c, &d.arrears, func(a *arrear) {
 		visitRule(&a.rule)
@@ -151,27 +135,23 @@ func (d *Detector) visit(c *serial.Codec) {
 	for _, r := range d.rules {
 		d.visitPredicate(c, &r.whole)
 	}
-	if c.Since(19) {
-		for i := range d.tenures {
-			d.visitPredicate(c, &d.tenures[i].whole)
+	for i := range d.tenures {
+		d.visitPredicate(c, &d.tenures[i].whole)
+	}
+	d.endings.visit(c)
+	d.tombstones.visit(c)
+	serial.Slice(c, &d.departures, func(gone *departure) {
+		d.store.VisitTrack(c, &gone.track)
+		serial.Ints(c, &gone.until)
+		serial.Near(c, &gone.latest, gone.until)
+	})
+	serial.Slice(c, &d.retrials, func(x **retrial) {
+		if c.Reading() {
+			*x = &retrial{}
 		}
-		d.endings.visit(c)
-		d.tombstones.visit(c)
-		serial.Slice(c, &d.departures, func(gone *departure) {
-			d.store.VisitTrack(c, &gone.track)
-			serial.Ints(c, &gone.until)
-			serial.Near(c, &gone.latest, gone.until)
-		})
-	}
-	if c.Since(20) {
-		serial.Slice(c, &d.retrials, func(x **retrial) {
-			if c.Reading() {
-				*x = &retrial{}
-			}
-			visitRule(&(*x).rule)
-			(*x).visit(d, c)
-		})
-	}
+		visitRule(&(*x).rule)
+		(*x).visit(d, c)
+	})
 }
 
 // allRules numbers the rules in force, and the older versions that anything still refers to.
@@ -208,9 +188,7 @@ func (g *tenure) visit(d *Detector, c *serial.Codec) {
 	d.visitTracks(c, &g.members)
 	serial.Ints(c, &g.since, &g.until)
 	c.Bools(&g.elsewhere, &g.vacant)
-	if c.Since(19) {
-		serial.Ints(c, &g.decided)
-	}
+	serial.Ints(c, &g.decided)
 }
 
 func (d *Detector) visitPredicate(c *serial.Codec, p **predicate) {
@@ -256,25 +234,15 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &r.over)
 	serial.Ints(c, &r.epsilon)
 	c.Bools(&r.refute, &r.fold)
-	if c.Since(20) {
-		c.Bools(&r.rivalled)
-		serial.Ints(c, &r.followed)
-	} else {
-		r.followed = -1 << 63
-	}
+	c.Bools(&r.rivalled)
+	serial.Ints(c, &r.followed)
 	r.tenure.visit(d, c)
 	r.meter.visit(c)
 	if c.Reading() && r.when != "" {
 		r.compile()
 	}
 	serial.Optional(c, &r.join, func(j *join) {
-		// The first release's joins are numbered in the order of the checkpoint.
-		if !c.Since(19) {
-			j.number = d.nextID
-			d.nextID++
-		} else {
-			serial.Ints(c, &j.number)
-		}
+		serial.Ints(c, &j.number)
 		if c.Reading() {
 			*j, r.join = *newJoin(r, j.number), j
 		}
@@ -304,26 +272,19 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 			d.seat(g)
 		}
 	}
-	if c.Since(19) {
-		serial.Slice(c, &j.places, c.String)
-		serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten, &j.coarseTo)
-		if c.Since(20) {
-			serial.Ints(c, &j.recent)
-		} else {
-			// This limited the searches for chains.
-			serial.Ints(c, new(int64))
-		}
-		serial.Ints(c, &j.due)
-		serial.Ints(c, &j.swept)
-		j.clocks.visit(c, 0)
-		for _, list := range [...]*[]*guest{&j.irregular, &j.waiting} {
-			serial.Slice(c, list, func(g **guest) { serial.Ref(c, g, j.guests, func(g *guest) int { return int(g.index) }) })
-		}
-		if j.swept < 0 || j.swept > len(j.guests) || slices.Contains(j.waiting, nil) {
-			c.Fail(errors.New("a process is missing"))
-		}
-		j.visitEnded(c)
+	serial.Slice(c, &j.places, c.String)
+	serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten, &j.coarseTo)
+	serial.Ints(c, &j.recent)
+	serial.Ints(c, &j.due)
+	serial.Ints(c, &j.swept)
+	j.clocks.visit(c, 0)
+	for _, list := range [...]*[]*guest{&j.irregular, &j.waiting} {
+		serial.Slice(c, list, func(g **guest) { serial.Ref(c, g, j.guests, func(g *guest) int { return int(g.index) }) })
 	}
+	if j.swept < 0 || j.swept > len(j.guests) || slices.Contains(j.waiting, nil) {
+		c.Fail(errors.New("a process is missing"))
+	}
+	j.visitEnded(c)
 }
 
 // visitEnded visits the pairs that are neither quiet nor running. Those that run introduce themselves.
@@ -351,26 +312,18 @@ func (j *join) visitEnded(c *serial.Codec) {
 func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy, &p.queued)
 	serial.Ints(c, &p.at, &p.witnesses.window, &p.witnesses.count)
-	if c.Since(19) {
-		serial.Ints(c, &p.recent, &p.recentLikely)
-	}
+	serial.Ints(c, &p.recent, &p.recentLikely)
 	serial.Near(c, &p.from, p.at)
 	serial.Near(c, &p.lastFrom, p.at)
 	serial.Near(c, &p.mute, -1<<63)
 	serial.Near(c, &p.since, p.mute)
 	serial.Near(c, &p.until, 1<<63-1)
-	if c.Since(20) {
-		serial.Near(c, &p.term, p.until)
-		c.Bools(&p.unended)
-		serial.Optional(c, &p.ground, func(g *track.Ground) { g.Visit(c) })
-	} else {
-		p.term, p.unended = p.until, p.advanced
-	}
+	serial.Near(c, &p.term, p.until)
+	c.Bools(&p.unended)
+	serial.Optional(c, &p.ground, func(g *track.Ground) { g.Visit(c) })
 	p.span.visit(c)
 	p.current.visit(c)
-	if c.Since(19) {
-		serial.Optional(c, &p.contested, func(k *contest) { k.visit(c) })
-	}
+	serial.Optional(c, &p.contested, func(k *contest) { k.visit(c) })
 	d.store.VisitTrack(c, &p.waits[0])
 	d.store.VisitTrack(c, &p.waits[1])
 	d.visitPredicate(c, &p.successor)
@@ -399,9 +352,7 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 		p.name.ID = id
 	}
 	p.visitFold(c, &p.fold)
-	if c.Since(19) {
-		serial.Optional(c, &p.held, func(k *held) { k.visit(p, c) })
-	}
+	serial.Optional(c, &p.held, func(k *held) { k.visit(p, c) })
 }
 
 func (p *predicate) visitFold(c *serial.Codec, fold **verdict.Verdict) {
@@ -429,15 +380,11 @@ func visitInterval(c *serial.Codec, i *verdict.Interval) {
 
 func (w *watchers) visit(d *Detector, c *serial.Codec) {
 	w.found.visit(c)
-	if c.Since(19) {
-		serial.Ints(c, &w.contestedUntil, &w.waited)
-		w.presence.visit(d, c)
-	}
-	if c.Since(20) {
-		serial.Slice(c, &w.contests, func(k *event.Range) { serial.Ints(c, &k.Lo, &k.Hi) })
-		serial.Ints(c, &w.heard)
-		serial.Near(c, &w.missedTo, -1<<63)
-	}
+	serial.Ints(c, &w.contestedUntil, &w.waited)
+	w.presence.visit(d, c)
+	serial.Slice(c, &w.contests, func(k *event.Range) { serial.Ints(c, &k.Lo, &k.Hi) })
+	serial.Ints(c, &w.heard)
+	serial.Near(c, &w.missedTo, -1<<63)
 }
 
 // An answer may be older than a new search would give, so it decides what expires.
@@ -462,16 +409,10 @@ func (p *pair) visit(d *Detector, c *serial.Codec) {
 	for s := range p.track {
 		d.store.VisitTrack(c, &p.track[s])
 	}
-	if c.Since(19) {
-		c.Bools(&p.optional[0], &p.optional[1])
-	}
+	c.Bools(&p.optional[0], &p.optional[1])
 	p.sweep.visit(c)
 	serial.Optional(c, &p.chains, func(known *chains) { known.visit(c) })
 	serial.Optional(c, &p.ahead, func(a *lookahead) { a.visit(c) })
-	if !c.Since(19) {
-		p.adoptListing(c)
-		return
-	}
 	serial.Optional(c, &p.inquiries, func(x *[2]inquiry) {
 		x[0].visit(c)
 		x[1].visit(c)
@@ -497,35 +438,19 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 		(*m).visit(d, c)
 	}
 	serial.Slice(c, &w.members, visitMember)
-	if c.Since(19) {
-		serial.Optional(c, &w.roster, func(r *roster) {
-			serial.Slice(c, &r.waiting, visitMember)
-			serial.Ints(c, &r.size)
-			if serial.Ints(c, &r.began); c.Since(20) {
-				serial.Ints(c, &r.number)
-				serial.Ints(c, &r.left.label, &r.left.slack, &r.left.reading, &r.left.readingAtLabel, &r.left.labelAtReading, &r.unknownTo)
-			} else {
-				r.left, r.unknownTo = noBoundary, ground
-				r.number, d.searchesMade = d.searchesMade, d.searchesMade+1
-			}
-		})
-	}
-	if c.Since(19) && !c.Since(20) {
-		// This limited the searches for chains.
-		serial.Ints(c, new(int64))
-	}
-	if c.Since(20) {
-		serial.Ints(c, &w.inherited)
-		serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
-	}
+	serial.Optional(c, &w.roster, func(r *roster) {
+		serial.Slice(c, &r.waiting, visitMember)
+		serial.Ints(c, &r.size)
+		serial.Ints(c, &r.began)
+		serial.Ints(c, &r.number)
+		serial.Ints(c, &r.left.label, &r.left.slack, &r.left.reading, &r.left.readingAtLabel, &r.left.labelAtReading, &r.unknownTo)
+	})
+	serial.Ints(c, &w.inherited)
+	serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
 	w.sieve.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
 	serial.Ints(c, &w.moment, &w.waivedTo)
-	if c.Since(19) {
-		serial.Slice(c, &w.deadEnds, func(mark *uint64) { serial.Ints(c, mark) })
-	} else {
-		serial.Ints(c, new(int64), new(int64))
-	}
+	serial.Slice(c, &w.deadEnds, func(mark *uint64) { serial.Ints(c, mark) })
 	serial.Ints(c, &w.blocker)
 	serial.Slice(c, &w.sightings, func(s *sighting) {
 		serial.Ints(c, &s.moment)
@@ -533,9 +458,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	})
 	serial.Slice(c, &w.messages, c.String)
 	for _, s := range w.skylines() {
-		if c.Since(19) || s != &w.leading && s != &w.trailing {
-			s.visit(c)
-		}
+		s.visit(c)
 	}
 	w.references.visit(c)
 	w.places.visit(c)
@@ -549,16 +472,11 @@ func (m *member) visit(d *Detector, c *serial.Codec) {
 	if m.optional {
 		m.stint.visit(c)
 	}
-	if m.ear.visit(c); c.Since(20) {
-		serial.Ints(c, &m.followed)
-	}
+	m.ear.visit(c)
+	serial.Ints(c, &m.followed)
 }
 
 func (v *via) visit(d *Detector, c *serial.Codec) {
-	if !c.Since(19) {
-		serial.Ints(c, new(uint32))
-		c.String(new(string))
-	}
 	serial.Ints(c, &v.proofDeadline)
 	d.visitTracks(c, &v.of)
 	v.visitQueue(c)

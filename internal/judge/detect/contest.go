@@ -40,7 +40,6 @@ func (d *Detector) recallContests(p *predicate, t *track.Track) {
 
 func (k *contest) visit(c *serial.Codec) {
 	serial.Ints(c, &k.from, &k.to)
-	if c.String(&k.process); c.Since(20) {
-		serial.Optional(c, &k.next, func(next *contest) { next.visit(c) })
-	}
+	c.String(&k.process)
+	serial.Optional(c, &k.next, func(next *contest) { next.visit(c) })
 }

@@ -368,20 +368,11 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &g.absorbed)
 	g.open.visit(d, c, &stay{})
 	serial.Ints(c, &g.label, &g.unsure)
-	if !c.Since(19) {
-		g.adoptReleased(c)
-		return
-	}
 	c.Bools(&g.begun, &g.loose, &g.pending, &g.irregular)
 	serial.Ints(c, &g.first, &g.Reference)
 	serial.Ints(c, &g.Rank, &g.Place)
-	if g.leeway.visit(c); c.Since(20) {
-		serial.Ints(c, &g.combed)
-	} else {
-		g.combed = g.absorbed
-		// This counted dragged receipts.
-		serial.Ints(c, new(int))
-	}
+	g.leeway.visit(c)
+	serial.Ints(c, &g.combed)
 	for _, label := range [...]*int64{&g.closed, &g.mute, &g.Since, &g.To, &g.End, &g.Settled, &g.MeasuredFrom, &g.draggedTo} {
 		serial.Near(c, label, g.label)
 	}

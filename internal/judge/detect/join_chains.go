@@ -35,10 +35,6 @@ func union(a, b event.Range) event.Range {
 func (l *leeway) whole() event.Range { return union(l.older, l.newer) }
 
 func (l *leeway) visit(c *serial.Codec) {
-	if !c.Since(20) {
-		l.newer = anywhere
-		return
-	}
 	serial.Ints(c, &l.older.Lo, &l.older.Hi, &l.newer.Lo, &l.newer.Hi, &l.to)
 }
 

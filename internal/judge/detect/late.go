@@ -279,10 +279,7 @@ func (l *late) visit(d *Detector, c *serial.Codec) {
 		serial.Ints(c, &l.first[s], &l.limit[s], &l.unswept[s], &l.lasting[s].incarnation, &l.lasting[s].seq)
 	}
 	serial.Ints(c, &l.deadline)
-	if c.Since(19) {
-		serial.Ints(c, &l.published)
-	}
-	if c.Bools(&l.resumes, &l.passed[0], &l.passed[1]); c.Since(20) {
-		serial.Optional(c, &l.lost, func(lost *lostTime) { lost.visit(c) })
-	}
+	serial.Ints(c, &l.published)
+	c.Bools(&l.resumes, &l.passed[0], &l.passed[1])
+	serial.Optional(c, &l.lost, func(lost *lostTime) { lost.visit(c) })
 }

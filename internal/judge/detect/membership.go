@@ -116,10 +116,6 @@ func (d *Detector) shortenSilence(t *track.Track, label int64) {
 	}
 }
 
-// leaveSilent takes a process that is given up on out of its groups. It stays a member, of
-// unknown state, for as long as it was waited for.
-func (d *Detector) leaveSilent(t *track.Track) { d.leaveAt(t, d.waitedUntil(t)) }
-
 // waitedUntil returns the label that a process's silence has reached.
 func (d *Detector) waitedUntil(t *track.Track) int64 {
 	if absent(t) || d.watchersOf(t).left() {
@@ -325,7 +321,5 @@ func (p *presence) visit(d *Detector, c *serial.Codec) {
 		c.String(&g.rule)
 		serial.Ints(c, &g.until)
 	})
-	if c.Since(20) {
-		serial.Ints(c, &p.faded.Lo, &p.faded.Hi)
-	}
+	serial.Ints(c, &p.faded.Lo, &p.faded.Hi)
 }

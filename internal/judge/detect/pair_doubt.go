@@ -171,11 +171,6 @@ func (y *hearsay) setDispute(s int, d track.Dispute) {
 }
 
 func (y *hearsay) visit(c *serial.Codec) {
-	if !c.Since(19) {
-		// This was the time for which an early message was remembered.
-		serial.Ints(c, new(int64))
-		return
-	}
 	c.Bools(&y.recalled, &y.followed)
 	serial.Optional(c, &y.disputes, func(d *[2]track.Dispute) {
 		d[0].Visit(c)

@@ -54,11 +54,9 @@ func (rs *references) forget(t int64) {
 }
 
 func (rs *references) visit(c *serial.Codec) {
-	if c.Since(19) {
-		serial.Slice(c, (*[]reference)(rs), func(r *reference) {
-			serial.Ints(c, &r.id)
-			r.ahead.visit(c)
-			r.behind.visit(c)
-		})
-	}
+	serial.Slice(c, (*[]reference)(rs), func(r *reference) {
+		serial.Ints(c, &r.id)
+		r.ahead.visit(c)
+		r.behind.visit(c)
+	})
 }

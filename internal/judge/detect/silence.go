@@ -220,9 +220,6 @@ func (d *Detector) visitQueries(c *serial.Codec) {
 		q := d.queries[t]
 		serial.Ints(c, &q.events)
 		serial.Ints(c, &q.patience)
-		if !c.Since(19) {
-			serial.Ints(c, new(int64))
-		}
 		d.queries[t] = q
 	}
 }

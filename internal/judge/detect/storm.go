@@ -91,13 +91,6 @@ func (h *hand) stormAt(r *rule, label int64) bool {
 }
 
 func (m *rateMeter) visit(c *serial.Codec) {
-	if !c.Since(19) {
-		// The first release counted four whole seconds. A storm is simply measured afresh.
-		for range 4 * 2 {
-			serial.Ints(c, new(int64))
-		}
-		return
-	}
 	for i := range m {
 		serial.Ints(c, &m[i].tick, &m[i].all, &m[i].likely)
 	}

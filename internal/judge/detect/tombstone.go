@@ -86,9 +86,8 @@ func (s *tombstones) until(name string) int64 {
 }
 
 func (s *tombstones) visit(c *serial.Codec) {
-	if serial.Ints(c, &s.floor); c.Since(20) {
-		serial.Ints(c, &s.lastLeft)
-	}
+	serial.Ints(c, &s.floor)
+	serial.Ints(c, &s.lastLeft)
 	hashes := slices.Sorted(maps.Keys(s.byName))
 	serial.Slice(c, &hashes, func(hash *uint64) {
 		serial.Ints(c, hash)

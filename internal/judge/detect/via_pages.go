@@ -132,9 +132,7 @@ func visitPostponed(c *serial.Codec, items *[]postponed) {
 }
 
 func (v *via) visitQueue(c *serial.Codec) {
-	if visitPostponed(c, &v.queue); !c.Since(20) {
-		return
-	}
+	visitPostponed(c, &v.queue)
 	serial.Slice(c, &v.later, func(p *page) {
 		serial.Ints(c, &p.first)
 		serial.Ints(c, &p.shelved.Address, &p.shelved.Size)

@@ -253,17 +253,13 @@ func (m *member) mayEndChain(e track.At) bool {
 }
 
 func (a *ear) visit(c *serial.Codec) {
-	if !c.Since(19) {
-		return
-	}
 	c.Bools(&a.begun, &a.followed, &a.knows)
 	serial.Ints(c, &a.next)
 	serial.Near(c, &a.since, math.MinInt64)
 	serial.Near(c, &a.known, a.since)
 	serial.Slice(c, &a.disputes, func(d *track.Dispute) { d.Visit(c) })
-	if a.inquiry.visit(c); c.Since(20) {
-		serial.Ints(c, &a.combed)
-	}
+	a.inquiry.visit(c)
+	serial.Ints(c, &a.combed)
 }
 
 // distrustOffsets makes the groups that have summed up events by offsets which

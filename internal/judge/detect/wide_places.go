@@ -73,9 +73,6 @@ func (p *places) forget(t int64) {
 
 // visit follows the predicate's other skylines.
 func (p *places) visit(c *serial.Codec) {
-	if !c.Since(20) {
-		return
-	}
 	for _, s := range p.skylines() {
 		s.visit(c)
 	}

@@ -2,7 +2,6 @@ package track
 
 import (
 	"errors"
-	"math"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 )
@@ -11,13 +10,8 @@ import (
 // included: they are read from History when they are needed.
 func (s *Store) Visit(c *serial.Codec) {
 	serial.Ints(c, &s.now)
-	if c.Since(19) {
-		serial.Slice(c, &s.epsilons, func(e *epsilonSince) { serial.Ints(c, &e.label, &e.epsilon) })
-		s.replies.visit(c)
-	} else {
-		s.epsilons = []epsilonSince{{label: math.MinInt64}}
-		serial.Ints(c, &s.epsilons[0].epsilon)
-	}
+	serial.Slice(c, &s.epsilons, func(e *epsilonSince) { serial.Ints(c, &e.label, &e.epsilon) })
+	s.replies.visit(c)
 	if len(s.epsilons) == 0 {
 		c.Fail(errors.New("epsilon is missing"))
 	}
@@ -55,17 +49,15 @@ func (t *Track) visit(c *serial.Codec) {
 	c.Bools(&t.sealed, &t.silenced, &t.recut)
 	serial.Ints(c, &t.floor, &t.ready, &t.count, &t.quiet)
 	serial.Ints(c, &t.heard)
-	t.stride.visit(c, t.heard)
+	t.stride.visit(c)
 	serial.Slice(c, &t.runs, func(r *run) {
 		if r.visit(c); c.Reading() {
 			r.id = t.store.runs.Add(1)
 		}
 	})
-	if c.Since(20) {
-		serial.Slice(c, &t.spent, func(r *run) { r.visit(c) })
-		serial.Ints(c, &t.peak)
-		serial.Ints(c, &t.asked, &t.risesFrom)
-	}
+	serial.Slice(c, &t.spent, func(r *run) { r.visit(c) })
+	serial.Ints(c, &t.peak)
+	serial.Ints(c, &t.asked, &t.risesFrom)
 	serial.Slice(c, &t.arrivals, func(a *arrival) {
 		serial.Ints(c, &a.pos)
 		serial.Ints(c, &a.at)
@@ -77,16 +69,11 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.held, func(h *heldFrame) {
 		serial.Ints(c, &h.from, &h.lastSeq)
 		serial.Ints(c, &h.shift)
-		if c.Since(19) {
-			// Version 19 has only a flag, which reads as the least amount.
-			serial.Ints(c, &h.frozen)
-		}
+		serial.Ints(c, &h.frozen)
 	})
-	if c.Since(20) {
-		serial.Ints(c, &t.delayed)
-		t.setback.visit(c)
-		serial.Slice(c, &t.lifts, func(l *lift) { l.visit(c) })
-	}
+	serial.Ints(c, &t.delayed)
+	t.setback.visit(c)
+	serial.Slice(c, &t.lifts, func(l *lift) { l.visit(c) })
 	serial.Slice(c, &t.leaps, func(l *leap) {
 		serial.Ints(c, &l.pos)
 		serial.Ints(c, &l.from, &l.to)
@@ -97,25 +84,19 @@ func (t *Track) visit(c *serial.Codec) {
 		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes, &m.caps)
 		serial.Optional(c, &m.then, func(then *Clock) { then.visit(c, &Clock{}, 0) })
 	})
-	if !c.Since(19) {
-		t.checked, t.hasReported, t.leastHi = t.count, true, math.MinInt64/2
-		return
-	}
 	serial.Ints(c, &t.calm, &t.checked, &t.takeover.from)
 	serial.Ints(c, &t.takeover.left)
 	serial.Ints(c, &t.leastHi)
 	c.Bools(&t.hasReported)
-	if t.visitChains(c); c.Since(20) {
-		serial.Slice(c, &t.renewed, func(r *renewed) { r.visit(c) })
-		serial.Slice(c, &t.outruns, func(o *outrun) { o.visit(c) })
-		serial.Slice(c, &t.steps, func(s *step) { s.visit(c) })
-	}
+	t.visitChains(c)
+	serial.Slice(c, &t.renewed, func(r *renewed) { r.visit(c) })
+	serial.Slice(c, &t.outruns, func(o *outrun) { o.visit(c) })
+	serial.Slice(c, &t.steps, func(s *step) { s.visit(c) })
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })
 	serial.Slice(c, &t.unchecked, func(u *unchecked) {
-		if c.String(&u.sender); c.Since(20) {
-			u.visit(c)
-		}
+		c.String(&u.sender)
+		u.visit(c)
 		if serial.Ints(c, &u.pos); c.Reading() {
 			t.store.listAwaited(u.sender, t)
 		}

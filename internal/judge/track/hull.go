@@ -43,9 +43,7 @@ func (h *Hull) Visit(c *serial.Codec) {
 	c.Bools(&h.shared, &h.plain, &h.none)
 	serial.Ints(c, &h.Lo, &h.Hi)
 	serial.Ints(c, &h.ref)
-	if c.Since(19) {
-		h.lead.visit(c)
-	}
+	h.lead.visit(c)
 }
 
 func (h *Hull) comparable(o *Hull) bool { return h.shared && o.shared && h.ref == o.ref }

@@ -176,9 +176,8 @@ func (u *Pursuit) worstAbsent(counts func(event.Stamp) bool) (worst event.Stamp,
 // Visit saves or restores the pursuit.
 func (u *Pursuit) Visit(c *serial.Codec) {
 	serial.Ints(c, &u.end)
-	if serial.Ints(c, &u.time); c.Since(20) {
-		c.Bools(&u.Cut, &u.Uncopied)
-	}
+	serial.Ints(c, &u.time)
+	c.Bools(&u.Cut, &u.Uncopied)
 	serial.Slice(c, &u.Stamps, func(s *event.Stamp) { VisitStamp(c, s) })
 	for _, list := range []*[]passage{&u.unread, &u.absent} {
 		serial.Slice(c, list, func(p *passage) {

@@ -20,9 +20,8 @@ func (t *Track) spend(r run) {
 }
 
 func (r *run) visit(c *serial.Codec) {
-	if serial.Ints(c, &r.incarnation, &r.seq, &r.pos); c.Since(20) {
-		serial.Ints(c, &r.opening)
-	}
+	serial.Ints(c, &r.incarnation, &r.seq, &r.pos)
+	serial.Ints(c, &r.opening)
 }
 
 // recall finds the run of a saved event, be it spent or not.

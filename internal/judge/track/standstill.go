@@ -21,11 +21,7 @@ func (s *stride) note(now time.Duration, label int64) {
 	}
 }
 
-func (s *stride) visit(c *serial.Codec, heard time.Duration) {
-	if !c.Since(20) {
-		s.at = heard
-		return
-	}
+func (s *stride) visit(c *serial.Codec) {
 	serial.Ints(c, &s.at)
 	serial.Ints(c, &s.label)
 }

@@ -9,14 +9,14 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
-	"github.com/skewmon/skewmon/internal/store/shard/released"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
-// stateVersion covers a checkpoint's state, and the files that it lists. Those
-// from released.StateVersion on are read.
-const stateVersion = 7
+// stateVersion covers a checkpoint's state, and the files that it lists. Package upgrade
+// brings older ones to upgrade.FinalState, which is read too.
+const stateVersion = 8
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20
@@ -95,7 +95,10 @@ func (m *Machine) Open(store replica.Store, from replica.Checkpoint) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.store = store
-	return m.openAs(releaseThat(func(r release) bool { return hasVersion(from.State, r.stateVersion) }), from)
+	if upgrade.Opens(from) {
+		return m.openStandIn(from)
+	}
+	return m.open(from)
 }
 
 func (m *Machine) open(from replica.Checkpoint) (err error) {
@@ -123,24 +126,17 @@ func (m *Machine) open(from replica.Checkpoint) (err error) {
 func (m *Machine) restore(state []byte) (err error) {
 	r := varint.NewReader(state)
 	version := r.Byte()
-	if len(state) > 0 && (version < released.StateVersion || version > stateVersion) {
-		return fmt.Errorf("it has format %d, and this program reads formats %d to %d", version, released.StateVersion, stateVersion)
+	if len(state) > 0 && (version < upgrade.FinalState || version > stateVersion) {
+		return fmt.Errorf("it has format %d, and this program writes format %d", version, stateVersion)
 	}
-	m.events = r.Uint()
-	if version > released.StateVersion {
-		m.forgottenCopies = r.Uint()
-		m.feeders.read(&r)
-		m.lineage.read(&r)
-	}
-	if version >= 7 {
-		m.hold.read(&r)
-	}
+	m.events, m.forgottenCopies = r.Uint(), r.Uint()
+	m.feeders.read(&r)
+	m.lineage.read(&r)
+	m.hold.read(&r)
 	m.control.readValues(&r)
 	m.streams.Load(&r)
-	m.retention.read(&r, version)
-	if m.gauges.eras.Store(nil); version >= 7 {
-		m.gauges.eras.Store(new(readEras(&r)))
-	}
+	m.retention.read(&r)
+	m.gauges.eras.Store(new(readEras(&r)))
 	m.history = history.Open(history.Source{Log: m.store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
 	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
 		return err

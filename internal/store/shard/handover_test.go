@@ -9,8 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/store/shard/released"
-	"github.com/skewmon/skewmon/internal/store/shard/second"
+	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // eachUpgrade runs a story that begins under the first release. It goes on to the present
@@ -18,9 +17,9 @@ import (
 func eachUpgrade(t *testing.T, source string, tell func(t *testing.T, s *story, upgrade func(live ...string))) {
 	for name, between := range map[string]time.Duration{"at once": 0, "by way of the second release": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			s := newStory(t, released.EntryVersion, source, newMember(t))
+			s := newStory(t, upgrade.FirstEntries, source, newMember(t))
 			tell(t, s, func(live ...string) {
-				s.version = second.EntryVersion
+				s.version = upgrade.SecondEntries
 				s.beat(between, live...)
 				s.version = entry.Version
 			})
@@ -115,7 +114,7 @@ func TestAnUpgradeBetweenTheTwoStepsOfASplit(t *testing.T) {
 			return Share{Shard: shard, Shards: 2, Owns: owns, Copied: func(string) bool { return false }}
 		}
 	}
-	s, all := newStory(t, second.EntryVersion, source, halves...), []string{"a", "b", "c", "d"}
+	s, all := newStory(t, upgrade.SecondEntries, source, halves...), []string{"a", "b", "c", "d"}
 	for i, name := range all {
 		s.send(name, s.now, fmt.Sprintf(`"state":{"c":%d}`, i))
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
+	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // Config connects a machine to its node. Either field may be nil.
@@ -98,7 +99,7 @@ type Machine struct {
 // state is what Open replaces.
 type state struct {
 	// standIn takes the place of all the rest while it replays an earlier release's log.
-	standIn *standIn
+	standIn *upgrade.Machine
 	// detector is nil while the machine is closed or has no rules.
 	detector    *detect.Detector
 	share       Share

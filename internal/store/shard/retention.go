@@ -256,22 +256,17 @@ func (r *retention) append(b []byte) []byte {
 	return varint.AppendUints(appendLosses(appendSightings(b, r.sightings), r.losses), littered, uint64(r.sweptTo), r.filledTo, r.indexed, r.rebate.bytes, r.rebate.before)
 }
 
-func (r *retention) read(in *varint.Reader, version byte) {
+func (r *retention) read(in *varint.Reader) {
 	r.now, r.triedAt, r.rest = time.Duration(in.Uint()), time.Duration(in.Uint()), time.Duration(in.Uint())
 	r.logged, r.budget = in.Uint(), in.Uint()
 	marks := make([]mark, 1+in.Count())
 	for i := range marks {
-		marks[i] = mark{time.Duration(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), 0}
-		if version >= 7 {
-			marks[i].indexed = in.Uint()
-		}
+		marks[i] = mark{time.Duration(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()}
 	}
-	r.expired, r.marks, r.sightings = marks[0], marks[1:], nil
-	if version >= 7 {
-		r.sightings, r.losses = readSightings(in), readLosses(in)
-		r.littered, r.sweptTo, r.filledTo, r.indexed = in.Uint() != 0, time.Duration(in.Uint()), in.Uint(), in.Uint()
-		r.rebate = rebate{in.Uint(), in.Uint()}
-	}
+	r.expired, r.marks = marks[0], marks[1:]
+	r.sightings, r.losses = readSightings(in), readLosses(in)
+	r.littered, r.sweptTo, r.filledTo, r.indexed = in.Uint() != 0, time.Duration(in.Uint()), in.Uint(), in.Uint()
+	r.rebate = rebate{in.Uint(), in.Uint()}
 }
 
 // Usage is how much a shard holds.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/store/shard/second"
 	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // a is sealed, the rule is changed, and a then returns with an outage from the older rule's time.
@@ -40,7 +40,7 @@ func TestAGapFromBeforeAnUpgradeIsSearchedAgainUnderTheRuleOfItsTime(t *testing.
 	if got := play(entry.Version); len(got) != 1 {
 		t.Fatalf("with no upgrade the violations are %q", got)
 	}
-	if len(play(second.EntryVersion)) == 0 {
+	if len(play(upgrade.SecondEntries)) == 0 {
 		bug.Shows("the outage is not reported")
 	}
 }
@@ -48,7 +48,7 @@ func TestAGapFromBeforeAnUpgradeIsSearchedAgainUnderTheRuleOfItsTime(t *testing.
 // The second version's entry has no date, and that release applied it only from after a's idle time.
 func TestAGapFromBeforeAnUpgradeIsNotSearchedUnderALaterRule(t *testing.T) {
 	const source = "{epsilon: 5ms, max_silence: 2s, rules: [{name: r, over: all, processes: [a, b], when: %s}]}"
-	s := newStory(t, second.EntryVersion, fmt.Sprintf(source, "p.down"), newMember(t))
+	s := newStory(t, upgrade.SecondEntries, fmt.Sprintf(source, "p.down"), newMember(t))
 	s.send("a", s.now, `"state":{"down":false,"idle":false}`)
 	s.send("b", s.now, `"state":{"down":true,"idle":true}`)
 	s.beat(time.Second, "a", "b")
@@ -75,7 +75,7 @@ func TestTheSecondReleaseKeepsNothingOfAReplacedCondition(t *testing.T) {
 	const retain = 30 * time.Second
 	stored := func(when string) (*member, map[string][]byte) {
 		source := "{epsilon: 5ms, max_silence: 2s, rules: [{name: r, over: all, processes: [a, b], when: %s}]}"
-		s := newStory(t, second.EntryVersion, fmt.Sprintf(source, when), newMember(t))
+		s := newStory(t, upgrade.SecondEntries, fmt.Sprintf(source, when), newMember(t))
 		beat := func(d time.Duration, processes ...string) {
 			for range d / time.Second {
 				s.beat(time.Second, processes...)

@@ -14,7 +14,7 @@ import (
 
 // Version is the first byte of every new entry. Those from oldestVersion on are read.
 const (
-	Version       = 4
+	Version       = 5
 	oldestVersion = 2
 )
 

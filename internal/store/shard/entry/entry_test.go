@@ -126,7 +126,7 @@ func sample() ([]byte, []any) {
 }
 
 func TestResiduesAreStable(t *testing.T) {
-	const golden = "040000" + "800200010000020000" + "180101010301000000" + "58010101030100002800" + "380101010301000000060a00" + "48010101030100001100"
+	const golden = "050000" + "800200010000020000" + "180101010301000000" + "58010101030100002800" + "380101010301000000060a00" + "48010101030100001100"
 	var b Builder
 	b.Start(ID{})
 	for _, second := range []event.Range{{}, {Lo: -Grain, Hi: 5 * Grain}, {Lo: 3 * Grain, Hi: 5 * Grain}, {Lo: 2, Hi: -3}} {
@@ -138,7 +138,7 @@ func TestResiduesAreStable(t *testing.T) {
 }
 
 func TestFormatIsStable(t *testing.T) {
-	const golden = "040102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64" + "860170010203" + "8507" + "88016103" + "8901628094ebdc03"
+	const golden = "050102" + "81c0843d8094ebdc03ac02" + "82020101720170" + "83016b017603" + "80010808030a" + "190509021b03000003626f64" + "860170010203" + "8507" + "88016103" + "8901628094ebdc03"
 	data, items := sample()
 	if got := hex.EncodeToString(data); got != golden {
 		t.Fatalf("the format changed, so Version must too:\n%s\n%s", got, golden)

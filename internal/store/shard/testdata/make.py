@@ -1,4 +1,4 @@
-"""Writes a release's archives: python3 make.py SKEWMON first|second, with that release's binary.
+"""Writes a release's archives: python3 make.py SKEWMON first|second|third, with that release's binary.
 
 Each holds the folders of the nodes that were killed under load, and:
 
@@ -48,7 +48,7 @@ rules:
   - {name: idle, over: all, processes: ["w*"], when: p.channel == 200}
 """
 RELEASE = sys.argv[2]
-if RELEASE == "second":
+if RELEASE != "first":
     RULES += """  - {name: down, over: all, processes: ["m*"], size: 3, when: p.channel == 0}
   - {name: both, over: pairs, processes: ["m*"], when: a.channel == b.channel}
 """
@@ -118,7 +118,7 @@ class World:
                 **self.event("w1", start + 61 * MS, 200),
                 "last": number == LEAVE_ROUND,
             }
-        if RELEASE == "second":
+        if RELEASE != "first":
             yield from self.restarts(number, start + 70 * MS)
         yield self.event("x", start + 100 * MS, 101)
         yield self.event("y", start + 101 * MS, 102)
@@ -261,7 +261,7 @@ ARCHIVES = {
     "three-shards": ["--shards", "3"],
     "expiring": ["--shards", "1", "--retain", "4s"],
 }
-if RELEASE == "second":
+if RELEASE != "first":
     ARCHIVES["splitting"] = []
 for archive, archive_flags in ARCHIVES.items():
     with tempfile.TemporaryDirectory() as folder:

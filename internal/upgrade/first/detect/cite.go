@@ -1,0 +1,184 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/upgrade/first/track"
+)
+
+// lookAhead is how many events past its proof an interval is followed to find
+// its end. Beyond that it is cited as open.
+const lookAhead = 256
+
+// proof says how clocks showed that one event follows another.
+type proof uint8
+
+const (
+	unproven proof = iota
+	byDeclaration
+	byBounds
+)
+
+// cite is an interval that may be part of a violation.
+type cite struct {
+	// from is an event of the interval, at or before the moment in question.
+	from track.At
+	// start is the opening event, or the first good one after a skew window.
+	start track.At
+	// end is the closing event if closed, or else the newest. It is the last good
+	// event if the interval reaches into a skew window.
+	end track.At
+	// good is the position of an event whose clock the predicate has accepted, or 0.
+	good uint64
+	// peak is the greatest reading from start to end.
+	peak int64
+	// cut says that end is only as far as the interval was followed.
+	closed, cut bool
+	// follows says how some event of the interval was shown to follow target.
+	follows proof
+	target  track.At
+	// followsAll says the same of end and every start, where that was worked out.
+	followsAll proof
+	// In a crowd, latest is the latest that start can have been on its first reference, and
+	// rivals how many of hand.lateStarts the end may precede.
+	latest int64
+	rivals int
+}
+
+// startOf returns the start of the interval in force after e, where events
+// before position floor are not to be trusted.
+func startOf(e track.At, floor uint64) track.At {
+	if open := e.Opening(); open.Pos() >= floor {
+		return open
+	}
+	return e.Track().At(max(floor, e.Track().Oldest()))
+}
+
+// extend finds the interval's end. target is the start that it most needs to
+// follow, and beside is the other process's event at the moment in question.
+func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
+	c.target, c.follows, c.followsAll, c.closed, c.cut = target, unproven, unproven, false, false
+	e, spare := c.from, lookAhead
+	for {
+		if c.follows == unproven {
+			c.follows = followsByClocks(track.Compare(e, target), e.Point().Time, target, epsilon)
+		} else if spare--; spare == 0 {
+			c.closed, c.cut = true, true
+			break
+		}
+		if c.closed = e != c.from && e.Has(track.Opens); c.closed {
+			break
+		}
+		next := e.Next()
+		if !next.OK() {
+			c.closed = e.Track().Closed()
+			break
+		}
+		if c.closed = !c.continues(e, next, beside, epsilon); c.closed {
+			c.cut = driftedTogether(next, beside, epsilon)
+			break
+		}
+		e = next
+	}
+	c.end, c.peak = e, e.Peak(c.start.Pos())
+	h.work += 1 + int(e.Pos()-c.from.Pos())/8
+}
+
+// passedEarlier says how an event of the interval before its end is known to follow
+// start. The end's own bounds may be looser, or carried.
+func (c *cite) passedEarlier(start track.At, epsilon int64) proof {
+	e := c.end
+	for spare := lookAhead; spare > 0 && e.Pos() > c.from.Pos(); spare-- {
+		if e = e.Prev(); !e.OK() {
+			break
+		}
+		order := track.Compare(e, start)
+		if how := followsByClocks(order, e.Point().Time, start, epsilon); how != unproven || order == track.Before {
+			return how
+		}
+	}
+	return unproven
+}
+
+// continues reports whether next is a good reading within, or at the close of,
+// the interval that is in force after e.
+func (c *cite) continues(e, next, beside track.At, epsilon int64) bool {
+	if next.Has(track.Break | track.Bad | track.Stepped) {
+		return false
+	}
+	if arrivesEarly(next, beside.Track(), epsilon) {
+		return false
+	}
+	return next.Clock().Equal(e.Clock()) || next.Pos() == c.good || track.Agree(next.Clock(), beside.Clock(), epsilon) != track.Skewed
+}
+
+// driftedTogether reports whether next seems bad only against the other's clock as
+// it was at beside. No window may follow, so no end must be cited there.
+func driftedTogether(next, beside track.At, epsilon int64) bool {
+	if next.Has(track.Break | track.Bad | track.Stepped | track.Early) {
+		return false
+	}
+	t := beside.Track()
+	then := t.At(max(t.Seek(beside.Pos(), next.Label()), beside.Pos()+1) - 1)
+	return then.Pos()+1 == t.After(0) || track.Agree(next.Clock(), then.Clock(), epsilon) != track.Skewed
+}
+
+func arrivesEarly(e track.At, sender *track.Track, epsilon int64) (early bool) {
+	if e.Has(track.Early) {
+		_, early = earlyFrom(e, sender, epsilon)
+	}
+	return early
+}
+
+// earlyFrom reports whether e received a message from sender more than epsilon
+// before it was sent, and returns its stamp if so.
+func earlyFrom(e track.At, sender *track.Track, epsilon int64) (sent event.Stamp, early bool) {
+	e.EarlyStamps(epsilon, func(from *track.Track, s event.Stamp) {
+		if from == sender && s.Time > sent.Time {
+			sent, early = s, true
+		}
+	})
+	return sent, early
+}
+
+// followsByClocks says whether an event, read at time and in the given order to
+// start, is known to follow it. Epsilon counts only where there are no bounds.
+func followsByClocks(order track.Order, time int64, start track.At, epsilon int64) proof {
+	switch {
+	case order == track.After:
+		return byBounds
+	case order == track.Incomparable && time-start.Point().Time > epsilon:
+		return byDeclaration
+	}
+	return unproven
+}
+
+// clip returns the floor for a process whose event at the end of a skew window
+// is e. recovered is the event that ended the window.
+func clip(e, recovered track.At, floor uint64, epsilon int64) uint64 {
+	if e == recovered || e.Has(track.Torn|track.Unknown) {
+		return e.Pos()
+	}
+	if start := startOf(e, floor); start.Has(track.Bad) || track.Agree(start.Clock(), recovered.Clock(), epsilon) == track.Skewed {
+		return e.Pos()
+	}
+	return floor
+}
+
+// earlier returns the last event of the process's previous interval, if that
+// can still overlap something at the horizon. e is an event of this one.
+func earlier(e track.At, floor uint64, horizon *track.Horizon) track.At {
+	for {
+		if !e.Has(track.Unknown) {
+			e = e.Opening()
+		}
+		if e.Pos() <= floor || e.Has(track.Bad|track.Stepped) || horizon.Past(e) {
+			return track.At{}
+		}
+		if e = e.Prev(); !e.OK() || e.Has(track.Bad) || e.Has(track.Torn) && e.Opening().Pos() >= floor {
+			return track.At{}
+		}
+		if !e.Has(track.Unknown) {
+			return e
+		}
+	}
+}

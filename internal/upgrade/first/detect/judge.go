@@ -1,0 +1,255 @@
+package detect
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/first/track"
+)
+
+// outcome is what the evidence says about intervals whose states match. Where
+// pairs of them disagree, the later outcome in this list stands.
+type outcome uint8
+
+const (
+	proven outcome = iota
+	// proofPending is possible, unless an unsaved relay proves it.
+	proofPending
+	possible
+	// relayLost and relayPending say that a relay may have ordered them.
+	relayLost
+	relayPending
+	// nearMiss says that they fail the epsilon test, yet bounds allow an overlap.
+	nearMiss
+	// open says that an interval must grow or close before anything can be said.
+	open
+	// apart says that they are no violation.
+	apart
+)
+
+// finding is an outcome, and the two intervals that it turns on: the end of one
+// against the start of another.
+type finding struct {
+	outcome
+	end, start int
+	via        event.Stamp
+	// declared says that the proof rests on epsilon.
+	declared bool
+}
+
+func (f *finding) raise(o outcome, end, start int, via *event.Stamp) {
+	if o > f.outcome {
+		f.outcome, f.end, f.start = o, end, start
+		if via != nil {
+			f.via = *via
+		}
+	}
+}
+
+// judge applies the tests for a violation to extended intervals, the cheap ones
+// first, and then looks for a proof.
+func (h *hand) judge(r *rule, cites []cite) finding {
+	var f finding
+	if h.work += len(cites); len(cites) > crowd {
+		if i := h.thinCrowd(cites, r); i >= 0 {
+			return finding{outcome: open, end: i, start: i}
+		}
+		f.declared = slices.ContainsFunc(cites, func(c cite) bool { return c.followsAll == byDeclaration })
+	}
+	settled := true
+	for i := range untested(cites) {
+		rivals := h.rivals(cites, i)
+		h.work += len(rivals) / 2
+		for _, j := range rivals {
+			if i == j {
+				continue
+			}
+			o, how := r.byClocks(&cites[i], cites[j].start)
+			if f.raise(o, i, j, nil); o == apart {
+				return f
+			}
+			settled = settled && how == byBounds
+		}
+	}
+	if !settled && f.outcome == proven {
+		h.testCausality(r, cites, &f)
+	}
+	if !settled && f.outcome == proven {
+		h.seekProof(r, cites, &f)
+	}
+	return f
+}
+
+// untested yields the intervals whose ends must be tested against each start.
+func untested(cites []cite) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range cites {
+			if cites[i].followsAll == unproven && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// byClocks tests one interval's end against another's start, by epsilon and by
+// clock bounds. The outcome is proven if nothing is wrong.
+func (r *rule) byClocks(c *cite, start track.At) (outcome, proof) {
+	order := track.Compare(c.end, start)
+	how := followsByClocks(order, c.peak, start, r.epsilon)
+	if start == c.target {
+		how = max(how, c.follows)
+	} else if how == unproven {
+		how = c.passedEarlier(start, r.epsilon)
+	}
+	within := start.Point().Time-c.peak <= r.epsilon
+	switch {
+	case within && (order != track.Before || !r.refute || how == byBounds):
+		return proven, how
+	case !c.closed:
+		return open, how
+	case order != track.Before && track.Agree(c.end.Clock(), start.Clock(), r.epsilon) == track.Confirmed:
+		return nearMiss, how
+	}
+	return apart, how
+}
+
+func (h *hand) happenedBefore(e, f track.At) track.Cause {
+	cause, steps := h.walker.HappenedBefore(e, f)
+	h.work += steps / walkSteps
+	return cause
+}
+
+// testCausality looks for an interval that closed before another opened.
+func (h *hand) testCausality(r *rule, cites []cite, f *finding) {
+	for i := range untested(cites) {
+		c := &cites[i]
+		for _, j := range h.rivals(cites, i) {
+			if _, how := r.byClocks(c, cites[j].start); i == j || how == byBounds {
+				continue
+			}
+			switch cause := h.happenedBefore(c.end, cites[j].start); {
+			case cause.Answer == track.No:
+			case !c.closed:
+				f.raise(open, i, j, nil)
+			case cause.Answer == track.Yes:
+				f.raise(apart, i, j, &cause.Via)
+				return
+			case cause.Answer == track.Pending:
+				f.raise(relayPending, i, j, &cause.Via)
+			default:
+				f.raise(relayLost, i, j, &cause.Via)
+			}
+		}
+	}
+}
+
+// seekProof looks for messages where clocks do not show that an interval's end
+// follows another's start.
+func (h *hand) seekProof(r *rule, cites []cite, f *finding) {
+	hopeless := len(cites) == 2 && r.beyondProof(&cites[1], cites[0].start)
+	for i := range untested(cites) {
+		c := &cites[i]
+		for _, j := range h.rivals(cites, i) {
+			start := cites[j].start
+			_, how := r.byClocks(c, start)
+			if i == j || how != unproven {
+				f.declared = f.declared || i != j && how == byDeclaration
+				continue
+			}
+			// The closing event may yet bring tighter bounds that refute it.
+			refutable := !c.closed && r.refute && track.Compare(c.end, start) == track.Unsure
+			if hopeless && !refutable {
+				continue
+			}
+			switch cause := h.happenedBefore(start, c.end); {
+			case cause.Answer == track.Yes:
+			case refutable:
+				*f = finding{outcome: open, end: i, start: j}
+				return
+			case !c.closed:
+				f.raise(open, i, j, nil)
+			case cause.Answer == track.Pending:
+				f.raise(proofPending, i, j, &cause.Via)
+			default:
+				hopeless = true
+			}
+		}
+	}
+	if hopeless {
+		*f = finding{outcome: possible}
+	}
+}
+
+// beyondProof reports whether it takes no walk to see that the interval will never
+// be shown to end after start. The walk the other way, which is then a long one, can be spared.
+func (r *rule) beyondProof(c *cite, start track.At) bool {
+	if !c.closed || c.followsAll != unproven || track.MayPrecede(start, c.end) {
+		return false
+	}
+	_, how := r.byClocks(c, start)
+	return how == unproven
+}
+
+// savedAt returns when the last of the intervals was saved.
+func savedAt(cites []cite) (at time.Duration) {
+	for i := range cites {
+		c := &cites[i]
+		at = max(at, c.from.Track().SavedAt(min(c.from.Pos()+1, c.end.Pos())))
+	}
+	return at
+}
+
+// awaits makes p wait for what the finding lacks, and reports whether it must.
+func (h *hand) awaits(p *predicate, f *finding, cites []cite) bool {
+	switch f.outcome {
+	case open:
+		// The close of either interval can settle it.
+		p.waits = [2]*track.Track{cites[f.end].from.Track(), nil}
+		if other := &cites[f.start]; !other.closed {
+			p.waits[1] = other.from.Track()
+		}
+		return true
+	case relayPending, proofPending:
+		return h.awaitRelay(p, f.via, savedAt(cites)+relayPatience)
+	default:
+		return false
+	}
+}
+
+// condition is what a finding that is no longer waited on amounts to.
+func (f *finding) condition() condition {
+	switch f.outcome {
+	case proven, proofPending, possible:
+		return condition{status: verdict.Violated, proven: f.outcome == proven}
+	case relayLost, relayPending:
+		return condition{status: verdict.Uncertain, reason: verdict.Relay, message: f.via.Process}
+	case nearMiss:
+		return uncertain(verdict.Skew)
+	default:
+		return condition{}
+	}
+}
+
+// bridge covers the time from the end of a process up to a finding that lies past
+// it. When the process returns, it will be too late to say that this was a gap.
+func (h *hand) bridge(p *predicate, to int64) {
+	p.coverInDoubt(h, verdict.Gap, to)
+}
+
+// conclude publishes a finding about the moment from, and returns its condition.
+func (h *hand) conclude(p *predicate, f *finding, cites []cite, measured bool, from int64) condition {
+	c := f.condition()
+	switch f.outcome {
+	case nearMiss:
+		p.cover(h, &c, false, from+1)
+	default:
+		p.cite(h, &c, measured && !f.declared, from, cites)
+		if f.outcome == relayPending {
+			h.postpone(p, f.via.Process, cites, measured)
+		}
+	}
+	return c
+}

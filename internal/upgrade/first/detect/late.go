@@ -1,0 +1,183 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/first/track"
+)
+
+// late is the predicate RULE/via/P, where P is one of the pair. P was given up on, and has
+// returned with events from a time that is published as a gap. This judges that time
+// again, and publishes only what it finds.
+type late struct {
+	pair
+	// It answers for the intervals that open from position first up to limit of each
+	// side. That is from P's return, up to the next of either.
+	first, limit [2]uint64
+	// resumes says that the pair itself goes on at the gap's last moment. It reports what
+	// opens then, from the positions in unswept, and what lasts beyond.
+	resumes bool
+	unswept [2]uint64
+	// lasting names each side's interval that does so. It is known once that side has passed,
+	// which is waited for until deadline. After that, both may report one violation.
+	lasting  [2]opened
+	passed   [2]bool
+	deadline time.Duration
+}
+
+type opened struct{ incarnation, seq uint64 }
+
+// welcome starts the late predicates of a process, if this frame is its return from silence.
+func (d *Detector) welcome(o *track.Offer) {
+	t := o.Track
+	if o.Frame.Seq != 1 && o.Foreign == nil || !d.givenUp[t] {
+		return
+	}
+	if delete(d.givenUp, t); o.Pos == 0 {
+		return
+	}
+	back := t.At(o.Pos).Label()
+	running, newest := d.running(t), map[identity]*predicate{}
+	for _, p := range running {
+		for _, again := p.body.(*late); again && p != nil; p = p.successor {
+			newest[p.identity()] = p
+			p.body.(*late).stopAt(t, o.Pos, back)
+		}
+	}
+	judge := func(gap arrear) *late {
+		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
+		l.first[slices.Index(gap.tracks, t)] = o.Pos
+		d.name(&l.predicate, l, gap.rule, gap.rule.name+"/via/"+t.Name, names(gap.tracks))
+		l.start(d, max(gap.since, back-1))
+		if before := newest[l.identity()]; before != nil {
+			before.successor, l.parked = &l.predicate, true
+		}
+		l.until, newest[l.identity()] = gap.until, &l.predicate
+		return l
+	}
+	for _, gap := range d.gapsOfRetired(t, back) {
+		judge(gap)
+	}
+	for _, p := range running {
+		if body, two := p.body.(*pair); two && back <= p.mute && p.since < p.mute {
+			l := judge(arrear{p.rule, body.tracks(), p.since, p.mute + 1})
+			l.resumes, l.unswept, l.deadline = true, body.next, d.store.Now()+relayPatience
+		}
+	}
+}
+
+// gapsOfRetired lists the pairs that ended without t after a label, oldest first.
+func (d *Detector) gapsOfRetired(t *track.Track, label int64) (gaps []arrear) {
+	for _, a := range d.arrears {
+		if label < a.until && a.rule.over != rules.All && slices.Contains(a.tracks, t) && !slices.ContainsFunc(a.tracks, absent) {
+			gaps = append(gaps, a)
+		}
+	}
+	slices.SortStableFunc(gaps, func(a, b arrear) int { return cmp.Compare(a.since, b.since) })
+	return gaps
+}
+
+// stopAt leaves a further return of t, at a position and label, to that return's own predicates.
+func (l *late) stopAt(t *track.Track, pos uint64, label int64) {
+	s := slices.Index(l.track[:], t)
+	l.limit[s] = min(l.limit[s], pos)
+	if end := label + l.rule.reach(); end < l.until {
+		l.until, l.resumes = end, false
+	}
+}
+
+func (l *late) run(h *hand) bool {
+	for s, t := range l.track {
+		if l.resumes && !l.findLasting(s) && !t.Closed() && h.now < l.deadline {
+			l.waits[0] = t
+			return false
+		}
+	}
+	before := len(h.verdicts)
+	more := l.pair.run(h)
+	found := slices.DeleteFunc(h.verdicts[before:], func(v verdict.Verdict) bool { return !l.isNews(&v) })
+	for i := range found {
+		// The next return may begin just after this one's end, and its verdicts must not go back.
+		found[i].From = min(found[i].From, l.lastOfReturn())
+	}
+	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
+	h.turn.retires = h.turn.retires || l.deserted() || l.inTheWay() || l.spent()
+	return more
+}
+
+// side returns P's.
+func (l *late) side() int { return slices.Index(l.first[:], max(l.first[0], l.first[1])) }
+
+// inTheWay reports whether it holds up a later return of P, only to wait for restarts.
+func (l *late) inTheWay() bool {
+	running := func(t *track.Track) bool { return t != nil && !t.Closed() }
+	s := l.side()
+	if l.limit[s] == math.MaxUint64 || l.task != none || !l.awaitsRestart() || slices.ContainsFunc(l.waits[:], running) {
+		return false
+	}
+	// A return that is well past the partner's end must wait for its restart too.
+	t, partner := l.track[s], l.track[1-s]
+	return t.At(max(l.limit[s], t.Oldest())).Label() <= partner.At(partner.After(0)-1).Label()+l.rule.reach()
+}
+
+// spent reports whether no event could give it more to judge, so that it need not wait for one.
+func (l *late) spent() bool { return l.mute >= l.until && l.task == none }
+
+// lastOfReturn returns the label of P's last event so far, before any further return.
+func (l *late) lastOfReturn() int64 {
+	t := l.track[l.side()]
+	return t.At(max(min(l.limit[l.side()], t.After(0))-1, t.Oldest())).Label()
+}
+
+// findLasting reports whether a side has passed the end, and notes its interval there.
+func (l *late) findLasting(s int) bool {
+	if l.passed[s] {
+		return true
+	}
+	t := l.track[s]
+	last := t.At(t.LastBy(l.until - 1))
+	next := t.Ready(last.Pos() + 1)
+	if l.passed[s] = next.OK(); next.OK() && !last.Has(track.Unknown) && !next.Has(track.Break) {
+		var stream event.Stream
+		stream, l.lasting[s].seq = last.Opening().Name()
+		l.lasting[s].incarnation = stream.Incarnation
+	}
+	return l.passed[s]
+}
+
+// isNews reports whether a verdict cites intervals that the pair itself does not judge.
+func (l *late) isNews(v *verdict.Verdict) bool {
+	if v.Folded || len(v.Intervals) == 0 {
+		return v.Folded
+	}
+	var cited [2]opened
+	for s, i := range v.Intervals {
+		cited[s] = opened{i.Incarnation, i.Seq}
+		pos, saved := l.track[s].Position(i.Incarnation, i.Seq)
+		if saved && (pos < l.first[s] || pos >= l.limit[s]) {
+			return false
+		}
+		if saved && l.resumes && pos >= l.unswept[s] && v.From >= l.until-1 {
+			if e := l.track[s].At(pos); e.OK() && e.Label() == l.until-1 {
+				return false
+			}
+		}
+	}
+	return !l.resumes || cited != l.lasting
+}
+
+func (l *late) visit(d *Detector, c *serial.Codec) {
+	l.pair.visit(d, c)
+	for s := range l.track {
+		serial.Ints(c, &l.first[s], &l.limit[s], &l.unswept[s], &l.lasting[s].incarnation, &l.lasting[s].seq)
+	}
+	serial.Ints(c, &l.deadline)
+	c.Bools(&l.resumes, &l.passed[0], &l.passed[1])
+}

@@ -1,0 +1,52 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/upgrade/first/track"
+)
+
+// chains holds the newest chain of messages that a walk has found from each side of a
+// pair to the other. Where bounds are coarse, an opening matches every interval of its
+// class in the last epsilon, and nearly all of them lie before that chain.
+type chains [2]track.Chain
+
+func (c *chains) visit(codec *serial.Codec) {
+	c[0].Visit(codec)
+	c[1].Visit(codec)
+}
+
+// plainlyBefore reports whether end, of side s, closes the interval that began at own,
+// and it takes no walk to see that it came before the other side's opening.
+func (p *pair) plainlyBefore(s int, own, end, opening track.At) bool {
+	if !end.Has(track.Opens) {
+		return false
+	}
+	r := p.rule
+	if order := track.Compare(end, opening); order == track.After || order == track.Before && r.refute {
+		return order == track.Before
+	}
+	// Fine clocks that fail the epsilon test may yet make the time uncertain.
+	if gap := own.Point().Time - opening.Point().Time; max(gap, -gap) > r.epsilon && own.Clock().Fine(r.epsilon) && opening.Clock().Fine(r.epsilon) {
+		return false
+	}
+	return p.chains != nil && p.chains[s].Orders(end, opening) || track.Heard(end, opening)
+}
+
+// settled reports whether y's interval is plainly over before x opens, so that the
+// two need no judging. Their classes meet.
+func (p *pair) settled(x, y track.At) bool {
+	if p.chains == nil || p.task != opening || x.Odd() || y.Odd() {
+		return false
+	}
+	other, matcher, end := 1-int(p.last), &p.rule.matcher, y.Next()
+	return end.OK() && !end.Odd() && x.Class(matcher) != wild && y.Class(matcher) != wild &&
+		y.Opening().Pos() >= p.floor[other] && p.plainlyBefore(other, y.Opening(), end, x)
+}
+
+// remember keeps the chain that set two intervals apart.
+func (p *pair) remember(f *finding, cites []cite) {
+	if p.chains == nil {
+		p.chains = new(chains)
+	}
+	p.chains[f.end].Follow(f.via, cites[f.start].start)
+}

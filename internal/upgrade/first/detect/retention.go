@@ -1,0 +1,139 @@
+package detect
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/upgrade/first/track"
+)
+
+// needs collects how far back each track may still be read.
+type needs []need
+
+// need asks for the events from a position on, those up to reach before it, and
+// those from a label on.
+type need struct {
+	position     uint64
+	reach, label int64
+}
+
+func (n *needs) position(t *track.Track, pos uint64, reach int64) {
+	at := &(*n)[t.Index]
+	at.position, at.reach = min(at.position, pos), max(at.reach, reach)
+}
+
+func (n *needs) label(t *track.Track, label int64) {
+	(*n)[t.Index].label = min((*n)[t.Index].label, label)
+}
+
+// Needs yields, for each process that has saved events, the oldest position that
+// a predicate may still read. That is never later than its last event. Where it is
+// past the position that enough gives, that may be yielded instead.
+func (d *Detector) Needs(enough func(process uint32) uint64) iter.Seq2[uint32, uint64] {
+	relays := d.Horizon()
+	n := make(needs, len(d.store.Tracks))
+	for i := range n {
+		n[i] = need{position: math.MaxUint64, label: relays}
+	}
+	for p := range d.live {
+		p.body.needs(&n)
+	}
+	return func(yield func(uint32, uint64) bool) {
+		for id, t := range d.store.Saving() {
+			// If History fails, all is needed, and Step reports the failure.
+			pos := t.Oldest()
+			_ = d.store.Guard(func() { pos = n[t.Index].oldest(t, enough(uint32(id)), &d.watchersOf(t).found) })
+			if d.store.Release(); !yield(uint32(id), pos) {
+				return
+			}
+		}
+	}
+}
+
+// holdsRelays reports whether the predicate has saved events left to judge, and
+// expects more from that time, in which any process may have relayed a message.
+func (p *predicate) holdsRelays() bool {
+	return !p.awaitsRestart() && p.begun && (p.relay != nil || p.body.backlog() > 0)
+}
+
+// awaitsRestart reports whether the predicate waits for a process that has ended.
+func (p *predicate) awaitsRestart() bool {
+	for t := range p.awaited {
+		if t.Closed() {
+			return true
+		}
+	}
+	return false
+}
+
+const nearNewest = 64
+
+// answer remembers the position that met a need. While a predicate waits, the
+// need stays the same and its events sink into History, where searching is slow.
+type answer struct {
+	to       need
+	position uint64
+}
+
+func (n need) oldest(t *track.Track, enough uint64, found *answer) uint64 {
+	last := t.After(0) - 1
+	n.position = max(min(n.position, last), t.Oldest())
+	if n.label != math.MaxInt64 && n.label == found.to.label && n.reach == found.to.reach && n.position >= found.to.position {
+		return max(found.position, t.Oldest())
+	}
+	e := t.At(n.position)
+	// One event can show that enough is not needed, where a search would read many
+	// from History. One that is near the newest is likely to be in memory.
+	for _, pos := range []uint64{last - min(last, nearNewest), enough} {
+		if enough <= pos && t.Oldest() <= pos && pos <= n.position && t.At(pos).Label() <= min(n.label, e.Label()-n.reach) {
+			return enough
+		}
+	}
+	for label := e.Label() - n.reach; e.Label() > label && e.Pos() > t.Oldest(); {
+		e = e.Prev()
+	}
+	*found = answer{n, e.Pos()}
+	if n.label != math.MaxInt64 {
+		found.position = min(found.position, t.LastBy(n.label))
+	}
+	return found.position
+}
+
+// Expire says that a process's events before a position are gone. The position
+// must not be beyond what Needs gave.
+func (d *Detector) Expire(process uint32, before uint64) {
+	d.store.Saving()[process].Expire(before)
+}
+
+// Laggards lists the processes that keep history from expiring: those waited for
+// by a predicate which holds back more than backlog events of one process, or
+// which may need relays from well before the newest saved event.
+func (d *Detector) Laggards(backlog uint64) []string {
+	quiet := time.Duration(math.MaxInt64)
+	for _, t := range d.store.Saving() {
+		quiet = min(quiet, t.Silence())
+	}
+	var laggards []string
+	listed := map[*track.Track]bool{}
+	for p := range d.live {
+		for t := range p.awaited {
+			if !listed[t] && !t.Silenced() && (p.body.backlog() > backlog || t.Silence()-quiet > time.Second && p.holdsRelays()) {
+				listed[t], laggards = true, append(laggards, t.Name)
+			}
+		}
+	}
+	return laggards
+}
+
+// Horizon returns the earliest time, as verdicts give it, at which an event of any
+// process may still matter as a relay. It is math.MaxInt64 if none can.
+func (d *Detector) Horizon() int64 {
+	horizon := int64(math.MaxInt64)
+	for p := range d.live {
+		if p.holdsRelays() {
+			horizon = min(horizon, p.body.unjudged()-p.rule.reach())
+		}
+	}
+	return horizon
+}

@@ -1,0 +1,267 @@
+package detect
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/first/track"
+)
+
+// wide is the predicate of an `all` rule. One process that does not satisfy the
+// rule clears the time until it next does, so the search leaps from process to
+// process, and reads few of the events.
+type wide struct {
+	predicate
+	members []member
+	// moment is the earliest label not yet searched for a witness.
+	moment int64
+	// sightings keep a search that goes back for a member from repeating itself.
+	sightings []sighting
+	// waivedTo is the end of the gap of the members that were given up on, or that were unseen.
+	waivedTo int64
+	// blocker is the member that last ruled a moment out.
+	blocker int
+	// window says that the time before moment was skewed, and afresh that a
+	// witness at moment need not begin there. resumed says that of one which is still going on.
+	window, afresh, resumed bool
+	allowance               allowance
+
+	// These skylines sum up the members' events from moment on: what is in
+	// doubt, how far clocks are ahead and behind, and how far from its label an
+	// opening may have happened.
+	doubts, ahead, behind, slack skyline
+	// midAhead and midBehind are for the middles of coarse ranges, which count
+	// against ahead and behind but not against each other.
+	midAhead, midBehind skyline
+	// astray and coarse are 1 while some member's clock is astray, or vague.
+	astray, coarse skyline
+	messages       []string
+	sieve          sieve
+	// reported and measuring say that some member has only that kind of bounds.
+	reported, measuring bool
+}
+
+func (w *wide) tracks() []*track.Track {
+	tracks := make([]*track.Track, len(w.members))
+	for i := range w.members {
+		tracks[i] = w.members[i].track
+	}
+	return tracks
+}
+
+func (w *wide) needs(n *needs) {
+	idle := slices.ContainsFunc(w.members, func(m member) bool { return unseen(m.track) })
+	for i := range w.members {
+		m := &w.members[i]
+		if n.position(m.track, max(m.absorbed, 1)-1, 0); w.begun {
+			// The search may go back by one reach, and look back by another.
+			n.label(m.track, w.moment-2*w.rule.reach())
+		} else if m.begun && !idle {
+			n.label(m.track, max(m.first, max(w.mute, math.MinInt64/2)-w.rule.reach()))
+		}
+	}
+}
+
+func (w *wide) backlog() (events uint64) {
+	for i := range w.members {
+		events = max(events, w.members[i].track.After(w.members[i].hint))
+	}
+	// A hint may be stale, so also require that someone is well ahead.
+	if w.begun && !slices.ContainsFunc(w.members, func(m member) bool { return m.label > w.moment+longestSpan }) {
+		return 0
+	}
+	return events
+}
+
+func (w *wide) unjudged() int64 { return w.moment }
+
+// horizons returns the label up to which every member's events are known, and
+// the label up to which time is to be covered, which is less after a clean end.
+// It also makes the predicate wait for the member that sets the first.
+func (w *wide) horizons(h *hand) (known, covered int64) {
+	known, covered = w.until, w.until
+	first, furthest := w.mute, int64(math.MinInt64)
+	for i := range w.members {
+		m := &w.members[i]
+		label := m.label
+		first, furthest = max(first, m.first), max(furthest, label)
+		switch {
+		case !m.begun && m.track.Silenced():
+			w.waits[1] = m.track
+			continue
+		case !m.begun:
+			w.waits[0] = m.track
+			return math.MinInt64, math.MinInt64
+		case m.track.Silenced():
+			m.ended, m.waived = 0, m.absorbed
+			continue
+		case m.track.Closed():
+			// It may return before the predicate's end, which must therefore stay ahead.
+			covered, label = min(covered, label), max(label, min(label+w.rule.reach(), w.until-1))
+			m.passEnd(label)
+		}
+		if label < known {
+			known, w.waits[0] = label, m.track
+		}
+	}
+	known = min(known, furthest+1)
+	if w.waits[1] != nil {
+		w.waivedTo = max(w.waivedTo, known-unseenGrace)
+		w.forget(w.waivedTo)
+		return math.MinInt64, math.MinInt64
+	}
+	if !w.begun && known < min(first, w.until) {
+		// The last to begin may yet prove to have begun on a fast clock.
+		return math.MinInt64, math.MinInt64
+	}
+	if !w.begun {
+		w.begin(first)
+		w.moment, w.afresh = first, true
+		w.skipExpired(h)
+	}
+	covered = min(covered, known, furthest)
+	for i := range w.members {
+		if m := &w.members[i]; m.track.Silenced() {
+			m.waive(h, known, covered)
+		}
+	}
+	return known, covered
+}
+
+func (w *wide) skylines() [8]*skyline {
+	return [...]*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind, &w.astray, &w.coarse}
+}
+
+func (w *wide) forget(t int64) {
+	for _, s := range w.skylines() {
+		s.forget(t)
+	}
+	w.sieve.forget(t)
+	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.moment < t })
+}
+
+func (w *wide) sifts() bool { return len(w.members) > crowd && w.rule.refute }
+
+// sifted returns the label up to which the sieve rules out witnesses from the moment on.
+// A witness's states coexisted, if at all, by its latest start, and not long before.
+func (w *wide) sifted() int64 {
+	if w.afresh || w.resumed || len(w.sieve) == 0 {
+		return w.moment
+	}
+	slack := w.slack.highest(w.moment, w.moment+2*w.rule.reach())
+	return max(w.sieve.reach(w.moment-max(slack, 0)-w.rule.labelError())-w.rule.labelError(), w.moment)
+}
+
+// wideQuantum is a wide predicate's share of a Step, though one witness may cost more.
+const wideQuantum = 16 * quantum
+
+func (w *wide) run(h *hand) bool {
+	w.comeBack(h)
+	known, covered := w.horizons(h)
+	if !w.begun {
+		return false
+	}
+	waits := w.waits
+	for w.moment < known {
+		if h.work++; h.work >= wideQuantum {
+			return true
+		}
+		// Looking far ahead for a change of doubt would be wasted on one quantum.
+		// Up to the next change of any clock it is free, even if that is decades away.
+		_, steady := w.skewedAt(w.moment)
+		doubt, end := w.doubtAt(w.moment, min(known, max(steady, w.moment+longestFold)))
+		if !w.search(h, &doubt, end, covered) {
+			return false
+		}
+		w.forget(min(w.moment, covered))
+	}
+	if w.waits = waits; min(w.moment, known) >= w.until {
+		h.turn.retires = true
+	} else if covered < known-1 || !slices.ContainsFunc(w.members, func(m member) bool { return !m.track.Closed() }) {
+		w.publish(h)
+	}
+	return false
+}
+
+// search judges the time from the moment up to end, over which doubt does not
+// change, or as much of it as the quantum allows. It reports false if the
+// predicate must wait.
+func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
+	background := &w.current
+	if doubt.status == verdict.Uncertain {
+		background, w.current = doubt, condition{}
+	}
+	slack := w.slack.highest(w.moment, end)
+	measured := slack <= w.rule.epsilon/2
+	if doubt.reason == verdict.Skew {
+		w.window, w.moment = true, end
+		w.cover(h, background, false, min(end, covered))
+		return true
+	}
+	if w.window {
+		w.window, w.afresh = false, true
+		w.clip(h)
+	}
+	for w.moment < end && h.work < wideQuantum {
+		if w.current.status != verdict.Clear {
+			w.outlast(h, end, covered, measured)
+			continue
+		}
+		if next := min(w.sifted(), end); next > w.moment {
+			w.moment = next
+			w.cover(h, background, measured, min(next, covered))
+			continue
+		}
+		if len(w.members) > crowd && (!measured || w.rule.fold) && !w.allowance.left(w.moment) {
+			w.moment, w.afresh = min(end, w.moment+w.rule.reach()), true
+			w.coverInDoubt(h, verdict.Skew, min(w.moment, covered))
+			continue
+		}
+		before := h.work
+		next, ok := w.examine(h, end, measured)
+		if !ok {
+			return false
+		}
+		if w.allowance.spent += int64(h.work - before); next == w.moment {
+			break
+		}
+		if doubt.status == verdict.Uncertain {
+			w.current = condition{}
+		}
+		w.moment, w.afresh, w.resumed = next, false, false
+		w.cover(h, background, measured, min(next, covered))
+	}
+	return true
+}
+
+// outlast covers the time for which the last witness's intervals all stay open.
+func (w *wide) outlast(h *hand, end, covered int64, measured bool) {
+	next := end
+	for i := range w.members {
+		next = w.members[i].nextOpening(h, w.moment, next, wanted{})
+	}
+	w.cover(h, &w.current, measured, min(next, covered))
+	if w.moment = next; next == end {
+		return
+	}
+	for i := range w.members {
+		if m := &w.members[i]; m.seek(h, next-1).OK() && m.opensAt(next) {
+			w.current = condition{}
+			return
+		}
+	}
+	// A chunk ended there, and no interval did.
+	w.moment++
+}
+
+// opensAt reports whether the member, sought to just before label t, opens an
+// interval at t.
+func (m *member) opensAt(t int64) bool {
+	for e := m.track.Ready(m.hint); e.OK() && e.Label() == t; e = e.Next() {
+		if e.Has(track.Opens) {
+			return true
+		}
+	}
+	return false
+}

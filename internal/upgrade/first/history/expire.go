@@ -1,0 +1,143 @@
+package history
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+)
+
+const (
+	// tailEvents is the most events of one process that expiry moves out of its way.
+	tailEvents = 2048
+	// minFramesMoved takes a few milliseconds to read.
+	minFramesMoved = 512
+)
+
+// Progress says how far Expire got.
+type Progress uint8
+
+// The kinds of progress.
+const (
+	// Done says that nothing recorded in the epoch, or before it, is in use.
+	Done Progress = iota
+	// Partial says that another call will get further.
+	Partial
+	// Blocked says that undecided history is in the way, and nothing changed.
+	Blocked
+)
+
+// Mark ends an epoch and returns its number.
+func (x *Index) Mark() uint64 {
+	x.epoch++
+	return x.epoch - 1
+}
+
+// Expiry describes one call to Expire.
+type Expiry struct {
+	// Epoch is the newest whose chunks are to go.
+	Epoch uint64
+	// Gentle also keeps, where that is cheap, a chunk that was still open after the
+	// following epoch, since a slow process's chunk may hold recent events.
+	Gentle bool
+	// Needs gives the oldest position that each process must keep, unless it is past
+	// enough. Expired is told each process's new first position.
+	Needs   func(enough func(id uint32) uint64) iter.Seq2[uint32, uint64]
+	Expired func(id uint32, first uint64)
+}
+
+// tail is the part of a process's history that is to be moved.
+type tail struct {
+	id   uint32
+	from uint64
+}
+
+// tails lists what is in the way of an expiry, unless that is worth no copying.
+// When many processes have each gone on a little since an undecided time, to move
+// them would only double the log.
+func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
+	room := tailEvents + 2*uint64(len(x.processes))
+	for id, need := range e.Needs(func(id uint32) uint64 { return x.processes[id].cut(e.Epoch) }) {
+		first, end := x.Extent(id)
+		if first == end {
+			continue
+		}
+		p := &x.processes[id]
+		need, cut := min(max(need, first), end-1), p.cut(e.Epoch)
+		switch {
+		case need < cut && (end-need > tailEvents || end-cut > room):
+			return nil, false
+		case need < cut:
+			tails, room = append(tails, tail{id, need}), room-(end-cut)
+		case e.Gentle && cut > first && cut == p.cut(e.Epoch+1) && end-cut < tailEvents:
+			tails = append(tails, tail{id, cut - 1})
+		}
+	}
+	return tails, true
+}
+
+// Expire drops the chunks that were started in an epoch or before it.
+//
+// An idle or closed process always needs its last few events. They are copied to
+// the spool, so that they do not hold everyone's history in the log. It
+// returns how many frames it moved.
+func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
+	tails, ok := x.tails(e)
+	if !ok {
+		return Blocked, 0, nil
+	}
+	for _, t := range tails {
+		// Each call asks every process for its needs, so it may read as many frames.
+		if moved >= max(minFramesMoved, len(x.processes)) {
+			return Partial, moved, nil
+		}
+		frames, err := x.move(t.id, t.from)
+		if err != nil {
+			return Partial, moved, err
+		}
+		moved += frames
+		e.Expired(t.id, x.processes[t.id].first)
+	}
+	for id := range x.processes {
+		p := &x.processes[id]
+		if cut := p.cut(e.Epoch); cut > p.first {
+			p.first, p.births = cut, slices.DeleteFunc(p.births, func(b birth) bool { return b.epoch <= e.Epoch })
+			e.Expired(uint32(id), cut)
+		}
+	}
+	return Done, moved, nil
+}
+
+// cut is the position of the first chunk started after the epoch.
+func (p *process) cut(epoch uint64) uint64 {
+	for _, b := range p.births {
+		if b.epoch > epoch {
+			return b.pos
+		}
+	}
+	return p.end
+}
+
+// move records the process afresh, in the present epoch, with copies of its
+// chunks from the one that holds a position.
+func (x *Index) move(id uint32, pos uint64) (frames int, _ error) {
+	var moved process
+	for end := x.processes[id].end; pos < end; {
+		c, err := x.Locate(id, pos).Read()
+		if err != nil {
+			return 0, err
+		}
+		frames += len(c.Frames)
+		var b entry.Builder
+		b.Start(entry.ID{})
+		for i := range c.Frames {
+			b.Frame(&c.Frames[i], x.source.Streams.Handle(c.Frames[i].Stream), nil)
+		}
+		x.startChunk(&moved, c.Pos, c.Memo)
+		ref := x.source.Spool.Append(b.Bytes())
+		moved.open, moved.end, pos = varint.AppendUints(moved.open, 0, ref.Address, ref.Size), c.End, c.End
+	}
+	x.processes[id] = moved
+	return frames, nil
+}

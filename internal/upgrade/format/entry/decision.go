@@ -1,0 +1,95 @@
+package entry
+
+import "github.com/skewmon/skewmon/internal/base/varint"
+
+// Decision is what the control shard settles about a version of the rules, once for all shards.
+type Decision struct {
+	// Request names the request that made the version, so that a repeat of it makes no other.
+	Request uint64
+	// KeepFrom is the oldest version that some shard may have yet to take.
+	KeepFrom uint64
+	// Leap counts the numbers just before its own that were left out, since a shard that had not answered may have them.
+	Leap uint64
+	// Floor is how far the shards had decided. No later version has an earlier date.
+	Floor int64
+	// Final says that the control shard has taken the version. Until then it is a proposal,
+	// which that shard may refuse for its size, or date later.
+	Final bool
+	// Pending says that its date had yet to come. Replaces says that that of the version before
+	// still had, so that the one before never applies.
+	Pending, Replaces bool
+	// Superseded says, to a shard that takes the version late, that there is a newer one already.
+	Superseded bool
+	// Skips says, to such a shard, that it cannot be given the rules of the time from SkipsFrom to this version's date.
+	Skips     bool
+	SkipsFrom int64
+	// Outlines has what is kept of those rules: a source for each version, after its length.
+	Outlines string
+}
+
+const (
+	flagFinal = 1 << iota
+	flagPending
+	flagReplaces
+	flagSuperseded
+	flagSkips
+	flagLeaps
+)
+
+// Previous returns the version that the control shard had before this one.
+func (r *Rules) Previous() uint64 { return r.Version - r.Leap - 1 }
+
+// Hold stops the judging until the given version of the rules has come, so that its date can
+// be later than all that the shard decides.
+type Hold uint64
+
+// Hold adds a hold.
+func (b *Builder) Hold(h Hold) { b.b = varint.AppendUints(append(b.b, tagHold), uint64(h)) }
+
+// Reading says that the cluster's time was Now. It applies only if the shard's rules are still at Version,
+// and the latest date that it knows to have come is still Was.
+type Reading struct {
+	Version  uint64
+	Was, Now int64
+}
+
+// Reading adds a reading.
+func (b *Builder) Reading(r Reading) {
+	b.b = varint.AppendInts(varint.AppendUints(append(b.b, tagReading), r.Version), r.Was, r.Now)
+}
+
+// Append appends the form that ReadDecision reads.
+func (d Decision) Append(b []byte) []byte {
+	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces) |
+		varint.Bit(d.Superseded, flagSuperseded) | varint.Bit(d.Skips, flagSkips) | varint.Bit(d.Leap > 0, flagLeaps)
+	b = varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
+	if d.Skips {
+		b = varint.AppendBytes(varint.AppendInts(b, d.SkipsFrom), d.Outlines)
+	}
+	if d.Leap > 0 {
+		b = varint.AppendUints(b, d.Leap)
+	}
+	return b
+}
+
+// ReadDecision reads what Decision.Append wrote.
+func ReadDecision(r *varint.Reader) Decision {
+	flags := r.Byte()
+	d := Decision{
+		Request: r.Uint(), KeepFrom: r.Uint(), Floor: r.Int(), Final: flags&flagFinal != 0, Pending: flags&flagPending != 0,
+		Replaces: flags&flagReplaces != 0, Superseded: flags&flagSuperseded != 0, Skips: flags&flagSkips != 0,
+	}
+	if d.Skips {
+		d.SkipsFrom, d.Outlines = r.Int(), r.Text()
+	}
+	if flags&flagLeaps != 0 {
+		d.Leap = r.Uint()
+	}
+	return d
+}
+
+func readDecidedRules(r *varint.Reader) *Rules {
+	decision, rules := ReadDecision(r), readDeflatedRules(r)
+	rules.Decision = decision
+	return rules
+}

@@ -1,0 +1,212 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+)
+
+// Chunk is a run of frames that starts with a key frame.
+type Chunk struct {
+	// Pos is the position of its first event, and End follows its last so far.
+	Pos, End uint64
+	Memo     []byte
+	Frames   []event.Frame
+}
+
+// Lookup is a read that has yet to be done. It shares nothing with the index, so
+// the caller may release its lock before the I/O.
+type Lookup struct {
+	source Source
+	err    error
+	// Either open is a copy of the open chunk, or path leads to a closed one.
+	start uint64
+	open  []byte
+	path  spool.Path
+	admit func(bytes int) bool
+}
+
+// ErrNoRoom says that a chunk was not read, because of its size.
+var ErrNoRoom = errors.New("there is no room for the chunk")
+
+// If returns a lookup that first asks admit whether it may read so many bytes. Nil admits all.
+func (l Lookup) If(admit func(bytes int) bool) Lookup {
+	l.admit = admit
+	return l
+}
+
+// Locate prepares to read the chunk that holds a position.
+func (x *Index) Locate(id uint32, pos uint64) Lookup {
+	first, end := x.Extent(id)
+	switch {
+	case pos >= end:
+		return Lookup{err: io.EOF}
+	case pos < first:
+		return Lookup{err: ErrExpired}
+	case pos >= x.processes[id].start:
+		return Lookup{source: x.source, start: x.processes[id].start, open: slices.Clone(x.processes[id].open)}
+	default:
+		return Lookup{source: x.source, path: x.processes[id].closed.Locate(x.source.Spool, pos)}
+	}
+}
+
+// Read returns the chunk in new memory, or io.EOF if the position is not saved.
+func (l Lookup) Read() (c Chunk, err error) {
+	c.Pos, err = l.start, l.err
+	record := l.open
+	if err == nil && record == nil {
+		c.Pos, record, err = l.path.Read()
+	}
+	if err != nil {
+		return Chunk{}, err
+	}
+	r := varint.NewReader(record)
+	c.Memo = r.Bytes()
+	places := readPlaces(&r, make([]place, 0, 2*event.KeyFrames))
+	if l.admit != nil && !l.admit(sizeOf(places)) {
+		return Chunk{}, ErrNoRoom
+	}
+	for c.Frames = make([]event.Frame, 0, len(places)); len(places) > 0 && err == nil; {
+		run := places[:together(places)]
+		if places = places[len(run):]; run[0].index == 0 {
+			err = l.source.readMoved(&c, spool.Ref{Address: uint64(run[0].offset), Size: uint64(run[0].size)})
+		} else {
+			err = l.source.readLogged(&c, run)
+		}
+	}
+	c.End = c.Pos
+	for i := range c.Frames {
+		c.End += uint64(c.Frames[i].Count)
+	}
+	return c, err
+}
+
+// place is where a frame is in an entry. With index 0, it is a record of the spool.
+type place struct {
+	index        uint64
+	offset, size int
+}
+
+func readPlaces(r *varint.Reader, places []place) []place {
+	for index := uint64(0); r.Len() > 0; {
+		step, p := r.Uint(), place{offset: int(r.Uint()), size: int(r.Uint())}
+		if step > 0 {
+			index += step - 1
+			p.index = index
+		}
+		places = append(places, p)
+	}
+	return places
+}
+
+func sizeOf(places []place) (bytes int) {
+	for _, p := range places {
+		bytes += p.size
+	}
+	return bytes
+}
+
+// together counts the first places that are worth a single read. A process that
+// is catching up has many frames side by side.
+func together(places []place) (n int) {
+	const cheapGap = 2 << 10
+	for n = 1; n < len(places) && places[0].index != 0; n++ {
+		if last, next := places[n-1], places[n]; next.index != last.index || next.offset-last.offset-last.size > cheapGap {
+			break
+		}
+	}
+	return n
+}
+
+func (s Source) readLogged(c *Chunk, run []place) error {
+	first, last := run[0], run[len(run)-1]
+	b := make([]byte, last.offset+last.size-first.offset)
+	err := s.Log.ReadAt(b, first.index, first.offset)
+	for i := 0; i < len(run) && err == nil; i++ {
+		var f entry.Frame
+		p := run[i]
+		malformed := f.Read(b[p.offset-first.offset:][:p.size], func(offset int) (t *entry.Template) {
+			t, err = s.template(p, offset)
+			return t
+		})
+		if err == nil && (malformed != nil || !s.Streams.Resolve(&f)) {
+			err = fmt.Errorf("entry %d has no frame at byte %d: %w", p.index, p.offset, vfs.ErrDamaged)
+		}
+		c.Frames = append(c.Frames, f.Frame)
+	}
+	return err
+}
+
+// templateCache spares most frames a second read: processes that fall behind do
+// so together, and their frames share entries. It holds some seconds of templates.
+type templateCache [1 << 13]atomic.Pointer[cachedTemplate]
+
+type cachedTemplate struct {
+	index  uint64
+	offset int
+	*entry.Template
+}
+
+// template returns the one at an offset before a frame, or nil.
+func (s Source) template(frame place, offset int) (*entry.Template, error) {
+	line := &s.templates[(frame.index+uint64(offset)*0x9e3779b1)%uint64(len(s.templates))]
+	if t := line.Load(); t != nil && t.index == frame.index && t.offset == offset {
+		return t.Template, nil
+	}
+	b := make([]byte, max(0, min(frame.offset-offset, entry.MaxTemplateBytes)))
+	if err := s.Log.ReadAt(b, frame.index, offset); err != nil {
+		return nil, err
+	}
+	t := entry.ReadTemplate(b)
+	line.Store(&cachedTemplate{frame.index, offset, t})
+	return t, nil
+}
+
+func (s Source) readMoved(c *Chunk, ref spool.Ref) error {
+	record, err := s.Spool.Read(ref)
+	if err != nil {
+		return err
+	}
+	var d entry.Decoder
+	if err := d.Open(record); err != nil {
+		return err
+	}
+	for {
+		f, ok := d.Next().(*entry.Frame)
+		if !ok || !s.Streams.Resolve(f) {
+			return d.Err()
+		}
+		c.Frames = append(c.Frames, f.Frame)
+	}
+}
+
+// Events passes to yield the chunk's events at positions from pos up to end.
+// Each is valid during the call.
+func (c *Chunk) Events(pos, end uint64, yield func(*event.Event) error) error {
+	var d event.Decoder
+	var ev event.Event
+	at := c.Pos
+	for i := range c.Frames {
+		for d.Open(&c.Frames[i]); at < end && d.Next(); at++ {
+			if at < pos {
+				continue
+			}
+			ev = d.Event()
+			if err := yield(&ev); err != nil {
+				return err
+			}
+		}
+		if at >= end || d.Err() != nil {
+			break
+		}
+	}
+	return d.Err()
+}

@@ -1,0 +1,77 @@
+package verdictlog
+
+import (
+	"fmt"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+const batchVersion = 1
+
+// Batch carries verdicts to a node that does not hold their shard. After a
+// version byte, each has its ordinal, its record, and its slot if that is new.
+// The zero value is empty.
+type Batch struct {
+	b, body []byte
+	slots   []*slot
+	numbers map[*verdict.Predicate]int
+	// ordinal and from are the previous verdict's, which the next is coded against.
+	ordinal uint64
+	from    int64
+}
+
+// Add appends a verdict.
+func (b *Batch) Add(ordinal uint64, v *verdict.Verdict) {
+	if b.numbers == nil {
+		b.numbers = map[*verdict.Predicate]int{}
+	}
+	number, known := b.numbers[v.Predicate]
+	if known = known && b.slots[number].cites(v.Intervals); !known {
+		number = len(b.slots)
+		b.slots, b.numbers[v.Predicate] = append(b.slots, newSlot(v)), number
+	}
+	rec := record{slot: uint64(number)}
+	rec.body, rec.head = appendBody(b.body[:0], v, b.slots[number], b.from)
+	if b.b = rec.append(varint.AppendUints(b.Bytes(), ordinal-b.ordinal)); !known {
+		b.b = b.slots[number].append(b.b)
+	}
+	b.body, b.ordinal, b.from = rec.body, ordinal, v.From
+}
+
+// Bytes returns the batch so far.
+func (b *Batch) Bytes() []byte {
+	if len(b.b) == 0 {
+		b.b = append(b.b, batchVersion)
+	}
+	return b.b
+}
+
+// ReadBatch passes a batch's verdicts to emit. Each is valid during the call.
+func ReadBatch(data []byte, emit func(ordinal uint64, v *verdict.Verdict)) error {
+	r := varint.NewReader(data)
+	if version := r.Byte(); version != batchVersion {
+		return fmt.Errorf("the verdict batch has format %d, and this program reads format %d", version, batchVersion)
+	}
+	var (
+		slots         []*slot
+		v             verdict.Verdict
+		ordinal, from = uint64(0), int64(0)
+	)
+	for r.Len() > 0 {
+		ordinal += r.Uint()
+		rec := readRecord(&r)
+		if rec.slot == uint64(len(slots)) {
+			slots = append(slots, readSlot(&r))
+		}
+		if r.Err() != nil || rec.slot >= uint64(len(slots)) {
+			return varint.ErrMalformed
+		}
+		if err := rec.decode(&v, slots[rec.slot], from); err != nil {
+			return err
+		}
+		from = v.From
+		emit(ordinal, &v)
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package verdictlog
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Count is how many verdicts of one kind a rule has ever had. Those of
+// RULE/via/C count towards RULE.
+type Count struct {
+	Rule       string
+	Status     verdict.Status
+	Proven     bool
+	Reason     verdict.Reason
+	Likelihood verdict.Likelihood
+	N          uint64
+}
+
+type tally [len(kinds)]atomic.Uint64
+
+type counters struct {
+	mu    sync.Mutex
+	rules map[string]*tally
+}
+
+func (c *counters) tally(rule string) *tally {
+	rule, _, _ = strings.Cut(rule, "/via/")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.rules[rule] == nil {
+		c.rules[rule] = new(tally)
+	}
+	return c.rules[rule]
+}
+
+func (c *counters) each(visit func(rule string, k kind, n uint64)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, rule := range slices.Sorted(maps.Keys(c.rules)) {
+		for k := range kinds {
+			if n := c.rules[rule][k].Load(); n > 0 {
+				visit(rule, kind(k), n)
+			}
+		}
+	}
+}
+
+// Counts lists the counts that are not zero, by rule. Two may differ only in N.
+// Expiry does not lower them.
+func (l *Log) Counts() (counts []Count) {
+	l.table.each(func(rule string, k kind, n uint64) {
+		counts = append(counts, Count{rule, kinds[k].status, kinds[k].proven, kinds[k].reason, kinds[k].likelihood, n})
+	})
+	return counts
+}
+
+// ResetCounts starts them again from zero.
+func (l *Log) ResetCounts() {
+	l.table.each(func(rule string, k kind, _ uint64) { l.table.rules[rule][k].Store(0) })
+}
+
+func (c *counters) append(b []byte) []byte {
+	var list []byte
+	c.each(func(rule string, k kind, n uint64) {
+		list = varint.AppendUints(varint.AppendBytes(list, rule), uint64(k), n)
+	})
+	return varint.AppendBytes(b, list)
+}
+
+func (c *counters) read(r *varint.Reader) {
+	c.mu.Lock()
+	c.rules = map[string]*tally{}
+	c.mu.Unlock()
+	for list := varint.NewReader(r.Bytes()); list.Len() > 0; {
+		c.tally(list.Text())[list.Uint()%uint64(len(kinds))].Store(list.Uint())
+	}
+}

@@ -1,0 +1,139 @@
+package verdictlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// The clear spans of a group's quiet pairs are one block, which takes a range of ordinals.
+// A reader that wants them works out each from its ordinal. The others pass over the range.
+
+// groupMark begins such a block. It is no base time, which is written in its shortest form.
+var groupMark = []byte{0x80, 0}
+
+// spansAtOnce is how many of them one Read looks at.
+const spansAtOnce = 4096
+
+// AppendGroup adds the spans of quiet pairs, and publishes them. They count as one clear verdict.
+func (l *Log) AppendGroup(g *verdict.GroupClear) {
+	l.seal()
+	count := g.Len()
+	l.body = appendGroup(varint.AppendUints(append(l.body[:0], groupMark...), count), g)
+	b := block{first: l.open.first, data: bytes.Clone(l.body)}
+	ref := l.spool.Append(b.data)
+	l.table.tally(g.Rule)[kindOf(&verdict.Verdict{})].Add(1)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.index.Add(l.spool, b.first, ref)
+	l.sum, l.tail[len(l.tail)-1] = varint.Sum(l.sum, b.data), b
+	l.head.ordinal += count
+	l.startBlock()
+	asleep := l.sleepers[:0]
+	for _, r := range l.sleepers {
+		switch {
+		case r.skipped.ordinal >= l.head.ordinal:
+		case r.wantsClear():
+			r.wakeUp()
+			continue
+		default:
+			r.skipped = l.head
+		}
+		asleep = append(asleep, r)
+	}
+	l.sleepers = asleep
+}
+
+func appendGroup(b []byte, g *verdict.GroupClear) []byte {
+	b = varint.AppendUints(varint.AppendBytes(b, g.Rule), uint64(g.Epsilon), uint64(varint.Bit(g.AllBut, 1)), uint64(g.Places))
+	for _, owned := range g.Owned {
+		b = append(b, varint.Bit(owned, 1))
+	}
+	b = varint.AppendUints(b, uint64(len(g.Members)))
+	var like verdict.Member
+	for _, m := range g.Members {
+		b = varint.AppendUints(varint.AppendBytes(b, m.Name), uint64(m.Rank), uint64(varint.Bit(m.GoesOn, 1)), uint64(m.Place), m.Reference^like.Reference)
+		b = varint.AppendInts(b, m.From-like.From, m.To-m.From, m.Since-like.Since, m.MeasuredFrom-like.MeasuredFrom, m.End-like.End, m.Settled-m.End)
+		like = m
+	}
+	b = varint.AppendUints(b, uint64(len(g.Pairs)))
+	var last [2]int32
+	for _, two := range g.Pairs {
+		b = binary.AppendVarint(binary.AppendVarint(b, int64(two[0]-last[0])), int64(two[1]-last[1]))
+		last = two
+	}
+	return b
+}
+
+func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
+	g := &verdict.GroupClear{Rule: r.Text(), Epsilon: time.Duration(r.Uint()), AllBut: r.Uint() != 0, Places: r.Count()}
+	for _, owned := range r.Take(uint64(g.Places) * uint64(g.Places)) {
+		g.Owned = append(g.Owned, owned != 0)
+	}
+	g.Members = make([]verdict.Member, r.Count())
+	var like verdict.Member
+	for i := range g.Members {
+		m := verdict.Member{Name: r.Text(), Rank: int32(r.Uint()), GoesOn: r.Uint() != 0, Place: int32(r.Uint()), Reference: r.Uint() ^ like.Reference}
+		m.From = like.From + r.Int()
+		m.To, m.Since, m.MeasuredFrom, m.End = m.From+r.Int(), like.Since+r.Int(), like.MeasuredFrom+r.Int(), like.End+r.Int()
+		m.Settled = m.End + r.Int()
+		if m.Place < 0 || int(m.Place) >= g.Places {
+			r.Fail()
+		}
+		g.Members[i], like = m, m
+	}
+	g.Pairs = make([][2]int32, r.Count())
+	var last [2]int32
+	for i := range g.Pairs {
+		last = [2]int32{last[0] + int32(r.Int()), last[1] + int32(r.Int())}
+		if g.Pairs[i] = last; min(last[0], last[1]) < 0 || int(max(last[0], last[1])) >= len(g.Members) {
+			r.Fail()
+		}
+	}
+	return g, r.Err()
+}
+
+// openGroup is the block of quiet pairs that a reader is in.
+type openGroup struct {
+	*verdict.GroupClear
+	block  block
+	wanted []int32
+}
+
+func (r *Reader) wantsClear() bool { return r.kinds&(1<<kindOf(&verdict.Verdict{})) != 0 }
+
+// scanGroup is scan for a block of quiet pairs.
+func (r *Reader) scanGroup(b block, emit func(*verdict.Verdict)) error {
+	in := varint.NewReader(b.data[len(groupMark):])
+	end := position{ordinal: b.first + in.Uint() - 1}
+	if r.passedGroup == 0 {
+		r.passedGroup = b.first
+	}
+	if !r.wantsClear() || r.skipsGroups {
+		r.at = end
+		return in.Err()
+	}
+	accepts := func(p *verdict.Predicate) bool { return r.filter == nil || r.filter.Predicate(p) }
+	if r.group == nil {
+		g, err := readGroup(&in)
+		if err != nil {
+			return err
+		}
+		r.group = &openGroup{g, b, g.Wanted(accepts)}
+	}
+	looked := 0
+	for number, v := range r.group.Spans(r.at.ordinal+1-b.first, r.group.wanted) {
+		if r.at = (position{ordinal: b.first + number}); accepts(v.Predicate) {
+			emit(v)
+		}
+		if looked++; looked == spansAtOnce && r.at != end {
+			return nil
+		}
+	}
+	r.at, r.group = end, nil
+	return nil
+}

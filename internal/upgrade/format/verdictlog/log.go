@@ -1,0 +1,226 @@
+// Package verdictlog stores a shard's verdicts, and serves them by ordinal.
+//
+// Ordinals count from 1. Verdicts are packed into blocks, of which the newest
+// stay in memory and are shared by all readers. A reader is only a position, so
+// one that falls behind costs nothing until it reads again, from disk.
+//
+// The bytes are a pure function of the verdicts and of the calls to Mark and
+// Expire, so they are the same on every replica.
+package verdictlog
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
+)
+
+const (
+	blockBytes = 64 << 10
+	// tailBlocks is how many full blocks stay in memory: a second of heavy load.
+	tailBlocks = 32
+	tailBytes  = 2 * tailBlocks * blockBytes
+)
+
+// The errors of Reader.Read.
+var (
+	ErrExpired = spool.ErrExpired
+	ErrClosed  = spool.ErrClosed
+)
+
+// block is a base time, followed by records.
+type block struct {
+	// first is the ordinal of the first record.
+	first uint64
+	data  []byte
+	// labels describe the records from ordinal labelled on, so that a reader can
+	// pass over them unread. A block that was read from disk has none.
+	labels   []label
+	labelled uint64
+}
+
+// position lies just after one verdict.
+type position struct {
+	ordinal uint64
+	// offset is where the next record starts, if it is in the block that starts
+	// at ordinal block. That only saves a search.
+	block  uint64
+	offset int
+}
+
+// Log has one writer, which calls all the methods but Bounds, Digest, Counts and
+// NewReader. It outlives Close and Open, and so do its readers. The zero value
+// is closed.
+type Log struct {
+	// Recycles lets new slots take the numbers of expired ones, so that the table follows
+	// the kept verdicts. It changes the bytes, and is off only to replay the first release's log.
+	Recycles bool
+
+	// Only the writer uses these.
+	table table
+	open  block
+	base  int64
+	body  []byte
+	// fresh describes the verdicts that are not yet published.
+	fresh []label
+
+	mu    sync.Mutex
+	spool *spool.Spool // nil while closed
+	index spool.Index
+	// tail ends with the published part of the open block.
+	tail     []block
+	slots    []*slot
+	head     position
+	expired  uint64
+	sum      uint32
+	sleepers []*Reader
+	// opens counts the calls of Open, and expiries those of Expire.
+	opens, expiries uint64
+}
+
+// label is all of a verdict that a filter sees.
+type label struct {
+	slot uint32
+	kind kind
+	// end is the offset in the block at which the verdict's record ends.
+	end uint32
+}
+
+// Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The
+// log needs two spools to itself.
+func (l *Log) Open(blocks, predicates *spool.Spool, r *varint.Reader) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	last := r.Uint()
+	l.expired, l.sum, l.index = r.Uint(), uint32(r.Uint()), spool.ReadIndex(r)
+	l.open = block{first: last + 1 - r.Uint(), data: slices.Clone(r.Bytes()), labelled: last + 1}
+	l.base, _ = binary.Varint(l.open.data)
+	l.table.recycles = l.Recycles
+	if err := l.table.read(predicates, r, last); err != nil {
+		return err
+	}
+	l.spool, l.tail, l.slots, l.fresh = blocks, []block{l.open}, l.table.slots, nil
+	l.head = position{last, l.open.first, len(l.open.data)}
+	l.opens++
+	l.wakeAll()
+	return nil
+}
+
+// Checkpoint publishes, and appends the state that is not in the spool.
+func (l *Log) Checkpoint(b []byte) []byte {
+	l.Publish()
+	last := l.head.ordinal
+	b = l.index.Append(varint.AppendUints(b, last, l.expired, uint64(l.sum)))
+	b = varint.AppendBytes(varint.AppendUints(b, last+1-l.open.first), l.open.data)
+	return l.table.append(b, last)
+}
+
+// Close makes reads fail until the next Open.
+func (l *Log) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spool = nil
+	l.wakeAll()
+}
+
+// Append adds a verdict. Readers see it after the next Publish at the latest.
+func (l *Log) Append(v *verdict.Verdict) {
+	if len(l.open.data) == 0 {
+		l.base, l.open.data = v.From, binary.AppendVarint(make([]byte, 0, blockBytes+blockBytes/64), v.From)
+	}
+	number := l.table.use(v, l.head.ordinal+uint64(len(l.fresh))+1)
+	rec := record{slot: uint64(number)}
+	rec.body, rec.head = appendBody(l.body[:0], v, l.table.slots[number], l.base)
+	l.body, l.open.data = rec.body, rec.append(l.open.data)
+	l.fresh = append(l.fresh, label{uint32(number), rec.kind(), uint32(len(l.open.data))})
+	if len(l.open.data) >= blockBytes {
+		l.seal()
+	}
+}
+
+// Publish shows readers what was appended, and wakes those who want any of it.
+func (l *Log) Publish() {
+	if len(l.fresh) == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := l.head
+	l.head = position{before.ordinal + uint64(len(l.fresh)), l.open.first, len(l.open.data)}
+	l.sum = varint.Sum(l.sum, l.open.data[before.offset:])
+	l.open.labels = append(l.open.labels, l.fresh...)
+	l.tail[len(l.tail)-1], l.slots = l.open, l.table.slots
+	var kinds kindSet
+	for _, v := range l.fresh {
+		kinds |= 1 << v.kind
+	}
+	l.sleepers = slices.DeleteFunc(l.sleepers, func(r *Reader) bool { return r.offer(before.ordinal, l.fresh, kinds) })
+	l.fresh = l.fresh[:0]
+}
+
+// seal moves the open block to the spool.
+func (l *Log) seal() {
+	if l.Publish(); len(l.open.data) == 0 {
+		return
+	}
+	ref := l.spool.Append(l.open.data)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.index.Add(l.spool, l.open.first, ref)
+	l.startBlock()
+}
+
+// startBlock needs the lock.
+func (l *Log) startBlock() {
+	l.open = block{first: l.head.ordinal + 1, labelled: l.head.ordinal + 1, labels: make([]label, 0, len(l.open.labels)*9/8)}
+	l.head.block, l.head.offset = l.open.first, 0
+	// A group's block may be of any size.
+	first := len(l.tail)
+	for size := 0; first > 0 && size < tailBytes && len(l.tail)-first < tailBlocks; size += len(l.tail[first].data) {
+		first--
+	}
+	l.tail = append(slices.Delete(l.tail, 0, first), l.open)
+}
+
+// Mark moves all verdicts so far to the spool, so that they can expire together,
+// and returns the last one's ordinal.
+func (l *Log) Mark() uint64 {
+	l.seal()
+	return l.head.ordinal
+}
+
+// Expire forgets the verdicts up to an ordinal that Mark gave.
+func (l *Log) Expire(ordinal uint64) {
+	l.Publish()
+	l.table.expire(ordinal)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.expired, l.slots = ordinal, l.table.slots
+	l.expiries++
+}
+
+// Bounds returns the ordinals of the newest expired verdict and of the newest
+// published one. Either is 0 if there is none.
+func (l *Log) Bounds() (expired, last uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.expired, l.head.ordinal
+}
+
+// Digest returns a checksum of all verdicts up to the newest, expired ones too.
+// Replicas that are at the same ordinal have the same sum.
+func (l *Log) Digest() (last uint64, sum uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.head.ordinal, l.sum
+}
+
+func (l *Log) wakeAll() {
+	for _, r := range l.sleepers {
+		r.wakeUp()
+	}
+	l.sleepers = nil
+}

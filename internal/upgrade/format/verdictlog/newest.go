@@ -1,0 +1,78 @@
+package verdictlog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// A search backwards reads stretches of the log forwards, each longer than the last.
+const shortestStretch, longestStretch = 1 << 8, 1 << 16
+
+// Found is a verdict without its intervals.
+type Found struct {
+	Ordinal uint64
+	Verdict verdict.Verdict
+}
+
+// LastUse returns the ordinal of the newest verdict, of any kind, whose predicate
+// the filter accepts. It must not run at the same time as the writer.
+func (l *Log) LastUse(filter Filter) (ordinal uint64) {
+	for number, s := range l.table.slots {
+		if s != nil && l.table.lastUsed[number] > ordinal && filter.Predicate(s.predicate) {
+			ordinal = l.table.lastUsed[number]
+		}
+	}
+	return ordinal
+}
+
+// Newest returns up to limit of the verdicts that the filter accepts, newest first,
+// from those after one ordinal and up to another. When ctx ends it returns what it
+// has, and says that the search was cut short. It leaves out the spans of quiet pairs.
+func (l *Log) Newest(ctx context.Context, filter Filter, after, upTo uint64, limit int) (found []Found, cut bool, err error) {
+	for stretch := uint64(shortestStretch); len(found) < limit; stretch = min(2*stretch, longestStretch) {
+		expired, _ := l.Bounds()
+		floor := max(after, expired)
+		if upTo <= floor {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return found, true, nil
+		default:
+		}
+		from := upTo - min(stretch, upTo-floor)
+		some, from, err := l.lastOf(filter, from, upTo, limit-len(found))
+		if errors.Is(err, ErrExpired) {
+			continue
+		} else if err != nil {
+			return nil, false, err
+		}
+		slices.Reverse(some)
+		found, upTo = append(found, some...), from
+	}
+	return found, false, nil
+}
+
+// lastOf reads one stretch, and keeps its last verdicts. The stretch reaches back to
+// ordinal from, which is further than asked if it began among quiet pairs.
+func (l *Log) lastOf(filter Filter, after, upTo uint64, limit int) (found []Found, from uint64, err error) {
+	r := l.NewReader(after, filter, nil)
+	r.skipsGroups = true
+	defer r.Close()
+	keep := func(v *verdict.Verdict) {
+		if r.After() <= upTo {
+			found = append(found[max(len(found)+1-limit, 0):], Found{r.After(), *v})
+			found[len(found)-1].Verdict.Intervals = nil
+		}
+	}
+	for more := true; more && err == nil && r.After() < upTo; {
+		more, err = r.Read(keep)
+	}
+	if r.passedGroup != 0 {
+		after = min(after, r.passedGroup-1)
+	}
+	return found, after, err
+}

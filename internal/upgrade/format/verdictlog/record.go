@@ -1,0 +1,164 @@
+package verdictlog
+
+import (
+	"encoding/binary"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// kind indexes kinds: it is a status, with its certainty and estimate, or its reason.
+type kind uint8
+
+var kinds = [...]struct {
+	status verdict.Status
+	proven bool
+	reason verdict.Reason
+	// likelihood is what follows from the rest, and from the sign of the estimate if there is one.
+	likelihood verdict.Likelihood
+}{
+	{status: verdict.Clear},
+	{status: verdict.Violated},
+	{status: verdict.Violated, proven: true, likelihood: verdict.Likely},
+	{status: verdict.Uncertain},
+	{status: verdict.Uncertain, reason: verdict.Skew},
+	{status: verdict.Uncertain, reason: verdict.Gap},
+	{status: verdict.Uncertain, reason: verdict.Error},
+	{status: verdict.Uncertain, reason: verdict.Relay},
+	firstEstimated: {status: verdict.Violated, likelihood: verdict.Unlikely},
+	{status: verdict.Violated, likelihood: verdict.Likely},
+	{status: verdict.Violated, proven: true, likelihood: verdict.Likely},
+}
+
+// The kinds from firstEstimated on have an estimate.
+const firstEstimated = 8
+
+// kindSet has a bit for each kind.
+type kindSet uint16
+
+func kindOf(v *verdict.Verdict) kind {
+	switch {
+	case v.Status == verdict.Clear:
+		return 0
+	case v.Status == verdict.Uncertain:
+		return 3 + kind(v.Reason)
+	case v.Estimated:
+		return firstEstimated + kind(varint.Bit(v.Likelihood() == verdict.Likely, 1)+varint.Bit(v.Proven, 1))
+	}
+	return 1 + kind(varint.Bit(v.Proven, 1))
+}
+
+// A record is a head byte, the slot's number, and a body with its length, so
+// that a filter can skip it unread. It rests on no other record. The body holds
+// From against a base time, the parts that the head names, and then intervals
+// up to its end.
+const (
+	headKind     = 7
+	headMeasured = 1 << 3
+	// headFolded belongs to violations. On a span it says that the predicate ended.
+	headFolded  = 1 << 4
+	headTo      = 1 << 5
+	headMessage = 1 << 6
+	// headEstimated adds firstEstimated to the kind.
+	headEstimated = 1 << 7
+)
+
+// These share a varint with the length of an interval's values.
+const (
+	intervalOpen = 1 << iota
+	intervalShape
+	intervalBits = iota
+)
+
+type record struct {
+	head byte
+	slot uint64
+	body []byte
+}
+
+// kind may be past the end of kinds, if the record is malformed.
+func (rec record) kind() kind {
+	return kind(rec.head&headKind | varint.Bit(rec.head&headEstimated != 0, firstEstimated))
+}
+
+// appendBody returns the record's head too.
+func appendBody(b []byte, v *verdict.Verdict, s *slot, base int64) ([]byte, byte) {
+	b = binary.AppendVarint(b, v.From-base)
+	if v.To != 0 {
+		b = binary.AppendVarint(b, v.To-v.From)
+	}
+	if v.Message != "" {
+		b = varint.AppendBytes(b, v.Message)
+	}
+	k := kindOf(v)
+	if k >= firstEstimated {
+		b = binary.AppendVarint(b, v.Overlap)
+	}
+	for i := range v.Intervals {
+		in := &v.Intervals[i]
+		flags := varint.Bit(in.Open, intervalOpen) | varint.Bit(in.State.Shape != s.parties[i].shape, intervalShape)
+		b = varint.AppendUints(b, uint64(len(in.State.Values))<<intervalBits|uint64(flags), in.Seq)
+		b = binary.AppendVarint(append(b, in.State.Values...), in.Start-v.From)
+		if !in.Open {
+			b = binary.AppendVarint(b, in.End-in.Start)
+		}
+		if flags&intervalShape != 0 {
+			b = varint.AppendBytes(b, in.State.Shape)
+		}
+	}
+	return b, byte(k&headKind) | varint.Bit(k >= firstEstimated, headEstimated) |
+		varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
+		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "", headMessage)
+}
+
+func (rec record) append(b []byte) []byte {
+	return varint.AppendBytes(binary.AppendUvarint(append(b, rec.head), rec.slot), rec.body)
+}
+
+func readRecord(r *varint.Reader) record { return record{r.Byte(), r.Uint(), r.Bytes()} }
+
+// decode fills v, reusing its intervals. The states share the record's memory.
+func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
+	if int(rec.kind()) >= len(kinds) {
+		return varint.ErrMalformed
+	}
+	r, k := varint.NewReader(rec.body), kinds[rec.kind()]
+	*v = verdict.Verdict{
+		Predicate: s.predicate, Status: k.status, Proven: k.proven, Reason: k.reason, From: base + r.Int(),
+		Measured: rec.head&headMeasured != 0, Intervals: v.Intervals[:0],
+	}
+	if rec.head&headFolded != 0 {
+		v.Folded, v.Ended = k.status == verdict.Violated, k.status != verdict.Violated
+	}
+	if rec.head&headTo != 0 {
+		v.To = v.From + r.Int()
+	}
+	if rec.head&headMessage != 0 {
+		v.Message = r.Text()
+	}
+	if rec.head&headEstimated != 0 {
+		v.Estimated, v.Overlap = true, r.Int()
+	}
+	for i := 0; r.Len() > 0; i++ {
+		if i >= len(s.parties) || i >= len(v.Processes) {
+			return varint.ErrMalformed
+		}
+		flags := r.Uint()
+		in := verdict.Interval{
+			Stream: event.Stream{Process: v.Processes[i], Incarnation: s.parties[i].incarnation},
+			Seq:    r.Uint(),
+			State:  event.State{Shape: s.parties[i].shape, Values: r.Take(flags >> intervalBits)},
+			Start:  v.From + r.Int(),
+			Open:   flags&intervalOpen != 0,
+		}
+		if !in.Open {
+			in.End = in.Start + r.Int()
+		}
+		if flags&intervalShape != 0 {
+			in.State.Shape = r.Text()
+		}
+		v.Intervals = append(v.Intervals, in)
+	}
+	return r.Err()
+}

@@ -1,0 +1,200 @@
+package verdictlog
+
+import (
+	"slices"
+	"time"
+	"unique"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
+)
+
+// slot holds what many verdicts repeat: a predicate, and the incarnation and the
+// state's shape for each cited interval. It never changes.
+type slot struct {
+	predicate *verdict.Predicate
+	parties   []party
+}
+
+type party struct {
+	incarnation uint64
+	shape       string
+}
+
+func newSlot(v *verdict.Verdict) *slot {
+	s := &slot{v.Predicate, make([]party, len(v.Intervals))}
+	for i, in := range v.Intervals {
+		s.parties[i] = party{in.Incarnation, in.State.Shape}
+	}
+	return s
+}
+
+// cites reports whether the slot suits these intervals. A shape may change with
+// every state, so another shape is spelt out in the record and makes no new slot.
+func (s *slot) cites(intervals []verdict.Interval) bool {
+	if len(intervals) > len(s.parties) {
+		return false
+	}
+	for i := range intervals {
+		if intervals[i].Incarnation != s.parties[i].incarnation {
+			return false
+		}
+	}
+	return true
+}
+
+func samePredicate(a, b *verdict.Predicate) bool {
+	return a == b || a.ID == b.ID && a.Rule == b.Rule && a.Epsilon == b.Epsilon && slices.Equal(a.Processes, b.Processes)
+}
+
+func (s *slot) append(b []byte) []byte {
+	p := s.predicate
+	b = varint.AppendUints(varint.AppendBytes(b, p.Rule), uint64(p.ID), uint64(p.Epsilon), uint64(len(p.Processes)))
+	for _, name := range p.Processes {
+		b = varint.AppendBytes(b, name)
+	}
+	b = varint.AppendUints(b, uint64(len(s.parties)))
+	for _, party := range s.parties {
+		b = varint.AppendBytes(varint.AppendUints(b, party.incarnation), party.shape)
+	}
+	return b
+}
+
+func readSlot(r *varint.Reader) *slot {
+	shared := func() string { return unique.Make(r.Text()).Value() }
+	p := &verdict.Predicate{Rule: shared(), ID: uint32(r.Uint()), Epsilon: time.Duration(r.Uint())}
+	p.Processes = make([]string, r.Count())
+	for i := range p.Processes {
+		p.Processes[i] = shared()
+	}
+	s := &slot{p, make([]party, r.Count())}
+	for i := range s.parties {
+		s.parties[i] = party{r.Uint(), shared()}
+	}
+	return s
+}
+
+// table numbers the slots of a log. Only expiry frees a number, and makes a new slice
+// of slots. So a reader may keep the slice that it got with a block.
+type table struct {
+	// slots has nil for those that no kept verdict uses.
+	slots []*slot
+	// lastUsed is the ordinal of each slot's newest verdict.
+	lastUsed []uint64
+	// free lists the numbers of the nil slots in rising order, if the table recycles them.
+	free     []int
+	recycles bool
+	// current is by predicate ID.
+	current map[uint32]*usage
+	// stored holds the number and form of every slot.
+	stored  *spool.Blob
+	encoded []byte
+	counters
+}
+
+// usage is a predicate's newest slot.
+type usage struct {
+	// predicate is the detector's own pointer, which is quick to compare.
+	predicate *verdict.Predicate
+	counts    *tally
+	number    int
+}
+
+// use finds or makes the slot for a verdict, and counts the verdict.
+func (t *table) use(v *verdict.Verdict, ordinal uint64) (number int) {
+	u := t.current[v.ID]
+	if u == nil || !samePredicate(u.predicate, v.Predicate) ||
+		len(v.Intervals) > 0 && !t.slots[u.number].cites(v.Intervals) {
+		t.add(t.takeNumber(), newSlot(v))
+		u = t.current[v.ID]
+	}
+	if t.lastUsed[u.number] = ordinal; u.predicate != v.Predicate {
+		u.predicate = v.Predicate
+	}
+	u.counts[kindOf(v)].Add(1)
+	return u.number
+}
+
+func (t *table) takeNumber() (number int) {
+	if len(t.free) > 0 {
+		number, t.free = t.free[0], t.free[1:]
+		return number
+	}
+	t.slots, t.lastUsed = append(t.slots, nil), append(t.lastUsed, 0)
+	return len(t.slots) - 1
+}
+
+// findFree cuts the nil slots off the end, and lists the others.
+func (t *table) findFree() {
+	if !t.recycles {
+		return
+	}
+	n := len(t.slots)
+	for n > 0 && t.slots[n-1] == nil {
+		n--
+	}
+	t.slots, t.lastUsed, t.free = append([]*slot(nil), t.slots[:n]...), append([]uint64(nil), t.lastUsed[:n]...), nil
+	for number, s := range t.slots {
+		if s == nil {
+			t.free = append(t.free, number)
+		}
+	}
+}
+
+func (t *table) add(number int, s *slot) {
+	t.encoded = s.append(varint.AppendUints(t.encoded[:0], uint64(number)))
+	t.stored.Add(t.encoded)
+	t.set(number, s)
+}
+
+func (t *table) set(number int, s *slot) {
+	t.slots[number], t.current[s.predicate.ID] = s, &usage{s.predicate, t.tally(s.predicate.Rule), number}
+}
+
+// expire drops the slots that only verdicts up to that ordinal use.
+func (t *table) expire(ordinal uint64) {
+	old, dead := t.slots, false
+	for number, s := range old {
+		dead = dead || s != nil && t.lastUsed[number] <= ordinal
+	}
+	if !dead {
+		return
+	}
+	t.slots, t.current = make([]*slot, len(old)), map[uint32]*usage{}
+	t.stored.Reset()
+	for number, s := range old {
+		if s != nil && t.lastUsed[number] > ordinal {
+			t.add(number, s)
+		}
+	}
+	t.findFree()
+}
+
+func (t *table) append(b []byte, last uint64) []byte {
+	b = varint.AppendUints(b, uint64(len(t.slots)))
+	for _, ordinal := range t.lastUsed {
+		b = varint.AppendUints(b, last-ordinal)
+	}
+	return t.stored.Checkpoint(t.counters.append(b))
+}
+
+func (t *table) read(s *spool.Spool, r *varint.Reader, last uint64) (err error) {
+	n := r.Count()
+	t.slots, t.lastUsed, t.current = make([]*slot, n), make([]uint64, n), map[uint32]*usage{}
+	for i := range n {
+		t.lastUsed[i] = last - r.Uint()
+	}
+	t.counters.read(r)
+	var stored []byte
+	t.stored, stored, err = spool.OpenBlob(s, r)
+	for slots := varint.NewReader(stored); slots.Len() > 0; {
+		number, s := slots.Uint(), readSlot(&slots)
+		if number >= uint64(n) || slots.Err() != nil {
+			return varint.ErrMalformed
+		}
+		t.set(int(number), s)
+	}
+	t.findFree()
+	return err
+}

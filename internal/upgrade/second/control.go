@@ -1,0 +1,83 @@
+package second
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+)
+
+// Rules is the version in force. Its From is the time from which it does apply.
+type Rules struct {
+	entry.Rules
+	// Set is nil until the shard is given its first rules.
+	Set *rules.Set
+}
+
+// control holds the rules and the small replicated store. It has its own lock,
+// so that reading it never waits for the detector.
+type control struct {
+	mu     sync.RWMutex
+	rules  Rules
+	values map[string]versioned
+}
+
+type versioned struct {
+	value   []byte
+	version uint64
+}
+
+// Rules returns the rules in force. The caller must not change them.
+func (m *Machine) Rules() Rules {
+	m.control.mu.RLock()
+	defer m.control.mu.RUnlock()
+	return m.control.rules
+}
+
+// Get reads the replicated store. The version counts the successful writes to
+// the key. The caller must not change the value.
+func (m *Machine) Get(key string) (value []byte, version uint64) {
+	m.control.mu.RLock()
+	defer m.control.mu.RUnlock()
+	v := m.control.values[key]
+	return v.value, v.version
+}
+
+func (c *control) setRules(r Rules) {
+	r.Source, r.Placement = slices.Clone(r.Source), slices.Clone(r.Placement)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rules = r
+}
+
+func (c *control) put(p *entry.Put) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.values[p.Key].version != p.IfVersion {
+		return false
+	}
+	c.values[p.Key] = versioned{slices.Clone(p.Value), p.IfVersion + 1}
+	return true
+}
+
+func (c *control) appendValues(b []byte) []byte {
+	b = varint.AppendUints(b, uint64(len(c.values)))
+	for _, key := range slices.Sorted(maps.Keys(c.values)) {
+		b = varint.AppendUints(varint.AppendBytes(varint.AppendBytes(b, key), c.values[key].value), c.values[key].version)
+	}
+	return b
+}
+
+func (c *control) readValues(r *varint.Reader) {
+	values := map[string]versioned{}
+	for range r.Count() {
+		key := r.Text()
+		values[key] = versioned{slices.Clone(r.Bytes()), r.Uint()}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.values = values
+}

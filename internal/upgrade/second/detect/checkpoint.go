@@ -1,0 +1,503 @@
+package detect
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// A checkpoint is written in checkpointVersion, and read from releasedVersion on.
+const releasedVersion, checkpointVersion = 18, 19
+
+// The kinds of slot in a checkpoint.
+const (
+	kindRetired uint8 = iota
+	kindPair
+	kindWide
+	kindVia
+	kindLate
+)
+
+// Checkpoint appends the detector's state, which holds cursors and no events.
+func (d *Detector) Checkpoint(b []byte) []byte {
+	c := serial.Writer(checkpointVersion, b)
+	d.visit(c)
+	return c.Bytes()
+}
+
+// Restore returns the detector that wrote the checkpoint. History must hold what
+// it held then, and config.Rules must be the newest rules at that time.
+func Restore(config Config, checkpoint []byte) (*Detector, error) {
+	d, c := newDetector(config), serial.Reader(releasedVersion, checkpointVersion, checkpoint)
+	d.visit(c)
+	err := c.Close()
+	if err == nil && len(d.rules) != len(config.Rules.Rules) {
+		err = errors.New("it was made under other rules")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("detector checkpoint: %w", err)
+	}
+	d.listed = listedBy(config.Rules)
+	for i, r := range d.rules {
+		r.group = config.Rules.Rules[i]
+	}
+	d.restoreJoins(config.Rules)
+	for _, t := range d.store.Tracks {
+		if t.Silenced() {
+			d.givenUp[t] = true
+		}
+		if _, waits := t.Takeover(); waits {
+			d.takeovers[t] = true
+		}
+	}
+	d.woken.Store(true)
+	for p := range d.live {
+		if d.connect(p); p.awaitsRelay() {
+			d.listRelayWait(p)
+		}
+		if p.lazy && !p.dozing {
+			d.listWaits(p)
+		}
+	}
+	if !c.Since(19) {
+		err = d.store.Guard(d.adoptReleased)
+	}
+	return d, err
+}
+
+func (d *Detector) visit(c *serial.Codec) {
+	d.store.Visit(c)
+	serial.Ints(c, &d.nextID)
+	serial.Ints(c, &d.patrolled)
+	if c.Since(19) {
+		c.Bools(&d.fed)
+		serial.Slice(c, &d.free, func(slot *int) { serial.Ints(c, slot) })
+	} else {
+		skipReleasedSchedulers(c)
+	}
+	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
+	d.visitQueries(c)
+	for _, t := range d.store.Saving() {
+		if t != nil {
+			d.watchersOf(t).visit(d, c)
+		}
+	}
+	serial.Slice(c, &d.runnable, func(word *uint64) { serial.Ints(c, word) })
+
+	all, index := d.allRules()
+	serial.Slice(c, &all, func(r **rule) { serial.Optional(c, r, func(r *rule) { r.visit(d, c) }) })
+	visitRule := func(r **rule) { serial.Ref(c, r, all, func(r *rule) int { return index[r] }) }
+	serial.Slice(c, &d.rules, visitRule)
+	if c.Since(19) {
+		serial.Slice(c, &d.closing, func(r **rule) {
+			if visitRule(r); *r == nil || (*r).join == nil {
+				c.Fail(errors.New("a rule is missing"))
+				return
+			}
+			serial.Slice(c, &(*r).group.Patterns, c.String)
+			serial.Slice(c, &(*r).group.Processes, c.String)
+		})
+		serial.Slice(c, &d.active, func(r **rule) {
+			if visitRule(r); *r != nil {
+				(*r).listed = true
+				(*r).account.visit(c)
+			}
+		})
+	}
+	serial.Slice(c, &d.tenures, func(g *pastTenure) {
+		visitRule(&g.rule)
+		g.visit(d, c)
+		serial.Ints(c, &g.group.Over)
+		serial.Slice(c, &g.group.Patterns, c.String)
+		if c.Since(19) {
+			serial.Slice(c, &g.group.Processes, c.String)
+			serial.Ints(c, &g.group.Size)
+		}
+	})
+	serial.Slice(c, &d.arrears, func(a *arrear) {
+		visitRule(&a.rule)
+		d.visitTracks(c, &a.tracks)
+		serial.Ints(c, &a.since, &a.until)
+	})
+
+	// Predicates refer to each other, so all exist before any is filled in.
+	serial.Slice(c, &d.predicates, func(p **predicate) { visitKind(c, p) })
+	for slot, p := range d.predicates {
+		if p != nil {
+			p.slot = slot
+			visitRule(&p.rule)
+			p.visit(d, c)
+		}
+	}
+	for _, r := range d.rules {
+		d.visitPredicate(c, &r.whole)
+	}
+	if c.Since(19) {
+		for i := range d.tenures {
+			d.visitPredicate(c, &d.tenures[i].whole)
+		}
+		d.endings.visit(c)
+		d.tombstones.visit(c)
+		serial.Slice(c, &d.departures, func(gone *departure) {
+			d.store.VisitTrack(c, &gone.track)
+			serial.Ints(c, &gone.until)
+			serial.Near(c, &gone.latest, gone.until)
+		})
+	}
+}
+
+// allRules numbers the rules in force, and the older versions that anything still refers to.
+func (d *Detector) allRules() (all []*rule, index map[*rule]int) {
+	index = map[*rule]int{}
+	add := func(r *rule) {
+		if _, ok := index[r]; !ok {
+			index[r], all = len(all), append(all, r)
+		}
+	}
+	for _, r := range d.rules {
+		add(r)
+	}
+	for _, r := range slices.Concat(d.active, d.closing) {
+		add(r)
+	}
+	for _, g := range d.tenures {
+		add(g.rule)
+	}
+	for _, a := range d.arrears {
+		add(a.rule)
+	}
+	return all, index
+}
+
+func (d *Detector) visitTracks(c *serial.Codec, tracks *[]*track.Track) {
+	serial.Slice(c, tracks, func(t **track.Track) { d.store.VisitTrack(c, t) })
+}
+
+func (g *tenure) visit(d *Detector, c *serial.Codec) {
+	d.visitTracks(c, &g.members)
+	serial.Ints(c, &g.since, &g.until)
+	c.Bools(&g.elsewhere, &g.vacant)
+	if c.Since(19) {
+		serial.Ints(c, &g.decided)
+	}
+}
+
+func (d *Detector) visitPredicate(c *serial.Codec, p **predicate) {
+	serial.Ref(c, p, d.predicates, func(p *predicate) int { return p.slot })
+}
+
+func visitKind(c *serial.Codec, p **predicate) {
+	kind := kindRetired
+	if *p != nil {
+		switch (*p).body.(type) {
+		case *pair:
+			kind = kindPair
+		case *wide:
+			kind = kindWide
+		case *via:
+			kind = kindVia
+		case *late:
+			kind = kindLate
+		}
+	}
+	if serial.Ints(c, &kind); !c.Reading() {
+		return
+	}
+	switch kind {
+	case kindPair:
+		b := &pair{}
+		*p, b.body = &b.predicate, b
+	case kindWide:
+		b := &wide{}
+		*p, b.body = &b.predicate, b
+	case kindVia:
+		b := &via{}
+		*p, b.body = &b.predicate, b
+	case kindLate:
+		b := &late{}
+		*p, b.body = &b.predicate, b
+	}
+}
+
+func (r *rule) visit(d *Detector, c *serial.Codec) {
+	c.String(&r.name)
+	c.String(&r.when)
+	serial.Ints(c, &r.over)
+	serial.Ints(c, &r.epsilon)
+	c.Bools(&r.refute, &r.fold)
+	r.tenure.visit(d, c)
+	r.meter.visit(c)
+	if c.Reading() && r.when != "" {
+		r.compile()
+	}
+	serial.Optional(c, &r.join, func(j *join) {
+		// The first release's joins are numbered in the order of the checkpoint.
+		if !c.Since(19) {
+			j.number = d.nextID
+			d.nextID++
+		} else {
+			serial.Ints(c, &j.number)
+		}
+		if c.Reading() {
+			*j, r.join = *newJoin(r, j.number), j
+		}
+		j.visit(d, c)
+	})
+}
+
+func (j *join) visit(d *Detector, c *serial.Codec) {
+	serial.Slice(c, &j.guests, func(g **guest) {
+		serial.Optional(c, g, func(g *guest) {
+			if c.Reading() {
+				*g = *newGuest(j.rule)
+			}
+			g.visit(d, c)
+		})
+	})
+	if c.Reading() && slices.ContainsFunc(j.guests, func(g *guest) bool { return g == nil || g.track == nil }) {
+		c.Fail(errors.New("a process is missing"))
+		return
+	}
+	if j.registry != nil {
+		j.registry.visit(d, c)
+	}
+	for i, g := range j.guests {
+		if g.index = int32(i); c.Reading() {
+			g.Name = g.track.Name
+			d.seat(g)
+		}
+	}
+	if c.Since(19) {
+		serial.Slice(c, &j.places, c.String)
+		serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten, &j.coarseTo)
+		serial.Ints(c, &j.allowance)
+		serial.Ints(c, &j.due)
+		serial.Ints(c, &j.swept)
+		j.clocks.visit(c, 0)
+		for _, list := range [...]*[]*guest{&j.irregular, &j.waiting} {
+			serial.Slice(c, list, func(g **guest) { serial.Ref(c, g, j.guests, func(g *guest) int { return int(g.index) }) })
+		}
+		if j.swept < 0 || j.swept > len(j.guests) || slices.Contains(j.waiting, nil) {
+			c.Fail(errors.New("a process is missing"))
+		}
+		j.visitEnded(c)
+	}
+}
+
+// visitEnded visits the pairs that are neither quiet nor running. Those that run introduce themselves.
+func (j *join) visitEnded(c *serial.Codec) {
+	var ended [][2]int32
+	for _, g := range j.guests {
+		for other, p := range g.pairs {
+			if p == nil && g.index < other.index {
+				ended = append(ended, [2]int32{g.index, other.index})
+			}
+		}
+	}
+	slices.SortFunc(ended, verdict.ComparePairs)
+	serial.Slice(c, &ended, func(two *[2]int32) {
+		serial.Ints(c, &two[0], &two[1])
+		switch {
+		case two[0] < 0 || two[1] <= two[0] || int(two[1]) >= len(j.guests):
+			c.Fail(errors.New("a process is missing"))
+		case c.Reading():
+			setPair(j.guests[two[0]], j.guests[two[1]], nil)
+		}
+	})
+}
+
+func (p *predicate) visit(d *Detector, c *serial.Codec) {
+	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy, &p.queued)
+	serial.Ints(c, &p.at, &p.witnesses.window, &p.witnesses.count)
+	if c.Since(19) {
+		serial.Ints(c, &p.recent, &p.recentLikely)
+	}
+	serial.Near(c, &p.from, p.at)
+	serial.Near(c, &p.lastFrom, p.at)
+	serial.Near(c, &p.mute, -1<<63)
+	serial.Near(c, &p.since, p.mute)
+	serial.Near(c, &p.until, 1<<63-1)
+	p.span.visit(c)
+	p.current.visit(c)
+	if c.Since(19) {
+		serial.Optional(c, &p.contested, func(k *contest) {
+			serial.Ints(c, &k.from, &k.to)
+			c.String(&k.process)
+		})
+	}
+	d.store.VisitTrack(c, &p.waits[0])
+	d.store.VisitTrack(c, &p.waits[1])
+	d.visitPredicate(c, &p.successor)
+	serial.Optional(c, &p.relay, func(w *relayWait) {
+		d.store.VisitTrack(c, &w.track)
+		c.String(&w.stamp.Process)
+		serial.Ints(c, &w.stamp.Incarnation, &w.stamp.Seq)
+		serial.Ints(c, &w.deadline)
+	})
+	p.body.visit(d, c)
+	var suffix string
+	if !c.Reading() {
+		suffix = p.name.Rule[len(p.rule.name):]
+	}
+	c.String(&suffix)
+	if c.Reading() {
+		if p.rule == nil || slices.Contains(p.body.tracks(), nil) {
+			c.Fail(errors.New("a predicate is incomplete"))
+			return
+		}
+		p.name = &verdict.Predicate{Rule: p.rule.name + suffix, Processes: names(p.body.tracks()), Epsilon: time.Duration(p.rule.epsilon)}
+	}
+	// Readers of published verdicts share the name, so it is not written to.
+	id := p.name.ID
+	if serial.Ints(c, &id); c.Reading() {
+		p.name.ID = id
+	}
+	p.visitFold(c, &p.fold)
+	if c.Since(19) {
+		serial.Optional(c, &p.held, func(k *held) { k.visit(p, c) })
+	}
+}
+
+func (p *predicate) visitFold(c *serial.Codec, fold **verdict.Verdict) {
+	serial.Optional(c, fold, func(v *verdict.Verdict) {
+		v.Predicate, v.Status, v.Folded = p.name, verdict.Violated, true
+		serial.Ints(c, &v.From, &v.To)
+		c.Bools(&v.Proven, &v.Measured, &v.Estimated)
+		if v.Estimated {
+			serial.Ints(c, &v.Overlap)
+		}
+		serial.Slice(c, &v.Intervals, func(i *verdict.Interval) { visitInterval(c, i) })
+	})
+}
+
+func visitInterval(c *serial.Codec, i *verdict.Interval) {
+	values := string(i.State.Values)
+	c.String(&i.Process)
+	c.String(&i.State.Shape)
+	c.String(&values)
+	c.Bools(&i.Open)
+	serial.Ints(c, &i.Incarnation, &i.Seq)
+	serial.Ints(c, &i.Start, &i.End)
+	i.State.Values = []byte(values)
+}
+
+func (w *watchers) visit(d *Detector, c *serial.Codec) {
+	w.found.visit(c)
+	if c.Since(19) {
+		serial.Ints(c, &w.contestedUntil, &w.waited)
+		w.presence.visit(d, c)
+	}
+}
+
+// An answer may be older than a new search would give, so it decides what expires.
+func (a *answer) visit(c *serial.Codec) {
+	serial.Ints(c, &a.to.position, &a.position)
+	serial.Ints(c, &a.to.reach, &a.to.label)
+}
+
+func (k *condition) visit(c *serial.Codec) {
+	serial.Ints(c, &k.status)
+	if k.status != verdict.Clear {
+		serial.Ints(c, &k.reason)
+		c.Bools(&k.proven, &k.estimated)
+		if k.estimated {
+			serial.Ints(c, &k.overlap)
+		}
+		c.String(&k.message)
+	}
+}
+
+func (p *pair) visit(d *Detector, c *serial.Codec) {
+	for s := range p.track {
+		d.store.VisitTrack(c, &p.track[s])
+	}
+	if c.Since(19) {
+		c.Bools(&p.optional[0], &p.optional[1])
+	}
+	p.sweep.visit(c)
+	serial.Optional(c, &p.chains, func(known *chains) { known.visit(c) })
+	serial.Optional(c, &p.ahead, func(a *lookahead) { a.visit(c) })
+	if !c.Since(19) {
+		p.adoptListing(c)
+		return
+	}
+	serial.Optional(c, &p.inquiries, func(x *[2]inquiry) {
+		x[0].visit(c)
+		x[1].visit(c)
+	})
+	if c.Bools(&p.known); p.known {
+		serial.Near(c, &p.alerted, -1<<63)
+	}
+}
+
+func (s *sweep) visit(c *serial.Codec) {
+	serial.Ints(c, &s.next[0], &s.next[1], &s.floor[0], &s.floor[1], &s.partner)
+	c.Bools(&s.window)
+	serial.Ints(c, &s.last)
+	serial.Ints(c, &s.task, &s.redo)
+	s.hearsay.visit(c)
+}
+
+func (w *wide) visit(d *Detector, c *serial.Codec) {
+	visitMember := func(m **member) {
+		if c.Reading() {
+			*m = &member{wide: w, stint: unending}
+		}
+		(*m).visit(d, c)
+	}
+	serial.Slice(c, &w.members, visitMember)
+	if c.Since(19) {
+		serial.Optional(c, &w.roster, func(r *roster) {
+			serial.Slice(c, &r.waiting, visitMember)
+			serial.Ints(c, &r.size)
+			serial.Ints(c, &r.began)
+		})
+		serial.Ints(c, &w.allowance)
+	}
+	w.sieve.visit(c)
+	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
+	serial.Ints(c, &w.moment, &w.waivedTo)
+	if c.Since(19) {
+		serial.Slice(c, &w.deadEnds, func(mark *uint64) { serial.Ints(c, mark) })
+	} else {
+		serial.Ints(c, new(int64), new(int64))
+	}
+	serial.Ints(c, &w.blocker)
+	serial.Slice(c, &w.sightings, func(s *sighting) {
+		serial.Ints(c, &s.moment)
+		serial.Ints(c, &s.mark)
+	})
+	serial.Slice(c, &w.messages, c.String)
+	for _, s := range w.skylines() {
+		if c.Since(19) || s != &w.leading && s != &w.trailing {
+			s.visit(c)
+		}
+	}
+	w.references.visit(c)
+}
+
+func (m *member) visit(d *Detector, c *serial.Codec) {
+	d.store.VisitTrack(c, &m.track)
+	c.Bools(&m.begun, &m.lapse.ongoing, &m.optional)
+	serial.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.oldFloor, &m.lapse.ref, &m.ended, &m.waived)
+	serial.Ints(c, &m.label, &m.began, &m.sought, &m.lapse.since.at, &m.lapse.since.label)
+	if m.optional {
+		m.stint.visit(c)
+	}
+	m.ear.visit(c)
+}
+
+func (v *via) visit(d *Detector, c *serial.Codec) {
+	if !c.Since(19) {
+		serial.Ints(c, new(uint32))
+		c.String(new(string))
+	}
+	serial.Ints(c, &v.proofDeadline)
+	d.visitTracks(c, &v.of)
+	serial.Slice(c, &v.queue, func(item *postponed) { item.visit(c) })
+}

@@ -1,0 +1,212 @@
+package detect
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// plan begins a change of rules.
+func (d *Detector) plan(set *rules.Set, from int64) installation {
+	in := installation{Detector: d, from: from, old: map[identity]*predicate{}, kept: map[*rule]bool{}}
+	for j := range d.joins {
+		in.kept[j.rule] = d.outlasts(j, set, from)
+	}
+	edges := 0
+	for i := range set.Rules {
+		if set.Rules[i].Over == rules.Neighbours {
+			edges += len(set.Edges)
+		}
+	}
+	in.wideNet = edges > mostEdges || edges > dozeAbove && dense(set.Edges)
+	return in
+}
+
+// A join saves memory and idle time, but costs more for each event than a few pairs do. So a
+// sparse topology has one only if its pairs would take over about 100 MB.
+const mostEdges = 200_000
+
+// dense reports whether the processes have more neighbours, on average, than those of a group that needs no join.
+func dense(edges [][2]string) bool {
+	names := map[string]bool{}
+	for _, e := range edges {
+		names[e[0]], names[e[1]] = true, true
+	}
+	return 2*len(edges) > fewGuests*len(names)
+}
+
+// joinEdges gives a rule over neighbours a join, if it needs one. It reports whether
+// its pairs begin quiet, which those of a fresh version do.
+func (in *installation) joinEdges(r *rule, edges [][2]string, fresh bool) bool {
+	if r.join == nil && !in.wideNet {
+		return false
+	}
+	in.prepare(r)
+	in.connectEdges(r.join, edges)
+	return fresh && in.startQuiet(r)
+}
+
+// joinGroup does the same for a rule over pairs.
+func (in *installation) joinGroup(r *rule, everyone []*track.Track, fresh bool) bool {
+	if r.join == nil && len(r.members) <= fewGuests && len(r.group.Patterns) == 0 {
+		return false
+	}
+	in.prepare(r)
+	for _, t := range everyone {
+		in.guestOf(r, t)
+	}
+	r.join.departed = in.from
+	return fresh && len(r.members) > fewGuests && in.startQuiet(r)
+}
+
+func (in *installation) prepare(r *rule) {
+	r.rank()
+	if r.join == nil {
+		r.join = newJoin(r, in.nextID)
+		in.nextID++
+		// A group that has grown may have pairs from before.
+		for p := range in.live {
+			if body, two := p.body.(*pair); two && p.rule == r && p.parked {
+				in.introduce(body)
+			} else if p.rule == r && !p.parked {
+				in.list(p)
+			}
+		}
+	}
+	r.join.changed = in.from
+	for _, g := range r.join.guests {
+		g.Rank = r.ranks[g.Name]
+	}
+}
+
+func (r *rule) rank() {
+	r.ranks = map[string]int32{}
+	for i, name := range r.group.Processes {
+		r.ranks[name] = int32(i + 1)
+	}
+}
+
+// inOrder names a pair of the group.
+func (r *rule) inOrder(a, b string) []string {
+	if r.join != nil && (&verdict.Member{Name: b, Rank: r.ranks[b]}).Precedes(&verdict.Member{Name: a, Rank: r.ranks[a]}) {
+		a, b = b, a
+	}
+	return []string{a, b}
+}
+
+// startQuiet lets a fresh version's pairs begin quiet, except those that follow a predicate.
+func (in *installation) startQuiet(r *rule) bool {
+	j := r.join
+	if j.graph != nil && slices.ContainsFunc(in.closing, func(old *rule) bool { return old.name == r.name }) {
+		return false
+	}
+	for _, g := range j.guests {
+		if j.paired(g) {
+			g.startQuiet(in.from, 0)
+		}
+	}
+	j.irregular = slices.DeleteFunc(j.irregular, func(g *guest) bool { return !g.loose })
+	for _, g := range j.guests {
+		g.irregular = g.irregular && g.loose
+	}
+	for _, p := range slices.Collect(in.live) {
+		if tracks := p.body.tracks(); p.name.Rule == r.name && len(tracks) == 2 && !p.open() && in.old[p.identity()] == p {
+			if a, b := in.watchersOf(tracks[0]).guestIn(r), in.watchersOf(tracks[1]).guestIn(r); a != nil && b != nil && j.adjacent(a, b) {
+				in.claim(r, j.name(a, b))
+			}
+		}
+	}
+	for _, g := range j.guests {
+		if g.absorb(in.Detector); g.track.Silenced() {
+			in.loosen(g)
+		}
+	}
+	return true
+}
+
+// joinsQuietly lets the pairs of a pattern's new member begin quiet, and reports whether it could.
+func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
+	j, w := r.join, a.watchersOf(a.track)
+	raised := func(each reader) bool {
+		older := w.guestIn(each.rule)
+		return each.rule.name == r.name && (older == nil || older.loose || each.rule == r)
+	}
+	if !a.joinOf(r, g) || len(g.members) <= fewGuests || len(a.gaps) > 0 || a.since < max(a.judged, j.forgotten) || slices.ContainsFunc(w.readers, raised) {
+		return false
+	}
+	if n := len(a.earlier); n > 0 && (a.earlier[n-1].silent || a.since < a.earlier[n-1].until+r.reach()) {
+		return false
+	}
+	own, from := a.guestOf(r, a.track), g.since
+	if a.first > 0 {
+		from = max(from, a.since)
+	}
+	if !j.paired(own) {
+		return true
+	}
+	own.startQuiet(from, a.first)
+	last := j.departed
+	if j.until != forever {
+		// One that began after the end has no guest here.
+		last = forever
+	}
+	for _, t := range a.departedBetween(g, a.since-r.reach(), last) {
+		a.guestOf(r, t)
+	}
+	for _, other := range j.irregular {
+		if other == own || !other.loose && other.regularFrom() < a.since-r.reach() {
+			continue
+		}
+		if other.Rank > 0 || a.watchersOf(other.track).until >= a.since-r.reach() && g.matches(other.track) {
+			a.pairWith(r, g, other.track)
+		}
+	}
+	for _, p := range a.running(a.track) {
+		// What is raised in an older version must be in this one.
+		if body, two := p.body.(*pair); two && p.rule != r && p.rule.name == r.name {
+			if other := a.watchersOf(body.track[1-slices.Index(body.track[:], a.track)]).guestIn(r); other != nil && quiet(own, other) {
+				a.pairWith(r, g, other.track)
+			}
+		}
+	}
+	return true
+}
+
+// joinOf reports whether a group is the one whose quiet pairs its rule's join holds.
+func (d *Detector) joinOf(r *rule, g *tenure) bool {
+	return r.join != nil && (g == &r.tenure || g.since == r.since && slices.Contains(d.closing, r))
+}
+
+// loosenNamed comes before the new process gets predicates under a name. Any that it has must run in turn with those.
+func (a *admission) loosenNamed(name string) {
+	for _, g := range a.watchersOf(a.track).guests {
+		if g.rule.name == name && !g.loose {
+			a.loosen(g)
+			a.heads = nil
+		}
+	}
+}
+
+// restoreJoins works out what a checkpoint leaves out.
+func (d *Detector) restoreJoins(set *rules.Set) {
+	d.edges = set.Edges
+	all, _ := d.allRules()
+	for _, r := range all {
+		if r.join == nil {
+			continue
+		}
+		if r.join.graph != nil && slices.Contains(d.rules, r) {
+			d.connectEdges(r.join, set.Edges)
+		}
+		if slices.Contains(d.rules, r) || slices.Contains(d.closing, r) {
+			r.rank()
+		}
+		d.findOwned(r.join)
+		if r.join.departed = math.MinInt64; len(d.departures) > 0 {
+			r.join.departed = d.departures[len(d.departures)-1].latest
+		}
+	}
+}

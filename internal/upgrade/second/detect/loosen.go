@@ -1,0 +1,100 @@
+package detect
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// A guest of a large group has so many pairs that to raise them at once would delay all else, and
+// a delay puts more clocks in doubt. So it is pending at first, and its rule's account pays for the work.
+
+// raiseWork is what raising a pair counts for.
+const raiseWork = 40
+
+// doubt says that the guest's pairs must read the events around a label themselves.
+func (g *guest) doubt(label int64) {
+	if g.unsure = max(g.unsure, label+g.rule.reach()); !g.loose && !g.pending {
+		g.pending, g.rule.join.waiting = true, append(g.rule.join.waiting, g)
+	}
+}
+
+// loosensNow reports whether a pending guest need not wait for its rule's credit.
+func (d *Detector) loosensNow(j *join) bool { return j.graph != nil || d.store.Finished() }
+
+// loosenWaiting spends up to half of each rule's credit on its pending guests. The rest is for running their pairs.
+func (d *Detector) loosenWaiting() {
+	for j := range d.joins {
+		r := j.rule
+		for keep := max(r.credit/2, 0); j.loosening() && r.credit > keep; {
+			if g := j.waiting[0]; j.full() {
+				r.credit -= d.relieve(j)
+			} else if !g.pending || j.swept == len(j.guests) {
+				if j.waiting, j.swept = j.waiting[1:], 0; g.pending {
+					d.loosen(g)
+				}
+			} else if other := j.guests[j.swept]; other != g && j.owns(g, other) && quiet(g, other) {
+				d.raise(g, other, math.MinInt64)
+				j.swept, r.credit = j.swept+1, r.credit-raiseWork
+			} else {
+				j.swept, r.credit = j.swept+1, r.credit-1
+			}
+		}
+	}
+}
+
+// loosening reports whether any guest waits only for credit.
+func (j *join) loosening() bool {
+	return j.holdsBack() && j.graph == nil && (!j.full() || j.relieves())
+}
+
+// holdsBack reports whether any guest may be pending. The join may be nil.
+func (j *join) holdsBack() bool { return j != nil && len(j.waiting) > 0 }
+
+// tidyWaiting follows a change of the list of guests.
+func (j *join) tidyWaiting() {
+	j.waiting, j.swept = slices.DeleteFunc(j.waiting, func(g *guest) bool { return !g.pending }), 0
+	if j.full() {
+		j.orderForRelief()
+	}
+}
+
+// maySeal reports whether a round that has raised so many pairs may give up on another guest, which loosens it at once.
+func (j *join) maySeal(raised int) bool {
+	const mostEach = 1 << 13
+	n := len(j.guests)
+	return j.graph != nil || !j.full() && (raised < mostEach || n*(n-1)/2 <= rules.MaxRaisedPairs)
+}
+
+// loosen raises all of a guest's pairs.
+func (d *Detector) loosen(g *guest) {
+	if g.loose {
+		return
+	}
+	all := d.versions(g)
+	for _, g := range all {
+		g.rule.join.partners(g, func(other *guest) {
+			if quiet(g, other) {
+				d.raise(g, other, math.MinInt64)
+			}
+		})
+	}
+	for _, g := range all {
+		g.abandon()
+	}
+}
+
+// abandon makes a guest loose that has no quiet pairs to raise.
+func (g *guest) abandon() {
+	g.loose, g.pending, g.unsure = true, false, max(g.unsure, g.label)
+	g.rule.join.noteIrregular(g)
+}
+
+// loosenProcess comes before anything that must find all of a process's pairs.
+func (d *Detector) loosenProcess(t *track.Track) {
+	for _, g := range d.watchersOf(t).guests {
+		d.loosen(g)
+	}
+}

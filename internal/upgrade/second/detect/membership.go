@@ -1,0 +1,299 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// A process that only a pattern names is a member of the group from its first event until it
+// leaves, and again if it returns. One that the rule lists by name is always waited for.
+
+const forever = math.MaxInt64
+
+// stint is one time for which a process was a member.
+type stint struct {
+	// It has the events from position first up to stop, and lasts from label since up to until.
+	first, stop  uint64
+	since, until int64
+	// silent says that it ended because the process was given up on, and not by its last event.
+	silent bool
+}
+
+var unending = stint{stop: math.MaxUint64, until: forever}
+
+func (s *stint) left() bool { return s.until != forever }
+
+// presence is a process's latest stint, and what is left of those before.
+type presence struct {
+	stint
+	earlier []stint
+	gaps    []gap
+}
+
+// gap says that a pair with a partner called the process's silence a gap, up to a label.
+// What the process later says of that time is judged late, and not by a new pair.
+type gap struct {
+	partner *track.Track
+	rule    string
+	until   int64
+}
+
+// departure is a process that left at label until. latest is the greatest until so far.
+type departure struct {
+	track         *track.Track
+	until, latest int64
+}
+
+// mostDepartures bounds the list in which a late member finds those that it overlapped.
+const mostDepartures = 1 << 18
+
+// noteMembership lets a process join or leave with a frame that was just saved.
+func (d *Detector) noteMembership(o *track.Offer) {
+	t, is := o.Track, &d.watchersOf(o.Track).presence
+	if o.Pos == 0 || is.left() {
+		since := t.At(o.Pos).Label()
+		if o.Pos > 0 {
+			d.loosenProcess(t)
+		}
+		if is.silent {
+			d.shortenSilence(t, since)
+		}
+		if o.Pos > 0 {
+			is.earlier = append(slices.DeleteFunc(is.earlier, func(s stint) bool { return s.stop < t.Oldest() }), is.stint)
+		}
+		is.stint = unending
+		is.first, is.since = o.Pos, since
+		d.admit(t)
+		is = &d.watchersOf(t).presence
+		is.gaps = slices.DeleteFunc(is.gaps, func(g gap) bool { return g.until <= since })
+	}
+	if o.Last {
+		end := o.Pos + uint64(o.Frame.Count)
+		d.leave(t, end, t.At(end-1).Label()+1, false)
+	}
+}
+
+// shortenSilence ends a silent stint where the process proves to have returned, if that is earlier.
+func (d *Detector) shortenSilence(t *track.Track, label int64) {
+	w := d.watchersOf(t)
+	w.until = min(w.until, label)
+	for _, m := range w.members {
+		if m.optional {
+			m.until = min(m.until, label)
+		}
+	}
+}
+
+// leaveSilent takes a process that is given up on out of its groups. It stays a member, of
+// unknown state, for as long as it was waited for.
+func (d *Detector) leaveSilent(t *track.Track) {
+	if absent(t) || d.watchersOf(t).left() {
+		return
+	}
+	until := t.At(t.After(0)-1).Label() + 1 + int64(min(t.Silence(), d.maxSilence))
+	d.front = max(d.front, until)
+	d.leave(t, t.After(0), until, true)
+	for _, p := range d.running(t) {
+		if body, two := p.body.(*pair); two && body.optional[slices.Index(body.track[:], t)] {
+			d.endVersions(p, until)
+		}
+	}
+}
+
+// endVersions makes a predicate and its successors stop at a label.
+func (d *Detector) endVersions(p *predicate, until int64) {
+	if next := p.successor; next != nil {
+		d.endVersions(next, until)
+		if next.since >= until && next.successor == nil && !next.hasDecided() {
+			p.successor = nil
+			d.retire(next)
+		}
+	}
+	// It may have called more time a gap already, during an earlier silence.
+	d.end(p, max(until, p.decidedTo()))
+}
+
+// silentFrom returns the label at which a group's member left for silence, or forever.
+func (d *Detector) silentFrom(g *tenure, t *track.Track) int64 {
+	if is := d.watchersOf(t).stint; is.silent && g.matches(t) {
+		return is.until
+	}
+	return forever
+}
+
+// leave ends a process's presence before the event at position end, and at a label.
+func (d *Detector) leave(t *track.Track, end uint64, until int64, silent bool) {
+	w := d.watchersOf(t)
+	w.stop, w.until, w.silent, w.waited = end, until, silent, t.Silence()
+	d.store.Rest(t)
+	latest := until
+	if n := len(d.departures); n > 0 {
+		latest = max(latest, d.departures[n-1].latest)
+	}
+	d.departures = newest(append(d.departures, departure{t, until, latest}), mostDepartures)
+	for r, g := range d.openTenures {
+		switch i, last := slices.Index(g.members, t), len(g.members)-1; {
+		case i < 0 || !g.matches(t):
+		case r.over == rules.All:
+			g.members = slices.Delete(g.members, i, i+1)
+		default:
+			// Pairs have no order, and there may be very many to move up.
+			g.members[i], g.members = g.members[last], g.members[:last]
+		}
+	}
+	for _, m := range w.members {
+		if m.optional && !m.left() {
+			m.stop, m.until, m.silent = end, until, silent
+			d.schedule(&m.wide.predicate)
+		}
+	}
+}
+
+// departedSince lists, oldest first, the processes of a group that left at a label or later.
+func (d *Detector) departedSince(g *tenure, label int64) []*track.Track {
+	return d.departedBetween(g, label, forever)
+}
+
+// departedBetween is departedSince, up to and including a second label.
+func (d *Detector) departedBetween(g *tenure, label, last int64) (tracks []*track.Track) {
+	for _, gone := range slices.Backward(d.departures) {
+		if gone.latest < label {
+			break
+		}
+		if gone.until >= label && gone.until <= last && gone.until == d.watchersOf(gone.track).until && g.matches(gone.track) {
+			tracks = append(tracks, gone.track)
+		}
+	}
+	tracks = withoutRepeats(tracks)
+	slices.Reverse(tracks)
+	return tracks
+}
+
+// Members lists the processes that have saved events and have not left.
+func (d *Detector) Members() (names []string) {
+	for _, t := range d.store.Saving() {
+		if !d.watchersOf(t).left() {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
+// gone reports whether side s has left the pair's group by its last event.
+func (p *pair) gone(all []watchers, s int) bool {
+	is := &all[p.track[s].Index].stint
+	return p.optional[s] && is.left() && !is.silent
+}
+
+// waived reports whether side s was given up on while it was a member, so that its state is unknown.
+func (p *pair) waived(all []watchers, s int) bool { return p.track[s].Silenced() && !p.gone(all, s) }
+
+// leavesGap reports whether a return of side s may bring events from this pair's time, which are
+// then judged late. A member that only a pattern names gets a new pair for what was not decided.
+func (p *pair) leavesGap(all []watchers, s int) bool {
+	return p.waived(all, s) && (p.advanced || !p.optional[s])
+}
+
+// away reports whether the next cell lies between a side's leaving and its return.
+func (p *pair) away(h *hand) bool {
+	for s, t := range p.track {
+		if p.optional[s] && slices.ContainsFunc(h.watchers[t.Index].earlier, func(e stint) bool { return e.stop == p.next[s] && !e.silent }) {
+			return true
+		}
+	}
+	return false
+}
+
+// over reports whether a side has left, and nothing that is yet to come could overlap it.
+// Neither side can go on.
+func (p *pair) over(h *hand, c *cursor) bool {
+	for s := range p.track {
+		other := 1 - s
+		if !c.next[s].OK() && p.gone(h.watchers, s) && (c.next[other].OK() || p.gone(h.watchers, other) || p.track[other].Silenced()) {
+			p.until = min(p.until, max(p.decidedTo(), p.since))
+			return true
+		}
+	}
+	return false
+}
+
+// noteGaps remembers the silences that a pair ends with.
+func (d *Detector) noteGaps(p *pair) {
+	for s, t := range p.track {
+		if w := d.watchersOf(t); p.optional[s] && p.leavesGap(d.watchers, s) {
+			w.gaps = append(w.gaps, gap{p.track[1-s], p.rule.name, max(p.until, p.at)})
+		}
+	}
+}
+
+// Retire gives up on a process at once, which takes it out of the groups that patterns name.
+func (d *Detector) Retire(process string) { d.GiveUp(process, 0) }
+
+// Contest says that an older incarnation of a process lives on beside the newest. What it does
+// is unknown, so nothing is clear for the given time from the process's newest event,
+// nor up to any event that it saves within that time.
+func (d *Detector) Contest(process string, lasting time.Duration) {
+	t := d.store.Lookup(process)
+	if t == nil || absent(t) {
+		return
+	}
+	d.watchersOf(t).contestedUntil = d.store.Now() + lasting
+	_ = d.store.Guard(func() {
+		newest := t.At(t.After(0) - 1).Label()
+		if first, waits := t.Takeover(); waits {
+			d.contest(t, t.At(max(first, t.Oldest())).Label(), newest+int64(lasting))
+			d.endTakeover(t)
+		} else {
+			d.contest(t, newest, newest+int64(lasting))
+		}
+	})
+}
+
+// prolongContest covers a frame that is saved while the name is contested. A backlog
+// may span any time, in which nobody could have heard the older incarnation.
+func (d *Detector) prolongContest(o *track.Offer) {
+	if t := o.Track; d.watchersOf(t).contestedUntil > d.store.Now() {
+		d.contest(t, t.At(max(o.Pos, t.Oldest()+1)-1).Label(), t.At(t.After(0)-1).Label())
+	}
+}
+
+func (d *Detector) contest(t *track.Track, from, to int64) {
+	d.loosenProcess(t)
+	for _, p := range d.running(t) {
+		for ; p != nil; p = p.successor {
+			p.contest(t.Name, from, to)
+		}
+	}
+}
+
+// Contested lists the names that two live processes hold.
+func (d *Detector) Contested() (names []string) {
+	for _, t := range d.store.Saving() {
+		if d.watchersOf(t).contestedUntil > d.store.Now() {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
+func (s *stint) visit(c *serial.Codec) {
+	serial.Ints(c, &s.first, &s.stop)
+	serial.Ints(c, &s.since)
+	serial.Near(c, &s.until, forever)
+	c.Bools(&s.silent)
+}
+
+func (p *presence) visit(d *Detector, c *serial.Codec) {
+	p.stint.visit(c)
+	serial.Slice(c, &p.earlier, func(s *stint) { s.visit(c) })
+	serial.Slice(c, &p.gaps, func(g *gap) {
+		d.store.VisitTrack(c, &g.partner)
+		c.String(&g.rule)
+		serial.Ints(c, &g.until)
+	})
+}

@@ -1,0 +1,211 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// An `all` rule over a pattern is one search, whose members change as it goes. Each
+// set of members is a predicate of its own to those who read the verdicts.
+
+// roster is what such a search knows beyond its present members.
+type roster struct {
+	// waiting lists the members that join later.
+	waiting []*member
+	// size is the rule's, or 0.
+	size int
+	// began is the label from which the members have been the same.
+	began int64
+}
+
+// memberPatience is how long verdicts wait for a member that has yet to report.
+const memberPatience = relayPatience
+
+// everyone yields the members, and those that will be.
+func (w *wide) everyone(yield func(*member) bool) {
+	for _, m := range w.members {
+		if !yield(m) {
+			return
+		}
+	}
+	for i := 0; w.roster != nil && i < len(w.roster.waiting); i++ {
+		if !yield(w.roster.waiting[i]) {
+			return
+		}
+	}
+}
+
+// complete reports whether the members are known to be the whole group.
+func (w *wide) complete(h *hand) bool {
+	return w.roster == nil || h.finished || w.roster.size > 0 && len(w.members) >= w.roster.size
+}
+
+// awaitsUnknown reports whether verdicts must wait for a member that has yet to report.
+func (w *wide) awaitsUnknown(h *hand) bool {
+	if w.complete(h) {
+		return false
+	}
+	present := 0
+	for m := range w.everyone {
+		if !m.left() {
+			present++
+		}
+	}
+	return len(w.members) > 0 && (w.roster.size == 0 || present < w.roster.size)
+}
+
+// nextChange returns the label at which the members next change, or the search ends.
+func (w *wide) nextChange() int64 {
+	change := w.until
+	if w.roster != nil {
+		for _, m := range w.members {
+			change = min(change, m.until)
+		}
+		for _, m := range w.roster.waiting {
+			change = min(change, m.since)
+		}
+	}
+	return change
+}
+
+// settledTo returns the label up to which a member's events are so old that any other
+// member's should have come too.
+func (h *hand) settledTo(t *track.Track) int64 {
+	if h.unfinished {
+		return math.MinInt64
+	}
+	settled := uint64(sort.Search(int(t.After(0)), func(pos int) bool { return t.SavedAt(uint64(pos)) > max(h.now-memberPatience, 0) }))
+	switch {
+	case settled == t.After(0):
+		return forever
+	case settled <= t.Oldest():
+		return math.MinInt64
+	}
+	return t.At(settled - 1).Label()
+}
+
+// gather makes a search that has not begun start with the earliest members that it knows.
+// It reports whether they have changed.
+func (w *wide) gather() (changed bool) {
+	start := int64(math.MinInt64)
+	for _, m := range w.members {
+		if !m.optional && !m.begun {
+			return false
+		} else if !m.optional {
+			start = max(start, m.began)
+		}
+	}
+	if !slices.ContainsFunc(w.members, func(m *member) bool { return !m.optional }) {
+		start = forever
+		for m := range w.everyone {
+			start = min(start, m.since)
+		}
+	}
+	w.moment = max(start, w.mute)
+	if len(w.members) == 0 {
+		w.moment = min(w.moment, w.until-1)
+		return true
+	}
+	return slices.ContainsFunc(w.members, func(m *member) bool { return m.optional && m.since > w.moment }) || w.nextChange() <= min(w.moment, w.until-1)
+}
+
+// part publishes the end of the present set of members. A crowd that starts together would
+// leave a verdict for each size, so a short time in which nothing happened is left out.
+func (w *wide) part(h *hand) {
+	idle := len(w.members) > crowd && w.from == w.roster.began && w.at-w.from < longestSpan && w.span.status == verdict.Clear && w.fold == nil
+	if w.advanced && !idle {
+		w.end(h)
+	}
+	w.from, h.turn.regroups = w.at, true
+}
+
+// regroup gives the search the members of its moment.
+func (d *Detector) regroup(w *wide) {
+	all := slices.Collect(w.everyone)
+	w.members, w.roster.waiting = nil, nil
+	for _, m := range all {
+		switch {
+		case m.until <= max(w.moment, m.since):
+			d.unseat(m)
+		case m.optional && m.since > w.moment:
+			w.roster.waiting = append(w.roster.waiting, m)
+		default:
+			w.members = append(w.members, m)
+		}
+	}
+	if w.begun {
+		d.retiredAt, w.mute = max(d.retiredAt, w.at), w.at
+	}
+	w.name = d.newName(w.rule, w.name.Rule, names(w.tracks()))
+	w.lastFrom, w.advanced = math.MinInt64, false
+	w.roster.began, w.blocker, w.afresh, w.current, w.deadEnds = w.at, 0, true, condition{}, nil
+	if len(w.members) == 0 {
+		w.begun = false
+	}
+	if len(w.members) == 0 && !slices.ContainsFunc(w.roster.waiting, func(m *member) bool { return m.since < w.until }) {
+		d.retire(&w.predicate)
+	} else {
+		d.schedule(&w.predicate)
+	}
+}
+
+// createOpen starts the search of a group that has patterns, from a label on.
+func (d *Detector) createOpen(r *rule, g *tenure, from int64) *predicate {
+	w := d.createWide(r, g.group.Processes, from)
+	w.roster = &roster{size: g.group.Size}
+	for _, t := range slices.Concat(g.members[len(g.group.Processes):], d.departedSince(g, from)) {
+		is := d.watchersOf(t).presence
+		for _, s := range slices.Concat(is.earlier, []stint{is.stint}) {
+			if s.until > from {
+				d.enrol(w, t, s)
+			}
+		}
+	}
+	return &w.predicate
+}
+
+// disband notes that a group's search has ended.
+func (d *Detector) disband(w *wide) {
+	for m := range w.everyone {
+		d.unseat(m)
+	}
+	vacate := func(g *tenure) {
+		if g.whole == &w.predicate {
+			g.whole, g.decided = nil, max(w.mute, w.decidedTo())
+		}
+	}
+	vacate(&w.rule.tenure)
+	for i := range d.tenures {
+		vacate(&d.tenures[i].tenure)
+	}
+}
+
+// enrol makes a process join a search for a stint.
+func (d *Detector) enrol(w *wide, t *track.Track, s stint) {
+	m := d.newMember(w, t, s)
+	m.optional, w.roster.waiting = true, append(w.roster.waiting, m)
+	d.schedule(&w.predicate)
+}
+
+// newMember begins to absorb events at the search's next turn.
+func (d *Detector) newMember(w *wide, t *track.Track, s stint) *member {
+	m := &member{wide: w, track: t, stint: s, absorbed: min(max(t.Seek(0, w.mute), s.first), s.stop), hint: s.first, floor: s.first}
+	d.seatMember(m)
+	return m
+}
+
+func (d *Detector) seatMember(m *member) {
+	w := d.watchersOf(m.track)
+	w.members = append(w.members, m)
+	d.watch(&m.wide.predicate, m.track)
+}
+
+func (d *Detector) unseat(m *member) {
+	w := d.watchersOf(m.track)
+	w.members = slices.DeleteFunc(w.members, func(each *member) bool { return each == m })
+	d.unwatch(&m.wide.predicate, m.track)
+}

@@ -1,0 +1,289 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// A process's first events may be saved after its rules have changed. What was in
+// force at their time is kept for it, up to these numbers. The oldest goes first.
+const (
+	mostTenures = 256
+	mostArrears = 1 << 18
+)
+
+// tenure is a rule's group, and the time for which it applies.
+type tenure struct {
+	// group says which processes belong. members lists those that it names, and then
+	// those of its patterns that are present.
+	group        rules.Rule
+	members      []*track.Track
+	since, until int64
+	// whole is the predicate of an `all` rule over a pattern, while it has members. The
+	// ones before it have decided the time up to label decided.
+	whole   *predicate
+	decided int64
+	// elsewhere says that it is an `all` rule's, and another detector judges it.
+	elsewhere bool
+	// vacant says that it is a part of another, which that one's search passed over for want of members.
+	vacant bool
+}
+
+// matches reports whether only a pattern names the process.
+func (g *tenure) matches(t *track.Track) bool {
+	return len(g.group.Patterns) > 0 && g.group.Includes(t.Name) && !slices.Contains(g.group.Processes, t.Name)
+}
+
+// optional says which of two members only a pattern names.
+func (g *tenure) optional(pair [2]*track.Track) (optional [2]bool) {
+	for s, t := range pair {
+		optional[s] = len(g.group.Patterns) > 0 && !slices.Contains(g.group.Processes, t.Name)
+	}
+	return optional
+}
+
+// pastTenure is one that has been given an end, and whose patterns may yet match a process.
+type pastTenure struct {
+	rule *rule
+	tenure
+}
+
+// openTenures yields the groups that have patterns, oldest first, with their rules.
+func (d *Detector) openTenures(yield func(*rule, *tenure) bool) {
+	for i := range d.tenures {
+		if !yield(d.tenures[i].rule, &d.tenures[i].tenure) {
+			return
+		}
+	}
+	for _, r := range d.rules {
+		if len(r.group.Patterns) > 0 && !r.elsewhere && !yield(r, &r.tenure) {
+			return
+		}
+	}
+}
+
+// arrear is a predicate that ended while one of its processes had yet to begin, or was given up on.
+type arrear struct {
+	rule         *rule
+	tracks       []*track.Track
+	since, until int64
+}
+
+func absent(t *track.Track) bool { return t.After(0) == 0 }
+
+// closeTenure keeps the rule's group for processes that prove to have belonged to it.
+func (d *Detector) closeTenure(r *rule) {
+	if len(r.group.Patterns) > 0 && !r.elsewhere {
+		d.tenures = append(d.tenures, pastTenure{r, r.tenure})
+	}
+	r.whole, r.members = nil, nil
+}
+
+// endPast lets nothing that older rules left behind reach beyond a change.
+func (d *Detector) endPast(until int64) {
+	for i := range d.tenures {
+		d.tenures[i].until = min(d.tenures[i].until, until)
+	}
+	for i := range d.arrears {
+		d.arrears[i].until = min(d.arrears[i].until, until)
+	}
+	d.tenures = newest(slices.DeleteFunc(d.tenures, func(g pastTenure) bool { return g.until <= g.since }), mostTenures)
+	d.arrears = slices.DeleteFunc(d.arrears, func(a arrear) bool { return a.until <= a.since })
+}
+
+func newest[T any](list []T, most int) []T { return list[max(len(list)-most, 0):] }
+
+func (d *Detector) owe(a arrear) {
+	if a.since < a.until && a.until != forever {
+		d.arrears, d.owedUntil = newest(append(d.arrears, a), mostArrears), max(d.owedUntil, a.until)
+	}
+}
+
+// admission starts the predicates of a process that has begun or returned.
+type admission struct {
+	*Detector
+	track *track.Track
+	presence
+	// judged is how far a forgotten process of the same name may have had verdicts.
+	judged int64
+	// heads holds the earliest live version of each predicate over it.
+	heads    map[identity]*predicate
+	gapsWith map[*track.Track][]gap
+}
+
+// admit starts a process's predicates under all the rules that were in force since it began.
+func (d *Detector) admit(t *track.Track) {
+	a := admission{Detector: d, track: t, presence: d.watchersOf(t).presence, gapsWith: map[*track.Track][]gap{}}
+	for _, each := range a.gaps {
+		a.gapsWith[each.partner] = append(a.gapsWith[each.partner], each)
+	}
+	if a.first == 0 {
+		a.judged = d.judgedUntil(t.Name)
+	}
+	if a.first == 0 && a.since < d.owedUntil {
+		a.repay()
+	}
+	var vacancies []*predicate
+	for r, g := range d.openTenures {
+		matches := g.matches(t)
+		if matches {
+			g.members = append(g.members, t)
+		}
+		switch {
+		case a.since >= g.until:
+		case matches && g.vacant && g.whole == nil:
+			vacancies = append(vacancies, a.fill(r, g))
+		case r.over == rules.All && g.whole == nil && g.group.Includes(t.Name):
+			g.whole = a.insert(identity{rule: r.name}, max(g.since, g.decided), g.until, func(from int64) *predicate { return d.createOpen(r, g, from) })
+		case matches && r.over == rules.All:
+			d.enrol(g.whole.body.(*wide), t, a.stint)
+		case matches && a.joinsQuietly(r, g):
+		case matches:
+			if a.loosenNamed(r.name); d.joinOf(r, g) {
+				d.guestOf(r, t)
+			}
+			for _, other := range slices.Concat(g.members[:len(g.members)-1], d.departedSince(g, a.since-r.reach())) {
+				a.pairWith(r, g, other)
+			}
+		}
+	}
+	inTurn(vacancies)
+}
+
+func (a *admission) pairWith(r *rule, g *tenure, other *track.Track) {
+	processes := []string{min(a.track.Name, other.Name), max(a.track.Name, other.Name)}
+	if !a.owns(r.name, processes) {
+		return
+	}
+	from := g.since
+	if a.first > 0 {
+		from = max(from, a.since)
+	} else if a.since < a.judged {
+		from = max(from, a.judged)
+	}
+	for _, gap := range a.gapsWith[other] {
+		if gap.rule == r.name {
+			from = max(from, gap.until)
+		}
+	}
+	a.insert(identify(r.name, processes), from, min(g.until, a.silentFrom(g, other)), func(from int64) *predicate {
+		p := a.createPair(r, g, processes, from)
+		p.resume(a.track, a.first)
+		if n := len(a.earlier); n > 0 && p.lazy && !a.earlier[n-1].silent {
+			// It may have been quiet until then, and so have left no note of its order.
+			p.startAfter(a.earlier[n-1].until - 1)
+		}
+		return &p.predicate
+	})
+}
+
+// resume makes a new pair start with a process's return at a position, if that is its time.
+// An earlier pair has judged what came before.
+func (p *pair) resume(t *track.Track, pos uint64) {
+	s := slices.Index(p.track[:], t)
+	p.floor[s] = pos
+	if pos > 0 && t.At(pos).OK() && t.At(pos).Label() == p.mute {
+		p.next[s], p.next[1-s] = pos, p.track[1-s].Seek(0, p.mute-1)
+	}
+}
+
+// repay starts the arrears that lacked only the new process.
+func (a *admission) repay() {
+	var due []arrear
+	a.arrears = slices.DeleteFunc(a.arrears, func(owed arrear) bool {
+		settled := slices.Contains(owed.tracks, a.track) && !slices.ContainsFunc(owed.tracks, absent)
+		if settled && max(owed.since, a.since) < owed.until {
+			due = append(due, owed)
+		}
+		return settled
+	})
+	for _, owed := range due {
+		processes := names(owed.tracks)
+		a.loosenNamed(owed.rule.name)
+		a.insert(identify(owed.rule.name, processes), owed.since, owed.until, func(from int64) *predicate {
+			return a.create(owed.rule, a.tenureAt(owed.rule, owed.since), processes, from)
+		})
+	}
+}
+
+// tenureAt returns the group that a rule had at a label, as far as it has patterns.
+func (d *Detector) tenureAt(of *rule, label int64) *tenure {
+	for r, g := range d.openTenures {
+		if r == of && g.since <= label && label < g.until {
+			return g
+		}
+	}
+	return &tenure{}
+}
+
+// insert creates versions of a predicate for as much of the time from since up to until
+// as the live ones leave. It returns the last.
+func (a *admission) insert(id identity, since, until int64, create func(since int64) *predicate) *predicate {
+	if a.heads == nil {
+		a.heads = map[identity]*predicate{}
+		for _, p := range a.running(a.track) {
+			a.heads[p.identity()] = p
+		}
+		for _, g := range a.openTenures {
+			if g.whole != nil && !g.whole.parked {
+				a.heads[g.whole.identity()] = g.whole
+			}
+		}
+	}
+	var before, newest *predicate
+	for after := a.heads[id]; since < until; before, after = after, after.successor {
+		if after == nil || since < after.since {
+			newest = create(since)
+			newest.until = min(newest.until, until)
+			a.link(before, newest, after)
+		}
+		if after == nil {
+			break
+		}
+		since = max(since, after.since, after.until)
+	}
+	return newest
+}
+
+// link puts a new version of a predicate between two others, either of which may be nil.
+func (a *admission) link(before, p, after *predicate) {
+	if after != nil {
+		p.successor, p.until = after, min(p.until, after.since)
+		a.endings.note(after)
+		a.endings.recall(p)
+	}
+	if before != nil {
+		before.successor, p.parked = p, true
+		return
+	}
+	if after != nil {
+		a.unlist(after)
+		after.parked = true
+	}
+	if p.until != forever {
+		// Only then can later rules add a version.
+		a.heads[p.identity()] = p
+	}
+	a.list(p)
+}
+
+// running lists the predicates over t that are not parked.
+func (d *Detector) running(t *track.Track) (list []*predicate) {
+	w := d.watchersOf(t)
+	for _, slot := range w.slots {
+		if p := d.predicates[slot]; !p.parked {
+			list = append(list, p)
+		}
+	}
+	for _, g := range w.guests {
+		for _, p := range g.pairs {
+			if p != nil {
+				list = append(list, &p.predicate)
+			}
+		}
+	}
+	slices.SortFunc(list, func(a, b *predicate) int { return a.slot - b.slot })
+	return slices.Compact(list)
+}

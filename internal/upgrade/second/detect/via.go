@@ -1,0 +1,163 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// via is the predicate RULE/via/C: the pairs that were published as uncertain
+// because C had not saved its events, to be judged again when it has.
+type via struct {
+	predicate
+	of    []*track.Track
+	queue []postponed
+	// proofDeadline ends the wait of the first in the queue for a proof.
+	proofDeadline time.Duration
+}
+
+// postponed locates the intervals of one pair.
+type postponed struct {
+	from, start       []uint64
+	label             int64
+	measured, partial bool
+	deadline          time.Duration
+}
+
+func (item *postponed) visit(c *serial.Codec) {
+	for _, positions := range []*[]uint64{&item.from, &item.start} {
+		serial.Slice(c, positions, func(pos *uint64) { serial.Ints(c, pos) })
+	}
+	c.Bools(&item.measured, &item.partial)
+	serial.Ints(c, &item.label)
+	serial.Ints(c, &item.deadline)
+}
+
+// referral asks for a pair to be judged again when a relay has saved its events.
+type referral struct {
+	rule   *rule
+	parent *verdict.Predicate
+	tracks []*track.Track
+	relay  string
+	postponed
+}
+
+func locate(f *finding, cites []cite, measured bool) postponed {
+	item := postponed{measured: measured, partial: f.partial}
+	for i := range cites {
+		item.from, item.start = append(item.from, cites[i].from.Pos()), append(item.start, cites[i].start.Pos())
+	}
+	return item
+}
+
+// postpone refers the pair that parent has just cited.
+func (h *hand) postpone(parent *predicate, relay string, item postponed) {
+	if parent.held != nil {
+		parent.putOff(act{kind: postponing, condition: condition{status: verdict.Uncertain, message: relay}, postponed: new(item)}, parent.at)
+		return
+	}
+	item.label = parent.lastFrom
+	h.turn.referrals = append(h.turn.referrals, referral{parent.rule, parent.name, parent.body.tracks(), relay, item})
+}
+
+// refer queues a pair under RULE/via/C. After a change of rules, that waits for the
+// pairs of the version before, which keeps its verdicts in order.
+func (d *Detector) refer(r referral) {
+	parent, name := r.parent, r.parent.Rule+"/via/"+r.relay
+	v := d.vias[identify(name, parent.Processes)]
+	if before := v; before == nil || before.rule != r.rule || !slices.Equal(before.name.Processes, parent.Processes) {
+		v = &via{of: r.tracks}
+		d.name(&v.predicate, v, r.rule, name, parent.Processes)
+		v.begin(math.MinInt64)
+		if before != nil {
+			before.successor, v.parked = &v.predicate, true
+		}
+		d.enlist(&v.predicate)
+	}
+	r.deadline = d.store.Now() + d.maxSilence
+	v.queue = append(v.queue, r.postponed)
+}
+
+func (v *via) tracks() []*track.Track { return v.of }
+
+func (v *via) needs(n *needs) {
+	if len(v.queue) > 0 {
+		for i, t := range v.of {
+			n.label(t, v.queue[0].label-v.rule.reach())
+			n.position(t, v.queue[0].from[i], 0)
+		}
+	}
+}
+
+func (v *via) backlog() (events uint64) {
+	for i := 0; len(v.queue) > 0 && i < len(v.of); i++ {
+		events = max(events, v.of[i].After(v.queue[0].from[i]))
+	}
+	return events
+}
+
+func (v *via) unjudged() int64 {
+	if len(v.queue) == 0 {
+		return math.MaxInt64
+	}
+	return v.queue[0].label
+}
+
+func (v *via) run(h *hand) bool {
+	for all := v.queue; len(v.queue) > 0; v.queue, v.proofDeadline = v.queue[1:], 0 {
+		item := &v.queue[0]
+		if !h.goesOn(bucketOf(all[0].label), item.label) {
+			return true
+		}
+		cites, ok := v.recall(h, item)
+		if !ok {
+			continue
+		}
+		f := h.judge(v.rule, cites)
+		f.partial = item.partial
+		if v.mustWait(h, &f, item, cites) {
+			return false
+		}
+		if c := f.condition(); c.status == verdict.Violated {
+			found := v.draft(h, &c, item.label)
+			found.Measured, found.Intervals = item.measured && !f.declared, h.intervalsOf(cites)
+			h.emit(found)
+		}
+	}
+	h.turn.retires = true
+	return false
+}
+
+func (v *via) mustWait(h *hand, f *finding, item *postponed, cites []cite) bool {
+	switch f.outcome {
+	case relayPending:
+		return h.awaitRelay(&v.predicate, f, item.deadline)
+	case proofPending:
+		if v.proofDeadline == 0 {
+			v.proofDeadline = h.now + relayPatience
+		}
+		return h.awaitRelay(&v.predicate, f, min(v.proofDeadline, item.deadline))
+	default:
+		return h.awaits(&v.predicate, f, cites)
+	}
+}
+
+// recall reads a postponed pair's intervals again, unless they have expired.
+func (v *via) recall(h *hand, item *postponed) ([]cite, bool) {
+	cites := make([]cite, len(v.of))
+	for i, t := range v.of {
+		if cites[i].from = t.At(item.from[i]); !cites[i].from.OK() {
+			return nil, false
+		}
+		cites[i].start = startOf(cites[i].from, item.start[i])
+	}
+	for i := range cites {
+		other := &cites[(i+1)%len(cites)]
+		cites[i].extend(h, v.rule.epsilon, other.start, other.from)
+	}
+	return cites, true
+}

@@ -1,0 +1,156 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// Doubts are heights in a skyline, so that the gravest one shows. An error's
+// height also gives the index of its message.
+const (
+	maxMessages = 64
+	doubtError  = 0
+	doubtGap    = maxMessages
+	doubtSkew   = maxMessages + 1
+)
+
+// noteClock records that e's clock counts from one label up to another.
+func (w *wide) noteClock(e track.At, from, to int64) {
+	clock := e.Clock()
+	high, low := clock.Extent(w.rule.epsilon)
+	w.ahead.raise(from, to, high)
+	w.behind.raise(from, to, -low)
+	if mid, ok := clock.Middle(w.rule.epsilon); ok {
+		w.midAhead.raise(from, to, mid)
+		w.midBehind.raise(from, to, -mid)
+	}
+	w.references.note(clock, from, to, w.rule.epsilon)
+	lead := clock.Lead()
+	if lead.Shown() != 0 {
+		w.leading.raise(from, to, lead.Shown())
+	}
+	w.trailing.raise(from, to, -lead.Allowed())
+	if most, limited := clock.Tolerates(w.rule.epsilon); limited {
+		w.intolerance.raise(from, to, -most)
+	}
+	// A clock that is astray and sharp already counts by its worst ends.
+	if blur := clock.Blur(w.rule.epsilon); blur > w.rule.epsilon/2 {
+		w.blur.raise(from, to, blur|grainOf(w.rule.epsilon))
+	} else if !clock.Astray {
+		w.blur.raise(from, to, min(blur|grainOf(w.rule.epsilon), w.rule.epsilon/2))
+	}
+	if _, reported := clock.Reported(); clock.Bounded() {
+		w.reported, w.measuring = w.reported || reported && !clock.Measured(), w.measuring || !reported
+	}
+}
+
+// slackOf is how far from its label an event on that clock may have happened.
+func (w *wide) slackOf(c *track.Clock) int64 {
+	if !c.Sure() || w.reported && w.measuring {
+		return w.rule.reach()
+	}
+	return min(max(c.Shift-c.Spread.Lo, c.Spread.Hi-c.Shift), w.rule.reach())
+}
+
+// noteDoubts records what is wrong with the time between two events.
+func (w *wide) noteDoubts(prev, e track.At) {
+	from, to := prev.Label(), e.Label()
+	switch {
+	case prev.Has(track.Bad) || e.Has(track.Bad|track.Stepped):
+		w.doubts.raise(from, max(to, from+1), doubtSkew)
+	case prev.Has(track.Unknown) || e.Has(track.Break):
+		w.doubts.raise(from, to, doubtGap)
+	case prev.Class(&w.rule.matcher) == wild:
+		w.doubts.raise(from, to, doubtError+w.messageIndex(prev))
+	}
+}
+
+func (w *wide) messageIndex(e track.At) int64 {
+	_, err := w.rule.matcher.One(e.State())
+	i := slices.Index(w.messages, err.Error())
+	if i < 0 {
+		if i = len(w.messages); i == maxMessages {
+			return maxMessages - 1
+		}
+		w.messages = append(w.messages, err.Error())
+	}
+	return int64(i)
+}
+
+// doubtAt returns the condition that the skylines give the moment t, and until
+// when it lasts, which is at most limit.
+func (w *wide) doubtAt(t, limit int64) (condition, int64) {
+	doubt, until := w.doubts.at(t)
+	limit = min(limit, until)
+	skewed, until := w.skewedAt(t)
+	for until < limit {
+		still, next := w.skewedAt(until)
+		if still != skewed {
+			limit = until
+		}
+		until = next
+	}
+	switch {
+	case skewed || doubt == doubtSkew:
+		return uncertain(verdict.Skew), limit
+	case doubt == doubtGap:
+		return uncertain(verdict.Gap), limit
+	case doubt >= doubtError:
+		return condition{status: verdict.Uncertain, reason: verdict.Error, message: w.messages[doubt-doubtError]}, limit
+	}
+	return condition{}, limit
+}
+
+func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
+	high, highUntil := w.ahead.at(t)
+	low, lowUntil := w.behind.at(t)
+	midHigh, midHighUntil := w.midAhead.at(t)
+	midLow, midLowUntil := w.midBehind.at(t)
+	apart := max(high+low, midHigh+low, high+midLow)
+	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
+	shown, shownUntil := w.references.skewedAt(t, w.rule.epsilon)
+	skewed, until = skewed || shown, min(until, shownUntil)
+	leading, leadingUntil := w.leading.at(t)
+	if until = min(until, leadingUntil); leading != ground {
+		trailing, trailingUntil := w.trailing.at(t)
+		skewed, until = skewed || leading+trailing > w.rule.epsilon, min(until, trailingUntil)
+	}
+	intolerance, intolerantUntil := w.intolerance.at(t)
+	if intolerance != ground {
+		blur, blurUntil := w.blur.at(t)
+		// While one is astray, ranges must rule skew out.
+		astray := -intolerance <= w.rule.epsilon/2
+		skewed, until = skewed || blur > -intolerance || astray && apart+blur > w.rule.epsilon, min(until, blurUntil)
+	}
+	return len(w.members) > 1 && skewed, min(until, intolerantUntil)
+}
+
+// clip moves the floors of the members whose clocks were bad in the window that
+// ends at the moment.
+func (w *wide) clip(h *hand) {
+	var recovered track.At
+	for i := range w.members {
+		e := w.members[i].seek(h, w.moment)
+		if e.OK() && (!recovered.OK() || e.Label() > recovered.Label() || e.Label() == recovered.Label() && e.Has(track.Stepped)) {
+			recovered = e
+		}
+	}
+	for i := range w.members {
+		if m := w.members[i]; m.seek(h, w.moment).OK() {
+			m.oldFloor, m.floor = m.floor, clip(m.seek(h, w.moment), recovered, m.floor, w.rule.epsilon)
+		}
+	}
+}
+
+// recall moves the floors past the skew windows that the search has not seen, because
+// they came before it began or before it had these members.
+func (w *wide) recall(h *hand) {
+	for i, m := range w.members {
+		beside := w.members[(i+1)%len(w.members)].seek(h, w.moment)
+		if floor := trustedFrom(m.seek(h, w.moment), beside, m.floor, w.rule.epsilon); floor != m.floor {
+			m.oldFloor, m.floor = m.floor, floor
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package detect
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/upgrade/second/track"
+)
+
+// examine looks for a witness whose latest start is the moment, and returns the
+// next moment worth a look, at most end. That is the same moment if the turn ran
+// out on the way to it. It reports false if it must wait.
+func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) {
+	t, n := w.moment, len(w.members)
+	slack := w.rule.reach()
+	if w.rule.refute {
+		slack = min(slack, w.slack.highest(t, t+slack)+w.rule.labelError())
+	}
+	if cap(h.cites) < n {
+		h.cites = make([]cite, n)
+	}
+	cites := h.cites[:n]
+	// Always asking the same few members first keeps their chunks in memory.
+	for k := -1; k < n; k++ {
+		i := k
+		if k < 0 {
+			i = w.blocker
+		}
+		m := w.members[i]
+		hint := m.hint
+		e := m.lastSatisfying(h, t, slack)
+		if m.hint-hint > longJump && h.work >= h.share {
+			return t, true
+		}
+		if !e.OK() {
+			w.blocker = i
+			return m.nextOpening(h, t+1, end, wanted{satisfying: true}), true
+		}
+		cites[i] = cite{from: e, start: startOf(e, m.floor)}
+	}
+	if !w.settle(h, cites, measured) {
+		return 0, false
+	}
+	if w.current != (condition{}) {
+		return t + 1, true
+	}
+	return w.nextCandidate(h, end), true
+}
+
+// nextCandidate returns the label, at most end, of the next opening after the moment
+// that might begin a witness. If some member has just stopped satisfying the rule,
+// that is only an opening too close to the stop, until the member satisfies it again.
+func (w *wide) nextCandidate(h *hand, end int64) int64 {
+	var stop track.At
+	for i := range w.members {
+		m := w.members[i]
+		e := m.track.At(m.hint - 1)
+		if e.Has(track.Unknown) || e.Class(&w.rule.matcher) == holds {
+			continue
+		}
+		if e = e.Opening(); !stop.OK() || e.Label() < stop.Label() {
+			stop, w.blocker = e, i
+		}
+	}
+	next := w.members[w.blocker].nextOpening(h, w.moment+1, end, wanted{satisfying: true})
+	for i := range w.members {
+		next = w.members[i].nextOpening(h, w.moment+1, next, wanted{satisfying: true, near: stop})
+	}
+	return next
+}
+
+// lastSatisfying returns the last event, up to label t, after which the member
+// satisfied the rule, unless that was too long ago to overlap an opening that is
+// within slack of t.
+func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
+	r := m.wide.rule
+	for e := m.seek(h, t); e.OK() && !e.Has(track.Bad); e = e.Prev() {
+		if e.Class(&r.matcher) == holds {
+			return e
+		}
+		if e.Pos() <= m.floor || e.Has(track.Stepped) || t-e.Label() > min(r.reach(), slack+m.wide.slackOf(e.Clock())+min(e.Overhang(), r.reach())) {
+			break
+		}
+	}
+	return track.At{}
+}
+
+// settle publishes the witness that the members' latest satisfying intervals lead
+// to, if there is one. It reports false if it must wait.
+func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
+	f := w.narrow(h, cites)
+	if h.turn.more {
+		return false
+	}
+	if f.outcome == apart || w.foundBefore(cites) {
+		return true
+	}
+	f.partial = !w.complete(h)
+	if f.partial && f.outcome == proofPending {
+		f.outcome = possible
+	}
+	if w.waits = [2]*track.Track{}; h.awaits(&w.predicate, &f, cites) {
+		return false
+	}
+	w.noteAhead(h, cites)
+	if found := h.conclude(&w.predicate, &f, cites, measured, w.moment); w.inForce(cites) {
+		w.current = found
+	}
+	return true
+}
+
+// inForce reports whether these are the members' intervals at the moment.
+func (w *wide) inForce(cites []cite) bool {
+	for i := range cites {
+		if cites[i].from.Pos() != w.members[i].hint-1 {
+			return false
+		}
+	}
+	return true
+}
+
+// narrow replaces intervals until they are not apart. Where one ended before
+// another began, the first has no later one to offer, so the second must give way
+// to an earlier.
+func (w *wide) narrow(h *hand, cites []cite) finding {
+	var moved suspects
+	for {
+		x := w.latest(cites)
+		latest := cites[x].start
+		if latest.Label() != w.moment && !w.afresh && (!w.resumed || !w.inForce(cites)) {
+			return finding{outcome: apart}
+		}
+		f := w.retest(h, cites, x, &moved)
+		if f.outcome != apart {
+			f = w.judgeAround(h, cites, x)
+		}
+		if f.outcome != apart {
+			return f
+		}
+		// Messages order nothing across a restart, so an earlier incarnation may
+		// succeed where this one failed.
+		if c := cites[f.end]; w.giveWay(&c, w.members[f.end], latest, true) {
+			other := slices.Clone(cites)
+			other[f.end] = c
+			if f := w.detour(h, other); f.outcome != apart || h.turn.more {
+				copy(cites, other)
+				return f
+			}
+		}
+		if !w.giveWay(&cites[f.start], w.members[f.start], latest, false) {
+			return f
+		}
+		if len(cites) <= crowd {
+			moved.ends |= 1<<f.end | 1<<f.start
+			moved.passed[f.start], moved.last = 0, f.start
+		}
+	}
+}
+
+// detour is narrow for intervals of which one is from an earlier incarnation. The number of
+// such tries can double with each restart within epsilon. So those that fail are
+// remembered, and the search can stop after any of them and go on in the next turn.
+func (w *wide) detour(h *hand, cites []cite) finding {
+	mark := w.sightingOf(cites).mark ^ uint64(w.moment)
+	_, known := slices.BinarySearch(w.deadEnds, mark)
+	if known {
+		return finding{outcome: apart}
+	}
+	f := w.narrow(h, cites)
+	if f.outcome == apart && !h.turn.more {
+		i, _ := slices.BinarySearch(w.deadEnds, mark)
+		w.deadEnds, h.turn.more = slices.Insert(w.deadEnds, i, mark), h.work >= h.share
+	}
+	return f
+}
+
+// suspects marks the ends that may yet rule out a start, in a group that is no crowd.
+// Starts only move back, so an end need not be tested again against those that it has passed.
+type suspects struct {
+	ends uint64
+	// last is the interval that moved last. Its end is the likeliest to precede the latest start.
+	last int
+	// passed counts the starts, from the latest round the group.
+	passed [crowd]uint8
+}
+
+// retest looks among the suspects for an interval that closed before another began.
+// In a burst a search takes hundreds of steps back, too many to judge all pairs at each.
+func (w *wide) retest(h *hand, cites []cite, x int, s *suspects) finding {
+	for i := s.last; s.ends != 0; i = bits.TrailingZeros64(s.ends) {
+		c := w.extendAround(h, cites, i, x)
+		for ; c.closed && int(s.passed[i]) < len(cites); s.passed[i]++ {
+			j := (x + int(s.passed[i])) % len(cites)
+			if h.work++; i == j {
+				continue
+			}
+			o, how := w.rule.byClocks(c, cites[j].start)
+			if o == apart || o == proven && how != byBounds && h.happenedBefore(c.end, cites[j].start).Answer == track.Yes {
+				return finding{outcome: apart, end: i, start: j}
+			}
+		}
+		s.ends &^= 1 << i
+	}
+	return finding{}
+}
+
+func (w *wide) latest(cites []cite) int {
+	x := 0
+	for i := range cites {
+		if cites[i].start.Label() > cites[x].start.Label() {
+			x = i
+		}
+	}
+	return x
+}
+
+// judgeAround judges intervals of which number x starts last. Most are ruled out
+// by an end that comes before that start, so it tries those first.
+func (w *wide) judgeAround(h *hand, cites []cite, x int) finding {
+	for i := range cites {
+		if o, _ := w.rule.byClocks(w.extendAround(h, cites, i, x), cites[x].start); i != x && o == apart {
+			return finding{outcome: apart, end: i, start: x}
+		}
+	}
+	return h.judge(w.rule, cites)
+}
+
+// extendAround extends interval i as far as the latest start, that of x, requires.
+func (w *wide) extendAround(h *hand, cites []cite, i, x int) *cite {
+	target := cites[x].start
+	if i == x {
+		target = cites[(x+1)%len(cites)].start
+	}
+	// The group's clocks agree at the moment, though a pair's own range might not say so.
+	c := &cites[i]
+	c.good = w.members[i].hint
+	c.extend(h, w.rule.epsilon, target, w.members[(i+1)%len(cites)].seek(h, w.moment))
+	return c
+}
+
+// giveWay moves c to the member's previous satisfying interval, or with restart
+// to one from an earlier incarnation. It reports whether there is one that may
+// overlap the latest start.
+func (w *wide) giveWay(c *cite, m *member, latest track.At, restart bool) bool {
+	horizon := track.HorizonOf(latest, w.rule.epsilon, w.rule.refute)
+	own, _ := c.from.Name()
+	for e := earlier(c.from, m.floor, &horizon); e.OK(); e = earlier(e, m.floor, &horizon) {
+		if stream, _ := e.Name(); e.Class(&w.rule.matcher) == holds && (!restart || stream != own) {
+			*c = cite{from: e, start: startOf(e, m.floor)}
+			return true
+		}
+	}
+	return false
+}

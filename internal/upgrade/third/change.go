@@ -1,0 +1,129 @@
+package third
+
+import (
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+	"github.com/skewmon/skewmon/internal/upgrade/third/detect"
+)
+
+// holdFor is how long a hold lasts if its version never comes.
+const holdFor = 3 * time.Second
+
+// hold stops the judging while a change of rules is being dated. Frames are saved meanwhile.
+type hold struct {
+	version uint64
+	left    time.Duration
+}
+
+func (h *hold) append(b []byte) []byte { return varint.AppendUints(b, h.version, uint64(h.left)) }
+
+func (h *hold) read(r *varint.Reader) { *h = hold{r.Uint(), time.Duration(r.Uint())} }
+
+func (m *Machine) held() bool { return m.hold.left > 0 && m.hold.version > m.Rules().Version }
+
+// Floor returns the earliest time from which the shard could apply a change of rules.
+func (m *Machine) Floor() int64 {
+	floor := int64(math.MinInt64)
+	m.inspect(func(d *detect.Detector) { floor = d.Floor() })
+	return floor
+}
+
+func (m *Machine) setRules(item *entry.Rules) error {
+	before := m.Rules()
+	if item.Version <= before.Version || !item.Final && item.Previous() < before.Version {
+		m.outcome.Stale = true
+		return nil
+	}
+	set, err := parseRules(*item)
+	if err == nil && !item.Final {
+		var members []string
+		if m.detector != nil {
+			members = m.detector.Members()
+		}
+		err = set.CheckSize(members)
+	}
+	if err != nil {
+		return err
+	}
+	next := Rules{Rules: *item, Set: set, Since: item.From}
+	if m.detector == nil {
+		m.share = m.shareOf(set, next.Placement)
+		if m.detector = detect.New(m.detectorConfig(set)); next.Skips {
+			m.skipTo(&next, set)
+			m.detector.SetRules(set, next.From)
+		}
+	} else if err := m.change(&before, &next); err != nil {
+		return err
+	}
+	m.storeRules(next)
+	return nil
+}
+
+// change takes the detector from one version to the next, which it completes.
+func (m *Machine) change(before, next *Rules) error {
+	// Only a split changes the placement.
+	next.Placement = before.Placement
+	if !next.Final {
+		// A shard that had decided the most may not have answered this time.
+		floor := max(m.detector.Floor(), before.Floor)
+		next.Pending, next.Replaces = next.Pending && floor <= next.From, next.Replaces && floor <= before.From
+		next.From, next.Floor = max(next.From, floor), max(next.Floor, floor)
+	}
+	// A change undoes by itself what was to apply from its own date on.
+	if outgone, pending := before.Outgone(); pending && next.Replaces && next.Previous() == before.Version && before.Since < next.From {
+		set, err := parseRules(outgone.Rules)
+		if err != nil {
+			return err
+		}
+		m.share = m.shareOf(set, next.Placement)
+		m.detector.SetRules(set, before.Since)
+	}
+	if next.Skips {
+		m.skipTo(next, before.Set, next.Set)
+	}
+	m.share = m.shareOf(next.Set, next.Placement)
+	apply := m.detector.SetMissedRules
+	if next.Superseded {
+		// Its rules could not be ended at the newer one's date, if that has been passed too.
+		apply, next.Superseded = m.detector.SetRules, false
+	}
+	if next.Since = apply(next.Set, next.From); !next.Pending {
+		m.detector.Reach(next.Since)
+	}
+	next.succeed(before)
+	next.calendar = before.calendar.before(next.From)
+	return nil
+}
+
+// skipTo leaves the time of the lost versions before one unjudged, and says so for each set's predicates, and for the rules of their own.
+func (m *Machine) skipTo(next *Rules, sets ...*rules.Set) {
+	share, hiatus := m.share, m.detector.Hiatus(next.SkipsFrom, next.Set, next.From)
+	for _, set := range sets {
+		m.share = m.shareOf(set, next.Placement)
+		hiatus.Report(set)
+	}
+	for outlines := varint.NewReader([]byte(next.Outlines)); outlines.Len() > 0 && outlines.Err() == nil; {
+		if lost, err := rules.ParseSaved(outlines.Bytes()); err == nil {
+			m.share = m.shareOf(lost, next.Placement)
+			hiatus.ReportLost(lost, sets)
+		}
+	}
+	next.Skips, next.SkipsFrom, next.Outlines = false, 0, ""
+	m.share = share
+}
+
+func (m *Machine) storeRules(next Rules) {
+	m.storedRules.Reset()
+	m.storedRules.Add(next.appendStored(nil))
+	m.control.setRules(next)
+	m.showLeastSilence()
+}
+
+// LeastSilence is the shortest silence for which the shard may seal a process, until its rules next change.
+func (m *Machine) LeastSilence() time.Duration { return time.Duration(m.control.leastSilence.Load()) }
+
+func (m *Machine) showLeastSilence() { m.control.leastSilence.Store(int64(m.detector.LeastSilence())) }

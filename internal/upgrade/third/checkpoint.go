@@ -1,0 +1,194 @@
+package third
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+	released "github.com/skewmon/skewmon/internal/upgrade/first"
+	"github.com/skewmon/skewmon/internal/upgrade/format/history"
+	"github.com/skewmon/skewmon/internal/upgrade/third/detect"
+)
+
+// stateVersion covers a checkpoint's state, and the files that it lists. Those
+// from released.StateVersion on are read.
+const stateVersion = 7
+
+// replayBytes of verdicts call for a checkpoint, however few entries led to them.
+const replayBytes = 128 << 20
+
+// The checkpoint that follows an expiry waits restPerThousand processes, up to longestRest.
+const restPerThousand, longestRest = 20 * time.Millisecond, 400 * time.Millisecond
+
+// The machine's spools, and the prefixes of their files.
+const (
+	historySpool = iota
+	verdictSpool
+	predicateSpool
+	rulesSpool
+)
+
+var spoolNames = [...]string{"history", "verdicts", "predicates", "rules"}
+
+// savedState describes the newest checkpoint.
+type savedState struct {
+	size               int
+	oldest, verdictEnd uint64
+}
+
+// Checkpoint implements replica.Machine. It stalls the applying of entries, so
+// all that is large and does not change is in the spools.
+func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.standIn != nil {
+		return m.standIn.Checkpoint()
+	}
+	m.checkpointWanted.Store(false)
+	b := m.spent[:0]
+	if m.spent = nil; cap(b) < m.saved.size+m.saved.size/16 || cap(b) > 4*m.saved.size {
+		b = make([]byte, 0, m.saved.size+m.saved.size/2)
+	}
+	b = append(b, stateVersion)
+	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies))))))
+	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
+	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
+		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
+	}
+	for _, s := range m.spools {
+		files, failure := s.Files()
+		c.Files, err = append(c.Files, files...), cmp.Or(err, failure)
+	}
+	m.noteSaved(c.State)
+	c.Oldest = m.saved.oldest
+	return c, err
+}
+
+// Recycle implements replica.Recycler.
+func (m *Machine) Recycle(state []byte) { m.spent = state }
+
+func (m *Machine) noteSaved(state []byte) {
+	m.saved = savedState{len(state), m.retention.expired.nextEntry, m.spools[verdictSpool].End()}
+}
+
+// RequestCheckpoint makes one due.
+func (m *Machine) RequestCheckpoint() { m.checkpointWanted.Store(true) }
+
+// CheckpointDue reports whether a checkpoint was requested, or would free disk
+// space, or spare a restart much work. Only the applying goroutine may call it.
+func (m *Machine) CheckpointDue() bool {
+	if m.standIn != nil {
+		return false
+	}
+	// An expiry has just gone over every process too. What waited for that is judged first.
+	rested := m.retention.now-m.retention.triedAt >= min(time.Duration(m.history.Processes()/1000)*restPerThousand, longestRest)
+	return m.checkpointWanted.Load() || m.retention.expired.nextEntry > m.saved.oldest && rested ||
+		m.spools[verdictSpool].End()-m.saved.verdictEnd > replayBytes+4*uint64(m.saved.size)
+}
+
+// Open implements replica.Machine.
+func (m *Machine) Open(store replica.Store, from replica.Checkpoint) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.store = store
+	return m.openAs(releaseThat(func(r release) bool { return hasVersion(from.State, r.stateVersion) }), from)
+}
+
+func (m *Machine) open(from replica.Checkpoint) (err error) {
+	defer func() {
+		if err != nil {
+			m.close()
+		}
+	}()
+	for i, name := range spoolNames {
+		if m.spools[i], err = spool.Open(m.store, name, from.Files); err != nil {
+			return err
+		}
+	}
+	if err := m.restore(from.State); err != nil {
+		return fmt.Errorf("reading the checkpoint at entry %d: %w", from.Index, err)
+	}
+	m.noteSaved(from.State)
+	m.showGauges()
+	m.noteDigest(from.Index)
+	m.upgrading.Store(false)
+	return nil
+}
+
+// restore relies on an empty state reading as zeros, which mean a new machine.
+func (m *Machine) restore(state []byte) (err error) {
+	r := varint.NewReader(state)
+	version := r.Byte()
+	if len(state) > 0 && (version < released.StateVersion || version > stateVersion) {
+		return fmt.Errorf("it has format %d, and this program reads formats %d to %d", version, released.StateVersion, stateVersion)
+	}
+	m.events = r.Uint()
+	if version > released.StateVersion {
+		m.forgottenCopies = r.Uint()
+		m.feeders.read(&r)
+		m.lineage.read(&r)
+	}
+	if version >= 7 {
+		m.hold.read(&r)
+	}
+	m.control.readValues(&r)
+	m.streams.Load(&r)
+	m.retention.read(&r, version)
+	if m.gauges.eras.Store(nil); version >= 7 {
+		m.gauges.eras.Store(new(readEras(&r)))
+	}
+	m.history = history.Open(history.Source{Log: m.store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
+	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
+		return err
+	}
+	var stored []byte
+	if m.storedRules, stored, err = spool.OpenBlob(m.spools[rulesSpool], &r); err != nil {
+		return err
+	}
+	judged := r.Take(uint64(r.Len()))
+	if len(state) > 0 && r.Err() != nil {
+		return vfs.ErrDamaged
+	}
+	if len(stored) == 0 {
+		m.control.setRules(Rules{})
+		return nil
+	}
+	newest, err := readStored(stored)
+	if err == nil {
+		newest.Set, err = parseRules(newest.Rules)
+	}
+	if err != nil {
+		return err
+	}
+	m.share = m.shareOf(newest.Set, newest.Placement)
+	m.control.setRules(newest)
+	if m.detector, err = detect.Restore(m.detectorConfig(newest.Set), judged); err == nil {
+		m.showLeastSilence()
+	}
+	return err
+}
+
+// Close implements replica.Machine.
+func (m *Machine) Close() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.close()
+}
+
+func (m *Machine) close() {
+	if m.standIn != nil {
+		m.standIn.Close()
+	}
+	m.digests.forget()
+	m.verdicts.Close()
+	for _, s := range m.spools {
+		if s != nil {
+			s.Close()
+		}
+	}
+	m.state = state{}
+}

@@ -1,0 +1,31 @@
+package detect
+
+import "github.com/skewmon/skewmon/internal/upgrade/third/track"
+
+// judgeAll judges any number of intervals, each of which was extended against only one start.
+// One that was cut short by lookAhead goes on first, until it is known to follow every start.
+// beside returns the event that interval i was extended beside.
+func (h *hand) judgeAll(r *rule, cites []cite, beside func(i int) track.At) finding {
+	var all starts
+	if len(cites) > crowd {
+		all = sumStarts(cites)
+	}
+	for i := range cites {
+		c := &cites[i]
+		for j := 0; j < len(cites) && c.cut && (len(cites) <= crowd || all.passedBy(c, r.epsilon) == unproven); j++ {
+			if h.work++; i == j {
+				continue
+			}
+			if _, how := r.byClocks(c, cites[j].start); how != unproven {
+				continue
+			}
+			further := *c
+			if further.extend(h, r.epsilon, cites[j].start, beside(i)); further.end.Pos() <= c.end.Pos() && further.cut {
+				// The clocks part there, and no limit stopped it.
+				break
+			}
+			*c = further
+		}
+	}
+	return h.judge(r, cites)
+}

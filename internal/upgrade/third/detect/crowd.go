@@ -1,0 +1,122 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// crowd is the number of intervals beyond which testing each end against each
+// start would hold up the node.
+const crowd = 64
+
+// starts sums up the starts of many intervals.
+type starts struct {
+	// time and hlc are the greatest among them.
+	time int64
+	hlc  event.HLC
+	// all stands for them in a proof by the declaration.
+	all track.Start
+	// latest is the latest that any can have happened on ref, if all have bounds
+	// on it.
+	latest             int64
+	ref                uint64
+	bounded, unbounded bool
+}
+
+func sumStarts(cites []cite) starts {
+	first, _ := cites[0].start.Clock().Primary()
+	s := starts{time: math.MinInt64, all: track.StartAt(cites[0].start), latest: math.MinInt64, ref: first.Ref, bounded: true, unbounded: true}
+	for i := range cites {
+		p := cites[i].start.Point()
+		bound, ok := cites[i].start.Clock().Primary()
+		cites[i].latest = p.Time - bound.Lo
+		s.time, s.latest = max(s.time, p.Time), max(s.latest, cites[i].latest)
+		s.all = s.all.Join(track.StartAt(cites[i].start))
+		s.bounded, s.unbounded = s.bounded && ok && bound.Ref == s.ref, s.unbounded && !ok
+		if s.hlc.Less(p.HLC) {
+			s.hlc = p.HLC
+		}
+	}
+	return s
+}
+
+// earliestEnd returns a time on the starts' reference. Against any start that is
+// certainly before it, the interval's end passes every test.
+func (s *starts) earliestEnd(c *cite, epsilon int64) int64 {
+	if bound, ok := c.end.Clock().Primary(); s.bounded && ok && bound.Ref == s.ref && s.time-c.peak <= epsilon {
+		return c.end.Point().Time - bound.Hi
+	}
+	return math.MinInt64
+}
+
+// passedBy says how an interval's end is known to follow all the starts, in a way
+// that leaves nothing to test.
+func (s *starts) passedBy(c *cite, epsilon int64) proof {
+	p := c.end.Point()
+	switch {
+	case s.earliestEnd(c, epsilon) > s.latest:
+		return byBounds
+	case s.unbounded && s.all.Precedes(c.peak, c.end.Clock(), epsilon) && (p.HLC.IsZero() || !p.HLC.Less(s.hlc)):
+		return byDeclaration
+	}
+	return unproven
+}
+
+// thinCrowd marks the ends that follow every start, so that judge need not test
+// them. It returns an open interval that has yet to be so marked, or -1.
+func (h *hand) thinCrowd(cites []cite, r *rule) (growing int) {
+	s := sumStarts(cites)
+	growing = -1
+	for i := range cites {
+		c := &cites[i]
+		c.followsAll = s.passedBy(c, r.epsilon)
+		if c.followsAll == unproven && !c.closed && c.end.Point().Time-s.time <= r.reach() {
+			growing = i
+		}
+	}
+	if growing < 0 {
+		h.rankStarts(cites, &s, r.epsilon)
+	}
+	return growing
+}
+
+// inOrder lists the intervals of a group that is no crowd.
+var inOrder = func() (indexes [crowd]int) {
+	for i := range indexes {
+		indexes[i] = i
+	}
+	return indexes
+}()
+
+// rivals returns the intervals whose starts the end of number i must be tested against.
+func (h *hand) rivals(cites []cite, i int) []int {
+	if len(cites) <= crowd {
+		return inOrder[:len(cites)]
+	}
+	return h.lateStarts[:cites[i].rivals]
+}
+
+// rankStarts lists a crowd's intervals, the latest to start first, and counts for each
+// untested end those that bounds do not put before it.
+func (h *hand) rankStarts(cites []cite, s *starts, epsilon int64) {
+	earliest := int64(math.MaxInt64)
+	for i := range untested(cites) {
+		earliest = min(earliest, s.earliestEnd(&cites[i], epsilon))
+	}
+	h.lateStarts = h.lateStarts[:0]
+	for i := range cites {
+		if cites[i].latest >= earliest {
+			h.lateStarts = append(h.lateStarts, i)
+		}
+	}
+	slices.SortFunc(h.lateStarts, func(a, b int) int { return cmp.Or(cmp.Compare(cites[b].latest, cites[a].latest), a-b) })
+	for i := range untested(cites) {
+		end := s.earliestEnd(&cites[i], epsilon)
+		cites[i].rivals = sort.Search(len(h.lateStarts), func(k int) bool { return cites[h.lateStarts[k]].latest < end })
+	}
+}

@@ -1,0 +1,332 @@
+// Package detect turns saved events into verdicts.
+//
+// A Detector is a pure step function: it does nothing between calls, reads no clock,
+// and does no I/O beyond asking a History for old frames. The same calls in the same
+// order give the same verdicts in the same order, on any machine, with any number of
+// cores, and across Checkpoint and Restore. That is what lets every replica run its own.
+//
+// Each predicate sweeps its processes' events in label order, and is only a
+// cursor into their tracks. It stops where it needs an event that is not saved
+// yet, and is woken when that event arrives.
+package detect
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/workerpool"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// Config is what a Detector needs from its caller.
+type Config struct {
+	Rules   *rules.Set
+	History track.History
+	// Shelf, if set, takes the pairs that wait long for a relay. Otherwise they stay in memory.
+	Shelf Shelf
+	// Emit receives each verdict, which is valid only during the call.
+	Emit func(*verdict.Verdict)
+	// EmitGroup, if set, receives the clear spans of quiet pairs in bulk. Otherwise Emit gets each.
+	EmitGroup func(*verdict.GroupClear)
+	// Owns, if set, selects the predicates that this detector judges.
+	Owns func(rule string, processes []string) bool
+	// Place must be set with Owns, unless that depends on no process. Owns treats alike the processes of one place.
+	Place func(process string) int
+	// Copied, if set, selects the processes whose events are saved elsewhere first. Their
+	// silence here proves nothing, so only Seal gives up on them.
+	Copied func(process string) bool
+	// Divided, if set, reports whether there are other detectors, whose processes are copied here. See Heard.
+	Divided func() bool
+	// Cores is how many goroutines may share a call's work. Above 1, History must be
+	// safe for concurrent use.
+	Cores int
+	// Trace says that Finish will be called. Only then is it known whether a process
+	// that has ended returns, and so whether the time after it is a gap.
+	Trace bool
+}
+
+// Detector judges the predicates of one set of rules. It is not safe for
+// concurrent use.
+type Detector struct {
+	config   Config
+	store    *track.Store
+	patience patience
+	rules    []*rule
+	// closing lists the older rules whose joins may still have quiet pairs, oldest first.
+	closing []*rule
+	// from is when the rules apply from, and retiredAt the end of the time that
+	// retired predicates decided.
+	from, retiredAt int64
+	// reached is the latest arrival of a frame since the cluster's time last went back.
+	// movedUpTo is the latest date that had come when it did.
+	reached, movedUpTo int64
+	// reachedAt is the log time at that frame.
+	reachedAt time.Duration
+	// front is the furthest that the patrol has seen a predicate decide.
+	front   int64
+	queries map[*track.Track]query
+	// heardUntil is how long the other shards count as lately heard. searchesMade counts
+	// the searches over patterns, and searchesHeard those for which they have been heard at all.
+	heardUntil                  time.Duration
+	searchesMade, searchesHeard uint64
+	// tenures and arrears are what older rules leave for late processes, oldest first.
+	tenures    []pastTenure
+	arrears    []arrear
+	retrials   []*retrial
+	departures []departure
+	endings    endings
+	tombstones tombstones
+	// owedUntil is past the end of every arrear. It spares most new processes a search.
+	owedUntil int64
+	// predicates is indexed by slot. A retired predicate leaves a nil, which free lists.
+	predicates []*predicate
+	free       []int
+	nextID     uint32
+	// runnable has a bit for each slot.
+	runnable []uint64
+	// active lists the rules, old versions too, that have predicates.
+	active []*rule
+	// fed says that frames came since the last Step.
+	fed bool
+	// patrolled is the slot that the next Tick looks at first.
+	patrolled int
+
+	// These follow from the above, and are rebuilt by Restore.
+	watchers []watchers
+	// listed holds the names that the newest rules spell out.
+	listed map[string]bool
+	// edges is their topology.
+	edges [][2]string
+	// woken says that runnable may have a bit set.
+	woken atomic.Bool
+	// wakeOn is indexed by slot. It spares rouse from reading the predicates.
+	wakeOn     [][2]int32
+	relayWaits []*predicate
+	takeovers  map[*track.Track]bool
+	givenUp    map[*track.Track]bool
+	vias       map[identity]*via
+	// searches holds the live ones over patterns.
+	searches map[*wide]bool
+
+	crew  *workerpool.Pool
+	hands []hand
+	wave  []turn
+	// likelyWork is a guess at the work of the wave.
+	likelyWork int
+}
+
+// New returns a detector that has seen no events.
+func New(config Config) *Detector {
+	d := newDetector(config)
+	d.install(config.Rules, math.MinInt64, math.MinInt64)
+	return d
+}
+
+func newDetector(config Config) *Detector {
+	hands := workerpool.New(config.Cores)
+	return &Detector{
+		config: config, patience: patience{[]silenceLimit{{math.MinInt64, config.Rules.MaxSilence}}}, vias: map[identity]*via{}, retiredAt: math.MinInt64,
+		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
+		takeovers: map[*track.Track]bool{}, searches: map[*wide]bool{},
+		store:   track.NewStore(config.History, config.Rules.Epsilon),
+		endings: endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),
+		crew: hands, hands: make([]hand, hands.Size()),
+	}
+}
+
+// Add saves all of a frame's events or none, and copies what it keeps. A saved
+// frame must be in History before the next call. Verdicts follow in Step.
+func (d *Detector) Add(f *event.Frame) track.Result {
+	o := track.Offer{Frame: f}
+	d.add(&o)
+	return o.Result
+}
+
+// AddAll is Add for many frames, and fills in their results. It passes the index of
+// each that is saved to record, in order within a process, to be put in History.
+func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
+	d.store.AddKnown(offers, d.crew, func(_ int, o *track.Offer) { d.rouse(o.Track, o.Track.Quiet(o.Pos)) })
+	for i := range offers {
+		if offers[i].Track != nil {
+			record(i)
+		}
+	}
+	// A failure of History is kept, and Step reports it.
+	_ = d.store.Guard(func() {
+		for i := range offers {
+			if offers[i].Track != nil {
+				d.noteSaved(&offers[i])
+			}
+		}
+		d.absorbAll(offers)
+	})
+	for i := range offers {
+		if o := &offers[i]; !o.Done {
+			if d.add(o); o.Track != nil {
+				record(i)
+			}
+		}
+	}
+}
+
+func (d *Detector) add(o *track.Offer) {
+	if result, refused := d.refuseForgotten(o.Frame); refused {
+		o.Result = result
+		return
+	}
+	if err := d.checkRoom(o.Frame.Process); err != nil {
+		o.Result = track.Result{Status: track.Malformed, Err: err, NextSeq: 1}
+		return
+	}
+	if d.store.Add(o); o.Track != nil {
+		_ = d.store.Guard(func() {
+			d.noteSaved(o)
+			d.wake(o.Track, o.Track.Quiet(o.Pos))
+		})
+	}
+}
+
+func (d *Detector) noteSaved(o *track.Offer) {
+	d.store.CheckOffsets(o.Track, d.distrustOffsets)
+	d.store.NoteOutruns(o)
+	d.store.FollowChains(o, d.distrustOffsets)
+	d.noteComeback(o)
+	d.welcome(o, d.noteMembership(o))
+	d.prolongContest(o)
+	d.noteTakeover(o)
+	d.pay(o)
+}
+
+// Err returns the failure of History, if there was one.
+func (d *Detector) Err() error { return d.store.Err() }
+
+// Step does the work that the frames since the last Step have paid for, and reports
+// whether any is left. After an error from History the detector is unusable.
+//
+// A Step that follows no frames does a fixed amount. The caller makes those when it has
+// time to spare, so that a backlog does not delay what is live.
+func (d *Detector) Step() (more bool, err error) { return d.StepOn(0) }
+
+// StepOn is Step, with that fixed amount so many times more.
+func (d *Detector) StepOn(extra int) (more bool, err error) {
+	defer d.crew.Dismiss()
+	if !d.fed {
+		extra++
+	}
+	for j := range d.joins {
+		if j.holdsBack() {
+			d.openAccount(j.rule)
+		}
+	}
+	d.paySpare(extra)
+	d.fed = false
+	// A failure of History is kept, and reported below.
+	_ = d.store.Guard(d.loosenWaiting)
+	for d.Err() == nil && d.gather() {
+		d.runWave()
+	}
+	return d.closeAccounts() && d.Err() == nil, d.Err()
+}
+
+// Trim frees the events that have not been read since the last Trim, and makes lazy
+// predicates catch up. Tick does that too, but also lets waits run out.
+func (d *Detector) Trim() {
+	// A failure of History is kept, and Step reports it.
+	_ = d.store.Guard(func() { d.holdRounds(true) })
+	d.store.Trim()
+	d.scheduleLazy()
+}
+
+func (d *Detector) scheduleLazy() {
+	for p := range d.live {
+		if p.lazy {
+			d.schedule(p)
+		}
+	}
+}
+
+// Finish ends a trace: it seals every stream, and decides all that is left.
+func (d *Detector) Finish() error {
+	d.store.Finish()
+	d.scheduleLazy()
+	err := d.store.Guard(func() {
+		for _, t := range d.store.Tracks {
+			d.wake(t, false)
+		}
+		d.startRetrials(math.MaxInt64)
+		d.holdRounds(true)
+	})
+	for more := true; more && err == nil; {
+		more, err = d.Step()
+	}
+	if err != nil {
+		return err
+	}
+	for p := range d.live {
+		d.publish(p)
+	}
+	return nil
+}
+
+// live yields the predicates that have not retired.
+func (d *Detector) live(yield func(*predicate) bool) {
+	for _, p := range d.predicates {
+		if p != nil && !yield(p) {
+			return
+		}
+	}
+}
+
+// Process describes a process, and reports whether any of its events are kept. One that
+// was forgotten lately is Sealed, with no Events.
+func (d *Detector) Process(name string) (track.Info, bool) {
+	if t := d.store.Lookup(name); t != nil && !absent(t) {
+		return t.Info()
+	}
+	stone, buried := d.tombstones.find(name)
+	return track.Info{Incarnation: stone.incarnation, NextSeq: max(stone.nextSeq, 1), Sealed: buried}, false
+}
+
+// Position returns where in its process's history an event is, if it was saved.
+func (d *Detector) Position(stream event.Stream, seq uint64) (uint64, bool) {
+	if t := d.store.Lookup(stream.Process); t != nil {
+		return t.Position(stream.Incarnation, seq)
+	}
+	return 0, false
+}
+
+// Place describes one saved event.
+type Place struct {
+	event.Stream
+	// Opening is the seq that opened the interval in force after event Seq, or 0
+	// if the state is unknown.
+	Seq, Opening uint64
+	// Offset is the reported offset in force, if HasOffset.
+	Offset    event.Range
+	HasOffset bool
+}
+
+// Place finds a process's last event at or before a time, as verdicts give it, or
+// else its oldest. It changes no later verdict.
+func (d *Detector) Place(process string, time int64) (place Place, ok bool, err error) {
+	t := d.store.Lookup(process)
+	if t == nil {
+		return place, false, nil
+	}
+	err = d.store.Guard(func() {
+		e := t.At(t.LastBy(time))
+		if ok = e.OK(); !ok {
+			return
+		}
+		place.Stream, _ = e.Name()
+		if place.Seq = e.Seq(); !e.Has(track.Unknown) {
+			_, place.Opening = e.Opening().Name()
+		}
+		place.Offset, place.HasOffset = e.Clock().Reported()
+	})
+	return place, ok, err
+}

@@ -1,0 +1,389 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// guest is one process in a join. It announces the process's intervals as they
+// arrive, and sums up all else that its pairs would read the events for.
+type guest struct {
+	rule  *rule
+	track *track.Track
+	// pairs holds its pairs that are not quiet, by partner. One that has ended, or waits its turn, is nil.
+	pairs map[*guest]*pair
+	// absorbed is the position of the first event not yet seen, and label that of the last, once begun.
+	absorbed uint64
+	label    int64
+	begun    bool
+	// loose says that none of its pairs is quiet. pending says that it is to be loosened in
+	// its turn, and is not published meanwhile.
+	loose, pending bool
+	// irregular says that it is in join.irregular.
+	irregular bool
+	// index is its place in the round's GroupClear.
+	index int32
+	// open is its open interval, unless the class is never. Between frames, it is on its
+	// shelf, which it shares with nextOpen. closed is the end of the one before.
+	open     stay
+	nextOpen *guest
+	closed   int64
+	// Up to label unsure, the join may not show all that matters.
+	unsure int64
+	clocks envelopes
+	// draggedTo is the label of its last receipt whose HLC was dragged.
+	draggedTo int64
+	leeway    leeway
+	// combed is the position of its first event at which an early chain may yet prove to end.
+	combed uint64
+	// Its quiet pairs judge the time from label mute on, and its events from position first.
+	mute  int64
+	first uint64
+	verdict.Member
+	// neighbours lists its edges in the join's graph.
+	neighbours []int32
+}
+
+func (w *watchers) guestIn(r *rule) *guest {
+	if i := slices.IndexFunc(w.guests, func(g *guest) bool { return g.rule == r }); i >= 0 {
+		return w.guests[i]
+	}
+	return nil
+}
+
+// onlyGuests reports whether no predicate reads the process.
+func (w *watchers) onlyGuests() bool { return len(w.slots)+len(w.members) == 0 }
+
+// guestOf returns a process's guest in a rule's join. If need be it creates one, which is loose.
+func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
+	if g := d.watchersOf(t).guestIn(r); g != nil {
+		return g
+	}
+	g := newGuest(r)
+	g.track, g.Name, g.Place, g.Rank = t, t.Name, d.placeOf(r.join, t.Name), r.ranks[t.Name]
+	r.join.guests = append(r.join.guests, g)
+	r.join.noteIrregular(g)
+	d.seat(g)
+	return g
+}
+
+func newGuest(r *rule) *guest {
+	const early = math.MinInt64
+	return &guest{
+		rule: r, loose: true, label: early, closed: early, unsure: early, draggedTo: early, mute: early, open: stay{class: never},
+		leeway: leeway{nowhere, nowhere, early},
+		Member: verdict.Member{Since: early, From: early, To: early, End: forever, Settled: forever, MeasuredFrom: forever},
+	}
+}
+
+// startQuiet makes the pairs of a new guest quiet, from a label and a position on.
+func (g *guest) startQuiet(from int64, first uint64) {
+	g.loose, g.mute, g.first = false, from, first
+	g.Since, g.From, g.To = from, from, from
+	if g.absorbed = first; from != math.MinInt64 && !absent(g.track) {
+		g.absorbed = max(g.track.LastBy(from-g.rule.reach()), first)
+	}
+	if j := g.rule.join; first == 0 && g.irregular && j.irregular[len(j.irregular)-1] == g {
+		g.irregular, j.irregular = false, j.irregular[:len(j.irregular)-1]
+	}
+}
+
+func (d *Detector) seat(g *guest) {
+	w := d.watchersOf(g.track)
+	w.guests = append(w.guests, g)
+	slices.SortFunc(w.guests, func(a, b *guest) int { return cmp.Compare(a.rule.join.number, b.rule.join.number) })
+	w.countReader(g.track, g.rule, 1)
+	g.shelveOpen()
+}
+
+func (d *Detector) unseatGuest(g *guest) {
+	w := d.watchersOf(g.track)
+	w.guests = slices.DeleteFunc(w.guests, func(each *guest) bool { return each == g })
+	w.countReader(g.track, g.rule, -1)
+	g.unshelveOpen()
+	g.pending = false
+	for other := range g.pairs {
+		other.dropPair(g)
+	}
+}
+
+func (g *guest) dropPair(other *guest) {
+	if delete(g.pairs, other); len(g.pairs) == 0 {
+		g.pairs = nil
+	}
+}
+
+func (g *guest) shelveOpen() {
+	if g.open.class != never && g.rule.join.registry != nil {
+		on := g.rule.join.registry.shelf(g.open.class)
+		g.nextOpen, on.open = on.open, g
+	}
+}
+
+func (g *guest) unshelveOpen() {
+	if g.open.class != never && g.rule.join.registry != nil {
+		at := &g.rule.join.registry.shelf(g.open.class).open
+		for *at != g {
+			at = &(*at).nextOpen
+		}
+		*at = g.nextOpen
+	}
+}
+
+// begin makes a loose guest see the events from a position on.
+func (g *guest) begin(pos uint64) {
+	if e := g.track.Ready(pos); e.OK() {
+		g.absorbed, g.begun, g.label, g.closed, g.open = pos, true, math.MinInt64, e.Label(), stay{class: never}
+		g.MeasuredFrom = forever
+		g.doubt(e.Label())
+	}
+}
+
+// absorb takes in the process's new events.
+func (g *guest) absorb(d *Detector) {
+	j := g.rule.join
+	if g.loose && !g.begun && j.registry != nil {
+		g.begin(max(g.track.Seek(0, forever), 1) - 1)
+	}
+	if g.loose && !g.begun {
+		return
+	}
+	before, fresh := g.label, g.read(d)
+	if is := &d.watchersOf(g.track).stint; g.Rank == 0 && j.registry != nil && !g.loose && g.End == forever && g.begun && g.absorbed == is.stop && !is.silent {
+		g.close(d, g.track.At(is.stop-1), fresh)
+		g.End, g.Settled, fresh = g.label, g.label+g.rule.reach()+1, false
+	}
+	if fresh {
+		g.announce(d)
+		g.shelveOpen()
+	}
+	if g.pending && d.loosensNow(j) {
+		d.loosen(g)
+	}
+	if g.loose && j.graph != nil && g.closed > before && before != math.MinInt64 {
+		// It is busy. See review.
+		g.begun = false
+	}
+	if j.graph != nil && !g.loose && g.pairs == nil && d.watchersOf(g.track).onlyGuests() {
+		g.track.Shed()
+	}
+	if before <= g.unsure && before != g.label && j.registry != nil {
+		g.stir(d)
+	}
+}
+
+// read goes through the new events, and reports whether the open interval has yet to be announced.
+// That is done as late as possible, since its end spares most alerts.
+func (g *guest) read(d *Detector) (fresh bool) {
+	var prev track.At
+	if g.label != math.MinInt64 {
+		prev = g.track.At(g.absorbed - 1)
+	}
+	matcher, warm := &g.rule.matcher, g.absorbed
+	for e := g.track.Ready(g.absorbed); e.OK(); prev, e = e, e.Next() {
+		if e.Pos() >= warm && g.rule.join.registry != nil {
+			warm = g.warm(e)
+		}
+		class := e.Class(matcher)
+		g.inspect(prev, e, class)
+		if !prev.OK() || e.Has(track.Opens|track.Break) {
+			if g.close(d, e, fresh); prev.OK() {
+				g.closed = e.Label()
+			}
+			if fresh = class != never && class != wild; fresh {
+				g.open = stayFrom(e, class)
+			}
+		}
+		g.absorbed, g.label = e.Pos()+1, e.Label()
+	}
+	if prev.OK() && g.clocks.open {
+		g.noteLeeway(prev, g.label)
+		own := g.clocks.current()
+		if own.To = max(own.To, g.label); !g.loose {
+			g.rule.join.clocks.current().Join(own)
+		}
+	}
+	return fresh
+}
+
+// inspect sums up an event's clock, and doubts whatever about it the join cannot judge.
+func (g *guest) inspect(prev, e track.At, class uint16) {
+	if !g.begun {
+		g.arrive(e)
+	}
+	if g.label <= g.mute && e.Pos() > g.first {
+		g.inherit(e)
+	}
+	if e.Drag() > g.rule.epsilon && e.Receives() {
+		g.noteReceipt(e)
+	}
+	first := e.Pos() == g.first && !g.loose
+	if class == wild || e.Odd() && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(oddAtFirst) || prev.Class(&g.rule.matcher) == wild) {
+		g.doubt(max(g.label, e.Label()))
+	}
+	if !g.clocks.open && prev.OK() {
+		g.noteClock(prev)
+	}
+	if !prev.OK() || e.Clock() != prev.Clock() {
+		g.noteLeeway(cmp.Or(prev, e), e.Label())
+		g.noteLeeway(e, e.Label())
+		g.noteClock(e)
+	}
+}
+
+// oddAtFirst is what is odd even about a member's first event, before which nothing is judged.
+const oddAtFirst = track.Odd &^ track.Break
+
+// arrive notes the first event that a quiet guest sees.
+func (g *guest) arrive(e track.At) {
+	g.begun, g.Since = true, max(e.Label(), g.mute)
+	g.From, g.To = g.Since, g.Since
+	if g.Since < g.rule.join.forgotten {
+		g.doubt(g.Since)
+	}
+}
+
+// inherit takes in what the events before e leave for the guest's pairs to recall. The
+// rule may not have read them, or not by its own epsilon.
+func (g *guest) inherit(e track.At) {
+	disputed := false
+	g.track.Disputes(e.Pos(), g.rule.epsilon, func(track.Dispute) { disputed = true })
+	_, _, unheard := g.track.Unheard(e.Pos(), g.rule.epsilon)
+	if _, dragged := g.track.DraggedUntil(e.Pos(), g.rule.epsilon); dragged || g.track.Unsearched(g.rule.followed, g.rule.epsilon) {
+		g.noteReceipt(e)
+		disputed = disputed || !g.track.Calm(0)
+	}
+	if disputed || unheard || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
+		g.doubt(e.Label())
+	}
+}
+
+func (g *guest) noteClock(e track.At) {
+	if !g.clocks.current().Include(e.Clock(), e.Label(), g.rule.epsilon) {
+		g.doubt(e.Label())
+	}
+	switch ref, ok := e.Clock().Basis(g.rule.epsilon); {
+	case !ok:
+		g.MeasuredFrom = forever
+	case ref != g.Reference || g.MeasuredFrom == forever:
+		g.Reference, g.MeasuredFrom = ref, e.Label()
+	}
+}
+
+// clashes reports whether two guests' clocks may be skewed at a label or later.
+func (g *guest) clashes(other *guest, label int64) bool {
+	return g.clocks.clash(&other.clocks, label, g.rule.epsilon)
+}
+
+// reached returns how far the guest's pairs can be published.
+func (g *guest) reached() int64 {
+	if g.End != forever {
+		return forever
+	}
+	return max(g.To, g.label)
+}
+
+// stir wakes all the guest's pairs, as a frame does where there is no join.
+func (g *guest) stir(d *Detector) {
+	for _, p := range g.pairs {
+		if p != nil {
+			d.schedule(&p.predicate)
+		}
+	}
+}
+
+// warm fetches what the events from e on will need of the shelves, and returns the position
+// up to which it did. It goes back along all their shelves at once.
+func (g *guest) warm(e track.At) uint64 {
+	const batch = 32
+	registry, reach := g.rule.join.registry, g.rule.reach()
+	keys, _ := e.Chunk.Keys(&g.rule.matcher)
+	keys = keys[e.Index:min(e.Index+batch, len(keys))]
+	links, first := make([]link, 0, 4*batch), e.Label()
+	for _, k := range keys {
+		links = registry.heads(links, k.Class(), k.Label(first)-reach, k.Label(first)+reach)
+	}
+	for depth := 0; len(links) > 0 && depth < shelfRoom; depth++ {
+		n := 0
+		for _, to := range links {
+			if to.number >= registry.oldest && to.high >= first-reach {
+				links[n] = registry.at(to.number).before
+				n++
+			}
+		}
+		links = links[:n]
+	}
+	return e.Pos() + uint64(len(keys))
+}
+
+// close ends the open interval at e. It is on its shelf unless it is fresh.
+func (g *guest) close(d *Detector, e track.At, fresh bool) {
+	if g.open.class == never {
+		return
+	}
+	if g.open.closeAt(e); fresh {
+		g.announce(d)
+	} else {
+		g.unshelveOpen()
+	}
+	if j := g.rule.join; j.registry != nil && !j.registry.add(j, &g.open) {
+		g.doubt(g.open.end)
+	}
+	g.open = stay{class: never}
+}
+
+// announce alerts the pairs that the guest's newest interval concerns.
+func (g *guest) announce(d *Detector) {
+	j := g.rule.join
+	if j.graph != nil {
+		g.tellNeighbours(d)
+		return
+	}
+	met := j.met[:0]
+	unseen := j.registry.meet(g.rule, &g.open, func(found *stay) {
+		if found.track != nobody && found.track != g.open.track {
+			met = append(met, found)
+		}
+	})
+	// The order on a shelf is not the same after a restart.
+	slices.SortStableFunc(met, func(a, b *stay) int { return cmp.Compare(a.track, b.track) })
+	j.met = met
+	for _, found := range met {
+		if other := d.watchers[found.track].guestIn(g.rule); other != nil {
+			d.alert(g, other, max(g.open.start, found.start), g.open.start)
+		}
+	}
+	if unseen >= g.open.start-g.rule.reach() {
+		g.doubt(unseen)
+	}
+}
+
+func (g *guest) visit(d *Detector, c *serial.Codec) {
+	d.store.VisitTrack(c, &g.track)
+	serial.Ints(c, &g.absorbed)
+	g.open.visit(d, c, &stay{})
+	serial.Ints(c, &g.label, &g.unsure)
+	if !c.Since(19) {
+		g.adoptReleased(c)
+		return
+	}
+	c.Bools(&g.begun, &g.loose, &g.pending, &g.irregular)
+	serial.Ints(c, &g.first, &g.Reference)
+	serial.Ints(c, &g.Rank, &g.Place)
+	if g.leeway.visit(c); c.Since(20) {
+		serial.Ints(c, &g.combed)
+	} else {
+		g.combed = g.absorbed
+		// This counted dragged receipts.
+		serial.Ints(c, new(int))
+	}
+	for _, label := range [...]*int64{&g.closed, &g.mute, &g.Since, &g.To, &g.End, &g.Settled, &g.MeasuredFrom, &g.draggedTo} {
+		serial.Near(c, label, g.label)
+	}
+	g.clocks.visit(c, g.label)
+}

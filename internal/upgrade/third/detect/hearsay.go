@@ -1,0 +1,49 @@
+package detect
+
+import "github.com/skewmon/skewmon/internal/upgrade/third/track"
+
+// What messages show of a clock concerns every shard that judges it. If History fails in any of these, Step reports it.
+
+// Hearsay returns what to tell and ask other shards about reported offsets.
+func (d *Detector) Hearsay() track.Hearsay { return d.store.Hearsay() }
+
+// Check is track.Store.Check. It changes no later verdict.
+func (d *Detector) Check(m track.Message) (contradicts, awaited bool) {
+	_ = d.store.Guard(func() { contradicts, awaited = d.store.Check(m) })
+	return contradicts, awaited
+}
+
+// Belie takes word that a message has contradicted a process's offsets at an event.
+func (d *Detector) Belie(id track.EventID) {
+	_ = d.store.Guard(func() { d.store.Belie(id, d.distrustOffsets) })
+}
+
+// Bequeath is track.Track.Bequeath.
+func (d *Detector) Bequeath(process string, pos uint64, memo []byte) []byte {
+	if t := d.store.Lookup(process); t != nil {
+		_ = d.store.Guard(func() { memo = t.Bequeath(pos, memo) })
+	}
+	return memo
+}
+
+// Preceding is track.Track.Preceding.
+func (d *Detector) Preceding(process string, label int64) (pos uint64) {
+	if t := d.store.Lookup(process); t != nil {
+		_ = d.store.Guard(func() { pos = t.Preceding(label) })
+	}
+	return pos
+}
+
+// RelayStart is track.Track.RelayStart.
+func (d *Detector) RelayStart(process string, wanted uint64, label, lag int64) (pos uint64) {
+	if t := d.store.Lookup(process); t != nil {
+		_ = d.store.Guard(func() { pos = t.RelayStart(wanted, label, lag) })
+	}
+	return pos
+}
+
+// Lag is track.Store.Lag.
+func (d *Detector) Lag(label int64) (lag int64) {
+	_ = d.store.Guard(func() { lag = d.store.Lag(label) })
+	return lag
+}

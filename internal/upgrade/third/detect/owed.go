@@ -1,0 +1,62 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Owed describes the processes that older rules would still judge, if their first events came.
+// Each name or pattern maps to the time before which such a process must have begun.
+type Owed struct {
+	Names map[string]int64
+	// Pairs are the patterns of rules over pairs, and All those of the `all` rules judged here.
+	Pairs, All map[string]int64
+	// Left holds the copied processes that left before the newest rules, and may return before them too.
+	Left map[string]int64
+}
+
+// Owed lists what older rules want of other shards. Only the newest bring copies unasked.
+func (d *Detector) Owed() Owed {
+	owed := Owed{map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]int64{}}
+	note := func(list map[string]int64, name string, until int64) {
+		if before, listed := list[name]; !listed || before < until {
+			list[name] = until
+		}
+	}
+	for _, a := range d.arrears {
+		for _, t := range a.tracks {
+			if absent(t) && d.copied(t) {
+				note(owed.Names, t.Name, a.until)
+			}
+		}
+	}
+	for _, g := range d.tenures {
+		patterns := owed.Pairs
+		if g.rule.over == rules.All {
+			patterns = owed.All
+		}
+		for _, pattern := range g.group.Patterns {
+			note(patterns, pattern, g.until)
+		}
+		// One that is named forms pairs with those that a pattern may yet bring.
+		for _, t := range g.members {
+			if absent(t) && d.copied(t) {
+				note(owed.Names, t.Name, g.until)
+			}
+		}
+	}
+	for _, gone := range d.departures {
+		if w := d.watchersOf(gone.track); w.left() && w.until-int64(w.waited) <= d.from && d.copied(gone.track) {
+			owed.Left[gone.track.Name] = d.from
+		}
+	}
+	return owed
+}
+
+// BeganBefore reports whether a process's oldest kept event is from before a time.
+func (d *Detector) BeganBefore(process string, time int64) (began bool) {
+	if t := d.store.Lookup(process); t != nil && !absent(t) {
+		// If History fails, Step reports it.
+		_ = d.store.Guard(func() { began = t.At(t.Oldest()).Label() < time })
+	}
+	return began
+}

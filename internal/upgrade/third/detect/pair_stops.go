@@ -1,0 +1,52 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// stop is an opening of one side, and the position of an event of the other whose interval it may overlap.
+type stop struct {
+	label   int64
+	side    int
+	partner uint64
+}
+
+func stopAt(later *stretch, opening int, earlier *stretch, y int) stop {
+	return stop{later.label(opening), later.side, earlier.base + uint64(y)}
+}
+
+// stops come latest first.
+type stops []stop
+
+func (s stops) sort() {
+	if len(s) > 1 {
+		slices.SortFunc(s, func(a, b stop) int { return cmp.Compare(b.label, a.label) })
+	}
+}
+
+// next drops the stops before a label, and returns the label of the first that is left.
+func (s *stops) next(label int64) int64 {
+	for n := len(*s); n > 0; n-- {
+		if *s = (*s)[:n]; (*s)[n-1].label >= label {
+			return (*s)[n-1].label
+		}
+	}
+	*s = (*s)[:0]
+	return forever
+}
+
+// partners returns the positions between which those of a side's openings at a label lie. It drops the earlier stops.
+func (s *slab) partners(side int, label int64) (oldest, newest uint64) {
+	oldest = math.MaxUint64
+	for _, list := range [...]*stops{&s.stops, &s.unlikely} {
+		list.next(label)
+		for n := len(*list) - 1; n >= 0 && (*list)[n].label == label; n-- {
+			if each := (*list)[n]; each.side == side {
+				oldest, newest = min(oldest, each.partner), max(newest, each.partner)
+			}
+		}
+	}
+	return oldest, newest
+}

@@ -1,0 +1,289 @@
+package detect
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/prefetch"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// Predicates run in waves. During one, each changes only itself, and leaves all
+// else that it wants done in its turn. The turns are then carried out in order, so
+// it makes no difference which hand ran which predicate, or when.
+const (
+	// waveSize bounds the chunks that are held in memory.
+	waveSize = 16384
+	// handful is how many predicates a hand takes at a time, unless the wave
+	// is likely to take under leastShared work.
+	handful     = 64
+	leastTasks  = 32
+	leastShared = 512
+	// walkSteps of a walk are a unit of work.
+	walkSteps = 4
+	// citeWork is what publishing a violation counts for.
+	citeWork = 4
+)
+
+// hand is what one goroutine needs to run predicates.
+type hand struct {
+	// now is the log's time, and dozes says that idle predicates should.
+	now   time.Duration
+	dozes bool
+	// trace is Config.Trace, and unfinished says that the trace has yet to end.
+	trace, unfinished, finished bool
+	audience                    audience
+	// store, watchers and tenures are the detector's, to be read only.
+	store    *track.Store
+	watchers []watchers
+	tenures  []pastTenure
+	shelf    Shelf
+	// movedUpTo is the detector's.
+	movedUpTo int64
+	// questions lists the walks that are pending for the intervals that were judged last.
+	questions []track.Question
+	// turn and work belong to the predicate that is running.
+	turn *turn
+	work int
+	// share is the work after which its turn ends.
+	share int
+
+	// verdicts holds those of the whole wave, and intervals what they cite.
+	verdicts   []verdict.Verdict
+	intervals  []verdict.Interval
+	verdict    verdict.Verdict
+	folded     []occurrence
+	cites      []cite
+	lateStarts []int
+	walker     track.Walker
+	pursuit    track.Pursuit
+	comb       track.Comb
+	quarry     track.Quarry
+	hearing    hearing
+	inquiry    inquiry
+	index      classIndex
+	slab       slab
+	weather    weather
+}
+
+// ended reports whether predicates may go on without a process's next incarnation.
+func (h *hand) ended(t *track.Track) bool { return t.Closed() && (!h.unfinished || t.Silenced()) }
+
+func (h *hand) emit(v *verdict.Verdict) { h.verdicts = append(h.verdicts, *v) }
+
+// turn is what one run of a predicate leaves for the detector to do.
+type turn struct {
+	slot, work int
+	// woken says that it did not come from the queue.
+	woken     bool
+	verdicts  []verdict.Verdict
+	referrals []referral
+	// folded are the violations that it found inside folds.
+	folded []occurrence
+	// unjoined are the violations of sets that lack a new member. Their names have no IDs yet.
+	unjoined []verdict.Verdict
+	// lasting marks the witnesses that it published later than they began.
+	lasting []uint64
+	// more says that it has work left, relays that it has a new wait for a relay, and eager
+	// that it is lazy but must be woken.
+	more, relays, eager, retires bool
+	// told is what it has found of a receiver's chains, if anything.
+	told telling
+	// regroups says that it has come to a change of its members.
+	regroups bool
+	// vacancy is a time that it passed over, since its group had no members.
+	vacancy event.Range
+}
+
+// gather fills the wave with the predicates that were woken, or else with those that
+// are behind. It reports whether there may be more to do.
+func (d *Detector) gather() bool {
+	d.wave, d.likelyWork = d.wave[:0], 0
+	for _, r := range d.active {
+		r.turns = 0
+	}
+	if d.woken.Load() {
+		d.gatherWoken()
+		return true
+	}
+	moved := false
+	for _, r := range d.active {
+		if len(r.queue) > 0 && r.credit > 0 {
+			d.dequeue(r)
+			moved = true
+		}
+	}
+	d.likelyWork = len(d.wave) * leastShared
+	return moved
+}
+
+func (d *Detector) gatherWoken() {
+	for i := range d.runnable {
+		if len(d.wave) >= waveSize {
+			return
+		}
+		for word := &d.runnable[i]; *word != 0; *word &= *word - 1 {
+			switch p := d.predicates[i*64+bits.TrailingZeros64(*word)]; {
+			case p == nil || p.queued || p.parked:
+			case p.rule.affords(leastTurn):
+				d.addTurn(p, true)
+			default:
+				d.enqueue(p)
+			}
+		}
+	}
+	d.woken.Store(false)
+}
+
+func (d *Detector) addTurn(p *predicate, woken bool) {
+	d.wave = append(d.wave, turn{slot: p.slot, woken: woken})
+	p.rule.turns++
+	if !p.dozing {
+		d.likelyWork += 2 * p.rule.leastWork
+	}
+}
+
+func (d *Detector) runWave() {
+	for i := range d.hands {
+		h := &d.hands[i]
+		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
+		h.movedUpTo = d.movedUpTo
+		h.watchers, h.finished, h.folded = d.watchers, d.store.Finished(), h.folded[:0]
+		h.store, h.weather, h.audience = d.store, weather{}, d.audience()
+		h.shelf, h.tenures = d.config.Shelf, d.tenures
+		h.trace, h.unfinished = d.config.Trace, d.config.Trace && !d.store.Finished()
+	}
+	size := max(len(d.wave), 1)
+	if d.likelyWork >= leastShared {
+		size = min(max(len(d.wave)/leastTasks, 1), handful)
+	}
+	d.crew.Each((len(d.wave)+size-1)/size, func(hand, task int) {
+		_ = d.store.Guard(func() {
+			turns := d.wave[task*size : min((task+1)*size, len(d.wave))]
+			for i := range turns {
+				d.prefetch(turns[i:])
+				d.run(&d.hands[hand], &turns[i])
+			}
+		})
+	})
+	_ = d.store.Guard(func() {
+		var referrals []referral
+		for i := range d.wave {
+			d.carryOut(&d.wave[i])
+			referrals = append(referrals, d.wave[i].referrals...)
+		}
+		// A predicate that retired in this wave must not be given more.
+		for _, r := range referrals {
+			d.refer(r)
+		}
+	})
+	d.store.Release()
+}
+
+// prefetch fetches what the coming turns will read, a level of pointers at a time. Most are those of
+// pairs, whose first process the turn before had too.
+func (d *Detector) prefetch(turns []turn) {
+	const apart = 2
+	if len(turns) <= 3*apart {
+		return
+	}
+	prefetch.Within[pair](d.predicates[turns[3*apart].slot])
+	if p, ok := d.predicates[turns[2*apart].slot].body.(*pair); ok && !p.dozing {
+		p.track[1].PrefetchTail()
+	}
+	if p, ok := d.predicates[turns[apart].slot].body.(*pair); ok && !p.dozing {
+		p.track[1].PrefetchKeys(p.next[1])
+	}
+}
+
+func (d *Detector) run(h *hand, t *turn) {
+	p := d.predicates[t.slot]
+	before, listed := len(h.verdicts), p.relay
+	h.turn, h.work, h.share, p.dozing = t, 1, p.rule.share(t.woken), false
+	p.stopWaiting()
+	h.walker.Ground = &p.ground
+	t.more = p.body.run(h) || t.more
+	h.walker.Ground = nil
+	t.relays = t.relays && p.relay != listed
+	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
+	d.noteWaits(p)
+	for _, awaited := range p.waits {
+		if awaited != nil && !p.dozing && d.watchers[awaited.Index].dozing.Load() {
+			d.watchers[awaited.Index].dozing.Store(false)
+		}
+	}
+}
+
+func (d *Detector) carryOut(t *turn) {
+	p := d.predicates[t.slot]
+	p.rule.credit -= t.work
+	d.emitUnjoined(p, t.unjoined)
+	d.emit(p, t.verdicts)
+	d.tellRetrials(p.rule, t.lasting)
+	// Time that is judged again must not count twice.
+	for i := 0; i < len(t.folded) && !p.belated(); i++ {
+		p.rule.meter.add(t.folded[i])
+	}
+	if told := &t.told; told.receiver != nil {
+		told.receiver.Tell(told.pos, told.pursuit, d.distrustOffsets)
+	}
+	if t.vacancy.Lo < t.vacancy.Hi && !p.retries() {
+		d.noteVacancy(p.rule, t.vacancy)
+	}
+	if t.relays {
+		p.relay.track = d.store.Track(p.relay.stamp.Process)
+	}
+	if t.relays || p.held != nil && !p.listed {
+		d.listRelayWait(p)
+	}
+	switch {
+	case t.retires:
+		d.retire(p)
+	case t.regroups:
+		d.regroup(p.body.(*wide))
+	case t.more:
+		d.enqueue(p)
+	case t.eager:
+		d.listWaits(p)
+	}
+}
+
+func (d *Detector) emit(p *predicate, verdicts []verdict.Verdict) {
+	for i := range verdicts {
+		v := &verdicts[i]
+		if p.open() && p.belated() && v.Status == verdict.Clear {
+			// It would end an alert that a later violation has raised.
+			continue
+		}
+		if len(v.Intervals) == 0 && p.retries() {
+			// The rule's own search has covered that time.
+			continue
+		}
+		if (p.rule.over == rules.All || p.rule.rivalled) && !d.keepInOrder(p, v) {
+			continue
+		}
+		if v.Status == verdict.Violated && !v.Folded {
+			p.rule.meter.add(occurrence{v.From, v.Likelihood() == verdict.Unlikely})
+		}
+		d.config.Emit(v)
+	}
+}
+
+// publish emits p's fold or span, from outside its run.
+func (d *Detector) publish(p *predicate) { d.outOfTurn(p, p.publish) }
+
+// outOfTurn emits the verdicts that work makes for p, between waves.
+func (d *Detector) outOfTurn(p *predicate, work func(*hand)) {
+	h := &d.hands[0]
+	before := len(h.verdicts)
+	work(h)
+	// Other replicas would not agree with what follows a failed read.
+	if d.Err() == nil {
+		d.emit(p, h.verdicts[before:])
+	}
+	h.verdicts = slices.Delete(h.verdicts, before, len(h.verdicts))
+}

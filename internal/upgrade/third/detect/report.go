@@ -1,0 +1,193 @@
+package detect
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// noticeableWait is the silence from which a wait is reported.
+// Where little happens, heartbeats may be slow, and quietWait counts instead.
+const noticeableWait, quietWait = 250 * time.Millisecond, 2 * time.Second
+
+// longSilence is the silence of a process after which its predicates' conditions are no longer taken for the present.
+const longSilence = 5 * time.Second
+
+// Report is a snapshot of a detector for people to read.
+type Report struct {
+	// Violated counts the predicates that are violated now, of which Proven are
+	// proven, and Stalled those that wait for a process in Waits.
+	Predicates, Violated, Proven, Uncertain, Stalled int
+	// Likely counts the violated ones that are likely and not proven.
+	Likely int
+	// Lapsed counts those that were violated when last known, and are not among Violated.
+	Lapsed int
+	// Troubled lists predicates that are violated, lapsed or uncertain. The limit holds
+	// for each status, certainty and likelihood, so that many of one hide none of another.
+	Troubled []Standing
+	listed   map[Standing]int
+	// Waits lists the processes that are waited for, longest first.
+	Waits []Wait
+	// Clocks lists the newest bounds of each running process that has any.
+	Clocks []ClockBounds
+	// Running counts those of Processes that have not ended, and are not copies.
+	Processes, Running int
+}
+
+// Standing is a predicate's condition at the end of its decided time.
+type Standing struct {
+	*verdict.Predicate
+	Status     verdict.Status
+	Reason     verdict.Reason
+	Proven     bool
+	Likelihood verdict.Likelihood
+	Message    string
+	// Since is when a violation began.
+	Since int64
+	// Silence is the longest of its processes', if that is at least longSilence. A violation has
+	// then lapsed, and is known to have held up to Until.
+	Silence time.Duration
+	Until   int64
+}
+
+// Wait says that predicates need more events from a process.
+type Wait struct {
+	Process    string
+	Silence    time.Duration
+	Predicates int
+	// Unseen says that the process has never saved an event, and Closed that its
+	// last incarnation has ended.
+	Unseen, Closed bool
+	// Stuck says that it does send, but that its events have got no further in time for as long as Silence.
+	// Sending says that it has done so just now.
+	Stuck, Sending bool
+}
+
+// ClockBounds limits a process's clock minus the time in which verdicts are given.
+type ClockBounds struct {
+	Process string
+	event.Range
+}
+
+// Report describes the detector, with a limit on Troubled and on
+// Waits. Its cost grows with the number of predicates.
+func (d *Detector) Report(limit int) Report {
+	r := Report{Processes: len(d.store.Saving()), listed: map[Standing]int{}}
+	waiting := make([]int, len(d.store.Tracks))
+	for p := range d.live {
+		stalled := false
+		for t := range p.awaited {
+			// No gap takes the place of the wait for a process that has never begun.
+			if (!t.Silenced() || unseen(t) && !d.outlived(p)) && t.Standstill() >= noticeableWait && (!p.dozing || t.Standstill() >= quietWait) {
+				waiting[t.Index]++
+				stalled = true
+			}
+		}
+		if p.belated() || p.parked {
+			continue
+		}
+		if r.Predicates++; stalled {
+			r.Stalled++
+		}
+		d.count(&r, p, limit)
+	}
+	for j := range d.joins {
+		if j.until == forever || !slices.ContainsFunc(d.rules, func(later *rule) bool { return later.name == j.rule.name }) {
+			j.report(&r, waiting)
+		}
+	}
+	for i, t := range d.store.Tracks {
+		_, begun := t.Info()
+		if waiting[i] > 0 {
+			r.Waits = append(r.Waits, Wait{t.Name, t.Standstill(), waiting[i], !begun, t.Closed(), t.Stuck(), t.Silence() < noticeableWait})
+		}
+		if !begun || t.Closed() {
+			continue
+		}
+		if !d.copied(t) {
+			r.Running++
+		}
+		if bounds, ok := t.LatestBounds(); ok {
+			r.Clocks = append(r.Clocks, ClockBounds{t.Name, bounds})
+		}
+	}
+	slices.SortStableFunc(r.Waits, func(a, b Wait) int { return cmp.Compare(b.Silence, a.Silence) })
+	r.Waits = r.Waits[:min(len(r.Waits), limit)]
+	return r
+}
+
+// outlived reports whether the time is known to be past p's end, which it may never reach for want of a process.
+func (d *Detector) outlived(p *predicate) bool {
+	if p.until == forever {
+		return false
+	}
+	return p.until <= d.front || slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool {
+		return t.After(0) > 0 && t.Reckoned() >= p.until
+	})
+}
+
+// lastVersion is p, or the last of those that wait to follow it.
+func (p *predicate) lastVersion() *predicate {
+	for p.successor != nil {
+		p = p.successor
+	}
+	return p
+}
+
+// standing is p's condition at the end of its decided time.
+func (p *predicate) standing() condition {
+	switch c := p.current; {
+	case p.fold != nil && (p.fold.Likelihood() != verdict.Unlikely || c.status != verdict.Violated):
+		return condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{p.fold.Overlap, p.fold.Estimated}}
+	case p.span.status == verdict.Uncertain && (c.status == verdict.Clear || slices.ContainsFunc(p.body.tracks(), (*track.Track).Silenced)):
+		return p.span
+	}
+	return p.current
+}
+
+// silence is the longest of p's processes', or 0 if that is short. Over says that one has ended its last state.
+func (p *predicate) silence() (longest time.Duration, over bool) {
+	w, _ := p.body.(*wide)
+	for i, t := range p.body.tracks() {
+		if w != nil && w.members[i].optional && t.Closed() {
+			// The group goes on without it.
+			continue
+		}
+		if t.Standstill() >= longSilence {
+			longest = max(longest, t.Standstill())
+		}
+		over = over || t.Closed() && !t.Silenced()
+	}
+	return longest, over
+}
+
+func (d *Detector) count(r *Report, p *predicate, limit int) {
+	c := p.standing()
+	if c.status == verdict.Clear {
+		return
+	}
+	silence, over := p.silence()
+	switch {
+	case over && c.status == verdict.Violated, silence > 0 && d.outlived(p.lastVersion()):
+		return
+	case c.status == verdict.Uncertain:
+		r.Uncertain++
+	case silence > 0:
+		r.Lapsed++
+	default:
+		if r.Violated++; c.proven {
+			r.Proven++
+		} else if c.likelihood() == verdict.Likely {
+			r.Likely++
+		}
+	}
+	kind := Standing{Status: c.status, Proven: c.proven, Likelihood: c.likelihood(), Silence: min(silence, longSilence)}
+	if r.listed[kind] < limit {
+		r.listed[kind]++
+		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, kind.Likelihood, c.message, p.lastFrom, silence, p.at})
+	}
+}

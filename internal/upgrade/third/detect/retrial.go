@@ -1,0 +1,212 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// A member of an `all` rule that was given up on may return with events from a time that the search has passed.
+// That time is searched again as RULE/via/MEMBER, once for all who return together.
+
+// retrial is the time that one version of a rule has yet to search again.
+type retrial struct {
+	rule *rule
+	// The version applies from since until term. listed is its group, unless that has patterns.
+	since, term int64
+	listed      []string
+	returns     []comeback
+	// published marks the witnesses that outlasted that time, and that the rule's own search has since published.
+	published []uint64
+	// The search starts when it is due. A return stops it, and makes it due again.
+	due    time.Duration
+	search *wide
+	// byProcess has the returns while it runs.
+	byProcess map[string][]comeback
+}
+
+// comeback is a run, whose witnesses are unpublished from one label until another. So are those of its process's later runs.
+type comeback struct {
+	run         event.Stream
+	from, until int64
+}
+
+// noteComeback takes a frame that was just saved, before its process is admitted.
+func (d *Detector) noteComeback(o *track.Offer) {
+	t := o.Track
+	if o.Pos > 0 && o.Frame.Seq != 1 && (o.Foreign == nil || !d.givenUp[t]) {
+		return
+	}
+	back, is := t.At(o.Pos).Label(), d.watchersOf(t)
+	for _, x := range d.retrials {
+		if w := x.search; w != nil && w.open() && back < w.until && x.group(d).group.Includes(t.Name) {
+			// It must not go on without this member.
+			d.adjourn(x)
+		}
+	}
+	// A backlog may hold several runs.
+	belated := d.givenUp[t] || back < is.missedTo
+	note := func(r *rule, since, until, term int64, listed func() []*track.Track) {
+		if until = min(until, term); max(since, back) < until {
+			x := d.retrialOf(r, since, listed)
+			x.term = term
+			x.returns, is.missedTo = append(x.returns, comeback{o.Frame.Stream, back, until}), max(is.missedTo, until)
+		}
+	}
+	// The gap may be another member's, if the search had passed this one's end.
+	for _, m := range slices.SortedFunc(slices.Values(is.members), func(a, b *member) int { return a.wide.slot - b.wide.slot }) {
+		if w := m.wide; !w.open() && !w.belated() {
+			note(w.rule, w.since, w.waivedTo, w.until, w.tracks)
+		}
+	}
+	if !belated {
+		return
+	}
+	for _, a := range d.arrears {
+		// Those of a process that had never begun are repaid in full.
+		if a.rule.over == rules.All && o.Pos > 0 && slices.Contains(a.tracks, t) && !slices.ContainsFunc(a.tracks, absent) {
+			note(a.rule, a.since, a.until, a.until, func() []*track.Track { return a.tracks })
+		}
+	}
+	for r, g := range d.openTenures {
+		if r.over == rules.All && !g.vacant && g.group.Includes(t.Name) && (o.Pos > 0 || !g.matches(t)) {
+			note(r, g.since, g.passed(t), g.until, func() []*track.Track { return nil })
+		}
+	}
+}
+
+// passed returns the label before which the search over a pattern does not go back for a member.
+func (g *tenure) passed(t *track.Track) int64 {
+	if g.whole == nil {
+		return g.decided
+	}
+	w := g.whole.body.(*wide)
+	if g.matches(t) && w.begun {
+		return w.moment
+	}
+	return max(w.waivedTo, w.mute)
+}
+
+// retrialOf returns a version's retrial, which is then not running.
+func (d *Detector) retrialOf(r *rule, since int64, listed func() []*track.Track) *retrial {
+	for _, x := range d.retrials {
+		if x.rule == r && x.since == since {
+			d.adjourn(x)
+			return x
+		}
+	}
+	x := &retrial{rule: r, since: since, listed: names(listed()), due: d.store.Now() + memberPatience}
+	d.retrials = append(d.retrials, x)
+	return x
+}
+
+// adjourn stops a retrial's search, and keeps what it has yet to judge.
+func (d *Detector) adjourn(x *retrial) {
+	w := x.search
+	if w == nil {
+		return
+	}
+	for i := 0; w.begun && i < len(x.returns); i++ {
+		x.returns[i].from = max(x.returns[i].from, w.moment)
+	}
+	x.search, x.byProcess, x.due = nil, nil, d.store.Now()+memberPatience
+	d.retire(&w.predicate)
+}
+
+// group returns the tenure of a retrial over a pattern. It is empty if that is no longer kept.
+func (x *retrial) group(d *Detector) *tenure {
+	for r, g := range d.openTenures {
+		if r == x.rule && g.since == x.since && !g.vacant {
+			return g
+		}
+	}
+	return &tenure{}
+}
+
+// startRetrials starts those that are due by a time, and drops those that are left with nothing to judge.
+func (d *Detector) startRetrials(by time.Duration) {
+	d.retrials = slices.DeleteFunc(d.retrials, func(x *retrial) bool { return x.search == nil && x.due <= by && !d.startRetrial(x) })
+}
+
+func (d *Detector) startRetrial(x *retrial) bool {
+	x.returns = slices.DeleteFunc(x.returns, func(c comeback) bool { return max(c.from, x.since) >= c.until })
+	from, until := int64(forever), int64(math.MinInt64)
+	for _, c := range x.returns {
+		from, until = min(from, max(c.from, x.since)), max(until, c.until)
+	}
+	var w *wide
+	switch g := x.group(d); {
+	case len(x.returns) == 0 || slices.ContainsFunc(x.listed, func(process string) bool { return d.store.Lookup(process) == nil }):
+		return false
+	case len(x.listed) > 0:
+		w = d.createWide(x.rule, x.listed, from)
+	case len(g.group.Patterns) > 0:
+		w = d.createOpen(x.rule, g, from).body.(*wide)
+	default:
+		return false
+	}
+	w.name = d.newName(x.rule, x.rule.name+"/via/"+x.returns[len(x.returns)-1].run.Process, w.name.Processes)
+	w.endBy(until)
+	x.attach(w)
+	return true
+}
+
+func (x *retrial) attach(w *wide) {
+	x.search, w.retrial, x.byProcess = w, x, map[string][]comeback{}
+	for _, c := range x.returns {
+		x.byProcess[c.run.Process] = append(x.byProcess[c.run.Process], c)
+	}
+}
+
+// closeRetrial forgets the retrial whose search has ended by itself.
+func (d *Detector) closeRetrial(w *wide) {
+	if w.retrial != nil {
+		d.retrials = slices.DeleteFunc(d.retrials, func(x *retrial) bool { return x.search == w })
+	}
+}
+
+// endRetrials keeps them from reaching beyond a change of rules.
+func (d *Detector) endRetrials(until int64) {
+	for _, x := range d.retrials {
+		x.term = min(x.term, until)
+		for i := range x.returns {
+			x.returns[i].until = min(x.returns[i].until, until)
+		}
+		if x.search != nil {
+			x.attach(x.search)
+		}
+	}
+}
+
+// retries reports whether p is a retrial's search.
+func (p *predicate) retries() bool {
+	w, all := p.body.(*wide)
+	return all && w.retrial != nil
+}
+
+// visit follows the predicates in a checkpoint.
+func (x *retrial) visit(d *Detector, c *serial.Codec) {
+	serial.Ints(c, &x.since, &x.term)
+	serial.Ints(c, &x.due)
+	serial.Slice(c, &x.listed, c.String)
+	serial.Slice(c, &x.returns, func(back *comeback) {
+		c.String(&back.run.Process)
+		serial.Ints(c, &back.run.Incarnation)
+		serial.Ints(c, &back.from, &back.until)
+	})
+	serial.Slice(c, &x.published, func(mark *uint64) { serial.Ints(c, mark) })
+	var search *predicate
+	if x.search != nil {
+		search = &x.search.predicate
+	}
+	if d.visitPredicate(c, &search); c.Reading() && search != nil {
+		if w, all := search.body.(*wide); all {
+			x.attach(w)
+		}
+	}
+}

@@ -1,0 +1,265 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// An `all` rule over a pattern is one search, whose members change as it goes. Each
+// set of members is a predicate of its own to those who read the verdicts.
+
+// roster is what such a search knows beyond its present members.
+type roster struct {
+	// waiting lists the members that join later.
+	waiting []*member
+	// size is the rule's, or 0.
+	size int
+	// began is the label from which the members have been the same.
+	began int64
+	// left is the latest leaving that the search has come to.
+	left leavings
+	// unknownTo is the label up to which the group may have had members that were forgotten before the search began.
+	unknownTo int64
+	// number counts the searches that were made before it.
+	number uint64
+}
+
+// memberPatience is how long verdicts wait for a member that has yet to report.
+const memberPatience = relayPatience
+
+// everyone yields the members, and those that will be.
+func (w *wide) everyone(yield func(*member) bool) {
+	for _, m := range w.members {
+		if !yield(m) {
+			return
+		}
+	}
+	for i := 0; w.roster != nil && i < len(w.roster.waiting); i++ {
+		if !yield(w.roster.waiting[i]) {
+			return
+		}
+	}
+}
+
+// complete reports whether the members are known to be the whole group.
+func (w *wide) complete(h *hand) bool {
+	return w.roster == nil || len(w.members) >= w.roster.size && (w.roster.size > 0 || h.finished)
+}
+
+// awaitsUnknown reports whether verdicts must wait for a member that has yet to report.
+// A size is only the least number of members, and a trace may have more further down.
+func (w *wide) awaitsUnknown(h *hand) bool {
+	if h.unfinished || w.complete(h) {
+		return h.unfinished
+	}
+	present := 0
+	for m := range w.everyone {
+		if !m.left() {
+			present++
+		}
+	}
+	return w.roster.size == 0 || present < w.roster.size
+}
+
+// knownGroupTo returns the label up to which no further member is waited for.
+func (w *wide) knownGroupTo(h *hand) int64 {
+	if h.finished || w.roster == nil || len(w.members) == 0 {
+		return forever
+	}
+	to := w.heardTo(h)
+	if w.awaitsUnknown(h) {
+		to = min(to, h.settledTo(slices.MinFunc(w.members, func(a, b *member) int { return cmp.Compare(a.label, b.label) }).track))
+	}
+	return to
+}
+
+// nextChange returns the label at which the members next change, or the search ends.
+func (w *wide) nextChange() int64 {
+	change := w.until
+	if w.roster != nil {
+		for _, m := range w.members {
+			change = min(change, m.until)
+		}
+		for _, m := range w.roster.waiting {
+			change = min(change, m.since)
+		}
+	}
+	return change
+}
+
+// settledTo returns the label up to which a member's events are so old that any other
+// member's should have come too.
+func (h *hand) settledTo(t *track.Track) int64 {
+	if h.unfinished {
+		return math.MinInt64
+	}
+	settled := uint64(sort.Search(int(t.After(0)), func(pos int) bool { return t.SavedAt(uint64(pos)) > max(h.now-memberPatience, 0) }))
+	switch {
+	case settled == t.After(0):
+		return forever
+	case settled <= t.Oldest():
+		return math.MinInt64
+	}
+	return t.At(settled - 1).Label()
+}
+
+// gather makes a search that has not begun start with the earliest members that it knows.
+// It reports whether they have changed.
+func (w *wide) gather() (changed bool) {
+	start := int64(math.MinInt64)
+	for _, m := range w.members {
+		if !m.optional && !m.begun {
+			return false
+		} else if !m.optional {
+			start = max(start, m.began)
+		}
+	}
+	if !slices.ContainsFunc(w.members, func(m *member) bool { return !m.optional }) {
+		start = forever
+		for m := range w.everyone {
+			start = min(start, m.since)
+		}
+	}
+	w.moment = max(start, w.mute)
+	if len(w.members) == 0 {
+		w.moment = min(w.moment, w.until-1)
+		return true
+	}
+	return slices.ContainsFunc(w.members, func(m *member) bool { return m.optional && m.since > w.moment }) || w.nextChange() <= min(w.moment, w.until-1)
+}
+
+// part publishes the end of the present set of members. A crowd that starts together would
+// leave a verdict for each size, so a short time in which nothing happened is left out.
+func (w *wide) part(h *hand) {
+	idle := len(w.members) > crowd && w.from == w.roster.began && w.at-w.from < longestSpan && w.span.status == verdict.Clear && w.fold == nil
+	if w.advanced && !idle {
+		w.end(h)
+	}
+	w.from, h.turn.regroups = w.at, true
+}
+
+// regroup gives the search the members of its moment.
+func (d *Detector) regroup(w *wide) {
+	all := slices.Collect(w.everyone)
+	w.members, w.roster.waiting = nil, nil
+	for _, m := range all {
+		d.keepApart(m)
+		switch {
+		case m.until <= max(w.moment, m.since):
+			if m.until <= w.moment {
+				w.noteLeaving(m.track, m.stint)
+			}
+			d.unseat(m)
+		case m.optional && m.since > w.moment:
+			w.roster.waiting = append(w.roster.waiting, m)
+		default:
+			w.members = append(w.members, m)
+			if kept := keptFrom(m.track); m.optional && kept > w.moment {
+				// Its history was let go while it waited for its turn.
+				w.doubts.raise(w.moment, min(kept, m.until), doubtGap)
+			}
+		}
+	}
+	if w.begun {
+		d.retiredAt, w.mute = max(d.retiredAt, w.at), w.at
+	}
+	w.name = d.newName(w.rule, w.name.Rule, names(w.tracks()))
+	w.lastFrom, w.advanced, w.unended = d.repeatedTo(w), false, false
+	w.roster.began, w.blocker, w.afresh, w.current, w.deadEnds = w.at, 0, true, condition{}, nil
+	if len(w.members) == 0 {
+		w.begun = false
+	}
+	if len(w.members) == 0 && !slices.ContainsFunc(w.roster.waiting, func(m *member) bool { return m.since < w.until }) {
+		d.retire(&w.predicate)
+	} else {
+		d.schedule(&w.predicate)
+	}
+}
+
+// keepApart makes a stint begin no sooner than its process's earlier ones end. It may seem to, once a leap of its clock is undone.
+func (d *Detector) keepApart(m *member) {
+	for _, before := range d.watchersOf(m.track).members {
+		if before.wide == m.wide && before.first < m.first {
+			m.since = max(m.since, before.until)
+		}
+	}
+}
+
+// createOpen starts the search of a group that has patterns, from a label on.
+func (d *Detector) createOpen(r *rule, g *tenure, from int64) *predicate {
+	w := d.createWide(r, g.group.Processes, from)
+	d.openRoster(w, g)
+	near := max(from, ground) - r.reach()
+	for _, t := range slices.Concat(g.members[len(g.group.Processes):], d.departedSince(g, near-longestStagger)) {
+		is := d.watchersOf(t).presence
+		for _, s := range slices.Concat(is.earlier, []stint{is.stint}) {
+			if s.until > from {
+				d.enrol(w, t, s)
+			} else if s.until > near || s.until > near-longestStagger && s.until+w.leavingOf(t, s).slack > from {
+				w.noteLeaving(t, s)
+			}
+		}
+	}
+	return &w.predicate
+}
+
+func (d *Detector) openRoster(w *wide, g *tenure) {
+	w.roster = &roster{size: g.group.Size, left: noBoundary, unknownTo: d.tombstones.lastLeft, number: d.searchesMade}
+	d.searches[w], d.searchesMade = true, d.searchesMade+1
+}
+
+// disband notes that a group's search has ended.
+func (d *Detector) disband(w *wide) {
+	delete(d.searches, w)
+	for m := range w.everyone {
+		d.unseat(m)
+	}
+	vacate := func(g *tenure) {
+		if g.whole == &w.predicate {
+			g.whole, g.decided = nil, max(w.mute, w.decidedTo())
+		}
+	}
+	vacate(&w.rule.tenure)
+	for i := range d.tenures {
+		vacate(&d.tenures[i].tenure)
+	}
+}
+
+// enrol makes a process join a search for a stint. One that begins before the last has ended,
+// as on a coarse clock, prolongs that, so that no process ever has two seats.
+func (d *Detector) enrol(w *wide, t *track.Track, s stint) {
+	d.schedule(&w.predicate)
+	for _, m := range d.watchersOf(t).members {
+		if m.wide == w && m.stop == s.first && s.since < m.until {
+			m.stop, m.until, m.silent = s.stop, s.until, s.silent
+			return
+		}
+	}
+	m := d.newMember(w, t, s)
+	m.optional, w.roster.waiting = true, append(w.roster.waiting, m)
+}
+
+// newMember begins to absorb events at the search's next turn.
+func (d *Detector) newMember(w *wide, t *track.Track, s stint) *member {
+	m := &member{wide: w, track: t, stint: s, absorbed: min(max(t.Seek(0, w.mute), s.first), s.stop), hint: s.first, floor: s.first, followed: t.Setback().Pos}
+	d.seatMember(m)
+	d.recallContests(&w.predicate, t)
+	return m
+}
+
+func (d *Detector) seatMember(m *member) {
+	w := d.watchersOf(m.track)
+	w.members = append(w.members, m)
+	d.watch(&m.wide.predicate, m.track)
+}
+
+func (d *Detector) unseat(m *member) {
+	w := d.watchersOf(m.track)
+	w.members = slices.DeleteFunc(w.members, func(each *member) bool { return each == m })
+	d.unwatch(&m.wide.predicate, m.track)
+}

@@ -1,0 +1,80 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+const (
+	never = uint16(rules.Never)
+	wild  = uint16(rules.Wild)
+	// holds is the class of a state that satisfies an `all` rule.
+	holds = wild + 1
+)
+
+// terms are the settings that decide a rule's verdicts.
+type terms struct {
+	name, when   string
+	over         rules.Scope
+	epsilon      int64
+	refute, fold bool
+}
+
+// rule is one version of a rule, shared by its predicates.
+type rule struct {
+	terms
+	tenure
+	// join is set if the rule's pairs may be many. ranks is as in verdict.Member.
+	join  *join
+	ranks map[string]int32
+	meter rateMeter
+	// rivalled says that another version of its name is of the other kind, over all or over two.
+	rivalled bool
+	// followed is the label from which this rule, or those that it replaced, have followed the chains between its processes.
+	followed int64
+
+	// near is the matcher's Reach.
+	near       rules.Class
+	matcher    track.Classifier
+	predicates int
+	// leastWork is about what a short turn costs, and listed says that the rule is in Detector.active.
+	leastWork int
+	listed    bool
+	account
+}
+
+func (r *rule) compile() {
+	r.matcher.Matcher = (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewSharedMatcher()
+	r.leastWork = leastTurn * workFor(r.matcher.Cost())
+	if r.near = r.matcher.Reach(); r.over == rules.All {
+		r.matcher.Matcher = exact{r.matcher.Matcher}
+	}
+}
+
+// meets reports whether states of two classes may match.
+func (r *rule) meets(x, y uint16) bool { return rules.Meet(rules.Class(x), rules.Class(y), r.near) }
+
+// exact gives the states of an `all` rule three classes: false, error and true.
+type exact struct{ rules.Matcher }
+
+func (m exact) Class(s event.State) rules.Class {
+	if class := m.Matcher.Class(s); class != rules.Wild {
+		return min(class, rules.Class(holds))
+	}
+	switch ok, err := m.One(s); {
+	case err != nil:
+		return rules.Wild
+	case ok:
+		return rules.Class(holds)
+	}
+	return rules.Never
+}
+
+// reach is how far apart in label time two intervals can be and still concern
+// each other: one and a half epsilon on their own clocks, which differ by up to
+// another, and may each have dipped by one.
+func (r *rule) reach() int64 { return 4 * r.epsilon }
+
+// labelError allows for different nodes' labels disagreeing a little.
+func (r *rule) labelError() int64 { return r.epsilon / 8 }

@@ -1,0 +1,130 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// A pair ends for two reasons, which are kept apart so that neither undoes the other. The rules, or a
+// later version, set its term. A member that is given up on ends it sooner, and only until it returns.
+
+// endBy brings a predicate's term forward to a label.
+func (p *predicate) endBy(label int64) { p.term, p.until = min(p.term, label), min(p.until, label) }
+
+// silentFrom returns the label at which a process left for silence, or forever.
+func (d *Detector) silentFrom(t *track.Track) int64 {
+	if is := d.watchersOf(t).stint; is.silent {
+		return is.until
+	}
+	return forever
+}
+
+// lastChance returns the label from which nothing that opens can overlap a process that left for silence.
+func (d *Detector) lastChance(r *rule, t *track.Track) int64 {
+	if left := d.silentFrom(t); left != forever {
+		return max(left, newestLabel(t)+r.reach()+1)
+	}
+	return forever
+}
+
+// bound works out where a pair ends, from its term and its members' presence.
+func (d *Detector) bound(p *pair) {
+	p.until = p.term
+	for s, t := range p.track {
+		if p.optional[s] {
+			// It may have called more time a gap already, during an earlier silence.
+			p.until = min(p.until, max(d.lastChance(p.rule, t), p.decidedTo()))
+		}
+	}
+}
+
+// rebound follows a process's leaving for silence, or its return from that, in every version of its pairs.
+func (d *Detector) rebound(t *track.Track) {
+	for _, head := range d.running(t) {
+		before := head.until
+		for p := head; p != nil; p = p.successor {
+			if body, two := p.body.(*pair); two && slices.Contains(body.track[:], t) {
+				d.bound(body)
+			}
+		}
+		if head.until != before {
+			d.end(head, forever)
+		}
+	}
+}
+
+// desertedAt returns the label at which a pair ends if neither side has more to say.
+func (d *Detector) desertedAt(p *pair) int64 {
+	end := p.until
+	for s, t := range p.track {
+		if p.optional[s] {
+			end = min(end, max(d.silentFrom(t), p.decidedTo(), p.mute))
+		}
+	}
+	return end
+}
+
+// justBefore returns the label from which to judge again a version that began at another, so as to
+// sweep a return at that very label. Where the tenure begins, what is open is only matched afresh.
+func justBefore(since int64, g *tenure) int64 {
+	if len(g.group.Patterns) > 0 && since > g.since {
+		return since - 1
+	}
+	return since
+}
+
+// timeOf returns a pair's time up to a label, as it would be judged again.
+func (d *Detector) timeOf(p *pair, until int64) arrear {
+	return arrear{p.rule, slices.Clone(p.tracks()), justBefore(p.since, d.tenureAt(p.rule, p.since)), until}
+}
+
+// owedBy returns the time that a retired pair leaves for a process that begins or returns late.
+// That reaches past a member's leaving, as far as an opening can overlap its last interval.
+func (d *Detector) owedBy(p *pair) arrear {
+	left := int64(forever)
+	for s, t := range p.track {
+		if p.optional[s] {
+			left = min(left, d.watchersOf(t).until)
+		}
+	}
+	owed := d.timeOf(p, p.until)
+	if left != forever {
+		owed.until = max(p.until, min(left+p.rule.reach(), p.term))
+	}
+	return owed
+}
+
+// follow makes a version take over from the one that ends where it begins.
+func (p *pair) follow(before *pair) {
+	if p.hasDecided() || p.task != none || p.held != nil {
+		return
+	}
+	if !p.begun {
+		p.from, p.at = before.at, before.at
+	}
+	p.unended = before.unended
+	p.carryOn(before)
+}
+
+// carryOn lets a version go on from where the one before it has ended, if their terms are the
+// same. A violation that lasts from the one into the other is then reported once.
+func (p *pair) carryOn(before *pair) {
+	if p.rule.terms != before.rule.terms || p.mute != before.until || !before.begun ||
+		before.at < before.until || before.task != none || before.held != nil || before.looksAhead() {
+		return
+	}
+	side := func(s uint8) uint8 { return uint8(slices.Index(p.track[:], before.track[s])) }
+	for s := range uint8(len(p.track)) {
+		p.next[side(s)], p.floor[side(s)] = before.next[s], before.floor[s]
+	}
+	p.last, p.window, p.redo, p.hearsay = side(before.last), before.window, before.redo, hearsay{}
+	p.current = before.current
+	if p.ahead != nil {
+		p.ahead.from = nil
+	}
+	for i := 0; before.ahead != nil && i < len(before.ahead.judged); i++ {
+		done := before.ahead.judged[i]
+		p.passOver(judged{side(done.side), done.to, done.against})
+	}
+}

@@ -1,0 +1,239 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+const (
+	// longestSpan is the most progress that a span hides before it is published.
+	longestSpan = int64(time.Second)
+	// A fold spans up to longestFold, or longestUnlikelyFold if it has only unlikely violations.
+	longestFold, longestUnlikelyFold = int64(100 * time.Millisecond), int64(time.Second)
+)
+
+// condition is what holds for a predicate over some time.
+type condition struct {
+	status verdict.Status
+	reason verdict.Reason
+	// proven and estimate belong to violations, and message to errors and relays.
+	proven bool
+	estimate
+	message string
+}
+
+func uncertain(reason verdict.Reason) condition {
+	return condition{status: verdict.Uncertain, reason: reason}
+}
+
+// timeline publishes one predicate's verdicts, in order and with no holes.
+type timeline struct {
+	rule *rule
+	name *verdict.Predicate
+	// begun says that all the processes have. The time that is unpublished is in condition span.
+	begun bool
+	progress
+	// held is set while calls are put off. It then has the progress that readers see.
+	held     *held
+	span     condition
+	measured bool
+	// advanced says that there was any progress, and stalled that there was none
+	// since the last patrol.
+	advanced, stalled bool
+	// unended says that time has been decided under its name since the last verdict that marks an end.
+	unended bool
+	// lastFrom is the from of the newest verdict under its name.
+	lastFrom int64
+	// current is the condition of the intervals that are open at time at.
+	current   condition
+	contested *contest
+	// recent has its violations, and recentLikely those that are not unlikely. A crowd counts witnesses.
+	recent, recentLikely leakyBucket
+	witnesses            tally
+}
+
+func (t *timeline) begin(at int64) {
+	t.begun, t.from, t.at = true, at, at
+}
+
+// pause passes over the time up to a label, in which the predicate does not exist.
+func (t *timeline) pause(h *hand, to int64) {
+	if to <= t.at {
+		return
+	}
+	if t.unended {
+		t.end(h)
+	}
+	t.from, t.at = to, to
+}
+
+// cover decides the time up to label to.
+func (t *timeline) cover(h *hand, c *condition, measured bool, to int64) {
+	if t.held != nil {
+		t.putOff(act{kind: covering, condition: *c, measured: measured, label: to}, to)
+		return
+	}
+	for k := t.contested; k != nil && c.status == verdict.Clear; k = k.next {
+		t.extend(h, c, measured, min(to, k.from))
+		t.extend(h, &condition{status: verdict.Uncertain, reason: verdict.Gap, message: "two live processes are named " + k.process}, false, min(to, k.to))
+		if to < k.to {
+			break
+		}
+		t.contested = k.next
+	}
+	t.extend(h, c, measured, to)
+}
+
+func (t *timeline) extend(h *hand, c *condition, measured bool, to int64) {
+	if to <= t.at {
+		return
+	}
+	t.advanced, t.stalled, t.unended = true, false, true
+	if t.fold != nil {
+		if c.status != verdict.Uncertain {
+			t.at = min(to, t.fold.To)
+			if t.from = t.at; to < t.fold.To {
+				return
+			}
+		}
+		t.publish(h)
+	}
+	if c.status != t.span.status || to-t.from > longestSpan || c.status != verdict.Clear && *c != t.span {
+		t.publish(h)
+		t.span = *c
+	}
+	t.measured = measured && (t.measured || t.from == t.at)
+	if t.at = to; t.at-t.from >= longestSpan {
+		t.publish(h)
+	}
+}
+
+// publish emits the fold or span that has been growing.
+func (t *timeline) publish(h *hand) {
+	if t.held != nil {
+		t.asPublished(func() { t.publish(h) })
+		return
+	}
+	if fold := t.fold; fold != nil {
+		fold.To, t.fold = t.at, nil
+		h.emit(fold)
+	}
+	if t.from < t.at && (t.lastFrom < t.at || t.overtaken(t.at)) && t.span.status != verdict.Violated {
+		v := t.draft(h, &t.span, t.from)
+		v.To, v.Measured = max(t.at, v.From+1), t.measured && t.span.status == verdict.Clear
+		if t.overtaken(t.at) {
+			t.lastFrom++
+		}
+		h.emit(v)
+	}
+	t.from = t.at
+}
+
+// end publishes what is left, in a span that says that no more follows.
+func (t *timeline) end(h *hand) {
+	before := len(h.verdicts)
+	t.publish(h)
+	if last := len(h.verdicts) - 1; last < before || h.verdicts[last].Status == verdict.Violated {
+		// An empty span says nothing new, so doubt stays doubt.
+		stays := condition{}
+		if t.span.status == verdict.Uncertain {
+			stays = t.span
+		}
+		v := t.draft(h, &stays, t.at)
+		v.To = v.From
+		h.emit(v)
+	}
+	h.verdicts[len(h.verdicts)-1].Ended, t.unended = true, false
+}
+
+func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
+	t.lastFrom = max(t.lastFrom, from)
+	h.verdict = verdict.Verdict{
+		Predicate: t.name, Status: c.status, Reason: c.reason, Proven: c.proven, Message: c.message,
+		From: t.lastFrom, Overlap: c.overlap, Estimated: c.estimated,
+	}
+	return &h.verdict
+}
+
+// cite publishes a violation, or a pair that a relay leaves in doubt, at label
+// from. The moment itself is then never part of a clear span.
+func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited evidence) {
+	if t.held != nil {
+		t.putOff(act{kind: citing, condition: *c, measured: measured, label: from, cited: cited.keep(h)}, from+1)
+		return
+	}
+	violated, unlikely := c.status == verdict.Violated, c.likelihood() == verdict.Unlikely
+	// A fold of unlikely violations must hide no other from those who leave them out.
+	if t.fold != nil && violated && from < t.fold.To && (unlikely || t.fold.Likelihood() != verdict.Unlikely) {
+		if c.proven && !t.fold.Proven {
+			t.fold.Proven, t.fold.Measured, t.fold.Overlap, t.fold.Estimated = true, measured, c.overlap, c.estimated
+			t.fold.Intervals, t.lastFrom = detach(cited.intervals(h)), max(t.lastFrom, from)
+		}
+		t.busy(occurrence{from, unlikely})
+		h.noteFolded(occurrence{from, unlikely})
+		t.foldUpTo(from)
+		t.hasten(c, from, cited)
+		return
+	}
+	t.publish(h)
+	h.work += citeWork
+	v := t.draft(h, c, from)
+	v.Measured, v.Intervals = measured && violated, cited.intervals(h)
+	overtaken := t.overtaken(max(t.at, from))
+	if overtaken {
+		t.at, t.lastFrom = max(t.at, from+1), t.lastFrom+1
+	} else {
+		t.at = max(t.at, v.From+1)
+	}
+	t.from, t.advanced, t.stalled, t.unended = t.at, true, false, true
+	switch {
+	case !violated:
+		v.To = v.From + 1
+	case !overtaken && t.at < v.From+longestFold && t.storms(occurrence{v.From, unlikely}, cited.size()):
+		h.noteFolded(occurrence{v.From, unlikely})
+		fold := *v
+		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)
+		if unlikely && cited.size() > crowd {
+			// A crowd's other witnesses are not looked at, so nothing can be said of them.
+			fold.Overlap, fold.Estimated = 0, false
+		} else if unlikely {
+			fold.To = v.From + longestUnlikelyFold
+		}
+		t.fold = &fold
+		t.hasten(c, from, cited)
+		return
+	}
+	h.emit(v)
+}
+
+// foldUpTo makes the open fold span the moment from, however soon it is published.
+func (t *timeline) foldUpTo(from int64) {
+	t.at = max(t.at, from+1)
+	t.from = t.at
+}
+
+// intervalsOf describes cites in a buffer that lasts until the verdicts are out.
+func (h *hand) intervalsOf(cites []cite) []verdict.Interval {
+	from := len(h.intervals)
+	for i := range cites {
+		c := &cites[i]
+		interval := verdict.Interval{Start: c.start.Point().Time, Open: !c.closed || c.cut, State: c.from.State()}
+		interval.Stream, interval.Seq = c.from.Opening().Name()
+		if !interval.Open {
+			interval.End = c.peak
+		}
+		h.intervals = append(h.intervals, interval)
+	}
+	return h.intervals[from:]
+}
+
+// detach copies intervals, to outlive the chunks that they were read from.
+func detach(intervals []verdict.Interval) []verdict.Interval {
+	intervals = slices.Clone(intervals)
+	for i := range intervals {
+		intervals[i].State = intervals[i].State.Clone()
+	}
+	return intervals
+}

@@ -1,0 +1,73 @@
+package detect
+
+import (
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// unseenGrace is how much time a wide predicate keeps summed up for an unseen member.
+const unseenGrace = int64(10 * time.Second)
+
+// unseen reports whether a process was given up on before it saved any event. Its
+// predicates still wait for it, but let the other processes' history expire.
+func unseen(t *track.Track) bool { return t.Silenced() && t.After(0) == 0 }
+
+// keptFrom returns the label before which a process's history has expired. One that was
+// read on a clock that had leapt ahead says nothing.
+func keptFrom(t *track.Track) int64 {
+	if t.Oldest() > 0 {
+		if label := t.At(t.Oldest()).Label(); label <= t.At(t.After(0)-1).Label() {
+			return label
+		}
+	}
+	return math.MinInt64
+}
+
+// skipExpired moves one side past what expired while the other was unseen. As far as
+// the other had begun by then, that time is a gap.
+func (p *pair) skipExpired(h *hand) {
+	for s, t := range p.track {
+		if p.next[s] >= t.Oldest() {
+			continue
+		}
+		other := p.track[1-s]
+		first := other.Ready(max(p.next[1-s], other.Oldest()))
+		if !first.OK() {
+			continue
+		}
+		p.next[s], p.recalled, p.followed = t.Oldest()+1, false, false
+		if from, kept := max(first.Label(), p.mute), t.At(t.Oldest()).Label(); from < kept {
+			if !p.begun {
+				p.begin(from)
+			}
+			p.coverInDoubt(h, verdict.Gap, kept+1)
+			p.mute, p.redo = kept, afresh
+		}
+	}
+}
+
+// doubtExpired makes a gap of the time before a side's oldest event, if the pair has yet to decide it.
+// A late member's pairs can be quiet, and then be raised, in time for which its partners' history is gone.
+func (p *pair) doubtExpired(h *hand) {
+	for s, t := range p.track {
+		if p.next[s] != t.Oldest()+1 || p.ahead != nil {
+			continue
+		}
+		if kept := min(keptFrom(t), p.until); kept > p.at {
+			p.coverInDoubt(h, verdict.Gap, kept)
+			p.mute, p.redo = kept, afresh
+		}
+	}
+}
+
+// skipExpired makes a gap of the time that was let go while a member was unseen.
+func (w *wide) skipExpired(h *hand) {
+	for i := range w.members {
+		w.waivedTo = max(w.waivedTo, keptFrom(w.members[i].track))
+	}
+	w.moment = max(w.moment, w.waivedTo)
+	w.coverInDoubt(h, verdict.Gap, w.moment)
+}

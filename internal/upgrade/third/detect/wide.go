@@ -1,0 +1,357 @@
+package detect
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// wide is the predicate of an `all` rule. One process that does not satisfy the
+// rule clears the time until it next does, so the search leaps from process to
+// process, and reads few of the events.
+type wide struct {
+	predicate
+	members []*member
+	// roster is set if the group has patterns.
+	roster *roster
+	// retrial is set if it goes over time that the rule has passed.
+	retrial *retrial
+	// inherited counts the members of a witness that the version before has published, and that lasts into this one.
+	inherited int
+	// moment is the earliest label not yet searched for a witness.
+	moment int64
+	// sightings keep a search that goes back for a member from repeating itself.
+	sightings []sighting
+	// waivedTo is the end of the gap of the members that were given up on, or that were unseen.
+	waivedTo int64
+	// blocker is the member that last ruled a moment out.
+	blocker int
+	// window says that the time before moment was skewed, and afresh that a
+	// witness at moment need not begin there. resumed says that of one which is still going on.
+	window, afresh, resumed bool
+	// deadEnds holds the hashes of the choices of intervals that led to no witness at the moment.
+	deadEnds []uint64
+	// suspects is how far a crowd's search at the moment has come, if it had to stop.
+	suspects *suspects
+
+	// These skylines sum up the members' events from moment on: what is in
+	// doubt, how far clocks are ahead and behind, and how far from its label an
+	// opening may have happened.
+	doubts, ahead, behind, slack skyline
+	// midAhead and midBehind are for the middles of coarse ranges, which count
+	// against ahead and behind but not against each other.
+	midAhead, midBehind skyline
+	// blur is the greatest of any member's clock, and intolerance negates the least that any tolerates.
+	intolerance, blur skyline
+	// leading is the greatest lead over the cluster's time that arrivals show, and trailing negates the least allowed.
+	leading, trailing skyline
+	references        references
+	places            places
+	messages          []string
+	// heard lists the members as senders. It holds only hints, and is not saved.
+	heard []sender
+	// combsAt is the moment from which combing goes on, if receipts are left. It holds for one turn.
+	combsAt int64
+	// joined is the label at which the newest member joined. It too holds for one turn.
+	joined int64
+	sieve  sieve
+	// reported and measuring say that some member has only that kind of bounds.
+	reported, measuring bool
+}
+
+func (w *wide) tracks() []*track.Track {
+	tracks := make([]*track.Track, len(w.members))
+	for i := range w.members {
+		tracks[i] = w.members[i].track
+	}
+	return tracks
+}
+
+func (w *wide) needs(n *needs) {
+	idle := slices.ContainsFunc(w.members, func(m *member) bool { return unseen(m.track) })
+	for m := range w.everyone {
+		if n.position(m.track, max(m.absorbed, 1)-1, 0); w.begun {
+			// The search may go back by one reach, and look back by another.
+			n.label(m.track, w.moment-2*w.rule.reach()-w.places.stagger(w.moment))
+		} else if m.begun && !idle {
+			n.label(m.track, max(m.began, max(w.mute, math.MinInt64/2)-w.rule.reach()))
+		}
+	}
+}
+
+func (w *wide) backlog() (events uint64) {
+	for i := range w.members {
+		events = max(events, w.members[i].track.After(w.members[i].hint))
+	}
+	// A hint may be stale, so also require that someone is well ahead.
+	if w.begun && !slices.ContainsFunc(w.members, func(m *member) bool { return m.label > w.moment+longestSpan }) {
+		return 0
+	}
+	return events
+}
+
+func (w *wide) unjudged() int64 { return w.moment }
+
+// horizons returns the label up to which every member's events are known, and
+// the label up to which time is to be covered, which is less after a clean end.
+// It also makes the predicate wait for the member that sets the first.
+func (w *wide) horizons(h *hand) (known, covered int64) {
+	known = w.nextChange()
+	covered = known
+	// A member that has ended may return before the next change of members, which must therefore stay ahead.
+	limit := known - 1
+	if h.finished {
+		limit = w.until - 1
+	}
+	first, furthest := w.mute, int64(math.MinInt64)
+	if w.roster != nil {
+		first = w.moment
+	}
+	for _, m := range w.members {
+		label := m.label
+		first, furthest = max(first, m.began), max(furthest, label)
+		switch {
+		case m.left():
+			furthest = max(furthest, m.until)
+			continue
+		case !m.begun && m.track.Silenced():
+			w.waits[1] = m.track
+			continue
+		case !m.begun:
+			w.waits[0] = m.track
+			return math.MinInt64, math.MinInt64
+		case m.track.Silenced():
+			m.ended, m.waived = 0, m.absorbed
+			continue
+		case h.ended(m.track):
+			covered, label = min(covered, label), max(label, min(label+w.rule.reach()+w.places.staggerFrom(label), limit))
+			m.passEnd(label)
+		}
+		if label < known {
+			known, w.waits[0] = label, m.track
+		}
+	}
+	if w.retrial == nil {
+		known = min(known, furthest+1)
+	}
+	if settled := w.knownGroupTo(h); settled < known {
+		// No event ends this wait, so the patrol must come by.
+		known, w.dozing = settled, true
+	}
+	// Nothing may be known, and durations are taken from it.
+	known = max(known, math.MinInt64/2)
+	if w.waits[1] != nil {
+		w.waivedTo = max(w.waivedTo, known-unseenGrace)
+		w.forget(w.waivedTo)
+		return math.MinInt64, math.MinInt64
+	}
+	if !w.begun && known < min(first, w.nextChange()) {
+		// The last to begin may yet prove to have begun on a fast clock.
+		return math.MinInt64, math.MinInt64
+	}
+	if !w.begun {
+		w.begin(first)
+		// What ended before the rule applied is not its to judge, least of all by a narrower epsilon.
+		w.moment, w.afresh, w.resumed = first, first > w.since, first <= w.since
+		if w.roster != nil {
+			w.roster.began, h.turn.vacancy = w.at, event.Range{Lo: w.mute, Hi: min(first, w.until)}
+		}
+		w.skipExpired(h)
+	}
+	covered = min(covered, known, furthest)
+	for i := range w.members {
+		if m := w.members[i]; m.track.Silenced() && !m.optional {
+			m.waive(h, known, covered)
+		} else if m.silent {
+			w.doubts.raise(m.label, known, doubtGap)
+		}
+	}
+	return known, covered
+}
+
+func (w *wide) skylines() []*skyline {
+	return []*skyline{&w.doubts, &w.ahead, &w.behind, &w.slack, &w.midAhead, &w.midBehind, &w.intolerance, &w.blur, &w.leading, &w.trailing}
+}
+
+func (w *wide) forget(t int64) {
+	for _, s := range w.skylines() {
+		s.forget(t)
+	}
+	w.references.forget(t)
+	w.places.forget(t)
+	w.sieve.forget(t)
+	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.moment < t })
+}
+
+func (w *wide) sifts() bool { return len(w.members) > crowd && w.rule.refute }
+
+// sifted returns the label up to which the sieve rules out witnesses from the moment on.
+// A witness's states coexisted, if at all, by its latest start, and not long before.
+func (w *wide) sifted() int64 {
+	if w.afresh || w.resumed || len(w.sieve) == 0 || w.moment <= w.unsureTo() {
+		return w.moment
+	}
+	slack := w.slack.highest(w.moment, w.moment+2*w.rule.reach())
+	if slack >= w.rule.reach() {
+		slack += w.places.stagger(w.moment)
+	}
+	return max(w.sieve.reach(w.moment-max(slack, 0)-w.rule.labelError())-w.rule.labelError(), w.moment)
+}
+
+// forsaken reports whether the search has been given an end while a member has yet to begin. It must not
+// hold up later versions, and is started again if that member comes.
+func (w *wide) forsaken() bool {
+	return !w.begun && w.term != forever && slices.ContainsFunc(w.members, func(m *member) bool { return absent(m.track) })
+}
+
+func (w *wide) run(h *hand) bool {
+	if w.forsaken() {
+		h.turn.retires = true
+		return false
+	}
+	if w.retrial != nil && !w.readBack(h) {
+		return true
+	}
+	if !w.followSetback(h) {
+		return false
+	}
+	for m := range w.everyone {
+		if !m.begun {
+			m.absorb()
+		}
+	}
+	if w.roster != nil && !w.begun && w.gather() {
+		h.turn.regroups = true
+		return false
+	}
+	w.comeBack(h)
+	known, covered := w.horizons(h)
+	if !w.begun {
+		return false
+	}
+	w.combsAt, w.joined = forever, w.lastJoining()
+	known, relay := w.listen(h, known)
+	defer func() { h.turn.more = h.turn.more || w.moment >= w.combsAt }()
+	waits := w.waits
+	for w.moment < known {
+		if h.work >= h.share {
+			return true
+		}
+		// Looking far ahead for a change of doubt would be wasted on one turn.
+		// Up to the next change of any clock it is free, even if that is decades away.
+		_, steady := w.skewedAt(w.moment)
+		doubt, end := w.doubtAt(w.moment, min(known, max(steady, w.moment+longestFold)))
+		if !w.search(h, &doubt, end, covered) {
+			return false
+		}
+		w.forget(min(w.moment, covered))
+		h.work++
+	}
+	if w.waits = waits; min(w.moment, known) >= w.until {
+		h.turn.retires = true
+	} else if change := w.nextChange(); change < w.until && change <= w.moment {
+		w.part(h)
+	} else if relay != nil {
+		w.relay, h.turn.relays = relay, true
+	} else if covered < known-1 || !slices.ContainsFunc(w.members, func(m *member) bool { return !h.ended(m.track) }) {
+		w.publish(h)
+	}
+	return false
+}
+
+// search judges the time from the moment up to end, over which doubt does not
+// change, or as much of it as the turn allows. It reports false if the
+// predicate must wait.
+func (w *wide) search(h *hand, doubt *condition, end, covered int64) bool {
+	background := &w.current
+	if doubt.status == verdict.Uncertain {
+		background, w.current = doubt, condition{}
+	}
+	// A gap of a member that has left ends with no opening, and a witness may outlast it.
+	defer func() {
+		w.resumed = w.resumed || w.roster != nil && doubt.reason == verdict.Gap && !doubt.isWindow() && w.moment == end
+	}()
+	slack := w.slack.highest(w.moment, end)
+	measured := slack <= w.rule.epsilon/2
+	// Past a member's end no doubt is published, so a witness after it would only be repeated.
+	if doubt.isWindow() || w.window && w.moment > covered {
+		w.window, w.moment = true, end
+		w.cover(h, background, false, min(end, covered))
+		return true
+	}
+	if w.window {
+		w.window, w.afresh = false, true
+		w.clip(h)
+	} else if w.afresh || w.resumed {
+		w.recall(h)
+	}
+	for w.moment < end && h.work < h.share {
+		if w.current.status != verdict.Clear {
+			if !w.outlast(h, end, covered, measured) {
+				return false
+			}
+			continue
+		}
+		if w.fold != nil && len(w.members) > crowd && w.moment < w.fold.To {
+			w.moment, w.afresh = min(end, w.fold.To), true
+			w.cover(h, background, measured, min(w.moment, covered))
+			continue
+		}
+		if next := min(w.sifted(), end); next > w.moment {
+			w.moment = next
+			w.cover(h, background, measured, min(next, covered))
+			continue
+		}
+		next, ok := w.examineAllSets(h, end, measured)
+		if !ok {
+			return false
+		}
+		if next == w.moment {
+			break
+		}
+		if doubt.status == verdict.Uncertain {
+			w.current = condition{}
+		}
+		w.moment, w.afresh, w.resumed, w.deadEnds = next, false, false, nil
+		w.cover(h, background, measured, min(next, covered))
+	}
+	return true
+}
+
+// outlast covers the time for which the last witness's intervals all stay open. It reports false if it must wait.
+func (w *wide) outlast(h *hand, end, covered int64, measured bool) bool {
+	next := end
+	for i := range w.members {
+		next = w.members[i].nextOpening(h, w.moment, next, wanted{})
+	}
+	if w.current.status == verdict.Violated && !w.citeSwallowed(h, min(next, covered), measured) {
+		return false
+	}
+	w.cover(h, &w.current, measured, min(next, covered))
+	if w.moment = next; next == end {
+		return true
+	}
+	for i := range w.members {
+		if m := w.members[i]; m.seek(h, next-1).OK() && m.opensAt(next) {
+			w.current = condition{}
+			return true
+		}
+	}
+	// A chunk ended there, and no interval did.
+	w.moment++
+	return true
+}
+
+// opensAt reports whether the member, sought to just before label t, opens an
+// interval at t.
+func (m *member) opensAt(t int64) bool {
+	for e := m.track.Ready(m.hint); e.OK() && e.Label() == t; e = e.Next() {
+		if e.Has(track.Opens) {
+			return true
+		}
+	}
+	return false
+}

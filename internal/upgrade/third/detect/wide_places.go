@@ -1,0 +1,82 @@
+package detect
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// places sums up how a group's clocks stand against true time and against their labels.
+type places struct {
+	// adrift is raised where some clock is track.Clock.Adrift, and unplaced likewise.
+	adrift, unplaced skyline
+	// early is the most that a reading is ahead of its label, and late the most that one is behind.
+	early, late skyline
+	// claimsAhead and claimsBehind are how far from true time the reported offsets reach.
+	claimsAhead, claimsBehind skyline
+}
+
+func (p *places) skylines() []*skyline {
+	return []*skyline{&p.adrift, &p.unplaced, &p.early, &p.late, &p.claimsAhead, &p.claimsBehind}
+}
+
+func (p *places) note(c *track.Clock, from, to, epsilon int64) {
+	if c.Adrift(epsilon) {
+		p.adrift.raise(from, to, 0)
+	} else if c.Unplaced(epsilon) {
+		p.unplaced.raise(from, to, 0)
+	}
+	for each := c; each != nil; each = each.Then() {
+		if claim, reports := each.Reported(); reports {
+			p.claimsAhead.raise(from, to, claim.Hi)
+			p.claimsBehind.raise(from, to, -claim.Lo)
+		}
+	}
+	p.early.raise(from, to+1, c.Shift|grainOf(epsilon))
+	p.late.raise(from, to+1, -c.Shift|grainOf(epsilon))
+}
+
+// exceed reports whether two skylines add up to over a limit at t, and until when that stays so at least.
+// The first is mostly at the ground.
+func exceed(rare, other skyline, t, limit int64) (over bool, until int64) {
+	height, until := rare.at(t)
+	if height == ground {
+		return false, until
+	}
+	more, moreUntil := other.at(t)
+	return height+more > limit, min(until, moreUntil)
+}
+
+// longestStagger is the most history that is kept for labels that lie apart. Only a bad clock's are further.
+const longestStagger = int64(5 * time.Second)
+
+// stagger returns how far apart the labels of equal readings may be around t. The labels of
+// distant senders are corrected by less than those of near ones, if the cluster's time is off.
+func (p *places) stagger(t int64) int64 {
+	early, _ := p.early.at(t)
+	late, _ := p.late.at(t)
+	return min(max(early+late, 0), longestStagger)
+}
+
+// since returns how long before an opening at label t the event was read, at least.
+func (p *places) since(e track.At, t int64) int64 {
+	late, _ := p.late.at(t)
+	return t - e.Label() - max(e.Clock().Shift+late, 0)
+}
+
+func (p *places) forget(t int64) {
+	for _, s := range p.skylines() {
+		s.forget(t)
+	}
+}
+
+// visit follows the predicate's other skylines.
+func (p *places) visit(c *serial.Codec) {
+	if !c.Since(20) {
+		return
+	}
+	for _, s := range p.skylines() {
+		s.visit(c)
+	}
+}

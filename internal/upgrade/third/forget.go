@@ -1,0 +1,49 @@
+package third
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+)
+
+// mostForOthers is the count of processes past which none is kept for another shard's sake.
+const mostForOthers = 1 << 18
+
+// keptForOthers is how long those that have left are kept, because another shard may have yet to copy them, or this one their partners.
+func (m *Machine) keptForOthers(t *entry.Tick) time.Duration {
+	if m.overflows() || m.history.Processes() > mostForOthers {
+		return 0
+	}
+	return t.Uncopied
+}
+
+// forget removes the processes that left over the given time ago, and that nothing needs.
+func (m *Machine) forget(age time.Duration, t *entry.Tick) {
+	gone := m.detector.Forget(age)
+	for i, name := range gone.Names {
+		if m.share.Copied != nil && m.share.Copied(name) {
+			_, events := m.history.Extent(gone.IDs[i])
+			m.forgottenCopies += events
+		} else if gone.Stays[i].Silence < t.Uncopied {
+			m.lose(name, gone.Stays[i])
+		}
+	}
+	m.history.Forget(gone.IDs)
+	m.retention.littered = m.retention.littered || len(gone.IDs) > 0 && m.overflows()
+	m.outcome.Forgotten = append(m.outcome.Forgotten, gone.Names...)
+}
+
+// Copies counts the processes of other shards that are kept here, and all events that were ever copied.
+func (m *Machine) Copies() (processes int, events uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.detector == nil || m.share.Copied == nil {
+		return 0, 0
+	}
+	for _, name := range m.streams.Processes() {
+		if info, kept := m.detector.Process(name); kept && m.share.Copied(name) {
+			processes, events = processes+1, events+info.Events
+		}
+	}
+	return processes, events + m.forgottenCopies
+}

@@ -1,0 +1,37 @@
+package third
+
+import (
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/upgrade/format/verdictlog"
+	"github.com/skewmon/skewmon/internal/upgrade/third/detect"
+)
+
+// Ending finds the end of the interval that an event opened.
+func (m *Machine) Ending(stream event.Stream, seq uint64) (end detect.Ending, err error) {
+	m.inspect(func(d *detect.Detector) { end, err = d.Ending(stream, seq) })
+	return end, err
+}
+
+// LastVerdict returns the ordinal of the newest verdict whose predicate the filter accepts.
+func (m *Machine) LastVerdict(filter verdictlog.Filter) (ordinal uint64) {
+	m.inspect(func(*detect.Detector) { ordinal = m.verdicts.LastUse(filter) })
+	return ordinal
+}
+
+// Running lists the processes that have saved events and have not left.
+func (m *Machine) Running() (names []string) {
+	m.inspect(func(d *detect.Detector) { names = d.Members() })
+	return names
+}
+
+// Full names the rules that have no room for more pairs.
+func (m *Machine) Full() (names []string) {
+	m.inspect(func(d *detect.Detector) { names = d.Full() })
+	return names
+}
+
+// Slow names the rules whose verdicts are late for want of time to judge them.
+func (m *Machine) Slow() (names []string) {
+	m.inspect(func(d *detect.Detector) { names = d.Slow() })
+	return names
+}

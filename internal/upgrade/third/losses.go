@@ -1,0 +1,97 @@
+package third
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+	"github.com/skewmon/skewmon/internal/upgrade/third/detect"
+)
+
+// A home that has no room for the names that another shard has yet to copy still keeps, for each rule,
+// the time in which they were members. The other shard publishes that as a gap without names.
+
+// loss is the shard's own, or the last of another home's that it has published.
+type loss struct {
+	entry.Loss
+	// savedAt is the log time of the last event that its own has lost.
+	savedAt time.Duration
+	// from is where the gap for another's began.
+	from int64
+}
+
+// lossLike returns the one of the same home and rule, or nil.
+func (r *retention) lossLike(l entry.Loss) *loss {
+	for i := range r.losses {
+		if known := &r.losses[i]; known.Home == l.Home && known.Rule == l.Rule {
+			return known
+		}
+	}
+	return nil
+}
+
+// lose notes that one of the shard's own processes was forgotten too soon.
+func (m *Machine) lose(process string, stay detect.Stay) {
+	r := &m.retention
+	for _, rule := range m.Rules().Set.Rules {
+		if len(rule.Patterns) == 0 || !rule.Includes(process) {
+			continue
+		}
+		l := loss{Loss: entry.Loss{Home: m.share.Shard, Rule: rule.Name, Range: stay.Range}, savedAt: r.now - stay.Silence}
+		if known := r.lossLike(l.Loss); known != nil {
+			known.Lo, known.Hi, known.savedAt = min(known.Lo, l.Lo), max(known.Hi, l.Hi), max(known.savedAt, l.savedAt)
+		} else {
+			r.losses = append(r.losses, l)
+		}
+	}
+}
+
+// dropLosses is rid of those that every other shard has been told of, or had copied.
+func (m *Machine) dropLosses(t *entry.Tick) {
+	r := &m.retention
+	r.losses = slices.DeleteFunc(r.losses, func(l loss) bool { return l.Home == m.share.Shard && r.now-l.savedAt >= t.Uncopied })
+}
+
+// Losses lists those that concern a shard which last had all that it needs the given time ago.
+func (m *Machine) Losses(uncopied time.Duration) (losses []entry.Loss) {
+	m.inspect(func(*detect.Detector) {
+		for _, l := range m.retention.losses {
+			if l.Home == m.share.Shard && m.retention.now-l.savedAt < uncopied {
+				losses = append(losses, l.Loss)
+			}
+		}
+	})
+	return losses
+}
+
+// publishLoss gives a gap for another shard's loss, unless the last one covers it.
+func (m *Machine) publishLoss(l entry.Loss) {
+	r, from := &m.retention, l.Lo
+	switch last := r.lossLike(l); {
+	case m.detector == nil || last != nil && last.Lo <= l.Lo && l.Hi <= last.Hi:
+		return
+	case last != nil:
+		from = max(from, last.from)
+		last.Loss, last.from = l, from
+	default:
+		r.losses = append(r.losses, loss{Loss: l, from: from})
+	}
+	m.detector.DoubtNameless(l.Rule, l.Home, m.share.Shard, event.Range{Lo: from, Hi: max(l.Hi, from+1)})
+}
+
+func appendLosses(b []byte, losses []loss) []byte {
+	b = varint.AppendUints(b, uint64(len(losses)))
+	for _, l := range losses {
+		b = varint.AppendInts(l.Append(b), int64(l.savedAt), l.from)
+	}
+	return b
+}
+
+func readLosses(in *varint.Reader) (losses []loss) {
+	for range in.Count() {
+		losses = append(losses, loss{entry.ReadLoss(in), time.Duration(in.Int()), in.Int()})
+	}
+	return losses
+}

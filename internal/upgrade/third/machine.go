@@ -1,0 +1,339 @@
+package third
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+	"github.com/skewmon/skewmon/internal/upgrade/format/history"
+	"github.com/skewmon/skewmon/internal/upgrade/format/verdictlog"
+	"github.com/skewmon/skewmon/internal/upgrade/third/detect"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// Config connects a machine to its node. Either field may be nil.
+type Config struct {
+	// Share says what belongs to the shard under one version of the rules. It must be
+	// deterministic. By default everything does.
+	Share func(set *rules.Set, placement []byte) Share
+	// Applied is called after every entry, on the applying goroutine. It may use
+	// the machine's readers. The outcome is valid only during the call.
+	Applied func(*Outcome)
+}
+
+// Share is a shard's part of a cluster. The zero value is the whole.
+type Share struct {
+	// Shard is its number, and Shards how many the placement has.
+	Shard, Shards int
+	// Owns selects its predicates, and Copied the processes whose home is another shard.
+	Owns   func(rule string, processes []string) bool
+	Copied func(process string) bool
+	// Place sorts the processes into those that Owns treats alike.
+	Place func(process string) int
+}
+
+// Outcome is what became of an entry.
+type Outcome struct {
+	Index uint64
+	ID    entry.ID
+	// Frames have their streams filled in. Results has one for each.
+	Frames  []entry.Frame
+	Results []track.Result
+	// Steps is how many extra ones the detector was allowed.
+	Steps entry.Steps
+	// Early says that frames were ignored, and are not in Frames, because the
+	// shard had no rules yet.
+	Early bool
+	// Stale says that a Rules or Put item lost to an earlier one.
+	Stale bool
+	// Ordered says that the entry has rules or a retirement, which an operator has asked for.
+	Ordered bool
+	// Err says that some of the entry made no sense, and that every replica
+	// passed over it.
+	Err error
+	// Forgotten lists the processes that the shard has forgotten with this entry.
+	Forgotten []string
+	// Backlog says that the detector has work left, and does some at each entry.
+	Backlog bool
+}
+
+// Machine implements replica.Machine. Its other methods are readers, which any
+// goroutine may call at any time, also while the replica repairs itself.
+type Machine struct {
+	config   Config
+	streams  entry.Streams
+	verdicts verdictlog.Log
+	control  control
+	gauges   gauges
+	pleas    pleas
+	report   sharedReport
+	// upgrading is set while standIn is.
+	upgrading        atomic.Bool
+	checkpointWanted atomic.Bool
+	awaitsShare      atomic.Bool
+	digests          digests
+
+	// mu is held for each entry. Readers take it only to look things up.
+	mu    sync.Mutex
+	store replica.Store
+	state
+}
+
+// state is what Open replaces.
+type state struct {
+	// standIn takes the place of all the rest while it replays an earlier release's log.
+	standIn *standIn
+	// detector is nil while the machine is closed or has no rules.
+	detector    *detect.Detector
+	share       Share
+	history     *history.Index
+	spools      [len(spoolNames)]*spool.Spool
+	storedRules *spool.Blob
+	retention   retention
+	feeders     feeders
+	lineage     lineage
+	hold        hold
+	// events counts all that were saved, and forgottenCopies those of other shards' forgotten processes.
+	events, forgottenCopies uint64
+
+	decoder entry.Decoder
+	outcome Outcome
+	offers  []track.Offer
+	saved   savedState
+	// spent is memory for the next checkpoint.
+	spent []byte
+	// fork is set by an entry that splits the shard, until the next.
+	fork *replica.Fork
+}
+
+// New returns a closed machine.
+func New(config Config) *Machine {
+	return &Machine{config: config, verdicts: verdictlog.Log{Recycles: true}}
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(index uint64, data []byte) error {
+	old, err := m.applyOld(index, data)
+	if err == nil && !old {
+		err = m.apply(index, data)
+	}
+	if err != nil {
+		return fmt.Errorf("applying entry %d: %w", index, err)
+	}
+	if old {
+		return nil
+	}
+	m.verdicts.Publish()
+	m.noteDigest(index)
+	if m.config.Applied != nil {
+		m.config.Applied(&m.outcome)
+	}
+	return nil
+}
+
+// Flush implements replica.Machine. It reports what has failed in the spools,
+// for the writer or for any reader.
+func (m *Machine) Flush() (err error) {
+	if m.standIn != nil {
+		return m.standIn.Flush()
+	}
+	for _, s := range m.spools {
+		err = cmp.Or(err, s.Err())
+	}
+	return err
+}
+
+func (m *Machine) apply(index uint64, data []byte) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.decoder.Open(data); err != nil && !errors.Is(err, varint.ErrMalformed) {
+		return err // A newer program wrote it, and to pass over it would be to diverge.
+	}
+	out := &m.outcome
+	*out = Outcome{Index: index, ID: m.decoder.ID, Frames: out.Frames[:0], Results: out.Results[:0]}
+	m.retention.logged += uint64(len(data)) + entryOverhead
+	awaitsShare := false
+	m.part()
+	for item := m.decoder.Next(); item != nil && err == nil; item = m.decoder.Next() {
+		if f, ok := item.(*entry.Frame); ok {
+			out.Frames = append(out.Frames, *f)
+			continue
+		}
+		if err = m.addFrames(); err != nil {
+			break
+		}
+		switch item := item.(type) {
+		case *entry.Tick:
+			awaitsShare, err = m.feeders.tick(), m.tick(item)
+		case entry.Stall:
+			if m.detector != nil {
+				m.detector.Stall(time.Duration(item))
+			}
+		case entry.Flush:
+			awaitsShare = m.feeders.add(out.ID.Origin, item)
+		case entry.Steps:
+			out.Steps = item
+		case *entry.Rules:
+			out.Err, out.Ordered = cmp.Or(out.Err, m.setRules(item)), true
+		case entry.Hold:
+			m.hold = hold{max(m.hold.version, uint64(item)), holdFor}
+		case entry.Reading:
+			m.takeReading(item)
+		case *entry.Put:
+			out.Stale = !m.control.put(item) || out.Stale
+		case *entry.Silence:
+			m.silence(item)
+		case entry.Loss:
+			m.publishLoss(item)
+		case entry.Knock:
+			m.knock(string(item))
+		case *entry.Retire:
+			m.retire(item)
+			out.Ordered = true
+		case *entry.Contest:
+			m.contest(item)
+		case *entry.Standing:
+			m.adopt(item)
+		case entry.Gathered:
+			m.gathered(item)
+		case *entry.Belie:
+			m.belie(item)
+		case *entry.Split:
+			m.split(item)
+		case *entry.Rejudge:
+			err = m.rejudge(item)
+		case *entry.Answer:
+			m.answer(item)
+		}
+	}
+	if err == nil {
+		err = m.addFrames()
+	}
+	out.Err = cmp.Or(out.Err, m.decoder.Err())
+	held := m.held()
+	switch {
+	case held:
+	case awaitsShare:
+		out.Backlog = m.Backlog()
+	case err == nil && m.detector != nil:
+		out.Backlog, err = m.detector.StepOn(int(out.Steps))
+	}
+	m.showGauges()
+	m.pleas.age(m.retention.now, m.filled(steps))
+	m.awaitsShare.Store(awaitsShare || held)
+	return err
+}
+
+// addFrames gives a result to each of the outcome's frames that has none.
+func (m *Machine) addFrames() error {
+	out := &m.outcome
+	frames := out.Frames[len(out.Results):]
+	if m.detector == nil {
+		out.Early, out.Frames = out.Early || len(frames) > 0, out.Frames[:0]
+		return nil
+	}
+	m.followFalls(frames)
+	m.offers = m.offers[:0]
+	for i := range frames {
+		f := &frames[i]
+		o := track.Offer{Frame: &f.Frame, Foreign: f.Memo}
+		switch {
+		case m.streams.Resolve(f):
+			if m.strays(f) {
+				o.Done, o.Status = true, track.Stale
+			}
+		case m.streams.Issued(f.Handle):
+			// The stream expired while the entry was under way.
+			o.Done, o.Status = true, track.Stale
+		default:
+			o.Done, o.Status, o.Err = true, track.Malformed, errors.New("the frame's handle names no stream")
+		}
+		m.offers = append(m.offers, o)
+	}
+	var err error
+	m.detector.AddAll(m.offers, func(i int) {
+		f, r := &frames[i], &m.offers[i].Result
+		if f.Handle == 0 && m.streams.Handle(f.Stream) == 0 {
+			m.streams.Add(f.Stream)
+			m.retention.logged += streamOverhead
+		}
+		err = cmp.Or(err, m.renew(f.Process, r))
+		spooled := m.spools[historySpool].End()
+		m.history.Record(r.Process, r.Pos, r.Memo, out.Index, f)
+		m.retention.indexed += m.spools[historySpool].End() - spooled
+		m.events += uint64(f.Count)
+	})
+	for i := range m.offers {
+		out.Results = append(out.Results, m.offers[i].Result)
+	}
+	return cmp.Or(err, m.detector.Err())
+}
+
+func (m *Machine) tick(t *entry.Tick) error {
+	if m.detector == nil {
+		return nil
+	}
+	m.noteLeader(m.outcome.ID.Origin)
+	if m.held() {
+		m.hold.left = max(m.hold.left-t.Elapsed, 0)
+		return nil
+	}
+	m.excuseRefused(t.Elapsed)
+	m.detector.Tick(t.Elapsed)
+	return m.retain(t)
+}
+
+func parseRules(stored entry.Rules) (*rules.Set, error) {
+	set, err := rules.ParseSaved(stored.Source)
+	if err != nil {
+		return nil, fmt.Errorf("this program cannot read version %d of the rules: %w", stored.Version, err)
+	}
+	return set, nil
+}
+
+func (m *Machine) shareOf(set *rules.Set, placement []byte) Share {
+	if m.config.Share == nil {
+		return Share{}
+	}
+	return m.config.Share(set, placement)
+}
+
+func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
+	return detect.Config{
+		Rules:   set,
+		History: detectorHistory{m},
+		Shelf:   detectorShelf{m},
+		Owns: func(rule string, processes []string) bool {
+			return m.share.Owns == nil || m.share.Owns(rule, processes)
+		},
+		Copied:  func(process string) bool { return m.share.Copied != nil && m.share.Copied(process) },
+		Divided: func() bool { return m.share.Shards > 1 },
+		Place: func(process string) int {
+			if m.share.Place == nil {
+				return 0
+			}
+			return m.share.Place(process)
+		},
+		Emit:      m.verdicts.Append,
+		EmitGroup: m.verdicts.AppendGroup,
+		Cores:     workerpool.Cores(),
+	}
+}
+
+// detectorHistory serves the detector, whose caller holds the lock.
+type detectorHistory struct{ m *Machine }
+
+func (h detectorHistory) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, error) {
+	c, err := h.m.history.Locate(process, pos).Read()
+	return c.Memo, c.Frames, err
+}

@@ -1,0 +1,183 @@
+package third
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+	"github.com/skewmon/skewmon/internal/upgrade/format/history"
+	"github.com/skewmon/skewmon/internal/upgrade/format/verdictlog"
+	"github.com/skewmon/skewmon/internal/upgrade/third/detect"
+	"github.com/skewmon/skewmon/internal/upgrade/third/track"
+)
+
+// Verdicts returns the shard's verdict log, for reading.
+func (m *Machine) Verdicts() *verdictlog.Log { return &m.verdicts }
+
+// Handle returns the short name by which an entry may refer to a stream, or 0.
+func (m *Machine) Handle(s event.Stream) entry.Handle { return m.streams.Handle(s) }
+
+// inspect calls look between two entries, if there is a detector.
+func (m *Machine) inspect(look func(*detect.Detector)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.detector != nil {
+		look(m.detector)
+	}
+}
+
+// Process describes a process, and reports whether any of its events are kept here.
+// One that was forgotten lately is Sealed all the same.
+func (m *Machine) Process(name string) (info track.Info, ok bool) {
+	m.inspect(func(d *detect.Detector) { info, ok = d.Process(name) })
+	return info, ok
+}
+
+// Processes lists those that have saved anything here and are not forgotten, oldest first.
+func (m *Machine) Processes() []string { return m.streams.Processes() }
+
+// Position returns where an event is among its process's, if it was saved.
+func (m *Machine) Position(s event.Stream, seq uint64) (pos uint64, ok bool) {
+	m.inspect(func(d *detect.Detector) { pos, ok = d.Position(s, seq) })
+	return pos, ok
+}
+
+// Beyond returns the position of the first event that comes after the named one, saved here or not.
+func (m *Machine) Beyond(s event.Stream, seq uint64) (pos uint64) {
+	m.inspect(func(d *detect.Detector) { pos = d.Beyond(s, seq) })
+	return pos
+}
+
+// Undecided is the earliest time at which an event of any process may still matter.
+// It is not sure while a predicate has yet to begin.
+func (m *Machine) Undecided() (from int64, sure bool) {
+	m.inspect(func(d *detect.Detector) { from, sure = d.Undecided() })
+	return from, sure
+}
+
+// LeastClusterTime is detect.Detector.LeastClusterTime, or 0.
+func (m *Machine) LeastClusterTime(longestTick time.Duration) (reached int64) {
+	m.inspect(func(d *detect.Detector) { reached = d.LeastClusterTime(longestTick) })
+	return reached
+}
+
+// A report stalls the shard for a time that grows with its predicates. One that
+// took long is shared for reportReuse times as long, however many ask.
+const (
+	slowReport  = 2 * time.Millisecond
+	reportReuse = 20
+	reportLimit = 1000
+)
+
+type sharedReport struct {
+	mu      sync.Mutex
+	report  detect.Report
+	limit   int
+	expires time.Time
+}
+
+// Report describes the predicates and clocks, with at most limit waits, and at least
+// that many troubled predicates of each kind. With many predicates it may be a few seconds old.
+func (m *Machine) Report(limit int) detect.Report {
+	s := &m.report
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if limit > s.limit || time.Now().After(s.expires) {
+		s.report, s.limit = detect.Report{}, max(limit, reportLimit)
+		m.inspect(func(d *detect.Detector) {
+			began := time.Now()
+			s.report = d.Report(s.limit)
+			if took := time.Since(began); took > slowReport && s.report.Predicates > reportLimit {
+				s.expires = began.Add(reportReuse * took)
+			}
+		})
+	}
+	r := s.report
+	r.Troubled, r.Waits = slices.Clone(r.Troubled), slices.Clone(r.Waits[:min(len(r.Waits), limit)])
+	r.Clocks = slices.Clone(r.Clocks)
+	return r
+}
+
+// Place finds a process's last event at or before a time, as verdicts give it, or
+// else its oldest. It is the zero Place if the process has no events.
+func (m *Machine) Place(process string, label int64) (place detect.Place, err error) {
+	m.inspect(func(d *detect.Detector) { place, _, err = d.Place(process, label) })
+	return place, err
+}
+
+// Extent returns the positions of a process's oldest kept event, and of the
+// event that it will save next.
+func (m *Machine) Extent(process string) (first, end uint64) {
+	m.inspect(func(d *detect.Detector) {
+		if info, ok := d.Process(process); ok {
+			first, end = m.history.Extent(info.ID)
+		}
+	})
+	return first, end
+}
+
+// Chunk reads the chunk that holds a position. It fails with io.EOF if that is
+// not saved yet, and otherwise perhaps with history.ErrExpired or ErrClosed.
+func (m *Machine) Chunk(process string, pos uint64) (history.Chunk, error) {
+	return m.ChunkIf(process, pos, nil)
+}
+
+// ChunkIf is Chunk, but fails with history.ErrNoRoom unless admit accepts the chunk's size.
+func (m *Machine) ChunkIf(process string, pos uint64, admit func(bytes int) bool) (history.Chunk, error) {
+	lookup, err := m.locate(process, pos)
+	if err != nil {
+		return history.Chunk{}, err
+	}
+	c, err := lookup.If(admit).Read()
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, history.ErrNoRoom) {
+		return c, err
+	}
+	// The chunk may have expired, or been moved, during the read.
+	if lookup, err = m.locate(process, pos); err != nil {
+		return history.Chunk{}, err
+	}
+	return lookup.If(admit).Read()
+}
+
+func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.history == nil {
+		return history.Lookup{}, history.ErrClosed
+	}
+	if m.detector != nil {
+		if info, ok := m.detector.Process(process); ok {
+			return m.history.Locate(info.ID, pos), nil
+		}
+	}
+	return history.Lookup{}, io.EOF
+}
+
+// Marks lists what an export of a process's events must show beside them.
+func (m *Machine) Marks(process string) (marks []detect.Mark) {
+	m.inspect(func(d *detect.Detector) { marks = d.Marks(process) })
+	return marks
+}
+
+// Events passes a process's events to yield, from a position up to the last one
+// saved before the call. An event is valid during the call, which may block.
+func (m *Machine) Events(process string, pos uint64, yield func(*event.Event) error) error {
+	if _, err := m.locate(process, pos); errors.Is(err, history.ErrClosed) {
+		return err
+	}
+	for _, end := m.Extent(process); pos < end; {
+		c, err := m.Chunk(process, pos)
+		if err == nil {
+			err = c.Events(pos, end, yield)
+		}
+		if err != nil {
+			return err
+		}
+		pos = c.End
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package third
+
+import (
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/upgrade/format/entry"
+)
+
+// Last events that were copied forward are not all charged, so they can crowd a shard in which no
+// expiry is due. If their processes leave, only new names might bring one on, and those are refused.
+// So a crowded shard forgets those that have left, and expires what it has written up to then.
+
+// sweepAfter is how long a crowded shard still keeps a process that has left, and then what it is to expire.
+const sweepAfter = 5 * time.Second
+
+// crowded reports whether what is copied forward has taken the shard past its budget.
+func (m *Machine) crowded() bool { return m.overflows() && m.rebatedBytes() > m.retention.budget }
+
+func (r *retention) sweeping() bool {
+	return r.sweptTo > 0 && len(r.marks) > 0 && r.marks[0].at <= r.sweptTo
+}
+
+// sweep looks once a second for what a crowded shard could be rid of. It does so
+// also while an earlier sweep is under way, since that may be held up by a silent process.
+func (m *Machine) sweep(t *entry.Tick) {
+	r := &m.retention
+	if !m.crowded() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
+		return
+	}
+	if m.forget(sweepAfter, t); r.littered && !r.sweeping() && len(r.marks) < maxMarks {
+		m.mark()
+		r.littered, r.sweptTo = false, r.now
+	}
+	m.pressForLeavers()
+}
+
+// pressForLeavers seals the silent processes that keep those who have left from being forgotten, as a full
+// budget would. It does so only if that frees a step of the budget, and those that stay leave one free.
+func (m *Machine) pressForLeavers() {
+	lingering, newest, found := m.detector.Lingering(sweepAfter)
+	if !found {
+		return
+	}
+	var staying, freed uint64
+	for id, left := range lingering {
+		if size := m.history.NewestBytes(uint32(id)); left {
+			freed += size
+		} else {
+			staying += size
+		}
+	}
+	if budget := m.retention.budget; freed < budget/steps || staying+budget/steps > budget {
+		return
+	}
+	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)
+	for _, name := range append(laggards, m.detector.Detainers(lingering)...) {
+		m.detector.GiveUp(name, fullSilence)
+	}
+}

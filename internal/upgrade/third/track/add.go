@@ -1,0 +1,242 @@
+package track
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/prefetch"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Offer is a frame to add, and what became of it.
+type Offer struct {
+	Frame *event.Frame
+	// Foreign is the memo that another store gave for the frame, if any. With it the
+	// frame may skip seqs or resume a silenced stream, and continues from that
+	// store's view. It may also be that of a Renumbering, Resumption, Recut or StandIn.
+	Foreign []byte
+	// Done says that there is a Result. Track is set if the frame was saved.
+	// Last says that it ended its incarnation.
+	Done, Last bool
+	Track      *Track
+	Result
+}
+
+// Add saves all of a frame's events or none.
+func (s *Store) Add(o *Offer) {
+	t := s.byName[o.Frame.Process]
+	if t == nil {
+		t = &Track{Name: o.Frame.Process, store: s}
+	}
+	t.add(o)
+}
+
+const (
+	// A share is about shareEvents of work for one hand. A frame costs as much as
+	// frameEvents besides its own. Under leastShared, waking a core takes longer.
+	leastShared = 2048
+	shareEvents = 1024
+	frameEvents = 16
+	maxShares   = 128
+)
+
+// share is some of a round's frames, and includes all those of its processes.
+type share []struct {
+	*Offer
+	to *Track
+}
+
+// AddKnown adds, with several hands at once, the frames of the processes that have
+// saved events before, and lets the same hand see each one that it saved. It leaves
+// for Add the others, and those that follow a malformed frame, since they need
+// History to be up to date.
+func (s *Store) AddKnown(offers []Offer, hands *workerpool.Pool, saved func(hand int, o *Offer)) {
+	s.rounds++
+	shares := s.divide(offers)
+	hands.Each(len(shares), func(hand, i int) {
+		share := shares[i]
+		prefetch.Pipeline(len(share), addLevels, 1, func(j, depth int) { share[j].to.prefetchAdd(share[j].Offer, depth) }, func(j int) {
+			o := share[j]
+			if o.to.count == 0 || o.to.spoilt == s.rounds {
+				return
+			}
+			if o.to.add(o.Offer); o.Status == Saved {
+				saved(hand, o.Offer)
+			} else if o.Status == Malformed {
+				o.to.spoilt = s.rounds
+			}
+		})
+	})
+}
+
+// divide keeps together the processes that were named together. The hand that
+// decodes a frame is then likely to be the one that judges it.
+func (s *Store) divide(offers []Offer) []share {
+	work := 0
+	for i := range offers {
+		work += frameEvents + min(max(offers[i].Frame.Count, 0), event.MaxFrameEvents)
+	}
+	shares := s.shares[:1]
+	if work > leastShared {
+		shares = s.shares[:min(work/shareEvents, maxShares)]
+	}
+	for i := range shares {
+		shares[i] = shares[i][:0]
+	}
+	for i := range offers {
+		if t := s.byName[offers[i].Frame.Process]; t != nil && !offers[i].Done {
+			to := &shares[t.Index*len(shares)/len(s.Tracks)]
+			*to = append(*to, share{{&offers[i], t}}...)
+		}
+	}
+	return shares
+}
+
+func (t *Track) add(o *Offer) {
+	s, f := t.store, o.Frame
+	r, memo := t.placeOf(o)
+	if r.Status == Saved {
+		if err := s.Guard(func() { r.Memo, r.Err = t.append(f, memo) }); err != nil {
+			r.Status, r.Err = Failed, err
+		} else if r.Err != nil {
+			r.Status = Malformed
+		}
+	}
+	info, _ := t.Info()
+	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq
+	if o.Done, o.Result = true, r; r.Status == Saved {
+		o.Track, o.Last, t.recut = t, t.sealed, IsRecut(o.Foreign)
+	}
+}
+
+// placeOf says whether a frame has a place, and which memo it has.
+func (t *Track) placeOf(o *Offer) (r Result, memo []byte) {
+	switch marked := len(o.Foreign) == 1; {
+	case marked && o.Foreign[0] == renumberingMark:
+		return t.admitRenumbered(o.Frame), nil
+	case marked && (o.Foreign[0] == resumptionMark || o.Foreign[0] == recutMark):
+		return t.admitResumed(o.Frame)
+	case marked && o.Foreign[0] == standInMark:
+		return t.admitStandIn(o.Frame), nil
+	}
+	if r = t.admit(o.Frame, o.Foreign != nil); r.Status == Saved && o.Frame.Seq == 0 {
+		r = Result{Status: Malformed, Err: errors.New("events are numbered from 1")}
+	}
+	return r, o.Foreign
+}
+
+// admit checks a frame's place in its stream.
+func (t *Track) admit(f *event.Frame, joining bool) Result {
+	info, begun := t.Info()
+	same := begun && f.Incarnation == info.Incarnation
+	if !same || f.Seq != info.NextSeq {
+		if pos, ok := t.Position(f.Incarnation, f.Seq); ok {
+			return Result{Status: Duplicate, Pos: pos}
+		}
+	}
+	switch {
+	case same && f.Seq < info.NextSeq && f.Seq > 0:
+		return Result{Status: Duplicate}
+	case same && t.sealed && (!joining || !t.silenced), begun && f.Incarnation < info.Incarnation, t.store.finished:
+		return Result{Status: Sealed}
+	case !joining && (same && f.Seq > info.NextSeq || !same && f.Seq > 1), t.recut && !f.Key:
+		return Result{Status: Skipped}
+	}
+	return t.accepts(f)
+}
+
+// accepts checks what can be of a frame that has its place, before it is decoded.
+func (t *Track) accepts(f *event.Frame) Result {
+	if err := checkMeasurement(&f.Measured); err != nil {
+		return Result{Status: Malformed, Err: err}
+	}
+	return Result{Pos: t.count}
+}
+
+func checkMeasurement(m *event.Measurement) error {
+	ok := m.N >= 0 && m.N <= event.MaxBounds && event.Range{Lo: m.Wall, Hi: m.Wall}.Valid()
+	for i := 0; ok && i < m.N; i++ {
+		ok = m.Bounds[i].Ref != trueTime && m.Bounds[i].Valid()
+	}
+	if !ok {
+		return errors.New("the measured clock bounds are out of range")
+	}
+	return nil
+}
+
+// append decodes and labels a frame, and returns a memo if it starts a chunk.
+func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) {
+	info, _ := t.Info()
+	follows := t.count > 0 && !t.sealed && f.Incarnation == info.Incarnation && f.Seq == info.NextSeq && f.Seq > 1
+	last := t.At(t.count - 1)
+	if t.writer == nil {
+		t.writer = &writer{}
+	}
+	c, w, batch := t.tail.Load(), t.writer, borrowBatch()
+	defer batches.Put(batch)
+	// Only a Renumbering is admitted under a used number. It is a new run on the same clock.
+	renumbered := t.count > 0 && f.Incarnation == info.Incarnation && f.Seq < info.NextSeq
+	if renumbered {
+		w.hlc, w.coarseFrom, t.risesFrom = event.HLC{}, min(w.coarseFrom, f.Seq), f.Incarnation+1
+		w.blind = true
+	}
+	if !follows || f.Key && c.full() {
+		c = t.store.newChunk(t)
+		memo, err = w.begin(c, last, f, follows || renumbered && !t.sealed, foreign)
+	}
+	from := len(c.Points)
+	if n := len(c.clocks); n == cap(c.clocks) {
+		// Its clocks are most of what a slow process costs, so they do not double.
+		c.clocks = append(make([]Clock, 0, n+max(n/4, 2)), c.clocks...)
+	}
+	if err == nil {
+		err = w.decode(c, f, batch)
+	}
+	if err != nil {
+		// The writer is spoilt. History will rebuild it when it is next needed.
+		t.writer = nil
+		t.tail.Store(nil)
+		return nil, err
+	}
+	t.accept(c, f, follows)
+	w.label(c, f, batch, true)
+	t.stride.note(t.store.now, w.latestLabel)
+	t.notePeak(last, c.Points[from:])
+	t.follow(c, from, w.reports)
+	c.classify()
+	t.count += uint64(f.Count)
+	if slices.ContainsFunc(c.Points[from:], func(p Point) bool { return p.Flags&(Opens|Odd) != 0 }) {
+		t.quiet = t.count
+	}
+	t.makeReady()
+	if batch.Records[f.Count-1].Facts&event.IsLast != 0 {
+		t.Close()
+	}
+	return memo, nil
+}
+
+// accept does the bookkeeping for a frame that has decoded into c.
+func (t *Track) accept(c *Chunk, f *event.Frame, follows bool) {
+	s := t.store
+	if t.count == 0 {
+		if s.byName[t.Name] == nil {
+			t.Index = len(s.Tracks)
+			s.Tracks, s.byName[t.Name] = append(s.Tracks, t), t
+		}
+		t.id, s.byID = uint32(len(s.byID)), append(s.byID, t)
+	}
+	if !follows {
+		takeover := t.takeoverBy(f.Incarnation)
+		t.runs = append(t.runs, run{incarnation: f.Incarnation, seq: f.Seq, pos: t.count, opening: openingOf(f), id: s.runs.Add(1)})
+		t.sealed, t.silenced, t.asked = false, false, f.Asked
+		t.release()
+		t.takeover = takeover
+	}
+	if old := t.tail.Load(); old != c {
+		if t.tail.Store(c); old != nil {
+			t.keep(old, 0)
+		}
+	}
+	t.noteArrival()
+}

@@ -1,0 +1,345 @@
+package track
+
+import (
+	"cmp"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// belief is what all the evidence so far says of a process's clock. Only further evidence
+// changes it, so it outlasts poor bounds, chunks, incarnations and restarts of the monitor.
+//
+// The evidence is of three kinds. A measurement replaces the belief if it can tell as much.
+// A step moves it. For a clock that nothing measures, arrival times show some steps.
+type belief struct {
+	// where holds the clock less label time, if it knows any bounds.
+	where event.Range
+	knows bool
+	// inherited says that where is an earlier incarnation's. It can then accuse a clock, but not vouch for one.
+	inherited bool
+	// usual is the width of the narrowest measurement of the clock while it was not astray. worse counts
+	// the measurements in a row that were not as good.
+	usual int64
+	worse uint64
+	// home is its usual place, as of label homeAt. The cluster's time may be wrong, so
+	// a clock that is back there is as right as one that agrees with that.
+	home   event.Range
+	homeAt int64
+	slower slower
+	drift  drift
+	// wall is the last measurement's Wall, and refRead about what its reference read. That is 0 once an offset has taken its place.
+	wall, refRead int64
+	// stepped sums the steps since the clock was last shown to be right. guessed says
+	// that one was not reported, so that its size is rough.
+	stepped int64
+	guessed bool
+	// besides sums those of them that were reported after an unreported leap, which may be the cluster's error.
+	besides int64
+	unshown unshown
+	// shows, if not 0, stands for steps so large that measurements would show them against any partner
+	// whose place is known to within that. Whether they set the clock right is left to the partners.
+	// set is the measurement of where they put it.
+	shows int64
+	set   event.Range
+	// offset is the last reported one that counted. stale says that the clock has stepped since, by unvouched.
+	stale     bool
+	offset    event.Range
+	unvouched int64
+	denial
+	// dipped is how far the readings have gone back, by too little to count under the epsilon of the time.
+	// trough spans the latest dip, from its lowest reading to the greatest before it.
+	dipped   int64
+	trough   event.Range
+	arrivals arrivals
+}
+
+const (
+	// After slowerRounds poor measurements of a good clock, the network has become slower.
+	slowerRounds = 64
+	// The cluster's time drifts against good clocks by up to one part in wanderParts.
+	wanderParts = 10_000
+)
+
+// out reports whether a range puts a clock over half of epsilon from label time.
+// Of two clocks that are skewed, one is.
+func out(r event.Range, epsilon int64) bool { return r.Lo > epsilon/2 || r.Hi < -epsilon/2 }
+
+func moved(r event.Range, by int64) event.Range {
+	return event.Range{Lo: clampOffset(r.Lo + by), Hi: clampOffset(r.Hi + by)}
+}
+
+// asGood reports whether a measurement is about as narrow as a usual one.
+func asGood(width, usual, epsilon int64) bool {
+	return width <= max(epsilon, usual+max(epsilon/2, usual/4))
+}
+
+// wander returns as much of a move as the cluster's time can drift in a while.
+func wander(move, while int64) int64 {
+	most := min(max(while, 0), rewindStep) / wanderParts
+	return min(max(move, -most), most)
+}
+
+// narrowed returns a place with the width of r, if that is less.
+func narrowed(place, r event.Range) event.Range {
+	if r.Width() >= place.Width() {
+		return place
+	}
+	return moved(r, max(place.Lo-r.Lo, 0)+min(place.Hi-r.Hi, 0))
+}
+
+// placed reports whether the clock has a home, which one that restarted without fault must find again.
+func (b *belief) placed() bool { return b.knows && (!b.inherited || b.usual != 0) }
+
+// astray reports whether the clock has stepped by more than epsilon, and nothing has put that right.
+func (b *belief) astray(epsilon int64) bool { return abs(b.stepped) > epsilon }
+
+// faulty reports whether there is evidence against the clock, if the cluster's time is right.
+func (b *belief) faulty(epsilon int64) bool {
+	return b.astray(epsilon) || b.shows != 0 || out(b.where, epsilon)
+}
+
+// away reports whether the clock is known to be neither at label time nor at home.
+func (b *belief) away(epsilon int64) bool { return b.awayAt(b.where, epsilon) }
+
+func (b *belief) awayAt(place event.Range, epsilon int64) bool {
+	return out(place, epsilon) && out(moved(place, -b.home.Mid()), epsilon)
+}
+
+// step takes in a step. It reports whether that corrected a clock which had drifted or frozen.
+func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
+	wasAstray, wasAway, wasOut := b.astray(epsilon), b.away(epsilon), out(b.where, epsilon)
+	if !guessed && b.guessed && b.stepped > leastLeap(epsilon) {
+		b.besides = clampOffset(b.besides + by)
+	}
+	b.stepped, b.guessed = clampOffset(b.stepped+by), wasAstray && b.guessed || guessed
+	b.measurement, b.drift = moved(b.measurement, by), drift{}
+	switch to := moved(b.where, by); {
+	case !b.knows:
+	case wasAstray || b.astray(epsilon):
+		b.where = to
+	default:
+		// A small step may only have undone a drift that no measurement was narrow enough to show.
+		widen(&b.where, to.Lo, to.Hi)
+	}
+	corrected = !wasAstray && !guessed && (wasAway && !b.away(epsilon) || wasOut && !out(b.where, epsilon))
+	shown, left := b.shows != 0, clampOffset(b.where.Mid()-b.home.Mid())
+	if !corrected {
+		if shown && !b.guessed && epsilon < abs(left) && abs(left) < abs(b.stepped)/2 {
+			// A partner that would show this step may not show what it leaves of the earlier ones.
+			b.stepped = left
+		}
+		return false
+	}
+	if b.acquit(); shown && !narrow(b.where, epsilon) && abs(left) > epsilon {
+		// The steps were left to the partners, and this one undoes only some of them.
+		b.stepped = left
+		return false
+	}
+	b.unshown = unshown{}
+	return true
+}
+
+// acquit forgets the steps, once something has shown that the clock is right.
+func (b *belief) acquit() { b.stepped, b.guessed, b.besides, b.shows = 0, false, 0, 0 }
+
+// measure takes in a range that certainly holds the clock at a reading.
+func (b *belief) measure(r event.Range, reading, epsilon int64) {
+	width, faulty := r.Width(), b.faulty(epsilon)
+	b.dipped, b.besides = 0, 0
+	fine := width <= epsilon/2
+	asUsual := asGood(width, b.usual, epsilon)
+	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, b.home, epsilon) {
+		// Its home had followed the small steps.
+		b.home, b.unshown = moved(b.home, r.Mid()-b.home.Mid()), unshown{}
+	}
+	switch margin := abs(b.stepped) - width - epsilon; {
+	case fine && abs(r.Mid()) <= epsilon, narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2,
+		asUsual && b.knows && abs(r.Mid()-b.home.Mid()) <= epsilon/2, asUsual && !out(r, epsilon) && margin > 0:
+		b.acquit()
+	case asUsual && margin > 2*epsilon:
+		b.stepped, b.guessed, b.shows = 0, false, min(cmp.Or(b.shows, margin), margin-epsilon)
+		b.set = r
+	case b.shows != 0 && !b.guessed && abs(b.stepped) > max(width, epsilon) && max(abs(r.Lo-b.set.Lo), abs(r.Hi-b.set.Hi)) <= epsilon/2:
+		// The steps since then are undone.
+		b.stepped = 0
+	case fine && !b.astray(epsilon):
+		b.stepped, b.guessed = 0, false
+	case fine:
+		b.guessed = false
+	}
+
+	if asUsual {
+		b.slower = slower{}
+	} else if out(b.home, epsilon) && b.shows == 0 {
+		b.followPath(r, reading-r.Mid(), epsilon)
+	}
+	if b.worse++; asUsual || faulty {
+		b.worse = 0
+	}
+	switch {
+	case !b.placed():
+		b.begin(r, epsilon)
+	case !b.astray(epsilon) && (fine || width < b.usual || b.worse > slowerRounds):
+		b.usual = width
+	}
+	b.settle(r, reading-r.Mid(), asUsual, epsilon)
+	if !b.astray(epsilon) || b.unshown.counts(epsilon) {
+		// Otherwise a large step has moved the range, and that must not pass for a change of path.
+		b.unshown.measure(r, epsilon)
+	}
+
+	if !b.knows || fine || width <= b.where.Width() || (faulty || out(r, epsilon)) && asUsual && !b.accountsFor(r, epsilon) {
+		b.where, b.knows, b.inherited = r, true, false
+	} else {
+		b.yield(r, epsilon)
+	}
+}
+
+// accountsFor reports whether a wider measurement says no more of the clock than is known.
+// That is so if the path has only slowed since the usual one, and the range has not moved at both ends.
+func (b *belief) accountsFor(r event.Range, epsilon int64) bool {
+	unmoved := b.stepped == 0 && !b.inherited && b.usual <= b.where.Width() && max(fall(r, b.where), fall(b.where, r)) <= epsilon/10
+	return unmoved || b.drift.followed(epsilon) != 0
+}
+
+// relabel allows for a jump of label time against the reference, before a measurement. That may
+// be the cluster's time or only one node's guess at it, so what r allows for stays possible.
+func (b *belief) relabel(jump int64, r event.Range) {
+	to := moved(b.where, -jump)
+	if !overlap(to, r) {
+		return
+	}
+	if overlap(b.where, r) {
+		widen(&to, b.where.Lo, b.where.Hi)
+	}
+	b.where, b.set = to, moved(b.set, -jump)
+	if home := moved(b.home, -jump); abs(home.Mid()-r.Mid()) < abs(b.home.Mid()-r.Mid()) {
+		b.home, b.unshown.edge, b.slower.usual = home, clampOffset(b.unshown.edge-jump), moved(b.slower.usual, -jump)
+	}
+}
+
+// shortfall returns the least move that brings a place into r.
+func shortfall(place, r event.Range) int64 { return max(r.Lo-place.Hi, 0) + min(r.Hi-place.Lo, 0) }
+
+func overlap(a, b event.Range) bool { return a.Lo <= b.Hi && b.Lo <= a.Hi }
+
+// begin takes a first measurement as the usual one. After a step it is not where the clock was.
+func (b *belief) begin(r event.Range, epsilon int64) {
+	if b.usual, b.home = r.Width(), r; b.astray(epsilon) || b.shows != 0 {
+		b.home = moved(r, -r.Mid())
+	}
+}
+
+// settle narrows the clock's home, and moves it too slowly to follow a faulty clock.
+func (b *belief) settle(r event.Range, label int64, asUsual bool, epsilon int64) {
+	while := label - b.homeAt
+	if b.shows != 0 && b.stepped == 0 && asUsual {
+		b.set = settled(b.set, r, while)
+	}
+	if b.homeAt = label; !asUsual || b.astray(epsilon) || b.shows != 0 {
+		return
+	}
+	b.home = settled(b.home, r, while)
+}
+
+func settled(place, r event.Range, while int64) event.Range {
+	place = narrowed(place, r)
+	return moved(place, wander(r.Mid()-place.Mid(), while))
+}
+
+// yield moves what is known no further than a poorer measurement demands, unless
+// that shows a jump, of which it then says all that is known.
+func (b *belief) yield(r event.Range, epsilon int64) {
+	by := shortfall(b.where, r)
+	pushed := moved(b.where, by)
+	mends := abs(pushed.Mid()) < abs(b.where.Mid()) && abs(by) <= r.Width()
+	if b.where = pushed; abs(by) > epsilon/2 && !mends {
+		b.where = r
+	}
+}
+
+// suppose takes in a carried range. It may be untrue of the time before, so it can
+// accuse a clock but not acquit one.
+func (b *belief) suppose(r event.Range, epsilon int64) {
+	if out(r, epsilon) && !b.away(epsilon) && (!out(b.where, epsilon) || out(moved(r, -b.where.Mid()), epsilon)) {
+		if !b.placed() {
+			b.begin(r, epsilon)
+		}
+		b.where, b.knows, b.inherited = r, true, false
+	}
+}
+
+// describe completes a clock that has its bounds.
+func (b *belief) describe(c *Clock, epsilon int64) {
+	c.Astray, c.shows = b.astray(epsilon) || b.unshown.counts(epsilon), b.shows
+	c.sharp = b.knows && !b.inherited && !b.guessed && (b.where.Width() <= epsilon/2 || !c.Measured() && narrow(b.where, epsilon))
+	if c.recalls = b.knows && (c.n == 0 || b.where != c.Spread); !c.recalls {
+		return
+	}
+	// A narrow measurement counts by its middle, but a step may have undone a drift since.
+	c.known = b.where
+	if b.stepped == 0 && out(b.where, epsilon) && narrow(b.where, epsilon) && (c.sharp || b.away(epsilon)) {
+		c.known = event.Range{Lo: b.where.Mid(), Hi: b.where.Mid()}
+	}
+}
+
+// restart prepares for another incarnation. Its clock is most likely the same one, so
+// doubt carries over, as do its place and its steps. It may be another, so credit does not.
+// A copy that joins within an incarnation begins so too, but the offset may be in force.
+func (b *belief) restart(epsilon int64, reports bool) {
+	if !b.stale && !reports {
+		b.offset = event.Range{}
+	}
+	if !b.faulty(epsilon) {
+		b.inherited, b.home, b.guessed, b.slower = b.knows, event.Range{}, false, slower{}
+		b.usual, b.worse = 0, 0
+	}
+}
+
+func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
+	dips := b.dipped != 0 || b.trough != event.Range{}
+	denies, set := b.refuted || b.unowned != 0, b.shows != 0
+	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set); dips {
+		serial.Ints(c, &b.dipped)
+		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
+	}
+	if b.knows {
+		visitRange(c, &b.where, like)
+		visitRange(c, &b.home, b.where)
+		serial.Near(c, &b.homeAt, time)
+		serial.Ints(c, &b.usual, &b.shows, &b.wall)
+		serial.Ints(c, &b.worse)
+	}
+	if set {
+		visitRange(c, &b.set, b.where)
+	}
+	if read {
+		serial.Near(c, &b.refRead, time)
+	}
+	b.arrivals.visit(c, time)
+	if stepped {
+		b.unshown.visit(c)
+	}
+	if besides {
+		serial.Ints(c, &b.besides)
+	}
+	if slowed {
+		b.slower.visit(c, b.where, time)
+	}
+	if b.drift.begun {
+		b.drift.visit(c, b.where, b.wall)
+	}
+	if denies {
+		b.visitDenial(c, b.where)
+	} else if b.refuted {
+		// Memos of the second release have no measurement but the belief's.
+		b.refuted, b.measurement = b.knows, b.where
+	}
+}
+
+func visitRange(c *serial.Codec, r *event.Range, like event.Range) {
+	serial.Near(c, &r.Lo, like.Lo)
+	serial.Near(c, &r.Hi, like.Hi)
+}

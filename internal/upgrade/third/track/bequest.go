@@ -1,0 +1,111 @@
+package track
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+)
+
+// bequest is the doubt that messages have left on a process, for a store that copies it from a later position.
+// A memo lacks that, since it rests on other processes' events, which may be saved at any later time.
+type bequest struct {
+	memo       string
+	belied     bool
+	disputes   []Dispute
+	passedOver passedOver
+	// answered holds those that only the sender's measurements can show to be over.
+	answered []Dispute
+}
+
+// bequestVersion is no memo's. A bequest holds only what a checkpoint of that version does.
+const bequestVersion = 20
+
+func (b *bequest) visit(c *serial.Codec) {
+	c.String(&b.memo)
+	c.Bools(&b.belied)
+	serial.Slice(c, &b.disputes, func(d *Dispute) { d.Visit(c) })
+	b.passedOver.visit(c)
+	serial.Slice(c, &b.answered, func(d *Dispute) { d.Visit(c) })
+}
+
+// Bequeath returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
+func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
+	b := bequest{memo: string(memo)}
+	_, b.belied = t.beliedFrom()
+	t.Disputes(pos, 0, func(d Dispute) {
+		if d.relayed && d.ends >= pos || d.ends == 0 {
+			b.disputes = append(b.disputes, d)
+		}
+	})
+	for i := range t.feuds {
+		if f := &t.feuds[i]; f.answeredBefore(pos) && f.measured {
+			b.answered = append(b.answered, f.last)
+		}
+	}
+	for _, d := range t.answeredChains {
+		if d.ends < pos {
+			b.answered = append(b.answered, d)
+		}
+	}
+	for _, u := range t.passedOver {
+		if u.first < pos || u.inherited {
+			b.passedOver = append(b.passedOver, u)
+		}
+	}
+	for _, u := range t.unheard {
+		// The other store will not have the receipt, even if it gets the relay.
+		if u.casts(t.store, pos, 0) {
+			label := t.At(max(pos, t.floor+1) - 1).Label()
+			b.passedOver = append(b.passedOver, unsearched{lead: u.lead, from: label, to: label, untraced: true})
+		}
+	}
+	if !b.belied && b.disputes == nil && b.passedOver == nil && b.answered == nil {
+		return memo
+	}
+	c := serial.Writer(bequestVersion, nil)
+	b.visit(c)
+	return c.Bytes()
+}
+
+// inherit takes in any bequest, which concerns the events from the next on, and returns the memo.
+func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
+	if len(foreign) == 0 || foreign[0] != bequestVersion {
+		return foreign, nil
+	}
+	var b bequest
+	c := serial.Reader(bequestVersion, bequestVersion, foreign)
+	b.visit(c)
+	if err := c.Close(); err != nil {
+		return nil, fmt.Errorf("bequest: %w", err)
+	}
+	if _, belied := t.beliedFrom(); b.belied && !belied {
+		t.amend(mark{from: t.count, to: toTheEnd, belied: true})
+	}
+	for _, u := range b.passedOver {
+		u.first, u.last, u.inherited = t.count, t.count, true
+		t.passedOver.add(u, t.store.epsilonAt(u.to))
+	}
+	for _, d := range b.answered {
+		if d.received, d.inherited = t.count, true; d.relayed {
+			d.ends = 0
+			t.answeredChains = append(slices.DeleteFunc(t.answeredChains, func(o Dispute) bool { return o.Sent.Process == d.Sent.Process }), d)
+		} else if !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.last.Sent.Process == d.Sent.Process }) {
+			t.feuds = append(t.feuds, feud{oldest: d, newest: d, last: d, measured: true})
+		}
+	}
+	for _, d := range b.disputes {
+		// A direct one becomes a feud as soon as it is read under an epsilon that it breaks.
+		list := &t.latent
+		if d.received, d.ends, d.inherited = t.count, 0, true; d.relayed {
+			list = &t.chains
+		}
+		switch i := slices.IndexFunc(*list, func(o Dispute) bool { return o.Sent.Process == d.Sent.Process && o.ends == 0 }); {
+		case i < 0:
+			*list = append(*list, d)
+		case (*list)[i].lead < d.lead:
+			(*list)[i] = d
+		}
+	}
+	return []byte(b.memo), nil
+}

@@ -1,0 +1,285 @@
+package track
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+const (
+	// A process keeps up to hubChunks besides its newest. A hub fills one every few milliseconds.
+	hubChunks = 256
+	// A chunk is dropped once it has been unused for cacheTime. Reading manyLoads
+	// from History between two ticks shows that most predicates are behind. The roomyChunks
+	// most recently used then stay longerBy, and longer as that lasts, up to behindTime. Reading
+	// someLoads earns only the first. A store of many processes has room for roomEach of each.
+	longerBy    = 200 * time.Millisecond
+	cacheTime   = 100 * time.Millisecond
+	behindTime  = 5 * time.Second
+	manyLoads   = 32
+	someLoads   = 4
+	roomEach    = 3
+	roomyChunks = 6144
+	// A chunk of up to fewEvents is small, and dear to read back frame by frame. It
+	// stays for slowTime, as the predicates of a slow process are visited seldom.
+	fewEvents = 128
+	slowTime  = 2500 * time.Millisecond
+	// The first of the sizeClasses is for small chunks, and the second has room for
+	// under plainLinks stamps.
+	sizeClasses = 5
+	plainLinks  = 4096
+)
+
+// spareChunks is how many chunks of each size class wait to be used again.
+var spareChunks = [sizeClasses]int{1 << 16, 4096, 1024, 256, 64}
+
+// cache is a store's account of the chunks in memory that are not tails.
+type cache struct {
+	mu sync.Mutex
+	// caching lists the tracks that have any, and crowded those that may have too many.
+	caching, crowded []*Track
+	cached, loads    int
+	// Chunks stay for longer than usual until behindUntil.
+	longer, behindUntil, evicted time.Duration
+	// lately is the time, and a nanosecond for each Release since. It orders uses between ticks.
+	lately time.Duration
+	spare  [sizeClasses][]*Chunk
+}
+
+// inMemory yields the track's decoded chunks.
+func (t *Track) inMemory(yield func(*Chunk) bool) {
+	if tail := t.tail.Load(); tail != nil && !yield(tail) {
+		return
+	}
+	for _, kept := range t.shelf.all() {
+		if !yield(kept.chunk) {
+			return
+		}
+	}
+}
+
+// peek returns the chunk that holds a saved position, if it is kept and in memory.
+func (t *Track) peek(pos uint64) *Chunk {
+	if pos < t.floor {
+		return nil
+	}
+	if tail := t.tail.Load(); tail != nil && pos >= tail.base {
+		return tail
+	}
+	return t.shelf.find(pos, t.store.lately)
+}
+
+// chunk returns the chunk that holds pos. Until the next Release, every reader gets
+// the same one, so two Ats for one event are equal.
+func (t *Track) chunk(pos uint64) *Chunk {
+	if c := t.shelf.find(pos, t.store.lately); c != nil {
+		return c
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c := t.shelf.find(pos, t.store.lately); c != nil {
+		return c
+	}
+	if tail := t.tail.Load(); tail != nil && tail.holds(pos) {
+		return tail
+	}
+	c, w, err := t.load(pos)
+	if err != nil {
+		panic(historyError{fmt.Errorf("reading the history of %q at position %d: %w", t.Name, pos, err)})
+	}
+	if c.holds(t.count - 1) {
+		t.writer = w
+		t.tail.Store(c)
+	} else {
+		t.keep(c, 1)
+	}
+	return c
+}
+
+// open returns the chunk that holds pos as its memo leaves it, with the frames that it has yet to decode.
+func (t *Track) open(pos uint64) (*Chunk, *writer, []event.Frame, error) {
+	memo, frames, err := t.store.history.Chunk(t.id, pos)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	c, w := t.store.newChunk(t), &writer{}
+	err = w.readMemo(c, memo)
+	if i, found := t.findRenewed(c.base); found && err == nil {
+		c, w = t.store.newChunk(t), &writer{}
+		err = w.readMemo(c, []byte(t.renewed[i].memo))
+	}
+	return c, w, frames, err
+}
+
+// load decodes a chunk again from History.
+func (t *Track) load(pos uint64) (*Chunk, *writer, error) {
+	c, w, frames, err := t.open(pos)
+	if err != nil {
+		return nil, nil, err
+	}
+	batch := borrowBatch()
+	defer batches.Put(batch)
+	c.makeRoom(frames)
+	for i := range frames {
+		if c.base+uint64(len(c.Points)) >= t.count {
+			break
+		}
+		if err := w.decode(c, &frames[i], batch); err != nil {
+			return nil, nil, err
+		}
+		w.label(c, &frames[i], batch, false)
+	}
+	if !c.holds(pos) {
+		return nil, nil, errors.New("its chunk is incomplete")
+	}
+	for i := range t.marks {
+		t.marks[i].apply(c)
+	}
+	c.classify()
+	return c, w, nil
+}
+
+// keep caches a chunk, which took the given number of reads of History.
+func (t *Track) keep(c *Chunk, loads int) {
+	s, used := t.store, t.store.lately
+	if len(c.Points) <= fewEvents {
+		used += slowTime
+	}
+	kept := t.shelf.add(c, used)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cached, s.loads = s.cached+1, s.loads+loads; kept == 1 {
+		s.caching = append(s.caching, t)
+	}
+	if kept > hubChunks {
+		s.crowded = append(s.crowded, t)
+	}
+}
+
+// Shed says that the process's earlier chunks are unlikely to be read again, so that they go at the next chance.
+func (t *Track) Shed() {
+	list := t.shelf.all()
+	for i := range list {
+		list[i].used = min(list[i].used, int64(t.store.lately-cacheTime))
+	}
+}
+
+// Trim drops what has not been used since the last Trim. It is for a user that
+// never calls Tick.
+func (s *Store) Trim() {
+	for _, t := range s.caching {
+		for i := range t.shelf.all() {
+			t.shelf.all()[i].used -= int64(cacheTime)
+		}
+	}
+	s.evict(cacheTime)
+}
+
+func (s *Store) evict(elapsed time.Duration) {
+	switch {
+	case s.loads >= manyLoads:
+		s.longer, s.behindUntil = min(max(s.longer+2*elapsed, longerBy), behindTime), s.now+behindTime
+	case s.loads >= someLoads && s.longer <= longerBy:
+		s.longer, s.behindUntil = longerBy, s.now+behindTime
+	case s.now >= s.behindUntil:
+		s.longer = 0
+	}
+	oldest := s.now - cacheTime
+	if s.loads = 0; s.longer > 0 {
+		oldest = min(oldest, max(s.leastRecent(s.room()), oldest-s.longer))
+	}
+	s.dropUnusedSince(oldest)
+}
+
+func (s *Store) room() int { return max(roomyChunks, roomEach*len(s.byID)) }
+
+func (s *Store) dropUnusedSince(oldest time.Duration) {
+	s.cached = 0
+	s.caching = slices.DeleteFunc(s.caching, func(t *Track) bool {
+		left := t.shelf.drop(func(kept shelved) bool {
+			if kept.used < int64(oldest) {
+				s.recycle(kept.chunk)
+			}
+			return kept.used < int64(oldest)
+		})
+		s.cached += left
+		return left == 0
+	})
+}
+
+// leastRecent returns a time of use from which on there are at most n chunks.
+func (s *Store) leastRecent(n int) time.Duration {
+	if s.cached <= n {
+		return math.MinInt64
+	}
+	uses := make([]time.Duration, 0, s.cached)
+	for _, t := range s.caching {
+		for _, kept := range t.shelf.all() {
+			uses = append(uses, time.Duration(kept.used))
+		}
+	}
+	slices.Sort(uses)
+	return uses[len(uses)-n-1] + 1
+}
+
+// Release declares that no At is held, so that a process or a store with too many chunks
+// can give up those that have been unused the longest.
+func (s *Store) Release() {
+	if s.cached > s.room()/2 {
+		s.lately++
+	}
+	for _, t := range s.crowded {
+		for len(t.shelf.all()) > hubChunks {
+			oldest := slices.MinFunc(t.shelf.all(), func(a, b shelved) int { return cmp.Compare(a.used, b.used) }).chunk
+			t.shelf.drop(func(kept shelved) bool { return kept.chunk == oldest })
+			s.cached--
+			s.recycle(oldest)
+		}
+	}
+	if s.crowded = s.crowded[:0]; s.cached > s.room()*3/2 {
+		s.dropUnusedSince(s.leastRecent(s.room()))
+	}
+}
+
+func (s *Store) recycle(c *Chunk) {
+	if size := c.sizeClass(); len(s.spare[size]) < spareChunks[size] {
+		s.spare[size] = append(s.spare[size], c)
+	}
+}
+
+// sizeClass rises by one for each fourfold of the room for stamps. A hub's chunks
+// are kept for hubs, or every chunk would in turn be grown to a hub's size.
+func (c *Chunk) sizeClass() int {
+	if c == nil || cap(c.Points) <= fewEvents/8 && cap(c.table.Links) <= fewEvents {
+		return 0
+	}
+	return min(1+(bits.Len(uint(cap(c.table.Links)/plainLinks))+1)/2, sizeClasses-1)
+}
+
+func (s *Store) newChunk(t *Track) *Chunk {
+	like := t.tail.Load()
+	c := s.takeSpare(like.sizeClass())
+	if c == nil {
+		c = like.sibling()
+	}
+	c.reset()
+	c.carry.reset()
+	c.track, c.carry.track = t, t
+	return c
+}
+
+func (s *Store) takeSpare(size int) (c *Chunk) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if spare, n := s.spare[size], len(s.spare[size]); n > 0 {
+		c, spare[n-1], s.spare[size] = spare[n-1], nil, spare[:n-1]
+	}
+	return c
+}

@@ -1,0 +1,493 @@
+package track
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// chained sums up what chains of messages have shown of a receiver's clock. A predicate follows each chain
+// whose events are kept, however long. This outlasts those events. It holds what predicates have found,
+// and what a short search finds as the events are saved, for the predicates that are yet to be.
+type chained struct {
+	drags drags
+	// chains holds, for each origin, its latest chain if that was early at all, and its disputes that have ended.
+	chains []Dispute
+	// answeredChains holds those whose answers may only have been slow. See keepAnswered.
+	answeredChains []Dispute
+	unheard        []unheard
+	passedOver     passedOver
+	// ahead is the position after the newest event that is hlcAhead, or 0.
+	ahead uint64
+	// debt is the steps of searches that new events have not yet paid for.
+	debt int
+	// latentPaid is the log's time at which the searches for chains within epsilon will have been paid for.
+	latentPaid time.Duration
+}
+
+// unheard says that receipts wait for a relay's events, from a position on.
+type unheard struct {
+	missing event.Stamp
+	pos     uint64
+	// time is the reading there, and lead the most by which a chain through the relay may be early.
+	time, lead int64
+	// lost says that they will never be read, which ends no doubt.
+	lost bool
+	// several says that it stands for later receipts too, whose stamps only their events have.
+	several bool
+}
+
+// chainEnds is a chain that has yet to be checked against reported offsets.
+type chainEnds struct{ sent, received At }
+
+// noSearch is a reading since which nothing can have been sent.
+const noSearch = int64(math.MaxInt64)
+
+const (
+	// hearsayReach is how many events and stamps a search on saving reads, unless the process has steps to spare.
+	hearsayReach = 256
+	// A fast clock drags every HLC, and a search at each receipt would then slow saving.
+	stepsPerEvent = 4
+	mostDebt      = 64 * hearsayReach
+	// lateSteps is what one frame of a relay may cost each process that has waited for it.
+	lateSteps   = 256 * hearsayReach
+	mostUnheard = 64
+	// Among healthy clocks most receipts may end a chain that is early by less than epsilon. The processes
+	// share latentSteps a second to search for those, and each gets a step more for latentEvents.
+	latentSteps, latentEvents = 50_000, 64
+)
+
+// latentStep is how long the process takes to earn a step.
+func (t *Track) latentStep() time.Duration {
+	return time.Duration(len(t.store.Tracks)) * time.Second / latentSteps
+}
+
+// seeksLatent reports whether the process can afford to follow chains within epsilon. It may be a second in debt.
+func (t *Track) seeksLatent() bool { return t.latentPaid < t.store.Now()+time.Second }
+
+// seeksChains reports whether the events from a position on may begin or end a chain that is to be followed.
+func (t *Track) seeksChains(pos uint64) bool {
+	if t.seeksLatent() {
+		return pos < t.ahead || len(t.chains) > 0
+	}
+	epsilon, _ := t.epsilonAt(t.count - 1)
+	return pos < t.calm || slices.ContainsFunc(t.chains, func(d Dispute) bool { return d.ends == 0 && d.lead > epsilon })
+}
+
+// omitsTimes reports whether the receiver leaves out the times of stamps that are not early, as the
+// SDK does. Those that it gives all the same, because their senders were held up, start no search for a
+// chain. Or else, once a clock had dragged the HLCs, any lag would cause searches, and they more lag.
+func (c *Chunk) omitsTimes() bool { return len(c.table.Fulls) < len(c.table.Links) }
+
+// hlcAhead reports whether a message brought e an HLC ahead of its reading. Among healthy clocks most
+// messages do. A lead within epsilon matters only if that is lowered, and the SDK's are passed over.
+func (e At) hlcAhead() bool {
+	if !e.Has(Dragged) && e.FromSDK() {
+		return false
+	}
+	for l := range e.Chunk.table.LinksOf(e.Index) {
+		if l.Full > 0 && e.Chunk.table.Fulls[l.Full-1].HLC.L > e.Point().Time {
+			return true
+		}
+	}
+	return false
+}
+
+// FollowChains follows the chains that end in a frame that was just saved, and those that waited for it.
+// It calls belied as CheckOffsets does.
+func (s *Store) FollowChains(o *Offer, belied func(from At)) {
+	t := o.Track
+	t.noteFeuds()
+	if t.followSteps(); o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
+		t.resumeChains()
+		t.debt = max(t.debt-stepsPerEvent*o.Frame.Count, 0)
+		t.latentPaid -= t.latentStep() * time.Duration(o.Frame.Count) / latentEvents
+		for pos := o.Pos; pos < o.Pos+uint64(o.Frame.Count) && (pos < t.ahead || t.seeksChains(pos)); pos++ {
+			t.debt += t.followChains(t.At(pos), mostDebt-t.debt)
+		}
+	}
+	if len(s.relayed) > 0 {
+		for _, receiver := range slices.Clone(s.relayed[t.Name]) {
+			receiver.resumeChains()
+		}
+	}
+	s.checkChainEnds(belied)
+}
+
+// Tell takes in what a predicate's pursuit has found at a receiver's event. It calls belied as CheckOffsets does.
+func (t *Track) Tell(pos uint64, pursuit *Pursuit, belied func(from At)) {
+	e := t.At(pos)
+	if t.notePursuit(pursuit, e, e.Hides); pursuit.Uncopied {
+		t.lacksCopy(e)
+	}
+	t.store.checkChainEnds(belied)
+}
+
+// Knows reports whether the summary has it that a chain to e has begun or ended d.
+func (e At) Knows(d Dispute, epsilon int64) bool {
+	known := e.Track().chainDispute(d.Sent.Process, e.Pos()+1, epsilon)
+	return known.Open() == (d.ends == 0)
+}
+
+func (s *Store) checkChainEnds(belied func(from At)) {
+	for _, chain := range s.chainEnds {
+		chain.received.checkAgainst(chain.sent, belied)
+	}
+	s.chainEnds = nil
+}
+
+// followChains takes in one event, and returns the steps that it took. Where few are left
+// they go to chains that may be early, and not to those that may end a dispute.
+func (t *Track) followChains(e At, steps int) int {
+	if !e.Receives() {
+		return 0
+	}
+	since, latent, urgent := noSearch, t.seeksLatent(), e.Has(Dragged)
+	ahead := e.hlcAhead() && (!e.Has(Bad) || !e.FromSDK() && !mustMove(e, e.Drag()/2) && !e.leapt())
+	if ahead && (urgent || latent) {
+		since = e.Point().Time + 1
+	} else if ahead {
+		t.passOver(e, e, e.Drag())
+	}
+	for _, d := range slices.Clone(t.chains) {
+		switch {
+		case d.ends != 0 || !d.precedes(e.Pos()) || !latent && d.lead <= e.Epsilon():
+		case d.answeredBy(e, e.Epsilon()):
+			t.endChain(d.Sent.Process, e.Pos(), e.Epsilon())
+		case steps > mostDebt/2:
+			since, urgent = min(since, d.answersSince(e)), urgent || d.lead > e.Epsilon()
+		}
+	}
+	if since == noSearch {
+		return 0
+	}
+	pursuit, quarry := t.store.freshPursuit(since)
+	limit := 0
+	if steps > 0 {
+		limit = hearsayReach
+	}
+	if e.Has(Dragged) {
+		limit = max(limit, steps-mostDebt/2)
+	}
+	spent, done := pursuit.Follow(e, quarry, limit)
+	if t.notePursuit(pursuit, e, anyStamp); ahead && (!done || pursuit.Cut) {
+		t.passOver(e, e, e.Drag())
+	}
+	if !urgent {
+		t.latentPaid = max(t.latentPaid, t.store.Now()) + time.Duration(spent)*t.latentStep()
+	}
+	if steps <= 0 {
+		return 0
+	}
+	return spent
+}
+
+func (s *Store) freshPursuit(since int64) (*Pursuit, *Quarry) {
+	s.pursuit.Reset()
+	s.quarry.anySince(since)
+	return &s.pursuit, &s.quarry
+}
+
+func anyStamp(event.Stamp) bool { return true }
+
+// notePursuit takes in what reached e, and the relay that is missing, if it is one to await.
+func (t *Track) notePursuit(pursuit *Pursuit, e At, awaits func(event.Stamp) bool) {
+	t.noteStamps(pursuit, e.Pos(), e.Point().Time)
+	for _, s := range pursuit.Stamps {
+		e.noteReached(s)
+	}
+	if missing, ok := pursuit.worstAbsent(awaits); ok {
+		t.noteMissing(unheard{missing: missing, pos: e.Pos(), time: e.Point().Time, lead: e.leadThrough(missing)})
+	}
+}
+
+func (t *Track) noteStamps(pursuit *Pursuit, pos uint64, time int64) {
+	for _, s := range pursuit.Stamps {
+		t.noteChain(Dispute{Sent: s, received: pos, lead: s.Time - time, relayed: true})
+	}
+}
+
+func (t *Track) noteMissing(u unheard) {
+	if u.lost = t.store.lost(u.missing); u.missing.Full {
+		u.lead = min(u.lead, u.missing.HLC.L-u.time)
+	}
+	t.awaitRelay(u)
+}
+
+// followExpired follows the chains through a relay that was missing when their receipt expired. What it cannot follow leaves doubt.
+func (t *Track) followExpired(u unheard) {
+	pursuit, quarry := t.store.freshPursuit(u.time + 1)
+	sent := t.store.saved(u.missing)
+	if sent.OK() {
+		pursuit.unread = append(pursuit.unread, passage{Stamp: sent.stamp()})
+	}
+	_, done := pursuit.read(t, quarry, lateSteps)
+	if t.noteStamps(pursuit, u.pos, u.time); !done || !sent.OK() || pursuit.Cut || u.several {
+		t.giveUpOn(u)
+	}
+	if missing, ok := pursuit.worstAbsent(anyStamp); ok {
+		u.missing = missing
+		t.noteMissing(u)
+	}
+}
+
+// giveUpOn keeps the doubt of receipts whose chains cannot be followed. A predicate might come to them only after they have expired.
+func (t *Track) giveUpOn(u unheard) {
+	// No relay has this name, so its events never come.
+	t.awaitRelay(unheard{pos: u.pos, time: u.time, lead: u.lead, lost: true})
+}
+
+// noteChain takes in a chain, early or not. Relays are saved in any order, so it may be an old one.
+func (t *Track) noteChain(d Dispute) {
+	epsilon, _ := t.epsilonAt(d.received)
+	if d.lead > epsilon {
+		// The receipts after an old one are followed again.
+		t.chains = slices.DeleteFunc(t.chains, func(known Dispute) bool {
+			return known.Sent.Process == d.Sent.Process && known.received > d.received
+		})
+	}
+	for i, known := range t.chains {
+		switch {
+		case known.Sent.Process != d.Sent.Process:
+		case !known.Before(d.Sent) || d.received <= known.received || d.received <= known.ends && d.lead <= epsilon:
+			return
+		case known.ends == 0 && min(known.lead, d.lead) > epsilon:
+			// Only what was sent after the latest early chain answers it.
+			t.chains[i].Sent = d.Sent
+			return
+		}
+	}
+	t.endChain(d.Sent.Process, d.received, epsilon)
+	sent, received := t.store.saved(d.Sent), t.At(d.received)
+	if d.noteEnds(sent, received, epsilon); sent.OK() && received.OK() {
+		if !Disputable(received, sent, epsilon) {
+			return
+		}
+		t.store.chainEnds = append(t.store.chainEnds, chainEnds{sent, received})
+	}
+	if d.lead > 0 && (!received.OK() || !d.answeredBy(received, epsilon)) {
+		t.chains = append(t.chains, d)
+	} else if d.lead > epsilon {
+		t.keepAnswered(d, d.received)
+	}
+}
+
+// endChain ends an origin's open chain. One entry stands for all of its disputes that have ended.
+func (t *Track) endChain(origin string, pos uint64, epsilon int64) {
+	i := slices.IndexFunc(t.chains, func(d Dispute) bool { return d.Sent.Process == origin && d.ends == 0 })
+	if i < 0 {
+		return
+	}
+	first := slices.IndexFunc(t.chains, func(d Dispute) bool { return d.Sent.Process == origin })
+	disputed := t.chains[i].lead > epsilon
+	if disputed {
+		t.keepAnswered(t.chains[i], pos)
+		t.chains[first].ends = pos
+	}
+	if first != i || !disputed {
+		t.chains = slices.Delete(t.chains, i, i+1)
+	}
+}
+
+func (t *Track) awaitRelay(u unheard) {
+	u.missing = event.Stamp{Stream: u.missing.Stream, Seq: u.missing.Seq}
+	if u.lost && u.lead <= 0 {
+		return
+	}
+	if i := t.unheardOf(u.missing.Process, u.lost); i >= 0 {
+		known := &t.unheard[i]
+		lead, several := max(known.lead, u.lead), known.several || u.several || known.pos != u.pos
+		if u.pos < known.pos {
+			*known = u
+		}
+		known.lead, known.several = lead, several
+		return
+	}
+	if len(t.unheard) == mostUnheard {
+		least := slices.MinFunc(t.unheard, func(a, b unheard) int { return cmp.Compare(a.lead, b.lead) })
+		t.dropUnheard(func(o unheard) bool { return o == least })
+		t.passOver(t.At(max(least.pos, t.floor)), t.At(t.count-1), least.lead)
+	}
+	t.unheard = append(t.unheard, u)
+	t.store.listRelayed(u.missing.Process, t)
+}
+
+func (t *Track) unheardOf(relay string, lost bool) int {
+	return slices.IndexFunc(t.unheard, func(u unheard) bool { return u.missing.Process == relay && u.lost == lost })
+}
+
+// abandonChains keeps the doubt of the receivers that wait for a relay which is given up on.
+func (s *Store) abandonChains(relay *Track) {
+	for _, t := range slices.Clone(s.relayed[relay.Name]) {
+		if i := t.unheardOf(relay.Name, false); i >= 0 && s.lost(t.unheard[i].missing) {
+			u := t.unheard[i]
+			u.lost = true
+			t.awaitRelay(u)
+		}
+	}
+}
+
+// over reports whether there is nothing left to wait for.
+func (u *unheard) over(s *Store) bool {
+	if u.lost {
+		return s.saved(u.missing).OK()
+	}
+	return !s.Awaits(u.missing)
+}
+
+func (s *Store) listRelayed(relay string, receiver *Track) {
+	if s.relayed == nil {
+		s.relayed = map[string][]*Track{}
+	}
+	// In order, so that a store that was restored checks them alike.
+	i, _ := slices.BinarySearchFunc(s.relayed[relay], receiver, func(a, b *Track) int { return cmp.Compare(a.Name, b.Name) })
+	s.relayed[relay] = slices.Insert(s.relayed[relay], i, receiver)
+}
+
+func (t *Track) dropUnheard(drop func(unheard) bool) {
+	t.unheard = slices.DeleteFunc(t.unheard, func(u unheard) bool {
+		if !drop(u) {
+			return false
+		}
+		relayed, relay := t.store.relayed, u.missing.Process
+		i := slices.Index(relayed[relay], t)
+		relayed[relay] = slices.Delete(relayed[relay], i, i+1)
+		if len(relayed[relay]) == 0 {
+			delete(relayed, relay)
+		}
+		return true
+	})
+}
+
+// resumeChains goes back to the receipts whose relays have since been saved, or never can be.
+func (t *Track) resumeChains() {
+	for {
+		i := slices.IndexFunc(t.unheard, func(u unheard) bool { return u.over(t.store) })
+		if i < 0 {
+			return
+		}
+		u := t.unheard[i]
+		t.dropUnheard(func(o unheard) bool { return o == u })
+		if !u.lost && t.store.lost(u.missing) {
+			t.awaitRelay(unheard{missing: u.missing, pos: u.pos, time: u.time, lead: u.lead, lost: true})
+		}
+		switch {
+		case u.pos < t.floor:
+			t.followExpired(u)
+		case t.store.bypassed(u.missing):
+			t.giveUpOn(u)
+		default:
+			t.dropStandIn(u)
+		}
+		for pos, steps := max(u.pos, t.floor), lateSteps; pos < t.count; pos++ {
+			if steps <= 0 || !t.seeksChains(pos) {
+				t.passOverRest(pos, u.lead)
+				break
+			}
+			spent := t.followChains(t.At(pos), mostDebt-t.debt)
+			if t.debt, steps = t.debt+spent, steps-1-spent; pos == u.pos && spent > 0 && t.store.pursuit.Cut {
+				t.giveUpOn(u)
+			}
+			if i := t.unheardOf(u.missing.Process, false); i >= 0 {
+				// The rest waits for more of the same relay.
+				t.unheard[i].lead, t.unheard[i].several = max(t.unheard[i].lead, u.lead), t.unheard[i].several || u.several
+				break
+			}
+		}
+	}
+}
+
+// dropStandIn withdraws the chain from an event that may have stood in for a missing one, if that has come with a lower reading.
+// The receipt must be kept, and about to be followed again.
+func (t *Track) dropStandIn(u unheard) {
+	if named, p := t.store.saved(u.missing), (passage{Stamp: u.missing}); named.OK() {
+		t.chains = slices.DeleteFunc(t.chains, func(d Dispute) bool {
+			return d.received == u.pos && d.ends == 0 && p.standsIn(d.Sent) && named.Point().Time < d.Sent.Time
+		})
+	}
+}
+
+// passOverRest gives up on the chains that end from a position on. Those within epsilon have the given lead at most.
+func (t *Track) passOverRest(pos uint64, lead int64) {
+	if pos < t.calm {
+		t.passOver(t.At(pos), t.At(min(t.calm, t.count)-1), farAhead)
+	}
+	if pos < t.ahead {
+		t.passOver(t.At(pos), t.At(t.ahead-1), min(lead, t.At(pos).Epsilon()))
+	}
+}
+
+// Unheard names the missing event of a relay through which a chain may have come early to
+// an event before a position, and gives the position of the first such event.
+func (t *Track) Unheard(pos uint64, epsilon int64) (missing event.Stamp, from uint64, ok bool) {
+	for _, u := range t.unheard {
+		if !u.lost && !u.over(t.store) && u.casts(t.store, pos, epsilon) {
+			return u.missing, u.pos, true
+		}
+	}
+	return missing, 0, false
+}
+
+// casts reports whether it casts doubt on the events from a position on.
+func (u *unheard) casts(s *Store, pos uint64, epsilon int64) bool {
+	return u.pos < pos && u.lead > epsilon && (!u.over(s) || s.lost(u.missing))
+}
+
+// unheardLead returns the most by which a chain from origin may have come early before a
+// position, through a relay whose events are missing. It is 0 if that is within epsilon.
+func (t *Track) unheardLead(origin string, pos uint64, epsilon int64) (lead int64) {
+	for _, u := range t.unheard {
+		if u.missing.Process != origin && u.casts(t.store, pos, epsilon) {
+			lead = max(lead, u.lead)
+		}
+	}
+	return lead
+}
+
+// AwaitsRelays reports whether any chain is known to lack a relay's events.
+func (s *Store) AwaitsRelays() bool { return len(s.relayed) > 0 }
+
+// chainDispute returns the one that chains from an origin have left open before a position.
+func (t *Track) chainDispute(origin string, pos uint64, epsilon int64) Dispute {
+	for _, d := range slices.Backward(t.chains) {
+		if d.Sent.Process == origin && d.holds(pos, epsilon) {
+			return d
+		}
+	}
+	return Dispute{}
+}
+
+func (d *Dispute) holds(pos uint64, epsilon int64) bool {
+	return d.lead > epsilon && d.precedes(pos) && (d.ends == 0 || d.ends >= pos)
+}
+
+func (t *Track) expireChains() {
+	t.chains = slices.DeleteFunc(t.chains, func(d Dispute) bool { return d.ends != 0 && d.ends < t.floor })
+	t.dropUnheard(func(u unheard) bool { return u.pos < t.floor && u.lead <= 0 })
+}
+
+func (t *Track) visitChains(c *serial.Codec) {
+	if t.drags.visit(c); c.Since(20) {
+		t.passedOver.visit(c)
+		serial.Slice(c, &t.answeredChains, func(d *Dispute) { d.Visit(c) })
+	}
+	serial.Ints(c, &t.ahead)
+	serial.Ints(c, &t.debt)
+	serial.Ints(c, &t.latentPaid)
+	serial.Slice(c, &t.chains, func(d *Dispute) { d.Visit(c) })
+	serial.Slice(c, &t.unheard, func(u *unheard) {
+		c.String(&u.missing.Process)
+		serial.Ints(c, &u.missing.Incarnation, &u.missing.Seq, &u.pos)
+		serial.Ints(c, &u.time, &u.lead)
+		if c.Bools(&u.lost); c.Since(20) {
+			c.Bools(&u.several)
+		}
+		if c.Reading() {
+			t.store.listRelayed(u.missing.Process, t)
+		}
+	})
+}

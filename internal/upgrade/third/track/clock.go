@@ -1,0 +1,365 @@
+package track
+
+import (
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Clock is what is known about a process's clock over a run of its events.
+type Clock struct {
+	// Shift is the reading minus the label.
+	Shift int64
+	// earlier is the latest that any event before this run can have happened,
+	// on the reference of bounds[0].
+	earlier int64
+	// then is the measurement that followed a stretch of coarse or carried ones, and
+	// may say more than they do. Skew in it counts for the whole stretch.
+	then *Clock
+	// bounds[:measured] came from the traffic. If the process reported an
+	// offset, it follows them, with reference trueTime.
+	measured, n uint8
+	// Carried says that Spread was measured later. See event.CarriedRef.
+	Carried bool
+	// Astray says that it stepped by over epsilon, and has not been shown to be right since.
+	// It can then agree with another only if both are sharp, which says that it is well
+	// known where they stand.
+	Astray, sharp bool
+	// recalls says that earlier evidence tells more than the bounds, and puts it in known.
+	recalls bool
+	// belied says that some of its events are Belied, and denied that a measurement or steps contradict its offset.
+	belied, denied bool
+	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
+	estimated bool
+	bounds    [event.MaxBounds + 1]event.Bound
+	lean      int64
+	// shows is belief.shows.
+	shows int64
+	// lead is kept only if the clock is not measured.
+	lead Lead
+	// overrun is how many grains further ahead its arrivals put it than its offset does.
+	overrun int32
+	// promptest is its greatest reading less arrival of late, in grains, if it is not measured.
+	promptest int32
+	// Spread bounds the reading minus the time in which labels are given.
+	Spread event.Range
+	known  event.Range
+	// arrived is when its frame reached a node, or 0, unless its own bounds say more.
+	arrived int64
+}
+
+// trueTime is the reference of a reported offset.
+const trueTime = 0
+
+// Equal reports whether the same is known of two clocks.
+func (c *Clock) Equal(o *Clock) bool {
+	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray && c.shows == o.shows &&
+		c.lead == o.lead && c.denied == o.denied && c.overrun == o.overrun
+}
+
+// Lead returns how the clock stands against the cluster's time.
+func (c *Clock) Lead() Lead {
+	switch {
+	case c.measured > 0:
+		return Lead{0, grains(c.place().Hi)}
+	case c.recalls && c.n == 0:
+		return Lead{c.lead.shown, max(grains(c.place().Hi), c.lead.allowed)}
+	}
+	return c.lead
+}
+
+// Blur returns how roughly the clock's place is known. It is at most half of epsilon if the clock is sharp.
+func (c *Clock) Blur(epsilon int64) int64 {
+	switch {
+	case c.sharp:
+		return min(c.place().Width(), epsilon/2)
+	case c.Astray || c.n == 0 && !c.recalls:
+		return event.MaxTime
+	}
+	return max(c.place().Width(), epsilon/2+1)
+}
+
+// Tolerates returns the greatest Blur with which a clock can agree with this one, if its steps set a limit.
+func (c *Clock) Tolerates(epsilon int64) (blur int64, limited bool) {
+	if c.Astray {
+		return epsilon / 2, true
+	}
+	return c.shows, c.shows != 0
+}
+
+// needsBetter reports whether another clock is known too roughly to show where c's steps have put it.
+func (c *Clock) needsBetter(other *Clock, epsilon int64) bool {
+	most, limited := c.Tolerates(epsilon)
+	return limited && max(c.Blur(epsilon), other.Blur(epsilon)) > most
+}
+
+// Bounded reports whether the clock has bounds of any kind.
+func (c *Clock) Bounded() bool { return c.n > 0 }
+
+// Sure reports whether the clock has a primary bound that certainly holds.
+func (c *Clock) Sure() bool { return c.trusted() && !c.Carried }
+
+// trusted reports whether the clock has a primary bound that nothing contradicts.
+func (c *Clock) trusted() bool {
+	return c.measured > 0 || c.n > 0 && !c.belied && !c.denied && c.overrun == 0
+}
+
+// Primary returns the bound that other clocks are most likely to share, if any.
+func (c *Clock) Primary() (event.Bound, bool) { return c.bounds[0], c.trusted() }
+
+// Measured reports whether the clock has bounds from the traffic.
+func (c *Clock) Measured() bool { return c.measured > 0 }
+
+// Measurements returns the bounds from the traffic.
+func (c *Clock) Measurements() []event.Bound { return c.bounds[:c.measured] }
+
+// Reported reports whether the process gave its own offset, and returns it.
+func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Range, c.n > c.measured }
+
+// Then returns the later measurement that counts for this clock too, or nil.
+func (c *Clock) Then() *Clock { return c.then }
+
+// Coarse reports whether the measurement is too wide to confirm epsilon.
+func (c *Clock) Coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
+
+// Vague reports whether the measurement cannot show that the clock agrees with another.
+func (c *Clock) Vague(epsilon int64) bool { return c.Carried || c.Coarse(epsilon) }
+
+// Fine reports whether some measurement is narrow enough to confirm epsilon. Only
+// then can a pair that fails the epsilon test leave its time in doubt.
+func (c *Clock) Fine(epsilon int64) bool {
+	for i := range c.bounds[:c.measured] {
+		if narrow(c.bounds[i].Range, epsilon) {
+			return true
+		}
+	}
+	return false
+}
+
+// Extent returns the highest and lowest that the clock counts as being ahead of
+// label time. A group of clocks is skewed when one's high exceeds another's low
+// by more than epsilon.
+func (c *Clock) Extent(epsilon int64) (high, low int64) {
+	high, low = c.believed(epsilon)
+	if r, ok := c.Reported(); ok {
+		high, low = max(high, r.Hi), min(low, r.Lo)
+	}
+	if c.then != nil {
+		thenHigh, thenLow := c.then.Extent(epsilon)
+		high, low = max(high, thenHigh), min(low, thenLow)
+	}
+	return high, low
+}
+
+// ExtentBesideClaims is Extent for a group that also compares its offsets with each other. It leaves out
+// that of a measured clock which is near true time, since label time may be the one that is not.
+func (c *Clock) ExtentBesideClaims(epsilon int64) (high, low int64) {
+	if c.measured == 0 || c.Adrift(epsilon) {
+		return c.Extent(epsilon)
+	}
+	high, low = c.believed(epsilon)
+	if c.then != nil {
+		thenHigh, thenLow := c.then.ExtentBesideClaims(epsilon)
+		high, low = max(high, thenHigh), min(low, thenLow)
+	}
+	return high, low
+}
+
+// believed is Extent by the clock's Spread and by what it recalls.
+func (c *Clock) believed(epsilon int64) (high, low int64) {
+	high, low = c.Shift, c.Shift
+	if c.Vague(epsilon) {
+		high, low = c.Spread.Lo, c.Spread.Hi
+	}
+	if c.recalls {
+		high, low = max(high, c.known.Lo), min(low, c.known.Hi)
+	}
+	if c.Astray && c.sharp {
+		// Its step took away the benefit of the doubt.
+		high, low = max(high, c.place().Hi), min(low, c.place().Lo)
+	}
+	return high, low
+}
+
+// place returns the best range that is known for the clock less label time.
+func (c *Clock) place() event.Range {
+	if c.recalls {
+		return c.known
+	}
+	return c.Spread
+}
+
+// Middle returns the middle of a range that is coarse, but no wider than epsilon.
+// Against a fine clock it counts as the measurement.
+func (c *Clock) Middle(epsilon int64) (int64, bool) {
+	return c.Spread.Mid(), c.Coarse(epsilon) && !c.Carried && narrow(c.Spread, epsilon)
+}
+
+func difference(a, b event.Range) event.Range { return event.Range{Lo: a.Lo - b.Hi, Hi: a.Hi - b.Lo} }
+
+// between returns a range for clock a minus clock b, from the references on which both were
+// measured. It is the narrowest, unless another shows skew. Without one it goes through label time.
+func between(a, b *Clock, epsilon int64) (r event.Range, shared bool) {
+	for i := range a.bounds[:a.measured] {
+		j := b.find(a.bounds[i].Ref, i)
+		if j < 0 {
+			continue
+		}
+		d := difference(a.bounds[i].Range, b.bounds[j].Range)
+		if beyond(d, epsilon) {
+			return d, true
+		}
+		if !shared || uint64(d.Width()) < uint64(r.Width()) {
+			r, shared = d, true
+		}
+	}
+	if !shared {
+		r = difference(a.againstLabels(epsilon), b.againstLabels(epsilon))
+	}
+	return r, shared
+}
+
+// againstLabels is Spread. A clock with no bounds is taken to keep label time, unless it is known not to.
+func (c *Clock) againstLabels(epsilon int64) event.Range {
+	if c.n == 0 && c.recalls && out(c.known, epsilon) {
+		return c.known
+	}
+	return c.Spread
+}
+
+// Adrift reports whether the clock's own offset reaches more than epsilon from true time.
+func (c *Clock) Adrift(epsilon int64) bool {
+	r, reports := c.Reported()
+	return reports && max(r.Hi, -r.Lo) > epsilon
+}
+
+// Unplaced reports whether the clock has no offset, and no measurement that could put it beside one that is adrift.
+func (c *Clock) Unplaced(epsilon int64) bool {
+	return c.n == c.measured && (c.n == 0 || c.Carried || !narrow(c.Spread, epsilon))
+}
+
+// leaves reports whether c's offset allows it to be over epsilon from a clock that reports none.
+func (c *Clock) leaves(o *Clock, epsilon int64) bool {
+	r, _ := c.Reported()
+	return c.Adrift(epsilon) && o.n == o.measured && (o.Unplaced(epsilon) || max(r.Hi-o.Spread.Mid(), o.Spread.Mid()-r.Lo) > epsilon)
+}
+
+// beyond reports whether all of a range is further than epsilon from zero.
+func beyond(r event.Range, epsilon int64) bool { return r.Lo > epsilon || r.Hi < -epsilon }
+
+func narrow(r event.Range, epsilon int64) bool { return uint64(r.Width()) <= uint64(epsilon) }
+
+// hedged reports whether the clock has only a useless offset.
+func (c *Clock) hedged(epsilon int64) bool {
+	return c.measured == 0 && c.n > 0 && useless(c.bounds[0].Range, epsilon)
+}
+
+// useless reports whether a reported offset cannot put its clock within epsilon of any other.
+func useless(r event.Range, epsilon int64) bool {
+	return !narrow(r, epsilon) && (r.Hi > epsilon || r.Lo < -epsilon)
+}
+
+// confirms reports whether a range for two clocks' difference rules out skew.
+func confirms(r event.Range, epsilon int64) bool {
+	return -epsilon <= r.Lo && r.Hi <= epsilon && narrow(r, epsilon)
+}
+
+// Agreement says how two clocks stand against epsilon.
+type Agreement uint8
+
+const (
+	// Confirmed says that bounds show them to be within epsilon.
+	Confirmed Agreement = iota
+	// Declared says that nothing shows otherwise.
+	Declared
+	// Skewed says that they must be taken to differ by more.
+	Skewed
+)
+
+// Agree judges two clocks against epsilon.
+func Agree(a, b *Clock, epsilon int64) Agreement {
+	if a.measured > 0 && b.measured > 0 && a.n == a.measured && b.n == b.measured &&
+		a.bounds[0].Ref == b.bounds[0].Ref && a.then == nil && b.then == nil {
+		// The usual case: no reference can show skew if this one rules it out.
+		if confirms(difference(a.bounds[0].Range, b.bounds[0].Range), epsilon) {
+			return Confirmed
+		}
+	}
+	if a.then != nil && Agree(a.then, b, epsilon) == Skewed || b.then != nil && Agree(a, b.then, epsilon) == Skewed {
+		return Skewed
+	}
+	if offsetsAllowSkew(a, b, epsilon) {
+		return Skewed
+	}
+	if a.lead.shown|b.lead.shown != 0 && (a.Lead().outruns(b.Lead(), epsilon) || b.Lead().outruns(a.Lead(), epsilon)) {
+		return Skewed
+	}
+	r, shared := between(a, b, epsilon)
+	tells := narrow(r, epsilon) && !a.Carried && !b.Carried
+	// After a step, a range that still allows skew does not count by its middle.
+	settles := !a.Astray && !b.Astray || confirms(r, epsilon)
+	if tells && (shared || a.n == a.measured || b.n == b.measured) {
+		r.Lo, r.Hi = r.Mid(), r.Mid()
+	}
+	switch {
+	case beyond(r, epsilon):
+		return Skewed
+	case tells && shared && settles:
+		return Confirmed
+	case inDoubt(a, b, epsilon) || a.leaves(b, epsilon) || b.leaves(a, epsilon):
+		return Skewed
+	}
+	if d, counts := claimed(a, b); counts && max(d.Hi, -d.Lo) <= epsilon && !a.Carried && !b.Carried && !a.belied && !b.belied {
+		return Confirmed
+	}
+	return Declared
+}
+
+// offsetsAllowSkew reports whether reported offsets leave two clocks skewed, whatever is measured.
+func offsetsAllowSkew(a, b *Clock, epsilon int64) bool {
+	ra, aReports := a.Reported()
+	rb, bReports := b.Reported()
+	if aReports && (bReports || b.n == 0) || bReports && a.n == 0 {
+		if d := difference(ra, rb); d.Hi > epsilon || d.Lo < -epsilon {
+			return true
+		}
+	}
+	return a.hedged(epsilon) || b.hedged(epsilon)
+}
+
+// inDoubt reports whether two clocks must be taken as skewed until a measurement shows otherwise.
+func inDoubt(a, b *Clock, epsilon int64) bool {
+	if a.needsBetter(b, epsilon) || b.needsBetter(a, epsilon) {
+		return true
+	}
+	if d := difference(a.place(), b.place()); (a.Astray || b.Astray) && (d.Hi > epsilon || d.Lo < -epsilon) {
+		return true
+	}
+	if !a.recalls && !b.recalls && !a.Carried && !b.Carried {
+		return false
+	}
+	aHigh, aLow := a.believed(epsilon)
+	bHigh, bLow := b.believed(epsilon)
+	return aHigh-bLow > epsilon || bHigh-aLow > epsilon
+}
+
+// AgreeAll returns the worst that Agree says of any two clocks, one from each list.
+func AgreeAll(a, b []Clock, epsilon int64) Agreement {
+	agreement := Confirmed
+	for i := range a {
+		for j := range b {
+			agreement = max(agreement, Agree(&a[i], &b[j], epsilon))
+		}
+	}
+	return agreement
+}
+
+func (c *Clock) find(ref uint64, likely int) int {
+	if likely < int(c.n) && c.bounds[likely].Ref == ref {
+		return likely
+	}
+	for j := range c.bounds[:c.n] {
+		if c.bounds[j].Ref == ref {
+			return j
+		}
+	}
+	return -1
+}

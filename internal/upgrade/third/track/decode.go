@@ -1,0 +1,93 @@
+package track
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// writer appends frames to a chunk in two passes: decode, which may refuse the
+// frame, and label, which cannot. A batch lies between them.
+type writer struct {
+	// keyEvents and keyFrames count from the last key frame.
+	keyEvents, keyFrames int
+	unpacker             event.Unpacker
+	// measured says that the frame that is being labelled has bounds from the traffic.
+	measured bool
+	// These describe it if it has only a time of arrival: the sum of its dips, its last reading less that
+	// time, and whether it has an unreported leap.
+	frameDips, frameLead int64
+	frameLeaps           bool
+	// topLead is the greatest lead in its present stretch, and leadBeforeLeap the same before any leap.
+	topLead, leadBeforeLeap int64
+	// leftPlace says that the event being labelled is the first that its clock's last place no longer corrects.
+	leftPlace bool
+	// ownStep is the step that it reports.
+	ownStep int64
+	head
+}
+
+var batches = sync.Pool{New: func() any { return new(event.Batch) }}
+
+func borrowBatch() *event.Batch {
+	batch, _ := batches.Get().(*event.Batch)
+	return batch
+}
+
+// decode unpacks a frame into the batch and c's table.
+func (w *writer) decode(c *Chunk, f *event.Frame, batch *event.Batch) error {
+	if len(c.Points) == 0 {
+		if !f.Key {
+			return errKeyDue
+		}
+		c.seq, c.incarnation, c.carry.incarnation = f.Seq, f.Incarnation, f.Incarnation
+	}
+	c.frames++
+	if err := w.unpack(decodable(f), &c.table, batch); err != nil {
+		return err
+	}
+	for len(c.senders) < len(c.table.Peers) {
+		c.senders = append(c.senders, atomic.Pointer[Track]{})
+	}
+	return nil
+}
+
+var errKeyDue = errors.New("a key frame was due")
+
+// unpack holds every check of a frame's body, since Form promises what it finds.
+func (w *writer) unpack(f *event.Frame, table *event.Table, batch *event.Batch) error {
+	switch {
+	case f.Key:
+		w.keyEvents, w.keyFrames = 0, 0
+	case w.keyEvents >= event.KeyEvents || w.keyFrames >= event.KeyFrames:
+		return errKeyDue
+	}
+	w.keyEvents, w.keyFrames = w.keyEvents+f.Count, w.keyFrames+1
+	if err := w.unpacker.Unpack(f, table, batch); err != nil {
+		return err
+	}
+	return w.followHLC(f, batch.Records)
+}
+
+// followHLC checks that the HLC rises from frame to frame, which an unpacker does
+// not see across a key frame.
+func (w *writer) followHLC(f *event.Frame, records []event.Record) error {
+	first, last := 0, len(records)-1
+	for first <= last && records[first].HLC.IsZero() {
+		first++
+	}
+	if first > last {
+		return nil
+	}
+	if !w.hlc.Less(records[first].HLC) {
+		return fmt.Errorf("event %d has an hlc that does not rise", f.Seq+uint64(first))
+	}
+	for records[last].HLC.IsZero() {
+		last--
+	}
+	w.hlc = records[last].HLC
+	return nil
+}

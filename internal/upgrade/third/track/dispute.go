@@ -1,0 +1,327 @@
+package track
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Dispute is a message that arrived more than epsilon before it was sent. It shows that one
+// of two clocks is wrong, and not which, so it concerns only the predicates that have both.
+type Dispute struct {
+	// Sent is the stamp, and received the position of the event that has it.
+	Sent     event.Stamp
+	received uint64
+	// lead is how early it was.
+	lead int64
+	// relayed says that it came through other processes. If ends is not 0, a later
+	// one that was not early reached the event at that position.
+	relayed bool
+	ends    uint64
+	// suspected says that the chain lacks a relay's events. Sent is then the latest that it may have begun with.
+	suspected bool
+	// inherited says that it arrived before that event, among those that were not copied.
+	inherited              bool
+	badSender, badReceiver badEnd
+	// shown is the sender's lead then, if only its arrivals showed the skew. noted says that both events have been seen.
+	shown int64
+	noted bool
+	// steps is the sum of the sender's steps when its lead was last whole, from the message at position notedAt on.
+	steps   int64
+	notedAt uint64
+	// then is the range for the sender's clock less the receiver's at the message, if it compares.
+	then     event.Range
+	compares bool
+}
+
+// precedes reports whether the message arrived before the event at a position.
+func (d *Dispute) precedes(pos uint64) bool {
+	return d.received < pos || d.inherited && d.received == pos
+}
+
+// receipt returns the event that has the message, if t keeps it.
+func (d *Dispute) receipt(t *Track) At {
+	if d.inherited {
+		return At{}
+	}
+	return t.At(d.received)
+}
+
+// DisputeOf returns the dispute that e begins with one of its EarlyStamps.
+func DisputeOf(e At, early event.Stamp) Dispute {
+	d := Dispute{Sent: early, received: e.Pos(), lead: early.Time - e.Point().Time}
+	d.badReceiver.note(e, &d.badSender, d.lead/2)
+	return d
+}
+
+// Open reports whether d is a dispute, and not the zero value.
+func (d *Dispute) Open() bool { return d.Sent.Full }
+
+// With returns the one of two disputes with a sender that takes more to end. No chain ends that of a direct message.
+func (d Dispute) With(other Dispute) Dispute {
+	if !other.Open() || d.Open() && (!d.relayed || other.relayed) {
+		return d
+	}
+	if d.Open() && !d.suspected && other.Before(d.Sent) {
+		other.Sent = d.Sent
+	}
+	return other
+}
+
+// Before reports whether the disputed message was sent before another of the same process.
+func (d *Dispute) Before(s event.Stamp) bool { return earlierStamp(d.Sent, s) }
+
+func earlierStamp(a, b event.Stamp) bool {
+	return a.Incarnation < b.Incarnation || a.Incarnation == b.Incarnation && a.Seq < b.Seq
+}
+
+// answeredBy reports whether e received a later message from the same process, and not early.
+// The SDK leaves the time out of a stamp only if it is not.
+func (d *Dispute) answeredBy(e At, epsilon int64) bool {
+	c := e.Chunk
+	for l := range c.table.LinksOf(e.Index) {
+		if c.table.Peers[l.Peer].Process != d.Sent.Process {
+			continue
+		}
+		if s := c.table.Stamp(l); d.Before(s) && (!s.Full || s.Time-e.Point().Time <= epsilon) {
+			return true
+		}
+	}
+	return false
+}
+
+// SettledBy reports whether the dispute ends with the receiver's event e. sender is
+// the other process's last event by then, if it has one.
+func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
+	received := d.receipt(e.Track())
+	d.badReceiver.note(received, &d.badSender, d.lead/2)
+	answered := d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon)
+	left := d.remainder(e, sender, epsilon)
+	if answered && !d.lasts(e, sender, epsilon) || d.badReceiver.moved(e, left.forward+left.lead/2) {
+		return true
+	}
+	if !sender.OK() {
+		return false
+	}
+	if e.Pos() > d.received && left.measuredAway(e.Clock(), sender.Clock(), epsilon) {
+		return true
+	}
+	pos, saved := sender.Track().Position(d.Sent.Incarnation, d.Sent.Seq)
+	if saved && pos > sender.Pos() {
+		return false
+	}
+	if saved {
+		d.noteEnds(sender.Track().At(pos), received, epsilon)
+	}
+	if d.badSender.moved(sender, -left.back-left.lead/2) || d.steppedBack(sender, left) {
+		return true
+	}
+	if d.badSender.bad || d.badReceiver.bad {
+		// The message was not checked against offsets, so they confirm nothing.
+		return bothMeasured(sender, e) && !d.lasts(e, sender, epsilon)
+	}
+	if !saved {
+		return false
+	}
+	// Offsets count only from here on, when those that the message contradicts are Belied.
+	confirmed := !e.Has(Belied) && !sender.Has(Belied) && Agree(e.Clock(), sender.Clock(), epsilon) == Confirmed
+	sent := sender.Track().At(pos)
+	if confirmed && !d.suspected && e.Pos() > d.received {
+		return true
+	}
+	if !d.explained(sent, received, epsilon) {
+		return false
+	}
+	// Coarse bounds that only just showed the skew will not go on showing it.
+	return !d.lasts(e, sender, epsilon)
+}
+
+// SettledAt reports whether the dispute ends with an event of the sender. last is the receiver's last event by then.
+func (d *Dispute) SettledAt(sender, last At, epsilon int64) bool {
+	return last.OK() && last.Pos() >= d.received && sender.Label() > last.Label() && !d.suspected &&
+		d.Before(sender.stamp()) && d.remainder(last, sender, epsilon).measuredAway(last.Clock(), sender.Clock(), epsilon)
+}
+
+// measuredAway reports whether measurements confirm epsilon or, on a slow network, rule
+// out even half of the skew that is left.
+func (left remainder) measuredAway(a, b *Clock, epsilon int64) bool {
+	r, shared := between(a, b, epsilon)
+	if !shared || a.Carried || b.Carried {
+		return false
+	}
+	return narrow(r, epsilon) && abs(r.Mid()) <= epsilon || max(-r.Lo, r.Hi) < left.lead/2
+}
+
+// Visit saves or restores the dispute.
+func (d *Dispute) Visit(c *serial.Codec) {
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badReceiver.bad, &d.noted, &d.compares); d.Sent.Full {
+		c.String(&d.Sent.Process)
+		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
+		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
+	}
+	if d.noted {
+		serial.Ints(c, &d.shown, &d.steps, &d.then.Lo, &d.then.Hi)
+		serial.Ints(c, &d.notedAt)
+	}
+	d.badSender.visit(c)
+	d.badReceiver.visit(c)
+}
+
+// feud sums up a process's disputes with one sender, for a predicate that starts among them.
+type feud struct {
+	// newest begins the latest run of early messages, which a message at position answered ended.
+	oldest, newest Dispute
+	answered       uint64
+	// last ends that run. measured says that the answer's receipt was, so that last may outlast it.
+	last     Dispute
+	measured bool
+}
+
+const unanswered = math.MaxUint64
+
+// answeredBefore reports whether the answer came before a position. That of an inherited feud is at 0.
+func (f *feud) answeredBefore(pos uint64) bool { return f.answered < max(pos, 1) }
+
+// followFeuds takes in the new events of a chunk, from index from on.
+func (t *Track) followFeuds(c *Chunk, from int) {
+	if fresh := c.base+uint64(from) == t.count; fresh && len(c.table.Links) > 0 {
+		t.noteDrag(c, from)
+	}
+	if len(c.table.Fulls)+len(t.latent) == 0 && !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.answered == unanswered }) {
+		return
+	}
+	epsilon := int64(-1)
+	for e := (At{c, from}); e.Index < len(c.Points); e.Index++ {
+		if now := e.Epsilon(); now != epsilon {
+			epsilon = now
+			t.wakeLatent(e.Pos(), epsilon)
+		}
+		for i := range t.feuds {
+			if f := &t.feuds[i]; f.answered == unanswered && f.newest.answeredBy(e, epsilon) {
+				f.answered, f.measured = e.Pos(), e.Clock().Measured()
+			}
+		}
+		if e.Has(Early) {
+			t.calm = e.Pos() + 1
+			e.EarlyStamps(epsilon, func(s event.Stamp) { t.noteDispute(DisputeOf(e, s)) })
+		}
+		if e.Has(Dragged) {
+			t.calm = e.Pos() + 1
+		}
+		if e.hlcAhead() {
+			t.ahead = e.Pos() + 1
+		}
+		t.noteLatent(e, epsilon)
+	}
+}
+
+// wakeLatent makes disputes of the messages that are early by a narrower epsilon, which applies from a position on.
+func (t *Track) wakeLatent(pos uint64, epsilon int64) {
+	t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool {
+		if d.lead > epsilon {
+			t.calm = max(t.calm, pos)
+			t.noteDispute(d)
+		}
+		return d.lead > epsilon
+	})
+}
+
+func (t *Track) noteLatent(e At, epsilon int64) {
+	table := &e.Chunk.table
+	for l := range table.LinksOf(e.Index) {
+		var lead int64
+		if l.Full > 0 {
+			lead = table.Fulls[l.Full-1].Time - e.Point().Time
+		}
+		sender, early := &table.Peers[l.Peer], 0 < lead && lead <= epsilon
+		switch i := t.latentOf(sender.Process); {
+		case i < 0 && early:
+			t.latent = append(t.latent, DisputeOf(e, table.Stamp(l)))
+		case i < 0 || !t.latent[i].Before(event.Stamp{Stream: sender.Stream, Seq: l.Seq}):
+		case early:
+			t.latent[i] = DisputeOf(e, table.Stamp(l))
+		default:
+			t.latent = slices.Delete(t.latent, i, i+1)
+		}
+	}
+}
+
+// latentOf is slices.IndexFunc, which would copy each dispute for each stamp.
+func (t *Track) latentOf(sender string) int {
+	for i := range t.latent {
+		if t.latent[i].Sent.Process == sender {
+			return i
+		}
+	}
+	return -1
+}
+
+func (t *Track) noteDispute(d Dispute) {
+	i := slices.IndexFunc(t.feuds, func(f feud) bool { return f.oldest.Sent.Process == d.Sent.Process })
+	if i < 0 {
+		t.feuds = append(t.feuds, feud{oldest: d, newest: d, answered: unanswered, last: d})
+		return
+	}
+	f := &t.feuds[i]
+	if f.last = d; f.answered != unanswered {
+		f.newest, f.answered = d, unanswered
+	}
+}
+
+// Disputes yields those that nothing is known to have ended before a position.
+func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
+	for _, d := range t.latent {
+		if d.lead > epsilon && d.precedes(pos) {
+			yield(d)
+		}
+	}
+	for i := range t.feuds {
+		f := &t.feuds[i]
+		d := f.newest
+		if !d.precedes(pos) {
+			d = f.oldest
+		}
+		// One that only a later epsilon calls early is none until then.
+		then, until := t.epsilonAt(d.received)
+		if f.answeredBefore(pos) {
+			if f.measured {
+				t.outlasting(f.last, f.answered, pos, epsilon, yield)
+			}
+		} else if d.precedes(pos) && (d.lead > min(then, epsilon) || pos > until) &&
+			!t.confirmedBeforeBacklog(t.store.byName[d.Sent.Process], f.last.received, pos, epsilon) {
+			yield(d)
+		}
+	}
+	for _, d := range slices.Backward(t.chains) {
+		// Its origin may have been saved only after it was noted.
+		if d.holds(pos, epsilon) && !d.needless(t.store.saved(d.Sent), d.receipt(t), epsilon) {
+			yield(d)
+		}
+	}
+	for _, d := range slices.Backward(t.answeredChains) {
+		if d.ends < max(pos, 1) && !d.needless(t.store.saved(d.Sent), d.receipt(t), epsilon) {
+			t.outlasting(d, d.ends, pos, epsilon, yield)
+		}
+	}
+}
+
+// Undisputed reports whether Disputes and Unheard have nothing to give.
+func (t *Track) Undisputed() bool {
+	return t.calm == 0 && len(t.feuds)+len(t.latent)+len(t.chains)+len(t.answeredChains)+len(t.unheard) == 0
+}
+
+// Calm reports whether no message has arrived early from a position on.
+func (t *Track) Calm(pos uint64) bool { return pos >= t.calm }
+
+func (f *feud) visit(c *serial.Codec) {
+	f.oldest.Visit(c)
+	f.newest.Visit(c)
+	if serial.Ints(c, &f.answered); c.Since(20) {
+		f.last.Visit(c)
+		c.Bools(&f.measured)
+	} else {
+		f.last = f.newest
+	}
+}

@@ -1,0 +1,255 @@
+package track
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// doubts holds what later events have shown, or may yet show, about earlier ones.
+type doubts struct {
+	// held lists the coarsely measured frames that wait for a fresh measurement.
+	// A machine that woke with stale clocks looks just like a slow network until
+	// then.
+	held []heldFrame
+	// delayed is about as much as the frames last released seemed frozen, if they proved only to have been delayed.
+	delayed  int64
+	takeover takeover
+	marks    []mark
+	// leaps are the long forward jumps between events, each shorter than the
+	// one before.
+	leaps   []leap
+	lifts   []lift
+	setback Setback
+	// feuds sum up the messages that arrived early, of which none did from position calm on.
+	feuds []feud
+	calm  uint64
+	// latent holds each sender's latest message, if it was early by less than the epsilon of its time.
+	latent []Dispute
+	// Messages have been checked against reported offsets up to position checked, but for unchecked.
+	checked   uint64
+	unchecked []unchecked
+	// leastHi is the lowest upper bound of any offset that it has reported, if hasReported.
+	leastHi     int64
+	hasReported bool
+}
+
+type heldFrame struct {
+	from, lastSeq uint64
+	shift         int64
+	// frozen is how long a freeze its range allows for, beyond epsilon.
+	frozen int64
+}
+
+// mark amends the events from one position up to another.
+type mark struct {
+	from, to    uint64
+	bad, belied bool
+	// flat says that their labels were in the future, and are all now label.
+	// undoes says that the reading at position to undid the leap that put them there.
+	// caps says that it leaves those alone whose labels are earlier.
+	flat, undoes, caps bool
+	label              int64
+	then               *Clock
+}
+
+type leap struct {
+	pos      uint64
+	from, to int64
+}
+
+// rewindStep is the least step back that is taken to undo an earlier leap.
+// After a shorter one it costs little to wait until the clock has caught up.
+const rewindStep = int64(time.Second)
+
+// slowRounds coarse measurements, each made after the one before was acknowledged, prove a network
+// slow. Fewer may be a hiccup, and leave an anchor wide enough to hide a freeze. Only quickFrames
+// fine ones in a row undo that, since a round trip near half of epsilon gives some of each.
+const slowRounds, quickFrames = 8, 512
+
+// inDoubt reports whether a fresh measurement could say more about f's clock. On a network
+// that has proved slow it would be as coarse, and could show only a freeze or a jump that this one allows.
+func (w *writer) inDoubt(clock *Clock, stepped bool, f *event.Frame, epsilon int64) bool {
+	if !clock.Coarse(epsilon) {
+		w.fineFrames = min(w.fineFrames+1, quickFrames)
+		if stepped || w.fineFrames == quickFrames {
+			w.coarseRounds, w.coarseFrom = 0, 0
+		}
+		return false
+	}
+	w.fineFrames = 0
+	switch now, before := clock.Spread, w.anchor.Spread; {
+	case stepped:
+		w.coarseRounds, w.coarseFrom = 0, f.Seq
+	case clock.Carried:
+		// It says nothing of the network, which keeps whatever it has proved.
+	case w.coarseRounds == slowRounds:
+		// A short freeze is no jump, but adds to the clock's offset.
+		return now.Lo < before.Lo-epsilon/10 || now.Hi > before.Hi+epsilon
+	case f.Measured.Acked >= w.coarseFrom:
+		w.coarseRounds, w.coarseFrom = w.coarseRounds+1, f.Seq
+	}
+	return true
+}
+
+// vouches reports whether f, which is in no doubt itself, shows that the frames before it were only delayed.
+func (w *writer) vouches(clock *Clock, f *event.Frame, epsilon int64) bool {
+	return !clock.Coarse(epsilon) || f.Measured.Acked >= w.coarseFrom
+}
+
+// confirm releases the held frames that f's clock bears on, and holds f itself
+// if that clock is doubtful. After a step, nothing can show that they were good.
+func (t *Track) confirm(clock *Clock, stepped, doubtful bool, frozen int64, f *event.Frame, epsilon int64) {
+	if len(t.held) > 0 {
+		oldest, cleared := t.held[0], !doubtful && t.writer.vouches(clock, f, epsilon)
+		t.held = slices.DeleteFunc(t.held, func(h heldFrame) bool { return stepped || cleared || h.lastSeq <= f.Measured.Acked })
+		released := mark{from: oldest.from, to: t.count, bad: stepped}
+		if len(t.held) > 0 {
+			released.to = t.held[0].from
+		}
+		if !stepped && abs(clock.Shift-oldest.shift) > epsilon/10 {
+			released.then = new(*clock)
+		}
+		switch {
+		case released.from == released.to:
+		case stepped || released.then != nil:
+			t.amend(released)
+			t.delayed = 0
+		default:
+			t.delayed = oldest.frozen + min(oldest.frozen, epsilon)
+		}
+	}
+	if !doubtful {
+		t.delayed = 0
+		return
+	}
+	// A backlog acknowledged all at once needs only one entry.
+	held := heldFrame{t.count, f.Seq + uint64(f.Count) - 1, clock.Shift, frozen}
+	if clock.Carried {
+		// Nothing may be known of it yet, so any offset that is found later is news.
+		held.shift = 0
+	}
+	if n := len(t.held); n >= maxHeld {
+		t.held[n-1].lastSeq, t.held[n-1].frozen = held.lastSeq, max(t.held[n-1].frozen, frozen)
+	} else {
+		t.held = append(t.held, held)
+	}
+}
+
+const maxHeld = 64
+
+// frozen returns by how much the clock's range reaches more than epsilon below where it was. A freeze widens
+// the range by as much. One that has only moved shows all that there is to show.
+func (w *writer) frozen(clock *Clock, epsilon int64) int64 {
+	if clock.Carried {
+		return 0
+	}
+	wider := clock.Spread.Width() - min(w.where.Width(), w.usual)
+	return max(min(w.where.Lo-clock.Spread.Lo, wider)-epsilon, 0)
+}
+
+// release gives up on a fresh measurement for the held frames. Nothing can then show that those
+// which look like a freeze were only delayed, unless the frames just before them were, by about as much.
+func (t *Track) release() {
+	if i := slices.IndexFunc(t.held, func(h heldFrame) bool { return h.frozen > t.delayed }); i >= 0 {
+		t.amend(mark{from: t.held[i].from, to: t.count, bad: true})
+		t.quiet = t.count
+	}
+	t.held, t.delayed = nil, 0
+	t.EndTakeover()
+}
+
+// makeReady lets all events be judged that wait for nothing.
+func (t *Track) makeReady() {
+	if t.ready = t.count; len(t.held) > 0 {
+		t.ready = t.held[0].from
+	}
+	if from, waits := t.Takeover(); waits {
+		t.ready = min(t.ready, from)
+	}
+}
+
+// Withholds reports whether a stamp names a held event, and names the next, which may change what is known of its clock.
+func (t *Track) Withholds(s event.Stamp) (next event.Stamp, ok bool) {
+	info, _ := t.Info()
+	next = event.Stamp{Stream: event.Stream{Process: t.Name, Incarnation: info.Incarnation}, Seq: info.NextSeq}
+	pos, saved := t.Position(s.Incarnation, s.Seq)
+	return next, saved && len(t.held) > 0 && pos >= t.held[0].from && t.Awaits(next)
+}
+
+func abs(n int64) int64 { return max(n, -n) }
+
+func (t *Track) noteLeap(l leap) {
+	t.leaps = slices.DeleteFunc(t.leaps, func(old leap) bool { return old.to-old.from <= l.to-l.from })
+	t.leaps = append(t.leaps, l)
+}
+
+// rewinds reports whether the step back at pos, to label raw, undoes an earlier
+// leap. The events between the two were then read on a fast clock, and must not
+// hold the process's labels in the future. With undoes, the reading itself goes back.
+func (t *Track) rewinds(pos uint64, back, raw int64, undoes, live bool) bool {
+	if slices.ContainsFunc(t.marks, func(m mark) bool { return m.flat && m.to == pos && (m.undoes || !undoes) }) {
+		return true
+	}
+	for i, l := range slices.Backward(t.leaps) {
+		if size := l.to - l.from; live && back > rewindStep && l.from <= raw && raw < l.to && back >= size/2 {
+			t.amend(mark{from: l.pos, to: pos, bad: true, flat: true, undoes: undoes, label: l.from})
+			t.leaps = t.leaps[:i]
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Track) amend(m mark) {
+	t.marks = append(t.marks, m)
+	for c := range t.inMemory {
+		m.apply(c)
+	}
+}
+
+func (m *mark) apply(c *Chunk) {
+	if c.carry != nil {
+		m.apply(c.carry)
+	}
+	for pos := max(m.from, c.base); pos < m.to && c.holds(pos); pos++ {
+		e := At{c, int(pos - c.base)}
+		if m.caps && e.Label() < m.label {
+			continue
+		}
+		if m.bad {
+			e.Point().Flags |= Bad
+			c.plain, c.odd.sound = max(c.plain, e.Index+1), max(c.odd.sound, e.Index+1)
+		}
+		if m.belied {
+			e.Point().Flags |= Belied
+			e.Clock().belied, c.Outline.shared = true, c.Outline.shared && e.Clock().Measured()
+		}
+		if m.flat {
+			e.Point().Label = m.label
+		}
+		if m.then != nil {
+			e.Clock().then, c.Outline.plain = m.then, false
+		}
+	}
+}
+
+// expireDoubts forgets what concerns only events that have expired.
+func (t *Track) expireDoubts() {
+	t.marks = slices.DeleteFunc(t.marks, func(m mark) bool { return m.to < t.floor && t.floor-m.to > 2*maxChunkEvents })
+	t.lifts = slices.DeleteFunc(t.lifts, func(l lift) bool { return l.pos < t.floor && t.floor-l.pos > 2*maxChunkEvents })
+	t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return f.answered < t.floor && !f.measured })
+	t.expireUnchecked()
+}
+
+// follow takes in a chunk's new events, from index from on, once they are labelled.
+func (t *Track) follow(c *Chunk, from int, reports bool) {
+	t.followFeuds(c, from)
+	t.extendMarks(c)
+	if reports {
+		t.noteReports(c.Clocks(from, len(c.Points)-1))
+	} else if t.checked == t.count {
+		t.checked = c.base + uint64(len(c.Points))
+	}
+}

@@ -1,0 +1,90 @@
+package track
+
+import "github.com/skewmon/skewmon/internal/model/event"
+
+// Measured bounds are facts, but reported offsets and the declared epsilon are claims. Every proof
+// and refutation that rests on a claim takes its range from here, and gives up as much as the
+// two clocks' own evidence contradicts. What is withheld leaves a violation possible, so it hides none.
+
+// claimed returns the range that two clocks' offsets give for a minus b, and whether it counts.
+func claimed(a, b *Clock) (event.Range, bool) {
+	if a.denied || b.denied || !reportsHold(a, b) {
+		return event.Range{}, false
+	}
+	ra, _ := a.Reported()
+	rb, _ := b.Reported()
+	// A slow cluster makes both overrun their offsets alike. Any more may be a false offset, half of it hidden by delay.
+	more := 2 * (int64(a.overrun) - int64(b.overrun)) * event.ArrivalGrain
+	d := difference(ra, rb)
+	return event.Range{Lo: d.Lo + min(more, 0), Hi: d.Hi + max(more, 0)}, true
+}
+
+// reportsHold reports whether both clocks have reported offsets, and no measurement
+// on a reference that they share contradicts those.
+func reportsHold(a, b *Clock) bool {
+	ra, aReports := a.Reported()
+	rb, bReports := b.Reported()
+	for i := 0; aReports && bReports && i < int(a.measured); i++ {
+		if j := b.find(a.bounds[i].Ref, i); j >= 0 && !overlap(difference(a.bounds[i].Range, b.bounds[j].Range), difference(ra, rb)) {
+			return false
+		}
+	}
+	return aReports && bReports
+}
+
+// Start is what a proof by the declaration must allow for in the opening events of some intervals.
+type Start struct {
+	// latest is the latest reading that any may stand for, and ahead the least that any
+	// clock is seen to be ahead of the cluster's time.
+	latest, ahead int64
+	// truly is the latest of them by their own offsets or measurements.
+	truly int64
+}
+
+// StartAt describes one opening event.
+func StartAt(e At) Start {
+	c := e.Clock()
+	s := Start{e.Point().Time, c.lead.Shown(), e.Point().Time - c.ownWord().Lo}
+	if c.Carried {
+		// Its clock may have been slow and have caught up since.
+		s.latest = max(s.latest, c.arrived)
+	}
+	if c.measured > 0 || c.recalls {
+		s.ahead = max(s.ahead, c.place().Hi)
+	}
+	return s
+}
+
+// Join describes the events of both.
+func (s Start) Join(o Start) Start {
+	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly)}
+}
+
+// ownWord returns the clock's offset. One that gives none, or a false one, counts as 0, and as anything
+// that its measurement leaves open. That goes no further than its width, since the cluster's time may be wrong.
+func (c *Clock) ownWord() event.Range {
+	if r, reports := c.Reported(); reports && !c.denied {
+		return r
+	}
+	if c.measured == 0 || c.Carried {
+		return event.Range{}
+	}
+	width := c.Spread.Width()
+	return event.Range{Lo: max(min(c.Spread.Lo, 0), -width), Hi: min(max(c.Spread.Hi, 0), width)}
+}
+
+// Precedes reports whether the declaration puts a reading of clock c after the start.
+func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
+	fast := c.ownWord().Hi
+	if max(fast, s.truly-s.latest) > epsilon && reading-fast-s.truly <= epsilon {
+		// Only the nodes' wall clocks can have put a clock with no offset beside one that is adrift, and they may be wrong.
+		// Nor does epsilon replace a measurement that is wide.
+		return false
+	}
+	if more := c.lead.Shown() - s.ahead; more > epsilon {
+		// Either the declaration is false or the start's frames are slower, and nothing shows which.
+		reading -= more
+	}
+	// A carried clock may have been fast and slewed back since.
+	return !c.Carried && reading-s.latest > epsilon
+}

@@ -1,0 +1,152 @@
+// Package track keeps each process's saved events in a form that is quick to
+// compare: numbered by position, labelled with a corrected time, and marked
+// where the state or the clock is in doubt. It answers what can be said of two
+// events on their own: how their clocks relate, and whether one happened before
+// the other.
+//
+// Only recent events stay in memory. Older ones are decoded again from a
+// History, and come out the same, so no answer depends on what was cached.
+package track
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// History gives back the frames that were accepted.
+type History interface {
+	// Chunk returns the chunk that holds position pos of a process: the memo
+	// given at its start, and its frames so far, in order and unchanged. They
+	// need only stay valid until the caller's next call. Each hand may be a caller.
+	Chunk(process uint32, pos uint64) (memo []byte, frames []event.Frame, err error)
+}
+
+// historyError carries a failed read out of the code that merely follows
+// events, up to Guard.
+type historyError struct{ error }
+
+// Must ends the work under Guard, as a failure of History does, unless err is nil.
+func Must(err error) {
+	if err != nil {
+		panic(historyError{err})
+	}
+}
+
+// Guard runs work, which may read events, and returns the error if History
+// fails. The store is unusable from then on.
+func (s *Store) Guard(work func()) (err error) {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case historyError:
+			s.failure.CompareAndSwap(nil, &r)
+			err = r.error
+		default:
+			panic(r)
+		}
+	}()
+	work()
+	return nil
+}
+
+// Err returns the failure of History, if there was one.
+func (s *Store) Err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return failure.error
+	}
+	return nil
+}
+
+// Status is what became of a frame.
+type Status uint8
+
+const (
+	// Saved says that the frame was accepted.
+	Saved Status = iota
+	// Duplicate says that its first seq is already saved. The caller compares
+	// the content, and offers any remainder as a key frame.
+	Duplicate
+	// Skipped says that earlier events are missing.
+	Skipped
+	// Sealed says that the incarnation takes no more events.
+	Sealed
+	// Malformed says that the frame breaks the format or the rules for events.
+	Malformed
+	// Failed says that History could not be read, so the frame was not judged.
+	// The store is then unusable.
+	Failed
+	// Stale says that the frame named its stream in a way that has since lapsed. It may be offered again.
+	Stale
+)
+
+func (s Status) String() string {
+	return [...]string{"saved", "duplicate", "skipped", "sealed", "malformed", "failed", "stale"}[s]
+}
+
+// Result describes the fate of a frame.
+type Result struct {
+	Status Status
+	// Err says why the status is Malformed or Failed.
+	Err error
+	// Incarnation and NextSeq are those of the process's newest incarnation.
+	Incarnation, NextSeq uint64
+	// Process is a number given out from 0 as processes first save. Only Forget changes it.
+	Process uint32
+	// Pos is the position of the frame's first event, if Saved or Duplicate.
+	// Positions count a process's events from 0, across its incarnations.
+	Pos uint64
+	// Memo is set when the frame starts a chunk. History must keep it.
+	Memo []byte
+}
+
+// MemoryHistory is a History that keeps everything in memory.
+type MemoryHistory struct {
+	processes [][]memoryChunk
+}
+
+type memoryChunk struct {
+	pos    uint64
+	memo   []byte
+	frames []event.Frame
+}
+
+// Record keeps a copy of the frame if it was saved.
+func (h *MemoryHistory) Record(f event.Frame, r Result) {
+	if r.Status != Saved {
+		return
+	}
+	for int(r.Process) >= len(h.processes) {
+		h.processes = append(h.processes, nil)
+	}
+	chunks := h.processes[r.Process]
+	if r.Memo != nil {
+		chunks = append(chunks, memoryChunk{pos: r.Pos, memo: r.Memo})
+	}
+	f.Body = slices.Clone(f.Body)
+	last := &chunks[len(chunks)-1]
+	last.frames = append(last.frames, f)
+	h.processes[r.Process] = chunks
+}
+
+// Forget removes processes, given in rising order, and renumbers the rest.
+func (h *MemoryHistory) Forget(processes []uint32) {
+	for _, id := range slices.Backward(processes) {
+		h.processes = slices.Delete(h.processes, int(id), int(id)+1)
+	}
+}
+
+// Chunk implements History.
+func (h *MemoryHistory) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, error) {
+	if int(process) >= len(h.processes) {
+		return nil, nil, fmt.Errorf("process %d has no history", process)
+	}
+	chunks := h.processes[process]
+	c := chunks[sort.Search(len(chunks), func(i int) bool { return chunks[i].pos > pos })-1]
+	return c.memo, c.frames, nil
+}

@@ -1,0 +1,256 @@
+package track
+
+import (
+	"hash/maphash"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Classifier sorts states into classes. An unknown state is of class Never, and
+// class Wild needs a closer look, as odd events do. Its Matcher must be safe for
+// concurrent use.
+type Classifier struct {
+	rules.Matcher
+	small atomic.Pointer[smallStates]
+	// recent remembers larger states by their hash.
+	recent atomic.Pointer[recentStates]
+	// watched counts its processes. An old rule may be kept for long with none, and then remembers nothing.
+	watched atomic.Int64
+}
+
+type recentStates [1 << 12]atomic.Pointer[classified]
+
+type classified struct {
+	state event.State
+	class rules.Class
+}
+
+var recentSeed = maphash.MakeSeed()
+
+// classOf is Class, but quicker for a state that it has seen before. turn should
+// differ from call to call.
+func (by *Classifier) classOf(s event.State, turn int) rules.Class {
+	const longest, replaceEvery = 128, 64
+	if len(s.Values) > longest {
+		return by.Class(s)
+	}
+	recent := by.recent.Load()
+	slot := &recent[maphash.Bytes(recentSeed, s.Values)%uint64(len(recent))]
+	known := slot.Load()
+	if known != nil && known.state.Equal(s) {
+		return known.class
+	}
+	class := by.Class(s)
+	// States that never repeat must not cost an allocation each.
+	if known == nil || turn%replaceEvery == 0 {
+		slot.Store(&classified{s.Clone(), class})
+	}
+	return class
+}
+
+// smallStates remembers the classes of states that have the given shape and up to
+// smallBytes of values. An entry is a state's key, with its class in the low two bytes.
+type smallStates struct {
+	shape   string
+	entries [1 << 16]atomic.Uint64
+}
+
+const smallBytes = 5
+
+// find returns where a state belongs, given the word that begins with its values, and a key that no
+// other has. Near numbers get near entries, which share cache lines.
+func (s *smallStates) find(word uint64, size uint32) (entry *atomic.Uint64, key uint64) {
+	end := uint64(1) << (8 * size % 64)
+	word = word&(end-1) | end
+	return &s.entries[uint16(word^word>>16^word>>24)], word << 16
+}
+
+// smallFor returns the memory for a chunk whose states all have one shape, if that
+// is the first such shape.
+func (by *Classifier) smallFor(c *Chunk) *smallStates {
+	if len(c.table.Shapes) != 1 {
+		return nil
+	}
+	if by.small.Load() == nil {
+		by.small.CompareAndSwap(nil, &smallStates{shape: c.table.Shapes[0]})
+	}
+	if small := by.small.Load(); small.shape == c.table.Shapes[0] {
+		return small
+	}
+	return nil
+}
+
+// Watch keeps the keys of the process's events by a classifier, until Unwatch.
+func (t *Track) Watch(by *Classifier) {
+	if by.watched.Add(1) == 1 {
+		by.recent.Store(new(recentStates))
+	}
+	t.watches = append(t.watches, by)
+	for c := range t.inMemory {
+		c.classify()
+	}
+}
+
+// Unwatch undoes Watch.
+func (t *Track) Unwatch(by *Classifier) {
+	t.watches = slices.DeleteFunc(t.watches, func(each *Classifier) bool { return each == by })
+	if by.watched.Add(-1) == 0 {
+		by.small.Store(nil)
+		by.recent.Store(nil)
+	}
+}
+
+// Key packs an event's label, whether it opens an interval, and the class of the state
+// in force after it, so that a search for equal states at near times reads eight bytes an event.
+type Key uint64
+
+// keyRange is the greatest distance between two labels that keys are used for. Keys can tell four times that.
+const keyRange = 1<<(61-labelShift) - 1
+
+const (
+	keyOpens   = 1 << 16
+	labelShift = 17
+)
+
+// Class returns the class of the state.
+func (k Key) Class() uint16 { return uint16(k) }
+
+// Opens reports whether the event gives a state.
+func (k Key) Opens() bool { return k&keyOpens != 0 }
+
+// Label returns the event's label, given any other that is within keyRange of it.
+func (k Key) Label(near int64) int64 { return near + k.Since(KeyAt(near)) }
+
+// KeyAt returns the least key of a label.
+func KeyAt(label int64) Key { return Key(label) << labelShift }
+
+// Floor returns the least key of k's label.
+func (k Key) Floor() Key { return k &^ (1<<labelShift - 1) }
+
+// Before reports whether k's label is below that of a KeyAt within keyRange.
+func (k Key) Before(at Key) bool { return int64(k-at) < 0 }
+
+// Since returns how much later k's label is than o's.
+func (k Key) Since(o Key) int64 { return int64((k|(1<<labelShift-1))-o) >> labelShift }
+
+type keys struct {
+	by    *Classifier
+	of    []Key
+	plain int
+}
+
+// Base is the position of the chunk's first event.
+func (c *Chunk) Base() uint64 { return c.base }
+
+// Keys returns the key of each event, and the index from which no event is odd or
+// Wild. The classifier must watch the process.
+func (c *Chunk) Keys(by *Classifier) (of []Key, plain int) {
+	set := c.keysBy(by)
+	return set.of, max(set.plain, c.plain)
+}
+
+// KeysBeside is Keys for a pair with the process of another chunk. If that one's clocks are measured, a third
+// process's early message says nothing of the pair, so it makes no event odd.
+func (c *Chunk) KeysBeside(by *Classifier, other *Chunk) (of []Key, plain int) {
+	if c.odd.sound == c.plain || !other.Outline.Measured() {
+		return c.Keys(by)
+	}
+	set := c.keysBy(by)
+	return set.of, max(set.plain, c.plainBeside(other.track.Name))
+}
+
+func (c *Chunk) keysBy(by *Classifier) *keys {
+	set := &c.keys
+	for i := 0; set.by != by; i++ {
+		set = &c.moreKeys[i]
+	}
+	return set
+}
+
+// classify gives keys to the events that lack them.
+func (c *Chunk) classify() {
+	c.sortOddities()
+	for _, by := range c.track.watches {
+		c.extend(c.keySet(by))
+	}
+}
+
+func (c *Chunk) keySet(by *Classifier) *keys {
+	if c.keys.by == nil || c.keys.by == by {
+		c.keys.by = by
+		return &c.keys
+	}
+	for i := range c.moreKeys {
+		if c.moreKeys[i].by == by {
+			return &c.moreKeys[i]
+		}
+	}
+	// A chunk that is used again still has room for these.
+	n := len(c.moreKeys)
+	c.moreKeys = slices.Grow(c.moreKeys, 1)[:n+1]
+	c.moreKeys[n] = keys{by: by, of: c.moreKeys[n].of[:0]}
+	return &c.moreKeys[n]
+}
+
+func (c *Chunk) extend(set *keys) {
+	i, small := len(set.of), set.by.smallFor(c)
+	set.of = slices.Grow(set.of, len(c.Points)-i)[:len(c.Points)]
+	for ; ; i++ {
+		if small != nil {
+			i = small.recall(c, set, i)
+		}
+		if i == len(c.Points) {
+			return
+		}
+		p, class := &c.Points[i], rules.Never
+		switch values := c.table.ValuesOf(i); {
+		case small != nil && len(values) > 0 && len(values) <= smallBytes:
+			class = set.by.Class(c.state(i))
+			entry, key := small.find(c.table.Word(c.table.Start(i).Values), uint32(len(values)))
+			entry.Store(key | uint64(class))
+		case p.Flags&Opens != 0:
+			class = set.by.classOf(c.state(i), i)
+		case p.Flags&Unknown != 0:
+		case i == 0:
+			class = set.by.classOf(c.carry.state(0), i)
+		default:
+			class = rules.Class(set.of[i-1].Class())
+		}
+		if set.of[i] = KeyAt(p.Label) | Key(p.Flags&Opens)*keyOpens | Key(class); class == rules.Wild {
+			set.plain = i + 1
+		}
+	}
+}
+
+// recall gives keys to the events from i on for as long as it remembers their states, and returns where it stopped.
+func (s *smallStates) recall(c *Chunk, set *keys, i int) int {
+	keys := set.of[i:]
+	keys = keys[:s.recallClasses(keys, &c.table, i)]
+	points := c.Points[i:][:len(keys)]
+	for n := range keys {
+		if keys[n] == Key(rules.Wild) {
+			set.plain = i + n + 1
+		}
+		keys[n] |= KeyAt(points[n].Label) | keyOpens
+	}
+	return i + len(keys)
+}
+
+func (s *smallStates) recallClasses(classes []Key, table *event.Table, i int) int {
+	start, ends := table.Start(i).Values, table.Ends[i:][:len(classes)]
+	for n := range classes {
+		size := ends[n].Values - start
+		entry, key := s.find(table.Word(start), size)
+		class := entry.Load() ^ key
+		if size-1 >= smallBytes || class > math.MaxUint16 {
+			return n
+		}
+		classes[n] = Key(class)
+		start += size
+	}
+	return len(classes)
+}

@@ -1,0 +1,168 @@
+package track
+
+import (
+	"math"
+	"slices"
+	"strings"
+)
+
+// A reported offset is only a claim, so messages are checked against it. If two processes'
+// offsets have a message arrive before it left, both are Belied from then on. No later message
+// can clear them, since it may only have been slow, and nor can a restart, which shows nothing.
+
+// unchecked says that a process's messages from one sender wait, from a position on, for
+// the sender's events to be saved.
+type unchecked struct {
+	sender string
+	pos    uint64
+	sample
+}
+
+// A stamp that comes without its time is checked at every checkEvery events. The SDK
+// sends millions of those, and a false offset lasts.
+const checkEvery = 16
+
+// CheckOffsets checks the messages that a process's new events have received or sent.
+// It calls belied for each process whose offsets it newly finds contradicted.
+func (s *Store) CheckOffsets(t *Track, belied func(from At)) {
+	if t.checked < t.count {
+		from := t.checked
+		t.checked = t.count
+		t.checkMessages(from, nil, belied)
+	}
+	if len(s.awaited) == 0 {
+		return
+	}
+	receivers := s.awaited[t.Name]
+	delete(s.awaited, t.Name)
+	for _, r := range receivers {
+		if i := r.uncheckedOf(t.Name); i >= 0 {
+			from := r.unchecked[i].pos
+			r.unchecked = slices.Delete(r.unchecked, i, i+1)
+			r.checkMessages(from, t, belied)
+		}
+	}
+}
+
+func (t *Track) noteReports(clocks []Clock) {
+	for i := range clocks {
+		if offset, ok := clocks[i].Reported(); ok && (!t.hasReported || offset.Hi < t.leastHi) {
+			t.hasReported, t.leastHi = true, offset.Hi
+		}
+	}
+}
+
+func (t *Track) uncheckedOf(sender string) int {
+	// slices.IndexFunc would copy each sample for each stamp.
+	for i := range t.unchecked {
+		if t.unchecked[i].sender == sender {
+			return i
+		}
+	}
+	return -1
+}
+
+// checkMessages checks those received from a position on, from one sender or from all.
+func (t *Track) checkMessages(from uint64, only *Track, belied func(At)) {
+	for pos := max(from, t.floor); pos < t.checked; {
+		e := t.At(pos)
+		for c := e.Chunk; e.Index < len(c.Points) && pos < t.checked; e.Index, pos = e.Index+1, pos+1 {
+			if !e.checkMessages(only, belied) && only != nil {
+				return
+			}
+		}
+	}
+}
+
+// checkMessages checks one event's, and reports false if any must wait for its sender.
+func (e At) checkMessages(only *Track, belied func(At)) (done bool) {
+	c, done := e.Chunk, true
+	own, reports := e.Clock().Reported()
+	for n := c.table.Start(e.Index).Links; reports && n < c.table.Ends[e.Index].Links; n++ {
+		l := c.table.Link(n)
+		sender, peer := c.sender(l), &c.table.Peers[l.Peer]
+		if l.Full == 0 && e.Seq()%checkEvery != 0 || only != nil && sender != only {
+			continue
+		}
+		pos, saved := uint64(0), false
+		if sender != nil {
+			pos, saved = sender.Position(peer.Incarnation, l.Seq)
+		}
+		switch {
+		case !saved:
+			if c.track.uncheckedOf(peer.Process) < 0 && (sender == nil || sender.Awaits(c.table.Stamp(l))) {
+				c.track.await(unchecked{sender: peer.Process, pos: e.Pos()})
+				done = false
+			}
+			if i := c.track.uncheckedOf(peer.Process); i >= 0 {
+				c.track.unchecked[i].offer(e, c.table.Stamp(l))
+			}
+		case l.Full > 0 && sender.hasReported && c.table.Fulls[l.Full-1].Time-e.Point().Time <= sender.leastHi-own.Lo:
+			// Most messages are sound by every offset of their senders, and the sending need not be read.
+		case sender.At(pos).OK():
+			e.checkAgainst(sender.At(pos), belied)
+		}
+	}
+	return done
+}
+
+// checkAgainst belies both ends' offsets if, by them, a message or a chain from sent reached e before it left.
+func (e At) checkAgainst(sent At, belied func(At)) {
+	theirs, _ := sent.Clock().Reported()
+	own, _ := e.Clock().Reported()
+	if sent.Point().Time-e.Point().Time <= theirs.Hi-own.Lo || !reportsHold(sent.Clock(), e.Clock()) {
+		return
+	}
+	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.
+	if !sent.Has(Bad) && !e.Has(Bad) && !KnownSkewed(sent, e, e.Epsilon()) && !onlyLeadShows(sent, e, e.Epsilon()) {
+		sent.belie(belied)
+		e.belie(belied)
+	}
+}
+
+func (t *Track) await(u unchecked) {
+	t.unchecked = append(t.unchecked, u)
+	t.store.listAwaited(u.sender, t)
+}
+
+// listAwaited keeps receivers in order, so that a store that was restored checks them alike.
+func (s *Store) listAwaited(sender string, receiver *Track) {
+	if s.awaited == nil {
+		s.awaited = map[string][]*Track{}
+	}
+	i, _ := slices.BinarySearchFunc(s.awaited[sender], receiver, func(a, b *Track) int { return strings.Compare(a.Name, b.Name) })
+	s.awaited[sender] = slices.Insert(s.awaited[sender], i, receiver)
+}
+
+// expireUnchecked stops waiting to check messages that have expired.
+func (t *Track) expireUnchecked() {
+	t.unchecked = slices.DeleteFunc(t.unchecked, func(u unchecked) bool {
+		if u.pos >= t.floor {
+			return false
+		}
+		awaited := t.store.awaited
+		if awaited[u.sender] = slices.DeleteFunc(awaited[u.sender], func(r *Track) bool { return r == t }); len(awaited[u.sender]) == 0 {
+			delete(awaited, u.sender)
+		}
+		return true
+	})
+}
+
+const toTheEnd = math.MaxUint64
+
+func (e At) belie(belied func(At)) {
+	if e.Has(Belied) {
+		return
+	}
+	e.Track().amend(mark{from: e.Pos(), to: toTheEnd, belied: true})
+	belied(e)
+}
+
+// extendMarks applies the marks that have no end to a chunk's new events.
+func (t *Track) extendMarks(c *Chunk) {
+	for i := range t.marks {
+		if m := &t.marks[i]; m.to == toTheEnd {
+			m.apply(c)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package track
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Pursuit follows the messages that one process received back through their senders. It can stop anywhere and
+// go on later, and for the next receipt it reads only what it has not read yet. The zero value is ready.
+type Pursuit struct {
+	// Stamps holds the newest of each process that is new with the receipt.
+	Stamps []event.Stamp
+	// Cut says that it has come to events that are not kept, and Uncopied that some never were.
+	Cut, Uncopied bool
+	// named is the highest seq that it has met of each stream.
+	named map[event.Stream]uint64
+	// unread is what it has yet to read, and absent what it cannot, since that is not saved.
+	unread, absent []passage
+	// end is the position after the receipt, and time its reading.
+	end  uint64
+	time int64
+}
+
+// passage is a stream's events from just after one seq up to a stamp.
+type passage struct {
+	event.Stamp
+	after uint64
+}
+
+// Reset forgets all.
+func (u *Pursuit) Reset() {
+	clear(u.named)
+	*u = Pursuit{Stamps: u.Stamps[:0], named: u.named, unread: u.unread[:0], absent: u.absent[:0]}
+}
+
+// At reports whether e is the receipt that it followed last.
+func (u *Pursuit) At(e At) bool { return u.end == e.Pos()+1 }
+
+// Follow reads back from the receipt e, for about so many events and stamps. It returns how many it
+// read, and whether that was all that are saved. A later receipt must seek nothing older.
+func (u *Pursuit) Follow(e At, q *Quarry, limit int) (steps int, done bool) {
+	if u.At(e) && u.misled(e.Track().store, q) {
+		u.Reset()
+	}
+	if u.At(e) {
+		if len(u.unread) == 0 {
+			u.unread, u.absent = u.absent, u.unread
+		}
+		return u.read(e.Track(), q, limit)
+	}
+	if e.Pos() < u.end || e.Point().Time < u.time || len(u.unread) > 0 {
+		u.Reset()
+	}
+	u.Cut, u.Uncopied = false, false
+	u.Stamps, u.absent, u.end, u.time = u.Stamps[:0], u.absent[:0], e.Pos()+1, e.Point().Time
+	// A message that has its time is no chain, and EarlyStamps gives it.
+	own := u.meet(e, e.Track(), q, false)
+	steps, done = u.read(e.Track(), q, limit)
+	return steps + own, done
+}
+
+// standsIn reports whether s may have taken the place of p's event.
+// While the event that a stamp without a time names is not saved, its sender's last one stands in for it.
+func (p *passage) standsIn(s event.Stamp) bool {
+	return !p.Full && s.Stream == p.Stream && s.Seq < p.Seq
+}
+
+// misled reports whether an event that stood in is among the Stamps, and the one that has since come is not sought.
+func (u *Pursuit) misled(store *Store, q *Quarry) bool {
+	return slices.ContainsFunc(u.absent, func(p passage) bool {
+		if !slices.ContainsFunc(u.Stamps, p.standsIn) {
+			return false
+		}
+		named := store.saved(p.Stamp)
+		return named.OK() && named.Point().Time < q.since
+	})
+}
+
+// meet queues what one event's stamps add, and returns their number.
+func (u *Pursuit) meet(x At, receiver *Track, q *Quarry, relayed bool) (stamps int) {
+	for l := range x.Chunk.table.LinksOf(x.Index) {
+		stamps++
+		s := x.Chunk.table.Stamp(l)
+		if q.excludesStamp(s) || x.Chunk.sender(l) == receiver {
+			continue
+		}
+		if after := u.named[s.Stream]; s.Seq > after {
+			if u.named == nil {
+				u.named = map[event.Stream]uint64{}
+			}
+			u.named[s.Stream], u.unread = s.Seq, append(u.unread, passage{s, after})
+			if relayed && s.Full {
+				u.note(s, q)
+			}
+		}
+	}
+	return stamps
+}
+
+func (u *Pursuit) read(receiver *Track, q *Quarry, limit int) (steps int, done bool) {
+	// Even with no steps, it learns which of those that are queued are absent.
+	i := 0
+	for queued := len(u.unread); i < len(u.unread) && (steps < limit || limit == 0 && i < queued); i++ {
+		p := u.unread[i]
+		for x := u.enter(p, receiver.store, q); x.OK() && x.Chunk.incarnation == p.Incarnation && x.Seq() > p.after && !q.excludes(x); x = x.Prev() {
+			if steps >= limit {
+				u.unread = append(u.unread, passage{event.Stamp{Stream: p.Stream, Seq: x.Seq()}, p.after})
+				break
+			}
+			if steps += 1 + u.meet(x, receiver, q, true); x.Seq() == p.after+1 {
+				break
+			}
+			u.Uncopied = u.Uncopied || x.Index == 0 && x.followsUncopied()
+			u.Cut = u.Cut || u.Uncopied || x.Pos() == x.Track().floor
+		}
+	}
+	u.unread = slices.Delete(u.unread, 0, i)
+	return steps + i, len(u.unread) == 0
+}
+
+// enter returns the newest event of a passage that is kept, and sets aside what is not saved.
+func (u *Pursuit) enter(p passage, store *Store, q *Quarry) At {
+	x := store.saved(p.Stamp)
+	if !x.OK() && (store.Awaits(p.Stamp) || store.lost(p.Stamp)) {
+		if sender := store.byName[p.Process]; sender != nil {
+			if r, end := sender.locate(p.Incarnation, p.Seq); r != nil {
+				x = sender.At(end - 1)
+			}
+		}
+		if x.OK() {
+			p.after = max(p.after, x.Seq())
+		}
+		u.absent = append(u.absent, p)
+	} else if !x.OK() && !q.excludesSkipped(store, p.Stamp) {
+		u.Cut, u.Uncopied = true, u.Uncopied || store.precedesCopy(p.Stamp)
+	}
+	if x.OK() && !p.Full {
+		u.note(x.stamp(), q)
+	}
+	return x
+}
+
+func (u *Pursuit) note(s event.Stamp, q *Quarry) {
+	if s.Time < q.since {
+		return
+	}
+	if i := slices.IndexFunc(u.Stamps, func(o event.Stamp) bool { return o.Process == s.Process }); i < 0 {
+		u.Stamps = append(u.Stamps, s)
+	} else if earlierStamp(u.Stamps[i], s) {
+		u.Stamps[i] = s
+	}
+}
+
+// Absent yields the stamps that name events which are not saved, and which the receipt is the first to follow.
+func (u *Pursuit) Absent(yield func(event.Stamp) bool) {
+	for _, p := range u.absent {
+		if !yield(p.Stamp) {
+			return
+		}
+	}
+}
+
+// worstAbsent returns the one that may hide the earliest chain, of those that count.
+func (u *Pursuit) worstAbsent(counts func(event.Stamp) bool) (worst event.Stamp, ok bool) {
+	for s := range u.Absent {
+		if counts(s) && (!ok || worst.HLC.Less(s.HLC)) {
+			worst, ok = s, true
+		}
+	}
+	return worst, ok
+}
+
+// Visit saves or restores the pursuit.
+func (u *Pursuit) Visit(c *serial.Codec) {
+	serial.Ints(c, &u.end)
+	if serial.Ints(c, &u.time); c.Since(20) {
+		c.Bools(&u.Cut, &u.Uncopied)
+	}
+	serial.Slice(c, &u.Stamps, func(s *event.Stamp) { VisitStamp(c, s) })
+	for _, list := range []*[]passage{&u.unread, &u.absent} {
+		serial.Slice(c, list, func(p *passage) {
+			VisitStamp(c, &p.Stamp)
+			serial.Ints(c, &p.after)
+		})
+	}
+	streams := slices.SortedFunc(maps.Keys(u.named), compareStreams)
+	if c.Reading() {
+		u.named = map[event.Stream]uint64{}
+	}
+	serial.Slice(c, &streams, func(stream *event.Stream) {
+		s := event.Stamp{Stream: *stream, Seq: u.named[*stream]}
+		VisitStamp(c, &s)
+		u.named[s.Stream] = s.Seq
+	})
+}
+
+// VisitStamp saves or restores a stamp.
+func VisitStamp(c *serial.Codec, s *event.Stamp) {
+	c.String(&s.Process)
+	serial.Ints(c, &s.Incarnation, &s.Seq)
+	if c.Bools(&s.Full); s.Full {
+		serial.Ints(c, &s.HLC.C)
+		serial.Ints(c, &s.Time, &s.HLC.L)
+	}
+}

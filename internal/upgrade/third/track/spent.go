@@ -1,0 +1,94 @@
+package track
+
+import (
+	"hash/fnv"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Events that have expired may be sent again, and cannot be compared with what was saved. A
+// track keeps enough to tell such a resend from another run that uses the same numbers.
+
+// mostSpent bounds the expired runs that a track remembers.
+const mostSpent = 64
+
+func (t *Track) spend(r run) {
+	t.spent = append(t.spent[max(len(t.spent)+1-mostSpent, 0):], r)
+}
+
+func (r *run) visit(c *serial.Codec) {
+	if serial.Ints(c, &r.incarnation, &r.seq, &r.pos); c.Since(20) {
+		serial.Ints(c, &r.opening)
+	}
+}
+
+// recall finds the run of a saved event, be it spent or not.
+func (t *Track) recall(incarnation, seq uint64) (_ *run, pos uint64) {
+	r, end := t.locate(incarnation, seq)
+	if i := slices.IndexFunc(t.spent, func(r run) bool { return r.incarnation == incarnation }); r == nil && i >= 0 {
+		if r, end = &t.spent[i], t.runs[0].pos; i+1 < len(t.spent) {
+			end = t.spent[i+1].pos
+		}
+	}
+	if r == nil || seq-r.seq >= end-r.pos {
+		return nil, 0
+	}
+	return r, r.pos + seq - r.seq
+}
+
+// WasSaved is Position, also for an event whose whole incarnation has expired.
+func (t *Track) WasSaved(incarnation, seq uint64) (pos uint64, ok bool) {
+	r, pos := t.recall(incarnation, seq)
+	return pos, r != nil
+}
+
+// Disowns reports whether an event cannot be the expired one of its number: it is not the
+// first event that was saved, or it is later than any that has expired can be.
+func (t *Track) Disowns(ev *event.Event) bool {
+	if r, _ := t.recall(ev.Incarnation, ev.Seq); r != nil && ev.Seq == 1 && r.opening != 0 {
+		return r.opening != fingerprint(ev)
+	}
+	oldest := t.At(t.floor)
+	return oldest.OK() && ev.Time > max(oldest.Point().Time, oldest.Label(), t.peak)
+}
+
+// Opens reports whether an event is known to be the first that its incarnation saved, though that may have expired.
+func (t *Track) Opens(ev *event.Event) bool {
+	r, _ := t.recall(ev.Incarnation, ev.Seq)
+	return r != nil && ev.Seq == 1 && r.opening == fingerprint(ev)
+}
+
+// notePeak is given the events that follow last.
+func (t *Track) notePeak(last At, points []Point) {
+	before := points[0].Time
+	if last.OK() {
+		before = last.Point().Time
+	}
+	for i := range points {
+		if points[i].Time < before {
+			t.peak = max(t.peak, before)
+		}
+		before = points[i].Time
+	}
+}
+
+func openingOf(f *event.Frame) uint64 {
+	var d event.Decoder
+	if d.Open(f); f.Seq != 1 || !d.Next() {
+		return 0
+	}
+	return fingerprint(new(d.Event()))
+}
+
+func fingerprint(ev *event.Event) uint64 {
+	h := fnv.New64a()
+	h.Write(varint.AppendInts(nil, ev.Time))
+	if ev.HasState {
+		h.Write([]byte(ev.State.Shape))
+		h.Write(ev.State.Values)
+	}
+	return h.Sum64()
+}

@@ -1,0 +1,101 @@
+package track
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// maxChunkEvents follows from the encoder's duty to send key frames.
+const maxChunkEvents = 2*event.KeyEvents + event.MaxFrameEvents
+
+// Store holds every process's track. Any number of goroutines may read events
+// at once, while nothing else uses it.
+type Store struct {
+	// Tracks includes processes that were named but have saved nothing.
+	Tracks []*Track
+
+	// epsilons holds the declared skew of all times, oldest first.
+	epsilons []epsilonSince
+	history  History
+	byName   map[string]*Track
+	byID     []*Track
+	replies  replies
+	// awaited lists, by a sender's name, the tracks that have unchecked messages of it.
+	awaited map[string][]*Track
+	// relayed lists, by a relay's name, the tracks whose chains wait for it.
+	relayed map[string][]*Track
+	// chainEnds is empty between calls of FollowChains.
+	chainEnds []chainEnds
+	// pursuit and quarry are its scratch space.
+	pursuit Pursuit
+	quarry  Quarry
+	// resting lists the tracks whose newest chunks are to be dropped, oldest first.
+	resting  []resting
+	now      time.Duration
+	finished bool
+	failure  atomic.Pointer[historyError]
+	// runs counts the ids given to runs, and rounds the calls of AddKnown.
+	runs   atomic.Uint32
+	rounds uint64
+	// shares is AddKnown's scratch space.
+	shares [maxShares]share
+	cache
+}
+
+// NewStore returns an empty store.
+func NewStore(history History, epsilon time.Duration) *Store {
+	return &Store{epsilons: []epsilonSince{{math.MinInt64, int64(epsilon)}}, history: history, byName: map[string]*Track{}}
+}
+
+// Now is the sum of the ticks so far.
+func (s *Store) Now() time.Duration { return s.now }
+
+// Tick advances the store's time, and drops what has not been used lately.
+func (s *Store) Tick(elapsed time.Duration) {
+	s.now += elapsed
+	s.dropRested()
+	s.replies.expire(s.now)
+	// Looking over very many chunks costs more than keeping some a little longer.
+	if s.lately = max(s.lately, s.now); len(s.caching) <= roomyChunks || s.now-s.evicted >= slowTime/4 {
+		s.evict(s.now - s.evicted)
+		s.evicted = s.now
+	}
+}
+
+// Stall advances the store's time, and lengthens no process's silence.
+func (s *Store) Stall(elapsed time.Duration) {
+	s.now += elapsed
+	for _, t := range s.Tracks {
+		t.Excuse(elapsed)
+	}
+}
+
+// Finish says that no process will ever save another event.
+func (s *Store) Finish() {
+	s.finished = true
+	for _, t := range s.Tracks {
+		t.Close()
+	}
+}
+
+// Finished reports whether Finish was called.
+func (s *Store) Finished() bool { return s.finished }
+
+// Lookup returns a process's track, or nil.
+func (s *Store) Lookup(name string) *Track { return s.byName[name] }
+
+// Saving lists the tracks that have saved events, by their ID.
+func (s *Store) Saving() []*Track { return s.byID }
+
+// Track returns a process's track, which it creates if need be.
+func (s *Store) Track(name string) *Track {
+	t := s.byName[name]
+	if t == nil {
+		t = &Track{Name: name, Index: len(s.Tracks), store: s, heard: s.now}
+		s.Tracks, s.byName[name] = append(s.Tracks, t), t
+	}
+	return t
+}

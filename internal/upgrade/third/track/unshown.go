@@ -1,0 +1,86 @@
+package track
+
+import (
+	"cmp"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// unshown sums a measured clock's small steps, while its measurements are too wide to show where those
+// have put it. Each is excused as it comes, but their sum counts against whatever epsilon is in force.
+//
+// It watches the end of the range to which they lead. A delay moves that outwards, and so cannot make them seem undone.
+type unshown struct {
+	sum int64
+	// edge is where that end would be without them.
+	edge int64
+	// unlike counts the measurements in a row that lay further out than they explain, and least is the nearest of those.
+	unlike, least int64
+}
+
+const (
+	// After pathRounds such measurements, the path or the cluster's time has moved.
+	pathRounds = 16
+	// One part of epsilon in jitterParts is allowed for a measurement that is luckier than the edge.
+	jitterParts = 4
+)
+
+func (u *unshown) sign() int64 { return int64(cmp.Compare(u.sum, 0)) }
+
+func (u *unshown) add(by int64, home event.Range, usual int64) {
+	before := u.sign()
+	if u.sum = clampOffset(u.sum + by); u.sign() != before {
+		*u = unshown{sum: u.sum, edge: home.Mid() + u.sign()*(usual/2)}
+	}
+}
+
+func (u *unshown) counts(epsilon int64) bool { return abs(u.sum) > epsilon }
+
+// kept returns how much of the steps is taken to stand, once measurements can no longer be compared with the edge.
+func (u *unshown) kept(epsilon int64) int64 {
+	if u.counts(epsilon) {
+		return abs(u.sum)
+	}
+	return max(abs(u.sum)-epsilon/jitterParts, 0)
+}
+
+// standing returns the most of the steps that a measurement allows to stand.
+func (u *unshown) standing(r event.Range) int64 {
+	if u.sum > 0 {
+		return clampOffset(r.Hi - u.edge)
+	}
+	return clampOffset(u.edge - r.Lo)
+}
+
+// undoneBy reports whether a measurement has the clock back where it was without the steps.
+// Its home can only have followed them, so that place lies no further their way.
+func (u *unshown) undoneBy(r, home event.Range, epsilon int64) bool {
+	rear, front := advance(home, r, u.sum)
+	return u.sum != 0 && abs(u.standing(r)) <= epsilon/2 && min(rear, front) <= epsilon/2
+}
+
+// measure keeps as much of the steps as a measurement leaves standing and cannot show by itself.
+func (u *unshown) measure(r event.Range, epsilon int64) {
+	size, sign, standing, jitter := abs(u.sum), u.sign(), u.standing(r), epsilon/jitterParts
+	if size == 0 || size > epsilon && narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2 {
+		*u = unshown{}
+		return
+	}
+	if standing > size+2*jitter {
+		if u.unlike++; u.unlike == 1 || standing < u.least {
+			u.least = standing
+		}
+		if u.unlike > pathRounds {
+			u.edge, u.unlike = u.edge+sign*(u.least-u.kept(epsilon)), 0
+		}
+		return
+	}
+	u.edge, u.unlike, standing = u.edge+sign*min(standing, 0), 0, max(standing, 0)
+	if size <= epsilon {
+		standing += jitter
+	}
+	u.sum = sign * min(size, standing)
+}
+
+func (u *unshown) visit(c *serial.Codec) { serial.Ints(c, &u.sum, &u.edge, &u.unlike, &u.least) }
