@@ -8,6 +8,7 @@ An independent test of [the fix for restored nodes](bug-restored-apart.md) found
 
 **Fix.** It is refused while that node stands aside, with the remedy. `TestANodeThatKeepsAReplacedFolderIsNotAdded` shows it.
 
-An order that comes just as the node starts, before it stands aside, is still accepted. Its move ends once the folder is emptied, as the manual asks.
+That first fix left a race: an order that came just as the node started, before it stood aside, was accepted and hung. "Not aside" was taken for "fit", where it could also mean "undecided".
+The order now waits until the node has either taken the current roster or stood aside, and gets 503 if it does neither. The test holds the node in its start while the order comes.
 
 **Cost.** One more call for each node that is added.

@@ -10,8 +10,8 @@ A replica that starts hears the other voters on its disk, and this disk had none
 - A sole voter hears every replica that the roster names before it takes part.
 - One that is already running takes no Raft message from a stranger, and adds none before it has its report. If that shows later voters, it discards its own copy.
 
-`TestABackupOfALoneNodeWaitsForItsOtherPeers` and `TestABackupOfALoneNodeThatHasRunGivesWay` show it. With no other `--peers` and all other members away, the node still
-[runs alone](bug-first-node-starts-alone.md) until they return.
+`TestABackupOfALoneNodeServesNothingWhileAllOthersAreDown` and `TestABackupOfALoneNodeThatHasRunGivesWay` show it. With no other `--peers` and all other members away, the node
+ran alone until they returned, which is [now refused](bug-first-node-starts-alone.md).
 
 At first only a running one gave way. One that had run alone, and learnt of the others at a later start, kept its log and its higher term, and the shard never became ready.
 This was found by reading. It now discards its copy then too: `TestABackupOfALoneNodeThatHasRunGivesWayAtItsNextStart`.

@@ -1,6 +1,6 @@
-# A wiped first node still founds a cluster if all the others are away
+# A wiped first node founded a cluster if all the others were away
 
-This is what remains of [the first node that lost its disk](bug-first-node-loses-disk.md), and it is open. The node has no `--peers` and an empty folder, and every other
+This is what remains of [the first node that lost its disk](bug-first-node-loses-disk.md). It is fixed by the refusal in the last section; what comes before is how it stood until then. The node has no `--peers` and an empty folder, and every other
 member is down or cut off while it listens. It founds a cluster of one, and acknowledges events from clients that have not met the real cluster.
 A [backup of its time alone](bug-first-node-old-backup.md) is in the same place.
 
@@ -27,3 +27,18 @@ An independent check agreed about the wiped node. For a backup it named a partia
 **That was tried on real processes, and undone.** The backup of a grown cluster's first node did wait, and then had all 20 events, where it now serves 2 until the others return. But the documented restore of a
 single node leaves the same folder, so it never became ready either, and nor would a lone node whose folder was moved. Those users gain nothing. Their remedy, `--trust-disk` in the node's command, also turns off the stop
 that is described above, and the check for a newer roster. And it would still miss a wiped node, a snapshot and an earlier release's archive. A node whose `--peers` list the others already waits.
+
+## The fix: such a node is never one of several
+
+The proof above assumes that `cluster add` must succeed. It need not. A node whose `--peers` name no other is now kept from being a member of a larger cluster, at both doors:
+
+- `cluster add` asks the lone member and each newcomer, and is refused with the exact flag to add. `TestALoneNodeIsNotGrownUntilItsPeersNameAnother` shows it.
+- A node exits at its start if its roster, from its disk or from a member that dials it, has others. That covers a cluster that grew under an earlier release, and a flag that is taken out again.
+  `TestAMemberOfSeveralDoesNotStartWithoutPeers` shows it. A warning would have left those clusters open to the loss, and the earlier manual already asked for the flag.
+
+With other peers the node already waited, so both tests that were expected to fail now pass. Since no member of several starts without peers, `cluster add` need not ask the members of a larger cluster, some of which may be dead.
+
+A mandatory `init` command was not chosen, since it would change the first command of every cluster for the sake of the few that grow from one. **Cost:** one restart of the lone node before it grows.
+
+**Deleted:** the claim in a peer's hello, and the stop of a lone node that another cluster dials. That also ends the false stop of a lone node at a dead member's address.
+A node that is given an empty folder *and* a new command line without peers founds a cluster, as it was told to.

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"time"
@@ -16,7 +15,7 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// Nodes that start from old backups, or a first node on an empty disk, may run while all who know
+// Nodes that start from old backups may run while all who know
 // better are away. When the two sides meet, the newer roster must not undo what the older has saved
 // meanwhile. So a folder records when its node last began to save events, and a roster when the
 // cluster last grew. A folder needs no clock to know that it has saved since, if the roster
@@ -25,7 +24,7 @@ import (
 // aloneFile marks the folder of a node that has run alone beside its cluster.
 const aloneFile = "alone"
 
-var errRanAlone = errors.New("this node has run alone on an empty or old folder, while a larger cluster had it as a member, and that " +
+var errRanAlone = errors.New("this node has run alone on an old folder, while a larger cluster had it as a member, and that " +
 	"cluster lacks what it has saved since; to rejoin, start it on an empty folder; --trust-disk runs it alone again, so that its events can be read")
 
 const (
@@ -52,8 +51,6 @@ type apartAnswer struct {
 	Uptime time.Duration
 	// Found is what its log shows of the Entry.
 	Found replica.Finding
-	// Aside says that it stands aside.
-	Aside bool
 }
 
 func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, error) {
@@ -66,7 +63,6 @@ func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, err
 	return apartAnswer{
 		Version: v.rosterVersion(), Apart: n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), Ready: h != nil && h.Ready(),
 		Unlisted: q.Runs.MayLack(runs), Outdated: q.Runs.Outdate(runs), Voters: v.voters(q.Shard), Uptime: time.Since(n.began), Found: found,
-		Aside: v.aside != nil,
 	}, nil
 }
 
@@ -353,19 +349,6 @@ func (n *Node) hearApart(_ context.Context, theirs *placement.Roster) (none, err
 		n.halt(supersededFile, errSuperseded)
 	}
 	return false, nil
-}
-
-// claims reports whether the node is sure that an address is a member of its cluster.
-func (n *Node) claims(address string) bool {
-	v := n.view.Load()
-	return v.confirmed && v.id != 0 && v.roster.ID(address) != 0
-}
-
-// claimed hears that another cluster has the node as a member. A lone node would have joined that, had it been in touch.
-func (n *Node) claimed(by string) {
-	if roster := n.view.Load().roster; roster != nil && len(roster.Members) == 1 && !n.cfg.TrustDisk {
-		n.halt(aloneFile, fmt.Errorf("%s has dialled from another cluster: %w", by, errRanAlone))
-	}
 }
 
 func (n *Node) stopAlone() {

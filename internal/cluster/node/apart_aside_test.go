@@ -3,20 +3,26 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/node"
 )
 
+// The order comes while the node is opening its folder, and so has yet to stand aside.
 func TestANodeThatKeepsAReplacedFolderIsNotAdded(t *testing.T) {
 	t.Parallel()
 	first, _ := onceRestored(t)
 	stopAll(first)
 	m := replaceTwoLost(first)[0]
-	first[0].start()
-	first[1].start()
-	first[0].awaitReason("keeps its folder")
+	release := make(chan struct{})
+	for _, old := range first[:2] {
+		old.config.Log = slog.New(slog.NewTextHandler(heldLog{&old.log, "msg=roster", release}, nil))
+		old.start()
+	}
+	time.AfterFunc(time.Second, func() { close(release) })
 	err := m.settle(func(ctx context.Context) error {
 		return m.Call(ctx, "POST", node.ClusterPath, fmt.Appendf(nil, `{"add":%q}`, first[0].config.Address), nil)
 	})

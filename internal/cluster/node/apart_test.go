@@ -36,15 +36,13 @@ func (m *member) startDoomed() (wantsEnd func(reason string)) {
 
 func TestAFirstNodeThatHasSavedEventsAloneStopsAndKeepsThem(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"wiped", "backup", "wiped and restarted", "backup and restarted"} {
+	for _, name := range []string{"backup", "backup and restarted"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			members, saved := outgrown(t, 2)
 			m := members[0]
 			reconnect := func() { m.Client = client.New([]string{m.config.Address}, secure.Client{}) }
-			if strings.HasPrefix(name, "wiped") {
-				m.config.FS = vfs.NewMem(2)
-			}
+			m.forgetPeers()
 			reconnect()
 			var wantsEnd func(string)
 			restarted := strings.HasSuffix(name, "restarted")
@@ -78,7 +76,7 @@ func TestAFirstNodeThatHasSavedEventsAloneStopsAndKeepsThem(t *testing.T) {
 			m.wantsHoldings(3, alone)
 
 			m.wipe()
-			m.config.TrustDisk = false
+			m.config.TrustDisk, m.config.Peers = false, addresses(members)
 			reconnect()
 			startAll(members[:1])[0].wantsHoldings(3, saved)
 		})
@@ -89,6 +87,7 @@ func TestAFirstNodeThatHasSavedEventsAloneStopsAndKeepsThem(t *testing.T) {
 func TestABackupOfALoneNodeThatHasRunGivesWayAtItsNextStart(t *testing.T) {
 	t.Parallel()
 	members, saved := outgrown(t, 2)
+	members[0].forgetPeers()
 	for range 4 {
 		startAll(members[:1])[0].stop()
 	}

@@ -41,7 +41,7 @@ func (n *Node) join(ctx context.Context) error {
 	if shards := len(n.view.Load().held); n.cfg.Shards != 0 && n.cfg.Shards != shards {
 		n.cfg.Log.Warn("--shards applies only to a new cluster", "shards", shards)
 	}
-	return nil
+	return n.cfg.checkPeers(n.view.Load().roster)
 }
 
 // search takes the roster from any peer that has one, or from any node that has dialled this

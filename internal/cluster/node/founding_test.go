@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
@@ -279,20 +278,44 @@ func TestAMemberThatWasAwayWhileTheOthersWereReplacedRejoins(t *testing.T) {
 	startAll(first[2:])[0].wantsHoldings(3, saved)
 }
 
-// Nothing tells it from a node that starts for the first time.
+func TestALoneNodeIsNotGrownUntilItsPeersNameAnother(t *testing.T) {
+	t.Parallel()
+	m, added := startAll(plan(t, 1, 1, ring(3)))[0], newMember(t, node.Config{})
+	added.config.Peers = []string{m.config.Address, added.config.Address}
+	added.start()
+	added.awaitReason("not a member")
+	advice := "restart it with --peers " + strings.Join(slices.Sorted(slices.Values(added.config.Peers)), ",")
+	for _, asked := range []*member{m, added} {
+		err := asked.settle(asked.request("POST", node.ClusterPath, fmt.Sprintf(`{"add":%q}`, added.config.Address)))
+		if e := refusal(t, err); !strings.HasPrefix(e.Message, m.config.Address) || !strings.HasSuffix(e.Message, advice) || len(m.roster().Members) != 1 {
+			t.Errorf("got %v", e)
+		}
+	}
+}
+
+// An earlier release let a cluster grow round such a node.
+func TestAMemberOfSeveralDoesNotStartWithoutPeers(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 3, 1, ring(3)))
+	m, saved := members[0], members[0].fill(3, 1, 5)
+	m.stop()
+	m.forgetPeers()
+	m.startDoomed()("restart it with --peers")
+	m.wipe()
+	m.startDoomed()("restart it with --peers")
+	m.config.Peers = addresses(members)
+	startAll(members[:1])[0].wantsHoldings(3, saved)
+}
+
 func TestAWipedFirstNodeFoundsNothingWhileAllOthersAreDown(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "first-node-starts-alone")
-	first := startAll(plan(t, 1, 1, ring(3)))
-	m, later := first[0], newcomers(t, first, 2)
-	m.beginAdding(later)
-	m.awaitShards(1)
-	for _, member := range slices.Concat(first, later) {
-		member.stop()
-	}
+	members, saved := outgrown(t, 2)
+	m := members[0]
 	m.config.FS = vfs.NewMem(2)
-	m.Client = client.New(addresses(first), secure.Client{})
-	if roster := startAll(first)[0].roster(); len(roster.Members) == 1 {
-		bug.Shows("it has founded a cluster of one")
-	}
+	m.Client = client.New(addresses(members[:1]), secure.Client{})
+	m.start()
+	m.staysOut("does not answer")
+	startAll(members[1:])
+	m.awaitReady()
+	m.wantsHoldings(3, saved)
 }

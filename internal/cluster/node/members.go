@@ -68,17 +68,9 @@ func readJSON(w http.ResponseWriter, r *http.Request, into any, example string) 
 func (n *Node) answerChange(w http.ResponseWriter, r *http.Request, change Change) error {
 	ctx, cancel := context.WithTimeout(r.Context(), api.QuorumTimeout)
 	defer cancel()
-	for address := range strings.FieldsFuncSeq(change.Add, func(c rune) bool { return c == ',' }) {
-		_, err := n.fetchNews(ctx, address)
-		if err != nil {
-			// The connection may have been kept from before that node restarted. This call dials anew.
-			_, err = n.fetchNews(ctx, address)
-		}
-		if err != nil {
-			return api.Errorf(api.CodeConflict, "start the new node first, with this cluster among its --peers: %v", err)
-		}
-		if a, _ := askApart.Call(ctx, n.calls, address, apartQuestion{}); a.Aside {
-			return api.Errorf(api.CodeConflict, "%s keeps a folder that may have events which the cluster lacks; its log says how to read them. To add it, empty the folder and start it again", address)
+	if added := strings.FieldsFunc(change.Add, func(c rune) bool { return c == ',' }); len(added) > 0 {
+		if err := n.checkAdding(ctx, added); err != nil {
+			return err
 		}
 	}
 	roster, err := membersCall.insist(ctx, n, controlShard, change)

@@ -218,11 +218,7 @@ func TestALoneNodeGrowsIntoAClusterThatOutlivesIt(t *testing.T) {
 	t.Parallel()
 	members := startAll(plan(t, 1, 2, ring(4)))
 	members[0].send(lines("t0", 1, 5) + lines("t2", 1, 5))
-	for range 2 {
-		m := newMember(t, node.Config{})
-		m.config.Peers = []string{members[0].config.Address, m.config.Address}
-		m.start()
-		m.awaitReason("not a member")
+	for _, m := range newcomers(t, members, 2) {
 		members[0].change(node.Change{Add: m.config.Address})
 		members = append(members, m)
 	}

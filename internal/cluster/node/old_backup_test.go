@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -30,10 +29,12 @@ func outgrown(t *testing.T, added int) (members []*member, saved string) {
 	return members, saved
 }
 
-func TestABackupOfALoneNodeWaitsForItsOtherPeers(t *testing.T) {
+// forgetPeers gives the node the command line of its time alone.
+func (m *member) forgetPeers() { m.config.Peers = []string{m.config.Address} }
+
+func TestABackupOfALoneNodeServesNothingWhileAllOthersAreDown(t *testing.T) {
 	t.Parallel()
 	members, saved := outgrown(t, 2)
-	members[0].config.Peers = addresses(members)
 	members[0].start()
 	members[0].staysOut("may be an old copy")
 	startAll(members[1:])
@@ -48,6 +49,7 @@ func TestABackupOfALoneNodeThatHasRunGivesWay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			members, saved := outgrown(t, added)
+			members[0].forgetPeers()
 			for range 4 {
 				members[0].stop()
 				startAll(members[:1])
@@ -59,16 +61,6 @@ func TestABackupOfALoneNodeThatHasRunGivesWay(t *testing.T) {
 				m.wantsHoldings(3, saved)
 			}
 		})
-	}
-}
-
-// Nothing tells it from a lone node that restarts.
-func TestABackupOfALoneNodeServesNothingWhileAllOthersAreDown(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "first-node-starts-alone")
-	members, saved := outgrown(t, 2)
-	if startAll(members[:1])[0].holdings(3) != saved {
-		bug.Shows("it serves its old events as all that there are")
 	}
 }
 

@@ -29,6 +29,11 @@ func newcomers(t *testing.T, cluster []*member, count int) (later []*member) {
 	for _, m := range later {
 		m.awaitReason("not a member")
 	}
+	if m := cluster[0]; len(m.config.Peers) == 1 {
+		m.stop()
+		m.config.Peers = append(addresses(later), m.config.Address)
+		startAll(cluster[:1])
+	}
 	return later
 }
 

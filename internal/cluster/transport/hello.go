@@ -35,8 +35,6 @@ type hello struct {
 	From    string `json:"from"`
 	To      string `json:"to"`
 	Service string `json:"service"`
-	// Claim says that the caller is sure to have the callee as a member.
-	Claim bool `json:"claim,omitempty"`
 }
 
 type welcome struct {
@@ -87,7 +85,7 @@ func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error)
 		conn = tls.Client(conn, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	err = greet(conn, hello{Version, p.identify(raw), p.cfg.Self, addr, service, p.cfg.Claims != nil && p.cfg.Claims(addr)})
+	err = greet(conn, hello{Version, p.identify(raw), p.cfg.Self, addr, service})
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -142,9 +140,6 @@ func (p *Port) judge(conn net.Conn, h hello) string {
 	case h.Version != Version:
 		return fmt.Sprintf("this node speaks peer protocol %d, not %d: all nodes of a cluster must run the same release, so stop them all to upgrade", Version, h.Version)
 	case cluster != 0 && h.Cluster != 0 && cluster != h.Cluster:
-		if h.Claim && h.To == p.cfg.Self && p.cfg.Claimed != nil {
-			p.cfg.Claimed(h.From)
-		}
 		return fmt.Sprintf("this node belongs to cluster %016x, and the caller's data to cluster %016x", cluster, h.Cluster)
 	case h.To != p.cfg.Self:
 		return fmt.Sprintf("this node advertises %s; list it under that address", p.cfg.Self)

@@ -38,10 +38,6 @@ type Config struct {
 	IsPeer             func(*tls.ConnectionState) bool
 	// Via maps a peer's address to another to dial in its place.
 	Via map[string]string
-	// Claims, if set, says whether an address is surely a member of this node's cluster. Claimed,
-	// if set, hears of a caller from another cluster that says so of this node.
-	Claims  func(addr string) bool
-	Claimed func(by string)
 	// Wrap, if set, adapts each TCP connection before anything is read from it.
 	Wrap func(net.Conn) net.Conn
 	Log  *slog.Logger
