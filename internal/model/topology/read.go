@@ -105,7 +105,7 @@ func readLines(r io.Reader) (lines, comments []line, _ error) {
 	if inQuotes {
 		return nil, nil, lines[len(lines)-1].errorf("the quotes in %q do not match", open[0])
 	}
-	return dropCommentedHeaders(lines), comments, nil
+	return lines, comments, nil
 }
 
 // scanLines is bufio.ScanLines, except that a lone CR ends a line too, as in Excel's Macintosh CSV.
@@ -117,7 +117,7 @@ func scanLines(data []byte, atEOF bool) (advance int, token []byte, err error) {
 }
 
 func isComment(text string) bool {
-	return text[0] == '#' && !errorCell.MatchString(text) && !headsRowNumbers(text) || text[0] == '%' || strings.HasPrefix(text, "//")
+	return text[0] == '#' && !errorCell.MatchString(text) || text[0] == '%' || strings.HasPrefix(text, "//")
 }
 
 var (

@@ -16,39 +16,56 @@ type row struct {
 var (
 	trailingComment = regexp.MustCompile(`\s#(\s.*)?$`)
 	plainComment    = regexp.MustCompile(`^#+ `)
+	numberedMark    = regexp.MustCompile(`^\S*\d`)
 	coordinate      = regexp.MustCompile(`^[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]+)?$`)
-	weight          = regexp.MustCompile(`^([-+]?[0-9][0-9.,]*([eE][-+]?[0-9]+)?|\{\})$`)
 )
 
+const addHeader = `start the file with a header that names the edge's two columns "source" and "target"`
+
+// readTable reads two forms: two names on every line, or a header and any columns below it.
 func readTable(lines, comments []line) ([][2]string, error) {
-	rows, err := split(lines)
+	rows, sep, err := split(lines)
 	if err != nil || len(rows) == 0 {
 		return nil, err
 	}
-	t, err := findHeader(rows)
-	if err == nil && t.width == 0 {
+	columns, width := [2]int{0, 1}, 2
+	header := slices.IndexFunc(rows, row.isHeader)
+	switch {
+	case header < 0:
 		err = checkHeadless(rows)
-	}
-	if err == nil {
-		err = t.checkComments(comments, rows[0].number, separator(lines))
+	case header > 0:
+		err = rows[0].errorf(`%q is above the header in line %d: put "# " before a title, or the header first`, rows[0].text, rows[header].number)
+	default:
+		top := rows[0]
+		// Files that were joined repeat their header.
+		rows = slices.DeleteFunc(rows, func(r row) bool { return slices.Equal(r.cells, top.cells) })
+		width = len(top.cells)
+		if columns, err = top.endColumns(); err == nil {
+			err = checkComments(comments, top, columns, sep)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	body, columns, width := t.body, t.columns, t.width
-	edges := make([][2]string, len(body))
-	for i, r := range body {
+	edges := make([][2]string, len(rows))
+	for i, r := range rows {
 		switch {
 		case len(r.cells) <= columns[1]:
 			return nil, r.errorf("expected two process names, but found %q", r.text)
-		case width > 0 && len(r.cells) > width:
-			return nil, r.errorf("there are %d values under %d headings: quote a name that holds the separator", len(r.cells), width)
+		case len(r.cells) > width:
+			return nil, r.errorf("there are %d values under %d headings: quote a value that holds the separator", len(r.cells), width)
 		}
 		if edges[i], err = r.edge(r.cells[columns[0]], r.cells[columns[1]]); err != nil {
 			return nil, err
 		}
 	}
-	return edges, checkNames(body, columns)
+	if err := checkNames(rows, columns); err != nil {
+		return nil, err
+	}
+	if header < 0 && rows[0].mayHead(rows[1:], sep) {
+		return nil, rows[0].errorf(`%q may be a header or an edge: if it is an edge, put the row "source%ctarget" above it, and otherwise in its place`, rows[0].text, sep)
+	}
+	return edges, nil
 }
 
 const separators = "\t;,|"
@@ -69,7 +86,7 @@ func separator(lines []line) rune {
 	return ' '
 }
 
-func split(lines []line) ([]row, error) {
+func split(lines []line) ([]row, rune, error) {
 	for i, l := range lines {
 		if strings.Contains(l.text, "#") && !strings.Contains(l.text, `"`) {
 			lines[i].text = trailingComment.ReplaceAllString(l.text, "")
@@ -80,7 +97,7 @@ func split(lines []line) ([]row, error) {
 	for _, l := range lines {
 		cells, err := splitCells(l.text, sep)
 		if err != nil {
-			return nil, l.errorf("the quotes in %q do not match", l.text)
+			return nil, sep, l.errorf("the quotes in %q do not match", l.text)
 		}
 		for i := range cells {
 			cells[i] = strings.TrimSpace(cells[i])
@@ -92,7 +109,7 @@ func split(lines []line) ([]row, error) {
 			rows = append(rows, row{l, cells})
 		}
 	}
-	return rows, nil
+	return rows, sep, nil
 }
 
 func splitCells(text string, sep rune) ([]string, error) {
@@ -127,48 +144,31 @@ func holdsPositions(rows []row) bool {
 	return fractions && 10*shared < len(rows)
 }
 
-// checkComments refuses a comment that would pass for a part of the table whose first value begins with a mark, as
-// "#101" does. That is a row where the first column names no process, or a header that says so above the top line.
-func (t table) checkComments(comments []line, top int, sep rune) error {
-	mayLackHeader := t.width == 0 && sep != ' ' && allWeighted(t.body)
+// checkComments refuses a comment that would pass for a row, where the first column is free text such as "#101".
+func checkComments(comments []line, header row, columns [2]int, sep rune) error {
 	for _, l := range comments {
-		cells, err := splitCells(strings.TrimRight(l.text, string(sep)), sep)
 		// Where spaces part the values, any prose would pass for a row.
-		if err != nil || len(cells) < 3 || !strings.ContainsRune(l.text, sep) || sep == ' ' && !digits.MatchString(cells[0]) {
+		if columns[0] == 0 || l.number < header.number || plainComment.MatchString(l.text) || sep == ' ' && !numberedMark.MatchString(l.text) {
 			continue
 		}
-		heads := func(c int) bool {
-			cell := strings.TrimSpace(cells[c])
-			return heading.MatchString(cell[strings.LastIndexAny(cell, "#%/ ")+1:])
-		}
-		if l.number < top && mayLackHeader && len(cells) == 3 && !heads(0) && heads(1) && heads(2) {
-			return l.headerOrComment()
-		}
-		if near, far := t.columns[0], t.columns[1]; l.number > top && near > 0 && far < len(cells) && cells[near] != "" && cells[far] != "" && !plainComment.MatchString(l.text) {
+		cells, err := splitCells(l.text, sep)
+		if err == nil && columns[1] < len(cells) && cells[columns[0]] != "" && cells[columns[1]] != "" {
 			return l.errorf(`%q may be a row or a comment: put a row's first value in quotes, and begin a comment with "# "`, l.text)
 		}
 	}
 	return nil
 }
 
-// checkHeadless refuses the tables whose meaning would be a guess.
+// checkHeadless refuses a file with no header, unless each line is plainly an edge.
 func checkHeadless(rows []row) error {
-	weighted := allWeighted(rows)
-	numbered := func(r row) bool { return strings.ContainsAny(strings.Join(r.cells, ""), "0123456789") }
-	if first, rest := rows[0], rows[1:]; len(first.cells) >= 2 && len(rest) >= 2 && !numbered(first) &&
-		!slices.ContainsFunc(rest, func(r row) bool {
-			return !numbered(r) || slices.Contains(r.cells, first.cells[0]) || slices.Contains(r.cells, first.cells[1])
-		}) {
-		return first.errorf("%q may be a header or an edge: put # before a header, or move an edge further down", first.text)
-	}
 	if holdsPositions(rows) {
 		return rows[0].errorf("%q looks like a position, and not an edge between two processes: a topology lists who is whose neighbour; "+
-			`if these are the names, head them with a row such as "source,target"`, rows[0].text)
+			"if these are the names, %s", rows[0].text, addHeader)
 	}
 	for _, r := range rows {
-		if len(r.cells) > 2 && !weighted {
-			return r.errorf(`expected two process names, but found %d values in %q: write one edge on each line, quote names that hold spaces, `+
-				`and head other columns with a row such as "source,target,note"`, len(r.cells), r.text)
+		if len(r.cells) != 2 {
+			return r.errorf("expected two process names, but found %q: write one edge on each line, and quote names that hold spaces; "+
+				"for more columns, %s, with no # before it", r.text, addHeader)
 		}
 	}
 	return nil

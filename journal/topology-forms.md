@@ -1,0 +1,23 @@
+# A topology has three plain forms
+
+## The problem
+
+The reader guessed which row was a header and which columns held an edge, from a vocabulary of 27 words and from whether names formed a series. Six bugs (`bug-topology-*.md`) were each mended
+by one more guess, and three more then turned up. `4101 -- 4102` joined each cell to a process named `--`, and took its neighbour for a weight. `#name,source,target` above numeric names was a comment, so the
+first two columns became the edge, and `check` exited 0 on a true violation. `c1,"c2,c3"` made a process of a list.
+
+Seven of the nine have one of two causes: a third column with no header, or a row that was dropped because it looked like a header or a title.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Three more guesses | Each earlier one had a mirror image that the next tester found. `1 7 2` can be an edge and a weight in three ways, and no guess can tell. |
+| Name the format in the rules file | Exact, but every plain list would need it. |
+| Only `a b` lines | Spreadsheets and DIMACS graphs are what people have, and values on edges need a header. |
+| **Two names a line; or a header from a fixed list in the first row; or DIMACS** | Chosen. |
+
+No row is now dropped but a header with exact headings. What is left of the heuristics can only refuse a file. The reader went from 620 lines to 480.
+
+**Cost.** Weighted lists with no header, titles, and headings such as `node1,node2` need a one-line change, which the message gives. A first edge with commas whose names never come again is refused too, since `von,nach` looks the same.
+With spaces such a line stays an edge, because `a b` on each line is the documented form. An unfamiliar header there makes a pair that never reports: `check` exits 2 and a cluster says that it waits, and no real edge is lost.
