@@ -317,7 +317,7 @@ func TestCarriesOnInANewIncarnation(t *testing.T) {
 			save(t, p, 1)
 			c.change(fault)
 			must(t, p.Set(sdk.Int("n", 2)))
-			if err := flush(p); !errors.Is(err, sdk.ErrSealed) {
+			if err := flush(p); errors.Is(err, sdk.ErrSealed) != (name == "forgotten") {
 				t.Fatalf("Flush returned %v", err)
 			}
 			must(t, flush(p))

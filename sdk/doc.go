@@ -31,9 +31,9 @@ var (
 	// told that the state was unknown from the previous event until there is room
 	// again, and then gets the newest state.
 	ErrOverloaded = errors.New("skewmon: the buffer of unsaved events is full")
-	// ErrSealed means that the cluster ended the incarnation, usually after a long
-	// silence, and some states or stamps were never saved. The process has carried on in a
-	// new incarnation with its current state.
+	// ErrSealed means that the cluster has lost the incarnation or cannot take its start,
+	// and some states or stamps were never saved. The process has carried on in a new
+	// incarnation with its current state. After a seal for silence they are resent instead.
 	ErrSealed = errors.New("skewmon: the incarnation was sealed before all its states were saved")
 	// ErrSuperseded means that another process has taken this one's name.
 	// Until this one is closed, nothing about the name is called clear.

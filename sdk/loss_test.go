@@ -32,9 +32,18 @@ func (c *cluster) cutOff(p *sdk.Process) (heal func()) {
 
 // sealDuring seals the incarnation of the process a with all that report has reported unsaved.
 func (c *cluster) sealDuring(p *sdk.Process, report func()) {
+	c.endDuring(p, report, func(h *history) { h.sealed = true })
+}
+
+// loseDuring also takes the cluster back to before the events that it has acknowledged, which the unsaved ones continue.
+func (c *cluster) loseDuring(p *sdk.Process, report func()) {
+	c.endDuring(p, report, func(h *history) { h.sealed, h.next = true, 1 })
+}
+
+func (c *cluster) endDuring(p *sdk.Process, report func(), end func(*history)) {
 	heal, first := c.cutOff(p), p.Status().Incarnation
 	report()
-	c.change(func(all map[string]*history) { all["a"].sealed = true })
+	c.change(func(all map[string]*history) { end(all["a"]) })
 	heal()
 	eventually(c.t, "a new incarnation", func() bool { return p.Status().Incarnation > first })
 }
@@ -60,7 +69,7 @@ func TestEveryWaitingFlushIsToldOfALoss(t *testing.T) {
 	save(t, p, 0)
 	const callers = 4
 	answers := make(chan error, callers)
-	c.sealDuring(p, func() {
+	c.loseDuring(p, func() {
 		for n := range int64(callers) {
 			must(t, p.Set(sdk.Int("n", 1+n)))
 			waiting := watchedContext{t.Context(), make(chan struct{}, 1)}
@@ -84,7 +93,7 @@ func TestFlushTellsOfALostRelay(t *testing.T) {
 	c := newCluster(t, 1)
 	p, peer := c.connect("a"), c.connect("b")
 	save(t, p, 1)
-	c.sealDuring(p, func() {
+	c.loseDuring(p, func() {
 		p.Receive(peer.Stamp())
 		p.Stamp()
 	})
@@ -97,7 +106,7 @@ func TestCloseAfterALossSavesTheRestAndAlwaysTellsOfIt(t *testing.T) {
 	c := newCluster(t, 1)
 	p := c.connect("a")
 	save(t, p, 1)
-	c.sealDuring(p, func() { must(t, errors.Join(p.Set(sdk.Int("n", 2)), p.Set(sdk.Int("n", 3)))) })
+	c.loseDuring(p, func() { must(t, errors.Join(p.Set(sdk.Int("n", 2)), p.Set(sdk.Int("n", 3)))) })
 	must(t, p.Set(sdk.Int("n", 4)))
 	for range 2 {
 		if err := p.Close(); !errors.Is(err, sdk.ErrSealed) {
@@ -158,7 +167,7 @@ func TestAGoroutineThatFlushesLateIsToldOfItsLoss(t *testing.T) {
 	p := c.connect("a")
 	save(t, p, 0)
 	answer := make(chan error)
-	c.sealDuring(p, func() {
+	c.loseDuring(p, func() {
 		must(t, p.Set(sdk.Int("n", 1)))
 		go func() { answer <- p.Set(sdk.Int("n", 2)) }()
 		must(t, <-answer)
@@ -178,7 +187,7 @@ func TestOnlyAGoroutineThatLostSomethingIsToldLate(t *testing.T) {
 	p, peer := c.connect("a"), c.connect("b")
 	save(t, p, 0)
 	relayed, told, answer := make(chan struct{}), make(chan struct{}), make(chan error)
-	c.sealDuring(p, func() {
+	c.loseDuring(p, func() {
 		go func() {
 			p.Receive(peer.Stamp())
 			p.Stamp()

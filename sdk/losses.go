@@ -6,9 +6,9 @@ import (
 	"github.com/skewmon/skewmon/internal/base/goroutine"
 )
 
-// losses keeps track of who has yet to be told that a seal cost more than heartbeats.
+// losses keeps track of who has yet to be told that a new incarnation cost more than heartbeats.
 type losses struct {
-	// count is that of such seals, and told that of those which some Flush has returned.
+	// count is that of such losses, and told that of those which some Flush has returned.
 	count, told int
 	// caller made the newest report, which the event numbered seq holds or will hold. earlier
 	// has the same for other goroutines, until those events are saved.
@@ -58,6 +58,15 @@ func (l *losses) restart(saved uint64) {
 	l.release(saved)
 	for caller := range l.earlier {
 		l.earlier[caller] = 1
+	}
+}
+
+// renumber follows the events after the one saved into a new incarnation.
+func (l *losses) renumber(saved uint64) {
+	l.setAside()
+	l.release(saved)
+	for caller := range l.earlier {
+		l.earlier[caller] -= saved
 	}
 }
 

@@ -104,6 +104,7 @@ func WithBuffer(bytes int) Option { return func(c *config) { c.buffer = max(byte
 
 // WithObserver shows every event as it is made, heartbeats too. The event is
 // valid only during the call, which must not use the process.
+// One that is resent after a seal is shown again, with its new incarnation and seq.
 func WithObserver(observe func(*Event)) Option { return func(c *config) { c.observe = observe } }
 
 // WithOnSaved reports each rise of the highest saved seq. The call must not use the process.

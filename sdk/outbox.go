@@ -15,6 +15,8 @@ const (
 	frameOverhead = 320
 	// A frame is cut at fullFrameBytes, which even a slow link carries between two faults.
 	fullFrameBytes = 16 << 10
+	// A key frame follows fullChunkBytes, since the saved frames are kept back to one.
+	fullChunkBytes = 256 << 10
 	// While frames cannot go out, one is cut only this often, so that a slow
 	// cluster gets fewer and larger ones.
 	heldFrame = int64(50 * time.Millisecond)
@@ -24,9 +26,11 @@ const (
 
 // frame is a cut frame that waits to be saved. Its body never changes, so a resend is identical.
 type frame struct {
-	seq      uint64
-	count    int
-	key      bool
+	seq   uint64
+	count int
+	key   bool
+	// changes says that one of its events begins or ends a state.
+	changes  bool
 	body     []byte
 	evidence refclock.Evidence
 	// mono is the monotonic time at which it began, and sentAt the instant of its last batch.
@@ -47,6 +51,7 @@ type outbox struct {
 
 	queue []frame
 	spare [][]byte
+	past  past
 	// The first capped frames of the queue have their final ceilings.
 	capped int
 	// The first sent.frames of the queue went out on lane of session.
@@ -79,8 +84,8 @@ func (p *Process) outlook(patience int64) outlook {
 	}
 }
 
-func (o *outbox) push(f event.Frame, e *refclock.Evidence, mono int64) {
-	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, f.Body, *e, mono, 0})
+func (o *outbox) push(f event.Frame, changes bool, e *refclock.Evidence, mono int64) {
+	o.queue = append(o.queue, frame{f.Seq, f.Count, f.Key, changes, f.Body, *e, mono, 0})
 	o.buffered += frameOverhead
 }
 
@@ -229,6 +234,7 @@ func (p *Process) acknowledge(s *session, ack *wire.Ack) {
 func (p *Process) release(saved uint64, t trip) {
 	n := 0
 	for ; n < p.sent.frames && p.queue[n].lastSeq() <= saved; n++ {
+		p.past.add(&p.queue[n])
 		body := p.queue[n].body
 		p.buffered -= len(body) + frameOverhead
 		p.sent.bytes -= len(body)

@@ -33,7 +33,10 @@ type recorder struct {
 	// The open frame, and what was known of the cluster when it began.
 	encoder event.Encoder
 	tally   tally
-	contact *contact
+	// changes says that it begins or ends a state, and chunkBytes counts from the last key frame.
+	changes    bool
+	chunkBytes int
+	contact    *contact
 	// encloser calls enclose, and enclosing says that it is about to.
 	encloser  *time.Timer
 	enclosing bool
@@ -92,6 +95,7 @@ func (p *Process) record(withState bool) {
 	if ev.HasState || ev.Gap || len(ev.Received) > 0 {
 		p.reportSeq = ev.Seq
 	}
+	p.changes = p.changes || ev.HasState || ev.Gap
 	p.tally.add(ev.Time, p.watch.mono)
 	if !p.enclosing {
 		p.encloseSoon()
@@ -133,16 +137,29 @@ func (p *Process) beginFrame() {
 
 // cutFrame queues the open frame, if there is one.
 func (p *Process) cutFrame() {
-	if p.encoder.Len() > 0 {
-		p.push(p.encoder.Cut(p.takeSpare(p.encoder.Size())), p.tally.end(p.watch.glance()), p.tally.first.Reading)
+	if p.encoder.Len() == 0 {
+		return
 	}
+	f := p.encoder.Cut(p.takeSpare(p.encoder.Size()))
+	p.push(f, p.changes, p.tally.end(p.watch.glance()), p.tally.first.Reading)
+	if p.changes = false; f.Key {
+		p.chunkBytes = 0
+	}
+	if p.chunkBytes += len(f.Body); p.chunkBytes >= fullChunkBytes {
+		p.encoder.Rekey()
+	}
+}
+
+// beginIncarnation takes a new number, with no frames yet.
+func (p *Process) beginIncarnation(incarnation uint64) {
+	p.encoder, p.outbox = event.Encoder{}, outbox{refusals: p.refusals, scheduled: p.scheduled}
+	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})
+	p.cited, p.heard, p.relayed = false, false, false
 }
 
 // restart abandons the unsaved events, and begins an incarnation with the current state.
 func (p *Process) restart(incarnation uint64) {
-	p.encoder, p.outbox = event.Encoder{}, outbox{refusals: p.refusals, scheduled: p.scheduled}
-	p.rename(event.Stream{Process: p.ev.Process, Incarnation: incarnation})
+	p.beginIncarnation(incarnation)
 	p.ev.Seq, p.stateSeq, p.reportSeq, p.gap = 0, 0, 0, false
-	p.cited, p.heard, p.relayed = false, false, false
 	p.record(p.known)
 }

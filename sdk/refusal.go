@@ -57,7 +57,10 @@ func (p *Process) replace(o *wire.Outcome, cause error) {
 	if o.Incarnation > p.ev.Incarnation || o.Code == wire.Conflict {
 		// Taking the name back would make two live processes seal each other for ever.
 		p.giveWay(cause)
-	} else {
+		return
+	}
+	sealed := o.Code == wire.Sealed && o.Incarnation == p.ev.Incarnation
+	if resent := sealed && p.resend(o.NextSeq); !resent {
 		p.beginAgain(p.ev.Incarnation + 1)
 	}
 }

@@ -1,4 +1,4 @@
-"""Keeps track of who has yet to be told that a seal lost events."""
+"""Keeps track of who has yet to be told that a new incarnation lost events."""
 
 from __future__ import annotations
 
@@ -25,6 +25,10 @@ class Losses:
     def note_loss(self, saved: int, why: str) -> None:
         self._count, self._why = self._count + 1, why
         self._losers.update(t for t, seq in self._states.items() if seq > saved)
+
+    def renumber(self, saved: int) -> None:
+        """Follows the events after the one saved into a new incarnation."""
+        self._states.update({t: seq - saved for t, seq in self._states.items()})
 
     def restart(self) -> None:
         self._states.clear()

@@ -126,7 +126,7 @@ class Process:
     def flush(self, timeout: float | None = 30) -> None:
         """Waits until everything reported so far is on two of three disks.
 
-        If a seal has lost some of that, it waits for the rest and raises SealedError.
+        If some of that is lost, it waits for the rest and raises SealedError.
         So does every call that begins before one has raised, and the next call of
         each thread whose own state was lost.
         """
@@ -313,7 +313,13 @@ class Process:
         if failure.incarnation > events.incarnation or failure.code == "conflict":
             # Taking the name back would make two processes seal each other for ever.
             return self._give_way(failure)
-        return self._begin_again(failure, self._events.incarnation + 1)
+        sealed = failure.code == "sealed" and failure.incarnation == events.incarnation
+        if not (sealed and events.saved < failure.next_seq <= events.seq):
+            return self._begin_again(failure, events.incarnation + 1)
+        events.acknowledge(failure.next_seq - 1 - events.saved)
+        self._losses.renumber(events.saved)
+        events.resend()
+        return f"resending in a new incarnation: {failure.message}"
 
     def _begin_again(self, failure: Failure, incarnation: int) -> str | None:
         """Gives up the unsaved events, and goes on in a new incarnation."""

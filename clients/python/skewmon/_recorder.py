@@ -31,8 +31,10 @@ class Recorder:
         """The last incarnation to give out a stamp after it had recorded another's."""
         self._heard = False
         self.buffered = 0
-        # The unsaved events, each without its process, incarnation and seq.
-        self._queue: deque[bytes] = deque()
+        # The unsaved events, each without its process, incarnation and seq,
+        # and with the state in force after it, if known.
+        self._queue: deque[tuple[bytes, bytes | None]] = deque()
+        self._in_force: bytes | None = None
         self._hlc = (0, 0)
         # The newest stamp from each sender since the last event.
         self._inbox: dict[tuple[str, int], Stamp] = {}
@@ -116,7 +118,9 @@ class Recorder:
         text = to_json({"time": now.wall, **{k: v for k, v in fields.items() if v}})
         event = text[1:-1] + (b',"state":' + state if state else b"")
         self._reading, self._hlc = now, hlc
-        self._queue.append(event)
+        if state or gap or last:
+            self._in_force = state
+        self._queue.append((event, self._in_force))
         self.buffered += len(event)
         if state or gap or stamps:
             self.report_seq = self.seq
@@ -127,7 +131,7 @@ class Recorder:
         """The oldest unsaved events as JSON Lines: one, and more within limit bytes."""
         head = to_json({"process": self.name, "incarnation": self.incarnation})[:-1]
         lines: list[bytes] = []
-        for seq, event in enumerate(self._queue, self.saved + 1):
+        for seq, (event, _) in enumerate(self._queue, self.saved + 1):
             line = b'%b,"seq":%d,%b}\n' % (head, seq, event)
             limit -= len(line)
             if lines and limit < 0:
@@ -137,12 +141,25 @@ class Recorder:
 
     def acknowledge(self, count: int) -> None:
         for _ in range(count):
-            self.buffered -= len(self._queue.popleft())
+            self.buffered -= len(self._queue.popleft()[0])
         self.saved += count
+
+    def resend(self) -> None:
+        """Moves the unsaved events to the next incarnation, numbered from 1.
+
+        Stamps that were given out keep the old numbers, which are never saved.
+        """
+        event, state = self._queue[0]
+        if state and not event.endswith(field := b',"state":' + state):
+            self._queue[0] = event + field, state
+            self.buffered += len(field)
+        self.incarnation += 1
+        self.saved, self.report_seq = 0, max(self.report_seq - self.saved, 0)
 
     def restart(self, incarnation: int) -> None:
         """Drops the unsaved events, and begins again with the current state."""
         self._queue.clear()
+        self._in_force = None
         self.incarnation, self._heard = incarnation, False
         self.saved = self.report_seq = self.buffered = 0
         self._record(self._state, gap=False)

@@ -108,6 +108,26 @@ class ProcessTest(unittest.TestCase):
             opening = next(e for e in self.node.saved if e["incarnation"] == first + 1)
             self.assertEqual((opening["seq"], opening["state"]), (1, {"n": 1}))
 
+    def test_a_sealed_process_resends_its_buffer(self) -> None:
+        for unanswered in (0, 1):
+            self.setUp()
+            p, first = self.started()
+            self.end(first, refusal(503, "no_quorum"))
+            until(lambda: p.status().trouble)  # noqa: B023
+            p.set(n=2)
+            stamp = p.stamp()
+            p.set(n=3)
+            next_seq = p.status().saved + 1 + unanswered
+            self.end(first, refusal(409, "sealed", first, next_seq))
+            p.close()
+            resent = [e for e in self.node.saved if e["incarnation"] == first + 1]
+            self.assertEqual([e["seq"] for e in resent], [*range(1, len(resent) + 1)])
+            states = [e["state"]["n"] for e in resent if "state" in e]
+            self.assertEqual(states[-2:], [2, 3])
+            self.assertEqual(resent[0]["state"], {"n": 1 + (stamp.seq == next_seq)})
+            self.assertEqual(resent[stamp.seq - next_seq]["time"], stamp.time)
+            self.assertTrue(resent[-1]["last"])
+
     def test_flush_says_once_that_a_seal_lost_states(self) -> None:
         p, first = self.started()
         self.end(first, refusal(503, "no_quorum"))

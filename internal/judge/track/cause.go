@@ -284,10 +284,16 @@ func contradicts(stamp event.Reading, e At) bool {
 	return stamp.Time != p.Time || !p.HLC.IsZero() && stamp.HLC != p.HLC
 }
 
+// precedesByHLC reports whether the unsaved event that a stamp names cannot follow a process's event with some HLC.
+// One of that process with the same HLC is the event itself, which was resent in a new incarnation after a seal.
+func precedesByHLC(s event.Stamp, process string, hlc event.HLC) bool {
+	return s.Full && (s.HLC.Less(hlc) || s.HLC == hlc && s.Process != process)
+}
+
 func (w *Walker) followUnsaved(t *Track, s event.Stamp, home bool) {
 	awaited := t == nil && !w.target.Track().store.finished || t != nil && t.Awaits(s)
 	switch {
-	case !home && s.Full && !w.hlc.Less(s.HLC):
+	case !home && precedesByHLC(s, w.target.Track().Name, w.hlc):
 	case awaited:
 		w.note(Cause{Pending, s})
 		w.noteAbsent(t, s)

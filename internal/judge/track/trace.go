@@ -95,7 +95,7 @@ func (t *tracer) follow(s event.Stamp) {
 		r, end = sender.locate(s.Incarnation, s.Seq)
 	}
 	first, saved := s.Stream == t.From.Stream, r != nil && s.Seq-r.seq < end-r.pos
-	if first && s.Seq < t.From.Seq || !first && !saved && s.Full && !t.HLC.Less(s.HLC) {
+	if first && s.Seq < t.From.Seq || !first && !saved && precedesByHLC(s, t.From.Process, t.HLC) {
 		return
 	}
 	covered, news := t.seen.Add(s)

@@ -1,0 +1,72 @@
+package sdk_test
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/sdk"
+)
+
+func TestASealedProcessResendsItsBuffer(t *testing.T) {
+	// The state in force is in the newest saved chunk or long before it, and the buffer spans one chunk or several.
+	for _, test := range []struct{ relays, unsaved int64 }{{0, 2}, {3 * event.KeyEvents, 2}, {0, 3 * event.MaxFrameEvents}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			c := newCluster(t, 1)
+			var observed []event.Event
+			p, peer := c.connect("a", sdk.WithIncarnation(1), sdk.WithObserver(func(ev *sdk.Event) { observed = append(observed, ev.Clone()) })), c.connect("b")
+			save(t, p, 0)
+			for i := range test.relays {
+				p.Receive(peer.Stamp())
+				if p.Stamp(); i%event.KeyEvents == 0 {
+					must(t, flush(p))
+				}
+			}
+			must(t, flush(p))
+			// The state in force opens the new incarnation.
+			want := []int64{0, 0}
+			var given sdk.Stamp
+			c.sealDuring(p, func() {
+				p.Receive(peer.Stamp())
+				given = p.Stamp()
+				for n := range test.unsaved {
+					must(t, p.Set(sdk.Int("n", 1+n)))
+					want = append(want, 1+n)
+				}
+			})
+			must(t, errors.Join(p.Set(sdk.Int("n", -1)), p.Close()))
+			c.wantStates("a", append(want, -1)...)
+			saved := c.events("a")
+			if slices.ContainsFunc(saved, func(ev event.Event) bool { return ev.Incarnation == given.Incarnation() && ev.Seq == given.Seq() }) {
+				t.Error("a stamp that was given out names a saved event")
+			}
+			second := func(events []event.Event) (resent []event.Event) {
+				for _, ev := range events {
+					if ev.Incarnation == 2 {
+						resent = append(resent, event.Event{Seq: ev.Seq, Time: ev.Time, HLC: ev.HLC, HasState: ev.HasState, Received: append([]event.Stamp(nil), ev.Received...)})
+					}
+				}
+				return resent
+			}
+			relayed := func(ev event.Event) bool { return ev.Time == given.Time() && len(ev.Received) == 1 }
+			if got, shown := second(saved), second(observed); !reflect.DeepEqual(got, shown) || !slices.ContainsFunc(got, relayed) {
+				t.Errorf("%d events were saved, %d were observed, and they differ or lack the relay", len(got), len(shown))
+			}
+		})
+	}
+}
+
+func TestCloseResendsWhatASealRefused(t *testing.T) {
+	c := newCluster(t, 1)
+	p := c.connect("a", quiet)
+	save(t, p, 1)
+	c.change(func(all map[string]*history) { all["a"].sealed = true })
+	must(t, errors.Join(p.Set(sdk.Int("n", 2)), p.Set(sdk.Int("n", 3)), p.Close()))
+	c.wantStates("a", 1, 2, 3)
+	if events := c.events("a"); !events[len(events)-1].Last {
+		t.Error("the stream is not sealed")
+	}
+}
