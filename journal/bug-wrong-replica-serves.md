@@ -8,3 +8,19 @@ answer serves all readers. `TestAReplicaThatGoesWrongWhileItRunsGivesOutNoWrongV
 
 It costs a round trip, and the wait for the quicker of the other replicas. With 100 towers on four crowded cores, the median delay rose from 9.6 to about 12 ms, and p99 from
 about 19 to 28 ms. A replica with no other in touch, or none within 100 ms of it, goes on alone: to wait without limit would let one slow replica make true verdicts late.
+
+## It no longer goes on alone
+
+That limit left the bug in place whenever the others were 100 ms behind, which is just when a cluster is in trouble. The reason for it was also weak: an entry is committed only
+if a second replica is alive, and the first one that agrees is enough. So one slow replica makes verdicts late only while the third is down.
+
+| Option | Outcome |
+|---|---|
+| Keep asking, without the limit | Not built. A question waits for all replicas that seem alive, so a frozen one would slow every verdict until its link is given up. A reader that waits also holds up its other shards. |
+| Push digests, and match each against the replica's own at the same entry | A trial cut the wait before delivery from 1.2 to 0.5 ms on loopback, and from 5 to 8 ms to 1 to 2 on a network. It kept 64 digests, and asked when they ran out. |
+| Push digests, and match by count and checksum (chosen) | Own and others' digests wait in one sorted list, which is thinned past 4,096. So it works whichever replica is ahead, by any distance. The comparison each 100 ms makes up for lost messages. |
+
+Readers no longer wait. Each reads up to the confirmed count, and is woken when that rises. One whose replica is cut off, and has nothing more that is confirmed, moves to another.
+The limit applies to the next verdict that a filter accepts, and not to the reader's position. Otherwise a narrow follower under load would always stand at the limit, and be woken by every entry.
+
+`TestNoVerdictIsReadUntilASecondReplicaHasReachedIt` shows it.

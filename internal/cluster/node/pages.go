@@ -35,7 +35,7 @@ type pageQuery struct {
 	Trail                 []uint32
 }
 
-// page holds the accepted verdicts up to After. Last is the newest decided.
+// page holds the accepted verdicts up to After. Last is the newest that is confirmed.
 type page struct {
 	Batch       []byte
 	After, Last int64
@@ -70,15 +70,11 @@ func (h *held) resume(after int64, skipsExpired bool) int64 {
 }
 
 func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
-	epoch := h.Epoch()
 	p, err := h.readPage(ctx, q)
 	if q.Rejoins && (errors.Is(err, errCursorAhead) || errors.Is(err, errCursorLost)) {
 		if q, err = h.rejoin(ctx, q); err == nil {
 			p, err = h.readPage(ctx, q)
 		}
-	}
-	if err == nil && p.After > q.After && !h.Vouches(ctx, epoch, uint64(p.After)) {
-		return page{}, errNotServing
 	}
 	p.Eras = h.Machine.Eras().From(uint64(max(q.After, 0)))
 	return p, err
@@ -93,7 +89,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 		return page{Forgotten: true}, nil
 	}
 	if q.Latest || !h.reached(q.After) {
-		if err := h.catchUp(ctx); err != nil {
+		if _, err := h.confirmedEnd(ctx); err != nil {
 			return page{}, err
 		}
 	}
@@ -106,12 +102,12 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageWait)
 	defer cancel()
 	var batch verdictlog.Batch
-	log, wake, found := h.Machine.Verdicts(), make(chan struct{}, 1), q.First
-	reader := log.NewReader(uint64(h.resume(q.After, q.SkipsExpired)), filter, wake)
-	defer reader.Close()
+	wake, found := make(chan struct{}, 1), q.First
+	reader := h.newReader(h.resume(q.After, q.SkipsExpired), filter, wake)
+	defer reader.close()
 	for len(batch.Bytes()) < pageBytes {
-		more, err := reader.Read(func(v *verdict.Verdict) {
-			batch.Add(reader.After(), v)
+		more, err := reader.read(func(v *verdict.Verdict) {
+			batch.Add(uint64(reader.after), v)
 			found = true
 		})
 		if errors.Is(err, verdictlog.ErrExpired) {
@@ -121,7 +117,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 			return page{}, err
 		}
 		if !more && found {
-			return page{Batch: batch.Bytes(), After: int64(reader.After()), Last: int64(reader.After())}, nil
+			return page{Batch: batch.Bytes(), After: reader.after, Last: reader.after}, nil
 		}
 		if ctx.Err() != nil {
 			break
@@ -133,7 +129,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 			}
 		}
 	}
-	return page{Batch: batch.Bytes(), After: int64(reader.After()), Last: resolve(log, atNewest)}, nil
+	return page{Batch: batch.Bytes(), After: reader.after, Last: max(reader.after, int64(h.Confirmed()))}, nil
 }
 
 // puller fetches one shard's pages, at most two ahead of its reader.

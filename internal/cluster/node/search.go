@@ -50,11 +50,10 @@ func (f amongFilter) Predicate(p *verdict.Predicate) bool {
 
 func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, err error) {
 	log, filter := h.Machine.Verdicts(), amongFilter{q.Filter, q.Among}
-	epoch := h.Epoch()
-	_, upTo := log.Bounds()
-	if h.misgated() || !h.Vouches(ctx, epoch, upTo) {
+	if h.misgated() {
 		return reply, errNotServing
 	}
+	upTo := h.Confirmed()
 	if reply.Last = max(int64(upTo), q.After); q.After <= int64(upTo) {
 		reply.Eras = h.Machine.Eras()
 	}

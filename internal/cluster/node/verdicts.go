@@ -67,8 +67,7 @@ type feed struct {
 	open bool
 	// gate is the shard's Gate as of when the feed was placed.
 	gate   uint64
-	host   *held
-	local  *verdictlog.Reader
+	local  *confirmedReader
 	remote *puller
 }
 
@@ -292,9 +291,9 @@ func resolve(log *verdictlog.Log, after int64) int64 {
 }
 
 // feeds reports whether a reader at an ordinal should read this replica. One that has lost its
-// leader still gives what it has, but another may have more.
+// leader still gives what is confirmed, but another may have more.
 func (h *held) feeds(after int64) bool {
-	return h.Serving() && !h.misgated() && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < resolve(h.Machine.Verdicts(), atNewest))
+	return h.Serving() && !h.misgated() && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < int64(h.Confirmed()))
 }
 
 // attach reads from this node's replica whenever that is serving and keeps up. A cursor that it
@@ -303,11 +302,11 @@ func (s *subscription) attach(f *feed) {
 	h := s.n.view.Load().replica(f.shard)
 	switch serving := h != nil && h.feeds(f.after) && !h.Machine.Denies(uint64(f.after), f.era()); {
 	case s.bounded && f.remote != nil:
-	case serving && (f.local == nil || f.host != h):
+	case serving && (f.local == nil || f.local.host != h):
 		f.detach()
 		f.after, f.skipsExpired = h.resume(f.after, f.skipsExpired), false
 		f.eras = h.Machine.Eras()
-		f.host, f.local = h, h.Machine.Verdicts().NewReader(uint64(f.after), s.filter, s.wake)
+		f.local = h.newReader(f.after, s.filter, s.wake)
 	case !serving && f.remote == nil:
 		s.pull(f)
 	}
@@ -320,7 +319,7 @@ func (s *subscription) pull(f *feed) {
 
 func (f *feed) detach() {
 	if f.local != nil {
-		f.local.Close()
+		f.local.close()
 	}
 	if f.remote != nil {
 		f.remote.stop()
@@ -337,9 +336,7 @@ func (s *subscription) Bound() {
 	inParallel(len(s.feeds), func(shard int) none {
 		f := &s.feeds[shard]
 		if f.local != nil {
-			epoch := f.host.Epoch()
-			err := f.host.catchUp(s.n.life)
-			if end := resolve(f.host.Machine.Verdicts(), atNewest); err == nil && f.host.Epoch() == epoch {
+			if end, err := f.local.host.confirmedEnd(s.n.life); err == nil && f.local.sound() {
 				f.end = end
 				return false
 			}
@@ -378,7 +375,8 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 		var again bool
 		s.reading, s.frame = f, frame{}
 		if s.attach(f); f.local != nil {
-			again, err = f.readLocal(s.n.life, emit)
+			again, err = f.readLocal(emit)
+			coming = coming || s.bounded && f.after < f.end
 		} else {
 			again, err = f.readRemote(s.bounded, emit)
 			coming = coming || f.remote.behind && f.after < f.end
@@ -410,33 +408,23 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 
 var errVerdictsExpired = api.Errorf(api.CodeExpired, "verdicts after that cursor have expired")
 
-func (f *feed) readLocal(ctx context.Context, emit func(*verdict.Verdict)) (more bool, err error) {
+func (f *feed) readLocal(emit func(*verdict.Verdict)) (more bool, err error) {
 	if !f.unplaced.IsZero() {
 		return false, errUnplaced
 	}
-	first, epoch, sound := true, f.host.Epoch(), true
-	vouched := func() bool {
-		sound = sound && f.host.Vouches(ctx, epoch, f.local.After())
-		return sound
-	}
-	more, err = f.local.Read(func(v *verdict.Verdict) {
-		if !vouched() {
-			return
-		}
-		f.eras = f.host.Machine.Eras()
-		if f.after = int64(f.local.After()); first && f.end == math.MaxInt64 {
-			f.host.Delivered(uint64(f.after))
+	r, first := f.local, true
+	more, err = r.read(func(v *verdict.Verdict) {
+		f.eras = r.host.Machine.Eras()
+		if f.after = r.after; first && f.end == math.MaxInt64 {
+			r.host.Delivered(uint64(f.after))
 		}
 		first = false
 		emit(v)
 	})
-	// What the filter has passed over counts too, since a sound replica may have a violation there.
-	if int64(f.local.After()) != f.after && !vouched() {
+	if errors.Is(err, verdictlog.ErrClosed) {
 		f.detach()
-		return false, verdictlog.ErrClosed
-	}
-	if after := int64(f.local.After()); after != f.after {
-		f.after, f.eras = after, f.host.Machine.Eras()
+	} else if r.after != f.after {
+		f.after, f.eras = r.after, r.host.Machine.Eras()
 	}
 	return more, err
 }

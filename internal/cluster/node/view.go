@@ -281,7 +281,9 @@ func (n *Node) receive(message []byte) {
 	shard, from := r.Uint(), r.Uint()
 	if v := n.view.Load(); v.replica(int(shard)) != nil && r.Err() == nil && !n.shuns(v, int(shard), from) {
 		h := v.replica(int(shard))
-		if err := h.Replica.Receive(from, message[len(message)-r.Len():]); err != nil {
+		if from == digestMark {
+			h.hearDigest(v, &r)
+		} else if err := h.Replica.Receive(from, message[len(message)-r.Len():]); err != nil {
 			h.log.Warn("a peer's message is malformed", "from", from, "error", err)
 		}
 	}

@@ -42,6 +42,9 @@ type Config struct {
 	LacksRules func(*shard.Machine) bool
 	// Ask puts a question to the other replicas, and returns the answers by member.
 	Ask func(context.Context, Question) map[uint64]Answer
+	// Tell sends them a digest, without waiting. Alone reports whether there are none. Both are nil if there never are.
+	Tell  func(shard.Digest)
+	Alone func() bool
 }
 
 // Group is a running replica. It is safe for concurrent use.
@@ -148,6 +151,8 @@ func (m watchedMachine) Apply(index uint64, data []byte) error {
 
 // Close may be followed by an Open at an older entry, as the replica repairs itself.
 func (m watchedMachine) Close() {
+	// Whoever sees the new epoch must not see what was confirmed in the old.
+	m.g.vouching.forget()
 	m.g.withdraw()
 	m.g.cfg.Withdrawn()
 	m.Machine.Close()
@@ -217,12 +222,7 @@ func (g *Group) Queued() time.Duration {
 
 func (g *Group) now() time.Duration { return time.Since(g.began) }
 
-func (g *Group) nudge() {
-	select {
-	case g.wake <- struct{}{}:
-	default:
-	}
-}
+func (g *Group) nudge() { signal(g.wake) }
 
 // share tells the detector which predicates and processes are this shard's.
 func (g *Group) share(set *rules.Set, stored []byte) shard.Share {
@@ -296,6 +296,7 @@ func lastSeq(f *event.Frame) uint64 { return f.Seq + uint64(f.Count) - 1 }
 
 // applied passes an entry's outcome to whoever proposed it.
 func (g *Group) applied(o *shard.Outcome) {
+	g.tell()
 	if len(o.Frames) > 0 {
 		g.fedAt.Store(int64(g.now()))
 	}

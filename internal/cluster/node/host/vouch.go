@@ -1,81 +1,144 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
-// A verdict cannot be called back, so one leaves a replica only once another has reached the same.
-// A replica that has no other in touch, or none that keeps up, goes on alone.
+// A verdict cannot be called back, so one leaves a replica only once another has reached the same. Each replica
+// tells the others its digest whenever it has new verdicts. If that is lost, the next comparison makes up for it.
 
-const (
-	// vouchWait is the longest that a verdict waits for a replica that is behind.
-	vouchWait = 100 * time.Millisecond
-	// The pause before the others are asked again doubles from the first value to the second.
-	firstVouchPause, lastVouchPause = 250 * time.Microsecond, 8 * time.Millisecond
-)
+// mostUnmatched bounds the digests that wait for a replica which is behind.
+const mostUnmatched = 4096
 
-// vouching lets all readers share one question.
+// vouching knows how many verdicts are confirmed.
 type vouching struct {
-	mu   sync.Mutex
-	last atomic.Pointer[vouched]
+	confirmed atomic.Uint64
+	// told belongs to the goroutine that applies entries.
+	told shard.Digest
+
+	mu sync.Mutex
+	// unmatched holds the digests of more verdicts than are confirmed, in order.
+	unmatched []sighting
+	waiting   map[chan<- struct{}]bool
 }
 
-type vouched struct{ epoch, upTo uint64 }
+type sighting struct {
+	shard.Digest
+	own bool
+}
 
-// Vouches reports whether the verdicts up to an ordinal may be given out, if they were read in that Epoch.
-func (g *Group) Vouches(ctx context.Context, epoch, ordinal uint64) bool {
-	v := &g.vouching
-	covered := func() bool {
-		last := v.last.Load()
-		return last != nil && last.epoch == epoch && ordinal <= last.upTo && g.Epoch() == epoch
-	}
-	if covered() {
-		return true
-	}
+func (s sighting) compare(other sighting) int {
+	return cmp.Or(cmp.Compare(s.Verdicts, other.Verdicts), cmp.Compare(s.Sum, other.Sum), cmp.Compare(s.Judge, other.Judge))
+}
+
+// see confirms a digest's verdicts once both this replica and another have had it.
+func (v *vouching) see(s sighting) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if covered() {
-		return true
+	switch i, seen := slices.BinarySearchFunc(v.unmatched, s, sighting.compare); {
+	case s.Verdicts <= v.confirmed.Load():
+	case !seen:
+		v.unmatched = slices.Insert(v.unmatched, i, s)
+		v.thin()
+	case v.unmatched[i].own != s.own:
+		v.unmatched = v.unmatched[i+1:]
+		v.confirmed.Store(s.Verdicts)
+		for wake := range v.waiting {
+			signal(wake)
+		}
+		clear(v.waiting)
 	}
-	upTo, ok := g.findWitness(ctx, ordinal)
-	if ok = ok && g.Epoch() == epoch; ok {
-		v.last.Store(&vouched{epoch, upTo})
-	}
-	return ok
 }
 
-// findWitness returns how many verdicts may be given out, if that includes the one with the ordinal.
-func (g *Group) findWitness(ctx context.Context, ordinal uint64) (upTo uint64, ok bool) {
-	began := g.now()
-	for pause := firstVouchPause; ; pause = min(2*pause, lastVouchPause) {
-		own := g.Answer(Question{Index: math.MaxUint64})
-		// A verdict is published just before its entry's digest is noted.
-		waits, differs := own.Verdicts < ordinal, false
-		for _, theirs := range g.cfg.Ask(ctx, Question{Index: own.Index}) {
-			switch ours := g.Answer(Question{Index: theirs.Index}); {
-			case ours.Index == 0:
-			case ours != theirs:
-				differs = true
-			case theirs.Verdicts >= ordinal:
-				upTo, ok = max(upTo, theirs.Verdicts), true
-			default:
-				waits = true
-			}
-		}
-		switch {
-		case ok:
-			return upTo, true
-		case ctx.Err() != nil:
-			return 0, false
-		case !waits && !differs || g.now()-began > vouchWait:
-			return max(own.Verdicts, ordinal), !differs
-		}
-		ctxtime.Sleep(ctx, pause)
+// thin keeps every other digest, and the newest. A replica that is far behind then confirms in longer steps.
+func (v *vouching) thin() {
+	if len(v.unmatched) <= mostUnmatched {
+		return
 	}
+	kept := v.unmatched[:0]
+	for i := 0; i < len(v.unmatched); i += 2 {
+		kept = append(kept, v.unmatched[i])
+	}
+	v.unmatched = kept
+}
+
+// forget is for a machine that closes, since it may open again with other verdicts.
+func (v *vouching) forget() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.confirmed.Store(0)
+	v.unmatched, v.told = nil, shard.Digest{}
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// tell follows each entry.
+func (g *Group) tell() {
+	v, own := &g.vouching, g.Answer(Question{Index: math.MaxUint64}).Digest
+	if own.Verdicts != v.told.Verdicts {
+		v.told = own
+		v.see(sighting{own, true})
+		if g.cfg.Tell != nil {
+			g.cfg.Tell(own)
+		}
+	}
+	if own.Verdicts > g.Confirmed() && (g.cfg.Alone == nil || g.cfg.Alone()) {
+		g.Told(own)
+	}
+}
+
+// Told takes the digest of another of the shard's replicas.
+func (g *Group) Told(theirs shard.Digest) { g.vouching.see(sighting{Digest: theirs}) }
+
+// Confirmed returns the ordinal up to which verdicts may be given out. It holds for those
+// that are read before the Epoch, taken before this call, has changed.
+func (g *Group) Confirmed() uint64 { return g.vouching.confirmed.Load() }
+
+// WakeBeyond sends a token once more than so many verdicts are confirmed. The channel must have a buffer.
+func (g *Group) WakeBeyond(confirmed uint64, wake chan<- struct{}) {
+	v := &g.vouching
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if g.Confirmed() > confirmed {
+		signal(wake)
+		return
+	}
+	if v.waiting == nil {
+		v.waiting = map[chan<- struct{}]bool{}
+	}
+	v.waiting[wake] = true
+}
+
+// StopWaking undoes WakeBeyond.
+func (g *Group) StopWaking(wake chan<- struct{}) {
+	g.vouching.mu.Lock()
+	defer g.vouching.mu.Unlock()
+	delete(g.vouching.waiting, wake)
+}
+
+// AwaitConfirmed returns once the verdict with an ordinal is confirmed, or ctx ends.
+func (g *Group) AwaitConfirmed(ctx context.Context, ordinal uint64) error {
+	wake := make(chan struct{}, 1)
+	defer g.StopWaking(wake)
+	for confirmed := g.Confirmed(); confirmed < ordinal; confirmed = g.Confirmed() {
+		g.WakeBeyond(confirmed, wake)
+		select {
+		case <-wake:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }

@@ -127,7 +127,11 @@ func (r *Reader) scanGroup(b block, emit func(*verdict.Verdict)) error {
 	}
 	looked := 0
 	for number, v := range r.group.Spans(r.at.ordinal+1-b.first, r.group.wanted) {
-		if r.at = (position{ordinal: b.first + number}); accepts(v.Predicate) {
+		wanted := accepts(v.Predicate)
+		if r.stopped = wanted && b.first+number > r.limit; r.stopped {
+			return nil
+		}
+		if r.at = (position{ordinal: b.first + number}); wanted {
 			emit(v)
 		}
 		if looked++; looked == spansAtOnce && r.at != end {

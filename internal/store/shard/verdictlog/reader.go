@@ -3,6 +3,7 @@ package verdictlog
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -33,6 +34,9 @@ type Reader struct {
 	kinds   kindSet
 	at      position
 	verdict verdict.Verdict
+	// limit is the last ordinal that may be emitted, and stopped says that the next wanted verdict is beyond it.
+	limit   uint64
+	stopped bool
 	// opens is the log's count when at and answers were worked out.
 	opens uint64
 	// group is set while it is among the spans of quiet pairs, unless it skips those.
@@ -79,12 +83,24 @@ func (r *Reader) Close() {
 // filter accepts. Each is valid during the call, except that its predicate and
 // states never change. Read never waits; more says that it can go on at once.
 func (r *Reader) Read(emit func(*verdict.Verdict)) (more bool, err error) {
+	return r.ReadUpTo(math.MaxUint64, emit)
+}
+
+// Stopped reports whether ReadUpTo came to its limit. The log then sends no token.
+func (r *Reader) Stopped() bool { return r.stopped }
+
+// ReadUpTo is Read, but stops before the first verdict beyond an ordinal that the filter accepts.
+func (r *Reader) ReadUpTo(limit uint64, emit func(*verdict.Verdict)) (more bool, err error) {
+	r.limit, r.stopped = limit, false
 	b, slots, err := r.fetch()
 	if err != nil {
 		return false, err
 	}
 	if err := r.scan(b, slots, emit); err != nil {
 		return false, fmt.Errorf("verdict %d: %w", r.at.ordinal, err)
+	}
+	if r.stopped {
+		return false, nil
 	}
 	l := r.log
 	l.mu.Lock()
@@ -152,13 +168,17 @@ func (r *Reader) scan(b block, slots []*slot, emit func(*verdict.Verdict)) error
 			in = varint.NewReader(b.data[r.at.offset:])
 			continue
 		}
-		rec := readRecord(&in)
+		rec, before := readRecord(&in), r.at
 		r.at = position{r.at.ordinal + 1, b.first, len(b.data) - in.Len()}
 		if in.Err() != nil || rec.slot >= uint64(len(slots)) || slots[rec.slot] == nil {
 			return varint.ErrMalformed
 		}
 		if !r.wants(label{slot: uint32(rec.slot), kind: rec.kind()}, slots) {
 			continue
+		}
+		if r.at.ordinal > r.limit {
+			r.at, r.stopped = before, true
+			return nil
 		}
 		if err := rec.decode(&r.verdict, slots[rec.slot], base); err != nil {
 			return err

@@ -1,0 +1,68 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/store/shard"
+)
+
+func digestOf(verdicts uint64) shard.Digest {
+	return shard.Digest{Judge: 1, Verdicts: verdicts, Sum: uint32(verdicts * 7919)}
+}
+
+func TestVerdictsAreConfirmedOnlyByTheSameDigestHereAndElsewhere(t *testing.T) {
+	t.Parallel()
+	own := func(n uint64) sighting { return sighting{digestOf(n), true} }
+	theirs := func(n uint64) sighting { return sighting{Digest: digestOf(n)} }
+	otherSum, otherJudge := theirs(5), theirs(5)
+	otherSum.Sum++
+	otherJudge.Judge++
+	for name, test := range map[string]struct {
+		seen []sighting
+		want uint64
+	}{
+		"nobody else":            {[]sighting{own(5), own(9)}, 0},
+		"only the others":        {[]sighting{theirs(5), theirs(5)}, 0},
+		"one that is behind":     {[]sighting{own(5), own(9), theirs(5)}, 5},
+		"one that is ahead":      {[]sighting{theirs(5), theirs(9), own(5)}, 5},
+		"a lost digest":          {[]sighting{own(5), own(9), theirs(9)}, 9},
+		"a slower third":         {[]sighting{own(5), own(9), theirs(9), theirs(5)}, 9},
+		"other verdicts":         {[]sighting{own(5), otherSum}, 0},
+		"another judge":          {[]sighting{own(5), otherJudge}, 0},
+		"one wrong and one same": {[]sighting{otherSum, own(5), theirs(5)}, 5},
+	} {
+		var v vouching
+		for _, s := range test.seen {
+			v.see(s)
+		}
+		if got := v.confirmed.Load(); got != test.want {
+			t.Errorf("%s: %d verdicts are confirmed, not %d", name, got, test.want)
+		}
+	}
+}
+
+func TestAReplicaThatIsFarBehindStillConfirms(t *testing.T) {
+	t.Parallel()
+	const behind = 5 * mostUnmatched
+	var v vouching
+	for n := uint64(1); n <= 4*behind; n++ {
+		if v.see(sighting{digestOf(n), true}); n > behind {
+			v.see(sighting{Digest: digestOf(n - behind)})
+		}
+		if confirmed := v.confirmed.Load(); len(v.unmatched) > mostUnmatched || confirmed+2*behind < n || confirmed > max(n, behind)-behind {
+			t.Fatalf("of %d verdicts, %d are confirmed, and %d digests are kept", n, confirmed, len(v.unmatched))
+		}
+	}
+}
+
+func TestAReplicaThatOpensAgainNeedsAnotherConfirmation(t *testing.T) {
+	t.Parallel()
+	var v vouching
+	v.see(sighting{digestOf(5), true})
+	v.see(sighting{Digest: digestOf(5)})
+	v.see(sighting{digestOf(9), true})
+	v.forget()
+	if v.see(sighting{Digest: digestOf(9)}); v.confirmed.Load() != 0 {
+		t.Errorf("%d verdicts are confirmed", v.confirmed.Load())
+	}
+}
