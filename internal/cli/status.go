@@ -112,6 +112,7 @@ func describeFindings(out io.Writer, s *api.Status, limit int) {
 	for _, name := range s.Contested[:min(len(s.Contested), limit)] {
 		fmt.Fprintf(out, "TWO LIVE PROCESSES are named %s. Nothing about it is clear until one stops.\n", printable(name))
 	}
+	describeSlowClocks(out, s.SlowClocks, limit)
 	if len(s.Skew) == 0 {
 		fmt.Fprintln(out, "\nNo clock is measured, so verdicts rest on the declared epsilon.")
 		return
@@ -124,6 +125,18 @@ func describeFindings(out io.Writer, s *api.Status, limit int) {
 		}
 		fmt.Fprintf(out, "  %s\t%v to %v%s\n", printable(skew.Process),
 			time.Duration(skew.Lo).Round(time.Microsecond), time.Duration(skew.Hi).Round(time.Microsecond), fault)
+	}
+}
+
+func describeSlowClocks(out io.Writer, clocks []api.SlowClock, limit int) {
+	if len(clocks) > 0 {
+		fmt.Fprintln(out, "\nUnmeasured clocks whose events always arrive late. Their violations may be missed, or only possible:")
+	}
+	for _, clock := range clocks[:min(len(clocks), limit)] {
+		fmt.Fprintf(out, "  %s\tmay be slow by %v\n", printable(clock.Process), time.Duration(clock.By).Round(100*time.Microsecond))
+	}
+	if len(clocks) > limit {
+		fmt.Fprintln(out, "  and more; see --limit")
 	}
 }
 

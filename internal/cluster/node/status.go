@@ -252,7 +252,12 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 			part.Skew = append(part.Skew, skew)
 		}
 	}
-	part.Skew = worstClocks(part.Skew, limit)
+	for _, clock := range report.SlowClocks {
+		if layout.Home(clock.Process) == h.shard {
+			part.SlowClocks = append(part.SlowClocks, api.SlowClock{Process: clock.Process, By: api.Duration(clock.By)})
+		}
+	}
+	part.Skew, part.SlowClocks = worstClocks(part.Skew, limit), slowestClocks(part.SlowClocks, limit)
 	return part, nil
 }
 
@@ -307,6 +312,11 @@ func worstClocks(clocks []api.Skew, limit int) []api.Skew {
 	return firstOf(clocks, limit)
 }
 
+func slowestClocks(clocks []api.SlowClock, limit int) []api.SlowClock {
+	slices.SortStableFunc(clocks, func(a, b api.SlowClock) int { return cmp.Compare(b.By, a.By) })
+	return firstOf(clocks, limit)
+}
+
 func firstOf[T any](list []T, limit int) []T { return list[:min(len(list), limit)] }
 
 func union(a, b []string) []string {
@@ -332,6 +342,7 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		status.LastViolated = worstViolations(append(status.LastViolated, part.LastViolated...), limit)
 		status.Uncertain = firstOf(append(status.Uncertain, part.Uncertain...), limit)
 		status.Skew = append(status.Skew, part.Skew...)
+		status.SlowClocks = slowestClocks(append(status.SlowClocks, part.SlowClocks...), limit)
 		status.Slow, status.Full = union(status.Slow, part.Slow), union(status.Full, part.Full)
 		status.Contested = firstOf(union(status.Contested, part.Contested), limit)
 		for _, wait := range part.Waiting {

@@ -30,6 +30,9 @@ func laterBy(e track.At) int64 {
 // is over a reach only if its bounds are so wide, or if its clock was in doubt.
 func (w *wide) leavingSlack(last track.At) int64 {
 	c, late, reach := last.Clock(), laterBy(last), w.rule.reach()
+	if c.MayBeSlow() > w.rule.epsilon && (c.Live() || w.hasLiveMember()) {
+		late = max(late, c.MayBeSlow(), reach+1)
+	}
 	if late <= reach && !w.window && !last.Has(track.Bad) && last.Track().Undisputed() {
 		return w.slackOf(c)
 	}
@@ -42,6 +45,13 @@ func (w *wide) leavingSlack(last track.At) int64 {
 		late = max(late, longestStagger)
 	}
 	return max(late, reach+1)
+}
+
+func (w *wide) hasLiveMember() bool {
+	return slices.ContainsFunc(w.members, func(m *member) bool {
+		e := m.track.At(max(m.hint, 1) - 1)
+		return e.OK() && e.Clock().Live()
+	})
 }
 
 // goneBy returns the label from which a witness's events surely follow the last leaving.
@@ -65,8 +75,12 @@ func (w *wide) goneBy(cites []cite) int64 {
 // mayHaveJoined reports whether skew may have put a member's first label after a witness that it preceded.
 func (w *wide) mayHaveJoined(h *hand, cites []cite, from int64) bool {
 	latest, allowed, left := int64(math.MinInt64), int64(forever), w.roster.left
+	live := anyLive(cites)
 	for i := range cites {
 		start := cites[i].start
+		if slow := start.Clock().MayBeSlow(); live && slow > w.rule.epsilon {
+			from = max(from, start.Label()+slow+w.rule.epsilon)
+		}
 		latest, allowed = max(latest, start.Label()+laterBy(start)), min(allowed, start.Clock().Lead().Allowed())
 	}
 	if left.slack > w.rule.reach() {

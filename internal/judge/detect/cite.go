@@ -33,6 +33,8 @@ type cite struct {
 	peak int64
 	// cut says that end is only as far as the interval was followed.
 	closed, cut bool
+	// amongLive says that a third process of the predicate is live. See track.Start.
+	amongLive bool
 	// follows says how some event of the interval was shown to follow target, and order is that of end and target.
 	follows proof
 	order   track.Order
@@ -73,7 +75,7 @@ func (c *cite) extend(h *hand, epsilon int64, target, beside track.At) {
 	for {
 		if c.follows == unproven {
 			c.order, ordered = track.Compare(e, target), e
-			c.follows = followsByClocks(c.order, e, e.Point().Time, target, epsilon)
+			c.follows = c.followsByClocks(c.order, e, e.Point().Time, target, epsilon)
 		} else if spare--; spare == 0 {
 			c.closed, c.cut = true, true
 			break
@@ -108,7 +110,7 @@ func (c *cite) passedEarlier(start track.At, epsilon int64) proof {
 			break
 		}
 		order := track.Compare(e, start)
-		if how := followsByClocks(order, e, e.Point().Time, start, epsilon); how != unproven || order == track.Before {
+		if how := c.followsByClocks(order, e, e.Point().Time, start, epsilon); how != unproven || order == track.Before {
 			return how
 		}
 	}
@@ -148,12 +150,16 @@ func arrivesEarly(e track.At, sender *track.Track, epsilon int64) (early bool) {
 
 // followsByClocks says whether e, by which its clock had read time, and which is in the
 // given order to start, is known to follow it. Epsilon counts only where there are no bounds.
-func followsByClocks(order track.Order, e track.At, time int64, start track.At, epsilon int64) proof {
-	switch {
-	case order == track.After:
+func (c *cite) followsByClocks(order track.Order, e track.At, time int64, start track.At, epsilon int64) proof {
+	if order == track.After {
 		return byBounds
-	case order == track.Incomparable && track.StartAt(start).Precedes(time, e.Clock(), epsilon):
-		return byDeclaration
+	}
+	if order == track.Incomparable {
+		s := track.StartAt(start)
+		s.Live = s.Live || c.amongLive
+		if s.Precedes(time, e.Clock(), epsilon) {
+			return byDeclaration
+		}
 	}
 	return unproven
 }

@@ -75,7 +75,7 @@ func (h *hand) thinCrowd(cites []cite, r *rule) (growing int) {
 	for i := range cites {
 		c := &cites[i]
 		c.followsAll = s.passedBy(c, r.epsilon)
-		if c.followsAll == unproven && !c.closed && c.end.Point().Time-s.time <= r.reach() {
+		if c.followsAll == unproven && !c.closed && c.end.Point().Time-s.all.Latest(c.end.Clock()) <= r.reach() {
 			growing = i
 		}
 	}

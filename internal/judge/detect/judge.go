@@ -119,7 +119,7 @@ func (r *rule) compareClocks(c *cite, start track.At) (outcome, proof) {
 	if start != c.target {
 		order = track.Compare(c.end, start)
 	}
-	how := followsByClocks(order, c.end, c.peak, start, r.epsilon)
+	how := c.followsByClocks(order, c.end, c.peak, start, r.epsilon)
 	if start == c.target {
 		how = max(how, c.follows)
 	} else if how == unproven {

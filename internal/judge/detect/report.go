@@ -34,6 +34,8 @@ type Report struct {
 	Waits []Wait
 	// Clocks lists the newest bounds of each running process that has any.
 	Clocks []ClockBounds
+	// SlowClocks lists the running processes whose clocks may be slow by over epsilon.
+	SlowClocks []SlowClock
 	// Running counts those of Processes that have not ended, and are not copies.
 	Processes, Running int
 }
@@ -71,6 +73,12 @@ type Wait struct {
 type ClockBounds struct {
 	Process string
 	event.Range
+}
+
+// SlowClock is one that nothing measures, and whose events have never arrived sooner than By after their readings.
+type SlowClock struct {
+	Process string
+	By      int64
 }
 
 // Report describes the detector, with a limit on Troubled and on
@@ -113,6 +121,9 @@ func (d *Detector) Report(limit int) Report {
 		}
 		if bounds, ok := t.LatestBounds(); ok {
 			r.Clocks = append(r.Clocks, ClockBounds{t.Name, bounds})
+		}
+		if by := t.MayBeSlow(); by != 0 {
+			r.SlowClocks = append(r.SlowClocks, SlowClock{t.Name, by})
 		}
 	}
 	slices.SortStableFunc(r.Waits, func(a, b Wait) int { return cmp.Compare(b.Silence, a.Silence) })

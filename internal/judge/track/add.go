@@ -201,6 +201,7 @@ func (t *Track) append(f *event.Frame, foreign []byte) (memo []byte, err error) 
 	}
 	t.accept(c, f, follows)
 	w.label(c, f, batch, true)
+	t.mayBeSlow = c.clocks[len(c.clocks)-1].MayBeSlow()
 	t.stride.note(t.store.now, w.latestLabel)
 	t.notePeak(last, c.Points[from:])
 	t.follow(c, from, w.reports)

@@ -29,8 +29,11 @@ type Clock struct {
 	belied, denied bool
 	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
 	estimated bool
-	bounds    [event.MaxBounds + 1]event.Bound
-	lean      int64
+	// live and late are from the lateness of a clock that is not measured.
+	live   bool
+	late   int64
+	bounds [event.MaxBounds + 1]event.Bound
+	lean   int64
 	// shows is belief.shows.
 	shows int64
 	// lead is kept only if the clock is not measured.

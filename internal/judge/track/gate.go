@@ -39,12 +39,16 @@ type Start struct {
 	latest, ahead int64
 	// truly is the latest of them by their own offsets or measurements.
 	truly int64
+	// ifSlow is the latest of them if each clock is as slow as its arrivals allow. That counts if Live, which
+	// says that a process of the predicate is. Otherwise they are histories, whose arrivals say nothing.
+	ifSlow int64
+	Live   bool
 }
 
 // StartAt describes one opening event.
 func StartAt(e At) Start {
-	c := e.Clock()
-	s := Start{e.Point().Time, c.lead.Shown(), e.Point().Time - c.ownWord().Lo}
+	c, reading := e.Clock(), e.Point().Time
+	s := Start{reading, c.lead.Shown(), reading - c.ownWord().Lo, reading + c.MayBeSlow(), c.Live()}
 	if c.Carried {
 		// Its clock may have been slow and have caught up since.
 		s.latest = max(s.latest, c.arrived)
@@ -57,7 +61,15 @@ func StartAt(e At) Start {
 
 // Join describes the events of both.
 func (s Start) Join(o Start) Start {
-	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly)}
+	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly), max(s.ifSlow, o.ifSlow), s.Live || o.Live}
+}
+
+// Latest returns the latest reading that any start may stand for, against an end on clock c.
+func (s Start) Latest(c *Clock) int64 {
+	if s.Live || c.Live() {
+		return max(s.latest, s.ifSlow)
+	}
+	return s.latest
 }
 
 // ownWord returns the clock's offset. One that gives none, or a false one, counts as 0, and as anything
@@ -86,5 +98,5 @@ func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
 		reading -= more
 	}
 	// A carried clock may have been fast and slewed back since.
-	return !c.Carried && reading-s.latest > epsilon
+	return !c.Carried && reading-s.Latest(c) > epsilon
 }

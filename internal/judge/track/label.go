@@ -37,8 +37,9 @@ type head struct {
 	// of them came with seq coarseFrom. fineFrames counts the fine ones since any coarse one.
 	coarseRounds, coarseFrom, fineFrames uint64
 	// latest is the latest that any event so far can have happened, on ref.
-	latest int64
-	ref    uint64
+	latest   int64
+	ref      uint64
+	lateness lateness
 	// The belief ends with what a measured clock never reads.
 	belief
 }
@@ -58,6 +59,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		arrived = 0
 	}
 	w.frameLead = clampOffset(records[len(records)-1].Time - arrived)
+	w.lateness.note(records[len(records)-1].Time, f.Measured.Arrived)
 	stretchEnd := from
 	var clock *Clock
 	var epsilon int64

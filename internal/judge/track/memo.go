@@ -10,7 +10,8 @@ import (
 
 // A memo holds all that decoding a chunk needs from the chunks before it: the
 // writer's head, and the event that opened the interval in force.
-const releasedMemo, memoVersion = 5, 7
+// The first two releases wrote firstMemo, and the third thirdMemo.
+const firstMemo, thirdMemo, memoVersion = 5, 7, 8
 
 // begin prepares c to follow the event last, and returns c's memo.
 func (w *writer) begin(c *Chunk, last At, f *event.Frame, follows bool, foreign []byte) ([]byte, error) {
@@ -83,13 +84,13 @@ func (c *Chunk) copyOpening(e At) {
 func (w *writer) readMemo(c *Chunk, memo []byte) error {
 	// The versions in between were never released.
 	version := byte(memoVersion)
-	if len(memo) > 0 && memo[0] == releasedMemo {
-		version = releasedMemo
+	if len(memo) > 0 && (memo[0] == firstMemo || memo[0] == thirdMemo) {
+		version = memo[0]
 	}
 	codec := serial.Reader(version, version, memo)
 	w.visitMemo(codec, c)
 	w.open = carried
-	if version == releasedMemo && w.restart && !w.stale {
+	if version == firstMemo && w.restart && !w.stale {
 		// The releases dropped it where a copy joined, and the memos after that rest on the labels which this gave.
 		w.offset = event.Range{}
 	}
@@ -100,10 +101,11 @@ func (w *writer) readMemo(c *Chunk, memo []byte) error {
 }
 
 func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
-	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale, &w.blameless, &w.blind)
+	c.Bools(&w.begun, &w.restart, &w.inherit, &w.known, &w.torn, &w.behind, &w.reports, &w.lost, &w.bounded, &w.stale, &w.blameless, &w.blind, &w.lateness.timed)
+	w.lateness.visit(c)
 	serial.Ints(c, &chunk.base, &w.hlc.C, &w.ref, &w.coarseRounds, &w.coarseFrom)
 	serial.Ints(c, &w.high, &w.offset.Lo, &w.offset.Hi, &w.shift, &w.stepped)
-	if w.stepped != 0 && !c.Since(memoVersion) {
+	if w.stepped != 0 && !c.Since(thirdMemo) {
 		// This was the time of the last step.
 		serial.Near(c, new(int64), w.high)
 	}
@@ -112,7 +114,7 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 	}
 	chunk.priorHLC, chunk.knowsPrior = w.hlc, !w.blind
 	w.anchor.visit(c, &Clock{bounds: [len(Clock{}.bounds)]event.Bound{{Ref: w.ref}}}, w.high)
-	if c.Since(memoVersion) {
+	if c.Since(thirdMemo) {
 		serial.Ints(c, &w.unvouched)
 		serial.Ints(c, &w.fineFrames)
 		w.visitBelief(c, w.anchor.Spread, w.high)
@@ -146,8 +148,8 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
 	timed, shows, leads := c.Carried && c.arrived != 0, c.shows != 0, c.lead != Lead{}
-	overruns := c.overrun != 0
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns)
+	overruns, late := c.overrun != 0, c.late != 0
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -177,6 +179,9 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	}
 	if overruns {
 		serial.Ints(codec, &c.overrun)
+	}
+	if late {
+		serial.Ints(codec, &c.late)
 	}
 	if c.estimated {
 		serial.Ints(codec, &c.lean)

@@ -51,6 +51,9 @@ type Track struct {
 	// spoilt is the last round of AddKnown in which a frame was malformed.
 	spoilt uint64
 
+	// mayBeSlow is only for reports, and is not saved.
+	mayBeSlow int64
+
 	heard    time.Duration
 	stride   stride
 	arrivals []arrival

@@ -41,6 +41,8 @@ type Status struct {
 	Contested []string `json:"contested,omitempty"`
 	// Skew lists measured clocks, furthest from the reference first.
 	Skew []Skew `json:"skew"`
+	// SlowClocks lists the clocks that nothing measures and that may be slow by over epsilon, slowest first.
+	SlowClocks []SlowClock `json:"slow_clocks,omitempty"`
 }
 
 // WithEmptyLists returns the status with no nil list, so that JSON has [] for null.
@@ -134,6 +136,12 @@ type Skew struct {
 	Hi      Duration `json:"hi"`
 	// Exceeded says that this clock is making predicates uncertain.
 	Exceeded bool `json:"exceeded,omitempty"`
+}
+
+// SlowClock is a process whose events have never arrived sooner than By after their time.
+type SlowClock struct {
+	Process string   `json:"process"`
+	By      Duration `json:"by"`
 }
 
 // RulesVersion identifies one version of the rules.

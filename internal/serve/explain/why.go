@@ -70,6 +70,8 @@ type link struct {
 	proof      proof
 	// lead is by how much the end follows the start, on corrected clocks.
 	lead time.Duration
+	// slow is how slow the start's clock may be, if only that spoils a proof by the declaration.
+	slow time.Duration
 }
 
 // weakestLinks returns the two links that a proof turns on, or none if the
@@ -84,10 +86,11 @@ func (t *trace) weakestLinks() (links []link) {
 		closing, _ := t.excerpts[lane].closing(opening)
 		starts, ends = append(starts, t.at(lane, opening)), append(ends, t.at(lane, closing))
 	}
+	live := slices.ContainsFunc(starts, func(e track.At) bool { return e.Clock().Live() })
 	for h, end := range ends {
 		for g, start := range starts {
 			if h != g {
-				links = append(links, t.link(end, start))
+				links = append(links, t.link(end, start, live))
 				slices.SortFunc(links, func(a, b link) int { return cmp.Or(cmp.Compare(a.proof, b.proof), cmp.Compare(a.lead, b.lead)) })
 				links = links[:min(len(links), 2)]
 			}
@@ -96,14 +99,21 @@ func (t *trace) weakestLinks() (links []link) {
 	return links
 }
 
-func (t *trace) link(end, start track.At) link {
+func (t *trace) link(end, start track.At, live bool) link {
 	l, order := link{end: end, start: start, lead: rounded(end.Label() - start.Label())}, track.Compare(end, start)
 	if order == track.After {
 		l.proof = byBounds
 	} else if cause, _ := new(track.Walker).HappenedBefore(start, end); cause.Answer == track.Yes {
 		l.proof = byMessages
-	} else if order == track.Incomparable && track.StartAt(start).Precedes(end.Point().Time, end.Clock(), int64(t.verdict.Epsilon)) {
-		l.proof = byDeclaration
+	} else if order == track.Incomparable {
+		s, reading, epsilon, slow := track.StartAt(start), end.Point().Time, int64(t.verdict.Epsilon), start.Clock().MayBeSlow()
+		s.Live = live
+		switch {
+		case s.Precedes(reading, end.Clock(), epsilon):
+			l.proof = byDeclaration
+		case s.Precedes(reading+slow, end.Clock(), epsilon) && reading-start.Point().Time > epsilon:
+			l.slow = rounded(slow)
+		}
 	}
 	return l
 }
@@ -131,9 +141,12 @@ func (l link) doubt() string {
 	if l.lead < 0 {
 		gap = fmt.Sprintf("%v before", -l.lead)
 	}
-	if track.Compare(l.end, l.start) != track.Incomparable {
+	switch {
+	case l.slow != 0:
+		doubt = fmt.Sprintf("nothing measures %s's clock, which may be slow by %v, as its events arrived no sooner than that after their time", l.start.Track().Name, l.slow)
+	case track.Compare(l.end, l.start) != track.Incomparable:
 		doubt = "their bounds leave the order in doubt"
-	} else if l.end.Clock().Bounded() || l.start.Clock().Bounded() {
+	case l.end.Clock().Bounded() || l.start.Clock().Bounded():
 		doubt += ", beyond what either's own bounds allow"
 	}
 	return fmt.Sprintf("no message shows that %s still held its state when %s's began: by the clocks it ended %s, and %s",

@@ -32,6 +32,7 @@ const (
 	statusLimit = 5000
 	shownWait   = 2 * time.Second
 	plottedSkew = 150
+	namedSlow   = 3
 )
 
 // monitor summarises the verdict stream while a page is open.
@@ -72,6 +73,9 @@ type view struct {
 	Clocks       []clock  `json:"clocks"`
 	// Skewed names processes of a predicate that is uncertain for skew. Their clocks need not be measured.
 	Skewed []string `json:"skewed"`
+	// Slowest has the first few of the SlowCount clocks that may be slow. Lo says by how much.
+	Slowest   []clock `json:"slowest"`
+	SlowCount int     `json:"slow_count"`
 	// EpsilonNanos is Status.Epsilon as a number.
 	EpsilonNanos int64 `json:"epsilon_ns"`
 }
@@ -120,11 +124,13 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	v := &view{
 		Status: status, whole: &status, taken: start, Edges: m.network.paint(&status), Awaited: m.network.awaited(&status),
 		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), Skewed: skewed(&status), EpsilonNanos: int64(status.Epsilon),
+		Slowest: slowest(status.SlowClocks), SlowCount: len(status.SlowClocks),
 	}
 	if !m.skipped.IsZero() {
 		v.CountedSince = api.Time(m.skipped.UnixNano())
 	}
 	v.Status.Violated, v.Status.LastViolated, v.Status.Uncertain, v.Status.Skew, v.Status.Waiting = nil, nil, nil, nil, nil
+	v.Status.SlowClocks = nil
 	v.Status, v.Network = v.Status.WithEmptyLists(), m.network.version()
 	m.view = v
 	return v
@@ -164,6 +170,14 @@ func skewed(status *api.Status) []string {
 		}
 	}
 	return []string{}
+}
+
+func slowest(slow []api.SlowClock) []clock {
+	clocks := []clock{}
+	for _, s := range slow[:min(len(slow), namedSlow)] {
+		clocks = append(clocks, clock{Process: s.Process, Lo: -int64(s.By)})
+	}
+	return clocks
 }
 
 // sampleClocks orders the clocks, and thins them but for the ends and a few at fault.

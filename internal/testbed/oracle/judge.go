@@ -178,8 +178,35 @@ func (x *Execution) endFollowsStart(v interval, start *Event) answer {
 			may = may || ok && window.Lo >= begin.Hi
 		}
 	}
-	declared := v.end()-start.Time > x.epsilon
-	return answerOf(must || declared && !bounded, may || declared)
+	least, most := x.mayBeSlow(start, v.open())
+	spare := v.end() - start.Time - x.epsilon
+	return answerOf(must || spare > most && !bounded, may || spare > least)
+}
+
+// mayBeSlow says what a proof by epsilon must allow for in start's clock, beside another process's event.
+// The events that arrived with start may or may not count.
+func (x *Execution) mayBeSlow(start, beside *Event) (least, most int64) {
+	if start.Measured.Arrived == 0 || start.Measured.N > 0 {
+		return 0, 0
+	}
+	most = x.soonest(start, func(e *Event) bool { return e.Seq <= start.Seq })
+	live := beside.Measured.N > 0 || x.soonest(beside, func(e *Event) bool { return e.Seq <= beside.Seq }) <= second
+	vouched := slices.ContainsFunc(x.Events, func(e *Event) bool { return e.Stream == start.Stream && e.HasOffset })
+	if live && !vouched {
+		least = x.soonest(start, func(e *Event) bool { return e.Seq <= start.Seq || e.Measured.Arrived == start.Measured.Arrived })
+	}
+	return least, most
+}
+
+// soonest returns the least time from a reading to its arrival, among some events of one incarnation.
+func (x *Execution) soonest(of *Event, counts func(*Event) bool) int64 {
+	soonest := int64(math.MaxInt64)
+	for _, e := range x.Events {
+		if e.Stream == of.Stream && e.Measured.Arrived != 0 && counts(e) {
+			soonest = min(soonest, max(e.Measured.Arrived-e.Time, 0))
+		}
+	}
+	return soonest
 }
 
 // unknown lists the stretches of true time in which a process's state is not known.

@@ -171,7 +171,7 @@ func (a *dayAudit) checkViolations() {
 		}
 		x, exposed := a.exposedIn(min(c.trueFrom, c.trueTo), max(c.trueFrom, c.trueTo)+2*Epsilon)
 		switch {
-		case v.Proven && !c.happened() && (exposed || !misleads(intervals)):
+		case v.Proven && !c.happened() && (exposed || !a.misleads(intervals)):
 			a.failf("proven but did not happen", "%s", Describe(v))
 		case exposed:
 			a.failf("violated under skew", "%s, though %s showed skew from %s to %s", Describe(v), x.by, show(x.Lo), show(x.Hi))
@@ -185,13 +185,14 @@ func (d *Day) amended() bool {
 
 // misleads reports whether a false claim, that bounds do not contradict, says that each interval
 // lasted until the starts which it truly missed. The claims are offsets and the declared epsilon.
-func misleads(intervals []interval) bool {
+func (x *Execution) misleads(intervals []interval) bool {
 	for _, v := range intervals {
 		for _, other := range intervals {
 			start := other.open()
 			if v.close().True < start.True && !slices.ContainsFunc(v, func(e *Event) bool {
 				_, measured := apart(e, start)
-				return !measured && (e.Time-start.Time > Epsilon || e.believedLie() || start.believedLie())
+				slow, _ := x.mayBeSlow(start, v.open())
+				return !measured && (e.Time-start.Time-slow > Epsilon || e.believedLie() || start.believedLie())
 			}) {
 				return false
 			}

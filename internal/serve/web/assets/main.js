@@ -18,6 +18,8 @@ import { get, reason } from "./request.js";
  * @property {string} network
  * @property {string} edges
  * @property {number[]} awaited
+ * @property {{process: string, lo: number}[]} slowest
+ * @property {number} slow_count
  * @property {import("./charts.js").Chart} chart
  * @property {import("./lists.js").List<import("./lists.js").Row>} now
  * @property {import("./lists.js").List<import("./lists.js").Row>} last
@@ -133,6 +135,15 @@ function show(view) {
   const since = view.counted_since && view.counted_since > view.chart.start ? ` · partial before ${view.counted_since.slice(11, 19)}` : "";
   element("chart-note").textContent = drawVerdicts(byId("chart", SVGSVGElement), view.chart) + since;
   element("skew-note").textContent = drawClocks(byId("skew", SVGSVGElement), view.clocks, view.skewed, view.epsilon_ns);
+  showSlowClocks(view);
+}
+
+/** @param {View} view */
+function showSlowClocks({ slowest, slow_count: total }) {
+  const named = slowest.map(({ process, lo }) => `${visible(process)} by ${duration(-lo)}`);
+  if (total > named.length) named.push(`${count(total - named.length)} more`);
+  element("slow-clocks").textContent = `May be slow, as all their events arrive that late: ${named.join(", ")}.`;
+  element("slow-clocks").hidden = total === 0;
 }
 
 async function loadNetwork() {

@@ -1,0 +1,157 @@
+package detect_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// plainSender is a process that holds channel 1 between two true times, in milliseconds.
+type plainSender struct {
+	name     string
+	from, to int64
+	// Its clock is slow by so much, and its events take 1 ms and delay more to arrive.
+	slow, delay int64
+	clock       func(*event.Event)
+}
+
+// sendPlainly has each sender report every 50 ms for 3 s, and returns the violations' certainties.
+func (r *rig) sendPlainly(senders ...plainSender) (proven []bool) {
+	for at := int64(0); at <= 3000; at += 50 {
+		var events []*event.Event
+		for i, s := range senders {
+			ev := r.draft(s.name, at-s.slow)
+			switch at {
+			case s.from:
+				ch(1)(ev)
+			case 0, s.to:
+				ch(int64(2 + i))(ev)
+			}
+			if s.clock != nil {
+				s.clock(ev)
+			}
+			arrived(at + 1 + s.delay)(ev)
+			events = append(events, ev)
+		}
+		r.saveAll(events)
+	}
+	r.finish()
+	for _, v := range r.verdicts {
+		if v.Status == verdict.Violated {
+			proven = append(proven, v.Proven)
+		}
+	}
+	return proven
+}
+
+func TestASlowClockProvesNothing(t *testing.T) {
+	t.Parallel()
+	var others []plainSender
+	for i := range 70 {
+		others = append(others, plainSender{name: fmt.Sprint("other-", i), from: -1, to: -1})
+	}
+	holding := slices.Clone(others)
+	for i := range holding {
+		holding[i].from = 0
+	}
+	groups := map[string]struct {
+		over   string
+		others []plainSender
+	}{
+		"a pair":        {"pairs, when: a.ch == b.ch", nil},
+		"a large group": {"pairs, when: a.ch == b.ch", others[:20]},
+		"all":           {"all, when: p.ch == 1", holding[:1]},
+		"a crowd":       {"all, when: p.ch == 1", holding},
+	}
+	const hour = 3_600_000
+	vouches := func(ev *event.Event) { ev.HasOffset, ev.Offset = true, event.Range{Lo: -ms, Hi: ms} }
+	for name, c := range map[string]struct {
+		a, b   plainSender
+		proven bool
+	}{
+		"it never coexisted":             {plainSender{from: 1000, to: 1100}, plainSender{from: 1200, to: 1300, slow: 200}, false},
+		"against a measured clock":       {plainSender{from: 1000, to: 1100, clock: measured(-100, 100)}, plainSender{from: 1200, to: 1300, slow: 200}, false},
+		"two seconds slow":               {plainSender{from: 500, to: 600}, plainSender{from: 2500, to: 2600, slow: 2000}, false},
+		"both paths are as slow":         {plainSender{from: 1000, to: 1100, delay: 200}, plainSender{from: 1200, to: 1300, slow: 200}, false},
+		"it ends just before that start": {plainSender{from: 900, to: 1200}, plainSender{from: 1200, to: 1400, slow: 200}, false},
+		"it holds in that case too":      {plainSender{from: 900, to: 1250}, plainSender{from: 1200, to: 1400, slow: 200}, true},
+		"an offset vouches for it":       {plainSender{from: 1000, to: 1100}, plainSender{from: 1000, to: 1100, delay: 200, clock: vouches}, true},
+		"histories that are sent later":  {plainSender{from: 1000, to: 1100, delay: hour}, plainSender{from: 1000, to: 1100, delay: 2 * hour}, true},
+	} {
+		for kind, group := range groups {
+			t.Run(name+", in "+kind, func(t *testing.T) {
+				t.Parallel()
+				a, b, names := c.a, c.b, "a, b"
+				a.name, b.name = "a", "b"
+				senders := []plainSender{a, b}
+				for _, s := range group.others {
+					s.delay = a.delay
+					senders, names = append(senders, s), names+", "+s.name
+				}
+				r := newRig(t, fmt.Sprintf("epsilon: 5ms\nrules:\n  - {name: clash, over: %s, processes: [%s]}\n", group.over, names))
+				if got := r.sendPlainly(senders...); !slices.Equal(got, []bool{c.proven}) {
+					t.Errorf("the violations are proven: %v, want one with %v", got, c.proven)
+				}
+			})
+		}
+	}
+}
+
+// a is 1.5 s slow and b 2 s, so that neither is live. c is.
+func TestOneLiveMemberShowsThatSlowClocksSendNoHistory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: all, over: all, processes: [a, b, c], when: p.ch == 1}\n")
+	got := r.sendPlainly(plainSender{name: "a", from: 2000, to: 2100, slow: 1500}, plainSender{name: "b", from: 2500, to: 2600, slow: 2000}, plainSender{name: "c", to: -1})
+	if !slices.Equal(got, []bool{false}) {
+		t.Errorf("the violations are proven: %v, want one that is not", got)
+	}
+}
+
+func TestAnEarlierIncarnationDoesNotVouchForASlowClock(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, clash)
+	r.send("a", 0, ch(2), arrived(1))
+	r.send("b", 0, ch(3), arrived(1))
+	r.send("b", 900, restarted, ch(3), arrived(1101))
+	r.send("a", 1000, ch(1), arrived(1001))
+	r.send("a", 1100, ch(2), arrived(1101))
+	r.send("b", 1000, ch(1), arrived(1201))
+	r.send("b", 1100, ch(3), arrived(1301))
+	r.expectViolations("clash possible 1000 a/2 b/2")
+}
+
+func TestTheReportNamesAClockThatMayBeSlow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, clash)
+	for at, delay := range []int64{30, 1, 40} {
+		r.offer(frameOf(r.draft("a", int64(at)*100, arrived(int64(at)*100+delay))))
+		r.offer(frameOf(r.draft("b", int64(at)*100-20_000, arrived(int64(at)*100+delay))))
+		r.offer(frameOf(r.draft("c", int64(at)*100, measured(-100, 100), arrived(int64(at)*100+500))))
+	}
+	if got, want := r.Report(10).SlowClocks, []detect.SlowClock{{Process: "b", By: 20_001 * ms}}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+// c is 200 ms slow. By the readings it leaves before a and b hold, but it truly leaves after they have stopped.
+func TestASlowClockProvesNoLeaving(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: all, over: all, processes: [w-*], size: 2, when: p.ch == 1}\n")
+	for at := int64(0); at <= 8000; at += 50 {
+		state := ch(2)
+		if at == 1000 {
+			state = ch(1)
+		}
+		events := []*event.Event{r.draft("w-a", at, state, arrived(at+1)), r.draft("w-b", at, state, arrived(at+1))}
+		if at <= 1100 {
+			events = append(events, r.draft("w-c", at-200, ch(2), arrived(at+1), func(ev *event.Event) { ev.Last = at == 1100 }))
+		}
+		r.saveAll(events)
+	}
+	r.finish()
+	r.expectViolations("all possible 1000 w-a/21 w-b/21")
+}

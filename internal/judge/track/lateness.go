@@ -1,0 +1,65 @@
+package track
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+)
+
+// lateness is the least time from a reading to its arrival, in one incarnation. A clock that is slow by that
+// much, on a path with no delay, leaves the same events. Another incarnation may run on another machine.
+type lateness struct {
+	least int64
+	timed bool
+}
+
+// liveWithin is the lateness beyond which a sender is taken for a history that is sent later.
+const liveWithin = int64(time.Second)
+
+// note takes in a frame's last reading, and its arrival or 0.
+func (l *lateness) note(reading, arrived int64) {
+	if late := clampOffset(arrived - reading); arrived != 0 && (!l.timed || late < l.least) {
+		l.least, l.timed = late, true
+	}
+}
+
+func (l *lateness) describe(c *Clock) {
+	if !l.timed || c.measured > 0 || c.Carried {
+		return
+	}
+	late := l.least
+	if c.recalls && c.n == 0 {
+		// It is compared with others from where it was last measured, which may be all the cluster's error.
+		late += c.Shift
+	}
+	c.late, c.live = max(late, 0), late <= liveWithin
+}
+
+// visit leaves timed to the caller's flags.
+func (l *lateness) visit(c *serial.Codec) {
+	if l.timed {
+		serial.Ints(c, &l.least)
+	}
+}
+
+// MayBeSlow returns how slow its arrivals allow the clock to be, or 0 if it has bounds that count.
+func (c *Clock) MayBeSlow() int64 {
+	if c.trusted() {
+		return 0
+	}
+	return c.late
+}
+
+// Live reports whether the process sends its events as they happen.
+func (c *Clock) Live() bool { return c.live || c.measured > 0 || c.Carried }
+
+// MayBeSlow is that of the newest clock, if it is over epsilon and a frame was saved since the store was restored.
+func (t *Track) MayBeSlow() int64 {
+	if t.mayBeSlow == 0 {
+		return 0
+	}
+	if epsilon, _ := t.epsilonAt(t.count - 1); t.mayBeSlow <= epsilon {
+		return 0
+	}
+	return t.mayBeSlow
+}

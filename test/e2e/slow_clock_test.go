@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
+)
+
+// Two plain HTTP senders take channel 7 in turn, one 20 s after the other. The second one's clock is slow by just that.
+func TestASlowClockProvesNothingAndIsNamed(t *testing.T) {
+	t.Parallel()
+	const slow, lasts = 20 * time.Second, 100 * time.Millisecond
+	for _, partner := range []string{"db-2", "db-3", "db-4"} {
+		t.Run(partner, func(t *testing.T) {
+			t.Parallel()
+			cluster, rules := startSharded(t, clashRules("[[db-1, "+partner+"]]"))
+			c, seqs := cluster.Client(), map[string]int{}
+			takes := func(process string, at time.Time, channel int) string {
+				seqs[process]++
+				return fmt.Sprintf(`{"process":%q,"seq":%d,"time":%d,"state":{"channel":%d}}`+"\n", process, seqs[process], at.UnixNano(), channel)
+			}
+			then := time.Now().Add(-slow - lasts)
+			send(t, c, takes("db-1", then, 7), takes("db-1", then.Add(lasts), 1), takes("db-1", time.Now(), 1))
+			send(t, c, takes(partner, then, 7), takes(partner, then.Add(lasts), 2), takes(partner, time.Now().Add(-slow), 2))
+			var found []string
+			await.Until(t, "the violation is published", func() bool {
+				found = lines(t, c, client.Query{Status: "violated"})
+				return len(found) > 0
+			})
+			v, cursor := parse(t, found[0])
+			if v.Proven {
+				t.Errorf("%s never happened", found[0])
+			}
+			expectText(t, run(t, command(t, cluster, "explain", cursor), 0), partner+"'s clock, which may be slow by 2")
+			expectText(t, run(t, command(t, cluster, "status"), 0), partner+"  may be slow by 2")
+
+			var export strings.Builder
+			for process := range seqs {
+				export.WriteString(call(t, cluster.Nodes[0], "GET /v1/events?process="+process, "").body)
+			}
+			expectText(t, run(t, command(t, nil, "check", "--rules", rules, "--json", writeFile(t, "export.jsonl", export.String())), 1), `"certainty":"possible"`)
+		})
+	}
+}
+
+func TestThePageNamesAClockThatMayBeSlow(t *testing.T) {
+	t.Parallel()
+	page, cluster := newTab(t), start(t, "[[a, b]]")
+	send(t, cluster.Client(), fmt.Sprintf(`{"process":"b","seq":1,"time":%d,"state":{"channel":1}}`, time.Now().Add(-20*time.Second).UnixNano()))
+	page.do(chromedp.Navigate(cluster.URL()))
+	page.shows("#slow-clocks:not([hidden])", "May be slow", "b by 2")
+}
