@@ -4,5 +4,5 @@ An independent check of clients' records sent an earlier run's events again afte
 the second such request was taken for a live rival, which made the present run uncertain.
 
 A track now remembers the extent of its last 64 expired incarnations, and a resend within one is acknowledged. To acknowledge anything old enough was set aside,
-since a restart on an earlier clock looks the same. `TestAResendOfExpiredEventsIsAcknowledgedUnlessItIsAnotherRuns` shows it. Each remembered incarnation costs 40 bytes.
+since a restart on an earlier clock looks the same. `TestWhatCannotBeComparedIsRefusedAsExpired` shows what became of that. Each remembered incarnation costs 40 bytes.
 A resend of an incarnation before those, or of one that expired under the previous release, still gets `sealed`.

@@ -220,7 +220,12 @@ func (p *Process) acknowledge(s *session, ack *wire.Ack) {
 		return
 	}
 	p.release(ack.Saved, trip{queued: ack.Queued, jammed: s.jammed})
-	if ack.Code != wire.Saved {
+	if ack.Code == wire.Expired && p.sent.frames > 0 && p.hasSentAll(&ack.Outcome) {
+		// Only this frame is passed over, so that those which are kept are still compared.
+		p.release(p.queue[0].lastSeq(), trip{})
+		p.rewind()
+		p.schedule()
+	} else if ack.Code != wire.Saved {
 		if ack.Code != wire.Unavailable {
 			p.unanswered--
 		}

@@ -3,6 +3,7 @@ package sdk
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
@@ -24,7 +25,7 @@ func (p *Process) refused(o *wire.Outcome, now int64) {
 	switch {
 	case inUse && p.saved == 0:
 		p.claim(o, now, err)
-	case inUse || p.forgotten(o):
+	case inUse || o.Code == wire.Expired || p.forgotten(o):
 		p.replace(o, err)
 	case o.Code == wire.TooOld:
 		// The next may be as old, if the clock is slow and unmeasured.
@@ -45,6 +46,11 @@ func (p *Process) forgotten(o *wire.Outcome) bool {
 	return o.Code == wire.Skipped && p.saved > 0 && o.NextSeq != 0 && (o.Incarnation != p.ev.Incarnation || o.NextSeq <= p.saved)
 }
 
+// hasSentAll reports whether all that the cluster has under the process's name may be its own.
+func (p *Process) hasSentAll(o *wire.Outcome) bool {
+	return o.Incarnation == p.ev.Incarnation && slices.ContainsFunc(p.queue, func(f frame) bool { return f.sentAt != 0 && f.lastSeq()+1 == o.NextSeq })
+}
+
 func (p *Process) retry(cause error) {
 	p.refusals++
 	p.backoff = min(max(2*p.backoff, firstBackoff), maxBackoff)
@@ -54,7 +60,7 @@ func (p *Process) retry(cause error) {
 
 // replace deals with an incarnation that has saved events, and can save no more.
 func (p *Process) replace(o *wire.Outcome, cause error) {
-	if o.Incarnation > p.ev.Incarnation || o.Code == wire.Conflict {
+	if o.Incarnation > p.ev.Incarnation || o.Code == wire.Conflict || o.Code == wire.Expired {
 		// Taking the name back would make two live processes seal each other for ever.
 		p.giveWay(cause)
 		return

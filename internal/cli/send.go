@@ -24,12 +24,12 @@ type sendCommand struct {
 }
 
 func (c *sendCommand) Run(ctx context.Context) error {
-	var saved int
+	var saved, expired int
 	var err error
 	done := make(chan struct{})
 	// A read of standard input cannot be interrupted, so Ctrl-C abandons it.
 	go func() {
-		saved, err = c.send(ctx)
+		saved, err = c.send(ctx, &expired)
 		close(done)
 	}()
 	select {
@@ -48,13 +48,19 @@ func (c *sendCommand) Run(ctx context.Context) error {
 	case err != nil:
 		return fmt.Errorf("%s: %w", c.File, c.advise(err))
 	case c.JSON:
-		return printJSON(api.Saved{Events: saved})
+		return printJSON(struct {
+			api.Saved
+			Expired int `json:"expired,omitempty"`
+		}{api.Saved{Events: saved}, expired})
 	}
 	fmt.Printf("Saved %s.\n", counted(saved, "event"))
+	if expired > 0 {
+		fmt.Printf("Passed over %s. What was saved under those numbers has expired, so it could not be compared.\n", counted(expired, "event"))
+	}
 	return nil
 }
 
-func (c *sendCommand) send(ctx context.Context) (int, error) {
+func (c *sendCommand) send(ctx context.Context, expired *int) (int, error) {
 	cluster, err := c.connect()
 	if err != nil {
 		return 0, err
@@ -67,7 +73,7 @@ func (c *sendCommand) send(ctx context.Context) (int, error) {
 		defer file.Close()
 	}
 	_, unseekable := file.Seek(0, io.SeekCurrent)
-	upload := client.Upload{Live: unseekable != nil, Timeout: c.Timeout}
+	upload := client.Upload{Live: unseekable != nil, Timeout: c.Timeout, Expired: expired}
 	if c.Seal {
 		if upload.Live {
 			return 0, errors.New("--seal reads the events twice, so it needs a file")

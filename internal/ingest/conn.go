@@ -25,8 +25,8 @@ type conn struct {
 	net      net.Conn
 	arrived  socktime.Timer
 	distance refclock.Distance
-	// basic is wire.Hello.Basic.
-	basic bool
+	// basic and trusts are as in wire.Hello.
+	basic, trusts bool
 	// phase spreads the connections' regular replies over time.
 	phase int64
 	// away says that an adopted connection is with its own goroutine. It is passed

@@ -23,7 +23,7 @@ func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 	l.unsettled--
 	c.settled++
 	c.server.settled.Add(1)
-	if o.Code == wire.Saved {
+	if o.Code == wire.Saved || o.Code == wire.Expired && c.trusts {
 		l.noteSaved(lastSeq)
 		l.queued = o.Queued
 	} else {

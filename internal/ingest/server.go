@@ -214,6 +214,6 @@ func (s *Server) admit(c *conn) error {
 	if s.connections.Load() > maxConnections {
 		return &wire.RejectionError{Reason: "the node has too many connections; let processes share them"}
 	}
-	c.distance, c.basic = refclock.DistanceTo(c.net, hello.Boot), hello.Basic
+	c.distance, c.basic, c.trusts = refclock.DistanceTo(c.net, hello.Boot), hello.Basic, hello.Trusts
 	return c.net.SetDeadline(time.Time{})
 }

@@ -250,15 +250,24 @@ class Process:
         failure = self._link.post(batch)
         with self._changed:
             more = more or self._trouble is not None
+            warning = None
+            if failure and failure.code == "expired" and self._made_all(failure):
+                # The rest of the batch is saved.
+                warning, failure = failure.message, None
             if failure:
                 warning = self._refused(failure)
             else:
                 events.acknowledge(len(batch))
-                warning = self._trouble = None
+                self._trouble = None
             self._changed.notify_all()
         if warning:
             self._warn(warning)
         return failure, more
+
+    def _made_all(self, failure: Failure) -> bool:
+        """Whether all that the cluster has under the name may be this run's."""
+        ours = failure.incarnation == self._events.incarnation
+        return ours and 0 < failure.next_seq <= self._events.seq + 1
 
     def _refused(self, failure: Failure) -> str | None:
         """Acts on a failure, and returns a warning if it deserves one."""
@@ -266,6 +275,8 @@ class Process:
         self._trouble = failure.message
         if code in _IN_USE and failure.next_seq:
             return self._replace(failure) if events.saved else self._claim(failure)
+        if code == "expired" and failure.next_seq:
+            return self._give_way(failure)
         self._unanswered = events.incarnation
         if code == "skipped_seq" and failure.next_seq and events.saved:
             ours = failure.incarnation == events.incarnation

@@ -108,6 +108,16 @@ class ProcessTest(unittest.TestCase):
             opening = next(e for e in self.node.saved if e["incarnation"] == first + 1)
             self.assertEqual((opening["seq"], opening["state"]), (1, {"n": 1}))
 
+    def test_it_goes_on_past_expired_events_unless_another_sent_more(self) -> None:
+        p, first = self.started()
+        self.node.refuse = lambda e: refusal(410, "expired", first, e["seq"] + 1)
+        p.set(n=2)
+        p.flush()
+        self.end(first, refusal(410, "expired", first, 1 << 20))
+        with self.assertRaises(skewmon.SupersededError):
+            p.set(n=3)
+            p.flush()
+
     def test_a_sealed_process_resends_its_buffer(self) -> None:
         for unanswered in (0, 1):
             self.setUp()

@@ -31,6 +31,8 @@ type Upload struct {
 	Seal map[int]bool
 	// Timeout is how long one request is resent before the upload fails.
 	Timeout time.Duration
+	// Expired, if set, counts the events that were passed over because those saved under their numbers have expired.
+	Expired *int
 }
 
 // FinalLines finds the lines of each process's final event in a trace. Any line may be repeated.
@@ -76,6 +78,10 @@ func (c *Client) Upload(ctx context.Context, trace io.Reader, options Upload) (i
 			var sent []byte
 			var n int
 			sent, n, failure = up.sendSome(ctx, rest, numbers)
+			if refusal, ok := errors.AsType[*api.Error](failure); ok && refusal.Expired > 0 {
+				n, failure = bytes.Count(sent, newline)-refusal.Expired, nil
+				*cmp.Or(options.Expired, new(int)) += refusal.Expired
+			}
 			saved, rest, numbers = saved+n, rest[len(sent):], numbers[bytes.Count(sent, newline):]
 		}
 		batch = batch[:0]
@@ -140,7 +146,7 @@ func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (s
 		answer, err := u.client.post(ctx, node, sent)
 		if refusal, answered := errors.AsType[*api.Error](err); err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
 			u.limit, u.quickest = min(u.limit, max(len(sent)/8, leastRequest)), 0
-		} else if err == nil {
+		} else if err == nil || refusal.Expired > 0 {
 			u.adapt(len(sent), time.Since(began))
 		}
 		return answer, err

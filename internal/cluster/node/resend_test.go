@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -64,45 +65,61 @@ func (m *member) readEvents(query string) (bytes int64, _ error) {
 	return io.Copy(io.Discard, body)
 }
 
-func TestAResendOfExpiredEventsIsAcknowledgedUnlessItIsAnotherRuns(t *testing.T) {
+func TestWhatCannotBeComparedIsRefusedAsExpired(t *testing.T) {
 	t.Parallel()
 	m := withExpiredRuns(t)
 	m.stop()
 	startAll([]*member{m})
-	for _, same := range []string{runEvent(2, 1, 1, 1) + runEvent(2, 2, 2, 2), runEvent(2, 2, 2, 2), runEvent(3, 1, 11, 1) + runEvent(3, 2, 12, 2)} {
-		m.send(same)
-	}
-	for other, want := range map[string]api.Code{
-		runEvent(1, 1, 1, 1):                        api.CodeSealed,
-		runEvent(2, 2, 2, 2) + runEvent(2, 3, 3, 3): api.CodeSealed,
-		runEvent(2, 1, 1, 9):                        api.CodeConflict,
-		runEvent(3, 1, 10, 1):                       api.CodeConflict,
-		runEvent(3, 2, 1e6, 2):                      api.CodeConflict,
+	for lines, want := range map[string]api.Code{
+		runEvent(2, 1, 1, 1) + runEvent(2, 2, 2, 2):   api.CodeExpired,
+		runEvent(3, 1, 11, 1) + runEvent(3, 2, 12, 2): api.CodeExpired,
+		runEvent(3, 2, 12, 9):                         api.CodeExpired,
+		runEvent(3, 2, 1e6, 2):                        api.CodeExpired,
+		runEvent(1, 1, 1, 1):                          api.CodeSealed,
+		runEvent(2, 2, 2, 2) + runEvent(2, 3, 3, 3):   api.CodeSealed,
+		runEvent(2, 1, 1, 9):                          api.CodeConflict,
+		runEvent(3, 1, 10, 1):                         api.CodeConflict,
 	} {
-		if err := m.settle(m.sending(other)); err == nil || refusal(t, err).Code != want {
-			t.Errorf("%s gave %v, want %s", other, err, want)
+		e := refusal(t, m.settle(m.sending(lines)))
+		if e.Code != want || e.Processes[0].NextSeq <= 1000 || want == api.CodeExpired && e.Expired != strings.Count(lines, "\n") {
+			t.Errorf("%s gave %+v, want %s", lines, e, want)
 		}
 	}
 }
 
-func TestOtherContentInTheMidstOfExpiredEventsIsRefused(t *testing.T) {
+func TestAFileIsSentOnFromItsExpiredStart(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "expired-resend-unread")
 	m := withExpiredRuns(t)
-	err := m.settle(m.sending(runEvent(3, 2, 12, 9)))
-	if err == nil {
-		bug.Shows("another state under an expired seq was acknowledged")
+	next := int(refusal(t, m.settle(m.sending(runEvent(3, 2, 12, 2)))).Processes[0].NextSeq)
+	var file strings.Builder
+	for seq := 1; seq < next-1; seq++ {
+		file.WriteString(runEvent(3, seq, 10+seq, seq))
 	}
-	if refusal(t, err).Code != api.CodeConflict {
-		t.Error(err)
+	upload := func(end string) (saved, expired int, err error) {
+		saved, err = m.Upload(t.Context(), strings.NewReader(file.String()+end), client.Upload{Timeout: time.Minute, Expired: &expired})
+		return saved, expired, err
+	}
+	if _, _, err := upload(runEvent(3, next-1, 9+next, 0)); refusal(t, err).Code != api.CodeConflict {
+		t.Errorf("other content after the expired events gave %v", err)
+	}
+	saved, expired, err := upload(runEvent(3, next-1, 9+next, next-1) + runEvent(3, next, 10+next, 0))
+	if err != nil || expired < 5 || saved+expired != next {
+		t.Errorf("of %d events, %d are saved and %d expired: %v", next, saved, expired, err)
+	}
+	if bytes, err := m.readEvents(fmt.Sprint("process=x&incarnation=3&seq=", next)); bytes == 0 || err != nil {
+		t.Errorf("the new event is not saved: %v", err)
 	}
 }
 
-func TestExpiredEventsMayBeResentAfterTheirClockWasSetBack(t *testing.T) {
+func TestAnEventOfThePresentUnderAnExpiredSeqShowsASecondHolder(t *testing.T) {
 	t.Parallel()
-	ahead := runEvent(2, 1, 1e6, 1) + runEvent(2, 2, 1e6+1, 2)
-	m := withExpired(t, ahead)
-	m.stop()
-	startAll([]*member{m})
-	m.send(ahead)
+	m := withExpiredRuns(t)
+	m.mustRefuse(runEvent(3, 2, 12, 2))
+	if strings.Contains(m.log.String(), "two live processes") {
+		t.Fatal("a resend was taken for a sign of life")
+	}
+	await.Until(t, "the other holder to be noticed", func() bool {
+		m.mustRefuse((&plainSender{"x", 3, 1, 0}).next())
+		return strings.Contains(m.log.String(), "two live processes")
+	})
 }

@@ -11,6 +11,6 @@ const Magic = "\xf7SDK"
 
 // Version numbers the protocol. A node also serves clients from oldestVersion on, and refuses any other.
 const (
-	Version       = 7
+	Version       = 8
 	oldestVersion = 6
 )

@@ -55,6 +55,8 @@ type Hello struct {
 	Boot uint64
 	// Basic says that the client's version cannot read Outcome.Holder or Reply.Nodes. Append ignores it.
 	Basic bool
+	// Trusts says that its version does not know Expired, and goes on only if such a frame is called Saved. Append ignores it.
+	Trusts bool
 }
 
 // Append appends all that opens a connection.
@@ -137,5 +139,5 @@ func (r *Reader) Hello() (Hello, error) {
 	if version < oldestVersion || version > Version {
 		return Hello{}, &RejectionError{fmt.Sprintf("the SDK speaks protocol version %d and this node speaks %d", version, Version)}
 	}
-	return Hello{Boot: body.Uint(), Token: body.Text(), Basic: version < Version}, body.Err()
+	return Hello{Boot: body.Uint(), Token: body.Text(), Basic: version == oldestVersion, Trusts: version < Version}, body.Err()
 }

@@ -28,9 +28,11 @@ const (
 	Delayed
 	// TooOld means that a name's first frame is from a time whose names are forgotten.
 	TooOld
+	// Expired means that what is saved under the frame's seq has expired, and cannot be compared with it.
+	Expired
 )
 
-var codeNames = [...]string{"saved", "overloaded", "unavailable", "skipped", "sealed", "conflict", "malformed", "moved", "delayed", "too old"}
+var codeNames = [...]string{"saved", "overloaded", "unavailable", "skipped", "sealed", "conflict", "malformed", "moved", "delayed", "too old", "expired"}
 
 func (c Code) String() string {
 	if int(c) < len(codeNames) {
@@ -59,7 +61,7 @@ type Outcome struct {
 	// Queued says that a saved frame had to wait for other senders' older ones, or for room in the log.
 	Queued bool
 	// Incarnation is the process's newest, and NextSeq the event that it expects
-	// next. Skipped, Sealed and Conflict give them.
+	// next. Skipped, Sealed, Conflict and Expired give them.
 	Incarnation, NextSeq uint64
 	// Holder describes that incarnation, if the first frame of another is Sealed or in Conflict.
 	Holder Holder

@@ -57,7 +57,7 @@ func readReply(b []byte) (m Reply, err error) {
 // A change to these bytes needs a new Version.
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
-		"f753444b600500000107050174" + strings.Repeat("00", 1371):                                                                    Hello{Token: "t", Boot: 5}.Append(nil),
+		"f753444b600500000108050174" + strings.Repeat("00", 1371):                                                                    Hello{Token: "t", Boot: 5}.Append(nil),
 		"3700000002010b000000000000000c000000000000000d000000010b01700203040104626f6479280aa001020c0107000000000000001414140104":     writeBatch(sampleItems),
 		"390000000303000000000000e03f09000000000000000a021214181602010600020007016d030401036e3a310700000000000000080000000000000005": sampleReply.Append(nil),
 	} {
@@ -105,7 +105,7 @@ func TestHello(t *testing.T) {
 		t.Errorf("the oldest version gave %+v, %v", got, err)
 	}
 	b[len(Magic)+lengthBytes+1] = Version + 1
-	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 8") {
+	if _, err := hello(b); err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Errorf("another version gave %v", err)
 	}
 	for _, b := range [][]byte{[]byte("GET / HTTP/1.1"), Hello{Token: strings.Repeat("x", maxHelloBytes)}.Append(nil)} {

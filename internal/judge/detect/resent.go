@@ -10,16 +10,10 @@ func (d *Detector) WasSaved(stream event.Stream, seq uint64) (uint64, bool) {
 	return 0, false
 }
 
-// Disowns reports whether an event cannot be the expired one of its number. It changes no later verdict.
-func (d *Detector) Disowns(ev *event.Event) (other bool, err error) {
+// Opens reports whether an event is the first that its incarnation saved, if that is known.
+func (d *Detector) Opens(ev *event.Event) (same, known bool) {
 	if t := d.store.Lookup(ev.Process); t != nil {
-		err = d.store.Guard(func() { other = t.Disowns(ev) })
+		return t.Opens(ev)
 	}
-	return other, err
-}
-
-// Opens reports whether an event is known to be the first that its incarnation saved.
-func (d *Detector) Opens(ev *event.Event) bool {
-	t := d.store.Lookup(ev.Process)
-	return t != nil && t.Opens(ev)
+	return false, false
 }

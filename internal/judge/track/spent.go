@@ -44,20 +44,12 @@ func (t *Track) WasSaved(incarnation, seq uint64) (pos uint64, ok bool) {
 	return pos, r != nil
 }
 
-// Disowns reports whether an event cannot be the expired one of its number: it is not the
-// first event that was saved, or it is later than any that has expired can be.
-func (t *Track) Disowns(ev *event.Event) bool {
-	if r, _ := t.recall(ev.Incarnation, ev.Seq); r != nil && ev.Seq == 1 && r.opening != 0 {
-		return r.opening != fingerprint(ev)
-	}
-	oldest := t.At(t.floor)
-	return oldest.OK() && ev.Time > max(oldest.Point().Time, oldest.Label(), t.peak)
-}
-
-// Opens reports whether an event is known to be the first that its incarnation saved, though that may have expired.
-func (t *Track) Opens(ev *event.Event) bool {
+// Opens reports whether an event is the first that its incarnation saved, though that may have expired.
+// That is known only for one that has its number.
+func (t *Track) Opens(ev *event.Event) (same, known bool) {
 	r, _ := t.recall(ev.Incarnation, ev.Seq)
-	return r != nil && ev.Seq == 1 && r.opening == fingerprint(ev)
+	known = r != nil && ev.Seq == 1 && r.opening != 0
+	return known && r.opening == fingerprint(ev), known
 }
 
 // notePeak is given the events that follow last.

@@ -97,6 +97,9 @@ type Error struct {
 	// Processes gives the position of each process that the request named.
 	// The server fills it in.
 	Processes []Position `json:"processes,omitempty"`
+	// Expired counts the request's events that are refused because those saved under their numbers
+	// have expired. All its other events are then saved.
+	Expired int `json:"expired,omitempty"`
 	// At names the event at fault, from which the server works out Line.
 	At EventID `json:"-"`
 	// HeldFor is how long, at least, the newest incarnation of that event's process has been

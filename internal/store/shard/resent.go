@@ -11,14 +11,8 @@ func (m *Machine) WasSaved(s event.Stream, seq uint64) (pos uint64, ok bool) {
 	return pos, ok
 }
 
-// Disowns reports whether an event cannot be the expired one of its number.
-func (m *Machine) Disowns(ev *event.Event) (other bool, err error) {
-	m.inspect(func(d *detect.Detector) { other, err = d.Disowns(ev) })
-	return other, err
-}
-
-// Opens reports whether an event is known to be the first that its incarnation saved.
-func (m *Machine) Opens(ev *event.Event) (same bool) {
-	m.inspect(func(d *detect.Detector) { same = d.Opens(ev) })
-	return same
+// Opens reports whether an event is the first that its incarnation saved, if that is known.
+func (m *Machine) Opens(ev *event.Event) (same, known bool) {
+	m.inspect(func(d *detect.Detector) { same, known = d.Opens(ev) })
+	return same, known
 }

@@ -57,7 +57,7 @@ func (g *Group) rival(run []event.Frame, err error) (r Rival) {
 	}
 	r.Stream = run[0].Stream
 	e, ok := errors.AsType[*api.Error](err)
-	if !ok || e.Code != api.CodeSealed && e.Code != api.CodeConflict {
+	if !ok || e.Code != api.CodeSealed && e.Code != api.CodeConflict && e.Code != api.CodeExpired {
 		return r
 	}
 	info, _ := g.Machine.Process(r.Process)
@@ -72,6 +72,12 @@ func (g *Group) rival(run []event.Frame, err error) (r Rival) {
 	var at int64
 	for newest := (unroll{frames: run[len(run)-1:]}); newest.next(); {
 		at = newest.Head.Time
+	}
+	if e.Code == api.CodeExpired {
+		// Only the run's start is refused, and the holder's own resend of that is older than all that is kept.
+		first := unroll{frames: run}
+		first.next()
+		at, after = first.Head.Time, after+clockSlack
 	}
 	m := &run[len(run)-1].Measured
 	r.Lives = h.Since != 0 && !h.Ended && at > max(after, m.Arrived-presentFor) && at <= m.Arrived+clockSlack

@@ -67,21 +67,26 @@ func conflict(process string, seq uint64) string {
 	return fmt.Sprintf("process %q has already saved other content under seq %d", process, seq)
 }
 
+func expired(process string, seq uint64) string {
+	return fmt.Sprintf("what process %q saved under seq %d has expired, so this cannot be compared with it; go on from next_seq", process, seq)
+}
+
 func conflictError(s event.Stream, seq uint64) *api.Error {
 	return &api.Error{Code: api.CodeConflict, Message: conflict(s.Process, seq), At: api.EventID{Stream: s, Seq: seq}}
 }
 
 // compareFrame acknowledges a frame that is saved byte for byte, as the SDK's
-// resends are. One that has expired cannot be compared, and is taken on trust unless it is the
-// first, which may be another run's.
+// resends are. One that has expired cannot be compared, but for the first: a hash of its first event is kept, and frames are saved whole.
 func (g *Group) compareFrame(f *event.Frame, r *track.Result) wire.Outcome {
 	chunk, err := g.Machine.Chunk(f.Process, r.Pos)
 	same := slices.ContainsFunc(chunk.Frames, func(saved event.Frame) bool {
 		return saved.Stream == f.Stream && saved.Seq == f.Seq && saved.Count == f.Count && bytes.Equal(saved.Body, f.Body)
 	})
 	if errors.Is(err, history.ErrExpired) {
-		_, same = g.Machine.Position(f.Stream, lastSeq(f))
-		same = same && (f.Seq > 1 || g.repeatsOpening(f))
+		if _, saved := g.Machine.Position(f.Stream, lastSeq(f)); saved && f.Seq > 1 {
+			return wire.Outcome{Code: wire.Expired, Message: expired(f.Process, f.Seq)}
+		}
+		same = g.repeatsOpening(f)
 	} else if err != nil {
 		return outbox.NoQuorum
 	}
@@ -98,25 +103,30 @@ func (g *Group) repeatsOpening(f *event.Frame) bool {
 	}
 	_, saved := g.Machine.WasSaved(f.Stream, lastSeq(f))
 	first := unroll{frames: []event.Frame{*f}}
-	return saved && first.next() && g.Machine.Opens(new(first.Event()))
+	if !saved || !first.next() {
+		return false
+	}
+	same, _ := g.Machine.Opens(new(first.Event()))
+	return same
 }
 
 // errCompared ends a read of history early.
 var errCompared = errors.New("compared")
 
 // trim compares consecutive frames with history event by event, since a resend
-// over HTTP may be cut differently. It returns new frames of what is not saved.
-func (g *Group) trim(frames []event.Frame) ([]event.Frame, error) {
+// over HTTP may be cut differently. It returns new frames of what is not saved,
+// and counts the events at the start that have expired.
+func (g *Group) trim(frames []event.Frame) (_ []event.Frame, expired int, _ error) {
 	stream, offered := frames[0].Stream, unroll{frames: frames}
 	offered.next()
 	oldest, _ := g.Machine.Extent(stream.Process)
 	pos, saved := g.Machine.WasSaved(stream, offered.Head.Seq)
-	for saved && pos < oldest && offered.ok {
-		if other, err := g.Machine.Disowns(new(offered.Event())); err != nil {
-			return nil, err
-		} else if other {
-			return nil, conflictError(stream, offered.Head.Seq)
+	if saved && pos < oldest && offered.ok {
+		if same, known := g.Machine.Opens(new(offered.Event())); known && !same {
+			return nil, 0, conflictError(stream, 1)
 		}
+	}
+	for ; saved && pos < oldest && offered.ok; expired++ {
 		if offered.next() {
 			pos, saved = g.Machine.WasSaved(stream, offered.Head.Seq)
 		}
@@ -133,10 +143,11 @@ func (g *Group) trim(frames []event.Frame) ([]event.Frame, error) {
 			return nil
 		})
 		if err != nil && !errors.Is(err, errCompared) {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return offered.rest()
+	rest, err := offered.rest()
+	return rest, expired, err
 }
 
 // sameEvent leaves aside what the cluster adds to an event: the measured bounds,

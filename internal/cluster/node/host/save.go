@@ -21,7 +21,7 @@ const (
 )
 
 // Save saves the frames of one HTTP request, as api.Backend does. A refusal
-// stops only the process that it concerns.
+// stops only the process that it concerns, and that of expired events stops nothing.
 //
 // hear is told of each stream that is refused because another sender has its name.
 func (g *Group) Save(ctx context.Context, frames []event.Frame, hear func(Rival)) error {
@@ -48,6 +48,12 @@ func (g *Group) save(ctx context.Context, frames []event.Frame, submit func(*eve
 			if rival := g.rival(s.run, s.err); rival.Lives || superseded {
 				hear(rival)
 			}
+			if s.expired != nil {
+				if rival := g.rival(s.run, s.expired); rival.Lives {
+					hear(rival)
+				}
+				worst, s.expired = Worse(worst, s.expired), nil
+			}
 			worst = Worse(worst, s.err)
 			return s.err != nil || len(s.runs) == 0
 		})
@@ -56,12 +62,25 @@ func (g *Group) save(ctx context.Context, frames []event.Frame, submit func(*eve
 }
 
 // Worse picks the error to answer a request with: the first, unless only the
-// second leaves the fate of some events unknown.
+// second leaves the fate of some events unknown. A refusal of expired events says that
+// all others are saved, so it gives way to any other, and two add up.
 func Worse(first, second error) error {
-	if first == nil || second != nil && definite(first) && !definite(second) {
+	switch a, b := asExpired(first), asExpired(second); {
+	case a != nil && b != nil:
+		both := *a
+		both.Expired += b.Expired
+		return &both
+	case first == nil || second != nil && (a != nil || definite(first) && !definite(second)):
 		return second
 	}
 	return first
+}
+
+func asExpired(err error) *api.Error {
+	if e, ok := errors.AsType[*api.Error](err); ok && e.Expired > 0 {
+		return e
+	}
+	return nil
 }
 
 func definite(err error) bool {
@@ -112,6 +131,8 @@ type sender struct {
 	runs           [][]event.Frame
 	saved, offered int
 	err            error
+	// expired refuses the events that the round could not compare, if any.
+	expired error
 
 	round *round
 	// run is the first of runs as the round began.
@@ -154,8 +175,13 @@ func (s *sender) offer(g *Group, r *round) {
 }
 
 func (s *sender) trim(g *Group) {
-	s.runs[0], s.err = g.trim(s.runs[0])
+	first := api.EventID{Stream: s.runs[0][0].Stream, Seq: s.runs[0][0].Seq}
+	var count int
+	s.runs[0], count, s.err = g.trim(s.runs[0])
 	s.saved, s.offered = 0, 0
+	if count > 0 {
+		s.expired = Worse(s.expired, &api.Error{Code: api.CodeExpired, Message: expired(first.Process, first.Seq), At: first, Expired: count})
+	}
 }
 
 // Done implements ingest.Receipt.
@@ -182,7 +208,7 @@ func (s *sender) digest(g *Group) {
 		f := &run[slices.IndexFunc(run, func(f event.Frame) bool { return lastSeq(&f) == s.refusedAt })]
 		s.err, s.refusedAt = refusalError(s.refusal, f), 0
 		// Another request got there first, perhaps with the same events.
-		if _, kept := g.Machine.WasSaved(f.Stream, f.Seq); kept && s.refusal.Code == wire.Conflict {
+		if _, kept := g.Machine.WasSaved(f.Stream, f.Seq); kept && s.refusal.Code == wire.Conflict || s.refusal.Code == wire.Expired {
 			s.trim(g)
 		}
 	}
