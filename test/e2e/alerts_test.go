@@ -192,6 +192,7 @@ func TestAlertsResolveWhenAProcessLeavesOrIsRemoved(t *testing.T) {
 // loneLeader is a cluster that always leads, and saves nothing.
 type loneLeader struct{ apitest.Backend }
 
+func (*loneLeader) Troubles(context.Context) []alert.Trouble          { return nil }
 func (*loneLeader) PageURL() string                                   { return "" }
 func (*loneLeader) LeadsControl() bool                                { return true }
 func (*loneLeader) Get(string) ([]byte, uint64)                       { return nil, 0 }

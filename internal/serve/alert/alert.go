@@ -1,12 +1,14 @@
 // Package alert groups verdicts into episodes, and delivers those to Alertmanager
 // and to webhooks.
 //
-// Every node runs it, and only the leader of the control group acts. It saves
+// Every node runs it, and only the leader of the control group tells of verdicts. It saves
 // each receiver's cursor and open episodes in the replicated store after they are
 // delivered, so after a failover a message may be repeated but is not lost.
+// Each node tells of its own troubles.
 package alert
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -21,12 +23,13 @@ import (
 
 // Config is a node's alerting flags.
 type Config struct {
-	Alertmanagers []string      `name:"alertmanager" env:"SKEWMON_ALERTMANAGER" placeholder:"URL" help:"Send alerts to this Alertmanager."`
-	Webhooks      []string      `name:"webhook" env:"SKEWMON_WEBHOOK" placeholder:"URL" help:"Post alerts to this URL. Use the variable if the URL holds a secret."`
+	Alertmanagers []string      `name:"alertmanager" env:"SKEWMON_ALERTMANAGER" sep:"none" placeholder:"URL" help:"Send alerts to this Alertmanager."`
+	Webhooks      []string      `name:"webhook" env:"SKEWMON_WEBHOOK" sep:"none" placeholder:"URL" help:"Post alerts to this URL. Use the variable if the URL holds a secret."`
 	Hold          time.Duration `name:"alert-hold" env:"SKEWMON_ALERT_HOLD" default:"45s" help:"Resolve an alert once it has cleared and had no news for this long."`
 	Repeat        time.Duration `name:"alert-repeat" env:"SKEWMON_ALERT_REPEAT" default:"1m" help:"Send open alerts again, with new counts, this often."`
 	UncertainFor  time.Duration `name:"alert-uncertain" env:"SKEWMON_ALERT_UNCERTAIN" default:"1m" help:"Alert on a predicate that is uncertain for this long."`
 	WaitFor       time.Duration `name:"alert-wait" env:"SKEWMON_ALERT_WAIT" default:"1m" help:"Alert on a process that is waited for this long."`
+	TroubleFor    time.Duration `name:"alert-monitor" env:"SKEWMON_ALERT_MONITOR" default:"30s" help:"Alert on a trouble of the monitor itself, such as a lost quorum, that lasts this long. 0 is never."`
 	ProvenOnly    bool          `name:"alert-proven-only" env:"SKEWMON_ALERT_PROVEN_ONLY" help:"Do not alert on violations that are only possible."`
 	PageURL       string        `name:"alert-page-url" env:"SKEWMON_ALERT_PAGE_URL" placeholder:"URL" help:"Where people reach the live page, for links in alerts. The default is the node that sends."`
 }
@@ -44,6 +47,8 @@ type Cluster interface {
 	SubscribeKept(after string, trail []uint32, filter api.Filter) (api.Subscription, error)
 	// Trail adds to a trail what a subscription has read, by which SubscribeKept tells where a restore left off.
 	Trail(s api.Subscription, trail []uint32) []uint32
+	// Troubles lists what is wrong with the monitor itself, as this node sees it.
+	Troubles(ctx context.Context) []Trouble
 	// PageURL is where this node serves the live page.
 	PageURL() string
 	// LeadsControl reports whether this node leads the control group.
@@ -58,7 +63,7 @@ type Cluster interface {
 // does not hold up the others.
 type Alerter struct {
 	config    Config
-	receivers []receiver
+	receivers []*receiver
 	log       *slog.Logger
 	messages  *prometheus.CounterVec
 	// undelivered needs only one scrape to be seen, however seldom those are.
@@ -78,7 +83,7 @@ func New(config Config, registry prometheus.Registerer, log *slog.Logger) (a *Al
 	if a.receivers, err = a.config.receivers(); err != nil {
 		return nil, err
 	}
-	if len(a.receivers) > 0 && (min(config.Hold, config.UncertainFor, config.WaitFor) < 0 || config.Repeat < time.Second) {
+	if len(a.receivers) > 0 && (min(config.Hold, config.UncertainFor, config.WaitFor, config.TroubleFor) < 0 || config.Repeat < time.Second) {
 		return nil, errors.New("no alert duration may be negative, and --alert-repeat must be at least 1s")
 	}
 	if config.PageURL != "" && webHost(config.PageURL) == "" {
@@ -98,6 +103,22 @@ func (a *Alerter) Run(ctx context.Context, cluster Cluster) {
 	for _, r := range a.receivers {
 		c := &courier{Alerter: a, cluster: cluster, to: r, batch: newBatch(), log: a.log.With("receiver", r.name)}
 		couriers.Go(func() { c.run(ctx) })
+		if a.config.TroubleFor > 0 {
+			own := &reporter{Alerter: a, cluster: cluster, to: r, reports: map[string]*report{}}
+			couriers.Go(func() { own.run(ctx) })
+		}
 	}
 	couriers.Wait()
+}
+
+func (a *Alerter) pageURL(cluster Cluster) string { return cmp.Or(a.config.PageURL, cluster.PageURL()) }
+
+// deliver sends one message, and counts the attempt.
+func (a *Alerter) deliver(ctx context.Context, to *receiver, episodes []Episode) error {
+	err, result := to.send(ctx, episodes), delivered
+	if err != nil {
+		result = failed
+	}
+	a.messages.WithLabelValues(to.name, result).Inc()
+	return err
 }

@@ -45,6 +45,7 @@ type node struct {
 }
 
 func (node) PageURL() string                         { return "http://node" }
+func (node) Troubles(context.Context) []Trouble      { return nil }
 func (node) Sync(context.Context) error              { return nil }
 func (node) Status(context.Context, int) api.Status  { return api.Status{} }
 func (n node) Rules() (*rules.Set, api.RulesVersion) { return n.rules, api.RulesVersion{} }

@@ -32,7 +32,7 @@ const (
 type courier struct {
 	*Alerter
 	cluster Cluster
-	to      receiver
+	to      *receiver
 	batch   batch
 	log     *slog.Logger
 	// unsettled is what ended terms may have sent after a successor had taken over.
@@ -120,8 +120,10 @@ func (t *term) resume(ctx context.Context) error {
 	if err := t.takeTurn(ctx); err != nil {
 		return err
 	}
-	var saved []byte
-	saved, t.version = t.cluster.Get(t.to.key())
+	saved, err := t.savedState(ctx)
+	if err != nil {
+		return err
+	}
 	cursor, err := t.tracker.restore(saved, time.Now())
 	if err != nil {
 		return err
@@ -201,7 +203,7 @@ func (t *term) read(now time.Time) (more bool, err error) {
 
 // send reports whether it delivered a message. It fails only if the term is over.
 func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
-	if now.Before(t.nextSend) || t.tracker.violated.growing(now) {
+	if now.Before(t.nextSend) || t.to.resting(now) || t.tracker.violated.growing(now) {
 		return false, nil
 	}
 	all := t.tracker.due(now)
@@ -220,23 +222,20 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 	episodes := make([]Episode, len(due))
 	for i, e := range due {
 		episodes[i] = e.Episode
-		episodes[i].URL = e.link(cmp.Or(t.config.PageURL, t.cluster.PageURL()))
+		episodes[i].URL = e.link(t.pageURL(t.cluster))
 	}
 	// Even one that fails may have arrived.
 	t.unconfirmed = episodes
-	err := t.to.send(ctx, episodes)
+	err := t.deliver(ctx, t.to, episodes)
 	t.nextSend = time.Now().Add(sendEvery)
 	t.batch.adapt(due, err, now)
-	result := failed
 	switch {
 	case err == nil:
-		result = delivered
 		t.tracker.delivered(due, now)
 	case !t.failing && ctx.Err() == nil:
 		t.log.Warn("alerts cannot be delivered, and will be retried", "error", err)
 	}
 	t.setFailing(slices.ContainsFunc(all, func(e *episode) bool { return !e.failed.IsZero() }))
-	t.messages.WithLabelValues(t.to.name, result).Inc()
 	return err == nil, nil
 }
 

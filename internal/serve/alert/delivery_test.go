@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -12,8 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -47,10 +44,14 @@ func newPager(t *testing.T, admit func(Message) (status int)) *pager {
 	return p
 }
 
-func (p *pager) statuses() (list []string) {
+func (p *pager) episodes() []Episode {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, e := range p.heard {
+	return slices.Clone(p.heard)
+}
+
+func (p *pager) statuses() (list []string) {
+	for _, e := range p.episodes() {
 		list = append(list, e.Status)
 	}
 	return list
@@ -58,14 +59,8 @@ func (p *pager) statuses() (list []string) {
 
 func (p *pager) serve(t *testing.T, nodes ...Cluster) {
 	t.Helper()
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
 	for _, n := range nodes {
-		a, err := New(Config{Webhooks: []string{p.url}, Repeat: time.Hour}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
-		if err != nil {
-			t.Fatal(err)
-		}
-		running.Go(func() { a.Run(t.Context(), n) })
+		run(t, Config{Webhooks: []string{p.url}, Repeat: time.Hour}, n)
 	}
 }
 

@@ -17,6 +17,7 @@ const (
 	Violated  Kind = "violated"
 	Uncertain Kind = "uncertain"
 	Waiting   Kind = "waiting"
+	Monitor   Kind = "monitor"
 )
 
 // namesShown bounds the processes that an alert names.
@@ -43,7 +44,9 @@ type Episode struct {
 	// Proven and Possible count violation verdicts.
 	Proven   uint64 `json:"proven"`
 	Possible uint64 `json:"possible"`
-	// Reason is the newest reason for uncertainty.
+	// Node is the one that reports a trouble of the monitor.
+	Node string `json:"node,omitempty"`
+	// Reason is the newest reason for uncertainty, or the name of that trouble.
 	Reason string   `json:"reason,omitempty"`
 	Since  api.Time `json:"since"`
 	// Cursor names the verdict that best shows the trouble, for `skewmon explain`.

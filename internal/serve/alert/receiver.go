@@ -9,18 +9,23 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	postTimeout = 5 * time.Second
-	// lapseRepeats is how many repeats Alertmanager may miss before it resolves
-	// an alert by itself. minLapse outlasts a failover.
+	// Alertmanager resolves an alert by itself when it lapses. That would pass an outage of the monitor off as
+	// good news, so episodeLapse is long. A trouble lapses after lapseRepeats, since a restart forgets it.
+	episodeLapse = 24 * time.Hour
 	lapseRepeats = 4
 	minLapse     = time.Minute
+	// longestRest bounds what Retry-After may ask for.
+	longestRest = 10 * time.Minute
 	// Alertmanager passes on only what still fires at its group's next turn, which by default
 	// comes every five minutes. By default passOnHolds holds are six.
 	passOnHolds = 8
@@ -43,6 +48,8 @@ type receiver struct {
 	body     func(episodes []Episode, now time.Time) any
 	// passOn is how long an episode must fire for the receiver to pass it on.
 	passOn time.Duration
+	// restUntil is when it has asked to be tried again.
+	restUntil atomic.Pointer[time.Time]
 }
 
 // Message is the body of a webhook's request.
@@ -62,7 +69,7 @@ type postableAlert struct {
 	EndsAt       time.Time         `json:"endsAt"`
 }
 
-var alertNames = map[Kind]string{Violated: "SkewmonViolated", Uncertain: "SkewmonUncertain", Waiting: "SkewmonWaiting"}
+var alertNames = map[Kind]string{Violated: "SkewmonViolated", Uncertain: "SkewmonUncertain", Waiting: "SkewmonWaiting", Monitor: "SkewmonMonitor"}
 
 // alertmanagerBody keeps all that changes out of the labels, which identify an
 // alert. Alertmanager compares its times with its own clock, so now must be that clock's.
@@ -75,7 +82,11 @@ func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 			Annotations:  map[string]string{"summary": e.Summary, "since": e.Since.String(), "url": e.URL, "subjects": strconv.Itoa(e.Subjects)},
 			GeneratorURL: e.URL,
 			StartsAt:     now,
-			EndsAt:       now.Add(max(lapseRepeats*c.Repeat, minLapse)),
+			EndsAt:       now.Add(max(lapseRepeats*c.Repeat, episodeLapse)),
+		}
+		if e.Kind == Monitor {
+			a.Labels = map[string]string{"alertname": alertNames[e.Kind], "node": e.Node, "trouble": e.Reason}
+			a.EndsAt = now.Add(max(lapseRepeats*c.Repeat, minLapse))
 		}
 		if !e.aboutOne() {
 			delete(a.Labels, "processes")
@@ -104,13 +115,24 @@ func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 	return alerts
 }
 
-func (c *Config) receivers() ([]receiver, error) {
-	var list []receiver
-	for i, raw := range slices.Concat(c.Alertmanagers, c.Webhooks) {
-		r := receiver{name: "webhook", url: raw, body: webhookBody}
-		if i < len(c.Alertmanagers) {
+var urlSeparator = regexp.MustCompile(`(?i),[\s,]*(https?://|$)`)
+
+// splitURLs parts lists at commas, but not at those within a URL.
+func splitURLs(lists []string) (urls []string) {
+	for _, list := range lists {
+		urls = append(urls, strings.Split(urlSeparator.ReplaceAllString(list, "\x00$1"), "\x00")...)
+	}
+	return slices.DeleteFunc(urls, func(u string) bool { return u == "" })
+}
+
+func (c *Config) receivers() ([]*receiver, error) {
+	var list []*receiver
+	alertmanagers := splitURLs(c.Alertmanagers)
+	for i, raw := range slices.Concat(alertmanagers, splitURLs(c.Webhooks)) {
+		r := &receiver{name: "webhook", url: raw, body: webhookBody}
+		if i < len(alertmanagers) {
 			base := strings.TrimSuffix(raw, "/")
-			r = receiver{name: "alertmanager", url: base + "/api/v2/alerts", clockURL: base + "/-/healthy", body: c.alertmanagerBody, passOn: passOnHolds * c.Hold}
+			r = &receiver{name: "alertmanager", url: base + "/api/v2/alerts", clockURL: base + "/-/healthy", body: c.alertmanagerBody, passOn: passOnHolds * c.Hold}
 		}
 		host := webHost(raw)
 		if host == "" {
@@ -139,11 +161,31 @@ func (r *receiver) send(ctx context.Context, episodes []Episode) error {
 	if err != nil {
 		return err
 	}
-	status, _, err := exchange(ctx, http.MethodPost, r.url, body)
+	status, header, err := exchange(ctx, http.MethodPost, r.url, body)
 	if err == nil && status/100 != 2 {
 		err = refusal(status)
+		r.restUntil.Store(new(time.Now().Add(min(retryAfter(header), longestRest))))
 	}
 	return err
+}
+
+func (r *receiver) resting(now time.Time) bool {
+	until := r.restUntil.Load()
+	return until != nil && now.Before(*until)
+}
+
+// retryAfter reads seconds, or a date on the receiver's own clock.
+func retryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if until, err := http.ParseTime(value); err == nil {
+		now, err := http.ParseTime(header.Get("Date"))
+		if err != nil {
+			now = time.Now()
+		}
+		return until.Sub(now)
+	}
+	seconds, _ := strconv.ParseUint(value, 10, 32) // It is 0 if there is none, and the most if it is more.
+	return time.Duration(seconds) * time.Second
 }
 
 // now reads the receiver's clock from the date that any HTTP answer has. That is
@@ -174,7 +216,7 @@ func exchange(ctx context.Context, method, address string, body []byte) (status 
 
 // webHost returns the host of an http or https URL, and otherwise nothing.
 func webHost(raw string) string {
-	if u, err := url.Parse(raw); err == nil && (u.Scheme == "http" || u.Scheme == "https") {
+	if u, err := url.Parse(raw); err == nil && (u.Scheme == "http" || u.Scheme == "https") && !strings.Contains(u.Host, ",") {
 		return u.Host
 	}
 	return ""

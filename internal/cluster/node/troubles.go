@@ -1,0 +1,23 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/skewmon/skewmon/internal/serve/alert"
+)
+
+// Troubles implements alert.Cluster.
+func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {
+	add := func(name, format string, args ...any) {
+		troubles = append(troubles, alert.Trouble{Name: name, Summary: fmt.Sprintf(format, args...)})
+	}
+	status := n.Status(ctx, 1)
+	if len(status.Stale) > 0 {
+		add("no-quorum", "no up-to-date replica of the shards %v answers, so their violations cannot alert", status.Stale)
+	}
+	if !status.Ready {
+		add("not-ready", "the node is not ready: %s", status.Reason)
+	}
+	return troubles
+}
