@@ -25,9 +25,10 @@ type member struct {
 	rank int
 }
 
-// names lists members as the rule does.
+// names lists members as the rule does, and then those of its patterns by name.
 func names(members []member) (list []string) {
-	for _, m := range slices.SortedStableFunc(slices.Values(members), func(a, b member) int { return a.rank - b.rank }) {
+	inOrder := func(a, b member) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.name, b.name)) }
+	for _, m := range slices.SortedFunc(slices.Values(members), inOrder) {
 		list = append(list, m.name)
 	}
 	return list

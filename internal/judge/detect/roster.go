@@ -165,6 +165,7 @@ func (d *Detector) regroup(w *wide) {
 			}
 		}
 	}
+	slices.SortStableFunc(w.members, inNameOrder)
 	if w.begun {
 		d.retiredAt, w.mute = max(d.retiredAt, w.at), w.at
 	}
@@ -179,6 +180,19 @@ func (d *Detector) regroup(w *wide) {
 	} else {
 		d.schedule(&w.predicate)
 	}
+}
+
+// inNameOrder gives the same members the same name, however they came together. Those that the rule lists stay first.
+func inNameOrder(a, b *member) int {
+	switch {
+	case a.optional && b.optional:
+		return cmp.Compare(a.track.Name, b.track.Name)
+	case a.optional:
+		return 1
+	case b.optional:
+		return -1
+	}
+	return 0
 }
 
 // keepApart makes a stint begin no sooner than its process's earlier ones end. It may seem to, once a leap of its clock is undone.
