@@ -47,7 +47,7 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 	for _, v := range followed {
 		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
 		f.checkClocks(v)
-		f.checkLength(v)
+		f.checkLength(v, c.faults)
 		f.checkEnded(v)
 		if v.Status != "violated" {
 			continue
@@ -252,8 +252,16 @@ func (f *fleet) checkEnded(v *verdict) {
 }
 
 // checkLength requires a span for each second, give or take the wait for the next event.
-// When a tower returns, all its absence is decided at once.
-func (f *fleet) checkLength(v *verdict) {
+// When a tower returns, all its absence is decided at once. So is the backlog of a fault.
+func (f *fleet) checkLength(v *verdict, faults []span) {
+	// Events are sent again for a while after a fault.
+	const recovery = 2 * time.Second
+	heldUp := func(fault span) bool {
+		return v.From.UnixNano() < fault.to+int64(recovery) && fault.from < v.To.UnixNano()
+	}
+	if slices.ContainsFunc(faults, heldUp) {
+		return
+	}
 	excess := v.To.Sub(v.From) - time.Second
 	paused := func(name string) bool {
 		t := f.byName[name]

@@ -41,7 +41,7 @@ func TestOnlyContestedTimeIsDoubted(t *testing.T) {
 func TestAGroupGoesOnWithoutAMemberThatLeft(t *testing.T) {
 	a := ticks("a", 3, map[int]string{0: `,"state":{"held":false}`, 2: `,"left":4000000000`})
 	b := ticks("b", 10, map[int]string{0: `,"state":{"held":false}`, 6: `,"state":{"held":true}`, 7: `,"state":{"held":false}`})
-	inBlocksOfEachSize(t, "over: all, processes: ['?'], size: 1, when: p.held", "[a b] gap from 2s to 4s; [a b] gap from 4s to 4s; [b] violated at 6s", a, b)
+	inBlocksOfEachSize(t, "over: all, processes: ['?'], size: 1, when: p.held", "[a b] gap from 2s to 4s; [b] violated at 6s", a, b)
 }
 
 // A size is only the least number of members, so reaching it does not show that the file has no more.

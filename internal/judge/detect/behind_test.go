@@ -96,7 +96,7 @@ func TestABurstOnCoarseBoundsIsNotWalkedPairByPair(t *testing.T) {
 	}
 }
 
-func TestABacklogIsPublishedInShortSpans(t *testing.T) {
+func TestALargeGroupsBacklogIsPublishedWholeInAFewSpans(t *testing.T) {
 	f := field{graph: topology.Ring(20), channels: 1 << 14, flush: 50 * ms, everyPair: true, rate: func(int) float64 { return 1 }}
 	batches, _ := f.frames(4400 * ms)
 	r := newRig(t, f.rules())
@@ -105,13 +105,21 @@ func TestABacklogIsPublishedInShortSpans(t *testing.T) {
 		r.offer(frame)
 	}
 	r.pass(1100 * time.Millisecond)
+	reached := map[string]int64{}
 	for _, v := range r.verdicts {
-		if v.To-v.From > 1000*ms {
-			t.Fatalf("%v has a span of %d ms", v.Processes, (v.To-v.From)/ms)
+		pair := fmt.Sprint(v.Processes)
+		if to, begun := reached[pair]; begun && v.From != to {
+			t.Fatalf("%s goes on at %d ms, and not at %d", pair, (v.From-t0)/ms, (to-t0)/ms)
+		}
+		reached[pair] = v.To
+	}
+	for pair, to := range reached {
+		if to < t0+4000*ms {
+			t.Errorf("%s has come to %d ms", pair, (to-t0)/ms)
 		}
 	}
-	if pairs := 20 * 19 / 2; len(r.verdicts) < 4*pairs {
-		t.Fatalf("only %d verdicts", len(r.verdicts))
+	if pairs := 20 * 19 / 2; len(reached) != pairs || len(r.verdicts) > 6*pairs {
+		t.Fatalf("%d verdicts on %d pairs", len(r.verdicts), len(reached))
 	}
 }
 

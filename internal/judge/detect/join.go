@@ -220,7 +220,7 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
 	}
 	var last [2]int64
 	for s, t := range p.track {
-		before := t.At(t.LastBy(p.at - 1))
+		before := t.At(t.LastByFar(p.at - 1))
 		p.next[s], p.floor[s], last[s] = before.Pos()+1, guests[s].first, before.Label()
 	}
 	if p.last = 1; last[0] > last[1] {

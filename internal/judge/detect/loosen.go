@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
-	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // A guest of a large group has so many pairs that to raise them at once would delay all else, and
@@ -13,6 +13,14 @@ import (
 
 // raiseWork is what raising a pair counts for.
 const raiseWork = 40
+
+// workToRaise adds what it takes to find where a pair was published, if that is long ago.
+func workToRaise(a, b *guest) int {
+	if min(a.To, b.To)+event.KeyTime < max(a.label, b.label) {
+		return raiseWork + farWork
+	}
+	return raiseWork
+}
 
 // doubt says that the guest's pairs must read the events around a label themselves.
 func (g *guest) doubt(label int64) {
@@ -36,8 +44,8 @@ func (d *Detector) loosenWaiting() {
 					d.loosen(g)
 				}
 			} else if other := j.guests[j.swept]; other != g && j.owns(g, other) && quiet(g, other) {
+				j.swept, r.credit = j.swept+1, r.credit-workToRaise(g, other)
 				d.raise(g, other, math.MinInt64)
-				j.swept, r.credit = j.swept+1, r.credit-raiseWork
 			} else {
 				j.swept, r.credit = j.swept+1, r.credit-1
 			}
@@ -59,13 +67,6 @@ func (j *join) tidyWaiting() {
 	if j.full() {
 		j.orderForRelief()
 	}
-}
-
-// maySeal reports whether a round that has raised so many pairs may give up on another guest, which loosens it at once.
-func (j *join) maySeal(raised int) bool {
-	const mostEach = 1 << 13
-	n := len(j.guests)
-	return j.graph != nil || !j.full() && (raised < mostEach || n*(n-1)/2 <= rules.MaxRaisedPairs)
 }
 
 // loosen raises all of a guest's pairs.
@@ -96,5 +97,16 @@ func (g *guest) abandon() {
 func (d *Detector) loosenProcess(t *track.Track) {
 	for _, g := range d.watchersOf(t).guests {
 		d.loosen(g)
+	}
+}
+
+// loosenInTurn is for what the process's pairs find out for themselves when they are raised.
+func (d *Detector) loosenInTurn(t *track.Track) {
+	for _, g := range d.watchersOf(t).guests {
+		if !g.loose && g.End == forever && !d.loosensNow(g.rule.join) {
+			g.doubt(g.label)
+		} else {
+			d.loosen(g)
+		}
 	}
 }

@@ -197,7 +197,9 @@ func (p *pair) step(h *hand, c *cursor) bool {
 		h.turn.retires = true
 		return false
 	}
-	p.pass(h, c, s)
+	if !p.leapGap(h, c, s, reason, covering) {
+		p.pass(h, c, s)
+	}
 	return true
 }
 

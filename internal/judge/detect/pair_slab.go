@@ -67,6 +67,9 @@ func (p *pair) skip(h *hand, c *cursor) int {
 	}
 	a, b := &s.sides[0], &s.sides[1]
 	limit := p.from + longestSpan
+	if p.overdue() {
+		limit = p.at + event.KeyTime
+	}
 	if p.fold != nil {
 		limit = min(limit, p.fold.To)
 	}

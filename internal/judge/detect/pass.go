@@ -27,6 +27,8 @@ const (
 	walkSteps = 4
 	// citeWork is what publishing a violation counts for.
 	citeWork = 4
+	// farWork is what finding a distant place in a process's history counts for.
+	farWork = 400
 )
 
 // hand is what one goroutine needs to run predicates.
@@ -50,7 +52,8 @@ type hand struct {
 	turn *turn
 	work int
 	// share is the work after which its turn ends.
-	share int
+	share   int
+	present present
 
 	// verdicts holds those of the whole wave, and intervals what they cite.
 	verdicts   []verdict.Verdict
@@ -205,9 +208,12 @@ func (d *Detector) run(h *hand, t *turn) {
 	before, listed := len(h.verdicts), p.relay
 	h.turn, h.work, h.share, p.dozing = t, 1, p.rule.share(t.woken), false
 	p.stopWaiting()
-	h.walker.Ground = &p.ground
+	h.walker.Ground, h.present = &p.ground, present{}
 	t.more = p.body.run(h) || t.more
 	h.walker.Ground = nil
+	if p.overdue() && !t.more && !t.retires {
+		p.publish(h)
+	}
 	t.relays = t.relays && p.relay != listed
 	t.work, t.verdicts, t.eager = h.work, h.verdicts[before:], p.lazy && !p.dozing
 	d.noteWaits(p)
@@ -280,6 +286,7 @@ func (d *Detector) publish(p *predicate) { d.outOfTurn(p, p.publish) }
 func (d *Detector) outOfTurn(p *predicate, work func(*hand)) {
 	h := &d.hands[0]
 	before := len(h.verdicts)
+	h.present = present{}
 	work(h)
 	// Other replicas would not agree with what follows a failed read.
 	if d.Err() == nil {

@@ -31,9 +31,8 @@ func (d *Detector) holdRounds(all bool) {
 // round publishes a join's quiet pairs as far as its guests have come, and dissolves those that have become quiet.
 func (d *Detector) round(j *join) {
 	held := d.heedDrags(j)
-	before := j.rule.predicates
 	for _, g := range j.guests {
-		d.review(g, j.maySeal(j.rule.predicates-before))
+		d.review(g)
 	}
 	d.compareClocks(j)
 	moved := false
@@ -74,12 +73,12 @@ func (d *Detector) dissolveAll(j *join) {
 }
 
 // review does for a guest what waits for time or room.
-func (d *Detector) review(g *guest, maySeal bool) {
+func (d *Detector) review(g *guest) {
 	j, t := g.rule.join, g.track
 	switch {
 	case g.pending && d.loosensNow(j):
 		d.loosen(g)
-	case maySeal && !g.pending && !g.loose && !g.clocks.open && g.End == forever && g.To < j.until:
+	case !g.pending && !g.loose && !g.clocks.open && g.End == forever && g.To < j.until:
 		if patience := d.maxSilence(t); !d.giveUp(t, patience) && j.until != forever {
 			// The newest rules may give no reason to copy it.
 			d.ask(t, patience)

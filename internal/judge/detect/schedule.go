@@ -184,8 +184,8 @@ func (d *Detector) Tick(elapsed time.Duration) {
 		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
 			d.patrolled = (d.patrolled + 1) % n
 			if p := d.predicates[d.patrolled]; p != nil {
-				if p.stalled && !p.parked {
-					// Let readers see what is decided while the predicate waits.
+				if (p.stalled || p.overdue()) && !p.parked {
+					// Let readers see what is decided while the predicate waits, or catches up.
 					d.publish(p)
 				}
 				if p.stalled = true; p.dozing && (!p.lazy || !slices.Contains(d.rules, p.rule)) {

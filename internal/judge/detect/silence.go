@@ -156,7 +156,7 @@ func (d *Detector) seal(t *track.Track) { d.sealUntil(t, d.waitedUntil(t)) }
 
 // sealUntil gives up on a process, which stays a member of its groups up to a label.
 func (d *Detector) sealUntil(t *track.Track, until int64) {
-	d.loosenProcess(t)
+	d.loosenInTurn(t)
 	delete(d.queries, t)
 	t.GiveUp()
 	d.givenUp[t] = true

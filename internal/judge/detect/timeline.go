@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// longestSpan is the most progress that a span hides before it is published.
+	// longestSpan is the most progress that a span of the present hides before it is published.
 	longestSpan = int64(time.Second)
 	// A fold spans up to longestFold, or longestUnlikelyFold if it has only unlikely violations.
 	longestFold, longestUnlikelyFold = int64(100 * time.Millisecond), int64(time.Second)
@@ -70,43 +70,45 @@ func (t *timeline) pause(h *hand, to int64) {
 }
 
 // cover decides the time up to label to.
-func (t *timeline) cover(h *hand, c *condition, measured bool, to int64) {
-	if t.held != nil {
-		t.putOff(act{kind: covering, condition: *c, measured: measured, label: to}, to)
+func (p *predicate) cover(h *hand, c *condition, measured bool, to int64) {
+	if p.held != nil {
+		p.putOff(act{kind: covering, condition: *c, measured: measured, label: to}, to)
 		return
 	}
-	for k := t.contested; k != nil && c.status == verdict.Clear; k = k.next {
-		t.extend(h, c, measured, min(to, k.from))
-		t.extend(h, &condition{status: verdict.Uncertain, reason: verdict.Gap, message: "two live processes are named " + k.process}, false, min(to, k.to))
+	for k := p.contested; k != nil && c.status == verdict.Clear; k = k.next {
+		p.extend(h, c, measured, min(to, k.from))
+		p.extend(h, &condition{status: verdict.Uncertain, reason: verdict.Gap, message: "two live processes are named " + k.process}, false, min(to, k.to))
 		if to < k.to {
 			break
 		}
-		t.contested = k.next
+		p.contested = k.next
 	}
-	t.extend(h, c, measured, to)
+	p.extend(h, c, measured, to)
 }
 
-func (t *timeline) extend(h *hand, c *condition, measured bool, to int64) {
-	if to <= t.at {
+func (p *predicate) extend(h *hand, c *condition, measured bool, to int64) {
+	if to <= p.at {
 		return
 	}
-	t.advanced, t.stalled, t.unended = true, false, true
-	if t.fold != nil {
+	p.advanced, p.stalled, p.unended = true, false, true
+	if p.fold != nil {
 		if c.status != verdict.Uncertain {
-			t.at = min(to, t.fold.To)
-			if t.from = t.at; to < t.fold.To {
+			p.at = min(to, p.fold.To)
+			if p.from = p.at; to < p.fold.To {
 				return
 			}
 		}
-		t.publish(h)
+		p.publish(h)
 	}
-	if c.status != t.span.status || to-t.from > longestSpan || c.status != verdict.Clear && *c != t.span {
-		t.publish(h)
-		t.span = *c
+	rebased := p.overdue() && c.status == verdict.Clear && measured != p.measured
+	if c.status != p.span.status || c.status != verdict.Clear && *c != p.span || rebased || to-p.from > longestSpan && p.inPresent(h, to) {
+		p.publish(h)
+		p.span = *c
 	}
-	t.measured = measured && (t.measured || t.from == t.at)
-	if t.at = to; t.at-t.from >= longestSpan {
-		t.publish(h)
+	p.measured = measured && (p.measured || p.from == p.at)
+	full := to-p.from >= longestSpan && p.inPresent(h, to)
+	if p.at = to; full {
+		p.publish(h)
 	}
 }
 

@@ -1,0 +1,120 @@
+package detect_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// flock is a group whose members send a frame a second, each of which can be read back by itself.
+type flock struct {
+	*rig
+	size    int64
+	history *countedHistory
+}
+
+func newFlock(t *testing.T, source string, size int64) flock {
+	r := newRig(t, strings.Replace(source, "max_silence: 10s", "max_silence: 1h", 1))
+	f := flock{r, size, &countedHistory{History: &r.history}}
+	r.config.History, r.config.EmitGroup = f.history, func(*verdict.GroupClear) {}
+	r.Detector = detect.New(r.config)
+	f.live(0, 0, 3)
+	return f
+}
+
+// report saves the events of some seconds, each of which sets the member's own channel again.
+func (f flock) report(member, from, to int64) {
+	for second := from; second <= to; second++ {
+		f.offer(frameOf(f.draft(fmt.Sprint("db-", member), 1000*second, ch(member))))
+	}
+}
+
+// live plays some seconds as they happen, for the members from one on.
+func (f flock) live(first, from, to int64) {
+	for second := from; second <= to; second++ {
+		for member := first; member < f.size; member++ {
+			f.report(member, second, second)
+		}
+		f.Tick(time.Second)
+		f.settle()
+	}
+}
+
+func (f flock) count(status verdict.Status) (n int) {
+	for _, v := range f.verdicts {
+		if v.Status == status {
+			n++
+		}
+	}
+	return n
+}
+
+// work settles, and returns how many chunks that read back in all, and the most in one step.
+func (f flock) work(start func()) (reads, most int) {
+	f.history.reads = 0
+	start()
+	for more := true; more; {
+		more, _ = f.Step()
+		reads, most, f.history.reads = reads+f.history.reads, max(most, f.history.reads), 0
+	}
+	return reads, most
+}
+
+func TestADeadMembersPairsCostTheSameAfterAnySilence(t *testing.T) {
+	const size = 400
+	for _, silence := range []int64{30, 300} {
+		f := newFlock(t, anyPairs, size)
+		f.live(1, 4, silence)
+		f.restore()
+		f.live(1, silence+1, silence+1)
+		reads, most := f.work(func() { f.Retire("db-0") })
+		f.live(1, silence+2, silence+4)
+		if gaps := f.count(verdict.Uncertain); gaps > 3*size || reads > 8*size || most > size {
+			t.Errorf("after %d s: %d gaps, and %d chunks read back, of which %d in one step", silence, gaps, reads, most)
+		}
+		if ended := f.ended(); len(ended) != size-1 {
+			t.Errorf("after %d s: %d pairs have ended", silence, len(ended))
+		}
+		f.verdicts = slices.DeleteFunc(f.verdicts, func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Clear || !slices.Equal(v.Processes, []string{"db-0", "db-99"})
+		})
+		f.expect(fmt.Sprintf("clash uncertain gap 3000-%d", 1000*(silence+2)))
+	}
+}
+
+func TestALongGapCostsAPairNoMoreThanAShortOne(t *testing.T) {
+	f := newFlock(t, anyPairs, 2)
+	f.live(1, 4, 600)
+	f.restore()
+	f.verdicts = nil
+	reads, _ := f.work(func() {
+		f.offer(frameOf(f.draft("db-0", 599_002, func(ev *event.Event) { ev.Gap = true }, ch(1))))
+		f.offer(frameOf(f.draft("db-0", 600_000)))
+	})
+	f.expect("clash uncertain gap 3000-599002", "clash proven 599002 db-0/5 db-1/600", "clash possible 599002 db-0/5 db-1/599")
+	if len(f.verdicts) > 4 || reads > 10 {
+		t.Errorf("%d verdicts, and %d chunks read back", len(f.verdicts), reads)
+	}
+}
+
+func TestABacklogIsOneSpanAndThePresentHasOneASecond(t *testing.T) {
+	for _, rule := range []string{"over: pairs, when: a.ch == b.ch", "over: all, when: p.ch == 7", "over: all, when: p.missing == 7"} {
+		f := newFlock(t, "epsilon: 5ms\nrules:\n  - {name: r, processes: [db-0, db-1], "+rule+"}\n", 2)
+		f.live(1, 4, 600)
+		f.verdicts = nil
+		f.report(0, 4, 600)
+		if f.settle(); len(f.verdicts) > 3 || f.verdicts[len(f.verdicts)-1].To < t0+599_000*ms {
+			t.Errorf("%s: %d verdicts on the backlog:\n%s", rule, len(f.verdicts), f.transcript())
+		}
+		f.verdicts = nil
+		if f.live(0, 601, 610); len(f.verdicts) < 10 {
+			t.Errorf("%s: %d verdicts on ten seconds of the present", rule, len(f.verdicts))
+		}
+	}
+}

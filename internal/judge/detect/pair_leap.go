@@ -1,0 +1,60 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// While one side's state is unknown, nothing that the other does can match. So the pair leaps over
+// the other's events, and a gap costs the same however long it lasts.
+
+// A leap lands leapMargin before the gap's end, and is made only if it gains shortestLeap.
+const leapMargin, shortestLeap = longestSpan, 2 * longestSpan
+
+// unknownUntil returns the label up to which a side's state is unknown, if it is so after its last swept event.
+func (p *pair) unknownUntil(h *hand, c *cursor, s int) (label int64, unknown bool) {
+	switch prev, next := c.prev[s], c.next[s]; {
+	case !prev.OK():
+		return 0, false
+	case next.OK():
+		return min(next.Label(), p.until), prev.Has(track.Unknown) || next.Has(track.Break)
+	}
+	return p.until, p.waived(h.watchers, s)
+}
+
+// leapGap moves side s to near the end of the other's gap, and reports whether it did. The
+// reason and covering are those of the next cell, as in step.
+func (p *pair) leapGap(h *hand, c *cursor, s int, reason verdict.Reason, covering bool) bool {
+	if reason == verdict.None {
+		return false
+	}
+	t, e := p.track[s], c.next[s]
+	end, unknown := p.unknownUntil(h, c, 1-s)
+	if !unknown || !p.begun || p.ahead != nil || p.inquiries != nil || p.rule.reaches(c.prev[1-s], e) {
+		return false
+	}
+	end = min(end, t.Reached()) - p.rule.reach() - leapMargin
+	if end < e.Label()+shortestLeap {
+		return false
+	}
+	next := t.LastByFar(end)
+	if next <= e.Pos() {
+		return false
+	}
+	h.work += farWork
+	p.moveTo(c, s, next)
+	p.last, p.current, p.recalled, p.followed = uint8(s), condition{}, false, false
+	to := c.prev[s].Label()
+	if !c.next[1-s].OK() {
+		// This time is published, whatever a later incarnation says of it.
+		p.mute, p.redo = max(p.mute, to), afresh
+	}
+	switch {
+	case !covering || !p.coverAbsence(h, to):
+	case reason == verdict.Skew && p.doubt(c) == verdict.Skew:
+		p.coverCell(h, c, reason, to)
+	default:
+		p.coverInDoubt(h, verdict.Gap, to)
+	}
+	return true
+}
