@@ -12,6 +12,9 @@ type Ending struct {
 	// Known is false if the events that would tell have expired. Open says that
 	// the interval reaches its process's newest event, and may go on.
 	Known, Open bool
+	// Final is the seq of the interval's last event, if no new state closed it and it is not open. Unless
+	// that event ended its incarnation, the state is unknown from there on.
+	Final uint64
 	// Time is the process's own reading, and Label the same as verdicts give times.
 	Time, Label int64
 }
@@ -39,6 +42,9 @@ func (d *Detector) Ending(stream event.Stream, seq uint64) (end Ending, err erro
 			}
 		}
 		end = Ending{Known: true, Open: !after.OK() && !t.Closed(), Time: last.Peak(opening), Label: last.Label()}
+		if !end.Open && !(after.OK() && last.Pos() == after.Pos()) {
+			_, end.Final = last.Name()
+		}
 	})
 	return end, err
 }

@@ -87,14 +87,29 @@ func describeStep(s sighting) string {
 	if !s.at.Has(track.Stepped) || s.previous == nil {
 		return ""
 	}
-	step := cmp.Or(s.Step, min(s.Time-s.previous.Time, 0), s.at.Clock().Shift-s.at.Prev().Clock().Shift)
-	switch {
+	step := cmp.Or(s.Step, min(s.Time-s.previous.Time, 0))
+	now, then := s.at.Clock(), s.at.Prev().Clock()
+	if step == 0 && now.Sure() && then.Sure() {
+		step = now.Shift - then.Shift
+	}
+	switch lead := s.Time - s.Measured.Arrived; {
+	case step == 0 && s.Measured.Arrived != 0 && lead > 0:
+		// Nothing else shows how much of the time since its previous event was the leap.
+		return fmt.Sprintf("%s's clock had leapt: at seq %d it was at least %v ahead of the cluster's time", s.Process, s.Seq, rounded(lead))
+	case step == 0:
+		return ""
+	case s.Step == 0 && skips(s.previous, s.Event):
+		return fmt.Sprintf("%s's clock moved by %v between seq %d and seq %d", s.Process, Offset(step), s.previous.Seq, s.Seq)
 	case step > 0:
 		return fmt.Sprintf("%s's clock stepped forward by %v before seq %d", s.Process, rounded(step), s.Seq)
-	case step < 0:
+	default:
 		return fmt.Sprintf("%s's clock stepped back by %v before seq %d", s.Process, rounded(-step), s.Seq)
 	}
-	return ""
+}
+
+// skips reports whether an excerpt leaves out events between two of its own. A step may then lie at any of those.
+func skips(previous, next *event.Event) bool {
+	return previous.Incarnation == next.Incarnation && previous.Seq+1 < next.Seq
 }
 
 func (t *trace) describeEarly(s sighting) string {

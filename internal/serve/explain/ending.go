@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -18,6 +20,8 @@ type Reach struct {
 	Until *api.Time `json:"until,omitempty"`
 	// Open says that Until is only the process's newest event.
 	Open bool `json:"open,omitempty"`
+	// Unknown says that the state is unknown after Until: it may have held longer.
+	Unknown bool `json:"unknown,omitempty"`
 }
 
 // Course is what has become of a violation.
@@ -26,7 +30,7 @@ type Course struct {
 	Ended *api.Time `json:"ended,omitempty"`
 	// Lasted runs from the verdict's from. It is negative if the intervals missed each other.
 	Lasted api.Duration `json:"lasted"`
-	// AtLeast says that Lasted stops at the newest event of an interval that is still open.
+	// AtLeast says that Lasted stops at the newest event of an interval that is still open, or whose end is unknown.
 	AtLeast bool   `json:"at_least,omitempty"`
 	Text    string `json:"text"`
 }
@@ -34,12 +38,16 @@ type Course struct {
 // follow looks up the end of each cited interval.
 func (e *Explanation) follow(ctx context.Context, source Source, v *verdict.Verdict) error {
 	ended, held, known := int64(math.MaxInt64), int64(math.MaxInt64), true
+	lost := ""
 	for _, cited := range v.Intervals {
 		end, err := source.Ending(ctx, cited.Stream, cited.Seq)
 		if err != nil {
 			return err
 		}
 		reach := Reach{Process: cited.Process, Open: end.Open}
+		if reach.Unknown, err = breaksOff(ctx, source, cited.Stream, end); err != nil {
+			return err
+		}
 		switch {
 		case !cited.Open:
 			reach.Until, reach.Open = new(api.Time(cited.End)), false
@@ -47,21 +55,36 @@ func (e *Explanation) follow(ctx context.Context, source Source, v *verdict.Verd
 			reach.Until = new(api.Time(end.Time))
 		}
 		e.Reaches = append(e.Reaches, reach)
-		known, held = known && end.Known, min(held, end.Label)
-		if !end.Open {
+		if known = known && end.Known; end.Label < held {
+			held, lost = end.Label, ""
+		}
+		if reach.Unknown && end.Label == held {
+			lost = cited.Process
+		}
+		if !end.Open && !reach.Unknown {
 			ended = min(ended, end.Label)
 		}
 	}
 	// A folded verdict's from is not that of the violation which it cites.
 	if known && v.Status == verdict.Violated && !v.Folded {
-		e.Course = newCourse(v.From, held, ended)
+		e.Course = newCourse(v.From, held, ended, lost)
 	}
 	return nil
 }
 
+// breaksOff reports whether an interval stops at a gap, a crash or a seal, none of which shows that its state ended.
+func breaksOff(ctx context.Context, source Source, stream event.Stream, end detect.Ending) (bool, error) {
+	if end.Final == 0 {
+		return false, nil
+	}
+	x, g := excerpt{process: stream.Process}, gathering{source: source, limit: 1}
+	err := g.take(ctx, &x, detect.Place{Stream: stream}, end.Final, nil)
+	return len(x.events) == 0 || !x.events[0].Last, err
+}
+
 // newCourse takes the time up to which every interval is known to have held, and
-// the earliest end, which is MaxInt64 while all are open.
-func newCourse(from, held, ended int64) *Course {
+// the earliest end, which is MaxInt64 while none is known. lost names a process whose state is unknown after held.
+func newCourse(from, held, ended int64, lost string) *Course {
 	c := &Course{Lasted: api.Duration(held - from), AtLeast: held < ended}
 	if ended < math.MaxInt64 {
 		c.Ended = new(api.Time(ended))
@@ -71,6 +94,8 @@ func newCourse(from, held, ended int64) *Course {
 		lasted = lasted.Round(time.Millisecond)
 	}
 	switch {
+	case c.Ended == nil && lost != "":
+		c.Text = fmt.Sprintf("It was last known to hold at %v, after %v. The state of %s is unknown from then on.", api.Time(held), max(lasted, 0), lost)
 	case c.Ended == nil:
 		c.Text = fmt.Sprintf("It has not been seen to end: the states still held at %v, after %v.", api.Time(held), max(lasted, 0))
 	case c.AtLeast:

@@ -57,7 +57,7 @@ func (t *trace) point(lane, i int) Point {
 		p.Note = "restart"
 	case ev.Gap:
 		p.Note = "gap"
-	case at.Has(track.Stepped):
+	case at.Has(track.Stepped) && (ev.Step != 0 || i > 0 && !skips(&events[i-1], ev)):
 		p.Note = "clock step"
 	}
 	return p

@@ -139,31 +139,3 @@ func note(v *verdict.Verdict) string {
 		return jsonl.Basis(v.Measured)
 	}
 }
-
-// serveEvidence gives the cursor of the verdict behind the worst that holds now among
-// some processes, under one rule if that is given. If all is well there, it gives their newest trouble.
-func (m *monitor) serveEvidence(w http.ResponseWriter, r *http.Request) error {
-	query := r.URL.Query()
-	search := api.Search{Filter: api.Filter{Rules: query["rule"]}.WithoutClear(), Among: query["process"], Limit: 1}
-	status := m.currentView(r.Context()).whole
-	for _, p := range slices.Concat(status.Violated, status.LastViolated, status.Uncertain) {
-		absent := func(name string) bool { return !slices.Contains(p.Processes, name) }
-		if search.Filter.Predicate(&verdict.Predicate{Rule: p.Rule}) && !slices.ContainsFunc(search.Among, absent) {
-			violated := p.Grade() != api.GradeUncertain
-			search.Filter = api.Filter{Rules: []string{p.Rule}}.OnlyGrades(func(g api.Grade) bool { return (g != api.GradeUncertain) == violated })
-			break
-		}
-	}
-	found, err := m.search(r.Context(), search)
-	switch {
-	case err != nil:
-		return err
-	case len(found.Verdicts) > 0:
-		api.WriteJSON(w, map[string]string{"cursor": found.Verdicts[0].Cursor})
-		return nil
-	case found.Cut:
-		return api.Errorf(api.CodeNotFound, "These processes have no recent violation or uncertainty. For older ones, use skewmon watch --process.")
-	default:
-		return api.Errorf(api.CodeNotFound, "No violation or uncertainty of these processes is in the history that is kept.")
-	}
-}

@@ -16,9 +16,10 @@ import (
 
 const (
 	// readEvery paces the reading of verdicts, and readFor bounds one turn of it.
-	// What does not fit is skipped: the page must never slow a node down.
-	readEvery = 100 * time.Millisecond
-	readFor   = 30 * time.Millisecond
+	// What turnsBehind turns do not catch up with is skipped: the page must never slow a node down.
+	readEvery   = 100 * time.Millisecond
+	readFor     = 30 * time.Millisecond
+	turnsBehind = 10
 	// idleAfter is how long verdicts are followed after the last request.
 	idleAfter = 30 * time.Second
 	// One view serves every open page for viewShare times as long as it took to
@@ -53,8 +54,10 @@ type monitor struct {
 	skipped time.Time
 	// caughtUp says that the verdicts now being read are new, and not history.
 	caughtUp bool
-	network  *network
-	tally    tally
+	// behind counts the turns in a row that have not reached the end.
+	behind  int
+	network *network
+	tally   tally
 }
 
 // view is all that the page shows at one moment.
@@ -251,19 +254,23 @@ func (m *monitor) read() {
 	for start := time.Now(); time.Since(start) < readFor; {
 		more, err := m.subscription.Read(m.add)
 		if err != nil {
+			m.behind = turnsBehind
 			break
 		}
 		if !more {
-			m.caughtUp = true
+			m.caughtUp, m.behind = true, 0
 			return
 		}
 	}
-	if m.skipped.IsZero() {
+	if m.behind++; m.caughtUp && m.behind < turnsBehind {
+		return
+	}
+	if !m.caughtUp {
 		// What was read is the oldest part of a long history, not the newest.
 		m.tally = tally{}
 	}
 	m.unsubscribe()
-	m.skipped, m.caughtUp = time.Now(), true
+	m.skipped, m.caughtUp, m.behind = time.Now(), true, 0
 	m.subscribe()
 }
 

@@ -13,7 +13,7 @@ import { describeState, drawTimeline } from "./timeline.js";
  * @property {string} why
  * @property {string} [when]
  * @property {string} epsilon
- * @property {{until?: string, open?: boolean}[]} [reaches]
+ * @property {{until?: string, open?: boolean, unknown?: boolean}[]} [reaches]
  * @property {{text: string, ended?: string, at_least?: boolean}} [course]
  * @property {string[] | null} notes
  * @property {number} [covered]
@@ -90,8 +90,9 @@ function render(e) {
   return [...parts, html("p", "actions", ...files, link, html("code", "quiet", `skewmon explain ${verdict.cursor}`))];
 }
 
-/** @param {{until?: string, open?: boolean}} reach */
-const describeReach = ({ until, open }) => (until === undefined ? "expired" : open ? `still held at ${until}` : until);
+/** @param {{until?: string, open?: boolean, unknown?: boolean}} reach */
+const describeReach = ({ until, open, unknown }) =>
+  until === undefined ? "expired" : open ? `still held at ${until}` : unknown ? `unknown after ${until}` : until;
 
 /**
  * Reads a duration as Go writes it, in nanoseconds.
@@ -172,7 +173,7 @@ dialog.addEventListener("close", () => {
 async function showToItsEnd(cursor, shown) {
   const turn = asked;
   evidence.replaceChildren(...render(shown));
-  while (shown.course?.at_least) {
+  while (shown.course?.at_least && shown.reaches?.some((reach) => reach.open)) {
     await new Promise((resolve) => setTimeout(resolve, followMilliseconds));
     await new Promise(requestAnimationFrame);
     if (turn !== asked) return;
