@@ -40,7 +40,8 @@ type Program interface {
 	// Fields names the variables of State that are in use.
 	Fields() []string
 	// Conflict is a CEL condition on two neighbours' fields, as a.NAME and b.NAME.
-	// The system has converged when it holds for no edge, either way round.
+	// The system has converged when it holds for no edge, either way round, and
+	// no tower is enabled. See also Specified and Perpetual.
 	Conflict() string
 	// Arbitrary returns any state that the tower could be thrown into. It is given
 	// only the tower's ID, Neighbours and Rand.
@@ -59,9 +60,28 @@ type Hopper interface {
 	Hop(t *Tower) State
 }
 
+// Specified is a Program whose goal cannot be said of one edge at a time, such as
+// that a set is maximal. The lab judges it on the true states, not by the monitor.
+type Specified interface {
+	Program
+	// Legitimate reports whether the towers' states, by ID, meet the goal. It is asked
+	// only while no edge is in conflict, and must not keep or change them.
+	Legitimate(all []State) bool
+}
+
+// Perpetual is a Program whose towers go on stepping once it has converged, as in
+// a token ring. Any other has not converged while a tower is enabled.
+type Perpetual interface {
+	Program
+	// KeepsMoving only marks the program, and is never called.
+	KeepsMoving()
+}
+
 // Setup describes the experiment for which a program is made.
 type Setup struct {
 	Towers, MaxDegree int
+	// Neighbours holds each tower's, by ID. A program must not change it.
+	Neighbours [][]int
 	// Option returns one of the scenario's options, or the fallback. A scenario
 	// may give only those that the program asks for.
 	Option func(name string, fallback int) int

@@ -4,6 +4,7 @@
 package measure
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/lab/scenario"
@@ -54,6 +55,9 @@ type Result struct {
 	// Unclear is all the time that was not clear, and Unjudged the part of it in
 	// which the monitor could not tell although the towers were up.
 	Unclear, Unjudged Exposure
+	// Unsettled is the time in which no edge was in conflict, and yet the true states were not
+	// legitimate. It counts against convergence and recovery in every view.
+	Unsettled time.Duration
 	// Reported counts the monitor's violations, each in the narrowest view that has it.
 	Reported [True]int
 }
@@ -79,7 +83,7 @@ func Milliseconds(d time.Duration) float64 { return float64(d) / 1e6 }
 // Conflict could not be evaluated.
 func Measure(o *Observer, record Record, errorOf func(tower string) time.Duration) (Result, error) {
 	s := o.s
-	truth, err := trueSpans(s, record.Changes)
+	truth, unsettled, err := trueSpans(s, record.Changes)
 	if err != nil {
 		return Result{}, err
 	}
@@ -89,8 +93,9 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 	}
 	r := Result{
 		Tally: record.Tally, Reported: o.reported,
-		Unclear:  expose(seen, s.Duration, func(span) bool { return true }),
-		Unjudged: expose(seen, s.Duration, func(x span) bool { return x.standing == unjudged && !x.down }),
+		Unsettled: expose(unsettled, s.Duration, func(span) bool { return true }).Any,
+		Unclear:   expose(seen, s.Duration, func(span) bool { return true }),
+		Unjudged:  expose(seen, s.Duration, func(x span) bool { return x.standing == unjudged && !x.down }),
 	}
 	h := newHistory(s, record.FaultEnds)
 	for _, i := range decisive(seen, s.Duration) {
@@ -100,6 +105,10 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 	// The range's ends are moved outwards by as much as the monitor's times may be wrong.
 	for view, spans := range [views][]span{inView(seen, Proven, -h.margin), inView(seen, Likely, 0), inView(seen, All, h.margin), truth} {
 		r.Violated[view] = expose(spans, s.Duration, func(x span) bool { return x.violates(View(view)) })
+		if len(unsettled) > 0 {
+			spans = slices.Concat(spans, unsettled)
+			sortSpans(spans)
+		}
 		h.disorder[view] = disorder(spans, s.Duration)
 	}
 	r.Convergence, r.Recovery = h.settling(0), h.recoveries()

@@ -28,17 +28,20 @@ type judge struct {
 	// current holds the span that each edge is in, under its lower tower.
 	current [][]span
 	spans   []span
+	// troubled counts the edges whose span is not legitimate.
+	troubled int
 }
 
-// trueSpans judges a run from its changes, and returns sorted spans.
-func trueSpans(s *scenario.Scenario, changes []Change) ([]span, error) {
+// trueSpans judges a run from its changes, and returns sorted spans: those of the edges, and the settler's.
+func trueSpans(s *scenario.Scenario, changes []Change) (edges, unsettled []span, err error) {
+	defer scenario.CatchProgram(&err)
 	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.At, b.At) })
-	j := judge{s: s, matcher: s.Rules.Rules[0].NewMatcher(), states: make([]*event.State, len(s.Graph.Names))}
+	j := judge{s: s, matcher: s.Rules.Rules[0].NewMatcher(), states: make([]*event.State, len(s.Graph.Names)), troubled: len(s.Graph.Edges())}
 	for _, neighbours := range s.Graph.Neighbours {
 		j.current = append(j.current, slices.Repeat([]span{{from: never, standing: unjudged, down: true}}, len(neighbours)))
 	}
-	encode := s.Encoder()
-	for _, c := range changes {
+	encode, settler := s.Encoder(), newSettler(s)
+	for i, c := range changes {
 		if c.At >= s.Duration {
 			break
 		}
@@ -48,8 +51,12 @@ func trueSpans(s *scenario.Scenario, changes []Change) ([]span, error) {
 		}
 		for _, n := range s.Graph.Neighbours[c.Tower] {
 			if err := j.update(min(c.Tower, n), max(c.Tower, n), c.At); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
+		}
+		settler.take(c)
+		if i+1 == len(changes) || changes[i+1].At > c.At {
+			settler.judge(c.At, j.troubled > 0)
 		}
 	}
 	for a, neighbours := range s.Graph.Neighbours {
@@ -60,7 +67,7 @@ func trueSpans(s *scenario.Scenario, changes []Change) ([]span, error) {
 		}
 	}
 	sortSpans(j.spans)
-	return j.spans, nil
+	return j.spans, settler.spans, nil
 }
 
 // update judges an edge again, after one of its towers has changed.
@@ -91,6 +98,10 @@ func (j *judge) move(current *span, next span) {
 	if current.standing != legitimate {
 		current.to = next.from
 		j.spans = append(j.spans, *current)
+		j.troubled--
+	}
+	if next.standing != legitimate {
+		j.troubled++
 	}
 	*current = next
 }

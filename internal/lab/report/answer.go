@@ -102,7 +102,7 @@ func (c *comparison) crossovers() (sentences []string) {
 	return sentences
 }
 
-// censored explains an "at least" in the answer.
+// censored explains an "at least" in the answer, and what else held convergence back.
 func (c *comparison) censored() (sentences []string) {
 	var runs, faults [len(world.Modes)]int
 	for mode, results := range c.own.Runs {
@@ -114,6 +114,11 @@ func (c *comparison) censored() (sentences []string) {
 	if runs != [2]int{} {
 		sentences = append(sentences, fmt.Sprintf("Of %d runs in each mode, %d lock-free and %d locking had not converged when they ended, after %v.",
 			c.s.Trials, runs[world.LockFree], runs[world.Locking], c.s.Duration))
+	}
+	unsettled := func(r *measure.Result) bool { return r.Unsettled > 0 }
+	if free, locking := count(c.own.Runs[world.LockFree], unsettled), count(c.own.Runs[world.Locking], unsettled); free+locking > 0 {
+		sentences = append(sentences, fmt.Sprintf("In %d lock-free and %d locking runs there were times with no conflict that were not legitimate: "+
+			"the program said so, or a tower could still move. Those times come from the true states, and not from the monitor.", free, locking))
 	}
 	if faults != [2]int{} {
 		sentences = append(sentences, fmt.Sprintf("Recoveries still unfinished when their runs ended: %d lock-free, %d locking.", faults[world.LockFree], faults[world.Locking]))

@@ -180,7 +180,7 @@ func (p *parser) program(n, options, hopRate *node) {
 			given[key.Value], unused[key.Value] = v, key
 		})
 	}
-	program, conflict, err := newProgram(p.ProgramName, lab.Setup{Towers: len(p.Graph.Names), MaxDegree: max(p.Graph.MaxDegree(), 1), Option: func(name string, fallback int) int {
+	program, conflict, err := newProgram(p.ProgramName, lab.Setup{Towers: len(p.Graph.Names), MaxDegree: max(p.Graph.MaxDegree(), 1), Neighbours: p.Graph.Neighbours, Option: func(name string, fallback int) int {
 		delete(unused, name)
 		if v, ok := given[name]; ok {
 			return v

@@ -95,6 +95,19 @@ func (p *Program) Hop(t *lab.Tower) lab.State {
 	return p.inner.(lab.Hopper).Hop(t)
 }
 
+// Legitimate is true of all states, unless the program says otherwise.
+func (p *Program) Legitimate(all []lab.State) bool {
+	defer p.guard("Legitimate", nil)
+	specified, ok := p.inner.(lab.Specified)
+	return !ok || specified.Legitimate(all)
+}
+
+// KeepsMoving reports whether towers may be enabled in a legitimate state.
+func (p *Program) KeepsMoving() bool {
+	_, ok := p.inner.(lab.Perpetual)
+	return ok
+}
+
 // ConflictError says that the program's Conflict could not be evaluated on two towers.
 func (s *Scenario) ConflictError(a, b, cause string) error {
 	return fmt.Errorf("the Conflict of the program %q, `%s`, failed on %s and %s: %s (its Fields are %q)",

@@ -31,7 +31,7 @@ func TestASlowTurnLosesNoCount(t *testing.T) {
 		}
 		counted := func() (n int) {
 			for _, count := range m.tally.chart(time.Now()).Counts["proven"] {
-				n += int(count)
+				n += count
 			}
 			return n
 		}
