@@ -16,3 +16,6 @@ It broke `WithClock`'s promise that an event happens at the last reading taken f
 `TestProcessesThatStartBeforeAnyNode` had expected a `possible` violation of its slewed clock, for states that never coexisted. It now expects doubt, and no violation.
 
 **Cost.** During chrony's fastest slew, a busy sender that is cut off buffers up to 170 more frames a second, or about 50 kB. A busy process has a timer that fires 20 times a second. A program built with an earlier SDK keeps the fault.
+
+**The paused case is fixed** with no further reading. If the glance that ends a frame comes over 10 ms after its last event, and finds the clock far away, it is not used.
+The glance before that event is at most 10 ms older, and no slew passes 1/8, so it bounds the frame to 1.25 ms either way (`tally.enclose`). `WithClock`'s promise holds.

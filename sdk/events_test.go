@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -291,16 +290,13 @@ func TestASlewDoesNotWidenTheBoundsOfABacklog(t *testing.T) {
 }
 
 func TestASlewAfterItsLastEventDoesNotWidenAFramesBounds(t *testing.T) {
-	t.Run("idle", func(t *testing.T) {
-		if widenedBySlew(t, false) {
-			t.Error("its bounds span the slew")
-		}
-	})
-	t.Run("paused", func(t *testing.T) {
-		if bug := knownbug.Sometimes(t, "slewed-while-cut-off"); widenedBySlew(t, true) {
-			bug.Shows("its bounds span the slew")
-		}
-	})
+	for name, paused := range map[string]bool{"idle": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			if widenedBySlew(t, paused) {
+				t.Error("its bounds span the slew")
+			}
+		})
+	}
 }
 
 func widenedBySlew(t *testing.T, paused bool) bool {

@@ -121,7 +121,7 @@ func (p *Process) enclose() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.enclosing = false; !p.stopped && p.encoder.Len() > 0 {
-		p.tally.glance(p.watch.glance())
+		p.tally.enclose(p.watch.glance())
 	}
 }
 

@@ -55,14 +55,30 @@ func (t *tally) glance(g refclock.Glance) {
 	t.enclosed = true
 	if g.After-before.Before > shortestSlew {
 		// A whole slew may have come and gone, and the newest events may have seen its start.
-		slewed := max(t.latest-before.Reading, 0) / fastestSlew
-		e.Add(refclock.Glance{Before: before.Before - slewed, Reading: before.Reading, After: before.After + slewed})
+		t.reachFromNewest()
 	}
 	// Glances that are close together cannot show that a slew has ended.
 	if moved := !near(g.Reading-g.After, t.decided.Reading-t.decided.After); moved || g.After-t.decided.After >= int64(time.Millisecond) {
 		t.slewing, t.decided = moved, g
 	}
 	t.newest = g
+}
+
+// enclose takes a glance that no event comes with. If it is late and finds the clock far away, the one before says more.
+func (t *tally) enclose(g refclock.Glance) {
+	if g.Reading-t.latest <= glanceEvery || !t.slewedFar(g) {
+		t.glance(g)
+		return
+	}
+	t.reachFromNewest()
+	t.enclosed = true
+}
+
+// reachFromNewest covers the events since the newest glance, under the fastest slew either way.
+func (t *tally) reachFromNewest() {
+	g := t.newest
+	slewed := max(t.latest-g.Reading, 0) / fastestSlew
+	t.evidence.Add(refclock.Glance{Before: g.Before - slewed, Reading: g.Reading, After: g.After + slewed})
 }
 
 // slewedFar reports whether a glance shows that the clock has surely moved too far for this frame.
@@ -80,12 +96,11 @@ func (t *tally) add(wall, mono int64) {
 // end returns the evidence for the wall clock.
 func (t *tally) end(last refclock.Glance) *refclock.Evidence {
 	e := &t.evidence
-	if t.enclosed {
-		// What the clock has done since is no part of the frame.
-		e.Span = max(e.Span, last.After-e.First)
-	} else {
-		t.glance(last)
+	if !t.enclosed {
+		t.enclose(last)
 	}
+	// What the clock has done since is no part of the frame.
+	e.Span = max(e.Span, last.After-e.First)
 	e.Epoch = event.Range{Lo: e.Epoch.Lo + t.epoch.Lo, Hi: e.Epoch.Hi + t.epoch.Hi}
 	return e
 }
