@@ -16,6 +16,10 @@ import (
 // localReference is the ID that chrony shows while it serves its own free-running clock.
 const localReference = "7F7F0101"
 
+// localStratum is the least at which a server customarily offers its free-running clock. Its
+// clients show nothing else of that, and paths from real sources are shorter.
+const localStratum = 8
+
 // heldFor is about how many seconds the SDK goes by one reading.
 const heldFor = 1.5
 
@@ -33,8 +37,8 @@ func Offset(ctx context.Context) (lo, hi time.Duration, err error) {
 // dispersion, plus half the root delay, either way. To that it adds what the
 // dispersion will grow by before the next reading, as chrony reckons it.
 //
-// An unsynchronised chrony reports an offset of zero, which says nothing. The
-// bounds are then the widest there are.
+// An unsynchronised chrony reports an offset of zero, which says nothing. Nor does
+// one that follows a free-running clock. The bounds are then the widest there are.
 func Parse(tracking string) (lo, hi time.Duration, err error) {
 	values := map[string]string{}
 	for line := range strings.Lines(tracking) {
@@ -66,7 +70,8 @@ func Parse(tracking string) (lo, hi time.Duration, err error) {
 func synchronised(values map[string]string) bool {
 	switch values["Leap status"] {
 	case "Normal", "Insert second", "Delete second":
-		return values["Stratum"] != "0" && !strings.HasPrefix(values["Reference ID"], localReference)
+		stratum, err := strconv.Atoi(values["Stratum"])
+		return err == nil && 0 < stratum && stratum <= localStratum && !strings.HasPrefix(values["Reference ID"], localReference)
 	default:
 		return false
 	}

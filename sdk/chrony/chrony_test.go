@@ -36,6 +36,7 @@ func TestParse(t *testing.T) {
 		"with CRLF":      {strings.ReplaceAll(lan, "\n", "\r\n"), 350 * time.Microsecond},
 		"far away":       {tracking("C0000202 (192.0.2.2)", 3, "0.001000000 seconds fast", "0.060000000", "0.004000000", "Insert second"), 35 * time.Millisecond},
 		"unsynchronised": {tracking("00000000 ()", 0, "0.000000000 seconds fast", "0.000000000", "0.000000000", "Not synchronised"), math.MaxInt64},
+		"a local server": {tracking("C0000203 (192.0.2.3)", 11, "0.000001000 seconds fast", "0.000008000", "0.000001000", "Normal"), math.MaxInt64},
 		"its own source": {tracking("7F7F0101 ()", 10, "0.000000000 seconds fast", "0.000000000", "0.000000000", "Normal"), math.MaxInt64},
 	} {
 		lo, hi, err := chrony.Parse(c.text)

@@ -13,6 +13,9 @@ from ._errors import Error
 
 # The ID that chrony shows while it serves its own free-running clock.
 _LOCAL_REFERENCE = "7F7F0101"
+# The least at which a server customarily offers its free-running clock. Its clients
+# show nothing else of that, and paths from real sources are shorter.
+_LOCAL_STRATUM = 8
 _SYNCHRONISED = ("Normal", "Insert second", "Delete second")
 # The last two are what the dispersion grows by in the 1.5 s that a reading is used for.
 _SHARES = (
@@ -54,7 +57,8 @@ def parse(tracking: str) -> tuple[int, int] | None:
         seconds += float(number[1]) * share
     if (
         values.get("Leap status") not in _SYNCHRONISED
-        or values.get("Stratum") == "0"
+        or not values.get("Stratum", "").isdecimal()
+        or not 0 < int(values["Stratum"]) <= _LOCAL_STRATUM
         or values.get("Reference ID", "").startswith(_LOCAL_REFERENCE)
     ):
         return None

@@ -39,6 +39,7 @@ class ChronyTest(unittest.TestCase):
     def test_a_clock_with_no_source_has_no_bounds(self) -> None:
         self.assertIsNone(chrony.parse(tracking(leap="Not synchronised")))
         self.assertIsNone(chrony.parse(tracking(stratum=0)))
+        self.assertIsNone(chrony.parse(tracking(stratum=11)))
         self.assertIsNone(chrony.parse(tracking(reference="7F7F0101 ()")))
 
     def test_offset_runs_chronyc_and_passes_on_its_complaint(self) -> None:
