@@ -21,3 +21,7 @@ An independent test of that fix found that pairs still stayed `uncertain` if the
 On real processes 20 of 20 violations went from `uncertain` to `proven`. The test is `TestALateDateOfAFastClocksCloseDoesNotHoldUpTheNextRun`.
 
 A close whose reading is over 1 s past the restart's is still not moved there, since that may be a leap which the restart undoes.
+
+## Now a limit
+
+It needs most nodes' clocks to be wrong, and the answer is safe. The test's `all` cases now require `uncertain`.

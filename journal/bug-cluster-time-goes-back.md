@@ -1,4 +1,4 @@
-# When the nodes' clocks were set back, judging stopped for as long as the step (partly open)
+# When the nodes' clocks were set back, judging stopped for as long as the step
 
 **Found by** an independent test of the clocks, which ran nodes an hour fast and set them right. The senders were measured and right. No verdict came after that.
 If the nodes were fast only for a moment, the whole coming hour had been published as `clear`.
@@ -110,3 +110,7 @@ so they share no time until the step is made up. `TestASetbackDoesNotStopAMeasur
 
 A fix was tried and undone: the unmeasured sender's labels fell as well. Its arrivals give the amount only to within its delay, so its clock then had to be doubted. In the oracle's run the mixed pair got only `uncertain`.
 And a pair of two unmeasured senders, which a setback does not touch today, lost all 222 of its violations to `uncertain`. A process has one label for all its pairs, so the one cannot be had without the other.
+
+## Closed
+
+All of the above was deleted, with its tests. [The cluster's time no longer falls](cluster-time.md), so no judge sees a setback.

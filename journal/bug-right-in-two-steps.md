@@ -1,4 +1,4 @@
-# A clock that two steps set right stays in doubt (open)
+# A clock that two steps set right stays in doubt (a limit)
 
 **Found by** an independent test of the clock fixes. It is a regression of [another fix](bug-steps-forgotten.md#with-the-partner-on-the-slow-path).
 
@@ -10,3 +10,5 @@
 **Open.** No fix was tried. To undo the other fix would bring back a worse bug: true violations under `clear`.
 
 **Test.** `TestAClockThatBeganWrongIsTrustedWhenTwoStepsSetItRight`, as an expected failure.
+
+**Now a limit.** It needs most nodes' clocks to be wrong, and measurements too coarse to tell, so nothing vouches for the clock's new place. The answer is safe.

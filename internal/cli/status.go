@@ -55,6 +55,9 @@ func describeCluster(out io.Writer, s *api.Status) {
 	} else {
 		fmt.Fprintf(out, "NOT READY, says %s: %s\n", printable(s.Node), printable(s.Reason))
 	}
+	if s.TimeAhead != 0 {
+		fmt.Fprintf(out, "CLOCKS DIFFER: %s.\n", api.DescribeTimeAhead(time.Duration(s.TimeAhead)))
+	}
 	if len(s.Stale) > 0 {
 		fmt.Fprintf(out, "OLD FIGURES: no replica is up to date for %d of %s.\n", len(s.Stale), counted(s.Shards, "shard"))
 	}

@@ -42,6 +42,9 @@ type Gauge struct {
 // its stream it should be sent again. A delay that lasts becomes the usual one after usualFor.
 func (g *Gauge) Stalled() bool { return g.stalled }
 
+// distrusts reports whether the process's steady clock, which reads now, has lately run too fast.
+func (g *Gauge) distrusts(now int64) bool { return g.distrustUntil != 0 && now < g.distrustUntil }
+
 // bracket holds a frame between a floor and a ceiling of one reference.
 type bracket struct {
 	Floor
@@ -58,23 +61,33 @@ func (g *Gauge) Measure(v *View, e *Evidence, path *Path) event.Measurement {
 	if e.Declined {
 		return m
 	}
+	if path.outran {
+		g.distrustUntil = path.sent + distrustFor
+	}
 	var store [event.MaxBounds]bracket
 	var late int64
 	brackets := v.brackets(store[:0], e, path.sent-e.First-tick, now)
-	if len(brackets) > 0 {
+	switch {
+	case len(brackets) > 0:
 		late = g.enclose(&m, v, e, brackets, path.sent)
-	} else {
+	case g.distrusts(path.sent):
+		return m
+	default:
 		v.leaveOpen(&m, e, now)
 	}
+	began := now - (path.sent - e.First)
 	// The batch's own trip may show much more than the frame's bounds do. It is timed by
 	// this node alone, so it is a last resort while some node's clock may have stood still.
-	if len(brackets) == 0 || m.Bounds[0].Width() > v.epsilon/2+2*(now-path.left) && now > v.shakenUntil {
+	// It is carried back by the process's steady clock, so it is no resort if that has run too fast.
+	trusted := !g.distrusts(path.sent)
+	if len(brackets) == 0 || trusted && m.Bounds[0].Width() > v.epsilon/2+2*(now-path.left) && now > v.shakenUntil {
 		carry(&m, e.onWall(event.Range{Lo: path.sent - now - tick, Hi: path.sent - path.left}), v.wall)
-		v.place(&m, v.staleness(0))
+		v.place(&m, v.staleness(0), began, began+e.Span)
 	} else {
-		g.stalled = late > v.epsilon/2
-		path.estimate(&m, e, brackets[0].on)
-		v.place(&m, brackets[0].on.doubt+v.staleness(path.sent-e.First))
+		if g.stalled = late > v.epsilon/2; trusted {
+			path.estimate(&m, e, brackets[0].on)
+		}
+		v.place(&m, brackets[0].on.doubt+v.staleness(path.sent-e.First), began, began+e.Span)
 	}
 	if slices.ContainsFunc(m.Bounds[:m.N], func(b event.Bound) bool { return !b.Valid() }) {
 		return unmeasured
@@ -130,7 +143,7 @@ func (g *Gauge) enclose(m *event.Measurement, v *View, e *Evidence, brackets []b
 		if r.Width() <= v.epsilon {
 			r.Hi += late
 		}
-		if g.distrustUntil != 0 && now < g.distrustUntil {
+		if g.distrusts(now) {
 			// The excess may also be time for which this node's clock stood still,
 			// while other nodes took it to be running. The range covers both.
 			r = event.Range{Lo: e.First - b.ceiling - 2*excess, Hi: e.First + e.Span - b.Loose}

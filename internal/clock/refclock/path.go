@@ -8,6 +8,8 @@ type Path struct {
 	// The newest batch left at the client's instant sent. By the node's reference clock that
 	// was no earlier than left, unless a clock stood still, and it arrived no later than arrived.
 	sent, left, arrived int64
+	// outran says that by the client's steady clock, less its drift, the batch left after it arrived.
+	outran bool
 	// arrival is its event.Measurement.Arrived.
 	arrival int64
 	// back is the newest reply's trip, which had the given Lead.

@@ -27,6 +27,9 @@ type peer struct {
 	wall  int64
 	walls event.Range
 	pacer pacer
+	// ignored is the step of its wall clock that wall leaves out.
+	ignored int64
+	floor   floor
 }
 
 // sight is a node's direct estimate of a reference minus its own clock. Ref is 0 if it has none.
@@ -47,7 +50,11 @@ func (p *peer) reckon(a *answer, x exchange, drift Drift, fine int64) {
 	p.trend.add(trips{sample{x.left, x.arrived - x.left}, sample{x.returned, x.answered - x.returned}}, drift)
 	bounds := p.bounds(x.returned, drift)
 	p.direct, p.sights = clamp(p.trend.at(x.returned), bounds), a.Sights
-	p.probes++
+	p.probes, p.ignored = p.probes+1, a.Ignored
+	if a.HasFloor {
+		// After a stall the estimate may be too high, and floors would then raise one another.
+		p.floor = floor{a.Floor + min(p.direct, bounds.Lo+fine), a.FloorAt - p.direct, true}
+	}
 	if bounds.Width() <= fine || p.probes >= settleAfter && p.trend.noise <= fine {
 		p.wall = a.Epoch + p.direct
 		p.walls = event.Range{Lo: p.wall, Hi: p.wall}

@@ -141,6 +141,7 @@ func (r *Request) Arrive(v *View, arrived int64) bool {
 		return false
 	}
 	r.path.note(v, r.sent, left, arrived)
+	r.path.outran = left > now+tick
 	if first := v.first(now); first.ref == r.trendRef {
 		r.trend.add(trips{sample{r.sent, now + first.estimate - r.sent}, sample{r.received, r.left - r.received}}, v.drift)
 		r.path.trend, r.path.shift = r.trend, first.estimate

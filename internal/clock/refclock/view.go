@@ -19,8 +19,8 @@ type View struct {
 	// clock is always among them.
 	refs []reference
 	wallTime
-	// informed says that most references have answered, or that it is no use waiting.
-	informed bool
+	// heardMost says that most references have answered, or that it is no use waiting.
+	heardMost, informed bool
 	// furthest is the greatest distance of any reference.
 	furthest Distance
 	// elsewhereAt is when the newest answered probe over that distance left, among
@@ -58,19 +58,27 @@ func (v *View) first(now int64) *reference {
 
 // Informed reports whether the node is fit to measure clocks. Until it has heard a
 // second reference it may share none with other nodes, and cannot check its wall clock.
+// Until it has resumed, its time may be earlier than the cluster's has been.
 func (v *View) Informed() bool { return v.informed }
 
 // Wall returns the cluster's time at an instant.
-func (v *View) Wall(instant int64) int64 { return v.source.monotonic(instant) + v.wall }
+func (v *View) Wall(instant int64) int64 {
+	now := v.source.monotonic(instant)
+	return now + v.wallAt(now)
+}
 
-// Agreed is Wall, and reports whether most of the references vouch for it.
-func (v *View) Agreed(instant int64) (wall int64, ok bool) {
-	return v.Wall(instant), v.rivals == nil && v.doubt < peerLife
+// Reached returns a time that the cluster has surely reached at an instant, or 0 if one clock alone says so.
+func (v *View) Reached(instant int64) int64 {
+	least, ok := v.earliest()
+	if !ok || !v.informed {
+		return 0
+	}
+	return v.Wall(instant) - v.wall + least
 }
 
 // Arrival returns the event.Measurement.Arrived of what came at the given instant.
 func (v *View) Arrival(instant int64) int64 {
-	return (v.source.monotonic(instant) + v.latest() + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)
+	return (v.Wall(instant) - v.wall + v.latest() + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)
 }
 
 // Drift returns the limit that the view's bounds rest on.

@@ -19,7 +19,14 @@ type wallTime struct {
 	slip int64
 	// rivals lists the candidates for wall, while no majority stands behind it.
 	rivals []int64
+	// wall is as of the reference clock's reading at, and moves during slews. No rival may take it below floor.
+	at    int64
+	slews slews
+	floor floor
 }
+
+// wallAt is wall as it was, or will be, at another reading of the reference clock.
+func (w *wallTime) wallAt(now int64) int64 { return w.wall + w.slews.gained(w.at, now) }
 
 // medianWall counts a dead reference at its last known offset, so that it still
 // outvotes a wrong clock. Until all three have been heard, the first one decides,
@@ -66,7 +73,7 @@ func median(values []int64) int64 {
 // reference's wall clock is taken to keep pace with a live one's. Were that each node's own, a drifting
 // node would count its clock twice, and the cluster's time would differ from node to node.
 func (c *Clock) readEpoch(epoch, now int64) {
-	c.epoch = epoch
+	c.epoch, c.readAt = epoch, max(c.readAt, now)
 	for _, p := range c.peers {
 		if p.ref == 0 || p.live(now) {
 			p.pacer = pacer{}
@@ -121,17 +128,32 @@ func (w *wallTime) latest() int64 {
 	return w.wall + w.doubt
 }
 
+// earliest is the least that the wall time may be. One clock that nothing has checked says nothing.
+func (w *wallTime) earliest() (_ int64, ok bool) {
+	if w.rivals != nil {
+		return slices.Min(w.rivals) - w.doubt, len(w.rivals) > 1
+	}
+	return w.wall - w.doubt, true
+}
+
 // staleness is how far out that puts wall for an event of some age.
 func (w *wallTime) staleness(age int64) int64 { return w.slip * (2 + max(age, 0)/int64(probeEvery)) }
 
-// place finishes a measurement's Wall. Its first bound places its events in
-// wall time, and so takes in all doubt about that time, and about where its reference stands.
-func (w *wallTime) place(m *event.Measurement, doubt int64) {
+// place finishes the Wall of a frame that spans about from and to by the reference clock. Its first bound places its
+// events in wall time, and so takes in all doubt about that time, and about where its reference stands.
+func (w *wallTime) place(m *event.Measurement, doubt, from, to int64) {
 	first := &m.Bounds[0]
 	if w.rivals != nil {
-		m.Wall = w.breakTie(m.Wall, first.Mid())
+		chosen := w.breakTie(m.Wall, first.Mid())
+		if w.floor.known {
+			chosen = max(chosen, m.Wall-w.wall+w.floor.wall)
+		}
+		m.Wall = chosen
 	}
-	doubt = (doubt + w.doubt + grain - 1) &^ (grain - 1)
+	// It is dated by the time as that then ran. Frames that share a Wall store more compactly.
+	const datedAlike = 1 << 21
+	m.Wall += w.slews.gained(w.at, (from+(to-from)/2)&^(datedAlike-1))
+	doubt = (doubt + w.doubt + abs(w.slews.gained(from, to))/2 + grain - 1) &^ (grain - 1)
 	first.Lo, first.Hi = first.Lo-doubt, first.Hi+doubt
 }
 

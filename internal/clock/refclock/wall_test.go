@@ -46,7 +46,7 @@ func TestABadClockDoesNotStandInForTheClustersTime(t *testing.T) {
 			v := c.View()
 			m := event.Measurement{N: 1, Wall: v.wall}
 			m.Bounds[0].Range = event.Range{Lo: c.epoch + fast, Hi: c.epoch + fast}
-			if v.place(&m, 0); m.Wall != c.epoch {
+			if v.place(&m, 0, 0, 0); m.Wall != c.epoch {
 				t.Errorf("%s, a clock that is %v fast moves the time by %v", name, time.Duration(fast), time.Duration(m.Wall-c.epoch))
 			}
 		}

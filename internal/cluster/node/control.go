@@ -181,7 +181,7 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 func (n *Node) date(next *entry.Rules, current shard.Rules, floor int64) {
 	now := n.now()
 	next.Pending, next.From, next.Floor = next.From > now && next.From >= floor, max(next.From, floor), floor
-	if _, pending := current.Outgone(); pending && n.awaitsDate(&current, now) && current.From >= floor {
+	if _, pending := current.Outgone(); pending && now < current.From && current.From >= floor {
 		next.Replaces, next.Outgoing = true, current.Outgoing
 	} else {
 		next.Outgoing = n.clockLimits(current)

@@ -46,8 +46,8 @@ type held struct {
 	// inTouchAt is when the replica last had a leader, with no change of rules unheard of.
 	inTouchAt atomic.Int64
 	detour    detour
-	// fallUnheeded says that frames have waited long enough for the leader to see the cluster's time set back.
-	fallUnheeded atomic.Bool
+	// timeResumed says that the cluster's time is no earlier than the shard had saved.
+	timeResumed atomic.Bool
 	// copied is an instant by which every other shard had all that it needs of this one's, and this one of theirs, or 0.
 	copied atomic.Int64
 	// These are flush intervals. See ingest.Replicated.
@@ -106,7 +106,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	h.stop = stop
 	n.tasks.Go(func() { h.tend(ctx) })
 	n.tasks.Go(func() { h.watchAbsence(ctx) })
-	n.tasks.Go(func() { h.watchDates(ctx) })
+	n.tasks.Go(func() { h.resumeTime(ctx) })
 	n.tasks.Go(func() { h.awaitRelease(ctx) })
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })
@@ -164,7 +164,7 @@ func (h *held) catchUp(ctx context.Context) error {
 // A tenth is left for checkpoints, and because the log frees only whole segments.
 func (h *held) limits() entry.Tick {
 	n := h.n
-	return entry.Tick{Uncopied: h.uncopied(), Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, n.view.Load().roster.Busiest(h.shard)))}
+	return entry.Tick{Time: h.timeToSave(), Uncopied: h.uncopied(), Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, n.view.Load().roster.Busiest(h.shard)))}
 }
 
 // segmentBytes keeps the log's segments small beside a replica's budget.

@@ -28,26 +28,25 @@ func outgoneOf(newest shard.Rules) func() (*rules.Set, api.RulesVersion) {
 // RulesInForce implements web.Backend.
 func (n *Node) RulesInForce() (*rules.Set, api.RulesVersion) {
 	v := n.view.Load()
-	if n.awaitsDate(&v.rules, n.now()) {
+	if v.rules.Pending && n.now() < v.rules.From {
 		return v.outgone()
 	}
 	return v.rules.Set, versionOf(v.rules.Rules)
 }
 
-var delaysCall = shardCall[uint64, shard.Delays]{"delays", quickWait}
+var delaysCall = shardCall[none, shard.Delays]{"delays", quickWait}
 
-func (h *held) delays(_ context.Context, ordinal uint64) (shard.Delays, error) {
+func (h *held) delays(context.Context, none) (shard.Delays, error) {
 	taken := h.Machine.Rules()
-	return taken.Delays(ordinal), nil
+	return taken.Delays(), nil
 }
 
 // RulesAt implements explain.Source.
 func (n *Node) RulesAt(ctx context.Context, cursor string, time int64) (*rules.Set, error) {
-	ordinals, err := n.parseCursor(ctx, cursor)
-	if err != nil {
+	if _, err := n.parseCursor(ctx, cursor); err != nil {
 		return nil, err
 	}
-	delays, err := delaysCall.insist(ctx, n, shardIn(cursor), uint64(max(ordinals[shardIn(cursor)], 0)))
+	delays, err := delaysCall.insist(ctx, n, shardIn(cursor), false)
 	if err != nil {
 		return nil, err
 	}

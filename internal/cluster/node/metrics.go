@@ -66,6 +66,7 @@ func (r readouts) Collect(out chan<- prometheus.Metric) {
 		put(s, "peer_queue_bytes", "Bytes that wait to be sent to the peer.", link.Queued)
 		put(s, "peer_dropped_total", "Messages to the peer that were dropped, and left to Raft to resend.", link.Dropped)
 	}
+	put(s, "time_ahead_seconds", "The cluster's time minus the nodes' wall clocks, or 0 within 100 ms.", r.n.clock.Ahead().Seconds())
 	for _, reference := range r.n.clock.Peers() {
 		s := scrape{out, prometheus.Labels{"peer": reference.Address}}
 		put(s, "reference_usable", "1 while the reference node's clock can bound others.", oneIf(reference.Usable))

@@ -103,7 +103,7 @@ func (h *held) wasAway() bool {
 	return h.shard != controlShard && time.Duration(socktime.Now()-at) > awayAfter
 }
 
-// lacksRules reports whether the shard may have versions, a split or a setback yet to take.
+// lacksRules reports whether the shard may have versions or a split yet to take.
 func (h *held) lacksRules(m *shard.Machine) bool {
-	return h.wasAway() || h.lacksSplit(m) || h.lacksFall(m) || m.Rules().Version < h.n.view.Load().rules.Version
+	return h.wasAway() || h.lacksSplit(m) || m.Rules().Version < h.n.view.Load().rules.Version
 }

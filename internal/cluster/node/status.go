@@ -164,7 +164,7 @@ func (n *Node) tellHealth(context.Context, none) (api.NodeStatus, error) {
 
 // Status implements api.Backend.
 func (n *Node) Status(ctx context.Context, limit int) api.Status {
-	v, status := n.view.Load(), api.Status{Node: n.cfg.Address, Ready: true}
+	v, status := n.view.Load(), api.Status{Node: n.cfg.Address, Ready: true, TimeAhead: api.Duration(n.clock.Ahead())}
 	if err := n.Ready(); err != nil {
 		status.Ready, status.Reason = false, err.Error()
 	}

@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/serve/alert"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 // Troubles implements alert.Cluster.
@@ -15,6 +17,9 @@ func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {
 	status := n.Status(ctx, 1)
 	if len(status.Stale) > 0 {
 		add("no-quorum", "no up-to-date replica of the shards %v answers, so their violations cannot alert", status.Stale)
+	}
+	if status.TimeAhead != 0 {
+		add("time-differs", "%s", api.DescribeTimeAhead(time.Duration(status.TimeAhead)))
 	}
 	if !status.Ready {
 		add("not-ready", "the node is not ready: %s", status.Reason)

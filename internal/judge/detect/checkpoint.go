@@ -71,6 +71,13 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	return d, nil
 }
 
+// skipReleased passes over numbers that only releasedVersion has.
+func skipReleased[T ~int64 | ~uint64](c *serial.Codec, count int) {
+	for i := 0; i < count && !c.Since(21); i++ {
+		serial.Ints(c, new(T))
+	}
+}
+
 func (d *Detector) visit(c *serial.Codec) {
 	d.store.Visit(c)
 	serial.Ints(c, &d.nextID)
@@ -79,8 +86,9 @@ func (d *Detector) visit(c *serial.Codec) {
 	serial.Slice(c, &d.free, func(slot *int) { serial.Ints(c, slot) })
 	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
 	d.patience.visit(c)
-	serial.Ints(c, &d.reached, &d.movedUpTo)
-	serial.Ints(c, &d.heardUntil, &d.reachedAt)
+	skipReleased[int64](c, 2)
+	serial.Ints(c, &d.heardUntil)
+	skipReleased[time.Duration](c, 1)
 	serial.Ints(c, &d.searchesMade, &d.searchesHeard)
 	d.visitQueries(c)
 	for _, t := range d.store.Saving() {
@@ -473,7 +481,7 @@ func (m *member) visit(d *Detector, c *serial.Codec) {
 		m.stint.visit(c)
 	}
 	m.ear.visit(c)
-	serial.Ints(c, &m.followed)
+	skipReleased[uint64](c, 1)
 }
 
 func (v *via) visit(d *Detector, c *serial.Codec) {

@@ -61,11 +61,6 @@ type Detector struct {
 	// from is when the rules apply from, and retiredAt the end of the time that
 	// retired predicates decided.
 	from, retiredAt int64
-	// reached is the latest arrival of a frame since the cluster's time last went back.
-	// movedUpTo is the latest date that had come when it did.
-	reached, movedUpTo int64
-	// reachedAt is the log time at that frame.
-	reachedAt time.Duration
 	// front is the furthest that the patrol has seen a predicate decide.
 	front   int64
 	queries map[*track.Track]query

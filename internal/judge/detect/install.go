@@ -127,8 +127,6 @@ type installation struct {
 func (d *Detector) install(set *rules.Set, from, added int64) {
 	d.store.SetEpsilon(int64(set.Epsilon), from)
 	d.patience.set(set.MaxSilence, from)
-	// Only a later arrival shows that this date has come, since the cluster's time may have gone back unseen.
-	d.reached, d.movedUpTo = min(d.reached, max(from, 1)-1), min(d.movedUpTo, max(from, 1)-1)
 	d.from, d.listed = from, listedBy(set)
 	// The patrol asks again about those that the new rules wait for.
 	clear(d.queries)

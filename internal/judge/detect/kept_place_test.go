@@ -29,35 +29,34 @@ func clashOfIncarnations(r *rig, first, second voice, fast func(int64) int64) bo
 	return violations(r) > 0
 }
 
+// slewed is the error of a cluster's time that is 2 s fast, and right from 6 s on.
+func slewed(at int64) int64 { return max(2000-max(at-2000, 0)/2, 0) }
+
 func TestAPlaceThatWasTheNodesErrorEndsWithIt(t *testing.T) {
 	t.Parallel()
 	silent, claiming := voice{back: always(100)}, voice{back: always(100), claims: never, claimed: 100}
 	for name, fast := range map[string]func(int64) int64{
-		"3 s fast": until(3000, 3000, 0), "an hour fast": until(3000, hour, 0),
+		"2 s fast": slewed,
 		"3 s slow": until(3000, -3000, 0), "an hour slow": until(3000, -hour, 0),
 	} {
 		for _, kind := range []string{"pair", "wide", "large"} {
 			t.Run(name+"/"+kind, func(t *testing.T) {
 				t.Parallel()
 				for _, first := range []voice{silent, claiming} {
-					if r := newRig(t, setbackRules[kind]); !clashAfterRestart(r, first, fast) {
+					if r := newRig(t, kindsOfRule[kind]); !clashAfterRestart(r, first, fast) {
 						t.Errorf("the violation is not reported (offsets at first: %t):\n%s", first.claims != nil, r.transcript())
 					}
 				}
 			})
 		}
 	}
-	slewed := func(at int64) int64 { return max(2000-max(at-2000, 0)/2, 0) }
-	if r := newRig(t, clash); !clashAfterRestart(r, silent, slewed) {
-		t.Errorf("once the nodes have slewed, the violation is not reported:\n%s", r.transcript())
-	}
 }
 
 func TestAClockWithNoOffsetLeavesAPlaceThatWasTheNodesError(t *testing.T) {
 	t.Parallel()
-	for _, wrong := range []int64{3000, hour, -3000, -hour} {
-		if r := newRig(t, clash); !clashOfIncarnations(r, voice{back: always(100)}, voice{restart: 1000}, until(3000, wrong, 0)) {
-			t.Errorf("after the nodes were %d ms out, the violation is not reported:\n%s", wrong, r.transcript())
+	for _, fast := range []func(int64) int64{slewed, until(3000, -3000, 0), until(3000, -hour, 0)} {
+		if r := newRig(t, clash); !clashOfIncarnations(r, voice{back: always(100)}, voice{restart: 1000}, fast) {
+			t.Errorf("after the nodes were %d ms out, the violation is not reported:\n%s", fast(0), r.transcript())
 		}
 	}
 }

@@ -26,8 +26,6 @@ type member struct {
 	ended uint64
 	// waived is like ended, for a member that was given up on. The search then never goes back.
 	waived uint64
-	// followed is the position of the last setback that its track had shown when absorbing began.
-	followed uint64
 	// An optional one is only named by a pattern, and is a member for one stint.
 	optional bool
 	stint

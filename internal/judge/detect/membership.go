@@ -61,16 +61,6 @@ const mostDepartures = 1 << 18
 // the time that its pairs' verdicts have passed, if it has returned too late for that.
 func (d *Detector) noteMembership(o *track.Offer) (missed []arrear) {
 	t, is := o.Track, &d.watchersOf(o.Track).presence
-	back := t.Setback()
-	fell := back.From != 0 && back.Pos >= o.Pos && showsAt(t, back)
-	if fell {
-		d.noteSetback(t, back)
-	}
-	d.compareWithFellows(o)
-	// A copy's frames may have arrived at any time.
-	if arrived := o.Frame.Measured.Arrived; arrived != 0 && !d.copied(t) {
-		d.followClusterTime(arrived, back, fell)
-	}
 	if o.Pos == 0 || is.left() {
 		since := t.At(o.Pos).Label()
 		if o.Pos > 0 {

@@ -103,7 +103,7 @@ func (p *pair) place(c *cursor) *cursor {
 
 // sweepOn is run, apart from the candidates that are held.
 func (p *pair) sweepOn(h *hand) bool {
-	if p.followSetback(h); !p.begun {
+	if !p.begun {
 		p.skipExpired(h)
 	} else if p.known {
 		p.doubtExpired(h)

@@ -81,6 +81,7 @@ func (p *pair) run(h *hand) (more bool) {
 	}
 	if !more && (p.held == nil || !p.held.candidates[0].grows) {
 		more = p.sweepOn(h)
+		p.doubtApart(h)
 	}
 	if p.held != nil {
 		p.relay = p.held.candidates[0].wait

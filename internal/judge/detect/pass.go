@@ -44,8 +44,6 @@ type hand struct {
 	watchers []watchers
 	tenures  []pastTenure
 	shelf    Shelf
-	// movedUpTo is the detector's.
-	movedUpTo int64
 	// questions lists the walks that are pending for the intervals that were judged last.
 	questions []track.Question
 	// turn and work belong to the predicate that is running.
@@ -154,7 +152,6 @@ func (d *Detector) runWave() {
 	for i := range d.hands {
 		h := &d.hands[i]
 		h.now, h.dozes, h.verdicts, h.intervals = d.store.Now(), d.dozes(), h.verdicts[:0], h.intervals[:0]
-		h.movedUpTo = d.movedUpTo
 		h.watchers, h.finished, h.folded = d.watchers, d.store.Finished(), h.folded[:0]
 		h.store, h.weather, h.audience = d.store, weather{}, d.audience()
 		h.shelf, h.tenures = d.config.Shelf, d.tenures

@@ -170,7 +170,7 @@ func (d *Detector) regroup(w *wide) {
 		d.retiredAt, w.mute = max(d.retiredAt, w.at), w.at
 	}
 	w.name = d.newName(w.rule, w.name.Rule, names(w.tracks()))
-	w.lastFrom, w.advanced, w.unended = d.repeatedTo(w), false, false
+	w.lastFrom, w.advanced, w.unended = math.MinInt64, false, false
 	w.roster.began, w.blocker, w.afresh, w.current, w.deadEnds = w.at, 0, true, condition{}, nil
 	if len(w.members) == 0 {
 		w.begun = false
@@ -260,7 +260,7 @@ func (d *Detector) enrol(w *wide, t *track.Track, s stint) {
 
 // newMember begins to absorb events at the search's next turn.
 func (d *Detector) newMember(w *wide, t *track.Track, s stint) *member {
-	m := &member{wide: w, track: t, stint: s, absorbed: min(max(t.Seek(0, w.mute), s.first), s.stop), hint: s.first, floor: s.first, followed: t.Setback().Pos}
+	m := &member{wide: w, track: t, stint: s, absorbed: min(max(t.Seek(0, w.mute), s.first), s.stop), hint: s.first, floor: s.first}
 	d.seatMember(m)
 	d.recallContests(&w.predicate, t)
 	return m

@@ -148,6 +148,9 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		w.forget(w.waivedTo)
 		return math.MinInt64, math.MinInt64
 	}
+	if began := w.doubtApart(); !w.begun && w.roster == nil {
+		first = min(first, max(began, w.mute))
+	}
 	if !w.begun && known < min(first, w.nextChange()) {
 		// The last to begin may yet prove to have begun on a fast clock.
 		return math.MinInt64, math.MinInt64
@@ -214,9 +217,6 @@ func (w *wide) run(h *hand) bool {
 	}
 	if w.retrial != nil && !w.readBack(h) {
 		return true
-	}
-	if !w.followSetback(h) {
-		return false
 	}
 	for m := range w.everyone {
 		if !m.begun {

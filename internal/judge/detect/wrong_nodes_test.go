@@ -5,12 +5,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 var farRules = map[string]string{
-	"pair": clash, "wide": everyone, "large": largeDuet, "pattern": setbackRules["pattern"],
+	"pair": clash, "wide": everyone, "large": largeDuet, "pattern": kindsOfRule["pattern"],
 	"crowd": strings.Replace(largeDuet, "[a, b, e,", "['*', e,", 1),
 }
 
@@ -30,23 +28,6 @@ func TestAnOverlapAtTheEndOfAProcessIsFoundThoughLabelsLieFarApart(t *testing.T)
 			}
 		}
 	}
-}
-
-func TestJudgingGoesOnWhenTheClustersTimeIsSetBack(t *testing.T) {
-	forBoth(t, func(r *rig) {
-		for at := int64(0); at <= 4000; at += 500 {
-			for i, process := range []string{"a", "b"} {
-				channel := int64(i)
-				if at == 3000 {
-					channel = 7
-				}
-				r.send(process, at, ch(channel), around(0, 100), func(ev *event.Event) { ev.Measured.Wall = until(1000, hour, 0)(at) * ms })
-			}
-		}
-		if r.finish(); violations(r) == 0 {
-			r.Fatalf("the violation is not reported:\n%s", r.transcript())
-		}
-	})
 }
 
 func TestAnOverlapOfAFirstMomentWithALastIsFoundThoughLabelsLieFarApart(t *testing.T) {

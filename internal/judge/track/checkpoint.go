@@ -72,7 +72,12 @@ func (t *Track) visit(c *serial.Codec) {
 		serial.Ints(c, &h.frozen)
 	})
 	serial.Ints(c, &t.delayed)
-	t.setback.visit(c)
+	if !c.Since(21) {
+		// The third release noted where the cluster's time had gone back.
+		serial.Ints(c, new(int64), new(int64), new(int64))
+		serial.Ints(c, new(uint64))
+		serial.Ints(c, new(int64))
+	}
 	serial.Slice(c, &t.lifts, func(l *lift) { l.visit(c) })
 	serial.Slice(c, &t.leaps, func(l *leap) {
 		serial.Ints(c, &l.pos)

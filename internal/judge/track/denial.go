@@ -74,7 +74,13 @@ func (w *writer) leavePlace(lead, epsilon int64) bool {
 		// A clock that gives no offset is declared to be right.
 		place, offset, held = w.where, event.Range{}, w.placed() && w.refRead != 0
 	}
-	if !held || w.astray(epsilon) || !beyond(difference(place, offset), rewindStep) {
+	if w.guessed && !w.reports {
+		// While the cluster's time slews back, labels from that place pass their arrival, which is taken for a leap.
+		place = moved(place, -w.stepped)
+	} else if w.astray(epsilon) {
+		return false
+	}
+	if !held || !beyond(difference(place, offset), rewindStep) {
 		return false
 	}
 	most, rises := lead, offset.Lo > place.Hi
@@ -90,6 +96,7 @@ func (w *writer) leavePlace(lead, epsilon int64) bool {
 	if left {
 		w.refuted, w.kept, w.knows, w.shift = false, false, false, 0
 		w.arrivals.lead = min(w.arrivals.lead, 0)
+		w.acquit()
 	}
 	return left
 }

@@ -19,9 +19,8 @@ type doubts struct {
 	marks    []mark
 	// leaps are the long forward jumps between events, each shorter than the
 	// one before.
-	leaps   []leap
-	lifts   []lift
-	setback Setback
+	leaps []leap
+	lifts []lift
 	// feuds sum up the messages that arrived early, of which none did from position calm on.
 	feuds []feud
 	calm  uint64

@@ -29,13 +29,6 @@ func (s *Store) SetEpsilon(epsilon, from int64) {
 	s.readAgain(epsilon, from)
 }
 
-// MoveEpsilons redates the declarations for the events to come. move must keep them in order.
-func (s *Store) MoveEpsilons(move func(label *int64)) {
-	for i := range s.epsilons {
-		move(&s.epsilons[i].label)
-	}
-}
-
 func (s *Store) epsilonAt(label int64) int64 {
 	i := len(s.epsilons) - 1
 	for i > 0 && s.epsilons[i].label > label {

@@ -155,6 +155,11 @@ func (s *server) save(ctx context.Context, parsed []jsonl.Frame, meter *meter) e
 		refusal.Outcome = Refused
 		return refusal
 	}
+	if !meter.clock.InformedView().Informed() {
+		refusal := Errorf(CodeNoQuorum, "the node has yet to learn the cluster's time")
+		refusal.Outcome = Refused
+		return refusal
+	}
 	frames := meter.measure(parsed, arrived)
 	if meter.stalled {
 		return errDelayed

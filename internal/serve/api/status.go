@@ -19,6 +19,8 @@ type Status struct {
 	// Stale lists the shards of which no up-to-date replica answered. Their part of
 	// all that follows is old, or missing.
 	Stale []int `json:"stale_shards,omitempty"`
+	// TimeAhead is the cluster's time minus the nodes' wall clocks, if they differ by over 100 ms.
+	TimeAhead Duration `json:"time_ahead,omitempty"`
 
 	Epsilon Duration     `json:"epsilon"`
 	Rules   RulesVersion `json:"rules"`
@@ -50,6 +52,14 @@ func (s Status) WithEmptyLists() Status {
 	s.Nodes, s.Waiting, s.Skew = notNil(s.Nodes), notNil(s.Waiting), notNil(s.Skew)
 	s.Violated, s.Uncertain = notNil(s.Violated), notNil(s.Uncertain)
 	return s
+}
+
+// DescribeTimeAhead puts a Status.TimeAhead in words.
+func DescribeTimeAhead(ahead time.Duration) string {
+	if ahead = ahead.Round(100 * time.Millisecond); ahead < 0 {
+		return "the cluster's time is " + (-ahead).String() + " behind the nodes' wall clocks, and follows their step once that has lasted a minute"
+	}
+	return "the cluster's time is " + ahead.String() + " ahead of the nodes' wall clocks, and slews back by 5s a minute"
 }
 
 func notNil[T any](list []T) []T {

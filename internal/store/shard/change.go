@@ -95,7 +95,6 @@ func (m *Machine) change(before, next *Rules) error {
 		m.detector.Reach(next.Since)
 	}
 	next.succeed(before)
-	next.calendar = before.calendar.before(next.From)
 	return nil
 }
 

@@ -53,7 +53,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	if m.spent = nil; cap(b) < m.saved.size+m.saved.size/16 || cap(b) > 4*m.saved.size {
 		b = make([]byte, 0, m.saved.size+m.saved.size/2)
 	}
-	b = append(b, stateVersion)
+	b = varint.AppendInts(append(b, stateVersion), m.clusterTime)
 	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies))))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
 	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
@@ -129,6 +129,9 @@ func (m *Machine) restore(state []byte) (err error) {
 	if len(state) > 0 && (version < upgrade.FinalState || version > stateVersion) {
 		return fmt.Errorf("it has format %d, and this program writes format %d", version, stateVersion)
 	}
+	if version >= 8 {
+		m.clusterTime = r.Int()
+	}
 	m.events, m.forgottenCopies = r.Uint(), r.Uint()
 	m.feeders.read(&r)
 	m.lineage.read(&r)
@@ -164,6 +167,9 @@ func (m *Machine) restore(state []byte) (err error) {
 	m.control.setRules(newest)
 	if m.detector, err = detect.Restore(m.detectorConfig(newest.Set), judged); err == nil {
 		m.showLeastSilence()
+	}
+	if err == nil && version < 8 {
+		m.clusterTime = max(newest.dateReached, m.detector.ClusterTime())
 	}
 	return err
 }

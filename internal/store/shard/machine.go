@@ -112,6 +112,8 @@ type state struct {
 	hold        hold
 	// events counts all that were saved, and forgottenCopies those of other shards' forgotten processes.
 	events, forgottenCopies uint64
+	// clusterTime is that of the newest tick which gave it.
+	clusterTime int64
 
 	decoder entry.Decoder
 	outcome Outcome
@@ -194,8 +196,6 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			out.Err, out.Ordered = cmp.Or(out.Err, m.setRules(item)), true
 		case entry.Hold:
 			m.hold = hold{max(m.hold.version, uint64(item)), holdFor}
-		case entry.Reading:
-			m.takeReading(item)
 		case *entry.Put:
 			out.Stale = !m.control.put(item) || out.Stale
 		case *entry.Silence:
@@ -249,7 +249,6 @@ func (m *Machine) addFrames() error {
 		out.Early, out.Frames = out.Early || len(frames) > 0, out.Frames[:0]
 		return nil
 	}
-	m.followFalls(frames)
 	m.offers = m.offers[:0]
 	for i := range frames {
 		f := &frames[i]
@@ -290,6 +289,7 @@ func (m *Machine) tick(t *entry.Tick) error {
 	if m.detector == nil {
 		return nil
 	}
+	m.clusterTime = cmp.Or(t.Time, m.clusterTime)
 	m.noteLeader(m.outcome.ID.Origin)
 	if m.held() {
 		m.hold.left = max(m.hold.left-t.Elapsed, 0)

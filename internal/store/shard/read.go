@@ -59,12 +59,6 @@ func (m *Machine) Undecided() (from int64, sure bool) {
 	return from, sure
 }
 
-// LeastClusterTime is detect.Detector.LeastClusterTime, or 0.
-func (m *Machine) LeastClusterTime(longestTick time.Duration) (reached int64) {
-	m.inspect(func(d *detect.Detector) { reached = d.LeastClusterTime(longestTick) })
-	return reached
-}
-
 // A report stalls the shard for a time that grows with its predicates. One that
 // took long is shared for reportReuse times as long, however many ask.
 const (

@@ -32,7 +32,8 @@ type Rules struct {
 	// Earlier holds the versions before, oldest first.
 	Earlier []Past
 
-	calendar calendar
+	// dateReached is set only by readCalendar.
+	dateReached int64
 }
 
 // Past is an earlier version of the rules, without its placement.
@@ -132,16 +133,15 @@ func (r *Rules) MadeBy(request uint64) (entry.Rules, bool) {
 // At returns the version that applies at a time, unless that is no longer kept.
 func (r *Rules) At(time int64) (Past, bool) { return r.Delayed(time, nil) }
 
-// Delays gives the time from which a shard applies each version that it took after passing its date,
-// or whose date the cluster's time has gone back past.
+// Delays gives the time from which a shard applies each version that it took after passing its date.
 type Delays map[uint64]int64
 
-// Delays returns the shard's own, as they were for the verdict with an ordinal.
-func (r *Rules) Delays(ordinal uint64) Delays {
+// Delays returns the shard's own.
+func (r *Rules) Delays() Delays {
 	delays := Delays{}
 	for _, p := range r.all() {
-		if since := r.calendar.sinceFor(&p, ordinal); since != p.From {
-			delays[p.Version] = since
+		if p.Since != p.From {
+			delays[p.Version] = p.Since
 		}
 	}
 	return delays
@@ -211,7 +211,7 @@ func (r *Rules) appendStored(b []byte) []byte {
 	for _, p := range r.all() {
 		b = varint.AppendInts(varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Append(nil)), p.Outline), p.Since)
 	}
-	return r.calendar.append(b)
+	return b
 }
 
 // readStored leaves Set to the caller.
@@ -231,7 +231,7 @@ func readStored(stored []byte) (Rules, error) {
 	last := all[len(all)-1]
 	newest := Rules{Rules: last.Rules, Since: last.Since, Earlier: all[:len(all)-1]}
 	if r.Len() > 0 {
-		newest.calendar.read(&r)
+		newest.readCalendar(&r)
 	}
 	return newest, r.Err()
 }

@@ -231,8 +231,30 @@ func (w *Weather) moved(who int, t int64, kinds ...MishapKind) (by int64) {
 	return by
 }
 
-// ClusterTime is the median of the nodes' wall clocks at a true time.
+// ClusterTime is the median of the nodes' wall clocks at a true time, unless it is slewing back to that.
+// A step counts from when the nodes take it to have lasted.
 func (w *Weather) ClusterTime(t int64) int64 {
+	cluster := w.medianWall(t)
+	for _, m := range w.Mishaps {
+		if before := origin + m.At - 1; m.Kind == NodeStep && m.Size < 0 && before < t {
+			cluster = max(cluster, w.medianWall(before)+t-before-(t-before)/slewParts)
+		}
+	}
+	return cluster
+}
+
+// The cluster's time loses one part in slewParts while it is ahead of the wall clocks.
+const slewParts = 12
+
+// slewed returns how much the cluster's time lost between two true times, by waiting for wall clocks that were set back.
+func (w *Weather) slewed(from, to int64) int64 {
+	if !slices.ContainsFunc(w.Mishaps, func(m Mishap) bool { return m.Kind == NodeStep && m.Size < 0 }) {
+		return 0
+	}
+	return to - from - (w.ClusterTime(to) - w.ClusterTime(from))
+}
+
+func (w *Weather) medianWall(t int64) int64 {
 	var errors [references]int64
 	for node := range errors {
 		errors[node] = w.moved(node, t, NodeOffset, NodeDrift, NodeStep)

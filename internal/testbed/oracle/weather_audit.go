@@ -76,13 +76,12 @@ func (a *dayAudit) survey() {
 }
 
 // labels returns the times by which verdicts may refer to a true time: the cluster's time, or what a
-// process tells. There are none if the cluster's time passes there twice in the day.
+// process tells. There are none near a step of the cluster's time.
 func (a *dayAudit) labels(t int64) (labels []int64) {
 	d := a.day
 	for _, m := range d.Mishaps {
 		// A frame is dated as it arrives, so a step also moves the events just before it.
-		at := origin + m.At
-		if fall := d.ClusterTime(at-1) - d.ClusterTime(at); m.Kind == NodeStep && (abs(t-at) < near || abs(t-at) < fall+near && fall < dusk) {
+		if m.Kind == NodeStep && abs(t-origin-m.At) < near {
 			return nil
 		}
 	}
@@ -285,18 +284,7 @@ func (a *dayAudit) checkProgress() {
 			return
 		}
 	}
-	kind := "stalled"
-	if a.day.setBack() {
-		kind = StalledBySetback
-	}
 	if !slices.ContainsFunc(a.published, func(v Published) bool { return v.At > origin+dusk-5*second }) {
-		a.failf(kind, "no verdict comes after %s", show(origin+dusk-5*second))
+		a.failf("stalled", "no verdict comes after %s", show(origin+dusk-5*second))
 	}
-}
-
-// StalledBySetback is the kind of finding for verdicts that stop once the cluster's time has gone back.
-const StalledBySetback = "stalled by a setback"
-
-func (d *Day) setBack() bool {
-	return slices.ContainsFunc(d.Mishaps, func(m Mishap) bool { return d.ClusterTime(origin+m.At-1)-d.ClusterTime(origin+m.At) > second })
 }

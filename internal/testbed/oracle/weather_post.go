@@ -113,17 +113,20 @@ func (s *sender) request(events []*Event, leaves int64) {
 		if measurable && shares[from] != nil {
 			m = request.Measure(n.View, shares[from])
 		}
-		s.save(events[from:to], s.dated(m, run, arrives), arrives)
+		s.save(events[from:to], s.dated(m, run, events[from].True, events[to-1].True, arrives), arrives)
 	}
 	answered := arrives + ms/2
 	s.ticket, s.free = request.Ticket(n.View, answered-boot), s.awake(answered+s.delay(PathDown, answered))
 }
 
 // dated puts a measurement in terms of the nodes' wall clocks, and names its reference alike in every run of the tests.
-func (s *sender) dated(m event.Measurement, run int, arrives int64) event.Measurement {
+// Its events span the true times from and to.
+func (s *sender) dated(m event.Measurement, run int, from, to, arrives int64) event.Measurement {
 	m.Arrived = (s.ClusterTime(arrives) + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)
 	if m.N > 0 {
-		m.Wall = s.ClusterTime(arrives) - (arrives - boot)
+		m.Wall = s.ClusterTime(arrives) - (arrives - boot) + s.slewed((from+to)/2, arrives)
+		blur := max(s.slewed(from, to), 0) / 2
+		m.Bounds[0].Lo, m.Bounds[0].Hi = m.Bounds[0].Lo-blur, m.Bounds[0].Hi+blur
 		m.Proper()[0].Ref = uint64(1 + run)
 	}
 	return m

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -44,8 +43,7 @@ func inAllWeathers(t *testing.T, holds outlook, names ...string) {
 			t.Parallel()
 			for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 				w := oracle.Forecast(seed, climates[name])
-				findings, _ := holds(w)
-				if findings = slices.DeleteFunc(findings, stalledBySetback); len(findings) > 0 {
+				if findings, _ := holds(w); len(findings) > 0 {
 					t.Errorf("replay with: go test ./internal/testbed/oracle -run '%s$' -seed %d -days 1 -diary\n%s", t.Name(), seed, shrunk(w, holds, findings[0].Kind))
 				}
 			}
@@ -91,20 +89,13 @@ func TestNoWeatherBringsAWrongVerdict(t *testing.T) {
 	inAllWeathers(t, watch{}.audited, "fair", "nodes", "nodes-measured", "clocks", "measured", "foul")
 }
 
-func stalledBySetback(f oracle.Finding) bool { return f.Kind == oracle.StalledBySetback }
-
 func TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair(t *testing.T) {
-	bug := knownbug.Open(t, "cluster-time-goes-back")
 	w := oracle.Weather{Manners: []oracle.Manner{{Measured: true, Warm: true}, {}}}
 	for node := range 2 {
 		w.Mishaps = append(w.Mishaps, oracle.Mishap{Kind: oracle.NodeStep, Who: node, At: int64(time.Second), Size: -int64(time.Hour)})
 	}
-	findings, _ := watch{}.audited(w)
-	if others := slices.DeleteFunc(slices.Clone(findings), stalledBySetback); len(others) > 0 {
-		t.Fatal(others)
-	}
-	if len(findings) > 0 {
-		bug.Shows("%v", findings[0])
+	if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+		t.Fatal(findings)
 	}
 }
 

@@ -34,7 +34,7 @@ type outset struct {
 func (g *Group) noteOutset(index uint64) {
 	if index <= g.outsets.recovered.Load() {
 		_, last := g.Machine.Verdicts().Bounds()
-		g.outsets.reached.Store(g.Machine.LeastClusterTime(longestTick))
+		g.outsets.reached.Store(g.Machine.ClusterTime())
 		g.outsets.first.Store(last)
 	}
 }

@@ -94,6 +94,9 @@ func (b *Builder) Tick(t Tick) {
 	if t.Uncopied > 0 {
 		b.b = varint.AppendUints(append(b.b, tagUncopied), uint64(t.Uncopied))
 	}
+	if t.Time != 0 {
+		b.b = varint.AppendInts(append(b.b, tagTime), t.Time)
+	}
 	b.b = varint.AppendUints(append(b.b, tagTick), uint64(t.Elapsed), uint64(t.Retain), t.Disk)
 }
 

@@ -46,18 +46,6 @@ type Hold uint64
 // Hold adds a hold.
 func (b *Builder) Hold(h Hold) { b.b = varint.AppendUints(append(b.b, tagHold), uint64(h)) }
 
-// Reading says that the cluster's time was Now. It applies only if the shard's rules are still at Version,
-// and the latest date that it knows to have come is still Was.
-type Reading struct {
-	Version  uint64
-	Was, Now int64
-}
-
-// Reading adds a reading.
-func (b *Builder) Reading(r Reading) {
-	b.b = varint.AppendInts(varint.AppendUints(append(b.b, tagReading), r.Version), r.Was, r.Now)
-}
-
 // Append appends the form that ReadDecision reads.
 func (d Decision) Append(b []byte) []byte {
 	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces) |

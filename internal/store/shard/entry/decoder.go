@@ -38,9 +38,10 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Belie, Reading, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
+// *Belie, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked, uncopied uint64
+	var clusterTime int64
 	for r := &d.r; item == nil && r.Len() > 0; {
 		offset := d.size - r.Len()
 		switch lead := r.Byte(); lead {
@@ -48,7 +49,7 @@ func (d *Decoder) Next() (item any) {
 			d.templates = append(d.templates, Template{offset: offset})
 			d.templates[len(d.templates)-1].read(r)
 		case tagTick:
-			d.tick = Tick{time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint(), time.Duration(uncopied)}
+			d.tick = Tick{time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint(), time.Duration(uncopied), clusterTime}
 			item = &d.tick
 		case tagStall:
 			item = Stall(r.Uint())
@@ -65,7 +66,9 @@ func (d *Decoder) Next() (item any) {
 		case tagHold:
 			item = Hold(r.Uint())
 		case tagReading:
-			item = Reading{r.Uint(), r.Int(), r.Int()}
+			_, _, _ = r.Uint(), r.Int(), r.Int()
+		case tagTime:
+			clusterTime = r.Int()
 		case tagStanding:
 			item = readStanding(r)
 		case tagGathered:

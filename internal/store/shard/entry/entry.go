@@ -59,8 +59,11 @@ const (
 	tagUncopied
 	tagKnock
 	tagRejudge
+	// tagReading is only in the third release's entries, and means nothing now.
 	tagReading
 	tagLoss
+	// tagTime gives the Time of the tick that follows.
+	tagTime
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -99,6 +102,8 @@ type Tick struct {
 	Disk   uint64
 	// Uncopied is how long ago this shard and every other were last known to have copied all that they need of each other.
 	Uncopied time.Duration
+	// Time is the cluster's, or 0 if the leader is not sure of it.
+	Time int64
 }
 
 // Stall is time in which nothing could be saved. Waits run on, but it is nobody's silence.

@@ -107,7 +107,7 @@ func TestTypicalHeadersAreSmall(t *testing.T) {
 }
 
 func sample() ([]byte, []any) {
-	tick, rules := Tick{time.Millisecond, time.Second, 300, 0}, Rules{2, []byte("r"), -1, []byte("p"), Limits{}, Decision{}}
+	tick, rules := Tick{Elapsed: time.Millisecond, Retain: time.Second, Disk: 300}, Rules{2, []byte("r"), -1, []byte("p"), Limits{}, Decision{}}
 	put, silence := Put{"k", []byte("v"), 3}, Silence{"p", 1, 2, 3}
 	frame := Frame{Offset: 33, Size: 12, Handle: 5, Frame: event.Frame{Seq: 9, Count: 2, Key: true, Body: []byte("bod")}}
 	frame.Measured = event.Measurement{N: 1, Wall: 4, Acked: 6, Bounds: [4]event.Bound{{Ref: 8, Range: event.Range{Lo: -2, Hi: 3}}}}

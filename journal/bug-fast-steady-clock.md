@@ -1,0 +1,14 @@
+# A fast steady clock got narrow, wrong measurements
+
+**Found by** trying a fault that is reported of real machines: `CLOCK_MONOTONIC_RAW` runs 4% fast under a right wall clock. An HTTP sender with a right clock was `uncertain` throughout.
+With 12 ms of real skew, the two errors could cancel, and 20 overlaps were `clear`.
+
+**Cause.** The node did distrust that clock, and gave wide bounds. But wide bounds call for a measurement that is carried back, by the same clock. That was microseconds wide, and out by 4% of the event's age.
+
+**Fix.** While a steady clock is distrusted, nothing is carried or estimated by it. A request that by its own count left after it arrived now starts that distrust too, since its first events may have no bounds to contradict.
+The code is the node's, so it covers every client. A node on such a machine [remembers how its time ran](cluster-time.md#what-the-slew-broke).
+
+**Left.** A slow steady clock contradicts nothing, and nor does a fast one before its first exchange. Widening a carried range to cover the wall clock's rate too would undo [another fix](bug-slewed-while-cut-off.md).
+
+**chrony.** A client of a `local` server was given 6 µs of true time. `chronyc tracking` shows only the stratum, which is 11 by default, so over 8 is refused.
+`chronyc ntpdata` shows the server's reference, but needs chrony's private socket.
