@@ -57,7 +57,7 @@ In the first the older side must be kept. In the second it must give way, or all
 
 A roster with every run of every member that there has ever been would tell more apart. It would grow with each restart, and would still lack the runs of a member since it was last asked.
 
-So in both the older side now [stands aside](../docs/recovery.md#a-node-that-stands-aside), and the operator chooses. That takes a quorum with the old roster, which healthy nodes never are.
+So in both the older side now [stands aside](../docs/recovery.md#a-copy-that-has-saved-events-apart), and the operator chooses. That takes a quorum with the old roster, which healthy nodes never are.
 The tests are in `apart_unlisted_test.go`.
 
 The cost: such backups ask even if they have saved nothing. And a node that has missed a split or a move waits for a silent fellow if the roster lists neither, until it is given `--trust-disk`.
@@ -100,3 +100,7 @@ This is the known issue [`saved-apart-overruled`](bug-saved-apart-overruled.md).
 If both sides are running when a partition heals, the staying saver can be overwritten in the moment before it hears of the roster. This was read from the code, and not seen.
 
 At first the guard also kept out a healthy replica that had lost its `meta` file. With no record of the voters, it took every peer for one that had moved on. `TestASplitShardThatLosesItsMetaFileKeepsItsLog` failed in about 4 runs of 10, and showed it.
+
+## Since
+
+The times, births, runs and single entries above were all replaced by [a lineage](lineage.md), which closed those limits. The ruling on rosters remains.

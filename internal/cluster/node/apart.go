@@ -5,21 +5,20 @@ import (
 	"errors"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// Nodes that start from old backups may run while all who know
-// better are away. When the two sides meet, the newer roster must not undo what the older has saved
-// meanwhile. So a folder records when its node last began to save events, and a roster when the
-// cluster last grew. A folder needs no clock to know that it has saved since, if the roster
-// lacks its last run. None of these is enough by itself to refuse a roster.
+// Nodes that start from old backups may run while all who know better are away. When the two sides meet, the
+// newer roster must not undo what the older has saved meanwhile. So a node holds back a roster with a move or
+// a split that it has missed, until the lineages of that shard's copies show which side has what.
 
 // aloneFile marks the folder of a node that has run alone beside its cluster.
 const aloneFile = "alone"
@@ -27,44 +26,7 @@ const aloneFile = "alone"
 var errRanAlone = errors.New("this node has run alone on an old folder, while a larger cluster had it as a member, and that " +
 	"cluster lacks what it has saved since; to rejoin, start it on an empty folder; --trust-disk runs it alone again, so that its events can be read")
 
-const (
-	askApart  = transport.Method[apartQuestion, apartAnswer]("apart")
-	tellApart = transport.Method[*placement.Roster, none]("superseded")
-)
-
-// apartQuestion asks a shard's holder how it stands to a newer roster's Grown and Runs.
-type apartQuestion struct {
-	Shard int
-	Grown int64
-	Runs  placement.Runs
-	Entry replica.Landmark
-}
-
-type apartAnswer struct {
-	// Version is that of its roster. Apart says that it has saved what the newer one may not know of.
-	Version      uint64
-	Apart, Ready bool
-	// Unlisted says that the Runs do not rule that out, and Outdated that they show it to be a backup.
-	Unlisted, Outdated bool
-	// Voters are its replica's, if that is open.
-	Voters []uint64
-	Uptime time.Duration
-	// Found is what its log shows of the Entry.
-	Found replica.Finding
-}
-
-func (n *Node) answerApart(_ context.Context, q apartQuestion) (apartAnswer, error) {
-	v := n.view.Load()
-	h, runs := v.replica(q.Shard), *n.saving.runs.Load()
-	var found replica.Finding
-	if h != nil {
-		found = h.Replica.Find(q.Entry)
-	}
-	return apartAnswer{
-		Version: v.rosterVersion(), Apart: n.saving.apart(v.rosterVersion(), q.Grown, q.Runs), Ready: h != nil && h.Ready(),
-		Unlisted: q.Runs.MayLack(runs), Outdated: q.Runs.Outdate(runs), Voters: v.voters(q.Shard), Uptime: time.Since(n.began), Found: found,
-	}, nil
-}
+const tellApart = transport.Method[*placement.Roster, none]("superseded")
 
 func (v *view) voters(shard int) []uint64 {
 	h := v.replica(shard)
@@ -93,29 +55,24 @@ func (v *view) lived() *placement.Roster {
 	return r
 }
 
-func (n *Node) ranApart(v *view, newer *placement.Roster) bool {
-	return n.saving.apart(v.roster.Version, newer.Grown, newer.Runs[v.id])
+// missed reports whether a newer roster has a move or a split which the node has not seen. It may then
+// undo what the node has saved, or what others have while it lagged.
+func (v *view) missed(newer *placement.Roster) bool {
+	return v.roster != nil && newer.Version > v.roster.Version && len(v.roster.SplitBy(newer))+len(v.lived().MovedBy(newer)) > 0
 }
 
-// vouchedFor reports whether each shard in which the node has saved lately has a fellow with the newer
-// roster, or a newcomer with what it saved. It has then saved with the cluster, as a member does that has just returned.
-func (n *Node) vouchedFor(ctx context.Context, v *view, newer *placement.Roster) bool {
-	own, shards := v.lived(), n.saving.shardsApart(v.roster.Version, newer.Grown, newer.Runs[v.id])
-	return newer.ID(n.cfg.Address) != 0 && !slices.Contains(inParallel(len(shards), func(i int) bool {
-		return shards[i] >= len(own.Shards) || n.poll(ctx, own, newer, shards[i], false).ahead > 0 || n.findSaved(ctx, v, newer, shards[i]) == replica.Holds
-	}), false)
+// dismissedBy reports whether a newer roster lacks the node. To take it deletes every copy.
+func (v *view) dismissedBy(newer *placement.Roster) bool {
+	return v.id != 0 && newer.Version > v.roster.Version && len(newer.Addresses([]uint64{v.id})) == 0
 }
 
-// mayLoseBy reports whether a newer roster may undo what the node has saved, or what others have while it lagged.
-func (n *Node) mayLoseBy(v *view, newer *placement.Roster) bool {
-	switch own := v.roster; {
-	case own == nil || newer.Version <= own.Version:
-		return false
-	case own.AloneBeside(newer):
-		return n.ranApart(v, newer)
-	default:
-		return len(own.SplitBy(newer))+len(v.lived().MovedBy(newer)) > 0
-	}
+// hasSaved reports whether a replica has saved anything since it caught up.
+func (v *view) hasSaved() bool {
+	return slices.ContainsFunc(v.held, func(h *held) bool { return h != nil && h.saved.Load() })
+}
+
+func savesData(o *shard.Outcome) bool {
+	return o.Ordered || slices.ContainsFunc(o.Results, func(r track.Result) bool { return r.Status == track.Saved })
 }
 
 // shuns reports whether a replica may lead a history which the node has doubts about.
@@ -129,10 +86,10 @@ type ruling int
 
 const (
 	take ruling = iota
+	// takeIfLatest is for backups that may have saved events, and could refuse a later roster.
+	takeIfLatest
 	putOff
-	// undecided is for backups that may or may not have run.
-	undecided
-	// replaced is undecided for nodes that have all left the cluster.
+	// replaced is for a node that has left the cluster, with data which that lacks.
 	replaced
 	refuse
 )
@@ -140,174 +97,157 @@ const (
 // rule asks the holders of the shards that a doubted roster changes.
 func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) ruling {
 	own := v.lived()
-	left := own.LeftBy(newer)
-	apart := n.ranApart(v, newer) && !n.vouchedFor(ctx, v, newer)
-	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, own.MovedBy(newer)))))
-	return slices.Max(append(inParallel(len(shards), func(i int) ruling {
-		holders := own.Shards[shards[i]].Holders
-		holds, quorum := slices.Contains(holders, v.id), len(holders)/2+1
-		t := n.poll(ctx, own, newer, shards[i], len(v.roster.Shards[shards[i]].Coming) > 0)
-		// A shard splits or moves only once most of its holders have that roster. If they have not, they are from backups.
-		wentOn := t.behind >= quorum && t.apart > 0
-		if n.ranThrough(v, newer, shards[i]) {
-			t.gone, t.unknown = 0, 0
-		}
-		if n.cfg.TrustDisk {
-			// The silent fellow may be dead, and nothing shows that the node is a backup.
-			t.unknown = 0
-		}
-		if t.unknown > 0 && n.hasUnlisted(v, newer, shards[i]) && n.findSaved(ctx, v, newer, shards[i]) == replica.Holds {
-			t.unknown = 0
-		}
-		mayHave := t.apart+n.awaited(newer, t, holds, apart) >= quorum || t.unvouched() >= quorum
-		switch isLeft := slices.Contains(left, shards[i]); {
-		case isLeft && wentOn:
-			return refuse
-		case isLeft && holds && t.unlisted >= quorum && t.members == 0:
-			return replaced
-		case isLeft && holds && t.unlisted >= quorum:
-			return undecided
-		case isLeft && mayHave && !n.runsWithout(ctx, own, newer, shards[i]):
-			return putOff
-		case !isLeft && holds && t.ahead == 0 && (wentOn || mayHave) && t.ready < t.behind+t.silent:
-			// One newcomer's copy gives way to a group that runs without it, but may outvote one that is starting.
-			return putOff
-		case !isLeft && !holds && apart && t.ahead == 0 && (wentOn || mayHave):
-			// The holders go first. By two small moves the node could reach a roster that they refuse.
-			return putOff
-		}
+	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(own.SplitBy(newer), own.MovedBy(newer)))))
+	return slices.Max(append(inParallel(len(shards), func(i int) ruling { return n.ruleOnShard(ctx, v, own, newer, shards[i]) }), take))
+}
+
+func (n *Node) ruleOnShard(ctx context.Context, v *view, own, newer *placement.Roster, shard int) ruling {
+	holders, isLeft := own.Shards[shard].Holders, slices.Contains(own.LeftBy(newer), shard)
+	holds, quorum := slices.Contains(holders, v.id), len(holders)/2+1
+	t := n.poll(ctx, v, own, newer, shard)
+	// A shard splits or moves only once most of its holders have that roster. If they have not, they are
+	// from backups, or were given up for lost.
+	wentOn := t.behind >= quorum && t.apart > 0
+	suspects := t.apart + t.unsure
+	mayHave := t.behind >= quorum && suspects > 0 || suspects+n.awaited(ctx, v, newer, t, holds) >= quorum
+	switch {
+	case own.AloneBeside(newer) && wentOn:
+		return refuse
+	case wentOn && t.members == 0 && t.behind < len(holders) && t.outdone:
+		// The cluster may have gone on from the one copy that was left, and has data of its own. These keep theirs.
 		return take
-	}), take))
-}
-
-// ranThrough reports whether the node's replica has served, in a run that began before the cluster grew. It
-// was then cut off or frozen, and is no backup.
-func (n *Node) ranThrough(v *view, newer *placement.Roster, shard int) bool {
-	h, ago := v.replica(shard), time.Since(time.Unix(0, newer.Grown))
-	return h != nil && h.Serving() && ago > 0 && ago < time.Since(n.began) && !newer.Runs[v.id].Lack(*n.saving.runs.Load())
-}
-
-// runsWithout reports whether the newcomers to a shard that the node still holds are ready, and started before it.
-// After a restore they could not be, since they would have to hear from the node, which has shunned them from its start.
-func (n *Node) runsWithout(ctx context.Context, own, newer *placement.Roster, shard int) bool {
-	strangers := newer.Addresses(own.Strangers(newer, shard))
-	if n.cfg.TrustDisk || len(strangers) < 2 || slices.Contains(own.SplitBy(newer), shard) || !newer.Shards[shard].Has(own.ID(n.cfg.Address)) {
-		return false
+	case isLeft && wentOn:
+		return refuse
+	case (isLeft || own.AloneBeside(newer)) && mayHave:
+		return putOff
+	case t.ahead == 0 && mayHave && (!holds || t.ready < t.members+t.silent):
+		// One newcomer's copy gives way to a group that runs without it. Other nodes go after
+		// the holders, or by two small moves they could reach a roster that those refuse.
+		return putOff
+	case suspects > 0:
+		return takeIfLatest
 	}
-	ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
-	defer cancel()
-	return !slices.Contains(inParallel(len(strangers), func(i int) bool {
-		a, err := askApart.Call(ctx, n.calls, strangers[i], apartQuestion{Shard: shard})
-		return err == nil && a.Ready && a.Uptime > time.Since(n.began)
-	}), false)
+	return take
 }
 
 // awaited counts the silent holders that the node waits for. Those that have left the newer roster may never
 // answer, so it needs a reason to think that they will, and no word from a fellow that the newer is right.
-func (n *Node) awaited(newer *placement.Roster, t headcount, holds, apart bool) int {
+func (n *Node) awaited(ctx context.Context, v *view, newer *placement.Roster, t headcount, holds bool) int {
 	switch member := newer.ID(n.cfg.Address) != 0; {
-	case !apart && (!holds || n.cfg.TrustDisk):
+	case t.silent+t.gone == 0, n.cfg.TrustDisk && !t.suspect, !holds && !n.controlIsBehind(ctx, v):
 		return 0
-	case n.cfg.TrustDisk, member && t.ahead > 0, !apart && t.silent == 0:
+	case n.cfg.TrustDisk, member && t.ahead > 0, t.cutOff, !t.suspect && t.silent == 0:
 		return t.silent
 	}
 	return t.silent + t.gone
+}
+
+// controlIsBehind reports whether most of the control shard has no newer roster. It is then from backups.
+func (n *Node) controlIsBehind(ctx context.Context, v *view) bool {
+	copies := n.copiesOf(ctx, v.roster, controlShard, v.roster.Shards[controlShard].Holders)
+	quorum := len(copies)/2 + 1
+	return len(slices.DeleteFunc(withoutSilent(copies), func(c *shardCopy) bool { return c.Roster > v.roster.Version })) >= quorum
 }
 
 // headcount counts a shard's holders.
 type headcount struct {
 	// Those behind have the node's own roster. Those that do not answer are silent, or gone if they have left the newer.
 	behind, ahead, silent, gone int
-	// These are among those behind: members of the newer roster, and the rest as in apartAnswer.
-	members, apart, ready, unlisted, outdated int
-	// unknown are the silent ones for which the newer roster has no runs.
-	unknown int
-}
-
-// unvouched counts the holders that may have saved events together in runs which the newer roster cannot know of.
-func (t headcount) unvouched() int {
-	switch {
-	case t.unlisted == 0:
-		return 0
-	case t.outdated > 0:
-		return t.unlisted + t.silent
-	}
-	return t.unlisted + t.unknown
+	// These are among those behind: members of the newer roster, and those of them that are ready. One that
+	// is apart has data which the newer history lacks, and one that is unsure may have.
+	members, ready, apart, unsure int
+	// outdone says that the newer history has data which one that is apart lacks.
+	outdone bool
+	// The node's own copy is suspect if it is apart or unsure. It was cutOff, and is no backup, if
+	// it has served since it started and has still not forked.
+	suspect, cutOff bool
 }
 
 func head(is bool) int { return int(varint.Bit(is, 1)) }
 
-func (n *Node) poll(ctx context.Context, own, newer *placement.Roster, shard int, moving bool) (t headcount) {
-	ctx, cancel := context.WithTimeout(ctx, canvassWait/2)
-	defer cancel()
-	holders := own.Addresses(own.Shards[shard].Holders)
-	for i, a := range inParallel(len(holders), func(i int) *apartAnswer {
-		a, err := askApart.Call(ctx, n.calls, holders[i], apartQuestion{Shard: shard, Grown: newer.Grown, Runs: newer.Runs[own.ID(holders[i])]})
-		if err != nil {
-			return nil
-		}
-		return &a
-	}) {
+func (n *Node) poll(ctx context.Context, v *view, own, newer *placement.Roster, shard int) (t headcount) {
+	holders, moving := own.Shards[shard].Holders, len(v.roster.Shards[shard].Coming) > 0
+	// The witnesses are asked last, so that they are no older than a copy that follows them.
+	copies := n.copiesOf(ctx, own, shard, holders)
+	w := n.witnessesSince(ctx, own, newer, shard)
+	for i, address := range own.Addresses(holders) {
+		c, member := copies[i], newer.ID(address) != 0
 		switch {
-		case a == nil && newer.ID(holders[i]) != 0:
+		case c == nil && member:
 			t.silent++
-			t.unknown += head(newer.Runs[own.ID(holders[i])].Count == 0)
-		case a == nil:
+		case c == nil:
 			t.gone++
-		case a.Version > own.Version:
+		case c.Roster > own.Version, c.Shards > len(own.Shards):
 			t.ahead++
-		case a.Version < own.Version:
-		case moving && len(a.Voters) == 0:
+		case c.Roster < own.Version:
+		case moving && len(c.Voters) == 0:
 			t.silent++
-		case moving && !slices.Equal(a.Voters, slices.Sorted(slices.Values(own.Shards[shard].Holders))):
+		case moving && !slices.Equal(c.Voters, slices.Sorted(slices.Values(holders))):
 			// Its replica has seen more of the move, or less.
 			t.ahead++
 		default:
+			found := w.find(c.Lineage)
 			t.behind++
-			t.members += head(newer.ID(holders[i]) != 0)
-			t.apart += head(a.Apart)
-			t.ready += head(a.Ready)
-			t.unlisted += head(a.Unlisted)
-			t.outdated += head(a.Outdated)
+			t.members += head(member)
+			t.ready += head(member && c.Ready)
+			t.apart += head(found == replica.Lacks)
+			t.unsure += head(found == replica.Unsure)
+			t.outdone = t.outdone || found == replica.Lacks && slices.ContainsFunc(w.lineages, func(l *replica.Lineage) bool { return c.Lineage.Find(l) != replica.Holds })
+			if h := v.replica(shard); address == n.cfg.Address {
+				t.suspect = found != replica.Holds
+				t.cutOff = h != nil && h.Serving() && slices.ContainsFunc(w.lineages, func(l *replica.Lineage) bool { return l.Extends(c.Lineage) })
+			}
 		}
 	}
 	return t
+}
+
+// ruleOnLeaving is for a roster that dismisses the node.
+func (n *Node) ruleOnLeaving(ctx context.Context, v *view, newer *placement.Roster) ruling {
+	return slices.Max(inParallel(min(len(v.roster.Shards), len(newer.Shards)), func(shard int) ruling {
+		switch n.findLeft(ctx, v.id, newer, shard) {
+		case replica.Holds:
+			return take
+		case replica.Lacks:
+			return replaced
+		default:
+			return putOff
+		}
+	}))
 }
 
 // settleDoubts rules on the roster that learn has held back, until it is taken or refused.
 func (n *Node) settleDoubts(ctx context.Context) {
 	for ctxtime.Sleep(ctx, searchEvery) {
 		v, newer := n.view.Load(), n.doubted.Load()
-		switch {
-		case newer == nil:
+		if newer == nil {
 			continue
-		case !n.mayLoseBy(v, newer):
-			n.learn(news{Roster: newer})
-		case v.roster.AloneBeside(newer):
+		}
+		r := take
+		if v.missed(newer) {
+			r = n.rule(ctx, v, newer)
+		}
+		if r == takeIfLatest && n.hearsOfLater(ctx, newer) {
+			continue
+		}
+		if r <= takeIfLatest && v.dismissedBy(newer) {
+			r = n.ruleOnLeaving(ctx, v, newer)
+		}
+		switch {
+		case r <= takeIfLatest:
+			n.resume()
+			n.learn(news{Roster: newer, sure: true, ruled: true})
+		case r == refuse && v.roster.AloneBeside(newer):
 			n.stopAlone()
+		case r == refuse:
+			n.resume()
+			n.turnAway(ctx, v.lived(), newer)
 		default:
-			r := n.rule(ctx, v, newer)
-			if r == take && n.ranApart(v, newer) && n.hearsOfLater(ctx, newer) {
-				continue
+			if r == replaced && v.aside == nil {
+				n.standAside(v.roster)
 			}
-			if r == take {
-				r = n.ruleOnLeaving(ctx, v, newer)
-			}
-			switch {
-			// A fellow that is stopped must not end the wait for the operator.
-			case r == take && (v.aside == nil || !newer.Runs[v.id].MayLack(*n.saving.runs.Load())):
-				n.resume()
-				n.learn(news{Roster: newer, sure: true})
-			case r == refuse:
-				n.resume()
-				n.turnAway(ctx, v.lived(), newer)
-			default:
-				if why := whyAside[r]; why != "" {
-					n.standAside(v.roster, why)
-				}
-				ctxtime.Sleep(ctx, gossipEvery)
-				continue
-			}
+			ctxtime.Sleep(ctx, gossipEvery)
+			continue
 		}
 		n.doubted.CompareAndSwap(newer, nil)
 	}

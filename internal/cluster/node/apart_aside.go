@@ -6,19 +6,14 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 )
 
-// Some folders that have saved events apart from their cluster look just like ones that have not. A node
-// with such a folder stands aside: it keeps the folder, runs no replica, stops nobody, and says why.
+// A node that has been replaced may have events which its cluster lacks. It then stands
+// aside: it keeps the folder, runs no replica, stops nobody, and says why.
 
-// whyAside has the rulings under which a node stands aside.
-var whyAside = map[ruling]string{
-	undecided: "this folder is a backup from before a split or a move, and the node cannot tell whether it has saved events since it was put back; " +
-		"to keep those, stop the newer nodes and restart the older; to go on with the newer, stop the older and delete the file `" + savingFile + "` from their folders",
-	replaced: "this node is not a member of the cluster, which has replaced it, and keeps its folder in case that has events which the cluster lacks; " +
-		"to read them, restart it with --trust-disk out of the cluster's reach; to rejoin, empty the folder and run `skewmon cluster add`",
-}
+const whyAside = "this node is not a member of the cluster, which has replaced it, and keeps its folder because that has events which the cluster lacks; " +
+	"to read them, restart it with --trust-disk out of the cluster's reach; to rejoin, empty the folder and run `skewmon cluster add`"
 
 // standAside closes the node's replicas, unless it has meanwhile gone on from the roster that was ruled on.
-func (n *Node) standAside(own *placement.Roster, why string) {
+func (n *Node) standAside(own *placement.Roster) {
 	n.arranging.Lock()
 	defer n.arranging.Unlock()
 	next := *n.view.Load()
@@ -30,7 +25,7 @@ func (n *Node) standAside(own *placement.Roster, why string) {
 		voters[shard] = next.voters(shard)
 	}
 	next.aside, next.held = voters, make([]*held, len(running))
-	n.obstruct(slog.LevelError, why)
+	n.obstruct(slog.LevelError, whyAside)
 	n.view.Store(&next)
 	for _, h := range running {
 		if h != nil {

@@ -14,11 +14,10 @@ import (
 // The order comes while the node is opening its folder, and so has yet to stand aside.
 func TestANodeThatKeepsAReplacedFolderIsNotAdded(t *testing.T) {
 	t.Parallel()
-	first, _ := onceRestored(t)
-	stopAll(first)
-	m := replaceTwoLost(first)[0]
+	first, live, _ := replacedWithMore(t)
+	m := live[0]
 	release := make(chan struct{})
-	for _, old := range first[:2] {
+	for _, old := range first {
 		old.config.Log = slog.New(slog.NewTextHandler(heldLog{&old.log, "msg=roster", release}, nil))
 		old.start()
 	}

@@ -2,13 +2,11 @@ package node_test
 
 import (
 	"net"
-	"path"
-	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -118,51 +116,63 @@ func TestANodeThatSavesElsewhereRejoinsThoughOneShardsFellowsWereReplaced(t *tes
 	away.wantsHoldings(8, saved)
 }
 
-// postdate makes a stopped node's folder look as if its clock had been centuries ahead.
-func (m *member) postdate() {
-	m.t.Helper()
-	m.rewrite("saving", `\d(\d{18})`, "8$1")
+func TestANodeRejoinsThoughItsFellowsWereReplacedAndAllThatItHoldsHasExpired(t *testing.T) {
+	t.Parallel()
+	first := startAll(planExpiring(t, 3, 1))
+	away := first[2]
+	away.wantsHoldings(8, first[0].fill(8, 1, 2))
+	away.stop()
+	first[0].expire(3)
+	later := replaceAll(first[2:], first[:2])
+	away.config.Peers = addresses(append(later, away))
+	startAll(first[2:])[0].send(lines("t0", 63, 63))
 }
 
-// rewrite edits a sealed file in a stopped node's folder.
-func (m *member) rewrite(file, pattern, with string) {
-	m.t.Helper()
-	name := path.Join(m.config.Dir, file)
-	text, err := vfs.ReadSealed(m.config.FS, name)
-	if err == nil {
-		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(regexp.MustCompile(pattern).ReplaceAll(text, []byte(with))))
-	}
-	if err != nil {
-		m.t.Fatal(err)
-	}
-}
-
-// Its clock says that it has saved events since they were.
-func TestANodeWhoseClockWasAheadRejoinsThoughItsFellowsWereReplaced(t *testing.T) {
+func TestAReplacedPairWithNothingOfItsOwnDeletesItsCopiesAndStopsNobody(t *testing.T) {
 	t.Parallel()
 	first := startAll(plan(t, 3, 1, ring(8)))
-	saved, away := first[0].fill(8, 1, 2), first[2]
-	away.wantsHoldings(8, saved)
-	away.stop()
-	away.postdate()
-	away.config.Peers = addresses(append(replaceAll(first[2:], first[:2]), away))
-	startAll(first[2:])[0].wantsHoldings(8, saved)
-}
-
-func TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement(t *testing.T) {
-	t.Parallel()
-	bug, first := knownbug.Open(t, "healthy-taken-for-restored"), startAll(plan(t, 3, 1, ring(8)))
 	saved := first[0].fill(8, 1, 2)
 	for _, m := range first {
 		m.wantsHoldings(8, saved)
 	}
 	stopAll(first)
-	first[0].postdate()
-	first[1].postdate()
 	live := append(replaceTwoLost(first), first[2])
 	stopInStep(live)
-	turnsAway(first[:2], live)
-	bug.Shows("the members are stopped")
+	for _, m := range slices.Concat(live, first[:2]) {
+		m.start()
+	}
+	for _, m := range first[:2] {
+		m.awaitReason("not a member")
+		if strings.Contains(m.log.String(), "keeps its folder") {
+			t.Errorf("%s keeps a copy that the cluster has all of", m.config.Address)
+		}
+	}
+	live[0].wantsHoldings(8, saved)
+}
+
+// replacedWithMore returns a stopped pair, which has events that the third node lacked when it went on without them.
+func replacedWithMore(t *testing.T) (pair, live []*member, saved string) {
+	t.Helper()
+	first := startAll(plan(t, 3, 1, ring(8)))
+	first[2].wantsHoldings(8, first[0].fill(8, 1, 2))
+	first[2].stop()
+	first[1].wantsHoldings(8, first[0].fill(8, 3, 3))
+	stopAll(first)
+	live = append(replaceTwoLost(first), first[2])
+	live[0].send(rerun(0))
+	return first[:2], live, live[0].holdings(8)
+}
+
+func TestAReplacedPairWithEventsThatWereGivenUpKeepsThemAndStopsNobody(t *testing.T) {
+	t.Parallel()
+	pair, live, saved := replacedWithMore(t)
+	for _, m := range pair {
+		m.start()
+	}
+	for _, m := range pair {
+		m.awaitReason("keeps its folder")
+	}
+	live[0].wantsHoldings(8, saved)
 }
 
 // Here the pair did save after it was replaced, so the members must not go on without those events.
@@ -182,14 +192,13 @@ func TestBackupsOfAReplacedPairThatHaveSavedTurnTheMembersAway(t *testing.T) {
 	pair[0].wantsHoldings(8, saved)
 }
 
-// The newcomers have restarted since it did, and its fellows never answer. Only their logs show that it is no backup.
-func TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows(t *testing.T) {
+// The newcomers have restarted since it did, and its fellows never answer. Only their lineage shows that it is no backup.
+func TestANodeRejoinsThoughItStartsBeforeItsNewFellows(t *testing.T) {
 	t.Parallel()
 	first := startAll(plan(t, 3, 1, ring(8)))
 	saved, away := first[0].fill(8, 1, 2), first[2]
 	away.wantsHoldings(8, saved)
 	away.stop()
-	away.postdate()
 	later := replaceAll(first[2:], first[:2])
 	stopAll(later)
 	away.start()
@@ -197,21 +206,6 @@ func TestANodeWhoseClockWasAheadRejoinsThoughItStartsBeforeItsNewFellows(t *test
 	startTrusting(later)
 	away.awaitReady()
 	away.wantsHoldings(8, saved)
-}
-
-// The roster's date is put ahead, so the pair's clocks are between its last save and the replacement.
-func TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "healthy-taken-for-restored")
-	first, _ := onceRestored(t)
-	stopAll(first)
-	live := append(replaceTwoLost(first), first[2])
-	stopInStep(live)
-	for _, m := range live {
-		m.rewrite("roster", `"grown":\d`, `"grown":8`)
-	}
-	turnsAway(first[:2], live)
-	bug.Shows("the members are stopped")
 }
 
 func startTrusting(members []*member) []*member {

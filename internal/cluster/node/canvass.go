@@ -39,8 +39,6 @@ type opinion struct {
 	Running bool
 	// Superseded says that the cluster saves events under a roster that excludes the asker's.
 	Superseded bool
-	// Doubts asks for the whole roster, since the question leaves out its runs.
-	Doubts bool
 }
 
 func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opinion, _ error) {
@@ -58,9 +56,8 @@ func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opi
 		o.Superseded = err == nil && v.roster.Excludes(theirs)
 	}
 	// One that has been replaced does not speak for the cluster, even if it has a quorum.
-	if (!o.Superseded || theirs.ID(n.cfg.Address) == 0) && len(v.roster.Members) > 1 && n.mayLoseBy(v, theirs) {
-		r := n.rule(ctx, v, theirs)
-		o.Superseded, o.Doubts = r == refuse || o.Superseded && r != replaced, r == replaced
+	if (!o.Superseded || theirs.ID(n.cfg.Address) == 0) && len(v.roster.Members) > 1 && v.missed(theirs) {
+		o.Superseded = n.rule(ctx, v, theirs) == refuse
 	}
 	if v.roster.Version > theirs.Version {
 		o.Newer = v.roster
@@ -119,9 +116,6 @@ func (n *Node) keepAsking(ctx context.Context, c *canvass, address string) {
 		cancel()
 		if o.Newer != nil && !o.Superseded {
 			n.learn(news{Roster: o.Newer})
-		}
-		if o.Doubts {
-			n.sendRoster(address)
 		}
 		c.mu.Lock()
 		c.answered[address] = c.answered[address] || err == nil || errors.Is(err, transport.ErrRefused)

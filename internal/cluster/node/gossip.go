@@ -35,8 +35,8 @@ type news struct {
 	parsed *rules.Set
 	// confirmed ends the node's own wait for a newer roster.
 	confirmed bool
-	// sure says that the roster undoes nothing that the node has saved.
-	sure bool
+	// sure says that the roster follows from the node's own, and ruled also that it deletes nothing which the cluster lacks.
+	sure, ruled bool
 	// upheld says that the control shard has kept the roster against a rival.
 	upheld bool
 	// Behind says that the asker has the newer roster.

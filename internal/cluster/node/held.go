@@ -52,8 +52,8 @@ type held struct {
 	copied atomic.Int64
 	// These are flush intervals. See ingest.Replicated.
 	ownWish, othersWish atomic.Int64
-	// noted says that the savingMark has this run of the replica, and notedLate that it has an old entry of it.
-	noted, notedLate atomic.Bool
+	// saved says that the replica has applied data since it caught up.
+	saved atomic.Bool
 	// joining says that the replica began as a newcomer to its shard.
 	joining bool
 	// releasedBy is the version of the roster under which the shard was found to do without the replica.
@@ -88,7 +88,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.restoring, Logger: h.log, Name: n.nameOf,
 			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(h.limits().Disk), Fresh: fresh, Forked: forked,
-			Age: h.age, Seated: h.seated, Guard: h.guard,
+			Age: h.age, Seated: h.seated, Appraise: appraise,
 		},
 	})
 	if close(started); err != nil {
@@ -125,8 +125,8 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 // watch returns what sees each entry's outcome. The Group is not set until started is closed.
 func (h *held) watch(started <-chan struct{}) func(*shard.Outcome) {
 	return func(o *shard.Outcome) {
-		if <-started; h.Serving() {
-			h.noteSaving(o)
+		if <-started; h.Serving() && !h.saved.Load() {
+			h.saved.Store(savesData(o))
 		}
 		h.n.noteUpgraded()
 		h.exporter.Applied(o)

@@ -9,7 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/await"
 )
 
-// One node had a clock that was ahead, has missed a split, and holds that roster back while a fellow is down.
+// One node has missed a split, and holds that roster back while a fellow is down and no copy of the child answers.
 func TestANodeThatHoldsARosterBackStopsNobody(t *testing.T) {
 	t.Parallel()
 	first := plan(t, 6, 0, ring(8))
@@ -18,7 +18,6 @@ func TestANodeThatHoldsARosterBackStopsNobody(t *testing.T) {
 	holding := fellows[0]
 	holding.holdings(8)
 	holding.stop()
-	holding.postdate()
 	later := newcomers(t, control, 3)
 	control[0].beginAdding(later)
 	await.Until(t, "the growth", func() bool { return new(control[0].roster()).Moving() == 0 })
@@ -27,12 +26,20 @@ func TestANodeThatHoldsARosterBackStopsNobody(t *testing.T) {
 	healthy.roster()
 	healthy.stop()
 	fellows[1].stop()
+	nowhere := plan(t, 1, 0, ring(8))[0].config.Address
+	holding.config.DialVia = map[string]string{}
+	for shard, seats := range roster.Shards {
+		for _, address := range roster.Addresses(seats.Holders) {
+			if address != holding.config.Address && (shard == 1 || seats.Split != nil && seats.Split.Parent == 1) {
+				holding.config.DialVia[address] = nowhere
+			}
+		}
+	}
 	holding.log.text.Reset()
 	holding.start()
 	holding.awaitLog("waiting to hear from")
 
 	// It hears that node's opinion first.
-	nowhere := plan(t, 1, 0, ring(8))[0].config.Address
 	healthy.config.DialVia = map[string]string{}
 	for _, m := range slices.Concat(first, later) {
 		if m != healthy && m != holding {

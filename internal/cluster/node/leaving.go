@@ -29,7 +29,7 @@ func (h *held) awaitRelease(ctx context.Context) {
 		if done, _ := settledCall.ask(ctx, h.n, h.shard, seats.Holders); !done {
 			continue
 		}
-		switch h.findLeft(ctx, v) {
+		switch h.n.findLeft(ctx, h.id, v.roster, h.shard) {
 		case replica.Unsure:
 		case replica.Holds:
 			h.releasedBy.Store(v.roster.Version)

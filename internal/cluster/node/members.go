@@ -156,10 +156,6 @@ func (h *held) changeRoster(ctx context.Context, change func(*placement.Roster) 
 		if err != nil || next == current {
 			return next, err
 		}
-		if current.GrowsInto(next) {
-			next.Runs = h.n.gatherRuns(ctx)
-			next.Grown = time.Now().UnixNano()
-		}
 		if won, err := h.putRoster(ctx, next, current.Version-1); won || err != nil {
 			return next, err
 		}

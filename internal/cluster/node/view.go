@@ -94,7 +94,7 @@ func (n *Node) learn(fresh news) {
 	if fresh.Roster != nil && next.roster != nil && (fresh.Roster.Cluster != next.roster.Cluster || !n.admits(next.roster, fresh)) {
 		return
 	}
-	if fresh.Roster != nil && !fresh.sure && n.mayLoseBy(&next, fresh.Roster) {
+	if fresh.Roster != nil && !fresh.ruled && (!fresh.sure && next.missed(fresh.Roster) || next.dismissedBy(fresh.Roster)) {
 		n.doubted.Store(fresh.Roster)
 		return
 	}
@@ -102,7 +102,7 @@ func (n *Node) learn(fresh news) {
 		return
 	}
 	if fresh.Roster != nil && fresh.Roster.Version > next.rosterVersion() {
-		next.restoring = next.roster == nil || next.restoring && n.mayLoseBy(&next, fresh.Roster) && !next.hasSaved()
+		next.restoring = next.roster == nil || next.restoring && next.missed(fresh.Roster) && !next.hasSaved()
 		next.roster, next.id = fresh.Roster.Given(n.cfg.Shards), fresh.Roster.ID(n.cfg.Address)
 		next.digest = next.roster.Digest()
 		if n.first == nil {
@@ -233,6 +233,7 @@ func (n *Node) arrange(v *view) error {
 		return nil
 	}
 	n.arranged = true
+	clear(n.closed)
 	running := *v
 	n.view.Store(&running)
 	v.held = slices.Clone(v.held)

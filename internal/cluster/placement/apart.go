@@ -7,11 +7,21 @@ import "slices"
 // AloneBeside reports whether r is of a lone node, and the newer one has had others.
 func (r *Roster) AloneBeside(newer *Roster) bool { return r.LastID == 1 && newer.LastID > 1 }
 
-// SplitBy lists r's shards that have a running child in the newer one, which r lacks.
-func (r *Roster) SplitBy(newer *Roster) (parents []int) {
+// ChildrenBy lists a shard's running children in the newer one, which r lacks.
+func (r *Roster) ChildrenBy(newer *Roster, parent int) (children []int) {
 	for child := len(r.Shards); child < newer.Born(); child++ {
-		if split := newer.Shards[child].Split; split != nil && split.Parent < len(r.Shards) {
-			parents = append(parents, split.Parent)
+		if split := newer.Shards[child].Split; split != nil && split.Parent == parent {
+			children = append(children, child)
+		}
+	}
+	return children
+}
+
+// SplitBy lists r's shards that have ChildrenBy it.
+func (r *Roster) SplitBy(newer *Roster) (parents []int) {
+	for parent := range r.Shards {
+		if len(r.ChildrenBy(newer, parent)) > 0 {
+			parents = append(parents, parent)
 		}
 	}
 	return parents
@@ -55,14 +65,4 @@ func (r *Roster) LeftBy(newer *Roster) []int {
 // Excludes reports whether a node with the other roster cannot join a cluster that has gone on with r.
 func (r *Roster) Excludes(other *Roster) bool {
 	return len(other.Shards) > len(r.Shards) || other.Version > r.Version && len(r.LeftBy(other)) > 0
-}
-
-// GrowsInto reports whether the next version has a new member, a new running shard, or a replica that is new or has arrived.
-func (r *Roster) GrowsInto(next *Roster) bool {
-	for shard, seats := range r.Shards {
-		if len(outside(next.Shards[shard].Holders, seats.All())) > 0 || len(next.Shards[shard].Coming) < len(seats.Coming) {
-			return true
-		}
-	}
-	return next.LastID > r.LastID || next.Born() > r.Born()
 }

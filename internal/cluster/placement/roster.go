@@ -21,10 +21,6 @@ type Roster struct {
 	Shards  []Seats  `json:"shards"`
 	// LastID is the highest ID ever given, so that none is given twice.
 	LastID uint64 `json:"last_id"`
-	// Grown is when the cluster last gained a member, a running shard or a replica, in Unix nanoseconds, or 0.
-	// Runs are those of each member that could then be asked.
-	Grown int64           `json:"grown,omitempty"`
-	Runs  map[uint64]Runs `json:"runs,omitempty"`
 	// Orders names the latest changes of members by their times, in Unix nanoseconds. Those never go back.
 	Orders []int64 `json:"orders,omitempty"`
 	// Leaps has the latest, oldest first.

@@ -284,7 +284,7 @@ func (r *Roster) Shows(plan *Plan, shard int, ordinal uint64, rule string, proce
 // Brief returns the roster without its lists of processes, and its history.
 func (r *Roster) Brief() *Roster {
 	brief := *r
-	brief.Shards, brief.Runs, brief.Orders, brief.Leaps = slices.Clone(r.Shards), nil, nil, nil
+	brief.Shards, brief.Orders, brief.Leaps = slices.Clone(r.Shards), nil, nil
 	for shard, seats := range r.Shards {
 		if s := seats.Split; s != nil {
 			brief.Shards[shard].Split = &Split{Parent: s.Parent, Share: s.Share}

@@ -22,6 +22,8 @@ const (
 type applier struct {
 	open    bool
 	applied uint64
+	// lineage is as of the checkpoint that was last opened or captured.
+	lineage Lineage
 	// saved is the checkpoint on disk, without its State.
 	saved manifest
 	// unsaved is a checkpoint that has been captured but is not yet on disk.
@@ -125,10 +127,14 @@ func (c *Core) openJob() *Job {
 	a.mustClose = false
 	s := c.shelf()
 	var m manifest
+	var lineage Lineage
 	return &Job{
 		run: func() (err error) {
 			defer contain(&err, func() uint64 { return m.Index + 1 })
 			if m, err = s.prepare(c.cfg.Machine); err != nil {
+				return err
+			}
+			if lineage, err = c.tracer().lineageOf(m); err != nil {
 				return err
 			}
 			return c.cfg.Machine.Open(Store{FS: s.fs, Dir: s.path(""), Log: c.log}, m.Checkpoint)
@@ -143,7 +149,7 @@ func (c *Core) openJob() *Job {
 			// A save that reported failure may have landed, so m can be news.
 			a.mustClose = a.mustClose || m.Index != a.saved.Index
 			a.open, a.applied, a.saved, a.listed = true, m.Index, m.withoutState(), fileNames(m.Files)
-			a.sinceBytes, a.sinceWork, a.sinceTick = 0, 0, c.now
+			a.sinceBytes, a.sinceWork, a.sinceTick, a.lineage = 0, 0, c.now, lineage
 			c.upkeep.files.tally = tally{}
 		},
 	}
@@ -162,12 +168,13 @@ type application struct {
 	wantCheckpoint  bool
 	bytes           int64
 	captured        *manifest
+	lineage         Lineage
 	fork            func(wal.Entry) error
 }
 
 func (c *Core) applyJob() *Job {
 	a := &c.applier
-	run := &application{applied: a.applied, commit: c.state.commit, mayCheckpoint: a.unsaved == nil, wantCheckpoint: c.checkpointDue(), fork: c.forker()}
+	run := &application{applied: a.applied, commit: c.state.commit, mayCheckpoint: a.unsaved == nil, wantCheckpoint: c.checkpointDue(), fork: c.forker(), lineage: a.lineage}
 	spent := a.spent
 	a.spent = nil
 	return &Job{
@@ -179,7 +186,7 @@ func (c *Core) applyJob() *Job {
 			if err := run.apply(c.cfg.Machine, c.log, c.batchBytes()/2); err != nil {
 				return err
 			}
-			return run.capture(c.cfg.Machine, c.log)
+			return run.capture(c.cfg.Machine, c.tracer())
 		},
 		done: func(err error) {
 			if a.mustClose {
@@ -194,7 +201,7 @@ func (c *Core) applyJob() *Job {
 			}
 			if run.captured != nil {
 				a.unsaved, a.sinceBytes, a.sinceWork, a.sinceTick = run.captured, 0, 0, c.now
-				a.stateBytes = int64(len(run.captured.State))
+				a.stateBytes, a.lineage = int64(len(run.captured.State)), run.captured.lineage
 			}
 			c.passBarriers()
 		},
@@ -223,14 +230,18 @@ func (r *application) apply(machine Machine, log *wal.Log, limit int) error {
 	return machine.Flush()
 }
 
-func (r *application) capture(machine Machine, log *wal.Log) error {
+func (r *application) capture(machine Machine, t tracer) error {
 	if urger, ok := machine.(Urger); !r.wantCheckpoint && (!r.mayCheckpoint || !ok || !urger.CheckpointDue()) {
 		return nil
 	}
+	lineage, err := t.extend(r.lineage, r.applied)
+	if err != nil {
+		return err
+	}
 	cp, err := machine.Checkpoint()
 	cp.Index, cp.Oldest, cp.Files = r.applied, min(cp.Oldest, r.applied+1), slices.Clone(cp.Files)
-	term, _ := log.Term(r.applied)
-	r.captured = &manifest{Checkpoint: cp, term: term}
+	term, _ := t.log.Term(r.applied)
+	r.captured = &manifest{Checkpoint: cp, term: term, lineage: lineage}
 	return err
 }
 

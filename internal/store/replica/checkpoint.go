@@ -29,8 +29,10 @@ var errUnsynced = errors.New("cannot sync the checkpoint's files")
 type manifest struct {
 	Checkpoint
 	term uint64
-	// unsummed says that an earlier release saved it, so that its files have no Sum.
-	unsummed bool
+	// lineage is as of Index, unless an earlier release made the checkpoint.
+	lineage Lineage
+	// These say that an earlier release saved it, without the files' sums or without a lineage.
+	unsummed, untraced bool
 }
 
 // suits reports whether a log that starts at first has, or will have, all that m needs.
@@ -46,17 +48,18 @@ func (m manifest) append(b []byte) []byte {
 	for _, f := range m.Files {
 		b = varint.AppendInts(varint.AppendBytes(b, f.Name), f.Size)
 	}
+	lineage := m.lineage.append(nil)
 	// A large state is not copied once more for its checksum.
 	const room = 32
-	b = varint.AppendBytes(slices.Grow(b, len(m.State)+len(m.Files)*(2*binary.MaxVarintLen32+blockBytes)+room), m.State)
-	// The sums and parities come last, where an earlier release passes over them if it is put back.
+	b = varint.AppendBytes(slices.Grow(b, len(m.State)+len(m.Files)*(2*binary.MaxVarintLen32+blockBytes)+len(lineage)+room), m.State)
+	// The sums, parities and lineage come last, where an earlier release passes over them if it is put back.
 	for _, f := range m.Files {
 		b = varint.AppendUints(b, uint64(f.Sum))
 	}
 	for _, f := range m.Files {
 		b = varint.AppendBytes(b, f.Parity)
 	}
-	return b
+	return append(b, lineage...)
 }
 
 func readManifest(r *varint.Reader) (m manifest, err error) {
@@ -81,6 +84,10 @@ func readManifest(r *varint.Reader) (m manifest, err error) {
 		for i := range m.Files {
 			m.Files[i].Parity = r.Text()
 		}
+	}
+	m.untraced = r.Len() == 0
+	if !m.untraced {
+		m.lineage = readLineage(r)
 	}
 	return m, r.Err()
 }

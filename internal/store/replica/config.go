@@ -64,8 +64,8 @@ type Config struct {
 	Age func() Age
 	// Seated, if set, lists the members that run a replica by now. It must not block or call the replica.
 	Seated func() []uint64
-	// Guard, if set, is given the voters by this member's own log. It must not block or call the replica.
-	Guard func(voters []uint64) Guard
+	// Appraise says what an entry is worth. By default each is Data. It is called from any goroutine.
+	Appraise func(data []byte) Worth
 	// Forked, if set, is called on the Machine's goroutine when an entry founds a group, and
 	// again if that is replayed. An error closes the Machine.
 	Forked func(Seed) error
@@ -105,8 +105,8 @@ func (c Config) withDefaults() Config {
 	if c.Age == nil {
 		c.Age = func() Age { return UnknownAge }
 	}
-	if c.Guard == nil {
-		c.Guard = func([]uint64) Guard { return Guard{} }
+	if c.Appraise == nil {
+		c.Appraise = func([]byte) Worth { return Data }
 	}
 	if c.Notify == nil {
 		c.Notify = func() {}

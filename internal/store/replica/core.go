@@ -7,7 +7,8 @@
 //
 // A member does not trust its disk when it starts. It stays out of Raft until
 // it has heard the other voters' terms and log ends, and afterwards backs no
-// older log than theirs: see recovery.go, and docs/recovery.md.
+// older log than theirs: see recovery.go, and docs/recovery.md. Nor does it
+// follow a history that has forked from its own: see diverge.go.
 package replica
 
 import (
@@ -61,9 +62,11 @@ type Core struct {
 	refill int64
 	// target is the voters that SetMembers asked for.
 	target []uint64
+	// chosen is the history for which the member has discarded its own, until it has some of that.
+	chosen *Lineage
 
 	recovery  recovery
-	guard     guard
+	tracing   tracing
 	birth     birth
 	marker    marker
 	repair    repair
@@ -88,6 +91,7 @@ type peer struct {
 	// report is its newest answer to this boot, or nil.
 	report     *report
 	reportedAt ticks
+	comparison
 }
 
 // NewCore opens the member's folder. The seed must differ from one start to the next.
@@ -108,8 +112,9 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 	c.cfg.Recovered(c.state.commit)
 	c.readBirth()
 	c.loadMarks()
-	c.recovery.trust, c.guard.members = cfg.TrustDisk, c.state.members
+	c.recovery.trust = cfg.TrustDisk
 	c.leave()
+	c.traceAtStart()
 	if cfg.Fresh && !c.repair.damaged {
 		c.join(c.end, nil)
 	}
@@ -121,6 +126,9 @@ func (c *Core) Close() error {
 	if c.applier.open {
 		c.cfg.Machine.Close()
 	}
+	if c.raft != nil && c.writer.err == nil {
+		_ = c.log.SaveState(c.state.encode()) // The commit index only makes the next start's lineage longer.
+	}
 	return errors.Join(c.upkeep.close(), c.log.Close())
 }
 
@@ -130,6 +138,7 @@ func (c *Core) Tick() {
 		c.now++
 		c.earnRefill(int64(c.batchBytes()))
 		c.tickRecovery()
+		c.tickComparisons()
 		if c.raft != nil {
 			c.tickElection()
 			c.tickBarriers()
@@ -164,6 +173,9 @@ func (c *Core) heard(id, boot uint64) {
 	}
 	if p.boot != boot && p.boot != 0 && c.leads() {
 		c.forgetProgress(id)
+	}
+	if p.boot != boot {
+		c.ask(id)
 	}
 	p.boot, p.heardAt = boot, c.now
 }
@@ -258,6 +270,9 @@ func (c *Core) noteCommitted(m *pb.Message) {
 		}
 		if e.GetType() == pb.EntryNormal {
 			c.cfg.Committed(e.GetIndex(), e.GetData())
+		}
+		if e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 {
+			c.noteEpoch(e.GetTerm())
 		}
 	}
 	for _, r := range m.GetResponses() {

@@ -6,12 +6,12 @@ import (
 
 // deliver lets a peer's Raft message in, unless it would be unsafe or pile up.
 func (r raftMessage) deliver(c *Core, from uint64) {
-	if c.raft == nil || c.strangerToSole(from) {
+	if c.raft == nil || c.strangerToSole(from) || !c.sharesHistory(from) {
 		return
 	}
 	m := r.Message
 	m.From, m.To = &from, &c.cfg.ID
-	if !c.endangersGuarded(m) && c.admit(m) {
+	if c.admit(m) {
 		_ = c.raft.Step(m) // a stranger's response is the only failure, and means nothing
 	}
 }
@@ -31,7 +31,11 @@ func (c *Core) admit(m *pb.Message) bool {
 	case pb.MsgApp, pb.MsgSnap:
 		c.noteLeaderSpoke(m)
 		if m.GetType() == pb.MsgApp && c.contradictsCommitted(m) {
-			c.abandonHistory(forcedOn)
+			// Its next report shows the fork, if that is in a proposal.
+			c.peers[m.GetFrom()].final = false
+			if c.holdsOurData(m.GetFrom()) {
+				c.abandonHistory(forcedOn)
+			}
 			return false
 		}
 	case pb.MsgPreVote, pb.MsgVote:

@@ -103,6 +103,7 @@ func (c *Core) forker() func(wal.Entry) error {
 		known = c.recovery.floor.index
 	}
 	machine, forks := c.cfg.Machine.(Forker)
+	lineage := c.applier.lineage
 	return func(e wal.Entry) error {
 		if !forks || c.cfg.Forked == nil {
 			return nil
@@ -111,12 +112,16 @@ func (c *Core) forker() func(wal.Entry) error {
 		if fork == nil {
 			return nil
 		}
-		return c.cfg.Forked(Seed{*fork, e.Index > known, func(dir string) error { return c.writeFork(fork, e, dir) }})
+		return c.cfg.Forked(Seed{*fork, e.Index > known, func(dir string) error { return c.writeFork(fork, e, lineage, dir) }})
 	}
 }
 
 // writeFork makes the log last, since that is what marks the folder as whole.
-func (c *Core) writeFork(fork *Fork, at wal.Entry, dir string) error {
+func (c *Core) writeFork(fork *Fork, at wal.Entry, earlier Lineage, dir string) error {
+	lineage, err := c.tracer().extend(earlier, at.Index)
+	if err != nil {
+		return err
+	}
 	cp, err := c.cfg.Machine.Checkpoint()
 	if err != nil {
 		return err
@@ -135,7 +140,7 @@ func (c *Core) writeFork(fork *Fork, at wal.Entry, dir string) error {
 			return err
 		}
 	}
-	if err := to.save(manifest{Checkpoint: cp, term: at.Term}, nil); err != nil {
+	if err := to.save(manifest{Checkpoint: cp, term: at.Term, lineage: lineage}, nil); err != nil {
 		return err
 	}
 	members := membership{index: at.Index, voters: slices.Sorted(slices.Values(fork.Voters))}

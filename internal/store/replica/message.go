@@ -56,17 +56,18 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 	case kindRaft:
 		m = readRaftMessage(&r, data)
 	case kindQuery:
-		m = query{r.Uint(), readLandmark(&r)}
+		m = query{r.Uint(), r.Uint()}
 	case kindReport:
 		m = &report{r.Uint(), r.Uint(), readPosition(&r), readPosition(&r), readMembership(&r), r.Byte() != 0, r.Byte() != 0, origin(r.Byte()), readMarks(&r),
-			sighting{readLandmark(&r), Finding(r.Byte())}, 0}
+			readLineage(&r), 0}
 	case kindRefusal:
 		m = refusal{refusals[int(r.Byte())%len(refusals)]}
 	case kindCopyRequest:
 		m = &copyRequest{r.Uint(), r.Byte() != 0, cursor{r.Uint(), r.Uint()}, r.Uint()}
 	case kindCopyOffer:
 		offer := &copyOffer{id: r.Uint(), manifestSize: r.Uint(), badFile: r.Text()}
-		if offer.manifest, err = readManifest(&r); offer.manifest.unsummed {
+		offer.manifest, err = readManifest(&r)
+		if offer.manifest.untraced {
 			r.Fail()
 		}
 		m = offer
@@ -85,13 +86,13 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 }
 
 func (q query) encode(b []byte) [][]byte {
-	return [][]byte{q.guarded.append(varint.AppendUints(b, kindQuery, q.boot))}
+	return [][]byte{varint.AppendUints(b, kindQuery, q.boot, q.lastData)}
 }
 
 func (r *report) encode(b []byte) [][]byte {
 	b = r.lost.append(r.end.append(varint.AppendUints(b, kindReport, r.boot, r.term)))
 	b = r.marks.append(append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1), byte(r.origin)))
-	return [][]byte{append(r.sighting.append(b), byte(r.sighting.Finding))}
+	return [][]byte{r.lineage.append(b)}
 }
 
 func (s synced) encode(b []byte) [][]byte {

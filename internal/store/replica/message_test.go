@@ -9,18 +9,19 @@ import (
 
 func sampleMessages() []message {
 	members := membership{7, []uint64{1, 2, 3}, []uint64{4}}
+	lineage := Lineage{[]epoch{{1, 0, 4, 0, true}, {3, 6, 9, 77, false}}, 9, 8}
 	return []message{
 		raftMessage{&pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Index: new(uint64(9)), Commit: new(uint64(8)),
 			Entries: []*pb.Entry{{Term: new(uint64(3)), Data: []byte("one")}, {Term: new(uint64(3))}, {Term: new(uint64(3)), Data: []byte("three")}}}},
 		raftMessage{&pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), RejectHint: new(uint64(5)), Context: []byte("x")}},
 		raftMessage{&pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: newSnapshot(position{2, 40}, members)}},
-		query{5, Landmark{8, 77}},
+		query{5, 8},
 		listening{3},
-		&report{5, 3, position{3, 9}, unknownEnd, members, true, true, unpacked, marks{1: 8, 3: 7}, sighting{Landmark{8, 77}, Differs}, 0},
+		&report{5, 3, position{3, 9}, unknownEnd, members, true, true, unpacked, marks{1: 8, 3: 7}, lineage, 0},
 		synced(9),
 		refusal{ErrOverloaded},
 		&copyRequest{1, true, cursor{2, 3}, 4},
-		&copyOffer{1, manifest{Checkpoint: Checkpoint{Index: 9, Oldest: 4, Files: []File{{"a", 10, 5, "0123456789"}}}, term: 3}, 77, "a"},
+		&copyOffer{1, manifest{Checkpoint: Checkpoint{Index: 9, Oldest: 4, Files: []File{{"a", 10, 5, "0123456789"}}}, term: 3, lineage: lineage}, 77, "a"},
 		&copyChunk{1, cursor{2, 3}, []byte("chunk")},
 	}
 }

@@ -41,8 +41,9 @@ const (
 
 // query asks a member for a report.
 type query struct {
-	boot    uint64
-	guarded Landmark
+	boot uint64
+	// lastData is the asker's. It needs no epoch from before that.
+	lastData uint64
 }
 
 // report is a member's account of itself.
@@ -54,11 +55,10 @@ type report struct {
 	// fit says that it is ready, and keeping up.
 	fit bool
 	// joined says that it takes part.
-	joined bool
-	origin origin
-	marks  marks
-	// sighting is of the entry that the asker guards.
-	sighting sighting
+	joined  bool
+	origin  origin
+	marks   marks
+	lineage Lineage
 	// id is the sender, and is not sent.
 	id uint64
 }
@@ -66,16 +66,12 @@ type report struct {
 func (r *report) empty() bool { return r.term == 0 && r.end.index == 0 }
 
 func (c *Core) report(boot uint64) *report {
-	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil, c.birth.origin, c.marker.marks, sighting{}, c.cfg.ID}
+	return &report{boot, c.state.term, c.end, c.state.lost, c.state.members, c.ready() && c.fitToLead(), c.raft != nil, c.birth.origin, c.marker.marks, Lineage{}, c.cfg.ID}
 }
 
 func (q query) deliver(c *Core, from uint64) {
 	r := c.report(q.boot)
-	r.sighting = sighting{q.guarded, c.Find(q.guarded)}
-	if c.raft == nil && c.finding(from) == Differs {
-		// It has nothing of the asker's history, which must not wait for this log.
-		r.end, r.lost, r.marks = position{}, unknownEnd, nil
-	}
+	r.lineage = c.Lineage().since(q.lastData)
 	c.send(from, r)
 	if c.raft == nil && c.peers[from].report == nil || c.unheardBySole(from) {
 		c.recovery.askAt = 0
@@ -83,11 +79,14 @@ func (q query) deliver(c *Core, from uint64) {
 }
 
 func (r *report) deliver(c *Core, from uint64) {
-	if r.boot != c.boot || c.guard.Index != 0 && r.sighting.Landmark != c.guard.Landmark {
+	if r.boot != c.boot {
 		return
 	}
 	r.id, c.peers[from].report, c.peers[from].reportedAt = from, r, c.now
-	if c.outgrownBy(r.members) {
+	if c.compare(r) {
+		return
+	}
+	if c.outgrownBy(r.members) && c.holdsOurData(from) {
 		c.state.members = r.members
 		c.abandonHistory("this member's disk is from its time alone, and older than its group")
 		return
@@ -99,7 +98,7 @@ func (r *report) deliver(c *Core, from uint64) {
 		}
 		return
 	}
-	if r.members.index > c.state.members.index && c.finding(from) == Holds || len(c.state.members.voters) == 0 && !r.empty() {
+	if c.sharesHistory(from) && (r.members.index > c.state.members.index || len(c.state.members.voters) == 0 && !r.empty()) {
 		c.state.members = r.members
 	}
 	c.tryToJoin()
@@ -125,15 +124,14 @@ func (c *Core) tickRecovery() {
 	if c.log.Damage() != nil && !c.repair.damaged {
 		c.leave()
 	}
-	c.updateGuard()
-	behind := !c.recovery.whole || c.guard.Index != 0
+	behind := !c.recovery.whole
 	if c.now >= c.recovery.askAt && (behind || c.leads()) {
 		c.recovery.askAt = c.now + askSeldom
 		if behind || c.changingMembers() {
 			c.recovery.askAt = c.now + askOften
 		}
 		for _, id := range c.acquaintances() {
-			c.send(id, query{c.boot, c.guard.Landmark})
+			c.ask(id)
 		}
 	}
 	if c.raft == nil {
@@ -141,8 +139,8 @@ func (c *Core) tickRecovery() {
 		return
 	}
 	c.checkWhole()
-	if why := c.whyApart(); why != "" {
-		c.waitBecause(why)
+	if c.leader == 0 && c.now-c.election.leaderAt >= second && len(c.forks()) > 0 {
+		c.waitBecause(c.whyApart(c.forks()))
 	}
 }
 
@@ -156,11 +154,11 @@ func (c *Core) checkWhole() {
 	c.recovery.whole = !c.writer.savingState()
 }
 
-// acquaintances lists the other members and, until it joins or while it is the sole voter
-// or guards an entry, anyone who has been in touch, since the members on disk may be out of date.
+// acquaintances lists the other members and, until it joins or while it is the sole voter,
+// anyone who has been in touch, since the members on disk may be out of date.
 func (c *Core) acquaintances() []uint64 {
 	ids := c.state.members.all()
-	if c.raft == nil || c.sole() || c.guard.Index != 0 {
+	if c.raft == nil || c.sole() {
 		ids = slices.AppendSeq(slices.Concat(ids, c.target, c.newcomers(), c.strangers()), maps.Keys(c.peers))
 	}
 	slices.Sort(ids)
@@ -278,16 +276,15 @@ func (c *Core) tryToJoin() {
 		c.readLogEnd()
 		r.reread = true
 	}
-	if why := c.whyApart(); why != "" {
-		c.waitBecause(why)
-		return
-	}
-	if theirs, ok := c.supplanted(); ok {
-		c.state.members = theirs
-		c.abandonHistory(forcedOn)
+	if c.giveWayIfSupplanted() {
 		return
 	}
 	floor, why := c.safeFloor()
+	if forks := c.forks(); len(forks) > 0 && (why != "" || c.missedMove()) {
+		// Trust does not choose between two histories.
+		c.waitBecause(c.whyApart(forks))
+		return
+	}
 	why = cmp.Or(why, c.awaitsNewcomers(), c.awaitsStrangers())
 	reports, silent := c.testimony()
 	if why == "" && c.repair.damaged && longestLog(reports).before(floor) {

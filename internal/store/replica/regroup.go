@@ -31,6 +31,22 @@ func (c *Core) regroup(reports []*report, silent []uint64) {
 	}
 }
 
+// giveWayIfSupplanted reports whether the member is supplanted. It then discards its copy, or keeps it and stays out.
+func (c *Core) giveWayIfSupplanted() bool {
+	theirs, ok := c.supplanted()
+	if !ok {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(c.state.members.voters), func(id uint64) bool { return id == c.cfg.ID })
+	if slices.ContainsFunc(others, c.holdsOurData) {
+		c.state.members = theirs
+		c.abandonHistory(forcedOn)
+	} else {
+		c.waitBecause(c.whyApart(others))
+	}
+	return true
+}
+
 // supplanted reports whether all the other voters are taking part as a group that this one has never
 // voted in, and returns their members. They have then been put back to before it came, and may have
 // acknowledged entries since. Its own log could win an election and undo those.

@@ -55,7 +55,7 @@ func (c *Core) repairJob() *Job {
 		},
 		done: func(err error) {
 			if c.noteWrite(err); err == nil {
-				c.repair = repair{}
+				c.repair, c.tracing = repair{}, tracing{}
 				c.readLogEnd()
 			}
 		},

@@ -176,16 +176,20 @@ func (r *Replica) Leader() (id, term uint64) {
 	return r.core.Leader()
 }
 
-// Landmark names the last proposal that is known to be committed, up to an index. It is zero if none can be read.
-func (r *Replica) Landmark(upTo uint64) (l Landmark) {
-	r.do(func(c *Core) { l = c.Landmark(upTo) })
-	return l
+// Lineage names the committed history. Once the replica is closed, it is as of then.
+func (r *Replica) Lineage() *Lineage {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return new(r.core.tracing.known)
+	}
+	return r.core.Lineage()
 }
 
-// Find looks for an entry in the log.
-func (r *Replica) Find(l Landmark) (found Finding) {
-	r.do(func(c *Core) { found = c.Find(l) })
-	return found
+// Forked reports whether a member is known to have another history.
+func (r *Replica) Forked(id uint64) (forked bool) {
+	r.do(func(c *Core) { forked = c.peers[id] != nil && c.peers[id].forked })
+	return forked
 }
 
 // Backlog is Core.Backlog.
@@ -229,6 +233,9 @@ func (r *Replica) SetMembers(voters []uint64) { r.do(func(c *Core) { c.SetMember
 func (r *Replica) Close() error {
 	r.mu.Lock()
 	again := r.closed
+	if !again {
+		r.core.Lineage()
+	}
 	r.closed = true
 	r.mu.Unlock()
 	if again {

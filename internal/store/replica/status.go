@@ -72,8 +72,8 @@ func (c *Core) whyNotReady() string {
 		return fmt.Sprintf("cannot write the log: %v", c.writer.err)
 	case c.raft == nil:
 		return c.recovery.waiting
-	case c.leader == 0 && c.whyApart() != "":
-		return c.whyApart()
+	case c.leader == 0 && len(c.forks()) > 0:
+		return c.whyApart(c.forks())
 	case c.leader == 0 && !slices.Contains(c.state.members.all(), c.cfg.ID):
 		return notAMember
 	case c.leader == 0 && c.end.before(c.recovery.floor):

@@ -22,8 +22,8 @@ type Node struct {
 	// Age is what the replica is told of its group.
 	Age replica.Age
 	// These go into the replica.Config of its next start.
-	Seated func() []uint64
-	Guard  func(voters []uint64) replica.Guard
+	Seated   func() []uint64
+	Appraise func([]byte) replica.Worth
 
 	world *World
 	core  *replica.Core
@@ -61,7 +61,7 @@ func (n *Node) Start() {
 		ID: n.ID, FS: n.Disk, Dir: "data", Machine: n.Machine, Transport: n, TrustDisk: n.TrustDisk,
 		Age:          func() replica.Age { return n.Age },
 		Seated:       n.Seated,
-		Guard:        n.Guard,
+		Appraise:     n.Appraise,
 		Logger:       slog.New(logHandler{n}),
 		SegmentBytes: 8 << 10, MaxBacklogBytes: 64 << 10, CheckpointBytes: 6 << 10,
 	}

@@ -190,7 +190,7 @@ func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 	})
 }
 
-func TestTrustDiskGoesOnAndTheAbsenteeFallsInLine(t *testing.T) {
+func TestTrustDiskGoesOnAndTheAbsenteeKeepsWhatOnlyItHas(t *testing.T) {
 	script(t, func(p play) {
 		p.saveWithout(p.c)
 		p.a.Kill()
@@ -199,6 +199,10 @@ func TestTrustDiskGoesOnAndTheAbsenteeFallsInLine(t *testing.T) {
 		p.history.forced, p.b.TrustDisk = true, true
 		p.b.Start()
 		p.commits(p.b, 3*time.Second)
+		p.a.Start()
+		p.staysApart(p.a)
+		p.commits(p.b, time.Second)
+		p.a.Wipe()
 		p.a.Start()
 		p.Run(2 * time.Second)
 		p.workload.(*Ledger).rate = 0

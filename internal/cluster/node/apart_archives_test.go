@@ -5,14 +5,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/store/vfs"
 )
-
-// backdate makes a stopped node's folder look as if its clock had been in 1970.
-func (m *member) backdate() {
-	m.t.Helper()
-	m.rewrite("saving", `(^|"Time":)\d+`, "${1}1")
-}
 
 // splitSinceBirth is splitSince on disks that keep times of birth. The older get the given one at the restore.
 func splitSinceBirth(t *testing.T, birth int64) (older, newer []*member) {
@@ -28,8 +21,8 @@ func splitSinceBirth(t *testing.T, birth int64) (older, newer []*member) {
 	return older, newer
 }
 
-// saveOnEarlyClocks has the nodes save events in two runs, and stops them.
-func saveOnEarlyClocks(members []*member) (saved string) {
+// saveInTwoRuns stops the nodes afterwards.
+func saveInTwoRuns(members []*member) (saved string) {
 	for run := range 2 {
 		startAll(members)
 		for i := range 4 {
@@ -40,17 +33,14 @@ func saveOnEarlyClocks(members []*member) (saved string) {
 			m.wantsHoldings(8, saved)
 		}
 		stopAll(members)
-		for _, m := range members {
-			m.backdate()
-		}
 	}
 	return saved
 }
 
-func TestArchivesThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
+func TestArchivesThatRanApartLoseNothing(t *testing.T) {
 	t.Parallel()
 	older, newer := splitSinceBirth(t, 2)
-	saveOnEarlyClocks(older)
+	saveInTwoRuns(older)
 	saved := startAll(older)[0].holdings(8)
 	stopAll(older)
 	var ends []func(string)
@@ -75,36 +65,13 @@ func TestArchivesThatHaveNotRunGiveWayToASplit(t *testing.T) {
 	await.Until(t, "the newer roster", func() bool { return len(older[0].roster().Shards) > 1 })
 }
 
-func TestSnapshotsThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
+func TestSnapshotsThatRanApartLoseNothing(t *testing.T) {
 	t.Parallel()
 	older, newer := splitSinceBirth(t, 1)
 	for _, m := range slices.Concat(newer, older) {
 		m.config.TrustDisk = true // The snapshots are of different moments.
 	}
-	saved := saveOnEarlyClocks(older)
-	turnsAway(older, newer)
-	older[0].wantsHoldings(8, saved)
-}
-
-func TestAnEarlierReleasesBackupsThatRanApartOnEarlyClocksLoseNothing(t *testing.T) {
-	t.Parallel()
-	older := startAll(plan(t, 3, 0, ring(8)))
-	older[0].fill(8, 1, 2)
-	stopAll(older)
-	var backups []*vfs.Mem
-	for _, m := range older {
-		m.lose("saving")
-		backups = append(backups, m.disk().Crash())
-	}
-	_, newer := splitAndPutBack(t, startAll(older))
-	for i, m := range older {
-		m.config.FS = backups[i]
-		m.lose("saving")
-	}
-	saved := saveOnEarlyClocks(older)
-	for _, m := range slices.Concat(newer, older) {
-		m.config.TrustDisk = true
-	}
+	saved := saveInTwoRuns(older)
 	turnsAway(older, newer)
 	older[0].wantsHoldings(8, saved)
 }

@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// firstTracedFormat is that of the entries of the first release that kept a replica.Lineage.
+const firstTracedFormat = 5
+
+// Appraise is a replica.Config's. Events, rules and retirements are data, and so is whatever cannot be read.
+func Appraise(data []byte) replica.Worth {
+	if data[0] < firstTracedFormat {
+		return replica.OldData
+	}
+	var d entry.Decoder
+	if d.Open(data) != nil {
+		return replica.Data
+	}
+	for item := d.Next(); item != nil; item = d.Next() {
+		switch item.(type) {
+		case *entry.Frame, *entry.Rules, *entry.Retire:
+			return replica.Data
+		}
+	}
+	if d.Err() != nil {
+		return replica.Data
+	}
+	return replica.Housekeeping
+}

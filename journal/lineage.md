@@ -1,0 +1,50 @@
+# A lineage for each history
+
+## The problem
+
+Backups that run again use the same terms and indexes again, so Raft cannot tell their history from the cluster's. [Five kinds of evidence](bug-restored-apart.md) had been added to guess it:
+when a folder last began to save, when the roster last grew, the folder's time of birth, the names of each member's last 64 runs, and one entry's checksum while the log still had it.
+Each could be wrong or expire. That gave [a loss](bug-saved-apart-overruled.md) and [needless stops](bug-healthy-taken-for-restored.md).
+
+`TestAMemberKeepsItsCopyOfAMovedShardIfThatHasSavedApart` also failed on busy cores, in 9 runs of 96 and again in 6 of 48. It was a true loss. The newer nodes had stopped just before they heard
+that the move was over. The restored shard 0 then ended the move itself, and so asked each member for its runs. The roster now listed the run that had saved apart, which was taken to mean that
+shard 1 had its events, and the only copy was deleted. A list of a node's runs says nothing of what any shard holds. The test now has a case that rewinds the roster, which failed every time.
+
+## The design
+
+A checkpoint lists each term that had a proposal: the indexes of its first and last, and the first one's checksum. A proposal begins with a number that is drawn at each start, so two histories
+with an index in the same epoch are the same up to there. The list costs about 10 bytes an election. A split's child starts with its parent's.
+
+- **Replicas compare lineages after either has started,** before any Raft message passes. Forked ones pass none, and count each other as empty. That also ends the stall in which a short
+  history with a higher term was elected.
+- **A copy is given up only for a history that has all its data:** events, rules and retirements. Ticks do not count, or every backup that had merely started would need an operator.
+- **A roster with a missed move or split is ruled on by the same comparison,** against a copy that has been through it. No answer means that the node waits.
+
+Nothing is done for each entry. A lineage is extended when it is asked for, by reading the two ends of each new term. The commit index is saved once more in each term, and at a clean stop.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep every run in the roster | Not built. It would not have mended the loss above. |
+| A `restore` command that names the new history | Not built. Nobody declares a snapshot's rollback. |
+| Terms and first proposals beside the old guesses | A sketch of 100 lines closed both bugs. But it had no end for an epoch, so a copy that ran on past the others' last entry of a term passed for a prefix. It also took silence for a fork. |
+| Guard only a replica that has missed a move, as before | Dropped. The newer side was unguarded, and so voted for the older. |
+| The side with the later members always wins | Dropped. If it has saved nothing since the fork, it has nothing to lose, and the operator would be asked for no reason. |
+| Start an old folder's lineage at its checkpoint | Dropped. Replicas have different checkpoints, and would name the same term differently. It starts from the oldest whole term in the log, and what is older is one nameless epoch. |
+
+## What it changed for operators
+
+A node that returns after the others went on by trust used to discard its copy, even with acknowledged events in it. It now keeps it and stays out, until its shard's folder is emptied.
+
+## Wrong turns
+
+- Replicas [compare verdicts](../docs/recovery.md#replicas-that-differ) apart from Raft. A forked copy lost that vote, and closed its state to copy the others'. Forked peers are now left out of it.
+- A replica that has given way is empty, and so a prefix of both sides. It could have taken up the members of the side that it had just left, so it remembers which it chose.
+- A pair that was replaced after a trusted start usually has a few events that the third node lacked. By lineage alone it looks like restored backups, and would have stopped the members.
+  If both sides have data of their own and the pair has left the roster, it stands aside.
+
+## Limits
+
+- A crashed copy knows only the commit index that it last saved, up to 10 s earlier. If the others then go on by trust from the same epoch, what follows looks like a tail that was never acknowledged.
+- Two histories that an earlier release forked are taken for one, if either log had expired at that term before the upgrade.
