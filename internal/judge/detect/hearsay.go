@@ -43,7 +43,4 @@ func (d *Detector) RelayStart(process string, wanted uint64, label, lag int64) (
 }
 
 // Lag is track.Store.Lag.
-func (d *Detector) Lag(label int64) (lag int64) {
-	_ = d.store.Guard(func() { lag = d.store.Lag(label) })
-	return lag
-}
+func (d *Detector) Lag(label int64) int64 { return d.store.Lag(label) }

@@ -50,6 +50,9 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Ints(c, &t.floor, &t.ready, &t.count, &t.quiet)
 	serial.Ints(c, &t.heard)
 	t.stride.visit(c)
+	if c.Since(21) {
+		t.lags.visit(c)
+	}
 	serial.Slice(c, &t.runs, func(r *run) {
 		if r.visit(c); c.Reading() {
 			r.id = t.store.runs.Add(1)

@@ -39,15 +39,3 @@ func (t *Track) RelayStart(wanted uint64, label, lag int64) uint64 {
 	label = max(label, math.MinInt64/2)
 	return t.preceding(label, label-farAhead, label-min(lag, math.MaxInt64/2))
 }
-
-// Lag returns the most that a reading is behind its label, in the processes that are being judged, from a label on.
-func (s *Store) Lag(label int64) (lag int64) {
-	for _, t := range s.byID {
-		if len(t.watches) > 0 {
-			for _, e := range []At{t.At(t.LastBy(label)), t.At(t.count - 1)} {
-				lag = max(lag, e.Label()-e.Point().Time)
-			}
-		}
-	}
-	return lag
-}

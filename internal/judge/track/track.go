@@ -2,6 +2,7 @@ package track
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -56,6 +57,7 @@ type Track struct {
 
 	heard    time.Duration
 	stride   stride
+	lags     lags
 	arrivals []arrival
 	epsilons []epsilonFrom
 	renewed  []renewed
@@ -269,16 +271,18 @@ func (t *Track) search(pos uint64, label int64, guesses ...uint64) uint64 {
 
 // LastBy returns the position of the last ready event whose label does not exceed
 // label, or else that of the oldest.
-// It looks back from the newest chunk, since old events are dear to read.
+// It looks back from the newest chunk, since old events are dear to read. It tries round
+// positions, so that a search which is repeated after more are saved reads the same chunks.
 func (t *Track) LastBy(label int64) uint64 {
-	from := t.ready
-	for skip := uint64(0); from > t.floor; {
-		c := t.At(from - min(skip+1, from-t.floor)).Chunk
-		if skip, from = t.ready-from, max(c.base, t.floor); t.At(from).Label() <= label {
+	from, end := t.ready, t.ready
+	for stride := uint64(1); from > t.floor; {
+		c := t.At(max((from-1)&^(stride-1), t.floor)).Chunk
+		if end, from = from, max(c.base, t.floor); t.At(from).Label() <= label {
 			break
 		}
+		stride = 1 << (bits.Len64(t.ready-from) - 1)
 	}
-	return max(t.Seek(from, label), t.floor+1) - 1
+	return max(t.search(from, label, from, end), t.floor+1) - 1
 }
 
 // firstAfter returns the index of the first point whose label exceeds the given one.
