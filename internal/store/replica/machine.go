@@ -57,8 +57,8 @@ type Store struct {
 
 // Log reads applied entries back. It is safe for concurrent use.
 type Log interface {
-	// ReadAt fills p from byte off of the entry's data, with at most one read
-	// of the disk, and checks it. The replica sees to any damage found.
+	// ReadAt fills p from byte off of the entry's data, and checks it.
+	// The replica sees to any damage found.
 	ReadAt(p []byte, index uint64, off int) error
 }
 

@@ -98,31 +98,40 @@ func (l *Log) Entries(lo, hi uint64, limit int) ([]Entry, error) {
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
-// ReadAt fills p from byte off of an entry's data. It reads the disk at most
-// once, and checks the blocks that it reads.
+// ReadAt fills p from byte off of an entry's data. It reads only the blocks that hold those, and checks them.
 func (l *Log) ReadAt(p []byte, index uint64, off int) error {
 	var data []byte
+	var term uint64
 	l.mu.RLock()
 	at, err := l.locate(index, index+1, 0)
 	if at.cached != nil {
 		data = at.cached[0].Data
+	} else if err == nil {
+		term = at.segment.term(index)
 	}
 	l.mu.RUnlock()
 	if err != nil || len(p) == 0 {
 		return err
 	}
-	if at.segment != nil && off >= 0 {
+	n := 0
+	switch {
+	case off < 0:
+	case at.segment == nil:
+		n = copy(p, data[min(off, len(data)):])
+	case len(p) <= smallRead:
+		n, err = l.blocks.fill(p, at, index, term, off)
+	default:
 		buffer := scratch.Get().(*[]byte)
 		defer scratch.Put(buffer)
-		if data, err = at.readBlocks(buffer, index, off/blockBytes, (off+len(p)-1)/blockBytes); err != nil {
-			return l.readFailed(index, err)
-		}
-		off %= blockBytes
+		data, err = at.readBlocks(buffer, index, off/blockBytes, (off+len(p)-1)/blockBytes)
+		n = copy(p, data[min(off%blockBytes, len(data)):])
 	}
-	if off < 0 || off+len(p) > len(data) {
+	if err != nil {
+		return l.readFailed(index, err)
+	}
+	if n < len(p) {
 		return fmt.Errorf("the %d bytes asked for lie outside entry %d", len(p), index)
 	}
-	copy(p, data[off:])
 	return nil
 }
 

@@ -46,6 +46,8 @@ type Log struct {
 	// untidy says that the files may hold more than segments describes.
 	untidy bool
 
+	blocks blockCache
+
 	mu         sync.RWMutex
 	segments   []*segment
 	cache      []Entry
