@@ -43,7 +43,7 @@ type Importer struct {
 	Confer func(ctx context.Context, home int, r Rumours) (Findings, error)
 	// Trace calls a replica of any shard, and has a trail for each leg.
 	Trace func(ctx context.Context, shard int, legs []track.Leg) ([]track.Trail, error)
-	// Asks puts questions in place of most copies of relays. Where messages are sparse, that saves 1.1
+	// Asks puts questions in place of most copies of relays, and not only during a long wait. Where messages are sparse, that saves 1.1
 	// events for each one sent, not 1.8. It is off by default because where they are dense, pairs
 	// fall behind their answers and do not catch up. See journal/questions.md.
 	Asks bool
@@ -131,16 +131,20 @@ func (im *Importer) wanted(layout *placement.Layout) map[int]places {
 	return byHome
 }
 
-// sortLacks is wanted, but returns questions in place of the relays that need not be copied.
+// sortLacks is wanted, but returns questions in place of the relays that need not be copied. While a
+// predicate waits long, a new relay's copy would start where that stands, and cost more the longer the wait.
 func (im *Importer) sortLacks(layout *placement.Layout, asked *questions) (byHome map[int]places, batch []track.Question) {
-	if !im.Asks {
-		return im.wanted(layout), nil
-	}
 	byHome = map[int]places{}
-	for _, lack := range im.Group.Machine.Lacks() {
-		ask, copied := asked.sort(lack, im.relaysAmong(layout, lack.Stamps), time.Now())
+	lacks := im.Group.Machine.Lacks()
+	asks := im.Asks || len(lacks) > 0 && im.stuckFor() >= pinnedAfter
+	for _, lack := range lacks {
+		copied := im.relaysAmong(layout, lack.Stamps)
+		if asks {
+			var ask []track.Question
+			ask, copied = asked.sort(lack, copied, time.Now())
+			batch = append(batch, ask...)
+		}
 		want(byHome, layout, copied)
-		batch = append(batch, ask...)
 	}
 	return byHome, batch
 }

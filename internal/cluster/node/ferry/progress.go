@@ -11,6 +11,8 @@ const (
 	lookReuse = 100
 	// stuckAfter is how long the undecided time may stand still in a shard that advances.
 	stuckAfter = time.Second
+	// pinnedAfter is how long it may stand still before a relay is dear to copy from there.
+	pinnedAfter = 5 * time.Second
 )
 
 // progress is the newest look at how far the importing shard has decided.
@@ -42,13 +44,15 @@ func (im *Importer) undecided() Undecided {
 	return Undecided{p.From, p.Lag, p.Sure && version == newest && !layout.Open() && (version == 1 || p.From > taken.Since)}
 }
 
-// advancing reports whether no predicate is stuck, and only the newest rules apply.
-func (im *Importer) advancing() bool {
+// stuckFor is how long the undecided time has stood still.
+func (im *Importer) stuckFor() time.Duration {
 	im.undecided()
 	im.progress.mu.Lock()
-	moving := time.Since(im.progress.moved) < stuckAfter
-	im.progress.mu.Unlock()
-	return moving && !im.olderRulesApply()
+	defer im.progress.mu.Unlock()
+	return time.Since(im.progress.moved)
 }
+
+// advancing reports whether no predicate is stuck, and only the newest rules apply.
+func (im *Importer) advancing() bool { return im.stuckFor() < stuckAfter && !im.olderRulesApply() }
 
 func (im *Importer) reached(processes []string) []uint64 { return im.Group.Machine.Reached(processes) }
