@@ -147,6 +147,13 @@ func TestShardsMoveWhileNodesFail(t *testing.T) {
 	mustHold(t, c)
 }
 
+// The cut outlasts the waits for relays.
+func TestShardsThatWereCutApartCatchUp(t *testing.T) {
+	c := episodes([]verify.Fault{{Kind: "split-shards", Hold: 7 * second}})
+	c.Nodes = 6
+	mustHold(t, c)
+}
+
 func TestOverloadIsRefusedAndPasses(t *testing.T) {
 	mustHold(t, episodes([]verify.Fault{{Kind: "overload", Hold: 2 * second}}), "P6")
 }

@@ -14,6 +14,21 @@ import (
 
 const clusterPath = "/v1/cluster"
 
+// splitShards cuts the holders of one shard off from the other nodes. Each shard keeps a quorum, on one side or the other.
+func (in *injection) splitShards() (string, error) {
+	c := in.client(in.Node)
+	defer c.Close()
+	var roster placement.Roster
+	if err := c.Call(in.ctx, http.MethodGet, clusterPath, nil, &roster); err != nil {
+		return "", err
+	}
+	shard := in.Node % len(roster.Shards)
+	holders := roster.Addresses(roster.Shards[shard].Holders)
+	holds := func(node int) bool { return slices.Contains(holders, in.addresses[node]) }
+	defer in.timeline.begin(unreachable, everyone)()
+	return in.cut(fmt.Sprintf("between the holders of shard %d and the other nodes", shard), in.wires(func(from, to int) bool { return holds(from) != holds(to) }))
+}
+
 // moveShards drains a node and adds it again, empty.
 func (in *injection) moveShards() (string, error) {
 	return in.drainAndAdd(func(int) error { return nil })

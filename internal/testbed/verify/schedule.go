@@ -74,6 +74,7 @@ var kinds = map[string]kind{
 	"mute":              {inject: (*injection).mute},
 	"cut-link":          {inject: (*injection).cutLink},
 	"split-all":         {inject: (*injection).splitAll},
+	"split-shards":      {inject: (*injection).splitShards, spareNode: true},
 	"delay":             {inject: (*injection).delay, sizes: []time.Duration{5 * ms, 20 * ms, 80 * ms}},
 	"slow-disk":         {inject: (*injection).slowDisk, sizes: []time.Duration{20 * ms, 200 * ms, time.Second}},
 	"full-disk":         {inject: (*injection).fullDisk},
