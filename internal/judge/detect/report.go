@@ -87,18 +87,17 @@ func (d *Detector) Report(limit int) Report {
 	r := Report{Processes: len(d.store.Saving()), listed: map[Standing]int{}}
 	waiting := make([]int, len(d.store.Tracks))
 	for p := range d.live {
-		stalled := false
-		for t := range p.awaited {
-			// No gap takes the place of the wait for a process that has never begun.
-			if (!t.Silenced() || unseen(t) && !d.outlived(p)) && t.Standstill() >= noticeableWait && (!p.dozing || t.Standstill() >= quietWait) {
-				waiting[t.Index]++
-				stalled = true
-			}
+		if d.lingers(p) {
+			continue
+		}
+		silent := d.silentAmong(p)
+		for _, t := range silent {
+			waiting[t.Index]++
 		}
 		if p.belated() || p.parked {
 			continue
 		}
-		if r.Predicates++; stalled {
+		if r.Predicates++; len(silent) > 0 {
 			r.Stalled++
 		}
 		d.count(&r, p, limit)
@@ -129,6 +128,32 @@ func (d *Detector) Report(limit int) Report {
 	slices.SortStableFunc(r.Waits, func(a, b Wait) int { return cmp.Compare(b.Silence, a.Silence) })
 	r.Waits = r.Waits[:min(len(r.Waits), limit)]
 	return r
+}
+
+// silentAmong lists the processes whose silence holds p up. An `all` rule waits for its slowest member, and will then wait for the next.
+func (d *Detector) silentAmong(p *predicate) (silent []*track.Track) {
+	for t := range p.awaited {
+		// No gap takes the place of the wait for a process that has never begun.
+		if (!t.Silenced() || unseen(t) && !d.outlived(p)) && t.Standstill() >= noticeableWait && (!p.dozing || t.Standstill() >= quietWait) {
+			silent = append(silent, t)
+		}
+	}
+	w, all := p.body.(*wide)
+	if !all || len(silent) == 0 || p.relay != nil {
+		return silent
+	}
+	for _, m := range w.members {
+		if t := m.track; !m.left() && !t.Silenced() && t.Standstill() >= quietWait && (!m.begun || m.label < p.until) && !p.waitsFor(t) {
+			silent = append(silent, t)
+		}
+	}
+	return silent
+}
+
+// lingers reports whether p's rule has ended, and it is kept only in case a process that has ended returns with events of its time.
+func (d *Detector) lingers(p *predicate) bool {
+	running := func(t *track.Track) bool { return !t.Closed() && (absent(t) || t.Reached() < p.until) }
+	return p.successor == nil && p.term != forever && p.awaitsRestart() && d.outlived(p) && !slices.ContainsFunc(p.body.tracks(), running)
 }
 
 // outlived reports whether the time is known to be past p's end, which it may never reach for want of a process.
