@@ -20,6 +20,8 @@ type GroupClear struct {
 	// Owned says whether two places' members make a pair here, by one's place times Places plus the other's.
 	Owned  []bool
 	Places int
+	// Whole says that past time is one span. Earlier releases cut it too, and their ordinals must keep their meaning.
+	Whole bool
 }
 
 // Member is how far one process of a group has come.
@@ -51,10 +53,16 @@ func (m *Member) MeasuredWith(o *Member, time int64) bool {
 }
 
 // A pair's time is cut into spans of up to a second, unless that would make over mostPieces.
-const mostPieces = 16
+// A time of over presentPieces is the past.
+const mostPieces, presentPieces = 16, 3
 
-func piecesOf(from, to int64) int64 {
-	return min(max(to-from-1, 0)/int64(time.Second)+1, mostPieces)
+func seconds(from, to int64) int64 { return max(to-from-1, 0)/int64(time.Second) + 1 }
+
+func (g *GroupClear) piecesOf(from, to int64) int64 {
+	if g.Whole && seconds(from, to) > presentPieces {
+		return 1
+	}
+	return min(seconds(from, to), mostPieces)
 }
 
 // pieces is how many numbers each pair takes.
@@ -62,9 +70,12 @@ func (g *GroupClear) pieces() uint64 {
 	most := int64(1)
 	for i := range g.Members {
 		m := &g.Members[i]
-		most = max(most, piecesOf(m.From, min(m.To, m.End)))
+		most = max(most, seconds(m.From, min(m.To, m.End)))
 	}
-	return uint64(most)
+	if g.Whole {
+		return uint64(min(most, presentPieces))
+	}
+	return uint64(min(most, mostPieces))
 }
 
 // Len is how many numbers the spans take. Not every number has a span.
@@ -99,7 +110,7 @@ func (g *GroupClear) Spans(from uint64, wanted []int32) iter.Seq2[uint64, *Verdi
 		var piece Verdict
 		for index, two := range g.pairs(from/each, wanted) {
 			whole, ok := g.span(&g.Members[two[0]], &g.Members[two[1]])
-			n, length := piecesOf(whole.From, whole.To), whole.To-whole.From
+			n, length := g.piecesOf(whole.From, whole.To), whole.To-whole.From
 			for k := int64(0); ok && k < n; k++ {
 				piece = whole
 				piece.From = whole.From + length/n*k + min(k, length%n)

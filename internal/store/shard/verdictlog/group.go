@@ -15,6 +15,12 @@ import (
 // groupMark begins such a block. It is no base time, which is written in its shortest form.
 var groupMark = []byte{0x80, 0}
 
+// These share a varint.
+const (
+	groupAllBut = 1 << iota
+	groupWhole
+)
+
 // spansAtOnce is how many of them one Read looks at.
 const spansAtOnce = 4096
 
@@ -49,7 +55,7 @@ func (l *Log) AppendGroup(g *verdict.GroupClear) {
 }
 
 func appendGroup(b []byte, g *verdict.GroupClear) []byte {
-	b = varint.AppendUints(varint.AppendBytes(b, g.Rule), uint64(g.Epsilon), uint64(varint.Bit(g.AllBut, 1)), uint64(g.Places))
+	b = varint.AppendUints(varint.AppendBytes(b, g.Rule), uint64(g.Epsilon), uint64(varint.Bit(g.AllBut, groupAllBut)|varint.Bit(g.Whole, groupWhole)), uint64(g.Places))
 	for _, owned := range g.Owned {
 		b = append(b, varint.Bit(owned, 1))
 	}
@@ -70,7 +76,9 @@ func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 }
 
 func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
-	g := &verdict.GroupClear{Rule: r.Text(), Epsilon: time.Duration(r.Uint()), AllBut: r.Uint() != 0, Places: r.Count()}
+	g := &verdict.GroupClear{Rule: r.Text(), Epsilon: time.Duration(r.Uint())}
+	flags := r.Uint()
+	g.AllBut, g.Whole, g.Places = flags&groupAllBut != 0, flags&groupWhole != 0, r.Count()
 	for _, owned := range r.Take(uint64(g.Places) * uint64(g.Places)) {
 		g.Owned = append(g.Owned, owned != 0)
 	}

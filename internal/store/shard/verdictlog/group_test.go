@@ -92,3 +92,17 @@ func TestAReaderPaysOnlyForTheQuietPairsThatItWants(t *testing.T) {
 		t.Errorf("a search found %d: %v", len(found), err)
 	}
 }
+
+func TestAQuietPairsPastIsOneSpanUnlessAnEarlierReleaseWroteIt(t *testing.T) {
+	for whole, want := range map[bool]int{true: 1 + 2*2, false: 16 + 2*2} {
+		var l Log
+		open(t, &l, vfs.NewMem(1), nil, nil)
+		g := quietSecond(3, 0)
+		g.Whole, g.Pairs = whole, nil
+		g.Members[0].To, g.Members[1].To, g.Members[2].End, g.Members[2].Settled = 60e9, 60e9, math.MaxInt64, math.MaxInt64
+		l.AppendGroup(g)
+		if all, _ := lines(t, l.NewReader(0, nil, nil)); len(all) != want {
+			t.Errorf("whole %t: %q", whole, all)
+		}
+	}
+}
