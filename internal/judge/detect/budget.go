@@ -147,7 +147,7 @@ func (d *Detector) dequeue(r *rule) {
 // closeAccounts ends a Step, and reports whether any rule is behind.
 func (d *Detector) closeAccounts() (behind bool) {
 	d.active = slices.DeleteFunc(d.active, func(r *rule) bool {
-		if r.predicates == 0 && !r.join.loosening() {
+		if r.predicates == 0 && !r.join.behind() {
 			d.vacate(r)
 			r.account, r.listed = account{}, false
 		}
@@ -164,7 +164,10 @@ func (d *Detector) closeAccounts() (behind bool) {
 }
 
 // behind reports whether the rule has work that waits for credit.
-func (r *rule) behind() bool { return len(r.queue) > 0 || r.join.loosening() }
+func (r *rule) behind() bool { return len(r.queue) > 0 || r.join.behind() }
+
+// behind is the same for a join, which may be nil.
+func (j *join) behind() bool { return j.loosening() || j.merging() }
 
 // slowAfter is how long a rule must have been behind to be named.
 const slowAfter = 2 * time.Second

@@ -118,3 +118,33 @@ func TestABacklogIsOneSpanAndThePresentHasOneASecond(t *testing.T) {
 		}
 	}
 }
+
+// The members come back one by one, each with all that it has kept.
+func TestAGroupsBacklogRaisesOnlyThePairsThatMatch(t *testing.T) {
+	const size, away = 100, 60
+	for _, dead := range []int64{0, 1, 96} {
+		f := newFlock(t, anyPairs, size)
+		// The first few members' pairs begin raised.
+		f.pass(2 * time.Second)
+		f.verdicts = nil
+		for member := dead; member < size; member++ {
+			f.report(member, 4, away/2)
+			if member == size-1 {
+				f.offer(frameOf(f.draft("db-99", 1000*away/2+100, ch(size-2))))
+			}
+			f.report(member, away/2+1, away)
+			if f.settle(); member%25 == 0 {
+				f.Tick(500 * time.Millisecond)
+				f.restore()
+			}
+		}
+		f.live(dead, away+1, away+10)
+		pairs := map[string]bool{}
+		for _, v := range f.verdicts {
+			pairs[fmt.Sprint(v.Processes)] = true
+		}
+		if len(pairs) != 1 || f.count(verdict.Violated) != 2 || f.count(verdict.Uncertain) > 0 {
+			t.Errorf("%d dead: %d pairs were raised, with %d violations", dead, len(pairs), f.count(verdict.Violated))
+		}
+	}
+}

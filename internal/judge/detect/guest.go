@@ -21,6 +21,10 @@ type guest struct {
 	absorbed uint64
 	label    int64
 	begun    bool
+	// deferred says that its events from label next on are left to the join's merge.
+	// Otherwise next is the label of its first event since the last round or merge.
+	deferred bool
+	next     int64
 	// loose says that none of its pairs is quiet. pending says that it is to be loosened in
 	// its turn, and is not published meanwhile.
 	loose, pending bool
@@ -99,6 +103,9 @@ func (d *Detector) seat(g *guest) {
 	slices.SortFunc(w.guests, func(a, b *guest) int { return cmp.Compare(a.rule.join.number, b.rule.join.number) })
 	w.countReader(g.track, g.rule, 1)
 	g.shelveOpen()
+	if j := g.rule.join; g.deferred {
+		j.deferred = append(j.deferred, g)
+	}
 }
 
 func (d *Detector) unseatGuest(g *guest) {
@@ -106,7 +113,7 @@ func (d *Detector) unseatGuest(g *guest) {
 	w.guests = slices.DeleteFunc(w.guests, func(each *guest) bool { return each == g })
 	w.countReader(g.track, g.rule, -1)
 	g.unshelveOpen()
-	g.pending = false
+	g.pending, g.deferred = false, false
 	for other := range g.pairs {
 		other.dropPair(g)
 	}
@@ -146,14 +153,18 @@ func (g *guest) begin(pos uint64) {
 
 // absorb takes in the process's new events.
 func (g *guest) absorb(d *Detector) {
-	j := g.rule.join
-	if g.loose && !g.begun && j.registry != nil {
+	if g.loose && !g.begun && g.rule.join.registry != nil {
 		g.begin(max(g.track.Seek(0, forever), 1) - 1)
 	}
-	if g.loose && !g.begun {
-		return
+	if (!g.loose || g.begun) && !g.defers(d) {
+		g.absorbUpTo(d, forever)
 	}
-	before, fresh := g.label, g.read(d)
+}
+
+// absorbUpTo takes in the events up to a label.
+func (g *guest) absorbUpTo(d *Detector, label int64) {
+	j := g.rule.join
+	before, fresh := g.label, g.read(d, label)
 	if is := &d.watchersOf(g.track).stint; g.Rank == 0 && j.registry != nil && !g.loose && g.End == forever && g.begun && g.absorbed == is.stop && !is.silent {
 		g.close(d, g.track.At(is.stop-1), fresh)
 		g.End, g.Settled, fresh = g.label, g.label+g.rule.reach()+1, false
@@ -177,15 +188,15 @@ func (g *guest) absorb(d *Detector) {
 	}
 }
 
-// read goes through the new events, and reports whether the open interval has yet to be announced.
+// read goes through the new events up to a label, and reports whether the open interval has yet to be announced.
 // That is done as late as possible, since its end spares most alerts.
-func (g *guest) read(d *Detector) (fresh bool) {
+func (g *guest) read(d *Detector, to int64) (fresh bool) {
 	var prev track.At
 	if g.label != math.MinInt64 {
 		prev = g.track.At(g.absorbed - 1)
 	}
 	matcher, warm := &g.rule.matcher, g.absorbed
-	for e := g.track.Ready(g.absorbed); e.OK(); prev, e = e, e.Next() {
+	for e := g.track.Ready(g.absorbed); e.OK() && e.Label() <= to; prev, e = e, e.Next() {
 		if e.Pos() >= warm && g.rule.join.registry != nil {
 			warm = g.warm(e)
 		}
@@ -331,7 +342,7 @@ func (g *guest) close(d *Detector, e track.At, fresh bool) {
 	} else {
 		g.unshelveOpen()
 	}
-	if j := g.rule.join; j.registry != nil && !j.registry.add(j, &g.open) {
+	if j := g.rule.join; j.registry != nil && !j.registry.add(d, j, &g.open) {
 		g.doubt(g.open.end)
 	}
 	g.open = stay{class: never}
@@ -377,4 +388,8 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 		serial.Near(c, label, g.label)
 	}
 	g.clocks.visit(c, g.label)
+	if c.Since(21) {
+		c.Bools(&g.deferred)
+		serial.Near(c, &g.next, g.label)
+	}
 }

@@ -50,6 +50,8 @@ type join struct {
 	// first has had its pairs raised with the guests before index swept.
 	waiting []*guest
 	swept   int
+	// deferred lists the guests that are, in no order.
+	deferred []*guest
 
 	// slots has a bit for each running pair, and for some that no longer are.
 	slots []uint64

@@ -32,8 +32,12 @@ func (g *guest) doubt(label int64) {
 // loosensNow reports whether a pending guest need not wait for its rule's credit.
 func (d *Detector) loosensNow(j *join) bool { return j.graph != nil || d.store.Finished() }
 
-// loosenWaiting spends up to half of each rule's credit on its pending guests. The rest is for running their pairs.
+// loosenWaiting spends up to half of each rule's credit on its deferred guests, and half of what is left on the pending. The rest is for running their pairs.
 func (d *Detector) loosenWaiting() {
+	// A rule that has ended keeps its guests for as long as it has pairs.
+	for _, r := range d.active {
+		d.merge(r)
+	}
 	for j := range d.joins {
 		r := j.rule
 		for keep := max(r.credit/2, 0); j.loosening() && r.credit > keep; {
@@ -55,11 +59,11 @@ func (d *Detector) loosenWaiting() {
 
 // loosening reports whether any guest waits only for credit.
 func (j *join) loosening() bool {
-	return j.holdsBack() && j.graph == nil && (!j.full() || j.relieves())
+	return j != nil && len(j.waiting) > 0 && j.graph == nil && (!j.full() || j.relieves())
 }
 
-// holdsBack reports whether any guest may be pending. The join may be nil.
-func (j *join) holdsBack() bool { return j != nil && len(j.waiting) > 0 }
+// holdsBack reports whether any guest may be pending or deferred. The join may be nil.
+func (j *join) holdsBack() bool { return j != nil && len(j.waiting)+len(j.deferred) > 0 }
 
 // tidyWaiting follows a change of the list of guests.
 func (j *join) tidyWaiting() {

@@ -36,13 +36,17 @@ type registry struct {
 	newest, dropped, front int64
 	// room is how many more are filed before the next clearing.
 	room int
+	// news counts towards the next merge.
+	news int
+	// toCome is as in Expect. A trace has no checkpoints, so it is not saved.
+	toCome int64
 	// shelves is indexed by the two bytes of a class.
 	shelves [256]*[256]shelf
 	slices  *sliceTable
 }
 
 func newRegistry() *registry {
-	return &registry{oldest: 1, next: 1, newest: math.MinInt64, dropped: math.MinInt64, front: math.MinInt64}
+	return &registry{oldest: 1, next: 1, newest: math.MinInt64, dropped: math.MinInt64, front: math.MinInt64, toCome: forever}
 }
 
 // shelf holds the intervals of one class.
@@ -104,11 +108,11 @@ func (g *registry) shelf(class uint16) *shelf {
 func (g *registry) at(number uint64) *filed { return &g.closed[number&uint64(len(g.closed)-1)] }
 
 // add keeps a closed interval, and reports whether it could.
-func (g *registry) add(j *join, s *stay) bool {
-	if g.room <= 0 || s.end-farAhead > g.front {
-		g.clear(j)
+func (g *registry) add(d *Detector, j *join, s *stay) bool {
+	if g.room <= 0 || g.farAhead(s.end) {
+		g.clear(d, j)
 	}
-	if s.end-farAhead > g.front {
+	if g.farAhead(s.end) {
 		return false
 	}
 	g.room--
@@ -116,17 +120,26 @@ func (g *registry) add(j *join, s *stay) bool {
 	return true
 }
 
+func (g *registry) farAhead(label int64) bool { return label-farAhead > g.front }
+
 // clear finds the front, and drops the intervals that are no longer worth keeping.
-func (g *registry) clear(j *join) {
+func (g *registry) clear(d *Detector, j *join) {
 	n, r := len(j.guests), j.rule
 	all, running := make([]int64, 0, n), make([]int64, 0, n+1)
+	live := 0
 	for _, each := range j.guests {
-		if all = append(all, each.label); each.begun && !each.track.Closed() {
-			running = append(running, each.label)
+		all = append(all, each.position())
+		if !each.deferred && (!each.begun || each.track.Closed()) {
+			continue
+		}
+		running = append(running, each.position())
+		// However many have died, they do not hold the front back.
+		if each.deferred || each.clocks.open || !d.config.Trace && each.track.Silence() < longSilence {
+			live++
 		}
 	}
 	slices.Sort(all)
-	g.front, g.room = all[max(n-2-n/16, 0)], fewestEach*n/2
+	g.front, g.room = all[max(n-2-live/16, 0)], fewestEach*n/2
 	running = append(running, g.front)
 	slices.Sort(running)
 	for ; g.next-g.oldest > uint64(fewestEach*n); g.oldest++ {
@@ -189,6 +202,9 @@ func (g *registry) meet(r *rule, s *stay, found func(*stay)) (unseen int64) {
 func (g *registry) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &g.newest, &g.dropped, &g.front)
 	serial.Ints(c, &g.room)
+	if c.Since(21) {
+		serial.Ints(c, &g.news)
+	}
 	serial.Optional(c, &g.slices, func(*sliceTable) {})
 	count, last := c.Len(int(g.next-g.oldest)), stay{}
 	if c.Reading() {

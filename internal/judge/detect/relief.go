@@ -30,7 +30,7 @@ func (j *join) relieves() bool {
 // All the other pending guests must answer for it, so that it adds no such pair.
 func (d *Detector) unjam(j *join) {
 	const mostReserves = 4
-	if !j.full() || !j.holdsBack() || j.relieves() || j.rule.predicates >= j.room+mostReserves*j.reserve() {
+	if !j.full() || len(j.waiting) == 0 || j.relieves() || j.rule.predicates >= j.room+mostReserves*j.reserve() {
 		return
 	}
 	first, free := j.waiting[0], j.rule.predicates

@@ -30,6 +30,9 @@ func (d *Detector) holdRounds(all bool) {
 
 // round publishes a join's quiet pairs as far as its guests have come, and dissolves those that have become quiet.
 func (d *Detector) round(j *join) {
+	if j.registry != nil && len(j.guests) > 0 {
+		j.registry.clear(d, j)
+	}
 	held := d.heedDrags(j)
 	for _, g := range j.guests {
 		d.review(g)
@@ -53,6 +56,7 @@ func (d *Detector) round(j *join) {
 	d.dissolveAll(j)
 	d.tidy(j)
 	d.unjam(j)
+	j.mergeSoon()
 }
 
 // dissolveAll looks at each running pair, in the order of their slots.
@@ -84,7 +88,7 @@ func (d *Detector) review(g *guest) {
 			d.ask(t, patience)
 		}
 	}
-	if !g.loose || !j.admits(g) || t.Closed() || d.watchersOf(t).contestedUntil > d.store.Now() {
+	if !g.loose || g.deferred || !j.admits(g) || t.Closed() || d.watchersOf(t).contestedUntil > d.store.Now() {
 		return
 	}
 	if j.graph != nil && !g.begun {
@@ -145,7 +149,7 @@ func (d *Detector) compareClocks(j *join) {
 func (d *Detector) describe(j *join) *verdict.GroupClear {
 	c := &j.clear
 	*c = verdict.GroupClear{
-		Rule: j.rule.name, Epsilon: time.Duration(j.rule.epsilon), AllBut: j.graph == nil,
+		Rule: j.rule.name, Epsilon: time.Duration(j.rule.epsilon), AllBut: j.graph == nil, Whole: true,
 		Owned: j.owned, Places: len(j.places), Members: c.Members[:0], Pairs: c.Pairs[:0],
 	}
 	earliest := int64(forever)
@@ -247,6 +251,7 @@ func (d *Detector) tidy(j *join) {
 		return false
 	})
 	j.tidyWaiting()
+	j.tidyDeferred()
 }
 
 // spent reports whether a guest has no pair left, and will get none unless it returns.

@@ -53,7 +53,7 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 	random, r, g := rand.New(rand.NewPCG(1, 2)), &rule{terms: terms{epsilon: 5 * ms}}, newRegistry()
 	j := &join{rule: r}
 	for i := range guests + ended {
-		j.guests = append(j.guests, &guest{track: &track.Track{}, begun: true})
+		j.guests = append(j.guests, &guest{track: &track.Track{}, begun: true, clocks: envelopes{open: true}})
 		if i >= guests {
 			j.guests[i].track.Close()
 		}
@@ -67,7 +67,7 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 				s.end += random.Int64N(3 * briefStay)
 			}
 			met += meetAll(t, g, r, &s, history[s.class])
-			if s.closed, each.label = true, s.end; !g.add(j, &s) {
+			if s.closed, each.label = true, s.end; !g.add(&Detector{}, j, &s) {
 				t.Fatalf("%+v was not kept", s)
 			}
 			history[s.class] = append(history[s.class], s)
@@ -76,7 +76,7 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 			t.Fatalf("at %d, the guests that ended hold all since %d", g.front, g.dropped)
 		}
 	}
-	if g.add(j, &stay{end: g.front + 2*farAhead, class: holds, closed: true}) {
+	if g.add(&Detector{}, j, &stay{end: g.front + 2*farAhead, class: holds, closed: true}) {
 		t.Error("an interval far ahead of all guests was kept")
 	}
 	if g.slices == nil || met < 10_000 {
