@@ -21,6 +21,8 @@ type frame struct {
 	jsonl.Frame
 	start
 	event.Standing
+	// end is the time of its last event, until it is sorted.
+	end int64
 }
 
 // start is an event's time, and whether it was written as a date.
@@ -65,7 +67,8 @@ func (b *block) parse() {
 	b.frames = b.frames[:0]
 	for _, f := range framer.Flush() {
 		i, _ := slices.BinarySearch(b.numbers, f.Lines[0])
-		b.frames = append(b.frames, frame{f, b.times[i], standings[f.Lines[f.Count-1]]})
+		last, _ := slices.BinarySearch(b.numbers, f.Lines[f.Count-1])
+		b.frames = append(b.frames, frame{f, b.times[i], standings[b.numbers[last]], b.times[last].time})
 	}
 	b.parsed <- struct{}{}
 }

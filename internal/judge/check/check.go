@@ -69,8 +69,9 @@ func RunShowing(ctx context.Context, set *rules.Set, trace io.Reader, quiet func
 	c := newChecker(set, usefulCores(), emit)
 	c.quiet = quiet
 	defer c.history.store.close()
-	for frames, parseErr := range inTimeOrder(blocks(ctx, trace)) {
-		if err := cmp.Or(ctx.Err(), c.take(frames), parseErr); err != nil {
+	for b, parseErr := range inTimeOrder(blocks(ctx, trace)) {
+		c.detector.Expect(b.toCome)
+		if err := cmp.Or(ctx.Err(), c.take(b.frames), parseErr); err != nil {
 			return c.Summary, err
 		}
 	}

@@ -67,8 +67,8 @@ func group(r *rules.Rule, lives map[string]*life) (members []member) {
 }
 
 // predicates yields the members of each of a rule's predicates. An `all` rule's group
-// may change, and is yielded once, with all who were ever in it.
-func predicates(set *rules.Set, r *rules.Rule, lives map[string]*life) iter.Seq[[]member] {
+// may change, and is yielded once, with all who were ever in it. Of a group's pairs, it yields only those with a wanted member.
+func predicates(set *rules.Set, r *rules.Rule, lives map[string]*life, wanted func(member) bool) iter.Seq[[]member] {
 	return func(yield func([]member) bool) {
 		switch r.Over {
 		case rules.Neighbours:
@@ -78,7 +78,7 @@ func predicates(set *rules.Set, r *rules.Rule, lives map[string]*life) iter.Seq[
 				}
 			}
 		case rules.Pairs:
-			pairs(group(r, lives), int64(set.Epsilon), yield)
+			pairs(group(r, lives), int64(set.Epsilon), wanted, yield)
 		case rules.All:
 			if members := group(r, lives); len(members) > 0 {
 				yield(members)
@@ -87,10 +87,15 @@ func predicates(set *rules.Set, r *rules.Rule, lives map[string]*life) iter.Seq[
 	}
 }
 
-func pairs(members []member, epsilon int64, yield func([]member) bool) {
+func pairs(members []member, epsilon int64, wanted func(member) bool, yield func([]member) bool) {
 	pair := make([]member, 2)
+	laterWanted := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !wanted(m) })
 	for i, a := range members {
-		for _, b := range members[i+1:] {
+		partners := laterWanted
+		if wanted(a) {
+			partners, laterWanted = members[i+1:], laterWanted[1:]
+		}
+		for _, b := range partners {
 			if a.leaves && b.first > a.last+epsilon {
 				break
 			}

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -18,28 +19,49 @@ const (
 	batchEvents = 1 << 15
 )
 
-// inTimeOrder passes batches on while they move forward in time. Once one goes back,
+// batch is some frames. Those yet to come begin at toCome or later, and may be far behind these unless it is noneBehind.
+type batch struct {
+	frames []frame
+	toCome int64
+}
+
+const noneBehind = math.MaxInt64
+
+// inTimeOrder passes blocks on while they move forward in time. Once one goes back,
 // as when files of single processes were joined, it sorts the rest on disk. The verdicts
 // are the same, but the detector need not read all history again for each process.
-func inTimeOrder(batches iter.Seq2[[]frame, error]) iter.Seq2[[]frame, error] {
-	return func(yield func([]frame, error) bool) {
+func inTimeOrder(blocks iter.Seq2[[]frame, error]) iter.Seq2[batch, error] {
+	return func(yield func(batch, error) bool) {
 		s := sorter{latest: map[string]int64{}}
 		defer s.store.close()
-		front := int64(0)
-		for frames, err := range batches {
-			if len(s.pieces) == 0 && !slices.ContainsFunc(frames, func(f frame) bool { return f.time < front-disorder }) {
-				for i := range frames {
-					front = max(front, frames[i].time)
-				}
-				if !yield(frames, err) {
+		// The first block is held until the second shows whether it must be sorted too.
+		var held []frame
+		front, first := int64(0), true
+		for frames, err := range blocks {
+			if len(s.pieces) > 0 || slices.ContainsFunc(frames, func(f frame) bool { return f.time < front-disorder }) {
+				if err := cmp.Or(err, s.put(held), s.put(frames)); err != nil {
+					// A mistake in the first block comes first.
+					yield(batch{held, noneBehind}, err)
 					return
 				}
-			} else if err := cmp.Or(err, s.put(frames)); err != nil {
-				yield(nil, err)
+				held = nil
+				continue
+			}
+			for i := range frames {
+				front = max(front, frames[i].end)
+			}
+			if first && err == nil {
+				held, first = slices.Clone(frames), false
+				continue
+			}
+			if held != nil && !yield(batch{held, noneBehind}, nil) || !yield(batch{frames, noneBehind}, err) {
 				return
 			}
+			held = nil
 		}
-		s.drain(yield)
+		if held == nil || yield(batch{held, noneBehind}, nil) {
+			s.drain(yield)
+		}
 	}
 }
 
@@ -77,25 +99,29 @@ func (s *sorter) put(frames []frame) error {
 	return nil
 }
 
-func (s *sorter) drain(yield func([]frame, error) bool) {
+func (s *sorter) drain(yield func(batch, error) bool) {
 	slices.SortStableFunc(s.pieces, func(a, b piece) int { return cmp.Compare(a.time, b.time) })
-	var batch []frame
+	var frames []frame
 	events, size := 0, 0
 	for i, p := range s.pieces {
 		b, err := s.store.get(p.place)
 		if err != nil {
-			yield(nil, err)
+			yield(batch{}, err)
 			return
 		}
 		r := varint.NewReader(b)
-		for process := string(r.Bytes()); r.Len() > 0; events += batch[len(batch)-1].Count {
-			batch = append(batch, readLined(&r, process))
+		for process := string(r.Bytes()); r.Len() > 0; events += frames[len(frames)-1].Count {
+			frames = append(frames, readLined(&r, process))
 		}
 		if size += len(b); events >= batchEvents || size >= blockBytes || i == len(s.pieces)-1 {
-			if !yield(batch, nil) {
+			toCome := int64(noneBehind)
+			if i+1 < len(s.pieces) {
+				toCome = s.pieces[i+1].time
+			}
+			if !yield(batch{frames, toCome}, nil) {
 				return
 			}
-			batch, events, size = batch[:0], 0, 0
+			frames, events, size = frames[:0], 0, 0
 		}
 	}
 }
@@ -114,7 +140,7 @@ func appendLined(b []byte, f *frame) []byte {
 }
 
 func readLined(r *varint.Reader, process string) frame {
-	f := frame{jsonl.Frame{Frame: readFrame(r, process)}, start{r.Int(), r.Int() != 0}, event.Standing{Left: r.Int(), Contested: event.Range{Lo: r.Int(), Hi: r.Int()}}}
+	f := frame{jsonl.Frame{Frame: readFrame(r, process)}, start{r.Int(), r.Int() != 0}, event.Standing{Left: r.Int(), Contested: event.Range{Lo: r.Int(), Hi: r.Int()}}, 0}
 	f.Lines = make([]int, f.Count)
 	line := 0
 	for i := range f.Lines {

@@ -33,7 +33,7 @@ func (c *checker) resend(f *frame, r track.Result) error {
 		}
 	}
 	for _, unsaved := range rest.Flush() {
-		if err := c.add(&frame{unsaved, f.start, f.Standing}); err != nil {
+		if err := c.add(&frame{unsaved, f.start, f.Standing, f.end}); err != nil {
 			return err
 		}
 	}

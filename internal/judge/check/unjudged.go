@@ -34,10 +34,19 @@ func unjudged(members []member) (gap verdict.Verdict, found bool) {
 	return gap, began >= stop || silent < end-raggedEnd
 }
 
-// together reports whether a group's streams leave nothing unknown to any two of them, without going through the pairs.
-func together(members []member) bool {
-	_, found := unjudged(members)
-	return !found
+// cutShort selects the members whose streams may leave a pair of the group unjudged, so that the other pairs need no look.
+func cutShort(members []member, hiding map[[2]string]bool) func(member) bool {
+	began, end := int64(math.MinInt64), int64(math.MinInt64)
+	for _, m := range members {
+		began, end = max(began, m.first), max(end, m.last)
+	}
+	hides := map[string]bool{}
+	for pair := range hiding {
+		hides[pair[0]] = true
+	}
+	return func(m member) bool {
+		return !m.leaves && m.last <= began || !m.ended && m.last < end-raggedEnd || hides[m.name]
+	}
 }
 
 // reportUnjudged follows the detector's last verdicts.
@@ -48,10 +57,7 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 		if r.Over != rules.All {
 			hiding = tails.hidingPairs(set, r, lives)
 		}
-		if r.Over == rules.Pairs && len(hiding) == 0 && together(group(r, lives)) {
-			continue
-		}
-		for members := range predicates(set, r, lives) {
+		for members := range predicates(set, r, lives, cutShort(group(r, lives), hiding)) {
 			gap, found := unjudged(members)
 			if r.Over == rules.All {
 				found = found || tails.hidesFromAll(r, members)

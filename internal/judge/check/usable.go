@@ -63,7 +63,7 @@ func checkNamed(set *rules.Set, lives map[string]*life) error {
 
 // makesPredicates refuses a rule that would judge nothing.
 func makesPredicates(set *rules.Set, r *rules.Rule, lives map[string]*life) error {
-	for range predicates(set, r, lives) {
+	for range predicates(set, r, lives, func(member) bool { return true }) {
 		return nil
 	}
 	if r.Over == rules.Neighbours {
