@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"time"
@@ -56,12 +57,17 @@ func printVerdicts(ctx context.Context, cluster *client.Client, asJSON bool, que
 				unreached <- err
 				cancel()
 			}
+			for _, name := range unheardOf(ctx, cluster, query.Processes) {
+				fmt.Fprintf(os.Stderr, "warning: process %q has saved no events so far\n", name)
+			}
 			warnOfTrouble(ctx, cluster)
 		}()
 	}
 	out := bufio.NewWriterSize(os.Stdout, 64<<10)
 	query.Idle = func() { _ = out.Flush() } // The next write reports a failure.
+	printed := false
 	err := cluster.Verdicts(ctx, query, func(line []byte) error {
+		printed = true
 		if asJSON {
 			_, _ = out.Write(line)
 			return out.WriteByte('\n')
@@ -72,12 +78,31 @@ func printVerdicts(ctx context.Context, cluster *client.Client, asJSON bool, que
 		}
 		return err
 	})
-	if len(unreached) > 0 {
+	switch {
+	case len(unreached) > 0:
 		err = <-unreached
-	} else if query.Follow && ctx.Err() != nil {
+	case query.Follow && ctx.Err() != nil:
 		err = nil
+	case err == nil && !printed:
+		if names := unheardOf(ctx, cluster, query.Processes); len(names) > 0 {
+			err = fmt.Errorf("process %q has saved no events, so nothing is known of it; check its spelling", names[0])
+		}
 	}
 	return errors.Join(err, out.Flush())
+}
+
+// unheardOf returns the processes that are known to have saved nothing. The cluster takes any name that a pattern matches.
+func unheardOf(ctx context.Context, cluster *client.Client, processes []string) []string {
+	return slices.DeleteFunc(slices.Clone(processes), func(name string) bool {
+		events, err := cluster.Events(ctx, name)
+		if err != nil {
+			refusal, refused := errors.AsType[*api.Error](err)
+			return !refused || refusal.Code != api.CodeNotFound
+		}
+		defer events.Close()
+		_, err = io.ReadFull(events, make([]byte, 1))
+		return !errors.Is(err, io.EOF)
+	})
 }
 
 // warnOfTrouble says why verdicts may be missing, once for each episode: the

@@ -46,7 +46,7 @@ func TestARuleThatNeverExistedIsRefused(t *testing.T) {
 
 	renamed := strings.Replace(clashRules("[[a, b]]"), "clash", "shared", 1)
 	run(t, command(t, cluster, "rules", "apply", writeFile(t, "rules.yaml", renamed)), 0)
-	expectClashes(t, verdicts(t, cluster.Client(), client.Query{Rules: []string{"clash", "shared/via/c"}}), 3)
+	expectClashes(t, verdicts(t, cluster.Client(), client.Query{Rules: []string{"clash", "shared/via/a"}}), 3)
 }
 
 func TestExplainFollowsAViolationToItsEnd(t *testing.T) {
@@ -60,4 +60,13 @@ func TestExplainFollowsAViolationToItsEnd(t *testing.T) {
 	explains("It ended by 2026-09-21T14:13:29.000000000Z, after at least 60ms.")
 	send(t, cluster.Client(), strings.Replace((&tower{name: "b"}).takes(10_000, 2), `"seq"`, `"incarnation":2,"seq"`, 1))
 	explains("It ended at 2026-09-21T14:13:20.060000000Z, after 60ms.")
+}
+
+func TestAProcessThatHasSavedNothingIsNoGoodNews(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, "[[a, b], [c, d]]")
+	send(t, cluster.Client(), clashes(&tower{name: "a"}, &tower{name: "b"}, 0, 3))
+	run(t, command(t, cluster, "watch", "--no-follow", "--process", "a", "--after", "now"), 0)
+	expectText(t, run(t, command(t, cluster, "watch", "--no-follow", "--process", "e"), 2), `there is no process "e"`)
+	expectText(t, run(t, command(t, cluster, "watch", "--no-follow", "--process", "c"), 2), `process "c" has saved no events`)
 }

@@ -188,9 +188,11 @@ func TestEachTokenHasItsRole(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := api.New(new(apitest.Backend), api.Options{Credentials: node})
+	backend := new(apitest.Backend)
+	h := api.New(backend, api.Options{Credentials: node})
 	requests := []string{"GET /readyz", "POST /v1/events", "GET /v1/events?process=a", "GET /v1/verdicts", "GET /v1/status", "GET /metrics", "PUT /v1/rules"}
 	const someRules = "{epsilon: 5ms, topology: [[a, b]], rules: [{name: r, over: neighbours, when: a.x == b.x}]}"
+	ask(api.New(backend, api.Options{}), "PUT /v1/rules", strings.NewReader(someRules))
 	for role, want := range map[string][]int{
 		"nobody": {200, 401, 401, 401, 401, 401, 401},
 		"send":   {200, 200, 403, 403, 403, 403, 403},

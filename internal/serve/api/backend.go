@@ -50,6 +50,8 @@ type Backend interface {
 	// if it is empty, or at the end if it is Now or from NowLess. Read fails if the cursor is
 	// beyond the whole cluster's newest verdict. The filter is the subscription's own.
 	Subscribe(after string, filter Filter) (Subscription, error)
+	// Newest searches the verdicts backwards, for a bounded time.
+	Newest(ctx context.Context, search Search) (Found, error)
 
 	// Status answers also without a quorum. No list in it is longer than limit.
 	Status(ctx context.Context, limit int) Status

@@ -231,11 +231,17 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 		if err := s.awaitReadable(r.Context()); err != nil {
 			return err
 		}
-		return s.backend.Events(r.Context(), query, func(ev *event.Event) error {
+		empty := true
+		err := s.backend.Events(r.Context(), query, func(ev *event.Event) error {
+			empty = false
 			if out.pending = jsonl.AppendEvent(out.pending, ev); out.full() {
 				return out.flush()
 			}
 			return nil
 		})
+		if err == nil && empty {
+			return s.checkProcess(r.Context(), query.Process)
+		}
+		return err
 	})
 }

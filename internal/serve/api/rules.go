@@ -4,8 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -64,30 +62,4 @@ func markUnknown(e *Error) *Error {
 		e.Outcome, e.Message = Unknown, e.Message+"; the change may apply all the same"
 	}
 	return e
-}
-
-// checkRules refuses a name that no rule has had, whose lack of verdicts would
-// pass for good news.
-func (s *server) checkRules(ctx context.Context, names []string) error {
-	var inForce []string
-	if set, _ := s.backend.Rules(); set != nil {
-		for _, rule := range set.Rules {
-			inForce = append(inForce, rule.Name)
-		}
-	}
-	for _, name := range names {
-		name, _, _ = strings.Cut(name, "/via/")
-		if slices.Contains(inForce, name) {
-			continue
-		}
-		ever, err := s.backend.RuleNames(ctx)
-		switch {
-		case slices.Contains(ever, name):
-		case err != nil:
-			return err
-		default:
-			return Errorf(CodeBadInput, "there is no rule %q; the rules are %s", name, strings.Join(inForce, ", "))
-		}
-	}
-	return nil
 }

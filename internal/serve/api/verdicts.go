@@ -50,7 +50,7 @@ func (s *server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 		if err := f.admit(r.Context(), after); err != nil {
 			return err
 		}
-		if err := s.checkRules(r.Context(), filter.Rules); err != nil {
+		if err := s.checkFilter(r.Context(), filter, f.follow); err != nil {
 			return err
 		}
 		if after == Now {

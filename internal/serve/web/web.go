@@ -28,8 +28,6 @@ const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-a
 // Backend is what the page needs from a node.
 type Backend interface {
 	api.Backend
-	// Newest searches the verdicts backwards, for a bounded time.
-	Newest(ctx context.Context, search api.Search) (api.Found, error)
 	// RulesInForce is Rules, but passes over a version whose time has yet to come.
 	RulesInForce() (*rules.Set, api.RulesVersion)
 	// Retention is how long history is kept at most.

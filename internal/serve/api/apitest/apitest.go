@@ -161,6 +161,16 @@ func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, ifVe
 	return api.RulesVersion{Version: b.State().Version, From: api.Time(from)}, nil
 }
 
+// Newest implements api.Backend. It finds at most one verdict.
+func (b *Backend) Newest(_ context.Context, search api.Search) (found api.Found, _ error) {
+	for _, v := range b.State().Verdicts {
+		if search.Filter.Accepts(&v) && !slices.ContainsFunc(search.Among, func(name string) bool { return !slices.Contains(v.Processes, name) }) {
+			found.Verdicts = []api.FoundVerdict{{Verdict: v}}
+		}
+	}
+	return found, nil
+}
+
 // Subscribe implements api.Backend.
 func (b *Backend) Subscribe(after string, filter api.Filter) (api.Subscription, error) {
 	s := &subscription{backend: b, filter: filter, end: -1}
