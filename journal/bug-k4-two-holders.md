@@ -10,7 +10,7 @@ serves for `conflict`, which covers a shared incarnation. `TestOneRefusedEventOf
 A new incarnation's verdicts also wait for one and a half of the older one's usual pauses, up to 4 s, and the first doubt lasts twice the time since the takeover, up to 8 s.
 So nothing is clear beside a sender that posts at least every 3 s. `TestATakeoverWaitsForAnOlderHolderThatPostsRarely` shows it. A restart of such a sender is judged that much later.
 
-What is left is a sender that posts more rarely, or pauses for much longer than it lately has, or has posted only once, or is cut off. `TestNothingIsClearBeforeAnOlderHolderIsHeardAgain` shows it.
+What is left is a sender that posts more rarely, or pauses for much longer than it lately has, or has posted only once, or is cut off.
 
 No fix is possible. In both of these runs, incarnation 1 of `a` posts and falls silent, incarnation 2 begins at second 0, and 2 violates a rule with `b` at second 2:
 
@@ -22,3 +22,15 @@ No fix is possible. In both of these runs, incarnation 1 of `a` posts and falls 
 The violation of second 2 is due by second 12, and a predicate's verdicts come in order and are never taken back. So second 1 is decided by then, when the cluster has received
 the same bytes in both runs. To call it `uncertain` would do so for all the time after any crash, since run 2 may put its state and its return as late as it likes.
 A longer wait, up to the 10 s, would only move the limit, and delay the verdicts after every restart.
+
+## What can still be said
+
+So this is a limit, and no fault. But once the older holder is heard, the cluster knows that the time since the takeover was never clear, and it kept that to itself. The contest now reaches back to the takeover.
+A predicate that has yet to decide that time doubts it under its own name. One that has passed it gets a `gap` under `RULE/via/NAME`, as other late knowledge does, so nothing is taken back and the order holds.
+A later contest goes back only to the end of the one before. `TestAnOlderHolderThatIsHeardLateMakesAGapBackToTheTakeover` and `TestAnOlderHolderThatIsHeardLatePutsItsTimeInDoubt` show it.
+
+- It is one verdict for each running predicate, and not one for the rule, so that a reader who filters by the partner gets it. A pair that has ended meanwhile gets none.
+- With no earlier incarnation there is no takeover to go back to. Going back to the first event would doubt days of history for one stray request.
+- The contest does not say which incarnation was heard, so it goes back to the start of the newest. An older holder that has outlived two successors is doubted only since the second.
+
+An older run whose clock is ahead can also take a name from the newer, since its number is the higher. The node sees what it sees at an ordinary restart, so that cannot be refused either. Both are in the README's limits.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -74,22 +73,21 @@ func TestOneRefusedEventOfThePresentShowsASecondHolder(t *testing.T) {
 	}
 }
 
-func TestNothingIsClearBeforeAnOlderHolderIsHeardAgain(t *testing.T) {
+func TestAnOlderHolderThatIsHeardLatePutsItsTimeInDoubt(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "k4-two-holders")
 	m, old := startAll(plan(t, 1, 1, oneEdge))[0], plainSender{"a", 1, 0, 1}
 	m.send(old.next())
 	goOn := takeOver(m, 2)
 	old.channel = 7
 	clash, at := old.next(), time.Now().UnixNano()
-	var over verdict.Verdict
 	await.Until(t, "a verdict on the clash", func() bool {
 		all := goOn()
-		over = all[len(all)-1]
-		return over.To > at
+		return all[len(all)-1].To > at
 	})
 	m.mustRefuse(clash)
-	if over.Status == verdict.Clear {
-		bug.Shows("the time of a clash is clear, though its event came a moment later")
-	}
+	await.Until(t, "a gap over the clash", func() bool {
+		return slices.ContainsFunc(goOn(), func(v verdict.Verdict) bool {
+			return strings.HasSuffix(v.Rule, "/via/a") && v.Reason == verdict.Gap && v.From < at-int64(time.Second)/2 && v.To > at
+		})
+	})
 }

@@ -1,8 +1,11 @@
 package detect
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // contest is a time in which two live processes held one name. A trace, or a copy that
@@ -28,6 +31,46 @@ func (t *timeline) contest(process string, from, to int64) {
 	}
 	*place = &contest{from, to, process, later}
 }
+
+// contestedFrom returns the label of the takeover, or of the oldest event that is kept since. If there
+// was no earlier incarnation, nothing shows that the other process is older than the newest event.
+func contestedFrom(t *track.Track, newest int64) int64 {
+	info, _ := t.Info()
+	first, _ := t.Position(info.Incarnation, 1)
+	if from, waits := t.Takeover(); waits {
+		first = from
+	}
+	if first == 0 {
+		return newest
+	}
+	return t.At(max(first, t.Oldest())).Label()
+}
+
+// doubtDecided publishes the part of a contest that is news, and that t's predicates have already passed.
+// Their verdicts are never taken back, so it is a gap of RULE/via/T.
+func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
+	if known := d.watchersOf(t).contests; len(known) > 0 {
+		from = max(from, known[len(known)-1].Hi)
+	}
+	if from >= to {
+		return
+	}
+	running, via := d.running(t), "/via/"+t.Name
+	if slices.ContainsFunc(running, (*predicate).belated) {
+		// One that has the name may have earlier verdicts yet to come.
+		via += via
+	}
+	for _, p := range running {
+		if since, until := max(from, p.since), min(to, p.decidedTo()); since < until && !p.belated() {
+			d.config.Emit(&verdict.Verdict{
+				Predicate: d.newName(p.rule, p.rule.name+via, p.name.Processes),
+				Status:    verdict.Uncertain, Reason: verdict.Gap, From: since, To: until, Ended: true, Message: twoNamed(t.Name),
+			})
+		}
+	}
+}
+
+func twoNamed(process string) string { return "two live processes are named " + process }
 
 // recallContests tells a predicate that is new to a process of the contests for its name that it has yet to pass.
 func (d *Detector) recallContests(p *predicate, t *track.Track) {

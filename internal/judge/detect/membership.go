@@ -249,7 +249,7 @@ func (d *Detector) matchedBefore(t *track.Track, rule string) bool {
 func (d *Detector) Retire(process string) { d.GiveUp(process, 0) }
 
 // Contest says that an older incarnation of a process lives on beside the newest. What it does
-// is unknown, so nothing is clear for the given time from the process's newest event,
+// is unknown, so nothing is clear from the takeover until the given time after the process's newest event,
 // nor up to any event that it saves within that time.
 func (d *Detector) Contest(process string, lasting time.Duration) {
 	t := d.store.Lookup(process)
@@ -259,11 +259,9 @@ func (d *Detector) Contest(process string, lasting time.Duration) {
 	d.watchersOf(t).contestedUntil = d.store.Now() + lasting
 	_ = d.store.Guard(func() {
 		newest := t.At(t.After(0) - 1).Label()
-		if first, waits := t.Takeover(); waits {
-			d.contest(t, t.At(max(first, t.Oldest())).Label(), newest+int64(lasting))
+		d.contest(t, contestedFrom(t, newest), newest+int64(lasting))
+		if _, waits := t.Takeover(); waits {
 			d.endTakeover(t)
-		} else {
-			d.contest(t, newest, newest+int64(lasting))
 		}
 	})
 }
@@ -277,8 +275,9 @@ func (d *Detector) prolongContest(o *track.Offer) {
 }
 
 func (d *Detector) contest(t *track.Track, from, to int64) {
-	d.noteContest(t, from, to)
 	d.loosenProcess(t)
+	d.doubtDecided(t, from, to)
+	d.noteContest(t, from, to)
 	for _, p := range d.running(t) {
 		for ; p != nil; p = p.successor {
 			p.contest(t.Name, from, to)

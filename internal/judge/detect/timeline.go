@@ -77,7 +77,7 @@ func (p *predicate) cover(h *hand, c *condition, measured bool, to int64) {
 	}
 	for k := p.contested; k != nil && c.status == verdict.Clear; k = k.next {
 		p.extend(h, c, measured, min(to, k.from))
-		p.extend(h, &condition{status: verdict.Uncertain, reason: verdict.Gap, message: "two live processes are named " + k.process}, false, min(to, k.to))
+		p.extend(h, &condition{status: verdict.Uncertain, reason: verdict.Gap, message: twoNamed(k.process)}, false, min(to, k.to))
 		if to < k.to {
 			break
 		}
