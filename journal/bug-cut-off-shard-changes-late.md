@@ -1,4 +1,4 @@
-# A shard that cannot reach shard 0 applies a change late (open)
+# A shard that cannot reach shard 0 applied a change late
 
 It was found while changes of rules were made to apply at one date in all shards. A shard that has its quorum goes on judging when shard 0 is out of reach. If it has missed a change,
 it publishes past that change's date by the old rules. Verdicts are never withdrawn, so it applies the change only from where it has come to.
@@ -9,7 +9,7 @@ So either verdicts stop whenever shard 0 is away, which hides violations, or rul
 
 A hold also lapses after 3 s, so that a node which dies while it dates a change stops nobody for longer. If that node is only paused for so long, and nothing replaces its request, the change is late in the same way.
 
-`TestAShardThatGoesOnWithoutTheFirstAppliesAChangeFromItsDate` shows it, as an expected failure.
+That dilemma is real, and the last section chooses its second horn.
 
 ## What could be mended
 
@@ -20,3 +20,25 @@ An independent check agreed about the verdicts that are already out, and named t
 
 The first needs the same epsilon, since the events of that time were labelled under the old one, and verdicts rest on those labels. It is also left out for a shard that has missed several changes.
 The next of them applies late, so a rule that it had withdrawn would raise alarms for time in which it was not in force.
+
+## The fix: a change needs every shard
+
+Of the two promises, "rules can change while a shard is away" is the cheap one to give up. A change is rare, has an operator behind it, and can be tried again. A wrong verdict cannot be taken back.
+
+| Option | Cost |
+|---|---|
+| A lease from shard 0, without which a shard does not publish | All verdicts stop whenever shard 0 is away |
+| A longer hold | A pause that is longer still gives the same wrong answer |
+| Every shard commits a hold, which ends only on shard 0's outcome (chosen) | A change gets 503 while a shard is away. If shard 0 is lost between a hold and its outcome, the held shards judge nothing until it is back. |
+
+This is two-phase commit with a replicated coordinator. What took thought was the abort. A shard cannot just ask "has the version come?", since the node that dates it may be paused, and commit it afterwards. So an attempt reads the version of a key
+in shard 0's store before it holds anybody, and its entry writes that key on condition. A shard that has waited 3 s has shard 0 write the key, which voids every attempt so far, takes whatever rules there then are, and releases itself.
+The timer now decides only when to ask. A release names its hold by number, so a slow one cannot end a newer hold.
+
+The shards are first asked whether they have a quorum, and the change is refused before any is held. Otherwise each retry by `rules apply` would stop the healthy shards for another 3 s. A split that begins during the holds also fails the attempt, since the child may have been forked before its parent was held.
+`--without-shard N` leaves out a shard that is lost. It is then as before: a shard that runs after all applies the change late.
+
+`TestAChangeIsRefusedWhileAShardCouldGoOnWithoutIt`, `TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed`, `TestOnlyTheReleaseOfTheNewestHoldEndsIt` and `TestAProposalIsVoidAfterAWriteThatHasLost` show it.
+
+**Not built: a hold that stops only the rules that change.** It would shrink the stall above to those rules. But a version has one date, after all that *any* predicate has decided, and the detector installs it on that ground, for epsilon, silence and the joins too.
+Unchanged rules that ran on would pass that date, so each rule would need a floor of its own. The window is a few commits long, and shard 0 must lose its quorum within it.

@@ -1,4 +1,4 @@
-# A rule that changes its kind can change its shard (open)
+# A rule that changes its kind could change its shard
 
 An independent test of several shards rewrote rules over two processes from `pairs` to `all` under the same names, and read later verdicts before earlier ones.
 
@@ -22,4 +22,17 @@ In each of two runs, 12 pairs of rules crossed: one shard had the new verdicts o
 In the other it had not. The reader and the pair's shard see the same in both, and the pair's next violation is due within 10 s. So in the first run the older one comes after it, or never.
 To hold back the pair would hide violations for as long as an unrelated shard is away, which is worse.
 
-No verdict is lost or wrong. `TestVerdictsStayInOrderWhenARuleChangesItsKindAndItsShard` shows it, as an expected failure.
+No verdict was lost or wrong.
+
+## The fix: a name keeps its kind
+
+Both proofs assume that the change must be accepted. It is now refused, with the advice that the manual already gave: a new name. The first refusal had failed by being clever. It depended on the placement, so a later split defeated it. This one
+does not look at shards at all, so rules that a laptop's node accepts are accepted by a large cluster too.
+
+A name's kind is that of the newest kept version that has it. So removing a rule and adding it again as the other kind is refused as well, and a cluster that made such a change under an earlier release can still apply its own rules.
+`neighbours` and `pairs` may still be exchanged, since their pairs have the same owners.
+
+To free the name as soon as its verdicts expire was considered. It needs to know that no old predicate still waits for a silent process, and when a large group's quiet spans expire, which the verdict log does not index. A new name costs less.
+Only versions are kept, up to 256, so verdicts can outlive them. A name that no kept version has is therefore refused, whatever its kind, while any shard has a verdict of it. That last check does not see quiet spans, which are all `clear`.
+
+`TestANameKeepsItsKind` and `TestANameIsNotReusedWhileItsVerdictsOutliveItsVersions` show it. The detector still orders the two kinds within a shard, since it may be in the middle of such a change at an upgrade.

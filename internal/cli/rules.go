@@ -89,6 +89,7 @@ type rulesApplyCommand struct {
 	File      string   `arg:"" help:"The rules file. Its topology is sent with it."`
 	From      api.Time `placeholder:"TIME" help:"Apply from this RFC 3339 time. The default is as soon as possible."`
 	IfVersion uint64   `placeholder:"N" help:"Refuse unless this is the version in force."`
+	Without   []int    `name:"without-shard" placeholder:"N" help:"Go on though this shard is lost. If it runs after all, it judges by the old rules until it hears of the change."`
 	JSON      bool     `help:"Print the answer as JSON."`
 }
 
@@ -102,7 +103,7 @@ func (c *rulesApplyCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	applied, err := cluster.ApplyRules(ctx, set.Marshal(), c.From, c.IfVersion)
+	applied, err := cluster.ApplyRules(ctx, set.Marshal(), c.From, c.IfVersion, c.Without...)
 	switch {
 	case err != nil:
 	case c.JSON:
@@ -110,7 +111,7 @@ func (c *rulesApplyCommand) Run(ctx context.Context) error {
 	default:
 		fmt.Printf("%s: %s.\n", describeVersion(applied), describeRules(set))
 		for _, shard := range applied.Unreached {
-			fmt.Printf("Shard %d was not reached. It judges by the older rules until it has this version.\n", shard)
+			fmt.Printf("Shard %d was not reached. It takes this version when it is back.\n", shard)
 		}
 	}
 	return err

@@ -15,8 +15,8 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-// applyPatience is how long ApplyRules tries to learn what became of a change.
-const applyPatience = time.Minute
+// ApplyRules tries for applyPatience to learn what became of a change. It repeats one that is refused for an election's time.
+const applyPatience, refusedPatience = time.Minute, 3 * time.Second
 
 // Rules returns the newest rules, which may be pending.
 func (c *Client) Rules(ctx context.Context) (api.Rules, error) {
@@ -27,21 +27,25 @@ func (c *Client) Rules(ctx context.Context) (api.Rules, error) {
 
 // ApplyRules replaces the rules with source, whose topology must be inline.
 // The change applies from the given time, or if that is 0 as soon as it can.
-// If ifVersion is not 0, it must be the newest version.
+// If ifVersion is not 0, it must be the newest version. The shards that are named need not be in reach.
 //
 // A request that times out may still be committed. So each names the version that it
 // replaces, which makes it safe to repeat, and a conflict is checked for being with itself.
-func (c *Client) ApplyRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64) (api.RulesVersion, error) {
+func (c *Client) ApplyRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64, without ...int) (api.RulesVersion, error) {
 	before, err := c.versionOfRules(ctx)
 	if err != nil {
 		return api.RulesVersion{}, err
 	}
 	if ifVersion != 0 && ifVersion != before {
-		return c.putRules(ctx, source, from, ifVersion)
+		return c.putRules(ctx, source, from, ifVersion, without)
 	}
-	for began := time.Now(); ; {
-		applied, err := c.putRules(ctx, source, from, before)
+	for began, unsure := time.Now(), false; ; {
+		applied, err := c.putRules(ctx, source, from, before, without)
 		if err == nil || Final(err) && !conflicts(err) {
+			return applied, err
+		}
+		refusal, refused := errors.AsType[*api.Error](err)
+		if unsure = unsure || !refused || refusal.Outcome == api.Unknown; !unsure && refusal.Outcome == api.Refused && time.Since(began) > refusedPatience {
 			return applied, err
 		}
 		inForce, readErr := c.Rules(ctx)
@@ -70,8 +74,11 @@ func (c *Client) versionOfRules(ctx context.Context) (uint64, error) {
 	return inForce.Version, err
 }
 
-func (c *Client) putRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64) (version api.RulesVersion, err error) {
+func (c *Client) putRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64, without []int) (version api.RulesVersion, err error) {
 	query := url.Values{"if_version": {strconv.FormatUint(ifVersion, 10)}}
+	for _, shard := range without {
+		query.Add("without_shard", strconv.Itoa(shard))
+	}
 	if from != 0 {
 		query.Set("from", from.String())
 	}

@@ -33,10 +33,10 @@ func tuned(pair string, seq int, channels ...int) (text string) {
 	return text
 }
 
-func (m *member) changeRules(source string, from api.Time) (made api.RulesVersion) {
+func (m *member) changeRules(source string, from api.Time, without ...int) (made api.RulesVersion) {
 	m.t.Helper()
 	m.must(func(ctx context.Context) (err error) {
-		made, err = m.ApplyRules(ctx, []byte(source), from, 0)
+		made, err = m.ApplyRules(ctx, []byte(source), from, 0, without...)
 		return err
 	})
 	return made
@@ -76,8 +76,8 @@ func TestAShardThatWasAwayTakesEveryVersionBeforeItsBacklog(t *testing.T) {
 	stays, away := holders(members, 0)[0], holders(members, 1)
 	stays.send(tuned(pair, 1, 0, 0))
 	stopAll(away)
-	stays.changeRules(forbidding(2), origin+5e9+5e8)
-	stays.changeRules(forbidding(3), origin+10e9+5e8)
+	stays.changeRules(forbidding(2), origin+5e9+5e8, 1)
+	stays.changeRules(forbidding(3), origin+10e9+5e8, 1)
 	if newest, err := stays.Rules(t.Context()); err != nil || newest.Version != 3 {
 		t.Errorf("meanwhile the rules are at version %d: %v", newest.Version, err)
 	}

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,12 +19,12 @@ import (
 
 // A change of rules is decided once, by one entry of the control shard: its size, its date, and
 // whether it replaces a pending one. Before that entry the other shards say what members they
-// have, and then stop judging and say how far they have come. None can refuse the outcome.
+// have, and then stop judging and say how far they have come. It is refused unless all do.
 
 const (
 	// controlShard is where changes to the rules and the roster are committed.
 	controlShard = 0
-	// surveyWait is how long a change waits for each other shard to describe itself, and again to stop judging.
+	// surveyWait is how long a change waits for each other shard to describe itself.
 	surveyWait = time.Second
 	// spreadWait is how long it then waits for each to take it.
 	spreadWait = 2 * time.Second
@@ -30,8 +32,7 @@ const (
 
 var (
 	rulesCall  = shardCall[rulesChange, api.RulesVersion]{"rules", api.QuorumTimeout}
-	surveyCall = shardCall[[]string, survey]{"survey", surveyWait}
-	holdCall   = shardCall[entry.Hold, int64]{"hold", surveyWait}
+	surveyCall = shardCall[surveyQuery, survey]{"survey", surveyWait}
 	spreadCall = shardCall[news, none]{"spread", spreadWait}
 )
 
@@ -70,21 +71,43 @@ type rulesChange struct {
 	IfVersion uint64
 	// Request and KeepFrom are as in entry.Decision.
 	Request, KeepFrom uint64
-	// Reached lists the other shards that have answered.
-	Reached []int
+	// Wide says of each rule whether it is over all, and Forgotten is as in survey.
+	Wide      map[string]bool
+	Forgotten []string
+	// Of the Shards, the Held must stop judging. The others are the control shard, and those that are left out, which had come to Floor.
+	Shards int
+	Held   []int
+	Floor  int64
 }
 
-// ApplyRules implements api.Backend. A shard that has no quorum takes the change when it next has one.
-func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64) (api.RulesVersion, error) {
+// ApplyRules implements api.Backend.
+func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64, without ...int) (api.RulesVersion, error) {
 	if _, err := n.routable(ctx); err != nil {
 		return api.RulesVersion{}, err
 	}
-	change := rulesChange{Source: set.Marshal(), From: from, IfVersion: ifVersion, Request: rand.Uint64() | 1, KeepFrom: math.MaxUint64}
+	surveys := n.surveyShards(ctx, set)
+	change := rulesChange{
+		Source: set.Marshal(), From: from, IfVersion: ifVersion, Request: rand.Uint64() | 1, KeepFrom: math.MaxUint64,
+		Wide: kindsOf(shard.Rules{Set: set}), Shards: len(surveys), Floor: math.MinInt64,
+	}
+	if slices.ContainsFunc(without, func(shard int) bool { return shard <= controlShard || shard >= len(surveys) }) {
+		return api.RulesVersion{}, api.Errorf(api.CodeBadInput, "only a shard above 0 and below %d can be left out", len(surveys))
+	}
 	var members []string
-	for shard, s := range n.surveyShards(ctx, set) {
+	for shard, s := range surveys {
 		members, change.KeepFrom = append(members, s.Members...), min(change.KeepFrom, s.Version+1)
-		if s.Version > 0 && shard != controlShard {
-			change.Reached = append(change.Reached, shard)
+		change.Forgotten = append(change.Forgotten, s.Forgotten...)
+		switch {
+		case shard == controlShard:
+		case s.Ready:
+			change.Held = append(change.Held, shard)
+		case !slices.Contains(without, shard):
+			// No shard is held for a change that is bound to fail.
+			return api.RulesVersion{}, &api.Error{Code: api.CodeNoQuorum, Outcome: api.Refused, Message: fmt.Sprintf(
+				"shard %d is out of reach, and could go on judging by the old rules; try again when it is back, or if it is lost, "+
+					"leave it out with --without-shard %[1]d (over HTTP, without_shard=%[1]d)", shard)}
+		case s.Version > 0:
+			change.Floor = max(change.Floor, s.Floor)
 		}
 	}
 	if err := set.CheckSize(members); err != nil {
@@ -97,36 +120,41 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 	return made, err
 }
 
+// surveyQuery has the patterns of the new rules over pairs, and the names of all.
+type surveyQuery struct{ Patterns, Names []string }
+
 // survey is what a change of rules must know of a shard. It is zero for one that did not answer.
 type survey struct {
 	Version uint64
 	// Members lists those of its own processes that the patterns match.
 	Members []string
-	// Floor is as its replica has it, which is Sound if it is in touch with a quorum.
+	// Forgotten lists the names that still have verdicts, though it keeps no version that had them.
+	Forgotten []string
+	// Floor is as its replica has it, which is Ready if it is in touch with a quorum.
 	Floor int64
-	Sound bool
+	Ready bool
 }
 
 func (n *Node) surveyShards(ctx context.Context, set *rules.Set) []survey {
-	var patterns []string
+	var patterns, names []string
 	for _, r := range set.Rules {
-		if r.Over == rules.Pairs {
+		if names = append(names, r.Name); r.Over == rules.Pairs {
 			patterns = append(patterns, r.Patterns...)
 		}
 	}
 	patterns = slices.Compact(slices.Sorted(slices.Values(patterns)))
-	ctx, cancel := context.WithTimeout(ctx, surveyWait)
+	ctx, cancel := n.briefly(ctx, surveyWait)
 	defer cancel()
 	return inParallel(len(n.view.Load().held), func(shard int) survey {
-		s, _ := surveyCall.ask(ctx, n, shard, patterns)
+		s, _ := surveyCall.ask(ctx, n, shard, surveyQuery{patterns, names})
 		return s
 	})
 }
 
 // survey needs no quorum.
-func (h *held) survey(_ context.Context, patterns []string) (survey, error) {
-	s, group := survey{Version: h.Machine.Rules().Version, Floor: h.Machine.Floor(), Sound: h.sound()}, rules.Rule{Over: rules.Pairs, Patterns: patterns}
-	if len(patterns) > 0 {
+func (h *held) survey(_ context.Context, q surveyQuery) (survey, error) {
+	s := survey{Version: h.Machine.Rules().Version, Forgotten: h.forgottenAmong(q.Names), Floor: h.Machine.Floor(), Ready: h.Ready()}
+	if group := (rules.Rule{Over: rules.Pairs, Patterns: q.Patterns}); len(q.Patterns) > 0 {
 		s.Members = slices.DeleteFunc(h.Machine.Running(), func(process string) bool { return !group.Includes(process) || !h.homes(process) })
 	}
 	return s, nil
@@ -145,11 +173,11 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := h.catchUpWithRules(ctx); err != nil {
 			return api.RulesVersion{}, err
 		}
-		current := h.Machine.Rules()
+		fence, current := h.fence(), h.Machine.Rules()
 		if made, done := current.MadeBy(change.Request); done {
 			h.report()
 			version := versionOf(made)
-			version.Unreached = h.n.spread(ctx, change.Reached)
+			version.Unreached = h.n.spread(ctx, change.Held)
 			return version, nil
 		}
 		if change.IfVersion != 0 && change.IfVersion != current.Version {
@@ -163,15 +191,18 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 			next.Version, next.Leap = next.Version+unheardVersions, unheardVersions
 		}
 		next.Request, next.KeepFrom = change.Request, max(change.KeepFrom, current.KeepFrom)
-		if err := checkFits(next); err != nil {
+		if err := cmp.Or(checkKinds(current, change.Wide, change.Forgotten), checkFits(next)); err != nil {
 			return api.RulesVersion{}, err
 		}
-		floor, still := h.n.holdShards(ctx, &change, next.Version)
-		if !still {
-			continue
+		floor, err := h.n.holdShards(ctx, change.Held, next.Version)
+		if err == nil {
+			err = h.checkUnsplit(ctx, change.Shards)
 		}
-		h.n.date(&next, current, floor)
-		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil {
+		if err != nil {
+			return api.RulesVersion{}, err
+		}
+		h.n.date(&next, current, max(floor, change.Floor))
+		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Put(fence); b.Rules(next) }); err != nil {
 			return api.RulesVersion{}, err
 		}
 	}
@@ -188,41 +219,15 @@ func (n *Node) date(next *entry.Rules, current shard.Rules, floor int64) {
 	}
 }
 
-// holdShards stops the other shards' judging until they have a version, and returns the end of all that they
-// have decided. It reports whether all stand still. Those that answer are added to the ones reached.
-func (n *Node) holdShards(ctx context.Context, change *rulesChange, version uint64) (floor int64, still bool) {
-	floor, still = math.MinInt64, true
-	for shard, s := range inParallel(len(n.view.Load().held), func(shard int) survey { return n.holdShard(ctx, shard, version) }) {
-		if s.Version == 0 {
-			continue
-		}
-		if floor, still = max(floor, s.Floor), still && !s.Sound; !slices.Contains(change.Reached, shard) {
-			change.Reached = append(change.Reached, shard)
-		}
+// checkUnsplit fails if a shard may have been split off before its parent was held. A later one inherits the hold.
+func (h *held) checkUnsplit(ctx context.Context, shards int) error {
+	if err := h.Barrier(ctx); err != nil {
+		return err
 	}
-	return floor, still
-}
-
-// holdShard describes a shard that it has tried to stop, as Sound if it goes on all the same. One without a quorum decides nothing anyway.
-func (n *Node) holdShard(ctx context.Context, shard int, version uint64) survey {
-	if shard == controlShard {
-		return survey{}
+	if kept, _ := h.storedRoster(); kept != nil && len(kept.Shards) > shards {
+		return api.Errorf(api.CodeNoQuorum, "a shard is being split")
 	}
-	holding, cancel := context.WithTimeout(ctx, surveyWait)
-	defer cancel()
-	if floor, err := holdCall.insist(holding, n, shard, entry.Hold(version)); err == nil {
-		return survey{Version: version, Floor: floor}
-	}
-	asking, cancel := context.WithTimeout(ctx, surveyWait/2)
-	defer cancel()
-	s, _ := surveyCall.ask(asking, n, shard, nil)
-	return s
-}
-
-// holdJudging returns the shard's floor once the hold is committed.
-func (h *held) holdJudging(ctx context.Context, until entry.Hold) (int64, error) {
-	err := h.Commit(ctx, h.Build(func(b *entry.Builder) { b.Hold(until) }), func(*shard.Outcome) {})
-	return h.Machine.Floor(), err
+	return nil
 }
 
 // spread gives the node's rules to the shards, and waits a while for them to be taken.

@@ -10,31 +10,32 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/serve/explain"
 )
 
-func TestAShardThatGoesOnWithoutTheFirstAppliesAChangeFromItsDate(t *testing.T) {
+func TestAChangeIsRefusedWhileAShardCouldGoOnWithoutIt(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "cut-off-shard-changes-late")
 	members, pair := startAll(plan(t, 6, 2, forbidding(1))), pairsByShard(t)[1]
 	first, second := holders(members, 0), holders(members, 1)
 	first[0].send(tuned(pair, 1, 0, 0))
 	stopAll(second)
-	first[0].changeRules(forbidding(2), origin+5e9+5e8)
+	_, err := first[0].ApplyRules(t.Context(), []byte(forbidding(2)), origin+5e9+5e8, 0)
+	if e := refusal(t, err); e.Code != api.CodeNoQuorum || e.Outcome != api.Refused || !strings.Contains(e.Message, "--without-shard 1") {
+		t.Fatalf("got %+v", e)
+	}
 	stopAll(first)
 	for _, m := range second {
 		m.start()
 	}
 	second[0].send(tuned(pair, 3, 0, 0, 0, 0, 1, 0, 2, 0, 0))
 	startAll(first)
-	verdicts, _ := second[0].verdicts(client.Query{Status: "violated"})
-	if len(verdicts) == 1 && verdicts[0].From == origin+7e9 {
-		bug.Shows("the time after the change's date was judged by the old rule")
+	second[0].expectViolatedAt(pair, 7)
+	if inForce, err := second[0].Rules(t.Context()); err != nil || inForce.Version != 1 {
+		t.Errorf("the rules are at version %d: %v", inForce.Version, err)
 	}
-	second[0].expectViolatedAt(pair, 9)
 }
 
 func TestARuleThatAMissedChangeAddsIsJudgedFromItsDate(t *testing.T) {
@@ -44,7 +45,7 @@ func TestARuleThatAMissedChangeAddsIsJudgedFromItsDate(t *testing.T) {
 	first, second := holders(members, 0), holders(members, 1)
 	first[0].send(tuned(pair, 1, 0, 0))
 	stopAll(second)
-	made := first[0].changeRules(strings.Replace(forbidding(1), "rules: [", "rules: [{name: added, over: neighbours, when: "+when+"}, ", 1), origin+5e9+5e8)
+	made := first[0].changeRules(strings.Replace(forbidding(1), "rules: [", "rules: [{name: added, over: neighbours, when: "+when+"}, ", 1), origin+5e9+5e8, 1)
 	if !slices.Equal(made.Unreached, []int{1}) {
 		t.Errorf("the shards that were not reached are given as %v", made.Unreached)
 	}

@@ -62,6 +62,43 @@ func TestAChangeIsDatedAfterAllThatAShardPublishedAsBothRestart(t *testing.T) {
 	second[0].expectNothingClearAfter(made, pair)
 }
 
+// stall stops the disks of some nodes, until the function that it returns is called.
+func stall(members []*member) (mend func()) {
+	stuck := make(chan struct{})
+	mend = sync.OnceFunc(func() { close(stuck) })
+	members[0].t.Cleanup(mend)
+	for _, m := range members {
+		m.onSync(func() { <-stuck })
+	}
+	return mend
+}
+
+func TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed(t *testing.T) {
+	t.Parallel()
+	members, pair := plan(t, 6, 2, forbidding(1)), pairsByShard(t)[1]
+	for _, m := range members {
+		m.config.FS = &slowDisk{FS: m.config.FS}
+	}
+	startAll(members)[0].send(tuned(pair, 1, 0))
+	first, second := holders(members, 0), holders(members, 1)
+	// This waits for the roll call.
+	first[0].putRules(forbidding(1))
+	// The hold is committed only once shard 0 has given up on it, and has gone.
+	mend := stall(second)
+	if err := first[0].Call(t.Context(), "PUT", "/v1/rules", []byte(forbidding(2)), new(any)); refusal(t, err).Outcome != api.Unknown {
+		t.Fatalf("the change was not begun: %v", err)
+	}
+	stopAll(first)
+	mend()
+	second[0].send(tuned(pair, 2, 2, 0, 1, 0, 0))
+	await.Until(t, "the shard to ask in vain", func() bool {
+		return slices.ContainsFunc(second, func(m *member) bool { return strings.Contains(m.log.String(), "judges nothing until shard 0") })
+	})
+	startAll(first)
+	await.Until(t, "a violation", func() bool { found, _ := first[0].verdicts(client.Query{Status: "violated"}); return len(found) > 0 })
+	first[0].expectViolatedAt(pair, 4)
+}
+
 // putRules asks for the change at once. The client's own call would first read the rules, and so wait out a fault.
 func (m *member) putRules(source string) (made api.RulesVersion) {
 	m.must(func(ctx context.Context) error {

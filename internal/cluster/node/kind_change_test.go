@@ -1,37 +1,62 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 )
 
-func TestVerdictsStayInOrderWhenARuleChangesItsKindAndItsShard(t *testing.T) {
+const (
+	overPairs      = "{name: down, over: pairs, processes: [a1, a2], when: a.channel + b.channel == 2}"
+	overNeighbours = "{name: down, over: neighbours, when: a.channel + b.channel == 2}"
+	overAll        = "{name: down, over: all, processes: [a1, a2], when: p.channel == 1}"
+)
+
+func withRule(rule string) string {
+	return "{epsilon: 5ms, topology: [[a1, a2]], rules: [" + rule + "]}"
+}
+
+func renamed(rule string) string { return strings.Replace(rule, "down", "other", 1) }
+
+func (m *member) wantsNewName(rule string) {
+	m.t.Helper()
+	err := m.settle(func(ctx context.Context) error {
+		_, err := m.ApplyRules(ctx, []byte(withRule(rule)), 0, 0)
+		return err
+	})
+	if !strings.Contains(refusal(m.t, err).Message, "a new name") {
+		m.t.Errorf("%s gave %v", rule, err)
+	}
+}
+
+func TestANameKeepsItsKind(t *testing.T) {
 	t.Parallel()
-	bug, pairs := knownbug.Open(t, "owner-changes"), []string{"a", "b", "c", "d", "e", "f", "g", "h"}
-	source := func(terms string) string {
-		text := "epsilon: 5ms\nrules:\n"
-		for _, pair := range pairs {
-			text += fmt.Sprintf("  - {name: down-%s, processes: [%[1]s1, %[1]s2], %s}\n", pair, terms)
-		}
-		return text
+	for _, shards := range []int{1, 2} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			t.Parallel()
+			m := startAll(plan(t, 1, shards, withRule(overPairs)))[0]
+			m.wantsNewName(overAll)
+			m.changeRules(withRule(renamed(overAll)), 0)
+			m.wantsNewName(overAll)
+			m.wantsNewName(renamed(overPairs))
+			m.changeRules(withRule(overNeighbours), 0)
+		})
 	}
-	m := startAll(plan(t, 1, 2, source("over: pairs, when: a.channel + b.channel == 2")))[0]
-	m.changeRules(source("over: all, when: p.channel == 1"), origin+4e9+5e8)
-	for _, pair := range pairs {
-		m.send(tuned(pair, 1, 0, 1, 0, 0, 0, 1, 0, 0))
+}
+
+func TestANameIsNotReusedWhileItsVerdictsOutliveItsVersions(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 2, withRule(overPairs)))[0]
+	m.send(tuned("a", 1, 0, 1, 0, 0))
+	await.Until(t, "a violation", func() bool { found, _ := m.verdicts(client.Query{}); return len(found) > 0 })
+	// Such versions soon fill the room for old ones.
+	long := strings.Replace(renamed(overPairs), "when: ", "when: a.x == '"+strings.Repeat("x", 3000)+"' || ", 1)
+	for range 100 {
+		m.changeRules(withRule(long), 0)
 	}
-	verdicts, _ := m.verdicts(client.Query{Status: "violated"})
-	if len(verdicts) != 2*len(pairs) {
-		t.Fatalf("there are %d violations, not two of each rule", len(verdicts))
-	}
-	newest := map[string]int64{}
-	for _, v := range verdicts {
-		if v.From < newest[v.Rule] {
-			bug.Shows("the verdicts of %s go back", v.Rule)
-		}
-		newest[v.Rule] = v.From
-	}
+	m.wantsNewName(overAll)
 }

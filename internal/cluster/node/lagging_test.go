@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,7 +182,10 @@ func TestAProcessThatOnlyOlderRulesNeedIsCopied(t *testing.T) {
 			if homes := placement.NewPlan(parseRules(t, source), 2); homes.Home("a") == homes.Home("b") {
 				t.Fatal("both have one home")
 			}
-			m := startAll(plan(t, 1, 2, source))[0]
+			m, later := startAll(plan(t, 1, 2, source))[0], later
+			if strings.HasPrefix(name, "all") {
+				later = strings.Replace(later, "shared", "renamed", 1)
+			}
 			m.must(func(ctx context.Context) error {
 				_, err := m.ApplyRules(ctx, []byte(later), origin+4e9, 0)
 				return err

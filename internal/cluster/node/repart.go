@@ -11,7 +11,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
-	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -154,11 +153,8 @@ func (h *held) addKinds(others placement.Narrow) placement.Narrow {
 	narrow := placement.Narrow{}
 	maps.Copy(narrow, others)
 	own := h.Machine.Rules()
-	narrow.Add(own.Set)
-	for _, past := range own.Earlier {
-		if set, err := rules.ParseSaved(past.Terms()); err == nil {
-			narrow.Add(set)
-		}
+	for _, set := range own.Sets() {
+		narrow.Add(set)
 	}
 	return narrow
 }

@@ -98,8 +98,8 @@ func TestAChangeOfRulesUncoversNoCopiesAfterARestore(t *testing.T) {
 		return len(slices.DeleteFunc(all, func(v verdict.Verdict) bool { return v.Intervals[0].Seq > 20 }))
 	}
 	await.Until(t, "the violations from before the split", func() bool { return early() >= want })
-	// The first change removes the `all` rules, and the second gives the pairs' name to one.
-	for _, source := range []string{ring(8), "{epsilon: 5ms, rules: [{name: shared, over: all, processes: [t0, t1], when: p.channel == 0}]}"} {
+	// The first change removes the `all` rules, and the second the pairs' rule.
+	for _, source := range []string{ring(8), "{epsilon: 5ms, rules: [{name: wide, over: all, processes: [t0, t1], when: p.channel == 0}]}"} {
 		made := m.putRules(source)
 		await.Until(t, "the node to have the rules", func() bool {
 			return strings.Contains(m.log.String(), fmt.Sprintf("msg=rules version=%d ", made.Version))

@@ -37,7 +37,7 @@ func TestAChangeAfterARestoreOutranksTheRulesInEveryArchive(t *testing.T) {
 	startAll(older)
 	var refused error
 	await.Until(t, "an answer from shard 0", func() bool {
-		refused = m.Call(t.Context(), "PUT", "/v1/rules", []byte(forbidding(3)), new(any))
+		refused = m.Call(t.Context(), "PUT", "/v1/rules?without_shard=1", []byte(forbidding(3)), new(any))
 		return refused == nil || strings.Contains(refused.Error(), "shard 1 may have newer rules")
 	})
 	if startAll(newer); refused != nil {
@@ -59,7 +59,7 @@ func TestRulesChangeWithoutAShardAfterShard0RestartsInTurn(t *testing.T) {
 		stopAll(one)
 		awaitRoll(startAll(one)[0])
 	}
-	if made := control[0].changeRules(forbidding(2), 0); made.Version != 2 || !slices.Equal(made.Unreached, []int{1}) {
+	if made := control[0].changeRules(forbidding(2), 0, 1); made.Version != 2 || !slices.Equal(made.Unreached, []int{1}) {
 		t.Errorf("got %+v", made)
 	}
 }
@@ -69,7 +69,7 @@ func TestTrustedDisksChangeTheRulesWithoutAShardThatIsLostForGood(t *testing.T) 
 	members := startAll(plan(t, 6, 2, forbidding(1)))
 	control := holders(members, 0)
 	stopAll(members)
-	if made := startTrusting(control)[0].changeRules(forbidding(2), 0); made.Version != 1002 || !slices.Equal(made.Unreached, []int{1}) {
+	if made := startTrusting(control)[0].changeRules(forbidding(2), 0, 1); made.Version != 1002 || !slices.Equal(made.Unreached, []int{1}) {
 		t.Errorf("got %+v", made)
 	}
 }
@@ -88,7 +88,7 @@ func TestAShardThatWasTakenForLostTakesTheRulesThatChangedWithoutIt(t *testing.T
 					m.changeRules(forbidding(2), 0)
 				}
 			})
-			startTrusting(older)[0].changeRules(forbidding(3), 0)
+			startTrusting(older)[0].changeRules(forbidding(3), 0, 1)
 			startAll(newer)
 			m.send(tuned(pair, 3, 0, 2, 0, 3, 0, 0))
 			m.expectViolatedAt(pair, 6)
@@ -129,7 +129,7 @@ func TestTrustedDisksPostponeNoChangeOfRulesWithoutAShard(t *testing.T) {
 	stopAll(members)
 	m := startTrusting(control)[0]
 	err := m.settle(func(ctx context.Context) error {
-		_, err := m.ApplyRules(ctx, []byte(forbidding(2)), api.Time(time.Now().Add(time.Hour).UnixNano()), 0)
+		_, err := m.ApplyRules(ctx, []byte(forbidding(2)), api.Time(time.Now().Add(time.Hour).UnixNano()), 0, 1)
 		return err
 	})
 	if e := refusal(t, err); !strings.Contains(e.Message, "cannot be postponed") {

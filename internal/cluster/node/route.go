@@ -220,6 +220,7 @@ func (n *Node) handleCalls() {
 	rulesCall.handle(n, (*held).changeRules)
 	surveyCall.handle(n, (*held).survey)
 	holdCall.handle(n, (*held).holdJudging)
+	fenceCall.handle(n, (*held).fenceChanges)
 	delaysCall.handle(n, (*held).delays)
 	controlNewsCall.handle(n, (*held).controlNews)
 	spreadCall.handle(n, (*held).takeRules)

@@ -62,8 +62,8 @@ type Backend interface {
 	RuleNames(ctx context.Context) ([]string, error)
 	// ApplyRules replaces the rules, if ifVersion is 0 or the newest version.
 	// The change applies from the given Unix nanoseconds, or as soon after as is
-	// later than everything published.
-	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64) (RulesVersion, error)
+	// later than everything published. It needs every shard but those that it may do without.
+	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64, without ...int) (RulesVersion, error)
 }
 
 // QuorumTimeout is how long a request waits for the cluster before it is answered 503.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -26,12 +27,19 @@ func (s *server) getRules(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "from", "if_version")
+	q := parseQuery(r, "from", "if_version", "without_shard")
 	ifVersion := q.number("if_version", 0)
 	from := parameter(q, "from", "an RFC 3339 time", 0, func(text string) (t Time, err error) {
 		err = t.UnmarshalText([]byte(text))
 		return t, err
 	})
+	var without []int
+	for _, text := range q.Values["without_shard"] {
+		shard, err := strconv.Atoi(text)
+		if without = append(without, shard); err != nil {
+			return Errorf(CodeBadInput, "without_shard is %q; give a shard's number", text)
+		}
+	}
 	if q.err != nil {
 		return q.err
 	}
@@ -47,7 +55,7 @@ func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), QuorumTimeout)
 		defer cancel()
-		version, err := s.backend.ApplyRules(ctx, set, int64(from), ifVersion)
+		version, err := s.backend.ApplyRules(ctx, set, int64(from), ifVersion, without...)
 		if err != nil {
 			return markUnknown(classify(err))
 		}
@@ -58,7 +66,7 @@ func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
 
 // markUnknown says so if a failed change may have been committed all the same.
 func markUnknown(e *Error) *Error {
-	if e.Code == CodeNoQuorum || e.Code == CodeInternal {
+	if e.Outcome != Refused && (e.Code == CodeNoQuorum || e.Code == CodeInternal) {
 		e.Outcome, e.Message = Unknown, e.Message+"; the change may apply all the same"
 	}
 	return e

@@ -10,20 +10,32 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// holdFor is how long a hold lasts if its version never comes.
-const holdFor = 3 * time.Second
-
 // hold stops the judging while a change of rules is being dated. Frames are saved meanwhile.
-type hold struct {
-	version uint64
-	left    time.Duration
+// Each has another number than the one before.
+type hold struct{ version, number uint64 }
+
+func (h *hold) append(b []byte) []byte { return varint.AppendUints(b, h.version, h.number) }
+
+func (h *hold) read(r *varint.Reader) { *h = hold{r.Uint(), r.Uint()} }
+
+func (m *Machine) held() bool { return m.hold.number > 0 && m.hold.version > m.Rules().Version }
+
+func (m *Machine) release(r entry.Release) {
+	if uint64(r) == m.hold.number {
+		m.hold.version = 0
+	}
 }
 
-func (h *hold) append(b []byte) []byte { return varint.AppendUints(b, h.version, uint64(h.left)) }
+func (m *Machine) showHold() {
+	if m.held() {
+		m.control.holding.Store(m.hold.number)
+	} else {
+		m.control.holding.Store(0)
+	}
+}
 
-func (h *hold) read(r *varint.Reader) { *h = hold{r.Uint(), time.Duration(r.Uint())} }
-
-func (m *Machine) held() bool { return m.hold.left > 0 && m.hold.version > m.Rules().Version }
+// Holding returns what would end the hold that is in force, or 0.
+func (m *Machine) Holding() entry.Release { return entry.Release(m.control.holding.Load()) }
 
 // Floor returns the earliest time from which the shard could apply a change of rules.
 func (m *Machine) Floor() int64 {
@@ -34,7 +46,8 @@ func (m *Machine) Floor() int64 {
 
 func (m *Machine) setRules(item *entry.Rules) error {
 	before := m.Rules()
-	if item.Version <= before.Version || !item.Final && item.Previous() < before.Version {
+	// A proposal is void if a write before it in its entry has lost.
+	if item.Version <= before.Version || !item.Final && (item.Previous() < before.Version || m.outcome.Stale) {
 		m.outcome.Stale = true
 		return nil
 	}

@@ -42,12 +42,37 @@ func TestAHeldShardCanApplyAChangeFromTheFloorThatItGave(t *testing.T) {
 	}
 }
 
-func TestAHoldLapses(t *testing.T) {
+func TestOnlyTheReleaseOfTheNewestHoldEndsIt(t *testing.T) {
 	m := newMember(t)
 	n := twoTowers(m)
+	n.run(time.Second, m)
 	m.propose(func(b *entry.Builder) { b.Hold(2) })
-	if n.run(holdFor+time.Second, m); m.Floor() < n.now-int64(time.Second) {
+	older, floor := m.Holding(), m.Floor()
+	m.propose(func(b *entry.Builder) { b.Hold(2) })
+	m.checkpoint()
+	m.restart()
+	m.propose(func(b *entry.Builder) { b.Release(older) })
+	if n.run(5*time.Second, m); m.Floor() != floor {
+		t.Error("the judging has gone on")
+	}
+	m.propose(func(b *entry.Builder) { b.Release(m.Holding()) })
+	if n.run(time.Second, m); m.Floor() < n.now-int64(time.Second) || m.Holding() != 0 {
 		t.Error("the judging has not caught up")
+	}
+}
+
+func TestAProposalIsVoidAfterAWriteThatHasLost(t *testing.T) {
+	m := newMember(t)
+	n := twoTowers(m)
+	m.propose(func(b *entry.Builder) { b.Put(entry.Put{Key: "fence"}) })
+	for version, want := range []uint64{1, 2} {
+		m.propose(func(b *entry.Builder) {
+			b.Put(entry.Put{Key: "fence", IfVersion: uint64(version)})
+			b.Rules(n.rules(2))
+		})
+		if got := m.Rules().Version; got != want {
+			t.Errorf("the rules are at version %d, not %d", got, want)
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ type control struct {
 	values map[string]versioned
 
 	leastSilence atomic.Int64
+	holding      atomic.Uint64
 }
 
 type versioned struct {

@@ -195,7 +195,9 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		case *entry.Rules:
 			out.Err, out.Ordered = cmp.Or(out.Err, m.setRules(item)), true
 		case entry.Hold:
-			m.hold = hold{max(m.hold.version, uint64(item)), holdFor}
+			m.hold = hold{max(m.hold.version, uint64(item)), m.hold.number + 1}
+		case entry.Release:
+			m.release(item)
 		case *entry.Put:
 			out.Stale = !m.control.put(item) || out.Stale
 		case *entry.Silence:
@@ -236,6 +238,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		out.Backlog, err = m.detector.StepOn(int(out.Steps))
 	}
 	m.showGauges()
+	m.showHold()
 	m.pleas.age(m.retention.now, m.filled(steps))
 	m.awaitsShare.Store(awaitsShare || held)
 	return err
@@ -292,7 +295,6 @@ func (m *Machine) tick(t *entry.Tick) error {
 	m.clusterTime = cmp.Or(t.Time, m.clusterTime)
 	m.noteLeader(m.outcome.ID.Origin)
 	if m.held() {
-		m.hold.left = max(m.hold.left-t.Elapsed, 0)
 		return nil
 	}
 	m.excuseRefused(t.Elapsed)

@@ -54,6 +54,8 @@ func (s *oldSplit) restore() {
 		s.child.checkpoint()
 		s.child.restart()
 	}
+	s.child.propose(func(b *entry.Builder) { b.Tick(entry.Tick{}) })
+	s.child.propose(func(b *entry.Builder) { b.Release(s.child.Holding()) })
 }
 
 // violationsOf counts each by its rule and intervals.
@@ -128,7 +130,7 @@ func TestAnEarlierReleasesChildJudgesAgainWhatARestoredParentLacks(t *testing.T)
 					t.Errorf("the upgrade alone gives %v", again)
 				}
 				s.restore()
-				s.beat(holdFor+2*time.Second, all...)
+				s.beat(5*time.Second, all...)
 				s.wantsEachViolationOnce(t)
 			})
 		}
@@ -152,7 +154,7 @@ func rejudgedAmong(t *testing.T, members int, fields string) []string {
 	s.beat(storyBeat)
 	s.version = entry.Version
 	s.restore()
-	s.beat(holdFor + time.Second)
+	s.beat(4 * time.Second)
 	return s.child.told(func(v *verdict.Verdict) bool { return v.Rule != "r" })
 }
 
@@ -193,7 +195,7 @@ func TestLostTimeUnderLostRulesIsAGapAndTheUnchangedOnesAreJudged(t *testing.T) 
 	s.beat(storyBeat)
 	s.version = entry.Version
 	s.restore()
-	s.beat(holdFor + time.Second)
+	s.beat(4 * time.Second)
 	got := s.child.told(func(v *verdict.Verdict) bool { return v.Status != verdict.Clear })
 	slices.Sort(got)
 	if !slices.EqualFunc(got, []string{"first/via/*[a b] uncertain gap", "r/via/*[a b] uncertain gap", "r/via/a[a b] violated"}, strings.HasPrefix) {
@@ -220,7 +222,7 @@ func TestALaggingMembersLostTimeIsJudgedAgain(t *testing.T) {
 	s.beat(storyBeat, all...)
 	s.version = entry.Version
 	s.restore()
-	s.beat(holdFor+2*time.Second, all...)
+	s.beat(5*time.Second, all...)
 	s.wantsEachViolationOnce(t)
 }
 
@@ -241,7 +243,7 @@ func TestAReturnFromSilenceInLostTimeIsJudgedAgain(t *testing.T) {
 	s.beat(storyBeat, "a")
 	s.version = entry.Version
 	s.restore()
-	s.beat(holdFor+2*time.Second, "a")
+	s.beat(5*time.Second, "a")
 	s.wantsEachViolationOnce(t)
 }
 
@@ -277,7 +279,7 @@ func TestAViolationThatBeginsAtTheParentsLastLabelIsJudgedAgain(t *testing.T) {
 	t.Parallel()
 	s := tiedAtArchive(t)
 	s.restore()
-	s.beat(holdFor+2*time.Second, "a", "b")
+	s.beat(5*time.Second, "a", "b")
 	s.wantsEachViolation(t)
 }
 
@@ -296,6 +298,6 @@ func TestLostTimeIsJudgedAgainThoughTheChildSplitsMeanwhile(t *testing.T) {
 	s.child.propose(func(b *entry.Builder) {
 		b.Split(entry.Split{Child: 2, Voters: []uint64{1}, Placement: []byte("three")})
 	})
-	s.beat(holdFor+2*time.Second, "a", "b")
+	s.beat(5*time.Second, "a", "b")
 	s.wantsEachViolation(t)
 }

@@ -68,6 +68,19 @@ func (r *Rules) all() []Past {
 	return append(slices.Clone(r.Earlier), Past{Rules: r.Rules, Since: r.Since})
 }
 
+// Sets returns the versions that are kept, oldest first. Large ones are only in outline.
+func (r *Rules) Sets() (sets []*rules.Set) {
+	for _, past := range r.Earlier {
+		if set, err := rules.ParseSaved(past.Terms()); err == nil {
+			sets = append(sets, set)
+		}
+	}
+	if r.Set == nil {
+		return sets
+	}
+	return append(sets, r.Set)
+}
+
 // Next returns the version that a shard takes after the given one, if there is any. It passes over
 // those that are lost, which a restore of old archives can cause, and then says so.
 func (r *Rules) Next(version uint64) (next entry.Rules, ok bool) {

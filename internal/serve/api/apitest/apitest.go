@@ -153,7 +153,7 @@ func (b *Backend) RuleNames(context.Context) (names []string, _ error) {
 }
 
 // ApplyRules implements api.Backend.
-func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, ifVersion uint64) (api.RulesVersion, error) {
+func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, ifVersion uint64, _ ...int) (api.RulesVersion, error) {
 	if inForce := b.State().Version; ifVersion != 0 && ifVersion != inForce {
 		return api.RulesVersion{}, api.Errorf(api.CodeConflict, "the rules are at version %d", inForce)
 	}

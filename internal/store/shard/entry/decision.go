@@ -40,11 +40,17 @@ const (
 func (r *Rules) Previous() uint64 { return r.Version - r.Leap - 1 }
 
 // Hold stops the judging until the given version of the rules has come, so that its date can
-// be later than all that the shard decides.
+// be later than all that the shard decides. Only that version or a Release ends it.
 type Hold uint64
 
 // Hold adds a hold.
 func (b *Builder) Hold(h Hold) { b.b = varint.AppendUints(append(b.b, tagHold), uint64(h)) }
+
+// Release ends the hold with the given number, if that is still the shard's newest.
+type Release uint64
+
+// Release adds a release.
+func (b *Builder) Release(r Release) { b.b = varint.AppendUints(append(b.b, tagRelease), uint64(r)) }
 
 // Append appends the form that ReadDecision reads.
 func (d Decision) Append(b []byte) []byte {

@@ -37,7 +37,7 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
+// Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, Release, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
 // *Belie, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked, uncopied uint64
@@ -65,6 +65,8 @@ func (d *Decoder) Next() (item any) {
 			item = readDecidedRules(r)
 		case tagHold:
 			item = Hold(r.Uint())
+		case tagRelease:
+			item = Release(r.Uint())
 		case tagReading:
 			_, _, _ = r.Uint(), r.Int(), r.Int()
 		case tagTime:

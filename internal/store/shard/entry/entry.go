@@ -64,6 +64,7 @@ const (
 	tagLoss
 	// tagTime gives the Time of the tick that follows.
 	tagTime
+	tagRelease
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
