@@ -9,6 +9,7 @@
 package track
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -24,6 +25,9 @@ type History interface {
 	Chunk(process uint32, pos uint64) (memo []byte, frames []event.Frame, err error)
 }
 
+// ErrPutOff is for a History that has yet to read a chunk. It ends the work, which must have changed nothing, and is no failure.
+var ErrPutOff = errors.New("the chunk has yet to be read")
+
 // historyError carries a failed read out of the code that merely follows
 // events, up to Guard.
 type historyError struct{ error }
@@ -36,7 +40,7 @@ func Must(err error) {
 }
 
 // Guard runs work, which may read events, and returns the error if History
-// fails. The store is unusable from then on.
+// fails. The store is unusable from then on, unless that is ErrPutOff.
 func (s *Store) Guard(work func()) (err error) {
 	if err := s.Err(); err != nil {
 		return err
@@ -45,8 +49,9 @@ func (s *Store) Guard(work func()) (err error) {
 		switch r := recover().(type) {
 		case nil:
 		case historyError:
-			s.failure.CompareAndSwap(nil, &r)
-			err = r.error
+			if err = r.error; !errors.Is(err, ErrPutOff) {
+				s.failure.CompareAndSwap(nil, &r)
+			}
 		default:
 			panic(r)
 		}

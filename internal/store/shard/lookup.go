@@ -8,7 +8,7 @@ import (
 
 // Ending finds the end of the interval that an event opened.
 func (m *Machine) Ending(stream event.Stream, seq uint64) (end detect.Ending, err error) {
-	m.inspect(func(d *detect.Detector) { end, err = d.Ending(stream, seq) })
+	m.recall(func(d *detect.Detector) { end, err = d.Ending(stream, seq) })
 	return end, err
 }
 

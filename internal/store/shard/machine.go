@@ -18,7 +18,6 @@ import (
 	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -93,6 +92,8 @@ type Machine struct {
 	// mu is held for each entry. Readers take it only to look things up.
 	mu    sync.Mutex
 	store replica.Store
+	// recalling is set during a look that must not read history.
+	recalling *recollection
 	state
 }
 
@@ -337,12 +338,4 @@ func (m *Machine) detectorConfig(set *rules.Set) detect.Config {
 		EmitGroup: m.verdicts.AppendGroup,
 		Cores:     workerpool.Cores(),
 	}
-}
-
-// detectorHistory serves the detector, whose caller holds the lock.
-type detectorHistory struct{ m *Machine }
-
-func (h detectorHistory) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, error) {
-	c, err := h.m.history.Locate(process, pos).Read()
-	return c.Memo, c.Frames, err
 }

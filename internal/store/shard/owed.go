@@ -1,6 +1,11 @@
 package shard
 
-import "github.com/skewmon/skewmon/internal/judge/detect"
+import (
+	"maps"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/detect"
+)
 
 // Owed lists the processes of other shards that older rules would still judge.
 func (m *Machine) Owed() (owed detect.Owed) {
@@ -10,12 +15,11 @@ func (m *Machine) Owed() (owed detect.Owed) {
 
 // BeganBefore lists those of the processes that have saved an event from before their given time.
 func (m *Machine) BeganBefore(times map[string]int64) (began []string) {
-	m.inspect(func(d *detect.Detector) {
-		for process, time := range times {
-			if d.BeganBefore(process, time) {
-				began = append(began, process)
-			}
+	processes := slices.Collect(maps.Keys(times))
+	for i, before := range recallEach(m, processes, func(d *detect.Detector, process string) bool { return d.BeganBefore(process, times[process]) }) {
+		if before {
+			began = append(began, processes[i])
 		}
-	})
+	}
 	return began
 }

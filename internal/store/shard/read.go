@@ -21,7 +21,7 @@ func (m *Machine) Verdicts() *verdictlog.Log { return &m.verdicts }
 // Handle returns the short name by which an entry may refer to a stream, or 0.
 func (m *Machine) Handle(s event.Stream) entry.Handle { return m.streams.Handle(s) }
 
-// inspect calls look between two entries, if there is a detector.
+// inspect calls look between two entries, if there is a detector. A look that may need old events is for recall.
 func (m *Machine) inspect(look func(*detect.Detector)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -99,7 +99,7 @@ func (m *Machine) Report(limit int) detect.Report {
 // Place finds a process's last event at or before a time, as verdicts give it, or
 // else its oldest. It is the zero Place if the process has no events.
 func (m *Machine) Place(process string, label int64) (place detect.Place, err error) {
-	m.inspect(func(d *detect.Detector) { place, _, err = d.Place(process, label) })
+	m.recall(func(d *detect.Detector) { place, _, err = d.Place(process, label) })
 	return place, err
 }
 
@@ -153,7 +153,7 @@ func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {
 
 // Marks lists what an export of a process's events must show beside them.
 func (m *Machine) Marks(process string) (marks []detect.Mark) {
-	m.inspect(func(d *detect.Detector) { marks = d.Marks(process) })
+	m.recall(func(d *detect.Detector) { marks = d.Marks(process) })
 	return marks
 }
 

@@ -19,7 +19,7 @@ func (m *Machine) Lacks() (lacks []detect.Lack) {
 
 // Trace follows chains of messages through the events that are saved here. It is nil while the machine is closed.
 func (m *Machine) Trace(legs []track.Leg) (trails []track.Trail) {
-	m.inspect(func(d *detect.Detector) { trails = d.Trace(legs) })
+	m.recall(func(d *detect.Detector) { trails = d.Trace(legs) })
 	return trails
 }
 

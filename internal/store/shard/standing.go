@@ -7,13 +7,16 @@ import (
 
 // Standings lists what there is to tell of the copied processes, beside their events.
 func (m *Machine) Standings(copies []detect.Copy) (news []entry.Standing) {
-	m.inspect(func(d *detect.Detector) {
-		for _, c := range copies {
-			if s, told := d.TidingsFor(c); told {
-				news = append(news, entry.Standing(s))
-			}
+	for _, s := range recallEach(m, copies, func(d *detect.Detector, c detect.Copy) *entry.Standing {
+		if s, told := d.TidingsFor(c); told {
+			return new(entry.Standing(s))
 		}
-	})
+		return nil
+	}) {
+		if s != nil {
+			news = append(news, *s)
+		}
+	}
 	return news
 }
 
@@ -25,13 +28,13 @@ func (m *Machine) Lapses(process string) (lapses []detect.Lapse) {
 
 // ExpiredStart returns from when a process was a member in time that has expired, if another shard needs that.
 func (m *Machine) ExpiredStart(process string, need detect.Need) (label int64, expired bool) {
-	m.inspect(func(d *detect.Detector) { label, expired = d.ExpiredStart(process, need) })
+	m.recall(func(d *detect.Detector) { label, expired = d.ExpiredStart(process, need) })
 	return label, expired
 }
 
 // Needs says how much of each process's history is worth copying here. pairs selects those that may form pairs here.
 func (m *Machine) Needs(processes []string, pairs func(process string) bool) []detect.Need {
-	return inspectEach(m, processes, func(d *detect.Detector, process string) detect.Need {
+	return recallEach(m, processes, func(d *detect.Detector, process string) detect.Need {
 		return d.NeedOf(process, pairs(process), m.Rules().Floor)
 	})
 }
