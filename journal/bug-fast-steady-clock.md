@@ -8,7 +8,10 @@ With 12 ms of real skew, the two errors could cancel, and 20 overlaps were `clea
 **Fix.** While a steady clock is distrusted, nothing is carried or estimated by it. A request that by its own count left after it arrived now starts that distrust too, since its first events may have no bounds to contradict.
 The code is the node's, so it covers every client. A node on such a machine [remembers how its time ran](cluster-time.md#what-the-slew-broke).
 
-**Left.** A slow steady clock contradicts nothing, and nor does a fast one before its first exchange. Widening a carried range to cover the wall clock's rate too would undo [another fix](bug-slewed-while-cut-off.md).
+Of 40 measurements of a right clock, none now misses by 2 ms, and its pair is `clear`. See `TestAFastSteadyClockIsNotMeasuredWronglyOverHTTP`, and the SDK's case beside it.
+If only the node's clock is fast, a carried measurement cannot tell that from a slew, so it covers both.
+
+**Left.** The wide bounds do not show 12 ms of skew either, so that pair is judged on the declared epsilon. A slow steady clock contradicts nothing, and nor does a fast one before its first exchange. Widening a carried range to cover the wall clock's rate too would undo [another fix](bug-slewed-while-cut-off.md).
 
 **chrony.** A client of a `local` server was given 6 µs of true time. `chronyc tracking` shows only the stratum, which is 11 by default, so over 8 is refused.
 `chronyc ntpdata` shows the server's reference, but needs chrony's private socket.

@@ -27,6 +27,9 @@ The third release saved no time. There it is the newest label of any process, or
 Widening its bounds by that much is safe, but makes every backlog coarse. So the node remembers its slews, and dates the frame by the time as it then ran (`refclock/slews.go`).
 A first version knew only of its own slew. The same fault comes from a time daemon, or a steady clock that is 4% fast, so it now watches how the time moves.
 
+**Long frames.** A frame has one date, so its bounds widen by a twelfth of its span. The oracle found that an HTTP sender which posts every 80 ms was then mostly `uncertain`, so nodes cut its runs to 6 ms in a slew.
+The SDK's frames cannot be cut, and a backlog's may span the whole outage. That time is `uncertain`. So is a violation in 5 of 800 of the oracle's days with bad nodes, all in a slew, and mostly on slow paths. None is `clear`.
+
 **Mixed predicates.** Under fast nodes, measured labels are later than unmeasured ones, and a predicate with both waited for the difference. Moving the unmeasured labels [had failed before](bug-cluster-time-goes-back.md#still-open).
 Such a predicate is uncertain whatever its events say, so `detect/apart.go` publishes that without waiting. An `all` rule over a pattern had also reported its unmeasured members as the whole group.
 
@@ -34,6 +37,19 @@ Such a predicate is uncertain whatever its events say, so `detect/apart.go` publ
 
 **Kept** from the old code are the fall of labels when such a place is left, and dating verdicts 1 ns apart, for a predicate that the third release left ahead.
 Raising the time to those at the upgrade would have needed neither, but would make a past mistake of years permanent.
+
+## Results
+
+`experiments/setback` runs three real nodes, with 40 true violations of each rule. One member of a pair is cut off for 10 s. Violations reported, in one run each, by the third release and now:
+
+| The nodes' clocks | `all` rule | Pair with the cut-off member | Mixed pair |
+|---|---|---|---|
+| Go back 9 s, and become wrong | 30, 40 | 22, 40 | 14, 40 |
+| Go back 9 s, and become right | 30, 40 | 20, 40 | 26, 0: `uncertain` |
+| Go back 1 h, and become right (now only) | 40 | 40 | `uncertain` |
+| The time slews throughout (now only) | 40 | 18, and the outage is `uncertain` | `uncertain` |
+
+With all clocks set back and a restart, the false `proven` is gone.
 
 ## Cost
 

@@ -51,7 +51,7 @@ func (c *Clock) clusterTime() wallTime {
 		c.floored = w.raise(c.floored)
 	}
 	c.slews.note(now, w.wall, c.drift)
-	w.at, w.slews = now, c.slews.all
+	w.at, w.slews, w.floored = now, c.slews.all, c.floored
 	if own := c.ownPeer(); own != nil && c.resumed {
 		least := c.reached - now
 		if wall, ok := w.earliest(); ok {
@@ -84,20 +84,29 @@ func (c *Clock) ownPeer() *peer {
 	return nil
 }
 
-// Resume takes a saved reading of the cluster's time, or 0 if there is none. It returns the time from which
-// the cluster must go on if its present one is earlier, or else 0. The references must then be told to Reach that.
-func (c *Clock) Resume(saved int64) (from int64) {
+// Resume takes a saved reading of the cluster's time, or 0 if there is none.
+func (c *Clock) Resume(saved int64) {
 	v := c.awaitView(informWithin, func(v *View) bool { return v.heardMost })
 	now := v.source.monotonic(socktime.Now())
 	wall, ok := v.earliest()
 	if !ok {
 		wall = v.wall
 	}
+	var from int64
 	if fell := saved - (now + wall); fell > 0 {
 		from = saved + min(fell, longestUnsaved)
 	}
 	c.update(func() { c.resumed, c.reached = true, max(c.reached, from) })
-	return from
+}
+
+// Unreached returns a saved time that the cluster's is still short of, or 0. The references must be told to Reach it.
+func (c *Clock) Unreached() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readAt+c.View().latest() >= c.reached {
+		return 0
+	}
+	return c.reached
 }
 
 // Reach says that the cluster's time must be at least so late. The view is not Informed until it is.

@@ -148,3 +148,20 @@ func TestAStepIsFollowedOnceItHasLastedOrAfterASleep(t *testing.T) {
 		t.Error("a sleep excuses a longer step")
 	}
 }
+
+func TestANodeThatAloneKnowsALaterTimeDatesNothingUntilTheReferencesHaveIt(t *testing.T) {
+	t.Parallel()
+	s := newSteered(t)
+	s.pass(second)
+	n, saved := s.nodes[0], s.origin+3600*second
+	n.cfg.Resumes = true
+	n.Reach(saved)
+	if s.pass(100 * ms); n.View().Informed() || n.Unreached() != saved {
+		t.Fatalf("it is informed: %t, and short of %d", n.View().Informed(), n.Unreached())
+	}
+	s.nodes[1].Reach(saved)
+	s.run(s.now + 100*ms)
+	if !n.View().Informed() || s.wallAt(s.nodes[2]) < saved {
+		t.Errorf("it is informed: %t, and the third node is %d ms short", n.View().Informed(), (saved-s.wallAt(s.nodes[2]))/ms)
+	}
+}

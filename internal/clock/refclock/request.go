@@ -16,6 +16,8 @@ const (
 	// The events of a request share a measurement while they span no more than
 	// longestRun, and their clock keeps within widestRun of the steady one.
 	longestRun, widestRun = int64(100 * time.Millisecond), int64(50 * time.Microsecond)
+	// The cluster's time loses up to half a millisecond over longestSlewedRun.
+	longestSlewedRun = slewParts * int64(500*time.Microsecond)
 )
 
 // ticket is all that the SDK and its node would remember of one another. An HTTP
@@ -66,6 +68,8 @@ type Request struct {
 	path  Path
 	// next is the gauge after the newest run.
 	next Gauge
+	// Slewing says that the cluster's time moves quickly. A run is dated as a whole, so it must then be short.
+	Slewing bool
 }
 
 // Run is consecutive events of one stream that share a measurement.
@@ -114,7 +118,7 @@ func (r *Request) Add(run *Run, g Glance, process string, sent uint64) *Run {
 	if run != nil && follows == run.follows && g.Before >= run.evidence.First {
 		longer := run.evidence
 		longer.Add(g)
-		if longer.Span <= longestRun && longer.Epoch.Width() <= widestRun {
+		if longer.Span <= longestRun && (!r.Slewing || longer.Span <= longestSlewedRun) && longer.Epoch.Width() <= widestRun {
 			run.evidence = longer
 			return run
 		}

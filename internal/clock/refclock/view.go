@@ -73,12 +73,20 @@ func (v *View) Reached(instant int64) int64 {
 	if !ok || !v.informed {
 		return 0
 	}
+	if v.floor.known {
+		least = max(least, v.floor.wall)
+	}
 	return v.Wall(instant) - v.wall + least
 }
 
 // Arrival returns the event.Measurement.Arrived of what came at the given instant.
 func (v *View) Arrival(instant int64) int64 {
 	return (v.Wall(instant) - v.wall + v.latest() + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)
+}
+
+// Slewing reports whether the cluster's time has moved quickly on the node's clock within the last second.
+func (v *View) Slewing() bool {
+	return abs(v.slews.gained(v.at-int64(time.Second), v.at)) > 5*leastSlew
 }
 
 // Drift returns the limit that the view's bounds rest on.

@@ -23,6 +23,8 @@ type wallTime struct {
 	at    int64
 	slews slews
 	floor floor
+	// floored says that it is on that floor now.
+	floored bool
 }
 
 // wallAt is wall as it was, or will be, at another reading of the reference clock.
@@ -152,7 +154,13 @@ func (w *wallTime) place(m *event.Measurement, doubt, from, to int64) {
 	}
 	// It is dated by the time as that then ran. Frames that share a Wall store more compactly.
 	const datedAlike = 1 << 21
-	m.Wall += w.slews.gained(w.at, (from+(to-from)/2)&^(datedAlike-1))
+	then := w.slews.gained(w.at, (from+(to-from)/2)&^(datedAlike-1))
+	if m.Carried() && !w.floored {
+		// It may be the node's steady clock that has a wrong rate, and not the one that carried the measurement back.
+		then /= 2
+		doubt += abs(then)
+	}
+	m.Wall += then
 	doubt = (doubt + w.doubt + abs(w.slews.gained(from, to))/2 + grain - 1) &^ (grain - 1)
 	first.Lo, first.Hi = first.Lo-doubt, first.Hi+doubt
 }

@@ -28,11 +28,7 @@ func (h *held) resumeTime(ctx context.Context) {
 			return
 		}
 	}
-	from := h.n.clock.Resume(h.Machine.ClusterTime())
-	for from != 0 && !h.n.clock.View().Informed() && ctx.Err() == nil {
-		h.n.tellReferences(ctx, from)
-		ctxtime.Sleep(ctx, tendEvery)
-	}
+	h.n.clock.Resume(h.Machine.ClusterTime())
 	h.timeResumed.Store(true)
 }
 
@@ -55,11 +51,15 @@ func (h *held) timeToSave() int64 {
 	return h.n.clock.View().Reached(socktime.Now())
 }
 
-// watchTime resumes on a node that holds no replica, and logs when the cluster's time parts from the wall clocks.
+// watchTime resumes on a node that holds no replica, spreads a saved time that only
+// this node knows, and logs when the cluster's time parts from the wall clocks.
 func (n *Node) watchTime(ctx context.Context) {
 	for apart := false; ctxtime.Sleep(ctx, 5*tendEvery); {
 		if !n.clock.View().Informed() && n.inStep() == nil && !slices.ContainsFunc(n.view.Load().held, func(h *held) bool { return h != nil }) {
 			n.clock.Resume(0)
+		}
+		if reached := n.clock.Unreached(); reached != 0 {
+			n.tellReferences(ctx, reached)
 		}
 		ahead := n.clock.Ahead()
 		if ahead != 0 && !apart {

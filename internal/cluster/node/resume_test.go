@@ -1,8 +1,14 @@
 package node_test
 
 import (
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/alert"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -135,4 +142,34 @@ func TestTheTimeGoesOnFromWhereItWasWhenAllClocksAreSetBackAndTheNodesRestart(t 
 	if found, _ = members[0].verdicts(client.Query{Status: "violated", Processes: []string{"p-1"}}); len(found) > 0 {
 		t.Errorf("a state from before the restart is reported: %+v", found)
 	}
+}
+
+// The third release saved no time, so its events must show it.
+func TestAnUpgradeOnClocksThatAreSetBackKeepsTheTimeAndAlerts(t *testing.T) {
+	t.Parallel()
+	var alerted atomic.Bool
+	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var message alert.Message
+		_ = json.NewDecoder(r.Body).Decode(&message)
+		if slices.ContainsFunc(message.Episodes, func(e alert.Episode) bool { return e.Reason == "time-differs" }) {
+			alerted.Store(true)
+		}
+	}))
+	t.Cleanup(webhook.Close)
+	c := openKilled(t, "third/three-shards")
+	for _, m := range c.members {
+		m.config.Clock = &refclock.Source{Offset: time.Until(time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC))}
+		m.config.Alerts = alert.Config{Webhooks: []string{webhook.URL}, Repeat: time.Hour, WaitFor: time.Hour, UncertainFor: time.Hour, TroubleFor: time.Millisecond}
+	}
+	m := startAll(c.members)[0]
+	events := strings.Split(strings.TrimSpace(m.events("t0")), "\n")
+	var newest struct{ Time, Arrived time.Time }
+	if err := json.Unmarshal([]byte(events[len(events)-1]), &newest); err != nil {
+		t.Fatal(err)
+	}
+	m.send(line("newcomer", 1, 1))
+	if arrived := time.Unix(0, m.firstArrival("newcomer")); arrived.Before(newest.Time) && arrived.Before(newest.Arrived) {
+		t.Errorf("the time has fallen to %v, from %+v", arrived, newest)
+	}
+	await.Until(t, "the alert", alerted.Load)
 }

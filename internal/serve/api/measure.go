@@ -56,6 +56,7 @@ func newMeter(clock *refclock.Clock, header http.Header) (*meter, error) {
 		return nil, Errorf(CodeBadInput, "%s should be an earlier answer's, then the steady clock's nanoseconds when that came and now, with spaces between", ClockHeader)
 	}
 	m.request = refclock.NewRequest(ticket, received, m.sent, clock.View().Drift())
+	m.request.Slewing = clock.View().Slewing()
 	m.asked, m.streams, m.runs = true, map[event.Stream]*meteredStream{}, map[int]*refclock.Run{}
 	return m, nil
 }

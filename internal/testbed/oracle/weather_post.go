@@ -94,6 +94,7 @@ func (s *sender) request(events []*Event, leaves int64) {
 	}
 	n := runs()[run]
 	request := refclock.NewRequest(s.ticket, s.steady(s.free), s.steady(leaves), n.Drift())
+	request.Slewing = s.slewed(arrives-second, arrives) > 5*ms
 	shares := make([]*refclock.Run, len(events))
 	var share *refclock.Run
 	for i, e := range events {
