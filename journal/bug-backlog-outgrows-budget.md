@@ -1,4 +1,4 @@
-# A backlog that meets a full disk budget is saved, but not judged
+# A backlog that met a full disk budget was saved, but not judged
 
 An independent test of the core found it. Three nodes with `--disk 32MiB` and two or three shards take 30,000 changes a second, and a third of the SDK senders are cut off for 25 s.
 They return just before they would be sealed. Good clocks were then `uncertain` for `skew` or `gap`, and 11 to 288 of 25,000 violations were never reported. It depends on timing, and d0ada94 shows it too.
@@ -35,3 +35,5 @@ A sender that falls further behind in a shard with room still gets `skew`, since
 | A laggard that gains is always waited for, and a spent overdraft copies undecided history forward | 837 | 891 | 22 s, in 1 |
 
 Neither gains more than runs differ by. What is missed is the time that the shard moves past, and hardly ever history that expired before it was copied. The first also takes away the room between expiry and seals. The second kept 1.7 budgets, where 1.2 were kept.
+
+**Closed by [the second limit](two-disk-limits.md).** A laggard that gains is always admitted and waited for, until a real disk is about to fill. `TestABacklogLargerThanTheBudgetIsJudged` now passes, for each kind of rule.

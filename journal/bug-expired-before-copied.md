@@ -26,3 +26,6 @@ an `uncertain` `gap` under `RULE/via/shard-A-to-B`. `TestAShardThatWasAwayHasOne
 It was not repeated after a restart, and with none killed there was none. A new leader does not know how far the last one had copied, so it may give a gap for names that were judged.
 
 **Not built:** to keep only a name and its span. By the argument above that only raises the number of names at which they are lost, and it would reveal no violation.
+
+**Closed by [the second limit](two-disk-limits.md),** as far as it can be. Uncopied events and names now outlast `--disk`, until a disk is nearly full or the names number 262,144. `TestAShardThatWasAwayLearnsOfEveryNameThatCameAndWent` passes.
+A chunk that was begun before the other shard went away and filled afterwards is kept too: `TestAChunkThatEndsInUncopiedTimeIsKept`. Past those bounds the gaps above remain, as a limit.

@@ -1,4 +1,4 @@
-# The last events of present processes outgrow `--disk`
+# The last events of present processes outgrew `--disk`
 
 The project's own record had it. A present process's newest chunk of events is copied forward at each expiry, since its state is still needed. Those count for at most half of the budget,
 or a shard with many processes would be full for good. With 200 processes of 15 KiB each and a budget of 1 MiB, 3 MiB were kept, and nobody was refused.
@@ -31,3 +31,6 @@ An independent check accepted this for a hard bound, which forces one state for 
 Both keep the limit by losing events that are saved today. The cost of the fix is in the third column: expiry comes sooner, so it copies undecided events more often.
 
 It needs no pause. An independent test posted a backlog for 50 processes, 400 events of each at a time, under `--disk 2MiB`. That kept up to 9.6 budgets, and 12.6 in one later run. New names are refused while those processes stay.
+
+**Closed by [the second limit](two-disk-limits.md).** `--disk` no longer promises a bound on what is still needed, and bars no new name. The bound is the real disk, against which last events count in full. There a shard refuses everyone until it is given room,
+which is the option that was undone above, and the only one left. `TestLastEventsGrowPastTheBudgetAndBarNobody` and `TestLastEventsThatGrowDoNotOutgrowTheDisk` show both.

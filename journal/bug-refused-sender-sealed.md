@@ -1,4 +1,4 @@
-# A full shard seals live senders that it refuses
+# A full shard sealed live senders that it refused
 
 An independent test of the disk budget found it, with no fault. On one shard with `--disk 2MiB`, 8 senders post a backlog in batches of 300 events, and retry each 429 after 50 ms.
 From 2 to 5 of them get 409 `sealed`, mostly after 5 to 15 s of refusals, and lose their unsaved events. With a budget of 1 GiB none does. On two shards, copies can use up the overdraft too, under `all` rules over patterns.
@@ -68,3 +68,6 @@ A full shard also seals a process that is held up by another shard's lack of a q
 - While a sweep was held up, the shard pressed nobody. It now does.
 
 `TestASealedCrowdBarsNoNewNameThoughItsPartnersAreSilent` and `TestACrowdedShardLetsAForgottenSenderLearnThatItIsSealed` show the first two. In the 3 of 9 real runs that took this course afterwards, the client got 409 after 8.5 s, and a new name was let in after 16 to 18 s.
+
+**Closed by [the second limit](two-disk-limits.md).** A backlog past `--disk` is now refused by nobody, so the turns, the overdraft and the rota are gone, with the tests named above that were about them.
+`TestABacklogPastTheBudgetSealsNoProcessOfAClientThatChangesItsConnection` shows it. At a nearly full disk such a process is still sealed, since it cannot be told from a dead one.

@@ -27,4 +27,6 @@ Python keeps that state beside each queued event. The Go SDK has only encoded fr
 It copies the saved bodies instead, back to the key frame, and the last earlier chunk that has a state. They are decoded only at a seal. That is a few KiB a process, and a key frame now also follows each 256 KiB, to bound it.
 Only the frames up to the next key frame are encoded again, since a body has no numbers.
 
+With `max_silence: 5s`, two of eight senders were cut off for 16 s. Of 1,680 violations 1,270 were reported before. Afterwards there were 1,693 verdicts: a violation that spans the seal is reported for each incarnation.
+
 A buffer is still dropped if the cluster has lost the events before it, as after a restore, or finds its start too old.

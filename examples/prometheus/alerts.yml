@@ -14,10 +14,10 @@ groups:
         annotations:
           summary: "skewmon node {{ $labels.instance }} is down or not ready."
       - alert: SkewmonDiskFull
-        expr: skewmon_shard_history_bytes >= (skewmon_shard_budget_bytes > 0)
+        expr: skewmon_shard_history_bytes >= (skewmon_shard_limit_bytes > 0)
         for: 30s
         annotations:
-          summary: "Shard {{ $labels.shard }} has used up --disk, and refuses events."
+          summary: "Shard {{ $labels.shard }} has nearly filled a disk, or --disk-limit, and refuses events."
       - alert: SkewmonAlertsUndelivered
         expr: sum by (receiver) (skewmon_alert_failing) > 0
         for: 2m

@@ -20,7 +20,7 @@ tests:
       - {series: 'up{job="skewmon", instance="n1"}', values: 1x5}
       - {series: 'skewmon_ready{job="skewmon", instance="n1"}', values: 1 0x4}
       - {series: 'skewmon_shard_history_bytes{shard="0"}', values: 1 9x4}
-      - {series: 'skewmon_shard_budget_bytes{shard="0"}', values: 9x5}
+      - {series: 'skewmon_shard_limit_bytes{shard="0"}', values: 9x5}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 3m

@@ -35,7 +35,8 @@ type nodeCommand struct {
 	Rules       string        `placeholder:"FILE" help:"The rules that seed a new cluster."`
 	Shards      int           `placeholder:"N" help:"How many shards a new cluster has. By default this follows from the nodes, their cores and the rules."`
 	Retain      time.Duration `default:"24h" help:"How long history is kept; 0 for no limit."`
-	Disk        string        `default:"10GiB" help:"How much disk this node's history may take; 0 for no limit."`
+	Disk        string        `default:"10GiB" help:"How much decided history this node keeps; 0 for as much as fits."`
+	DiskLimit   string        `default:"0" placeholder:"SIZE" help:"How far history that is still needed may grow past --disk, in all, before senders are refused. By default, until the disk is nearly full."`
 	Rebalance   time.Duration `default:"2m" help:"How often replicas may move to even out the nodes' load; 0 for never."`
 	AskRelays   bool          `help:"Ask other shards about relays, and seldom copy them. Only for processes that exchange few messages."`
 	TrustDisk   bool          `help:"Take part without hearing from the other replicas. Saved events are lost if this disk is old."`
@@ -72,6 +73,9 @@ func (c *nodeCommand) config() (config node.Config, err error) {
 	}
 	if config.Disk, err = humanize.ParseBytes(c.Disk); err != nil {
 		return config, fmt.Errorf("--disk is %q; give a size such as 500MB or 20GiB", c.Disk)
+	}
+	if config.DiskLimit, err = humanize.ParseBytes(c.DiskLimit); err != nil {
+		return config, fmt.Errorf("--disk-limit is %q; give a size such as 500MB or 20GiB", c.DiskLimit)
 	}
 	if config.Clock, err = refclock.ParseSource(c.Clock); err != nil {
 		return config, fmt.Errorf("--clock: %w", err)

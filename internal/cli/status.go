@@ -63,6 +63,7 @@ func describeCluster(out io.Writer, s *api.Status) {
 	}
 	fmt.Fprintf(out, "%s, %s, %s saved. Rules version %d, epsilon %v.\n",
 		counted(s.Counts.Processes, "process"), counted(s.Counts.Predicates, "predicate"), counted(s.Counts.Events, "event"), s.Rules.Version, s.Epsilon)
+	fmt.Fprintf(out, "History reaches back %v.\n", time.Duration(s.Kept).Round(time.Second))
 	if next := s.PendingRules; next != nil {
 		fmt.Fprintf(out, "Version %d of the rules applies from %v.\n", next.Version, next.From)
 	}

@@ -29,7 +29,7 @@ func planExpiring(t *testing.T, nodes, shards int) []*member {
 	}
 	members := plan(t, nodes, shards, ring(8))
 	for _, m := range members {
-		m.config.Disk = 2 << 20
+		m.config.DiskLimit = 2 << 20
 	}
 	return members
 }

@@ -49,7 +49,10 @@ type held struct {
 	// timeResumed says that the cluster's time is no earlier than the shard had saved.
 	timeResumed atomic.Bool
 	// copied is an instant by which every other shard had all that it needs of this one's, and this one of theirs, or 0.
-	copied atomic.Int64
+	copied   atomic.Int64
+	capacity capacities
+	// delivered is the last verdict that alerting is known to have done with.
+	delivered atomic.Uint64
 	// These are flush intervals. See ingest.Replicated.
 	ownWish, othersWish atomic.Int64
 	// saved says that the replica has applied data since it caught up.
@@ -87,7 +90,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 		Ask: h.askReplicas, Tell: h.tellReplicas, Alone: h.alone,
 		Replica: replica.Config{
 			ID: v.id, Members: founders, FS: n.cfg.FS, Dir: h.dir, TrustDisk: n.cfg.TrustDisk && v.restoring, Logger: h.log, Name: n.nameOf,
-			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: segmentBytes(h.limits().Disk), Fresh: fresh, Forked: forked,
+			Transport: raftSender{n, varint.AppendUints(nil, uint64(shard), v.id)}, SegmentBytes: h.segmentBytes(), Fresh: fresh, Forked: forked,
 			Age: h.age, Seated: h.seated, Appraise: appraise,
 		},
 	})
@@ -111,6 +114,8 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	n.tasks.Go(func() { h.admitLate(ctx) })
 	n.tasks.Go(func() { h.watchPace(ctx) })
 	n.tasks.Go(func() { h.gatherWishes(ctx) })
+	n.tasks.Go(func() { h.surveyRoom(ctx) })
+	n.tasks.Go(func() { h.whileLeading(ctx, h.surveyDeliveries) })
 	n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
 	n.tasks.Go(func() { h.cooperate(ctx) })
 	if shard == controlShard {
@@ -158,21 +163,6 @@ func (h *held) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
 	return h.Barrier(ctx)
-}
-
-// limits gives the shard the share of a disk budget that its most crowded node has room for.
-// A tenth is left for checkpoints, and because the log frees only whole segments.
-func (h *held) limits() entry.Tick {
-	n := h.n
-	return entry.Tick{Time: h.timeToSave(), Uncopied: h.uncopied(), Retain: n.cfg.Retain, Disk: n.cfg.Disk / 10 * 9 / uint64(max(1, n.view.Load().roster.Busiest(h.shard)))}
-}
-
-// segmentBytes keeps the log's segments small beside a replica's budget.
-func segmentBytes(budget uint64) int64 {
-	if budget == 0 {
-		return 0
-	}
-	return int64(min(max(budget/32, 64<<10), 64<<20))
 }
 
 // whileLeading runs a task for each spell in which the replica leads.

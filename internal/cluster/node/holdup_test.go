@@ -7,21 +7,26 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-// cramped starts a lone node with the least disk budget.
+// cramped starts a lone node with the least disk limit.
 func cramped(t *testing.T, shards int) *member {
+	t.Helper()
+	return thrifty(t, shards, 1<<20)
+}
+
+// thrifty starts a lone node with the least disk budget.
+func thrifty(t *testing.T, shards int, limit uint64) *member {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("it fills a disk budget, which is slow under the race detector")
 	}
 	t.Parallel()
 	members := plan(t, 1, shards, oneEdge)
-	members[0].config.Disk = 1 << 20
+	members[0].config.Disk, members[0].config.DiskLimit = 1<<20, limit
 	return startAll(members)[0]
 }
 
@@ -34,14 +39,14 @@ func (m *member) postOnce(body string) api.Code {
 	return ""
 }
 
-func TestAFullShardSealsNoProcessThatWaitsBehindARefusedRequest(t *testing.T) {
+func TestABacklogPastTheBudgetSealsNoProcessThatWaitsBehindIt(t *testing.T) {
 	t.Parallel()
 	behind, ahead := ends(t)
 	first, flood, next := lines(behind, 1, 2), overflowing(ahead), lines(behind, 3, 4)
 	for name, requests := range map[string][]string{"together": {first + flood, next}, "in turn": {first, flood, next}} {
 		for shards := 1; shards <= 2; shards++ {
 			t.Run(fmt.Sprint(name, ", shards: ", shards), func(t *testing.T) {
-				m := cramped(t, shards)
+				m := thrifty(t, shards, 0)
 				for _, body := range requests {
 					m.send(body)
 				}
@@ -50,38 +55,43 @@ func TestAFullShardSealsNoProcessThatWaitsBehindARefusedRequest(t *testing.T) {
 	}
 }
 
-func TestAFullShardSealsNoProcessOfAClientThatChangesItsConnection(t *testing.T) {
-	m := cramped(t, 1)
-	bug, again := knownbug.Open(t, "refused-sender-sealed"), client.New([]string{m.config.Address}, secure.Client{})
+func TestABacklogPastTheBudgetSealsNoProcessOfAClientThatChangesItsConnection(t *testing.T) {
+	m := thrifty(t, 1, 0)
+	again := client.New([]string{m.config.Address}, secure.Client{})
 	defer again.Close()
 	m.send(lines("a", 1, 2))
-	// One request may be saved whole before the shard finds that it is full.
-	reconnected, body, seq := &member{Client: again, t: t}, bulky("b", 1, 2200, 1), 2200
-	await.Until(t, "a refusal", func() bool {
-		code := reconnected.postOnce(body)
-		if code == "" {
-			body, seq = bulky("b", seq+1, seq+240, 15_000), seq+240
+	reconnected := &member{Client: again, t: t}
+	for _, body := range []string{overflowing("b"), bulky("b", 2441, 2680, 15_000)} {
+		if code := reconnected.postOnce(body); code != "" {
+			t.Fatalf("it got %q", code)
 		}
-		return code == api.CodeDiskFull
-	})
-	reconnected.send(body)
-	m.awaitReady()
-	if m.postOnce(lines("a", 3, 4)) == api.CodeSealed {
-		bug.Shows("a process is sealed while its client retries")
+	}
+	// A full shard waits for 5 s at most.
+	began := m.metric("skewmon_shard_history_seconds")
+	await.Until(t, "a long silence", func() bool { return m.metric("skewmon_shard_history_seconds") > began+7 })
+	if code := m.postOnce(lines("a", 3, 4)); code != "" {
+		t.Errorf("the process that waited got %q", code)
 	}
 }
 
-// A proxy's pool gives unrelated senders one connection.
-func TestASenderThatOnlySharesALaggardsConnectionIsRefused(t *testing.T) {
-	m, flood := cramped(t, 1), overflowing("b")
+func TestAFullShardAdmitsItsLaggardAndRefusesOthersOnTheSameConnection(t *testing.T) {
+	m, flood, seq := cramped(t, 1), overflowing("b"), 2440
 	m.send(lines("a", 1, 2))
-	first := m.postOnce(flood)
+	// One request may be saved whole before the shard finds that it is full.
+	await.Until(t, "a refusal", func() bool {
+		code := m.postOnce(flood)
+		if code == "" {
+			flood, seq = bulky("b", seq+1, seq+240, 15_000), seq+240
+		}
+		return code == api.CodeDiskFull
+	})
 	m.send(lines("a", 3, 4))
-	if second := m.postOnce(flood); first != api.CodeDiskFull || second != first {
-		t.Errorf("it got %q, and then %q", first, second)
+	if code := m.postOnce(flood); code != api.CodeDiskFull {
+		t.Errorf("it then got %q", code)
 	}
 	// Its resends do not keep the laggard from being sealed.
-	m.send(flood)
+	await.Until(t, "room", func() bool { return m.postOnce(flood) != api.CodeDiskFull })
+	m.awaitReady()
 	if code := m.postOnce(lines("a", 5, 6)); code != api.CodeSealed {
 		t.Errorf("the laggard got %q", code)
 	}
@@ -132,16 +142,11 @@ func TestARefusedRequestEndsTheSilenceOfAllItsProcesses(t *testing.T) {
 	})
 }
 
-// Its old processes would otherwise neither go on nor be sealed.
-func TestACrowdedShardInTheEndTakesANewNameThatHoldsUpOthers(t *testing.T) {
+func TestACrowdedShardRefusesOnlyNewNames(t *testing.T) {
 	m, names := cramped(t, 1), 0
 	await.Until(t, "new names to be refused while old ones are not", func() bool {
 		names++
 		return m.postOnce(bulky(fmt.Sprint("p", names), 1, 8, 15_000)) == api.CodeDiskFull && m.Ready(t.Context()) == nil &&
-			m.postOnce(line("p1", 9, 9)+line(fmt.Sprint("q", names), 1, 1)) == api.CodeDiskFull
+			m.postOnce(line("p1", 9, 9)) == "" && m.postOnce(line(fmt.Sprint("q", names), 1, 1)) == api.CodeDiskFull
 	})
-	await.Until(t, "the request to be saved", func() bool { return m.postOnce(line("p1", 9, 9)+line("new", 1, 1)) == "" })
-	if code := m.postOnce(line("x", 1, 1) + line("y", 1, 1)); code != api.CodeDiskFull {
-		t.Errorf("new names that hold nobody up got %q", code)
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,7 +97,7 @@ func TestAlertsGoOnInEachShardWhenOnesVerdictsHaveExpired(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, e := range message.Episodes {
-			if e.Kind == alert.Violated {
+			if e.Kind == alert.Violated || e.Kind == alert.Expired {
 				heard = append(heard, e.Status+" "+e.Processes[0])
 			}
 		}
@@ -140,7 +141,46 @@ func TestAlertsGoOnInEachShardWhenOnesVerdictsHaveExpired(t *testing.T) {
 		defer mu.Unlock()
 		return slices.Contains(heard, "firing a"+busy)
 	})
+	hears("firing *")
 	if sofar := hears("resolved a" + busy); slices.Contains(sofar, "firing a"+quiet) {
 		t.Errorf("an old incident fired again: %q", sofar)
+	}
+}
+
+// Shard 0 sends the alerts, so none goes out while it is away.
+func TestAViolationIsKeptUntilItHasAlerted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it outlasts the retention")
+	}
+	t.Parallel()
+	var alerted, lost atomic.Bool
+	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var message alert.Message
+		_ = json.NewDecoder(r.Body).Decode(&message)
+		for _, e := range message.Episodes {
+			alerted.CompareAndSwap(false, e.Kind == alert.Violated)
+			lost.CompareAndSwap(false, e.Kind == alert.Expired)
+		}
+	}))
+	t.Cleanup(webhook.Close)
+	members, edge := plan(t, 6, 2, twoEdges), edgeIn(t, 1)
+	for _, m := range members {
+		m.config.Retain = briefRetain
+		m.config.Alerts = alert.Config{Webhooks: []string{webhook.URL}, Repeat: time.Hour, WaitFor: time.Hour, UncertainFor: time.Hour}
+	}
+	control, m := holders(startAll(members), 0), holders(members, 1)[0]
+	age := func() float64 { return m.metric("skewmon_shard_history_seconds") }
+	stopAll(control)
+	m.send(clashOnce(edge, 1))
+	began := age()
+	await.Until(t, "several times the retention", func() bool { return age() > began+5*briefRetain.Seconds() })
+	startAll(control)
+	await.Until(t, "the alert", alerted.Load)
+	await.Until(t, "the violation to expire", func() bool {
+		kept, err := m.violationsOf(edge)
+		return err == nil && len(kept) == 0
+	})
+	if lost.Load() {
+		t.Error("verdicts are said to have expired unread")
 	}
 }

@@ -133,7 +133,7 @@ func TestAFullShardKeepsWhatACopyNeedsUntilItsHomeIsBack(t *testing.T) {
 	copied, own := ends(t)
 	members := plan(t, 6, 2, oneEdge)
 	for _, m := range members {
-		m.config.Disk = 1 << 20
+		m.config.DiskLimit = 1 << 20
 	}
 	home, owner := holders(startAll(members), 0), holders(members, 1)
 	home[0].send(lines(copied, 1, 2) + lines(own, 1, 2))

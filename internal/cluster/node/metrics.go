@@ -114,8 +114,9 @@ func (h *held) collect(s scrape) {
 	put(s, "shard_detector_backlog", "1 while the detector has work left over.", oneIf(h.Machine.Backlog()))
 	put(s, "shard_export_queue_bytes", "Bytes of frames that wait to be copied to other shards.", h.exporter.Queued())
 	put(s, "shard_log_bytes", "Size of the write-ahead log on disk.", raft.LogBytes)
-	put(s, "shard_history_bytes", "Size of the history that counts against the disk budget.", usage.Bytes)
-	put(s, "shard_budget_bytes", "The shard's disk budget.", usage.Budget)
+	put(s, "shard_history_bytes", "Size of the history.", usage.Bytes)
+	put(s, "shard_budget_bytes", "How much decided history the shard keeps.", usage.Budget)
+	put(s, "shard_limit_bytes", "How far its history may grow before events are refused.", usage.Limit)
 	put(s, "shard_history_seconds", "How far back the history reaches.", usage.Age.Seconds())
 	put(s, "shard_events_total", "Events saved, with those copied from other shards.", usage.Events)
 	// A replica that is replaying counts from an old checkpoint, which would look like a reset.

@@ -244,7 +244,7 @@ func TestEventsThatExpireBeforeTheyAreCopiedAreNeverClear(t *testing.T) {
 	seats := placement.Found(1, slices.Sorted(slices.Values(addresses(members))), 2)
 	for _, m := range members {
 		if slices.Contains(seats.Shards[1-owner].Holders, seats.ID(m.config.Address)) {
-			m.config.Retain, m.config.Disk = 200*time.Millisecond, 1<<20
+			m.config.Retain, m.config.DiskLimit = 200*time.Millisecond, 1<<20
 		}
 	}
 	deciders, savers := holders(startAll(members), owner), holders(members, 1-owner)

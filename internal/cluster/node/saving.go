@@ -125,27 +125,18 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) error {
 		home := v.layout.Home(f.Process)
 		byHome[home] = append(byHome[home], f)
 	}
-	client := n.clients.rotaOf(ctx, frames)
-	if err = n.saveAll(ctx, saveCall, byHome, began); err != nil && codeOf(err).Temporary() {
-		if may, do := n.clients.heldUp(client, frames, codeOf(err)); len(may) > 1 {
-			err = n.reconsider(ctx, err, may, do, func() error { return n.saveAll(ctx, overdrawCall, byHome, began) })
-		}
-	}
-	if err == nil {
-		client.saved(frames)
-	}
-	if err != nil && codeOf(err).Temporary() {
-		n.clients.awaitResend(client, frames)
-	} else {
-		n.clients.settle(frames)
+	err = n.saveAll(ctx, byHome, began)
+	several := slices.ContainsFunc(frames, func(f event.Frame) bool { return f.Process != frames[0].Process })
+	if err != nil && (several && codeOf(err).Temporary() || codeOf(err) == api.CodeDiskFull) {
+		n.tellHeldUp(ctx, byHome)
 	}
 	return err
 }
 
-func (n *Node) saveAll(ctx context.Context, call shardCall[[]event.Frame, none], byHome [][]event.Frame, began int64) (worst error) {
+func (n *Node) saveAll(ctx context.Context, byHome [][]event.Frame, began int64) (worst error) {
 	for _, err := range inParallel(len(byHome), func(home int) (err error) {
 		if len(byHome[home]) > 0 {
-			_, err = call.insist(ctx, n, home, byHome[home])
+			_, err = saveCall.insist(ctx, n, home, byHome[home])
 		}
 		// An attempt that went unanswered at another replica may still be saved.
 		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code.Temporary() && n.doubts(home, began) {

@@ -230,6 +230,7 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 		Violated: report.Violated, Proven: report.Proven, Likely: report.Likely, Uncertain: report.Uncertain, Waiting: report.Stalled,
 		LastViolated: report.Lapsed,
 	}
+	part.Kept = api.Duration(h.Machine.Usage().Age)
 	copies, copiedEvents := h.Machine.Copies()
 	part.Counts.Processes -= min(copies, part.Counts.Processes)
 	part.Counts.Events -= min(copiedEvents, part.Counts.Events)
@@ -327,6 +328,9 @@ func union(a, b []string) []string {
 func merge(status *api.Status, limit int, parts []api.Status) {
 	total, waitOf := &status.Counts, map[string]int{}
 	for shard, part := range parts {
+		if status.Kept == 0 || part.Kept > 0 && part.Kept < status.Kept {
+			status.Kept = part.Kept
+		}
 		total.Processes += part.Counts.Processes
 		total.Running += part.Counts.Running
 		total.LastViolated += part.Counts.LastViolated

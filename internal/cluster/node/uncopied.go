@@ -74,7 +74,7 @@ func (h *held) surveyCopies(ctx context.Context) {
 		h.copied.Store(min(slices.Min(upTo), h.partnersUpTo(layout.Sources(h.shard))))
 		was, behind := age, sinceOrEver(slices.Min(upTo))
 		if age = h.Machine.Usage().Age; age < was && behind > max(age, slowestSurvey) && !warned {
-			h.log.Warn("the disk budget has expired history that another shard may have yet to copy; violations across the two in that time may get no verdict",
+			h.log.Warn("a nearly full disk has expired history that another shard may have yet to copy; violations across the two in that time may get no verdict",
 				"other", slices.Index(upTo, slices.Min(upTo)), "kept", age)
 			warned = true
 		}

@@ -66,9 +66,9 @@ func (d *Detector) MovePast(laggard string, process uint32, pos uint64, blameles
 	d.lift(laggard, process, pos, blameless, (*track.Track).Arrived)
 }
 
-// ForcePast is MovePast whoever's clock is wrong, if any is, for a shard that has no room left for the laggard's events.
-func (d *Detector) ForcePast(laggard string, process uint32, pos uint64, blameless bool) {
-	d.lift(laggard, process, pos, blameless, func(*track.Track) int64 { return event.MaxTime })
+// ForcePast is MovePast whoever's clock is wrong, if any is, for a shard whose disk has no room left for the laggard's events.
+func (d *Detector) ForcePast(laggard string, process uint32, pos uint64) {
+	d.lift(laggard, process, pos, true, func(*track.Track) int64 { return event.MaxTime })
 }
 
 func (d *Detector) lift(laggard string, process uint32, pos uint64, blameless bool, limit func(*track.Track) int64) {

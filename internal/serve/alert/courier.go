@@ -143,6 +143,9 @@ func (t *term) subscribeAgain(cursor string, failure error) (api.Subscription, e
 	if !ok || e.Code != api.CodeExpired && e.Code != api.CodeConflict {
 		return nil, failure
 	}
+	if e.Code == api.CodeExpired {
+		t.tracker.noteExpired(time.Now())
+	}
 	t.tracker.resume(true)
 	t.nextPoll = time.Time{}
 	return t.cluster.SubscribeKept(cursor, t.tracker.trail, api.Filter{}.WithoutQuiet())

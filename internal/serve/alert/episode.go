@@ -18,6 +18,7 @@ const (
 	Uncertain Kind = "uncertain"
 	Waiting   Kind = "waiting"
 	Monitor   Kind = "monitor"
+	Expired   Kind = "expired"
 )
 
 // namesShown bounds the processes that an alert names.
@@ -111,7 +112,7 @@ func (e *Episode) aboutOne() bool { return !e.Storm && e.Likely == nil }
 // link returns the address at which the page shows the episode.
 func (e *Episode) link(page string) string {
 	query := url.Values{}
-	if e.aboutOne() && len(e.Processes) > 0 {
+	if e.aboutOne() && len(e.Processes) > 0 && e.Kind != Expired {
 		query.Set("process", e.Processes[0])
 	}
 	if e.Cursor != "" {
@@ -133,6 +134,8 @@ func (e *Episode) summarise() string {
 	switch e.Kind {
 	case Violated:
 		return fmt.Sprintf("%s is violated by %s: %d proven, %d possible", e.Rule, who, e.Proven, e.Possible)
+	case Expired:
+		return "verdicts have expired before alerting read them, so violations among them may never alert"
 	case Uncertain:
 		return fmt.Sprintf("%s is uncertain (%s) for %s", e.Rule, e.Reason, who)
 	default:

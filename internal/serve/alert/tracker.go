@@ -19,8 +19,8 @@ const stateVersion = 1
 // tracker turns verdicts and waits into episodes. It does no I/O, and is told
 // the time.
 type tracker struct {
-	config                                 *Config
-	violated, unlikely, uncertain, waiting *book
+	config                                          *Config
+	violated, unlikely, uncertain, waiting, expired *book
 	// doubtSince is when each predicate that is uncertain now became so.
 	doubtSince map[string]int64
 	// endedInDoubt has, for each `all` rule, the last doubt that ended with its group.
@@ -60,11 +60,13 @@ func newTracker(config *Config) *tracker {
 	unlikely.unlikely = true
 	return &tracker{
 		config: config, doubtSince: map[string]int64{}, endedInDoubt: map[string]stretch{}, unlikely: unlikely,
-		violated: newBook(Violated, config), uncertain: newBook(Uncertain, config), waiting: newBook(Waiting, config),
+		violated: newBook(Violated, config), uncertain: newBook(Uncertain, config), waiting: newBook(Waiting, config), expired: newBook(Expired, config),
 	}
 }
 
-func (t *tracker) books() []*book { return []*book{t.violated, t.unlikely, t.uncertain, t.waiting} }
+func (t *tracker) books() []*book {
+	return []*book{t.violated, t.unlikely, t.uncertain, t.waiting, t.expired}
+}
 
 // observe takes the next verdict. It calls cursor only for one that it keeps.
 func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Time) {

@@ -28,6 +28,9 @@ type Status struct {
 	PendingRules *RulesVersion `json:"pending_rules,omitempty"`
 	Counts       Counts        `json:"counts"`
 
+	// Kept is how far back every shard's history reaches.
+	Kept Duration `json:"kept"`
+
 	// Violated and Uncertain list the predicates that are so now, surest first.
 	Violated  []PredicateStatus `json:"violated"`
 	Uncertain []PredicateStatus `json:"uncertain"`

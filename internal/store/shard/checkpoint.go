@@ -138,7 +138,7 @@ func (m *Machine) restore(state []byte) (err error) {
 	m.hold.read(&r)
 	m.control.readValues(&r)
 	m.streams.Load(&r)
-	m.retention.read(&r)
+	m.retention.read(&r, version)
 	m.gauges.eras.Store(new(readEras(&r)))
 	m.history = history.Open(history.Source{Log: m.store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
 	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {

@@ -5,18 +5,17 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// A sender that retries can miss every moment in which the shard has room, and those count as its silence.
-// It would then be sealed as soon as it is in the way. So the node that refuses it says that it has knocked.
-
 // knockAfter is the least silence that is worth an entry to end. With the second
 // after which a sender is told to retry, it stays under minSilence.
 const knockAfter = minSilence / 4
 
-// Knocks picks the refused processes that seem silent, though what they offered could have been saved.
-func (m *Machine) Knocks(refused map[string]Next) (knocks []entry.Knock) {
+// Knocks picks the processes of a refused request that seem silent, given where each goes on after it.
+// One that is further has another sender. One that keeps the shard full cannot be waited for.
+func (m *Machine) Knocks(ends map[string]Next) (knocks []entry.Knock) {
 	m.inspect(func(d *detect.Detector) {
-		for process, offered := range refused {
-			if s, awaited := d.Silence(process); awaited && s.For >= knockAfter && offered.reaches(Next{s.Incarnation, s.NextSeq}) {
+		for process, end := range ends {
+			s, awaited := d.Silence(process)
+			if awaited && s.For >= knockAfter && s.Incarnation == end.Incarnation && s.NextSeq <= end.Seq && !m.Obstructs(process) {
 				knocks = append(knocks, entry.Knock(process))
 			}
 		}
@@ -27,6 +26,5 @@ func (m *Machine) Knocks(refused map[string]Next) (knocks []entry.Knock) {
 func (m *Machine) knock(process string) {
 	if m.detector != nil {
 		m.detector.EndSilence(process)
-		m.pleas.knock(process, m.retention.now)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -37,14 +36,24 @@ func TestLastEventsDoNotOutgrowTheDiskBudget(t *testing.T) {
 	}
 }
 
-func TestLastEventsThatGrowDoNotOutgrowTheDiskBudget(t *testing.T) {
+func TestLastEventsGrowPastTheBudgetAndBarNobody(t *testing.T) {
 	t.Parallel()
-	bug, m := knownbug.Open(t, "last-events-outgrow-disk"), newMember(t)
+	m := newMember(t)
 	n := newNetwork(topology.Ring(3), 2, m)
-	n.limits.Disk = 1 << 20
+	n.limits.Disk, n.limits.Spare = 1<<20, 1<<30
+	if n.crowd(m, 1, largeState(15<<10)); len(m.Processes()) != 200 || !m.Admits("new") {
+		t.Errorf("%d processes are in, and it holds %+v", len(m.Processes()), m.Usage())
+	}
+}
+
+func TestLastEventsThatGrowDoNotOutgrowTheDisk(t *testing.T) {
+	t.Parallel()
+	m := newMember(t)
+	n := newNetwork(topology.Ring(3), 2, m)
+	n.limits.Disk, n.limits.Ceiling = 1<<20, 5<<18
 	n.crowd(m, 1, largeState(1))
 	if n.crowd(m, 2, largeState(15<<10)); m.stored() > 2*n.limits.Disk {
-		bug.Shows("%d KiB are kept, under a budget of %d KiB", m.stored()>>10, n.limits.Disk>>10)
+		t.Errorf("%d KiB are kept, under a ceiling of %d KiB", m.stored()>>10, n.limits.Ceiling>>10)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// pausedThenHalved halves the budget, as a split does, once b's pause has taken over half of it.
+// pausedThenHalved halves the budget, as a split does, once b's pause has taken over half of it. The disk has no more room than before.
 func pausedThenHalved(t *testing.T) (s *plainSenders, paused int64) {
 	t.Parallel()
 	m := newMember(t)
@@ -16,7 +16,7 @@ func pausedThenHalved(t *testing.T) (s *plainSenders, paused int64) {
 	for paused = s.now; !m.filled(9); {
 		s.play(time.Second, 0, []string{"a", "c", "d"}, nil)
 	}
-	s.limits.Disk /= 2
+	s.limits.Disk, s.limits.Spare = s.limits.Disk/2, s.limits.Disk*9/32
 	s.play(time.Second, 0, []string{"a", "c", "d"}, nil)
 	m.checkpoint()
 	m.restart()

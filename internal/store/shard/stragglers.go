@@ -23,15 +23,13 @@ type sighting struct {
 	latest uint64
 }
 
-// moveStragglers goes on without the laggards that keep sending, but are not catching up, or will not be
-// out of the way within the given time. A patience of 0 only watches them. Each is judged only when it has
-// just saved more: a pause says nothing of its pace, and may be only that of its copies.
+// moveStragglers goes on without the laggards that keep sending, but do not gain on the present, as on a clock that is far behind.
+// A patience of 0 only watches them. Each is judged only when it has just saved more: a pause says nothing of its pace,
+// and may be only that of its copies.
 func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
-	r, movePast, watch := &m.retention, m.detector.MovePast, minSilence
-	if m.overdrawn() {
-		// Those that are refused meanwhile must not fall behind by more than a step's expiry makes room for.
-		step := (r.now - r.marks[0].at) / steps
-		movePast, watch = m.detector.ForcePast, min(step, watch)
+	r, credit := &m.retention, max(patience, minSilence)
+	if m.filled(moveAt) {
+		credit = minSilence
 	}
 	before := map[string]sighting{}
 	for _, s := range r.sightings {
@@ -46,22 +44,28 @@ func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
 		}
 		sends := lag.Events != s.latest
 		s.latest = lag.Events
-		if watched := r.now - s.at; patience > 0 && sends && watched >= watch && straggles(lag.Left, lag.Label-s.label, watched, patience) {
-			// One that is catching up has a backlog, and the pace of one in a full shard is the shard's doing.
-			movePast(name, o.process, o.pos, m.filled(steps) || lag.Label-s.label > int64(watched+watched/8))
+		watched := r.now - s.at
+		// A good start excuses a pause, but not for long if the others are about to be refused.
+		s.label = max(s.label, lag.Label-gaining(watched)-int64(credit))
+		if patience > 0 && sends && watched >= minSilence && straggles(lag.Left, lag.Label-s.label, watched, patience) {
+			// The pace of one in a full shard may be the shard's doing.
+			m.detector.MovePast(name, o.process, o.pos, m.filled(steps) || lag.Label-s.label > gaining(watched))
 		} else {
 			r.sightings = append(r.sightings, s)
 		}
 	}
 }
 
-// straggles judges a laggard that has gained some time of its own while it was watched, and has some left.
-func straggles(left, gained int64, watched, patience time.Duration) bool {
+// gaining is how much time of its own a laggard must cover to be catching up, and not just keeping its distance.
+func gaining(watched time.Duration) int64 { return int64(watched + watched/8) }
+
+// straggles judges a laggard that has covered some time of its own while it was watched, and has some left.
+func straggles(left, covered int64, watched, patience time.Duration) bool {
 	if left <= 0 {
 		// It is in the way as a relay, for an event that it does not come to.
 		return watched >= patience
 	}
-	return gained < int64(watched) || float64(left)*float64(watched) > float64(gained)*float64(patience)
+	return covered <= gaining(watched)
 }
 
 func appendSightings(b []byte, sightings []sighting) []byte {

@@ -14,8 +14,10 @@ import (
 // sweepAfter is how long a crowded shard still keeps a process that has left, and then what it is to expire.
 const sweepAfter = 5 * time.Second
 
-// crowded reports whether what is copied forward has taken the shard past its budget.
-func (m *Machine) crowded() bool { return m.overflows() && m.rebatedBytes() > m.retention.budget }
+// crowded reports whether what is copied forward has taken the shard past its limit.
+func (m *Machine) crowded() bool {
+	return m.overflows(m.retention.limit) && m.keptBytes() > m.retention.limit
+}
 
 func (r *retention) sweeping() bool {
 	return r.sweptTo > 0 && len(r.marks) > 0 && r.marks[0].at <= r.sweptTo
@@ -36,7 +38,7 @@ func (m *Machine) sweep(t *entry.Tick) {
 }
 
 // pressForLeavers seals the silent processes that keep those who have left from being forgotten, as a full
-// budget would. It does so only if that frees a step of the budget, and those that stay leave one free.
+// shard would. It does so only if that frees a step of the limit, and those that stay leave one free.
 func (m *Machine) pressForLeavers() {
 	lingering, newest, found := m.detector.Lingering(sweepAfter)
 	if !found {
@@ -50,7 +52,7 @@ func (m *Machine) pressForLeavers() {
 			staying += size
 		}
 	}
-	if budget := m.retention.budget; freed < budget/steps || staying+budget/steps > budget {
+	if limit := m.retention.limit; freed < limit/steps || staying+limit/steps > limit {
 		return
 	}
 	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)

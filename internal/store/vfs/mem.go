@@ -1,8 +1,10 @@
 package vfs
 
 import (
+	"cmp"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -63,6 +65,14 @@ func (m *Mem) Used() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.used()
+}
+
+// Space implements FS.
+func (m *Mem) Space(string) (free, total int64, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	total = cmp.Or(m.capacity, math.MaxInt64)
+	return max(total-m.used(), 0), total, nil
 }
 
 // Names returns the sorted names of all files.

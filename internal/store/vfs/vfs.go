@@ -26,6 +26,8 @@ type FS interface {
 	// MkdirAll makes dir and its parents, durably.
 	MkdirAll(dir string) error
 	SyncDir(dir string) error
+	// Space returns how many bytes may still be written to the volume of dir, and its size.
+	Space(dir string) (free, total int64, err error)
 }
 
 // File is an open file. It is safe for concurrent use.

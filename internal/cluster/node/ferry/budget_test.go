@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -90,8 +90,8 @@ func TestAFullShardIsBroughtAnOverdueCopyThatIsFarBehind(t *testing.T) {
 	}
 }
 
-// fullHome returns a crossing whose home has the first 10 events of a process and of any others, and stays overdrawn since it never takes its roll.
-func fullHome(t *testing.T, silence time.Duration, others ...string) (*crossing, event.Stream) {
+// fullHome returns a crossing whose home has the first 10 events of a process and of any others, and stays full since it never takes its roll.
+func fullHome(t *testing.T, others ...string) (*crossing, event.Stream) {
 	c := newCrossing(t, `{epsilon: 5ms, rules: [{name: at-home, over: all, processes: ['web-*'], when: p.x == 7}]}`)
 	s := c.atHome("db")
 	c.hold(c.home, event.Stream{Process: c.member(), Incarnation: 1}, 1, 30_000, 8)
@@ -99,7 +99,7 @@ func fullHome(t *testing.T, silence time.Duration, others ...string) (*crossing,
 	for _, name := range others {
 		c.hold(c.home, c.atHome(name), 1, 10, 8)
 	}
-	c.homeTick(silence)
+	c.homeTick(10 * time.Second)
 	c.homeDisk.Store(c.home.Machine.Usage().Bytes / 2)
 	await.Until(t, "the home to fill", func() bool { return c.home.Machine.Usage().Full })
 	return c, s
@@ -113,46 +113,37 @@ func (c *crossing) atHome(name string) event.Stream {
 	return event.Stream{Process: name, Incarnation: 1}
 }
 
-func (c *crossing) homeTick(elapsed time.Duration) {
-	c.commit(c.home, func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: elapsed, Disk: c.homeDisk.Load()}) })
-}
-
-func TestAnOverdrawnHomeGivesATurnToAProcessThatIsPleadedFor(t *testing.T) {
-	t.Parallel()
-	c, s := fullHome(t, 0)
-	plea := Inquiry{[]entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11, For: time.Minute}}, map[string]bool{s.Process: true}}
-	for range 5 {
-		if _, err := Answer(t.Context(), c.home, plea); err != nil {
-			t.Fatal(err)
-		}
-		c.homeTick(time.Second)
-	}
-	if next, later := c.home.Machine.Takes(frame(s, 11, 20)), c.home.Machine.Takes(frame(s, 21, 30)); !next || later {
-		t.Errorf("its next frame is taken: %t, and the one after: %t", next, later)
-	}
-}
-
 // Two full shards would otherwise both stand still, for long enough that the backlogs fill them again.
-func TestTheFirstPleaGivesATurn(t *testing.T) {
+func TestAFullHomeAdmitsAProcessFromTheFirstPlea(t *testing.T) {
 	t.Parallel()
-	c, s := fullHome(t, 0)
+	c, s := fullHome(t, "other")
 	plea := Inquiry{[]entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11, For: time.Minute}}, map[string]bool{s.Process: true}}
 	if _, err := Answer(t.Context(), c.home, plea); err != nil {
 		t.Fatal(err)
 	}
-	if next, later := c.home.Machine.Takes(frame(s, 11, 20)), c.home.Machine.Takes(frame(s, 21, 30)); !next || later {
-		t.Errorf("its next frame is taken: %t, and the one after: %t", next, later)
+	home := c.home.Machine
+	if next, later, other := home.Takes(frame(s, 11, 20)), home.Takes(frame(s, 21, 30)), home.Takes(frame(c.atHome("other"), 11, 20)); !next || !later || other {
+		t.Errorf("its next frame is taken: %t, the one after: %t, and another's: %t", next, later, other)
 	}
 }
 
 func TestARefusalEndsTheSendersSilence(t *testing.T) {
 	t.Parallel()
-	const silence = 10 * time.Second
-	c, s := fullHome(t, silence)
-	await.Until(t, "the silence to end", func() bool {
-		if err := c.home.Save(t.Context(), []event.Frame{*frame(s, 11, 20)}, func(host.Rival) {}); err == nil {
-			t.Fatal("it was not refused")
+	c, s := fullHome(t)
+	for end, want := range map[uint64]int{21: 1, 11: 1, 10: 0} {
+		await.Until(t, "a silence", func() bool {
+			return c.home.Machine.Silences([]entry.Silence{{Process: s.Process}})[0].For > time.Second
+		})
+		if knocks := c.home.Machine.Knocks(map[string]shard.Next{s.Process: {Incarnation: 1, Seq: end}}); len(knocks) != want {
+			t.Errorf("a request that ends before %d knocks for %q", end, knocks)
 		}
-		return c.home.Machine.Silences([]entry.Silence{{Process: s.Process}})[0].For < silence/2
-	})
+	}
+	c.commit(c.home, func(b *entry.Builder) { b.Knock(entry.Knock(s.Process)) })
+	if silence := c.home.Machine.Silences([]entry.Silence{{Process: s.Process}})[0].For; silence > time.Second {
+		t.Errorf("it has been silent for %v", silence)
+	}
+}
+
+func (c *crossing) homeTick(elapsed time.Duration) {
+	c.commit(c.home, func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: elapsed, Disk: c.homeDisk.Load()}) })
 }

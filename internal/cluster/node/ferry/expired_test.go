@@ -7,18 +7,17 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// squeeze makes the home's disk budget expire a process's events, up to a position at least.
+// squeeze makes the home's disk limit expire a process's events, up to a position at least.
 func (c *crossing) squeeze(process string, past uint64) {
 	c.t.Helper()
 	for range 10 {
 		c.commit(c.home, func(b *entry.Builder) {
-			b.Tick(entry.Tick{Elapsed: time.Second, Disk: 64 << 10, Uncopied: time.Hour})
+			b.Tick(entry.Tick{Elapsed: time.Second, Disk: 64 << 10, Spare: c.homeSpare, Uncopied: time.Hour})
 		})
 	}
 	if first, _ := c.home.Machine.Extent(process); first < past {
@@ -167,10 +166,12 @@ func TestAShardThatKeptUpHasNoGapForTheNamesThatWereForgotten(t *testing.T) {
 
 func TestAShardThatWasAwayLearnsOfEveryNameThatCameAndWent(t *testing.T) {
 	t.Parallel()
-	bug, c := knownbug.Open(t, "expired-before-copied"), newCrossing(t, webPairs)
+	c := newCrossing(t, webPairs)
+	c.away.Store(int64(time.Hour))
+	c.homeSpare = 1 << 30
 	c.churn()
-	c.catchUp()
-	if _, known := c.importer.Group.Machine.Process(c.member()); !known {
-		bug.Shows("nothing tells of the first")
+	c.copyOnce()
+	if _, known := c.importer.Group.Machine.Process(c.member()); !known || len(c.namelessGaps()) > 0 {
+		t.Errorf("the first is known: %t, and the gaps are %v", known, c.namelessGaps())
 	}
 }

@@ -24,8 +24,8 @@ import (
 const (
 	// lookEvery is how often the importer looks for the relays that are wanted.
 	lookEvery = 5 * time.Millisecond
-	// One round brings no more than this fraction of the disk budget, which is half of what may be overdrawn.
-	budgetRounds = 32
+	// One round brings no more than this fraction of the shard's limit.
+	limitRounds = 32
 	// restartPause follows a session that failed.
 	restartPause = 20 * time.Millisecond
 )
@@ -235,7 +235,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 	}
 }
 
-// awaitRoom holds copies back while the disk budget is used up, as the shard's own processes
+// awaitRoom holds copies back while the shard is full, as the shard's own processes
 // are. Those that would let history expire become overdue, and inquire brings them.
 func (im *Importer) awaitRoom(ctx context.Context) {
 	for im.Group.Machine.Usage().Full && ctx.Err() == nil {
@@ -254,8 +254,8 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	im.locate(q)
 	began := time.Now()
 	room := im.pace.room(home)
-	if q.Room = room; im.Group.Machine.Usage().Budget > 0 {
-		q.Room = int(min(uint64(room), max(im.Group.Machine.Usage().Budget/budgetRounds, 1)))
+	if q.Room = room; im.Group.Machine.Usage().Limit > 0 {
+		q.Room = int(min(uint64(room), max(im.Group.Machine.Usage().Limit/limitRounds, 1)))
 	}
 	reply, err := im.Fetch(ctx, home, *q)
 	im.pace.note(home, room, time.Since(began), len(reply.Behind) > 0 && len(reply.Entries) > 0)

@@ -33,6 +33,8 @@ type crossing struct {
 	importer *Importer
 	// disk is the importer's budget, and homeDisk the home's.
 	disk, homeDisk atomic.Uint64
+	// homeSpare is for the ticks that squeeze the home.
+	homeSpare uint64
 	// away is how long ago the ticks say that some shard last copied.
 	away atomic.Int64
 }

@@ -73,13 +73,10 @@ type Group struct {
 	queued, queuedAt atomic.Int64
 	commitTimes      least.Delay
 	// awaited holds the processes that are admitted first under overload.
-	awaited    atomic.Pointer[map[string]bool]
-	ticker     ticker
-	sampler    sampler
-	unjudged   unjudged
-	turnedAway turnedAway
-	// barredAt is since when the crowded shard has refused requests for their new names, or 0.
-	barredAt atomic.Int64
+	awaited  atomic.Pointer[map[string]bool]
+	ticker   ticker
+	sampler  sampler
+	unjudged unjudged
 	// ledgerMu is taken before mu.
 	ledgerMu sync.Mutex
 	ledger   *shard.Ledger
@@ -118,7 +115,6 @@ func Start(cfg Config) (*Group, error) {
 	loops.Go(func() { g.propose(ctx) })
 	loops.Go(func() { g.acknowledge(ctx) })
 	loops.Go(func() { g.watchPressure(ctx) })
-	loops.Go(func() { g.reportKnocks(ctx) })
 	loops.Go(func() { g.watchAgreement(ctx) })
 	g.stop = func() { cancel(); loops.Wait() }
 	return g, nil
@@ -241,20 +237,14 @@ func (g *Group) share(set *rules.Set, stored []byte) shard.Share {
 }
 
 // OverBudget refuses a frame for which no history can be expired.
-var OverBudget = wire.Outcome{Code: wire.Overloaded, Message: "the disk budget is used up, and no history can expire yet"}
+var OverBudget = wire.Outcome{Code: wire.Overloaded, Message: "the disk is nearly full or --disk-limit is reached, and no history can expire yet"}
 
 // Submit offers a frame, as ingest.Sink does.
 func (g *Group) Submit(f *event.Frame, r ingest.Receipt) {
 	if !g.Machine.Takes(f) {
-		g.turnedAway.note(f.Process, shard.Next{Incarnation: f.Incarnation, Seq: f.Seq}, g.now())
 		Refuse(f, r, OverBudget)
 		return
 	}
-	g.enqueue(f, r)
-}
-
-// enqueue offers a frame that the disk budget does not stop.
-func (g *Group) enqueue(f *event.Frame, r ingest.Receipt) {
 	if _, rationed := r.(outbox.Rationed); !rationed && g.JudgeLag() > maxJudgeLag {
 		Refuse(f, r, judgeBehind)
 		return

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
-	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -24,16 +23,13 @@ const (
 // stops only the process that it concerns, and that of expired events stops nothing.
 //
 // hear is told of each stream that is refused because another sender has its name.
-func (g *Group) Save(ctx context.Context, frames []event.Frame, hear func(Rival)) error {
-	return g.save(ctx, frames, g.Submit, hear)
-}
-
-// save works in rounds. A run's first frame goes alone: only once that is saved
+//
+// It works in rounds. A run's first frame goes alone: only once that is saved
 // exactly as given can the frames that continue it be decoded safely.
-func (g *Group) save(ctx context.Context, frames []event.Frame, submit func(*event.Frame, ingest.Receipt), hear func(Rival)) error {
+func (g *Group) Save(ctx context.Context, frames []event.Frame, hear func(Rival)) error {
 	var worst error
 	for senders := sortBySender(frames); len(senders) > 0; {
-		r := &round{submit: submit, left: 1, done: make(chan struct{})}
+		r := &round{left: 1, done: make(chan struct{})}
 		for i := 0; i < len(senders) && r.bytes < roundBytes; i++ {
 			senders[i].offer(g, r)
 		}
@@ -90,11 +86,10 @@ func definite(err error) bool {
 
 // round counts the frames that are not yet answered.
 type round struct {
-	submit func(*event.Frame, ingest.Receipt)
-	bytes  int
-	mu     sync.Mutex
-	left   int
-	done   chan struct{}
+	bytes int
+	mu    sync.Mutex
+	left  int
+	done  chan struct{}
 }
 
 func (r *round) expect(f *event.Frame) {
@@ -167,7 +162,7 @@ func (s *sender) offer(g *Group, r *round) {
 		f := &run[s.offered]
 		s.offered++
 		r.expect(f)
-		r.submit(f, s)
+		g.Submit(f, s)
 		if s.saved == 0 || r.bytes >= roundBytes {
 			return
 		}

@@ -91,6 +91,9 @@ func (b *Builder) template(m *event.Measurement) *Template {
 
 // Tick adds a tick.
 func (b *Builder) Tick(t Tick) {
+	if t.Spare|t.Ceiling|t.Undelivered != 0 {
+		b.b = varint.AppendUints(append(b.b, tagRoom), t.Spare, t.Ceiling, t.Undelivered)
+	}
 	if t.Uncopied > 0 {
 		b.b = varint.AppendUints(append(b.b, tagUncopied), uint64(t.Uncopied))
 	}

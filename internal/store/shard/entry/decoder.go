@@ -40,8 +40,8 @@ func (d *Decoder) Err() error { return d.r.Err() }
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, Release, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
 // *Belie, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
-	var asked, uncopied uint64
-	var clusterTime int64
+	var asked uint64
+	d.tick = Tick{}
 	for r := &d.r; item == nil && r.Len() > 0; {
 		offset := d.size - r.Len()
 		switch lead := r.Byte(); lead {
@@ -49,7 +49,7 @@ func (d *Decoder) Next() (item any) {
 			d.templates = append(d.templates, Template{offset: offset})
 			d.templates[len(d.templates)-1].read(r)
 		case tagTick:
-			d.tick = Tick{time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint(), time.Duration(uncopied), clusterTime}
+			d.tick.Elapsed, d.tick.Retain, d.tick.Disk = time.Duration(r.Uint()), time.Duration(r.Uint()), r.Uint()
 			item = &d.tick
 		case tagStall:
 			item = Stall(r.Uint())
@@ -70,7 +70,7 @@ func (d *Decoder) Next() (item any) {
 		case tagReading:
 			_, _, _ = r.Uint(), r.Int(), r.Int()
 		case tagTime:
-			clusterTime = r.Int()
+			d.tick.Time = r.Int()
 		case tagStanding:
 			item = readStanding(r)
 		case tagGathered:
@@ -90,7 +90,9 @@ func (d *Decoder) Next() (item any) {
 		case tagBelie:
 			item = &Belie{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint()}
 		case tagUncopied:
-			uncopied = r.Uint()
+			d.tick.Uncopied = time.Duration(r.Uint())
+		case tagRoom:
+			d.tick.Spare, d.tick.Ceiling, d.tick.Undelivered = r.Uint(), r.Uint(), r.Uint()
 		case tagAsked:
 			asked = r.Uint()
 		case tagCopies:

@@ -65,6 +65,8 @@ const (
 	// tagTime gives the Time of the tick that follows.
 	tagTime
 	tagRelease
+	// tagRoom gives the Spare, Ceiling and Undelivered of the tick that follows.
+	tagRoom
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -97,10 +99,13 @@ type Frame struct {
 // expires the same history at the same place in the log.
 type Tick struct {
 	Elapsed time.Duration
-	// Retain is how long history is kept, and Disk the bytes that the shard may
-	// fill. Zero means no limit.
+	// Retain is how long decided history is kept, and Disk how many bytes of it. Zero means no limit.
 	Retain time.Duration
 	Disk   uint64
+	// Spare is how far what is still needed may grow past Disk, and Ceiling the most that every replica's disk can hold, or 0.
+	Spare, Ceiling uint64
+	// Undelivered is the ordinal of the first verdict that an alert's receiver has yet to get, or 0.
+	Undelivered uint64
 	// Uncopied is how long ago this shard and every other were last known to have copied all that they need of each other.
 	Uncopied time.Duration
 	// Time is the cluster's, or 0 if the leader is not sure of it.

@@ -178,10 +178,10 @@ func FuzzDecoder(f *testing.F) {
 	})
 }
 
-func TestATickKeepsItsUncopied(t *testing.T) {
+func TestATickKeepsWhatPrecedesIt(t *testing.T) {
 	var b Builder
 	var d Decoder
-	want := Tick{Elapsed: time.Millisecond, Uncopied: time.Hour}
+	want := Tick{Elapsed: time.Millisecond, Uncopied: time.Hour, Spare: 1, Ceiling: 2, Undelivered: 3}
 	b.Start(ID{})
 	b.Tick(want)
 	if err := d.Open(b.Bytes()); err != nil {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -19,6 +19,8 @@ const backlogDisk = 1 << 20
 type backlogs struct {
 	*story
 	measured bool
+	// spare and ceiling are for the ticks.
+	spare, ceiling uint64
 }
 
 // frame has a process's next 100 events. Every x is 1 in the first 20 ms of a second. So is a's in the middle
@@ -50,12 +52,14 @@ func (s *backlogs) save(f *event.Frame) {
 
 func (s *backlogs) tick(d time.Duration) {
 	s.now += int64(d)
-	s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: d, Disk: backlogDisk}) })
+	s.write(func(b *entry.Builder) {
+		b.Tick(entry.Tick{Elapsed: d, Disk: backlogDisk, Spare: s.spare, Ceiling: s.ceiling})
+	})
 }
 
-// overdraw has a's batches use up the overdraft while the others are behind.
+// overdraw has a's batches take the shard past its limit while the others are behind.
 func overdraw(t *testing.T, rule string, measured bool, others []string, members ...*member) *backlogs {
-	s := &backlogs{newStory(t, entry.Version, "epsilon: 5ms\nmax_silence: 1h\nrules:\n  - {name: clash, "+rule+"}\n", members...), measured}
+	s := &backlogs{newStory(t, entry.Version, "epsilon: 5ms\nmax_silence: 1h\nrules:\n  - {name: clash, "+rule+"}\n", members...), measured, 0, backlogDisk * 5 / 4}
 	s.now += int64(time.Minute)
 	for _, process := range others {
 		s.save(s.frame(process, 1))
@@ -135,12 +139,13 @@ func untrue(v *verdict.Verdict) bool {
 	return v.Status == verdict.Violated && (from+5)%1000 > 30 || v.Status == verdict.Clear && (from+990)/1000 != (to+990)/1000
 }
 
-func TestAnOverdrawnShardSealsAProcessThatTakesNoTurn(t *testing.T) {
+func TestAnOverdrawnShardSealsAProcessThatStaysSilent(t *testing.T) {
 	t.Parallel()
 	m := newMember(t)
 	s := overdraw(t, bothHold, false, []string{"b"}, m)
-	if next, skips := m.Knocks(map[string]Next{"b": {1, 101}}), m.Knocks(map[string]Next{"b": {1, 102}}); len(next) != 1 || len(skips) != 0 {
-		t.Errorf("its next frame knocks for %q, and one that can never be saved for %q", next, skips)
+	s.tick(time.Second)
+	if knocks := m.Knocks(map[string]Next{"b": {1, 101}}); len(knocks) > 0 {
+		t.Error("a refused request of its client would keep the shard full")
 	}
 	s.retry(nil, 0)
 	if info, _ := m.Process("b"); !info.Sealed {
@@ -184,20 +189,13 @@ func TestABacklogThatFitsIsJudgedInAnOverdrawnShard(t *testing.T) {
 }
 
 func TestABacklogThatIsPassedOverIsAGapAndNoSkew(t *testing.T) {
-	for kind, test := range map[string]struct {
-		rule   string
-		others []string
-	}{
-		"pair":  {bothHold, []string{"b"}},
-		"all":   {`over: all, processes: ["a*", "p*"], size: 3, when: p.x == 1`, numbered("p", 2)},
-		"group": {`over: pairs, processes: ["a*", "p*"], when: a.x == 1 && b.x == 1`, numbered("p", 18)},
-	} {
+	for kind, test := range backlogKinds {
 		for _, measured := range []bool{false, true} {
 			t.Run(fmt.Sprint(kind, ", measured: ", measured), func(t *testing.T) {
 				t.Parallel()
 				m := newMember(t)
 				s := overdraw(t, test.rule, measured, test.others, m)
-				s.retry(test.others, 500)
+				s.retry(test.others, 500/len(test.others))
 				m.checkpoint()
 				m.restart()
 				for _, process := range append(test.others, "a") {
@@ -219,11 +217,137 @@ func TestABacklogThatIsPassedOverIsAGapAndNoSkew(t *testing.T) {
 	}
 }
 
+// backlogKinds are rules, with the processes that fall behind a.
+var backlogKinds = map[string]struct {
+	rule   string
+	others []string
+}{
+	"pair":  {bothHold, []string{"b"}},
+	"all":   {`over: all, processes: ["a*", "p*"], size: 3, when: p.x == 1`, numbered("p", 2)},
+	"group": {`over: pairs, processes: ["a*", "p*"], when: a.x == 1 && b.x == 1`, numbered("p", 18)},
+}
+
+// catchUp has processes send up to a's time, whenever the shard takes them. It returns the most that was kept.
+func (s *backlogs) catchUp(processes []string, bytes int) (most uint64) {
+	m := s.members[0]
+	behind := func(process string) bool { return s.seqs[process] < s.seqs["a"] }
+	for waited := time.Duration(0); slices.ContainsFunc(processes, behind) || m.Backlog(); waited += time.Second / 100 {
+		if waited > 3*fullSilence {
+			m.Fatalf("the backlogs are not saved: %+v", m.Usage())
+		}
+		for _, process := range processes {
+			if f := s.frame(process, bytes); behind(process) && m.Takes(f) {
+				s.save(f)
+			}
+		}
+		most = max(most, m.Usage().Bytes)
+		s.tick(time.Second / 100)
+	}
+	return most
+}
+
 func TestABacklogLargerThanTheBudgetIsJudged(t *testing.T) {
+	for kind, test := range backlogKinds {
+		for _, spare := range []uint64{0, 1 << 30} {
+			t.Run(fmt.Sprint(kind, ", spare: ", spare), func(t *testing.T) {
+				t.Parallel()
+				m := newMember(t)
+				s := overdraw(t, test.rule, true, test.others, m)
+				s.spare, s.ceiling = spare, 0
+				t.Log("most kept:", s.catchUp(test.others, 500/len(test.others)))
+				s.tick(time.Second)
+				if doubts, violations := m.told(inDoubt), m.violationsEver(); len(doubts) > 0 || violations < s.seqs["a"]/1000 {
+					t.Errorf("%d violations in %d ms, and in doubt: %q", violations, s.seqs["a"], doubts[:min(len(doubts), 5)])
+				}
+			})
+		}
+	}
+}
+
+func TestUndecidedHistoryGrowsPastTheBudgetAndThenExpires(t *testing.T) {
 	t.Parallel()
-	bug, m := knownbug.Open(t, "backlog-outgrows-budget"), newMember(t)
-	overdraw(t, bothHold, true, []string{"b"}, m).retry([]string{"b"}, 500)
-	if len(m.told(inDoubt)) > 0 {
-		bug.Shows("events that were saved from a good clock are in doubt")
+	m, twin := newMember(t), newMember(t)
+	s := &plainSenders{story: newStory(t, entry.Version, rulesAround(`over: pairs, processes: [a, b], when: a.x == b.x`), m, twin), limits: entry.Tick{Disk: 128 << 10, Spare: 1 << 30}}
+	s.play(time.Second, 0, []string{"a", "b", "c", "d"}, rightClock)
+	paused := s.now
+	for m.Usage().Bytes < 30*s.limits.Disk {
+		if s.play(time.Second, 0, []string{"a", "c", "d"}, nil); s.now > paused+int64(time.Hour) {
+			t.Fatalf("it holds only %+v", m.Usage())
+		}
+	}
+	twin.checkpoint()
+	twin.restart()
+	back, marks := s.now, len(m.retention.marks)
+	s.play(time.Duration(back-paused)/8+5*time.Second, 0, []string{"a", "b", "c", "d"}, func(now int64) int64 { return min(now, paused+9*(now-back+1e7)) })
+	if doubts, usage := m.told(inDoubt), m.Usage(); len(doubts) > 0 || s.refused > 0 || usage.Bytes > usage.Budget || marks > 2*maxMarks {
+		t.Errorf("refused for %v, with %d marks and then %+v, and in doubt: %q", s.refused, marks, usage, doubts)
+	}
+	if got, want := twin.Usage(), m.Usage(); got != want {
+		t.Errorf("a replica that restarted holds %+v, and the other %+v", got, want)
+	}
+}
+
+func TestASilentProcessIsSealedOnlyNearTheLimit(t *testing.T) {
+	t.Parallel()
+	m := newMember(t)
+	s := &plainSenders{story: newStory(t, entry.Version, rulesAround(`over: pairs, processes: [a, b], when: a.x == b.x`), m), limits: entry.Tick{Disk: 256 << 10, Spare: 2 << 20}}
+	s.play(time.Second, 0, []string{"a", "b", "c", "d"}, rightClock)
+	most := uint64(0)
+	for info, _ := m.Process("b"); !info.Sealed && s.refused == 0; info, _ = m.Process("b") {
+		most = max(most, m.Usage().Bytes)
+		s.play(storyBeat, 0, []string{"a", "c", "d"}, nil)
+	}
+	s.play(5*time.Second, 0, []string{"a", "c", "d"}, nil)
+	if usage := m.Usage(); s.refused > 0 || most < usage.Limit/8*7 || most > usage.Limit || usage.Bytes > usage.Budget {
+		t.Errorf("refused for %v, sealed at %d bytes, and then it holds %+v", s.refused, most, usage)
+	}
+}
+
+func TestWhatIsUncopiedOrUndeliveredIsKeptUpToTheLimit(t *testing.T) {
+	for name, limits := range map[string]entry.Tick{"uncopied": {Uncopied: time.Hour}, "undelivered": {Undelivered: 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMember(t)
+			limits.Retain, limits.Disk, limits.Spare = time.Second, 256<<10, 2<<20
+			s := &plainSenders{story: newStory(t, entry.Version, rulesAround(`over: pairs, processes: [a, b], when: a.x == b.x`), m), limits: limits}
+			most := uint64(0)
+			for first := uint64(0); first == 0 && s.refused == 0; first, _ = m.Extent("a") {
+				most = m.Usage().Bytes
+				s.play(storyBeat, 0, []string{"a", "b", "c", "d"}, rightClock)
+			}
+			s.limits.Uncopied, s.limits.Undelivered = 0, 0
+			s.play(5*time.Second, 0, []string{"a", "b", "c", "d"}, rightClock)
+			if usage := m.Usage(); s.refused > 0 || most < usage.Limit/4*3 || usage.Bytes > usage.Budget {
+				t.Errorf("refused for %v, expired at %d bytes, and then it holds %+v", s.refused, most, usage)
+			}
+		})
+	}
+}
+
+// A chunk expires with its first event. This one is begun before the other shard goes away, and filled afterwards.
+func TestAChunkThatEndsInUncopiedTimeIsKept(t *testing.T) {
+	t.Parallel()
+	m := newMember(t)
+	n := newNetwork(topology.Ring(3), 16, m)
+	n.limits = entry.Tick{Disk: 256 << 10, Spare: 1 << 30, Uncopied: time.Hour}
+	var encoder event.Encoder
+	seq := uint64(0)
+	send := func(events int) {
+		for range events {
+			seq++
+			encoder.Add(&event.Event{Stream: event.Stream{Process: "paused", Incarnation: 1}, Seq: seq, Time: n.now + int64(seq)})
+		}
+		m.propose(func(b *entry.Builder) { b.Frame(new(encoder.Cut(nil)), 0, nil) })
+	}
+	send(1)
+	n.run(3*time.Second, m)
+	for range 30 {
+		send(100)
+	}
+	for n.limits.Uncopied = round; n.limits.Uncopied < 10*time.Second; n.limits.Uncopied += round {
+		n.run(round, m)
+	}
+	if first, _ := m.Extent("paused"); first > 1 {
+		t.Errorf("its events are gone up to %d", first)
 	}
 }

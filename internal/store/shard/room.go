@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// A shard has three sizes, all from the leader's ticks. Past its budget, history expires once nobody needs it.
+// What is undecided, uncopied or undelivered may grow to the limit. There the shard admits only those that it
+// waits for, and seals them if they stay silent. At the ceiling a disk is about to fill, so it goes on without them.
+
+// room holds those sizes. Zero means none.
+type room struct{ budget, limit, ceiling uint64 }
+
+func (m *Machine) totalBytes() uint64 {
+	return m.retention.logged + m.spools[historySpool].End() + m.spools[verdictSpool].End()
+}
+
+func (m *Machine) keptBytes() uint64 { return m.totalBytes() - m.retention.expired.bytes() }
+
+func (m *Machine) spooledBytes() uint64 {
+	return m.spools[historySpool].End() - m.retention.expired.historyEnd
+}
+
+// unchargedBytes is what does not count against a size. A present process's last events are copied
+// forward for ever. No expiry frees those, so they must never be enough to fill it.
+func (m *Machine) unchargedBytes(size uint64) uint64 {
+	spooled := m.spooledBytes()
+	return spooled - min(spooled, size/2)
+}
+
+// overflows reports whether more has been copied forward than a size is charged for.
+func (m *Machine) overflows(size uint64) bool { return size > 0 && m.unchargedBytes(size) > 0 }
+
+// uses reports whether so many steps of a size are in use.
+func (m *Machine) uses(size, n uint64) bool {
+	return size > 0 && m.keptBytes()-m.unchargedBytes(size) >= size/steps*n
+}
+
+// filled reports whether so many steps of the limit are in use.
+func (m *Machine) filled(n uint64) bool { return m.uses(m.retention.limit, n) || m.exhausted() }
+
+// exhausted reports whether the shard has reached its ceiling, against which every byte counts.
+func (m *Machine) exhausted() bool {
+	return m.retention.ceiling > 0 && m.keptBytes() >= m.retention.ceiling
+}
+
+// outgrows reports whether a size calls for an expiry. The whole index counts towards that, since expiry frees it.
+func (m *Machine) outgrows(size uint64) bool {
+	r := &m.retention
+	copied := m.spooledBytes() - (r.indexed - r.expired.indexed)
+	return size > 0 && m.keptBytes()-min(m.unchargedBytes(size), copied) >= size/steps*expireAt
+}
+
+// needsRoom reports whether decided history must expire though another shard or an alert's receiver lacks it.
+func (m *Machine) needsRoom() bool {
+	limit := m.retention.limit
+	return m.outgrows(limit) || m.exhausted() && m.keptBytes()-m.spooledBytes() >= limit/steps
+}
+
+// Next names the event with which a process goes on.
+type Next struct{ Incarnation, Seq uint64 }
+
+// Takes reports whether there is room for a frame.
+func (m *Machine) Takes(f *event.Frame) bool {
+	switch {
+	case m.Admits(f.Process):
+		return true
+	case !m.gauges.full.Load():
+		// It brings a crowded shard no new name, and its sender must learn that to retry is of no use.
+		return m.continuesSealed(f)
+	}
+	// Even at the ceiling, one that is waited for may save its next frame, with which the shard moves past it.
+	next, awaited := m.awaits(f.Process)
+	return awaited && (f.Seq == 1 || f.Incarnation == next.Incarnation && f.Seq <= next.Seq)
+}
+
+// Admits reports whether there is room for all of a process's frames. A full shard still takes those
+// that are waited for, since their events are what will let history expire. A new name's last events
+// would stay for as long as it does, so a crowded shard takes only those that the rules list.
+func (m *Machine) Admits(process string) bool {
+	if !m.gauges.full.Load() {
+		return !m.bars(process)
+	}
+	_, awaited := m.awaits(process)
+	return awaited && !m.gauges.exhausted.Load()
+}
+
+// awaits reports whether this full shard or another waits for a process, and where that stood when it was found to.
+func (m *Machine) awaits(process string) (next Next, awaited bool) {
+	if next, awaited = m.laggards()[process]; awaited {
+		return next, true
+	}
+	p, _, made := m.pleas.get(process)
+	return Next{p.incarnation, p.nextSeq}, made
+}
+
+// Obstructs reports whether the shard is full, and the oldest step waits for a process.
+func (m *Machine) Obstructs(process string) bool {
+	_, awaited := m.laggards()[process]
+	return awaited
+}
+
+// laggards returns whom the oldest step waits for while the shard is full.
+func (m *Machine) laggards() map[string]Next {
+	if laggards := m.gauges.laggards.Load(); laggards != nil && m.gauges.full.Load() {
+		return *laggards
+	}
+	return nil
+}
+
+func (m *Machine) bars(process string) bool {
+	return m.gauges.crowded.Load() && !m.streams.Has(process) && !m.lists(process)
+}
+
+func (m *Machine) lists(process string) (listed bool) {
+	m.inspect(func(d *detect.Detector) { listed = d.Lists(process) })
+	return listed
+}
+
+func (m *Machine) continuesSealed(f *event.Frame) (sealed bool) {
+	m.inspect(func(d *detect.Detector) {
+		info, _ := d.Process(f.Process)
+		sealed = info.Sealed && info.Incarnation == f.Incarnation && f.Seq > 1
+	})
+	return sealed
+}

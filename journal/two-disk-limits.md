@@ -1,0 +1,50 @@
+# How much to keep, and when to refuse
+
+## The problem
+
+`--disk` was both how much history to keep and a hard limit. Undecided history counted against it, so a pause that outlasted it sealed a live sender, on a machine with terabytes free.
+At 1.2 million changes a second, the default of 10 GiB lasts about 8 minutes, where `max_silence` promises an hour.
+
+Four known bugs came of that: [refused senders were sealed](bug-refused-sender-sealed.md), [saved backlogs were not judged](bug-backlog-outgrows-budget.md), [a home forgot what was not copied](bug-expired-before-copied.md),
+and [last events outgrew the limit anyway](bug-last-events-outgrow-disk.md), by 13 times. Each fix had rationed the last few percent more finely: an overdraft, turns, knocks, a rota of each connection's processes, a rebate at splits.
+
+## The design
+
+| Size | From | Past it |
+|---|---|---|
+| Budget | `--disk` | What is decided, copied and delivered expires. |
+| Limit | Nine tenths of the ceiling, or `--disk-limit` | Others are refused, and the silent are sealed. Those that are waited for are admitted and judged. |
+| Ceiling | The free space, less a reserve | Those are moved past too. |
+
+Replicas must act at the same entry, and their disks differ. Each reports what it holds plus its share of the free space. That sum stays put as the shard grows, so a report that is half a second old, or from a replica that is away, is still right.
+The leader puts the least in its ticks. Nodes that share a volume each count all of its free space, but the sums fall as it fills, and meet the history before it is full.
+
+Eight SDK senders on three nodes made about 2,000 changes a second each, and all 28 pairs clashed twice a second. Two senders were cut off for 16 s of 30. One run each:
+
+| | Violations reported of 1,680, on one shard | On two | Most on one node's disk |
+|---|---|---|---|
+| Before, `--disk 2MiB` | 1,264 | 1,270 | 2.0 MiB |
+| Now, `--disk 2MiB` | 1,680, and nothing `uncertain` | The same | 5.7 MiB, and under 2 afterwards |
+| Now, `--disk-limit 2MiB` | At least 1,381, with [resends](resending-after-a-seal.md) | The same | 2.0 MiB |
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| Only admit whoever is waited for, under one limit | The backlog was judged. But a clock that was minutes behind had all others refused for 5 minutes, and nothing bounded the folder. |
+| Wait for any laggard that covers a second each second | A clock that is a day behind does. One must now gain an eighth on the present, and near the limit an earlier gain excuses only 2 s. |
+| No ceiling, and no `ForcePast` | Two shards that were parted for long may each need more copies than they have room for, and only a home may seal. So `ForcePast` stays, for the ceiling alone. |
+| At the ceiling, admit the awaited without bound, and move past them | A wrong guess. Their events then all have one label, and are themselves in the way: 28 to 51 MiB were kept under a ceiling of 1.25. They now get one frame at each look. |
+| At the ceiling, always expire | Last events were copied forward at every tick, which frees nothing. It now takes a sixteenth of the limit in log and verdicts. |
+| Keep steps at a sixteenth of the budget | By reading: 64 marks cover four budgets, and all the rest would be one step. Steps now grow with the history. |
+| Lower the budget only to what a majority can hold | It spares history when other files fill one disk, but lets the shard's own growth fill the smallest. Not built. |
+
+**The cost.** A dead process that nobody retires now takes the free space for up to `max_silence`. Other files that slowly fill one node's disk shorten the history on all three, until under 4 MiB is left there and that replica is passed over.
+At the limit, a process whose client holds it back behind another's refusal is sealed, as it mostly was not with the rota.
+
+The knock stays, without its queue. A request that another shard's outage refuses still holds up all of its processes, whatever the disk.
+
+## Verdicts that have yet to alert
+
+The guess was that a receiver's outage loses violations once their verdicts expire. It does not: alerting goes on reading, and saves the episodes that it could not send. The loss was while alerting itself stood still, as when shard 0 has no quorum and the others go on.
+So "delivered" means read into saved episodes. Each leader asks shard 0 for the saved cursors, and keeps the whole step, since `explain` wants the events too. If verdicts expire even so, that is an episode like any other, and so waits for the receiver.
