@@ -1,11 +1,11 @@
-# A proof through a late relay is never published (open)
+# A proof through a late relay is never published (a limit)
 
 The project's own record had it, as a way in which `check` differs from the cluster.
 
 A violation whose proof alone depends on an unsaved relay waits 5 s, and is then published as `possible`. A verdict is never changed and a violation is reported once, so it stays so when the relay's
 events come. `check` has them all, and says `proven`.
 
-`TestAProofThroughARelayDoesNotDependOnWhenItIsSaved` shows it, as an expected failure.
+`possible` is true, and is due before the proof exists. `TestAViolationWhoseProofIsLateIsReportedOnceAsPossible` asks for that. It used to demand the proof, as an expected failure.
 
 ## Why no fix keeps the other promises
 

@@ -1,4 +1,4 @@
-# True offsets do not end the doubt at a slow cluster (open)
+# True offsets do not end the doubt at a slow cluster (a limit)
 
 **Found by** an independent test of the clocks. It set the nodes 50 ms slow. Two plain senders gave true offsets, and one's requests took 35 ms. The pair stayed `uncertain`, though the docs said that offsets end that.
 
@@ -19,7 +19,7 @@
 To call that `clear` in run 1 is to call a violation `clear` in run 2, where the second release is in doubt. Believing only leads that never jumped would pass both tests, and still do that.
 Measuring either sender, or setting the nodes' clocks, tells the runs apart.
 
-`TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow` is expected to fail.
+So `uncertain` is the right answer, and `TestTrueOffsetsEndNoDoubtThatFalseOnesWouldLeaveToo` asks for it. It used to demand a verdict, as an expected failure.
 
 **To report long overlaps is unsafe too.** An independent check agreed about `clear`, and suggested reporting an overlap that is longer than the disputed lead, since it happened in both runs.
 But arrivals give a lead only from below. In a third run the nodes are 15 ms slow, `b` is right and prompt, and `a` is 60 ms fast and 25 ms away. Its readings are again 50 ms past their arrival.

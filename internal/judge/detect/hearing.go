@@ -105,7 +105,7 @@ func (y *hearing) hear(e track.At) {
 // It returns the label at which no dispute is left, or else to.
 func (y *hearing) hearSenders(last track.At, from, to int64) (until int64) {
 	const eventsPerWork = 16
-	if !last.OK() || !last.Clock().Measured() {
+	if !last.OK() {
 		return to
 	}
 	passed := 0

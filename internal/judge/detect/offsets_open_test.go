@@ -2,26 +2,11 @@ package detect_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
-
-// shows plays a duet on a pair, where a known bug gives one of the wrong outcomes.
-func (d duet) shows(t *testing.T, bug *knownbug.Bug, wrong string) {
-	t.Helper()
-	r := newRig(t, clash)
-	d.perform(r)
-	switch got := d.outcome(r); {
-	case slices.Contains(strings.Fields(wrong), got):
-		bug.Shows("the handover is %s, want %s", got, d.want)
-	case !slices.Contains(strings.Fields(d.want), got):
-		t.Errorf("the handover is %s, want %s:\n%s", got, d.want, r.transcript())
-	}
-}
 
 func TestAFalseOffsetHidesNoLeapAtASlowCluster(t *testing.T) {
 	liar := voice{fast: from(2000, 60_000), claims: never, claimed: 100, out: always(20_000)}
@@ -34,10 +19,10 @@ func TestAnOverlapLongerThanTheDisputedLeadIsNoAlarm(t *testing.T) {
 	duet{a: liar, b: voice{claims: never, claimed: 100}, clusterFast: -15, handover: 3000, overlap: -10, want: "uncertain"}.play(t)
 }
 
-func TestTrueOffsetsAreBelievedOnceBothShowThatTheClusterIsSlow(t *testing.T) {
+// A prompt a that is 35 ms fast, at nodes that are 15 ms slow, leaves the same readings, offsets and arrivals.
+func TestTrueOffsetsEndNoDoubtThatFalseOnesWouldLeaveToo(t *testing.T) {
 	prompt, far := voice{claims: never, claimed: 100}, voice{claims: never, claimed: 100, out: always(35_000)}
-	duet{a: prompt, b: far, clusterFast: -50, handover: 3000, overlap: 50, want: "proven possible"}.
-		shows(t, knownbug.Open(t, "offset-does-not-end-lead"), "uncertain")
+	duet{a: prompt, b: far, clusterFast: -50, handover: 3000, overlap: 50, want: "uncertain"}.play(t)
 }
 
 func TestLargeStepsAddUpUnderAnOffsetThatDoesNotFollowThem(t *testing.T) {

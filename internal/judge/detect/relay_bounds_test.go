@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -45,8 +44,8 @@ func TestALongWalkThroughALateRelayEndsInItsViolation(t *testing.T) {
 	r.expectViolations("clash/via/c possible 480 a/2 b/2")
 }
 
-func TestAProofThroughARelayDoesNotDependOnWhenItIsSaved(t *testing.T) {
-	bug := knownbug.Open(t, "late-relay-proof")
+// The report is due while the saved events are still those of a run in which the states never met.
+func TestAViolationWhoseProofIsLateIsReportedOnceAsPossible(t *testing.T) {
 	play := func(delay time.Duration) []string {
 		r := started(t, clash)
 		relay := r.draft("c", 11, heard(r.send("a", 10, ch(7))))
@@ -62,7 +61,7 @@ func TestAProofThroughARelayDoesNotDependOnWhenItIsSaved(t *testing.T) {
 	if got := play(time.Second); !slices.Equal(got, []string{"clash proven 12 a/2 b/2"}) {
 		t.Fatalf("with a prompt relay: %q", got)
 	}
-	if got := play(6 * time.Second); slices.Equal(got, []string{"clash possible 12 a/2 b/2"}) {
-		bug.Shows("with a late relay: %q", got)
+	if got := play(6 * time.Second); !slices.Equal(got, []string{"clash possible 12 a/2 b/2"}) {
+		t.Errorf("with a late relay: %q", got)
 	}
 }

@@ -31,7 +31,7 @@ func TestAMessageIsExplainedWhenBothClocksAreSetRight(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, clash)
 			tellOnce(r, teller{c.a, never, nil}, teller{c.b, never, fine}, false, false)
-			r.expectClearBut(knownbug.Open(t, "message-half-explained"), 5700)
+			r.expectAt(5700, verdict.Clear)
 		})
 	}
 }

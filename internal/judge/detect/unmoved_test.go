@@ -2,10 +2,8 @@ package detect_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -132,10 +130,51 @@ func TestAClockExplainsNoMoreOfAMessageThanItsError(t *testing.T) {
 
 func TestAClockThatBeganSecondsAheadExplainsNoMoreOfAMessageThanItsStep(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "message-half-explained")
-	r := newRig(t, clash)
-	tellOnce(r, teller{until(3500, 2000, 0), never, nil}, teller{always(-15), never, nil}, false, false)
-	if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear && v.To > t0+5700*ms }) {
-		bug.Shows("the pair is clear, though the message was 15 ms earlier than the step explains")
+	for skew, want := range map[int64]verdict.Status{15: verdict.Uncertain, 3: verdict.Clear} {
+		for _, relayed := range []bool{false, true} {
+			forBoth(t, func(r *rig) {
+				tellOnce(r, teller{until(3500, 2000, 0), never, nil}, teller{always(-skew), never, nil}, relayed, false)
+				r.expectAt(5700, want)
+			})
+		}
 	}
+}
+
+// a is 400 ms fast, and is set right with no reported step. Only arrivals or coarse bounds show how far it moved.
+func TestARoughMoveExplainsNoMoreOfAMessageThanItsSize(t *testing.T) {
+	t.Parallel()
+	coarse := func(fast int64) func(*event.Event) { return around(fast, 20_000) }
+	slews := func(at int64) int64 { return min(max((4000-at)/2, 0), 400) }
+	for skew, want := range map[int64]verdict.Status{15: verdict.Uncertain, 3: verdict.Clear} {
+		slow := teller{always(-skew), never, nil}
+		for name, c := range map[string]struct{ a, b teller }{
+			"a jump":             {teller{until(3500, 400, 0), never, nil}, slow},
+			"a slew":             {teller{slews, never, coarse}, slow},
+			"both are measured":  {teller{slews, never, coarse}, teller{slow.fast, never, coarse}},
+			"the receiver jumps": {teller{always(skew), always(20), nil}, teller{between(3000, 3500, -400), never, nil}},
+		} {
+			for _, relayed := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, "/", skew, "/", relayed), func(t *testing.T) {
+					t.Parallel()
+					forBoth(t, func(r *rig) {
+						tellOnce(r, c.a.silently(), c.b.silently(), relayed, false)
+						r.expectAt(5700, want)
+					})
+				})
+			}
+		}
+	}
+}
+
+// silently returns a sender that reports no step.
+func (s teller) silently() teller {
+	tells := s.tells
+	s.tells = func(fast int64) func(*event.Event) {
+		return func(ev *event.Event) {
+			if ev.Step = 0; tells != nil {
+				tells(fast)(ev)
+			}
+		}
+	}
+	return s
 }

@@ -18,8 +18,8 @@ type bequest struct {
 	answered []Dispute
 }
 
-// bequestVersion is no memo's. A bequest holds only what a checkpoint of that version does.
-const bequestVersion = 20
+// These versions are no memo's. A bequest holds only what a checkpoint of its version does.
+const releasedBequest, bequestVersion = 20, 21
 
 func (b *bequest) visit(c *serial.Codec) {
 	c.String(&b.memo)
@@ -70,11 +70,11 @@ func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 
 // inherit takes in any bequest, which concerns the events from the next on, and returns the memo.
 func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
-	if len(foreign) == 0 || foreign[0] != bequestVersion {
+	if len(foreign) == 0 || foreign[0] < releasedBequest || foreign[0] > bequestVersion {
 		return foreign, nil
 	}
 	var b bequest
-	c := serial.Reader(bequestVersion, bequestVersion, foreign)
+	c := serial.Reader(releasedBequest, bequestVersion, foreign)
 	b.visit(c)
 	if err := c.Close(); err != nil {
 		return nil, fmt.Errorf("bequest: %w", err)
@@ -87,7 +87,7 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 		t.passedOver.add(u, t.store.epsilonAt(u.to))
 	}
 	for _, d := range b.answered {
-		if d.received, d.inherited = t.count, true; d.relayed {
+		if d.inheritAt(t.count); d.relayed {
 			d.ends = 0
 			t.answeredChains = append(slices.DeleteFunc(t.answeredChains, func(o Dispute) bool { return o.Sent.Process == d.Sent.Process }), d)
 		} else if !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.last.Sent.Process == d.Sent.Process }) {
@@ -97,7 +97,8 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 	for _, d := range b.disputes {
 		// A direct one becomes a feud as soon as it is read under an epsilon that it breaks.
 		list := &t.latent
-		if d.received, d.ends, d.inherited = t.count, 0, true; d.relayed {
+		d.inheritAt(t.count)
+		if d.ends = 0; d.relayed {
 			list = &t.chains
 		}
 		switch i := slices.IndexFunc(*list, func(o Dispute) bool { return o.Sent.Process == d.Sent.Process && o.ends == 0 }); {
@@ -108,4 +109,9 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 		}
 	}
 	return []byte(b.memo), nil
+}
+
+// inheritAt gives the dispute the positions of a store whose copy of the receiver begins at one.
+func (d *Dispute) inheritAt(pos uint64) {
+	d.received, d.inherited, d.receiver.from, d.sender.from = pos, true, pos, 0
 }

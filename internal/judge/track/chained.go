@@ -101,8 +101,7 @@ func (e At) hlcAhead() bool {
 // It calls belied as CheckOffsets does.
 func (s *Store) FollowChains(o *Offer, belied func(from At)) {
 	t := o.Track
-	t.noteFeuds()
-	if t.followSteps(); o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
+	if t.followMoves(); o.Pos < t.ahead || len(t.chains)+len(t.unheard) > 0 {
 		t.resumeChains()
 		t.debt = max(t.debt-stepsPerEvent*o.Frame.Count, 0)
 		t.latentPaid -= t.latentStep() * time.Duration(o.Frame.Count) / latentEvents
@@ -147,7 +146,7 @@ func (t *Track) followChains(e At, steps int) int {
 		return 0
 	}
 	since, latent, urgent := noSearch, t.seeksLatent(), e.Has(Dragged)
-	ahead := e.hlcAhead() && (!e.Has(Bad) || !e.FromSDK() && !mustMove(e, e.Drag()/2) && !e.leapt())
+	ahead := e.hlcAhead() && (!e.Has(Bad) || !e.FromSDK())
 	if ahead && (urgent || latent) {
 		since = e.Point().Time + 1
 	} else if ahead {
@@ -250,6 +249,7 @@ func (t *Track) noteChain(d Dispute) {
 			return known.Sent.Process == d.Sent.Process && known.received > d.received
 		})
 	}
+	d.noteEnds(t)
 	for i, known := range t.chains {
 		switch {
 		case known.Sent.Process != d.Sent.Process:
@@ -257,13 +257,13 @@ func (t *Track) noteChain(d Dispute) {
 			return
 		case known.ends == 0 && min(known.lead, d.lead) > epsilon:
 			// Only what was sent after the latest early chain answers it.
-			t.chains[i].Sent = d.Sent
+			t.chains[i].renew(d)
 			return
 		}
 	}
 	t.endChain(d.Sent.Process, d.received, epsilon)
 	sent, received := t.store.saved(d.Sent), t.At(d.received)
-	if d.noteEnds(sent, received, epsilon); sent.OK() && received.OK() {
+	if sent.OK() && received.OK() {
 		if !Disputable(received, sent, epsilon) {
 			return
 		}
@@ -471,10 +471,9 @@ func (t *Track) expireChains() {
 }
 
 func (t *Track) visitChains(c *serial.Codec) {
-	if t.drags.visit(c); c.Since(20) {
-		t.passedOver.visit(c)
-		serial.Slice(c, &t.answeredChains, func(d *Dispute) { d.Visit(c) })
-	}
+	t.drags.visit(c)
+	t.passedOver.visit(c)
+	serial.Slice(c, &t.answeredChains, func(d *Dispute) { d.Visit(c) })
 	serial.Ints(c, &t.ahead)
 	serial.Ints(c, &t.debt)
 	serial.Ints(c, &t.latentPaid)
@@ -483,9 +482,8 @@ func (t *Track) visitChains(c *serial.Codec) {
 		c.String(&u.missing.Process)
 		serial.Ints(c, &u.missing.Incarnation, &u.missing.Seq, &u.pos)
 		serial.Ints(c, &u.time, &u.lead)
-		if c.Bools(&u.lost); c.Since(20) {
-			c.Bools(&u.several)
-		}
+		c.Bools(&u.lost)
+		c.Bools(&u.several)
 		if c.Reading() {
 			t.store.listRelayed(u.missing.Process, t)
 		}

@@ -39,7 +39,7 @@ func (c *Comb) Pass(e At, epsilon, horizon int64, snags func(Snag) bool) (clean 
 		x := s.track.At(s.to)
 		for ; clean && x.OK() && !c.excludes(x); x = x.Prev() {
 			steps++
-			clean = x.Point().Time < since || x.Has(Bad) && !excusable(x, e, leadOf(x, e)) || !snags(Snag{Origin: x})
+			clean = x.Point().Time < since || x.Has(Bad) && measuredWell(x, e, epsilon) || !snags(Snag{Origin: x})
 			for l := range x.Chunk.table.LinksOf(x.Index) {
 				steps++
 				clean = clean && c.follow(x.Chunk, l, snags)

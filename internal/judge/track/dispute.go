@@ -23,14 +23,10 @@ type Dispute struct {
 	// suspected says that the chain lacks a relay's events. Sent is then the latest that it may have begun with.
 	suspected bool
 	// inherited says that it arrived before that event, among those that were not copied.
-	inherited              bool
-	badSender, badReceiver badEnd
-	// shown is the sender's lead then, if only its arrivals showed the skew. noted says that both events have been seen.
-	shown int64
-	noted bool
-	// steps is the sum of the sender's steps when its lead was last whole, from the message at position notedAt on.
-	steps   int64
-	notedAt uint64
+	inherited        bool
+	sender, receiver standing
+	// rough says that one of those was, at the message.
+	rough bool
 	// then is the range for the sender's clock less the receiver's at the message, if it compares.
 	then     event.Range
 	compares bool
@@ -51,9 +47,7 @@ func (d *Dispute) receipt(t *Track) At {
 
 // DisputeOf returns the dispute that e begins with one of its EarlyStamps.
 func DisputeOf(e At, early event.Stamp) Dispute {
-	d := Dispute{Sent: early, received: e.Pos(), lead: early.Time - e.Point().Time}
-	d.badReceiver.note(e, &d.badSender, d.lead/2)
-	return d
+	return Dispute{Sent: early, received: e.Pos(), lead: early.Time - e.Point().Time, receiver: standingAt(e)}
 }
 
 // Open reports whether d is a dispute, and not the zero value.
@@ -65,7 +59,7 @@ func (d Dispute) With(other Dispute) Dispute {
 		return d
 	}
 	if d.Open() && !d.suspected && other.Before(d.Sent) {
-		other.Sent = d.Sent
+		other.renew(d)
 	}
 	return other
 }
@@ -95,78 +89,87 @@ func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 // SettledBy reports whether the dispute ends with the receiver's event e. sender is
 // the other process's last event by then, if it has one.
 func (d *Dispute) SettledBy(e, sender At, epsilon int64) bool {
-	received := d.receipt(e.Track())
-	d.badReceiver.note(received, &d.badSender, d.lead/2)
+	d.follow(e, sender)
 	answered := d.ends != 0 && e.Pos() >= d.ends || d.answeredBy(e, epsilon)
-	left := d.remainder(e, sender, epsilon)
-	if answered && !d.lasts(e, sender, epsilon) || d.badReceiver.moved(e, left.forward+left.lead/2) {
+	switch {
+	case answered && !d.lasts(e, sender, epsilon), d.explainedBy(e, sender, epsilon):
+		return true
+	case !sender.OK():
+		return false
+	case e.Pos() > d.received && d.boundsEnd(e, sender, epsilon):
 		return true
 	}
-	if !sender.OK() {
-		return false
-	}
-	if e.Pos() > d.received && left.measuredAway(e.Clock(), sender.Clock(), epsilon) {
-		return true
-	}
-	pos, saved := sender.Track().Position(d.Sent.Incarnation, d.Sent.Seq)
-	if saved && pos > sender.Pos() {
-		return false
-	}
-	if saved {
-		d.noteEnds(sender.Track().At(pos), received, epsilon)
-	}
-	if d.badSender.moved(sender, -left.back-left.lead/2) || d.steppedBack(sender, left) {
-		return true
-	}
-	if d.badSender.bad || d.badReceiver.bad {
-		// The message was not checked against offsets, so they confirm nothing.
-		return bothMeasured(sender, e) && !d.lasts(e, sender, epsilon)
-	}
-	if !saved {
-		return false
-	}
-	// Offsets count only from here on, when those that the message contradicts are Belied.
-	confirmed := !e.Has(Belied) && !sender.Has(Belied) && Agree(e.Clock(), sender.Clock(), epsilon) == Confirmed
-	sent := sender.Track().At(pos)
-	if confirmed && !d.suspected && e.Pos() > d.received {
-		return true
-	}
-	if !d.explained(sent, received, epsilon) {
-		return false
-	}
-	// Coarse bounds that only just showed the skew will not go on showing it.
-	return !d.lasts(e, sender, epsilon)
+	return !earlierStamp(sender.stamp(), d.Sent) && d.misquotes(e.Track().store.saved(d.Sent))
 }
 
 // SettledAt reports whether the dispute ends with an event of the sender. last is the receiver's last event by then.
-func (d *Dispute) SettledAt(sender, last At, epsilon int64) bool {
-	return last.OK() && last.Pos() >= d.received && sender.Label() > last.Label() && !d.suspected &&
-		d.Before(sender.stamp()) && d.remainder(last, sender, epsilon).measuredAway(last.Clock(), sender.Clock(), epsilon)
+func (d Dispute) SettledAt(sender, last At, epsilon int64) bool {
+	if !last.OK() || last.Pos() < d.received || sender.Label() <= last.Label() || d.suspected || !d.Before(sender.stamp()) {
+		return false
+	}
+	d.noteEnds(last.Track())
+	return d.explainedBy(last, sender, epsilon) || d.boundsEnd(last, sender, epsilon)
+}
+
+// boundsEnd reports whether the bounds of two events, of which one is later than the message, end the dispute.
+func (d *Dispute) boundsEnd(e, sender At, epsilon int64) bool {
+	if measuredAway(e.Clock(), sender.Clock(), d.left(e, sender), epsilon) {
+		return true
+	}
+	// Offsets count only from the message on, when those that it contradicts are Belied. It was not checked against
+	// them if a clock was known to be wrong, so where it is known how both stood, only their moves explain it.
+	return d.rough && !earlierStamp(sender.stamp(), d.Sent) && !e.Has(Belied|Bad) && !sender.Has(Belied|Bad) &&
+		Agree(e.Clock(), sender.Clock(), epsilon) == Confirmed
 }
 
 // measuredAway reports whether measurements confirm epsilon or, on a slow network, rule
 // out even half of the skew that is left.
-func (left remainder) measuredAway(a, b *Clock, epsilon int64) bool {
+func measuredAway(a, b *Clock, left, epsilon int64) bool {
 	r, shared := between(a, b, epsilon)
 	if !shared || a.Carried || b.Carried {
 		return false
 	}
-	return narrow(r, epsilon) && abs(r.Mid()) <= epsilon || max(-r.Lo, r.Hi) < left.lead/2
+	return narrow(r, epsilon) && abs(r.Mid()) <= epsilon || max(-r.Lo, r.Hi) < left/2
 }
 
 // Visit saves or restores the dispute.
 func (d *Dispute) Visit(c *serial.Codec) {
-	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.badSender.bad, &d.badReceiver.bad, &d.noted, &d.compares); d.Sent.Full {
-		c.String(&d.Sent.Process)
-		serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
-		serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
+	if !c.Since(21) {
+		d.readReleased(c)
+		return
 	}
-	if d.noted {
-		serial.Ints(c, &d.shown, &d.steps, &d.then.Lo, &d.then.Hi)
-		serial.Ints(c, &d.notedAt)
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &d.rough, &d.compares); d.Sent.Full {
+		d.visitMessage(c)
+		visitRange(c, &d.then, event.Range{})
+		d.sender.visit(c)
+		d.receiver.visit(c)
 	}
-	d.badSender.visit(c)
-	d.badReceiver.visit(c)
+}
+
+func (d *Dispute) visitMessage(c *serial.Codec) {
+	c.String(&d.Sent.Process)
+	serial.Ints(c, &d.Sent.Incarnation, &d.Sent.Seq, &d.Sent.HLC.C, &d.received, &d.ends)
+	serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
+}
+
+// readReleased reads a dispute of the third release. Ends that were not bad are noted again, if their events are kept.
+func (d *Dispute) readReleased(c *serial.Codec) {
+	var badSender, badReceiver, noted bool
+	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &badSender, &badReceiver, &noted, &d.compares); d.Sent.Full {
+		d.visitMessage(c)
+	}
+	if noted {
+		serial.Ints(c, new(int64), new(int64), &d.then.Lo, &d.then.Hi)
+		serial.Ints(c, new(uint64))
+	}
+	if badSender {
+		d.sender.readReleased(c, d.lead)
+		d.receiver = standing{noted: !d.suspected, from: d.received + 1}
+	}
+	if badReceiver {
+		d.receiver.readReleased(c, d.lead)
+	}
+	d.rough = noted && !badSender && !badReceiver
 }
 
 // feud sums up a process's disputes with one sender, for a predicate that starts among them.
@@ -282,6 +285,8 @@ func (t *Track) Disputes(pos uint64, epsilon int64, yield func(Dispute)) {
 		d := f.newest
 		if !d.precedes(pos) {
 			d = f.oldest
+		} else if f.last.precedes(pos) {
+			d.renew(f.last)
 		}
 		// One that only a later epsilon calls early is none until then.
 		then, until := t.epsilonAt(d.received)
@@ -318,10 +323,7 @@ func (t *Track) Calm(pos uint64) bool { return pos >= t.calm }
 func (f *feud) visit(c *serial.Codec) {
 	f.oldest.Visit(c)
 	f.newest.Visit(c)
-	if serial.Ints(c, &f.answered); c.Since(20) {
-		f.last.Visit(c)
-		c.Bools(&f.measured)
-	} else {
-		f.last = f.newest
-	}
+	serial.Ints(c, &f.answered)
+	f.last.Visit(c)
+	c.Bools(&f.measured)
 }

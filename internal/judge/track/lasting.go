@@ -24,15 +24,15 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 		return !current
 	}
 	sent := e.Track().store.saved(d.Sent)
-	if contradicts(event.Reading{Time: d.Sent.Time, HLC: d.Sent.HLC}, sent) {
+	if d.misquotes(sent) {
 		return false
 	}
 	then, compares := d.then, d.compares
 	if received := d.receipt(e.Track()); sent.OK() && received.OK() {
 		then, compares = measuredBetween(sent, received, epsilon)
 	}
-	left := d.remainder(e, sender, epsilon).lead
-	if compares && fall(then, now) >= d.lead-left+left/2 {
+	left := d.left(e, sender)
+	if left <= epsilon || compares && fall(then, now) >= d.lead-left+left/2 {
 		return false
 	}
 	// If those of its time were never seen, were held up, contradict it or are too wide to show a fall, the lead stands in for them.

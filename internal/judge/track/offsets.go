@@ -114,7 +114,7 @@ func (e At) checkAgainst(sent At, belied func(At)) {
 		return
 	}
 	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.
-	if !sent.Has(Bad) && !e.Has(Bad) && !KnownSkewed(sent, e, e.Epsilon()) && !onlyLeadShows(sent, e, e.Epsilon()) {
+	if !blamed(sent, e, e.Epsilon()) {
 		sent.belie(belied)
 		e.belie(belied)
 	}

@@ -155,6 +155,10 @@ func (q *Quarry) Empty() bool { return len(q.origins) == 0 }
 
 // Begin includes the chains to e from the process of a nearby event that would begin a dispute, or add to d.
 func (q *Quarry) Begin(e, beside At, d Dispute, epsilon int64) {
+	if r, measured := measuredBetween(beside, e, epsilon); measured && beyond(r, epsilon) && (d.Open() || r.Hi < 0) {
+		// No chain is early, or bounds keep this doubt open as well as another chain would.
+		return
+	}
 	if o := OriginNear(beside); beside.OK() && o.disputes(e, epsilon) && o.passDirect(e, d, epsilon) {
 		q.since, q.origins = min(q.since, e.Point().Time+epsilon+1), append(q.origins, o)
 		if o.unsaved(e, epsilon) {

@@ -60,7 +60,8 @@ func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 	switch {
 	case d.Open() && !d.relayed && early && d.Before(s):
 		// Only a message that is later than this answers it.
-		d.Sent, d.ends = s, 0
+		d.renew(DisputeOf(e, s))
+		d.ends = 0
 	case d.Open() && (!d.relayed || !d.Before(s) && (!d.suspected || !early)):
 	case early:
 		if next := DisputeOf(e, s); !next.SettledBy(e, sender, epsilon) && !next.needless(e.Track().store.saved(s), e, epsilon) {
@@ -85,12 +86,12 @@ func (d *Dispute) answersSince(e At) int64 {
 
 // Disputable reports whether a chain from beside's process to e could add to what is known of the two clocks.
 func Disputable(e, beside At, epsilon int64) bool {
-	agreement := Agree(e.Clock(), beside.Clock(), epsilon)
-	if excusable(beside, e, e.Drag()) {
+	if !measuredWell(beside, e, epsilon) {
 		return true
 	}
+	agreement := Agree(e.Clock(), beside.Clock(), epsilon)
 	if e.Has(Bad) || agreement == Skewed {
-		return !e.Has(Bad) && !accountsFor(beside, e, e.Drag(), epsilon)
+		return false
 	}
 	// Offsets are only claims.
 	r, shared := between(e.Clock(), beside.Clock(), epsilon)
@@ -99,7 +100,7 @@ func Disputable(e, beside At, epsilon int64) bool {
 
 // Confirms reports whether measurements end every dispute between the processes of two events.
 func Confirms(e, beside At, epsilon int64) bool {
-	return remainder{}.measuredAway(e.Clock(), beside.Clock(), epsilon)
+	return measuredAway(e.Clock(), beside.Clock(), 0, epsilon)
 }
 
 // confirmedBeforeBacklog reports whether measurements ended every dispute with a sender after position from and before pos,
@@ -179,7 +180,7 @@ func Suspect(e At, sender *Track, epsilon int64) Dispute {
 		return Dispute{}
 	}
 	d := Dispute{Sent: sent.stamp(), received: e.Pos(), lead: lead, relayed: true, suspected: true}
-	if e.FromSDK() && (remainder{lead: lead}).measuredAway(e.Clock(), sent.Clock(), epsilon) {
+	if e.FromSDK() && measuredAway(e.Clock(), sent.Clock(), lead, epsilon) {
 		return Dispute{}
 	}
 	if (e.Clock().Carried || sent.Clock().Carried) && e.Track().confirmedBetween(sender, 0, e.Pos()+1, epsilon) {

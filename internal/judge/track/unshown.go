@@ -56,8 +56,11 @@ func (u *unshown) standing(r event.Range) int64 {
 // undoneBy reports whether a measurement has the clock back where it was without the steps.
 // Its home can only have followed them, so that place lies no further their way.
 func (u *unshown) undoneBy(r, home event.Range, epsilon int64) bool {
-	rear, front := advance(home, r, u.sum)
-	return u.sum != 0 && abs(u.standing(r)) <= epsilon/2 && min(rear, front) <= epsilon/2
+	advance := fall(moved(home, 0), moved(r, 0))
+	if u.sum > 0 {
+		advance = fall(moved(r, 0), moved(home, 0))
+	}
+	return u.sum != 0 && abs(u.standing(r)) <= epsilon/2 && advance <= epsilon/2
 }
 
 // measure keeps as much of the steps as a measurement leaves standing and cannot show by itself.

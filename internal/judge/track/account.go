@@ -1,0 +1,209 @@
+package track
+
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Both clocks of an early message may be wrong, so neither explains more of its lead than it has moved since.
+
+// The receiver's clock explains a message by moving forward, and the sender's by moving back.
+const forward, backward = 1, -1
+
+// standing is where one clock of a disputed message stood. It outlasts that event.
+type standing struct {
+	noted, bad bool
+	// at is its bounds, if they are fine or measured. lead is its best reading less arrival of late, if it is timed.
+	fine, measured, timed bool
+	at                    event.Range
+	lead                  int64
+	// stepped is the most that its steps had put it ahead, if it is bad. Those from position from on are moves.
+	stepped int64
+	from    uint64
+	// moved is how much it had explained when it ceased to be bad, or was first placed finely. All else is then of that time.
+	moved int64
+}
+
+func standingAt(e At) standing {
+	c := e.Clock()
+	s := standing{noted: true, bad: e.Has(Bad) || c.Astray, measured: c.Measured() && !c.Carried, at: moved(c.Spread, 0), from: e.Pos() + 1}
+	s.fine = c.Sure() && narrow(c.Spread, e.Epsilon()/2)
+	if s.timed = c.arrived != 0 && !c.Measured() && !c.Carried; s.timed {
+		s.lead = e.lead()
+		if abs(int64(c.promptest)) < math.MaxInt32 {
+			s.lead = max(s.lead, int64(c.promptest)*event.ArrivalGrain)
+		}
+	}
+	if s.leapt() {
+		// A delay hides some of its error, so only what is seen later limits the move.
+		s.stepped = event.MaxTime / 2
+	} else if s.bad {
+		s.stepped = e.stepsFrom(0)
+	}
+	return s
+}
+
+func (s *standing) leapt() bool { return s.bad && s.timed && s.lead > leastLeap(0) }
+
+// rough reports whether too little is known of where the clock stood to contradict the offsets that it gives later.
+func (s *standing) rough() bool { return !s.fine && (!s.bad || s.leapt() || !s.timed && !s.measured) }
+
+// lead is the event's reading less its time of arrival.
+func (e At) lead() int64 { return clampOffset(e.Point().Time - e.Clock().arrived) }
+
+// explains returns how far the clock has moved one way by the later event e. idle says that
+// most of its steps since have only undone drift.
+func (s *standing) explains(e At, way int64) (by int64, idle bool) {
+	if !s.noted || !e.OK() {
+		return s.moved, false
+	}
+	now, steps := standingAt(e), way*e.stepsFrom(s.from)
+	seen, most := steps, steps
+	switch {
+	case s.fine && now.fine:
+		return clampOffset(s.moved + way*(now.at.Mid()-s.at.Mid())), false
+	case s.measured && now.measured:
+		// A delay moves only one end of a range.
+		lo, hi := way*(now.at.Lo-s.at.Lo), way*(now.at.Hi-s.at.Hi)
+		most = max(lo, hi)
+		if seen = min(max(steps, min(lo, hi)), most); !overlap(s.at, now.at) {
+			return clampOffset(s.moved + seen), seen < steps/2
+		}
+	case s.timed && now.timed:
+		seen = way * (now.lead - s.lead)
+		most = max(seen, way*(e.lead()-s.lead))
+	}
+	// Steps may only undo drift, what is seen may be a change of delay, and a clock that has stepped may stay there.
+	// So it takes two of the three.
+	undone := max(-way*s.stepped, 0)
+	return clampOffset(s.moved + max(min(steps, seen), min(max(steps, seen), undone))), steps > 0 && most < steps/2
+}
+
+// follow takes in a later event, so that no change of delay can make moves of steps that were seen to be none.
+func (s *standing) follow(e At, way int64) {
+	if !s.noted || !e.OK() || !e.settled() {
+		return
+	}
+	by, idle := s.explains(e, way)
+	now := standingAt(e)
+	// The best lead of late lags behind a clock that is still going back.
+	recovered := s.bad && !now.bad && (!now.timed || now.lead-e.lead() <= e.Epsilon()/2)
+	if recovered || !s.bad && !s.fine && now.fine {
+		*s = now
+		s.moved = by
+	} else if idle {
+		s.from = e.Pos() + 1
+	}
+}
+
+// settled reports whether enough is known of e's clock to say how far it has moved.
+func (e At) settled() bool { return !e.Has(Bad) && !e.Clock().Carried }
+
+// afterMessage returns an event of the sender if it is later than the disputed message, and else none.
+func (d *Dispute) afterMessage(sender At) At {
+	if sender.OK() && d.Before(sender.stamp()) {
+		return sender
+	}
+	return At{}
+}
+
+// left returns how much of the message's lead is unexplained at the receiver's event e and the sender's last by then.
+func (d *Dispute) left(e, sender At) int64 {
+	if !d.receiver.noted {
+		// Its lead is only supposed.
+		return d.lead
+	}
+	if e.Pos() < d.receiver.from {
+		e = At{}
+	}
+	received, _ := d.receiver.explains(e, forward)
+	sent, _ := d.sender.explains(d.afterMessage(sender), backward)
+	return clampOffset(clampOffset(d.lead-received) - sent)
+}
+
+// explainedBy reports whether the clocks' moves by those events leave no skew.
+func (d *Dispute) explainedBy(e, sender At, epsilon int64) bool {
+	return d.receiver.noted && e.settled() && (!sender.OK() || sender.settled()) && d.left(e, sender) <= epsilon
+}
+
+// follow takes in those events.
+func (d *Dispute) follow(e, sender At) {
+	d.noteEnds(e.Track())
+	if e.Pos() >= d.receiver.from {
+		d.receiver.follow(e, forward)
+	}
+	d.sender.follow(d.afterMessage(sender), backward)
+}
+
+// noteEnds keeps what the message's two events say of their clocks, while they are kept. t is the receiver.
+func (d *Dispute) noteEnds(t *Track) {
+	if d.suspected || d.sender.noted && d.sender.from != 0 && d.receiver.noted {
+		return
+	}
+	sent, received := t.store.saved(d.Sent), d.receipt(t)
+	if received.OK() && !d.receiver.noted {
+		d.receiver = standingAt(received)
+	}
+	if sent.OK() && (!d.sender.noted || d.sender.from == 0) {
+		d.sender = standingAt(sent)
+	}
+	if sent.OK() && received.OK() {
+		d.then, d.compares = measuredBetween(sent, received, received.Epsilon())
+		d.rough = d.sender.rough() || d.receiver.rough()
+	}
+}
+
+// renew makes a later early message of the same sender the one that is to be answered or explained.
+func (d *Dispute) renew(later Dispute) {
+	d.Sent, d.lead, d.sender, d.receiver = later.Sent, later.lead, later.sender, later.receiver
+}
+
+// followMoves ends the summary's disputes that are explained, for the predicates and copies that are yet to be.
+func (t *Track) followMoves() {
+	last := At{}
+	explained := func(d *Dispute) bool {
+		if !last.OK() {
+			last = t.At(t.count - 1)
+		}
+		var beside At
+		if sender := t.store.byName[d.Sent.Process]; sender != nil && sender.count > 0 && d.lead > last.Epsilon() {
+			beside = sender.At(sender.LastBy(last.Label()))
+		}
+		d.follow(last, beside)
+		return beside.OK() && d.explainedBy(last, beside, last.Epsilon())
+	}
+	for i := range t.feuds {
+		if f := &t.feuds[i]; f.answered == unanswered && explained(&f.last) {
+			f.answered = t.count - 1
+		} else if f.measured && f.last.received >= t.floor {
+			f.last.noteEnds(t)
+		}
+	}
+	for i := len(t.chains) - 1; i >= 0; i-- {
+		if d := &t.chains[i]; d.ends == 0 && d.lead > t.At(t.count-1).Epsilon() && explained(d) {
+			t.endChain(d.Sent.Process, t.count-1, last.Epsilon())
+		}
+	}
+}
+
+func (s *standing) visit(c *serial.Codec) {
+	if c.Bools(&s.noted, &s.bad, &s.fine, &s.measured, &s.timed); s.noted {
+		serial.Ints(c, &s.at.Lo, &s.at.Hi, &s.lead, &s.stepped, &s.moved)
+		serial.Ints(c, &s.from)
+	}
+}
+
+// readReleased reads what the third release kept of an end that was bad. If that end's own doubt
+// stood for the message's, it goes on doing so.
+func (s *standing) readReleased(c *serial.Codec, lead int64) {
+	var mustMove bool
+	var unused int64
+	c.Bools(&mustMove, new(bool), new(bool))
+	serial.Ints(c, &unused, &unused, &unused, &unused, &s.stepped)
+	serial.Ints(c, &s.from)
+	if s.noted, s.bad, s.from = true, true, s.from+1; mustMove {
+		s.moved = lead
+	}
+}
