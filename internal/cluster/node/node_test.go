@@ -237,7 +237,7 @@ func TestRulesThatAShardRefusesAreReportedAndNotSpread(t *testing.T) {
 
 func TestAnExportWithAFalseStampCanBeSentAgain(t *testing.T) {
 	m := startAll(plan(t, 1, 1, ring(3)))[0]
-	m.send(event("late", 1, 9000, `"gap":false`) + event("early", 1, 1000, `"received":[{"process":"late","seq":1}]`))
+	m.send(event("late", 1, 9000, `"gap":false`) + event("early", 1, 1000, `"received":[{"process":"late","seq":1,"untimed":true}]`))
 	m.send(m.events("early"))
 }
 

@@ -111,7 +111,7 @@ func TestStreamsMayStartAtAnySeq(t *testing.T) {
 	for trace, want := range map[string]string{
 		// b has heard of an event from before the file.
 		`{"process":"a","seq":501,"time":0,"hlc":[10,0],"state":{"held":true}}
-		 {"process":"b","seq":71,"time":0,"hlc":[10,0],"state":{"held":true},"received":[{"process":"a","seq":400}]}
+		 {"process":"b","seq":71,"time":0,"hlc":[10,0],"state":{"held":true},"received":[{"process":"a","seq":400,"untimed":true}]}
 		 {"process":"a","seq":502,"time":100000000,"hlc":[100000000,0]}
 		 {"process":"b","seq":72,"time":100000000,"hlc":[100000000,0]}`: "[a b] violated at 0s",
 		// Its state is unknown until it gives one.

@@ -1,12 +1,11 @@
 package detect_test
 
 import (
-	"slices"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -131,23 +130,72 @@ func TestARuleThatIsDatedBeforeAnExpiredReceiptDoubtsIt(t *testing.T) {
 // b is 500 ms slow, which only an untimed stamp of a shows. a restarts, and never saves that stamp's event.
 func TestAnUntimedMessageLeavesDoubtIfItsOwnEventIsLost(t *testing.T) {
 	t.Parallel()
-	forBoth(t, func(r *rig) {
-		bug := knownbug.Open(r, "untimed-stamp-unsaved")
-		r.send("b", 400, ch(2))
-		r.send("a", 900, ch(1))
-		r.send("b", 501, heard(r.draft("a", 1001)), untimed)
-		r.send("a", 1100, restarted, ch(1))
-		for at := int64(2000); at <= 9000; at += 1000 {
-			r.send("b", at-500)
-			r.send("a", at)
-			r.pass(time.Second)
+	// Only the later of these is early enough to show the skew in that event's place.
+	for _, lastSaved := range []int64{400, 900} {
+		forBoth(t, func(r *rig) {
+			r.send("b", 400, ch(2))
+			r.send("a", lastSaved, ch(1))
+			r.send("b", 501, heard(r.draft("a", 1001)), untimed)
+			r.send("a", 1100, restarted, ch(1))
+			for at := int64(2000); at <= 9000; at += 1000 {
+				r.send("b", at-500)
+				r.send("a", at)
+				r.pass(time.Second)
+			}
+			r.send("b", 9500, heard(r.send("a", 9500)))
+			r.beat(9900, "a", "b")
+			r.finish()
+			r.expectAt(8000, verdict.Uncertain)
+			r.expectAt(9700, verdict.Clear)
+		})
+	}
+}
+
+// b is 500 ms slow, which only an untimed stamp of a shows. Its receipt has expired at b's home when a rule makes this shard copy b.
+func TestAnUntimedMessageCountsWhoseReceiptWasNotCopied(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		// dated is the rule's date. late says that the event which the stamp names is saved after the copy has begun.
+		dated        int64
+		late, second bool
+	}{
+		"nothing is decided":          {},
+		"and the event is late":       {late: true},
+		"and it is not a's first":     {late: true, second: true},
+		"a later rule":                {dated: 20_500},
+		"a later rule and event":      {dated: 20_500, late: true},
+		"a later rule and next event": {dated: 20_500, late: true, second: true},
+	} {
+		for kind, source := range map[string]string{"pair": clash, "wide": everyone} {
+			for slow, want := range map[int64]verdict.Status{500: verdict.Uncertain, 0: verdict.Clear} {
+				t.Run(fmt.Sprint(name, "/", kind, "/", slow), func(t *testing.T) {
+					idle := strings.Replace(source, "a, b", "y, z", 1)
+					home, r := newRig(t, idle), newRig(t, idle)
+					home.send("b", 900-slow, ch(2))
+					if c.second {
+						r.send("a", 900, ch(1))
+					}
+					sent := r.draft("a", 1000, ch(1))
+					if !c.late {
+						r.save(sent)
+					}
+					home.send("b", 1001-slow, heard(sent), untimed)
+					for at := int64(2000); at <= 20_000; at += 1000 {
+						home.send("b", at-slow)
+						r.pass(time.Second)
+					}
+					r.apply(source, c.dated)
+					send := copyLater(home, r, func(ev *event.Event) { ev.Time += (20_000 - slow) * ms; ev.HLC.L = max(ev.HLC.L, ev.Time) })
+					if send(21_000); c.late {
+						r.pass(time.Second)
+						r.save(sent)
+					}
+					r.send("a", 22_000)
+					send(22_000)
+					r.finish()
+					r.expectAt(21_500, want)
+				})
+			}
 		}
-		r.finish()
-		if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
-			return v.Status == verdict.Clear && v.From <= t0+8000*ms && t0+8000*ms < v.To
-		}) {
-			bug.Shows("the time is clear, though b's HLC was raised by 500 ms")
-		}
-		r.expectAt(8000, verdict.Uncertain)
-	})
+	}
 }

@@ -83,7 +83,9 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 		t.amend(mark{from: t.count, to: toTheEnd, belied: true})
 	}
 	for _, u := range b.passedOver {
-		u.first, u.last, u.inherited = t.count, t.count, true
+		// A rule has followed no receipts that its store never had, whatever its date.
+		last := t.At(t.count - 1)
+		u.first, u.last, u.inherited, u.untraced = t.count, t.count, true, u.untraced || !last.OK() || last.Label() < u.to
 		t.passedOver.add(u, t.store.epsilonAt(u.to))
 	}
 	for _, d := range b.answered {

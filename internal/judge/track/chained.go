@@ -39,6 +39,8 @@ type unheard struct {
 	lost bool
 	// several says that it stands for later receipts too, whose stamps only their events have.
 	several bool
+	// untimed says that a stamp did not give the missing event's reading, so that the chain may have begun with it.
+	untimed bool
 }
 
 // chainEnds is a chain that has yet to be checked against reported offsets.
@@ -200,8 +202,18 @@ func (t *Track) notePursuit(pursuit *Pursuit, e At, awaits func(event.Stamp) boo
 		e.noteReached(s)
 	}
 	if missing, ok := pursuit.worstAbsent(awaits); ok {
-		t.noteMissing(unheard{missing: missing, pos: e.Pos(), time: e.Point().Time, lead: e.leadThrough(missing)})
+		t.noteMissing(unheard{missing: missing, pos: e.Pos(), time: e.Point().Time, lead: e.leadThrough(missing), untimed: e.hidesReading(missing)})
 	}
+}
+
+// hidesReading reports whether nothing says that a missing event which reached e was not early. The SDK has checked those that came directly.
+func (e At) hidesReading(missing event.Stamp) bool {
+	for l := range e.Chunk.table.LinksOf(e.Index) {
+		if e.FromSDK() && e.Chunk.table.Stamp(l) == missing {
+			return false
+		}
+	}
+	return !missing.Full
 }
 
 func (t *Track) noteStamps(pursuit *Pursuit, pos uint64, time int64) {
@@ -229,7 +241,7 @@ func (t *Track) followExpired(u unheard) {
 		t.giveUpOn(u)
 	}
 	if missing, ok := pursuit.worstAbsent(anyStamp); ok {
-		u.missing = missing
+		u.missing, u.untimed = missing, !missing.Full
 		t.noteMissing(u)
 	}
 }
@@ -301,10 +313,11 @@ func (t *Track) awaitRelay(u unheard) {
 	if i := t.unheardOf(u.missing.Process, u.lost); i >= 0 {
 		known := &t.unheard[i]
 		lead, several := max(known.lead, u.lead), known.several || u.several || known.pos != u.pos
+		untimed := known.untimed || u.untimed
 		if u.pos < known.pos {
 			*known = u
 		}
-		known.lead, known.several = lead, several
+		known.lead, known.several, known.untimed = lead, several, untimed
 		return
 	}
 	if len(t.unheard) == mostUnheard {
@@ -373,7 +386,7 @@ func (t *Track) resumeChains() {
 		u := t.unheard[i]
 		t.dropUnheard(func(o unheard) bool { return o == u })
 		if !u.lost && t.store.lost(u.missing) {
-			t.awaitRelay(unheard{missing: u.missing, pos: u.pos, time: u.time, lead: u.lead, lost: true})
+			t.awaitRelay(unheard{missing: u.missing, pos: u.pos, time: u.time, lead: u.lead, lost: true, untimed: u.untimed})
 		}
 		switch {
 		case u.pos < t.floor:
@@ -441,7 +454,7 @@ func (u *unheard) casts(s *Store, pos uint64, epsilon int64) bool {
 // position, through a relay whose events are missing. It is 0 if that is within epsilon.
 func (t *Track) unheardLead(origin string, pos uint64, epsilon int64) (lead int64) {
 	for _, u := range t.unheard {
-		if u.missing.Process != origin && u.casts(t.store, pos, epsilon) {
+		if (u.missing.Process != origin || u.untimed) && u.casts(t.store, pos, epsilon) {
 			lead = max(lead, u.lead)
 		}
 	}
@@ -483,7 +496,9 @@ func (t *Track) visitChains(c *serial.Codec) {
 		serial.Ints(c, &u.missing.Incarnation, &u.missing.Seq, &u.pos)
 		serial.Ints(c, &u.time, &u.lead)
 		c.Bools(&u.lost)
-		c.Bools(&u.several)
+		if c.Bools(&u.several); c.Since(21) {
+			c.Bools(&u.untimed)
+		}
 		if c.Reading() {
 			t.store.listRelayed(u.missing.Process, t)
 		}

@@ -72,18 +72,29 @@ func earlierStamp(a, b event.Stamp) bool {
 }
 
 // answeredBy reports whether e received a later message from the same process, and not early.
-// The SDK leaves the time out of a stamp only if it is not.
 func (d *Dispute) answeredBy(e At, epsilon int64) bool {
 	c := e.Chunk
 	for l := range c.table.LinksOf(e.Index) {
 		if c.table.Peers[l.Peer].Process != d.Sent.Process {
 			continue
 		}
-		if s := c.table.Stamp(l); d.Before(s) && (!s.Full || s.Time-e.Point().Time <= epsilon) {
+		if s := c.table.Stamp(l); d.Before(s) && e.timely(s, epsilon) {
 			return true
 		}
 	}
 	return false
+}
+
+// timely reports whether a message that e received is known not to be early. The SDK leaves the time out of a stamp only then.
+func (e At) timely(s event.Stamp, epsilon int64) bool {
+	switch {
+	case s.Full:
+		return s.Time-e.Point().Time <= epsilon
+	case e.FromSDK() || e.Drag() <= epsilon:
+		return true
+	}
+	sent := e.Track().store.saved(s)
+	return sent.OK() && sent.Point().Time-e.Point().Time <= epsilon
 }
 
 // SettledBy reports whether the dispute ends with the receiver's event e. sender is

@@ -1,6 +1,7 @@
 package track
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -32,7 +33,12 @@ func (o *Origin) Advance(e At, epsilon int64) bool {
 	if !o.floor.Less(hlc) || hlc.L < since || !e.Receives() {
 		return false
 	}
-	return o.moveTo(o.near.firstFrom(since), since, e)
+	near := o.near.firstFrom(since)
+	if near.Seq() == 1 {
+		// The chain may begin with an event that the run before never saved.
+		near = cmp.Or(near.Prev(), near)
+	}
+	return o.moveTo(near, since, e)
 }
 
 // moveTo puts the origin at an event, or after it if its reading is below since. It reports whether e may follow it.

@@ -20,7 +20,7 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 		b = AppendState(append(b, `,"state":`...), ev.State)
 	}
 	if len(ev.Received) > 0 {
-		b = appendStamps(b, ev.Received)
+		b = appendStamps(b, ev)
 	}
 	if ev.HasOffset {
 		b = append(appendInt(appendInt(b, `,"offset":[`, ev.Offset.Lo), ",", ev.Offset.Hi), ']')
@@ -55,11 +55,13 @@ func appendName(b []byte, s event.Stream, seq uint64) []byte {
 	return appendUint(appendUint(b, `,"incarnation":`, s.Incarnation), `,"seq":`, seq)
 }
 
-func appendStamps(b []byte, stamps []event.Stamp) []byte {
+func appendStamps(b []byte, ev *event.Event) []byte {
 	b = append(b, `,"received":[`...)
-	for _, s := range stamps {
+	for _, s := range ev.Received {
 		if b = appendName(comma(b), s.Stream, s.Seq); s.Full {
 			b = appendHLC(appendTimeField(b, `,"time":"`, s.Time), s.HLC)
+		} else if !fromCluster(ev) {
+			b = append(b, `,"untimed":true`...)
 		}
 		b = append(b, '}')
 	}

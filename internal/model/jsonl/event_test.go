@@ -93,11 +93,35 @@ func TestBadEventsNameTheirCause(t *testing.T) {
 		start + `,"state":{"x":9223372036854775808}}`: "as a string",
 		start + `,"state":{"x":"` + strings.Repeat("x", event.MaxStateBytes) + `"}}`:      "limit",
 		start + `,"received":[{"process":"b","seq":1}]}`:                                  `needs an "hlc"`,
-		start + `,"hlc":[5,0],"received":[{"process":"b","seq":1,"time":5}]}`:             "or neither",
+		start + `,"hlc":[5,0],"received":[{"process":"b","seq":1,"time":5}]}`:             `both "time" and "hlc"`,
+		start + `,"hlc":[5,0],"received":[{"process":"b","seq":1,"hlc":[4,0]}]}`:          `both "time" and "hlc"`,
+		start + `,"hlc":[5,0],"received":[{"process":"b","seq":1}]}`:                      `both "time" and "hlc"`,
 		start + `,"hlc":[5,0],"received":[{"process":"b","seq":1,"time":5,"hlc":[5,0]}]}`: "must exceed",
 	} {
 		if err := ParseEvent([]byte(line), new(event.Event)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.80s: got %v, want %q", line, err, want)
+		}
+	}
+}
+
+func TestAnExportKeepsTheStampsThatWereSavedWithoutTimes(t *testing.T) {
+	for name, measured := range map[string]event.Measurement{
+		"from the SDK":           {N: 1, Bounds: [4]event.Bound{{Ref: 5}}},
+		"posted":                 {Arrived: 9},
+		"from the first release": {},
+	} {
+		want := event.Event{
+			Stream: event.Stream{Process: "a", Incarnation: 1}, Seq: 2, Time: 5, HLC: event.HLC{L: 5}, Measured: measured,
+			Received: []event.Stamp{{Stream: event.Stream{Process: "b", Incarnation: 1}, Seq: 7}},
+		}
+		var got event.Event
+		line := AppendEvent(nil, &want)
+		if err := ParseEvent(line, &got); err != nil || !reflect.DeepEqual(got.Received, want.Received) {
+			t.Errorf("%s: %s gives %+v, %v", name, line, got.Received, err)
+		}
+		// Earlier releases' exports have no mark.
+		if marked := strings.Contains(string(line), "untimed"); marked != (measured == event.Measurement{}) {
+			t.Errorf("%s: %s", name, line)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type parser struct {
 	orders  struct{ event, stamp, measured, bound keyOrder }
 	// dated says that the event's time was written as a date, which has no unit to mistake.
 	dated bool
+	// bare says that one of the event's stamps has no time, and is not marked as saved so.
+	bare bool
 }
 
 var (
@@ -76,12 +78,19 @@ func parseEvent(line []byte, ev *event.Event) (dated bool, err error) {
 
 var (
 	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived steady left contested", 3)
-	stampKeys    = newObject("a stamp", "process seq time hlc incarnation", 2)
+	stampKeys    = newObject("a stamp", "process seq time hlc incarnation untimed", 2)
 	measuredKeys = newObject("measured", "wall acked bounds estimate", 0)
 	boundKeys    = newObject("a bound", "ref lo hi", 3)
 )
 
+const needsTime = `a stamp needs both "time" and "hlc", as the event that it names has them`
+
+// fromCluster reports whether an event has what a cluster adds. Only such an event may have a stamp with no time and
+// no mark. Any other could hide that its message was early, since the event that it names may never be saved.
+func fromCluster(ev *event.Event) bool { return ev.Measured != event.Measurement{} }
+
 func (p *parser) event(ev *event.Event) {
+	p.bare = false
 	for e := (entries{object: eventKeys, order: &p.orders.event}); p.next(&e); {
 		p.eventField(e.key, ev)
 	}
@@ -93,6 +102,9 @@ func (p *parser) event(ev *event.Event) {
 	}
 	if len(ev.Received) > 0 && ev.HLC.IsZero() {
 		p.fail(`an event with "received" needs an "hlc"`)
+	}
+	if p.bare && !fromCluster(ev) {
+		p.fail(needsTime)
 	}
 	for i := range ev.Received {
 		if s := &ev.Received[i]; s.Full && !s.HLC.Less(ev.HLC) {
@@ -221,7 +233,7 @@ func (p *parser) stamps(stamps []event.Stamp) []event.Stamp {
 }
 
 func (p *parser) stamp(s *event.Stamp) {
-	hasHLC := false
+	hasHLC, untimed := false, false
 	for e := (entries{object: stampKeys, order: &p.orders.stamp}); p.next(&e); {
 		switch e.key {
 		case "process":
@@ -234,11 +246,14 @@ func (p *parser) stamp(s *event.Stamp) {
 			s.Full, s.Time = true, p.reading("a stamp's time")
 		case "hlc":
 			hasHLC, s.HLC = true, p.hlc()
+		case "untimed":
+			untimed = p.bool()
 		}
 	}
 	if s.Full != hasHLC {
-		p.fail(`a stamp needs both "time" and "hlc", or neither`)
+		p.fail(needsTime)
 	}
+	p.bare = p.bare || !s.Full && !untimed
 }
 
 func (p *parser) measured(m *event.Measurement) {

@@ -243,7 +243,7 @@ func TestAFoldedVerdictListsWhatItCovers(t *testing.T) {
 func TestAStampOfAnEventThatWasNeverSavedCanBeExplained(t *testing.T) {
 	m := newMonitor(t, []byte(sameState), script(
 		`a 0 "state":{"x":1}`, `a 9 "hlc":[9000000,0]`,
-		`b 1 "state":{"x":2},"hlc":[1000000,0],"received":[{"process":"a","seq":7}]`, "b 9"))
+		`b 1 "state":{"x":2},"hlc":[1000000,0],"received":[{"process":"a","seq":7,"untimed":true}]`, "b 9"))
 	if e := m.explain(t, 0); !e.Reproduced {
 		t.Errorf("%s: %q", e.Why, e.Notes)
 	}
