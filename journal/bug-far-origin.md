@@ -1,4 +1,4 @@
-# A chain from a clock that is seconds ahead can be missed (open where nothing saved shows the lead)
+# A chain from a clock that is seconds ahead can be missed (fixed)
 
 This is what remains of [the chains that were not searched](bug-k1-chains.md), and was found by reading the search.
 
@@ -12,8 +12,8 @@ A clock that was once a day ahead therefore lengthens only the searches that beg
 That left a chain whose first receiver shows nothing, because its frames are as late. Two changes narrowed it. A search now stops 1 s before the receipt's reading, and not before the origin's, which is the one in question.
 And a lead also counts where the message reaches a prompt process through others. `TestAChainCountsFromAFarOriginWhoseFirstReceiverIsAsLate` shows both.
 
-**What remains.** The chain is missed if it spends over 1 s in prompt relays, and its first receiver is still not saved when it ends. Nothing saved then shows the lead.
-`TestAChainCountsThatLingersWhileItsFirstReceiverIsUnsaved` shows the fault, as an expected failure.
+**What that left.** The chain was missed if it spent over 1 s in prompt relays, and its first receiver was still not saved when it ended.
+`TestAChainCountsThatLingersWhileItsFirstReceiverIsUnsaved` showed the fault.
 
 **A failed attempt.** Searches with no limit pass that test, but their cost grows with the time since the drag began, which lasts as long as the fast clock was ahead.
 With unmeasured senders that each got 50 messages a second under a drag of a day, the judge's CPU time for each 10 s of events was:
@@ -24,3 +24,21 @@ With unmeasured senders that each got 50 messages a second under a drag of a day
 | Pairs, 10 members whose readings dip by 1 ms | 0.1 to 0.2 s | 0.2 s | 2.0 s |
 
 One fast clock would thus stall those rules within minutes, so it was undone. Any finite limit leaves the same fault for a clock that is further ahead.
+
+## The fix: doubt the clock, and search no further
+
+The judge did learn, once the first receiver was saved, that the origin was 2,998 ms ahead of the cluster's time. It used that only to lengthen later searches. But a message leaves before its receipt reaches a node,
+so this is the same proof as a reading that is over 1 s past its own arrival. The sender's events are now marked bad from that message on (`track/accused.go`), which every kind of rule already heeds. A copy inherits the mark.
+
+| Choice | Why |
+|---|---|
+| The stamp counts only once its own event is saved and matches | Otherwise any sender could put another in doubt. The earliest stamp is the one that waits: with frames 3 s late, the newest is never saved. |
+| The doubt is kept with the process | A first version looked the message up at each cell of a pair. It covered only pairs, and the doubt ended when that event expired. |
+| Frames that keep pace do not end it | They kept pace all along. It takes a measurement, steps, or a later message that is not early. |
+
+**The longer searches stay.** Without `HiddenLead` and `outrunBy`, all the tests of this bug that have arrivals still pass. But a trace has none, so nothing says which end of the message is wrong, and neither can be marked.
+All eight cases of `TestAChainInATraceCountsWhicheverOfItsClocksIsSecondsOut` then fail.
+
+That test also showed the mirror fault: the search stopped at a relay whose own readings were seconds slow. Where only its reading dates a relay, it now counts as later by as much as a message to it was early.
+
+**What cannot be known.** Time that was published before any receipt showed the lead stays as it was.

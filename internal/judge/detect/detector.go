@@ -189,6 +189,7 @@ func (d *Detector) noteSaved(o *track.Offer) {
 	d.store.CheckOffsets(o.Track, d.distrustOffsets)
 	d.store.NoteOutruns(o)
 	d.store.FollowChains(o, d.distrustOffsets)
+	d.store.TryAccused(o, d.doubtClock)
 	d.noteComeback(o)
 	d.welcome(o, d.noteMembership(o))
 	d.prolongContest(o)

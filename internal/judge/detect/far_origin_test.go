@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
+	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -72,11 +71,95 @@ func TestAChainCountsFromAFarOriginWhoseFirstReceiverIsAsLate(t *testing.T) {
 
 func TestAChainCountsThatLingersWhileItsFirstReceiverIsUnsaved(t *testing.T) {
 	t.Parallel()
-	bug, r := knownbug.Open(t, "far-origin"), lateFirstReceiver(t, clash, 2000, 3002)
-	if strings.HasSuffix(r.transcript(), "clear 0-5000") {
-		bug.Shows("a chain that was 1.1 s early lies in clear time")
+	forBoth(t, func(r *rig) {
+		r.hideLead()
+		r.beatOn(arrived(5001), 5000, "a", "b")
+		r.finish()
+		r.expectAt(4000, verdict.Uncertain)
+	})
+}
+
+// hideLead has a, which is 3 s fast, write to c at 100 ms. The frames of both take 3 s. The message goes on through e, and
+// reaches b at 2 s. That chain is searched while nothing shows the lead. c's receipt is saved last, when a has reached 3.5 s.
+func (r *rig) hideLead() {
+	r.beginOn(arrived(1), "a", "b")
+	r.send("e", 0, heard(r.send("d", day, arrived(1))), arrived(1))
+	before, sent := r.draft("a", 2010, arrived(2011)), r.draft("a", 3100, arrived(3101))
+	first := r.draft("c", 100, heard(sent), arrived(3502))
+	r.send("b", 2000, heard(r.send("e", 101, heard(first), arrived(102))), untimed, arrived(2001))
+	r.save(before)
+	r.save(sent)
+	r.send("a", 3500, arrived(3501))
+	r.save(first)
+}
+
+func TestALeadThatOnlyMessagesShowIsDoubtedUntilEvidenceEndsIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		at7s func(r *rig)
+		want verdict.Status
+	}{
+		"nothing":         {func(*rig) {}, verdict.Uncertain},
+		"a restart":       {func(r *rig) { r.send("a", 7000, restarted, ch(-2), arrived(7001)) }, verdict.Uncertain},
+		"a small step":    {func(r *rig) { r.send("a", 6998, stepped(-2), arrived(7001)) }, verdict.Uncertain},
+		"a step back":     {func(r *rig) { r.send("a", 7000, stepped(-3000), arrived(7001)) }, verdict.Clear},
+		"a later message": {func(r *rig) { r.send("e", 7001, heard(r.send("a", 7000, arrived(7001))), arrived(7002)) }, verdict.Clear},
+		"a measurement":   {func(r *rig) { r.send("a", 7000, around(0, 100)) }, verdict.Clear},
+	} {
+		for _, kind := range []string{"pairs", "all"} {
+			for _, others := range []int{0, 70} {
+				t.Run(fmt.Sprint(name, "/", kind, others), func(t *testing.T) {
+					t.Parallel()
+					group := pairAnd(others)
+					r := newRig(t, ruleOver(kind, "some", group))
+					r.beginOn(arrived(1), group...)
+					// a is 3 s fast, and its frames take as long. c's receipt is copied from afar.
+					sent := r.send("a", 3100, arrived(3101))
+					r.send("a", 3500, arrived(3501))
+					r.send("c", 100, heard(sent), arrived(101))
+					for at := int64(4000); at <= 12_000; at += 1000 {
+						if at == 7000 {
+							c.at7s(r)
+						}
+						r.beatOn(arrived(at+11), at+10, group...)
+						r.pass(time.Second)
+					}
+					r.finish()
+					r.expectAt(3300, verdict.Uncertain)
+					r.expectAt(6000, verdict.Uncertain)
+					r.expectAt(11_000, c.want)
+				})
+			}
+		}
 	}
-	r.expectAt(4000, verdict.Uncertain)
+}
+
+func TestAFalseStampAccusesNoClock(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		r.beginOn(arrived(1), "a", "b")
+		forged := *r.send("a", 100, arrived(101))
+		forged.Time, forged.HLC.L = forged.Time+3000*ms, forged.HLC.L+3000*ms
+		r.send("c", 101, heard(&forged), arrived(102))
+		r.beatOn(arrived(501), 500, "a", "b")
+		r.finish()
+		r.expectAt(300, verdict.Clear)
+	})
+}
+
+func TestACopyThatJoinsLateInheritsTheDoubtOfAHiddenLead(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		home := newRig(t, clash)
+		home.send("b", 0, ch(2), arrived(1))
+		home.send("c", -2900, heard(home.send("b", 100, arrived(101))), arrived(-2899))
+		r.send("a", 0, ch(1), arrived(1))
+		send := copyLater(home, r, arrived(201))
+		send(700, arrived(701))
+		r.send("a", 700, arrived(701))
+		r.finish()
+		r.expectAt(500, verdict.Uncertain)
+	})
 }
 
 func TestALongChainFromAnOriginThatIsSecondsAheadOrdersAPair(t *testing.T) {
@@ -109,5 +192,40 @@ func TestALeadThatArrivalsShowLengthensNoGroupsSearch(t *testing.T) {
 				t.Errorf("it goes back by %d ms more", lead/ms)
 			}
 		})
+	}
+}
+
+// A trace has no arrivals, so nothing says which end of a message that is seconds early is wrong.
+func TestAChainInATraceCountsWhicheverOfItsClocksIsSecondsOut(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		a, c, e, b int64
+		// held is how many events c makes before it passes the message on. No search on saving reads 10,000.
+		held int
+	}{
+		"the origin is fast": {3100, 100, 101, 2000, 0},
+		"a relay is slow":    {3100, 3101, 102, 3050, 10_000},
+	} {
+		for _, kind := range []string{"pairs", "all"} {
+			for _, others := range []int{0, 70} {
+				t.Run(fmt.Sprint(name, "/", kind, others), func(t *testing.T) {
+					group := pairAnd(others)
+					r := newRig(t, ruleOver(kind, "some", group))
+					r.beginOn(plainly, group...)
+					r.send("c", 0, heard(r.send("d", day)))
+					r.send("c", 50, heard(r.send("d", 49)))
+					last := r.send("c", c.c, heard(r.send("a", c.a)))
+					for range c.held {
+						last = r.draft("c", c.c)
+						r.offer(frameOf(last))
+					}
+					r.send("e", c.e, heard(last))
+					r.send("b", c.b, heard(r.send("e", c.e+1)), untimed)
+					r.beatOn(plainly, 5000, group...)
+					r.finish()
+					r.expectAt(4000, verdict.Uncertain)
+				})
+			}
+		}
 	}
 }

@@ -270,3 +270,16 @@ func (d *Detector) distrustOffsets(from track.At) {
 		m.wide.slack.raise(from.Label(), m.label+1, m.wide.rule.reach())
 	}
 }
+
+// doubtClock tells the groups that have summed up a process's events that those from one on have proved Bad.
+func (d *Detector) doubtClock(from track.At) {
+	w := d.watchersOf(from.Track())
+	for _, m := range w.members {
+		m.wide.doubts.raise(from.Label(), m.label+1, doubtSkew)
+	}
+	for _, g := range w.guests {
+		if g.begun {
+			g.doubt(g.label)
+		}
+	}
+}

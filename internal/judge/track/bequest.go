@@ -15,7 +15,8 @@ type bequest struct {
 	disputes   []Dispute
 	passedOver passedOver
 	// answered holds those that only the sender's measurements can show to be over.
-	answered []Dispute
+	answered   []Dispute
+	accusation accusation
 }
 
 // These versions are no memo's. A bequest holds only what a checkpoint of its version does.
@@ -27,11 +28,14 @@ func (b *bequest) visit(c *serial.Codec) {
 	serial.Slice(c, &b.disputes, func(d *Dispute) { d.Visit(c) })
 	b.passedOver.visit(c)
 	serial.Slice(c, &b.answered, func(d *Dispute) { d.Visit(c) })
+	if c.Since(21) {
+		b.accusation.visit(c)
+	}
 }
 
 // Bequeath returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
 func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
-	b := bequest{memo: string(memo)}
+	b := bequest{memo: string(memo), accusation: t.bequeathAccusation(pos)}
 	_, b.belied = t.beliedFrom()
 	t.Disputes(pos, 0, func(d Dispute) {
 		if d.relayed && d.ends >= pos || d.ends == 0 {
@@ -60,7 +64,7 @@ func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 			b.passedOver = append(b.passedOver, unsearched{lead: u.lead, from: label, to: label, untraced: true})
 		}
 	}
-	if !b.belied && b.disputes == nil && b.passedOver == nil && b.answered == nil {
+	if !b.belied && b.disputes == nil && b.passedOver == nil && b.answered == nil && !b.accusation.open() {
 		return memo
 	}
 	c := serial.Writer(bequestVersion, nil)
@@ -82,6 +86,7 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 	if _, belied := t.beliedFrom(); b.belied && !belied {
 		t.amend(mark{from: t.count, to: toTheEnd, belied: true})
 	}
+	t.inheritAccusation(b.accusation)
 	for _, u := range b.passedOver {
 		// A rule has followed no receipts that its store never had, whatever its date.
 		last := t.At(t.count - 1)

@@ -21,6 +21,7 @@ type chained struct {
 	answeredChains []Dispute
 	unheard        []unheard
 	passedOver     passedOver
+	accusation     accusation
 	// ahead is the position after the newest event that is hlcAhead, or 0.
 	ahead uint64
 	// debt is the steps of searches that new events have not yet paid for.
@@ -486,6 +487,12 @@ func (t *Track) expireChains() {
 func (t *Track) visitChains(c *serial.Codec) {
 	t.drags.visit(c)
 	t.passedOver.visit(c)
+	if c.Since(21) {
+		t.accusation.visit(c)
+	}
+	if c.Reading() && t.accusation.open() {
+		t.store.listAccused(t)
+	}
 	serial.Slice(c, &t.answeredChains, func(d *Dispute) { d.Visit(c) })
 	serial.Ints(c, &t.ahead)
 	serial.Ints(c, &t.debt)

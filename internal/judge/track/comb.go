@@ -65,7 +65,7 @@ func (c *Comb) excludes(x At) bool {
 	if clock.Measured() {
 		return x.latest() < c.horizon
 	}
-	return max(p.Label, clock.arrived) < c.horizon
+	return x.searchedBy() < c.horizon && x.searchedBy()+x.lag() < c.horizon
 }
 
 func (c *Comb) follow(in *Chunk, l event.Link, snags func(Snag) bool) (clean bool) {

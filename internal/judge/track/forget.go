@@ -13,6 +13,7 @@ import (
 func (s *Store) Forget(forgotten func(*Track) bool) {
 	s.resting = slices.DeleteFunc(s.resting, func(r resting) bool { return forgotten(r.track) })
 	s.byID = slices.DeleteFunc(s.byID, forgotten)
+	s.accused = slices.DeleteFunc(s.accused, forgotten)
 	gone := map[string]bool{}
 	for _, t := range s.Tracks {
 		if forgotten(t) {

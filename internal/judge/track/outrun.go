@@ -1,6 +1,7 @@
 package track
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 
 // Late frames can hide a clock's lead from its arrivals, but its messages still show it to the prompt ones that they reach.
 // A search for a chain from that clock must go back further by as much.
+// In a trace with no arrivals that is all, since the receiver may be the wrong one.
 
 // outrun is a process's newest message that was over farAhead early, among those with a lead of one
 // order of magnitude. A clock that was once a day ahead thus lengthens only the searches for that time.
@@ -31,13 +33,27 @@ func (s *Store) NoteOutruns(o *Offer) {
 
 // noteReached takes in a stamp that has reached e, directly or through others.
 func (e At) noteReached(sent event.Stamp) {
-	if sender, lead := e.Track().store.byName[sent.Process], clampOffset(sent.Time-e.searchedBy()); sender != nil && lead > farAhead {
-		sender.noteOutrun(outrun{sent, lead})
+	sender, lead := e.Track().store.byName[sent.Process], clampOffset(sent.Time-e.searchedBy())
+	if sender == nil || lead <= farAhead {
+		return
+	}
+	if sender.noteOutrun(outrun{sent, lead}); sent.Time-farAhead > e.latest() {
+		sender.accuse(sent, e.latest())
 	}
 }
 
 // searchedBy is the time that a search compares with its horizon.
 func (e At) searchedBy() int64 { return max(e.Label(), e.Clock().arrived) }
+
+// lag returns how far behind the clock may be at e, if only its reading dates it: a message to it was that early.
+func (e At) lag() (lag int64) {
+	for i := 0; e.latest() == math.MaxInt64 && i < len(e.Track().feuds); i++ {
+		if f := &e.Track().feuds[i]; f.oldest.received <= e.Pos() && e.Pos() < f.answered {
+			lag = max(lag, f.oldest.lead, f.last.lead)
+		}
+	}
+	return clampOffset(lag)
+}
 
 func (t *Track) noteOutrun(o outrun) {
 	i := slices.IndexFunc(t.outruns, func(known outrun) bool { return bits.Len64(uint64(known.lead)) == bits.Len64(uint64(o.lead)) })

@@ -126,7 +126,7 @@ func (e At) firstFrom(time int64) At {
 // excludes reports whether x cannot follow the origin.
 func (o *Origin) excludes(x At) bool {
 	p, clock := x.Point(), x.Clock()
-	if !p.HLC.IsZero() && p.HLC.Less(o.floor) || x.searchedBy() < o.horizon && x.searchedBy() < o.horizon-o.near.outrunBy() {
+	if !p.HLC.IsZero() && p.HLC.Less(o.floor) || x.searchedBy() < o.horizon && x.searchedBy()+x.lag() < o.horizon-o.near.outrunBy() {
 		return true
 	}
 	if !o.near.OK() {

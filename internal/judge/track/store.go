@@ -27,6 +27,8 @@ type Store struct {
 	awaited map[string][]*Track
 	// relayed lists, by a relay's name, the tracks whose chains wait for it.
 	relayed map[string][]*Track
+	// accused lists the tracks that have an accusation.
+	accused []*Track
 	// chainEnds is empty between calls of FollowChains.
 	chainEnds []chainEnds
 	// pursuit and quarry are its scratch space.

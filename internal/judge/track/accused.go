@@ -1,0 +1,135 @@
+package track
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// A message left before its receipt arrived at a node. If its reading is over farAhead past that arrival, the
+// sender's clock is as wrong as one whose own frames show it, however late those are. Its events are then Bad.
+
+// accusation is what others' receipts show of a clock that nothing measures.
+type accusation struct {
+	// claimed is the earliest such stamp that has yet to be compared with its event, if Full. It had left by the cluster's time by.
+	claimed event.Stamp
+	by      int64
+	// proved is the latest that has been, while the doubt lasts. lead is how far ahead the clock was before position from.
+	proved event.Stamp
+	lead   int64
+	from   uint64
+}
+
+func (a *accusation) open() bool { return a.claimed.Full || a.proved.Full }
+
+// accuse takes in a stamp of the process that had left by a time of the cluster.
+func (t *Track) accuse(sent event.Stamp, by int64) {
+	if a := &t.accusation; !a.claimed.Full || earlierStamp(sent, a.claimed) {
+		a.claimed, a.by = sent, by
+		t.store.listAccused(t)
+	}
+}
+
+func (s *Store) listAccused(t *Track) {
+	if !slices.Contains(s.accused, t) {
+		s.accused = append(s.accused, t)
+	}
+}
+
+// TryAccused weighs what is new with a frame that was just saved. It calls doubted with the first event of each clock that proves bad.
+func (s *Store) TryAccused(o *Offer, doubted func(from At)) {
+	if o.Track.accusation.open() {
+		// It may be inherited.
+		s.listAccused(o.Track)
+	}
+	s.accused = slices.DeleteFunc(s.accused, func(t *Track) bool {
+		a := &t.accusation
+		if a.claimed.Full && !t.Awaits(a.claimed) {
+			t.verifyClaim(doubted)
+		}
+		if a.proved.Full && (t.setRight(a.lead, a.from) || o.answers(a.proved)) {
+			t.acquit()
+		}
+		return !a.open()
+	})
+}
+
+// verifyClaim begins the doubt, unless the stamp is false or the clock's error was already known.
+func (t *Track) verifyClaim(doubted func(from At)) {
+	a := &t.accusation
+	claimed, sent := a.claimed, t.store.saved(a.claimed)
+	if a.claimed = (event.Stamp{}); !sent.OK() || sent.Point().Time != claimed.Time || sent.Clock().arrived == 0 || sent.Clock().Astray {
+		return
+	}
+	lead := clampOffset(sent.Label() - a.by)
+	if lead <= farAhead || t.setRight(lead, sent.Pos()+1) || a.proved.Full && earlierStamp(claimed, a.proved) {
+		return
+	}
+	if !a.proved.Full {
+		t.markAhead(sent.Pos())
+		doubted(sent)
+	}
+	a.proved, a.lead, a.from = claimed, lead, sent.Pos()+1
+}
+
+func (t *Track) markAhead(from uint64) {
+	t.amend(mark{from: from, to: toTheEnd, bad: true})
+	t.quiet = t.count
+}
+
+// setRight reports whether a clock that had a lead before a position has since been measured, or has stepped back.
+func (t *Track) setRight(lead int64, from uint64) bool {
+	last := t.At(t.count - 1)
+	return last.OK() && (last.Clock().Measured() || lead+last.stepsFrom(from) <= farAhead)
+}
+
+// answers reports whether the frame received a later message than a stamp, from the same process, and not early.
+func (o *Offer) answers(sent event.Stamp) bool {
+	d := Dispute{Sent: sent}
+	for pos := o.Pos; pos < o.Pos+uint64(o.Frame.Count); pos++ {
+		// A receiver whose own clock is in doubt may be as far ahead.
+		if e := o.Track.At(pos); e.Receives() && !e.Has(Bad) && d.answeredBy(e, e.Epsilon()) {
+			return true
+		}
+	}
+	return false
+}
+
+// acquit ends the doubt after the events that are saved.
+func (t *Track) acquit() {
+	t.accusation.proved = event.Stamp{}
+	for i := range t.marks {
+		if m := &t.marks[i]; m.bad && m.to == toTheEnd {
+			m.to = t.count
+		}
+	}
+}
+
+// bequeathAccusation returns how far ahead the clock is known to be before a position, and by which message.
+func (t *Track) bequeathAccusation(pos uint64) (a accusation) {
+	if own := &t.accusation; own.proved.Full {
+		a.proved, a.lead = own.proved, own.lead
+		if e := t.At(pos - 1); e.OK() {
+			a.lead = clampOffset(a.lead + e.stepsFrom(own.from))
+		}
+	}
+	return a
+}
+
+func (t *Track) inheritAccusation(from accusation) {
+	if a := &t.accusation; from.proved.Full && !a.proved.Full {
+		a.proved, a.lead, a.from = from.proved, from.lead, t.count
+		t.markAhead(t.count)
+	}
+}
+
+func (a *accusation) visit(c *serial.Codec) {
+	open := a.open()
+	if c.Bools(&open); open {
+		VisitStamp(c, &a.claimed)
+		VisitStamp(c, &a.proved)
+		serial.Ints(c, &a.by, &a.lead)
+		serial.Ints(c, &a.from)
+	}
+}
