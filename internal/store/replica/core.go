@@ -58,8 +58,9 @@ type Core struct {
 	leader uint64
 	peers  map[uint64]*peer
 	busy   [Lanes]bool
-	// refill is the allowance for old entries. See refill.go.
-	refill int64
+	// refill is the allowance for old entries. See refill.go. withheld says that Raft has just been refused some.
+	refill   int64
+	withheld bool
 	// target is the voters that SetMembers asked for.
 	target []uint64
 	// chosen is the history for which the member has discarded its own, until it has some of that.
@@ -190,6 +191,7 @@ func (c *Core) leads() bool { return c.leader == c.cfg.ID }
 func (c *Core) step(input func()) {
 	defer c.announce()
 	defer c.survivePanic()
+	c.withheld = false
 	c.offerSpareTime()
 	input()
 	for again := c.raft != nil; again; again = c.startRound() {

@@ -50,8 +50,11 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	if !s.mayRead(lo) {
-		return nil, nil // Raft asks again at the next answer or new entry.
+	// Raft allows no empty answer. So it is refused both the entries and a snapshot
+	// in their place, and asks again at the follower's next answer.
+	s.withheld = !s.mayRead(lo)
+	if s.withheld {
+		return nil, raft.ErrCompacted
 	}
 	entries, err := s.log.Entries(lo, hi, int(min(maxSize, math.MaxInt32)))
 	if errors.Is(err, wal.ErrDropped) {
@@ -92,7 +95,9 @@ func (s storage) LastIndex() (uint64, error) {
 func (s storage) Snapshot() (*pb.Snapshot, error) {
 	first, _ := s.log.Bounds()
 	term, ok := s.log.Term(first - 1)
-	if !ok || first == 1 {
+	withheld := s.withheld
+	s.withheld = false
+	if !ok || first == 1 || withheld {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return newSnapshot(position{term, first - 1}, s.state.members), nil
