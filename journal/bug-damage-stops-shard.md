@@ -23,3 +23,5 @@ An independent check accepted this for a repair that loses nothing. It does not 
 **That order was not built, since it is a new tool and no fix.** The shard would still stop until an operator gave it, and acknowledged events would then be gone, so the promise would be broken as it is now.
 It cannot be an entry, because the tick that fails is before it in the log. It would have to rewrite the checkpoint offline, and the replay would then give other verdicts under cursors that readers hold.
 Automatic skipping is the attempt above. A restore of the folder remains the way to go on, and it tells such readers that their cursors are lost.
+
+What is left is a limit. The only copy has lost bytes that nothing can give back, and to stop with the files kept is the safe answer. The test now asserts that.

@@ -14,9 +14,12 @@ A replica whose log ends below a peer's mark counts as put back. That tells two 
 Archives that were taken in turn would look the same, so marks count for nothing in a folder that is itself a copy. Without times of birth, the time of change of a file that is written once says so. A `chown` then only voids the marks.
 The tests are in `sim/marks_test.go`. The cost: one small synced file a second for each replica. And a restore of **all** nodes from snapshots of different moments, or over the old folders, takes `--trust-disk`, since it leaves the same disks as this fault.
 
-**Open if the third has been away since the snapshots were taken,** or went away within about a second of that. No fix is possible, since these runs leave the same three disks and the same messages:
+**A limit if the third has been away since the snapshots were taken,** or went away within about a second of that. No fix is possible, since these runs leave the same three disks and the same messages:
 
 1. All three commit up to 10. C is cut off, and A and B are stopped and started.
 2. All three commit up to 10. C is cut off, and snapshots of A and B are taken. They commit up to 30, and are put back.
 
-Only a sender knows, and it gets 409 at its next event. `TestTwoOldBackupsAreNoticed` shows it, as an expected failure.
+Only a sender knows, and it gets 409 at its next event.
+
+So the sender now tells. A Go client opens each lane just after what it has had acknowledged, so a lane's first frame that skips a `seq` shows a loss, with no change to the protocol.
+The node logs it, counts it and alerts (`TestASenderThatTwoOldBackupsHaveForgottenRaisesAnAlert`). Over HTTP a skipped `seq` is more often the sender's own mistake, so that raises nothing.

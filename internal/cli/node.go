@@ -39,15 +39,15 @@ type nodeCommand struct {
 	DiskLimit   string        `default:"0" placeholder:"SIZE" help:"How far history that is still needed may grow past --disk, in all, before senders are refused. By default, until the disk is nearly full."`
 	Rebalance   time.Duration `default:"2m" help:"How often replicas may move to even out the nodes' load; 0 for never."`
 	AskRelays   bool          `help:"Ask other shards about relays, and seldom copy them. Only for processes that exchange few messages."`
-	TrustDisk   bool          `help:"Take part without hearing from the other replicas. Saved events are lost if this disk is old."`
 	Credentials string        `env:"SKEWMON_CREDENTIALS" placeholder:"DIR" help:"The node folder from 'skewmon secure'."`
 	Insecure    bool          `help:"Listen beyond loopback without credentials."`
 	Verbose     bool          `help:"Log details."`
 	Alerts      alert.Config  `embed:"" group:"Alerts"`
 
-	DialVia map[string]string `hidden:"" help:"PEER=PROXY: dial the proxy in place of the peer."`
-	Clock   string            `hidden:"" help:"Faults of the node's clock, such as offset=8h."`
-	Pprof   string            `hidden:"" help:"A loopback address for Go's profiler."`
+	TrustDisk bool              `hidden:"" help:"Ignored, since it lost events if it was left on."`
+	DialVia   map[string]string `hidden:"" help:"PEER=PROXY: dial the proxy in place of the peer."`
+	Clock     string            `hidden:"" help:"Faults of the node's clock, such as offset=8h."`
+	Pprof     string            `hidden:"" help:"A loopback address for Go's profiler."`
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
@@ -64,9 +64,12 @@ func (c *nodeCommand) config() (config node.Config, err error) {
 		level = slog.LevelDebug
 	}
 	config = node.Config{
-		Address: cmp.Or(c.Advertise, c.Listen), Peers: c.Peers, Dir: c.Data, Shards: c.Shards, Retain: c.Retain, TrustDisk: c.TrustDisk, AskRelays: c.AskRelays,
+		Address: cmp.Or(c.Advertise, c.Listen), Peers: c.Peers, Dir: c.Data, Shards: c.Shards, Retain: c.Retain, AskRelays: c.AskRelays,
 		Rebalance: c.Rebalance, AnyHost: !secure.IsLoopback(c.Listen), Alerts: c.Alerts, DialVia: c.DialVia,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
+	}
+	if c.TrustDisk {
+		config.Log.Warn("--trust-disk is ignored, since it lost events if it was left on; run `skewmon trust-disk` before a start that needs it")
 	}
 	if len(c.Peers) == 0 {
 		config.Peers = []string{config.Address}

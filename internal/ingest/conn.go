@@ -85,6 +85,8 @@ type lane struct {
 	usualWidth int64
 	// fresh says that the lane began with its stream's first frame.
 	fresh bool
+	// opening is the last seq of its first frame.
+	opening uint64
 
 	// These are guarded by conn.mu.
 	unsettled int
@@ -270,7 +272,7 @@ func (c *conn) laneOf(it *wire.Item) (*lane, error) {
 		if len(c.lanes) >= maxLanes {
 			return nil, &wire.RejectionError{Reason: "too many processes share this connection"}
 		}
-		c.lanes[it.Lane] = &lane{conn: c, id: it.Lane, stream: it.Frame.Stream, fresh: it.Frame.Seq == 1}
+		c.lanes[it.Lane] = &lane{conn: c, id: it.Lane, stream: it.Frame.Stream, fresh: it.Frame.Seq == 1, opening: it.Frame.Seq + uint64(it.Frame.Count) - 1}
 	case c.recent != nil && c.recent.id == it.Lane:
 		return c.recent, nil
 	}

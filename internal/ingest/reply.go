@@ -18,6 +18,10 @@ const (
 // Done implements Receipt.
 func (l *lane) Done(lastSeq uint64, o wire.Outcome) {
 	c := l.conn
+	// A client begins a lane just after what it has had acknowledged.
+	if o.Code == wire.Skipped && lastSeq == l.opening && o.NextSeq != 0 {
+		c.server.noteLoss(l.stream, o.NextSeq)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.unsettled--

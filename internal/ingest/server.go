@@ -16,6 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 const (
@@ -54,6 +55,9 @@ type Stats struct {
 	// Unmeasured counts frames without clock bounds, and Coarse those whose
 	// own bounds are open-ended or wider than half of epsilon.
 	Unmeasured, Coarse uint64
+	// Losses counts the times that a client had been acknowledged for events which the cluster lacks. LostAt is the last.
+	Losses uint64
+	LostAt time.Time
 }
 
 // Server serves SDK connections.
@@ -68,7 +72,8 @@ type Server struct {
 
 	connections                      atomic.Int64
 	batches, frames, events, replies atomic.Uint64
-	refusals, rejections             atomic.Uint64
+	refusals, rejections, losses     atomic.Uint64
+	lostAt                           atomic.Int64
 	unmeasured, coarse, settled      atomic.Uint64
 	// waited sums the time that the batches since the last poll spent in the network's queues.
 	waited atomic.Int64
@@ -173,7 +178,15 @@ func (s *Server) Stats() Stats {
 		Batches: s.batches.Load(), Frames: s.frames.Load(), Events: s.events.Load(), Replies: s.replies.Load(),
 		Refusals: s.refusals.Load(), Rejections: s.rejections.Load(),
 		Unmeasured: s.unmeasured.Load(), Coarse: s.coarse.Load(),
+		Losses: s.losses.Load(), LostAt: time.Unix(0, s.lostAt.Load()),
 	}
+}
+
+func (s *Server) noteLoss(stream event.Stream, nextSeq uint64) {
+	s.losses.Add(1)
+	s.lostAt.Store(time.Now().UnixNano())
+	s.cfg.Log.Error("a sender was acknowledged for events that the cluster lacks; its disks have been put back to older copies",
+		"process", stream.Process, "incarnation", stream.Incarnation, "next_seq", nextSeq)
 }
 
 // ServeConn serves a connection from its first byte until it ends, and closes it. One

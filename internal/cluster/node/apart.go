@@ -24,7 +24,7 @@ import (
 const aloneFile = "alone"
 
 var errRanAlone = errors.New("this node has run alone on an old folder, while a larger cluster had it as a member, and that " +
-	"cluster lacks what it has saved since; to rejoin, start it on an empty folder; --trust-disk runs it alone again, so that its events can be read")
+	"cluster lacks what it has saved since; to rejoin, start it on an empty folder; `skewmon trust-disk` runs it alone again, so that its events can be read")
 
 const tellApart = transport.Method[*placement.Roster, none]("superseded")
 

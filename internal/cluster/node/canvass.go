@@ -101,7 +101,7 @@ func (n *Node) confirmRoster(ctx context.Context) {
 			n.learn(news{confirmed: true})
 		case listened && triedAll:
 			n.obstruct(slog.LevelInfo, fmt.Sprintf("waiting to hear from %s, which --peers lists and the roster does not, "+
-				"because this disk may be an old copy; --trust-disk goes on regardless", strings.Join(unknown, ", ")))
+				"because this disk may be an old copy; `skewmon trust-disk` goes on regardless", strings.Join(unknown, ", ")))
 		}
 	}
 	// Backups that are running apart must hear of a move before this node's replicas can lead theirs.

@@ -31,6 +31,9 @@ type folder struct {
 }
 
 func openFolder(cfg *Config) (f folder, _ error) {
+	if err := cfg.useTrust(); err != nil {
+		return f, err
+	}
 	if _, err := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, supersededFile)); err == nil {
 		return f, errSuperseded
 	}

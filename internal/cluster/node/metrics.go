@@ -88,6 +88,7 @@ func collectSDK(s scrape, stats ingest.Stats) {
 	put(s, "sdk_events_total", "Events read from SDK clients.", stats.Events)
 	put(s, "sdk_replies_total", "Replies written to SDK clients.", stats.Replies)
 	put(s, "sdk_refused_frames_total", "Frames from SDK clients that were refused.", stats.Refusals)
+	put(s, "sdk_losses_total", "Times that an SDK client had been acknowledged for events which the cluster lacks.", stats.Losses)
 	put(s, "sdk_rejected_connections_total", "SDK connections that were turned away.", stats.Rejections)
 	put(s, "sdk_unmeasured_frames_total", "Frames without clock bounds.", stats.Unmeasured)
 	put(s, "sdk_coarse_frames_total", "Frames with clock bounds wider than half of epsilon.", stats.Coarse)

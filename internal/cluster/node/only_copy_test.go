@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -109,19 +108,13 @@ func TestALoneNodeMendsAFileThatIsCutShort(t *testing.T) {
 	m.goesOnWith(note)
 }
 
-func TestALoneNodeGoesOnWithTwoBadBlocksInAnIdleProcessesLastEvent(t *testing.T) {
+// Parity mends one block, and there is no other copy.
+func TestALoneNodeWithTwoBadBlocksInAnIdleProcessesLastEventStopsAndKeepsItsFiles(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "damage-stops-shard")
 	m, _ := spoilIdleEvent(t, 50, 5000)
-	var stopped error
 	before := m.disk().Names()
-	await.Until(t, "the damaged files to expire, or the node to stop", func() bool {
-		if err := m.Ready(t.Context()); err != nil && strings.Contains(err.Error(), "left as it is") {
-			stopped = err
-		}
-		return stopped != nil || !m.keepsHistoryOf(before)
-	})
-	if stopped != nil {
-		bug.Shows("it stops: %v", stopped)
+	m.awaitReason("left as it is")
+	if !m.keepsHistoryOf(before) {
+		t.Error("the damaged history is deleted")
 	}
 }

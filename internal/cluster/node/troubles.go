@@ -9,6 +9,9 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
+// lossAlertsFor outlasts the wait of any receiver, since a loss is over at once.
+const lossAlertsFor = 10 * time.Minute
+
 // Troubles implements alert.Cluster.
 func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {
 	add := func(name, format string, args ...any) {
@@ -20,6 +23,9 @@ func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {
 	}
 	if status.TimeAhead != 0 {
 		add("time-differs", "%s", api.DescribeTimeAhead(time.Duration(status.TimeAhead)))
+	}
+	if stats := n.sdk.Stats(); time.Since(stats.LostAt) < n.cfg.Alerts.TroubleFor+lossAlertsFor {
+		add("lost-events", "senders were acknowledged for events that the cluster lacks, %d times since the node started; its log names them", stats.Losses)
 	}
 	if !status.Ready {
 		add("not-ready", "the node is not ready: %s", status.Reason)

@@ -154,5 +154,5 @@ func (c *Core) missedMove() bool {
 
 func (c *Core) whyApart(from []uint64) string {
 	return fmt.Sprintf("this copy has saved events apart from %s, and is kept as it is; to go on with theirs, empty this shard's folder here; "+
-		"to go on with this one, stop the shard's nodes, empty its folder there, and start them with --trust-disk", c.names(from))
+		"to go on with this one, stop the shard's nodes, empty its folder there, and start them after `skewmon trust-disk`", c.names(from))
 }

@@ -85,4 +85,4 @@ func putBack(reports []*report) (count int) {
 }
 
 const mostPutBack = "most members have been emptied or put back to copies, so saved events may be missing from the rest; " +
-	"give one its own folder back, or accept that with --trust-disk"
+	"give one its own folder back, or accept that with `skewmon trust-disk`"

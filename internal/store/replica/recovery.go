@@ -232,9 +232,9 @@ func (c *Core) safeFloor() (floor position, why string) {
 		// Those that skipped the entry which founded it never had anything to lose.
 		return floor, ""
 	case len(silent) == 0 && floor == position{} && c.cfg.Age() == Established:
-		return floor, allLost + ", or start it afresh with --trust-disk"
+		return floor, allLost + ", or start it afresh with `skewmon trust-disk`"
 	case blank+len(silent) >= quorum:
-		return floor, "most members have lost their data, so saved events may be missing from the rest; restore a disk, or accept that with --trust-disk"
+		return floor, "most members have lost their data, so saved events may be missing from the rest; restore a disk, or accept that with `skewmon trust-disk`"
 	case blank+len(silent)+putBack(reports) >= quorum:
 		return floor, mostPutBack
 	case blank+len(silent)+putBack(reports)+lost >= quorum:
@@ -288,7 +288,7 @@ func (c *Core) tryToJoin() {
 	why = cmp.Or(why, c.awaitsNewcomers(), c.awaitsStrangers())
 	reports, silent := c.testimony()
 	if why == "" && c.repair.damaged && longestLog(reports).before(floor) {
-		why = "the log is damaged, and no other member has all that it held; restore a disk, or give up the rest with --trust-disk"
+		why = "the log is damaged, and no other member has all that it held; restore a disk, or give up the rest with `skewmon trust-disk`"
 	}
 	// Empty disks alone hold nothing to trust, and would outvote a silent member that has it all.
 	allEmpty := len(silent) > 0 && longestLog(reports) == position{}

@@ -18,8 +18,8 @@ func (c *Core) beginRepair() {
 	if term, ok := c.log.Term(damage.Index - 1); ok && damage.Index > 0 {
 		c.end = position{term, damage.Index - 1}
 	}
-	// Old damage may only show some time after the start that was to get past it.
-	c.recovery.trust = c.cfg.TrustDisk
+	// Old damage may only show some time after the start that was to get past it. Later damage was not meant.
+	c.recovery.trust = c.recovery.trust || c.cfg.TrustDisk && damage.Index <= c.found.index
 	c.repair.damaged, c.applier.mustClose = true, true
 }
 

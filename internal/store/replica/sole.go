@@ -28,7 +28,7 @@ func (c *Core) awaitsNewcomers() string {
 }
 
 func (c *Core) waitingFor(silent []uint64) string {
-	return fmt.Sprintf("waiting to hear from %s, because this disk may be an old copy; --trust-disk goes on regardless", c.names(silent))
+	return fmt.Sprintf("waiting to hear from %s, because this disk may be an old copy; `skewmon trust-disk` goes on regardless", c.names(silent))
 }
 
 // strangerToSole reports whether this member is the sole voter, and has never let the other in.

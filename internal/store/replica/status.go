@@ -77,7 +77,7 @@ func (c *Core) whyNotReady() string {
 	case c.leader == 0 && !slices.Contains(c.state.members.all(), c.cfg.ID):
 		return notAMember
 	case c.leader == 0 && c.end.before(c.recovery.floor):
-		return fmt.Sprintf("waiting for a leader that holds entry %d of term %d, which may have been acknowledged; --trust-disk goes on without it",
+		return fmt.Sprintf("waiting for a leader that holds entry %d of term %d, which may have been acknowledged; `skewmon trust-disk` goes on without it",
 			c.recovery.floor.index, c.recovery.floor.term)
 	case c.leader == 0:
 		return "no leader: waiting for most members to be reachable"

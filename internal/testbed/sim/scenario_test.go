@@ -105,7 +105,7 @@ func TestAForgetfulMemberAndALaggingOneDoNotFormAQuorum(t *testing.T) {
 				p.a.Kill()
 				p.Isolate(p.c.ID, false)
 				p.b.Start()
-				p.waits("--trust-disk", p.b, p.c)
+				p.waits("skewmon trust-disk", p.b, p.c)
 				p.a.Start()
 			})
 		})

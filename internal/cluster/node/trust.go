@@ -1,0 +1,55 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// To trust a disk is safe only for the disk that the operator has looked at. So the order is a file that one start
+// uses up. A backup may have caught it, so it also names the file's own birth, the machine's boot and the time.
+
+const (
+	trustFile = "trust"
+	// TrustLasts is how soon the node must start.
+	TrustLasts = 5 * time.Minute
+)
+
+// TrustOnce has the next start on a folder run with Config.TrustDisk.
+func TrustOnce(fsys vfs.FS, dir string) error {
+	name := path.Join(dir, trustFile)
+	// A file that is renamed into place could not hold its own time of birth.
+	f, err := fsys.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(fmt.Appendln(nil, vfs.Birth(fsys, name), refclock.Boot(), time.Now().UnixNano()), 0)
+	return errors.Join(err, f.Close())
+}
+
+// useTrust deletes the order of TrustOnce, and sets TrustDisk if that was in force.
+func (c *Config) useTrust() error {
+	name := path.Join(c.Dir, trustFile)
+	text, err := vfs.ReadFile(c.FS, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("run `skewmon trust-disk` as the node's own user: %w", err)
+	}
+	var born, given int64
+	var boot uint64
+	_, err = fmt.Sscan(string(text), &born, &boot, &given)
+	age := time.Since(time.Unix(0, given))
+	if err == nil && born == vfs.Birth(c.FS, name) && boot == refclock.Boot() && age.Abs() < TrustLasts {
+		c.Log.Warn("this start trusts the disk, as `skewmon trust-disk` asked")
+		c.TrustDisk = true
+	} else {
+		c.Log.Warn("an order of `skewmon trust-disk` has lapsed or is from a backup, and is ignored")
+	}
+	return errors.Join(c.FS.Remove(name), c.FS.SyncDir(c.Dir))
+}
