@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
@@ -36,6 +37,8 @@ func (fresh *news) versions() versions {
 type roll struct {
 	mu     sync.Mutex
 	shards []int
+	// called says that the node has asked once since its replica caught up.
+	called atomic.Bool
 }
 
 func (r *roll) list() []int {
@@ -64,10 +67,20 @@ func (n *Node) unheard() (shards []int) {
 // keepRoll hears each shard as soon as it runs, so that the rules can change if it goes away later.
 func (n *Node) keepRoll(ctx context.Context) {
 	for ctxtime.Sleep(ctx, tendEvery) {
-		if n.view.Load().replica(controlShard) != nil {
+		if h := n.view.Load().replica(controlShard); h != nil {
+			serving := h.Serving()
 			n.callRoll(ctx, newsWait)
+			n.roll.called.Store(serving)
 		}
 	}
+}
+
+// owesRoll says why the next node of a rolling restart must not stop yet, or nothing. That one may be the last with the answers.
+func (n *Node) owesRoll(v *view) string {
+	if v.replica(controlShard) == nil || n.roll.called.Load() || len(n.unheard()) == 0 {
+		return ""
+	}
+	return "asking the other shards for newer rules and members"
 }
 
 // callRoll asks the unheard shards once, and the control shard's other nodes about them.
@@ -119,7 +132,7 @@ func (n *Node) checkRoll(ctx context.Context) (partial bool, _ error) {
 	unheard := n.unheard()
 	if partial = len(unheard) > 0; partial && !n.cfg.TrustDisk {
 		return true, api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules or members, and has not answered since the nodes of shard 0 all started; "+
-			"start its nodes, or if it is lost for good, give those of shard 0 --trust-disk", unheard[0])
+			"start its nodes, or if it is lost for good, restart those of shard 0 after `skewmon trust-disk`", unheard[0])
 	}
 	return partial, nil
 }

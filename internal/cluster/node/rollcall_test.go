@@ -51,13 +51,10 @@ func TestRulesChangeWithoutAShardAfterShard0RestartsInTurn(t *testing.T) {
 	t.Parallel()
 	members := startAll(plan(t, 6, 2, forbidding(1)))
 	control, away := holders(members, 0), holders(members, 1)
-	// The test's restarts can be quicker than a node's own roll call.
-	awaitRoll := func(m *member) { m.change(node.Change{Add: m.config.Address}) }
-	awaitRoll(control[2])
 	stopAll(away)
 	for one := range slices.Chunk(control, 1) {
 		stopAll(one)
-		awaitRoll(startAll(one)[0])
+		startAll(one)
 	}
 	if made := control[0].changeRules(forbidding(2), 0, 1); made.Version != 2 || !slices.Equal(made.Unreached, []int{1}) {
 		t.Errorf("got %+v", made)

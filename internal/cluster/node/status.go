@@ -30,7 +30,7 @@ func (n *Node) Ready() error {
 		return err
 	}
 	v := n.view.Load()
-	if why := v.shortfall(); why != "" {
+	if why := cmp.Or(v.shortfall(), n.owesRoll(v)); why != "" {
 		return api.Impaired{Reason: &api.Error{Code: api.CodeNoQuorum, Message: why}}
 	}
 	for _, h := range v.held {
