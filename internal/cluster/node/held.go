@@ -117,6 +117,7 @@ func (n *Node) hold(v *view, shard int) (h *held, err error) {
 	n.tasks.Go(func() { h.surveyRoom(ctx) })
 	n.tasks.Go(func() { h.whileLeading(ctx, h.surveyDeliveries) })
 	n.tasks.Go(func() { h.whileLeading(ctx, h.offerLead) })
+	n.tasks.Go(func() { h.whileLeading(ctx, h.watchHolds) })
 	n.tasks.Go(func() { h.cooperate(ctx) })
 	if shard == controlShard {
 		n.tasks.Go(func() { h.whileLeading(ctx, n.finishMoves) })

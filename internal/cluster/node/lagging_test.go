@@ -69,7 +69,7 @@ func TestAProcessIsNotGivenUpOnBecauseItsCopiesLag(t *testing.T) {
 	stopAll(owner[1:])
 	home[0].send(lines(copied, 3, 6))
 	home[0].must(func(ctx context.Context) error {
-		_, err := home[0].ApplyRules(ctx, []byte(oneEdge+"\nmax_silence: 1ms"), 0, 0)
+		_, err := home[0].ApplyRules(ctx, []byte(oneEdge+"\nmax_silence: 1ms"), 0, 0, 1)
 		return err
 	})
 	await.Until(t, "the rules to be known", func() bool { return owner[0].metric("skewmon_rules_version") == 2 })

@@ -67,7 +67,6 @@ func (h *held) controlNews(ctx context.Context, has versions) (news, error) {
 
 // watchAbsence asks for the rules when the replica begins to serve, has a leader again, or wakes from a pause.
 func (h *held) watchAbsence(ctx context.Context) {
-	h.n.tasks.Go(func() { h.whileLeading(ctx, h.watchHolds) })
 	for ctxtime.Sleep(ctx, tendEvery) {
 		if leader, _ := h.Replica.Leader(); leader == 0 || !h.Serving() {
 			continue
