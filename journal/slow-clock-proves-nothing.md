@@ -13,7 +13,9 @@ The time stays `clear` or `violated` as before, and only the certainty changes. 
 | Doubt the clock? | Make its predicates `uncertain`, or only withhold proofs | Withhold. Every distant sender would be `uncertain` for good. |
 | The margin | Epsilon plus L; the greater of the two; or L less the partner's | Epsilon plus L. Two senders that are equally late may be one slow clock and one slow path. |
 | Which events count? | All that are saved when the verdict is due, or those up to the start's frame | Up to its frame. Later ones would make certainty depend on the order of saving, and `check` on an export would differ. The cost falls on a process's first state, if that frame is late. |
+| And within that frame? | Up to the start, or all of it | All. Otherwise a first batch that ends at the present is not live, or makes a good clock as slow as the batch is long. Certainty then turns on how one arrival is cut into frames, which a node and `check` do alike. The oracle cuts at random, so its test of batching leaves out the proofs that turn on that. |
 | A restart | Keep L, or begin again | Begin again. The next incarnation may be on another machine. A copy on another shard gets L from the memo. |
+| A jump | Keep L, or begin again | Begin again. At first one reading that was an hour ahead made L nothing for good. The oracle found that, as a proof that turned on batching. |
 | It was measured before | Count L from the cluster's time, or from its last place | From that place. The first try lost every proof of a restarted sender while the nodes were an hour fast. |
 | Reuse the best lead that `arrivals` keeps? | | No. It outlasts restarts, and has steps and known errors taken out of it. |
 | Who is live? | A process with L of at most 1 s, or that is measured; one whose readings have passed its first arrival; one that keeps pace | The first. The second takes each nightly upload after the first for live, and the third each paced replay. So senders that are all over 1 s late pass for histories. |

@@ -24,18 +24,17 @@ func (r *rig) sendPlainly(senders ...plainSender) (proven []bool) {
 	for at := int64(0); at <= 3000; at += 50 {
 		var events []*event.Event
 		for i, s := range senders {
-			ev := r.draft(s.name, at-s.slow)
+			var parts []func(*event.Event)
 			switch at {
 			case s.from:
-				ch(1)(ev)
+				parts = append(parts, ch(1))
 			case 0, s.to:
-				ch(int64(2 + i))(ev)
+				parts = append(parts, ch(int64(2+i)))
 			}
 			if s.clock != nil {
-				s.clock(ev)
+				parts = append(parts, s.clock)
 			}
-			arrived(at + 1 + s.delay)(ev)
-			events = append(events, ev)
+			events = append(events, r.draft(s.name, at-s.slow, append(parts, arrived(at+1+s.delay))...))
 		}
 		r.saveAll(events)
 	}
@@ -122,6 +121,21 @@ func TestAnEarlierIncarnationDoesNotVouchForASlowClock(t *testing.T) {
 	r.send("b", 1000, ch(1), arrived(1201))
 	r.send("b", 1100, ch(3), arrived(1301))
 	r.expectViolations("clash possible 1000 a/2 b/2")
+}
+
+// b is 200 ms slow, but for one reading that is an hour ahead.
+func TestALeapDoesNotVouchForASlowClock(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, clash)
+	leaps := func(ev *event.Event) {
+		if ev.Time == t0+100*ms {
+			ev.Time += 3_600_000 * ms
+		}
+	}
+	got := r.sendPlainly(plainSender{name: "a", from: 2000, to: 2100}, plainSender{name: "b", from: 2200, to: 2300, slow: 200, clock: leaps})
+	if !slices.Equal(got, []bool{false}) {
+		t.Errorf("the violations are proven: %v, want one that is not", got)
+	}
 }
 
 func TestTheReportNamesAClockThatMayBeSlow(t *testing.T) {

@@ -421,6 +421,7 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	}
 	w.shift, clock.denied = clock.Shift, reports && w.denies(offset)
 	w.describe(clock, epsilon)
+	w.noteLateness(p, m, epsilon)
 	w.lateness.describe(clock)
 	clock.estimate(m, epsilon)
 

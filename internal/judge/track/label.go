@@ -59,7 +59,6 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 		arrived = 0
 	}
 	w.frameLead = clampOffset(records[len(records)-1].Time - arrived)
-	w.lateness.note(records[len(records)-1].Time, f.Measured.Arrived)
 	stretchEnd := from
 	var clock *Clock
 	var epsilon int64

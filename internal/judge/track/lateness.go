@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // lateness is the least time from a reading to its arrival, in one incarnation. A clock that is slow by that
@@ -16,9 +17,17 @@ type lateness struct {
 // liveWithin is the lateness beyond which a sender is taken for a history that is sent later.
 const liveWithin = int64(time.Second)
 
-// note takes in a frame's last reading, and its arrival or 0.
-func (l *lateness) note(reading, arrived int64) {
-	if late := clampOffset(arrived - reading); arrived != 0 && (!l.timed || late < l.least) {
+// noteLateness takes in the frame, or the stretch of one, that begins at p. Readings from
+// before a jump do not vouch for later ones.
+func (w *writer) noteLateness(p *Point, m *event.Measurement, epsilon int64) {
+	l, late := &w.lateness, -w.leadBeforeLeap
+	if m.N > 0 {
+		late = clampOffset(m.Arrived - p.Time)
+	}
+	if p.Flags&Stepped != 0 || w.high-p.Time > epsilon {
+		*l = lateness{}
+	}
+	if m.Arrived != 0 && (!l.timed || late < l.least) {
 		l.least, l.timed = late, true
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // interval is the events from an opening event to its closing event.
@@ -189,13 +190,40 @@ func (x *Execution) mayBeSlow(start, beside *Event) (least, most int64) {
 	if start.Measured.Arrived == 0 || start.Measured.N > 0 {
 		return 0, 0
 	}
-	most = x.soonest(start, func(e *Event) bool { return e.Seq <= start.Seq })
+	// Those from before a jump of the clock may count, or not.
+	since := uint64(0)
+	for _, e := range x.Events {
+		if e.Stream == start.Stream && e.Seq < start.Seq && abs(e.skew()-start.skew()) > Epsilon/2 {
+			since = e.Seq
+		}
+	}
+	most = x.soonest(start, func(e *Event) bool { return since < e.Seq && e.Seq <= start.Seq })
 	live := beside.Measured.N > 0 || x.soonest(beside, func(e *Event) bool { return e.Seq <= beside.Seq }) <= second
 	vouched := slices.ContainsFunc(x.Events, func(e *Event) bool { return e.Stream == start.Stream && e.HasOffset })
 	if live && !vouched {
 		least = x.soonest(start, func(e *Event) bool { return e.Seq <= start.Seq || e.Measured.Arrived == start.Measured.Arrived })
 	}
 	return least, most
+}
+
+// TurnsOnFraming reports whether a violation's proof holds only if an opening event was framed with
+// later ones that arrived with it, and which show that its clock is less slow.
+func (x *Execution) TurnsOnFraming(v verdict.Verdict) bool {
+	var cited []interval
+	for _, c := range v.Intervals {
+		cited = append(cited, slices.DeleteFunc(x.intervals(c.Process), func(in interval) bool {
+			return in.open().Stream != c.Stream || in.open().Seq != c.Seq
+		})...)
+	}
+	for _, a := range cited {
+		for _, b := range cited {
+			least, most := x.mayBeSlow(b.open(), a.open())
+			if spare := a.close().Time - b.start() - int64(v.Epsilon); a.open() != b.open() && least < spare && spare <= most {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // soonest returns the least time from a reading to its arrival, among some events of one incarnation.
