@@ -19,8 +19,8 @@ The kept range now also follows a coarse one that creeps (`drift.creep`). That t
 
 **Cost.** A path whose one direction gradually gains what the other loses passes for drift, as [the docs](../docs/clocks.md#what-cannot-be-caught) say.
 
-**Still open.** A path that is never calm is not followed. With trips of 5 to 30 ms, real processes had 13 s of doubt in 38 s, and 9 s before the fix, in one run each.
-Under such jitter, one range's ends say too little of a move, and following them could end a true doubt. `TestWhatWasKnownOfAClockFollowsTheNodesDriftUnderJitter` is expected to fail.
+**What that left open.** A path that is never calm is not followed. With trips of 5 to 30 ms, real processes had 13 s of doubt in 38 s, and 9 s before the fix, in one run each.
+Under such jitter, one range's ends say too little of a move, and following them could end a true doubt.
 
 ## Tried and undone: the quickest trips
 
@@ -31,3 +31,13 @@ An independent test then found faults with right nodes, which are the commoner c
 Counting quick moves until they were undone mended that in the detector's tests, but not on real processes. The fix was taken out, and `TestAQuickMoveThatIsSlowlyUndoneLeavesAClockWhereItWas` remains.
 
 Letting the move also end a doubt under jitter cleared a skewed clock in 11 of 100 simulated runs with right nodes.
+
+## The end of it
+
+The false `clear` is gone, since the predicate [keeps the skew that it was shown](skew-kept-with-the-predicate.md) and needs no estimate of the drift.
+
+The needless doubt is now a limit. Right nodes, a partner that drifts, and a path whose directions slowly trade delay leave the same events, and there the clocks are skewed.
+`TestDriftThatASlowPathHidesIsDoubtedUntilThePathRecovers` requires the doubt, and its end at the first quick measurement.
+
+**Considered, not built:** let the old place accuse only as far as the median of the coarse ranges bears it out. A change in the path's lopsidedness moves that median as drift does.
+A rule that begins later, and has only the old place, would then call a skewed clock `clear` with right nodes, to spare a doubt that needs wrong ones.

@@ -10,10 +10,17 @@
 
 **Test.** `TestAPathThatSlowsGraduallyEndsNoDoubt`.
 
-## Still open
+## What that left open
 
 A test of the fix showed the same for a skew of up to about 1.5 epsilons. A range no wider than half of epsilon always replaces the belief, and the last of those then counts by its ends.
-`TestPathsThatSlowGraduallyEndNoDoubtOfClocksThatAreALittleOut` is expected to fail.
 
 **Tried:** keeping the narrower range of a clock that is over a quarter of epsilon out. On real processes that kept two clocks at ±0.7 epsilons in doubt, in 2 runs of 2.
 But the test above still failed, and so did a skewed clock whose good partner's path slowed one way: 11 of 20 violations were `clear`. It was not landed.
+
+## The second fix
+
+**Cause.** Doubt was only ever a comparison of two beliefs. The last fine range of each, up to half of epsilon wide, counted by its near end unless all of it was far out. So up to half of epsilon of skew was forgotten.
+
+**Fix.** The predicate [keeps the skew that it was shown](skew-kept-with-the-predicate.md). And a clock's last fine range counts by its middle, as it did when it was new, which covers a rule that begins later.
+
+**Test.** `TestSkewIsEndedOnlyByEvidenceAsStrong` and `TestARuleThatBeginsLaterFindsSkewThatWasShownBefore`, for pairs, `all` rules and large groups.

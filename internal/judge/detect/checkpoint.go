@@ -470,6 +470,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	}
 	w.references.visit(c)
 	w.places.visit(c)
+	w.shown.visit(c)
 }
 
 func (m *member) visit(d *Detector, c *serial.Codec) {

@@ -269,7 +269,7 @@ func (g *guest) inherit(e track.At) {
 		g.noteReceipt(e)
 		disputed = disputed || !g.track.Calm(0)
 	}
-	if disputed || unheard || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
+	if disputed || unheard || e.Clock().Outdated() || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
 		g.doubt(e.Label())
 	}
 }

@@ -36,7 +36,7 @@ func (p *pair) doubt(c *cursor) verdict.Reason {
 		}
 	}
 	switch {
-	case c.agreement == track.Skewed || before&track.Bad != 0 || after&(track.Bad|track.Stepped) != 0 || p.disputes != nil:
+	case c.agreement == track.Skewed || before&track.Bad != 0 || after&(track.Bad|track.Stepped) != 0 || p.disputes != nil || p.shown != nil:
 		return verdict.Skew
 	case after&track.Early != 0 && (p.arrivesEarly(c, 0) || p.arrivesEarly(c, 1)):
 		return verdict.Skew
@@ -48,7 +48,7 @@ func (p *pair) doubt(c *cursor) verdict.Reason {
 
 // coverCell publishes the next cell's doubt up to a label. What only looks like skew, since a backlog was moved past, is a gap.
 func (p *pair) coverCell(h *hand, c *cursor, reason verdict.Reason, to int64) {
-	if reason == verdict.Skew && c.agreement != track.Skewed && p.disputes == nil && !p.blames(c, 0) && !p.blames(c, 1) {
+	if reason == verdict.Skew && c.agreement != track.Skewed && p.disputes == nil && p.shown == nil && !p.blames(c, 0) && !p.blames(c, 1) {
 		p.cover(h, &unjudged, false, min(to, p.until))
 	} else {
 		p.coverInDoubt(h, reason, to)
@@ -142,8 +142,9 @@ func (p *pair) doubtMoment(h *hand, label int64) {
 	p.coverInDoubt(h, verdict.Skew, label+1)
 }
 
-// hearsay is what a pair's messages have shown of its clocks.
+// hearsay is what a pair's messages and measurements have shown of its clocks.
 type hearsay struct {
+	shown *track.Shown
 	// disputes holds each side's as a receiver, or is nil if neither has one. Copies of
 	// a sweep share it, so it is replaced and never changed.
 	disputes *[2]track.Dispute
@@ -176,6 +177,9 @@ func (y *hearsay) visit(c *serial.Codec) {
 		d[0].Visit(c)
 		d[1].Visit(c)
 	})
+	if c.Since(21) {
+		serial.Optional(c, &y.shown, func(s *track.Shown) { s.Visit(c) })
+	}
 }
 
 // recall takes up what the events that the pair passed over have left: open disputes, and
@@ -185,6 +189,9 @@ func (p *pair) recall(c *cursor) {
 		return
 	}
 	p.recalled = true
+	if x, y := cmp.Or(c.prev[0], c.next[0]), cmp.Or(c.prev[1], c.next[1]); p.shown == nil && x.OK() && y.OK() {
+		p.shown = track.ShownBefore(x, y, p.rule.epsilon)
+	}
 	for s, t := range p.track {
 		beside := cmp.Or(c.prev[1-s], c.next[1-s])
 		if p.beginsWithReturn(c, 1-s) {
@@ -204,6 +211,9 @@ func (p *pair) recall(c *cursor) {
 
 // hear takes in the messages and the measurement of side s's last swept event.
 func (p *pair) hear(c *cursor, s int) {
+	if (p.window || p.shown != nil) && c.prev[1-s].OK() {
+		p.shown = p.shown.After(c.prev[0], c.prev[1], p.rule.epsilon)
+	}
 	if e := c.prev[s]; p.disputes != nil || e.Has(track.Early) {
 		p.setDispute(s, followDispute(p.dispute(s), e, p.track[1-s], c.prev[1-s], p.rule.epsilon))
 	}

@@ -97,7 +97,7 @@ func (p *pair) skip(h *hand, c *cursor) int {
 
 // steady reports whether the pair is judging, in order and outside any skew window.
 func (p *pair) steady() bool {
-	return p.begun && !p.window && p.disputes == nil && p.recalled && p.at >= p.mute && p.ahead == nil
+	return p.begun && !p.window && p.disputes == nil && p.shown == nil && p.recalled && p.at >= p.mute && p.ahead == nil
 }
 
 // coverSwept decides the time up to the later of the two sides' last swept labels,

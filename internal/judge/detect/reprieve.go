@@ -66,6 +66,9 @@ func (d *Detector) reopen(p *predicate, spec *rules.Rule) bool {
 // ends, if their terms and members are the same. It reports whether it has.
 func (w *wide) inherit(before *wide) bool {
 	at := before.until
+	if !w.belated() && !w.begun {
+		w.shown.pairs = before.shown.pairs
+	}
 	if w.belated() || w.begun || w.rule.terms != before.rule.terms || w.since != at || before.at < at || before.current.status != verdict.Violated {
 		return false
 	}

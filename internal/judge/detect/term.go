@@ -105,6 +105,10 @@ func (p *pair) follow(before *pair) {
 	}
 	p.unended = before.unended
 	p.carryOn(before)
+	p.shown = before.shown
+	if p.track[0] != before.track[0] {
+		p.shown = p.shown.Reversed()
+	}
 }
 
 // carryOn lets a version go on from where the one before it has ended, if their terms are the

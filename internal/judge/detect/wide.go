@@ -50,6 +50,7 @@ type wide struct {
 	leading, trailing skyline
 	references        references
 	places            places
+	shown             shownSkew
 	messages          []string
 	// heard lists the members as senders. It holds only hints, and is not saved.
 	heard []sender
@@ -243,7 +244,7 @@ func (w *wide) run(h *hand) bool {
 		// Looking far ahead for a change of doubt would be wasted on one turn.
 		// Up to the next change of any clock it is free, even if that is decades away.
 		_, steady := w.skewedAt(w.moment)
-		doubt, end := w.doubtAt(w.moment, min(known, max(steady, w.moment+longestFold)))
+		doubt, end := w.doubtNow(h, min(known, max(steady, w.moment+longestFold)))
 		if !w.search(h, &doubt, end, covered) {
 			return false
 		}

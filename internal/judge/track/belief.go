@@ -16,6 +16,8 @@ type belief struct {
 	// where holds the clock less label time, if it knows any bounds.
 	where event.Range
 	knows bool
+	// fineAt is the label of the last fine measurement, or 0.
+	fineAt int64
 	// inherited says that where is an earlier incarnation's. It can then accuse a clock, but not vouch for one.
 	inherited bool
 	// usual is the width of the narrowest measurement of the clock while it was not astray. worse counts
@@ -148,6 +150,9 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	width, faulty := r.Width(), b.faulty(epsilon)
 	b.dipped, b.besides = 0, 0
 	fine := width <= epsilon/2
+	if fine {
+		b.fineAt = reading - r.Mid()
+	}
 	asUsual := asGood(width, b.usual, epsilon)
 	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, b.home, epsilon) {
 		// Its home had followed the small steps.
@@ -279,8 +284,12 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 	}
 	// A narrow measurement counts by its middle, but a step may have undone a drift since.
 	c.known = b.where
-	if b.stepped == 0 && out(b.where, epsilon) && narrow(b.where, epsilon) && (c.sharp || b.away(epsilon)) {
+	blurred := c.sharp && c.Coarse(epsilon)
+	if b.stepped == 0 && (blurred || out(b.where, epsilon) && narrow(b.where, epsilon) && (c.sharp || b.away(epsilon))) {
 		c.known = event.Range{Lo: b.where.Mid(), Hi: b.where.Mid()}
+	}
+	if blurred && out(c.known, epsilon) {
+		c.knownAt = b.fineAt
 	}
 }
 
@@ -299,9 +308,9 @@ func (b *belief) restart(epsilon int64, reports bool) {
 
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
-	denies, set := b.refuted || b.unowned != 0, b.shows != 0
+	denies, set, fine := b.refuted || b.unowned != 0, b.shows != 0, b.fineAt != 0
 	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set); dips {
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -314,6 +323,9 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	}
 	if set {
 		visitRange(c, &b.set, b.where)
+	}
+	if fine {
+		serial.Near(c, &b.fineAt, time)
 	}
 	if read {
 		serial.Near(c, &b.refRead, time)

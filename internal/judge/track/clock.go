@@ -45,6 +45,8 @@ type Clock struct {
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range
+	// knownAt is the label of the measurement that known is from, if it is Outdated.
+	knownAt int64
 	// arrived is when its frame reached a node, or 0, unless its own bounds say more.
 	arrived int64
 }

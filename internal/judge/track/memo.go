@@ -113,7 +113,7 @@ func (w *writer) visitMemo(c *serial.Codec, chunk *Chunk) {
 		serial.Near(c, v, w.high)
 	}
 	chunk.priorHLC, chunk.knowsPrior = w.hlc, !w.blind
-	w.anchor.visit(c, &Clock{bounds: [len(Clock{}.bounds)]event.Bound{{Ref: w.ref}}}, w.high)
+	w.anchor.visit(c, &Clock{bounds: [len(Clock{}.bounds)]event.Bound{{Ref: w.ref}}, late: w.lateness.least}, w.high)
 	if c.Since(thirdMemo) {
 		serial.Ints(c, &w.unvouched)
 		serial.Ints(c, &w.fineFrames)
@@ -148,8 +148,8 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
 	timed, shows, leads := c.Carried && c.arrived != 0, c.shows != 0, c.lead != Lead{}
-	overruns, late := c.overrun != 0, c.late != 0
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late)
+	overruns, late, outdated := c.overrun != 0, c.late != 0, c.Outdated()
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late, &outdated)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -181,7 +181,10 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 		serial.Ints(codec, &c.overrun)
 	}
 	if late {
-		serial.Ints(codec, &c.late)
+		serial.Near(codec, &c.late, like.late)
+	}
+	if outdated {
+		serial.Near(codec, &c.knownAt, time)
 	}
 	if c.estimated {
 		serial.Ints(codec, &c.lean)

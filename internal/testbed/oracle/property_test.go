@@ -249,6 +249,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"leaps", 1507, agrees},
 		{"feigns", 357, agrees},
 		{"offside", 2583, agrees},
+		{"slews-slow", 92, agrees},
 		{"slews-slow", 368, agrees},
 		{"slews-slow", 506, batchesAlike},
 		{"slews-slow", 3115, agrees},

@@ -1,0 +1,213 @@
+package detect_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// weather gives a clock's error, and its trips to a node and back, in microseconds at a true time in milliseconds.
+type weather func(at int64) (fast, out, back int64)
+
+// slowing is a clock whose trips take 1 ms longer each second from 1 s on, in the given directions.
+func slowing(fast, out, back int64) weather {
+	return func(at int64) (int64, int64, int64) {
+		return fast, 100 + out*max(at-1000, 0), 100 + back*max(at-1000, 0)
+	}
+}
+
+// jittering is a clock whose trips take 10 to 35 ms each way from 1 s on.
+func jittering(fast int64) weather {
+	rng := rand.New(rand.NewPCG(1, 2))
+	trip := func(at int64) int64 { return until(1000, 100, 10_000+rng.Int64N(25_000))(at) }
+	return func(at int64) (int64, int64, int64) { return fast, trip(at), trip(at) }
+}
+
+// recovering is a clock whose trips are quick again from a time on.
+func recovering(clock weather, from int64) weather {
+	return func(at int64) (int64, int64, int64) {
+		fast, out, back := clock(at)
+		return fast, until(from, out, 100)(at), until(from, back, 100)(at)
+	}
+}
+
+// spell is 14 s of a and b, in which the nodes' wall and steady clocks lose drift microseconds each second.
+type spell struct {
+	a, b  weather
+	drift int64
+	// at12 happens at 12 s.
+	at12 func(r *rig)
+}
+
+func (s spell) play(r *rig) {
+	var last [2]int64
+	for at := int64(0); at <= 14_000; at += 100 {
+		var events []*event.Event
+		for i, clock := range []weather{s.a, s.b} {
+			fast, out, back := clock(at)
+			seems := fast + at*s.drift/1000
+			events = append(events, r.draft([]string{"a", "b"}[i], at, ch(int64(2+i)), measured(seems-out, seems+back), func(ev *event.Event) {
+				if ev.Time += fast * us; at > 0 && max(fast-last[i], last[i]-fast) > 2000 {
+					ev.Step = (fast - last[i]) * us
+				}
+			}))
+			last[i] = fast
+		}
+		if r.saveAll(events); at == 12_000 && s.at12 != nil {
+			s.at12(r)
+		}
+		if at%500 == 0 {
+			r.Tick(500 * time.Millisecond)
+		}
+	}
+	r.finish()
+}
+
+// expectOnly requires one status of all the time from a label up to 13.9 s.
+func (r *rig) expectOnly(want verdict.Status, from int64) {
+	r.Helper()
+	r.expectAt(from, want)
+	r.expectAt(13_900, want)
+	if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status != want && v.To > t0+from*ms && v.From < t0+13_900*ms }) {
+		r.Fatalf("not all is %v from %d ms on:\n%s", want, from, r.transcript())
+	}
+}
+
+func forEachKind(t *testing.T, test func(t *testing.T, source string)) {
+	t.Helper()
+	for name, source := range map[string]string{"pair": clash, "wide": everyone, "large": largeDuet} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, source)
+		})
+	}
+}
+
+var skewedSpells = map[string]func() spell{
+	"both paths slow":               func() spell { return spell{a: slowing(3500, 1, 1), b: slowing(-3500, 1, 1)} },
+	"the bad clock's path slows":    func() spell { return spell{a: slowing(6000, 1, 1), b: slowing(0, 0, 0)} },
+	"the good clock's path slows":   func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 1, 1)} },
+	"the nodes drift under jitter":  func() spell { return spell{a: jittering(8000), b: slowing(0, 0, 0), drift: 500} },
+	"the nodes drift the other way": func() spell { return spell{a: jittering(-8000), b: slowing(0, 0, 0), drift: -500} },
+}
+
+// These skews are too small, or too one-sided, for anything but the predicate itself to remember.
+var narrowlySkewedSpells = map[string]func() spell{
+	"a path slows one way":             func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 0, 1)} },
+	"the nodes drift to the bad clock": func() spell { return spell{a: jittering(0), b: slowing(-8000, 0, 0), drift: 500} },
+}
+
+func TestSkewIsEndedOnlyByEvidenceAsStrong(t *testing.T) {
+	t.Parallel()
+	for _, spells := range []map[string]func() spell{skewedSpells, narrowlySkewedSpells} {
+		for name, makeSpell := range spells {
+			t.Run(name, func(t *testing.T) {
+				forEachKind(t, func(t *testing.T, source string) {
+					t.Helper()
+					r := newRig(t, source)
+					makeSpell().play(r)
+					r.expectOnly(verdict.Uncertain, 100)
+				})
+			})
+			t.Run(name+", and the rule changes once that has expired", func(t *testing.T) {
+				forEachKind(t, func(t *testing.T, source string) {
+					t.Helper()
+					r, s := newRig(t, source), makeSpell()
+					s.at12 = func(r *rig) {
+						r.expire()
+						r.apply(strings.Replace(source, "5ms", "4900us", 1), 12_250)
+					}
+					s.play(r)
+					r.expectOnly(verdict.Uncertain, 100)
+				})
+			})
+		}
+	}
+}
+
+func TestARuleThatBeginsLaterFindsSkewThatWasShownBefore(t *testing.T) {
+	t.Parallel()
+	for name, makeSpell := range skewedSpells {
+		t.Run(name, func(t *testing.T) {
+			forEachKind(t, func(t *testing.T, source string) {
+				t.Helper()
+				r, s := newRig(t, strings.Replace(clash, "[a, b]", "[x, y]", 1)), makeSpell()
+				s.at12 = func(r *rig) {
+					if s.drift == 0 {
+						// Each clock's own last place is then enough.
+						r.expire()
+					}
+					r.apply(source, 12_250)
+				}
+				s.play(r)
+				r.expectOnly(verdict.Uncertain, 12_300)
+			})
+		})
+	}
+}
+
+func TestShownSkewEndsAtOnceWhenAClockIsPutRight(t *testing.T) {
+	t.Parallel()
+	// putRight is a clock whose error of 8 ms falls to nothing between two times.
+	putRight := func(path weather, from, to int64) weather {
+		return func(at int64) (int64, int64, int64) {
+			_, out, back := path(at)
+			return 8000 * min(max(to-at, 0), to-from) / (to - from), out, back
+		}
+	}
+	calm := slowing(0, 0, 0)
+	for name, makeSpell := range map[string]func() spell{
+		"it is stepped beside a slow path":    func() spell { return spell{a: jittering(0), b: putRight(calm, 4900, 5000)} },
+		"it is slewed beside a slow path":     func() spell { return spell{a: jittering(0), b: putRight(calm, 4000, 5000)} },
+		"it is stepped on a slow path":        func() spell { return spell{a: putRight(jittering(0), 4900, 5000), b: calm} },
+		"it is slewed, and its path recovers": func() spell { return spell{a: putRight(recovering(jittering(0), 5000), 1000, 5000), b: calm} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachKind(t, func(t *testing.T, source string) {
+				t.Helper()
+				r := newRig(t, source)
+				makeSpell().play(r)
+				r.expectAt(2000, verdict.Uncertain)
+				r.expectOnly(verdict.Clear, 5020)
+			})
+		})
+	}
+}
+
+// Both clocks are good. Right nodes, a b that drifts, and a path of a's whose directions trade delay leave the same events.
+func TestDriftThatASlowPathHidesIsDoubtedUntilThePathRecovers(t *testing.T) {
+	t.Parallel()
+	forEachKind(t, func(t *testing.T, source string) {
+		t.Helper()
+		r := newRig(t, source)
+		spell{a: recovering(jittering(0), 13_000), b: slowing(0, 0, 0), drift: 500}.play(r)
+		r.expectAt(9000, verdict.Clear)
+		r.expectAt(12_500, verdict.Uncertain)
+		r.expectOnly(verdict.Clear, 13_020)
+	})
+}
+
+// a is 4 ms fast and c as slow, so that no pair but theirs is skewed. The path of a hides the nodes' drift.
+func TestAGroupKeepsShownSkewUntilThatMemberLeaves(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: ['*'], size: 2, when: p.ch == 7}\n")
+	clocks := map[string]weather{"a": jittering(4000), "b": slowing(0, 0, 0), "c": slowing(-4000, 0, 0)}
+	for at := int64(0); at <= 14_000; at += 100 {
+		var events []*event.Event
+		for _, name := range []string{"a", "b", "c"} {
+			fast, out, back := clocks[name](at)
+			if name != "c" || at <= 10_000 {
+				events = append(events, r.draft(name, at+fast/1000, ch(1), measured(fast+at/2-out, fast+at/2+back), func(ev *event.Event) { ev.Last = name == "c" && at == 10_000 }))
+			}
+		}
+		r.saveAll(events)
+	}
+	r.finish()
+	r.expectAt(9900, verdict.Uncertain)
+	r.expectOnly(verdict.Clear, 10_100)
+}

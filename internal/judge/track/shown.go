@@ -1,0 +1,177 @@
+package track
+
+import (
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Shown is skew that measurements have shown between two clocks, or nil. A predicate keeps it, since each clock's own
+// belief is against label time, which may drift while a slow path hides one of them. It is replaced and never changed.
+type Shown struct {
+	// apart holds the first clock less the second, and width is that of the narrowest range that showed it.
+	apart event.Range
+	width int64
+	moves [2]moves
+}
+
+// moves parts a clock's quick moves from the slow ones, which may be the drift of label time.
+type moves struct {
+	// place is the clock's, as narrow as it has been. It last moved at label, and slow sums the slow moves.
+	place       event.Range
+	label, slow int64
+}
+
+func movesFrom(e At, epsilon int64) moves {
+	place := e.Clock().place()
+	if place.Width() == 0 {
+		// It is the middle of a fine range, which must not pass for a move.
+		place = event.Range{Lo: place.Lo - epsilon/4, Hi: place.Hi + epsilon/4}
+	}
+	return moves{place: place, label: e.Label()}
+}
+
+// take returns how far the clock has moved too quickly for drift. A place that has only blurred has not moved.
+func (m *moves) take(e At, epsilon int64) (quick int64) {
+	now := movesFrom(e, epsilon)
+	by, most := shift(m.place, now.place), min(max(now.label-m.label, 0), rewindStep)/driftParts
+	slow := min(max(by, -most), most)
+	if abs(by-slow) > epsilon/10 {
+		quick, slow = by, 0
+	}
+	// What is neither is jitter, or adds up.
+	m.place, m.slow = narrowed(moved(m.place, quick+slow), now.place), m.slow+slow
+	if by != 0 {
+		m.label = now.label
+	}
+	return quick
+}
+
+// lost reports whether the clock is now known too roughly to say how far it has moved.
+func (m *moves) lost(c *Clock, epsilon int64) bool {
+	return c.place().Width() > m.place.Width()+epsilon/2
+}
+
+// shift returns how far both ends of a range have risen, or fallen.
+func shift(from, to event.Range) int64 {
+	lo, hi := to.Lo-from.Lo, to.Hi-from.Hi
+	return clampOffset(max(min(lo, hi), 0) + min(max(lo, hi), 0))
+}
+
+// showsSkew reports whether a range for two clocks' difference counts as more than epsilon.
+func showsSkew(r event.Range, epsilon int64) bool {
+	return beyond(r, epsilon) || narrow(r, epsilon) && abs(r.Mid()) > epsilon
+}
+
+// After takes in the newest events of the two processes.
+func (s *Shown) After(x, y At, epsilon int64) *Shown {
+	a, b := x.Clock(), y.Clock()
+	r, measured := between(a, b, epsilon)
+	measured = measured && !a.Carried && !b.Carried
+	if s == nil && (!measured || !showsSkew(r, epsilon)) {
+		return nil
+	}
+	next := Shown{r, r.Width(), [2]moves{movesFrom(x, epsilon), movesFrom(y, epsilon)}}
+	switch {
+	case s == nil:
+	case measured && r.Width() <= s.width+max(epsilon/10, s.width/4):
+		if !showsSkew(r, epsilon) {
+			return nil
+		}
+		// Otherwise a path could slow a little at a time.
+		next.width = min(next.width, s.width)
+	default:
+		kept := *s
+		if kept.follow(x, y, r, measured, epsilon) {
+			next = kept
+		}
+		agreement := Agree(a, b, epsilon)
+		if !measured && agreement == Confirmed || agreement != Skewed && !showsSkew(next.now(a, b), epsilon) {
+			return nil
+		}
+	}
+	if s != nil && next == *s {
+		return s
+	}
+	return new(next)
+}
+
+// follow takes in the clocks' moves, and any range r that is too wide to replace what is kept.
+// It reports false if r shows a jump, and is all that is known of where to.
+func (s *Shown) follow(x, y At, r event.Range, measured bool, epsilon int64) bool {
+	a, b := x.Clock(), y.Clock()
+	ruledOut := func() bool { return measured && abs(shortfall(s.now(a, b), r)) > epsilon/2 }
+	if ruledOut() && (s.moves[0].lost(a, epsilon) || s.moves[1].lost(b, epsilon)) {
+		return false
+	}
+	s.apart = moved(s.apart, s.moves[0].take(x, epsilon)-s.moves[1].take(y, epsilon))
+	if ruledOut() {
+		return false
+	}
+	if measured {
+		s.apart = moved(s.apart, shortfall(s.now(a, b), r))
+	}
+	return true
+}
+
+// now returns apart with the slow moves. Those of the clock that is measured better count
+// only as far as the other's bear them out, since it may have gone along unseen.
+func (s *Shown) now(a, b *Clock) event.Range {
+	slow, better := [2]int64{s.moves[0].slow, s.moves[1].slow}, 0
+	if b.Measured() && (!a.Measured() || b.Spread.Width() < a.Spread.Width()) {
+		better = 1
+	}
+	slow[better] = min(max(slow[better], min(slow[1-better], 0)), max(slow[1-better], 0))
+	return moved(s.apart, slow[0]-slow[1])
+}
+
+// Reversed is the same for the clocks the other way round.
+func (s *Shown) Reversed() *Shown {
+	if s == nil {
+		return nil
+	}
+	return &Shown{event.Range{Lo: -s.apart.Hi, Hi: -s.apart.Lo}, s.width, [2]moves{s.moves[1], s.moves[0]}}
+}
+
+// Outdated reports whether the clock was finely measured far from label time, and has since been measured only coarsely.
+func (c *Clock) Outdated() bool { return c.knownAt != 0 }
+
+// ShownBefore returns what a predicate that begins at two events would have kept, had it seen the last fine
+// measurement of an outdated clock. It is nil if the events of that time have expired.
+func ShownBefore(x, y At, epsilon int64) *Shown {
+	a, b := x.Clock(), y.Clock()
+	label := a.knownAt
+	if !a.Outdated() || b.Outdated() && b.knownAt < label {
+		label = b.knownAt
+	}
+	if label == 0 {
+		return nil
+	}
+	oldX, oldY := x.Track().At(x.Track().LastBy(label)), y.Track().At(y.Track().LastBy(label))
+	if !oldX.OK() || !oldY.OK() || max(oldX.Label(), oldY.Label()) > label {
+		return nil
+	}
+	s := (*Shown)(nil).After(oldX, oldY, epsilon)
+	if s == nil {
+		return nil
+	}
+	// How quickly the clocks have moved since is not known. One that came nearer to label time is taken to have been set.
+	for i, e := range []At{x, y} {
+		before, now := s.moves[i], movesFrom(e, epsilon)
+		now.slow = shift(before.place, now.place)
+		if abs(now.place.Mid()) < abs(before.place.Mid()) || abs(now.slow) > (now.label-before.label)/driftParts {
+			s.apart, now.slow = moved(s.apart, int64(1-2*i)*now.slow), 0
+		}
+		s.moves[i] = now
+	}
+	return s.After(x, y, epsilon)
+}
+
+// Visit saves or restores it.
+func (s *Shown) Visit(c *serial.Codec) {
+	visitRange(c, &s.apart, event.Range{})
+	serial.Ints(c, &s.width)
+	for i := range s.moves {
+		visitRange(c, &s.moves[i].place, event.Range{})
+		serial.Ints(c, &s.moves[i].label, &s.moves[i].slow)
+	}
+}
