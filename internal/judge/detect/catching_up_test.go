@@ -148,3 +148,28 @@ func TestAGroupsBacklogRaisesOnlyThePairsThatMatch(t *testing.T) {
 		}
 	}
 }
+
+func TestAMembersReturnReadsLittleOfItsPartnersPastAtOnce(t *testing.T) {
+	const size, sealed, back = 400, 150, 300
+	for _, from := range []int64{4, back} {
+		f := newFlock(t, anyPairs, size)
+		f.live(1, 4, sealed)
+		if from == back {
+			f.Retire("db-0")
+		}
+		f.live(1, sealed+1, back-3)
+		f.Retire("db-0")
+		f.live(1, back-2, back)
+		f.restore()
+		f.live(1, back+1, back+1)
+		f.verdicts, f.history.reads = nil, 0
+		f.offer(frameOf(f.draft("db-0", 1000*from+100, restarted, ch(7))))
+		f.offer(frameOf(f.draft("db-0", 1000*from+900, ch(0))))
+		if f.report(0, from+1, back+1); f.history.reads > size+50 {
+			t.Errorf("from %d s: saving the return read %d chunks back", from, f.history.reads)
+		}
+		if f.live(0, back+2, back+4); f.count(verdict.Violated) != 1 {
+			t.Errorf("from %d s: %d violations", from, f.count(verdict.Violated))
+		}
+	}
+}

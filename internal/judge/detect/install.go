@@ -392,21 +392,33 @@ func (d *Detector) fit(p *pair, g *tenure) {
 
 // start enlists a pair that has its name.
 func (p *pair) start(d *Detector, from int64) {
+	p.prepare(d, from)
+	p.seekStart()
+	d.enlist(&p.predicate)
+}
+
+func (p *pair) prepare(d *Detector, from int64) {
 	p.since, p.mute = from, from
 	for s, name := range p.name.Processes {
 		p.track[s] = d.store.Track(name)
-		if p.next[s] = p.track[s].Seek(0, from); p.next[s] == p.track[s].Oldest() {
+	}
+}
+
+// seekStart finds the events with which a new pair begins.
+func (p *pair) seekStart() {
+	from := p.mute
+	for s, t := range p.track {
+		if p.next[s] = t.SeekFar(0, from); p.next[s] == t.Oldest() {
 			// An opening may have expired, so what is open must be matched where judging starts.
-			p.mute = max(p.mute, keptFrom(p.track[s]))
+			p.mute = max(p.mute, keptFrom(t))
 		}
 	}
 	for s := 0; s < len(p.track) && p.mute > from; s++ {
-		p.next[s] = p.track[s].Seek(0, p.mute)
+		p.next[s] = p.track[s].SeekFar(0, p.mute)
 	}
 	if p.mute != math.MinInt64 {
 		p.redo = afresh
 	}
-	d.enlist(&p.predicate)
 }
 
 // checkRoom refuses a process that a pattern would add to a full group. It is too late

@@ -52,9 +52,12 @@ func (d *Detector) welcome(o *track.Offer, missed []arrear) {
 		return
 	}
 	back := t.At(o.Pos).Label()
-	running := d.running(t)
+	running, lates := d.running(t), map[identity][]*predicate{}
 	for l := range latesAmong(running) {
 		l.stopAt(t, o.Pos, back)
+		if id := identify(l.rule.name, l.name.Processes); !l.parked {
+			lates[id] = append(lates[id], &l.predicate)
+		}
 	}
 	gaps, heads := d.gapsOfRetired(t, back), map[identity]*pair{}
 	for _, p := range running {
@@ -84,7 +87,7 @@ func (d *Detector) welcome(o *track.Offer, missed []arrear) {
 				}
 			}
 		}
-		running = d.judgeLate(l, t, gap, running)
+		lates[gap.identity()] = d.judgeLate(l, t, gap, lates[gap.identity()])
 	}
 }
 
@@ -131,15 +134,17 @@ func latesAmong(running []*predicate) iter.Seq[*late] {
 	}
 }
 
-// judgeLate starts l on a gap as RULE/via/T, after any that has that name. It keeps the list of T's running predicates.
+// judgeLate starts l on a gap as RULE/via/T, after any that has that name. It keeps the list of running predicates that it looks among.
 func (d *Detector) judgeLate(l *late, t *track.Track, gap arrear, running []*predicate) []*predicate {
 	l.published = math.MinInt64
 	d.name(&l.predicate, l, gap.rule, gap.rule.name+"/via/"+t.Name, names(gap.tracks))
-	l.start(d, gap.since)
+	l.prepare(d, gap.since)
+	d.enlist(&l.predicate)
 	l.endBy(gap.until)
 	for before := range latesAmong(running) {
 		if before.successor == nil && before.identity() == l.identity() {
 			before.successor, l.parked = &l.predicate, true
+			l.seekStart()
 			return running
 		}
 	}
@@ -181,6 +186,11 @@ func (l *late) stopAt(t *track.Track, pos uint64, label int64) {
 }
 
 func (l *late) run(h *hand) bool {
+	if l.next == [2]uint64{} && !l.begun {
+		// A return may start thousands at once, so each finds its place in a turn that is paid for.
+		l.seekStart()
+		h.noteSeek(l.track[1-l.side()], l.mute)
+	}
 	for s, t := range l.track {
 		if l.resumes && !l.findLasting(s) && !t.Closed() && h.now < l.deadline {
 			l.waits[0] = t

@@ -222,7 +222,8 @@ func (p *pair) earlierSide(h *hand, c *cursor) (int, bool) {
 		}
 		if start := c.next[1-s].Label() - p.rule.reach(); !c.prev[1-s].OK() && c.next[s].Label() < start {
 			// Nothing long before the other process began can matter.
-			if next := p.track[s].Seek(p.next[s], start) - 1; next > p.next[s] {
+			if next := p.track[s].SeekFar(p.next[s], start) - 1; next > p.next[s] {
+				h.noteSeek(p.track[s], start)
 				p.moveTo(c, s, next)
 				p.recalled, p.followed = false, false
 			}

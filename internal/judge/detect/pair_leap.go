@@ -58,3 +58,10 @@ func (p *pair) leapGap(h *hand, c *cursor, s int, reason verdict.Reason, coverin
 	}
 	return true
 }
+
+// noteSeek charges for finding a label among a process's events.
+func (h *hand) noteSeek(t *track.Track, label int64) {
+	if t.Far(label) {
+		h.work += farWork
+	}
+}

@@ -217,7 +217,13 @@ func (a *admission) resume(p *pair, partner *track.Track) {
 		if p.floor[s] = a.first; p.lazy {
 			p.startAfter(left - 1)
 		}
-	} else if to := min(partner.Seek(0, left+p.rule.reach()), a.watchersOf(partner).stop); to > p.next[1-s] {
+		return
+	}
+	if left+p.rule.reach() < p.mute-1 {
+		// The pair begins after all those, which may be dear to look up.
+		return
+	}
+	if to := min(partner.SeekFar(0, left+p.rule.reach()), a.watchersOf(partner).stop); to > p.next[1-s] {
 		p.passOver(judged{uint8(1 - s), to, a.first})
 	}
 }
@@ -226,7 +232,7 @@ func (a *admission) resume(p *pair, partner *track.Track) {
 func (p *pair) startAt(t *track.Track, pos uint64) int {
 	s := slices.Index(p.track[:], t)
 	if pos > 0 && t.At(pos).OK() && t.At(pos).Label() == p.mute {
-		p.next[s], p.next[1-s] = pos, p.track[1-s].Seek(0, p.mute-1)
+		p.next[s], p.next[1-s] = pos, p.track[1-s].SeekFar(0, p.mute-1)
 	}
 	return s
 }
