@@ -75,13 +75,19 @@ func (p *pair) doubtApart(h *hand) {
 
 // doubtApart raises doubt before each member that is dated to begin later than the unmeasured
 // members' clocks would have it. It returns the label at which the last listed member began by those, if they differ.
-func (w *wide) doubtApart() (began int64) {
+func (w *wide) doubtApart(h *hand) (began int64) {
 	var trails int64
+	var last *member
 	for _, m := range w.members {
-		trails = max(trails, m.track.Trails())
+		if by := m.track.Trails(); by > trails {
+			trails, last = by, m
+		}
 	}
 	if trails == 0 || w.belated() {
 		return forever
+	}
+	if label := newestLabel(last.track); w.begun && !last.left() && label < w.moment-longestSpan {
+		w.coverApart(h, label+trails)
 	}
 	began = math.MinInt64
 	for m := range w.everyone {
@@ -97,4 +103,16 @@ func (w *wide) doubtApart() (began int64) {
 		}
 	}
 	return began
+}
+
+// coverApart goes on up to a label without a member whose own have fallen far behind, while another's clock is far out.
+func (w *wide) coverApart(h *hand, to int64) {
+	for _, m := range w.members {
+		if last := lastFarBehind(h, m.track, w.moment, min(to, w.nextChange())); last.OK() {
+			w.window, w.moment, w.current = true, last.Label(), condition{}
+			w.coverInDoubt(h, verdict.Skew, w.moment)
+			w.forget(w.moment)
+			return
+		}
+	}
 }

@@ -85,3 +85,30 @@ func TestAMixedPairIsJudgedOnceTheClustersTimeHasSlewedBack(t *testing.T) {
 		})
 	}
 }
+
+// b keeps its last correction when it restarts unmeasured, until the slew has taken the time a second from that.
+func TestVerdictsGoOnWhenAClockLeavesItsPlaceUnderATimeThatSlews(t *testing.T) {
+	t.Parallel()
+	for name, second := range map[string]voice{"with offsets": {restart: 1000, claims: never, claimed: 100}, "with none": {restart: 1000}} {
+		for kind, source := range kindsOfRule {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				t.Parallel()
+				r, measured, before := newRig(t, source), voice{back: always(100)}, 0
+				for at := int64(0); at <= 30_000; at += 200 {
+					b := second
+					if at < second.restart {
+						b = measured
+					}
+					r.send("a", at, measured.event(at, at, slewedBack(hour)(at)), ch(0))
+					r.send("b", at, b.event(at, at, slewedBack(hour)(at)), ch(1))
+					if r.pass(200 * time.Millisecond); at == 26_000 {
+						before = len(r.verdicts)
+					}
+				}
+				if len(r.verdicts) == before || violations(r) > 0 {
+					t.Fatalf("the verdicts stop, or are wrong:\n%s", r.transcript())
+				}
+			})
+		}
+	}
+}

@@ -149,7 +149,7 @@ func (w *wide) horizons(h *hand) (known, covered int64) {
 		w.forget(w.waivedTo)
 		return math.MinInt64, math.MinInt64
 	}
-	if began := w.doubtApart(); !w.begun && w.roster == nil {
+	if began := w.doubtApart(h); !w.begun && w.roster == nil {
 		first = min(first, max(began, w.mute))
 	}
 	if !w.begun && known < min(first, w.nextChange()) {
