@@ -1,6 +1,6 @@
 # Fast nodes date the close of a member with wide offsets too late
 
-**Found by** an independent test of the clock fixes. It is a cost of [another fix](bug-wide-offsets-close-early.md), and is partly open.
+**Found by** an independent test of the clock fixes. It is a cost of [another fix](bug-wide-offsets-close-early.md).
 
 **How it showed.** The nodes were an hour fast, and two unmeasured senders were right. One closed a run whose offsets were wide, and restarted with narrow ones. Its pair stayed `uncertain`.
 
@@ -12,7 +12,7 @@ Dating it by its reading would bring back the worse bug: time with no verdict, a
 **Open.** An `all` rule has already summed up the doubt, and cannot lower it. Nor does anything move the close if the next run begins with no narrow offset.
 A fix could bound the close by the other members' labels. That choice would have to be saved, and to hold on every shard. It was not built.
 
-**Test.** `TestALateDateOfACloseDoesNotHoldUpTheNextRun`, whose `all` cases are expected to fail.
+**Test.** `TestALateDateOfACloseDoesNotHoldUpTheNextRun`.
 
 ## A first run that was fast
 

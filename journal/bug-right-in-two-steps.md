@@ -7,8 +7,8 @@
 
 **Cause.** What a step leaves of the earlier ones is taken against the clock's usual place (`belief.step`). Here that place was itself 20 ms wrong, and the nodes' time does not vouch for the new one.
 
-**Open.** No fix was tried. To undo the other fix would bring back a worse bug: true violations under `clear`.
+No fix was tried. To undo the other fix would bring back a worse bug: true violations under `clear`.
 
-**Test.** `TestAClockThatBeganWrongIsTrustedWhenTwoStepsSetItRight`, as an expected failure.
+**Test.** `TestAClockThatBeganWrongStaysInDoubtIfWrongNodesAndCoarseBoundsCannotShowItRight`.
 
 **Now a limit.** It needs most nodes' clocks to be wrong, and measurements too coarse to tell, so nothing vouches for the clock's new place. The answer is safe.

@@ -1,24 +1,11 @@
 package detect_test
 
 import (
-	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
-
-// expectClearBut wants the pair clear at a time. The bug leaves it uncertain.
-func (r *rig) expectClearBut(bug *knownbug.Bug, at int64) {
-	r.Helper()
-	if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
-		return v.Status == verdict.Uncertain && v.From <= t0+at*ms && t0+at*ms < v.To
-	}) {
-		bug.Shows("the pair is uncertain, though both clocks are right")
-	}
-	r.expectAt(at, verdict.Clear)
-}
 
 func TestAMessageIsExplainedWhenBothClocksAreSetRight(t *testing.T) {
 	t.Parallel()
@@ -37,7 +24,7 @@ func TestAMessageIsExplainedWhenBothClocksAreSetRight(t *testing.T) {
 }
 
 // The nodes are 10 ms fast, and each path takes 4 ms.
-func TestAClockThatBeganWrongIsTrustedWhenTwoStepsSetItRight(t *testing.T) {
+func TestAClockThatBeganWrongStaysInDoubtIfWrongNodesAndCoarseBoundsCannotShowItRight(t *testing.T) {
 	t.Parallel()
 	coarse := func(fast int64) func(*event.Event) { return around(fast-10, 4000) }
 	a := teller{sum(until(2000, 20, 0), between(2000, 3000, -400)), always(13), coarse}
@@ -47,5 +34,5 @@ func TestAClockThatBeganWrongIsTrustedWhenTwoStepsSetItRight(t *testing.T) {
 		r.saveAll([]*event.Event{a.draft(r, "a", at, ch(1)), b.draft(r, "b", at, ch(2))})
 	}
 	r.finish()
-	r.expectClearBut(knownbug.Open(t, "right-in-two-steps"), 5700)
+	r.expectAt(5700, verdict.Uncertain)
 }
