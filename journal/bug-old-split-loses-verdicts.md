@@ -1,4 +1,4 @@
-# A restore across an earlier release's split left a time with no verdicts (open for very large groups and lost rules)
+# A restore across an earlier release's split left a time with no verdicts
 
 **Found by** the [fix for this release's splits](bug-restored-split-loses-verdicts.md), by reading.
 
@@ -33,3 +33,5 @@ A first version went by the faster member, and by the end of a published gap, an
 - That release kept only the newest rules. If they changed twice in the lost time, the version between is in no archive. Rules that are the same on both sides are still judged (`TestLostTimeUnderLostRulesIsAGapAndTheUnchangedOnesAreJudged`).
 - A `pairs` group of over 724 members gets one gap for the whole rule. To judge all of its pairs was tried: at 1,500 members the shard stood still for 8 s and took 2.2 GB.
   Both grow with the square, and a group may have 50,000. The entry is committed, so a child that ran out of memory would do so at every start. `TestAHugeGroupsLostTimeIsJudgedAgain` is an expected failure.
+
+**Closed as a limit.** The rest is now [lost time](lost-time.md), which alerts and which no filter hides. The marked test demanded verdicts that no archive can give, or only by stopping the shard, and now demands that gap.

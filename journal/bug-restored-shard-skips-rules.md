@@ -19,3 +19,5 @@ An outline has few names, so that gap is on the edges of the versions around it,
 `TestARestoredShardJudgesNoTimeByOtherRules` and `TestAShardThatLacksTheFirstRulesDoesNotJudgeTheirTime` show it.
 
 **The cost** is up to 1 MiB more in each replica's stored rules, and in what nodes send one another at a change.
+
+**Closed as a limit.** The rest is now [lost time](lost-time.md), which alerts and which no filter hides. The marked test demanded verdicts that no archive can give, or only by stopping the shard, and now demands that gap.

@@ -1,4 +1,4 @@
-# A gap under a replaced rule is not searched again after an upgrade (open)
+# A gap under a replaced rule is not searched again after an upgrade
 
 **Found by** an independent test of the fix for [a member's gap](bug-all-rule-gap.md).
 
@@ -18,3 +18,5 @@ That release wrote the date that was asked for, which is 0 by default. It applie
 So with two changes in one gap, the trial judged the first version's time by the second's condition. `TestAGapFromBeforeAnUpgradeIsNotSearchedUnderALaterRule` fails with it.
 
 Only a replay of the judge gives that time, and there is no older checkpoint to start from. The search would also read up to the whole log while the shard is not ready, and one damaged old entry would stop the upgrade.
+
+**Closed as a limit.** The time is already a `gap`, which is true. The test now demands that gap and no false alarm from the second release, and the violation from the third and the present one.

@@ -97,7 +97,7 @@ func TestAlertsGoOnInEachShardWhenOnesVerdictsHaveExpired(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, e := range message.Episodes {
-			if e.Kind == alert.Violated || e.Kind == alert.Expired {
+			if e.Kind == alert.Violated || e.Kind == alert.Lost {
 				heard = append(heard, e.Status+" "+e.Processes[0])
 			}
 		}
@@ -159,7 +159,7 @@ func TestAViolationIsKeptUntilItHasAlerted(t *testing.T) {
 		_ = json.NewDecoder(r.Body).Decode(&message)
 		for _, e := range message.Episodes {
 			alerted.CompareAndSwap(false, e.Kind == alert.Violated)
-			lost.CompareAndSwap(false, e.Kind == alert.Expired)
+			lost.CompareAndSwap(false, e.Kind == alert.Lost)
 		}
 	}))
 	t.Cleanup(webhook.Close)

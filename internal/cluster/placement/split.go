@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // Split moves some of a shard's processes to a new shard.
@@ -262,6 +263,9 @@ func (r *Roster) Regated() bool {
 // on the other's predicates, and each predicate's count in only one of them. The answer must never change, so it does not
 // depend on the current rules, and a later split only lengthens the lineage of a pair.
 func (r *Roster) Shows(plan *Plan, shard int, ordinal uint64, rule string, processes []string) bool {
+	if verdict.IsLost(rule, processes) {
+		return true
+	}
 	rule, _, late := strings.Cut(rule, "/via/")
 	var lineage []int
 	if len(processes) == 2 {

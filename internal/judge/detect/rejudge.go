@@ -270,8 +270,10 @@ func (x *Rejudging) meet(name *verdict.Predicate, label int64) *resumption {
 	return at
 }
 
-// Start leaves the judging to the next steps. A failure of History is kept, and Step reports it.
-func (x *Rejudging) Start() {
+// Start leaves the judging to the next steps, and publishes what cannot be judged as the shard's lost time.
+// A failure of History is kept, and Step reports it.
+func (x *Rejudging) Start(shard int) {
+	lost := event.Range{Lo: math.MaxInt64, Hi: math.MinInt64}
 	_ = x.d.store.Guard(func() {
 		x.meetRunning()
 		lates, floor := map[identity][]*predicate{}, x.d.Floor()
@@ -289,11 +291,21 @@ func (x *Rejudging) Start() {
 			if p.unjudged {
 				p.since = max(p.since, keptLabels(p.tracks[0]).Lo, keptLabels(p.tracks[1]).Lo)
 			}
-			if p.until = min(p.until, at.label+1); p.since < p.until && p.told < p.until-1 {
-				lates[p.identity()] = x.d.judgeLost(p, at.cited, lates[p.identity()])
+			p.until = min(p.until, at.label+1)
+			switch {
+			case p.since >= p.until || p.told >= p.until-1:
+			case p.unjudged:
+				lost = event.Range{Lo: min(lost.Lo, p.since), Hi: max(lost.Hi, p.until)}
+			default:
+				l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}, lasting: at.cited, lost: &lostTime{p.told}}
+				l.optional = p.optional
+				lates[p.identity()] = x.d.judgeLate(l, p.tracks[0], p.arrear, lates[p.identity()])
 			}
 		}
 	})
+	if lost.Lo < lost.Hi {
+		x.d.PublishLost(shard, lost, "a restore has lost verdicts that cannot be judged again")
+	}
 }
 
 // keptLabels spans a process's events, or any time if it has none.
@@ -320,18 +332,4 @@ func (x *Rejudging) meetRunning() {
 			at.cited[s] = opened{stream.Incarnation, seq}
 		}
 	}
-}
-
-// judgeLost is judgeLate for a pair's lost time.
-func (d *Detector) judgeLost(p *lostPair, kept [2]opened, running []*predicate) []*predicate {
-	l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}, lasting: kept, lost: &lostTime{p.told}}
-	if l.optional = p.optional; !p.unjudged {
-		return d.judgeLate(l, p.tracks[0], p.arrear, running)
-	}
-	d.config.Emit(&verdict.Verdict{
-		Predicate: d.newName(p.rule, p.rule.name+"/via/*", names(p.tracks)),
-		Status:    verdict.Uncertain, Reason: verdict.Gap, From: p.since, To: p.until,
-		Message: "a restore has lost verdicts on this rule's pairs, and they cannot be judged again",
-	})
-	return running
 }

@@ -144,7 +144,7 @@ func (t *term) subscribeAgain(cursor string, failure error) (api.Subscription, e
 		return nil, failure
 	}
 	if e.Code == api.CodeExpired {
-		t.tracker.noteExpired(time.Now())
+		t.tracker.noteLoss(expiredUnread, "", time.Now().UnixNano(), time.Now())
 	}
 	t.tracker.resume(true)
 	t.nextPoll = time.Time{}

@@ -18,7 +18,7 @@ const (
 	Uncertain Kind = "uncertain"
 	Waiting   Kind = "waiting"
 	Monitor   Kind = "monitor"
-	Expired   Kind = "expired"
+	Lost      Kind = "lost"
 )
 
 // namesShown bounds the processes that an alert names.
@@ -47,7 +47,7 @@ type Episode struct {
 	Possible uint64 `json:"possible"`
 	// Node is the one that reports a trouble of the monitor.
 	Node string `json:"node,omitempty"`
-	// Reason is the newest reason for uncertainty, or the name of that trouble.
+	// Reason is the newest reason for uncertainty or a loss, or the name of that trouble.
 	Reason string   `json:"reason,omitempty"`
 	Since  api.Time `json:"since"`
 	// Cursor names the verdict that best shows the trouble, for `skewmon explain`.
@@ -112,7 +112,7 @@ func (e *Episode) aboutOne() bool { return !e.Storm && e.Likely == nil }
 // link returns the address at which the page shows the episode.
 func (e *Episode) link(page string) string {
 	query := url.Values{}
-	if e.aboutOne() && len(e.Processes) > 0 && e.Kind != Expired {
+	if e.aboutOne() && len(e.Processes) > 0 && e.Kind != Lost {
 		query.Set("process", e.Processes[0])
 	}
 	if e.Cursor != "" {
@@ -134,7 +134,10 @@ func (e *Episode) summarise() string {
 	switch e.Kind {
 	case Violated:
 		return fmt.Sprintf("%s is violated by %s: %d proven, %d possible", e.Rule, who, e.Proven, e.Possible)
-	case Expired:
+	case Lost:
+		if e.Reason != expiredUnread {
+			return "some time could not be judged, and it is not known for which rules or processes"
+		}
 		return "verdicts have expired before alerting read them, so violations among them may never alert"
 	case Uncertain:
 		return fmt.Sprintf("%s is uncertain (%s) for %s", e.Rule, e.Reason, who)

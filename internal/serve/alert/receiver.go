@@ -69,7 +69,7 @@ type postableAlert struct {
 	EndsAt       time.Time         `json:"endsAt"`
 }
 
-var alertNames = map[Kind]string{Violated: "SkewmonViolated", Uncertain: "SkewmonUncertain", Waiting: "SkewmonWaiting", Monitor: "SkewmonMonitor", Expired: "SkewmonExpired"}
+var alertNames = map[Kind]string{Violated: "SkewmonViolated", Uncertain: "SkewmonUncertain", Waiting: "SkewmonWaiting", Monitor: "SkewmonMonitor", Lost: "SkewmonLost"}
 
 // alertmanagerBody keeps all that changes out of the labels, which identify an
 // alert. Alertmanager compares its times with its own clock, so now must be that clock's.

@@ -19,8 +19,8 @@ const stateVersion = 1
 // tracker turns verdicts and waits into episodes. It does no I/O, and is told
 // the time.
 type tracker struct {
-	config                                          *Config
-	violated, unlikely, uncertain, waiting, expired *book
+	config                                         *Config
+	violated, unlikely, uncertain, waiting, losses *book
 	// doubtSince is when each predicate that is uncertain now became so.
 	doubtSince map[string]int64
 	// endedInDoubt has, for each `all` rule, the last doubt that ended with its group.
@@ -60,16 +60,20 @@ func newTracker(config *Config) *tracker {
 	unlikely.unlikely = true
 	return &tracker{
 		config: config, doubtSince: map[string]int64{}, endedInDoubt: map[string]stretch{}, unlikely: unlikely,
-		violated: newBook(Violated, config), uncertain: newBook(Uncertain, config), waiting: newBook(Waiting, config), expired: newBook(Expired, config),
+		violated: newBook(Violated, config), uncertain: newBook(Uncertain, config), waiting: newBook(Waiting, config), losses: newBook(Lost, config),
 	}
 }
 
 func (t *tracker) books() []*book {
-	return []*book{t.violated, t.unlikely, t.uncertain, t.waiting, t.expired}
+	return []*book{t.violated, t.unlikely, t.uncertain, t.waiting, t.losses}
 }
 
 // observe takes the next verdict. It calls cursor only for one that it keeps.
 func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Time) {
+	if verdict.IsLost(v.Rule, v.Processes) {
+		t.noteLoss(v.Reason.String(), cursor(), v.From, now)
+		return
+	}
 	rule, _, late := strings.Cut(v.Rule, "/via/")
 	s := subject{rule, v.Processes}
 	t.key = s.appendKey(t.key[:0])

@@ -1,9 +1,6 @@
 package alert
 
-import (
-	"encoding/json"
-	"time"
-)
+import "encoding/json"
 
 // HasReceivers reports whether anything is to be delivered.
 func (c *Config) HasReceivers() bool { return len(c.Alertmanagers)+len(c.Webhooks) > 0 }
@@ -19,10 +16,4 @@ func (c *Config) SavedCursors(get func(key string) (value []byte, version uint64
 		cursors = append(cursors, state.Cursor)
 	}
 	return cursors
-}
-
-// noteExpired tells of verdicts that were never read, whosever they were. Like any episode, that waits for the receiver.
-func (t *tracker) noteExpired(now time.Time) {
-	s := subject{Processes: []string{"*"}}
-	t.expired.raise(s.appendKey(nil), s, now.UnixNano(), false, now)
 }

@@ -79,8 +79,11 @@ func (f Filter) Kind(status verdict.Status, proven bool, likelihood verdict.Like
 }
 
 // Predicate reports whether this predicate's verdicts are wanted.
-// A rule's name also selects RULE/via/C.
+// A rule's name also selects RULE/via/C, and any name selects lost time.
 func (f Filter) Predicate(p *verdict.Predicate) bool {
+	if verdict.IsLost(p.Rule, p.Processes) {
+		return true
+	}
 	rule, _, _ := strings.Cut(p.Rule, "/via/")
 	if p.Quiet && f.Hidden&kindQuiet != 0 || len(f.Rules) > 0 && !lists(f.Rules, rule) && !lists(f.Rules, p.Rule) {
 		return false

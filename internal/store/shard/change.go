@@ -6,7 +6,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -66,7 +65,7 @@ func (m *Machine) setRules(item *entry.Rules) error {
 	if m.detector == nil {
 		m.share = m.shareOf(set, next.Placement)
 		if m.detector = detect.New(m.detectorConfig(set)); next.Skips {
-			m.skipTo(&next, set)
+			m.skipTo(&next)
 			m.detector.SetRules(set, next.From)
 		}
 	} else if err := m.change(&before, &next); err != nil {
@@ -96,7 +95,7 @@ func (m *Machine) change(before, next *Rules) error {
 		m.detector.SetRules(set, before.Since)
 	}
 	if next.Skips {
-		m.skipTo(next, before.Set, next.Set)
+		m.skipTo(next)
 	}
 	m.share = m.shareOf(next.Set, next.Placement)
 	apply := m.detector.SetMissedRules
@@ -111,21 +110,10 @@ func (m *Machine) change(before, next *Rules) error {
 	return nil
 }
 
-// skipTo leaves the time of the lost versions before one unjudged, and says so for each set's predicates, and for the rules of their own.
-func (m *Machine) skipTo(next *Rules, sets ...*rules.Set) {
-	share, hiatus := m.share, m.detector.Hiatus(next.SkipsFrom, next.Set, next.From)
-	for _, set := range sets {
-		m.share = m.shareOf(set, next.Placement)
-		hiatus.Report(set)
-	}
-	for outlines := varint.NewReader([]byte(next.Outlines)); outlines.Len() > 0 && outlines.Err() == nil; {
-		if lost, err := rules.ParseSaved(outlines.Bytes()); err == nil {
-			m.share = m.shareOf(lost, next.Placement)
-			hiatus.ReportLost(lost, sets)
-		}
-	}
-	next.Skips, next.SkipsFrom, next.Outlines = false, 0, ""
-	m.share = share
+// skipTo leaves the time of the lost versions before one unjudged, and says so.
+func (m *Machine) skipTo(next *Rules) {
+	m.detector.SkipLostRules(m.share.Shard, next.SkipsFrom, next.Set, next.From)
+	next.Skips, next.SkipsFrom = false, 0
 }
 
 func (m *Machine) storeRules(next Rules) {

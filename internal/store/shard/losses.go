@@ -1,25 +1,23 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // A home that has no room for the names that another shard has yet to copy still keeps, for each rule,
-// the time in which they were members. The other shard publishes that as a gap without names.
+// the time in which they were members. The other shard publishes that as lost time.
 
 // loss is the shard's own, or the last of another home's that it has published.
 type loss struct {
 	entry.Loss
 	// savedAt is the log time of the last event that its own has lost.
 	savedAt time.Duration
-	// from is where the gap for another's began.
-	from int64
 }
 
 // lossLike returns the one of the same home and rule, or nil.
@@ -68,30 +66,32 @@ func (m *Machine) Losses(uncopied time.Duration) (losses []entry.Loss) {
 
 // publishLoss gives a gap for another shard's loss, unless the last one covers it.
 func (m *Machine) publishLoss(l entry.Loss) {
-	r, from := &m.retention, l.Lo
+	r := &m.retention
 	switch last := r.lossLike(l); {
 	case m.detector == nil || last != nil && last.Lo <= l.Lo && l.Hi <= last.Hi:
 		return
 	case last != nil:
-		from = max(from, last.from)
-		last.Loss, last.from = l, from
+		last.Loss = l
 	default:
-		r.losses = append(r.losses, loss{Loss: l, from: from})
+		r.losses = append(r.losses, loss{Loss: l})
 	}
-	m.detector.DoubtNameless(l.Rule, l.Home, m.share.Shard, event.Range{Lo: from, Hi: max(l.Hi, from+1)})
+	l.Hi = max(l.Hi, l.Lo+1)
+	m.detector.PublishLost(m.share.Shard, l.Range, fmt.Sprintf("shard %d forgot members of %s that may not have been judged in shard %d", l.Home, l.Rule, m.share.Shard))
 }
 
 func appendLosses(b []byte, losses []loss) []byte {
 	b = varint.AppendUints(b, uint64(len(losses)))
 	for _, l := range losses {
-		b = varint.AppendInts(l.Append(b), int64(l.savedAt), l.from)
+		// The 0 is where the third release kept the start of the last gap.
+		b = varint.AppendInts(l.Append(b), int64(l.savedAt), 0)
 	}
 	return b
 }
 
 func readLosses(in *varint.Reader) (losses []loss) {
 	for range in.Count() {
-		losses = append(losses, loss{entry.ReadLoss(in), time.Duration(in.Int()), in.Int()})
+		losses = append(losses, loss{entry.ReadLoss(in), time.Duration(in.Int())})
+		in.Int()
 	}
 	return losses
 }

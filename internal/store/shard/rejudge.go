@@ -62,7 +62,7 @@ func (m *Machine) rejudge(parent *entry.Rejudge) error {
 			return err
 		}
 	}
-	pairs.Start()
+	pairs.Start(m.share.Shard)
 	return nil
 }
 

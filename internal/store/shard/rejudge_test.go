@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -165,13 +164,10 @@ func TestDoubtInLostTimeIsPublishedAgain(t *testing.T) {
 	}
 }
 
-func TestAHugeGroupsLostTimeIsJudgedAgain(t *testing.T) {
+// To judge all its pairs again would stop the shard, for a time that grows with the square of the group.
+func TestAHugeGroupsLostTimeIsAGap(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "old-split-loses-verdicts")
-	got := rejudgedAmong(t, 800, `"state":{"c":1}`)
-	if slices.EqualFunc(got, []string{"r/via/*[p0 p1] uncertain gap"}, strings.HasPrefix) {
-		bug.Shows("it is only a gap")
-	} else if !slices.EqualFunc(got, []string{"r/via/p0[p0 p1] violated"}, strings.HasPrefix) {
+	if got := rejudgedAmong(t, 800, `"state":{"c":1}`); len(got) != 1 || !strings.HasPrefix(got[0], "*/via/lost-1-") || !strings.Contains(got[0], "[*] uncertain gap") {
 		t.Errorf("the verdicts are %q", got)
 	}
 }
@@ -198,7 +194,7 @@ func TestLostTimeUnderLostRulesIsAGapAndTheUnchangedOnesAreJudged(t *testing.T) 
 	s.beat(4 * time.Second)
 	got := s.child.told(func(v *verdict.Verdict) bool { return v.Status != verdict.Clear })
 	slices.Sort(got)
-	if !slices.EqualFunc(got, []string{"first/via/*[a b] uncertain gap", "r/via/*[a b] uncertain gap", "r/via/a[a b] violated"}, strings.HasPrefix) {
+	if !slices.EqualFunc(got, []string{"*/via/lost-1-", "r/via/a[a b] violated"}, strings.HasPrefix) {
 		t.Errorf("the verdicts are %q", got)
 	}
 }

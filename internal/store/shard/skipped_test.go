@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -32,7 +31,7 @@ func TestARestoredShardJudgesNoTimeByOtherRules(t *testing.T) {
 		},
 		"lost ones are a gap": {
 			[]missed{{date: 1, bytes: huge}, {date: 2, bytes: huge}, {date: 3}},
-			map[string][2]int64{"1": {0, 1}, "1/via/*": {1, 3}, "2/via/*": {1, 3}, "3/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
+			map[string][2]int64{"1": {0, 1}, "lost": {1, 3}, "4": {3, end}},
 		},
 		"the lost one never applied": {
 			[]missed{{date: 1, bytes: huge, pending: true}, {date: 2, replaces: true}},
@@ -40,11 +39,11 @@ func TestARestoredShardJudgesNoTimeByOtherRules(t *testing.T) {
 		},
 		"the one after it never applied": {
 			[]missed{{date: 1, bytes: huge}, {date: 2, pending: true}, {date: 3, replaces: true}},
-			map[string][2]int64{"1": {0, 1}, "1/via/*": {1, 3}, "2/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
+			map[string][2]int64{"1": {0, 1}, "lost": {1, 3}, "4": {3, end}},
 		},
 		"the one before it never applied": {
 			[]missed{{date: 1, pending: true}, {date: 2, bytes: huge, replaces: true}, {date: 3}},
-			map[string][2]int64{"1": {0, 1}, "2/via/*": {1, 3}, "3/via/*": {1, 3}, "4/via/*": {1, 3}, "4": {3, end}},
+			map[string][2]int64{"1": {0, 1}, "lost": {1, 3}, "4": {3, end}},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,45 +73,6 @@ func spansAfterMissing(t *testing.T, versions []missed) map[string][2]int64 {
 	return restored.spans(origin)
 }
 
-func TestARuleThatOnlyALostVersionHadGetsAGap(t *testing.T) {
-	if got := spansAfterMissing(t, []missed{{date: 1, bytes: 2 << 20}, {date: 2}}); got["2/via/*"] != [2]int64{1, 2} {
-		t.Errorf("the rules' verdicts span %v", got)
-	}
-}
-
-func TestAHugeVersionsTimeIsJudgedAfterARestore(t *testing.T) {
-	bug := knownbug.Open(t, "restored-shard-skips-rules")
-	if got := spansAfterMissing(t, []missed{{date: 1, bytes: 2 << 20}, {date: 2}}); got["2"] != [2]int64{1, 2} {
-		bug.Shows("the rules' verdicts span %v", got)
-	}
-}
-
-func TestEachKindOfRuleInALostVersionGetsAGap(t *testing.T) {
-	restored, newer := newMember(t), newMember(t)
-	twoTowers(newer)
-	n := twoTowers(restored)
-	for i, source := range []string{
-		`{epsilon: 5ms, topology: [[a, b], [b, c]], rules: [{name: near, over: neighbours, when: a.c == b.c},
-		{name: two, over: pairs, processes: [x, y, z], when: a.c == b.c}, {name: wide, over: all, processes: [x, y, z], when: p.c == 1}]} #` + strings.Repeat("x", 2<<20),
-		`{epsilon: 5ms, topology: [[b, c]], rules: [{name: shared-3, over: neighbours, when: a.c == b.c}]}`,
-	} {
-		next := entry.Rules{Version: uint64(i + 2), From: n.now + int64(i+1)*1e9, Source: []byte(source)}
-		next.KeepFrom = math.MaxUint64
-		newer.changeTo(next)
-	}
-	restored.catchUpWith(newer.Rules())
-	n.run(100*time.Millisecond, restored)
-	var got []string
-	restored.read(func(v *verdict.Verdict) {
-		if !strings.HasPrefix(v.Rule, "shared-") {
-			got = append(got, fmt.Sprint(v.Rule, v.Processes))
-		}
-	})
-	if want := "[near/via/*[a b] near/via/*[b c] two/via/*[x y] wide/via/*[x y]]"; fmt.Sprint(got) != want {
-		t.Errorf("the gaps are %v, not %s", got, want)
-	}
-}
-
 func TestNumbersThatAVersionLeftOutAreNoLostVersions(t *testing.T) {
 	for archived, want := range map[bool]string{false: "map[1:[0 2] 12:[2 3]]", true: "map[1:[0 1] 12:[2 3] 2:[1 2]]"} {
 		late, control := newMember(t), newMember(t)
@@ -140,7 +100,7 @@ func TestAShardThatLacksTheFirstRulesDoesNotJudgeTheirTime(t *testing.T) {
 	newest.From = origin + 1e9
 	m.catchUpWith(newest)
 	n.run(2900*time.Millisecond, m)
-	if got := m.spans(origin); len(got) != 2 || got["2/via/*"][1] != 1 || got["2"] != [2]int64{1, 2} {
+	if got := m.spans(origin); len(got) != 2 || got["lost"][1] != 1 || got["2"] != [2]int64{1, 2} {
 		t.Errorf("the rules' verdicts span %v", got)
 	}
 }
@@ -156,8 +116,8 @@ func (m *member) spans(origin int64) map[string][2]int64 {
 	spans := map[string][2]int64{}
 	m.read(func(v *verdict.Verdict) {
 		rule := strings.TrimPrefix(v.Rule, "shared-")
-		if strings.HasSuffix(rule, "*") && v.Reason != verdict.Gap {
-			m.Errorf("%s has a verdict that is no gap", v.Rule)
+		if verdict.IsLost(v.Rule, v.Processes) && v.Reason == verdict.Gap {
+			rule = "lost"
 		}
 		span, seen := spans[rule]
 		if !seen {

@@ -7,19 +7,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // a is sealed, the rule is changed, and a then returns with an outage from the older rule's time.
-func TestAGapFromBeforeAnUpgradeIsSearchedAgainUnderTheRuleOfItsTime(t *testing.T) {
-	bug := knownbug.Open(t, "upgrade-loses-listed-gap")
+// The second release erased that rule, so its gap can only stay one.
+func TestAGapFromBeforeAnUpgradeIsSearchedAgainIfTheRuleOfItsTimeWasKept(t *testing.T) {
 	source := func(when string) string {
 		return "{epsilon: 5ms, max_silence: 2s, rules: [{name: r, over: all, processes: [a, b], when: " + when + "}]}"
 	}
-	play := func(version byte) []string {
+	play := func(version byte) (violations, doubts []string) {
 		s := newStory(t, version, source("p.down"), newMember(t))
 		s.send("a", s.now, `"state":{"down":false}`)
 		s.send("b", s.now, `"state":{"down":true}`)
@@ -35,13 +35,17 @@ func TestAGapFromBeforeAnUpgradeIsSearchedAgainUnderTheRuleOfItsTime(t *testing.
 		s.send("a", left+2e9, `"incarnation":2,"state":{"down":false}`)
 		s.send("a", s.now, `"incarnation":2,"last":true`)
 		s.beat(12*time.Second, "b")
-		return s.members[0].told(violated)
+		return s.members[0].told(violated), s.members[0].told(func(v *verdict.Verdict) bool {
+			return v.Reason == verdict.Gap && v.From <= left+15e8 && left+15e8 < v.To
+		})
 	}
-	if got := play(entry.Version); len(got) != 1 {
-		t.Fatalf("with no upgrade the violations are %q", got)
+	for _, version := range []byte{upgrade.ThirdEntries, entry.Version} {
+		if got, _ := play(version); len(got) != 1 {
+			t.Errorf("from entries of version %d the violations are %q", version, got)
+		}
 	}
-	if len(play(upgrade.SecondEntries)) == 0 {
-		bug.Shows("the outage is not reported")
+	if got, doubts := play(upgrade.SecondEntries); len(got) != 0 || len(doubts) != 1 {
+		t.Errorf("from the second release the violations are %q, and the outage lies in the gaps %q", got, doubts)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/rules"
-	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -107,7 +106,6 @@ func afterLost(all []Past, i int, has uint64) entry.Rules {
 	case i > 0 && all[i-1].Version == has:
 		from = all[i-1].From
 	}
-	var outlines []byte
 	for ; i < len(all)-1; i++ {
 		p, after := all[i], all[i+1]
 		follows := after.Previous() == p.Version
@@ -117,7 +115,6 @@ func afterLost(all []Past, i int, has uint64) entry.Rules {
 		if len(p.Source) > 0 {
 			break
 		}
-		outlines = varint.AppendBytes(outlines, p.Outline)
 		if from = min(from, p.From); !follows {
 			from = 0
 		}
@@ -125,10 +122,6 @@ func afterLost(all []Past, i int, has uint64) entry.Rules {
 	next := all[i].Rules
 	if next.Skips = from < next.From; next.Skips {
 		next.SkipsFrom = from
-		// The version alone may fill an entry.
-		if len(next.Source)+len(outlines) <= replica.MaxEntryBytes/2 {
-			next.Outlines = string(outlines)
-		}
 	}
 	return next
 }

@@ -111,7 +111,7 @@ func (c *crossing) churn() {
 // namelessGaps returns their times.
 func (c *crossing) namelessGaps() (gaps []event.Range) {
 	_, err := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil).Read(func(v *verdict.Verdict) {
-		if v.Rule == "r/via/shard-0-to-1" && v.Reason == verdict.Gap {
+		if verdict.IsLost(v.Rule, v.Processes) && v.Reason == verdict.Gap {
 			gaps = append(gaps, event.Range{Lo: v.From, Hi: v.To})
 		}
 	})

@@ -23,8 +23,6 @@ type Decision struct {
 	// Skips says, to such a shard, that it cannot be given the rules of the time from SkipsFrom to this version's date.
 	Skips     bool
 	SkipsFrom int64
-	// Outlines has what is kept of those rules: a source for each version, after its length.
-	Outlines string
 }
 
 const (
@@ -58,7 +56,8 @@ func (d Decision) Append(b []byte) []byte {
 		varint.Bit(d.Superseded, flagSuperseded) | varint.Bit(d.Skips, flagSkips) | varint.Bit(d.Leap > 0, flagLeaps)
 	b = varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
 	if d.Skips {
-		b = varint.AppendBytes(varint.AppendInts(b, d.SkipsFrom), d.Outlines)
+		// The empty text is where the third release outlined those rules.
+		b = varint.AppendBytes(varint.AppendInts(b, d.SkipsFrom), "")
 	}
 	if d.Leap > 0 {
 		b = varint.AppendUints(b, d.Leap)
@@ -74,7 +73,7 @@ func ReadDecision(r *varint.Reader) Decision {
 		Replaces: flags&flagReplaces != 0, Superseded: flags&flagSuperseded != 0, Skips: flags&flagSkips != 0,
 	}
 	if d.Skips {
-		d.SkipsFrom, d.Outlines = r.Int(), r.Text()
+		d.SkipsFrom, _ = r.Int(), r.Bytes()
 	}
 	if flags&flagLeaps != 0 {
 		d.Leap = r.Uint()
