@@ -64,7 +64,7 @@ func (p *parser) numberValue(name []byte) event.Value {
 	if whole {
 		n, ok := parseInt(token)
 		if !ok {
-			p.fail("state field %s is %s, which does not fit a signed 64-bit integer: send it as a string", excerpt(name), excerpt(token))
+			p.fail("state field %s is %s, which does not fit a signed 64-bit integer: send it as a string, padded with zeros to one width if a rule compares its size", excerpt(name), excerpt(token))
 		}
 		return event.Value{Kind: event.Int, Bits: uint64(n)}
 	}

@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	errNotAList      = errors.New("a loop must be over a list, since replicas would visit a map in different orders")
+	errNotAList      = errors.New("a loop must be over a list that the condition writes out: a state holds no lists, and replicas would visit a map in different orders")
 	errCostly        = errors.New("the condition is past its cost limit: shorten its lists, nest fewer loops, or build smaller values")
 	errCostlyText    = errors.New("the condition is past its cost limit on a state with this much text")
 	errCostlyPattern = errors.New("a regular expression is past its cost limit: shorten it, its repeats or the text that it is given")
