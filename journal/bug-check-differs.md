@@ -27,3 +27,10 @@ The cost is a further violation when a listed member restarts within epsilon of 
 
 If `n` members restart together, the cluster may cite any of the 2^n choices of their runs, by the order in which those are saved. To agree in every order, both must publish them all. That is done up to 8.
 No bound is enough for a group of 600, and no violation is missed. `TestCheckCitesTheWitnessesOfManyRestartsThatTheClusterDid` is an expected failure.
+
+Two ways to publish fewer were reasoned through, and not built:
+
+| Publish | Why not |
+|---|---|
+| Only the earliest choice | Its runs have ended, so it is at best `possible`, and covers one instant. The newest choice may be `proven` and go on for long, and would have no report. |
+| The earliest choice that passes, and the newest if all its runs are live | That is two witnesses in any order of saving, as long as each member's runs pass or fail by themselves. Messages can break that, and the two would then differ for two restarts, where they now agree. |

@@ -42,3 +42,5 @@ All eight cases of `TestAChainInATraceCountsWhicheverOfItsClocksIsSecondsOut` th
 That test also showed the mirror fault: the search stopped at a relay whose own readings were seconds slow. Where only its reading dates a relay, it now counts as later by as much as a message to it was early.
 
 **What cannot be known.** Time that was published before any receipt showed the lead stays as it was.
+
+On three real nodes, an HTTP sender was 3 s fast with frames as late, and wrote once to a prompt third process. Its pair was `clear` throughout in the third release, and is now `uncertain` from that message on.

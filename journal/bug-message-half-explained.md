@@ -65,3 +65,5 @@ Chains are now also sought where coarse bounds already show skew. At first that 
 A pair that bounds show to be skewed now seeks none while it has a dispute open. It takes 3.5 and 4.7 µs, against 3.7 and 3.8 before, on a busy machine. `tidewell` and `network` did not slow.
 
 **Tests.** The two above, and `TestARoughMoveExplainsNoMoreOfAMessageThanItsSize`.
+
+On three real nodes, a sender began 2 s fast, wrote once to its partner, and stepped right. With the partner 40 ms slow, the third release called the remaining 9 s `clear`, and they are now `uncertain`. With the partner right, both call them `clear`.

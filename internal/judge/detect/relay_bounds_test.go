@@ -65,3 +65,18 @@ func TestAViolationWhoseProofIsLateIsReportedOnceAsPossible(t *testing.T) {
 		t.Errorf("with a late relay: %q", got)
 	}
 }
+
+// A relay with no room for an event names its last one, with an HLC above all that it has received.
+func TestAHandoverThroughARelayThatHadNoRoomIsUncertain(t *testing.T) {
+	t.Parallel()
+	r := started(t, clash)
+	marked := *r.send("c", 5)
+	r.send("a", 10, ch(7))
+	marked.HLC = r.send("a", 20, ch(1)).HLC
+	marked.HLC.C++
+	r.send("b", 22, ch(7), heard(&marked))
+	r.send("b", 30, ch(2))
+	r.beat(100, "a", "b")
+	r.finish()
+	r.expect("clash clear 0-22", "clash uncertain relay 22-22 a/2 b/2", "clash clear 22-100")
+}
