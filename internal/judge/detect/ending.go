@@ -42,7 +42,7 @@ func (d *Detector) Ending(stream event.Stream, seq uint64) (end Ending, err erro
 			}
 		}
 		end = Ending{Known: true, Open: !after.OK() && !t.Closed(), Time: last.Peak(opening), Label: last.Label()}
-		if !end.Open && !(after.OK() && last.Pos() == after.Pos()) {
+		if !end.Open && (!after.OK() || last.Pos() != after.Pos()) {
 			_, end.Final = last.Name()
 		}
 	})
