@@ -39,7 +39,8 @@ A node that returns after the others went on by trust used to discard its copy, 
 
 ## Wrong turns
 
-- Replicas [compare verdicts](../docs/recovery.md#replicas-that-differ) apart from Raft. A forked copy lost that vote, and closed its state to copy the others'. Forked peers are now left out of it.
+- Replicas [compare verdicts](../docs/recovery.md#replicas-that-differ) apart from Raft. A forked copy lost that vote, and closed its state to copy the others'. To leave out the peers known to have forked was not enough,
+  since the vote could come before the comparison. Only those known to share the history now count.
 - A replica that has given way is empty, and so a prefix of both sides. It could have taken up the members of the side that it had just left, so it remembers which it chose.
 - A pair that was replaced after a trusted start usually has a few events that the third node lacked. By lineage alone it looks like restored backups, and would have stopped the members.
   If both sides have data of their own and the pair has left the roster, it stands aside.

@@ -29,7 +29,7 @@ func (h *held) askReplicas(ctx context.Context, q host.Question) map[uint64]host
 	v := h.n.view.Load()
 	ids, answers := v.roster.Shards[h.shard].All(), map[uint64]host.Answer{}
 	for i, answer := range inParallel(len(ids), func(i int) (a host.Answer) {
-		if p := v.peers[ids[i]]; p != nil && p.link.State().Lively && !v.forkedFrom(h.shard, ids[i]) {
+		if p := v.peers[ids[i]]; p != nil && p.link.State().Lively && v.sharesHistory(h.shard, ids[i]) {
 			lively, stop := p.link.WhileLively(ctx)
 			defer stop()
 			a, _ = askDigest.Call(lively, h.n.calls, p.address, addressed[host.Question]{Shard: h.shard, Request: q}) // It then has no index.
@@ -101,8 +101,9 @@ func (h *held) confirmedEnd(ctx context.Context) (int64, error) {
 
 var errUnconfirmed = errors.New("no second replica has reached its newest verdicts")
 
-// forkedFrom reports whether a member's copy of a shard is known to have another history than the node's.
-func (v *view) forkedFrom(shard int, id uint64) bool {
+// sharesHistory reports whether a member's copy of a shard is known to have the same history as the node's.
+// A replica that has only just been started is not yet in the view, and asks all.
+func (v *view) sharesHistory(shard int, id uint64) bool {
 	h := v.replica(shard)
-	return h != nil && h.Replica.Forked(id)
+	return h == nil || h.Replica.SharesHistory(id)
 }

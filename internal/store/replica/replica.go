@@ -186,10 +186,10 @@ func (r *Replica) Lineage() *Lineage {
 	return r.core.Lineage()
 }
 
-// Forked reports whether a member is known to have another history.
-func (r *Replica) Forked(id uint64) (forked bool) {
-	r.do(func(c *Core) { forked = c.peers[id] != nil && c.peers[id].forked })
-	return forked
+// SharesHistory reports whether a member has shown, since it started, that its history has not forked from this one.
+func (r *Replica) SharesHistory(id uint64) (shares bool) {
+	r.do(func(c *Core) { shares = c.sharesHistory(id) })
+	return shares
 }
 
 // Backlog is Core.Backlog.
