@@ -23,4 +23,11 @@ if a second replica is alive, and the first one that agrees is enough. So one sl
 Readers no longer wait. Each reads up to the confirmed count, and is woken when that rises. One whose replica is cut off, and has nothing more that is confirmed, moves to another.
 The limit applies to the next verdict that a filter accepts, and not to the reader's position. Otherwise a narrow follower under load would always stand at the limit, and be woken by every entry.
 
+It is also quicker. With 60 towers on four shared cores, in two alternating runs each:
+
+| Delay in ms | Asking: median, p99 | Pushing |
+|---|---|---|
+| Loopback | 9.1, 31; 16.4, 46 | 8.6, 22; 13.5, 35 |
+| `--network` | 53, 95; 58, 122 | 43, 92; 43, 97 |
+
 `TestNoVerdictIsReadUntilASecondReplicaHasReachedIt` shows it.

@@ -6,11 +6,18 @@ An outside check found both, at loads far below the model's. All figures are fro
 - **The cut.** Six nodes, two shards, 600 towers with a hub and an `all` rule, 40,000 changes a second. The shards are cut apart, and each keeps its quorum.
   This load takes about three of the four cores before the cut, so little is left to catch up with.
 
-| Change, each on top of the last | Pause of 80 s: p99 before, and during | Cut of 20 s: current after |
-|---|---|---|
-| None | 0.10 s, 51 s | 40 s |
-| `Lag` reads no history | 0.12 s, 0.09 s | 8 s, 7 s |
-| The log keeps the blocks of small reads | | 5 s |
+| Change, each on top of the last | Pause of 80 s: p99 before, and during | Current after a cut of 20 s | Of 30 s |
+|---|---|---|---|
+| None | 0.10 s, 51 s | 40 s | |
+| `Lag` reads no history | 0.12 s, 0.09 s | 8 s, 7 s | 13 s, and 10 s for the last of five cuts |
+| The log keeps the blocks of small reads | | 5 s | 9 s |
+
+**The aim of 5 s after a cut of 30 s is not met on these cores.** They were all busy throughout. I tried half the towers at half the rate, to stand for eight cores, and it took 9 s too:
+the nodes then ask for a shorter flush interval, so there were as many frames, and as few idle cores. The cost is for each frame, and not for each event.
+
+`skewmon verify` shows the pause with the schedule in [failures.md](../docs/failures.md#a-paused-process): the slowest violation took 26 s before, and takes 0.8 s.
+My first command for it had 50 towers on each connection, at 100 changes a second. A pause holds the whole connection, so that cut off 50 relays that kept talking, on cores that were 94% busy.
+Their backlog then took just over the 10 s that are allowed. That is [a backlog without spare capacity](bug-late-under-load.md), and is not mended here.
 
 ## Finding the undecided time read history
 
