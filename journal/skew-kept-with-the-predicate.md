@@ -17,7 +17,9 @@ A move counts if it is a step, or quicker than 1,000 ppm. A slower one of the be
 | A pair | It looks at each event of a skew window. A later version of its rule inherits it. |
 | An `all` rule | Skylines do not say whose clocks they sum up. In a window each member is compared with the two furthest, at most every 0.2 ms times their number. |
 | A large group | A pair in doubt is raised already, and is not dissolved. |
-| One that begins later | A clock that was finely measured far out, and coarsely since, says when that was. The pair reads its two events of that time. |
+| One that begins later | A clock that was finely measured far out, and coarsely since, says when that was. The pair reads its two events of that time. If they are not kept, the partner is taken to have been as near to the cluster's time as it ever was. |
+
+**Cost.** In three alternate runs of `BenchmarkTowers` on a busy machine, `tidewell` took 248 to 358 ns an interval before and 182 to 296 after, and `network` 388 to 532 and 394 to 624. That is within the noise. In `skewed`, where most pairs are in doubt, keeping the skew is 0.8% of the profile.
 
 ## Options
 
@@ -42,4 +44,5 @@ The hope was that the beliefs could then be simpler. Each part was switched off 
 
 The last two end doubt, which kept skew never does.
 
-**Left.** A rule that begins after those events have expired, or on a shard that never had them, has only the beliefs. They are enough unless the nodes drift too, or the path slowed one way by about the excess over epsilon.
+**Left.** A new rule knows only each clock's last fine measurement, and not how quickly the other has moved since. So it trusts a clock to which the nodes have drifted, which looks like one that was set right.
+It also trusts one whose path slowed one way, if the last fine range's middle was within epsilon. A rule that was running keeps the doubt in both cases.

@@ -130,25 +130,44 @@ func TestSkewIsEndedOnlyByEvidenceAsStrong(t *testing.T) {
 	}
 }
 
+// beginLater plays a spell under a rule that begins at 12.25 s.
+func (s spell) beginLater(t *testing.T, source string, expired bool) *rig {
+	t.Helper()
+	r := newRig(t, strings.Replace(clash, "[a, b]", "[x, y]", 1))
+	s.at12 = func(r *rig) {
+		if expired {
+			r.expire()
+		}
+		r.apply(source, 12_250)
+	}
+	s.play(r)
+	return r
+}
+
 func TestARuleThatBeginsLaterFindsSkewThatWasShownBefore(t *testing.T) {
 	t.Parallel()
 	for name, makeSpell := range skewedSpells {
-		t.Run(name, func(t *testing.T) {
-			forEachKind(t, func(t *testing.T, source string) {
-				t.Helper()
-				r, s := newRig(t, strings.Replace(clash, "[a, b]", "[x, y]", 1)), makeSpell()
-				s.at12 = func(r *rig) {
-					if s.drift == 0 {
-						// Each clock's own last place is then enough.
-						r.expire()
-					}
-					r.apply(source, 12_250)
-				}
-				s.play(r)
-				r.expectOnly(verdict.Uncertain, 12_300)
+		for suffix, expired := range map[string]bool{"": false, ", and that has expired": true} {
+			t.Run(name+suffix, func(t *testing.T) {
+				forEachKind(t, func(t *testing.T, source string) {
+					t.Helper()
+					makeSpell().beginLater(t, source, expired).expectOnly(verdict.Uncertain, 12_300)
+				})
 			})
-		})
+		}
 	}
+}
+
+func TestARuleThatBeginsLaterTrustsClocksThatWereShownToAgree(t *testing.T) {
+	t.Parallel()
+	forEachKind(t, func(t *testing.T, source string) {
+		t.Helper()
+		// Both were always 8 ms from the cluster's time.
+		spell{a: jittering(8000), b: slowing(8000, 0, 0)}.beginLater(t, source, true).expectOnly(verdict.Clear, 12_300)
+		// The nodes had drifted as far before a's path slowed.
+		late := func(at int64) (int64, int64, int64) { return 0, until(11_500, 100, 20_000)(at), 100 }
+		spell{a: late, b: slowing(0, 0, 0), drift: 700}.beginLater(t, source, false).expectOnly(verdict.Clear, 12_300)
+	})
 }
 
 func TestShownSkewEndsAtOnceWhenAClockIsPutRight(t *testing.T) {

@@ -16,8 +16,8 @@ type belief struct {
 	// where holds the clock less label time, if it knows any bounds.
 	where event.Range
 	knows bool
-	// fineAt is the label of the last fine measurement, or 0.
-	fineAt int64
+	// fineAt is the label of the last fine measurement, or 0. nearest is the closest to label time that those have put it.
+	fineAt, nearest int64
 	// inherited says that where is an earlier incarnation's. It can then accuse a clock, but not vouch for one.
 	inherited bool
 	// usual is the width of the narrowest measurement of the clock while it was not astray. worse counts
@@ -115,7 +115,7 @@ func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 		b.besides = clampOffset(b.besides + by)
 	}
 	b.stepped, b.guessed = clampOffset(b.stepped+by), wasAstray && b.guessed || guessed
-	b.measurement, b.drift = moved(b.measurement, by), drift{}
+	b.measurement, b.drift, b.nearest = moved(b.measurement, by), drift{}, clampOffset(b.nearest+by)
 	switch to := moved(b.where, by); {
 	case !b.knows:
 	case wasAstray || b.astray(epsilon):
@@ -151,7 +151,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	b.dipped, b.besides = 0, 0
 	fine := width <= epsilon/2
 	if fine {
-		b.fineAt = reading - r.Mid()
+		b.noteFine(r.Mid(), reading)
 	}
 	asUsual := asGood(width, b.usual, epsilon)
 	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, b.home, epsilon) {
@@ -201,6 +201,13 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	}
 }
 
+func (b *belief) noteFine(place, reading int64) {
+	if b.fineAt == 0 {
+		b.nearest = place
+	}
+	b.fineAt, b.nearest = reading-place, min(max(b.nearest, min(place, 0)), max(place, 0))
+}
+
 // accountsFor reports whether a wider measurement says no more of the clock than is known.
 // That is so if the path has only slowed since the usual one, and the range has not moved at both ends.
 func (b *belief) accountsFor(r event.Range, epsilon int64) bool {
@@ -218,7 +225,7 @@ func (b *belief) relabel(jump int64, r event.Range) {
 	if overlap(b.where, r) {
 		widen(&to, b.where.Lo, b.where.Hi)
 	}
-	b.where, b.set = to, moved(b.set, -jump)
+	b.where, b.set, b.nearest = to, moved(b.set, -jump), clampOffset(b.nearest-jump)
 	if home := moved(b.home, -jump); abs(home.Mid()-r.Mid()) < abs(b.home.Mid()-r.Mid()) {
 		b.home, b.unshown.edge, b.slower.usual = home, clampOffset(b.unshown.edge-jump), moved(b.slower.usual, -jump)
 	}
@@ -279,6 +286,9 @@ func (b *belief) suppose(r event.Range, epsilon int64) {
 func (b *belief) describe(c *Clock, epsilon int64) {
 	c.Astray, c.shows = b.astray(epsilon) || b.unshown.counts(epsilon), b.shows
 	c.sharp = b.knows && !b.inherited && !b.guessed && (b.where.Width() <= epsilon/2 || !c.Measured() && narrow(b.where, epsilon))
+	if away := b.where.Mid() - b.nearest; c.sharp && b.fineAt != 0 && abs(away) > epsilon/4 {
+		c.drifted = grains(away)
+	}
 	if c.recalls = b.knows && (c.n == 0 || b.where != c.Spread); !c.recalls {
 		return
 	}
@@ -326,6 +336,7 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	}
 	if fine {
 		serial.Near(c, &b.fineAt, time)
+		serial.Near(c, &b.nearest, b.where.Lo)
 	}
 	if read {
 		serial.Near(c, &b.refRead, time)

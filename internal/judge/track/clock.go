@@ -40,6 +40,8 @@ type Clock struct {
 	lead Lead
 	// overrun is how many grains further ahead its arrivals put it than its offset does.
 	overrun int32
+	// drifted is how many grains it has moved away from label time without a step, if that is much.
+	drifted int32
 	// promptest is its greatest reading less arrival of late, in grains, if it is not measured.
 	promptest int32
 	// Spread bounds the reading minus the time in which labels are given.

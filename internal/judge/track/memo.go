@@ -148,8 +148,8 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
 	timed, shows, leads := c.Carried && c.arrived != 0, c.shows != 0, c.lead != Lead{}
-	overruns, late, outdated := c.overrun != 0, c.late != 0, c.Outdated()
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late, &outdated)
+	overruns, late, outdated, drifted := c.overrun != 0, c.late != 0, c.Outdated(), c.drifted != 0
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late, &outdated, &drifted)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -185,6 +185,9 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	}
 	if outdated {
 		serial.Near(codec, &c.knownAt, time)
+	}
+	if drifted {
+		serial.Ints(codec, &c.drifted)
 	}
 	if c.estimated {
 		serial.Ints(codec, &c.lean)

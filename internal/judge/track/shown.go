@@ -136,7 +136,7 @@ func (s *Shown) Reversed() *Shown {
 func (c *Clock) Outdated() bool { return c.knownAt != 0 }
 
 // ShownBefore returns what a predicate that begins at two events would have kept, had it seen the last fine
-// measurement of an outdated clock. It is nil if the events of that time have expired.
+// measurement of an outdated clock.
 func ShownBefore(x, y At, epsilon int64) *Shown {
 	a, b := x.Clock(), y.Clock()
 	label := a.knownAt
@@ -148,7 +148,7 @@ func ShownBefore(x, y At, epsilon int64) *Shown {
 	}
 	oldX, oldY := x.Track().At(x.Track().LastBy(label)), y.Track().At(y.Track().LastBy(label))
 	if !oldX.OK() || !oldY.OK() || max(oldX.Label(), oldY.Label()) > label {
-		return nil
+		return mayHaveShown(x, y, label, epsilon)
 	}
 	s := (*Shown)(nil).After(oldX, oldY, epsilon)
 	if s == nil {
@@ -162,6 +162,25 @@ func ShownBefore(x, y At, epsilon int64) *Shown {
 			s.apart, now.slow = moved(s.apart, int64(1-2*i)*now.slow), 0
 		}
 		s.moves[i] = now
+	}
+	return s.After(x, y, epsilon)
+}
+
+// mayHaveShown is ShownBefore where the events of that label are not kept. A clock that has
+// been finely measured since may have done all its drifting since.
+func mayHaveShown(x, y At, label, epsilon int64) *Shown {
+	s := Shown{width: epsilon / 2, moves: [2]moves{movesFrom(x, epsilon), movesFrom(y, epsilon)}}
+	var then [2]int64
+	drifted := false
+	for i, c := range []*Clock{x.Clock(), y.Clock()} {
+		then[i] = c.place().Mid()
+		if c.knownAt != label && c.drifted != 0 {
+			then[i], drifted = then[i]-int64(c.drifted)*event.ArrivalGrain, true
+		}
+	}
+	s.apart = moved(s.apart, then[0]-then[1])
+	if !drifted || !showsSkew(s.apart, epsilon) {
+		return nil
 	}
 	return s.After(x, y, epsilon)
 }
