@@ -168,6 +168,11 @@ func TestAMembersReturnReadsLittleOfItsPartnersPastAtOnce(t *testing.T) {
 		if f.report(0, from+1, back+1); f.history.reads > size+50 {
 			t.Errorf("from %d s: saving the return read %d chunks back", from, f.history.reads)
 		}
+		// The first step is paid for by the frames.
+		_, _ = f.Step()
+		if _, most := f.work(func() {}); most > size {
+			t.Errorf("from %d s: one step read %d chunks back", from, most)
+		}
 		if f.live(0, back+2, back+4); f.count(verdict.Violated) != 1 {
 			t.Errorf("from %d s: %d violations", from, f.count(verdict.Violated))
 		}

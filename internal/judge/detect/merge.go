@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // A registry remembers only recent intervals, so its guests must be read in about the order of time. A
@@ -39,7 +41,8 @@ func (g *guest) defers(d *Detector) bool {
 	if first.OK() && !g.clocks.open {
 		g.next = first.Label()
 	}
-	if !first.OK() || !g.outruns() {
+	// Heartbeats file nothing, and are cheap to read only while they are in memory.
+	if !first.OK() || !g.outruns() || g.track.Quiet(g.absorbed) {
 		return false
 	}
 	if g.label == math.MinInt64 {
@@ -96,10 +99,14 @@ func (d *Detector) merge(r *rule) {
 	queue := d.mergeQueue(j)
 	for keep := r.credit - max(r.credit/2, len(j.guests)); len(queue) > 0 && r.credit > keep; {
 		g, to := queue[0].guest, queue[0].to
-		before := g.absorbed
-		g.absorbUpTo(d, min(g.next+mergeStride, to))
-		r.credit -= readWork * int(g.absorbed-before)
-		if g.noteUnread(); g.deferred && g.next <= to {
+		pos, label := g.absorbed, g.next
+		g.absorbUpTo(d, min(label+mergeStride, to))
+		r.credit -= readWork * int(g.absorbed-pos)
+		if g.noteUnread(); g.next/event.KeyTime != label/event.KeyTime && g.track.Far(label) {
+			// It has come to another chunk, which is likely to be read from History.
+			r.credit -= jumpWork
+		}
+		if g.deferred && g.next <= to {
 			heap.Fix(&queue, 0)
 		} else {
 			heap.Pop(&queue)

@@ -1,6 +1,10 @@
 package detect
 
-import "math"
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // A span ends after a second only in the present, where readers wait for it. A predicate that is
 // catching up makes one span of each status, and publishes it as it arrives or the patrol comes by.
@@ -17,13 +21,22 @@ type present struct {
 // inPresent reports whether a span that grows to a label is one of the present. It is
 // not if it began in the past, or all of p's running processes are well beyond the label.
 func (p *predicate) inPresent(h *hand, label int64) bool {
-	if p.overdue() {
-		return false
+	return !p.overdue() && label+presentLasts >= p.present(h)
+}
+
+// notePast charges for going on to a label in the distant past. Each process then has a chunk
+// to be read from History for every KeyTime at least, however few events that holds.
+func (p *predicate) notePast(h *hand, label int64) {
+	if label/event.KeyTime != p.at/event.KeyTime && label+event.KeyTime < p.present(h) {
+		h.work += farWork
 	}
+}
+
+func (p *predicate) present(h *hand) int64 {
 	if !h.present.known {
 		h.present = present{p.presentLabel(h), true}
 	}
-	return label+presentLasts >= h.present.label
+	return h.present.label
 }
 
 func (p *predicate) presentLabel(h *hand) int64 {

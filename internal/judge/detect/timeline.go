@@ -90,6 +90,7 @@ func (p *predicate) extend(h *hand, c *condition, measured bool, to int64) {
 	if to <= p.at {
 		return
 	}
+	p.notePast(h, to)
 	p.advanced, p.stalled, p.unended = true, false, true
 	if p.fold != nil {
 		if c.status != verdict.Uncertain {
