@@ -18,7 +18,7 @@ import { get, reason } from "./request.js";
  * @property {string} network
  * @property {string} edges
  * @property {number[]} awaited
- * @property {{process: string, lo: number}[]} slowest
+ * @property {{process: string, lo: number | bigint}[]} slowest
  * @property {number} slow_count
  * @property {import("./charts.js").Chart} chart
  * @property {import("./lists.js").List<import("./lists.js").Row>} now
@@ -140,7 +140,7 @@ function show(view) {
 
 /** @param {View} view */
 function showSlowClocks({ slowest, slow_count: total }) {
-  const named = slowest.map(({ process, lo }) => `${visible(process)} by ${duration(-lo)}`);
+  const named = slowest.map(({ process, lo }) => `${visible(process)} by ${duration(-Number(lo))}`);
   if (total > named.length) named.push(`${count(total - named.length)} more`);
   element("slow-clocks").textContent = `May be slow, as all their events arrive that late: ${named.join(", ")}.`;
   element("slow-clocks").hidden = total === 0;
