@@ -44,6 +44,8 @@ A node that returns after the others went on by trust used to discard its copy, 
 - A replica that has given way is empty, and so a prefix of both sides. It could have taken up the members of the side that it had just left, so it remembers which it chose.
 - A pair that was replaced after a trusted start usually has a few events that the third node lacked. By lineage alone it looks like restored backups, and would have stopped the members.
   If both sides have data of their own and the pair has left the roster, it stands aside.
+- A replaced node with nothing of its own stopped saying that the newer nodes were superseded, but still confirmed their roster. They could then start before the one member among the backups had answered.
+  It now says neither. `TestFoundersThatStartFirstGoOnThoughMostWereReplaced` showed that once in three runs.
 
 ## Limits
 

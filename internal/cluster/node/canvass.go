@@ -56,8 +56,8 @@ func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opi
 		o.Superseded = err == nil && v.roster.Excludes(theirs)
 	}
 	// One that has been replaced does not speak for the cluster, even if it has a quorum.
-	if (!o.Superseded || theirs.ID(n.cfg.Address) == 0) && len(v.roster.Members) > 1 && v.missed(theirs) {
-		o.Superseded = n.rule(ctx, v, theirs) == refuse
+	if dismissed := v.dismissedBy(theirs); (!o.Superseded || dismissed) && len(v.roster.Members) > 1 && v.missed(theirs) {
+		o.Running, o.Superseded = o.Running && !dismissed, n.rule(ctx, v, theirs) == refuse
 	}
 	if v.roster.Version > theirs.Version {
 		o.Newer = v.roster

@@ -124,8 +124,7 @@ func (c *Core) compare(r *report) (gaveWay bool) {
 	if !forked {
 		return false
 	}
-	betterClaim := r.fit || own.Find(&r.lineage) != Holds || r.members.index > c.state.members.index
-	if c.leader == 0 && !own.Empty() && betterClaim && c.holdsOurData(r.id) {
+	if c.leader == 0 && !own.Empty() && c.yieldsTo(r, own) && c.holdsOurData(r.id) {
 		c.state.members = r.members
 		c.abandonHistory("this copy has run apart from " + c.cfg.Name(r.id) + ", and has no data which that one lacks")
 		// No data is lost while that log lasts.
@@ -134,6 +133,14 @@ func (c *Core) compare(r *report) (gaveWay bool) {
 	}
 	r.end, r.lost, r.marks = position{}, unknownEnd, nil
 	return false
+}
+
+// yieldsTo reports whether a forked peer has the better claim: data that this
+// copy lacks, later members, or a running group with most of this one's voters.
+func (c *Core) yieldsTo(r *report, own *Lineage) bool {
+	members := c.state.members
+	shared := slices.DeleteFunc(slices.Clone(members.voters), func(id uint64) bool { return !r.members.votes(id) })
+	return own.Find(&r.lineage) != Holds || r.members.index > members.index || r.fit && len(shared) >= members.quorum()
 }
 
 // forks lists the peers whose histories have forked from this one.
