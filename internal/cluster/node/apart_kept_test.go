@@ -117,8 +117,8 @@ func (m *member) wantsToKeepMovedCopy() {
 	}
 }
 
-// rewindMove gives a stopped node the roster from just before the end of shard 1's move.
-func (m *member) rewindMove(from, to *member) {
+// rewindMove gives a stopped node the roster from just before the end of its last shard's move.
+func (m *member) rewindMove(from, to []*member) {
 	m.t.Helper()
 	for _, file := range []string{"roster", "roster.spare"} {
 		name := path.Join(m.config.Dir, file)
@@ -127,7 +127,13 @@ func (m *member) rewindMove(from, to *member) {
 		r, err := placement.ParseRoster(stored)
 		if err == nil {
 			r.Version = 2
-			r.Shards[1].Coming, r.Shards[1].Leaving = []uint64{r.ID(to.config.Address)}, []uint64{r.ID(from.config.Address)}
+			seats := &r.Shards[len(r.Shards)-1]
+			for _, address := range addresses(to) {
+				seats.Coming = append(seats.Coming, r.ID(address))
+			}
+			for _, address := range addresses(from) {
+				seats.Leaving = append(seats.Leaving, r.ID(address))
+			}
 			err = vfs.WriteFile(m.config.FS, name, vfs.Seal(slices.Concat(owner, []byte("\n"), r.Marshal())))
 		}
 		if err != nil {
@@ -150,8 +156,8 @@ func TestAMemberKeepsItsCopyOfAMovedShardIfThatHasSavedApart(t *testing.T) {
 			stayed[0].wipe()
 			if rewound {
 				stayed[1].lose("shard-0")
-				stayed[1].rewindMove(left, all[3])
-				all[3].rewindMove(left, all[3])
+				stayed[1].rewindMove([]*member{left}, all[3:])
+				all[3].rewindMove([]*member{left}, all[3:])
 			}
 			for _, m := range all {
 				m.config.TrustDisk = true

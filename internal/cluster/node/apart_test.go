@@ -36,13 +36,18 @@ func (m *member) startDoomed() (wantsEnd func(reason string)) {
 
 func TestAFirstNodeThatHasSavedEventsAloneStopsAndKeepsThem(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"backup", "backup and restarted"} {
+	for _, name := range []string{"backup", "backup and restarted", "the others have yet to hear that they have joined"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			members, saved := outgrown(t, 2)
 			m := members[0]
 			reconnect := func() { m.Client = client.New([]string{m.config.Address}, secure.Client{}) }
 			m.forgetPeers()
+			for _, other := range members[1:] {
+				if strings.HasSuffix(name, "joined") {
+					other.rewindMove(nil, members[1:])
+				}
+			}
 			reconnect()
 			var wantsEnd func(string)
 			restarted := strings.HasSuffix(name, "restarted")

@@ -36,12 +36,16 @@ func (r *Roster) Seating(shard int, holders []uint64) *Roster {
 	return &seated
 }
 
-// Strangers lists a shard's voters in the newer one, to which r has not given it.
+// Strangers lists a shard's voters in the newer one, to which r has not given it. For a lone
+// node, even those that are still coming count: with their roster it would pass for a cluster.
 func (r *Roster) Strangers(newer *Roster, shard int) []uint64 {
 	if shard >= min(len(r.Shards), len(newer.Shards)) {
 		return nil
 	}
 	seats := newer.Shards[shard]
+	if r.AloneBeside(newer) {
+		seats.Coming = nil
+	}
 	return outside(outside(seats.Holders, seats.Coming), r.Shards[shard].All())
 }
 
