@@ -122,7 +122,7 @@ func (t *tower) closing(i int) int {
 func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 	type event struct {
 		Incarnation, Seq int
-		Time             time.Time
+		Time, Arrived    time.Time
 		State            *state
 		Measured         struct{ Bounds []bound }
 	}
@@ -151,7 +151,9 @@ func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 				fail("P1: an event changed", t.name, ev, r)
 			}
 			refs.narrow(t, i, ev.Measured.Bounds)
+			r.arrived = ev.Arrived.UnixNano()
 		}
+		t.findSoonest()
 	}
 	return export, nil
 }

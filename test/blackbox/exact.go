@@ -2,10 +2,33 @@
 
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+	"slices"
+)
 
 // offsetWidth is the width of the bounds that an HTTP tower reports, if it does.
 const offsetWidth = 5e5
+
+// liveWithin is how soon an event must have arrived, for its sender to count as live.
+const liveWithin = 1e9
+
+// findSoonest works out how slow the arrivals allow the tower's clock to be.
+func (t *tower) findSoonest() {
+	from, soonest := 0, int64(math.MaxInt64)
+	for i, r := range t.events {
+		soonest = min(soonest, max(r.arrived-r.reading, 0))
+		if r.last || i == len(t.events)-1 || t.events[i+1].arrived != r.arrived {
+			for ; from <= i; from++ {
+				t.events[from].soonest = soonest
+			}
+		}
+		if r.last {
+			soonest = math.MaxInt64
+		}
+	}
+}
 
 // interval is a tower's state, by the indexes of its opening and closing events.
 type interval struct {
@@ -37,14 +60,24 @@ func (a interval) ruledOut(b interval) bool {
 
 // provenAfter reports whether the evidence shows that a ended after b began.
 func (a interval) provenAfter(b interval) bool {
-	read, truth := a.lead(b)
+	_, truth := a.lead(b)
 	switch {
 	case int(a.events[a.close].past[b.index]) > b.open:
 		return true
 	case a.unbounded() || b.unbounded():
-		return read > epsilon
+		return slices.ContainsFunc(a.events[a.open:a.close+1], b.declaredBefore)
 	}
 	return truth > offsetWidth
+}
+
+// declaredBefore reports whether epsilon puts the start before a partner's event. While either
+// is live, that must also hold if a clock with no bounds is as slow as its arrivals allow.
+func (a interval) declaredBefore(r *record) bool {
+	start, slow := a.events[a.open], int64(0)
+	if a.unbounded() && min(start.soonest, r.soonest) <= liveWithin {
+		slow = start.soonest
+	}
+	return r.reading-start.reading-slow > epsilon
 }
 
 // checkExact applies the four tests to a pair of HTTP towers, whose evidence is all
