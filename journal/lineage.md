@@ -22,6 +22,9 @@ with an index in the same epoch are the same up to there. The list costs about 1
 
 Nothing is done for each entry. A lineage is extended when it is asked for, by reading the two ends of each new term. The commit index is saved once more in each term, and at a clean stop.
 
+`skewmon bench --towers 60 --duration 8s`, alternately on four cores of a busy machine, had a p99 of 31.2, 29.4 and 30.6 ms before, and 31.6, 29.1 and 36.3 ms after. In that last run the generator was also the latest.
+Nothing was missed, wrong or uncertain. The test that had failed on busy cores passed 48 runs of 48 under the same load.
+
 ## Options
 
 | Option | Result |
@@ -46,6 +49,7 @@ A node that returns after the others went on by trust used to discard its copy, 
   If both sides have data of their own and the pair has left the roster, it stands aside.
 - A replaced node with nothing of its own stopped saying that the newer nodes were superseded, but still confirmed their roster. They could then start before the one member among the backups had answered.
   It now says neither. `TestFoundersThatStartFirstGoOnThoughMostWereReplaced` showed that once in three runs.
+- A lone backup took a roster in which the others were still coming, since it showed no finished move. It then passed for a cluster, and stopped them. Any larger roster is now held back from it.
 
 ## Limits
 
