@@ -23,7 +23,14 @@ They looked like one fault, and were five.
 
 One node and its load shared three cores of a busy machine, and each figure is one run. A process in no rule loops on `Set` and `Flush`.
 
-10,000 listed members sent ten minutes of heartbeats, 2 s apart, and one that had stopped at the start was retired. CPU is the node's over the next 8 s, of which about 2.5 s is its idle load.
+The first trial again, in real time, with a pattern's 10,000 SDK members and ten minutes of silence:
+
+| Build | `gap` verdicts | `retire` answered after | Slowest `Flush` | Peak memory |
+|---|---|---|---|---|
+| Third release | 6.0M | 503 after 5 s | 21.1 s | 1.4 GB |
+| All changes | 20,850 | 4 ms | 26 ms | 560 MB |
+
+To try more builds, and an hour, the history was sent afterwards. 10,000 listed members sent ten minutes of heartbeats, 2 s apart, and one that had stopped at the start was retired. CPU is the node's over the next 8 s, of which about 2.5 s is its idle load.
 
 | Build | `gap` verdicts | `retire` answered after | Slowest `Flush` | CPU |
 |---|---|---|---|---|
