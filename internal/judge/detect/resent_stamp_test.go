@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -33,6 +34,20 @@ func TestAHandoverThatIsResentAfterASealIsNoViolation(t *testing.T) {
 					t.Errorf("verdicts:\n%s", got)
 				}
 			})
+		}
+	}
+}
+
+// A search that passed over the stamp would end with no chain, and its answer would make the handover a violation.
+func TestARelaysHomeHandsOnTheStampOfAResentEvent(t *testing.T) {
+	home := newRig(t, clash)
+	resent := track.EventID{Stream: event.Stream{Process: "a", Incarnation: 2}, Seq: 2}
+	for process, handedOn := range map[string]bool{"a": true, "other": false} {
+		released := event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: 3, Time: t0, HLC: event.HLC{L: t0}}
+		relayed := home.send("relay-of-"+process, 1, heard(&released))
+		trail := home.Trace([]track.Leg{{Question: track.Question{From: resent, HLC: released.HLC}, Stamps: []event.Stamp{stampOf(relayed)}}})[0]
+		if trail.Abandoned || handedOn != (len(trail.Beyond) > 0) {
+			t.Errorf("with a stamp of %s, the search ended with %+v", process, trail)
 		}
 	}
 }
