@@ -37,9 +37,9 @@ Eight SDK senders on three nodes made about 2,000 changes a second each, and all
 | At the ceiling, admit the awaited without bound, and move past them | A wrong guess. Their events then all have one label, and are themselves in the way: 28 to 51 MiB were kept under a ceiling of 1.25. They now get one frame at each look. |
 | At the ceiling, always expire | Last events were copied forward at every tick, which frees nothing. It now takes a sixteenth of the limit in log and verdicts. |
 | Keep steps at a sixteenth of the budget | By reading: 64 marks cover four budgets, and all the rest would be one step. Steps now grow with the history. |
-| Lower the budget only to what a majority can hold | It spares history when other files fill one disk, but lets the shard's own growth fill the smallest. Not built. |
+| Lower the budget only to what a majority can hold | It spares history when other files fill one disk, but lets the shard's own growth fill the smallest. Left out at first, and built after [an independent test](#an-independent-test). |
 
-**The cost.** A dead process that nobody retires now takes the free space for up to `max_silence`. Other files that slowly fill one node's disk shorten the history on all three, until under 4 MiB is left there and that replica is passed over.
+**The cost.** A dead process that nobody retires now takes the free space for up to `max_silence`.
 At the limit, a process whose client holds it back behind another's refusal is sealed, as it mostly was not with the rota.
 
 The knock stays, without its queue. A request that another shard's outage refuses still holds up all of its processes, whatever the disk.
@@ -48,3 +48,27 @@ The knock stays, without its queue. A request that another shard's outage refuse
 
 The guess was that a receiver's outage loses violations once their verdicts expire. It does not: alerting goes on reading, and saves the episodes that it could not send. The loss was while alerting itself stood still, as when shard 0 has no quorum and the others go on.
 So "delivered" means read into saved episodes. Each leader asks shard 0 for the saved cursors, and keeps the whole step, since `explain` wants the events too. If verdicts expire even so, that is an episode like any other, and so waits for the receiver.
+
+## An independent test
+
+It used real volumes (tmpfs), three nodes, and the same eight senders with larger states, and compared verdicts with the senders' own record of true time. One run each. Two cases were worse than in the third release, with default flags.
+
+| Violations found | Third release | As first built | Now |
+|---|---|---|---|
+| Other files fill one node's volume over 30 s, and two senders are cut off for 12 s | 2,212 of 2,212. That node fails. | 2,126 of 2,240. Both were sealed, and all three nodes kept 2.4 s of history. | 2,227 of 2,227. That node warns, and fails. |
+| Three nodes share 2 GiB with 95 MiB free, just under the reserve, and two senders are cut off for 16 s | 1,604 of 1,680, and no seal. The rest were `skew`, on starved cores. | 1,296 of 1,680. Both were sealed, under a limit of 3.6 MiB. | 1,680 |
+
+**One disk decided for three.** That made one node's fault, such as a log that grows or a replacement on the wrong volume, delete saved events on every replica. The smallest disk now bounds only the growth past `--disk`, and a majority bounds the rest.
+The cost is that of the third release: a disk that is far smaller than both `--disk` and its peers' fills. Volumes of 24, 26 and 28 MiB with a dead sender did not: 2.3 MiB stayed free.
+To count each replica by the most room that it ever had would spare such a disk too, but forgets at a restart, and trusts a wrong volume that was small from the start.
+
+**The reserve could exceed the free space.** A laptop with under 1 GiB free then had the least ceiling, 4 MiB. The reserve now takes at most half of the room.
+
+These held:
+
+| Case | Result |
+|---|---|
+| A dead sender, `--disk 4MiB`, and one volume of 24 MiB | History grew past the budget, the sender was sealed with 4.3 MiB free, and nobody was refused. All 1,960 violations were found. |
+| The same with two shards, the default `--disk`, and three nodes on one volume of 60 MiB | The same, with 7.4 MiB free |
+| Shard 0 is down for 25 s under `--retain 3s`, and five pairs of shard 1 clash meanwhile | The third release alerted for none. Now all five do, also if shard 1 is killed and restarted meanwhile. History then shrinks again. |
+| The same, with traffic that passes `--disk-limit` | A `lost` alert |

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -14,11 +13,12 @@ import (
 )
 
 // Every replica must expire and seal at the same entry, and has its own disk. So each says how much the shard
-// could come to hold on it, and the leader puts the least in its ticks.
+// could come to hold on it, and the leader puts the least in its ticks. But one disk alone never takes the shard
+// below --disk: to expire what two replicas can keep would turn one node's fault into a loss on all three.
 
 const (
 	measureEvery = 500 * time.Millisecond
-	// The reserve is a part of the volume, up to mostReserve. It takes what is written before a tick can stop that.
+	// The reserve is a part of the volume, up to mostReserve and to half of the room. It takes what is written before a tick can stop that.
 	reserveParts, mostReserve = 20, 1 << 30
 	// A replica with less than leastCapacity has lost its disk to other files. To expire
 	// all history would not save it, so the others go on as if it had failed.
@@ -29,14 +29,14 @@ const (
 
 var capacityCall = shardCall[none, uint64]{"capacity", quickWait}
 
-// capacities are the most that a shard could hold on this replica's disk, and on the fullest. They are 0 until measured.
-type capacities struct{ own, least atomic.Uint64 }
+// capacities are the most that a shard could hold on this replica's disk, and on its replicas together. They are 0 until measured.
+type capacities struct{ own, ceiling atomic.Uint64 }
 
 // limits is what the replica puts in its ticks. A shard gets the share of each flag that its most crowded node
 // can give. A tenth of every size is left for checkpoints, and because the log frees only whole segments.
 func (h *held) limits() entry.Tick {
-	cfg, shares := &h.n.cfg, uint64(max(1, h.n.view.Load().roster.Busiest(h.shard)))
-	ceiling := cmp.Or(h.capacity.least.Load(), unmeasured)
+	cfg, shares := &h.n.cfg, h.shares()
+	ceiling := cmp.Or(h.capacity.ceiling.Load(), unmeasured)
 	limit := min(ceiling/10*9, cmp.Or(cfg.DiskLimit/10*9/shares, unmeasured))
 	budget := min(limit, cmp.Or(cfg.Disk/10*9/shares, unmeasured))
 	return entry.Tick{
@@ -44,6 +44,8 @@ func (h *held) limits() entry.Tick {
 		Retain: cfg.Retain, Disk: budget, Spare: limit - budget, Ceiling: ceiling,
 	}
 }
+
+func (h *held) shares() uint64 { return uint64(max(1, h.n.view.Load().roster.Busiest(h.shard))) }
 
 // surveyRoom runs on followers too, so that a new leader begins with what the last one knew.
 // A replica that is away counts as it last did, since it will have to hold the same.
@@ -54,9 +56,7 @@ func (h *held) surveyRoom(ctx context.Context) {
 			continue
 		}
 		own, v := h.measure(), h.n.view.Load()
-		if h.capacity.own.Store(own); own < leastCapacity && !warned {
-			h.log.Warn("the disk is nearly full, and not with this shard's history; free some of it")
-		}
+		h.capacity.own.Store(own)
 		holders := v.roster.Shards[h.shard].All()
 		for _, id := range holders {
 			if p := v.peers[id]; p != nil && p.link.State().Lively {
@@ -64,10 +64,13 @@ func (h *held) surveyRoom(ctx context.Context) {
 				known[id] = cmp.Or(out.Reply, known[id])
 			}
 		}
-		maps.DeleteFunc(known, func(id, _ uint64) bool { return !slices.Contains(holders, id) })
 		known[h.id] = own
-		h.capacity.least.Store(leastUsable(slices.Collect(maps.Values(known))))
-		pause, warned = measureEvery, own < leastCapacity
+		h.capacity.ceiling.Store(ceilingOf(holders, known, h.n.cfg.Disk/h.shares()))
+		short := own < max(leastCapacity, h.limits().Disk)
+		if short && !warned {
+			h.log.Warn("this disk has no room for the history that the shard keeps; free some of it, or lower --disk")
+		}
+		pause, warned = measureEvery, short
 	}
 }
 
@@ -79,16 +82,25 @@ func (h *held) measure() uint64 {
 		// Only the flags can then say how much there is.
 		return cmp.Or(cmp.Or(cfg.DiskLimit, cfg.Disk)/uint64(shares), unmeasured)
 	}
-	room := (free - min(total/reserveParts, mostReserve)) / shares
-	return uint64(max(int64(h.Machine.Usage().Bytes)+room, 1))
+	room := int64(h.Machine.Usage().Bytes) + free/shares
+	return uint64(max(room-min(total/reserveParts, mostReserve)/shares, room/2, 1))
 }
 
-func leastUsable(capacities []uint64) uint64 {
-	capacities = slices.DeleteFunc(capacities, func(c uint64) bool { return c < leastCapacity })
-	if len(capacities) == 0 {
-		return leastCapacity
+// ceilingOf returns the least usable of the holders' capacities, but no less of what is wanted than a majority can hold.
+// A holder that has never answered gives no reason to expire anything.
+func ceilingOf(holders []uint64, known map[uint64]uint64, wanted uint64) uint64 {
+	var all, usable []uint64
+	for _, id := range holders {
+		all = append(all, cmp.Or(known[id], unmeasured))
+		if known[id] >= leastCapacity {
+			usable = append(usable, known[id])
+		}
 	}
-	return slices.Min(capacities)
+	if len(usable) == 0 {
+		usable = []uint64{leastCapacity}
+	}
+	slices.Sort(all)
+	return max(slices.Min(usable), min(wanted, all[(len(all)-1)/2]))
 }
 
 func (h *held) tellCapacity(context.Context, none) (uint64, error) { return h.capacity.own.Load(), nil }

@@ -11,10 +11,11 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// smallVolume pretends that a node's folder is alone on a volume of some size.
+// smallVolume pretends that a node's folder is alone in a part of a volume, of which other files take the rest.
 type smallVolume struct {
 	vfs.OS
 	size, most atomic.Int64
+	others     int64
 }
 
 func (v *smallVolume) Space(dir string) (free, total int64, _ error) {
@@ -29,7 +30,7 @@ func (v *smallVolume) Space(dir string) (free, total int64, _ error) {
 		return nil
 	})
 	v.most.Store(max(v.most.Load(), used))
-	return max(v.size.Load()-used, 0), v.size.Load(), nil
+	return max(v.size.Load()-used, 0), v.size.Load() + v.others, nil
 }
 
 func TestEveryReplicaSealsBeforeTheSmallestDiskFills(t *testing.T) {
@@ -64,4 +65,41 @@ func TestEveryReplicaSealsBeforeTheSmallestDiskFills(t *testing.T) {
 	// Other files take that disk. The shard has two more.
 	small.size.Store(1)
 	await.Until(t, "the limit of the others", func() bool { return limitOf(m) > size })
+}
+
+// To shorten the history to what one disk can hold would lose it on all three.
+func TestOneFillingDiskDoesNotLowerTheBudget(t *testing.T) {
+	t.Parallel()
+	const disk = 100 << 20
+	members, filling := plan(t, 3, 1, oneEdge), new(smallVolume)
+	for _, m := range members {
+		m.config.Disk = disk
+	}
+	filling.size.Store(8 << 20)
+	members[2].config.FS = filling
+	for _, m := range startAll(members) {
+		await.Until(t, "the limit", func() bool { limit := m.metric("skewmon_shard_limit_bytes"); return limit > 0 && limit <= disk })
+		if budget := m.metric("skewmon_shard_budget_bytes"); budget != disk/10*9 {
+			t.Errorf("the budget is %.0f bytes", budget)
+		}
+	}
+}
+
+func TestTheBudgetFitsDisksWithLessRoomThanTheirReserve(t *testing.T) {
+	t.Parallel()
+	const free = 900 << 20
+	members := plan(t, 3, 1, oneEdge)
+	for _, m := range members[:2] {
+		laptop := &smallVolume{others: 500 << 30}
+		laptop.size.Store(free)
+		m.config.FS = laptop
+	}
+	for _, m := range members {
+		m.config.Disk = 10 << 30
+	}
+	m := startAll(members)[0]
+	await.Until(t, "a budget of a good part of the free space", func() bool {
+		budget := m.metric("skewmon_shard_budget_bytes")
+		return budget > free/3 && budget < free/2
+	})
 }
