@@ -43,4 +43,21 @@ The Go SDK passes over one frame for each answer, so that those which are kept a
 A wrong guess: the SDK's first frame was at first refused too. A run that had since been replaced then never learnt that its state was saved. Frames are saved whole, so the hash of the first event is enough for that one.
 
 **Older clients.** An SDK of protocol 7 retries any code that it does not know for ever, so it is told `saved`, as before. It cannot be another run's frame, since its first was compared, unless a second sender has written into its incarnation.
-The older Python client cannot be told apart, and retries a 410 until it is restarted. That needs a lost answer, and then an outage longer than the history that is kept.
+The older Python client was at first left to retry a 410 until it was restarted.
+
+## An independent test
+
+Four programs, with the third release's Go and Python clients and with the new ones, reported through a proxy to a node that kept 300 ms. The proxy let about 3,000 events of each through, dropped the answers, and cut them off until those had expired.
+Three went on. The older Python client saved nothing more: after 10 s, 6,002 events waited. The lost request must reach past the process's newest chunk, which is always kept, so a lost heartbeat does no harm. But a busy cluster keeps only minutes, so one burst and one outage will do.
+
+| An answer for that client | What it does |
+|---|---|
+| 410, or any code that it does not know | Retries for ever |
+| `sealed`, `too_old` or `skipped_seq` | Drops its buffer, which has events that were never saved, and fails the next `flush` |
+| `conflict` | Stops for good |
+| 200 with the whole count (chosen) | Goes on, and loses nothing |
+
+"It cannot be told apart" was a wrong guess. It sends `Skewmon-Clock` and no `User-Agent`, which curl, Go and Python's usual libraries all give, and the new client now does too. Such a request gets 200 where it would get 410, on the older SDK's grounds.
+The cost is that a hand-written sender with those same two traits is not told either. `TestOnlyTheEarlierPythonClientIsToldThatExpiredEventsAreSaved` shows it. All four programs then flushed within 0.8 s, and no name was contested.
+
+The third release's `send` does not hang. It exits with 2 and the node's message at the first expired line. The new one saved 542 of that file's 2,999 events and passed over the rest.
