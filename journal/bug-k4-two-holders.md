@@ -29,8 +29,14 @@ So this is a limit, and no fault. But once the older holder is heard, the cluste
 A predicate that has yet to decide that time doubts it under its own name. One that has passed it gets a `gap` under `RULE/via/NAME`, as other late knowledge does, so nothing is taken back and the order holds.
 A later contest goes back only to the end of the one before. `TestAnOlderHolderThatIsHeardLateMakesAGapBackToTheTakeover` and `TestAnOlderHolderThatIsHeardLatePutsItsTimeInDoubt` show it.
 
-- It is one verdict for each running predicate, and not one for the rule, so that a reader who filters by the partner gets it. A pair that has ended meanwhile gets none.
+- It is one verdict for each running predicate, and not one for the rule, so that a reader who filters by the partner gets it.
 - With no earlier incarnation there is no takeover to go back to. Going back to the first event would doubt days of history for one stray request.
 - The contest does not say which incarnation was heard, so it goes back to the start of the newest. An older holder that has outlived two successors is doubted only since the second.
 
 An older run whose clock is ahead can also take a name from the newer, since its number is the higher. The node sees what it sees at an ordinary restart, so that cannot be refused either. Both are in the README's limits.
+
+## An independent test
+
+A partner that left between the takeover and the news had ended its pair, so that time stayed `clear`, in groups of 4 and of 41. Short-lived partners are the usual case under a pattern.
+The list of departures, which late members already use, now gives those pairs their `gap`. `TestAnOlderHolderThatIsHeardLateMakesAGapInPairsThatHaveEnded` shows it.
+Nothing lists the ended versions of a changed rule, or the former sets of an `all` rule's members, so those still get none.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -60,12 +61,31 @@ func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
 		// One that has the name may have earlier verdicts yet to come.
 		via += via
 	}
-	for _, p := range running {
-		if since, until := max(from, p.since), min(to, p.decidedTo()); since < until && !p.belated() {
+	doubt := func(r *rule, processes []string, since, until int64) {
+		if since, until = max(from, since), min(to, until); since < until {
 			d.config.Emit(&verdict.Verdict{
-				Predicate: d.newName(p.rule, p.rule.name+via, p.name.Processes),
+				Predicate: d.newName(r, r.name+via, processes),
 				Status:    verdict.Uncertain, Reason: verdict.Gap, From: since, To: until, Ended: true, Message: twoNamed(t.Name),
 			})
+		}
+	}
+	runs := map[identity]bool{}
+	for _, p := range running {
+		if !p.belated() {
+			runs[p.identity()] = true
+			doubt(p.rule, p.name.Processes, p.since, p.decidedTo())
+		}
+	}
+	// A pair ends when its partner leaves.
+	for r, g := range d.openTenures {
+		if r.over != rules.Pairs || !g.group.Includes(t.Name) {
+			continue
+		}
+		for _, other := range d.departedSince(g, from) {
+			pair, was := r.inOrder(min(t.Name, other.Name), max(t.Name, other.Name)), d.watchersOf(other).stint
+			if other != t && !runs[identify(r.name, pair)] && d.owns(r.name, pair) {
+				doubt(r, pair, max(g.since, was.since), min(g.until, was.until))
+			}
 		}
 	}
 }

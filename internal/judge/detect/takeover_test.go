@@ -2,6 +2,7 @@ package detect_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +76,49 @@ func TestAnOlderHolderThatIsHeardLateMakesAGapBackToTheTakeover(t *testing.T) {
 			if to, doubted := doubtedTo[strings.Join(v.Processes, " ")]; doubted && v.Status == verdict.Clear && v.To > to && v.From < t0+10000*ms {
 				t.Errorf("%v is clear from %d to %d ms", v.Processes, (v.From-t0)/ms, (v.To-t0)/ms)
 			}
+		}
+	}
+}
+
+func TestAnOlderHolderThatIsHeardLateMakesAGapInPairsThatHaveEnded(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{4, 41} {
+		r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: clash, processes: ['w-*'], over: pairs, when: a.ch == b.ch}\n")
+		all := make([]string, size)
+		for i := range all {
+			all[i] = fmt.Sprint("w-", i)
+			r.send(all[i], 0, ch(int64(100+i)))
+		}
+		goOn := func(from, to int64) {
+			for at := from; at <= to; at += 500 {
+				r.beat(at, all...)
+				r.pass(500 * time.Millisecond)
+			}
+		}
+		// One leaves before the takeover, and one after it.
+		leave := func(name string, at int64) {
+			r.send(name, at, ends)
+			all = slices.DeleteFunc(all, func(other string) bool { return other == name })
+		}
+		leave("w-1", 400)
+		goOn(500, 1000)
+		r.send("w-0", 1100, restarted, ch(100))
+		goOn(1500, 4000)
+		leave("w-2", 4200)
+		goOn(4500, 12000)
+		for range 2 {
+			r.Contest("w-0", time.Second)
+		}
+		goOn(12500, 15000)
+		r.finish()
+		var got []string
+		for _, v := range r.verdicts {
+			if v.Rule == "clash/via/w-0" && !slices.Contains(all, v.Processes[1]) {
+				got = append(got, fmt.Sprint(v.Processes, v.Reason, (v.From-t0)/ms, (v.To-t0)/ms))
+			}
+		}
+		if want := "[w-0 w-2] gap 1100 4200"; !slices.Equal(got, []string{want}) {
+			t.Errorf("of %d, those that have left have %q, want %q", size, got, want)
 		}
 	}
 }
