@@ -40,5 +40,4 @@ The shards are first asked whether they have a quorum, and the change is refused
 
 `TestAChangeIsRefusedWhileAShardCouldGoOnWithoutIt`, `TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed`, `TestOnlyTheReleaseOfTheNewestHoldEndsIt` and `TestAProposalIsVoidAfterAWriteThatHasLost` show it.
 
-**Not built: a hold that stops only the rules that change.** It would shrink the stall above to those rules. But a version has one date, after all that *any* predicate has decided, and the detector installs it on that ground, for epsilon, silence and the joins too.
-Unchanged rules that ran on would pass that date, so each rule would need a floor of its own. The window is a few commits long, and shard 0 must lose its quorum within it.
+**Not built:** [a hold that stops only the rules that change](bug-held-without-shard-0.md).

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -73,19 +74,21 @@ func stall(members []*member) (mend func()) {
 	return mend
 }
 
-func TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed(t *testing.T) {
-	t.Parallel()
+// heldWithoutShard0 leaves shard 1 held for a change from forbidding(1), and shard 0 stopped. Shard 1 has then been sent
+// a pair's events, of which the second is on channel 2 and the fourth on channel 1.
+func heldWithoutShard0(t *testing.T, change string) (first, second []*member, pair string) {
+	t.Helper()
 	members, pair := plan(t, 6, 2, forbidding(1)), pairsByShard(t)[1]
 	for _, m := range members {
 		m.config.FS = &slowDisk{FS: m.config.FS}
 	}
 	startAll(members)[0].send(tuned(pair, 1, 0))
-	first, second := holders(members, 0), holders(members, 1)
+	first, second = holders(members, 0), holders(members, 1)
 	// This waits for the roll call.
 	first[0].putRules(forbidding(1))
 	// The hold is committed only once shard 0 has given up on it, and has gone.
 	mend := stall(second)
-	if err := first[0].Call(t.Context(), "PUT", "/v1/rules", []byte(forbidding(2)), new(any)); refusal(t, err).Outcome != api.Unknown {
+	if err := first[0].Call(t.Context(), "PUT", "/v1/rules", []byte(change), new(any)); refusal(t, err).Outcome != api.Unknown {
 		t.Fatalf("the change was not begun: %v", err)
 	}
 	stopAll(first)
@@ -94,9 +97,28 @@ func TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed(t *testing.T) {
 	await.Until(t, "the shard to ask in vain", func() bool {
 		return slices.ContainsFunc(second, func(m *member) bool { return strings.Contains(m.log.String(), "judges nothing until shard 0") })
 	})
+	return first, second, pair
+}
+
+func TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed(t *testing.T) {
+	t.Parallel()
+	first, _, pair := heldWithoutShard0(t, forbidding(2))
 	startAll(first)
 	await.Until(t, "a violation", func() bool { found, _ := first[0].verdicts(client.Query{Status: "violated"}); return len(found) > 0 })
 	first[0].expectViolatedAt(pair, 4)
+}
+
+func TestAHeldShardJudgesTheRulesThatDoNotChange(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "held-without-shard-0")
+	first, second, _ := heldWithoutShard0(t, strings.Replace(forbidding(1), "rules: [", "rules: [{name: added, over: neighbours, when: a.channel == 9}, ", 1))
+	judged := func() bool { return second[0].metric(`skewmon_verdicts_total{certainty="proven"`) > 0 }
+	prompt := judged()
+	startAll(first)
+	await.Until(t, "the violation", judged)
+	if !prompt {
+		bug.Shows("a violation of a rule that stays the same waited for shard 0")
+	}
 }
 
 // putRules asks for the change at once. The client's own call would first read the rules, and so wait out a fault.

@@ -27,7 +27,8 @@ func checkKinds(current shard.Rules, next map[string]bool, forgotten []string) e
 	before := kindsOf(current)
 	for name, wide := range next {
 		if was, known := before[name]; known && was != wide {
-			return api.Errorf(api.CodeBadInput, "rule %q cannot change to or from `over: all`, since its verdicts could then be read out of order; give it a new name", name)
+			return api.Errorf(api.CodeBadInput, "the name %q is or was that of a rule of another kind, and cannot change to or from `over: all`, "+
+				"since its verdicts could then be read out of order; give it a new name", name)
 		} else if !known && slices.Contains(forgotten, name) {
 			return api.Errorf(api.CodeBadInput, "a former rule named %q still has verdicts, and may have been of another kind; give this one a new name", name)
 		}
