@@ -155,14 +155,25 @@ func (t *Track) followChains(e At, steps int) int {
 	} else if ahead {
 		t.passOver(e, e, e.Drag())
 	}
-	for _, d := range slices.Clone(t.chains) {
-		switch {
-		case d.ends != 0 || !d.precedes(e.Pos()) || !latent && d.lead <= e.Epsilon():
-		case d.answeredBy(e, e.Epsilon()):
-			t.endChain(d.Sent.Process, e.Pos(), e.Epsilon())
-		case steps > mostDebt/2:
-			since, urgent = min(since, d.answersSince(e)), urgent || d.lead > e.Epsilon()
+	// Ending a chain moves the others, so that waits until all have been looked at.
+	var answered []string
+	epsilon, pos, senders := e.Epsilon(), e.Pos(), make([]string, 0, 4)
+	if len(t.chains) > 0 {
+		for l := range e.Chunk.table.LinksOf(e.Index) {
+			senders = append(senders, e.Chunk.table.Peers[l.Peer].Process)
 		}
+	}
+	for i := range t.chains {
+		switch d := &t.chains[i]; {
+		case d.ends != 0 || !d.precedes(pos) || !latent && d.lead <= epsilon:
+		case slices.Contains(senders, d.Sent.Process) && d.answeredBy(e, epsilon):
+			answered = append(answered, d.Sent.Process)
+		case steps > mostDebt/2:
+			since, urgent = min(since, d.answersSince(e)), urgent || d.lead > epsilon
+		}
+	}
+	for _, origin := range answered {
+		t.endChain(origin, pos, epsilon)
 	}
 	if since == noSearch {
 		return 0
