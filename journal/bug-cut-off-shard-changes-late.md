@@ -41,3 +41,16 @@ The shards are first asked whether they have a quorum, and the change is refused
 `TestAChangeIsRefusedWhileAShardCouldGoOnWithoutIt`, `TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed`, `TestOnlyTheReleaseOfTheNewestHoldEndsIt` and `TestAProposalIsVoidAfterAWriteThatHasLost` show it.
 
 **Not built:** [a hold that stops only the rules that change](bug-held-without-shard-0.md).
+
+## An independent test
+
+Twelve pairs changed state every 100 ms on real nodes, under one rule that stayed and one that changed. Each violation was checked against the dates of the versions. None was missed, wrong or uncertain.
+
+| During changes of rules | Changes answered 200, and 503 | Violations |
+|---|---|---|
+| Shard 0's three nodes frozen for 5 s, 6 times | 7, 5 | 5,268 |
+| The same for 25 s, 3 times | 4, 2 | 8,196 |
+| One of them frozen for 5 s, 6 times | 9, 3 | 5,244 |
+| Three nodes grown to six, with a split | 26, 1 | 768 |
+
+The 503 during the split called the new shard out of reach, for a moment.

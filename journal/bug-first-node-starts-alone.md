@@ -42,3 +42,8 @@ A mandatory `init` command was not chosen, since it would change the first comma
 
 **Deleted:** the claim in a peer's hello, and the stop of a lone node that another cluster dials. That also ends the false stop of a lone node at a dead member's address.
 A node that is given an empty folder *and* a new command line without peers founds a cluster, as it was told to.
+
+## An independent test
+
+On the third release, the wiped first node of a grown cluster was ready alone. Another such cluster was killed and upgraded: its first node exited with the `--peers` to give, and with those it rejoined with all its verdicts.
+A cluster that was grown by the new steps lost none of 4 events after its first node was wiped.

@@ -16,3 +16,5 @@ So a node refuses a name that has no events, is in no rule, and is cited by no k
 A name that the rules cover costs no call. Any other costs one to its home shard, and only an unknown one a search of the others. `TestANameThatMeansNothingIsRefused` and `TestAProcessThatHasSavedNothingIsNoGoodNews` show it.
 
 `check` is left alone: its filters choose what is shown, and its summary and exit status always cover the whole trace.
+
+An independent test found that a name which a rule's pattern matches still gets an empty 200 before its process starts, so polling for an expected process works as before. The page reads neither route.
