@@ -149,6 +149,20 @@ func TestAStepIsFollowedOnceItHasLastedOrAfterASleep(t *testing.T) {
 	}
 }
 
+func TestAStepOfYearsAheadIsNeverFollowed(t *testing.T) {
+	const years = 10 * 365 * 24 * 3600 * second
+	var f stepFilter
+	if vote := f.next(0, years, second, 0); f.next(vote, years, 100*stepSettles, 0) != 0 {
+		t.Error("it is followed")
+	}
+	if f.next(0, 0, 101*stepSettles, 0) != 0 || f.ignored != 0 {
+		t.Error("it counts after the clock is set right")
+	}
+	if vote := f.next(0, -years, 102*stepSettles, 0); f.next(vote, -years, 103*stepSettles, 0) != -years {
+		t.Error("such a step back is not followed")
+	}
+}
+
 func TestANodeThatAloneKnowsALaterTimeDatesNothingUntilTheReferencesHaveIt(t *testing.T) {
 	t.Parallel()
 	s := newSteered(t)

@@ -7,6 +7,8 @@ const (
 	leastStep = int64(100 * time.Millisecond)
 	// stepSettles is how long a step must last. One that is followed forwards takes twelve times its size to undo.
 	stepSettles = int64(time.Minute)
+	// LongestStep is the most that a running node follows forwards. A greater mistake would take over a year to undo.
+	LongestStep = 30 * 24 * time.Hour
 )
 
 // stepFilter keeps the steps of a node's wall clock out of its vote until they have lasted.
@@ -29,7 +31,7 @@ func (f *stepFilter) next(vote, wall, now, sleepMark int64) int64 {
 	default:
 		f.ignored, f.since = wall-vote, now
 	}
-	if abs(f.ignored) <= leastStep || now-f.since >= stepSettles {
+	if abs(f.ignored) <= leastStep || now-f.since >= stepSettles && f.ignored <= int64(LongestStep) {
 		vote, f.ignored = wall, 0
 	}
 	return vote

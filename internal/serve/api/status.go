@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 )
 
@@ -59,10 +60,13 @@ func (s Status) WithEmptyLists() Status {
 
 // DescribeTimeAhead puts a Status.TimeAhead in words.
 func DescribeTimeAhead(ahead time.Duration) string {
-	if ahead = ahead.Round(100 * time.Millisecond); ahead < 0 {
-		return "the cluster's time is " + (-ahead).String() + " behind the nodes' wall clocks, and follows their step once that has lasted a minute"
+	course := "behind the nodes' wall clocks, and follows their step once that has lasted a minute"
+	if ahead > 0 {
+		course = "ahead of the nodes' wall clocks, and slews back by 5s a minute"
+	} else if -ahead > refclock.LongestStep {
+		course = "behind the nodes' wall clocks, which is too far to follow: set them right before any node restarts, or restart the nodes if they are right"
 	}
-	return "the cluster's time is " + ahead.String() + " ahead of the nodes' wall clocks, and slews back by 5s a minute"
+	return "the cluster's time is " + ahead.Abs().Round(100*time.Millisecond).String() + " " + course
 }
 
 func notNil[T any](list []T) []T {
