@@ -13,5 +13,7 @@ If only the node's clock is fast, a carried measurement cannot tell that from a 
 
 **Left.** The wide bounds do not show 12 ms of skew either, so that pair is judged on the declared epsilon. A slow steady clock contradicts nothing, and nor does a fast one before its first exchange. Widening a carried range to cover the wall clock's rate too would undo [another fix](bug-slewed-while-cut-off.md).
 
+**An independent test.** The sender with 12 ms of skew now has bounds 0.39 s wide, for 20 µs, and its `clear` says `declared`, as for any coarse bounds. The right clock is `clear` throughout.
+
 **chrony.** A client of a `local` server was given 6 µs of true time. `chronyc tracking` shows only the stratum, which is 11 by default, so over 8 is refused.
 `chronyc ntpdata` shows the server's reference, but needs chrony's private socket.

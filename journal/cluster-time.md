@@ -55,3 +55,51 @@ With all clocks set back and a restart, the false `proven` is gone.
 
 Nodes that were fast for over a minute, or that started so, leave the time fast for 12 times as long, and mixed predicates are `uncertain` meanwhile. Nothing sets it back by hand.
 A virtual machine that is paused with all its nodes is not seen to sleep, so the time is slow for a minute after its clock is set.
+
+## An independent test
+
+**Real nodes.** Three nodes with four shards slewed from an hour fast. Each kind of rule had 160 true violations, and as many handoffs with a gap of 20 ms. No run reported a handoff, or a verdict out of order.
+
+| In the slew | Measured pair | `all` rule | Unmeasured pair |
+|---|---|---|---|
+| Each node is killed in turn; or one is wiped, and starts 5 h slow | 160 | 160 | 160 |
+| Two are killed for 2 s, twice | 153 | 125 | 160 |
+| All are killed for 2 s | 140 | 140 | 160 |
+| One member is cut off for 10 s | 72 | | |
+| The nodes were ten years fast | 160 | 160 | 160 |
+| An upgrade from the third release, with its SDK's senders running or closed | 160 | 160 | 160 |
+
+The rest was `uncertain`, as were mixed pairs. On right clocks the outage and the cut lose none.
+At 60,000 changes a second nothing was missed, wrong or uncertain, and p99 was 63 ms with the slew and without. Bounds were 529 µs wide for 64, so 44% of true violations were proven, for 56%.
+
+**The slew misled the judge.** The oracle's 5 days of 800 had `uncertain` verdicts, but few of its days slew. When all did, it found wrong answers.
+What is known of a clock is kept against label time, and a drift of 1,000 ppm was the most that anything allowed for. In a slew, a place that is 100 ms old is out by 8 ms.
+That passed for skew, cancelled real skew, or explained an early message. The judge now follows the slew, by the change of `wall` (`track/slew.go`).
+
+| Of 600 days that slew | Before | After | At 500 ppm |
+|---|---|---|---|
+| Good measured clocks: days with a violation in a `clear` span | 16 | 0 | 0 |
+| The same: days with one that is not reported | 199 | 19, all `uncertain` | 0 |
+| The same: violations of the `all` rule, of about 117,000 | 33,625 | 29,335 | 117,414 |
+| Bad measured clocks: days with a wrong verdict | 25 | 0 | 0 |
+| Bad clocks of any kind: the same | 12 | [6](bug-step-in-a-slew.md) | 0 |
+
+At `-days 400`, three of those five now pass. Seed 137 is still `uncertain` on a path of 80 ms, and 311 is so with no slew, in the third release too.
+Seeds 390 of `clocks` and 311 of `foul` are judged under skew, also with no slew and in the third release. They are not traced.
+
+The first try followed any fall of `wall`. Noise would have pushed a clock's usual place one way, so it takes moves either way, at about a twelfth only.
+The oracle itself compared one sender's arrival with another's older bounds, and so saw evidence that the slew had made. It now allows for that.
+
+**Under fast nodes,** a mixed pair's doubt was published twice when its unmeasured member closed and returned, on 36 of 600 days. The next pair now begins where that doubt ended.
+Left, and not traced: on 5 of those days a predicate had no verdict in the last 5 s, mostly an `all` rule over a pattern with both kinds of member. On one, a measured proof came while a message still showed skew.
+
+**A step of years** is no longer followed by a running node. The limit is 30 days, since a virtual machine that is paused for a weekend must catch up by itself.
+A start on such a clock looks like a long outage, and is still followed. Setting the time back by hand would bring back all that this design deleted.
+
+### A slower slew
+
+An `all` rule compares its members' places against label time, so in a slew it is `uncertain` wherever one's frames are about 50 ms apart. With two Python senders on a real node, 156 such spans cut 20 violations into 50. A backlog is `uncertain` since a long frame has one date and its carried measurement is on another reference.
+Neither must be. At 500 ppm, which is `adjtime`'s rate, the oracle finds no harm, and the judge takes it for drift.
+
+It was not built. An hour would take 83 days to undo, with mixed predicates uncertain throughout. And floors could not simply be given that rate: a steady clock that is 4% fast
+would carry them away, and they would lose only 5 µs between probes, which is less than a probe's error.

@@ -28,7 +28,7 @@ type standing struct {
 
 func standingAt(e At) standing {
 	c := e.Clock()
-	s := standing{noted: true, bad: e.Has(Bad) || c.Astray, measured: c.Measured() && !c.Carried, at: moved(c.Spread, 0), from: e.Pos() + 1}
+	s := standing{noted: true, bad: e.Has(Bad) || c.Astray, measured: c.Measured() && !c.Carried, at: c.unslewed(c.Spread), from: e.Pos() + 1}
 	s.fine = c.Sure() && narrow(c.Spread, e.Epsilon()/2)
 	if s.timed = c.arrived != 0 && !c.Measured() && !c.Carried; s.timed {
 		s.lead = e.lead()

@@ -32,6 +32,8 @@ type belief struct {
 	drift  drift
 	// wall is the last measurement's Wall, and refRead about what its reference read. That is 0 once an offset has taken its place.
 	wall, refRead int64
+	// wallAt is the clock's reading at that measurement, and slewed sums what followSlew has followed.
+	wallAt, slewed int64
 	// stepped sums the steps since the clock was last shown to be right. guessed says
 	// that one was not reported, so that its size is rough.
 	stepped int64
@@ -284,7 +286,7 @@ func (b *belief) suppose(r event.Range, epsilon int64) {
 
 // describe completes a clock that has its bounds.
 func (b *belief) describe(c *Clock, epsilon int64) {
-	c.Astray, c.shows = b.astray(epsilon) || b.unshown.counts(epsilon), b.shows
+	c.Astray, c.shows, c.slewed = b.astray(epsilon) || b.unshown.counts(epsilon), b.shows, grains(b.slewed)
 	c.sharp = b.knows && !b.inherited && !b.guessed && (b.where.Width() <= epsilon/2 || !c.Measured() && narrow(b.where, epsilon))
 	if away := b.where.Mid() - b.nearest; c.sharp && b.fineAt != 0 && abs(away) > epsilon/4 {
 		c.drifted = grains(away)
@@ -318,9 +320,9 @@ func (b *belief) restart(epsilon int64, reports bool) {
 
 func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
-	denies, set, fine := b.refuted || b.unowned != 0, b.shows != 0, b.fineAt != 0
+	denies, set, fine, dated := b.refuted || b.unowned != 0, b.shows != 0, b.fineAt != 0, b.wallAt != 0 || b.slewed != 0
 	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine); dips {
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine, &dated); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -340,6 +342,10 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	}
 	if read {
 		serial.Near(c, &b.refRead, time)
+	}
+	if dated {
+		serial.Near(c, &b.wallAt, time)
+		serial.Ints(c, &b.slewed)
 	}
 	b.arrivals.visit(c, time)
 	if stepped {

@@ -42,6 +42,8 @@ type Clock struct {
 	overrun int32
 	// drifted is how many grains it has moved away from label time without a step, if that is much.
 	drifted int32
+	// slewed is how many grains of Spread are from slews of label time.
+	slewed int32
 	// promptest is its greatest reading less arrival of late, in grains, if it is not measured.
 	promptest int32
 	// Spread bounds the reading minus the time in which labels are given.
@@ -337,7 +339,8 @@ func inDoubt(a, b *Clock, epsilon int64) bool {
 	if a.needsBetter(b, epsilon) || b.needsBetter(a, epsilon) {
 		return true
 	}
-	if d := difference(a.place(), b.place()); (a.Astray || b.Astray) && (d.Hi > epsilon || d.Lo < -epsilon) {
+	slewed := labelsApart(a, b)
+	if d := moved(difference(a.place(), b.place()), -slewed); (a.Astray || b.Astray) && (d.Hi > epsilon || d.Lo < -epsilon) {
 		return true
 	}
 	if !a.recalls && !b.recalls && !a.Carried && !b.Carried {
@@ -345,7 +348,7 @@ func inDoubt(a, b *Clock, epsilon int64) bool {
 	}
 	aHigh, aLow := a.believed(epsilon)
 	bHigh, bLow := b.believed(epsilon)
-	return aHigh-bLow > epsilon || bHigh-aLow > epsilon
+	return aHigh-bLow-slewed > epsilon || bHigh-aLow+slewed > epsilon
 }
 
 // AgreeAll returns the worst that Agree says of any two clocks, one from each list.

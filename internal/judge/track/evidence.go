@@ -451,7 +451,9 @@ func (w *writer) catchUp(clock *Clock, lead, epsilon int64) {
 }
 
 func (w *writer) takeMeasurement(clock *Clock, m *event.Measurement, reading, epsilon int64) {
-	spread, faulty := spreadOf(m), w.faulty(epsilon)
+	spread := spreadOf(m)
+	w.followSlew(m, spread, reading)
+	faulty := w.faulty(epsilon)
 	refRead := cmp.Or(m.Arrived, reading) - m.Wall
 	if jump := m.Wall - w.wall; w.knows && w.ref == m.Bounds[0].Ref && abs(jump) > epsilon/4 {
 		// Label time also gains, a little at a time, on a reference that stands still. That moves no clock.

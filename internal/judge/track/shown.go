@@ -22,7 +22,7 @@ type moves struct {
 }
 
 func movesFrom(e At, epsilon int64) moves {
-	place := e.Clock().place()
+	place := e.Clock().unslewed(e.Clock().place())
 	if place.Width() == 0 {
 		// It is the middle of a fine range, which must not pass for a move.
 		place = event.Range{Lo: place.Lo - epsilon/4, Hi: place.Hi + epsilon/4}

@@ -72,9 +72,10 @@ func byOffsets(_ *Day, e, f *Event) int64 {
 	return e.Offset.Lo - f.Offset.Hi
 }
 
-func byArrival(_ *Day, e, f *Event) int64 {
+func byArrival(d *Day, e, f *Event) int64 {
 	if b, ok := f.proper(); ok {
-		return e.Time - e.Measured.Arrived - (b.Hi - f.Measured.Wall)
+		// Both are against the cluster's time, which may have slewed in between.
+		return e.Time - e.Measured.Arrived - (b.Hi - f.Measured.Wall) - max(d.slewed(f.True, e.arrives), 0)
 	}
 	return nothing
 }

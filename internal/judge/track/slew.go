@@ -1,0 +1,50 @@
+package track
+
+import "github.com/skewmon/skewmon/internal/model/event"
+
+// While the cluster's time slews, every clock moves against label time by about a twelfth. That is far quicker
+// than drift, so a place that is a few frames old would pass for skew, or hide it.
+
+const (
+	// A slew is between one part in slowestSlew and one in fastestSlew. The rest is drift, or a jump.
+	slowestSlew, fastestSlew = 16, 8
+	// slewGrain is about how finely nodes date frames in a slew.
+	slewGrain = 200_000
+)
+
+// followSlew moves all that is known of the clock by what label time has slewed since the last measurement, before r.
+func (w *writer) followSlew(m *event.Measurement, r event.Range, reading int64) {
+	by, while := w.wall-m.Wall, reading-w.wallAt
+	w.wallAt = reading
+	// A new incarnation has forgotten its reference.
+	sameRef := w.ref == m.Bounds[0].Ref || w.restart
+	if !w.knows || !sameRef || abs(by) < max(while/slowestSlew, slewGrain/2) || abs(by) > while/fastestSlew+slewGrain {
+		return
+	}
+	if abs(shortfall(moved(w.where, by), r)) > abs(shortfall(w.where, r)) {
+		// It is the reference that has a wrong rate, which moves no clock.
+		return
+	}
+	w.wall, w.slewed, w.shift, w.anchor.Spread = m.Wall, clampOffset(w.slewed+by), clampOffset(w.shift+by), moved(w.anchor.Spread, by)
+	w.where, w.home, w.set, w.measurement = moved(w.where, by), moved(w.home, by), moved(w.set, by), moved(w.measurement, by)
+	w.nearest, w.unshown.edge = clampOffset(w.nearest+by), clampOffset(w.unshown.edge+by)
+	if w.slower.learned {
+		w.slower.usual = moved(w.slower.usual, by)
+	}
+	if d := &w.drift; d.begun {
+		d.from, d.wall, d.pending, d.late = moved(d.from, by), d.wall-by, d.pending+by, d.late+by
+	}
+}
+
+// unslewed returns one of the clock's ranges against label time without the slews, to compare with those of its other frames.
+func (c *Clock) unslewed(r event.Range) event.Range {
+	return moved(r, -int64(c.slewed)*event.ArrivalGrain)
+}
+
+// labelsApart returns how much of the difference between two clocks' places is only label time's move from one's frame to the other's.
+func labelsApart(a, b *Clock) int64 {
+	if a.slewed|b.slewed == 0 || a.measured == 0 || b.measured == 0 || a.Carried || b.Carried || a.bounds[0].Ref != b.bounds[0].Ref {
+		return 0
+	}
+	return a.Spread.Lo - a.bounds[0].Lo - (b.Spread.Lo - b.bounds[0].Lo)
+}
