@@ -71,3 +71,6 @@ A full shard also seals a process that is held up by another shard's lack of a q
 
 **Closed by [the second limit](two-disk-limits.md).** A backlog past `--disk` is now refused by nobody, so the turns, the overdraft and the rota are gone, with the tests named above that were about them.
 `TestABacklogPastTheBudgetSealsNoProcessOfAClientThatChangesItsConnection` shows it. At a nearly full disk such a process is still sealed, since it cannot be told from a dead one.
+
+An independent test posted two backlogs in each request, one of which fell ever further behind. Under `--disk-limit 2MiB` the slow one's part was saved and the other's refused, and after ten refusals the slow one got 409 `sealed`, though every request named it.
+The third release saved such a request whole. The seal is kept: the process has nothing new to save, all others are refused for it, and nothing acknowledged is lost. It now takes a nearly full disk.

@@ -30,3 +30,15 @@ Only the frames up to the next key frame are encoded again, since a body has no 
 With `max_silence: 5s`, two of eight senders were cut off for 16 s. Of 1,680 violations 1,270 were reported before. Afterwards there were 1,693 verdicts: a violation that spans the seal is reported for each incarnation.
 
 A buffer is still dropped if the cluster has lost the events before it, as after a restore, or finds its start too old.
+
+## An independent test
+
+It compared each verdict with the senders' own record of true time, on three real nodes.
+
+- **The 13 extra verdicts are true.** They appear only if the cut falls inside a clash, and are the 13 pairs of the two senders. The state is then two saved intervals, one in each incarnation, and no two verdicts cite the same. With the cut between clashes there were exactly 1,680.
+- **Stamps.** Four Go senders passed a lock, directly or through one or two relays, with a true overlap at every seventh turn. Holders, relays or both were sealed, on one to three shards, with and without `--ask-relays`.
+  In six runs all 408 true violations were reported and no handover was. Handovers that passed a resent event stay `uncertain`, as can a true overlap that is briefer than the bounds: 14 of 23,147 in a run with messages among 120 towers.
+- **Python,** under an `all` rule, stayed leader across one seal and handed over across another. 145 of 146 violations were reported, none falsely, and the other lay in `uncertain` time.
+- **A resend is judged only against what is kept.** After a seal for `max_silence` that was all of it. After one at the limit much of the others' history had expired, and that time stays a `gap`.
+
+The search at a relay's home had the same fix as the walk, and no test. `TestARelaysHomeHandsOnTheStampOfAResentEvent` fails without it.

@@ -72,3 +72,10 @@ These held:
 | The same with two shards, the default `--disk`, and three nodes on one volume of 60 MiB | The same, with 7.4 MiB free |
 | Shard 0 is down for 25 s under `--retain 3s`, and five pairs of shard 1 clash meanwhile | The third release alerted for none. Now all five do, also if shard 1 is killed and restarted meanwhile. History then shrinks again. |
 | The same, with traffic that passes `--disk-limit` | A `lost` alert |
+| The third release's folders and SDK, upgraded and later killed while two senders are cut off, with `--disk 6MiB` | No seal, and all 1,960 |
+| 120 towers at 30,000 changes a second, a third of them cut off for 25 s, with `--disk 12MiB` | All 23,244, with 25 MB on a node |
+| The same with `--disk-limit 12MiB` | 22,045 of 23,147, with 12 MB. The rest lay in `gap` or `relay` time, and none was false. |
+| Two shards are parted for 20 s, with `--disk 4MiB` | All 3,505, with 14 MB |
+| The same with `--disk-limit 4MiB` | 3,386 of 3,602, and all nodes were ready 2 s after the cut. The rest lay in doubt. |
+
+In the last run 8 spans, of 18 s in all, gave `skew` for good clocks. That was not traced. A copy that catches up slowly at 14/16 of the limit would be moved past with that reason.
