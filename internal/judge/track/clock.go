@@ -348,7 +348,8 @@ func inDoubt(a, b *Clock, epsilon int64) bool {
 	}
 	aHigh, aLow := a.believed(epsilon)
 	bHigh, bLow := b.believed(epsilon)
-	return aHigh-bLow-slewed > epsilon || bHigh-aLow+slewed > epsilon
+	// A slew only excuses, so that what summaries of these places rule out stays ruled out.
+	return aHigh-bLow-max(slewed, 0) > epsilon || bHigh-aLow+min(slewed, 0) > epsilon
 }
 
 // AgreeAll returns the worst that Agree says of any two clocks, one from each list.
