@@ -8,6 +8,9 @@ import (
 // farthest is more than any clock of a run steps, so intervals further apart need not be compared.
 const farthest = int64(time.Second)
 
+// liveWithin is how soon an event must have arrived, for its sender to be surely live.
+const liveWithin = int64(time.Second)
+
 // compare counts the findings about one pair.
 func compare(a, b *tower, published verdicts, epsilon int64) map[string]int {
 	counts := map[string]int{"WRONG: reported twice": published.repeats, "alarms marked likely": published.likely}
@@ -57,7 +60,7 @@ func judge(x, y interval, epsilon int64, overlaps, reported, proven, doubted boo
 		return "right: possible"
 	case y.outlasts(x.open) && x.outlasts(y.open):
 		return "right: proven"
-	case min(x.end, y.end)-max(x.open.point().time, y.open.point().time) > epsilon:
+	case (x.outlasts(y.open) || x.outlastsByEpsilon(y.open, epsilon)) && (y.outlasts(x.open) || y.outlastsByEpsilon(x.open, epsilon)):
 		return "right: proven by the declared epsilon"
 	default:
 		return "WRONG: proven without the evidence"
@@ -73,6 +76,20 @@ func (in interval) outlasts(start name) bool {
 		}
 	}
 	return happenedBefore(start, in.close)
+}
+
+// outlastsByEpsilon reports whether the readings put the interval's end after an event. If that one's clock has no bounds,
+// they must do so even if it is as slow as its arrivals allow, unless both towers sent histories.
+func (in interval) outlastsByEpsilon(start name, epsilon int64) bool {
+	spare, points := in.end-start.point().time-epsilon, start.tower.points
+	if start.tower.bounded || min(start.point().soonest, in.open.point().soonest) > liveWithin {
+		return spare > 0
+	}
+	last := start.index
+	for last+1 < len(points) && points[last+1].measured == start.point().measured {
+		last++
+	}
+	return spare > points[last].soonest
 }
 
 // surelyBefore takes the worst case of the bounds against any shared reference.

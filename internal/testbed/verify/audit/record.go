@@ -21,6 +21,8 @@ type point struct {
 	hlc      event.HLC
 	measured *event.Measurement
 	received []name
+	// soonest is the least time from a reading to its arrival so far.
+	soonest int64
 }
 
 type name struct {
@@ -40,6 +42,15 @@ type interval struct {
 type tower struct {
 	points    []point
 	intervals []interval
+	// bounded says that some event has a measurement or an offset.
+	bounded bool
+}
+
+func (t *tower) add(p point) {
+	if p.soonest = max(p.measured.Arrived-p.time, 0); len(t.points) > 0 {
+		p.soonest = min(p.soonest, t.points[len(t.points)-1].soonest)
+	}
+	t.points = append(t.points, p)
 }
 
 func read(ctx context.Context, c *client.Client, process string, towers map[string]*tower) error {
@@ -65,7 +76,8 @@ func read(ctx context.Context, c *client.Client, process string, towers map[stri
 				p.received = append(p.received, name{from, int(stamp.Seq) - 1})
 			}
 		}
-		t.points = append(t.points, p)
+		t.add(p)
+		t.bounded = t.bounded || ev.Measured.N > 0 || ev.HasOffset
 		if open.close, open.end = here, max(open.end, ev.Time); (ev.HasState || ev.Last) && open.state != nil {
 			t.intervals = append(t.intervals, open)
 		}
