@@ -44,5 +44,21 @@ The hope was that the beliefs could then be simpler. Each part was switched off 
 
 The last two end doubt, which kept skew never does.
 
-**Left.** A new rule knows only each clock's last fine measurement, and not how quickly the other has moved since. So it trusts a clock to which the nodes have drifted, which looks like one that was set right.
-It also trusts one whose path slowed one way, if the last fine range's middle was within epsilon. A rule that was running keeps the doubt in both cases.
+**Left.** [A new rule can trust skew](bug-new-rule-trusts-skew.md) that a running one doubts.
+
+## An independent test
+
+**On real nodes,** 24 skewed pairs stayed `uncertain` for all of 16 s, through a split, a move of the new shard to three new nodes, a `kill -9` and a change of rules. Twelve good pairs stayed `clear`.
+New rules across the shards doubted the clocks whose paths had slowed both ways, on one shard and on two.
+
+**Instructions,** by cachegrind, for one more pass over 0.3 s of `BenchmarkTowers`:
+
+| Load | Third release | Then | Change |
+|---|---|---|---|
+| `tidewell` | 1,084M | 1,084M | None |
+| `network` | 1,417M | 1,421M | 0.3% |
+| `skewed` | 12,045M | 15,175M | 26% |
+
+So the rise in `skewed` was real, but kept skew is under a tenth of it. The rest is the exact accounting of early messages, whose disputes are larger and stay open longer.
+Each receipt copied all its process's open chains, which was 11% of the time, and unpacked its stamps again for each. Without those the rise is 14%.
+In three runs side by side, an interval took 9.8 to 11.3 µs in the release, 12.1 to 14.2 before and 10.2 to 12.0 after.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -155,6 +156,22 @@ func TestARuleThatBeginsLaterFindsSkewThatWasShownBefore(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestARuleThatBeginsLaterDoubtsWhatARunningOneDoes(t *testing.T) {
+	t.Parallel()
+	for name, makeSpell := range narrowlySkewedSpells {
+		t.Run(name, func(t *testing.T) {
+			forEachKind(t, func(t *testing.T, source string) {
+				t.Helper()
+				bug, r := knownbug.Open(t, "new-rule-trusts-skew"), makeSpell().beginLater(t, source, false)
+				if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear }) {
+					bug.Shows("skewed clocks are clear")
+				}
+				r.expectOnly(verdict.Uncertain, 12_300)
+			})
+		})
 	}
 }
 

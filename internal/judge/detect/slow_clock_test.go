@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -75,6 +76,8 @@ func TestASlowClockProvesNothing(t *testing.T) {
 		"it never coexisted":             {plainSender{from: 1000, to: 1100}, plainSender{from: 1200, to: 1300, slow: 200}, false},
 		"against a measured clock":       {plainSender{from: 1000, to: 1100, clock: measured(-100, 100)}, plainSender{from: 1200, to: 1300, slow: 200}, false},
 		"two seconds slow":               {plainSender{from: 500, to: 600}, plainSender{from: 2500, to: 2600, slow: 2000}, false},
+		"both are over a second slow":    {plainSender{from: 2000, to: 2100, slow: 1500}, plainSender{from: 2500, to: 2600, slow: 2000}, false},
+		"both paths take seconds":        {plainSender{from: 2000, to: 2100, delay: 5000}, plainSender{from: 2200, to: 2300, slow: 200, delay: 5000}, false},
 		"both paths are as slow":         {plainSender{from: 1000, to: 1100, delay: 200}, plainSender{from: 1200, to: 1300, slow: 200}, false},
 		"it ends just before that start": {plainSender{from: 900, to: 1200}, plainSender{from: 1200, to: 1400, slow: 200}, false},
 		"it holds in that case too":      {plainSender{from: 900, to: 1250}, plainSender{from: 1200, to: 1400, slow: 200}, true},
@@ -100,13 +103,64 @@ func TestASlowClockProvesNothing(t *testing.T) {
 	}
 }
 
-// a is 1.5 s slow and b 2 s, so that neither is live. c is.
+// Each is sent 20 s later, in parts, and not at the pace at which it happened.
+func TestRecentHistoriesAreJudgedByEpsilonAlone(t *testing.T) {
+	t.Parallel()
+	for name, arrival := range map[string]func(at int64) int64{
+		"faster": func(at int64) int64 { return 20_000 + at*3/4 },
+		"slower": func(at int64) int64 { return 20_000 + at*5/4 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, clash)
+			later := func(ev *event.Event) { arrived(arrival((ev.Time - t0) / ms))(ev) }
+			got := r.sendPlainly(plainSender{name: "a", from: 2800, to: 2900, clock: later}, plainSender{name: "b", from: 2800, to: 2900, clock: later})
+			if !slices.Equal(got, []bool{true}) {
+				t.Errorf("the violations are proven: %v, want one that is", got)
+			}
+		})
+	}
+}
+
+// a is 1.5 s slow and b 2 s, and their events take two minutes, so that neither is live. c is.
 func TestOneLiveMemberShowsThatSlowClocksSendNoHistory(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: all, over: all, processes: [a, b, c], when: p.ch == 1}\n")
-	got := r.sendPlainly(plainSender{name: "a", from: 2000, to: 2100, slow: 1500}, plainSender{name: "b", from: 2500, to: 2600, slow: 2000}, plainSender{name: "c", to: -1})
+	got := r.sendPlainly(
+		plainSender{name: "a", from: 2000, to: 2100, slow: 1500, delay: 120_000},
+		plainSender{name: "b", from: 2500, to: 2600, slow: 2000, delay: 120_000},
+		plainSender{name: "c", to: -1})
 	if !slices.Equal(got, []bool{false}) {
 		t.Errorf("the violations are proven: %v, want one that is not", got)
+	}
+}
+
+// Two good clocks each send their first half second at once.
+func TestCertaintyDoesNotDependOnHowAnArrivalIsCut(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "first-batch-cut")
+	proven := func(eventsPerFrame int) bool {
+		r := newRig(t, clash)
+		for i, name := range []string{"a", "b"} {
+			events := []*event.Event{r.draft(name, 0, ch(1)), r.draft(name, 100, ch(int64(2+i))), r.draft(name, 500)}
+			for part := range slices.Chunk(events, eventsPerFrame) {
+				var encoder event.Encoder
+				for _, ev := range part {
+					encoder.Add(ev)
+				}
+				f := encoder.Cut(nil)
+				f.Measured.Arrived = t0 + 501*ms
+				r.offer(f)
+			}
+		}
+		r.finish()
+		return slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Proven })
+	}
+	if !proven(3) {
+		t.Fatal("the violation is not proven")
+	}
+	if !proven(2) {
+		bug.Shows("it is proven only if each arrival is one frame")
 	}
 }
 

@@ -12,10 +12,21 @@ import (
 type lateness struct {
 	least int64
 	timed bool
+	// paced says that a frame was as late as one that arrived paceFor earlier, so that its readings advance as time does.
+	// Until then, frames are compared with one that arrived at since, and was late by then.
+	paced       bool
+	since, then int64
 }
 
-// liveWithin is the lateness beyond which a sender is taken for a history that is sent later.
-const liveWithin = int64(time.Second)
+const (
+	// A sender that is later than liveWithin is taken for a history that is sent later, unless it keeps pace.
+	// One that is later than pacedWithin is so in any case, since a history can be replayed at its own pace.
+	liveWithin  = int64(time.Second)
+	pacedWithin = int64(time.Minute)
+	// Frames keep pace if two that arrive paceFor apart are equally late, to within paceSlack.
+	paceFor   = int64(time.Second)
+	paceSlack = paceFor / 10
+)
 
 // noteLateness takes in the frame, or the stretch of one, that begins at p. Readings from
 // before a jump do not vouch for later ones.
@@ -25,10 +36,26 @@ func (w *writer) noteLateness(p *Point, m *event.Measurement, epsilon int64) {
 		late = clampOffset(m.Arrived - p.Time)
 	}
 	if p.Flags&Stepped != 0 || w.high-p.Time > epsilon {
-		*l = lateness{}
+		*l = lateness{paced: l.paced && m.Arrived != 0}
 	}
-	if m.Arrived != 0 && (!l.timed || late < l.least) {
+	if m.Arrived == 0 {
+		return
+	}
+	if m.N == 0 {
+		l.notePace(late, m.Arrived)
+	}
+	if !l.timed || late < l.least {
 		l.least, l.timed = late, true
+	}
+}
+
+func (l *lateness) notePace(late, arrived int64) {
+	switch {
+	case l.paced:
+	case l.since == 0 || late < l.then-paceSlack:
+		l.since, l.then = arrived, late
+	case late <= l.then+paceSlack && arrived-l.since >= paceFor:
+		l.paced, l.since, l.then = true, 0, 0
 	}
 }
 
@@ -41,13 +68,19 @@ func (l *lateness) describe(c *Clock) {
 		// It is compared with others from where it was last measured, which may be all the cluster's error.
 		late += c.Shift
 	}
-	c.late, c.live = max(late, 0), late <= liveWithin
+	c.late, c.live = max(late, 0), late <= liveWithin || l.paced && late <= pacedWithin
 }
 
 // visit leaves timed to the caller's flags.
 func (l *lateness) visit(c *serial.Codec) {
-	if l.timed {
-		serial.Ints(c, &l.least)
+	if !l.timed {
+		return
+	}
+	compares := l.since != 0
+	c.Bools(&l.paced, &compares)
+	serial.Ints(c, &l.least)
+	if compares {
+		serial.Ints(c, &l.since, &l.then)
 	}
 }
 

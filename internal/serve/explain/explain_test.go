@@ -194,6 +194,24 @@ func TestTheSentenceNamesTheCause(t *testing.T) {
 	}
 }
 
+// Only the seconds before the violation show that these senders are live.
+func TestTheSentenceNamesASlowClockAmongLateSenders(t *testing.T) {
+	var lines []string
+	for ms := 0; ms <= 9000; ms += 10 {
+		for i, process := range []string{"a", "b"} {
+			x := 2 + i
+			if 8000 <= ms && ms < 8100 {
+				x = 1
+			}
+			lines = append(lines, fmt.Sprintf(`%s %d "state":{"x":%d},"arrived":%d000000`, process, ms, x, ms+2000))
+		}
+	}
+	m := newMonitor(t, []byte(sameState), script(lines...))
+	if e := m.explain(t, m.first(verdict.Violated)); !strings.Contains(e.Why, "may be slow by 2s") {
+		t.Errorf("%s\nnames no slow clock", e.Why)
+	}
+}
+
 func TestALongIntervalGivesASmallTraceEvenAfterItsOpeningExpires(t *testing.T) {
 	lines := []string{`a 0 "state":{"x":1}`, `b 0 "state":{"x":2}`}
 	for ms := 10; ms < 50_000; ms += 10 {

@@ -76,7 +76,7 @@ type link struct {
 
 // weakestLinks returns the two links that a proof turns on, or none if the
 // cited events are gone.
-func (t *trace) weakestLinks() (links []link) {
+func (t *trace) weakestLinks() []link {
 	if !t.complete() {
 		return nil
 	}
@@ -86,7 +86,15 @@ func (t *trace) weakestLinks() (links []link) {
 		closing, _ := t.excerpts[lane].closing(opening)
 		starts, ends = append(starts, t.at(lane, opening)), append(ends, t.at(lane, closing))
 	}
-	live := slices.ContainsFunc(starts, func(e track.At) bool { return e.Clock().Live() })
+	links := t.weakestOf(starts, ends, slices.ContainsFunc(starts, func(e track.At) bool { return e.Clock().Live() }))
+	if !t.verdict.Proven && len(links) > 0 && links[0].proof != unproven {
+		// The excerpt may be too short to show that a sender is live.
+		return t.weakestOf(starts, ends, true)
+	}
+	return links
+}
+
+func (t *trace) weakestOf(starts, ends []track.At, live bool) (links []link) {
 	for h, end := range ends {
 		for g, start := range starts {
 			if h != g {

@@ -191,12 +191,7 @@ func (x *Execution) mayBeSlow(start, beside *Event) (least, most int64) {
 		return 0, 0
 	}
 	// Those from before a jump of the clock may count, or not.
-	since := uint64(0)
-	for _, e := range x.Events {
-		if e.Stream == start.Stream && e.Seq < start.Seq && abs(e.skew()-start.skew()) > Epsilon/2 {
-			since = e.Seq
-		}
-	}
+	since := x.lastJump(start)
 	most = x.soonest(start, func(e *Event) bool { return since < e.Seq && e.Seq <= start.Seq })
 	live := beside.Measured.N > 0 || x.soonest(beside, func(e *Event) bool { return e.Seq <= beside.Seq }) <= second
 	vouched := slices.ContainsFunc(x.Events, func(e *Event) bool { return e.Stream == start.Stream && e.HasOffset })
@@ -204,6 +199,16 @@ func (x *Execution) mayBeSlow(start, beside *Event) (least, most int64) {
 		least = x.soonest(start, func(e *Event) bool { return e.Seq <= start.Seq || e.Measured.Arrived == start.Measured.Arrived })
 	}
 	return least, most
+}
+
+// lastJump returns the last seq before start's at which its clock stood elsewhere, or 0.
+func (x *Execution) lastJump(start *Event) (seq uint64) {
+	for _, e := range x.Events {
+		if e.Stream == start.Stream && e.Seq < start.Seq && abs(e.skew()-start.skew()) > Epsilon/2 {
+			seq = e.Seq
+		}
+	}
+	return seq
 }
 
 // TurnsOnFraming reports whether a violation's proof holds only if an opening event was framed with
@@ -217,8 +222,14 @@ func (x *Execution) TurnsOnFraming(v verdict.Verdict) bool {
 	}
 	for _, a := range cited {
 		for _, b := range cited {
-			least, most := x.mayBeSlow(b.open(), a.open())
-			if spare := a.close().Time - b.start() - int64(v.Epsilon); a.open() != b.open() && least < spare && spare <= most {
+			start := b.open()
+			if start == a.open() || start.Measured.Arrived == 0 || start.Measured.N > 0 {
+				continue
+			}
+			since := x.lastJump(start)
+			alone := x.soonest(start, func(e *Event) bool { return since < e.Seq && e.Seq <= start.Seq })
+			together := x.soonest(start, func(e *Event) bool { return e.Seq > start.Seq && e.Measured.Arrived == start.Measured.Arrived })
+			if spare := a.close().Time - start.Time - int64(v.Epsilon); together < spare && spare <= alone {
 				return true
 			}
 		}
