@@ -43,7 +43,7 @@ The Go SDK passes over one frame for each answer, so that those which are kept a
 A wrong guess: the SDK's first frame was at first refused too. A run that had since been replaced then never learnt that its state was saved. Frames are saved whole, so the hash of the first event is enough for that one.
 
 **Older clients.** An SDK of protocol 7 retries any code that it does not know for ever, so it is told `saved`, as before. It cannot be another run's frame, since its first was compared, unless a second sender has written into its incarnation.
-The older Python client was at first left to retry a 410 until it was restarted.
+The older Python client retries a 410 until it is restarted.
 
 ## An independent test
 
@@ -55,9 +55,9 @@ Three went on. The older Python client saved nothing more: after 10 s, 6,002 eve
 | 410, or any code that it does not know | Retries for ever |
 | `sealed`, `too_old` or `skipped_seq` | Drops its buffer, which has events that were never saved, and fails the next `flush` |
 | `conflict` | Stops for good |
-| 200 with the whole count (chosen) | Goes on, and loses nothing |
+| 200 with the whole count | Goes on, and loses nothing |
 
-"It cannot be told apart" was a wrong guess. It sends `Skewmon-Clock` and no `User-Agent`, which curl, Go and Python's usual libraries all give, and the new client now does too. Such a request gets 200 where it would get 410, on the older SDK's grounds.
-The cost is that a hand-written sender with those same two traits is not told either. `TestOnlyTheEarlierPythonClientIsToldThatExpiredEventsAreSaved` shows it. All four programs then flushed within 0.8 s, and no name was contested.
+That client can be told apart: it sends `Skewmon-Clock` and no `User-Agent`. Answering such requests with 200 was built, and all four programs then flushed within 0.8 s. It was taken out again.
+Any hand-written sender on Python's `http.client` has the same two traits, and would have kept the very loss that 410 ends, with nothing to tell it so. The old client's stall is visible and loses nothing until its buffer fills, and the changelog says to upgrade it.
 
 The third release's `send` does not hang. It exits with 2 and the node's message at the first expired line. The new one saved 542 of that file's 2,999 events and passed over the rest.

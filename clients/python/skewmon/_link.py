@@ -78,8 +78,6 @@ class Link:
             raise ValueError("give the address of at least one node")
         tls = None
         self._headers = {"Content-Type": "application/jsonl"}
-        # Without this a node takes it for an older client, which cannot handle 410.
-        self._headers["User-Agent"] = "skewmon-python"
         if credentials:
             authority = (credentials / "ca.pem").read_text()
             tls = ssl.create_default_context(cadata=authority)

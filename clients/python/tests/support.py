@@ -60,7 +60,6 @@ class Node:
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                assert self.headers["User-Agent"], "a real node would never answer 410"
                 size = int(self.headers["Content-Length"])
                 if size > node.limit:
                     self.send_error(413)

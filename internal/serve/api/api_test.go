@@ -83,29 +83,6 @@ func TestRefusalsFromTheNode(t *testing.T) {
 	}
 }
 
-func TestOnlyTheEarlierPythonClientIsToldThatExpiredEventsAreSaved(t *testing.T) {
-	backend := new(apitest.Backend)
-	h := api.New(backend, api.Options{})
-	measured := ask(h, "POST /v1/events", nil).Header().Get(api.ClockHeader) + " 1 2"
-	expired, differs := &api.Error{Code: api.CodeExpired, Expired: 1}, &api.Error{Code: api.CodeConflict}
-	for _, c := range []struct {
-		refusal      error
-		clock, agent string
-		status       int
-	}{
-		{expired, measured, "", 200},
-		{differs, measured, "", 409},
-		{expired, measured, "skewmon-python", 410},
-		{expired, "", "", 410},
-	} {
-		backend.Update(func(s *apitest.State) { s.Refusal = c.refusal })
-		w := ask(h, "POST /v1/events", strings.NewReader(line("a", 2)+line("a", 3)), api.ClockHeader, c.clock, "User-Agent", c.agent)
-		if w.Code != c.status || w.Code == 200 && w.Body.String() != "{\"saved\":2}\n" {
-			t.Errorf("%+v gave %d %s", c, w.Code, w.Body)
-		}
-	}
-}
-
 func TestSizeLimits(t *testing.T) {
 	h := api.New(new(apitest.Backend), api.Options{})
 	blank := strings.Repeat(strings.Repeat(" ", 1<<20)+"\n", api.MaxBodyBytes>>20)

@@ -108,21 +108,13 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 		return s.save(r.Context(), frames, meter)
 	})
 	if err != nil {
-		if refusal := classify(err); refusal.Expired == 0 || !retriesExpired(r) {
-			return s.explainRefusal(r.Context(), refusal, frames)
-		}
+		return s.explainRefusal(r.Context(), classify(err), frames)
 	}
 	s.savedEvents.Add(float64(count))
 	ListNodes(w, s.backend)
 	meter.answer(w.Header())
 	WriteJSON(w, Saved{count})
 	return nil
-}
-
-// retriesExpired recognises the Python client of the second and third releases, which goes on only if its resend is
-// called saved. It may be: the client numbers its own events, and its first was compared. Later ones give a User-Agent.
-func retriesExpired(r *http.Request) bool {
-	return r.Header.Get(ClockHeader) != "" && r.UserAgent() == ""
 }
 
 // readFrames also returns, with an error, the frames of the lines before it.
