@@ -67,3 +67,22 @@ A pair that bounds show to be skewed now seeks none while it has a dispute open.
 **Tests.** The two above, and `TestARoughMoveExplainsNoMoreOfAMessageThanItsSize`.
 
 On three real nodes, a sender began 2 s fast, wrote once to its partner, and stepped right. With the partner 40 ms slow, the third release called the remaining 9 s `clear`, and they are now `uncertain`. With the partner right, both call them `clear`.
+
+## An independent test
+
+Three real nodes judged a pair rule and an `all` rule for each case. One early message passed, and the clocks were then stepped.
+
+| Case | Plain HTTP, and Go without measurement | Measured Go and Python |
+|---|---|---|
+| The sender began 400 ms or 2 s fast | `clear` within 0.5 s of the step | Within 0.05 s of the step |
+| It began 2 s fast, and its partner stays 40 ms slow | `uncertain`, where the third release was `clear` | `uncertain` |
+| The receiver began 400 ms slow, or both were wrong | `uncertain`, as in the third release: a step forward that undoes nothing known begins a doubt of its own | Within 0.05 s of the step |
+
+An unmeasured clock that was slewed right, or restarted right, stayed in doubt in both releases. The contract allows that, since it ends doubt only on a measurement, a step or a later message.
+
+**Upgrades.** Thirteen disputes were open when the third release was stopped, on one shard, and again when it was killed on three, with their events expired.
+In the second run a sender that began 400 ms fast stayed in doubt after it stepped right, directly and through a relay. The third release ended that doubt.
+The conversion had thrown away the lead that arrivals had shown, and the events were no longer there to note it again. It now keeps that lead.
+A receiver whose place was not kept explains nothing, since its steps may only undo drift. `TestADisputeThatIsOpenAtAnUpgradeEndsOnlyOnEvidence` failed in just those cases.
+
+An upgrade does not reopen a dispute that the third release had wrongly ended. So a sender that was over 1 s ahead at a message before it still clears its partner, until the next early message.

@@ -163,19 +163,27 @@ func (d *Dispute) visitMessage(c *serial.Codec) {
 	serial.Ints(c, &d.Sent.Time, &d.Sent.HLC.L, &d.lead)
 }
 
-// readReleased reads a dispute of the third release. Ends that were not bad are noted again, if their events are kept.
+// readReleased reads a dispute of the third release. It kept where a clock stood only if that was bad, or was
+// a sender whose arrivals showed its lead. Other disputes note their ends again, if those events are kept.
 func (d *Dispute) readReleased(c *serial.Codec) {
 	var badSender, badReceiver, noted bool
 	if c.Bools(&d.Sent.Full, &d.relayed, &d.suspected, &d.inherited, &badSender, &badReceiver, &noted, &d.compares); d.Sent.Full {
 		d.visitMessage(c)
 	}
+	var shown int64
+	var sentAt uint64
 	if noted {
-		serial.Ints(c, new(int64), new(int64), &d.then.Lo, &d.then.Hi)
-		serial.Ints(c, new(uint64))
+		serial.Ints(c, &shown, new(int64), &d.then.Lo, &d.then.Hi)
+		serial.Ints(c, &sentAt)
 	}
 	if badSender {
 		d.sender.readReleased(c, d.lead)
-		d.receiver = standing{noted: !d.suspected, from: d.received + 1}
+	} else if shown != 0 && !d.inherited {
+		d.sender = standing{noted: true, timed: true, lead: shown, from: sentAt + 1}
+	}
+	if d.sender.noted {
+		// With no place to compare, the receiver's steps may only undo drift, so none counts.
+		d.receiver = standing{noted: !d.suspected, from: toTheEnd}
 	}
 	if badReceiver {
 		d.receiver.readReleased(c, d.lead)
