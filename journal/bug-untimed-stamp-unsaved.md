@@ -40,3 +40,16 @@ Refusing them was not enough. Old data has such stamps, and the SDK checks only 
 With a later date it passed before the fix too. So the third case was probably the second, and `followExpired` is unchanged.
 
 **Cost.** Two good clocks can be doubted if a third has dragged the HLCs, and one of them crashes without saving the start of a chain whose stamp has no time. A fine measurement or a later message ends that.
+
+## An independent test
+
+On three real nodes with three shards, a pair rule and an `all` rule were added after the receipts had expired. The receiver was 500 ms slow.
+All 18 predicates were `uncertain` whose message came directly from the SDK, or named an event that was late or lost. The late event under an `all` rule is thus confirmed. Stamps without times got 400.
+
+A chain through an SDK relay was not: 5 of 8 `all` rules were `clear`, and 4 of 8 in the third release.
+
+**Cause.** The origin's copy began with a stand-in, since its start had expired. The doubt over unsearched receipts took that for the event at which the chain may have begun.
+A stand-in has no HLC, so the origin seemed to give no stamps. The pairs escaped only because each was judged at its origin's home.
+The first guess was that a group begins to listen before its copies arrive. Logging each look back showed that it did look, and found nothing.
+
+**Fix.** The first real event takes the stand-in's place. None of 16 is now `clear`, and all 16 are with a right receiver. `TestAChainCountsThatIsOlderThanTheCopiesOfBothItsEnds` failed for both kinds of rule.

@@ -1,23 +1,30 @@
 package detect_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // copyLater has r join b's stream at its home's next chunk, and returns a function that saves b's events in both.
 func copyLater(home, r *rig, parts ...func(*event.Event)) func(at int64, parts ...func(*event.Event)) {
+	return copyProcessLater(home, r, "b", 200, parts...)
+}
+
+// copyProcessLater does so for any process, whose events are at one time until the copy joins.
+func copyProcessLater(home, r *rig, process string, at int64, parts ...func(*event.Event)) func(at int64, parts ...func(*event.Event)) {
 	for joined := false; !joined; {
-		f := frameOf(home.draft("b", 200, parts...))
+		f := frameOf(home.draft(process, at, parts...))
 		if result := home.offer(f); result.Memo != nil {
-			r.offerAll([]track.Offer{{Frame: &f, Foreign: home.Bequeath("b", result.Pos, result.Memo)}})
+			r.offerAll([]track.Offer{{Frame: &f, Foreign: home.Bequeath(process, result.Pos, result.Memo)}})
 			joined = true
 		}
 	}
-	return func(at int64, parts ...func(*event.Event)) { r.save(home.send("b", at, parts...)) }
+	return func(at int64, parts ...func(*event.Event)) { r.save(home.send(process, at, parts...)) }
 }
 
 func TestACopyThatJoinsLateInheritsTheDoubtOfAnEarlyMessage(t *testing.T) {
@@ -78,4 +85,32 @@ func TestACopyThatJoinsLateKeepsItsOffset(t *testing.T) {
 	send(800)
 	r.finish()
 	r.expectViolations("clash proven 620 a/3 b/130")
+}
+
+// b is 500 ms slow, which only a chain from a shows. Neither copy reaches back to that, so a's begins with a stand-in.
+func TestAChainCountsThatIsOlderThanTheCopiesOfBothItsEnds(t *testing.T) {
+	t.Parallel()
+	for kind, source := range map[string]string{"pair": clash, "wide": everyone} {
+		for slow, want := range map[int64]verdict.Status{500: verdict.Uncertain, 0: verdict.Clear} {
+			t.Run(fmt.Sprint(kind, slow), func(t *testing.T) {
+				idle := strings.Replace(source, "a, b", "y, z", 1)
+				origin, home, r := newRig(t, idle), newRig(t, idle), newRig(t, idle)
+				home.send("b", 900-slow, ch(2))
+				relayed := origin.send("c", 1001-slow, heard(origin.send("a", 1000, ch(1))))
+				home.send("b", 1002-slow, heard(relayed), untimed)
+				r.apply(source, 20_500)
+				home.send("b", 10_000-slow)
+				sendB := copyProcessLater(home, r, "b", 10_000-slow)
+				standIn, mark := track.StandIn(event.Stream{Process: "a", Incarnation: 1}, t0+1000*ms)
+				r.offerAll([]track.Offer{{Frame: &standIn, Foreign: mark}})
+				sendA := copyProcessLater(origin, r, "a", 20_000)
+				for at := int64(21_000); at <= 23_000; at += 1000 {
+					sendA(at)
+					sendB(at - slow)
+				}
+				r.finish()
+				r.expectAt(21_500, want)
+			})
+		}
+	}
 }

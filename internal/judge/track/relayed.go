@@ -175,7 +175,7 @@ func Suspect(e At, sender *Track, epsilon int64) Dispute {
 	if lead == 0 {
 		return Dispute{}
 	}
-	sent := sender.At(sender.LastBy(e.Label() + min(lead, event.MaxTime-e.Label())))
+	sent := sender.originBy(e.Label() + min(lead, event.MaxTime-e.Label()))
 	if !sent.OK() || sent.Point().HLC.IsZero() || !Disputable(e, sent, epsilon) {
 		return Dispute{}
 	}

@@ -14,6 +14,16 @@ func StandIn(stream event.Stream, label int64) (f event.Frame, foreign []byte) {
 	return f, []byte{standInMark}
 }
 
+// originBy returns the latest event with which a chain may have begun by a label. Where a stand-in
+// hides that, it is the first real one, since only that says whether the process gives stamps.
+func (t *Track) originBy(label int64) At {
+	e := t.At(t.LastBy(label))
+	if e.OK() && e.Seq() == 0 {
+		return e.Next()
+	}
+	return e
+}
+
 // standInMark is no memo's version.
 const standInMark = 0xfe
 

@@ -131,7 +131,7 @@ func Untraceable(e, beside At, epsilon int64) Dispute {
 func (u unsearched) dispute(sender *Track, label int64, pos uint64, epsilon int64) Dispute {
 	// Arrivals show a greater lead of the origin's own clock.
 	latest := label + min(u.lead, farAhead)
-	sent := sender.At(sender.LastBy(latest))
+	sent := sender.originBy(latest)
 	if sent.OK() && sent.Pos() == 0 && sent.Seq() == 1 && sent.Label() > latest || !sent.OK() || sent.Point().HLC.IsZero() {
 		return Dispute{}
 	}
